@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "The cluster would not survive the loss of zone {{ $labels.lost_zone }}. driftwood cluster status says why."
 
+      - alert: DriftwoodSegmentsMissing
+        expr: max by (job) (driftwood_cluster_segments_missing) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The bucket lacks segments of the history. driftwood cluster status says what to do.
+
       - alert: DriftwoodTooFewCopies
         # Copies are made again by themselves, so only a lasting shortfall fires.
         expr: max by (job) (min_over_time(driftwood_cluster_extents_under_replicated[15m])) > 0

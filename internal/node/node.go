@@ -32,6 +32,7 @@ import (
 	"driftwood.example/driftwood/internal/role/repair"
 	"driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/store"
+	"driftwood.example/driftwood/internal/role/store/rulings"
 	"driftwood.example/driftwood/internal/system/congestion"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/hold"
@@ -62,6 +63,7 @@ type Node struct {
 	repair    *repair.Repairer
 	sequencer atomic.Pointer[sequencer.Service]
 
+	rulings     *rulings.Keeper
 	formerStore *store.Store // nil unless the node has given up that role
 
 	dir        *datadir.Dir
@@ -82,7 +84,7 @@ func Open(config Config) (n *Node, err error) {
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{n.checkFirstSeq, n.openRegister, n.listen, n.listenForMetrics, n.lookAtState, n.settleMode, n.openArchive, n.openRoles} {
+	for _, step := range []func() error{n.checkFirstSeq, n.openRegister, n.listen, n.listenForMetrics, n.lookAtState, n.settleMode, n.openArchive, n.openRoles, n.openRulings} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}

@@ -98,6 +98,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	core.start(n.watchPeers)
 	core.start(n.watchLog)
 	core.start(n.recordView)
+	core.start(n.recordPlace)
 	front.start(n.api.Run)
 	if n.archive != nil && n.Roles.ReadsWindow() {
 		core.start(func(ctx context.Context) error { n.archive.Watch(ctx, n.store != nil); return nil })
@@ -107,6 +108,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	}
 	if n.store != nil {
 		core.start(n.store.Run)
+		core.start(n.rulings.Run)
 		intake.start(n.rewriteLog)
 	} else if n.formerStore != nil {
 		core.start(n.formerStore.Run)

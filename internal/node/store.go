@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/internal/node/probe"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/store"
 )
 
@@ -15,6 +16,7 @@ import (
 // as no copy. It goes on serving its files and following the plan, so that they are moved, erased and deleted.
 func (n *Node) openStore() (err error) {
 	config := store.Config{Dir: n.dir.Path("extents"), Self: n.self.ID, Net: n.net, Control: n.control, MaxBytes: n.MaxDisk, Log: n.Log}
+	config.Redactors = assemble.New(n.control, nil, nil).Redactor
 	if n.Roles.Has(model.Store) {
 		config.Metrics = n.metrics
 		n.store, err = store.Open(config)

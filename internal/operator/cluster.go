@@ -23,6 +23,7 @@ type clusterCommands struct {
 	Remove       clusterRemove `cmd:"" help:"Drain a node, dead or alive, and then drop it for good."`
 	SkipLost     skipLost      `cmd:"" help:"Let the rewriting of the log go on past events that no store has."`
 	SkipRecovery skipRecovery  `cmd:"" help:"End the wait that a starting node's health shows."`
+	AdoptArchive adoptArchive  `cmd:"" help:"Say that no other relay needs the bucket, so that this one deletes there again."`
 }
 
 // clusterConnection also works with the cluster secret alone, since the admin API may be off.

@@ -31,12 +31,34 @@ func (c *skipLost) Run(ctx context.Context) error {
 	return c.done("gave up", "the lost events among "+lost.String())
 }
 
+const adoptRisk = "This relay will delete in the bucket what it no longer needs. Any other relay that has the same --archive can lose events."
+
+type adoptArchive struct {
+	clusterConnection
+	Yes bool `env:"-" help:"Confirm that every other relay on this prefix has stopped for good."`
+}
+
+func (*adoptArchive) Help() string { return adoptRisk }
+
+func (c *adoptArchive) Run(ctx context.Context) error {
+	if !c.Yes {
+		return unconfirmed(adoptRisk)
+	}
+	if err := c.post(ctx, "/admin/cluster/adopt-archive", nil, new(struct{})); err != nil {
+		return err
+	}
+	return c.done("adopted", "the archive")
+}
+
 // windowSummary is the rows of `cluster status` that concern segments.
 func windowSummary(w wire.Window) [][]string {
 	segments := fmt.Sprintf("%s, with %s events in %s; the last %s are not rewritten yet", count(w.Segments), count(w.Events), size(w.Bytes), span(w.WaitingSeconds))
 	rows := [][]string{{"Segments", segments}}
 	if w.Archived > 0 {
 		rows = append(rows, row("Archive", fmt.Sprintf("%s in %s segments; %s more wait on the stores", size(w.ArchivedBytes), count(w.Archived), count(w.Segments-w.Archived))))
+	}
+	if w.Missing > 0 {
+		rows = append(rows, row("Missing", fmt.Sprintf("%s segments, with %s events, are not in the bucket", count(w.Missing), count(w.MissingEvents))))
 	}
 	if w.UnknownFiles > 0 {
 		rows = append(rows, row("Unknown", fmt.Sprintf("%s in %s files that this state does not know, as after a restore; they are kept for one retention, or until their room is needed", size(w.UnknownBytes), count(w.UnknownFiles))))
@@ -45,7 +67,7 @@ func windowSummary(w wire.Window) [][]string {
 		rows = append(rows, row("Erasing", cmp.Or(w.Erasing, "starting")))
 	}
 	if w.Lost.Last > 0 {
-		rows = append(rows, row("Lost", fmt.Sprint("events among ", w.Lost, " are on no store: put their files back, or run `driftwood cluster skip-lost --yes`")))
+		rows = append(rows, row("Lost", fmt.Sprint("events among ", w.Lost, " are on no store and in no bucket: put their files back, or run `driftwood cluster skip-lost --yes`")))
 	}
 	for _, problem := range w.Problems {
 		rows = append(rows, row("Problem", problem))

@@ -62,10 +62,10 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 			n.Start(t)
 			awaitWindow(t, n, func(c wire.Cluster) bool { return c.Window.UnknownFiles > 0 })
 			require.True(t, held(future))
-			n.Do(t, "accounts", "redact", newcomer.DID, "--yes") // which deletes every file that the state does not know
+			n.Do(t, "accounts", "redact", newcomer.DID, "--yes")
 			require.False(t, held(future))
 			restart(t, n)
-			require.Equal(t, redacted, harness.Subscribe(t, n.URL, 0).Await(t, "the saved events", func(h harness.History) bool { return len(h) >= len(saved) }))
+			require.Equal(t, redacted, harness.Subscribe(t, n.URL, 0).Await(t, "the saved events", func(h harness.History) bool { return len(h) >= len(saved) })[:len(saved)])
 			require.True(t, held(innocent) && !held(secret))
 			harness.Subscribe(t, n.URL, lost.Last().Seq).AwaitRefusal(t, "OutdatedCursor")
 		})

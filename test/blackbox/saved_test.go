@@ -58,7 +58,7 @@ func TestABackupOfARunningClusterRestoresIt(t *testing.T) {
 	w.requireJump(saved, lost, nodes...)
 	bans := nodes[2].Do(t, "domains", "list")
 	require.Contains(t, bans, "spam.example.com")
-	require.NotContains(t, bans, "later.example.com")
+	require.Contains(t, bans, "later.example.com")
 	awaitWhole(t, nodes...)
 	awaitWindow(t, nodes[0], allRewritten)
 }
@@ -79,14 +79,14 @@ func TestABackupAloneRestoresAllButTheEventsThatAreNotInTheBucket(t *testing.T) 
 	n.Env = append(n.Env, quickRewrite)
 	restoreSteps(t, []*harness.Node{n}, backup)
 	w.post()
+	awaitWindow(t, n, hasLost)
+	harness.Subscribe(t, n.URL, archived.Last().Seq).AwaitRefusal(t, "1011")
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	awaitWindow(t, n, allArchived)
 	replay := n.Do(t, "tail", "--cursor", "0", "-n", fmt.Sprint(len(archived)+len(w.authors)))
 	require.Regexp(t, fmt.Sprintf(`^(.*commit.*\n){%d}.*OutdatedCursor.*\n(.*commit.*\n){%d}$`, len(archived), len(w.authors)), replay)
 	harness.Subscribe(t, n.URL, archived.Last().Seq).AwaitRefusal(t, fmt.Sprint("go on from cursor ", saved.Last().Seq))
 	harness.Subscribe(t, n.URL, saved.Last().Seq).Await(t, "the later events", func(h harness.History) bool { return len(h) == len(w.authors) })
-
-	awaitWindow(t, n, hasLost)
-	n.Do(t, "cluster", "skip-lost", "--yes")
-	awaitWindow(t, n, allArchived)
 	harness.AwaitHealth(t, n)
 }
 

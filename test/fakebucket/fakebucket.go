@@ -71,6 +71,21 @@ var LikeBackblaze = RefuseIf(http.StatusNotImplemented, "NotImplemented", func(r
 	return r.Method == http.MethodPut && r.Header.Get("If-None-Match") != ""
 })
 
+// DenyMissing answers 403 for an object that is not there, as older versions of Ceph do.
+func (s *Server) DenyMissing() Fault {
+	return RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool {
+		key, isObject := strings.CutPrefix(r.URL.Path, "/"+Name+"/")
+		_, err := s.Backend.HeadObject(Name, key)
+		return r.Method == http.MethodGet && isObject && key != "" && err != nil
+	})
+}
+
+// ListOnlyFolders refuses to list a prefix that does not end in a slash.
+var ListOnlyFolders = RefuseIf(http.StatusBadRequest, "InvalidRequest", func(r *http.Request) bool {
+	prefix := r.URL.Query().Get("prefix")
+	return prefix != "" && !strings.HasSuffix(prefix, "/")
+})
+
 // LikeGoogle refuses a signature that covers Accept-Encoding, which Google's front end rewrites, and
 // the parameter x-id. It calls its empty answer to a PUT a web page, as Google is reported to.
 func LikeGoogle(w http.ResponseWriter, r *http.Request) bool {

@@ -67,6 +67,7 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) (metrics htt
 		"GET /admin/cluster/reach":          a.reach,
 		"POST /admin/cluster/init":          a.initCluster,
 		"POST /admin/cluster/skip-recovery": a.skipRecovery,
+		"POST /admin/cluster/adopt-archive": a.adoptArchive,
 		"POST /admin/cluster/skip-lost":     a.skipLost,
 		"POST /admin/cluster/drain":         a.drain,
 		"POST /admin/cluster/remove":        a.remove,

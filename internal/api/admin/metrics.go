@@ -53,6 +53,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("cluster_extents_unavailable", "Extents with no whole copy on a live store.", float64(c.Unavailable), nil)
 	gauge("cluster_segments", "Segments in the window.", float64(c.Window.Segments), nil)
 	gauge("cluster_segments_archived", "Segments that are in the archive.", float64(c.Window.Archived), nil)
+	gauge("cluster_segments_missing", "Archived segments that the bucket lacks.", float64(c.Window.Missing), nil)
 	gauge("cluster_unrewritten_seconds", "The age of the oldest event that is in no segment.", c.Window.WaitingSeconds, nil)
 	gauge("cluster_window_problems", "Failing tasks of rewriting, archiving or erasing.", float64(len(c.Window.Problems)), nil)
 	gauge("cluster_redactions_unerased", "Redactions whose bytes are still being erased.", float64(c.Window.Redactions-c.Window.Erased), nil)

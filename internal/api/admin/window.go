@@ -38,11 +38,17 @@ func (a *api) skipLost(c *web.Call) any {
 	return wire.Seqs(*lost)
 }
 
+func (a *api) adoptArchive(c *web.Call) any {
+	web.Ask(c, control.AdoptArchive, control.None{})
+	a.record(c, "the archive")
+	return struct{}{}
+}
+
 func describeWindow(s *control.ClusterStatus) wire.Window {
 	w := &s.Window
 	return wire.Window{
-		Rewritten: s.Bounds.PastJumps(s.Bounds.Rewritten), Segments: w.Segments, Events: w.Events, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
+		Rewritten: s.Bounds.PastJumps(s.Bounds.Rewritten), Segments: w.Segments, Events: w.Events - w.MissingEvents, Missing: w.Missing, MissingEvents: w.MissingEvents, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
 		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems, Lost: wire.Seqs(w.Lost), UnknownFiles: w.Unknown.Files, UnknownBytes: w.Unknown.Bytes,
-		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased, Erasing: w.Erasing, Unerasable: w.Unerasable,
+		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased - min(w.Revocable, s.Bounds.Redactions.Erased), Erasing: w.Erasing, Unerasable: w.Unerasable,
 	}
 }

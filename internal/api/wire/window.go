@@ -13,8 +13,11 @@ type Window struct {
 	// WaitingSeconds is the age of the oldest event that is in no segment yet.
 	WaitingSeconds float64  `json:"waitingSeconds"`
 	Problems       []string `json:"problems,omitempty"`
-	// Lost spans the events at which rewriting has stopped, because no store has them.
+	// Lost spans the events at which rewriting has stopped, because no store has them, or else those that the archive lacks.
 	Lost Seqs `json:"lost,omitzero"`
+	// Missing counts the segments that the archive lacks. Events leaves theirs out.
+	Missing       int   `json:"missing,omitempty"`
+	MissingEvents int64 `json:"missingEvents,omitempty"`
 	// UnknownFiles were written by another history, such as the one that a restore went back from. Every copy counts.
 	UnknownFiles int   `json:"unknownFiles,omitempty"`
 	UnknownBytes int64 `json:"unknownBytes,omitempty"`

@@ -134,6 +134,8 @@ type StoreReport struct {
 	Whole []model.ExtentID // sealed extents of which it now holds every byte, synced
 	Lost  []model.ExtentID // listed as whole, but missing, short or damaged
 	Has   uint64           `cbor:",omitempty"` // the Tag of the last plan that it got
+	// TakesChanges is set if the store can apply a plan that has only what has changed since that one.
+	TakesChanges bool `cbor:",omitempty"`
 	// Unplaced are the copies below that plan's Issued which it left out, in rising order.
 	Unplaced []model.ExtentID `cbor:"Strays,omitempty"`
 	// Open are the extents that are not sealed and of which it has bytes, claimed or not.
@@ -148,6 +150,9 @@ type StoreReport struct {
 // delete the unplaced copies that it reported, unless they are in Extents or Keep.
 type StorePlan struct {
 	Extents []model.Extent
+	// Changes is set if Extents has only the open ones, and those that have changed since the plan that the store has. Others are then not placed on it.
+	Changes bool             `cbor:",omitempty"`
+	Others  []model.ExtentID `cbor:",omitempty"`
 	Issued  model.ExtentID   // the next id to be issued
 	Keep    []model.ExtentID // in rising order
 	// Surplus are the other reported ones that are still in use. Each may go once all its Stores have read their copies.
@@ -194,6 +199,7 @@ type Bounds struct {
 	Redactions model.Redactions `cbor:",omitzero"`
 	// Jumps lists, in order, every hole in the seqs above Unrecorded. Older ones date from version 1, or were too many.
 	Jumps      []model.Jump `cbor:",omitempty"`
+	Restored   model.Seq    `cbor:",omitempty"` // the head at the last restore
 	Unrecorded model.Seq    `cbor:",omitempty"`
 	Dating     model.Dating `cbor:"Untimed,omitzero"`
 	// NextMicros is above the time of every op, and no later op has a lower one. A leader before Version6 gives none.

@@ -26,7 +26,7 @@ var (
 	NextArchiving = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextArchiving", Lane: rpc.Bulk}
 	// FinishTask takes a task's outcome.
 	FinishTask = rpc.Method[Outcome, None]{Name: "sequencer.FinishTask", Lane: rpc.Bulk}
-	// Garbage returns those of the archive's objects that no segment uses. They give only ID, Last and Size.
+	// Garbage returns those of the archive's objects that no segment uses. They give only ID, History, Last and Size.
 	Garbage = rpc.Method[[]model.Segment, []model.Segment]{Name: "sequencer.Garbage", Lane: rpc.Bulk}
 	// ArchiveWitnesses returns the oldest and the newest segment that are in the archive, if any is.
 	ArchiveWitnesses = rpc.Method[None, []model.Segment]{Name: "sequencer.ArchiveWitnesses", Lane: rpc.Bulk}
@@ -41,22 +41,25 @@ type Orphans struct {
 	Files []OrphanFile    `cbor:",omitempty"`
 	// Short is how many bytes of room the store wants back.
 	Short int64 `cbor:",omitempty"`
-	// Recent are all the archive's objects of the last hour, named or not.
-	Recent []Written `cbor:",omitempty"`
-	// Listed has the sizes of all the archive's objects, if there are runs.
-	Listed map[model.ExtentID]uint32 `cbor:",omitempty"`
+	// Listing goes with the archive's.
+	Listing *ArchiveListing `cbor:",omitempty"`
 }
 
-// Written is an object, and its time by the bucket's clock.
-type Written struct {
-	ID model.ExtentID
-	At time.Time
+// ArchiveListing is what one process of a store found in a full sweep.
+type ArchiveListing struct {
+	Store      model.NodeID
+	Run, Sweep uint64
+	// Sizes are those of the objects that segments use.
+	Sizes map[model.ExtentID]uint32
 }
 
 // OrphanFile is one of them.
 type OrphanFile struct {
 	ID   model.ExtentID
 	Size uint32
+	// History and Last are the rest of an object's name.
+	History uint64    `cbor:",omitempty"`
+	Last    model.Seq `cbor:",omitempty"`
 	// Problem is why it could not be read, which says nothing of its worth. A Damaged one fails its checksum.
 	Problem string `cbor:",omitempty"`
 	Damaged bool   `cbor:",omitempty"`
@@ -76,12 +79,10 @@ type TaskRequest struct {
 	// Archives is set if the store was given an archive, and Archive is its id if it can be used.
 	Archives bool
 	Archive  uint64
-	Stamp    uint64 `cbor:",omitempty"` // as it last read it there
+	Run      uint64 `cbor:",omitempty"` // names the store's process
 	// Problem is why the store's last try failed, and Lost is set if that was because no store has those events.
 	Problem string
 	Lost    model.SeqRange `cbor:",omitzero"`
-	// Unanswered is set while an upload that the store gave up on may still reach the bucket.
-	Unanswered bool `cbor:",omitempty"`
 }
 
 // Task has at most one of Write, Search, Upload and Sweep.
@@ -105,8 +106,8 @@ type Task struct {
 type Sweep struct {
 	Number  uint64
 	Through model.Seq
-	// Doubted are the retired segments, by ID and Last, of which an upload may still arrive. They get a plug.
-	Doubted []model.Segment `cbor:",omitempty"`
+	// Doubted are the retired segments, by name, of which an upload may still arrive. Plugged are those that a plug now stops.
+	Doubted, Plugged []model.Segment `cbor:",omitempty"`
 	// Unfinished is set if some must be looked at again.
 	Unfinished bool
 	// Kept says why garbage, or its old versions, could not be removed.
@@ -129,8 +130,9 @@ type Outcome struct {
 	// Uploaded is in the Archive, with the same bytes.
 	Uploaded *model.Segment
 	Archive  uint64
-	Level    uint64 `cbor:",omitempty"` // to which it has been raised since
-	Doubted  bool   `cbor:",omitempty"` // an earlier try at it may still arrive
+	Doubted  bool `cbor:",omitempty"` // an earlier try at it may still arrive
+	// Settled is an upload that has failed, and of which no try can still arrive.
+	Settled *model.Segment `cbor:",omitempty"`
 	// Gone is an upload with NoCopy that is nowhere.
 	Gone model.ExtentID `cbor:",omitempty"`
 	// Searched says of each segment whether it may hold events that the first Redactions cover.
@@ -187,4 +189,9 @@ type WindowStatus struct {
 	Erasing string
 	// Unerasable says what keeps it from ending.
 	Unerasable string `cbor:",omitempty"`
+	// Revocable is how many of the erased redactions an upload that may still arrive would undo.
+	Revocable uint64 `cbor:",omitempty"`
+	// Missing counts the segments that the archive lacks and that are not given up, and MissingEvents their events.
+	Missing       int   `cbor:",omitempty"`
+	MissingEvents int64 `cbor:",omitempty"`
 }

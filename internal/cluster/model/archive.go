@@ -13,12 +13,6 @@ type ArchiveAccess struct {
 	Lasting bool `cbor:",omitempty"`
 	// Pending is set until the node has had its first look.
 	Pending bool `cbor:",omitempty"`
-	// Stamp differs between a prefix and its copy, once a store has started on either. It outlasts a failed look, and is 0 before Version5.
-	Stamp uint64 `cbor:",omitempty"`
-	// Unstamped is why a store has not written its stamp yet. Until then it uploads nothing.
-	Unstamped string `cbor:",omitempty"`
-	// Rival is set while a store knows that another history of the cluster uses the archive.
-	Rival bool `cbor:",omitempty"`
 }
 
 // Fault says why a node that does not read the cluster's archive does not.
@@ -33,14 +27,10 @@ func (a ArchiveAccess) Fault() string {
 type ArchiveStatus struct {
 	// InUse is the id of the archive, once it has the only copy of a segment.
 	InUse uint64 `cbor:",omitempty"`
-	// Level is the highest to which an upload has raised it.
-	Level uint64 `cbor:",omitempty"`
 	// Readable is set while some node can read it.
 	Readable bool `cbor:",omitempty"`
-	// Split is set unless all nodes that are up are known to look at the same place. Nothing there is then changed, or called lost.
-	Split bool `cbor:",omitempty"`
-	// History is the seq of the last jump since Version5, or 1. It is 0 until the leader has looked.
-	History Seq `cbor:",omitempty"`
+	// Contested is set while the state records a Contest.
+	Contested bool `cbor:",omitempty"`
 	// Paused keeps all segments on the stores.
 	Paused  bool   `cbor:"Held,omitempty"`
 	Warning string `cbor:",omitempty"`
@@ -57,3 +47,23 @@ func (s ArchiveStatus) Judge(a ArchiveAccess) error {
 
 // ReadsWindow reports whether a node with these roles needs the archive.
 func (r Roles) ReadsWindow() bool { return r.Has(Store) || r.Has(Edge) }
+
+// Lease is what the archive says of the newest history that has used it.
+type Lease struct {
+	History History
+	// Contested is set by an earlier history that still runs.
+	Contested bool `cbor:",omitempty"`
+}
+
+// Contests reports whether the lease shows a history that it shares the archive with another.
+func (l Lease) Contests(own History) bool {
+	return l.History == own && l.Contested || l.History.After(own)
+}
+
+// Contest is why another relay may need the archive's objects. Nothing is deleted there until an operator adopts it.
+type Contest struct {
+	// Moved is set if this history began on a data folder that was moved or copied.
+	Moved bool `cbor:",omitempty"`
+	// Rival is the highest seq at which a contesting lease's history began, or 0.
+	Rival Seq `cbor:",omitempty"`
+}

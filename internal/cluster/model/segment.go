@@ -8,7 +8,9 @@ import (
 // Segment is the events above After, up to Last, rewritten into one immutable file.
 type Segment struct {
 	// ID names the extent that holds the file on the stores, and its object in the archive.
-	ID          ExtentID
+	ID ExtentID
+	// History is the id of the one that wrote it, and is in the object's name too. It needs Version6.
+	History     uint64 `cbor:",omitempty"`
 	After, Last Seq
 	// FirstTime and LastTime are log times.
 	FirstTime, LastTime time.Duration
@@ -19,6 +21,8 @@ type Segment struct {
 	// Redactions is how many redactions had been made when it was written. It holds nothing that they cover.
 	Redactions uint64 `cbor:",omitempty"`
 	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores
+	// Gone is set while the archive has lost it. It needs Version6.
+	Gone Absence `cbor:",omitempty"`
 	// SkipsLost is set if an operator has given up events of this very file.
 	SkipsLost bool `cbor:",omitempty"`
 	// FileLast is set if this is only a run of a file's events, and is the Last of the whole file.
@@ -29,11 +33,26 @@ type Segment struct {
 	Contents
 }
 
-// Upload is a store's task, from before it is handed out until it has succeeded at the first try.
+// Absence is how an archived segment has come to count as lost. It is 0 for one that does not.
+type Absence uint8
+
+const (
+	// Vanished is one that a store has listed, and has later found missing.
+	Vanished Absence = iota + 1
+	// Forgone is one that an operator has given up.
+	Forgone
+)
+
+// Name is all that names the segment's object.
+func (s *Segment) Name() Segment { return Segment{ID: s.ID, History: s.History, Last: s.Last} }
+
+// Upload is a store's task, from before it is handed out until each try has been answered, or can no longer take effect.
 type Upload struct {
 	File  ExtentID
 	Store NodeID
 	Again bool `cbor:",omitempty"` // no success accounts for every try
+	// History and Erased are set once the file is retired: its own, and the count of redactions that it cannot undo. They need Version6.
+	History, Erased uint64 `cbor:",omitempty"`
 }
 
 // Contents describes a segment's file.
@@ -57,6 +76,7 @@ func (r SeqRange) Includes(other SeqRange) bool {
 type LostError struct {
 	SeqRange
 	GivenUp bool // by an operator, so that a segment lists them as lost
+	Awaited bool // they are from before a restore, so a store that nothing names may have them
 	Damaged bool // each is in an extent, and fails its checksum in every copy
 }
 

@@ -32,15 +32,12 @@ func upload(t *testing.T, a *archive.Archive, s *model.Segment, file []byte) err
 type state struct {
 	inUse    uint64
 	archived []model.Segment
+	doubt    error
 }
 
 func (s *state) InUse() (uint64, bool) { return s.inUse, true }
 
-func (s *state) Level() uint64 { return 0 }
-
-func (s *state) Split() bool { return false }
-
-func (s *state) Absent(context.Context, *model.Segment) error { return io.EOF }
+func (s *state) Absent(context.Context, *model.Segment) error { return s.doubt }
 
 func (s *state) Witnesses(context.Context) ([]model.Segment, error) { return s.archived, nil }
 
@@ -50,7 +47,7 @@ func inUse(t *testing.T, server *fakebucket.Server) (*archive.Archive, *model.Se
 	id, err := a.Identify(t.Context(), true)
 	require.NoError(t, err)
 	require.NoError(t, upload(t, a, &segment, []byte("whole")))
-	a.State = &state{id, []model.Segment{segment}}
+	a.State = &state{inUse: id, archived: []model.Segment{segment}}
 	return a, &segment, id
 }
 
@@ -115,6 +112,44 @@ func TestABucketThatDeniesEverythingHasNotLostASegment(t *testing.T) {
 	require.NoError(t, a.Delete(t.Context(), segment))
 	_, err = a.Read(t.Context(), segment, 0, 5)
 	assert.ErrorIs(t, err, bucket.ErrNotFound)
+
+	a.State = &state{doubt: io.EOF}
+	_, err = a.Read(t.Context(), segment, 0, 5)
+	assert.ErrorIs(t, err, archive.ErrUnconfirmed)
+	assert.NotErrorIs(t, err, bucket.ErrNotFound)
+}
+
+func TestTwoHistoriesThatIssueTheSameIDKeepBothObjects(t *testing.T) {
+	a := open(t, fakebucket.Start(t), 1)
+	written := []model.Segment{{ID: 7, Last: 9, History: 0x5}, {ID: 7, Last: 9, History: 0xfe << 48}, {ID: 7, Last: 9}}
+	for i := range written {
+		written[i].Size = uint32(i + 1)
+		require.NoError(t, upload(t, a, &written[i], make([]byte, i+1)))
+	}
+	var listed []model.Segment
+	for object, err := range a.List(t.Context()) {
+		require.NoError(t, err)
+		listed = append(listed, object)
+	}
+	require.Equal(t, written, listed)
+}
+
+func TestAServerThatHidesAbsenceOrListsOnlyFoldersIsUsed(t *testing.T) {
+	server := fakebucket.Start(t)
+	for name, fault := range map[string]fakebucket.Fault{"403": server.DenyMissing(), "folders": fakebucket.ListOnlyFolders} {
+		server.SetFault(fault)
+		a, segment, id := inUse(t, server)
+		_, err := a.NewestHistory(t.Context())
+		require.NoError(t, err, name)
+		require.NoError(t, a.Bucket.Delete(t.Context(), "driftwood.json"))
+		again, err := a.Identify(t.Context(), true)
+		require.NoError(t, err, name)
+		require.Equal(t, id, again, name)
+		require.NoError(t, a.Delete(t.Context(), segment))
+		_, err = a.Read(t.Context(), segment, 0, 5)
+		require.ErrorIs(t, err, bucket.ErrNotFound, name)
+		require.NoError(t, a.Bucket.Delete(t.Context(), "driftwood.json"))
+	}
 }
 
 func TestAPrefixIsClaimedWithoutAConditionalWrite(t *testing.T) {

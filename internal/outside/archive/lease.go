@@ -1,12 +1,10 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -15,94 +13,52 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// Copies of a data folder need the same segments, and neither can tell which is the copy. So only a history that runs alone
-// may delete. Each store reads the lease often, and writes it whenever it names another history than its own. It then comes
-// to rest only if there is one. That needs no conditional write, which not all servers have, and no clock.
+// Copies of a data folder need the same segments, so only a history that is alone may delete. The lease names the newest.
+// A store writes its own history over an earlier one, and marks a later one as contested. Both then record the
+// contest in their states, where it stays until an operator ends it. That needs no conditional write and no clock.
 const (
 	leaseName    = "driftwood.lease"
 	lookInterval = 2 * time.Second
-	// restLooks that find no change give every other history the time to answer.
+	// restLooks that find the lease unmarked give an earlier history the time to mark it.
 	restLooks = 8
-	// rivalChanges without a rest are more than the stores of one history make when they take the lease.
-	rivalChanges = 6
-	// RivalTime is how long after its last sign another history counts as running.
-	RivalTime = time.Hour
 )
 
-// claim is what the lease says. The zero value stands for one that is missing or cannot be parsed.
-type claim struct {
-	History model.Seq `json:"history,string"`
-	// Asker is a node that wants to know whether that history runs.
-	Asker model.NodeID `json:"asker,string,omitempty"`
-	// Member answers an asker that belongs to this history, which then need ask no more.
-	Member model.NodeID `json:"member,string,omitempty"`
-	// Retaken tells the writer's fellow stores of the claim that it replaced, which they may not have seen.
-	Retaken bool   `json:"retaken,omitempty"`
-	Draw    uint64 `json:"draw,string"`
+// leaseFile has no ID before Version6.
+type leaseFile struct {
+	Seq       model.Seq `json:"history,string"`
+	ID        uint64    `json:"id,string,omitempty"`
+	Contested bool      `json:"contested,omitempty"`
 }
 
-func (a *Archive) readClaim(ctx context.Context) (c claim, err error) {
-	text, err := a.Bucket.Get(ctx, leaseName, 0, maxMarker)
-	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrShort) || err == nil && json.Unmarshal(text, &c) != nil {
-		return claim{}, nil
+// readLease gives the zero value for one that is missing or cannot be parsed.
+func (a *Archive) readLease(ctx context.Context) (model.Lease, error) {
+	var file leaseFile
+	text, err := a.get(ctx, leaseName, maxMarker)
+	if isAbsence(err) || err == nil && json.Unmarshal(text, &file) != nil {
+		return model.Lease{}, nil
 	}
-	return c, err
+	return model.Lease{History: model.History{Seq: file.Seq, ID: file.ID}, Contested: file.Contested}, err
 }
 
-func (a *Archive) writeClaim(ctx context.Context, c claim) error {
-	c.Draw = rand.Uint64()
-	text, _ := json.Marshal(c) // it has no field that can fail
-	return a.Bucket.Put(ctx, leaseName, text)
-}
-
-// tenure is what a store has seen of the lease.
-type tenure struct {
-	history         model.Seq
-	last            claim // that could be parsed
-	held            bool
-	rest, changes   int
-	looked, rivalAt time.Time
-}
-
-// see takes a look at the lease, and reports whether it must be written. A member's question is no sign of a rival.
-func (t *tenure) see(c claim, byMember bool, history model.Seq, now time.Time) (write bool) {
-	if history != t.history {
-		*t = tenure{history: history, rivalAt: t.rivalAt}
+func (a *Archive) writeLease(ctx context.Context, lease model.Lease) error {
+	text, _ := json.Marshal(leaseFile{lease.History.Seq, lease.History.ID, lease.Contested}) // it has no field that can fail
+	if err := a.Bucket.Put(ctx, leaseName, text); err != nil {
+		return fmt.Errorf("%w; if the bucket is full, raise its quota or delete some expired segments", err)
 	}
-	held := c.History == history && c.Asker == 0
-	changed := c != t.last && c.History != 0
-	if changed && !byMember && (!held || c.Retaken) {
-		if t.changes++; t.changes >= rivalChanges {
-			t.rivalAt = now
-		}
-	}
-	if t.rest++; changed || held != t.held {
-		t.last, t.rest = cmp.Or(c, t.last), 0
-	} else if t.rest >= restLooks {
-		t.changes = 0
-	}
-	t.held, t.looked = held, now
-	return !held
-}
-
-func (t *tenure) hasRival(now time.Time) bool { return now.Sub(t.rivalAt) < RivalTime }
-
-func (t *tenure) alone(now time.Time) bool {
-	fresh := now.Sub(t.looked) < lookInterval+watchTimeout
-	return fresh && !t.hasRival(now) && t.held && t.rest >= restLooks
+	return nil
 }
 
 // Lease says whether a store may delete in the archive. It is safe for concurrent use.
 type Lease struct {
-	// History is the seq of the cluster's last jump, with which each copy begins. It is 0 without a leader.
-	History func() model.Seq
-	// Met is given each history that the lease names, or is about to.
-	Met func(model.Seq)
-	// Away reports whether a node is a member that is down, or has been removed. One that has missed a jump, and reaches only the bucket, asks too.
-	Away func(model.NodeID) bool
+	// Own is the cluster's history, and whether its state records a contest. It is zero without a leader, and before Version6.
+	Own func() model.Lease
+	// Contests has the leader record a lease that contests its history, and reports whether this one does. Own may be out of date.
+	Contests func(context.Context, model.Lease) (bool, error)
 
-	mu sync.Mutex
-	tenure
+	mu       sync.Mutex
+	held     model.History // as the last look found it, unmarked
+	rest     int           // looks in a row that have
+	looked   time.Time
 	fault    error // why the last look failed
 	failures int   // looks in a row
 }
@@ -112,7 +68,7 @@ var ErrNoLease = errors.New("nothing is deleted from the bucket until the stores
 
 // Fault says why the lease cannot be read or written, if that keeps the store from deleting. The lease may be nil.
 func (l *Lease) Fault() error {
-	if l.allows() {
+	if l.Allows() {
 		return nil
 	}
 	l.mu.Lock()
@@ -123,59 +79,70 @@ func (l *Lease) Fault() error {
 	return l.fault
 }
 
-// allows reports whether the store holds the lease. Silence proves nothing without it, since a rival may be just as unable to write.
-// A node that keeps no lease looks for no rival.
-func (l *Lease) allows() bool { return l == nil || l.is((*tenure).alone) }
+// Allows reports whether the store may delete. A node that keeps no lease looks for no rival.
+func (l *Lease) Allows() bool { return l.heldFor(restLooks) }
 
-// HasRival reports whether another history has lately been seen to run. The lease may be nil.
-func (l *Lease) HasRival() bool { return l != nil && l.is((*tenure).hasRival) }
+// IsHeld reports whether the lease names this history, and nothing is known to contest that.
+func (l *Lease) IsHeld() bool { return l.heldFor(0) }
 
-func (l *Lease) is(test func(*tenure, time.Time) bool) bool {
+func (l *Lease) heldFor(looks int) bool {
+	if l == nil {
+		return true
+	}
+	own := l.Own()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return test(&l.tenure, time.Now())
+	return own == model.Lease{History: l.held} && l.held.ID != 0 && l.rest >= looks && time.Since(l.looked) < lookInterval+watchTimeout
+}
+
+// note takes a look's outcome. One that failed counts for nothing, so that an outage does not pass for a rival's silence.
+func (l *Lease) note(held model.History, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.fault, l.failures = err, l.failures+1; err != nil {
+		return
+	}
+	if l.failures, l.rest = 0, l.rest+1; held != l.held || held.ID == 0 {
+		l.rest = 0
+	}
+	l.held, l.looked = held, time.Now()
+}
+
+func (l *Lease) release() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.held, l.rest = model.History{}, 0
 }
 
 // KeepLease looks after the lease until ctx ends.
 func (a *Archive) KeepLease(ctx context.Context) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		pause = retryInterval
-		if history := a.Lease.History(); history != 0 && a.Access().ID != 0 {
-			err := a.lookAtLease(ctx, history)
-			a.Lease.mu.Lock()
-			if a.Lease.fault, a.Lease.failures = err, a.Lease.failures+1; err == nil {
-				a.Lease.failures = 0
-			}
-			a.Lease.mu.Unlock()
+		if own := a.Lease.Own().History; own.ID != 0 && a.Access().ID != 0 {
+			a.Lease.note(a.lookAtLease(ctx, own))
 			pause = lookInterval
 		}
 	}
 }
 
-func (a *Archive) lookAtLease(ctx context.Context, history model.Seq) error {
+// lookAtLease returns the own history if the lease names that and is not marked.
+func (a *Archive) lookAtLease(ctx context.Context, own model.History) (held model.History, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
-	c, err := a.readClaim(ctx)
-	if err != nil {
-		return err // it counts for nothing
+	found, err := a.readLease(ctx)
+	if err != nil || found == (model.Lease{History: own}) {
+		return own, err
 	}
-	byMember := c.Asker != 0 && a.Lease.Away(c.Asker)
-	a.Lease.mu.Lock()
-	write := a.Lease.see(c, byMember, history, time.Now())
-	a.Lease.mu.Unlock()
-	a.Lease.Met(max(c.History, history)) // first, or a restart could take its own claim for a later one
-	if !write {
-		return nil
+	a.Lease.release() // whatever fails from here on
+	if !found.Contests(own) {
+		if err = a.writeLease(ctx, model.Lease{History: own}); err != nil && found.History.Seq != 0 {
+			_ = a.Bucket.Delete(ctx, leaseName) // so the history that held it must write it again, or stop deleting too
+		}
+		return held, err
 	}
-	own := claim{History: history, Retaken: c.History != 0 && !byMember}
-	if byMember {
-		own.Member = c.Asker
+	contests, err := a.Lease.Contests(ctx, found)
+	if err != nil || !contests || found.Contested {
+		return held, err
 	}
-	if err = a.writeClaim(ctx, own); err == nil {
-		return nil
-	}
-	if c.History != 0 {
-		_ = a.Bucket.Delete(ctx, leaseName) // so the history that held it must write it again, or stop deleting too
-	}
-	return fmt.Errorf("%w; if the bucket is full, raise its quota or delete some expired segments", err)
+	return held, a.writeLease(ctx, model.Lease{History: found.History, Contested: true})
 }

@@ -11,14 +11,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
-
-const absentMember = 7
 
 // shelf is a bucket that takes a while to answer.
 type shelf struct {
@@ -49,16 +46,30 @@ func (s shelf) Delete(_ context.Context, name string) error { s.objects.Delete(n
 
 func newShelf() shelf { return shelf{objects: new(sync.Map), quota: new(atomic.Bool)} }
 
-func (s shelf) open(history model.Seq) *Archive {
-	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{History: func() model.Seq { return history }, Met: func(model.Seq) {},
-		Away: func(id model.NodeID) bool { return id <= absentMember }}}
+// cluster is what a history's state records.
+type cluster struct {
+	history   model.History
+	contested atomic.Bool
+}
+
+func (s shelf) open(c *cluster) *Archive {
+	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{
+		Own: func() model.Lease { return model.Lease{History: c.history, Contested: c.contested.Load()} },
+		Contests: func(_ context.Context, lease model.Lease) (bool, error) {
+			c.contested.CompareAndSwap(false, lease.Contests(c.history))
+			return lease.Contests(c.history), nil
+		},
+	}}
 	a.access.Store(&model.ArchiveAccess{ID: 1})
-	s.objects.Store(markerName, a.marker(1, 0))
+	s.objects.Store(markerName, a.marker(1))
 	return a
 }
 
+func isContested(a *Archive) bool { return a.Lease.Own().Contested }
+
 // run starts the stores of a history, each at another moment.
-func (s shelf) run(t *testing.T, history model.Seq, count int, random *rand.Rand) (stores []*Archive, stop func()) {
+func (s shelf) run(t *testing.T, first model.Seq, count int, random *rand.Rand) (stores []*Archive, stop func()) {
+	history := &cluster{history: model.History{ID: random.Uint64() | 1, Seq: first}}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	for range count {
@@ -92,15 +103,44 @@ func TestOnlyAHistoryThatRunsAloneDeletes(t *testing.T) {
 			time.Sleep(25 * time.Second)
 			require.Equal(t, count, model.Count(original, mayDelete), "a restart makes no rival")
 
-			copies, stop := s.run(t, 20, count, random)
+			copies, stop := s.run(t, model.Seq(10+10*(seed%2)), count, random) // two can even jump to the same seq
 			requireNoneDeletes(t, time.Minute, copies...)
+			require.Equal(t, 2*count, model.Count(append(copies, original...), isContested))
 			stop()
-			require.Equal(t, count, model.Count(original, func(a *Archive) bool { return a.Access().Rival }))
-			if seed == 0 {
-				requireNoneDeletes(t, RivalTime-time.Minute, original...)
-				time.Sleep(2 * time.Minute)
-				require.True(t, mayDelete(original[0]))
-			}
+			requireNoneDeletes(t, 2*time.Hour, original[0])
+
+			adopted, _ := s.run(t, 21, count, random)
+			requireNoneDeletes(t, time.Minute, adopted...) // the original still runs
+		})
+	}
+}
+
+func TestAHistoryThatFindsALaterOneDeletesNothingThoughThatIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, random := newShelf(), rand.New(rand.NewPCG(1, 0))
+		_, stop := s.run(t, 20, 1, random)
+		time.Sleep(time.Minute)
+		stop()
+		earlier, stop := s.run(t, 10, 3, random)
+		requireNoneDeletes(t, 2*time.Hour, earlier[0])
+		newest, err := earlier[0].NewestHistory(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 20, newest.Seq)
+		stop()
+		adopted, _ := s.run(t, 21, 3, random)
+		time.Sleep(25 * time.Second)
+		require.Equal(t, 3, model.Count(adopted, mayDelete))
+	})
+}
+
+func TestALeaseOfVersion5IsReadAndTakenOver(t *testing.T) {
+	for first, taken := range map[model.Seq]bool{19: false, 20: true, 21: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newShelf()
+			s.objects.Store(leaseName, []byte(`{"history":"20","asker":"3","retaken":true,"draw":"7"}`))
+			stores, _ := s.run(t, first, 1, rand.New(rand.NewPCG(1, 0)))
+			time.Sleep(25 * time.Second)
+			require.Equal(t, taken, mayDelete(stores[0]))
 		})
 	}
 }
@@ -124,50 +164,6 @@ func TestAHistoryThatCannotWriteTheLeaseDeletesNothing(t *testing.T) {
 	})
 }
 
-func TestAMemberThatMissedAJumpAndReachesOnlyTheBucketIsNoRival(t *testing.T) {
-	for asker, rivals := range map[model.NodeID]int{absentMember: 0, absentMember + 1: 3} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newShelf()
-			stores, _ := s.run(t, 20, 3, rand.New(rand.NewPCG(1, 0)))
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			for range s.open(0).AskLater(ctx, asker) {
-				if rivals > 0 {
-					require.Zero(t, model.Count(stores, mayDelete))
-				}
-			}
-			time.Sleep(25 * time.Second)
-			require.Equal(t, rivals, model.Count(stores, func(a *Archive) bool { return a.Access().Rival }))
-			require.Equal(t, len(stores)-rivals, model.Count(stores, mayDelete))
-		})
-	}
-}
-
-func TestMembersThatAreCutOffWaitWithoutStoppingExpiry(t *testing.T) {
-	for seed := range uint64(24) {
-		synctest.Test(t, func(t *testing.T) {
-			s, random := newShelf(), rand.New(rand.NewPCG(seed, 0))
-			stores, _ := s.run(t, 20, 1+int(seed%3), random)
-			time.Sleep(time.Second)
-			ctx, cancel := context.WithCancel(t.Context())
-			var askers sync.WaitGroup
-			defer askers.Wait()
-			defer cancel()
-			for i := range 1 + seed%4 {
-				askers.Go(func() {
-					for range s.open(0).AskLater(ctx, model.NodeID(1+i)) {
-						continue
-					}
-					assert.Error(t, ctx.Err(), "it must not start")
-				})
-				time.Sleep(time.Duration(random.IntN(2)*random.IntN(2000)) * time.Millisecond)
-			}
-			time.Sleep(time.Minute)
-			require.Equal(t, len(stores), model.Count(stores, mayDelete), "seed %d", seed)
-		})
-	}
-}
-
 func TestAFullBucketGetsRoomBackUntilAnotherHistoryStarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, random := newShelf(), rand.New(rand.NewPCG(1, 0))
@@ -184,39 +180,5 @@ func TestAFullBucketGetsRoomBackUntilAnotherHistoryStarts(t *testing.T) {
 			require.Error(t, original[0].Lease.Fault())
 			stop()
 		}
-	})
-}
-
-func TestOnlyALaterHistoryThatAnswersIsWaitedFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newShelf()
-		// Each of three nodes asks for a minute.
-		lastAnswers := func() (last [3]Answer, waiting [3]bool) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			var nodes sync.WaitGroup
-			for i := range last {
-				nodes.Go(func() {
-					for answer := range s.open(0).AskLater(ctx, model.NodeID(absentMember+1+i)) {
-						last[i] = answer
-					}
-					waiting[i] = ctx.Err() != nil
-				})
-			}
-			nodes.Wait()
-			return last, waiting
-		}
-		_, stop := s.run(t, 20, 1, rand.New(rand.NewPCG(1, 0)))
-		time.Sleep(time.Second)
-		require.Zero(t, s.open(0).HistoryAfter(t.Context(), 20))
-		require.EqualValues(t, 20, s.open(0).HistoryAfter(t.Context(), 10))
-
-		time.AfterFunc(20*time.Second, stop)
-		last, waiting := lastAnswers()
-		require.Equal(t, [3]Answer{Runs, Runs, Runs}, last)
-		require.Equal(t, [3]bool{true, true, true}, waiting, "it may only be restarting")
-
-		_, waiting = lastAnswers()
-		require.Zero(t, waiting, "a snapshot of the folder has been put back")
 	})
 }

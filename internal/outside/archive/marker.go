@@ -31,8 +31,6 @@ type marker struct {
 	Cluster string `json:"cluster"`
 	// ID tells this prefix from any other that the same cluster has been given. A copy of the objects keeps it.
 	ID uint64 `json:"id,string"`
-	// Level is an operator's word that this is the prefix to which uploads went, up to that level.
-	Level uint64 `json:"level,string,omitempty"`
 }
 
 // Access is the outcome of the last look at the prefix. The archive may be nil.
@@ -41,9 +39,7 @@ func (a *Archive) Access() model.ArchiveAccess {
 		return model.ArchiveAccess{}
 	}
 	if access := a.access.Load(); access != nil {
-		found := *access
-		found.Rival = a.Lease.HasRival()
-		return found
+		return *access
 	}
 	return model.ArchiveAccess{Problem: a.Bucket.String() + " has not answered yet", Lasting: true, Pending: true}
 }
@@ -52,13 +48,9 @@ func (a *Archive) Access() model.ArchiveAccess {
 type State interface {
 	// InUse is the archive's id once it has the only copy of a segment, and else 0. Without a leader it is not known.
 	InUse() (id uint64, known bool)
-	// Level is the highest to which an upload has raised the archive.
-	Level() uint64
-	// Split reports that the nodes are not known to look at the same place.
-	Split() bool
 	// Witnesses are some of those segments.
 	Witnesses(context.Context) ([]model.Segment, error)
-	// Absent is Archive.Absent on a store, whose keys may list.
+	// Absent returns nil if the leader counts a segment as missing from the archive for good.
 	Absent(context.Context, *model.Segment) error
 }
 
@@ -66,43 +58,31 @@ type State interface {
 func (a *Archive) Watch(ctx context.Context, writes bool) {
 	var worked time.Time
 	var inUse uint64
-	var own stamper
-	for _, known := a.State.InUse(); writes && !known; _, known = a.State.InUse() { // until then an old copy would pass
+	for _, known := a.State.InUse(); writes && !known; _, known = a.State.InUse() { // until then another prefix would pass
 		if !wait.Sleep(ctx, leaderPoll) {
 			return
 		}
 	}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = retryInterval {
 		before := inUse
-		if inUse, _ = a.State.InUse(); a.Access().ID != 0 && inUse == before && !a.State.Split() && time.Since(worked) < watchInterval {
+		if inUse, _ = a.State.InUse(); a.Access().ID != 0 && inUse == before && time.Since(worked) < watchInterval {
 			continue
 		}
-		found, err := a.look(ctx, writes, &own)
+		found, err := a.look(ctx, writes)
 		if err == nil {
 			worked = time.Now()
 		} else {
-			found = model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt, Stamp: a.Access().Stamp}
+			found = model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt}
 		}
 		a.access.Store(&found)
 	}
 }
 
-func (a *Archive) look(ctx context.Context, writes bool, own *stamper) (found model.ArchiveAccess, err error) {
+func (a *Archive) look(ctx context.Context, writes bool) (found model.ArchiveAccess, err error) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
-	if found.ID, err = a.Identify(ctx, writes); err != nil {
-		return found, err
-	}
-	if err := a.upToDate(ctx); err != nil {
-		return found, err
-	}
-	if writes {
-		if err := a.stamp(ctx, own); err != nil {
-			found.Unstamped = err.Error()
-		}
-	}
-	found.Stamp = a.readNumber(ctx, stampName)
-	return found, nil
+	found.ID, err = a.Identify(ctx, writes)
+	return found, err
 }
 
 // Identify returns the archive's id, and refuses another cluster's prefix. With writes it keeps the marker right.
@@ -130,31 +110,29 @@ func (a *Archive) recognize(ctx context.Context, marked, inUse uint64, writes bo
 		err = errors.New("the archived segments have just expired")
 	}
 	for i := 0; i < len(witnesses) && err == nil; i++ {
-		_, err = a.Bucket.Get(ctx, a.name(&witnesses[i]), 0, 1)
+		_, err = a.get(ctx, a.name(&witnesses[i]), 1)
 	}
 	switch absent := errors.Is(err, bucket.ErrNotFound); {
 	case absent && marked != 0:
 		return marked, nil
 	case absent:
-		return 0, fmt.Errorf("%s has neither %s nor the cluster's segments: correct --archive or, if they are lost for good, write that file with %s", a.Bucket, markerName, a.marker(inUse, a.State.Level()))
+		return 0, fmt.Errorf("%s has neither %s nor the cluster's segments: correct --archive or, if they are lost for good, write that file with %s", a.Bucket, markerName, a.marker(inUse))
 	case err != nil:
 		return 0, fmt.Errorf("%s%s is not the cluster's marker, and its segments cannot be looked for: %w", a.Bucket, markerName, err)
 	case writes:
-		_ = a.Bucket.Put(ctx, markerName, a.marker(inUse, 0)) // the next look tries again
+		_ = a.Bucket.Put(ctx, markerName, a.marker(inUse)) // the next look tries again
 	}
 	return inUse, nil
 }
 
 func (a *Archive) claim(ctx context.Context) (uint64, error) {
 	// Some servers deny an object that they have, and this one may be another cluster's.
-	for object, err := range a.Bucket.List(ctx, markerName) {
-		if err != nil {
-			return 0, err
-		} else if object.Name == markerName {
-			return a.readID(ctx)
-		}
+	if has, err := a.Bucket.Has(ctx, markerName); err != nil {
+		return 0, err
+	} else if has {
+		return a.readID(ctx)
 	}
-	if err := a.Bucket.Put(ctx, markerName, a.marker(rand.Uint64()|1, 0)); err != nil {
+	if err := a.Bucket.Put(ctx, markerName, a.marker(rand.Uint64()|1)); err != nil {
 		return 0, err
 	}
 	return a.readID(ctx)
@@ -162,8 +140,8 @@ func (a *Archive) claim(ctx context.Context) (uint64, error) {
 
 func (a *Archive) clusterName() string { return fmt.Sprintf("%016x", a.Cluster()) }
 
-func (a *Archive) marker(id, level uint64) []byte {
-	text, _ := json.Marshal(marker{Format: formatVersion, Cluster: a.clusterName(), ID: id, Level: level}) // it has no field that can fail
+func (a *Archive) marker(id uint64) []byte {
+	text, _ := json.Marshal(marker{Format: formatVersion, Cluster: a.clusterName(), ID: id}) // it has no field that can fail
 	return text
 }
 
@@ -173,7 +151,7 @@ func (a *Archive) readID(ctx context.Context) (uint64, error) {
 }
 
 func (a *Archive) readMarker(ctx context.Context) (found marker, err error) {
-	text, err := a.Bucket.Get(ctx, markerName, 0, maxMarker)
+	text, err := a.get(ctx, markerName, maxMarker)
 	if err != nil {
 		return marker{}, err
 	}

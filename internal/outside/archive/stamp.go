@@ -1,58 +1,50 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
-	"strings"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
-// A copy of the prefix has the same marker. So each store writes a new stamp when it
-// starts, and nodes that then read different stamps are not looking at the same place.
-const (
-	stampName = "driftwood.stamp"
-	noStamp   = 1
-)
-
-// conditionTries outlast a passing fault, and end for a server that refuses the condition.
-const conditionTries = 8
-
-// stamper is a store's own stamp.
-type stamper struct {
-	text    []byte
-	written bool
-	tries   int
+// Stamp is a random number that a store has written. A copy of the prefix has the same
+// marker, but not a stamp that was written since. So a node that finds it looks at the same place.
+type Stamp struct {
+	Store  model.NodeID
+	Number uint64
 }
 
-// stamp writes it once. It then tries to create it again, which shows whether the server has conditional writes.
-func (a *Archive) stamp(ctx context.Context, own *stamper) error {
-	if !own.written {
-		own.text = fmt.Appendln(nil, rand.Int64())
-		if err := a.Bucket.Put(ctx, stampName, own.text); err != nil {
-			return err
-		}
-		own.written, own.tries = true, conditionTries
-	}
-	if own.tries > 0 {
-		_, err := a.Bucket.Create(ctx, stampName, own.text)
-		a.conditional.Store(errors.Is(err, bucket.ErrExists))
-		if own.tries--; err == nil || a.conditional.Load() {
-			own.tries = 0
+func (a *Archive) stampName(s Stamp) string { return fmt.Sprint(a.folder(), ".stamp-", s.Store) }
+
+func (s Stamp) text() []byte { return fmt.Appendln(nil, s.Number) }
+
+// Stamp writes a new one if this process has none yet, or with renew.
+func (a *Archive) Stamp(ctx context.Context, self model.NodeID, renew bool) (Stamp, error) {
+	s := Stamp{self, a.stamp.Load()}
+	if s.Number != 0 && !renew {
+		if has, err := a.HasStamp(ctx, s); has || err != nil {
+			return s, err
 		}
 	}
-	return nil
+	s.Number = rand.Uint64() | 1
+	err := a.Bucket.Put(ctx, a.stampName(s), s.text())
+	if err == nil {
+		a.stamp.Store(s.Number)
+	}
+	return s, err
 }
 
-// readNumber gives noStamp for any failure, since keys that may only get cannot tell a missing object from a fault.
-func (a *Archive) readNumber(ctx context.Context, name string) uint64 {
-	text, _ := a.Bucket.Get(ctx, name, 0, maxMarker)
-	number, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 63)
-	if err != nil {
-		return noStamp
+// HasStamp fails if it cannot find out.
+func (a *Archive) HasStamp(ctx context.Context, s Stamp) (bool, error) {
+	text, err := a.get(ctx, a.stampName(s), maxMarker)
+	if err != nil && !isAbsence(err) && !errors.Is(err, bucket.ErrDenied) {
+		return false, err
+	} else if bytes.Equal(text, s.text()) {
+		return true, nil
 	}
-	return max(number, noStamp)
+	return false, a.Answers(ctx)
 }

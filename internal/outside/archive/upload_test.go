@@ -1,33 +1,22 @@
 package archive_test
 
 import (
-	"context"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/test/fakebucket"
 )
 
-// watched returns a store's archive, once it knows whether the server has conditional writes.
-func watched(t *testing.T, server *fakebucket.Server) *archive.Archive {
-	a := open(t, server, 1)
-	ctx, cancel := context.WithCancel(t.Context())
-	t.Cleanup(cancel)
-	go a.Watch(ctx, true)
-	require.Eventually(t, func() bool { return a.Access().ID != 0 }, time.Minute, time.Millisecond)
-	return a
-}
-
 func TestAConditionalUploadEndsWithTheRightBytesWhateverWasThere(t *testing.T) {
 	server, whole := fakebucket.Start(t), []byte("whole")
-	a := watched(t, server)
+	a := open(t, server, 1)
+	_, err := a.Identify(t.Context(), true)
+	require.NoError(t, err)
 	var refused atomic.Bool
 	for i, c := range []struct {
 		name    string
@@ -37,7 +26,7 @@ func TestAConditionalUploadEndsWithTheRightBytesWhateverWasThere(t *testing.T) {
 		{"nothing", func(*model.Segment) error { return nil }, false},
 		{"the same", func(s *model.Segment) error { return upload(t, a, s, whole) }, true},
 		{"other bytes", func(s *model.Segment) error { return upload(t, a, s, []byte("whale")) }, true},
-		{"a plug", func(s *model.Segment) error { return a.Plug(t.Context(), s) }, true},
+		{"a plug", func(s *model.Segment) error { _, err := a.Plug(t.Context(), s); return err }, true},
 		{"a server that refuses once", func(*model.Segment) error {
 			server.SetFault(fakebucket.RefuseIf(http.StatusInternalServerError, "InternalError", func(r *http.Request) bool {
 				return strings.HasSuffix(r.URL.Path, ".segment") && !refused.Swap(true)

@@ -17,6 +17,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -62,9 +63,8 @@ type Bucket struct {
 
 // Object is one entry of a listing. Its name is without the prefix.
 type Object struct {
-	Name     string
-	Size     int64
-	Modified time.Time
+	Name string
+	Size int64
 }
 
 // Open prepares a client for s3://BUCKET/PREFIX. It sends no request.
@@ -223,20 +223,35 @@ func (b *Bucket) delete(ctx context.Context, name string, version *string) (hidd
 	return err == nil && aws.ToBool(answer.DeleteMarker), b.failure("deleting", name, err)
 }
 
-// List yields the objects whose names begin with start, in order, page after page. An error ends it.
-func (b *Bucket) List(ctx context.Context, start string) iter.Seq2[Object, error] {
+// List yields the objects under a folder, page after page. That is "" or ends in a slash, since some servers list nothing else. An error ends it.
+func (b *Bucket) List(ctx context.Context, folder string) iter.Seq2[Object, error] {
+	return b.list(ctx, folder, nil)
+}
+
+// Has asks a listing whether there is an object. Some servers deny one that they have, and some refuse to say that one is missing.
+func (b *Bucket) Has(ctx context.Context, name string) (bool, error) {
+	folder, _ := path.Split(name)
+	for object, err := range b.list(ctx, folder, aws.String("/")) {
+		if err != nil || object.Name == name {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (b *Bucket) list(ctx context.Context, folder string, delimiter *string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + start)})
+		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + folder), Delimiter: delimiter})
 		for pages.HasMorePages() {
 			pageCtx, cancel := withDeadline(ctx, 0)
 			page, err := pages.NextPage(pageCtx)
 			cancel()
 			if err != nil {
-				yield(Object{}, b.failure("listing", start, err))
+				yield(Object{}, b.failure("listing", folder, err))
 				return
 			}
 			for _, o := range page.Contents {
-				if !yield(Object{Name: strings.TrimPrefix(aws.ToString(o.Key), b.prefix), Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)}, nil) {
+				if !yield(Object{Name: strings.TrimPrefix(aws.ToString(o.Key), b.prefix), Size: aws.ToInt64(o.Size)}, nil) {
 					return
 				}
 			}

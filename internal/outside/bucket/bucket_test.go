@@ -48,6 +48,12 @@ func checkContract(t *testing.T, endpoint string) {
 		assert.Equal(t, want, string(data))
 	}
 
+	for name, want := range map[string]bool{"owner": true, "own": false, "segments/0": false} {
+		has, err := b.Has(ctx, name)
+		require.NoError(t, err)
+		assert.Equal(t, want, has, name)
+	}
+
 	var names []string
 	var writers errgroup.Group
 	writers.SetLimit(8)

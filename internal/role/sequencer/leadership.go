@@ -42,6 +42,7 @@ type leadership struct {
 	unstored      atomic.Pointer[[]model.NodeID]
 	lookupProblem atomic.Pointer[string]
 	recentStatus  recentStatus
+	keptRuling    atomic.Pointer[model.RulingStamp] // the last that a store has; nil until one has asked
 	archive       atomic.Pointer[model.ArchiveStatus]
 	pressure      pressure
 	traffic       atomic.Pointer[recentTraffic]
@@ -177,6 +178,9 @@ func (o *leadership) commit(ctx context.Context, c *state.Command) (*state.Resul
 	}
 	if c.RemoveNode != nil {
 		defer o.contacts.Forget(c.RemoveNode.ID)
+	}
+	if len(c.Ruled()) > 0 {
+		defer o.awaitRulingsKept(ctx)
 	}
 	return o.propose(c).wait(ctx)
 }

@@ -35,7 +35,11 @@ func (o *leadership) resumeSeq(vouched bool) error {
 		o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", jump.FirstSeq, "disks_may_be_old", !vouched)
 	}
 	o.term.Settle()
-	return o.nameHistory()
+	restored, passedOver := summary.Head == summary.RestoredHead && summary.Head > 0, least > summary.History.Seq+1 && least > o.FirstSeq
+	if err := o.nameHistory(); err != nil || vouched || !restored && !passedOver {
+		return err
+	}
+	return o.recoverRulings()
 }
 
 // leastSeq returns the least that the next seq may be, once the time has passed that.

@@ -3,11 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/extent"
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/store/disk"
 )
@@ -81,7 +79,7 @@ func (s *Store) writeRecords(pipe *appendPipe, marks chan<- mark) error {
 			return err
 		}
 		if file == nil || file.Extent() != request.At.Extent {
-			if s.dropped(request.At.Extent) {
+			if s.placed.dropped(request.At.Extent) {
 				return fmt.Errorf("extent %d was dropped", request.At.Extent)
 			}
 			finish()
@@ -96,12 +94,6 @@ func (s *Store) writeRecords(pipe *appendPipe, marks chan<- mark) error {
 		s.metrics.appended.Add(float64(request.At.Length))
 		marks <- mark{file: file, end: request.At.End()}
 	}
-}
-
-// dropped keeps a writer that wakes from a pause from storing what may have been erased since.
-func (s *Store) dropped(id model.ExtentID) bool {
-	plan := s.published.Load()
-	return plan != nil && id < plan.Issued && !slices.ContainsFunc(plan.Extents, func(e model.Extent) bool { return e.ID == id })
 }
 
 func (s *Store) syncRecords(pipe *appendPipe, marks <-chan mark) error {

@@ -11,7 +11,7 @@ import (
 func (s *Store) WhyFull() error {
 	switch usage := s.disk.Usage(); {
 	case usage.Lacks == 0 && usage.Outgrown:
-		return errors.New("the disk is full, and too small to rewrite a batch of events that it has: add room or raise --max-disk, or wait for that to expire")
+		return errors.New("the disk is full until a batch of events is rewritten, and may be too small for that: add room or raise --max-disk")
 	case usage.Lacks == 0:
 		return errors.New("the disk is full: add room or stores, or wait for old events to expire")
 	case usage.Limited:

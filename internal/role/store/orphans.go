@@ -41,7 +41,7 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 	if len(released) == 0 && !s.offered {
 		return nil
 	}
-	known, copies, usage := s.orphans, s.disk.Copies(), s.disk.Usage()
+	known, copies, usage := s.orphans, s.disk.CopiesOf(slices.Values(released)), s.disk.Usage()
 	s.orphans, s.offered = orphans{}, true
 	offer := &control.Orphans{Store: s.Self, Short: max(model.Workspace(usage.DiskTotal)-usage.Room, 0)}
 	for _, id := range released {
@@ -68,11 +68,10 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 		return nil
 	}
 	var kept int64
-	judgesAll := s.Control.View().Reached(model.Version5) // an older leader sees only the runs
 	for _, file := range offer.Files {
 		if _, found := slices.BinarySearch(*keep, file.ID); found {
 			kept += int64(file.Size)
-		} else if judgesAll || file.Problem == "" {
+		} else {
 			deletable = append(deletable, file.ID)
 		}
 	}
@@ -82,13 +81,15 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 }
 
 func (s *Store) describe(id model.ExtentID, ours disk.Copy) ([]model.Segment, error) {
-	return segment.Runs(id, model.PagedSize(ours.Size), func(span segment.Span) ([]byte, error) {
-		return extent.ReadPages(span.Offset, span.Length, func(offset, limit uint32) ([]byte, error) {
-			if offset >= ours.Size {
-				return nil, segment.ErrCorrupt
-			}
-			return s.disk.Read(id, offset, limit, disk.Once)
-		})
+	return segment.Runs(id, model.PagedSize(ours.Size), func(span segment.Span) ([]byte, error) { return s.readPages(id, ours.Size, span) })
+}
+
+func (s *Store) readPages(id model.ExtentID, size uint32, span segment.Span) ([]byte, error) {
+	return extent.ReadPages(span.Offset, span.Length, func(offset, limit uint32) ([]byte, error) {
+		if offset >= size {
+			return nil, segment.ErrCorrupt
+		}
+		return s.disk.Read(id, offset, limit, disk.Once)
 	})
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,30 +13,37 @@ import (
 
 const (
 	minPlanInterval = 500 * time.Millisecond
-	// planTimePerExtent keeps the work of reviewing level as a store fills.
+	// planTimePerExtent keeps the work of a recount level as a store fills, and that of a report while much is unsettled.
 	planTimePerExtent = time.Second / 5000
 )
 
 func (s *Store) followPlans(ctx context.Context) {
-	for {
-		if err := s.FollowPlan(ctx); err != nil && ctx.Err() == nil {
-			s.Log.Warn("the store got no plan", "error", err)
+	for recounted := (time.Time{}); ; {
+		recount := time.Since(recounted) >= time.Duration(len(s.placed.extents))*planTimePerExtent
+		if recount {
+			recounted = time.Now()
 		}
-		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(s.plan.Extents)+len(s.plan.Keep))*planTimePerExtent)) {
+		if err := s.FollowPlan(ctx, recount); err != nil && ctx.Err() == nil {
+			s.Log.Warn("the store cannot follow its plan", "error", err)
+		}
+		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(s.placed.unsettled))*planTimePerExtent)) {
 			return
 		}
 	}
 }
 
 // FollowPlan reports to the sequencer once. It deletes what the answer releases, and queues what is to be mended.
-func (s *Store) FollowPlan(ctx context.Context) error {
-	s.noteArrivals(s.disk.Recount())
-	before := Review(s.Self, s.plan, s.disk.Copies())
+// It looks only at what has changed, unless it is to recount the files, which finds what other programs have done to them.
+func (s *Store) FollowPlan(ctx context.Context, recount bool) error {
+	if recount {
+		s.noteArrivals(s.disk.Recount())
+		s.placed.unsettle(slices.Collect(maps.Keys(s.placed.extents)))
+	}
+	plan, copies := s.placed.part(s.disk)
+	before := Review(s.Self, plan, copies)
 	report := before.Report
 	report.Salvaged, report.Tight = s.salvages.report(before.Mend), s.Usage().Tight
-	if s.Control.View().Reached(model.Version3) { // an older leader would send only what has changed
-		report.Has = s.plan.Tag
-	}
+	report.Has, report.TakesChanges = plan.Tag, true
 	next, err := control.CallOrGiveUp(ctx, s.Control, control.PlanStore, &report)
 	if err != nil {
 		return err
@@ -44,16 +52,20 @@ func (s *Store) FollowPlan(ctx context.Context) error {
 		s.metrics.lost.Add(float64(len(report.Lost)))
 		s.Log.Warn("copies are missing or damaged, and will be fetched again", "count", len(report.Lost), "first", report.Lost[0])
 	}
-	s.plan = next
-	s.published.Store(next)
-	copies := s.disk.Copies()
-	findings := Review(s.Self, s.plan, copies)
-	s.losses.review(s.Self, s.plan, copies, time.Now())
+	s.placed.apply(next)
+	plan, copies = s.placed.part(s.disk)
+	findings := Review(s.Self, plan, copies)
+	s.placed.settle(&findings, copies)
+	s.losses.review(s.Self, plan, copies, time.Now())
+	if recount || !next.Changes {
+		s.whole = findings.Scrub
+	}
+	findings.Scrub = s.whole
 	s.workQueue.set(findings)
-	keep := slices.Concat(s.plan.Keep, s.surplus.hold(s.plan.Surplus))
+	keep := slices.Concat(plan.Keep, s.surplus.hold(plan.Surplus))
 	slices.Sort(keep)
 	s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, keep)))
-	return nil
+	return s.eraseUnknown(ctx)
 }
 
 func (s *Store) remove(ctx context.Context, released []model.ExtentID) {

@@ -24,6 +24,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/store/disk"
+	"driftwood.example/driftwood/internal/role/store/unknown"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -39,6 +40,7 @@ type Config struct {
 	Control   *control.Client
 	MaxBytes  int64         // 0 for the whole disk
 	FailAfter time.Duration // how long the disk must fail for Failing; 0 for the default
+	Redactors unknown.Redactors
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer // may be nil
 	FS        vfs.FS                // nil for the real one
@@ -52,8 +54,8 @@ type Store struct {
 	peers                     Peers
 	historyTurns, upkeepTurns *semaphore.Weighted
 	workQueue                 *workQueue
-	plan                      *control.StorePlan                // used only by FollowPlan, as are the orphans
-	published                 atomic.Pointer[control.StorePlan] // the same, for the others
+	placed                    placed
+	whole                     []model.Extent // as of the last recount; used only by FollowPlan, as are the orphans
 	orphans                   orphans
 	arriving                  map[model.ExtentID]int // for how many more plans a file may still be being put back
 	offered                   bool                   // the leader may have a list of them
@@ -90,7 +92,6 @@ func New(d *disk.Disk, peers Peers, config Config) *Store {
 		disk:         d,
 		recent:       newRecent(),
 		peers:        peers,
-		plan:         &control.StorePlan{},
 		historyTurns: semaphore.NewWeighted(bulkReads),
 		upkeepTurns:  semaphore.NewWeighted(bulkReads),
 		workQueue:    newWorkQueue(),

@@ -44,10 +44,6 @@ type archiveState struct{ *world }
 
 func (w archiveState) InUse() (uint64, bool) { return 0, true }
 
-func (w archiveState) Level() uint64 { return 0 }
-
-func (w archiveState) Split() bool { return false }
-
 func (w archiveState) Absent(context.Context, *model.Segment) error { return errRefused }
 
 func (w archiveState) Witnesses(context.Context) ([]model.Segment, error) { return nil, nil }
@@ -57,7 +53,7 @@ func (b *memoryBucket) refuses() bool { return b.refusing && b.world.faulty }
 func (client) String() string { return "s3://memory/" }
 
 func (c client) Put(_ context.Context, name string, data []byte) error {
-	if !strings.HasSuffix(name, ".segment") { // the marker
+	if !strings.HasSuffix(name, ".segment") { // the marker or the probe
 		c.objects[name] = data
 		return nil
 	}
@@ -73,6 +69,8 @@ func (c client) Put(_ context.Context, name string, data []byte) error {
 }
 
 func (client) Create(context.Context, string, []byte) (bool, error) { return false, errRefused }
+
+func (c client) Has(_ context.Context, name string) (bool, error) { return c.objects[name] != nil, nil }
 
 func (client) Unanswered() bool { return false }
 

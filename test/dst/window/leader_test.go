@@ -38,6 +38,7 @@ func newLeader(w *world) *leader {
 	l.open()
 	w.t.Cleanup(func() { require.NoError(w.t, l.Close()) })
 	l.apply(state.Command{Upgrade: model.NewestVersion})
+	l.apply(state.Command{History: &model.History{ID: 7, Seq: 1}})
 	for i := range writers {
 		l.apply(state.Command{SetNodes: []model.Node{{ID: ingestNode(i), Roles: model.Ingest}}})
 		l.apply(state.Command{Crawl: &control.Crawl{Names: []string{hostName(i)}, ByOperator: true}})

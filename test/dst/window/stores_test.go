@@ -197,8 +197,8 @@ func (s *store) followPlan() {
 	ctx, process := s.world.t.Context(), s.Store
 	s.doing = "copying"
 	defer func() { s.doing = "" }()
-	_ = process.FollowPlan(ctx)   // it fails once the store has been removed
-	_ = process.CheckSurplus(ctx) // a copy that fails is kept
+	_ = process.FollowPlan(ctx, s.world.leader.Applied()%8 == 0) // it fails once the store has been removed
+	_ = process.CheckSurplus(ctx)                                // a copy that fails is kept
 	for idle := (<-chan struct{})(nil); idle == nil; {
 		idle, _ = process.MendNext(ctx, s.world.leader.now()) // the next plan finds it again
 	}

@@ -270,7 +270,7 @@ func (w *world) unfinished() string {
 		return fmt.Sprintf("%d of %d redactions are erased", bounds.Redactions.Erased, bounds.Redactions.Made)
 	case files != wanted:
 		return fmt.Sprintf("the stores have %d files, and not %d", files, wanted)
-	case w.bucket != nil && len(w.bucket.objects) != 3+len(segments): // with the marker and the two levels
+	case w.bucket != nil && len(w.bucket.objects) != 2+len(segments): // with the marker and the probe
 		return fmt.Sprintf("the bucket has %d objects for %d segments", len(w.bucket.objects), len(segments))
 	}
 	return ""

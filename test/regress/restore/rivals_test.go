@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -22,21 +21,26 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
-const rivalWarning = "another relay writes"
+const rivalWarning, movedWarning = "another relay has used", "was moved or copied"
 
 // snapshot returns a node with a copy of a running one's folder. Its start cannot be told from one after a crash.
 func (w *world) snapshot(original *harness.Node) *harness.Node {
 	twin := harness.NewNode(w.t, w.directory.URL)
-	require.Eventually(w.t, func() bool { // an earlier copy would wait for the original
+	require.Eventually(w.t, func() bool {
 		record, _ := os.ReadFile(filepath.Join(original.Data, "node.json"))
-		return bytes.Contains(record, []byte(`"jumped"`))
+		return bytes.Contains(record, []byte(`"place"`))
 	}, harness.Patience, 50*time.Millisecond)
 	defer original.Pause()()
 	twin.Data, twin.Env = w.copyOf(original.Data), slices.Clone(original.Env)
 	return twin
+}
+
+// adopt ends a contest, once the node's rival has stopped.
+func (w *world) adopt(n *harness.Node) {
+	w.awaitHealth(n, http.StatusOK, "adopt-archive")
+	n.Do(w.t, "cluster", "adopt-archive", "--yes")
 }
 
 func TestACopyOfAFolderDeletesNothingOfAnIdleOriginals(t *testing.T) {
@@ -50,16 +54,18 @@ func TestACopyOfAFolderDeletesNothingOfAnIdleOriginals(t *testing.T) {
 	needed, twin := w.objects(server), w.snapshot(original)
 	w.start(twin)
 	harness.AwaitHealth(t, twin)
+	w.awaitHealth(original, http.StatusOK, rivalWarning)
+	w.awaitHealth(twin, http.StatusOK, rivalWarning)
+	twin.Do(t, "cluster", "adopt-archive", "--yes") // by mistake
 	_, err := twin.Try(t, "accounts", "redact", w.account.DID, "--yes")
 	require.Subset(t, w.objects(server), needed)
 	require.ErrorContains(t, err, rivalWarning)
-	w.awaitHealth(original, http.StatusOK, rivalWarning)
 
 	twin.Kill()
-	w.awaitHistoryIn(server, 1) // the original takes the lease back
-	w.restart()
+	w.adopt(original)
 	w.requireGoesOn(saved)
 	original.Do(t, "accounts", "redact", w.account.DID, "--yes")
+	w.restart()
 }
 
 func TestACopysRedactionChangesNoEventOfTheOriginals(t *testing.T) {
@@ -78,7 +84,6 @@ func TestACopysRedactionChangesNoEventOfTheOriginals(t *testing.T) {
 			twin.Env = append(twin.Env, quickRewrite)
 			w.stop(original)
 			own := len(w.objects(server))
-			server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool { return r.Method == http.MethodDelete })) // as the lease would
 			w.start(twin)
 			harness.AwaitHealth(t, twin)
 			twin.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
@@ -92,7 +97,7 @@ func TestACopysRedactionChangesNoEventOfTheOriginals(t *testing.T) {
 	}
 }
 
-func TestAnErasureThatACopyHeldUpReachesItsObjectsAfterARestart(t *testing.T) {
+func TestAnErasureThatACopyHeldUpReachesItsObjectsOnceThePrefixIsAdopted(t *testing.T) {
 	t.Parallel()
 	server := fakebucket.Start(t)
 	w := newWorld(t, 1, archiveEnv(server)...).found()
@@ -109,8 +114,7 @@ func TestAnErasureThatACopyHeldUpReachesItsObjectsAfterARestart(t *testing.T) {
 	_, err := original.Try(t, "accounts", "redact", w.account.DID, "--yes")
 	require.ErrorContains(t, err, rivalWarning)
 
-	w.awaitHistoryIn(server, 1) // the original takes the lease back
-	w.restart()
+	w.adopt(original)
 	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	for _, object := range w.objects(server) {
 		require.NotContains(t, before, object)
@@ -141,7 +145,7 @@ func TestAnOlderCopyThatIsToldToGoOnDeletesNothingOfABusyOriginals(t *testing.T)
 	w.startAfterACopy(twin)
 	_, err := twin.Try(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes")
 	require.Subset(t, w.objects(server), needed)
-	require.ErrorContains(t, err, rivalWarning)
+	require.ErrorContains(t, err, "adopt-archive")
 }
 
 func TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed(t *testing.T) {
@@ -176,7 +180,6 @@ func TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed(t *testing.T) {
 	})
 }
 
-// The copy cannot be told from a relay that has been moved.
 func TestACopyOfAFolderDeletesNothingOfAStoppedOriginals(t *testing.T) {
 	t.Parallel()
 	server := fakebucket.Start(t)
@@ -188,10 +191,11 @@ func TestACopyOfAFolderDeletesNothingOfAStoppedOriginals(t *testing.T) {
 	w.stop(original)
 	w.start(twin)
 	harness.AwaitHealth(t, twin)
-	said, _ := twin.Try(t, "accounts", "redact", w.account.DID, "--yes") // it would be right to fail
-	var broken error
-	if !slices.Contains(w.objects(server), needed) {
-		broken = fmt.Errorf("the copy has deleted %s, and said: %s", needed, said)
-	}
-	testkit.OpenBug(t, "K3", broken)
+	_, err := twin.Try(t, "accounts", "redact", w.account.DID, "--yes")
+	require.ErrorContains(t, err, movedWarning)
+	require.Contains(t, w.objects(server), needed)
+
+	w.adopt(twin) // it was a move
+	w.awaitStatus(twin, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	require.NotContains(t, w.objects(server), needed)
 }

@@ -4,7 +4,6 @@ package stores
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,7 +24,6 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // editObject changes the first object whose key ends with a suffix.
@@ -181,22 +179,19 @@ var gatewayTimeout = fakebucket.Refuse(http.StatusGatewayTimeout, "GatewayTimeou
 
 func hang(_ http.ResponseWriter, r *http.Request) bool { <-r.Context().Done(); return true }
 
-// erase calls meanwhile once the erasure has done all else, and is well into its minute's wait for an upload.
-func (w *world) erase(meanwhile func()) {
-	w.first.Do(w.T, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
-	w.awaitErasure(meanwhile)
-}
+// erase returns once the relay says that the author's events are erased.
+func (w *world) erase() { w.first.Do(w.T, "accounts", "redact", w.author.DID, "--yes") }
 
-func (w *world) awaitErasure(meanwhile func()) {
-	since := time.Now()
-	w.await(func(c wire.Cluster) bool {
-		if !strings.Contains(c.Window.Erasing, "upload") {
-			since = time.Now()
-		}
-		return c.Window.Erased == 1 || time.Since(since) > 25*time.Second
-	})
-	meanwhile()
-	w.await(func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+// requireOutstanding redacts beside an upload that nothing can stop.
+func (w *world) requireOutstanding(server *fakebucket.Server, secret []byte, apply func()) {
+	_, err := w.first.Try(w.T, "accounts", "redact", w.author.DID, "--yes")
+	require.ErrorContains(w, err, "got no answer")
+	require.False(w, server.Holds(w, secret))
+	apply()
+	require.Zero(w, w.status().Window.Erased)
+	_, err = w.first.Try(w.T, "accounts", "redact", atptest.NewAccount("nobody").DID, "--yes") // it ends with a sweep
+	require.ErrorContains(w, err, "got no answer")
+	require.False(w, server.Holds(w, secret))
 }
 
 func (w *world) crash(n *harness.Node) {
@@ -205,23 +200,21 @@ func (w *world) crash(n *harness.Node) {
 	harness.AwaitHealth(w.T, n)
 }
 
-func TestAnErasureWaitsForAnUploadThatGotNoAnswer(t *testing.T) {
+func TestAnErasureNamesAnUploadThatGotNoAnswerAndCannotBeStopped(t *testing.T) {
 	w := newWorld(t)
 	server := w.withoutConditions()
 	w.add()
 	secret, apply := w.lateUpload(server, gatewayTimeout)
-	w.erase(apply)
-	require.False(t, server.Holds(t, secret))
+	w.requireOutstanding(server, secret, apply)
 }
 
-func TestAnErasureWaitsForTheUploadOfAKilledStore(t *testing.T) {
+func TestAnErasureNamesTheUploadOfAKilledStoreThatCannotBeStopped(t *testing.T) {
 	w := newWorld(t)
 	server := w.withoutConditions()
 	n := w.add()
 	secret, apply := w.lateUpload(server, hang)
 	w.crash(n)
-	w.erase(apply)
-	require.False(t, server.Holds(t, secret))
+	w.requireOutstanding(server, secret, apply)
 }
 
 func TestAnUploadThatArrivesAfterTheErasureIsRefused(t *testing.T) {
@@ -231,7 +224,7 @@ func TestAnUploadThatArrivesAfterTheErasureIsRefused(t *testing.T) {
 	n := w.add()
 	secret, apply := w.lateUpload(server, hang)
 	w.crash(n)
-	w.erase(func() {})
+	w.erase()
 	n.Do(t, "accounts", "redact", atptest.NewAccount("nobody").DID, "--yes") // a later sweep must not open the way again
 	apply()
 	require.False(t, server.Holds(t, secret))
@@ -270,7 +263,7 @@ func removeInUpload(w *world, redactsFirst bool) {
 	if !redactsFirst {
 		redact()
 	}
-	w.awaitErasure(func() {})
+	w.await(func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 
 	resume := head.Pause() // so that the store has time for its next tries before it hears of its removal
 	wake()
@@ -282,18 +275,19 @@ func removeInUpload(w *world, redactsFirst bool) {
 	require.False(t, server.Holds(t, secret), "its first try has arrived")
 }
 
-func TestWithoutConditionsAnUploadThatIsOverAMinuteLateOutlivesTheErasure(t *testing.T) {
+func TestUploadsThatWereRefusedLeaveNoDoubt(t *testing.T) {
 	w := newWorld(t)
 	server := w.withoutConditions()
 	w.add()
-	secret, apply := w.lateUpload(server, gatewayTimeout)
-	w.erase(func() {})
-	apply()
-	var broken error
-	if server.Holds(t, secret) {
-		broken = errors.New("the bucket has the record after it was said to be erased")
-	}
-	testkit.OpenBug(t, "W10", broken)
+	server.SetFault(func(answer http.ResponseWriter, r *http.Request) bool {
+		return fakebucket.LikeBackblaze(answer, r) || strings.HasSuffix(r.URL.Path, ".segment") && fakebucket.Refuse(http.StatusForbidden, "QuotaExceeded")(answer, r)
+	})
+	secret := w.send(1, 500)
+	w.await(hasProblem("QuotaExceeded"))
+	server.SetFault(fakebucket.LikeBackblaze)
+	w.await(archived)
+	w.erase()
+	require.False(t, server.Holds(t, secret))
 }
 
 func (w *world) copyObjects(from, to *fakebucket.Server) {

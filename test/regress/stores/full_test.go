@@ -14,7 +14,6 @@ import (
 	"driftwood.example/driftwood/internal/sim/admin"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // sendMegabyte makes a commit that the smallest store has no room for.
@@ -79,12 +78,7 @@ func TestAStoreWhoseWholeWorkspaceIsTakenFreesItself(t *testing.T) {
 	w.sendMegabyte()
 	saved := w.relayed()
 	w.restart(n, "DRIFTWOOD_MAX_DISK=1800000")
-	var broken error
-	if status := w.await(func(c wire.Cluster) bool { return c.Window.Archived > 0 || hasProblem("disk is full")(c) }); status.Window.Archived == 0 {
-		broken = errors.New(status.Window.Problems[0])
-	}
-	testkit.OpenBug(t, "K34", broken)
-	w.restart(n, "DRIFTWOOD_MAX_DISK=1GiB")
+	w.await(archived)
 	harness.AwaitHealth(t, n)
 	harness.RequireReplay(t, saved, n)
 }

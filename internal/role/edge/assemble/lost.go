@@ -59,6 +59,7 @@ func (a *Assembler) look(ctx context.Context, after, through model.Seq) (_ Plan,
 		case listed:
 			lost.Last = givenUp.Last
 		case errors.Is(err, extent.ErrGone):
+			lost.Awaited = lost.Awaited || lost.Last < beatReply.Bounds.Restored && (plan.Segment == nil || !plan.Segment.Archived)
 			// A damaged orphan says nothing of the extents that it is read in place of.
 			lost.Last, lost.GivenUp, lost.Damaged = plan.Last, false, lost.Damaged && plan.Segment == nil && errors.Is(err, extent.ErrRotten)
 			if due := a.noteAbsence(plan).Add(secondLook); due.After(began) && due.After(sureAt) {
@@ -114,7 +115,7 @@ func (a *Assembler) try(ctx context.Context, after model.Seq) (plan Plan, err er
 // Widen extends a loss over any that follow it, so that a reader who goes on from its end meets no other.
 func (a *Assembler) Widen(ctx context.Context, lost model.LostError) error {
 	_, err := a.Probe(ctx, lost.Last)
-	if more, ok := errors.AsType[model.LostError](err); ok {
+	if more, ok := errors.AsType[model.LostError](err); ok && !more.Awaited {
 		lost.Last = more.Last
 	}
 	return lost

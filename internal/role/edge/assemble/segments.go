@@ -27,15 +27,13 @@ func (a *Assembler) ReadSegment(ctx context.Context, s *model.Segment, stores []
 			moved, absent := a.archive.Read(ctx, s, offset, length)
 			if absent == nil {
 				return moved, nil
-			} else if errors.Is(err, extent.ErrGone) && !errors.Is(absent, bucket.ErrNotFound) && !errors.Is(absent, bucket.ErrShort) {
+			} else if errors.Is(err, extent.ErrGone) && !errors.Is(absent, bucket.ErrNotFound) {
 				err = absent
 			}
 		}
 	case a.archive != nil:
 		if data, err = a.archive.Read(ctx, s, offset, length); errors.Is(err, bucket.ErrNotFound) {
 			err = fmt.Errorf("%w: %w", extent.ErrGone, err)
-		} else if errors.Is(err, bucket.ErrShort) {
-			err = fmt.Errorf("%w: %w", segment.ErrCorrupt, err)
 		}
 	default:
 		err = errNoArchive

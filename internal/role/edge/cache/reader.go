@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sort"
 	"time"
 	"weak"
@@ -119,7 +120,9 @@ func (s *search) get(want render.Want) (*block.Block, error) {
 		return b, err
 	}
 	plan, err := s.config.Assembler.Probe(s.ctx, want.After)
-	if err != nil {
+	if lost, _ := errors.AsType[model.LostError](err); lost.Awaited {
+		return nil, fmt.Errorf("events after seq %d are missing since a restore, and wait for a store or for cluster skip-lost", lost.After)
+	} else if err != nil {
 		return nil, err
 	}
 	s.plan = &plan

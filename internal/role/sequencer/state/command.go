@@ -54,6 +54,8 @@ type Command struct {
 	Segment      *SegmentChange       `cbor:",omitempty"`
 	Redact       *model.Redaction     `cbor:",omitempty"`
 	Quiet        []model.QuietSpan    `cbor:",omitempty"` // needs Version6
+	Contest      *model.Contest       `cbor:",omitempty"` // adds to it, or ends it if it is zero; needs Version6
+	Rulings      []model.Ruling       `cbor:",omitempty"` // of a history that was lost; needs Version6
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of
@@ -112,7 +114,7 @@ type HostExpiry struct {
 
 // MayAnnounce reports whether an operator's command, or one of upkeep, can put an event on the feed.
 func (c *Command) MayAnnounce() bool {
-	return c.TakeDown != nil || c.Redact != nil || c.Import != nil && len(c.Import.Takedowns) > 0 || c.Moderate != nil && c.Moderate.Action == control.TakeDownAccount ||
+	return c.Rulings != nil || c.TakeDown != nil || c.Redact != nil || c.Import != nil && len(c.Import.Takedowns) > 0 || c.Moderate != nil && c.Moderate.Action == control.TakeDownAccount ||
 		c.Hosts != nil && (len(c.Hosts.Release) > 0 || c.Hosts.Mend != nil)
 }
 

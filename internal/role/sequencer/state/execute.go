@@ -76,9 +76,12 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.rules.Redact(c.Redact.DIDs) // so the notices come after the events that it covers
 	case c.Erased != 0:
 		m.ledger.Totals.Redactions.Erased = max(m.ledger.Totals.Redactions.Erased, c.Erased)
-		m.ledger.Totals.Rivalled = false
 	case c.Quiet != nil:
 		m.Quiet.Note(c.Quiet)
+	case c.Contest != nil:
+		m.storage.NoteContest(*c.Contest)
+	case c.Rulings != nil:
+		m.recoverRulings(c.Rulings)
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:
@@ -93,6 +96,9 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.changeHosts(c.Hosts)
 	case c.Moderate != nil:
 		r.Err = m.moderate(c.Moderate)
+	}
+	if r.Err == nil {
+		m.recordRulings(c)
 	}
 	return r
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestTheIDsThatAJumpSkipsAreUnknownForOneRetention(t *testing.T) {
@@ -32,43 +30,14 @@ func TestAnObjectOfALaterHistoryIsOfferedToTheLeader(t *testing.T) {
 	require.Equal(t, objects, newRig(t).Garbage(objects))
 }
 
-func TestAnErasureEndsTheKeepingOfUnknownFiles(t *testing.T) {
-	r := newRig(t)
-	r.must(Command{FirstSeq: 1000})
-	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
-	require.True(t, r.Summary().IsUnknown(500))
-	r.must(Command{Erased: 1})
-	r.must(Command{FirstSeq: 2000})
-	require.Equal(t, []bool{false, true}, []bool{r.Summary().IsUnknown(500), r.Summary().IsUnknown(1500)})
-}
-
-func TestAnErasureFromBeforeARestoreEndsOnlyTheKeepingOfWhatWasOpenThen(t *testing.T) {
-	r := newRig(t)
-	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
-	r.must(Command{Disband: true})
-	r.must(Command{FirstSeq: 1000})
-	r.must(Command{Erased: 1})
-	require.Equal(t, []bool{false, true}, []bool{r.Summary().IsUnknown(r.extent), r.Summary().IsUnknown(500)})
-}
-
-func TestAnErasureFromBeforeAJumpReachesARivalsFiles(t *testing.T) {
-	r := newRig(t)
-	r.must(Command{Tick: &Tick{Retention: time.Hour, Rival: true}})
-	for i, kept := range []bool{false, true} {
-		next := model.Seq(1000 * (i + 1))
-		r.must(Command{Redact: &model.Redaction{DIDs: []string{[]string{alice, bob}[i]}}})
-		r.must(Command{FirstSeq: next})
-		r.must(Command{Erased: r.Summary().Redactions.Made})
-		require.Equal(t, kept, r.Summary().IsUnknown(model.ExtentID(next-1)), "only the first erasure has a rival's files to reach")
-	}
-}
-
-func TestARivalCostsNoFileOfTheFutureThatAStateWentBackFrom(t *testing.T) {
+func TestNoErasureEndsTheKeepingOfUnknownFiles(t *testing.T) {
 	rival, redact := Command{Tick: &Tick{Retention: time.Hour, Rival: true}}, Command{Redact: &model.Redaction{DIDs: []string{alice}}}
 	for name, steps := range map[string][]Command{
+		"a later redaction":         {{FirstSeq: 2000}, redact},
 		"a restore":                 {rival, redact, {Disband: true}, {FirstSeq: 2000}},
 		"a restore, then the rival": {redact, {Disband: true}, {FirstSeq: 2000}, rival},
 		"a snapshot":                {rival, {FirstSeq: 1000}, redact, {FirstSeq: 2000}},
+		"a snapshot after a rival":  {{FirstSeq: 1000}, rival, redact, {FirstSeq: 2000}},
 	} {
 		r := newRig(t)
 		for _, step := range append(steps, Command{Erased: 1}) {
@@ -78,14 +47,15 @@ func TestARivalCostsNoFileOfTheFutureThatAStateWentBackFrom(t *testing.T) {
 	}
 }
 
-func TestAnErasureReachesTheFilesOfARivalThatStartedFirst(t *testing.T) {
+func TestAnUnknownFileThatIsWrittenAgainGetsAHigherIDThatIsUnknownToo(t *testing.T) {
 	r := newRig(t)
-	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
-	r.must(Command{FirstSeq: 500})
 	r.must(Command{FirstSeq: 1000})
-	r.must(Command{Tick: &Tick{Retention: time.Hour, Rival: true}})
-	r.must(Command{Erased: 1})
-	require.False(t, r.Summary().IsUnknown(400) || r.Summary().IsUnknown(900))
+	ids := map[model.ExtentID]bool{}
+	for range 3 {
+		id := r.must(Command{Segment: &SegmentChange{Reissue: 500}}).Segment.ID
+		require.True(t, id > 500 && r.Summary().IsUnknown(id) && !ids[id])
+		ids[id] = true
+	}
 }
 
 func TestARestoreDisownsTheExtentsThatWereOpen(t *testing.T) {
@@ -153,35 +123,4 @@ func TestTheRetentionFallsOnlyOnceItHasStood(t *testing.T) {
 		set(2, time.Minute, true)
 		require.Equal(t, time.Minute, r.Summary().Retention.Kept)
 	}
-}
-
-func TestASnapshotFromWithinAnErasureKeepsTheLaterFilesAfterARival(t *testing.T) {
-	r := newRig(t)
-	r.must(Command{FirstSeq: 1000})
-	r.must(Command{Tick: &Tick{Retention: time.Hour, Rival: true}})
-	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
-	r.must(Command{FirstSeq: 2000}) // the snapshot is put back
-	require.True(t, r.Summary().IsUnknown(1500))
-	r.must(Command{Erased: 1})
-	var lost error
-	if !r.Summary().IsUnknown(1500) {
-		lost = errors.New("the files from after the snapshot are given up")
-	}
-	testkit.OpenBug(t, "G33", lost)
-}
-
-// The state cannot tell this object from one that a newer backup needs, so a fix must also tell it whose the object is.
-func TestAnErasureFromABackupReachesARivalsFilesInTheRangeThatTheRestoreSkipped(t *testing.T) {
-	r := newRig(t)
-	r.must(Command{Tick: &Tick{Retention: time.Hour, Rival: true}})
-	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
-	r.must(Command{Disband: true})
-	r.must(Command{FirstSeq: 2000})
-	r.must(Command{Erased: 1})
-	const rivals = 1500
-	var kept error
-	if r.Summary().IsUnknown(rivals) {
-		kept = errors.New("the rival's object is kept after the erasure")
-	}
-	testkit.OpenBug(t, "G36", kept)
 }

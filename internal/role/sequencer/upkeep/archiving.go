@@ -6,18 +6,18 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
 const (
 	// Full sweeps bound the life of an object that arrived after its segment was replaced.
-	// They are close together at first, to find a rival, and after an erasure, and the pause then doubles.
+	// They are close together after an erasure or a loss, and the pause then doubles.
 	firstSweepInterval, fullSweepInterval = time.Minute, time.Hour
 	// sweeping is the lease on the sweep. No segment has this id.
 	sweeping model.ExtentID = 0
@@ -33,40 +33,44 @@ type Archiving struct {
 	// A store that has made a request has ended the upload before it.
 	requests    uint64
 	lastRequest map[model.NodeID]uint64
-	unanswered  map[model.NodeID]request // the first since the last that has counted
+	listings    map[model.NodeID]*listing
 
 	sweeps, lastFull uint64 // the numbers of the last sweep that began, and of the last full one that ended
 	fullAfter        uint64 // a full sweep with a higher number is wanted
 	sweptThrough     model.Seq
 	sweptAt, fullAt  time.Time
+	relistedAt       time.Time // when a reader last caused one
 	fullPause        time.Duration
 	unfinished       bool   // the last full sweep kept orphans, or old versions
 	kept             string // why it kept old versions
 	uploadNext       bool
 }
 
-// Next returns a store's task, which may be empty. Expired objects are swept once in a period.
-func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, now time.Time) (task control.Task) {
+// Next returns a store's task, which may be empty. Expired objects are swept once in a period. A store that is behind only lists.
+func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period time.Duration, now time.Time) (task control.Task) {
 	summary := s.Summary()
 	if a.lastRequest == nil {
-		a.lastRequest, a.unanswered = map[model.NodeID]uint64{}, map[model.NodeID]request{}
+		a.lastRequest, a.listings = map[model.NodeID]uint64{}, map[model.NodeID]*listing{}
 	}
 	a.requests++
-	a.inUse = a.inUse || r.Archives
-	a.noteRequest(r, summary.Now)
+	a.inUse, a.lastRequest[r.Node] = a.inUse || r.Archives, a.requests
 	a.leases.release(r.Node, summary.View, now)
-	if r.Archive == 0 {
+	own := a.listings[r.Node]
+	if own == nil || own.run != r.Run {
+		own = &listing{run: r.Run}
+		a.listings[r.Node] = own
+	}
+	if own.during = nil; r.Archive == 0 {
 		return task
 	}
+	// Until Version6 nothing is deleted, and so nothing is listed.
+	sweeps := summary.View.Reached(model.Version6)
+	onlyLists := sweeps && (behind || !own.compared && anyArchived(s))
 	// They take turns, so that a bucket which refuses the one still gets the other.
-	if !a.uploadNext {
-		task.Sweep = a.nextSweep(summary.Bounds.Trimmed, r.Node, period, now)
+	if sweeps && (onlyLists || !a.uploadNext) {
+		task.Sweep = a.nextSweep(s, r.Node, behind, period, now)
 	}
-	a.uploadNext = task.Sweep != nil
-	if task.Sweep != nil {
-		if task.Sweep.Through == control.NoEnd {
-			task.Sweep.Doubted = doubted(s)
-		}
+	if a.uploadNext = task.Sweep != nil; a.uploadNext || onlyLists {
 		return task
 	}
 	for _, after := range []model.Seq{a.handedOut, 0} {
@@ -86,42 +90,43 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 	return task
 }
 
-type request struct {
-	number uint64
-	at     time.Duration
-}
-
-// noteRequest counts one that follows an unanswered upload once that has had its time, even if later ones get no answer either.
-func (a *Archiving) noteRequest(r *control.TaskRequest, now time.Duration) {
-	switch first, waits := a.unanswered[r.Node]; {
-	case !r.Unanswered:
-		a.lastRequest[r.Node] = a.requests
-		delete(a.unanswered, r.Node)
-	case !waits:
-		a.unanswered[r.Node] = request{a.requests, now}
-	case now-first.at > bucket.LateTime+MaxTick:
-		a.lastRequest[r.Node], a.unanswered[r.Node] = first.number, request{a.requests, now}
-	}
-}
-
-func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.Duration, now time.Time) *control.Sweep {
+func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period time.Duration, now time.Time) *control.Sweep {
 	if now.Sub(a.fullAt) > a.fullPause {
-		a.fullAt, a.fullAfter, a.fullPause = now, a.sweeps, min(cmp.Or(2*a.fullPause, period), fullSweepInterval)
+		a.fullAt, a.fullAfter, a.fullPause = now, a.sweeps, min(cmp.Or(2*a.fullPause, fullSweepInterval), fullSweepInterval)
 	}
-	through := trimmed
-	switch {
-	case a.unfinished && now.Sub(a.sweptAt) < period:
+	own, sweep := a.listings[node], &control.Sweep{Number: a.sweeps + 1, Through: control.NoEnd}
+	doubts := slices.ContainsFunc(own.missing, func(s model.Segment) bool { return s.Gone == 0 })
+	switch trimmed := s.Summary().Bounds.Trimmed; {
+	case !own.compared || doubts && now.Sub(own.at) >= period:
+	case behind, a.unfinished && now.Sub(a.sweptAt) < period:
 		return nil
 	case a.lastFull <= a.fullAfter:
-		through = control.NoEnd
 	case trimmed <= a.sweptThrough || now.Sub(a.sweptAt) < period:
 		return nil
+	default:
+		sweep.Through = trimmed
 	}
 	if !a.leases.take(sweeping, node, now) {
 		return nil
 	}
-	a.sweeps, a.sweptAt = a.sweeps+1, now
-	return &control.Sweep{Number: a.sweeps, Through: through}
+	if a.sweeps, a.sweptAt = sweep.Number, now; sweep.Through == control.NoEnd {
+		own.during, own.sweep, own.at, sweep.Doubted = map[model.ExtentID]uint32{}, sweep.Number, now, doubted(s)
+	}
+	return sweep
+}
+
+// sweepSoon makes the next full sweeps come close together.
+func (a *Archiving) sweepSoon() { a.fullAt, a.fullPause = a.sweptAt, firstSweepInterval }
+
+// uploaded tells the listings that are under way of an object which they may miss.
+func (a *Archiving) uploaded(s *model.Segment, view *model.View) {
+	for store, c := range a.listings {
+		if n, member := view.Node(store); !member || n.Down {
+			c.during = nil
+		} else if c.during != nil {
+			c.during[s.ID] = s.Size
+		}
+	}
 }
 
 // retiredUploads yields the uploads that may still bring back a file, with the segment that has replaced it.
@@ -141,10 +146,23 @@ func doubted(s State) (files []model.Segment) {
 	seen := map[model.ExtentID]bool{}
 	for u, segment := range retiredUploads(s) {
 		if !seen[u.File] {
-			seen[u.File], files = true, append(files, model.Segment{ID: u.File, Last: segment.Last})
+			seen[u.File], files = true, append(files, model.Segment{ID: u.File, History: u.History, Last: segment.Last})
 		}
 	}
 	return files
+}
+
+// revocable counts the erased redactions that a retired file's upload would undo, and says which that is.
+func revocable(s State) (count uint64, why string) {
+	erased := s.Summary().Bounds.Redactions.Erased
+	for u, segment := range retiredUploads(s) {
+		if u.Erased < min(segment.Redactions, erased-count) {
+			count = erased - u.Erased
+			why = fmt.Sprintf("they have left every store and the bucket, but an upload of seqs %d to %d got no answer, and this bucket cannot refuse it: "+
+				"if it still arrives it is deleted within an hour, and it counts as settled once those seqs expire", segment.After+1, segment.Last)
+		}
+	}
+	return count, why
 }
 
 // Swept takes a sweep that has ended, or nil.
@@ -184,14 +202,11 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 			return nil, err
 		}
 	}
-	if stamp, split := l.comparePlaces(); split != "" || r.Stamp != 0 && r.Stamp != stamp {
-		r.Archive = 0 // it gets no task
-	}
 	l.mu.Lock()
 	if l.orphans.overdue(l.State.Summary()) {
 		l.archiving.fullAfter = l.archiving.sweeps
 	}
-	task := l.archiving.Next(l.State, r, l.Span(), l.Now())
+	task := l.archiving.Next(l.State, r, l.shortfall().behind[r.Node], l.Span(), l.Now())
 	l.mu.Unlock()
 	if task.Upload != nil {
 		if l.ArchiveStatus().Paused {
@@ -241,7 +256,7 @@ func anyArchived(s State) bool {
 func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	summary := l.State.Summary()
 	if anyArchived(l.State) {
-		status.InUse, status.Level = summary.Archive, summary.ArchiveLevel
+		status.InUse = summary.Archive
 	}
 	given, pending, lacking := false, false, ""
 	for _, n := range summary.View.Nodes {
@@ -265,22 +280,18 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	case status.InUse != 0 && !status.Readable:
 		status.Warning = "old events cannot be replayed, because " + lacking
 	}
-	if status.History = history(summary); l.hasRival() && !l.hasNewRival() {
-		status.Warning = cmp.Or(status.Warning, rivalWarning)
-	}
-	_, split := l.comparePlaces()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	status.Split, status.Warning = split != "", cmp.Or(status.Warning, l.splitWarning(split))
+	contest := contestWarning(summary)
+	status.Contested, status.Warning = contest != "", cmp.Or(status.Warning, l.shortfall().warning(), contest)
 	for _, n := range summary.View.Nodes {
 		if problem := l.problems[problemKey{n.ID, archiving}].Problem; problem != "" && !n.Down {
 			status.Warning = cmp.Or(status.Warning, "archiving fails, so the stores fill: "+problem)
 		}
 	}
-	if status.Warning != "" && l.archiving.kept != "" { // the second can be why the first never ends
-		status.Warning += "; "
+	if kept := l.archiving.kept; !strings.Contains(status.Warning, kept) { // it can be why the first never ends
+		status.Warning = strings.TrimPrefix(status.Warning+"; "+kept, "; ")
 	}
-	status.Warning += l.archiving.kept
 	return status
 }
 

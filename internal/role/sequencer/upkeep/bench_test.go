@@ -56,12 +56,12 @@ func measure(b *testing.B, w *window, events model.Seq) {
 	})
 	var archiving Archiving
 	report(b, "µs/upload-choice", time.Microsecond, 100, func() {
-		archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, time.Hour, time.Now())
+		archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, false, time.Hour, time.Now())
 	})
 	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
 	var erasure Erasure
 	report(b, "ms/search-plan", time.Millisecond, 1, func() {
-		erasure.Step(w, &archiving, noVitals, 0)
+		erasure.Step(w, &archiving, new(Orphans), noVitals, 0)
 		for _, search := erasure.Next(w, 1, time.Now()); len(search) > 0; _, search = erasure.Next(w, 1, time.Now()) {
 			matches := map[model.ExtentID]bool{}
 			for _, s := range search {

@@ -103,7 +103,8 @@ type StorePlans struct {
 
 type sentPlan struct {
 	tag, number uint64
-	rounds      int // the plans that the store has had in a row
+	catalog     uint64 // the version that it was made from
+	rounds      int    // the plans that the store has had in a row
 	// answered is the plan that the store's last report compared its disk with, or 0 if that was not this leader's.
 	answered uint64
 	// offered has, for each of its unplaced copies, the plan that followed its first report of it.
@@ -120,10 +121,17 @@ func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*co
 	keep, surplus, takenBack := s.judgeUnplaced(machine, r)
 	catalog := machine.Catalog()
 	next := &control.StorePlan{Issued: catalog.Issued, Keep: keep, Surplus: surplus}
+	if had := s.had(r); r.TakesChanges && had.tag != 0 {
+		next.Extents, next.Others, next.Changes = catalog.ChangesOn(r.Node, had.catalog)
+	}
+	empty := true
 	for e := range catalog.PlacedOn(r.Node) {
+		if empty = false; next.Changes {
+			break
+		}
 		next.Extents = append(next.Extents, *e)
 	}
-	next.Tag = s.next(r, len(next.Extents) == 0)
+	next.Tag = s.next(r, catalog.Version, empty)
 	return next, takenBack
 }
 
@@ -226,9 +234,9 @@ func (s *StorePlans) had(r *control.StoreReport) sentPlan {
 }
 
 // next notes the plan that answers a report, and returns its tag.
-func (s *StorePlans) next(r *control.StoreReport, empty bool) uint64 {
+func (s *StorePlans) next(r *control.StoreReport, catalog uint64, empty bool) uint64 {
 	had := s.had(r)
-	sent := sentPlan{tag: rand.Uint64() | 1, number: s.sent.Add(1), rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}, salvaged: r.Salvaged, tight: r.Tight}
+	sent := sentPlan{tag: rand.Uint64() | 1, number: s.sent.Add(1), catalog: catalog, rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}, salvaged: r.Salvaged, tight: r.Tight}
 	sent.empty, sent.emptied = empty, empty && had.empty
 	for _, id := range r.Unplaced {
 		sent.offered[id] = cmp.Or(had.offered[id], sent.number)

@@ -11,7 +11,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -35,7 +34,6 @@ type Erasure struct {
 
 	// These are set once the state refers to none of the bytes.
 	afterPlan, afterRequest uint64
-	retiredAt               time.Duration
 	sweepAfter              *uint64                           // the last sweep that does not count; nil until no upload of them can be under way
 	undeleted               map[model.NodeID][]model.ExtentID // of the stores that have answered a later plan
 }
@@ -112,7 +110,7 @@ func (e *Erasure) Reported(node model.NodeID, plan uint64, dropped, open []model
 
 // Step moves a pass on, given the number of the last plan that was sent to
 // any store. It returns how many redactions are erased, or 0 if that is no news.
-func (e *Erasure) Step(s State, archiving *Archiving, vitals func(model.NodeID) control.Vitals, lastPlan uint64) (erased uint64) {
+func (e *Erasure) Step(s State, archiving *Archiving, orphans *Orphans, vitals func(model.NodeID) control.Vitals, lastPlan uint64) (erased uint64) {
 	summary := s.Summary()
 	if redactions := summary.Bounds.Redactions; redactions.Erased >= e.target.Made {
 		*e = Erasure{}
@@ -131,9 +129,8 @@ func (e *Erasure) Step(s State, archiving *Archiving, vitals func(model.NodeID) 
 			return 0
 		}
 		e.undeleted, e.afterPlan, e.afterRequest = map[model.NodeID][]model.ExtentID{}, lastPlan, archiving.requests
-		e.retiredAt = summary.Now
 	}
-	e.waiting = e.stillOnDisk(s, summary, archiving, vitals)
+	e.waiting = e.stillOnDisk(s, summary, archiving, orphans, vitals)
 	if e.waiting != "" {
 		return 0
 	}
@@ -175,28 +172,26 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 	return ""
 }
 
-func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiving, vitals func(model.NodeID) control.Vitals) string {
+func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiving, orphans *Orphans, vitals func(model.NodeID) control.Vitals) string {
 	if len(summary.Awaited) > 0 { // its files outlast the window
 		return "waiting for the store " + summary.Awaited[0].Addr + " to return after the restore"
 	}
-	suspect := func(id model.ExtentID) bool { return !summary.IsUnknownAfter(id, e.target.Made) }
+	if !summary.View.Reached(model.Version6) {
+		return "waiting for every node to be upgraded"
+	}
 	for _, n := range summary.View.Nodes {
-		own := vitals(n.ID)
-		mayBeFormer := own.Stored > 0 || own.Version == 0 && !summary.View.Reached(model.Version5)
+		suspect := func(id model.ExtentID) bool { return !orphans.isClean(n.ID, id, e.target.Made) }
 		switch left, answered := e.undeleted[n.ID]; {
-		case !n.HasFiles() && !mayBeFormer:
+		case !n.HasFiles() && vitals(n.ID).Stored == 0:
 		case !answered || slices.ContainsFunc(left, suspect):
-			return "waiting for the store " + n.Addr + " to delete its old copies"
+			return "waiting for the store " + n.Addr + " to delete its old copies, and to search the files that the state does not know"
 		case n.Roles.Has(model.Store) && archiving.lastRequest[n.ID] <= e.afterRequest:
-			return "waiting for the store " + n.Addr + " to end its upload, which takes a minute if the bucket has not answered"
+			return "waiting for the store " + n.Addr + " to end its upload"
 		}
 	}
 	if e.sweepAfter == nil {
-		if summary.Now-e.retiredAt <= control.UploadPermit+bucket.LateTime+MaxTick && formerStoreUploads(s) {
-			return "waiting a minute for the upload of a former store"
-		}
 		e.sweepAfter, archiving.fullAfter = new(archiving.sweeps), archiving.sweeps
-		archiving.fullAt, archiving.fullPause = archiving.sweptAt, firstSweepInterval
+		archiving.sweepSoon()
 	}
 	if (archiving.inUse || anyArchived(s)) && archiving.lastFull <= *e.sweepAfter {
 		return "waiting for old objects to be deleted from the archive"
@@ -204,15 +199,12 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 	return ""
 }
 
-// formerStoreUploads reports whether a file that is yet to be erased may be on its way from a store that can no longer be asked.
-func formerStoreUploads(s State) bool {
-	summary := s.Summary()
-	for u, segment := range retiredUploads(s) {
-		if n, _ := summary.View.Node(u.Store); !n.Roles.Has(model.Store) && segment.Redactions > summary.Bounds.Redactions.Erased {
-			return true
-		}
+// due is how many redactions must have left the unknown files: those that are erased, or wait for nothing but the deletion of files.
+func (e *Erasure) due(summary *state.Summary) uint64 {
+	if e.undeleted != nil {
+		return e.target.Made
 	}
-	return false
+	return summary.Bounds.Redactions.Erased
 }
 
 // NextErasure answers control.NextErasure.
@@ -230,7 +222,7 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 	target := l.erasure.target
 	l.mu.Unlock()
 	if replace == nil && len(search) == 0 {
-		replace = unwhole(l.State, l.plans.damaged(l.State))
+		replace = unwhole(l.State, l.unheld(l.plans.damaged(l.State)))
 	}
 	if replace == nil {
 		return &control.Task{Search: search, Stores: l.storesOf(search...), Redactions: target}, nil
@@ -241,7 +233,7 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 // WatchErasure records when the bytes of redacted events have left every disk.
 func (l *Leader) WatchErasure() error {
 	l.mu.Lock()
-	erased := l.erasure.Step(l.State, &l.archiving, l.Vitals, l.plans.sent.Load())
+	erased := l.erasure.Step(l.State, &l.archiving, &l.orphans, l.Vitals, l.plans.sent.Load())
 	l.mu.Unlock()
 	if erased == 0 || l.unerasedEdge(erased) != "" {
 		return nil

@@ -51,8 +51,7 @@ func (l *Leader) Free() error {
 	tick := &state.Tick{Retention: l.Retention(), Trim: through.seq, TrimMicros: through.micros}
 	view := summary.View
 	tick.SealIdle = view.Reached(model.Version3) && view.LacksStores() && slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full })
-	tick.Rival = l.hasNewRival()
-	if tick.Trim > summary.Bounds.Trimmed || tick.SealIdle || tick.Rival {
+	if tick.Trim > summary.Bounds.Trimmed || tick.SealIdle {
 		_, failed := l.Commit(&state.Command{Tick: tick})
 		err = errors.Join(err, failed)
 	}

@@ -20,7 +20,7 @@ func TestAnErasureWaitsForAStoreThatIsSilentSinceARestore(t *testing.T) {
 	for _, id := range storeIDs {
 		w.apply(state.Command{SetNodes: []model.Node{{ID: id, Roles: model.Store}}})
 	}
-	erasureWaitsFor := func() string { return new(Erasure).stillOnDisk(w, w.Summary(), &Archiving{}, noVitals) }
+	erasureWaitsFor := func() string { return new(Erasure).stillOnDisk(w, w.Summary(), &Archiving{}, new(Orphans), noVitals) }
 	lossWaitsFor := func() error { return (&Leader{State: w.Machine, Vitals: noVitals}).unheard(w.Summary()) }
 
 	for _, elapsed := range []time.Duration{time.Minute, time.Hour, 70 * time.Hour} {

@@ -41,7 +41,6 @@ type Leader struct {
 
 	writers     plan.Writers
 	plans       StorePlans
-	places      places
 	copies      plan.CopyWatch
 	orphans     Orphans
 	unmoved     atomic.Pointer[error] // why parked commits hold up an erasure
@@ -55,12 +54,12 @@ type Leader struct {
 	written   map[model.ExtentID]bool      // by this leader; also guarded by writing
 	drafting  sync.Mutex                   // held from the choice of a draft to its commit
 
-	mu         sync.Mutex
-	erasure    Erasure
-	archiving  Archiving
-	problems   map[problemKey]control.TaskRequest // the last ones
-	splitSince time.Time
-	losses     losses
+	mu        sync.Mutex
+	erasure   Erasure
+	archiving Archiving
+	problems  map[problemKey]control.TaskRequest // the last ones
+	short     *shortfall                         // nil if it is to be found again
+	losses    losses
 }
 
 const rewriting, archiving = "rewrite", "archive"
@@ -95,36 +94,50 @@ func (l *Leader) storesOf(segments ...model.Segment) map[model.ExtentID][]model.
 
 // FinishTask answers control.FinishTask.
 func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*control.None, error) {
-	if outcome.Uploaded != nil {
-		l.orphans.noteArchived(l.State, outcome.Uploaded.ID)
-	}
-	if outcome.Written != nil || outcome.Uploaded != nil || outcome.Abandoned != 0 {
-		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive, Abandon: outcome.Abandoned}
-		if outcome.Uploaded != nil && l.State.Summary().View.Reached(model.Version5) {
-			if change.Level = outcome.Level; !outcome.Doubted {
-				change.Store = outcome.Node
-			}
+	view := l.State.Summary().View
+	change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive, Abandon: outcome.Abandoned}
+	switch {
+	case outcome.Uploaded != nil:
+		l.noteUploaded(outcome.Uploaded)
+		if view.Reached(model.Version5) && !outcome.Doubted {
+			change.Store = outcome.Node
 		}
-		_, err := l.Commit(&state.Command{Segment: change})
-		return &control.None{}, err
+	case outcome.Settled != nil && view.Reached(model.Version6):
+		change = &state.SegmentChange{Settled: []model.Segment{outcome.Settled.Name()}, Store: outcome.Node}
+	case outcome.Written == nil && outcome.Abandoned == 0:
+		return &control.None{}, l.finishSearch(outcome)
 	}
-	if l.hasNewRival() {
-		if _, err := l.Commit(&state.Command{Tick: &state.Tick{Retention: l.Retention(), Rival: true}}); err != nil {
-			return nil, err
+	_, err := l.Commit(&state.Command{Segment: change})
+	return &control.None{}, err
+}
+
+func (l *Leader) noteUploaded(s *model.Segment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.archiving.uploaded(s, l.State.Summary().View)
+	l.orphans.noteArchived(s)
+}
+
+// finishSearch takes the outcome of a search or a sweep.
+func (l *Leader) finishSearch(outcome *control.Outcome) error {
+	sweep, summary := outcome.Swept, l.State.Summary()
+	if sweep != nil && len(sweep.Plugged) > 0 {
+		if _, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Settled: sweep.Plugged}}); err != nil {
+			return err
 		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.erasure.Searched(outcome.Redactions, outcome.Searched)
-	if outcome.Swept != nil && outcome.Swept.Through == control.NoEnd && l.orphans.unsettled(l.State.Summary()) {
-		outcome.Swept.Unfinished = true
+	if sweep != nil {
+		sweep.Unfinished = sweep.Unfinished || sweep.Through == control.NoEnd && l.orphans.unsettled(summary, l.erasure.due(summary))
+		if sweep.Kept = cmp.Or(contestWarning(summary), sweep.Kept); l.shortfall().behind[outcome.Node] {
+			sweep.Kept = l.shortfall().warning()
+		}
 	}
-	if outcome.Swept != nil && l.hasRival() {
-		outcome.Swept.Kept = rivalWarning
-	}
-	l.archiving.Swept(outcome.Swept)
+	l.archiving.Swept(sweep)
 	l.archiving.Gone(outcome.Gone)
-	return &control.None{}, nil
+	return nil
 }
 
 // Status describes the window.
@@ -132,6 +145,9 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	summary, warning := l.State.Summary(), l.ArchiveStatus().Warning
 	for s := range l.State.SegmentsAbove(0) {
 		status.Segments, status.Events, status.Bytes = status.Segments+1, status.Events+int64(s.Events), status.Bytes+int64(s.Size)
+		if s.Gone == model.Forgone {
+			status.Events -= int64(s.Events)
+		}
 		if s.Archived {
 			status.Archived, status.ArchivedBytes = status.Archived+1, status.ArchivedBytes+int64(s.Size)
 		}
@@ -150,10 +166,14 @@ func (l *Leader) Status() (status control.WindowStatus) {
 			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, r.Problem))
 		}
 	}
+	short := l.shortfall()
+	for _, s := range short.segments {
+		status.Missing, status.MissingEvents = status.Missing+1, status.MissingEvents+int64(s.Events)
+	}
 	if warning != "" && len(status.Problems) == 0 {
 		status.Problems = []string{warning}
-	} else if l.archiving.kept != "" {
-		status.Problems = append(status.Problems, l.archiving.kept)
+	} else {
+		status.Problems = append(status.Problems, model.Without([]string{l.archiving.kept, short.warning(), contestWarning(summary)}, "")...)
 	}
 	status.Problems, status.Unknown = append(status.Problems, l.orphans.Unread(summary.View)...), l.orphans.Unknown(summary.View)
 	for _, store := range summary.Awaited {
@@ -166,11 +186,15 @@ func (l *Leader) Status() (status control.WindowStatus) {
 		status.Problems = append(status.Problems, (*err).Error())
 	}
 	slices.Sort(status.Problems)
-	status.Lost = l.losses.stoppedAt(l.State, l.Now())
+	status.Problems, status.Lost = slices.Compact(status.Problems), cmp.Or(l.losses.stoppedAt(l.State, l.Now()), short.span())
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
 		status.Unerasable = l.archiving.kept
 	}
 	status.Erasing = cmp.Or(l.erasure.waiting, l.unerasedEdge(l.erasure.target.Made))
+	var outstanding string
+	if status.Revocable, outstanding = revocable(l.State); status.Revocable > 0 && summary.Bounds.Redactions.Erased == summary.Bounds.Redactions.Made {
+		status.Erasing, status.Unerasable = outstanding, outstanding
+	}
 	return status
 }
 

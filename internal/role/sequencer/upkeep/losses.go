@@ -80,8 +80,11 @@ func segmentAfter(s State, after model.Seq) model.Segment {
 // GiveUp answers control.GiveUp.
 func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error) {
 	l.mu.Lock()
-	lost := l.losses.stoppedAt(l.State, l.Now())
+	lost, short := l.losses.stoppedAt(l.State, l.Now()), l.shortfall()
 	l.mu.Unlock()
+	if lost.Last == 0 && len(short.segments) > 0 {
+		return l.forgo(short)
+	}
 	if absent := absentStores(l.State.Summary()); lost.Last == 0 && len(absent) > 0 {
 		return nil, fmt.Errorf("%w: no event counts as lost while the store %s has yet to return since the restore: %s", control.ErrUnsafe, absent[0].Addr, absent[0].Advice())
 	} else if lost.Last == 0 {
@@ -107,6 +110,20 @@ func (l *Leader) maySkipDamage(d *state.Draft, stores plan.Stores) bool {
 	return stores.RunOut(waiting, l.State.Summary().Now-d.FirstTime) && !slices.ContainsFunc(stores.View.Nodes, func(n model.Node) bool {
 		return l.hasFiles(n) && (n.Down || l.plans.hasUnplaced(n.ID, waiting))
 	})
+}
+
+// unheld adds to some ids a segment that neither a store nor the archive has turned out to have, as after a restore.
+func (l *Leader) unheld(ids map[model.ExtentID]bool) map[model.ExtentID]bool {
+	for e := range l.State.Catalog().PlacedOn(0) {
+		if l.State.Summary().Archive != 0 && !l.orphans.unlisted(e.ID) {
+			continue
+		}
+		if _, err := l.FilesKnown(context.Background(), nil); err == nil {
+			ids[e.ID] = true
+		}
+		break
+	}
+	return ids
 }
 
 // unwhole returns the first segment that is among the damaged ids, or whole only on stores that are written off, and is not being written

@@ -20,22 +20,20 @@ type Orphans struct {
 	mu     sync.RWMutex
 	offers map[model.NodeID][]model.Segment // the archive's are at 0
 	spared map[model.NodeID][]control.OrphanFile
-	rival  bool // writes to the archive
+	clean  map[heldFile]uint64 // how many redactions each is known to be free of
 
-	standby  []model.Segment           // the archive's runs that are not read yet
-	listed   map[model.ExtentID]uint32 // the sizes of the archive's objects
-	uploaded map[model.ExtentID]bool
+	standby []model.Segment           // the archive's runs that are not read yet
+	listed  map[model.ExtentID]uint32 // the sizes of the archive's objects
 }
 
 // Offer replaces what a store or the archive has, and returns the files that it must keep, in rising order.
-// Erasing is how many redactions wait for nothing but the deletion of files, or 0.
-func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep []model.ExtentID) {
+func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentID) {
 	summary := s.Summary()
 	bounds := summary.Bounds
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if offered.Store == 0 {
-		o.listed, o.standby = offered.Listed, nil
+		o.listed, o.standby = offered.Listing.Sizes, nil
 	}
 	var wanted []model.Segment
 	for _, run := range offered.Runs {
@@ -51,12 +49,8 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep
 		keep = append(keep, run.ID)
 	}
 	slices.Sort(keep)
-	spared := spare(summary, offered, keep, erasing)
-	rival, kept := hasRival(summary, offered), spared
-	if rival {
-		kept = offered.Files
-	}
-	for _, file := range kept {
+	spared := spare(summary, offered, keep)
+	for _, file := range spared {
 		keep = append(keep, file.ID)
 	}
 	slices.Sort(keep)
@@ -64,9 +58,6 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep
 		o.offers, o.spared = map[model.NodeID][]model.Segment{}, map[model.NodeID][]control.OrphanFile{}
 	}
 	o.offers[offered.Store], o.spared[offered.Store] = wanted, spared
-	if offered.Store == 0 {
-		o.rival = rival
-	}
 	if len(wanted) == 0 {
 		delete(o.offers, offered.Store)
 	}
@@ -157,14 +148,24 @@ func (o *Orphans) Outdated(s State) *model.Segment {
 
 // OfferOrphans answers control.OfferOrphans.
 func (l *Leader) OfferOrphans(_ context.Context, offered *control.Orphans) (*[]model.ExtentID, error) {
-	l.mu.Lock()
-	var erasing uint64
-	if l.erasure.undeleted != nil {
-		erasing = l.erasure.target.Made
+	if offered.Store == 0 {
+		keep, err := l.offerListing(offered)
+		return &keep, err
 	}
-	l.mu.Unlock()
 	defer l.reviewStandby()
-	return new(l.orphans.Offer(l.State, offered, erasing)), nil
+	return new(l.orphans.Offer(l.State, offered)), nil
+}
+
+// cover reports whether orphans have every event of a segment that is in the window.
+func (o *Orphans) cover(s State, segment *model.Segment) bool {
+	for after := max(segment.After, s.Summary().Bounds.Trimmed); after < segment.Last; {
+		orphan, _ := o.Find(s, after)
+		if orphan == nil {
+			return false
+		}
+		after = orphan.Last
+	}
+	return true
 }
 
 // readOrphan returns nil unless the first event above after is to be read from an orphan.

@@ -41,7 +41,7 @@ func TestOrphansServeOnlyTheStatesOwnSeqsAndAreKeptUntilThoseAreRewritten(t *tes
 		{ID: 12, After: 700, Last: 710}, // lost too, after a jump of their own
 	}}
 	var orphans Orphans
-	require.Equal(t, []model.ExtentID{10, 11, 20, 21}, orphans.Offer(s, offered, 0))
+	require.Equal(t, []model.ExtentID{10, 11, 20, 21}, orphans.Offer(s, offered))
 	for after, want := range map[model.Seq][2]int64{10: {}, 20: {20, 30}, 34: {21, 35}, 35: {10, 40}, 44: {11, 45}, 45: {}, 705: {}} {
 		var found [2]int64
 		if orphan, stores := orphans.Find(s, after); orphan != nil {
@@ -58,6 +58,6 @@ func TestOrphansServeOnlyTheStatesOwnSeqsAndAreKeptUntilThoseAreRewritten(t *tes
 
 	s.segments[1].ID, s.summary.Bounds.Rewritten = 1001, 1002
 	s.segments = append(s.segments, model.Segment{ID: 1002, After: 30, Last: 1002})
-	require.Empty(t, orphans.Offer(s, offered, 0))
+	require.Empty(t, orphans.Offer(s, offered))
 	require.Nil(t, orphans.Outdated(s))
 }

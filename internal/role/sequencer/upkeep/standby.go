@@ -9,16 +9,19 @@ import (
 // A store's orphan comes from this state's own lost future. One in the archive may be a copy's, with redactions
 // that this relay was never given. So it stands by, and is read only once a file that the state names is gone.
 
-// noteArchived records that the archive has a segment, which a listing that is under way may have missed.
-func (o *Orphans) noteArchived(s State, id model.ExtentID) {
+func (o *Orphans) noteArchived(s *model.Segment) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.uploaded == nil {
-		o.uploaded = map[model.ExtentID]bool{}
+	if o.listed != nil {
+		o.listed[s.ID] = s.Size
 	}
-	if isBeforeAJump(&s.Summary().Bounds, id) {
-		o.uploaded[id] = true
-	}
+}
+
+// unlisted reports whether the archive is known to have no object for a segment.
+func (o *Orphans) unlisted(id model.ExtentID) bool {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return o.listed != nil && o.listed[id] == 0
 }
 
 // hasSegments reports whether each older segment that a run overlaps is in the archive, or else stored. It needs o.mu.
@@ -27,7 +30,7 @@ func (o *Orphans) hasSegments(s State, run *model.Segment, stored func(model.Ext
 		if segment.After >= run.Last {
 			break
 		}
-		if segment.ID < run.ID && o.listed[segment.ID] != segment.Size && !o.uploaded[segment.ID] && !stored(segment.ID) {
+		if segment.ID < run.ID && o.listed[segment.ID] != segment.Size && !stored(segment.ID) {
 			return false
 		}
 	}

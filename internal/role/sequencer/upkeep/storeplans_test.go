@@ -13,7 +13,7 @@ func TestOnlyAReportBegunAfterAnUnplacedCopyWasOfferedVouchesForIt(t *testing.T)
 	const holder, returner = 1, 2
 	leader, tags := new(StorePlans), map[model.NodeID]uint64{}
 	report := func(store model.NodeID, unplaced ...model.ExtentID) {
-		tags[store] = leader.next(&control.StoreReport{Node: store, Has: tags[store], Unplaced: unplaced}, false)
+		tags[store] = leader.next(&control.StoreReport{Node: store, Has: tags[store], Unplaced: unplaced}, 0, false)
 	}
 	checked := func(unplacedCopy model.ExtentID) bool { return leader.checks(returner)(holder, unplacedCopy) }
 	report(holder)

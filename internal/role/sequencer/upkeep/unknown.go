@@ -13,8 +13,8 @@ import (
 // spare returns those of the offered files that are kept although no event is read from them, by id.
 //
 // A file that this history did not retire is unknown, and is kept for one retention: the state may be the wrong one. It goes
-// sooner for a later redaction, or as far as its store is short of room. But what could not be read may hold the window's own events.
-func spare(summary *state.Summary, offered *control.Orphans, wanted []model.ExtentID, erasing uint64) (spared []control.OrphanFile) {
+// sooner as far as its store is short of room. But what could not be read may hold the window's own events.
+func spare(summary *state.Summary, offered *control.Orphans, wanted []model.ExtentID) (spared []control.OrphanFile) {
 	short := offered.Short
 	for _, file := range slices.SortedFunc(slices.Values(offered.Files), func(a, b control.OrphanFile) int { return cmp.Compare(a.ID, b.ID) }) {
 		_, read := slices.BinarySearch(wanted, file.ID)
@@ -22,11 +22,11 @@ func spare(summary *state.Summary, offered *control.Orphans, wanted []model.Exte
 		case read:
 		case (file.Problem != "" || file.Damaged) && awaitsOrphans(&summary.Bounds, file.ID):
 			spared = append(spared, file)
-		case offered.Store == 0 && file.ID > summary.LastExtent: // a copy that jumped later has left it
-			if erasing == 0 && !expired(&summary.Bounds, offered.Runs, file.ID) {
+		case offered.Store == 0 && isLater(summary, file):
+			if !expired(&summary.Bounds, offered.Runs, file.ID) {
 				spared = append(spared, file)
 			}
-		case !summary.IsUnknownAfter(file.ID, erasing):
+		case !summary.IsUnknown(file.ID):
 		case short > 0 && file.Problem == "":
 			short -= int64(file.Size)
 		default:
@@ -34,6 +34,12 @@ func spare(summary *state.Summary, offered *control.Orphans, wanted []model.Exte
 		}
 	}
 	return spared
+}
+
+// isLater reports an object of a history that began after this one's last jump, or so close to it that their ids meet.
+func isLater(summary *state.Summary, file control.OrphanFile) bool {
+	own := summary.History
+	return file.ID > summary.LastExtent || file.History != 0 && file.History != own.ID && file.ID > model.ExtentID(own.Seq)
 }
 
 // expired reports that all events of a file are older than the window.
@@ -85,12 +91,12 @@ func (o *Orphans) Unknown(view *model.View) (unknown control.UnknownFiles) {
 	return unknown
 }
 
-// unsettled reports that the archive has a file that is kept only for now: the window needs it, or may.
-func (o *Orphans) unsettled(summary *state.Summary) bool {
+// unsettled reports that the archive has a file that is kept only for now: the window needs it or may, or it has yet to be searched for so many redactions.
+func (o *Orphans) unsettled(summary *state.Summary, redactions uint64) bool {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	return len(o.offers[0])+len(o.standby) > 0 || slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool {
-		return file.Problem != "" || file.Damaged && awaitsOrphans(&summary.Bounds, file.ID)
+		return mayBeNeeded(summary, file) || o.clean[held(0, file)] < redactions
 	})
 }
 
@@ -99,6 +105,6 @@ func (o *Orphans) overdue(summary *state.Summary) bool {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	return slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool {
-		return file.ID <= summary.LastExtent && !summary.IsUnknown(file.ID)
+		return !isLater(summary, file) && !summary.IsUnknown(file.ID)
 	})
 }

@@ -2,13 +2,11 @@ package upkeep
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
@@ -27,52 +25,57 @@ func TestUnknownFilesGiveWayOldestFirstAndNeverTheWindowsOwn(t *testing.T) {
 		},
 	}
 	var orphans Orphans
-	keeps := func(short int64, erasing uint64) []model.ExtentID {
+	keeps := func(short int64) []model.ExtentID {
 		offered.Short = short
-		return orphans.Offer(s, offered, erasing)
+		return orphans.Offer(s, offered)
 	}
-	require.Equal(t, []model.ExtentID{10, 11, 12, 13, 14, 15}, keeps(0, 0))
+	require.Equal(t, []model.ExtentID{10, 11, 12, 13, 14, 15}, keeps(0))
 	require.Equal(t, control.UnknownFiles{Files: 5, Bytes: 500}, orphans.Unknown(s.summary.View))
 	require.Len(t, orphans.Unread(s.summary.View), 1)
-	require.Equal(t, []model.ExtentID{10, 11, 12, 15}, keeps(101, 0))
-	require.Equal(t, []model.ExtentID{10, 11, 12}, keeps(1<<30, 1))
+	require.Equal(t, []model.ExtentID{10, 11, 12, 15}, keeps(101))
+	require.Equal(t, []model.ExtentID{10, 11, 12}, keeps(1<<30))
 
 	s.summary.Bounds.Rewritten = 45
-	require.Equal(t, []model.ExtentID{11}, keeps(1<<30, 0))
-	require.Empty(t, keeps(0, 1))
+	require.Equal(t, []model.ExtentID{11}, keeps(1<<30))
 	s.summary.Unknown = nil
-	require.Empty(t, keeps(0, 0))
+	require.Empty(t, keeps(0))
 	require.Empty(t, orphans.Unread(s.summary.View))
 }
 
-func TestWhatALaterHistoryHasLeftInTheArchiveExpiresAndIsErased(t *testing.T) {
+func TestWhatALaterHistoryHasLeftInTheArchiveExpires(t *testing.T) {
 	s := &restoredState{}
 	s.summary.View, s.summary.LastExtent = &model.View{}, 1000
 	offered := &control.Orphans{
-		Runs:  []model.Segment{{ID: 2001, Contents: model.Contents{LastMicros: 10}}, {ID: 2002, Contents: model.Contents{LastMicros: 20}}},
-		Files: []control.OrphanFile{{ID: 2001}, {ID: 2002}},
+		Runs:    []model.Segment{{ID: 2001, Contents: model.Contents{LastMicros: 10}}, {ID: 2002, Contents: model.Contents{LastMicros: 20}}},
+		Listing: &control.ArchiveListing{},
+		Files:   []control.OrphanFile{{ID: 2001}, {ID: 2002}},
 	}
 	var orphans Orphans
-	require.Equal(t, []model.ExtentID{2001, 2002}, orphans.Offer(s, offered, 0))
+	require.Equal(t, []model.ExtentID{2001, 2002}, orphans.Offer(s, offered))
 	require.EqualValues(t, 2, orphans.Unknown(s.summary.View).Files)
 	require.False(t, orphans.overdue(&s.summary))
 	s.summary.Bounds.TrimmedMicros = 15
-	require.Equal(t, []model.ExtentID{2002}, orphans.Offer(s, offered, 0))
-	require.Empty(t, orphans.Offer(s, offered, 1))
+	require.Equal(t, []model.ExtentID{2002}, orphans.Offer(s, offered))
+
+	s.summary.LastExtent, s.summary.History = 3000, model.History{ID: 1, Seq: 2000}
+	require.Empty(t, orphans.Offer(s, offered), "this history has issued and retired them")
+	offered.Files[1].History = 2
+	require.Equal(t, []model.ExtentID{2002}, orphans.Offer(s, offered), "another has issued the same id")
 }
 
-func TestOnlyLaterEventsThatWereUploadedLaterShowARival(t *testing.T) {
-	jump := time.Unix(1.8e9, 0)
-	summary := &state.Summary{Totals: ledger.Totals{LastExtent: 1010, Unknown: []ledger.UnknownIDs{{After: 9, Last: 1000, At: jump, Expired: true}}}}
-	rival := func(id model.ExtentID, event, upload time.Duration) bool {
-		return hasRival(summary, &control.Orphans{
-			Runs:   []model.Segment{{ID: id, Contents: model.Contents{LastMicros: jump.Add(event).UnixMicro()}}},
-			Recent: []control.Written{{ID: id, At: jump.Add(upload)}},
-		})
-	}
-	require.True(t, rival(20, time.Second, time.Minute))
-	require.True(t, rival(2000, time.Second, time.Minute), "it has jumped later")
-	require.False(t, rival(1005, time.Second, time.Minute), "this history wrote it")
-	require.False(t, rival(20, -time.Minute, time.Minute), "the prefix was copied")
-	require.False(t, rival(20, time.Second, -time.Minute), "the lost history's clock was fast")
+func TestEveryUnknownFileIsSearchedForEachRedactionAndNoneIsGivenUp(t *testing.T) {
+	s := &restoredState{}
+	s.summary.View, s.summary.LastExtent, s.summary.Bounds.Redactions.Made = &model.View{}, 2000, 2
+	s.summary.Unknown = []ledger.UnknownIDs{{After: 9, Last: 1000}, {After: 1000, Last: 2000, Redactions: 2}}
+	files := []control.OrphanFile{{ID: 10, Size: 1}, {ID: 11, Problem: "EIO"}, {ID: 1500, Size: 1}, {ID: 5000, Size: 1}}
+	var orphans Orphans
+	require.Len(t, orphans.Offer(s, &control.Orphans{Files: files, Listing: &control.ArchiveListing{}}), len(files))
+	require.Empty(t, orphans.next(&s.summary, &control.UnknownSearched{}, 0).Files)
+	search := orphans.next(&s.summary, &control.UnknownSearched{}, 2)
+	require.Equal(t, &control.UnknownSearch{Files: []control.OrphanFile{files[0], files[3]}, Redactions: 2}, search)
+	search = orphans.next(&s.summary, &control.UnknownSearched{Clean: search.Files, Redactions: 2}, 2)
+	require.Equal(t, &control.UnknownSearch{Files: files[2:3], Redactions: 2, Prior: 2}, search, "a rival never had the prior ones")
+	require.Empty(t, orphans.next(&s.summary, &control.UnknownSearched{Clean: search.Files, Redactions: 2}, 2).Files)
+	require.True(t, orphans.unsettled(&s.summary, 2), "one cannot be read")
+	require.Equal(t, []bool{true, false, false}, []bool{orphans.isClean(0, 10, 2), orphans.isClean(0, 10, 3), orphans.isClean(0, 11, 2)})
 }

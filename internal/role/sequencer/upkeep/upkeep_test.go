@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -71,7 +72,7 @@ func TestASegmentThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 	var archiving Archiving
 	uploads := map[model.Seq]bool{}
 	for range 8 {
-		if task := archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, time.Hour, now); task.Upload != nil {
+		if task := archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, false, time.Hour, now); task.Upload != nil {
 			uploads[task.Upload.Last] = true
 		}
 	}
@@ -79,7 +80,7 @@ func TestASegmentThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 
 	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
 	var erasure Erasure
-	require.Zero(t, erasure.Step(w, &archiving, noVitals, 0))
+	require.Zero(t, erasure.Step(w, &archiving, new(Orphans), noVitals, 0))
 	_, search := erasure.Next(w, 1, now)
 	require.Len(t, search, 3)
 	erasure.Searched(1, map[model.ExtentID]bool{search[1].ID: true, search[2].ID: true})
@@ -90,7 +91,7 @@ func TestASegmentThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 		}
 	}
 	require.Len(t, replacements, 2)
-	require.Zero(t, erasure.Step(w, &archiving, noVitals, 0))
+	require.Zero(t, erasure.Step(w, &archiving, new(Orphans), noVitals, 0))
 	require.Equal(t, "1 segments to search, 2 to write again", erasure.waiting)
 }
 
@@ -107,7 +108,8 @@ func TestASegmentThatIsGoneIsNotUploadedUntilACopyTurnsUp(t *testing.T) {
 	var archiving Archiving
 	next := func() control.Task {
 		for {
-			task := archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, time.Hour, time.Unix(1.8e9, 0))
+			task := archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, false, time.Hour, time.Unix(1.8e9, 0))
+			archiving.listings[1].compared = true
 			if archiving.Swept(task.Sweep); task.Sweep == nil {
 				return task
 			}
@@ -138,8 +140,8 @@ func TestAnErasureWaitsForBytesThatWereNeverClaimed(t *testing.T) {
 	var archiving Archiving
 	step := func(open ...model.ExtentID) uint64 {
 		erasure.Reported(1, 1, nil, open)
-		archiving.Next(w, &control.TaskRequest{Node: 1}, time.Hour, time.Unix(1.8e9, 0))
-		return erasure.Step(w, &archiving, cleared, 0)
+		archiving.Next(w, &control.TaskRequest{Node: 1}, false, time.Hour, time.Unix(1.8e9, 0))
+		return erasure.Step(w, &archiving, new(Orphans), cleared, 0)
 	}
 	require.Zero(t, step())
 	require.Zero(t, step(id))
@@ -149,27 +151,6 @@ func TestAnErasureWaitsForBytesThatWereNeverClaimed(t *testing.T) {
 	w.apply(state.Command{Tick: &state.Tick{Retention: time.Hour}})
 	require.Zero(t, step())
 	require.EqualValues(t, 1, step())
-}
-
-func TestLaterUploadsThatGetNoAnswerHoldUpNoErasure(t *testing.T) {
-	w := &window{tb: t, dir: t.TempDir()}
-	w.open()
-	defer w.Close()
-	w.apply(state.Command{Upgrade: model.NewestVersion})
-	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.Store}}})
-	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
-	var erasure Erasure
-	var archiving Archiving
-	step := func(elapsed time.Duration) uint64 {
-		w.apply(state.Command{Tick: &state.Tick{Elapsed: elapsed, Retention: time.Hour}})
-		erasure.Reported(1, 1, nil, nil)
-		archiving.Next(w, &control.TaskRequest{Node: 1, Unanswered: true}, time.Hour, time.Unix(1.8e9, 0))
-		return erasure.Step(w, &archiving, noVitals, 0)
-	}
-	require.Zero(t, step(0))
-	require.Zero(t, step(70*time.Second), "only a request from before the erasure has had its time")
-	require.Zero(t, step(59*time.Second))
-	require.EqualValues(t, 1, step(11*time.Second))
 }
 
 func TestAnErasureCoversTheExtentsThatIngestBeginsUntilItIsClear(t *testing.T) {
@@ -182,16 +163,16 @@ func TestAnErasureCoversTheExtentsThatIngestBeginsUntilItIsClear(t *testing.T) {
 	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
 	var erasure Erasure
 	var archiving Archiving
-	require.Zero(t, erasure.Step(w, &archiving, noVitals, 0))
+	require.Zero(t, erasure.Step(w, &archiving, new(Orphans), noVitals, 0))
 	id := w.apply(state.Command{OpenExtent: &state.OpenExtent{Node: 1, Session: session, Stores: storeIDs[:1]}}).Extent.ID
 	w.apply(state.Command{Batch: &model.Batch{Node: 1, Session: session, Number: 1, Location: model.Location{Extent: id, Length: 100}}})
-	require.Zero(t, erasure.Step(w, &archiving, cleared, 0))
+	require.Zero(t, erasure.Step(w, &archiving, new(Orphans), cleared, 0))
 	w.apply(state.Command{BeginSession: new(model.NodeID(1))})
 	w.apply(state.Command{Tick: &state.Tick{Retention: time.Hour}})
-	require.EqualValues(t, 1, erasure.Step(w, &archiving, cleared, 0))
+	require.EqualValues(t, 1, erasure.Step(w, &archiving, new(Orphans), cleared, 0))
 }
 
-func TestAnErasureWaitsForTheUploadOfARemovedStoreAndHasItPlugged(t *testing.T) {
+func TestAnErasureIsRevocableUntilEveryDoubtfulUploadIsPlugged(t *testing.T) {
 	w := &window{tb: t, dir: t.TempDir()}
 	w.open()
 	defer w.Close()
@@ -222,17 +203,24 @@ func TestAnErasureWaitsForTheUploadOfARemovedStoreAndHasItPlugged(t *testing.T) 
 		for range 4 {
 			for _, store := range storeIDs[:2] {
 				erasure.Reported(store, 1, nil, nil)
-				if sweep := archiving.Next(w, &control.TaskRequest{Node: store, Archive: archiveID}, time.Hour, time.Unix(1.8e9, 0)).Sweep; sweep != nil {
-					plugged = sweep.Doubted
+				if sweep := archiving.Next(w, &control.TaskRequest{Node: store, Archive: archiveID}, false, time.Hour, time.Unix(1.8e9, 0)).Sweep; sweep != nil {
+					plugged, archiving.listings[store].compared = sweep.Doubted, true
 					archiving.Swept(sweep)
 				}
 			}
-			erased = erasure.Step(w, &archiving, noVitals, 0)
+			erased = erasure.Step(w, &archiving, new(Orphans), noVitals, 0)
 		}
 		return erased
 	}
-	require.Zero(t, step(0))
-	require.Zero(t, step(time.Minute))
-	require.EqualValues(t, 1, step(10*time.Second))
+	require.EqualValues(t, 1, step(0))
 	require.Equal(t, []model.Segment{{ID: old[1].ID, Last: old[1].Last}, {ID: old[2].ID, Last: old[2].Last}}, plugged)
+	w.apply(state.Command{Erased: 1})
+	for i := range plugged {
+		count, why := revocable(w)
+		require.EqualValues(t, 1, count)
+		require.Contains(t, why, fmt.Sprint("to ", plugged[i].Last))
+		change(state.SegmentChange{Settled: plugged[i : i+1]})
+	}
+	count, _ := revocable(w)
+	require.Zero(t, count)
 }

@@ -10,6 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -53,15 +56,18 @@ type Disk struct {
 	fs  vfs.FS
 	dir string
 
+	ballasting sync.Mutex // held while the ballast changes, or the disk is measured
+
 	mu      sync.Mutex // never held during I/O
 	entries map[model.ExtentID]*entry
+	touched map[model.ExtentID]bool // begun or found damaged since Touched was last called
 	space   space
 }
 
 // Open counts the copies in dir, which it creates if need be. They may take up
 // maxBytes, or the whole disk but a reserve if that is 0.
 func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
-	d := &Disk{fs: files, dir: dir, entries: map[model.ExtentID]*entry{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
+	d := &Disk{fs: files, dir: dir, entries: map[model.ExtentID]*entry{}, touched: map[model.ExtentID]bool{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
 	if err := files.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -78,6 +84,7 @@ func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
 		d.resize(e, size)
 		e.Damaged = err != nil // one bad file must not keep the others from being served
 	}
+	d.findBallast()
 	if err := d.Measure(); err != nil {
 		return d, err
 	}
@@ -125,6 +132,26 @@ func (d *Disk) Copies() map[model.ExtentID]Copy {
 	copies := make(map[model.ExtentID]Copy, len(d.entries))
 	for id, e := range d.entries {
 		copies[id] = e.Copy
+	}
+	return copies
+}
+
+// Touched returns the copies that were begun or found damaged since the last call.
+func (d *Disk) Touched() []model.ExtentID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	ids := slices.Collect(maps.Keys(d.touched))
+	d.touched = map[model.ExtentID]bool{}
+	return ids
+}
+
+// CopiesOf is Copies for some extents.
+func (d *Disk) CopiesOf(ids iter.Seq[model.ExtentID]) map[model.ExtentID]Copy {
+	copies := map[model.ExtentID]Copy{}
+	for id := range ids {
+		if e, known := d.find(id); e != nil {
+			copies[id] = known.Copy
+		}
 	}
 	return copies
 }
@@ -193,7 +220,7 @@ func (d *Disk) resize(e *entry, size uint32) {
 func (d *Disk) noteDamage(e *entry, offset uint32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	e.Damaged = true
+	e.Damaged, d.touched[e.id] = true, true
 	if offset < e.Sound {
 		e.Sound = 0 // the only offset that is surely the start of a record
 	}

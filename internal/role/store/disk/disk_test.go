@@ -17,7 +17,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/store/disk"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 const (
@@ -321,7 +320,12 @@ func TestFullDiskKeepsItsReserveAndRecoversWithAMargin(t *testing.T) {
 	const reserve, margin = 256<<20 + 1<<30, 64 << 20
 	s := newSample(600, 600)
 	files := vfs.NewMem()
-	d := open(t, files, 0)
+	d := open(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFilePreallocate { // the figures below would not show a ballast
+			return syscall.ENOTSUP
+		}
+		return nil
+	})), 0)
 	setFree := func(n uint64) {
 		files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: n, TotalBytes: 100 << 30})
 		require.NoError(t, d.Measure())
@@ -453,14 +457,12 @@ func TestAStoreThatIsTooSmallToRewriteARecordSaysSo(t *testing.T) {
 	require.True(t, d.Usage().Full && d.Usage().Outgrown)
 }
 
-func TestAStoreOfAFewMegabytesTakesNoRecordThatItCannotRewrite(t *testing.T) {
+func TestAStoreOfAFewMegabytesCanRewriteAnyRecordThatItTakes(t *testing.T) {
 	const capacity, batch = 7_500_000, 3_800_000 // two commits of 1.9 MB
 	d := open(t, vfs.NewMem(), capacity)
-	var wedged error
-	if err := newSample(batch).append(create(t, d), 0); err != nil {
-		require.ErrorIs(t, err, extent.ErrFull)
-	} else if !d.Fits(batch, true) {
-		wedged = errors.New("the store has no room to rewrite its only record")
-	}
-	testkit.OpenBug(t, "J1", wedged)
+	require.NoError(t, newSample(batch).append(create(t, d), 0))
+	require.NoError(t, d.Measure())
+	require.NoError(t, d.Keep(id+1, make([]byte, batch), true))
+	require.NoError(t, d.Measure())
+	require.False(t, d.Fits(batch, true), "it passes its limit no further")
 }

@@ -41,7 +41,7 @@ func (s *space) noteRecord(id model.ExtentID, n int64) {
 
 // findLarge reads, at a start, the headers of the few files that can have such a record.
 func (d *Disk) findLarge() {
-	if d.space.Stored > d.space.capacity() { // the limit was lowered, so they may be many
+	if d.space.Stored > max(d.space.capacity(), 1<<30) { // the limit was lowered, so they may be many
 		return
 	}
 	for id, e := range d.entries {

@@ -85,12 +85,34 @@ func (o *output) leaveHole(until uint32) error {
 	if err != nil {
 		return err
 	}
-	for size := uint32(info.Size()); size < until; size += checkStep {
+	return o.fillHole(uint32(info.Size()), until)
+}
+
+func (o *output) fillHole(from, until uint32) error {
+	for size := from; size < until; size += checkStep {
 		if err := o.write(size, bytes.Repeat([]byte{holeByte}, int(min(until-size, checkStep)))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Blank makes a range of a copy a hole, durably.
+func (d *Disk) Blank(id model.ExtentID, offset, end uint32) error {
+	e, _ := d.find(id)
+	if e == nil {
+		return nil
+	}
+	out, err := d.openOutput(e)
+	if err != nil {
+		return err
+	}
+	defer out.close()
+	if err := out.fillHole(offset, end); err != nil {
+		return err
+	}
+	d.noteDamage(e, offset)
+	return out.sync(end, end)
 }
 
 func fetchSound(id model.ExtentID, offset, limit uint32, fetch Fetch) ([]byte, error) {

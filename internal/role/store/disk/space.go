@@ -36,6 +36,7 @@ type space struct {
 	refusedCopy int64 // the size of a further copy that did not
 
 	large map[model.ExtentID]int64 // the excess of each copy that has one
+	workspace
 }
 
 func (s *space) add(n int64) {
@@ -65,8 +66,6 @@ func (s *space) empty() space {
 	return empty
 }
 
-func (s *space) spare() int64 { return s.unused(volume.Reserve(s.DiskTotal) / 2) }
-
 func (s *space) margin() int64 { return min(maxMargin, s.capacity()/16) }
 
 // needed is the room with which a full store goes on.
@@ -85,7 +84,8 @@ func (s *space) admit(id model.ExtentID, n int64) error {
 }
 
 func (s *space) measured(free, total int64) {
-	s.DiskFree, s.DiskTotal = free, total
+	s.DiskFree, s.DiskTotal = free+s.ballast, total
+	s.reviewWorkspace()
 	s.Tight = s.Tight && !s.fitsCopy(s.refusedCopy)
 	switch room := s.room(); {
 	case room <= 0:
@@ -98,6 +98,8 @@ func (s *space) measured(free, total int64) {
 // Measure asks the file system for its free space. Call it a few times a second:
 // it is how a full store recovers.
 func (d *Disk) Measure() error {
+	d.ballasting.Lock()
+	defer d.ballasting.Unlock()
 	usage, err := d.fs.GetDiskUsage(d.dir)
 	if errors.Is(err, vfs.ErrUnsupported) { // a file system in memory
 		usage, err = vfs.DiskUsage{AvailBytes: math.MaxInt64 / 2, TotalBytes: math.MaxInt64 / 2}, nil
@@ -106,9 +108,9 @@ func (d *Disk) Measure() error {
 		return err
 	}
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.space.measured(int64(usage.AvailBytes), int64(usage.TotalBytes))
-	return nil
+	d.mu.Unlock()
+	return d.tendBallast()
 }
 
 // Fits reports whether a segment or a further copy may take n more bytes. It must not be what makes the store
@@ -116,11 +118,11 @@ func (d *Disk) Measure() error {
 // must leave as much again, so that there is always room for a smaller one, such as a redaction makes.
 // One that a single batch has made too large for that leaves a third of the workspace, or it would never be written.
 func (d *Disk) Fits(n uint32, urgent bool) bool {
+	if urgent {
+		return d.fitsUrgent(int64(n))
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if urgent {
-		return int64(n)+min(int64(n), model.Workspace(d.space.capacity())/3) <= d.space.spare()
-	}
 	return d.space.fitsCopy(int64(n))
 }
 

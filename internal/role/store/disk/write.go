@@ -100,6 +100,7 @@ func (o *output) poison(err error) error {
 	o.disk.mu.Lock()
 	defer o.disk.mu.Unlock()
 	o.entry.poisoned, o.entry.Damaged, o.entry.Sound = true, true, 0
+	o.disk.touched[o.entry.id] = true
 	if volume.IsFull(err) {
 		o.disk.space.Full = true
 		err = errors.Join(extent.ErrFull, err)
@@ -137,7 +138,7 @@ func (d *Disk) ensure(id model.ExtentID) (e *entry, isNew bool) {
 	if e != nil {
 		return e, false
 	}
-	d.entries[id] = &entry{id: id}
+	d.entries[id], d.touched[id] = &entry{id: id}, true
 	return d.entries[id], true
 }
 

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type Source interface {
 	ReadSegment(ctx context.Context, s *model.Segment, stores []model.NodeID, offset, length uint32) ([]byte, error)
 	// Mentions reports whether a segment may hold events that are redacted and not yet erased.
 	Mentions(ctx context.Context, s *model.Segment, stores []model.NodeID, redactions model.Redactions) (bool, error)
+	// Redactor is an unknown.Redactors.
+	Redactor(context.Context, *control.UnknownSearch) (segment.Redactor, error)
 }
 
 // Rewriter does one store's tasks.
@@ -51,16 +54,14 @@ type Rewriter struct {
 	// FrameBytes is the most that the frames of a new segment should take.
 	FrameBytes int64
 	Log        *slog.Logger
-	// TraceFile is made while an upload is under way.
-	TraceFile string
+	// SamePlace fails unless the other nodes look at the same archive. With renew it proves that anew. It may be nil.
+	SamePlace func(ctx context.Context, renew bool) error
 
 	damage damage
-	trace  trace
 }
 
 // Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
 func (r *Rewriter) Run(ctx context.Context) error {
-	r.trace.inherit(r.TraceFile)
 	var workers sync.WaitGroup
 	workers.Go(func() { r.work(ctx, "rewriting", control.NextRewrite) })
 	workers.Go(func() { r.work(ctx, "erasing", control.NextErasure) })
@@ -70,7 +71,7 @@ func (r *Rewriter) Run(ctx context.Context) error {
 }
 
 func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[control.TaskRequest, control.Task]) {
-	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes, Archives: r.Archive != nil}
+	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes, Archives: r.Archive != nil, Run: rand.Uint64()}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := idlePause; wait.Sleep(ctx, pause); {
 		if next == control.NextArchiving {
@@ -79,7 +80,6 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 			if request.Archive = access.ID; !access.Pending {
 				request.Problem = cmp.Or(access.Problem, request.Problem)
 			}
-			request.Stamp, request.Unanswered = access.Stamp, r.trace.settle(r.Archive.Unanswered())
 		}
 		busy, err := r.Do(ctx, next, new(request))
 		lost, _ := errors.AsType[model.LostError](err)
@@ -112,15 +112,18 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 		outcome.Redactions = task.Redactions.Made
 		outcome.Searched, err = r.search(ctx, task)
 	case task.Upload != nil:
-		outcome.Uploaded = task.Upload
 		if outcome.Doubted, err = r.upload(ctx, task.Upload, task.Stores[task.Upload.ID]); err == nil {
-			outcome.Level = r.Archive.Raise(ctx)
+			outcome.Uploaded = task.Upload
+			break
+		}
+		if !outcome.Doubted && r.Control.View().Reached(model.Version6) {
+			_, _ = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, &control.Outcome{Node: r.Self, Settled: task.Upload}) // or else it stays in doubt
 		}
 		if task.NoCopy && errors.Is(err, extent.ErrGone) {
-			outcome.Uploaded, outcome.Gone, err = nil, task.Upload.ID, nil
+			outcome.Gone, err = task.Upload.ID, nil
 		}
-	case task.Sweep != nil:
-		outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep)
+	case task.Sweep != nil && r.Control.View().Reached(model.Version6):
+		outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep, request.Run)
 	default:
 		return false, nil
 	}

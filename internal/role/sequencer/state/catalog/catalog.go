@@ -21,6 +21,7 @@ const (
 	expiryList                    // the sealed ones that hold no segment, by their last seq
 	surplusList                   // those with more whole copies than they should have
 	storeList                     // by each store that holds them
+	deletedList                   // the last that were deleted, by the version of that change
 )
 
 type listing struct {
@@ -62,6 +63,9 @@ func (f *Filing) listings(all []listing) []listing {
 	if len(f.Whole) > len(f.Stores) {
 		all = append(all, listing{surplusList, 0, f.ID})
 	}
+	if f.Sealed && f.Segment && len(f.Stores)+len(f.Whole) == 0 {
+		all = append(all, listing{storeList, 0, f.ID})
+	}
 	for _, store := range f.Holders() {
 		all = append(all, listing{storeList, uint64(store), f.ID})
 	}
@@ -73,6 +77,8 @@ func (f *Filing) listings(all []listing) []listing {
 type Catalog struct {
 	Issued  model.ExtentID // the next id to be issued
 	Version uint64         // rises with each change; it means nothing to another process
+	deleted int
+	horizon uint64 // the deletions up to this version are forgotten
 	tree    *btreemap.BTreeMap[listing, *Filing]
 }
 
@@ -93,7 +99,7 @@ func (c Catalog) between(first, last listing) iter.Seq[*model.Extent] {
 // Open yields the extents that are not sealed, by id.
 func (c Catalog) Open() iter.Seq[*model.Extent] { return c.walk(openList, 0, 0) }
 
-// PlacedOn yields the extents of which a store has a copy or should have one, by id.
+// PlacedOn yields the extents of which a store has a copy or should have one, by id. For store 0 it yields the segments that no store has.
 func (c Catalog) PlacedOn(store model.NodeID) iter.Seq[*model.Extent] {
 	return c.walk(storeList, uint64(store), uint64(store))
 }
@@ -101,6 +107,42 @@ func (c Catalog) PlacedOn(store model.NodeID) iter.Seq[*model.Extent] {
 // SealedSince yields the sealed extents that have changed after a version.
 func (c Catalog) SealedSince(version uint64) iter.Seq[*model.Extent] {
 	return c.walk(sealedList, version+1, math.MaxUint64)
+}
+
+// keptDeletions are those of many minutes.
+const keptDeletions = 16384
+
+// ChangesOn returns the extents of a store that are open or have changed after a version, and the ids of the
+// others that have changed or were deleted. It reports false if that version is too long ago.
+func (c Catalog) ChangesOn(store model.NodeID, version uint64) (placed []model.Extent, others []model.ExtentID, known bool) {
+	if version < c.horizon {
+		return nil, nil, false
+	}
+	for _, changed := range []iter.Seq[*model.Extent]{c.Open(), c.SealedSince(version)} {
+		for e := range changed {
+			if e.PlacedOn(store) {
+				placed = append(placed, *e)
+			} else {
+				others = append(others, e.ID)
+			}
+		}
+	}
+	for e := range c.walk(deletedList, version+1, math.MaxUint64) {
+		others = append(others, e.ID)
+	}
+	return placed, others, true
+}
+
+func (c *Catalog) noteDeleted(id model.ExtentID) {
+	c.tree.ReplaceOrInsert(listing{deletedList, c.Version, id}, &Filing{Extent: model.Extent{ID: id}})
+	if c.deleted++; c.deleted > keptDeletions {
+		var oldest listing
+		for oldest = range c.tree.Ascend(btreemap.GE(listing{list: deletedList}), btreemap.Max[listing]()) {
+			break
+		}
+		c.tree.Delete(oldest)
+		c.deleted, c.horizon = c.deleted-1, oldest.rank
+	}
 }
 
 // All yields every extent, in no useful order.
@@ -132,6 +174,8 @@ func (c Catalog) Clone() Catalog {
 func (c *Catalog) Clear() {
 	const degree = 32
 	c.tree = btreemap.New[listing, *Filing](degree, listing.compare)
+	c.Version++
+	c.deleted, c.horizon = 0, c.Version
 }
 
 // File replaces an extent's filing. Old is nil for a new extent, and next for one that is deleted.
@@ -139,6 +183,8 @@ func (c *Catalog) File(old, next *Filing) {
 	c.Version++
 	if next != nil {
 		next.version = c.Version
+	} else if old != nil {
+		c.noteDeleted(old.ID)
 	}
 	var buffers [2][8]listing
 	current := next.listings(buffers[1][:0])

@@ -11,26 +11,26 @@ import (
 type UnknownIDs struct {
 	After, Last model.ExtentID
 	Since       time.Duration // log time
-	At          time.Time     `cbor:",omitzero"` // of the jump that skipped them, if one did
-	// Expired is set one retention later, and their files are then kept no longer.
+	// Expired is set in those that Version5 went on listing after their retention.
 	Expired bool `cbor:",omitempty"`
-	// Redactions were made before those files were begun, so they hold nothing that those cover.
-	// The erasure of any later one ends their keeping, also on a store that turns up after it.
+	// Redactions were made before those files were begun.
 	Redactions uint64 `cbor:",omitempty"`
-	// Restored is set if a restore went back from them.
-	Restored bool `cbor:",omitempty"`
 }
 
 // Has reports whether an id is one of them.
 func (u UnknownIDs) Has(id model.ExtentID) bool { return u.After < id && id <= u.Last }
 
 // IsUnknown reports whether a file that the state does not name is to be kept all the same.
-func (t *Totals) IsUnknown(id model.ExtentID) bool { return t.IsUnknownAfter(id, 0) }
+func (t *Totals) IsUnknown(id model.ExtentID) bool { return t.UnknownRange(id).Last != 0 }
 
-// IsUnknownAfter is IsUnknown for when at least so many redactions are erased.
-func (t *Totals) IsUnknownAfter(id model.ExtentID, erased uint64) bool {
-	erased = max(erased, t.Redactions.Erased)
-	return slices.ContainsFunc(t.Unknown, func(u UnknownIDs) bool { return !u.Expired && erased <= u.Redactions && u.Has(id) })
+// UnknownRange is the newest that has an id and has not expired, or the zero value.
+func (t *Totals) UnknownRange(id model.ExtentID) UnknownIDs {
+	for _, u := range slices.Backward(t.Unknown) {
+		if !u.Expired && u.Has(id) {
+			return u
+		}
+	}
+	return UnknownIDs{}
 }
 
 // MayHaveUnknown reports whether any id is.

@@ -54,7 +54,7 @@ func (l *Ledger) Reached(version model.ClusterVersion) bool { return l.ClusterVe
 func (l *Ledger) Upgraded() bool { return l.ClusterVersion() >= model.Version2 }
 
 func (l *Ledger) Bounds() control.Bounds {
-	return control.Bounds{Trimmed: l.Totals.Trimmed, Head: l.Totals.Head, Jumps: l.Totals.Jumps, Unrecorded: l.Totals.UpgradedAfter, NextMicros: l.Totals.NextMicros, Dating: l.Totals.Dating, TrimmedMicros: l.Totals.TrimmedMicros, Rewritten: l.Totals.Rewritten, Redactions: l.Totals.Redactions}
+	return control.Bounds{Trimmed: l.Totals.Trimmed, Head: l.Totals.Head, Jumps: l.Totals.Jumps, Restored: l.Totals.RestoredHead, Unrecorded: l.Totals.UpgradedAfter, NextMicros: l.Totals.NextMicros, Dating: l.Totals.Dating, TrimmedMicros: l.Totals.TrimmedMicros, Rewritten: l.Totals.Rewritten, Redactions: l.Totals.Redactions}
 }
 
 // Totals is the state that changes with nearly every entry. Summaries hand copies out, so no item of its lists is edited.
@@ -78,11 +78,11 @@ type Totals struct {
 	Formed        bool
 	Rewritten     model.Seq `cbor:",omitempty"` // the events up to here are in segments, or trimmed
 	// GivenUp is the seqs whose lost events a segment may be written without.
-	GivenUp      model.SeqRange   `cbor:",omitzero"`
-	Drafts       []Draft          `cbor:",omitempty"` // by seq
-	Archive      uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
-	ArchiveLevel uint64           `cbor:",omitempty"` // the highest to which an upload has raised it
-	Redactions   model.Redactions `cbor:",omitzero"`
+	GivenUp    model.SeqRange   `cbor:",omitzero"`
+	Drafts     []Draft          `cbor:",omitempty"` // by seq
+	Archive    uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
+	Contest    model.Contest    `cbor:",omitzero"`  // of the archive; zero before Version6
+	Redactions model.Redactions `cbor:",omitzero"`
 	// RedactedExtents and RedactedAt are LastExtent and Now as of the last redaction.
 	RedactedExtents model.ExtentID       `cbor:",omitempty"`
 	RedactedAt      time.Duration        `cbor:",omitempty"`
@@ -98,8 +98,9 @@ type Totals struct {
 	Awaited         model.AwaitedStores  `cbor:",omitempty"`
 	RestoredHead    model.Seq            `cbor:",omitempty"` // Head at the last restore
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
-	Rivalled        bool                 `cbor:",omitempty"` // another history has shared the archive since the last erasure or jump
 	LiveRate        control.LiveRate     `cbor:",omitzero"`  // as a leader last measured it; zero before Version6
+	Rulings         model.RulingSet      `cbor:",omitzero"`  // zero before Version6
+	Reissued        uint64               `cbor:",omitempty"` // how many unknown files have been given new ids
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5
 }
@@ -166,6 +167,7 @@ const (
 	PolicyRow    Table = 'q' // policy
 	QuietSpans   Table = 'Q' // model.FilterID: its model.QuietSpans
 	Redactions   Table = 'r' // number: model.Redaction
+	Rulings      Table = 'R' // stamp: model.Ruling
 	Segments     Table = 'w' // last seq: model.Segment
 	Notices      Table = 'u' // DID: the times of its earlier notices
 	Chunks       Table = 's' // last seq: Chunk

@@ -33,7 +33,7 @@ type Tick struct {
 	LetGo []model.ExtentID `cbor:",omitempty"`
 	// SealIdle seals the extents that their writers cannot go on with. It needs Version3.
 	SealIdle bool `cbor:",omitempty"`
-	// Rival is set if another history shares the archive. It needs Version5.
+	// Rival does nothing, but the logs of Version5 hold it.
 	Rival bool `cbor:",omitempty"`
 }
 
@@ -164,9 +164,6 @@ func (m *Machine) Trim(t *Tick) {
 		m.Totals.Trimmed, m.Totals.TrimmedMicros = t.Trim, max(m.Totals.TrimmedMicros, t.TrimMicros)
 		m.trimSegments()
 	}
-	if t.Rival {
-		m.noteRival()
-	}
 	m.tendDrafts()
 	m.trimJumps()
 	m.expireUnknown(max(t.Retention, m.Totals.Retention.Kept))
@@ -192,8 +189,7 @@ func (m *Machine) Jump(next model.Seq) (jumped bool) {
 	t := &m.Totals
 	// Stores may have extents that a state from a backup has yet to issue.
 	if m.Reached(model.Version5) && model.ExtentID(next) > t.LastExtent {
-		m.disown(ledger.UnknownIDs{After: t.LastExtent, Last: model.ExtentID(next), At: m.At.UTC()})
-		t.Rivalled = false
+		m.disown(ledger.UnknownIDs{After: t.LastExtent, Last: model.ExtentID(next)})
 	}
 	t.LastExtent = max(t.LastExtent, model.ExtentID(next))
 	if next <= t.Head+1 {

@@ -34,8 +34,14 @@ type SegmentChange struct {
 	// Uploading comes before Store is given the task. With Uploaded, Store is set if its first try has succeeded. They need Version5.
 	Uploading *model.Segment `cbor:",omitempty"`
 	Store     model.NodeID   `cbor:",omitempty"`
-	// Level is the archive's after Uploaded. It needs Version5.
+	// Level does nothing, but the logs of Version5 hold it. All that follow need Version6.
 	Level uint64 `cbor:",omitempty"`
+	// Settled are files of which no upload can still arrive: that of Store, or any if that is 0.
+	Settled []model.Segment `cbor:",omitempty"`
+	// Listed are archived segments, by name, whose Gone has changed.
+	Listed []model.Segment `cbor:",omitempty"`
+	// Reissue is an unknown file that is to be written again. The result has the new id.
+	Reissue model.ExtentID `cbor:",omitempty"`
 }
 
 // The list of drafts is replaced, never edited, because summaries hand it out.
@@ -57,6 +63,15 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 		return model.Segment{}, nil
 	case c.Uploaded != nil:
 		return model.Segment{}, m.noteUploaded(c)
+	case c.Settled != nil:
+		m.settleUploads(c.Settled, c.Store)
+		return model.Segment{}, nil
+	case c.Listed != nil:
+		m.noteListed(c.Listed)
+		return model.Segment{}, nil
+	case c.Reissue != 0:
+		id, err := m.reissue(c.Reissue)
+		return model.Segment{ID: id}, err
 	case c.Uploading != nil:
 		return model.Segment{}, m.noteUploading(c.Uploading, c.Store)
 	}
@@ -75,7 +90,7 @@ func (m *Machine) giveUp(lost model.SeqRange) {
 func (m *Machine) beginDraft(d ledger.Draft) model.Segment {
 	e := m.Issue(d.Stores)
 	e.Segment = true
-	d.ID, d.Redactions, d.Begun = e.ID, m.Totals.Redactions.Made, m.Totals.Now
+	d.ID, d.History, d.Redactions, d.Begun = e.ID, m.Totals.History.ID, m.Totals.Redactions.Made, m.Totals.Now
 	drafts := append(slices.Clone(m.Totals.Drafts), d)
 	sort.SliceStable(drafts, func(i, j int) bool { return drafts[i].After < drafts[j].After })
 	m.Totals.Drafts = drafts
@@ -122,7 +137,7 @@ func (m *Machine) tendDrafts() {
 		case old != nil:
 			m.removeDraft(d.ID)
 			m.dropSegmentExtent(old)
-			d.Uploads = old.Uploads
+			d.Uploads = m.retireUploads(old)
 			*old = d.Segment
 			m.storeSegment(old)
 		case d.After <= rewritten:
@@ -174,43 +189,6 @@ func (m *Machine) copied(e *Row) bool {
 	return m.enough(e.Whole) && (m.Reached(model.Version3) || !slices.ContainsFunc(e.Stores, awaited))
 }
 
-func (m *Machine) useArchive(id uint64) error {
-	if id != m.Totals.Archive && slices.ContainsFunc(m.segments, func(s model.Segment) bool { return s.Archived }) {
-		return control.ErrOtherArchive
-	}
-	m.Totals.Archive = id
-	return nil
-}
-
-func (m *Machine) noteUploading(wanted *model.Segment, store model.NodeID) error {
-	s := m.segmentEndingAt(wanted.Last)
-	if s == nil || s.ID != wanted.ID || s.Archived {
-		return control.ErrTaskOver
-	}
-	others := slices.DeleteFunc(slices.Clone(s.Uploads), func(u model.Upload) bool { return u.File == s.ID && u.Store == store })
-	s.Uploads = append(others, model.Upload{File: s.ID, Store: store, Again: len(others) < len(s.Uploads)})
-	m.storeSegment(s)
-	return nil
-}
-
-func (m *Machine) noteUploaded(c *SegmentChange) error {
-	s := m.segmentEndingAt(c.Uploaded.Last)
-	switch {
-	case s == nil || s.ID != c.Uploaded.ID:
-		return control.ErrTaskOver
-	case c.Archive != m.Totals.Archive:
-		return control.ErrOtherArchive
-	}
-	m.dropSegmentExtent(s)
-	s.Archived, s.Uploads = true, model.Without(s.Uploads, model.Upload{File: s.ID, Store: c.Store})
-	m.Totals.ArchiveLevel = max(m.Totals.ArchiveLevel, c.Level)
-	if len(s.Uploads) == 0 {
-		s.Uploads = nil // as it is loaded
-	}
-	m.storeSegment(s)
-	return nil
-}
-
 func (m *Machine) storeSegment(s *model.Segment) {
 	m.Write.Blind.Set(ledger.Segments.ByNumber(uint64(s.Last)), codec.Marshal(s))
 }
@@ -260,14 +238,4 @@ func (q Queries) SegmentsAbove(after model.Seq) iter.Seq[model.Segment] {
 			}
 		}
 	}
-}
-
-// Garbage returns those of an archive's objects that no segment uses, or ever will. From Version5 on that includes a later history's.
-func (q Queries) Garbage(objects []model.Segment) []model.Segment {
-	q.m.Mu.RLock()
-	defer q.m.Mu.RUnlock()
-	return slices.DeleteFunc(slices.Clone(objects), func(object model.Segment) bool {
-		s := q.m.segmentEndingAt(object.Last)
-		return object.ID > q.m.Totals.LastExtent && !q.m.Reached(model.Version5) || (s != nil && s.ID == object.ID)
-	})
 }

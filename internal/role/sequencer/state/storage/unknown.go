@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,36 +12,43 @@ import (
 // A file that the state does not name was retired by one of its commands, unless its id is unknown: another history
 // can have issued it, such as the one that a restore went back from. The list is replaced, never edited.
 
-// keptExpired ranges stay listed, to recognize the files of a history that still runs beside this one.
-const keptExpired = 16
-
 // disown makes ids unknown from now on.
 func (m *Machine) disown(ids ledger.UnknownIDs) {
 	ids.Since, ids.Redactions = m.Totals.Now, m.Totals.Redactions.Made
-	ids.Restored = m.Totals.Head == m.Totals.RestoredHead
-	if ids.After < m.Totals.RedactedExtents || m.Totals.Rivalled && !ids.Restored { // it was open at the last redaction, or may be a copy's, which was never given that
+	if ids.After < m.Totals.RedactedExtents { // it was open at the last redaction
 		ids.Redactions = m.Totals.Redactions.Erased
 	}
 	unknown := append(slices.Clone(m.Totals.Unknown), ids)
 	if len(unknown) > model.MaxJumps {
-		if oldest, next := unknown[0], &unknown[1]; !oldest.Expired && oldest.Redactions == next.Redactions { // to take a retired file for an unknown one only keeps it longer
-			next.After, next.Last, next.At = min(oldest.After, next.After), max(oldest.Last, next.Last), time.Time{}
-		}
+		oldest, next := unknown[0], &unknown[1] // to take a retired file for an unknown one only keeps it longer
+		next.After, next.Last, next.Redactions = min(oldest.After, next.After), max(oldest.Last, next.Last), min(oldest.Redactions, next.Redactions)
 		unknown = unknown[1:]
 	}
 	m.Totals.Unknown = unknown
 }
 
-// noteRival leaves to the erasure that is under way the ids which a copy may have used: those that were skipped already,
-// if it started first, and those of the next jump. What a restore went back from stays, since a newer backup needs it.
-func (m *Machine) noteRival() {
+// reissue gives an id for what replaces an unknown file. It comes from the top of the file's own range, which no history has
+// reached: ids count files, and a jump counts microseconds. An object of a later history lies in no range, and
+// keeps its name but for an id that no history reaches before that object has expired.
+func (m *Machine) reissue(id model.ExtentID) (model.ExtentID, error) {
+	const farAbove = 1 << 32
 	t := &m.Totals
-	t.Rivalled, t.Unknown = true, slices.Clone(t.Unknown)
-	for i := range t.Unknown {
-		if u := &t.Unknown[i]; !u.Restored {
-			u.Redactions = min(u.Redactions, t.Redactions.Erased)
-		}
+	if !t.IsUnknown(id) && id > min(t.LastExtent, model.ExtentID(t.History.Seq)) {
+		return id + farAbove, nil
 	}
+	u := t.UnknownRange(id)
+	if t.Reissued++; u.Last-u.After <= model.ExtentID(t.Reissued) {
+		return 0, fmt.Errorf("file %d is not unknown, or its range has no id left", id)
+	}
+	return u.Last - model.ExtentID(t.Reissued), nil
+}
+
+// NoteContest adds to the contest of the archive. The zero value ends it.
+func (m *Machine) NoteContest(c model.Contest) {
+	if known := m.Totals.Contest; c != (model.Contest{}) {
+		c = model.Contest{Moved: c.Moved || known.Moved, Rival: max(c.Rival, known.Rival)}
+	}
+	m.Totals.Contest = c
 }
 
 // DisownAtRestore notes the extents to which the history that is lost may have gone on writing.
@@ -54,13 +62,7 @@ func (m *Machine) DisownAtRestore(open []model.ExtentID) {
 // expireUnknown lets go of the files whose events would have expired in any history.
 func (m *Machine) expireUnknown(retention time.Duration) {
 	t := &m.Totals
-	due := model.Count(t.Unknown, func(u ledger.UnknownIDs) bool { return u.Expired || t.Now-u.Since > retention })
-	if due == 0 || t.Unknown[due-1].Expired {
-		return
+	for len(t.Unknown) > 0 && (t.Unknown[0].Expired || t.Now-t.Unknown[0].Since > retention) {
+		t.Unknown = t.Unknown[1:]
 	}
-	unknown := slices.Clone(t.Unknown)
-	for i := range unknown[:due] {
-		unknown[i].Expired = true
-	}
-	t.Unknown = unknown[max(due-keptExpired, 0):]
 }

@@ -1,0 +1,41 @@
+package control
+
+import (
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// Calls that concern the archive. They need Version6.
+var (
+	// SeeLease records a lease that contests the cluster's history, and reports whether it does.
+	SeeLease = rpc.Method[model.Lease, bool]{Name: "sequencer.SeeLease"}
+	// SeeMove records that the cluster's history has begun on a folder that was moved or copied.
+	SeeMove = rpc.Method[None, None]{Name: "sequencer.SeeMove"}
+	// AdoptArchive is an operator's word that no other relay needs the archive. It gives ErrUnsafe if nothing contests it.
+	AdoptArchive = rpc.Method[None, None]{Name: "sequencer.AdoptArchive"}
+	// AbsentFromArchive fails unless a segment that the bucket has just denied counts as missing there for good.
+	AbsentFromArchive = rpc.Method[model.Segment, None]{Name: "sequencer.AbsentFromArchive", Lane: rpc.Bulk}
+)
+
+// Calls with which redacted events are erased from the files that the state does not know. They need Version6.
+var (
+	// NextUnknown hands out some files to search.
+	NextUnknown = rpc.Method[UnknownSearched, UnknownSearch]{Name: "sequencer.NextUnknown", Lane: rpc.Bulk}
+	// ReissueUnknown gives an id for a file that is written again. It is higher, and unknown for as long.
+	ReissueUnknown = rpc.Method[model.ExtentID, model.ExtentID]{Name: "sequencer.ReissueUnknown", Lane: rpc.Bulk}
+)
+
+// UnknownSearch asks for the first so many Redactions to be erased from some files. Those up to Prior were made before the files were begun.
+type UnknownSearch struct {
+	Files             []OrphanFile
+	Redactions, Prior uint64
+}
+
+// UnknownSearched is the outcome of the last search.
+type UnknownSearched struct {
+	Store model.NodeID // 0 for the archive
+	// Clean files hold nothing that the Redactions cover.
+	Clean      []OrphanFile
+	Redactions uint64
+	Problem    string `cbor:",omitempty"`
+}

@@ -1,0 +1,29 @@
+package control
+
+import (
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// Calls that keep the copies of the rulings. They need Version6.
+var (
+	// ListRulings returns a page of the state's. It waits a while for one if the caller has them all.
+	ListRulings = rpc.Method[RulingsRequest, Rulings]{Name: "sequencer.ListRulings", Lane: rpc.Bulk}
+	// OfferRulings applies those that the state lacks. They come in order.
+	OfferRulings = rpc.Method[[]model.Ruling, None]{Name: "sequencer.OfferRulings", Lane: rpc.Bulk}
+	// KeptRulings is answered by every node, with a page of those after a stamp that it or its archive has.
+	KeptRulings = rpc.Method[model.RulingStamp, []model.Ruling]{Name: "node.KeptRulings", Lane: rpc.Bulk}
+)
+
+// RulingsRequest asks for those after a stamp.
+type RulingsRequest struct {
+	After model.RulingStamp
+	// Kept are on the caller's disk.
+	Kept model.RulingSet
+}
+
+// Rulings is a page, and all that the state had before that was read.
+type Rulings struct {
+	Page []model.Ruling
+	All  model.RulingSet
+}

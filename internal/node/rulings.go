@@ -1,0 +1,19 @@
+package node
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/store/rulings"
+)
+
+// openRulings is for every node, since any may have been a store, or be the only one with an --archive.
+func (n *Node) openRulings() error {
+	file, err := rulings.Open(vfs.Default, n.dir.Path("rulings"))
+	if err != nil {
+		return err
+	}
+	n.rulings = &rulings.Keeper{File: file, Control: n.control, Archive: n.archive, Log: n.Log}
+	control.KeptRulings.Handle(n.net, n.rulings.Kept)
+	return nil
+}

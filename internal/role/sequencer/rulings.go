@@ -1,0 +1,92 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// rulingsPoll is how long a store's call waits for a new ruling, and an operator's command for a store to have it.
+	rulingsPoll = 2 * time.Second
+	// recoveryTime is for one node to read its archive.
+	recoveryTime = 15 * time.Second
+)
+
+func (o *leadership) listRulings(ctx context.Context, r *control.RulingsRequest) (reply *control.Rulings, err error) {
+	if kept := o.keptRuling.Load(); kept == nil || kept.Compare(r.Kept.Last) < 0 {
+		o.keptRuling.Store(&r.Kept.Last)
+	}
+	// Each entry outdates the summary, so it is cheaper to look now and then.
+	for began := time.Now(); o.state.Summary().Rulings == r.Kept && time.Since(began) < rulingsPoll && wait.Sleep(ctx, watchInterval); {
+		continue
+	}
+	if reply = (&control.Rulings{All: o.state.Summary().Rulings}); reply.All != r.Kept {
+		reply.Page, err = o.state.RulingsAfter(r.After)
+	}
+	return reply, err
+}
+
+// awaitRulingsKept gives a store the time to write down what an operator has just ruled.
+func (o *leadership) awaitRulingsKept(ctx context.Context) {
+	last := o.state.Summary().Rulings.Last
+	for began := time.Now(); time.Since(began) < rulingsPoll; {
+		if kept := o.keptRuling.Load(); kept == nil || kept.Compare(last) >= 0 || !wait.Sleep(ctx, rollCallPoll) {
+			return
+		}
+	}
+}
+
+func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) (_ *control.None, err error) {
+	for rest := *rulings; len(rest) > 0 && err == nil; {
+		page := model.FirstRulings(rest)
+		_, err = o.commit(ctx, &state.Command{Rulings: page})
+		rest = rest[len(page):]
+	}
+	return &control.None{}, err
+}
+
+// recoverRulings applies, before a state that has gone back serves, the later rulings that any node or the archive
+// has kept. Those of a node that does not answer are applied once it has joined.
+func (o *leadership) recoverRulings() error {
+	summary := o.state.Summary()
+	addrs := append([]string{o.Self.Addr}, o.Peers...)
+	for _, n := range summary.View.Nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	for _, store := range summary.Awaited {
+		addrs = append(addrs, store.Addr)
+	}
+	slices.Sort(addrs)
+	addrs = slices.Compact(addrs)
+	kept := make([][]model.Ruling, len(addrs))
+	var calls sync.WaitGroup
+	for i, addr := range addrs {
+		calls.Go(func() { kept[i] = o.rulingsAt(addr, summary.Rulings.Last) })
+	}
+	calls.Wait()
+	later := slices.SortedFunc(slices.Values(slices.Concat(kept...)), func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
+	if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); len(later) > 0 {
+		o.Log.Info("applying the takedowns, bans and redactions that came after this state", "count", len(later))
+	}
+	_, err := o.offerRulings(o.ctx, &later)
+	return err
+}
+
+func (o *leadership) rulingsAt(addr string, after model.RulingStamp) (kept []model.Ruling) {
+	for {
+		ctx, cancel := context.WithTimeout(o.ctx, recoveryTime)
+		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &after)
+		if cancel(); err != nil || len(*page) == 0 {
+			return kept
+		}
+		kept = append(kept, *page...)
+		after = kept[len(kept)-1].Stamp
+	}
+}

@@ -1,0 +1,64 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func (r *rig) rulings(t *testing.T) []model.Ruling {
+	all, err := r.RulingsAfter(model.RulingStamp{})
+	require.NoError(t, err)
+	return all
+}
+
+func (r *rig) takenDown(t *testing.T) (dids []string) {
+	page, err := r.Takedowns(&control.Page{Limit: 10})
+	require.NoError(t, err)
+	for _, a := range page.Accounts {
+		dids = append(dids, a.DID)
+	}
+	return dids
+}
+
+func ruling(action control.Action, subject string, undo bool) Command {
+	return Command{Moderate: &control.Moderation{Action: action, Subject: subject, Undo: undo}}
+}
+
+func TestAStateThatWentBackEndsWithTheRulingsOfTheLostOne(t *testing.T) {
+	lost, restored := newRig(t), newRig(t)
+	for _, c := range []Command{
+		ruling(control.TakeDownAccount, "did:web:restored.test", false), ruling(control.TakeDownAccount, "did:web:restored.test", true),
+		ruling(control.BanHost, "banned.test", false), ruling(control.BanDomain, "domain.test", false), ruling(control.BanConsumer, "192.0.2.0/24", false),
+		{Redact: &model.Redaction{DIDs: []string{alice}}}, {TakeDown: &HostTakedown{DIDs: []string{bob}, Host: "banned.test"}},
+		{Import: &control.Import{Takedowns: []string{"did:web:imported.test"}, BannedDomains: []string{"imported.test"}}},
+	} {
+		lost.must(c)
+	}
+	restored.must(Command{FirstSeq: 1000})
+	for range 2 {
+		restored.must(Command{Rulings: lost.rulings(t)})
+	}
+	require.Len(t, restored.takenDown(t), 3)
+	require.Equal(t, lost.takenDown(t), restored.takenDown(t))
+	require.Equal(t, lost.Policy(), restored.Policy())
+	host, _ := restored.Host("banned.test")
+	require.True(t, host.Banned)
+	require.EqualValues(t, 1, restored.Summary().Redactions.Made)
+	require.Equal(t, lost.Summary().Rulings, restored.Summary().Rulings)
+}
+
+func TestARulingThatTurnsUpLateReversesNoLaterOne(t *testing.T) {
+	lost, restored := newRig(t), newRig(t)
+	lost.must(ruling(control.TakeDownAccount, alice, false))
+	lost.must(ruling(control.TakeDownAccount, bob, true))
+	restored.must(Command{FirstSeq: 1000})
+	restored.must(ruling(control.TakeDownAccount, alice, true))
+	restored.must(Command{Redact: &model.Redaction{DIDs: []string{bob}}})
+	restored.must(Command{Rulings: lost.rulings(t)})
+	require.Equal(t, []string{bob}, restored.takenDown(t))
+	require.Len(t, restored.rulings(t), 4)
+}

@@ -1,0 +1,53 @@
+package upkeep
+
+import (
+	"context"
+	"fmt"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const adoptAdvice = "nothing is deleted or erased in the bucket until you run driftwood cluster adopt-archive --yes on the one relay that is to keep it"
+
+// contestWarning is "" unless another relay may need the archive's objects.
+func contestWarning(s *state.Summary) string {
+	switch {
+	case s.Contest.Rival != 0:
+		return "another relay has used the same --archive, from a copy of a data folder or a backup: stop one of them; " + adoptAdvice
+	case s.Contest.Moved:
+		return "a data folder was moved or copied, so another relay may need the same --archive: give a copy its own copy of the prefix; " + adoptAdvice
+	}
+	return ""
+}
+
+// SeeLease answers control.SeeLease.
+func (l *Leader) SeeLease(_ context.Context, lease *model.Lease) (*bool, error) {
+	summary := l.State.Summary()
+	contests := summary.History.ID != 0 && lease.Contests(summary.History)
+	if !contests || lease.History.Seq <= summary.Contest.Rival {
+		return &contests, nil
+	}
+	_, err := l.Commit(&state.Command{Contest: &model.Contest{Rival: lease.History.Seq}})
+	return &contests, err
+}
+
+// SeeMove answers control.SeeMove.
+func (l *Leader) SeeMove(context.Context, *control.None) (_ *control.None, err error) {
+	_, err = l.Commit(&state.Command{Contest: &model.Contest{Moved: true}})
+	return &control.None{}, err
+}
+
+// Adopt begins a history that is later than any rival's. One that still runs contests that anew, and one that is stopped does not start.
+func (l *Leader) Adopt(draw func(*model.View, model.Seq) *model.History) error {
+	s := l.State.Summary()
+	if s.Contest == (model.Contest{}) {
+		return fmt.Errorf("%w: no other relay is known to need the archive, so there is nothing to adopt", control.ErrUnsafe)
+	}
+	_, err := l.Commit(&state.Command{Contest: &model.Contest{}, History: draw(s.View, max(s.History.Seq, s.Contest.Rival)+1)})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.archiving.kept = ""
+	return err
+}

@@ -1,0 +1,145 @@
+//go:build regress
+
+package restore
+
+import (
+	"bytes"
+	"crypto/rand"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// culprit is an account on a host of its own.
+type culprit struct {
+	*atptest.Account
+	host *harness.Host
+}
+
+func (w *world) newCulprit() culprit {
+	c := culprit{atptest.NewAccount("culprit"), harness.NewHost(w.t)}
+	w.directory.Publish(c.DID, c.Document(c.host.URL))
+	return c
+}
+
+// offend has a node relay a record, and returns a part of it that no compressor can hide.
+func (c culprit) offend(t *testing.T, n *harness.Node) (secret []byte) {
+	secret = make([]byte, 200)
+	_, _ = rand.Read(secret) // it never fails
+	writes := c.NewPosts(1)
+	writes[0].Record = append([]byte("\xa1\x61x\x58\xc8"), secret...)
+	require.NoError(t, n.RequestCrawl(t.Context(), c.host.Name))
+	n.AwaitCursor(t, c.host.URL, c.host.Send(t, c.Commit(writes...).Frame(c.host.Sent().Last().Seq+1), c.Export(0)).Seq)
+	return secret[:32]
+}
+
+// holds looks on the first node's disk, and in a bucket if there is one.
+func (w *world) holds(server *fakebucket.Server, secret []byte) bool {
+	return server != nil && server.Holds(w.t, secret) || slices.ContainsFunc(w.files(w.nodes[0]), func(path string) bool {
+		data, _ := os.ReadFile(path) // it may have just been deleted
+		return bytes.Contains(data, secret)
+	})
+}
+
+func TestARedactionAfterARestoreLeavesWhatANewerBackupNeeds(t *testing.T) {
+	t.Parallel()
+	for _, where := range []string{"extents", "segments", "a bucket"} {
+		t.Run(where, func(t *testing.T) {
+			t.Parallel()
+			w, settled := newWorld(t, 1), allRewritten
+			var server *fakebucket.Server
+			if where == "a bucket" {
+				server, settled = fakebucket.Start(t), allArchived
+				w.with(archiveEnv(server)...)
+			}
+			n, c := w.found().nodes[0], w.newCulprit()
+			w.flow(n)
+			w.awaitFiles(settled)
+			older := w.backup()
+			w.with(slowRewrite).restart() // so that one file has both accounts
+			w.flow(n)
+			secret := c.offend(t, n)
+			saved := w.flow(n)
+			if where != "extents" {
+				w.with("DRIFTWOOD_REWRITE_AFTER=10s").restart()
+				w.awaitFiles(settled)
+			}
+			newer := w.backup()
+
+			w.with(quickRewrite).goBack(n, older)
+			w.start(n)
+			w.awaitStatus(n, hasUnknown)
+			require.True(t, w.holds(server, secret))
+			n.Do(t, "accounts", "redact", c.DID, "--yes")
+			require.False(t, w.holds(server, secret))
+
+			w.goBack(n, newer)
+			w.start(n)
+			harness.AwaitHealth(t, n)
+			if where == "extents" { // the record that held it is gone
+				w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Lost.Last > 0 })
+				n.Do(t, "cluster", "skip-lost", "--yes")
+			}
+			w.awaitStatus(n, settled)
+			offence := slices.IndexFunc(saved, func(ev harness.Event) bool { return ev.DID == c.DID })
+			before := harness.Subscribe(t, n.URL, 0).Await(t, "the earlier events", func(h harness.History) bool { return len(h) >= offence })
+			require.Equal(t, saved[:offence], before[:offence])
+			after := harness.Subscribe(t, n.URL, saved[offence].Seq).AwaitHead(t, w.account.DID, w.account.Head.Commit.String())
+			require.Equal(t, saved[offence+1:].Of(w.account.DID, harness.Commit), after.Of(w.account.DID, harness.Commit))
+			require.False(t, w.holds(server, secret))
+		})
+	}
+}
+
+func TestAnErasureFromABackupReachesACopysObjects(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, append(archiveEnv(server), slowRewrite)...).found()
+	original, c := w.nodes[0], w.newCulprit()
+	w.flow(original)
+	twin := w.snapshot(original)
+	twin.Env = append(twin.Env, quickRewrite)
+	original.Do(t, "accounts", "redact", c.DID, "--yes", "--no-wait")
+	during := w.backup()
+	w.stop(original)
+	w.start(twin)
+	harness.AwaitHealth(t, twin)
+	secret := c.offend(t, twin)
+	w.awaitStatus(twin, allArchived)
+	twin.Kill()
+	require.True(t, server.Holds(t, secret))
+
+	w.with(quickRewrite).deleteState(original)
+	require.NoError(t, w.restore(original, during))
+	w.start(original)
+	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	require.False(t, server.Holds(t, secret))
+}
+
+func TestEventsThatAreMissingAfterARestoreWaitForTheOperator(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	saved := w.flow(n)
+	w.awaitFiles(allRewritten)
+	files := w.files(n)
+	w.goBack(n, w.backup())
+	for _, file := range files {
+		require.NoError(t, os.Remove(file))
+	}
+	w.start(n)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Lost.Last > 0 })
+	harness.Subscribe(t, n.URL, saved[0].Seq).AwaitRefusal(t, "1011")
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	w.awaitStatus(n, func(c wire.Cluster) bool {
+		return !slices.Contains(w.files(n), files[0]) && len(w.files(n)) > 0 && len(c.Window.Problems) == 0
+	})
+	harness.Subscribe(t, n.URL, saved[0].Seq).AwaitRefusal(t, "OutdatedCursor")
+}

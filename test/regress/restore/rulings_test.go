@@ -1,0 +1,85 @@
+//go:build regress
+
+package restore
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// rule redacts the author, and bans a domain.
+func (w *world) rule(n *harness.Node) {
+	n.Do(w.t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
+	n.Do(w.t, "domains", "ban", "banned.example.com")
+}
+
+func (w *world) requireRuled(n *harness.Node, saved harness.History) {
+	n.AwaitEdge(w.t)
+	replay := harness.Subscribe(w.t, n.URL, 0).Await(w.t, "the saved seqs", func(h harness.History) bool { return len(h) >= len(saved) })
+	require.Empty(w.t, replay.Of(w.account.DID, harness.Commit))
+	require.Contains(w.t, n.Do(w.t, "domains", "list"), "banned.example.com")
+}
+
+func TestARestoreUndoesNoRulingThatAStoreHas(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	saved := w.with(slowRewrite).found().flow(head)
+	backup := w.backup()
+	w.rule(head)
+	store.Kill()
+	head.Kill()
+	require.NoError(t, os.RemoveAll(head.Data))
+	require.NoError(t, w.restore(head, backup))
+	w.start(store)
+	store.AwaitOutput(t, "listening")
+	w.start(head)
+	head.AwaitOutput(t, "leading")
+	require.Regexp(t, "(?s)applying the takedowns.*leading", head.Output())
+	w.requireRuled(head, saved)
+}
+
+func TestTheRulingsOfAStoreThatReturnsLateAreAppliedThen(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	saved := w.with(slowRewrite).found().flow(head)
+	backup := w.backup()
+	w.rule(head)
+	w.goBack(head, backup)
+	w.start(head)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Redactions == 0 })
+	w.start(store)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Redactions == 1 })
+	w.requireRuled(head, saved)
+}
+
+func TestARestoreUndoesNoRulingThatOnlyTheBucketHas(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	n := w.nodes[0]
+	saved := w.flow(n)
+	w.awaitFiles(allArchived)
+	backup := w.backup()
+	w.with(slowRewrite).restart()
+	w.rule(n)
+	harness.Await(t, func() error {
+		if !server.Holds(t, []byte("banned.example.com")) {
+			return errors.New("the bucket lacks the ban")
+		}
+		return nil
+	})
+	n.Kill()
+	require.NoError(t, os.RemoveAll(n.Data))
+	require.NoError(t, w.restore(n, backup))
+	w.start(n)
+	head := w.awaitStatus(n, func(wire.Cluster) bool { return true })
+	require.EqualValues(t, 1, head.Window.Redactions)
+	w.requireRuled(n, saved)
+}
