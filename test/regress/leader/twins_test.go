@@ -5,6 +5,7 @@ package leader
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +44,54 @@ func TestOfTwoNodesOnCopiesOfOneFolderOnlyOneRuns(t *testing.T) {
 	requireRefusal(original)
 	w.awaitHealth(twin, leader, followers[1])
 	w.requireFlow(twin)
+}
+
+// G11. Neither peer has run beside both processes, and the earlier one meets only one of them.
+func TestAReplacedProcessStaysReplacedWhenThePeersHaveRestarted(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, alike(3))
+	w.addAuthors(2)
+	w.requireFlow(w.nodes[0])
+	original, peers := w.leader()
+	twin := &node{Node: harness.NewNode(t, w.directory.URL), flags: original.flags}
+	twin.addr, twin.Join = twin.ClusterAddr, original.Join
+	resume := original.Pause()
+	require.NoError(t, os.CopyFS(twin.Data, os.DirFS(original.Data)))
+	w.start(twin)
+	w.awaitHealth(twin)
+	for _, peer := range peers {
+		peer.CutPower(t)
+		w.start(peer)
+		w.awaitHealth(peer, twin)
+	}
+
+	w.cut(original.addr, twin.addr, peers[0].addr)
+	w.cut(peers[1].addr, twin.addr, peers[0].addr)
+	peers[1].CutPower(t)
+	w.start(peers[1])
+	resume()
+	original.AwaitEnd(t)
+	require.Contains(t, original.Output(), "a later process has started as this node, at "+twin.addr)
+	w.mend()
+	w.awaitHealth(twin, peers[0], peers[1])
+	w.requireFlow(twin)
+}
+
+func TestAnOldDiskWithASlowClockFollowsTheProcessesThatItHasForgottenAtItsSecondStart(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, alike(3))
+	w.addAuthors(2)
+	n := w.nodes[2]
+	n.Kill()
+	putBack := w.snapshot(n)
+	w.start(n)
+	w.requireFlow(n)
+	n.Kill()
+	putBack()
+	n.Machine(t).SetClock(-time.Hour)
+	w.start(n)
+	n.AwaitEnd(t)
+	require.Contains(t, n.Output(), "If that has stopped, start this one again")
+	w.start(n)
+	w.requireFlow(n)
 }

@@ -209,3 +209,21 @@ func TestASequencerWithNoArchiveJumpsAboveEverySeqInTheBucket(t *testing.T) {
 	w.start(head, store)
 	require.GreaterOrEqual(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Head, lost)
 }
+
+func TestARestoreThatIsRepeatedAwaitsNoStoreThatItsFolderHasReplaced(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	backup := w.backup()
+	w.stop(n)
+	require.NoError(t, os.RemoveAll(n.Data))
+	for range 2 {
+		w.deleteState(n)
+		require.NoError(t, w.restore(n, backup))
+		w.start(n)
+		harness.AwaitHealth(t, n)
+		require.Empty(t, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Awaited)
+		w.stop(n)
+	}
+}
