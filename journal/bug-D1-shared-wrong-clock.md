@@ -31,3 +31,5 @@ Serving history before the jump was weighed, and left: stores and edges take the
 A restart on a clock that is known to be bad, with neither directory nor hosts, relays nothing. It serves history only if the corrected clock is within two minutes of the log. The state has a new field, from version 5 on.
 
 **Tests.** `TestAWrongClockThatAllNodesShareDatesNothing` (regress/leader), `TestAClockThatIsKnownToBeBadDatesNothingAfterARestartInAnOutage` (role/sequencer), `TestAClockThatWasOverruledDatesNothingInALaterTerm`, `TestWhatDiscreditsAClock` and `TestWhichClockCounts` (plan). For the holes, `TestAClockThatWasPutRightCountsAfterAFailover` (plan), `TestAnAnswerWithNoDateExcusesNoBadClock` and `TestALeaderThatWaitsForTheTimeSaysSo` (role/sequencer).
+
+**Since.** [One proved time](proved-time.md) replaced this, and says what is left.

@@ -14,3 +14,5 @@ A node does not start while its id answers at an address that its folder has for
 **Cost.** A node whose address has changed waits up to 2 s at its start for the old one to answer.
 
 **Tests.** `TestOfTwoNodesOnCopiesOfOneFolderOnlyOneRuns` (regress/leader) and `TestARunIsReplacedOnlyFromAnotherAddress` (control).
+
+**Since.** [Recorded identities](recorded-succession.md) replaced this, and say what is left.

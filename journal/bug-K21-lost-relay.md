@@ -21,3 +21,5 @@
 **What failed.** At first a node noted its own jump only after it had written the lease. One that was killed in between took its own claim for a later history, and waited 16 s.
 
 **Tests.** `TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed` fails without the fix. `TestASnapshotOfAWholeFolderGoesOnWhenTheLaterHistoryIsOver`. `TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed` is expected to fail.
+
+**Since.** [Recorded identities](recorded-succession.md) replaced this, and say what is left.

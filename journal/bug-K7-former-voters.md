@@ -25,3 +25,5 @@ An only voter waits for every `--join` address, so an unused one stops the feed.
 That test and `TestAnOnlyVoterStartsBesideAnUnusedAddress`, which is expected to fail, give the node the same disk and the same answers. So no rule passes both, and a stop is better than a loss. Health names the address.
 
 If all members move at once and no `--join` list is current, no node has any address of another. No fix is possible.
+
+**Since.** [Recorded identities](recorded-succession.md) replaced this, and say what is left.

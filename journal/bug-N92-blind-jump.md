@@ -25,3 +25,5 @@ Waiting for the directory at every start would end that, but a lone node could t
 **Cost.** A lone node whose clock is behind its seq serves nothing until the directory answers. One that was down or idle for two minutes, and starts in an outage of the directory, serves nothing for a minute.
 
 **Tests.** `TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride` (role/sequencer), `TestAClockInDoubtWaitsForTheDirectoryBeforeAJump` and `TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt` (plan). `TestABackupFromBeforeAJumpByAWrongClockJumpsHigher` is expected to fail.
+
+**Since.** [One proved time](proved-time.md) replaced this, and says what is left.

@@ -15,3 +15,5 @@
 **Cost.** A restore lists the bucket once, for at most 30 s.
 
 **Tests.** `test/regress/restore/seqs_test.go`, and `TestACursorInAJumpOfTheFirstReleaseIsStranded`. They fail without the fixes.
+
+**Since.** [One proved time](proved-time.md) replaced this, and says what is left.

@@ -24,3 +24,5 @@ With `--directory-outage=flow`, or a directory that sends no `Date`, a lone node
 The first version of this fix caused [N91](bug-N91-clocks-put-right.md), [N92](bug-N92-blind-jump.md) and [N93](bug-N93-wrong-date.md). Since [D1](bug-D1-shared-wrong-clock.md), a majority of clocks is no proof.
 
 **Tests.** `plan/clock_test.go`, `plan/jump_test.go`, and `TestALoneNodeWithAWrongClockGoesByTheDirectorys` (regress/leader), which fails at afaf386. The three cases and `first-seq-falls` hold.
+
+**Since.** [One proved time](proved-time.md) replaced this, and says what is left.

@@ -1,4 +1,4 @@
-# Y12: a member that moves to a down voter's address takes its seat away (open)
+# Y12: a member that moves to a down voter's address takes its seat away
 
 **Found by** a model-run check of the fixes for membership.
 
@@ -9,3 +9,5 @@
 **No fix was tried.** `Mark` should keep the version, but that is not enough. Going by the code, health would then give the member that moved 503, "the node is replacing a lost voter", for as long as that voter is down. Both must change together.
 
 **Test,** expected to fail: `TestADownVoterKeepsItsSeatWhenAMemberMovesToItsAddress` (sequencer/plan).
+
+**Since.** [Recorded identities](recorded-succession.md) replaced this, and say what is left.

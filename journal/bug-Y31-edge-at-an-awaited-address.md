@@ -1,4 +1,4 @@
-# Y31: after a restore, a store is forgotten when an edge moves to its address (open)
+# Y31: after a restore, a store is forgotten when an edge moves to its address
 
 **Found by** a model-run check of the fixes for restores.
 
@@ -9,3 +9,5 @@
 **No fix was tried.** A restore might remember the ids of all former members, so that none of them counts as new.
 
 **Test,** expected to fail: `TestAStoreIsStillAwaitedAfterARestoreWhenAnEdgeMovesToItsAddress` (sequencer/state).
+
+**Since.** [Recorded identities](recorded-succession.md) replaced this, and say what is left.
