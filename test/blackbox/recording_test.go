@@ -130,8 +130,7 @@ func (p *player) send(t *testing.T, l atptest.RecordedLine, export []byte) {
 	frame := played{l, p.hosts[l.Host].Send(t, l.Frame, export)}
 	if frame.mustShow() && frame.Type != harness.Account {
 		if p.unannounced[l.DID] && frame.HasHead() {
-			own := harness.Event{Content: harness.Content{Type: harness.Identity, DID: l.DID}}
-			p.played[l.DID] = append(p.played[l.DID], played{atptest.RecordedLine{N: l.N, Expect: "deliver"}, own})
+			p.played[l.DID] = append(p.played[l.DID], ownIdentity(l))
 		}
 		p.unannounced[l.DID] = false
 	}
@@ -141,11 +140,16 @@ func (p *player) send(t *testing.T, l atptest.RecordedLine, export []byte) {
 	}
 }
 
-// publish first lets the relay finish with the account's last frame, which the new document might make valid.
+// publish first lets the relay judge the account's last frame. If that is a commit of the host that the document
+// names, with a key that no earlier one had, it then becomes valid.
 func (p *player) publish(t *testing.T, l atptest.RecordedLine) {
 	if frames := p.played[l.DID]; len(frames) > 0 && frames[len(frames)-1].line.Expect == "drop" {
 		last := frames[len(frames)-1]
 		p.relay.AwaitCursor(t, p.hosts[last.line.Host].URL, last.Seq)
+		if last.Type == harness.Commit && bytes.Contains(l.Doc, fmt.Appendf(nil, "%q", last.line.Host)) {
+			last.line.Expect = "deliver"
+			p.played[l.DID] = append(frames[:len(frames)-1], ownIdentity(l), last)
+		}
 	}
 	document := l.Doc
 	for recorded, host := range p.hosts {
@@ -153,4 +157,9 @@ func (p *player) publish(t *testing.T, l atptest.RecordedLine) {
 	}
 	p.directory.Publish(l.DID, document)
 	p.unannounced[l.DID] = len(p.played[l.DID]) > 0
+}
+
+// ownIdentity is the relay's own event for a change that no host has announced.
+func ownIdentity(l atptest.RecordedLine) played {
+	return played{atptest.RecordedLine{N: l.N, Expect: "deliver"}, harness.Event{Content: harness.Content{Type: harness.Identity, DID: l.DID}}}
 }

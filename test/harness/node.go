@@ -115,7 +115,7 @@ func (n *Node) Metrics(t *testing.T) string {
 	return string(text)
 }
 
-// AwaitCursor waits until the relay's cursor at a host has reached a seq. It passes an event only once that is sequenced or refused.
+// AwaitCursor waits until the relay's cursor at a host has reached a seq. It passes an event once that is sequenced, refused or set aside.
 func (n *Node) AwaitCursor(t *testing.T, hostURL string, seq int64) {
 	t.Helper()
 	Await(t, func() error {

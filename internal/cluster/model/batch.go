@@ -28,6 +28,8 @@ type Batch struct {
 	// event in the payload; every other claim has exactly one.
 	Claims   Claims
 	Progress []HostProgress
+	// SetAside records the events that Progress passes without a claim. It needs Version6.
+	SetAside []AsideChange `cbor:",omitempty"`
 	// Age is how long before it was sent its newest event reached the relay. The leader takes it out.
 	Age time.Duration `cbor:",omitempty"`
 	// Disputed lists claims that must not be sequenced yet, since only the directory could say whose they are.

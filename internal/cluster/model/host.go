@@ -41,6 +41,8 @@ type Host struct {
 	// Claimed is the furthest event that was judged. One that waits holds Position
 	// back, so a new reader gets all up to here a second time.
 	Claimed StreamPosition
+	// SetAside is given only to the node that reads the host.
+	SetAside []SetAside `cbor:",omitempty"`
 	// Compared is the newest epoch for which the host's list of repositories has
 	// been compared with our heads.
 	Compared uint32

@@ -40,9 +40,9 @@ type loop struct {
 	pieces           chan *piece // goes to the submitter, like batches
 	ended            chan struct{}
 
-	groups, queries, lookups int // in flight
-	helpers                  sync.WaitGroup
-	cleared                  atomic.Uint64 // the core's, for heartbeats
+	groups, queries, lookups, rereadings int // in flight
+	helpers                              sync.WaitGroup
+	cleared                              atomic.Uint64 // the core's, for heartbeats
 }
 
 func newLoop(in *Ingest, moving, buffered int64) *loop {
@@ -87,6 +87,7 @@ func (l *loop) run(ctx context.Context) error {
 			l.core.SetFollowed(!beatReply.Unfollowed)
 			l.core.SetRedactions(beatReply.Bounds.Redactions.Made, time.Now())
 			l.cleared.Store(l.core.Cleared())
+			l.core.AllowSetAside(l.config.Control.View().Reached(model.Version6))
 			l.core.Tick(time.Now())
 			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
@@ -98,6 +99,7 @@ func (l *loop) run(ctx context.Context) error {
 		now := time.Now()
 		l.startChecks()
 		l.startQuestions(ctx, now)
+		l.startRereadings(ctx, now)
 		if wait := l.startBatches(now); wait > 0 {
 			batchDue.Reset(wait)
 		} else {

@@ -48,20 +48,20 @@ type reader struct {
 func startReader(ctx context.Context, s *pipeline, at model.Host) {
 	assigned, stop := context.WithCancel(ctx)
 	r := &reader{host: newHost(s, at, stop), backoff: stream.NewBackoff(at, time.Now()), running: ctx, assigned: assigned}
-	r.startAt(at.Position, at.Claimed)
+	r.startAt(at.Position, at.Claimed, at.SetAside)
 	s.hosts.Store(at.ID, r.host)
 	s.readers.Add(1)
 	go r.run()
 }
 
-func (r *reader) startAt(from, claimed model.StreamPosition) {
+func (r *reader) startAt(from, claimed model.StreamPosition, aside []model.SetAside) {
 	r.tracker, r.passed = stream.NewTracker(from, time.Now()), from
 	if claimed.Epoch >= r.claimed.Epoch && !r.claimed.Covers(claimed) {
 		r.claimed = claimed
 	}
-	r.source = r.pipeline.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed}, r.host)
-	if from.Cursor > 0 {
-		r.source.Resumed = time.Now()
+	r.source = r.pipeline.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed, SetAside: aside}, r.host)
+	if l, source := r.pipeline.loop, r.source; len(aside) > 0 {
+		wait.Send(r.running, l.actions, func(now time.Time) { l.core.Adopt(source, now) })
 	}
 	r.status.source.Store(r.source)
 	var evict context.CancelFunc
@@ -125,7 +125,7 @@ func (r *reader) startAgain() bool {
 	if _, err := wait.Receive(r.running, dropped); err != nil || r.assigned.Err() != nil {
 		return false
 	}
-	r.startAt(finished, read)
+	r.startAt(finished, read, r.source.SetAside())
 	r.status.frame(finished, model.Traffic{}, false, time.Now())
 	r.pipeline.metrics.evictions.Inc()
 	return true

@@ -79,7 +79,7 @@ func (h *host) awaitEvidence(ctx context.Context, w awaited, known policy.Eviden
 	return known, ctx.Err()
 }
 
-// judged does not insist on Settled, which any other account's wait for the directory holds back.
+// judged cannot go by Settled, which passes events that are set aside.
 func (h *host) judged(ctx context.Context, did string, p model.StreamProgress) bool {
-	return p.Settled >= p.Read || h.config.Streams().AwaitJudged(ctx, h.id, did, model.StreamPosition{Epoch: p.Epoch, Cursor: p.Read})
+	return h.config.Streams().AwaitJudged(ctx, h.id, did, model.StreamPosition{Epoch: p.Epoch, Cursor: p.Read})
 }

@@ -242,6 +242,6 @@ func (w *world) Redial(model.HostID, time.Time) bool {
 }
 
 func (w *world) AwaitJudged(context.Context, model.HostID, string, model.StreamPosition) (judged bool) {
-	w.do(func() { judged = w.othersWait })
+	w.do(func() { judged = w.othersWait || w.progress.Settled >= w.progress.Read })
 	return judged
 }

@@ -10,7 +10,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory"
-	"driftwood.example/driftwood/internal/role/sequencer/awaited"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -28,7 +27,6 @@ const (
 // lets an older answer replace a newer one.
 type identities struct {
 	o        *leadership
-	awaited  *awaited.Accounts
 	requests singleflight.Group
 
 	mu        sync.Mutex
@@ -49,7 +47,7 @@ type foreseen struct {
 }
 
 func newIdentities(o *leadership) *identities {
-	ids := &identities{o: o, awaited: awaited.New(), unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
+	ids := &identities{o: o, unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
 	ids.foreseen, _ = simplelru.NewLRU[string, foreseen](mostForeseen, nil) // fails only for a size below 1
 	return ids
 }
@@ -132,7 +130,6 @@ func (ids *identities) applied(update directory.Update) {
 		if ids.unapplied[c.DID] == &c.Identity {
 			delete(ids.unapplied, c.DID)
 		}
-		ids.awaited.Changed(c.DID)
 	}
 }
 

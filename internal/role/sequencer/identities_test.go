@@ -184,28 +184,6 @@ func TestALookupBeginsAfterItWasAskedFor(t *testing.T) {
 	callers.Wait()
 }
 
-func TestRefusedAccountIsCheckedOnceTheDirectoryNamesItsHost(t *testing.T) {
-	for name, test := range map[string]struct {
-		noFeed bool
-		before string
-	}{"a new DID": {}, "a move": {before: newHost}, "a new DID with no feed": {noFeed: true}} {
-		t.Run(name, func(t *testing.T) {
-			r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.publish(alice, oldHost); d.noFeed = test.noFeed })
-			if test.before != "" {
-				r.directory.publish(bob, test.before)
-				r.requireBobAt(test.before)
-			}
-			host := call(r, control.GetHost, oldHost).Host
-			awaited := r.leadership.Load().identities.awaited
-			awaited.Note(model.Claims{{Kind: model.ClaimRefusal, DID: bob.DID, Host: host.ID}}, time.Now())
-			require.NoError(t, r.leadership.Load().watchAwaited())
-			require.Zero(t, r.account(bob).Mark)
-			r.directory.publish(bob, oldHost)
-			r.eventually(func() bool { return r.account(bob).Mark != 0 })
-		})
-	}
-}
-
 func TestImportRunsBesideTheFeedAndReplacesNothingNewer(t *testing.T) {
 	carol, held := atptest.NewAccount("carol"), make(chan struct{})
 	r := newRigWith(t, Config{MirrorDirectory: true}, func(d *fakeDirectory) {

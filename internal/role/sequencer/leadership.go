@@ -97,7 +97,6 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{tickInterval, o.watchTraffic()},
 		{tickInterval, o.reviewHosts()},
 		{time.Second, o.watchConnected()},
-		{awaitInterval, o.watchAwaited},
 		{awaitInterval, o.lookUpDoubted},
 		{awaitInterval, o.lookUpOverruled()},
 		{importInterval, o.importDirectory},

@@ -62,7 +62,6 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 		err = ids.o.awaitClock(ids.o.ctx)
 	}
 	stored, readErr := ids.o.state.Accounts([]string{did})
-	refused := ids.refusedAt(did, identity.Host)
 
 	ids.mu.Lock()
 	delete(ids.lookups, did)
@@ -77,7 +76,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 			ids.foreseen.Add(did, foreseen{identity, time.Now()})
 		}
 		changes := []state.IdentityChange{{DID: did, Identity: identity, Create: true}}
-		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Refused: refused}}))
+		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes}}))
 	}
 	ids.mu.Unlock()
 

@@ -93,7 +93,6 @@ func (o *leadership) admit(ctx context.Context, next *arrival) error {
 	now := time.Now()
 	next.fenced = now.Sub(next.received)
 	o.metrics.fenceWait.Observe(next.fenced.Seconds())
-	o.identities.awaited.Note(next.batch.Claims, now)
 	next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
 	return nil
 }

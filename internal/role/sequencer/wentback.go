@@ -16,7 +16,8 @@ import (
 // it has changed lately come first, and then all that were resolved since the last operation that it has kept.
 
 const (
-	doubtedGap = 5 * time.Millisecond
+	awaitInterval = time.Second
+	doubtedGap    = 5 * time.Millisecond
 	// The search waits while more lookups than maxDoubted are owed.
 	maxDoubted = 1024
 )

@@ -34,7 +34,7 @@ type session struct {
 	end     context.CancelFunc
 	core    *triage.Core
 	readers map[model.HostID]*reader
-	frames  map[*triage.Item]*frame
+	frames  map[*event.Event]*frame
 	batches []*triage.Batch
 	written model.Location // of the last payload
 }
@@ -46,12 +46,16 @@ func (n *node) restart() {
 	}
 	// With the smallest buffer, a burst that waits for the directory pauses its host, and is shed.
 	buffer := pick(w, []int{256 << 10, 64 << 20})
-	s := &session{world: w, node: n.id, core: triage.NewCore(w.clock(), buffer), readers: map[model.HostID]*reader{}, frames: map[*triage.Item]*frame{}}
+	s := &session{world: w, node: n.id, core: triage.NewCore(w.clock(), buffer), readers: map[model.HostID]*reader{}, frames: map[*event.Event]*frame{}}
 	s.ctx, s.end = context.WithCancel(w.life)
 	n.session = s
 	w.spawn(s.ctx, func() {
 		s.id = w.leader.commit(&state.Command{BeginSession: &n.id}).Session
-		w.every(s.ctx, triage.TickInterval, func() { s.core.Tick(w.clock()); s.dispatch() })
+		w.every(s.ctx, triage.TickInterval, func() {
+			s.core.AllowSetAside(w.leader.Summary().View.Reached(model.Version6))
+			s.core.Tick(w.clock())
+			s.dispatch()
+		})
 		w.every(s.ctx, pollInterval, s.submit)
 		for version := uint64(0); ; w.sleep(4 * pollInterval) {
 			reply, err := w.leader.assignments(&control.AssignmentsRequest{Node: n.id, Session: s.id, Since: version})
@@ -111,6 +115,12 @@ func (s *session) dispatch() {
 			s.core.LookedUp(lookup, identity, err, s.clock())
 		})
 	}
+	for r := s.core.NextRereading(now); r != nil; r = s.core.NextRereading(now) {
+		later(func() {
+			r.Source.Reader().(*reader).reread(r)
+			s.core.Reread(r, s.clock())
+		})
+	}
 	for batch, _ := s.core.NextBatch(now); batch != nil; batch, _ = s.core.NextBatch(now) {
 		s.batches = append(s.batches, batch)
 	}
@@ -159,7 +169,6 @@ func (s *session) submit() {
 		s.leader.serve(func() {
 			s.leader.passFence()
 			for i, message := range messages {
-				s.leader.awaited.Note(message.Claims, s.clock())
 				result := s.leader.apply(&state.Command{Batch: message}, s.now)
 				receipts[i] = result.Receipt
 				if !errors.Is(result.Err, control.ErrSessionOver) {
@@ -174,7 +183,7 @@ func (s *session) submit() {
 }
 
 func (s *session) store(batch *triage.Batch) *model.Batch {
-	message := &model.Batch{Node: s.node, Session: s.id, Number: batch.Number, Progress: batch.Progress}
+	message := &model.Batch{Node: s.node, Session: s.id, Number: batch.Number, Progress: batch.Progress, SetAside: batch.SetAside}
 	var payload []*frame
 	for i, it := range batch.Items {
 		if it.Err == nil && s.now < s.account(it.Event.DID).disputedUntil {
@@ -182,9 +191,9 @@ func (s *session) store(batch *triage.Batch) *model.Batch {
 		}
 		message.Claims, message.Ops = append(message.Claims, it.Claim()), append(message.Ops, 1)
 		if it.Err == nil {
-			payload = append(payload, s.frames[it])
+			payload = append(payload, s.frames[it.Event])
 		} else {
-			s.tracef("ingest refuses %s: %v", describe(&s.frames[it].Event), it.Err)
+			s.tracef("ingest refuses %s: %v", describe(it.Event), it.Err)
 		}
 	}
 	if len(payload) == 0 {
@@ -226,6 +235,7 @@ func (s *session) newReader(assigned model.Host) *reader {
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(s.ctx)
 	r.source, r.repairer = s.core.NewSource(assigned, r), newRepairer(ctx, r, assigned)
+	s.core.Adopt(r.source, s.clock())
 	s.every(ctx, 2*pollInterval, r.connect)
 	return r
 }
@@ -274,6 +284,28 @@ func (r *reader) read(cursor int64) {
 	}
 }
 
+func (s *session) eventOf(f *frame) *event.Event {
+	ev := new(f.Event)
+	s.frames[ev] = f
+	return ev
+}
+
+// reread brings events that were set aside, on a second connection.
+func (r *reader) reread(again *triage.Rereading) {
+	r.leader.serve(func() {
+		for _, did := range again.DIDs {
+			again.Returned[did] = r.leader.read(did).Returned
+		}
+	})
+	h := r.host
+	again.Untried = !r.connected || r.now < h.stalledUntil
+	for next := h.indexAfter(again.From - 1); !again.Untried && h.up() && next < len(h.stream) && !again.Done(); next++ {
+		r.tally["reread"]++
+		again.Take(r.eventOf(h.stream[next]), new([]byte), nil)
+	}
+	r.sleep(r.latency())
+}
+
 // take reports whether the connection goes on.
 func (r *reader) take(f *frame) bool {
 	action := r.tracker.Frame(&f.Event, r.clock())
@@ -290,7 +322,7 @@ func (r *reader) take(f *frame) bool {
 func (r *reader) pass(f *frame) {
 	it := &triage.Item{Source: r.source, Read: r.clock(), Cost: triage.ItemOverhead, Position: r.tracker.Position()}
 	if f != nil {
-		it.Event, r.frames[it] = new(f.Event), f
+		it.Event = r.eventOf(f)
 	} else if it.Position == r.passed {
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/awaited"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -26,8 +24,6 @@ type leader struct {
 	log    []consensus.Entry
 	term   int
 	judged map[model.Session]uint64 // the last batch
-	// awaited outlives a term here, unless there are sweeps to make up for it.
-	awaited *awaited.Accounts
 
 	downUntil, directoryDownUntil time.Duration
 	// unfollowed are the directory's changes that are not in the log yet.
@@ -46,7 +42,7 @@ func openMachine() *state.Machine {
 }
 
 func newLeader(w *world) *leader {
-	return &leader{Machine: openMachine(), judged: map[model.Session]uint64{}, world: w, awaited: awaited.New()}
+	return &leader{Machine: openMachine(), judged: map[model.Session]uint64{}, world: w}
 }
 
 func (l *leader) start() {
@@ -134,7 +130,6 @@ func (l *leader) follow(through time.Duration) {
 	for ; len(l.unfollowed) > 0 && l.unfollowed[0].at <= through; l.unfollowed = l.unfollowed[1:] {
 		c := l.unfollowed[0]
 		fold(ids, c.IdentityChange, l.world.clock().Add(c.at-l.world.now).UnixMilli())
-		l.awaited.Changed(c.DID)
 		l.world.tracef("the log has the directory's word on %s: %q", l.world.account(c.DID), c.Identity.Host)
 	}
 	if len(ids.Changes) > 0 {
@@ -206,9 +201,6 @@ func (l *leader) fail() {
 	must(l.Close())
 	l.Machine, l.downUntil = next, l.world.now+l.world.between(0, time.Second)
 	l.term++
-	if l.world.sweepInterval > 0 {
-		l.awaited = awaited.New()
-	}
 }
 
 func export(m *state.Machine) []byte {
@@ -228,10 +220,6 @@ func (l *leader) assign(h model.Host) {
 func (l *leader) doDuties() {
 	w := l.world
 	l.apply(&state.Command{Tick: &state.Tick{Elapsed: time.Second, Retention: time.Hour}}, w.now)
-	due := l.awaited.Due(w.clock(), func(string) bool { return true })
-	for _, did := range slices.Sorted(maps.Keys(due)) {
-		w.spawn(w.life, func() { l.checkAwaited(did, due[did]) })
-	}
 	for _, h := range l.Candidates() {
 		if w.hostNamed(h.Name).up() {
 			l.send(&state.Command{Crawl: &control.Crawl{Names: []string{h.Name}}})
@@ -246,23 +234,6 @@ func (l *leader) doDuties() {
 			must(err)
 			w.tally["release"]++
 			l.send(&state.Command{Hosts: &state.HostChanges{Release: didsOf(held)}})
-		}
-	}
-}
-
-func (l *leader) checkAwaited(did string, claimants []model.HostID) {
-	if len(l.world.account(did).namings) == 1 {
-		return // the change feed has not named it lately
-	}
-	identity, err := l.lookUp(did)
-	host, known := l.Host(identity.Host)
-	switch a := l.read(did); {
-	case err != nil:
-		l.awaited.Changed(did)
-	case known && slices.Contains(claimants, host.ID):
-		l.awaited.Forget(did)
-		if a.Head.Rev == 0 && a.Mark == 0 {
-			l.commit(&state.Command{Suspect: &control.Suspicion{Host: host.ID, DIDs: []string{did}, Reason: "awaited"}})
 		}
 	}
 }

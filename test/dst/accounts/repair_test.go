@@ -98,7 +98,7 @@ func (p *repairer) awaitEvidence(q policy.Question, did string, known policy.Evi
 func (p *repairer) judged(did string) bool {
 	barrier := &triage.Barrier{Source: p.source, DID: did, UpTo: p.passed}
 	for end := p.now + 10*time.Second; p.now < end; p.sleep(repairTick) {
-		if p.settled == barrier.UpTo || p.core.Passed(barrier) {
+		if p.core.Passed(barrier) {
 			return true
 		}
 	}

@@ -128,3 +128,50 @@ func TestConsumersHearThatAnOldHostWasRelayedInAnOutage(t *testing.T) {
 	f.other.stream(next.Frame)
 	a.require(commits(2) + "identity active:desynchronized sync active")
 }
+
+// X3. After the restart the relay has no frame of them.
+func TestCommitsFromLongBeforeAMoveAreReadAgain(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("moves")
+	require.NoError(t, f.relay.RequestCrawl(t.Context(), f.other.Name))
+	post := func() {
+		commit := a.Post()
+		f.other.calls.Omit(t, commit.Frame(1), a.Export(0))
+		f.other.stream(commit.Frame)
+	}
+	for range 3 {
+		post()
+	}
+	f.relay.AwaitCursor(t, f.other.URL, 3)
+	f.restart(func() {})
+	f.move(a, f.other)
+	post()
+	a.require("commit identity" + commits(4))
+}
+
+// K24.
+func TestACommitFromJustBeforeAnAccountLeftGoesOutAfterItsReturn(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("returns")
+	late := a.write()
+	f.move(a, f.other)
+	a.require("commit identity")
+	f.host.stream(late.Frame)
+	f.relay.AwaitCursor(t, f.host.URL, 2)
+	f.restart(func() { f.move(a, f.host) })
+	a.require("commit identity identity commit")
+}
+
+func TestAStrayCommitThatWasSetAsideNeverGoesOut(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("returns")
+	f.move(a, f.other)
+	a.require("commit identity")
+	f.host.stream(a.Fork().Post().Frame, a.statusFrame("deleted"))
+	f.relay.AwaitCursor(t, f.host.URL, 3)
+	f.restart(func() { f.move(a, f.host) })
+	a.require("commit identity identity")
+	a.post(1)
+	a.require("commit identity identity commit")
+	require.Equal(t, a.Head.Rev.String(), f.feed.History().Of(a.DID).Last().Rev)
+}

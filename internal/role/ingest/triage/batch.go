@@ -25,6 +25,7 @@ type Batch struct {
 	Number   uint64
 	Items    []*Item
 	Progress []model.HostProgress
+	SetAside []model.AsideChange
 	sources  []*Source // of Progress
 }
 
@@ -43,6 +44,7 @@ type batcher struct {
 	items []*Item
 	bytes int
 	moved []*Source
+	aside []*aside
 
 	closed             fifo[*Batch]
 	openedAt, closedAt time.Time
@@ -55,6 +57,13 @@ func (b *batcher) move(s *Source) {
 	if !s.moved {
 		s.moved = true
 		b.moved = append(b.moved, s)
+	}
+}
+
+func (b *batcher) record(a *aside) {
+	if !a.changed {
+		a.changed = true
+		b.aside = append(b.aside, a)
 	}
 }
 
@@ -80,6 +89,11 @@ func (b *batcher) close(now time.Time) {
 			batch.sources = append(batch.sources, s)
 		}
 	}
+	for _, a := range b.aside {
+		a.changed = false
+		batch.SetAside = append(batch.SetAside, model.AsideChange{Host: a.source.ID, Assignment: a.source.Assignment, SetAside: a.whole()})
+	}
+	b.aside = nil
 	b.closed.push(batch)
 	b.items, b.moved = make([]*Item, 0, len(b.items)), make([]*Source, 0, len(b.moved))
 	b.bytes, b.closedAt = 0, now
@@ -107,7 +121,7 @@ func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 	b := &c.batcher
 	if b.closed.len() == 0 {
 		wait, limit := c.untilBatch(now), uint64(maxUnconfirmed)
-		empty := len(b.items) == 0 && len(b.moved) == 0
+		empty := len(b.items)+len(b.moved)+len(b.aside) == 0
 		if empty {
 			wait, limit = b.closedAt.Add(idleGap).Sub(now), 1
 		}
@@ -130,6 +144,9 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 		it.rejected = true
 		if refused.Verdict == model.WrongHost || refused.Verdict == model.WrongKey || refused.Verdict == model.TakenDown {
 			c.cache.evict(did)
+		}
+		if refused.Verdict == model.WrongHost {
+			c.movedMeanwhile(it, &claims[refused.Index], c.batcher.closedAt)
 		}
 		// After a stale assignment the host's new node reads the event again.
 		if it.Err == nil && refused.Verdict != model.StaleAssignment {

@@ -17,6 +17,10 @@ type Core struct {
 	queries    fifo[*line]   // lines that want their stored identity
 	looking    fifo[*Source] // hosts that want a lookup and can afford one
 
+	asides       fifo[*aside]  // in the order in which Tick visits them
+	rereaders    fifo[*Source] // hosts that may have events to read again
+	asideAllowed bool
+
 	stalled fifo[*Source]
 	buffer  buffer
 	claimed claimed
@@ -43,7 +47,7 @@ func NewCore(now time.Time, buffered int) *Core {
 func (c *Core) NewSource(host model.Host, reader Reader) *Source {
 	return &Source{
 		ID: host.ID, Assignment: host.Assignment,
-		name: c.cache.hash(host.Name), reader: reader, claimed: host.Claimed, ledger: ledger{read: host.Position},
+		name: c.cache.hash(host.Name), reader: reader, claimed: host.Claimed, inherited: host.SetAside, ledger: ledger{read: host.Position},
 	}
 }
 
@@ -54,12 +58,12 @@ func (c *Core) Arrive(it *Item, now time.Time) {
 		c.release(it)
 		return
 	}
+	c.Adopt(s, now)
 	s.ledger.add(it)
 	if it.Event == nil {
 		c.discard(it)
 		return
 	}
-	s.clock = it.Event.Time
 	it.repeated = c.claimed.covers(it)
 	c.serial++
 	it.serial, it.line = c.serial, c.line(s, it.Event.DID)
@@ -71,6 +75,7 @@ func (c *Core) Arrive(it *Item, now time.Time) {
 func (c *Core) Drop(s *Source) (finished, read model.StreamPosition) {
 	finished, read = s.ledger.finished(), s.ledger.read
 	s.dropped = true
+	c.dropAside(s)
 	for s.ledger.first != nil {
 		it := s.ledger.first
 		delete(c.lines, lineKey{s, it.line.did})
@@ -89,15 +94,32 @@ func (c *Core) discard(it *Item) {
 	c.release(it)
 }
 
-// finish lets the cursor pass an item.
+// discardEvent is discard for an item that is being taken out of its line.
+func (c *Core) discardEvent(it *Item) {
+	it.Source.reader.Recycle(it.Frame)
+	it.Event, it.Frame = nil, nil
+	it.enter(ready)
+	c.discard(it)
+}
+
+// finish ends the wait for an item.
 func (c *Core) finish(it *Item) {
+	if it.passed {
+		c.unkeep(it)
+	} else {
+		c.leaveLedger(it)
+	}
+	c.buffer.unhold(it)
+	it.line = nil
+}
+
+// leaveLedger lets the cursor pass an item.
+func (c *Core) leaveLedger(it *Item) {
 	s := it.Source
 	if s.ledger.first == it {
 		c.batcher.move(s)
 	}
 	s.ledger.remove(it)
-	c.buffer.unhold(it)
-	it.line = nil
 }
 
 // release ends an item's claim on memory.

@@ -6,8 +6,14 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// EachDoubt visits the last signed event of each line that waits because its account's identity speaks against it.
+// EachDoubt visits the last signed event of each line that waits because its account's identity speaks against it,
+// and the first of each account whose commits were set aside because it is another host's.
 func (c *Core) EachDoubt(visit func(*Source, model.Refusal)) {
+	for _, a := range c.asides.values {
+		if a.gone.Foreign && a.gone.Rev != 0 && !a.due && a.kept == 0 && !a.source.dropped {
+			visit(a.source, model.Refusal{At: a.since, DID: a.gone.DID, Reason: WrongHostReason, Rev: a.gone.Rev})
+		}
+	}
 	for _, l := range c.lines {
 		if l.doubted == 0 {
 			continue

@@ -25,6 +25,7 @@ type history struct {
 	unclaimed map[model.HostID]map[int64]string // DIDs by host seq
 	genuine   map[sent]bool                     // events that nothing ever spoke against
 	skippable map[sent]bool                     // commits that an earlier reader relayed
+	accepted  map[sent]bool
 	lastClaim map[lineKey]int64
 }
 
@@ -41,7 +42,7 @@ func TestRandomHistories(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h := &history{
 				world: newWorld(), t: t, random: rand.New(rand.NewPCG(seed, 0)),
-				unclaimed: map[model.HostID]map[int64]string{}, genuine: map[sent]bool{}, skippable: map[sent]bool{}, lastClaim: map[lineKey]int64{},
+				unclaimed: map[model.HostID]map[int64]string{}, genuine: map[sent]bool{}, skippable: map[sent]bool{}, accepted: map[sent]bool{}, lastClaim: map[lineKey]int64{},
 			}
 			h.onBatch = h.checkBatch
 			h.active = []*testHost{h.host("a"), h.host("b")}
@@ -120,6 +121,9 @@ func (h *history) startWork() {
 	if q := h.core.NextQuery(h.now); q != nil {
 		h.pending = append(h.pending, func() { h.answerQuery(q) })
 	}
+	if r := h.core.NextRereading(h.now); r != nil {
+		h.pending = append(h.pending, func() { h.replay(r) })
+	}
 	if l := h.core.NextLookup(h.now); l != nil {
 		h.pending = append(h.pending, func() { h.answerLookup(l) })
 	}
@@ -128,6 +132,11 @@ func (h *history) startWork() {
 func (h *history) checkBatch(batch *Batch) {
 	for _, it := range batch.Items {
 		claim := it.Claim()
+		if it.again || it.Cost == 0 { // it has been refused before, or stands for one that was set aside
+			require.False(h.t, h.accepted[sent{claim.Host, claim.HostSeq}] && h.genuine[sent{claim.Host, claim.HostSeq}] && claim.Kind != model.ClaimRefusal, "claimed twice")
+			continue
+		}
+		h.accepted[sent{claim.Host, claim.HostSeq}] = it.Err == nil
 		require.Equal(h.t, claim.DID, h.unclaimed[claim.Host][claim.HostSeq], "claimed twice")
 		delete(h.unclaimed[claim.Host], claim.HostSeq)
 		require.Greater(h.t, claim.HostSeq, h.lastClaim[lineKey{it.Source, claim.DID}], "out of order")
@@ -142,8 +151,9 @@ func (h *history) checkBatch(batch *Batch) {
 		}
 	}
 	for _, progress := range batch.Progress {
-		for seq := range h.unclaimed[progress.Host] {
-			if seq <= progress.Position.Cursor && !h.skippable[sent{progress.Host, seq}] {
+		for seq, did := range h.unclaimed[progress.Host] {
+			aside := h.hosts[progress.Host].aside[did]
+			if seq <= progress.Position.Cursor && !h.skippable[sent{progress.Host, seq}] && (seq < aside.From || seq > aside.Through) {
 				h.t.Fatalf("cursor %d passed unclaimed event %d", progress.Position.Cursor, seq)
 			}
 		}
@@ -155,7 +165,10 @@ func (h *history) checkEnd() {
 	for _, finish := range h.pending {
 		finish()
 	}
-	h.pass(2 * patience)
+	h.pass(4 * patience)
+	for h.core.stalled.len() > 0 { // a probe of an unknown account is under way
+		h.pass(TickInterval)
+	}
 	for _, host := range h.active {
 		require.Equal(h.t, host.seq, host.settled.Cursor)
 		require.Zero(h.t, host.source.doubted)

@@ -11,11 +11,8 @@ import (
 )
 
 const (
-	// patience is how long the directory may answer against an event. It may be lagging.
+	// patience is how long an event's frame is kept while the directory answers against it, or not at all. That spares most a second reading.
 	patience = 30 * time.Second
-	// webPatience ends the wait for a did:web server that gives no answer. Unlike
-	// the directory it may be gone for good, and would hold its host's cursor for ever.
-	webPatience = 2 * time.Minute
 	// denialMemory is how long one lookup stands for all that a host sends for another's account.
 	denialMemory = time.Hour
 
@@ -66,6 +63,7 @@ type Query struct {
 	Disputed []string
 	lines    []*line
 	began    time.Time
+	serial   uint64
 	// redactions had been made by then.
 	redactions uint64
 }
@@ -96,7 +94,7 @@ func (c *Core) NextQuery(now time.Time) *Query {
 		return nil
 	}
 	c.handedOut++
-	q := &Query{DIDs: make([]string, n), lines: make([]*line, n), began: now, redactions: c.cache.redactions}
+	q := &Query{DIDs: make([]string, n), lines: make([]*line, n), began: now, serial: c.serial, redactions: c.cache.redactions}
 	for i := range n {
 		q.lines[i] = c.queries.pop()
 		q.DIDs[i] = q.lines[i].did
@@ -111,6 +109,7 @@ func (c *Core) NextQuery(now time.Time) *Query {
 func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) {
 	c.handedOut--
 	for i, l := range q.lines {
+		c.probed(l, &answer[i], q, now)
 		if l.source.dropped || len(l.items) == 0 {
 			l.querying = false
 			continue
@@ -137,7 +136,7 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 		if l.stall != nil {
 			l.stall.queried, l.stall.followed = q.began, answer[i].Fresh > 0 && !c.cache.bypassed
 			if c.feedDecides(l, now) {
-				l.deny(q.began, now)
+				c.deny(l, q.began, now)
 			}
 			c.pursue(l, now)
 		}
@@ -214,9 +213,10 @@ func (c *Core) enrol(s *Source, now time.Time) {
 
 // Lookup asks the directory about a DID.
 type Lookup struct {
-	DID   string
-	line  *line
-	began time.Time
+	DID    string
+	line   *line
+	began  time.Time
+	serial uint64
 }
 
 // NextLookup returns a lookup whose outcome goes to LookedUp, or nil. Hosts take turns.
@@ -233,7 +233,7 @@ func (c *Core) NextLookup(now time.Time) *Lookup {
 			s.running++
 			s.failures.add(failureCost, now)
 			c.enrol(s, now)
-			return &Lookup{DID: l.did, line: l, began: now}
+			return &Lookup{DID: l.did, line: l, began: now, serial: c.serial}
 		}
 		l.stall.looking = false
 		c.advance(l, now)
@@ -254,7 +254,7 @@ func (c *Core) LookedUp(lookup *Lookup, id model.Identity, err error, now time.T
 		l.stall.unanswered = time.Time{}
 		c.answered(lookup, id, now)
 	} else {
-		c.unanswered(l, now)
+		l.unanswered(now)
 	}
 	c.advance(l, now)
 	c.enrol(s, now)
@@ -267,6 +267,9 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	before, unsure := l.identity, l.unsure()
 	c.cache.evict(l.did)
 	l.identity = c.cache.compact(id)
+	if a := l.gone(); a != nil {
+		c.review(a, l.identity, lookup.serial, now)
+	}
 	for _, it := range l.items {
 		switch {
 		case !it.stage.needsIdentity():
@@ -288,37 +291,27 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	if l.elsewhere() {
 		c.cache.noteDenied(l.did, l.source.name, now.Add(denialMemory))
 	}
-	l.deny(lookup.began, now)
+	c.deny(l, lookup.began, now)
 	if l.unchecked > 0 {
 		c.query(l)
 	}
 }
 
 // deny counts an answer against the doubted events that arrived before it was asked for.
-func (l *line) deny(asked, now time.Time) {
+func (c *Core) deny(l *line, asked, now time.Time) {
 	l.stall.answered, l.stall.denied = asked, l.doubted > 0
 	for _, it := range l.items {
 		switch {
 		case it.stage != doubted || it.Read.After(asked):
 		case it.deniedAt.IsZero():
 			it.deniedAt = now
-		case now.Sub(it.deniedAt) < it.patience():
+		case now.Sub(it.deniedAt) < patience:
 		case it.endsWithItsDocument():
 			it.enter(ready)
 		default:
-			it.refuse(it.doubt)
+			c.refuseForNow(it, now)
 		}
 	}
-}
-
-// patience is short for an event that had had its time when its reader began. Otherwise a quiet
-// host that keeps changing readers would never advance its cursor.
-func (it *Item) patience() time.Duration {
-	began, made := it.Source.Resumed, it.Event.Time
-	if it.Read.Sub(began) < patience/6 && !made.IsZero() && began.Sub(made) >= patience && !errors.Is(it.doubt, errUnknownDID) {
-		return patience / 3
-	}
-	return patience
 }
 
 // endsWithItsDocument reports the last word on a did:web whose host served its document. The sequencer takes it only from the last host named.
@@ -328,17 +321,11 @@ func (it *Item) endsWithItsDocument() bool {
 
 func isWeb(did string) bool { return strings.HasPrefix(did, "did:web:") }
 
-func (c *Core) unanswered(l *line, now time.Time) {
+func (l *line) unanswered(now time.Time) {
 	if l.stall.unanswered.IsZero() {
 		l.stall.unanswered = now
 	}
-	if !isWeb(l.did) {
-		return
-	}
-	l.stall.owed = time.Time{} // its next event is looked up anyway
-	for _, it := range l.items {
-		if it.stage.needsIdentity() && now.Sub(it.Read) >= webPatience {
-			it.refuse(errNoDocument)
-		}
+	if isWeb(l.did) {
+		l.stall.owed = time.Time{} // its next event or probe is looked up anyway
 	}
 }

@@ -1,7 +1,6 @@
 package triage
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // unfollowed runs the world for a time as a sequencer does that has no change feed.
@@ -130,52 +128,12 @@ func TestEventsThatAwaitLookupsFlowSoonAfterTheSequencerGivesUpOnTheDirectory(t 
 	require.Len(t, w.take(), accounts)
 }
 
-func TestAnOldDoubtIsShortUnderANewReader(t *testing.T) {
-	for age, want := range map[time.Duration][]string{time.Second: nil, time.Minute: {"!1"}} {
-		w, h := twoAccounts()
-		w.know(alice, w.host("new.example"), key1)
-		h.source.Resumed = w.now
-		h.send(&event.Event{Kind: event.Account, DID: alice, Time: w.now.Add(-age)}, nil)
-		w.pass(patience * 2 / 3)
-		require.Equal(t, want, w.take())
-	}
-}
-
 func TestADeletionThatTookItsDocumentGoesToTheSequencer(t *testing.T) {
 	w, h := twoAccounts()
 	h.send(event.NewAccount("did:web:gone.example", false, "deleted"), nil)
 	h.send(event.NewAccount("did:web:gone.example", true, ""), nil)
 	w.pass(2 * patience)
 	require.Equal(t, []string{"1", "!2"}, w.take())
-}
-
-// waitBehindOddAccounts has ten accounts fill their host's buffer, and get no answer while others do.
-func waitBehindOddAccounts() *testHost {
-	w, h := twoAccounts()
-	other := w.host("other.example")
-	w.failsFor, h.cost = "did:plc:odd", w.core.buffer.accountShare()/2
-	for i := range 10 {
-		h.commit(fmt.Sprint(w.failsFor, i), key1)
-	}
-	for i := range 20 {
-		did := fmt.Sprint("did:plc:new", i)
-		w.publish(did, other, key1)
-		other.commit(did, key1)
-		w.pass(10 * time.Second)
-	}
-	return h
-}
-
-func TestNoEventIsRefusedBecauseTheDirectoryAnswersOnlyOthers(t *testing.T) {
-	require.Empty(t, waitBehindOddAccounts().refused)
-}
-
-func TestAccountsThatNeverGetAnAnswerDoNotStopTheirHost(t *testing.T) {
-	var stopped error
-	if waitBehindOddAccounts().paused {
-		stopped = errors.New("the host is still paused")
-	}
-	testkit.OpenBug(t, "S2", stopped)
 }
 
 func TestABarrierWaitsOnlyForItsOwnAccount(t *testing.T) {

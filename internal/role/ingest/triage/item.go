@@ -43,6 +43,8 @@ type Item struct {
 	rejected  bool  // by the sequencer
 	completed bool  // its host has been asked for the records that it lacks
 	repeated  bool  // its rev has been claimed before
+	passed    bool  // it is set aside, and so no longer in the ledger
+	again     bool  // it was set aside, and has been read again
 	doubt     error // why the account's identity speaks against the event
 	badKey    sig.Key
 	deniedAt  time.Time // when the directory first answered against it
@@ -111,17 +113,21 @@ func (it *Item) Claim() model.Claim {
 	return claim
 }
 
+// WrongHostReason is the reason in a doubt or a refusal of an event from a host that the directory does not name.
+const WrongHostReason = "the directory names another host for the account"
+
 // refusal is a reason to refuse an event that is sound in itself.
 type refusal struct{ label, text string }
 
 func (r refusal) Error() string { return r.text }
 
 var (
-	errUnknownDID = refusal{"unknown_did", "the directory has no host and key for the account"}
-	errWrongHost  = refusal{string(model.WrongHost), "the directory names another host for the account"}
-	errOverShare  = refusal{"over_share", "too many of the account's events were waiting for the directory"}
-	errTakenDown  = refusal{string(model.TakenDown), "the account is taken down"}
-	errNoDocument = refusal{"unresolved", "the account's did:web document could not be fetched"}
+	errUnknownDID   = refusal{"unknown_did", "the directory has no host and key for the account"}
+	errWrongHost    = refusal{string(model.WrongHost), WrongHostReason}
+	errWasElsewhere = refusal{string(model.WrongHost), "the directory named another host for the account when this was sent"}
+	errNotReplayed  = refusal{"not_replayed", "an event that had waited for the directory could not be read again"}
+	errTakenDown    = refusal{string(model.TakenDown), "the account is taken down"}
+	errNoDocument   = refusal{"unresolved", "the account's did:web document could not be fetched"}
 )
 
 // Label returns one of a few fixed words for why an event was refused.

@@ -54,7 +54,7 @@ func (c *Core) join(it *Item, now time.Time) {
 		l.cleared = c.cache.redactions
 	}
 	switch {
-	case !ok || it.reread() || l.querying && l.unchecked > 1: // the answer decides for those ahead of it
+	case !ok || it.reread() || l.gone() != nil || l.querying && l.unchecked > 1: // the answer decides for those ahead of it
 		c.query(l)
 	case id == l.identity:
 		c.judge(it, now)
@@ -168,8 +168,13 @@ func (it *Item) disproved() bool {
 
 // advance moves what it can from the front of a line into the open batch.
 func (c *Core) advance(l *line, now time.Time) {
+	blocked := false
 	for len(l.items) > 0 {
 		it := l.items[0]
+		if blocked = l.blocks(it); blocked {
+			c.suspend(l, now)
+			break
+		}
 		if it.disproved() {
 			it.refuse(it.doubt)
 		}
@@ -179,7 +184,7 @@ func (c *Core) advance(l *line, now time.Time) {
 		l.items[0], l.items = nil, l.items[1:]
 		c.emit(it, now)
 	}
-	if l.stall != nil && l.unsure() == 0 && l.stall.settled() {
+	if l.stall != nil && l.unsure() == 0 && l.stall.settled() && !blocked {
 		c.resume(l)
 	}
 	if len(l.items) == 0 && l.stall == nil {
@@ -194,6 +199,8 @@ func (c *Core) emit(it *Item, now time.Time) {
 		c.strip(it)
 	case it.Event.Kind == event.Identity:
 		c.owe(it.line, it.Read, now)
+	default:
+		c.outlive(it)
 	}
 	c.claimed.add(it)
 	c.finish(it)

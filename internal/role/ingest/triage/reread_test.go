@@ -2,7 +2,6 @@ package triage
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,32 +69,4 @@ func TestRelayedCommitsOfAnAccountThatHasSinceMovedHoldNoCursor(t *testing.T) {
 	w.settle()
 	require.EqualValues(t, 1, h.settled.Cursor)
 	require.Empty(t, w.lookups)
-}
-
-func TestAMoveDoesNotBeginAnOldDoubtAgain(t *testing.T) {
-	const nobody = "did:plc:nobody"
-	for name, c := range map[string]struct {
-		did           string
-		age           time.Duration
-		claimed       int64
-		down, refused bool
-	}{
-		"old":                     {did: alice, age: patience + time.Second, claimed: 2, refused: true},
-		"young when last denied":  {did: alice, age: patience - 6*time.Second, claimed: 2},
-		"read for the first time": {did: alice, age: time.Hour},
-		"never denied":            {did: alice, age: time.Hour, claimed: 2, down: true},
-		"of an unknown account":   {did: nobody, age: time.Hour, claimed: 2},
-	} {
-		w, h := twoAccounts()
-		w.know(alice, w.host("new.example"), key1)
-		h.source.claimed.Cursor, w.down = c.claimed, c.down
-		slow := w.now.Add(-24 * time.Hour)
-		h.send(&event.Event{Kind: event.Account, DID: c.did, Time: slow.Add(-c.age)}, nil)
-		for i := range 5 {
-			h.send(&event.Event{Kind: event.Account, DID: bob, Time: slow.Add(time.Duration(i) * time.Second)}, nil)
-			w.pass(time.Second)
-		}
-		require.Equal(t, c.refused, h.settled.Cursor == 6, name)
-		require.Equal(t, c.refused, len(h.refused) > 0, name)
-	}
 }

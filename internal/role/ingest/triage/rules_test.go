@@ -43,7 +43,7 @@ func TestUnknownAccountWaitsOutAnOutageAlone(t *testing.T) {
 	h.commit(alice, key1)
 	w.pass(time.Hour)
 	require.Equal(t, []string{"1", "3"}, w.take())
-	require.EqualValues(t, 1, h.settled.Cursor)
+	require.EqualValues(t, 3, h.settled.Cursor)
 	require.Zero(t, h.owed, "a waiting event is not in the reader's window")
 
 	w.down = false
@@ -146,23 +146,15 @@ func TestIdentityEventPromptsOneLookupWithoutWaiting(t *testing.T) {
 	require.Equal(t, map[string]int{alice: 1, "did:plc:new": 1}, w.lookups)
 }
 
-func TestDeadWebServerDoesNotHoldTheCursorForEver(t *testing.T) {
-	w, h := twoAccounts()
-	w.down = true
-	h.commit("did:web:gone.example", key1)
-	w.pass(webPatience + 2*longestRetry)
-	require.Equal(t, []string{"!1"}, w.take())
-}
-
 func TestReceiptEvictsAStaleIdentity(t *testing.T) {
 	w, h := twoAccounts()
-	w.verdict = model.WrongHost
+	w.verdict = model.WrongKey
 	h.commit(alice, key1)
 	w.settle()
 	h.commit(alice, key1)
 	w.settle()
 	require.Equal(t, 2, w.queried)
-	require.Equal(t, 2, h.refused["wrong_host"])
+	require.Equal(t, 2, h.refused["wrong_key"])
 }
 
 func TestHandOverIsNoRefusal(t *testing.T) {
@@ -172,29 +164,6 @@ func TestHandOverIsNoRefusal(t *testing.T) {
 	w.settle()
 	require.Len(t, w.claims, 1)
 	require.Empty(t, h.refused)
-}
-
-func TestAccountOverItsShareIsMarkedOnce(t *testing.T) {
-	w, h := twoAccounts()
-	w.publish("did:plc:new", h, key1)
-	w.down = true
-	for !h.paused {
-		h.commit("did:plc:new", key1)
-		w.settle()
-		require.LessOrEqual(t, w.core.Waiting(), w.core.buffer.hostShare()+h.cost)
-		h.cost = 1 << 20
-	}
-	w.pass(patience - time.Second)
-	require.True(t, h.paused)
-	w.pass(2 * time.Second)
-	require.False(t, h.paused)
-	require.Empty(t, w.take())
-	require.Zero(t, h.settled.Cursor)
-
-	w.down = false
-	w.pass(longestRetry)
-	require.Equal(t, []string{"1", "2", "3", "4", "!5"}, w.take())
-	require.Equal(t, h.seq, h.settled.Cursor)
 }
 
 func TestSlowDirectoryPausesAHostAndLosesNothing(t *testing.T) {

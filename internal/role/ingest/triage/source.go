@@ -32,15 +32,12 @@ type Reader interface {
 type Source struct {
 	ID         model.HostID
 	Assignment uint32
-	// Resumed is when it began, if that was from an earlier reader's cursor.
-	Resumed time.Time
 
 	name    uint64 // as the identity cache knows it
 	reader  Reader
 	dropped bool
 
 	claimed model.StreamPosition // by earlier readers
-	clock   time.Time            // the time on its last event
 	ledger  ledger
 	moved   bool // its position goes in the next batch
 
@@ -55,7 +52,11 @@ type Source struct {
 	lookups, retries fifo[*line]
 	looking          bool // it is in the rota for lookups
 	running          int
-	failures         debt
+	failures, probes debt
+
+	asides    map[string]*aside
+	inherited []model.SetAside // until it is adopted, and once it is dropped
+	rereading bool             // it is in the rota for that, or has one
 }
 
 // Reader is the one that the source was made with.

@@ -27,8 +27,7 @@ type buffer struct {
 	hosts   int // sources that hold anything
 }
 
-func (b *buffer) hostShare() int    { return min(b.size/4, 32<<20) }
-func (b *buffer) accountShare() int { return b.hostShare() / 4 }
+func (b *buffer) hostShare() int { return min(b.size/4, 32<<20) }
 
 func (b *buffer) hold(it *Item) {
 	if !it.buffered {
@@ -112,6 +111,7 @@ func (c *Core) Waiting() int { return c.buffer.waiting }
 
 // Tick repeats the questions that are due, and makes room in the waiting buffer.
 func (c *Core) Tick(now time.Time) {
+	c.tendAside(now)
 	for range c.stalled.len() {
 		s := c.stalled.pop()
 		c.buffer.regulate(s)
@@ -145,16 +145,14 @@ func (c *Core) visit(l *line, now time.Time) {
 	if st := l.stall; l.unsure() > 0 && retryDue(cmp.Or(st.lastDoubt, st.since), st.queried, now) {
 		c.query(l)
 	}
-	l.endOldDoubts(now)
 	c.shed(l, now)
-	c.trim(l, now)
+	c.setAside(l, now)
 	c.pursue(l, now)
 	c.advance(l, now)
 }
 
 // shed refuses doubted events early once they fill half of their host's share, so
-// that they do not pause its other accounts. Should one be genuine after all, the
-// refusal or the change of host marks its account. A buffer that is full of anything
+// that they do not pause its other accounts. A buffer that is full of anything
 // else, as at a cold start, is no reason to refuse.
 func (c *Core) shed(l *line, now time.Time) {
 	s, st := l.source, l.stall
@@ -167,38 +165,35 @@ func (c *Core) shed(l *line, now time.Time) {
 		}
 		switch {
 		case !it.deniedAt.IsZero():
-			it.refuse(it.doubt)
+			c.refuseForNow(it, now)
 		case s.failing(now) && !it.Read.After(st.queried):
 			// The host cannot afford its lookups, so the stored identity decides for now.
-			it.refuse(it.doubt)
+			c.refuseForNow(it, now)
 			st.owed = it.Read
 		}
 	}
 }
 
-// trim cuts an unknown account down to its share, if it pauses its host in a long
-// outage of the directory. A lookup that is merely slow or queued never does this.
-// The newest events go, and one refusal stands for them all: it stays in line until
-// the account's host is known, and then marks the account.
-func (c *Core) trim(l *line, now time.Time) {
-	outage := !l.stall.unanswered.IsZero() && now.Sub(l.stall.unanswered) >= patience
-	if !outage || !l.source.paused || l.buffered <= c.buffer.accountShare() {
+// setAside keeps a line that the directory has let down from holding back its host. Frames that lack an answer
+// go only if they pause the host, or if it is a did:web site that owes it: unlike the directory, that may be gone for good.
+func (c *Core) setAside(l *line, now time.Time) {
+	st, gone := l.stall, l.gone()
+	blocked, unanswered := gone != nil && gone.due, l.unsure() > 0 && !st.unanswered.IsZero()
+	if !blocked && !unanswered && (!st.denied || l.doubted == 0) {
 		return
 	}
-	kept, cut := 0, false
-	l.items = slices.DeleteFunc(l.items, func(it *Item) bool {
-		kept += it.Cost
-		if kept <= c.buffer.accountShare()/2 || it.stage != unchecked {
-			return false
+	c.passOver(l)
+	overdue := func(it *Item) bool { return now.Sub(it.Read) >= patience && isWeb(l.did) }
+	switch {
+	case blocked && l.source.paused:
+		c.letGo(l, l.blocks, now)
+	case unanswered:
+		pressed := l.source.paused && (gone != nil || now.Sub(st.unanswered) >= patience)
+		c.letGo(l, func(it *Item) bool { return it.stage.needsIdentity() && (pressed || overdue(it)) }, now)
+		for _, it := range l.items {
+			if it.stage.needsIdentity() && overdue(it) {
+				it.refuse(errNoDocument) // it cannot be set aside
+			}
 		}
-		if !cut {
-			cut, it.Err = true, errOverShare
-			c.strip(it)
-			return false
-		}
-		it.Source.reader.Refused(l.did, errOverShare.label, errOverShare.text)
-		it.enter(ready)
-		c.discard(it)
-		return true
-	})
+	}
 }

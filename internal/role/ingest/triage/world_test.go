@@ -3,6 +3,8 @@ package triage
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +27,7 @@ type world struct {
 
 	directory map[string]model.Identity
 	stored    map[string]control.StoredIdentity
+	returned  map[string]bool
 	down      bool
 	roundTrip time.Duration // to the directory
 	lookups   map[string]int
@@ -42,12 +45,18 @@ type testHost struct {
 	name    string
 	source  *Source
 	seq     int64
+	epoch   uint32
 	cost    int
 	owed    int
 	held    int
 	paused  bool
 	settled model.StreamPosition
 	refused map[string]int
+
+	log     []event.Event // by seq - 1
+	replays bool
+	reread  int                       // connections for that
+	aside   map[string]model.SetAside // as the sequencer has recorded it
 }
 
 func (h *testHost) Release(cost int, _ bool)       { h.owed -= cost }
@@ -62,15 +71,17 @@ func (h *testHost) Refused(_, label, _ string)     { h.refused[label]++ }
 
 func newWorld() *world {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	core := NewCore(now, buffered)
+	core.AllowSetAside(true)
 	return &world{
-		core: NewCore(now, buffered), now: now, directory: map[string]model.Identity{}, stored: map[string]control.StoredIdentity{},
+		core: core, now: now, directory: map[string]model.Identity{}, stored: map[string]control.StoredIdentity{},
 		lookups: map[string]int{}, hosts: map[model.HostID]*testHost{}, onBatch: func(*Batch) {},
 	}
 }
 
 func (w *world) host(name string) *testHost {
 	id := model.HostID(len(w.hosts) + 1)
-	h := &testHost{world: w, name: name, cost: 5000, refused: map[string]int{}}
+	h := &testHost{world: w, name: name, cost: 5000, refused: map[string]int{}, replays: true, aside: map[string]model.SetAside{}}
 	h.source = w.core.NewSource(model.Host{ID: id, Name: name}, h)
 	w.hosts[id] = h
 	return h
@@ -106,14 +117,18 @@ func (h *testHost) notice(did string, kind event.Kind) {
 
 func (h *testHost) send(ev *event.Event, invalid error) {
 	h.seq++
+	h.log = append(h.log, event.Event{Kind: event.Unknown, Seq: h.seq})
 	if ev != nil {
 		ev.Seq = h.seq
+	}
+	if ev != nil && invalid == nil {
+		h.log[len(h.log)-1] = *ev
 	}
 	h.owed += h.cost
 	w := h.world
 	w.now = w.now.Add(time.Microsecond)
 	w.core.Arrive(&Item{
-		Source: h.source, Event: ev, Err: invalid, Position: model.StreamPosition{Cursor: h.seq}, Read: w.now, Cost: h.cost,
+		Source: h.source, Event: ev, Err: invalid, Position: model.StreamPosition{Epoch: h.epoch, Cursor: h.seq}, Read: w.now, Cost: h.cost,
 	}, w.now)
 }
 
@@ -155,9 +170,33 @@ func (w *world) commitBatches() {
 				receipt.Refused = append(receipt.Refused, model.RefusedClaim{Index: i, Verdict: w.verdict})
 			}
 		}
+		for _, change := range batch.SetAside {
+			aside := w.hosts[change.Host].aside
+			if aside[change.DID] = change.SetAside; change.Empty() {
+				delete(aside, change.DID)
+			}
+		}
 		w.onBatch(batch)
 		w.core.Committed(batch, w.claims[first:], receipt)
 	}
+}
+
+func (w *world) replay(r *Rereading) {
+	h := w.hosts[r.Source.ID]
+	h.reread++
+	r.Returned = w.returned
+	for i := r.From - 1; h.replays && i < h.seq && !r.Done(); i++ {
+		r.Take(new(h.log[i]), new(make([]byte, h.cost-ItemOverhead)), nil)
+	}
+	w.core.Reread(r, w.now)
+}
+
+// handOver gives the host a reader that knows only what the sequencer has recorded.
+func (h *testHost) handOver() {
+	core := h.world.core
+	core.Drop(h.source)
+	h.source = core.NewSource(model.Host{ID: h.source.ID, Name: h.name, Position: h.settled, SetAside: slices.SortedFunc(maps.Values(h.aside), byPlace)}, h)
+	core.Adopt(h.source, h.world.now)
 }
 
 // settle does all the work that is due now.
@@ -169,6 +208,8 @@ func (w *world) settle() {
 			for _, it := range group {
 				w.verified(it)
 			}
+		} else if r := w.core.NextRereading(w.now); r != nil {
+			w.replay(r)
 		} else if !w.answerLookups() {
 			w.now = w.now.Add(batchGap)
 			w.commitBatches()

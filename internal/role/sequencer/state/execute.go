@@ -22,6 +22,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		isNext, err := m.members.TakeBatch(c.Batch)
 		if r.Receipt.Number, r.Err = c.Batch.Number, err; isNext {
 			r.Receipt.Refused = m.rules.Judge(c.Batch)
+			m.aside.Note(c.Batch)
 		}
 		if c.Batch.HasPiece() && err == nil {
 			r.Receipt.Debtor = m.debts.Judge(c.Batch, !isNext)
@@ -110,6 +111,7 @@ func (m *Machine) tick(t *Tick, undated bool) {
 		m.rules.PayOwed()
 		m.debts.Review()
 	}
+	m.aside.Expire(m.ledger.Totals.Now - t.Elapsed)
 	m.members.ReviewRetention(t.Elapsed)
 	m.storage.Trim(t)
 	if t.SealIdle {

@@ -25,6 +25,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table"
+	"driftwood.example/driftwood/internal/role/sequencer/state/aside"
 	"driftwood.example/driftwood/internal/role/sequencer/state/debts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
@@ -63,6 +64,7 @@ type Machine struct {
 	debts      *debts.Machine
 	frozen     accounts.Frozen
 	rules      accounts.Rules // one of those two, for the entries being applied
+	aside      *aside.Machine
 	hosts      *hosts.Machine
 	members    *members.Machine
 	storage    *storage.Machine
@@ -88,6 +90,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m := &Machine{stopPreload: func() {}, log: log}
 	m.ledger = &ledger.Ledger{DB: db, Cache: cache, Flush: m.flush}
 	m.hosts, m.hostQueries = hosts.New(m.ledger)
+	m.aside = aside.New(m.ledger, m.hosts)
 	m.storage, m.storageQueries = storage.New(m.ledger)
 	m.members = members.New(m.ledger, m.storage)
 	m.storage.Node, m.storage.Members = m.members.Node, m.members.All
@@ -125,7 +128,7 @@ func (m *Machine) load() error {
 	err := errors.Join(
 		l.DB.Get(ledger.TotalsRow.Key(), ledger.Into(&l.Totals)),
 		l.DB.Get(ledger.PolicyRow.Key(), ledger.Into(&l.Policy)),
-		m.members.Load(), m.storage.Load(), m.hosts.Load(), m.debts.Load(), m.Quiet.Load(),
+		m.members.Load(), m.storage.Load(), m.hosts.Load(), m.aside.Load(), m.debts.Load(), m.Quiet.Load(),
 	)
 	if err == nil {
 		m.publish()
@@ -317,6 +320,9 @@ func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.Assignmen
 		return nil, control.ErrSessionOver
 	}
 	reply := m.hosts.Assignments(r)
+	for i := range reply.Hosts {
+		reply.Hosts[i].SetAside = m.aside.Of(&reply.Hosts[i])
+	}
 	reply.Redactions = m.ledger.Totals.Redactions.Made
 	return reply, nil
 }

@@ -20,17 +20,6 @@ func unless(right bool, feed []string) error {
 	return fmt.Errorf("consumers got %q", feed)
 }
 
-func TestACommitFromJustBeforeAnAccountReturnsGoesOut(t *testing.T) {
-	r := newRig(t)
-	r.submit(r.commit(alice, 0, 1))
-	r.resolve(alice, hostB, key1)
-	r.submit(r.commit(alice, 1, 2))
-	r.resolve(alice, hostA, key1)
-	r.resync(r.get(alice), 2)
-	feed := r.feed()
-	testkit.OpenBug(t, "K24", unless(slices.Contains(feed, "alice 1>2"), feed))
-}
-
 func TestAStrangerWhoCopiesARevCausesNoSync(t *testing.T) {
 	r, since := newRig(t), tid.TID(start.UnixMicro())<<10
 	forged := from(hostB, r.claim(model.ClaimRefusal, alice))

@@ -153,6 +153,7 @@ const (
 	DebtReviews  Table = 'b' // log time, DID: nothing
 	Debts        Table = 'd' // DID: the records that it owes to consumers
 	Debtors      Table = 'k' // host id, DID: nothing
+	SetAside     Table = 'Y' // host id, DID: model.SetAside
 	Extents      Table = 'e' // extent id: Row
 	Changes      Table = 'f' // period, DID: model.Identity
 	TotalsRow    Table = 'g' // totals

@@ -1,0 +1,162 @@
+package triage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// A reading ends with about rereadBytes. It serves the accounts whose events are at most rereadGap seqs apart.
+	rereadBytes = 2 << 20
+	rereadGap   = 10_000
+	// rereadTries readings may bring nothing, at doubling pauses, before the account is checked instead.
+	rereadTries = 4
+)
+
+// Rereading is one pass over a part of a host's stream, on a second connection, for events that were set aside.
+// Until it goes to Reread it may be used from any one goroutine.
+type Rereading struct {
+	Source *Source
+	// From is the seq of the first event that it wants.
+	From int64
+	DIDs []string
+	// Returned has those that have come back to the host, so that a #sync may be from while they were away.
+	Returned map[string]bool
+	// Untried says that the host could not be asked, which does not count against it.
+	Untried bool
+
+	epoch            uint32
+	through, reached int64
+	wanted           map[string]model.SetAside
+	items            []*Item
+	bytes            int
+}
+
+func byPlace(a, b model.SetAside) int {
+	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.DID, b.DID))
+}
+
+func (c *Core) enrolRereading(s *Source) {
+	if !s.rereading {
+		s.rereading = true
+		c.rereaders.push(s)
+	}
+}
+
+// NextRereading returns a reading to make and hand to Reread, or nil. A host has one at a time.
+func (c *Core) NextRereading(now time.Time) *Rereading {
+	for c.rereaders.len() > 0 {
+		s := c.rereaders.pop()
+		r := &Rereading{Source: s, epoch: s.ledger.read.Epoch, wanted: map[string]model.SetAside{}, Returned: map[string]bool{}}
+		for _, gone := range s.dueAside(now) {
+			switch {
+			case gone.Epoch != r.epoch: // its seqs may be other events' by now
+				c.giveUp(s.asides[gone.DID], now)
+			case r.From == 0 || gone.From-r.through <= rereadGap:
+				r.From, r.through = cmp.Or(r.From, gone.From), max(r.through, gone.Through)
+				r.DIDs, r.wanted[gone.DID] = append(r.DIDs, gone.DID), gone
+			}
+		}
+		if s.rereading = r.From != 0; s.rereading {
+			return r
+		}
+	}
+	return nil
+}
+
+// dueAside leaves out the accounts whose last reading has yet to leave their line.
+func (s *Source) dueAside(now time.Time) (due []model.SetAside) {
+	for _, a := range s.asides {
+		if a.due && !now.Before(a.next) && (a.line == nil || !a.line.items[0].again || a.line.blocks(a.line.items[0])) {
+			due = append(due, a.gone)
+		}
+	}
+	slices.SortFunc(due, byPlace)
+	return due
+}
+
+// Take is given each event that the host replays, and the parser's complaint. It reports whether it has kept the frame.
+func (r *Rereading) Take(ev *event.Event, frame *[]byte, invalid error) (kept bool) {
+	if ev.Seq <= r.reached {
+		return false
+	}
+	r.reached = ev.Seq
+	gone, wanted := r.wanted[ev.DID]
+	if !wanted || ev.Seq < gone.From || ev.Seq > gone.Through || ev.Kind == event.Unknown {
+		return false
+	}
+	// Only a commit waits for the host to bear it out. A refusal has the host asked about the rest.
+	if gone.Foreign && ev.Kind != event.Commit && (ev.Kind != event.Sync || r.Returned[ev.DID]) {
+		invalid = errWasElsewhere
+	}
+	it := &Item{
+		Source: r.Source, Event: ev, Frame: frame, Err: invalid, Position: model.StreamPosition{Epoch: r.epoch, Cursor: ev.Seq},
+		Cost: ItemOverhead + len(*frame) + ev.HiddenBytes(), Limited: true, again: true, buffered: true,
+	}
+	r.items, r.bytes = append(r.items, it), r.bytes+it.Cost
+	return true
+}
+
+// Done reports that the reading wants no more events.
+func (r *Rereading) Done() bool { return r.reached >= r.through || r.bytes >= rereadBytes }
+
+// Reread takes back a reading, however far it came.
+func (c *Core) Reread(r *Rereading, now time.Time) {
+	s := r.Source
+	if s.rereading = false; s.dropped {
+		return
+	}
+	found := map[string][]*Item{}
+	for _, it := range r.items {
+		found[it.Event.DID] = append(found[it.Event.DID], it)
+	}
+	for _, did := range r.DIDs {
+		a, asked := s.asides[did], r.wanted[did]
+		switch {
+		case a == nil || !a.due || a.gone.From != asked.From || a.gone.Epoch != asked.Epoch || r.epoch != s.ledger.read.Epoch:
+		case r.Untried:
+			a.next = now.Add(shortestProbe)
+		case r.reached >= asked.From:
+			c.takeBack(a, found[did], min(r.reached, asked.Through), now)
+		case r.reached >= r.From: // it ended before this account's turn
+		case a.failures+1 >= rereadTries:
+			c.giveUp(a, now)
+		default:
+			a.next = now.Add(shortestProbe << a.failures)
+			a.failures++
+		}
+	}
+}
+
+// takeBack puts the events up to a seq into their line, each at its place.
+func (c *Core) takeBack(a *aside, items []*Item, reached int64, now time.Time) {
+	gone := &a.gone
+	if gone.Rev != 0 && !slices.ContainsFunc(items, func(it *Item) bool { return it.Event.Rev == gone.Rev }) {
+		c.claimRefusal(a, errNotReplayed, now)
+	}
+	if gone.From, gone.Rev, a.failures = reached+1, 0, 0; gone.From > gone.Through {
+		c.clearGone(a)
+	}
+	c.batcher.record(a)
+	l := c.line(a.source, gone.DID)
+	for _, it := range items {
+		at, present := slices.BinarySearchFunc(l.items, it.Position, func(other *Item, p model.StreamPosition) int {
+			return cmp.Or(cmp.Compare(other.Position.Epoch, p.Epoch), cmp.Compare(other.Position.Cursor, p.Cursor))
+		})
+		if present {
+			continue
+		}
+		c.serial++
+		it.Read, it.Admitted, it.serial, it.line = now, now, c.serial, l
+		l.items = slices.Insert(l.items, at, it)
+		l.unchecked++
+		c.buffer.charge(l, it.Cost)
+		c.keep(a, it)
+		c.query(l)
+	}
+	c.advance(l, now)
+}

@@ -1,0 +1,95 @@
+// Package aside is the part of the sequencer's state that keeps what each host has set aside, for the
+// host's next reader. It decides nothing: ingest bounds the rows, and reads their events again.
+package aside
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// Machine holds the rows. Its caller holds the ledger's lock.
+type Machine struct {
+	*ledger.Ledger
+	hosts  *hosts.Machine
+	byHost map[model.HostID]map[string]row
+}
+
+type row struct {
+	model.SetAside
+	Name    string        // of the host, whose id may go to another
+	Written time.Duration // log time
+}
+
+// New returns a machine that is to be loaded.
+func New(l *ledger.Ledger, h *hosts.Machine) *Machine { return &Machine{Ledger: l, hosts: h} }
+
+// Load reads the rows from the store.
+func (m *Machine) Load() error {
+	m.byHost = map[model.HostID]map[string]row{}
+	return ledger.EachRow(m.DB.Reader, ledger.SetAside.Key(), nil, func(key []byte, r *row) bool {
+		host, _ := ledger.CutHost(key)
+		m.index(host, *r)
+		return true
+	})
+}
+
+func (m *Machine) index(host model.HostID, r row) {
+	if m.byHost[host] == nil {
+		m.byHost[host] = map[string]row{}
+	}
+	m.byHost[host][r.DID] = r
+}
+
+// Note takes the changes of a batch, in the entry that moves their hosts' cursors.
+func (m *Machine) Note(b *model.Batch) {
+	for _, change := range b.SetAside {
+		switch h := m.hosts.Assigned(b.Node, change.Host, change.Assignment); {
+		case h == nil:
+		case change.Empty():
+			m.remove(h.ID, change.DID)
+		default:
+			r := row{SetAside: change.SetAside, Name: h.Name, Written: m.Totals.Now}
+			m.index(h.ID, r)
+			m.Write.Blind.Set(ledger.SetAside.ByHost(h.ID, r.DID), codec.Marshal(&r))
+		}
+	}
+}
+
+func (m *Machine) remove(host model.HostID, did string) {
+	m.Write.Blind.Delete(ledger.SetAside.ByHost(host, did))
+	if delete(m.byHost[host], did); len(m.byHost[host]) == 0 {
+		delete(m.byHost, host)
+	}
+}
+
+// Expire drops, once in each hour of log time, the rows whose events no host replays any more.
+func (m *Machine) Expire(before time.Duration) {
+	if before/time.Hour == m.Totals.Now/time.Hour {
+		return
+	}
+	for host, rows := range m.byHost {
+		for did, r := range rows {
+			if m.Totals.Now-r.Written > model.ReplayWindow {
+				m.remove(host, did)
+			}
+		}
+	}
+}
+
+// Of returns what a host has set aside, by DID.
+func (m *Machine) Of(host *model.Host) (all []model.SetAside) {
+	for r := range maps.Values(m.byHost[host.ID]) {
+		if r.Name == host.Name {
+			all = append(all, r.SetAside)
+		}
+	}
+	slices.SortFunc(all, func(a, b model.SetAside) int { return cmp.Compare(a.DID, b.DID) })
+	return all
+}
