@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/harness/load"
@@ -35,6 +36,7 @@ var troubles = []string{
 	"habit, count: 10", "software, count: 3", "lag, count: 2", "forgery, count: 5", "late, count: 2", "directory, count: 3",
 }
 
+// The redactions begin before any trouble, since the checker expects all their accounts' commits. Their erasure meets the faults.
 const scenario = `name: random
 network: {hosts: 24, accounts: 400, repo_records: 100, directory_feed: %s, replay_memory: 64MiB, replay_disk: 0}
 load: {rate: 20, duration: 90s}
@@ -56,11 +58,14 @@ func run(t *testing.T, nodes string, bucket bool) {
 	random := rand.New(rand.NewPCG(harness.Seed(), name.Sum64()))
 	var misbehaviour strings.Builder
 	for _, i := range random.Perm(len(troubles))[:4] {
-		fmt.Fprintf(&misbehaviour, "\n  - {kind: %s, at: 5s, over: 70s}", troubles[i])
+		fmt.Fprintf(&misbehaviour, "\n  - {kind: %s, at: 8s, over: 70s}", troubles[i])
 	}
-	yaml := fmt.Sprintf(scenario, pick(random, "stream", "stream", "polls"), nodes, bucket, "72h",
-		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "", "30s", "20s, 50s"), &misbehaviour)
-	load.Run(t, yaml, func(w *load.World) { (&story{t, w, random}).tell() })
+	yaml := fmt.Sprintf(scenario, pick(random, "stream", "stream", "polls"), nodes, bucket, pick(random, "72h", "72h", "60s"),
+		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "", "7s", "6s, 7s"), &misbehaviour)
+	load.Run(t, yaml, func(w *load.World) {
+		time.Sleep(5 * time.Second)
+		(&story{t, w, random}).tell()
+	})
 }
 
 func pick[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
