@@ -96,6 +96,7 @@ func TestForeignFolderIsLeftAlone(t *testing.T) {
 }
 
 func TestRefusedStartsLoseNothing(t *testing.T) {
+	harness.NeedsReal(t, "the system's own locks and ports")
 	t.Parallel()
 	w := newWorld(t)
 	n := w.startRelay(1)[0]

@@ -39,6 +39,7 @@ func restoreSteps(t *testing.T, nodes []*harness.Node, backup ...string) {
 }
 
 func TestABackupOfARunningClusterRestoresIt(t *testing.T) {
+	harness.NeedsReal(t, "one cluster on real disks and sockets")
 	t.Parallel()
 	w := newWorld(t)
 	nodes := w.startRelayWith(3, quickRewrite)

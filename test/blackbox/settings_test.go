@@ -12,6 +12,7 @@ import (
 
 // The systemd unit and the container image set a node up in this way.
 func TestSettingsFromEnvironmentAndSecretFiles(t *testing.T) {
+	harness.NeedsReal(t, "the program's own variables")
 	t.Parallel()
 	w := newWorld(t)
 	n := harness.NewNode(t, w.directory.URL)

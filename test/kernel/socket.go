@@ -236,6 +236,7 @@ func (s *socket) receive(p packet) {
 	switch {
 	case p.kind == reset && s.connected:
 		s.failure = unix.ECONNRESET
+		s.dropUnsent()
 	case p.kind == reset:
 		s.failure = unix.ECONNREFUSED
 	case p.kind == ending:
@@ -253,6 +254,18 @@ func (s *socket) receive(p packet) {
 		signal(s.file.write.wake)
 	}
 	s.wake()
+}
+
+// dropUnsent leaves in the inbox only what fits the buffer at this end. The rest would still have been at the other.
+func (s *socket) dropUnsent() {
+	room := s.receiveBuffer
+	for i, data := range s.inbox {
+		if len(data) > room {
+			s.inbox, s.heardEnd = append(s.inbox[:i], data[:room]), false
+			return
+		}
+		room -= len(data)
+	}
 }
 
 func (s *socket) reachListener() {

@@ -120,6 +120,9 @@ func layOut(t *testing.T, s *scenario.Scenario) *World {
 				n.Env = append(n.Env, name+"="+value)
 			}
 		}
+		if group.Zone != "" {
+			n.Flags = append(n.Flags, "--zone="+group.Zone)
+		}
 		if len(group.Roles) > 0 {
 			n.Flags = append(n.Flags, "--roles", strings.Join(group.Roles, ","))
 		}

@@ -5,6 +5,7 @@ package machines
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -180,6 +181,29 @@ func TestAPeerThatDoesNotReadHoldsUpItsWriter(t *testing.T) {
 	n, err := conn.Write(make([]byte, 8<<20))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	require.Equal(t, 2<<20, n)
+}
+
+func TestAWriteToAClosedPeerCostsWhatItHadYetToSend(t *testing.T) {
+	harness.NeedsSimulation(t)
+	for pings, want := range map[bool]int{false: 100_000, true: 1000} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		require.NoError(t, conn.(*net.TCPConn).SetReadBuffer(1000))
+		served, err := listener.Accept()
+		require.NoError(t, err)
+		_, err = served.Write(make([]byte, 100_000))
+		require.NoError(t, errors.Join(err, served.Close()))
+		if pings {
+			_, err = conn.Write([]byte("ping"))
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Second)
+		got, err := io.ReadAll(conn)
+		require.Equal(t, want, len(got))
+		require.Equal(t, pings, errors.Is(err, syscall.ECONNRESET))
+	}
 }
 
 func TestALinkHoldsBytesUntilItIsMended(t *testing.T) {

@@ -23,7 +23,7 @@ func TestThreeNodes(t *testing.T)            { run(t, "[{count: 3}]", false) }
 func TestThreeNodesWithABucket(t *testing.T) { run(t, "[{count: 3}]", true) }
 
 func TestThreeZones(t *testing.T) {
-	run(t, "[{count: 2, flags: [--zone=a]}, {count: 2, flags: [--zone=b]}, {count: 2, flags: [--zone=c]}]", false)
+	run(t, "[{count: 6, zones: [a, b, c]}]", false)
 }
 
 func TestNodesOfOneRoleOrTwo(t *testing.T) {

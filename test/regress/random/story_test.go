@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -95,15 +94,14 @@ func (s *story) victims(f fault) []*harness.Node {
 		victim = s.Nodes[slices.IndexFunc(s.Nodes, func(n *harness.Node) bool { return n.ClusterAddr == leader })]
 	case draw == 2 && f.stops:
 		return s.Nodes
-	case draw > 3 && zoneOf(victim) != "" && !f.destroys:
-		return slices.DeleteFunc(slices.Clone(s.Nodes), func(n *harness.Node) bool { return zoneOf(n) != zoneOf(victim) })
+	case draw > 3 && s.zoneOf(victim) != "" && !f.destroys:
+		return slices.DeleteFunc(slices.Clone(s.Nodes), func(n *harness.Node) bool { return s.zoneOf(n) != s.zoneOf(victim) })
 	}
 	return []*harness.Node{victim}
 }
 
-func zoneOf(n *harness.Node) string {
-	_, zone, _ := strings.Cut(strings.Join(n.Flags, " "), "--zone=")
-	return zone
+func (s *story) zoneOf(n *harness.Node) string {
+	return s.Scenario.Relay.EachNode()[slices.Index(s.Nodes, n)].Zone
 }
 
 func (s *story) status() (cluster admin.Cluster) {
