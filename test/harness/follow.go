@@ -45,7 +45,11 @@ func (f *Feed) follow(ctx context.Context, url string, cursor int64) {
 }
 
 func dialFeed(ctx context.Context, url string, cursor int64) (io.ReadWriteCloser, error) {
-	conn, early, _, err := ws.Dial(ctx, fmt.Sprintf("ws%s/xrpc/com.atproto.sync.subscribeRepos?cursor=%d", strings.TrimPrefix(url, "http"), cursor))
+	return dial(ctx, fmt.Sprintf("%s/xrpc/com.atproto.sync.subscribeRepos?cursor=%d", url, cursor))
+}
+
+func dial(ctx context.Context, url string) (io.ReadWriteCloser, error) {
+	conn, early, _, err := ws.Dial(ctx, "ws"+strings.TrimPrefix(url, "http"))
 	if early == nil {
 		return conn, err
 	}
