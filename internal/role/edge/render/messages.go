@@ -25,7 +25,15 @@ func (m *messages) load(ev block.Event, frame, aside []byte, sixth model.SpacedF
 	if m.owed = -1; frame == nil {
 		return m.loadPiece(ev, aside)
 	}
-	return m.Load(frame, aside, ev.Seq)
+	count, err = m.Load(frame, aside, ev.Seq)
+	switch {
+	case !m.v2 || count == 0 || m.Kind(count-1) != event.Sync:
+	case sixth.HasEntries(ev.Seq):
+		count--
+	default:
+		m.owed = count - 1
+	}
+	return count, err
 }
 
 func (m *messages) loadPiece(ev block.Event, stored []byte) (int, error) {
