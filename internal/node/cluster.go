@@ -233,7 +233,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	}
 	beat.Vitals.Progress = n.probes.Progress()
 	if n.ingest != nil {
-		beat.Vitals.Throttle, beat.Vitals.IngestCleared = n.ingest.Throttle(), n.ingest.Cleared()
+		beat.Vitals.Throttle, beat.Vitals.IngestCleared = n.ingest.Throttle(), min(n.ingest.Cleared(), n.entries.Cleared())
 		beat.Vitals.Unstored = n.ingest.Unstored()
 		n.ingest.Measure(&beat.Vitals.Progress)
 	}

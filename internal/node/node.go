@@ -30,6 +30,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge"
 	"driftwood.example/driftwood/internal/role/ingest"
 	"driftwood.example/driftwood/internal/role/repair"
+	"driftwood.example/driftwood/internal/role/repair/entries"
 	"driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/store"
 	"driftwood.example/driftwood/internal/role/store/rulings"
@@ -61,6 +62,7 @@ type Node struct {
 	edge      *edge.Edge
 	ingest    *ingest.Ingest
 	repair    *repair.Repairer
+	entries   *entries.Sender
 	sequencer atomic.Pointer[sequencer.Service]
 
 	rulings     *rulings.Keeper
@@ -149,14 +151,15 @@ func (n *Node) openRoles() (err error) {
 	}
 	if n.Roles.Has(model.Ingest) {
 		verifier := verify.New()
+		n.entries = entries.New(entries.Config{Self: n.self.ID, Control: n.control, Memory: min(64<<20, memory.Shares().Total/32), Log: n.Log, Metrics: n.metrics})
 		n.repair = repair.New(repair.Config{
 			Dir: n.dir.Path("exports"), Control: n.control, Outbound: n.outbound, Verifier: verifier, Log: n.Log, Metrics: n.metrics,
-			SweepInterval: n.SweepInterval,
-			Streams:       func() repair.Streams { return n.ingest },
+			SweepInterval: n.SweepInterval, Entries: n.entries,
+			Streams: func() repair.Streams { return n.ingest },
 		})
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: n.outbound, Verifier: verifier, Sockets: n.hostSlots,
-			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
+			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Passing: n.entries.Passing, Log: n.Log, Metrics: n.metrics,
 		})
 	}
 	n.api = api.New(api.Config{Version: n.Version, Readiness: n.Readiness, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{

@@ -46,6 +46,8 @@ var defaultLimits = limits{blocks: 100_000_000, nodes: 7_000_000, nodeBytes: 4 <
 type Repo struct {
 	// Yield is called about once in each millisecond of Verify. Its error ends that.
 	Yield func() error
+	// Trusted is a commit that is known to be the account's, whatever its key is now.
+	Trusted cid.CID
 
 	dir    string
 	limits limits
@@ -167,7 +169,7 @@ func (r *Repo) Verify(did string, key sig.Key, verifier *verify.Verifier, now ti
 	if r.commitBlock == nil {
 		return verify.Head{}, nil, fmt.Errorf("%w: it has no commit", ErrIncomplete)
 	}
-	if err := verifier.Commit(&r.commit, did, key, now); err != nil {
+	if err := verifier.Commit(&r.commit, did, key, now); err != nil && r.commit.Head.Commit != r.Trusted {
 		return verify.Head{}, nil, err
 	}
 	if err := r.prove(r.commit.Head.Root); err != nil {

@@ -11,7 +11,6 @@ package entry
 import (
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -31,18 +30,28 @@ type Debt struct {
 	Noticed bool `cbor:",omitempty"`
 }
 
-// Hear takes an event that has got a seq. A new cause voids the entry under way.
-func (d *Debt) Hear(t *model.Told, seq model.Seq, now time.Duration) {
-	returns := !t.Before.Active && t.After.Head != model.Head{}
-	breaks := t.Kind == event.Sync && (t.Lacking || t.Before.Head.Root != t.After.Head.Root || d.Owed())
+// Told is an event of the account's, with how consumers had that before it and have it now.
+type Told struct {
+	Seq  model.Seq
+	Sync bool
+	// Lacking says that consumers may lack something, even if the tree is the same.
+	Lacking           bool
+	Was, Head         model.Head
+	WasActive, Active bool
+}
+
+// Hear takes an event. A new cause voids the entry under way.
+func (d *Debt) Hear(t Told, now time.Duration) {
+	returns := !t.WasActive && t.Head != model.Head{}
+	breaks := t.Sync && (t.Lacking || t.Was.Root != t.Head.Root || d.Owed())
 	switch {
-	case !t.After.Active: // its return calls for all of them again
+	case !t.Active: // its return calls for all of them again
 		*d = Debt{}
 	case !returns && !breaks:
 	case d.Owed():
-		*d = Debt{Debt: model.Debt{Cause: seq}, Moved: d.Moved}
+		*d = Debt{Debt: model.Debt{Cause: t.Seq}, Moved: d.Moved}
 	default:
-		*d = Debt{Debt: model.Debt{Cause: seq}, Moved: now}
+		*d = Debt{Debt: model.Debt{Cause: t.Seq}, Moved: now}
 	}
 }
 

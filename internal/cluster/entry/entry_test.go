@@ -116,9 +116,9 @@ func (w *world) submit(v *version, seen bool) {
 }
 
 func (w *world) tell(kind event.Kind, head *version, active bool) {
-	told := &model.Told{DID: did, Kind: kind, Before: model.Standing{Head: w.head.Head, Active: w.active}, After: model.Standing{Head: head.Head, Active: active}}
-	w.seq, w.head, w.active = w.seq+1, head, active
-	w.debt.Hear(told, w.seq, 0)
+	w.seq++
+	w.debt.Hear(Told{Seq: w.seq, Sync: kind == event.Sync, Was: w.head.Head, Head: head.Head, WasActive: w.active, Active: active}, 0)
+	w.head, w.active = head, active
 	if !active {
 		clear(w.consumer) // as for a deletion
 	}
@@ -299,35 +299,34 @@ func TestAnEntryEndsBesideAnAccountThatWritesBetweenAnyTwoPieces(t *testing.T) {
 }
 
 func TestWhatCallsForRecords(t *testing.T) {
-	at := func(rev tid.TID, root string) model.Standing {
-		return model.Standing{Head: model.Head{Rev: rev, Root: cid.Sum([]byte(root))}, Active: true}
-	}
-	inactive := model.Standing{Head: at(1, "a").Head}
+	at := func(rev tid.TID, root string) model.Head { return model.Head{Rev: rev, Root: cid.Sum([]byte(root))} }
+	first := at(1, "a")
 	for name, c := range map[string]struct {
-		told model.Told
+		told Told
 		owed bool
 	}{
-		"a new key":               {model.Told{Kind: event.Sync, Before: at(1, "a"), After: at(2, "a")}, false},
-		"another tree":            {model.Told{Kind: event.Sync, Before: at(1, "a"), After: at(2, "b")}, true},
-		"a first #sync":           {model.Told{Kind: event.Sync, Before: model.Standing{Active: true}, After: at(1, "a")}, true},
-		"consumers lack a commit": {model.Told{Kind: event.Sync, Before: at(1, "a"), After: at(1, "a"), Lacking: true}, true},
-		"a return":                {model.Told{Kind: event.Account, Before: inactive, After: at(1, "a")}, true},
-		"a return with no head":   {model.Told{Kind: event.Account, After: model.Standing{Active: true}}, false},
-		"active again and again":  {model.Told{Kind: event.Account, Before: at(1, "a"), After: at(1, "a")}, false},
-		"a deactivation":          {model.Told{Kind: event.Account, Before: at(1, "a"), After: inactive}, false},
+		"a new key":               {Told{Sync: true, Was: first, Head: at(2, "a"), WasActive: true, Active: true}, false},
+		"another tree":            {Told{Sync: true, Was: first, Head: at(2, "b"), WasActive: true, Active: true}, true},
+		"a first #sync":           {Told{Sync: true, Head: first, WasActive: true, Active: true}, true},
+		"consumers lack a commit": {Told{Sync: true, Lacking: true, Was: first, Head: first, WasActive: true, Active: true}, true},
+		"a return":                {Told{Was: first, Head: first, Active: true}, true},
+		"a return with no head":   {Told{Active: true}, false},
+		"active again and again":  {Told{Was: first, Head: first, WasActive: true, Active: true}, false},
+		"a deactivation":          {Told{Was: first, Head: first, WasActive: true}, false},
 	} {
 		var d Debt
-		d.Hear(&c.told, 1, 0)
+		c.told.Seq = 1
+		d.Hear(c.told, 0)
 		assert.Equal(t, c.owed, d.Owed(), name)
 	}
 }
 
 func TestConsumersHearOnceOfEachStandstill(t *testing.T) {
 	head := model.Head{Rev: 1}
-	sync := &model.Told{Kind: event.Sync, Before: model.Standing{Active: true}, After: model.Standing{Head: head, Active: true}, Lacking: true}
+	sync := Told{Seq: 1, Sync: true, Lacking: true, Head: head, WasActive: true, Active: true}
 	var d Debt
-	d.Hear(sync, 1, 0)
-	d.Hear(sync, 2, Patience-1)
+	d.Hear(sync, 0)
+	d.Hear(sync, Patience-1)
 	assert.False(t, d.Review(Patience-1))
 	assert.True(t, d.Review(Patience), "a new cause does not put the notice off")
 	assert.False(t, d.Review(time.Minute))

@@ -9,15 +9,6 @@ type Standing struct {
 	Active bool
 }
 
-// Told describes a #sync, an #identity or an #account that has just got its seq.
-type Told struct {
-	DID           string
-	Kind          event.Kind // a commit that goes out as a #sync is one
-	Before, After Standing
-	// Lacking is set for a #sync that is sent because consumers may lack something, even if the tree is the same.
-	Lacking bool
-}
-
 // Piece asks for a seq for one part of a repository entry. Index 0 is the entry's sync, and the others have its records.
 type Piece struct {
 	DID   string

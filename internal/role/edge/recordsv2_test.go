@@ -11,7 +11,6 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
-
 )
 
 // expectV2 builds each message as the lexicon describes it, from that of the first version.

@@ -12,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -37,6 +38,54 @@ var (
 	errTrickle    = errors.New("the export arrives too slowly")
 	errLargeWaits = errors.New("the export is large, and waits its turn behind other large ones")
 )
+
+// inTurn runs a fetch in the lane for its export's size.
+func (j *job) inTurn(ctx context.Context, try attempt, fetch func() error) error {
+	defer func() {
+		if j.hasTurn {
+			j.largeTurns.Release(1)
+		}
+	}()
+	if j.past.Large {
+		if err := j.awaitLargeTurn(ctx); err != nil {
+			return err
+		}
+	}
+	return j.fetches.pass(ctx, try, func() error {
+		if err := j.lane.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer func() { j.lane.Release(1) }()
+		err := fetch()
+		j.past.Large = j.large
+		return err
+	})
+}
+
+// awaitLargeTurn ends the job if the line is long, since a job that waits keeps the host's other accounts from being checked.
+func (j *job) awaitLargeTurn(ctx context.Context) error {
+	if !j.largeLine.TryAcquire(1) {
+		return errLargeWaits
+	}
+	defer j.largeLine.Release(1)
+	err := j.largeTurns.Acquire(ctx, 1)
+	j.lane, j.hasTurn = j.largeSlots, err == nil
+	for j.hasTurn && j.largeDebt() > 0 && wait.Sleep(ctx, mostRest) {
+	}
+	return ctx.Err()
+}
+
+// walking runs a walk of an export's tree, which gives way to other work.
+func walking(ctx context.Context, repo *export.Repo, walk func() error) error {
+	turn := work.Enter(work.Upkeep)
+	defer func() { turn.Leave() }()
+	repo.Yield = func() error {
+		turn.Leave()
+		turn = work.Enter(work.Upkeep)
+		return ctx.Err()
+	}
+	return walk()
+}
 
 func (j *job) download(ctx context.Context, repo *export.Repo, since tid.TID) error {
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -22,6 +22,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/entries"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/places"
@@ -65,6 +66,8 @@ type Config struct {
 	SweepInterval time.Duration
 	// Streams is first called once a host is watched, since ingest is made after its Repairer.
 	Streams func() Streams
+	// Entries, if set, is offered the exports that resyncs verify.
+	Entries *entries.Sender
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // may be nil
 }

@@ -16,7 +16,6 @@ import (
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/wait"
-	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -77,43 +76,10 @@ func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	j.tasks.Go(func() { j.watchFetch(ctx, cancel) })
-	fetch := func() error {
-		return j.fetches.pass(ctx, j.attempt(), func() error {
-			if err := j.lane.Acquire(ctx, 1); err != nil {
-				return err
-			}
-			defer func() { j.lane.Release(1) }()
-			finding, err = j.fetch(ctx)
-			j.past.Large = j.large
-			return err
-		})
-	}
-	if j.past.Large {
-		err = j.awaitLargeTurn(ctx)
-	}
-	if err == nil {
-		err = fetch()
-	}
-	if j.hasTurn {
-		j.largeTurns.Release(1)
-	}
-	if err != nil {
+	if err = j.inTurn(ctx, j.attempt(), func() error { finding, err = j.fetch(ctx); return err }); err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return finding, err
-}
-
-// awaitLargeTurn ends the job if the line is long, since a job that waits keeps the host's other accounts from being checked.
-func (j *job) awaitLargeTurn(ctx context.Context) error {
-	if !j.largeLine.TryAcquire(1) {
-		return errLargeWaits
-	}
-	defer j.largeLine.Release(1)
-	err := j.largeTurns.Acquire(ctx, 1)
-	j.lane, j.hasTurn = j.largeSlots, err == nil
-	for j.hasTurn && j.largeDebt() > 0 && wait.Sleep(ctx, mostRest) {
-	}
-	return ctx.Err()
 }
 
 // watchFetch ends a fetch for which too many commits wait, or that is no longer wanted.
@@ -149,11 +115,11 @@ func (j *job) fetch(ctx context.Context) (model.Finding, error) {
 	j.outliveHost()
 	j.stage.Store(Fetching)
 	defer func(began time.Time) { j.fetching = time.Since(began) }(time.Now())
-	repo, err := export.Create(j.config.Dir)
+	repo, err := j.newExport()
 	if err != nil {
 		return model.Finding{}, err
 	}
-	defer repo.Close()
+	defer j.offer(repo)()
 	return j.complete(ctx, repo)
 }
 
@@ -210,19 +176,16 @@ func (j *job) prove(ctx context.Context, repo *export.Repo) (model.Finding, erro
 	return j.resynced(head, block), nil
 }
 
-func (j *job) verify(ctx context.Context, repo *export.Repo) (verify.Head, []byte, error) {
+func (j *job) verify(ctx context.Context, repo *export.Repo) (head verify.Head, block []byte, err error) {
 	if j.lane != j.largeSlots {
 		if err := j.walkSlots.Acquire(ctx, 1); err != nil {
 			return verify.Head{}, nil, err
 		}
 		defer j.walkSlots.Release(1)
 	}
-	turn := work.Enter(work.Upkeep)
-	defer func() { turn.Leave() }()
-	repo.Yield = func() error {
-		turn.Leave()
-		turn = work.Enter(work.Upkeep)
-		return ctx.Err()
-	}
-	return repo.Verify(j.did, j.facts.Current.Identity.Key, j.config.Verifier, j.config.Control.Latest())
+	err = walking(ctx, repo, func() error {
+		head, block, err = repo.Verify(j.did, j.facts.Current.Identity.Key, j.config.Verifier, j.config.Control.Latest())
+		return err
+	})
+	return head, block, err
 }

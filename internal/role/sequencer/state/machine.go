@@ -96,7 +96,8 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.storage.Node, m.storage.Members = m.members.Node, m.members.All
 	m.Quiet = quiet.New(m.ledger)
 	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
-	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, nil)
+	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, m.accounts.Standing)
+	m.accounts.Observer = m.debts
 	m.frozen = m.accounts.Frozen()
 	if err := m.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), m.Close())

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/entry"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
@@ -51,9 +52,13 @@ func (m *Machine) Load() error {
 	})
 }
 
-// Hear takes an event that has just got the newest seq.
-func (m *Machine) Hear(t *model.Told) {
-	m.change(t.DID, t.After.Home, func(r *row) { r.Hear(t, m.Totals.Head, m.Totals.Now) })
+// Told implements accounts.Observer. A commit changes no debt, so it costs no read.
+func (m *Machine) Told(t *accounts.Telling) {
+	if t.Kind == event.Commit {
+		return
+	}
+	told := entry.Told{Seq: t.Seq, Sync: t.Kind == event.Sync, Lacking: t.Broken, Was: t.Was, Head: t.Head, WasActive: !t.WasStatus.Inactive, Active: !t.Status.Inactive}
+	m.change(t.DID, t.Home, func(r *row) { r.Hear(told, m.Totals.Now) })
 }
 
 // Judge gives a seq to a batch's piece, if it is due. A repeated batch only asks how the account stands.
