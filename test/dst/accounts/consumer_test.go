@@ -72,6 +72,9 @@ func (c *consumer) read(asked time.Duration) {
 	must(err)
 	for _, r := range records {
 		c.seq = r.Last()
+		if stored, _, _ := r.Inline.Next(); event.IsPiece(stored.Before) { // the whole feed does not show it
+			continue
+		}
 		if r.Inline != nil {
 			c.receive(c.ownFrame(r.Inline, asked))
 			continue

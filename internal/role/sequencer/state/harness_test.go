@@ -179,6 +179,7 @@ func (r *rig) feed() (events []string) {
 		require.Equal(r.t, r.read+1, record.First)
 		for i := range record.Count {
 			switch stored := r.labels[storage.Spot{Location: record.Location, Index: record.Skip + i}]; {
+			case isPiece(record.Inline): // the whole feed does not show it
 			case record.Inline != nil:
 				events = append(events, r.ownLabel(record.Inline))
 			case record.Since >= model.AsPlainSync:
@@ -190,6 +191,11 @@ func (r *rig) feed() (events []string) {
 		r.read = record.Last()
 	}
 	return events
+}
+
+func isPiece(payload model.Payload) bool {
+	stored, _, _ := payload.Next()
+	return event.IsPiece(stored.Before)
 }
 
 func (r *rig) ownLabel(payload model.Payload) string {
