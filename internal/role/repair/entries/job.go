@@ -77,14 +77,17 @@ func (j *job) run(ctx context.Context) {
 	j.histories.Add(j.hosted, history{debtor.Cause, past.fetches + 1, time.Now()})
 }
 
+// The outcomes of a job.
+const sent, overtaken, failed = "sent", "overtaken", "failed"
+
 func (j *job) report(ctx context.Context, err error) {
-	outcome := "sent"
+	outcome := sent
 	switch {
 	case err == nil:
 	case ctx.Err() != nil, errors.Is(err, errOutdated):
-		outcome = "overtaken"
+		outcome = overtaken
 	default:
-		outcome = "failed"
+		outcome = failed
 		j.Log.Info("an account's records stay owed", "did", j.did, "reason", err)
 	}
 	j.attempts.WithLabelValues(outcome).Inc()
@@ -109,9 +112,9 @@ func (j *job) pay(ctx context.Context, w *watched, records *export.List, err err
 	})
 	for err == nil {
 		var step entry.Step
-		piece, now, failed := j.sendPiece(ctx, w, records)
-		if failed != nil {
-			return failed
+		piece, now, unsent := j.sendPiece(ctx, w, records)
+		if unsent != nil {
+			return unsent
 		}
 		switch err = w.use(func(c *entry.Copy) { step = c.Settle(now) }); step {
 		case entry.Done:

@@ -101,6 +101,9 @@ func New(config Config) *Sender {
 		attempts: factory.NewCounterVec(prometheus.CounterOpts{Name: "driftwood_entries_total", Help: "Attempts to send an account's records after a sync, by outcome."}, []string{"outcome"}),
 		rows:     factory.NewCounter(prometheus.CounterOpts{Name: "driftwood_entry_records_total", Help: "Records that were stored to follow a sync."}),
 	}
+	for _, outcome := range []string{sent, overtaken, failed} {
+		s.attempts.WithLabelValues(outcome)
+	}
 	s.histories, _ = lru.New[hosted, history](histories) // fails only for a size below 1
 	return s
 }
