@@ -112,7 +112,10 @@ func (c *cluster) serve(network *rpc.Network) {
 	self := model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}
 	answer(c, network, control.Beat, func(control.Heartbeat) control.HeartbeatReply {
 		view := &model.View{Version: uint64(1 + len(c.peers)), ClusterVersion: model.NewestVersion, SyncCopies: 1, Nodes: append([]model.Node{self}, c.peers...)}
-		return control.HeartbeatReply{Term: 1, Leading: true, View: view, Bounds: control.Bounds{Head: model.Seq(len(c.claims))}, Following: c.following, DiskShare: model.DiskShare{Free: c.diskFree, Recent: time.Minute}}
+		return control.HeartbeatReply{Term: 1, Leading: true, Time: time.Now(), TimeProved: true, View: view, Bounds: control.Bounds{Head: model.Seq(len(c.claims))}, Following: c.following, DiskShare: model.DiskShare{Free: c.diskFree, Recent: time.Minute}}
+	})
+	answer(c, network, control.CheckTime, func(control.None) control.HeartbeatReply {
+		return control.HeartbeatReply{Time: time.Now(), TimeProved: true}
 	})
 	answer(c, network, control.BeginSession, func(model.NodeID) model.Session {
 		c.session, c.applied = c.session+1, 0
