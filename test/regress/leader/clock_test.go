@@ -133,6 +133,29 @@ func TestANodeThatWasPausedWithItsClocksLosesNoCommit(t *testing.T) {
 	require.NoError(t, harness.Subscribe(t, relay.URL, 0).AwaitHead(t, alice.DID, sent.Head.CID).Check())
 }
 
+// R133.
+func TestADirectoryWhoseTimeLeapsLetsNoFutureRevThrough(t *testing.T) {
+	t.Parallel()
+	var ahead atomic.Int64
+	var up atomic.Bool
+	up.Store(true)
+	directory, host := harness.NewDirectory(t), harness.NewHost(t)
+	honest, early := atptest.NewAccount("honest"), atptest.NewAccount("early")
+	early.Now = func() time.Time { return time.Now().Add(50 * time.Minute) }
+	directory.Publish(honest.DID, honest.Document(host.URL))
+	directory.Publish(early.DID, early.Document(host.URL))
+	relay := harness.StartRelay(t, shifted(t, directory.URL, func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }, &up), 1)[0]
+	require.NoError(t, relay.RequestCrawl(t.Context(), host.Name))
+	host.Send(t, honest.Post().Frame(1), nil)
+	relay.AwaitCursor(t, host.Name, 1)
+
+	ahead.Store(int64(time.Hour))
+	host.Send(t, early.Post().Frame(2), nil)
+	sent := host.Send(t, honest.Post().Frame(3), nil)
+	relay.AwaitCursor(t, host.Name, 3)
+	require.Empty(t, harness.Subscribe(t, relay.URL, 0).AwaitHead(t, honest.DID, sent.Head.CID).Of(early.DID))
+}
+
 // N93.
 func TestADirectoryWithAWrongClockIsOutvoted(t *testing.T) {
 	t.Parallel()
