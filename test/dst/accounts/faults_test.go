@@ -314,7 +314,7 @@ func (w *world) takeDownHost(h *host) {
 		takeDown := func(undo bool) {
 			hosted, err := w.leader.Hosted(&control.AccountsOfHost{Host: known.ID, Limit: accountCount})
 			must(err)
-			w.leader.commit(&state.Command{TakeDown: &state.HostTakedown{DIDs: didsOf(hosted), Undo: undo}})
+			w.leader.commit(&state.Command{TakeDown: &state.HostTakedown{DIDs: didsOf(hosted), Undo: undo, Host: h.name}})
 		}
 		moderate(control.BanHost, false)
 		moderate(control.DropBacklog, false)

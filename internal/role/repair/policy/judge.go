@@ -103,7 +103,7 @@ func Judge(c *Case) Decision {
 		return c.judgeStatus()
 	case c.Answer.Status.Inactive:
 		return conclude(model.InStep)
-	case c.Current.StatusUnknown:
+	case c.Current.StatusUnknown && (c.Answer.Rev == 0 || !c.hostIsAt(c.Basis.Head)):
 		return conclude(model.StatusDiffers) // from what consumers have
 	case c.Answer.Rev == 0:
 		return postpone("the host names no head for the account")
@@ -138,7 +138,7 @@ func (c *Case) Outruns(f *model.Finding) bool {
 // HoldsBack reports whether such a finding must wait for the stream, given the evidence for its head.
 // It need not if it can do without its #sync, since parked commits up to there mend the chain. The next check then sees to the rest.
 func (c *Case) HoldsBack(f *model.Finding, evidence Evidence) bool {
-	if evidence < CaughtUp && c.Current.Parked > 0 && f.Head.Rev > c.Basis.ParkedRev {
+	if c.Current.Parked > 0 && f.Head.Rev > c.Basis.ParkedRev {
 		f.Frame = nil
 	}
 	return evidence < CaughtUp && f.Frame != nil

@@ -44,6 +44,7 @@ func newPopulation(b *testing.B, accounts int) *population {
 	for id := model.HostID(1); id <= allHosts; id++ {
 		names, assignments = append(names, hostName(id)), append(assignments, Assignment{Host: id, Node: node})
 	}
+	p.must(Command{Upgrade: model.NewestVersion})
 	p.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles}}})
 	p.must(Command{Crawl: &control.Crawl{Names: names}})
 	p.must(Command{Assign: assignments})

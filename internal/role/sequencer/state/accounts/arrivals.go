@@ -14,11 +14,17 @@ import (
 // Those from before Version6 have no number. They come first, by DID, which is also their cursor.
 
 // BeginArrivals comes with the move to Version6. The store must be up to date.
+// A new relay may have millions of identities by then, which no reader of its list should wait for.
 func (m *Machine) BeginArrivals() {
-	m.Check(m.DB.Scan(ledger.Accounts.Key(), nil, func(_, _ []byte) (bool, error) {
+	m.Check(m.DB.Scan(ledger.Homes.Key(), nil, func(_, _ []byte) (bool, error) {
 		m.Totals.Unnumbered = true
 		return false, nil
 	}))
+	_, err := m.scan("", func(_ string, a *account) bool {
+		m.Totals.Unnumbered = m.Totals.Unnumbered || a.listable()
+		return !m.Totals.Unnumbered
+	})
+	m.Check(err)
 }
 
 // unnumbered, as place.Arrival, is an account that listRepos had before Version6.
@@ -27,7 +33,8 @@ const unnumbered = 1
 func (m *Machine) number(a open) {
 	switch arrival := a.Place.Arrival; {
 	case arrival == 0 && a.listable():
-		m.Totals.LastArrival = max(m.Totals.LastArrival, unnumbered) + 1
+		// It keeps up with the seq, whose jump after a restore thus leaves every earlier cursor behind.
+		m.Totals.LastArrival = max(m.Totals.LastArrival, uint64(m.Totals.Head), unnumbered) + 1
 		m.change(a).Place.Arrival = m.Totals.LastArrival
 		m.Write.Blind.Set(ledger.Arrivals.ByNumber(a.Place.Arrival), []byte(a.did))
 	case arrival != 0 && !a.listable():
@@ -40,7 +47,7 @@ func (m *Machine) number(a open) {
 func (q Queries) ListAccounts(page *control.Page) (reply control.AccountPage, err error) {
 	limit, totals := control.PageLimit(page.Limit), q.m.published()
 	after, err := strconv.ParseUint(page.After, 10, 63)
-	if isDID := err != nil; isDID && (totals.Unnumbered || totals.LastArrival == 0) {
+	if isDID := err != nil; isDID && (totals.Unnumbered || totals.ClusterVersion < model.Version6) {
 		reply.Next, err = q.scan(page.After, func(did string, a *account) bool {
 			if a.Place.Arrival == unnumbered {
 				reply.Accounts = append(reply.Accounts, a.export(did))

@@ -38,6 +38,7 @@ func (a *account) answers(basis *model.Basis) bool {
 // answer ends the question: the host has nothing that consumers lack, but for what is parked.
 func (m *Machine) answer(a open) {
 	a.Seen.Question, a.Seen.Rev = 0, 0
+	a.Seen.follow()
 	if a.Parked.Count == 0 {
 		a.Parked = parking{}
 	}
@@ -52,7 +53,6 @@ func (m *Machine) takeInStep(a open, basis *model.Basis) {
 		return
 	}
 	m.answer(a)
-	seen.follow()
 	// One with no head may be inactive too, since that is not announced.
 	seen.StatusUnknown, seen.HeadHidden = false, seen.Status.Inactive || !a.hasHead()
 	if a.hasHead() {

@@ -33,8 +33,12 @@ func (q Queries) scan(after string, visit func(did string, a *account) bool) (ne
 	if err := q.m.Flush(); err != nil {
 		return after, err
 	}
+	return q.m.scan(after, visit)
+}
+
+func (m *Machine) scan(after string, visit func(did string, a *account) bool) (next string, err error) {
 	scanned := 0
-	err = q.m.DB.Scan(ledger.Accounts.Key(), justAfter(after), func(key, row []byte) (bool, error) {
+	err = m.DB.Scan(ledger.Accounts.Key(), justAfter(after), func(key, row []byte) (bool, error) {
 		var a account
 		if err := a.decode(row); err != nil {
 			return false, err

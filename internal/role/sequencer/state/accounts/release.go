@@ -44,13 +44,15 @@ func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
 	return p
 }
 
-// nextParked is the first parked commit that is not in doubt.
+// nextParked is the first parked commit that is not in doubt. Behind many that are, it waits until they have been judged.
 func (m *Machine) nextParked(a open) (next *parkedCommit) {
+	passed := 0
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
 		if !a.doubts(p.Claim.Head.Rev) || a.outdated(p) {
 			next = p
 		}
-		return next == nil && !a.doubts(p.place()+1)
+		passed++
+		return next == nil && passed < ReleaseStep && !a.doubts(p.place()+1)
 	})
 	return next
 }

@@ -88,17 +88,24 @@ func (m *Machine) vouch(a open, named, asked tid.TID, stands bool) {
 	}
 	// The first head may be from before the account left. A later one was made here, after every stray.
 	if v.Vouched != 0 && named > v.Vouched && (stands || asked <= named) {
-		v.Returned, v.Left, v.Vouched = false, 0, 0
+		v.endDoubt()
 	} else {
 		v.Vouched = max(v.Vouched, named, 1)
 	}
 }
 
+func (v *move) endDoubt() { v.Returned, v.Left, v.Vouched = false, 0, 0 }
+
+// maxJudgedAgain keeps a host from having thousands of parked commits read for each of its events.
+const maxJudgedAgain = 64
+
 // judgeByDate is for when the parked commits can wait no longer for the host's word.
 func (m *Machine) judgeByDate(a open) {
 	if highest := a.Parked.Rev; a.doubts(highest) {
 		m.dropStrays(a, highest+1, 0)
-		a.Move.Vouched = max(a.Move.Vouched, a.Parked.Rev)
+		if a.Move.Vouched = max(a.Move.Vouched, a.Parked.Rev); a.Parked.Count > maxJudgedAgain {
+			a.Move.endDoubt()
+		}
 	}
 }
 

@@ -27,7 +27,8 @@ func (m *Machine) ask(a open, why string) {
 // lacks reports whether consumers are without something that they can be given.
 func (a *account) lacks() bool {
 	ahead := max(a.Seen.Rev, a.Parked.Rev) > a.Told.Head.Rev
-	return a.flows() && (a.Parked.Count > 0 || a.Seen.Course != rewound && (ahead || a.Told.Broken))
+	outOfReach := a.Seen.Course == rewound || a.Seen.HeadHidden && !a.known()
+	return a.flows() && (a.Parked.Count > 0 || (ahead || a.Told.Broken) && !outOfReach)
 }
 
 // settle ends all work on an account, and draws the consequences of what has been recorded.

@@ -91,7 +91,8 @@ func (m *Machine) sync(a open, head model.Head, frame model.Payload) {
 func (m *Machine) setHead(a open, kind event.Kind, head model.Head, at storage.Spot) {
 	m.observe(a, kind, head, a.Told.Status, at)
 	told, seen := &m.change(a).Told, &a.Seen
-	told.Head, told.Listed, told.Broken, seen.Refused = head, model.Listed{}, false, 0
+	told.Head, told.Listed, told.Broken = head, model.Listed{}, false
+	seen.Refused, seen.HeadHidden = 0, false
 	if kind == event.Sync {
 		told.Unheard = 0
 	}
