@@ -107,14 +107,16 @@ func (t *Term) Reconfigure(ctx context.Context, want []Member) (done bool, err e
 	return ask(ctx, t.node, func() (bool, error) { return t.node.core.Reconfigure(t.number, want) })
 }
 
-// HandOver returns once leadership has gone to another voter, or fails at once
-// if none is fit to take it. For the only voter it does nothing. The reason is logged.
-func (t *Term) HandOver(ctx context.Context, why string) error { return t.HandOverTo(ctx, 0, why) }
-
-// HandOverTo is HandOver to one voter or, with 0, to any.
+// HandOverTo is HandOver to one voter.
 func (t *Term) HandOverTo(ctx context.Context, successor model.NodeID, why string) error {
+	return t.HandOver(ctx, why, successor)
+}
+
+// HandOver returns once leadership has gone to one of some voters or, with none, to any other. It fails
+// at once if none is fit to take it. For the only voter it does nothing. The reason is logged.
+func (t *Term) HandOver(ctx context.Context, why string, among ...model.NodeID) error {
 	for {
-		if done, err := ask(ctx, t.node, func() (bool, error) { return t.node.core.HandOverTo(successor, why) }); done || err != nil {
+		if done, err := ask(ctx, t.node, func() (bool, error) { return t.node.core.HandOver(why, among...) }); done || err != nil {
 			return err
 		}
 		time.Sleep(core.TickInterval / 4)

@@ -85,7 +85,8 @@ func (o *leadership) stepDown(after time.Duration) {
 	time.Sleep(after)
 	ctx, cancel := context.WithTimeout(o.ctx, plan.DownAfter/4)
 	defer cancel()
-	_ = o.term.HandOver(ctx, "this node is demoted") // the next look tries again
+	heirs := plan.Heirs(o.state.Summary().View, o.judge.Standings(), o.Self.ID)
+	_ = o.term.HandOver(ctx, "this node is demoted", heirs...) // the next look tries again
 }
 
 func (o *leadership) logChange(view *model.View, n model.Node) {

@@ -192,17 +192,14 @@ func (c *Core) hurrySuccessor() {
 // ErrNoSuccessor means that no other voter is fit to lead.
 var ErrNoSuccessor = errors.New("no other voter is fit to take over as leader")
 
-// HandOver moves leadership to another voter, and has the node stand last
-// for a while. Call it until it is done. The only voter is done at once.
-func (c *Core) HandOver(why string) (done bool, err error) { return c.HandOverTo(0, why) }
-
-// HandOverTo is HandOver to one voter or, with 0, to any.
-func (c *Core) HandOverTo(successor model.NodeID, why string) (done bool, err error) {
+// HandOver moves leadership to one of some voters or, with none, to any other, and has the node
+// stand last for a while. Call it until it is done. The only voter is done at once.
+func (c *Core) HandOver(why string, among ...model.NodeID) (done bool, err error) {
 	c.followLeadership()
 	if c.leadership.term == 0 || c.membership.soleVoter(c.Self.ID) {
 		return true, nil
 	}
-	if !c.transfer(slices.DeleteFunc(slices.Clone(c.membership.Voters), func(m Member) bool { return successor != 0 && m.ID != successor }), why) {
+	if !c.transfer(slices.DeleteFunc(slices.Clone(c.membership.Voters), func(m Member) bool { return len(among) > 0 && !slices.Contains(among, m.ID) }), why) {
 		return false, ErrNoSuccessor
 	}
 	c.election.restUntil = c.now + restTicks

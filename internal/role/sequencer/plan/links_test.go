@@ -44,6 +44,9 @@ func TestASlowZoneIsDemotedAndNoOtherNode(t *testing.T) {
 			return 0
 		}
 		c.until(t, 1100*ms, slow...)
+		before := zoned(string(zones), min(len(zones), 5)) // the leader hands over before the verdicts are in the view
+		healthy := slices.DeleteFunc(listed(before.Nodes[:min(len(zones), 5)]), func(id model.NodeID) bool { return slices.Contains(slow, id) })
+		require.Equal(t, healthy, Heirs(before, c.judge.Standings(), slow[0]))
 		c.run(10 * time.Second)
 		require.Equal(t, slow, c.demoted(), "%s", zones)
 		require.Equal(t, len(slow), c.demotions, "%s", zones)

@@ -17,3 +17,13 @@ func BetterPlaced(view *model.View, contacts map[model.NodeID]Contact, leader mo
 	}
 	return best
 }
+
+// Heirs are the voters to which a demoted leader may hand over. One that is late itself, as in the same zone, would only do so again.
+func Heirs(view *model.View, standings map[model.NodeID]Standing, leader model.NodeID) (heirs []model.NodeID) {
+	for _, n := range view.Nodes {
+		if n.ID != leader && n.Voter && n.Takes(model.Sequencer) && standings[n.ID].Debt < DownAfter/2 {
+			heirs = append(heirs, n.ID)
+		}
+	}
+	return heirs
+}
