@@ -3,7 +3,6 @@ package edge
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,16 +32,24 @@ func (e *Edge) reach(context.Context, *control.None) (*model.Seq, error) {
 	return &beatReply.Bounds.Head, nil
 }
 
+// peersToAsk draws some edges, evenly over the zones, so that no zone that is cut off makes most of them.
+func peersToAsk(view *model.View, id model.NodeID) []*model.Node {
+	var edges []*model.Node
+	for _, i := range rand.Perm(len(view.Nodes)) {
+		if n := &view.Nodes[i]; n.ID != id && n.Takes(model.Edge) && !view.Far(*n) {
+			edges = append(edges, n)
+		}
+	}
+	self, _ := view.Node(id)
+	return model.Disperse([]*model.Node{&self}, 1+peersAsked, edges)[1:]
+}
+
 // noPeerIsAhead reports whether consumers would gain nothing by moving. The
 // peers that say so must be most, or they may be cut off together with this one.
 func (e *Edge) noPeerIsAhead(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	peers := slices.DeleteFunc(slices.Clone(e.config.Control.View().Nodes), func(n model.Node) bool {
-		return n.ID == e.config.Self || !n.Takes(model.Edge)
-	})
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	peers = peers[:min(len(peers), peersAsked)]
+	peers := peersToAsk(e.config.Control.View(), e.config.Self)
 	var level atomic.Int64
 	var ahead atomic.Bool
 	var calls sync.WaitGroup

@@ -26,6 +26,8 @@ const (
 	hopelessChecks = 400
 	// A peer must stay ahead this long, since edges find a new leader at different moments.
 	leadLasts = 200 * time.Millisecond
+	// After this silence of the leader that time begins to run, so that it is over when the edge counts as cut off.
+	suspectAfter = 800 * time.Millisecond
 )
 
 // These texts are sent in close frames, which hold 123 bytes.
@@ -47,10 +49,10 @@ type watcher struct {
 	flowed   time.Time // when the feed was last not halted
 }
 
-// consult asks other edges how they fare, for as long as this one is unhealthy.
+// consult asks other edges how they fare, for as long as this one is unhealthy, or about to be.
 func (w *watcher) consult(ctx context.Context) {
 	for excused := time.Now(); wait.Sleep(ctx, healthInterval); {
-		if w.failures.Load() == 0 || w.noPeerIsAhead(ctx) {
+		if w.failures.Load() == 0 && time.Since(w.config.Control.LastHeard()) < suspectAfter || w.noPeerIsAhead(ctx) {
 			excused = time.Now()
 		}
 		w.outrun.Store(time.Since(excused) > leadLasts)

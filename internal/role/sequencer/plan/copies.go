@@ -52,10 +52,10 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 	stores := s.roomiest()
 	slices.SortStableFunc(stores, func(a, b *model.Node) int { return cmp.Compare(cost[a.ID], cost[b.ID]) })
 	liked := slices.DeleteFunc(slices.Clone(stores), model.Among(avoid))
-	chosen := spread(nil, model.Copies, liked)
+	chosen := model.Disperse(nil, model.Copies, liked)
 	if !s.View.Durable(model.Among(idsOf(chosen))) {
 		chosen = chosen[:min(len(chosen), model.Copies-1)]
-		chosen = spread(chosen, max(len(chosen)+1, s.View.SyncCopies), stores)
+		chosen = model.Disperse(chosen, max(len(chosen)+1, s.View.SyncCopies), stores)
 	}
 	if ids := idsOf(chosen); s.View.Durable(model.Among(ids)) {
 		return ids
@@ -149,4 +149,11 @@ func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool,
 		}
 	}
 	return keep, placements
+}
+
+func idsOf(nodes []*model.Node) (ids []model.NodeID) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	return ids
 }

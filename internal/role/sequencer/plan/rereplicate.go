@@ -136,9 +136,9 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 	}
 	scarce := len(r.live(e)) < syncCopies
 	if scarce && len(good) >= places { // its stores have yet to report it, and it can be spread after that
-		good = spread(nil, places, good)
+		good = model.Disperse(nil, places, good)
 	} else {
-		good = spread(nil, places, good, r.spare)
+		good = model.Disperse(nil, places, good, r.spare)
 	}
 	want := idsOf(slices.Concat(good, awaited, poor))
 	// Nor must a dead store's drain wait for another dead one.
@@ -152,7 +152,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 		want = (&model.Extent{Whole: want, Stores: unspent}).Holders()
 		// A tight store still takes a draft that frees room.
 		if len(want) < model.Copies {
-			want = idsOf(spread(r.members(want), model.Copies, r.open))
+			want = idsOf(model.Disperse(r.members(want), model.Copies, r.open))
 		}
 	}
 	if len(want) < syncCopies || model.SameItems(want, e.Stores) {

@@ -108,7 +108,7 @@ func Voters(view *model.View, lost map[model.NodeID]bool, ailing ...model.NodeID
 	}
 	var best []*model.Node
 	for f := range gone + 1 {
-		best = spread(best, 5, sitting[f], spares[f])
+		best = model.Disperse(best, 5, sitting[f], spares[f])
 	}
 	unfit := unwell
 	if slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Voter && n.Draining }) {
