@@ -5,6 +5,7 @@ network: {hosts: 200, accounts: 20000}
 load: {rate: 1000, duration: 25s}
 relay:
   nodes: [{count: 3}]
+apps: [{name: live}]
 misbehaviour:
   - {kind: directory, variant: down, at: 3s, for: 2s}
   - {kind: directory, variant: down, at: 9s, for: 12s}

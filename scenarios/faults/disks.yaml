@@ -10,6 +10,7 @@ consumers:
   - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
   - {name: followed, records: true, dids: 200}
   - {name: chains, compress: deflate, dids: 20}
+apps: [{name: live}]
 faults:
   - {kind: old_disk, target: 0, at: 3s, for: 4s}
   - {kind: empty_disk, target: 1, at: 14s, for: 1s}

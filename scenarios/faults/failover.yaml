@@ -10,6 +10,7 @@ consumers:
   - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
   - {name: followed, records: true, dids: 200}
   - {name: chains, compress: deflate, dids: 20}
+apps: [{name: live}]
 faults:
   - {kind: kill, target: leader, at: 3s, for: 3s}
   - {kind: kill, target: follower, at: 11s, for: 3s}

@@ -10,6 +10,7 @@ consumers:
   - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
   - {name: followed, records: true, dids: 200}
   - {name: chains, compress: deflate, dids: 20}
+apps: [{name: live}]
 faults:
   - {kind: kill, target: all, at: 4s, for: 1s}
   - {kind: kill, target: all, at: 14s, for: 1s}

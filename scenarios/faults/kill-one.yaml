@@ -8,6 +8,7 @@ consumers:
   - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
   - {name: followed, records: true, dids: 200}
   - {name: chains, compress: deflate, dids: 20}
+apps: [{name: live}]
 faults:
   - {kind: kill, at: 4s, for: 1s}
   - {kind: kill, at: 10s}

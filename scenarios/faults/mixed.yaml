@@ -13,6 +13,7 @@ consumers:
   - {name: followed, records: true, dids: 200}
   - {name: chains, compress: deflate, dids: 20}
   - {name: late-records, records: true, join: 30s, behind: 20s}
+apps: [{name: live}, {name: replay, afterwards: true}]
 misbehaviour:
   - {kind: migrate, count: 16, at: 2s, over: 30s}
   - {kind: chain, count: 10, at: 2s, over: 30s}

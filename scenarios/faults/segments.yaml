@@ -14,6 +14,7 @@ consumers:
   - {name: late-records, records: true, join: 30s, cursor: 0}
   - {name: late-few, dids: 1, count: 8, join: 30s, cursor: 0}
   - {name: late-few-records, records: true, dids: 1, count: 8, join: 30s, cursor: 0}
+apps: [{name: live}, {name: replay, afterwards: true}]
 redactions: [8s, 15s, 25s]
 faults:
   - {kind: kill, target: leader, at: 4s, for: 1s}

@@ -9,6 +9,7 @@ consumers:
   - {name: live, count: 3}
   - {name: records, count: 3, records: true}
   - {name: late, join: 9s, cursor: 0}
+apps: [{name: live}]
 faults:
   - {kind: empty_disk, zone: leader, at: 6s, for: 6s}
   - {kind: empty_disk, zone: another, at: 14s, for: 2s}

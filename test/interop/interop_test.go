@@ -30,6 +30,7 @@ var stories = map[string]func(*session) []harness.Content{
 func TestReferenceSoftware(t *testing.T) {
 	harness.OnBothShapes(t, func(t *testing.T, nodeCount int) {
 		n := startNetwork(t, nodeCount)
+		app := startNode(t, "copy.js", n.nodes[nodeCount-1].URL)
 		var wanted sync.Map
 		var telling sync.WaitGroup
 		for name, story := range stories {
@@ -54,6 +55,7 @@ func TestReferenceSoftware(t *testing.T) {
 		require.NoError(t, history.Check())
 		for did, contents := range wanted.Range {
 			require.Equal(t, contents, history.Of(did.(string)).Contents(), did)
+			n.awaitTrueCopy(t, app, did.(string))
 		}
 		n.awaitConsumer(t, history)
 		harness.RequireReplay(t, history, n.nodes...)
