@@ -203,6 +203,7 @@ func (k *keeper) large(t *testing.T, mirror *harness.Mirror, writes ...atptest.W
 }
 
 func TestAnEntryEndsTrueThroughWritesAndAKillOfItsSender(t *testing.T) {
+	harness.NeedsSimulation(t) // it must act while the entry is under way
 	t.Parallel()
 	w := newWorld(t)
 	nodes := w.startRelay(3)
@@ -226,6 +227,7 @@ func TestAnEntryEndsTrueThroughWritesAndAKillOfItsSender(t *testing.T) {
 }
 
 func TestATakedownVoidsAnEntryAndARedactionErasesIt(t *testing.T) {
+	harness.NeedsSimulation(t) // it must act while the entry is under way
 	t.Parallel()
 	w := newWorld(t)
 	nodes := w.startRelayWith(1, quickRewrite)
@@ -250,6 +252,7 @@ func TestATakedownVoidsAnEntryAndARedactionErasesIt(t *testing.T) {
 }
 
 func TestAnEntryIsChargedToItsHostAndLeavesRoomForItsCommits(t *testing.T) {
+	harness.NeedsSimulation(t) // it must act while the entry is under way
 	t.Parallel()
 	w := newWorld(t)
 	relay := w.startRelayWith(1, "DRIFTWOOD_MAX_DISK=100000000")[0]

@@ -23,6 +23,8 @@ const (
 	recordsShare = 0.1
 	// Entries slow down in proportion once the typical live consumer is later than this.
 	lateAfter = 60 * time.Millisecond
+	// The stores' room lasts at least so long, which is twice as long as under the backlogs of hosts.
+	roomHorizon = time.Minute
 )
 
 // Cost is about the bytes that a piece brings to a consumer.
@@ -34,9 +36,12 @@ func Cost(p *event.Piece) int {
 	return cost
 }
 
-// Rate is the Cost a second at which each of so many nodes may send pieces.
-func Rate(f model.Following, nodes int) float64 {
+// Rate is the Cost a second at which each of so many nodes may send pieces. Free is the stores' room, or 0 if that is not known.
+func Rate(f model.Following, free int64, nodes int) float64 {
 	takers := min(float64(f.Consumers), cmp.Or(f.FanOut/recordsShare, float64(f.Consumers)))
 	total := min(mostRate, fanOut/max(takers, 1)) * float64(lateAfter) / float64(max(f.Delay, lateAfter))
+	if free > 0 {
+		total = min(total, float64(free)/roomHorizon.Seconds())
+	}
 	return max(total/float64(max(nodes, 1)), leastRate)
 }

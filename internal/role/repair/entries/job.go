@@ -25,10 +25,11 @@ const feedPatience = 30 * time.Second
 var (
 	// retries are the pauses between fetches for one cause. A new cause waits only for the first.
 	retries = backoff.Doubling{First: time.Second, Most: time.Hour}
+	leads   = backoff.Doubling{First: time.Second, Most: time.Minute}
 	rereads = backoff.Doubling{First: 20 * time.Millisecond, Most: time.Second}
 
 	errOutdated  = errors.New("the feed has moved past the copy")
-	errAheadOfIt = errors.New("the copy is ahead of the feed")
+	errAheadOfIt = errors.New("the host's export has commits that its stream has not brought")
 )
 
 // history is the node's fetches of one account for its latest cause.
@@ -36,6 +37,8 @@ type history struct {
 	cause   model.Seq
 	fetches int
 	ended   time.Time
+	// outdated is set if the last one's copy fell behind the feed.
+	outdated bool
 }
 
 func (h history) due(cause model.Seq, now time.Time) bool {
@@ -72,9 +75,13 @@ func (j *job) run(ctx context.Context) {
 	}
 	w := j.copies.watch(j.hosted)
 	defer w.close()
+	if past.outdated { // the host's exports may lag, so the commits to amend one by are gathered first
+		wait.Sleep(ctx, leads.After(past.fetches))
+	}
 	records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
-	j.report(ctx, j.pay(ctx, w, records, err))
-	j.histories.Add(j.hosted, history{debtor.Cause, past.fetches + 1, time.Now()})
+	err = j.pay(ctx, w, records, err)
+	j.report(ctx, err)
+	j.histories.Add(j.hosted, history{debtor.Cause, past.fetches + 1, time.Now(), errors.Is(err, errOutdated)})
 }
 
 // The outcomes of a job.
@@ -88,7 +95,7 @@ func (j *job) report(ctx context.Context, err error) {
 		outcome = overtaken
 	default:
 		outcome = failed
-		j.Log.Info("an account's records stay owed", "did", j.did, "reason", err)
+		j.problems.Do(func() { j.Log.Info("an account's records stay owed", "did", j.did, "reason", err) })
 	}
 	j.attempts.WithLabelValues(outcome).Inc()
 }
@@ -153,7 +160,7 @@ func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (
 		return nil, model.Debtor{}, cmp.Or(err, ctx.Err())
 	}
 	beatReply, _ := j.Control.LastReply()
-	rate := entry.Rate(beatReply.Following, j.Control.View().Taking(model.Ingest))
+	rate := entry.Rate(beatReply.Following, beatReply.DiskShare.Free, j.Control.View().Taking(model.Ingest))
 	now, err := j.line.SendPiece(ctx, j.host, func() (*model.Piece, model.Payload) {
 		defer passTurn()
 		var stored *event.Piece
@@ -189,7 +196,7 @@ func feed(w *watched, records *export.List) error {
 	return w.use(func(c *entry.Copy) { c.Supply(rows, false) })
 }
 
-// awaitFeed returns once the account's head in the feed has reached a rev, or its debt has changed.
+// awaitFeed returns once the account's head in the feed has reached a rev, or its debt has changed. If that takes long, it has the account checked.
 func (j *job) awaitFeed(ctx context.Context, last model.Debtor, basis model.Head) error {
 	moved := time.Now()
 	for pause := rereads.First; last.Head.Rev < basis.Rev; pause = rereads.Next(pause) {
@@ -201,7 +208,8 @@ func (j *job) awaitFeed(ctx context.Context, last model.Debtor, basis model.Head
 		case now.Head != last.Head:
 			last, moved = now.Debtor, time.Now()
 		case time.Since(moved) > feedPatience:
-			return errAheadOfIt
+			_, err := control.Call(ctx, j.Control, control.Suspect, &control.Suspicion{Host: j.host, DIDs: []string{j.did}, Reason: errAheadOfIt.Error()})
+			return cmp.Or(err, errAheadOfIt)
 		}
 	}
 	return nil

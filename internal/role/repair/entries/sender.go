@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -69,6 +70,7 @@ type Sender struct {
 	tasks     sync.WaitGroup
 	attempts  *prometheus.CounterVec
 	rows      prometheus.Counter
+	problems  rate.Sometimes // bounds the lines that hosts can cause in the log
 
 	mu         sync.Mutex
 	hosts      map[model.HostID]*host
@@ -96,8 +98,9 @@ func New(config Config) *Sender {
 	factory := promauto.With(config.Metrics)
 	s := &Sender{
 		Config: config, copies: copies{limit: config.Memory, byDID: map[string][]*watched{}}, slots: semaphore.NewWeighted(nodeJobs),
-		pacer: pacer{turn: semaphore.NewWeighted(1), inFlight: semaphore.NewWeighted(piecesInFlight)},
-		hosts: map[model.HostID]*host{}, jobs: map[string]*job{}, offers: map[string]*offer{},
+		pacer:    pacer{turn: semaphore.NewWeighted(1), inFlight: semaphore.NewWeighted(piecesInFlight)},
+		problems: rate.Sometimes{First: 20, Interval: 5 * time.Second},
+		hosts:    map[model.HostID]*host{}, jobs: map[string]*job{}, offers: map[string]*offer{},
 		attempts: factory.NewCounterVec(prometheus.CounterOpts{Name: "driftwood_entries_total", Help: "Attempts to send an account's records after a sync, by outcome."}, []string{"outcome"}),
 		rows:     factory.NewCounter(prometheus.CounterOpts{Name: "driftwood_entry_records_total", Help: "Records that were stored to follow a sync."}),
 	}

@@ -1,0 +1,87 @@
+//go:build regress
+
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/harness"
+)
+
+// returns has an account deactivate and come back, so that it owes its records.
+func (a account) returns() *harness.Mirror {
+	a.sendStatus("deactivated")
+	a.sendStatus("")
+	return harness.NewMirror(a.t, "", a.relay)
+}
+
+// hasRecords reports whether a consumer has had a sync, and holds so many records.
+func (a account) hasRecords(messages harness.Messages, count int) error {
+	records, err := messages.Copy(a.DID)
+	require.NoError(a.t, err)
+	if len(messages.Of(a.DID, "sync")) == 0 || len(records) != count {
+		return fmt.Errorf("the consumer has %d of %d records, or has had no sync", len(records), count)
+	}
+	return nil
+}
+
+func TestRecordsAreSentFromAnExportUnderTheOldKey(t *testing.T) {
+	a := newWorld(t).known("alice")
+	a.RotateKey()
+	a.directory.Publish(a.DID, a.Document(a.host.URL))
+	a.host.stream(func(seq int64) []byte { return a.IdentityFrame(seq, "alice.test") })
+	a.require("commit identity")
+	a.returns().Await(t, func(messages harness.Messages) error { return a.hasRecords(messages, 1) })
+}
+
+func TestAnExportThatIsAheadOfTheStreamHasItsAccountChecked(t *testing.T) {
+	harness.NeedsSimulation(t)
+	a := newWorld(t).known("alice")
+	a.host.replace("getRepo", func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "not now", http.StatusInternalServerError) })
+	mirror := a.returns()
+	mirror.Await(t, func(messages harness.Messages) error {
+		if len(messages.Of(a.DID, "info")) == 0 {
+			return errors.New("no notice has come")
+		}
+		return nil
+	})
+	time.Sleep(time.Minute) // the return's own check is over
+	a.write()
+	a.host.replace("getRepo", nil)
+	time.Sleep(2 * time.Minute) // the next sweep is an hour away
+	mirror.Await(t, func(messages harness.Messages) error { return a.hasRecords(messages, 2) })
+}
+
+func TestRecordsAreSentFromExportsThatAlwaysLag(t *testing.T) {
+	harness.NeedsSimulation(t)
+	a := newWorld(t).known("alice")
+	var mu sync.Mutex
+	var exports [][]byte
+	post := func() {
+		a.post(1)
+		mu.Lock()
+		exports = append(exports, a.Export(0))
+		mu.Unlock()
+		time.Sleep(time.Second)
+	}
+	a.host.replace("getRepo", func(w http.ResponseWriter, _ *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		_, _ = w.Write(exports[len(exports)-5])
+	})
+	for range 5 {
+		post()
+	}
+	mirror := a.returns()
+	for range 60 {
+		post()
+	}
+	require.NoError(t, a.hasRecords(mirror.Messages(), 66))
+}
