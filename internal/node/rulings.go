@@ -13,7 +13,7 @@ func (n *Node) openRulings() error {
 	if err != nil {
 		return err
 	}
-	n.rulings = &rulings.Keeper{File: file, Control: n.control, Archive: n.archive, Log: n.Log}
+	n.rulings = &rulings.Keeper{File: file, Cluster: n.cluster, Control: n.control, Archive: n.archive, Log: n.Log}
 	control.KeptRulings.Handle(n.net, n.rulings.Kept)
 	return nil
 }

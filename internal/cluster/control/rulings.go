@@ -11,9 +11,15 @@ var (
 	ListRulings = rpc.Method[RulingsRequest, Rulings]{Name: "sequencer.ListRulings", Lane: rpc.Bulk}
 	// OfferRulings applies those that the state lacks. They come in order.
 	OfferRulings = rpc.Method[[]model.Ruling, None]{Name: "sequencer.OfferRulings", Lane: rpc.Bulk}
-	// KeptRulings is answered by every node, with a page of those after a stamp that it or its archive has.
-	KeptRulings = rpc.Method[model.RulingStamp, []model.Ruling]{Name: "node.KeptRulings", Lane: rpc.Bulk}
+	// KeptRulings is answered by every node, with a page of those that it or its archive has.
+	KeptRulings = rpc.Method[KeptRequest, []model.Ruling]{Name: "node.KeptRulings", Lane: rpc.Bulk}
 )
+
+// KeptRequest names the cluster, since an address from a backup may now be another's.
+type KeptRequest struct {
+	Cluster uint64
+	After   model.RulingStamp
+}
 
 // RulingsRequest asks for those after a stamp.
 type RulingsRequest struct {

@@ -92,6 +92,8 @@ type Task struct {
 	Search []model.Segment
 	Upload *model.Segment
 	NoCopy bool `cbor:",omitempty"` // of Upload is known, so it is no failure to find it gone
+	// Newest goes with Upload while the store has not listed the archive. A prefix that lacks it may be an old copy.
+	Newest *model.Segment `cbor:",omitempty"`
 	Sweep  *Sweep
 	Stores map[model.ExtentID][]model.NodeID
 	// Skip is the seqs that a written segment may lack, if no store has them.

@@ -46,7 +46,7 @@ type Archive struct {
 	access        atomic.Pointer[model.ArchiveAccess]
 	refusesDamage atomic.Bool
 	conditional   atomic.Pointer[bool] // whether the server refuses to create an object that it has, once that is known
-	stamp         atomic.Uint64        // the last that this process has written
+	stamped       atomic.Bool          // this process has written a stamp
 }
 
 func (a *Archive) folder() string { return fmt.Sprintf("%016x/", a.Cluster()) }

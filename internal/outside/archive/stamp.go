@@ -22,20 +22,27 @@ func (a *Archive) stampName(s Stamp) string { return fmt.Sprint(a.folder(), ".st
 
 func (s Stamp) text() []byte { return fmt.Appendln(nil, s.Number) }
 
-// Stamp writes a new one if this process has none yet, or with renew.
+// Stamp writes a new one if this process has none yet, or with renew. Without renew, an
+// earlier process's will do in a bucket that takes no write: only a sweep gives a full one room.
 func (a *Archive) Stamp(ctx context.Context, self model.NodeID, renew bool) (Stamp, error) {
-	s := Stamp{self, a.stamp.Load()}
-	if s.Number != 0 && !renew {
-		if has, err := a.HasStamp(ctx, s); has || err != nil {
-			return s, err
+	s := Stamp{Store: self}
+	var unwritten error
+	if renew || !a.stamped.Load() {
+		s.Number = rand.Uint64()
+		if unwritten = a.Bucket.Put(ctx, a.stampName(s), s.text()); unwritten == nil || renew {
+			a.stamped.CompareAndSwap(false, unwritten == nil)
+			return s, unwritten
 		}
 	}
-	s.Number = rand.Uint64() | 1
-	err := a.Bucket.Put(ctx, a.stampName(s), s.text())
+	text, err := a.get(ctx, a.stampName(s), maxMarker)
 	if err == nil {
-		a.stamp.Store(s.Number)
+		_, err = fmt.Sscan(string(text), &s.Number)
 	}
-	return s, err
+	if err != nil {
+		a.stamped.Store(false)
+		return s, errors.Join(unwritten, err)
+	}
+	return s, nil
 }
 
 // HasStamp fails if it cannot find out.

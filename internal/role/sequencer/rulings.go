@@ -82,7 +82,7 @@ func (o *leadership) recoverRulings() error {
 func (o *leadership) rulingsAt(addr string, after model.RulingStamp) (kept []model.Ruling) {
 	for {
 		ctx, cancel := context.WithTimeout(o.ctx, recoveryTime)
-		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &after)
+		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &control.KeptRequest{Cluster: o.Cluster, After: after})
 		if cancel(); err != nil || len(*page) == 0 {
 			return kept
 		}

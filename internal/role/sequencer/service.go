@@ -35,6 +35,7 @@ import (
 
 // Config is what a sequencer needs.
 type Config struct {
+	Cluster   uint64
 	Dir       string
 	FS        vfs.FS // nil for the real one
 	Self      model.Node

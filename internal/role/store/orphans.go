@@ -76,7 +76,7 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 		}
 	}
 	s.orphanBytes.Store(kept)
-	s.offered = len(released) > 0
+	s.offered, s.keepsOrphans = len(released) > 0, len(deletable) < len(released)
 	return deletable
 }
 

@@ -59,6 +59,7 @@ type Store struct {
 	orphans                   orphans
 	arriving                  map[model.ExtentID]int // for how many more plans a file may still be being put back
 	offered                   bool                   // the leader may have a list of them
+	keepsOrphans              bool
 	orphanBytes               atomic.Int64
 	losses                    losses
 	salvages                  salvages

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -23,8 +24,8 @@ type culprit struct {
 	host *harness.Host
 }
 
-func (w *world) newCulprit() culprit {
-	c := culprit{atptest.NewAccount("culprit"), harness.NewHost(w.t)}
+func (w *world) newCulprit(name string) culprit {
+	c := culprit{atptest.NewAccount(name), harness.NewHost(w.t)}
 	w.directory.Publish(c.DID, c.Document(c.host.URL))
 	return c
 }
@@ -40,9 +41,13 @@ func (c culprit) offend(t *testing.T, n *harness.Node) (secret []byte) {
 	return secret[:32]
 }
 
-// holds looks on the first node's disk, and in a bucket if there is one.
+// holds looks on every disk, and in a bucket if there is one.
 func (w *world) holds(server *fakebucket.Server, secret []byte) bool {
-	return server != nil && server.Holds(w.t, secret) || slices.ContainsFunc(w.files(w.nodes[0]), func(path string) bool {
+	var files []string
+	for _, n := range w.nodes {
+		files = append(files, w.files(n)...)
+	}
+	return server != nil && server.Holds(w.t, secret) || slices.ContainsFunc(files, func(path string) bool {
 		data, _ := os.ReadFile(path) // it may have just been deleted
 		return bytes.Contains(data, secret)
 	})
@@ -59,7 +64,7 @@ func TestARedactionAfterARestoreLeavesWhatANewerBackupNeeds(t *testing.T) {
 				server, settled = fakebucket.Start(t), allArchived
 				w.with(archiveEnv(server)...)
 			}
-			n, c := w.found().nodes[0], w.newCulprit()
+			n, c := w.found().nodes[0], w.newCulprit("culprit")
 			w.flow(n)
 			w.awaitFiles(settled)
 			older := w.backup()
@@ -102,7 +107,7 @@ func TestAnErasureFromABackupReachesACopysObjects(t *testing.T) {
 	t.Parallel()
 	server := fakebucket.Start(t)
 	w := newWorld(t, 1, append(archiveEnv(server), slowRewrite)...).found()
-	original, c := w.nodes[0], w.newCulprit()
+	original, c := w.nodes[0], w.newCulprit("culprit")
 	w.flow(original)
 	twin := w.snapshot(original)
 	twin.Env = append(twin.Env, quickRewrite)
@@ -142,4 +147,17 @@ func TestEventsThatAreMissingAfterARestoreWaitForTheOperator(t *testing.T) {
 		return !slices.Contains(w.files(n), files[0]) && len(w.files(n)) > 0 && len(c.Window.Problems) == 0
 	})
 	harness.Subscribe(t, n.URL, saved[0].Seq).AwaitRefusal(t, "OutdatedCursor")
+}
+
+func TestAnEmptyUnknownFileHoldsUpNoErasure(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	w.awaitFiles(allRewritten)
+	w.stop(n)
+	require.NoError(t, os.WriteFile(filepath.Join(n.Data, "extents", "000000001000.v1"), nil, 0o600))
+	w.start(n)
+	w.awaitStatus(n, hasUnknown)
+	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }

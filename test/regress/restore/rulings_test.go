@@ -83,3 +83,18 @@ func TestARestoreUndoesNoRulingThatOnlyTheBucketHas(t *testing.T) {
 	require.EqualValues(t, 1, head.Window.Redactions)
 	w.requireRuled(n, saved)
 }
+
+func TestARestoreTakesNoRulingFromAnotherClusterAtAFormerAddress(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	w.found().flow(head)
+	w.goBack(head, w.backup())
+	stranger := harness.NewNode(t, w.directory.URL)
+	stranger.ClusterAddr, stranger.Join = store.ClusterAddr, []string{store.ClusterAddr}
+	w.start(stranger)
+	stranger.Do(t, "cluster", "init")
+	harness.AwaitHealth(t, stranger)
+	w.rule(stranger)
+	w.start(head)
+	require.Zero(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Window.Redactions)
+}

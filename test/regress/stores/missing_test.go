@@ -102,3 +102,33 @@ func TestABucketThatDeniesWhatItLacksIsUsed(t *testing.T) {
 	w.erase()
 	require.False(t, server.Holds(t, secret))
 }
+
+func TestABucketThatCannotBeListedStillGetsUploads(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	n := w.add()
+	w.save(3, 500)
+	before := w.await(archived).Window.Archived
+	server.SetFault(fakebucket.RefuseIf(http.StatusInternalServerError, "InternalError", func(r *http.Request) bool { return r.URL.Query().Has("list-type") }))
+	w.restart(n)
+	w.send(1, 500)
+	w.await(func(c wire.Cluster) bool { return c.Window.Archived > before })
+}
+
+func TestAFullBucketGetsRoomBackAfterItsStoresHaveRestartedInTurn(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_RETENTION=1m")
+	server := w.withBucket()
+	w.add(noStore)
+	stores := []*harness.Node{w.add(storeOnly), w.add(storeOnly)}
+	secret := w.send(1, 500)
+	w.relayed()
+	w.await(archived)
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "QuotaExceeded", func(r *http.Request) bool { return r.Method == http.MethodPut }))
+	for _, n := range stores {
+		w.restart(n)
+		harness.AwaitHealth(t, n)
+	}
+	require.True(t, server.Holds(t, secret))
+	w.await(func(c wire.Cluster) bool { return c.Trimmed == c.Head })
+	w.eventually("the sweep", func() bool { return !server.Holds(t, secret) })
+}

@@ -63,14 +63,11 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 	if own.during = nil; r.Archive == 0 {
 		return task
 	}
-	// Until Version6 nothing is deleted, and so nothing is listed.
-	sweeps := summary.View.Reached(model.Version6)
-	onlyLists := sweeps && (behind || !own.compared && anyArchived(s))
-	// They take turns, so that a bucket which refuses the one still gets the other.
-	if sweeps && (onlyLists || !a.uploadNext) {
+	// They take turns, so that a bucket which refuses the one still gets the other. Until Version6 nothing is deleted.
+	if summary.View.Reached(model.Version6) && (behind || !a.uploadNext) {
 		task.Sweep = a.nextSweep(s, r.Node, behind, period, now)
 	}
-	if a.uploadNext = task.Sweep != nil; a.uploadNext || onlyLists {
+	if a.uploadNext = task.Sweep != nil; a.uploadNext || behind {
 		return task
 	}
 	for _, after := range []model.Seq{a.handedOut, 0} {
@@ -83,7 +80,10 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 			noCopy := !slices.ContainsFunc(e.Whole, summary.View.Serves)
 			if (!noCopy || !a.gone[segment.ID]) && a.leases.take(segment.ID, r.Node, now) {
 				a.handedOut = segment.Last
-				return control.Task{Upload: new(segment), NoCopy: noCopy}
+				if task = (control.Task{Upload: new(segment), NoCopy: noCopy}); !own.compared {
+					task.Newest = newestArchived(s)
+				}
+				return task
 			}
 		}
 	}
@@ -238,6 +238,20 @@ func (l *Leader) ArchiveWitnesses(context.Context, *control.None) (*[]model.Segm
 		}
 	}
 	return &ends, nil
+}
+
+// newestArchived is nil if that is known to be lost.
+func newestArchived(s State) *model.Segment {
+	var newest model.Segment
+	for segment := range s.SegmentsAbove(0) {
+		if segment.Archived {
+			newest = segment
+		}
+	}
+	if !newest.Archived || newest.Gone != 0 {
+		return nil
+	}
+	return &newest
 }
 
 func anyArchived(s State) bool {

@@ -15,8 +15,14 @@ import (
 )
 
 // upload reports whether a try may still arrive.
-func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.NodeID) (doubted bool, err error) {
-	file, err := r.Source.ReadSegment(ctx, s, stores, 0, s.Size)
+func (r *Rewriter) upload(ctx context.Context, task *control.Task) (doubted bool, err error) {
+	if task.Newest != nil {
+		if _, err := r.Archive.Read(ctx, task.Newest, task.Newest.Size-1, 1); err != nil {
+			return false, fmt.Errorf("looking for the newest archived segment: %w", err)
+		}
+	}
+	s := task.Upload
+	file, err := r.Source.ReadSegment(ctx, s, task.Stores[s.ID], 0, s.Size)
 	if err != nil {
 		return false, err
 	}

@@ -112,7 +112,7 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 		outcome.Redactions = task.Redactions.Made
 		outcome.Searched, err = r.search(ctx, task)
 	case task.Upload != nil:
-		if outcome.Doubted, err = r.upload(ctx, task.Upload, task.Stores[task.Upload.ID]); err == nil {
+		if outcome.Doubted, err = r.upload(ctx, task); err == nil {
 			outcome.Uploaded = task.Upload
 			break
 		}

@@ -32,6 +32,7 @@ const (
 // Keeper does that for one node.
 type Keeper struct {
 	File    *File
+	Cluster func() uint64
 	Control *control.Client
 	Archive *archive.Archive // may be nil
 	Log     *slog.Logger
@@ -127,7 +128,10 @@ func (k *Keeper) readArchive(ctx context.Context) ([]model.Ruling, error) {
 }
 
 // Kept answers control.KeptRulings.
-func (k *Keeper) Kept(ctx context.Context, after *model.RulingStamp) (*[]model.Ruling, error) {
+func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*[]model.Ruling, error) {
+	if r.Cluster != k.Cluster() {
+		return nil, errors.New("this node is not of that cluster")
+	}
 	all, _ := k.File.All()
 	if k.Archive != nil {
 		ctx, cancel := context.WithTimeout(ctx, readTime)
@@ -138,7 +142,7 @@ func (k *Keeper) Kept(ctx context.Context, after *model.RulingStamp) (*[]model.R
 		}
 		all = union(all, lacking(all, archived))
 	}
-	first, found := slices.BinarySearchFunc(all, model.Ruling{Stamp: *after}, byStamp)
+	first, found := slices.BinarySearchFunc(all, model.Ruling{Stamp: r.After}, byStamp)
 	if found {
 		first++
 	}
