@@ -18,7 +18,7 @@ func (s *Store) Answer(h *record.Holding) bool {
 			h.Records[r.Key.String()] = record.ShortCID(r.CID[:])
 		}
 	}
-	if h.Since > 0 {
+	if h.Since > 0 && !s.Plan.Unborn(h.Account) { // such an account began empty
 		first := s.Fresh(h.Host, h.Account)
 		for r := range first.Records() {
 			if !held[r.Key] {
