@@ -4,4 +4,5 @@ name: bench
 network: {hosts: 1000, accounts: 20000}
 load: {backlog: 600000, rate: 6000, duration: 20s, frame_bytes: 5000}
 relay:
+  flags: [--plc-unlimited]
   nodes: [{cores: 8}]

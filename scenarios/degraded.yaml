@@ -3,6 +3,7 @@ name: degraded
 network: {hosts: 2000, accounts: 200000}
 load: {rate: 6000, duration: 200s}
 relay:
+  flags: [--plc-unlimited]
   nodes: [{count: 3}]
   retention: 1m
 consumers: [{name: live, count: 3}]

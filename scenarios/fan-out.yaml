@@ -3,6 +3,7 @@ name: fan-out
 network: {hosts: 500, accounts: 20000}
 load: {rate: 2000, duration: 30s}
 relay:
+  flags: [--plc-unlimited]
   nodes:
     - {roles: [ingest, store, sequencer]}
     - {roles: [edge]}

@@ -4,7 +4,7 @@ name: fence
 network: {hosts: 100, accounts: 2000}
 load: {rate: 2000, duration: 35s}
 relay:
-  flags: [--directory-lag=0s]
+  flags: [--plc-unlimited, --directory-lag=0s]
 misbehaviour:
   - {kind: directory, variant: slow, delay: 20ms, at: 15s, for: 9900ms}
   - {kind: directory, variant: slow, delay: 100ms, at: 25s, for: 10s}

@@ -7,4 +7,5 @@ misbehaviour:
   - {kind: greed, variant: large_records, at: 5s, for: 10s, rate: 4000, size: 28KB}
   - {kind: greed, variant: large_records, at: 20s, for: 10s, rate: 100}
   - {kind: greed, variant: repeats, at: 35s, for: 10s, rate: 100, size: 1MB}
+relay: {flags: [--plc-unlimited]}
 expect: {worst_p99: 250ms, replays: 0}

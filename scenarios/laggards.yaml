@@ -4,6 +4,7 @@ name: laggards
 network: {hosts: 500, accounts: 20000}
 load: {rate: 1500, duration: 100s}
 relay:
+  flags: [--plc-unlimited]
   nodes:
     - {roles: [ingest, store, sequencer]}
     - {roles: [edge]}

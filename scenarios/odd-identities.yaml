@@ -5,4 +5,5 @@ load: {rate: 500, duration: 55s}
 misbehaviour:
   - {kind: late, count: 20, delay: 45s, at: 2s, over: 4s}
   - {kind: endpoint, count: 20, at: 2s, over: 40s}
+relay: {flags: [--plc-unlimited]}
 expect: {worst_p99: 250ms}

@@ -3,6 +3,7 @@ name: partial-partition
 network: {hosts: 2000, accounts: 200000}
 load: {rate: 6000, duration: 100s}
 relay:
+  flags: [--plc-unlimited]
   nodes: [{count: 5}]
   retention: 1m
 consumers: [{name: live, count: 5}]

@@ -3,6 +3,7 @@ name: rolling-restart
 network: {hosts: 2000, accounts: 200000}
 load: {rate: 6000, duration: 40s}
 relay:
+  flags: [--plc-unlimited]
   nodes: [{count: 3}]
 consumers:
   - {name: live, count: 3}

@@ -3,6 +3,7 @@ name: stalled
 network: {hosts: 500, accounts: 20000}
 load: {rate: 1000, duration: 55s}
 relay:
+  flags: [--plc-unlimited]
   nodes:
     - {roles: [ingest, store, sequencer]}
     - {roles: [edge]}

@@ -2,7 +2,7 @@
 name: dead-web
 network: {hosts: 100, accounts: 10000}
 load: {backlog: 100, rate: 1000, duration: 30s}
-relay: {flags: [--memory, 1GiB]}
+relay: {flags: [--plc-unlimited, --memory, 1GiB]}
 strangers:
   - {kind: dead_web, count: 130, at: 5s, size: 50KB}
 expect: {worst_p99: 250ms, memory: 1GiB, replays: 1}

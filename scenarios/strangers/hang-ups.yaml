@@ -2,7 +2,7 @@
 name: hang-ups
 network: {hosts: 100, accounts: 10000}
 load: {backlog: 100, rate: 2000, duration: 30s}
-relay: {flags: [--memory, 1GiB]}
+relay: {flags: [--plc-unlimited, --memory, 1GiB]}
 consumers: [{name: live, count: 1}, {name: laggard, count: 1, join: 20s, behind: 18s}]
 strangers:
   - {kind: hang_up, count: 640, at: 15s}

@@ -2,7 +2,7 @@
 name: large-records
 network: {hosts: 100, accounts: 10000}
 load: {backlog: 100, rate: 1000, duration: 30s}
-relay: {flags: [--memory, 1GiB, --max-disk, 1GB]}
+relay: {flags: [--plc-unlimited, --memory, 1GiB, --max-disk, 1GB]}
 misbehaviour:
   - {kind: greed, variant: large_records, at: 5s, for: 15s, rate: 300}
 expect: {worst_p99: 250ms, memory: 1GiB, replays: 1}

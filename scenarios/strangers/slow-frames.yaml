@@ -2,7 +2,7 @@
 name: slow-frames
 network: {hosts: 100, accounts: 10000}
 load: {backlog: 100, rate: 200, record_bytes: 70000, duration: 30s}
-relay: {flags: [--memory, 1GiB]}
+relay: {flags: [--plc-unlimited, --memory, 1GiB]}
 strangers:
   - {kind: slow_frames, count: 270, at: 5s, size: 5MB, rate: 1}
   - {kind: slow_frames, count: 1500, at: 5s, size: 1MB, rate: 20KB}

@@ -2,7 +2,7 @@
 name: unfinished-frames
 network: {hosts: 100, accounts: 10000}
 load: {backlog: 100, rate: 1000, duration: 30s}
-relay: {flags: [--memory, 1GiB]}
+relay: {flags: [--plc-unlimited, --memory, 1GiB]}
 strangers:
   - {kind: unfinished_frame, count: 8000, at: 5s, size: 63KB}
 expect: {worst_p99: 250ms, memory: 1GiB, replays: 1}

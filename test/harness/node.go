@@ -37,7 +37,7 @@ type Node struct {
 	machine *kernel.Machine // nil unless it is simulated
 }
 
-// NewNode prepares a lone node with an empty folder. It does not start it.
+// NewNode prepares a lone node with an empty folder. It does not start it. The node polls its directory without a limit, unless Env says otherwise.
 func NewNode(t *testing.T, directoryURL string) *Node {
 	t.Helper()
 	listen := FreeAddress(t)
@@ -49,7 +49,7 @@ func NewNode(t *testing.T, directoryURL string) *Node {
 		machine: machine,
 		Node:    admin.Node{URL: "http://" + listen, Password: adminPassword},
 		Data:    filepath.Join(t.TempDir(), "data"), Directory: directoryURL, Listen: listen, ClusterAddr: FreeAddress(t),
-		Env: []string{"DRIFTWOOD_ADMIN_PASSWORD=" + adminPassword, "DRIFTWOOD_CLUSTER_SECRET=" + strings.Repeat("secret", 8)},
+		Env: []string{"DRIFTWOOD_ADMIN_PASSWORD=" + adminPassword, "DRIFTWOOD_CLUSTER_SECRET=" + strings.Repeat("secret", 8), "DRIFTWOOD_PLC_UNLIMITED=true"},
 	}
 }
 

@@ -115,6 +115,8 @@ type HeartbeatReply struct {
 	Halted bool `cbor:"Held"`
 	// Unfollowed is set while stored identities do not keep up with the directory, as when it has no change feed.
 	Unfollowed bool
+	// Paced is set while batches wait for polls of the directory that are far apart.
+	Paced bool `cbor:",omitempty"`
 }
 
 // Progress is how promptly a node gets its work done, and how much it has. The

@@ -49,15 +49,8 @@ func newExporter(c *Client, address string, unlimited bool) *exporter {
 	return &exporter{client: c, url: secretURL(address), id: crc32.ChecksumIEEE([]byte(address)), budget: rate.NewLimiter(exportRate, exportBurst), unlimited: unlimited}
 }
 
-// limited reports whether requests must stay within the public directory's limit. A server
-// with no stream is another one, and can only be polled.
-func (x *exporter) limited() bool {
-	pollsOnly := x.lacksStream.Load() && !x.hadStream.Load()
-	return x.refused.Load() || !x.unlimited && !pollsOnly
-}
-
-// pollsSuffice reports that each event can wait for a poll. That is exact, where a pong does not show that the stream has not stalled.
-func (x *exporter) pollsSuffice() bool { return x.unlimited && !x.limited() }
+// limited reports whether requests must stay within the public directory's limit. Only the operator can say that there is none.
+func (x *exporter) limited() bool { return !x.unlimited || x.refused.Load() }
 
 // awaitTurn returns when a request is within the limit.
 func (x *exporter) awaitTurn(ctx context.Context) error {
@@ -67,9 +60,14 @@ func (x *exporter) awaitTurn(ctx context.Context) error {
 	return x.budget.Wait(ctx)
 }
 
-// awaitSpareTurn leaves half of the burst to requests that events wait for.
+// spares reports whether so many requests could be made at once.
+func (x *exporter) spares(requests float64) bool {
+	return !x.limited() || x.budget.Tokens() >= requests
+}
+
+// awaitSpareTurn leaves nearly all of the burst alone, since the next leader may share our address and has a burst of its own.
 func (x *exporter) awaitSpareTurn(ctx context.Context) error {
-	for x.limited() && x.budget.Tokens() < exportBurst/2 && wait.Sleep(ctx, pollGap/4) {
+	for !x.spares(exportBurst-2) && wait.Sleep(ctx, pollGap/4) {
 	}
 	return x.awaitTurn(ctx)
 }

@@ -41,13 +41,17 @@ type fakeFeed struct {
 	pageCap  int64
 	atDial   int64 // operations that come just before each stream starts
 	stream   bool
-	halfOpen bool   // the stream neither sends nor answers
-	stalled  bool   // the stream answers pings, but sends nothing
+	halfOpen bool // the stream neither sends nor answers
+	stalled  bool // the stream answers pings, but sends nothing
+	holds    bool // the stream sends only the operations up to released
+	released int64
 	closing  string // closes each stream with this reason
 	status   int    // of every answer
 	// exportStatus and streamStatus are those of one path.
 	exportStatus, streamStatus int
-	madeAt                     time.Time // if set, the time on every operation
+	made                       map[int64]time.Time // the times of the operations that publish has added
+	hosts                      map[int64]int64     // of operations that do not name their own
+	clock                      time.Duration       // how far the Date of its answers is ahead
 	roundTrip                  time.Duration
 	undated                    int64 // an operation whose time is not RFC 3339
 	failingAfter               int64 // the next page after this seq fails
@@ -58,8 +62,8 @@ type fakeFeed struct {
 	dead                       int   // so many of the first connections get no more answers
 	dids                       int64 // if set, operation n is for account n modulo this, and moves it to host n
 
-	conns, serving, polls, pongs, streams, lookups int
-	changed                                        *sync.Cond
+	conns, serving, polls, streams, lookups int
+	changed                                 *sync.Cond
 }
 
 func (f *fakeFeed) change(do func()) {
@@ -67,6 +71,18 @@ func (f *fakeFeed) change(do func()) {
 	defer f.mu.Unlock()
 	do()
 	f.changed.Broadcast()
+}
+
+// publish adds an operation, by a clock that is ahead of ours by so much.
+func (f *fakeFeed) publish(ahead time.Duration) (n int64) {
+	f.change(func() {
+		if f.made == nil {
+			f.made = map[int64]time.Time{}
+		}
+		f.ops++
+		n, f.made[f.ops] = f.ops, time.Now().Add(ahead)
+	})
+	return n
 }
 
 func (f *fakeFeed) count(counter *int) (n int) {
@@ -82,8 +98,8 @@ func (f *fakeFeed) line(n int64) string {
 	if f.redoneFrom > 0 && n >= f.redoneFrom {
 		at = at.AddDate(0, 0, 1)
 	}
-	if !f.madeAt.IsZero() {
-		at = f.madeAt
+	if made, ok := f.made[n]; ok {
+		at = made
 	}
 	layout := time.RFC3339Nano
 	if n == f.undated {
@@ -95,7 +111,7 @@ func (f *fakeFeed) line(n int64) string {
 	}
 	return fmt.Sprintf(`{%s,"did":"did:plc:%d","cid":"c%d","createdAt":%q,"operation":{"type":"plc_operation",`+
 		`"verificationMethods":{"atproto":%q},"services":{"atproto_pds":{"type":%q,"endpoint":"https://%d.example"}}}}`,
-		position, did, n, at.Format(layout), keyText, hostServiceType, n)
+		position, did, n, at.Format(layout), keyText, hostServiceType, cmp.Or(f.hosts[n], n))
 }
 
 type connNumber struct{}
@@ -113,6 +129,7 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var delay time.Duration
 	f.change(func() {
 		delay = f.roundTrip
+		w.Header().Set("Date", time.Now().Add(f.clock+delay/2).UTC().Format(http.TimeFormat))
 		if number, ok := r.Context().Value(connNumber{}).(int); ok && number <= f.dead {
 			delay = time.Minute
 		}
@@ -134,6 +151,8 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			if !f.stream {
 				status = http.StatusNotFound
 			}
+		case "/_health":
+			status = cmp.Or(f.status, http.StatusNoContent)
 		default:
 			f.lookups++
 			status = cmp.Or(f.status, http.StatusNotFound)
@@ -203,11 +222,10 @@ func (f *fakeFeed) serveStream(w http.ResponseWriter, r *http.Request) {
 		} else if f.closing != "" {
 			closeWith(conn, f.closing)
 		}
-		for ; sent < f.ops && !f.halfOpen && !f.stalled; sent++ {
+		for ; sent < f.ops && !f.halfOpen && !f.stalled && (!f.holds || sent < f.released); sent++ {
 			_ = ws.WriteFrame(conn, ws.NewTextFrame([]byte(f.line(sent+1))))
 		}
 		for ; len(pongs) > 0 && !f.halfOpen; pongs = pongs[1:] {
-			f.pongs++
 			_ = ws.WriteFrame(conn, ws.NewPongFrame(pongs[0]))
 		}
 	}
@@ -351,10 +369,12 @@ func (r *reader) requireOps(tb testing.TB, first, last int64) {
 	}
 }
 
-// awaitStream returns once pings serve the fence.
+// awaitStream returns once a stream is open, a poll has confirmed its place, and the directory's clock has been read.
 func (r *reader) awaitStream(tb testing.TB, f *fakeFeed) {
 	tb.Helper()
-	for before := f.count(&f.pongs); f.count(&f.pongs) == before; {
+	for f.count(&f.streams) == 0 {
 		r.sync(tb)
 	}
+	time.Sleep(2 * quickReadings * time.Second)
+	r.sync(tb)
 }

@@ -19,7 +19,9 @@ type Change struct {
 	Several bool
 	// WasAway is set if one of those named another host.
 	WasAway bool
-	// Since is the Unix milliseconds of the first of those from which on its host has been named, or 0.
+	// Left is then the Unix milliseconds of the first that did, or 0.
+	Left int64
+	// Since is the Unix milliseconds of the first operation from which on its host has been named, or 0.
 	Since int64
 }
 
@@ -38,20 +40,22 @@ type Status struct {
 	Covered time.Time
 	// Unanswered is since when the directory has owed an answer, or zero.
 	Unanswered time.Time
-	// Problem is why the last request failed, unless the feed is followed all the same.
+	// Problem is why the last poll failed.
 	Problem    string
 	CatchingUp bool
 	// Proven means that the feed has shown an operation, and Absent that no directory has a feed.
 	// With neither, it has not answered yet, or it is empty and may be so for good.
 	Proven, Absent bool
+	// Paced is set if polls are far apart, to keep within the server's limit.
+	Paced bool
 }
 
 // Feed is a running reader of the directory's changes. It is safe for concurrent use.
 type Feed struct {
 	wake chan struct{}
 
-	mu     sync.Mutex
-	wanted time.Time
+	mu              sync.Mutex
+	wanted, hurried time.Time
 }
 
 // Follow reads changes after a cursor, until ctx ends. It calls emit and report serially and in
@@ -62,6 +66,7 @@ type Feed struct {
 func (c *Client) Follow(ctx context.Context, cursor string, emit func(Update), report func(Status)) *Feed {
 	feed := &Feed{wake: make(chan struct{}, 1)}
 	f := newFollower(c, feed, decodeCursor(cursor), emit, report)
+	feed.Hurry()
 	report(f.status)
 	go f.run(ctx)
 	return feed
@@ -82,4 +87,18 @@ func (f *Feed) wantsAfter(began time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return !began.After(f.wanted)
+}
+
+// Hurry says that the next events will be late, as after a failover. It costs a few requests.
+func (f *Feed) Hurry() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.hurried = time.Now()
+	wait.Signal(f.wake)
+}
+
+func (f *Feed) hurries(now time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return now.Sub(f.hurried) < hurryFor
 }

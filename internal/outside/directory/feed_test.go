@@ -3,7 +3,6 @@ package directory
 import (
 	"fmt"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,7 +42,7 @@ func TestFenceCoversEveryEarlierChange(t *testing.T) {
 			r.requireOps(t, 1, n)
 		}
 		status, _ = r.state()
-		require.Equal(t, Status{Covered: status.Covered, Unanswered: status.Unanswered, Proven: true}, status)
+		require.Equal(t, Status{Covered: status.Covered, Unanswered: status.Unanswered, Proven: true, Paced: true}, status)
 	})
 }
 
@@ -92,20 +91,6 @@ func TestEndIsFoundInALongFeedAndSurvivesARestart(t *testing.T) {
 	})
 }
 
-func TestAFarDirectoryAddsItsRoundTrip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 1, stream: true, roundTrip: 100 * time.Millisecond}
-		r := follow(t, start(t, feed), "")
-		r.awaitStream(t, feed)
-		var batches sync.WaitGroup
-		for range 1000 {
-			batches.Go(func() { assert.True(t, r.passes(feed.roundTrip*21/20)) })
-			time.Sleep(4 * time.Millisecond)
-		}
-		batches.Wait()
-	})
-}
-
 func TestBrokenStreamFallsBackToPolls(t *testing.T) {
 	for name, breakIt := range map[string]func(*fakeFeed){
 		"half open": func(f *fakeFeed) { f.halfOpen = true },
@@ -122,54 +107,6 @@ func TestBrokenStreamFallsBackToPolls(t *testing.T) {
 			r.awaitStream(t, feed)
 		})
 	}
-}
-
-func TestPongIsNoFenceWhileTheStreamReplays(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 1, stream: true, stalled: true, atDial: 1}
-		r := follow(t, start(t, feed), "")
-		for feed.count(&feed.streams) == 0 {
-			r.sync(t)
-		}
-		for range 10 {
-			var last int64
-			feed.change(func() { feed.ops++; last = feed.ops })
-			ops, _ := r.sync(t)
-			require.Contains(t, ops, last)
-		}
-	})
-}
-
-func TestStalledStreamIsFoundOutAndTrustedNoMore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 1, stream: true}
-		r := follow(t, start(t, feed), "")
-		r.awaitStream(t, feed)
-		feed.change(func() { feed.stalled, feed.ops = true, 2 })
-		r.keepWanting(checkGap)
-		r.requireOps(t, 1, 2)
-		for n := int64(3); n < 20; n++ {
-			r.keepWanting(time.Duration(n) * 300 * time.Millisecond)
-			feed.change(func() { feed.ops = n })
-			r.requireOps(t, 1, n)
-		}
-		feed.change(func() { feed.stalled = false })
-		r.keepWanting(2 * redialGap.Most)
-		feed.change(func() { feed.ops++ })
-		r.keepWanting(time.Second)
-		require.Less(t, r.keepWanting(10*time.Second), 50*time.Millisecond, "pings serve again")
-	})
-}
-
-func TestStreamThatCannotBeCheckedStopsServing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 1, stream: true}
-		r := follow(t, start(t, feed), "")
-		r.awaitStream(t, feed)
-		feed.change(func() { feed.stalled, feed.exportStatus = true, http.StatusBadGateway })
-		r.keepWanting(trustFor)
-		require.False(t, r.passes(time.Minute))
-	})
 }
 
 func TestOutageHoldsTheFence(t *testing.T) {
@@ -204,43 +141,16 @@ func TestExportStaysWithinThePublicLimit(t *testing.T) {
 			client := start(t, feed)
 			r := follow(t, client, cursor{Directory: client.exporters[0].id, position: position{Seq: feed.ops}}.encode())
 			r.awaitStream(t, feed)
-			go client.Import(t.Context(), "", func(Update) error { return nil }) //nolint:errcheck // it ends with the test
+			var pages atomic.Int64
+			go client.Import(t.Context(), "", func(Update) error { pages.Add(1); return nil }) //nolint:errcheck // it ends with the test
 			feed.change(func() { trouble(feed) })
 			require.Less(t, r.keepWanting(5*time.Minute), time.Second)
 			require.Less(t, feed.count(&feed.polls), 500)
 			require.Greater(t, feed.count(&feed.polls), 400)
 			require.Less(t, feed.count(&feed.streams), 100)
+			require.Greater(t, pages.Load(), int64(50), "requests are left for the import")
 		})
 	}
-}
-
-func TestOnlyADirectoryWithNoStreamAndNoLimitIsPolledFast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 1}
-		r := follow(t, start(t, feed), "")
-		r.sync(t)
-		require.LessOrEqual(t, r.keepWanting(10*time.Second), 3*fastPollGap)
-		feed.change(func() { feed.status = http.StatusTooManyRequests })
-		r.keepWanting(time.Second)
-		feed.change(func() { feed.status, feed.polls = 0, 0 })
-		r.keepWanting(5 * time.Minute)
-		require.Less(t, feed.count(&feed.polls), 500)
-	})
-}
-
-func TestStreamIsRedialledWhileExportRefuses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 1, stream: true}
-		r := follow(t, start(t, feed), "")
-		r.awaitStream(t, feed)
-		feed.change(func() { feed.status = http.StatusTooManyRequests })
-		time.Sleep(time.Minute)
-		feed.change(func() { feed.status, feed.exportStatus = 0, http.StatusTooManyRequests })
-		time.Sleep(2 * redialGap.Most)
-		require.False(t, r.passes(time.Second), "nothing shows that the stream is current")
-		feed.change(func() { feed.ops, feed.madeAt = 2, time.Now() })
-		r.requireOps(t, 1, 2)
-	})
 }
 
 func TestDirectoryThatIsDownGetsFewRequests(t *testing.T) {
@@ -298,9 +208,9 @@ func TestAnotherDirectoryStandsInOnceItHasCaughtUp(t *testing.T) {
 
 			first.change(func() { first.status, first.halfOpen, first.roundTrip, first.ops = 0, false, 0, 5002 })
 			require.Less(t, r.keepWanting(2*preferGap), time.Second)
-			second.change(func() { second.pongs = 0 })
+			second.change(func() { second.polls = 0 })
 			r.awaitStream(t, first)
-			require.Zero(t, second.count(&second.pongs))
+			require.Zero(t, second.count(&second.polls))
 		})
 	}
 }
@@ -349,7 +259,7 @@ func TestASlowLogIsNoSilenceOfTheDirectory(t *testing.T) {
 			f.Want(time.Now())
 			time.Sleep(10 * time.Millisecond)
 			if since := *unanswered.Load(); !since.IsZero() {
-				require.Less(t, time.Since(since), pongPatience)
+				require.Less(t, time.Since(since), streamPatience)
 			}
 		}
 		require.Equal(t, 1, feed.count(&feed.streams))

@@ -18,7 +18,7 @@ const (
 )
 
 // follower is the one goroutine that decides what to ask of the feed. Requests run
-// beside it and come back as events, so that pings never wait for a poll or for each other.
+// beside it and come back as events, so that the stream never waits for a poll.
 type follower struct {
 	client *Client
 	feed   *Feed
@@ -78,12 +78,9 @@ func (f *follower) run(ctx context.Context) {
 		case <-f.feed.wake:
 		case <-timer.C:
 		}
-		if f.streaming(time.Now()) {
-			f.flush()
-		}
 		f.tell()
 		now := time.Now()
-		timer.Reset(min(f.tendLink(ctx, now), f.tendPolls(ctx, now)))
+		timer.Reset(min(f.tendLink(ctx, now), f.tendPolls(ctx, now), f.tendClock(ctx, now)))
 		f.tell()
 	}
 }
@@ -99,9 +96,7 @@ func (f *follower) send(ctx context.Context, event func(now time.Time)) {
 
 func (f *follower) tell() {
 	status := f.status
-	if f.streaming(time.Now()) {
-		status.Problem, status.CatchingUp, status.Unanswered = "", false, f.link.unanswered()
-	}
+	status.Paced = f.source.limited() && !status.Absent
 	if status != f.reported {
 		f.reported = status
 		f.report(status)
@@ -129,15 +124,27 @@ func (f *follower) take(e entry) {
 	if !e.nullified {
 		f.taken++
 		e.order = f.taken
-		earlier, several := f.backlog[e.DID]
-		if e.Since, e.Several = e.millis, several; several && earlier.Identity.Host == e.Identity.Host {
-			e.Since = earlier.Since
+		e.Since, e.firstHost, e.first = e.millis, e.Identity.Host, e.millis
+		if earlier, several := f.backlog[e.DID]; several {
+			e.follow(&earlier)
 		}
-		e.WasAway = several && (earlier.WasAway || earlier.Identity.Host != e.Identity.Host)
 		f.backlog[e.DID] = e
 	}
 	if len(f.backlog) >= maxBacklog && !f.trailing() {
 		f.flush()
+	}
+}
+
+// follow makes an entry stand for an earlier one of its account too.
+func (e *entry) follow(earlier *entry) {
+	e.Several, e.WasAway, e.firstHost, e.first, e.changed = true, earlier.WasAway, earlier.firstHost, earlier.first, earlier.changed
+	if e.Identity.Host == earlier.Identity.Host {
+		e.Since = earlier.Since
+	} else {
+		e.WasAway, e.changed = true, cmp.Or(e.changed, e.millis)
+	}
+	if e.Left = e.changed; e.firstHost != e.Identity.Host {
+		e.Left = e.first
 	}
 }
 
@@ -150,7 +157,7 @@ func (f *follower) flush() {
 		return
 	}
 	// A wait for the log is no silence of the directory's.
-	f.reported.Unanswered, f.status.Unanswered = time.Time{}, time.Time{}
+	f.reported.Unanswered = time.Time{}
 	f.report(f.reported)
 	began := time.Now()
 
@@ -166,8 +173,11 @@ func (f *follower) flush() {
 	f.emit(Update{Changes: changesOf(entries), Cursor: s.cursor().encode()})
 
 	s.settled, s.unsaved, f.newest, f.backlog, f.status.Proven = s.cursor(), false, s.newest, map[string]entry{}, true
+	if !f.status.Unanswered.IsZero() {
+		f.status.Unanswered = f.status.Unanswered.Add(time.Since(began))
+	}
 	if f.link != nil {
-		f.link.excuse(began, time.Now())
+		f.link.behind = time.Time{}
 	}
 }
 

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// pollGap keeps polls within a limited server's rate, and fastPollGap is for any other.
-	pollGap     = 700 * time.Millisecond
+	// pollGap keeps polls within a limited server's rate, and leaves the import a request in five seconds. fastPollGap is for any other.
+	pollGap     = 800 * time.Millisecond
 	fastPollGap = 20 * time.Millisecond
+	// For hurryFor after a failover, polls are hurriedGap apart, since the events are late already.
+	hurryFor, hurriedGap = 1200 * time.Millisecond, 250 * time.Millisecond
 	// checkGap is the time between the polls that check a stream.
 	checkGap = 2 * time.Second
 	// leastOverdue, or three times the last poll's time, is how long one may take before it is made again.
@@ -35,6 +37,7 @@ var (
 type poll struct {
 	stop      context.CancelFunc // nil unless one runs
 	began     time.Time
+	asking    bool // it has sent a request
 	took      time.Duration
 	more      bool     // the last page may not be the feed's last
 	next      position // where to read on, if so
@@ -45,7 +48,7 @@ type poll struct {
 func (p *poll) cancel() {
 	if p.stop != nil {
 		p.stop()
-		p.stop = nil
+		p.stop, p.asking = nil, false
 	}
 }
 
@@ -80,7 +83,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	case !at.byTime():
 	case f.poll.more:
 		after = f.poll.next
-	case now.Sub(f.poll.readBack) >= checkGap:
+	case now.Sub(f.poll.readBack) >= checkGap && s.spares(exportBurst/2):
 		after, f.poll.readBack = s.behind(s.depth()), now
 	default:
 		after = s.behind(fewOps)
@@ -99,16 +102,18 @@ func (f *follower) gap(now time.Time) time.Duration {
 		return 0
 	case f.status.Absent:
 		return heartbeat
-	case l != nil && l.socket != nil && !f.poll.began.After(l.opened):
-		return time.Millisecond
-	case f.streaming(now):
+	case f.source.failures > 0:
+		return fastPollGap
+	case !f.feed.wantsAfter(f.status.Covered) && l != nil && l.checked:
 		return checkGap
-	case !f.feed.wantsAfter(f.status.Covered) && f.source.failures == 0:
+	case !f.feed.wantsAfter(f.status.Covered):
 		return heartbeat
-	case f.source.limited() && f.source.failures == 0:
-		return pollGap
+	case !f.source.limited():
+		return fastPollGap
+	case f.feed.hurries(now):
+		return hurriedGap
 	}
-	return fastPollGap
+	return min(max(f.status.Covered.Sub(f.poll.began), 0)+pollGap, checkGap) // the stream may have served since
 }
 
 // reader returns a function that reads a page in its turn, from any goroutine. Pages start with so many entries that are no news.
@@ -124,7 +129,7 @@ func (f *follower) reader(ctx context.Context, repeats int) func(position, int) 
 		}
 		began := time.Now()
 		f.send(ctx, func(time.Time) {
-			f.poll.began = began
+			f.poll.began, f.poll.asking = began, true
 			f.owe(began)
 		})
 		request, cancel := context.WithTimeout(ctx, timeout)
@@ -204,7 +209,7 @@ func (f *follower) polled(at, after position, page []entry, err error, now time.
 		s.failures, s.lostSince = 0, time.Time{}
 		f.cover(f.poll.began)
 		if l := f.link; l != nil && l.socket != nil && f.poll.began.After(l.opened) {
-			l.checked = f.poll.began
+			l.checked = true
 		}
 	}
 }

@@ -58,8 +58,7 @@ type source struct {
 
 	failures int
 	retryAt  time.Time
-	// stalled is set once its stream has missed an operation, until a stream is first with one.
-	stalled bool
+	clock    clockBounds
 }
 
 // resume goes on from a cursor, with no memory of the entries before it. Newest is the latest time on any that was emitted.

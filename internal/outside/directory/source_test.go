@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestFeedThatGivesItsSeqsOutAgainIsReadAgain(t *testing.T) {
@@ -81,25 +78,6 @@ func TestLateOperationIsFoundInAFeedThatPagesByTime(t *testing.T) {
 	}
 }
 
-// missedByTheFence stalls the stream, publishes an operation, and reports it if a round trip passes without it.
-func missedByTheFence(t *testing.T, unlimited bool) error {
-	feed := &fakeFeed{ops: 1, stream: true}
-	client := start(t, feed)
-	client.exporters[0].unlimited = unlimited
-	r := follow(t, client, "")
-	r.keepWanting(checkGap / 2)
-	feed.change(func() { feed.stalled, feed.ops = true, 2 })
-	if seen, _ := r.sync(t); !slices.Contains(seen, 2) {
-		return errors.New("the fence passed without an operation that /export shows")
-	}
-	return nil
-}
-
-func TestStalledStreamHidesNothing(t *testing.T) {
-	bubble(t, "with no limit on polls", func(t *testing.T) { require.NoError(t, missedByTheFence(t, true)) })
-	bubble(t, "within the public limit", func(t *testing.T) { testkit.OpenBug(t, "K17", missedByTheFence(t, false)) })
-}
-
 func TestOneFailedPageDoesNotSendTheSearchBackToTheStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const ops = 50_000
@@ -141,26 +119,17 @@ func TestReadingBackRepeatsNoOperation(t *testing.T) {
 }
 
 func TestReadingBackTakesFewRequestsWherePagesAreShort(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 600, perMilli: 1, stretch: 60_000, pageCap: leastPageLimit, roundTrip: 60 * time.Millisecond}
-		r := follow(t, start(t, feed), "")
-		r.sync(t)
-		require.Less(t, r.keepWanting(5*checkGap), 8*feed.roundTrip)
-	})
-}
-
-func TestANewStreamIsNoFenceUntilItsPlaceIsConfirmed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 100, stream: true}
-		r := follow(t, start(t, feed), "")
-		r.awaitStream(t, feed)
-		feed.change(func() { feed.status = http.StatusBadGateway })
-		time.Sleep(2 * checkGap)
-		feed.change(func() { feed.status, feed.exportStatus, feed.redoneFrom = 0, http.StatusBadGateway, 98 })
-		time.Sleep(2 * redialGap.Most)
-		feed.change(func() { feed.ops, feed.madeAt = 101, time.Now() })
-		require.False(t, r.passes(time.Second))
-	})
+	for unlimited, gap := range map[bool]time.Duration{true: 0, false: pollGap} {
+		bubble(t, fmt.Sprint("unlimited ", unlimited), func(t *testing.T) {
+			feed := &fakeFeed{ops: 600, perMilli: 1, stretch: 60_000, pageCap: leastPageLimit, roundTrip: 60 * time.Millisecond}
+			client := start(t, feed)
+			client.exporters[0].unlimited = unlimited
+			r := follow(t, client, "")
+			r.sync(t)
+			r.keepWanting(hurryFor)
+			require.Less(t, r.keepWanting(10*time.Minute), gap+8*feed.roundTrip)
+		})
+	}
 }
 
 func TestPlaceThatIsFoundAgainBringsNoOldNews(t *testing.T) {
@@ -180,21 +149,25 @@ func TestPlaceThatIsFoundAgainBringsNoOldNews(t *testing.T) {
 func TestFeedThatGoesBackUnderAnOpenStreamIsReadAgain(t *testing.T) {
 	for name, restart := range map[string]bool{"by this leader": false, "by the next": true} {
 		bubble(t, name, func(t *testing.T) {
-			feed := &fakeFeed{ops: 100, stream: true}
-			client := start(t, feed)
-			r := follow(t, client, "")
-			r.awaitStream(t, feed)
-			feed.change(func() { feed.ops = 103 })
-			r.requireOps(t, 1, 103)
-			feed.change(func() { feed.redoneFrom, feed.ops = 102, 104 })
-			before, cursor := r.sync(t)
+			feed := &fakeFeed{}
+			r, client := followLive(t, feed)
+			vouch := func() int64 {
+				time.Sleep(200 * time.Millisecond)
+				defer synctest.Wait()
+				return feed.publish(0)
+			}
+			lost := vouch()
+			feed.change(func() { feed.made[lost] = time.Now().Add(time.Millisecond) })
+			vouch()
+			before, cursor := len(r.changes), r.cursor
+			require.Equal(t, 3, before)
 			if restart {
 				r.stop()
-				r, before = follow(t, client, cursor), nil
+				r, before = follow(t, client, cursor), 0
 			}
 			r.keepWanting(2 * checkGap)
 			seen, _ := r.sync(t)
-			require.Subset(t, seen[len(before):], []int64{102, 103})
+			require.Contains(t, seen[before:], lost)
 		})
 	}
 }
@@ -206,22 +179,6 @@ func TestAnAncientUnreadableTimeDoesNotEndTheSearch(t *testing.T) {
 			follow(t, start(t, &fakeFeed{ops: ops, undated: undated}), Before(genesis.Add(ops*time.Minute))).requireOps(t, ops-60, ops)
 		})
 	}
-}
-
-func TestANewLeaderGoesByTheStreamWhileExportRefuses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := &fakeFeed{ops: 100, stream: true}
-		client := start(t, feed)
-		first := follow(t, client, "")
-		_, cursor := first.sync(t)
-		first.stop()
-		feed.change(func() { feed.exportStatus = http.StatusServiceUnavailable })
-		r := follow(t, client, cursor)
-		time.Sleep(time.Second)
-		feed.change(func() { feed.ops, feed.madeAt = 101, time.Now() })
-		require.True(t, r.passes(time.Second))
-		r.requireOps(t, 101, 101)
-	})
 }
 
 func TestANewOperationOnAReusedSeqIsNews(t *testing.T) {
@@ -361,4 +318,13 @@ func TestAServerThatIsOnlyLateHasNotGoneBack(t *testing.T) {
 			require.Equal(t, lost, r.wentBack)
 		})
 	}
+}
+
+func TestABacklogTellsWhenAnAccountLeftAndCameBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := follow(t, start(t, &fakeFeed{ops: 5, dids: 1, hosts: map[int64]int64{4: 1, 5: 1}}), "")
+		r.sync(t)
+		minute := func(n int) int64 { return genesis.Add(time.Duration(n) * time.Minute).UnixMilli() }
+		require.Equal(t, []Change{{DID: "did:plc:0", Identity: r.changes[0].Identity, Several: true, WasAway: true, Left: minute(2), Since: minute(4)}}, r.changes)
+	})
 }

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -14,15 +13,8 @@ import (
 )
 
 const (
-	// Pings overlap, up to so many in one round trip.
-	pingsPerTrip = 32
-	leastPingGap = time.Millisecond
-	// pongPatience, plus three polls' time, is how long a ping may go unanswered, or
-	// a stream be behind the polls. Giving up is cheap, since polls take over at once.
-	pongPatience = 400 * time.Millisecond
-	// trustFor is how long a stream serves as the fence after it was last seen to be current.
-	trustFor = 3 * checkGap
-
+	// streamPatience, plus three polls' time, is how long a stream may be behind the polls before it is dialled again.
+	streamPatience = 400 * time.Millisecond
 	// noStreamGap is the time between dials of a server that has no stream.
 	noStreamGap = time.Minute
 )
@@ -34,57 +26,34 @@ var (
 
 // feedStream is one connection to /export/stream.
 //
-// A directory answers pings while it replays a backlog, and also when its stream has stalled.
-// So a pong ends a round trip only while the link has lately been checked by a poll, and has
-// delivered all that the polls have.
+// A stream can stall with no sign, and still answer pings. So it ends a round trip only by bringing
+// an operation that was made after the trip began: all that had been published by then came before it.
 type feedStream struct {
-	close           context.CancelFunc
-	socket          *outbound.Socket // nil until it is open
-	opened, checked time.Time
-	from, seq       int64
+	close     context.CancelFunc
+	socket    *outbound.Socket // nil until it is open
+	opened    time.Time
+	from, seq int64
+	checked   bool // a poll has confirmed our place since it opened
 	// toReread is what it must bring first, if it began at the anchor. Only then does it prove the place without a poll.
 	toReread []position
 	rereads  bool
 	behind   time.Time // since when it has lacked an operation and brought none
-
-	pings    []time.Time // those with no answer yet
-	pongs    uint64      // the number of the last one
-	lastPing time.Time
-	trip     time.Duration
-	excused  time.Time // the follower was not listening until then
+	vouched  time.Time // when it last ended a round trip
 }
 
 // brought reports whether this very connection has delivered the operation at a place.
 func (l *feedStream) brought(at position) bool { return l != nil && l.from < at.Seq && at.Seq <= l.seq }
 
-func (l *feedStream) unanswered() time.Time {
-	switch {
-	case len(l.pings) == 0:
-		return time.Time{}
-	case l.excused.After(l.pings[0]):
-		return l.excused
-	}
-	return l.pings[0]
-}
-
-// excuse overlooks a long time in which the follower could not listen.
-func (l *feedStream) excuse(from, to time.Time) {
-	if to.Sub(from) > pongPatience/4 {
-		l.excused, l.behind = to, time.Time{}
-	}
-}
-
-// streaming reports whether pings serve as round trips.
+// streaming reports whether the stream has lately ended a round trip.
 func (f *follower) streaming(now time.Time) bool {
-	l := f.link
-	return l != nil && now.Sub(l.checked) < trustFor && l.seq >= f.source.at.Seq && !f.source.stalled && f.source.lostSince.IsZero() && !f.trailing()
+	return f.link != nil && now.Sub(f.link.vouched) < checkGap
 }
 
-// tendLink dials, pings or gives up, as is due, and returns how soon to call it again.
+// tendLink dials or gives up, as is due, and returns how soon to call it again.
 func (f *follower) tendLink(ctx context.Context, now time.Time) time.Duration {
 	l, s := f.link, f.source
 	switch {
-	case l == nil && (s.seekTo != 0 || s.absent || s.at.byTime() || s.pollsSuffice()):
+	case l == nil && (s.seekTo != 0 || s.absent || s.at.byTime() || !s.limited()):
 		return heartbeat
 	case l == nil && now.Before(f.redial):
 		return f.redial.Sub(now)
@@ -93,7 +62,7 @@ func (f *follower) tendLink(ctx context.Context, now time.Time) time.Duration {
 		return heartbeat
 	case l.socket == nil:
 		return heartbeat
-	case s.failures > 0 && !l.rereads && l.checked.IsZero():
+	case s.failures > 0 && !l.rereads && !l.checked:
 		f.dropLink(errors.New("no poll confirms where it began"), now)
 		return 0
 	case l.seq >= s.at.Seq:
@@ -101,53 +70,15 @@ func (f *follower) tendLink(ctx context.Context, now time.Time) time.Duration {
 	case l.behind.IsZero():
 		l.behind = now
 	}
-	patience := pongPatience + 3*f.poll.took
-	switch listening := len(f.events) == 0; {
-	case listening && !l.behind.IsZero() && now.Sub(l.behind) > patience:
-		s.stalled = true
+	if l.behind.IsZero() {
+		return heartbeat
+	}
+	if len(f.events) == 0 && now.Sub(l.behind) > streamPatience+3*f.poll.took {
 		f.client.log.Warn("the directory's stream has stalled; polling until it moves again", "url", s.url)
 		f.dropLink(errStalled, now)
 		return 0
-	case listening && len(l.pings) > 0 && now.Sub(l.unanswered()) > patience:
-		f.dropLink(errors.New("no answer to a ping"), now)
-		return 0
-	case !f.streaming(now):
-		return pongPatience / 4
 	}
-	return min(f.ping(now), pongPatience/4)
-}
-
-// ping sends a ping if one is due, and returns how soon the next may be.
-func (f *follower) ping(now time.Time) time.Duration {
-	l, asked, gap := f.link, f.status.Covered, heartbeat
-	if len(l.pings) > 0 {
-		asked = l.lastPing
-	}
-	if f.feed.wantsAfter(asked) {
-		gap = max(leastPingGap, l.trip/pingsPerTrip)
-	}
-	if left := l.lastPing.Add(gap).Sub(now); left > 0 {
-		return left
-	}
-	l.pings, l.lastPing = append(l.pings, now), now
-	if err := l.socket.Ping(binary.BigEndian.AppendUint64(nil, l.pongs+uint64(len(l.pings)))); err != nil {
-		f.dropLink(err, now)
-		return 0
-	}
-	return gap
-}
-
-// ponged takes the answer to a ping, which also stands for those before it.
-func (f *follower) ponged(number uint64, now time.Time) {
-	l := f.link
-	if number <= l.pongs || number > l.pongs+uint64(len(l.pings)) {
-		return
-	}
-	began := l.pings[number-l.pongs-1]
-	l.pings, l.pongs, l.trip = l.pings[number-l.pongs:], number, now.Sub(began)
-	if f.streaming(now) {
-		f.cover(began)
-	}
+	return streamPatience / 4
 }
 
 func (f *follower) streamed(e entry, now time.Time) {
@@ -160,15 +91,16 @@ func (f *follower) streamed(e entry, now time.Time) {
 		l.toReread = l.toReread[1:]
 	}
 	l.seq, l.behind = max(l.seq, e.seq), time.Time{}
-	if e.seq > s.at.Seq && !l.checked.IsZero() {
-		s.stalled = false
-	}
-	// While /export refuses, an operation that was made just now shows that the stream is current.
-	placed := len(l.toReread) == 0 && (l.rereads || !l.checked.IsZero())
-	if made := time.UnixMilli(e.millis); s.failures > 0 && placed && made.After(l.opened) && now.Sub(made).Abs() < checkGap {
-		l.checked = now
-	}
 	f.take(e)
+	// While the place is in doubt nothing is emitted, or the next leader would begin beyond what has been lost.
+	placed := len(l.toReread) == 0 && (l.rereads || l.checked) && s.lostSince.IsZero() && s.owed == 0 && !f.trailing()
+	if made := s.clock.madeAfter(time.UnixMilli(e.millis), now); placed && made.After(l.opened) {
+		l.vouched = now
+		f.cover(made)
+		if s.failures > 0 || f.poll.asking {
+			f.owe(time.Now())
+		}
+	}
 }
 
 func (f *follower) dial(ctx context.Context) {
@@ -200,9 +132,6 @@ func (f *follower) readStream(ctx context.Context, x *exporter, after position) 
 			return err
 		}
 		if kind == ws.OpPong {
-			if len(message) == 8 {
-				f.send(ctx, func(now time.Time) { f.ponged(binary.BigEndian.Uint64(message), now) })
-			}
 			continue
 		}
 		e, err := f.client.readEntry(message)
@@ -228,11 +157,8 @@ func (f *follower) dropLink(cause error, now time.Time) {
 	l, s := f.link, f.source
 	f.client.log.Debug("polling the directory, for want of its stream", "cause", cause)
 	f.closeLink()
-	if len(l.pings) > 0 {
-		f.owe(l.unanswered())
-	}
 	if l.socket != nil && now.Sub(l.opened) > redialGap.Most {
-		f.redials, f.poll.began = 0, time.Time{} // those who wait for its pongs get a poll at once
+		f.redials = 0
 	}
 	gap := redialGap.After(f.redials + 1)
 	if isAbsent(cause) && !s.hadStream.Load() {

@@ -89,7 +89,7 @@ func (l *loop) run(ctx context.Context) error {
 			l.cleared.Store(l.core.Cleared())
 			l.core.AllowSetAside(l.config.Control.View().Reached(model.Version6))
 			l.core.Tick(time.Now())
-			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
+			l.core.SetPace(l.config.Control.View().Taking(model.Ingest), beatReply.Paced)
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
 		case <-batchDue.C:
 		case <-ctx.Done():

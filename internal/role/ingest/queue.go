@@ -61,10 +61,21 @@ func (q *queue) take(now time.Time) (items []*triage.Item, again bool) {
 	return q.taken, q.resting
 }
 
-// confirmed times a batch, and has the loop use the room that it left.
-func (q *queue) confirmed(batch *triage.Batch, fenced time.Duration, now time.Time) {
+// submitted has the loop use any room that a batch leaves while the leader has it.
+func (q *queue) submitted(bytes int) {
 	q.Lock()
 	defer q.Unlock()
+	full := q.Full()
+	if q.Submitted(bytes); full && !q.Full() {
+		wait.Signal(q.wake)
+	}
+}
+
+// confirmed times a batch, and has the loop use the room that it left.
+func (q *queue) confirmed(batch *triage.Batch, submitted int, fenced time.Duration, now time.Time) {
+	q.Lock()
+	defer q.Unlock()
+	q.Submitted(-submitted)
 	if admitted, known := batch.Admitted(now); known {
 		q.Confirmed(admitted, fenced, now)
 	}
@@ -81,7 +92,7 @@ func (s *pipeline) followPressure(ctx context.Context) error {
 		self, _ := view.Node(s.config.Self)
 		pressure := flow.Pressure{
 			Following: beatReply.Following, Disk: beatReply.DiskShare, Retention: self.Retention,
-			Nodes: view.Taking(model.Ingest), Unstarted: beatReply.Leading && beatReply.Bounds.Head == 0,
+			Paced: beatReply.Paced, Nodes: view.Taking(model.Ingest), Unstarted: beatReply.Leading && beatReply.Bounds.Head == 0,
 		}
 		q.Lock()
 		q.Hear(pressure, time.Now())

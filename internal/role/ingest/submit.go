@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,7 +42,9 @@ type submission struct {
 	payload model.Payload
 	message model.Batch
 	pending *extent.Pending
-	judged  chan<- model.Debtor // for a piece
+	// window is its bytes in the window, once it has been sent.
+	window atomic.Int64
+	judged chan<- model.Debtor // for a piece
 }
 
 // aged returns the message with the age of its newest event.
@@ -192,6 +195,9 @@ func (s *submitter) transmit(ctx context.Context, pipe *rpc.Pipe[model.Batch, mo
 		if s.gauges.storing.Store(nil); err != nil {
 			return
 		}
+		if bytes := sub.batch.Window(); sub.window.CompareAndSwap(0, int64(bytes)) {
+			s.loop.queue.submitted(bytes)
+		}
 		if pipe.Send(sub.aged()) != nil {
 			return
 		}
@@ -231,7 +237,7 @@ func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 		}
 		s.metrics.batches.Inc()
 		wait.Send(s.running, s.loop.actions, func(now time.Time) {
-			s.loop.queue.confirmed(sub.batch, receipt.Fenced, now)
+			s.loop.queue.confirmed(sub.batch, int(sub.window.Load()), receipt.Fenced, now)
 			s.loop.core.Committed(sub.batch, sub.message.Claims, receipt)
 		})
 	}

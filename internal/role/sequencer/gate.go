@@ -109,6 +109,8 @@ func (g *gate) lookedUp(did string) {
 
 func (g *gate) current() bool { return read(g, (*fence.Fence).Current) }
 
+func (g *gate) paced() bool { return read(g, (*fence.Fence).Paced) }
+
 func (g *gate) problem() (problem string, halted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -126,9 +128,14 @@ func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.None, 
 }
 
 func (g *gate) run() {
+	view := g.o.state.Summary().ViewVersion
 	for asked := (time.Time{}); wait.Sleep(g.o.ctx, fence.TickInterval); {
 		now := time.Now()
 		g.update(func() { g.fence.Tick(now) })
+		if newer := g.o.state.Summary().ViewVersion; newer != view { // hosts may be on their way to another node
+			view = newer
+			g.feed.Hurry()
+		}
 		if lag := g.o.DirectoryLag; lag > 0 {
 			g.feed.Want(now.Add(-lag / 2)) // so that batches seldom have to wait
 		}

@@ -89,7 +89,7 @@ func (r *rig) start() {
 		return control.Heartbeat{Node: c.Self, Vitals: control.Vitals{Short: r.short.Load()}}
 	})
 	var err error
-	c.Directory, err = directory.New(directory.Config{URLs: []string{r.directory.url}, Log: quiet})
+	c.Directory, err = directory.New(directory.Config{URLs: []string{r.directory.url}, Unlimited: true, Log: quiet})
 	require.NoError(r.t, err)
 	service, err := Open(c)
 	require.NoError(r.t, err)

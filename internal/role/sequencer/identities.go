@@ -91,8 +91,9 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	defer ids.mu.Unlock()
 	changes := make([]state.IdentityChange, len(update.Changes))
 	var repeats, wasAway []int
-	var since []int64
-	upgraded := ids.o.state.Summary().View.Reached(model.Version5)
+	var since, left []int64
+	view := ids.o.state.Summary().View
+	upgraded := view.Reached(model.Version5)
 	for i := range update.Changes {
 		c := &update.Changes[i]
 		ids.unapplied[c.DID] = &c.Identity
@@ -106,6 +107,9 @@ func (ids *identities) absorb(update directory.Update) proposal {
 		if upgraded {
 			since = append(since, c.Since)
 		}
+		if view.Reached(model.Version6) {
+			left = append(left, c.Left)
+		}
 		if upgraded && c.WasAway {
 			wasAway = append(wasAway, i)
 		}
@@ -114,7 +118,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	if update.WentBack && upgraded {
 		kept = max(1, update.Kept.Unix())
 	}
-	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, WasAway: wasAway, Kept: kept, Cursor: update.Cursor}})
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, Left: left, WasAway: wasAway, Kept: kept, Cursor: update.Cursor}})
 }
 
 func (ids *identities) wasForeseen(c *directory.Change) bool {

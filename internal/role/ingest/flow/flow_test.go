@@ -133,6 +133,43 @@ func TestALongWayToTheReceiptIsNoQueue(t *testing.T) {
 	}
 }
 
+func TestPacedPollsDelayNoEventByMoreThanOneFromTheFirstSecond(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.paced, w.fence = true, 800*time.Millisecond
+		w.add(40, 100, usualSize)
+		for range 5 {
+			w.run(2 * time.Second)
+			require.Less(t, w.p99(w.order), w.fence+100*time.Millisecond)
+		}
+	})
+}
+
+func TestTheBurstsOfPacedPollsDoNotPassForSlowConsumers(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.paced, w.fence, w.links = true, 800*time.Millisecond, 60*megabyte
+		w.queue.Hear(Pressure{Unstarted: true}, w.now)
+		w.add(1, 5000, usualSize) // its size is not known yet, so all of it comes out of the budget
+		for range 10 {
+			w.run(2 * time.Second)
+			require.Less(t, w.p99(w.order), w.fence+400*time.Millisecond)
+		}
+	})
+}
+
+func TestUnderPacedPollsABacklogFillsTheConsumersLinksAndDelaysNoOtherHostForLong(t *testing.T) {
+	for _, links := range []float64{35, 50} {
+		seeded(t, func(w *world, healthy []*host) {
+			w.paced, w.fence, w.links, w.consumers = true, 800*time.Millisecond, links*megabyte, 300
+			behind(time.Hour, w.add(60, 50, usualSize))
+			w.run(20 * time.Second)
+			require.Less(t, w.p99(healthy), 2*time.Second)
+			w.run(20 * time.Second)
+			require.Greater(t, sent(w.order)/20, 0.8*links*megabyte)
+			require.Less(t, w.p99(healthy), 2*time.Second)
+		})
+	}
+}
+
 func TestABacklogGoesAsFastAsTheRelayAndConsumersAllow(t *testing.T) {
 	for _, limits := range [][2]float64{{50, 1000}, {400, 50}} {
 		seeded(t, func(w *world, healthy []*host) {

@@ -24,6 +24,7 @@ const (
 // cores, the stores and the sequencer finish, and no faster. It is resized once in each round trip.
 type window struct {
 	size, most, used int
+	submitted        int // of those used, the bytes that the leader has
 	// base is what a trip takes with no queue. A slow disk or a far store must not shrink the window.
 	base            time.Duration
 	resized, probed time.Time
@@ -67,6 +68,7 @@ type Pressure struct {
 	Disk      model.DiskShare
 	Retention time.Duration
 	Nodes     int  // that read hosts
+	Paced     bool // batches wait for polls of the directory that are far apart
 	Unstarted bool // the feed has no event yet, so no crowd is on its way back
 }
 
@@ -75,6 +77,8 @@ const (
 	PressureInterval = 100 * time.Millisecond
 	// delayTarget is for the typical live consumer.
 	delayTarget = 90 * time.Millisecond
+	// Paced polls let events out in bursts, and consumers only need to have read each before the next.
+	burstTarget = 700 * time.Millisecond
 	// The budget grows by these shares in each step: carefully while it is near a rate that has lately been too much.
 	quickGain, carefulGain = 0.1, 0.03
 	cutMemory              = 3 * time.Second
@@ -103,7 +107,7 @@ type budget struct {
 	// Bytes since the last step and a second lately: out of the budget, and at hosts' own pace.
 	spent, used, passed, own float64
 	usual                    float64       // both together, over a few seconds
-	delay                    time.Duration // lately
+	delay, peak              time.Duration // lately
 	began, heard, cut        time.Time
 }
 
@@ -135,7 +139,10 @@ func (b *budget) step(p Pressure, now time.Time) {
 	}
 	b.spent, b.passed, b.heard = 0, 0, now
 	// A change takes half a second to show, so the delay's trend is followed that far.
-	expected := p.Delay + (p.Delay-b.delay)*2
+	expected, target := p.Delay+(p.Delay-b.delay)*2, delayTarget
+	if b.peak = max(p.Delay, b.peak*49/50); p.Paced {
+		expected, target = b.peak, burstTarget
+	}
 
 	nodes, consumers := float64(max(p.Nodes, 1)), float64(max(p.Consumers, 1))
 	gain := quickGain
@@ -144,7 +151,7 @@ func (b *budget) step(p Pressure, now time.Time) {
 	}
 	resting, floor := restingFanOut/consumers/nodes, min(max(leastFanOut/consumers/nodes, lowestFloor), highestFloor)
 	// Consumers feel the whole flow, so a change is a share of that.
-	switch slack := 1 - float64(expected)/float64(delayTarget); {
+	switch slack := 1 - float64(expected)/float64(target); {
 	case p.Unstarted:
 		b.rate, b.began = resting, now.Add(-crowdsReturn)
 	case now.Sub(cmp.Or(b.began, now)) < crowdsReturn:

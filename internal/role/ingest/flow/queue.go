@@ -82,7 +82,19 @@ func (q *Queue) Put(l *Lane, it *triage.Item) <-chan struct{} {
 func (q *Queue) share() int { return min(MaxAhead, q.ahead/max(q.lanes, 1)) }
 
 // Full reports whether the window is.
-func (q *Queue) Full() bool { return q.window.used >= q.window.limit() }
+func (q *Queue) Full() bool { return !q.fits(q.window.limit()) }
+
+// fits leaves out what waits for a paced poll. That takes memory, but says nothing of the relay's load.
+func (q *Queue) fits(limit int) bool {
+	used := q.window.used
+	if q.pressure.Paced {
+		used -= q.window.submitted
+	}
+	return used < limit && q.window.used < q.window.most
+}
+
+// Submitted takes a change in the window's bytes that have been sent to the leader, and have no receipt.
+func (q *Queue) Submitted(bytes int) { q.window.submitted += bytes }
 
 // Empty reports that no item waits. If one does, Take must be called again within some milliseconds.
 func (q *Queue) Empty() bool { return q.lanes == 0 }
@@ -96,7 +108,7 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 	for {
 		list := &q.round
 		switch {
-		case len(q.fresh) > 0 && q.window.used < min(2*q.window.limit(), q.window.most):
+		case len(q.fresh) > 0 && q.fits(2*q.window.limit()):
 			list = &q.fresh
 		case len(q.fresh)+len(q.round)+len(q.next) == 0:
 			return items

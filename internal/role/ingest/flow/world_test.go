@@ -35,6 +35,8 @@ type world struct {
 	// These are bytes a second. The stores free room at the third.
 	relay, links, freeing float64
 	trip, fence           time.Duration
+	paced                 bool
+	submitted             int // so many of the batches
 	consumers             int
 	fanOut                float64
 	free                  int64
@@ -116,7 +118,7 @@ func (w *world) report() {
 	w.leastFree, w.free = min(w.leastFree, w.free), w.free+int64(w.freeing*PressureInterval.Seconds())
 	w.pressures = append(w.pressures, Pressure{
 		Following: model.Following{Consumers: w.consumers, FanOut: w.fanOut, Delay: max(w.linksBusy.Sub(w.now), 0)},
-		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: 1,
+		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: 1, Paced: w.paced,
 	})
 	w.queue.Hear(w.pressures[max(len(w.pressures)-int(hearing/PressureInterval), 0)], w.now)
 	if len(w.pressures)%10 > 0 {
@@ -162,8 +164,13 @@ func (w *world) admit() {
 }
 
 func (w *world) confirm() {
+	for ; w.submitted < len(w.batches) && !w.batches[w.submitted].done.Add(-w.batches[w.submitted].fenced).After(w.now); w.submitted++ {
+		w.queue.Submitted(w.batches[w.submitted].item.Cost)
+	}
 	for ; len(w.batches) > 0 && !w.batches[0].done.After(w.now); w.batches = w.batches[1:] {
 		it := w.batches[0].item
+		w.submitted--
+		w.queue.Submitted(-it.Cost)
 		w.queue.Confirmed(it.Admitted, w.batches[0].fenced, w.now)
 		h := w.hosts[it.Source]
 		if !h.repeats {

@@ -16,7 +16,7 @@ const (
 	batchBytes  = 2 << 20
 	// idleGap spaces the empty batches, which let the sequencer seal idle extents.
 	idleGap = 800 * time.Millisecond
-	// Beyond maxUnconfirmed batches without a receipt, only full ones are closed.
+	// Beyond maxUnconfirmed batches without a receipt, only full ones are closed. Twice as many may wait for a paced poll.
 	maxUnconfirmed = 64
 )
 
@@ -40,6 +40,16 @@ func (b *Batch) Admitted(now time.Time) (mean time.Time, known bool) {
 	return now.Add(-sum / max(count, 1)), count > 0
 }
 
+// Window is the bytes that the items take in their readers' window.
+func (b *Batch) Window() (bytes int) {
+	for _, it := range b.Items {
+		if !it.buffered {
+			bytes += it.Cost
+		}
+	}
+	return bytes
+}
+
 type batcher struct {
 	items []*Item
 	bytes int
@@ -49,6 +59,7 @@ type batcher struct {
 	closed             fifo[*Batch]
 	openedAt, closedAt time.Time
 	gap                time.Duration
+	paced              bool
 	number, confirmed  uint64
 	lastWithItems      uint64 // which may still be open
 }
@@ -99,8 +110,13 @@ func (b *batcher) close(now time.Time) {
 	b.bytes, b.closedAt = 0, now
 }
 
-// SetIngestNodes says how many nodes are sending batches.
-func (c *Core) SetIngestNodes(n int) { c.batcher.gap = min(time.Duration(2*n-1)*batchGap, maxBatchGap) }
+// SetPace says how many nodes are sending batches, and whether those wait for polls of the directory that are far apart.
+func (c *Core) SetPace(nodes int, paced bool) {
+	b := &c.batcher
+	if b.gap, b.paced = min(time.Duration(2*nodes-1)*batchGap, maxBatchGap), paced; paced {
+		b.gap = maxBatchGap
+	}
+}
 
 // BatchGap is the usual time between batches that are not full.
 func (c *Core) BatchGap() time.Duration { return max(c.batcher.gap, batchGap) }
@@ -121,6 +137,9 @@ func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 	b := &c.batcher
 	if b.closed.len() == 0 {
 		wait, limit := c.untilBatch(now), uint64(maxUnconfirmed)
+		if b.paced {
+			limit *= 2
+		}
 		empty := len(b.items)+len(b.moved)+len(b.aside) == 0
 		if empty {
 			wait, limit = b.closedAt.Add(idleGap).Sub(now), 1

@@ -124,6 +124,9 @@ func (f *Fence) Problem() (problem string, halted bool) {
 // Current reports whether stored identities keep up with the directory.
 func (f *Fence) Current() bool { return f.feed.Proven && !f.outage && !f.feed.CatchingUp }
 
+// Paced reports whether events wait for polls that are far apart.
+func (f *Fence) Paced() bool { return f.feed.Paced }
+
 // Trust is how far an account's stored identity may be used.
 type Trust uint8
 

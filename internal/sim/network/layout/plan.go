@@ -169,30 +169,14 @@ func (p *Plan) DirectoryTroubled() func(time.Duration) bool {
 
 // DirectoryUnreachable reports whether a relay may have been without the change feed at a time from the start of the load.
 func (p *Plan) DirectoryUnreachable() func(time.Duration) bool {
-	down, stalled := p.directoryDown(), p.stallUnnoticed()
-	return func(at time.Duration) bool { return down(at) || stalled(at) }
-}
-
-// MovesUnseen reports whether a relay may have gone on relaying meanwhile.
-func (p *Plan) MovesUnseen(flowsInOutage bool) func(time.Duration) bool {
-	if flowsInOutage {
-		return p.DirectoryUnreachable()
-	}
-	return p.stallUnnoticed()
-}
-
-func (p *Plan) directoryDown() func(time.Duration) bool {
 	const tooSlow = 500 * time.Millisecond
 	return p.directoryStruck(2*time.Second, func(s Strike) bool { return s.Variant == "down" || s.Variant == "slow" && s.Delay >= tooSlow })
 }
 
-// stallUnnoticed allows for the gap between a relay's checks of the stream. It assumes that identities change all the time.
-func (p *Plan) stallUnnoticed() func(time.Duration) bool {
-	const unnoticed = 2500 * time.Millisecond
-	strikes := slices.DeleteFunc(slices.Clone(p.Strikes), func(s Strike) bool { return s.Name() != "directory/stalled" })
-	return func(at time.Duration) bool {
-		return slices.ContainsFunc(strikes, func(s Strike) bool { return at >= s.At && at <= s.At+unnoticed })
-	}
+// MovesUnseen reports whether a relay may have gone on relaying meanwhile.
+func (p *Plan) MovesUnseen(flowsInOutage bool) func(time.Duration) bool {
+	unreachable := p.DirectoryUnreachable()
+	return func(at time.Duration) bool { return flowsInOutage && unreachable(at) }
 }
 
 // directoryStruck begins each strike early by an event's way to the relay.
