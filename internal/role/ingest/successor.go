@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
@@ -55,6 +57,7 @@ type errand struct {
 	plan   stream.Plan
 	beside *outbound.Stream
 	at     model.StreamPosition
+	urgent bool // repair waits for it
 	glance bool
 }
 
@@ -71,32 +74,31 @@ func (s *status) wantSuccessor(openedBy time.Time) bool {
 	return true
 }
 
-func (s *status) nextErrand(now time.Time) (_ errand, due bool) {
+// nextErrand takes one of the places, unless repair has asked for the errand. After a failover every quiet host has a doubt, and those wait for a later round.
+func (s *status) nextErrand(places *semaphore.Weighted, now time.Time) (_ errand, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.isIdle() || s.asking || now.Before(s.retry) {
 		return errand{}, false
 	}
-	doubted := now.Sub(s.silent) >= stream.DoubtAfter+s.liveness.Spread
-	replace := s.wants && s.wanted == s.read || doubted && s.plan.Doubt == stream.Provisional
-	s.asking = replace || doubted && s.plan.Doubt == stream.Unanswered && !s.glanced
-	return errand{s.plan, s.conn, s.read, !replace}, s.asking
+	e := errand{plan: s.plan, beside: s.conn, at: s.read, urgent: s.wants && s.wanted == s.read}
+	e.glance = !e.urgent && s.plan.Doubt == stream.Unanswered
+	doubted := now.Sub(s.silent) >= stream.DoubtAfter+s.liveness.Spread && (s.plan.Doubt == stream.Provisional || e.glance && !s.glanced)
+	s.asking = e.urgent || doubted && places.TryAcquire(1)
+	return e, s.asking
 }
 
 // tendSilence is called in each round.
 func (h *host) tendSilence(ctx context.Context, now time.Time) {
-	e, due := h.status.nextErrand(now)
+	e, due := h.status.nextErrand(h.pipeline.seconds, now)
 	if !due {
 		return
 	}
 	h.pipeline.readers.Go(func() {
-		if h.pipeline.seconds.Acquire(ctx, 1) != nil {
+		if e.urgent && h.pipeline.seconds.Acquire(ctx, 1) != nil {
 			return
 		}
 		defer h.pipeline.seconds.Release(1)
-		if e.plan.Doubt != stream.Sure { // after a failover, that is every quiet host
-			_ = h.pipeline.paces[stream.Imported].limiter.Wait(ctx) // the dial fails too
-		}
 		if h.pipeline.host(h.id) != h { // it has been banned or moved meanwhile
 			return
 		}
