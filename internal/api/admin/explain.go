@@ -29,6 +29,7 @@ func (a *api) explain(c *web.Call) any {
 	if e.Host != nil {
 		e.Accounts = *web.Ask(c, control.Hosted, control.AccountsOfHost{Host: e.Host.ID, Limit: control.MaxPage})
 		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID})
+		e.Strays = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID, Strays: true})
 	} else if did, problem := a.accountOfHandle(c, e.HostName); problem == nil {
 		return a.explainAccount(c, did)
 	}

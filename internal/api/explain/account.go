@@ -62,6 +62,12 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 	case e.doubts(a) || e.waitsInDoubt(a):
 		return verdict{stopped, "The account's last commit is not relayed: " + cmp.Or(e.Doubts.Newest, e.Host.Report.LastDoubt).Reason + ".",
 			"It waits for half a minute in case the directory is behind, and is then refused."}
+	case a.StatusUnknown:
+		return verdict{stopped, "The account has been let back in, and is not announced until its host has given its status.",
+			e.nextCheck() + " To announce its last known status now, run `driftwood accounts restore " + a.DID + "`."}
+	case !a.Stalled.IsZero():
+		return verdict{stopped, "Its host names a commit that its stream has not brought, so consumers were told " + e.when(a.Stalled) + " that it is desynchronized.",
+			"It goes on once the stream brings that commit, or shows it lost. A #sync then stands in for it."}
 	case a.Mark != 0:
 		if a.Parked > 0 || a.HostStatus.Inactive || a.Rewound || e.Repair != nil && e.Repair.LastError != "" {
 			host.grade = stopped

@@ -24,6 +24,8 @@ type Evidence struct {
 	Accounts []model.Account
 	// Doubts are those that ingest has now of the account in question, or else of the host's accounts.
 	Doubts control.Doubts
+	// Strays are the host's commits of other hosts' accounts.
+	Strays control.Doubts
 	// HostRev is the account's newest rev as its host gives it, or 0.
 	HostRev        tid.TID
 	Policy         control.Policy

@@ -65,6 +65,8 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 		}},
 		{false, "hosts restore " + name, func(w *world) { w.TakenDown, w.WithHost = true, true }},
 		{false, "its share of the stores' room. Its events come late, in order. Add room", func(w *world) { w.Host.Report.Throttle = model.ThrottleQuota }},
+		{false, "until its host has given its status", func(w *world) { w.StatusUnknown, w.Mark = true, 1 }},
+		{false, "that it is desynchronized", func(w *world) { w.Stalled, w.Mark = now, 1 }},
 		{false, "higher rev", func(w *world) { w.Rewound = true }},
 	} {
 		w := world{

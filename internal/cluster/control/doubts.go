@@ -12,6 +12,8 @@ var AskDoubts = rpc.Method[DoubtQuery, Doubts]{Name: "ingest.Doubts", Lane: rpc.
 type DoubtQuery struct {
 	DID  string
 	Host model.HostID
+	// Strays asks for a host's commits of other hosts' accounts, in place of those of its own.
+	Strays bool `cbor:",omitempty"`
 }
 
 // Doubts counts the accounts that have such a commit, and gives the one with the highest rev.

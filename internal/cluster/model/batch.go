@@ -134,3 +134,6 @@ func (v Verdict) Reason() string {
 		OverLimit:       "the account is held, since its host has its limit of accounts",
 	}[v], strings.ReplaceAll(string(v), "_", " "))
 }
+
+// IsStray reports an event of another host's account, which says nothing of the sender's own.
+func (r Refusal) IsStray() bool { return r.Reason == WrongHost.Reason() }

@@ -119,7 +119,9 @@ func (s *status) refuse(label string, refusal model.Refusal) {
 	defer s.mu.Unlock()
 	s.report.LastRefusal = refusal
 	s.report.Sent.Refused++
-	s.report.RefusedInARow++
+	if !refusal.IsStray() {
+		s.report.RefusedInARow++
+	}
 	if !slices.Contains(strings.Fields(s.report.RefusedFor), label) {
 		s.report.RefusedFor = strings.TrimSpace(s.report.RefusedFor + " " + label)
 	}
