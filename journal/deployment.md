@@ -26,4 +26,4 @@ Checked with etcd, the API server, the controllers and the scheduler of 1.34.3, 
 
 ## Alerts
 
-`TestEachAlertFiresForItsFault` runs nine relays beside Prometheus 2.42 in about 50 s. Each alert must be quiet before its fault and fire after it, and an alert with no fault fails the test. Waits and ranges are cut to seconds, and two thresholds of floods to a thousandth. The rules needed no change, but that one named its job, which left out a second relay.
+`TestEachAlertFiresForItsFault` runs ten relays beside Prometheus 2.42 in about 50 s. Each alert must be quiet before its fault and fire after it, and an alert with no fault fails the test. Waits and ranges are cut to seconds, and two thresholds of floods to a thousandth. The rules needed no change, but that one named its job, which left out a second relay.

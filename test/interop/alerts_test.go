@@ -23,6 +23,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/johannesboyne/gofakes3"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/system/wait"
@@ -54,6 +55,12 @@ func (w *watched) node(settings ...string) *harness.Node {
 	return n
 }
 
+func (w *watched) nodeWithBucket() (*harness.Node, *fakebucket.Server) {
+	n, bucket := w.node("ARCHIVE=s3://"+fakebucket.Name+"/relay"), fakebucket.Start(w)
+	n.Env = append(n.Env, fakebucket.Env(bucket.URL)...)
+	return n, bucket
+}
+
 // start returns once Prometheus has seen the feed move. Each commit has a record of so many bytes.
 func (w *watched) start(size int) {
 	if len(w.nodes) > 1 {
@@ -65,7 +72,7 @@ func (w *watched) start(size int) {
 	w.nodes[0].Do(w.T, "cluster", "init")
 	harness.AwaitHealth(w.T, w.nodes...)
 	w.nodes[0].Do(w.T, "hosts", "add", w.host.Name)
-	author := w.account("author", w.host)
+	author := w.account("author", w.host.URL)
 	var writing sync.WaitGroup
 	w.Cleanup(writing.Wait)
 	writing.Go(func() {
@@ -81,9 +88,9 @@ func (w *watched) start(size int) {
 	w.await(w.T, fmt.Sprintf(`changes(driftwood_cluster_head_seq{job=%q}[1m]) > 0`, w.job))
 }
 
-func (w *watched) account(name string, host *harness.Host) *atptest.Account {
+func (w *watched) account(name, hostURL string) *atptest.Account {
 	account := atptest.NewAccount(name)
-	w.directory.Publish(account.DID, account.Document(host.URL))
+	w.directory.Publish(account.DID, account.Document(hostURL))
 	return account
 }
 
@@ -123,12 +130,13 @@ var faults = map[string]func(*watched){
 		w.fires(head.Kill, "NoLeader")
 	},
 	"links": func(w *watched) {
-		w.node()
-		w.node()
-		slow, delay := w.node(), new(atomic.Int64)
+		first, _ := w.node("ZONE=a"), w.node("ZONE=b")
+		slow, delay := w.node("ZONE=c"), new(atomic.Int64)
 		slow.Env = append(slow.Env, "DRIFTWOOD_ADVERTISE="+delayed(w.T, slow.ClusterAddr, delay))
 		w.start(100)
 		w.fires(func() { delay.Store(int64(300 * time.Millisecond)) }, "NodeDegraded")
+		delay.Store(0)
+		w.fires(first.Kill, "ZoneNotSurvivable")
 	},
 	"clock": func(w *watched) {
 		program, shift := filepath.Join(w.TempDir(), "shifted"), filepath.Join(w.TempDir(), "shift")
@@ -157,24 +165,30 @@ var faults = map[string]func(*watched){
 		}, "DiskFull")
 	},
 	"bucket": func(w *watched) {
-		bucket := fakebucket.Start(w)
-		n := w.node("ARCHIVE=s3://" + fakebucket.Name + "/relay")
-		n.Env = append(n.Env, fakebucket.Env(bucket.URL)...)
+		_, bucket := w.nodeWithBucket()
 		w.start(100)
 		w.fires(func() { bucket.SetFault(fakebucket.Refuse(http.StatusForbidden, "AccessDenied")) }, "WindowUpkeepFails")
 		w.fires(func() { w.silent.Store(true) }, "FeedStalled")
 	},
+	"lost-object": func(w *watched) {
+		n, bucket := w.nodeWithBucket()
+		w.start(100)
+		w.await(w.T, fmt.Sprintf(`driftwood_cluster_segments_archived{job=%q} > 2`, w.job))
+		w.fires(func() {
+			n.Stop(w.T)
+			list, err := bucket.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
+			require.NoError(w, err)
+			oldest := slices.IndexFunc(list.Contents, func(object *gofakes3.Content) bool { return strings.HasSuffix(object.Key, ".segment") })
+			_, err = bucket.Backend.DeleteObject(fakebucket.Name, list.Contents[oldest].Key)
+			require.NoError(w, err)
+			n.Start(w.T)
+		}, "SegmentsMissing")
+	},
 	"directory": func(w *watched) {
 		var slow atomic.Bool
-		target, err := url.Parse(w.directory.URL)
-		require.NoError(w, err)
-		proxy := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-			if slow.Load() && strings.HasPrefix(r.URL.Path, "/did:") {
-				wait.Sleep(r.Context(), 3*time.Second)
-			}
-			httputil.NewSingleHostReverseProxy(target).ServeHTTP(out, r)
-		}))
-		w.Cleanup(proxy.Close)
+		proxy := proxied(w.T, w.directory.URL, func(_ http.ResponseWriter, r *http.Request) bool {
+			return !slow.Load() || !strings.HasPrefix(r.URL.Path, "/did:") || wait.Sleep(r.Context(), 3*time.Second)
+		})
 		w.node().Directory = proxy.URL
 		w.start(100)
 		w.fires(func() { slow.Store(true) }, "Slow")
@@ -182,15 +196,22 @@ var faults = map[string]func(*watched){
 	},
 	"spam": func(w *watched) {
 		n, spammer := w.node(), harness.NewHost(w.T)
+		address := proxied(w.T, spammer.URL, func(out http.ResponseWriter, r *http.Request) (passes bool) {
+			if passes = r.Header.Get("Upgrade") != ""; !passes {
+				out.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return passes
+		}).URL
+		address = strings.Replace(address, "127.0.0.1", "localhost", 1)
 		w.start(100)
 		send := func(commit *atptest.Commit) { spammer.Send(w.T, commit.Frame(spammer.Sent().Last().Seq+1), nil) }
 		var accounts []*atptest.Account
 		w.fires(func() {
 			for i := range 1100 {
-				accounts = append(accounts, w.account(fmt.Sprint("spam", i), spammer))
+				accounts = append(accounts, w.account(fmt.Sprint("spam", i), address))
 				send(accounts[i].Commit(atptest.Write{Path: "a.b.c/d", Record: noise(3000)}))
 			}
-			n.Do(w.T, "hosts", "add", spammer.Name)
+			n.Do(w.T, "hosts", "add", address)
 		}, "HostMintsAccounts", "HostSendsManyEvents", "HostSendsManyBytes")
 		w.fires(func() {
 			for _, account := range accounts {
@@ -199,12 +220,12 @@ var faults = map[string]func(*watched){
 			}
 		}, "ChecksPileUp")
 		w.fires(func() {
-			n.Do(w.T, "hosts", "limit", spammer.Name, "--accounts", "1")
-			send(w.account("late", spammer).Post())
+			n.Do(w.T, "hosts", "limit", address, "--accounts", "1")
+			send(w.account("late", address).Post())
 		}, "MoreAccountsHeld")
 	},
 	"healthy": func(w *watched) {
-		n := w.node()
+		n, _, _ := w.node("ZONE=a"), w.node("ZONE=b"), w.node("ZONE=c")
 		w.start(100)
 		harness.Subscribe(w.T, n.URL, 0)
 		w.await(w.T, fmt.Sprintf(`driftwood_cluster_retention_fit_seconds{job=%q} > 0`, w.job))
@@ -242,6 +263,19 @@ func TestEachAlertFiresForItsFault(t *testing.T) {
 	running.Wait()
 	unfired := slices.DeleteFunc(p.alerts, func(alert string) bool { _, ok := fired.Load(alert); return ok })
 	require.Empty(t, unfired, "none of the faults %v fires these", slices.Sorted(maps.Keys(faults)))
+}
+
+// proxied passes on the requests that a gate lets through.
+func proxied(t *testing.T, to string, gate func(http.ResponseWriter, *http.Request) (passes bool)) *httptest.Server {
+	target, err := url.Parse(to)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if gate(out, r) {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(out, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy
 }
 
 // delayed returns an address that leads to another, with a delay each way.
