@@ -12,6 +12,7 @@ import (
 )
 
 func TestCommitsFromAnotherHostAreExplainedLongAfterTheirRefusal(t *testing.T) {
+	harness.NeedsSimulation(t)
 	t.Parallel()
 	directory, home, other, nameless := harness.NewDirectory(t), harness.NewHost(t), harness.NewHost(t), harness.NewHost(t)
 	n := harness.StartRelay(t, directory.URL, 1)[0]
@@ -47,8 +48,7 @@ func TestCommitsFromAnotherHostAreExplainedLongAfterTheirRefusal(t *testing.T) {
 		}
 	}
 	requireExplained()
-	n.AwaitCursor(t, other.URL, 7)
-	time.Sleep(20 * time.Second) // past any memory of the wait
+	time.Sleep(10 * time.Minute)
 	requireExplained()
 }
 
@@ -61,7 +61,7 @@ func TestAWrongKeyStaysTheReasonThroughATakedown(t *testing.T) {
 	account.RotateKey()
 	host.Send(t, account.Post().Frame(2), nil)
 	n.Do(t, "hosts", "add", host.Name)
-	n.AwaitCursor(t, host.URL, 2)
+	awaitCommand(t, n, "not relayed: refused an event", "explain", account.DID)
 	n.Do(t, "accounts", "takedown", account.DID)
 	n.Do(t, "accounts", "restore", account.DID)
 	require.Regexp(t, "not relayed: .*bad signature", n.Do(t, "explain", account.DID))

@@ -124,10 +124,13 @@ const (
 	Noted Verdict = "noted"
 )
 
+// WrongHostReason is that of an event from a host that the directory does not name.
+const WrongHostReason = "the directory names another host for the account"
+
 // Reason words a refusal for an operator.
 func (v Verdict) Reason() string {
 	return cmp.Or(map[Verdict]string{
-		WrongHost:       "the directory names another host for the account",
+		WrongHost:       WrongHostReason,
 		WrongKey:        "it is not signed with the key that the directory names",
 		StaleAssignment: "its host had just been given to another node",
 		TakenDown:       "the account is taken down",
@@ -136,4 +139,4 @@ func (v Verdict) Reason() string {
 }
 
 // IsStray reports an event of another host's account, which says nothing of the sender's own.
-func (r Refusal) IsStray() bool { return r.Reason == WrongHost.Reason() }
+func (r Refusal) IsStray() bool { return r.Reason == WrongHostReason }

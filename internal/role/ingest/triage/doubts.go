@@ -11,7 +11,7 @@ import (
 func (c *Core) EachDoubt(visit func(*Source, model.Refusal)) {
 	for _, a := range c.asides.values {
 		if a.gone.Foreign && a.gone.Rev != 0 && !a.due && a.kept == 0 && !a.source.dropped {
-			visit(a.source, model.Refusal{At: a.since, DID: a.gone.DID, Reason: WrongHostReason, Rev: a.gone.Rev})
+			visit(a.source, model.Refusal{At: a.since, DID: a.gone.DID, Reason: model.WrongHostReason, Rev: a.gone.Rev})
 		}
 	}
 	for _, l := range c.lines {

@@ -113,9 +113,6 @@ func (it *Item) Claim() model.Claim {
 	return claim
 }
 
-// WrongHostReason is the reason in a doubt or a refusal of an event from a host that the directory does not name.
-const WrongHostReason = "the directory names another host for the account"
-
 // refusal is a reason to refuse an event that is sound in itself.
 type refusal struct{ label, text string }
 
@@ -123,7 +120,7 @@ func (r refusal) Error() string { return r.text }
 
 var (
 	errUnknownDID   = refusal{"unknown_did", "the directory has no host and key for the account"}
-	errWrongHost    = refusal{string(model.WrongHost), WrongHostReason}
+	errWrongHost    = refusal{string(model.WrongHost), model.WrongHostReason}
 	errWasElsewhere = refusal{string(model.WrongHost), "the directory named another host for the account when this was sent"}
 	errNotReplayed  = refusal{"not_replayed", "an event that had waited for the directory could not be read again"}
 	errTakenDown    = refusal{string(model.TakenDown), "the account is taken down"}
