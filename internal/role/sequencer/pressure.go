@@ -3,7 +3,6 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -79,23 +78,10 @@ func (p *pressure) pauseAfter(bytes int) time.Duration {
 
 func (o *leadership) measurePressure() error {
 	view := o.state.Summary().View
-	var edges []control.Vitals
-	taking := 0
-	for _, n := range view.Nodes {
-		if !n.Down && !view.Far(n) {
-			if edges = append(edges, o.contacts.Vitals(n.ID)); n.Takes(model.Edge) {
-				taking++
-			}
-		}
-	}
 	p := &o.pressure
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.audience = plan.Audience(edges)
-	p.edgeShare = 0 // a lone edge has nowhere to send anyone, however far its figures are ahead of these
-	if taking > 1 {
-		p.edgeShare = int(math.Ceil(float64(p.audience.Weight) / float64(taking)))
-	}
+	p.audience, p.edgeShare = plan.NearAudience(view, o.contacts.Vitals)
 	p.room = cmp.Or(plan.MeasureRoom(view, o.contacts.Vitals), p.room)
 	if p.stay == 0 {
 		p.stay = o.stay()

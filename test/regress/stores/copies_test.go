@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -248,4 +250,26 @@ func TestAfterARestoreCopiesAreShortBeforeAnyStoreHasJoined(t *testing.T) {
 	status := w.status()
 	require.Positive(t, status.Unavailable)
 	require.Positive(t, status.UnderReplicated)
+}
+
+// A2.
+func TestHistoryStaysUnavailableAfterOtherStoresAreToCopyIt(t *testing.T) {
+	w := newWorld(t)
+	w.add(noStore)
+	holders := []*harness.Node{w.add(storeOnly), w.add(storeOnly), w.add(storeOnly)}
+	saved := w.save(3, 500)
+	w.add(storeOnly)
+	w.add(storeOnly)
+	for _, n := range holders {
+		n.Kill()
+	}
+	status := w.await(func(c wire.Cluster) bool {
+		return !slices.ContainsFunc(c.Nodes, func(n wire.Node) bool { return n.Up && n.DiskTotal > 0 && n.Extents < c.Window.Segments })
+	})
+	time.Sleep(3 * time.Second) // longer than --repair-after
+	require.GreaterOrEqual(t, w.status().Unavailable, status.Window.Segments)
+
+	holders[0].Start(t)
+	w.await(func(c wire.Cluster) bool { return c.Unavailable == 0 })
+	harness.RequireReplay(t, saved, w.first)
 }

@@ -33,21 +33,25 @@ type site struct {
 
 // run requires every promise, and a worst p99 of 2 s, of a relay with so many nodes in each zone.
 func run(t *testing.T, each int, bucket bool, length time.Duration, story func(site)) {
+	runWith(t, fmt.Sprintf("{count: %[1]d, zones: [a]}, {count: %[1]d, zones: [b]}, {count: %[1]d, zones: [c]}", each), 3*each, bucket, length, story)
+}
+
+func runWith(t *testing.T, groups string, nodes int, bucket bool, length time.Duration, story func(site)) {
 	load.Run(t, fmt.Sprintf(`
 network: {hosts: 30, accounts: 300}
 load: {rate: 20, duration: %s}
 relay:
   bucket: %t
   flags: [--rewrite-after=5s]
-  nodes: [{count: %[3]d, flags: [--zone=a]}, {count: %[3]d, flags: [--zone=b]}, {count: %[3]d, flags: [--zone=c]}]
+  nodes: [%s]
 consumers:
-  - {name: live, count: %[4]d}
+  - {name: live, count: %d}
   - {name: records, records: true}
   - {name: late, count: 3, join: 30s, cursor: 0}
 misbehaviour:
   - {kind: chain, variant: gap, count: 20, at: 2s, over: 60s}
 expect: {worst_p99: 2s}
-`, length, bucket, each, 3*each), func(w *load.World) {
+`, length, bucket, groups, nodes), func(w *load.World) {
 		s := site{t, w, rand.New(rand.NewPCG(harness.Seed(), 0))}
 		s.mend()
 		time.Sleep(12 * time.Second) // for segments
@@ -186,3 +190,54 @@ func TestNineNodesWithABucketLoseZones(t *testing.T)  { run(t, 3, true, losing, 
 func TestZonesOfOneNodeAreCutOffOrSlow(t *testing.T)  { run(t, 1, false, spoiling, spoilZones) }
 func TestZonesOfTwoAreCutOffOrSlow(t *testing.T)      { run(t, 2, true, spoiling, spoilZones) }
 func TestZonesOfThreeAreCutOffOrSlow(t *testing.T)    { run(t, 3, false, spoiling, spoilZones) }
+
+func TestAClusterTakesLabelsByARollingRestart(t *testing.T) {
+	runWith(t, "{count: 6}", 6, false, 70*time.Second, func(s site) {
+		for _, zone := range names {
+			for _, n := range s.nodes(zone) {
+				s.Strike("a restart with a label", false, func() {
+					n.Stop(t)
+					n.Flags = append(n.Flags, "--zone="+zone)
+					n.Start(t)
+					harness.AwaitHealth(t, s.Nodes...)
+				})
+			}
+		}
+		s.cutPower("a", time.Second, true)
+		s.cutPower("b", time.Second, true)
+	})
+}
+
+func TestAZoneThatIsAwayKeepsThePlacesOfItsCopies(t *testing.T) {
+	run(t, 2, false, 100*time.Second, func(s site) {
+		before := s.await("segments", func(c wire.Cluster) bool { return c.Window.Segments > 1 })
+		s.strike("is away", "c", func() {
+			s.setLinks("c", kernel.Link{Cut: true})
+			time.Sleep(70 * time.Second)
+			s.await("the old segments to stay at two copies, and the status to warn", func(c wire.Cluster) bool {
+				return c.UnderReplicated >= before.Window.Segments && !c.Zones[0].Survivable && !c.Zones[1].Survivable && c.Zones[2].Survivable
+			})
+			s.mend()
+		})
+	})
+}
+
+// F4.
+func TestAFarEdgeServesWhileItsRouteGrows(t *testing.T) {
+	load.Run(t, `
+network: {hosts: 10, accounts: 100}
+load: {rate: 20, duration: 40s}
+relay:
+  nodes: [{count: 3, zones: [a, b, c]}, {roles: [edge], zones: [far]}]
+consumers: [{name: live, count: 4}]
+expect: {worst_p99: 2s}
+`, func(w *load.World) {
+		for _, roundTrip := range []time.Duration{30 * time.Millisecond, 80 * time.Millisecond, 200 * time.Millisecond} {
+			harness.SetLinks(t, kernel.Link{Delay: roundTrip / 2}, harness.Addresses(w.Nodes[3]), harness.Addresses(w.Nodes[:3]...))
+			for range 20 {
+				time.Sleep(500 * time.Millisecond)
+				require.NoError(t, w.Nodes[3].Health(t.Context()), "at %v", roundTrip)
+			}
+		}
+	})
+}

@@ -5,10 +5,29 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // slipAllowance is how many times the typical consumer's delay the others may slip.
 const slipAllowance = 6
+
+// NearAudience leaves out the far edges, for whose consumers nothing waits. Share is the weight that each of the others
+// would have if all had as much, or 0 for a lone one, which has nowhere to send anyone.
+func NearAudience(view *model.View, vitals func(model.NodeID) control.Vitals) (all control.Audience, share int) {
+	var edges []control.Vitals
+	taking := 0
+	for _, n := range view.Nodes {
+		if !n.Down && !view.Far(n) {
+			if edges = append(edges, vitals(n.ID)); n.Takes(model.Edge) {
+				taking++
+			}
+		}
+	}
+	if all = Audience(edges); taking > 1 {
+		share = (all.Weight + taking - 1) / taking
+	}
+	return all, share
+}
 
 // Audience sums up the edges in the one delay that a drain follows: that of the edge with the median reading consumer, unless
 // some slip far, or a busy edge's link has a queue to every peer.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -225,4 +226,17 @@ func TestTheLastWorkingStoreOfASecondZoneIsIndispensable(t *testing.T) {
 	view.Nodes[3].Down, view.Nodes[4].Down = true, true
 	require.Contains(t, Indispensable(view, view.Nodes[2]), "in one zone")
 	require.Empty(t, Indispensable(view, view.Nodes[0]))
+}
+
+func TestAFarEdgesConsumersHoldNothingBack(t *testing.T) {
+	view := zoned("abcz", 3)
+	view.Nodes[3].Roles = model.Edge
+	all, share := NearAudience(view, func(id model.NodeID) control.Vitals {
+		if id == 4 {
+			return control.Vitals{Audience: control.Audience{Consumers: 900, Reading: 900, Weight: 900, Delay: 900, Slip: 900}}
+		}
+		return control.Vitals{Audience: control.Audience{Consumers: 1, Reading: 1, Weight: 1, Delay: 1}}
+	})
+	require.Equal(t, control.Audience{Consumers: 3, FanOut: 3, Reading: 3, Weight: 3, Delay: 1}, all)
+	require.Equal(t, 1, share)
 }
