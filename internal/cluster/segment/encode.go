@@ -112,10 +112,10 @@ func (e *Encoder) addBlock(w *streamWriter, block carBlock) {
 }
 
 // Finish returns the two parts of the block, and starts the next.
-func (e *Encoder) Finish() (records, proofs []byte) { return e.finishInto(nil) }
+func (e *Encoder) Finish() (records, proofs []byte) { return e.finishInto(nil, nil) }
 
-// finishInto appends the proofs to a buffer.
-func (e *Encoder) finishInto(buffer []byte) (records, extended []byte) {
+// finishInto appends each part to a buffer.
+func (e *Encoder) finishInto(records, proofs []byte) (_, _ []byte) {
 	e.last = Event{}
-	return e.records.finish(nil), e.proofs.finish(buffer)
+	return e.records.finish(records), e.proofs.finish(proofs)
 }

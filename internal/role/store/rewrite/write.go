@@ -30,7 +30,7 @@ const (
 func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segment, error) {
 	draft := *task.Write
 	// On the heap a file would take two and a half times its size.
-	buffer, err := memory.Reserve(maxFile)
+	buffer, err := memory.Reserve(2 * maxFile)
 	if err != nil {
 		return nil, fmt.Errorf("reserving memory for a segment: %w", err)
 	}
