@@ -42,9 +42,6 @@ func (c *Client) Now() time.Time {
 	return time.Now()
 }
 
-// Latest is the time to judge revs by.
-func (c *Client) Latest() time.Time { return c.Now() }
-
 // ProvedTime is zero unless the last leader had proved its time.
 func (c *Client) ProvedTime() model.Reading {
 	if told := c.toldTime(); told.proved {

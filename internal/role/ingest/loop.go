@@ -150,7 +150,7 @@ func (l *loop) startChecks() {
 
 func (l *loop) verify() {
 	for group := range l.checks {
-		work.Do(work.Verify, func() { triage.Verify(group, l.config.Verifier.Events, l.config.Control.Latest()) })
+		work.Do(work.Verify, func() { triage.Verify(group, l.config.Verifier.Events, l.config.Control.Now()) })
 		l.verified <- group
 	}
 }

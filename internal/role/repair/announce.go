@@ -33,7 +33,7 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 	case !policy.Advances(basis, commit.Head):
 		return j.imported(commit.Head)
 	default:
-		if err := j.config.Verifier.Commit(&commit, j.did, basis.Identity.Key, j.config.Control.Latest()); err != nil {
+		if err := j.config.Verifier.Commit(&commit, j.did, basis.Identity.Key, j.config.Control.Now()); err != nil {
 			return model.Finding{}, fmt.Errorf("the host's head does not verify: %w", err)
 		}
 	}

@@ -132,10 +132,10 @@ func (j *job) reread(ctx context.Context) (err error) {
 func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	facts, asked := &j.facts, time.Now()
 	j.past.Heard(facts, asked)
-	facts.Now = j.config.Control.Latest()
+	facts.Now = j.config.Control.Now()
 	stream := j.beginWait(j.did, facts.Awaited())
 	for {
-		facts.Now = j.config.Control.Latest()
+		facts.Now = j.config.Control.Now()
 		var err error
 		switch decision := policy.Judge(facts); decision.Action {
 		case policy.Wait:

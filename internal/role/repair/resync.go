@@ -105,7 +105,7 @@ func (j *job) fetch(ctx context.Context) (model.Finding, error) {
 	if err := j.reread(ctx); err != nil {
 		return model.Finding{}, err
 	}
-	j.facts.Now = j.config.Control.Latest()
+	j.facts.Now = j.config.Control.Now()
 	if policy.Judge(&j.facts).Action != policy.Resync {
 		return model.Finding{}, errChanged
 	}
@@ -184,7 +184,7 @@ func (j *job) verify(ctx context.Context, repo *export.Repo) (head verify.Head, 
 		defer j.walkSlots.Release(1)
 	}
 	err = walking(ctx, repo, func() error {
-		head, block, err = repo.Verify(j.did, j.facts.Current.Identity.Key, j.config.Verifier, j.config.Control.Latest())
+		head, block, err = repo.Verify(j.did, j.facts.Current.Identity.Key, j.config.Verifier, j.config.Control.Now())
 		return err
 	})
 	return head, block, err
