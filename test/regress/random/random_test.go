@@ -64,7 +64,7 @@ func run(t *testing.T, nodes string, bucket bool) {
 		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "", "7s", "6s, 7s"), &misbehaviour)
 	load.Run(t, yaml, func(w *load.World) {
 		time.Sleep(5 * time.Second)
-		(&story{t, w, random}).tell()
+		(&story{t: t, World: w, random: random}).tell()
 	})
 }
 

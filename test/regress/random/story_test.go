@@ -25,7 +25,10 @@ import (
 type story struct {
 	t *testing.T
 	*load.World
-	random *rand.Rand
+	random   *rand.Rand
+	possible []fault
+	// mayOverlap is set while a fault is under way that a second may join.
+	mayOverlap bool
 }
 
 // fault returns once it is over, though the relay may not have recovered.
@@ -63,21 +66,40 @@ var faults = []fault{
 }
 
 func (s *story) tell() {
-	possible := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
+	s.possible = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
 		return f.needsOthers && len(s.Nodes) == 1 || f.needsBucket && s.Bucket == nil
 	})
 	for s.linger(); time.Now().Before(s.End); s.linger() {
-		f := pick(s.random, possible...)
+		f := pick(s.random, s.possible...)
 		if f.destroys {
 			s.awaitWhole()
 		}
 		victims := s.victims(f)
-		s.Strike(fmt.Sprint(f.name, " of ", harness.Addresses(victims...)), f.stops && len(victims) == len(s.Nodes), func() { f.inflict(s, victims) })
+		s.mayOverlap = !f.destroys && len(victims) < len(s.Nodes)
+		s.strike(f, victims, f.stops && len(victims) == len(s.Nodes))
 		if harness.AwaitHealth(s.t, s.Nodes...); f.destroys {
 			s.awaitWhole()
 		}
 	}
 	s.awaitWhole()
+}
+
+func (s *story) strike(f fault, victims []*harness.Node, outage bool) {
+	s.Strike(fmt.Sprint(f.name, " of ", harness.Addresses(victims...)), outage, func() { f.inflict(s, victims) })
+}
+
+// meanwhile is the middle of a fault, in which another node sometimes meets one too.
+func (s *story) meanwhile(victims []*harness.Node) {
+	if s.linger(); s.mayOverlap && s.random.IntN(3) == 0 {
+		s.mayOverlap = false
+		if f := pick(s.random, s.possible...); !f.destroys {
+			s.strike(f, []*harness.Node{pick(s.random, s.others(victims)...)}, true)
+		}
+	}
+}
+
+func (s *story) others(victims []*harness.Node) []*harness.Node {
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n *harness.Node) bool { return slices.Contains(victims, n) })
 }
 
 // linger waits for a time that is as often under a second as over.
@@ -132,7 +154,7 @@ func restart(end func(*testing.T, *harness.Node)) func(*story, []*harness.Node) 
 		for _, n := range victims {
 			end(s.t, n)
 		}
-		s.linger()
+		s.meanwhile(victims)
 		s.start(victims)
 	}
 }
@@ -151,7 +173,7 @@ func (s *story) setDisks(victims []*harness.Node, disk kernel.Disk) {
 func disk(disk kernel.Disk) func(*story, []*harness.Node) {
 	return func(s *story, victims []*harness.Node) {
 		s.setDisks(victims, disk)
-		s.linger()
+		s.meanwhile(victims)
 		s.setDisks(victims, kernel.Disk{})
 	}
 }
@@ -159,7 +181,7 @@ func disk(disk kernel.Disk) func(*story, []*harness.Node) {
 // stallAndCutPower has much to lose, if anything was answered before its sync.
 func (s *story) stallAndCutPower(victims []*harness.Node) {
 	s.setDisks(victims, kernel.Disk{Stalled: true})
-	s.linger()
+	s.meanwhile(victims)
 	for _, n := range victims {
 		n.CutPower(s.t)
 	}
@@ -185,7 +207,7 @@ func (s *story) pause(victims []*harness.Node) {
 	for _, n := range victims {
 		defer n.Pause()()
 	}
-	s.linger()
+	s.meanwhile(victims)
 }
 
 func (s *story) wrongClock(victims []*harness.Node) {
@@ -194,13 +216,13 @@ func (s *story) wrongClock(victims []*harness.Node) {
 		n.Machine(s.t).SetClock(by)
 		defer n.Machine(s.t).SetClock(0)
 	}
-	s.linger()
+	s.meanwhile(victims)
 }
 
 // links spoils those to all other nodes or to some, in both directions or in one.
 func links(link kernel.Link) func(*story, []*harness.Node) {
 	return func(s *story, victims []*harness.Node) {
-		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *harness.Node) bool { return slices.Contains(victims, n) })
+		others := s.others(victims)
 		if s.random.IntN(3) == 0 {
 			others = []*harness.Node{pick(s.random, others...)}
 		}
@@ -210,14 +232,14 @@ func links(link kernel.Link) func(*story, []*harness.Node) {
 		} else {
 			harness.SetLinks(s.t, link, sides[0], sides[1])
 		}
-		s.linger()
+		s.meanwhile(victims)
 		harness.Mend(s.t)
 	}
 }
 
 func (s *story) cutOutside(victims []*harness.Node) {
 	harness.SetLinks(s.t, kernel.Link{Cut: true}, harness.Addresses(victims...), append([]string{s.Directory}, s.Hosts...))
-	s.linger()
+	s.meanwhile(victims)
 	harness.Mend(s.t)
 }
 
@@ -227,7 +249,7 @@ func (s *story) bucketDown(victims []*harness.Node) {
 	} else {
 		harness.Cut(s.t, s.Bucket.URL, harness.Addresses(victims...)...)
 	}
-	s.linger()
+	s.meanwhile(victims)
 	s.Bucket.SetFault(nil)
 	harness.Mend(s.t)
 }
