@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/export"
@@ -52,7 +49,8 @@ func (h history) due(cause model.Seq, now time.Time) bool {
 type job struct {
 	*Sender
 	hosted
-	end context.CancelFunc
+	turn *turn // its host's
+	end  context.CancelFunc
 	// cleared is how many redactions had been made when it was last found owed. The sender's lock guards it.
 	cleared uint64
 }
@@ -138,37 +136,30 @@ func (j *job) pay(ctx context.Context, w *watched, records *export.List, err err
 	return err
 }
 
-// pacer has the node's jobs take turns, and spaces their pieces by what each costs the consumers.
-type pacer struct {
-	turn, inFlight *semaphore.Weighted
-	due            time.Time // belongs to the turn
-}
-
 func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (piece *model.Piece, _ model.Debtor, err error) {
 	for !j.line.HasSpareRoom(j.host) && wait.Sleep(ctx, rereads.Most) {
 	}
-	if err := j.pacer.turn.Acquire(ctx, 1); err != nil {
+	passTurn, err := j.pacer.take(ctx, j.turn)
+	if err != nil {
 		return nil, model.Debtor{}, err
 	}
-	passTurn := sync.OnceFunc(func() { j.pacer.turn.Release(1) })
-	defer passTurn()
-	if err := j.pacer.inFlight.Acquire(ctx, 1); err != nil {
+	defer passTurn(0)
+	if err := j.inFlight.Acquire(ctx, 1); err != nil {
 		return nil, model.Debtor{}, err
 	}
-	defer j.pacer.inFlight.Release(1)
-	if err := feed(w, records); err != nil || !wait.Sleep(ctx, time.Until(j.pacer.due)) {
-		return nil, model.Debtor{}, cmp.Or(err, ctx.Err())
+	defer j.inFlight.Release(1)
+	if err := feed(w, records); err != nil {
+		return nil, model.Debtor{}, err
 	}
 	beatReply, _ := j.Control.LastReply()
 	rate := entry.Rate(beatReply.Following, beatReply.DiskShare.Free, j.Control.View().Taking(model.Ingest))
 	now, err := j.line.SendPiece(ctx, j.host, func() (*model.Piece, model.Payload) {
-		defer passTurn()
 		var stored *event.Piece
 		if w.use(func(c *entry.Copy) { piece, stored = c.Cut() }) != nil {
 			return nil, nil
 		}
 		j.rows.Add(float64(piece.Rows))
-		j.pacer.due = time.Now().Add(time.Duration(float64(entry.Cost(stored)) / rate * float64(time.Second)))
+		passTurn(time.Duration(float64(entry.Cost(stored)) / rate * float64(time.Second)))
 		return piece, model.Payload(nil).AppendPiece(stored)
 	})
 	if err == nil && piece == nil {

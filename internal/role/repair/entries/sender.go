@@ -65,6 +65,7 @@ type Sender struct {
 	fetch     Fetch
 	copies    copies
 	pacer     pacer
+	inFlight  *semaphore.Weighted
 	slots     *semaphore.Weighted
 	histories *lru.Cache[hosted, history]
 	tasks     sync.WaitGroup
@@ -91,6 +92,7 @@ type host struct {
 	ctx   context.Context
 	end   context.CancelFunc
 	slots *semaphore.Weighted
+	turn  *turn
 }
 
 // New returns a Sender that is to be run.
@@ -98,7 +100,7 @@ func New(config Config) *Sender {
 	factory := promauto.With(config.Metrics)
 	s := &Sender{
 		Config: config, copies: copies{limit: config.Memory, byDID: map[string][]*watched{}}, slots: semaphore.NewWeighted(nodeJobs),
-		pacer:    pacer{turn: semaphore.NewWeighted(1), inFlight: semaphore.NewWeighted(piecesInFlight)},
+		pacer: pacer{node: newTurn()}, inFlight: semaphore.NewWeighted(piecesInFlight),
 		problems: rate.Sometimes{First: 20, Interval: 5 * time.Second},
 		hosts:    map[model.HostID]*host{}, jobs: map[string]*job{}, offers: map[string]*offer{},
 		attempts: factory.NewCounterVec(prometheus.CounterOpts{Name: "driftwood_entries_total", Help: "Attempts to send an account's records after a sync, by outcome."}, []string{"outcome"}),
@@ -153,7 +155,7 @@ func (s *Sender) poll(ctx context.Context) {
 	gone := maps.Clone(s.hosts)
 	for _, id := range reply.Hosts {
 		if delete(gone, id); s.hosts[id] == nil {
-			h := &host{id: id, slots: semaphore.NewWeighted(hostJobs)}
+			h := &host{id: id, slots: semaphore.NewWeighted(hostJobs), turn: newTurn()}
 			h.ctx, h.end = context.WithCancel(ctx)
 			s.hosts[id] = h
 			s.tasks.Go(func() { s.serve(h) })
@@ -228,7 +230,7 @@ func (s *Sender) start(h *host, did string) bool {
 	ctx, end := context.WithCancel(h.ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	j := &job{Sender: s, hosted: hosted{h.id, did}, end: end, cleared: s.redactions}
+	j := &job{Sender: s, hosted: hosted{h.id, did}, turn: h.turn, end: end, cleared: s.redactions}
 	alone := s.jobs[did] == nil // its last host's may not have ended
 	if alone {
 		s.jobs[did] = j
