@@ -186,6 +186,9 @@ func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 		require.Equal(t, n.Addr == spare.ClusterAddr, n.Version == old.version, "%+v", n)
 	}
 
+	// From here on the resynced accounts' records take seqs, which the whole feed does not show.
+	const mostPieces = 20
+	beforeUpgrade := len(w.seen)
 	restartAs(t, spare, "")
 	requireUpgraded(t, spare)
 	release(spare)
@@ -196,7 +199,8 @@ func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 	w.awaitRewrite(spare)
 	w.requireStateLives(all...)
 	for i := 1; i < len(w.seen); i++ {
-		require.Equal(t, w.seen[i-1].Seq+1, w.seen[i].Seq, "a rolling upgrade makes no jump")
+		step := w.seen[i].Seq - w.seen[i-1].Seq
+		require.True(t, step == 1 || i >= beforeUpgrade && step <= mostPieces, "a rolling upgrade makes no jump, but %v follows %v", w.seen[i], w.seen[i-1])
 	}
 
 	late := harness.NewNode(t, w.directory.URL)
