@@ -115,6 +115,8 @@ type HeartbeatReply struct {
 	Halted bool `cbor:"Held"`
 	// Unfollowed is set while stored identities do not keep up with the directory, as when it has no change feed.
 	Unfollowed bool
+	// Watermark changes when the directory may have lost changes, so that no identity that was given earlier may be used.
+	Watermark int64 `cbor:",omitempty"`
 	// Paced is set while batches wait for polls of the directory that are far apart.
 	Paced bool `cbor:",omitempty"`
 }

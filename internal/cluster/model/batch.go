@@ -32,6 +32,8 @@ type Batch struct {
 	SetAside []AsideChange `cbor:",omitempty"`
 	// Age is how long before it was sent its newest event reached the relay. The leader takes it out.
 	Age time.Duration `cbor:",omitempty"`
+	// Watermark is the last that ingest had heard of before it read any of the events. The leader takes it out.
+	Watermark int64 `cbor:",omitempty"`
 	// Disputed lists claims that must not be sequenced yet, since only the directory could say whose they are.
 	Disputed []int `cbor:",omitempty"`
 	// Ops counts the ops of each claim's event. It is empty in Version1.

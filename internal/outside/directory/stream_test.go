@@ -82,7 +82,7 @@ func TestABusyStreamSparesPollsAndCarriesTheFeedThroughARefusal(t *testing.T) {
 			r, _ := followLive(t, feed)
 			feed.change(func() { feed.polls = 0 })
 			require.Less(t, r.busy(feed, 100*time.Millisecond, time.Minute), 250*time.Millisecond)
-			require.Less(t, feed.count(&feed.polls), int(time.Minute/pollGap)*2/3)
+			require.LessOrEqual(t, feed.count(&feed.polls), 2*int(time.Minute/checkGap+1), "only checks, of two pages at most")
 
 			feed.change(func() { feed.exportStatus = http.StatusTooManyRequests })
 			require.Less(t, r.busy(feed, 100*time.Millisecond, time.Minute), 250*time.Millisecond)

@@ -85,6 +85,7 @@ func (l *loop) run(ctx context.Context) error {
 		case <-ticker.C:
 			beatReply, _ := l.config.Control.LastReply()
 			l.core.SetFollowed(!beatReply.Unfollowed)
+			l.core.SetWatermark(beatReply.Watermark, time.Now())
 			l.core.SetRedactions(beatReply.Bounds.Redactions.Made, time.Now())
 			l.cleared.Store(l.core.Cleared())
 			l.core.AllowSetAside(l.config.Control.View().Reached(model.Version6))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,7 +34,8 @@ type fakeDirectory struct {
 	held      chan struct{}
 	// beforeAnswer runs once a lookup has read its document.
 	beforeAnswer func()
-	unknown      []string // what was asked for in vain
+	audits       bool // it serves audit logs
+	auditsFrom   int  // if set, a cache gives them as they were after so many operations
 }
 
 func newFakeDirectory(t *testing.T) *fakeDirectory {
@@ -92,9 +94,12 @@ func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			if r.FormValue("after") == d.holdAfter && r.FormValue("count") != "1" {
 				wait = func() { <-d.held }
 			}
+		case d.audits && strings.HasSuffix(r.URL.Path, "/log/audit"):
+			did := strings.Split(r.URL.Path, "/")[1]
+			lines := slices.DeleteFunc(slices.Clone(d.feed[:cmp.Or(d.auditsFrom, len(d.feed))]), func(line string) bool { return !strings.Contains(line, did) })
+			body = []byte("[" + strings.Join(lines, ",") + "]")
 		case document == nil:
 			status = http.StatusNotFound
-			d.unknown = append(d.unknown, r.URL.Path[1:])
 		default:
 			body, wait = document, d.beforeAnswer
 		}

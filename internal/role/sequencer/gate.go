@@ -118,6 +118,7 @@ func (g *gate) problem() (problem string, halted bool) {
 }
 
 func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.None, error) {
+	o.identities.disputeHistory(*dids)
 	g, now := o.fence, time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()

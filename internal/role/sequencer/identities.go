@@ -33,8 +33,8 @@ type identities struct {
 	unapplied map[string]*model.Identity // the feed's last word, until the state has it
 	lookups   map[string]*lookup         // those that are running
 	foreseen  *simplelru.LRU[string, foreseen]
-	doubted   []string // their last change may have been lost
-	older     *search  // for more of them, or nil
+	histories *simplelru.LRU[string, *directory.History]
+	unread    []string // of those
 	overruled []string // a lookup has replaced the feed's word on them
 
 	covered time.Time // owned by the feed's goroutine
@@ -49,6 +49,7 @@ type foreseen struct {
 func newIdentities(o *leadership) *identities {
 	ids := &identities{o: o, unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
 	ids.foreseen, _ = simplelru.NewLRU[string, foreseen](mostForeseen, nil) // fails only for a size below 1
+	ids.histories, _ = simplelru.NewLRU[string, *directory.History](mostHistories, nil)
 	return ids
 }
 
@@ -59,27 +60,23 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 		cursor = directory.Before(ids.o.now())
 		ids.absorb(directory.Update{Cursor: cursor})
 	}
-	if kept := ids.o.state.Summary().DirectoryKept; kept != 0 {
-		ids.doubtSince(time.Unix(kept, 0))
-	}
 	room := semaphore.NewWeighted(changesInFlight)
 	return ids.o.Directory.Follow(ids.o.ctx, cursor, func(update directory.Update) {
 		weight := int64(min(entryWeight+len(update.Changes), changesInFlight))
-		if len(update.Changes) > 0 && ids.o.awaitClock(ids.o.ctx) != nil || room.Acquire(ids.o.ctx, weight) != nil {
+		if (len(update.Changes) > 0 || update.WentBack) && ids.o.awaitClock(ids.o.ctx) != nil || room.Acquire(ids.o.ctx, weight) != nil {
 			return // the term is over, and the next leader starts from the stored cursor
 		}
-		doubted := ids.mayBeLost(update)
 		proposed := ids.absorb(update)
-		go func() {
+		await := func() {
 			defer room.Release(weight)
 			_, _ = proposed.wait(ids.o.ctx) // a failure ends the term
 			ids.applied(update)
-			if update.WentBack {
-				ids.doubt(doubted)
-				ids.doubtSince(update.Kept)
-				go ids.doubtWhileCached(ids.resolvedAfter(update.Kept, doubted))
-			}
-		}()
+		}
+		if update.WentBack {
+			await() // no batch passes the fence before the state has the doubt
+		} else {
+			go await()
+		}
 	}, func(status directory.Status) {
 		ids.covered = status.Covered
 		report(status)
@@ -89,6 +86,9 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 func (ids *identities) absorb(update directory.Update) proposal {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
+	if update.WentBack {
+		clear(ids.unapplied)
+	}
 	changes := make([]state.IdentityChange, len(update.Changes))
 	var repeats, wasAway []int
 	var since, left []int64
@@ -97,6 +97,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	for i := range update.Changes {
 		c := &update.Changes[i]
 		ids.unapplied[c.DID] = &c.Identity
+		ids.histories.Remove(c.DID)
 		if l := ids.lookups[c.DID]; l != nil {
 			l.changed = &c.Identity
 		}

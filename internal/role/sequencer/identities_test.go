@@ -1,9 +1,7 @@
 package sequencer
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +14,6 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/test/atptest"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 var bob = atptest.NewAccount("bob")
@@ -213,42 +210,6 @@ func TestImportRunsBesideTheFeedAndReplacesNothingNewer(t *testing.T) {
 	require.Zero(t, r.account(alice).Mark)
 }
 
-// loseBobsMove has the directory go back to before a move that is of some age.
-func loseBobsMove(t *testing.T, age time.Duration, beforeAnswer func()) *rig {
-	r := newRig(t, Config{})
-	r.readFeed()
-	r.directory.moveBehindACache()
-	r.readFeed()
-	r.requireBobAt(newHost)
-	r.age(age)
-	r.directory.do(func() {
-		r.directory.feed, r.directory.age = r.directory.feed[:len(r.directory.feed)-1], -time.Second
-		r.directory.beforeAnswer = beforeAnswer
-	})
-	r.directory.publish(alice, oldHost)
-	return r
-}
-
-func TestLookupsCorrectAChangeThatTheDirectoryHasLost(t *testing.T) {
-	r := loseBobsMove(t, 0, func() {})
-	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost })
-}
-
-func TestAnOldChangeThatTheDirectoryHasLostIsCorrected(t *testing.T) {
-	r := loseBobsMove(t, 3*time.Hour, func() {})
-	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost })
-}
-
-func TestANewLeaderCorrectsAChangeThatTheDirectoryHasLost(t *testing.T) {
-	var asked atomic.Bool
-	elected := make(chan struct{})
-	r := loseBobsMove(t, 0, func() { asked.Store(true); <-elected })
-	r.eventually(asked.Load)
-	r.restart()
-	close(elected)
-	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost && r.state.Summary().DirectoryKept == 0 })
-}
-
 func TestAChangeThatALookupShowsFirstIsAnnouncedOnce(t *testing.T) {
 	for name, laterOps := range map[string]int{"alone": 0, "with a new handle behind it": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -316,68 +277,4 @@ func (r *rig) backdate(did string, age time.Duration) {
 	require.NoError(r.t, err)
 	earlier := &state.Command{At: time.Now().Add(-age), Identities: &state.Identities{Changes: []state.IdentityChange{{DID: did, Identity: stored[0].Identity}}}}
 	require.NoError(r.t, r.leadership.Load().term.Propose(earlier.Encode(), earlier).Wait(r.t.Context()))
-}
-
-func TestACacheHidesALostChangeOnlyUntilItExpires(t *testing.T) {
-	r := newRig(t, Config{})
-	r.readFeed()
-	r.directory.publish(bob, newHost)
-	r.readFeed()
-	r.requireBobAt(newHost)
-	var asked atomic.Bool
-	r.directory.do(func() {
-		r.directory.feed, r.directory.age = r.directory.feed[:len(r.directory.feed)-1], -time.Second
-		r.directory.beforeAnswer = func() { asked.Store(true) }
-	})
-	r.directory.publish(alice, oldHost)
-	r.eventually(func() bool { return asked.Load() && r.state.Summary().DirectoryKept == 0 })
-	r.directory.cache(bob, oldHost)
-	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost })
-}
-
-// loseBobsOperation has the directory lose its only operation on bob, and returns once the lookups that follow are over.
-func loseBobsOperation(t *testing.T, cached bool) *rig {
-	r := newRig(t, Config{})
-	r.readFeed()
-	r.directory.publish(bob, newHost)
-	r.readFeed()
-	r.requireBobAt(newHost)
-	var asked atomic.Bool
-	r.directory.do(func() {
-		r.directory.feed, r.directory.age = r.directory.feed[:len(r.directory.feed)-1], -time.Second
-		r.directory.beforeAnswer = func() { asked.Store(true) }
-		if !cached {
-			delete(r.directory.documents, bob.DID)
-		}
-	})
-	r.directory.publish(alice, oldHost)
-	r.eventually(func() (missed bool) {
-		r.directory.do(func() { missed = slices.Contains(r.directory.unknown, bob.DID) })
-		return (missed || asked.Load()) && r.state.Summary().DirectoryKept == 0
-	})
-	return r
-}
-
-// keepsLostHost gives the first repeated lookups their time, and returns an error if bob is still at the lost host.
-func (r *rig) keepsLostHost() error {
-	for range 30 {
-		if r.account(bob).Identity.Host != newHost {
-			return nil
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	return errors.New("the account keeps the host of the lost operation")
-}
-
-func TestADIDWhoseCreationIsLostKeepsNoHost(t *testing.T) {
-	testkit.OpenBug(t, "G23", loseBobsOperation(t, false).keepsLostHost())
-}
-
-func TestANewLeaderLooksUpALostChangeThatACacheHid(t *testing.T) {
-	r := loseBobsOperation(t, true)
-	r.stop()
-	r.directory.cache(bob, oldHost)
-	r.start()
-	r.readFeed()
-	testkit.OpenBug(t, "G23", r.keepsLostHost())
 }

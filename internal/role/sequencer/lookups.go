@@ -70,7 +70,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	}
 	var proposed *proposal
 	var replaces bool
-	if err == nil && readErr == nil && worthStoring(&stored[0], identity, ids.o.now()) {
+	if err == nil && readErr == nil && ids.worthStoring(&stored[0], identity) {
 		was := stored[0].Identity
 		if replaces = !fromFeed && was.Exists() && was != identity; replaces {
 			ids.foreseen.Add(did, foreseen{identity, time.Now()})
@@ -105,6 +105,9 @@ func (ids *identities) ask(did string) (_ model.Identity, fromFeed bool, _ error
 	}
 	ids.o.metrics.lookups.Inc()
 	identity, err := ids.o.Directory.Resolve(ids.o.ctx, did)
+	if err == nil && changed == nil {
+		identity, err = ids.checkAnswer(did, identity)
+	}
 	fromFeed = changed != nil && identity == *changed
 	if err == nil && changed != nil && !fromFeed && !ids.flowsOn(did, identity) {
 		err = errors.New("its answer differs from its last change, and its change feed cannot tell which is newer")
@@ -122,9 +125,11 @@ func (ids *identities) flowsOn(did string, answer model.Identity) bool {
 	return err == nil && stored[0].Identity.Exists() && (stored[0].Identity == answer || ids.o.now().Sub(stored[0].Resolved) > usualCaching)
 }
 
-// worthStoring counts a confirmation too, if commits may be parked for want of one.
-func worthStoring(stored *model.Account, answer model.Identity, now time.Time) bool {
-	confirms := answer.Exists() && (stored.Parked > 0 || freshness(stored, now) < model.IdentityLifetime/2)
+// worthStoring counts a confirmation too, if commits may be parked for want of one, or if it ends a doubt.
+func (ids *identities) worthStoring(stored *model.Account, answer model.Identity) bool {
+	now, totals := ids.o.now(), ids.o.state.Summary()
+	endsDoubt := totals.InDoubt(stored.Resolved) && !totals.InDoubt(now)
+	confirms := answer.Exists() && (stored.Parked > 0 || endsDoubt || freshness(stored, now) < model.IdentityLifetime/2)
 	return answer != model.Unusable && (stored.Identity != answer || confirms)
 }
 
@@ -141,6 +146,10 @@ func freshness(a *model.Account, now time.Time) time.Duration {
 func (o *leadership) storedIdentities(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
 	accounts, err := o.state.Accounts(*dids)
 	lookupsFail, now := o.Directory.LookupsFail(), o.now()
+	doubted := make([]bool, len(accounts))
+	for i := range accounts {
+		doubted[i] = o.identities.doubted(&accounts[i])
+	}
 	identities := read(o.fence, func(f *fence.Fence) []control.StoredIdentity {
 		identities := make([]control.StoredIdentity, len(accounts))
 		for i := range accounts {
@@ -149,7 +158,7 @@ func (o *leadership) storedIdentities(_ context.Context, dids *[]string) (*[]con
 			switch trust := f.Trust(a.DID); {
 			case a.TakenDown:
 				identities[i].Fresh = control.NotStored
-			case trust == fence.LookUp || !a.Identity.Exists():
+			case trust == fence.LookUp || !a.Identity.Exists() || doubted[i] && !f.Flowing():
 			case trust == fence.Followed && freshness(a, now) > 0:
 				identities[i].Fresh = freshness(a, now)
 			case lookupsFail || f.InOutage():
@@ -167,15 +176,20 @@ func (o *leadership) confirm(ctx context.Context, f *model.Finding) error {
 	if err := o.fence.pass(ctx, time.Now()); err != nil {
 		return err
 	}
-	if o.fence.trust(f.Basis.DID) != fence.LookUp {
-		if o.FlowInOutage && f.Basis.Parked > 0 && o.fence.current() {
+	stored, err := o.state.Accounts([]string{f.Basis.DID})
+	if err != nil {
+		return err
+	}
+	doubted := o.identities.doubted(&stored[0]) && !read(o.fence, (*fence.Fence).Flowing)
+	if o.fence.trust(f.Basis.DID) != fence.LookUp && !doubted {
+		if (o.FlowInOutage || o.state.Summary().InDoubt(stored[0].Resolved)) && f.Basis.Parked > 0 && o.fence.current() {
 			_, _ = o.lookup(ctx, &f.Basis.DID) // an answer releases commits that a dispute has parked
 		}
 		return nil
 	}
 	identity, err := o.lookup(ctx, &f.Basis.DID)
 	// A document often vanishes with its account, and the last host named may still say so.
-	if err == nil && *identity == model.Unusable && f.Kind == model.Resynced {
+	if err == nil && *identity == model.Unusable && (f.Kind == model.Resynced || doubted) {
 		return errors.New("the account's DID document names no host and key")
 	}
 	return err

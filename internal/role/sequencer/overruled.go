@@ -2,6 +2,8 @@ package sequencer
 
 import "slices"
 
+const accountsPerRead = 1024
+
 // While the feed is away, flowsOn lets a lookup replace its word. A cache may have given that answer,
 // and the feed will not repeat itself. So each such account is looked up again once the feed is back.
 
@@ -49,7 +51,7 @@ func (ids *identities) inheritOverruled() error {
 	if err != nil {
 		return err
 	}
-	for page := range slices.Chunk(dids, maxDoubted) {
+	for page := range slices.Chunk(dids, accountsPerRead) {
 		accounts, err := ids.o.state.Accounts(page)
 		if err != nil {
 			return err

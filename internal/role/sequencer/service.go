@@ -193,6 +193,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.Witnesses, beatReply.Unstored = *o.witnesses.Load(), *o.unstored.Load()
 		beatReply.RetentionWarning = retentionWarning(summary)
 		beatReply.Archive = *o.archive.Load()
+		beatReply.Watermark = summary.Watermark()
 		beatReply.Unfollowed, beatReply.Paced = !o.fence.current(), o.fence.paced()
 	}
 	return beatReply

@@ -16,11 +16,12 @@ import (
 const pipelineDepth = 256
 
 type arrival struct {
-	batch    model.Batch
-	at       time.Time // when its newest event reached the relay
-	received time.Time
-	fenced   time.Duration
-	proposal proposal
+	batch     model.Batch
+	at        time.Time // when its newest event reached the relay
+	received  time.Time
+	watermark int64
+	fenced    time.Duration
+	proposal  proposal
 }
 
 // submit takes a session's batches through the fence and the log, in order.
@@ -41,8 +42,8 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 			return err
 		}
 		// The time on the way here is left out, which only makes the events seem newer.
-		next := arrival{batch: *batch, at: time.Now().Add(-batch.Age), received: time.Now()}
-		next.batch.Age = 0
+		next := arrival{batch: *batch, at: time.Now().Add(-batch.Age), received: time.Now(), watermark: batch.Watermark}
+		next.batch.Age, next.batch.Watermark = 0, 0
 		if len(batch.Claims) > 0 {
 			o.fence.expect(next.at)
 		}
@@ -94,5 +95,6 @@ func (o *leadership) admit(ctx context.Context, next *arrival) error {
 	next.fenced = now.Sub(next.received)
 	o.metrics.fenceWait.Observe(next.fenced.Seconds())
 	next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
-	return nil
+	o.identities.clearStrangers(next.batch.Claims)
+	return o.identities.disputeDoubted(&next.batch, next.watermark)
 }

@@ -1,6 +1,6 @@
 //go:build regress
 
-// Package directory stages a directory that is rate-limited, loses operations or answers from a stale cache.
+// Package directory stages a directory that is rate-limited, loses operations or answers late.
 package directory
 
 import (

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
@@ -64,14 +66,60 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		return
 	}
+	did, audit := strings.CutSuffix(r.URL.Path[1:], "/log/audit")
 	var document []byte
-	for _, op := range d.ops {
-		if op.DID == strings.TrimPrefix(r.URL.Path, "/") {
-			document = op.Document(op.host.URL)
+	var log []string
+	for i, op := range d.ops {
+		if op.DID == did {
+			document, log = op.Document(op.host.URL), append(log, op.line(i+1))
 		}
 	}
-	if document == nil {
+	switch {
+	case document == nil:
 		w.WriteHeader(http.StatusNotFound)
+	case audit:
+		fmt.Fprintf(w, "[%s]", strings.Join(log, ","))
+	default:
+		_, _ = w.Write(document)
 	}
-	_, _ = w.Write(document)
+}
+
+func (d *directory) loseLastOperation() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ops = d.ops[:len(d.ops)-1]
+}
+
+// world is a relay that reads two hosts, and a directory that has had one operation.
+type world struct {
+	*directory
+	t           *testing.T
+	home, other *harness.Host
+	nodes       []*harness.Node
+}
+
+func newWorld(t *testing.T, nodes int) *world {
+	t.Parallel()
+	w := &world{directory: newDirectory(t), t: t, home: harness.NewHost(t), other: harness.NewHost(t)}
+	w.publish(atptest.NewAccount("first"), w.home)
+	w.nodes = harness.StartRelay(t, w.url, nodes)
+	for _, host := range []*harness.Host{w.home, w.other} {
+		require.NoError(t, w.nodes[0].RequestCrawl(t.Context(), host.Name))
+	}
+	return w
+}
+
+func (w *world) post(a *atptest.Account, host *harness.Host) harness.Event {
+	commit := a.Post()
+	return host.Send(w.t, commit.Frame(host.Sent().Last().Seq+1), a.Export(0))
+}
+
+// requireCommits waits for the last of an account's commits, and demands that consumers have got just those.
+func (w *world) requireCommits(did string, want ...harness.Event) {
+	w.t.Helper()
+	got := harness.Follow(w.t, w.nodes[0].URL, 0).AwaitHead(w.t, did, want[len(want)-1].Head.CID).Of(did, harness.Commit, harness.Sync)
+	require.Len(w.t, got, len(want))
+	for i := range want {
+		require.Equal(w.t, want[i].Content, got[i].Content)
+	}
 }

@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -26,7 +27,9 @@ type Batch struct {
 	Items    []*Item
 	Progress []model.HostProgress
 	SetAside []model.AsideChange
-	sources  []*Source // of Progress
+	// Watermark is the last that was known before any of its items was read.
+	Watermark int64
+	sources   []*Source // of Progress
 }
 
 // Admitted is the mean moment at which the items left the queue of hosts, but for those that waited for the directory.
@@ -152,7 +155,11 @@ func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 		}
 		b.close(now)
 	}
-	return b.closed.pop(), 0
+	batch := b.closed.pop()
+	if !slices.ContainsFunc(batch.Items, func(it *Item) bool { return it.Read.Before(c.watermarked) }) {
+		batch.Watermark = c.watermark
+	}
+	return batch, 0
 }
 
 // Committed takes the receipts of batches, in order.

@@ -104,6 +104,8 @@ func (c *cache) store(hash uint64, entry cached) {
 	c.young[hash] = entry
 }
 
+func (c *cache) empty(now time.Time) { c.young, c.old, c.emptied = map[uint64]cached{}, nil, now }
+
 func (c *cache) evict(did string) {
 	hash := c.hash(did)
 	delete(c.young, hash)

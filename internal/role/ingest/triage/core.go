@@ -27,6 +27,9 @@ type Core struct {
 	batcher batcher
 	gate    gate
 
+	watermark   int64
+	watermarked time.Time // when that was heard
+
 	handedOut int // checks and queries that have yet to come back
 }
 

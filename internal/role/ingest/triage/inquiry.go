@@ -79,6 +79,14 @@ func (c *Core) query(l *line) {
 // do not, the sequencer is asked about every event, and only a lookup speaks against one.
 func (c *Core) SetFollowed(followed bool) { c.cache.bypassed = !followed }
 
+// SetWatermark passes on the sequencer's. After a new one, it is asked about every account again.
+func (c *Core) SetWatermark(watermark int64, now time.Time) {
+	if watermark != c.watermark {
+		c.watermark, c.watermarked = watermark, now
+		c.cache.empty(now)
+	}
+}
+
 // elsewhere reports whether events are in doubt because the account's identity names another host.
 func (l *line) elsewhere() bool {
 	return l.doubted > 0 && l.identity != identity{} && l.identity.host != l.source.name

@@ -174,3 +174,18 @@ func TestALookupThatHangsKeepsNoFrameOfAHostThatWasDropped(t *testing.T) {
 	require.Empty(t, w.take())
 	require.Zero(t, h.held+h.owed)
 }
+
+func TestABatchKnowsOfAWatermarkOnlyIfAllItsEventsWereJudgedAfterIt(t *testing.T) {
+	w, h := twoAccounts()
+	var watermarks []int64
+	w.onBatch = func(b *Batch) { watermarks = append(watermarks, b.Watermark) }
+	h.commit(alice, key1)
+	w.settle()
+	h.commit(alice, key1)
+	w.core.SetWatermark(7, w.now.Add(time.Microsecond))
+	w.settle()
+	h.commit(alice, key1)
+	w.settle()
+	require.Equal(t, []int64{0, 0, 7}, watermarks)
+	require.Equal(t, 2, w.queried)
+}

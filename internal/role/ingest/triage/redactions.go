@@ -17,8 +17,8 @@ type gate struct {
 // SetRedactions says how many redactions have been made. After a new one, the sequencer is asked about every account again.
 func (c *Core) SetRedactions(made uint64, now time.Time) {
 	if made > c.cache.redactions {
-		c.cache.redactions, c.cache.emptied = made, now
-		c.cache.young, c.cache.old = map[uint64]cached{}, nil
+		c.cache.redactions = made
+		c.cache.empty(now)
 	}
 	g := &c.gate
 	if c.batcher.confirmed >= g.lastBatch {

@@ -71,5 +71,8 @@ func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
 	if slot, account := c.find(it); ev.Rev == relayed.Rev && *slot == (claimedCommit{account, c.fingerprint(it), ev.Rev}) {
 		return ignored
 	}
+	if relayed.Host != it.Source.ID { // it may be a stranger's, whose refusal waits for the directory
+		return judged
+	}
 	return marked
 }

@@ -9,7 +9,6 @@ package fence
 import (
 	"cmp"
 	"maps"
-	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/outside/directory"
@@ -143,7 +142,7 @@ const (
 func (f *Fence) Trust(did string) Trust {
 	_, disputed := f.disputes[did]
 	switch {
-	case !strings.HasPrefix(did, "did:plc:"), disputed && f.Flowing():
+	case !directory.IsPLC(did), disputed && f.Flowing():
 		return LookUp
 	case f.feed.Proven:
 		return Followed

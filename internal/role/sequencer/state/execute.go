@@ -33,6 +33,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Extent, r.Err = m.members.OpenExtent(c.OpenExtent)
 	case c.Identities != nil:
 		m.rules.InstallIdentities(c.Identities)
+		m.ledger.DateDoubt()
 	case c.Suspect != nil:
 		m.rules.Suspect(c.Suspect)
 	case c.Conclude != nil && !m.ledger.Reached(model.Version6):
@@ -110,6 +111,7 @@ func (m *Machine) tick(t *Tick, undated bool) {
 	if !undated {
 		m.rules.PayOwed()
 		m.debts.Review()
+		m.ledger.DateDoubt()
 	}
 	m.aside.Expire(m.ledger.Totals.Now - t.Elapsed)
 	m.members.ReviewRetention(t.Elapsed)

@@ -65,8 +65,10 @@ func TestFirstCommitsThatAreDroppedAreToldOf(t *testing.T) {
 	require.True(t, r.get(alice).OwesSync, "they changed places")
 
 	const carol = "did:plc:carol"
-	known := IdentityChange{DID: carol, Identity: r.get(alice).Identity, Create: true}
-	r.must(Command{Identities: &Identities{Changes: []IdentityChange{known}, Refused: rev}})
+	r.resolve(carol, hostA, key1)
+	refused := r.claim(model.ClaimRefusal, carol)
+	refused.Head.Rev = rev
+	r.submit(refused)
 	r.feed()
 	next := r.commit(carol, rev, rev+1)
 	r.submit(next)

@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -86,15 +85,4 @@ func (q Queries) RecentlyChanged() ([]string, error) {
 	})
 	slices.Sort(dids)
 	return slices.Compact(dids), err
-}
-
-// ResolvedSince looks through some accounts after a DID for those that the directory has stated since a moment, and returns where to go on from.
-func (q Queries) ResolvedSince(moment time.Time, after string) (dids []string, next string, err error) {
-	next, err = q.scan(after, func(did string, a *account) bool {
-		if a.Resolved > max(moment.Unix(), imported) && strings.HasPrefix(did, "did:plc:") {
-			dids = append(dids, did)
-		}
-		return true
-	})
-	return dids, next, err
 }

@@ -33,13 +33,14 @@ type Identities struct {
 	WasAway []int `cbor:",omitempty"`
 	// Left, if set, has for each change the Unix milliseconds of the first such operation, or 0. It needs Version6.
 	Left []int64 `cbor:",omitempty"`
-	// Kept is set if the directory may have lost the changes after that Unix time, and Rechecked once they have been looked up.
+	// Kept is set if the directory may have lost the changes after that Unix time. Rechecked ends that in logs from before Version6.
 	Kept      int64 `cbor:",omitempty"`
 	Rechecked bool  `cbor:",omitempty"`
 	Cursor    string
 	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
 	Import *ledger.Import `cbor:",omitempty"`
 	// Refused goes with a single change. It is the rev of a commit that the host sent before the directory knew the account.
+	// Only logs from before Version6 have it.
 	Refused tid.TID `cbor:",omitempty"`
 }
 
@@ -109,9 +110,6 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 			continue
 		}
 		m.setIdentity(a, c, resolved)
-		if !a.hasHead() {
-			m.noteUnheard(a, ids.Refused)
-		}
 		m.resume(a)
 		m.settle(a)
 	}

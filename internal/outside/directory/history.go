@@ -1,0 +1,78 @@
+package directory
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// maxAuditLog has room for thousands of operations.
+const maxAuditLog = 4 << 20
+
+// IsPLC reports whether a DID is one of the directory's.
+func IsPLC(did string) bool { return strings.HasPrefix(did, "did:plc:") }
+
+// History is what an account's audit log says. It is empty if no directory serves one.
+type History struct {
+	// All has the identity after each operation, even one that a later one has overruled.
+	All     []model.Identity
+	Present model.Identity
+}
+
+// Names reports whether a host has ever been the account's.
+func (h *History) Names(host string) bool {
+	return slices.ContainsFunc(h.All, func(id model.Identity) bool { return id.Host == host })
+}
+
+// History reads the audit log of a did:plc. An error means that there was no answer.
+func (c *Client) History(ctx context.Context, did string) (history History, failure error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	for _, r := range c.resolvers {
+		_, err := r.call(ctx, func() (_ model.Identity, err error) {
+			history, err = c.fetchHistory(ctx, r.url, did)
+			return history.Present, err
+		})
+		if err == nil && len(history.All) > 0 {
+			return history, nil
+		}
+		if err != nil {
+			failure = fmt.Errorf("read the audit log of %.100s: %w", did, err)
+		}
+	}
+	return History{}, failure
+}
+
+func (c *Client) fetchHistory(ctx context.Context, directory, did string) (history History, err error) {
+	body, err := c.trusted.Get(ctx, directory+"/"+url.PathEscape(did)+"/log/audit", maxAuditLog)
+	if namesNobody(err) || isAbsent(err) {
+		return History{}, nil
+	}
+	if err != nil {
+		return History{}, err
+	}
+	return c.readHistory(did, body)
+}
+
+func (c *Client) readHistory(did string, body []byte) (history History, err error) {
+	var lines []json.RawMessage
+	if err := decode(body, &lines); err != nil {
+		return History{}, err
+	}
+	history.Present = model.Unusable
+	for _, line := range lines {
+		e, err := c.readEntry(line)
+		if err != nil || e.DID != did {
+			return History{}, fmt.Errorf("%.80q is not an operation of the account's", line)
+		}
+		if history.All = append(history.All, e.Identity); !e.nullified {
+			history.Present = e.Identity
+		}
+	}
+	return history, nil
+}

@@ -1,0 +1,100 @@
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/directory"
+)
+
+// A refused commit can show that an account's chain began too late, and then causes a #sync. Anyone can copy
+// a rev, so it counts only if its host may once have been the account's. The directory's audit log tells.
+
+const (
+	// historyInterval paces the requests. A refusal whose account has no history yet is believed.
+	historyInterval = 100 * time.Millisecond
+	mostHistories   = 1 << 14
+	mostUnread      = 256
+)
+
+// disputeHistory has the histories read of accounts for which another host has spoken. Its refusal follows some seconds later.
+func (ids *identities) disputeHistory(dids []string) {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	for _, did := range dids {
+		if directory.IsPLC(did) && len(ids.unread) < mostUnread && !ids.histories.Contains(did) {
+			ids.histories.Add(did, new(directory.History))
+			ids.unread = append(ids.unread, did)
+		}
+	}
+}
+
+func (ids *identities) readHistory() error {
+	ids.mu.Lock()
+	if len(ids.unread) == 0 {
+		ids.mu.Unlock()
+		return nil
+	}
+	did := ids.unread[0]
+	ids.unread = ids.unread[1:]
+	into, wanted := ids.histories.Peek(did) // a change of the account's removes it
+	ids.mu.Unlock()
+	if !wanted {
+		return nil
+	}
+	history, unanswered := ids.o.Directory.History(ids.o.ctx, did)
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	if *into = history; unanswered != nil {
+		ids.histories.Remove(did) // the next dispute asks again
+	}
+	return nil
+}
+
+// clearStrangers takes the rev out of each refusal from a host that the account has never had.
+func (ids *identities) clearStrangers(claims model.Claims) {
+	for i := range claims {
+		c := &claims[i]
+		if c.Kind != model.ClaimRefusal || c.Head.Rev == 0 {
+			continue
+		}
+		var history directory.History
+		ids.mu.Lock()
+		if known, ok := ids.histories.Get(c.DID); ok {
+			history = *known
+		}
+		ids.mu.Unlock()
+		if len(history.All) == 0 || !ids.o.fence.current() || history.Names(ids.o.state.HostName(c.Host)) {
+			continue
+		}
+		if stored, err := ids.o.state.Accounts([]string{c.DID}); err == nil && stored[0].Identity == history.Present {
+			c.Head.Rev = 0
+		}
+	}
+}
+
+var errStaleAnswer = errors.New("its answer differs from what it has said before, and its audit log does not lead from that to this")
+
+// checkAnswer holds an answer that would replace a followed identity against the audit log. The feed has either
+// yet to show a change, or has missed one, or the answer is from a cache that has outlasted the feed's word.
+func (ids *identities) checkAnswer(did string, answer model.Identity) (model.Identity, error) {
+	accounts, err := ids.o.state.Accounts([]string{did})
+	if err != nil {
+		return answer, err
+	}
+	stored := &accounts[0]
+	if answer == model.Unusable || answer == stored.Identity || !directory.IsPLC(did) || !ids.o.fence.current() ||
+		stored.Resolved.IsZero() || ids.o.now().Sub(stored.Resolved) > model.IdentityLifetime || ids.doubted(stored) {
+		return answer, nil
+	}
+	switch history, err := ids.o.Directory.History(ids.o.ctx, did); {
+	case err != nil || len(history.All) == 0:
+		return answer, err
+	case !slices.Contains(history.All, stored.Identity):
+		return answer, errStaleAnswer
+	default:
+		return history.Present, nil
+	}
+}

@@ -1,0 +1,100 @@
+//go:build regress
+
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func (w *world) restartLeader() {
+	var leader int
+	harness.Await(w.t, func() error {
+		cluster, err := w.nodes[0].Cluster(w.t.Context())
+		if err != nil {
+			return err
+		}
+		if leader = slices.IndexFunc(w.nodes, func(n *harness.Node) bool { return n.ClusterAddr == cluster.Leader }); leader < 0 {
+			return fmt.Errorf("the leader is %q", cluster.Leader)
+		}
+		return nil
+	})
+	w.nodes[leader].Stop(w.t)
+	w.nodes[leader].Start(w.t)
+	w.nodes[leader].AwaitEdge(w.t)
+}
+
+// G23.
+func TestTheHostOfALostMoveIsRefusedAfterTwoChangesOfLeader(t *testing.T) {
+	for _, before := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint(before, " before the next operation"), func(t *testing.T) {
+			w, a := newWorld(t, 3), atptest.NewAccount("moves")
+			w.publish(a, w.home)
+			first := w.post(a, w.home)
+			w.requireCommits(a.DID, first)
+			time.Sleep(5 * time.Millisecond)
+			w.other.Send(t, a.SyncFrame(1), a.Export(0))
+			w.publish(a, w.other)
+			harness.Follow(t, w.nodes[0].URL, 0).Await(t, "the move", func(h harness.History) bool { return len(h.Of(a.DID, harness.Identity)) > 0 })
+
+			w.loseLastOperation()
+			for range before {
+				w.restartLeader()
+			}
+			w.publish(atptest.NewAccount("next"), w.home)
+			for range 2 - before {
+				w.restartLeader()
+			}
+			w.nodes[0].AwaitCursor(t, w.other.URL, w.post(a.Fork(), w.other).Seq)
+			w.requireCommits(a.DID, first, w.post(a, w.home))
+		})
+	}
+}
+
+func TestTheHostOfADIDWhoseCreationIsLostWaitsUntilItIsRepeated(t *testing.T) {
+	w, a := newWorld(t, 1), atptest.NewAccount("lost")
+	time.Sleep(5 * time.Millisecond)
+	w.publish(a, w.home)
+	first := w.post(a, w.home)
+	w.requireCommits(a.DID, first)
+	w.loseLastOperation()
+	time.Sleep(5 * time.Millisecond)
+	w.publish(atptest.NewAccount("next"), w.home)
+	second := w.post(a, w.home)
+	w.nodes[0].AwaitCursor(t, w.home.URL, second.Seq)
+	time.Sleep(time.Minute)
+	require.Equal(t, first.Head, harness.Follow(t, w.nodes[0].URL, 0).AwaitHead(t, a.DID, first.Head.CID).Head(a.DID))
+
+	w.publish(a, w.home)
+	w.requireCommits(a.DID, first, second)
+}
+
+// H4.
+func TestAStrangerWhoCopiesARevCausesNoSync(t *testing.T) {
+	w, a := newWorld(t, 1), atptest.NewAccount("new")
+	w.publish(a, w.home)
+	w.post(a, w.other)
+	first := w.post(a, w.home)
+	time.Sleep(time.Minute)
+	w.requireCommits(a.DID, first, w.post(a, w.home))
+}
+
+// X3.
+func TestAnAccountsFirstCommitsGoOutThoughItsRecordIsMinutesLate(t *testing.T) {
+	if !harness.Simulated() {
+		t.Skip("it takes too long on the real clock")
+	}
+	w, a := newWorld(t, 1), atptest.NewAccount("early")
+	first, second := w.post(a, w.home), w.post(a, w.home)
+	w.nodes[0].AwaitCursor(t, w.home.URL, second.Seq)
+	time.Sleep(10 * time.Minute)
+	w.publish(a, w.home)
+	w.requireCommits(a.DID, first, second)
+}
