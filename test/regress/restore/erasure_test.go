@@ -41,16 +41,19 @@ func (c culprit) offend(t *testing.T, n *harness.Node) (secret []byte) {
 	return secret[:32]
 }
 
-// holds looks on every disk, and in a bucket if there is one.
-func (w *world) holds(server *fakebucket.Server, secret []byte) bool {
-	var files []string
+// holders looks on every disk, and in a bucket if there is one.
+func (w *world) holders(server *fakebucket.Server, secret []byte) (found []string) {
 	for _, n := range w.nodes {
-		files = append(files, w.files(n)...)
+		for _, path := range w.files(n) {
+			if data, _ := os.ReadFile(path); bytes.Contains(data, secret) { // it may have just been deleted
+				found = append(found, path)
+			}
+		}
 	}
-	return server != nil && server.Holds(w.t, secret) || slices.ContainsFunc(files, func(path string) bool {
-		data, _ := os.ReadFile(path) // it may have just been deleted
-		return bytes.Contains(data, secret)
-	})
+	if server != nil && server.Holds(w.t, secret) {
+		found = append(found, "the bucket")
+	}
+	return found
 }
 
 func TestARedactionAfterARestoreLeavesWhatANewerBackupNeeds(t *testing.T) {
@@ -81,9 +84,9 @@ func TestARedactionAfterARestoreLeavesWhatANewerBackupNeeds(t *testing.T) {
 			w.with(quickRewrite).goBack(n, older)
 			w.start(n)
 			w.awaitStatus(n, hasUnknown)
-			require.True(t, w.holds(server, secret))
+			require.NotEmpty(t, w.holders(server, secret))
 			n.Do(t, "accounts", "redact", c.DID, "--yes")
-			require.False(t, w.holds(server, secret))
+			require.Empty(t, w.holders(server, secret))
 
 			w.goBack(n, newer)
 			w.start(n)
@@ -98,7 +101,7 @@ func TestARedactionAfterARestoreLeavesWhatANewerBackupNeeds(t *testing.T) {
 			require.Equal(t, saved[:offence], before[:offence])
 			after := harness.Subscribe(t, n.URL, saved[offence].Seq).AwaitHead(t, w.account.DID, w.account.Head.Commit.String())
 			require.Equal(t, saved[offence+1:].Of(w.account.DID, harness.Commit), after.Of(w.account.DID, harness.Commit))
-			require.False(t, w.holds(server, secret))
+			require.Empty(t, w.holders(server, secret))
 		})
 	}
 }

@@ -67,7 +67,7 @@ func TestNoMixOfRestoresAndRedactionsLosesOrBringsBackAnEvent(t *testing.T) {
 		status := w.awaitStatus(n, func(c wire.Cluster) bool { return step < 13 || c.Window.Erased == c.Window.Redactions })
 		require.Len(t, redacted, int(status.Window.Redactions), "step %d", step)
 		for _, c := range redacted[:status.Window.Erased] {
-			require.False(t, w.holds(server, secrets[c.DID]), "step %d", step)
+			require.Empty(t, w.holders(server, secrets[c.DID]), "step %d", step)
 		}
 	}
 }
