@@ -27,6 +27,7 @@ func (a *Archive) ReadRulings(ctx context.Context) ([]byte, error) {
 		if has, unlisted := a.Bucket.Has(ctx, a.rulingsName()); !has {
 			return nil, errors.Join(unlisted, a.Answers(ctx))
 		}
+		return a.get(ctx, a.rulingsName(), maxRulings) // another store has just written it
 	} else if errors.Is(err, bucket.ErrShort) {
 		return nil, nil
 	}

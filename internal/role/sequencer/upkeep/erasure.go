@@ -121,7 +121,7 @@ func (e *Erasure) Step(s State, archiving *Archiving, orphans *Orphans, vitals f
 	}
 	unwritten := e.awaitWriters(s, vitals)
 	if s.Catalog().Unrewritten(e.extents) > 0 { // one that seemed empty has been claimed in
-		e.undeleted = nil
+		e.undeleted, e.sweepAfter = nil, nil
 	}
 	if e.undeleted == nil {
 		e.waiting = cmp.Or(e.stillInUse(s, summary), unwritten)

@@ -224,3 +224,31 @@ func TestAnErasureIsRevocableUntilEveryDoubtfulUploadIsPlugged(t *testing.T) {
 	count, _ := revocable(w)
 	require.Zero(t, count)
 }
+
+func TestAnErasureThatGoesBackToRewritingSweepsAgain(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.apply(state.Command{Upgrade: model.NewestVersion})
+	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.Ingest}}})
+	session := w.apply(state.Command{BeginSession: new(model.NodeID(1))}).Session
+	id := w.apply(state.Command{OpenExtent: &state.OpenExtent{Node: 1, Session: session, Stores: storeIDs[:1]}}).Extent.ID
+	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
+	var erasure Erasure
+	archiving := Archiving{inUse: true}
+	step := func() uint64 { return erasure.Step(w, &archiving, new(Orphans), cleared, 0) }
+	sweep := func() {
+		archiving.sweeps++
+		archiving.Swept(&control.Sweep{Number: archiving.sweeps, Through: control.NoEnd})
+	}
+	require.Zero(t, step())
+	w.apply(state.Command{Batch: &model.Batch{Node: 1, Session: session, Number: 1, Location: model.Location{Extent: id, Length: 100}}})
+	require.Zero(t, step())
+	require.Zero(t, erasure.due(w.Summary()), "so this sweep searches no unknown object")
+	sweep()
+	w.apply(state.Command{BeginSession: new(model.NodeID(1))})
+	w.apply(state.Command{Tick: &state.Tick{Retention: time.Hour}})
+	require.Zero(t, step())
+	sweep()
+	require.EqualValues(t, 1, step())
+}
