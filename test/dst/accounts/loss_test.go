@@ -55,7 +55,7 @@ func (h *host) noteSent(a *account, c *commit) {
 			c.excuse = outOfOrder
 		}
 	}
-	if a.takenDown {
+	if known, _ := w.leader.Host(h.name); a.takenDown || known.Position.Cursor == model.Live {
 		a.excuse(barred)
 	}
 	if w.named(a) != (model.Identity{Host: h.name, Key: c.key}) {

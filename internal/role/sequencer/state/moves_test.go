@@ -218,3 +218,13 @@ func TestAParkedCommitHidesNoReturnIfBothMovesAreReadAtOnce(t *testing.T) {
 	require.NoError(t, relaysStray(false))
 	require.NoError(t, relaysStray(true))
 }
+
+func TestAStrayCommitThatItsHostReplaysStaysDropped(t *testing.T) {
+	r := awayForAnHour(t)
+	valid := r.commit(alice, minute(40), minute(61))
+	r.submit(r.commit(alice, minute(0), minute(30)), valid)
+	r.named(r.get(alice), minute(61))
+	r.submit(r.commit(alice, minute(0), minute(30)))
+	r.resync(r.get(alice), minute(61))
+	r.expect(label(valid) + " as sync")
+}

@@ -217,3 +217,22 @@ func TestAParkedCommitCountsAsItsOwnSizeAndNotItsBatchs(t *testing.T) {
 	require.Equal(t, 910<<10, step.More)
 	require.Equal(t, head(5), step.Account.Head)
 }
+
+func TestAFirstCommitPassesNoParkedOne(t *testing.T) {
+	r := newRig(t)
+	disputed := r.batch(r.commit(alice, 0, 1))
+	disputed.Disputed = []int{0}
+	r.must(Command{Batch: disputed})
+	r.submit(r.commit(alice, 1, 2))
+	r.expect("alice 0>1", "alice 1>2")
+}
+
+func TestAnExportDropsNoForkThatIsNewerThanItself(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 1, 2), r.commit(alice, 3, 4))
+	basis := r.get(alice)
+	r.submit(r.commit(alice, 1, 9))
+	r.resync(basis, 4)
+	r.resync(r.get(alice), 9)
+	require.Contains(t, r.feed(), "alice 1>9 as sync")
+}

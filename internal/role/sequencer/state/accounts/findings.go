@@ -115,11 +115,18 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 func (m *Machine) passOver(a open, f *model.Finding) bool {
 	head, next := a.Told.Head, m.nextParked(a)
 	switch {
-	case next != nil && (m.lost(next) || next.place() <= head.Rev && !a.chains(&next.Claim) && next.Claim.Head.Rev > f.Head.Rev && f.Frame != nil):
-		m.take(a, next) // it is gone, or on a branch that the host has left
+	case next == nil:
+	case m.lost(next):
+		m.take(a, next)
 		return true
-	case next != nil && next.Claim.Head.Rev <= f.Head.Rev: // no #sync passes a commit whose stores may return
+	case next.Claim.Head.Rev <= f.Head.Rev: // no #sync passes a commit whose stores may return
 		return false
+	case next.place() < head.Rev: // a fork, which the host has left only if its export is the newer
+		left := f.Frame != nil && next.Claim.Head.Rev <= f.Basis.ParkedRev
+		if left {
+			m.take(a, next)
+		}
+		return left
 	}
 	// With nothing parked, a head that has moved shows that the stream may yet bring the rest.
 	stuck := head == f.Basis.Head || a.Parked.Count > 0

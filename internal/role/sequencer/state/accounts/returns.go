@@ -34,13 +34,17 @@ func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
 // noteMove comes before the account's home changes.
 func (m *Machine) noteMove(a open, to *hosts.Row) {
 	last := a.Move
+	left := last.Since
+	if last.afterReturn() && a.Told.Head.Rev < last.Since { // the commits of that absence may yet come
+		left = last.Left
+	}
 	m.change(a).Move = move{Former: last.Former, Since: revAt(m.At)}
 	switch {
-	case to == nil && last.Returned: // a tombstone does not shorten an absence whose commits may yet come
-		a.Move.Since = last.Left
+	case to == nil && last.afterReturn() && left == last.Left:
+		a.Move.Since = left // so it is when the tombstone is undone
 	case to == nil:
 	case to.ID == last.Former:
-		m.noteReturn(a, last.Since)
+		m.noteReturn(a, left)
 	case to.ID == a.Seen.LastCommit.Host:
 		m.noteReturn(a, 0)
 	}
@@ -50,12 +54,14 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 }
 
 func (m *Machine) noteReturn(a open, left tid.TID) {
-	if v := &m.change(a).Move; v.Returned {
-		v.Left, v.Vouched = min(v.Left, left), 0
-	} else {
-		v.Returned, v.Left = true, left
+	v := &m.change(a).Move
+	if v.afterReturn() && a.Told.Head.Rev < v.Since {
+		left = min(left, v.Left)
 	}
+	v.Returned, v.Left, v.Vouched = true, left, 0
 }
+
+func (v *move) afterReturn() bool { return v.Returned || v.Vouched != 0 }
 
 // dateMove takes the Unix milliseconds from which the directory has named the account's host.
 func (m *Machine) dateMove(a open, millis int64) {
@@ -72,7 +78,7 @@ func (a *account) doubts(rev tid.TID) bool {
 
 // datedAway reports a rev of the time between the account's departure and its return.
 func (v *move) datedAway(rev tid.TID) bool {
-	return v.Returned && v.Dated && v.Left < rev && rev < v.Since
+	return v.afterReturn() && v.Dated && v.Left < rev && rev < v.Since
 }
 
 // vouch takes the head that the host has named, once its stream has come as far. Asked is the highest rev that was parked when it was asked.
@@ -87,14 +93,9 @@ func (m *Machine) vouch(a open, named, asked tid.TID, stands bool) {
 		m.dropStrays(a, named, 0)
 	}
 	// The first head may be from before the account left. A later one was made here, after every stray.
-	if v.Vouched != 0 && named > v.Vouched && (stands || asked <= named) {
-		v.endDoubt()
-	} else {
-		v.Vouched = max(v.Vouched, named, 1)
-	}
+	ends := v.Vouched != 0 && named > v.Vouched && (stands || asked <= named)
+	v.Returned, v.Vouched = !ends, max(v.Vouched, named, 1)
 }
-
-func (v *move) endDoubt() { v.Returned, v.Left, v.Vouched = false, 0, 0 }
 
 // maxJudgedAgain keeps a host from having thousands of parked commits read for each of its events.
 const maxJudgedAgain = 64
@@ -104,7 +105,7 @@ func (m *Machine) judgeByDate(a open) {
 	if highest := a.Parked.Rev; a.doubts(highest) {
 		m.dropStrays(a, highest+1, 0)
 		if a.Move.Vouched = max(a.Move.Vouched, a.Parked.Rev); a.Parked.Count > maxJudgedAgain {
-			a.Move.endDoubt()
+			a.Move.Returned = false
 		}
 	}
 }

@@ -77,8 +77,8 @@ func (a *account) brokenInvariant() string {
 		return "is behind its host, and no check is due"
 	case (a.Seen.Course == stalled) != (a.Seen.StalledAt != 0):
 		return "has stalled at no time"
-	case a.Move.Vouched != 0 && !a.Move.Returned:
-		return "is vouched for, and has not returned"
+	case parked.Sync > parked.Rev:
+		return "has a parked #sync above all that is parked"
 	}
 	return ""
 }
