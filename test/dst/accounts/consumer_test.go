@@ -47,13 +47,16 @@ func (w *world) noteModeration(c *state.Command) {
 	switch m := c.Moderate; {
 	case c.TakeDown != nil:
 		for _, did := range c.TakeDown.DIDs {
-			if a, down := w.account(did), !c.TakeDown.Undo; down && !a.takenDown || !down && a.withHost {
-				a.takenDown, a.withHost, a.faulty = down, down, true
+			if a := w.account(did); !a.takenDown || len(a.downWith) > 0 {
+				if a.downWith = model.Without(a.downWith, c.TakeDown.Host); !c.TakeDown.Undo {
+					a.downWith, a.faulty = append(a.downWith, c.TakeDown.Host), true
+				}
+				a.takenDown = len(a.downWith) > 0
 			}
 		}
 	case m != nil && m.Action == control.TakeDownAccount:
 		a := w.account(m.Subject)
-		a.takenDown, a.withHost = !m.Undo, false
+		a.takenDown, a.downWith = !m.Undo, nil
 	case c.Drop != nil:
 		w.noteDrop(w.hostNamed(c.Drop.Host))
 	case m != nil && m.Action == control.DropBacklog:
@@ -200,8 +203,6 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 	r, heard := a.repo(), a.heard
 	known, crawled := w.leader.Host(a.home.name)
 	switch {
-	case a.withHost:
-		return "" // it has left the host that was taken down, and stays down
 	case !w.settled(a) || a.takenDown:
 		return "is still changing"
 	case stored.Held || r.head == nil || !heard.any && r.status.Inactive || heard.head == nil && (!crawled || a.leftToSweep && w.sweepInterval == 0):

@@ -314,6 +314,11 @@ func (w *world) takeDownHost(h *host) {
 		takeDown := func(undo bool) {
 			hosted, err := w.leader.Hosted(&control.AccountsOfHost{Host: known.ID, Limit: accountCount})
 			must(err)
+			if undo { // they may have moved
+				down, err := w.leader.Takedowns(&control.Page{Limit: accountCount})
+				must(err)
+				hosted = down.Accounts
+			}
 			w.leader.commit(&state.Command{TakeDown: &state.HostTakedown{DIDs: didsOf(hosted), Undo: undo, Host: h.name}})
 		}
 		moderate(control.BanHost, false)

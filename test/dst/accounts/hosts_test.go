@@ -77,9 +77,9 @@ type account struct {
 	faulty bool
 	// leftToSweep is set if it had no commit on the feed when its host listed it as inactive, or before the directory named that host.
 	leftToSweep bool
-	takenDown   bool // as the log has it
-	saidDeleted bool // by a host
-	withHost    bool // it was taken down with its host
+	takenDown   bool     // as the log has it
+	saidDeleted bool     // by a host
+	downWith    []string // the hosts that it was taken down with
 	// Until disputedUntil, the fence cannot vouch for its events.
 	disputedUntil time.Duration
 	clockBack     time.Duration
@@ -128,7 +128,7 @@ func (a *account) identity() model.Identity {
 func (w *world) publish(a *account, identity model.Identity, lag time.Duration) {
 	a.namings = append(a.namings, naming{identity, w.now + lag})
 	w.after(lag, func() {
-		a.excuse(unnamed)
+		a.excuseOthersThan(identity)
 		w.leader.published(a, identity)
 	})
 }

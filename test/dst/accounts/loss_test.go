@@ -22,6 +22,7 @@ const (
 	beforeChain excuse = "it is from before the account's first commit on the feed"
 	belowRewind excuse = "its host went back, and revs do not"
 	outOfOrder  excuse = "its host sent it after later events"
+	putOff      excuse = "it came before the directory named its host, which then lost it"
 	pausedHost  excuse = "its host took a new connection, and was silent for longer than repair may wait"
 	misdated    excuse = "its host's clock is wrong, and the host named no head that decides"
 )
@@ -34,6 +35,7 @@ type fate struct {
 	sent      time.Duration
 	order     int // of sending
 	read      bool
+	early     bool // the directory did not name its host and key then
 	delivered bool
 	asSync    bool // although consumers had the one before
 	passed    bool // the feed has its rev, or a higher one
@@ -58,10 +60,13 @@ func (h *host) noteSent(a *account, c *commit) {
 	if known, _ := w.leader.Host(h.name); a.takenDown || known.Position.Cursor == model.Live {
 		a.excuse(barred)
 	}
-	if w.named(a) != (model.Identity{Host: h.name, Key: c.key}) {
+	named := w.named(a)
+	if c.early = named != c.identity(); c.early && (named.Deleted() || a.namings[len(a.namings)-1].Identity != c.identity()) { // a new host may write before it is named
 		c.excuse = unnamed
 	}
 }
+
+func (c *commit) identity() model.Identity { return model.Identity{Host: c.from.name, Key: c.key} }
 
 func (c *commit) descendsFrom(ancestor *commit) bool {
 	for ; c != nil && c != ancestor; c = c.parent {
@@ -74,6 +79,14 @@ func (a *account) excuse(why excuse) {
 	a.onTheirWay = slices.DeleteFunc(a.onTheirWay, func(c *commit) bool { return c.read && c.passed })
 	for _, c := range a.onTheirWay {
 		c.excuse = cmp.Or(c.excuse, why)
+	}
+}
+
+func (a *account) excuseOthersThan(named model.Identity) {
+	for _, c := range a.onTheirWay {
+		if (!c.read || !c.passed) && c.identity() != named {
+			c.excuse = cmp.Or(c.excuse, unnamed)
+		}
 	}
 }
 
@@ -91,6 +104,9 @@ func (w *world) noteLoss(h *host) {
 	for _, a := range w.accounts {
 		for _, c := range a.onTheirWay {
 			c.late = c.late || c.from == h && !c.read
+			if c.from == h && c.early && !c.passed {
+				c.excuse = cmp.Or(c.excuse, putOff)
+			}
 		}
 	}
 }

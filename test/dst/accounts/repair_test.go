@@ -302,6 +302,7 @@ func (p *repairer) sweepIfDue() {
 		p.awaitStream(nil)
 	}
 	list := p.readList()
+	p.tally["list"]++
 	for _, l := range list {
 		if a := p.account(l.before.DID); reset && l.Status.Inactive && a.heard.head == nil {
 			a.leftToSweep = true

@@ -62,6 +62,16 @@ func TestStories(t *testing.T) {
 			w.runUntil(w.now + 20*time.Second)
 			h.send(event.Event{Kind: event.Sync, DID: a.did, Rev: lost.Rev, Blocks: []byte(lost.block)})
 		},
+		"an account is inactive only while its host's list is read": func(w *world, a *account) {
+			w.postAndWait(a)
+			a.home.write(a)
+			a.repo().status = deactivated
+			a.home.reset()
+			for lists := w.tally["list"]; w.tally["list"] == lists; w.runUntil(w.now + 100*ms) {
+				w.post(w.accounts[hostCount-1], 1) // so the sweep waits for the stream
+			}
+			w.setStatus(a, model.Status{})
+		},
 		"commits that come a little late need no resync": func(w *world, a *account) {
 			a.faulty = false
 			for range 10 {

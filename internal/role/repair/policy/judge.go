@@ -103,8 +103,8 @@ func Judge(c *Case) Decision {
 		return c.judgeStatus()
 	case c.Answer.Status.Inactive:
 		return conclude(model.InStep)
-	case c.Current.StatusUnknown && (c.Answer.Rev == 0 || !c.hostIsAt(c.Basis.Head)):
-		return conclude(model.StatusDiffers) // from what consumers have
+	case c.Current.StatusUnknown && (c.Answer.Rev == 0 || !c.hostIsAt(c.Basis.Head) || c.Current.OwesSync || c.Current.Parked > 0):
+		return conclude(model.StatusDiffers) // from what consumers have, who need not wait for a resync
 	case c.Answer.Rev == 0:
 		return postpone("the host names no head for the account")
 	case inDoubt(&c.Current):

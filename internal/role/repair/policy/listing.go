@@ -55,7 +55,8 @@ func leftListed(a *model.Account, now Answer) bool {
 // StillSuspect is Suspect after the stream has had its turn. The listing is by then older than what the stream brought.
 func StillSuspect(before, now *model.Account, listed Answer, host model.Host) bool {
 	unchanged := before.Head == now.Head && before.StatusSeq == now.StatusSeq
-	return Suspect(now, listed, host) && (unchanged || listed.Rev > now.Head.Rev)
+	headHidden := listed.Status.Inactive && !now.HostStatus.Inactive && before.Head == now.Head // and so it was not compared
+	return Suspect(now, listed, host) && (unchanged || headHidden || listed.Rev > now.Head.Rev)
 }
 
 // Unnoted reports whether a listing is news of an account that has no head here.

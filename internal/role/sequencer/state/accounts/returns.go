@@ -18,6 +18,8 @@ import (
 // move is the account's last change of host. Its moments are revs, so that they compare with those of commits.
 type move struct {
 	Former model.HostID
+	// Tombstoned is its host before a tombstone. Undoing that is no return, since no other host has had the account.
+	Tombstoned model.HostID
 	// Since is when the directory began to name the present host if Dated, and otherwise when we heard of that, which may be long after.
 	Since tid.TID
 	Dated bool
@@ -33,23 +35,29 @@ func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
 
 // noteMove comes before the account's home changes.
 func (m *Machine) noteMove(a open, to *hosts.Row) {
-	last := a.Move
+	last := m.change(a).Move
+	from := cmp.Or(a.Place.Home, last.Tombstoned)
+	if a.Identity.Deleted() {
+		a.Move.Tombstoned, a.Move.Former = from, cmp.Or(last.Former, from)
+		return
+	}
+	if a.Move.Tombstoned = 0; to != nil && to.ID == from {
+		return
+	}
 	left := last.Since
 	if last.afterReturn() && a.Told.Head.Rev < last.Since { // the commits of that absence may yet come
 		left = last.Left
 	}
-	m.change(a).Move = move{Former: last.Former, Since: revAt(m.At)}
+	a.Move = move{Former: last.Former, Since: revAt(m.At)}
 	switch {
-	case to == nil && last.afterReturn() && left == last.Left:
-		a.Move.Since = left // so it is when the tombstone is undone
 	case to == nil:
 	case to.ID == last.Former:
 		m.noteReturn(a, left)
 	case to.ID == a.Seen.LastCommit.Host:
 		m.noteReturn(a, 0)
 	}
-	if a.Place.Home != 0 && !a.Place.Held {
-		a.Move.Former = a.Place.Home
+	if from != 0 && !a.Place.Held {
+		a.Move.Former = from
 	}
 }
 

@@ -111,6 +111,7 @@ func (k *parking) pack(p *codec.Packer) {
 
 func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Former)
+	codec.Number(p, &v.Tombstoned)
 	codec.Number(p, &v.Since)
 	codec.Number(p, &v.Left)
 	codec.Number(p, &v.Vouched)
