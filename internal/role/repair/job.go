@@ -90,10 +90,6 @@ func (j *job) check(ctx context.Context) error {
 		}
 		return errors.New(decision.Reason)
 	}
-	// Events that were set aside may be what the host's head is to vouch for.
-	if progress, _ := j.config.Streams().Progress(j.id); decision.Finding == model.Named && !j.judged(ctx, j.did, progress) {
-		return errors.New("the account's events have yet to be judged")
-	}
 	return j.conclude(ctx, j.facts.Finding(decision.Finding))
 }
 
@@ -161,6 +157,10 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 }
 
 func (j *job) conclude(ctx context.Context, finding model.Finding) error {
+	// A download may have outlived the host's reader on this node.
+	if progress, reading := j.config.Streams().Progress(j.id); reading && policy.MayOvertake(&finding) && !j.judged(ctx, j.did, progress) {
+		return errors.New("the account's events have yet to be judged")
+	}
 	account, err := control.Call(ctx, j.config.Control, control.Conclude, &finding)
 	if err != nil {
 		return err

@@ -169,6 +169,7 @@ func (w *world) sendLate(a *account) {
 
 // replay sends the last few of a host's events again, in their order.
 func (w *world) replay(h *host, send func(*frame)) {
+	w.disturbEarly(h)
 	for _, f := range h.stream[max(0, len(h.stream)-1-w.rand.IntN(8)):] {
 		send(f)
 	}

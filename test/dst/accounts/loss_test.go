@@ -2,10 +2,12 @@ package accounts
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -22,9 +24,10 @@ const (
 	beforeChain excuse = "it is from before the account's first commit on the feed"
 	belowRewind excuse = "its host went back, and revs do not"
 	outOfOrder  excuse = "its host sent it after later events"
-	putOff      excuse = "it came before the directory named its host, which then lost it"
+	putOff      excuse = "it came before the directory named its host, which then lost or repeated events"
+	keyNotYet   excuse = "it was checked with the key that the directory named before its own"
 	pausedHost  excuse = "its host took a new connection, and was silent for longer than repair may wait"
-	misdated    excuse = "its host's clock is wrong, and the host named no head that decides"
+	datedAway   excuse = "a wrong clock or an early write dates it before a return, and a break follows it"
 )
 
 // fate is what has become of a commit that a host has sent.
@@ -93,8 +96,10 @@ func (a *account) excuseOthersThan(named model.Identity) {
 func (w *world) noteDrop(h *host) {
 	w.blame(h)
 	for _, a := range w.accounts {
-		if a.home == h {
-			a.excuse(barred)
+		for _, c := range a.onTheirWay {
+			if c.from == h && (!c.read || c.early && !c.passed) {
+				c.excuse = cmp.Or(c.excuse, barred)
+			}
 		}
 	}
 }
@@ -104,9 +109,27 @@ func (w *world) noteLoss(h *host) {
 	for _, a := range w.accounts {
 		for _, c := range a.onTheirWay {
 			c.late = c.late || c.from == h && !c.read
+		}
+	}
+	w.disturbEarly(h)
+}
+
+// disturbEarly takes a host that loses or repeats events, among which ingest would have to find again those that it has set aside.
+func (w *world) disturbEarly(h *host) {
+	for _, a := range w.accounts {
+		for _, c := range a.onTheirWay {
 			if c.from == h && c.early && !c.passed {
 				c.excuse = cmp.Or(c.excuse, putOff)
 			}
+		}
+	}
+}
+
+// noteRefusal takes an event that ingest has refused.
+func (w *world) noteRefusal(ev *event.Event, why error) {
+	for _, c := range w.account(ev.DID).onTheirWay {
+		if c.early && c.Rev == ev.Rev && errors.Is(why, verify.ErrSignature) {
+			c.excuse = cmp.Or(c.excuse, keyNotYet)
 		}
 	}
 }
@@ -153,8 +176,8 @@ func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 			other.excuse = cmp.Or(other.excuse, outOfOrder)
 		case !other.read && other.from.pausedFor(other.sent) >= model.StreamPatience:
 			other.excuse = cmp.Or(other.excuse, pausedHost)
-		case other.misdated && a.returned:
-			other.excuse = cmp.Or(other.excuse, misdated)
+		case (other.misdated || other.early) && a.returned:
+			other.excuse = cmp.Or(other.excuse, datedAway)
 		}
 		other.passed = true
 	}

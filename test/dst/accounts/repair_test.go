@@ -169,11 +169,7 @@ func (j *job) check() error {
 		}
 		return errors.New(decision.Reason)
 	}
-	if decision.Finding == model.Named && !j.judged(j.did) {
-		return errors.New("its events have yet to be judged")
-	}
-	j.conclude(j.facts.Finding(decision.Finding))
-	return nil
+	return j.conclude(j.facts.Finding(decision.Finding))
 }
 
 func (j *job) decide() (decision policy.Decision, err error) {
@@ -204,7 +200,10 @@ var findingNames = map[model.FindingKind]string{
 	model.Named: "named", model.Stalled: "stalled",
 }
 
-func (j *job) conclude(f model.Finding) model.Account {
+func (j *job) conclude(f model.Finding) error {
+	if policy.MayOvertake(&f) && !j.judged(j.did) {
+		return errors.New("its events have yet to be judged")
+	}
 	after := j.leader.conclude(f)
 	j.tally["finding: "+findingNames[f.Kind]]++
 	j.tracef("finding on %s at %s: %s; its mark was %d (%s), and is %d", j.account(j.did), j.host.name, findingNames[f.Kind], f.Basis.Mark, j.facts.Basis.Trouble, after.Mark)
@@ -214,7 +213,7 @@ func (j *job) conclude(f model.Finding) model.Account {
 	if after.Mark == 0 {
 		j.past.BadSigning = policy.Signing{}
 	}
-	return after
+	return nil
 }
 
 func (j *job) resync() error {
@@ -229,7 +228,7 @@ func (j *job) resync() error {
 		err = j.holdBack(&finding)
 	}
 	if err == nil {
-		j.conclude(finding)
+		err = j.conclude(finding)
 	}
 	return err
 }

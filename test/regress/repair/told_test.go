@@ -42,6 +42,28 @@ func TestAFastClockHidesNoStrayCommit(t *testing.T) {
 	require.Equal(t, a.Head.Rev.String(), f.feed.History().Of(a.DID).Last().Rev)
 }
 
+func TestCommitsFromBeforeADepartureOutlastTheReturn(t *testing.T) {
+	for name, then := range map[string]func(account){
+		"and a #sync":        func(a account) { a.write(); a.host.stream(a.SyncFrame) },
+		"and a deactivation": func(a account) { a.sendStatus("deactivated") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowed(t)
+			a := f.settled("returns")
+			f.restart(func() {
+				a.post(3)
+				for _, to := range []*host{f.other, f.host} {
+					time.Sleep(50 * time.Millisecond)
+					f.move(a, to)
+				}
+				then(a)
+			})
+			history := f.feed.Await(t, "the last event", func(h harness.History) bool { return len(h.Of(a.DID, harness.Sync, harness.Account)) > 0 })
+			require.Len(t, history.Of(a.DID, harness.Commit), 4)
+		})
+	}
+}
+
 // awaitPatiently is require for what may take the two minutes that repair is promised.
 func (a account) awaitPatiently(story string) {
 	a.t.Helper()

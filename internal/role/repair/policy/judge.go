@@ -135,6 +135,9 @@ func (c *Case) Outruns(f *model.Finding) bool {
 	return f.Frame != nil && f.Head.Rev > c.Basis.Head.Rev && f.Head.Rev != c.Basis.ParkedRev && (!named || c.Evidence < CaughtUp) && !c.givesUpOnStream()
 }
 
+// MayOvertake reports a finding before which the account's events must have been judged, also those that were set aside for an identity which it has just gained.
+func MayOvertake(f *model.Finding) bool { return f.Kind == model.Named || f.Frame != nil }
+
 // HoldsBack reports whether such a finding must wait for the stream, given the evidence for its head.
 // It need not if it can do without its #sync, since parked commits up to there mend the chain. The next check then sees to the rest.
 func (c *Case) HoldsBack(f *model.Finding, evidence Evidence) bool {
