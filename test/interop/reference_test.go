@@ -33,19 +33,24 @@ type host struct {
 }
 
 func startNode(t *testing.T, script string, args ...string) *harness.Process {
+	return startNodeWith(t, nil, script, args...)
+}
+
+func startNodeWith(t *testing.T, env []string, script string, args ...string) *harness.Process {
 	cmd := exec.Command("node", append([]string{script}, args...)...)
-	cmd.Dir = "testdata"
+	cmd.Dir, cmd.Env = "testdata", append(cmd.Environ(), env...)
 	return harness.StartProcess(t, script, cmd)
 }
 
-func startNetwork(t *testing.T, nodeCount int) *network {
+// startNetwork takes variables for the servers.
+func startNetwork(t *testing.T, nodeCount int, env ...string) *network {
 	port := func() string { return strings.TrimPrefix(harness.FreeAddress(t), "127.0.0.1:") }
 	directoryPort, hostPorts := port(), []string{port(), port()}
 	directoryURL := "http://localhost:" + directoryPort
 
 	// The hosts announce themselves to the first node, and the consumers read the last.
 	n := &network{nodes: harness.StartRelay(t, directoryURL, nodeCount)}
-	servers := startNode(t, "servers.js", append([]string{t.TempDir(), n.nodes[0].URL, directoryPort}, hostPorts...)...)
+	servers := startNodeWith(t, env, "servers.js", append([]string{t.TempDir(), n.nodes[0].URL, directoryPort}, hostPorts...)...)
 	servers.AwaitOutput(t, "servers are ready")
 	for i, hostPort := range hostPorts {
 		hostURL := "http://localhost:" + hostPort

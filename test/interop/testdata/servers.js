@@ -49,7 +49,7 @@ async function startPds(port) {
     adminPassword: 'admin',
     plcRotationKeyK256PrivateKeyHex: Buffer.from(await newSecretKey()).toString('hex'),
   }
-  const config = envToCfg(env)
+  const config = envToCfg({ ...env, repoBackfillLimitMs: Number(process.env.WINDOW_MS) || undefined })
   config.service.hostname = `localhost:${port}` // so that requestCrawl names the port
   const pds = await PDS.create(config, envToSecrets(env))
   addOperatorRoutes(pds)

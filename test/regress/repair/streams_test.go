@@ -68,16 +68,22 @@ func TestAHostThatTakesOneSubscriptionIsRepaired(t *testing.T) {
 	a.require("commit sync")
 }
 
+// importHost returns once the host has been dialled.
+func (w *world) importHost() {
+	t := w.t
+	list := filepath.Join(t.TempDir(), "hosts.txt")
+	require.NoError(t, os.WriteFile(list, []byte(w.host.Name), 0o600))
+	w.relay.Do(t, "hosts", "import", list)
+	w.host.awaitDials(t, 1)
+}
+
 func TestAnImportedHostLosesNothingInARestart(t *testing.T) {
 	w := newRelay(t)
 	earlier, a := w.account("earlier"), w.account("quiet")
 	earlier.Now = func() time.Time { return time.Now().Add(-48 * time.Hour) }
 	a.Now = func() time.Time { return time.Now().Add(-time.Hour) }
 	earlier.post(1)
-	list := filepath.Join(t.TempDir(), "hosts.txt")
-	require.NoError(t, os.WriteFile(list, []byte(w.host.Name), 0o600))
-	w.relay.Do(t, "hosts", "import", list)
-	w.host.awaitDials(t, 1)
+	w.importHost()
 	time.Sleep(2 * time.Second) // nothing shows when the position is saved
 	w.restart(func() { a.post(3) })
 	a.require(commits(3))
@@ -122,10 +128,7 @@ func TestAnImportedHostLosesNothingInAStall(t *testing.T) {
 	w := newRelay(t)
 	earlier, a := w.account("earlier"), w.account("quiet")
 	earlier.post(1)
-	list := filepath.Join(t.TempDir(), "hosts.txt")
-	require.NoError(t, os.WriteFile(list, []byte(w.host.Name), 0o600))
-	w.relay.Do(t, "hosts", "import", list)
-	w.host.awaitDials(t, 1)
+	w.importHost()
 	w.host.change(func() { w.host.stalled = 1 })
 	time.Sleep(time.Second) // so that the commits are plainly later than the connection
 	a.post(3)
@@ -136,10 +139,7 @@ func TestABusyHostIsImportedFromItsNextEvent(t *testing.T) {
 	w := newRelay(t)
 	earlier, a := w.account("earlier"), w.account("busy")
 	earlier.post(1)
-	list := filepath.Join(t.TempDir(), "hosts.txt")
-	require.NoError(t, os.WriteFile(list, []byte(w.host.Name), 0o600))
-	w.relay.Do(t, "hosts", "import", list)
-	w.host.awaitDials(t, 1)
+	w.importHost()
 	a.post(1)
 	w.relay.AwaitCursor(t, w.host.URL, 2)
 	w.restart(func() { a.post(2) })
