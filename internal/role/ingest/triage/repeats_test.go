@@ -47,7 +47,7 @@ func TestAnOldHostsCommitIsReportedThoughTheNewHostsCameFirst(t *testing.T) {
 	w.settle()
 	w.relayed(alice, model.Relayed{Host: h.source.ID, Seq: 1, Rev: 20})
 	w.host("old").commitAt(alice, 10)
-	w.settle()
+	w.pass(2 * patience)
 	require.Len(t, w.claims, 2)
 	require.Equal(t, model.ClaimRefusal, w.claims[1].Kind)
 	require.EqualValues(t, 10, w.claims[1].Head.Rev)
