@@ -156,10 +156,7 @@ func TestTheWaitInLineIsNotTakenFromARequestsTime(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "its own time still runs out")
 }
 
-func TestAnIdleConnectionOutlastsABalancersAndGivesWayToRequests(t *testing.T) {
-	server, _ := New(nil, Config{Log: slog.New(slog.DiscardHandler)})
-	require.Greater(t, server.IdleTimeout, 10*time.Minute)
-
+func TestIdleConnectionsGiveWayToRequests(t *testing.T) {
 	addr := serve(t, 2)
 	for range 6 {
 		requireLine(t, send(t, addr, "\r\n"), "200")

@@ -166,3 +166,12 @@ func TestEachFormOfAPauseIsRead(t *testing.T) {
 		require.Equal(t, c.want, RetryAfter(client.DescribeServer(t.Context(), host)), name)
 	}
 }
+
+func FuzzAPauseIsBounded(f *testing.F) {
+	f.Add("", "999999999999", "Mon, 01 Jan 0001 00:00:00 GMT")
+	f.Add("Fri, 31 Dec 9999 23:59:59 GMT", "", "")
+	f.Fuzz(func(t *testing.T, after, reset, date string) {
+		pause := retryAfter(&http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {after}, "Ratelimit-Reset": {reset}, "Date": {date}}})
+		require.True(t, time.Second <= pause && pause <= maxRetryAfter, pause)
+	})
+}
