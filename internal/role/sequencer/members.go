@@ -47,7 +47,7 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	if summary.Bounds.BeforeJumps(summary.Bounds.Head) > summary.Bounds.Trimmed {
 		status.Kept = summary.Now - o.upkeep.Oldest()
 	}
-	status.Window = o.upkeep.Status()
+	status.Window, status.LiveRate = o.upkeep.Status(), summary.LiveRate
 	if recent := o.traffic.Load(); recent != nil {
 		status.Leaders, status.LiveRate = recent.leaders, recent.rate
 	}
