@@ -15,3 +15,5 @@ To demand the newest segment alone would refuse the right bucket once that objec
 **Cost.** One more PUT for each segment, and one more GET for each node every 5 s.
 
 **Tests.** `TestAPrefixIsOldOnlyWithoutBothTheLevelAndTheNewestSegment` (outside/archive) fails without the fix. `TestOldVersionsOfTheLevelArePurged`.
+
+This was later [replaced](histories-and-erasure.md).

@@ -17,3 +17,5 @@ Telling the files apart by their ids was not built: two histories that start sec
 **Cost.** None.
 
 **Tests.** `TestARivalCostsNoFileOfTheFutureThatAStateWentBackFrom` and `TestAnErasureReachesTheFilesOfARivalThatStartedFirst` (sequencer/state) fail without the fix.
+
+This was later [replaced](histories-and-erasure.md).

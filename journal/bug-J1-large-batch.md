@@ -13,3 +13,5 @@ Refusing such a record was tried. It stops the feed for good where expiry or com
 **Cost.** A store under about 170 MB can be full sooner, by up to one batch.
 
 **Tests.** `TestASmallStoreKeepsRoomToRewriteItsLargestRecord` (store/disk) fails without the fix. `TestAStoreThatIsTooSmallToRewriteARecordSaysSo`.
+
+The rest was fixed with [K34](bug-K34-workspace-taken.md#the-rest-of-it-and-j1).

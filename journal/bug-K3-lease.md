@@ -25,3 +25,5 @@ The check of uploads stays, because an earlier release knows of no lease.
 **Cost.** One GET for each store every 2 s, and a PUT at each jump. Deletions in the bucket begin 16 s after a store's start or a jump, where they waited about a minute.
 
 **Tests.** `test/regress/restore/rivals_test.go`: the idle original's fails without the fix. `outside/archive/lease_test.go` runs up to five stores a history on a simulated clock.
+
+This was later [replaced](histories-and-erasure.md).

@@ -13,3 +13,12 @@ A model-run check then wedged a store of `--max-disk 16MiB` with no fault: one b
 **Cost.** Smaller segments while a store is that full.
 
 **Tests.** `TestAStoreFreesItselfWithWhatIsLeftOfItsWorkspace`, and `TestAStoreWhoseWholeWorkspaceIsTakenFreesItself`, which is expected to fail (test/regress/stores).
+
+## The rest of it, and J1
+
+A store now keeps room to rewrite (`store/disk/workspace.go`).
+
+- Once the disk has under three workspaces to spare, the store preallocates a quarter of one, and gives that up for a segment that needs it. Holding it always would take 256 MiB from every node of a test or a laptop. A program that takes over 2 GiB within one measurement, 200 ms, still gets ahead of it.
+- Where only `--max-disk` denies the room, because it was lowered below what is stored or is too small for one batch, the store passes it by one workspace and twice that batch's excess. To refuse a limit under 16 MiB was the other choice for J1. It would stop stores that work today, and would not help a limit that was lowered.
+
+`TestOtherFilesCannotTakeAllTheRoomForRewriting` and `TestAStoreOfAFewMegabytesCanRewriteAnyRecordThatItTakes` (store/disk) are new, and the test that was expected to fail now passes. The disk in `TestFullDiskKeepsItsReserveAndRecoversWithAMargin` cannot preallocate, since its figures are fixed.

@@ -25,3 +25,5 @@ It now learns the count of redactions with each session. If that has risen since
 **Cost.** An erasure can take two minutes longer. Each upload takes one more entry in the Raft log. An ingest node that loses its session after a redaction dials its hosts again, once.
 
 **Tests.** `TestAnUploadThatArrivesAfterTheErasureIsRefused`, `TestWithoutConditionsAnUploadThatIsOverAMinuteLateOutlivesTheErasure` (expected to fail), `TestAnErasureWaitsForAnUploadThatGotNoAnswer`, `TestAnErasureWaitsForTheUploadOfAKilledStore` and `TestAnIngestNodeThatWakesStoresNothingThatWasErased` (test/regress/stores). `TestLaterUploadsThatGetNoAnswerHoldUpNoErasure` (sequencer/upkeep), and `TestContractOnSeaweedFS`.
+
+This was later [replaced](histories-and-erasure.md).

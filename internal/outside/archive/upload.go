@@ -35,8 +35,9 @@ func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) (do
 		from = max(len(file)-checkedEnd, 0)
 	}
 	if !conditional {
+		before := a.Bucket.Unanswered()
 		err = a.overwrite(ctx, s, file, from)
-		return a.Bucket.Unanswered(), err
+		return a.Bucket.Unanswered() > before, err
 	}
 	atOnce, err := a.Bucket.Create(ctx, a.name(s), file)
 	if err == nil {

@@ -10,18 +10,14 @@ import (
 	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 )
 
-// LateTime is how long after the client has hung up a server is expected to apply a write, if it ever does.
-const LateTime = time.Minute
-
 // doubt sees each try of each request, refuses answers that are not the bucket's, and notes the writes whose outcome is not known.
 type doubt struct {
 	aws.HTTPClient
-	last atomic.Pointer[time.Time]
+	unanswered atomic.Uint64
 }
 
 // errPage is how a gateway's notice shows. Taken for success, it would be an empty listing, or a delete that was done.
@@ -61,16 +57,13 @@ func (d *doubt) send(request *http.Request) (*http.Response, error) {
 	answer, err := d.HTTPClient.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	// A gateway that gives up does not speak for the server behind it.
 	if err != nil && sent.Load() || err == nil && (answer.StatusCode == http.StatusBadGateway || answer.StatusCode == http.StatusGatewayTimeout) {
-		d.last.Store(new(time.Now()))
+		d.unanswered.Add(1)
 	}
 	return answer, err
 }
 
-// Unanswered reports whether a write that was sent whole, and got no answer, may still be applied.
-func (b *Bucket) Unanswered() bool {
-	last := b.doubt.last.Load()
-	return last != nil && time.Since(*last) < LateTime
-}
+// Unanswered counts the writes that were sent whole and got no answer. Each may be applied at any later time.
+func (b *Bucket) Unanswered() uint64 { return b.doubt.unanswered.Load() }
 
 type permitKey struct{}
 

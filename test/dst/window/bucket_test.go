@@ -72,7 +72,7 @@ func (client) Create(context.Context, string, []byte) (bool, error) { return fal
 
 func (c client) Has(_ context.Context, name string) (bool, error) { return c.objects[name] != nil, nil }
 
-func (client) Unanswered() bool { return false }
+func (client) Unanswered() uint64 { return 0 }
 
 func (client) RefusesDamage(context.Context, string) bool { return false }
 
