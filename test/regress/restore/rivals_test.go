@@ -199,3 +199,22 @@ func TestACopyOfAFolderDeletesNothingOfAStoppedOriginals(t *testing.T) {
 	w.awaitStatus(twin, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	require.NotContains(t, w.objects(server), needed)
 }
+
+func TestOneMovedFolderAndAPowerCutOfAllNeedNoAdoption(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, archiveEnv(fakebucket.Start(t))...).found()
+	n, moved := w.nodes[0], w.nodes[2]
+	w.flow(n)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return allArchived(c) && voters(3)(c) })
+	w.stop(moved)
+	moved.Data = w.copyOf(moved.Data)
+	w.start(moved)
+	harness.AwaitHealth(t, w.nodes...)
+	w.flow(moved)
+	for _, node := range w.nodes {
+		node.Kill()
+	}
+	w.start(w.nodes...)
+	harness.AwaitHealth(t, w.nodes...)
+	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
+}
