@@ -3,9 +3,11 @@ package blackbox
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -269,4 +271,57 @@ func TestAnEntryIsChargedToItsHostAndLeavesRoomForItsCommits(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestCopiesEndTrueThroughRandomBreaksAndFailures(t *testing.T) {
+	harness.NeedsSimulation(t)
+	t.Parallel()
+	random, w := rand.New(rand.NewPCG(harness.Seed(), 0)), newWorld(t)
+	nodes := w.startRelay(3)
+	mirror, keepers := harness.NewMirror(t, "", nodes...), []*keeper{w.keeper(0), w.keeper(1)}
+	spare := map[*keeper]*harness.Host{keepers[0]: w.authors[2].host, keepers[1]: w.authors[3].host}
+	for _, k := range keepers {
+		writes := k.NewPosts(300)
+		for i := range writes {
+			writes[i].Record = atptest.Record(strings.Repeat("x", 10_000))
+		}
+		k.sync(t, writes...)
+	}
+	for range 120 {
+		k, n := keepers[random.IntN(len(keepers))], nodes[random.IntN(len(nodes))]
+		paths := k.paths()
+		random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+		writes := append(k.NewPosts(1), atptest.Write{Path: paths[0]}, atptest.Write{Path: paths[1], Record: atptest.Record(k.Head.Rev.String())})
+		switch random.IntN(24) {
+		case 0:
+			k.commit(writes...)
+			k.write(t, k.NewPosts(1)...)
+		case 1, 2:
+			k.sync(t, writes...)
+		case 3:
+			k.setStatus(t, "deactivated")
+			k.setStatus(t, "")
+		case 4:
+			k.RotateKey()
+			k.host, spare[k] = spare[k], k.host
+			w.directory.Publish(k.DID, k.Document(k.host.URL))
+			k.sync(t)
+		case 5:
+			n.CutPower(t)
+			n.Start(t)
+		case 6:
+			harness.Cut(t, n.ClusterAddr, harness.Addresses(model.Without(nodes, n)...)...)
+			time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
+			harness.Mend(t)
+		default:
+			k.write(t, writes...)
+		}
+		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
+	}
+	var all harness.Messages
+	for _, k := range keepers {
+		all = k.awaitCopy(t, mirror, 1)
+	}
+	harness.AwaitHealth(t, nodes...)
+	requireMessages(t, all, "", nodes[2])
 }
