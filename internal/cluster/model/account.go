@@ -55,8 +55,9 @@ type Account struct {
 	StatusUnknown bool   `cbor:",omitempty"`
 	Told          Status `cbor:",omitzero"`
 	Hint          Hint   `cbor:",omitzero"`
-	// Shown is the highest rev that the host has shown, if that is neither relayed nor parked.
-	Shown tid.TID `cbor:",omitempty"`
+	// Shown is the highest rev that the host has shown, if that is neither relayed nor parked. ShownAt is a time by which its list had that, if it did.
+	Shown   tid.TID   `cbor:",omitempty"`
+	ShownAt time.Time `cbor:",omitzero"`
 	// Rewound is set while the host's head is older than ours.
 	Rewound bool
 	// Stalled is since when its stream has failed to bring the head that the host names.

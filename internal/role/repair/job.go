@@ -130,6 +130,7 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	j.past.Heard(facts, asked)
 	facts.Now = j.config.Control.Now()
 	stream := j.beginWait(j.did, facts.Awaited())
+	stream.Question = stream.About(facts, j.config.Control.Now())
 	for {
 		facts.Now = j.config.Control.Now()
 		var err error

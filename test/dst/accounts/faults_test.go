@@ -345,6 +345,7 @@ func (w *world) limit(h *host) {
 
 // loseStream takes a host away, and has it lose what it has sent by its return.
 func (w *world) loseStream(h *host, lose func(*host)) {
+	w.disturbEarly(h)
 	spell := w.spell()
 	h.downUntil = max(h.downUntil, w.now+spell+ms)
 	h.restarts++

@@ -176,7 +176,7 @@ func (j *job) decide() (decision policy.Decision, err error) {
 	facts, asked := &j.facts, j.clock()
 	j.past.Heard(facts, asked)
 	facts.Now = j.clock()
-	q := j.ask(facts.Awaited())
+	q := j.ask(facts.Awaited()).About(facts, j.clock())
 	for err == nil {
 		facts.Now = j.clock()
 		switch decision = policy.Judge(facts); decision.Action {

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/legacy"
 )
 
 // sabotage breaks the product from outside. The zero value breaks nothing.
@@ -19,6 +20,7 @@ type sabotage struct {
 	noFence, anyKey, anyChain, sinceNotFilled bool
 	noStatus, noTakedown, noRelease           bool
 	noChecks, noSweeps, noPatience            bool
+	version5, undated                         bool
 	replicaSkips, version2                    bool
 	miscount                                  int64
 }
@@ -38,6 +40,8 @@ func TestSabotageIsCaught(t *testing.T) {
 		{"statuses are ignored", sabotage{noStatus: true}, "relayed while inactive"},
 		{"takedowns are ignored", sabotage{noTakedown: true}, "relayed while taken down"},
 		{"repair does not wait for a backlog", sabotage{noPatience: true}, "needless resync"},
+		{"the rules of version 5 apply", sabotage{version5: true}, "lost: "},
+		{"moves have no dates", sabotage{undated: true}, "a commit from an absence relayed"},
 		{"marks are not checked", sabotage{noChecks: true}, "incomplete"},
 		{"lists are not compared", sabotage{noSweeps: true}, "incomplete"},
 		{"held accounts stay held", sabotage{noRelease: true}, "has room for its held accounts"},
@@ -65,6 +69,17 @@ func (s sabotage) command(l *leader, c *state.Command) {
 	}
 	if s.version2 && c.Upgrade != 0 {
 		c.Upgrade = model.Version2
+	}
+	if s.version5 && c.Upgrade != 0 {
+		c.Upgrade = model.Version5
+	}
+	if s.undated && c.Identities != nil {
+		c.Identities.Since, c.Identities.WasAway = nil, nil
+	}
+	if f := c.Finding; f != nil && !l.Summary().View.Reached(model.Version6) {
+		b := &f.Basis
+		basis := legacy.Basis{DID: b.DID, Identity: b.Identity, Head: b.Head, StatusSeq: b.StatusSeq, Mark: b.Mark, ParkedRev: b.ParkedRev}
+		c.Finding, c.Conclude = nil, &legacy.Finding{Kind: f.Kind, Basis: basis, Status: f.Status, Head: f.Head, Frame: f.Frame}
 	}
 	if c.Batch == nil {
 		return

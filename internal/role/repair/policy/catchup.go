@@ -43,6 +43,8 @@ const (
 // Question is a moment at which a host answered, and where its stream stood then.
 type Question struct {
 	asked time.Time
+	// earlier is how long before that the host is known to have had what it answered.
+	earlier time.Duration
 	// named is the time of the rev in the answer, by the host's clock.
 	named  time.Time
 	clock  time.Time
@@ -77,6 +79,15 @@ type CatchUp struct {
 func (c *CatchUp) Ask(named tid.TID) Question {
 	q := Question{asked: c.now, named: named.Time(), clock: c.progress.Clock, epoch: c.progress.Epoch, read: c.progress.Read, waited: c.waited}
 	c.Named(named, c.now)
+	return q
+}
+
+// About lets a connection count that was opened before the question, but after the host's list had shown the same head.
+// A new reader of the host need then not dial it twice.
+func (q Question) About(c *Case, now time.Time) Question {
+	if a := &c.Basis; !a.ShownAt.IsZero() && c.Answer.Rev == a.Shown && c.Answer.Status.AddsNothingTo(a.HostStatus) {
+		q.earlier = max(0, now.Sub(a.ShownAt))
+	}
 	return q
 }
 
@@ -166,7 +177,7 @@ func (c *CatchUp) Explains(q Question) Evidence {
 func (c *CatchUp) reached(q Question) bool { return !c.progress.Clock.Before(q.named) }
 
 func (c *CatchUp) isDrained(q Question) bool {
-	return c.drained.After(q.asked) && c.drained.After(c.progress.Advanced)
+	return c.drained.After(q.asked.Add(-q.earlier)) && c.drained.After(c.progress.Advanced)
 }
 
 // lateness is how long the stream takes to bring what happens now. What may be only a slow clock counts for little.

@@ -280,3 +280,14 @@ func TestAConnectionIsNotReplacedJustBeforeItsFirstEvent(t *testing.T) {
 	c.Observe(p, at(30))
 	require.True(t, c.WantsDial(q))
 }
+
+func TestAConnectionCountsIfItIsNewerThanTheListThatShowedTheHead(t *testing.T) {
+	for shownAt, want := range map[time.Time]Evidence{at(-5): CaughtUp, at(5): Behind} {
+		var c CatchUp
+		p := model.StreamProgress{Connected: true, IdleSince: epoch, StreamPace: model.StreamPace{Opened: epoch}}
+		c.Observe(p, at(9))
+		q := c.Ask(head(-9).Rev).About(&Case{Basis: model.Account{Shown: head(-9).Rev, ShownAt: shownAt}, Answer: hostAt(-9)}, at(9))
+		c.Observe(p, at(30))
+		require.Equal(t, want, c.Since(q))
+	}
+}

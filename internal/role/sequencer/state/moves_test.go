@@ -228,3 +228,13 @@ func TestAStrayCommitThatItsHostReplaysStaysDropped(t *testing.T) {
 	r.resync(r.get(alice), minute(61))
 	r.expect(label(valid) + " as sync")
 }
+
+func TestAStrayCommitOfAnEarlierAbsenceDoesNotGoOut(t *testing.T) {
+	r := awayForAnHour(t)
+	r.now = start.Add(2 * time.Hour)
+	r.moveTo(alice, hostNames[hostB])
+	r.now = start.Add(3 * time.Hour)
+	r.returnSince(r.now)
+	r.submit(r.commit(alice, minute(0), minute(30)), r.status(alice, "deactivated"))
+	r.expect(`alice status "deactivated"`)
+}

@@ -48,9 +48,9 @@ type seen struct {
 	// HeadHidden says that the host has shown the account as inactive, and so with no head, since that was last compared.
 	HeadHidden bool
 	// Rev is the highest that it has shown and that is neither told nor parked, and Refused that of its last event, if that was refused.
-	Rev, Refused tid.TID
-	Course       course
-	StalledAt    int64 // Unix seconds
+	Rev, Refused        tid.TID
+	Course              course
+	ListedAt, StalledAt int64 // Unix seconds: when its list first showed Rev, if it did, and when its stream stalled
 	// LastCommit and LastNotice are its newest events of each sort that were relayed.
 	LastCommit, LastNotice sighting
 }
@@ -129,7 +129,7 @@ func (a *account) export(did string) model.Account {
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved),
 		Head: told.Head, Listed: told.Listed, StatusSeq: told.StatusSeq, OwesSync: told.Broken, OwesIdentity: told.OldIdentity,
 		Relayed:    model.Relayed{Host: seen.LastCommit.Host, Epoch: seen.LastCommit.Epoch, Seq: seen.LastCommit.Seq, Rev: told.Head.Rev},
-		HostStatus: seen.Status, StatusUnknown: seen.StatusUnknown, Hint: seen.Hint, Shown: seen.Rev,
+		HostStatus: seen.Status, StatusUnknown: seen.StatusUnknown, Hint: seen.Hint, Shown: seen.Rev, ShownAt: unixOrZero(seen.ListedAt),
 		Refused: seen.Refused != 0, RefusedRev: seen.Refused, Rewound: seen.Course == rewound, Stalled: unixOrZero(seen.StalledAt),
 		TakenDown: a.Ban.TakenDown, WithHost: a.Ban.WithHost, DownWith: a.Ban.Hosts, Held: a.Place.Held, Miscounted: a.gone() != a.Place.Uncounted,
 		Moved: a.Move.Former != 0, Returned: a.Move.Returned, Vouched: a.Move.Vouched,

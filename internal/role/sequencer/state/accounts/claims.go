@@ -89,7 +89,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 		return model.WrongKey
 	case a.Ban.TakenDown:
 		m.noteUnheard(a, c.Head.Rev)
-		m.change(a).Seen.Rev = max(a.Seen.Rev, c.Head.Rev)
+		m.change(a).Seen.show(max(a.Seen.Rev, c.Head.Rev))
 		return model.TakenDown
 	}
 	m.leaveList(a, c)

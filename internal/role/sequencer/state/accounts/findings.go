@@ -37,7 +37,8 @@ func (a *account) answers(basis *model.Basis) bool {
 
 // answer ends the question: the host has nothing that consumers lack, but for what is parked.
 func (m *Machine) answer(a open) {
-	a.Seen.Question, a.Seen.Rev = 0, 0
+	a.Seen.Question = 0
+	a.Seen.show(0)
 	a.Seen.follow()
 	if a.Parked.Count == 0 {
 		a.Parked = parking{}
@@ -83,7 +84,8 @@ func (m *Machine) takeRewind(a open, basis *model.Basis) {
 
 func (m *Machine) takeStall(a open, f *model.Finding) {
 	if seen := &a.Seen; f.Head.Rev > a.Told.Head.Rev && a.flows() {
-		seen.Rev, seen.Course, seen.StalledAt = f.Head.Rev, stalled, cmp.Or(seen.StalledAt, m.At.Unix())
+		seen.show(f.Head.Rev)
+		seen.Course, seen.StalledAt = stalled, cmp.Or(seen.StalledAt, m.At.Unix())
 	}
 }
 

@@ -14,7 +14,7 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 	}
 	if old != nil {
 		m.dropParked(a)
-		a.Seen.Refused = 0
+		a.Seen.Refused, a.Seen.ListedAt = 0, 0
 		m.setDue(a, false)
 		m.setHeld(a, false)
 		if !a.Place.Uncounted {

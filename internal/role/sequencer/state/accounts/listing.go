@@ -53,8 +53,8 @@ func (m *Machine) Suspect(s *control.Suspicion) {
 		if i < len(s.Listed) {
 			listed := &s.Listed[i]
 			m.hint(a, listed.Status)
-			if a.hasHead() && listed.Rev > a.Told.Head.Rev && listed.Commit != a.Told.Head.Commit {
-				a.Seen.Rev = listed.Rev
+			if a.hasHead() && listed.Rev > a.Told.Head.Rev && listed.Commit != a.Told.Head.Commit && listed.Rev != a.Seen.Rev {
+				a.Seen.Rev, a.Seen.ListedAt = listed.Rev, m.At.Unix()+1
 			}
 		}
 		m.settle(a)

@@ -44,15 +44,11 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 	if a.Move.Tombstoned = 0; to != nil && to.ID == from {
 		return
 	}
-	left := last.Since
-	if last.afterReturn() && a.Told.Head.Rev < last.Since { // the commits of that absence may yet come
-		left = last.Left
-	}
-	a.Move = move{Former: last.Former, Since: revAt(m.At)}
+	a.Move = move{Former: last.Former, Since: revAt(m.At), Left: a.openAbsence()}
 	switch {
 	case to == nil:
 	case to.ID == last.Former:
-		m.noteReturn(a, left)
+		m.noteReturn(a, last.Since)
 	case to.ID == a.Seen.LastCommit.Host:
 		m.noteReturn(a, 0)
 	}
@@ -63,10 +59,15 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 
 func (m *Machine) noteReturn(a open, left tid.TID) {
 	v := &m.change(a).Move
-	if v.afterReturn() && a.Told.Head.Rev < v.Since {
-		left = min(left, v.Left)
+	v.Returned, v.Left, v.Vouched = true, cmp.Or(a.openAbsence(), left, 1), 0
+}
+
+// openAbsence is the start of an earlier absence whose commits may yet come, or 0. It then counts as a part of the next.
+func (a *account) openAbsence() tid.TID {
+	if a.Told.Head.Rev < a.Move.Since {
+		return a.Move.Left
 	}
-	v.Returned, v.Left, v.Vouched = true, left, 0
+	return 0
 }
 
 func (v *move) afterReturn() bool { return v.Returned || v.Vouched != 0 }

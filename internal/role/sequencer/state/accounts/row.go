@@ -45,7 +45,7 @@ func (a *account) packRest(p *codec.Packer) {
 	told, seen := &a.Told, &a.Seen
 	listed, parked, moved, noted := told.Listed.Rev != 0, a.Parked != parking{}, a.Move != move{}, a.Note != note{}
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
-	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.StalledAt != 0 || seen.Hint != model.Hint{}
+	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
 		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown)
 	codec.Number(p, &a.Place.Home)
@@ -92,6 +92,7 @@ func (s *seen) packTrouble(p *codec.Packer) {
 	codec.Number(p, &s.Rev)
 	codec.Number(p, &s.Refused)
 	codec.Number(p, &s.Course)
+	codec.Number(p, &s.ListedAt)
 	codec.Number(p, &s.StalledAt)
 	s.Hint.Status.Pack(p)
 	codec.Number(p, &s.Hint.Listed)

@@ -93,6 +93,9 @@ func converted(old *legacy.Row) account {
 	default:
 		a.Seen.HeadHidden = true
 	}
+	if old.Returned != 0 {
+		a.Move.Left = 1 // it was not recorded
+	}
 	if old.Refused {
 		a.Seen.Refused = max(old.Unheard, 1)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
@@ -97,13 +98,19 @@ func (m *Machine) setHead(a open, kind event.Kind, head model.Head, at storage.S
 		told.Unheard = 0
 	}
 	if seen.Rev <= head.Rev {
-		seen.Rev = 0
+		seen.show(0)
 	}
 	if seen.Course == rewound || seen.Rev == 0 {
 		seen.follow()
 	}
 	if max(a.Parked.Rev, a.Parked.Mislaid.Reread) <= head.Rev {
 		a.Parked = parking{Count: a.Parked.Count, From: a.Parked.From}
+	}
+}
+
+func (s *seen) show(rev tid.TID) {
+	if rev != s.Rev {
+		s.Rev, s.ListedAt = rev, 0
 	}
 }
 
