@@ -125,6 +125,7 @@ func (n *Node) conditions() (c conditions) {
 	c.when(self.BadClock, caveat, "this node's clock is wrong, going by the proved time, so it reads no hosts: correct it")
 	c.when(n.control.ClockIsWrong(), caveat, "this node's clock is wrong, going by the proved time, and does not date events: correct it")
 	c.when(view.LacksStores(), stalled, "the feed has stopped, because too few stores are up and have room")
+	c.when(reply.Unreadable, caveat, "part of the history cannot be replayed, because its stores are down: bring one of them back")
 	c.say(caveat, reply.Archive.Warning)
 	c.when(reply.OfflineHosts, stalled, "no host is connected, so no event comes in")
 	c.say(caveat, reply.DiskWarning)

@@ -98,6 +98,8 @@ type HeartbeatReply struct {
 	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
 	NoHosts      bool
 	OfflineHosts bool `cbor:",omitempty"`
+	// Unreadable is set while some events are only on stores that are down or failing.
+	Unreadable bool `cbor:",omitempty"`
 	// Unstored are the nodes that keep their hosts, though too few stores take their events.
 	Unstored []model.NodeID `cbor:",omitempty"`
 	// Witnesses are a few hosts that nodes hear just now.

@@ -38,6 +38,7 @@ type leadership struct {
 	fetches       fetches
 	noHosts       atomic.Bool
 	offlineHosts  atomic.Bool
+	unreadable    atomic.Bool
 	witnesses     atomic.Pointer[[]string]
 	unstored      atomic.Pointer[[]model.NodeID]
 	lookupProblem atomic.Pointer[string]
@@ -99,6 +100,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{time.Second, o.watchConnected()},
 		{historyInterval, o.identities.readHistory},
 		{time.Second, o.lookUpOverruled()},
+		{repairInterval, o.watchUnreadable()},
 		{importInterval, o.importDirectory},
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.watchRetention()},

@@ -188,6 +188,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		o.pressure.tell(&beatReply)
 		beatReply.Formed, beatReply.History = summary.Formed, summary.History
 		o.tellClock(&beatReply)
+		beatReply.Unreadable = o.unreadable.Load()
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
 		beatReply.Witnesses, beatReply.Unstored = *o.witnesses.Load(), *o.unstored.Load()

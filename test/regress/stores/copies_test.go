@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -268,8 +269,15 @@ func TestHistoryStaysUnavailableAfterOtherStoresAreToCopyIt(t *testing.T) {
 	})
 	time.Sleep(3 * time.Second) // longer than --repair-after
 	require.GreaterOrEqual(t, w.status().Unavailable, status.Window.Segments)
+	warns := func() bool {
+		var health wire.Health
+		require.NoError(t, harness.Call(t, w.first.URL, "", "_health", nil, &health))
+		return strings.Contains(health.Message, "cannot be replayed")
+	}
+	w.eventually("a warning", warns)
 
 	holders[0].Start(t)
 	w.await(func(c wire.Cluster) bool { return c.Unavailable == 0 })
+	w.eventually("the warning to end", func() bool { return !warns() })
 	harness.RequireReplay(t, saved, w.first)
 }

@@ -1,0 +1,57 @@
+# Zones
+
+## The problem
+
+A model-run check destroyed one zone of three, with nine nodes, and lost 1,031 of 42,756 delivered events: about one file in thirty had all its copies there. After one outage the voters settled as 0, 2 and 3, so the next stopped the feed. 7.5 bytes crossed between zones for each byte of feed. An edge whose route grew from 30 to 80 ms was demoted for up to an hour (F4).
+
+## Two rules
+
+1. **Take the next node from the zone that has the fewest so far** (`model.Disperse`). It chooses the stores of a new extent, the places of copies, the voters, and the peers that an edge asks whether it is cut off. A node without a label is a zone by itself, so an unlabelled cluster is a case of the rule and has no code of its own.
+2. **What is saved is a `Spread` that covers `View.Need`**: two stores, in two zones once the stores name three. It replaced the counts of stores in the writer, in the swap of a segment, in the demotion of stores, in the room that is left, and in the refusal of a drain.
+
+Nothing remembers that a zone was away. Each round compares the placement with what the rule gives, so a return and a new label need no event of their own.
+
+| Choice | Other options, and why not |
+|---|---|
+| Two zones are needed once three are *named* | "Once every store is labelled" would let one forgotten label turn the rule off. Counting unlabelled nodes as zones would turn it on halfway through labelling a cluster of one zone, and stop the feed when two of them were down |
+| Stores that are down count towards the three | Otherwise the loss of a zone would lower what must be synced |
+| Five seats become three if five would give a zone the majority | With zones of 3, 1 and 1 no five seats survive. The cost is that only one machine may then fail |
+| A zone with several stores down, and none to stand in, keeps its places for good | A patience of an hour was considered. After it the copy would still take half as much room again on the survivors, and slow the hosts. `cluster remove` is the operator's way to ask for it |
+| A budget of 4 GiB owed for each store, and none for an extent with one live copy | A rate would need a clock and a guess at the disks. The first store back after an outage would otherwise be given its whole zone's copies, seconds before the others return |
+| A slow zone is one suspect | In a ring of probes its nodes have quick links to each other, so each alone has a smaller share of late links than an innocent neighbour can |
+| A far edge is one in a zone of only edges | Round trips would have to be inferred, and F4 is that inference going wrong. An unlabelled far edge is judged as before |
+| The status counts unlabelled nodes as lost with every zone | Any other answer could be a false yes |
+
+## Found on the way
+
+- A demoted leader handed over to any voter. In a slow zone that was its neighbour, which gave up again 0.5 s later. It now leaves out voters that are late themselves.
+- An edge that is cut off asks four peers whether they are ahead. With two of its own zone among them it took itself for the majority. In one run of nine nodes two edges closed their consumers 1.65 s after the cut, and the third 0.25 s later. The peers are now drawn over the zones, and the 200 ms for which one must stay ahead overlap the wait for a leader.
+- The census counted a store that was only to get a copy as having it, so unreadable history showed as available after `--repair-after` (A2).
+- The simulator's first way to find a connection's caller read every socket again at each miss. After a zone's partition, handshakes timed out behind those reads, and each retry made another. That run lost no events, but looked as if it had.
+
+## Bytes between zones: the target of 2.5 is missed
+
+For each byte of the whole feed, nine nodes, frames of 5.5 KB, on virtual time at 3,000 commits/s. A patch that was not kept counted each call's bytes.
+
+| | 2,000 accounts | 200,000 accounts |
+|---|---|---|
+| Two other copies of each batch | 1.52 | 1.52 |
+| Two other copies of each segment | 0.51 | 0.99 |
+| Raft | 0.19 | 0.92, with every account new |
+| Claims, order and heartbeats | 0.08 | 0.25 or more, likewise |
+| Live reads | 0 | 0 |
+| All, with headers | 2.45 | not noted |
+
+The 2.45 looked like a pass, and is not one. So few accounts repeat their trees within a segment, which then takes a quarter of the frames' size; real ones take 0.52. With that, a steady state comes to about **3.0**. Real processes on busy cores gave 3.35 at 4,000/s and 3.44 at 500/s (`scenarios/zones/crossing.yaml`), where hedged reads cross too.
+
+Reads no longer cross, so only fewer or smaller copies can help:
+
+| Option | Estimate | Why it is not built |
+|---|---|---|
+| Each zone writes its own copy of a segment, from its own extents, and keeps it if its hash equals the first writer's. Otherwise it fetches as now | 1.9 | It triples the work of rewriting, about a tenth more CPU, and the segment's format was being changed. It is the one to build: as another source for `disk.Mend`, it changes nothing about erasure |
+| The segments' codec for batches | 2.45 | It is on the live path, and stores could no longer cut shards without decoding |
+| Two copies of a segment that is on its way to a bucket | 2.45 | It helps only with a bucket |
+
+## Runs
+
+RUNS
