@@ -35,20 +35,22 @@ type Heartbeats struct {
 	ran    time.Duration
 	since  time.Duration // from when a node with no heartbeat has had reason to call
 	last   map[model.NodeID]heartbeat
-	// By address, when the last message of any kind came, and when a connection was last refused.
-	heard, refused map[string]time.Duration
+	// By address, the node whose heartbeat came last, and when a connection was last refused.
+	caller  map[string]model.NodeID
+	refused map[string]time.Duration
 }
 
 type heartbeat struct {
 	*control.Heartbeat
 	at       time.Duration
+	heard    time.Duration // when the last message of any kind came
 	well     time.Duration // when it was last heard not to ail
 	received time.Time
 }
 
 // NewHeartbeats begins to listen.
 func NewHeartbeats(now time.Time) *Heartbeats {
-	return &Heartbeats{looked: now, last: map[model.NodeID]heartbeat{}, heard: map[string]time.Duration{}, refused: map[string]time.Duration{}}
+	return &Heartbeats{looked: now, last: map[model.NodeID]heartbeat{}, caller: map[string]model.NodeID{}, refused: map[string]time.Duration{}}
 }
 
 func (h *Heartbeats) advance(now time.Time) time.Duration {
@@ -69,15 +71,19 @@ func (h *Heartbeats) Record(beat *control.Heartbeat, now time.Time) {
 		} else if away := at - last.at; away > staleAfter {
 			last.well += away // it has not been seen to ail meanwhile
 		}
-		h.last[beat.Node.ID] = heartbeat{beat, at, last.well, now}
+		h.last[beat.Node.ID], h.caller[beat.Node.Addr] = heartbeat{beat, at, at, last.well, now}, beat.Node.ID
 	}
 }
 
-// Hear takes any other message as a sign of life.
+// Hear takes any other message as a sign of life. It revives no node, since it may come from a new one at that address.
 func (h *Heartbeats) Hear(addr string, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.heard[addr] = h.advance(now)
+	at, id := h.advance(now), h.caller[addr]
+	if last, known := h.last[id]; known && last.Node.Addr == addr && at-last.heard <= DownAfter && h.refused[addr] <= last.heard {
+		last.heard = at
+		h.last[id] = last
+	}
 }
 
 // Refused notes that nothing listens at an address.
@@ -122,7 +128,7 @@ func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard t
 	defer h.mu.Unlock()
 	ran, all := h.advance(now), make(map[model.NodeID]Contact, len(h.last))
 	for id, last := range h.last {
-		alive := min(max(last.at, h.heard[last.Node.Addr]), last.at+staleAfter-DownAfter)
+		alive := min(last.heard, last.at+staleAfter-DownAfter)
 		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: h.refused[last.Node.Addr] > alive, Vitals: last.Vitals, Ailing: last.at - last.well}
 	}
 	return all, ran - h.since - startGrace

@@ -155,3 +155,20 @@ func TestASpareTakesTheSeatOfAVoterThatDoesNotAnswerItsLeader(t *testing.T) {
 	require.ElementsMatch(t, ids{1, 3, 4}, after(time.Second, 2))
 	require.ElementsMatch(t, ids{1, 2, 3}, after(time.Second))
 }
+
+func TestANewNodesMessagesDoNotReviveTheLastOneAtItsAddress(t *testing.T) {
+	now := time.Now()
+	h := NewHeartbeats(now)
+	h.Record(&control.Heartbeat{Node: model.Node{ID: 1, Addr: "a"}}, now)
+	for step := range 15 {
+		now = now.Add(100 * time.Millisecond)
+		if step >= 7 {
+			h.Hear("a", now)
+		}
+		if step >= 9 {
+			h.Record(&control.Heartbeat{Node: model.Node{ID: 2, Addr: "a"}}, now)
+		}
+		contacts, _ := h.All(now)
+		require.Equal(t, step < 6, contacts[1].alive(), "at step %d", step)
+	}
+}
