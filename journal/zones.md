@@ -26,8 +26,9 @@ Nothing remembers that a zone was away. Each round compares the placement with w
 
 - A demoted leader handed over to any voter. In a slow zone that was its neighbour, which gave up again 0.5 s later. It now leaves out voters that are late themselves.
 - An edge that is cut off asks four peers whether they are ahead. With two of its own zone among them it took itself for the majority. In one run of nine nodes two edges closed their consumers 1.65 s after the cut, and the third 0.25 s later. The peers are now drawn over the zones, and the 200 ms for which one must stay ahead overlap the wait for a leader.
+- A new node that took an address within two seconds revived the lost one by its first messages, for a second. The status would then have counted its vote and its copies. Only a heartbeat brings a node back now.
 - The census counted a store that was only to get a copy as having it, so unreadable history showed as available after `--repair-after` (A2).
-- The simulator's first way to find a connection's caller read every socket again at each miss. After a zone's partition, handshakes timed out behind those reads, and each retry made another. That run lost no events, but looked as if it had.
+- The simulator's first way to find a connection's caller read every socket again at each miss. After a zone's partition, handshakes timed out behind those reads, and each retry made another. Nodes then stayed unreachable to the end of that run, which failed.
 
 ## Bytes between zones: the target of 2.5 is missed
 
@@ -40,7 +41,7 @@ For each byte of the whole feed, nine nodes, frames of 5.5 KB, on virtual time a
 | Raft | 0.19 | 0.92, with every account new |
 | Claims, order and heartbeats | 0.08 | 0.25 or more, likewise |
 | Live reads | 0 | 0 |
-| All, with headers | 2.45 | not noted |
+| All, with headers | 2.45 | 3.99 |
 
 The 2.45 looked like a pass, and is not one. So few accounts repeat their trees within a segment, which then takes a quarter of the frames' size; real ones take 0.52. With that, a steady state comes to about **3.0**. Real processes on busy cores gave 3.35 at 4,000/s and 3.44 at 500/s (`scenarios/zones/crossing.yaml`), where hedged reads cross too.
 
@@ -54,4 +55,16 @@ Reads no longer cross, so only fewer or smaller copies can help:
 
 ## Runs
 
-RUNS
+The checker was clean, and the worst 10 s under 2 s, in each of these. Real processes shared their cores with other work.
+
+| Run | Worst-10-s p99 |
+|---|---|
+| `scenarios/zones/three.yaml` | 0.95 s |
+| `scenarios/faults/zones.yaml`, on 3 cores | 1.61 s |
+| `scenarios/zones/nine.yaml`, at 1,000 commits/s | 1.86 s |
+| `scenarios/zones/labels.yaml` | 1.13 s |
+| `scenarios/zones/far-edge.yaml` | 0.36 s |
+
+The worst fault is the leader's zone being cut off. The old leader answers its own zone for another half second, its edges then wait a second for a new one, and only then do their consumers move. These figures are from before the two changes to that wait. Nine nodes on 3 cores took 2.07 s there, with the cores full.
+
+Not shown: a real network between zones, the full load, and a window of terabytes. The budget is tested only in the planner.
