@@ -19,3 +19,5 @@
 In a cluster whose directory loses its last operation with no outage, the leader hands over while it waits for a newer one. The lost move stayed in force in all 6 logged runs in which the lead moved twice, and in neither of the 2 in which it moved once. The cause is not traced, and that case has no test of its own.
 
 **Tests.** `TestALostOperationIsMissedHoweverThePlaceIsFound`, which also demands no alarm when nothing is lost, and `TestACacheHidesALostChangeOnlyUntilItExpires`.
+
+What was left here was [fixed later](doubting-the-directory.md).

@@ -1,4 +1,4 @@
-# K24: a valid commit in flight at a move or a new key becomes a `#sync` (open)
+# K24: a valid commit in flight at a move or a new key becomes a `#sync`
 
 **Found by** the `migrations` scenario.
 
@@ -13,4 +13,4 @@ The second kept its commits in memory, which made 10 more seeds and `TestReplica
 
 Not built: ordering the commits that the relay had received before the move ahead of it. That needs the directory's clock, and would save only those that wait at the fence. A commit that is read later is refused all the same.
 
-**Test.** `TestACommitFromJustBeforeAnAccountReturnsGoesOut` is expected to fail.
+The move back was [fixed later](set-aside.md), and the rest is a stated limit.

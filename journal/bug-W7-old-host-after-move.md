@@ -30,7 +30,9 @@ A model-run check of the fix found four faults in it.
 - A new operation on a reused seq passed for a repeat, and so neither outranked a cached lookup nor gave an `#identity` (N74). Every operation now outranks lookups, and none that is later than the last confirmed one is a repeat.
 - With pages of ten, the look back took 56 requests, and events waited for them. It takes two pages at most.
 
-## A stream that stalls (K17): open
+## A stream that stalls (K17)
+
+This was [fixed later](fence-without-pongs.md), and the walks above were [replaced](doubting-the-directory.md).
 
 A pong says nothing of operations, so only a poll is exact. With `--plc-unlimited` every event now waits for one, at most 20 ms apart, and no stream is used.
 The public directory allows 500 requests in five minutes, so there the same rule is a poll every 700 ms. That was tried as the default, on four cores shared with the simulator, on a loaded machine:

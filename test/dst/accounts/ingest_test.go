@@ -193,7 +193,6 @@ func (s *session) store(batch *triage.Batch) *model.Batch {
 		if it.Err == nil {
 			payload = append(payload, s.frames[it.Event])
 		} else {
-			s.noteRefusal(it.Event, it.Err)
 			s.tracef("ingest refuses %s: %v", describe(it.Event), it.Err)
 		}
 	}

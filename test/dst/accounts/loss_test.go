@@ -2,12 +2,10 @@ package accounts
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -25,7 +23,6 @@ const (
 	belowRewind excuse = "its host went back, and revs do not"
 	outOfOrder  excuse = "its host sent it after later events"
 	putOff      excuse = "it came before the directory named its host, which then lost or repeated events"
-	keyNotYet   excuse = "it was checked with the key that the directory named before its own"
 	pausedHost  excuse = "its host took a new connection, and was silent for longer than repair may wait"
 	datedAway   excuse = "a wrong clock or an early write dates it before a return, and a break follows it"
 )
@@ -121,15 +118,6 @@ func (w *world) disturbEarly(h *host) {
 			if c.from == h && c.early && !c.passed {
 				c.excuse = cmp.Or(c.excuse, putOff)
 			}
-		}
-	}
-}
-
-// noteRefusal takes an event that ingest has refused.
-func (w *world) noteRefusal(ev *event.Event, why error) {
-	for _, c := range w.account(ev.DID).onTheirWay {
-		if c.early && c.Rev == ev.Rev && errors.Is(why, verify.ErrSignature) {
-			c.excuse = cmp.Or(c.excuse, keyNotYet)
 		}
 	}
 }

@@ -221,7 +221,7 @@ func (l *line) blocks(it *Item) bool {
 
 // outlive forgets commits that failed with the key with which a later one has verified: their place in the chain is taken.
 func (c *Core) outlive(it *Item) {
-	if a := it.line.gone(); a != nil && it.signed() && a.gone.BadKey == it.key && it.Position.Cursor > a.gone.Through {
+	if a := it.line.gone(); a != nil && it.signed() && a.gone.BadKey == it.key && it.Event.Rev >= a.gone.Rev {
 		c.clearGone(a)
 	}
 }

@@ -150,6 +150,21 @@ func TestABarrierPassesEventsThatTheDirectoryIsStillAgainst(t *testing.T) {
 	w.requireIdle(t, h)
 }
 
+func TestAnOlderCommitUnderTheOldKeyDoesNotDisproveANewOne(t *testing.T) {
+	for _, gap := range []time.Duration{time.Second, 2 * patience} {
+		w, h := twoAccounts()
+		early := &event.Event{Kind: event.Commit, DID: alice, Rev: 9}
+		copy(early.Commit[:], key2[:2])
+		h.send(early, nil)
+		w.pass(gap)
+		h.commitAt(alice, 5)
+		w.pass(time.Second)
+		w.know(alice, h, key2)
+		w.pass(longestProbe)
+		require.Equal(t, []int64{2, 1}, w.accepted(alice))
+	}
+}
+
 func TestWhatAFormerHostSaidOfAnAccountIsNotRepeatedAfterItsReturn(t *testing.T) {
 	for returned, want := range map[bool][]int64{false: {1, 3, 4}, true: {1, 4}} {
 		w, h := twoAccounts()

@@ -176,7 +176,7 @@ func (c *Core) advance(l *line, now time.Time) {
 			break
 		}
 		if it.disproved() {
-			it.refuse(it.doubt)
+			c.refuseForNow(it, now) // that commit may be an older one
 		}
 		if it.stage != ready || !c.passGate(it) {
 			break
