@@ -67,4 +67,6 @@ The checker was clean, and the worst 10 s under 2 s, in each of these. Real proc
 
 The worst fault is the leader's zone being cut off. The old leader answers its own zone for another half second, its edges then wait a second for a new one, and only then do their consumers move. These figures are from before the two changes to that wait. Nine nodes on 3 cores took 2.07 s there, with the cores full.
 
+Once batches waited for polls that are 800 ms apart, nine nodes on virtual time gave 2.07 to 2.10 s. The first receipt stayed at 0.9 s. The rest was a consumer that tried two dead edges of the lost zone in turn, for 600 ms each. No relay can shorten that, so P4 now asks a consumer to try another zone next, and the test lists its edges that way.
+
 Not shown: a real network between zones, the full load, and a window of terabytes. The budget is tested only in the planner.

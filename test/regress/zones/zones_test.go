@@ -33,11 +33,11 @@ type site struct {
 
 // run requires every promise, and a worst p99 of 2 s, of a relay with so many nodes in each zone.
 func run(t *testing.T, each int, bucket bool, length time.Duration, story func(site)) {
-	runWith(t, fmt.Sprintf("{count: %[1]d, zones: [a]}, {count: %[1]d, zones: [b]}, {count: %[1]d, zones: [c]}", each), 3*each, bucket, length, story)
+	runWith(t, fmt.Sprintf("{count: %d, zones: [a, b, c]}", 3*each), 3*each, bucket, length, story)
 }
 
 func runWith(t *testing.T, groups string, nodes int, bucket bool, length time.Duration, story func(site)) {
-	load.Run(t, fmt.Sprintf(`
+	result := load.Run(t, fmt.Sprintf(`
 network: {hosts: 30, accounts: 300}
 load: {rate: 20, duration: %s}
 relay:
@@ -59,11 +59,15 @@ expect: {worst_p99: 2s}
 		require.True(t, time.Now().Before(w.End), "the load ended before the faults did")
 		s.awaitSpread()
 	})
+	t.Log("worst p99:", result.All.WorstP99, "and of small hosts:", result.Small.WorstP99)
 }
 
-func (s site) nodes(zone string) []*harness.Node {
-	each := len(s.Nodes) / len(names)
-	return s.Nodes[each*slices.Index(names, zone):][:each]
+// nodes are dealt out in turn, so that the next edge that a consumer tries is in another zone, as P4 asks.
+func (s site) nodes(zone string) (nodes []*harness.Node) {
+	for i := slices.Index(names, zone); i < len(s.Nodes); i += len(names) {
+		nodes = append(nodes, s.Nodes[i])
+	}
+	return nodes
 }
 
 func (s site) setLinks(zone string, link kernel.Link) {
