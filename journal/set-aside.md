@@ -32,6 +32,7 @@ Of a range that was another host's, only commits go out, and a `#sync` if the ac
 
 - A second refusal for the key was final, to keep a long run of forgeries from being read for ever. A new reader then lost commits that were early under a new key. It is now final only while the rest of the range is still due.
 - A commit that verified with the old key cleared the range, even if it was older. The loss oracle found that in about one seed of 700. Revs are compared now.
+- An event that was read again was taken for a repeat if its own refusal was still in line behind a slow one. The oracle found that too, in a burst that had been shed.
 - Repair skipped its barrier once the cursor had passed, which no longer means that an event is judged.
 - The recording of reference hosts has a commit whose key the directory lists afterwards. Its test waited out the refusal so as not to make it valid. It now demands that commit.
 

@@ -165,6 +165,24 @@ func TestAnOlderCommitUnderTheOldKeyDoesNotDisproveANewOne(t *testing.T) {
 	}
 }
 
+func TestAnEventIsReadAgainThoughItsRefusalIsStillInLine(t *testing.T) {
+	w, h := twoAccounts()
+	h.commitAt(alice, 1)
+	w.answerQuery(w.core.NextQuery(w.now))
+	slow := w.core.NextChecks(1)[0]
+	early := &event.Event{Kind: event.Commit, DID: alice, Rev: 2}
+	copy(early.Commit[:], key2[:2])
+	h.send(early, nil)
+	w.pass(2 * patience)
+	w.know(alice, h, key2)
+	w.pass(longestProbe)
+	require.Equal(t, 1, h.reread)
+	w.verified(slow)
+	w.pass(time.Second)
+	require.Equal(t, []string{"1", "!2", "2"}, w.take())
+	w.requireIdle(t, h)
+}
+
 func TestWhatAFormerHostSaidOfAnAccountIsNotRepeatedAfterItsReturn(t *testing.T) {
 	for returned, want := range map[bool][]int64{false: {1, 3, 4}, true: {1, 4}} {
 		w, h := twoAccounts()

@@ -78,6 +78,8 @@ func Verify(group []*Item, check func([]verify.Job, time.Time), now time.Time) {
 	}
 }
 
+func (it *Item) isRefused() bool { return it.stage == ready && it.Err != nil }
+
 func (it *Item) signed() bool {
 	return it.Event.Kind == event.Commit || it.Event.Kind == event.Sync
 }

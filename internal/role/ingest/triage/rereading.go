@@ -144,10 +144,13 @@ func (c *Core) takeBack(a *aside, items []*Item, reached int64, now time.Time) {
 	c.batcher.record(a)
 	l := c.line(a.source, gone.DID)
 	for _, it := range items {
-		at, present := slices.BinarySearchFunc(l.items, it.Position, func(other *Item, p model.StreamPosition) int {
+		at, _ := slices.BinarySearchFunc(l.items, it.Position, func(other *Item, p model.StreamPosition) int {
 			return cmp.Or(cmp.Compare(other.Position.Epoch, p.Epoch), cmp.Compare(other.Position.Cursor, p.Cursor))
 		})
-		if present {
+		for at < len(l.items) && l.items[at].Position.Cursor == it.Position.Cursor && l.items[at].isRefused() {
+			at++ // its refusal has yet to leave the line
+		}
+		if at < len(l.items) && l.items[at].Position.Cursor == it.Position.Cursor && l.items[at].Position.Epoch == it.Position.Epoch {
 			continue
 		}
 		c.serial++
