@@ -66,6 +66,7 @@ func (c *inflater) read(count int) {
 
 // The crowd stalls all over one deflated block. A newcomer's block then begins before that one, and ends within it.
 func TestACrowdThatPausesInflatesTheLogBesideANewcomer(t *testing.T) {
+	harness.NeedsReal(t, "the relay's own collector")
 	const commits, crowdFrom, newcomerFrom = 160, 25, 5
 	w := newWorld(t, "--rewrite-after", "10m")
 	a, feed := w.author(), harness.Subscribe(t, w.relay.URL, 0)

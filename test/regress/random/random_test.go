@@ -40,7 +40,7 @@ var troubles = []string{
 const scenario = `name: random
 network: {hosts: 24, accounts: 400, repo_records: 100, directory_feed: %s, replay_memory: 64MiB, replay_disk: 0}
 load: {rate: 20, duration: 90s}
-relay: {nodes: %s, bucket: %t, retention: %s, flags: [--plc-unlimited, --rewrite-after=%s, --repair-after=%s, --memory=1GiB]}
+relay: {nodes: %s, bucket: %t, retention: %s, flags: [--plc-unlimited, --rewrite-after=%s, --repair-after=%s, --sweep-interval=%s, --memory=1GiB]}
 consumers:
   - {name: live, count: 2}
   - {name: records, records: true, compress: deflate}
@@ -58,10 +58,10 @@ func run(t *testing.T, nodes string, bucket bool) {
 	random := rand.New(rand.NewPCG(harness.Seed(), name.Sum64()))
 	var misbehaviour strings.Builder
 	for _, i := range random.Perm(len(troubles))[:4] {
-		fmt.Fprintf(&misbehaviour, "\n  - {kind: %s, at: 8s, over: 70s}", troubles[i])
+		fmt.Fprintf(&misbehaviour, "\n  - {kind: %s, at: 8s, over: 70s, for: %s}", troubles[i], pick(random, "2s", "10s", "40s"))
 	}
 	yaml := fmt.Sprintf(scenario, pick(random, "stream", "stream", "polls"), nodes, bucket, pick(random, "72h", "72h", "60s"),
-		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "", "7s", "6s, 7s"), &misbehaviour)
+		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "15s", "1h"), pick(random, "", "7s", "6s, 7s"), &misbehaviour)
 	load.Run(t, yaml, func(w *load.World) {
 		time.Sleep(5 * time.Second)
 		(&story{t: t, World: w, random: random}).tell()
