@@ -17,6 +17,8 @@ var (
 type DebtsRequest struct {
 	Node model.NodeID
 	DIDs []string
+	// Sending is set if the node has lately sent a piece.
+	Sending bool
 }
 
 // DebtsReply has those of the node's hosts that have debtors, and the accounts in the order asked.
@@ -25,6 +27,8 @@ type DebtsReply struct {
 	Debtors []Debtor
 	// Redactions is how many had been made before the accounts were read.
 	Redactions uint64
+	// Others is how many other nodes are sending.
+	Others int
 }
 
 // Debtor is what it takes to fetch an account's records.

@@ -354,7 +354,7 @@ func TestTheRateFollowsTheConsumers(t *testing.T) {
 	crowd := model.Following{Consumers: 300, FanOut: 30}
 	assert.InEpsilon(t, 1e6, Rate(crowd, 0, 1), 0.01)
 	assert.InEpsilon(t, Rate(crowd, 0, 1), 3*Rate(crowd, 0, 3), 0.01)
-	assert.Greater(t, Rate(model.Following{Consumers: 10_000, FanOut: 1}, 0, 1), 1e7, "narrow ones take little")
+	assert.Greater(t, Rate(model.Following{Consumers: 10_000, FanOut: 1}, 0, 1), 5e6, "narrow ones take little")
 	assert.InEpsilon(t, 1e5, Rate(crowd, 6e6, 1), 0.01, "the stores are nearly full")
 	crowd.Delay = 4 * lateAfter
 	assert.InEpsilon(t, 2.5e5, Rate(crowd, 0, 1), 0.01)

@@ -15,8 +15,9 @@ const (
 	// fanOut is the bytes a second that all entries may bring to all consumers together: a third
 	// of what 6,000 commits a second bring to 300 consumers of records.
 	fanOut = 3e8
-	// mostRate is for the whole cluster. It is at most 80,000 rows a second, so their times stay far behind the clock.
-	mostRate = 32e6
+	// mostRate is for the whole cluster, since every edge holds seconds of it in memory. It is at
+	// most 20,000 rows a second, so their times stay far behind the clock.
+	mostRate = 8e6
 	// leastRate keeps a crowd of slow consumers from stopping a node's entries.
 	leastRate = 64e3
 	// A consumer of all records takes a tenth of the whole feed's bytes.
@@ -36,12 +37,12 @@ func Cost(p *event.Piece) int {
 	return cost
 }
 
-// Rate is the Cost a second at which each of so many nodes may send pieces. Free is the stores' room, or 0 if that is not known.
-func Rate(f model.Following, free int64, nodes int) float64 {
+// Rate is the Cost a second at which each of so many senders may send pieces. Free is the stores' room, or 0 if that is not known.
+func Rate(f model.Following, free int64, senders int) float64 {
 	takers := min(float64(f.Consumers), cmp.Or(f.FanOut/recordsShare, float64(f.Consumers)))
 	total := min(mostRate, fanOut/max(takers, 1)) * float64(lateAfter) / float64(max(f.Delay, lateAfter))
 	if free > 0 {
 		total = min(total, float64(free)/roomHorizon.Seconds())
 	}
-	return max(total/float64(max(nodes, 1)), leastRate)
+	return max(total/float64(max(senders, 1)), leastRate)
 }

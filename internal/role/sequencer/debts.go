@@ -1,13 +1,39 @@
 package sequencer
 
 import (
+	"maps"
+	"sync"
+	"time"
+
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
+// senderSilence is how long a node that says no more counts as sending pieces.
+const senderSilence = 2 * time.Second
+
+// senders are the nodes that share the pace of entries. It is safe for concurrent use.
+type senders struct {
+	mu    sync.Mutex
+	heard map[model.NodeID]time.Time
+}
+
+func (s *senders) beside(r *control.DebtsRequest, now time.Time) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.heard, func(node model.NodeID, at time.Time) bool { return node == r.Node || now.Sub(at) > senderSilence })
+	others := len(s.heard)
+	if r.Sending {
+		s.heard[r.Node] = now
+	}
+	return others
+}
+
 func (s *Service) handleDebtCalls() {
+	sending := &senders{heard: map[model.NodeID]time.Time{}}
 	serve(s, control.Debts, query(func(r *control.DebtsRequest) (reply control.DebtsReply, err error) {
 		reply.Hosts, reply.Redactions = s.state.Indebted(r.Node), s.state.Summary().Bounds.Redactions.Made
+		reply.Others = sending.beside(r, time.Now())
 		reply.Debtors, err = s.debtors(r.DIDs)
 		return reply, err
 	}))

@@ -152,7 +152,8 @@ func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (
 		return nil, model.Debtor{}, err
 	}
 	beatReply, _ := j.Control.LastReply()
-	rate := entry.Rate(beatReply.Following, beatReply.DiskShare.Free, j.Control.View().Taking(model.Ingest))
+	rate := entry.Rate(beatReply.Following, beatReply.DiskShare.Free, 1+int(j.others.Load()))
+	j.sent.Store(true)
 	now, err := j.line.SendPiece(ctx, j.host, func() (*model.Piece, model.Payload) {
 		var stored *event.Piece
 		if w.use(func(c *entry.Copy) { piece, stored = c.Cut() }) != nil {

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -65,6 +66,8 @@ type Sender struct {
 	fetch     Fetch
 	copies    copies
 	pacer     pacer
+	sent      atomic.Bool  // a piece, since the last poll
+	others    atomic.Int64 // nodes that are sending
 	inFlight  *semaphore.Weighted
 	slots     *semaphore.Weighted
 	histories *lru.Cache[hosted, history]
@@ -132,7 +135,7 @@ func (s *Sender) poll(ctx context.Context) {
 	s.mu.Lock()
 	jobs := slices.Collect(maps.Values(s.jobs))
 	s.mu.Unlock()
-	request := &control.DebtsRequest{Node: s.Self}
+	request := &control.DebtsRequest{Node: s.Self, Sending: s.sent.Swap(false) || s.pacer.hosts.Load() > 0}
 	for _, j := range jobs {
 		request.DIDs = append(request.DIDs, j.did)
 	}
@@ -141,6 +144,7 @@ func (s *Sender) poll(ctx context.Context) {
 		s.Log.Debug("cannot ask whose records are owed", "error", err)
 		return
 	}
+	s.others.Store(int64(reply.Others))
 	s.dropOffers(func(o *offer) bool { return o.redactions < reply.Redactions })
 	s.mu.Lock()
 	defer s.mu.Unlock()
