@@ -58,11 +58,18 @@ func (c *Client) ClockIsWrong() bool {
 
 // CheckTimeFor has the time proved anew if it is unknown, or has not passed t. It comes before something is refused
 // as from the future, which would lose it: the clocks of machines that were paused are all wrong, with no sign.
-func (c *Client) CheckTimeFor(ctx context.Context, t time.Time) {
+func (c *Client) CheckTimeFor(ctx context.Context, t time.Time) (passed bool) {
 	told, now := c.toldTime(), time.Now()
-	if !told.IsZero() && told.On(now).After(t) || now.Sub(told.checked) < checkLasts || !c.View().Reached(model.Version6) {
-		return
+	if !told.IsZero() && told.On(now).After(t) {
+		return true
 	}
+	if now.Sub(told.checked) >= checkLasts && c.View().Reached(model.Version6) {
+		c.checkTime(ctx)
+	}
+	return c.Now().After(t)
+}
+
+func (c *Client) checkTime(ctx context.Context) {
 	if reply, err := Call(ctx, c, CheckTime, &None{}); err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()

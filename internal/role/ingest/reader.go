@@ -25,6 +25,7 @@ type reader struct {
 	backoff stream.Backoff
 	passed  model.StreamPosition // the last position that the loop was told
 	claimed model.StreamPosition // by earlier readers
+	early   earlyRevs
 
 	// Each context ends with the one before it. Reading also ends with an eviction.
 	running, assigned, reading context.Context
@@ -338,7 +339,7 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	case ev.DID == "":
 		r.Refused("", triage.Label(invalid), triage.Describe(invalid))
 	default:
-		r.pipeline.checkTimeFor(r.reading, ev)
+		r.checkTimeFor(ev)
 		it.Event, it.Frame, it.Err = ev, r.frame, invalid
 		it.Cost += len(*r.frame) + it.Event.HiddenBytes()
 	}

@@ -22,6 +22,8 @@ const (
 	dateTimeout = 2 * time.Second
 	// roundTimeout allows for the directory, and then the hosts.
 	roundTimeout = 2*dateTimeout + time.Second
+	// voterDelay is the longest that a voter's answer may be on its way, since its time is then behind by as much.
+	voterDelay = time.Second
 	// The outside is asked every proveEvery, sooner after a leap of the wall clock, and never more often than proveAtMost.
 	proveEvery, proveAfterLeap, proveAtMost = time.Minute, 5 * time.Second, time.Second
 	// arbiters is how many hosts are asked.
@@ -89,13 +91,13 @@ func (o *leadership) keepClock(tasks *sync.WaitGroup, vouched bool) {
 	})
 }
 
-// ownIfSharp spares a time that came in a heartbeat's reply the delay of that.
-func ownIfSharp(carried model.Reading) model.Reading {
+// ownIfSharp spares a time that came from another node the delay on its way.
+func ownIfSharp(told model.Reading) model.Reading {
 	now := time.Now()
-	if now.Round(0).Sub(carried.On(now)).Abs() <= clock.Sharp {
+	if now.Round(0).Sub(told.On(now)).Abs() <= clock.Sharp {
 		return model.Read(now, now)
 	}
-	return carried
+	return told
 }
 
 // findTime returns true once there is one.
@@ -163,30 +165,38 @@ func (s *Service) arbiters(again bool) []model.Host {
 }
 
 // tellTime has a voter make a round of its own. It answers only with a proof.
-var tellTime = rpc.Method[bool, time.Time]{Name: "sequencer.TellTime"}
+var tellTime = rpc.Method[bool, votersTime]{Name: "sequencer.TellTime"}
 
-func (s *Service) tellTime(ctx context.Context, again *bool) (*time.Time, error) {
+type votersTime struct {
+	Proved time.Time
+	Took   time.Duration // the round
+}
+
+func (s *Service) tellTime(ctx context.Context, again *bool) (*votersTime, error) {
+	began := time.Now()
 	proof, _ := s.askOutside(ctx, *again)
 	if proof.IsZero() {
 		return nil, waitForTime
 	}
-	return new(proof.On(time.Now())), nil
+	now := time.Now()
+	return &votersTime{proof.On(now), now.Sub(began)}, nil
 }
 
 func (o *leadership) askVoters(again bool) clock.Proof {
 	voters := slices.DeleteFunc(slices.Clone(o.raft.Status().Voters), func(m consensus.Member) bool { return m.ID == o.Self.ID })
 	told := readClocks(o.ctx, roundTimeout, len(voters), func(ctx context.Context, i int) (time.Time, error) {
-		proved, err := tellTime.Call(ctx, o.Net, voters[i].Addr, &again)
-		if err != nil {
+		asked := time.Now()
+		answer, err := tellTime.Call(ctx, o.Net, voters[i].Addr, &again)
+		if err != nil || time.Since(asked)-answer.Took > voterDelay {
 			return time.Time{}, err
 		}
-		return *proved, nil
+		return answer.Proved, nil
 	})
 	now := time.Now()
 	if len(told) == 0 || slices.ContainsFunc(told, func(r model.Reading) bool { return !model.ClocksAgree(r.On(now), told[0].On(now)) }) {
 		return clock.Proof{}
 	}
-	return clock.Proof{Reading: told[0], Within: clock.Sharp}
+	return clock.Proof{Reading: ownIfSharp(told[0]), Within: clock.Sharp}
 }
 
 // readClock gives none for an answer that may have lain unread, as it does while this process is paused.

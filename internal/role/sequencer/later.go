@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -19,6 +21,10 @@ import (
 // A relay that was lost, or a copy of one, may share nothing with its successor but the archive.
 
 const archiveTimeout, archiveRetry = 5 * time.Second, 500 * time.Millisecond
+
+// shortStop is too short for a relay to be given up and restored elsewhere. A start after one is like a relay that
+// has run on, which no outage of the archive stops. If a successor does run, the two contest the lease.
+const shortStop = 10 * time.Minute
 
 var (
 	waitForArchive = hold.Wait{
@@ -32,17 +38,18 @@ var (
 )
 
 // awaitArchive returns the newest history in the archive, once that can be read and is not later than this state's.
-// A state that was restored, and so has no members, follows any. An archive that has never been used stops no start.
+// A state that was restored, and so has no members, follows any.
 func (o *leadership) awaitArchive() (newest model.History, err error) {
 	s := o.state.Summary()
 	own := cmp.Or(s.History, model.History{Seq: s.Head + 1})
+	patience, began := o.patienceForArchive(s), time.Now()
 	complaints := rate.Sometimes{Interval: time.Minute}
 	_, err = o.Holds.Until(o.ctx, func(ctx context.Context) hold.Wait {
 		if o.Holds.Shown() != nil {
 			wait.Sleep(ctx, archiveRetry)
 		}
 		found, err := o.newestArchived(ctx)
-		if err != nil && s.Archive != 0 {
+		if err != nil && time.Since(began) < patience {
 			complaints.Do(func() { o.Log.Warn("cannot read the archive's newest history", "problem", err) })
 			return waitForArchive
 		}
@@ -52,6 +59,18 @@ func (o *leadership) awaitArchive() (newest model.History, err error) {
 		return hold.Wait{}
 	})
 	return newest, err
+}
+
+// patienceForArchive is how long a start waits for one that cannot be read.
+func (o *leadership) patienceForArchive(s *state.Summary) time.Duration {
+	restored := len(s.View.Nodes) == 0
+	switch {
+	case s.Archive == 0 && (!restored || o.NewestHistory == nil):
+		return 0 // none has been used, and there may be none
+	case !restored && o.now().Sub(time.UnixMicro(s.Clocks.Micros)).Abs() < shortStop:
+		return archiveTimeout
+	}
+	return math.MaxInt64
 }
 
 // newestArchived asks the stores and edges that are heard, if this node cannot tell. Those of Version5 do not know the call.

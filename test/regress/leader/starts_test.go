@@ -3,13 +3,11 @@
 package leader
 
 import (
-	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -79,8 +77,7 @@ func TestWrongClocksAmongFaultsMisdateNoEvent(t *testing.T) {
 	w := newWorld(t, alike(3))
 	w.addAuthors(3)
 	random := rand.New(rand.NewPCG(harness.Seed(), 0))
-	type span struct{ sent, received time.Time }
-	spans := map[string]span{} // by account and rev
+	all := spans{}
 	w.requireFlow(w.nodes[0])
 	for range 12 {
 		n := w.nodes[random.IntN(len(w.nodes))]
@@ -109,26 +106,9 @@ func TestWrongClocksAmongFaultsMisdateNoEvent(t *testing.T) {
 		history := w.requireFlow(n)
 		require.LessOrEqual(t, history.Last().Seq, model.SeqAt(time.Now()))
 		for _, e := range events {
-			spans[e.DID+e.Rev] = span{sent, time.Now()}
+			all[e.DID+e.Rev] = span{sent, time.Now()}
 		}
 		w.awaitHealth(w.nodes...)
 	}
-
-	stream, hangUp, err := dial(t, w.nodes[0].Node, "/subscribe?cursor=0", harness.Patience)
-	require.NoError(t, err)
-	defer hangUp()
-	for len(spans) > 0 {
-		message, err := wsutil.ReadServerText(stream)
-		require.NoError(t, err)
-		var event struct {
-			DID    string
-			Commit struct{ Rev string }
-			Micros int64 `json:"time_us"`
-		}
-		require.NoError(t, json.Unmarshal(message, &event))
-		if s, sent := spans[event.DID+event.Commit.Rev]; sent {
-			delete(spans, event.DID+event.Commit.Rev)
-			require.WithinRange(t, time.UnixMicro(event.Micros), s.sent.Add(-2*time.Second), s.received.Add(time.Second))
-		}
-	}
+	w.requireDatesWithin(all, 2*time.Second, time.Second)
 }

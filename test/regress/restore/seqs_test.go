@@ -101,7 +101,7 @@ func TestSkippingALostVoterDoesNotSkipTheBucket(t *testing.T) {
 
 // K21, K22.
 func TestASnapshotOfAWholeFolderWaitsForItsBucketAndThenForAnOperator(t *testing.T) {
-	t.Parallel()
+	harness.NeedsSimulation(t)
 	server := fakebucket.Start(t)
 	w := newWorld(t, 1, archiveEnv(server)...).found()
 	n := w.nodes[0]
@@ -115,8 +115,10 @@ func TestASnapshotOfAWholeFolderWaitsForItsBucketAndThenForAnOperator(t *testing
 	w.stop(n)
 
 	n.Data = older
+	time.Sleep(11 * time.Minute)
 	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
 	w.start(n)
+	time.Sleep(time.Minute)
 	w.awaitWaiting(n, "the archive cannot be read")
 	server.SetFault(nil)
 	w.awaitWaiting(n, "names a later history")
@@ -125,19 +127,59 @@ func TestASnapshotOfAWholeFolderWaitsForItsBucketAndThenForAnOperator(t *testing
 	w.requireGoesOn(saved)
 }
 
-func TestAStartInAnOutageOfTheBucketGoesOnWhenThatReturns(t *testing.T) {
+func TestARestartNeedsNoBucket(t *testing.T) {
 	t.Parallel()
+	harness.OnBothShapes(t, func(t *testing.T, count int) {
+		server := fakebucket.Start(t)
+		w := newWorld(t, count, archiveEnv(server)...).found()
+		w.flow(w.nodes[0])
+		w.awaitStatus(w.nodes[0], allArchived)
+		server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+		for _, n := range w.nodes {
+			n.Kill()
+		}
+		w.start(w.nodes...)
+		harness.AwaitHealth(t, w.nodes...)
+		feed := harness.Subscribe(t, w.nodes[0].URL, w.awaitStatus(w.nodes[0], allRewritten).Head)
+		w.post()
+		feed.AwaitHead(t, w.account.DID, w.account.Head.Commit.String())
+	})
+}
+
+func TestAStartAfterALongStopInAnOutageOfTheBucketGoesOnWhenThatReturns(t *testing.T) {
+	harness.NeedsSimulation(t)
 	server := fakebucket.Start(t)
 	w := newWorld(t, 1, archiveEnv(server)...).found()
 	n := w.nodes[0]
 	saved := w.flow(n)
 	w.awaitStatus(n, allArchived)
-	n.Kill()
+	n.CutPower(t)
+	time.Sleep(11 * time.Minute)
 	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
 	w.start(n)
+	time.Sleep(time.Minute)
 	w.awaitWaiting(n, "the archive cannot be read")
 	server.SetFault(nil)
 	w.requireGoesOn(saved)
+}
+
+// The bucket may have the only trace of a later stride, or of later takedowns.
+func TestARestoreOfABackupFromBeforeTheBucketWaitsForThat(t *testing.T) {
+	harness.NeedsSimulation(t)
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	backup := w.backup()
+	w.with(archiveEnv(server)...).restart()
+	w.awaitStatus(n, allArchived)
+	w.goBack(n, backup)
+	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+	w.start(n)
+	time.Sleep(time.Minute)
+	w.awaitWaiting(n, "the archive cannot be read")
+	server.SetFault(nil)
+	harness.AwaitHealth(t, n)
 }
 
 // startAfterACopy is for a lone node whose bucket names a later history.
