@@ -62,3 +62,19 @@ Each was three real nodes for two minutes, on three overloaded cores, with one n
 
 Reading gave one candidate. The leader read its clock twice, and took both readings for one moment, so a stall between them put its time ahead by as much. An event that is dated then holds all later ones there until the time has caught up, and 1,333 events were 2.7 s of that feed. But the next look, at once after the stall, puts the time right, and staged stalls of 2 s misdated nothing. It would take a second stall. The present code makes each reading from one call.
 Nothing was found that dates an event early. `TestWrongClocksAmongFaultsMisdateNoEvent` now checks both sides on whole nodes, through partitions, pauses, power cuts and leaping clocks.
+
+## What a model-run review found
+
+Each was staged on whole nodes, on virtual time, and failed before its fix.
+
+| Find | Cause | Fix |
+|---|---|---|
+| With right clocks, events were dated 4 s before their send, until the next proof | The leader had no voice from outside, and took a voter's answer that had been 4 s on its way. The call's patience, 5 s, had to allow for the voter's own round | The answer says how long that round took. One that was over a second on its way is none, as for a heartbeat |
+| A jump that waited for the time to pass the seq landed about 70,000 above the last seq that it knew | The wait ends just there, and a history that ran ahead has its lost events just there. So the wait aimed at them | It lasts an eighth longer. That fails only if the start comes in the last seventh of the lead, at 20,000 events/s |
+| One account with future revs held up its host's stream for a round each second: 1 s for each commit under a slow directory | Each such rev asked again, and the leader makes a round a second at most | A reader asks once for an account, for as long as that rev stays in the future. What follows it could not chain |
+
+Four tests of a restore above the traces in folders and bucket had come to pass by the time alone, once their `--first-seq` was lowered. They now have an operator vouch for a fast clock, and that showed the second find. A stride in place of the longer wait would be exact, but earlier backups lack it.
+
+**The misdated events** were not repeated as such. The first find has their look, but in code that the fifth release lacked. Every reading from another machine is now stamped after it arrives, so a stall can only put it behind, never ahead. With right clocks, pauses of up to 3 s, slow links and partitions, 8 seeds of 108 events each were all dated within 10 ms of their spans.
+
+**Wrong guesses.** A power cut was expected to need an operator where the directory sends no `Date`, or where the relay has no host. It does not, on one node or three: one voice from outside is enough, and the start goes on within 10 s of its return. It does need one if the only two voices disagree and no third can be had. Serving replays before the proof was weighed again, and left, for the reason in [D1](bug-D1-shared-wrong-clock.md).

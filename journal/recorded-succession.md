@@ -47,3 +47,19 @@ The safe error would be to wait at every cold start. A power cut must recover al
 Of the nine mechanisms that asked whether a history is current and alone, twins became numbers, and the lease's question and the restore's search became one read. Recovery, vouching, parting, the folder's stamp, founding and continuity stay: they deal with disks that have forgotten, which no record on those disks can show.
 
 Together with [the time](proved-time.md), 1,277 lines went and 1,157 came, outside tests. The gain is small, since the numbers, the waits and the folders are new code. Three kinds of wait at the entrance went, and so did the roll call of the fourth release, with its 10 s.
+
+## What a model-run review found
+
+**A restart in an outage of the bucket stopped the feed** until the bucket was back, on one node or three. The fifth release went on. Such restarts are common, since an outage or a bad key is just when an operator restarts a relay. The read guards against a lost relay and not against a reused seq, which the proved time rules out.
+
+| Option | Outcome |
+|---|---|
+| Never wait | A lost relay that turns up after a week leads a second feed if the bucket hiccups |
+| Always wait | Puts the bucket on the live path after every crash |
+| Wait for good only if the log's last proved time is over 10 minutes old | Chosen. Nobody gives a relay up and restores it sooner. A relay that had run on for those minutes would not have been stopped either, and two that run contest the lease |
+
+**A restore did not wait for the bucket if its backup was from before the bucket's first use**, though the fifth release did, and the bucket may have the only trace of a stride or a takedown. It waits again.
+
+**Left, and stated as a limit.** A sequencer that cannot store a process number still answers. To refuse would let one full disk stop the restart of another voter. It stores the number as soon as it can, so harm takes twins, that disk, a restart before then, and a partition.
+
+**Wrong guesses.** That a voter which had once heard "no leader" would wait for a new `--join` address for good: it asks again. That a lost node's heartbeat could replace the process that was restored from its folder: heartbeats of another group are refused first. That the bucket's takedowns would be missed after a start without it: the stores offer them once it returns. These were settled by reading.

@@ -56,8 +56,8 @@ func (o *leadership) leastSeq(vouched bool) (model.Seq, error) {
 		return 0, err
 	}
 	least := max(o.FirstSeq, archived.Seq+1, o.state.Summary().History.Seq+1)
+	due := plan.Due(o.state.Summary(), least, o.now())
 	_, err = o.Holds.Until(o.ctx, func(context.Context) hold.Wait {
-		due := plan.Due(o.state.Summary(), least, o.now())
 		if !due.After(o.now()) {
 			return hold.Wait{}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 )
@@ -21,16 +22,41 @@ func highestFirstSeq() string {
 	return fmt.Sprint(time.Since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)).Microseconds())
 }
 
+// lead is how far jumpAhead goes, and lostTail what a feed can have given out meanwhile.
+const lead, lostTail = time.Minute + 10*time.Second, 20_000 * 70
+
+// jumpAhead has an operator vouch for a fast clock. Only a trace of that then keeps a restore from lowering the seq.
+func (w *world) jumpAhead(n *harness.Node, others ...*harness.Node) {
+	n.Machine(w.t).SetClock(lead)
+	for _, each := range append(others, n) {
+		harness.Cut(w.t, each.Listen, w.directory.URL, w.host.URL)
+	}
+	w.start(append(others, n)...)
+	w.awaitWaiting(n, "the time is not proved")
+	n.Do(w.t, "cluster", "skip-recovery", "--yes")
+	w.awaitStatus(n, func(wire.Cluster) bool { return true })
+	harness.Mend(w.t)
+	n.Machine(w.t).SetClock(0)
+}
+
+// requireAbove is for a relay that was restored while the time had yet to pass a seq.
+func (w *world) requireAbove(n *harness.Node, lost int64) {
+	w.t.Helper()
+	require.Less(w.t, model.SeqAt(time.Now()), lost, "the staging took too long")
+	require.Greater(w.t, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Head, lost+lostTail)
+}
+
 func TestARestoreJumpsAboveEverySeqThatTheFoldersHaveSeen(t *testing.T) {
-	t.Parallel()
+	harness.NeedsSimulation(t)
 	w := newWorld(t, 1).found()
 	n := w.nodes[0]
 	saved, backup := w.flow(n), w.backup()
 	w.stop(n)
-	n.Start(t, "--first-seq", highestFirstSeq())
+	w.jumpAhead(n)
 	lost := w.flow(n)
 	w.goBack(n, backup)
 	w.start(n)
+	w.requireAbove(n, lost.Last().Seq)
 	require.Greater(t, w.flow(n)[len(saved)].Seq, lost.Last().Seq)
 	harness.Subscribe(t, n.URL, lost.Last().Seq).AwaitRefusal(t, "OutdatedCursor")
 }
@@ -53,10 +79,22 @@ func (w *world) goBackInANewFolder(settled func(wire.Cluster) bool, start func(.
 }
 
 func TestARestoreJumpsAboveEverySeqInTheBucket(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...)
-	lost, next := w.goBackInANewFolder(allArchived, w.start)
-	require.Greater(t, next, lost)
+	harness.NeedsSimulation(t)
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	n := w.nodes[0]
+	saved := w.flow(n)
+	w.awaitStatus(n, allArchived)
+	backup := w.backup()
+	w.stop(n)
+	w.jumpAhead(n)
+	lost := w.flow(n)
+	w.awaitHistoryIn(server, lost[len(saved)].Seq)
+	w.stop(n)
+	require.NoError(t, os.RemoveAll(n.Data))
+	require.NoError(t, w.restore(n, backup))
+	w.start(n)
+	w.requireAbove(n, lost.Last().Seq)
 }
 
 func TestARestoreWaitsForABucketThatIsDown(t *testing.T) {
@@ -216,23 +254,22 @@ func TestTheFirstSeqOfAnyFounderCounts(t *testing.T) {
 }
 
 func TestARestoreJumpsAboveEverySeqThatAStoreOutsideItsListHasSeen(t *testing.T) {
-	t.Parallel()
+	harness.NeedsSimulation(t)
 	w, head, store := newSplit(t)
 	w.found().flow(head)
 	backup := w.backup()
 	w.stop(head, store)
-	head.Start(t, "--first-seq", highestFirstSeq())
-	w.start(store)
+	w.jumpAhead(head, store)
 	lost := w.flow(head).Last().Seq
 	w.stop(store, head)
 	require.NoError(t, os.RemoveAll(head.Data))
 	require.NoError(t, w.restore(head, backup))
 	w.start(store, head)
-	require.GreaterOrEqual(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Head, lost)
+	w.requireAbove(head, lost)
 }
 
 func TestASequencerWithNoArchiveJumpsAboveEverySeqInTheBucket(t *testing.T) {
-	t.Parallel()
+	harness.NeedsSimulation(t)
 	w, head, store := newSplit(t)
 	head.Env = append(head.Env, "DRIFTWOOD_ROLES=sequencer,ingest")
 	store.Env = append(append(store.Env, archiveEnv(fakebucket.Start(t))...), "DRIFTWOOD_ROLES=store,edge")
@@ -240,8 +277,7 @@ func TestASequencerWithNoArchiveJumpsAboveEverySeqInTheBucket(t *testing.T) {
 	w.awaitStatus(head, allArchived)
 	backup := w.backup()
 	w.stop(head, store)
-	head.Start(t, "--first-seq", highestFirstSeq())
-	w.start(store)
+	w.jumpAhead(head, store)
 	lost := w.flow(store).Last().Seq
 	w.awaitStatus(head, allArchived)
 	w.stop(store, head)
@@ -249,7 +285,7 @@ func TestASequencerWithNoArchiveJumpsAboveEverySeqInTheBucket(t *testing.T) {
 	require.NoError(t, w.restore(head, backup))
 	store.ClusterAddr = harness.NewNode(t, w.directory.URL).ClusterAddr // which nothing names
 	w.start(head, store)
-	require.GreaterOrEqual(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Head, lost)
+	w.requireAbove(head, lost)
 }
 
 func TestARestoreThatIsRepeatedAwaitsNoStoreThatItsFolderHasReplaced(t *testing.T) {

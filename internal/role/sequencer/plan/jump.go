@@ -33,9 +33,11 @@ func Resume(s *state.Summary, first model.Seq, vouched bool, now time.Time) *sta
 	return command
 }
 
-// Due is the time from which a jump to at least a seq needs no new stride.
+// Due is the time from which a jump to at least a seq needs no new stride. If that is yet to come, a history ran ahead of
+// the time, and its lost events lie just above the seq. So the jump waits an eighth longer, for more seqs than a feed uses.
 func Due(s *state.Summary, least model.Seq, now time.Time) time.Time {
-	return time.UnixMicro(model.SeqEpoch + max(least, s.Bounds.Head+1) - stridesOf(s, now)*seqStride)
+	passed := time.UnixMicro(model.SeqEpoch + max(least, s.Bounds.Head+1) - stridesOf(s, now)*seqStride)
+	return passed.Add(max(0, passed.Sub(now)/8))
 }
 
 // stridesAbove is how many strides take the clock's seq above another.

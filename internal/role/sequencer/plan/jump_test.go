@@ -57,7 +57,7 @@ func TestAJumpStaysAtTheUnixTime(t *testing.T) {
 
 func TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt(t *testing.T) {
 	ahead := resumed(stateAt(model.Version5, 7), 0, false, newYear.Add(time.Hour))
-	require.True(t, Due(&ahead, 0, newYear).Equal(newYear.Add(time.Hour)))
+	require.True(t, Due(&ahead, 0, newYear).Equal(newYear.Add(time.Hour+time.Hour/8)))
 	first := resumed(ahead, 0, false, newYear)
 	require.Greater(t, first.Bounds.Head, ahead.Bounds.Head)
 	require.Equal(t, first.Bounds.Head+1e6, resumed(ahead, 0, false, newYear.Add(time.Second)).Bounds.Head)
