@@ -1,5 +1,7 @@
 # G24: two more ways to call an account active that its host had taken down
 
+What was left open here is settled in [told and seen](told-and-seen.md).
+
 **Found by** a model-run check of the fixes for Q62 and [Q65](bug-Q210-head-alone.md). afaf386 had both.
 
 | How it showed | Cause | Fix |

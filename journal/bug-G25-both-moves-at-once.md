@@ -1,5 +1,7 @@
 # G25: a stray commit went out if both moves were read at once
 
+What was left open here is settled in [told and seen](told-and-seen.md).
+
 **Found by** a model-run check of the fix for [K119](bug-K119-stray-commit.md).
 
 **How it showed.** An account left its host and came back while the relay was down, or cut off from the directory. A commit that the host had made in between was delivered, and then undone by a `#sync`.

@@ -1,5 +1,7 @@
 # K119: a commit from while the account was elsewhere was relayed after its return
 
+What was left open here is settled in [told and seen](told-and-seen.md).
+
 **Found by** a model-run check of the manual's caveats (`Caveat8`).
 
 **How it showed.** A host wrote while its account was at another host. The account returned, and only then did the stream bring that commit. It went out, and a `#sync` undid it.

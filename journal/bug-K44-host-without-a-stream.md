@@ -1,4 +1,6 @@
-# K44: nothing is repaired while a host's stream is down (open)
+# K44: nothing is repaired while a host's stream is down
+
+What was left open here is settled in [told and seen](told-and-seen.md).
 
 **Found by** a model-run reading of the journal.
 

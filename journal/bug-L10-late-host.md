@@ -1,5 +1,7 @@
 # L10: a late host lost its commits to resyncs
 
+What was left open here is settled in [told and seen](told-and-seen.md).
+
 **Found by** two model-run checks, of hosts and of the clients' record. K23 is the same mistake.
 
 **How it showed.** A host sent every commit, in order, but 30 to 40 s late. One sweep or one change of handle began a resync to the host's

@@ -1,5 +1,7 @@
 # M22: a run of notices counted as caught up
 
+What was left open here is settled in [told and seen](told-and-seen.md).
+
 **Found by** a model-run check of repair.
 
 **How it showed.** Ten commits behind 1,800 `#identity` events became a `#sync`.

@@ -1,4 +1,6 @@
-# Y24: three small side effects of fixes (open)
+# Y24: three small side effects of fixes
+
+What was left open here is settled in [told and seen](told-and-seen.md).
 
 **Found by** a model-run check of the fixes for G25, G24 and U3. Each showed in 2 of 2 runs, and not before its fix.
 

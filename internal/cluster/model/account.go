@@ -72,6 +72,8 @@ type Account struct {
 	// Returned is set while its commits above Vouched may be from when it was at another host.
 	Returned bool    `cbor:",omitempty"`
 	Vouched  tid.TID `cbor:",omitempty"`
+	// Left and Back then date that absence, if the directory has.
+	Left, Back tid.TID `cbor:",omitempty"`
 	// Moved is set if it has had another host, and Settling is when, until the new one has shown it as active.
 	Moved    bool      `cbor:",omitempty"`
 	Settling time.Time `cbor:",omitzero"`

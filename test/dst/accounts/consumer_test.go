@@ -207,8 +207,8 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 		return "is still changing"
 	case stored.Held || r.head == nil || !heard.any && r.status.Inactive || heard.head == nil && (!crawled || a.leftToSweep && w.sweepInterval == 0):
 		return ""
-	case heard.head == nil && a.home.skew < 0 && r.head.Rev.Time().Before(known.Added):
-		return "" // its stream lost a commit that is dated before the relay came, so it is only listed
+	case heard.head == nil && (a.home.skew < 0 || stored.Listed.Commit == r.head.Commit) && r.head.Rev.Time().Before(known.Added):
+		return "" // its stream lost a commit that is dated before the relay came to that host, so it is only listed
 	case r.status.Inactive && policy.Settling(stored, w.clock()):
 		return ""
 	case heard.status.Inactive != r.status.Inactive:

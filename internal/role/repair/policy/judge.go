@@ -256,6 +256,8 @@ func (c *Case) judgeReturn() Decision {
 	switch named, a := c.Answer.Rev, &c.Current; {
 	case named > a.ParkedRev && c.Evidence < Stalled:
 		return waitForStream
+	case a.Left < named && named < a.Back && !c.Exhausted: // a slow clock, or a cached answer from the absence
+		return c.onceItStands(model.Named)
 	case named > max(a.Vouched, a.Head.Rev):
 		return conclude(model.Named)
 	case !inDoubt(&c.Basis):

@@ -238,3 +238,13 @@ func TestAStrayCommitOfAnEarlierAbsenceDoesNotGoOut(t *testing.T) {
 	r.submit(r.commit(alice, minute(0), minute(30)), r.status(alice, "deactivated"))
 	r.expect(`alice status "deactivated"`)
 }
+
+func TestAnAnswerFromTheAbsenceVouchesForNothing(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, minute(0)), r.claim(model.ClaimRefusal, alice))
+	basis := r.get(alice)
+	r.awayBetween(10, 60)
+	r.submit(r.commit(alice, minute(0), minute(30)))
+	r.named(basis, minute(30))
+	r.expect()
+}

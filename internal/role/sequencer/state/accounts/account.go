@@ -142,6 +142,9 @@ func (a *account) export(did string) model.Account {
 	if seen.StatusUnknown {
 		exported.Told = told.Status
 	}
+	if a.Move.Returned && a.Move.Dated {
+		exported.Left, exported.Back = a.Move.Left, a.Move.Since
+	}
 	if a.Move.Settling {
 		exported.Settling = a.Move.Since.Time()
 	}

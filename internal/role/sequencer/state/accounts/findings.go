@@ -9,7 +9,8 @@ import (
 // Take applies a finding. It returns 0 unless the same finding would release more parked commits, and else about how many bytes it has.
 func (m *Machine) Take(f *model.Finding) (_ model.Account, more int) {
 	a := m.account(f.Basis.DID)
-	if a.Identity.Exists() && a.Identity == f.Basis.Identity && !a.barred() && a.Place.Home != 0 {
+	sameStay := a.Identity == f.Basis.Identity && (f.Basis.Mark == 0 || f.Basis.Mark > a.Move.LastQuestion)
+	if a.Identity.Exists() && sameStay && !a.barred() && a.Place.Home != 0 {
 		switch m.change(a); f.Kind {
 		case model.InStep:
 			m.takeInStep(a, &f.Basis)

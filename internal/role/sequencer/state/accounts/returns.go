@@ -29,6 +29,8 @@ type move struct {
 	// Returned is set while the host's stream may bring commits from after the account Left it. Those up to Vouched have been judged.
 	Returned      bool
 	Left, Vouched tid.TID
+	// LastQuestion is the newest from before the return. An answer to it may be from the absence.
+	LastQuestion uint64
 }
 
 func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
@@ -60,6 +62,7 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 func (m *Machine) noteReturn(a open, left tid.TID) {
 	v := &m.change(a).Move
 	v.Returned, v.Left, v.Vouched = true, cmp.Or(a.openAbsence(), left, 1), 0
+	v.LastQuestion = m.Totals.LastMark
 }
 
 // openAbsence is the start of an earlier absence whose commits may yet come, or 0. It then counts as a part of the next.

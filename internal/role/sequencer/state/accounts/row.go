@@ -116,6 +116,7 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Since)
 	codec.Number(p, &v.Left)
 	codec.Number(p, &v.Vouched)
+	codec.Number(p, &v.LastQuestion)
 	p.Flags(&v.Dated, &v.Settling, &v.Returned)
 }
 

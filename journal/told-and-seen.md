@@ -1,0 +1,89 @@
+# Accounts: what was told, and what was seen
+
+## The problem
+
+Thirteen known losses and wrong statuses had one cause. An account's debts were flags that one event set and another had to clear (`Missed`, `Refused`, `Unasked`, the mark, the text of `Trouble`), under five versions' rules at once.
+The simulation could not see most of them, since it excused any `#sync` once an account had had a fault.
+
+## The oracle
+
+`test/dst/accounts/loss_test.go` demands each valid commit of an account's final history that the relay has read, and forbids each commit from an absence. An excuse covers only the commits that its cause met while they were on their way.
+The world gained round trips under one key with stray writes, dated and folded moves, clocks that are up to two minutes wrong, and a gap before a host's `#sync`. With the rules of version 5 it fails at the second seed.
+
+SEEDS
+
+What it found in the new rules, each now a staged test:
+
+| Find | Mend |
+|---|---|
+| An account's first commit passed one that a dispute had parked | It waits behind them |
+| A slow export dropped a fork that was newer than itself | Only one that was parked before the fetch is dropped |
+| A host replayed a stray commit after it had been dropped, and it went out | The absence is kept after the doubt ends |
+| A second round trip, or a tombstone, shortened the absence | An open absence joins the next. An undone tombstone is no return |
+| A list hid a head, and the stream brought the activation before the sweep ended (X4) | Such an account is checked |
+
+Two more have only the seeds as their test: a parked commit of a dead branch made a resync skip its wait for the stream, and a resync under a new key overtook commits that had been set aside.
+Most early failures were the oracle's own: a stale or repeated batch counted as read, and a dropped backlog as owed.
+
+## The design
+
+A row has `told`, `seen`, `parking`, `move`, `place` and `ban`. Commands record what the host has shown, and end in `settle`, which announces a status that differs, keeps the account among its host's marks while anything else does, and checks eight invariants.
+A broken one fails any test, and in the product is logged once: stopping would stop every voter at the same entry.
+
+| Was | Is |
+|---|---|
+| The mark, and `Missed` for when it could not be set | One `Question`. The index follows from it, so a takedown, a hold or a move erases nothing. `HeadHidden` is left for an inactive account |
+| `Unasked`, two graces and a deadline in the host's row | `StatusUnknown`, with no timer |
+| `Trouble` read as state, in three places | `Settling` and `Hint`. No rule reads the note |
+| A parked commit was keyed by its `since`, and displaced its twin. A `#sync` could not be parked | Keyed by since, rev and kind. A `#sync` is parked like a commit, and lets out all before it (X1, Y24) |
+| Dates chose which commits waited after a return | All wait. The named head is followed back through the parked commits, and dates decide only behind a break |
+| A sweep passed over marked and taken-down accounts | It compares all (U5) |
+| Exports were given up by the class of the error | After 90 s of any failure (R126, R132) |
+| `Conclude`, and 65 tests of the version | Five short functions, and none |
+
+**The doubt after a return ends without a clock.** The first head that the host names may be from before the departure, with strays still behind it in the stream. A second, higher one was made after the return. So one or two commits wait.
+
+**It is not shorter.** The package had 2,250 lines. It has about 2,600, beside 240 of the table and 1,670 that are frozen. Two timers went, and five came: a list's minute, a stalled stream's 100 s, hour and 72 hours, and the probe of a host whose stream is down.
+In `BenchmarkMachine/warm-uniform` with 200,000 accounts, on a loaded machine, `settle` is under 1% of the profile, and CPU for each claim was 10.5 and 10.9 µs against 10.7 and 10.4. That benchmark had been running the rules of version 1. The index for `listRepos` takes about 41 bytes an account.
+
+**Old logs.** 136 logs that the simulation wrote at 83d8e9e were replayed, and 135 gave the same state, byte for byte. The other was of version 2, where the change feed's notes are now filed by the hour and not the minute; no rule reads them.
+After the upgrade no invariant was broken in their 1,224 rows. Six held accounts, which the feed had as active, were announced as `throttled`.
+
+## What was not done as planned
+
+- **The lag estimates stay.** They were to give way to an hour's wait, which was rejected. With two minutes at most, they are all that keeps the commits of a quiet host that runs later than that.
+- **`Refused` stays** in another form, as the rev that was refused, and so do the rules for whether an account with no head should have had one.
+- **Sweeps do not write `seen` for accounts in step**, and it is not dated by the epoch: that would be a write for each account. The sweep that follows each epoch compares instead.
+
+## Limits: two histories that look the same
+
+| Id | One | The other | The relay |
+|---|---|---|---|
+| L10 | A host lost a commit, and is silent | It is silent for three minutes, and then sends it | Must repair within two minutes, so sends a `#sync` |
+| K44, M22 | The stream is gone, or brings only notices, for good | It brings the commits tomorrow | Says `desynchronized`, and waits 72 hours or one |
+| K119, X6 | A stray commit, with a fast clock or no date for the move, and then a break or a deactivation | A valid commit, and then the same | Goes by the date. A `#sync` follows |
+| G24 | A list shows a lost takedown | A cached list shows an old one | Believes it after a minute with no event |
+| X5 | A listed account went back, and wrote | Its host listed it under a made-up rev | Relays the commit, and then a `#sync` |
+| K11, K12 | A long run that the host has since dropped | A flood without end | A `#sync` |
+| K25 | An op with no `prev` is all that changed | It hides others | A `#sync` |
+| X16 | An account that is not listed and never writes | No account | Nothing |
+
+## A quiet host's lost last commit
+
+Silence counts only on a connection that is newer than the host's answer, so a new reader needed up to 50 s, and `faults/mixed` allows 45 s after its last fault. The row now has when a list first showed the head, and any later connection counts: 30 s.
+If no sweep had recorded it by then, it is still 50 s. Taking `OutdatedCursor` as the start of the replay would end that, and was rejected: a host that then takes 25 s to find its events would lose them.
+
+## Tests that were replaced
+
+| Old | New | Why |
+|---|---|---|
+| `TestASecondRestoreWaitsForTheHostAfresh`, `TestARestoreWaitsForAHostThatAnswersSlowly`, the row "its host never answers" | `TestARestoredAccountIsShownAsItWasToldUntilItsHostAnswers` | They asserted X8 |
+| Three tests of returns in `moves_test.go` | The same, with the host's word added | Every commit now waits for it |
+| Five tests of a list that is read in a check | `TestAListsStatusCountsOnlyOnceItHasStood`, `TestAListedStatusIsFirmOnceItHasStoodWithNoEventBetween`, `TestALostTakedownIsFoundInTheListAlone` | A check reads no status from the list |
+| Three rows of `TestJudge` on an owed `#identity`; the policy's test of Y24 | `TestAChangeOfIdentityIsAnnouncedOnce`, `TestCommitsFromBeforeADepartureOutlastTheReturn` | The state does both |
+| The seeds of U4 and U5 | Two stories | Seeds reshuffle |
+| The open tests of L10, K11, K12 and K25 | Tests of the safe error | They are limits |
+| `TestFeedsWordIsKeptForAMinuteOrTwoBeforeVersion5` | None | No leader runs at that version now |
+| The rolling upgrade's two resyncs | Awaited after the upgrade | Repairs wait for version 6 |
+
+Of the old cases of L10, L12, W7, W8, W9, S2, S9 and O3, 51 of 53 held at the first landing. `Caveat15` is K17, and `Caveat8` [asks for something wrong](bug-K119-stray-commit.md).
