@@ -117,6 +117,7 @@ type Suspicion struct {
 	Reason string
 	// Listed has what the host's list shows of the first of them. It needs Version6.
 	Listed []model.Listed `cbor:",omitempty"`
+	Age    time.Duration  `cbor:",omitempty"` // of that list
 }
 
 // Comparison names a host's epoch.

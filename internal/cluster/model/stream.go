@@ -25,6 +25,8 @@ type StreamPace struct {
 	// event, and Echoes that it has asked for one that we have.
 	Opened        time.Time
 	Begun, Echoes bool
+	// Outdated says that the host has called that connection's cursor outdated.
+	Outdated bool
 	// Advanced is when the last new event was read, and Clock when the last commit was made, by the host's clock.
 	Advanced, Clock time.Time
 	// Steady is when a commit was last read that was surely no backlog.

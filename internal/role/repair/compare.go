@@ -27,7 +27,8 @@ type comparison struct {
 	// ours has only accounts that we know at the host, so the host cannot make it grow.
 	ours      map[uint64]struct{}
 	differing []entry
-	newest    tid.TID // of the revs listed so far, but for those in the future
+	read      time.Time // the last page
+	newest    tid.TID   // of the revs listed so far, but for those in the future
 }
 
 func (c *comparison) run() {
@@ -66,6 +67,7 @@ func (c *comparison) awaitStream() error {
 func (c *comparison) comparePage(p *page) bool {
 	var quiet []entry
 	now, clusterNow := time.Now(), c.config.Control.Now()
+	c.read = now
 	for _, e := range p.entries {
 		if e.listed.Rev.Time().Before(clusterNow) {
 			c.newest = max(c.newest, e.listed.Rev)
@@ -183,13 +185,13 @@ func (c *comparison) believed() (believed bool) {
 }
 
 // suspect has accounts checked. Entries, if given, are theirs.
-func (h *host) suspect(dids []string, entries []entry) (err error) {
-	suspicion := control.Suspicion{Host: h.id, DIDs: dids, Reason: "the host's list of accounts differs from ours"}
+func (c *comparison) suspect(dids []string, entries []entry) (err error) {
+	suspicion := control.Suspicion{Host: c.id, DIDs: dids, Reason: "the host's list of accounts differs from ours"}
 	for _, e := range entries {
-		suspicion.Listed = append(suspicion.Listed, e.listed.Listed())
+		suspicion.Listed, suspicion.Age = append(suspicion.Listed, e.listed.Listed()), time.Since(c.read)
 	}
 	if len(dids) > 0 {
-		_, err = control.Call(h.ctx, h.config.Control, control.Suspect, &suspicion)
+		_, err = control.Call(c.host.ctx, c.config.Control, control.Suspect, &suspicion)
 	}
 	return err
 }

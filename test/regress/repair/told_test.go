@@ -151,3 +151,21 @@ func TestAGapIsMendedWhileItsHostSendsOnlyNotices(t *testing.T) {
 	}
 	a.require("commit sync commit")
 }
+
+func TestANewReaderOfAQuietHostWaitsOnceForItsLostCommit(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("quiet")
+	a.post(1)
+	a.require(commits(2))
+	time.Sleep(5 * time.Second) // for the first sweep
+	w.restart(func() {
+		a.post(1)
+		w.host.change(func() { w.host.expired, w.host.saysOutdated = 3, true })
+	})
+	began := time.Now()
+	a.require("commit commit sync")
+	t.Log("waited", time.Since(began))
+	if harness.Simulated() {
+		require.Less(t, time.Since(began), 40*time.Second)
+	}
+}

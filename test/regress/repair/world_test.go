@@ -39,7 +39,8 @@ type host struct {
 	stalled int // so many of the first connections bring nothing more
 	cut     int // so many of the first connections are ended
 	// It takes a cursor beyond its newest event in silence.
-	neverFuture bool
+	neverFuture  bool
+	saysOutdated bool // for a cursor below expired
 	// Nothing from this seq on is replayed, but for what is logged while a connection is open.
 	pausesAt int
 	expired  int // so many of the first events are not replayed
@@ -98,13 +99,18 @@ func (h *host) honest(w http.ResponseWriter, r *http.Request) {
 	})
 	defer h.change(func() { h.open-- })
 	opened = next
-	var future bool
+	var future, outdated bool
 	if cursor, err := strconv.Atoi(r.FormValue("cursor")); err == nil {
+		h.change(func() { outdated = h.saysOutdated && cursor < h.expired })
 		h.change(func() { next, future = max(cursor, h.expired), cursor > len(h.log) && !h.neverFuture })
 	}
 	stream.Fill = func(batch *socket.Batch) socket.Step {
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		if outdated {
+			outdated = false
+			batch.Add(ws.OpBinary, frame.Info("OutdatedCursor"))
+		}
 		if future {
 			batch.Add(ws.OpBinary, frame.Error("FutureCursor"))
 		}

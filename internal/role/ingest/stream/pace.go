@@ -29,12 +29,14 @@ type Pace struct {
 // Open begins a connection, whose first events may be a backlog.
 func (p *Pace) Open(now time.Time, echoes bool) {
 	p.Opened, p.Begun, p.Echoes, p.gained = now, false, echoes, time.Time{}
+	p.Outdated = false
 }
 
 // Event takes an event for which the reader has waited so long on an empty socket. News says that it moved the cursor.
 func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.Time) {
 	afterLull := p.Begun && waited >= model.StreamLag || waited >= model.StreamPatience && !p.Echoes
 	p.Begun = p.Begun || ev.Seq > 0
+	p.Outdated = p.Outdated || ev.Kind == event.Info && ev.Name == "OutdatedCursor"
 	// A host that calls every cursor outdated has its last event taken again on each connection.
 	if at := (model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}); news {
 		news, p.last = at != p.last, at

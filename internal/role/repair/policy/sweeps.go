@@ -48,7 +48,8 @@ func (s *Sweeps) turnAfter(now time.Time) time.Time {
 
 // Observe brings a sweep forward if the host has not repeated our last event. It may have lost its stream, and not say so.
 func (s *Sweeps) Observe(p model.StreamProgress, now time.Time) {
-	if p.Connected && p.Echoes && !p.Begun && now.Sub(p.Opened) >= overdue && p.Read != s.unechoed {
+	// After OutdatedCursor ingest soon dials again, and that connection's silence counts only for what a list has shown by then.
+	if p.Connected && p.Echoes && !p.Begun && (p.Outdated || now.Sub(p.Opened) >= overdue) && p.Read != s.unechoed {
 		s.unechoed = p.Read
 		s.notAfter(now)
 	}

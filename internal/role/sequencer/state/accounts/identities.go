@@ -122,12 +122,12 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	if (c.FromFeed && !c.repeats || c.Identity != was) && a.known() {
 		m.oweIdentity(a)
 	}
-	switch {
-	case was.Host != c.Identity.Host || was.Deleted() != c.Identity.Deleted():
-		if a.Place.Home != 0 || a.known() || a.Seen.Question != 0 || a.Seen.HeadHidden {
-			m.followMove(a)
-		}
-	case c.wasAway && !c.repeats && a.Place.Home != 0:
+	last := cmp.Or(a.Place.Home, a.Move.Tombstoned)
+	moved := was.Host != c.Identity.Host || was.Deleted() != c.Identity.Deleted()
+	if moved && (a.Place.Home != 0 || a.known() || a.Seen.Question != 0 || a.Seen.HeadHidden) {
+		m.followMove(a)
+	}
+	if c.wasAway && !c.repeats && last != 0 && a.Place.Home == last {
 		m.noteReturn(a, revAtMilli(c.left))
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
 		m.ask(a, "it has been at another host")

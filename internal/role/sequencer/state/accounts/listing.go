@@ -54,7 +54,7 @@ func (m *Machine) Suspect(s *control.Suspicion) {
 			listed := &s.Listed[i]
 			m.hint(a, listed.Status)
 			if a.hasHead() && listed.Rev > a.Told.Head.Rev && listed.Commit != a.Told.Head.Commit && listed.Rev != a.Seen.Rev {
-				a.Seen.Rev, a.Seen.ListedAt = listed.Rev, m.At.Unix()+1
+				a.Seen.Rev, a.Seen.ListedAt = listed.Rev, m.At.Add(-s.Age).Unix()+1
 			}
 		}
 		m.settle(a)
