@@ -10,8 +10,6 @@ The simulation could not see most of them, since it excused any `#sync` once an 
 `test/dst/accounts/loss_test.go` demands each valid commit of an account's final history that the relay has read, and forbids each commit from an absence. An excuse covers only the commits that its cause met while they were on their way.
 The world gained round trips under one key with stray writes, dated and folded moves, clocks that are up to two minutes wrong, and a gap before a host's `#sync`. With the rules of version 5 it fails at the second seed.
 
-SEEDS
-
 What it found in the new rules, each now a staged test:
 
 | Find | Mend |
@@ -20,6 +18,7 @@ What it found in the new rules, each now a staged test:
 | A slow export dropped a fork that was newer than itself | Only one that was parked before the fetch is dropped |
 | A host replayed a stray commit after it had been dropped, and it went out | The absence is kept after the doubt ends |
 | A second round trip, or a tombstone, shortened the absence | An open absence joins the next. An undone tombstone is no return |
+| An answer from the absence, or a cached one, vouched for a stray commit | Only a question from after the return counts, and a head that is dated in the absence must stand for 10 s |
 | A list hid a head, and the stream brought the activation before the sweep ended (X4) | Such an account is checked |
 
 Two more have only the seeds as their test: a parked commit of a dead branch made a resync skip its wait for the stream, and a resync under a new key overtook commits that had been set aside.
@@ -70,8 +69,9 @@ After the upgrade no invariant was broken in their 1,224 rows. Six held accounts
 
 ## A quiet host's lost last commit
 
-Silence counts only on a connection that is newer than the host's answer, so a new reader needed up to 50 s, and `faults/mixed` allows 45 s after its last fault. The row now has when a list first showed the head, and any later connection counts: 30 s.
-If no sweep had recorded it by then, it is still 50 s. Taking `OutdatedCursor` as the start of the replay would end that, and was rejected: a host that then takes 25 s to find its events would lose them.
+Silence counts only on a connection that is newer than the host's answer, so a new reader needed 53 s on virtual time, and `faults/mixed` allows 45 s after its last fault.
+The row now has when a list first showed the head, and any later connection counts. `OutdatedCursor` starts a sweep at once, ahead of the dial that ingest makes 5 s later. It takes 37 s.
+Taking `OutdatedCursor` as the start of the replay was rejected: a host that then takes 25 s to find its events would lose them.
 
 ## Tests that were replaced
 
@@ -81,6 +81,7 @@ If no sweep had recorded it by then, it is still 50 s. Taking `OutdatedCursor` a
 | Three tests of returns in `moves_test.go` | The same, with the host's word added | Every commit now waits for it |
 | Five tests of a list that is read in a check | `TestAListsStatusCountsOnlyOnceItHasStood`, `TestAListedStatusIsFirmOnceItHasStoodWithNoEventBetween`, `TestALostTakedownIsFoundInTheListAlone` | A check reads no status from the list |
 | Three rows of `TestJudge` on an owed `#identity`; the policy's test of Y24 | `TestAChangeOfIdentityIsAnnouncedOnce`, `TestCommitsFromBeforeADepartureOutlastTheReturn` | The state does both |
+| `TestASweepFindsAResetThatNoStreamShows` with no regular sweeps | The same, reversed | It is now found there too |
 | The seeds of U4 and U5 | Two stories | Seeds reshuffle |
 | The open tests of L10, K11, K12 and K25 | Tests of the safe error | They are limits |
 | `TestFeedsWordIsKeptForAMinuteOrTwoBeforeVersion5` | None | No leader runs at that version now |

@@ -188,11 +188,7 @@ func TestASweepFindsAResetThatNoStreamShows(t *testing.T) {
 			w.post(a, 3) // as many as before
 			a.home.expired = a.home.seq
 		})
-		if interval == 0 {
-			require.ErrorContains(t, err, "incomplete")
-		} else {
-			require.NoError(t, err)
-		}
+		require.NoError(t, err)
 	}
 }
 
