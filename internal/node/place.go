@@ -18,8 +18,8 @@ func (n *Node) recordPlace(ctx context.Context) error {
 			return nil
 		}
 		var err error
-		if was := n.dir.Record(); was.Place != "" && was.Place != here && was.PlaceHistory != reply.History.ID && (n.archive != nil || reply.Archive.InUse != 0) {
-			_, err = control.CallOrGiveUp(ctx, n.control, control.SeeMove, &control.None{})
+		if was := n.dir.Record(); here.MovedFrom(was.Place) && was.PlaceHistory != reply.History.ID && (n.archive != nil || reply.Archive.InUse != 0) {
+			_, err = control.CallOrGiveUp(ctx, n.control, control.SeeMove, &n.self.ID)
 		}
 		if err == nil {
 			err = n.dir.Update(func(r *datadir.Record) { r.Place, r.PlaceHistory = here, reply.History.ID })

@@ -9,8 +9,8 @@ import (
 var (
 	// SeeLease records a lease that contests the cluster's history, and reports whether it does.
 	SeeLease = rpc.Method[model.Lease, bool]{Name: "sequencer.SeeLease"}
-	// SeeMove records that the cluster's history has begun on a folder that was moved or copied.
-	SeeMove = rpc.Method[None, None]{Name: "sequencer.SeeMove"}
+	// SeeMove records that a node has begun the cluster's history on a folder that was moved or copied.
+	SeeMove = rpc.Method[model.NodeID, None]{Name: "sequencer.SeeMove"}
 	// AdoptArchive is an operator's word that no other relay needs the archive. It gives ErrUnsafe if nothing contests it.
 	AdoptArchive = rpc.Method[None, None]{Name: "sequencer.AdoptArchive"}
 	// AbsentFromArchive fails unless a segment that the bucket has just denied counts as missing there for good.
@@ -21,9 +21,15 @@ var (
 var (
 	// NextUnknown hands out some files to search.
 	NextUnknown = rpc.Method[UnknownSearched, UnknownSearch]{Name: "sequencer.NextUnknown", Lane: rpc.Bulk}
-	// ReissueUnknown gives an id for a file that is written again. It is higher, and unknown for as long.
-	ReissueUnknown = rpc.Method[model.ExtentID, model.ExtentID]{Name: "sequencer.ReissueUnknown", Lane: rpc.Bulk}
+	// ReissueUnknown gives an id for a file that is written again. It is above those that histories have issued, and unknown for as long.
+	ReissueUnknown = rpc.Method[Reissue, model.ExtentID]{Name: "sequencer.ReissueUnknown", Lane: rpc.Bulk}
 )
+
+// Reissue names an unknown file.
+type Reissue struct {
+	Store model.NodeID // 0 for the archive
+	ID    model.ExtentID
+}
 
 // UnknownSearch asks for the first so many Redactions to be erased from some files. Those up to Prior were made before the files were begun.
 type UnknownSearch struct {

@@ -62,7 +62,7 @@ func (l Lease) Contests(own History) bool {
 
 // Contest is why another relay may need the archive's objects. Nothing is deleted there until an operator adopts it.
 type Contest struct {
-	// Moved is set if this history began on a data folder that was moved or copied.
+	// Moved is set if this history began with most voters on data folders that were moved or copied.
 	Moved bool `cbor:",omitempty"`
 	// Rival is the highest seq at which a contesting lease's history began, or 0.
 	Rival Seq `cbor:",omitempty"`

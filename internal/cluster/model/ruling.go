@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/fnv"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
 // Ruling is an operator's takedown, ban or redaction, or the reversal of one. The stores and
@@ -11,9 +13,10 @@ import (
 type Ruling struct {
 	Stamp    RulingStamp
 	Kind     RulingKind
-	Subjects []string // DIDs, hosts, domains or ranges of addresses
-	Host     string   `cbor:",omitempty"` // if the operator named a host, whose accounts these are
-	Undo     bool     `cbor:",omitempty"`
+	Subjects []string  // DIDs, hosts, domains or ranges of addresses
+	Host     string    `cbor:",omitempty"` // if the operator named a host, whose accounts these are
+	Undo     bool      `cbor:",omitempty"`
+	Revs     []tid.TID `cbor:",omitempty"` // of a redaction: the last that was relayed of each subject
 }
 
 // RulingKind is stored, so each keeps its number.

@@ -3,6 +3,8 @@ package model
 import (
 	"fmt"
 	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
 // Segment is the events above After, up to Last, rewritten into one immutable file.
@@ -100,6 +102,9 @@ type Redaction struct {
 	Through Seq
 	Host    string `cbor:",omitempty"` // if the operator named a host, whose accounts these are
 	DIDs    []string
+	// If it was first made in a history that was lost, Ruled is its Through there, and Revs has the last of each account there.
+	Ruled Seq       `cbor:",omitempty"`
+	Revs  []tid.TID `cbor:",omitempty"`
 }
 
 // Redactions counts the redactions.

@@ -56,6 +56,9 @@ func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) 
 // has kept. Those of a node that does not answer are applied once it has joined.
 func (o *leadership) recoverRulings() error {
 	summary := o.state.Summary()
+	if !summary.View.Reached(model.Version6) { // the stores offer them then
+		return nil
+	}
 	addrs := append([]string{o.Self.Addr}, o.Peers...)
 	for _, n := range summary.View.Nodes {
 		addrs = append(addrs, n.Addr)

@@ -164,3 +164,45 @@ func TestAnEmptyUnknownFileHoldsUpNoErasure(t *testing.T) {
 	w.awaitStatus(n, hasUnknown)
 	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }
+
+// The count from which a file gets its new id goes back with the state.
+func TestErasuresFromOneBackupGiveNoTwoFilesOneID(t *testing.T) {
+	t.Parallel()
+	for _, where := range []string{"segments", "a bucket"} {
+		t.Run(where, func(t *testing.T) {
+			t.Parallel()
+			w, settled := newWorld(t, 1), allRewritten
+			if where == "a bucket" {
+				settled = allArchived
+				w.with(archiveEnv(fakebucket.Start(t))...)
+			}
+			n, culprits := w.found().nodes[0], []culprit{w.newCulprit("first"), w.newCulprit("second")}
+			w.flow(n)
+			w.awaitFiles(settled)
+			oldest := w.backup()
+			w.with(slowRewrite).restart()
+			for _, c := range culprits {
+				c.offend(t, n)
+			}
+			saved := w.flow(n).Of(w.account.DID, harness.Commit)
+			w.with("DRIFTWOOD_REWRITE_AFTER=10s").restart()
+			w.awaitFiles(settled)
+			newest := w.backup()
+
+			w.with(quickRewrite).goBack(n, oldest)
+			w.start(n)
+			w.awaitStatus(n, hasUnknown)
+			between := w.backup()
+			for _, c := range culprits {
+				w.awaitStatus(n, hasUnknown)
+				n.Do(t, "accounts", "redact", c.DID, "--yes")
+				w.goBack(n, between)
+				w.start(n)
+			}
+			w.awaitStatus(n, hasUnknown)
+			w.goBack(n, newest)
+			w.start(n)
+			require.Equal(t, saved, w.flow(n).Of(w.account.DID, harness.Commit)[:len(saved)])
+		})
+	}
+}

@@ -218,3 +218,41 @@ func TestOneMovedFolderAndAPowerCutOfAllNeedNoAdoption(t *testing.T) {
 	harness.AwaitHealth(t, w.nodes...)
 	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }
+
+func TestAFolderAtAnotherPathNeedsNoAdoption(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...).found()
+	n := w.nodes[0]
+	w.flow(n)
+	w.awaitFiles(allArchived)
+	w.stop(n)
+	renamed := filepath.Join(t.TempDir(), "renamed")
+	require.NoError(t, os.Rename(n.Data, renamed))
+	n.Data = renamed
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
+}
+
+func TestOnlyMostVotersOnOtherFoldersNeedAnAdoption(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, archiveEnv(fakebucket.Start(t))...).found()
+	n := w.nodes[0]
+	startAfterMoving := func(moved ...*harness.Node) {
+		w.flow(n)
+		w.awaitStatus(n, func(c wire.Cluster) bool { return allArchived(c) && voters(3)(c) })
+		for _, node := range w.nodes {
+			node.Kill()
+		}
+		for _, node := range moved {
+			node.Data = w.copyOf(node.Data)
+		}
+		w.start(w.nodes...)
+		harness.AwaitHealth(t, w.nodes...)
+	}
+	startAfterMoving(w.nodes[2])
+	n.Do(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes")
+	startAfterMoving(w.nodes[:2]...)
+	_, err := n.Try(t, "accounts", "redact", w.account.DID, "--yes")
+	require.ErrorContains(t, err, movedWarning)
+}

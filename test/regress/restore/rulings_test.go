@@ -98,3 +98,57 @@ func TestARestoreTakesNoRulingFromAnotherClusterAtAFormerAddress(t *testing.T) {
 	w.start(head)
 	require.Zero(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Window.Redactions)
 }
+
+// pardon ends the author's takedown, and returns the commits that it makes afterwards.
+func (w *world) pardon(n *harness.Node) harness.History {
+	n.Do(w.t, "accounts", "restore", w.account.DID)
+	harness.Subscribe(w.t, n.URL, 0).Await(w.t, "the #sync", func(h harness.History) bool { return len(h.Of(w.account.DID, harness.Sync)) > 0 })
+	commits := w.flow(n).Of(w.account.DID, harness.Commit)
+	return commits[len(commits)-5:]
+}
+
+func TestARedactionThatIsAppliedAgainLeavesANewerBackupTheLaterPosts(t *testing.T) {
+	t.Parallel()
+	for name, rewrite := range map[string]string{"segments": quickRewrite, "extents": slowRewrite} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1).found()
+			n := w.nodes[0]
+			w.flow(n)
+			older := w.backup()
+			n.Do(t, "accounts", "redact", w.account.DID, "--yes")
+			w.with(rewrite).restart()
+			saved := w.pardon(n)
+			if rewrite == quickRewrite {
+				w.awaitFiles(allRewritten)
+			}
+			newer := w.backup()
+
+			w.with(quickRewrite).goBack(n, older)
+			w.start(n)
+			w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+			w.goBack(n, newer)
+			w.start(n)
+			require.Subset(t, w.flow(n).Of(w.account.DID, harness.Commit), saved)
+		})
+	}
+}
+
+func TestARedactionThatTurnsUpAfterItsAccountWasRestoredLeavesThatActive(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	w.with(slowRewrite).found().flow(head)
+	head.Do(t, "accounts", "takedown", w.account.DID)
+	backup := w.backup()
+	w.rule(head)
+	w.goBack(head, backup)
+	w.start(head)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Redactions == 0 })
+	head.Do(t, "accounts", "restore", w.account.DID)
+	w.start(store)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Redactions == 1 })
+	replay := w.flow(head)
+	notices := replay.Of(w.account.DID, harness.Account)
+	require.True(t, notices[len(notices)-1].Active)
+	require.NotEmpty(t, replay.Of(w.account.DID, harness.Sync))
+}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
@@ -24,6 +25,7 @@ type redactedSet struct {
 	mu      sync.RWMutex
 	keys    map[uint32]uint64    // the number of each shard key's last
 	through map[string]model.Seq // by DID
+	revs    map[string]tid.TID   // commits up to these are covered at any seq; only a Redactor has them
 }
 
 // redactions keeps those that are not yet erased. The others have left nothing to replace.
@@ -73,7 +75,7 @@ func (s *redactedSet) add(page []model.Redaction) {
 	defer s.mu.Unlock()
 	for _, r := range page {
 		for _, did := range r.DIDs {
-			s.keys[model.ShardKey(did)], s.through[did] = r.Number, r.Through
+			s.keys[model.ShardKey(did)], s.through[did] = r.Number, max(s.through[did], r.Through)
 		}
 		s.upTo = r.Number
 	}
@@ -118,7 +120,7 @@ func (s *redactedSet) apply(ev *segment.Event) error {
 	if !s.hasKey(ev.ShardKey) {
 		return nil
 	}
-	did, err := accountOf(ev)
+	did, rev, err := accountOf(ev)
 	if err != nil {
 		return fmt.Errorf("finding the account of seq %d: %w", ev.Seq, err)
 	}
@@ -126,7 +128,7 @@ func (s *redactedSet) apply(ev *segment.Event) error {
 	through := s.through[did]
 	s.mu.RUnlock()
 	switch {
-	case ev.Seq > through:
+	case ev.Seq > through && (rev == 0 || rev > s.revs[did]):
 	case event.IsPiece(ev.Before): // most feeds never had a message here, so none gets one
 		ev.After = (&event.Piece{Part: event.Erased, DID: did}).Append(nil)
 	default:
@@ -135,18 +137,21 @@ func (s *redactedSet) apply(ev *segment.Event) error {
 	return err
 }
 
-func accountOf(ev *segment.Event) (string, error) {
+// accountOf also gives the rev of an event that has a commit's records.
+func accountOf(ev *segment.Event) (string, tid.TID, error) {
 	if event.IsPiece(ev.Before) {
 		piece, err := event.ParsePiece(ev.After)
 		if err != nil {
-			return "", err
+			return "", 0, err
 		}
-		return piece.DID, nil
+		return piece.DID, 0, nil
 	}
-	after, _ := event.CutAside(ev.Before, ev.After)
+	after, aside := event.CutAside(ev.Before, ev.After)
 	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), after))
 	if err != nil {
-		return "", err
+		return "", 0, err
+	} else if parsed.Kind != event.Commit && len(aside) == 0 {
+		return parsed.DID, 0, nil
 	}
-	return parsed.DID, nil
+	return parsed.DID, parsed.Rev, nil
 }

@@ -1,10 +1,12 @@
 package assemble
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
@@ -17,9 +19,10 @@ func (r redactor) MayCover(key uint32) bool      { return r.hasKey(key) }
 func (r redactor) Apply(ev *segment.Event) error { return r.apply(ev) }
 
 // Redactor is for files that the state does not know, whose seqs may be another history's. So it covers an account's
-// events at any seq, unless the redaction is prior to the files and the account has been restored since.
+// events at any seq, unless the account has been restored since, and the redaction is prior to the files or may be their own history's.
+// Of such an account it covers what it first did, and the same commits under other seqs.
 func (a *Assembler) Redactor(ctx context.Context, search *control.UnknownSearch) (segment.Redactor, error) {
-	set := &redactedSet{keys: map[uint32]uint64{}, through: map[string]model.Seq{}}
+	set := &redactedSet{keys: map[uint32]uint64{}, through: map[string]model.Seq{}, revs: map[string]tid.TID{}}
 	for set.upTo < search.Redactions {
 		page, err := control.CallOrGiveUp(ctx, a.Control, control.ListRedactions, new(set.upTo))
 		if err != nil {
@@ -29,10 +32,14 @@ func (a *Assembler) Redactor(ctx context.Context, search *control.UnknownSearch)
 		}
 		var prior []string
 		for i := range *page {
-			if r := &(*page)[i]; r.Number > search.Prior {
+			r := &(*page)[i]
+			if r.Number > search.Prior && r.Revs == nil {
 				r.Through = control.NoEnd
-			} else {
-				prior = append(prior, r.DIDs...)
+				continue
+			}
+			prior, r.Through = append(prior, r.DIDs...), cmp.Or(r.Ruled, r.Through)
+			for j, rev := range r.Revs {
+				set.revs[r.DIDs[j]] = max(set.revs[r.DIDs[j]], rev)
 			}
 		}
 		set.add(*page)

@@ -55,6 +55,7 @@ type Command struct {
 	Redact       *model.Redaction     `cbor:",omitempty"`
 	Quiet        []model.QuietSpan    `cbor:",omitempty"` // needs Version6
 	Contest      *model.Contest       `cbor:",omitempty"` // adds to it, or ends it if it is zero; needs Version6
+	Moved        model.NodeID         `cbor:",omitempty"` // it began this history on another folder; needs Version6
 	Rulings      []model.Ruling       `cbor:",omitempty"` // of a history that was lost; needs Version6
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`

@@ -82,6 +82,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.Quiet.Note(c.Quiet)
 	case c.Contest != nil:
 		m.storage.NoteContest(*c.Contest)
+	case c.Moved != 0:
+		m.storage.NoteMove(c.Moved)
 	case c.Rulings != nil:
 		m.recoverRulings(c.Rulings)
 	case c.Formed:

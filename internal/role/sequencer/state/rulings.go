@@ -42,6 +42,9 @@ func (m *Machine) recordRulings(c *Command) {
 	for _, r := range c.Ruled() {
 		if t := &m.ledger.Totals; m.ledger.Reached(model.Version6) {
 			r.Stamp = model.RulingStamp{Head: max(t.Head, t.Rulings.Last.Head), Number: max(t.Rulings.Count, t.Rulings.Last.Number) + 1}
+			for i := 0; i < len(r.Subjects) && r.Kind == model.RuledRedaction; i++ {
+				r.Revs = append(r.Revs, m.accounts.Standing(r.Subjects[i]).Head.Rev)
+			}
 			m.storeRuling(&r)
 		}
 	}
@@ -65,17 +68,20 @@ func (m *Machine) recoverRulings(rulings []model.Ruling) {
 			return !known
 		}))
 		if !known {
-			m.applyRuling(&r, slices.DeleteFunc(slices.Clone(r.Subjects), func(subject string) bool { return reversed[subject] }))
+			m.applyRuling(&r, reversed)
 			m.storeRuling(&r)
 		}
 	}
 }
 
-func (m *Machine) applyRuling(r *model.Ruling, subjects []string) {
+func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
+	subjects := slices.DeleteFunc(slices.Clone(r.Subjects), func(subject string) bool { return reversed[subject] })
 	switch r.Kind {
 	case model.RuledRedaction: // it covers all up to now, since the hosts have sent the same events again
-		m.storage.Redact(model.Redaction{Host: r.Host, DIDs: r.Subjects})
-		m.accounts.Redact(subjects)
+		m.storage.Redact(model.Redaction{Host: r.Host, DIDs: r.Subjects, Ruled: r.Stamp.Head, Revs: r.Revs})
+		for _, did := range r.Subjects {
+			m.accounts.RedactAgain(did, reversed[did])
+		}
 	case model.RuledHostTakedown:
 		m.accounts.TakeDownWithHost(&HostTakedown{DIDs: subjects, Host: r.Host, Undo: r.Undo})
 	default:

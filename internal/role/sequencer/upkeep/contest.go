@@ -34,8 +34,8 @@ func (l *Leader) SeeLease(_ context.Context, lease *model.Lease) (*bool, error) 
 }
 
 // SeeMove answers control.SeeMove.
-func (l *Leader) SeeMove(context.Context, *control.None) (_ *control.None, err error) {
-	_, err = l.Commit(&state.Command{Contest: &model.Contest{Moved: true}})
+func (l *Leader) SeeMove(_ context.Context, node *model.NodeID) (_ *control.None, err error) {
+	_, err = l.Commit(&state.Command{Moved: *node})
 	return &control.None{}, err
 }
 

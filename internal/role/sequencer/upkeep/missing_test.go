@@ -70,4 +70,10 @@ func TestOnlyASegmentThatAStoreHasSeenVanishIsLostWithoutAnOperator(t *testing.T
 	require.EqualValues(t, segmentEvents, l.Status().Events)
 	list(2, 1, 3)
 	require.Equal(t, []int{0, 2}, lost(), "one was put back")
+
+	list(2, 1)
+	list(2, 1)
+	w.apply(state.Command{Segment: &state.SegmentChange{Listed: []model.Segment{all[3].Name()}}}) // as when another store finds it put back
+	l.short = nil
+	require.True(t, list(2, 1, 3), "it lists again, though it seemed to lack the newest")
 }

@@ -20,7 +20,8 @@ type Orphans struct {
 	mu     sync.RWMutex
 	offers map[model.NodeID][]model.Segment // the archive's are at 0
 	spared map[model.NodeID][]control.OrphanFile
-	clean  map[heldFile]uint64 // how many redactions each is known to be free of
+	kept   map[model.NodeID][]model.ExtentID // all of either kind, in rising order
+	clean  map[heldFile]uint64               // how many redactions each is known to be free of
 
 	standby []model.Segment           // the archive's runs that are not read yet
 	listed  map[model.ExtentID]uint32 // the sizes of the archive's objects
@@ -56,12 +57,15 @@ func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentI
 	slices.Sort(keep)
 	if o.offers == nil {
 		o.offers, o.spared = map[model.NodeID][]model.Segment{}, map[model.NodeID][]control.OrphanFile{}
+		o.kept = map[model.NodeID][]model.ExtentID{}
 	}
+	keep = slices.Compact(keep)
+	o.kept[offered.Store] = keep
 	o.offers[offered.Store], o.spared[offered.Store] = wanted, spared
 	if len(wanted) == 0 {
 		delete(o.offers, offered.Store)
 	}
-	return slices.Compact(keep)
+	return keep
 }
 
 // isBeforeAJump is false for an id that this state has issued since its last, as a jump raises the ids too.
@@ -112,7 +116,7 @@ func (o *Orphans) Find(s State, after model.Seq) (best *model.Segment, stores []
 				if best, stores = &run, nil; holder != 0 {
 					stores = []model.NodeID{holder}
 				}
-			case run.ID == best.ID && holder != 0:
+			case run.ID == best.ID && run.Size == best.Size && holder != 0: // a store that was down may have another file under a reissued id
 				stores = append(stores, holder)
 			}
 		}

@@ -69,11 +69,30 @@ func (l *Leader) NextUnknown(_ context.Context, last *control.UnknownSearched) (
 	return l.orphans.next(summary, last, l.erasure.due(summary)), nil
 }
 
-// ReissueUnknown answers control.ReissueUnknown.
-func (l *Leader) ReissueUnknown(_ context.Context, id *model.ExtentID) (*model.ExtentID, error) {
-	result, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Reissue: *id}})
-	if err != nil {
-		return nil, err
+// holders returns those that keep a file with an id.
+func (o *Orphans) holders(id model.ExtentID) (found []model.NodeID) {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	for holder, kept := range o.kept {
+		if _, has := slices.BinarySearch(kept, id); has {
+			found = append(found, holder)
+		}
 	}
-	return &result.Segment.ID, nil
+	return found
+}
+
+// ReissueUnknown answers control.ReissueUnknown. It passes over the ids that files have, since a state that went back gives those again.
+func (l *Leader) ReissueUnknown(ctx context.Context, file *control.Reissue) (*model.ExtentID, error) {
+	if !slices.Contains(l.orphans.holders(file.ID), file.Store) { // it has told its files to another leader
+		return nil, control.ErrTaskOver
+	}
+	for from := file.ID; ctx.Err() == nil; {
+		result, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Reissue: from}})
+		if err != nil {
+			return nil, err
+		} else if from = result.Segment.ID; len(l.orphans.holders(from)) == 0 {
+			return &from, nil
+		}
+	}
+	return nil, ctx.Err()
 }

@@ -71,7 +71,7 @@ func (e Eraser) erase(ctx context.Context, old control.OrphanFile, r segment.Red
 		return old, err
 	}
 	// A backup that names the old file finds this one as an orphan, as it would after an erasure of its own history.
-	id, err := control.CallOrGiveUp(ctx, e.Control, control.ReissueUnknown, &old.ID)
+	id, err := control.CallOrGiveUp(ctx, e.Control, control.ReissueUnknown, &control.Reissue{Store: e.Store, ID: old.ID})
 	if err != nil {
 		return old, err
 	}

@@ -57,6 +57,15 @@ func (m *Machine) Redact(dids []string) {
 	}
 }
 
+// RedactAgain is for a redaction from a history that was lost. An account that an
+// operator has restored since goes down and up again, so that a replay does not end with the notices that replace its events.
+func (m *Machine) RedactAgain(did string, restored bool) {
+	was := m.account(did).Ban
+	if m.Redact([]string{did}); restored {
+		m.setBan(m.account(did), was)
+	}
+}
+
 func (m *Machine) setBan(a open, b ban) {
 	was := a.Ban.TakenDown
 	switch m.change(a).Ban = b; {

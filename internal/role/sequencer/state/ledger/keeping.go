@@ -38,6 +38,12 @@ func (t *Totals) MayHaveUnknown() bool {
 	return len(t.Unknown) > 0 && !t.Unknown[len(t.Unknown)-1].Expired
 }
 
+// Moves are the nodes that began a history on a folder that was moved or copied. The list is replaced, never edited.
+type Moves struct {
+	History uint64
+	Nodes   []model.NodeID
+}
+
 // RetentionDelay is the time that an operator has to notice a mistaken retention, and a voter to return.
 const RetentionDelay = 5 * time.Minute
 

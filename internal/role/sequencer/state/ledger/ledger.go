@@ -101,6 +101,7 @@ type Totals struct {
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	LiveRate        control.LiveRate     `cbor:",omitzero"`  // as a leader last measured it; zero before Version6
 	Rulings         model.RulingSet      `cbor:",omitzero"`  // zero before Version6
+	Moved           Moves                `cbor:",omitzero"`
 	Reissued        uint64               `cbor:",omitempty"` // how many unknown files have been given new ids
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5

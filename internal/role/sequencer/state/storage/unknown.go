@@ -51,6 +51,19 @@ func (m *Machine) NoteContest(c model.Contest) {
 	m.Totals.Contest = c
 }
 
+// NoteMove contests the archive once the folders that were left behind may be those of most voters. Fewer can lead no feed.
+func (m *Machine) NoteMove(id model.NodeID) {
+	t := &m.Totals
+	if t.Moved.History != t.History.ID {
+		t.Moved = ledger.Moves{History: t.History.ID}
+	}
+	t.Moved.Nodes = append(model.Without(t.Moved.Nodes, id), id)
+	voters := model.Count(m.Members(), func(n model.Node) bool { return n.Voter })
+	if stayed := model.Count(m.Members(), func(n model.Node) bool { return n.Voter && !slices.Contains(t.Moved.Nodes, n.ID) }); 2*stayed <= voters {
+		t.Contest.Moved = true
+	}
+}
+
 // DisownAtRestore notes the extents to which the history that is lost may have gone on writing.
 func (m *Machine) DisownAtRestore(open []model.ExtentID) {
 	for _, id := range open {
