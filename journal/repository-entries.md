@@ -33,12 +33,36 @@ always because something overtook what waited. So here **nothing of the account 
 | For the pace | |
 |---|---|
 | The budget of hosts that catch up | It grows until the typical consumer is 90 ms late, which is the whole allowance, and it counts bytes of frames, of which a row has a tenth |
-| **A rate from the number of consumers, which falls when they are late** | One pure function |
+| An equal part of a cluster's rate for each node | On nine nodes, with 300 consumers, 2 GB would take six hours beside eight idle parts |
+| **A rate from the number of consumers, which falls when they are late** | The nodes that are sending share it, and a node's hosts share its part by cost, so large records buy no more of it |
 
 ## Wrong guesses
 
 - Comparing only the tree's root looked enough, since rows are true of a tree. But a delete and the same create, both lost, bring the root back, and the copy then leaves out a record that consumers never got again. The revs are compared too.
 - The export's records were to be found by an index in memory, like its nodes. That is 200 MB for 25 million. They are joined to their paths on disk, a 256th at a time.
+- An export was taken to be at least as new as the stream. One that always lags by five commits was never used while its account wrote, since those commits had passed before the copy began. A retry now gathers commits first.
+- An export that is ahead of a stream which has lost its last commit waited for the next sweep, an hour away. The sender now has the account checked.
+- A segment's records were built on the heap, since they had been a tenth of it. Of pieces they are all of it: 66 MB of them allocated 293. They now share the reserved buffer.
+- The first limit of the pace was 32 MB a second. An edge holds four seconds of every form, and the node peaked at 1,003 MB.
+
+## Runs
+
+A repository of 2 GB, in 500,000 records, skips a commit and goes on writing. Frames were 5.5 KB. Relay and simulator shared three cores of a loaded machine,
+and each figure is one run, so the latencies prove nothing. *Before* is the most memory in any interval before the gap.
+
+| Nodes, commits/s | Limit, MB/s | Consumer of entries | Exports | Its copy | Memory before; most, MB |
+|---|---:|---|---:|---|---|
+| 1, 200; records on the heap | 32 | One | 1 | True | 122; 1,176 |
+| 1, 2,500 | 32 | One | 1 | True | 557; 1,003 |
+| 3, 100; each node killed in turn | 32 | One | 2 | True | About 100; 529 |
+| 1, 2,500 | 8 | One | 1 | True | 527; 738 |
+| 1, 6,000: `scenarios/refetch.yaml`, which ends before the entry does | 8 | None | 1 | Not checked | 824; 1,081 |
+
+The goal is 256 MB more. `refetch` passes its own rule, by little. The fourth run fails that rule, which compares with the last reading before the gap, 392 MB, taken between two rewrites.
+No profile was made of what is left; the guess is the edge's four seconds, and segments that no longer shrink by half. **The goal's 300 consumers were not run.**
+
+The property test of `internal/cluster/entry` has 400 seeds. With one rule taken out, it failed in 370 without the comparison of heads, in 338 without the debt at a return, in 310 without leaving written
+paths out, in 227 without comparing revs, and in 146 if commits were sorted while the `sync` was in flight. It did not notice an opening that is taken twice, which only repeats a `sync`, so that has a test of its own.
 
 ## What it costs
 
@@ -46,3 +70,5 @@ always because something overtook what waited. So here **nothing of the account 
 - A host's `#sync` of another tree, and each reactivation, now cost that host one `getRepo`.
 - An entry begins again when its host moves to another node.
 - An account that writes more than the node's 64 MB for copies between the start of a download and the `sync` stays owed until it slows down. After the `sync` only the paths of updates and deletes are kept.
+- An account that returns to active before it has a head in the feed owes nothing, since there is no head to compare with and consumers have had no record of it.
+- A host whose every commit becomes a `#sync` has the whole repository sent for each, at most once a second.
