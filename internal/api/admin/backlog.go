@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// searchTime leaves the call its answer within the 30 s that clients wait.
-	searchTime = 20 * time.Second
+	// These leave the call its answer within the 30 s that clients wait. A search that is too slow leaves time for a live event.
+	searchTime, listenTime, trialTime = 18 * time.Second, 5 * time.Second, 4 * time.Second
 	// A host has answerTime to say something about a cursor, and is then read for replayTime.
 	answerTime, replayTime = 3 * time.Second, 150 * time.Millisecond
 )
@@ -66,8 +66,9 @@ func findEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
 	if !mayDrop(c) {
 		return model.StreamPosition{}
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), searchTime)
+	ctx, cancel := context.WithTimeout(c.Context(), searchTime+listenTime)
 	defer cancel()
+	began := time.Now()
 	var end stream.End
 	look := outbound.Look{First: answerTime, Then: replayTime, Grow: outbound.Allocate}
 	why := "it sends no new event, and does not say where its stream ends"
@@ -75,14 +76,17 @@ func findEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
 		if err := c.Outbound.Glance(ctx, host.Name, cursor, look, end.Frame); err != nil && ctx.Err() == nil {
 			why = outbound.Printable(err.Error())
 			end.GiveUp()
+		} else if time.Since(began) > searchTime {
+			end.GiveUp()
 		}
 	}
 	if through, found := end.Found(); found {
+		tryEnd(c, host, through.Cursor)
 		return through
 	}
 	shown := lastShown(ctx, c, host.Name, end.Seen.Cursor)
 	c.Check(web.Errorf(http.StatusConflict, wire.NoEndFound, "nothing was changed, since the newest seq of %s was not found: %s. The highest that is known is %d. "+
-		"To drop what it has sent up to there, run `driftwood hosts drop-backlog %[1]s --through %[3]d --yes` first",
+		"To drop what it has sent up to there, and relay anything later, run `driftwood hosts drop-backlog %[1]s --through %[3]d --yes`. A takedown can then be lifted",
 		host.Name, why, max(shown, host.Position.Cursor, host.Claimed.Cursor)))
 	return model.StreamPosition{}
 }
@@ -99,16 +103,24 @@ func lastShown(ctx context.Context, c *web.Call, host string, seq int64) int64 {
 	return seq
 }
 
-// givenEnd refuses a seq that would have the host read again: from there, or after FutureCursor from its oldest event.
 func givenEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
 	through, err := strconv.ParseInt(c.Query("through"), 10, 64)
 	c.Require(err == nil && through >= 0, "through must be a seq of the host's: a whole number, from 0 on")
 	c.Require(through >= host.Position.Cursor, "%s has been read through seq %d already", host.Name, host.Position.Cursor)
 	if mayDrop(c) {
-		_ = c.Outbound.Glance(c.Context(), host.Name, through, outbound.Look{First: time.Second, Grow: outbound.Allocate}, func(ev *event.Event) bool {
-			c.Require(ev.Name != "FutureCursor", "%s says that it has no seq %d yet", host.Name, through)
-			return false
-		}) // a host that cannot be asked is the operator's to answer for
+		tryEnd(c, host, through)
 	}
 	return model.StreamPosition{Cursor: through}
+}
+
+// tryEnd refuses a seq at which the host would be read from its oldest event. A host that cannot be asked passes.
+func tryEnd(c *web.Call, host *control.HostInfo, through int64) {
+	ctx, cancel := context.WithTimeout(c.Context(), trialTime)
+	defer cancel()
+	_ = c.Outbound.Glance(ctx, host.Name, through, outbound.Look{First: time.Second, Grow: outbound.Allocate}, func(ev *event.Event) bool {
+		c.Require(ev.Name != "FutureCursor", "%s says that it has no seq %d yet", host.Name, through)
+		c.Require(ev.Seq <= 0 || ev.Seq >= through, "nothing was changed, since %s answers cursor %d with seq %d, and so would send its backlog anyway. "+
+			"To lift a takedown and relay that backlog, first run `driftwood hosts drop-backlog %[1]s --through 0 --yes`", host.Name, through, ev.Seq)
+		return false
+	})
 }

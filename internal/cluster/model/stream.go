@@ -27,6 +27,8 @@ type StreamPace struct {
 	Begun, Echoes bool
 	// Outdated says that the host has called that connection's cursor outdated.
 	Outdated bool
+	// Belated says that the host long refused it beside the one before.
+	Belated bool
 	// Advanced is when the last new event was read, and Clock when the last commit was made, by the host's clock.
 	Advanced, Clock time.Time
 	// Steady is when a commit was last read that was surely no backlog.

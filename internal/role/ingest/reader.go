@@ -201,12 +201,13 @@ func (r *reader) awaitTurn(p *pace) {
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
+	cursor := r.tracker.Dial()
 	if next := r.status.takeSuccessor(r.tracker.Position()); next != nil {
 		if r.tracker.Adopt(next.cursor); next.conn != nil {
 			return next.conn, nil
 		}
+		cursor = next.cursor
 		wait.Sleep(ctx, hangUpTime)
-		return r.pipeline.config.Outbound.Subscribe(ctx, r.name, next.cursor)
 	}
 	r.awaitTurn(r.pipeline.paces[r.backoff.Standing()])
 	// A socket is taken only now, since thousands may wait for their turn.
@@ -218,7 +219,7 @@ func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
 		defer r.pipeline.newcomers.dialling.Add(-1)
 	}
 	r.pipeline.metrics.dials.Inc()
-	return r.pipeline.config.Outbound.Subscribe(ctx, r.name, r.tracker.Dial())
+	return r.pipeline.config.Outbound.Subscribe(ctx, r.name, cursor)
 }
 
 // grow finds memory for the frame that is arriving. Its first piece counts as part of the connection.

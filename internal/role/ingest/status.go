@@ -30,6 +30,7 @@ type status struct {
 	liveness stream.Liveness
 	pace     stream.Pace
 	cut      error // why the watchdog closed conn
+	refusals refusals
 	succession
 }
 
@@ -45,6 +46,7 @@ const (
 func (s *status) connect(conn *outbound.Stream, echoes bool, plan stream.Plan, now, clusterNow time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.pace.Belated = s.successor != nil
 	s.conn, s.cut, s.succession = conn, nil, succession{plan: plan}
 	s.liveness.Opened()
 	s.pace.Open(now, echoes)

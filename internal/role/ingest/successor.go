@@ -20,7 +20,8 @@ import (
 const (
 	secondConnections = 256
 	// loneAfter is how long a silent host may refuse a second connection before it is taken to allow only one.
-	loneAfter = time.Minute
+	// With the trials that follow, it must fit into the two minutes of a repair.
+	loneAfter = 50 * time.Second
 	// hangUpTime lets such a host notice that the first has ended.
 	hangUpTime = 100 * time.Millisecond
 	// glanceTime is how long a host's oldest events are read for a sign of a new stream.
@@ -40,14 +41,29 @@ type succession struct {
 	wants   bool
 	asking  bool
 	glanced bool
-	// The first refusal of a second connection, and the moment of the next try.
-	refused, retry time.Time
-	successor      *successor
+	retry   time.Time
+	// successor waits for the reader.
+	successor *successor
 }
 
-// successor is open, and waits for the reader.
+// refusals are those of every second connection since a moment, while the stream has stayed at a position.
+type refusals struct {
+	since time.Time
+	at    model.StreamPosition
+}
+
+func (r *refusals) note(at model.StreamPosition, err error, now time.Time) {
+	if err == nil {
+		*r = refusals{}
+	} else if r.since.IsZero() || r.at != at {
+		*r = refusals{now, at}
+	}
+}
+
+// successor is open or, at a host that takes only one connection, is to be dialled until a moment.
 type successor struct {
 	conn   *outbound.Stream
+	until  time.Time
 	cursor int64
 	from   model.StreamPosition
 }
@@ -70,7 +86,7 @@ func (s *status) wantSuccessor(openedBy time.Time) bool {
 	if !s.isIdle() || s.pace.Opened.After(openedBy) || s.wants && s.wanted == s.read {
 		return false
 	}
-	s.wants, s.wanted, s.refused = true, s.read, time.Time{}
+	s.wants, s.wanted = true, s.read
 	return true
 }
 
@@ -126,7 +142,7 @@ func (h *host) glance(ctx context.Context, plan stream.Plan) (renumbered bool, e
 		return outbound.Allocate(begun, size)
 	}
 	err = h.pipeline.config.Outbound.Glance(ctx, h.name, 0, outbound.Look{First: glanceTime, Then: glanceTime, Grow: grow}, func(ev *event.Event) bool {
-		renumbered = plan.ShowsRenumbering(ev)
+		renumbered = plan.ShowsRenumbering(ev, time.Now())
 		return !renumbered
 	})
 	return renumbered, err
@@ -138,6 +154,7 @@ func (s *status) stands(e errand, err error) bool {
 		return false
 	}
 	now := time.Now()
+	s.refusals.note(e.at, err, now)
 	if s.asking = false; err != nil {
 		s.retry = now.Add(max(outbound.RetryAfter(err), backoff.Jitter(stream.DoubtAfter, rand.Float64())))
 	}
@@ -161,29 +178,26 @@ func (s *status) endDial(e errand, conn *outbound.Stream, err error) {
 	defer s.mu.Unlock()
 	switch stands := s.stands(e, err); {
 	case err == nil && stands:
-		s.successor = &successor{conn, e.plan.Cursor, e.at}
+		s.successor = &successor{conn: conn, cursor: e.plan.Cursor, from: e.at}
 	case err == nil:
 		conn.Close()
 		return
-	case !stands:
-		return
-	case s.refused.IsZero():
-		s.refused = time.Now()
-		return
-	case time.Since(s.refused) < loneAfter:
+	case !stands, time.Since(s.refusals.since) < loneAfter:
 		return
 	default:
-		s.successor = &successor{cursor: e.plan.Cursor, from: e.at}
+		s.successor = &successor{until: time.Now().Add(loneAfter), cursor: e.plan.Cursor, from: e.at}
 	}
 	s.cut = errReplaced
 	s.conn.Close()
 }
 
-// takeSuccessor returns it if the stream is still where it was. One with no connection has yet to be dialled.
+// takeSuccessor returns it if the stream is still where it was. One with no connection stays, since its host may be slow to let go of the first.
 func (s *status) takeSuccessor(at model.StreamPosition) *successor {
 	s.mu.Lock()
 	next := s.successor
-	s.successor = nil
+	if next != nil && (next.from != at || time.Now().After(next.until)) {
+		s.successor = nil
+	}
 	s.mu.Unlock()
 	if next == nil || next.from == at {
 		return next

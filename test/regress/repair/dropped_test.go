@@ -3,12 +3,20 @@
 package repair
 
 import (
+	"cmp"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/sim/network/frame"
+	"driftwood.example/driftwood/test/harness"
 )
 
 // flood returns an account that has written 20 commits during a ban of its host, whose newest seq is then 21.
@@ -163,4 +171,101 @@ func TestAHostThatReplaysNothingLosesNoLiveCommitAfterADrop(t *testing.T) {
 	w.host.awaitDials(t, dials+1)
 	a.post(1)
 	a.require(commits(5))
+}
+
+// Each question takes a second, so a search among its seqs does not end within the command.
+func TestTheBacklogOfASlowBusyHostIsDropped(t *testing.T) {
+	const oldest, newest = 1_000_000_000, 1_050_000_000
+	w := newRelay(t)
+	flood := w.account("flood")
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Second)
+		conn, _, _, err := ws.UpgradeHTTP(r, out)
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		seq, err := strconv.ParseInt(cmp.Or(r.FormValue("cursor"), strconv.Itoa(newest)), 10, 64)
+		if seq > newest+1 {
+			_ = ws.WriteFrame(conn, ws.NewBinaryFrame(frame.Error("FutureCursor")))
+			return
+		}
+		for seq = max(seq, oldest); err == nil; time.Sleep(50 * time.Millisecond) {
+			seq++
+			err = ws.WriteFrame(conn, ws.NewBinaryFrame(flood.AccountFrame(seq, true, "")))
+		}
+	})
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	w.relay.Do(t, "hosts", "ban", w.host.Name)
+	w.mustDrop(strconv.Itoa(newest + 1))
+}
+
+// The host erases the flood's last event, and so does not repeat it.
+func TestARevFromTheFutureBringsNoDroppedBacklogBack(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "0")
+	w.known("first")
+	w.relay.Do(t, "hosts", "takedown", w.host.Name, "--yes")
+	w.host.awaitHangUp(t)
+	spam, odd := w.account("spam"), w.account("odd")
+	odd.Now = func() time.Time { return time.Now().Add(24 * time.Hour) }
+	odd.post(1)
+	for range 20 {
+		w.host.stream(spam.Post().Frame)
+	}
+	w.mustDrop("22")
+	var dials int
+	w.host.change(func() { w.host.log[21].frame, dials = event.InfoFrame("Erased", ""), w.host.dials })
+	w.relay.Do(t, "hosts", "restore", w.host.Name)
+	w.host.awaitDials(t, dials+2)
+	time.Sleep(3 * model.StreamLag) // the second connection is read for less
+	w.known("later")
+	require.Empty(t, w.feed.History().Of(spam.DID))
+}
+
+func TestAHostThatIgnoresItsCursorKeepsItsBacklog(t *testing.T) {
+	w := newWorld(t)
+	flood := w.flood()
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("cursor") {
+			r.URL.RawQuery = "cursor=0"
+		}
+		w.host.honest(out, r)
+	})
+	said, err := w.drop("--through=21")
+	require.Error(t, err)
+	require.Contains(t, said, "answers cursor 21 with seq 1")
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	flood.require(commits(21))
+}
+
+// The error names the command that lets the restore go on.
+func TestAHostThatDoesNotShowItsEndCanBeRestored(t *testing.T) {
+	for name, c := range map[string]struct {
+		subscribe http.HandlerFunc
+		through   string
+	}{
+		"quiet":   {through: "4"},
+		"offline": {func(out http.ResponseWriter, _ *http.Request) { out.WriteHeader(http.StatusBadGateway) }, "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			a := w.known("first")
+			w.relay.Do(t, "hosts", "takedown", w.host.Name, "--yes")
+			w.host.awaitHangUp(t)
+			spam := w.account("spam")
+			spam.post(3)
+			w.host.change(func() { w.host.neverFuture = true })
+			w.host.replace("subscribeRepos", c.subscribe)
+			said, err := w.relay.Try(t, "hosts", "restore", w.host.Name)
+			require.Error(t, err)
+			require.Contains(t, said, "`driftwood hosts drop-backlog "+w.host.Name+" --through "+c.through+" --yes`")
+			w.mustDrop(c.through, "--through", c.through)
+			require.Contains(t, w.relay.Do(t, "hosts", "restore", w.host.Name), "1 of its accounts")
+			w.host.replace("subscribeRepos", nil)
+			a.require("commit inactive:takendown active")
+			a.post(1)
+			a.require("commit inactive:takendown active commit")
+			require.Equal(t, c.subscribe != nil, len(w.feed.History().Of(spam.DID, harness.Commit)) == 3)
+		})
+	}
 }

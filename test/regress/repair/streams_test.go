@@ -64,7 +64,7 @@ func TestAHostThatTakesOneSubscriptionIsRepaired(t *testing.T) {
 	w := newRelayWithOneSubscription(t, "--sweep-interval", "2s")
 	a := w.known("lost")
 	a.write()
-	w.host.awaitDials(t, 2) // once it has refused a second for a minute
+	w.host.awaitDials(t, 2) // once it has long refused a second
 	a.require("commit sync")
 }
 

@@ -23,6 +23,7 @@ type End struct {
 	step     int64
 	begun    bool
 	answered bool
+	gaveUp   bool
 	silences int // in a row
 	live     bool
 }
@@ -41,7 +42,7 @@ func (e *End) Found() (model.StreamPosition, bool) {
 // Next returns the cursor to ask for, after the frames for the last one. That is model.Live once cursors
 // get no answer, and more is false when there is nothing left to ask.
 func (e *End) Next() (cursor int64, more bool) {
-	if e.asked != e.beyond {
+	if e.asked != e.beyond && !e.gaveUp {
 		e.within = max(e.within, e.asked)
 	}
 	if _, found := e.Found(); found || e.asked == model.Live {
@@ -53,7 +54,7 @@ func (e *End) Next() (cursor int64, more bool) {
 	switch reached := e.reached; {
 	case !e.begun:
 		e.begun, e.silences = true, 0
-	case e.silences > 1 || e.silences == 1 && e.asked+1 == e.beyond || e.step > maxSeq || reached > maxSeq:
+	case e.gaveUp || e.silences > 1 || e.silences == 1 && e.asked+1 == e.beyond || e.step > maxSeq || reached > maxSeq:
 		e.asked = model.Live
 	case e.silences == 1: // as at the newest event
 		e.asked++
@@ -70,8 +71,8 @@ func (e *End) Next() (cursor int64, more bool) {
 // maxSeq lies far above the protocol's 2^53, and leaves room for a step.
 const maxSeq = 1 << 59
 
-// GiveUp has the search go on with a live connection.
-func (e *End) GiveUp() { e.answered, e.silences = false, 1 }
+// GiveUp has the search go on with a live connection. The last cursor may not have reached the host.
+func (e *End) GiveUp() { e.gaveUp = true }
 
 // Frame takes a frame for the last cursor, and reports whether more could help.
 func (e *End) Frame(ev *event.Event) (more bool) {

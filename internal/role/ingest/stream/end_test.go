@@ -101,6 +101,23 @@ func TestTheEndOfABacklogIsFoundOrNotClaimed(t *testing.T) {
 	}
 }
 
+// Some hosts call the cursor of their newest event outdated, as if one more had expired.
+func TestADialThatFailsShowsNoSeq(t *testing.T) {
+	l := log{seqs: []int64{2}, expired: 1, outdatesNewest: true}
+	var end End
+	for cursor, more := end.Next(); more; cursor, more = end.Next() {
+		if cursor == 3 {
+			end.GiveUp()
+			continue
+		}
+		for _, ev := range l.answer(cursor, nil) {
+			end.Frame(ev)
+		}
+	}
+	through, _ := end.Found()
+	require.LessOrEqual(t, through.Cursor, l.head())
+}
+
 func TestOnlyANewCommitUnderAnOldSeqShowsRenumbering(t *testing.T) {
 	made := func(seq int64, after int64) *event.Event {
 		ev := old(seq)
@@ -111,13 +128,18 @@ func TestOnlyANewCommitUnderAnOldSeqShowsRenumbering(t *testing.T) {
 	tracker := NewTracker(model.StreamPosition{Cursor: 10, Digest: digest(made(10, 30))}, start)
 	tracker.Dial()
 	require.Equal(t, Unanswered, tracker.Plan().Doubt)
-	require.False(t, tracker.Plan().ShowsRenumbering(made(9, 29)), "the host's clock may be fast")
-	require.True(t, tracker.Plan().ShowsRenumbering(made(9, 3600)))
+	shows := func(ev *event.Event) bool { return tracker.Plan().ShowsRenumbering(ev, start.Add(time.Hour)) }
+	require.False(t, shows(made(9, 29)), "the host's clock may be fast")
+	require.True(t, shows(made(9, 3600)))
+	require.False(t, shows(made(9, 7200)), "its clock is wrong")
+	wrongRev := made(9, 3600)
+	wrongRev.Time = start
+	require.False(t, shows(wrongRev))
 
 	tracker.Frame(made(10, 30), start)
 	require.Equal(t, Sure, tracker.Plan().Doubt)
 	tracker.Dial()
-	require.False(t, tracker.Plan().ShowsRenumbering(made(9, 29)))
-	require.True(t, tracker.Plan().ShowsRenumbering(made(1, 31)))
-	require.False(t, tracker.Plan().ShowsRenumbering(made(11, 31)))
+	require.False(t, shows(made(9, 29)))
+	require.True(t, shows(made(1, 31)))
+	require.False(t, shows(made(11, 31)))
 }

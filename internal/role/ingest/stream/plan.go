@@ -51,8 +51,10 @@ func (t *Tracker) Plan() Plan {
 }
 
 // ShowsRenumbering reports a commit, from the host's oldest on, that has an old seq and was made after all that we have read.
-func (p Plan) ShowsRenumbering(ev *event.Event) bool {
-	return 0 < ev.Seq && ev.Seq < p.below && madeAt(ev).After(p.newest)
+// Both of its dates must say so, and be possible: one wrong rev would have a dropped backlog relayed.
+func (p Plan) ShowsRenumbering(ev *event.Event, now time.Time) bool {
+	isNew := func(date time.Time) bool { return date.After(p.newest) && date.Sub(now) <= verify.MaxRevAhead }
+	return 0 < ev.Seq && ev.Seq < p.below && isNew(madeAt(ev)) && isNew(ev.Time)
 }
 
 // Renumbered has the next connection begin at the host's oldest event.

@@ -137,8 +137,9 @@ func (c *CatchUp) IsDown() bool { return !c.downSince.IsZero() && c.now.Sub(c.do
 func (c *CatchUp) listening() bool { return c.progress.Connected && !c.progress.IdleSince.IsZero() }
 
 // trialTime is longer while the host has yet to repeat our last event, which shows that its replay has not begun.
+// A belated connection has used that time up.
 func (c *CatchUp) trialTime() time.Duration {
-	if c.progress.Echoes && !c.progress.Begun && !c.echoless {
+	if c.progress.Echoes && !c.progress.Begun && !c.echoless && !c.progress.Belated {
 		return model.ReplayPatience
 	}
 	return patience
