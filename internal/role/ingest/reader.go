@@ -33,6 +33,7 @@ type reader struct {
 	// The present connection.
 	conn     *outbound.Stream
 	unwatch  func() bool
+	adopted  *successor // if it was opened beside the one before
 	opened   time.Time
 	from     model.StreamPosition // when it opened
 	listened time.Time            // since when it has waited for the next event, but for the time that fillers took
@@ -182,6 +183,10 @@ func (r *reader) hangUp(err error) (stream.Attempt, error) {
 	r.conn.Close()
 	r.conn, r.unwatch = nil, nil // either would keep a half-read frame in memory
 	r.pipeline.metrics.connected.Dec()
+	if r.adopted != nil && time.Since(r.opened) < model.StreamLag {
+		r.status.dialAgain(r.adopted)
+	}
+	r.adopted = nil
 	if err = r.status.disconnect(err); errors.Is(err, errRenumbered) {
 		r.tracker.Renumbered()
 	}
@@ -204,6 +209,7 @@ func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
 	cursor := r.tracker.Dial()
 	if next := r.status.takeSuccessor(r.tracker.Position()); next != nil {
 		if r.tracker.Adopt(next.cursor); next.conn != nil {
+			r.adopted = next
 			return next.conn, nil
 		}
 		cursor = next.cursor

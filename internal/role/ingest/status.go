@@ -30,7 +30,7 @@ type status struct {
 	liveness stream.Liveness
 	pace     stream.Pace
 	cut      error // why the watchdog closed conn
-	refusals refusals
+	refused  refused
 	succession
 }
 

@@ -46,17 +46,17 @@ type succession struct {
 	successor *successor
 }
 
-// refusals are those of every second connection since a moment, while the stream has stayed at a position.
-type refusals struct {
+// refused says that every second connection has failed since a moment, while the stream has stayed at a position.
+type refused struct {
 	since time.Time
 	at    model.StreamPosition
 }
 
-func (r *refusals) note(at model.StreamPosition, err error, now time.Time) {
+func (r *refused) note(at model.StreamPosition, err error, now time.Time) {
 	if err == nil {
-		*r = refusals{}
+		*r = refused{}
 	} else if r.since.IsZero() || r.at != at {
-		*r = refusals{now, at}
+		*r = refused{now, at}
 	}
 }
 
@@ -154,7 +154,7 @@ func (s *status) stands(e errand, err error) bool {
 		return false
 	}
 	now := time.Now()
-	s.refusals.note(e.at, err, now)
+	s.refused.note(e.at, err, now)
 	if s.asking = false; err != nil {
 		s.retry = now.Add(max(outbound.RetryAfter(err), backoff.Jitter(stream.DoubtAfter, rand.Float64())))
 	}
@@ -182,7 +182,7 @@ func (s *status) endDial(e errand, conn *outbound.Stream, err error) {
 	case err == nil:
 		conn.Close()
 		return
-	case !stands, time.Since(s.refusals.since) < loneAfter:
+	case !stands, time.Since(s.refused.since) < loneAfter:
 		return
 	default:
 		s.successor = &successor{until: time.Now().Add(loneAfter), cursor: e.plan.Cursor, from: e.at}
@@ -206,6 +206,15 @@ func (s *status) takeSuccessor(at model.StreamPosition) *successor {
 		next.conn.Close()
 	}
 	return nil
+}
+
+// dialAgain gives one more try to a successor that ended at once, since a host may refuse a second connection after the upgrade.
+func (s *status) dialAgain(ended *successor) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.successor == nil {
+		s.successor = &successor{cursor: ended.cursor, from: ended.from}
+	}
 }
 
 func (s *status) dropSuccessor() { s.takeSuccessor(model.StreamPosition{Cursor: model.Unsettled}) }

@@ -5,6 +5,7 @@ package repair
 import (
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,4 +64,22 @@ func TestAHostThatTakesOneSubscriptionIsRepairedInTwoMinutes(t *testing.T) {
 			require.Less(t, time.Since(began), sweep+2*time.Minute)
 		})
 	}
+}
+
+// The second connection seems to have opened, so the first is closed for it.
+func TestAHostThatHangsUpOnASecondSubscriptionIsRepaired(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "2s")
+	a := w.known("lost")
+	var open atomic.Int32
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		defer open.Add(-1)
+		if open.Add(1) == 1 {
+			outdating(1, w.host.honest)(out, r)
+		} else if conn, _, _, err := ws.UpgradeHTTP(r, out); err == nil {
+			conn.Close()
+		}
+	})
+	w.host.change(func() { w.host.cut = w.host.dials })
+	a.write()
+	a.require("commit sync")
 }
