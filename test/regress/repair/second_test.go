@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -26,11 +27,7 @@ func outdating(below int, subscribe http.HandlerFunc) http.HandlerFunc {
 		} else if conn, _, _, err := ws.UpgradeHTTP(r, out); err == nil {
 			defer conn.Close()
 			_ = ws.WriteFrame(conn, ws.NewBinaryFrame(event.InfoFrame("OutdatedCursor", "")))
-			for err == nil {
-				if _, err = ws.ReadFrame(conn); err == nil {
-					err = ws.WriteFrame(conn, ws.NewPongFrame(nil))
-				}
-			}
+			_, _, _ = wsutil.ReadClientData(conn) // it answers pings until the relay hangs up
 		}
 	}
 }
