@@ -164,7 +164,7 @@ func (w *world) sign(a *account, parent *commit, key sig.Key, skew time.Duration
 func (h *host) write(a *account) *commit {
 	r := h.repos[a.did]
 	r.head = h.world.sign(a, r.head, r.key, h.skew)
-	r.head.misdated, r.head.stray = r.head.Rev.Time().Sub(h.world.clock()).Abs() > 10*ms, h != a.home && h.world.named(a).Host != h.name
+	r.head.misdated, r.head.stray = h.skew != 0 || a.clockBack != 0 || r.head.Rev.Time().Sub(h.world.clock()) > 10*ms, h != a.home && h.world.named(a).Host != h.name
 	return r.head
 }
 

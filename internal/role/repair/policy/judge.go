@@ -101,6 +101,8 @@ func Judge(c *Case) Decision {
 		return overtaken
 	case !c.Answer.Status.AddsNothingTo(c.Current.HostStatus):
 		return c.judgeStatus()
+	case c.Answer.Status.Inactive && c.Current.Parked > 0 && !c.Repeated:
+		return postpone("the host's status may be older than commits that it has sent")
 	case c.Answer.Status.Inactive:
 		return conclude(model.InStep)
 	case c.Current.StatusUnknown && (c.Answer.Rev == 0 || !c.hostIsAt(c.Basis.Head) || c.Current.OwesSync || c.Current.Parked > 0):

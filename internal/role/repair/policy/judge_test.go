@@ -108,6 +108,8 @@ func TestJudge(t *testing.T) {
 		"bad export, then a write":                 {hostAt(8), []tweak{caughtUp, badlySig}, resync},
 		"bad export, then a new key":               {hostAt(7), []tweak{caughtUp, badlySig, both(newKey)}, resync},
 		"identity changed meanwhile":               {hostAt(7), []tweak{caughtUp, since(newKey)}, postponed},
+		"inactive once, and it has written":        {Answer{Status: deactivated}, []tweak{inactive, commits}, postponed},
+		"inactive twice, and it has written":       {Answer{Status: deactivated}, []tweak{inactive, commits, repeated}, inStep},
 		"only notices come":                        {hostAt(7), []tweak{stalls}, conclude(model.Stalled)},
 		"only notices, and that is told":           {hostAt(7), []tweak{stalls, announced}, wait},
 		"only notices for hours":                   {hostAt(7), []tweak{stalls, announced, later}, resync},

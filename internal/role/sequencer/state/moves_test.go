@@ -248,3 +248,12 @@ func TestAnAnswerFromTheAbsenceVouchesForNothing(t *testing.T) {
 	r.named(basis, minute(30))
 	r.expect()
 }
+
+func TestACommitThatItsHostHasDisownedIsNotParkedAgain(t *testing.T) {
+	r := awayForAnHour(t)
+	stray := r.commit(alice, minute(0), minute(63))
+	r.submit(stray)
+	r.named(r.get(alice), minute(0))
+	r.submit(stray)
+	require.Zero(t, r.get(alice).Parked)
+}

@@ -82,7 +82,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 	case a.hasHead() && c.Head.Rev <= a.Told.Head.Rev && !a.signsAgain(c):
 		m.judgeOld(a, c)
 		return model.Replayed
-	case c.Head.Rev < a.Move.Vouched && a.Move.datedAway(c.Head.Rev): // the history that the host vouched for did not have it
+	case a.Move.disowns(c):
 		return model.Replayed
 	case c.Key != a.Identity.Key:
 		m.refuse(a, c, "refused a commit signed with a key that the directory has replaced")

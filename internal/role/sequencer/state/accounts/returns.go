@@ -31,6 +31,8 @@ type move struct {
 	Left, Vouched tid.TID
 	// LastQuestion is the newest from before the return. An answer to it may be from the absence.
 	LastQuestion uint64
+	// Denied reaches to the last commit that the host has disowned, which a check's own dial may bring again.
+	Denied model.Relayed
 }
 
 func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
@@ -93,6 +95,12 @@ func (v *move) datedAway(rev tid.TID) bool {
 	return v.afterReturn() && v.Dated && v.Left < rev && rev < v.Since
 }
 
+// disowns reports a commit that has been judged a stray before.
+func (v *move) disowns(c *model.Claim) bool {
+	rev := c.Head.Rev
+	return rev < v.Vouched && v.datedAway(rev) || v.Returned && rev > v.Vouched && v.Denied.Includes(c.Host, c.Epoch, c.HostSeq, rev)
+}
+
 // vouch takes the head that the host has named, once its stream has come as far. Asked is the highest rev that was parked when it was asked.
 func (m *Machine) vouch(a open, named, asked tid.TID, stands bool) {
 	if !a.Move.Returned {
@@ -139,7 +147,9 @@ func (m *Machine) dropStrays(a open, named, denied tid.TID) {
 		c, keep := &p.Claim, true
 		switch rev := c.Head.Rev; {
 		case rev > named:
-			keep = rev > denied
+			if keep = rev > denied; !keep && rev > v.Denied.Rev {
+				v.Denied = model.Relayed{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Rev: rev}
+			}
 		case rev == child.Head.Rev: // a #sync of the same head
 		case rev == child.Since || child.LacksSince() && c.Head.Root == child.PrevData || rev <= v.Vouched:
 			child = c

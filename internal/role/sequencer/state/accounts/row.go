@@ -117,6 +117,10 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Left)
 	codec.Number(p, &v.Vouched)
 	codec.Number(p, &v.LastQuestion)
+	codec.Number(p, &v.Denied.Host)
+	codec.Number(p, &v.Denied.Epoch)
+	codec.Number(p, &v.Denied.Seq)
+	codec.Number(p, &v.Denied.Rev)
 	p.Flags(&v.Dated, &v.Settling, &v.Returned)
 }
 
