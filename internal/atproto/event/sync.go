@@ -28,6 +28,9 @@ func (ev *Event) BecomeSync() {
 // CommitAsSync is BecomeSync for what stands before and after the seq in a canonical #commit.
 func CommitAsSync(before, after []byte) (_, _ []byte) {
 	ev, _ := Parse(slices.Concat(before, AppendSeq(nil, 1), after)) // it passed before it was stored
+	if ev.Kind == Account {                                         // it has been erased
+		return before, after
+	}
 	ev.BecomeSync()
 	frame, slot := ev.AppendCanonical(nil, time.Time{})
 	return frame[:slot], frame[slot:]

@@ -87,7 +87,10 @@ func (p Payload) NextIn(buffer *[]byte) (StoredEvent, Payload, error) {
 		return StoredEvent{}, nil, err
 	}
 	frame, slot := []byte(p[payloadHeader:len(p)-len(rest)]), binary.LittleEndian.Uint32(p[4:])
-	if slot&compressed != 0 {
+	if slot&erased != 0 {
+		stored, err := readErased(frame, slot)
+		return stored, rest, err
+	} else if slot&compressed != 0 {
 		slot &^= compressed
 		frame, err = expand(*buffer, frame)
 		*buffer = frame

@@ -3,6 +3,10 @@ package segment
 import (
 	"bytes"
 	"errors"
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
 // Redactor replaces the events of some accounts. It leaves an event that it has replaced before as it is.
@@ -17,6 +21,25 @@ func Redact(r Redactor, ev *Event) (changed bool, err error) {
 	was := ev.StoredEvent
 	err = r.Apply(ev)
 	return !bytes.Equal(was.Before, ev.Before) || !bytes.Equal(was.After, ev.After), err
+}
+
+// Account returns the DID and, if the event has a commit's records, the rev.
+func (ev *Event) Account() (string, tid.TID, error) {
+	if event.IsPiece(ev.Before) {
+		piece, err := event.ParsePiece(ev.After)
+		if err != nil {
+			return "", 0, err
+		}
+		return piece.DID, 0, nil
+	}
+	after, aside := event.CutAside(ev.Before, ev.After)
+	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), after))
+	if err != nil {
+		return "", 0, err
+	} else if parsed.Kind != event.Commit && len(aside) == 0 {
+		return parsed.DID, 0, nil
+	}
+	return parsed.DID, parsed.Rev, nil
 }
 
 // Redacted writes a file again, of which only the size is known, if it holds what a redactor covers or a block that

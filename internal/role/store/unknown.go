@@ -44,20 +44,22 @@ func (s unknownFiles) Replace(_ context.Context, old control.OrphanFile, id mode
 	return control.OrphanFile{ID: id, Size: model.PagedLength(uint32(len(file)))}, s.disk.Remove(old.ID)
 }
 
-// Blank overwrites whole records, since a backup that names one has its checksum. What is no sound batch cannot be searched, and goes too.
+// Blank erases in place, since a backup names a batch by its offset. What is no sound batch cannot be searched, and becomes a hole.
 func (s unknownFiles) Blank(_ context.Context, file control.OrphanFile, r segment.Redactor) error {
 	delete(s.orphans, file.ID)
 	left := false
 	for offset := uint32(0); offset < file.Size; {
 		record, err := s.disk.Read(file.ID, offset, extent.HeaderSize, disk.Once)
-		end, keep := offset+uint32(len(record)), false
+		end, changed, keep := offset+uint32(len(record)), false, false
 		if errors.Is(err, extent.ErrNoRecord) {
 			end, err = s.disk.NextSound(file.ID, offset+1)
 		} else if err == nil {
-			keep = isFreeOf(record[extent.HeaderSize:], r)
+			changed, keep = unknown.EraseInBatch(record[extent.HeaderSize:], r)
 		}
 		if err == nil && !keep {
 			err = s.disk.Blank(file.ID, offset, min(end, file.Size))
+		} else if err == nil && changed {
+			err = s.disk.Overwrite(file.ID, offset, record)
 		}
 		if err != nil {
 			return err
@@ -68,26 +70,4 @@ func (s unknownFiles) Blank(_ context.Context, file control.OrphanFile, r segmen
 		return nil
 	}
 	return s.disk.Remove(file.ID)
-}
-
-// isFreeOf reports whether a payload is a batch in which a redactor covers nothing.
-func isFreeOf(payload model.Payload, r segment.Redactor) bool {
-	const laterSeq = 1<<53 - 1 // a batch does not say its seqs
-	for len(payload) > 0 {
-		key, rest, err := payload.Skip()
-		if err != nil {
-			return false
-		}
-		if r.MayCover(key) {
-			ev := segment.Event{Seq: laterSeq}
-			if ev.StoredEvent, _, err = payload.Next(); err != nil {
-				return false
-			}
-			if changed, err := segment.Redact(r, &ev); changed || err != nil {
-				return false
-			}
-		}
-		payload = rest
-	}
-	return true
 }

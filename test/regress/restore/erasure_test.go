@@ -91,16 +91,12 @@ func TestARedactionAfterARestoreLeavesWhatANewerBackupNeeds(t *testing.T) {
 			w.goBack(n, newer)
 			w.start(n)
 			harness.AwaitHealth(t, n)
-			if where == "extents" { // the record that held it is gone
-				w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Lost.Last > 0 })
-				n.Do(t, "cluster", "skip-lost", "--yes")
-			}
 			w.awaitStatus(n, settled)
 			offence := slices.IndexFunc(saved, func(ev harness.Event) bool { return ev.DID == c.DID })
-			before := harness.Subscribe(t, n.URL, 0).Await(t, "the earlier events", func(h harness.History) bool { return len(h) >= offence })
-			require.Equal(t, saved[:offence], before[:offence])
-			after := harness.Subscribe(t, n.URL, saved[offence].Seq).AwaitHead(t, w.account.DID, w.account.Head.Commit.String())
-			require.Equal(t, saved[offence+1:].Of(w.account.DID, harness.Commit), after.Of(w.account.DID, harness.Commit))
+			replay := w.flow(n)
+			require.Equal(t, saved[:offence], replay[:offence])
+			require.Equal(t, harness.Content{Type: harness.Account, DID: c.DID, Status: "takendown"}, replay[offence].Content)
+			require.Equal(t, saved[offence+1:], replay[offence+1:len(saved)])
 			require.Empty(t, w.holders(server, secret))
 		})
 	}
@@ -205,4 +201,38 @@ func TestErasuresFromOneBackupGiveNoTwoFilesOneID(t *testing.T) {
 			require.Equal(t, saved, w.flow(n).Of(w.account.DID, harness.Commit)[:len(saved)])
 		})
 	}
+}
+
+func TestAnErasureLeavesTheOtherEventsOfAnUnknownBatch(t *testing.T) {
+	t.Parallel()
+	harness.OnBothShapes(t, func(t *testing.T, count int) {
+		w := newWorld(t, count, slowRewrite).found()
+		n, neighbour := w.nodes[0], atptest.NewAccount("neighbour")
+		w.directory.Publish(neighbour.DID, neighbour.Document(w.host.URL))
+		w.flow(n)
+		older := w.backup()
+		w.restart()
+		secret := make([]byte, 200)
+		_, _ = rand.Read(secret) // it never fails
+		for range 20 {
+			writes := neighbour.NewPosts(1)
+			writes[0].Record = append([]byte("\xa1\x61x\x58\xc8"), secret...)
+			w.host.Send(t, neighbour.Commit(writes...).Frame(w.host.Sent().Last().Seq+1), neighbour.Export(0))
+			w.post()
+		}
+		n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
+		saved, newer := w.flow(n).Of(w.account.DID, harness.Commit), w.backup()
+
+		w.with(quickRewrite).goBack(n, older)
+		w.start(w.nodes...)
+		harness.AwaitHealth(t, w.nodes...)
+		n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
+		n.Do(t, "accounts", "redact", neighbour.DID, "--yes")
+		require.Empty(t, w.holders(nil, secret[:32]))
+		w.goBack(n, newer)
+		w.start(w.nodes...)
+		replay := w.flow(n)
+		require.Equal(t, saved, replay.Of(w.account.DID, harness.Commit)[:len(saved)])
+		require.Empty(t, replay.Of(neighbour.DID, harness.Commit))
+	})
 }

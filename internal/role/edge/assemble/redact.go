@@ -120,38 +120,15 @@ func (s *redactedSet) apply(ev *segment.Event) error {
 	if !s.hasKey(ev.ShardKey) {
 		return nil
 	}
-	did, rev, err := accountOf(ev)
+	did, rev, err := ev.Account()
 	if err != nil {
 		return fmt.Errorf("finding the account of seq %d: %w", ev.Seq, err)
 	}
 	s.mu.RLock()
 	through := s.through[did]
 	s.mu.RUnlock()
-	switch {
-	case ev.Seq > through && (rev == 0 || rev > s.revs[did]):
-	case event.IsPiece(ev.Before): // most feeds never had a message here, so none gets one
-		ev.After = (&event.Piece{Part: event.Erased, DID: did}).Append(nil)
-	default:
-		ev.StoredEvent, _, err = model.Payload(nil).Append(event.NewAccount(did, false, "takendown"), time.UnixMicro(ev.Wall)).Next()
+	if ev.Seq <= through || rev != 0 && rev <= s.revs[did] {
+		ev.StoredEvent = model.Redacted(did, event.IsPiece(ev.Before), time.UnixMicro(ev.Wall))
 	}
-	return err
-}
-
-// accountOf also gives the rev of an event that has a commit's records.
-func accountOf(ev *segment.Event) (string, tid.TID, error) {
-	if event.IsPiece(ev.Before) {
-		piece, err := event.ParsePiece(ev.After)
-		if err != nil {
-			return "", 0, err
-		}
-		return piece.DID, 0, nil
-	}
-	after, aside := event.CutAside(ev.Before, ev.After)
-	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), after))
-	if err != nil {
-		return "", 0, err
-	} else if parsed.Kind != event.Commit && len(aside) == 0 {
-		return parsed.DID, 0, nil
-	}
-	return parsed.DID, parsed.Rev, nil
+	return nil
 }

@@ -99,6 +99,18 @@ func (o *output) fillHole(from, until uint32) error {
 
 // Blank makes a range of a copy a hole, durably.
 func (d *Disk) Blank(id model.ExtentID, offset, end uint32) error {
+	return d.overwrite(id, end, func(out *output) error {
+		d.noteDamage(out.entry, offset)
+		return out.fillHole(offset, end)
+	})
+}
+
+// Overwrite puts a record in the place of one with the same header, durably.
+func (d *Disk) Overwrite(id model.ExtentID, offset uint32, record []byte) error {
+	return d.overwrite(id, offset+uint32(len(record)), func(out *output) error { return out.write(offset, record) })
+}
+
+func (d *Disk) overwrite(id model.ExtentID, end uint32, write func(*output) error) error {
 	e, _ := d.find(id)
 	if e == nil {
 		return nil
@@ -108,10 +120,9 @@ func (d *Disk) Blank(id model.ExtentID, offset, end uint32) error {
 		return err
 	}
 	defer out.close()
-	if err := out.fillHole(offset, end); err != nil {
+	if err := write(out); err != nil {
 		return err
 	}
-	d.noteDamage(e, offset)
 	return out.sync(end, end)
 }
 
