@@ -152,3 +152,29 @@ func TestARedactionThatTurnsUpAfterItsAccountWasRestoredLeavesThatActive(t *test
 	require.True(t, notices[len(notices)-1].Active)
 	require.NotEmpty(t, replay.Of(w.account.DID, harness.Sync))
 }
+
+func TestARestoreRelaysNoRedactedCommitAgainThoughItsAccountWasRestored(t *testing.T) {
+	t.Parallel()
+	for name, known := range map[string]bool{"a known account": true, "a new account": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1).found()
+			n, other := w.nodes[0], w.newCulprit("other")
+			w.host.Send(t, other.Post().Frame(1), nil) // so that the host has a cursor
+			n.AwaitCursor(t, w.host.URL, 1)
+			if known {
+				w.flow(n)
+			}
+			older := w.backup()
+			redacted := w.flow(n).Of(w.account.DID, harness.Commit)
+			n.Do(t, "accounts", "redact", w.account.DID, "--yes")
+			w.pardon(n)
+
+			w.goBack(n, older)
+			w.start(n)
+			for _, ev := range w.flow(n).Of(w.account.DID, harness.Commit) {
+				require.Greater(t, ev.Rev, redacted[len(redacted)-1].Rev)
+			}
+		})
+	}
+}

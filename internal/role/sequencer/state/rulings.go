@@ -79,8 +79,8 @@ func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 	switch r.Kind {
 	case model.RuledRedaction: // it covers all up to now, since the hosts have sent the same events again
 		m.storage.Redact(model.Redaction{Host: r.Host, DIDs: r.Subjects, Ruled: r.Stamp.Head, Revs: r.Revs})
-		for _, did := range r.Subjects {
-			m.accounts.RedactAgain(did, reversed[did])
+		for i, rev := range r.Revs {
+			m.accounts.RedactAgain(r.Subjects[i], rev, reversed[r.Subjects[i]])
 		}
 	case model.RuledHostTakedown:
 		m.accounts.TakeDownWithHost(&HostTakedown{DIDs: subjects, Host: r.Host, Undo: r.Undo})

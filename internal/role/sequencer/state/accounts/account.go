@@ -35,6 +35,8 @@ type told struct {
 	OldIdentity bool
 	// Unheard is a recent rev from before the chain began: a refused commit's, and later the since of its first.
 	Unheard tid.TID
+	// Redacted is a rev above Head through which a history that was lost has redacted them. Their host sends those again.
+	Redacted tid.TID
 }
 
 // seen is what the host that the directory names has shown.

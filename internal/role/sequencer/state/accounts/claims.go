@@ -87,7 +87,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 	case c.Key != a.Identity.Key:
 		m.refuse(a, c, "refused a commit signed with a key that the directory has replaced")
 		return model.WrongKey
-	case a.Ban.TakenDown:
+	case a.Ban.TakenDown, a.Told.Redacted != 0 && c.Head.Rev <= a.Told.Redacted:
 		m.noteUnheard(a, c.Head.Rev)
 		m.change(a).Seen.show(max(a.Seen.Rev, c.Head.Rev))
 		return model.TakenDown

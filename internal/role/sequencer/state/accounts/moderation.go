@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
@@ -57,10 +58,14 @@ func (m *Machine) Redact(dids []string) {
 	}
 }
 
-// RedactAgain is for a redaction from a history that was lost. An account that an
+// RedactAgain is for a redaction from a history that was lost, and had relayed the account through a rev. One that an
 // operator has restored since goes down and up again, so that a replay does not end with the notices that replace its events.
-func (m *Machine) RedactAgain(did string, restored bool) {
-	was := m.account(did).Ban
+func (m *Machine) RedactAgain(did string, rev tid.TID, restored bool) {
+	a := m.account(did)
+	if rev > max(a.Told.Head.Rev, a.Told.Redacted) {
+		m.change(a).Told.Redacted = rev
+	}
+	was := a.Ban
 	if m.Redact([]string{did}); restored {
 		m.setBan(m.account(did), was)
 	}

@@ -46,8 +46,9 @@ func (a *account) packRest(p *codec.Packer) {
 	listed, parked, moved, noted := told.Listed.Rev != 0, a.Parked != parking{}, a.Move != move{}, a.Note != note{}
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
+	redacted := told.Redacted != 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	told.Head.Pack(p)
@@ -61,6 +62,9 @@ func (a *account) packRest(p *codec.Packer) {
 		codec.Number(p, &told.Listed.Rev)
 		p.Fixed(told.Listed.Commit[:])
 		told.Listed.Status.Pack(p)
+	}
+	if redacted {
+		codec.Number(p, &told.Redacted)
 	}
 	if troubled {
 		seen.packTrouble(p)

@@ -97,6 +97,9 @@ func (m *Machine) setHead(a open, kind event.Kind, head model.Head, at storage.S
 	if kind == event.Sync {
 		told.Unheard = 0
 	}
+	if told.Redacted <= head.Rev {
+		told.Redacted = 0
+	}
 	if seen.Rev <= head.Rev {
 		seen.show(0)
 	}
