@@ -35,7 +35,7 @@ Instead every connection asks for the last event again, and *stays* after `Outda
 
 ## Replacing a connection (R128) and a silent reset (R66)
 
-Repair closed a silent stream to dial another, so a proxy that refused new connections for 45 s delayed every account by as much. Now the second is opened first. A host that refuses a second connection and a host that takes only one, with that one stalled, look the same, and only time is lost either way: after a minute of refusals the first is closed. Such a host's repairs take a minute longer.
+Repair closed a silent stream to dial another, so a proxy that refused new connections for 45 s delayed every account by as much. Now the second is opened first. A host that refuses a second connection and a host that takes only one, with that one stalled, look the same, and only time is lost either way: after 50 s of refusals the first is closed. Such a host's repairs take that much longer.
 
 A host that had reset, and took the old cursor in silence, was told from a slow replay only by waiting 90 s, and its commits became a `#sync`. Now a second connection glances at its oldest events after 5 s. A commit below the cursor that was made after the newest event read shows a new stream, and nothing is lost. A replay that merely ends below the cursor was rejected as evidence, since a pause would then relay a dropped backlog. So a reset that happened before this node began to read the host still takes the slow way, within two minutes.
 
@@ -57,3 +57,21 @@ The seam, the surveys, the replay probe and `ExpiredDigest`: 434 lines in two fi
 ## The guards of earlier fixes
 
 Of the 22 cases for L11, W11, S2 and S9, 21 hold. In `takedown-move` (W11) the host is quiet and never sends `FutureCursor`, so `hosts restore` now changes nothing, and names the `--through` that lets it go on. The same story, with a host that answers as the protocol says, is in `test/regress/homes`, and the refusal in `TestWhatAHostSentDuringItsTakedownIsDroppedAndNothingLater`.
+
+## What a model-run review found
+
+Each was staged on whole nodes, in `test/regress/repair`.
+
+| Find | Before | Fix |
+|---|---|---|
+| One commit with a rev from the future, in a dropped backlog whose last event the host had erased | The glance took it for a new stream, and the backlog was relayed | Both of a commit's dates must be new, and not in the future |
+| A host that replays its oldest events at any cursor | "Dropped through seq 21", and all of it was relayed | The seq is tried first, and the command changes nothing. Skipping such events was rejected, since only dates tell them from a reset |
+| A busy host that takes a second for each question | The search used its 20 s, and never listened for a live event | 5 s are kept for that |
+| One subscription, and the last event erased | Repaired after 167 s | 106 s: any refusal counts while the stream stands still, and a connection that was long refused has no 90 s for a slow replay |
+| One subscription, and the last event outdated | 242 s, since each replacement waited anew | 110 to 116 s, likewise, and with 50 s in place of 60 |
+| The same, slow to notice a hang-up, or hanging up on the second after its upgrade | Not within ten minutes, or 90 s: each new connection asked for the last event, and was in doubt again | The successor's cursor is dialled until it opens, or once more |
+| A dial that failed counted as "not called future" | A seq one beyond the newest, in the search's own test | It counts for nothing |
+
+Wrong guesses: that a successor could be adopted after its position had moved, that an import reads hosts before their takedowns, and that starting repair's trial anew on a late connection would save time. It saved none, because the sweep waits too.
+
+`takedown-move` stays refused. To go on at the highest seq that a quiet host has shown would let a pause relay a backlog. `TestAHostThatDoesNotShowItsEndCanBeRestored` follows the error's advice, for a quiet host and an offline one.

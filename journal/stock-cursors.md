@@ -34,3 +34,7 @@ What is left is mostly DIDs, CIDs and text. The times were taken on a busy machi
 - **`fromTime` with `cursor` is refused.** Either order of precedence hides a mistake: a stock client adds its saved cursor to a fixed URL, which would be the other relay's.
 - **A first notice's `time_us`** is just before the asked start, or the least time cursor if that was a seq. A client that saves it, with or without adding one, gets repeats or a refusal and never a gap.
 - **The halt is an `info`**, which every feed's clients already bear. It goes only to a consumer at the head, since a replay is not halted.
+
+## What a model-run review found
+
+No false span, by reading. It suspected a filter that changes while its span is read, a partial write, lost events, a redaction, a restore, and blocks that lose `SpacedFrom` between edges or on disk. Each either ends the span or leaves it true of the log. No test was left of the old rule for ops from before the upgrade, so `TestTheLowestValidTimeSkipsNoOpOnEitherSideOfTheUpgrade` was added.

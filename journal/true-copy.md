@@ -8,11 +8,13 @@ The simulated accounts have records from before the run, which no feed sends. So
 
 | The app saw | It must hold |
 |---|---|
-| A `sync`, or a deletion | Exactly the host's repository |
+| A `sync` or a deletion, or the whole feed begins the account with a `#sync` | Exactly the host's repository |
 | Neither | Exactly the records written since the account's first event on the *whole* feed, and a deletion of each older one that is gone |
 | That the records are owed | The same, unless the scenario broke that account's exports |
 
 The first event is taken from the whole feed's witness, and not from the app. Otherwise an app that got nothing of an account would owe nothing.
+
+A model-run review added the case of a first `#sync`: an app that got none of its records had owed nothing.
 
 **It failed first.** Before repository entries, `true-copy` showed 20 wrong accounts of 2,971 in each of its three apps. The other rules were clean in that run.
 

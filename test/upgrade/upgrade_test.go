@@ -62,9 +62,11 @@ func (w *world) requireLivesOn(all ...*harness.Node) {
 	for _, n := range all {
 		n.Kill()
 	}
-	for _, n := range all {
+	for _, n := range voters {
 		n.Start(w.t)
 	}
+	w.flow(voters...)
+	spare.Start(w.t)
 	w.flow(all...)
 }
 

@@ -21,6 +21,8 @@ type copiedAccount struct {
 	since      uint64
 	late       bool
 	oddRecords bool
+	// opened says that its first event is a #sync, which all its records must follow.
+	opened bool
 }
 
 // NewCopies needs only the witnesses' records.
@@ -36,7 +38,7 @@ func NewCopies(in Input) *Copies {
 		number, known := in.Ledger.Account(h.dids[d.DID])
 		if a := byNumber[number]; known && a != nil && a.since == 0 && d.Rev > 0 {
 			dids[number], a.since = h.dids[d.DID], d.Rev
-			if d.Kind == record.Commit {
+			if a.opened = d.Kind == record.Sync; !a.opened {
 				a.since--
 			}
 		}
@@ -71,7 +73,7 @@ func (c *Copies) Ask(copied *consumer.Copy) (asked []record.Holding) {
 
 func (a copiedAccount) sinceIn(held *consumer.Held) uint64 {
 	switch {
-	case held != nil && held.Whole:
+	case a.opened, held != nil && held.Whole:
 		return 0
 	case held != nil && held.FirstRev > 0:
 		return min(a.since, held.FirstRev-1)

@@ -20,12 +20,7 @@ func TestACopyIsTrueOnlyWithItsHostsRecords(t *testing.T) {
 		return frame.Row{Kind: record.Commit, Path: path, Rev: rev, CID: cid}
 	}
 	sync, owed, changes := frame.Row{Kind: record.Sync}, frame.Row{Info: "RecordsOwed"}, []frame.Row{op(gone, 0), op(fresh, 2)}
-	witness := consumer.NewRecord(consumer.Spec{Witness: true})
-	for _, data := range w.frames() {
-		_, err := witness.Add(data, start)
-		require.NoError(t, err)
-	}
-	copies := check.NewCopies(check.Input{Ledger: &w.ledger, Records: []*consumer.Record{witness}, Scenario: w.scenario})
+	copies := w.copies()
 
 	for name, c := range map[string]struct {
 		rows             []frame.Row
@@ -63,4 +58,21 @@ func TestACopyIsTrueOnlyWithItsHostsRecords(t *testing.T) {
 		wrong := copies.Judge(scenario.App{Collections: c.collections}, copied, asked)
 		require.Equal(t, c.isTrue, len(wrong) == 0, "%s: %v", name, wrong)
 	}
+}
+
+func TestAnAccountThatBeginsWithASyncIsOwedWhole(t *testing.T) {
+	w := newWorld(t)
+	w.feed[0] = w.sync(w.feed[0])
+	asked := w.copies().Ask(new(consumer.Copy))
+	require.Len(t, asked, 1)
+	require.Zero(t, asked[0].Since)
+}
+
+func (w *world) copies() *check.Copies {
+	witness := consumer.NewRecord(consumer.Spec{Witness: true})
+	for _, data := range w.frames() {
+		_, err := witness.Add(data, start)
+		require.NoError(w.t, err)
+	}
+	return check.NewCopies(check.Input{Ledger: &w.ledger, Records: []*consumer.Record{witness}, Scenario: w.scenario})
 }

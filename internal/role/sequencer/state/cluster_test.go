@@ -103,7 +103,7 @@ func TestTrimmingExpiresExtentsButNotPinnedOnesAndTheSeqGoesOn(t *testing.T) {
 	require.Equal(t, []model.ExtentID{2, 3}, r.extentIDs())
 	bounds, records, _, err := r.Order(0, 10)
 	require.NoError(t, err)
-	require.Equal(t, [2]model.Seq{1, 1}, [2]model.Seq{bounds.Trimmed, bounds.Head})
+	require.Equal(t, control.Bounds{Trimmed: 1, Head: 1, Dating: model.Dating{SpacedFrom: 1}, NextMicros: bounds.NextMicros}, bounds)
 	require.Empty(t, records)
 
 	r.submit(r.commit(alice, 1, 2))
