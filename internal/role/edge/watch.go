@@ -26,8 +26,9 @@ const (
 	hopelessChecks = 400
 	// A peer must stay ahead this long, since edges find a new leader at different moments.
 	leadLasts = 200 * time.Millisecond
-	// After this silence of the leader that time begins to run, so that it is over when the edge counts as cut off.
-	suspectAfter = 800 * time.Millisecond
+	// After abandonAfter with no leader, the cluster counts this node as down if there is one. So an edge that has found
+	// by then that it is alone, or outrun, need not allow for an election.
+	abandonAfter = 600 * time.Millisecond
 )
 
 // These texts are sent in close frames, which hold 123 bytes.
@@ -52,7 +53,7 @@ type watcher struct {
 // consult asks other edges how they fare, for as long as this one is unhealthy, or about to be.
 func (w *watcher) consult(ctx context.Context) {
 	for excused := time.Now(); wait.Sleep(ctx, healthInterval); {
-		if w.failures.Load() == 0 && time.Since(w.config.Control.LastHeard()) < suspectAfter || w.noPeerIsAhead(ctx) {
+		if w.failures.Load() == 0 && time.Since(w.config.Control.LastHeard()) < abandonAfter-leadLasts || w.noPeerIsAhead(ctx) {
 			excused = time.Now()
 		}
 		w.outrun.Store(time.Since(excused) > leadLasts)
@@ -72,7 +73,7 @@ func (w *watcher) check(now time.Time) {
 	switch {
 	case self.Relieved.Has(model.Edge):
 		problem = stream.ErrDemoted
-	case !recent:
+	case !recent, w.outrun.Load() && time.Since(w.config.Control.LastHeard()) > abandonAfter:
 		problem = errNoLeader
 	case status.Stuck > w.tuning.maxStuck || status.Behind > maxBehind:
 		problem = errCutOff

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -75,8 +76,12 @@ func (c *Core) noteActivity(m *pb.Message) {
 func (c *Core) tickElection() {
 	status := c.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader {
+		heir := c.bestOfTheSilent()
 		if c.raft.Tick(); c.raft.BasicStatus().RaftState != raft.StateLeader {
 			c.Log.Warn("giving up the lead: most voters do not answer")
+			if heir != 0 { // if the way to it is only slow, it is spared the wait for a silence
+				c.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID)), To: new(uint64(heir)), Term: new(status.GetTerm())})
+			}
 		}
 		c.election.lastLeader, c.election.failures = c.Self.ID, 0
 		c.restartTimer(electionTicks)
@@ -107,6 +112,17 @@ func (c *Core) tickElection() {
 		c.restartTimer(electionTicks)
 		check(c.raft.Campaign())
 	}
+}
+
+// bestOfTheSilent is the voter with the longest log among those that have not answered lately, or 0.
+func (c *Core) bestOfTheSilent() (best model.NodeID) {
+	var longest uint64
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if model.NodeID(id) != c.Self.ID && !p.IsLearner && !p.RecentActive && p.Match > longest {
+			best, longest = model.NodeID(id), p.Match
+		}
+	})
+	return best
 }
 
 // campaignAlone spares the only voter the wait for a timer.

@@ -80,3 +80,15 @@ func TestTheLogThatIsKeptForOthersFitsMemoryAndDisk(t *testing.T) {
 		require.InDelta(t, c.log*mib, sizeOf(b.log.entries()), mib, name)
 	}
 }
+
+func TestALeaderThatGivesUpTellsASilentVoterToStand(t *testing.T) {
+	b := elect(t, voters(1, 2, 3))
+	b.acknowledge(2, 3, Testimony{})
+	var told []model.NodeID
+	for _, e := range b.wait(3 * quorumTicks) {
+		if e.Raft.GetType() == pb.MsgTimeoutNow {
+			told = append(told, e.To.ID)
+		}
+	}
+	require.Equal(t, []model.NodeID{2}, told)
+}
