@@ -4,15 +4,22 @@ package testkit
 import (
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 )
 
 // Root returns the repository's top folder.
-func Root() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..")
-}
+func Root() string { return root }
+
+// A test starts in its package's folder. Source paths would not do, since -trimpath drops them.
+var root = func() string {
+	dir, _ := os.Getwd()
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "test", "testkit")); err == nil {
+			break
+		}
+	}
+	return dir
+}()
 
 // Shared returns a path under the public test sets, which live beside the
 // repository. Without them the test is skipped, except in CI, where it fails.

@@ -62,11 +62,9 @@ func (w *world) requireLivesOn(all ...*harness.Node) {
 	for _, n := range all {
 		n.Kill()
 	}
-	for _, n := range voters {
+	for _, n := range all {
 		n.Start(w.t)
 	}
-	w.flow(voters...)
-	spare.Start(w.t)
 	w.flow(all...)
 }
 
