@@ -45,7 +45,7 @@ func (h *history) headAtJoining(r *consumer.Record) (after int64) {
 // judgeTrimmedStart judges a stream that began with an #info, and returns the seq after which it must be whole.
 func (h *history) judgeTrimmedStart(r *consumer.Record, filter *frame.Filter, after int64) int64 {
 	for _, d := range slices.Backward(h.events[h.indexAfter(after):h.indexAfter(r.First-1)]) {
-		if !filter.WantsEvent(d.Event) {
+		if !filter.Wants(d.Traits()) {
 			continue
 		}
 		if r.After > 0 {
@@ -84,8 +84,8 @@ func (h *history) expected(r *consumer.Record, filter *frame.Filter, after int64
 		h.eachOwedLine(r, filter, after, owe)
 		return want
 	}
-	for _, d := range h.events[h.indexAfter(after):h.indexAfter(max(after, r.Position()))] {
-		if filter.WantsEvent(d.Event) {
+	for _, position := range h.wantedAfter(filter, after) {
+		if d := h.events[position]; d.Seq <= r.Position() {
 			owe(d.Seq, d.DID, d.Hash)
 		}
 	}
@@ -120,11 +120,7 @@ func (h *history) differ(r *consumer.Record, want, got consumer.Digest) {
 
 // judgeEnd judges where and how a consumer stopped.
 func (h *history) judgeEnd(r *consumer.Record, filter *frame.Filter, position int64) {
-	next := h.indexAfter(position)
-	rest := h.events[next:]
-	owed := slices.IndexFunc(rest, func(d delivery) bool {
-		return filter.WantsEvent(d.Event) && (r.Spec.Until == 0 || d.Seq <= r.Spec.Until)
-	})
+	rest, owed := h.events[h.indexAfter(position):], h.wantedAfter(filter, position)
 	failure := cmp.Or(r.LastFailure, "its connection is open")
 	switch {
 	case r.Ended == consumer.FutureCursor:
@@ -139,7 +135,7 @@ func (h *history) judgeEnd(r *consumer.Record, filter *frame.Filter, position in
 		h.judgeExpiry(r, rest[len(rest)-1], r.Dialled)
 	case len(h.events) > 0 && r.After > h.events[len(h.events)-1].Seq:
 		h.findings.Add(NoSkip, "%s got no FutureCursor for cursor %d: %s", r.Spec.Name, r.After, failure)
-	case owed >= 0 && r.Spec.MustFinish():
-		h.findings.Add(NoSkip, "%s never got seq %d, and no error: %s", r.Spec.Name, rest[owed].Seq, failure)
+	case len(owed) > 0 && (r.Spec.Until == 0 || h.events[owed[0]].Seq <= r.Spec.Until) && r.Spec.MustFinish():
+		h.findings.Add(NoSkip, "%s never got seq %d, and no error: %s", r.Spec.Name, h.events[owed[0]].Seq, failure)
 	}
 }

@@ -34,8 +34,9 @@ type history struct {
 	dids     map[uint64]string
 	hosts    map[uint32]record.Host
 	// lines is the records feed as its witness saw it. redactions is keyed by frame.HashDID.
-	lines      []frame.Line
-	redactions map[uint64]consumer.Span
+	lines                 []frame.Line
+	redactions            map[uint64]consumer.Span
+	eventIndex, lineIndex *frame.Index
 	// progress serves the accounts that have a cutoff.
 	progress func() *progress
 	// lost holds the commits that are owed and were not delivered.
@@ -67,6 +68,7 @@ func newHistory(in Input, findings *Findings) *history {
 		}
 	}
 	h.addOpsOfSyncs()
+	h.eventIndex, h.lineIndex = frame.NewIndex(h.events, (*delivery).Traits), frame.NewIndex(h.lines, (*frame.Line).Traits)
 	return h
 }
 
@@ -88,6 +90,16 @@ func (h *history) addWitness(r *consumer.Record) {
 // indexAfter returns the position of the first event whose seq is above seq.
 func (h *history) indexAfter(seq int64) int {
 	return sort.Search(len(h.events), func(i int) bool { return h.events[i].Seq > seq })
+}
+
+// wantedAfter returns the positions of the events above seq that the filter wants.
+func (h *history) wantedAfter(filter *frame.Filter, seq int64) []int32 {
+	return from(h.eventIndex.Wanted(filter), h.indexAfter(seq))
+}
+
+func from(positions []int32, first int) []int32 {
+	at, _ := slices.BinarySearch(positions, int32(first))
+	return positions[at:]
 }
 
 // scheduled returns when an event was due, on the coordinator's clock.

@@ -90,6 +90,16 @@ func (r *recorder) release() {
 	}
 }
 
+func (s series) add(other series) {
+	into := recorder{series: s}
+	defer into.release()
+	for i := range other {
+		if other[i].latencies != nil {
+			into.at(int32(i)).Merge(other[i].latencies)
+		}
+	}
+}
+
 func (s series) merged() *hdrhistogram.Histogram {
 	sum := newHistogram()
 	for i := range s {

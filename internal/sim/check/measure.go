@@ -24,8 +24,9 @@ type Measures struct {
 	Offered   float64 `json:"offered_per_s"`
 	Delivered float64 `json:"delivered_per_s"`
 	// All covers healthy hosts, and Small those of them with ten accounts or fewer.
-	All   Latencies `json:"latency"`
-	Small Latencies `json:"small_host_latency"`
+	All     Latencies `json:"latency"`
+	Small   Latencies `json:"small_host_latency"`
+	Classes []Class   `json:"classes"`
 	// First times each commit of All only to the first consumer that got it.
 	First      Latencies   `json:"first_receipt_latency"`
 	Stragglers []Straggler `json:"live_consumers"`
@@ -52,10 +53,8 @@ type Window struct {
 // timed is a commit that counts towards latency.
 type timed struct {
 	seq, scheduled   int64
-	did              uint64
 	second, position int32
 	small            bool
-	collections      frame.Collections
 }
 
 // meter counts a run's commits by second.
@@ -66,6 +65,7 @@ type meter struct {
 	all, small, first, lag series
 	offered, delivered     []int
 	commits                []timed
+	commitIndex            *frame.Index
 }
 
 func (h *history) measure() Measures {
@@ -77,7 +77,9 @@ func (h *history) measure() Measures {
 	}
 	out := m.count()
 	live := slices.DeleteFunc(slices.Clone(h.Records), func(r *consumer.Record) bool { return !r.Spec.Live() })
-	inParallel(live, m.timeReceipts)
+	m.commitIndex = frame.NewIndex(m.commits, func(t *timed) frame.Traits { return h.events[t.position].Traits() })
+	out.Classes = m.timeClasses(live)
+	live = slices.DeleteFunc(live, func(r *consumer.Record) bool { return r.Spec.Away > 0 })
 	m.timeLosses(live)
 	m.front = h.front(live)
 	out.Stragglers = m.timeFanOut(live)
@@ -109,7 +111,7 @@ func (m *meter) count() Measures {
 		out.Commits++
 		m.tally(m.delivered, d.arrived)
 		if t, counts := m.timing(d.source); counts && !slices.ContainsFunc(m.drains, func(o Drain) bool { return o.covers(t.scheduled) }) {
-			t.seq, t.did, t.collections, t.position = d.Seq, d.DID, d.Collections, int32(i)
+			t.seq, t.position = d.Seq, int32(i)
 			m.commits = append(m.commits, t)
 		}
 	}
@@ -134,29 +136,6 @@ func (m *meter) timing(e *record.Event) (timed, bool) {
 // second returns the second of the load that is nearest to a moment.
 func (m *meter) second(moment int64) int32 {
 	return int32(min(max(0, (moment-m.Start)/1e6), int64(len(m.all)-1)))
-}
-
-// timeReceipts adds the latency of every timed commit at one consumer.
-func (m *meter) timeReceipts(r *consumer.Record) {
-	filter := r.Spec.Filter()
-	for _, part := range []struct {
-		series    series
-		onlySmall bool
-	}{{m.all, false}, {m.small, true}} {
-		into, rest := recorder{series: part.series}, m.commits
-		addUpTo := func(seq, arrived int64) {
-			for ; len(rest) > 0 && rest[0].seq <= seq; rest = rest[1:] {
-				if t := rest[0]; (t.small || !part.onlySmall) && filter.Wants(t.did, record.Commit, t.collections) {
-					into.add(t.second, arrived-t.scheduled)
-				}
-			}
-		}
-		for mark := range r.Arrivals {
-			addUpTo(mark.Seq, mark.Time)
-		}
-		addUpTo(never, never)
-		into.release()
-	}
 }
 
 // timeLosses counts each lost commit as infinitely late, once for each whole feed that is read.

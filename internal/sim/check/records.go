@@ -85,13 +85,12 @@ func (h *history) eachOwedLine(r *consumer.Record, filter *frame.Filter, after i
 	if !r.Spec.MustFinish() || r.Spec.Until > 0 || r.Ended != "" {
 		whole-- // it may have stopped inside a commit
 	}
-	for _, line := range h.linesAfter(after) {
+	for _, position := range from(h.lineIndex.Wanted(filter), len(h.lines)-len(h.linesAfter(after))) {
+		line := &h.lines[position]
 		if line.Time > r.LastTime && line.Seq > whole {
 			return
 		}
-		if filter.Wants(line.DID, line.Kind, line.Collection) {
-			owe(line.Seq, line.DID, line.Hash)
-		}
+		owe(line.Seq, line.DID, line.Hash)
 	}
 }
 
@@ -102,7 +101,7 @@ func (h *history) judgeTakedowns(r *consumer.Record, filter *frame.Filter) map[i
 		at := h.indexAfter(t.Seq - 1)
 		redaction, redacted := h.redactions[t.DID]
 		switch {
-		case at == len(h.events) || h.events[at].Seq != t.Seq || h.events[at].DID != t.DID || seqs[t.Seq] || !filter.Wants(t.DID, record.Account, 0):
+		case at == len(h.events) || h.events[at].Seq != t.Seq || h.events[at].DID != t.DID || seqs[t.Seq] || !filter.Wants(frame.Traits{DID: t.DID, Kind: record.Account}):
 			h.findings.Add(SameBytes, "%s got a takedown at seq %d twice, for another account, or against its filter", r.Spec.Name, t.Seq)
 		case redacted && redaction.From <= t.Arrived-r.Clock:
 		case !h.witnessed(t, at):

@@ -66,8 +66,19 @@ func (c *Consumer) update(change func(*Record)) {
 	change(c.record)
 }
 
-// reconnect drops the current connection.
-func (c *Consumer) reconnect() { c.update(func(*Record) { c.hangUp() }) }
+// reconnect drops the current connection, and makes the next wait out the time away.
+func (c *Consumer) reconnect() {
+	c.update(func(r *Record) {
+		r.Return = Span{From: time.Now().Add(c.spec.Away).UnixMicro()}
+		c.hangUp()
+	})
+}
+
+func (c *Consumer) returnsAt() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.UnixMicro(c.record.Return.From)
+}
 
 // Run reads until ctx ends, the spec's last seq comes or the relay refuses the cursor. The spec's times count from start.
 func (c *Consumer) Run(ctx context.Context, start time.Time) {
@@ -109,10 +120,10 @@ func (c *Consumer) findCursor(ctx context.Context, start time.Time) {
 
 // follow connects to one edge after another. It pauses, and grows more patient, only after a whole round without an event.
 func (c *Consumer) follow(ctx context.Context, spec Spec, use func(*socket) error) {
-	for failures := 0; ctx.Err() == nil; c.edge++ {
-		patience := longPatience
+	for failures := 0; pace.Until(ctx, c.returnsAt()) == nil; c.edge++ {
+		patience := cmp.Or(c.spec.Patience, longPatience)
 		if len(c.urls) > 1 {
-			patience = quickPatience * time.Duration(min(1+failures/len(c.urls), 2))
+			patience = cmp.Or(c.spec.Patience, quickPatience) * time.Duration(min(1+failures/len(c.urls), 2))
 		}
 		before := c.Status().Frames
 		err := c.connect(ctx, spec, patience, use)
@@ -138,6 +149,7 @@ func (c *Consumer) connect(ctx context.Context, spec Spec, patience time.Duratio
 	}
 	c.update(func(r *Record) {
 		c.hangUp, r.Edge = cancel, c.url()
+		r.Return.To = cmp.Or(r.Return.To, time.Now().UnixMicro())
 		if cursor < 0 {
 			r.Joined = time.Now().UnixMicro()
 		}

@@ -16,6 +16,7 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/frame"
+	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
 
@@ -23,7 +24,7 @@ import (
 const maxDIDsInURL = 100
 
 // saysHello reports whether the consumer sends its filters as its first message.
-func saysHello(spec Spec) bool { return spec.Records && spec.DIDs > maxDIDsInURL }
+func saysHello(spec Spec) bool { return spec.Records && spec.DIDs+spec.Subjects > maxDIDsInURL }
 
 func (s Spec) readHeader(data []byte) (frame.Header, error) {
 	if s.Records {
@@ -46,7 +47,7 @@ func dial(ctx context.Context, edge string, spec Spec, cursor int64, patience ti
 	if len(agreed.Extensions) != len(dialer.Extensions) {
 		return nil, errors.New("the relay declined permessage-deflate")
 	}
-	s := &socket{ctx: ctx, conn: conn, early: early, patience: patience, compress: spec.Compress}
+	s := &socket{ctx: ctx, conn: conn, early: early, patience: patience, compress: spec.Compress, filtered: spec.Filtered()}
 	if !saysHello(spec) {
 		return s, nil
 	}
@@ -58,7 +59,11 @@ func dial(ctx context.Context, edge string, spec Spec, cursor int64, patience ti
 }
 
 func filters(spec Spec) url.Values {
-	return url.Values{"wantedDids": spec.WantedDIDs(), "wantedCollections": append([]string{}, spec.Collections...)}
+	wanted := url.Values{"wantedDids": spec.WantedDIDs(), "wantedCollections": append([]string{}, spec.Collections...)}
+	for _, subject := range spec.WantedSubjects() {
+		wanted.Add("wantedSubjects", record.SubjectDID(subject))
+	}
+	return wanted
 }
 
 func address(edge string, spec Spec, cursor int64) string {

@@ -10,8 +10,12 @@ import (
 	"driftwood.example/driftwood/internal/sim/record"
 )
 
-// recentSample is the number of latencies that a witness keeps for Progress.
-const recentSample = 1000
+const (
+	// recentSample is the number of latencies that a witness keeps for Progress.
+	recentSample = 1000
+	// dialGap keeps a run's setting up from being a storm of handshakes.
+	dialGap = time.Millisecond
+)
 
 // Pool runs the consumers of one process. It is safe for concurrent use.
 type Pool struct {
@@ -21,15 +25,15 @@ type Pool struct {
 	consumers []*Consumer
 }
 
-// NewPool connects the live consumers at once. The others wait for Begin.
+// NewPool connects the live consumers now. The others wait for Begin.
 func NewPool(ctx context.Context, specs []Spec, urls []string) *Pool {
 	p := &Pool{}
 	p.ctx, p.stop = context.WithCancel(ctx)
-	for _, spec := range specs {
+	for i, spec := range specs {
 		c := New(spec, urls)
 		p.consumers = append(p.consumers, c)
 		if spec.Live() {
-			p.running.Go(func() { c.Run(p.ctx, time.Now()) })
+			p.running.Go(func() { c.Run(p.ctx, time.Now().Add(time.Duration(i)*dialGap)) })
 		}
 	}
 	return p

@@ -88,6 +88,8 @@ type Record struct {
 	Joined int64
 	// LongestGap is the longest time between losing a connection and the next event.
 	LongestGap Span
+	// Return is from the end of its last time away until it was connected again.
+	Return Span
 	// Edge is the URL that it last connected to, and Worker the address of the process that ran it.
 	Edge, Worker string
 	// TooSlow counts ConsumerTooSlow errors.

@@ -16,6 +16,8 @@ import (
 // Spec describes one consumer.
 type Spec struct {
 	scenario.ConsumerGroup
+	// Group is a name that only its group has.
+	Group string
 	Shard frame.Shard
 	// Edge picks the URL to try first, modulo their number.
 	Edge int
@@ -43,9 +45,11 @@ func Plan(s *scenario.Scenario) []Spec {
 		for i := range count {
 			spec := Spec{ConsumerGroup: group, Edge: len(specs), Witness: g == witnesses && i < shards, Expected: s.Load.Commits() / shards}
 			spec.RecordsWitness, spec.Number, spec.Accounts, spec.Seed, spec.LoadSeed = g == recordsWitness && i == 0, i, s.Network.Accounts, s.Seed, s.LoadSeed()
-			spec.Name = fmt.Sprintf("%s-%d", cmp.Or(group.Name, fmt.Sprint("group", g)), i)
+			spec.Group = cmp.Or(group.Name, fmt.Sprint("group", g))
+			spec.Name = fmt.Sprintf("%s-%d", spec.Group, i)
 			if slices.ContainsFunc(groups[:g], func(earlier scenario.ConsumerGroup) bool { return group.Name != "" && earlier.Name == group.Name }) {
 				spec.Name += fmt.Sprint("-of-group", g)
+				spec.Group += fmt.Sprint("-of-group", g)
 			}
 			spec.Shard = frame.Shard{Index: i % shards, Of: shards}
 			if group.Spread {
@@ -63,10 +67,22 @@ func (s Spec) MustFinish() bool { return !s.NeverReads && s.ReadRate == 0 }
 // WantedDIDs returns the DIDs that it asks for. The accounts are dealt out to a group from the busiest down.
 func (s Spec) WantedDIDs() []string {
 	dids := make([]string, s.DIDs)
+	if s.UnknownDIDs {
+		s.Seed++
+	}
 	for i := range dids {
 		dids[i] = record.PLCDID(s.Seed, layout.Shuffle(s.LoadSeed, uint64(s.Number+i*max(1, s.Count)), s.Accounts))
 	}
 	return dids
+}
+
+// WantedSubjects returns the numbers of the well-known DIDs that it asks about, which are dealt out to a group in turn.
+func (s Spec) WantedSubjects() []uint16 {
+	subjects := make([]uint16, s.Subjects)
+	for i := range subjects {
+		subjects[i] = uint16(1 + (s.Number*s.Subjects+i)%record.Subjects)
+	}
+	return subjects
 }
 
 // Filter returns what it is owed.
@@ -77,6 +93,12 @@ func (s Spec) Filter() *frame.Filter {
 	}
 	for _, did := range s.WantedDIDs() {
 		filter.DIDs[frame.HashDID([]byte(did))] = true
+	}
+	if s.Subjects > 0 {
+		filter.Subjects = map[uint16]bool{}
+	}
+	for _, subject := range s.WantedSubjects() {
+		filter.Subjects[subject] = true
 	}
 	return filter
 }

@@ -18,7 +18,9 @@ import (
 
 const (
 	readBuffer = 256 << 10
-	maxFrame   = 8 << 20
+	// filteredBuffer lets ten thousand consumers with filters fit in one process.
+	filteredBuffer = 32 << 10
+	maxFrame       = 8 << 20
 )
 
 // socket reads a connection, pings it when it is quiet, and gives it up when the ping is not answered.
@@ -30,6 +32,7 @@ type socket struct {
 	// patience is the silence after which the peer counts as gone.
 	patience time.Duration
 	compress string
+	filtered bool
 	limiter  *rate.Limiter
 	// readAt is the time of the last read, in Unix microseconds.
 	readAt int64
@@ -87,7 +90,11 @@ type stream struct {
 }
 
 func newStream(s *socket) *stream {
-	return &stream{socket: s, buffer: bufio.NewReaderSize(s, readBuffer)}
+	size := readBuffer
+	if s.filtered {
+		size = filteredBuffer
+	}
+	return &stream{socket: s, buffer: bufio.NewReaderSize(s, size)}
 }
 
 // next returns a message that is valid until the next call.

@@ -23,7 +23,7 @@ const (
 
 // replay reads the log again, and then tries a cursor from the future and an old one. It returns every reader's record.
 func (r *run) replay(ctx context.Context, witnesses []*consumer.Record) (records []*consumer.Record, replays []report.Replay, err error) {
-	last := lastSeq(witnesses, &frame.Filter{})
+	last := lastSeqs(witnesses)(&frame.Filter{})
 	first := last
 	for _, witness := range witnesses {
 		if len(witness.Events) > 0 {
@@ -60,7 +60,7 @@ func (r *run) replay(ctx context.Context, witnesses []*consumer.Record) (records
 		}
 	}
 	if r.Scenario.ReadsRecords() {
-		until := lastSeq(witnesses, &frame.Filter{Records: true, Collections: frame.MatchCollections(nil)})
+		until := lastSeqs(witnesses)(&frame.Filter{Records: true, Collections: frame.MatchCollections(nil)})
 		lines := worker.Range{Name: edges[0] + "/subscribe", Records: true, Cursor: cursor, After: first - 1, Until: until, Patience: expect.Settle}
 		record := lines.Read(ctx, edges[:1])
 		records, replays = append(records, record), append(replays, describeReplay(lines.Name, record))

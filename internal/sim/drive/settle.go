@@ -78,11 +78,11 @@ func (r *run) awaitFeed(ctx context.Context, in *check.Input) error {
 
 // awaitConsumers waits until every consumer that can has reached the last event that it wants.
 func (r *run) awaitConsumers(ctx context.Context, witnesses []*consumer.Record) error {
-	lasts := map[string]int64{}
+	lasts, lastSeq := map[string]int64{}, lastSeqs(witnesses)
 	var patience time.Duration
 	for _, pool := range r.consumers {
 		for _, spec := range pool.Specs {
-			lasts[spec.Name] = lastSeq(witnesses, spec.Filter())
+			lasts[spec.Name] = lastSeq(spec.Filter())
 			patience = max(patience, time.Until(r.start.Add(spec.Join+spec.Stall)))
 		}
 	}
@@ -104,14 +104,18 @@ func (r *run) awaitConsumers(ctx context.Context, witnesses []*consumer.Record) 
 	})
 }
 
-func lastSeq(witnesses []*consumer.Record, filter *frame.Filter) (last int64) {
+// lastSeqs returns a function that finds the last event that a filter wants.
+func lastSeqs(witnesses []*consumer.Record) func(*frame.Filter) int64 {
+	var indexes []*frame.Index
 	for _, witness := range witnesses {
-		for _, event := range slices.Backward(witness.Events) {
-			if filter.WantsEvent(&event) {
-				last = max(last, event.Seq)
-				break
+		indexes = append(indexes, frame.NewIndex(witness.Events, (*frame.Event).Traits))
+	}
+	return func(filter *frame.Filter) (last int64) {
+		for i, index := range indexes {
+			if wanted := index.Wanted(filter); len(wanted) > 0 {
+				last = max(last, witnesses[i].Events[wanted[len(wanted)-1]].Seq)
 			}
 		}
+		return last
 	}
-	return last
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Collections is a set with a bit for each of the simulator's collections, and one for all others.
-type Collections uint8
+type Collections uint16
 
 const otherCollection Collections = 1 << len(mst.Collections)
 
@@ -50,12 +50,32 @@ type Filter struct {
 	// Records says that a commit counts only if it has an op in Collections.
 	Records     bool
 	Collections Collections
+	// Subjects, unless nil, says that a commit counts only if it refers to one of them.
+	Subjects map[uint16]bool
 }
+
+// Traits is all that a filter asks of an event or a line.
+type Traits struct {
+	// DID is the HashDID of its account.
+	DID      uint64
+	Subjects Subjects
+	// Collections holds those that the ops touch.
+	Collections Collections
+	Kind        record.Kind
+}
+
+// Traits returns the event's.
+func (e *Event) Traits() Traits { return Traits{e.DID, e.Subjects, e.Collections, e.Kind} }
+
+// Traits returns the line's.
+func (l *Line) Traits() Traits { return Traits{l.DID, l.Subjects, l.Collection, l.Kind} }
 
 // Wants reports whether the consumer gets anything for an event or a line.
-func (f *Filter) Wants(did uint64, kind record.Kind, touched Collections) bool {
-	return (!f.Records || kind != record.Commit || touched&f.Collections != 0) && f.Shard.Holds(did) && (f.DIDs == nil || f.DIDs[did])
+func (f *Filter) Wants(t Traits) bool {
+	return (t.Kind != record.Commit || f.wantsOps(t)) && f.Shard.Holds(t.DID) && (f.DIDs == nil || f.DIDs[t.DID])
 }
 
-// WantsEvent is Wants for a whole event.
-func (f *Filter) WantsEvent(e *Event) bool { return f.Wants(e.DID, e.Kind, e.Collections) }
+func (f *Filter) wantsOps(t Traits) bool {
+	return (!f.Records || t.Collections&f.Collections != 0) &&
+		(f.Subjects == nil || slices.ContainsFunc(t.Subjects[:], func(subject uint16) bool { return f.Subjects[subject] }))
+}

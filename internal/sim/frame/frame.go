@@ -105,6 +105,7 @@ type Event struct {
 	// Ops is as in the ledger, and Collections holds those that the ops touch.
 	Ops               uint32
 	Collections       Collections
+	Subjects          Subjects
 	Kind              record.Kind
 	Active, TakenDown bool
 }
@@ -163,6 +164,7 @@ func ReadEvent(h Header) (Event, []byte, error) {
 	}
 	e.DID = HashDID(did)
 	if e.Kind == record.Commit || e.Kind == record.Sync {
+		e.Subjects = subjectsIn(blocks)
 		err := e.readCommit(commit, blocks)
 		return e, did, err
 	}

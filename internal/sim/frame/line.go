@@ -65,6 +65,7 @@ type Line struct {
 	// Op is the message's op alone, as record.HashOp gives it.
 	Op         uint64
 	Collection Collections
+	Subjects   Subjects
 	Kind       record.Kind
 	// WrongRecord says that the record is missing, or is not the one that its CID names.
 	WrongRecord bool
@@ -110,6 +111,7 @@ func ReadLine(h Header) (Line, error) {
 		id, _ := cid.Decode(s.CID) // a bad one gives the wrong Op
 		line.Op = record.HashOp(s.Operation, []byte(s.Collection+"/"+s.RKey), record.ShortCID(id.Bytes()))
 		line.Collection, line.WrongRecord, line.Noted = collectionOf(s.Collection), !names(id, s.Record), s.Note != ""
+		line.Subjects = subjectsIn(s.Record)
 	}
 	return line, nil
 }

@@ -42,6 +42,13 @@ func (r *Report) WriteText(w io.Writer) error {
 			line("%s: p50 %v, p99 %v, worst-10s p99 %v (from %d s)", name, l.P50, l.P99, l.WorstP99, l.WorstAt)
 		}
 	}
+	for _, c := range r.Classes {
+		if c.LiveAfter > 0 {
+			line("class %s: live again after %v", c.Name, c.LiveAfter)
+		} else if len(r.Classes) > 1 && c.Receipts > 0 {
+			line("class %s: p50 %v, p99 %v, worst 10 s %v, in %d receipts", c.Name, c.P50, c.P99, c.WorstP99, c.Receipts)
+		}
+	}
 	for _, d := range r.Drains {
 		connected := "not seen"
 		if d.AllConnected >= 0 {

@@ -25,8 +25,8 @@ type App struct {
 	Afterwards bool `yaml:"afterwards"`
 }
 
-// Filtered reports whether the group asks for only some accounts or collections, other than by shard.
-func (g ConsumerGroup) Filtered() bool { return g.DIDs > 0 || len(g.Collections) > 0 }
+// Filtered reports whether the group asks for only some accounts, collections or subjects, other than by shard.
+func (g ConsumerGroup) Filtered() bool { return g.DIDs > 0 || g.Subjects > 0 || len(g.Collections) > 0 }
 
 // CanWitness reports whether the group sees every frame.
 func (g ConsumerGroup) CanWitness() bool { return g.Live() && !g.Records && !g.Filtered() }
@@ -51,12 +51,12 @@ func (s *Scenario) validateFeeds() error {
 	}
 	for i, g := range s.Consumers {
 		name := fmt.Sprintf("consumers[%d].", i)
-		errs = append(errs, within(name+"dids", g.DIDs, 0, 10_000))
+		errs = append(errs, within(name+"dids", g.DIDs, 0, 10_000), within(name+"subjects", g.Subjects, 0, 10_000))
 		if g.Compress != "" {
 			errs = append(errs, oneOf(name+"compress", g.Compress, []string{Deflate, Zstd}))
 		}
-		if !g.Records && (g.Compress == Zstd || len(g.Collections) > 0) {
-			errs = append(errs, fmt.Errorf("%srecords must be true for zstd or collections", name))
+		if !g.Records && (g.Compress == Zstd || len(g.Collections) > 0 || g.Subjects > 0) {
+			errs = append(errs, fmt.Errorf("%srecords must be true for zstd, collections or subjects", name))
 		}
 	}
 	for i, at := range s.Redactions {

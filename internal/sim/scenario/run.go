@@ -99,6 +99,10 @@ type ConsumerGroup struct {
 	// Collections filters the records feed. DIDs gives each consumer that many accounts of its own to ask for.
 	Collections []string `yaml:"collections"`
 	DIDs        int      `yaml:"dids"`
+	// UnknownDIDs makes those accounts that do not exist, so that the consumer gets nothing.
+	UnknownDIDs bool `yaml:"unknown_dids"`
+	// Subjects has each ask for the records that refer to so many well-known DIDs.
+	Subjects int `yaml:"subjects"`
 	// Shards makes consumer i read shard i modulo Shards.
 	Shards int `yaml:"shards"`
 	// Apart gives the group the last process of consumers to itself, so that its link can be slowed.
@@ -116,6 +120,13 @@ type ConsumerGroup struct {
 	ReadRate Bytes `yaml:"read_rate"`
 	// ReconnectAt lists moments at which all of them drop their connections together.
 	ReconnectAt []time.Duration `yaml:"reconnect_at"`
+	// Away is how long they then stay off. Such a group is timed only by itself, and LiveWithin limits its catching up.
+	Away       time.Duration `yaml:"away"`
+	LiveWithin time.Duration `yaml:"live_within"`
+	// Patience is the silence after which they give up an edge. They ping after a third of it.
+	Patience time.Duration `yaml:"patience"`
+	// WorstP99 limits every 10 s of this group alone.
+	WorstP99 time.Duration `yaml:"worst_p99"`
 }
 
 // Live reports whether the group follows the head from the start, and so counts towards latency.
@@ -215,6 +226,16 @@ func (g ConsumerGroup) validate(name string) error {
 		within(name+"join", g.Join, 0, maxDuration),
 		within(name+"behind", g.Behind, 0, maxDuration),
 		within(name+"stall", g.Stall, 0, maxDuration),
+		within(name+"away", g.Away, 0, maxDuration),
+		within(name+"live_within", g.LiveWithin, 0, maxDuration),
+		within(name+"patience", g.Patience, 0, maxDuration),
+		within(name+"worst_p99", g.WorstP99, 0, time.Hour),
+	}
+	if g.Away > 0 && len(g.ReconnectAt) == 0 || g.LiveWithin > 0 && g.Away == 0 {
+		errs = append(errs, fmt.Errorf("%slive_within needs away, and that needs reconnect_at", name))
+	}
+	if !g.Live() && g.WorstP99+g.LiveWithin > 0 {
+		errs = append(errs, fmt.Errorf("%sworst_p99 and live_within are only for a live group", name))
 	}
 	if g.Cursor != nil {
 		errs = append(errs, within(name+"cursor", *g.Cursor, 0, 1<<53))

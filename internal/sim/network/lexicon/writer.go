@@ -8,6 +8,7 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
 	"driftwood.example/driftwood/internal/sim/network/mst"
+	"driftwood.example/driftwood/internal/sim/record"
 )
 
 const (
@@ -50,8 +51,13 @@ func (w *writer) createdAt() {
 	w.b = moment.AppendFormat(dagcbor.TextHead(w.b, len(timeLayout)), timeLayout)
 }
 
+// appendDID names a well-known subject once in 32 times.
 func (w *writer) appendDID() {
 	digest := w.digest()
+	if digest[31]%32 == 0 {
+		w.b = append(w.b, record.SubjectDID(uint16(1+binary.LittleEndian.Uint32(digest[:])%record.Subjects))...)
+		return
+	}
 	w.b = lowerBase32.AppendEncode(append(w.b, "did:plc:"...), digest[:15])
 }
 

@@ -15,12 +15,13 @@ const (
 	Block
 	Follow
 	Music
+	Rare
 )
 
 // Collections holds their names.
 var Collections = [...]string{
 	"app.bsky.actor.status", "app.bsky.feed.like", "app.bsky.feed.post", "app.bsky.feed.repost",
-	"app.bsky.graph.block", "app.bsky.graph.follow", "org.example.music.playing",
+	"app.bsky.graph.block", "app.bsky.graph.follow", "org.example.music.playing", "org.example.rare.entry",
 }
 
 const (

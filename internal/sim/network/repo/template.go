@@ -13,7 +13,7 @@ const templateEpoch = 1_704_067_200_000_000
 
 // drawCollection draws a new record's collection, with the shares of the public network.
 func drawCollection(random *rand.Rand) int {
-	switch draw := random.IntN(1000); {
+	switch draw := float64(random.IntN(2000)) / 2; {
 	case draw < 715:
 		return mst.Like
 	case draw < 832:
@@ -26,8 +26,10 @@ func drawCollection(random *rand.Rand) int {
 		return mst.Block
 	case draw < 993:
 		return mst.Status
+	case draw < 999.5:
+		return mst.Music
 	}
-	return mst.Music
+	return mst.Rare
 }
 
 // NewTemplate builds a tree for repositories to start from.
