@@ -17,7 +17,9 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
@@ -26,15 +28,18 @@ const opsShown = 3
 
 type tailCommand struct {
 	target
-	Cursor *uint64  `env:"-" placeholder:"SEQ" help:"Start after this seq, or with 0 at the oldest event. By default, start now."`
-	DID    []string `env:"-" name:"did" help:"Only this account's events. May be repeated."`
-	Count  uint64   `env:"-" short:"n" placeholder:"N" help:"Stop after N events."`
+	Cursor  *uint64  `env:"-" placeholder:"SEQ" help:"Start after this seq, or with 0 at the oldest event. By default, start now."`
+	DID     []string `env:"-" name:"did" help:"Only this account's events. May be repeated."`
+	Subject []string `env:"-" placeholder:"DID" help:"Only creates and updates whose record refers to this account. May be repeated."`
+	Count   uint64   `env:"-" short:"n" placeholder:"N" help:"Stop after N events."`
 }
 
 func (c *tailCommand) Run(ctx context.Context) error {
-	for _, did := range c.DID {
-		if _, err := syntax.ParseDID(did); err != nil {
-			return fmt.Errorf("--did: %q is not a DID", did)
+	for flag, dids := range map[string][]string{"--did": c.DID, "--subject": c.Subject} {
+		for _, did := range dids {
+			if _, err := syntax.ParseDID(did); err != nil {
+				return fmt.Errorf("%s: %q is not a DID", flag, did)
+			}
 		}
 	}
 	conn, feed, err := c.subscribe(ctx)
@@ -96,7 +101,7 @@ func (c *tailCommand) follow(feed io.ReadWriter) error {
 			return fmt.Errorf("the relay ended the feed: %s", outbound.Printable(ev.Name+": "+ev.Message))
 		case ev.Kind == event.Info:
 			c.warn("%s: %s", ev.Name, ev.Message)
-		case len(c.DID) == 0 || slices.Contains(c.DID, ev.DID):
+		case c.narrow(ev):
 			shown, resume = shown+1, fmt.Sprintf(": resume with --cursor %d", ev.Seq)
 			line := describeEvent(ev)
 			if err := c.show(line, row(line.String())); err != nil {
@@ -105,6 +110,30 @@ func (c *tailCommand) follow(feed io.ReadWriter) error {
 		}
 	}
 	return nil
+}
+
+// narrow drops the ops that are not wanted, and reports whether the event is.
+func (c *tailCommand) narrow(ev *event.Event) bool {
+	if len(c.DID) > 0 && !slices.Contains(c.DID, ev.DID) {
+		return false
+	}
+	if len(c.Subject) == 0 {
+		return true
+	}
+	_, blocks, _ := car.Sections(nil, ev.Blocks) // a record that is not found refers to nobody
+	ev.Ops = slices.DeleteFunc(ev.Ops, func(op event.Op) bool {
+		if len(op.CID) == 0 {
+			return true
+		}
+		record, _ := car.Find(blocks, op.CID)
+		for did := range jetstream.Subjects(record.Data) {
+			if slices.Contains(c.Subject, string(did)) {
+				return false
+			}
+		}
+		return true
+	})
+	return len(ev.Ops) > 0
 }
 
 type eventLine struct {

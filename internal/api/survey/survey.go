@@ -221,7 +221,8 @@ func (s *Survey) ownConsumers(_ context.Context, limit *int) (*wire.Gathered[wir
 		consumers = append(consumers, wire.Consumer{
 			ID: c.ID, Address: c.Address.String(), UserAgent: validText(c.UserAgent), Events: c.Events, ConnectedAt: c.Since.UTC(),
 			Node: s.config.Net.Addr(), Shard: c.Shard, Cursor: c.Cursor, Bytes: c.Bytes, LagEvents: c.LagEvents, LagSeconds: c.LagTime.Seconds(),
-			Form: c.Form, WantedDIDs: c.WantedDIDs, WantedCollections: c.WantedCollections, Problem: c.Problem, Refused: c.Refused,
+			Form: c.Form, WantedDIDs: c.WantedDIDs, WantedCollections: c.WantedCollections, WantedSubjects: c.WantedSubjects,
+			Problem: c.Problem, Refused: c.Refused,
 		})
 	}
 	return first(consumers, *limit, furthestBehind), nil

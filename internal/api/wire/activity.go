@@ -28,6 +28,7 @@ type Consumer struct {
 	Form              string `json:"form,omitempty"`
 	WantedDIDs        int    `json:"wanted_dids,omitempty"`
 	WantedCollections int    `json:"wanted_collections,omitempty"`
+	WantedSubjects    int    `json:"wanted_subjects,omitempty"`
 	// Problem says why it is refused, or what holds it back.
 	Problem string `json:"problem,omitempty"`
 	// Refused is set for one that is not connected, but keeps coming back with a cursor that is refused.

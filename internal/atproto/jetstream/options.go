@@ -16,6 +16,7 @@ const maxEntries = 1 << 15
 type Options struct {
 	WantedCollections   []string `json:"wantedCollections"`
 	WantedDIDs          []string `json:"wantedDids"`
+	WantedSubjects      []string `json:"wantedSubjects"`
 	MaxMessageSizeBytes int      `json:"maxMessageSizeBytes"`
 	Kinds               []string `json:"-"` // only the second version has them
 }
@@ -37,9 +38,9 @@ func ParseUpdate(message []byte) (*Options, error) {
 	if envelope.Type != "options_update" {
 		return nil, nil
 	}
-	var counted struct{ WantedCollections, WantedDIDs []skipped }
+	var counted struct{ WantedCollections, WantedDIDs, WantedSubjects []skipped }
 	_ = json.Unmarshal(envelope.Payload, &counted) // the next step meets any error
-	if entries := len(counted.WantedCollections) + len(counted.WantedDIDs); entries > maxEntries {
+	if entries := len(counted.WantedCollections) + len(counted.WantedDIDs) + len(counted.WantedSubjects); entries > maxEntries {
 		return nil, fmt.Errorf("options_update has %d entries, far over the limits of a filter", entries)
 	}
 	options := new(Options)

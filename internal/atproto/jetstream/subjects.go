@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/internal/atproto/event"
 )
 
 // maxDID is the protocol's limit, in bytes.
@@ -47,10 +48,10 @@ func subjectIn(text []byte) []byte {
 	return text[:end:end]
 }
 
-// Subjects yields those of message i's record. Only a create or an update has one.
+// Subjects yields those of message i's record. Only a create or an update has one, and not a repeat that Append has just left out.
 func (e *Event) Subjects(i int) iter.Seq[[]byte] {
 	var record car.Section
-	if i < len(e.view.Ops) && e.view.Ops[i].CID != nil {
+	if i < len(e.view.Ops) && e.view.Ops[i].CID != nil && (e.repeated <= event.MaxRepeatedBytes || !event.Repeats(e.view.Ops, i)) {
 		record, _ = car.Find(e.blocks, e.view.Ops[i].CID)
 	}
 	return Subjects(record.Data)

@@ -134,13 +134,13 @@ func (r *Request) readCursor(query url.Values) error {
 
 // checkNames refuses the parameters of the other feeds. To ignore one would give a consumer what it did not ask for.
 func checkNames(query url.Values, form render.Form) error {
-	foreign, advice := []string{"wantedCollections", "collections", "kinds", "dids", "zstdDictionary"},
-		"subscribeRepos takes wantedDids; a filter of collections would break its chains, so use /subscribe for that"
+	foreign, advice := []string{"wantedCollections", "collections", "kinds", "dids", "zstdDictionary", "wantedSubjects", "subjects"},
+		"subscribeRepos takes wantedDids; a filter of collections or subjects would break its chains, so use /subscribe for that"
 	switch {
 	case form.V2:
-		foreign, advice = []string{"wantedDids", "wantedCollections", "requireHello", "fromTime"}, "this stream takes dids, collections, kinds and cursor"
+		foreign, advice = []string{"wantedDids", "wantedCollections", "wantedSubjects", "requireHello", "fromTime"}, "this stream takes dids, collections, subjects, kinds and cursor"
 	case form.Records:
-		foreign, advice = []string{"dids", "collections", "kinds", "zstdDictionary", "fromTime"}, "/subscribe takes wantedDids, wantedCollections, compress and cursor"
+		foreign, advice = []string{"dids", "collections", "subjects", "kinds", "zstdDictionary", "fromTime"}, "/subscribe takes wantedDids, wantedCollections, wantedSubjects, compress and cursor"
 	}
 	if i := slices.IndexFunc(foreign, query.Has); i >= 0 {
 		return fmt.Errorf("%s is a parameter of another feed: %s", foreign[i], advice)
@@ -181,7 +181,7 @@ func (r *Request) readFilter(query url.Values) (err error) {
 	}
 	options := jetstream.Options{WantedDIDs: query["wantedDids"]}
 	if r.Form.Records {
-		options.WantedCollections = query["wantedCollections"]
+		options.WantedCollections, options.WantedSubjects = query["wantedCollections"], query["wantedSubjects"]
 		options.MaxMessageSizeBytes, _ = strconv.Atoi(query.Get("maxMessageSizeBytes")) // as in Jetstream, a bad value means no limit
 		r.RequireHello = query.Get("requireHello") == "true"
 	}
@@ -195,7 +195,8 @@ func (r *Request) readFilterV2(query url.Values) (err error) {
 		return errors.New("maxMessageSizeBytes must be a whole number below 2^32")
 	}
 	r.Filter, err = filter.New(jetstream.Options{
-		WantedDIDs: query["dids"], WantedCollections: query["collections"], Kinds: query["kinds"], MaxMessageSizeBytes: int(size),
+		WantedDIDs: query["dids"], WantedCollections: query["collections"], WantedSubjects: query["subjects"],
+		Kinds: query["kinds"], MaxMessageSizeBytes: int(size),
 	})
 	return err
 }

@@ -101,15 +101,15 @@ func (b *Batch) Reset(at Place) {
 func (b *Batch) End() Place { return b.whole.Place }
 
 // Add takes messages from the next block, and reports whether there is room for
-// more. Wanted takes an index into its events. Nil wants all.
-func (b *Batch) Add(block *Block, wanted func(int) bool) bool {
+// more. Next returns the first wanted index into its events from one on, or their number.
+func (b *Batch) Add(block *Block, next func(int) int) bool {
 	b.see(block)
 	p := &b.whole
 	first, before := block.indexOf(p.Position), p.Bytes
 	defer func() { b.Wanted += float64(p.Bytes - before) }()
-	for i := first; i < len(block.Events); i++ {
+	for i := next(first); i < len(block.Events); i = next(i + 1) {
 		size := block.offset(i+1) - block.offset(i)
-		if size == 0 || wanted != nil && !wanted(i) {
+		if size == 0 {
 			continue
 		}
 		if len(b.runs) == maxRuns || (p.Bytes > 0 && p.Bytes+size > b.Limit) {

@@ -41,6 +41,7 @@ type Block struct {
 	// Only records have a subject for each message.
 	Subjects    []Subject `cbor:"-"`
 	Collections []string  `cbor:"-"`
+	Mentions    []Mention `cbor:"-"` // in the order of their messages
 }
 
 // Event describes one message in a block's Data.
@@ -59,6 +60,13 @@ type Subject struct {
 	Account    filter.Fingerprint
 	Collection uint32 // an index
 	Size       uint32 // before compression
+}
+
+// Mention says that a message's record refers to an account.
+type Mention struct {
+	Account  filter.Fingerprint
+	ShardKey uint32
+	Message  uint32 // an index
 }
 
 // Class is how urgent work on the block is.
@@ -82,6 +90,9 @@ func (b *Block) Until(last model.Seq) *Block {
 // Selection is the part of the log that the block holds.
 func (b *Block) Selection() model.Selection { return model.Selection{Cover: b.Cover, Detail: b.Detail} }
 
+// HasMessage reports whether event i has one.
+func (b *Block) HasMessage(i int) bool { return b.offset(i+1) > b.offset(i) }
+
 // Frame returns event i without its WebSocket header.
 func (b *Block) Frame(i int) []byte {
 	message := b.Data[b.offset(i):b.offset(i+1)]
@@ -100,7 +111,7 @@ func (b *Block) Frame(i int) []byte {
 // Size is about how much memory the block takes.
 func (b *Block) Size() int64 {
 	const blockSize, eventSize, subjectSize, collectionSize = 512, 32, 16, 48
-	size := int64(blockSize + cap(b.Data) + eventSize*cap(b.Events) + subjectSize*cap(b.Subjects) + collectionSize*len(b.Collections))
+	size := int64(blockSize + cap(b.Data) + eventSize*cap(b.Events) + subjectSize*(cap(b.Subjects)+cap(b.Mentions)) + collectionSize*len(b.Collections))
 	if b.Packed != nil {
 		size += int64(len(b.Data) / 2)
 	}

@@ -1,4 +1,4 @@
-// Package filter says which accounts and collections a consumer wants. It does no I/O.
+// Package filter says which accounts, collections and subjects a consumer wants. It does no I/O.
 package filter
 
 import (
@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -24,12 +23,7 @@ const (
 
 // Filter is never modified. The zero value wants everything.
 type Filter struct {
-	// A DID is kept as its shard key, which a block shows without being read, and its
-	// fingerprint. That takes 12 bytes, where the text would take 48.
-	keys         []uint32 // sorted
-	fingerprints []Fingerprint
-	// sieve has three bits set for each key, so that nearly every other event is passed over in one look.
-	sieve []uint64
+	authors, subjects Accounts
 
 	collections map[string]bool
 	prefixes    []string // each ends with a dot
@@ -39,31 +33,23 @@ type Filter struct {
 	digest [sha256.Size]byte // of the options
 }
 
-// Fingerprint tells apart the DIDs of one shard key. Its seed is secret, so nobody can make two agree.
-type Fingerprint uint64
-
-var seed = maphash.MakeSeed()
-
-// FingerprintOf is valid within this process.
-func FingerprintOf(did []byte) Fingerprint { return Fingerprint(maphash.Bytes(seed, did)) }
-
 // New checks a client's options.
 func New(options jetstream.Options) (*Filter, error) {
-	dids, collections := distinct(options.WantedDIDs), distinct(options.WantedCollections)
-	if len(dids) > MaxDIDs {
-		return nil, fmt.Errorf("the filter has %d DIDs, over the limit of %d", len(dids), MaxDIDs)
-	}
+	dids, subjects, collections := distinct(options.WantedDIDs), distinct(options.WantedSubjects), distinct(options.WantedCollections)
 	if len(collections) > MaxCollections {
 		return nil, fmt.Errorf("the filter has %d collections, over the limit of %d", len(collections), MaxCollections)
 	}
 	f := &Filter{collections: map[string]bool{}, maxSize: max(0, options.MaxMessageSizeBytes)}
-	f.digest = sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d", dids, collections, distinct(options.Kinds), f.maxSize))
+	f.digest = sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %d", dids, subjects, collections, distinct(options.Kinds), f.maxSize))
 	for _, pattern := range collections {
 		if err := f.addCollection(pattern); err != nil {
 			return nil, err
 		}
 	}
-	return f, cmp.Or(f.setKinds(options.Kinds), f.setDIDs(dids))
+	var badAuthor, badSubject error
+	f.authors, badAuthor = newAccounts(dids, "DIDs")
+	f.subjects, badSubject = newAccounts(subjects, "subjects")
+	return f, cmp.Or(badAuthor, badSubject, f.setKinds(options.Kinds))
 }
 
 // ID names the messages that the filter takes from a version of the records feed, in a shard. It is stored, so it must not change.
@@ -87,6 +73,9 @@ func (f *Filter) setKinds(wanted []string) error {
 	}
 	if f.Collections() > 0 && !f.wantsKind("commit") {
 		return errors.New("collections filters only commits, which kinds leaves out")
+	}
+	if f.subjects.Len() > 0 && !f.wantsKind("commit") {
+		return errors.New("subjects filters only commits, which kinds leaves out")
 	}
 	return nil
 }
@@ -113,65 +102,48 @@ func (f *Filter) addCollection(pattern string) error {
 	return nil
 }
 
-func (f *Filter) setDIDs(dids []string) error {
-	type account struct {
-		key         uint32
-		fingerprint Fingerprint
-	}
-	accounts := make([]account, len(dids))
-	for i, did := range dids {
-		if _, err := syntax.ParseDID(did); err != nil {
-			return fmt.Errorf("the filter takes one DID in each entry, but has %.100q", did)
-		}
-		accounts[i] = account{model.ShardKey(did), FingerprintOf([]byte(did))}
-	}
-	slices.SortFunc(accounts, func(a, b account) int {
-		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.fingerprint, b.fingerprint))
-	})
-	f.keys, f.fingerprints = make([]uint32, len(accounts)), make([]Fingerprint, len(accounts))
-	f.sieve = make([]uint64, len(accounts)/4+1)
-	for i, a := range accounts {
-		f.keys[i], f.fingerprints[i] = a.key, a.fingerprint
-		*f.sieveWord(a.key) |= sieveBits(a.key)
-	}
-	return nil
-}
-
-func (f *Filter) sieveWord(key uint32) *uint64 { return &f.sieve[uint64(key)*uint64(len(f.sieve))>>32] }
-
-func sieveBits(key uint32) uint64 { return 1<<(key&63) | 1<<(key>>6&63) | 1<<(key>>12&63) }
-
 // Size is about how many bytes the filter's DIDs take.
-func (f *Filter) Size() int64 { return 14 * int64(len(f.keys)) }
+func (f *Filter) Size() int64 { return 14 * int64(f.authors.Len()+f.subjects.Len()) }
 
-// DIDs counts the accounts that the filter names. With none it wants all.
-func (f *Filter) DIDs() int { return len(f.keys) }
+// Authors are the accounts whose events the filter wants. With none it wants those of all.
+func (f *Filter) Authors() *Accounts { return &f.authors }
+
+// Subjects are the accounts to one of which a wanted record refers. With none it need not refer to any.
+func (f *Filter) Subjects() *Accounts { return &f.subjects }
+
+// DIDs counts the authors.
+func (f *Filter) DIDs() int { return f.authors.Len() }
 
 // Collections counts the collections and prefixes that the filter names. With none it wants all.
 func (f *Filter) Collections() int { return len(f.collections) + len(f.prefixes) }
 
 // WantsAll reports whether the filter leaves nothing out.
 func (f *Filter) WantsAll() bool {
-	return f.DIDs() == 0 && f.Collections() == 0 && f.maxSize == 0 && f.kinds == nil
+	return f.DIDs() == 0 && f.subjects.Len() == 0 && f.Collections() == 0 && f.maxSize == 0 && f.kinds == nil
 }
 
 // MayWantKey reports false if no wanted account has the shard key.
-func (f *Filter) MayWantKey(key uint32) bool {
-	if len(f.keys) == 0 || ^*f.sieveWord(key)&sieveBits(key) != 0 {
-		return len(f.keys) == 0
-	}
-	_, found := slices.BinarySearch(f.keys, key)
-	return found
-}
+func (f *Filter) MayWantKey(key uint32) bool { return f.DIDs() == 0 || f.authors.HasKey(key) }
 
-// WantsAccount takes a DID's shard key and fingerprint.
-func (f *Filter) WantsAccount(key uint32, fingerprint Fingerprint) bool {
-	for i, _ := slices.BinarySearch(f.keys, key); i < len(f.keys) && f.keys[i] == key; i++ {
-		if f.fingerprints[i] == fingerprint {
-			return true
-		}
+// Interest is what a topic decides about a message. Its author and its size may still rule it out.
+type Interest uint8
+
+// The interests.
+const (
+	Unwanted  Interest = iota
+	BySubject          // if its record refers to one of the subjects. A delete has no record
+	Wanted
+)
+
+// Interest takes a jetstream.Event's Topic.
+func (f *Filter) Interest(topic string) Interest {
+	switch {
+	case !f.WantsCollection(topic):
+		return Unwanted
+	case f.subjects.Len() > 0 && !strings.HasPrefix(topic, "#"):
+		return BySubject
 	}
-	return len(f.keys) == 0
+	return Wanted
 }
 
 // WantsCollection takes a jetstream.Event's Topic.

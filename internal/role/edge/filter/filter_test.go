@@ -31,9 +31,9 @@ func TestAccountsWithOneShardKeyAreToldApart(t *testing.T) {
 	}
 	f, err := New(jetstream.Options{WantedDIDs: []string{wanted}})
 	require.NoError(t, err)
-	require.True(t, f.WantsAccount(model.ShardKey(wanted), FingerprintOf([]byte(wanted))))
+	require.True(t, f.Authors().Has(Hash([]byte(wanted))))
 	require.True(t, f.MayWantKey(model.ShardKey(other)))
-	require.False(t, f.WantsAccount(model.ShardKey(other), FingerprintOf([]byte(other))))
+	require.False(t, f.Authors().Has(Hash([]byte(other))))
 }
 
 func TestTheSieveKeepsEveryWantedKeyAndNoOther(t *testing.T) {

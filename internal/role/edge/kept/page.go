@@ -13,7 +13,7 @@ import (
 
 var errDamaged = errors.New("the bytes are not those that were written")
 
-// Page is consecutive blocks in a file: their tables of events and subjects, their headers, and their data.
+// Page is consecutive blocks in a file: their tables, their headers, and their data.
 // Only the process that wrote it reads it, so the tables are as they lie in memory, and need no decoding.
 type Page struct {
 	seqs      model.SeqRange
@@ -31,14 +31,14 @@ func (p *Page) Range() model.SeqRange { return p.seqs }
 // header is a block, with the lengths of its parts.
 type header struct {
 	block.Block
-	events, subjects, data int64
+	events, subjects, mentions, data int64
 }
 
 func packHeaders(p *codec.Packer, headers *[]header) {
 	codec.Length(p, headers)
 	for i := range *headers {
 		h := &(*headers)[i]
-		for _, field := range []*int64{&h.After, &h.Last, &h.LastMicros, (*int64)(&h.SpacedFrom), &h.AsideBytes, &h.events, &h.subjects, &h.data} {
+		for _, field := range []*int64{&h.After, &h.Last, &h.LastMicros, (*int64)(&h.SpacedFrom), &h.AsideBytes, &h.events, &h.subjects, &h.mentions, &h.data} {
 			codec.Number(p, field)
 		}
 		codec.Number(p, &h.Redactions)
@@ -55,9 +55,9 @@ func encode(buffer []byte, blocks []*block.Block) (*Page, []byte) {
 	p := &Page{seqs: model.SeqRange{After: blocks[0].After, Last: blocks[len(blocks)-1].Last}, Selection: blocks[0].Selection()}
 	headers := make([]header, len(blocks))
 	for i, b := range blocks {
-		events, subjects := recast[byte](b.Events), recast[byte](b.Subjects)
-		headers[i] = header{*b, int64(len(events)), int64(len(subjects)), int64(len(b.Data))}
-		buffer = append(append(buffer, events...), subjects...)
+		events, subjects, mentions := recast[byte](b.Events), recast[byte](b.Subjects), recast[byte](b.Mentions)
+		headers[i] = header{*b, int64(len(events)), int64(len(subjects)), int64(len(mentions)), int64(len(b.Data))}
+		buffer = append(append(append(buffer, events...), subjects...), mentions...)
 	}
 	p.tables = len(buffer)
 	packer := codec.Packing(buffer)
@@ -100,6 +100,7 @@ func (b *Buffer) read(p *Page, size int) error {
 		h.Cover, h.Detail, h.Redactions = p.Selection.Cover, p.Selection.Detail, max(h.Redactions, shows)
 		h.Events, h.Subjects = recast[block.Event](tables[:h.events]), recast[block.Subject](tables[h.events:][:h.subjects])
 		tables = tables[h.events+h.subjects:]
+		h.Mentions, tables = recast[block.Mention](tables[:h.mentions]), tables[h.mentions:]
 		if size == p.size {
 			h.Data, data = data[:h.data], data[h.data:]
 		}
@@ -110,7 +111,7 @@ func (b *Buffer) read(p *Page, size int) error {
 
 // flat types hold no pointers, and their sizes keep a table aligned for the next.
 type flat interface {
-	byte | block.Event | block.Subject
+	byte | block.Event | block.Subject | block.Mention
 }
 
 func recast[To, From flat](items []From) []To {

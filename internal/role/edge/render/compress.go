@@ -101,7 +101,7 @@ func (w *workspace) compress(plain *block.Block, form Form) *block.Block {
 			begun = true
 		}
 	}
-	return w.finish(plain, plain.Subjects)
+	return w.finish(plain, plain.Subjects, plain.Mentions)
 }
 
 func (f Form) opCode() ws.OpCode {

@@ -66,6 +66,7 @@ type workspace struct {
 	*block.Framer
 	message     []byte
 	subjects    []block.Subject
+	mentions    []block.Mention
 	slot        work.Slot
 	collections map[string]uint32
 	event       messages
@@ -74,15 +75,15 @@ type workspace struct {
 var workspaces = sync.Pool{New: func() any { return &workspace{collections: map[string]uint32{}} }}
 
 // finish copies the messages out.
-func (w *workspace) finish(source *block.Block, subjects []block.Subject) *block.Block {
+func (w *workspace) finish(source *block.Block, subjects []block.Subject, mentions []block.Mention) *block.Block {
 	b := w.Finish(*source)
-	b.ID, b.Subjects, b.Packed = lastID.Add(1), slices.Clone(subjects), nil
+	b.ID, b.Subjects, b.Mentions, b.Packed = lastID.Add(1), slices.Clone(subjects), slices.Clone(mentions), nil
 	return b
 }
 
 func (w *workspace) release() {
 	w.slot.Leave()
-	w.subjects = w.subjects[:0]
+	w.subjects, w.mentions = w.subjects[:0], w.mentions[:0]
 	clear(w.collections)
 	workspaces.Put(w)
 }
@@ -101,7 +102,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
 		}
-		account := filter.FingerprintOf(w.event.DID())
+		_, account := filter.Hash(w.event.DID())
 		if messages == 0 { // a redaction would give it one, and must find it here
 			w.Add(ev, 0, false)
 			w.subjects = append(w.subjects, block.Subject{})
@@ -109,11 +110,15 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 		for part := range messages {
 			w.message = w.event.append(w.message[:0], part, ev.Micros)
 			w.Add(ev, ws.OpText, false, w.message)
+			for did := range w.event.Subjects(part) {
+				key, subject := filter.Hash(did)
+				w.mentions = append(w.mentions, block.Mention{Account: subject, ShardKey: key, Message: uint32(len(w.subjects))})
+			}
 			w.subjects = append(w.subjects, block.Subject{Account: account, Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
 			ev.Micros, written = ev.Micros+source.SpacedFrom.Step(ev.Seq), written+len(w.message)
 		}
 	}
-	b := w.finish(source, w.subjects)
+	b := w.finish(source, w.subjects, slices.Compact(w.mentions))
 	b.After, b.Shrink = after, float64(read)/float64(max(len(b.Data), 1))
 	b.Detail, b.Collections = model.WithoutProofs, make([]string, len(w.collections))
 	for name, number := range w.collections {

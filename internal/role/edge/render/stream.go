@@ -3,9 +3,7 @@ package render
 import (
 	"cmp"
 	"errors"
-	"slices"
 
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
@@ -19,8 +17,7 @@ type Stream struct {
 	Filter *filter.Filter
 	Start  Start
 
-	collections []bool
-	view        event.View
+	topics []filter.Interest
 }
 
 // Start leaves out the messages before a time, among the events up to the head at which it
@@ -40,7 +37,7 @@ func (s *Stream) Current() Form {
 	form := s.Form
 	switch {
 	case form.Compression == Zstd:
-	case s.Filter.DIDs() > 0: // compressing all events would cost more than its few are worth
+	case s.Filter.DIDs()+s.Filter.Subjects().Len() > 0: // compressing all events would cost more than its few are worth
 		form.Compression = Uncompressed
 	case form.Compression == Deflate && !s.WantsAll():
 		form.Compression = DeflateEach
@@ -60,8 +57,7 @@ type Want struct {
 
 // Unwanted looks at shard keys alone.
 func (w Want) Unwanted(b *block.Block) bool {
-	return w.Filter != nil && w.Filter.DIDs() > 0 &&
-		!slices.ContainsFunc(b.Events[b.FirstAbove(w.After):], func(ev block.Event) bool { return w.Filter.MayWantKey(ev.ShardKey) })
+	return w.Filter != nil && w.Filter.DIDs() > 0 && nextWithKey(b.Events, b.FirstAbove(w.After), w.Filter.Authors()) == len(b.Events)
 }
 
 // Blocks returns a block, or nil if it does not exist yet or would have to be waited for.
@@ -101,10 +97,10 @@ func (s *Stream) add(batch *block.Batch, blocks Blocks, want Want) (*block.Block
 		}
 		b = b.Until(last)
 	}
-	if want.Form.Records {
-		batch.Add(b, s.recordTest(b))
+	if s.WantsAll() && s.startsBefore(b) {
+		batch.Add(b, func(i int) int { return i })
 	} else {
-		batch.Add(b, s.frameTest(b))
+		batch.Add(b, s.pick(b).next)
 	}
 	return b, nil
 }
@@ -112,40 +108,6 @@ func (s *Stream) add(batch *block.Batch, blocks Blocks, want Want) (*block.Block
 // startsBefore reports whether Start leaves out nothing of a block.
 func (s *Stream) startsBefore(b *block.Block) bool {
 	return len(b.Events) == 0 || s.Start.admits(&b.Events[0])
-}
-
-func (s *Stream) frameTest(source *block.Block) func(int) bool {
-	if s.WantsAll() && s.startsBefore(source) {
-		return nil
-	}
-	return func(i int) bool {
-		key := source.Events[i].ShardKey
-		if !s.Start.admits(&source.Events[i]) || !s.Shard.Has(key) || !s.Filter.MayWantKey(key) {
-			return false
-		}
-		// A frame that cannot be read is sent, since a consumer can drop it but not get it back.
-		return s.Filter.DIDs() == 0 || s.view.Load(source.Frame(i)) != nil || s.wantsLoaded(key)
-	}
-}
-
-func (s *Stream) wantsLoaded(key uint32) bool {
-	defer func() { s.view = event.View{} }() // it points into the block
-	return s.Filter.WantsAccount(key, filter.FingerprintOf(s.view.DID))
-}
-
-func (s *Stream) recordTest(r *block.Block) func(int) bool {
-	if s.WantsAll() && s.startsBefore(r) {
-		return nil
-	}
-	s.collections = s.collections[:0]
-	for _, name := range r.Collections {
-		s.collections = append(s.collections, s.Filter.WantsCollection(name))
-	}
-	return func(i int) bool {
-		ev, about := &r.Events[i], &r.Subjects[i]
-		return s.collections[about.Collection] && s.Start.admits(ev) && s.Shard.Has(ev.ShardKey) &&
-			s.Filter.WantsSize(int(about.Size)) && s.Filter.MayWantKey(ev.ShardKey) && s.Filter.WantsAccount(ev.ShardKey, about.Account)
-	}
 }
 
 var errNotFound = errors.New("the leader that answered lacks the message that was begun")

@@ -28,8 +28,8 @@ type Description struct {
 	Events    int64         // sent
 	Bytes     int64         // sent
 
-	Form                          string // such as "records+deflate"
-	WantedDIDs, WantedCollections int
+	Form                                          string // such as "records+deflate"
+	WantedDIDs, WantedCollections, WantedSubjects int
 	// Problem says why the consumer is refused, or what holds it back if it is behind.
 	Problem string
 	Refused bool // it is not connected, but keeps coming back
@@ -81,6 +81,6 @@ func (c *Consumer) describe() Description {
 	return Description{
 		ID: c.id, Address: c.address, UserAgent: c.userAgent, Since: c.since, Shard: c.Shard.String(),
 		Cursor: c.position.Load(), Events: c.events.Load(), Bytes: c.bytes.Load(),
-		Form: shown.form.String(), WantedDIDs: shown.filter.DIDs(), WantedCollections: shown.filter.Collections(),
+		Form: shown.form.String(), WantedDIDs: shown.filter.DIDs(), WantedCollections: shown.filter.Collections(), WantedSubjects: shown.filter.Subjects().Len(),
 	}
 }
