@@ -40,7 +40,7 @@ type Config struct {
 	AllowPrivate    bool          `name:"allow-private-hosts" group:"Directory and hosts" help:"Accept NAME:PORT hosts on private addresses, over plain HTTP. For tests."`
 	PrivateTLS      bool          `group:"Directory and hosts" name:"private-hosts-tls" help:"With --allow-private-hosts, reach NAME:PORT hosts over TLS."`
 
-	MaxConsumers  int    `group:"Public port" placeholder:"N" help:"Most consumers on this node. Default: 4096."`
+	MaxConsumers  int    `group:"Public port" placeholder:"N" help:"Most consumers on this node. Default: one for each 192 KiB of --memory, and at least 4096."`
 	MaxPerAddress int    `group:"Public port" placeholder:"N" help:"Most consumers from one address. Default: 64, and no limit for private addresses."`
 	ExpiredCursor string `group:"Public port" enum:"error,continue" default:"error" help:"For a cursor older than the retention: error disconnects, continue sends a notice and then the oldest event."`
 	// Always sends records in 212 bytes, not 567, but Node's clients then read only 4,400 a second.

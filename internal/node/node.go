@@ -81,7 +81,11 @@ type Node struct {
 // Open claims the node's folder and ports. Run must follow.
 func Open(config Config) (n *Node, err error) {
 	n = &Node{Config: config, holds: &hold.Board{Log: config.Log}, metrics: prometheus.NewRegistry()}
-	n.hostSlots, n.consumerSlots = files.Shares().NewSlots()
+	sockets := files.Shares()
+	if !config.Roles.Has(model.Ingest) {
+		sockets = sockets.WithoutHosts()
+	}
+	n.hostSlots, n.consumerSlots = sockets.NewSlots()
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err

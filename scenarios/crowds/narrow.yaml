@@ -3,7 +3,7 @@ name: crowd-narrow
 network: {hosts: 1000, accounts: 3000000, tls: true}
 load: {backlog: 30000, rate: 6000, duration: 40s}
 relay:
-  flags: [--directory-mirror, --plc-unlimited, --memory=8GiB, --max-consumers=12000]
+  flags: [--directory-mirror, --plc-unlimited, --memory=8GiB]
   nodes:
     - {roles: [ingest, store, sequencer], cores: 6}
     - {roles: [edge], cores: 4}

@@ -2,12 +2,15 @@ package port
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -20,11 +23,15 @@ import (
 
 // serve answers 200, and echoes on a connection that asks for an upgrade.
 func serve(t *testing.T, requests int) string {
+	_, consumers := files.Budget{Streams: 1, Consumers: 1}.NewSlots()
+	return serveWith(t, requests, consumers, nil)
+}
+
+func serveWith(t *testing.T, requests int, consumers *files.Slots, secure *tls.Config) string {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	_, consumers := files.Budget{Streams: 1, Consumers: 1}.NewSlots()
 	server, listener := New(inner, Config{
-		Requests: requests, Consumers: consumers, Log: slog.New(slog.DiscardHandler),
+		Requests: requests, Consumers: consumers, TLS: secure, Log: slog.New(slog.DiscardHandler),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get("Authorization") != "" {
 				defer Spare(r)()
@@ -85,6 +92,68 @@ func TestUnfinishedRequestsGiveWayAndConsumersDoNot(t *testing.T) {
 		line, _ := bufio.NewReader(send(t, addr, "Upgrade: echo\r\n\r\n")).ReadString('\n')
 		return strings.Contains(line, "101")
 	}, 8*time.Second, 10*time.Millisecond, "its slot is given back")
+}
+
+func TestACrowdOfSlowRequestsBorrowsSlotsAndGivesThemBack(t *testing.T) {
+	const slots = 100
+	hosts, consumers := files.Budget{Streams: slots, Hosts: slots, Consumers: slots}.NewSlots()
+	addr, crowd := serveWith(t, 2, consumers, nil), make([]net.Conn, 40)
+	for i := range crowd {
+		crowd[i] = send(t, addr, "")
+	}
+	requireLine(t, send(t, addr, "Connection: close\r\n\r\n"), "200")
+	for _, conn := range crowd {
+		fmt.Fprint(conn, "Upgrade: echo\r\n\r\n")
+		requireLine(t, conn, "101")
+	}
+	free := 0
+	require.Eventually(t, func() bool {
+		for hosts.TryTake() {
+			free++
+		}
+		return free == slots-len(crowd)
+	}, 8*time.Second, 10*time.Millisecond)
+}
+
+func TestBorrowedSlotsKeepNoConsumerOut(t *testing.T) {
+	hosts, consumers := files.Budget{Streams: 8, Hosts: 8, Consumers: 8}.NewSlots()
+	for range 4 {
+		require.True(t, hosts.TryTake())
+	}
+	addr := serveWith(t, 2, consumers, nil)
+	for range 10 {
+		send(t, addr, "")
+	}
+	for _, want := range []string{"101", "101", "101", "101", "503"} {
+		requireLine(t, send(t, addr, "Upgrade: echo\r\n\r\n"), want)
+	}
+}
+
+func TestHandshakesThatFailOrStallKeepNoTurnAtTheCores(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	_, consumers := files.Budget{Streams: 1000, Consumers: 1000}.NewSlots()
+	addr := serveWith(t, 2, consumers, certified.TLS)
+	dial := func(config *tls.Config) error {
+		conn, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: 8 * time.Second}, Config: config}).DialContext(t.Context(), "tcp", addr)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	trusting := certified.Client().Transport.(*http.Transport).TLSClientConfig
+	for range runtime.NumCPU() + 1 {
+		require.ErrorContains(t, dial(&tls.Config{NextProtos: []string{"unknown"}}), "no application protocol")
+		stalling, answered := trusting.Clone(), make(chan error, 2)
+		stalling.VerifyConnection = func(tls.ConnectionState) error {
+			answered <- nil
+			<-t.Context().Done()
+			return nil
+		}
+		go func() { answered <- dial(stalling) }()
+		require.NoError(t, <-answered)
+	}
+	require.NoError(t, dial(trusting))
 }
 
 func TestALargeRequestThatStallsGivesWay(t *testing.T) {

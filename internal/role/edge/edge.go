@@ -49,7 +49,7 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 
-	// MaxConsumers is 4,096 by default.
+	// MaxConsumers is by default as many as the memory allows.
 	MaxConsumers int
 	// MaxPerAddress is by default 64 for a public address, with no limit for a private one.
 	MaxPerAddress  int

@@ -40,6 +40,12 @@ func Divide(limit int, socketMemory int64) Budget {
 	}
 }
 
+// WithoutHosts is the budget of a node that reads none.
+func (b Budget) WithoutHosts() Budget {
+	b.Hosts, b.Consumers = 0, b.Streams
+	return b
+}
+
 // Shares returns the process's budget. The runtime has raised the soft limit to the hard one by now.
 var Shares = sync.OnceValue(func() Budget {
 	limit := syscall.Rlimit{Cur: 1024}

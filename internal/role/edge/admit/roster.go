@@ -9,10 +9,12 @@ import (
 	"sync"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 const (
-	defaultMaxConsumers = 4096
+	// By default there is a consumer for each consumerBytes of the memory for sockets, and at least so many.
+	consumerBytes, leastConsumers = 48 << 10, 4096
 	// defaultMaxPerAddress holds for public addresses only. A private one is the
 	// operator's own machine, or a proxy with many consumers behind it.
 	defaultMaxPerAddress = 64
@@ -37,7 +39,8 @@ type Roster struct {
 
 // NewRoster takes 0 for a default limit.
 func NewRoster(maxConsumers, maxPerAddress int) *Roster {
-	return &Roster{maxConsumers: cmp.Or(maxConsumers, defaultMaxConsumers), maxPerAddress: maxPerAddress, byAddress: map[netip.Prefix]int{}}
+	room := max(leastConsumers, int(memory.Shares().Sockets/consumerBytes))
+	return &Roster{maxConsumers: cmp.Or(maxConsumers, room), maxPerAddress: maxPerAddress, byAddress: map[netip.Prefix]int{}}
 }
 
 func (r *Roster) limitFor(addr netip.Addr) int {

@@ -1,0 +1,136 @@
+package port
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/gather"
+	"driftwood.example/driftwood/internal/system/places"
+	"driftwood.example/driftwood/internal/system/work"
+)
+
+// conn keeps the methods of a TCP connection, which the edge writes through.
+type conn struct {
+	gather.Conn
+	listener *listener
+	left     atomic.Bool // it is no longer a request
+	slot     atomic.Pointer[files.Slots]
+	turn     atomic.Pointer[work.Slot] // at the cores, from its hello to the answer
+
+	timing   sync.Mutex
+	deadline time.Time // for reading
+
+	// The listener's lock guards these.
+	place    *list.Element
+	since    time.Time
+	queued   bool // for that turn, which is not its fault
+	received int
+	room     *places.Place      // among the large requests
+	giveUp   context.CancelFunc // ends its wait for that
+}
+
+// greet makes a TLS handshake wait its turn at the cores. Thousands at once would otherwise hold up the feed and the heartbeats.
+func greet(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Conn.(*conn)
+	c.setQueued(true)
+	c.turn.Store(new(work.Enter(work.Dial)))
+	c.setQueued(false)
+	return nil, nil
+}
+
+func (c *conn) setQueued(queued bool) {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	c.queued = queued
+	c.listener.renew(c)
+}
+
+// endTurn comes before anything that may wait for the peer.
+func (c *conn) endTurn() {
+	if turn := c.turn.Load(); turn != nil && c.turn.CompareAndSwap(turn, nil) {
+		turn.Leave()
+	}
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.endTurn()
+	return c.Conn.Write(p)
+}
+
+func (c *conn) releaseSlot() {
+	if slots := c.slot.Swap(nil); slots != nil {
+		slots.Release()
+	}
+}
+
+func (c *conn) Close() error {
+	c.endTurn()
+	defer c.releaseSlot()
+	return c.TCPConn.Close()
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.endTurn()
+	n, err := c.TCPConn.Read(p)
+	if n > 0 && !c.left.Load() {
+		if err := c.charge(n); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+func (c *conn) SetReadDeadline(deadline time.Time) error {
+	c.timing.Lock()
+	defer c.timing.Unlock()
+	c.deadline = deadline
+	return c.TCPConn.SetReadDeadline(deadline)
+}
+
+// excuse gives back the time spent in line. Otherwise each in a long line would reach its front too late to end.
+func (c *conn) excuse(waited time.Duration) {
+	c.timing.Lock()
+	defer c.timing.Unlock()
+	if !c.deadline.IsZero() {
+		c.deadline = c.deadline.Add(waited)
+		_ = c.TCPConn.SetReadDeadline(c.deadline) // fails only once closed
+	}
+}
+
+// charge waits for room once a request has proved to be large.
+func (c *conn) charge(bytes int) error {
+	l := c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.room != nil { // these are few, and must outlast the retries of those that wait
+		c.room.Moved(bytes)
+		l.renew(c)
+		return nil
+	}
+	if c.left.Load() {
+		return nil
+	}
+	if c.received += bytes; c.received <= smallBytes {
+		return nil
+	}
+	ctx, giveUp := context.WithTimeout(context.Background(), headerTimeout)
+	defer giveUp()
+	c.giveUp = giveUp
+	l.mu.Unlock()
+	began := time.Now()
+	room, err := l.large.Take(ctx, func() { c.TCPConn.Close() })
+	l.mu.Lock()
+	if c.room = room; c.left.Load() {
+		c.endRequest()
+		return nil // it has been closed, or spared
+	}
+	if c.excuse(time.Since(began)); err != nil {
+		c.TCPConn.Close() // or the server would call the part that it has read a bad request
+	}
+	return err
+}
