@@ -93,7 +93,7 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 
 // pack writes a batch's payload and claims.
 func (s *submitter) pack(batch *triage.Batch) *submission {
-	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress, SetAside: batch.SetAside, Watermark: batch.Watermark}}
+	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress, SetAside: batch.SetAside, Early: batch.Early, Watermark: batch.Watermark}}
 	sub.message.Ops = countOps(batch.Items, s.config.Control.View().Reached(model.Version3))
 	if s.config.Control.View().Reached(model.Version6) {
 		sub.message.Sizes = sizesOf(batch.Items)

@@ -103,6 +103,7 @@ func (j *job) question(ctx context.Context) (err error) {
 	if j.facts.Answer, err = j.ask(ctx, &j.facts.Basis); err != nil {
 		j.past.Failed(began)
 	}
+	j.facts.Unnamed = err != nil || j.facts.Answer.Rev == 0
 	// Parked commits stand in for a head, and never for a status.
 	switch basis, answer := &j.facts.Basis, &j.facts.Answer; {
 	case basis.Parked == 0:

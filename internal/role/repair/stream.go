@@ -66,7 +66,7 @@ func (h *host) awaitEvidence(ctx context.Context, w awaited, known policy.Eviden
 			h.metrics.probes.Inc()
 		}
 		switch {
-		case evidence > known && h.judged(ctx, w.did, progress):
+		case evidence > known && (evidence == policy.Down || h.judged(ctx, w.did, progress)): // what is set aside needs the stream too
 			return evidence, nil
 		case progress.Connected && time.Since(began) >= patience:
 			return known, nil

@@ -83,7 +83,7 @@ func (p *repairer) awaitEvidence(q policy.Question, did string, known policy.Evi
 			evidence, p.redial = p.catchUp.Since(q), p.redial || p.catchUp.WantsDial(q)
 		}
 		switch {
-		case evidence > known && p.judged(did):
+		case evidence > known && (evidence == policy.Down || p.judged(did)):
 			return evidence, nil
 		case p.connected && p.now-began >= patience:
 			return known, nil

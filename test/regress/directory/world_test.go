@@ -26,6 +26,7 @@ type directory struct {
 	url   string
 	began time.Time
 	polls atomic.Int64
+	down  atomic.Bool
 
 	mu  sync.Mutex
 	ops []operation
@@ -59,6 +60,10 @@ func (op operation) line(seq int) string {
 func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.down.Load() {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
 	if r.URL.Path == "/export" {
 		d.polls.Add(1)
 		for after, _ := strconv.Atoi(r.FormValue("after")); after < len(d.ops); after++ {

@@ -37,10 +37,10 @@ type aside struct {
 	// changed is set while the next batch is to record it.
 	changed bool
 
-	due      bool   // the directory's last answer bears the gone events out
-	answered uint64 // the core's serial when that was asked for
-	awaited  bool   // a barrier waits for a newer answer
-	failures int    // readings in a row that brought nothing
+	due      bool      // the directory's last answer bears the gone events out
+	answered uint64    // the core's serial when that was asked for
+	awaited  bool      // a barrier waits for a newer answer
+	failing  time.Time // since when readings have brought nothing
 
 	since, next time.Time // when gone last grew; when to ask or read again
 }
@@ -227,7 +227,7 @@ func (c *Core) outlive(it *Item) {
 }
 
 func (c *Core) clearGone(a *aside) {
-	a.gone, a.due, a.awaited, a.failures = model.SetAside{DID: a.gone.DID}, false, false, 0
+	a.gone, a.due, a.awaited, a.failing = model.SetAside{DID: a.gone.DID}, false, false, time.Time{}
 	c.batcher.record(a)
 }
 
@@ -242,10 +242,10 @@ func (c *Core) tendAside(now time.Time) {
 			delete(a.source.asides, a.gone.DID)
 			continue
 		case a.gone.Empty() || now.Before(a.next):
-		case a.due:
-			c.enrolRereading(a.source)
 		case now.Sub(a.since) > model.ReplayWindow:
 			c.giveUp(a, now)
+		case a.due:
+			c.enrolRereading(a.source)
 		default:
 			a.next = now.Add(min(max(now.Sub(a.since)/4, shortestProbe), longestProbe))
 			c.probe(a)

@@ -214,7 +214,10 @@ func TestAnAccountIsCheckedIfItsEventsCannotBeReadAgain(t *testing.T) {
 		w.claims = nil
 		w.know(carol, h, key1)
 		h.commitAt(carol, 8)
-		w.pass(patience)
+		if w.pass(patience); !h.replays {
+			require.Empty(t, w.claims, "it may yet take one")
+			w.pass(rereadPatience)
+		}
 		require.Len(t, w.claims, 2, name)
 		require.Equal(t, model.ClaimRefusal, w.claims[0].Kind, name)
 		require.EqualValues(t, 7, w.claims[0].Head.Rev, name)

@@ -27,6 +27,7 @@ type Batch struct {
 	Items    []*Item
 	Progress []model.HostProgress
 	SetAside []model.AsideChange
+	Early    []int // as in model.Batch
 	// Watermark is the last that was known before any of its items was read.
 	Watermark int64
 	sources   []*Source // of Progress
@@ -58,6 +59,7 @@ type batcher struct {
 	bytes int
 	moved []*Source
 	aside []*aside
+	early []int
 
 	closed             fifo[*Batch]
 	openedAt, closedAt time.Time
@@ -85,6 +87,9 @@ func (b *batcher) add(it *Item, now time.Time) {
 	if len(b.items) == 0 {
 		b.openedAt = now
 	}
+	if it.early && it.Err == nil && it.signed() {
+		b.early = append(b.early, len(b.items))
+	}
 	b.items, b.lastWithItems = append(b.items, it), b.number+1
 	b.bytes += it.Cost
 	if b.bytes >= batchBytes {
@@ -94,7 +99,7 @@ func (b *batcher) add(it *Item, now time.Time) {
 
 func (b *batcher) close(now time.Time) {
 	b.number++
-	batch := &Batch{Number: b.number, Items: b.items}
+	batch := &Batch{Number: b.number, Items: b.items, Early: b.early}
 	batch.Progress, batch.sources = make([]model.HostProgress, 0, len(b.moved)), b.moved[:0]
 	for _, s := range b.moved {
 		s.moved = false
@@ -107,7 +112,7 @@ func (b *batcher) close(now time.Time) {
 		a.changed = false
 		batch.SetAside = append(batch.SetAside, model.AsideChange{Host: a.source.ID, Assignment: a.source.Assignment, SetAside: a.whole()})
 	}
-	b.aside = nil
+	b.aside, b.early = nil, nil
 	b.closed.push(batch)
 	b.items, b.moved = make([]*Item, 0, len(b.items)), make([]*Source, 0, len(b.moved))
 	b.bytes, b.closedAt = 0, now

@@ -45,6 +45,7 @@ type Item struct {
 	repeated  bool  // its rev has been claimed before
 	passed    bool  // it is set aside, and so no longer in the ledger
 	again     bool  // it was set aside, and has been read again
+	early     bool  // the directory named another host for longer than it ever lags
 	doubt     error // why the account's identity speaks against the event
 	badKey    sig.Key
 	deniedAt  time.Time // when the directory first answered against it

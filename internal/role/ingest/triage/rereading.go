@@ -13,8 +13,8 @@ const (
 	// A reading ends with about rereadBytes. It serves the accounts whose events are at most rereadGap seqs apart.
 	rereadBytes = 2 << 20
 	rereadGap   = 10_000
-	// rereadTries readings may bring nothing, at doubling pauses, before the account is checked instead.
-	rereadTries = 4
+	// Readings may bring nothing for rereadPatience before the account is checked instead. Its later events wait meanwhile.
+	rereadPatience = time.Minute
 )
 
 // Rereading is one pass over a part of a host's stream, on a second connection, for events that were set aside.
@@ -95,7 +95,7 @@ func (r *Rereading) Take(ev *event.Event, frame *[]byte, invalid error) (kept bo
 	}
 	it := &Item{
 		Source: r.Source, Event: ev, Frame: frame, Err: invalid, Position: model.StreamPosition{Epoch: r.epoch, Cursor: ev.Seq},
-		Cost: ItemOverhead + len(*frame) + ev.HiddenBytes(), Limited: true, again: true, buffered: true,
+		Cost: ItemOverhead + len(*frame) + ev.HiddenBytes(), Limited: true, again: true, early: gone.Foreign, buffered: true,
 	}
 	r.items, r.bytes = append(r.items, it), r.bytes+it.Cost
 	return true
@@ -119,15 +119,15 @@ func (c *Core) Reread(r *Rereading, now time.Time) {
 		switch {
 		case a == nil || !a.due || a.gone.From != asked.From || a.gone.Epoch != asked.Epoch || r.epoch != s.ledger.read.Epoch:
 		case r.Untried:
-			a.next = now.Add(shortestProbe)
+			a.next, a.failing = now.Add(shortestProbe), time.Time{}
 		case r.reached >= asked.From:
 			c.takeBack(a, found[did], min(r.reached, asked.Through), now)
 		case r.reached >= r.From: // it ended before this account's turn
-		case a.failures+1 >= rereadTries:
+		case !a.failing.IsZero() && now.Sub(a.failing) >= rereadPatience:
 			c.giveUp(a, now)
 		default:
-			a.next = now.Add(shortestProbe << a.failures)
-			a.failures++
+			a.failing = cmp.Or(a.failing, now)
+			a.next = now.Add(max(now.Sub(a.failing)/4, shortestProbe))
 		}
 	}
 }
@@ -138,7 +138,7 @@ func (c *Core) takeBack(a *aside, items []*Item, reached int64, now time.Time) {
 	if gone.Rev != 0 && !slices.ContainsFunc(items, func(it *Item) bool { return it.Event.Rev == gone.Rev }) {
 		c.claimRefusal(a, errNotReplayed, now)
 	}
-	if gone.From, gone.Rev, a.failures = reached+1, 0, 0; gone.From > gone.Through {
+	if gone.From, gone.Rev, a.failing = reached+1, 0, (time.Time{}); gone.From > gone.Through {
 		c.clearGone(a)
 	}
 	c.batcher.record(a)

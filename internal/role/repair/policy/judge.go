@@ -47,6 +47,8 @@ type Case struct {
 	Basis, Current model.Account
 	Answer         Answer
 	Evidence       Evidence
+	// Unnamed says that the host has named no head, so that Answer has the highest parked rev in its place.
+	Unnamed bool
 	// Again is a second answer, from just now.
 	Again *Answer
 	// Repeated says that the host gave the same answer at least StreamLag earlier,
@@ -255,10 +257,13 @@ func inDoubt(a *model.Account) bool {
 
 // judgeReturn lets the host say which of the parked commits are in the account's history.
 func (c *Case) judgeReturn() Decision {
-	switch named, a := c.Answer.Rev, &c.Current; {
+	named, a := c.Answer.Rev, &c.Current
+	switch datedAway := a.Left < named && named < a.Back; {
 	case named > a.ParkedRev && c.Evidence < Stalled:
 		return waitForStream
-	case a.Left < named && named < a.Back && !c.Exhausted: // a slow clock, or a cached answer from the absence
+	case datedAway && c.Unnamed: // a stray cannot vouch for itself, so an export decides, or else its date
+		return c.judgeGap()
+	case datedAway && !c.Exhausted: // a slow clock, or a cached answer from the absence
 		return c.onceItStands(model.Named)
 	case named > max(a.Vouched, a.Head.Rev):
 		return conclude(model.Named)

@@ -39,8 +39,9 @@ func (r *rig) changeExtentsAtRandom(t *rapid.T, stores []model.NodeID) {
 	store, some := rapid.SampledFrom(stores).Draw(t, "store"), rapid.SliceOfN(rapid.SampledFrom(r.extentIDs()), 1, 3).Draw(t, "extents")
 	switch rapid.IntRange(0, 8).Draw(t, "step") {
 	case 0:
-		r.nextExtent()
-		r.submit(r.claim(model.ClaimIdentity, bob))
+		if r.nextExtent(); r.members.Node(node).Serves() {
+			r.submit(r.claim(model.ClaimIdentity, bob))
+		}
 	case 1, 2:
 		r.must(Command{Copies: &control.StoreReport{Node: store, Whole: r.extentIDs()}})
 	case 3:

@@ -62,3 +62,16 @@ func TestARulingThatTurnsUpLateReversesNoLaterOne(t *testing.T) {
 	require.Equal(t, []string{bob}, restored.takenDown(t))
 	require.Len(t, restored.rulings(t), 4)
 }
+
+func TestARedactedCommitThatIsDisputedAfterARestoreIsNotParked(t *testing.T) {
+	for _, disputed := range [][]int{nil, {0}} {
+		lost, restored := newRig(t), newRig(t)
+		lost.submit(lost.commit(alice, 0, 1))
+		lost.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
+		lost.must(ruling(control.TakeDownAccount, alice, true))
+		restored.must(Command{Rulings: lost.rulings(t)})
+		again := restored.batch(restored.commit(alice, 0, 1))
+		again.Disputed = disputed
+		require.Equal(t, []model.RefusedClaim{{Verdict: model.TakenDown}}, restored.must(Command{Batch: again}).Receipt.Refused, disputed)
+	}
+}

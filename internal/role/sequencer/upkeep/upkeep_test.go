@@ -37,6 +37,13 @@ func (w *window) apply(c state.Command) state.Result {
 	return c.Result
 }
 
+// claimIn has node 1 be a store for just as long as a batch needs one, so that no erasure waits for its report.
+func (w *window) claimIn(id model.ExtentID, session model.Session) {
+	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.Ingest | model.Store}}})
+	w.apply(state.Command{Batch: &model.Batch{Node: 1, Session: session, Number: 1, Location: model.Location{Extent: id, Length: 100}}})
+	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.Ingest}}})
+}
+
 // fill takes segments through their whole lives. Only their files are missing.
 func (w *window) fill(events model.Seq, archived bool) {
 	w.apply(state.Command{Upgrade: model.NewestVersion})
@@ -165,7 +172,7 @@ func TestAnErasureCoversTheExtentsThatIngestBeginsUntilItIsClear(t *testing.T) {
 	var archiving Archiving
 	require.Zero(t, erasure.Step(w, &archiving, new(Orphans), noVitals, 0))
 	id := w.apply(state.Command{OpenExtent: &state.OpenExtent{Node: 1, Session: session, Stores: storeIDs[:1]}}).Extent.ID
-	w.apply(state.Command{Batch: &model.Batch{Node: 1, Session: session, Number: 1, Location: model.Location{Extent: id, Length: 100}}})
+	w.claimIn(id, session)
 	require.Zero(t, erasure.Step(w, &archiving, new(Orphans), cleared, 0))
 	w.apply(state.Command{BeginSession: new(model.NodeID(1))})
 	w.apply(state.Command{Tick: &state.Tick{Retention: time.Hour}})
@@ -242,7 +249,7 @@ func TestAnErasureThatGoesBackToRewritingSweepsAgain(t *testing.T) {
 		archiving.Swept(&control.Sweep{Number: archiving.sweeps, Through: control.NoEnd})
 	}
 	require.Zero(t, step())
-	w.apply(state.Command{Batch: &model.Batch{Node: 1, Session: session, Number: 1, Location: model.Location{Extent: id, Length: 100}}})
+	w.claimIn(id, session)
 	require.Zero(t, step())
 	require.Zero(t, erasure.due(w.Summary()), "so this sweep searches no unknown object")
 	sweep()

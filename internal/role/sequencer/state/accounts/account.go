@@ -19,6 +19,8 @@ type account struct {
 	Ban    ban
 	Move   move
 	Note   note
+	// Earlier has the hosts that it has left before Move.Former. Once there are maxEarlier, any host may be among them.
+	Earlier []model.HostID
 }
 
 // told is what consumers have, from the feed or from listRepos.
@@ -144,7 +146,7 @@ func (a *account) export(did string) model.Account {
 	if seen.StatusUnknown {
 		exported.Told = told.Status
 	}
-	if a.Move.Returned && a.Move.Dated {
+	if a.Move.Returned && a.Move.Dated && a.Move.Left != 0 {
 		exported.Left, exported.Back = a.Move.Left, a.Move.Since
 	}
 	if a.Move.Settling {

@@ -22,11 +22,11 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 		if h := m.hosts.Assigned(b.Node, c.Host, c.Assignment); h != nil {
 			m.hosts.NoteClaimed(h, c)
 			a := m.account(c.DID)
-			if _, disputed := slices.BinarySearch(b.Disputed, i); disputed {
-				verdict = m.judgeDisputed(h, a, *c, at)
-			} else {
-				verdict = m.judge(h, a, c, at)
+			if _, early := slices.BinarySearch(b.Early, i); early && a.Identity.Host == h.Name {
+				m.noteEarly(a, c)
 			}
+			_, disputed := slices.BinarySearch(b.Disputed, i)
+			verdict = m.judge(h, a, c, at, disputed)
 			m.settle(a)
 			// Moving a host makes it replay, so replays must not be a reason to move it again.
 			if verdict != model.Replayed {
@@ -49,8 +49,17 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 	return refused
 }
 
-// judge decides one claim, and acts on the decision.
-func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot) model.Verdict {
+const inDispute = "another host spoke for the account while the directory was unreachable"
+
+// judge decides one claim, and acts on the decision. A disputed commit is parked until the directory has confirmed
+// the account's identity. Any other disputed event is refused, and the account's check makes up for it if the host was the right one.
+func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, disputed bool) model.Verdict {
+	if disputed && c.Kind != model.ClaimCommit {
+		refusal := *c
+		refusal.Kind, refusal.Reason = model.ClaimRefusal, inDispute
+		m.judge(h, a, &refusal, at, false)
+		return model.WrongHost
+	}
 	if a.Identity.Host != h.Name {
 		return m.judgeStranger(h, a, c)
 	}
@@ -62,7 +71,7 @@ func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot) m
 	case a.Place.Held:
 		return m.judgeHeld(a, c)
 	case c.Kind == model.ClaimCommit || c.Kind == model.ClaimSync:
-		return m.judgeCommit(a, c, at)
+		return m.judgeCommit(a, c, at, disputed)
 	case c.Kind == model.ClaimRefusal:
 		m.refuse(a, c, "refused an event: "+c.Reason)
 		return model.Noted
@@ -77,7 +86,7 @@ func (m *Machine) refuse(a open, c *model.Claim, why string) {
 	a.Seen.Refused = max(c.Head.Rev, 1)
 }
 
-func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Verdict {
+func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot, disputed bool) model.Verdict {
 	switch {
 	case a.hasHead() && c.Head.Rev <= a.Told.Head.Rev && !a.signsAgain(c):
 		m.judgeOld(a, c)
@@ -91,6 +100,10 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 		m.noteUnheard(a, c.Head.Rev)
 		m.change(a).Seen.show(max(a.Seen.Rev, c.Head.Rev))
 		return model.TakenDown
+	case disputed:
+		m.park(a, c, at)
+		m.ask(a, inDispute)
+		return model.Parked
 	}
 	m.leaveList(a, c)
 	if why := a.holdsBack(c); why != "" {
@@ -162,26 +175,6 @@ func (a *account) chains(c *model.Claim) bool {
 	default:
 		return c.PrevData == head.Root && (c.Since == head.Rev || c.LacksSince())
 	}
-}
-
-// judgeDisputed parks a commit until the directory has confirmed the account's identity. Any other
-// event is refused, and the account's check makes up for it if the host was the right one.
-func (m *Machine) judgeDisputed(h *hosts.Row, a open, c model.Claim, at storage.Spot) model.Verdict {
-	const why = "another host spoke for the account while the directory was unreachable"
-	if c.Kind != model.ClaimCommit {
-		c.Kind, c.Reason = model.ClaimRefusal, why
-		m.judge(h, a, &c, at)
-		return model.WrongHost
-	}
-	if a.Identity != (model.Identity{Host: h.Name, Key: c.Key}) || a.Ban.TakenDown || c.Head.Rev <= a.Told.Head.Rev {
-		return m.judge(h, a, &c, at) // which sequences none of these
-	}
-	if m.moveHome(a, h); a.Place.Held {
-		return m.judgeHeld(a, &c)
-	}
-	m.park(a, &c, at)
-	m.ask(a, why)
-	return model.Parked
 }
 
 func sightingOf(c *model.Claim) sighting {

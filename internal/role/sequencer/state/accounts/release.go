@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"cmp"
-	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -61,21 +60,7 @@ func (a *account) outdated(p *parkedCommit) bool {
 	return p.Claim.Head.Rev <= a.Told.Head.Rev || p.Claim.Key != a.Identity.Key
 }
 
-// readable reports whether a store that is up has a parked commit. No edge could pass the seq of one that none has.
-func (m *Machine) readable(p *parkedCommit) bool {
-	e := m.storage.Row(p.At.Location.Extent)
-	serves := func(id model.NodeID) bool { n := m.storage.Node(id); return n != nil && n.Serves() }
-	switch {
-	case e == nil || e.Unconfirmed():
-		return false
-	case slices.ContainsFunc(e.Whole, serves):
-		return true
-	case e.Sealed && e.ReportsDue == 0: // its stores are no longer those that it was written to
-		return false
-	}
-	// Only so many of them need have synced it.
-	return model.Count(e.Stores, serves) > max(0, len(e.Stores)-max(m.Totals.SyncCopies, 1))
-}
+func (m *Machine) readable(p *parkedCommit) bool { return m.storage.Readable(p.At.Location.Extent) }
 
 // lost reports a parked commit for which no store can still turn up.
 func (m *Machine) lost(p *parkedCommit) bool {

@@ -26,7 +26,8 @@ type move struct {
 	// Settling lasts until the new host has shown the account as active.
 	Settling bool
 
-	// Returned is set while the host's stream may bring commits from after the account Left it. Those up to Vouched have been judged.
+	// Returned is set while the host's stream may bring commits from after the account Left it or, if Left is 0, from before it first came.
+	// Those up to Vouched have been judged.
 	Returned      bool
 	Left, Vouched tid.TID
 	// LastQuestion is the newest from before the return. An answer to it may be from the absence.
@@ -53,11 +54,27 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 	case to == nil:
 	case to.ID == last.Former:
 		m.noteReturn(a, last.Since)
-	case to.ID == a.Seen.LastCommit.Host:
+	case to.ID == a.Seen.LastCommit.Host || a.wasEarlierAt(to.ID):
 		m.noteReturn(a, 0)
 	}
 	if from != 0 && !a.Place.Held {
+		if last.Former != 0 && !a.wasEarlierAt(last.Former) {
+			a.Earlier = append(slices.Clip(a.Earlier), last.Former)
+		}
 		a.Move.Former = from
+	}
+}
+
+const maxEarlier = 16
+
+func (a *account) wasEarlierAt(host model.HostID) bool {
+	return len(a.Earlier) >= maxEarlier || slices.Contains(a.Earlier, host)
+}
+
+// noteEarly takes a commit that its host sent well before the directory named it. That host may have dropped it since, as a former one may.
+func (m *Machine) noteEarly(a open, c *model.Claim) {
+	if !a.Move.Returned && c.Head.Rev > a.Told.Head.Rev {
+		m.change(a).Move.Returned, a.Move.Vouched = true, 0
 	}
 }
 
@@ -92,7 +109,7 @@ func (a *account) doubts(rev tid.TID) bool {
 
 // datedAway reports a rev of the time between the account's departure and its return.
 func (v *move) datedAway(rev tid.TID) bool {
-	return v.afterReturn() && v.Dated && v.Left < rev && rev < v.Since
+	return v.afterReturn() && v.Dated && 0 < v.Left && v.Left < rev && rev < v.Since
 }
 
 // disowns reports a commit that has been judged a stray before.
@@ -113,7 +130,7 @@ func (m *Machine) vouch(a open, named, asked tid.TID, stands bool) {
 		m.dropStrays(a, named, 0)
 	}
 	// The first head may be from before the account left. A later one was made here, after every stray.
-	ends := v.Vouched != 0 && named > v.Vouched && (stands || asked <= named)
+	ends := (v.Vouched != 0 || v.Left == 0) && named > v.Vouched && (stands || asked <= named)
 	v.Returned, v.Vouched = !ends, max(v.Vouched, named, 1)
 }
 

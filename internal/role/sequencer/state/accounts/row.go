@@ -46,9 +46,9 @@ func (a *account) packRest(p *codec.Packer) {
 	listed, parked, moved, noted := told.Listed.Rev != 0, a.Parked != parking{}, a.Move != move{}, a.Note != note{}
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
-	redacted := told.Redacted != 0
+	redacted, travelled := told.Redacted != 0, len(a.Earlier) > 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	told.Head.Pack(p)
@@ -74,6 +74,12 @@ func (a *account) packRest(p *codec.Packer) {
 	}
 	if moved {
 		a.Move.pack(p)
+	}
+	if travelled {
+		codec.Length(p, &a.Earlier)
+		for i := range a.Earlier {
+			codec.Number(p, &a.Earlier[i])
+		}
 	}
 	if banned {
 		a.Ban.pack(p)

@@ -264,8 +264,8 @@ func (m *Machine) TakeBatch(b *model.Batch) (isNext bool, err error) {
 		return false, nil
 	case b.Number != n.LastBatch+1:
 		return false, ErrBatchOrder
-	case b.Location.Length > 0 && !slices.Contains(n.Open, b.Location.Extent):
-		m.endSession(n)
+	case b.Location.Length > 0 && (!slices.Contains(n.Open, b.Location.Extent) || m.Reached(model.Version6) && !m.storage.Readable(b.Location.Extent)):
+		m.endSession(n) // the next stores the batch again
 		return false, control.ErrSessionOver
 	}
 	n.LastBatch = b.Number
