@@ -75,20 +75,6 @@ func awaitKind(t *testing.T, m *harness.Mirror, did, kind string, count int) har
 	}).Of(did, kind)
 }
 
-func requireMessages(t *testing.T, want harness.Messages, query string, n *harness.Node) {
-	t.Helper()
-	require.NotEmpty(t, want)
-	got := harness.NewMirror(t, query, n).Await(t, func(got harness.Messages) error {
-		if len(got) < len(want) {
-			return fmt.Errorf("%d of %d messages", len(got), len(want))
-		}
-		return nil
-	})
-	for i := range want {
-		require.Equal(t, want[i].Text, got[i].Text, query)
-	}
-}
-
 func TestRecordsFollowEachSync(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -153,13 +139,13 @@ func TestRecordsFollowEachSync(t *testing.T) {
 	where := func(wanted func(harness.Message) bool) harness.Messages {
 		return slices.DeleteFunc(slices.Clone(all), func(m harness.Message) bool { return !wanted(m) })
 	}
-	requireMessages(t, all, "", nodes[1])
+	harness.RequireMessages(t, all, "", nodes[1])
 	awaitWindow(t, nodes[0], allRewritten)
 	restart(t, nodes...)
-	requireMessages(t, all, "", nodes[2])
-	requireMessages(t, all.Of(k.DID), "dids="+k.DID, nodes[1])
-	requireMessages(t, all.Of(k.DID), fmt.Sprintf("shard=%d/1000", model.ShardKey(k.DID)%1000), nodes[0])
-	requireMessages(t, where(func(m harness.Message) bool { return m.Kind != "commit" || m.Collection == "a.b.c" }), "collections=a.b.c", nodes[0])
+	harness.RequireMessages(t, all, "", nodes[2])
+	harness.RequireMessages(t, all.Of(k.DID), "dids="+k.DID, nodes[1])
+	harness.RequireMessages(t, all.Of(k.DID), fmt.Sprintf("shard=%d/1000", model.ShardKey(k.DID)%1000), nodes[0])
+	harness.RequireMessages(t, where(func(m harness.Message) bool { return m.Kind != "commit" || m.Collection == "a.b.c" }), "collections=a.b.c", nodes[0])
 }
 
 func metricSum(t *testing.T, name string, nodes ...*harness.Node) (sum float64) {
@@ -225,7 +211,7 @@ func TestAnEntryEndsTrueThroughWritesAndAKillOfItsSender(t *testing.T) {
 	awaitKind(t, mirror, k.DID, "sync", 2)
 	churn()
 	all := k.awaitCopy(t, mirror, 2)
-	requireMessages(t, all, "", nodes[(sender+1)%3])
+	harness.RequireMessages(t, all, "", nodes[(sender+1)%3])
 }
 
 func TestATakedownVoidsAnEntryAndARedactionErasesIt(t *testing.T) {
@@ -323,5 +309,54 @@ func TestCopiesEndTrueThroughRandomBreaksAndFailures(t *testing.T) {
 		all = k.awaitCopy(t, mirror, 1)
 	}
 	harness.AwaitHealth(t, nodes...)
-	requireMessages(t, all, "", nodes[2])
+	harness.RequireMessages(t, all, "", nodes[2])
+}
+
+func TestOddRecordsInAnExportStopNoEntry(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.startRelayWith(1, quickRewrite)
+	mirror, k := harness.NewMirror(t, "", nodes...), w.keeper(0)
+	writes := []atptest.Write{
+		{Path: "a.b.c/empty", Record: []byte{}},
+		{Path: "a.b.c/garbage", Record: []byte("\xff\xff")},
+		{Path: "a.b.c/nested", Record: []byte(strings.Repeat("\x81", 100_000) + "\x00")},
+		{Path: "a.b.c/huge", Record: []byte("\xa1\x61x\x7a\x00\x48\x00\x00" + strings.Repeat("\x01", 0x480000))},
+		{Path: "a.b.c/" + strings.Repeat("k", 512), Record: atptest.Record("long key")},
+		{Path: "nocollection", Record: atptest.Record("no path")},
+	}
+	for i := range 300 {
+		writes = append(writes, atptest.Write{Path: fmt.Sprint("a.b.d/", i), Record: atptest.Record("shared")})
+	}
+	k.sync(t, writes...)
+	delete(k.records, "nocollection")
+	all := k.awaitCopy(t, mirror, 1)
+	awaitWindow(t, nodes[0], allRewritten)
+	restart(t, nodes...)
+	harness.RequireMessages(t, all, "", nodes[0])
+}
+
+func TestHostsWhoseEntriesStandStillKeepNoOthersWaiting(t *testing.T) {
+	harness.NeedsSimulation(t)
+	t.Parallel()
+	w := newWorld(t)
+	relay := w.startRelayWith(1, "DRIFTWOOD_MAX_DISK=100000000")[0]
+	record := atptest.Record(strings.Repeat("x", 100_000))
+	for i := range 32 {
+		host := harness.NewHost(t)
+		for j := range 8 {
+			k := &keeper{&author{atptest.NewAccount(fmt.Sprint("greedy", i, "-", j)), host}, map[string]string{}}
+			w.directory.Publish(k.DID, k.Document(host.URL))
+			writes := k.NewPosts(100)
+			for i := range writes {
+				writes[i].Record = record
+			}
+			k.sync(t, writes...)
+		}
+		require.NoError(t, relay.RequestCrawl(t.Context(), host.Name))
+	}
+	time.Sleep(time.Minute)
+	k := w.keeper(0)
+	k.sync(t, k.NewPosts(3)...)
+	k.awaitCopy(t, harness.NewMirror(t, "dids="+k.DID, relay), 1)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws/wsutil"
+	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -89,6 +90,21 @@ func (m *Mirror) Await(t *testing.T, check func(Messages) error) (messages Messa
 		return check(messages)
 	})
 	return messages
+}
+
+// RequireMessages checks that a node's replay begins with the same text as some messages.
+func RequireMessages(t *testing.T, want Messages, query string, n *Node) {
+	t.Helper()
+	require.NotEmpty(t, want)
+	got := NewMirror(t, query, n).Await(t, func(got Messages) error {
+		if len(got) < len(want) {
+			return fmt.Errorf("%d of %d messages", len(got), len(want))
+		}
+		return nil
+	})
+	for i := range want {
+		require.Equal(t, want[i].Text, got[i].Text, query)
+	}
 }
 
 func (m *Mirror) follow(ctx context.Context, url string) {

@@ -187,7 +187,7 @@ func (c *Copy) Settle(now model.Debtor) Step {
 		return Done
 	case taken:
 		return GoOn
-	case c.next > 0 && (now.Entry != c.entry || now.Next != c.next), now.Head.Rev >= c.tip.Rev && !sameTree(now.Head, c.tip):
+	case c.next > 0 && (now.Entry != c.entry || now.Next != c.next), now.Head.Rev >= c.tip.Rev && !sameTree(c.tip, now.Head):
 		return Refetch
 	}
 	return AwaitFeed

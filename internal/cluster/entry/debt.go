@@ -42,12 +42,11 @@ type Told struct {
 
 // Hear takes an event. A new cause voids the entry under way.
 func (d *Debt) Hear(t Told, now time.Duration) {
-	returns := !t.WasActive && t.Head != model.Head{}
 	breaks := t.Sync && (t.Lacking || t.Was.Root != t.Head.Root || d.Owed())
 	switch {
 	case !t.Active: // its return calls for all of them again
 		*d = Debt{}
-	case !returns && !breaks:
+	case t.WasActive && !breaks:
 	case d.Owed():
 		*d = Debt{Debt: model.Debt{Cause: t.Seq}, Moved: d.Moved}
 	default:
@@ -69,7 +68,10 @@ func (d *Debt) Take(p *model.Piece, head model.Head, now time.Duration) bool {
 }
 
 // sameTree compares the revs too. A tree can come back, and a copy would then count on commits that consumers never got.
-func sameTree(a, b model.Head) bool { return a.Rev == b.Rev && a.Root == b.Root }
+// A head that is only listed has no root.
+func sameTree(basis, head model.Head) bool {
+	return basis.Rev == head.Rev && (basis.Root == head.Root || head.Root.IsZero())
+}
 
 // Review reports whether consumers must now be told that the records are owed.
 func (d *Debt) Review(now time.Duration) (notice bool) {

@@ -310,7 +310,7 @@ func TestWhatCallsForRecords(t *testing.T) {
 		"a first #sync":           {Told{Sync: true, Head: first, WasActive: true, Active: true}, true},
 		"consumers lack a commit": {Told{Sync: true, Lacking: true, Was: first, Head: first, WasActive: true, Active: true}, true},
 		"a return":                {Told{Was: first, Head: first, Active: true}, true},
-		"a return with no head":   {Told{Active: true}, false},
+		"a return with no head":   {Told{Active: true}, true},
 		"active again and again":  {Told{Was: first, Head: first, WasActive: true, Active: true}, false},
 		"a deactivation":          {Told{Was: first, Head: first, WasActive: true}, false},
 	} {

@@ -1,13 +1,22 @@
 package model
 
-import "driftwood.example/driftwood/internal/atproto/event"
+import (
+	"cmp"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+)
 
 // Standing is an account as consumers know it, and the host that speaks for it.
 type Standing struct {
 	Home   HostID
 	Head   Head
+	Listed Listed
 	Active bool
 }
+
+// Basis is the head of which a piece must be true. Until the feed has one, it is only the rev that listRepos
+// shows: the account's first commit builds on that, or else a #sync follows.
+func (s Standing) Basis() Head { return cmp.Or(s.Head, Head{Rev: s.Listed.Rev}) }
 
 // Piece asks for a seq for one part of a repository entry. Index 0 is the entry's sync, and the others have its records.
 type Piece struct {
@@ -35,7 +44,7 @@ type Debt struct {
 // Owed is false for the zero Debt.
 func (d Debt) Owed() bool { return d.Cause != 0 }
 
-// Debtor is an account's debt, and its head in the feed.
+// Debtor is an account's debt, and the Basis of its Standing.
 type Debtor struct {
 	Debt
 	Head Head

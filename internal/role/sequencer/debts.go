@@ -54,7 +54,8 @@ func (s *Service) debtors(dids []string) ([]control.Debtor, error) {
 	accounts, err := s.state.Accounts(dids)
 	debtors := make([]control.Debtor, len(accounts))
 	for i := range accounts {
-		debtors[i] = control.Debtor{DID: dids[i], Debtor: model.Debtor{Debt: debts[i], Head: accounts[i].Head}, Identity: accounts[i].Identity}
+		basis := model.Standing{Head: accounts[i].Head, Listed: accounts[i].Listed}.Basis()
+		debtors[i] = control.Debtor{DID: dids[i], Debtor: model.Debtor{Debt: debts[i], Head: basis}, Identity: accounts[i].Identity}
 	}
 	return debtors, err
 }

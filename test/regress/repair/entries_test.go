@@ -85,3 +85,32 @@ func TestRecordsAreSentFromExportsThatAlwaysLag(t *testing.T) {
 	}
 	require.NoError(t, a.hasRecords(mirror.Messages(), 66))
 }
+
+func TestAnAccountThatHasNoHeadInTheFeedHasItsRecordsSentWhenItReturns(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newRelay(t, "--sweep-interval", "10m")
+	dormant := func(name string) account {
+		a := w.account(name)
+		a.Now = func() time.Time { return time.Now().AddDate(-1, 0, 0) }
+		a.write()
+		a.write()
+		a.Now = time.Now
+		return a
+	}
+	listed := dormant("listed")
+	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
+	time.Sleep(5 * time.Minute)
+	require.Contains(t, w.relay.ListRepos(t), listed.DID)
+	mirror := listed.returns()
+	mirror.Await(t, func(messages harness.Messages) error { return listed.hasRecords(messages, 2) })
+
+	unswept := dormant("unswept")
+	unswept.returns()
+	time.Sleep(20 * time.Minute)
+	for _, a := range []account{listed, unswept} {
+		require.NoError(t, a.hasRecords(mirror.Messages(), 2))
+		a.post(1)
+		mirror.Await(t, func(messages harness.Messages) error { return a.hasRecords(messages, 3) })
+		a.require("inactive:deactivated active commit")
+	}
+}

@@ -26,6 +26,7 @@ var (
 	rereads = backoff.Doubling{First: 20 * time.Millisecond, Most: time.Second}
 
 	errOutdated  = errors.New("the feed has moved past the copy")
+	errGaveWay   = errors.New("the host has used half its share of the disk, and others are waiting")
 	errAheadOfIt = errors.New("the host's export has commits that its stream has not brought")
 )
 
@@ -138,6 +139,9 @@ func (j *job) pay(ctx context.Context, w *watched, records *export.List, err err
 
 func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (piece *model.Piece, _ model.Debtor, err error) {
 	for !j.line.HasSpareRoom(j.host) && wait.Sleep(ctx, rereads.Most) {
+		if j.places.wanted() { // the room may take a retention to return
+			return nil, model.Debtor{}, errGaveWay
+		}
 	}
 	passTurn, err := j.pacer.take(ctx, j.turn)
 	if err != nil {

@@ -27,12 +27,10 @@ import (
 )
 
 const (
-	// A job holds two files for as long as its entry takes.
-	nodeJobs, hostJobs = 256, 8
-	piecesInFlight     = 8
-	histories          = 1 << 16
-	debtorsPage        = 256
-	pollInterval       = 200 * time.Millisecond
+	piecesInFlight = 8
+	histories      = 1 << 16
+	debtorsPage    = 256
+	pollInterval   = 200 * time.Millisecond
 )
 
 // rests are the pauses between looks at a host's debtors, for as long as none is due.
@@ -69,7 +67,7 @@ type Sender struct {
 	sent      atomic.Bool  // a piece, since the last poll
 	others    atomic.Int64 // nodes that are sending
 	inFlight  *semaphore.Weighted
-	slots     *semaphore.Weighted
+	places    *places
 	histories *lru.Cache[hosted, history]
 	tasks     sync.WaitGroup
 	attempts  *prometheus.CounterVec
@@ -91,18 +89,18 @@ type hosted struct {
 
 // host is one that has debtors.
 type host struct {
-	id    model.HostID
-	ctx   context.Context
-	end   context.CancelFunc
-	slots *semaphore.Weighted
-	turn  *turn
+	id     model.HostID
+	ctx    context.Context
+	end    context.CancelFunc
+	places *hostPlaces
+	turn   *turn
 }
 
 // New returns a Sender that is to be run.
 func New(config Config) *Sender {
 	factory := promauto.With(config.Metrics)
 	s := &Sender{
-		Config: config, copies: copies{limit: config.Memory, byDID: map[string][]*watched{}}, slots: semaphore.NewWeighted(nodeJobs),
+		Config: config, copies: copies{limit: config.Memory, byDID: map[string][]*watched{}}, places: newPlaces(),
 		pacer: pacer{node: newTurn()}, inFlight: semaphore.NewWeighted(piecesInFlight),
 		problems: rate.Sometimes{First: 20, Interval: 5 * time.Second},
 		hosts:    map[model.HostID]*host{}, jobs: map[string]*job{}, offers: map[string]*offer{},
@@ -159,7 +157,7 @@ func (s *Sender) poll(ctx context.Context) {
 	gone := maps.Clone(s.hosts)
 	for _, id := range reply.Hosts {
 		if delete(gone, id); s.hosts[id] == nil {
-			h := &host{id: id, slots: semaphore.NewWeighted(hostJobs), turn: newTurn()}
+			h := &host{id: id, places: s.places.forHost(), turn: newTurn()}
 			h.ctx, h.end = context.WithCancel(ctx)
 			s.hosts[id] = h
 			s.tasks.Go(func() { s.serve(h) })
@@ -204,7 +202,7 @@ func (s *Sender) startJobs(h *host) (started bool) {
 		for i := range *page {
 			debtor := &(*page)[i]
 			after = debtor.DID
-			if s.due(h, debtor) {
+			if s.due(h, debtor) && s.line.HasSpareRoom(h.id) {
 				started = s.start(h, debtor.DID) || started
 			}
 		}
@@ -214,21 +212,18 @@ func (s *Sender) startJobs(h *host) (started bool) {
 	}
 }
 
-// due leaves an account that is being resynced to that download.
+// due leaves an account that is being resynced to that download. One that has no head yet waits for its first commit, or a sweep.
 func (s *Sender) due(h *host, debtor *control.Debtor) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	past, _ := s.histories.Peek(hosted{h.id, debtor.DID})
-	return s.jobs[debtor.DID] == nil && (s.offers[debtor.DID] != nil || !s.copies.has(debtor.DID) && past.due(debtor.Cause, time.Now()))
+	return debtor.Head.Rev != 0 && s.jobs[debtor.DID] == nil && (s.offers[debtor.DID] != nil || !s.copies.has(debtor.DID) && past.due(debtor.Cause, time.Now()))
 }
 
-// start waits for room among the host's jobs, and then among the node's.
+// start waits for a place.
 func (s *Sender) start(h *host, did string) bool {
-	if h.slots.Acquire(h.ctx, 1) != nil {
-		return false
-	}
-	if s.slots.Acquire(h.ctx, 1) != nil {
-		h.slots.Release(1)
+	leave, err := h.places.take(h.ctx)
+	if err != nil {
 		return false
 	}
 	ctx, end := context.WithCancel(h.ctx)
@@ -240,8 +235,7 @@ func (s *Sender) start(h *host, did string) bool {
 		s.jobs[did] = j
 	}
 	s.tasks.Go(func() {
-		defer h.slots.Release(1)
-		defer s.slots.Release(1)
+		defer leave()
 		defer end()
 		if alone {
 			j.run(ctx)

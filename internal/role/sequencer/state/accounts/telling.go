@@ -33,7 +33,7 @@ type Observer interface{ Told(*Telling) }
 // Standing is what consumers were last told of an account.
 func (m *Machine) Standing(did string) model.Standing {
 	a := m.account(did)
-	return model.Standing{Home: a.Place.Home, Head: a.Told.Head, Active: !a.Told.Status.Inactive}
+	return model.Standing{Home: a.Place.Home, Head: a.Told.Head, Listed: a.Told.Listed, Active: !a.Told.Status.Inactive}
 }
 
 // observe comes after an event has its seq, and before the account shows it.

@@ -65,11 +65,11 @@ func (m *Machine) Told(t *accounts.Telling) {
 func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 	standing := m.standing(b.Piece.DID)
 	debt := m.change(b.Piece.DID, standing.Home, func(r *row) {
-		if !repeated && r.Take(&b.Piece, standing.Head, m.Totals.Now) {
+		if !repeated && r.Take(&b.Piece, standing.Basis(), m.Totals.Now) {
 			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
 		}
 	})
-	return &model.Debtor{Debt: debt, Head: standing.Head}
+	return &model.Debtor{Debt: debt, Head: standing.Basis()}
 }
 
 // Review tells consumers of the debts that stand still.
