@@ -113,10 +113,8 @@ func changesOfHandleAndStatus(s *session) []harness.Content {
 	s.feed.AwaitStatus(s.t, s.DID, "deactivated")
 	s.activate()
 	s.post("activated")
-	for _, applied := range []bool{true, false} {
-		subject := object{"$type": "com.atproto.admin.defs#repoRef", "did": s.DID}
-		s.callAsAdmin("com.atproto.admin.updateSubjectStatus", object{"subject": subject, "takedown": object{"applied": applied}})
-	}
+	s.setTakedown(true)
+	s.setTakedown(false)
 	return faultless(s)
 }
 

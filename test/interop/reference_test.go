@@ -121,6 +121,11 @@ func (s *session) callAsAdmin(method string, body any) {
 	require.NoError(s.t, harness.Call(s.t, s.host.url, "Basic "+base64.StdEncoding.EncodeToString([]byte("admin:admin")), method, body, nil))
 }
 
+func (s *session) setTakedown(applied bool) {
+	subject := object{"$type": "com.atproto.admin.defs#repoRef", "did": s.DID}
+	s.callAsAdmin("com.atproto.admin.updateSubjectStatus", object{"subject": subject, "takedown": object{"applied": applied}})
+}
+
 func (s *session) mailedToken(purpose string) string {
 	var mail struct{ Token string }
 	require.NoError(s.t, harness.Call(s.t, s.host.url+"/operator", "", "mailedToken?did="+s.DID+"&purpose="+purpose, nil, &mail))
