@@ -34,15 +34,22 @@ func TestASeqThatIsAheadOfTheTimeKeepsRisingThroughARestore(t *testing.T) {
 			require.GreaterOrEqual(t, old, first-1)
 			require.Greater(t, restart(""), old)
 			n.Do(t, "backup", backup)
-			lost := restart("")
 			n.Stop(t)
-			require.NoError(t, os.RemoveAll(n.Data))
-			_, err := harness.Run(t, nil, "restore", "--data", n.Data, backup)
-			require.NoError(t, err)
+			older := filepath.Join(t.TempDir(), "older")
+			require.NoError(t, os.CopyFS(older, os.DirFS(n.Data)))
 			n.Start(t)
 			harness.AwaitHealth(t, n)
-			require.InDelta(t, lost, status(t, n).Head, float64(time.Hour.Microseconds()))
-			require.Greater(t, status(t, n).Head, lost)
+			for _, from := range [][]string{{filepath.Join(t.TempDir(), "new"), backup}, {older}} {
+				lost := status(t, n).Head
+				n.Stop(t)
+				n.Data = from[0]
+				_, err := harness.Run(t, nil, append([]string{"restore", "--data"}, from...)...)
+				require.NoError(t, err)
+				n.Start(t)
+				harness.AwaitHealth(t, n)
+				require.InDelta(t, lost, status(t, n).Head, float64(time.Hour.Microseconds()))
+				require.Greater(t, status(t, n).Head, lost)
+			}
 		})
 	}
 }

@@ -116,7 +116,7 @@ func TestAClusterOfALaterReleaseWithAllNodesStopped(t *testing.T) {
 	}
 }
 
-// upgradeAllAtOnce kills the nodes so that the voters end at different entries, and starts them with this program.
+// upgradeAllAtOnce kills the nodes so that the voters end at different entries, and starts them with this program. The spare is late.
 func (w *world) upgradeAllAtOnce(voters []*harness.Node, spare *harness.Node) {
 	all := append(slices.Clone(voters), spare)
 	voters[1].Kill()
@@ -125,9 +125,11 @@ func (w *world) upgradeAllAtOnce(voters []*harness.Node, spare *harness.Node) {
 		n.Kill()
 		n.Program = ""
 	}
-	for _, n := range all {
+	for _, n := range voters {
 		n.Start(w.t)
 	}
+	w.flow(voters...)
+	spare.Start(w.t)
 	w.flow(all...)
 }
 

@@ -42,6 +42,8 @@ func TestAStoreThatDiesInItsDrainIsWaitedForUntilItIsDrainedAgain(t *testing.T) 
 	old.Kill()
 	w.restart(head)
 	w.requireNotCalledLost(saved[0].Seq)
+	w.await(func(c wire.Cluster) bool { return c.Unavailable > 0 }) // the new leader has declared it down
+	w.requireNotCalledLost(saved[0].Seq)
 
 	head.Do(t, "cluster", "drain", old.ClusterAddr, "--no-wait")
 	harness.Subscribe(t, head.URL, saved[0].Seq).AwaitRefusal(t, "go on from cursor")
