@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/klauspost/compress/zstd"
@@ -54,9 +55,30 @@ func (a *App) Run(ctx context.Context, urls []string, edge int) {
 }
 
 func (a *App) read(ctx context.Context, edge string) error {
+	first := true
+	return a.follow(ctx, edge, a.copy.Last, 1, func(row frame.Row, unreadable error) error { // only this goroutine changes the copy
+		defer func() { first = first && row.DID == "" }()
+		return a.apply(row, unreadable, first)
+	})
+}
+
+// Accompany takes the application's messages on a connection of its own until that ends, and gives a sample of their ages.
+func (a *App) Accompany(ctx context.Context, edge string) (ages []time.Duration, err error) {
+	const sampleEvery = 499
+	err = a.follow(ctx, edge, 0, sampleEvery, func(row frame.Row, unreadable error) error {
+		if row.DID != "" {
+			ages = append(ages, time.Since(time.UnixMicro(row.Seq)))
+		}
+		return unreadable
+	})
+	return ages, err
+}
+
+// follow parses one message in so many.
+func (a *App) follow(ctx context.Context, edge string, cursor int64, every int, take func(frame.Row, error) error) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	query := url.Values{"collections": a.Collections, "cursor": {strconv.FormatInt(a.copy.Last, 10)}} // only this goroutine changes the copy
+	query := url.Values{"collections": a.Collections, "cursor": {strconv.FormatInt(cursor, 10)}}
 	expand := func(message, _ []byte) ([]byte, error) { return message, nil }
 	if a.Zstd {
 		decoder, id, err := fetchDictionary(ctx, edge)
@@ -74,19 +96,20 @@ func (a *App) read(ctx context.Context, edge string) error {
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	messages := newStream(&socket{ctx: ctx, conn: conn, early: early, patience: dialer.Timeout})
-	for first := true; ; {
+	for count := 1; ; count++ {
 		message, err := messages.next()
 		if err != nil {
 			return err
+		} else if count%every != 0 {
+			continue
 		}
 		var row frame.Row
 		if message, err = expand(message, nil); err == nil {
 			row, err = frame.ReadRow(message)
 		}
-		if err := a.apply(row, err, first); err != nil {
+		if err := take(row, err); err != nil {
 			return err
 		}
-		first = first && row.DID == ""
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/network"
@@ -17,6 +19,7 @@ import (
 func (r *run) startApps(ctx context.Context) error {
 	for i, spec := range r.Scenario.Apps {
 		r.apps = append(r.apps, consumer.NewApp(spec))
+		r.dismissals = append(r.dismissals, r.startCrowd(ctx, r.apps[i]))
 		if !spec.Afterwards {
 			go r.apps[i].Run(ctx, r.Edges, i)
 		}
@@ -24,10 +27,37 @@ func (r *run) startApps(ctx context.Context) error {
 	return nil
 }
 
+// startCrowd returns what ends an application's crowd, and reports on it.
+func (r *run) startCrowd(ctx context.Context, app *consumer.App) (dismiss func()) {
+	ctx, end := context.WithCancel(ctx)
+	ages := make([][]time.Duration, max(app.Crowd, 0))
+	var crowd errgroup.Group
+	for i := range ages {
+		crowd.Go(func() (err error) {
+			if ages[i], err = app.Accompany(ctx, r.Edges[i%len(r.Edges)]); ctx.Err() != nil {
+				err = nil
+			}
+			return err
+		})
+	}
+	return func() {
+		end()
+		if err := crowd.Wait(); err != nil {
+			r.findings.Add(check.InvalidRun, "one of the crowd of %s was cut off: %v", app.Name, err)
+		}
+		if all := slices.Sorted(slices.Values(slices.Concat(ages...))); len(all) > 0 {
+			r.say("%s: its crowd's p99 from seq to receipt is %v", app.Name, all[len(all)*99/100].Round(time.Millisecond))
+		}
+	}
+}
+
 // judgeApps compares each copy with the hosts' records, once it is true or has stopped changing.
 func (r *run) judgeApps(ctx context.Context, in check.Input) error {
 	if len(r.apps) == 0 {
 		return nil
+	}
+	for _, dismiss := range r.dismissals {
+		dismiss()
 	}
 	copies := check.NewCopies(in)
 	for i, app := range r.apps {

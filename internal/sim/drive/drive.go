@@ -56,12 +56,13 @@ type run struct {
 	cleanUps []func()
 	findings check.Findings
 
-	parts     []*worker.PartClient
-	consumers []*worker.ConsumersClient
-	apps      []*consumer.App
-	cluster   *launch.Cluster
-	nodes     []launch.Member
-	meter     *meter
+	parts      []*worker.PartClient
+	consumers  []*worker.ConsumersClient
+	apps       []*consumer.App
+	dismissals []func() // of their crowds
+	cluster    *launch.Cluster
+	nodes      []launch.Member
+	meter      *meter
 
 	delivered      atomic.Int64 // frames
 	offeredHosts   int

@@ -23,6 +23,8 @@ type App struct {
 	Zstd        bool     `yaml:"zstd"`
 	// Afterwards makes it replay the log once the run is over, and not follow it.
 	Afterwards bool `yaml:"afterwards"`
+	// Crowd is how many more connections take the same messages until the load ends. They keep no copy.
+	Crowd int `yaml:"crowd"`
 }
 
 // Filtered reports whether the group asks for only some accounts, collections or subjects, other than by shard.
