@@ -120,7 +120,7 @@ func TestTheReferenceHostsThroughFailingNodes(t *testing.T) {
 	for w, trouble := range writers {
 		writing.Go(func() {
 			for {
-				if w.random.IntN(40) == 0 {
+				if w.random.IntN(15) == 0 {
 					troubles[trouble](w)
 				}
 				w.write()
@@ -138,9 +138,10 @@ func TestTheReferenceHostsThroughFailingNodes(t *testing.T) {
 	for w, trouble := range writers {
 		last := w.post("last")
 		sent, relayed := w.sent(last), n.feed.AwaitHead(t, w.DID, last).Of(w.DID)
-		if trouble == "steady" {
+		switch trouble {
+		case "steady":
 			require.Equal(t, withoutSyncs(sent), relayed.Contents(), w.name)
-		} else if trouble == "pausing" {
+		case "pausing":
 			require.Equal(t, sent.Of(w.DID, harness.Commit).Contents(), relayed.Of(w.DID, harness.Commit).Contents(), w.name)
 		}
 		w.requireHostsOwn(relayed)

@@ -38,11 +38,14 @@ func TestAStoreThatDiesInItsDrainIsWaitedForUntilItIsDrainedAgain(t *testing.T) 
 	for range 2 { // they take the role, and are too small for any segment
 		w.add(storeOnly, "DRIFTWOOD_MAX_DISK=1MiB")
 	}
+	w.restart(head) // so that its cache is empty
+	harness.AwaitHealth(t, head, old)
+	time.Sleep(5 * time.Second) // a leader calls nothing lost until each store has told it what it holds
 	head.Do(t, "cluster", "drain", old.ClusterAddr, "--no-wait")
 	old.Kill()
-	w.restart(head)
+	w.await(func(c wire.Cluster) bool { return c.Unavailable > 0 })
 	w.requireNotCalledLost(saved[0].Seq)
-	w.await(func(c wire.Cluster) bool { return c.Unavailable > 0 }) // the new leader has declared it down
+	w.restart(head)
 	w.requireNotCalledLost(saved[0].Seq)
 
 	head.Do(t, "cluster", "drain", old.ClusterAddr, "--no-wait")
