@@ -1,7 +1,7 @@
 // Package edge serves the feed to consumers. It keeps nothing that must last.
 //
 // Events flow one way: assemble builds blocks, feed brings the newest, render puts them in the forms
-// that consumers take, cache holds those, in memory and in the files of kept, and stream sends them.
+// that consumers take, share divides that among edges, cache holds those, in memory and in the files of kept, and stream sends them.
 // Consumers come in through admit. This package joins the parts, and judges the edge's health and load.
 package edge
 
@@ -30,6 +30,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/pace"
+	"driftwood.example/driftwood/internal/role/edge/share"
 	"driftwood.example/driftwood/internal/role/edge/stream"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
@@ -129,8 +130,9 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 		limit = sharedDiskRate
 	}
 	e.files = kept.New(kept.Config{FS: tuning.fs, Dir: config.Dir, MaxBytes: config.DiskBytes, MaxMemory: cacheBytes / 6})
+	borrower := &share.Borrower{Self: config.Self, Net: config.Net, View: config.Control.View, Patience: tuning.sourcePatience, Asked: e.metrics.asked}
 	e.cache = cache.New(cache.Config{
-		Assembler: assembler, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered,
+		Assembler: assembler, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered, Borrow: borrower.Borrow,
 	})
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
@@ -145,6 +147,7 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	feed.PackedRelay.Handle(config.Net, func(ctx context.Context, child *rpc.Pipe[feed.PackedUpdate, feed.Request]) error {
 		return e.serveChild(func() error { return e.feed.ServePacked(ctx, child) })
 	})
+	share.Lend(config.Net, e.feed.AtHand)
 	askReach.Handle(config.Net, e.reach)
 	return e
 }

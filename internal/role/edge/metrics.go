@@ -14,7 +14,7 @@ import (
 type metrics struct {
 	stream.Metrics
 	races                     prometheus.Counter
-	refusals, renders         *prometheus.CounterVec
+	refusals, renders, asked  *prometheus.CounterVec
 	consumers, source, cached *prometheus.GaugeVec
 	children, behind, delay   prometheus.Gauge
 }
@@ -41,6 +41,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		behind:    with.NewGauge(gauge("feed_lag_seconds", "How long the edge has lacked an event that it knows of.")),
 		delay:     with.NewGauge(gauge("live_delay_seconds", "From learning of an event to writing it, beyond the pause between writes.")),
 		cached:    with.NewGaugeVec(gauge("cache_bytes", "Size of the events that are held ready to send."), []string{"place"}),
+		asked:     with.NewCounterVec(counter("asked_blocks_total", "Blocks that another edge was asked to compress."), []string{"outcome"}),
 		renders:   with.NewCounterVec(counter("rendered_events_total", "Events turned into JSON or compressed. Consumers share the work."), []string{"form"}),
 	}
 }

@@ -218,6 +218,17 @@ func (s *search) derive(want render.Want) (*block.Block, error) {
 	return s.inTurn(func() (*block.Block, error) { return s.take(s.render(source, want), want.Wait) })
 }
 
+func (c *Cache) obtain(source *block.Block, form render.Form, after model.Seq) (*block.Block, error) {
+	if b := c.config.Borrow(source, form); b != nil {
+		return b, nil
+	}
+	b, err := render.Make(source, form, after)
+	if err == nil {
+		c.config.Rendered(form, source.FirstAbove(b.Last)-source.FirstAbove(after))
+	}
+	return b, err
+}
+
 func (s *search) render(source *block.Block, want render.Want) *entry {
 	selection, after := source.Selection(), source.After
 	if want.Form.Records {
@@ -230,10 +241,7 @@ func (s *search) render(source *block.Block, want render.Want) *entry {
 	if e := s.claim(mine, want.After); e != mine {
 		return e
 	}
-	b, err := render.Make(source, want.Form, after)
-	if err == nil {
-		s.config.Rendered(want.Form, source.FirstAbove(b.Last)-source.FirstAbove(after))
-	}
+	b, err := s.obtain(source, want.Form, after)
 	if err == nil && b.Last < source.Last {
 		return s.finishShort(mine, b)
 	}

@@ -19,6 +19,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/tree"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // Config is what a feed needs.
@@ -81,6 +82,23 @@ func (f *Feed) Join(ctx context.Context, head model.Seq, selection model.Selecti
 	reader := &Reader{feed: f, run: f.run, selection: selection, cache: f.config.Cache.Reader(ctx, cache.Needs{Selection: selection, Cover: cover})}
 	f.readers[reader] = true
 	return reader
+}
+
+// AtHand returns a block of the whole cover, once the feed has passed after. It returns nil if that would take
+// a read, or if the feed is idle: unlike a reader, it adds nothing to what the feed must bring.
+func (f *Feed) AtHand(ctx context.Context, form render.Form, after model.Seq) *block.Block {
+	f.mu.Lock()
+	run := f.run
+	f.mu.Unlock()
+	if run == nil {
+		return nil
+	}
+	r := Reader{run: run, cache: f.config.Cache.Reader(ctx, cache.Needs{Selection: model.Selection{Detail: form.Detail()}})}
+	for later := r.Later(after); later != nil && ctx.Err() == nil; later = r.Later(after) {
+		_, _ = wait.Receive(ctx, later)
+	}
+	b, _ := r.Get(render.Want{Form: form, After: after}) // only a read can fail
+	return b
 }
 
 // demand returns what the readers need between them, if there are any.

@@ -44,6 +44,14 @@ func (f Form) Source() Form {
 	return f
 }
 
+// Detail is how much of each event the form shows.
+func (f Form) Detail() (detail model.Detail) {
+	if f.Records {
+		return model.WithoutProofs
+	}
+	return detail
+}
+
 // fullRecords ends a block of records. Repeats, and records that swell, can be hundreds of times their frames.
 const fullRecords = 4 << 20
 

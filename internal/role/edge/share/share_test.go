@@ -1,0 +1,56 @@
+package share
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/render"
+)
+
+var zstd = render.Form{Records: true, Compression: render.Zstd}
+
+func TestTurnsAreEvenWithinAZoneAndAnAbsenceMovesOnlyItsOwn(t *testing.T) {
+	view := &model.View{Nodes: []model.Node{
+		{ID: 1, Roles: model.Edge}, {ID: 2, Roles: model.Edge}, {ID: 3, Roles: model.Edge},
+		{ID: 4, Roles: model.Edge, Zone: "other"}, {ID: 5, Roles: model.Store}, {ID: 6, Roles: model.Edge, Down: true},
+	}}
+	var all, without3 rota
+	now, turns := time.Now(), map[model.NodeID]int{}
+	without3.failed(turn{3, zstd}, now)
+	for last := range model.Seq(3000) {
+		maker := all.maker(view, 1, zstd, last, now).ID
+		turns[maker]++
+		require.Equal(t, maker, all.maker(view, 2, zstd, last, now).ID)
+		require.Equal(t, maker != 3, maker == without3.maker(view, 1, zstd, last, now).ID)
+		require.Equal(t, maker, without3.maker(view, 1, zstd, last, now.Add(absences.First)).ID)
+	}
+	require.Len(t, turns, 3)
+	for _, count := range turns {
+		require.InDelta(t, 1000, count, 100)
+	}
+}
+
+func TestOnlyABlockWithTheSameSeqsAndRedactionsIsLent(t *testing.T) {
+	own := &block.Block{After: 1, Last: 2, Redactions: 1, Events: []block.Event{{Seq: 2, End: 5}}, Data: []byte("plain")}
+	for _, c := range []struct {
+		theirs block.Block
+		lent   bool
+	}{
+		{block.Block{After: 1, Last: 2, Redactions: 1}, true},
+		{block.Block{After: 1, Last: 2}, false},
+		{block.Block{After: 1, Last: 3, Redactions: 1}, false},
+		{block.Block{After: 0, Last: 2, Redactions: 1}, false},
+	} {
+		b := Borrower{Net: rpc.NewLone(), Patience: time.Minute}
+		c.theirs.Events, c.theirs.Data = []block.Event{{Seq: 2, End: 2}}, []byte("pl")
+		Lend(b.Net, func(context.Context, render.Form, model.Seq) *block.Block { return &c.theirs })
+		made, _ := b.ask(rpc.LoneAddr, own, zstd)
+		require.Equal(t, c.lent, made != nil, "%+v", c.theirs)
+	}
+}
