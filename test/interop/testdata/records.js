@@ -19,7 +19,7 @@ if (client === 'skyware') {
   let last = cursor
   const address = () => `${url}/xrpc/network.bsky.jetstream.subscribeEvents?${new URLSearchParams([['cursor', last], ...wantedCollections.map((c) => ['collections', c])])}`
   for await (const text of websocket(address, { dataMode: 'text', protocols: ['xrpc.v1.json'], maxReconnectSeconds: 1 })) {
-    const { $type, seq, did, time, ...fields } = JSON.parse(text).payload
+    const { $type, seq, did, time, witnessedAt, ...fields } = JSON.parse(text).payload
     const kind = $type.split('#')[1]
     if (kind === 'info' || seq <= last) continue
     last = seq
