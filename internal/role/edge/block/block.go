@@ -46,6 +46,7 @@ type Block struct {
 
 // Event describes one message in a block's Data.
 type Event struct {
+	_        struct{} `cbor:",toarray"`
 	Seq      model.Seq
 	Time     time.Duration // log time
 	End      uint32        // the offset just past the message

@@ -11,10 +11,27 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
-// Packed is a block as it travels between edges: compressed as in a segment, with its proofs apart.
+// Packed is a block as it travels between edges: compressed as in a segment, with its proofs apart, or else as it is.
 type Packed struct {
 	Head            Block  // without Data and Events
 	Records, Proofs []byte `cbor:"-"` // travel as attachments
+	// Table says that Records is the block's Data.
+	Table *Table `cbor:",omitempty"`
+}
+
+// Table is what describes a block's Data.
+type Table struct {
+	Events     []Event
+	AsideBytes int64
+}
+
+// AsItIs takes twice the bytes that Pack does, and no work at either end.
+func (b *Block) AsItIs() Packed {
+	return Packed{Head: b.head(b.Cover), Records: b.Data, Table: &Table{b.Events, b.AsideBytes}}
+}
+
+func (b *Block) head(cover model.Cover) Block {
+	return Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions, LastMicros: b.LastMicros, SpacedFrom: b.SpacedFrom}
 }
 
 var encoders = sync.Pool{New: func() any { return new(segment.Encoder) }}
@@ -48,7 +65,7 @@ func (b *Block) Pack(cover model.Cover) (Packed, error) {
 		}
 		encoder.Add(segment.Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Micros, StoredEvent: stored})
 	}
-	p := Packed{Head: Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions, LastMicros: b.LastMicros, SpacedFrom: b.SpacedFrom}}
+	p := Packed{Head: b.head(cover)}
 	p.Records, p.Proofs = encoder.Finish()
 	return p.Only(b.Detail), nil
 }
@@ -63,6 +80,10 @@ func (p Packed) Only(detail model.Detail) Packed {
 
 // Unpack returns the block.
 func (p Packed) Unpack() (*Block, error) {
+	if p.Table != nil {
+		p.Head.Data, p.Head.Events, p.Head.AsideBytes = p.Records, p.Table.Events, p.Table.AsideBytes
+		return new(p.Head), nil
+	}
 	f := NewFramer()
 	err := segment.Decode(p.Records, p.Proofs, nil, f.AddFrame)
 	return f.Finish(p.Head), err

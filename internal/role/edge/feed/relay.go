@@ -20,6 +20,8 @@ type Request struct {
 	After  model.Seq
 	Cover  model.Cover
 	Detail model.Detail `cbor:",omitempty"`
+	// Plain asks for whole blocks uncompressed. Only a first choice is asked so. Where a link is too thin for that, another wins the race.
+	Plain bool `cbor:",omitempty"`
 }
 
 // PackedUpdate is an assemble.Update with its blocks compressed.
@@ -96,6 +98,8 @@ func (r *Request) pack(b *block.Block) (block.Packed, error) {
 	switch {
 	case !r.Cover.Includes(b.Cover):
 		return b.Pack(r.Cover)
+	case r.Plain && r.Detail != model.WithoutProofs:
+		return b.AsItIs(), nil
 	case b.Packed == nil:
 		return b.Pack(b.Cover)
 	}
@@ -123,7 +127,9 @@ func (r *run) read(ctx context.Context, source tree.Source, request Request, del
 			if err != nil {
 				return err
 			}
-			b.Seen, b.Packed = seen, func() (block.Packed, error) { return packed, nil }
+			if b.Seen = seen; packed.Table == nil {
+				b.Packed = func() (block.Packed, error) { return packed, nil }
+			}
 			update.Blocks = append(update.Blocks, b)
 		}
 		if err := deliver(update); err != nil {

@@ -126,7 +126,7 @@ func (r *run) open(ctx context.Context, now time.Time) {
 		if i > 0 {
 			r.Races.Inc()
 		}
-		request := Request{After: r.last.Load(), Cover: r.selection.Cover, Detail: r.selection.Detail}
+		request := Request{After: r.last.Load(), Cover: r.selection.Cover, Detail: r.selection.Detail, Plain: source == r.route.First()}
 		reading, stop := context.WithCancel(ctx)
 		s := &stream{Stream: tree.Stream{Heard: now, Sent: request.After}, close: stop}
 		r.streams[source] = s

@@ -9,7 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/system/backoff"
 )
 
-var absences = backoff.Doubling{First: 200 * time.Millisecond, Most: 30 * time.Second}
+var absences = backoff.Doubling{First: 200 * time.Millisecond, Most: 10 * time.Second}
 
 // rota says whose turn it is to make a block. The zero value is ready.
 //
@@ -59,9 +59,9 @@ func (r *rota) failed(t turn, now time.Time) {
 	}
 }
 
-// worked forgives by degrees, or a maker that is late every other time would be asked again at once.
+// worked forgives by degrees, or a maker that is mostly late would be asked again at once.
 func (r *rota) worked(t turn) {
 	if was, known := r.absent[t]; known {
-		r.absent[t] = absence{was.until, was.length * 7 / 8}
+		r.absent[t] = absence{was.until, was.length / 2}
 	}
 }

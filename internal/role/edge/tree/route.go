@@ -46,6 +46,9 @@ type Route struct {
 // Source is the present choice.
 func (r *Route) Source() Source { return r.place.Sources[r.source] }
 
+// First is the choice to which it returns.
+func (r *Route) First() Source { return r.place.Sources[0] }
+
 // Open lists the sources to read from now.
 func (r *Route) Open() []Source {
 	if r.racing {
