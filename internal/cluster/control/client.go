@@ -67,11 +67,11 @@ func (c *Client) LastReply() (beatReply HeartbeatReply, recent bool) {
 	return c.beatReply, time.Since(c.heard) < cutOffAfter
 }
 
-// LastHeard is when a leader last answered, or zero.
+// LastHeard is when a leader was last known to have most voters behind it. One that is cut off goes on answering its own side for a while.
 func (c *Client) LastHeard() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.heard
+	return c.heard.Add(-c.beatReply.Unbacked)
 }
 
 // Leader is the member that last answered as leader, or 0.

@@ -85,6 +85,8 @@ type HeartbeatReply struct {
 	// The rest is set only by the leader.
 	Bounds Bounds
 	Formed bool // the first voters are in place
+	// Unbacked is how long ago it last heard from most voters.
+	Unbacked time.Duration `cbor:",omitempty"`
 	// History is zero before Version6.
 	History model.History `cbor:",omitzero"`
 	// Time is the cluster's, or zero until that is known.

@@ -81,6 +81,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		do       func() error
 	}{
 		{watchInterval, o.watchNodes},
+		{watchInterval, o.stepDown},
 		{watchInterval, o.moveHosts()},
 		{knockInterval, o.knock(&tasks)},
 		{voterInterval, o.seatVoters},

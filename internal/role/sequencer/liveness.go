@@ -12,10 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// verdictTime is how long a leader that has demoted itself lets the verdict travel before it hands over.
-// Its own disk or link may take far longer to commit it, and its successor will.
-const verdictTime = 20 * time.Millisecond
-
 const knockInterval = 100 * time.Millisecond
 
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
@@ -39,17 +35,11 @@ func (o *leadership) watchNodes() error {
 	view := o.state.Summary().View
 	changed := o.changedNodes(view)
 	if len(changed) == 0 {
-		if self, _ := view.Node(o.Self.ID); self.Relieved.Has(model.Sequencer) {
-			o.stepDown(0)
-		}
 		return nil
 	}
 	proposal := o.propose(&state.Command{SetNodes: changed})
 	for _, n := range changed {
 		o.logChange(view, n)
-		if n.ID == o.Self.ID && n.Relieved.Has(model.Sequencer) {
-			o.stepDown(verdictTime)
-		}
 	}
 	_, err := proposal.wait(o.ctx)
 	return err
@@ -81,14 +71,6 @@ func (o *leadership) changedNodes(view *model.View) []model.Node {
 	return plan.Nodes(view, contacts, unheard, voters, &o.judge)
 }
 
-func (o *leadership) stepDown(after time.Duration) {
-	time.Sleep(after)
-	ctx, cancel := context.WithTimeout(o.ctx, plan.DownAfter/4)
-	defer cancel()
-	heirs := plan.Heirs(o.state.Summary().View, o.judge.Standings(), o.Self.ID)
-	_ = o.term.HandOver(ctx, "this node is demoted", heirs...) // the next look tries again
-}
-
 func (o *leadership) logChange(view *model.View, n model.Node) {
 	old, known := view.Node(n.ID)
 	if !known || old.Down != n.Down || old.BadClock != n.BadClock {
@@ -101,4 +83,21 @@ func (o *leadership) logChange(view *model.View, n model.Node) {
 	default:
 		o.Log.Info("a demoted node keeps up again", "addr", n.Addr)
 	}
+}
+
+// stepDown does not wait for the verdict to be committed, which a degraded leader is slow to do. Its successor comes to the same.
+func (o *leadership) stepDown() error {
+	view := o.state.Summary().View
+	self, _ := view.Node(o.Self.ID)
+	for _, n := range o.changedNodes(view) {
+		if n.ID == self.ID {
+			self = n
+		}
+	}
+	if self.Relieved.Has(model.Sequencer) {
+		ctx, cancel := context.WithTimeout(o.ctx, plan.DownAfter/4)
+		defer cancel()
+		_ = o.term.HandOver(ctx, "this node is demoted", plan.Heirs(view, o.judge.Standings(), o.Self.ID)...) // the next look tries again
+	}
+	return nil
 }

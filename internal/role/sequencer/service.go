@@ -185,6 +185,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	}
 	if o != nil && o.ctx.Err() == nil {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
+		beatReply.Unbacked = s.raft.Status().Unbacked
 		o.pressure.tell(&beatReply)
 		beatReply.Formed, beatReply.History = summary.Formed, summary.History
 		o.tellClock(&beatReply)

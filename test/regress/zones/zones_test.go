@@ -33,10 +33,10 @@ type site struct {
 
 // run requires every promise, and a worst p99 of 2 s, of a relay with so many nodes in each zone.
 func run(t *testing.T, each int, bucket bool, length time.Duration, story func(site)) {
-	runWith(t, fmt.Sprintf("{count: %d, zones: [a, b, c]}", 3*each), 3*each, bucket, length, 2*time.Second, story)
+	runWith(t, fmt.Sprintf("{count: %d, zones: [a, b, c]}", 3*each), 3*each, bucket, length, story)
 }
 
-func runWith(t *testing.T, groups string, nodes int, bucket bool, length, worst time.Duration, story func(site)) {
+func runWith(t *testing.T, groups string, nodes int, bucket bool, length time.Duration, story func(site)) {
 	result := load.Run(t, fmt.Sprintf(`
 network: {hosts: 30, accounts: 300}
 load: {rate: 20, duration: %s}
@@ -50,8 +50,8 @@ consumers:
   - {name: late, count: 3, join: 30s, cursor: 0}
 misbehaviour:
   - {kind: chain, variant: gap, count: 20, at: 2s, over: 60s}
-expect: {worst_p99: %s}
-`, length, bucket, groups, nodes, worst), func(w *load.World) {
+expect: {worst_p99: 2s}
+`, length, bucket, groups, nodes), func(w *load.World) {
 		s := site{t, w, rand.New(rand.NewPCG(harness.Seed(), 0))}
 		s.mend()
 		time.Sleep(12 * time.Second) // for segments
@@ -165,7 +165,7 @@ func loseTwoZones(s site) {
 func spoilZones(s site) {
 	faults := []func(string){
 		func(zone string) { s.spoilLinks(zone, kernel.Link{Cut: true}) },
-		func(zone string) { s.spoilLinks(zone, kernel.Link{Delay: 150 * time.Millisecond}) },
+		func(zone string) { s.spoilLinks(zone, kernel.Link{Delay: 200 * time.Millisecond}) },
 		func(zone string) {
 			s.strike("has slow disks", zone, func() {
 				for _, disk := range []kernel.Disk{{SyncTime: 300 * time.Millisecond}, {}} {
@@ -196,7 +196,7 @@ func TestZonesOfTwoAreCutOffOrSlow(t *testing.T)      { run(t, 2, true, spoiling
 func TestZonesOfThreeAreCutOffOrSlow(t *testing.T)    { run(t, 3, false, spoiling, spoilZones) }
 
 func TestAClusterTakesLabelsByARollingRestart(t *testing.T) {
-	runWith(t, "{count: 6}", 6, false, 70*time.Second, 2*time.Second, func(s site) {
+	runWith(t, "{count: 6}", 6, false, 70*time.Second, func(s site) {
 		for _, zone := range names {
 			for _, n := range s.nodes(zone) {
 				s.Strike("a restart with a label", false, func() {
@@ -243,12 +243,5 @@ expect: {worst_p99: 2s}
 				require.NoError(t, w.Nodes[3].Health(t.Context()), "at %v", roundTrip)
 			}
 		}
-	})
-}
-
-// This delay races the election's timeout. With five voters that can miss P4, which docs/promises.md states.
-func TestTheLeadersZoneSlowsByAsMuchAsAnElectionWaits(t *testing.T) {
-	runWith(t, "{count: 6, zones: [a, b, c]}", 6, false, 65*time.Second, 4*time.Second, func(s site) {
-		s.spoilLinks(s.leaders(), kernel.Link{Delay: 200 * time.Millisecond})
 	})
 }

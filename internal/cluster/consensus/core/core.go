@@ -25,6 +25,7 @@ const (
 	hiccupTicks    = 6  // a leader's silence that shows a longer one may be mere load
 	waryTicks      = 25 // the least silence before a campaign, for forgetTicks after a hiccup
 	turnTicks      = 4  // between one voter's campaign and the next one's
+	pledgeTicks    = 4  // from a pre-vote to the vote
 	quorumTicks    = 15 // a leader steps down after a span this long without a quorum
 	stallTicks     = 50 // a write that takes this long is a stalled disk
 	restTicks      = 250
@@ -288,7 +289,7 @@ func (c *Core) Status() Status {
 	status, waiting := c.raft.BasicStatus(), c.waitingFor()
 	return Status{
 		Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters),
-		Waiting: waiting, Stuck: c.stuckAt(waiting), Deaf: c.leadership.deaf,
+		Waiting: waiting, Stuck: c.stuckAt(waiting), Deaf: c.leadership.deaf, Unbacked: c.unbacked(),
 	}
 }
 

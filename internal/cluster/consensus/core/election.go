@@ -17,12 +17,14 @@ const maxDoublings = 4
 // seeded, and knows nothing of recovery or stalled disks.
 type election struct {
 	lastLeader model.NodeID
+	ledTerm    uint64 // in which that was last heard
 	leaseEnds  int
 	campaignAt int
 	failures   int // candidacies since the last leader; each doubles the next one's time
 	writing    int // ticks that this candidacy has spent on its own vote
 	restUntil  int // the node gave its leadership away, and does not want it back
 	waryUntil  int
+	pledged    int // until when it takes nothing from the leader of ledTerm
 	complained int // leaseEnds at the last silence that was logged
 }
 
@@ -48,6 +50,15 @@ func (c *Core) patience() int {
 	return electionTicks
 }
 
+// pledge follows a pre-vote that this node has asked for or granted. A late message of the leader would now renew its
+// lease or lengthen its log, so that the vote itself failed, having deposed the leader.
+func (c *Core) pledge() { c.election.pledged = c.now + pledgeTicks }
+
+// breaksPledge reports whether m is such a message.
+func (c *Core) breaksPledge(m *pb.Message) bool {
+	return c.now < c.election.pledged && (m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat) && m.GetTerm() == c.election.ledTerm
+}
+
 // noteActivity restarts the timer if m came from the leader or won this node's vote.
 func (c *Core) noteActivity(m *pb.Message) {
 	status := c.raft.BasicStatus()
@@ -60,7 +71,7 @@ func (c *Core) noteActivity(m *pb.Message) {
 			c.election.waryUntil = c.now + forgetTicks
 		}
 		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
-		c.election.failures, c.election.writing = 0, 0
+		c.election.ledTerm, c.election.failures, c.election.writing = m.GetTerm(), 0, 0
 		c.restartTimer(c.patience())
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {

@@ -72,3 +72,33 @@ func TestEachChangeOfLeaderLogsItsCause(t *testing.T) {
 	b.wait(2 * quorumTicks)
 	require.Contains(t, log.String(), "most voters do not answer")
 }
+
+func TestALateMessageOfTheLeaderDoesNotComeBetweenAPreVoteAndTheVote(t *testing.T) {
+	last := Position{2, 2}
+	late := message(pb.MsgApp, 2, 3, last)
+	late.Raft.Entries = []*pb.Entry{{Term: new(uint64(3)), Index: new(uint64(3))}}
+	pledged := func() *bench {
+		b := start(t, voters(1, 2, 3))
+		b.SkipRecovery()
+		b.follow(2, 3, 5)
+		b.wait(leaseTicks)
+		require.True(t, includes(b.hear(3, message(pb.MsgPreVote, 3, 4, last)), pb.MsgPreVoteResp))
+		return b
+	}
+	b := pledged()
+	b.hear(2, late)
+	require.True(t, b.grants(3, 4, last))
+	require.True(t, includes(b.hear(3, message(pb.MsgApp, 3, 4, last)), pb.MsgAppResp), "the winner is heard at once")
+
+	b = pledged()
+	b.wait(2 * pledgeTicks) // it stands itself meanwhile
+	require.True(t, includes(b.hear(2, late), pb.MsgAppResp), "no vote has followed")
+}
+
+func TestALeaderKnowsSinceWhenItHasHadNoQuorum(t *testing.T) {
+	b := elect(t, voters(1, 2, 3))
+	b.wait(10)
+	require.Equal(t, 10*TickInterval, b.Status().Unbacked)
+	b.acknowledge(3, 3, Testimony{})
+	require.Zero(t, b.Status().Unbacked)
+}

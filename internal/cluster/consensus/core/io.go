@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -135,6 +136,8 @@ type Status struct {
 	Stuck string
 	// Deaf are the members that have long not answered this node as their leader.
 	Deaf []model.NodeID
+	// Unbacked is how long ago this node, as leader, last heard from most voters.
+	Unbacked time.Duration
 }
 
 // Merge joins consecutive runs of entries, so that a machine that has fallen

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -59,7 +60,7 @@ func (c *Core) foreign(group uint64) bool {
 }
 
 func (c *Core) receiveRaft(m *pb.Message) {
-	if !c.recovery.admits(m) || !c.copesWith(m) {
+	if !c.recovery.admits(m) || !c.copesWith(m) || c.breaksPledge(m) {
 		return
 	}
 	c.step(m)
@@ -113,6 +114,9 @@ func (c *Core) send(m *pb.Message) {
 	case m.GetType() == pb.MsgSnap:
 		c.askForSnapshot(to)
 	case m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgPreVoteResp:
+		if !m.GetReject() {
+			c.pledge()
+		}
 		c.post(Envelope{To: c.locate(to), Raft: m, Committed: c.membership.Position})
 	case m.GetType() == pb.MsgHeartbeat:
 		e := Envelope{To: c.locate(to), Raft: m, Base: c.log.baseIndex(), Token: c.tokenWith(m)}
@@ -203,4 +207,14 @@ func (c *Core) healthy(id model.NodeID) bool {
 func (c *Core) reachable(id model.NodeID) bool {
 	p, ok := c.peers[id]
 	return ok && c.now-p.heard < quorumTicks
+}
+
+// unbacked is how long ago a leader last heard from a quorum.
+func (c *Core) unbacked() time.Duration {
+	ticks := 0
+	heard := func(id model.NodeID) bool { return id == c.Self.ID || c.now-c.peers[id].heard <= ticks }
+	for c.leadership.term != 0 && ticks < 2*quorumTicks && !isQuorum(c.membership.Voters, heard) {
+		ticks++
+	}
+	return time.Duration(ticks) * TickInterval
 }

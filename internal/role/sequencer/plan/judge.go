@@ -12,6 +12,9 @@ import (
 const (
 	// A debt is paid off at a part of the speed at which it grows, so that fits of lateness add up.
 	payBack = 4
+	// A node has been late for as long as its probe has waited. Its debt gets there at catchUp times
+	// the speed, and not at once, since a single report can put the blame on the wrong end of a link.
+	catchUp = 2
 	// startUp is how long a new process is not judged.
 	startUp = 2 * time.Second
 	// forgiveAfter is how long it takes for one setback to be forgotten.
@@ -28,6 +31,7 @@ type Judge struct {
 	mu       sync.Mutex
 	records  map[model.NodeID]*record
 	at       time.Time
+	returned time.Time // when a node that had been silent was last heard again
 	stranded bool
 }
 
@@ -43,6 +47,7 @@ type record struct {
 	Standing
 	cause    string // why it is late now, if it is
 	demoted  bool   // in the view
+	silent   bool
 	setbacks int
 	rested   time.Time // when its rest ends
 	away     time.Time // when it was last down or demoted
@@ -64,20 +69,33 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 			r = new(record)
 		}
 		j.records[n.ID] = r
-		r.charge(elapsed, late[n.ID])
+		c, heard := contacts[n.ID]
+		silent := !heard || !c.alive()
+		if r.silent && !silent {
+			j.returned = now
+		}
+		r.silent = silent
+	}
+	for _, n := range view.Nodes {
+		r := j.records[n.ID]
+		r.charge(elapsed, late[n.ID], now.Sub(j.returned))
 		r.follow(now, n)
-		if c, heard := contacts[n.ID]; heard && c.alive() && c.Vitals.Progress.Uptime <= startUp {
+		if !r.silent && contacts[n.ID].Vitals.Progress.Uptime <= startUp {
 			r.Debt, r.setbacks, r.rested = 0, 0, now // an operator who mends a machine restarts it
 		}
 	}
 }
 
-func (r *record) charge(elapsed time.Duration, late lateness) {
+func (r *record) charge(elapsed time.Duration, late lateness, sinceOutage time.Duration) {
 	if r.cause = late.cause; r.cause == "" {
 		r.Debt = max(0, r.Debt-elapsed/payBack)
-	} else {
-		r.Debt = min(lostAfter, r.Debt+time.Duration(float64(elapsed)*min(1, late.wait.Seconds()/severe.Seconds())))
+		return
 	}
+	more := time.Duration(float64(elapsed) * min(1, late.wait.Seconds()/severe.Seconds()))
+	if r.cause != noOutside { // which one slow host can bring about
+		more = max(more, min(catchUp*elapsed, min(late.wait, sinceOutage)-r.Debt))
+	}
+	r.Debt = min(r.Debt+more, lostAfter)
 }
 
 // follow keeps the record in step with the verdicts.

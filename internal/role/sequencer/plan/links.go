@@ -58,7 +58,14 @@ func culprits(view *model.View, late, all links, standings map[model.NodeID]Stan
 	var worst suspect
 	plausible := func(s suspect) bool { return s.late >= 2 && 2*s.late >= s.all }
 	for _, id := range slices.Sorted(maps.Keys(late)) {
-		if s := newSuspect([]model.NodeID{id}, late, all); plausible(s) && (worst.nodes == nil || cmp.Or(s.compare(worst), cmp.Compare(standings[id].Debt, standings[worst.nodes[0]].Debt)) >= 0) {
+		s := newSuspect([]model.NodeID{id}, late, all)
+		if !plausible(s) {
+			continue
+		}
+		if n, _ := view.Node(id); n.Degraded == slowLinks { // so that one chance delay does not shift the blame
+			s.late = min(s.late+1, s.all)
+		}
+		if worst.nodes == nil || cmp.Or(s.compare(worst), cmp.Compare(standings[id].Debt, standings[worst.nodes[0]].Debt)) >= 0 {
 			worst = s
 		}
 	}
