@@ -2,7 +2,7 @@
 
 ## The problem
 
-A stream that has stalled still answers pings, so an old host was relayed until the next poll, 2 s later. [Polls alone](bug-W7-old-host-after-move.md) had missed P4 for the first 10 to 15 s of `large-host`, left the import nothing, and stopped at any 429.
+A stream that has stalled still answers pings, so an old host was relayed until the next poll, 2 s later. [Polls alone](bugs/bug-W7-old-host-after-move.md) had missed P4 for the first 10 to 15 s of `large-host`, left the import nothing, and stopped at any 429.
 
 ## What proves a round trip
 

@@ -1,6 +1,6 @@
 # Recorded histories, erasure by content, and rulings that outlast a restore
 
-**The problem.** Five known bugs (G31, G33, G36, W10, K3) and four that the README lacked (X9 to X12) had one cause. The relay guessed whose a file was, or whether it had the right bucket, from ranges of ids, upload times, a level, stamps and an hour's silence. Each earlier fix moved one guess, and several caused the next bug: [N43](bug-N43-late-store-keeps-erased-bytes.md), [Q43](bug-Q43-erased-beside-a-copys-object.md), [G33](bug-G33-a-rivals-ids.md).
+**The problem.** Five known bugs (G31, G33, G36, W10, K3) and four that the README lacked (X9 to X12) had one cause. The relay guessed whose a file was, or whether it had the right bucket, from ranges of ids, upload times, a level, stamps and an hour's silence. Each earlier fix moved one guess, and several caused the next bug: [N43](bugs/bug-N43-late-store-keeps-erased-bytes.md), [Q43](bugs/bug-Q43-erased-beside-a-copys-object.md), [G33](bugs/bug-G33-a-rivals-ids.md).
 
 ## Erasure searches the unknown files
 

@@ -15,7 +15,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K9 | Fixed (L9), `TestTheRecordsBehindABadOneAreMovedToo` |
 | K10 | Fixed (L9), `TestASurplusCopyStaysUntilTheOthersAreReadAndSound` |
 | K11 | Fixed while the host still has the commit (L12), `TestCommitsBeyondTheBoundAreReadAgain`. Otherwise no fix is possible: a host can send without end for an inactive account, so what is parked needs a bound; a `#sync` tells of the break (`TestAParkedCommitOutlastsItsHostsWindow`) |
-| K12 | Open: reading a limited host ahead needs room without bound and lost 299 of 301 commits at a restart, and letting old events pass the limit let 183 through where 60 are allowed ([K12](bug-K12-throttled-host.md)). A `#sync` tells of the break; `TestAThrottledHostDoesNotOverrunItsWindow` |
+| K12 | Open: reading a limited host ahead needs room without bound and lost 299 of 301 commits at a restart, and letting old events pass the limit let 183 through where 60 are allowed ([K12](bugs/bug-K12-throttled-host.md)). A `#sync` tells of the break; `TestAThrottledHostDoesNotOverrunItsWindow` |
 | K13 | Fixed (L12), `TestAnOldDoubtIsShortUnderANewReader` |
 | K14 | No fix is possible: what was on only one disk, or on disks that drop what they have synced, exists nowhere else. Three nodes are the remedy |
 | K15 | Fixed (W6, D1), `TestALoneNodeWithAWrongClockGoesByTheDirectorys`, `TestAWrongClockThatAllNodesShareDatesNothing`. A jump while nothing outside answers is open (N92): only waiting could check that clock, and no history would be served meanwhile; `TestABackupFromBeforeAJumpByAWrongClockJumpsHigher` |
@@ -27,7 +27,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K21 | Fixed where the lost node reaches the restored relay or, as a store, its bucket (L5, K21), `TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed`. Otherwise no fix is possible: its folder is that of a power cut, after which it must start, and a resumed snapshot of memory is the same to the process as a pause; `TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed` is expected to fail |
 | K22 | Fixed where a restore finds a trace in a folder or the bucket (W3, B3, Q42, G35), `TestARestoreJumpsAboveEverySeqInTheBucket`, and where a folder that is put back whole can read its bucket (G34). With no trace no fix is possible: the inputs are the same whether or not a later `--first-seq` was given; `TestARestoreFromNothingButABackupJumpsAboveALaterFirstSeq` is expected to fail. Open: a whole folder that is put back while the bucket is down, or whose sequencer has no `--archive`; to wait would stop every restart during an outage, and no fix was tried; `TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInABucketThatIsDown` |
 | K23 | Fixed (L10), `TestCommitsOutOfOrderOutlastAStall`. For a host that is silent for over 30 s no fix is possible, since it looks just like one that has lost the commit (`TestAHostThatPausesForMinutesLosesNoCommit`) |
-| K24 | Open: judging by the rev's date relayed an old host in 15 of 600 seeds, and releasing a commit that the new host's chain names let through one that the old key signed after the change ([K24](bug-K24-commit-in-flight.md)). A `#sync` tells of the break; `TestACommitFromJustBeforeAnAccountReturnsGoesOut` |
+| K24 | Open: judging by the rev's date relayed an old host in 15 of 600 seeds, and releasing a commit that the new host's chain names let through one that the old key signed after the change ([K24](bugs/bug-K24-commit-in-flight.md)). A `#sync` tells of the break; `TestACommitFromJustBeforeAnAccountReturnsGoesOut` |
 | K25 | Fixed for a path that is named twice (K25), `TestOnePathTwice`; all three recorded cases stay commits. For an op with no `prev` no fix is possible, since no block has the old CID (`TestACommitWhoseOpLacksPrevStaysACommit`) |
 | K26 | No fix is possible: [tried](attempts-K26-K54-K76.md) with four clients. With `record` null or left out, two stock clients drop the event silently, and any object is not the record. It has a `note`, and every record that the reference PDS takes comes whole (H1b). `maxMessageSizeBytes` is a filter that the consumer asks for |
 | K27 | Breaks no promise: the relay gives the record's JSON and CID, and a float or a string that is not UTF-8 is outside the data model. The error and the rebuilt CBOR are the client's, and subscribeRepos has the exact bytes |

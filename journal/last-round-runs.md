@@ -6,7 +6,7 @@ One virtual machine of 32 cores with AVX-512 IFMA and one disk, with nothing els
 
 3.3 M events, and none was lost, forged or out of order.
 
-- **Two needless resyncs.** That is [F1](bug-F1-forgery-syncs-a-dormant-account.md), which is fixed. The next run had none.
+- **Two needless resyncs.** That is [F1](bugs/bug-F1-forgery-syncs-a-dormant-account.md), which is fixed. The next run had none.
 - **P4.** The worst p99 was 13.5 s, from 69 s on, and 5.8 s for small hosts. Hosts that had caught up had 2.8 s in the drain after the directory's outage, and 1.7 s after the kill of all. An earlier run of afaf386 had 4.8 s, on another day's machine.
 
 | Seconds | p99 | What was going on |
@@ -17,7 +17,7 @@ One virtual machine of 32 cores with AVX-512 IFMA and one disk, with nothing els
 Nearly all of the delay came before the first receipt, so it is not the consumers'. The nodes took 2,575 µs of CPU a commit, which is 15.5 of their 21 cores, and in the last drain the machine was 80% busy and wrote about 500 MB/s.
 That does not show that the cores were used up in the first 170 s. **The cause there is not traced**, and afaf386 was not run on this machine, so a regression is not ruled out.
 
-The lead moved five times between 234 and 303 s, back and forth between two voters, and no log names a reason. A snapshot outlasted three of those moves. That became [V1](bug-V1-lead-moves-under-load.md).
+The lead moved five times between 234 and 303 s, back and forth between two voters, and no log names a reason. A snapshot outlasted three of those moves. That became [V1](bugs/bug-V1-lead-moves-under-load.md).
 
 ## The bad day, at 146b67f: failed
 

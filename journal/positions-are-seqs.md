@@ -1,6 +1,6 @@
 # A position in a host's stream is a seq
 
-**Problem.** `drop-backlog`, a takedown and an import stored "now" as a host's position. If the connection broke before the first event, dates and silences had to say where that had been. Six fixes in a row ([L11](bug-L11-imported-host.md), [N51](bug-N51-from-now-by-no-clock.md), [N02](bug-N02-survey-and-silence.md), [N07](bug-N07-slow-clock-again.md), [Q25](bug-Q25-host-that-replays-nothing.md), [G22](bug-G22-probe-that-is-cut.md)) each moved the guess, and three stayed open. All of them rebuilt the boundary after it had been promised.
+**Problem.** `drop-backlog`, a takedown and an import stored "now" as a host's position. If the connection broke before the first event, dates and silences had to say where that had been. Six fixes in a row ([L11](bugs/bug-L11-imported-host.md), [N51](bugs/bug-N51-from-now-by-no-clock.md), [N02](bugs/bug-N02-survey-and-silence.md), [N07](bugs/bug-N07-slow-clock-again.md), [Q25](bugs/bug-Q25-host-that-replays-nothing.md), [G22](bugs/bug-G22-probe-that-is-cut.md)) each moved the guess, and three stayed open. All of them rebuilt the boundary after it had been promised.
 
 **Rule.** The boundary is found before anything is promised, and only from what the host sends. A silence may choose the next question, or the harmless direction.
 

@@ -1,6 +1,6 @@
 # Processes, folders and histories have recorded identities
 
-**The problem.** An address stood for a process ([G11](bug-G11-twins.md)) and for a folder ([Y31](bug-Y31-edge-at-an-awaited-address.md), [Y12](bug-Y12-seat-of-a-down-voter.md)). Sixteen seconds of silence stood for a history that was over ([K21](bug-K21-lost-relay.md)), and half a second for an address that nobody has ([K7](bug-K7-former-voters.md)). Each had a test that showed the guess to be wrong.
+**The problem.** An address stood for a process ([G11](bugs/bug-G11-twins.md)) and for a folder ([Y31](bugs/bug-Y31-edge-at-an-awaited-address.md), [Y12](bugs/bug-Y12-seat-of-a-down-voter.md)). Sixteen seconds of silence stood for a history that was over ([K21](bugs/bug-K21-lost-relay.md)), and half a second for an address that nobody has ([K7](bugs/bug-K7-former-voters.md)). Each had a test that showed the guess to be wrong.
 
 ## Processes
 

@@ -5,7 +5,7 @@
 In Jetstream's second version a `sync` means "drop this account; its records follow". We sent the `sync` and no records. With the official TypeScript
 client an app kept 7 of 14 records, and a new key was enough to empty an account. The stored format is in [record-formats.md](record-formats.md).
 
-A repository can be 2 GB, so its records must be paced. Pacing parked commits had lost some three times ([H3](bug-H3-strangers-delay-everyone.md)),
+A repository can be 2 GB, so its records must be paced. Pacing parked commits had lost some three times ([H3](bugs/bug-H3-strangers-delay-everyone.md)),
 always because something overtook what waited. So here **nothing of the account waits, and overtaking is the usual case**.
 
 ## The design

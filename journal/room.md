@@ -18,7 +18,7 @@ The window's simulation saw none of them, since it copied the leader's and the s
 So the count of parked commits in an extent stays, as the earlier versions' log needs it anyway, but it no longer decides. The guess that a quota alone would do was wrong.
 What is still let go are the commits of an account that is inactive, or disputed while the directory is away: after an hour, or after 5 s if the room is wanted. Such an account gets a `#sync` later.
 
-A host can keep an extent by having its commits released one at a time. That ends when the feed does, so it can cost seconds, and not the window. Such commits are now [moved](bug-K51-releases-keep-an-extent.md).
+A host can keep an extent by having its commits released one at a time. That ends when the feed does, so it can cost seconds, and not the window. Such commits are now [moved](bugs/bug-K51-releases-keep-an-extent.md).
 
 ## Rewriting on full stores
 

@@ -38,7 +38,7 @@ Of a range that was another host's, only commits go out, and a `#sync` if the ac
 
 ## What is left
 
-- **In flight at a move or a new key, with no return.** In one history the old host sends a commit and the move is published before the commit has a seq. In the other it sends the same bytes after the move, with an earlier rev. The relay reads the same frame at the same moment in both, so it refuses ([K24](bug-K24-commit-in-flight.md)).
+- **In flight at a move or a new key, with no return.** In one history the old host sends a commit and the move is published before the commit has a seq. In the other it sends the same bytes after the move, with an earlier rev. The relay reads the same frame at the same moment in both, so it refuses ([K24](bugs/bug-K24-commit-in-flight.md)).
 - **A stray that a host vouches for (X6).** In one history a host with a slow clock sends a `#sync` after the return. In the other it sent that during the absence, and its stream was late. Only the host can tell them apart.
 - A commit that the sequencer refuses is set aside from its receipt. A receipt that is repeated after an election has no verdicts, so that commit becomes a `#sync`, as before. Having the state write the row was rejected: ingest would learn of it late, perhaps after the return had ended.
 - Seqs of an earlier epoch are not read again, since they may be other events' by then, or belong to a dropped backlog.
@@ -48,4 +48,4 @@ Of a range that was another host's, only commits go out, and a `#sync` if the ac
 It removed `sequencer/awaited` and its loop (180 lines), four waits and the trimming of an account, and one refusal. It added about 700 lines, 470 of them in `triage`, with one pause for probes and one for readings. So it is more code, and fewer deadlines after which something is lost: only the host's own window.
 
 **Tests.** `triage/aside_test.go`, `TestWhatIsSetAsideReachesTheHostsNextReader`, and on whole nodes `TestCommitsFromLongBeforeAMoveAreReadAgain`, `TestACommitFromJustBeforeAnAccountLeftGoesOutAfterItsReturn`, `TestAStrayCommitThatWasSetAsideNeverGoesOut` and `TestAnAccountsFirstCommitsGoOutThoughItsRecordIsMinutesLate`.
-Of the 33 cases of W7, L12, S2, S9 and H4, all hold but `Caveat8`, which [asks for something wrong](bug-K119-stray-commit.md).
+Of the 33 cases of W7, L12, S2, S9 and H4, all hold but `Caveat8`, which [asks for something wrong](bugs/bug-K119-stray-commit.md).

@@ -14,7 +14,7 @@ The events are gone by then, so the proof must have been recorded before.
 
 An edge knows, for each consumer, the time of its last message and the seq that it has passed. That is a fact about the log: *this filter has no message from here to there*. Edges report it for consumers at the head whose last message is older than an eighth of the retention, so a filter has about eight spans at most. The state keeps them under a digest of the filter, the version and the shard. Only an expired time cursor asks for them, so no other replay can change.
 
-- It needs ops 2 µs apart ([O2](bug-O2-quiet-and-slow-consumers.md)). The cursor is inclusive, so it names a wanted message that has expired, and only the spacing proves that the client has it. The first design overlooked this.
+- It needs ops 2 µs apart ([O2](bugs/bug-O2-quiet-and-slow-consumers.md)). The cursor is inclusive, so it names a wanted message that has expired, and only the spacing proves that the client has it. The first design overlooked this.
 - A span ends at a seq, not at a time. A block that a filter of DIDs passes over gives only the time of its last event's first op, which would have refused an idle relay's cursor.
 - To forget a span is safe, so there is a plain limit of 100,000 filters.
 - Not built: using a span to shorten a replay from a cursor that has not expired. The TypeScript client redials when idle, and so replays its whole quiet time again. The index is the general answer to that.

@@ -87,4 +87,4 @@ Taking `OutdatedCursor` as the start of the replay was rejected: a host that the
 | `TestFeedsWordIsKeptForAMinuteOrTwoBeforeVersion5` | None | No leader runs at that version now |
 | The rolling upgrade's two resyncs | Awaited after the upgrade | Repairs wait for version 6 |
 
-Of the old cases of L10, L12, W7, W8, W9, S2, S9 and O3, 51 of 53 held at the first landing. `Caveat15` is K17, and `Caveat8` [asks for something wrong](bug-K119-stray-commit.md).
+Of the old cases of L10, L12, W7, W8, W9, S2, S9 and O3, 51 of 53 held at the first landing. `Caveat15` is K17, and `Caveat8` [asks for something wrong](bugs/bug-K119-stray-commit.md).

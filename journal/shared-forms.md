@@ -1,0 +1,31 @@
+# Each form is compressed once for a zone
+
+## The problem
+
+At 83d8e9e, `nine-nodes` spent 666 µs a commit on compressing and JSON, and the same load on three nodes 262. Every edge made every form that one of its consumers took.
+Most of it is deflating whole frames, for five consumers. Passing the feed down the tree took another 162 µs: 94 for three roots to pack it as in a segment, and 68 for six children to unpack it.
+
+## Who compresses
+
+| Option | Outcome |
+|---|---|
+| A quicker encoder of our own, with fixed Huffman codes | Not built. It would still be paid by every edge, and the library's is well kept |
+| The parent passes its forms down the tree | Not built. Three roots would still each make them, and a cluster or zone of three has only roots |
+| One maker for each form, which pushes | Not built. Deflating frames at 20,000/s takes most of a core, on one node. It also needs subscriptions, and their repair |
+| **The edges take turns by block, and the others ask** | Chosen. A call has no state, and the work spreads evenly |
+| Once for the cluster, not the zone | It would add about two bytes between zones for each byte of feed |
+
+- A block is named by its seqs and its count of redactions. A maker whose block has other bounds, or other redactions, declines. The beat makes blocks the same on all edges.
+- Only the compressed bytes and their ends travel. Each edge still makes the JSON, which it needs for its filters, and which costs about what receiving it would.
+- Any answer but the block has one result: the edge makes its own, and passes over that maker for a time that doubles. So an old program, an idle edge, one without proofs and a hung one need no cases of their own.
+- A block with a message of over 60 KiB is never borrowed. A consumer that stalls inside such a message lets go of it and reads it again, and another program might compress it differently.
+- A block under 24 KiB is not worth a call, so an idle relay makes none.
+
+The first absences lasted up to 30 s, and each success took off an eighth. On a machine at twice its cores, every maker was soon absent, and 283 of 319 µs of deflate were each edge's own again.
+They now last up to 10 s, and each success halves them.
+
+## What travels down the tree
+
+A child now asks its first choice for whole blocks as they are. That is twice the bytes and no work. It asks any other parent for packed ones, as it does for records alone or for a shard.
+So where a link is too thin, the race that a lag starts is won by a packed stream, and nothing has to measure the link.
+MinLZ was weighed on paper: 27 µs for nine nodes, to save a quarter of the bytes.
