@@ -184,6 +184,8 @@ type OrderRequest struct {
 type OrderReply struct {
 	Bounds  Bounds
 	Records []model.OrderRecord
+	// Cuts are the seqs within Records at which a recent entry of the log ends. Live blocks end there too, on every edge.
+	Cuts []model.Seq `cbor:",omitempty"`
 	// Segment stands in for Records if After is below Bounds.Rewritten.
 	Segment *model.Segment                    `cbor:",omitempty"`
 	Stores  map[model.ExtentID][]model.NodeID // whole copies first

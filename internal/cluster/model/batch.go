@@ -34,6 +34,8 @@ type Batch struct {
 	Age time.Duration `cbor:",omitempty"`
 	// Watermark is the last that ingest had heard of before it read any of the events. The leader takes it out.
 	Watermark int64 `cbor:",omitempty"`
+	// Steady promises a batch for the next beat. The leader takes it out.
+	Steady bool `cbor:",omitempty"`
 	// Disputed lists claims that must not be sequenced yet, since only the directory could say whose they are.
 	Disputed []int `cbor:",omitempty"`
 	// Early lists the commits and #syncs that their host sent well before the directory named it. It needs Version6.
@@ -99,8 +101,10 @@ type Receipt struct {
 	// Refused lists the claims that were neither sequenced, parked nor replays.
 	// It is advice, and is empty in the receipt for a repeated batch.
 	Refused []RefusedClaim
-	// Fenced is how long the batch waited for the directory's feed, which says nothing of the relay's load.
+	// Fenced is how long the batch waited for the directory's feed and for its beat, which says nothing of the relay's load.
 	Fenced time.Duration `cbor:",omitempty"`
+	// FirstBeat is how long ago the leader's was.
+	FirstBeat time.Duration `cbor:",omitempty"`
 	// Debtor is how a piece's account stands. It is also in the receipt for a repeated batch.
 	Debtor *Debtor `cbor:",omitempty"`
 }

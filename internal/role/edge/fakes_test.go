@@ -66,7 +66,7 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 		return new(l.redactions[*after:])
 	}))
 	control.QuietThrough.Handle(net, whileLeading(l, func(context.Context, *model.QuietSpan) *model.Seq { return new(model.Seq) }))
-	control.ReadOrder.Handle(net, whileLeading(l, l.readOrder))
+	control.HandleOrder(net, whileLeading(l, l.readOrder))
 	return l
 }
 

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -40,6 +41,9 @@ type loop struct {
 	pieces           chan *piece // goes to the submitter, like batches
 	ended            chan struct{}
 
+	beat   time.Time // the next
+	piling bool      // arrivals wait for it
+
 	groups, queries, lookups, rereadings int // in flight
 	helpers                              sync.WaitGroup
 	cleared                              atomic.Uint64 // the core's, for heartbeats
@@ -68,16 +72,13 @@ func (l *loop) run(ctx context.Context) error {
 	}
 	ticker := time.NewTicker(triage.TickInterval)
 	defer ticker.Stop()
-	batchDue := time.NewTimer(0)
-	defer batchDue.Stop()
-	round := time.NewTimer(0)
-	defer round.Stop()
+	due := time.NewTimer(0)
+	defer due.Stop()
 	for {
+		woken := false
 		select {
 		case <-l.queue.wake:
-			l.takeArrivals(round)
-		case <-round.C:
-			l.takeArrivals(round)
+			woken = true
 		case group := <-l.verified:
 			l.takeVerified(group, time.Now())
 		case apply := <-l.actions:
@@ -92,32 +93,33 @@ func (l *loop) run(ctx context.Context) error {
 			l.core.Tick(time.Now())
 			l.core.SetPace(l.config.Control.View().Taking(model.Ingest), beatReply.Paced)
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
-		case <-batchDue.C:
+		case <-due.C:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		l.takePiledUp()
 		now := time.Now()
+		if beat := l.core.NextBeat(now); woken || !beat.Equal(l.beat) {
+			l.beat = beat
+			l.takeArrivals(now)
+		}
 		l.startChecks()
 		l.startQuestions(ctx, now)
 		l.startRereadings(ctx, now)
-		if wait := l.startBatches(now); wait > 0 {
-			batchDue.Reset(wait)
+		if wait, beat := l.startBatches(now), l.beat.Sub(now); wait > 0 || l.piling {
+			due.Reset(time.Until(now.Add(min(cmp.Or(wait, beat), beat))))
 		} else {
-			batchDue.Stop()
+			due.Stop()
 		}
 	}
 }
 
-// takeArrivals begins a round, if there are any. The next ones pile up until it is over.
-func (l *loop) takeArrivals(round *time.Timer) {
-	now := time.Now()
-	items, again := l.queue.take(now)
+// takeArrivals lets the next ones pile up until the beat, if there are any.
+func (l *loop) takeArrivals(now time.Time) {
+	var items []*triage.Item
+	items, l.piling = l.queue.take(now)
 	for _, it := range items {
 		l.core.Arrive(it, now)
-	}
-	if again {
-		round.Reset(l.core.BatchGap())
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/prefetch"
+	"driftwood.example/driftwood/internal/cluster/beat"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -93,7 +94,7 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 
 // pack writes a batch's payload and claims.
 func (s *submitter) pack(batch *triage.Batch) *submission {
-	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress, SetAside: batch.SetAside, Early: batch.Early, Watermark: batch.Watermark}}
+	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress, SetAside: batch.SetAside, Early: batch.Early, Watermark: batch.Watermark, Steady: batch.Steady}}
 	sub.message.Ops = countOps(batch.Items, s.config.Control.View().Reached(model.Version3))
 	if s.config.Control.View().Reached(model.Version6) {
 		sub.message.Sizes = sizesOf(batch.Items)
@@ -216,6 +217,7 @@ func (s *submitter) after(number uint64) *submission {
 }
 
 func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
+	var phase beat.Phase
 	for {
 		receipt, err := pipe.Recv()
 		if err != nil {
@@ -230,6 +232,10 @@ func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 			continue
 		}
 		now := time.Now()
+		if receipt.FirstBeat > 0 {
+			phase.Hear(receipt.FirstBeat, now)
+		}
+		heard := phase
 		for _, it := range sub.batch.Items {
 			if it.Err == nil && !it.Limited {
 				s.metrics.latency.Observe(now.Sub(it.Read).Seconds())
@@ -238,6 +244,7 @@ func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 		s.metrics.batches.Inc()
 		wait.Send(s.running, s.loop.actions, func(now time.Time) {
 			s.loop.queue.confirmed(sub.batch, int(sub.window.Load()), receipt.Fenced, now)
+			s.loop.core.SetPhase(heard)
 			s.loop.core.Committed(sub.batch, sub.message.Claims, receipt)
 		})
 	}

@@ -40,7 +40,7 @@ func (s *Service) handleCalls() {
 
 	s.handleDebtCalls()
 	s.handleTaskCalls()
-	serve(s, control.ReadOrder, (*leadership).readOrder)
+	control.HandleOrder(s.Net, whileLeading(s, (*leadership).readOrder))
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
 	serveCommand(s, control.NoteQuiet, func(spans *[]model.QuietSpan) *state.Command { return &state.Command{Quiet: *spans} })
 	serve(s, control.QuietThrough, current(query(func(asked *model.QuietSpan) (model.Seq, error) {

@@ -25,6 +25,7 @@ type leadership struct {
 	term       *consensus.Term
 	identities *identities
 	fence      *gate
+	beats      *beats
 	upkeep     *upkeep.Leader
 	clock      timekeeping
 	passedOver plan.PassedOver // for seatVoters
@@ -67,7 +68,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		State:    o.state, Stores: o.stores, Vitals: o.contacts.Vitals, Retention: o.retention, Now: time.Now,
 		ReadChunk: o.chunkReader(), Records: o.records(), RewriteAfter: o.RewriteAfter, Log: o.Log,
 	}
-	o.fence = newGate(o)
+	o.fence, o.beats = newGate(o), &beats{o: o, first: time.Now()}
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
 	_ = o.watchArchive()    // likewise
 	o.witnesses.Store(new([]string))
@@ -219,13 +220,17 @@ func (s *Service) asLeader(ctx context.Context, call func(context.Context, *lead
 
 // serve answers a method while this node leads.
 func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*leadership, context.Context, *Q) (*A, error)) {
-	method.Handle(s.Net, func(ctx context.Context, request *Q) (reply *A, err error) {
+	method.Handle(s.Net, whileLeading(s, answer))
+}
+
+func whileLeading[Q, A any](s *Service, answer func(*leadership, context.Context, *Q) (*A, error)) func(context.Context, *Q) (*A, error) {
+	return func(ctx context.Context, request *Q) (reply *A, err error) {
 		err = s.asLeader(ctx, func(ctx context.Context, o *leadership) error {
 			reply, err = answer(o, ctx, request)
 			return err
 		})
 		return reply, err
-	})
+	}
 }
 
 // query answers a method from the state alone.

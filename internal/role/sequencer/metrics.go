@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	fenceWait prometheus.Histogram
 	lookups   prometheus.Counter
+	beats     prometheus.Counter
 }
 
 func newMetrics(s *Service) *metrics {
@@ -32,6 +33,7 @@ func newMetrics(s *Service) *metrics {
 			Name: "driftwood_fence_wait_seconds", Help: "How long batches waited for a round trip to the directory.",
 			Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
 		}),
+		beats:   factory.NewCounter(prometheus.CounterOpts{Name: "driftwood_sequencer_beats_total", Help: "Entries of batches that this node has proposed."}),
 		lookups: factory.NewCounter(prometheus.CounterOpts{Name: "driftwood_directory_lookups_total", Help: "DIDs looked up."}),
 	}
 }

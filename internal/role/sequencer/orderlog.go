@@ -31,6 +31,9 @@ func (o *leadership) readOrder(ctx context.Context, r *control.OrderRequest) (*c
 	if err != nil {
 		return nil, err
 	}
+	if n := len(reply.Records); n > 0 {
+		reply.Cuts = o.state.EntryEnds(r.After, reply.Records[n-1].Last())
+	}
 	return reply, reply.Check(r.After)
 }
 

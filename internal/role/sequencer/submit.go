@@ -7,7 +7,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -20,8 +19,7 @@ type arrival struct {
 	at        time.Time // when its newest event reached the relay
 	received  time.Time
 	watermark int64
-	fenced    time.Duration
-	proposal  proposal
+	seat      seat
 }
 
 // submit takes a session's batches through the fence and the log, in order.
@@ -60,7 +58,7 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		if err != nil {
 			return err
 		}
-		next.proposal = o.propose(&state.Command{Batch: &next.batch})
+		next.seat = o.beats.add(&next.batch)
 		wait.Send(ctx, proposals, next)
 		return nil
 	})
@@ -69,12 +67,11 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		if err != nil {
 			return err
 		}
-		result, err := next.proposal.wait(ctx)
+		receipt, err := next.seat.receipt(ctx)
 		if err != nil {
 			return err
 		}
-		receipt := result.Receipt
-		receipt.Fenced = next.fenced
+		receipt.Fenced, receipt.FirstBeat = next.seat.proposed.Sub(next.received), time.Since(o.beats.first)
 		return pipe.Send(&receipt)
 	})
 	<-ctx.Done() // a stage that waits for the caller must not hold up the next term
@@ -91,9 +88,7 @@ func (o *leadership) admit(ctx context.Context, next *arrival) error {
 	if err := o.awaitClock(ctx); err != nil {
 		return err
 	}
-	now := time.Now()
-	next.fenced = now.Sub(next.received)
-	o.metrics.fenceWait.Observe(next.fenced.Seconds())
+	o.metrics.fenceWait.Observe(time.Since(next.received).Seconds())
 	next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
 	o.identities.clearStrangers(next.batch.Claims)
 	return o.identities.disputeDoubted(&next.batch, next.watermark)

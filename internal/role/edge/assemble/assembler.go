@@ -48,6 +48,10 @@ func New(leader *control.Client, stores Stores, archive *archive.Archive) *Assem
 // order reads the order log. It returns ErrTrimmed rather than skip an event, with a reply that has the bounds. The reply is never nil.
 func (a *Assembler) order(ctx context.Context, request control.OrderRequest) (*control.OrderReply, error) {
 	reply, err := control.Call(ctx, a.Control, control.ReadOrder, &request)
+	return a.checkOrder(ctx, request, reply, err)
+}
+
+func (a *Assembler) checkOrder(ctx context.Context, request control.OrderRequest, reply *control.OrderReply, err error) (*control.OrderReply, error) {
 	if err != nil {
 		return new(control.OrderReply), fmt.Errorf("reading the order log after seq %d: %w", request.After, err)
 	}

@@ -31,7 +31,7 @@ type Update struct {
 }
 
 // Follow delivers a cover's events above after, in order, until a read or a delivery
-// fails. It asks for the next records while it reads the payloads of earlier ones.
+// fails. It takes the next records while it reads the payloads of earlier ones.
 func (a *Assembler) Follow(ctx context.Context, after model.Seq, cover model.Cover, deliver func(*Update) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	queue := make(chan chan *Update, liveWindow)
@@ -48,8 +48,8 @@ func (a *Assembler) Follow(ctx context.Context, after model.Seq, cover model.Cov
 	}
 	tasks.Go(func() error { return deliverInOrder(ctx, queue, deliver) })
 	tasks.Go(func() error {
-		for {
-			plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: liveRecords, Wait: liveWait}, liveBlockBytes*Stretch(cover))
+		for order := control.NewOrderFeed(a.Control); ; {
+			plans, bounds, err := a.livePlans(ctx, order, after, cover)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
@@ -64,6 +64,16 @@ func (a *Assembler) Follow(ctx context.Context, after model.Seq, cover model.Cov
 		}
 	})
 	return tasks.Wait()
+}
+
+// livePlans gives a block for each entry of the log, or several for a large one, so that all edges at the head have the same.
+func (a *Assembler) livePlans(ctx context.Context, order *control.OrderFeed, after model.Seq, cover model.Cover) ([]Plan, control.Bounds, error) {
+	request := control.OrderRequest{After: after, Limit: liveRecords, Wait: liveWait}
+	reply, err := order.Read(ctx, &request)
+	if reply, err = a.checkOrder(ctx, request, reply, err); err != nil {
+		return nil, reply.Bounds, err
+	}
+	return a.plan(ctx, request, reply, splitRecords(after, reply, liveBlockBytes*Stretch(cover), reply.Cuts))
 }
 
 func (a *Assembler) buildLive(ctx context.Context, plan Plan, cover model.Cover, seen time.Time) (*Update, error) {

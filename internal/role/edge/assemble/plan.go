@@ -51,7 +51,11 @@ func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, siz
 	if err != nil {
 		return nil, reply.Bounds, err
 	}
-	plans := splitRecords(request.After, reply, size)
+	return a.plan(ctx, request, reply, splitRecords(request.After, reply, size, nil))
+}
+
+// plan completes the plans of a reply's records, or makes those of its segment.
+func (a *Assembler) plan(ctx context.Context, request control.OrderRequest, reply *control.OrderReply, plans []Plan) ([]Plan, control.Bounds, error) {
 	if s := reply.Segment; s != nil {
 		if _, err := untilLost(nil, request.After, s); err != nil { // which needs no file
 			return nil, reply.Bounds, err
@@ -77,7 +81,8 @@ func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, siz
 	return plans, reply.Bounds, nil
 }
 
-func splitRecords(after model.Seq, reply *control.OrderReply, size int64) []Plan {
+// splitRecords ends a plan once it has the size, and at each of the cuts.
+func splitRecords(after model.Seq, reply *control.OrderReply, size int64, cuts []model.Seq) []Plan {
 	var plans []Plan
 	var previous model.Location
 	for _, record := range reply.Records {
@@ -85,8 +90,9 @@ func splitRecords(after model.Seq, reply *control.OrderReply, size int64) []Plan
 			continue
 		}
 		// Records that share a payload stay together, so that it is read once.
-		shared := len(record.Inline) == 0 && record.Location == previous
-		if len(plans) == 0 || (!shared && plans[len(plans)-1].Bytes >= size) {
+		_, cut := slices.BinarySearch(cuts, after)
+		shared := len(record.Inline) == 0 && record.Location == previous && !cut
+		if len(plans) == 0 || cut || (!shared && plans[len(plans)-1].Bytes >= size) {
 			plans = append(plans, Plan{After: after, Stores: reply.Stores, Bounds: reply.Bounds})
 		}
 		plan := &plans[len(plans)-1]

@@ -8,13 +8,7 @@ import (
 )
 
 const (
-	// batchGap is the usual time between batches that are not full. An event after
-	// a longer quiet goes at once, and a busy relay's events share their syncs.
-	// Each batch costs every voter, three stores and three edges some work, so the
-	// gap grows with the number of nodes that send them.
-	batchGap    = 4 * time.Millisecond
-	maxBatchGap = 20 * time.Millisecond
-	batchBytes  = 2 << 20
+	batchBytes = 2 << 20
 	// idleGap spaces the empty batches, which let the sequencer seal idle extents.
 	idleGap = 800 * time.Millisecond
 	// Beyond maxUnconfirmed batches without a receipt, only full ones are closed. Twice as many may wait for a paced poll.
@@ -30,7 +24,9 @@ type Batch struct {
 	Early    []int // as in model.Batch
 	// Watermark is the last that was known before any of its items was read.
 	Watermark int64
-	sources   []*Source // of Progress
+	// Steady promises a batch for the next beat.
+	Steady  bool
+	sources []*Source // of Progress
 }
 
 // Admitted is the mean moment at which the items left the queue of hosts, but for those that waited for the directory.
@@ -55,6 +51,7 @@ func (b *Batch) Window() (bytes int) {
 }
 
 type batcher struct {
+	rhythm
 	items []*Item
 	bytes int
 	moved []*Source
@@ -63,8 +60,6 @@ type batcher struct {
 
 	closed             fifo[*Batch]
 	openedAt, closedAt time.Time
-	gap                time.Duration
-	paced              bool
 	number, confirmed  uint64
 	lastWithItems      uint64 // which may still be open
 }
@@ -99,7 +94,7 @@ func (b *batcher) add(it *Item, now time.Time) {
 
 func (b *batcher) close(now time.Time) {
 	b.number++
-	batch := &Batch{Number: b.number, Items: b.items, Early: b.early}
+	batch := &Batch{Number: b.number, Items: b.items, Early: b.early, Steady: b.noteBatch(len(b.items) > 0)}
 	batch.Progress, batch.sources = make([]model.HostProgress, 0, len(b.moved)), b.moved[:0]
 	for _, s := range b.moved {
 		s.moved = false
@@ -118,25 +113,16 @@ func (b *batcher) close(now time.Time) {
 	b.bytes, b.closedAt = 0, now
 }
 
-// SetPace says how many nodes are sending batches, and whether those wait for polls of the directory that are far apart.
-func (c *Core) SetPace(nodes int, paced bool) {
-	b := &c.batcher
-	if b.gap, b.paced = min(time.Duration(2*nodes-1)*batchGap, maxBatchGap), paced; paced {
-		b.gap = maxBatchGap
-	}
-}
-
-// BatchGap is the usual time between batches that are not full.
-func (c *Core) BatchGap() time.Duration { return max(c.batcher.gap, batchGap) }
-
-// untilBatch lets a batch keep step with arrivals that come once in each gap: it may
-// close a little early once all are dealt with, and waits a little while some are not.
+// untilBatch closes a beat's batch once all that has arrived is dealt with, and waits half a beat for that at most.
 func (c *Core) untilBatch(now time.Time) time.Duration {
-	b, gap := &c.batcher, c.BatchGap()
-	if c.handedOut+c.checks.items+c.queries.len() == 0 {
-		return b.closedAt.Add(gap * 3 / 4).Sub(now)
+	b := &c.batcher
+	switch b.advance(now); {
+	case b.spent:
+		return b.next.Sub(now)
+	case c.handedOut+c.checks.items+c.queries.len() == 0:
+		return 0
 	}
-	return max(b.closedAt.Add(gap).Sub(now), b.openedAt.Add(gap/2).Sub(now))
+	return b.gap()/2 - min(now.Sub(b.since), now.Sub(b.openedAt))
 }
 
 // NextBatch returns a batch to store and submit, whose receipt goes to Committed.
@@ -148,7 +134,7 @@ func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 		if b.paced {
 			limit *= 2
 		}
-		empty := len(b.items)+len(b.moved)+len(b.aside) == 0
+		empty := len(b.items)+len(b.moved)+len(b.aside) == 0 && !b.promised
 		if empty {
 			wait, limit = b.closedAt.Add(idleGap).Sub(now), 1
 		}

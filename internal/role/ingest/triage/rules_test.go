@@ -279,7 +279,7 @@ func TestBatchesAdaptToLoad(t *testing.T) {
 	h.notice(alice, event.Account)
 	batch, wait := w.core.NextBatch(w.now)
 	require.Nil(t, batch)
-	require.InDelta(t, batchGap*3/4, wait, 1e4)
+	require.InDelta(t, batchGap, wait, 1e4)
 
 	for range batchBytes / h.cost {
 		h.notice(alice, event.Account)

@@ -21,6 +21,7 @@ type Command struct {
 	At time.Time
 
 	Batch        *model.Batch         `cbor:",omitempty"`
+	Batches      []*model.Batch       `cbor:",omitempty"` // those of one beat; needs Version6
 	BeginSession *model.NodeID        `cbor:",omitempty"`
 	OpenExtent   *OpenExtent          `cbor:",omitempty"`
 	Identities   *Identities          `cbor:",omitempty"`
@@ -71,6 +72,7 @@ type Command struct {
 type Result struct {
 	Err     error
 	Receipt model.Receipt
+	Batches []Result // one for each of the command's
 	Session model.Session
 	Extent  model.Extent
 	Account model.Account
@@ -123,9 +125,9 @@ func (c *Command) MayAnnounce() bool {
 func (c *Command) appendDIDs(dids []string) []string {
 	switch {
 	case c.Batch != nil:
-		for i := range c.Batch.Claims {
-			dids = append(dids, c.Batch.Claims[i].DID)
-		}
+		dids = appendClaimed(dids, c.Batch)
+	case c.Batches != nil:
+		dids = appendClaimed(dids, c.Batches...)
 	case c.Identities != nil:
 		for i := range c.Identities.Changes {
 			dids = append(dids, c.Identities.Changes[i].DID)
@@ -144,6 +146,15 @@ func (c *Command) appendDIDs(dids []string) []string {
 		dids = append(dids, c.Import.Takedowns...)
 	case c.Hosts != nil:
 		dids = append(dids, c.Hosts.Release...)
+	}
+	return dids
+}
+
+func appendClaimed(dids []string, batches ...*model.Batch) []string {
+	for _, b := range batches {
+		for i := range b.Claims {
+			dids = append(dids, b.Claims[i].DID)
+		}
 	}
 	return dids
 }

@@ -19,13 +19,11 @@ func (m *Machine) execute(c *Command) (r Result) {
 	}
 	switch {
 	case c.Batch != nil:
-		isNext, err := m.members.TakeBatch(c.Batch)
-		if r.Receipt.Number, r.Err = c.Batch.Number, err; isNext {
-			r.Receipt.Refused = m.rules.Judge(c.Batch)
-			m.aside.Note(c.Batch)
-		}
-		if c.Batch.HasPiece() && err == nil {
-			r.Receipt.Debtor = m.debts.Judge(c.Batch, !isNext)
+		r = m.takeBatch(c.Batch)
+	case c.Batches != nil:
+		r.Batches = make([]Result, len(c.Batches))
+		for i, b := range c.Batches {
+			r.Batches[i] = m.takeBatch(b)
 		}
 	case c.BeginSession != nil:
 		r.Session, r.Err = m.members.BeginSession(*c.BeginSession)
@@ -103,6 +101,18 @@ func (m *Machine) execute(c *Command) (r Result) {
 	}
 	if r.Err == nil {
 		m.recordRulings(c)
+	}
+	return r
+}
+
+func (m *Machine) takeBatch(b *model.Batch) (r Result) {
+	isNext, err := m.members.TakeBatch(b)
+	if r.Receipt.Number, r.Err = b.Number, err; isNext {
+		r.Receipt.Refused = m.rules.Judge(b)
+		m.aside.Note(b)
+	}
+	if b.HasPiece() && err == nil {
+		r.Receipt.Debtor = m.debts.Judge(b, !isNext)
 	}
 	return r
 }

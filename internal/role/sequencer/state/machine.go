@@ -215,7 +215,7 @@ func (m *Machine) apply(entries []consensus.Entry, commands []*Command) error {
 		m.ledger.Totals.Applied, m.writeBytes = entries[i].Index, m.writeBytes+len(entries[i].Data)
 		if c != nil {
 			c.Result = m.execute(c)
-			m.storage.EndRecord()
+			m.storage.EndEntry()
 		}
 	}
 	if m.ledger.Failure != nil {

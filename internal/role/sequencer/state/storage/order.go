@@ -134,6 +134,15 @@ func (m *Machine) EndRecord() {
 	m.tail, m.growing = append(m.tail, m.growing), model.OrderRecord{}
 }
 
+// EndEntry follows each command, and notes where its events end.
+func (m *Machine) EndEntry() {
+	const remembered = 128 // a reader that is further behind does better with large blocks
+	m.EndRecord()
+	if n := len(m.entryEnds); n == 0 || m.entryEnds[n-1] < m.Totals.Head {
+		m.entryEnds = append(m.entryEnds[max(n-remembered+1, 0):], m.Totals.Head)
+	}
+}
+
 // dropRecords deletes the order records through a seq, which ends one of them.
 func (m *Machine) dropRecords(through model.Seq) {
 	if from := m.Totals.SealedThrough; through > from {

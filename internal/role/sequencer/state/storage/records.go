@@ -38,6 +38,15 @@ func (q Queries) Order(after model.Seq, limit int) (bounds control.Bounds, recor
 	return bounds, records, chunk, err
 }
 
+// EntryEnds returns the seqs between two others at which a recent entry of the log ends.
+func (q Queries) EntryEnds(after, before model.Seq) []model.Seq {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	from, _ := slices.BinarySearch(q.m.entryEnds, after+1)
+	to, _ := slices.BinarySearch(q.m.entryEnds, before)
+	return slices.Clip(q.m.entryEnds[from:max(from, to)])
+}
+
 // Gaps finds where the seq has jumped among the kept events, which the first release did not
 // record. The stores may not be up yet, so in a chunk it finds only the middle of a long jump.
 func (q Queries) Gaps() (gaps []model.Jump, err error) {

@@ -21,12 +21,13 @@ type Machine struct {
 	// Members lists them all.
 	Members func() []model.Node
 
-	extents  map[model.ExtentID]*Row
-	dirty    map[model.ExtentID]bool
-	unfiled  []*Row
-	segments []model.Segment     // by seq
-	tail     []model.OrderRecord // the newest records, for live readers
-	growing  model.OrderRecord
+	extents   map[model.ExtentID]*Row
+	dirty     map[model.ExtentID]bool
+	unfiled   []*Row
+	segments  []model.Segment     // by seq
+	tail      []model.OrderRecord // the newest records, for live readers
+	entryEnds []model.Seq         // the last seqs of the newest entries
+	growing   model.OrderRecord
 
 	catalogMu sync.Mutex
 	catalog   catalog.Catalog
@@ -56,7 +57,7 @@ func New(l *ledger.Ledger) (*Machine, Queries) {
 
 // Load reads the extents and the segments from the store.
 func (m *Machine) Load() error {
-	m.extents, m.unfiled, m.segments, m.tail = map[model.ExtentID]*Row{}, nil, nil, nil
+	m.extents, m.unfiled, m.segments, m.tail, m.entryEnds = map[model.ExtentID]*Row{}, nil, nil, nil, nil
 	m.catalogMu.Lock()
 	defer m.catalogMu.Unlock()
 	m.catalog.Clear()

@@ -1,0 +1,105 @@
+package beat
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const ms = time.Millisecond
+
+var start = time.Unix(1e9, 0)
+
+func TestNodesWhoseClocksDifferFindOneBeat(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, skew := range []time.Duration{0, time.Hour + 7*ms, -time.Minute - 13*ms} {
+		var phase Phase
+		for sent := 3 * ms; sent < time.Minute; sent += Interval {
+			own := func(leaders time.Duration) time.Time { return start.Add(skew + leaders + leaders/2000) } // it runs fast too
+			delay := ms / 5
+			if sent > Interval && random.IntN(3) == 0 {
+				delay = time.Duration(random.Int64N(int64(5 * Interval)))
+			}
+			phase.Hear(sent, own(sent+delay))
+			require.WithinDuration(t, own(sent.Truncate(Interval)+Interval), phase.After(own(sent), Interval), 2*ms)
+		}
+	}
+}
+
+type sent struct {
+	node   model.NodeID
+	at     time.Duration
+	steady bool
+}
+
+// lead returns how many entries the batches make, and how long each node's have waited.
+func lead(batches []sent) (entries int, waits map[model.NodeID][]time.Duration) {
+	slices.SortStableFunc(batches, func(a, b sent) int { return int(a.at - b.at) })
+	var roll Roll
+	waits = map[model.NodeID][]time.Duration{}
+	for from, i := 0, 0; i < len(batches); i++ {
+		roll.Add(batches[i].node, batches[i].steady, start.Add(batches[i].at))
+		if due := max(roll.Due().Sub(start), batches[i].at); i+1 == len(batches) || due <= batches[i+1].at {
+			for _, b := range batches[from : i+1] {
+				waits[b.node] = append(waits[b.node], due-b.at)
+			}
+			roll.Proposed()
+			entries, from = entries+1, i+1
+		}
+	}
+	return entries, waits
+}
+
+const beats = 500
+
+// busy has nodes send in each beat, within 3 ms of each other but for their lateness. A negative one leaves the batch out.
+func busy(nodes int, lateness func(node model.NodeID, beat int) time.Duration) (batches []sent) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for beat := range beats {
+		for node := range model.NodeID(nodes) {
+			if late := lateness(node, beat); late >= 0 {
+				batches = append(batches, sent{node, time.Duration(beat)*Interval + late + time.Duration(random.Int64N(int64(3*ms))), true})
+			}
+		}
+	}
+	return batches
+}
+
+func TestEntriesDoNotMultiplyWithNodes(t *testing.T) {
+	for _, nodes := range []int{2, 3, 9, 50} {
+		entries, waits := lead(busy(nodes, func(model.NodeID, int) time.Duration { return 0 }))
+		require.InDelta(t, beats, entries, 3)
+		for _, waited := range waits {
+			require.Less(t, slices.Max(waited[10:]), 3*ms)
+		}
+	}
+}
+
+func TestALateNodeHoldsNobodyUp(t *testing.T) {
+	for name, lateness := range map[string]func(beat int) time.Duration{
+		"out of step": func(int) time.Duration { return 211 * ms },
+		"erratic":     func(beat int) time.Duration { return time.Duration(beat*7%19) * ms },
+		"stalling":    func(beat int) time.Duration { return time.Duration(9-beat%10) * Interval },
+		"dead":        func(beat int) time.Duration { return time.Duration(100 - beat) },
+	} {
+		entries, waits := lead(busy(5, func(node model.NodeID, beat int) time.Duration {
+			if node > 0 {
+				return 0
+			}
+			return lateness(beat)
+		}))
+		require.Less(t, entries, beats+20, name)
+		require.LessOrEqual(t, slices.Max(waits[0]), longestWait, name)
+		require.Less(t, slices.Max(waits[1][10:]), 3*ms+grace, name)
+	}
+}
+
+func TestAnIdleRelayNeverWaits(t *testing.T) {
+	_, waits := lead([]sent{{1, 0, true}, {1, Interval, false}, {2, Interval + ms, false}, {3, Interval + 2*ms, false}})
+	require.Equal(t, map[model.NodeID][]time.Duration{1: {0, 0}, 2: {0}, 3: {0}}, waits)
+}

@@ -1,0 +1,96 @@
+package beat
+
+import (
+	"cmp"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// grace is how long the others have, once most nodes have come. A later batch goes with the next beat.
+	grace = Interval / 4
+	// longestWait is that of a batch when most nodes stay away.
+	longestWait = Interval * 3 / 2
+	forgetAfter = 25 * Interval
+)
+
+// Roll tells the leader when to propose the batches that are ready. It expects only the nodes
+// that have promised a batch, so the events of an idle relay never wait. The zero value is ready.
+type Roll struct {
+	promised map[model.NodeID]promise
+	// These are when the entry had a batch, when it had those of most nodes, and when it had one of a node that keeps no beat.
+	first, most, stray time.Time
+}
+
+type promise struct {
+	made time.Time
+	// expected is set unless the node missed the last beat, and fresh if it has a batch in this one.
+	expected, fresh bool
+}
+
+// Add notes a batch that is ready. A steady one promises another for the next beat.
+func (r *Roll) Add(node model.NodeID, steady bool, now time.Time) {
+	if r.promised == nil {
+		r.promised = map[model.NodeID]promise{}
+	}
+	last, known := r.promised[node]
+	if !known {
+		r.stray = cmp.Or(r.stray, now)
+	}
+	if r.promised[node] = (promise{made: now, expected: last.expected, fresh: true}); !steady {
+		delete(r.promised, node)
+	}
+	r.AddExtra(now)
+}
+
+// AddExtra notes a batch that is in no hurry, and says nothing of its node's beat.
+func (r *Roll) AddExtra(now time.Time) {
+	come, absent := 0, 0
+	for node, p := range r.promised {
+		switch {
+		case now.Sub(p.made) > forgetAfter:
+			delete(r.promised, node)
+		case p.expected && p.fresh:
+			come++
+		case p.expected:
+			absent++
+		}
+	}
+	if r.first = cmp.Or(r.first, now); absent == 0 || come > absent {
+		r.most = cmp.Or(r.most, now)
+	}
+}
+
+// Due is when to propose what has been added, unless more is.
+func (r *Roll) Due() time.Time {
+	due := r.first.Add(longestWait)
+	if !r.most.IsZero() {
+		if due = r.most; r.awaitsAny() {
+			due = due.Add(grace)
+		}
+	}
+	if latest := r.stray.Add(grace); !r.stray.IsZero() && latest.Before(due) {
+		return latest
+	}
+	return due
+}
+
+func (r *Roll) awaitsAny() bool {
+	for _, p := range r.promised {
+		// A batch that came long before the others was late for the last beat, and the next is about to come.
+		if p.expected && !p.fresh || p.fresh && r.most.Sub(p.made) > Interval/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// Proposed begins the next entry.
+func (r *Roll) Proposed() {
+	betweenBeats := r.most.IsZero() && !r.stray.IsZero()
+	for node, p := range r.promised {
+		r.promised[node] = promise{made: p.made, expected: p.fresh || p.expected && betweenBeats}
+	}
+	r.first, r.most, r.stray = time.Time{}, time.Time{}, time.Time{}
+}

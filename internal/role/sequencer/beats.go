@@ -1,0 +1,105 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/beat"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// beats proposes the batches of all sessions together. It is safe for concurrent use.
+type beats struct {
+	o     *leadership
+	first time.Time
+
+	mu   sync.Mutex
+	roll beat.Roll
+	open *gathering
+}
+
+// gathering is the batches of one entry.
+type gathering struct {
+	batches  []*model.Batch
+	timer    *time.Timer
+	proposed time.Time
+	done     chan struct{}
+	results  []state.Result
+	err      error
+}
+
+// seat is a batch's place in a gathering.
+type seat struct {
+	*gathering
+	index int
+}
+
+// add takes a batch that may be proposed. Batches apply in the order of the calls.
+func (b *beats) add(batch *model.Batch) seat {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	if batch.HasPiece() {
+		b.roll.AddExtra(now)
+	} else {
+		b.roll.Add(batch.Node, batch.Steady, now)
+	}
+	if batch.Steady = false; b.open == nil {
+		b.open = &gathering{done: make(chan struct{})}
+	}
+	g := b.open
+	g.batches = append(g.batches, batch)
+	switch left := b.roll.Due().Sub(now); {
+	case left <= 0 || !b.o.state.Summary().View.Reached(model.Version6):
+		b.propose()
+	case g.timer != nil:
+		g.timer.Reset(left)
+	default:
+		g.timer = time.AfterFunc(left, func() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			if b.open == g {
+				b.propose()
+			}
+		})
+	}
+	return seat{g, len(g.batches) - 1}
+}
+
+func (b *beats) propose() {
+	g := b.open
+	if b.open, g.proposed = nil, time.Now(); g.timer != nil {
+		g.timer.Stop()
+	}
+	b.roll.Proposed()
+	command := &state.Command{Batches: g.batches}
+	if len(g.batches) == 1 {
+		command = &state.Command{Batch: g.batches[0]}
+	}
+	entry := b.o.propose(command)
+	b.o.metrics.beats.Inc()
+	go func() {
+		defer close(g.done)
+		var result *state.Result
+		if result, g.err = entry.wait(b.o.ctx); g.err != nil {
+			return
+		}
+		if g.results = result.Batches; command.Batch != nil {
+			g.results = []state.Result{*result}
+		}
+	}()
+}
+
+// receipt waits until the batch has been applied.
+func (s seat) receipt(ctx context.Context) (model.Receipt, error) {
+	if _, err := wait.Receive(ctx, s.done); err != nil {
+		return model.Receipt{}, err
+	}
+	if s.err != nil {
+		return model.Receipt{}, s.err
+	}
+	return s.results[s.index].Receipt, s.results[s.index].Err
+}
