@@ -19,6 +19,7 @@ type Parts struct {
 	CARHeader []byte
 	Blocks    []car.Section
 	Tail      []byte // what follows the CAR
+	Ops       []Op   // with only their paths and CIDs
 
 	kept []cid.Link // sorted
 }
@@ -26,7 +27,7 @@ type Parts struct {
 // Load cuts up a frame that AppendCanonical wrote, given what stands before and
 // after its seq. It reports false for any frame but a #commit.
 func (p *Parts) Load(before, after []byte) (isCommit bool) {
-	p.kept, p.Blocks = p.kept[:0], p.Blocks[:0]
+	p.kept, p.Blocks, p.Ops = p.kept[:0], p.Blocks[:0], p.Ops[:0]
 	if !p.loadOps(before) {
 		return false
 	}
@@ -67,11 +68,13 @@ func (p *Parts) loadOps(before []byte) bool {
 			s.Expect("\xa4")
 		}
 		s.Expect("\x63cid")
+		var link cid.Link
 		if !s.Accept(cbor.Null) {
-			p.kept = append(p.kept, s.Link())
+			link = s.Link()
+			p.kept = append(p.kept, link)
 		}
 		s.Expect("\x64path")
-		s.Text()
+		p.Ops = append(p.Ops, Op{Path: s.Text(), CID: link})
 		if s.Accept("\x64prev") {
 			s.Link()
 		}

@@ -14,50 +14,71 @@ type decoder struct {
 	records, proofs streamReader
 	withProofs      bool
 	frame           frame
+	event           Event
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
-// Decode visits a block's events that lie in a cover, in order. If proofs is nil,
+// Decode visits the events that an Encoder was given and that lie in a cover, in order. If proofs is nil,
 // commits come without them. An event's frame is valid only during its visit.
 func Decode(records, proofs []byte, cover model.Cover, visit func(Event) error) error {
+	return Block{}.Decode(records, proofs, func(ev *Event) bool { return cover.Has(ev.ShardKey) }, visit)
+}
+
+// Decode is Decode for a block of a segment. Wanted, which may be nil, sees each event before it has its frame.
+func (b Block) Decode(records, proofs []byte, wanted func(*Event) bool, visit func(Event) error) (err error) {
+	if b.paged { // damage must show before the first visit
+		if records, err = cutChecksum(records); err != nil {
+			return err
+		}
+	}
+	return decode(records, proofs, b.paged, wanted, visit)
+}
+
+func decode(records, proofs []byte, paged bool, wanted func(*Event) bool, visit func(Event) error) (err error) {
 	d := decoders.Get().(*decoder)
 	defer func() {
 		d.records.hashes, d.proofs.hashes = nil, nil
 		decoders.Put(d)
 	}()
-	if err := d.open(records, proofs); err != nil {
+	if d.withProofs, d.proofs.text, d.proofs.failed = proofs != nil, nil, false; d.withProofs {
+		err = d.proofs.open(proofs)
+	}
+	for more := true; more && err == nil; more = len(records) > 0 {
+		part := records
+		if records = nil; paged {
+			part, records = cutPage(part)
+		}
+		err = d.part(part, wanted, visit)
+	}
+	if err == nil && len(d.proofs.text) > 0 {
+		return ErrCorrupt
+	}
+	return err
+}
+
+func (d *decoder) part(records []byte, wanted func(*Event) bool, visit func(Event) error) error {
+	if err := d.records.open(records); err != nil {
 		return err
 	}
-	var ev Event
-	for len(d.records.text) > 0 {
-		slot := d.read(&ev)
+	ev := &d.event
+	for *ev = (Event{}); len(d.records.text) > 0; {
+		slot := d.read(ev)
 		if d.records.failed || d.proofs.failed {
 			return ErrCorrupt
 		}
-		if !cover.Has(ev.ShardKey) {
+		if wanted != nil && !wanted(ev) {
 			continue
 		}
 		if !d.frame.fill() {
 			return ErrCorrupt
 		}
 		ev.Before, ev.After = d.frame.data[:slot:slot], d.frame.data[slot:]
-		if err := visit(ev); err != nil {
+		if err := visit(*ev); err != nil {
 			return err
 		}
 	}
-	if len(d.proofs.text) > 0 {
-		return ErrCorrupt
-	}
 	return nil
-}
-
-func (d *decoder) open(records, proofs []byte) error {
-	d.withProofs, d.proofs.text, d.proofs.failed = proofs != nil, nil, false
-	if err := d.records.open(records); err != nil || !d.withProofs {
-		return err
-	}
-	return d.proofs.open(proofs)
 }
 
 // read moves ev on to the next event, and returns where the seq belongs in its frame.

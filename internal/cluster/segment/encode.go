@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"driftwood.example/driftwood/internal/atproto/car"
@@ -11,8 +12,8 @@ import (
 // Encoder makes blocks, one after another. The zero value is ready, and is large:
 // keep it. It is not safe for concurrent use.
 type Encoder struct {
-	records, proofs streamWriter
-	last            Event // without its frame
+	records pager
+	proofs  streamWriter
 
 	parts   event.Parts
 	kept    []carBlock
@@ -26,30 +27,61 @@ type carBlock struct {
 	proofsBefore int
 }
 
-// Add appends an event to the block. It keeps no reference to the frame.
-func (e *Encoder) Add(ev Event) {
-	w := &e.records
-	w.signed(ev.Seq - e.last.Seq)
-	w.signed(int64(ev.Time - e.last.Time))
-	w.signed(ev.Wall - e.last.Wall)
-	w.text = binary.LittleEndian.AppendUint32(w.text, ev.ShardKey)
-	e.last = Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Wall}
+// recordWriter is the stream that has the events' places in the log.
+type recordWriter struct {
+	streamWriter
+	last Event // without its frame
+	// alone keeps each event free of links to another's hashes, so that it can be copied as it is.
+	alone bool
+}
 
-	e.numbers.reset()
-	if e.parts.Load(ev.Before, ev.After) {
-		e.addCommit(ev.Before)
-		return
+func (w *recordWriter) begin(ev Event) {
+	w.signed(ev.Seq - w.last.Seq)
+	w.signed(int64(ev.Time - w.last.Time))
+	w.signed(ev.Wall - w.last.Wall)
+	w.text = binary.LittleEndian.AppendUint32(w.text, ev.ShardKey)
+	w.last, w.last.Before, w.last.After = ev, nil, nil
+	if w.alone {
+		w.floor = len(w.hashes)
 	}
-	w.number(0)
-	w.piece(ev.Before, &e.numbers)
-	w.piece(ev.After, &e.numbers)
+}
+
+func (w *recordWriter) finish(dst []byte) []byte {
+	w.last = Event{}
+	return w.streamWriter.finish(dst)
+}
+
+// encoded is an event without its frame, and what that added to the records.
+type encoded struct {
+	Event
+	text, hashes []byte
+}
+
+func (e encoded) clone() encoded { return encoded{e.Event, bytes.Clone(e.text), bytes.Clone(e.hashes)} }
+
+// Add appends an event to the block. It keeps no reference to the frame.
+func (e *Encoder) Add(ev Event) { e.add(ev) }
+
+func (e *Encoder) add(ev Event) (_ encoded, isCommit bool) {
+	w := &e.records
+	w.begin(ev)
+	text, hashes := len(w.text), len(w.hashes)
+	e.numbers.reset()
+	if isCommit = e.parts.Load(ev.Before, ev.After); isCommit {
+		e.addCommit(ev.Before)
+	} else {
+		w.number(0)
+		w.piece(ev.Before, &e.numbers)
+		w.piece(ev.After, &e.numbers)
+	}
+	return encoded{w.last, w.text[text:], w.hashes[hashes:]}, isCommit
 }
 
 // addCommit numbers the commit and record blocks first, and lets the records link
 // only to those, so that they decode alone.
 func (e *Encoder) addCommit(before []byte) {
 	e.sortBlocks()
-	w := &e.records
+	w := &e.records.streamWriter
 	w.number(1 + len(e.kept))
 	keptSize := e.number(e.kept, 0)
 	w.piece(before, &e.numbers)
@@ -112,10 +144,6 @@ func (e *Encoder) addBlock(w *streamWriter, block carBlock) {
 }
 
 // Finish returns the two parts of the block, and starts the next.
-func (e *Encoder) Finish() (records, proofs []byte) { return e.finishInto(nil, nil) }
-
-// finishInto appends each part to a buffer.
-func (e *Encoder) finishInto(records, proofs []byte) (_, _ []byte) {
-	e.last = Event{}
-	return e.records.finish(records), e.proofs.finish(proofs)
+func (e *Encoder) Finish() (records, proofs []byte) {
+	return e.records.finish(nil), e.proofs.finish(nil)
 }

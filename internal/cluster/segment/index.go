@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	magic         = "DWSEG"
-	formatVersion = 2
+	magic                          = "DWSEG"
+	formatVersion, unguidedVersion = 3, 2
 	// HeaderSize is the length of the magic, the version and the index's size.
 	HeaderSize = len(magic) + 1 + 4
 	keySize    = 4
@@ -38,6 +38,8 @@ type Block struct {
 	LastTime        time.Duration
 	LastWall        int64
 	Records, Proofs Span
+
+	paged bool
 }
 
 // Index says where a segment's parts are. It takes about 40 bytes for each MiB of the segment.
@@ -45,6 +47,10 @@ type Index struct {
 	Blocks []Block
 	Keys   Span
 	Size   uint32 // of the whole segment
+	// Own is the guide to its events, and Carried one to earlier segments.
+	Own, Carried model.GuidePlace
+
+	version uint8
 }
 
 func packBlocks(p *codec.Packer, blocks *[]Block) {
@@ -62,12 +68,25 @@ func packBlocks(p *codec.Packer, blocks *[]Block) {
 	}
 }
 
-func encodeIndex(blocks []Block) []byte {
-	p := codec.Packing(append([]byte(magic), formatVersion, 0, 0, 0, 0))
-	packBlocks(&p, &blocks)
+func (x *Index) pack(p *codec.Packer) {
+	packBlocks(p, &x.Blocks)
+	if x.version <= unguidedVersion {
+		return
+	}
+	// These have a fixed width, since the own guide depends on the length of the index.
+	for _, size := range []*uint32{&x.Own.HeadSize, &x.Own.Size, &x.Carried.HeadSize, &x.Carried.Size} {
+		field := binary.LittleEndian.AppendUint32(nil, *size)
+		p.Fixed(field)
+		*size = binary.LittleEndian.Uint32(field)
+	}
+}
+
+func (x *Index) encode() []byte {
+	p := codec.Packing(append([]byte(magic), x.version, 0, 0, 0, 0))
+	x.pack(&p)
 	index := p.Packed()
 	binary.LittleEndian.PutUint32(index[HeaderSize-4:], uint32(len(index)+crc32.Size))
-	return appendChecksum(index, 0)
+	return codec.AppendChecksum(index, 0)
 }
 
 // IndexSize says how many of a segment's first bytes ParseIndex needs, given HeaderSize of them.
@@ -91,9 +110,9 @@ func ParseIndex(start []byte) (*Index, error) {
 	if version := packed[len(magic)]; version > formatVersion {
 		return nil, fmt.Errorf("a segment has format %d, and this program reads up to %d: run a newer driftwood", version, formatVersion)
 	}
-	x := &Index{Keys: Span{Offset: uint32(size), Length: crc32.Size}}
+	x := &Index{Keys: Span{Offset: uint32(size), Length: crc32.Size}, version: packed[len(magic)]}
 	p := codec.Unpacking(packed[HeaderSize:])
-	packBlocks(&p, &x.Blocks)
+	x.pack(&p)
 	if p.End() != nil {
 		return nil, ErrCorrupt
 	}
@@ -108,12 +127,17 @@ func (x *Index) layOut() {
 	}
 	x.Size = x.Keys.End()
 	for i := range x.Blocks {
-		x.Blocks[i].Records.Offset = x.Size
+		x.Blocks[i].Records.Offset, x.Blocks[i].paged = x.Size, x.version > unguidedVersion
 		x.Size = x.Blocks[i].Records.End()
 	}
 	for i := range x.Blocks {
 		x.Blocks[i].Proofs.Offset = x.Size
 		x.Size = x.Blocks[i].Proofs.End()
+	}
+	for _, guide := range []*model.GuidePlace{&x.Own, &x.Carried} {
+		if guide.Exists() {
+			guide.Offset, x.Size = x.Size, x.Size+guide.Size
+		}
 	}
 }
 
@@ -168,6 +192,11 @@ func parseWhole(file []byte) (*Index, error) {
 		return nil, ErrCorrupt
 	}
 	_, err = cutChecksum(x.Keys.In(file, 0))
+	for _, guide := range []model.GuidePlace{x.Own, x.Carried} {
+		if guide.Exists() && err == nil {
+			_, err = ParseWholeGuide(file[guide.Offset:][:guide.Size], guide)
+		}
+	}
 	return x, err
 }
 
@@ -179,7 +208,7 @@ func Walk(file []byte, visit func(Event) error) error {
 		return err
 	}
 	for _, b := range x.Blocks {
-		if err := Decode(b.Records.In(file, 0), b.Proofs.In(file, 0), nil, visit); err != nil {
+		if err := b.Decode(b.Records.In(file, 0), b.Proofs.In(file, 0), nil, visit); err != nil {
 			return err
 		}
 	}

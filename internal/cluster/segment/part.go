@@ -2,34 +2,28 @@ package segment
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
 )
 
 // maxText bounds what a part may inflate to. A block ends within one frame of blockBytes.
 const maxText = 256 << 20
 
 var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	// Both fail only on invalid options.
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxText))
 )
 
-// appendChecksum appends the CRC-32C of dst[start:].
-func appendChecksum(dst []byte, start int) []byte {
-	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
-}
-
-// cutChecksum returns what appendChecksum covered.
 func cutChecksum(data []byte) ([]byte, error) {
-	end := len(data) - crc32.Size
-	if end < 0 || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
+	covered, sound := codec.CutChecksum(data)
+	if !sound {
 		return nil, ErrCorrupt
 	}
-	return data[:end], nil
+	return covered, nil
 }
 
 // appendPart appends the size of the hashes, the hashes, the compressed text and a checksum.
@@ -37,7 +31,7 @@ func appendPart(dst, hashes, text []byte) []byte {
 	start := len(dst)
 	dst = slices.Grow(dst, len(hashes)+len(text)/2+64)
 	dst = append(binary.AppendUvarint(dst, uint64(len(hashes))), hashes...)
-	return appendChecksum(compressor.EncodeAll(text, dst), start)
+	return codec.AppendChecksum(compressor.EncodeAll(text, dst), start)
 }
 
 // openPart undoes appendPart. The hashes point into the part, and the text is appended to dst.

@@ -73,7 +73,7 @@ func Redacted(size uint32, read func(Span) ([]byte, error), r Redactor) (file []
 	return w.Finish(), true, nil
 }
 
-// isCovered takes damage for a match.
+// isCovered takes damage for a match, and so a carried guide, which the new file lacks.
 func (x *Index) isCovered(read func(Span) ([]byte, error), r Redactor) (covered bool, err error) {
 	var blocks []int
 	keys, err := read(x.Keys)
@@ -87,7 +87,8 @@ func (x *Index) isCovered(read func(Span) ([]byte, error), r Redactor) (covered 
 			return err
 		})
 	}
-	if errors.Is(err, ErrCorrupt) {
+	// Its copies of other segments' events would have to be searched too, and only a state that knows the file could use it.
+	if errors.Is(err, ErrCorrupt) || err == nil && x.Carried.Exists() {
 		return true, nil
 	}
 	return covered, err
@@ -106,7 +107,7 @@ func (b Block) decode(read func(Span) ([]byte, error), visit func(Event) error) 
 	if err != nil {
 		return err
 	}
-	return Decode(records, proofs, nil, visit)
+	return b.Decode(records, proofs, nil, visit)
 }
 
 func readSound(read func(Span) ([]byte, error), span Span) (part []byte, err error) {

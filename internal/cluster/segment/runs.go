@@ -36,7 +36,7 @@ func Runs(id model.ExtentID, size uint32, read func(Span) ([]byte, error)) ([]mo
 		}
 		records, err := read(b.Records)
 		if err == nil {
-			err = Decode(records, nil, nil, add)
+			err = b.Decode(records, nil, nil, add)
 		}
 		unread = errors.Join(unread, err)
 	}

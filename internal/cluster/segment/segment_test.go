@@ -73,7 +73,7 @@ func checkRoundTrip(t *testing.T, events []Event) *Index {
 
 	cover := model.Cover{{Index: 1, Of: 2}}
 	for _, b := range x.Blocks {
-		require.NoError(t, Decode(b.Records.In(file, 0), nil, cover, collect(&bare)))
+		require.NoError(t, b.Decode(b.Records.In(file, 0), nil, func(ev *Event) bool { return cover.Has(ev.ShardKey) }, collect(&bare)))
 	}
 	for _, ev := range events {
 		if cover.Has(ev.ShardKey) {
@@ -181,9 +181,7 @@ func TestNonsenseUnderAGoodChecksumNeverPanics(t *testing.T) {
 }
 
 func TestANewerFormatIsRefused(t *testing.T) {
-	index := encodeIndex(nil)
-	index[len(magic)]++
-	_, err := ParseIndex(appendChecksum(index[:len(index)-4], 0))
+	_, err := ParseIndex((&Index{version: formatVersion + 1}).encode())
 	assert.ErrorContains(t, err, "run a newer driftwood")
 }
 
@@ -212,7 +210,9 @@ func BenchmarkSegment(b *testing.B) {
 		})
 	}
 	var w Writer
+	buffer := make([]byte, 0, 3*len(file))
 	run("write", x.Size, func() {
+		w.Buffer = buffer
 		for _, ev := range events {
 			w.Add(ev)
 		}
@@ -221,7 +221,7 @@ func BenchmarkSegment(b *testing.B) {
 	run("read", x.Size, func() { require.NoError(b, Walk(file, ignore)) })
 	run("records", x.Blocks[0].Proofs.Offset-x.Keys.End(), func() {
 		for _, block := range x.Blocks {
-			require.NoError(b, Decode(block.Records.In(file, 0), nil, nil, ignore))
+			require.NoError(b, block.Decode(block.Records.In(file, 0), nil, nil, ignore))
 		}
 	})
 }

@@ -23,8 +23,10 @@ const (
 type streamWriter struct {
 	text, hashes []byte
 	// recent finds the end of an earlier hash by its first bits. An account that
-	// writes again repeats most of its last proof.
+	// writes again repeats most of its last proof. Those of earlier parts find nothing that this one has not set again.
 	recent [1 << 15]uint32
+	// floor is how many bytes of the hashes no link may refer to.
+	floor int
 }
 
 func (w *streamWriter) number(n int) { w.text = binary.AppendUvarint(w.text, uint64(n)) }
@@ -66,7 +68,7 @@ func (w *streamWriter) link(digest *cid.CID, blocks *blockNumbers) {
 		return
 	}
 	slot := &w.recent[int(binary.LittleEndian.Uint16(digest[:]))%len(w.recent)]
-	if end := int(*slot); end > 0 && end <= len(w.hashes) && *(*cid.CID)(w.hashes[end-digestSize:]) == *digest {
+	if end := int(*slot); end > w.floor && end <= len(w.hashes) && *(*cid.CID)(w.hashes[end-digestSize:]) == *digest {
 		w.number(linkRepeated)
 		w.number((len(w.hashes) - end) / digestSize)
 		return
@@ -79,8 +81,7 @@ func (w *streamWriter) link(digest *cid.CID, blocks *blockNumbers) {
 // finish appends the part and starts the next.
 func (w *streamWriter) finish(dst []byte) []byte {
 	dst = appendPart(dst, w.hashes, w.text)
-	w.text, w.hashes = w.text[:0], w.hashes[:0]
-	clear(w.recent[:]) // so that the same events always give the same bytes
+	w.text, w.hashes, w.floor = w.text[:0], w.hashes[:0], 0
 	return dst
 }
 

@@ -3,6 +3,8 @@ package segment
 import (
 	"encoding/binary"
 	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
 )
 
 // blockBytes is the size of the frames at which a block ends.
@@ -13,22 +15,40 @@ const blockBytes = 2 << 20
 type Writer struct {
 	// Buffer is where the file is built, if half its capacity is enough. It may be nil.
 	Buffer []byte
+	// Unguided writes format 2, for a cluster before Version6.
+	Unguided bool
+	// Carried is a guide to earlier segments, or nil.
+	Carried *GuideDraft
 
-	encoder         Encoder
-	open            Block
-	blocks          []Block
-	keys            []byte
-	records, proofs []byte
+	encoder Encoder
+	about   about
+	lister  lister
+	open    Block
+	blocks  []Block
+	keys    []byte
+	proofs  []byte
 }
 
 // Add appends an event, whose seq is above the last one's. It keeps no reference to the frame.
 func (w *Writer) Add(ev Event) {
-	w.encoder.Add(ev)
-	w.keys = binary.LittleEndian.AppendUint32(w.keys, ev.ShardKey)
-	b := &w.open
-	if b.Count == 0 {
-		b.First = ev.Seq
+	records, b := &w.encoder.records, &w.open
+	if len(w.keys) == 0 {
+		half := cap(w.Buffer) / 2
+		records.data, records.pages, records.alone, w.proofs = w.Buffer[:0:half], nil, !w.Unguided, w.Buffer[half:half]
 	}
+	if b.Count == 0 {
+		b.First, b.Records.Offset = ev.Seq, uint32(len(records.data))
+	}
+	if added, isCommit := w.encoder.add(ev); !w.Unguided {
+		if isCommit {
+			w.about.loadCommit(&w.encoder.parts)
+		} else {
+			w.about.load(&ev)
+		}
+		w.lister.add(added, &w.about)
+		records.endIfFull()
+	}
+	w.keys = binary.LittleEndian.AppendUint32(w.keys, ev.ShardKey)
 	b.Last, b.LastTime, b.LastWall = ev.Seq, ev.Time, ev.Wall
 	b.Count++
 	b.FrameBytes += uint32(len(ev.Before) + len(ev.After))
@@ -38,13 +58,16 @@ func (w *Writer) Add(ev Event) {
 }
 
 func (w *Writer) endBlock() {
-	if w.records == nil {
-		half := cap(w.Buffer) / 2
-		w.records, w.proofs = w.Buffer[:0:half], w.Buffer[half:half]
+	records, b := &w.encoder.records, &w.open
+	if w.Unguided {
+		records.data = records.finish(records.data)
+	} else {
+		records.end()
+		records.data = codec.AppendChecksum(records.data, int(b.Records.Offset))
 	}
-	records, proofs := w.encoder.finishInto(w.records, w.proofs)
-	w.open.Records.Length, w.open.Proofs.Length = uint32(len(records)-len(w.records)), uint32(len(proofs)-len(w.proofs))
-	w.records, w.proofs, w.blocks, w.open = records, proofs, append(w.blocks, w.open), Block{}
+	proofs := w.encoder.proofs.finish(w.proofs)
+	b.Records.Length, b.Proofs.Length = uint32(len(records.data))-b.Records.Offset, uint32(len(proofs)-len(w.proofs))
+	w.proofs, w.blocks, w.open = proofs, append(w.blocks, *b), Block{}
 }
 
 // Finish returns the segment, and starts the next. It is made where its larger part lies, so that little more memory is touched.
@@ -52,16 +75,26 @@ func (w *Writer) Finish() []byte {
 	if w.open.Count > 0 {
 		w.endBlock()
 	}
-	head := append(encodeIndex(w.blocks), appendChecksum(w.keys, 0)...)
+	x, records := Index{Blocks: w.blocks, version: formatVersion}, &w.encoder.records
+	if w.Unguided {
+		x.version = unguidedVersion
+	}
+	head := append(x.encode(), codec.AppendChecksum(w.keys, 0)...)
 	var file []byte
-	if len(w.records) > len(w.proofs) {
-		file = append(slices.Insert(w.records, 0, head...), w.proofs...)
+	if len(records.data) > len(w.proofs) {
+		file = append(slices.Insert(records.data, 0, head...), w.proofs...)
 	} else {
-		before := len(head) + len(w.records)
+		before := len(head) + len(records.data)
 		file = slices.Grow(w.proofs, before)[:before+len(w.proofs)]
 		copy(file[before:], w.proofs)
-		copy(file[copy(file, head):], w.records)
+		copy(file[copy(file, head):], records.data)
 	}
-	w.blocks, w.keys, w.records, w.proofs, w.Buffer = nil, nil, nil, nil, nil
+	for i := range records.pages {
+		records.pages[i].Offset += uint32(len(head))
+	}
+	file, x.Own = w.lister.finish(records.pages, records).appendTo(file)
+	file, x.Carried = w.Carried.appendTo(file)
+	copy(file, x.encode())
+	w.blocks, w.keys, w.proofs, w.Buffer, w.Carried, w.lister, records.data, records.pages = nil, nil, nil, nil, nil, lister{}, nil, nil
 	return file
 }

@@ -1,0 +1,37 @@
+package model
+
+// GuidePlace is where a guide lies in a segment's file. It is zero if there is none.
+type GuidePlace struct {
+	_                      struct{} `cbor:",toarray"`
+	Offset, HeadSize, Size uint32
+}
+
+// Exists reports whether the file has the guide.
+func (p GuidePlace) Exists() bool { return p.Size > 0 }
+
+// Carried describes the guide to a run of earlier segments that a segment's file carries.
+type Carried struct {
+	SeqRange
+	// It also lists the events above WideAfter, up to Last, of the accounts in one Slice. Carriers take the slices in turn.
+	WideAfter Seq
+	Slice     KeySlice
+	// Place is zero in a draft, and if the guide could not be made.
+	Place GuidePlace
+}
+
+// KeySlice is one of KeySlices equal ranges of shard keys.
+type KeySlice uint8
+
+const (
+	// KeySlices is also how many carriers' runs a wide list spans.
+	KeySlices  = 16
+	sliceWidth = 1 << 32 / KeySlices
+)
+
+// SliceOf takes a shard key.
+func SliceOf(key uint32) KeySlice { return KeySlice(key / sliceWidth) }
+
+// Keys returns the ends of the slice.
+func (s KeySlice) Keys() (first, last uint32) {
+	return uint32(s) * sliceWidth, uint32(s)*sliceWidth + sliceWidth - 1
+}

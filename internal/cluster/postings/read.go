@@ -1,0 +1,78 @@
+package postings
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+)
+
+// ErrCorrupt reports bytes that are not what was written.
+var ErrCorrupt = errors.New("a page of an index is damaged")
+
+// Reader goes through a table in order.
+type Reader struct {
+	Posting // the current one
+	Err     error
+
+	pages      Table
+	data, page []byte
+	base       int64
+}
+
+// Read takes the bytes of the table's Range.
+func (t Table) Read(data []byte) *Reader { return &Reader{pages: t, data: data} }
+
+// Next moves to the next posting. It reports false at the end, and at damage.
+func (r *Reader) Next() bool {
+	for len(r.page) == 0 {
+		if len(r.pages) == 0 || r.Err != nil {
+			return false
+		}
+		r.open()
+	}
+	if step := r.number(); step > 0 {
+		r.Key, r.At = r.Key+uint32(step), r.base
+	}
+	r.At += r.number()
+	return r.Err == nil
+}
+
+func (r *Reader) open() {
+	length := min(int(r.pages[0].Length), len(r.data))
+	r.page, _ = codec.CutChecksum(r.data[:length]) // a damaged one has no base
+	r.base = r.number()
+	r.Posting, r.pages, r.data = Posting{r.pages[0].First, r.base}, r.pages[1:], r.data[length:]
+}
+
+func (r *Reader) number() int64 {
+	n, width := binary.Uvarint(r.page)
+	if width <= 0 {
+		r.page, r.Err = nil, ErrCorrupt
+		return 0
+	}
+	r.page = r.page[width:]
+	return int64(n)
+}
+
+// Search visits the postings of keys, which are sorted, given the bytes of the table's Range.
+func (t Table) Search(data []byte, keys []uint32, visit func(Posting)) error {
+	for i, page := range t {
+		passed, _ := slices.BinarySearch(keys, page.First)
+		r, rest := t[i:i+1].Read(data), keys[passed:]
+		data = data[min(int(page.Length), len(data)):]
+		for len(rest) > 0 && (i+1 == len(t) || rest[0] <= t[i+1].First) && r.Next() {
+			for len(rest) > 0 && rest[0] < r.Key {
+				rest = rest[1:]
+			}
+			if len(rest) > 0 && rest[0] == r.Key {
+				visit(r.Posting)
+			}
+		}
+		if r.Err != nil {
+			return r.Err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package postings
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+)
+
+const pageBytes = 4 << 10
+
+// Writer builds a table. A page has the base, and then for each posting its steps from the last key and from the
+// last number of that key, or the base.
+type Writer struct {
+	// Base should be just below the lowest number, since the distances from it are stored.
+	Base int64
+
+	table Table
+	data  []byte
+	start int // of the open page
+	last  Posting
+}
+
+// Add takes postings whose keys are above all before them. It sorts them, and leaves out repeats.
+func (w *Writer) Add(list []Posting) {
+	slices.SortFunc(list, Compare)
+	for _, p := range slices.Compact(list) {
+		if len(w.data) == w.start {
+			w.table, w.last = append(w.table, Page{First: p.Key, Offset: uint32(w.start)}), Posting{p.Key, w.Base}
+			w.data = binary.AppendUvarint(w.data, uint64(w.Base))
+		}
+		if p.Key != w.last.Key {
+			w.last.At = w.Base
+		}
+		w.data = binary.AppendUvarint(binary.AppendUvarint(w.data, uint64(p.Key-w.last.Key)), uint64(p.At-w.last.At))
+		if w.last = p; len(w.data)-w.start >= pageBytes {
+			w.endPage()
+		}
+	}
+}
+
+func (w *Writer) endPage() {
+	w.data = codec.AppendChecksum(w.data, w.start)
+	w.table[len(w.table)-1].Length, w.start = uint32(len(w.data)-w.start), len(w.data)
+}
+
+// Finish returns the table, as if it began its file, and its bytes.
+func (w *Writer) Finish() (Table, []byte) {
+	if len(w.data) > w.start {
+		w.endPage()
+	}
+	return w.table, w.data
+}
+
+// mergeStep is the range of keys that is in memory at once.
+const mergeStep = 1 << 22
+
+// Merge adds the postings of other tables that keep accepts. It calls pause after each short step.
+func (w *Writer) Merge(sources []*Reader, keep func(Posting) bool, pause func()) error {
+	more := make([]bool, len(sources))
+	for i, r := range sources {
+		more[i] = r.Next()
+	}
+	var list []Posting
+	for end := uint64(mergeStep); end <= 1<<32; end, list = end+mergeStep, list[:0] {
+		for i, r := range sources {
+			for ; more[i] && uint64(r.Key) < end; more[i] = r.Next() {
+				if keep(r.Posting) {
+					list = append(list, r.Posting)
+				}
+			}
+			if r.Err != nil {
+				return r.Err
+			}
+		}
+		w.Add(list)
+		pause()
+	}
+	return nil
+}
