@@ -34,6 +34,21 @@ var (
 	OfferOrphans = rpc.Method[Orphans, []model.ExtentID]{Name: "sequencer.OfferOrphans", Lane: rpc.Bulk}
 )
 
+// ListSegments lists up to MaxPage segments with events above a seq. It ends before one for which an orphan stands in. It needs Version6.
+var ListSegments = rpc.Method[model.Seq, SegmentList]{Name: "sequencer.ListSegments", Lane: rpc.Bulk}
+
+// SegmentList has segments that follow each other, and the bounds that went with them.
+type SegmentList struct {
+	Bounds   Bounds
+	Segments []ListedSegment
+}
+
+// ListedSegment has no Stores if it is archived.
+type ListedSegment struct {
+	model.Segment
+	Stores []model.NodeID `cbor:",omitempty"`
+}
+
 // Orphans are all the files of a store, or of the archive, that the state does not name.
 type Orphans struct {
 	Store model.NodeID    // 0 for the archive

@@ -15,7 +15,7 @@ type Carried struct {
 	// It also lists the events above WideAfter, up to Last, of the accounts in one Slice. Carriers take the slices in turn.
 	WideAfter Seq
 	Slice     KeySlice
-	// Place is zero in a draft, and if the guide could not be made.
+	// Place is zero if the guide could not be made.
 	Place GuidePlace
 }
 

@@ -194,7 +194,7 @@ func parseWhole(file []byte) (*Index, error) {
 	_, err = cutChecksum(x.Keys.In(file, 0))
 	for _, guide := range []model.GuidePlace{x.Own, x.Carried} {
 		if guide.Exists() && err == nil {
-			_, err = ParseWholeGuide(file[guide.Offset:][:guide.Size], guide)
+			_, err = ReadWholeGuide(guide, func(span Span) ([]byte, error) { return span.In(file, 0), nil })
 		}
 	}
 	return x, err

@@ -19,30 +19,6 @@ const (
 	mergedPage = 16 << 10
 )
 
-// WholeGuide is a guide with all its bytes.
-type WholeGuide struct {
-	*Guide
-	data []byte
-}
-
-// ParseWholeGuide takes the bytes at a place, and tests all their checksums.
-func ParseWholeGuide(data []byte, place model.GuidePlace) (WholeGuide, error) {
-	if len(data) != int(place.Size) || place.HeadSize > place.Size {
-		return WholeGuide{}, ErrCorrupt
-	}
-	place.Offset = 0
-	g, err := ParseGuide(data[:place.HeadSize], place)
-	if err == nil {
-		_, err = cutChecksum(data[place.HeadSize:])
-	}
-	return WholeGuide{g, data}, err
-}
-
-func (g WholeGuide) read(t postings.Table) *postings.Reader {
-	offset, length := t.Range()
-	return t.Read(g.data[offset:][:length])
-}
-
 // Merge makes the guide that a segment carries, from the own guides of the segments in its range, in order. Earlier has
 // the accounts from WideAfter to there, at least those of the slice. It calls pause after each short step.
 func Merge(c *model.Carried, guides []WholeGuide, earlier []*postings.Reader, pause func()) (*GuideDraft, error) {

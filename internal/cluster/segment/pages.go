@@ -8,8 +8,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// pageText is the size of the text at which a page ends.
-var pageText = 24 << 10
+// pageText is the size of the text at which a page ends. Compressed, that is about what a store reads at least.
+const pageText = 48 << 10
 
 // Page is a range of a file that DecodePages takes. Its events lie above After, up to Last.
 type Page struct {

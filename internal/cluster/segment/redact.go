@@ -73,7 +73,7 @@ func Redacted(size uint32, read func(Span) ([]byte, error), r Redactor) (file []
 	return w.Finish(), true, nil
 }
 
-// isCovered takes damage for a match, and so a carried guide, which the new file lacks.
+// isCovered takes damage for a match, and so any mention in a carried guide, which the new file lacks.
 func (x *Index) isCovered(read func(Span) ([]byte, error), r Redactor) (covered bool, err error) {
 	var blocks []int
 	keys, err := read(x.Keys)
@@ -87,8 +87,10 @@ func (x *Index) isCovered(read func(Span) ([]byte, error), r Redactor) (covered 
 			return err
 		})
 	}
-	// Its copies of other segments' events would have to be searched too, and only a state that knows the file could use it.
-	if errors.Is(err, ErrCorrupt) || err == nil && x.Carried.Exists() {
+	if err == nil && !covered && x.Carried.Exists() {
+		covered, err = Lists(x.Carried, r.MayCover, read)
+	}
+	if errors.Is(err, ErrCorrupt) {
 		return true, nil
 	}
 	return covered, err

@@ -133,6 +133,7 @@ func (s *Service) handleTaskCalls() {
 	// The store deletes what the plan leaves out, so a deposed leader must not answer.
 	serve(s, control.PlanStore, current(ofUpkeep((*upkeep.Leader).PlanStore)))
 	serve(s, control.NextRewrite, ofUpkeep((*upkeep.Leader).NextRewrite))
+	serve(s, control.ListSegments, ofUpkeep((*upkeep.Leader).ListSegments))
 	serve(s, control.NextErasure, ofUpkeep((*upkeep.Leader).NextErasure))
 	serve(s, control.NextArchiving, ofUpkeep((*upkeep.Leader).NextArchiving))
 	serve(s, control.FinishTask, ofUpkeep((*upkeep.Leader).FinishTask))

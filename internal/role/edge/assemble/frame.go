@@ -27,7 +27,7 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 		slot := work.Enter(class)
 		defer func() { slot.Leave() }()
 		f := block.NewFramer()
-		err := each(plan.redacted.before(func(ev segment.Event) error {
+		err := each(plan.redacted.Before(func(ev segment.Event) error {
 			slot = slot.Renew()
 			return f.AddFrame(ev)
 		}))

@@ -24,7 +24,7 @@ type Plan struct {
 	Bounds      control.Bounds // when it was made
 	Bytes       int64          // of the whole feed's frames, roughly
 
-	redacted *redactedSet // nil if no event of the plan can be
+	redacted *Redacted // nil if no event of the plan can be
 }
 
 // Size is about how much memory the plan's block takes.
@@ -60,7 +60,7 @@ func (a *Assembler) plan(ctx context.Context, request control.OrderRequest, repl
 		if _, err := untilLost(nil, request.After, s); err != nil { // which needs no file
 			return nil, reply.Bounds, err
 		}
-		index, err := a.index(ctx, s, reply.Stores[s.ID])
+		index, err := a.Index(ctx, s, reply.Stores[s.ID])
 		if err != nil {
 			return nil, reply.Bounds, indexError{err, s}
 		}

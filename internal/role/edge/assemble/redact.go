@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,24 +19,40 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
-// redactedSet holds the accounts of the redactions above one number, up to another. It only grows.
-type redactedSet struct {
+// Redacted holds the accounts of the redactions above one number, up to another. It only grows.
+type Redacted struct {
 	above, upTo uint64 // guarded by redactions.loading
 
 	mu      sync.RWMutex
 	keys    map[uint32]uint64    // the number of each shard key's last
 	through map[string]model.Seq // by DID
 	revs    map[string]tid.TID   // commits up to these are covered at any seq; only a Redactor has them
+	sorted  []uint32             // the keys, once they have been asked for
+}
+
+// Redacted returns at least the redactions that are not erased, or nil if all are.
+func (a *Assembler) Redacted(ctx context.Context, count model.Redactions) (*Redacted, error) {
+	return a.redactions.load(ctx, a.Control, count)
+}
+
+// Keys returns the accounts' shard keys in order.
+func (s *Redacted) Keys() []uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.sorted) < len(s.keys) {
+		s.sorted = slices.Sorted(maps.Keys(s.keys))
+	}
+	return s.sorted
 }
 
 // redactions keeps those that are not yet erased. The others have left nothing to replace.
 type redactions struct {
 	loading *semaphore.Weighted
-	set     *redactedSet
+	set     *Redacted
 }
 
 // load returns a set with at least the redactions that are not erased, or nil if all are.
-func (r *redactions) load(ctx context.Context, leader *control.Client, count model.Redactions) (*redactedSet, error) {
+func (r *redactions) load(ctx context.Context, leader *control.Client, count model.Redactions) (*Redacted, error) {
 	if count.Erased == count.Made {
 		r.forget(count.Erased)
 		return nil, nil
@@ -45,7 +62,7 @@ func (r *redactions) load(ctx context.Context, leader *control.Client, count mod
 	}
 	defer r.loading.Release(1)
 	if r.set == nil || r.set.above > count.Erased || r.set.upTo < count.Erased {
-		r.set = &redactedSet{above: count.Erased, upTo: count.Erased, keys: map[uint32]uint64{}, through: map[string]model.Seq{}}
+		r.set = &Redacted{above: count.Erased, upTo: count.Erased, keys: map[uint32]uint64{}, through: map[string]model.Seq{}}
 	}
 	for r.set.upTo < count.Made {
 		page, err := control.Call(ctx, leader, control.ListRedactions, new(r.set.upTo))
@@ -70,7 +87,7 @@ func (r *redactions) forget(erased uint64) {
 	}
 }
 
-func (s *redactedSet) add(page []model.Redaction) {
+func (s *Redacted) add(page []model.Redaction) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range page {
@@ -93,16 +110,16 @@ func (a *Assembler) Voids(ctx context.Context, count model.Redactions) (func(*bl
 	}, err
 }
 
-func (s *redactedSet) hasKey(key uint32) bool { return s.last(key) > 0 }
+func (s *Redacted) hasKey(key uint32) bool { return s.last(key) > 0 }
 
-func (s *redactedSet) last(key uint32) uint64 {
+func (s *Redacted) last(key uint32) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.keys[key]
 }
 
-// before returns a visit that makes the redactions first.
-func (s *redactedSet) before(visit func(segment.Event) error) func(segment.Event) error {
+// Before returns a visit that makes the redactions first.
+func (s *Redacted) Before(visit func(segment.Event) error) func(segment.Event) error {
 	if s == nil {
 		return visit
 	}
@@ -116,7 +133,7 @@ func (s *redactedSet) before(visit func(segment.Event) error) func(segment.Event
 
 // apply replaces a redacted event by a notice of the takedown. The notice depends
 // only on the event's account and time, so that it is the same wherever it is made.
-func (s *redactedSet) apply(ev *segment.Event) error {
+func (s *Redacted) apply(ev *segment.Event) error {
 	if !s.hasKey(ev.ShardKey) {
 		return nil
 	}

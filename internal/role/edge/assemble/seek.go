@@ -70,7 +70,7 @@ func lastInRecords(reply *control.OrderReply, micros int64) (last, spent model.S
 
 // lastInSegment is lastInRecords for a segment that also has later events.
 func (a *Assembler) lastInSegment(ctx context.Context, reply *control.OrderReply, micros int64) (last model.Seq, err error) {
-	index, err := a.index(ctx, reply.Segment, reply.Stores[reply.Segment.ID])
+	index, err := a.Index(ctx, reply.Segment, reply.Stores[reply.Segment.ID])
 	if err != nil {
 		return 0, err
 	}

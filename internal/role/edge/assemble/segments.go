@@ -51,7 +51,8 @@ func inSegment(s *model.Segment, err error) error {
 	return fmt.Errorf("segment %d, of seqs %d to %d: %w", s.ID, s.After+1, s.Last, err)
 }
 
-func (a *Assembler) index(ctx context.Context, s *model.Segment, stores []model.NodeID) (*segment.Index, error) {
+// Index returns the index of a segment's blocks.
+func (a *Assembler) Index(ctx context.Context, s *model.Segment, stores []model.NodeID) (*segment.Index, error) {
 	if index, cached := a.indexes.Get(s.ID); cached {
 		return index, nil
 	}
@@ -88,8 +89,9 @@ func (a *Assembler) fetchBlock(ctx context.Context, plan Plan, selection model.S
 	if selection.Detail == model.WithProofs {
 		read(&proofs, plan.Block.Proofs)
 	}
+	inCover := func(ev *segment.Event) bool { return selection.Cover.Has(ev.ShardKey) }
 	return func(visit func(segment.Event) error) error {
-		return inSegment(plan.Segment, segment.Decode(records, proofs, selection.Cover, func(ev segment.Event) error {
+		return inSegment(plan.Segment, plan.Block.Decode(records, proofs, inCover, func(ev segment.Event) error {
 			switch {
 			case ev.Seq < plan.Block.First || ev.Seq > plan.Block.Last:
 				return segment.ErrCorrupt
@@ -101,17 +103,22 @@ func (a *Assembler) fetchBlock(ctx context.Context, plan Plan, selection model.S
 	}, reads.Wait()
 }
 
-// Mentions reports whether a segment may hold events that are redacted and not yet erased. It reads only the shard keys.
+// Mentions reports whether a segment may hold events that are redacted and not yet erased. It reads only the shard keys, its own and those that it carries.
 func (a *Assembler) Mentions(ctx context.Context, s *model.Segment, stores []model.NodeID, redactions model.Redactions) (bool, error) {
 	redacted, err := a.redactions.load(ctx, a.Control, redactions)
 	if err != nil || redacted == nil {
 		return false, err
 	}
-	_, blocks, err := a.matching(ctx, s, stores, redacted.hasKey)
+	index, blocks, err := a.matching(ctx, s, stores, redacted.hasKey)
+	match := len(blocks) > 0
+	if err == nil && !match && index.Carried.Exists() {
+		match, err = segment.Lists(index.Carried, redacted.hasKey, a.spans(ctx, s, stores))
+		err = inSegment(s, err)
+	}
 	if errors.Is(err, extent.ErrGone) { // writing it again shows what is lost
 		return true, nil
 	}
-	return len(blocks) > 0, err
+	return match, err
 }
 
 // matching returns the blocks that hold an event whose shard key is wanted.

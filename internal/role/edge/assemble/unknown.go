@@ -13,7 +13,7 @@ import (
 )
 
 // redactor is a segment.Redactor.
-type redactor struct{ *redactedSet }
+type redactor struct{ *Redacted }
 
 func (r redactor) MayCover(key uint32) bool      { return r.hasKey(key) }
 func (r redactor) Apply(ev *segment.Event) error { return r.apply(ev) }
@@ -22,7 +22,7 @@ func (r redactor) Apply(ev *segment.Event) error { return r.apply(ev) }
 // events at any seq, unless the account has been restored since, and the redaction is prior to the files or may be their own history's.
 // Of such an account it covers what it first did, and the same commits under other seqs.
 func (a *Assembler) Redactor(ctx context.Context, search *control.UnknownSearch) (segment.Redactor, error) {
-	set := &redactedSet{keys: map[uint32]uint64{}, through: map[string]model.Seq{}, revs: map[string]tid.TID{}}
+	set := &Redacted{keys: map[uint32]uint64{}, through: map[string]model.Seq{}, revs: map[string]tid.TID{}}
 	for set.upTo < search.Redactions {
 		page, err := control.CallOrGiveUp(ctx, a.Control, control.ListRedactions, new(set.upTo))
 		if err != nil {

@@ -77,7 +77,7 @@ func (a *Assembler) walkPlans(ctx context.Context, plans []Plan, last model.Seq,
 		for i, plan := range group {
 			err := failures[i]
 			if err == nil {
-				work.Do(work.Upkeep, func() { err = fetched[i](plan.redacted.before(visit)) })
+				work.Do(work.Upkeep, func() { err = fetched[i](plan.redacted.Before(visit)) })
 			}
 			if err != nil {
 				return plan.After, err

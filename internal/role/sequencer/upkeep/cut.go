@@ -49,6 +49,7 @@ func Urgent(s *state.Summary, d *state.Draft, workspace int64) bool {
 // Replacement is the draft that writes a segment again.
 func Replacement(old *model.Segment, writer model.NodeID) state.Draft {
 	fresh := model.Segment{After: old.After, Last: old.Last, FirstTime: old.FirstTime, LastTime: old.LastTime, EndMicros: old.EndMicros, EndsAlone: old.EndsAlone}
+	fresh.Carried = old.Carried
 	return state.Draft{Segment: fresh, Writer: writer, Replaces: old.ID}
 }
 
@@ -129,7 +130,8 @@ func (l *Leader) NextRewrite(ctx context.Context, r *control.TaskRequest) (*cont
 	if err := l.abandon(Unwritten(l.State.Summary().Drafts, r.Node, false)...); err != nil || !l.admit(r, rewriting) {
 		return &control.Task{}, err
 	}
-	cut := NewCut(l.State.Summary(), l.Span(), l.Stores().SegmentBytes(r.FrameBytes))
+	room := l.Stores().SegmentBytes(r.FrameBytes)
+	cut := NewCut(l.State.Summary(), l.Span(), room)
 	cut.Hurry = l.hurry.Load()
 	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
 		_, records, err := l.order(ctx, cut.Segment.Last, limit)
@@ -145,6 +147,9 @@ func (l *Leader) NextRewrite(ctx context.Context, r *control.TaskRequest) (*cont
 	}
 	if cut.Segment.Last == cut.Segment.After {
 		return &control.Task{}, nil
+	}
+	if !cut.Hurry && !slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool { return n.Full && !n.Down }) {
+		cut.Segment.Carried = l.carrying.Next(l.State, cut.Segment.LastTime-l.Retention()/10, room/3)
 	}
 	return l.begin(state.Draft{Segment: cut.Segment, Writer: r.Node})
 }

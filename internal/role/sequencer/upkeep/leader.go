@@ -53,6 +53,7 @@ type Leader struct {
 	goneSince map[model.ExtentID]time.Time // guarded by writing
 	written   map[model.ExtentID]bool      // by this leader; also guarded by writing
 	drafting  sync.Mutex                   // held from the choice of a draft to its commit
+	carrying  Carrying                     // guarded by drafting
 
 	mu        sync.Mutex
 	erasure   Erasure

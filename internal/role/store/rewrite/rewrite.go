@@ -35,6 +35,8 @@ type Source interface {
 	// Walk visits those events of a draft that have not expired, with at least its redactions made.
 	// It fails with a model.LostError, unless the loss is within skip.
 	Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error
+	// Carry makes the guide that a draft is to carry, and says what that covers.
+	Carry(ctx context.Context, draft *model.Segment) (*segment.GuideDraft, model.Carried, error)
 	// ReadSegment returns a range of a segment's file.
 	ReadSegment(ctx context.Context, s *model.Segment, stores []model.NodeID, offset, length uint32) ([]byte, error)
 	// Mentions reports whether a segment may hold events that are redacted and not yet erased.

@@ -24,6 +24,8 @@ const (
 	maxFile = 256 << 20
 	// sliceBytes of frames take about a millisecond.
 	sliceBytes = 256 << 10
+	// A try fails if a segment moves or is replaced meanwhile.
+	carryTime, carryTries = 15 * time.Second, 3
 )
 
 // write makes a draft durable on this store, once its file has decoded to the very events that were read.
@@ -35,7 +37,7 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segmen
 		return nil, fmt.Errorf("reserving memory for a segment: %w", err)
 	}
 	defer func() { _ = memory.Release(buffer) }() // it fails only for memory that was not reserved
-	writer := segment.Writer{Buffer: buffer[:0]}
+	writer := segment.Writer{Buffer: buffer[:0], Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
 	var read, decoded digest
 	decoded.SetSeed(read.Seed())
 	err = r.Source.Walk(ctx, &draft, task.Skip, func(ev segment.Event) error {
@@ -61,6 +63,9 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segmen
 	if len(draft.Lost) > 0 {
 		r.Log.Error("a segment is written without events that are lost", "seqs", draft.Lost)
 	}
+	if draft.Carried != nil {
+		writer.Carried = r.carry(ctx, &draft)
+	}
 	slot, sliced := work.Enter(work.Upkeep), 0
 	file := writer.Finish()
 	err = segment.Walk(file, func(ev segment.Event) error {
@@ -78,9 +83,29 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segmen
 	if err != nil {
 		return nil, fmt.Errorf("the segment of seqs %d to %d: %w", draft.After+1, draft.Last, err)
 	}
-	indexSize, _ := segment.IndexSize(file) // Walk has read it
-	draft.Size, draft.IndexSize = uint32(len(file)), uint32(indexSize)
+	index, _ := segment.ParseIndex(file) // Walk has read it
+	draft.Size, draft.IndexSize, draft.Guide = index.Size, index.Keys.Offset, index.Own
+	if draft.Carried != nil {
+		draft.Carried.Place = index.Carried
+	}
 	return &draft, r.Keep(draft.ID, file, task.Urgent)
+}
+
+// carry notes in the draft what its guide covers. It returns nil rather than hold rewriting up, since that only costs replays time.
+func (r *Rewriter) carry(ctx context.Context, draft *model.Segment) (guide *segment.GuideDraft) {
+	ctx, cancel := context.WithTimeout(ctx, carryTime)
+	defer cancel()
+	var covered model.Carried
+	var err error
+	for range carryTries {
+		if guide, covered, err = r.Source.Carry(ctx, draft); err == nil {
+			draft.Carried = &covered
+			return guide
+		}
+	}
+	r.Log.Info("filtered replays of some segments will be slower, since their joint index could not be made", "seqs", draft.Carried.SeqRange, "problem", err)
+	draft.Carried = new(*draft.Carried)
+	return nil
 }
 
 // digest sums all that a replay shows of a run of events.

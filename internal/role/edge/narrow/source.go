@@ -1,0 +1,132 @@
+package narrow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/system/work"
+)
+
+const (
+	readTimeout = 10 * time.Second
+	// leastRead is what a read counts for, however small.
+	leastRead = 128 << 10
+	// parallelReads of one round hide the round trips to a bucket.
+	parallelReads = 128
+)
+
+// errRow means that a segment could not be read, and is marked so that another try goes a different way.
+var errRow = errors.New("a segment could not be read")
+
+// source is where segments are read. Rounds take turns in the order in which they came, and their reads share the room.
+type source struct {
+	*assemble.Assembler
+	turns, room *semaphore.Weighted
+	size        int64
+}
+
+func newSource(assembler *assemble.Assembler, turns, size int64) *source {
+	size = max(size, leastRead)
+	return &source{assembler, semaphore.NewWeighted(turns), semaphore.NewWeighted(size), size}
+}
+
+func (rs *Replays) sourceOf(r *row) *source {
+	if r.Archived {
+		return rs.archive
+	}
+	return rs.stores
+}
+
+// part is the guide that a segment carries, or else the rest of its file.
+type part struct {
+	*row
+	carried bool
+}
+
+// read passes the bytes of spans to use, which computes in a slot.
+func (r *Replay) read(p part, use func(data [][]byte) error, spans ...segment.Span) error {
+	var size int64
+	for _, span := range spans {
+		size += int64(span.Length)
+	}
+	return r.inRoom(p, size, func(ctx context.Context, from *source) (err error) {
+		data := make([][]byte, len(spans))
+		for i, span := range spans {
+			if data[i], err = from.ReadSegment(ctx, &p.Segment, p.Stores, span.Offset, span.Length); err != nil {
+				return err
+			}
+		}
+		work.Do(work.Replay, func() { err = use(data) })
+		return err
+	})
+}
+
+// inRoom runs a read of so many bytes, and marks the row if that fails.
+func (r *Replay) inRoom(p part, size int64, read func(context.Context, *source) error) error {
+	from := r.sourceOf(p.row)
+	size = min(max(size, leastRead), from.size)
+	if err := from.room.Acquire(r.ctx, size); err != nil {
+		return err
+	}
+	defer from.room.Release(size)
+	ctx, cancel := context.WithTimeout(r.ctx, readTimeout)
+	defer cancel()
+	fresh := time.Since(p.at) < freshRow
+	err := read(ctx, from)
+	switch {
+	case err == nil || ctx.Err() != nil:
+		return err
+	case !fresh:
+		p.outdated.Store(true)
+	case p.carried:
+		p.carriedUnreadable.Store(true)
+	default:
+		p.unreadable.Store(true)
+	}
+	return fmt.Errorf("%w: %w", errRow, err)
+}
+
+// guide returns the head of a part's guide.
+func (r *Replay) guide(p part) (*segment.Guide, error) {
+	kept, place := r.own, p.Guide
+	if p.carried {
+		kept, place = r.carried, p.Carried.Place
+	}
+	g, found := kept.get(p.ID)
+	if found {
+		return g, nil
+	}
+	err := r.read(p, func(data [][]byte) (err error) {
+		if g, err = segment.ParseGuide(data[0], place); err == nil {
+			kept.put(p.ID, g)
+		}
+		return err
+	}, segment.HeadOf(place))
+	return g, err
+}
+
+// inParallel begins the jobs in order, and none after one has failed.
+func inParallel[T any](jobs []T, do func(i int, job T) error) error {
+	var workers errgroup.Group
+	var begun atomic.Int64
+	for range min(len(jobs), parallelReads) {
+		workers.Go(func() error {
+			for i := int(begun.Add(1) - 1); i < len(jobs); i = int(begun.Add(1) - 1) {
+				if err := do(i, jobs[i]); err != nil {
+					begun.Store(int64(len(jobs)))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
