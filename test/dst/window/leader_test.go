@@ -119,6 +119,7 @@ func (l *leader) listen() {
 	serve(l, net, control.ReadOrder, (*upkeep.Leader).ReadOrder)
 	handle(net, control.ListRedactions, func(after *uint64) ([]model.Redaction, error) { return l.Redactions(*after) })
 	handle(net, control.Garbage, func(objects *[]model.Segment) ([]model.Segment, error) { return l.Garbage(*objects), nil })
+	serve(l, net, control.ListSegments, (*upkeep.Leader).ListSegments)
 	serve(l, net, control.OfferOrphans, (*upkeep.Leader).OfferOrphans)
 	serve(l, net, control.PlanStore, (*upkeep.Leader).PlanStore)
 	handle(net, control.NextRewrite, l.given((*upkeep.Leader).NextRewrite))

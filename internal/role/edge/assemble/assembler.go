@@ -36,13 +36,14 @@ type Assembler struct {
 	indexes    *lru.Cache[model.ExtentID, *segment.Index]
 	absences   *lru.Cache[model.ExtentID, absence]
 	redactions redactions
+	times      *times
 }
 
 // New returns an assembler. The archive may be nil.
 func New(leader *control.Client, stores Stores, archive *archive.Archive) *Assembler {
 	indexes, _ := lru.New[model.ExtentID, *segment.Index](cachedIndexes) // fails only for a size below 1
 	absences, _ := lru.New[model.ExtentID, absence](cachedIndexes)
-	return &Assembler{Control: leader, stores: stores, archive: archive, indexes: indexes, absences: absences, redactions: redactions{loading: semaphore.NewWeighted(1)}}
+	return &Assembler{Control: leader, stores: stores, archive: archive, indexes: indexes, absences: absences, times: newTimes(), redactions: redactions{loading: semaphore.NewWeighted(1)}}
 }
 
 // order reads the order log. It returns ErrTrimmed rather than skip an event, with a reply that has the bounds. The reply is never nil.

@@ -3,29 +3,44 @@ package assemble
 import (
 	"context"
 	"errors"
+	"sort"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
 // Seek returns a position from which a reader misses no op dated at or after micros. At most
 // the first event that follows is older, and only if it may have such an op. Expired is set if such an op has expired.
 func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
+	after, expired, err = a.seek(ctx, bounds, micros)
+	if err != nil && ctx.Err() == nil { // the segment may have moved since the leader named it
+		a.times.forget()
+		after, expired, err = a.seek(ctx, bounds, micros)
+	}
+	if errors.Is(err, errUndated) { // the reader is told of the loss
+		err = nil
+	}
+	return after, expired, err
+}
+
+// errUndated comes with the start of a segment that is gone.
+var errUndated = errors.New("the times of a segment's events are lost")
+
+func (a *Assembler) seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
 	// Every event above high is later than micros, and found is the last that is known not to be.
 	// The reader starts after spent, which is found or the seq before it.
 	low, high, found, spent := bounds.Trimmed, bounds.Head, model.Seq(0), model.Seq(0)
 	for low < high {
 		middle := low + (high-low)/2
-		reply, err := a.order(ctx, control.OrderRequest{After: middle, Limit: 1})
+		reply, err := a.dating(ctx, middle)
 		switch {
 		case errors.Is(err, ErrTrimmed):
 			bounds, low, found = reply.Bounds, reply.Bounds.Trimmed, 0
 		case err != nil:
 			return 0, false, err
 		case reply.Segment == nil:
-			if last, over := lastInRecords(reply, micros); last > middle {
+			if last, over := lastInRecords(&reply, micros); last > middle {
 				low, found, spent = last, last, over
 			} else {
 				high = bounds.BeforeJumps(middle) // halving a jump would take dozens of calls
@@ -37,9 +52,9 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 		case micros >= reply.Segment.LastMicros && len(reply.Segment.Lost) == 0: // otherwise its last seq may be no event's
 			low, found, spent = reply.Segment.Last, reply.Segment.Last, reply.Segment.Last-1
 		default:
-			found, err = a.lastInSegment(ctx, reply, micros)
+			found, err = a.lastInSegment(ctx, &reply, micros)
 			if errors.Is(err, extent.ErrGone) {
-				return max(reply.Segment.After, bounds.Trimmed), false, nil // the reader is told of the loss
+				return max(reply.Segment.After, bounds.Trimmed), false, errUndated
 			} else if err != nil {
 				return 0, false, err
 			}
@@ -80,15 +95,9 @@ func (a *Assembler) lastInSegment(ctx context.Context, reply *control.OrderReply
 	}
 	plan := plans[min(index.FindWall(micros+1), len(plans)-1)]
 	last = plan.After
-	each, err := a.fetchBlock(ctx, plan, model.Selection{Detail: model.WithoutProofs})
-	if err != nil {
-		return 0, err
+	events, err := a.timesIn(ctx, plan)
+	if i := sort.Search(len(events), func(i int) bool { return events[i].wall > micros }); i > 0 {
+		last = events[i-1].seq
 	}
-	err = each(func(ev segment.Event) error {
-		if ev.Wall <= micros {
-			last = ev.Seq
-		}
-		return nil
-	})
 	return last, err
 }

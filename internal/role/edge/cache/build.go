@@ -12,7 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
-	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
@@ -67,9 +66,6 @@ func (s *search) plans(after model.Seq, bytes int64) ([]assemble.Plan, error) {
 func (s *search) build(want render.Want) (*block.Block, error) {
 	known := s.plan
 	s.plan = nil // it is for this block alone, however that is found
-	if passed := s.skip(want); passed != nil {
-		return passed, nil
-	}
 	if s.waited = true; known == nil {
 		plans, err := s.plans(want.After, 0)
 		if len(plans) == 0 { // after a jump there may be no next event yet, and the reader has other things to do
@@ -106,36 +102,4 @@ func (s *search) fetch(plan assemble.Plan, selection model.Selection) (*block.Bl
 		return nil, errors.Join(failure, err)
 	}
 	return b, nil
-}
-
-// sifting is the blocks of a segment in which a filter wants no account.
-type sifting struct {
-	filter   *filter.Filter
-	unwanted []assemble.Plan
-	last     model.Seq
-}
-
-// skip returns a block to pass over, if the shard keys of a segment show that the next events need
-// not be read. It has no data, and only the time of its last event, under a key that is not wanted.
-func (s *search) skip(want render.Want) *block.Block {
-	if s.early || want.Filter == nil || want.Filter.DIDs() == 0 {
-		return nil
-	}
-	sifted, last := &s.sifted, block.Event{Seq: want.After}
-	if sifted.filter != want.Filter || want.After >= sifted.last {
-		sifted.filter = want.Filter
-		sifted.unwanted, sifted.last, _ = s.config.Assembler.Unwanted(s.ctx, want.After, want.Filter.MayWantKey) // the read that follows meets any fault
-	}
-	for _, plan := range sifted.unwanted {
-		if plan.After <= last.Seq && plan.Last > last.Seq {
-			last = block.Event{Seq: plan.Last, Time: plan.Block.LastTime, Micros: plan.Block.LastWall}
-		}
-	}
-	if last.Seq == want.After {
-		return nil
-	}
-	for want.Filter.MayWantKey(last.ShardKey) {
-		last.ShardKey++
-	}
-	return &block.Block{After: want.After, Last: last.Seq, Events: []block.Event{last}}
 }

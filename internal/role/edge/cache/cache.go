@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/kept"
+	"driftwood.example/driftwood/internal/role/edge/narrow"
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
@@ -46,6 +47,7 @@ type Cache struct {
 	config Config
 	// Each has room of its own for the blocks that are being read, so one that hangs holds up only its own readers.
 	stores, archive source
+	replays         *narrow.Replays
 	disk, turns     *semaphore.Weighted
 	heard           atomic.Pointer[redactions]
 	jobs            sync.WaitGroup
@@ -95,6 +97,10 @@ func New(config Config) *Cache {
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
 	c.heard.Store(new(redactions))
+	c.replays = narrow.New(narrow.Config{
+		Stores: c.stores.assembler, Archive: c.archive.assembler, Bytes: config.Bytes / 2, Rendered: config.Rendered,
+		Redactions: func() model.Redactions { return c.heard.Load().Redactions },
+	})
 	c.Tend(time.Now(), 0, 0)
 	return c
 }
@@ -106,6 +112,7 @@ func (c *Cache) Close() { c.jobs.Wait() }
 func (c *Cache) Tend(now time.Time, laggards int, trimmed model.Seq) (memory, files int64) {
 	c.share.Store(min(maxReadAhead, c.config.Bytes/3/int64(max(laggards, 1))))
 	c.trimmed.Store(trimmed)
+	c.replays.Tend(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.now = now

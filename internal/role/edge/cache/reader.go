@@ -14,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/kept"
+	"driftwood.example/driftwood/internal/role/edge/narrow"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -38,7 +39,8 @@ type Needs struct {
 // Reader is one consumer's way to the cache. It is not safe for concurrent use.
 type Reader struct {
 	search
-	ahead ahead
+	ahead  ahead
+	narrow *narrow.Replay
 }
 
 // search is one look for a block, which makes whatever is missing.
@@ -50,19 +52,21 @@ type search struct {
 	buffers map[render.Form]weak.Pointer[kept.Buffer]
 	sent    render.Form    // the form that the reader sends
 	plan    *assemble.Plan // if that is known already
-	sifted  sifting
-	early   bool // nobody waits for the block yet
-	waited  bool // for work that is worth starting early
+	early   bool           // nobody waits for the block yet
+	waited  bool           // for work that is worth starting early
 }
 
 // Reader returns a reader. When ctx ends, so does all that was started for it.
 func (c *Cache) Reader(ctx context.Context, needs Needs) *Reader {
-	return &Reader{search: search{Cache: c, Needs: needs, ctx: ctx, buffers: map[render.Form]weak.Pointer[kept.Buffer]{}}}
+	return &Reader{narrow: c.replays.Begin(ctx, needs.Selection), search: search{Cache: c, Needs: needs, ctx: ctx, buffers: map[render.Form]weak.Pointer[kept.Buffer]{}}}
 }
 
 // Get returns the block that is wanted, and reads ahead as far as head. Unless it may wait, it returns
 // nil in place of any I/O. It returns assemble.ErrTrimmed if the next event has expired.
 func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err error) {
+	if b, scan := r.narrow.Get(want); !scan {
+		return b, nil
+	}
 	r.sent, r.waited = want.Form, false
 	if !want.Wait {
 		b, _ = r.get(want) // a read that waits will meet the error
@@ -126,7 +130,6 @@ func (s *search) get(want render.Want) (*block.Block, error) {
 		return nil, err
 	}
 	s.plan = &plan
-	defer func() { s.plan = nil }() // a block that is skipped does not use it up
 	return s.build(want)
 }
 

@@ -2,8 +2,10 @@ package narrow
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,15 +15,15 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// A row is listed again after rowLife. One that fails within freshRow of that has not merely moved.
-const rowLife, freshRow = time.Minute, time.Second
+// A row is listed again after rowLife, and its failures are forgotten.
+const rowLife = time.Minute
 
 // row is a segment as the leader has listed it.
 type row struct {
 	control.ListedSegment
 	*listing
-	// These are set by a read that has failed.
-	outdated, unreadable, carriedUnreadable atomic.Bool
+	unreadable, carriedUnreadable bool
+	outdated                      atomic.Bool // a read has failed
 }
 
 type listing struct {
@@ -30,11 +32,11 @@ type listing struct {
 }
 
 func (r *row) guided() bool {
-	return r.Guide.Exists() && len(r.Lost) == 0 && r.Gone == 0 && !r.unreadable.Load()
+	return r.Guide.Exists() && len(r.Lost) == 0 && r.Gone == 0 && !r.unreadable
 }
 
 func (r *row) carries() bool {
-	return r.Carried != nil && r.Carried.Place.Exists() && r.Gone == 0 && !r.carriedUnreadable.Load()
+	return r.Carried != nil && r.Carried.Place.Exists() && r.Gone == 0 && !r.carriedUnreadable
 }
 
 // rows follow each other.
@@ -55,6 +57,43 @@ type catalog struct {
 	leader  *control.Client
 	loading *semaphore.Weighted
 	known   atomic.Pointer[snapshot]
+
+	mu       sync.Mutex
+	failures map[place]failure
+}
+
+// place is where a part was looked for.
+type place struct {
+	file              model.ExtentID
+	archived, carried bool
+}
+
+type failure struct {
+	at    time.Time
+	again bool // after it was listed anew, so it has not merely moved
+}
+
+// noteFailure has the row listed again.
+func (c *catalog) noteFailure(p part) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if at := (place{p.ID, p.Archived, p.carried}); !p.outdated.Swap(true) {
+		c.failures[at] = failure{time.Now(), time.Since(c.failures[at].at) < rowLife}
+	}
+}
+
+func (c *catalog) rowsOf(page *control.SegmentList) rows {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.failures, func(_ place, f failure) bool { return time.Since(f.at) > rowLife })
+	listed, fresh := &listing{page.Bounds, time.Now()}, make(rows, len(page.Segments))
+	for i, s := range page.Segments {
+		fresh[i] = &row{
+			ListedSegment: s, listing: listed,
+			unreadable: c.failures[place{s.ID, s.Archived, false}].again, carriedUnreadable: c.failures[place{s.ID, s.Archived, true}].again,
+		}
+	}
+	return fresh
 }
 
 // snapshot has rows in order, with gaps.
@@ -110,12 +149,8 @@ func (c *catalog) load(ctx context.Context, after model.Seq, count int, heard mo
 	if err != nil || len(page.Segments) == 0 {
 		return nil, err
 	}
-	listed, fresh := &listing{page.Bounds, time.Now()}, make(rows, len(page.Segments))
-	for i, s := range page.Segments {
-		fresh[i] = &row{ListedSegment: s, listing: listed}
-	}
-	known := c.all().above(page.Bounds.Trimmed)
-	c.known.Store(&snapshot{slices.Concat(known.through(fresh[0].After), fresh, known.above(fresh[len(fresh)-1].Last)), listed.at})
+	fresh, known := c.rowsOf(page), c.all().above(page.Bounds.Trimmed)
+	c.known.Store(&snapshot{slices.Concat(known.through(fresh[0].After), fresh, known.above(fresh[len(fresh)-1].Last)), time.Now()})
 	return c.current(after, count, heard), nil
 }
 

@@ -135,9 +135,13 @@ func (g gathering) readPages(_ int, pages []wantedPage) error {
 	start := pages[0].Offset
 	return g.read(pages[0].part, func(data [][]byte) (err error) {
 		for _, p := range pages {
-			wanted := func(seq model.Seq) bool { return seq > g.after && seq <= g.events.last.Load() && (p.whole || g.isHit(seq)) }
+			wanted := func(seq model.Seq) bool {
+				return seq > g.after && seq <= g.events.last.Load() && (p.whole || g.isHit(seq))
+			}
 			if err == nil && due(p) {
-				err = g.collect(func(visit func(segment.Event) error) error { return segment.DecodePages(p.In(data[0], start), wanted, visit) })
+				err = g.collect(func(visit func(segment.Event) error) error {
+					return segment.DecodePages(p.In(data[0], start), wanted, visit)
+				})
 			}
 		}
 		return err

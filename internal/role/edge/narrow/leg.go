@@ -39,8 +39,8 @@ func (l *leg) from(after model.Seq) *leg {
 }
 
 // plan reads the guides for the leg that continues from after. One that begins on the stores never waits for the bucket.
-func (s search) plan(after model.Seq, inArchive bool) (*leg, error) {
-	span := int(min(s.size/legBytes, maxLeg))
+func (s search) plan(after model.Seq, inArchive, useCarried bool) (*leg, error) {
+	span := int(min(1+s.size/legBytes, maxLeg))
 	listed, err := s.catalog.list(s.ctx, after, span+lookAhead, s.redactions)
 	if moved := slices.IndexFunc(listed, func(r *row) bool { return r.Archived }); moved >= 0 && !inArchive {
 		listed = listed[:moved]
@@ -54,6 +54,9 @@ func (s search) plan(after model.Seq, inArchive bool) (*leg, error) {
 	}
 	l.Last = l.rows[len(l.rows)-1].Last
 	guides, lookups := guidesOf(listed), map[lookup][][]uint32{}
+	if !useCarried {
+		guides.carriers = nil
+	}
 	if s.filter.DIDs() == 0 {
 		if err := s.findTopics(l, guides, lookups); err != nil || l.scan {
 			return l, err
@@ -104,7 +107,7 @@ func (s search) findTopics(l *leg, g guides, lookups map[lookup][][]uint32) erro
 		for _, page := range f.copies {
 			l.copies = append(l.copies, copyPage{page, f.part})
 		}
-		if subjects := s.filter.SubjectKeys(); len(subjects)+len(f.listed) > 0 {
+		if subjects := s.filter.Subjects().Keys(); len(subjects)+len(f.listed) > 0 {
 			lookups[lookup{f.part, mentionsTable}] = [][]uint32{subjects, f.listed}
 		}
 	}

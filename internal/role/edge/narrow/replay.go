@@ -6,6 +6,7 @@ package narrow
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync/atomic"
 	"time"
@@ -25,8 +26,8 @@ const (
 	recent = time.Minute
 	// A round makes about so many bytes. A replay earns larger ones by taking them.
 	leastRound, mostRound = 256 << 10, 8 << 20
-	// tries are for a segment that has moved, and then a carried guide that cannot be read, and then an own one.
-	tries = 4
+	// A round has so many tries. Two show that a part cannot be read, and the last uses no carried guide.
+	tries = 5
 )
 
 // Config is what replays need.
@@ -55,7 +56,7 @@ type Replays struct {
 // New returns them with nothing read. Call Tend regularly.
 func New(config Config) *Replays {
 	return &Replays{
-		config: config, catalog: &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1)},
+		config: config, catalog: &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1), failures: map[place]failure{}},
 		stores: newSource(config.Stores, 8, min(config.Bytes/8, 8<<20)), archive: newSource(config.Archive, 32, min(config.Bytes/4, 32<<20)),
 		own: newShelf[model.ExtentID, *segment.Guide](config.Bytes / 8), carried: newShelf[model.ExtentID, *segment.Guide](config.Bytes / 4),
 		held: newShelf[*Replay, *round](config.Bytes / 2),
@@ -149,7 +150,7 @@ func (r *Replay) next(want render.Want, last *round) *round {
 		var l *leg
 		if try == 0 && last != nil && last.redactions == s.redactions && want.After < last.leg.Last {
 			l = last.leg.from(want.After)
-		} else if l, err = s.plan(want.After, first.Archived); err == nil && l.scan {
+		} else if l, err = s.plan(want.After, first.Archived, try < tries-1); err == nil && l.scan {
 			r.scanUntil = l.Last
 			break
 		}
@@ -193,5 +194,5 @@ func (r *Replay) resize(tookLast bool) {
 		r.size = 0
 	}
 	share := r.held.room / 2 / max(r.making.Load(), int64(r.held.len()))
-	r.size = max(min(2*r.size, share, mostRound), leastRound)
+	r.size = max(min(2*r.size, share, mostRound), min(leastRound, r.held.room/8))
 }

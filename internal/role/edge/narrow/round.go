@@ -1,7 +1,9 @@
 package narrow
 
 import (
+	"runtime"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"

@@ -2,18 +2,18 @@ package narrow
 
 import (
 	"context"
-	"strings"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
 // isNarrow reports whether guides know what the filter asks.
 func isNarrow(want render.Want) bool {
 	f := want.Filter
-	return f.DIDs() > 0 || want.Form.Records && (f.Subjects() > 0 || f.Collections() > 0 || f.NamesKinds())
+	return f.DIDs() > 0 || want.Form.Records && (f.Subjects().Len() > 0 || f.Collections() > 0 || f.NamesKinds())
 }
 
 // search is what a round asks of the guides. It goes by the filter's accounts if that names any, else by its subjects, and else by its collections.
@@ -32,7 +32,7 @@ func (r *Replay) search() (s search, err error) {
 }
 
 func (s search) wantsTopic(name string) bool {
-	return name == segment.AnyTopic || (s.filter.Subjects() == 0 || strings.HasPrefix(name, "#")) && s.filter.WantsCollection(name)
+	return name == segment.AnyTopic || s.filter.Interest(name) == filter.Wanted
 }
 
 // accounts returns the shard keys whose every event above after is wanted. Until it is erased, no guide knows that a redacted event has become a takedown.
@@ -40,5 +40,5 @@ func (s search) accounts(after model.Seq) []uint32 {
 	if s.filter.DIDs() == 0 && s.redacted != nil && after < s.redactions.Through && s.wantsTopic("#account") {
 		return s.redacted.Keys()
 	}
-	return s.filter.AccountKeys()
+	return s.filter.Authors().Keys()
 }

@@ -79,17 +79,12 @@ func (r *Replay) inRoom(p part, size int64, read func(context.Context, *source) 
 	defer from.room.Release(size)
 	ctx, cancel := context.WithTimeout(r.ctx, readTimeout)
 	defer cancel()
-	fresh := time.Since(p.at) < freshRow
 	err := read(ctx, from)
-	switch {
-	case err == nil || ctx.Err() != nil:
+	if err != nil && r.ctx.Err() == nil {
+		r.catalog.noteFailure(p)
+	}
+	if err == nil || ctx.Err() != nil { // a consumer that has waited so long is due the scan's verdict
 		return err
-	case !fresh:
-		p.outdated.Store(true)
-	case p.carried:
-		p.carriedUnreadable.Store(true)
-	default:
-		p.unreadable.Store(true)
 	}
 	return fmt.Errorf("%w: %w", errRow, err)
 }
