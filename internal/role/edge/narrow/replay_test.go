@@ -54,7 +54,6 @@ func TestRandomFiltersGetWhatAScanGives(t *testing.T) {
 					file[w.random.IntN(len(file))]++
 				}
 			}
-			time.Sleep(2 * freshRow)
 			w.replayAtRandom(20)
 		})
 	}
