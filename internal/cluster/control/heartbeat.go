@@ -64,9 +64,7 @@ type Vitals struct {
 // Audience is an edge's consumers.
 type Audience struct {
 	Consumers int
-	// FanOut is how many bytes they take between them for each byte of the feed. An edge of Version4 gives none.
-	FanOut float64 `cbor:",omitempty"`
-	// Reading ones have not stalled. Their Weight is in proportion to their bytes.
+	// Reading ones get events, and take them. The Weight of those that have not stalled is in proportion to their bytes.
 	Reading, Weight int
 	Output          float64 // bytes a second
 	// Delay is how far the typical one of those is behind, and Slip how far the slowest that a drain waits for.

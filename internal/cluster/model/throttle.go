@@ -34,10 +34,11 @@ func (t Throttle) Shared() bool { return t >= ThrottleBusy }
 // Following is who the feed is for, and from.
 type Following struct {
 	Consumers int
-	// FanOut is how many bytes they take between them for each byte of the feed. A leader of Version4 gives none.
-	FanOut float64 `cbor:",omitempty"`
-	// Delay is how far the median live consumer is behind.
+	// Delay is how long events wait for the live consumers.
 	Delay time.Duration
 	// Accounts counts those of all hosts.
 	Accounts int64
 }
+
+// Slipping is the Delay for which that of the slowest consumers counts. It is discounted while it is short.
+func Slipping(delay time.Duration) time.Duration { return max(delay/4, delay-270*time.Millisecond) }

@@ -50,21 +50,3 @@ func TestAnOverloadedEdgeClosesItsOldestConsumersDownToItsShare(t *testing.T) {
 	// One that knows no other edge is taken back.
 	e.connect(t, "cursor=2900", 2900).expectAll()
 }
-
-func TestFanOutCountsWhatConsumersTake(t *testing.T) {
-	t.Parallel()
-	w := startWorld(t)
-	for range 10 {
-		w.listen(t, "/subscribe?wantedCollections=test.other.kind", offerDeflate)
-		w.listen(t, "/?wantedDids=did:web:other.test", "")
-	}
-	whole, large := w.connect(t, "", 0), w.listen(t, "/subscribe", offerDeflate)
-	require.Eventually(t, func() bool { return w.Audience().FanOut == 22 }, deadline, poll, "until more is known")
-	for range 5 {
-		w.emit(t, w.commit(w.accounts[0], 1, 100_000))
-	}
-	whole.expectAll()
-	large.expect(w.records(t, 0), nil)
-	require.Eventually(t, func() bool { return w.Audience().FanOut < 2.5 }, deadline, poll)
-	require.Greater(t, w.Audience().FanOut, 2.2)
-}

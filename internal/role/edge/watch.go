@@ -97,7 +97,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 	if shed, before := w.shedder.Observe(now, all.Overloaded(), all.Weight, beatReply.EdgeShare); shed && !view.Far(self) {
 		w.streams.Shed(strained, before, all.Weight-beatReply.EdgeShare)
 	}
-	audience := control.Audience{Reading: w.streams.Count() - all.Stalled, Weight: all.Weight, FanOut: all.FanOut, Delay: status.Behind + all.Delay(), Slip: status.Behind + all.Slip()}
+	audience := control.Audience{Reading: all.Reading(), Weight: all.Weight, Delay: status.Behind + all.Delay(), Slip: status.Behind + all.Slip()}
 	audience.Output, w.balanced = (3*w.vitals.Load().Output+float64(w.streams.Sent.Swap(0))/now.Sub(w.balanced).Seconds())/4, now
 	w.vitals.Store(&audience)
 	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())

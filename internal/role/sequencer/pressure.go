@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/governor"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -36,6 +38,8 @@ type pressure struct {
 	steady    plan.Steady // of the hosts that are not large
 	large     map[model.HostID]bool
 	warning   string
+	releases  governor.Governor // of parked commits
+	released  time.Time         // when those so far are paid for
 }
 
 func (p *pressure) share() model.DiskShare {
@@ -47,10 +51,14 @@ func (p *pressure) share() model.DiskShare {
 	return share
 }
 
+func (p *pressure) following() model.Following {
+	return model.Following{Consumers: p.audience.Consumers, Delay: p.audience.Delay, Accounts: p.accounts}
+}
+
 func (p *pressure) tell(beatReply *control.HeartbeatReply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	beatReply.Following = model.Following{Consumers: p.audience.Consumers, FanOut: p.audience.FanOut, Delay: p.audience.Delay, Accounts: p.accounts}
+	beatReply.Following = p.following()
 	beatReply.EdgeShare = p.edgeShare
 	beatReply.DiskShare, beatReply.DiskWarning = p.share(), p.warning
 }
@@ -68,12 +76,15 @@ func (p *pressure) noteTraffic(sent traffic.ByHost, elapsed time.Duration) {
 	p.steady.Add(live, elapsed, p.share().Recent)
 }
 
-// pauseAfter lets parked commits out at 1,500 a second at most, and in bytes to all consumers a little faster than a flood may bring more.
+// pauseAfter lets parked commits out as fast as the consumers take them, and at 1,500 a second at most.
 func (p *pressure) pauseAfter(bytes int) time.Duration {
-	const least, fanOut = 20 * time.Millisecond, 1.2e9
+	const shortest, leastRate = 20 * time.Millisecond, 4e6 // more than a flood at its floor can park
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(least, time.Duration(float64(bytes)*p.audience.FanOut/fanOut*float64(time.Second)))
+	now := time.Now()
+	pause := max(p.released.Sub(now), 0) + p.releases.Pause(float64(bytes), leastRate, math.Inf(1), p.following(), governor.For(false), now)
+	p.released = now.Add(pause)
+	return max(shortest, pause)
 }
 
 func (o *leadership) measurePressure() error {

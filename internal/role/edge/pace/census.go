@@ -2,6 +2,7 @@ package pace
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -10,23 +11,26 @@ import (
 // which a drain is held, or a slow drain would hide that some edges are crowded and others empty.
 const strainedAfter = 75 * time.Millisecond
 
+// bytesKept is how much of a consumer's bytes count in the next period too.
+const bytesKept = 0.9
+
 // Census sums up the consumers over one period.
 type Census struct {
 	Live, Late, Laggards, Stalled int
 	// Weight is that of all that read. A consumer's is in proportion to its bytes.
 	Weight int
-	// FanOut sums the appetites of all.
-	FanOut float64
 
-	delays                   []time.Duration // of all that read
+	delays                   []time.Duration // of all that read, and had something to get
+	hopeless                 []time.Duration
 	live                     []weighed
+	liveBytes                float64
 	starved                  time.Duration // the most ground that a live one has lost while it waited for the edge
 	strained, strainedWeight int
 }
 
 type weighed struct {
-	delay  time.Duration
-	weight int
+	delay time.Duration
+	bytes float64
 }
 
 // Count adds a consumer, given its log time and the head's. It starts its next period, and reports whether it is strained.
@@ -40,7 +44,8 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	}
 	since := func(moment time.Time) time.Duration { return now.Sub(cmp.Or(moment, now)) }
 	delay, owed, blocked := t.delay, since(t.owedSince), since(t.busySince)
-	t.delay, c.FanOut = 0, c.FanOut+t.appetite.Share()
+	bytes := t.bytes
+	t.delay, t.bytes = 0, math.Floor(bytes*bytesKept)
 	if blocked > stalledAfter {
 		c.Stalled++
 		return false
@@ -50,10 +55,21 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	} else if owed > LateAfter {
 		delay = max(delay, owed)
 	}
-	c.delays, c.Weight = append(c.delays, delay), c.Weight+weight
+	c.Weight += weight
 	lost := min(delay, t.lag-t.bestLag)
+	if !t.wasLive && t.bestLag > hopelessAfter { // a replay is in no queue, unless it loses ground
+		delay = lost
+	}
+	hopeless := t.slip > hopelessAfter
+	if hopeless {
+		c.hopeless = append(c.hopeless, delay)
+	} else if bytes > 0 || delay > 0 {
+		c.delays = append(c.delays, delay)
+	}
 	if near := at > 0 && (head-at).Abs() < notLiveAfter; near || t.wasLive && owed <= notLiveAfter {
-		c.Live, c.live = c.Live+1, append(c.live, weighed{delay, weight})
+		if c.Live++; !hopeless && (bytes > 0 || delay > 0) {
+			c.live, c.liveBytes = append(c.live, weighed{delay, bytes}), c.liveBytes+bytes
+		}
 		if owed > LateAfter {
 			c.Late++
 		}
@@ -71,22 +87,27 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 // Overloaded reports that several consumers, with a fifth of the bytes, are strained. A full link fails the largest first.
 func (c *Census) Overloaded() bool { return c.strained > 1 && 5*c.strainedWeight > c.Weight }
 
-// Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those far
-// behind count, or a backlog that had buried them all would meet no limit.
+// Reading is how many consumers Delay speaks for. Those that cannot follow count as one at most.
+func (c *Census) Reading() int { return max(len(c.delays), min(len(c.hopeless), 1)) }
+
+// Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those that cannot follow
+// count only if nobody can, or a backlog that had buried them all would meet no limit.
 func (c *Census) Delay() time.Duration {
-	if len(c.delays) == 0 {
-		return 0
+	for _, delays := range [][]time.Duration{c.delays, c.hopeless} {
+		if len(delays) > 0 {
+			return slices.Sorted(slices.Values(delays))[(len(delays)-1)/2]
+		}
 	}
-	return slices.Sorted(slices.Values(c.delays))[(len(c.delays)-1)/2]
+	return 0
 }
 
 // Slip is the worst delay that a drain must heed: that of any live consumer which waits for the edge and not
 // for its own socket, or of several that take a tenth of the bytes. One slow client says nothing of the edge's link.
 func (c *Census) Slip() time.Duration {
 	slices.SortFunc(c.live, func(a, b weighed) int { return cmp.Compare(b.delay, a.delay) })
-	later := 0
+	later := 0.0
 	for i, consumer := range c.live {
-		if later += consumer.weight; i > 0 && 10*later > c.Weight {
+		if later += consumer.bytes; i > 0 && 10*later > c.liveBytes {
 			return max(c.starved, consumer.delay)
 		}
 	}

@@ -35,10 +35,16 @@ func TestTheDelayIsTheMedianConsumers(t *testing.T) {
 	late := func() *Timing { return &Timing{wasLive: true, owedSince: now.Add(-time.Second)} }
 	stalled := &Timing{wasLive: true, owedSince: now.Add(-5 * time.Second), busySince: now.Add(-5 * time.Second)}
 	replaying := &Timing{inHistory: true, owedSince: now.Add(-time.Second), lag: time.Hour}
+	hopeless := func() *Timing { return &Timing{wasLive: true, delay: time.Minute, slip: time.Minute} }
+	idle := &Timing{wasLive: true}
+	gaining := &Timing{inHistory: true, lag: time.Hour, bestLag: time.Hour, bytes: 1000}
 	for want, consumers := range map[time.Duration][]*Timing{
-		time.Millisecond: {prompt(), prompt(), stalled, stalled, replaying},
-		time.Hour:        {prompt(), replaying, replaying},
-		time.Second:      {prompt(), late(), late()},
+		0:                    {gaining, gaining, late()},
+		2 * time.Millisecond: {{wasLive: true, delay: 2 * time.Millisecond}, hopeless(), hopeless()},
+		time.Minute:          {hopeless(), idle, idle},
+		time.Millisecond:     {prompt(), prompt(), stalled, stalled, replaying},
+		time.Hour:            {prompt(), replaying, replaying},
+		time.Second:          {prompt(), late(), late()},
 	} {
 		var all Census
 		for _, c := range consumers {
@@ -89,9 +95,14 @@ func TestSlowClientsCountOnlyIfSeveralTakeATenthOfTheBytes(t *testing.T) {
 	slip := func(weights ...int) time.Duration {
 		var all Census
 		for _, weight := range weights {
-			all.Count(slipping(now, 3*time.Second), weight, time.Hour-time.Second, time.Hour, now)
+			slow := slipping(now, 3*time.Second)
+			slow.Sent(1000 * weight)
+			all.Count(slow, 1, time.Hour-time.Second, time.Hour, now)
 		}
 		for range 30 {
+			all.Count(&Timing{wasLive: true, bytes: 1000}, 1, time.Hour, time.Hour, now)
+		}
+		for range 2000 { // that want nothing
 			all.Count(&Timing{wasLive: true}, 1, time.Hour, time.Hour, now)
 		}
 		return all.Slip()

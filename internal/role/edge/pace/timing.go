@@ -14,6 +14,8 @@ const (
 	// is no longer live after notLiveAfter.
 	LateAfter    = 500 * time.Millisecond
 	notLiveAfter = 30 * time.Second
+	// Hosts are slowed long before a consumer has slipped by hopelessAfter, so it cannot follow even their own pace.
+	hopelessAfter = 5 * time.Second
 )
 
 // Timing is how promptly a consumer is being served. It is safe for concurrent use.
@@ -30,14 +32,15 @@ type Timing struct {
 	waited time.Duration
 	// lag is in log time. One that grows shows an overload also among those who have never reached the head.
 	lag, bestLag time.Duration
-	appetite     Appetite
+	// bytes is what it has lately been sent.
+	bytes float64
 }
 
-// Took notes a stretch of the feed for the consumer's Appetite.
-func (t *Timing) Took(taken, passed float64) {
+// Sent counts the bytes of a write.
+func (t *Timing) Sent(bytes int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.appetite.Note(taken, passed)
+	t.bytes += float64(bytes)
 }
 
 // AtHead notes that the consumer is owed nothing.

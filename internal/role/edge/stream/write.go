@@ -40,7 +40,7 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 		return false, err
 	}
 	seen := c.batch.Seen
-	c.timing.Took(c.batch.Wanted, c.batch.Passed)
+	c.timing.Sent(n)
 	progress, tail := c.batch.Cut(n)
 	whole = len(tail.Data) == 0
 	c.batch.Reset(progress.Place)

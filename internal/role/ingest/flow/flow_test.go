@@ -37,8 +37,8 @@ func TestAFloodDelaysOnlyItself(t *testing.T) {
 	}{
 		"28 KB on a slow disk":   {28_000, 60, 1000, false, 1, model.ThrottleBusy},
 		"1 MB on a slow disk":    {megabyte, 60, 1000, false, 1, model.ThrottleBusy},
-		"28 KB under a crowd":    {28_000, 60, 1000, false, 300, model.ThrottleConsumers},
-		"1 MB under a crowd":     {megabyte, 60, 1000, false, 300, model.ThrottleConsumers},
+		"28 KB under a crowd":    {28_000, 60, 1000, false, 300, model.ThrottleBusy},
+		"1 MB under a crowd":     {megabyte, 60, 1000, false, 300, model.ThrottleBusy},
 		"28 KB on narrow links":  {28_000, 400, 20, false, 300, model.ThrottleConsumers},
 		"1 MB on narrow links":   {megabyte, 400, 30, false, 300, model.ThrottleConsumers},
 		"repeats on a slow core": {100_000, 60, 20, true, 300, model.ThrottleBusy},
@@ -60,14 +60,34 @@ func TestAFloodDelaysOnlyItself(t *testing.T) {
 	}
 }
 
-func TestAFloodDoesNotUseUpACrowdsSlack(t *testing.T) {
-	seeded(t, func(w *world, _ []*host) {
-		w.consumers = 300
-		flood := w.add(1, 50, megabyte)
-		w.run(5 * time.Second)
-		w.run(10 * time.Second)
-		require.InEpsilon(t, ownRate+hostFanOut/300, sent(flood)/10, 0.1)
-	})
+func TestAHostGetsAllThatIsFreeWhateverTheCrowd(t *testing.T) {
+	for _, consumers := range []int{3, 300, 10_000} {
+		seeded(t, func(w *world, _ []*host) {
+			w.consumers = consumers
+			small := w.add(1, 50, megabyte)
+			w.run(10 * time.Second)
+			w.run(5 * time.Second)
+			require.Less(t, w.p99(small), prompt, consumers)
+		})
+	}
+}
+
+func TestASurgeThatFitsDelaysNobody(t *testing.T) {
+	for _, consumers := range []int{3, 300, 10_000} {
+		for _, c := range []struct{ rate, times float64 }{{500, 8}, {1000, 5}, {2000, 3}} {
+			seeded(t, func(w *world, _ []*host) {
+				w.consumers, w.accounts = consumers, 2000
+				large := w.add(1, c.rate, usualSize)
+				large[0].Configure(model.Host{Accounts: 1000})
+				w.run(3 * time.Second)
+				for _, h := range w.order {
+					h.rate *= c.times
+				}
+				w.run(7 * time.Second)
+				require.Less(t, w.p99(large), 100*time.Millisecond, "%d consumers, %v", consumers, c)
+			})
+		}
+	}
 }
 
 func TestOverloadKeepsTheRateAndSparesSmallHosts(t *testing.T) {
@@ -109,14 +129,15 @@ func TestTheBacklogOfAPauseIsReadAtOnce(t *testing.T) {
 	})
 }
 
-func TestConsumersThatAreLateByThemselvesCutNoUnusedBudget(t *testing.T) {
+func TestConsumersThatAreLateByThemselvesLeaveNoCutBehind(t *testing.T) {
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers = 40
 		w.run(3 * time.Second)
+		_, before := w.queue.Limits()
 		w.linksBusy = w.now.Add(2 * time.Second)
-		w.run(time.Second)
+		w.run(2*time.Second + 2*hearing)
 		_, budget := w.queue.Limits()
-		require.InDelta(t, restingFanOut/40, budget, 1)
+		require.InEpsilon(t, before, budget, 0.2)
 	})
 }
 
@@ -200,9 +221,9 @@ func TestAfterARestartTheBacklogWaitsForTheCrowdToReturn(t *testing.T) {
 		w.consumers = 0
 		late := behind(time.Hour, w.add(30, 1, usualSize))
 		w.run(crowdsReturn)
-		require.Less(t, sent(late), 2*lowestFloor*crowdsReturn.Seconds())
+		require.Less(t, sent(late), 2*crowdFloor*crowdsReturn.Seconds())
 		require.Less(t, w.p99(healthy), 50*time.Millisecond)
-		w.run(3 * time.Second)
+		w.run(200 * time.Millisecond)
 		w.run(time.Second)
 		require.Greater(t, sent(w.order), 0.8*w.relay)
 	})
@@ -281,7 +302,7 @@ func TestAScarceBudgetIsSharedByBytesWhateverTheFramesSize(t *testing.T) {
 		w.add(1, 100, megabyte)
 		w.run(5 * time.Second)
 		w.run(20 * time.Second)
-		require.Greater(t, sent(late)/20, 0.4*lowestFloor)
+		require.Greater(t, sent(late)/20, 0.4*crowdFloor)
 	})
 }
 
@@ -348,7 +369,7 @@ func TestAClearedLaneKeepsNothingEvenWhileTheRelayStands(t *testing.T) {
 
 func TestACrowdThatWantsLittleDoesNotHoldBackAHost(t *testing.T) {
 	seeded(t, func(w *world, _ []*host) {
-		w.consumers, w.fanOut = 300, 6
+		w.consumers = 300
 		large := w.add(1, 100, 50_000)
 		w.run(5 * time.Second)
 		w.run(20 * time.Second)

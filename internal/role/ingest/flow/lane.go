@@ -37,7 +37,7 @@ type Lane struct {
 	// lag is the age at which its events are due, so that it stays as far behind as it is.
 	lag time.Duration
 	// These are token buckets, kept as the moment when each is full again.
-	ownFull, limitFull, shareFull time.Duration
+	ownFull, limitFull time.Duration
 
 	accounts int64
 	interval time.Duration // between events, if the operator set a rate

@@ -2,14 +2,13 @@
 //
 // Hosts take turns by deficit round robin, and two things limit the total. The window bounds
 // what is on its way to a receipt. The budget bounds what hosts send beyond their own pace,
-// and follows the consumers and the stores' room. No small host gets more than a set part of
-// it. A host that waits is not read, so its backlog stays with it.
+// and follows the consumers and the stores' room. A host that waits is not read, so its
+// backlog stays with it.
 //
 // It does no I/O and reads no clock. Nothing here is safe for concurrent use.
 package flow
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -51,7 +50,7 @@ type Queue struct {
 func NewQueue(memory int, now time.Time) *Queue {
 	return &Queue{
 		window: window{size: min(leastWindow, memory), most: memory},
-		budget: budget{rate: lowestFloor, bound: model.ThrottleConsumers, at: now, heard: now},
+		budget: budget{rate: crowdFloor, bound: model.ThrottleConsumers, at: now, heard: now},
 		born:   now, ahead: memory / 8,
 	}
 }
@@ -152,21 +151,14 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		return items, true
 	}
 	extra := !l.atOwnPace(now, clock)
-	if l.shareFull = max(l.shareFull, clock); extra && l.shareFull-clock > maxSlip {
-		l.stop(model.ThrottleConsumers, now)
-		return items, true
-	}
 	if extra && !q.budget.collect(&l.owed) {
 		l.stop(q.budget.bound, now)
 		return items, true
 	}
 	it := l.pop(extra, l.weight(&q.pressure), now, clock)
 	q.window.used += it.Cost
-	q.budget.count(it.Cost, extra)
-	if extra {
-		q.charge(l, it.Cost)
-		// The others must not wait while a large frame is paid for.
-		l.owed, q.budget.left = max(-q.budget.left, 0), max(q.budget.left, 0)
+	if q.budget.charge(l, it.Cost, extra); extra {
+		q.budget.collect(&l.owed)
 	}
 	if l.room != nil && l.bytes <= q.share()/2 {
 		close(l.room)
@@ -178,27 +170,16 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 	return append(items, it), false
 }
 
-// charge takes bytes that are beyond a host's own pace from the budget, and from the host's share of it.
-func (q *Queue) charge(l *Lane, bytes int) {
-	q.budget.left -= float64(bytes)
-	fanOut := cmp.Or(q.pressure.FanOut, float64(q.pressure.Consumers))
-	l.shareFull += time.Duration(float64(bytes) * fanOut / hostFanOut / float64(l.weight(&q.pressure)) * float64(time.Second))
-}
-
 // Release takes back the cost of an item. Bytes that are not stored reach no consumer, so they cost no budget.
 func (q *Queue) Release(l *Lane, cost int, extra bool) {
 	q.window.used, l.pending = q.window.used-cost, l.pending-cost
-	if extra {
-		q.charge(l, -cost)
-	}
+	q.budget.charge(l, -cost, extra)
 }
 
 // Stored charges for an item that has gone to the stores.
 func (q *Queue) Stored(l *Lane, cost int, extra bool) {
 	l.Store(cost - triage.ItemOverhead)
-	if extra {
-		q.charge(l, cost)
-	}
+	q.budget.charge(l, cost, extra)
 }
 
 // Confirmed takes the mean moment at which a batch's items were admitted, and how long it waited for the directory's feed.

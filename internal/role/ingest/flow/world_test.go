@@ -38,8 +38,7 @@ type world struct {
 	paced                 bool
 	submitted             int // so many of the batches
 	consumers             int
-	fanOut                float64
-	free                  int64
+	free, accounts        int64
 
 	stalledUntil, relayBusy, linksBusy time.Time
 	batches                            []batch
@@ -117,11 +116,11 @@ func (w *world) run(length time.Duration) {
 func (w *world) report() {
 	w.leastFree, w.free = min(w.leastFree, w.free), w.free+int64(w.freeing*PressureInterval.Seconds())
 	w.pressures = append(w.pressures, Pressure{
-		Following: model.Following{Consumers: w.consumers, FanOut: w.fanOut, Delay: max(w.linksBusy.Sub(w.now), 0)},
+		Following: model.Following{Consumers: w.consumers, Accounts: w.accounts, Delay: max(w.linksBusy.Sub(w.now), 0)},
 		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: 1, Paced: w.paced,
 	})
 	w.queue.Hear(w.pressures[max(len(w.pressures)-int(hearing/PressureInterval), 0)], w.now)
-	if len(w.pressures)%10 > 0 {
+	if len(w.pressures)%int(time.Second/PressureInterval) > 0 {
 		return
 	}
 	for _, h := range w.order {
@@ -154,7 +153,9 @@ func (w *world) admit() {
 		}
 		before, items = len(items), w.queue.Take(items, w.now)
 	}
-	require.LessOrEqual(w.t, w.queue.window.used, memory+megabyte)
+	if used := w.queue.window.used; used > memory+megabyte {
+		require.FailNow(w.t, "the window is overdrawn", "%d bytes", used)
+	}
 	for _, it := range items {
 		w.relayBusy = later(w.relayBusy, w.now).Add(seconds(float64(it.Cost) / w.relay))
 		done := w.relayBusy.Add(w.trip)

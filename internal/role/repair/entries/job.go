@@ -156,7 +156,6 @@ func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (
 		return nil, model.Debtor{}, err
 	}
 	beatReply, _ := j.Control.LastReply()
-	rate := entry.Rate(beatReply.Following, beatReply.DiskShare.Free, 1+int(j.others.Load()))
 	j.sent.Store(true)
 	now, err := j.line.SendPiece(ctx, j.host, func() (*model.Piece, model.Payload) {
 		var stored *event.Piece
@@ -164,7 +163,7 @@ func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (
 			return nil, nil
 		}
 		j.rows.Add(float64(piece.Rows))
-		passTurn(time.Duration(float64(entry.Cost(stored)) / rate * float64(time.Second)))
+		passTurn(j.pacer.pace.After(entry.Cost(stored), beatReply.Following, beatReply.Paced, beatReply.DiskShare.Free, 1+int(j.others.Load()), time.Now()))
 		return piece, model.Payload(nil).AppendPiece(stored)
 	})
 	if err == nil && piece == nil {

@@ -3,13 +3,11 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
-
-// slipAllowance is how many times the typical consumer's delay the others may slip.
-const slipAllowance = 6
 
 // NearAudience leaves out the far edges, for whose consumers nothing waits. Share is the weight that each of the others
 // would have if all had as much, or 0 for a lone one, which has nowhere to send anyone.
@@ -32,18 +30,18 @@ func NearAudience(view *model.View, vitals func(model.NodeID) control.Vitals) (a
 // Audience sums up the edges in the one delay that a drain follows: that of the edge with the median reading consumer, unless
 // some slip far, or a busy edge's link has a queue to every peer.
 func Audience(edges []control.Vitals) (all control.Audience) {
+	var link time.Duration
 	for _, edge := range edges {
 		all.Consumers, all.Reading = all.Consumers+edge.Consumers, all.Reading+edge.Reading
-		all.FanOut += cmp.Or(edge.FanOut, float64(edge.Consumers))
 		all.Weight, all.Slip = all.Weight+edge.Weight, max(all.Slip, edge.Slip)
 		if links := edge.Progress.Links; edge.Output > heavyOutput && len(links) > 0 {
-			all.Slip = max(all.Slip, slipAllowance*slices.MinFunc(links, func(a, b control.LinkDelay) int { return cmp.Compare(a.Delay, b.Delay) }).Delay)
+			link = max(link, slices.MinFunc(links, func(a, b control.LinkDelay) int { return cmp.Compare(a.Delay, b.Delay) }).Delay)
 		}
 	}
 	slices.SortFunc(edges, func(a, b control.Vitals) int { return cmp.Compare(a.Delay, b.Delay) })
 	for i, quicker := 0, 0; 2*quicker < all.Reading; i++ {
 		all.Delay, quicker = edges[i].Delay, quicker+edges[i].Reading
 	}
-	all.Delay = max(all.Delay, all.Slip/slipAllowance)
+	all.Delay = max(all.Delay, model.Slipping(all.Slip), link)
 	return all
 }

@@ -184,13 +184,13 @@ func TestAMemberThatMovesToTheAddressOfOneThatIsDownReplacesNone(t *testing.T) {
 
 func TestTheAudiencesDelayIsThatOfItsMedianConsumer(t *testing.T) {
 	quick, slow := control.Audience{Consumers: 12, Reading: 10, Delay: 1}, control.Audience{Consumers: 10, Reading: 10, Delay: 9}
-	require.Equal(t, control.Audience{Consumers: 22, FanOut: 22, Reading: 20, Delay: 1}, audienceOf(slow, control.Audience{}, quick))
+	require.Equal(t, control.Audience{Consumers: 22, Reading: 20, Delay: 1}, audienceOf(slow, control.Audience{}, quick))
 	require.EqualValues(t, 9, audienceOf(slow, quick, slow).Delay)
 	require.Zero(t, audienceOf(control.Audience{Consumers: 3, Delay: 9}).Delay, "stalled consumers hold nothing back")
 }
 
 func TestADrainWaitsForThoseWhoSlipOnAnyEdge(t *testing.T) {
-	prompt, slipping := control.Audience{Reading: 100}, control.Audience{Reading: 3, Slip: 6 * time.Second}
+	prompt, slipping := control.Audience{Reading: 100}, control.Audience{Reading: 3, Slip: 1270 * time.Millisecond}
 	require.Equal(t, time.Second, audienceOf(prompt, slipping, prompt).Delay)
 }
 

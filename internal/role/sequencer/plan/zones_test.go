@@ -237,6 +237,6 @@ func TestAFarEdgesConsumersHoldNothingBack(t *testing.T) {
 		}
 		return control.Vitals{Audience: control.Audience{Consumers: 1, Reading: 1, Weight: 1, Delay: 1}}
 	})
-	require.Equal(t, control.Audience{Consumers: 3, FanOut: 3, Reading: 3, Weight: 3, Delay: 1}, all)
+	require.Equal(t, control.Audience{Consumers: 3, Reading: 3, Weight: 3, Delay: 1}, all)
 	require.Equal(t, 1, share)
 }

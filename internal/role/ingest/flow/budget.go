@@ -1,0 +1,91 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/governor"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Pressure is what a node hears of the cluster beyond its receipts.
+type Pressure struct {
+	model.Following
+	Disk      model.DiskShare
+	Retention time.Duration
+	Nodes     int  // that read hosts
+	Paced     bool // batches wait for polls of the directory that are far apart
+	Unstarted bool // the feed has no event yet, so no crowd is on its way back
+}
+
+const (
+	// PressureInterval is how often a queue is to be told the pressure.
+	PressureInterval = 50 * time.Millisecond
+	// Consumers cannot cut the budget below crowdFloor, nor a lone one below loneFloor, or they could stretch a drain over days.
+	crowdFloor, loneFloor = 1e6, 1e7
+	// The stores' free room lasts so long at the budget's rate, so a drain settles at the rate at which room is freed.
+	roomHorizon = 30 * time.Second
+	// After a restart a crowd of consumers may be on its way back, so the first backlog waits so long at the floor.
+	crowdsReturn = 1500 * time.Millisecond
+	// budgetBurst is how long an unused budget adds up.
+	budgetBurst = 100 * time.Millisecond
+)
+
+// budget is the bytes a second that hosts may send beyond their own pace: what is left of the governor's rate.
+type budget struct {
+	governor governor.Governor
+	rate     float64
+	bound    model.Throttle // what set the rate
+	left     float64
+	at       time.Time
+
+	// Bytes since the last step and a second lately: out of the budget, and at hosts' own pace.
+	spent, used, passed, own float64
+	began, heard             time.Time
+}
+
+func (b *budget) refill(now time.Time) {
+	b.left, b.at = min(b.left+b.rate*now.Sub(b.at).Seconds(), b.rate*budgetBurst.Seconds()), now
+}
+
+// charge takes bytes that are on their way to the consumers, or gives them back.
+// They are the lane's debt, since the others must not wait while a large frame is paid for.
+func (b *budget) charge(l *Lane, bytes int, extra bool) {
+	if !extra {
+		b.passed += float64(bytes)
+		return
+	}
+	b.spent, l.owed = b.spent+float64(bytes), l.owed+float64(bytes)
+	if l.owed < 0 {
+		b.left, l.owed = b.left-l.owed, 0
+	}
+}
+
+// collect pays off as much of a debt as it can, and reports whether any budget is left.
+func (b *budget) collect(owed *float64) bool {
+	paid := min(*owed, max(b.left, 0))
+	*owed, b.left = *owed-paid, b.left-paid
+	return b.left > 0
+}
+
+func (b *budget) step(p Pressure, now time.Time) {
+	elapsed := max(now.Sub(b.heard), PressureInterval).Seconds()
+	b.used, b.own = b.used+(b.spent/elapsed-b.used)/4, b.own+(b.passed/elapsed-b.own)/4
+	if b.began.IsZero() && b.spent+b.passed > 0 {
+		b.began = now
+	}
+	floor := max(crowdFloor, loneFloor/float64(max(p.Consumers, 1)))
+	if b.governor.Sent(b.spent + b.passed); b.used > 1.5*floor {
+		b.governor.Pushed(now)
+	}
+	b.spent, b.passed, b.heard = 0, 0, now
+	b.rate, b.bound = max(b.governor.Rate(p.Following, governor.For(p.Paced).Among(p.Nodes), now)-b.own, floor), model.ThrottleConsumers
+	if p.Unstarted {
+		b.began = now.Add(-crowdsReturn)
+	} else if now.Sub(cmp.Or(b.began, now)) < crowdsReturn {
+		b.rate = crowdFloor
+	}
+	if room := float64(p.Disk.Free) / roomHorizon.Seconds() / float64(max(p.Nodes, 1)); room > 0 && room < b.rate {
+		b.rate, b.bound = room, model.ThrottleRoom
+	}
+}
