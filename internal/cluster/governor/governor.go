@@ -44,9 +44,9 @@ func (t Tuning) Among(flows int) Tuning {
 	return t
 }
 
-// Yielding is for a flow that gets only what the others leave.
-func (t Tuning) Yielding() Tuning {
-	t.target = t.target * 2 / 3
+// Yielding is for a flow of which a share, from 0 to 1, is to get only what other flows leave.
+func (t Tuning) Yielding(share float64) Tuning {
+	t.target -= time.Duration(share * float64(60*ms))
 	return t
 }
 

@@ -57,10 +57,11 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	}
 	c.Weight += weight
 	lost := min(delay, t.lag-t.bestLag)
-	if !t.wasLive && t.bestLag > hopelessAfter { // a replay is in no queue, unless it loses ground
+	unread := t.echo.unread(now)
+	if delay += unread; !t.wasLive && t.bestLag > hopelessAfter { // a replay is in no queue, unless it loses ground
 		delay = lost
 	}
-	hopeless := t.slip > hopelessAfter
+	hopeless := t.slip+unread > hopelessAfter
 	if hopeless {
 		c.hopeless = append(c.hopeless, delay)
 	} else if bytes > 0 || delay > 0 {

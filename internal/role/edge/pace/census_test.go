@@ -96,7 +96,7 @@ func TestSlowClientsCountOnlyIfSeveralTakeATenthOfTheBytes(t *testing.T) {
 		var all Census
 		for _, weight := range weights {
 			slow := slipping(now, 3*time.Second)
-			slow.Sent(1000 * weight)
+			slow.Sent(1000*weight, now)
 			all.Count(slow, 1, time.Hour-time.Second, time.Hour, now)
 		}
 		for range 30 {

@@ -34,13 +34,23 @@ type Timing struct {
 	lag, bestLag time.Duration
 	// bytes is what it has lately been sent.
 	bytes float64
+	echo  echo
 }
 
-// Sent counts the bytes of a write.
-func (t *Timing) Sent(bytes int) {
+// Sent counts the bytes of a write, and says whether a ping is to follow them, with which number.
+func (t *Timing) Sent(bytes int, now time.Time) (number byte, ping bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.bytes += float64(bytes)
+	ping = t.echo.sent(bytes, now)
+	return t.echo.number, ping
+}
+
+// Pong takes the answer to such a ping.
+func (t *Timing) Pong(number byte, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.echo.pong(number, now)
 }
 
 // AtHead notes that the consumer is owed nothing.

@@ -56,7 +56,7 @@ func (s *Socket) SendClose(code ws.StatusCode, reason string) error {
 }
 
 // answer reads a control frame.
-func (s *Socket) answer(header ws.Header) error {
+func (s *Socket) answer(header ws.Header, pong func(number byte, now time.Time)) error {
 	body := make([]byte, header.Length)
 	if _, err := io.ReadFull(s.input, body); err != nil {
 		return err
@@ -67,6 +67,10 @@ func (s *Socket) answer(header ws.Header) error {
 	switch header.OpCode {
 	case ws.OpPing:
 		_ = s.Send(ws.NewPongFrame(body))
+	case ws.OpPong:
+		if len(body) == 1 && pong != nil {
+			pong(body[0], time.Now())
+		}
 	case ws.OpClose:
 		_ = s.Send(ws.NewCloseFrame(closeReply(body)))
 		return ErrPeerClosed

@@ -45,6 +45,8 @@ type Input struct {
 	Deflate bool // permessage-deflate was agreed, without context from the peer
 	// Text takes each text message, or why it could not be read. If nil, they are checked and discarded.
 	Text func([]byte, error)
+	// Pong, if set, takes each pong of one byte.
+	Pong func(number byte, now time.Time)
 	// Inbox bounds how many large messages all peers together are sending.
 	Inbox *places.Places
 }
@@ -76,7 +78,7 @@ func (s *Socket) Listen(ctx context.Context, input Input) error {
 		switch {
 		case err != nil:
 		case header.OpCode.IsControl():
-			err = s.answer(header)
+			err = s.answer(header, input.Pong)
 		default:
 			err = l.readData(ctx, header)
 		}

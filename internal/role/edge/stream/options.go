@@ -13,7 +13,7 @@ import (
 
 // input says how the consumer's own messages are read.
 func (c *Consumer) input() socket.Input {
-	input := socket.Input{Deflate: c.Form.Compression == render.Deflate || c.Form.Compression == render.DeflateEach, Inbox: c.hub.inbox}
+	input := socket.Input{Pong: c.timing.Pong, Deflate: c.Form.Compression == render.Deflate || c.Form.Compression == render.DeflateEach, Inbox: c.hub.inbox}
 	if c.Form.Records {
 		input.Text = c.receive
 	}

@@ -40,7 +40,6 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 		return false, err
 	}
 	seen := c.batch.Seen
-	c.timing.Sent(n)
 	progress, tail := c.batch.Cut(n)
 	whole = len(tail.Data) == 0
 	c.batch.Reset(progress.Place)
@@ -51,6 +50,9 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 		err = c.sendFragments(ctx, tail)
 	} else {
 		err = c.finish(tail.Data)
+	}
+	if number, ping := c.timing.Sent(n, time.Now()); ping && err == nil {
+		err = c.socket.Write(ws.MustCompileFrame(ws.NewPingFrame([]byte{number})))
 	}
 	waits := c.socket.TakeWaits()
 	c.socket.Unlock()

@@ -41,6 +41,7 @@ type budget struct {
 
 	// Bytes since the last step and a second lately: out of the budget, and at hosts' own pace.
 	spent, used, passed, own float64
+	flooded, flood           float64 // likewise, of floods
 	began, heard             time.Time
 }
 
@@ -78,8 +79,11 @@ func (b *budget) step(p Pressure, now time.Time) {
 	if b.governor.Sent(b.spent + b.passed); b.used > 1.5*floor {
 		b.governor.Pushed(now)
 	}
-	b.spent, b.passed, b.heard = 0, 0, now
-	b.rate, b.bound = max(b.governor.Rate(p.Following, governor.For(p.Paced).Among(p.Nodes), now)-b.own, floor), model.ThrottleConsumers
+	b.flood += (b.flooded/elapsed - b.flood) / 4
+	b.spent, b.passed, b.flooded, b.heard = 0, 0, 0, now
+	// A queue is worth having for the sake of a backlog, but hardly for that of a flood.
+	tuning := governor.For(p.Paced).Among(p.Nodes).Yielding(min(2*b.flood/max(b.used, 1), 1))
+	b.rate, b.bound = max(b.governor.Rate(p.Following, tuning, now)-b.own, floor), model.ThrottleConsumers
 	if p.Unstarted {
 		b.began = now.Add(-crowdsReturn)
 	} else if now.Sub(cmp.Or(b.began, now)) < crowdsReturn {

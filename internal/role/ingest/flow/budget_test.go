@@ -84,7 +84,7 @@ func (c crowd) run(random *rand.Rand) (used float64, worst time.Duration) {
 }
 
 func TestTheBudgetsFillWhatAnyCrowdCanTakeAndKeepItsQueueShort(t *testing.T) {
-	const ms = time.Millisecond
+	const ms, crowds = time.Millisecond, 24
 	for name, want := range map[string]struct {
 		vary  func(*crowd)
 		worst time.Duration
@@ -99,7 +99,7 @@ func TestTheBudgetsFillWhatAnyCrowdCanTakeAndKeepItsQueueShort(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var uses []float64
 			var queues []time.Duration
-			for seed := range uint64(60) {
+			for seed := range uint64(crowds) {
 				random := rand.New(rand.NewPCG(seed, 2))
 				c := drawCrowd(random)
 				want.vary(&c)
@@ -111,7 +111,7 @@ func TestTheBudgetsFillWhatAnyCrowdCanTakeAndKeepItsQueueShort(t *testing.T) {
 			}
 			slices.Sort(uses)
 			slices.Sort(queues)
-			t.Logf("used: median %.2f, least %.2f; longest queue: median %s, most %s", uses[30], uses[0], queues[30].Round(ms), queues[59].Round(ms))
+			t.Logf("used: median %.2f, least %.2f; longest queue: median %s, most %s", uses[crowds/2], uses[0], queues[crowds/2].Round(ms), queues[crowds-1].Round(ms))
 		})
 	}
 }

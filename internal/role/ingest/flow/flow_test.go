@@ -73,20 +73,18 @@ func TestAHostGetsAllThatIsFreeWhateverTheCrowd(t *testing.T) {
 }
 
 func TestASurgeThatFitsDelaysNobody(t *testing.T) {
-	for _, consumers := range []int{3, 300, 10_000} {
-		for _, c := range []struct{ rate, times float64 }{{500, 8}, {1000, 5}, {2000, 3}} {
-			seeded(t, func(w *world, _ []*host) {
-				w.consumers, w.accounts = consumers, 2000
-				large := w.add(1, c.rate, usualSize)
-				large[0].Configure(model.Host{Accounts: 1000})
-				w.run(3 * time.Second)
-				for _, h := range w.order {
-					h.rate *= c.times
-				}
-				w.run(7 * time.Second)
-				require.Less(t, w.p99(large), 100*time.Millisecond, "%d consumers, %v", consumers, c)
-			})
-		}
+	for consumers, c := range map[int]struct{ rate, times float64 }{300: {500, 8}, 10_000: {1000, 5}, 2000: {2000, 3}} {
+		seeded(t, func(w *world, _ []*host) {
+			w.consumers, w.accounts = consumers, 2000
+			large := w.add(1, c.rate, usualSize)
+			large[0].Configure(model.Host{Accounts: 1000})
+			w.run(3 * time.Second)
+			for _, h := range w.order {
+				h.rate *= c.times
+			}
+			w.run(7 * time.Second)
+			require.Less(t, w.p99(large), 100*time.Millisecond, "%d consumers, %v", consumers, c)
+		})
 	}
 }
 

@@ -10,7 +10,9 @@ import (
 const (
 	// ownRate is the most bytes a second that count as a host's own pace, for each unit of its weight.
 	ownRate = 1 << 20
-	// A turn holds so many times more of them, or hundreds of hosts that catch up would crowd out a busy live one.
+	// A host floods once it sends so many times that.
+	floodFactor = 4
+	// A turn holds so many times more bytes at that pace, or hundreds of hosts that catch up would crowd out a busy live one.
 	ownPriority = 16
 	// maxSlip is the lost ground that a host may make up at once. It covers a pause or an election.
 	maxSlip = 2 * time.Second
@@ -37,7 +39,7 @@ type Lane struct {
 	// lag is the age at which its events are due, so that it stays as far behind as it is.
 	lag time.Duration
 	// These are token buckets, kept as the moment when each is full again.
-	ownFull, limitFull time.Duration
+	ownFull, floodFull, limitFull time.Duration
 
 	accounts int64
 	interval time.Duration // between events, if the operator set a rate
@@ -100,6 +102,19 @@ func (l *Lane) atOwnPace(now time.Time, clock time.Duration) bool {
 	return age >= l.lag && l.ownFull-clock < maxSlip
 }
 
+// floods counts an item, and reports whether it is far beyond what a host of this size sends.
+func (l *Lane) floods(cost int, weight int64, clock time.Duration) bool {
+	if l.floodFull-clock > maxSlip/floodFactor {
+		return true
+	}
+	l.floodFull = max(l.floodFull, clock) + atOwnRate(cost, weight)/floodFactor
+	return false
+}
+
+func atOwnRate(cost int, weight int64) time.Duration {
+	return time.Duration(cost) * time.Second / time.Duration(ownRate*weight)
+}
+
 func (l *Lane) stop(cause model.Throttle, now time.Time) {
 	if l.throttle = cause; l.waiting.IsZero() {
 		l.waiting = now
@@ -119,7 +134,7 @@ func (l *Lane) pop(extra bool, weight int64, now time.Time, clock time.Duration)
 	if extra {
 		l.lag = min(l.lag, l.age(now))
 	} else {
-		l.ownFull = max(l.ownFull, clock) + time.Duration(it.Cost)*time.Second/time.Duration(ownRate*weight)
+		l.ownFull = max(l.ownFull, clock) + atOwnRate(it.Cost, weight)
 		weight *= ownPriority
 	}
 	l.limitFull = max(l.limitFull, clock) + l.interval

@@ -180,6 +180,9 @@ func (q *Queue) Release(l *Lane, cost int, extra bool) {
 func (q *Queue) Stored(l *Lane, cost int, extra bool) {
 	l.Store(cost - triage.ItemOverhead)
 	q.budget.charge(l, cost, extra)
+	if l.floods(cost, l.weight(&q.pressure), q.budget.at.Sub(q.born)) {
+		q.budget.flooded += float64(cost)
+	}
 }
 
 // Confirmed takes the mean moment at which a batch's items were admitted, and how long it waited for the directory's feed.

@@ -94,7 +94,12 @@ func (w *world) write(h *host) { h.next = h.next.Add(seconds(w.random.ExpFloat64
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
 
 // run starts each host's figures anew.
 func (w *world) run(length time.Duration) {
