@@ -38,6 +38,7 @@ import (
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/memory"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // Node is one relay process.
@@ -87,6 +88,7 @@ func Open(config Config) (n *Node, err error) {
 	}
 	n.hostSlots, n.consumerSlots = sockets.NewSlots()
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	work.Register(n.metrics)
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err
 	}

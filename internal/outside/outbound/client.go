@@ -55,6 +55,7 @@ type Client struct {
 	privateTLS bool
 	dial       dialFunc
 	tls        *tls.Config
+	issuers    issuers
 	http       *http.Client
 	large      *places.Places
 	dials      *semaphore.Weighted
@@ -74,6 +75,7 @@ func New(config Config) *Client {
 		dials:      semaphore.NewWeighted(newDials),
 		readAheads: semaphore.NewWeighted(maxReadAheads),
 	}
+	c.issuers.roots = c.tls.RootCAs
 	calls := files.Shares().Calls
 	c.http = &http.Client{
 		CheckRedirect: checkRedirect,

@@ -3,7 +3,7 @@ package outbound
 import (
 	"context"
 	"crypto/tls"
-	"net"
+	"time"
 
 	"driftwood.example/driftwood/internal/system/work"
 )
@@ -22,34 +22,54 @@ func (c *Client) admitDial(ctx context.Context) error {
 	return nil
 }
 
+// streamTLS makes a handshake cheap, since a lost node leaves each of the others thousands to make.
+func (c *Client) streamTLS(name string) *tls.Config {
+	config := c.tls.Clone()
+	// A stream is public, so a post-quantum key exchange would protect nothing.
+	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
+	// Package tls still checks that the server has the certificate's key, and refuses an empty name.
+	config.ServerName, config.InsecureSkipVerify = name, name != ""
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return c.issuers.verify(state.PeerCertificates, name, time.Now())
+	}
+	return config
+}
+
 // handshake ends early if conn is closed.
-func handshake(conn net.Conn, config *tls.Config) (*tls.Conn, error) {
-	wire := &gatedConn{Conn: conn, slot: new(work.Enter(work.Dial))}
+func handshake(conn *readAheadConn, config *tls.Config) (*tls.Conn, error) {
+	wire := &gatedConn{readAheadConn: conn, slot: new(work.Enter(work.Dial))}
 	secure := tls.Client(wire, config)
 	err := secure.Handshake()
-	wire.slot.Leave()
-	wire.slot = nil
-	// The connection shares these lists and has no more use for them. Parsed, they would double what the collector scans of it.
-	state := secure.ConnectionState()
-	for _, chain := range append(state.VerifiedChains, state.PeerCertificates) {
-		clear(chain)
-	}
+	wire.leave()
+	wire.open = true
+	// The connection shares this list and has no more use for it. Parsed, it would double what the collector scans of it.
+	clear(secure.ConnectionState().PeerCertificates)
 	return secure, err
 }
 
-// gatedConn gives up its slot whenever it may wait for the peer.
+// gatedConn holds a slot from each answer in a handshake until it may have to wait for the peer again.
 type gatedConn struct {
-	net.Conn
-	slot *work.Slot // nil after the handshake
+	*readAheadConn
+	slot *work.Slot
+	open bool // the handshake is over
 }
 
-func (c *gatedConn) Read(p []byte) (int, error)  { return c.outside(c.Conn.Read, p) }
-func (c *gatedConn) Write(p []byte) (int, error) { return c.outside(c.Conn.Write, p) }
-
-func (c *gatedConn) outside(transfer func([]byte) (int, error), p []byte) (int, error) {
+func (c *gatedConn) leave() {
 	if c.slot != nil {
 		c.slot.Leave()
-		defer func() { *c.slot = work.Enter(work.Dial) }()
+		c.slot = nil
 	}
-	return transfer(p)
+}
+
+func (c *gatedConn) Read(p []byte) (int, error) {
+	if !c.open && (c.slot == nil || !c.hasUnread()) {
+		c.leave()
+		defer func() { c.slot = new(work.Enter(work.Dial)) }()
+	}
+	return c.readAheadConn.Read(p)
+}
+
+func (c *gatedConn) Write(p []byte) (int, error) {
+	c.leave()
+	return c.readAheadConn.Write(p)
 }

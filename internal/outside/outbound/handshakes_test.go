@@ -19,7 +19,7 @@ func TestServersThatAreDeafOrSilentHoldUpNoOtherDial(t *testing.T) {
 		conn, server := net.Pipe()
 		servers = append(servers, server)
 		go func() {
-			_, err := handshake(conn, &tls.Config{ServerName: "pds.test"})
+			_, err := handshake(New(Config{}).readAhead(conn), &tls.Config{ServerName: "pds.test"})
 			ended <- err
 		}()
 		_, err := server.Read(make([]byte, 1))

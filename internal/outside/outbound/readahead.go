@@ -69,6 +69,12 @@ func (c *readAheadConn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
+func (c *readAheadConn) hasUnread() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.unread) > 0
+}
+
 func (c *readAheadConn) await(p []byte) (int, error) {
 	var (
 		n     int

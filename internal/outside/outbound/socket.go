@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha1"
-	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -92,11 +91,7 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	s.conn = s.wire
 	stop := context.AfterFunc(ctx, func() { s.wire.Close() })
 	if u.Scheme == "https" {
-		config := c.tls.Clone()
-		config.ServerName = u.Hostname()
-		// A stream is public, so a post-quantum key exchange would only slow a failover's thousands of dials.
-		config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
-		s.conn, err = handshake(s.wire, config)
+		s.conn, err = handshake(s.wire, c.streamTLS(u.Hostname()))
 	}
 	if err == nil {
 		err = s.upgrade(u, c.userAgent)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,7 +156,7 @@ func TestPublicHostIsReadOverTLS(t *testing.T) {
 	defer stream.Close()
 	requireNext(t, stream, []byte("example.com/xrpc/com.atproto.sync.subscribeRepos?cursor=0"))
 	state := stream.conn.(*tls.Conn).ConnectionState()
-	require.Equal(t, [][]*x509.Certificate{{nil}, {nil}}, append(state.VerifiedChains, state.PeerCertificates), "no certificate stays in memory")
+	require.Equal(t, []*x509.Certificate{nil}, slices.Concat(append(state.VerifiedChains, state.PeerCertificates)...), "no certificate stays in memory")
 
 	_, err = client.Subscribe(t.Context(), "another.test", 0)
 	require.ErrorContains(t, err, "certificate")

@@ -30,7 +30,7 @@ const (
 )
 
 // weights divide the time among the classes that wait, so that none starves.
-var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 16, Upkeep: 4, Replay: 1}
+var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 64, Upkeep: 4, Replay: 1}
 
 var process = &gate{cores: machine.Cores()}
 
@@ -77,6 +77,9 @@ type gate struct {
 	total   int
 	waiting [classes][]chan struct{}
 	used    [classes]time.Duration
+	// These only add up: the time in slots, and that for which any job of a class has waited.
+	held, waited [classes]time.Duration
+	since        [classes]time.Time
 }
 
 func (g *gate) enter(class Class) Slot {
@@ -86,7 +89,9 @@ func (g *gate) enter(class Class) Slot {
 		g.mu.Unlock()
 	} else {
 		turn := make(chan struct{})
-		g.waiting[class] = append(g.waiting[class], turn)
+		if g.waiting[class] = append(g.waiting[class], turn); len(g.waiting[class]) == 1 {
+			g.since[class] = time.Now()
+		}
 		g.mu.Unlock()
 		<-turn
 	}
@@ -117,6 +122,7 @@ func (g *gate) leave(class Class, took time.Duration) (full bool) {
 	g.busy[class]--
 	g.total--
 	g.used[class] += took / weights[class]
+	g.held[class] += took
 	next := classes
 	for c := range classes {
 		if len(g.waiting[c]) > 0 && g.hasRoom(c) && (next == classes || g.used[c] < g.used[next]) {
@@ -124,6 +130,8 @@ func (g *gate) leave(class Class, took time.Duration) (full bool) {
 		}
 	}
 	if next != classes {
+		now := time.Now()
+		g.waited[next], g.since[next] = g.waited[next]+now.Sub(g.since[next]), now
 		close(g.waiting[next][0])
 		g.waiting[next] = g.waiting[next][1:]
 		g.admit(next)

@@ -10,7 +10,7 @@ import (
 func TestPongsShowHowLongWrittenEventsWait(t *testing.T) {
 	var c Timing
 	now := time.Unix(1e9, 0)
-	after := func(ms time.Duration) time.Time { now = now.Add(ms * time.Millisecond); return now }
+	after := func(ms int) time.Time { now = now.Add(time.Duration(ms) * time.Millisecond); return now }
 	ping := func() byte {
 		number, due := c.Sent(pingBytes, after(100))
 		require.True(t, due)
