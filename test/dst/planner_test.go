@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -19,8 +20,7 @@ const (
 // planner gives the leader's real decisions their clock, in the runs where those replace the random ones.
 type planner struct {
 	*sequencer
-	heartbeats *plan.Heartbeats
-	judge      plan.Judge
+	heartbeats *liveness.Monitor
 	looked     time.Time // for a sabotage
 
 	// The rest belongs to a term.
@@ -33,7 +33,7 @@ type planner struct {
 }
 
 func startPlanner(q *sequencer) *planner {
-	p, s := &planner{sequencer: q, looked: q.world.clock(), heartbeats: plan.NewHeartbeats(q.world.clock())}, q.server
+	p, s := &planner{sequencer: q, looked: q.world.clock(), heartbeats: liveness.NewMonitor(q.world.clock())}, q.server
 	q.sendHeartbeats(model.Node{ID: s.ID, Addr: s.Addr, Roles: model.Store | model.Sequencer}, func(v *control.Vitals) {
 		if v.Progress.Disk = ms; !q.world.sabotage.disksSeemWell {
 			v.Progress.Disk = s.diskLatency()
@@ -74,8 +74,7 @@ func (p *planner) watch() {
 	for ; p.world.sabotage.stallsCount && p.looked.Before(now); p.looked = p.looked.Add(watchInterval) {
 		p.heartbeats.All(p.looked)
 	}
-	contacts, unheard := p.heartbeats.All(now)
-	p.judge.Observe(now, summary.View, contacts)
+	p.heartbeats.Observe(summary.View, now)
 	if term := p.Core.Leading(); !p.serves() || term != p.term {
 		if p.serves() {
 			p.term, p.mover, p.copies, p.writers, p.busy = term, plan.Mover{}, plan.CopyWatch{}, new(plan.Writers), map[string]bool{}
@@ -83,10 +82,10 @@ func (p *planner) watch() {
 		return
 	}
 	if !p.busy["nodes"] {
-		p.watchNodes(summary.View, contacts, unheard)
+		p.watchNodes(summary.View)
 	}
 	if !p.busy["hosts"] && (!p.world.sabotage.hostsStay || summary.Bounds.Head == 0) {
-		p.moveHosts(plan.Cluster{Summary: summary, Contacts: contacts, Unheard: unheard, Standings: p.judge.Standings()})
+		p.moveHosts(plan.Cluster{Summary: summary, Roll: p.heartbeats.Roll(now)})
 	}
 }
 
@@ -97,13 +96,13 @@ func (p *planner) commit(task string, command state.Command, applied func()) {
 	p.propose(command, func(state.Result) { busy[task] = false; applied() })
 }
 
-func (p *planner) watchNodes(view *model.View, contacts map[model.NodeID]plan.Contact, unheard time.Duration) {
+func (p *planner) watchNodes(view *model.View) {
 	w := p.world
 	var voters []model.NodeID
 	for _, m := range p.Core.Status().Voters {
 		voters = append(voters, m.ID)
 	}
-	if changed := plan.Nodes(view, contacts, unheard, voters, &p.judge); len(changed) > 0 {
+	if changed := p.heartbeats.Verdicts(view, voters, w.clock()); len(changed) > 0 {
 		w.tracef("%d sets nodes: %+v", p.node, changed)
 		p.commit("nodes", state.Command{SetNodes: changed}, func() { w.oracle.noteVerdicts(changed) })
 	} else if self, _ := view.Node(p.node); self.Relieved.Has(model.Sequencer) {
@@ -129,12 +128,11 @@ func (p *planner) moveHosts(cluster plan.Cluster) {
 }
 
 func (p *planner) stores() plan.Stores {
-	contacts, unheard := p.heartbeats.All(p.world.clock())
 	patience := repairAfter
 	if p.world.sabotage.nobodyIsLost {
 		patience = time.Hour
 	}
-	return plan.NewStores(p.machine.Summary().View, contacts, unheard, patience)
+	return plan.NewStores(p.machine.Summary().View, p.heartbeats.Roll(p.world.clock()), patience)
 }
 
 func (p *planner) ready() bool { return p.term == p.Core.Leading() }

@@ -201,7 +201,7 @@ func TestASnapshotOutlastsItsSendersLead(t *testing.T) {
 			require.Eventually(t, func() bool {
 				leader, term := others.leader()
 				if leader == sender.Load() {
-					_ = term.HandOverTo(t.Context(), others.except(leader)[0].ID, "a test") // the next try repeats it
+					_ = term.HandOver(t.Context(), "a test", others.except(leader)[0].ID) // the next try repeats it
 					return false
 				}
 				return sender.Load() != nil && behind.node.Status().Term == term.Number() && (!stalls || sent.Load() > 1)

@@ -107,11 +107,6 @@ func (t *Term) Reconfigure(ctx context.Context, want []Member) (done bool, err e
 	return ask(ctx, t.node, func() (bool, error) { return t.node.core.Reconfigure(t.number, want) })
 }
 
-// HandOverTo is HandOver to one voter.
-func (t *Term) HandOverTo(ctx context.Context, successor model.NodeID, why string) error {
-	return t.HandOver(ctx, why, successor)
-}
-
 // HandOver returns once leadership has gone to one of some voters or, with none, to any other. It fails
 // at once if none is fit to take it. For the only voter it does nothing. The reason is logged.
 func (t *Term) HandOver(ctx context.Context, why string, among ...model.NodeID) error {

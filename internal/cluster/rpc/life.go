@@ -10,42 +10,50 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+
+	"driftwood.example/driftwood/internal/system/congestion"
 )
 
-// OnMessage has hear called with the address of each node whose request, or message in a stream, arrives.
-// Replies do not count, since a node that can only answer does no work.
-func (n *Network) OnMessage(hear func(from string)) { n.hear.Store(&hear) }
+// Signs is told what the ordinary traffic shows of other nodes, by their addresses.
+type Signs interface {
+	// Hear follows each request, or message in a stream. Replies do not count, since a node that can only answer does no work.
+	Hear(addr string, now time.Time)
+	// Refused follows a dial that the machine has answered with no listener.
+	Refused(addr string, now time.Time)
+}
+
+// Report sends the signs of life to one taker.
+func (n *Network) Report(to Signs) { n.signs.Store(&to) }
+
+func (n *Network) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := congestion.Dial(ctx, addr)
+	if signs := n.signs.Load(); signs != nil && errors.Is(err, syscall.ECONNREFUSED) {
+		(*signs).Refused(addr, time.Now())
+	}
+	return conn, err
+}
 
 // heardStream tells of each message that it receives.
 type heardStream struct {
 	grpc.ServerStream
-	from string
-	hear func(string)
+	from  string
+	signs Signs
 }
 
 func (n *Network) listenTo(stream grpc.ServerStream) grpc.ServerStream {
-	hear := n.hear.Load()
-	if hear == nil {
+	signs := n.signs.Load()
+	if signs == nil {
 		return stream
 	}
 	// A node gives its address as its user agent, to which gRPC adds its own.
 	from, _, _ := strings.Cut(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "user-agent"), " "), " ")
-	return heardStream{stream, from, *hear}
+	return heardStream{stream, from, *signs}
 }
 
 func (s heardStream) RecvMsg(message any) error {
 	err := s.ServerStream.RecvMsg(message)
 	if err == nil {
-		s.hear(s.from)
+		s.signs.Hear(s.from, time.Now())
 	}
 	return err
-}
-
-// Refuses reports whether the machine at addr says, within the timeout, that nothing listens there.
-func Refuses(ctx context.Context, addr string, timeout time.Duration) bool {
-	conn, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", addr)
-	if err == nil {
-		conn.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
 }

@@ -1,23 +1,31 @@
 package rpc_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/internal/cluster/rpc"
 )
+
+type signs struct{ heard, refused atomic.Value }
+
+func (s *signs) Hear(addr string, _ time.Time)    { s.heard.Store(addr) }
+func (s *signs) Refused(addr string, _ time.Time) { s.refused.Store(addr) }
 
 func TestACallShowsLifeAndAClosedPortDeath(t *testing.T) {
 	caller, server := newNode(t), serveEcho(newNode(t))
-	heard := make(chan string, 1)
-	server.OnMessage(func(from string) { heard <- from })
+	var ofCaller, ofServer signs
+	server.Report(&ofCaller)
+	caller.Report(&ofServer)
 	_, err := echo.Call(t.Context(), caller, server.Addr(), &parcel{})
 	require.NoError(t, err)
-	require.Equal(t, caller.Addr(), <-heard)
+	require.Equal(t, caller.Addr(), ofCaller.heard.Load())
+	require.Nil(t, ofServer.refused.Load())
 
-	require.False(t, rpc.Refuses(t.Context(), server.Addr(), time.Minute))
 	server.Close()
-	require.True(t, rpc.Refuses(t.Context(), server.Addr(), time.Minute))
+	require.Eventually(t, func() bool {
+		_, err := echo.Call(t.Context(), caller, server.Addr(), &parcel{})
+		return err != nil && ofServer.refused.Load() == server.Addr()
+	}, time.Minute, time.Millisecond)
 }

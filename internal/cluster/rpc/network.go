@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
-	"driftwood.example/driftwood/internal/system/congestion"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/places"
@@ -49,7 +48,7 @@ type Network struct {
 	server   *grpc.Server
 	cutNew   context.CancelFunc // closes the connections that the server has yet to take over
 	handlers sync.Map           // method name to handler
-	hear     atomic.Pointer[func(from string)]
+	signs    atomic.Pointer[Signs]
 
 	mu     sync.Mutex
 	conns  map[route]*grpc.ClientConn
@@ -147,7 +146,7 @@ func (n *Network) conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	}
 	conn, err := grpc.NewClient("passthrough:///"+addr,
 		grpc.WithTransportCredentials(n.creds),
-		grpc.WithContextDialer(congestion.Dial),
+		grpc.WithContextDialer(n.dial),
 		grpc.WithDisableRetry(),
 		grpc.WithUserAgent(n.self),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wireCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),

@@ -52,6 +52,9 @@ func peersOf(self model.Node, view *model.View, leader model.NodeID) []model.Nod
 	if view.Far(self) {
 		return nil
 	}
+	if self.ID == leader { // it must know whom it cannot call
+		return slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return n.ID == self.ID || view.Far(n) })
+	}
 	peers := neighbours(self.ID, view, func(n model.Node) bool { return !view.Far(n) })
 	if !self.Roles.Has(model.Ingest) {
 		return peers

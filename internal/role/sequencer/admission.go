@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	admitInterval  = 200 * time.Millisecond
-	expireInterval = time.Minute
-	describeTime   = 8 * time.Second
+	admitInterval = 200 * time.Millisecond
+	describeTime  = 8 * time.Second
 	// keptCandidates is how many wait for another try, and candidateLife for how long.
 	keptCandidates = hosts.MaxCandidates / 10
 	candidateLife  = 7 * 24 * time.Hour

@@ -18,8 +18,7 @@ func TestALeaderThatHasYetToLearnOfItsEndVouchesForNoLoss(t *testing.T) {
 	call(r, control.ConfirmBounds, control.None{})
 	present := r.leadership.Load()
 	deposed := &leadership{Service: r.Service, ctx: t.Context(), term: over, upkeep: present.upkeep, fence: present.fence}
-	deposed.archive.Store(present.archive.Load())
-	deposed.witnesses.Store(present.witnesses.Load())
+	deposed.bulletin.Store(new(bulletin))
 	r.leadership.Store(deposed)
 
 	_, err := control.FilesKnown.Call(t.Context(), r.Net, rpc.LoneAddr, &control.None{})

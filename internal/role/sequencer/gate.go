@@ -8,16 +8,9 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/system/wait"
-)
-
-const (
-	// lastChance lets a leader that has only stalled read the answer in its socket.
-	lastChance = fence.OutageAfter / 8
-	askAgain   = 5 * time.Second
 )
 
 // gate gives the fence its clock and its feed, and holds callers until it admits them.
@@ -130,7 +123,7 @@ func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.None, 
 
 func (g *gate) run() {
 	view := g.o.state.Summary().ViewVersion
-	for asked := (time.Time{}); wait.Sleep(g.o.ctx, fence.TickInterval); {
+	for wait.Sleep(g.o.ctx, fence.TickInterval) {
 		now := time.Now()
 		g.update(func() { g.fence.Tick(now) })
 		if newer := g.o.state.Summary().ViewVersion; newer != view { // hosts may be on their way to another node
@@ -140,33 +133,17 @@ func (g *gate) run() {
 		if lag := g.o.DirectoryLag; lag > 0 {
 			g.feed.Want(now.Add(-lag / 2)) // so that batches seldom have to wait
 		}
-		if read(g, (*fence.Fence).CutOff) && now.Sub(asked) >= askAgain {
-			asked = now
-			for _, voter := range g.o.raft.Status().Voters {
-				if voter.ID != g.o.Self.ID {
-					go g.handOverIfReachedBy(voter.ID, voter.Addr)
-				}
-			}
-		}
 	}
 }
 
-// probeDirectory succeeds if a voter gets a prompt answer from the change feed.
-var probeDirectory = rpc.Method[control.None, control.None]{Name: "sequencer.ProbeDirectory"}
-
-func (s *Service) probeDirectory(ctx context.Context, _ *control.None) (*control.None, error) {
-	ctx, cancel := context.WithTimeout(ctx, fence.CutOffAfter)
-	defer cancel()
-	return &control.None{}, s.Directory.Probe(ctx)
-}
-
-// handOverIfReachedBy gives up the lead if another voter reaches the directory while this one
-// hears nothing from it. A directory that is merely slow or busy would be so for the next leader too.
-func (g *gate) handOverIfReachedBy(voter model.NodeID, addr string) {
-	ctx, cancel := context.WithTimeout(g.o.ctx, askAgain)
-	defer cancel()
-	_, err := probeDirectory.Call(ctx, g.o.Net, addr, &control.None{})
-	if err == nil && wait.Sleep(ctx, lastChance) && read(g, (*fence.Fence).CutOff) {
-		_ = g.o.term.HandOverTo(ctx, voter, "another voter reaches the directory") // if it fails, the next probe asks again
+// directoryProblem says what is wrong with the change feed or else with lookups, and whether the feed waits for that.
+func (o *leadership) directoryProblem() (problem string, halted bool) {
+	problem, halted = o.fence.problem()
+	if lookups := o.lookupProblem.Load(); problem == "" && lookups != nil && o.Directory.LookupsFail() {
+		problem = *lookups
 	}
+	if waits := o.Holds.Shown(); waits != nil && !o.mayDate() {
+		return cmp.Or(problem, "it bears out no clock") + "; the leader, " + o.Self.Addr + ", says that " + waits.Error(), true
+	}
+	return problem, halted
 }

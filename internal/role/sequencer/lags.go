@@ -1,14 +1,10 @@
 package sequencer
 
 import (
-	"time"
-
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 )
-
-const lagInterval = 2 * time.Second
 
 // storeLags keeps how late each host runs, which a new reader of a quiet one has no event to learn from.
 func (o *leadership) storeLags() error {

@@ -12,7 +12,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -87,9 +86,9 @@ func (o *leadership) newestArchived(ctx context.Context) (newest model.History, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	contacts, _ := o.contacts.All(time.Now())
-	for id, c := range contacts {
-		if id != o.Self.ID && c.Node.Roles.ReadsWindow() && c.Silence <= plan.DownAfter {
+	roll := o.roll()
+	for id, c := range roll.Contacts {
+		if id != o.Self.ID && c.Node.Roles.ReadsWindow() && roll.Alive(id) {
 			told, err := control.NewestHistory.Call(ctx, o.Net, c.Node.Addr, &control.None{})
 			if err != nil {
 				failed = errors.Join(failed, fmt.Errorf("%s: %w", c.Node.Addr, err))

@@ -11,7 +11,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/traffic"
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
@@ -28,8 +27,6 @@ type leadership struct {
 	beats      *beats
 	upkeep     *upkeep.Leader
 	clock      timekeeping
-	passedOver plan.PassedOver // for seatVoters
-	deafness   plan.Deafness   // likewise
 
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex
@@ -37,15 +34,10 @@ type leadership struct {
 	membership    sync.Mutex
 	reports       hostReports
 	fetches       fetches
-	noHosts       atomic.Bool
-	offlineHosts  atomic.Bool
-	unreadable    atomic.Bool
-	witnesses     atomic.Pointer[[]string]
-	unstored      atomic.Pointer[[]model.NodeID]
+	bulletin      atomic.Pointer[bulletin]
 	lookupProblem atomic.Pointer[string]
 	recentStatus  recentStatus
 	keptRuling    atomic.Pointer[model.RulingStamp] // the last that a store has; nil until one has asked
-	archive       atomic.Pointer[model.ArchiveStatus]
 	pressure      pressure
 	traffic       atomic.Pointer[recentTraffic]
 }
@@ -70,48 +62,14 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	}
 	o.fence, o.beats = newGate(o), &beats{o: o, first: time.Now()}
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
-	_ = o.watchArchive()    // likewise
-	o.witnesses.Store(new([]string))
-	o.unstored.Store(new([]model.NodeID))
+	duties := o.duties(&tasks)
 	s.Log.Info("leading", "term", term.Number())
 	s.leadership.Store(o)
 
 	tasks.Go(o.fence.run)
-	for _, d := range []struct {
-		interval time.Duration
-		do       func() error
-	}{
-		{watchInterval, o.watchNodes},
-		{watchInterval, o.stepDown},
-		{watchInterval, o.moveHosts()},
-		{knockInterval, o.knock(&tasks)},
-		{voterInterval, o.seatVoters},
-		{voterInterval, o.compareHearing()},
-		{lookupCheckInterval, o.compareLookups},
-		{voterInterval, o.upgrade},
-		{voterInterval, o.nameHistory},
-		{repairInterval, o.upkeep.PlaceCopies},
-		{admitInterval, o.admitHosts(&tasks)},
-		{admitInterval, o.mendHomes()},
-		{expireInterval, o.expireDeadHosts},
-		{pressureInterval, o.measurePressure},
-		{tickInterval, o.recordDiskUse},
-		{lagInterval, o.storeLags},
-		{tickInterval, o.watchTraffic()},
-		{tickInterval, o.reviewHosts()},
-		{time.Second, o.watchConnected()},
-		{historyInterval, o.identities.readHistory},
-		{time.Second, o.lookUpOverruled()},
-		{repairInterval, o.watchUnreadable()},
-		{importInterval, o.importDirectory},
-		{tickInterval, o.keepTime()},
-		{tickInterval, o.watchRetention()},
-		{tickInterval, o.upkeep.Free},
-		{tickInterval, o.upkeep.Unpark},
-		{tickInterval, o.upkeep.WatchErasure},
-		{tickInterval / 4, o.watchArchive},
-	} {
-		tasks.Go(func() { o.every(d.interval, d.do) })
+	o.watchNeeds(&tasks)
+	for _, d := range duties {
+		tasks.Go(func() { o.every(d.interval, d.tasks...) })
 	}
 	tasks.Wait()
 	s.leadership.Store(nil)
@@ -140,18 +98,6 @@ func (o *leadership) prepare(tasks *sync.WaitGroup) error {
 	}
 	_, err := o.commit(o.ctx, &state.Command{SetNodes: append([]model.Node{o.Self}, o.Founders...)})
 	return err
-}
-
-// every repeats a task until the term ends. A task that fails is tried again the next time.
-func (o *leadership) every(interval time.Duration, task func() error) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for o.ctx.Err() == nil {
-		if err := task(); err != nil && o.ctx.Err() == nil && !errors.Is(err, control.ErrNotLeader) {
-			o.Log.Warn("a task of the leader failed", "problem", err)
-		}
-		_, _ = wait.Receive(o.ctx, ticker.C)
-	}
 }
 
 // proposal is a command on its way through the log.

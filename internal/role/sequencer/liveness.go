@@ -2,17 +2,13 @@ package sequencer
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
 )
-
-const knockInterval = 100 * time.Millisecond
 
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
 func (s *Service) judgeNodes(ctx context.Context) error {
@@ -21,9 +17,7 @@ func (s *Service) judgeNodes(ctx context.Context) error {
 		if self, _ := view.Node(s.Self.ID); !self.Voter && s.raft.Status().Leader != s.Self.ID {
 			s.contacts.Reset(time.Now())
 		}
-		contacts, _ := s.contacts.All(time.Now())
-		s.judge.Observe(time.Now(), view, contacts)
-		s.hears.Store(int64(plan.CountAlive(contacts)))
+		s.contacts.Observe(view, time.Now())
 	}
 	return nil
 }
@@ -33,7 +27,7 @@ func (o *leadership) watchNodes() error {
 	o.membership.Lock()
 	defer o.membership.Unlock()
 	view := o.state.Summary().View
-	changed := o.changedNodes(view)
+	changed := o.verdicts(view)
 	if len(changed) == 0 {
 		return nil
 	}
@@ -45,30 +39,12 @@ func (o *leadership) watchNodes() error {
 	return err
 }
 
-// knock tries the ports of nodes that have fallen silent. A refusal proves that the process is gone, so nothing need wait for it.
-func (o *leadership) knock(tasks *sync.WaitGroup) func() error {
-	return func() error {
-		contacts, _ := o.contacts.All(time.Now())
-		for _, c := range contacts {
-			if c.MayBeGone() {
-				tasks.Go(func() {
-					if rpc.Refuses(o.ctx, c.Node.Addr, knockInterval) {
-						o.contacts.Refused(c.Node.Addr, time.Now())
-					}
-				})
-			}
-		}
-		return nil
-	}
-}
-
-func (o *leadership) changedNodes(view *model.View) []model.Node {
+func (o *leadership) verdicts(view *model.View) []model.Node {
 	var voters []model.NodeID
 	for _, v := range o.raft.Status().Voters {
 		voters = append(voters, v.ID)
 	}
-	contacts, unheard := o.contacts.All(time.Now())
-	return plan.Nodes(view, contacts, unheard, voters, &o.judge)
+	return o.contacts.Verdicts(view, voters, time.Now())
 }
 
 func (o *leadership) logChange(view *model.View, n model.Node) {
@@ -85,19 +61,4 @@ func (o *leadership) logChange(view *model.View, n model.Node) {
 	}
 }
 
-// stepDown does not wait for the verdict to be committed, which a degraded leader is slow to do. Its successor comes to the same.
-func (o *leadership) stepDown() error {
-	view := o.state.Summary().View
-	self, _ := view.Node(o.Self.ID)
-	for _, n := range o.changedNodes(view) {
-		if n.ID == self.ID {
-			self = n
-		}
-	}
-	if self.Relieved.Has(model.Sequencer) {
-		ctx, cancel := context.WithTimeout(o.ctx, plan.DownAfter/4)
-		defer cancel()
-		_ = o.term.HandOver(ctx, "this node is demoted", plan.Heirs(view, o.judge.Standings(), o.Self.ID)...) // the next look tries again
-	}
-	return nil
-}
+func (s *Service) roll() liveness.Roll { return s.contacts.Roll(time.Now()) }

@@ -76,20 +76,6 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	return status
 }
 
-// watchUnreadable notes whether the stores that are away have the only copies of something. That must show
-// at two looks in a row, since an extent that has just moved counts as that until its stores report it.
-func (o *leadership) watchUnreadable() func() error {
-	before := false
-	return func() error {
-		summary := o.state.Summary()
-		now := slices.ContainsFunc(summary.View.Nodes, func(n model.Node) bool { return n.HasFiles() && (n.Down || n.Failing) }) &&
-			plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now).Unavailable > 0
-		o.unreadable.Store(before && now)
-		before = now
-		return nil
-	}
-}
-
 // awaitVerdict returns once the view is right about whether a node is up. It lags by seconds if the node has just died as leader.
 func (o *leadership) awaitVerdict(ctx context.Context, id model.NodeID) error {
 	for asked := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, watchInterval) {

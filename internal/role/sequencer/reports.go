@@ -107,24 +107,14 @@ func (r *hostReports) reach(h *model.Host) plan.Reach {
 	return plan.Unknown
 }
 
-// reportsWithin is how long a new leader waits for the readers' reports.
-const reportsWithin = 2 * time.Second
-
-// watchConnected notes whether the relay reads no host at all.
-func (o *leadership) watchConnected() func() error {
-	began := time.Now()
-	return func() error {
-		none, offline := time.Since(began) > reportsWithin, false
-		for h := range o.state.Hosts(0) {
-			if status := o.reports.status(&h); status == control.HostOffline {
-				offline = true
-			} else if status != control.HostBanned {
-				none = false
-				break
-			}
+// readsNoHost also reports whether some host should be connected.
+func (o *leadership) readsNoHost() (none, offline bool) {
+	for h := range o.state.Hosts(0) {
+		if status := o.reports.status(&h); status == control.HostOffline {
+			offline = true
+		} else if status != control.HostBanned {
+			return false, false
 		}
-		o.offlineHosts.Store(none && offline)
-		o.noHosts.Store(none)
-		return nil
 	}
+	return true, offline
 }

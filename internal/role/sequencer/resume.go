@@ -96,8 +96,7 @@ func (o *leadership) rollCall() (vouched bool) {
 		if err != nil {
 			return false
 		}
-		contacts, _ := o.contacts.All(time.Now())
-		if roll.Decided() && (roll.Vouched() || plan.CountAlive(contacts) > members/2) || time.Since(began) > rollCallTime || !wait.Sleep(o.ctx, rollCallPoll) {
+		if roll.Decided() && (roll.Vouched() || o.roll().CountAlive() > members/2) || time.Since(began) > rollCallTime || !wait.Sleep(o.ctx, rollCallPoll) {
 			return roll.Vouched()
 		}
 	}

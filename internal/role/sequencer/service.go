@@ -4,7 +4,7 @@
 //
 // A batch goes through submit.go: it waits at the fence, is committed by consensus,
 // and is judged by package state on every replica. All else that the leader does is a
-// periodic task, listed in Service.lead, whose decisions are in plan and upkeep.
+// periodic task, listed in duties.go, whose decisions are in liveness, successor, plan and upkeep.
 package sequencer
 
 import (
@@ -27,7 +27,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/memory"
@@ -89,12 +89,10 @@ type Service struct {
 	Config
 	state            *state.Machine
 	raft             *consensus.Node
-	contacts         *plan.Heartbeats
-	judge            plan.Judge
+	contacts         *liveness.Monitor
 	metrics          *metrics
 	short            atomic.Bool
 	longestRetention atomic.Int64 // of any voter that this process has seen before Version5
-	hears            atomic.Int64 // members
 	leadership       atomic.Pointer[leadership]
 }
 
@@ -119,11 +117,11 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(err, machine.Close())
 	}
-	s := &Service{Config: cfg, state: machine, raft: raft, contacts: plan.NewHeartbeats(time.Now())}
+	s := &Service{Config: cfg, state: machine, raft: raft, contacts: liveness.NewMonitor(time.Now())}
 	s.metrics = newMetrics(s)
 	s.handleCalls()
 	control.SendState.Handle(s.Net, s.sendState)
-	cfg.Net.OnMessage(func(from string) { s.contacts.Hear(from, time.Now()) })
+	cfg.Net.Report(s.contacts)
 	return s, nil
 }
 
@@ -161,7 +159,7 @@ func (s *Service) Waiting() string { return s.raft.Status().Waiting }
 
 // Measure fills in the figures of the sequencer role.
 func (s *Service) Measure(vitals *control.Vitals) {
-	vitals.Short, vitals.Stuck, vitals.Hears = s.Short(), s.Stuck(), int(s.hears.Load())
+	vitals.Short, vitals.Stuck, vitals.Hears = s.Short(), s.Stuck(), s.roll().CountAlive()
 }
 
 // Stuck says why this sequencer does none of its work, or "".
@@ -189,12 +187,9 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		o.pressure.tell(&beatReply)
 		beatReply.Formed, beatReply.History = summary.Formed, summary.History
 		o.tellClock(&beatReply)
-		beatReply.Unreadable = o.unreadable.Load()
-		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
+		o.bulletin.Load().tell(&beatReply)
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
-		beatReply.Witnesses, beatReply.Unstored = *o.witnesses.Load(), *o.unstored.Load()
 		beatReply.RetentionWarning = retentionWarning(summary)
-		beatReply.Archive = *o.archive.Load()
 		beatReply.Watermark = summary.Watermark()
 		beatReply.Unfollowed, beatReply.Paced = !o.fence.current(), o.fence.paced()
 	}

@@ -1,49 +1,86 @@
 package sequencer
 
 import (
-	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/fence"
+	"driftwood.example/driftwood/internal/role/sequencer/successor"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// A leader whose work waits for something that another voter has gives way to that one.
-
 const (
-	// betterFor outlasts the time by which two voters can differ in noticing that a node is gone or back.
-	betterFor = time.Second
-
-	lookupCheckInterval = 2 * time.Second
+	// lastChance lets a leader that has only stalled read the directory's answer in its socket.
+	lastChance = fence.OutageAfter / 8
 	// nobody is a DID that tests lookups: to be told that it is unknown is an answer.
 	nobody = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
 )
 
-func (o *leadership) giveWay(to model.NodeID, why string) {
-	ctx, cancel := context.WithTimeout(o.ctx, plan.DownAfter)
-	defer cancel()
-	_ = o.term.HandOverTo(ctx, to, "another voter "+why) // the next look tries again
+// watchNeeds lists all that a leader gives way for.
+func (o *leadership) watchNeeds(tasks *sync.WaitGroup) {
+	leader := successor.Leader{ID: o.Self.ID, View: func() *model.View { return o.state.Summary().View }, Roll: o.roll, HandOver: o.term.HandOver}
+	answers := func(ctx context.Context, n model.Node, probe rpc.Method[control.None, control.None]) bool {
+		_, err := probe.Call(ctx, o.Net, n.Addr, &control.None{})
+		return err == nil
+	}
+	for _, need := range []successor.Need{leader.Hearing(), {
+		Why: "this node is demoted", Every: watchInterval,
+		Lacks: o.demoted,
+		Has:   func(context.Context, model.Node) bool { return true },
+	}, {
+		// A directory that is merely slow or busy would be so for the next leader too.
+		Why: "another voter reaches the directory", Every: watchInterval, Again: 5 * time.Second,
+		Lacks: func() bool { return read(o.fence, (*fence.Fence).CutOff) },
+		Has: func(ctx context.Context, n model.Node) bool {
+			return answers(ctx, n, probeDirectory) && wait.Sleep(ctx, lastChance)
+		},
+	}, {
+		Why: "another voter gets answers to its lookups", Every: 2 * time.Second, Lasts: 3 * time.Second,
+		Lacks: o.lookupsFail,
+		Has:   func(ctx context.Context, n model.Node) bool { return answers(ctx, n, probeLookups) },
+	}} {
+		tasks.Go(func() { leader.Watch(o.ctx, need) })
+	}
 }
 
-// compareHearing looks at what the nodes hear, of hosts and of each other.
-func (o *leadership) compareHearing() func() error {
-	content := time.Now()
-	return func() error {
-		contacts, _ := o.contacts.All(time.Now())
-		o.witnesses.Store(new(plan.Witnesses(contacts)))
-		o.unstored.Store(new(plan.Unstored(o.state.Summary().View, contacts)))
-		if better := plan.BetterPlaced(o.state.Summary().View, contacts, o.Self.ID, o.judge.Stranded()); better == 0 {
-			content = time.Now()
-		} else if time.Since(content) > betterFor {
-			o.giveWay(better, "hears nodes that this one does not")
-			content = time.Now()
+// demoted does not wait for the verdict to be committed, which a degraded leader is slow to do. Its successor comes to the same.
+func (o *leadership) demoted() bool {
+	view := o.state.Summary().View
+	self, _ := view.Node(o.Self.ID)
+	for _, n := range o.verdicts(view) {
+		if n.ID == self.ID {
+			self = n
 		}
-		return nil
 	}
+	return self.Relieved.Has(model.Sequencer)
+}
+
+// lookupsFail also keeps the problem for health to show.
+func (o *leadership) lookupsFail() bool {
+	var err error
+	if o.Directory.LookupsFail() {
+		_, err = o.probeLookups(o.ctx, nil)
+	}
+	if err == nil {
+		o.lookupProblem.Store(nil)
+		return false
+	}
+	o.lookupProblem.Store(new("lookups fail: " + err.Error()))
+	return outbound.RetryAfter(err) == 0 // a pause that the directory asks for is not to be dodged
+}
+
+// probeDirectory succeeds if a voter gets a prompt answer from the change feed.
+var probeDirectory = rpc.Method[control.None, control.None]{Name: "sequencer.ProbeDirectory"}
+
+func (s *Service) probeDirectory(ctx context.Context, _ *control.None) (*control.None, error) {
+	ctx, cancel := context.WithTimeout(ctx, fence.CutOffAfter)
+	defer cancel()
+	return &control.None{}, s.Directory.Probe(ctx)
 }
 
 // probeLookups succeeds if a voter's lookup is answered.
@@ -52,43 +89,4 @@ var probeLookups = rpc.Method[control.None, control.None]{Name: "sequencer.Probe
 func (s *Service) probeLookups(ctx context.Context, _ *control.None) (*control.None, error) {
 	_, err := s.Directory.Resolve(ctx, nobody)
 	return &control.None{}, err
-}
-
-// compareLookups tries its own last, so that a directory which has only just returned moves nothing.
-func (o *leadership) compareLookups() error {
-	var able model.NodeID
-	for _, voter := range o.raft.Status().Voters {
-		if voter.ID != o.Self.ID && able == 0 && o.lookupProblem.Load() != nil {
-			ctx, cancel := context.WithTimeout(o.ctx, lookupCheckInterval)
-			if _, err := probeLookups.Call(ctx, o.Net, voter.Addr, &control.None{}); err == nil {
-				able = voter.ID
-			}
-			cancel()
-		}
-	}
-	var err error
-	if o.Directory.LookupsFail() {
-		_, err = o.probeLookups(o.ctx, nil)
-	}
-	if err == nil {
-		o.lookupProblem.Store(nil)
-		return nil
-	}
-	o.lookupProblem.Store(new("lookups fail: " + err.Error()))
-	if able != 0 && outbound.RetryAfter(err) == 0 { // a pause that the directory asks for is not to be dodged
-		o.giveWay(able, "gets answers to its lookups")
-	}
-	return nil
-}
-
-// directoryProblem says what is wrong with the change feed or else with lookups, and whether the feed waits for that.
-func (o *leadership) directoryProblem() (problem string, halted bool) {
-	problem, halted = o.fence.problem()
-	if lookups := o.lookupProblem.Load(); problem == "" && lookups != nil && o.Directory.LookupsFail() {
-		problem = *lookups
-	}
-	if waits := o.Holds.Shown(); waits != nil && !o.mayDate() {
-		return cmp.Or(problem, "it bears out no clock") + "; the leader, " + o.Self.Addr + ", says that " + waits.Error(), true
-	}
-	return problem, halted
 }

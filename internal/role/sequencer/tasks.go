@@ -11,16 +11,13 @@ import (
 )
 
 const (
-	watchInterval  = 25 * time.Millisecond
-	voterInterval  = 100 * time.Millisecond
-	repairInterval = time.Second
-	tickInterval   = time.Second
+	watchInterval = 25 * time.Millisecond
+	voterInterval = 100 * time.Millisecond
+	tickInterval  = time.Second
 )
 
 func (o *leadership) stores() plan.Stores {
-	view := o.state.Summary().View
-	contacts, unheard := o.contacts.All(time.Now())
-	return plan.NewStores(view, contacts, unheard, o.RepairAfter)
+	return plan.NewStores(o.state.Summary().View, o.roll(), o.RepairAfter)
 }
 
 func (o *leadership) moveHosts() func() error {
@@ -31,8 +28,7 @@ func (o *leadership) moveHosts() func() error {
 		})
 	}
 	return func() error {
-		cluster := plan.Cluster{Summary: o.state.Summary(), Standings: o.judge.Standings()}
-		cluster.Contacts, cluster.Unheard = o.contacts.All(time.Now())
+		cluster := plan.Cluster{Summary: o.state.Summary(), Roll: o.roll()}
 		moves := mover.Next(time.Now(), cluster, hosts)
 		if len(moves) == 0 {
 			return nil
@@ -49,11 +45,7 @@ func (o *leadership) seatVoters() error {
 		return nil // the view has yet to catch up with the voters
 	}
 	var want []consensus.Member
-	contacts, _ := o.contacts.All(time.Now())
-	deaf := o.raft.Status().Deaf
-	view := o.passedOver.Mark(summary.View, deaf)
-	ailing := append(plan.Ailing(contacts, o.RepairAfter), o.deafness.Lasting(view, deaf, time.Now(), o.RepairAfter)...)
-	for _, n := range plan.Voters(plan.Favouring(view, self), o.stores().Lost, ailing...) {
+	for _, n := range plan.Seats(summary.View, self, o.roll(), o.RepairAfter) {
 		want = append(want, consensus.Member{ID: n.ID, Addr: n.Addr})
 	}
 	if len(want) == 0 {
@@ -79,10 +71,4 @@ func (o *leadership) keepTime() func() error {
 		_, err := o.commit(o.ctx, tick)
 		return err
 	}
-}
-
-// watchArchive keeps what heartbeat replies say of the archive.
-func (o *leadership) watchArchive() error {
-	o.archive.Store(new(o.upkeep.ArchiveStatus()))
-	return nil
 }

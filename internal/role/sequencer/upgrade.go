@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -19,11 +18,11 @@ func (o *leadership) upgrade() error {
 		return nil
 	}
 	common := model.NewestVersion
-	contacts, _ := o.contacts.All(time.Now())
+	roll := o.roll()
 	for _, n := range summary.View.Nodes {
 		switch {
 		case n.ID == o.Self.ID:
-		case contacts[n.ID].Silence > plan.DownAfter:
+		case !roll.Alive(n.ID):
 			common = model.Version2
 		default:
 			common = min(common, max(o.contacts.Vitals(n.ID).Version, model.Version2))

@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
@@ -78,11 +79,11 @@ func (l *leader) open() {
 }
 
 func (l *leader) stores() plan.Stores {
-	contacts := map[model.NodeID]plan.Contact{}
+	contacts := map[model.NodeID]liveness.Contact{}
 	for _, s := range l.world.stores {
-		contacts[s.id] = plan.Contact{Vitals: control.Vitals{DiskFree: s.usage.DiskFree, DiskTotal: s.usage.DiskTotal, Room: s.usage.Room}}
+		contacts[s.id] = liveness.Contact{Vitals: control.Vitals{DiskFree: s.usage.DiskFree, DiskTotal: s.usage.DiskTotal, Room: s.usage.Room}}
 	}
-	return plan.NewStores(l.Summary().View, contacts, 0, time.Hour)
+	return plan.NewStores(l.Summary().View, liveness.Roll{Contacts: contacts}, time.Hour)
 }
 
 // replace leaves only what is stored.

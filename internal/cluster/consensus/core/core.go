@@ -289,7 +289,7 @@ func (c *Core) Status() Status {
 	status, waiting := c.raft.BasicStatus(), c.waitingFor()
 	return Status{
 		Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters),
-		Waiting: waiting, Stuck: c.stuckAt(waiting), Deaf: c.leadership.deaf, Unbacked: c.unbacked(),
+		Waiting: waiting, Stuck: c.stuckAt(waiting), Unbacked: c.unbacked(),
 	}
 }
 

@@ -134,8 +134,6 @@ type Status struct {
 	Waiting string
 	// Stuck says why the node does none of its work.
 	Stuck string
-	// Deaf are the members that have long not answered this node as their leader.
-	Deaf []model.NodeID
 	// Unbacked is how long ago this node, as leader, last heard from most voters.
 	Unbacked time.Duration
 }

@@ -33,8 +33,6 @@ type leadership struct {
 	electedWith Position // the last entry of the earlier terms
 	testimonies map[model.NodeID]Testimony
 	snapshots   map[model.NodeID]*delivery
-	answered    map[model.NodeID]int // when each member last did
-	deaf        []model.NodeID
 	settledAt   uint64 // the last index at the call of Settle; 0 before
 }
 
@@ -155,7 +153,6 @@ func (c *Core) tickLeadership() {
 	if o.term == 0 {
 		return
 	}
-	c.watchAnswers()
 	if c.now%leaseTicks == 0 {
 		o.recentCommits = [2]uint64{o.recentCommits[1], c.state.Commit}
 	}

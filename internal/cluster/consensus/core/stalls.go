@@ -1,7 +1,5 @@
 package core
 
-import "driftwood.example/driftwood/internal/cluster/model"
-
 // stuckTicks is a stall that no load explains.
 const stuckTicks = 250
 
@@ -34,22 +32,6 @@ func (c *Core) noteHanded(last uint64) {
 		c.applying.advanced = c.now
 	}
 	c.applying.handed = last
-}
-
-// watchAnswers goes by answers, since a member that this leader cannot call may well call it.
-func (c *Core) watchAnswers() {
-	o, known := &c.leadership, c.leadership.answered
-	o.answered, o.deaf = make(map[model.NodeID]int, len(known)), nil
-	progress := c.progress()
-	for _, m := range without(c.membership.all(), c.Self.ID) {
-		at, seen := known[m.ID]
-		if !seen || progress[m.ID].RecentActive {
-			at = c.now
-		}
-		if o.answered[m.ID] = at; c.now-at >= stuckTicks {
-			o.deaf = append(o.deaf, m.ID)
-		}
-	}
 }
 
 // stuckAt says why the node does none of its work, or "". One that is being sent the log is at work.

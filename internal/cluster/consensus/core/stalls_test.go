@@ -36,21 +36,6 @@ func TestALeaderWhoseStateTakesNoEntriesHandsOver(t *testing.T) {
 	}
 }
 
-// Q55, G14.
-func TestALeaderNamesTheMembersThatDoNotAnswer(t *testing.T) {
-	m := voters(1, 2, 3)
-	m.Learners = []Member{member(4), member(5)}
-	b := elect(t, m)
-	for range stuckTicks + 2*quorumTicks {
-		b.hear(2, message(pb.MsgHeartbeatResp, 2, 3, Position{}))
-		b.hear(3, Envelope{Probe: &Probe{}})
-		b.hear(4, Envelope{Probe: &Probe{}})
-		b.hear(5, message(pb.MsgHeartbeatResp, 5, 3, Position{}))
-		b.wait(1)
-	}
-	require.Equal(t, []model.NodeID{3, 4}, b.Status().Deaf)
-}
-
 func TestTheLogThatIsKeptForOthersFitsMemoryAndDisk(t *testing.T) {
 	const mib = 1 << 20
 	for name, c := range map[string]struct {

@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
 const (
-	// A silent or late node loses movesPerStep hosts for each silenceStep, and the rest at lostAfter. So a pause
+	// A silent or late node loses movesPerStep hosts for each silenceStep, and the rest at liveness.LostAfter. So a pause
 	// costs a few hundred dials, and a loss still leaves time, within two seconds, to dial every host.
 	movesPerStep = 100
 	silenceStep  = 300 * time.Millisecond
-	lostAfter    = 1300 * time.Millisecond
 	everything   = math.MaxInt32
 
 	// Without a fault, hosts move once in a round: drainMoves from a node that an operator empties,
@@ -46,9 +46,7 @@ const (
 // Cluster is what a Mover knows of the nodes.
 type Cluster struct {
 	*state.Summary
-	Contacts  map[model.NodeID]Contact
-	Unheard   time.Duration // the silence of a node with no contact
-	Standings map[model.NodeID]Standing
+	liveness.Roll
 }
 
 // Mover decides, for one term, which node reads each host. A host stays with its node, even one that is down,
@@ -112,12 +110,8 @@ func mayReturn(n model.Node) bool {
 
 // allowance is how many hosts a node that takes none is to have lost by now.
 func (c Cluster) allowance(n model.Node) int {
-	contact, heard := c.Contacts[n.ID]
-	if !heard {
-		contact.Silence = c.Unheard
-	}
-	trouble := max(contact.Silence, c.Standings[n.ID].Debt)
-	if !mayReturn(n) || n.Draining || contact.Gone || trouble >= lostAfter || Superseded(c.View, n) {
+	trouble := c.Trouble(n.ID)
+	if !mayReturn(n) || n.Draining || trouble >= liveness.LostAfter || Superseded(c.View, n) {
 		return everything
 	}
 	return movesPerStep * int(trouble/silenceStep)

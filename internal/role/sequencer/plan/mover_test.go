@@ -10,6 +10,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -24,9 +25,9 @@ type yard struct {
 // newYard places hosts whose sizes fall with the cube of their rank, as on the real network.
 func newYard(nodes, hosts int) *yard {
 	y := &yard{now: time.Unix(1e6, 0), hosts: make([]HostLoad, hosts)}
-	y.Cluster = Cluster{Summary: &state.Summary{View: cluster(nodes, 0)}, Contacts: map[model.NodeID]Contact{}, Standings: map[model.NodeID]Standing{}}
+	y.Cluster = Cluster{Summary: &state.Summary{View: cluster(nodes, 0)}, Roll: liveness.Roll{Contacts: map[model.NodeID]liveness.Contact{}, Standings: map[model.NodeID]liveness.Standing{}}}
 	for _, n := range y.View.Nodes {
-		y.Standings[n.ID], y.Contacts[n.ID] = Standing{Weight: 1}, Contact{}
+		y.Standings[n.ID], y.Contacts[n.ID] = liveness.Standing{Weight: 1}, liveness.Contact{}
 	}
 	for i, rank := range rand.New(rand.NewPCG(1, 2)).Perm(hosts) {
 		accounts := max(1, min(27_000, 3_400_000_000/int64((rank+1)*(rank+1)*(rank+1))))
@@ -59,9 +60,9 @@ func (y *yard) run(d time.Duration) (moves int) {
 	return moves
 }
 
-func (y *yard) setDown(id model.NodeID, c Contact) {
+func (y *yard) setDown(id model.NodeID, c liveness.Contact) {
 	y.Contacts[id] = c
-	y.change(id, func(n *model.Node) { n.Down = !c.alive() })
+	y.change(id, func(n *model.Node) { n.Down = !y.Alive(id) })
 }
 
 func (y *yard) holds(id model.NodeID) (hosts int, share float64) {
@@ -82,16 +83,16 @@ func TestAPauseMovesFewHostsButNearlyAllTheTraffic(t *testing.T) {
 	_, before := y.holds(1)
 	require.InDelta(t, 1.0/3, before, 0.02)
 
-	y.setDown(1, Contact{Silence: DownAfter + ms})
+	y.setDown(1, liveness.Contact{Silence: liveness.DownAfter + ms})
 	first := y.run(25 * ms)
 	_, left := y.holds(1)
 	require.Less(t, left, before/100, "the traffic moves with the verdict")
 	require.Less(t, first+y.run(600*ms), 500)
 
-	y.setDown(1, Contact{})
-	y.Standings[1] = Standing{Weight: 0}
+	y.setDown(1, liveness.Contact{})
+	y.Standings[1] = liveness.Standing{Weight: 0}
 	require.Zero(t, y.run(5*time.Second), "it keeps the rest, and has yet to earn more")
-	y.Standings[1] = Standing{Weight: 1}
+	y.Standings[1] = liveness.Standing{Weight: 1}
 	require.Less(t, y.run(20*time.Second), 50)
 	_, after := y.holds(1)
 	require.InDelta(t, before, after, 0.06)
@@ -103,11 +104,11 @@ func TestALostNodesHostsAllMoveInTime(t *testing.T) {
 		lose   func(*yard)
 		within time.Duration
 	}{
-		"silent":   {func(y *yard) { y.setDown(1, Contact{Silence: DownAfter + ms}) }, lostAfter - DownAfter + 25*ms},
-		"gone":     {func(y *yard) { y.setDown(1, Contact{Silence: 250 * ms, Gone: true}) }, ms},
+		"silent":   {func(y *yard) { y.setDown(1, liveness.Contact{Silence: liveness.DownAfter + ms}) }, liveness.LostAfter - liveness.DownAfter + 25*ms},
+		"gone":     {func(y *yard) { y.setDown(1, liveness.Contact{Silence: 250 * ms, Gone: true}) }, ms},
 		"stopping": {func(y *yard) { y.change(1, func(n *model.Node) { n.Resting = true }) }, ms},
 		"late": {func(y *yard) {
-			y.Standings[1] = Standing{Debt: lostAfter}
+			y.Standings[1] = liveness.Standing{Debt: liveness.LostAfter}
 			y.change(1, func(n *model.Node) { n.Degraded, n.Relieved = "late", model.AllRoles })
 		}, ms},
 	} {
@@ -122,7 +123,7 @@ func TestALostNodesHostsAllMoveInTime(t *testing.T) {
 func TestANodeThatWasLateForAMomentKeepsItsQuietHosts(t *testing.T) {
 	y := newYard(3, 9000)
 	y.run(time.Second)
-	y.Standings[1] = Standing{Debt: DownAfter}
+	y.Standings[1] = liveness.Standing{Debt: liveness.DownAfter}
 	y.change(1, func(n *model.Node) { n.Degraded, n.Relieved = "late", model.AllRoles })
 	require.Equal(t, 2*movesPerStep, y.run(time.Minute))
 }
@@ -152,14 +153,14 @@ func TestADrainAndAReturnAreSlow(t *testing.T) {
 
 func TestAReaderThatThrottlesIsGivenNoHosts(t *testing.T) {
 	y := newYard(3, 3000)
-	y.setDown(1, Contact{Gone: true})
+	y.setDown(1, liveness.Contact{Gone: true})
 	y.run(time.Second)
-	throttling := Contact{Vitals: control.Vitals{Throttle: model.ThrottleBusy}}
+	throttling := liveness.Contact{Vitals: control.Vitals{Throttle: model.ThrottleBusy}}
 	y.setDown(1, throttling)
 	y.Contacts[2] = throttling
 	require.Zero(t, y.run(time.Minute))
 
-	y.Contacts[1] = Contact{}
+	y.Contacts[1] = liveness.Contact{}
 	require.Less(t, y.run(time.Minute), 30, "only busy hosts move")
 	_, share := y.holds(1)
 	require.Greater(t, share, 0.27)
@@ -189,12 +190,12 @@ func TestNoHostWaitsForASocketWhileAnotherReaderHasOne(t *testing.T) {
 	} {
 		y := newYard(2, 300)
 		for i, sockets := range c.sockets {
-			y.Contacts[model.NodeID(i+1)] = Contact{Vitals: control.Vitals{Progress: control.Progress{Sockets: sockets}}}
+			y.Contacts[model.NodeID(i+1)] = liveness.Contact{Vitals: control.Vitals{Progress: control.Progress{Sockets: sockets}}}
 		}
 		for i := range y.hosts {
 			y.hosts[i].Node, y.hosts[i].Cost = c.on, 1
 		}
-		y.Standings[2] = Standing{Weight: c.weight}
+		y.Standings[2] = liveness.Standing{Weight: c.weight}
 		y.run(ms)
 		require.Equal(t, c.want, [2]int{y.count(1), y.count(2)}, name)
 		require.Zero(t, y.run(time.Minute), name)
@@ -236,19 +237,11 @@ func TestHostsThatWereDownForEveryoneStillSpreadOut(t *testing.T) {
 		}
 		y.run(20 * time.Second)
 	}
-	y.setDown(1, Contact{Gone: true})
+	y.setDown(1, liveness.Contact{Gone: true})
 	y.run(time.Second)
-	y.setDown(1, Contact{})
+	y.setDown(1, liveness.Contact{})
 	y.run(30 * time.Second)
 	require.Greater(t, y.count(1), 6)
-}
-
-func TestWitnessesAreHostsThatOthersHearJustNow(t *testing.T) {
-	hears := func(host string, silence time.Duration) Contact {
-		return Contact{Silence: silence, Vitals: control.Vitals{Progress: control.Progress{Heard: host}}}
-	}
-	contacts := map[model.NodeID]Contact{1: hears("a", 0), 2: hears("", 0), 3: hears("c", time.Second), 4: hears("d", 0)}
-	require.ElementsMatch(t, []string{"a", "d"}, Witnesses(contacts))
 }
 
 func TestAReaderThatReachesNoHostIsNotFedOneAfterAnother(t *testing.T) {

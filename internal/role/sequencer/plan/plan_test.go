@@ -9,48 +9,20 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/test/views"
 )
 
 type ids = []model.NodeID
 
-// cluster has nodes 1 to n, with every role, of which the first voters vote.
-func cluster(n, voters int) *model.View {
-	view := &model.View{ClusterVersion: model.NewestVersion, SyncCopies: min(n, 2)}
-	for i := range n {
-		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(i + 1), Addr: string(rune('a' + i)), Roles: model.AllRoles, Voter: i < voters})
-	}
-	return view
-}
+const ms = time.Millisecond
 
-func listed(nodes []model.Node) (out ids) {
-	for _, n := range nodes {
-		out = append(out, n.ID)
-	}
-	return out
-}
+var cluster, zoned, listed = views.Cluster, views.Zoned, views.IDs
 
 func (s Stores) placements(extents []model.Extent) []state.Placement {
 	placements, _ := s.Rereplicate(extents)
 	return placements
-}
-
-func TestNodesFollowTheirHeartbeats(t *testing.T) {
-	view := cluster(4, 0)
-	view.Nodes[0].Draining = true
-	plain := cluster(5, 0).Nodes
-	plain[2].BadClock = true
-	contacts := map[model.NodeID]Contact{
-		1: {Node: plain[0]}, 2: {Node: plain[1], Silence: time.Second}, 3: {Node: plain[2]}, 5: {Node: plain[4]},
-	}
-	plain[1].Down, plain[3].Down = true, true
-	require.Equal(t, []model.Node{plain[1], plain[2], plain[4]}, Nodes(view, contacts, 0, nil, new(Judge)))
-	require.Equal(t, plain[1:], Nodes(view, contacts, time.Second, nil, new(Judge)), "node 4 has had its time to call")
-}
-
-func TestALoneNodeIsNeverDown(t *testing.T) {
-	view := cluster(1, 1)
-	require.Empty(t, Nodes(view, map[model.NodeID]Contact{1: {Node: view.Nodes[0], Silence: time.Minute}}, time.Hour, ids{1}, new(Judge)))
 }
 
 func TestVoters(t *testing.T) {
@@ -158,13 +130,6 @@ func TestCopiesLeaveAFailingDisk(t *testing.T) {
 	require.ElementsMatch(t, ids{2, 3, 4}, s.NewExtent(1, nil, nil))
 }
 
-func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
-	view := cluster(1, 0)
-	old, successor := view.Nodes[0], view.Nodes[0]
-	old.Down, successor.ID = true, 2
-	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil, new(Judge)))
-}
-
 func TestAMemberThatMovesToTheAddressOfOneThatIsDownReplacesNone(t *testing.T) {
 	view := cluster(4, 3)
 	view.Nodes[0].Addr, view.Nodes[3].Down = view.Nodes[3].Addr, true
@@ -205,34 +170,8 @@ func audienceOf(audiences ...control.Audience) control.Audience {
 func TestADrainSlowsForAQueueInABusyEdgesLink(t *testing.T) {
 	edge := control.Vitals{Progress: control.Progress{Links: []control.LinkDelay{{Delay: time.Second}, {Delay: 200 * time.Millisecond}}}}
 	require.Zero(t, Audience([]control.Vitals{edge}).Delay, "an idle link that is slow is a fault")
-	edge.Output = 2 * heavyOutput
+	edge.Output = 2 * liveness.HeavyOutput
 	require.Equal(t, 200*time.Millisecond, Audience([]control.Vitals{edge}).Delay)
-}
-
-// G16.
-func TestAVotersRemovalDoesNotWaitForAnOnlySpareThatDoesNotAnswer(t *testing.T) {
-	view := cluster(6, 5)
-	view.Nodes[0].Draining = true
-	var passed PassedOver
-	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, listed(Voters(passed.Mark(view, nil), nil)))
-	require.ElementsMatch(t, ids{2, 3, 4}, listed(Voters(passed.Mark(view, ids{6}), nil)))
-	view.Nodes[0].Voter = false
-	require.Len(t, Voters(passed.Mark(view, nil), nil), 5, "it is tried again afterwards")
-}
-
-// G17.
-func TestBadClocksGiveUpTheirHostsOnlyWhileHalfTheReadersAreLeft(t *testing.T) {
-	view := cluster(4, 3)
-	marked := func(bad ...model.NodeID) ids {
-		contacts := map[model.NodeID]Contact{}
-		for _, n := range view.Nodes {
-			n.BadClock = slices.Contains(bad, n.ID)
-			contacts[n.ID] = Contact{Node: n}
-		}
-		return listed(Nodes(view, contacts, 0, ids{1, 2, 3}, new(Judge)))
-	}
-	require.Equal(t, ids{2, 4}, marked(2, 4))
-	require.Empty(t, marked(1, 2, 3))
 }
 
 func TestAnExtentStaysUnavailableWhileItsNewCopiesAreOnlyPlanned(t *testing.T) {
@@ -247,19 +186,9 @@ func TestAnExtentStaysUnavailableWhileItsNewCopiesAreOnlyPlanned(t *testing.T) {
 	require.Zero(t, CountCopies(s.View, slices.Values([]*model.Extent{&e}), 0).Unavailable)
 }
 
-func TestAZoneEntersTheViewOnlyOnceEveryVoterCanDecodeIt(t *testing.T) {
-	view := cluster(1, 0)
-	labelled := view.Nodes[0]
-	labelled.Zone = "a"
-	contacts := map[model.NodeID]Contact{1: {Node: labelled}}
-	require.Equal(t, []model.Node{labelled}, Nodes(view, contacts, 0, nil, new(Judge)))
-	view.ClusterVersion = model.Version5
-	require.Empty(t, Nodes(view, contacts, 0, nil, new(Judge)))
-}
-
 // Y12.
 func TestADownVoterKeepsItsSeatWhenAMemberMovesToItsAddress(t *testing.T) {
 	view := cluster(4, 3)
 	view.Nodes[2].Down, view.Nodes[3].Roles, view.Nodes[3].Addr = true, model.Edge, view.Nodes[2].Addr
-	require.Equal(t, ids{1, 2, 3}, listed(Voters(new(PassedOver).Mark(view, nil), nil)))
+	require.Equal(t, ids{1, 2, 3}, listed(Voters(view, nil)))
 }

@@ -128,14 +128,3 @@ func (p *placement) readerAfter(id model.NodeID) *reader {
 	}
 	return nil
 }
-
-// Witnesses returns a few hosts that nodes hear just now, for one that hears none to test its way out by.
-func Witnesses(contacts map[model.NodeID]Contact) (hosts []string) {
-	const enough = 3
-	for _, c := range contacts {
-		if heard := c.Vitals.Progress.Heard; heard != "" && c.Silence < DownAfter/2 && len(hosts) < enough {
-			hosts = append(hosts, heard)
-		}
-	}
-	return hosts
-}

@@ -1,72 +1,30 @@
+// Package plan holds the leader's decisions as pure functions: who votes, who reads each host, and where copies belong.
 package plan
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 )
 
-// Ailing returns the nodes whose sequencers have been unable to work for longer than patience.
-func Ailing(contacts map[model.NodeID]Contact, patience time.Duration) (ailing []model.NodeID) {
-	for id, c := range contacts {
-		if c.Ailing > patience {
-			ailing = append(ailing, id)
+// Seats chooses the voters for a leader, which keeps its seat before its equals. One whose sequencer has not worked,
+// or has not answered the leader, for longer than patience ails. A spare that does not answer counts as demoted.
+func Seats(view *model.View, leader model.Node, roll liveness.Roll, patience time.Duration) []model.Node {
+	ranked := new(*view)
+	ranked.Nodes = slices.Insert(slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return n.ID == leader.ID }), 0, leader)
+	var ailing []model.NodeID
+	for i, n := range ranked.Nodes {
+		unanswered := roll.Unanswered(n.ID, leader.ID) - liveness.LostAfter
+		if unanswered > 0 {
+			ranked.Nodes[i].Degraded = "it does not answer"
+		}
+		if max(roll.Contacts[n.ID].Ailing, unanswered) > patience {
+			ailing = append(ailing, n.ID)
 		}
 	}
-	return ailing
-}
-
-// Deafness is since when each voter has been up without answering its leader. The zero value is ready.
-type Deafness struct{ since map[model.NodeID]time.Time }
-
-// Lasting takes the members that do not answer, and returns the voters that have not for longer than patience.
-func (d *Deafness) Lasting(view *model.View, deaf []model.NodeID, now time.Time, patience time.Duration) (lasting []model.NodeID) {
-	known := d.since
-	d.since = map[model.NodeID]time.Time{}
-	for _, n := range view.Nodes {
-		if n.Voter && !n.Down && slices.Contains(deaf, n.ID) {
-			if d.since[n.ID] = cmp.Or(known[n.ID], now); now.Sub(d.since[n.ID]) > patience {
-				lasting = append(lasting, n.ID)
-			}
-		}
-	}
-	return lasting
-}
-
-// PassedOver is the spares that did not answer when they were to be seated. The zero value is ready.
-type PassedOver struct{ ids, deaf []model.NodeID }
-
-// Mark takes the members that do not answer, and returns a view for Voters, in which such spares count as demoted.
-// If one of those has been chosen and fails again, no better was left, and the others get another chance.
-func (p *PassedOver) Mark(view *model.View, deaf []model.NodeID) *model.View {
-	deaf = slices.DeleteFunc(slices.Clone(deaf), func(id model.NodeID) bool { n, _ := view.Node(id); return n.Voter })
-	for _, id := range deaf {
-		switch {
-		case slices.Contains(p.deaf, id): // it is still the same try
-		case slices.Contains(p.ids, id):
-			p.ids = slices.Clone(deaf)
-		default:
-			p.ids = append(p.ids, id)
-		}
-	}
-	p.deaf = deaf
-	marked := new(*view)
-	marked.Nodes = slices.Clone(view.Nodes)
-	for i, n := range marked.Nodes {
-		if slices.Contains(p.ids, n.ID) {
-			marked.Nodes[i].Degraded = slowLinks
-		}
-	}
-	return marked
-}
-
-// Favouring returns a view for Voters in which a node keeps its seat before its equals, so that no election is needed.
-func Favouring(view *model.View, leader model.Node) *model.View {
-	favoured := new(*view)
-	favoured.Nodes = slices.Insert(slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return n.ID == leader.ID }), 0, leader)
-	return favoured
+	return Voters(ranked, NewStores(view, roll, patience).Lost, ailing...)
 }
 
 // fitness orders the candidates for a seat.

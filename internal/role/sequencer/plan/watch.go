@@ -7,20 +7,18 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 )
 
 // NewStores describes the stores. A node is lost once it has been down for patience, or a new one has its address.
-func NewStores(view *model.View, contacts map[model.NodeID]Contact, unheard, patience time.Duration) Stores {
+func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Stores {
 	stores := Stores{View: view, Lost: map[model.NodeID]bool{}, Free: map[model.NodeID]int64{}, Room: map[model.NodeID]int64{}}
 	var spares []int64
 	for _, n := range view.Nodes {
-		c, heard := contacts[n.ID]
-		if !heard {
-			c.Silence = unheard
-		}
-		if n.Down && (c.Silence > patience || Superseded(view, n)) {
+		c := roll.Contacts[n.ID]
+		if n.Down && (roll.Silence(n.ID) > patience || Superseded(view, n)) {
 			stores.Lost[n.ID] = true
 		}
 		stores.Free[n.ID] = c.Vitals.DiskFree
@@ -75,4 +73,10 @@ func (s Stores) Copies(extents []model.Extent) (forget []model.NodeID, placement
 	}
 	placements, postponed = s.Rereplicate(slices.DeleteFunc(extents, func(e model.Extent) bool { return !e.Sealed }))
 	return forget, placements, postponed
+}
+
+// Superseded reports whether a node is down and a new one runs at its address. From Version5 on, the state tells that from a member that has moved there.
+func Superseded(view *model.View, n model.Node) bool {
+	return n.Down && (n.WrittenOff || !view.Reached(model.Version5)) &&
+		slices.ContainsFunc(view.Nodes, func(other model.Node) bool { return other.Addr == n.Addr && !other.Down })
 }

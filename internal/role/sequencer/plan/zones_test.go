@@ -5,21 +5,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 )
-
-// zoned is a cluster with a node for each letter, which is its zone. A dash has none.
-func zoned(zones string, voters int) *model.View {
-	view := cluster(len(zones), voters)
-	for i := range view.Nodes {
-		view.Nodes[i].Zone = model.Zone(strings.Trim(zones[i:i+1], "-"))
-	}
-	return view
-}
 
 func randomZones(rng *rand.Rand, letters string) string {
 	zones := []byte(letters[:3])
@@ -218,7 +211,7 @@ func TestSeatsInUnequalZones(t *testing.T) {
 
 func TestTheLeaderKeepsItsSeatWhenAZoneReturns(t *testing.T) {
 	view := zoned("aaabbcc", 5)
-	require.Contains(t, listed(Voters(Favouring(view, view.Nodes[2]), nil)), model.NodeID(3))
+	require.Contains(t, listed(Seats(view, view.Nodes[2], liveness.Roll{}, time.Minute)), model.NodeID(3))
 }
 
 func TestTheLastWorkingStoreOfASecondZoneIsIndispensable(t *testing.T) {

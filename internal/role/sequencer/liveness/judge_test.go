@@ -1,4 +1,4 @@
-package plan
+package liveness
 
 import (
 	"math/rand/v2"
@@ -65,7 +65,7 @@ func (c *court) step() {
 	}
 	c.judge.Observe(c.now, c.view, c.contacts)
 	c.follower.Observe(c.now, c.view, c.contacts)
-	for _, n := range Nodes(c.view, c.contacts, 0, voters, &c.judge) {
+	for _, n := range verdicts(c.view, c.contacts, 0, voters, &c.judge) {
 		if n.Degraded != "" && c.view.Nodes[n.ID-1].Degraded == "" {
 			c.demotions++
 		}
@@ -168,12 +168,12 @@ func TestADemotedNodeDoesNotReturnBecauseItsPeersAreBusy(t *testing.T) {
 func TestBusyPeersExcuseNoIdleLinkAndConsumersNoDeadOne(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(2, 300*ms)
-	c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput * float64(id%2) }
+	c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * HeavyOutput * float64(id%2) }
 	c.until(t, 3*time.Second, 2)
 
 	c = newCourt(3, 1)
 	c.slowLinks(2, 1500*ms)
-	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput }
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * HeavyOutput }
 	c.until(t, 3*time.Second, 2)
 }
 
@@ -207,7 +207,7 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 		},
 		"a link that its consumers fill": func(c *court) {
 			c.slowLinks(2, 500*ms)
-			c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput }
+			c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * HeavyOutput }
 		},
 		"silent": func(c *court) {
 			c.slowLinks(2, time.Second)
@@ -405,36 +405,25 @@ func TestBothEndsOfALinkLoseTheirHostsIfTheThirdStoreIsFull(t *testing.T) {
 	require.Equal(t, []int{1, 3}, []int{c.view.Taking(model.Ingest), c.view.Taking(model.Store)})
 }
 
-func TestALeaderGivesWayToAVoterThatHearsTheWorkers(t *testing.T) {
-	view, contacts := cluster(6, 3), map[model.NodeID]Contact{}
-	for i := range 3 {
-		view.Nodes[i].Roles, contacts[model.NodeID(i+1)] = model.Sequencer, Contact{Vitals: control.Vitals{Hears: 3 + i}}
-		view.Nodes[3+i].Down = true
-	}
-	require.EqualValues(t, 3, BetterPlaced(view, contacts, 1, false))
-	view.Nodes[3].Down, view.Nodes[4].Down = false, false
-	require.Zero(t, BetterPlaced(view, contacts, 1, false), "the feed runs")
-}
-
 // Q57.
-func TestALeaderGivesWayIfTheWorkersThatItHearsCannotReachEachOther(t *testing.T) {
+func TestALeaderKnowsIfTheWorkersThatItHearsCannotReachEachOther(t *testing.T) {
 	c := newCourt(6, 1)
 	c.view.SyncCopies = 2
 	for i := range 3 {
 		c.view.Nodes[i].Roles, c.view.Nodes[3+i].Roles = model.Sequencer, model.AllRoles&^model.Sequencer
 	}
 	c.report = func(id model.NodeID, contact *Contact) {
-		if contact.Vitals.Hears = 6; id == 5 {
+		if id == 5 {
 			contact.Silence = time.Minute
 		}
 	}
-	better := func() model.NodeID {
+	stranded := func() bool {
 		c.run(2 * time.Second)
-		return BetterPlaced(c.view, c.contacts, 1, c.judge.Stranded())
+		return c.judge.Stranded()
 	}
-	require.Zero(t, better())
+	require.False(t, stranded())
 	c.partition(map[model.NodeID]int{4: 1, 6: -1})
-	require.EqualValues(t, 2, better())
+	require.True(t, stranded())
 
 	c.heal()
 	c.link = func(from, to model.NodeID) time.Duration {

@@ -1,4 +1,4 @@
-package plan
+package liveness
 
 import (
 	"slices"
@@ -41,6 +41,8 @@ type Standing struct {
 	Weight float64
 	// Debt is how long it has been late, in proportion to the delay. It counts as that much silence would.
 	Debt time.Duration
+	// Heard is for how long it has been alive without a break.
+	Heard time.Duration
 }
 
 type record struct {
@@ -74,7 +76,9 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 		if r.silent && !silent {
 			j.returned = now
 		}
-		r.silent = silent
+		if r.silent, r.Heard = silent, r.Heard+elapsed; silent {
+			r.Heard = 0
+		}
 	}
 	for _, n := range view.Nodes {
 		r := j.records[n.ID]
@@ -95,7 +99,7 @@ func (r *record) charge(elapsed time.Duration, late lateness, sinceOutage time.D
 	if r.cause != noOutside { // which one slow host can bring about
 		more = max(more, min(catchUp*elapsed, min(late.wait, sinceOutage)-r.Debt))
 	}
-	r.Debt = min(r.Debt+more, lostAfter)
+	r.Debt = min(r.Debt+more, LostAfter)
 }
 
 // follow keeps the record in step with the verdicts.

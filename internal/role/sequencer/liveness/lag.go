@@ -1,4 +1,4 @@
-package plan
+package liveness
 
 import (
 	"slices"
@@ -16,8 +16,8 @@ const (
 	severe = 250 * time.Millisecond
 	// A node that reads more than heavyIntake bytes a second builds queues in sound links and disks, so the floor is then severe.
 	heavyIntake = 24 << 20
-	// An edge that sends consumers more than heavyOutput has a sound link, which is at worst full. That is for the budget to mend.
-	heavyOutput, fullLinkFloor = 100e6, time.Second
+	// HeavyOutput to consumers shows that an edge has a sound link, which is at worst full. That is for the budget to mend.
+	HeavyOutput, fullLinkFloor = 100e6, time.Second
 	// stallsInAProbe is how often a probe waits for a core at each end.
 	stallsInAProbe = 2
 )
@@ -63,7 +63,7 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
 			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != ""
-			r.crowded[n.ID] = c.Vitals.Output > heavyOutput
+			r.crowded[n.ID] = c.Vitals.Output > HeavyOutput
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}

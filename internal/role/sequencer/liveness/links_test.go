@@ -1,4 +1,4 @@
-package plan
+package liveness
 
 import (
 	"math/rand/v2"
@@ -44,9 +44,9 @@ func TestASlowZoneIsDemotedAndNoOtherNode(t *testing.T) {
 			return 0
 		}
 		c.until(t, 1100*ms, slow...)
-		before := zoned(string(zones), min(len(zones), 5)) // the leader hands over before the verdicts are in the view
-		healthy := slices.DeleteFunc(listed(before.Nodes[:min(len(zones), 5)]), func(id model.NodeID) bool { return slices.Contains(slow, id) })
-		require.Equal(t, healthy, Heirs(before, c.judge.Standings(), slow[0]))
+		for _, n := range c.view.Nodes { // the leader hands over by this, before the verdicts are in the view
+			require.Equal(t, n.Zone != "c", Roll{Standings: c.judge.Standings()}.Sound(n.ID))
+		}
 		c.run(10 * time.Second)
 		require.Equal(t, slow, c.demoted(), "%s", zones)
 		require.Equal(t, len(slow), c.demotions, "%s", zones)

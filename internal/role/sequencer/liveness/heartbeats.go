@@ -1,4 +1,4 @@
-package plan
+package liveness
 
 import (
 	"sync"
@@ -21,7 +21,7 @@ const (
 type Contact struct {
 	Node    model.Node // as it describes itself
 	Silence time.Duration
-	Gone    bool // its port has since refused a connection
+	Gone    bool // it is silent, and its port has since refused a connection
 	Vitals  control.Vitals
 	// Ailing is how long its sequencer has been stuck, or short of room.
 	Ailing time.Duration
@@ -129,7 +129,8 @@ func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard t
 	ran, all := h.advance(now), make(map[model.NodeID]Contact, len(h.last))
 	for id, last := range h.last {
 		alive := min(last.heard, last.at+staleAfter-DownAfter)
-		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: h.refused[last.Node.Addr] > alive, Vitals: last.Vitals, Ailing: last.at - last.well}
+		gone := h.refused[last.Node.Addr] > alive && ran-alive > 2*control.HeartbeatInterval // a firewall may refuse for one that still calls
+		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: gone, Vitals: last.Vitals, Ailing: last.at - last.well}
 	}
 	return all, ran - h.since - startGrace
 }

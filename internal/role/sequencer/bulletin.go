@@ -1,0 +1,57 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+)
+
+// reportsWithin is how long a new leader waits for the readers' reports.
+const reportsWithin = 2 * time.Second
+
+// bulletin is the part of a heartbeat's reply that is too dear to work out for each.
+type bulletin struct {
+	noHosts, offlineHosts, unreadable bool
+	witnesses                         []string
+	unstored                          []model.NodeID
+	archive                           model.ArchiveStatus
+}
+
+func (b *bulletin) tell(reply *control.HeartbeatReply) {
+	reply.NoHosts, reply.OfflineHosts, reply.Unreadable = b.noHosts, b.offlineHosts, b.unreadable
+	reply.Witnesses, reply.Unstored, reply.Archive = b.witnesses, b.unstored, b.archive
+}
+
+// keepBulletin publishes the first, and returns the duty that renews it. That commits nothing, so it never waits.
+func (o *leadership) keepBulletin() duty {
+	began, wasUnreadable := time.Now(), false
+	next := bulletin{archive: o.upkeep.ArchiveStatus()}
+	o.bulletin.Store(new(next))
+	return duty{control.HeartbeatInterval, []task{oneIn(10, func() error {
+		// An extent that has just moved counts as unreadable until its stores report it, so that must show twice in a row.
+		unreadable := o.someUnreadable()
+		next.unreadable, wasUnreadable = unreadable && wasUnreadable, unreadable
+		if time.Since(began) >= reportsWithin {
+			next.noHosts, next.offlineHosts = o.readsNoHost()
+		}
+		return nil
+	}), oneIn(3, func() error {
+		next.archive = o.upkeep.ArchiveStatus()
+		return nil
+	}), func() error {
+		roll := o.roll()
+		next.witnesses, next.unstored = roll.Witnesses(), roll.Unstored(o.state.Summary().View)
+		o.bulletin.Store(new(next))
+		return nil
+	}}}
+}
+
+// someUnreadable reports whether the stores that are away have the only copies of something.
+func (o *leadership) someUnreadable() bool {
+	summary := o.state.Summary()
+	return slices.ContainsFunc(summary.View.Nodes, func(n model.Node) bool { return n.HasFiles() && (n.Down || n.Failing) }) &&
+		plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now).Unavailable > 0
+}
