@@ -21,7 +21,9 @@ type comparison struct {
 	began  time.Time
 	dated  time.Time // began, by the cluster's clock
 	gaveUp bool      // on a page that kept failing, or that had to give way
-	reset  bool      // the host's stream is known to have lost events
+	// undecided is set if the directory did not answer for an account. The host's next reader must then compare again.
+	undecided bool
+	reset     bool // the host's stream is known to have lost events
 
 	seed maphash.Seed
 	// ours has only accounts that we know at the host, so the host cannot make it grow.
@@ -111,6 +113,7 @@ func (c *comparison) markDiffering() error {
 	}
 	_, unanswered := c.lookUpAll(c.ctx, didsOf(c.differing, c.isHome))
 	if slices.ContainsFunc(unanswered, func(did string) bool { return !strings.HasPrefix(did, "did:web:") }) {
+		c.undecided = true
 		c.locked(func() { c.sweeps.Unfinished(time.Now()) })
 	}
 	err := c.suspect(didsOf(c.differing, nil), c.differing)

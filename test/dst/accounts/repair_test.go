@@ -319,6 +319,7 @@ func (p *repairer) sweepIfDue() {
 	}
 	var suspects []string
 	var shown []model.Listed
+	var undecided bool
 	for _, l := range differing {
 		suspects, shown = append(suspects, l.before.DID), append(shown, l.Listed())
 		if l.before.Identity.Host == record.Name {
@@ -326,6 +327,7 @@ func (p *repairer) sweepIfDue() {
 		}
 		identity, err := p.leader.lookUp(l.before.DID)
 		if a := p.account(l.before.DID); err != nil {
+			undecided = reset
 			p.sweeps.Unfinished(p.clock())
 		} else if identity.Host != record.Name && a.home == p.host {
 			a.leftToSweep = true
@@ -336,7 +338,7 @@ func (p *repairer) sweepIfDue() {
 		p.tally["differing list"]++
 		p.leader.commit(&state.Command{Suspect: &control.Suspicion{Host: record.ID, DIDs: suspects, Reason: "the list differs", Listed: shown}})
 	}
-	if p.progress().HasSettled(record.Position.Epoch) {
+	if p.progress().HasSettled(record.Position.Epoch) && !undecided {
 		p.leader.commit(&state.Command{Compared: &control.Comparison{Host: record.ID, Epoch: record.Position.Epoch}})
 	}
 	p.sweeps.Ended(began, p.clock())

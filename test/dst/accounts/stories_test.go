@@ -140,6 +140,13 @@ func TestStories(t *testing.T) {
 			w.runUntil(w.now + 20*time.Second)
 			a.home.send(last.Event)
 		},
+		"a reset stream has lost just as many events as were read, and goes on": func(w *world, a *account) {
+			w.postAndWait(a)
+			a.home.reset()
+			w.post(a, 3)
+			a.home.expired = a.home.seq
+			w.post(w.accounts[hostCount-1], 1)
+		},
 		"a host loses events that were held up": func(w *world, a *account) {
 			w.postAndWait(a)
 			h, busy := a.home, w.accounts[hostCount-1]

@@ -169,3 +169,21 @@ func TestANewReaderOfAQuietHostWaitsOnceForItsLostCommit(t *testing.T) {
 		require.Less(t, time.Since(began), 40*time.Second)
 	}
 }
+
+func TestAResetIsComparedAgainAfterARestartIfTheDirectoryGaveNoAnswer(t *testing.T) {
+	for name, down := range map[string]bool{"it answered": false, "it did not": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowed(t, "--sweep-interval", "0")
+			known := f.settled("known")
+			known.post(2)
+			known.require(commits(3))
+			a := f.account("new")
+			a.write()
+			f.down.Store(down)
+			f.host.change(func() { f.host.log, f.host.cut = nil, f.host.dials })
+			time.Sleep(30 * time.Second)
+			f.restart(func() { f.down.Store(false) })
+			a.awaitPatiently("sync")
+		})
+	}
+}

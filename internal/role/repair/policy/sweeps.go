@@ -26,6 +26,7 @@ type Sweeps struct {
 	next, doubted, emptySince time.Time
 	confirm                   time.Time // when a list is to be read again, to see whether it stands
 	unechoed                  int64     // the last cursor that has caused a sweep
+	opened                    time.Time // the connection that did
 }
 
 // NewSweeps plans a host's sweeps. One that has never had any is due at once.
@@ -49,8 +50,9 @@ func (s *Sweeps) turnAfter(now time.Time) time.Time {
 // Observe brings a sweep forward if the host has not repeated our last event. It may have lost its stream, and not say so.
 func (s *Sweeps) Observe(p model.StreamProgress, now time.Time) {
 	// After OutdatedCursor ingest soon dials again, and that connection's silence counts only for what a list has shown by then.
-	if p.Connected && p.Echoes && !p.Begun && (p.Outdated || now.Sub(p.Opened) >= overdue) && p.Read != s.unechoed {
-		s.unechoed = p.Read
+	unechoed := p.Outdated && (!p.Begun || !p.Opened.Equal(s.opened)) || !p.Begun && now.Sub(p.Opened) >= overdue
+	if p.Connected && p.Echoes && unechoed && p.Read != s.unechoed {
+		s.unechoed, s.opened = p.Read, p.Opened
 		s.notAfter(now)
 	}
 }

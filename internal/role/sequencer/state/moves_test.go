@@ -157,6 +157,36 @@ func TestAHeadFromBeforeTheDepartureEndsNoDoubt(t *testing.T) {
 	r.expect(label(valid))
 }
 
+func TestAPauseFromBeforeTheDepartureEndsNoDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		backlog int
+		pauses  bool
+	}{"none": {100, false}, "behind one commit": {1, true}, "behind many": {100, true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.submit(r.commit(alice, 0, minute(0)))
+			r.awayBetween(10, 60)
+			last := minute(0)
+			for range c.backlog {
+				r.submit(r.commit(alice, last, last+1))
+				last++
+			}
+			if c.pauses {
+				r.submit(r.status(alice, "deactivated"), r.status(alice, ""))
+			}
+			r.submit(r.commit(alice, last, minute(1)))
+			r.named(r.get(alice), minute(1))
+			r.submit(r.commit(alice, minute(1), minute(30)))
+			require.Equal(t, minute(1), r.get(alice).Head.Rev)
+			r.feed()
+			next := r.commit(alice, minute(1), minute(61))
+			r.submit(next)
+			r.named(r.get(alice), minute(61))
+			r.expect(label(next))
+		})
+	}
+}
+
 // awayBetween has the feed give two moves of alice as one change.
 func (r *rig) awayBetween(left, back int) {
 	r.now = start.Add(2 * time.Hour)

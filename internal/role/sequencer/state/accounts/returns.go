@@ -30,6 +30,8 @@ type move struct {
 	// Those up to Vouched have been judged.
 	Returned      bool
 	Left, Vouched tid.TID
+	// Named says that the host has named a head since, and not only dates have raised Vouched.
+	Named bool
 	// LastQuestion is the newest from before the return. An answer to it may be from the absence.
 	LastQuestion uint64
 	// Denied reaches to the last commit that the host has disowned, which a check's own dial may bring again.
@@ -81,7 +83,7 @@ func (m *Machine) noteEarly(a open, c *model.Claim) {
 func (m *Machine) noteReturn(a open, left tid.TID) {
 	v := &m.change(a).Move
 	v.Returned, v.Left, v.Vouched = true, cmp.Or(a.openAbsence(), left, 1), 0
-	v.LastQuestion = m.Totals.LastMark
+	v.LastQuestion, v.Named = m.Totals.LastMark, false
 }
 
 // openAbsence is the start of an earlier absence whose commits may yet come, or 0. It then counts as a part of the next.
@@ -130,8 +132,8 @@ func (m *Machine) vouch(a open, named, asked tid.TID, stands bool) {
 		m.dropStrays(a, named, 0)
 	}
 	// The first head may be from before the account left. A later one was made here, after every stray.
-	ends := (v.Vouched != 0 || v.Left == 0) && named > v.Vouched && (stands || asked <= named)
-	v.Returned, v.Vouched = !ends, max(v.Vouched, named, 1)
+	ends := (v.Named || v.Left == 0) && named > v.Vouched && (stands || asked <= named)
+	v.Returned, v.Vouched, v.Named = !ends, max(v.Vouched, named, 1), true
 }
 
 // maxJudgedAgain keeps a host from having thousands of parked commits read for each of its events.
@@ -142,7 +144,9 @@ func (m *Machine) judgeByDate(a open) {
 	if highest := a.Parked.Rev; a.doubts(highest) {
 		m.dropStrays(a, highest+1, 0)
 		if a.Move.Vouched = max(a.Move.Vouched, a.Parked.Rev); a.Parked.Count > maxJudgedAgain {
-			a.Move.Returned = false
+			if a.Move.Returned = false; a.Move.Dated {
+				a.Move.Vouched = max(a.Move.Vouched, a.Move.Since) // so dates decide for what is still to come
+			}
 		}
 	}
 }

@@ -131,7 +131,7 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Denied.Epoch)
 	codec.Number(p, &v.Denied.Seq)
 	codec.Number(p, &v.Denied.Rev)
-	p.Flags(&v.Dated, &v.Settling, &v.Returned)
+	p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named)
 }
 
 func (b *ban) pack(p *codec.Packer) {
