@@ -1,8 +1,8 @@
 // Package edge serves the feed to consumers. It keeps nothing that must last.
 //
 // Events flow one way: assemble builds blocks, feed brings the newest, render puts them in the forms
-// that consumers take, share divides that among edges, cache holds those, in memory and in the files of kept, and stream sends them.
-// Consumers come in through admit. This package joins the parts, and judges the edge's health and load.
+// that consumers take, share divides that among edges, cache holds those, in memory and in the files of kept, match wakes those who want them,
+// and stream sends them. Consumers come in through admit. This package joins the parts, and judges the edge's health and load.
 package edge
 
 import (
@@ -170,6 +170,7 @@ func (e *Edge) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			e.setHealth(errStopping, true)
 			e.serving.Wait()
+			e.streams.Close()
 			e.feed.Close()
 			e.cache.Close()
 			return nil

@@ -63,7 +63,7 @@ func (l gathering) Accept() (net.Conn, error) {
 func startLone(tb testing.TB, adjust ...func(*setup)) *testEdge {
 	network := rpc.NewLone()
 	log := newFakeLog(network)
-	log.join(model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles})
+	log.join(model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Retention: time.Hour})
 	return startEdge(tb, log, 1, network, rpc.LoneAddr, adjust...)
 }
 
@@ -177,7 +177,9 @@ func (c *client) read() *ws.Frame {
 
 func (c *client) expectAll() {
 	c.tb.Helper()
-	require.True(c.tb, c.read() == nil, "a wrong frame came after seq %d", c.cursor)
+	if wrong := c.read(); wrong != nil {
+		c.tb.Fatalf("a wrong frame came after seq %d: %+v %.200q", c.cursor, wrong.Header, wrong.Payload)
+	}
 }
 
 // expectError reads the events that still come, then an error and a close frame.

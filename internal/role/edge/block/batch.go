@@ -1,7 +1,6 @@
 package block
 
 import (
-	"cmp"
 	"errors"
 	"sort"
 	"time"
@@ -23,8 +22,6 @@ type Batch struct {
 	// Seen is that of the first block, and Full is set if a message did not fit.
 	Seen time.Time
 	Full bool
-	// Wanted is its bytes, and Passed those of the frames that it covers, as if they were compressed alike.
-	Wanted, Passed float64
 
 	// Pins is the most memory that any of its large messages keeps alive, and Small the bytes before the first of those.
 	Pins  int64
@@ -105,8 +102,7 @@ func (b *Batch) End() Place { return b.whole.Place }
 func (b *Batch) Add(block *Block, next func(int) int) bool {
 	b.see(block)
 	p := &b.whole
-	first, before := block.indexOf(p.Position), p.Bytes
-	defer func() { b.Wanted += float64(p.Bytes - before) }()
+	first := block.indexOf(p.Position)
 	for i := next(first); i < len(block.Events); i = next(i + 1) {
 		size := block.offset(i+1) - block.offset(i)
 		if size == 0 {
@@ -116,7 +112,6 @@ func (b *Batch) Add(block *Block, next func(int) int) bool {
 			if i > first {
 				p.pass(block, i-1)
 			}
-			b.cover(block, first, i)
 			b.Full = true
 			return false
 		}
@@ -138,17 +133,12 @@ func (b *Batch) Add(block *Block, next func(int) int) bool {
 func (b *Batch) Pass(block *Block) {
 	b.see(block)
 	p := &b.whole
-	b.cover(block, block.indexOf(p.Position), len(block.Events))
 	if last := len(block.Events) - 1; last >= 0 && block.Events[last].Seq > p.Through {
 		p.pass(block, last)
 	}
 	if block.Last > p.Through {
 		p.Position, p.Micros = Position{Through: block.Last}, max(p.Micros, block.LastMicros)
 	}
-}
-
-func (b *Batch) cover(block *Block, from, to int) {
-	b.Passed += float64(block.offset(to)-block.offset(from)) * cmp.Or(block.Shrink, 1)
 }
 
 func (b *Batch) see(block *Block) {

@@ -36,8 +36,6 @@ type Block struct {
 	Packed func() (Packed, error) `cbor:"-"`
 	// ID names the deflate context that the messages share.
 	ID uint64 `cbor:"-"`
-	// Shrink is the size of the frames over that of the messages before compression. It is 0 if they are the frames, or it is not known.
-	Shrink float64 `cbor:"-"`
 	// Only records have a subject for each message.
 	Subjects    []Subject `cbor:"-"`
 	Collections []string  `cbor:"-"`

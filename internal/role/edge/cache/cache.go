@@ -57,7 +57,7 @@ type Cache struct {
 	trimmed, filed atomic.Int64
 	erased         atomic.Uint64
 
-	mu      sync.Mutex
+	mu      sync.RWMutex
 	now     time.Time // of the last Tend
 	shelves map[render.Form]*block.Shelf[*entry]
 	// The largest queue gives way. So replays push out neither the newest events, nor what a slower one has yet to read.
@@ -143,18 +143,35 @@ func newEntry(form render.Form, after, last model.Seq, selection model.Selection
 
 // find returns the entry that continues from after and includes the selection, or nil.
 func (c *Cache) find(form render.Form, after model.Seq, selection model.Selection) *entry {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e := c.shelves[form].Find(after)
+	e, in, stale := c.peek(form, after)
 	if e == nil || !e.selection.Includes(selection) {
 		return nil
 	}
-	if e.queue == &c.passed {
-		c.enqueue(e, &c.wanted)
-	} else if e.queue != nil && e.used != c.now {
-		c.enqueue(e, e.queue)
+	if in == &c.passed {
+		c.move(e, in, &c.wanted)
+	} else if in != nil && stale {
+		c.move(e, in, in)
 	}
 	return e
+}
+
+// peek returns any entry that continues from after, its queue, and whether this is its first use since Tend. Most looks end here.
+func (c *Cache) peek(form render.Form, after model.Seq) (e *entry, in *queue, stale bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if e = c.shelves[form].Find(after); e == nil {
+		return nil, nil, false
+	}
+	return e, e.queue, e.used != c.now
+}
+
+// move puts an entry at the back of a queue, if it is still in another.
+func (c *Cache) move(e *entry, from, to *queue) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.queue == from {
+		c.enqueue(e, to)
+	}
 }
 
 // claim returns e, which the caller must then finish, or else another entry that continues from after.
@@ -226,10 +243,8 @@ func (c *Cache) finishShort(claimed *entry, b *block.Block) *entry {
 
 // pass notes that a reader is done with the block that ends at a seq.
 func (c *Cache) pass(form render.Form, last model.Seq) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e := c.shelves[form].Find(last - 1); e != nil && e.queue == &c.wanted && e.seqs.Last == last {
-		c.enqueue(e, &c.passed)
+	if e, in, _ := c.peek(form, last-1); in == &c.wanted && e.seqs.Last == last {
+		c.move(e, in, &c.passed)
 	}
 }
 

@@ -82,6 +82,20 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 	return b, nil
 }
 
+// AtHand is a match.Blocks. It renders the block if need be.
+func (c *Cache) AtHand(form render.Form, after model.Seq) *block.Block {
+	e, _, _ := c.peek(form, after)
+	if e == nil {
+		e, _, _ = c.peek(form.Source(), after)
+	}
+	if e == nil {
+		return nil
+	}
+	s := search{Cache: c, Needs: Needs{Selection: model.Selection{Cover: e.selection.Cover, Detail: model.WithoutProofs}}, ctx: context.Background()}
+	b, _ := s.get(render.Want{Form: form, After: after}) // the readers meet any error
+	return b
+}
+
 func retry(ctx context.Context, try func() error) error {
 	for start, failures := time.Now(), 0; ; failures++ {
 		err := try()

@@ -44,6 +44,7 @@ type Feed struct {
 	mu        sync.Mutex
 	run       *run // nil while idle
 	readers   map[*Reader]bool
+	needs     *model.Selection // of the readers; nil if that may have changed
 	idleSince time.Time
 }
 
@@ -81,6 +82,9 @@ func (f *Feed) Join(ctx context.Context, head model.Seq, selection model.Selecti
 	}
 	reader := &Reader{feed: f, run: f.run, selection: selection, cache: f.config.Cache.Reader(ctx, cache.Needs{Selection: selection, Cover: cover})}
 	f.readers[reader] = true
+	if f.needs != nil && !f.needs.Includes(selection) {
+		f.needs = nil
+	}
 	return reader
 }
 
@@ -105,6 +109,9 @@ func (f *Feed) AtHand(ctx context.Context, form render.Form, after model.Seq) *b
 func (f *Feed) demand() (model.Selection, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.needs != nil {
+		return *f.needs, true
+	}
 	shards, demand := map[model.Shard]bool{}, model.Selection{Detail: model.WithoutProofs}
 	for r := range f.readers {
 		demand.Detail = min(demand.Detail, r.selection.Detail)
@@ -116,6 +123,9 @@ func (f *Feed) demand() (model.Selection, bool) {
 		}
 	}
 	demand.Cover = model.CoverOf(slices.Collect(maps.Keys(shards))...)
+	if len(f.readers) > 0 {
+		f.needs = &demand
+	}
 	return demand, len(f.readers) > 0
 }
 
@@ -159,7 +169,7 @@ func (r *Reader) Close() {
 	r.feed.mu.Lock()
 	defer r.feed.mu.Unlock()
 	delete(r.feed.readers, r)
-	r.feed.idleSince = time.Now()
+	r.feed.idleSince, r.feed.needs = time.Now(), nil
 }
 
 // Head is the newest seq that the feed has.

@@ -62,8 +62,10 @@ func distinct(entries []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(entries)))
 }
 
+var otherKinds = []string{"identity", "account", "sync"}
+
 func (f *Filter) setKinds(wanted []string) error {
-	known := []string{"commit", "identity", "account", "sync"}
+	known := append([]string{"commit"}, otherKinds...)
 	for _, kind := range distinct(wanted) {
 		i := slices.Index(known, kind)
 		if i < 0 {

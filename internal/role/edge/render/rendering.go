@@ -98,14 +98,14 @@ func (w *workspace) release() {
 
 func (w *workspace) renderRecords(source *block.Block, form Form, after model.Seq) (*block.Block, error) {
 	w.event.v2 = form.V2
-	read, written, asides := 0, 0, source.Asides()
+	written, asides := 0, source.Asides()
 	for i := source.FirstAbove(after); i < len(source.Events); i++ {
 		ev := source.Events[i]
 		if written >= fullRecords {
 			source = source.Until(source.Events[i-1].Seq)
 			break
 		}
-		w.slot, read = w.slot.Renew(), read+len(source.Frame(i))
+		w.slot = w.slot.Renew()
 		messages, err := w.event.load(ev, source.Frame(i), asides[ev.Seq], source.SpacedFrom)
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
@@ -127,7 +127,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 		}
 	}
 	b := w.finish(source, w.subjects, slices.Compact(w.mentions))
-	b.After, b.Shrink = after, float64(read)/float64(max(len(b.Data), 1))
+	b.After = after
 	b.Detail, b.Collections = model.WithoutProofs, make([]string, len(w.collections))
 	for name, number := range w.collections {
 		b.Collections[number] = name

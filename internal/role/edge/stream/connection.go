@@ -53,7 +53,8 @@ func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, 
 	c := &Consumer{
 		hub: h, Subscription: asked.Subscription, id: h.lastID.Add(1), since: time.Now(), address: address,
 		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")),
-		updated:   make(chan struct{}, 1), news: make(chan struct{}, 1),
+		updated:   make(chan struct{}, 1), roused: time.Now(),
+		seat: h.matchers[render.Form{Records: asked.Form.Records, V2: asked.Form.V2}].Seat(asked.Shard),
 	}
 	c.options.Store(asked.Filter)
 	// Browsers hide why an upgrade was refused, so clients ask again with a plain GET.
@@ -74,7 +75,7 @@ func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds, atOnce 
 	if !c.Form.V2 {
 		return nil
 	}
-	trial := Consumer{hub: c.hub, Subscription: c.Subscription, id: c.id, since: c.since, address: c.address, userAgent: c.userAgent}
+	trial := Consumer{hub: c.hub, Subscription: c.Subscription, id: c.id, since: c.since, address: c.address, userAgent: c.userAgent, seat: c.seat}
 	trial.messages = render.Stream{Form: c.Form, Filter: c.options.Load()}
 	trial.show()
 	start := trial.start

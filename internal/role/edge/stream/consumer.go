@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/match"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
@@ -34,20 +35,23 @@ type Consumer struct {
 	// end stops the stream. It is set before the hub lists the consumer.
 	end context.CancelCauseFunc
 
-	checkedView  uint64          // for bans; only the census uses it
+	// Only the census uses these.
+	checkedView uint64 // for bans
+	roused      time.Time
+
 	reportedSpan model.QuietSpan // only ReportQuiet uses it
 
 	// options is the newest filter, which the hub's room for filters is charged with. Updated signals a new one.
 	options atomic.Pointer[filter.Filter]
 	updated chan struct{}
-	// news wakes it to report a halt.
-	news chan struct{}
+	// seat is where it sleeps at the head. Whatever needs it, other than a message, rouses it.
+	seat *match.Seat
 
 	// Only the consumer's own goroutine uses these.
 	reader      *feed.Reader
 	messages    render.Stream
 	batch       block.Batch
-	quiet       <-chan time.Time // wakes it to report its progress
+	wroteAtHead time.Time
 	deflating   pace.DeflateSwitch
 	place       block.Place // from what was written, never from what was offered
 	micros      int64       // of the last message sent or passed over
@@ -58,10 +62,11 @@ type Consumer struct {
 	informed    bool // that its start is not the log's first event
 
 	shown         atomic.Pointer[shown]
-	position      atomic.Int64 // place.Through: the last seq sent or passed over
+	position      atomic.Int64 // place.Through, which stands still during a sleep
 	quietFrom     atomic.Int64 // the lowest time cursor that is owed nothing up to there; 0 if that is not known
 	logTime       atomic.Int64 // of that event; 0 until there is one
 	events, bytes atomic.Int64
+	busy          atomic.Bool // it has written at the head since the last census
 	timing        pace.Timing
 }
 
@@ -70,9 +75,7 @@ func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	c.messages = render.Stream{Form: c.Form, Shard: c.Shard, Filter: c.options.Load()}
 	c.chooseCompression(false)
 	c.show()
-	quiet := time.NewTicker(c.hub.Quiet)
-	defer quiet.Stop()
-	c.quiet, c.batch.Limit = quiet.C, c.socket.Appetite()
+	c.batch.Limit = c.socket.Appetite()
 	if err := c.start(ctx, bounds); err != nil {
 		return err
 	}
@@ -84,6 +87,8 @@ func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	}
 	c.reader = c.hub.Feed.Join(ctx, bounds.Head, c.Selection())
 	defer c.reader.Close()
+	defer c.seat.Leave()
+	defer context.AfterFunc(ctx, c.seat.Rouse)()
 	for ctx.Err() == nil {
 		err := c.step(ctx)
 		if errors.Is(err, assemble.ErrTrimmed) {
@@ -124,28 +129,23 @@ func (c *Consumer) step(ctx context.Context) error {
 		return unreadable(ctx, err)
 	}
 	if c.batch.End() == c.place {
-		err := c.reportHalt(true)
-		if err == nil {
-			c.rest(ctx)
-		}
-		return err
+		return c.rest()
 	}
-	start := time.Now()
+	start, sent := time.Now(), c.events.Load()
 	more := c.batch.Full || c.batch.End().Through < head
 	whole, err := c.write(ctx)
-	c.chooseCompression(more)
-	if err == nil && whole && !more {
-		c.timing.AtHead()
-		time.Sleep(c.pause() - time.Since(start))
+	if c.chooseCompression(more); err != nil || !whole || more {
+		return err
 	}
-	return err
+	if c.events.Load() > sent {
+		c.wroteAtHead = start
+		c.busy.Store(true)
+	}
+	return c.rest()
 }
 
 // pause is the least time between writes at the head.
 func (c *Consumer) pause() time.Duration {
-	if c.options.Load().DIDs() > 0 {
-		return pace.RecordsPause(pace.Pause(int(c.hub.count.Load()))) // it seldom writes, but looking costs too
-	}
 	if c.Form.Records {
 		return pace.RecordsPause(c.hub.pause())
 	}
@@ -159,16 +159,24 @@ func unreadable(ctx context.Context, err error) error {
 	return err
 }
 
-// rest waits at the head, for an event or anything else that needs the consumer.
-func (c *Consumer) rest(ctx context.Context) {
-	c.timing.AtHead()
-	if later := c.reader.Later(c.place.Through); later != nil {
-		select {
-		case <-later:
-		case <-ctx.Done():
-		case <-c.updated:
-		case <-c.news:
-		case <-c.quiet:
-		}
+// rest waits at the head, for a message or anything else that needs the consumer, and moves past what it has slept through.
+func (c *Consumer) rest() error {
+	if err := c.reportHalt(true); err != nil {
+		return err
 	}
+	c.timing.AtHead()
+	c.seat.Sleep(c.reader, c.messages.Filter, c.place.Through)
+	if passed := c.seat.Passed(); passed.Through > c.place.Through {
+		c.micros = max(c.micros, passed.Micros)
+		c.logTime.Store(max(c.logTime.Load(), int64(passed.Time)))
+		c.moveTo(block.Place{Position: block.Position{Through: passed.Through}})
+	}
+	time.Sleep(c.pause() - time.Since(c.wroteAtHead))
+	return nil
+}
+
+// reached returns the last seq that has been sent or passed over, and its log time. Any goroutine may call it.
+func (c *Consumer) reached() (model.Seq, time.Duration) {
+	passed := c.seat.Passed()
+	return max(c.position.Load(), passed.Through), max(time.Duration(c.logTime.Load()), passed.Time)
 }

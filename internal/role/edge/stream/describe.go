@@ -48,7 +48,7 @@ func (h *Hub) Describe(newest func() (model.Seq, time.Duration)) []Description {
 		entry := c.describe()
 		entry.Blocked = c.timing.Blocked(time.Now())
 		entry.LagEvents = beatReply.Bounds.Count(entry.Cursor, head)
-		if at := time.Duration(c.logTime.Load()); at > 0 && entry.Cursor < head {
+		if _, at := c.reached(); at > 0 && entry.Cursor < head {
 			entry.LagTime = max(0, headTime-at)
 		}
 		if limit := c.socket.Bottleneck(time.Now()); max(entry.LagTime, entry.Blocked) > pace.LateAfter {
@@ -78,9 +78,10 @@ func (c *Consumer) show() { c.shown.Store(&shown{c.messages.Current(), c.message
 // describe gives all but the lag.
 func (c *Consumer) describe() Description {
 	shown := c.shown.Load()
+	cursor, _ := c.reached()
 	return Description{
 		ID: c.id, Address: c.address, UserAgent: c.userAgent, Since: c.since, Shard: c.Shard.String(),
-		Cursor: c.position.Load(), Events: c.events.Load(), Bytes: c.bytes.Load(),
+		Cursor: cursor, Events: c.events.Load(), Bytes: c.bytes.Load(),
 		Form: shown.form.String(), WantedDIDs: shown.filter.DIDs(), WantedCollections: shown.filter.Collections(), WantedSubjects: shown.filter.Subjects().Len(),
 	}
 }

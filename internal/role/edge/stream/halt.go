@@ -1,9 +1,6 @@
 package stream
 
-import (
-	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/system/wait"
-)
+import "driftwood.example/driftwood/internal/atproto/event"
 
 // SetHalt says why no event gets a seq, or with "" that they do. Calls must not overlap.
 func (h *Hub) SetHalt(cause string) {
@@ -12,7 +9,7 @@ func (h *Hub) SetHalt(cause string) {
 	}
 	h.halt.Store(&cause)
 	for _, c := range h.streaming() {
-		wait.Signal(c.news)
+		c.seat.Rouse()
 	}
 }
 

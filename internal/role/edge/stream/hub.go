@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/match"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
@@ -70,10 +71,11 @@ type Hub struct {
 	filters, pinned *semaphore.Weighted
 	inbox           *places.Places
 	rejections      *rejections
+	matchers        map[render.Form]*match.Matcher
 	halt            atomic.Pointer[string]
 	lastID          atomic.Uint64
 	count           atomic.Int64
-	offHead         atomic.Int64 // consumers that are stalled, in history or seldom written to
+	busy            atomic.Int64 // consumers at the head that were written to between the last two censuses
 
 	mu        sync.Mutex
 	consumers map[*Consumer]bool
@@ -81,15 +83,26 @@ type Hub struct {
 
 // NewHub returns a hub with no consumers.
 func NewHub(config Config) *Hub {
-	return &Hub{
+	h := &Hub{
 		Config: config, filters: semaphore.NewWeighted(config.Bytes / 2), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
 		inbox:      socket.NewInbox(config.Bytes / 3),
-		rejections: newRejections(), consumers: map[*Consumer]bool{},
+		rejections: newRejections(), consumers: map[*Consumer]bool{}, matchers: map[render.Form]*match.Matcher{},
+	}
+	for _, form := range []render.Form{{}, {Records: true}, {Records: true, V2: true}} {
+		h.matchers[form] = match.New(form, config.Cache.AtHand)
+	}
+	return h
+}
+
+// Close waits for the matchers. Call it once every consumer has gone.
+func (h *Hub) Close() {
+	for _, m := range h.matchers {
+		m.Wait()
 	}
 }
 
 // pause is the least time between writes to a consumer at the head.
-func (h *Hub) pause() time.Duration { return pace.Pause(int(h.count.Load() - h.offHead.Load())) }
+func (h *Hub) pause() time.Duration { return pace.Pause(int(h.busy.Load())) }
 
 // Count is the number of consumers.
 func (h *Hub) Count() int { return int(h.count.Load()) }
@@ -117,15 +130,23 @@ func (h *Hub) streaming() []*Consumer {
 
 // Census takes the log time of the head. It enforces bans, sums the consumers up, and lists those that are strained, the heaviest and oldest first.
 func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strained []*Consumer) {
-	consumers, sparse := h.streaming(), 0
+	consumers, busy := h.streaming(), int64(0)
 	h.enforceBans(consumers)
 	for _, c := range consumers {
-		sparse += min(c.options.Load().DIDs(), 1)
-		if all.Count(&c.timing, c.weight(), time.Duration(c.logTime.Load()), head, now) {
+		if c.busy.Load() {
+			c.busy.Store(false)
+			busy++
+		}
+		if now.Sub(c.roused) >= h.Quiet { // to report its progress
+			c.roused = now
+			c.seat.Rouse()
+		}
+		_, at := c.reached()
+		if all.Count(&c.timing, c.weight(), at, head, now) {
 			strained = append(strained, c)
 		}
 	}
-	h.offHead.Store(int64(all.Stalled + all.Laggards + sparse))
+	h.busy.Store(busy)
 	slices.SortFunc(strained, func(a, b *Consumer) int { return cmp.Or(b.weight()-a.weight(), cmp.Compare(a.id, b.id)) })
 	return all, strained
 }

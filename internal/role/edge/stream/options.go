@@ -45,6 +45,7 @@ func (c *Consumer) receive(message []byte, failure error) {
 			c.end(err)
 		} else {
 			wait.Signal(c.updated)
+			c.seat.Rouse()
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (h *Hub) reportSpans(ctx context.Context, reaching model.Seq, before time.T
 
 // quietSpan reads the position first, and the stream stores it last. So a span that is read while it changes can only be too short.
 func (c *Consumer) quietSpan() model.QuietSpan {
-	through := c.position.Load()
+	through, _ := c.reached()
 	filter := c.shown.Load().filter.ID(c.Form.V2, c.Shard)
 	return model.QuietSpan{Filter: filter, From: c.quietFrom.Load(), Through: through}
 }

@@ -1,0 +1,99 @@
+package match
+
+import (
+	"sync/atomic"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// Seat is where one consumer sleeps. Only that may call Sleep and Leave.
+type Seat struct {
+	matcher *Matcher
+	shard   model.Shard
+	alarm   chan struct{}
+	passed  atomic.Pointer[Mark] // nil while it sleeps
+
+	// The matcher's mutex guards these.
+	filter *filter.Filter
+	group  *group
+	slot   int // among the group's sleepers
+}
+
+// Seat returns a seat, which costs the matcher nothing until it is slept in.
+func (m *Matcher) Seat(shard model.Shard) *Seat {
+	s := &Seat{matcher: m, shard: shard, alarm: make(chan struct{}, 1)}
+	s.passed.Store(new(Mark))
+	return s
+}
+
+// Passed is the end of what the consumer has slept through, so far. Its filter had no message there.
+func (s *Seat) Passed() Mark {
+	mark := s.matcher.mark.Load() // first: one who still sleeps afterwards has passed it
+	if passed := s.passed.Load(); passed != nil {
+		return *passed
+	}
+	return *mark
+}
+
+// Sleep takes the last seq that the consumer has dealt with. It returns once the filter may have a
+// message above that, or Rouse has been called since it last returned. The consumer can then skip to Passed.
+func (s *Seat) Sleep(feed Feed, wanted *filter.Filter, through model.Seq) {
+	s.settle(feed, wanted, through)
+	<-s.alarm
+	if s.passed.Load() == nil { // the alarm was late, and meant for an earlier sleep
+		s.matcher.mu.Lock()
+		defer s.matcher.mu.Unlock()
+		s.rise()
+	}
+}
+
+func (s *Seat) settle(feed Feed, wanted *filter.Filter, through model.Seq) {
+	m := s.matcher
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if old := s.group; wanted != s.filter {
+		s.filter, s.group = wanted, m.join(feed, wanted.ID(m.form.V2, s.shard), render.Stream{Form: m.form, Shard: s.shard, Filter: wanted})
+		if old != nil {
+			m.leave(old)
+		}
+	}
+	if through < s.group.clearFrom || len(s.alarm) > 0 {
+		s.signal()
+		return
+	}
+	s.slot, s.group.sleepers = len(s.group.sleepers), append(s.group.sleepers, s)
+	s.passed.Store(nil)
+}
+
+// Rouse ends the present sleep, or else the next. Once it has returned, that sleep passes nothing more.
+func (s *Seat) Rouse() {
+	s.matcher.mu.Lock()
+	defer s.matcher.mu.Unlock()
+	s.rise()
+	s.signal()
+}
+
+// rise needs the mutex.
+func (s *Seat) rise() {
+	if s.passed.CompareAndSwap(nil, s.matcher.mark.Load()) {
+		sleepers := s.group.sleepers
+		last := len(sleepers) - 1
+		sleepers[last].slot = s.slot
+		sleepers[s.slot], sleepers[last] = sleepers[last], nil
+		s.group.sleepers = sleepers[:last]
+	}
+}
+
+func (s *Seat) signal() { wait.Signal(s.alarm) }
+
+// Leave gives the seat up, which must happen while its feed still runs.
+func (s *Seat) Leave() {
+	s.matcher.mu.Lock()
+	defer s.matcher.mu.Unlock()
+	if s.group != nil {
+		s.matcher.leave(s.group)
+	}
+}
