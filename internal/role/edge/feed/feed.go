@@ -162,6 +162,8 @@ type Reader struct {
 	run       *run
 	selection model.Selection
 	cache     *cache.Reader
+	// furthest is the end of what it has returned. A block from the stores can pass the head, and may have to be read again.
+	furthest model.Seq
 }
 
 // Close lets the feed go idle.
@@ -177,10 +179,15 @@ func (r *Reader) Head() model.Seq { return r.run.last.Load() }
 
 // Get is a render.Blocks. It returns assemble.ErrTrimmed if the next event has expired.
 func (r *Reader) Get(want render.Want) (*block.Block, error) {
-	if head := r.run.last.Load(); want.After < head {
-		return r.cache.Get(want, head)
+	head := max(r.Head(), r.furthest)
+	if want.After >= head {
+		return nil, nil
 	}
-	return nil, nil
+	b, err := r.cache.Get(want, head)
+	if b != nil {
+		r.furthest = max(r.furthest, b.Last)
+	}
+	return b, err
 }
 
 // Later returns a channel that is closed when there may be events above after, or nil if there are some now.
