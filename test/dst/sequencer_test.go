@@ -157,6 +157,9 @@ func (q *sequencer) applyLatency() time.Duration {
 }
 
 func (q *sequencer) sync() {
+	if q.machine.Applied()%3 == 0 {
+		must(q.machine.WriteBack())
+	}
 	index, err := q.machine.Sync()
 	must(err)
 	q.after(q.world.between(0, 5*ms), func() { q.Core.Synced(index) })

@@ -27,7 +27,7 @@ type Budget struct {
 	Total int64
 
 	// These two lie outside the collector's heap.
-	Accounts int64 // the sequencer's cache of accounts
+	Accounts int64 // the sequencer's changed accounts; the kernel caches the rest
 	Database int64 // the sequencer's block cache and memtables
 
 	// Heap is where the collector aims. It holds the rest, and leaves them room for garbage.
@@ -44,7 +44,7 @@ type Budget struct {
 func Divide(total int64) Budget {
 	b := Budget{
 		Total:      total,
-		Accounts:   min(max(min(total/5, total/4-56*MiB), (total-2*GiB)/5*2), 6*GiB), // 15 M accounts fit on a machine of 16 GiB
+		Accounts:   min(total/5, total/4-56*MiB, 3584*MiB), // a start reads them all
 		Database:   min(total/16, 256*MiB),
 		Intake:     min(total/8, 512*MiB),
 		Identities: min(total/32, 64*MiB),

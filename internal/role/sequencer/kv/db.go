@@ -7,11 +7,14 @@ package kv
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,6 +25,7 @@ import (
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/volume"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // memtables is how many fill the block cache, against which they count.
@@ -30,13 +34,19 @@ const memtables = 8
 // DB is safe for concurrent use. No key may start with 0xff.
 type DB struct {
 	Reader
+	// Folder may hold other files too.
+	volume.Folder
 	db      *pebble.DB
 	files   *patientFS
-	dir     string
 	options *pebble.Options
+
+	deleted     *wait.Queue[uint64] // as FreeQueue was told
+	freeing     sync.WaitGroup
+	stopFreeing context.CancelFunc
 }
 
-const ifDamaged = "If the state is damaged and other sequencers are running, empty this node's data folder and start it again"
+// IfDamaged is advice to the operator.
+const IfDamaged = "If the state is damaged and other sequencers are running, empty this node's data folder and start it again"
 
 // Open opens or creates the store in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
@@ -60,7 +70,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		EventListener: &pebble.EventListener{
 			BackgroundError: logger{log}.failed,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				logger{log}.Fatalf("%s is damaged: %v. %s", info.Path, info.Details, ifDamaged)
+				logger{log}.Fatalf("%s is damaged: %v. %s", info.Path, info.Details, IfDamaged)
 			},
 		},
 	}
@@ -70,18 +80,22 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 	}
 	// Hashes and keys do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.SpanPolicyFunc = tableEnd
 	options.EnsureDefaults()
 	var db *pebble.DB
 	err := withBallast(fs, dir, func() (err error) { db, err = pebble.Open(dir, options); return err })
 	if err != nil {
 		if !errors.As(err, new(syscall.Errno)) {
-			return nil, fmt.Errorf("%s: %w. %s", dir, err, ifDamaged)
+			return nil, fmt.Errorf("%s: %w. %s", dir, err, IfDamaged)
 		}
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	disk.patient.Store(true)
 	disk.db.Store(db)
-	return &DB{Reader: Reader{db}, db: db, files: disk, dir: dir, options: options}, nil
+	ctx, stop := context.WithCancel(context.Background())
+	d := &DB{Reader: Reader{db}, db: db, files: disk, Folder: volume.Folder{FS: fs, Dir: dir}, options: options, deleted: wait.NewQueue[uint64](), stopFreeing: stop}
+	d.freeing.Go(func() { d.freeQueue(ctx) })
+	return d, nil
 }
 
 // Sync makes every committed write durable. On a full disk it gives ENOSPC, and may be called again.
@@ -109,7 +123,15 @@ func (d *DB) Close() error {
 		return err
 	}
 	d.files.db.Store(nil)
+	d.stopFreeing()
+	d.freeing.Wait()
 	return d.db.Close()
+}
+
+// Bytes is about what the keys from start up to end take on the disk.
+func (d *DB) Bytes(start, end []byte) int64 {
+	size, _ := d.db.EstimateDiskUsage(start, end) // an error comes again when they are read
+	return int64(size)
 }
 
 // Freeze captures the store as it is now, until release is called.
@@ -119,7 +141,12 @@ func (d *DB) Freeze() (_ Reader, release func() error) {
 }
 
 // Reader reads keys. The slices that it passes on are valid only during the call.
-type Reader struct{ source pebble.Reader }
+type Reader struct{ source source }
+
+type source interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+	NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
+}
 
 // Get calls use with the key's value, if it has one.
 func (r Reader) Get(key []byte, use func(value []byte) error) error {
@@ -133,9 +160,12 @@ func (r Reader) Get(key []byte, use func(value []byte) error) error {
 	return errors.Join(use(value), closer.Close())
 }
 
-// GetEach calls use for each key that has a value. It is quicker than Get when they are in order or often absent:
+// GetEach calls use for each key, with nil if it has no value. It is quicker than Get when they are in order or often absent:
 // one iterator serves all, and it asks the last level's filters, which Get does not.
 func (r Reader) GetEach(keys [][]byte, use func(i int, value []byte) error) error {
+	if len(keys) == 0 {
+		return nil
+	}
 	iter, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return err
@@ -143,8 +173,8 @@ func (r Reader) GetEach(keys [][]byte, use func(i int, value []byte) error) erro
 	for i := 0; i < len(keys) && err == nil; i++ {
 		if iter.SeekPrefixGE(keys[i]) {
 			err = use(i, iter.Value())
-		} else {
-			err = iter.Error()
+		} else if err = iter.Error(); err == nil {
+			err = use(i, nil)
 		}
 	}
 	return errors.Join(err, iter.Close())
@@ -227,7 +257,7 @@ func (l logger) Errorf(format string, args ...any) {
 
 // failed ends the process if the disk has. Pebble would try again for ever, while every sync, and so the node's end, waited for it.
 func (l logger) failed(err error) {
-	if errno, ok := errors.AsType[syscall.Errno](err); ok && !errno.Temporary() && errno != syscall.ENOMEM && !volume.IsFull(err) {
+	if DiskFailed(err) {
 		l.Fatalf("%v", err)
 	}
 	l.Errorf("%v", err)
@@ -244,3 +274,12 @@ func (l logger) Fatalf(format string, args ...any) {
 	l.log.Error(message, "problem", fmt.Sprintf(format, args...))
 	os.Exit(1)
 }
+
+// MayPass reports a lack of room, memory or open files.
+func MayPass(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return ok && (errno.Temporary() || errno == syscall.ENOMEM) || volume.IsFull(err)
+}
+
+// DiskFailed reports any other error of the system.
+func DiskFailed(err error) bool { return errors.As(err, new(syscall.Errno)) && !MayPass(err) }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -25,69 +26,116 @@ const (
 
 var everything = pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
 
-// Image is the whole store at one moment. As a stream it is each key and value
-// in order, preceded by its length, and then an empty key.
-type Image struct{ iter *pebble.Iterator }
+// Image is the whole store at one moment, even if it is restored meanwhile.
+type Image struct {
+	Reader
+	io.Closer
+}
 
 // Image captures the store.
 func (d *DB) Image() (*Image, error) {
 	iter, err := d.db.NewIter(nil)
-	return &Image{iter}, err
+	return &Image{Reader{clones{iter}}, iter}, err
 }
 
-// WriteTo streams the image.
-func (im *Image) WriteTo(w io.Writer) (written int64, err error) {
-	buffer := make([]byte, 0, imageBuffer)
-	flush := func() {
-		var n int
-		n, err = w.Write(buffer)
-		written, buffer = written+int64(n), buffer[:0]
-	}
-	for im.iter.First(); im.iter.Valid() && err == nil; im.iter.Next() {
-		for _, field := range [][]byte{im.iter.Key(), im.iter.Value()} {
-			buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
-		}
-		if len(buffer) > imageBuffer/2 {
-			flush()
-		}
-	}
-	if err = errors.Join(err, im.iter.Error()); err == nil {
-		buffer = append(buffer, 0)
-		flush()
-	}
-	return written, err
+// clones reads what an iterator sees.
+type clones struct{ of *pebble.Iterator }
+
+func (c clones) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	return c.of.Clone(pebble.CloneOptions{IterOptions: options})
 }
 
-// Close releases the image.
-func (im *Image) Close() error { return im.iter.Close() }
+func (c clones) Get(key []byte) ([]byte, io.Closer, error) {
+	iter, err := c.NewIter(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !iter.SeekPrefixGE(key) {
+		return nil, nil, cmp.Or(iter.Close(), pebble.ErrNotFound)
+	}
+	return iter.Value(), iter, nil
+}
+
+// ImageWriter makes the stream that Restore reads: each key and value in order, preceded by its length, and then an empty key.
+type ImageWriter struct {
+	to      *bufio.Writer
+	written int64
+}
+
+func NewImageWriter(to io.Writer) *ImageWriter {
+	return &ImageWriter{to: bufio.NewWriterSize(to, imageBuffer/2)}
+}
+
+// Add takes the next key, in two parts, and its value.
+func (w *ImageWriter) Add(prefix, rest, value []byte) error {
+	pair := binary.AppendUvarint(w.to.AvailableBuffer(), uint64(len(prefix)+len(rest)))
+	pair = binary.AppendUvarint(append(append(pair, prefix...), rest...), uint64(len(value)))
+	n, err := w.to.Write(append(pair, value...))
+	w.written += int64(n)
+	return err
+}
+
+// End returns the stream's length.
+func (w *ImageWriter) End() (int64, error) {
+	return w.written + 1, cmp.Or(w.to.WriteByte(0), w.to.Flush())
+}
 
 // Restore replaces the store's contents with a streamed image, atomically and durably.
 // If there is no room for both, it fails and empties the store, so that the next try has room.
 func (d *DB) Restore(image io.Reader) error {
-	err := d.replace(image)
+	return d.restore(func(add func(key, value []byte) error) (err error) {
+		r := bufio.NewReaderSize(image, imageBuffer)
+		for key, value := []byte(nil), []byte(nil); ; {
+			if key, err = readField(r, key); err != nil {
+				return err
+			}
+			if len(key) == 0 {
+				_, err = io.Copy(io.Discard, r) // the stream is known to be good only at its end
+				return err
+			}
+			if value, err = readField(r, value); err != nil {
+				return err
+			}
+			if err := add(key, value); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// RestoreFrom is Restore with the contents of another store.
+func (d *DB) RestoreFrom(other Reader) error {
+	return d.restore(func(add func(key, value []byte) error) error {
+		iter, err := other.source.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		for more := iter.First(); more && err == nil; more = iter.Next() {
+			err = add(iter.Key(), iter.Value())
+		}
+		return errors.Join(err, iter.Close())
+	})
+}
+
+// contents gives keys and values in order.
+type contents func(add func(key, value []byte) error) error
+
+func (d *DB) restore(from contents) error {
+	err := d.replace(from)
 	if volume.IsFull(err) && d.Sync() == nil {
 		return errors.Join(err, d.db.Excise(context.Background(), everything))
 	}
 	return err
 }
 
-func (d *DB) replace(image io.Reader) error {
-	fs, staging := d.files.FS, d.files.PathJoin(d.dir, "restore")
-	if err := errors.Join(fs.RemoveAll(staging), fs.MkdirAll(staging, 0o700)); err != nil {
+func (d *DB) replace(from contents) error {
+	out := &tables{Folder: d.Sub("restore"), options: d.options.MakeWriterOptions(6, d.db.TableFormat())}
+	if err := errors.Join(d.FS.RemoveAll(out.Dir), d.FS.MkdirAll(out.Dir, 0o700)); err != nil {
 		return err
 	}
-	defer func() { _ = fs.RemoveAll(staging) }() // the next restore tries again
+	defer func() { _ = d.FS.RemoveAll(out.Dir) }() // the next restore tries again
 
-	r := bufio.NewReaderSize(image, imageBuffer)
-	var tables []string
-	key, err := readField(r, nil)
-	for err == nil && len(key) > 0 {
-		tables = append(tables, fs.PathJoin(staging, fmt.Sprintf("%d.sst", len(tables))))
-		key, err = d.writeTable(tables[len(tables)-1], key, r)
-	}
-	if err == nil {
-		_, err = io.Copy(io.Discard, r) // the stream is known to be good only at its end
-	}
+	err := errors.Join(from(out.add), out.end())
 	if err == nil {
 		// Unflushed writes would otherwise make the swap wait in memory.
 		err = d.Sync()
@@ -95,29 +143,60 @@ func (d *DB) replace(image io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("restore a snapshot: %w", err)
 	}
-	if _, err := d.db.IngestAndExcise(context.Background(), tables, nil, nil, everything); err != nil {
+	if _, err := d.db.IngestAndExcise(context.Background(), out.paths, nil, nil, everything); err != nil {
 		return err
 	}
 	return d.Sync()
 }
 
-// writeTable fills one table, starting with key, and returns the key after its last.
-func (d *DB) writeTable(path string, key []byte, r *bufio.Reader) ([]byte, error) {
-	file, err := d.files.FS.Create(path, vfs.WriteCategoryUnspecified)
+// tables writes keys to one of Pebble's tables after another.
+type tables struct {
+	volume.Folder
+	options sstable.WriterOptions
+	paths   []string
+	open    *sstable.Writer
+	bytes   int
+}
+
+func (t *tables) add(key, value []byte) error {
+	if t.open == nil {
+		path := t.Path(fmt.Sprintf("%d.sst", len(t.paths)))
+		file, err := t.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		t.paths, t.open = append(t.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(volume.Trickling(file)), t.options)
+	}
+	if err := t.open.Set(key, value); err != nil {
+		return err
+	}
+	if t.bytes += len(key) + len(value); t.bytes < tableBytes {
+		return nil
+	}
+	return t.end()
+}
+
+func (t *tables) end() error {
+	table := t.open
+	if t.open, t.bytes = nil, 0; table == nil {
+		return nil
+	}
+	return table.Close()
+}
+
+// Export makes a new, durable folder with hard links to the store's files. It has at least what came before the last Sync.
+func (d *DB) Export(to volume.Folder) error { return d.db.Checkpoint(to.Dir) }
+
+// ReadExport opens such a folder during a call, and changes none of its files.
+func (d *DB) ReadExport(from volume.Folder, read func(Reader) error) error {
+	db, err := pebble.Open(from.Dir, &pebble.Options{
+		FS: from.FS, ReadOnly: true, ErrorIfNotExists: true, DisableTableStats: true, MaxOpenFiles: 1,
+		Logger: d.options.Logger, EventListener: &pebble.EventListener{DataCorruption: d.options.EventListener.DataCorruption},
+	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(6, d.db.TableFormat()))
-	var value []byte
-	for size := 0; err == nil && len(key) > 0 && size < tableBytes; size += len(key) + len(value) {
-		if value, err = readField(r, value); err == nil {
-			err = table.Set(key, value)
-		}
-		if err == nil {
-			key, err = readField(r, key)
-		}
-	}
-	return key, errors.Join(err, table.Close())
+	return errors.Join(read(Reader{db}), db.Close())
 }
 
 func readField(r *bufio.Reader, reuse []byte) ([]byte, error) {

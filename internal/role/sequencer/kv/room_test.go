@@ -250,7 +250,11 @@ func TestARestoreNeedsNoRoomForTheOldContents(t *testing.T) {
 		image, err := db.Image()
 		require.NoError(t, err)
 		var all bytes.Buffer
-		_, err = image.WriteTo(&all)
+		out := NewImageWriter(&all)
+		for _, prefix := range [][]byte{[]byte("new"), []byte("old")} {
+			require.NoError(t, image.Scan(prefix, nil, func(rest, value []byte) (bool, error) { return true, out.Add(prefix, rest, value) }))
+		}
+		_, err = out.End()
 		require.NoError(t, errors.Join(err, image.Close()))
 		return all.Bytes()
 	}

@@ -7,10 +7,8 @@
 package state
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -24,7 +22,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
-	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table"
 	"driftwood.example/driftwood/internal/role/sequencer/state/aside"
 	"driftwood.example/driftwood/internal/role/sequencer/state/debts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
@@ -32,16 +29,11 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/members"
 	"driftwood.example/driftwood/internal/role/sequencer/state/quiet"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
-	"driftwood.example/driftwood/internal/system/memory"
 )
 
 // One write gathers many entries, so that a row which each of them changes is
-// stored once. It ends at either limit, or when something needs the store itself.
-const (
-	// maxUnflushedAccounts keeps the pause for a flush to a few milliseconds.
-	maxUnflushedAccounts = 2048
-	maxUnflushedBytes    = 1 << 20 // of entries
-)
+// stored once. It ends at so many bytes of them, or when something needs the store itself.
+const maxUnflushedBytes = 512 << 10
 
 type (
 	accountQueries = accounts.Queries
@@ -72,23 +64,16 @@ type Machine struct {
 
 	log          *slog.Logger
 	logViolation sync.Once
-
-	preloading  sync.WaitGroup
-	stopPreload context.CancelFunc
 }
 
 // Open opens or creates the state in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
-	cache, err := kv.NewCache(int(memory.Shares().Accounts), table.PlaceOf)
+	db, err := kv.Open(fs, dir, log)
 	if err != nil {
 		return nil, err
 	}
-	db, err := kv.Open(fs, dir, log)
-	if err != nil {
-		return nil, errors.Join(err, cache.Close())
-	}
-	m := &Machine{stopPreload: func() {}, log: log}
-	m.ledger = &ledger.Ledger{DB: db, Cache: cache, Flush: m.flush}
+	m := &Machine{log: log}
+	m.ledger = &ledger.Ledger{DB: db, Flush: m.flush}
 	m.hosts, m.hostQueries = hosts.New(m.ledger)
 	m.aside = aside.New(m.ledger, m.hosts)
 	m.storage, m.storageQueries = storage.New(m.ledger)
@@ -105,9 +90,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	return m, nil
 }
 
-// load reads the tables that are kept in memory. Accounts and order records
-// are not waited for, so it takes no longer with 15 M accounts than with none.
+// load reads what is kept in memory. Of the accounts, that is only the recent changes.
 func (m *Machine) load() error {
+	m.accounts.Stop()
 	l := m.ledger
 	l.Mu.Lock()
 	defer l.Mu.Unlock()
@@ -118,13 +103,9 @@ func (m *Machine) load() error {
 	if err := checkFormat(version); err != nil {
 		return err
 	}
-	m.endPreload()
-	if err := l.Cache.Reset(); err != nil {
+	if err := m.accounts.Load(); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	m.stopPreload = stop
-	m.preloading.Go(func() { m.accounts.Preload(ctx) })
 	l.Totals, l.Policy = ledger.Totals{}, ledger.Policy{}
 	err := errors.Join(
 		l.DB.Get(ledger.TotalsRow.Key(), ledger.Into(&l.Totals)),
@@ -137,15 +118,10 @@ func (m *Machine) load() error {
 	return err
 }
 
-func (m *Machine) endPreload() {
-	m.stopPreload()
-	m.preloading.Wait()
-}
-
 // Close makes the state durable and releases it.
 func (m *Machine) Close() error {
-	m.endPreload()
-	return errors.Join(m.flush(), m.ledger.DB.Close(), m.ledger.Cache.Close())
+	m.accounts.Stop()
+	return errors.Join(m.flush(), m.accounts.Close(), m.ledger.DB.Close())
 }
 
 // Violation is the first of the accounts' invariants that was found broken. It must not be called during an Apply.
@@ -221,7 +197,9 @@ func (m *Machine) apply(entries []consensus.Entry, commands []*Command) error {
 	if m.ledger.Failure != nil {
 		return m.ledger.Failure
 	}
-	unflushed := m.rules.Share()
+	if m.rules.Share(); m.ledger.Failure != nil {
+		return m.ledger.Failure
+	}
 	if err := m.accounts.Violation(); err != nil {
 		m.logViolation.Do(func() {
 			m.log.Error("an account is in a state that no rule should leave: please report this", "problem", err)
@@ -229,7 +207,7 @@ func (m *Machine) apply(entries []consensus.Entry, commands []*Command) error {
 	}
 	m.storage.FileChanges()
 	m.publish()
-	if unflushed >= maxUnflushedAccounts || m.writeBytes >= maxUnflushedBytes {
+	if m.writeBytes >= maxUnflushedBytes {
 		return m.endWrite()
 	}
 	return nil
@@ -260,7 +238,6 @@ func (m *Machine) endWrite() error {
 	if l.Write == nil || l.Failure != nil {
 		return l.Failure
 	}
-	m.accounts.Store()
 	m.hosts.Store()
 	m.members.Store()
 	m.storage.Store()
@@ -281,37 +258,8 @@ func (m *Machine) Sync() (uint64, error) {
 	return applied, errors.Join(m.flush(), m.ledger.DB.Sync())
 }
 
-type snapshot struct {
-	*kv.Image
-	index uint64
-}
-
-func (s snapshot) Index() uint64 { return s.index }
-
-// Snapshot captures the state.
-func (m *Machine) Snapshot() (consensus.Snapshot, error) {
-	m.ledger.Mu.Lock()
-	defer m.ledger.Mu.Unlock()
-	if err := m.endWrite(); err != nil {
-		return nil, err
-	}
-	image, err := m.ledger.DB.Image()
-	if err != nil {
-		return nil, err
-	}
-	return snapshot{image, m.ledger.Totals.Applied}, nil
-}
-
-// Restore replaces the state with a snapshot's.
-func (m *Machine) Restore(r io.Reader) error {
-	if err := m.flush(); err != nil {
-		return err
-	}
-	if err := m.ledger.DB.Restore(r); err != nil {
-		return err
-	}
-	return m.load()
-}
+// WriteBack does at once what the accounts' table does in the background once it has grown. It is for simulations.
+func (m *Machine) WriteBack() error { return m.accounts.WriteBack() }
 
 // Assignments tells a node what has changed among its hosts.
 func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/base32"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -26,6 +27,8 @@ const (
 	allHosts, largeHosts = 30_000, 86
 	firstRev             = tid.TID(1_800_000_000_000_000 << 10)
 )
+
+var plcDigits = base32.NewEncoding("234567abcdefghijklmnopqrstuvwxyz")
 
 // population is a machine on a real disk, with many accounts that each have a head.
 type population struct {
@@ -102,7 +105,7 @@ func (p *population) nextBatch(size int, exponent float64) *model.Batch {
 	progress := map[model.HostID]int64{}
 	for k := range batch.Claims {
 		rank := int(float64(len(p.commits)) * math.Pow(p.random.Float64(), 1/(1-exponent)))
-		i := rank * 2654435761 % len(p.commits) // busy accounts are not neighbours
+		i := p.scattered(rank) // busy accounts are not neighbours
 		p.commits[i]++
 		p.hostSeq++
 		c := p.claimOf(i)
@@ -122,12 +125,16 @@ func (p *population) open(b *testing.B) {
 	p.Machine = m
 }
 
-// restartCold drops the machine's files from the page cache, and returns how long it then takes to open.
-func (p *population) restartCold(b *testing.B) time.Duration {
+func (p *population) scattered(i int) int { return i * 2654435761 % len(p.commits) }
+
+// restart returns how long the machine takes to open.
+func (p *population) restart(b *testing.B, cold bool) time.Duration {
 	require.NoError(b, p.Close())
-	p.eachTable(b, func(file *os.File) {
-		require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
-	})
+	if cold {
+		p.eachTable(b, func(file *os.File) {
+			require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		})
+	}
 	began := time.Now()
 	p.open(b)
 	return time.Since(began)
@@ -149,7 +156,7 @@ func (p *population) eachTable(b *testing.B, visit func(*os.File)) {
 	for _, entry := range entries {
 		// A compaction may have removed it.
 		if file, err := os.Open(filepath.Join(p.dir, entry.Name())); err == nil {
-			if strings.HasSuffix(entry.Name(), ".sst") {
+			if strings.HasSuffix(entry.Name(), ".sst") || strings.HasSuffix(entry.Name(), ".rows") {
 				visit(file)
 			}
 			file.Close()

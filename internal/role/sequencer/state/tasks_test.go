@@ -98,7 +98,7 @@ type task struct {
 
 func (r *rig) tasks() []task {
 	identities := &Identities{}
-	for n := range maxUnflushedAccounts {
+	for n := range 2048 {
 		identities.Changes = append(identities.Changes, IdentityChange{DID: fmt.Sprintf("did:plc:%024d", n*7919), Identity: model.Identity{Host: hostNames[hostA]}, Create: true})
 	}
 	var placements []Placement

@@ -32,17 +32,14 @@ type Machine struct {
 
 // New returns a machine that reads accounts as they are needed.
 func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, published func() *ledger.Totals) (*Machine, Queries) {
-	m := &Machine{Table: table.New(l), hosts: h, storage: s, published: published}
+	m := &Machine{Table: table.New(l, table.SizesFor(l.DB.DiskBytes())), hosts: h, storage: s, published: published}
 	m.Opened = table.Opened[account]{Table: m.Table, Decode: (*account).decode, AppendTo: (*account).appendTo}
 	m.verdicts, m.arrivals, m.changes.rows = map[model.Verdict]uint64{}, map[model.HostID]int64{}, map[string][]byte{}
 	return m, Queries{m}
 }
 
 // Committed says that the store has the write.
-func (m *Machine) Committed() {
-	m.Table.Committed()
-	m.changes.clear()
-}
+func (m *Machine) Committed() { m.changes.clear() }
 
 // open is an account that the current write may change, after a call to change.
 type open struct {
@@ -53,6 +50,6 @@ type open struct {
 func (m *Machine) account(did string) open { return open{m.Get(did), did} }
 
 func (m *Machine) change(a open) open {
-	m.Change(a.did, a.account)
+	m.Change(a.did)
 	return a
 }

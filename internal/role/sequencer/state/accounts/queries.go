@@ -38,7 +38,7 @@ func (q Queries) scan(after string, visit func(did string, a *account) bool) (ne
 
 func (m *Machine) scan(after string, visit func(did string, a *account) bool) (next string, err error) {
 	scanned := 0
-	err = m.DB.Scan(ledger.Accounts.Key(), justAfter(after), func(key, row []byte) (bool, error) {
+	err = m.Scan(justAfter(after), func(key, row []byte) (bool, error) {
 		var a account
 		if err := a.decode(row); err != nil {
 			return false, err

@@ -15,7 +15,7 @@ import (
 type Rules interface {
 	// Prefetch begins an Apply, and Share ends it.
 	Prefetch(dids []string) error
-	Share() int
+	Share()
 
 	Judge(*model.Batch) []model.RefusedClaim
 	InstallIdentities(*Identities)

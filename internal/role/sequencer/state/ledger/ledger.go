@@ -18,8 +18,7 @@ import (
 
 // Ledger is shared by the parts of one state.
 type Ledger struct {
-	DB    *kv.DB
-	Cache *kv.Cache // of accounts
+	DB *kv.DB
 	// Flush brings the store up to date, for those who read it directly. It takes Mu.
 	Flush func() error
 
@@ -149,33 +148,35 @@ func InParallel(n, grain, runs int, run func(from, to int) error) error {
 type Table byte
 
 const (
-	Accounts     Table = 'a' // DID: account
-	Arrivals     Table = 'A' // number: DID
-	HostProgress Table = 'c' // host id: hostProgress
-	DebtReviews  Table = 'b' // log time, DID: nothing
-	Debts        Table = 'd' // DID: the records that it owes to consumers
-	Debtors      Table = 'k' // host id, DID: nothing
-	SetAside     Table = 'Y' // host id, DID: model.SetAside
-	Extents      Table = 'e' // extent id: Row
-	Changes      Table = 'f' // period, DID: model.Identity
-	TotalsRow    Table = 'g' // totals
-	Hosts        Table = 'h' // host id: hostSettings
-	Homes        Table = 'i' // host id, DID: nothing
-	Held         Table = 'l' // host id, DID: nothing
-	Marks        Table = 'm' // host id, DID: nothing
-	Nodes        Table = 'n' // node id: nodeRow
-	Owed         Table = 'j' // log time, DID: nothing; an #identity is due then
-	Order        Table = 'o' // last seq: model.OrderRecord
-	Parked       Table = 'p' // DID, 0, since, rev, kind: parkedCommit
-	PolicyRow    Table = 'q' // policy
-	QuietSpans   Table = 'Q' // model.FilterID: its model.QuietSpans
-	Redactions   Table = 'r' // number: model.Redaction
-	Rulings      Table = 'R' // stamp: model.Ruling
-	Segments     Table = 'w' // last seq: model.Segment
-	Notices      Table = 'u' // DID: the times of its earlier notices
-	Chunks       Table = 's' // last seq: Chunk
-	Takedowns    Table = 't' // DID: nothing
-	VersionRow   Table = 'v' // model.ClusterVersion
+	Accounts     Table = 'a'      // DID: account, until its range has a file
+	Journal      Table = kv.Queue // position: changed accounts
+	RangesRow    Table = 'G'      // the accounts' files
+	Arrivals     Table = 'A'      // number: DID
+	HostProgress Table = 'c'      // host id: hostProgress
+	DebtReviews  Table = 'b'      // log time, DID: nothing
+	Debts        Table = 'd'      // DID: the records that it owes to consumers
+	Debtors      Table = 'k'      // host id, DID: nothing
+	SetAside     Table = 'Y'      // host id, DID: model.SetAside
+	Extents      Table = 'e'      // extent id: Row
+	Changes      Table = 'f'      // period, DID: model.Identity
+	TotalsRow    Table = 'g'      // totals
+	Hosts        Table = 'h'      // host id: hostSettings
+	Homes        Table = 'i'      // host id, DID: nothing
+	Held         Table = 'l'      // host id, DID: nothing
+	Marks        Table = 'm'      // host id, DID: nothing
+	Nodes        Table = 'n'      // node id: nodeRow
+	Owed         Table = 'j'      // log time, DID: nothing; an #identity is due then
+	Order        Table = 'o'      // last seq: model.OrderRecord
+	Parked       Table = 'p'      // DID, 0, since, rev, kind: parkedCommit
+	PolicyRow    Table = 'q'      // policy
+	QuietSpans   Table = 'Q'      // model.FilterID: its model.QuietSpans
+	Redactions   Table = 'r'      // number: model.Redaction
+	Rulings      Table = 'R'      // stamp: model.Ruling
+	Segments     Table = 'w'      // last seq: model.Segment
+	Notices      Table = 'u'      // DID: the times of its earlier notices
+	Chunks       Table = 's'      // last seq: Chunk
+	Takedowns    Table = 't'      // DID: nothing
+	VersionRow   Table = 'v'      // model.ClusterVersion
 )
 
 func (t Table) Key() []byte { return []byte{byte(t)} }

@@ -22,7 +22,7 @@ type open struct {
 }
 
 func (m *Machine) change(a open) open {
-	m.Change(a.did, a.Row)
+	m.Change(a.did)
 	return a
 }
 

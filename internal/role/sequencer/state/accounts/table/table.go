@@ -1,192 +1,230 @@
-// Package table keeps the accounts' packed rows, in a cache, in the write in progress and in the store. It knows nothing of what they hold.
+// Package table keeps the accounts' packed rows. It knows nothing of what they hold.
+//
+// The DIDs are divided into about a hundred ranges, each with one immutable file. A changed row goes to a journal, which is
+// in the store and so commits with the rest of its entry, and which has a copy in memory. In the background each range in
+// turn gets a new file, and the journal is trimmed. The store names a file only once that is durable, and after the records
+// of all that it holds. So whatever prefix of its writes a crash leaves, files and journal give the rows as of that write.
+//
+// Locks are taken in this order: writing, the ledger's, naming, mu. journal/account-table.md has the reasons for the design.
 package table
 
 import (
 	"bytes"
 	"context"
-	"hash/crc32"
+	"errors"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table/rowfile"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
 const (
-	cacheGrain    = 256
-	usualRowBytes = 208
-	usualKeyBytes = 33
-	warmKeys      = 32
+	// A goroutine is worth starting for readGrain rows to read, or recordRows to pack.
+	readGrain, recordRows = 64, 256
+	usualEntryBytes       = 240
 	// readersPerCore is above 1, because a cold read waits for the disk.
 	readersPerCore = 8
 )
 
+var errClosed = errors.New("the sequencer's state is closed")
+
 // Table may be read without the ledger's lock.
 type Table struct {
 	*ledger.Ledger
-	readers chan struct{} // bounds the reads from the store, each of which can hold a thread
+	sizes   Sizes
+	readers chan struct{} // bounds the reads, each of which can hold a thread
+	records [][]byte      // buffers of share
 
-	mu        sync.RWMutex
-	unflushed map[string][]byte // rows that the store lacks, and the cache may have let go; changed only under the ledger's lock as well
+	writing sync.Mutex // is held for a write-back
+	dropped position   // the store has no record before it; guarded by writing
+	naming  sync.Mutex // keeps the files that the store names, or has lately named, from being removed
+	grown   chan struct{}
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu        sync.RWMutex // guards the rest, the ring's ends and the ranges' changes
+	layout    *layout      // nil unless it is loaded
+	journaled bool         // before Version6 rows go straight to the store, where older programs look for them
+	failure   error
+	trimmed   *sync.Cond
 }
 
-func New(l *ledger.Ledger) *Table {
-	return &Table{Ledger: l, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), unflushed: map[string][]byte{}}
+// New returns a table that has yet to be loaded.
+func New(l *ledger.Ledger, sizes Sizes) *Table {
+	t := &Table{Ledger: l, sizes: sizes, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), grown: make(chan struct{}, 1), stop: func() {}}
+	t.trimmed = sync.NewCond(t.mu.RLocker())
+	return t
 }
 
-// Store writes in key order, which the store takes fastest.
-func (t *Table) Store() {
-	var key []byte
-	for _, did := range slices.Sorted(maps.Keys(t.unflushed)) {
-		key = ledger.Accounts.AppendName(key[:0], did)
-		t.Write.Blind.Set(key, t.unflushed[did])
-	}
-}
-
-// Committed says that the store has the write.
-func (t *Table) Committed() {
-	t.Cache.Committed()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.unflushed = make(map[string][]byte, len(t.unflushed))
-}
-
-func (t *Table) unflushedRow(did string) []byte {
+// use keeps a layout readable during a call. Damage stops the node, whoever finds it.
+func (t *Table) use(call func(*layout) error) error {
 	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.unflushed[did]
-}
-
-// Read decodes, in parallel, the rows of those DIDs that have one. It adds what it reads from the store to
-// the cache, since ingest asks for an account just before it claims for it. An empty row there means that the store has none.
-func (t *Table) Read(dids []string, decode func(i int, row []byte) error) error {
-	cached := make([]bool, len(dids))
-	err := ledger.InParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
-		var row []byte
-		t.eachWarmKey(dids, from, to, func(i int, key []byte) {
-			row, cached[i] = t.Cache.Get(row[:0], key)
-			if len(row) > 0 && err == nil {
-				err = decode(i, row)
-			}
-		})
-		return err
-	})
-	if err != nil {
-		return err
+	l := t.layout
+	if l == nil {
+		t.mu.RUnlock()
+		return errClosed
 	}
-	var missing []int
-	for i := range dids {
-		if !cached[i] {
-			missing = append(missing, i)
-		}
-	}
-	return ledger.InParallel(len(missing), 8, cap(t.readers), func(from, to int) error {
-		t.readers <- struct{}{}
-		defer func() { <-t.readers }()
-		return t.readStored(dids, missing[from:to], decode)
-	})
-}
-
-func (t *Table) readStored(dids []string, wanted []int, decode func(i int, row []byte) error) error {
-	var keys [][]byte
-	var indexes []int
-	moment := t.Cache.Moment()
-	for _, i := range wanted {
-		if row := t.unflushedRow(dids[i]); row == nil {
-			keys, indexes = append(keys, ledger.Accounts.ByName(dids[i])), append(indexes, i)
-		} else if err := decode(i, row); err != nil {
-			return err
-		}
-	}
-	found := make([]bool, len(keys))
-	err := t.DB.GetEach(keys, func(k int, row []byte) error {
-		t.Cache.Offer(keys[k], row, moment)
-		found[k] = true
-		return decode(indexes[k], row)
-	})
-	for k, key := range keys {
-		if err == nil && !found[k] {
-			t.Cache.Offer(key, nil, moment)
-		}
+	l.users.Add(1)
+	defer l.users.Done()
+	t.mu.RUnlock()
+	err := call(l)
+	if errors.Is(err, rowfile.ErrDamaged) || kv.DiskFailed(err) {
+		return t.fail(err)
 	}
 	return err
 }
 
-// share packs rows for queries, the next Apply and the next flush. It returns how many await that.
-func (t *Table) share(dids []string, appendRow func(dst []byte, did string) []byte) int {
-	rows := make([][]byte, len(dids))
-	_ = ledger.InParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) error {
-		buffer := make([]byte, 0, (to-from)*usualRowBytes)
-		t.eachWarmKey(dids, from, to, func(i int, key []byte) {
-			buffer = appendRow(buffer[len(buffer):], dids[i])
-			t.Cache.Set(key, buffer)
-			rows[i] = buffer
-		})
-		return nil
-	})
+func (t *Table) fail(err error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.failure == nil {
+		t.failure = fmt.Errorf("%w. %s", err, kv.IfDamaged)
+	}
+	t.trimmed.Broadcast()
+	return t.failure
+}
+
+// awaitRoom holds an Apply back while the journal takes all its memory.
+func (t *Table) awaitRoom() error {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for t.failure == nil && t.layout != nil && t.layout.ring.head-t.layout.ring.tail > t.sizes.Memory {
+		t.trimmed.Wait()
+	}
+	return t.failure
+}
+
+// Read decodes, in parallel, the rows of those DIDs that have one.
+func (t *Table) Read(dids []string, decode func(i int, row []byte) error) error {
+	return t.read(dids, func(i int, row []byte) error {
+		if row == nil {
+			return nil
+		}
+		return decode(i, row)
+	})
+}
+
+// reader has one goroutine's buffers.
+type reader struct {
+	rowfile.Reader
+	key  []byte
+	rows [readGrain][]byte
+	in   [readGrain]*keyRange
+}
+
+var idleReaders = sync.Pool{New: func() any { return new(reader) }}
+
+// read gives nil for a DID that has no row.
+func (t *Table) read(dids []string, take func(i int, row []byte) error) error {
+	return t.use(func(l *layout) error {
+		return ledger.InParallel(len(dids), readGrain, cap(t.readers), func(from, to int) (err error) {
+			t.readers <- struct{}{}
+			r := idleReaders.Get().(*reader)
+			defer func() { clear(r.in[:]); idleReaders.Put(r); <-t.readers }()
+			for ; from < to && err == nil; from += readGrain {
+				err = t.readSome(l, r, dids[from:min(from+readGrain, to)], func(i int, row []byte) error { return take(from+i, row) })
+			}
+			return err
+		})
+	})
+}
+
+func (t *Table) readSome(l *layout, r *reader, dids []string, take func(i int, row []byte) error) (err error) {
+	t.mu.RLock()
 	for i, did := range dids {
-		t.unflushed[did] = rows[i]
+		r.key = append(r.key[:0], did...)
+		r.in[i] = l.ranges[l.indexOf(r.key)]
+		_, r.rows[i] = r.in[i].find(l.ring, r.key)
 	}
-	return len(t.unflushed)
+	t.mu.RUnlock()
+	var keys [][]byte
+	var stored []int
+	for i, did := range dids {
+		row, file := r.rows[i], r.in[i].file
+		if row == nil && file == nil {
+			keys, stored = append(keys, ledger.Accounts.ByName(did)), append(stored, i)
+			continue
+		}
+		if row == nil {
+			r.key = append(r.key[:0], did...)
+			if row, err = r.Get(file, r.key); err != nil {
+				return err
+			}
+		}
+		if err := take(i, row); err != nil {
+			return err
+		}
+	}
+	return t.DB.GetEach(keys, func(k int, row []byte) error { return take(stored[k], row) })
 }
 
-// eachWarmKey visits the keys of a run of DIDs, a few at a time, once the cache has begun to fetch their rows.
-func (t *Table) eachWarmKey(dids []string, from, to int, visit func(i int, key []byte)) {
-	keys, memory := make([][]byte, 0, warmKeys), make([]byte, 0, warmKeys*usualKeyBytes)
-	for some := range slices.Chunk(dids[from:to], warmKeys) {
-		keys, memory = keys[:0], memory[:0]
-		for _, did := range some {
-			start := len(memory)
-			memory = ledger.Accounts.AppendName(memory, did)
-			keys = append(keys, memory[start:])
+// Scan visits the rows from a DID on, in order. It sorts the changes of each range that it enters, so it is not for a few rows.
+func (t *Table) Scan(from []byte, visit rowfile.Visit) error {
+	return t.use(func(l *layout) error {
+		for _, k := range l.ranges[l.indexOf(from):] {
+			if more, err := k.scan(t.DB.Reader, from, t.changesOf(l, k, from), visit); !more || err != nil {
+				return err
+			}
+			from = k.end
 		}
-		t.Cache.Warm(keys)
-		for _, key := range keys {
-			visit(from, key)
-			from++
-		}
-	}
-}
-
-// plcAlphabet is in key order.
-const plcAlphabet = "234567abcdefghijklmnopqrstuvwxyz"
-
-var plcPrefix = ledger.Accounts.ByName("did:plc:")
-
-// PlaceOf keeps the order of did:plc keys, which are hashes already. A crowded place costs only cache misses.
-func PlaceOf(key []byte) (place uint32) {
-	id, ok := bytes.CutPrefix(key, plcPrefix)
-	if !ok || len(id) < 6 {
-		return crc32.ChecksumIEEE(key)
-	}
-	for _, digit := range id[:6] {
-		place = place<<5 | uint32(strings.IndexByte(plcAlphabet, digit)&31)
-	}
-	return place << 2
-}
-
-// Preload fills the cache, and needs no lock. A backlog follows each start, and reading
-// every account in order costs about as much as reading a tenth of them at random.
-func (t *Table) Preload(ctx context.Context) {
-	// A read that fails here fails again, and is reported, when its account is needed.
-	_ = ledger.InParallel(len(plcAlphabet), 1, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
-		for ; from < to && err == nil; from++ {
-			err = t.preloadPart(ctx, append(slices.Clip(plcPrefix), plcAlphabet[from]))
-		}
-		return err
+		return nil
 	})
 }
 
-// preloadPart gives up when the part's share of the cache is full, as more would only evict.
-func (t *Table) preloadPart(ctx context.Context, prefix []byte) error {
-	key, moment, room := slices.Clone(prefix), t.Cache.Moment(), t.Cache.Capacity()/len(plcAlphabet)
-	return t.DB.Scan(prefix, nil, func(rest, row []byte) (bool, error) {
-		key, room = append(key[:len(prefix)], rest...), room-1
-		t.Cache.Offer(key, row, moment)
-		return room > 0, ctx.Err()
+func (t *Table) changesOf(l *layout, k *keyRange, from []byte) []change {
+	t.mu.RLock()
+	addresses := slices.AppendSeq(make([]address, 0, len(k.changed)), maps.Values(k.changed))
+	t.mu.RUnlock()
+	changes := make([]change, 0, len(addresses))
+	for _, at := range addresses {
+		if key, row := l.ring.entry(at); bytes.Compare(key, from) >= 0 {
+			changes = append(changes, change{rowfile.Place(key), key, row})
+		}
+	}
+	return changes
+}
+
+// share packs n rows in parallel, and adds them to the journal. The caller holds the ledger's lock.
+func (t *Table) share(n int, pack func(i int, dst []byte) (did string, row []byte)) {
+	if n == 0 {
+		return
+	}
+	count := (n + recordRows - 1) / recordRows
+	t.records = slices.Grow(t.records[:0], count)[:count]
+	_ = ledger.InParallel(count, 2, runtime.GOMAXPROCS(0), func(from, to int) error {
+		did, row := "", make([]byte, 0, usualEntryBytes)
+		for ; from < to; from++ {
+			record := t.records[from][:0]
+			for i := from * recordRows; i < min((from+1)*recordRows, n); i++ {
+				did, row = pack(i, row[:0])
+				record = rowfile.AppendField(rowfile.AppendField(record, did), row)
+			}
+			t.records[from] = record
+		}
+		return nil
 	})
+	for _, record := range t.records {
+		t.Check(t.add(record))
+	}
+	select {
+	case t.grown <- struct{}{}:
+	default:
+	}
+}
+
+func (t *Table) add(record []byte) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.journaled = t.Reached(model.Version6); t.journaled {
+		t.Write.Blind.Set(ledger.Journal.ByNumber(uint64(t.layout.ring.head)), record)
+	} else {
+		t.Check(eachEntry(record, func(_ int, key, row []byte) { t.Write.Blind.Set(ledger.Accounts.ByName(string(key)), row) }))
+	}
+	return t.layout.add(record)
 }

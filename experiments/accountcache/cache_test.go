@@ -1,4 +1,6 @@
-package kv
+//go:build experiment
+
+package accountcache
 
 import (
 	"bytes"

@@ -1,0 +1,168 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"hash/maphash"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table/rowfile"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// storedRange is the DIDs from Start up to the next range's.
+type storedRange struct {
+	Start []byte
+	// File is zero while the rows are in the store, as they are before Version6 and after a restore from a backup.
+	File rowfile.Ref
+	// Through is where the changes begin that those rows may lack.
+	Through position
+}
+
+// keyRange is an open range.
+type keyRange struct {
+	storedRange
+	end    []byte // nil for the last
+	bytes  int64
+	file   *rowfile.File
+	handle vfs.File
+
+	// changed has each row that is newer in the ring, under its key's hash or the first free number after that.
+	changed map[uint32]address
+	since   position // of a record, and not after the first change
+}
+
+var seed = maphash.MakeSeed()
+
+func (k *keyRange) find(r *ring, key []byte) (slot uint32, row []byte) {
+	for slot = uint32(maphash.Bytes(seed, key)); ; slot++ {
+		at, taken := k.changed[slot]
+		if !taken {
+			return slot, nil
+		}
+		if other, row := r.entry(at); bytes.Equal(other, key) {
+			return slot, row
+		}
+	}
+}
+
+// change is a row that is newer than its range's.
+type change struct {
+	place    uint64
+	key, row []byte
+}
+
+func (c change) compare(o change) int {
+	if c.place != o.place {
+		return cmp.Compare(c.place, o.place)
+	}
+	return bytes.Compare(c.key, o.key)
+}
+
+// scan visits the rows from a key on, with the changes, which must be from there on too. It reports whether visit wants more.
+func (k *keyRange) scan(store kv.Reader, from []byte, changes []change, visit rowfile.Visit) (more bool, err error) {
+	slices.SortFunc(changes, change.compare)
+	more = true
+	merge := func(key, row []byte) (_ bool, err error) {
+		for len(changes) > 0 {
+			c := &changes[0]
+			order := bytes.Compare(c.key, key)
+			if order > 0 {
+				break
+			}
+			changes = changes[1:]
+			if more, err = visit(c.key, c.row); !more || err != nil || order == 0 {
+				return more, err
+			}
+		}
+		more, err = visit(key, row)
+		return more, err
+	}
+	if k.file != nil {
+		err = k.file.Scan(from, merge)
+	} else {
+		err = store.Scan(ledger.Accounts.Key(), from, func(key, row []byte) (bool, error) {
+			if k.end != nil && bytes.Compare(key, k.end) >= 0 {
+				return false, nil
+			}
+			return merge(key, row)
+		})
+	}
+	for ; len(changes) > 0 && more && err == nil; changes = changes[1:] {
+		more, err = visit(changes[0].key, changes[0].row)
+	}
+	return more, err
+}
+
+// inStore returns the bounds of the range's keys there.
+func (k *keyRange) inStore() (start, end []byte) {
+	if start = ledger.Accounts.ByName(string(k.Start)); k.end == nil {
+		return start, (ledger.Accounts + 1).Key()
+	}
+	return start, ledger.Accounts.ByName(string(k.end))
+}
+
+// layout is all ranges, in order. A write-back makes a new one.
+type layout struct {
+	ranges []*keyRange
+	places []uint64 // of their starts
+	bytes  int64
+	ring   *ring
+	// users may read its files and the ring's entries.
+	users sync.WaitGroup
+}
+
+func newLayout(ranges []*keyRange, r *ring) *layout {
+	l := &layout{ranges: ranges, ring: r}
+	for _, k := range ranges {
+		l.places, l.bytes = append(l.places, rowfile.Place(k.Start)), l.bytes+k.bytes
+	}
+	return l
+}
+
+func (l *layout) indexOf(key []byte) int {
+	place := rowfile.Place(key)
+	i, _ := slices.BinarySearch(l.places, place+1)
+	for i--; l.places[i] == place && bytes.Compare(l.ranges[i].Start, key) > 0; {
+		i--
+	}
+	return i
+}
+
+// note makes an entry of the ring its key's newest, unless the key's range has that already.
+func (l *layout) note(key []byte, at address, when position) {
+	k := l.ranges[l.indexOf(key)]
+	if when < k.Through {
+		return
+	}
+	if k.changed == nil {
+		k.changed, k.since = map[uint32]address{}, when
+	}
+	slot, _ := k.find(l.ring, key)
+	k.changed[slot] = at
+}
+
+// add takes the journal's next record.
+func (l *layout) add(record []byte) error {
+	when := l.ring.head
+	at, err := l.ring.add(record)
+	if err != nil {
+		return err
+	}
+	return eachEntry(record, func(offset int, key, _ []byte) { l.note(key, at+address(offset), when) })
+}
+
+// needed is where the changes begin that some range lacks.
+func (l *layout) needed() position {
+	first := l.ring.head
+	for _, k := range l.ranges {
+		if k.changed != nil {
+			first = min(first, k.since)
+		}
+	}
+	return first
+}

@@ -1,0 +1,173 @@
+package table
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table/rowfile"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/system/memory"
+)
+
+var errTooLong = errors.New("the journal does not fit in memory")
+
+// Load reads the table that the store describes, and starts the write-backs. None may be running.
+func (t *Table) Load() error {
+	var version model.ClusterVersion
+	if err := t.DB.Get(ledger.VersionRow.Key(), ledger.Into(&version)); err != nil {
+		return err
+	}
+	t.dropped = 0
+	l, err := t.replay()
+	if errors.Is(err, errTooLong) {
+		if err = t.fileJournal(); err == nil {
+			l, err = t.replay()
+		}
+	}
+	if kv.MayPass(err) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w. %s", err, kv.IfDamaged)
+	}
+	if err := t.replace(l, version >= model.Version6); err != nil {
+		return err
+	}
+	_ = t.removeAllBut(l.ranges) // or the next write-back does
+	ctx, stop := context.WithCancel(context.Background())
+	t.stop = stop
+	t.running.Go(func() { t.run(ctx, l.ranges) })
+	return nil
+}
+
+// Stop ends the write-backs. The caller must not hold the ledger's lock.
+func (t *Table) Stop() {
+	t.stop()
+	t.running.Wait()
+}
+
+// Close releases a table that has been stopped.
+func (t *Table) Close() error { return t.replace(nil, false) }
+
+func (t *Table) replace(l *layout, journaled bool) error {
+	t.mu.Lock()
+	old := t.layout
+	t.layout, t.journaled, t.failure = l, journaled, nil
+	t.mu.Unlock()
+	if old == nil {
+		return nil
+	}
+	old.users.Wait()
+	return old.close()
+}
+
+func (l *layout) close() error {
+	return errors.Join(closeFiles(l.ranges), memory.Release(l.ring.memory))
+}
+
+func (t *Table) replay() (*layout, error) {
+	r, err := newRing(t.sizes.Memory)
+	if err != nil {
+		return nil, err
+	}
+	ranges, err := t.openRanges(t.DB.Reader)
+	l := newLayout(ranges, r)
+	if err == nil {
+		err = eachRecord(t.DB.Reader, func(at position, record []byte) error {
+			switch {
+			case r.head == 0:
+				r.tail, r.head = at, at
+			case at != r.head:
+				return errBadRecord
+			case at-r.tail > t.sizes.Memory/8*9: // one Apply may have passed the limit
+				return errTooLong
+			}
+			return l.add(record)
+		})
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	for _, k := range ranges {
+		if k.Through > r.head { // the journal is empty
+			r.tail, r.head = k.Through, k.Through
+		}
+	}
+	r.release(l.needed())
+	r.tail = l.needed()
+	return l, nil
+}
+
+// fileJournal empties a journal that was written with more memory than this process has.
+func (t *Table) fileJournal() error {
+	ranges, err := t.openRanges(t.DB.Reader)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = closeFiles(ranges) }() // they were only read
+	l := newLayout(ranges, nil)
+	end, err := t.eachWithChanges(t.DB.Reader, l, func(k *keyRange, changes []change, end position) error {
+		if len(changes) == 0 {
+			return nil
+		}
+		replaced, i := []*keyRange{k}, slices.Index(ranges, k)
+		made, err := t.rewrite(replaced, [][]change{changes}, end, t.sizes.fileBytes(l), func(int) error { return nil })
+		if err != nil {
+			return err
+		}
+		ranges = slices.Concat(ranges[:i], made, ranges[i+1:])
+		return errors.Join(closeFiles(replaced), t.name(ranges, replaced, 0))
+	})
+	if err != nil {
+		return err
+	}
+	return t.name(ranges, nil, end)
+}
+
+// eachWithChanges visits the ranges in order, with their changes as a store's journal has them, and returns that journal's end.
+// It reads it once for as many ranges as have their changes in a small part of the table's memory.
+func (t *Table) eachWithChanges(store kv.Reader, l *layout, visit func(k *keyRange, changes []change, end position) error) (end position, err error) {
+	eachChange := func(take func(i int, key, row []byte)) error {
+		return eachRecord(store, func(at position, record []byte) error {
+			end = at + position(len(record))
+			return eachEntry(record, func(_ int, key, row []byte) {
+				if i := l.indexOf(key); at >= l.ranges[i].Through {
+					take(i, key, row)
+				}
+			})
+		})
+	}
+	const overhead = 128 // of a change in memory
+	sizes := make([]int64, len(l.ranges))
+	err = eachChange(func(i int, key, row []byte) { sizes[i] += int64(len(key) + len(row) + overhead) })
+	for from, to := 0, 0; from < len(sizes) && err == nil; from = to {
+		for room := t.sizes.Memory / 4; to < len(sizes) && (to == from || sizes[to] <= room); to++ {
+			room -= sizes[to]
+		}
+		changes := make([][]change, len(sizes))
+		err = eachChange(func(i int, key, row []byte) {
+			if from <= i && i < to {
+				both := slices.Concat(key, row)
+				changes[i] = append(changes[i], change{rowfile.Place(key), both[:len(key)], both[len(key):]})
+				if n := len(changes[i]); n >= 1024 && n == cap(changes[i]) && sizes[i] > t.sizes.Memory/4 { // a few accounts fill the journal
+					changes[i] = slices.Grow(newest(changes[i]), n/2)
+				}
+			}
+		})
+		for i := from; i < to && err == nil; i++ {
+			err = visit(l.ranges[i], newest(changes[i]), end)
+		}
+	}
+	return end, err
+}
+
+// newest keeps each key's last change.
+func newest(changes []change) []change {
+	slices.Reverse(changes)
+	slices.SortStableFunc(changes, change.compare)
+	return slices.CompactFunc(changes, func(a, b change) bool { return bytes.Equal(a.key, b.key) })
+}

@@ -1,0 +1,56 @@
+package state
+
+import (
+	"errors"
+	"io"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+type snapshot struct {
+	*table.Image
+	index uint64
+}
+
+func (s snapshot) Index() uint64 { return s.index }
+
+// Snapshot captures the state.
+func (m *Machine) Snapshot() (consensus.Snapshot, error) {
+	if err := m.flush(); err != nil {
+		return nil, err
+	}
+	image, err := m.accounts.Image()
+	if err != nil {
+		return nil, err
+	}
+	index, err := appliedIn(image.Store())
+	if err != nil {
+		return nil, errors.Join(err, image.Close())
+	}
+	return snapshot{image, index}, nil
+}
+
+func appliedIn(store kv.Reader) (uint64, error) {
+	var totals ledger.Totals
+	err := store.Get(ledger.TotalsRow.Key(), ledger.Into(&totals))
+	return totals.Applied, err
+}
+
+// Restore replaces the state with a snapshot's.
+func (m *Machine) Restore(r io.Reader) error {
+	return m.replace(func() error { return m.ledger.DB.Restore(r) })
+}
+
+func (m *Machine) replace(store func() error) error {
+	if err := m.flush(); err != nil {
+		return err
+	}
+	m.accounts.Stop()
+	if err := errors.Join(m.accounts.Close(), store()); err != nil {
+		return errors.Join(err, m.accounts.Load()) // which removes the files of a store that has been emptied
+	}
+	return m.load()
+}
