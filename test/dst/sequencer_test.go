@@ -2,6 +2,9 @@ package dst
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/consensus/parcel"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -19,7 +23,7 @@ import (
 // Small sizes, so that a short run compacts often and needs snapshots.
 const segmentBytes = 16 << 10
 
-var retention = core.Retention{SyncEvery: 64 << 10, ForAbsent: 32 << 10, ForPresent: 256 << 10}
+var retention = core.Retention{SyncEvery: 64 << 10, ForAbsent: 32 << 10, ForPresent: 256 << 10, Memory: 256 << 10}
 
 // sequencer drives a replica as consensus.Node does, with events for goroutines.
 type sequencer struct {
@@ -81,7 +85,15 @@ func (q *sequencer) settle() {
 		if e.Lost != 0 && !q.server.rolledBack && !q.world.sabotage.logSkipsSync {
 			failf("needless election: %d says that it lost entries", q.node)
 		}
-		if to := q.world.serverAt(e.To.Addr); to != nil {
+		filled, err := q.Fill(e.Raft)
+		if err != nil {
+			q.world.oracle.tally["entries dropped before they were read"]++
+			q.after(0, func() { q.Core.Unreadable(e.Raft, err); q.Core.Unreachable(e.To.ID) })
+		} else if to := q.world.serverAt(e.To.Addr); to != nil {
+			if filled != e.Raft {
+				q.world.oracle.tally["entries from the disk"]++
+			}
+			e.Raft = filled
 			q.sendTo(to, func() { to.sequencer.Core.Receive(e) })
 		}
 	}
@@ -175,7 +187,68 @@ func (q *sequencer) export() (uint64, []byte) {
 	return snapshot.Index(), data.Bytes()
 }
 
+// sendSnapshot takes two attempts to send the files, so that either end may restart, or lose the lead, in between.
 func (q *sequencer) sendSnapshot(to core.Member) {
+	if !q.machine.Exports() || q.machine.Applied()%4 == 0 {
+		q.streamSnapshot(to)
+		return
+	}
+	delivered := false
+	q.after(150*ms, func() { q.Core.SnapshotSent(to.ID, delivered) })
+	describe := func(index uint64) (core.Transfer, error) {
+		head, ok := q.Core.Describe(to, index)
+		if !ok {
+			return head, errOfNoUse
+		}
+		return head, nil
+	}
+	manifest, err := q.Outgoing(to.ID).Manifest()
+	must(err)
+	head, err := describe(cmp.Or(manifest, new(parcel.Manifest)).Base.Index)
+	if err != nil || manifest == nil || !head.Base.Same(manifest.Base) {
+		if manifest, err = q.Pack(to.ID, describe); errors.Is(err, errOfNoUse) {
+			return
+		}
+		must(err)
+		head, err = describe(manifest.Base.Index)
+		must(err)
+	}
+	if s := q.world.serverAt(to.Addr); s != nil {
+		files := q.Outgoing(to.ID).Files()
+		files.FS = q.server.image().state
+		q.sendTo(s, func() { delivered = s.sequencer.fetchSnapshot(head, manifest, files) })
+	}
+}
+
+var errOfNoUse = errors.New("the snapshot is of no use")
+
+func (q *sequencer) fetchSnapshot(head core.Transfer, manifest *parcel.Manifest, from volume.Folder) (whole bool) {
+	if !q.Core.Wants(head) {
+		return false
+	}
+	begun, err := q.Incoming().Manifest()
+	must(err)
+	missing := q.Incoming().Missing(manifest)
+	if whole = begun != nil && begun.ID == manifest.ID; !whole {
+		must(errors.Join(q.ClearReceived(), q.Incoming().Expect(manifest)))
+		missing = manifest.Files[:len(manifest.Files)/2]
+	}
+	for _, f := range missing {
+		file, err := from.FS.Open(from.Path(f.Name))
+		must(err)
+		must(errors.Join(q.Incoming().Save(f, func(w io.Writer) error { _, err := io.Copy(w, file); return err }), file.Close()))
+	}
+	q.world.nemesis.mayInterrupt(q.server)
+	if whole {
+		q.world.oracle.tally["snapshot of files"]++
+		if !q.Core.Offer(head) {
+			must(q.ClearReceived())
+		}
+	}
+	return whole
+}
+
+func (q *sequencer) streamSnapshot(to core.Member) {
 	index, data := q.export()
 	delivered := false
 	head, ok := q.Core.Describe(to, index)

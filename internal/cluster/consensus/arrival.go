@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,17 +10,17 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
-	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/cluster/consensus/parcel"
 	"driftwood.example/driftwood/internal/system/volume"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
-	// A former leader's transfer gives way to a later one's if it takes longer than Config.LapTime for lapBytes.
-	// Its link may be why it lost the lead.
+	// A source that no longer leads may be dead, or have lost the lead for its link. It gives way to the leader once
+	// lapBytes take longer than Config.LapTime, and the time in which all that has arrived could be fetched again.
 	lapBytes       = 16 << 20
 	defaultLapTime = 2 * time.Second
-	// heldFor is how long a snapshot waits for a leader to bear it out.
-	heldFor = time.Minute
+	refetchRate    = sendRate / 4
 	// crampedFor outlasts the next attempt, and so ends only if none is made.
 	crampedFor = 5 * time.Minute
 )
@@ -27,72 +28,174 @@ const (
 // arrivals is the state of the transfers that a node receives.
 type arrivals struct {
 	lapTime time.Duration
-	current atomic.Pointer[arrival]
-
-	// The mutex guards the inbox until the core has taken the snapshot. The core then wants no other until that is restored.
+	// The mutex guards what has arrived until the core has taken it. The core then wants no other until that is restored.
 	sync.Mutex
-	held *core.Position // as in receipt
+	current  *arrival
+	inquired time.Time
 }
 
+// arrival fetches a parcel's files.
 type arrival struct {
-	term     uint64
+	*parcel.Manifest
+	source   atomic.Pointer[string] // its address
 	lapBegan atomic.Pointer[time.Time]
+	bytes    atomic.Int64
 	cancel   context.CancelFunc
+	done     chan struct{}
+	err      error // once it is done
 }
 
-func (n *Node) receiveSnapshot(ctx context.Context, pipe *rpc.Pipe[receipt, chunk]) error {
-	first, err := pipe.Recv()
-	if err != nil {
-		return err
-	}
-	head, all := first.Head, &n.arrivals
-	if head == nil {
+func (n *Node) ifWanted(ctx context.Context, head *core.Transfer, receive func() error) error {
+	if !n.arrivals.TryLock() {
 		return errUnwanted
 	}
-	if !all.TryLock() {
-		if a := all.current.Load(); a != nil && a.term < head.Term && time.Since(*a.lapBegan.Load()) > all.lapTime {
-			a.cancel()
-		}
-		return errUnwanted
-	}
-	defer all.Unlock()
+	defer n.arrivals.Unlock()
 	if wanted, err := ask(ctx, n, func() (bool, error) { return n.core.Wants(*head), nil }); !wanted {
 		return errors.Join(errUnwanted, err)
 	}
-	held := all.held
-	all.held = nil
-	if head, err = n.saveSnapshot(ctx, pipe, head, held); n.noteRoom(err) != nil {
-		return errors.Join(err, n.replica.Inbox.Clear())
-	}
-	if err := n.offerSnapshot(head); err != nil {
-		return err
-	}
-	return pipe.Send(&receipt{})
+	n.arrivals.inquired = time.Now()
+	return receive()
 }
 
-// offerSnapshot takes no context, since the log may need the file whatever becomes of the call.
-func (n *Node) offerSnapshot(head *core.Transfer) error {
-	late := false
-	taken, err := ask(context.Background(), n, func() (bool, error) {
-		late = head.Term < n.core.Status().Term
-		return n.core.Offer(*head), nil
-	})
-	switch all, held := &n.arrivals, &head.Base.Position; {
-	case err != nil || taken:
-		return err
-	case late:
-		all.held = held
-		time.AfterFunc(heldFor, func() {
-			if all.TryLock() {
-				defer all.Unlock()
-				if all.held == held {
-					all.held, _ = nil, n.replica.Inbox.Clear() // the next start clears it too
-				}
+func (n *Node) answerInquiry(ctx context.Context, q *inquiry) (*progress, error) {
+	answer := new(progress)
+	return answer, n.ifWanted(ctx, &q.Head, func() error {
+		a, err := n.arrivalFor(q)
+		if a == nil {
+			return err
+		}
+		select {
+		case <-a.done:
+		case <-time.After(snapshotPause / 2):
+			if q.Head.From.ID == a.Source.ID || time.Since(*a.lapBegan.Load()) < n.arrivals.lapTime+time.Duration(a.bytes.Load()/refetchRate)*time.Second {
+				*answer = progress{Base: a.Base, Source: a.Source.ID}
 			}
-		})
-		return nil
+			return nil
+		}
+		switch {
+		case n.noteRoom(a.err) != nil:
+			return errors.Join(a.err, n.dropArrival())
+		case !a.Base.Same(q.Head.Base):
+			*answer = progress{Base: a.Base, Source: a.Source.ID}
+			return nil
+		}
+		n.endArrival()
+		answer.Done = true
+		return n.offer(&q.Head)
+	})
+}
+
+// arrivalFor begins, resumes or goes on with an arrival. It is nil if there is none.
+func (n *Node) arrivalFor(q *inquiry) (*arrival, error) {
+	incoming := n.replica.Incoming()
+	if q.Fetch != nil {
+		if err := errors.Join(n.dropArrival(), incoming.Expect(q.Fetch)); err != nil {
+			return nil, n.noteRoom(err)
+		}
 	}
-	return n.replica.Inbox.Clear()
+	a := n.arrivals.current
+	if a == nil {
+		manifest, err := incoming.Manifest()
+		if manifest == nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithCancel(n.links.ctx)
+		a = &arrival{Manifest: manifest, cancel: cancel, done: make(chan struct{})}
+		missing := incoming.Missing(manifest)
+		a.source.Store(&manifest.Source.Addr)
+		a.lapBegan.Store(new(time.Now()))
+		a.bytes.Store(parcel.Bytes(manifest.Files) - parcel.Bytes(missing))
+		n.log.Info("fetching a snapshot", "from", manifest.Source, "index", manifest.Base.Index, "bytes", parcel.Bytes(missing), "of", parcel.Bytes(manifest.Files))
+		go func() {
+			defer close(a.done)
+			for i := 0; i < len(missing) && a.err == nil; i++ {
+				a.err = incoming.Save(missing[i], func(w io.Writer) error { return n.fetch(ctx, a, missing[i], w) })
+			}
+		}()
+		n.arrivals.current = a
+	}
+	if q.Source.ID == a.Source.ID && q.Source.Addr != "" {
+		a.source.Store(&q.Source.Addr)
+	}
+	return a, nil
+}
+
+// fetch goes on where a connection has failed, for as long as the source may have the file.
+func (n *Node) fetch(ctx context.Context, a *arrival, f parcel.File, w io.Writer) (writeErr error) {
+	for r := (request{Name: f.Name}); r.Offset < f.Bytes; {
+		err := n.askSource(ctx, a, r, func(data []byte) error {
+			_, writeErr = w.Write(data)
+			r.Offset += int64(len(data))
+			if a.bytes.Add(int64(len(data)))%lapBytes < int64(len(data)) {
+				a.lapBegan.Store(new(time.Now()))
+			}
+			return writeErr
+		})
+		if writeErr != nil || errors.Is(err, errParcelGone) || r.Offset < f.Bytes && !wait.Sleep(ctx, snapshotPause) {
+			return cmp.Or(writeErr, ctx.Err(), err)
+		}
+	}
+	return nil
+}
+
+func (n *Node) askSource(ctx context.Context, a *arrival, r request, take func([]byte) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := time.AfterFunc(snapshotPatience, cancel)
+	defer patience.Stop()
+	pipe, err := fileStream.Open(ctx, n.net, *a.source.Load())
+	if err != nil {
+		return err
+	}
+	r.For, r.Parcel = n.core.Self.ID, a.ID
+	for err = pipe.Send(&r); err == nil; patience.Reset(snapshotPatience) {
+		var next *piece
+		if next, err = pipe.Recv(); err == nil {
+			err = take(next.Data)
+		}
+	}
+	return err
+}
+
+// endArrival tells the source that its files are no longer needed. If it does not hear that, they expire.
+func (n *Node) endArrival() {
+	if a := n.arrivals.current; a != nil {
+		a.cancel()
+		<-a.done
+		n.arrivals.current = nil
+		go func() { _ = n.askSource(n.links.ctx, a, request{}, func([]byte) error { return errUnwanted }) }()
+	}
+}
+
+func (n *Node) dropArrival() error {
+	n.endArrival()
+	return n.replica.ClearReceived()
+}
+
+func (n *Node) expireArrival(ctx context.Context, patience time.Duration) {
+	if !n.arrivals.TryLock() {
+		return
+	}
+	defer n.arrivals.Unlock()
+	idle, _ := ask(ctx, n, func() (bool, error) { return !n.core.Installing(), nil })
+	if idle && time.Since(n.arrivals.inquired) > patience {
+		_ = n.dropArrival() // or the next time
+	}
+}
+
+// stop lets no more begin.
+func (all *arrivals) stop() {
+	if all.Lock(); all.current != nil {
+		<-all.current.done
+	}
+}
+
+// offer takes no context, since the log may need what has arrived whatever becomes of the call.
+func (n *Node) offer(head *core.Transfer) error {
+	if taken, err := ask(context.Background(), n, func() (bool, error) { return n.core.Offer(*head), nil }); taken || err != nil {
+		return err
+	}
+	return n.replica.ClearReceived()
 }
 
 // noteRoom passes on the outcome of saving or restoring a snapshot.
@@ -103,60 +206,4 @@ func (n *Node) noteRoom(err error) error {
 		n.cramped.Store(nil)
 	}
 	return err
-}
-
-// saveSnapshot returns the head of what the inbox then has.
-func (n *Node) saveSnapshot(ctx context.Context, pipe *rpc.Pipe[receipt, chunk], head *core.Transfer, held *core.Position) (*core.Transfer, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	a := &arrival{term: head.Term, cancel: cancel}
-	a.lapBegan.Store(new(time.Now()))
-	n.arrivals.current.Store(a)
-	defer n.arrivals.current.Store(nil)
-	if err := pipe.Send(&receipt{Held: held}); err != nil {
-		return nil, err
-	}
-	r, w := io.Pipe()
-	defer r.Close()
-	go func() { w.CloseWithError(a.copyChunks(w, pipe)) }()
-	go func() {
-		select {
-		case <-n.stopped:
-			w.CloseWithError(ErrStopped)
-		case <-ctx.Done():
-			w.CloseWithError(ctx.Err())
-		}
-	}()
-	// An empty read waits for the first chunk, and Save would replace what is held.
-	var same borneOut
-	if _, err := r.Read(nil); errors.As(err, &same) && held != nil && same.head.Base.Position == *held {
-		return same.head, nil
-	}
-	return head, n.replica.Inbox.Save(r)
-}
-
-// borneOut ends a stream whose sender has the held snapshot's entry in its log.
-type borneOut struct{ head *core.Transfer }
-
-func (borneOut) Error() string { return "the sender names a snapshot that is not held" }
-
-func (a *arrival) copyChunks(w io.Writer, pipe *rpc.Pipe[receipt, chunk]) error {
-	for lap := 0; ; {
-		c, err := pipe.Recv()
-		switch {
-		case errors.Is(err, io.EOF):
-			return io.ErrUnexpectedEOF
-		case err == nil && c.Head != nil:
-			return borneOut{c.Head}
-		case err != nil || c.End:
-			return err
-		}
-		if _, err := w.Write(c.Data); err != nil {
-			return err
-		}
-		if lap += len(c.Data); lap >= lapBytes {
-			lap = 0
-			a.lapBegan.Store(new(time.Now()))
-		}
-	}
 }

@@ -1,8 +1,10 @@
 package consensus_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -21,6 +23,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 const (
@@ -35,7 +38,9 @@ type list struct {
 	restores      int
 	forgetful     bool // it keeps no items
 	room          *room
-	halfWay       func() // if set, a snapshot calls it as it is sent
+	sending       func(file string) // if set, it is called before each file of a snapshot is sent
+	folder        volume.Folder
+	streams       bool
 }
 
 // room refuses restores while it is full.
@@ -80,7 +85,7 @@ func (l *list) Sync() (uint64, error) {
 	return state.Last, nil
 }
 
-func (l *list) Snapshot() (consensus.Snapshot, error) { return image{l.read(), l.halfWay}, nil }
+func (l *list) Snapshot() (consensus.Snapshot, error) { return image{l.read()}, nil }
 
 func (l *list) Restore(r io.Reader) error {
 	if l.room != nil && l.room.full.Load() {
@@ -102,25 +107,58 @@ func (l *list) Restore(r io.Reader) error {
 	return nil
 }
 
-type image struct {
-	listState
-	halfWay func()
+func (l *list) Folder() volume.Folder { return l.folder }
+func (l *list) Bytes() int64          { return 0 }
+func (l *list) Exports() bool         { return !l.streams }
+
+func (l *list) Check(_ volume.Folder, name string) error {
+	l.sending(name)
+	return nil
 }
+
+var exportedFiles = []string{"a", "b", "c"}
+
+func (l *list) Export(to volume.Folder) (uint64, error) {
+	state := l.read()
+	data, _ := json.Marshal(state)
+	if err := to.FS.MkdirAll(to.Dir, 0o700); err != nil {
+		return 0, err
+	}
+	for i, name := range exportedFiles {
+		file, err := to.FS.Create(to.Path(name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return 0, err
+		}
+		_, err = file.Write(data[len(data)*i/len(exportedFiles) : len(data)*(i+1)/len(exportedFiles)])
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return 0, err
+		}
+	}
+	return state.Last, to.Sync()
+}
+
+func (l *list) Adopt(from volume.Folder) error {
+	var parts []io.Reader
+	for _, name := range exportedFiles {
+		file, err := from.FS.Open(from.Path(name))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		parts = append(parts, file)
+	}
+	return l.Restore(io.MultiReader(parts...))
+}
+
+type image struct{ listState }
 
 func (s image) Index() uint64 { return s.Last }
 func (s image) Close() error  { return nil }
 
 func (s image) WriteTo(w io.Writer) (int64, error) {
 	data, _ := json.Marshal(s.listState)
-	n, err := w.Write(data[:len(data)/2])
-	if err != nil {
-		return int64(n), err
-	}
-	if s.halfWay != nil {
-		s.halfWay()
-	}
-	rest, err := w.Write(data[n:])
-	return int64(n + rest), err
+	n, err := w.Write(data)
+	return int64(n), err
 }
 
 // disk is what survives a power cut.
@@ -137,7 +175,8 @@ type member struct {
 	retention core.Retention
 	forgetful bool
 	room      room
-	sending   atomic.Pointer[func()] // called half-way through each snapshot
+	sending   atomic.Pointer[func(file string)]
+	streams   bool
 
 	node    *consensus.Node
 	machine *list
@@ -185,9 +224,9 @@ func (m *member) start(config consensus.Config) *member {
 		config.Net = listen(m.t)
 	}
 	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state, forgetful: m.forgetful, room: &m.room}
-	m.machine.halfWay = func() {
+	m.machine.sending = func(file string) {
 		if hook := m.sending.Load(); hook != nil {
-			(*hook)()
+			(*hook)(file)
 		}
 	}
 	config.Self, config.Machine, config.Retention = m.Member, m.machine, m.retention
@@ -195,6 +234,7 @@ func (m *member) start(config consensus.Config) *member {
 	if config.Dir == "" {
 		config.Dir, config.FS = "/raft", errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(m.inject))
 	}
+	m.machine.folder, m.machine.streams = volume.Folder{FS: cmp.Or(config.FS, vfs.Default), Dir: config.Dir}, m.streams
 	node, err := consensus.Open(config)
 	require.NoError(m.t, err)
 	m.node = node

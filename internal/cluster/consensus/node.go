@@ -95,12 +95,14 @@ type Node struct {
 	restoring sync.RWMutex
 	snapshots snapshots
 	arrivals  arrivals
+	outbox    outbox
 }
 
 // Open reads the node's log. Nothing happens until Run.
 func Open(config Config) (*Node, error) {
 	config.Seed, config.Retention, config.Log = rand.Uint64(), cmp.Or(config.Retention, core.DefaultRetention), cmp.Or(config.Log, slog.Default())
 	config.FS, config.SegmentBytes = cmp.Or(config.FS, vfs.Default), wal.DefaultSegmentBytes
+	config.Retention.Memory = cmp.Or(config.Retention.Memory, core.DefaultRetention.Memory)
 	replica, err := OpenReplica(config)
 	if err != nil {
 		return nil, err
@@ -111,7 +113,7 @@ func Open(config Config) (*Node, error) {
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}
 	n.snapshots.sending = map[model.NodeID]context.CancelFunc{}
-	n.arrivals.lapTime = cmp.Or(config.LapTime, defaultLapTime)
+	n.arrivals.lapTime, n.arrivals.inquired = cmp.Or(config.LapTime, defaultLapTime), time.Now()
 	n.status.Store(new(n.core.Status()))
 	return n, nil
 }
@@ -123,12 +125,15 @@ func (n *Node) Run(ctx context.Context) error {
 	n.links = &links{ctx: ctx, node: n, open: map[route]*peerStream{}}
 	messageStream(rpc.Control).Handle(n.net, n.receiveMessages)
 	messageStream(rpc.Live).Handle(n.net, n.receiveMessages)
-	snapshotStream.Handle(n.net, n.receiveSnapshot)
+	snapshotStream.Handle(n.net, n.receiveStream)
+	inquiryCall.Handle(n.net, n.answerInquiry)
+	fileStream.Handle(n.net, n.sendFile)
 	partingCall.Handle(n.net, n.receiveParting)
 	group.Go(func() error { n.loop(ctx); return nil })
 	group.Go(func() error { return n.writeLog(ctx) })
 	group.Go(func() error { return n.performTasks(ctx) })
 	group.Go(func() error { return n.syncMachine(ctx) })
+	group.Go(func() error { n.expireParcels(ctx); return nil })
 	err := group.Wait()
 	// End all that waits for the loop.
 	n.followTerm(0)
@@ -137,7 +142,7 @@ func (n *Node) Run(ctx context.Context) error {
 	close(n.stopped)
 	n.links.running.Wait()
 	n.snapshots.wait()
-	n.arrivals.Lock() // so that no more begin
+	n.arrivals.stop()
 	n.part()
 	return errors.Join(err, n.replica.Log.Close())
 }

@@ -149,8 +149,15 @@ func TestRestartWaitsForADeadVoterOrTheOperator(t *testing.T) {
 }
 
 func TestNewMemberGetsASnapshot(t *testing.T) {
+	t.Run("as files", func(t *testing.T) { newMemberGetsASnapshot(t, false) })
+	t.Run("as a stream", func(t *testing.T) { newMemberGetsASnapshot(t, true) })
+}
+
+func newMemberGetsASnapshot(t *testing.T, streams bool) {
 	t.Parallel()
-	g := newGroup(t, 1, core.Retention{SyncEvery: 1, ForAbsent: 1, ForPresent: 1 << 20})
+	g := group{newMember(t, 1)}
+	g[0].streams, g[0].retention = streams, core.Retention{SyncEvery: 1, ForAbsent: 1, ForPresent: 1 << 20}
+	g[0].start(consensus.Config{Bootstrap: true})
 	var items []string
 	for i := range 20 {
 		items = append(items, strings.Repeat(fmt.Sprint(i), 50_000))
@@ -186,8 +193,8 @@ func TestASnapshotOutlastsItsSendersLead(t *testing.T) {
 			held, release := context.WithCancel(t.Context())
 			defer release()
 			for _, m := range others {
-				m.sending.Store(new(func() {
-					if sent.Add(1) == 1 {
+				m.sending.Store(new(func(file string) {
+					if file == "b" && sent.Add(1) == 1 {
 						sender.Store(m)
 						<-held.Done()
 					}
@@ -293,7 +300,7 @@ func TestAMemberWithNoRoomToReceiveASnapshotSaysSo(t *testing.T) {
 	}
 	spare := newMember(t, 2).start(consensus.Config{})
 	spare.setFault(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, "snapshot") {
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "incoming") {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -3,12 +3,15 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/consensus/parcel"
 	"driftwood.example/driftwood/internal/cluster/consensus/wal"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
@@ -68,7 +71,7 @@ func (r *Replica) found(config Config, stored core.Stored) (core.Stored, error) 
 }
 
 func (r *Replica) load(config Config) (stored core.Stored, err error) {
-	if r.Log, stored, err = wal.Open(config.FS, config.Dir, config.SegmentBytes); err != nil {
+	if r.Log, stored, err = wal.Open(config.FS, config.Dir, config.SegmentBytes, r.machine.Applied()); err != nil {
 		return stored, err
 	}
 	switch applied := r.machine.Applied(); {
@@ -91,13 +94,60 @@ func (r *Replica) advise(err error) error {
 }
 
 func (r *Replica) restore(index uint64) error {
-	if err := r.Inbox.Load(r.machine.Restore); err != nil {
+	manifest, err := r.Incoming().Manifest()
+	if manifest != nil && manifest.Base.Index == index && len(r.Incoming().Missing(manifest)) == 0 {
+		err = r.machine.Adopt(r.Incoming().Files())
+	} else if err == nil {
+		err = r.Inbox.Load(r.machine.Restore)
+	}
+	if err != nil {
 		return fmt.Errorf("it begins after entry %d, but the state ends at entry %d: restoring a snapshot: %w", index, r.machine.Applied(), err)
 	}
 	if applied := r.machine.Applied(); applied != index {
 		return fmt.Errorf("the snapshot for entry %d restored entry %d", index, applied)
 	}
-	return r.Inbox.Clear()
+	return r.ClearReceived()
+}
+
+// ClearReceived removes a snapshot that has come, or has begun to, in either form.
+func (r *Replica) ClearReceived() error { return errors.Join(r.Inbox.Clear(), r.Incoming().Clear()) }
+
+// Incoming is where a snapshot's files arrive.
+func (r *Replica) Incoming() parcel.Parcel {
+	return parcel.Parcel{Folder: r.machine.Folder().Sub("incoming")}
+}
+
+const outgoingPrefix = "outgoing-"
+
+// Outgoing is where those for a member are.
+func (r *Replica) Outgoing(to model.NodeID) parcel.Parcel {
+	return parcel.Parcel{Folder: r.machine.Folder().Sub(fmt.Sprint(outgoingPrefix, uint64(to)))}
+}
+
+// Pack replaces them with the state as it is now.
+func (r *Replica) Pack(to model.NodeID, describe func(index uint64) (core.Transfer, error)) (*parcel.Manifest, error) {
+	manifest, err := r.Outgoing(to).Pack(func(files volume.Folder) (parcel.Manifest, error) {
+		index, err := r.machine.Export(files)
+		if err != nil {
+			return parcel.Manifest{}, err
+		}
+		head, err := describe(index)
+		return parcel.Manifest{ID: rand.Uint64(), Source: head.From, Base: head.Base}, err
+	})
+	if err != nil {
+		return nil, errors.Join(err, r.Outgoing(to).Clear())
+	}
+	return manifest, nil
+}
+
+// Fill returns a message with its hollow entries read from the log. It does not touch the core, and is safe for concurrent use.
+// If it fails, tell the core that the message is Unreadable, and count the message as lost.
+func (r *Replica) Fill(m *pb.Message) (*pb.Message, error) {
+	if !slices.ContainsFunc(m.GetEntries(), core.IsHollow) {
+		return m, nil
+	}
+	entries, err := r.Log.Fill(m.GetEntries())
+	return &pb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: entries}, err
 }
 
 // Perform runs a task on the state machine. It does not touch the core.

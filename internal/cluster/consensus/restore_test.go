@@ -17,7 +17,7 @@ import (
 
 // appendUnsent gives a stopped member an entry that no other has.
 func (m *member) appendUnsent(item string) {
-	log, stored, err := wal.Open(m.disk.fs, "/raft", wal.DefaultSegmentBytes)
+	log, stored, err := wal.Open(m.disk.fs, "/raft", wal.DefaultSegmentBytes, 0)
 	require.NoError(m.t, err)
 	last := stored.Last()
 	entry := &pb.Entry{Term: new(last.Term), Index: new(last.Index + 1), Data: []byte(item)}

@@ -1,50 +1,56 @@
 package consensus
 
 import (
-	"bufio"
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/consensus/parcel"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/internal/system/wait"
 )
+
+// A leader packs a snapshot's files for a member, which fetches them from it, whoever leads by then (source.go, arrival.go).
+// Any leader whose log has the snapshot's entry lets that go on, and in the end has it installed.
+// So the core takes a snapshot from its present leader alone, and none from a past that was lost.
 
 const (
 	chunkBytes = 256 << 10
 	// snapshotPause follows a failure, so that attempts do not spin.
 	snapshotPause = 500 * time.Millisecond
-	// snapshotPatience is how long a transfer may make no progress.
+	// snapshotPatience is how long a connection may make no progress.
 	snapshotPatience = time.Minute
 )
 
-// chunk is a part of a snapshot. The first has only Head, and the last only End.
-// The receiver replies to each of those two. A last that has a Head too stands for the snapshot that the receiver holds.
-type chunk struct {
-	Head *core.Transfer `cbor:",omitempty"`
-	Data []byte         `cbor:",omitempty"`
-	End  bool           `cbor:",omitempty"`
+// inquiry is a leader's call to a member that needs a snapshot.
+type inquiry struct {
+	// Head has an entry of the leader's log. If that is the entry of the member's snapshot, it may install that.
+	Head core.Transfer
+	// Source is where that snapshot's source is now.
+	Source Member
+	// Fetch, if set, replaces that snapshot.
+	Fetch *parcel.Manifest `cbor:",omitempty"`
 }
 
-// receipt is a receiver's reply.
-type receipt struct {
-	// Held is a whole snapshot whose sender's term ended before it had arrived.
-	Held *core.Position `cbor:",omitempty"`
+// progress is the answer.
+type progress struct {
+	Done bool
+	// Base and Source are those of a snapshot that is worth going on with, or zero.
+	Base   core.Base
+	Source model.NodeID
 }
 
 var (
-	snapshotStream = rpc.Stream[chunk, receipt]{Name: "consensus.Snapshot", Lane: rpc.Bulk}
-	errUnwanted    = errors.New("the snapshot is of no use just now")
+	inquiryCall   = rpc.Method[inquiry, progress]{Name: "consensus.SnapshotInquiry", Lane: rpc.Bulk}
+	errUnwanted   = errors.New("the snapshot is of no use just now")
+	errStreamOnly = errors.New("a member may know only streamed snapshots")
 )
 
-// snapshots is the state of the transfers that a node sends. They outlast its term, since what is committed is so for the next leader too.
+// snapshots is the state of the transfers that a node watches over as the leader.
 type snapshots struct {
 	sending map[model.NodeID]context.CancelFunc // only the loop touches it
 	senders sync.WaitGroup
@@ -74,6 +80,9 @@ func (n *Node) sendSnapshots(members []Member) {
 		s.senders.Go(func() {
 			defer cancel()
 			err := n.sendSnapshot(ctx, to)
+			if errors.Is(err, errStreamOnly) || volume.IsFull(err) {
+				err = n.streamSnapshot(ctx, to)
+			}
 			if err != nil && ctx.Err() == nil {
 				n.log.Warn("could not send a snapshot", "to", to, "error", err)
 				wait.Sleep(ctx, snapshotPause)
@@ -87,19 +96,39 @@ func (n *Node) sendSnapshots(members []Member) {
 }
 
 func (n *Node) sendSnapshot(ctx context.Context, to Member) error {
-	n.restoring.RLock()
-	defer n.restoring.RUnlock()
-	snapshot, err := n.replica.machine.Snapshot()
-	if err != nil {
-		return err
+	if !n.replica.machine.Exports() {
+		return errStreamOnly
 	}
-	defer snapshot.Close()
-	index := snapshot.Index()
-	head, err := n.describe(ctx, to, index)
-	if err != nil {
-		return err
+	head, err := n.describe(ctx, to, n.replica.machine.Applied())
+	for next := (&inquiry{Head: head}); err == nil; {
+		var answer *progress
+		brief, cancel := context.WithTimeout(ctx, snapshotPatience)
+		answer, err = inquiryCall.Call(brief, n.net, to.Addr, next)
+		if cancel(); err != nil || answer.Done {
+			break
+		}
+		next, err = n.followUp(ctx, to, answer)
 	}
-	return n.streamSnapshot(ctx, &head, snapshot)
+	return err
+}
+
+func (n *Node) followUp(ctx context.Context, to Member, answer *progress) (*inquiry, error) {
+	head, err := n.describe(ctx, to, answer.Base.Index)
+	if err == nil && head.Base.Same(answer.Base) {
+		source, err := ask(ctx, n, func() (Member, error) { return n.core.Locate(answer.Source), nil })
+		return &inquiry{Head: head, Source: source}, err
+	}
+	// A former leader must not replace the files that the next one lets the member fetch.
+	if _, err := n.describe(ctx, to, n.replica.machine.Applied()); err != nil {
+		return nil, err
+	}
+	manifest, err := n.pack(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	n.log.Info("sending a snapshot", "to", to, "index", manifest.Base.Index, "bytes", parcel.Bytes(manifest.Files))
+	head, err = n.describe(ctx, to, manifest.Base.Index)
+	return &inquiry{Head: head, Fetch: manifest}, err
 }
 
 func (n *Node) describe(ctx context.Context, to Member, index uint64) (core.Transfer, error) {
@@ -109,57 +138,4 @@ func (n *Node) describe(ctx context.Context, to Member, index uint64) (core.Tran
 		}
 		return core.Transfer{}, errUnwanted
 	})
-}
-
-func (n *Node) streamSnapshot(ctx context.Context, head *core.Transfer, snapshot io.WriterTo) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	w := chunkWriter{patience: time.AfterFunc(snapshotPatience, cancel)}
-	defer w.patience.Stop()
-	var err error
-	if w.pipe, err = snapshotStream.Open(ctx, n.net, head.To.Addr); err != nil {
-		return err
-	}
-	reply, err := w.exchange(&chunk{Head: head})
-	if err != nil {
-		return err
-	}
-	if held := reply.Held; held != nil && held.Index <= head.Base.Index {
-		if same, err := n.describe(ctx, head.To, held.Index); err == nil && same.Base.Position == *held {
-			_, err = w.exchange(&chunk{Head: &same, End: true})
-			return err
-		}
-	}
-	n.log.Info("sending a snapshot", "to", head.To, "index", head.Base.Index)
-	buffered := bufio.NewWriterSize(w, chunkBytes)
-	if _, err := snapshot.WriteTo(buffered); err != nil {
-		return err
-	}
-	if err := buffered.Flush(); err != nil {
-		return err
-	}
-	_, err = w.exchange(&chunk{End: true})
-	return err
-}
-
-type chunkWriter struct {
-	pipe     *rpc.Pipe[chunk, receipt]
-	patience *time.Timer
-}
-
-func (w chunkWriter) exchange(c *chunk) (*receipt, error) {
-	sendErr := w.pipe.Send(c)
-	reply, err := w.pipe.Recv()
-	return reply, cmp.Or(err, sendErr)
-}
-
-func (w chunkWriter) Write(data []byte) (int, error) {
-	for part := range slices.Chunk(data, chunkBytes) {
-		if err := w.pipe.Send(&chunk{Data: bytes.Clone(part)}); err != nil {
-			_, cause := w.pipe.Recv()
-			return 0, errors.Join(err, cause)
-		}
-		w.patience.Reset(snapshotPatience)
-	}
-	return len(data), nil
 }

@@ -176,7 +176,10 @@ func (ls *links) start(r route) *peerStream {
 	ls.open[r] = l
 	ls.running.Go(func() {
 		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
-			err := l.deliver(ctx, envelopes)
+			filled, err := ls.fill(envelopes)
+			if err == nil {
+				err = l.deliver(ctx, filled)
+			}
 			for _, e := range envelopes {
 				l.queued.Add(-weigh(e))
 				if err != nil {
@@ -186,6 +189,19 @@ func (ls *links) start(r route) *peerStream {
 		}
 	})
 	return l
+}
+
+// fill reads the disk in a link's goroutine, so that only the member which is behind waits for it.
+func (ls *links) fill(envelopes []core.Envelope) (filled []core.Envelope, err error) {
+	filled = slices.Clone(envelopes)
+	for i, e := range envelopes {
+		if filled[i].Raft, err = ls.node.replica.Fill(e.Raft); err != nil {
+			cause := err
+			ls.node.events.Put(func() { ls.node.core.Unreadable(e.Raft, cause) })
+			return nil, err
+		}
+	}
+	return filled, nil
 }
 
 func (l *peerStream) deliver(ctx context.Context, envelopes []core.Envelope) (err error) {

@@ -76,8 +76,8 @@ func (n *Node) syncMachine(ctx context.Context) error {
 			return fmt.Errorf("syncing the sequencer's state: %w", err)
 		}
 		if ctx.Err() == nil {
-			room := n.room()
-			n.events.Put(func() { n.core.SetRoom(room); n.core.Synced(index) })
+			disk := core.Disk{Room: n.room(), State: int(n.replica.machine.Bytes())}
+			n.events.Put(func() { n.core.SetDisk(disk); n.core.Synced(index) })
 		}
 	}
 	return nil

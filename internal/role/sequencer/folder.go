@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,7 +31,7 @@ func Inspect(dir string, self model.NodeID) (c Contents, err error) {
 	if !Exists(dir) {
 		return c, nil
 	}
-	log, stored, err := wal.Open(vfs.Default, logFolder(dir), wal.DefaultSegmentBytes)
+	log, stored, err := wal.Open(vfs.Default, logFolder(dir), wal.DefaultSegmentBytes, math.MaxUint64) // no entry's data is needed
 	if err != nil {
 		return c, err
 	}

@@ -7,39 +7,41 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Retention bounds the log, which is held both in memory and on disk, in bytes.
+// Retention bounds the log, in bytes.
 type Retention struct {
 	// SyncEvery is how much is applied between syncs of the state machine.
 	SyncEvery int
-	// ForAbsent and ForPresent are the most that a leader keeps for a follower,
-	// before it falls back on a snapshot. The others keep what it keeps, up to ForAbsent.
+	// ForAbsent and ForPresent are what a leader keeps on its disk for a follower before it falls back on a snapshot,
+	// unless the state is large. The others keep what it keeps, up to ForAbsent.
 	ForAbsent, ForPresent int
-	// ForOutrun, if it is more, is kept for one that has been sent a snapshot in vain, because the log had moved on meanwhile.
-	ForOutrun int
+	// Memory bounds the entries that wait to be applied. Those that have been take far less.
+	Memory int
 }
 
 // DefaultRetention covers a restart, or the transfer of a snapshot, at full load.
-var DefaultRetention = Retention{SyncEvery: 16 << 20, ForAbsent: 128 << 20, ForPresent: 1 << 30, ForOutrun: 1 << 30}
+var DefaultRetention = Retention{SyncEvery: 16 << 20, ForAbsent: 128 << 20, ForPresent: 1 << 30, Memory: 1 << 30}
 
-// Within lowers the limits to what so many bytes of memory hold.
-// ForOutrun borrows from the heap's room for garbage, since its follower would otherwise never catch up.
+// Within sets the memory.
 func (r Retention) Within(bytes int) Retention {
-	r.ForAbsent, r.ForPresent, r.ForOutrun = min(r.ForAbsent, bytes/2), min(r.ForPresent, bytes), min(r.ForOutrun, 4*bytes)
+	r.Memory = bytes
 	return r
 }
 
 // AmpleRoom is assumed of a disk that does not tell its size.
 const AmpleRoom = 1 << 50
 
-// SetRoom reports the bytes that the disk has free above its reserve, or lacks.
-func (c *Core) SetRoom(bytes int) { c.room = bytes }
+// Disk has the bytes that are free above its reserve, or lacking, and those of the state.
+type Disk struct{ Room, State int }
 
-// affordable lets the log take half of the room that the disk would have without it.
+// SetDisk reports them.
+func (c *Core) SetDisk(disk Disk) { c.disk = disk }
+
+// affordable keeps a log for as long as applying it is quicker than a snapshot, and lets it take half of the room that the disk would have without it.
 // A follower that is present is left what one sync covers, or it would never be done with snapshots.
 func (c *Core) affordable() Retention {
-	r, half := c.Retention, max(0, c.room+sizeOf(c.log.entries()))/2
-	r.ForAbsent, r.ForPresent = min(r.ForAbsent, half), min(r.ForPresent, max(half, r.SyncEvery))
-	r.ForOutrun = max(r.ForPresent, min(r.ForOutrun, half))
+	r, half := c.Retention, max(0, c.disk.Room+c.log.bytes(c.log.baseIndex(), c.log.lastIndex()))/2
+	r.ForAbsent = min(max(r.ForAbsent, c.disk.State/4), half)
+	r.ForPresent = min(max(r.ForPresent, c.disk.State), max(half, r.SyncEvery))
 	return r
 }
 
@@ -47,17 +49,20 @@ func (c *Core) affordable() Retention {
 // the replay after a crash under light load.
 const syncTicks = 1500
 
+const mostDropped = 256 << 20
+
 type compaction struct {
 	unsynced int // bytes applied since the last sync began
 	began    int
 	syncing  bool
+	durable  uint64 // in the state machine
 }
 
 func (c *Core) considerSync() {
 	k := &c.compaction
 	due := k.unsynced >= c.Retention.SyncEvery || k.unsynced > 0 && c.now-k.began >= syncTicks
 	if due && !k.syncing {
-		*k = compaction{began: c.now, syncing: true}
+		k.unsynced, k.began, k.syncing = 0, c.now, true
 		c.out.Sync = true
 	}
 }
@@ -67,13 +72,33 @@ func (c *Core) considerSync() {
 func (c *Core) Synced(index uint64) {
 	c.compaction.syncing = false
 	c.advance()
-	index = min(index, c.applied, c.neededByFollowers())
-	if c.installing || index <= c.log.baseIndex() {
+	if c.installing {
+		return
+	}
+	index, last := min(index, c.applied), c.log.lastIndex()
+	c.compaction.durable = max(c.compaction.durable, index)
+	c.log.hollow(min(index, c.log.tail(min(c.Retention.SyncEvery, c.Retention.Memory/8))))
+	// The next write waits while files are removed, so a long log goes a part at a time.
+	part := c.log.tail(max(0, c.log.bytes(c.log.baseIndex(), last)-mostDropped))
+	c.compact(min(index, part, max(c.neededByFollowers(), last-min(last, uint64(c.Retention.Memory/2/markBytes)))))
+}
+
+// Unreadable reports that the log cannot fill a message. Unless its entries have been dropped meanwhile, they are now, and whoever needs them gets a snapshot.
+func (c *Core) Unreadable(m *pb.Message, cause error) {
+	c.advance()
+	if index := min(m.GetIndex()+uint64(len(m.GetEntries())), c.compaction.durable); !c.installing && m.GetIndex() >= c.log.baseIndex() {
+		c.Log.Warn("dropping applied entries that cannot be read from the log", "through", index, "error", cause)
+		c.compact(index)
+	}
+}
+
+func (c *Core) compact(index uint64) {
+	if index <= c.log.baseIndex() {
 		return
 	}
 	base := c.baseAt(index)
 	c.history = c.history.since(index)
-	check(c.log.Compact(index))
+	c.log.compact(index)
 	c.queue(write{Change: Change{Base: &base, Sync: true}})
 }
 
@@ -88,11 +113,6 @@ func (c *Core) neededByFollowers() uint64 {
 		if c.reachable(id) {
 			limit = keep.ForPresent
 		}
-		if sent := c.leadership.snapshots[id]; sent != nil && p.Match >= c.log.tail(keep.ForPresent) {
-			delete(c.leadership.snapshots, id)
-		} else if sent != nil && sent.inVain && c.reachable(id) {
-			limit = keep.ForOutrun
-		}
 		needed = min(needed, max(p.Match, c.log.tail(limit)))
 	}
 	return needed
@@ -102,24 +122,19 @@ func (c *Core) baseAt(index uint64) Base {
 	return Base{Position: c.log.position(index), Membership: c.history.since(index)[0]}
 }
 
-// delivery is what a leader knows of a follower that has had a snapshot from it, and has not caught up since.
-type delivery struct{ justMade, inVain bool }
+func (c *Core) askForSnapshot(to model.NodeID) { c.out.Snapshot = append(c.out.Snapshot, c.locate(to)) }
 
-func (c *Core) askForSnapshot(to model.NodeID) {
-	c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
-	if sent := c.leadership.snapshots[to]; sent != nil && sent.justMade {
-		if sent.inVain {
-			c.Log.Warn("the log moves on faster than a snapshot reaches this member: give the voters more --memory or disk, or a faster link", "member", c.locate(to))
-		}
-		*sent = delivery{inVain: true}
-	}
-}
+// Locate says where a member is reached.
+func (c *Core) Locate(id model.NodeID) Member { return c.located([]Member{c.listed(id)})[0] }
+
+// Installing reports that a snapshot has been taken, and is not yet restored.
+func (c *Core) Installing() bool { return c.installing }
 
 // Describe heads a snapshot that the state machine took at index. It fails if
 // the snapshot is of no use any more.
 func (c *Core) Describe(to Member, index uint64) (Transfer, bool) {
 	c.advance()
-	if c.leadership.term == 0 || index < c.log.baseIndex() {
+	if c.leadership.term == 0 || index < c.log.baseIndex() || index > c.log.lastIndex() {
 		return Transfer{}, false
 	}
 	transfer := Transfer{From: c.Self, To: to, Term: c.leadership.term, Base: c.baseAt(index)}
@@ -131,9 +146,6 @@ func (c *Core) SnapshotSent(to model.NodeID, ok bool) {
 	status := raft.SnapshotFailure
 	if ok {
 		status = raft.SnapshotFinish
-	}
-	if all := c.leadership.snapshots; ok && c.leadership.term != 0 {
-		all[to] = &delivery{justMade: true, inVain: all[to] != nil && all[to].inVain}
 	}
 	c.raft.ReportSnapshot(uint64(to), status)
 }

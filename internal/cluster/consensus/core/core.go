@@ -79,7 +79,7 @@ type Core struct {
 	peers       map[model.NodeID]peer
 	warnAt      int // the earliest for another warning of a stranger
 	leadersBase uint64
-	room        int // on the disk, above its reserve
+	disk        Disk
 
 	election   election
 	recovery   recovery
@@ -112,9 +112,10 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 		applied:  applied,
 		peers:    map[model.NodeID]peer{},
 		keepings: map[model.NodeID]keeping{},
-		room:     AmpleRoom,
+		disk:     Disk{Room: AmpleRoom},
 	}
 	c.witness.note(c.last)
+	c.compaction.durable = applied
 	if c.installing = applied < stored.Base.Index; c.installing {
 		applied, c.out.Apply = stored.Base.Index, []Task{{Restore: stored.Base.Index}}
 	}
@@ -229,7 +230,7 @@ func (c *Core) Written(n int) {
 			c.log.reset(*w.Base)
 			c.out.Apply = append(c.out.Apply, Task{Restore: w.Base.Index})
 		}
-		check(c.log.Append(w.Entries))
+		c.log.append(w.Entries)
 		for _, m := range w.responses {
 			c.send(m)
 		}

@@ -112,7 +112,7 @@ type Proposal struct {
 
 // Output is what the caller must do. Nothing in it waits for anything else in it.
 type Output struct {
-	// Send may be lost, repeated or reordered.
+	// Send may be lost, repeated or reordered. Its hollow entries must first be filled.
 	Send []Envelope
 	// Write goes to the log in order. Report with Written.
 	Write []Change

@@ -32,7 +32,6 @@ type leadership struct {
 
 	electedWith Position // the last entry of the earlier terms
 	testimonies map[model.NodeID]Testimony
-	snapshots   map[model.NodeID]*delivery
 	settledAt   uint64 // the last index at the call of Settle; 0 before
 }
 
@@ -62,7 +61,7 @@ func (c *Core) followLeadership() {
 	}
 	if term != c.leadership.term {
 		c.leadership.close()
-		c.leadership = leadership{term: term, recentCommits: [2]uint64{c.state.Commit, c.state.Commit}, snapshots: map[model.NodeID]*delivery{}}
+		c.leadership = leadership{term: term, recentCommits: [2]uint64{c.state.Commit, c.state.Commit}}
 		c.leadership.electedWith, c.leadership.testimonies = c.last, map[model.NodeID]Testimony{}
 	}
 }

@@ -78,7 +78,7 @@ func (c *Core) copesWith(m *pb.Message) bool {
 		// An empty one answers a message of an earlier term. Raft would take it for an empty log, and send a snapshot.
 		return m.GetIndex() > 0 || m.GetTerm() > c.raft.BasicStatus().GetTerm()
 	case pb.MsgApp:
-		return !c.stalled() && (c.unapplied <= c.Retention.ForPresent || c.applied >= c.state.Commit)
+		return !c.stalled() && (c.unapplied <= c.Retention.Memory || c.applied >= c.state.Commit)
 	}
 	return true
 }

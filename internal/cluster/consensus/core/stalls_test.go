@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,18 +40,20 @@ func TestALeaderWhoseStateTakesNoEntriesHandsOver(t *testing.T) {
 func TestTheLogThatIsKeptForOthersFitsMemoryAndDisk(t *testing.T) {
 	const mib = 1 << 20
 	for name, c := range map[string]struct {
-		present           bool
-		memory, room, log int
+		present                  bool
+		memory, room, state, log int
 	}{
-		"both are ample":              {false, 1 << 30, AmpleRoom, 40},
-		"memory is short":             {true, 20 * mib, AmpleRoom, 20},
-		"and the voter is away":       {false, 20 * mib, AmpleRoom, 10},
-		"the disk is at its reserve":  {false, 1 << 30, 0, 20},
-		"it is far beyond that":       {false, 1 << 30, -100 * mib, 0},
-		"but the voter is still here": {true, 1 << 30, -100 * mib, 16},
+		"both are ample":              {false, 1 << 30, AmpleRoom, 0, 30},
+		"the state is large":          {false, 1 << 30, AmpleRoom, 140 * mib, 35},
+		"memory is short":             {true, 20 * mib, AmpleRoom, 0, 40},
+		"even for the marks":          {true, 20 * markBytes, AmpleRoom, 0, 10},
+		"the disk is at its reserve":  {false, 1 << 30, 0, 1 << 40, 20},
+		"it is far beyond that":       {false, 1 << 30, -100 * mib, 0, 0},
+		"but the voter is still here": {true, 1 << 30, -100 * mib, 0, 16},
 	} {
 		b := elect(t, voters(1, 2, 3))
 		b.Retention = DefaultRetention.Within(c.memory)
+		b.Retention.ForAbsent = 30 * mib
 		b.acknowledge(2, 3, Testimony{})
 		for range 40 {
 			b.Propose(3, &Proposal{Data: make([]byte, mib), Done: func(error) {}})
@@ -60,9 +63,12 @@ func TestTheLogThatIsKeptForOthersFitsMemoryAndDisk(t *testing.T) {
 		if c.present {
 			b.hear(3, message(pb.MsgHeartbeatResp, 3, 3, Position{}))
 		}
-		b.SetRoom(c.room)
+		b.SetDisk(Disk{c.room, c.state})
 		b.Synced(b.applied)
-		require.InDelta(t, c.log*mib, sizeOf(b.log.entries()), mib, name)
+		entries, err := b.log.Entries(b.log.baseIndex()+1, b.last.Index+1, AmpleRoom)
+		require.NoError(t, err)
+		require.InDelta(t, c.log*mib, sizeOf(entries), mib, name)
+		require.LessOrEqual(t, sizeOf(slices.DeleteFunc(entries, IsHollow)), c.memory/8, name)
 	}
 }
 

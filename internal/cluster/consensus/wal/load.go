@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
@@ -25,17 +26,22 @@ var (
 
 // contents is a segment's whole records, and where they end.
 type contents struct {
-	bodies []body
-	length int
+	Bodies  []body
+	Offsets []int
+	Length  int
+	// Outline is set, with the highest index of any entry, if they are one.
+	Outline bool
+	Highest uint64
 }
 
 // Open reads the log in dir, which it creates if need be. All that it returns is durable.
-func Open(fs vfs.FS, dir string, segmentBytes int) (*Log, core.Stored, error) {
+// The entries that a machine has applied come back hollow.
+func Open(fs vfs.FS, dir string, segmentBytes int, applied uint64) (*Log, core.Stored, error) {
 	l := &Log{fs: fs, dir: dir, segmentBytes: segmentBytes}
 	if err := l.makeDir(); err != nil {
 		return nil, core.Stored{}, err
 	}
-	stored, err := l.load()
+	stored, err := l.load(applied)
 	if err != nil {
 		return nil, core.Stored{}, err
 	}
@@ -62,10 +68,10 @@ func (l *Log) makeDir() error {
 	return nil
 }
 
-func (l *Log) list() (numbers []uint64, err error) {
+func (l *Log) list(suffix string) (numbers []uint64, err error) {
 	names, err := l.fs.List(l.dir)
 	for _, name := range names {
-		digits, ok := strings.CutSuffix(name, segmentSuffix)
+		digits, ok := strings.CutSuffix(name, suffix)
 		if number, err := strconv.ParseUint(digits, 10, 64); ok && err == nil {
 			numbers = append(numbers, number)
 		}
@@ -74,14 +80,14 @@ func (l *Log) list() (numbers []uint64, err error) {
 	return numbers, err
 }
 
-func (l *Log) load() (stored core.Stored, err error) {
-	numbers, err := l.list()
+func (l *Log) load(applied uint64) (stored core.Stored, err error) {
+	numbers, err := l.list(segmentSuffix)
 	if err != nil || len(numbers) == 0 {
 		return stored, err
 	}
 	newest := numbers[len(numbers)-1]
 	last, err := l.read(newest)
-	if err == nil && len(last.bodies) == 0 { // a crash came as the segment was begun
+	if err == nil && len(last.Bodies) == 0 { // a crash came as the segment was begun
 		newest--
 		if newest == 0 {
 			return stored, nil
@@ -91,15 +97,22 @@ func (l *Log) load() (stored core.Stored, err error) {
 	if err != nil {
 		return stored, err
 	}
-	if len(last.bodies) == 0 {
+	if len(last.Bodies) == 0 {
 		return stored, l.damaged(position{newest, 0})
 	}
-	oldest := last.bodies[len(last.bodies)-1].Oldest
+	oldest := last.Bodies[len(last.Bodies)-1].Oldest
 	for number := oldest; number <= newest; number++ {
-		if err := l.replay(&stored, number); err != nil {
+		c := last
+		if number < newest {
+			if c, err = l.skim(number, applied); err != nil {
+				return stored, err
+			}
+		}
+		if err := l.replay(&stored, number, c, applied); err != nil {
 			return stored, err
 		}
 	}
+	l.outline = last.outline()
 	l.removeBefore(oldest)
 	return stored, l.trim(&stored)
 }
@@ -123,7 +136,7 @@ func (l *Log) read(number uint64) (c contents, err error) {
 		return c, err
 	}
 	for {
-		at := position{number, c.length}
+		at := position{number, c.Length}
 		h, ok := headerAt(data, at)
 		if ok && h.version > version {
 			return c, fmt.Errorf("%w: %s has version %d", ErrNewer, l.path(number), h.version)
@@ -146,7 +159,7 @@ func (l *Log) read(number uint64) (c contents, err error) {
 		if !ok || codec.Unmarshal(encoded, &b) != nil {
 			return c, l.damaged(at)
 		}
-		c.bodies, c.length = append(c.bodies, b), c.length+headerSize+len(encoded)
+		c.Bodies, c.Offsets, c.Length = append(c.Bodies, b), append(c.Offsets, c.Length), c.Length+headerSize+len(encoded)
 	}
 }
 
@@ -172,28 +185,25 @@ func (l *Log) mend(data []byte, bad position) (_ []byte, whole bool, err error) 
 	return mended, true, errors.Join(err, file.SyncData())
 }
 
-func (l *Log) replay(stored *core.Stored, number uint64) error {
-	c, err := l.read(number)
-	if err != nil {
-		return err
-	}
-	if len(c.bodies) == 0 {
+func (l *Log) replay(stored *core.Stored, number uint64, c contents, applied uint64) error {
+	if len(c.Bodies) == 0 {
 		return l.damaged(position{number, 0})
 	}
-	if len(l.segments) > 0 && c.bodies[0].Previous != l.length {
+	if len(l.segments) > 0 && c.Bodies[0].Previous != l.length {
 		return l.damaged(position{number - 1, l.length})
 	}
-	l.segments, l.length = append(l.segments, segment{number: number}), c.length
-	for _, b := range c.bodies {
+	l.segments, l.length = append(l.segments, segment{number: number}), c.Length
+	for i, b := range c.Bodies {
 		for _, change := range b.Changes {
-			change.applyTo(stored)
+			change.applyTo(stored, func(e entry) *pb.Entry { return c.raft(e, applied) })
+			l.places.note(change, position{number, c.Offsets[i]})
 			noteEntries(l.segments, change)
 		}
 	}
 	return nil
 }
 
-func (c change) applyTo(stored *core.Stored) {
+func (c change) applyTo(stored *core.Stored, convert func(entry) *pb.Entry) {
 	if c.Base != nil {
 		stored.Base = *c.Base
 	}
@@ -207,7 +217,7 @@ func (c change) applyTo(stored *core.Stored) {
 		for n := len(stored.Entries); n > 0 && stored.Entries[n-1].GetIndex() >= e.Index; n-- {
 			stored.Entries = stored.Entries[:n-1]
 		}
-		stored.Entries = append(stored.Entries, e.raft())
+		stored.Entries = append(stored.Entries, convert(e))
 	}
 }
 

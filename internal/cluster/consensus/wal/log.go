@@ -40,8 +40,10 @@ type Log struct {
 	// mayLeave is unset in a new segment, and after a failed write, whose record may be whole all the same.
 	mayLeave bool
 
-	state core.State
-	base  core.Base
+	state   core.State
+	base    core.Base
+	places  places
+	outline contents // of the last segment
 }
 
 type segment struct {
@@ -102,7 +104,8 @@ func (l *Log) Write(changes []core.Change) error {
 	if sync {
 		l.durable = l.length
 	}
-	l.note(b.Changes, needed)
+	l.outline.note(b, at.offset, l.length)
+	l.note(b.Changes, at, needed)
 	return nil
 }
 
@@ -117,9 +120,10 @@ func (l *Log) neededAfter(changes []change) []segment {
 	return needed
 }
 
-func (l *Log) note(changes []change, needed []segment) {
+func (l *Log) note(changes []change, at position, needed []segment) {
 	for _, c := range changes {
 		noteEntries(needed, c)
+		l.places.note(c, at)
 		if c.State != nil {
 			l.state = *c.State
 		}
@@ -136,10 +140,12 @@ func (l *Log) note(changes []change, needed []segment) {
 
 // removeBefore may fail: it is tried again with each segment that falls free.
 func (l *Log) removeBefore(oldest uint64) {
-	numbers, _ := l.list()
-	for _, number := range numbers {
-		if number < oldest {
-			_ = l.fs.Remove(l.path(number))
+	for _, suffix := range []string{outlineSuffix, ""} {
+		numbers, _ := l.list(segmentSuffix + suffix)
+		for _, number := range numbers {
+			if number < oldest {
+				_ = l.fs.Remove(l.path(number) + suffix)
+			}
 		}
 	}
 }
@@ -159,9 +165,8 @@ func (l *Log) beginSegment() error {
 		next.number = l.segments[n-1].number + 1
 	}
 	segments := append(slices.Clip(l.segments), next)
-	record := encodeRecord(position{next.number, 0}, 0, body{
-		Oldest: segments[0].number, Previous: l.length, Changes: []change{{Base: &l.base, State: &l.state}},
-	})
+	first := body{Oldest: segments[0].number, Previous: l.length, Changes: []change{{Base: new(l.base), State: new(l.state)}}}
+	record := encodeRecord(position{next.number, 0}, 0, first)
 	file, err := l.createSegment(l.path(next.number))
 	if err != nil {
 		return err
@@ -175,6 +180,11 @@ func (l *Log) beginSegment() error {
 		l.release(next.number - 1)
 	}
 	l.reserve()
+	if len(segments) > outlineAfter {
+		l.saveOutline(next.number - 1)
+	}
+	l.outline = contents{}
+	l.outline.note(first, 0, l.length)
 	return nil
 }
 

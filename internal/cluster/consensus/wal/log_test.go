@@ -66,7 +66,7 @@ func (p plain) next(random *rand.Rand) (core.Change, plain) {
 }
 
 func open(t *testing.T, fs vfs.FS) (*Log, plain) {
-	log, stored, err := Open(fs, testDir, testSegment)
+	log, stored, err := Open(fs, testDir, testSegment, 0)
 	require.NoError(t, err)
 	return log, plainOf(stored)
 }
@@ -190,7 +190,7 @@ func TestRestartsDoNotPileUpReservedRoom(t *testing.T) {
 	const reserve = 1 << 20
 	dir := t.TempDir()
 	for term := range uint64(10) {
-		log, _, err := Open(vfs.Default, dir, reserve)
+		log, _, err := Open(vfs.Default, dir, reserve, 0)
 		require.NoError(t, err)
 		require.NoError(t, log.Write([]core.Change{{State: &core.State{Term: term}, Sync: true}}))
 		require.NoError(t, log.Close())
@@ -230,7 +230,7 @@ func TestEveryChangedByteThatWasSyncedIsFoundOrMended(t *testing.T) {
 			data, err := changed.UnsafeGetFileDataBuffer(log.path(s.number))
 			require.NoError(t, err)
 			data[i] ^= 0x10
-			if _, stored, err := Open(changed, testDir, testSegment); err == nil || s.number == 3 && i >= log.durable {
+			if _, stored, err := Open(changed, testDir, testSegment, 0); err == nil || s.number == 3 && i >= log.durable {
 				require.NoError(t, err, "a torn end is no damage")
 				require.Equal(t, want.Entries, plainOf(stored).Entries, "byte %d of segment %d", i, s.number)
 			} else {
@@ -243,7 +243,7 @@ func TestEveryChangedByteThatWasSyncedIsFoundOrMended(t *testing.T) {
 func TestAGarbledBlockIsNeverTakenForATornEnd(t *testing.T) {
 	for seed := range uint64(100) {
 		random, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
-		log, _, err := Open(fs, testDir, DefaultSegmentBytes)
+		log, _, err := Open(fs, testDir, DefaultSegmentBytes, 0)
 		require.NoError(t, err)
 		entries, lastSynced := 1+random.Uint64N(30), 0
 		for i := range entries {
@@ -263,7 +263,7 @@ func TestAGarbledBlockIsNeverTakenForATornEnd(t *testing.T) {
 				data[i] = byte(random.Uint32())
 			}
 			for range 2 { // what is mended stays so
-				if _, stored, err := Open(garbled, testDir, DefaultSegmentBytes); err == nil || block+4096 > lastSynced {
+				if _, stored, err := Open(garbled, testDir, DefaultSegmentBytes, 0); err == nil || block+4096 > lastSynced {
 					require.NoError(t, err, "seed %d, block at %d", seed, block)
 					require.Len(t, stored.Entries, int(entries), "seed %d, block at %d", seed, block)
 				} else {
@@ -278,7 +278,7 @@ func TestAMissingSegmentIsFound(t *testing.T) {
 	for _, number := range []uint64{1, 2} {
 		fs, log := sealed(t)
 		require.NoError(t, fs.Remove(log.path(number)))
-		_, _, err := Open(fs, testDir, testSegment)
+		_, _, err := Open(fs, testDir, testSegment, 0)
 		require.ErrorIs(t, err, ErrDamaged)
 	}
 }
@@ -287,7 +287,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	fs, log := sealed(t)
 	_, err := log.file.WriteAt(header{version: version + 1}.encode(position{3, log.length}), int64(log.length))
 	require.NoError(t, err)
-	_, _, err = Open(fs, testDir, testSegment)
+	_, _, err = Open(fs, testDir, testSegment, 0)
 	require.ErrorIs(t, err, ErrNewer)
 }
 
@@ -329,4 +329,43 @@ func TestSegmentsOfReplacedEntriesAreFreed(t *testing.T) {
 		_, kept := open(t, fs)
 		require.Len(t, kept.Entries, 2)
 	}
+}
+
+func TestAppliedEntriesStayOnTheDiskAndAStartReadsTheirOutlines(t *testing.T) {
+	skipped := 0
+	for seed := range uint64(10) {
+		random, fs, want := rand.New(rand.NewPCG(seed, 1)), vfs.NewMem(), plainOf(core.Stored{})
+		for range 12 {
+			applied, read := want.last()-random.Uint64N(uint64(len(want.Entries)/2+1)), map[string]bool{}
+			log, stored, err := Open(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileRead {
+					read[op.Path] = true
+				}
+				if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, outlineSuffix) && random.IntN(4) == 0 {
+					return syscall.ENOSPC
+				}
+				return nil
+			})), testDir, testSegment, applied)
+			require.NoError(t, err)
+			skipped += len(log.segments) - len(read)
+			for i, e := range stored.Entries {
+				require.Equal(t, e.GetIndex() <= applied, core.IsHollow(e))
+				require.Len(t, e.GetData(), len(want.Entries[i]))
+			}
+			for range 30 {
+				if change, after := want.next(random); change.Base == nil || random.IntN(8) == 0 {
+					require.NoError(t, log.Write([]core.Change{change}))
+					want = after
+				}
+			}
+			var hollow []*pb.Entry
+			for index := want.Base + 1; index <= want.last(); index++ {
+				hollow = append(hollow, core.Hollow(core.Position{Index: index}, 1))
+			}
+			filled, err := log.Fill(hollow)
+			require.NoError(t, errors.Join(err, log.Close()))
+			require.Equal(t, want.Entries, plainOf(core.Stored{Entries: filled}).Entries, "seed %d", seed)
+		}
+	}
+	require.Greater(t, skipped, 100)
 }

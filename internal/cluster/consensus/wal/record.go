@@ -72,7 +72,7 @@ func (p position) checksum(head []byte) uint32 {
 	return crc32.Update(crc32.Checksum(head, castagnoli), castagnoli, where)
 }
 
-func encodeRecord(at position, durable int, b body) []byte {
+func encodeRecord(at position, durable int, b any) []byte {
 	data := codec.Marshal(b)
 	return append(header{version, uint32(len(data)), uint32(durable), crc32.Checksum(data, castagnoli)}.encode(at), data...)
 }
@@ -101,8 +101,10 @@ func (h header) bodyAt(segment []byte, at position) ([]byte, bool) {
 	if int(h.length) > len(rest) {
 		return nil, false
 	}
-	return rest[:h.length], crc32.Checksum(rest[:h.length], castagnoli) == h.checksum
+	return rest[:h.length], h.describes(rest[:h.length])
 }
+
+func (h header) describes(body []byte) bool { return crc32.Checksum(body, castagnoli) == h.checksum }
 
 // wasDurable reports whether a later record shows that the bytes at bad had been
 // synced. That tells damage from a write that a crash cut short.

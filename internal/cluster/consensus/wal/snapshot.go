@@ -29,8 +29,7 @@ func (in Inbox) Save(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	// Syncing as it goes keeps one huge sync from stalling the log.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 4 << 20})
+	file = volume.Trickling(file)
 	defer file.Close()
 	w, err := gzip.NewWriterLevel(file, gzip.NoCompression)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -198,6 +199,32 @@ func (d *DB) ReadExport(from volume.Folder, read func(Reader) error) error {
 	}
 	return errors.Join(read(Reader{db}), db.Close())
 }
+
+// CheckFile verifies an exported file, if it is a table. ReadExport verifies the others.
+func (d *DB) CheckFile(in volume.Folder, name string) error {
+	if !strings.HasSuffix(name, ".sst") {
+		return nil
+	}
+	file, err := in.FS.Open(in.Path(name))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, d.options.MakeReaderOptions())
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, cmp.Or(err, readable.Close()))
+	}
+	if err := cmp.Or(table.ValidateBlockChecksums(), table.Close()); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+// IsDamage reports that one of the store's files is not as it was written.
+func IsDamage(err error) bool { return err != nil && pebble.IsCorruptionError(err) }
 
 func readField(r *bufio.Reader, reuse []byte) ([]byte, error) {
 	length, err := binary.ReadUvarint(r)

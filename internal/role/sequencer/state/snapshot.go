@@ -5,9 +5,11 @@ import (
 	"io"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 type snapshot struct {
@@ -53,4 +55,30 @@ func (m *Machine) replace(store func() error) error {
 		return errors.Join(err, m.accounts.Load()) // which removes the files of a store that has been emptied
 	}
 	return m.load()
+}
+
+// Folder is where the state is.
+func (m *Machine) Folder() volume.Folder { return m.ledger.DB.Folder }
+
+// Bytes is about the size of its files.
+func (m *Machine) Bytes() int64 { return m.accounts.Bytes() }
+
+// Exports reports whether every member's program knows snapshots that are files.
+func (m *Machine) Exports() bool { return m.Summary().View.Reached(model.Version6) }
+
+// Export makes a new folder with hard links to the state's files.
+func (m *Machine) Export(to volume.Folder) (index uint64, err error) {
+	if _, err := m.Sync(); err != nil {
+		return 0, err
+	}
+	err = m.accounts.Export(to, func(store kv.Reader) (err error) { index, err = appliedIn(store); return err })
+	return index, err
+}
+
+// Check verifies one of those files. Damage stops the node.
+func (m *Machine) Check(in volume.Folder, name string) error { return m.accounts.CheckFile(in, name) }
+
+// Adopt replaces the state with one that was exported.
+func (m *Machine) Adopt(from volume.Folder) error {
+	return m.replace(func() error { return m.accounts.Adopt(from) })
 }

@@ -3,8 +3,10 @@ package table
 import (
 	"errors"
 	"io"
+	"strings"
 
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table/rowfile"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 	"driftwood.example/driftwood/internal/system/volume"
 )
@@ -80,4 +82,28 @@ func (t *Table) Adopt(from volume.Folder) error {
 		}
 		return t.DB.RestoreFrom(store)
 	})
+}
+
+// Bytes is about the size of the whole state's files.
+func (t *Table) Bytes() (bytes int64) {
+	_ = t.use(func(l *layout) error { // a closed table has none
+		for _, k := range l.ranges {
+			bytes += k.File.Bytes()
+		}
+		return nil
+	})
+	return bytes + t.DB.Bytes(ledger.Table(0).Key(), ledger.Table(0xff).Key())
+}
+
+// CheckFile verifies the checksums of an exported file. Damage stops the node, whose own file it is or was.
+func (t *Table) CheckFile(in volume.Folder, name string) error {
+	if !strings.HasSuffix(name, rowfile.Suffix) {
+		return t.stopIfDamaged(t.DB.CheckFile(in, name))
+	}
+	file, err := in.FS.Open(in.Path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return t.stopIfDamaged(rowfile.Check(name, file))
 }

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -73,8 +74,11 @@ func (t *Table) use(call func(*layout) error) error {
 	l.users.Add(1)
 	defer l.users.Done()
 	t.mu.RUnlock()
-	err := call(l)
-	if errors.Is(err, rowfile.ErrDamaged) || kv.DiskFailed(err) {
+	return t.stopIfDamaged(call(l))
+}
+
+func (t *Table) stopIfDamaged(err error) error {
+	if errors.Is(err, rowfile.ErrDamaged) || kv.IsDamage(err) || kv.DiskFailed(err) && !errors.Is(err, os.ErrNotExist) {
 		return t.fail(err)
 	}
 	return err

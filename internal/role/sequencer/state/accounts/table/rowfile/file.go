@@ -7,6 +7,7 @@
 package rowfile
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -247,3 +248,29 @@ func CutField(data []byte) (field, rest []byte, ok bool) {
 	}
 	return data[n : n+int(length)], data[n+int(length):], true
 }
+
+// Check verifies every block of a file, of which only the name is known.
+func Check(name string, contents io.Reader) error {
+	f := new(File)
+	if _, err := fmt.Sscanf(name, "%x", &f.ID); err != nil {
+		return err
+	}
+	r, block := bufio.NewReaderSize(contents, runPages*pageBytes), new(bytes.Buffer)
+	for page := uint32(0); ; page += uint32(block.Len() / pageBytes) {
+		head, err := r.Peek(headerBytes)
+		if len(head) == 0 && errors.Is(err, io.EOF) {
+			return nil
+		}
+		if block.Reset(); err == nil {
+			_, err = io.CopyN(block, r, int64(pagesFor(int(binary.LittleEndian.Uint32(head[4:])))*pageBytes))
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if _, err := f.body(page, block.Bytes()); err != nil {
+			return err
+		}
+	}
+}
+
+func pagesFor(body int) int { return (headerBytes + body + pageBytes - 1) / pageBytes }

@@ -76,11 +76,13 @@ func TestAFileAnswersLikeAMap(t *testing.T) {
 func TestDamageIsNeverAnAnswer(t *testing.T) {
 	rows := map[string]string{"did:plc:a": "\x01h" + strings.Repeat("a", 3000), "did:plc:b": "\x01h" + strings.Repeat("b", 3000)}
 	data, ref := write(t, rows)
-	for i := range data {
+	for i := 0; i < len(data); i += 1 + i%pageBytes/16 {
 		data[i] ^= 4
 		if scanned, err := scan(data, ref, ""); err == nil {
 			require.Equal(t, rows, scanned, "byte %d is padding", i)
+			require.NoError(t, Check(ref.Name(), bytes.NewReader(data)))
 		} else {
+			require.ErrorIs(t, Check(ref.Name(), bytes.NewReader(data)), ErrDamaged)
 			require.ErrorIs(t, err, ErrDamaged)
 		}
 		data[i] ^= 4

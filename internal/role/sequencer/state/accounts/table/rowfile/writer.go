@@ -78,7 +78,7 @@ func (w *Writer) endBlock() {
 }
 
 func (w *Writer) frame() {
-	start, pages := len(w.unsent), (headerBytes+len(w.body)+pageBytes-1)/pageBytes
+	start, pages := len(w.unsent), pagesFor(len(w.body))
 	w.unsent = append(w.unsent, make([]byte, pages*pageBytes)...)
 	block := w.unsent[start:][:headerBytes+len(w.body)]
 	copy(block[headerBytes:], w.body)

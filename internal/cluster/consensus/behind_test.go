@@ -1,0 +1,100 @@
+package consensus_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+)
+
+// leaveBehind commits a megabyte or two while a follower is down.
+func leaveBehind(t *testing.T, retention core.Retention) (g group, behind *member, items []string) {
+	g = newGroup(t, 3, retention)
+	leader, _ := g.leader()
+	behind = g.except(leader)[0]
+	g.hold()
+	behind.shutDown()
+	for i := range 50 {
+		items = append(items, strings.Repeat(fmt.Sprint(i), 20_000))
+		g.except(behind).commit(items[i])
+	}
+	return g, behind, items
+}
+
+func TestAFollowerIsServedFromTheDisk(t *testing.T) {
+	for name, unreadable := range map[string]bool{"with no snapshot": false, "unless that cannot be read": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, behind, items := leaveBehind(t, core.Retention{SyncEvery: 1, ForAbsent: 1 << 30, ForPresent: 1 << 30, Memory: 64 << 10})
+			var reads atomic.Int32
+			for _, m := range g.except(behind) {
+				m.setFault(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".log") && reads.Add(1) > 0 && unreadable {
+						return syscall.EIO
+					}
+					return nil
+				})
+			}
+			behind.start(consensus.Config{})
+			g.hold(items...)
+			behind.stop()
+			require.Positive(t, reads.Load())
+			require.Equal(t, unreadable, behind.machine.restores > 0)
+		})
+	}
+}
+
+func TestATransferResumesAfterAPowerCut(t *testing.T) {
+	for _, end := range []string{"receiver", "source"} {
+		t.Run("of its "+end, func(t *testing.T) {
+			t.Parallel()
+			g, behind, items := leaveBehind(t, core.Retention{SyncEvery: 1, ForAbsent: 64 << 10, ForPresent: 64 << 10})
+			var firstFiles atomic.Int32
+			source := make(chan *member, 1)
+			cut, done := context.WithCancel(t.Context())
+			for _, m := range g.except(behind) {
+				m.sending.Store(new(func(file string) {
+					if file == "a" {
+						firstFiles.Add(1)
+					}
+				}))
+				m.setFault(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, "files/b") && cut.Err() == nil {
+						source <- m
+						<-cut.Done()
+					}
+					return nil
+				})
+			}
+			config := consensus.Config{LapTime: time.Hour}
+			behind.start(config)
+			victim := <-source
+			if end == "receiver" {
+				victim = behind
+			}
+			victim.stop()
+			done()
+			config.Seeds = g.except(victim).addrs()
+			victim.start(config)
+			g.commit("after")
+			g.hold(append(items, "after")...)
+			require.EqualValues(t, 1, firstFiles.Load())
+			for _, m := range g {
+				require.Eventually(t, func() bool {
+					names, _ := m.disk.fs.List("/raft")
+					return !slices.ContainsFunc(names, func(name string) bool { return name == "incoming" || strings.HasPrefix(name, "outgoing") })
+				}, patience, poll, "node %d keeps the files", m.ID)
+			}
+		})
+	}
+}
