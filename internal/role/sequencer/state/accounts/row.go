@@ -47,11 +47,14 @@ func (a *account) packRest(p *codec.Packer) {
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
 	redacted, travelled := told.Redacted != 0, len(a.Earlier) > 0
+	headless := told.Head == model.Head{}
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
-	told.Head.Pack(p)
+	if !headless {
+		told.Head.Pack(p)
+	}
 	told.Status.Pack(p)
 	codec.Number(p, &told.StatusSeq)
 	codec.Number(p, &told.Unheard)
