@@ -192,7 +192,13 @@ func (all *arrivals) stop() {
 
 // offer takes no context, since the log may need what has arrived whatever becomes of the call.
 func (n *Node) offer(head *core.Transfer) error {
-	if taken, err := ask(context.Background(), n, func() (bool, error) { return n.core.Offer(*head), nil }); taken || err != nil {
+	taken, err := ask(context.Background(), n, func() (bool, error) {
+		if !n.core.Wants(*head) {
+			return false, errUnwanted // the next leader may have it installed
+		}
+		return n.core.Offer(*head), nil
+	})
+	if taken || err != nil {
 		return err
 	}
 	return n.replica.ClearReceived()

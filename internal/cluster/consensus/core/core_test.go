@@ -339,7 +339,7 @@ func TestTheAnswerToAnEarlierTermsMessageBringsNoSnapshot(t *testing.T) {
 
 func TestAFollowerKeepsWhatItsLeaderKeeps(t *testing.T) {
 	b := start(t, voters(1, 2, 3))
-	b.Retention = Retention{SyncEvery: 1, ForAbsent: 5 * entryOverhead, ForPresent: 1 << 20}
+	b.Retention = Retention{SyncEvery: 1, ForAbsent: 5 * entryOverhead, ForPresent: 1 << 20, Memory: 1 << 20}
 	b.SkipRecovery()
 	baseAfter := func(last, leadersBase uint64) uint64 {
 		e := message(pb.MsgApp, 2, 2, b.last)
