@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	importRetry = 2 * time.Second
 	// Once the feed has had no event for stillAfter, the import runs at full speed.
 	stillAfter = 5 * time.Second
+	// pagesInFlight may then be in the log, while the next are fetched.
+	pagesInFlight = 8
 )
 
 // importDirectory stores every identity in the directory, beside the relay's other work.
@@ -24,9 +27,10 @@ func (o *leadership) importDirectory() error {
 		return nil
 	}
 	var flowed time.Time // when the head was last seen to move
+	var inFlight []proposal
 	sparing, head := wait.NewSparing(), summary.Bounds.Head
 	err := o.Directory.Import(o.ctx, summary.Import.Cursor, func(update directory.Update) error {
-		if err := o.awaitRoom(o.ctx); err != nil {
+		if err := cmp.Or(o.awaitRoom(o.ctx), o.awaitClock(o.ctx)); err != nil {
 			return err
 		}
 		page := &state.Identities{Changes: make([]state.IdentityChange, len(update.Changes)), Import: &state.Import{Cursor: update.Cursor}}
@@ -36,14 +40,16 @@ func (o *leadership) importDirectory() error {
 		if now := o.state.Summary().Bounds.Head; now != head {
 			head, flowed = now, time.Now()
 		}
-		store := func() error {
-			_, err := o.commit(o.ctx, &state.Command{Identities: page})
+		store := func(leave int) (err error) {
+			for inFlight = append(inFlight, o.propose(&state.Command{Identities: page})); len(inFlight) > leave && err == nil; inFlight = inFlight[1:] {
+				_, err = inFlight[0].wait(o.ctx)
+			}
 			return err
 		}
 		if time.Since(flowed) >= stillAfter {
-			return store()
+			return store(pagesInFlight)
 		}
-		return sparing.Do(o.ctx, store) // live batches share the log, and wait while a page is applied
+		return sparing.Do(o.ctx, func() error { return store(0) }) // live batches share the log, and wait while a page is applied
 	})
 	if err != nil {
 		wait.Sleep(o.ctx, importRetry)
