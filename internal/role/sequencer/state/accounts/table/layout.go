@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"cmp"
-	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -31,23 +30,8 @@ type keyRange struct {
 	file   *rowfile.File
 	handle vfs.File
 
-	// changed has each row that is newer in the ring, under its key's hash or the first free number after that.
-	changed map[uint32]address
+	changed index    // of the rows that are newer in the ring
 	since   position // of a record, and not after the first change
-}
-
-var seed = maphash.MakeSeed()
-
-func (k *keyRange) find(r *ring, key []byte) (slot uint32, row []byte) {
-	for slot = uint32(maphash.Bytes(seed, key)); ; slot++ {
-		at, taken := k.changed[slot]
-		if !taken {
-			return slot, nil
-		}
-		if other, row := r.entry(at); bytes.Equal(other, key) {
-			return slot, row
-		}
-	}
 }
 
 // change is a row that is newer than its range's.
@@ -133,19 +117,6 @@ func (l *layout) indexOf(key []byte) int {
 	return i
 }
 
-// note makes an entry of the ring its key's newest, unless the key's range has that already.
-func (l *layout) note(key []byte, at address, when position) {
-	k := l.ranges[l.indexOf(key)]
-	if when < k.Through {
-		return
-	}
-	if k.changed == nil {
-		k.changed, k.since = map[uint32]address{}, when
-	}
-	slot, _ := k.find(l.ring, key)
-	k.changed[slot] = at
-}
-
 // add takes the journal's next record.
 func (l *layout) add(record []byte) error {
 	when := l.ring.head
@@ -153,14 +124,22 @@ func (l *layout) add(record []byte) error {
 	if err != nil {
 		return err
 	}
-	return eachEntry(record, func(offset int, key, _ []byte) { l.note(key, at+address(offset), when) })
+	probes, addresses := make([]probe, 0, recordRows), make([]address, 0, recordRows)
+	err = eachEntry(record, func(offset int, key, _ []byte) {
+		probes, addresses = append(probes, l.probe(key)), append(addresses, at+address(offset))
+	})
+	l.warm(probes)
+	for i, p := range probes {
+		l.note(p, addresses[i], when)
+	}
+	return err
 }
 
 // needed is where the changes begin that some range lacks.
 func (l *layout) needed() position {
 	first := l.ring.head
 	for _, k := range l.ranges {
-		if k.changed != nil {
+		if k.changed.taken > 0 {
 			first = min(first, k.since)
 		}
 	}

@@ -55,7 +55,7 @@ func (s Sizes) urgent(l *layout) bool { return l.outgrows(s.Memory / 8 * 7) }
 
 // waiting returns the ranges that have changes, with the oldest first.
 func (l *layout) waiting() []*keyRange {
-	waiting := slices.DeleteFunc(slices.Clone(l.ranges), func(k *keyRange) bool { return k.changed == nil })
+	waiting := slices.DeleteFunc(slices.Clone(l.ranges), func(k *keyRange) bool { return k.changed.taken == 0 })
 	slices.SortStableFunc(waiting, func(a, b *keyRange) int { return cmp.Compare(a.since, b.since) })
 	return waiting
 }

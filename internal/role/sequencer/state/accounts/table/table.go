@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -117,9 +116,9 @@ func (t *Table) Read(dids []string, decode func(i int, row []byte) error) error 
 // reader has one goroutine's buffers.
 type reader struct {
 	rowfile.Reader
-	key  []byte
-	rows [readGrain][]byte
-	in   [readGrain]*keyRange
+	keys   []byte
+	probes [readGrain]probe
+	rows   [readGrain][]byte
 }
 
 var idleReaders = sync.Pool{New: func() any { return new(reader) }}
@@ -130,7 +129,7 @@ func (t *Table) read(dids []string, take func(i int, row []byte) error) error {
 		return ledger.InParallel(len(dids), readGrain, cap(t.readers), func(from, to int) (err error) {
 			t.readers <- struct{}{}
 			r := idleReaders.Get().(*reader)
-			defer func() { clear(r.in[:]); idleReaders.Put(r); <-t.readers }()
+			defer func() { clear(r.probes[:]); idleReaders.Put(r); <-t.readers }()
 			for ; from < to && err == nil; from += readGrain {
 				err = t.readSome(l, r, dids[from:min(from+readGrain, to)], func(i int, row []byte) error { return take(from+i, row) })
 			}
@@ -140,24 +139,28 @@ func (t *Table) read(dids []string, take func(i int, row []byte) error) error {
 }
 
 func (t *Table) readSome(l *layout, r *reader, dids []string, take func(i int, row []byte) error) (err error) {
-	t.mu.RLock()
+	r.keys = r.keys[:0]
+	probes := r.probes[:len(dids)]
 	for i, did := range dids {
-		r.key = append(r.key[:0], did...)
-		r.in[i] = l.ranges[l.indexOf(r.key)]
-		_, r.rows[i] = r.in[i].find(l.ring, r.key)
+		r.keys = append(r.keys, did...)
+		probes[i] = l.probe(r.keys[len(r.keys)-len(did):])
+	}
+	t.mu.RLock()
+	l.warm(probes)
+	for i, p := range probes {
+		r.rows[i] = l.changedRow(p)
 	}
 	t.mu.RUnlock()
 	var keys [][]byte
 	var stored []int
 	for i, did := range dids {
-		row, file := r.rows[i], r.in[i].file
+		row, file := r.rows[i], probes[i].in.file
 		if row == nil && file == nil {
 			keys, stored = append(keys, ledger.Accounts.ByName(did)), append(stored, i)
 			continue
 		}
 		if row == nil {
-			r.key = append(r.key[:0], did...)
-			if row, err = r.Get(file, r.key); err != nil {
+			if row, err = r.Get(file, probes[i].key); err != nil {
 				return err
 			}
 		}
@@ -183,7 +186,7 @@ func (t *Table) Scan(from []byte, visit rowfile.Visit) error {
 
 func (t *Table) changesOf(l *layout, k *keyRange, from []byte) []change {
 	t.mu.RLock()
-	addresses := slices.AppendSeq(make([]address, 0, len(k.changed)), maps.Values(k.changed))
+	addresses := slices.AppendSeq(make([]address, 0, k.changed.taken), k.changed.addresses())
 	t.mu.RUnlock()
 	changes := make([]change, 0, len(addresses))
 	for _, at := range addresses {

@@ -116,10 +116,10 @@ func (t *Table) install(old *layout, p plan, made []*keyRange) (next *layout, ne
 	next = newLayout(slices.Concat(old.ranges[:p.from], made, old.ranges[p.to:]), r)
 	t.mu.Lock()
 	for _, k := range old.ranges[p.from:p.to] {
-		for _, at := range k.changed {
+		for at := range k.changed.addresses() {
 			if when := r.position(at); when >= made[0].Through {
 				key, _ := r.entry(at)
-				next.note(key, at, when)
+				next.note(next.probe(key), at, when)
 			}
 		}
 	}
