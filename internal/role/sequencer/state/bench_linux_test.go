@@ -17,6 +17,8 @@ import (
 
 var benchAccounts = flag.Int("accounts", 15_000_000, "accounts in BenchmarkMachine; each takes about 300 bytes of disk")
 
+var benchMemory = flag.Int64("memory", 26<<10, "the process's budget in those benchmarks, in MiB")
+
 type workload struct {
 	name     string
 	exponent float64

@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 const (
@@ -120,6 +121,7 @@ func (p *population) nextBatch(size int, exponent float64) *model.Batch {
 }
 
 func (p *population) open(b *testing.B) {
+	memory.Use(memory.Divide(*benchMemory * memory.MiB))
 	m, err := Open(vfs.Default, p.dir, slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
 	p.Machine = m

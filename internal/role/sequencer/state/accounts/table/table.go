@@ -205,7 +205,8 @@ func (t *Table) share(n int, pack func(i int, dst []byte) (did string, row []byt
 	count := (n + recordRows - 1) / recordRows
 	t.records = slices.Grow(t.records[:0], count)[:count]
 	_ = ledger.InParallel(count, 2, runtime.GOMAXPROCS(0), func(from, to int) error {
-		did, row := "", make([]byte, 0, usualEntryBytes)
+		var did string
+		row := make([]byte, 0, usualEntryBytes)
 		for ; from < to; from++ {
 			record := t.records[from][:0]
 			for i := from * recordRows; i < min((from+1)*recordRows, n); i++ {

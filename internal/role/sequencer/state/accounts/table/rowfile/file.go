@@ -182,7 +182,8 @@ func (r *Reader) Get(f *File, key []byte) (_ []byte, err error) {
 		if err != nil {
 			return nil, err
 		}
-		for ok := false; len(body) > 0 && to > block; {
+		for len(body) > 0 && to > block {
+			var ok bool
 			if body, ok = r.next(f, body); !ok {
 				return nil, f.damaged(page)
 			}
@@ -218,7 +219,8 @@ func (f *File) Scan(from []byte, visit Visit) (err error) {
 		if err != nil {
 			return err
 		}
-		for ok := false; len(body) > 0; {
+		for len(body) > 0 {
+			var ok bool
 			if body, ok = r.next(f, body); !ok {
 				return f.damaged(page)
 			}
