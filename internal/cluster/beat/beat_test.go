@@ -48,7 +48,7 @@ func lead(batches []sent) (entries int, waits map[model.NodeID][]time.Duration) 
 			for _, b := range batches[from : i+1] {
 				waits[b.node] = append(waits[b.node], due-b.at)
 			}
-			roll.Proposed()
+			roll.Proposed(start.Add(due))
 			entries, from = entries+1, i+1
 		}
 	}
@@ -99,7 +99,25 @@ func TestALateNodeHoldsNobodyUp(t *testing.T) {
 	}
 }
 
+func TestARushOfBatchesSharesAnEntry(t *testing.T) {
+	var batches []sent
+	for i := range 360 {
+		batches = append(batches, sent{model.NodeID(i % 9), time.Duration(i) * time.Microsecond, false})
+	}
+	entries, _ := lead(batches)
+	require.Equal(t, 2, entries)
+}
+
+func TestAQuietNodeBesideBusyOnesHardlyWaits(t *testing.T) {
+	batches := busy(2, func(model.NodeID, int) time.Duration { return 0 })
+	for at := time.Duration(0); at < beats*Interval; at += 137 * ms {
+		batches = append(batches, sent{9, at, false})
+	}
+	_, waits := lead(batches)
+	require.LessOrEqual(t, slices.Max(waits[9]), grace)
+}
+
 func TestAnIdleRelayNeverWaits(t *testing.T) {
-	_, waits := lead([]sent{{1, 0, true}, {1, Interval, false}, {2, Interval + ms, false}, {3, Interval + 2*ms, false}})
+	_, waits := lead([]sent{{1, 0, true}, {1, Interval, false}, {2, Interval + leastGap, false}, {3, Interval + 2*leastGap, false}})
 	require.Equal(t, map[model.NodeID][]time.Duration{1: {0, 0}, 2: {0}, 3: {0}}, waits)
 }

@@ -12,6 +12,8 @@ const (
 	grace = Interval / 4
 	// longestWait is that of a batch when most nodes stay away.
 	longestWait = Interval * 3 / 2
+	// leastGap between entries gathers a rush of batches, such as those that a poll of the directory lets through.
+	leastGap    = Interval / 10
 	forgetAfter = 25 * Interval
 )
 
@@ -21,6 +23,7 @@ type Roll struct {
 	promised map[model.NodeID]promise
 	// These are when the entry had a batch, when it had those of most nodes, and when it had one of a node that keeps no beat.
 	first, most, stray time.Time
+	last               time.Time // when the one before it was proposed
 }
 
 type promise struct {
@@ -71,7 +74,10 @@ func (r *Roll) Due() time.Time {
 		}
 	}
 	if latest := r.stray.Add(grace); !r.stray.IsZero() && latest.Before(due) {
-		return latest
+		due = latest
+	}
+	if earliest := r.last.Add(leastGap); due.Before(earliest) {
+		return earliest
 	}
 	return due
 }
@@ -87,10 +93,10 @@ func (r *Roll) awaitsAny() bool {
 }
 
 // Proposed begins the next entry.
-func (r *Roll) Proposed() {
+func (r *Roll) Proposed(now time.Time) {
 	betweenBeats := r.most.IsZero() && !r.stray.IsZero()
 	for node, p := range r.promised {
 		r.promised[node] = promise{made: p.made, expected: p.fresh || p.expected && betweenBeats}
 	}
-	r.first, r.most, r.stray = time.Time{}, time.Time{}, time.Time{}
+	*r = Roll{promised: r.promised, last: now}
 }

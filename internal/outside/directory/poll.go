@@ -7,14 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/beat"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/backoff"
 )
 
 const (
-	// pollGap keeps polls within a limited server's rate, and leaves the import a request in five seconds. fastPollGap is for any other.
-	pollGap     = 800 * time.Millisecond
-	fastPollGap = 20 * time.Millisecond
+	// pollGap keeps polls within a limited server's rate, and leaves the import a request in five seconds.
+	pollGap = 800 * time.Millisecond
+	// fastPollGap is for any other. At a whole beat, polls would drift away from the batches that wait for them.
+	fastPollGap = beat.Interval * 3 / 4
 	// For hurryFor after a failover, polls are hurriedGap apart, since the events are late already.
 	hurryFor, hurriedGap = 1200 * time.Millisecond, 250 * time.Millisecond
 	// checkGap is the time between the polls that check a stream.
@@ -28,7 +30,7 @@ const (
 var (
 	// pollTimeout grows with each failure, so that a slow page gets through. A server with no stand-in gets the most at once.
 	pollTimeout = backoff.Doubling{First: 2 * time.Second, Most: 16 * time.Second}
-	pollRetry   = backoff.Doubling{First: 2 * fastPollGap, Most: pollGap}
+	pollRetry   = backoff.Doubling{First: 40 * time.Millisecond, Most: pollGap}
 
 	errTrailing = errors.New("its feed is behind what another directory has shown")
 )

@@ -60,7 +60,8 @@ type Client struct {
 	large      *places.Places
 	dials      *semaphore.Weighted
 	readAheads *semaphore.Weighted
-	idle       idle.Watcher
+	// Quiet watches the streams that are idle after a few frames, and busy those that are after many.
+	Quiet, busy idle.Watcher
 }
 
 // New returns a client. It never uses a proxy, which would hide the real

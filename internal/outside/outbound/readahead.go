@@ -20,6 +20,8 @@ const (
 	// maxReadAheads bounds what paused streams can hold, to 32 MiB in all.
 	// Beyond it, streams read no more than they are asked for.
 	maxReadAheads = 1024
+	// A stream that has brought busyRun bytes without a pause is never held, or its socket's buffer would limit its rate.
+	busyRun = 32 << 10
 )
 
 // ErrIdle says that no message has begun. TLS survives it, since it is a temporary net.Error.
@@ -31,21 +33,24 @@ var readAheads = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
 // holds a buffer only while that has unread bytes, and none while it waits.
 type readAheadConn struct {
 	net.Conn
-	slots *semaphore.Weighted
-	idle  *idle.Watcher
-	raw   syscall.RawConn // nil if Conn is not a socket
-	heard atomic.Int64    // as time since born, which keeps it monotonic
-	born  time.Time
-	hasty bool // Read gives ErrIdle where it would wait; it belongs to the reader
-	wake  atomic.Pointer[func()]
+	slots       *semaphore.Weighted
+	quiet, busy *idle.Watcher
+	raw         syscall.RawConn // nil if Conn is not a socket
+	heard       atomic.Int64    // as time since born, which keeps it monotonic
+	born        time.Time
+	hasty       bool // Read gives ErrIdle where it would wait; it belongs to the reader
+	wake        atomic.Pointer[func()]
 
 	mu     sync.Mutex
 	buffer *[readAheadSize]byte
 	unread []byte
+	// run is the bytes that were read since it was last idle, and emptied is set if the last read left none in the socket.
+	run     int
+	emptied bool
 }
 
 func (client *Client) readAhead(conn net.Conn) *readAheadConn {
-	c := &readAheadConn{Conn: conn, slots: client.readAheads, idle: &client.idle, born: time.Now()}
+	c := &readAheadConn{Conn: conn, slots: client.readAheads, quiet: &client.Quiet, busy: &client.busy, born: time.Now()}
 	if socket, ok := conn.(syscall.Conn); ok {
 		c.raw, _ = socket.SyscallConn() // fails only if closed, which Read then reports
 	}
@@ -60,6 +65,8 @@ func (c *readAheadConn) Read(p []byte) (n int, err error) {
 		n = c.take(p)
 	case c.raw == nil || len(p) == 0:
 		n, err = c.Conn.Read(p)
+	case c.hasty && c.emptied && c.run < busyRun:
+		c.emptied, err = false, ErrIdle
 	default:
 		n, err = c.await(p)
 	}
@@ -102,12 +109,18 @@ func (c *readAheadConn) await(p []byte) (int, error) {
 // poll reads without waiting.
 func (c *readAheadConn) poll(fd int, p []byte) (int, error) {
 	if len(p) >= readAheadSize || !c.slots.TryAcquire(1) {
-		return syscall.Read(fd, p)
+		return c.readSocket(fd, p)
 	}
 	c.buffer = readAheads.Get().(*[readAheadSize]byte)
-	n, err := syscall.Read(fd, c.buffer[:])
+	n, err := c.readSocket(fd, c.buffer[:])
 	c.unread = c.buffer[:max(n, 0)]
 	return c.take(p), err
+}
+
+func (c *readAheadConn) readSocket(fd int, p []byte) (int, error) {
+	n, err := syscall.Read(fd, p)
+	c.run, c.emptied = c.run+max(n, 0), 0 < n && n < len(p)
+	return n, err
 }
 
 func (c *readAheadConn) take(p []byte) int {
@@ -129,8 +142,13 @@ func (c *readAheadConn) release() {
 
 // notify calls wake once there may be something to read, or the connection is closed.
 func (c *readAheadConn) notify(wake func()) {
+	watcher := c.quiet
+	if c.run >= busyRun {
+		watcher = c.busy
+	}
+	c.run, c.emptied = 0, false
 	c.wake.Store(&wake)
-	if c.idle.Notify(c.raw, c.woken) != nil {
+	if watcher.Notify(c.raw, c.woken) != nil {
 		c.Close()
 	}
 }
@@ -143,7 +161,9 @@ func (c *readAheadConn) woken() {
 
 func (c *readAheadConn) Close() error {
 	err := c.Conn.Close() // ends a waiting Read, which frees the lock
-	defer c.woken()
+	if wake := c.wake.Swap(nil); wake != nil {
+		go (*wake)()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.release()

@@ -57,7 +57,7 @@ func (s *Stream) Poll(grow Grow) ([]byte, error) {
 	return s.Receive(grow)
 }
 
-// Notify calls wake once, after ErrIdle, when Poll has more to say. It must not block.
+// Notify calls wake once, after ErrIdle, when Poll has more to say. It may block.
 func (s *Stream) Notify(wake func()) { s.wire.notify(wake) }
 
 // Ponged reports whether a pong has been read.

@@ -67,6 +67,7 @@ func (l *loop) run(ctx context.Context) error {
 	defer close(l.ended)
 	defer l.helpers.Wait()
 	defer close(l.checks)
+	defer l.config.Outbound.Quiet.Hold(false)
 	for range runtime.GOMAXPROCS(0) {
 		l.helpers.Go(l.verify)
 	}
@@ -100,7 +101,10 @@ func (l *loop) run(ctx context.Context) error {
 		l.takePiledUp()
 		now := time.Now()
 		if beat := l.core.NextBeat(now); woken || !beat.Equal(l.beat) {
-			l.beat = beat
+			if l.piling && !beat.Equal(l.beat) {
+				l.readQuietHosts()
+			}
+			l.beat, now = beat, time.Now()
 			l.takeArrivals(now)
 		}
 		l.startChecks()
@@ -118,6 +122,7 @@ func (l *loop) run(ctx context.Context) error {
 func (l *loop) takeArrivals(now time.Time) {
 	var items []*triage.Item
 	items, l.piling = l.queue.take(now)
+	l.config.Outbound.Quiet.Hold(l.piling)
 	for _, it := range items {
 		l.core.Arrive(it, now)
 	}

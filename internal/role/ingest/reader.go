@@ -84,7 +84,7 @@ func (r *reader) run() {
 			err = r.next(r.reading)
 		}
 		if r.idle {
-			r.conn.Notify(func() { go r.run() })
+			r.conn.Notify(r.run)
 			return
 		}
 		attempt, err := r.hangUp(err)

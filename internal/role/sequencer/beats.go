@@ -11,6 +11,9 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
+// fullEntry is the claims at which an entry waits for no more. They take about 400 KB.
+const fullEntry = 2048
+
 // beats proposes the batches of all sessions together. It is safe for concurrent use.
 type beats struct {
 	o     *leadership
@@ -24,6 +27,7 @@ type beats struct {
 // gathering is the batches of one entry.
 type gathering struct {
 	batches  []*model.Batch
+	claims   int
 	timer    *time.Timer
 	proposed time.Time
 	done     chan struct{}
@@ -51,9 +55,9 @@ func (b *beats) add(batch *model.Batch) seat {
 		b.open = &gathering{done: make(chan struct{})}
 	}
 	g := b.open
-	g.batches = append(g.batches, batch)
+	g.batches, g.claims = append(g.batches, batch), g.claims+len(batch.Claims)
 	switch left := b.roll.Due().Sub(now); {
-	case left <= 0 || !b.o.state.Summary().View.Reached(model.Version6):
+	case left <= 0 || g.claims >= fullEntry || !b.o.state.Summary().View.Reached(model.Version6):
 		b.propose()
 	case g.timer != nil:
 		g.timer.Reset(left)
@@ -74,7 +78,7 @@ func (b *beats) propose() {
 	if b.open, g.proposed = nil, time.Now(); g.timer != nil {
 		g.timer.Stop()
 	}
-	b.roll.Proposed()
+	b.roll.Proposed(g.proposed)
 	command := &state.Command{Batches: g.batches}
 	if len(g.batches) == 1 {
 		command = &state.Command{Batch: g.batches[0]}

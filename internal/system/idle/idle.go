@@ -20,6 +20,13 @@ type Watcher struct {
 	mu sync.Mutex
 	// A closed socket's entry stays until its descriptor is used again.
 	wake map[int32]func()
+	// released is not nil while the watcher is held.
+	released chan struct{}
+}
+
+func (w *Watcher) ready() error {
+	w.opened.Do(func() { w.err = w.open() })
+	return w.err
 }
 
 func (w *Watcher) open() error {
@@ -35,14 +42,14 @@ func (w *Watcher) open() error {
 		return err
 	}
 	w.epoll, w.wake = epoll, map[int32]func(){}
-	go func() { _ = raw.Read(w.dispatch) }()
+	go w.run(raw)
 	return nil
 }
 
-// Notify calls wake, which must not block, once the socket is readable. It may do so too early.
+// Notify calls wake in a goroutine once the socket is readable, or gives it to Take. It may do so too early.
 func (w *Watcher) Notify(socket syscall.RawConn, wake func()) (err error) {
-	if w.opened.Do(func() { w.err = w.open() }); w.err != nil {
-		return w.err
+	if err := w.ready(); err != nil {
+		return err
 	}
 	closed := socket.Control(func(fd uintptr) {
 		w.mu.Lock()
@@ -56,19 +63,54 @@ func (w *Watcher) Notify(socket syscall.RawConn, wake func()) (err error) {
 	return errors.Join(closed, err)
 }
 
-// dispatch empties the queue of ready sockets, and has the runtime wait for more.
-func (w *Watcher) dispatch(uintptr) (done bool) {
+// Hold leaves readable sockets to Take, or ends that.
+func (w *Watcher) Hold(hold bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if hold && w.released == nil {
+		w.released = make(chan struct{})
+	} else if !hold && w.released != nil {
+		close(w.released)
+		w.released = nil
+	}
+}
+
+func (w *Watcher) held() <-chan struct{} {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.released
+}
+
+func (w *Watcher) run(epoll syscall.RawConn) {
+	var released <-chan struct{}
+	dispatch := func(uintptr) (done bool) {
+		if released = w.held(); released == nil {
+			for _, wake := range w.Take() {
+				go wake()
+			}
+		}
+		return released != nil
+	}
+	for epoll.Read(dispatch) == nil {
+		<-released
+	}
+}
+
+// Take returns the functions of the sockets that are readable, each of which must be called.
+func (w *Watcher) Take() (wakes []func()) {
+	if w.ready() != nil {
+		return nil
+	}
 	var ready [128]unix.EpollEvent
 	for {
 		n, err := unix.EpollWait(w.epoll, ready[:], 0)
+		w.mu.Lock()
 		for _, event := range ready[:max(n, 0)] {
-			w.mu.Lock()
-			wake := w.wake[event.Fd]
-			w.mu.Unlock()
-			wake()
+			wakes = append(wakes, w.wake[event.Fd])
 		}
+		w.mu.Unlock()
 		if n < len(ready) && !errors.Is(err, unix.EINTR) {
-			return false
+			return wakes
 		}
 	}
 }
