@@ -37,6 +37,7 @@ type Window struct {
 	upkeep.State    // only they can be listed
 	Leader          *control.Client
 	carrying        upkeep.Carrying
+	head            atomic.Int64
 	lastID          model.ExtentID
 }
 
@@ -49,11 +50,11 @@ func New(ctx context.Context) *Window {
 	return w
 }
 
-// Lead answers for the leader of some nodes. Its heartbeats do not tell where the window ends.
+// Lead answers for the leader of some nodes.
 func (w *Window) Lead(net *rpc.Network, nodes ...model.Node) {
 	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
 		view := &model.View{Version: 1, ClusterVersion: model.NewestVersion, Nodes: nodes}
-		return &control.HeartbeatReply{Term: 1, Leading: true, View: view, Time: time.Now(), Bounds: control.Bounds{Rewritten: control.NoEnd}}, nil
+		return &control.HeartbeatReply{Term: 1, Leading: true, View: view, Time: time.Now(), Bounds: control.Bounds{Head: w.head.Load(), Rewritten: w.head.Load()}}, nil
 	})
 	control.ListSegments.Handle(net, func(_ context.Context, after *model.Seq) (*control.SegmentList, error) {
 		w.Calls.Add(1)
@@ -63,7 +64,7 @@ func (w *Window) Lead(net *rpc.Network, nodes ...model.Node) {
 		}
 		return list, nil
 	})
-	control.ReadOrder.Handle(net, func(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
+	control.HandleOrder(net, func(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
 		w.Calls.Add(1)
 		if rest := w.above(r.After); len(rest) > 0 {
 			return &control.OrderReply{Bounds: w.Bounds(), Segment: new(rest[0]), Stores: map[model.ExtentID][]model.NodeID{rest[0].ID: {1}}}, nil
@@ -128,8 +129,14 @@ func (w *Window) Add(ctx context.Context, writer *segment.Writer, first, last se
 		s.Carried = w.carrying.Next(w, 0, w.GuideBytes)
 	}
 	err := w.write(ctx, &s, writer)
-	w.Rows = append(w.Rows, s)
+	w.Append(s)
 	return err
+}
+
+// Append ends the window with a segment that is written already. The next heartbeat tells of it.
+func (w *Window) Append(s model.Segment) {
+	w.Rows = append(w.Rows, s)
+	w.head.Store(s.Last)
 }
 
 func (w *Window) write(ctx context.Context, s *model.Segment, writer *segment.Writer) error {

@@ -40,7 +40,6 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{Window: fakewindow.New(t.Context()), t: t, random: rand.New(rand.NewPCG(seed, 0)), plain: map[render.Form][]*block.Block{}}
 	w.GuideBytes = 2500 // about three segments
 	w.replays = w.cold(64 << 20)
-	time.Sleep(time.Second) // for a heartbeat
 	return w
 }
 
@@ -118,6 +117,7 @@ func (w *world) grow(segments int) {
 	for range segments {
 		w.add(1+w.random.IntN(50), 1, &writer)
 	}
+	time.Sleep(time.Second) // for a heartbeat
 }
 
 func (w *world) redact(did string) {
