@@ -37,7 +37,8 @@ func readOp(item cbor.Value, earlier []Op) (Op, error) {
 	for name, value := range item.Fields() {
 		switch string(name) {
 		case "action":
-			op.Action = actionOf(value)
+			action, _ := value.Text()
+			op.Action = actionNamed(action)
 		case "path":
 			op.Path, _ = value.Text()
 		case "cid":
@@ -111,8 +112,7 @@ func readNullableLink(v cbor.Value) (cid.Link, bool) {
 	return link, ok || v.IsNull()
 }
 
-func actionOf(v cbor.Value) Action {
-	name, _ := v.Text()
+func actionNamed(name []byte) Action {
 	for action := Create; action <= Delete; action++ {
 		if string(name) == action.String() {
 			return action

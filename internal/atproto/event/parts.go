@@ -19,7 +19,7 @@ type Parts struct {
 	CARHeader []byte
 	Blocks    []car.Section
 	Tail      []byte // what follows the CAR
-	Ops       []Op   // with only their paths and CIDs
+	Ops       []Op
 
 	kept []cid.Link // sorted
 }
@@ -27,20 +27,17 @@ type Parts struct {
 // Load cuts up a frame that AppendCanonical wrote, given what stands before and
 // after its seq. It reports false for any frame but a #commit.
 func (p *Parts) Load(before, after []byte) (isCommit bool) {
-	p.kept, p.Blocks, p.Ops = p.kept[:0], p.Blocks[:0], p.Ops[:0]
-	if !p.loadOps(before) {
+	s := cbor.NewScanner(before)
+	if p.kept, p.Blocks, p.Ops = p.kept[:0], p.Blocks[:0], scanOps(&s, p.Ops[:0]); s.Failed() {
 		return false
 	}
-	s := cbor.NewScanner(after)
-	s.Expect("\x64repo")
-	s.Text()
-	s.Expect("\x64time")
-	s.Text()
-	s.Expect("\x65blobs\x80\x65since")
-	if !s.Accept(cbor.Null) {
-		s.Text()
+	for i := range p.Ops {
+		if link := p.Ops[i].CID; link != nil {
+			p.kept = append(p.kept, link)
+		}
 	}
-	s.Expect("\x66blocks")
+	s = cbor.NewScanner(after)
+	scanToBlocks(&s)
 	headEnd := s.Offset()
 	archive := s.Bytes()
 	tailStart := s.Offset()
@@ -54,34 +51,6 @@ func (p *Parts) Load(before, after []byte) (isCommit bool) {
 	var err error
 	p.CARHeader, p.Blocks, err = car.Sections(p.Blocks, archive)
 	return err == nil
-}
-
-func (p *Parts) loadOps(before []byte) bool {
-	s := cbor.NewScanner(before)
-	s.Expect("\xa2\x61t\x67#commit\x62op\x01")
-	if !s.Accept("\xab") {
-		s.Expect("\xac")
-	}
-	s.Expect("\x63ops")
-	for range s.Array() {
-		if !s.Accept("\xa3") {
-			s.Expect("\xa4")
-		}
-		s.Expect("\x63cid")
-		var link cid.Link
-		if !s.Accept(cbor.Null) {
-			link = s.Link()
-			p.kept = append(p.kept, link)
-		}
-		s.Expect("\x64path")
-		p.Ops = append(p.Ops, Op{Path: s.Text(), CID: link})
-		if s.Accept("\x64prev") {
-			s.Link()
-		}
-		s.Expect("\x66action")
-		s.Text()
-	}
-	return !s.Failed()
 }
 
 func compareLinks(a, b cid.Link) int { return bytes.Compare(a, b) }

@@ -1,5 +1,11 @@
 package event
 
+import (
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/cbor"
+)
+
 // View is a frame that this relay wrote, read without copying or allocating. It
 // points into the frame, and can be loaded again to reuse its memory.
 type View struct {
@@ -14,6 +20,28 @@ type View struct {
 
 // Load reads a canonical frame.
 func (v *View) Load(frame []byte) error {
+	if v.loadCommit(frame) {
+		return nil
+	}
+	return v.loadAny(frame)
+}
+
+func (v *View) loadCommit(frame []byte) (isCommit bool) {
+	s := cbor.NewScanner(frame)
+	*v = View{Kind: Commit, Ops: scanOps(&s, v.Ops[:0])}
+	s.Expect("\x63rev")
+	v.Rev = s.Text()
+	if s.Expect("\x63seq"); s.Failed() {
+		return false
+	}
+	_, after, _ := cbor.Cut(frame[s.Offset():]) // nothing is left after a fault
+	s = cbor.NewScanner(after)
+	v.DID, v.Time = scanToBlocks(&s)
+	v.Blocks = s.Bytes()
+	return !s.Failed() && !slices.ContainsFunc(v.Ops, func(op Op) bool { return op.Action == 0 || !ValidPath(op.Path) })
+}
+
+func (v *View) loadAny(frame []byte) error {
 	kind, body, err := cutFrame(frame)
 	if err != nil {
 		return err

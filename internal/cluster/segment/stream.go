@@ -22,8 +22,8 @@ const (
 // streamWriter collects the text and the hashes of one part.
 type streamWriter struct {
 	text, hashes []byte
-	// recent finds the end of an earlier hash by its first bits. An account that
-	// writes again repeats most of its last proof. Those of earlier parts find nothing that this one has not set again.
+	// recent has the number of an earlier hash by its first bits, and its third byte, which spares most comparisons. An account that
+	// writes again repeats most of its last proof. A slot of an earlier part finds nothing, or this one would have set it again.
 	recent [1 << 15]uint32
 	// floor is how many bytes of the hashes no link may refer to.
 	floor int
@@ -68,14 +68,14 @@ func (w *streamWriter) link(digest *cid.CID, blocks *blockNumbers) {
 		return
 	}
 	slot := &w.recent[int(binary.LittleEndian.Uint16(digest[:]))%len(w.recent)]
-	if end := int(*slot); end > w.floor && end <= len(w.hashes) && *(*cid.CID)(w.hashes[end-digestSize:]) == *digest {
+	if end := int(*slot>>8) * digestSize; byte(*slot) == digest[2] && end > w.floor && end <= len(w.hashes) && *(*cid.CID)(w.hashes[end-digestSize:]) == *digest {
 		w.number(linkRepeated)
 		w.number((len(w.hashes) - end) / digestSize)
 		return
 	}
 	w.number(linkNew)
 	w.hashes = append(w.hashes, digest[:]...)
-	*slot = uint32(len(w.hashes))
+	*slot = uint32(len(w.hashes)/digestSize)<<8 | uint32(digest[2])
 }
 
 // finish appends the part and starts the next.
