@@ -15,8 +15,8 @@ import (
 const (
 	// pollGap keeps polls within a limited server's rate, and leaves the import a request in five seconds.
 	pollGap = 800 * time.Millisecond
-	// fastPollGap is for any other. At a whole beat, polls would drift away from the batches that wait for them.
-	fastPollGap = beat.Interval * 3 / 4
+	// Any other gets two in each fastPollGap, so that a beat's batches need not wait because of an event between beats.
+	fastPollGap = beat.Interval
 	// For hurryFor after a failover, polls are hurriedGap apart, since the events are late already.
 	hurryFor, hurriedGap = 1200 * time.Millisecond, 250 * time.Millisecond
 	// checkGap is the time between the polls that check a stream.
@@ -30,7 +30,7 @@ const (
 var (
 	// pollTimeout grows with each failure, so that a slow page gets through. A server with no stand-in gets the most at once.
 	pollTimeout = backoff.Doubling{First: 2 * time.Second, Most: 16 * time.Second}
-	pollRetry   = backoff.Doubling{First: 40 * time.Millisecond, Most: pollGap}
+	pollRetry   = backoff.Doubling{First: 2 * fastPollGap, Most: pollGap}
 
 	errTrailing = errors.New("its feed is behind what another directory has shown")
 )
@@ -39,7 +39,8 @@ var (
 type poll struct {
 	stop      context.CancelFunc // nil unless one runs
 	began     time.Time
-	asking    bool // it has sent a request
+	before    time.Time // when the one before it began
+	asking    bool      // it has sent a request
 	took      time.Duration
 	more      bool     // the last page may not be the feed's last
 	next      position // where to read on, if so
@@ -111,7 +112,7 @@ func (f *follower) gap(now time.Time) time.Duration {
 	case !f.feed.wantsAfter(f.status.Covered):
 		return heartbeat
 	case !f.source.limited():
-		return fastPollGap
+		return fastPollGap - min(f.poll.began.Sub(f.poll.before), fastPollGap)
 	case f.feed.hurries(now):
 		return hurriedGap
 	}
@@ -131,7 +132,7 @@ func (f *follower) reader(ctx context.Context, repeats int) func(position, int) 
 		}
 		began := time.Now()
 		f.send(ctx, func(time.Time) {
-			f.poll.began, f.poll.asking = began, true
+			f.poll.before, f.poll.began, f.poll.asking = f.poll.began, began, true
 			f.owe(began)
 		})
 		request, cancel := context.WithTimeout(ctx, timeout)
