@@ -58,7 +58,7 @@ func (h *host) sweep(state model.Host) {
 		return
 	}
 	record := func() error {
-		if progress, _ := h.config.Streams().Progress(h.id); !progress.HasSettled(state.Position.Epoch) || c.reset && c.undecided {
+		if progress, _ := h.config.Streams().Progress(h.id); !progress.HasSettled(state.Position.Epoch) || c.undecided && state.Position.Epoch > 0 {
 			return nil // the next reader compares again
 		}
 		_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Epoch: state.Position.Epoch})

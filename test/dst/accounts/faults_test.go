@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
@@ -335,7 +336,11 @@ func (w *world) takeDownHost(h *host) {
 // dropBacklog is the command for a host that has shown its newest seq.
 func (w *world) dropBacklog(h *host) *state.Command {
 	known, _ := w.leader.Host(h.name)
-	return &state.Command{Drop: &control.Drop{Host: h.name, From: known.Position, Through: h.seq}}
+	end := stream.NewTracker(model.StreamPosition{}, w.clock())
+	if last := h.indexAfter(h.seq - 1); last < len(h.stream) {
+		end.Frame(&h.stream[last].Event, w.clock())
+	}
+	return &state.Command{Drop: &control.Drop{Host: h.name, From: known.Position, Through: h.seq, Digest: end.Position().Digest}}
 }
 
 func (w *world) limit(h *host) {
@@ -365,7 +370,8 @@ func (w *world) loseStream(h *host, lose func(*host)) {
 // the relay has no cursor that the host could refuse.
 func (w *world) lossWouldBeMissed(h *host) bool {
 	known, _ := w.leader.Host(h.name)
-	return w.sweepInterval == 0 && known.Position.Cursor < 2
+	r := w.nodes[max(known.Node, 1)-1].session.readers[known.ID]
+	return w.sweepInterval == 0 && (known.Position.Cursor < 2 || r != nil && r.passed.Cursor < 2)
 }
 
 func (w *world) blame(h *host) {

@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
 )
 
 // TestStories repeats, in their shortest form, the faults that seeds have found. There are no sweeps to make up for them.
@@ -139,6 +140,36 @@ func TestStories(t *testing.T) {
 			w.post(a, 1)
 			w.runUntil(w.now + 20*time.Second)
 			a.home.send(last.Event)
+		},
+		"a host repeats an old event behind the last that was set aside": func(w *world, a *account) {
+			w.postAndWait(a)
+			a.faulty = false
+			h := a.home
+			h.sendCommit(a, w.sign(a, a.repo().head, w.newKey(), 0))
+			w.setStatus(a, deactivated)
+			w.setStatus(a, model.Status{})
+			h.stream = append(h.stream, h.stream[len(h.stream)-2])
+			for _, n := range w.nodes {
+				n.restart()
+			}
+			w.post(a, 1)
+		},
+		"a host's calls show its stray commit for long after the return": func(w *world, a *account) {
+			w.postAndWait(a)
+			home, kept := a.home, *a.repo()
+			moveTo := func(h *host) {
+				h.repos[a.did], a.home = new(kept), h
+				w.publish(a, a.identity(), 0)
+				w.runUntil(w.now + time.Second)
+			}
+			moveTo(w.hosts[1])
+			home.sendCommit(a, home.write(a))
+			home.cached = map[string]policy.Answer{a.did: home.answer(a.did)}
+			w.runUntil(w.now + time.Second)
+			moveTo(home)
+			w.post(a, 1)
+			w.runUntil(w.now + 30*time.Second)
+			home.cached = nil
 		},
 		"a reset stream has lost just as many events as were read, and goes on": func(w *world, a *account) {
 			w.postAndWait(a)

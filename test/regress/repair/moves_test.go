@@ -21,8 +21,8 @@ import (
 // followed is a world whose directory has a change feed, and a second host.
 type followed struct {
 	*world
-	other *host
-	down  atomic.Bool
+	other           *host
+	down, noLookups atomic.Bool
 
 	mu  sync.Mutex
 	ops []string
@@ -43,7 +43,7 @@ func (f *followed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch after, _ := strconv.Atoi(r.FormValue("after")); {
-	case f.down.Load():
+	case f.down.Load(), f.noLookups.Load() && strings.HasPrefix(r.URL.Path, "/did:"):
 		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.URL.Path == "/export":
 		fmt.Fprint(w, strings.Join(f.ops[min(after, len(f.ops)):], "\n"))

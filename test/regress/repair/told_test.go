@@ -179,10 +179,10 @@ func TestAResetIsComparedAgainAfterARestartIfTheDirectoryGaveNoAnswer(t *testing
 			known.require(commits(3))
 			a := f.account("new")
 			a.write()
-			f.down.Store(down)
+			f.noLookups.Store(down)
 			f.host.change(func() { f.host.log, f.host.cut = nil, f.host.dials })
-			time.Sleep(30 * time.Second)
-			f.restart(func() { f.down.Store(false) })
+			time.Sleep(2 * time.Minute)
+			f.restart(func() { f.noLookups.Store(false) })
 			a.awaitPatiently("sync")
 		})
 	}

@@ -263,6 +263,8 @@ func (c *Case) judgeReturn() Decision {
 		return waitForStream
 	case datedAway && c.Unnamed: // a stray cannot vouch for itself, so an export decides, or else its date
 		return c.judgeGap()
+	case datedAway && a.ParkedRev >= a.Back && !c.Exhausted:
+		return postpone("the host's head is from the account's absence, and older than commits that it has sent since")
 	case datedAway && !c.Exhausted: // a slow clock, or a cached answer from the absence
 		return c.onceItStands(model.Named)
 	case named > max(a.Vouched, a.Head.Rev):
