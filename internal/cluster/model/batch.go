@@ -38,7 +38,7 @@ type Batch struct {
 	Steady bool `cbor:",omitempty"`
 	// Disputed lists claims that must not be sequenced yet, since only the directory could say whose they are.
 	Disputed []int `cbor:",omitempty"`
-	// Early lists the commits and #syncs that their host sent well before the directory named it. It needs Version6.
+	// Early lists the claims of events that their host sent well before the directory named it. It needs Version6.
 	Early []int `cbor:",omitempty"`
 	// Ops counts the ops of each claim's event. It is empty in Version1.
 	Ops []byte `cbor:",omitempty"`

@@ -150,3 +150,28 @@ func TestAHostWhoseStreamIsDownIsAnnouncedThoughItsCommitsWereSetAside(t *testin
 		})
 	}
 }
+
+func TestWhatAFormerHostSaidDuringAnAbsenceDoesNotLast(t *testing.T) {
+	for name, c := range map[string]struct {
+		before time.Duration
+		story  string
+	}{"long before the return": {time.Minute, ""}, "just before it": {10 * time.Second, ""}, "and it is read late": {0, "inactive:deactivated active"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowed(t, "--sweep-interval", "0")
+			a := f.settled("returns")
+			f.move(a, f.other)
+			if time.Sleep(time.Second); c.before > 0 {
+				f.host.stream(a.Fork().Post().Frame) // so that ingest knows of the move
+				time.Sleep(time.Second)
+				f.host.stream(a.statusFrame("deactivated"))
+			}
+			time.Sleep(max(c.before, 10*time.Second))
+			f.move(a, f.host)
+			if time.Sleep(10 * time.Second); c.before == 0 {
+				f.host.stream(a.statusFrame("deactivated"))
+			}
+			time.Sleep(time.Minute)
+			a.require("commit identity identity " + c.story)
+		})
+	}
+}

@@ -82,7 +82,7 @@ func (b *batcher) add(it *Item, now time.Time) {
 	if len(b.items) == 0 {
 		b.openedAt = now
 	}
-	if it.early && it.Err == nil && it.signed() {
+	if it.early && it.Err == nil {
 		b.early = append(b.early, len(b.items))
 	}
 	b.items, b.lastWithItems = append(b.items, it), b.number+1

@@ -187,6 +187,24 @@ func TestAPauseFromBeforeTheDepartureEndsNoDoubt(t *testing.T) {
 	}
 }
 
+func TestAVisitThatTheFeedFoldsDoesNotShortenTheAbsence(t *testing.T) {
+	for _, visits := range []bool{false, true} {
+		r := newRig(t)
+		r.submit(r.commit(alice, 0, minute(0)))
+		if r.moveTo(alice, hostNames[hostB]); visits {
+			r.awayBetween(10, 20)
+		}
+		r.now = start.Add(3 * time.Hour)
+		r.returnSince(minute(60).Time())
+		r.tickFor(time.Minute)
+		r.feed()
+		sync := r.sync(alice, minute(70))
+		r.submit(r.commit(alice, minute(0), minute(5)), sync)
+		r.named(r.get(alice), minute(70))
+		r.expect(label(sync))
+	}
+}
+
 // awayBetween has the feed give two moves of alice as one change.
 func (r *rig) awayBetween(left, back int) {
 	r.now = start.Add(2 * time.Hour)

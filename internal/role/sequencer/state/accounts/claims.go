@@ -21,12 +21,12 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 		}
 		if h := m.hosts.Assigned(b.Node, c.Host, c.Assignment); h != nil {
 			m.hosts.NoteClaimed(h, c)
-			a := m.account(c.DID)
+			a, judged := m.account(c.DID), c
 			if _, early := slices.BinarySearch(b.Early, i); early && a.Identity.Host == h.Name {
-				m.noteEarly(a, c)
+				judged = m.noteEarly(a, c)
 			}
 			_, disputed := slices.BinarySearch(b.Disputed, i)
-			verdict = m.judge(h, a, c, at, disputed)
+			verdict = m.judge(h, a, judged, at, disputed)
 			m.settle(a)
 			// Moving a host makes it replay, so replays must not be a reason to move it again.
 			if verdict != model.Replayed {
@@ -55,9 +55,7 @@ const inDispute = "another host spoke for the account while the directory was un
 // the account's identity. Any other disputed event is refused, and the account's check makes up for it if the host was the right one.
 func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, disputed bool) model.Verdict {
 	if disputed && c.Kind != model.ClaimCommit {
-		refusal := *c
-		refusal.Kind, refusal.Reason = model.ClaimRefusal, inDispute
-		m.judge(h, a, &refusal, at, false)
+		m.judge(h, a, refusalOf(c, inDispute), at, false)
 		return model.WrongHost
 	}
 	if a.Identity.Host != h.Name {
@@ -77,6 +75,12 @@ func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, d
 		return model.Noted
 	}
 	return m.judgeNotice(a, c, at)
+}
+
+func refusalOf(c *model.Claim, reason string) *model.Claim {
+	refusal := *c
+	refusal.Kind, refusal.Reason = model.ClaimRefusal, reason
+	return &refusal
 }
 
 func (m *Machine) refuse(a open, c *model.Claim, why string) {

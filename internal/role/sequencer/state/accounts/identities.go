@@ -129,6 +129,7 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	}
 	if c.wasAway && !c.repeats && last != 0 && a.Place.Home == last {
 		m.noteReturn(a, revAtMilli(c.left))
+		a.Move.FormerLeft = cmp.Or(a.Move.FormerLeft, a.Move.Since)
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
 		m.ask(a, "it has been at another host")
 	}

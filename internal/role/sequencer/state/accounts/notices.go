@@ -40,6 +40,8 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Ver
 
 func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sighting) model.Verdict {
 	switch {
+	case a.Move.Returned && c.Status.Inactive:
+		m.ask(a, "the host sent a status that may be from when the account was at another host")
 	case last.Host != c.Host:
 	case last.Epoch != c.Epoch:
 		m.ask(a, "the host sent a status after it reset its stream")

@@ -18,6 +18,8 @@ import (
 // move is the account's last change of host. Its moments are revs, so that they compare with those of commits.
 type move struct {
 	Former model.HostID
+	// FormerLeft is when it left that host, if a round trip from the present one has replaced Since.
+	FormerLeft tid.TID
 	// Tombstoned is its host before a tombstone. Undoing that is no return, since no other host has had the account.
 	Tombstoned model.HostID
 	// Since is when the directory began to name the present host if Dated, and otherwise when we heard of that, which may be long after.
@@ -55,9 +57,9 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 	switch {
 	case to == nil:
 	case to.ID == last.Former:
-		m.noteReturn(a, last.Since)
+		m.noteReturn(a, cmp.Or(last.FormerLeft, last.Since))
 	case to.ID == a.Seen.LastCommit.Host || a.wasEarlierAt(to.ID):
-		m.noteReturn(a, 0)
+		m.noteReturn(a, 1) // its departure is not kept
 	}
 	if from != 0 && !a.Place.Held {
 		if last.Former != 0 && !a.wasEarlierAt(last.Former) {
@@ -73,16 +75,24 @@ func (a *account) wasEarlierAt(host model.HostID) bool {
 	return len(a.Earlier) >= maxEarlier || slices.Contains(a.Earlier, host)
 }
 
-// noteEarly takes a commit that its host sent well before the directory named it. That host may have dropped it since, as a former one may.
-func (m *Machine) noteEarly(a open, c *model.Claim) {
+// noteEarly takes an event that its host sent well before the directory named it, and returns the claim to judge.
+// That host may have dropped a commit since. And a former one calls an account inactive only because it has left.
+func (m *Machine) noteEarly(a open, c *model.Claim) *model.Claim {
+	if c.Status.Inactive && a.Move.afterReturn() && a.Move.Left != 0 {
+		return refusalOf(c, "the directory named another host for the account when this was sent")
+	}
 	if !a.Move.Returned && c.Head.Rev > a.Told.Head.Rev {
 		m.change(a).Move.Returned, a.Move.Vouched = true, 0
 	}
+	return c
 }
 
 func (m *Machine) noteReturn(a open, left tid.TID) {
 	v := &m.change(a).Move
-	v.Returned, v.Left, v.Vouched = true, cmp.Or(a.openAbsence(), left, 1), 0
+	if earlier := a.openAbsence(); earlier != 0 {
+		left = min(earlier, cmp.Or(left, earlier))
+	}
+	v.Returned, v.Left, v.Vouched = true, cmp.Or(left, 1), 0
 	v.LastQuestion, v.Named = m.Totals.LastMark, false
 }
 

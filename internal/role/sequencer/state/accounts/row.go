@@ -125,6 +125,7 @@ func (k *parking) pack(p *codec.Packer) {
 
 func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Former)
+	codec.Number(p, &v.FormerLeft)
 	codec.Number(p, &v.Tombstoned)
 	codec.Number(p, &v.Since)
 	codec.Number(p, &v.Left)
