@@ -28,6 +28,28 @@ func (w *world) requireNotCalledLost(after int64) {
 	harness.Subscribe(w.T, w.first.URL, after).AwaitRefusal(w.T, "1011")
 }
 
+// The sequencer does not restart, since after a jump another rule waits for every store.
+func TestTheEventsOfAStoreThatIsDownAreNotCalledLost(t *testing.T) {
+	w := newWorld(t)
+	head, store := w.add("DRIFTWOOD_ROLES=ingest,sequencer"), w.add(storeOnly)
+	edge := w.add("DRIFTWOOD_ROLES=edge")
+	w.first = edge
+	for range 3 {
+		w.sendMegabyte()
+	}
+	saved := w.save(0, 0)
+	w.first = head
+	for range 2 {
+		w.add(storeOnly, "DRIFTWOOD_MAX_DISK=1MiB")
+	}
+	w.first = edge
+	head.Do(t, "cluster", "drain", store.ClusterAddr, "--no-wait")
+	store.Kill()
+	w.await(func(c wire.Cluster) bool { return c.Unavailable > 0 })
+	w.restart(edge)
+	w.requireNotCalledLost(saved[0].Seq)
+}
+
 func TestAStoreThatDiesInItsDrainIsWaitedForUntilItIsDrainedAgain(t *testing.T) {
 	w := newWorld(t)
 	head, old := w.add(noStore), w.add(storeOnly)
@@ -38,13 +60,8 @@ func TestAStoreThatDiesInItsDrainIsWaitedForUntilItIsDrainedAgain(t *testing.T) 
 	for range 2 { // they take the role, and are too small for any segment
 		w.add(storeOnly, "DRIFTWOOD_MAX_DISK=1MiB")
 	}
-	w.restart(head) // so that its cache is empty
-	harness.AwaitHealth(t, head, old)
-	time.Sleep(5 * time.Second) // a leader calls nothing lost until each store has told it what it holds
 	head.Do(t, "cluster", "drain", old.ClusterAddr, "--no-wait")
 	old.Kill()
-	w.await(func(c wire.Cluster) bool { return c.Unavailable > 0 })
-	w.requireNotCalledLost(saved[0].Seq)
 	w.restart(head)
 	w.requireNotCalledLost(saved[0].Seq)
 
