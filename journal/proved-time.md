@@ -78,3 +78,5 @@ Four tests of a restore above the traces in folders and bucket had come to pass 
 **The misdated events** were not repeated as such. The first find has their look, but in code that the fifth release lacked. Every reading from another machine is now stamped after it arrives, so a stall can only put it behind, never ahead. With right clocks, pauses of up to 3 s, slow links and partitions, 8 seeds of 108 events each were all dated within 10 ms of their spans.
 
 **Wrong guesses.** A power cut was expected to need an operator where the directory sends no `Date`, or where the relay has no host. It does not, on one node or three: one voice from outside is enough, and the start goes on within 10 s of its return. It does need one if the only two voices disagree and no third can be had. Serving replays before the proof was weighed again, and left, for the reason in [D1](bugs/bug-D1-shared-wrong-clock.md).
+
+A second model-run review read the proof, its way from leader to leader and the wait before a jump, and found nothing beyond the limits above.

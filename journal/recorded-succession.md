@@ -63,3 +63,5 @@ Together with [the time](proved-time.md), 1,277 lines went and 1,157 came, outsi
 **Left, and stated as a limit.** A sequencer that cannot store a process number still answers. To refuse would let one full disk stop the restart of another voter. It stores the number as soon as it can, so harm takes twins, that disk, a restart before then, and a partition.
 
 **Wrong guesses.** That a voter which had once heard "no leader" would wait for a new `--join` address for good: it asks again. That a lost node's heartbeat could replace the process that was restored from its folder: heartbeats of another group are refused first. That the bucket's takedowns would be missed after a start without it: the stores offer them once it returns. These were settled by reading.
+
+A second model-run review read the process numbers, the waits, the check against the bucket and the jump, and found no loss and no reused seq. It staged nothing new for them. Its verdicts on the tests are in [replaced-tests.md](replaced-tests.md#since-83d8e9e).

@@ -52,3 +52,23 @@ Models that had not written the changes read the mends above, and the hunks up t
 | The edge's test client | Joins fragments | As strict about the bytes. No test demands that a message comes in one frame, and none did |
 
 Two new tests could have failed by a race, though no run showed it. `TestTheStateIsNotClosedUnderALookup...` gave its lookup 100 ms to begin, and now waits until the directory is asked; without its fix it fails 10 of 10 runs. `goBackToASnapshot` could stop the relay before the lease named its jump, and now waits for that. Only their author has read these two mends.
+
+## Since 83d8e9e
+
+A model-run review of the tests that are gone, outside accounts, repair, hosts' streams and the directory. In the last two rows it compared names and reasons, and elsewhere the code.
+
+| Gone or changed | Verdict |
+|---|---|
+| The spare that starts late, in `TestAClusterOfTheFirstRelease...` | **Weaker. It is back,** for the next three releases too, and passes |
+| `TestRestoreReusesNoSeqThoughTheClockIsBehindIt` | **Weaker:** its successor restored only from a backup. It now does so from a folder too |
+| Rolling upgrades from the second to the fourth release | No longer offered, as the changelog says. Each is upgraded with all nodes stopped, under the same load |
+| In the rolling upgrade, resyncs are awaited after it, and seqs may then step by 20 | Repairs wait for the upgrade, which the changelog says, and pieces take seqs. A jump is far larger |
+| `TestALateWordDuringARollingUpgrade...`, `TestNoWordIsAwaitedOfAVoterThatIsDown` | They went with the fourth release's roll call |
+| Three of `TestASnapshotOfAWholeFolder...` | One test, stricter for a bucket that is down. A later history that is over now needs an operator, on purpose |
+| The open bugs K7 and K21 | K7 is demanded where `--join` has a new address. The rest are stated limits |
+| `TestALeaderThatWaitsForTheTime...` | The same demand, in a simpler story, since every cold start now waits |
+| `TestAWrongClockThatAllNodesShare...` lets the directory return | The accepted cost of that wait. The date is checked as before |
+| Two of expired ops, `TestEachOpHasItsOwnMicrosecond`, `TestAStoreOfAFewMegabytes...` | Stricter: two open bugs are now demands |
+| Three of late uploads, `TestAnErasureThatACopyHeldUp...` | As strict about the bytes, and stricter about saying "erased" |
+| Unit tests of clocks, jumps and runs | The mechanisms are gone. Their faults have tests in `sequencer/clock`, `incarnation` and `test/regress/leader` |
+| Unit tests of the lease, levels, stamps, rivals, uploads and unknown files | Likewise: see [the list](histories-and-erasure.md#tests) |

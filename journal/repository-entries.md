@@ -59,7 +59,7 @@ and each figure is one run, so the latencies prove nothing. *Before* is the most
 | 1, 6,000: `scenarios/refetch.yaml`, which ends before the entry does | 8 | None | 1 | Not checked | 824; 1,081 |
 
 The goal is 256 MB more. `refetch` passes its own rule, by little. The fourth run fails that rule, which compares with the last reading before the gap, 392 MB, taken between two rewrites.
-No profile was made of what is left; the guess is the edge's four seconds, and segments that no longer shrink by half. **The goal's 300 consumers were not run.**
+No profile was made of what is left; the guess is the edge's four seconds, and segments that no longer shrink by half. The goal's 300 consumers are [below](#with-300-consumers).
 
 The property test of `internal/cluster/entry` has 400 seeds. With one rule taken out, it failed in 370 without the comparison of heads, in 338 without the debt at a return, in 310 without leaving written
 paths out, in 227 without comparing revs, and in 146 if commits were sorted while the `sync` was in flight. It did not notice an opening that is taken twice, which only repeats a `sync`, so that has a test of its own.
@@ -70,5 +70,35 @@ paths out, in 227 without comparing revs, and in 146 if commits were sorted whil
 - A host's `#sync` of another tree, and each reactivation, now cost that host one `getRepo`.
 - An entry begins again when its host moves to another node.
 - An account that writes more than the node's 64 MB for copies between the start of a download and the `sync` stays owed until it slows down. After the `sync` only the paths of updates and deletes are kept.
-- An account that returns to active before it has a head in the feed owes nothing, since there is no head to compare with and consumers have had no record of it.
+- An account that returns to active, and is neither in the feed nor listed, stays owed until a sweep finds it or it writes.
 - A host whose every commit becomes a `#sync` has the whole repository sent for each, at most once a second.
+
+## What a model-run review found
+
+Each was staged on whole nodes, and failed before its fix.
+
+| Find | Cause | Fix |
+|---|---|---|
+| An app that had backfilled an account, and dropped it while inactive, never got its records again | A return owed nothing without a head in the feed. But on a young relay most accounts are only listed | Every return owes. Until the feed has a head, pieces are held against the listed rev, on which the first commit must build |
+| 32 hosts with 8 large repositories each stopped every other host's entries on their node | They had all 256 jobs, and kept them while they waited for their share of the disk | 192 places go one to a host, and 64 to anybody. No job starts for a host without room, and one that waits for room gives way |
+
+To make each host's first job free would need two files for each of 30,000 hosts after a long outage. Giving way has no staged test, since it takes 192 hosts.
+As many hosts with long entries that do move, or that wait for their allowance of exports, still keep others waiting, with `RecordsOwed`.
+
+**Wrong guesses.** That an odd record would stop an entry or the feed: empty, broken, deeply nested, shared and 4.7 MB ones all pass, and replay alike. By reading: that a batch which is stored again in a new session could take two seqs, and that a restore forgets a takedown and its reversal, which it applies in order.
+
+**Left, by reading, and stated in the manual.** A relay that has gone back does not know what it sent since. If it had begun an entry whose cause does not recur, or a later `#sync` has the backup's tree, an app that ignores `OutdatedCursor` keeps a wrong copy. To send every account again would take months.
+
+## With 300 consumers
+
+`scenarios/refetch-crowd.yaml`, shortened: one node and the simulator on a quiet machine of 32 cores, 6,000 commits/s of 5.6 KB, and 300 connections to the second version. The gap came at 20 s. Three runs of each, in turn.
+
+| Repository | Load, s | Most resident memory, read every 3 s, MB | Those consumers' p99 from seq to receipt, ms | Highest p99 from the host's send, of every fifth second after the gap, ms |
+|---|---:|---|---|---|
+| 1 MB | 50 | 1,327; 1,338; 1,305 | 37; 35; 36 | 47; 49; 50 |
+| 2 GB | 70 | 1,409; 1,353; 1,353 | 37; 34; 35 | 52; 51; 52 |
+
+So the entry added at most 104 MB and a few milliseconds. The last column is of four consumers of the other feeds.
+The node grows by about 270 MB with no entry too, at 40 to 50 s, which failed the scenario's rule in two of the small runs. Its gap now comes later. That growth is probably much of the figures above.
+
+**The large runs were ended about 40 s after their load, so they have no verdict of the checker,** and the scenario has not been run whole. Under this crowd the pace is 1 MB a second, and 2 GB would take over half an hour.

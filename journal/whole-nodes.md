@@ -61,5 +61,6 @@ At adb2390f, `make coverage` gave **85.2% of 24,215 statements**, with the opera
 
 This was the second round. In the first, each trouble lasted 2 s and sweeps were an hour apart, and five seeds found only the log's sync. Drawing both was added with L10 in mind, so its result is not an independent one.
 The first round also had W1 (`CanInflate` always true) and W4 (any store that is down counts as not having a record). They were replaced, since their own staged tests passed with them, on real processes as well. Either another check now covers each, or those tests no longer guard them.
+For W4 it was the second: its test restarts the only sequencer, and after a jump another rule waits for every store. `TestTheEventsOfAStoreThatIsDownAreNotCalledLost` makes no jump, and fails with W4 in either form.
 
 The random runs have found no bug in the unplanted relay so far.
