@@ -56,7 +56,17 @@ type compaction struct {
 	began    int
 	syncing  bool
 	durable  uint64 // in the state machine
+	// learners has those that were catching up. One that restarts is out of the group until it is back, and then goes on.
+	learners map[model.NodeID]learner
 }
+
+type learner struct {
+	match uint64
+	seen  int
+}
+
+// learnerTicks outlasts a machine's restart.
+const learnerTicks = 15 * forgetTicks
 
 func (c *Core) considerSync() {
 	k := &c.compaction
@@ -107,13 +117,20 @@ func (c *Core) neededByFollowers() uint64 {
 	if c.leadership.term == 0 { // it may be the next to lead them
 		return max(c.leadersBase, c.log.tail(keep.ForAbsent))
 	}
-	needed := c.last.Index
-	for id, p := range c.progress() {
+	needed, progress, learners := c.last.Index, c.progress(), c.compaction.learners
+	for id, p := range progress {
 		limit := keep.ForAbsent
 		if c.reachable(id) {
-			limit = keep.ForPresent
+			limit, learners[id] = keep.ForPresent, learner{p.Match, c.now}
 		}
 		needed = min(needed, max(p.Match, c.log.tail(limit)))
+	}
+	for id, l := range learners {
+		if c.now-l.seen > learnerTicks || has(c.membership.Voters, id) {
+			delete(learners, id)
+		} else {
+			needed = min(needed, max(l.match, c.log.tail(keep.ForAbsent)))
+		}
 	}
 	return needed
 }
@@ -122,7 +139,10 @@ func (c *Core) baseAt(index uint64) Base {
 	return Base{Position: c.log.position(index), Membership: c.history.since(index)[0]}
 }
 
-func (c *Core) askForSnapshot(to model.NodeID) { c.out.Snapshot = append(c.out.Snapshot, c.locate(to)) }
+func (c *Core) askForSnapshot(to model.NodeID) {
+	c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
+	c.compaction.learners[to] = learner{seen: c.now}
+}
 
 // Locate says where a member is reached.
 func (c *Core) Locate(id model.NodeID) Member { return c.located([]Member{c.listed(id)})[0] }

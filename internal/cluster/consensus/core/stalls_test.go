@@ -83,3 +83,27 @@ func TestALeaderThatGivesUpTellsASilentVoterToStand(t *testing.T) {
 	}
 	require.Equal(t, []model.NodeID{2}, told)
 }
+
+func TestTheLogIsKeptForALearnerThatRestarts(t *testing.T) {
+	m := voters(1, 2)
+	m.Learners = []Member{member(3)}
+	b := elect(t, m)
+	b.acknowledge(2, 3, Testimony{})
+	b.acknowledge(3, 3, Testimony{})
+	b.Synced(b.applied)
+	run := func(ticks int) {
+		for range ticks {
+			b.acknowledge(2, b.last.Index, Testimony{})
+			b.wait(1)
+		}
+		b.Synced(b.applied)
+	}
+	run(quorumTicks)
+	_, err := b.Reconfigure(3, m.Voters)
+	require.NoError(t, err)
+	run(quorumTicks)
+	require.Empty(t, b.membership.Learners)
+	require.EqualValues(t, 3, b.log.baseIndex())
+	run(learnerTicks)
+	require.Equal(t, b.last.Index, b.log.baseIndex())
+}

@@ -41,11 +41,8 @@ func short(fs vfs.FS, dir string) bool {
 // Short reports whether the disk is down to its reserve, so that the state must not grow.
 func (d *DB) Short() bool { return short(d.files, d.Dir) }
 
-// DiskBytes is the size of the whole disk.
-func (d *DB) DiskBytes() int64 {
-	_, total := diskSize(d.FS, d.Dir)
-	return total
-}
+// Disk returns its bytes.
+func (d *DB) Disk() (free, total int64) { return diskSize(d.FS, d.Dir) }
 
 // withBallast opens the store in room that was set aside at the last start, so that a full disk cannot prevent it.
 func withBallast(fs vfs.FS, dir string, open func() error) error {

@@ -32,7 +32,8 @@ type Machine struct {
 
 // New returns a machine that reads accounts as they are needed.
 func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, published func() *ledger.Totals) (*Machine, Queries) {
-	m := &Machine{Table: table.New(l, table.SizesFor(l.DB.DiskBytes())), hosts: h, storage: s, published: published}
+	_, disk := l.DB.Disk()
+	m := &Machine{Table: table.New(l, table.SizesFor(disk)), hosts: h, storage: s, published: published}
 	m.Opened = table.Opened[account]{Table: m.Table, Decode: (*account).decode, AppendTo: (*account).appendTo}
 	m.verdicts, m.arrivals, m.changes.rows = map[model.Verdict]uint64{}, map[model.HostID]int64{}, map[string][]byte{}
 	return m, Queries{m}

@@ -22,7 +22,6 @@ func (t *Table) Load() error {
 	if err := t.DB.Get(ledger.VersionRow.Key(), ledger.Into(&version)); err != nil {
 		return err
 	}
-	t.dropped = 0
 	l, err := t.replay()
 	if errors.Is(err, errTooLong) {
 		if err = t.fileJournal(); err == nil {
@@ -76,11 +75,12 @@ func (t *Table) replay() (*layout, error) {
 	}
 	ranges, err := t.openRanges(t.DB.Reader)
 	l := newLayout(ranges, r)
+	t.dropped = 0
 	if err == nil {
 		err = eachRecord(t.DB.Reader, func(at position, record []byte) error {
 			switch {
 			case r.head == 0:
-				r.tail, r.head = at, at
+				t.dropped, r.tail, r.head = at, at, at
 			case at != r.head:
 				return errBadRecord
 			case at-r.tail > t.sizes.Memory/8*9: // one Apply may have passed the limit
@@ -94,7 +94,7 @@ func (t *Table) replay() (*layout, error) {
 	}
 	for _, k := range ranges {
 		if k.Through > r.head { // the journal is empty
-			r.tail, r.head = k.Through, k.Through
+			t.dropped, r.tail, r.head = k.Through, k.Through, k.Through
 		}
 	}
 	r.release(l.needed())

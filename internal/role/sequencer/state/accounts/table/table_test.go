@@ -293,3 +293,26 @@ func TestTheRingKeepsItsEntriesAsItGoesRound(t *testing.T) {
 	_, err := r.add(make([]byte, hugePage))
 	require.Error(t, err, "it would reach the tail's page")
 }
+
+// A deletion is cut where the journal's tables are, so one that began at position 0 would grow with the relay's age.
+func TestTrimmingAnOldJournalAfterAStartMakesFewFiles(t *testing.T) {
+	var created atomic.Int32
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			created.Add(1)
+		}
+		return nil
+	}))
+	r := open(t, disk, ample)
+	r.mu.Lock()
+	r.layout.ring.tail, r.layout.ring.head = 100<<30, 100<<30
+	r.mu.Unlock()
+	r.applyMany(2 * upgradeAt)
+	r.close()
+	r = open(t, disk, ample)
+	defer r.close()
+	require.NoError(t, r.WriteBack())
+	r.check()
+	require.Less(t, int(created.Load()), 20)
+	require.Eventually(t, func() bool { return r.DB.Bytes(ledger.Journal.Key(), (ledger.Journal+1).Key()) == 0 }, time.Minute, time.Millisecond, "its room is freed")
+}

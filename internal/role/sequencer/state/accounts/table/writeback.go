@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -80,9 +81,14 @@ func (t *Table) writeBack(ctx context.Context, now bool) (wrote bool, err error)
 	k := replaced[0]
 	made := []*keyRange{{storedRange: storedRange{Start: k.Start, Through: through}, end: k.end, bytes: k.bytes}}
 	if journaled {
-		changes := make([][]change, len(replaced))
+		// The old files go only once the store has been synced, so the new ones must leave room for that.
+		changes, room := make([][]change, len(replaced)), 4*t.sizes.Step
 		for i, k := range replaced {
 			changes[i] = t.changesOf(old, k, nil)
+			room += k.bytes + int64(len(changes[i]))*usualEntryBytes
+		}
+		if free, _ := t.DB.Disk(); free < room {
+			return false, syscall.ENOSPC
 		}
 		made, err = t.rewrite(replaced, changes, through, t.sizes.fileBytes(old), func(bytes int) error {
 			if !now && !t.urgent() {
