@@ -96,7 +96,7 @@ func (w *crowdBench) gather(b *testing.B, kind, cursor string) (leave func()) {
 	require.Eventually(b, func() bool {
 		near := w.log.head() - 5*crowdBlock
 		return w.streams.Count() > crowdSize && !slices.ContainsFunc(w.Consumers(), func(c stream.Description) bool { return c.Cursor < near })
-	}, 2*time.Minute, 200*time.Millisecond)
+	}, 45*time.Second, 200*time.Millisecond)
 	return func() { _ = crowd.Process.Kill() }
 }
 

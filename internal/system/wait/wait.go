@@ -34,6 +34,16 @@ func Receive[T any](ctx context.Context, from <-chan T) (item T, err error) {
 	}
 }
 
+// Closed reports whether a channel that carries nothing has been closed. It never blocks.
+func Closed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}
+
 // Signal leaves a token in a channel, unless it is full. It never blocks.
 func Signal(flag chan<- struct{}) {
 	select {

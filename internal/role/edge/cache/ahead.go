@@ -3,12 +3,10 @@ package cache
 import (
 	"slices"
 	"sync"
-	"weak"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
-	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
@@ -90,7 +88,6 @@ func (s search) walk(want render.Want, head model.Seq, room int64) (pieces []pie
 			job.plan, next, due = new(plans[0]), piece{plans[0].Last, weightOf(plans[0], s.Selection)}, true
 		}
 		if wanted := want; due {
-			job.buffers = map[render.Form]weak.Pointer[kept.Buffer]{}
 			s.jobs.Go(func() { _, _ = job.get(wanted) })
 		}
 		pieces, want.After, room = append(pieces, next), next.last, room-next.weight

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sort"
 	"time"
-	"weak"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
@@ -47,18 +45,16 @@ type Reader struct {
 type search struct {
 	*Cache
 	Needs
-	ctx context.Context
-	// buffers has the last page of each form. The next read reuses it, and a reader that stalls loses it.
-	buffers map[render.Form]weak.Pointer[kept.Buffer]
-	sent    render.Form    // the form that the reader sends
-	plan    *assemble.Plan // if that is known already
-	early   bool           // nobody waits for the block yet
-	waited  bool           // for work that is worth starting early
+	ctx    context.Context
+	sent   render.Form    // the form that the reader sends
+	plan   *assemble.Plan // if that is known already
+	early  bool           // nobody waits for the block yet
+	waited bool           // for work that is worth starting early
 }
 
 // Reader returns a reader. When ctx ends, so does all that was started for it.
 func (c *Cache) Reader(ctx context.Context, needs Needs) *Reader {
-	return &Reader{narrow: c.replays.Begin(ctx, needs.Selection), search: search{Cache: c, Needs: needs, ctx: ctx, buffers: map[render.Form]weak.Pointer[kept.Buffer]{}}}
+	return &Reader{narrow: c.replays.Begin(ctx, needs.Selection), search: search{Cache: c, Needs: needs, ctx: ctx}}
 }
 
 // Get returns the block that is wanted, and reads ahead as far as head. Unless it may wait, it returns
@@ -194,34 +190,40 @@ func (s *search) page(form render.Form, after model.Seq) *kept.Page {
 }
 
 func (s *search) load(p *kept.Page, want render.Want) (*block.Block, error) {
-	buffer := s.buffers[want.Form].Value()
-	if buffer == nil || !buffer.Holds(p) {
+	r := s.config.Files.Reading(p)
+	if r == nil || !wait.Closed(r.Done) {
 		if !want.Wait {
 			return nil, nil
 		}
-		if buffer == nil {
-			buffer = new(kept.Buffer)
-			s.buffers[want.Form] = weak.Make(buffer)
-		}
-		s.read(p, buffer)
-		if !buffer.Holds(p) {
+		if r = s.read(p); !wait.Closed(r.Done) {
 			return nil, errAgain
 		}
 	}
-	i := sort.Search(len(buffer.Blocks), func(i int) bool { return buffer.Blocks[i].Last > want.After })
-	return s.checked(buffer.Blocks[i], want.Wait, func() { s.config.Files.Forget(p) })
+	b := r.Block(want.After)
+	if b == nil {
+		return nil, errAgain
+	}
+	return s.checked(b, want.Wait, func() { s.config.Files.Forget(p) })
 }
 
 // read gives the page up if the disk is so slow that making it again is quicker.
-func (s *search) read(p *kept.Page, into *kept.Buffer) {
-	ctx, cancel := context.WithTimeout(s.ctx, diskPatience)
+func (c *Cache) read(p *kept.Page) *kept.Reading {
+	ctx, cancel := context.WithTimeout(context.Background(), diskPatience) // others may wait for it
 	defer cancel()
-	if s.disk.Acquire(ctx, 1) == nil {
-		defer s.disk.Release(1)
-		s.warn(s.config.Files.Read(p, into))
-	} else if s.ctx.Err() == nil {
-		s.config.Files.Forget(p)
+	files := c.config.Files
+	r, isNew := files.Begin(p)
+	switch {
+	case !isNew:
+		if _, err := wait.Receive(ctx, r.Done); err != nil {
+			files.Forget(p)
+		}
+	case c.disk.Acquire(ctx, 1) == nil:
+		c.warn(files.Read(p, r))
+		c.disk.Release(1)
+	default:
+		files.GiveUp(p, r)
 	}
+	return r
 }
 
 func (s *search) derive(want render.Want) (*block.Block, error) {

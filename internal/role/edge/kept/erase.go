@@ -26,10 +26,10 @@ func (f *Files) Erase(redactions uint64, touched func(*block.Block) (bool, error
 
 func (f *Files) check(file *file, touched func(*block.Block) (bool, error)) (int, error) {
 	p := file.pages[file.checked]
-	void := f.buffer.read(p, p.headers) != nil
-	for i := 0; i < len(f.buffer.Blocks) && !void; i++ {
-		var err error
-		if void, err = touched(f.buffer.Blocks[i]); err != nil {
+	blocks, err := p.read(p.headers)
+	void := err != nil
+	for i := 0; i < len(blocks) && !void; i++ {
+		if void, err = touched(blocks[i]); err != nil {
 			return 0, err
 		}
 	}

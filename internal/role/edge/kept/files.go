@@ -43,9 +43,9 @@ type Files struct {
 	config Config
 	budget int64
 	files  []*file // oldest first
-	buffer Buffer
+	buffer []byte
 
-	mu      sync.Mutex
+	mu      sync.RWMutex
 	shelves map[render.Form]*block.Shelf[*Page]
 }
 
@@ -69,23 +69,9 @@ func New(config Config) *Files {
 
 // Find returns the page that continues from after, or nil.
 func (f *Files) Find(form render.Form, after model.Seq) *Page {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.mu.RLock()
+	defer f.mu.RUnlock()
 	return f.shelves[form].Find(after)
-}
-
-// Read leaves the buffer empty if the page has gone. One that cannot be read is forgotten.
-func (f *Files) Read(p *Page, into *Buffer) error {
-	err := into.read(p, p.size)
-	if err == nil {
-		into.page = p
-		return nil
-	}
-	into.page = nil
-	if !f.Forget(p) {
-		return nil
-	}
-	return fmt.Errorf("reading seqs %d to %d as %s: %w", p.seqs.After+1, p.seqs.Last, p.file.form, err)
 }
 
 // Forget keeps a page from being found, and reports whether it could be. Any goroutine may call it.
@@ -98,7 +84,7 @@ func (f *Files) Forget(p *Page) bool {
 // Write keeps consecutive blocks of one selection, which show so many redactions. It returns the bytes written.
 func (f *Files) Write(form render.Form, blocks []*block.Block, shows uint64) (int, error) {
 	var p *Page
-	p, f.buffer.bytes = encode(f.buffer.bytes[:0], blocks)
+	p, f.buffer = encode(f.buffer[:0], blocks)
 	if int64(p.size) > f.budget {
 		return 0, nil
 	}
@@ -108,7 +94,7 @@ func (f *Files) Write(form render.Form, blocks []*block.Block, shows uint64) (in
 	}
 	p.file, p.offset = to, to.size
 	to.pages, to.size, to.last = append(to.pages, p), to.size+int64(p.size), max(to.last, p.seqs.Last)
-	if _, err = to.WriteAt(f.buffer.bytes, p.offset); err == nil {
+	if _, err = to.WriteAt(f.buffer, p.offset); err == nil {
 		_, err = to.SyncTo(to.size) // left to the kernel, it would come in bursts that hold up a store's syncs
 	}
 	if err != nil {

@@ -2,8 +2,8 @@ package kept
 
 import (
 	"errors"
-	"slices"
 	"unsafe"
+	"weak"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/extent"
@@ -23,6 +23,7 @@ type Page struct {
 	offset                   int64
 	tables, headers, size    int // where each part ends
 	describedSum, messageSum uint32
+	reading                  weak.Pointer[Reading] // the files' mutex guards it
 }
 
 // Range implements block.Stretch.
@@ -71,30 +72,21 @@ func encode(buffer []byte, blocks []*block.Block) (*Page, []byte) {
 	return p, buffer
 }
 
-// Buffer holds one page that has been read. Its blocks are valid until the next read.
-type Buffer struct {
-	page   *Page
-	bytes  []byte
-	Blocks []*block.Block
-}
-
-// Holds reports whether the last read was of the page, and succeeded.
-func (b *Buffer) Holds(p *Page) bool { return b.page == p }
-
-// read takes the page's first bytes: all of them, or only as far as its headers end.
-func (b *Buffer) read(p *Page, size int) error {
-	b.bytes, b.Blocks = slices.Grow(b.bytes[:0], size)[:size], b.Blocks[:0]
+// read returns the blocks in the page's first bytes: all of them, or only as far as its headers end.
+func (p *Page) read(size int) ([]*block.Block, error) {
+	bytes := make([]byte, size)
 	shows := p.file.shows.Load() // before the read, which then fails if the page was wiped for one of them
-	if _, err := p.file.ReadAt(b.bytes, p.offset); err != nil {
-		return err
+	if _, err := p.file.ReadAt(bytes, p.offset); err != nil {
+		return nil, err
 	}
-	tables, data := b.bytes[:p.tables], b.bytes[p.headers:]
-	if extent.Checksum(b.bytes[:p.headers]) != p.describedSum || size == p.size && extent.Checksum(data) != p.messageSum {
-		return errDamaged
+	tables, data := bytes[:p.tables], bytes[p.headers:]
+	if extent.Checksum(bytes[:p.headers]) != p.describedSum || size == p.size && extent.Checksum(data) != p.messageSum {
+		return nil, errDamaged
 	}
 	var headers []header
-	packer := codec.Unpacking(b.bytes[p.tables:p.headers])
+	packer := codec.Unpacking(bytes[p.tables:p.headers])
 	packHeaders(&packer, &headers)
+	blocks := make([]*block.Block, len(headers))
 	for i := range headers {
 		h := &headers[i]
 		h.Cover, h.Detail, h.Redactions = p.Selection.Cover, p.Selection.Detail, max(h.Redactions, shows)
@@ -104,9 +96,9 @@ func (b *Buffer) read(p *Page, size int) error {
 		if size == p.size {
 			h.Data, data = data[:h.data], data[h.data:]
 		}
-		b.Blocks = append(b.Blocks, &h.Block)
+		blocks[i] = &h.Block
 	}
-	return packer.End()
+	return blocks, packer.End()
 }
 
 // flat types hold no pointers, and their sizes keep a table aligned for the next.

@@ -51,7 +51,7 @@ type Want struct {
 	After model.Seq
 	// Filter lets a block in which it wants no account come in any form, so that it need not be rendered.
 	Filter *filter.Filter
-	// Wait allows I/O. It also ends the life of the blocks that came before in this form.
+	// Wait allows I/O.
 	Wait bool
 }
 
