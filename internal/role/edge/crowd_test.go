@@ -105,7 +105,7 @@ func runCrowd(t *testing.T, random *rand.Rand) {
 		case action == 4:
 			grow(10)
 		case action < 7:
-			w.cache.Tend(time.Now().Add(time.Minute), 0, 0)
+			w.cache.Tend(time.Now().Add(time.Minute), 0)
 		default:
 			read(m, random.IntN(60))
 		}

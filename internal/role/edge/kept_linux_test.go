@@ -34,7 +34,7 @@ func BenchmarkReplayFromFiles(b *testing.B) {
 				}, deadline, poll)
 				return w.stores.reads.Load() > reads
 			}
-			for made := true; made; w.cache.Tend(time.Now().Add(time.Hour), 0, 0) {
+			for made := true; made; w.cache.Tend(time.Now().Add(time.Hour), 0) {
 				made = replay()
 				time.Sleep(3 * time.Second) // for the last pages
 			}

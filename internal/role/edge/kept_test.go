@@ -105,7 +105,7 @@ func startKept(t *testing.T) *world {
 }
 
 func (w *world) forget(t *testing.T) {
-	memory, _ := w.cache.Tend(time.Now().Add(time.Hour), 0, 0)
+	memory, _ := w.cache.Tend(time.Now().Add(time.Hour), 0)
 	require.Zero(t, memory)
 }
 

@@ -116,7 +116,7 @@ func runNarrowCrowd(t *testing.T, w *world, random *rand.Rand) {
 			settle()
 			m.change(options())
 		case 2:
-			w.cache.Tend(time.Now().Add(time.Minute), 0, 0)
+			w.cache.Tend(time.Now().Add(time.Minute), 0)
 		case 3:
 			w.log.redact("did:web:absent.test")
 		case 4:

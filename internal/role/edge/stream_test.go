@@ -188,7 +188,7 @@ func TestAConsumerInsideALargeMessageThatExpiresGetsItsError(t *testing.T) {
 		e.awaitStall(t, 1, 200*time.Millisecond)
 		e.log.trim(56)
 		require.Eventually(t, func() bool { return e.streams.Trimmed.Load() == 56 }, deadline, poll)
-		e.cache.Tend(time.Now().Add(time.Hour), 1, 56) // its block has long left the memory
+		e.cache.Tend(time.Now().Add(time.Hour), 56) // its block has long left the memory
 		last := c.frame()
 		for last.Header.OpCode != ws.OpClose {
 			last = c.frame()

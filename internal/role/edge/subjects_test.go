@@ -61,7 +61,7 @@ func TestSubjectsLiveAndFromFiles(t *testing.T) {
 	write(bob, "test.feed.like/last", "at://"+star)
 	live()
 	require.Eventually(t, func() bool { return w.files.Find(render.Form{Records: true}, w.log.head()-1) != nil }, deadline, poll)
-	w.cache.Tend(time.Now().Add(time.Minute), 0, 0)
+	w.cache.Tend(time.Now().Add(time.Minute), 0)
 	listen("&cursor=0")()
 }
 

@@ -1,8 +1,11 @@
 package cache
 
 import (
+	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
@@ -19,14 +22,44 @@ const (
 
 // ahead is what is being made for a reader before it gets there.
 type ahead struct {
-	// window is in bytes. It is earned by waiting for blocks in a row, so that one
-	// who connects and hangs up, never reads, or skips, costs a piece or two.
+	// window is in bytes. It is earned by waiting for blocks in a row, so that one who connects and hangs up, never
+	// reads, or skips, costs a piece or two. It is lost by waiting for another's, so that of a crowd only the first reads ahead.
 	window  int64
 	reached model.Seq
+	counted *period
 
 	mu      sync.Mutex
 	pieces  []piece
 	walking bool
+}
+
+// leaders counts the readers that have lately read ahead, who share the room for that.
+type leaders struct{ present atomic.Pointer[period] }
+
+type period struct {
+	began  time.Time
+	before int64 // the count of the last
+	count  atomic.Int64
+}
+
+func (l *leaders) tend(now time.Time) {
+	const length = 2 * time.Second
+	if last := cmp.Or(l.present.Load(), new(period)); now.Sub(last.began) >= length {
+		l.present.Store(&period{began: now, before: last.count.Load()})
+	}
+}
+
+// note takes the period in which a reader was last counted.
+func (l *leaders) note(counted **period) {
+	if p := l.present.Load(); p != *counted {
+		*counted = p
+		p.count.Add(1)
+	}
+}
+
+func (l *leaders) count() int64 {
+	p := l.present.Load()
+	return max(p.before, p.count.Load(), 1)
 }
 
 type piece struct {
@@ -43,13 +76,16 @@ func (r *Reader) readAhead(want render.Want, b *block.Block, head model.Seq) {
 		return
 	case b.After > a.reached || a.reached == 0 || b.Last >= head:
 		a.window = 0
-	case r.waited && b.Last > a.reached:
+	case r.led && b.Last > a.reached:
 		a.window = 2*a.window + 2*pieceBytes
+	case r.followed:
+		a.window = 0
 	}
-	a.window, a.reached = min(a.window, r.share.Load()), b.Last
+	a.window, a.reached = min(a.window, maxReadAhead, r.config.Bytes/3/r.leaders.count()), b.Last
 	if a.window == 0 {
 		return
 	}
+	r.leaders.note(&a.counted)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.pieces = slices.DeleteFunc(a.pieces, func(p piece) bool { return p.last <= b.Last })
@@ -62,7 +98,7 @@ func (r *Reader) readAhead(want render.Want, b *block.Block, head model.Seq) {
 		return
 	}
 	a.walking = true
-	walker := search{Cache: r.Cache, Needs: r.Needs, ctx: r.ctx, sent: want.Form, early: true}
+	walker := search{Cache: r.Cache, Needs: r.Needs, ctx: r.ctx, reader: r.reader, sent: want.Form, early: true}
 	r.jobs.Go(func() {
 		pieces := walker.walk(want, head, room)
 		a.mu.Lock()

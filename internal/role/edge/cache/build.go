@@ -1,11 +1,15 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -13,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
@@ -54,19 +59,28 @@ func weightOf(plan assemble.Plan, selection model.Selection) int64 {
 // plans says how to build about so many bytes that continue from after. It waits only
 // where the seq has jumped and no event has followed yet, and may then return none.
 func (s *search) plans(after model.Seq, bytes int64) ([]assemble.Plan, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
-	defer cancel()
 	request := control.OrderRequest{After: after, Limit: int(min(maxRecords, pieceRecords*(1+bytes/pieceBytes))), Wait: time.Second}
-	plans, bounds, err := s.config.Assembler.Plans(ctx, request, pieceBytes)
-	s.NoteRedactions(bounds.Redactions)
-	return plans, err
+	answer, err := wait.Receive(s.ctx, s.ask(request))
+	plans, _ := answer.Val.([]assemble.Plan)
+	return slices.Clone(plans), cmp.Or(err, answer.Err)
+}
+
+// ask makes one call for a crowd that comes to a missing block together.
+func (c *Cache) ask(request control.OrderRequest) <-chan singleflight.Result {
+	return c.asking.DoChan(fmt.Sprint(request.After, request.Limit), func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.open, patience)
+		defer cancel()
+		plans, bounds, err := c.config.Assembler.Plans(ctx, request, pieceBytes)
+		c.NoteRedactions(bounds.Redactions)
+		return plans, err
+	})
 }
 
 // build makes frames from the stores or the archive.
 func (s *search) build(want render.Want) (*block.Block, error) {
 	known := s.plan
 	s.plan = nil // it is for this block alone, however that is found
-	if s.waited = true; known == nil {
+	if known == nil {
 		plans, err := s.plans(want.After, 0)
 		if len(plans) == 0 { // after a jump there may be no next event yet, and the reader has other things to do
 			return nil, err
@@ -79,8 +93,9 @@ func (s *search) build(want render.Want) (*block.Block, error) {
 		selection.Detail = model.WithProofs // as it is built anyway
 	}
 	mine := newEntry(render.Form{}, plan.After, plan.Last, selection)
-	e := s.claim(mine, want.After)
+	e := s.claim(mine, want.After, s.reader)
 	if e == mine {
+		s.led = true
 		b, err := s.fetch(plan.Until(e.seqs.Last), selection)
 		// Frames in an extent are nearly as they are sent. Those in a segment have every hash to be computed again.
 		s.finish(e, b, err, plan.Segment != nil && s.sent == render.Form{} && selection.Detail == model.WithProofs)

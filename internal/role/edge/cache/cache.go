@@ -4,6 +4,7 @@ package cache
 
 import (
 	"container/list"
+	"context"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -50,10 +52,14 @@ type Cache struct {
 	replays         *narrow.Replays
 	disk, turns     *semaphore.Weighted
 	heard           atomic.Pointer[redactions]
+	asking          singleflight.Group
+	open            context.Context // until Close
+	end             context.CancelFunc
 	jobs            sync.WaitGroup
 	warnings        rate.Sometimes
 
-	share          atomic.Int64 // of each reader, for reading ahead
+	readers        atomic.Uint64
+	leaders        leaders
 	trimmed, filed atomic.Int64
 	erased         atomic.Uint64
 
@@ -75,6 +81,7 @@ type entry struct {
 	form      render.Form
 	seqs      model.SeqRange
 	selection model.Selection
+	reader    uint64 // for which it is made
 	done      chan struct{}
 	block     *block.Block
 	err       error
@@ -96,21 +103,25 @@ func New(config Config) *Cache {
 		turns:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
+	c.open, c.end = context.WithCancel(context.Background())
 	c.heard.Store(new(redactions))
 	c.replays = narrow.New(narrow.Config{
 		Stores: c.stores.assembler, Archive: c.archive.assembler, Bytes: config.Bytes / 2, Rendered: config.Rendered,
 		Redactions: func() model.Redactions { return c.heard.Load().Redactions },
 	})
-	c.Tend(time.Now(), 0, 0)
+	c.Tend(time.Now(), 0)
 	return c
 }
 
 // Close waits for all reading ahead. Call it once every reader's context has ended.
-func (c *Cache) Close() { c.jobs.Wait() }
+func (c *Cache) Close() {
+	c.end()
+	c.jobs.Wait()
+}
 
-// Tend divides the room for reading ahead, drops what has long been unused, and returns the bytes in memory and in files.
-func (c *Cache) Tend(now time.Time, laggards int, trimmed model.Seq) (memory, files int64) {
-	c.share.Store(min(maxReadAhead, c.config.Bytes/3/int64(max(laggards, 1))))
+// Tend drops what has long been unused, and returns the bytes in memory and in files.
+func (c *Cache) Tend(now time.Time, trimmed model.Seq) (memory, files int64) {
+	c.leaders.tend(now)
 	c.trimmed.Store(trimmed)
 	c.replays.Tend(now)
 	c.mu.Lock()
@@ -175,7 +186,8 @@ func (c *Cache) move(e *entry, from, to *queue) {
 }
 
 // claim returns e, which the caller must then finish, or else another entry that continues from after.
-func (c *Cache) claim(e *entry, after model.Seq) *entry {
+func (c *Cache) claim(e *entry, after model.Seq, reader uint64) *entry {
+	e.reader = reader
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for other := range c.shelves[e.form].Above(after) {

@@ -156,9 +156,9 @@ func TestAFastReplayLeavesASlowOneItsBlock(t *testing.T) {
 		read(t, slow, 0, 1)
 		read(t, reader(t.Context(), c), 100, 1000)
 		require.Zero(t, read(t, slow, 0, 1))
-		memory, _ := c.Tend(time.Now(), 0, 0)
+		memory, _ := c.Tend(time.Now(), 0)
 		require.LessOrEqual(t, memory, int64(32<<10))
-		memory, _ = c.Tend(time.Now().Add(time.Minute), 0, 0)
+		memory, _ = c.Tend(time.Now().Add(time.Minute), 0)
 		require.Zero(t, memory)
 	})
 }

@@ -49,12 +49,14 @@ type search struct {
 	sent   render.Form    // the form that the reader sends
 	plan   *assemble.Plan // if that is known already
 	early  bool           // nobody waits for the block yet
-	waited bool           // for work that is worth starting early
+	reader uint64         // names it, and the searches that read ahead for it
+	// It has waited for work that is worth starting early: its own, or another reader's.
+	led, followed bool
 }
 
 // Reader returns a reader. When ctx ends, so does all that was started for it.
 func (c *Cache) Reader(ctx context.Context, needs Needs) *Reader {
-	return &Reader{narrow: c.replays.Begin(ctx, needs.Selection), search: search{Cache: c, Needs: needs, ctx: ctx}}
+	return &Reader{narrow: c.replays.Begin(ctx, needs.Selection), search: search{Cache: c, Needs: needs, ctx: ctx, reader: c.readers.Add(1)}}
 }
 
 // Get returns the block that is wanted, and reads ahead as far as head. Unless it may wait, it returns
@@ -63,7 +65,7 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 	if b, scan := r.narrow.Get(want); !scan {
 		return b, nil
 	}
-	r.sent, r.waited = want.Form, false
+	r.sent, r.led, r.followed = want.Form, false, false
 	if !want.Wait {
 		b, _ = r.get(want) // a read that waits will meet the error
 	} else if err = retry(r.ctx, func() (err error) { b, err = r.get(want); return err }); err != nil {
@@ -145,16 +147,16 @@ func (s *search) get(want render.Want) (*block.Block, error) {
 
 // take waits for a rendering in any case, since that needs no I/O.
 func (s *search) take(e *entry, mayWait bool) (*block.Block, error) {
-	select {
-	case <-e.done:
-	default:
+	if !wait.Closed(e.done) {
 		if !mayWait && e.form == (render.Form{}) {
 			return nil, nil
 		}
 		if _, err := wait.Receive(s.ctx, e.done); err != nil {
 			return nil, err
 		}
-		s.waited = s.waited || e.err == nil && e.block.Seen.IsZero()
+		if e.err == nil && e.block.Seen.IsZero() {
+			s.led, s.followed = s.led || e.reader == s.reader, s.followed || e.reader != s.reader
+		}
 	}
 	if errors.Is(e.err, context.Canceled) { // by the reader that it was for
 		return nil, errAgain
@@ -230,10 +232,10 @@ func (s *search) derive(want render.Want) (*block.Block, error) {
 	from := want
 	from.Form = want.Form.Source()
 	source, err := s.get(from)
-	if source == nil || want.Unwanted(source) {
+	// Old frames are rendered though this reader wants none, since they are too large to keep for the next.
+	if source == nil || want.Unwanted(source) && (want.Form.Compression != render.Uncompressed || !source.Seen.IsZero()) {
 		return source, err
 	}
-	s.waited = s.waited || len(source.Data) >= worthwhile
 	return s.inTurn(func() (*block.Block, error) { return s.take(s.render(source, want), want.Wait) })
 }
 
@@ -257,9 +259,10 @@ func (s *search) render(source *block.Block, want render.Want) *entry {
 		after = want.After
 	}
 	mine := newEntry(want.Form, after, source.Last, selection)
-	if e := s.claim(mine, want.After); e != mine {
+	if e := s.claim(mine, want.After, s.reader); e != mine {
 		return e
 	}
+	s.led = s.led || len(source.Data) >= worthwhile && !s.followed
 	b, err := s.obtain(source, want.Form, after)
 	if err == nil && b.Last < source.Last {
 		return s.finishShort(mine, b)
