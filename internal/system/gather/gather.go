@@ -17,23 +17,25 @@ type Conn struct {
 	*net.TCPConn
 
 	mu       sync.Mutex // TLS also writes while it reads
-	gathered *[]byte
+	holding  bool
+	gathered *[]byte // nil until there is something to keep
 }
 
 // Hold makes Write keep its bytes, and so never wait, until Send.
 func (c *Conn) Hold() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.gathered == nil {
-		c.gathered = buffers.Get().(*[]byte)
-	}
+	c.holding = true
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.gathered == nil {
+	if !c.holding {
 		return c.TCPConn.Write(p)
+	}
+	if c.gathered == nil {
+		c.gathered = buffers.Get().(*[]byte)
 	}
 	*c.gathered = append(*c.gathered, p...)
 	return len(p), nil
@@ -43,7 +45,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 func (c *Conn) Send() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.gathered == nil {
+	if c.holding = false; c.gathered == nil {
 		return nil
 	}
 	_, err := c.TCPConn.Write(*c.gathered)

@@ -125,7 +125,7 @@ func (c *Consumer) step(ctx context.Context) error {
 	}
 	head := c.reader.Head()
 	c.batch.Reset(c.place)
-	if err := c.messages.Fill(&c.batch, c.reader.Get); err != nil {
+	if err := c.fill(ctx); err != nil {
 		return unreadable(ctx, err)
 	}
 	if c.batch.End() == c.place {
@@ -142,6 +142,25 @@ func (c *Consumer) step(ctx context.Context) error {
 		c.busy.Store(true)
 	}
 	return c.rest()
+}
+
+// fill takes a turn to look through history that is at hand, since a crowd that did so at once would hold up everything
+// else on the node. It never waits for I/O in that turn.
+func (c *Consumer) fill(ctx context.Context) error {
+	inTurn := false
+	err := c.messages.Fill(&c.batch, func(want render.Want) (*block.Block, error) {
+		if !inTurn && !want.Wait && c.batch.Seen.IsZero() {
+			if err := c.hub.scans.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			inTurn = true
+		}
+		return c.reader.Get(want)
+	})
+	if inTurn {
+		c.hub.scans.Release(1)
+	}
+	return err
 }
 
 // pause is the least time between writes at the head.

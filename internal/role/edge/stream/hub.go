@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/places"
 )
 
@@ -68,14 +69,14 @@ type Hub struct {
 	Trimmed atomic.Int64 // the last seq that is known to have expired
 	Sent    atomic.Int64 // bytes, since they were last taken
 
-	filters, pinned *semaphore.Weighted
-	inbox           *places.Places
-	rejections      *rejections
-	matchers        map[render.Form]*match.Matcher
-	halt            atomic.Pointer[string]
-	lastID          atomic.Uint64
-	count           atomic.Int64
-	busy            atomic.Int64 // consumers at the head that were written to between the last two censuses
+	filters, pinned, scans *semaphore.Weighted
+	inbox                  *places.Places
+	rejections             *rejections
+	matchers               map[render.Form]*match.Matcher
+	halt                   atomic.Pointer[string]
+	lastID                 atomic.Uint64
+	count                  atomic.Int64
+	busy                   atomic.Int64 // consumers at the head that were written to between the last two censuses
 
 	mu        sync.Mutex
 	consumers map[*Consumer]bool
@@ -85,6 +86,7 @@ type Hub struct {
 func NewHub(config Config) *Hub {
 	h := &Hub{
 		Config: config, filters: semaphore.NewWeighted(config.Bytes / 2), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
+		scans:      semaphore.NewWeighted(int64(max(1, machine.Cores()-1))),
 		inbox:      socket.NewInbox(config.Bytes / 3),
 		rejections: newRejections(), consumers: map[*Consumer]bool{}, matchers: map[render.Form]*match.Matcher{},
 	}
