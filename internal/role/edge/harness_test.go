@@ -4,7 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"log/slog"
 	"net"
@@ -81,6 +85,7 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	require.NoError(tb, err)
 	e.server = &httptest.Server{Listener: gathering{listener}, Config: &http.Server{Handler: bothFeeds(e.Edge), ReadHeaderTimeout: deadline}}
 	if s.secure {
+		e.server.TLS = &tls.Config{Certificates: []tls.Certificate{newCertificate(tb)}}
 		e.server.StartTLS()
 	} else {
 		e.server.Start()
@@ -93,6 +98,15 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	tb.Cleanup(func() { e.stop(); e.server.Close() })
 	require.Eventually(tb, func() bool { return e.Health() == nil }, deadline, poll)
 	return e
+}
+
+// newCertificate signs at a twentieth of the cost of httptest's.
+func newCertificate(tb testing.TB) tls.Certificate {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(tb, err)
+	signed, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Public(), key)
+	require.NoError(tb, err)
+	return tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: key}
 }
 
 func smallCache(s *setup) { s.CacheBytes = 3 << 20 }

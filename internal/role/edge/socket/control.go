@@ -1,15 +1,13 @@
 package socket
 
 import (
-	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
 	"github.com/gobwas/ws"
-
-	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // ErrPeerClosed means that the peer sent a close frame.
@@ -36,18 +34,26 @@ func (s *Socket) Send(frame ws.Frame) error {
 // KeepAlive pings the peer whenever nothing has been sent for an interval, whatever the writer is
 // waiting for, until stop is called.
 func (s *Socket) KeepAlive(interval time.Duration) (stop func()) {
-	ctx, stop := context.WithCancel(context.Background())
-	go func() {
-		for due := interval; wait.Sleep(ctx, due); {
-			s.Lock()
-			if due = interval - time.Since(s.wrote); due <= 0 {
-				due = interval
-				_ = s.Write(ws.CompiledPing) // a failure cuts the connection
-			}
-			s.Unlock()
+	var stopped atomic.Bool
+	var timer *time.Timer
+	s.Lock()
+	defer s.Unlock()
+	timer = time.AfterFunc(interval, func() {
+		s.Lock()
+		defer s.Unlock()
+		due := interval - time.Since(s.wrote)
+		if due <= 0 {
+			due = interval
+			_ = s.Write(ws.CompiledPing) // a failure cuts the connection
 		}
-	}()
-	return stop
+		if !stopped.Load() {
+			timer.Reset(due)
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		timer.Stop()
+	}
 }
 
 // SendClose writes a close frame, after which nothing more is written.

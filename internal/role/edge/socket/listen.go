@@ -120,7 +120,7 @@ func (l *listener) readData(ctx context.Context, header ws.Header) error {
 		l.tell(nil, ErrTooLarge)
 	}
 	if !l.wanted {
-		_, err := l.input.Discard(int(header.Length))
+		_, err := io.CopyN(io.Discard, l.input, header.Length)
 		return err
 	}
 	if end > smallMessage {

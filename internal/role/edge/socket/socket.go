@@ -8,8 +8,10 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +27,8 @@ import (
 const (
 	stageBytes  = 64 << 10
 	directBytes = 1 << 20
+	// inputBytes hold any control frame, which is all that most peers send.
+	inputBytes = 256
 	// unsentBytes bounds what the kernel queues for a peer that is not reading.
 	// Without it each would hold megabytes, and a pong would wait behind them.
 	unsentBytes = 256 << 10
@@ -47,8 +51,9 @@ type Socket struct {
 	staged    int
 	waits     Waits
 	wrote     time.Time // when it last sent anything
-	closing   bool      // a close frame has been sent
-	unended   bool      // so has the first fragment of a message, and not its last
+	deadline  time.Time
+	closing   bool // a close frame has been sent
+	unended   bool // so has the first fragment of a message, and not its last
 	meter     meter
 }
 
@@ -67,7 +72,8 @@ type Waits struct {
 
 // New takes over an upgraded TCP connection, of which input is the reading side. Under TLS it must be a gather.Conn.
 func New(conn net.Conn, input *bufio.Reader) *Socket {
-	s, below := &Socket{conn: conn, input: input}, conn
+	early, _ := input.Peek(input.Buffered())
+	s, below := &Socket{conn: conn, input: bufio.NewReaderSize(io.MultiReader(strings.NewReader(string(early)), conn), inputBytes)}, conn
 	if secure, ok := conn.(*tls.Conn); ok {
 		below = secure.NetConn()
 		s.gatherer = below.(gatherer)
@@ -100,6 +106,7 @@ func (s *Socket) Offer(buffers [][]byte, replay bool) (n int, err error) {
 		return 0, nil
 	}
 	s.wrote = time.Now()
+	s.allow(s.wrote)
 	if s.gatherer != nil {
 		s.gatherer.Hold() // first, since TLS may be waiting to answer the peer, and nothing may wait in a slot
 	}
@@ -183,12 +190,19 @@ func (s *Socket) AwaitFree() {
 	defer s.Unlock()
 }
 
+// allow gives a write that begins now at least AbandonAfter. It seldom moves the deadline, which costs a tenth of a small write.
+func (s *Socket) allow(now time.Time) {
+	if s.deadline.Sub(now) < AbandonAfter {
+		s.deadline = now.Add(AbandonAfter + 10*time.Second)
+		_ = s.conn.SetWriteDeadline(s.deadline) // fails only once closed, and then so does the write
+	}
+}
+
 // await times a write, and cuts the connection if it fails.
 func (s *Socket) await(write func() error) error {
 	start := time.Now()
-	_ = s.conn.SetWriteDeadline(start.Add(AbandonAfter)) // fails only once closed, and then so does the write
+	s.allow(start)
 	err := write()
-	_ = s.conn.SetWriteDeadline(time.Time{})
 	waited := time.Since(start)
 	s.waits = Waits{Total: s.waits.Total + waited, Longest: max(s.waits.Longest, waited)}
 	if err != nil {
