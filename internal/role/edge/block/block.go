@@ -119,6 +119,9 @@ func (b *Block) Size() int64 {
 
 // FirstAbove returns the index of the first event above a seq.
 func (b *Block) FirstAbove(seq model.Seq) int {
+	if len(b.Events) > 0 && b.Events[0].Seq > seq { // as it mostly is
+		return 0
+	}
 	return sort.Search(len(b.Events), func(i int) bool { return b.Events[i].Seq > seq })
 }
 

@@ -29,7 +29,7 @@ func framesOf(after, last model.Seq) *block.Block {
 	return f.Finish(block.Block{After: after, Last: last})
 }
 
-// A cache may answer with any block that has the next event, and a socket may take any part of a write.
+// A consumer may start anywhere, a cache may answer with any block that has the next event, and a socket may take any part of a write.
 func TestDeflatedMessagesInflateRightWhicheverBlocksAreAtHand(t *testing.T) {
 	const head = 200
 	for seed := range uint64(40) {
@@ -55,7 +55,9 @@ func TestDeflatedMessagesInflateRightWhicheverBlocksAreAtHand(t *testing.T) {
 
 		stream, batch := Stream{Form: Form{Compression: Deflate}, Filter: new(filter.Filter)}, block.Batch{Limit: 4000}
 		var wire bytes.Buffer
-		for at := (block.Progress{}); at.Through < head; {
+		var at block.Progress
+		cursor := random.Int64N(head / 4)
+		for at.Through = cursor; at.Through < head; {
 			batch.Reset(at.Place)
 			require.NoError(t, stream.Fill(&batch, blocks))
 			offered := slices.Concat(batch.Buffers()...)
@@ -66,7 +68,7 @@ func TestDeflatedMessagesInflateRightWhicheverBlocksAreAtHand(t *testing.T) {
 		}
 
 		var window []byte
-		for seq := model.Seq(1); seq <= head; seq++ {
+		for seq := cursor + 1; seq <= head; seq++ {
 			header, err := ws.ReadHeader(&wire)
 			require.NoError(t, err)
 			frame := ws.Frame{Header: header, Payload: bytes.Clone(wire.Next(int(header.Length)))}
