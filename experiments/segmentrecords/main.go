@@ -136,10 +136,12 @@ func fromFiles(frames []*block.Block) {
 			}
 			size += must(files.Write(form, []*block.Block{b}, 0))
 		}
-		var buffer kept.Buffer
 		report(fmt.Sprintf("from files of %d B an event, for each reader: %s", size/events, form), func() {
 			for _, b := range frames {
-				must(0, files.Read(files.Find(form, b.After), &buffer))
+				page := files.Find(form, b.After)
+				if reading, isNew := files.Begin(page); isNew {
+					must(0, files.Read(page, reading))
+				}
 			}
 		})
 	}

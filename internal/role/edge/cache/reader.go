@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"weak"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
@@ -45,11 +46,13 @@ type Reader struct {
 type search struct {
 	*Cache
 	Needs
-	ctx    context.Context
-	sent   render.Form    // the form that the reader sends
-	plan   *assemble.Plan // if that is known already
-	early  bool           // nobody waits for the block yet
-	reader uint64         // names it, and the searches that read ahead for it
+	ctx      context.Context
+	lastPage weak.Pointer[kept.Reading] // which mostly has the next block too, and takes no lock
+	inMemory bool                       // its last block was an entry
+	sent     render.Form                // the form that the reader sends
+	plan     *assemble.Plan             // if that is known already
+	early    bool                       // nobody waits for the block yet
+	reader   uint64                     // names it, and the searches that read ahead for it
 	// It has waited for work that is worth starting early: its own, or another reader's.
 	led, followed bool
 }
@@ -65,18 +68,21 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 	if b, scan := r.narrow.Get(want); !scan {
 		return b, nil
 	}
-	r.sent, r.led, r.followed = want.Form, false, false
+	leavesEntry := r.inMemory
+	r.sent, r.led, r.followed, r.inMemory = want.Form, false, false, false
 	if !want.Wait {
 		b, _ = r.get(want) // a read that waits will meet the error
 	} else if err = retry(r.ctx, func() (err error) { b, err = r.get(want); return err }); err != nil {
 		return nil, err
 	}
-	if b != nil && b.Seen.IsZero() {
+	if b == nil {
+		r.inMemory = leavesEntry
+		return nil, nil
+	}
+	if b.Seen.IsZero() && leavesEntry {
 		r.pass(want.Form, b.After)
 	}
-	if b != nil {
-		r.readAhead(want, b, head)
-	}
+	r.readAhead(want, b, head)
 	return b, nil
 }
 
@@ -117,6 +123,9 @@ func (c *Cache) Seek(ctx context.Context, bounds control.Bounds, micros int64) (
 
 // get looks in memory, then in the files, and otherwise makes the block.
 func (s *search) get(want render.Want) (*block.Block, error) {
+	if b := s.lastPage.Value().Block(want.Form, want.After); b != nil && !s.heard.Load().doubted(b) {
+		return b, nil
+	}
 	if e := s.find(want.Form, want.After, s.Selection); e != nil {
 		return s.take(e, want.Wait)
 	}
@@ -164,6 +173,7 @@ func (s *search) take(e *entry, mayWait bool) (*block.Block, error) {
 	if e.err != nil {
 		return nil, e.err
 	}
+	s.inMemory = true
 	return s.checked(e.block, mayWait, func() { s.forget(e) })
 }
 
@@ -201,10 +211,11 @@ func (s *search) load(p *kept.Page, want render.Want) (*block.Block, error) {
 			return nil, errAgain
 		}
 	}
-	b := r.Block(want.After)
+	b := r.Block(want.Form, want.After)
 	if b == nil {
 		return nil, errAgain
 	}
+	s.lastPage = r.Weak
 	return s.checked(b, want.Wait, func() { s.config.Files.Forget(p) })
 }
 

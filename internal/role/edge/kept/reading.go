@@ -7,18 +7,24 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
 // Reading is a page in memory, or on its way there. All its readers share it, until a collection finds that none is
 // just looking at it. So a crowd reads a page once, and one that stalls keeps nothing.
 type Reading struct {
 	Done   chan struct{}
+	Weak   weak.Pointer[Reading] // to itself
+	form   render.Form
 	blocks []*block.Block
 }
 
-// Block returns the one that continues from after, or nil if the page could not be read. Done must be closed.
-func (r *Reading) Block(after model.Seq) *block.Block {
-	if i := sort.Search(len(r.blocks), func(i int) bool { return r.blocks[i].Last > after }); i < len(r.blocks) {
+// Block returns the one in a form that continues from after, if there is one. Done must be closed. A nil reading has none.
+func (r *Reading) Block(form render.Form, after model.Seq) *block.Block {
+	if r == nil || r.form != form {
+		return nil
+	}
+	if i := sort.Search(len(r.blocks), func(i int) bool { return r.blocks[i].Last > after }); i < len(r.blocks) && r.blocks[i].After <= after {
 		return r.blocks[i]
 	}
 	return nil
@@ -38,8 +44,9 @@ func (f *Files) Begin(p *Page) (r *Reading, isNew bool) {
 	if r = p.reading.Value(); r != nil {
 		return r, false
 	}
-	r = &Reading{Done: make(chan struct{})}
-	p.reading = weak.Make(r)
+	r = &Reading{Done: make(chan struct{}), form: p.file.form}
+	r.Weak = weak.Make(r)
+	p.reading = r.Weak
 	return r, true
 }
 
