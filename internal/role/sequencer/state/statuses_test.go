@@ -130,3 +130,13 @@ func TestANewMarkDoesNotHideThatAHostHasGoneBack(t *testing.T) {
 	r.expect(ownDesynchronized)
 	require.NotZero(t, r.get(alice).Mark)
 }
+
+func TestADeactivationThatIsOlderThanTheHeadIsChecked(t *testing.T) {
+	for at, checked := range map[int]bool{1: true, 3: false} {
+		r := newRig(t)
+		commit, pause := r.commit(alice, 0, minute(2)), r.status(alice, "deactivated")
+		pause.Time = minute(at).Time().UnixMicro()
+		r.submit(commit, pause)
+		require.Equal(t, checked, r.get(alice).Mark != 0)
+	}
+}

@@ -42,6 +42,8 @@ func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sigh
 	switch {
 	case a.Move.Returned && c.Status.Inactive:
 		m.ask(a, "the host sent a status that may be from when the account was at another host")
+	case c.Status.Inactive && c.Time != 0 && c.Time < a.Told.Head.Rev.Time().UnixMicro():
+		m.ask(a, "the host sent a status that is older than its last commit")
 	case last.Host != c.Host:
 	case last.Epoch != c.Epoch:
 		m.ask(a, "the host sent a status after it reset its stream")
