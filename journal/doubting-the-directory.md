@@ -28,3 +28,5 @@ A lookup that differs from a followed identity is news, a missed operation or a 
 Holding every such answer was rejected: a first lookup that was stale could then never be corrected. Left are a directory with no audit log, and a move there and back behind two caches that stopped in between. That log is just what a missed move would give.
 
 **Tests.** `sequencer/wentback_test.go`, `ledger/doubts_test.go`, `TestALostOperationIsMissedHoweverOftenTheLeadMoves` and `test/regress/directory`.
+
+**A model-run review** found one bug here: a disputed commit skipped the rule of redactions. [Its record](told-and-seen.md#a-model-run-review) has the verdict on the replaced tests.

@@ -46,3 +46,11 @@ In the model of `flow`, a backlog behind links of 50 MB/s went at 32 MB/s before
 It removed the pings and their five durations and flags, about 90 lines, and added 90 for the clock.
 
 **Tests.** `directory/stream_test.go`, the three of paced polls in `flow`, and `TestWithinThePublicLimitEveryCommitTakesUnderTwoSecondsThroughFailovers`.
+
+## A model-run review
+
+Reading found no way through the fence. With 6,000 commits/s, one run each on a heavily loaded machine of 32 cores, the worst 10 s had a p99 of 0.85 s in `large-host-public`, from its first second, and 1.22 s in `large-host-failover`.
+
+**The eight tests of pongs.** Their replacements are stricter on P3: no operation may be missed in a stall, where 2 s were allowed, and the checker's excuse is gone. They are looser only on time, by the gap between polls. That a stream serves again after a stall was no longer tested, and now is.
+
+**`--plc-unlimited`** went to `bench`, to scenarios whose limits are 100 to 1,500 ms, and to `fence`, with no limit, load or seed changed. `fence` has only the default 2 s, but it measures a directory 20 and 100 ms away, which polls 800 ms apart would hide. Nothing in `faults/` has the flag. The nodes of `test/harness` have it by default, as their directory without a stream used to imply.

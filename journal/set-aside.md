@@ -49,3 +49,16 @@ It removed `sequencer/awaited` and its loop (180 lines), four waits and the trim
 
 **Tests.** `triage/aside_test.go`, `TestWhatIsSetAsideReachesTheHostsNextReader`, and on whole nodes `TestCommitsFromLongBeforeAMoveAreReadAgain`, `TestACommitFromJustBeforeAnAccountLeftGoesOutAfterItsReturn`, `TestAStrayCommitThatWasSetAsideNeverGoesOut` and `TestAnAccountsFirstCommitsGoOutThoughItsRecordIsMinutesLate`.
 Of the 33 cases of W7, L12, S2, S9 and H4, all hold but `Caveat8`, which [asks for something wrong](bugs/bug-K119-stray-commit.md).
+
+## A model-run review
+
+Four bugs lay where this meets [the account machine](told-and-seen.md#a-model-run-review). The tests are in `test/regress/repair/strays_test.go`, and the last is a story of the oracle.
+
+| Find | Mend |
+|---|---|
+| What a new host wrote and then dropped, up to 72 hours before a move, was read again and went out. Before, it had been refused after 30 s | A batch names its early claims, which wait for the host's head as after a return. No date counts against them |
+| Four failed dials, in 7 s, gave the commits up. R128's proxy refuses for 45 s | A minute |
+| While the host's stream was down, a range that was due held repair's barrier for good, so nobody was told | A stream that is down needs no barrier, and a due range expires too |
+| An event that was read again was dropped as a twin of an old one that the host had repeated behind it | Twins go by seq, not by position |
+
+A host that takes only one subscription still gets a `#sync`. Setting its cursor back instead was rejected: that would also bring the `deleted` that it sent during an absence.

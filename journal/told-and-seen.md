@@ -88,3 +88,44 @@ Taking `OutdatedCursor` as the start of the replay was rejected: a host that the
 | The rolling upgrade's two resyncs | Awaited after the upgrade | Repairs wait for version 6 |
 
 Of the old cases of L10, L12, W7, W8, W9, S2, S9 and O3, 51 of 53 held at the first landing. `Caveat15` is K17, and `Caveat8` [asks for something wrong](bugs/bug-K119-stray-commit.md).
+
+## A model-run review
+
+A reader who had written none of this staged what the code overlooks. Each find failed on the program as it was. Those on whole nodes also run with their trigger left out.
+
+| Find | Mend | Test |
+|---|---|---|
+| With no answer from the host, the highest parked rev stood in for its head, so a stray vouched for itself | An export decides, or else the date | `TestAStrayCommitGoesByItsDateIfItsHostNamesNoHead` |
+| Only the last host counted as a former one. After A, B, C and A a stray went out | The row lists up to 16 earlier hosts. Beyond that every move is a return | `TestAStrayCommitNeverGoesOutAfterAReturnByWayOfSeveralHosts` |
+| F5 was mended only for parked commits. A batch that had waited for the directory got its seqs after its stores had gone, and the feed stopped | One rule, `Readable`, for parked commits, batches and pieces. The session ends, and ingest stores the batch again | `TestACommitThatHasWaitedForTheDirectoryGetsNoSeqWithoutItsCopies` |
+| Disputed commits had a second copy of the rules, which lacked that of redactions. Found by reading | One copy | `TestARedactedCommitThatIsDisputedAfterARestoreIsNotParked` |
+| A deactivation in a backlog counted as the host's first head, and behind 64 commits ended the doubt | Only the host's heads count. Behind 64, dates go on deciding | `TestAPauseFromBeforeTheDepartureEndsNoDoubt` |
+| A visit that the feed folded into one change shortened the absence | The departure is kept | `TestAVisitThatTheFeedFoldsDoesNotShortenTheAbsence` |
+| A head that was cached for over 10 s vouched for a stray, against newer commits | It must then stand for 90 s | A story |
+| A former host's `deactivated` went out after the return, and stood until a sweep | It is refused if it came before the return, and otherwise checked. So is any that is older than the head | `TestWhatAFormerHostSaidDuringAnAbsenceDoesNotLast` |
+| A reset counted as compared though lookups had failed, and a new reader forgot the rest | It is not recorded then | `TestAResetIsComparedAgainAfterARestartIfTheDirectoryGaveNoAnswer` |
+| `OutdatedCursor` started no sweep if the very next seq followed at once | One for each such connection | A story |
+
+**The oracle.** The last six rows came from it, one by a wrong guess at a seed. It had not passed 20,000 seeds:
+
+| Seeds | Run | Failed |
+|---|---|---|
+| From 1,000,001, before the review | About 13,500 | 3 |
+| From 2,000,001, after the first mends | About 14,200 | 5, of which two were the simulation's: a drop had no digest, and a guard read the leader's cursor for the reader's |
+| From 3,000,001 | About 16,900 | 1 |
+| 3,000,001 to 3,020,000, after every mend | Under way | |
+
+At one failure in several thousand, each round found a rarer bug, so more seeds may find another.
+
+Its eight excuses each name a stated limit, and none was widened. In 14,000 seeds 5.27 M commits were delivered and 0.66 M excused: 357,000 by an operator's act, 262,000 since the directory named another host or key, 21,000 as set aside and then lost by the host, 17,000 below a rewind, and 2,000 by three others. `pausedHost` was never needed. 307 strays went out, with a wrong clock or an unseen departure.
+The second is wider than P3: it stands even if the account returns, so only staged tests demand those commits. The simulation also has its own copy of repair's job and sweep, whose hosts never fail a call while their stream works. That hid the first find.
+
+**Replaced tests.** Each in the table above has one as strict, or asserted a bug. Those of L10, K11, K12 and K25 are weaker on purpose, as limits. The six of lost changes and awaited accounts are covered by `wentback_test.go` and `triage/aside_test.go`, which demand the events and not only a check. One thing is no longer tested because it is no longer done: correcting a silent account after a lost change.
+
+**`faults/mixed`** passed 4 runs of 4, and 9 of 9 of a smaller copy on virtual time with kills until its end. It can still fail by chance. In one run the last repair came 62 s after the last restart, and passed only because others came between. That is within the promised two minutes, and beyond the scenario's 45 s.
+
+**What is left.**
+
+- Commits that are parked when their account moves are dropped, though they passed the fence before the move. To let them out first, a parked commit must record whether it was disputed.
+- A new host's commit from under 2 s before the move waits for no head, so that an ordinary move costs no time.
+- A batch can still get its seqs in the moment between its stores' end and their being found down.

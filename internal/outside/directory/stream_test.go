@@ -45,6 +45,9 @@ func TestStalledStreamHidesNothing(t *testing.T) {
 				r.requireOps(t, 1, feed.publish(0))
 				r.keepWanting(time.Duration(n) * 130 * time.Millisecond)
 			}
+			feed.change(func() { feed.stalled = false })
+			r.busy(feed, 100*time.Millisecond, 4*redialGap.Most)
+			require.Less(t, r.busy(feed, 100*time.Millisecond, 10*time.Second), 250*time.Millisecond, "the stream serves again")
 		})
 	}
 }
