@@ -73,3 +73,29 @@ It corrected itself for indigo, which refuses 21 of 1.44 M honest commits with n
 
 - Twice, a log was larger than its bound. A file that holds replaced entries is kept, with all after it, until the log has passed those entries' indexes.
 - Once, an extent with three whole copies still listed a fourth on a lost node.
+
+## A record with repository entries
+
+A model-run review that had written none of the relay recorded real processes under load, on three cores of a busy machine. The first three runs had 48 hosts and about 3,000 accounts, at 250 commits/s, with gaps, rewinds, forgeries, moves, new keys and operators' commands.
+
+| Commit | Nodes, and faults | Events | Result |
+|---|---|---:|---|
+| Just before the review's fixes | 3; kills, pauses, partitions, an empty disk, the directory away | 72,950 | Clean, but for the new notices of a halt, which the recorder did not know. No app |
+| c87a551a | 3, and a failing bucket; also power cuts that lose unsynced writes, hung and full disks, wrong clocks | 88,910 | Clean, but one account of 3,064 was wrong in both apps |
+| c87a551a | 5; kills, partitions, empty disks, two restores | 55,084 | Clean, but one account of 2,846 was wrong in the app that replayed |
+| c87a551a | 3, with two reference PDSes and 12 accounts; 12 pauses, 12 kills, 4 empty disks, 4 kills of all (`test/interop/faults_test.go`) | 2,462 | Clean |
+
+Both wrong accounts lacked one record and had had no `sync`, on a host that had lost part of its stream. A new account with a gap before its first commit shows the same when staged, and [that is fixed](repository-entries.md#what-a-model-run-review-found). The runs were not repeated after the fix.
+
+| Promise | Verdict |
+|---|---|
+| P1: the same event at each seq, on every node and in every replay; seqs rise | Held |
+| P2: chains, and nothing forged | Held |
+| P3: the old host is refused | Held |
+| P4 | Held at this small load: p99 was 0.88 and 0.85 s in the first two runs, outside total outages |
+| P5 | No live reader was skipped. Expired cursors and slow consumers were not tried |
+| Completeness: every account at its head, and no needless `#sync` | Held |
+| An app ends with a true copy | Broken twice, as above |
+| Zones, upgrades, and the brief's scale | Not tried |
+
+The reference PDS took only about 15 commits/s there, and was not in the same run as the other hosts.

@@ -80,6 +80,7 @@ Each was staged on whole nodes, and failed before its fix.
 | Find | Cause | Fix |
 |---|---|---|
 | An app that had backfilled an account, and dropped it while inactive, never got its records again | A return owed nothing without a head in the feed. But on a young relay most accounts are only listed | Every return owes. Until the feed has a head, pieces are held against the listed rev, on which the first commit must build |
+| A new account whose first commits were lost upstream lacked their records for good, with no notice | Its next commit began the chain. The checker excuses that, so [a record](independent-check.md#a-record-with-repository-entries) found it | A first commit whose `since` is later than the host was added, and was not listed, makes a debt. The whole feed is unchanged. Hosts whose revs tell no time, or that send no `since`, are not helped |
 | 32 hosts with 8 large repositories each stopped every other host's entries on their node | They had all 256 jobs, and kept them while they waited for their share of the disk | 192 places go one to a host, and 64 to anybody. No job starts for a host without room, and one that waits for room gives way |
 
 To make each host's first job free would need two files for each of 30,000 hosts after a long outage. Giving way has no staged test, since it takes 192 hosts.

@@ -114,3 +114,19 @@ func TestAnAccountThatHasNoHeadInTheFeedHasItsRecordsSentWhenItReturns(t *testin
 		a.require("inactive:deactivated active commit")
 	}
 }
+
+func TestRecordsAreSentForAGapBeforeAnAccountsFirstCommit(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newRelay(t)
+	old, young := w.account("old"), w.account("young")
+	old.write()
+	time.Sleep(2 * time.Second)
+	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
+	old.post(1)
+	time.Sleep(5 * time.Minute) // the first sweep is over
+	young.write()
+	young.post(1)
+	messages := harness.NewMirror(t, "", w.relay).Await(t, func(messages harness.Messages) error { return young.hasRecords(messages, 2) })
+	require.Empty(t, messages.Of(old.DID, "sync"), "its host was not read when it first wrote")
+	young.require("commit")
+}

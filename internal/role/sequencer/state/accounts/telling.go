@@ -28,7 +28,11 @@ type Telling struct {
 }
 
 // Observer follows what consumers are told. It must not keep the Telling.
-type Observer interface{ Told(*Telling) }
+type Observer interface {
+	Told(*Telling)
+	// BeganLate follows an account's first commit, if that builds on one which its host's stream should have brought.
+	BeganLate(did string, home model.HostID)
+}
 
 // Standing is what consumers were last told of an account.
 func (m *Machine) Standing(did string) model.Standing {
@@ -74,6 +78,9 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	}
 	if listed != 0 { // a sweep found it first
 		m.arrivals[a.Place.Home]++
+	}
+	if kind == event.Commit && !a.hasHead() && c.Since != listed && m.Observer != nil && c.Since.Time().After(m.hosts.ByID(a.Place.Home).Added) {
+		m.Observer.BeganLate(a.did, a.Place.Home)
 	}
 	m.setHead(a, kind, c.Head, at)
 	if last := &a.Seen.LastCommit; !last.sameStream(c) || c.HostSeq > last.Seq {

@@ -61,6 +61,12 @@ func (m *Machine) Told(t *accounts.Telling) {
 	m.change(t.DID, t.Home, func(r *row) { r.Hear(told, m.Totals.Now) })
 }
 
+// BeganLate implements accounts.Observer. The whole feed shows that gap by the commit's since, which the records feed lacks.
+func (m *Machine) BeganLate(did string, home model.HostID) {
+	told := entry.Told{Seq: m.Totals.Head, Sync: true, Lacking: true, WasActive: true, Active: true}
+	m.change(did, home, func(r *row) { r.Hear(told, m.Totals.Now) })
+}
+
 // Judge gives a seq to a batch's piece, if it is due. A repeated batch only asks how the account stands.
 func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 	standing := m.standing(b.Piece.DID)
