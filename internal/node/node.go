@@ -33,6 +33,7 @@ import (
 	"driftwood.example/driftwood/internal/role/repair/entries"
 	"driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/store"
+	"driftwood.example/driftwood/internal/role/store/rewrite"
 	"driftwood.example/driftwood/internal/role/store/rulings"
 	"driftwood.example/driftwood/internal/system/congestion"
 	"driftwood.example/driftwood/internal/system/files"
@@ -68,6 +69,7 @@ type Node struct {
 
 	rulings     *rulings.Keeper
 	formerStore *store.Store // nil unless the node has given up that role
+	rewriter    *rewrite.Rewriter
 
 	dir        *datadir.Dir
 	entrance   entrance

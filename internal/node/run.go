@@ -109,7 +109,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	if n.store != nil {
 		core.start(n.store.Run)
 		core.start(n.rulings.Run)
-		intake.start(n.rewriteLog)
+		intake.start(n.rewriter.Run)
 	} else if n.formerStore != nil {
 		core.start(n.formerStore.Run)
 	}

@@ -18,8 +18,10 @@ func (n *Node) openStore() (err error) {
 	config := store.Config{Dir: n.dir.Path("extents"), Self: n.self.ID, Net: n.net, Control: n.control, MaxBytes: n.MaxDisk, Log: n.Log}
 	config.Redactors = assemble.New(n.control, nil, nil).Redactor
 	if n.Roles.Has(model.Store) {
-		config.Metrics = n.metrics
+		n.rewriter = n.newRewriter()
+		config.Metrics, config.Remake = n.metrics, n.rewriter.Remake
 		n.store, err = store.Open(config)
+		n.rewriter.Keep = n.store.Keep
 		return err
 	}
 	if _, err := os.Stat(config.Dir); errors.Is(err, fs.ErrNotExist) {

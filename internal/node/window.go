@@ -51,13 +51,12 @@ func (n archiveState) Absent(ctx context.Context, s *model.Segment) error {
 	return err
 }
 
-// rewriteLog does the store's share of rewriting. It reads the log as an edge does, so a segment holds what a replay gave.
-func (n *Node) rewriteLog(ctx context.Context) error {
-	rewriter := rewrite.Rewriter{
-		Self: n.self.ID, Control: n.control, Keep: n.store.Keep, Archive: n.archive, Log: n.Log,
+// newRewriter is for the store's share of rewriting. It reads the log as an edge does, so a segment holds what a replay gave.
+func (n *Node) newRewriter() *rewrite.Rewriter {
+	return &rewrite.Rewriter{
+		Self: n.self.ID, Control: n.control, Net: n.net, Archive: n.archive, Log: n.Log,
 		SamePlace:  n.samePlace,
 		Source:     assemble.New(n.control, extent.NewUpkeepReader(n.net, n.control), n.archive),
 		FrameBytes: min(memory.Shares().Store*3/4, 128*memory.MiB),
 	}
-	return rewriter.Run(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -38,4 +39,18 @@ func ReadPages(offset, length uint32, records func(offset, limit uint32) ([]byte
 		}
 	}
 	return data[skip : skip+length], nil
+}
+
+// Pages returns the records in which an extent holds a file: the one at an offset, and those after it within limit bytes.
+func Pages(id model.ExtentID, file []byte, offset, limit uint32) []byte {
+	records, at := make([]byte, 0, limit), model.Location{Extent: id, Offset: offset}
+	for page := range slices.Chunk(file[offset/(HeaderSize+model.PageSize)*model.PageSize:], model.PageSize) {
+		at.Offset, at.Length, at.Checksum = at.End(), HeaderSize+uint32(len(page)), Checksum(page)
+		if at.Offset > offset && at.End()-offset > limit {
+			break
+		}
+		header := Header(at)
+		records = append(append(records, header[:]...), page...)
+	}
+	return records
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -40,10 +41,19 @@ func (s *Store) MendNext(ctx context.Context, now time.Time) (idle <-chan struct
 	}
 	// A copy that is not whole may still have the records that all others lack.
 	sources := model.Without(e.Holders(), s.Self)
-	for whole := false; !whole && err == nil; {
-		whole, err = s.disk.Mend(e, urgent, s.fetcher(ctx, e.ID, sources))
-		err = cmp.Or(err, ctx.Err())
+	whole := false
+	mend := func(from disk.Fetch) {
+		for !whole && err == nil {
+			whole, err = s.disk.Mend(e, urgent, from)
+			err = cmp.Or(err, ctx.Err())
+		}
 	}
+	if s.Remake != nil && s.disk.Fits(e.Length, urgent) && len(s.disk.CopiesOf(slices.Values([]model.ExtentID{e.ID}))) == 0 {
+		s.Remake(ctx, e, func(file []byte) {
+			mend(func(offset, limit uint32) ([]byte, error) { return extent.Pages(e.ID, file, offset, limit), nil })
+		})
+	}
+	mend(s.fetcher(ctx, e.ID, sources))
 	if errors.Is(err, extent.ErrNoRecord) || errors.Is(err, extent.ErrGone) {
 		err = cmp.Or(s.salvage(ctx, e, urgent, sources), err)
 	}

@@ -41,9 +41,11 @@ type Config struct {
 	MaxBytes  int64         // 0 for the whole disk
 	FailAfter time.Duration // how long the disk must fail for Failing; 0 for the default
 	Redactors unknown.Redactors
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer // may be nil
-	FS        vfs.FS                // nil for the real one
+	// Remake, if set, may lend the file of a segment, which then need not be fetched.
+	Remake  func(ctx context.Context, e model.Extent, use func(file []byte))
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+	FS      vfs.FS                // nil for the real one
 }
 
 // Store is one node's store. It is safe for concurrent use.

@@ -48,6 +48,7 @@ type Source interface {
 // Rewriter does one store's tasks.
 type Rewriter struct {
 	Self    model.NodeID
+	Net     *rpc.Network
 	Control *control.Client
 	Source  Source
 	// Keep makes a file durable in a new extent on this store. It keeps no reference to the file.
@@ -59,11 +60,13 @@ type Rewriter struct {
 	// SamePlace fails unless the other nodes look at the same archive. With renew it proves that anew. It may be nil.
 	SamePlace func(ctx context.Context, renew bool) error
 
-	damage damage
+	damage  damage
+	recipes recipes
 }
 
 // Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
 func (r *Rewriter) Run(ctx context.Context) error {
+	askRecipe.Handle(r.Net, r.recipes.tell)
 	var workers sync.WaitGroup
 	workers.Go(func() { r.work(ctx, "rewriting", control.NextRewrite) })
 	workers.Go(func() { r.work(ctx, "erasing", control.NextErasure) })
@@ -84,6 +87,9 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 			}
 		}
 		busy, err := r.Do(ctx, next, new(request))
+		if next == control.NextRewrite {
+			r.recipes.note(busy)
+		}
 		lost, _ := errors.AsType[model.LostError](err)
 		request.Problem, request.Lost = "", lost.SeqRange
 		switch {

@@ -29,17 +29,34 @@ const (
 )
 
 // write makes a draft durable on this store, once its file has decoded to the very events that were read.
-func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segment, error) {
+func (r *Rewriter) write(ctx context.Context, task *control.Task) (written *model.Segment, err error) {
+	err = r.build(ctx, task, func(draft *model.Segment, file []byte, read *digest) error {
+		if err := verify(ctx, file, read); err != nil {
+			return fmt.Errorf("the segment of seqs %d to %d: %w", draft.After+1, draft.Last, err)
+		}
+		index, _ := segment.ParseIndex(file) // verify has read it
+		draft.Size, draft.IndexSize, draft.Guide = index.Size, index.Keys.Offset, index.Own
+		if draft.Carried != nil {
+			draft.Carried.Place = index.Carried
+		}
+		written = draft
+		r.offer(task, file)
+		return r.Keep(draft.ID, file, task.Urgent)
+	})
+	return written, err
+}
+
+// build makes a task's file in memory, which lasts while use runs.
+func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft *model.Segment, file []byte, read *digest) error) error {
 	draft := *task.Write
 	// On the heap a file would take two and a half times its size.
 	buffer, err := memory.Reserve(2 * maxFile)
 	if err != nil {
-		return nil, fmt.Errorf("reserving memory for a segment: %w", err)
+		return fmt.Errorf("reserving memory for a segment: %w", err)
 	}
 	defer func() { _ = memory.Release(buffer) }() // it fails only for memory that was not reserved
 	writer := segment.Writer{Buffer: buffer[:0], Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
-	var read, decoded digest
-	decoded.SetSeed(read.Seed())
+	var read digest
 	err = r.Source.Walk(ctx, &draft, task.Skip, func(ev segment.Event) error {
 		if draft.Events == 0 {
 			draft.FirstMicros = ev.Wall
@@ -52,11 +69,11 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segmen
 	if r.damage.lasts(&draft, err, time.Now()) && task.SkipDamage {
 		r.Log.Error("room runs out, so events that are damaged in every copy are given up", "seqs", draft.Lost)
 	} else if err != nil {
-		return nil, fmt.Errorf("reading seqs %d to %d: %w", draft.After+1, draft.Last, err)
+		return fmt.Errorf("reading seqs %d to %d: %w", draft.After+1, draft.Last, err)
 	}
 	switch {
 	case draft.Events == 0 && len(draft.Lost) == 0:
-		return nil, control.ErrTaskOver
+		return control.ErrTaskOver
 	case draft.Events == 0:
 		draft.FirstMicros, draft.LastMicros = draft.EndMicros-1, draft.EndMicros-1
 	}
@@ -66,9 +83,16 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segmen
 	if draft.Carried != nil {
 		writer.Carried = r.carry(ctx, &draft)
 	}
+	var file []byte
+	work.Do(work.Upkeep, func() { file = writer.Finish() })
+	return use(&draft, file, &read)
+}
+
+func verify(ctx context.Context, file []byte, read *digest) error {
+	var decoded digest
+	decoded.SetSeed(read.Seed())
 	slot, sliced := work.Enter(work.Upkeep), 0
-	file := writer.Finish()
-	err = segment.Walk(file, func(ev segment.Event) error {
+	err := segment.Walk(file, func(ev segment.Event) error {
 		decoded.add(ev)
 		if sliced += len(ev.Before) + len(ev.After); sliced >= sliceBytes {
 			slot.Leave()
@@ -80,15 +104,7 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segmen
 	if err == nil && decoded.Sum64() != read.Sum64() {
 		err = errors.New("they decode to other events")
 	}
-	if err != nil {
-		return nil, fmt.Errorf("the segment of seqs %d to %d: %w", draft.After+1, draft.Last, err)
-	}
-	index, _ := segment.ParseIndex(file) // Walk has read it
-	draft.Size, draft.IndexSize, draft.Guide = index.Size, index.Keys.Offset, index.Own
-	if draft.Carried != nil {
-		draft.Carried.Place = index.Carried
-	}
-	return &draft, r.Keep(draft.ID, file, task.Urgent)
+	return err
 }
 
 // carry notes in the draft what its guide covers. It returns nil rather than hold rewriting up, since that only costs replays time.
