@@ -19,6 +19,8 @@ const (
 	// that overload does not multiply itself.
 	minLivePatience = 20 * time.Millisecond
 	maxLivePatience = 250 * time.Millisecond
+	// Bytes from another zone are charged for, so a busy moment is no reason to turn there.
+	minCrossingPatience = 100 * time.Millisecond
 	// A bulk read may rightly be waiting behind live writes.
 	bulkPatience = time.Second
 	// timePerByte allows for a link of 100 MB/s.

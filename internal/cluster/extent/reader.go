@@ -151,6 +151,10 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 			waiting++
 			go func() { answers <- r.ask(ctx, asked, request, lane) }()
 		}
+		patience := r.ranking.patience(lane, request.Limit)
+		if len(untried) > 0 && untried[0].store.Zone != asked.store.Zone {
+			patience = max(patience, minCrossingPatience)
+		}
 		select {
 		case a := <-answers:
 			waiting--
@@ -172,7 +176,7 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 					mayBeSound = model.Without(mayBeSound, a.store.ID)
 				}
 			}
-		case <-time.After(r.ranking.patience(lane, request.Limit)):
+		case <-time.After(patience):
 			if asked != (route{}) {
 				r.ranking.shun(asked.store.ID, time.Now())
 			}

@@ -5,11 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/sequencer/fence"
+	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/successor"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -28,10 +30,19 @@ func (o *leadership) watchNeeds(tasks *sync.WaitGroup) {
 		_, err := probe.Call(ctx, o.Net, n.Addr, &control.None{})
 		return err == nil
 	}
+	anyVoter := func(context.Context, model.Node) bool { return true }
 	for _, need := range []successor.Need{leader.Hearing(), {
 		Why: "this node is demoted", Every: watchInterval,
-		Lacks: o.demoted,
-		Has:   func(context.Context, model.Node) bool { return true },
+		Lacks: func() bool {
+			cause := o.demotion()
+			return cause != "" && (cause != liveness.SlowDisk || o.mostVotersAreSound())
+		},
+		Has: anyVoter,
+	}, {
+		// An election would wait for slow disks, as every commit would after it. So the hosts move first.
+		Why: "this node has long been demoted", Every: voterInterval, Lasts: 3 * time.Second,
+		Lacks: func() bool { return o.demotion() != "" },
+		Has:   anyVoter,
 	}, {
 		// A directory that is merely slow or busy would be so for the next leader too.
 		Why: "another voter reaches the directory", Every: watchInterval, Again: 5 * time.Second,
@@ -48,8 +59,9 @@ func (o *leadership) watchNeeds(tasks *sync.WaitGroup) {
 	}
 }
 
-// demoted does not wait for the verdict to be committed, which a degraded leader is slow to do. Its successor comes to the same.
-func (o *leadership) demoted() bool {
+// demotion is why this node is not to lead, or "". It does not wait for the verdict to be
+// committed, which a degraded leader is slow to do. Its successor comes to the same.
+func (o *leadership) demotion() string {
 	view := o.state.Summary().View
 	self, _ := view.Node(o.Self.ID)
 	for _, n := range o.verdicts(view) {
@@ -57,7 +69,15 @@ func (o *leadership) demoted() bool {
 			self = n
 		}
 	}
-	return self.Relieved.Has(model.Sequencer)
+	if !self.Relieved.Has(model.Sequencer) {
+		return ""
+	}
+	return self.Degraded
+}
+
+func (o *leadership) mostVotersAreSound() bool {
+	roll, voters := o.roll(), o.raft.Status().Voters
+	return model.Count(voters, func(m consensus.Member) bool { return roll.Sound(m.ID) }) > len(voters)/2
 }
 
 // lookupsFail also keeps the problem for health to show.

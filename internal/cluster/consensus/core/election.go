@@ -20,9 +20,9 @@ type election struct {
 	ledTerm    uint64 // in which that was last heard
 	leaseEnds  int
 	campaignAt int
-	failures   int // candidacies since the last leader; each doubles the next one's time
-	writing    int // ticks that this candidacy has spent on its own vote
-	restUntil  int // the node gave its leadership away, and does not want it back
+	failures   int    // candidacies since the last leader; each doubles the next one's time
+	contested  uint64 // the last term in which a voter refused it, so that the vote may be split
+	restUntil  int    // the node gave its leadership away, and does not want it back
 	waryUntil  int
 	pledged    int // until when it takes nothing from the leader of ledTerm
 	complained int // leaseEnds at the last silence that was logged
@@ -71,17 +71,30 @@ func (c *Core) noteActivity(m *pb.Message) {
 			c.election.waryUntil = c.now + forgetTicks
 		}
 		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
-		c.election.ledTerm, c.election.failures, c.election.writing = m.GetTerm(), 0, 0
+		c.election.ledTerm, c.election.failures = m.GetTerm(), 0
 		c.restartTimer(c.patience())
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {
 			c.restartTimer(electionTicks)
-		} else if status.RaftState == raft.StateCandidate && m.GetFrom() > uint64(c.Self.ID) {
-			// The vote may be split. Only one of the rivals stops waiting, so that they do not meet again.
-			c.election.writing = 0
-			c.restartTimer(electionTicks << c.election.failures)
+		}
+	case pb.MsgVoteResp:
+		if status.RaftState == raft.StateCandidate && m.GetReject() && c.election.contested != m.GetTerm() {
+			c.election.contested = m.GetTerm()
+			c.restartTimer(electionTicks << c.election.failures) // rivals stand again in their turns
 		}
 	}
+}
+
+// awaitVotes allows for slow disks. To stand again would discard the votes that they are writing, and give them more to write.
+func (c *Core) awaitVotes() { c.restartTimer(stallTicks + electionTicks<<c.election.failures) }
+
+// writesVote reports whether this node's vote for another is on its way to the disk.
+func (c *Core) writesVote() bool {
+	return slices.ContainsFunc(c.writes, func(w write) bool {
+		return slices.ContainsFunc(w.responses, func(m *pb.Message) bool {
+			return m.GetType() == pb.MsgVoteResp && !m.GetReject() && m.GetTo() != uint64(c.Self.ID)
+		})
+	})
 }
 
 func (c *Core) tickElection() {
@@ -103,13 +116,7 @@ func (c *Core) tickElection() {
 	}
 	if status.Lead == raft.None && slices.ContainsFunc(c.writes, func(w write) bool { return w.Sync }) {
 		// A vote counts only once it is on disk, so time spent writing is not silence.
-		// A candidate gives the others as long for theirs as it took itself.
-		least := electionTicks << c.election.failures
-		if status.RaftState == raft.StateCandidate {
-			c.election.writing = min(c.election.writing+1, stallTicks)
-			least += c.election.writing
-		}
-		c.restartTimer(least)
+		c.restartTimer(electionTicks << c.election.failures)
 	}
 	if c.now >= c.election.campaignAt && c.able() {
 		if status.RaftState == raft.StateCandidate { // the others' disks may be slow
@@ -119,7 +126,6 @@ func (c *Core) tickElection() {
 			o.complained = o.leaseEnds
 			c.Log.Info("standing for election: the leader is silent", "leader", o.lastLeader, "for", time.Duration(c.silence())*TickInterval)
 		}
-		c.election.writing = 0
 		c.restartTimer(electionTicks)
 		check(c.raft.Campaign())
 	}

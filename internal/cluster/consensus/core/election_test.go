@@ -102,3 +102,35 @@ func TestALeaderKnowsSinceWhenItHasHadNoQuorum(t *testing.T) {
 	b.acknowledge(3, 3, Testimony{})
 	require.Zero(t, b.Status().Unbacked)
 }
+
+func TestACandidateWaitsForSlowDisksButNotAfterARefusal(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		b := start(t, voters(1, 2, 3))
+		b.SkipRecovery()
+		b.follow(2, 3, 5)
+		require.True(t, includes(b.hear(2, message(pb.MsgTimeoutNow, 2, 3, Position{})), pb.MsgVote))
+		if refused {
+			refusal := message(pb.MsgVoteResp, 3, 4, Position{})
+			refusal.Raft.Reject = new(true)
+			b.hear(3, refusal)
+		}
+		require.Equal(t, refused, includes(b.wait(electionTicks+2), pb.MsgPreVote))
+		require.Equal(t, refused, includes(b.wait(stallTicks-electionTicks), pb.MsgPreVote))
+	}
+}
+
+func TestAVoterThatWritesItsVoteBacksNoNextCandidate(t *testing.T) {
+	b := start(t, voters(1, 2, 3))
+	b.SkipRecovery()
+	b.settle()
+	vote := message(pb.MsgVote, 2, 4, Position{2, 2})
+	next := message(pb.MsgPreVote, 3, 5, Position{2, 2})
+	for i, e := range []Envelope{vote, next} {
+		e.From, e.To, e.Group = member(model.NodeID(2+i)), b.Self, testGroup
+		b.Receive(e)
+		b.advance()
+	}
+	b.settle()
+	require.True(t, includes(b.sent, pb.MsgVoteResp))
+	require.False(t, includes(b.sent, pb.MsgPreVoteResp))
+}

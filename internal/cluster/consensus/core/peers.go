@@ -73,7 +73,7 @@ func (c *Core) copesWith(m *pb.Message) bool {
 	case pb.MsgTimeoutNow:
 		return c.fit()
 	case pb.MsgPreVote:
-		return !c.stalled()
+		return !c.stalled() && !c.writesVote()
 	case pb.MsgAppResp:
 		// An empty one answers a message of an earlier term. Raft would take it for an empty log, and send a snapshot.
 		return m.GetIndex() > 0 || m.GetTerm() > c.raft.BasicStatus().GetTerm()
@@ -127,6 +127,9 @@ func (c *Core) send(m *pb.Message) {
 		e.Settled = c.leadership.settledAt != 0 && e.Confirmed.Index >= c.leadership.settledAt
 		c.post(e)
 	default:
+		if m.GetType() == pb.MsgVote && m.GetTerm() == c.state.Term && c.raft.BasicStatus().RaftState == raft.StateCandidate {
+			c.awaitVotes()
+		}
 		// Nothing is applied anywhere before it is on the leader's disk, so recovery
 		// is sure to find it with a voter.
 		if m.Commit != nil {

@@ -156,8 +156,8 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 		}
 		node, _ := m.view.Node(c.peer.id)
 		silent := min(now.Sub(first.placedAt), now.Sub(c.peer.heard)) > m.patience
-		if silent || node.Down {
-			stalled, timedOut = append(stalled, c.peer.id), timedOut || !node.Down
+		if judged := node.Down || node.Relieved.Has(model.Store); silent || judged {
+			stalled, timedOut = append(stalled, c.peer.id), timedOut || !judged
 		}
 	}
 	if len(stalled) == 0 || !m.view.Durable(func(n *model.Node) bool { return m.isGood(n) && !slices.Contains(stalled, n.ID) }) {

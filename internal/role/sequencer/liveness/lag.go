@@ -24,7 +24,7 @@ const (
 
 // The causes of a demotion, as the view has them.
 const (
-	slowDisk  = "its disk syncs slowly"
+	SlowDisk  = "its disk syncs slowly"
 	slowLinks = "its links to other nodes are slow"
 	noOutside = "it cannot reach the hosts"
 	noStores  = "it reaches too few stores"
@@ -70,7 +70,7 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 		}
 	}
 	stranded = r.compareLinks(view, floor, standings)
-	r.compare(slowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
+	r.compare(SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
 	r.compare(noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
 	return r.late, stranded
 }

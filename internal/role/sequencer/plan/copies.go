@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ type Stores struct {
 	Lost map[model.NodeID]bool  // down for so long that their copies are made again
 	Free map[model.NodeID]int64 // bytes
 	Room map[model.NodeID]int64 // the part of Free that new events may take
+	// Shaky stores are on their way to being down or demoted.
+	Shaky []model.NodeID
 	// Tight stores have no room for a further copy, though they may have some for new events.
 	Tight map[model.NodeID]bool
 	// Spent are the stores whose sound records are all on enough others, for the extents that cannot be made whole.
@@ -49,6 +52,9 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 		}
 	}
 	cost[writer] = -1
+	for _, id := range s.Shaky {
+		cost[id] = math.Inf(1)
+	}
 	stores := s.roomiest()
 	slices.SortStableFunc(stores, func(a, b *model.Node) int { return cmp.Compare(cost[a.ID], cost[b.ID]) })
 	liked := slices.DeleteFunc(slices.Clone(stores), model.Among(avoid))

@@ -21,6 +21,9 @@ func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Sto
 		if n.Down && (roll.Silence(n.ID) > patience || Superseded(view, n)) {
 			stores.Lost[n.ID] = true
 		}
+		if !roll.Sound(n.ID) {
+			stores.Shaky = append(stores.Shaky, n.ID)
+		}
 		stores.Free[n.ID] = c.Vitals.DiskFree
 		if workspace := model.Workspace(c.Vitals.DiskTotal); workspace > 0 && n.Serves() {
 			stores.Room[n.ID], stores.Workspace = c.Vitals.Room, min(workspace, cmp.Or(stores.Workspace, workspace))
