@@ -97,6 +97,11 @@ func (t *Term) Roll(ctx context.Context) (core.Roll, error) {
 	return ask(ctx, t.node, func() (core.Roll, error) { return t.node.core.Roll(t.number) })
 }
 
+// Behind returns the voters that could not help to commit an entry now.
+func (t *Term) Behind(ctx context.Context) ([]model.NodeID, error) {
+	return ask(ctx, t.node, func() ([]model.NodeID, error) { return t.node.core.Behind(), nil })
+}
+
 // Settle says that the log now allows for whatever was lost before this term. Those who then hold it can vouch for a later one.
 func (t *Term) Settle() { t.node.events.Put(func() { t.node.core.Settle(t.number) }) }
 

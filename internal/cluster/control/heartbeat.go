@@ -69,7 +69,12 @@ type Audience struct {
 	Output          float64 // bytes a second
 	// Delay is how far the typical one of those is behind, and Slip how far the slowest that a drain waits for.
 	Delay, Slip time.Duration
+	// Unqueued is set while the pongs of most of them show no queue on the way.
+	Unqueued bool `cbor:",omitempty"`
 }
+
+// MayFillLink reports whether the consumers could be why the edge's link has a queue. That is for the hosts' budget to mend.
+func (a Audience) MayFillLink() bool { return a.Output > 100e6 && !a.Unqueued }
 
 // HeartbeatReply is a sequencer's answer to a heartbeat.
 type HeartbeatReply struct {

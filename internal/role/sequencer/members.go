@@ -26,18 +26,22 @@ type recentStatus struct {
 	until  time.Time
 }
 
-func (o *leadership) status(context.Context, *control.None) (*control.ClusterStatus, error) {
+func (o *leadership) status(ctx context.Context, _ *control.None) (*control.ClusterStatus, error) {
 	recent := &o.recentStatus
 	recent.Lock()
 	defer recent.Unlock()
 	if began, view := time.Now(), o.state.Summary().View; !began.Before(recent.until) || view != recent.view {
-		recent.status, recent.view = o.countStatus(), view
+		behind, err := o.term.Behind(ctx)
+		if err != nil {
+			return nil, err
+		}
+		recent.status, recent.view = o.countStatus(behind), view
 		recent.until = began.Add(min(statusReuse*time.Since(began), time.Second))
 	}
 	return recent.status, nil
 }
 
-func (o *leadership) countStatus() *control.ClusterStatus {
+func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 	summary := o.state.Summary()
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
@@ -65,7 +69,7 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 		status.UnderReplicated = max(status.UnderReplicated, status.Unavailable)
 	}
 	catalog := o.state.Catalog()
-	survey := plan.Survey{View: summary.View, Vitals: o.contacts.Vitals, Extents: catalog.All(), Now: summary.Now, Settled: settled}
+	survey := plan.Survey{View: summary.View, Vitals: o.contacts.Vitals, Behind: behind, Extents: catalog.All(), Now: summary.Now, Settled: settled}
 	for _, d := range slices.Concat(summary.Drafts, o.state.Summary().Drafts) { // from before the catalog, and after
 		survey.Drafts = append(survey.Drafts, d.ID)
 	}
@@ -126,7 +130,7 @@ func (o *leadership) remove(ctx context.Context, id *model.NodeID) (*control.Non
 	case !n.Draining:
 		return nil, fmt.Errorf("%w: drain %s first", control.ErrUnsafe, n.Addr)
 	}
-	for _, n := range o.countStatus().Nodes {
+	for _, n := range o.countStatus(nil).Nodes {
 		if n.ID == *id && (n.Voter || n.Extents > 0 || n.Hosts > 0) {
 			return nil, fmt.Errorf("%w: %s is still draining (extents %d, hosts %d, voter %t)", control.ErrUnsafe, n.Addr, n.Extents, n.Hosts, n.Voter)
 		}

@@ -169,9 +169,7 @@ func spoilZones(s site) {
 		func(zone string) {
 			s.strike("has slow disks", zone, func() {
 				for _, disk := range []kernel.Disk{{SyncTime: 300 * time.Millisecond}, {}} {
-					for _, n := range s.nodes(zone) {
-						n.Machine(s.T).SetDisk(disk)
-					}
+					s.setDisks(zone, disk)
 					time.Sleep(5 * time.Second)
 				}
 			})

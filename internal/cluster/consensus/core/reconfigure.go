@@ -130,3 +130,13 @@ func (c *Core) caughtUp(id model.NodeID) bool {
 	p := c.progress()[id]
 	return c.healthy(id) && p.State == tracker.StateReplicate && p.Match >= max(c.leadership.recentCommits[0], c.membership.Index)
 }
+
+// Behind returns the voters that have not caught up with this leader.
+func (c *Core) Behind() (behind []model.NodeID) {
+	for _, m := range c.membership.Voters {
+		if !c.caughtUp(m.ID) {
+			behind = append(behind, m.ID)
+		}
+	}
+	return behind
+}

@@ -26,6 +26,7 @@ type Census struct {
 	liveBytes                float64
 	starved                  time.Duration // the most ground that a live one has lost while it waited for the edge
 	strained, strainedWeight int
+	unqueuedBytes            float64
 }
 
 type weighed struct {
@@ -70,6 +71,9 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	if near := at > 0 && (head-at).Abs() < notLiveAfter; near || t.wasLive && owed <= notLiveAfter {
 		if c.Live++; !hopeless && (bytes > 0 || delay > 0) {
 			c.live, c.liveBytes = append(c.live, weighed{delay, bytes}), c.liveBytes+bytes
+			if t.echo.quickest > 0 && max(t.echo.last, unread) < lateEcho {
+				c.unqueuedBytes += bytes
+			}
 		}
 		if owed > LateAfter {
 			c.Late++
@@ -87,6 +91,9 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 
 // Overloaded reports that several consumers, with a fifth of the bytes, are strained. A full link fails the largest first.
 func (c *Census) Overloaded() bool { return c.strained > 1 && 5*c.strainedWeight > c.Weight }
+
+// Unqueued reports that the consumers with most of the bytes answer pings as promptly as ever.
+func (c *Census) Unqueued() bool { return 2*c.unqueuedBytes > c.liveBytes }
 
 // Reading is how many consumers Delay speaks for. Those that cannot follow count as one at most.
 func (c *Census) Reading() int { return max(len(c.delays), min(len(c.hopeless), 1)) }

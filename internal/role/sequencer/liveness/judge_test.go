@@ -168,12 +168,12 @@ func TestADemotedNodeDoesNotReturnBecauseItsPeersAreBusy(t *testing.T) {
 func TestBusyPeersExcuseNoIdleLinkAndConsumersNoDeadOne(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(2, 300*ms)
-	c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * HeavyOutput * float64(id%2) }
+	c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput * float64(id%2) }
 	c.until(t, 3*time.Second, 2)
 
 	c = newCourt(3, 1)
 	c.slowLinks(2, 1500*ms)
-	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * HeavyOutput }
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput }
 	c.until(t, 3*time.Second, 2)
 }
 
@@ -207,7 +207,7 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 		},
 		"a link that its consumers fill": func(c *court) {
 			c.slowLinks(2, 500*ms)
-			c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * HeavyOutput }
+			c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput }
 		},
 		"silent": func(c *court) {
 			c.slowLinks(2, time.Second)
@@ -455,4 +455,15 @@ func TestALinkToAFormerLeaderKeepsNoNodeDemoted(t *testing.T) {
 	late = map[[2]model.NodeID]time.Duration{{4, 5}: time.Minute, {4, 6}: time.Minute}
 	c.run(time.Minute)
 	require.NotContains(t, c.demoted(), model.NodeID(5), "it is the store that another reaches")
+}
+
+const heavyOutput = 100e6
+
+func TestConsumersThatMeetNoQueueExcuseNoLateLink(t *testing.T) {
+	c := newCourt(5, 1)
+	c.slowLinks(2, 150*ms)
+	c.report = func(_ model.NodeID, contact *Contact) {
+		contact.Vitals.Audience = control.Audience{Output: 2 * heavyOutput, Unqueued: true}
+	}
+	c.until(t, 1500*ms, 2)
 }

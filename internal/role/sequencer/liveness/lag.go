@@ -16,8 +16,8 @@ const (
 	severe = 250 * time.Millisecond
 	// A node that reads more than heavyIntake bytes a second builds queues in sound links and disks, so the floor is then severe.
 	heavyIntake = 24 << 20
-	// HeavyOutput to consumers shows that an edge has a sound link, which is at worst full. That is for the budget to mend.
-	HeavyOutput, fullLinkFloor = 100e6, time.Second
+	// fullLinkFloor is for an edge whose consumers may fill its link.
+	fullLinkFloor = time.Second
 	// stallsInAProbe is how often a probe waits for a core at each end.
 	stallsInAProbe = 2
 )
@@ -63,7 +63,7 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
 			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != ""
-			r.crowded[n.ID] = c.Vitals.Output > HeavyOutput
+			r.crowded[n.ID] = c.Vitals.MayFillLink()
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}

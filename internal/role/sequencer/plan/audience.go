@@ -7,7 +7,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 )
 
 // NearAudience leaves out the far edges, for whose consumers nothing waits. Share is the weight that each of the others
@@ -35,7 +34,7 @@ func Audience(edges []control.Vitals) (all control.Audience) {
 	for _, edge := range edges {
 		all.Consumers, all.Reading = all.Consumers+edge.Consumers, all.Reading+edge.Reading
 		all.Weight, all.Slip = all.Weight+edge.Weight, max(all.Slip, edge.Slip)
-		if links := edge.Progress.Links; edge.Output > liveness.HeavyOutput && len(links) > 0 {
+		if links := edge.Progress.Links; edge.MayFillLink() && len(links) > 0 {
 			link = max(link, slices.MinFunc(links, func(a, b control.LinkDelay) int { return cmp.Compare(a.Delay, b.Delay) }).Delay)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/test/views"
 )
@@ -170,7 +169,7 @@ func audienceOf(audiences ...control.Audience) control.Audience {
 func TestADrainSlowsForAQueueInABusyEdgesLink(t *testing.T) {
 	edge := control.Vitals{Progress: control.Progress{Links: []control.LinkDelay{{Delay: time.Second}, {Delay: 200 * time.Millisecond}}}}
 	require.Zero(t, Audience([]control.Vitals{edge}).Delay, "an idle link that is slow is a fault")
-	edge.Output = 2 * liveness.HeavyOutput
+	edge.Output = 2 * heavyOutput
 	require.Equal(t, 200*time.Millisecond, Audience([]control.Vitals{edge}).Delay)
 }
 
@@ -192,3 +191,5 @@ func TestADownVoterKeepsItsSeatWhenAMemberMovesToItsAddress(t *testing.T) {
 	view.Nodes[2].Down, view.Nodes[3].Roles, view.Nodes[3].Addr = true, model.Edge, view.Nodes[2].Addr
 	require.Equal(t, ids{1, 2, 3}, listed(Voters(view, nil)))
 }
+
+const heavyOutput = 100e6

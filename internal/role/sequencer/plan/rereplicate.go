@@ -50,8 +50,9 @@ type rereplication struct {
 	nodes       map[model.NodeID]*model.Node
 	open, spare []*model.Node          // those that take new data, and of those the ones that take further copies
 	owed        map[model.NodeID]int64 // what each store has yet to fetch
-	// away are the zones that have several stores down, and none that could stand in. Their copies are not made
+	// away are the zones whose stores are down or failing, with none that could stand in. Their copies are not made
 	// again elsewhere: that is a third of all data, which would fill the other zones, and a zone mostly returns.
+	// One store beside three other zones has less, and is only a lost machine.
 	away map[model.Zone]bool
 }
 
@@ -59,11 +60,12 @@ func newRereplication(s Stores) *rereplication {
 	r := &rereplication{Stores: s, nodes: map[model.NodeID]*model.Node{}, open: s.roomiest(), owed: map[model.NodeID]int64{}, away: map[model.Zone]bool{}}
 	r.spare = slices.DeleteFunc(slices.Clone(r.open), func(n *model.Node) bool { return s.Tight[n.ID] })
 	down := map[model.Zone]int{}
+	twoLeft := s.View.Need().Zones > 1 && s.View.Spread((*model.Node).Serves).Zones < model.Copies
 	for i := range s.View.Nodes {
 		n := &s.View.Nodes[i]
-		if r.nodes[n.ID] = n; n.Zone != "" && n.Down && !n.Leaves() && !n.WrittenOff {
+		if r.nodes[n.ID] = n; n.Zone != "" && !n.Serves() && !n.Leaves() && !n.WrittenOff {
 			down[n.Zone]++
-			r.away[n.Zone] = down[n.Zone] > 1 && !slices.ContainsFunc(r.spare, n.SharesZone)
+			r.away[n.Zone] = (down[n.Zone] > 1 || twoLeft) && !slices.ContainsFunc(r.spare, n.SharesZone)
 		}
 	}
 	return r
@@ -122,7 +124,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 	for _, n := range holders {
 		switch {
 		case n.Leaves() || n.WrittenOff:
-		case n.Down && r.away[n.Zone] && mayWait:
+		case !n.Serves() && r.away[n.Zone] && mayWait:
 			awaited = append(awaited, n)
 		case r.Lost[n.ID] || n.Failing || (n.Full || r.Tight[n.ID]) && !slices.Contains(e.Whole, n.ID):
 			poor = append(poor, n)
@@ -131,7 +133,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 		}
 	}
 	places := model.Copies - len(awaited)
-	if slices.ContainsFunc(awaited, func(n *model.Node) bool { return r.Lost[n.ID] }) {
+	if slices.ContainsFunc(awaited, func(n *model.Node) bool { return r.Lost[n.ID] || n.Failing }) {
 		places = max(places, syncCopies)
 	}
 	scarce := len(r.live(e)) < syncCopies

@@ -14,6 +14,7 @@ import (
 type Survey struct {
 	View    *model.View
 	Vitals  func(model.NodeID) control.Vitals
+	Behind  []model.NodeID // voters that could not help to commit an entry now
 	Extents iter.Seq[*model.Extent]
 	Drafts  []model.ExtentID // which hold nothing that others do not
 	Now     time.Duration    // log time
@@ -49,7 +50,7 @@ func (s Survey) risks(zone model.Zone, withUnlabelled bool) (risks []string) {
 	}
 	voters := model.Count(after.Nodes, func(n model.Node) bool { return n.Voter })
 	if left := model.Count(after.Nodes, func(n model.Node) bool {
-		return n.Voter && !n.Down && !n.Resting && s.Vitals(n.ID).Stuck == "" && !s.Vitals(n.ID).Short
+		return n.Voter && !n.Down && !n.Resting && !slices.Contains(s.Behind, n.ID) && !s.Vitals(n.ID).Short
 	}); left <= voters/2 {
 		risks = append(risks, fmt.Sprintf("%d of %d voters would be left", left, voters))
 	}

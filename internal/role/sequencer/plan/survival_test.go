@@ -41,9 +41,7 @@ func TestWhatTheLossOfEachZoneWouldDo(t *testing.T) {
 		"a zone is down": {zones: "abc", voters: 3, change: func(s *Survey) { s.View.Nodes[2].Down = true },
 			want: verdicts{"a": fewVoters + "; " + fewStores, "b": fewVoters + "; " + fewStores}},
 		"a voter has yet to catch up": {zones: "abc", voters: 3, want: verdicts{"a": fewVoters, "b": fewVoters}, change: func(s *Survey) {
-			s.Vitals = func(id model.NodeID) control.Vitals {
-				return control.Vitals{Stuck: map[model.NodeID]string{3: "it waits"}[id]}
-			}
+			s.Behind = ids{3}
 		}},
 		"the copies that are made lie in one zone": {zones: "abcabc", voters: 5, change: holding(model.Extent{Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1, 4}}),
 			want: verdicts{"a": "1 extents would have no live copy"}},

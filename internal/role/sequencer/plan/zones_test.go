@@ -135,7 +135,7 @@ func TestCopiesAndSeatsSpreadOverTheZonesAgainAndAgain(t *testing.T) {
 }
 
 func TestAZoneThatIsAwaySetsOffNoCopy(t *testing.T) {
-	for _, zones := range []string{"abc", "abcabc", "abcabcabc", "abcdabcd"} {
+	for _, zones := range []string{"abc", "abcabc", "abcabcabc", "abcdabcd", "abcab"} {
 		s := newSite(zones)
 		s.write(rand.New(rand.NewPCG(1, 0)), 100)
 		s.lose("c", true)
