@@ -113,7 +113,7 @@ A reader who had written none of this staged what the code overlooks. Each find 
 | From 1,000,001, before the review | About 13,500 | 3 |
 | From 2,000,001, after the first mends | About 14,200 | 5, of which two were the simulation's: a drop had no digest, and a guard read the leader's cursor for the reader's |
 | From 3,000,001 | About 16,900 | 1 |
-| 3,000,001 to 3,020,000, after every mend | Under way | |
+| 3,000,001 to 3,024,000, after every mend | 24,000 | 0 |
 
 At one failure in several thousand, each round found a rarer bug, so more seeds may find another.
 
