@@ -138,10 +138,7 @@ func fromFiles(frames []*block.Block) {
 		}
 		report(fmt.Sprintf("from files of %d B an event, for each reader: %s", size/events, form), func() {
 			for _, b := range frames {
-				page := files.Find(form, b.After)
-				if reading, isNew := files.Begin(page); isNew {
-					must(0, files.Read(page, reading))
-				}
+				must(0, files.Read(files.Find(form, b.After), &kept.Reading{Done: make(chan struct{})}))
 			}
 		})
 	}
