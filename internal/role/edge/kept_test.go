@@ -130,6 +130,36 @@ func TestAReplayOfWhatWasLiveIsOnlyCopied(t *testing.T) {
 	require.Empty(t, names, "nothing is left behind by a crash")
 }
 
+func TestFramesAreKeptOnlyOnceAConsumerOfThemHasBeenBehind(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t)
+	frames, records := w.listen(t, "/", offerDeflate), w.listen(t, "/subscribe", "")
+	// It returns once the records are in a file, which takes three of them and only one batch of frames.
+	grow := func() (took time.Duration) {
+		start, before := time.Now(), w.log.head()
+		for range 3 {
+			w.log.add(1, 8, 100_000)
+			w.emit(t, w.commit(w.accounts[0], 1, 100_000))
+			for range 9 {
+				frames.message()
+				records.message()
+			}
+		}
+		took = time.Since(start)
+		require.Eventually(t, func() bool { return w.files.Find(render.Form{Records: true}, before) != nil }, deadline, poll)
+		return took
+	}
+	kept := func(after int64) bool { return w.files.Find(render.Form{Compression: render.Deflate}, after) != nil }
+	if grow() < time.Second {
+		require.False(t, kept(0))
+	}
+	w.forget(t)
+	w.listen(t, "/?cursor=0", offerDeflate).message()
+	head := w.log.head()
+	grow()
+	require.Eventually(t, func() bool { return kept(head) }, deadline, poll)
+}
+
 func TestADamagedFileCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	w := startKept(t)

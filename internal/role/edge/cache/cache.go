@@ -61,6 +61,7 @@ type Cache struct {
 	readers        atomic.Uint64
 	leaders        leaders
 	trimmed, filed atomic.Int64
+	framesBehind   atomic.Pointer[time.Time] // when a reader of frames last was
 	erased         atomic.Uint64
 
 	mu      sync.RWMutex
@@ -104,6 +105,7 @@ func New(config Config) *Cache {
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
 	c.open, c.end = context.WithCancel(context.Background())
+	c.framesBehind.Store(new(time.Time))
 	c.heard.Store(new(redactions))
 	c.replays = narrow.New(narrow.Config{
 		Stores: c.stores.assembler, Archive: c.archive.assembler, Bytes: config.Bytes / 2, Rendered: config.Rendered,

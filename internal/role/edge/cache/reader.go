@@ -82,6 +82,7 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 	if b.Seen.IsZero() && leavesEntry {
 		r.pass(want.Form, b.After)
 	}
+	r.noteRead(want.Form, b)
 	r.readAhead(want, b, head)
 	return b, nil
 }
