@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -130,11 +131,27 @@ func TestAReplayOfWhatWasLiveIsOnlyCopied(t *testing.T) {
 	require.Empty(t, names, "nothing is left behind by a crash")
 }
 
+func TestReadersOfAPageShareItUntilNoneLooksAtIt(t *testing.T) {
+	t.Parallel()
+	w := startKept(t)
+	form := render.Form{Records: true}
+	page := w.files.Find(form, 0)
+	reading, _ := w.files.Begin(page)
+	require.NoError(t, w.files.Read(page, reading))
+	reader := w.feed.Join(t.Context(), 0, model.Selection{Detail: model.WithoutProofs})
+	defer reader.Close()
+	b, err := reader.Get(render.Want{Form: form, Wait: true})
+	require.NoError(t, err)
+	require.Same(t, reading.Block(form, 0), b)
+	runtime.GC()
+	require.Nil(t, w.files.Reading(page))
+}
+
 func TestFramesAreKeptOnlyOnceAConsumerOfThemHasBeenBehind(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t)
 	frames, records := w.listen(t, "/", offerDeflate), w.listen(t, "/subscribe", "")
-	// It returns once the records are in a file, which takes three of them and only one batch of frames.
+	// It returns once the records have filled a page, which the frames do long before.
 	grow := func() (took time.Duration) {
 		start, before := time.Now(), w.log.head()
 		for range 3 {
@@ -150,7 +167,7 @@ func TestFramesAreKeptOnlyOnceAConsumerOfThemHasBeenBehind(t *testing.T) {
 		return took
 	}
 	kept := func(after int64) bool { return w.files.Find(render.Form{Compression: render.Deflate}, after) != nil }
-	if grow() < time.Second {
+	if grow() < time.Second { // or its consumer may have been behind
 		require.False(t, kept(0))
 	}
 	w.forget(t)

@@ -18,14 +18,16 @@ const (
 	maxReadAhead = 96 << 20
 	// A smaller block is not worth rendering on another core.
 	worthwhile = 32 << 10
+	maxFollows = 3
 )
 
 // ahead is what is being made for a reader before it gets there.
 type ahead struct {
 	// window is in bytes. It is earned by waiting for blocks in a row, so that one who connects and hangs up, never
-	// reads, or skips, costs a piece or two. It is lost by waiting for another's, so that of a crowd only the first reads ahead.
+	// reads, or skips, costs a piece or two. It is lost by waiting for others' in a row, so that of a crowd only the first reads ahead.
 	window  int64
 	reached model.Seq
+	follows int
 	counted *period
 
 	mu      sync.Mutex
@@ -77,7 +79,9 @@ func (r *Reader) readAhead(want render.Want, b *block.Block, head model.Seq) {
 	case b.After > a.reached || a.reached == 0 || b.Last >= head:
 		a.window = 0
 	case r.led && b.Last > a.reached:
-		a.window = 2*a.window + 2*pieceBytes
+		a.window, a.follows = 2*a.window+2*pieceBytes, 0
+	case r.followed && a.follows < maxFollows: // the other may only have been quicker to the next piece
+		a.window, a.follows = 2*a.window, a.follows+1
 	case r.followed:
 		a.window = 0
 	}

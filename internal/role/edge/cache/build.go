@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -60,20 +59,16 @@ func weightOf(plan assemble.Plan, selection model.Selection) int64 {
 // where the seq has jumped and no event has followed yet, and may then return none.
 func (s *search) plans(after model.Seq, bytes int64) ([]assemble.Plan, error) {
 	request := control.OrderRequest{After: after, Limit: int(min(maxRecords, pieceRecords*(1+bytes/pieceBytes))), Wait: time.Second}
-	answer, err := wait.Receive(s.ctx, s.ask(request))
+	// A crowd that comes to a missing block together makes one call. If its first hangs up, the others try again.
+	answer, err := wait.Receive(s.ctx, s.asking.DoChan(fmt.Sprint(after, request.Limit), func() (any, error) {
+		ctx, cancel := context.WithTimeout(s.ctx, patience)
+		defer cancel()
+		plans, bounds, err := s.config.Assembler.Plans(ctx, request, pieceBytes)
+		s.NoteRedactions(bounds.Redactions)
+		return plans, err
+	}))
 	plans, _ := answer.Val.([]assemble.Plan)
 	return slices.Clone(plans), cmp.Or(err, answer.Err)
-}
-
-// ask makes one call for a crowd that comes to a missing block together.
-func (c *Cache) ask(request control.OrderRequest) <-chan singleflight.Result {
-	return c.asking.DoChan(fmt.Sprint(request.After, request.Limit), func() (any, error) {
-		ctx, cancel := context.WithTimeout(c.open, patience)
-		defer cancel()
-		plans, bounds, err := c.config.Assembler.Plans(ctx, request, pieceBytes)
-		c.NoteRedactions(bounds.Redactions)
-		return plans, err
-	})
 }
 
 // build makes frames from the stores or the archive.

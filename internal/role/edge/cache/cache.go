@@ -4,7 +4,6 @@ package cache
 
 import (
 	"container/list"
-	"context"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -53,8 +52,6 @@ type Cache struct {
 	disk, turns     *semaphore.Weighted
 	heard           atomic.Pointer[redactions]
 	asking          singleflight.Group
-	open            context.Context // until Close
-	end             context.CancelFunc
 	jobs            sync.WaitGroup
 	warnings        rate.Sometimes
 
@@ -104,7 +101,6 @@ func New(config Config) *Cache {
 		turns:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
-	c.open, c.end = context.WithCancel(context.Background())
 	c.framesBehind.Store(new(time.Time))
 	c.heard.Store(new(redactions))
 	c.replays = narrow.New(narrow.Config{
@@ -116,10 +112,7 @@ func New(config Config) *Cache {
 }
 
 // Close waits for all reading ahead. Call it once every reader's context has ended.
-func (c *Cache) Close() {
-	c.end()
-	c.jobs.Wait()
-}
+func (c *Cache) Close() { c.jobs.Wait() }
 
 // Tend drops what has long been unused, and returns the bytes in memory and in files.
 func (c *Cache) Tend(now time.Time, trimmed model.Seq) (memory, files int64) {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -108,6 +109,29 @@ func TestReadingAheadHidesASlowSourceAndEndsWithItsReader(t *testing.T) {
 		synctest.Wait()
 		require.Zero(t, log.running.Load())
 		require.Less(t, read(t, reader(t.Context(), c), after, 100), 20*readTime, "the next reader builds what was given up")
+	})
+}
+
+func TestACrowdCostsTheLeaderAndTheStoresWhatOneReaderDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd, pieces = 300, 100
+		var asked atomic.Int64
+		log := new(slowLog)
+		c := cacheOf(t, log, func(after model.Seq) *control.OrderReply {
+			asked.Add(1)
+			time.Sleep(time.Millisecond)
+			return slowOrder(after)
+		})
+		var readers sync.WaitGroup
+		start := time.Now()
+		for range crowd {
+			readers.Go(func() { read(t, reader(t.Context(), c), 0, pieces) })
+		}
+		readers.Wait()
+		require.Less(t, time.Since(start), pieces*readTime/2, "somebody reads ahead")
+		require.Less(t, asked.Load(), int64(2*pieces))
+		require.LessOrEqual(t, log.begun.Load(), int64(pieces+maxReadAhead/pieceBytes))
+		time.Sleep(time.Second)
 	})
 }
 
