@@ -12,8 +12,9 @@ import (
 // Encoder makes blocks, one after another. The zero value is ready, and is large:
 // keep it. It is not safe for concurrent use.
 type Encoder struct {
-	records pager
-	proofs  streamWriter
+	records  pager
+	proofs   streamWriter
+	trusting bool
 
 	parts   event.Parts
 	kept    []carBlock
@@ -113,7 +114,7 @@ func (e *Encoder) sortBlocks() {
 	e.kept, e.proof = e.kept[:0], e.proof[:0]
 	for _, section := range e.parts.Blocks {
 		digest, isCBOR := section.Link.CID()
-		block := carBlock{Section: section, named: isCBOR && len(section.Data) > 0 && digest == cid.Sum(section.Data), proofsBefore: len(e.proof)}
+		block := carBlock{Section: section, named: isCBOR && len(section.Data) > 0 && (e.trusting || digest == cid.Sum(section.Data)), proofsBefore: len(e.proof)}
 		if e.parts.IsProof(section) {
 			e.proof = append(e.proof, block)
 		} else {

@@ -209,7 +209,7 @@ func BenchmarkSegment(b *testing.B) {
 			b.ReportMetric(float64(size)/float64(len(events)), "B/event")
 		})
 	}
-	var w Writer
+	w := Writer{Trusting: true}
 	buffer := make([]byte, 0, 3*len(file))
 	run("write", x.Size, func() {
 		w.Buffer = buffer

@@ -17,6 +17,9 @@ type Writer struct {
 	Buffer []byte
 	// Unguided writes format 2, for a cluster before Version6.
 	Unguided bool
+	// Trusting takes each block's link for its hash, which saves a sixth of the time. The caller must
+	// read the file back, and write it again without this if it differs.
+	Trusting bool
 	// Carried is a guide to earlier segments, or nil.
 	Carried *GuideDraft
 
@@ -33,6 +36,7 @@ type Writer struct {
 func (w *Writer) Add(ev Event) {
 	records, b := &w.encoder.records, &w.open
 	if len(w.keys) == 0 {
+		w.encoder.trusting = w.Trusting
 		half := cap(w.Buffer) / 2
 		records.data, records.pages, records.alone, w.proofs = w.Buffer[:0:half], nil, !w.Unguided, w.Buffer[half:half]
 	}
