@@ -24,6 +24,8 @@ import (
 const (
 	// Events newer than recent are left to the scan, since a crowd that returns shares that.
 	recent = time.Minute
+	// A consumer near the head looks after so many events whether it has fallen behind.
+	headStride = 1 << 14
 	// A round makes about so many bytes. A replay earns larger ones by taking them.
 	leastRound, mostRound = 256 << 10, 8 << 20
 	// A round has so many tries. Two show that a part cannot be read, and the last uses no carried guide.
@@ -57,7 +59,7 @@ type Replays struct {
 func New(config Config) *Replays {
 	return &Replays{
 		config: config, catalog: &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1), failures: map[place]failure{}},
-		stores: newSource(config.Stores, 8, min(config.Bytes/8, 8<<20)), archive: newSource(config.Archive, 32, min(config.Bytes/4, 32<<20)),
+		stores: newSource(config.Stores, 8, min(config.Bytes/8, 8<<20)), archive: newSource(config.Archive, min(8+config.Bytes>>21, 64), min(config.Bytes/4, 32<<20)),
 		own: newShelf[model.ExtentID, *segment.Guide](config.Bytes / 8), carried: newShelf[model.ExtentID, *segment.Guide](config.Bytes / 4),
 		held: newShelf[*Replay, *round](config.Bytes / 2),
 	}
@@ -173,7 +175,7 @@ func (r *Replay) firstRow(after model.Seq) *row {
 	leader := r.catalog.leader
 	beatReply, _ := leader.LastReply()
 	if after >= beatReply.Bounds.Rewritten || !leader.View().Reached(model.Version6) {
-		r.scanUntil = math.MaxInt64
+		r.scanUntil = after + headStride
 		return nil
 	}
 	rows, _ := r.catalog.list(r.ctx, after, 1, r.config.Redactions()) // the scan meets any fault
@@ -181,7 +183,7 @@ func (r *Replay) firstRow(after model.Seq) *row {
 	case len(rows) == 0:
 		return nil
 	case rows[0].FirstMicros > beatReply.Time.Add(-recent).UnixMicro():
-		r.scanUntil = math.MaxInt64
+		r.scanUntil = rows[0].Last
 		return nil
 	}
 	return rows[0]
