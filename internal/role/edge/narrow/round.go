@@ -1,7 +1,6 @@
 package narrow
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -74,7 +74,7 @@ func (s search) make(l *leg, form render.Form) (*round, error) {
 	}
 	// Records can swell to hundreds of times their frames.
 	blocks := newEarliest(last, 2*s.size, func(b *block.Block) (model.Seq, int64) { return b.Last, b.Size() })
-	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
+	cores := make(chan struct{}, machine.Cores())
 	err = inParallel(append(pieces, piece{head, events}), func(_ int, p piece) error {
 		cores <- struct{}{}
 		defer func() { <-cores }()

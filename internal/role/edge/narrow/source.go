@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
@@ -21,6 +22,8 @@ const (
 	leastRead = 128 << 10
 	// parallelReads of one round hide the round trips to a bucket.
 	parallelReads = 128
+	// A request to a bucket computes for a quarter of a millisecond outside any slot, so they are paced. Amazon takes 5,500 a second.
+	bucketReadsPerCore, maxBucketReads, burstReads = 1000, 5000, 16
 )
 
 // errRow means that a segment could not be read, and is marked so that another try goes a different way.
@@ -31,11 +34,12 @@ type source struct {
 	*assemble.Assembler
 	turns, room *semaphore.Weighted
 	size        int64
+	pace        *rate.Limiter
 }
 
-func newSource(assembler *assemble.Assembler, turns, size int64) *source {
+func newSource(assembler *assemble.Assembler, turns, size int64, pace rate.Limit) *source {
 	size = max(size, leastRead)
-	return &source{assembler, semaphore.NewWeighted(turns), semaphore.NewWeighted(size), size}
+	return &source{assembler, semaphore.NewWeighted(turns), semaphore.NewWeighted(size), size, rate.NewLimiter(pace, burstReads)}
 }
 
 func (rs *Replays) sourceOf(r *row) *source {
@@ -77,6 +81,9 @@ func (r *Replay) inRoom(p part, size int64, read func(context.Context, *source) 
 		return err
 	}
 	defer from.room.Release(size)
+	if err := from.pace.Wait(r.ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, readTimeout)
 	defer cancel()
 	err := read(ctx, from)
