@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -60,6 +61,8 @@ type Rewriter struct {
 	// SamePlace fails unless the other nodes look at the same archive. With renew it proves that anew. It may be nil.
 	SamePlace func(ctx context.Context, renew bool) error
 
+	// misled is set once a file has not read back, as when a block's link is not its hash. Each is checked from then on.
+	misled  atomic.Bool
 	damage  damage
 	recipes recipes
 }

@@ -32,6 +32,7 @@ const (
 func (r *Rewriter) write(ctx context.Context, task *control.Task) (written *model.Segment, err error) {
 	err = r.build(ctx, task, func(draft *model.Segment, file []byte, read *digest) error {
 		if err := verify(ctx, file, read); err != nil {
+			r.misled.Store(true)
 			return fmt.Errorf("the segment of seqs %d to %d: %w", draft.After+1, draft.Last, err)
 		}
 		index, _ := segment.ParseIndex(file) // verify has read it
@@ -55,7 +56,7 @@ func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft
 		return fmt.Errorf("reserving memory for a segment: %w", err)
 	}
 	defer func() { _ = memory.Release(buffer) }() // it fails only for memory that was not reserved
-	writer := segment.Writer{Buffer: buffer[:0], Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
+	writer := segment.Writer{Buffer: buffer[:0], Trusting: !r.misled.Load(), Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
 	var read digest
 	err = r.Source.Walk(ctx, &draft, task.Skip, func(ev segment.Event) error {
 		if draft.Events == 0 {
