@@ -1,7 +1,7 @@
 # The record formats
 
 Three features keep or find records apart from their commits: repository entries, the window's index, and kept records. This is one design for
-all three. **Only entries are built.** The rest is on paper, and every figure marked [x] is arithmetic, not a measurement.
+all three. The index was [built differently](window-index.md), and its sections here are the design that lost. Every figure marked [x] is arithmetic, not a measurement.
 
 ## The problem
 
@@ -52,7 +52,7 @@ Part 3 tells a later compaction that an entry is whole, without the sequencer's 
 | Pieces without seqs, in the gaps of `time_us` | Cursors, shards, expiry, erasure and the edges' caches all go by seq, and each would need a second way |
 | Columns within a piece | Segments compress 2 MiB at a time, so 200 rows gain nothing, and the next format makes rows of them anyway |
 
-## Segments, format 3 (not built)
+## Segments by collection (lost)
 
     head | shard keys | directory | postings | row pages | each block's skeleton | each block's proofs
 
@@ -70,7 +70,7 @@ Formats 2 and 1 stay readable. They are scanned, as today, and are gone after on
 
 **To measure first:** what small pages cost in bytes. The guess is a fifth more than today's 296, which is 2% of a segment. If it is much more, use pages of 4 KB and miss the factor of three for accounts.
 
-## The index (not built)
+## Index files (lost)
 
 | Tier | Spans | Files in the window | Made from |
 |---|---|---|---|

@@ -62,3 +62,24 @@ func TestARedactedFileKeepsEveryOtherEventThatCanBeRead(t *testing.T) {
 	kept, _ = redact(file, 3, 0)
 	require.Equal(t, []model.Seq{1, 2, 5, 6}, kept, "a damaged block cannot be searched")
 }
+
+func TestARedactedFileLosesACarriedGuideThatListsTheAccount(t *testing.T) {
+	spansOf := func(file []byte) func(Span) ([]byte, error) {
+		return func(span Span) ([]byte, error) { return span.In(file, 0), nil }
+	}
+	earlier, own := write([]Event{{Seq: 1, StoredEvent: model.StoredEvent{ShardKey: 1}}}), Event{Seq: 2, StoredEvent: model.StoredEvent{ShardKey: 2}}
+	x, err := ParseIndex(earlier)
+	require.NoError(t, err)
+	guide, err := ReadWholeGuide(x.Own, spansOf(earlier))
+	require.NoError(t, err)
+	var w Writer
+	w.Carried, err = Merge(&model.Carried{SeqRange: guide.SeqRange}, []WholeGuide{guide}, nil, func() {})
+	require.NoError(t, err)
+	w.Add(own)
+	file := w.Finish()
+	for key, expected := range map[keyRedactor][]byte{1: write([]Event{own}), 3: nil} {
+		again, _, err := Redacted(uint32(len(file)), spansOf(file), key)
+		require.NoError(t, err)
+		require.Equal(t, expected, again)
+	}
+}

@@ -1,0 +1,80 @@
+# The window's index
+
+## The problem
+
+A filtered replay paid for what it skipped: 6.6 µs and 325 bytes an event, or 2.9 CPU-hours and 505 GB for one rare collection over 72 hours.
+Segments knew only their accounts' shard keys, one segment at a time. On three edges, thousands of such replays made live consumers 46 s late.
+
+Sizes here are for 72 hours at 6,000 events a second: 1,555 M events in 63,000 segments. **[x]** marks arithmetic.
+
+## The roofline
+
+| A replay of 72 hours | What it cannot avoid |
+|---|---|
+| A collection of 1 M events | Those, **and 3 M `#identity` and `#account`**, which every such filter passes. At 3 µs to decode, render and encrypt each, 12 CPU-s |
+| 100 accounts | 10,000 events in 10,000 places, so 10,000 reads |
+| Any, from a bucket | A request costs the client 0.25 ms, and Amazon takes 5,500 a second for a prefix. One for each segment is 11 s, and for 100 replays 10 minutes |
+
+So the number of reads must not follow the number of segments, and rare events must lie together across segments.
+
+## What was built
+
+    index | shard keys | each block's records, in pages | each block's proofs | own guide | carried guide
+
+- **A page** is 48 KB of the records' text, or about 60 events, and decodes alone to frames without proofs.
+- **A guide** has a table of seqs by account, one by subject, and an entry for each *topic*, which is a collection or a kind. A rare topic's events are *copied* into pages of its own. A middling one's are listed by seq. One with over a sixth of the events is left to the scan.
+- **Every 64th segment carries** the merged guide of the 64 before it. The copies are joined as they are.
+- **Each carrier also has a wide list:** one sixteenth of the accounts, over the last 16 carriers. They take the sixteenths in turn. So one account takes 62 look-ups for 72 hours, and no file is large.
+- **A replay** plans a *leg* of up to 8,192 segments from the guides, and then reads and renders it in *rounds* of 256 KB to 8 MB. Its blocks are its own, and go through the same renderer and the same filter as any other.
+- **Rounds take turns,** and share a room in memory. A consumer that stalls loses its round and makes it again, so it holds no turn.
+- **The last minute is scanned,** since a crowd that returns shares that.
+- **A time cursor** is still a binary search, but an edge keeps the leader's answers for 10 s, and the times of the blocks that it has read.
+
+### Why "nothing here" is true
+
+- Guides name events by seq. A seq's event never changes but by redaction, which keeps its account and only removes topics and subjects.
+- A redacted event becomes an `#account`. Until it is erased, a filter that wants those also looks up the redacted accounts.
+- Erasure searches a carrier's table of accounts as it does the shard keys, and writes the carrier again. A source that is not erased yet is read and redacted in memory, so the order does not matter. Wide lists have only accounts, which the takedowns keep.
+- An edge uses no list of segments from before the last erasure.
+- A guide does not cover a segment with lost events, which may return. The leader lists no segment for which an orphan stands in.
+- An event with over 1,024 subjects, one that cannot be read, and topics beyond a segment's 1,024th go under `*`, which every search takes.
+- Whatever cannot be read falls back: from a carried guide to the own ones, and from those to the scan, which alone calls an event lost.
+
+## Options
+
+The design on paper, in [record-formats.md](record-formats.md), had rows moved into pages by collection, and index files of their own.
+
+| Option | Why it lost |
+|---|---|
+| Rows moved out of their blocks | The whole feed would read 4 MB for its first block and hold that for each laggard. One damaged page would lose blocks all over its segment. Rows would need a second renderer and a second redaction. Copies of the rare 4% cost 10 bytes an event instead |
+| Index files, with rows in Raft | Copies, zones, scrubbing, expiry, uploads, sweeps, restores and unknown files would each need a second case. Inside a segment they need none |
+| Postings of page offsets | They save a read for each hit, but go stale with every erasure |
+| One upper tier of 64 | 100 accounts would take 98,000 reads [x] |
+| Subjects in the wide lists | An erased like would have to be sought in 16 more carriers. So 100 subjects do take those 98,000 reads |
+| Hashing a frame's blocks side by side | Slower than one by one: 14.6% of the profile against 9.4%. Nine blocks of unequal length leave most lanes idle |
+
+What pages cost, for 24,700 simulated frames and for the 150 real ones, in bytes of records an event:
+
+| Text in a page | Events | Simulated | Real | Decoding, µs an event, on a busy machine |
+|---|---:|---:|---:|---:|
+| A whole block, as in format 2 | 385 | 276 | 296 | 1.2 |
+| 4 KB | 6 | 366 | 361 | 2.2 |
+| 8 KB | 12 | 337 | 335 | 1.7 |
+| 16 KB | 23 | 317 | 319 | 1.4 |
+| **48 KB** | 63 | 298 | 304 | 1.4 |
+
+A store reads 16 KB at least, so smaller pages would save it nothing. No dictionary was tried.
+Own guides take 21 bytes an event and carried ones 22, which is **1.5%** of the window. Pages add 0.3 to 0.8%.
+
+## Wrong guesses
+
+- The encoder's table of recent hashes needs no clearing to be deterministic, so that was dropped for the pages' sake. A full table then made every link compare itself with a random hash, for 8% of the profile. Each slot now has a byte of its hash.
+- "A row that fails within a second of being listed has not merely moved" was the first test for damage. A round that takes longer to reach the damage would never have learnt of it. Two failures, with a listing between, now decide.
+- Turns for rounds were expected to protect the live feed. With 3,000 replays it fell 35 s behind all the same, because they all scanned the last minute at once, outside any gate. Scans now take turns too.
+
+## What is left
+
+- A carried guide that could not be made, as while a bucket was down, is never made later. Its 64 segments cost 64 reads and not one.
+- Segments of formats 1 and 2 are scanned, also for a filter of accounts, which used their shard keys before.
+- An account's event costs a page of 18 KB, and on the whole feed a block of 1 MB. Accounts with a million events miss the minute.
+- A filter with accounts goes by those alone, however rare its collections.
