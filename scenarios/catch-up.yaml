@@ -2,7 +2,7 @@
 # It needs 32 cores, 60 GB of memory and 70 GB of disk, and the import takes minutes.
 name: catch-up
 network: {hosts: 1000, accounts: 100000000, tls: true, replay_memory: 4GiB, replay_disk: 0}
-load: {rate: 20000, duration: 130s}
+load: {rate: 20000, duration: 160s}
 relay:
   flags: [--directory-mirror, --plc-unlimited, --memory=26GiB]
   nodes:

@@ -47,9 +47,13 @@ func cutEntry(data []byte) (key, row, rest []byte, ok bool) {
 	return key, row, rest, ok
 }
 
-func eachRecord(store kv.Reader, visit func(at position, record []byte) error) error {
-	return store.Scan(ledger.Journal.Key(), nil, func(key, record []byte) (bool, error) {
-		return true, visit(position(binary.BigEndian.Uint64(key)), record)
+// eachRecord visits those that begin from one position up to another.
+func eachRecord(store kv.Reader, from, to position, visit func(at position, record []byte) error) error {
+	return store.Scan(ledger.Journal.Key(), ledger.Number(uint64(from)), func(key, record []byte) (bool, error) {
+		if at := position(binary.BigEndian.Uint64(key)); at < to {
+			return true, visit(at, record)
+		}
+		return false, nil
 	})
 }
 
@@ -71,14 +75,16 @@ func newRing(bytes int64) (*ring, error) {
 	return &ring{memory: reserved, size: size}, nil
 }
 
-func (r *ring) add(record []byte) (address, error) {
+func (r *ring) add(record []byte) error {
 	if len(record) > largestRecord || r.head+int64(len(record))-r.tail > r.size-hugePage {
-		return 0, fmt.Errorf("one step of the log changes over %d MiB of accounts", largestRecord/memory.MiB)
+		return fmt.Errorf("one step of the log changes over %d MiB of accounts", largestRecord/memory.MiB)
 	}
-	at := r.head % r.size
-	r.head += int64(copy(r.memory[at:], record))
-	return address(at), nil
+	r.head += int64(copy(r.memory[r.address(r.head):], record))
+	return nil
 }
+
+// address is that of the record at a position.
+func (r *ring) address(record position) address { return address(record % r.size) }
 
 func (r *ring) entry(at address) (key, row []byte) {
 	key, row, _, _ = cutEntry(r.memory[at:])

@@ -3,9 +3,14 @@ package table
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
@@ -75,31 +80,64 @@ func (t *Table) replay() (*layout, error) {
 	}
 	ranges, err := t.openRanges(t.DB.Reader)
 	l := newLayout(ranges, r)
-	t.dropped = 0
 	if err == nil {
-		err = eachRecord(t.DB.Reader, func(at position, record []byte) error {
-			switch {
-			case r.head == 0:
-				t.dropped, r.tail, r.head = at, at, at
-			case at != r.head:
-				return errBadRecord
-			case at-r.tail > t.sizes.Memory/8*9: // one Apply may have passed the limit
-				return errTooLong
-			}
-			return l.add(record)
-		})
+		err = t.readJournal(l)
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.close())
 	}
-	for _, k := range ranges {
-		if k.Through > r.head { // the journal is empty
-			t.dropped, r.tail, r.head = k.Through, k.Through, k.Through
-		}
-	}
 	r.release(l.needed())
-	r.tail = l.needed()
+	t.dropped, r.tail = r.tail, l.needed()
 	return l, nil
+}
+
+// readJournal copies the journal to the ring and indexes it, each in parallel, since a start waits for both.
+func (t *Table) readJournal(l *layout) error {
+	const stretches = 64
+	r, workers := l.ring, min(runtime.GOMAXPROCS(0), 8)
+	for _, k := range l.ranges {
+		r.tail = max(r.tail, k.Through) // if the journal is empty
+	}
+	err := t.DB.Scan(ledger.Journal.Key(), nil, func(key, _ []byte) (bool, error) {
+		r.tail = position(binary.BigEndian.Uint64(key))
+		return false, nil
+	})
+	stretch := t.sizes.Memory / 8 * 9 / stretches // one Apply may have passed the limit
+	if err := errors.Join(err, eachRecord(t.DB.Reader, r.tail+stretches*stretch, math.MaxInt64, func(position, []byte) error { return errTooLong })); err != nil {
+		return err
+	}
+	type record struct {
+		at     position
+		length int
+	}
+	var found [stretches][]record
+	var copying errgroup.Group
+	copying.SetLimit(2 * workers)
+	for i := range position(stretches) {
+		copying.Go(func() error {
+			return eachRecord(t.DB.Reader, r.tail+i*stretch, r.tail+(i+1)*stretch, func(at position, data []byte) error {
+				found[i] = append(found[i], record{at, copy(r.memory[r.address(at):], data)})
+				return nil
+			})
+		})
+	}
+	if err := copying.Wait(); err != nil {
+		return err
+	}
+	records := slices.Concat(found[:]...)
+	r.head = r.tail
+	for _, next := range records {
+		if next.at != r.head {
+			return errBadRecord
+		}
+		r.head += position(next.length)
+	}
+	return ledger.InParallel(len(l.ranges), 1, workers, func(from, to int) (err error) {
+		for i := 0; i < len(records) && err == nil; i++ {
+			err = l.noteRecord(records[i].at, records[i].length, l.ranges[from].Start, l.ranges[to-1].end)
+		}
+		return err
+	})
 }
 
 // fileJournal empties a journal that was written with more memory than this process has.
@@ -132,7 +170,7 @@ func (t *Table) fileJournal() error {
 // It reads it once for as many ranges as have their changes in a small part of the table's memory.
 func (t *Table) eachWithChanges(store kv.Reader, l *layout, visit func(k *keyRange, changes []change, end position) error) (end position, err error) {
 	eachChange := func(take func(i int, key, row []byte)) error {
-		return eachRecord(store, func(at position, record []byte) error {
+		return eachRecord(store, 0, math.MaxInt64, func(at position, record []byte) error {
 			end = at + position(len(record))
 			return eachEntry(record, func(_ int, key, row []byte) {
 				if i := l.indexOf(key); at >= l.ranges[i].Through {

@@ -283,14 +283,14 @@ func TestTheRingKeepsItsEntriesAsItGoesRound(t *testing.T) {
 	for i := range 100 {
 		key, when := strconv.Itoa(i), r.head
 		filler := rowfile.AppendField(rowfile.AppendField(nil, "filler"), make([]byte, 300<<10))
-		at, err := r.add(rowfile.AppendField(rowfile.AppendField(filler, key), "row"))
-		require.NoError(t, err)
+		at := r.address(when)
+		require.NoError(t, r.add(rowfile.AppendField(rowfile.AppendField(filler, key), "row")))
 		got, _ := r.entry(at + address(len(filler)))
 		require.Equal(t, key, string(got))
 		require.Equal(t, when+position(len(filler)), r.position(at+address(len(filler))))
 		r.tail = when
 	}
-	_, err := r.add(make([]byte, hugePage))
+	err := r.add(make([]byte, hugePage))
 	require.Error(t, err, "it would reach the tail's page")
 }
 

@@ -121,16 +121,18 @@ func (t *Table) install(old *layout, p plan, made []*keyRange) (next *layout, ne
 	r := old.ring
 	next = newLayout(slices.Concat(old.ranges[:p.from], made, old.ranges[p.to:]), r)
 	t.mu.Lock()
+	var meanwhile []address
 	for _, k := range old.ranges[p.from:p.to] {
 		for at := range k.changed.addresses() {
-			if when := r.position(at); when >= made[0].Through {
-				key, _ := r.entry(at)
-				next.note(next.probe(key), at, when)
+			if r.position(at) >= made[0].Through {
+				meanwhile = append(meanwhile, at)
 			}
 		}
 	}
-	for _, k := range made {
-		k.since = k.Through
+	slices.Sort(meanwhile) // in the order of their hashes, they would crowd one end of a growing index
+	for _, at := range meanwhile {
+		key, _ := r.entry(at)
+		next.note(next.probe(key), at, made[0].Through)
 	}
 	t.layout, needed = next, next.needed()
 	t.mu.Unlock()
