@@ -84,8 +84,9 @@ A model-run review that had written none of the relay recorded real processes un
 | c87a551a | 3, and a failing bucket; also power cuts that lose unsynced writes, hung and full disks, wrong clocks | 88,910 | Clean, but one account of 3,064 was wrong in both apps |
 | c87a551a | 5; kills, partitions, empty disks, two restores | 55,084 | Clean, but one account of 2,846 was wrong in the app that replayed |
 | c87a551a | 3, with two reference PDSes and 12 accounts; 12 pauses, 12 kills, 4 empty disks, 4 kills of all (`test/interop/faults_test.go`) | 2,462 | Clean |
+| 951d4d05 | As the second, for 200 s of its 300 | 61,724 | Clean, with both apps |
 
-Both wrong accounts lacked one record and had had no `sync`, on a host that had lost part of its stream. A new account with a gap before its first commit shows the same when staged, and [that is fixed](repository-entries.md#what-a-model-run-review-found). The runs were not repeated after the fix.
+Both wrong accounts lacked one record and had had no `sync`, on a host that had lost part of its stream. A new account with a gap before its first commit shows the same when staged, and [that is fixed](repository-entries.md#what-a-model-run-review-found). Only the last run came after that fix. Timing differs from run to run, so it need not have met the case.
 
 | Promise | Verdict |
 |---|---|
@@ -95,7 +96,7 @@ Both wrong accounts lacked one record and had had no `sync`, on a host that had 
 | P4 | Held at this small load: p99 was 0.88 and 0.85 s in the first two runs, outside total outages |
 | P5 | No live reader was skipped. Expired cursors and slow consumers were not tried |
 | Completeness: every account at its head, and no needless `#sync` | Held |
-| An app ends with a true copy | Broken twice, as above |
+| An app ends with a true copy | Broken twice, as above; held in the last run |
 | Zones, upgrades, and the brief's scale | Not tried |
 
 The reference PDS took only about 15 commits/s there, and was not in the same run as the other hosts.
