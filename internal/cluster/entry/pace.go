@@ -39,5 +39,5 @@ func (p *Pace) After(cost int, f model.Following, paced bool, free int64, sender
 	if free > 0 {
 		most = min(most, float64(free)/roomHorizon.Seconds())
 	}
-	return p.governor.Pause(float64(cost), leastRate, most/float64(senders), f, governor.For(paced).Yielding(1).Among(senders), now)
+	return p.governor.Pause(float64(cost), leastRate, most/float64(senders), f, governor.For(paced).Yielding().Among(senders), now)
 }

@@ -44,9 +44,9 @@ func (t Tuning) Among(flows int) Tuning {
 	return t
 }
 
-// Yielding is for a flow of which a share, from 0 to 1, is to get only what other flows leave.
-func (t Tuning) Yielding(share float64) Tuning {
-	t.target -= time.Duration(share * float64(60*ms))
+// Yielding is for a flow that is to get only what other flows leave.
+func (t Tuning) Yielding() Tuning {
+	t.target -= 60 * ms
 	return t
 }
 
@@ -60,7 +60,7 @@ const (
 	standsAfter = 150 * ms
 	// After a queue the stride begins again at leastTrust of its length, and doubles in each trustDoubles.
 	leastTrust, trustDoubles = 1.0 / 256, 500 * ms
-	// A rate that was carried counts for half after so long: without a queue, and with one.
+	// A rate that was carried counts for half after so long: without a queue, and with a short one. A long one disproves it sooner.
 	calmMemory, queuedMemory = 10 * time.Second, 2 * time.Second
 	// baseMemory is how long a delay must stand by itself to count as no queue.
 	baseMemory = time.Second
@@ -103,7 +103,7 @@ func (g *Governor) Rate(f model.Following, t Tuning, now time.Time) float64 {
 		g.calm = now
 	}
 	if g.distrust = max(g.distrust-float64(elapsed)/float64(trustDoubles), 0); now.Sub(g.calm) > standsAfter {
-		g.distrust, memory = -math.Log2(leastTrust), queuedMemory
+		g.distrust, memory = -math.Log2(leastTrust), time.Duration(float64(queuedMemory)*min(float64(t.target+t.settle)/float64(2*queue), 1))
 	}
 	g.carried = max(g.carried*halved(elapsed, memory), g.history.acknowledge(now.Add(-t.hearing-delay+t.burst/2), t.span))
 

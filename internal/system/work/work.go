@@ -30,7 +30,7 @@ const (
 )
 
 // weights divide the time among the classes that wait, so that none starves.
-var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 64, Upkeep: 4, Replay: 1}
+var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 32, Upkeep: 4, Replay: 1}
 
 var process = &gate{cores: machine.Cores()}
 

@@ -31,6 +31,8 @@ const (
 	budgetBurst = 100 * time.Millisecond
 )
 
+func (p *Pressure) floor() float64 { return max(crowdFloor, loneFloor/float64(max(p.Consumers, 1))) }
+
 // budget is the bytes a second that hosts may send beyond their own pace: what is left of the governor's rate.
 type budget struct {
 	governor governor.Governor
@@ -41,7 +43,6 @@ type budget struct {
 
 	// Bytes since the last step and a second lately: out of the budget, and at hosts' own pace.
 	spent, used, passed, own float64
-	flooded, flood           float64 // likewise, of floods
 	began, heard             time.Time
 }
 
@@ -75,15 +76,12 @@ func (b *budget) step(p Pressure, now time.Time) {
 	if b.began.IsZero() && b.spent+b.passed > 0 {
 		b.began = now
 	}
-	floor := max(crowdFloor, loneFloor/float64(max(p.Consumers, 1)))
+	floor := p.floor()
 	if b.governor.Sent(b.spent + b.passed); b.used > 1.5*floor {
 		b.governor.Pushed(now)
 	}
-	b.flood += (b.flooded/elapsed - b.flood) / 4
-	b.spent, b.passed, b.flooded, b.heard = 0, 0, 0, now
-	// A queue is worth having for the sake of a backlog, but hardly for that of a flood.
-	tuning := governor.For(p.Paced).Among(p.Nodes).Yielding(min(2*b.flood/max(b.used, 1), 1))
-	b.rate, b.bound = max(b.governor.Rate(p.Following, tuning, now)-b.own, floor), model.ThrottleConsumers
+	b.spent, b.passed, b.heard = 0, 0, now
+	b.rate, b.bound = max(b.governor.Rate(p.Following, governor.For(p.Paced).Among(p.Nodes), now)-b.own, floor), model.ThrottleConsumers
 	if p.Unstarted {
 		b.began = now.Add(-crowdsReturn)
 	} else if now.Sub(cmp.Or(b.began, now)) < crowdsReturn {

@@ -72,6 +72,30 @@ func TestAHostGetsAllThatIsFreeWhateverTheCrowd(t *testing.T) {
 	}
 }
 
+func TestAFloodDoesNotInheritTheRateOfAnEarlierOne(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.consumers = 30
+		cheap := w.add(1, 1500, 100_000)[0]
+		w.run(8 * time.Second)
+		cheap.next, w.links = w.now.Add(time.Hour), 1000*megabyte
+		w.run(time.Second)
+		w.links = 40 * megabyte
+		w.add(1, 150, megabyte)
+		w.run(5 * time.Second)
+		require.Less(t, w.p99(healthy), prompt)
+	})
+}
+
+func TestLiveHostsGoFirstWhenThoseBehindCannotEvenKeepTheirPace(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.relay = 25 * megabyte
+		behind(time.Minute, w.add(300, 12, usualSize))
+		w.run(4 * time.Second)
+		w.run(4 * time.Second)
+		require.Less(t, w.p99(healthy), time.Second)
+	})
+}
+
 func TestASurgeThatFitsDelaysNobody(t *testing.T) {
 	for consumers, c := range map[int]struct{ rate, times float64 }{300: {500, 8}, 10_000: {1000, 5}, 2000: {2000, 3}} {
 		seeded(t, func(w *world, _ []*host) {

@@ -10,9 +10,7 @@ import (
 const (
 	// ownRate is the most bytes a second that count as a host's own pace, for each unit of its weight.
 	ownRate = 1 << 20
-	// A host floods once it sends so many times that.
-	floodFactor = 4
-	// A turn holds so many times more bytes at that pace, or hundreds of hosts that catch up would crowd out a busy live one.
+	// A turn holds so many times more of its new events, or hundreds of hosts that catch up would crowd out a busy live one.
 	ownPriority = 16
 	// maxSlip is the lost ground that a host may make up at once. It covers a pause or an election.
 	maxSlip = 2 * time.Second
@@ -38,8 +36,11 @@ type Lane struct {
 
 	// lag is the age at which its events are due, so that it stays as far behind as it is.
 	lag time.Duration
+	// returned says that it came with a backlog, and has not caught up.
+	returned bool
 	// These are token buckets, kept as the moment when each is full again.
-	ownFull, floodFull, limitFull time.Duration
+	ownFull, limitFull time.Duration
+	flood              flood
 
 	accounts int64
 	interval time.Duration // between events, if the operator set a rate
@@ -94,21 +95,12 @@ func (l *Lane) age(now time.Time) time.Duration {
 func (l *Lane) atOwnPace(now time.Time, clock time.Duration) bool {
 	age := l.age(now)
 	if age-l.lag > outage {
-		l.lag = age
+		l.lag, l.returned = age, true
 	}
 	if l.lag = max(l.lag, age-maxSlip); age.Abs() < maxSlip {
-		l.lag = min(l.lag, age) // it has caught up
+		l.lag, l.returned = min(l.lag, age), false // it has caught up
 	}
 	return age >= l.lag && l.ownFull-clock < maxSlip
-}
-
-// floods counts an item, and reports whether it is far beyond what a host of this size sends.
-func (l *Lane) floods(cost int, weight int64, clock time.Duration) bool {
-	if l.floodFull-clock > maxSlip/floodFactor {
-		return true
-	}
-	l.floodFull = max(l.floodFull, clock) + atOwnRate(cost, weight)/floodFactor
-	return false
 }
 
 func atOwnRate(cost int, weight int64) time.Duration {
@@ -135,6 +127,8 @@ func (l *Lane) pop(extra bool, weight int64, now time.Time, clock time.Duration)
 		l.lag = min(l.lag, l.age(now))
 	} else {
 		l.ownFull = max(l.ownFull, clock) + atOwnRate(it.Cost, weight)
+	}
+	if !extra && !l.returned {
 		weight *= ownPriority
 	}
 	l.limitFull = max(l.limitFull, clock) + l.interval

@@ -150,14 +150,18 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		l.stop(stop, now)
 		return items, true
 	}
-	extra := !l.atOwnPace(now, clock)
+	extra, weight := !l.atOwnPace(now, clock), l.weight(&q.pressure)
+	if !l.flood.allows(weight, &q.pressure, now) && extra {
+		l.stop(model.ThrottleConsumers, now)
+		return items, true
+	}
 	if extra && !q.budget.collect(&l.owed) {
 		l.stop(q.budget.bound, now)
 		return items, true
 	}
-	it := l.pop(extra, l.weight(&q.pressure), now, clock)
+	it := l.pop(extra, weight, now, clock)
 	q.window.used += it.Cost
-	if q.budget.charge(l, it.Cost, extra); extra {
+	if q.charge(l, it.Cost, extra); extra {
 		q.budget.collect(&l.owed)
 	}
 	if l.room != nil && l.bytes <= q.share()/2 {
@@ -170,19 +174,22 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 	return append(items, it), false
 }
 
+// charge takes bytes that are on their way to the consumers, or gives them back.
+func (q *Queue) charge(l *Lane, bytes int, extra bool) {
+	q.budget.charge(l, bytes, extra)
+	l.flood.charge(bytes)
+}
+
 // Release takes back the cost of an item. Bytes that are not stored reach no consumer, so they cost no budget.
 func (q *Queue) Release(l *Lane, cost int, extra bool) {
 	q.window.used, l.pending = q.window.used-cost, l.pending-cost
-	q.budget.charge(l, -cost, extra)
+	q.charge(l, -cost, extra)
 }
 
 // Stored charges for an item that has gone to the stores.
 func (q *Queue) Stored(l *Lane, cost int, extra bool) {
 	l.Store(cost - triage.ItemOverhead)
-	q.budget.charge(l, cost, extra)
-	if l.floods(cost, l.weight(&q.pressure), q.budget.at.Sub(q.born)) {
-		q.budget.flooded += float64(cost)
-	}
+	q.charge(l, cost, extra)
 }
 
 // Confirmed takes the mean moment at which a batch's items were admitted, and how long it waited for the directory's feed.
