@@ -6,8 +6,7 @@ import (
 	"io"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"driftwood.example/driftwood/internal/cluster/rpc/mux"
 )
 
 // sentinels is filled while packages initialise, and only read afterwards.
@@ -35,10 +34,10 @@ type remoteError struct {
 func (e remoteError) Error() string { return e.text }
 func (e remoteError) Unwrap() error { return e.sentinel }
 
-// toStatus sends a handler's error as its sentinel, if any, and its text.
-func toStatus(err error) error {
+// describe words a handler's error as its sentinel, if any, and its text.
+func describe(err error) string {
 	if err == nil {
-		return nil
+		return ""
 	}
 	kind := "" // any other sentinel says more than ErrUnreachable
 	for text, sentinel := range sentinels {
@@ -46,17 +45,21 @@ func toStatus(err error) error {
 			kind = text
 		}
 	}
-	return status.Error(codes.Aborted, kind+"\n"+err.Error())
+	return kind + "\n" + err.Error()
 }
 
-func fromStatus(err error) error {
+// fromWire gives what the handler has said, io.EOF if that was nothing, and otherwise ErrUnreachable.
+func fromWire(err error) error {
 	if err == nil || errors.Is(err, io.EOF) {
 		return err
 	}
-	s := status.Convert(err)
-	if s.Code() != codes.Aborted {
-		return fmt.Errorf("%w: %s", ErrUnreachable, s.Message())
+	failure, said := errors.AsType[mux.Failure](err)
+	if !said {
+		failure, said = failureInStatus(err)
 	}
-	kind, text, _ := strings.Cut(s.Message(), "\n")
+	if !said {
+		return fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	}
+	kind, text, _ := strings.Cut(string(failure), "\n")
 	return remoteError{text, sentinels[kind]}
 }

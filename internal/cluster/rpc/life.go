@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
-	"strings"
 	"syscall"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"driftwood.example/driftwood/internal/system/congestion"
 )
@@ -35,23 +31,21 @@ func (n *Network) dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // heardStream tells of each message that it receives.
 type heardStream struct {
-	grpc.ServerStream
+	messages
 	from  string
 	signs Signs
 }
 
-func (n *Network) listenTo(stream grpc.ServerStream) grpc.ServerStream {
+func (n *Network) listenTo(stream messages, from string) messages {
 	signs := n.signs.Load()
 	if signs == nil {
 		return stream
 	}
-	// A node gives its address as its user agent, to which gRPC adds its own.
-	from, _, _ := strings.Cut(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "user-agent"), " "), " ")
 	return heardStream{stream, from, *signs}
 }
 
 func (s heardStream) RecvMsg(message any) error {
-	err := s.ServerStream.RecvMsg(message)
+	err := s.messages.RecvMsg(message)
 	if err == nil {
 		s.signs.Hear(s.from, time.Now())
 	}

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/credentials"
-
 	"driftwood.example/driftwood/internal/system/places"
 )
 
@@ -27,7 +25,7 @@ type doorway struct {
 	unproven sync.Map // what to call after its handshake, by net.Conn
 }
 
-// Accept does not wrap the connection, since gRPC sets socket options only on a *net.TCPConn.
+// Accept does not wrap the connection, which must stay a *net.TCPConn.
 func (d *doorway) Accept() (net.Conn, error) {
 	conn, err := d.Listener.Accept()
 	if err != nil {
@@ -51,16 +49,9 @@ func (d *doorway) Accept() (net.Conn, error) {
 	return conn, nil
 }
 
-// admitting is credentials whose handshake ends a connection's time in the doorway.
-type admitting struct {
-	credentials.TransportCredentials
-	doorway *doorway
-}
-
-func (a admitting) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secure, peer, err := a.TransportCredentials.ServerHandshake(raw)
-	if done, found := a.doorway.unproven.LoadAndDelete(raw); found {
-		done.(func(bool))(err == nil)
+// leave follows a connection's handshake.
+func (d *doorway) leave(conn net.Conn, proven bool) {
+	if done, found := d.unproven.LoadAndDelete(conn); found {
+		done.(func(bool))(proven)
 	}
-	return secure, peer, err
 }

@@ -1,10 +1,6 @@
 package rpc
 
-import (
-	"context"
-
-	"google.golang.org/grpc"
-)
+import "context"
 
 // Method is a call with one request and one reply.
 type Method[Q, A any] struct {
@@ -14,7 +10,7 @@ type Method[Q, A any] struct {
 
 // Handle serves the method. Calls run concurrently.
 func (m Method[Q, A]) Handle(n *Network, serve func(context.Context, *Q) (*A, error)) {
-	n.handlers.Store(m.Name, handler{local: serve, remote: func(stream grpc.ServerStream) error {
+	n.handlers.Store(m.Name, handler{local: serve, single: true, remote: func(stream messages) error {
 		request := new(Q)
 		if err := stream.RecvMsg(request); err != nil {
 			return err
@@ -36,13 +32,9 @@ func (m Method[Q, A]) Call(ctx context.Context, n *Network, addr string, request
 		}
 		return h.local.(func(context.Context, *Q) (*A, error))(ctx, request)
 	}
-	conn, err := n.conn(addr, m.Lane)
-	if err != nil {
-		return nil, err
-	}
 	reply := new(A)
-	if err := conn.Invoke(ctx, service+m.Name, request, reply); err != nil {
-		return nil, fromStatus(err)
+	if err := n.over(ctx, route{addr, m.Lane}, func(c carrier) error { return c.call(ctx, m.Name, request, reply) }); err != nil {
+		return nil, err
 	}
 	return reply, nil
 }

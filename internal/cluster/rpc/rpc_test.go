@@ -69,6 +69,17 @@ func bothWays(t *testing.T, test func(t *testing.T, caller, server *rpc.Network)
 		test(t, lone, lone)
 	})
 	t.Run("remote", func(t *testing.T) { test(t, newNode(t), newNode(t)) })
+	t.Run("to an old node", func(t *testing.T) { test(t, newNode(t), oldNode(t)) })
+	t.Run("from an old node", func(t *testing.T) { test(t, oldNode(t), newNode(t)) })
+}
+
+func oldNode(t *testing.T) *rpc.Network {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	network, err := rpc.NewOfVersion5(listener, secret)
+	require.NoError(t, err)
+	t.Cleanup(network.Close)
+	return network
 }
 
 func TestAttachmentsArriveWhole(t *testing.T) {

@@ -1,14 +1,12 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"google.golang.org/grpc"
-
+	"driftwood.example/driftwood/internal/cluster/rpc/mux"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -32,7 +30,7 @@ const localBacklog = 4
 
 // Handle serves the stream, which ends when serve returns.
 func (s Stream[Q, A]) Handle(n *Network, serve func(context.Context, *Pipe[A, Q]) error) {
-	n.handlers.Store(s.Name, handler{local: serve, remote: func(stream grpc.ServerStream) error {
+	n.handlers.Store(s.Name, handler{local: serve, remote: func(stream messages) error {
 		return serve(stream.Context(), remotePipe[A, Q](stream))
 	}})
 }
@@ -40,13 +38,12 @@ func (s Stream[Q, A]) Handle(n *Network, serve func(context.Context, *Pipe[A, Q]
 // Open starts a stream. The caller ends it, and must release it, by cancelling ctx.
 func (s Stream[Q, A]) Open(ctx context.Context, n *Network, addr string) (*Pipe[Q, A], error) {
 	if addr != n.self {
-		conn, err := n.conn(addr, s.Lane)
-		if err != nil {
+		var stream messages
+		if err := n.over(ctx, route{addr, s.Lane}, func(c carrier) (err error) {
+			stream, err = c.open(ctx, s.Name)
+			return err
+		}); err != nil {
 			return nil, err
-		}
-		stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, service+s.Name)
-		if err != nil {
-			return nil, fromStatus(err)
 		}
 		return remotePipe[Q, A](stream), nil
 	}
@@ -58,23 +55,21 @@ func (s Stream[Q, A]) Open(ctx context.Context, n *Network, addr string) (*Pipe[
 	ctx, end := context.WithCancelCause(ctx)
 	go func() {
 		err := h.local.(func(context.Context, *Pipe[A, Q]) error)(ctx, localPipe(ctx, replies, requests))
-		end(cmp.Or(fromStatus(toStatus(err)), io.EOF)) // just as another node would see it
+		if err != nil {
+			end(fromWire(mux.Failure(describe(err)))) // just as another node would see it
+		}
+		end(io.EOF)
 	}()
 	return localPipe(ctx, requests, replies), nil
 }
 
-type grpcStream interface {
-	SendMsg(any) error
-	RecvMsg(any) error
-}
-
-func remotePipe[Out, In any](stream grpcStream) *Pipe[Out, In] {
+func remotePipe[Out, In any](stream messages) *Pipe[Out, In] {
 	return &Pipe[Out, In]{
-		Send: func(message *Out) error { return fromStatus(stream.SendMsg(message)) },
+		Send: func(message *Out) error { return fromWire(stream.SendMsg(message)) },
 		Recv: func() (*In, error) {
 			message := new(In)
 			if err := stream.RecvMsg(message); err != nil {
-				return nil, fromStatus(err)
+				return nil, fromWire(err)
 			}
 			return message, nil
 		},

@@ -1,18 +1,14 @@
 package rpc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-
-	"google.golang.org/grpc/mem"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
 )
 
-// Attached is a message whose big byte slices travel beside its CBOR. The
-// sender does not copy them, and the receiver copies each once, into memory of
-// its own. Tag those fields `cbor:"-"`, and implement it on the pointer type.
+// Attached is a message whose big byte slices travel beside its CBOR. Neither end copies them,
+// so those of one message share their memory. Tag those fields `cbor:"-"`, and implement it on the pointer type.
 type Attached interface {
 	// Attachments points to the fields. The receiver calls it after decoding the
 	// rest of the message, which must therefore settle how many there are.
@@ -23,77 +19,59 @@ const lengthSize = 4
 
 var errBadAttachments = errors.New("a message's attachments do not match its length")
 
-// wireCodec puts messages on the wire in the relay's own encoding. An Attached
-// one is its CBOR and then its attachments, each after its length.
-type wireCodec struct{}
-
-func (wireCodec) Name() string { return "cbor" }
-
-func (wireCodec) Marshal(v any) (mem.BufferSlice, error) {
-	body := codec.Marshal(v)
-	attached, ok := v.(Attached)
+// marshal returns a message in parts. An Attached one is its CBOR and then its attachments, each after its length.
+func marshal(message any) [][]byte {
+	body := codec.Marshal(message)
+	attached, ok := message.(Attached)
 	if !ok {
-		return mem.BufferSlice{mem.SliceBuffer(body)}, nil
+		return [][]byte{body}
 	}
 	parts := appendPart(nil, body)
 	for _, field := range attached.Attachments() {
 		parts = appendPart(parts, *field)
 	}
-	return parts, nil
+	return parts
 }
 
-func appendPart(parts mem.BufferSlice, part []byte) mem.BufferSlice {
-	parts = append(parts, mem.SliceBuffer(binary.LittleEndian.AppendUint32(nil, uint32(len(part)))))
+func appendPart(parts [][]byte, part []byte) [][]byte {
+	parts = append(parts, binary.LittleEndian.AppendUint32(nil, uint32(len(part))))
 	if len(part) == 0 {
 		return parts
 	}
-	return append(parts, mem.SliceBuffer(part))
+	return append(parts, part)
 }
 
-func (wireCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	attached, ok := v.(Attached)
+// unmarshal leaves the attachments in data.
+func unmarshal(data []byte, message any) error {
+	attached, ok := message.(Attached)
 	if !ok {
-		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-		defer buffer.Free()
-		return codec.Unmarshal(buffer.ReadOnlyData(), v)
+		return codec.Unmarshal(data, message)
 	}
-	reader := data.Reader()
-	defer reader.Close()
-	body, err := readPart(reader)
+	body, data, err := cutPart(data)
 	if err != nil {
 		return err
 	}
-	if err := codec.Unmarshal(body, v); err != nil {
+	if err := codec.Unmarshal(body, message); err != nil {
 		return err
 	}
 	for _, field := range attached.Attachments() {
-		if *field, err = readPart(reader); err != nil {
+		if *field, data, err = cutPart(data); err != nil {
 			return err
 		}
 	}
-	if reader.Remaining() > 0 {
+	if len(data) > 0 {
 		return errBadAttachments
 	}
 	return nil
 }
 
-func readPart(reader *mem.Reader) ([]byte, error) {
-	length, err := take(reader, lengthSize)
-	if err != nil {
-		return nil, err
+func cutPart(data []byte) (part, rest []byte, err error) {
+	if len(data) < lengthSize || int(binary.LittleEndian.Uint32(data)) > len(data)-lengthSize {
+		return nil, nil, errBadAttachments
 	}
-	return take(reader, int(binary.LittleEndian.Uint32(length)))
-}
-
-func take(reader *mem.Reader, n int) ([]byte, error) {
-	if n == 0 {
-		return nil, nil
+	end := lengthSize + int(binary.LittleEndian.Uint32(data))
+	if end > lengthSize {
+		part = data[lengthSize:end:end]
 	}
-	pieces, err := reader.Peek(n, nil)
-	if err != nil {
-		return nil, errBadAttachments
-	}
-	joined := bytes.Join(pieces, nil) // unlike make, it does not clear the memory first
-	_, err = reader.Discard(n)
-	return joined, err
+	return part, data[end:], nil
 }

@@ -5,6 +5,7 @@ package gather
 import (
 	"net"
 	"sync"
+	"syscall"
 )
 
 // Size is the most plaintext that is worth gathering.
@@ -49,8 +50,31 @@ func (c *Conn) Send() error {
 		return nil
 	}
 	_, err := c.TCPConn.Write(*c.gathered)
+	c.release()
+	return err
+}
+
+// TrySend writes what the kernel takes at once, and reports whether that was all. If not, Send must follow.
+func (c *Conn) TrySend() (all bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	socket, err := c.SyscallConn()
+	if c.gathered == nil || err != nil {
+		return c.gathered == nil
+	}
+	_ = socket.Write(func(fd uintptr) bool { // Send tells of any error
+		n, _ := syscall.Write(int(fd), *c.gathered)
+		*c.gathered = (*c.gathered)[:copy(*c.gathered, (*c.gathered)[max(n, 0):])]
+		return true
+	})
+	if all = len(*c.gathered) == 0; all {
+		c.release()
+	}
+	return all
+}
+
+func (c *Conn) release() {
 	*c.gathered = (*c.gathered)[:0]
 	buffers.Put(c.gathered)
 	c.gathered = nil
-	return err
 }

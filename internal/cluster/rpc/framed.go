@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"driftwood.example/driftwood/internal/cluster/rpc/mux"
+)
+
+// A connection ends if a ping, or any byte, goes unanswered for so long. The caller gives up first, since it can dial again.
+const callerPatience, serverPatience = 3 * time.Second, 10 * time.Second
+
+func frame(conn gatheredConn, patience time.Duration, serve func(*mux.Call)) *mux.Conn {
+	if socket, err := conn.below.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { // it fails only once closed
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
+		})
+	}
+	return mux.New(conn, patience, serve)
+}
+
+// framed is the carrier of package mux. A call's name there is its method and its caller's address.
+type framed struct {
+	*mux.Conn
+	self string
+}
+
+func (f framed) call(ctx context.Context, name string, request, reply any) error {
+	call, err := f.NewCall(ctx, name+" "+f.self)
+	if err != nil {
+		return err
+	}
+	defer call.End("")
+	if err := call.Send(marshal(request)); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	return framedCall{Call: call}.RecvMsg(reply)
+}
+
+func (f framed) open(ctx context.Context, name string) (messages, error) {
+	call, err := f.NewCall(ctx, name+" "+f.self)
+	if err != nil {
+		return nil, err
+	}
+	err = call.Begin()
+	context.AfterFunc(ctx, func() { call.End("") })
+	return framedCall{Call: call}, err
+}
+
+type framedCall struct {
+	*mux.Call
+	single bool // it ends with the first message that is sent
+}
+
+func (c framedCall) SendMsg(message any) error {
+	if c.single {
+		return c.SendLast(marshal(message))
+	}
+	return c.Send(marshal(message))
+}
+
+func (c framedCall) RecvMsg(message any) error {
+	data, err := c.Receive()
+	if err != nil {
+		return err
+	}
+	return unmarshal(data, message)
+}
+
+// serveFramed takes over a connection that has proved the secret.
+func (n *Network) serveFramed(socket gatheredConn) {
+	conn := frame(socket, serverPatience, func(call *mux.Call) {
+		name, from, _ := strings.Cut(call.Name, " ")
+		h, err := n.handler(name)
+		if err == nil {
+			err = h.remote(n.listenTo(framedCall{call, h.single}, from))
+		}
+		if err != nil && call.Context().Err() != nil { // the caller's deadline has passed, and it is about to see that
+			err = errors.Join(ErrUnreachable, call.Context().Err())
+		}
+		call.End(mux.Failure(describe(err)))
+	})
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.accepted[conn] = true; n.open.Err() != nil {
+		conn.Close()
+	}
+	context.AfterFunc(conn.Context(), func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.accepted, conn)
+	})
+}
