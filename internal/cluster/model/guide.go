@@ -1,8 +1,7 @@
 package model
 
-// GuidePlace is where a guide lies in a segment's file. It is zero if there is none.
+// GuidePlace is where a guide lies in a segment's file. It is zero if there is none. As an array it would be encoded even then.
 type GuidePlace struct {
-	_                      struct{} `cbor:",toarray"`
 	Offset, HeadSize, Size uint32
 }
 
