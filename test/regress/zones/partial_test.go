@@ -71,3 +71,35 @@ func TestEachZoneMakesItsOwnCopyOfASegment(t *testing.T) {
 		require.Less(t, s.total("repaired"), s.total("rewritten")/2, "it would be twice as much")
 	})
 }
+
+// P4 allows more for a node whose hosts are quiet, so these are not.
+func TestTheLeadersZoneLosesSomeOfItsWays(t *testing.T) {
+	runAt(t, 80, "{count: 6, zones: [a, b, c]}", 6, false, 80*time.Second, func(s site) {
+		cut := kernel.Link{Cut: true}
+		faults := []struct {
+			what  string
+			begin func(zone string)
+		}{
+			{"loses the outside", func(zone string) { harness.SetLinks(t, cut, s.addresses(zone), append(s.Hosts, s.Directory)) }},
+			{"loses one other zone", func(zone string) { harness.SetLinks(t, cut, s.addresses(zone), s.addresses(s.other(zone))) }},
+			{"hears the others but is not heard", func(zone string) {
+				for _, other := range slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == zone }) {
+					harness.SetOneWay(t, cut, s.addresses(zone), s.addresses(other))
+				}
+			}},
+			{"is far away", func(zone string) {
+				s.setLinks(zone, kernel.Link{Delay: time.Duration(50+s.random.IntN(500)) * time.Millisecond})
+			}},
+		}
+		for _, i := range s.random.Perm(len(faults))[:3] {
+			zone := s.leaders()
+			s.strike(faults[i].what, zone, func() {
+				faults[i].begin(zone)
+				time.Sleep(6 * time.Second)
+				harness.Mend(t)
+				s.mend()
+			})
+			harness.AwaitHealth(t, s.Nodes...)
+		}
+	})
+}

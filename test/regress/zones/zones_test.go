@@ -37,9 +37,13 @@ func run(t *testing.T, each int, bucket bool, length time.Duration, story func(s
 }
 
 func runWith(t *testing.T, groups string, nodes int, bucket bool, length time.Duration, story func(site)) {
+	runAt(t, 20, groups, nodes, bucket, length, story)
+}
+
+func runAt(t *testing.T, rate int, groups string, nodes int, bucket bool, length time.Duration, story func(site)) {
 	result := load.Run(t, fmt.Sprintf(`
 network: {hosts: 30, accounts: 300}
-load: {rate: 20, duration: %s}
+load: {rate: %d, duration: %s}
 relay:
   bucket: %t
   flags: [--rewrite-after=5s]
@@ -51,7 +55,7 @@ consumers:
 misbehaviour:
   - {kind: chain, variant: gap, count: 20, at: 2s, over: 60s}
 expect: {worst_p99: 2s}
-`, length, bucket, groups, nodes), func(w *load.World) {
+`, rate, length, bucket, groups, nodes), func(w *load.World) {
 		s := site{t, w, rand.New(rand.NewPCG(harness.Seed(), 0))}
 		s.mend()
 		time.Sleep(12 * time.Second) // for segments

@@ -1,6 +1,10 @@
 package stream
 
-import "time"
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/system/backoff"
+)
 
 const (
 	// LookInterval is how often a Reach is to be told of the frames that came.
@@ -8,17 +12,17 @@ const (
 	// ProbeTimeout is how long a dial has to show that the outside can be reached.
 	ProbeTimeout = 2 * time.Second
 
-	// Probes go to other people's servers, so they are rare.
-	probeEvery, busyProbeEvery = 5 * time.Second, time.Second
 	// A node that has had no frame can probe only the directory, whose outage must not count against it afterwards.
 	retryEvery = 300 * time.Millisecond
 	// freshFor is how long a success shows that a peer which fails is alone in that.
 	freshFor   = time.Second
 	usualLooks = 16
 	// A link that has lost one direction still brings a trickle, until each socket's window is full.
-	trickle    = 1.0 / 4
-	busyFrames = 16 // in a look
+	trickle = 1.0 / 4
 )
+
+// Probes go to other people's servers, so they grow rarer for as long as no frame comes.
+var probeGaps = backoff.Doubling{First: 300 * time.Millisecond, Most: 5 * time.Second}
 
 // Reach times how long a node has been cut off from its hosts. A probe tells that from hosts that are quiet.
 type Reach struct {
@@ -35,22 +39,29 @@ func (r *Reach) Look(now time.Time, frames int64) (probe bool) {
 	flowing := float64(frames) > r.usual*trickle
 	r.usual += (float64(frames) - r.usual) / usualLooks
 	switch {
-	case flowing && frames >= busyFrames:
-		r.gap = min(r.gap, busyProbeEvery)
-		fallthrough
 	case flowing:
-		r.quiet = time.Time{}
+		r.quiet, r.gap = time.Time{}, 0
 		r.Reached(now)
 	case r.quiet.IsZero():
 		r.quiet = now
-	case now.Sub(r.probed) >= r.gap, r.usual == 0 && !r.unreached.IsZero() && now.Sub(r.probed) >= retryEvery:
-		r.probed, r.gap = now, probeEvery
+	case now.Sub(r.probed) >= r.nextProbe():
+		r.probed, r.gap = now, probeGaps.Next(r.gap)
 		if r.unreached.IsZero() {
 			r.unreached = now
 		}
 		return true
 	}
 	return false
+}
+
+func (r *Reach) nextProbe() time.Duration {
+	switch {
+	case r.unreached.IsZero():
+		return r.gap
+	case r.usual == 0:
+		return retryEvery
+	}
+	return probeGaps.Most
 }
 
 // Reached reports that a probe has succeeded.

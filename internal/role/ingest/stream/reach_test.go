@@ -47,3 +47,19 @@ func TestANodeWithNoHostSoonSeesThatTheDirectoryIsBack(t *testing.T) {
 	}
 	require.Less(t, reach.Wait(now), time.Millisecond)
 }
+
+func TestAnEarlierLullDoesNotPutOffTheNextProbe(t *testing.T) {
+	var reach Reach
+	var probes []int
+	for i := range 60 {
+		var frames int64
+		if i == 0 || i == 10 {
+			frames = 1
+		}
+		if now := time.Unix(1000, 0).Add(time.Duration(i) * LookInterval); reach.Look(now, frames) {
+			probes = append(probes, i)
+			reach.Reached(now)
+		}
+	}
+	require.Equal(t, []int{2, 5, 12, 15, 21, 33, 57}, probes)
+}
