@@ -74,6 +74,9 @@ func (n *Node) propose(proposals []*Proposal) {
 	}
 }
 
+// Done is closed once Wait would not wait.
+func (p *Proposal) Done() <-chan struct{} { return p.done }
+
 // Wait returns nil once the entry is applied on this node, and ErrTermOver if its
 // outcome is unknown. After either, the machine does not touch the local value.
 func (p *Proposal) Wait(ctx context.Context) error {

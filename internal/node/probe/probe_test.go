@@ -15,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/test/views"
 )
 
 func TestEveryNodeProbesAndIsProbedByFourOthers(t *testing.T) {
@@ -104,4 +105,10 @@ func TestAFarEdgeIsInNoRing(t *testing.T) {
 	require.Equal(t, view.Nodes[1:2], peersOf(view.Nodes[0], view, 1))
 	require.Equal(t, view.Nodes[:1], peersOf(view.Nodes[1], view, 1))
 	require.Empty(t, peersOf(view.Nodes[2], view, 1))
+}
+
+// Q55.
+func TestTheLeaderProbesEveryNode(t *testing.T) {
+	view := views.Cluster(20, 5)
+	require.Equal(t, view.Nodes[1:], peersOf(view.Nodes[0], view, 1))
 }

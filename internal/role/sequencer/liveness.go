@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -22,21 +23,32 @@ func (s *Service) judgeNodes(ctx context.Context) error {
 	return nil
 }
 
-// watchNodes keeps the view in step with the heartbeats and the judge.
+// watchNodes keeps the view in step with the verdicts. Faults come together and slow the
+// commits, so a demotion that falls due while one is on its way does not wait for it.
 func (o *leadership) watchNodes() error {
 	o.membership.Lock()
 	defer o.membership.Unlock()
-	view := o.state.Summary().View
-	changed := o.verdicts(view)
-	if len(changed) == 0 {
-		return nil
+	view, proposed := o.state.Summary().View, map[model.NodeID]bool{}
+	var last proposal
+	for changed := o.verdicts(view); len(changed)+len(proposed) > 0; {
+		if len(changed) > 0 {
+			last = o.propose(&state.Command{SetNodes: changed})
+		}
+		for _, n := range changed {
+			proposed[n.ID] = true
+			o.logChange(view, n)
+		}
+		select {
+		case <-last.raft.Done():
+			_, err := last.wait(o.ctx)
+			return err
+		case <-o.ctx.Done():
+			return nil
+		case <-time.After(watchInterval):
+		}
+		changed = slices.DeleteFunc(o.verdicts(view), func(n model.Node) bool { return proposed[n.ID] || n.Down || n.Degraded == "" })
 	}
-	proposal := o.propose(&state.Command{SetNodes: changed})
-	for _, n := range changed {
-		o.logChange(view, n)
-	}
-	_, err := proposal.wait(o.ctx)
-	return err
+	return nil
 }
 
 func (o *leadership) verdicts(view *model.View) []model.Node {

@@ -40,7 +40,7 @@ func (o *leadership) watchNeeds(tasks *sync.WaitGroup) {
 		Has: anyVoter,
 	}, {
 		// An election would wait for slow disks, as every commit would after it. So the hosts move first.
-		Why: "this node has long been demoted", Every: voterInterval, Lasts: 3 * time.Second,
+		Why: "this node has long been demoted", Every: voterInterval, Lasts: 10 * time.Second,
 		Lacks: func() bool { return o.demotion() != "" },
 		Has:   anyVoter,
 	}, {

@@ -72,6 +72,7 @@ type Core struct {
 	history history
 
 	writes      []write
+	lastWritten int        // when one last finished
 	membership  Membership // the one that raft uses
 	applied     uint64
 	unapplied   int // bytes of entries, which may include some that were replaced
@@ -225,7 +226,7 @@ func (c *Core) queue(w write) {
 func (c *Core) Written(n int) {
 	for range n {
 		w := c.writes[0]
-		c.writes[0], c.writes = write{}, c.writes[1:]
+		c.writes[0], c.writes, c.lastWritten = write{}, c.writes[1:], c.now
 		if w.Reset {
 			c.log.reset(*w.Base)
 			c.out.Apply = append(c.out.Apply, Task{Restore: w.Base.Index})

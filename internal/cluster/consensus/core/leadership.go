@@ -158,7 +158,8 @@ func (c *Core) tickLeadership() {
 	switch {
 	case c.raft.BasicStatus().LeadTransferee != raft.None:
 		c.hurrySuccessor()
-	case c.stalled() && isQuorum(c.membership.Voters, c.healthy):
+	// A disk that still takes writes is only slow, and the others may be so too. Package liveness compares them.
+	case c.stalled() && c.now-c.lastWritten >= stallTicks && isQuorum(c.membership.Voters, c.healthy):
 		c.transfer(c.membership.Voters, "the log's disk has stalled")
 	// An entry that is slow to apply is so everywhere, and by now the others have said that they are unfit.
 	case c.applyStall() >= 2*stallTicks && c.transfer(c.membership.Voters, "the state takes no more entries"):

@@ -164,7 +164,9 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 		return
 	}
 	for _, id := range stalled {
-		m.cut(m.peers.get(id), "it does not answer", now)
+		p := m.peers.get(id)
+		m.cut(p, "it does not answer", now)
+		p.wait = max(p.wait, urgentPenalty) // with a slow disk it would greet at once, and hold up the spare extent too
 	}
 	if timedOut {
 		m.patience, m.calmSince = 2*m.patience, now
