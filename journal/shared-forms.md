@@ -29,3 +29,21 @@ They now last up to 10 s, and each success halves them.
 A child now asks its first choice for whole blocks as they are. That is twice the bytes and no work. It asks any other parent for packed ones, as it does for records alone or for a shard.
 So where a link is too thin, the race that a lag starts is won by a packed stream, and nothing has to measure the link.
 MinLZ was weighed on paper: 27 µs for nine nodes, to save a quarter of the bytes.
+
+## Results
+
+`nine-nodes` cut to 4,000 hosts, 300,000 accounts and 32 s, with frames of 5.6 KB, on a quiet machine of 32 cores. Three alternating runs each, at 951d4d05, which has the beat and still has gRPC.
+"Without" is that commit with both changes switched off. The parts are medians of 8 s of `perf`, in µs a commit. No run lost or changed a message.
+
+| | Nine nodes, without | Nine nodes | Three nodes, 83d8e9e | Three nodes |
+|---|---:|---:|---:|---:|
+| CPU a commit | 1,891 to 1,909 | 1,573 to 1,712 | 1,017 to 1,269 | 777 to 842 |
+| Worst-10-s p99, ms | 123 to 179 | 100 to 129 | 68 to 69 | 64 to 66 |
+| Deflate and zstd | 602 | 93 | 279 | 89 |
+| Packing and unpacking | 157 | 0 | 0 | 0 |
+| Asking | 0 | 23 | 0 | 9 |
+| gRPC and the scheduler | 276 | 430 | 152 | 151 |
+
+On nine nodes the two changes save 670 µs of compressing, and the total falls by only 310. The calls and the plain bytes take 180, and the rest is spread over parts that did not change, perhaps through colder caches.
+
+The leader was then the only full node, and every event waits for it, so it now has no turns. That was not timed by itself.

@@ -126,6 +126,6 @@ The second is wider than P3: it stands even if the account returns, so only stag
 
 **What is left.**
 
-- Commits that are parked when their account moves are dropped, though they passed the fence before the move. To let them out first, a parked commit must record whether it was disputed.
+- Commits that are parked when their account moves are dropped, though they passed the fence before the move. Letting them out first was weighed and not built. They would get their seqs once the relay knew of the move, and mostly of a new key, which P2 and P3 forbid: a consumer that checks them against the directory would refuse them.
 - A new host's commit from under 2 s before the move waits for no head, so that an ordinary move costs no time.
 - A batch can still get its seqs in the moment between its stores' end and their being found down.

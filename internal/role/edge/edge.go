@@ -130,7 +130,7 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 		limit = sharedDiskRate
 	}
 	e.files = kept.New(kept.Config{FS: tuning.fs, Dir: config.Dir, MaxBytes: config.DiskBytes, MaxMemory: cacheBytes / 6})
-	borrower := &share.Borrower{Self: config.Self, Net: config.Net, View: config.Control.View, Patience: tuning.sourcePatience, Asked: e.metrics.asked}
+	borrower := &share.Borrower{Self: config.Self, Net: config.Net, View: config.Control.View, Leader: config.Control.Leader, Patience: tuning.sourcePatience, Asked: e.metrics.asked}
 	e.cache = cache.New(cache.Config{
 		Assembler: assembler, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered, Borrow: borrower.Borrow,
 	})

@@ -28,19 +28,25 @@ type absence struct {
 	length time.Duration
 }
 
-func (r *rota) maker(view *model.View, self model.NodeID, form render.Form, last model.Seq, now time.Time) model.Node {
+func (r *rota) maker(view *model.View, self, leader model.NodeID, form render.Form, last model.Seq, now time.Time) model.Node {
 	best, _ := view.Node(self)
 	best.ID = self
 	zone := best.Zone
+	rank := func(edge model.NodeID) uint64 {
+		if edge == leader { // every event waits for its cores
+			return 0
+		}
+		return draw(edge, form, last)
+	}
 	for _, n := range view.Nodes {
-		if n.Takes(model.Edge) && n.Zone == zone && !now.Before(r.absent[turn{n.ID, form}].until) && rank(n.ID, form, last) > rank(best.ID, form, last) {
+		if n.Takes(model.Edge) && n.Zone == zone && !now.Before(r.absent[turn{n.ID, form}].until) && rank(n.ID) > rank(best.ID) {
 			best = n
 		}
 	}
 	return best
 }
 
-func rank(edge model.NodeID, form render.Form, last model.Seq) uint64 {
+func draw(edge model.NodeID, form render.Form, last model.Seq) uint64 {
 	job := uint64(last)<<4 | uint64(form.Compression)<<1
 	if form.Records {
 		job++

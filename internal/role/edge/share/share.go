@@ -50,6 +50,7 @@ type Borrower struct {
 	Self     model.NodeID
 	Net      *rpc.Network
 	View     func() *model.View
+	Leader   func() model.NodeID
 	Patience time.Duration
 	// Asked counts the calls by their outcome.
 	Asked *prometheus.CounterVec
@@ -64,7 +65,7 @@ func (b *Borrower) Borrow(source *block.Block, form render.Form) *block.Block {
 		return nil
 	}
 	b.mu.Lock()
-	maker := b.rota.maker(b.View(), b.Self, form, source.Last, time.Now())
+	maker := b.rota.maker(b.View(), b.Self, b.Leader(), form, source.Last, time.Now())
 	b.mu.Unlock()
 	if maker.ID == b.Self {
 		return nil

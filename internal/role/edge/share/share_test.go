@@ -18,17 +18,18 @@ var zstd = render.Form{Records: true, Compression: render.Zstd}
 func TestTurnsAreEvenWithinAZoneAndAnAbsenceMovesOnlyItsOwn(t *testing.T) {
 	view := &model.View{Nodes: []model.Node{
 		{ID: 1, Roles: model.Edge}, {ID: 2, Roles: model.Edge}, {ID: 3, Roles: model.Edge},
-		{ID: 4, Roles: model.Edge, Zone: "other"}, {ID: 5, Roles: model.Store}, {ID: 6, Roles: model.Edge, Down: true},
+		{ID: 4, Roles: model.Edge, Zone: "other"}, {ID: 5, Roles: model.Store}, {ID: 6, Roles: model.Edge, Down: true}, {ID: 7, Roles: model.Edge},
 	}}
 	var all, without3 rota
 	now, turns := time.Now(), map[model.NodeID]int{}
 	without3.failed(turn{3, zstd}, now)
 	for last := range model.Seq(3000) {
-		maker := all.maker(view, 1, zstd, last, now).ID
+		maker := all.maker(view, 1, 7, zstd, last, now).ID
 		turns[maker]++
-		require.Equal(t, maker, all.maker(view, 2, zstd, last, now).ID)
-		require.Equal(t, maker != 3, maker == without3.maker(view, 1, zstd, last, now).ID)
-		require.Equal(t, maker, without3.maker(view, 1, zstd, last, now.Add(absences.First)).ID)
+		require.Equal(t, maker, all.maker(view, 7, 7, zstd, last, now).ID, "the leader has no turn")
+		require.Equal(t, maker, all.maker(view, 2, 7, zstd, last, now).ID)
+		require.Equal(t, maker != 3, maker == without3.maker(view, 1, 7, zstd, last, now).ID)
+		require.Equal(t, maker, without3.maker(view, 1, 7, zstd, last, now.Add(absences.First)).ID)
 	}
 	require.Len(t, turns, 3)
 	for _, count := range turns {
