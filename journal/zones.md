@@ -30,7 +30,7 @@ Nothing remembers that a zone was away. Each round compares the placement with w
 - The census counted a store that was only to get a copy as having it, so unreadable history showed as available after `--repair-after` (A2).
 - The simulator's first way to find a connection's caller read every socket again at each miss. After a zone's partition, handshakes timed out behind those reads, and each retry made another. Nodes then stayed unreachable to the end of that run, which failed.
 
-## Bytes between zones: the target of 2.5 is missed
+## Bytes between zones
 
 For each byte of the whole feed, nine nodes, frames of 5.5 KB, on virtual time at 3,000 commits/s. A patch that was not kept counted each call's bytes.
 
@@ -45,13 +45,20 @@ For each byte of the whole feed, nine nodes, frames of 5.5 KB, on virtual time a
 
 The 2.45 looked like a pass, and is not one. So few accounts repeat their trees within a segment, which then takes a quarter of the frames' size; real ones take 0.52. With that, a steady state comes to about **3.0**. Real processes on busy cores gave 3.35 at 4,000/s and 3.44 at 500/s (`scenarios/zones/crossing.yaml`), where hedged reads cross too.
 
-Reads no longer cross, so only fewer or smaller copies can help:
+Reads no longer cross, so only fewer or smaller copies can help. The floor is 1.04: each of two other zones must get the feed once, and the best codec leaves 0.52.
 
-| Option | Estimate | Why it is not built |
+| Option | Estimate | Outcome |
 |---|---|---|
-| Each zone writes its own copy of a segment, from its own extents, and keeps it if its hash equals the first writer's. Otherwise it fetches as now | 1.9 | It triples the work of rewriting, about a tenth more CPU, and the segment's format was being changed. It is the one to build: as another source for `disk.Mend`, it changes nothing about erasure |
+| Each zone makes its own copy of a segment from its own extents, and keeps it if its SHA-256 equals the first writer's. Otherwise it fetches | 1.9 | Built (`store/rewrite/remake.go`). It is another source for `disk.Mend`, so no command, format or rule of erasure changed |
+| Two copies of a batch, or the third in the writer's zone | No gain | It looked like 0.76. But the third zone's edges then read the feed across, each root for itself |
+| Raft's entries passed on inside a zone | 0.08 less | A hop on the live path |
+| Send a segment's compressed text, and make only its hashes again | 2.25 | About half the CPU of the first, but a second reader and writer of the format |
 | The segments' codec for batches | 2.45 | It is on the live path, and stores could no longer cut shards without decoding |
 | Two copies of a segment that is on its way to a bucket | 2.45 | It helps only with a bucket |
+
+**Its cost** is two more encodings, an estimated 40 to 60 µs a commit by [the codec's figures](segment-format.md). That was not measured. At 2 cents a GB and 4 cents a core-hour, the bytes cost 200 times as much. A cluster without labels does none of it. A store that has written three segments in a row is behind, and lets the others fetch.
+
+It alone gave 3.12 and 3.34 on three overloaded cores. A count by call showed why: 0.42 were live reads. A store that was 20 ms late was shunned for 2 s, and every read then crossed. A read now waits 100 ms before it turns to another zone. With both, and cores to spare, `crossing.yaml` gave **2.36** in one run. The two gains were not measured apart on such cores. At that scenario's 500 commits/s, about 0.6 is heartbeats, probes and their headers, which do not grow with the rate.
 
 ## Runs
 
@@ -71,6 +78,19 @@ Once batches waited for polls that are 800 ms apart, nine nodes on virtual time 
 
 With those polls, three nodes also failed at one seed of three, with 2.04 s, when the leader's links grew to 400 ms. It gave up the lead after 0.41 s, but the others heard its last heartbeat 0.2 s later and then waited 0.5 s more. A leader that gives up now tells the best of the silent voters to stand. And an edge that finds itself alone lets its consumers go after 0.6 s without a leader, not 1 s.
 
-**Still open.** With five voters and that same delay, 5 of 15 runs took 2.1 to 2.6 s. The leader's messages then come just as a voter's 240 ms run out. In the two logs that were read, that voter stood and lost, the others waited 500 ms and more for their turns, the slow voters stood too, and there was no working leader for 1.5 to 1.9 s. Why the later candidacies failed was not found, and no fix was tried. The test with a limit of 2 s now delays by 150 ms each way, and another keeps 200 ms with a limit of 4 s. Longer delays were not tried.
+With five voters and that same delay, 5 of 15 runs still took 2.1 to 2.6 s. The test's delay was then lowered and the promise given a caveat. Both were wrong, and are undone: [the election was at fault](liveness.md).
+
+## What a second reading found
+
+A model-run review staged each of these on whole nodes before it was fixed, but for the third, which has a test of the planner.
+
+| Find | Fix |
+|---|---|
+| The status counted the vote of a voter that got no entries, and said that the leader's zone could be lost | It asks Raft who has caught up |
+| A zone whose disks hang is failing, not down, so after 30 s all its copies were made again in the other two | Any store that does not serve counts as away |
+| So were those of a zone with one store, beside two larger zones | It is away if no third zone is left |
+| A zone that lost only its way out held its hosts for 2.1 to 5.8 s. Below 160 frames a second, any lull used up a node's one probe in 5 s | The gap begins at 300 ms after each frame, and doubles. 0.8 to 1.5 s in 18 runs. A quiet node dials up to four more times for each frame |
+
+A cut between just two zones, and one in a single direction, held as they were.
 
 Not shown: a real network between zones, the full load, and a window of terabytes. The budget is tested only in the planner.
