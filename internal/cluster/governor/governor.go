@@ -22,9 +22,11 @@ type Tuning struct {
 	target, mostBase time.Duration
 	// hearing is how long bytes take to show in a report, and burst how long they may be gathered on the way.
 	hearing, burst time.Duration
-	// Rates are measured over span, and a queue is drained over settle.
-	span, settle time.Duration
-	flows        int
+	// Rates are measured over span. The queue is brought to the target over settle, and one that exceeds it by stop ends the flow.
+	span, settle, stop time.Duration
+	// daring is the share by which the flow may always try to exceed what it has carried.
+	daring float64
+	flows  int
 }
 
 const ms = time.Millisecond
@@ -33,9 +35,9 @@ const ms = time.Millisecond
 // bursts, and consumers then only need to have read each before the next.
 func For(paced bool) Tuning {
 	if paced {
-		return Tuning{target: 700 * ms, hearing: 1000 * ms, burst: 900 * ms, span: 1600 * ms, settle: 2500 * ms}
+		return Tuning{target: 700 * ms, hearing: 1000 * ms, burst: 900 * ms, span: 1600 * ms, settle: 2500 * ms, stop: 2500 * ms, daring: 0.3}
 	}
-	return Tuning{target: 90 * ms, mostBase: 400 * ms, hearing: 200 * ms, span: 400 * ms, settle: 500 * ms}
+	return Tuning{target: 90 * ms, mostBase: 400 * ms, hearing: 200 * ms, span: 400 * ms, settle: 500 * ms, stop: 500 * ms, daring: 0.3}
 }
 
 // Among is for one of several flows that may all try a higher rate at once.
@@ -44,9 +46,9 @@ func (t Tuning) Among(flows int) Tuning {
 	return t
 }
 
-// Yielding is for a flow that is to get only what other flows leave.
+// Yielding is for a flow that is to get only what other flows leave. It rises slowly, and stops at the first sign of a queue.
 func (t Tuning) Yielding() Tuning {
-	t.target -= 60 * ms
+	t.target, t.stop, t.daring = t.target-60*ms, t.stop-400*ms, 0
 	return t
 }
 
@@ -54,8 +56,8 @@ const (
 	// Interval is the least time between two steps.
 	Interval = 40 * ms
 	// stride is the most bytes a second that an untried rate may add at the edges, if all consumers want all of it.
-	// It limits each step and not the rate. A flow may also always try strideShare more than it has carried.
-	stride, strideShare = 5e8, 0.3
+	// It limits each step and not the rate.
+	stride = 5e8
 	// A queue stands once a second report has shown it.
 	standsAfter = 150 * ms
 	// After a queue the stride begins again at leastTrust of its length, and doubles in each trustDoubles.
@@ -103,16 +105,17 @@ func (g *Governor) Rate(f model.Following, t Tuning, now time.Time) float64 {
 		g.calm = now
 	}
 	if g.distrust = max(g.distrust-float64(elapsed)/float64(trustDoubles), 0); now.Sub(g.calm) > standsAfter {
-		g.distrust, memory = -math.Log2(leastTrust), time.Duration(float64(queuedMemory)*min(float64(t.target+t.settle)/float64(2*queue), 1))
+		g.distrust, memory = -math.Log2(leastTrust), time.Duration(float64(queuedMemory)*min(float64(t.target+t.stop)/float64(2*queue), 1))
 	}
 	g.carried = max(g.carried*halved(elapsed, memory), g.history.acknowledge(now.Add(-t.hearing-delay+t.burst/2), t.span))
 
-	untried := max(stride/float64(max(f.Consumers, 1)*max(t.flows, 1)), strideShare*g.carried)
+	untried := max(stride/float64(max(f.Consumers, 1)*max(t.flows, 1)), t.daring*g.carried)
 	capacity := g.carried + untried*math.Exp2(-g.distrust)*max(1-float64(queue)/float64(t.target), leastTrust)
 	// What has been sent since the report will have changed the queue.
 	unheard := g.sent - g.history.sentBy(now.Add(-t.hearing))
 	expected := max(queue.Seconds()+unheard/capacity-t.hearing.Seconds(), 0)
-	g.rate = capacity * max(1+(t.target.Seconds()-expected)/t.settle.Seconds(), 0)
+	change := min((t.target.Seconds()-expected)/t.settle.Seconds(), float64(t.target-queue)/float64(t.stop))
+	g.rate = capacity * max(1+change, 0)
 	return g.rate
 }
 

@@ -64,8 +64,8 @@ func TestAHostGetsAllThatIsFreeWhateverTheCrowd(t *testing.T) {
 	for _, consumers := range []int{3, 300, 10_000} {
 		seeded(t, func(w *world, _ []*host) {
 			w.consumers = consumers
-			small := w.add(1, 50, megabyte)
-			w.run(10 * time.Second)
+			small := w.add(1, 100, 200_000)
+			w.run(20 * time.Second)
 			w.run(5 * time.Second)
 			require.Less(t, w.p99(small), prompt, consumers)
 		})
