@@ -60,6 +60,8 @@ type AssignmentsRequest struct {
 	Node    model.NodeID
 	Session model.Session
 	Since   uint64
+	// Page, if set, leaves out the dormant hosts that have not changed, but for a page of ids from this one on. It needs Version6.
+	Page model.HostID `cbor:",omitempty"`
 }
 
 // AssignmentsReply lists the hosts that changed in any way but their Position,
@@ -70,6 +72,9 @@ type AssignmentsReply struct {
 	Version uint64
 	Hosts   []model.Host   // assigned to the node, busiest first
 	Gone    []model.HostID // not assigned to it; may name hosts that it never had
+	// NextPage is 0 after the last. History is the id of the one that the pages are of.
+	NextPage model.HostID `cbor:",omitempty"`
+	History  uint64       `cbor:",omitempty"`
 	// Redactions is how many have been made.
 	Redactions uint64 `cbor:",omitempty"`
 }

@@ -48,6 +48,8 @@ type Host struct {
 	Compared uint32
 	// Swept says that the list has been compared at least once.
 	Swept bool
+	// Dormant says that it has long been offline. Such hosts are attended to a page at a time. It needs Version6.
+	Dormant bool `cbor:",omitempty"`
 	// Crawls counts requests to crawl the host. A new one ends a wait to redial.
 	Crawls uint32
 	Banned bool // by name, or by a ban on its domain
@@ -108,6 +110,9 @@ type HostReport struct {
 	Sent       Traffic `cbor:",omitzero"`
 	RefusedFor string  `cbor:",omitempty"`
 }
+
+// NoSocket is the Problem of a host that is not to blame.
+const NoSocket = "this node has too few sockets for its hosts, so the quiet ones take turns"
 
 // Unreadable reports that the host's last frame was no event.
 func (r *HostReport) Unreadable() bool {

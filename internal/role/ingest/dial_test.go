@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -28,7 +29,7 @@ type refusals struct {
 	dead, other atomic.Int64 // dials
 }
 
-func newRefusals(slots int) *refusals {
+func newRefusals(t *testing.T, slots int) *refusals {
 	r := new(refusals)
 	out := outbound.New(outbound.Config{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
 		if strings.HasPrefix(address, "dead") {
@@ -41,6 +42,8 @@ func newRefusals(slots int) *refusals {
 	sockets, _ := files.Budget{Streams: slots, Hosts: slots}.NewSlots()
 	r.pipeline = newPipeline(New(Config{Net: rpc.NewLone(), Sockets: sockets, Watcher: &cluster{watched: map[model.HostID]bool{}}, Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}))
 	r.pipeline.paces = newPaces(1)
+	r.pipeline.readers.Go(func() { _ = r.pipeline.dialSleepers(t.Context()) })
+	t.Cleanup(r.pipeline.readers.Wait)
 	return r
 }
 
@@ -64,8 +67,7 @@ func TestDeadHostsAreDialledSlowlyAndDelayNoOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r := newRefusals(1 << 20)
-				t.Cleanup(r.pipeline.readers.Wait)
+				r := newRefusals(t, 1<<20)
 				r.assign(t, "dead", c.hosts, model.Host{Added: time.Now(), Position: model.StreamPosition{Cursor: c.cursor}})
 
 				r.assign(t, "busy", 1, model.Host{Load: 1})
@@ -83,8 +85,7 @@ func TestDeadHostsAreDialledSlowlyAndDelayNoOthers(t *testing.T) {
 
 func TestHostsThatMovedAwayDelayNoDial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRefusals(1 << 20)
-		t.Cleanup(r.pipeline.readers.Wait)
+		r := newRefusals(t, 1<<20)
 		r.assign(t, "dead", 2000, model.Host{})
 		time.Sleep(time.Second)
 		for id := range r.hosts {
@@ -98,11 +99,29 @@ func TestHostsThatMovedAwayDelayNoDial(t *testing.T) {
 
 func TestDeadHostsHoldNoSocketWhileTheyWaitToDial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRefusals(100)
-		t.Cleanup(r.pipeline.readers.Wait)
+		r := newRefusals(t, 100)
 		r.assign(t, "dead", 2000, model.Host{Added: time.Now(), Position: model.StreamPosition{Cursor: model.Live}})
 		require.Empty(t, r.pipeline.Warning())
 		r.assign(t, "busy", 1, model.Host{Load: 1})
 		require.EqualValues(t, 1, r.other.Load())
+	})
+}
+
+func TestAnOfflineHostTakesNoGoroutineAndUnderAKilobyte(t *testing.T) {
+	const hosts = 10_000
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r := newRefusals(t, 1<<20)
+		before, goroutines := heap(), runtime.NumGoroutine()
+		r.assign(t, "dead", hosts, model.Host{Added: time.Now(), Position: model.StreamPosition{Cursor: model.Live}})
+		time.Sleep(hosts / doubtedDials * time.Second)
+		require.Greater(t, int(r.dead.Load()), hosts)
+		require.Less(t, runtime.NumGoroutine(), goroutines+100)
+		require.Less(t, (heap()-before)/hosts, 1000)
 	})
 }

@@ -99,6 +99,7 @@ func (c *cluster) probe(context.Context) (err error) {
 }
 
 func (c *cluster) Watch(h model.Host)     { c.locked(func() { c.watched[h.ID] = true }) }
+func (c *cluster) Rest(h *model.Host)     { c.Watch(*h) }
 func (c *cluster) Forget(id model.HostID) { c.locked(func() { delete(c.watched, id) }) }
 
 func answer[Q, A any](c *cluster, network *rpc.Network, method rpc.Method[Q, A], serve func(Q) A) {

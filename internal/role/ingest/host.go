@@ -29,36 +29,34 @@ type host struct {
 	evict      atomic.Pointer[context.CancelFunc]
 	completing completing
 
-	crawls  uint32 // owned by followAssignments
+	at      *model.Host // as the sequencer last described it; guarded by pipeline.changing
 	crawled chan struct{}
 
 	reported model.HostReport // owned by makeRounds
 }
 
-func newHost(s *pipeline, assigned model.Host, stop context.CancelFunc) *host {
+func newHost(s *pipeline, assigned *model.Host, from *past, stop context.CancelFunc) *host {
 	h := &host{
-		pipeline: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
-		lane: flow.NewLane(assigned.DiskUse), crawled: make(chan struct{}, 1),
+		pipeline: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, at: assigned,
+		lane: flow.NewLane(from.use), crawled: make(chan struct{}, 1),
 	}
 	h.holder = s.holding.NewHolder(func() {
 		h.completing.abandon() // first, so that it reaches no commit of the next reading
 		(*h.evict.Load())()
 	})
 	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
-	h.status.pace.Lag = assigned.Lag
-	h.status.read, h.status.settled = assigned.Position, assigned.Position
-	h.status.report = model.HostReport{Host: assigned.ID, Name: assigned.Name, Since: time.Now()}
+	h.status.pace, h.status.read, h.status.settled = from.pace, from.settled, from.settled
 	h.update(assigned)
 	return h
 }
 
-func (h *host) update(assigned model.Host) {
-	h.locked(func(*flow.Queue) { h.lane.Configure(assigned) })
-	if assigned.Crawls != h.crawls {
-		h.crawls = assigned.Crawls
+func (h *host) update(assigned *model.Host) {
+	h.locked(func(*flow.Queue) { h.lane.Configure(*assigned) })
+	if assigned.Crawls != h.at.Crawls {
 		wait.Signal(h.crawled)
 		h.status.redialIfSilent(time.Now())
 	}
+	h.at = assigned
 }
 
 // locked guards the host's lane.

@@ -8,7 +8,7 @@
 //	                     |
 //	                   packer -> stores -> submitter -> sequencer
 //
-// Each host has one reader. The loop owns a triage.Core, which makes
+// Each host has one reader, or is a sleeper while it is offline. The loop owns a triage.Core, which makes
 // the decisions. A flow.Queue bounds the events that have no receipt,
 // so any stall downstream ends in sockets that are not read.
 // A host that keeps memory from the others is disconnected, and read again from its cursor.
@@ -60,9 +60,11 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Watcher hears of each assigned host whenever it changes. Watch and Forget must not block.
+// Watcher hears of each assigned host whenever it changes. Watch, Rest and Forget must not block.
 type Watcher interface {
 	Watch(host model.Host)
+	// Rest takes the place of Watch for a host with no connection. Its argument is never modified.
+	Rest(host *model.Host)
 	Forget(model.HostID)
 	// CompleteBlocks returns a commit's blocks, with the records that it lacks if its host soon gives them.
 	CompleteBlocks(context.Context, model.HostID, *event.Event) []byte

@@ -30,6 +30,8 @@ type reader struct {
 	// Each context ends with the one before it. Reading also ends with an eviction.
 	running, assigned, reading context.Context
 
+	dialled *outbound.Stream // by its sleeper, until it is the present connection
+
 	// The present connection.
 	conn     *outbound.Stream
 	unwatch  func() bool
@@ -46,18 +48,8 @@ type reader struct {
 	charged  int64     // to the holder, for it
 }
 
-// startReader reads the host for as long as it is assigned.
-func startReader(ctx context.Context, s *pipeline, at model.Host) {
-	assigned, stop := context.WithCancel(ctx)
-	r := &reader{host: newHost(s, at, stop), backoff: stream.NewBackoff(at, time.Now()), running: ctx, assigned: assigned}
-	r.startAt(at.Position, at.Claimed, at.SetAside)
-	s.hosts.Store(at.ID, r.host)
-	s.readers.Add(1)
-	go r.run()
-}
-
-func (r *reader) startAt(from, claimed model.StreamPosition, aside []model.SetAside) {
-	r.tracker, r.passed = stream.NewTracker(from, time.Now()), from
+func (r *reader) startAt(tracker *stream.Tracker, from, claimed model.StreamPosition, aside []model.SetAside) {
+	r.tracker, r.passed = tracker, from
 	if claimed.Epoch >= r.claimed.Epoch && !r.claimed.Covers(claimed) {
 		r.claimed = claimed
 	}
@@ -73,7 +65,7 @@ func (r *reader) startAt(from, claimed model.StreamPosition, aside []model.SetAs
 
 var errEvicted = errors.New("it was disconnected for holding the most memory while that was short: its frames come slowly, or its events wait for the directory")
 
-// run goes on until the host is dismissed or its connection is idle, dialling again whenever one fails.
+// run goes on until the host is dismissed or asleep, or its connection is idle, dialling again whenever one fails.
 func (r *reader) run() {
 	for {
 		var err error
@@ -108,6 +100,10 @@ func (r *reader) run() {
 		// A host that has only just failed keeps its place ahead of those that wait for one.
 		if r.backoff.Standing() > stream.Failing || errors.Is(err, errTurnOver) {
 			r.releaseSlot()
+			if r.fallAsleep(pause) {
+				r.pipeline.readers.Done()
+				return
+			}
 		}
 		r.sleep(pause)
 	}
@@ -127,7 +123,7 @@ func (r *reader) startAgain() bool {
 	if _, err := wait.Receive(r.running, dropped); err != nil || r.assigned.Err() != nil {
 		return false
 	}
-	r.startAt(finished, read, r.source.SetAside())
+	r.startAt(stream.NewTracker(finished, time.Now()), finished, read, r.source.SetAside())
 	r.status.frame(finished, model.Traffic{}, false, time.Now())
 	r.pipeline.metrics.evictions.Inc()
 	return true
@@ -139,9 +135,7 @@ func (r *reader) fail(err error, pause time.Duration) {
 	r.status.change(func(report *model.HostReport) {
 		last, report.Problem, report.NextDial = report.Problem, problem, time.Now().Add(pause)
 	})
-	if problem != last && r.pipeline.problems.Allow() {
-		r.pipeline.config.Log.Info("host is not connected", "host", r.name, "problem", problem)
-	}
+	r.pipeline.logProblem(r.name, problem, last)
 }
 
 // sleep is ended by a request to crawl the host.
@@ -193,19 +187,11 @@ func (r *reader) hangUp(err error) (stream.Attempt, error) {
 	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed != r.from}, err
 }
 
-// awaitTurn is ended by a request to crawl the host.
-func (r *reader) awaitTurn(p *pace) {
-	select {
-	case p.first <- struct{}{}:
-		_ = p.limiter.Wait(r.reading) // the dial fails too
-		<-p.first
-	case <-r.crawled:
-		r.backoff.Forgive()
-	case <-r.reading.Done():
-	}
-}
-
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
+	if conn := r.dialled; conn != nil {
+		r.dialled = nil
+		return conn, nil
+	}
 	cursor := r.tracker.Dial()
 	if next := r.status.takeSuccessor(r.tracker.Position()); next != nil {
 		if r.tracker.Adopt(next.cursor); next.conn != nil {
@@ -215,17 +201,14 @@ func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
 		cursor = next.cursor
 		wait.Sleep(ctx, hangUpTime)
 	}
-	r.awaitTurn(r.pipeline.paces[r.backoff.Standing()])
+	if r.pipeline.paces[r.backoff.Standing()].await(ctx, r.crawled) {
+		r.backoff.Forgive()
+	}
 	// A socket is taken only now, since thousands may wait for their turn.
 	if err := r.takeSlot(ctx); err != nil {
 		return nil, err
 	}
-	if !r.backoff.Worked() {
-		r.pipeline.newcomers.dialling.Add(1)
-		defer r.pipeline.newcomers.dialling.Add(-1)
-	}
-	r.pipeline.metrics.dials.Inc()
-	return r.pipeline.config.Outbound.Subscribe(ctx, r.name, cursor)
+	return r.pipeline.subscribe(ctx, r.name, cursor, r.backoff.Worked())
 }
 
 // grow finds memory for the frame that is arriving. Its first piece counts as part of the connection.

@@ -26,7 +26,7 @@ const (
 	newcomerPoll = 10 * time.Millisecond
 )
 
-var errTurnOver = errors.New("this node has too few sockets for its hosts, so the quiet ones take turns")
+var errTurnOver = errors.New(model.NoSocket)
 
 // newcomers are the hosts that have never answered. They get a socket only while no other host waits for one.
 type newcomers struct {
@@ -49,15 +49,21 @@ func (n *newcomers) take(ctx context.Context, sockets *files.Slots) error {
 	return nil
 }
 
+// takeSocket calls waiting first, if it has to wait.
+func (in *Ingest) takeSocket(ctx context.Context, worked bool, waiting func()) error {
+	sockets := in.config.Sockets
+	if err := ctx.Err(); err != nil || sockets.TryTake() {
+		return err
+	}
+	if waiting(); worked {
+		return sockets.Take(ctx)
+	}
+	return in.newcomers.take(ctx, sockets)
+}
+
 func (r *reader) takeSlot(ctx context.Context) (err error) {
-	sockets := r.pipeline.config.Sockets
-	if !r.hasSlot && !sockets.TryTake() {
-		r.fail(errTurnOver, 0)
-		if r.backoff.Worked() {
-			err = sockets.Take(ctx)
-		} else {
-			err = r.pipeline.newcomers.take(ctx, sockets)
-		}
+	if !r.hasSlot {
+		err = r.pipeline.takeSocket(ctx, r.backoff.Worked(), func() { r.fail(errTurnOver, 0) })
 	}
 	r.hasSlot = err == nil
 	return err

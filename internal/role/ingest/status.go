@@ -110,10 +110,17 @@ func (s *status) settle(position model.StreamPosition) {
 	s.settled = position
 }
 
-func (s *status) hasSettledPast(position model.StreamPosition) bool {
+func (s *status) lastSettled() model.StreamPosition {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return position.Epoch <= s.settled.Epoch && !position.Covers(s.settled)
+	return s.settled
+}
+
+// restsAt reports that a position has its receipt, and that no connection waits to go on from it.
+func (s *status) restsAt(position model.StreamPosition) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.read == position && s.settled == position && s.successor == nil
 }
 
 func (s *status) refuse(label string, refusal model.Refusal) {

@@ -20,9 +20,27 @@ func (in *Ingest) reading(id model.HostID) *host {
 	return nil
 }
 
+// find returns the host with its reader, or its sleeper, or neither if it is not this node's.
+func (in *Ingest) find(id model.HostID) (*host, *sleeper) {
+	s := in.current.Load()
+	if s == nil {
+		return nil, nil
+	}
+	if h := s.host(id); h != nil {
+		return h, nil
+	}
+	if z := s.sleeper(id); z != nil {
+		return nil, z
+	}
+	return s.host(id), nil // it may just have woken
+}
+
 // Progress tells how far a host's stream has come, if this node reads it.
 func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
-	h := in.reading(id)
+	h, z := in.find(id)
+	if z != nil {
+		return z.progress(), true
+	}
 	if h == nil {
 		return model.StreamProgress{}, false
 	}
@@ -52,7 +70,11 @@ func (s *status) redialIfSilent(now time.Time) {
 
 // AwaitJudged waits a short while for the receipts of an account's events up to a position, and reports whether all have come.
 func (in *Ingest) AwaitJudged(ctx context.Context, id model.HostID, did string, upTo model.StreamPosition) bool {
-	h := in.reading(id)
+	h, z := in.find(id)
+	if z != nil {
+		settled := z.pastOrNew().settled
+		return settled.Epoch > upTo.Epoch || settled.Covers(upTo)
+	}
 	if h == nil {
 		return false
 	}

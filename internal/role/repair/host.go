@@ -42,6 +42,7 @@ type host struct {
 	largeLine      *semaphore.Weighted
 	room           *semaphore.Weighted // for jobs
 
+	asleep  *model.Host  // set while it has no reader; guarded by Repairer.mu
 	unswept policy.Spell // of sweeps that gave up; it belongs to the one that runs
 
 	mu                           sync.Mutex

@@ -38,10 +38,15 @@ func (h *host) probeIfDown(now time.Time) {
 		case !c.IsDown():
 			*o = outage{}
 		case !now.Before(o.nextProbe) && h.sweepStarts.AllowN(now, 1):
-			o.probing, o.nextProbe = true, now.Add(max(leastProbePause, o.Again(now, mostProbePause)))
-			h.tasks.Go(h.probe)
+			h.startProbe(now)
 		}
 	})
+}
+
+func (h *host) startProbe(now time.Time) {
+	o := &h.outage
+	o.probing, o.nextProbe = true, now.Add(max(leastProbePause, o.Again(now, mostProbePause)))
+	h.tasks.Go(h.probe)
 }
 
 func (h *host) probe() {

@@ -24,6 +24,7 @@ import (
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/entries"
 	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/agenda"
 	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/places"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -85,14 +86,16 @@ type Repairer struct {
 
 	sweepRoom, learnRoom *places.Places
 
-	sweepStarts, lookupRate, largeRate *rate.Limiter
+	sweepStarts, probeStarts, lookupRate, largeRate *rate.Limiter
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
 	leader      *wait.Sparing
 	histories   *lru.Cache[hosted, policy.History]
 	largeTotals *lru.Cache[string, *rate.Limiter]
 
-	mu    sync.Mutex // taken before a host's
-	hosts map[model.HostID]*host
+	mu      sync.Mutex // taken before a host's
+	hosts   map[model.HostID]*host
+	resting map[model.HostID]*resting
+	probes  *agenda.Agenda[*resting]
 }
 
 // hosted is an account at one host.
@@ -113,7 +116,8 @@ func New(config Config) *Repairer {
 		sweepStarts:  rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(),
 		sweepRoom: newPageRoom(), learnRoom: newPageRoom(),
-		hosts: map[model.HostID]*host{},
+		hosts: map[model.HostID]*host{}, resting: map[model.HostID]*resting{},
+		probes: agenda.New[*resting](), probeStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond),
 	}
 	r.histories, _ = lru.New[hosted, policy.History](histories) // fails only for a size below 1
 	r.largeTotals, _ = lru.New[string, *rate.Limiter](histories)
@@ -123,11 +127,15 @@ func New(config Config) *Repairer {
 
 // Run works until ctx ends, and returns nil once all work has stopped.
 func (r *Repairer) Run(ctx context.Context) error {
+	r.tasks.Go(func() { r.probeResting(ctx) })
 	for wait.Sleep(ctx, sweepScanGap) {
 		for _, h := range r.watched() {
 			if progress, ok := r.config.Streams().Progress(h.id); ok {
 				h.probeIfDown(time.Now())
 				h.sweepIfDue(progress, time.Now())
+				if !progress.Connected {
+					r.restIfGone(h)
+				}
 			}
 		}
 	}
@@ -142,21 +150,23 @@ func (r *Repairer) Run(ctx context.Context) error {
 func (r *Repairer) Watch(state model.Host) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.life.Err() != nil {
-		return
+	if r.life.Err() == nil {
+		r.wake(state).asleep = nil
 	}
-	h := r.hosts[state.ID]
-	if h == nil {
-		h = newHost(r, state)
-		r.hosts[state.ID] = h
-	}
-	h.update(state)
 }
 
 // Forget stops all work for a host, but for downloads that are under way. It does not block.
 func (r *Repairer) Forget(id model.HostID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.forget(id)
+}
+
+func (r *Repairer) forget(id model.HostID) {
+	if rest := r.resting[id]; rest != nil {
+		r.probes.Remove(rest.ticket)
+		delete(r.resting, id)
+	}
 	if h := r.hosts[id]; h != nil {
 		h.end()
 		delete(r.hosts, id)

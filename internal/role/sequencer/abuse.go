@@ -69,7 +69,7 @@ func (o *leadership) watchTraffic() func() error {
 }
 
 func (o *leadership) hostsWaitForRoom() bool {
-	for h := range o.state.Hosts(0) {
+	for h := range o.state.HostsInTurn(0) {
 		if cause := o.reports.get(&h).Throttle; h.Node != 0 && (cause == model.ThrottleQuota || cause == model.ThrottleRoom) {
 			return true
 		}
@@ -79,14 +79,14 @@ func (o *leadership) hostsWaitForRoom() bool {
 
 // reviewHosts releases held accounts for which there is room, and stores refusals. Each turn takes a page of both at most.
 func (o *leadership) reviewHosts() func() error {
-	hasHeld := map[model.HostID]bool{}
+	hasHeld, inTurn := map[model.HostID]bool{}, o.hostsInTurn()
 	return func() error {
 		var changes state.HostChanges
 		var releases []control.AccountsOfHost
 		var full []model.Host
 		room, now, hadHeld := int64(control.MaxPage), time.Now(), hasHeld
 		hasHeld = map[model.HostID]bool{}
-		for h := range o.state.Hosts(0) {
+		for h := range inTurn {
 			if h.Held > 0 {
 				hasHeld[h.ID] = true
 				if !hadHeld[h.ID] && h.Releasable() == 0 {

@@ -85,7 +85,7 @@ func (a *admitter) check(name string) {
 	ctx, cancel := context.WithTimeout(a.ctx, describeTime)
 	defer cancel()
 	if a.state.Admissible(name) == nil && a.DescribeHost(ctx, name) == nil && a.newHosts.Allow() {
-		_, _ = a.commit(a.ctx, &state.Command{Crawl: &control.Crawl{Names: []string{name}}}) // or else it is tried again
+		_, _ = a.crawl(a.ctx, &control.Crawl{Names: []string{name}}) // or else it is tried again
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -97,14 +97,17 @@ func (a *admitter) check(name string) {
 }
 
 // expireDeadHosts forgets those that have no account, and have never answered.
-func (o *leadership) expireDeadHosts() error {
-	var dead []model.Host
-	for h := range o.state.Hosts(0) {
-		if isDead(h, o.reports.get(&h), time.Now()) {
-			dead = append(dead, h)
+func (o *leadership) expireDeadHosts() task {
+	inTurn := o.hostsInTurn()
+	return func() error {
+		var dead []model.Host
+		for h := range inTurn {
+			if isDead(h, o.reports.get(&h), time.Now()) {
+				dead = append(dead, h)
+			}
 		}
+		return o.expire(dead)
 	}
-	return o.expire(dead)
 }
 
 func isDead(h model.Host, report model.HostReport, now time.Time) bool {

@@ -82,9 +82,15 @@ func (o *leadership) beginSession(ctx context.Context, node *model.NodeID) (*mod
 	return &result.Session, nil
 }
 
+// dormantPause spreads the dormant hosts over the seconds after a failover.
+const dormantPause = 50 * time.Millisecond
+
 func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
+	if r.Since != 0 && r.Page != 0 {
+		wait.Sleep(ctx, dormantPause)
+	}
 	for {
 		seen := o.state.Summary()
 		reply, err := o.state.Assignments(r)

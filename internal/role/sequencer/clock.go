@@ -157,7 +157,7 @@ func (s *Service) askOutside(ctx context.Context, again bool) (_ clock.Proof, da
 
 // arbiters are the busiest hosts. If those have failed, any other may be up.
 func (s *Service) arbiters(again bool) []model.Host {
-	hosts := slices.DeleteFunc(slices.SortedFunc(s.state.Hosts(0), model.BusiestFirst), func(h model.Host) bool { return h.Banned })
+	hosts := slices.DeleteFunc(slices.SortedFunc(s.state.HostsInTurn(0), model.BusiestFirst), func(h model.Host) bool { return h.Banned })
 	if again && len(hosts) > arbiters {
 		return append(hosts[:arbiters], hosts[arbiters+rand.IntN(len(hosts)-arbiters)])
 	}

@@ -29,7 +29,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		{pressureInterval, []task{o.measurePressure}},
 		// The hosts.
 		{admitInterval, []task{o.admitHosts(calls), o.mendHomes()}},
-		{tickInterval, []task{o.watchTraffic(), o.recordDiskUse, o.reviewHosts(), oneIn(2, o.storeLags), oneIn(60, o.expireDeadHosts)}},
+		{tickInterval, []task{o.watchTraffic(), o.recordDiskUse, o.reviewHosts(), oneIn(2, o.storeLags), oneIn(60, o.expireDeadHosts()), o.reviewDormancy()}},
 		// The window. The last two wait for stores.
 		{tickInterval, []task{o.keepTime(), o.watchRetention()}},
 		{tickInterval, []task{o.upkeep.PlaceCopies, o.upkeep.WatchErasure}},

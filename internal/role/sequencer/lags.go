@@ -12,7 +12,7 @@ func (o *leadership) storeLags() error {
 		return nil
 	}
 	var changes state.HostChanges
-	for h := range o.state.Hosts(0) {
+	for h := range o.state.HostsInTurn(0) {
 		if report := o.reports.get(&h); report.Connected && (report.Lag-h.Lag).Abs() > model.LagGrain {
 			changes.Lags = append(changes.Lags, hosts.HostLag{Host: h.ID, Lag: report.Lag})
 		}

@@ -15,9 +15,13 @@ import (
 func (o *leadership) reportHosts(_ context.Context, reports *[]model.HostReport) (*control.None, error) {
 	current := (*reports)[:0]
 	for _, report := range *reports {
-		name := o.state.HostName(report.Host)
-		if report.Name = cmp.Or(report.Name, name); report.Name == name && name != "" {
-			current = append(current, report)
+		name, dormant := o.state.HostNameAndDormancy(report.Host)
+		if name == "" || cmp.Or(report.Name, name) != name {
+			continue
+		}
+		report.Name = name // which shares its memory
+		if current = append(current, report); dormant && report.Connected {
+			o.reports.noteWoken(report.Host)
 		}
 	}
 	o.reports.put(current)
@@ -69,6 +73,9 @@ func (o *leadership) listHosts(_ context.Context, q *control.HostQuery) (*contro
 }
 
 func (o *leadership) crawl(ctx context.Context, c *control.Crawl) (*control.Crawled, error) {
+	if err := o.checkRoomFor(c.Names); err != nil {
+		return nil, err
+	}
 	result, err := o.commit(ctx, &state.Command{Crawl: c})
 	if result == nil || (err != nil && len(c.Names) == 1) {
 		return nil, err
@@ -77,6 +84,13 @@ func (o *leadership) crawl(ctx context.Context, c *control.Crawl) (*control.Craw
 }
 
 func (o *leadership) importSettings(ctx context.Context, settings *control.Import) (*control.Crawled, error) {
+	var names []string
+	for _, h := range settings.Hosts {
+		names = append(names, h.Name)
+	}
+	if err := o.checkRoomFor(names); err != nil {
+		return nil, err
+	}
 	result, err := o.commit(ctx, &state.Command{Import: settings})
 	if err != nil {
 		return nil, err

@@ -55,11 +55,15 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 	if recent := o.traffic.Load(); recent != nil {
 		status.Leaders, status.LiveRate = recent.leaders, recent.rate
 	}
-	hosts := map[model.NodeID]int{}
-	for h := range o.state.Hosts(0) {
-		hosts[h.Node]++
+	hosts := o.state.SumHosts()
+	status.Accounts, status.Marked, status.Held = hosts.Accounts, hosts.Marked, hosts.Held
+	dormant := hosts.Hosts
+	for h := range o.state.HostsInTurn(0) {
 		status.Hosts[o.reports.status(&h)]++
-		status.Accounts, status.Marked, status.Held = status.Accounts+h.Accounts, status.Marked+h.Marked, status.Held+h.Held
+		dormant--
+	}
+	if dormant > 0 {
+		status.Hosts[control.HostOffline] += dormant
 	}
 	settled := o.upkeep.StoresHaveTold() // first, so that the census shows what they told
 	census := plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now)
@@ -75,7 +79,7 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 	}
 	status.Zones = survey.Zones()
 	for _, n := range summary.View.Nodes {
-		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})
+		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts.ByNode[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})
 	}
 	return status
 }

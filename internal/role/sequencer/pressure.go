@@ -131,7 +131,7 @@ func (o *leadership) recordDiskUse() error {
 	grew := func(recorded, reported int64) bool {
 		return reported > recorded && model.DiffersMuch(recorded, reported)
 	}
-	for h := range o.state.Hosts(0) {
+	for h := range o.state.HostsInTurn(0) {
 		if h.DiskUse = h.DiskUse.Later(now, lifetimes); h.Banned {
 			uses = append(uses, model.DiskUse{Bytes: h.DiskUse.Bytes})
 			continue

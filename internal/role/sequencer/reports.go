@@ -16,10 +16,11 @@ const idleAfter = time.Hour
 // hostReports holds what each host's reader last said. It is safe for concurrent use.
 type hostReports struct {
 	mu   sync.RWMutex
-	byID []model.HostReport // ids are dense, so a walk over all hosts reads memory in order
+	byID []*model.HostReport // ids are dense; nil for a host that has not been reported
 	// sent is the traffic since takeTraffic, and reused has the ids that have gone to other hosts since then.
 	sent      traffic.ByHost
 	reused    []model.HostID
+	woken     []model.HostID                        // dormant hosts that have connected, since takeWoken
 	refusedAt map[model.HostID]map[string]time.Time // the last time of each sort of refusal
 }
 
@@ -29,6 +30,19 @@ func (r *hostReports) takeTraffic() (sent traffic.ByHost, reused []model.HostID)
 	sent, reused = r.sent, r.reused
 	r.sent, r.reused = traffic.ByHost{}, nil
 	return sent, reused
+}
+
+func (r *hostReports) takeWoken() (woken []model.HostID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	woken, r.woken = r.woken, nil
+	return woken
+}
+
+func (r *hostReports) noteWoken(id model.HostID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.woken = append(r.woken, id)
 }
 
 func (r *hostReports) latelyRefused(h *model.Host, label string) bool {
@@ -46,16 +60,18 @@ func (r *hostReports) put(reports []model.HostReport) {
 	for _, report := range reports {
 		id := report.Host
 		if missing := int(id) + 1 - len(r.byID); missing > 0 {
-			r.byID = append(r.byID, make([]model.HostReport, missing)...)
+			r.byID = append(r.byID, make([]*model.HostReport, missing)...)
 		}
-		if last := r.byID[id]; last.Host != 0 && last.Name != report.Name {
+		if last := r.byID[id]; last == nil {
+			r.byID[id] = new(model.HostReport)
+		} else if last.Name != report.Name {
 			r.reused = append(r.reused, id)
 			delete(r.sent, id)
 			delete(r.refusedAt, id)
 		} else if report.LastRefusal.At.IsZero() { // a new reader knows nothing of the old one's
 			report.LastRefusal = last.LastRefusal
 		}
-		r.byID[id] = report
+		*r.byID[id] = report
 		r.sent.Add(id, report.Sent, +1)
 		for label := range strings.FieldsSeq(report.RefusedFor) {
 			if r.refusedAt[id] == nil {
@@ -70,8 +86,8 @@ func (r *hostReports) put(reports []model.HostReport) {
 func (r *hostReports) get(h *model.Host) (report model.HostReport) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if int(h.ID) < len(r.byID) && r.byID[h.ID].Name == h.Name {
-		report = r.byID[h.ID]
+	if int(h.ID) < len(r.byID) && r.byID[h.ID] != nil && r.byID[h.ID].Name == h.Name {
+		report = *r.byID[h.ID]
 	}
 	return report
 }
@@ -109,7 +125,7 @@ func (r *hostReports) reach(h *model.Host) plan.Reach {
 
 // readsNoHost also reports whether some host should be connected.
 func (o *leadership) readsNoHost() (none, offline bool) {
-	for h := range o.state.Hosts(0) {
+	for h := range o.state.HostsInTurn(0) {
 		if status := o.reports.status(&h); status == control.HostOffline {
 			offline = true
 		} else if status != control.HostBanned {

@@ -22,9 +22,10 @@ func (o *leadership) stores() plan.Stores {
 
 func (o *leadership) moveHosts() func() error {
 	var mover plan.Mover
+	inTurn := o.hostsInTurn()
 	hosts := func(yield func(plan.HostLoad) bool) {
-		o.state.Hosts(0)(func(h model.Host) bool {
-			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: h.Cost(), Reach: o.reports.reach(&h)})
+		inTurn(func(h model.Host) bool {
+			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: h.Cost(), Reach: o.reports.reach(&h), Dormant: h.Dormant})
 		})
 	}
 	return func() error {

@@ -159,6 +159,9 @@ func (l *Lane) Configure(host model.Host) {
 // Clear drops the items that wait, once the reader has stopped and will begin again before them.
 func (l *Lane) Clear() { l.items, l.bytes, l.room, l.waiting = nil, 0, nil, time.Time{} }
 
+// IsIdle reports that all of the host's items have been taken and released.
+func (l *Lane) IsIdle() bool { return len(l.items) == 0 && l.pending == 0 }
+
 // Pause stops the lane, or lets it go on, for the sake of its events that wait for the directory.
 func (l *Lane) Pause(paused bool) { l.paused = paused }
 

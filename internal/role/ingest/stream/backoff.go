@@ -44,6 +44,9 @@ type Backoff struct {
 
 // NewBackoff starts from what the sequencer knows of a host.
 func NewBackoff(h model.Host, now time.Time) Backoff {
+	if h.Dormant {
+		return Backoff{wait: firstWait, workedEver: h.Position.Cursor > 0}
+	}
 	return Backoff{
 		imported:   h.Position.Cursor == model.Live && now.Sub(h.Added) < importedFor,
 		workedEver: h.Position.Cursor > 0 || h.Load > 0, workedLately: h.Load > 0,

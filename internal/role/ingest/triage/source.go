@@ -62,6 +62,11 @@ type Source struct {
 // Reader is the one that the source was made with.
 func (s *Source) Reader() Reader { return s.reader }
 
+// IsIdle reports that the host has no event that is unfinished or set aside.
+func (s *Source) IsIdle() bool {
+	return s.ledger.first == nil && len(s.asides)+len(s.inherited) == 0 && !s.rereading
+}
+
 // ledger lists a host's unfinished items in the order read. Each remembers the
 // position before it, so finished ones take no memory however long one waits.
 type ledger struct {

@@ -131,6 +131,9 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 	}
 }
 
+// DownSince is zero for a stream that has a connection.
+func (c *CatchUp) DownSince() time.Time { return c.downSince }
+
 // IsDown reports a stream that has had no connection for StallAfter.
 func (c *CatchUp) IsDown() bool { return !c.downSince.IsZero() && c.now.Sub(c.downSince) >= StallAfter }
 

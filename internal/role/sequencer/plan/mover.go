@@ -30,6 +30,8 @@ type HostLoad struct {
 	Node  model.NodeID
 	Cost  int64 // from model.Host.Cost
 	Reach Reach
+	// Dormant hosts are shown to a Mover a page at a time. They count for nothing on a reader.
+	Dormant bool
 }
 
 // Reach is what a host's reader last said of its connection.

@@ -67,7 +67,8 @@ func (p *placement) sort(hosts iter.Seq[HostLoad], budgets map[model.NodeID]int)
 	}
 	spare := 0
 	for _, r := range p.readers {
-		r.hosts, r.count = byNode[r.id], len(byNode[r.id])
+		r.hosts = slices.DeleteFunc(byNode[r.id], func(h HostLoad) bool { return h.Dormant })
+		r.count = len(r.hosts)
 		delete(byNode, r.id)
 		for _, h := range r.hosts {
 			r.cost += h.Cost
@@ -92,7 +93,9 @@ func (p *placement) sort(hosts iter.Seq[HostLoad], budgets map[model.NodeID]int)
 }
 
 func (p *placement) give(h HostLoad, to *reader) {
-	to.cost, to.count, to.given = to.cost+h.Cost, to.count+1, to.given+1
+	if to.given++; !h.Dormant {
+		to.cost, to.count = to.cost+h.Cost, to.count+1
+	}
 	p.moves = append(p.moves, state.Assignment{Host: h.ID, Node: to.id})
 }
 

@@ -100,13 +100,14 @@ type (
 
 // HostChanges are the leader's upkeep of the host table.
 type HostChanges struct {
-	Stored  []hosts.HostStored  `cbor:",omitempty"`
-	Lags    []hosts.HostLag     `cbor:",omitempty"`
-	Expire  []HostExpiry        `cbor:",omitempty"`
-	Refused []hosts.HostRefused `cbor:",omitempty"`
-	Release []string            `cbor:",omitempty"` // held accounts
-	Rate    *control.LiveRate   `cbor:",omitempty"` // it needs Version6
-	Mend    *accounts.Mending   `cbor:",omitempty"` // it needs Version5
+	Stored   []hosts.HostStored  `cbor:",omitempty"`
+	Lags     []hosts.HostLag     `cbor:",omitempty"`
+	Expire   []HostExpiry        `cbor:",omitempty"`
+	Refused  []hosts.HostRefused `cbor:",omitempty"`
+	Release  []string            `cbor:",omitempty"` // held accounts
+	Rate     *control.LiveRate   `cbor:",omitempty"` // it needs Version6
+	Dormancy *hosts.Dormancy     `cbor:",omitempty"`
+	Mend     *accounts.Mending   `cbor:",omitempty"` // it needs Version5
 }
 
 // HostExpiry forgets a host that has never sent an event. A candidate first loses the accounts named.

@@ -138,6 +138,9 @@ func (m *Machine) tick(t *Tick, undated bool) {
 func (m *Machine) changeHosts(changes *HostChanges) {
 	m.hosts.Note(changes.Stored, changes.Refused)
 	m.hosts.NoteLags(changes.Lags)
+	if changes.Dormancy != nil {
+		m.hosts.NoteDormancy(changes.Dormancy)
+	}
 	if changes.Rate != nil {
 		m.ledger.Totals.LiveRate = *changes.Rate
 	}

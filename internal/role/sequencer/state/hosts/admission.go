@@ -100,6 +100,7 @@ func (h *Row) IsCandidate() bool { return h.Admission == candidate }
 func (h *Row) silent() bool { return h.Claimed == model.StreamPosition{} }
 
 func (m *Machine) setAdmission(h *Row, next admission) {
+	m.setDormant(h, false)
 	m.census.add(h, -1)
 	h.Admission = next
 	m.census.add(h, +1)
@@ -201,6 +202,7 @@ func (m *Machine) Crawl(c *control.Crawl) (added int, refusal error) {
 			added++
 		} else if c.Cursor != model.Live { // a list that is imported again is no sign that its hosts are back
 			h.Crawls++
+			m.setDormant(h, false)
 			m.changeHost(h)
 		}
 	}

@@ -73,6 +73,9 @@ func (m *Machine) Versions() (all, unassigned uint64) {
 	return m.changes.version, unassigned
 }
 
+// assignmentsPage is how many ids a page covers.
+const assignmentsPage = 2048
+
 // Assignments tells a node what has changed among its hosts.
 func (m *Machine) Assignments(r *control.AssignmentsRequest) *control.AssignmentsReply {
 	reply := &control.AssignmentsReply{Version: m.Totals.Applied}
@@ -83,7 +86,20 @@ func (m *Machine) Assignments(r *control.AssignmentsRequest) *control.Assignment
 			reply.Gone = append(reply.Gone, h.ID)
 		}
 	}
-	if r.Since == 0 || r.Since < m.changes.from {
+	pageEnd := r.Page
+	if r.Page != 0 {
+		if pageEnd, reply.History = r.Page+assignmentsPage, m.Totals.History.ID; m.ByID(pageEnd) != nil {
+			reply.NextPage = pageEnd
+		}
+		for id := r.Page; id < pageEnd && m.ByID(id) != nil; id++ {
+			report(m.ByID(id))
+		}
+	}
+	if r.Since == 0 && r.Page != 0 {
+		for h := m.nextRow(pageEnd, 0, 0); h != nil; h = m.nextRow(h.ID+1, 0, 0) {
+			report(h)
+		}
+	} else if r.Since == 0 || r.Since < m.changes.from {
 		for _, h := range m.hosts {
 			report(h)
 		}

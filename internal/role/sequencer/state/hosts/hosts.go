@@ -5,8 +5,11 @@ package hosts
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/bits-and-blooms/bitset"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -27,6 +30,7 @@ type Machine struct {
 	hosts   []*Row // by ID - 1
 	byName  map[string]*Row
 	census  hostCensus
+	awake   bitset.BitSet // the ids of the rows that are not dormant
 	changes hostChanges
 	dirty   struct{ settings, progress map[*Row]bool }
 }
@@ -47,6 +51,7 @@ type hostSettings struct {
 	Assignment   uint32
 	Compared     uint32
 	Swept        bool `cbor:",omitempty"`
+	Dormant      bool `cbor:",omitempty"`
 	Crawls       uint32
 	Banned       bool
 	DomainBanned bool
@@ -83,7 +88,7 @@ func New(l *ledger.Ledger) (*Machine, Queries) {
 
 // Load reads the hosts from the store.
 func (m *Machine) Load() error {
-	m.hosts, m.byName, m.census = nil, map[string]*Row{}, hostCensus{}
+	m.hosts, m.byName, m.census, m.awake = nil, map[string]*Row{}, hostCensus{}, bitset.BitSet{}
 	m.changes = hostChanges{from: m.Totals.Applied, version: m.Totals.Applied, byNode: map[model.NodeID]*nodeChanges{}}
 	err := ledger.EachRow(m.DB.Reader, ledger.Hosts.Key(), nil, func(_ []byte, s *hostSettings) bool {
 		m.indexHost(&Row{hostSettings: *s})
@@ -124,6 +129,7 @@ func (m *Machine) indexHost(h *Row) {
 	m.hosts = append(m.hosts, h)
 	m.inheritLimits(h)
 	m.census.add(h, +1)
+	m.awake.SetTo(uint(h.ID), !h.Dormant)
 	if h.Admission != vacant {
 		m.byName[h.Name] = h
 	}
@@ -196,7 +202,7 @@ func (h *Row) load(now time.Duration) uint64 {
 func (h *Row) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
-		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), AddedByBan: h.AddedByBan, Limits: h.limits(), OwnLimits: h.Limits,
+		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Dormant: h.Dormant, Crawls: h.Crawls, Banned: h.banned(), AddedByBan: h.AddedByBan, Limits: h.limits(), OwnLimits: h.Limits,
 		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse, Lag: h.Lag, Held: h.Held, Refused: h.Refused,
 	}
 }
@@ -216,30 +222,57 @@ func (q Queries) Host(name string) (model.Host, bool) {
 
 // HostName is empty for a host that is no longer one of this relay's.
 func (q Queries) HostName(id model.HostID) string {
+	name, _ := q.HostNameAndDormancy(id)
+	return name
+}
+
+// HostNameAndDormancy is HostName, and whether the host is dormant.
+func (q Queries) HostNameAndDormancy(id model.HostID) (string, bool) {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
 	if h := q.m.ByID(id); h != nil && h.Admission == admitted {
-		return h.Name
+		return h.Name, h.Dormant
 	}
-	return ""
+	return "", false
 }
 
 // hostsPerLock keeps a walk over all hosts from holding up Apply.
 const hostsPerLock = 2048
 
 // Hosts yields the hosts with ids above after. The loop's body must be quick, and must not call the machine.
-func (q Queries) Hosts(after model.HostID) iter.Seq[model.Host] { return q.m.hostsOf(admitted, after) }
+func (q Queries) Hosts(after model.HostID) iter.Seq[model.Host] {
+	return q.m.hostsOf(admitted, after, 1, noEnd)
+}
 
-func (m *Machine) hostsOf(kind admission, after model.HostID) iter.Seq[model.Host] {
+const noEnd model.HostID = math.MaxUint32
+
+func (m *Machine) hostsOf(kind admission, after, page, pageEnd model.HostID) iter.Seq[model.Host] {
 	return func(yield func(model.Host) bool) {
-		for next, more := int(after), true; more; {
+		m.rows(after, page, pageEnd)(func(h *Row) bool { return h.Admission != kind || yield(h.export(m.Totals.Now)) })
+	}
+}
+
+// rows takes the lock, and yields what nextRow finds.
+func (m *Machine) rows(after, page, pageEnd model.HostID) iter.Seq[*Row] {
+	return func(yield func(*Row) bool) {
+		for last, more := after, true; more; {
 			m.Mu.RLock()
-			for end := next + hostsPerLock; more && next < end; next++ {
-				more = next < len(m.hosts) && (m.hosts[next].Admission != kind || yield(m.hosts[next].export(m.Totals.Now)))
+			for left := hostsPerLock; more && left > 0; left-- {
+				h := m.nextRow(last+1, page, pageEnd)
+				if more = h != nil && h.ID > last && yield(h); more {
+					last = h.ID
+				}
 			}
 			m.Mu.RUnlock()
 		}
 	}
+}
+
+// KnownHosts is how many are admitted.
+func (q Queries) KnownHosts() int {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	return q.m.census.count[admitted]
 }
 
 // Admissible tells why anyone's request to crawl a host would be refused.
@@ -264,5 +297,5 @@ func (q Queries) Candidates() []model.Host {
 	if none {
 		return nil
 	}
-	return slices.Collect(q.m.hostsOf(candidate, 0))
+	return slices.Collect(q.m.hostsOf(candidate, 0, 0, 0))
 }

@@ -53,6 +53,7 @@ func (m *Machine) BanDomain(domain string, banned bool) {
 
 // enforceBan takes a banned host from its node, which voids its claims in flight.
 func (m *Machine) enforceBan(h *Row) {
+	m.setDormant(h, false)
 	if h.banned() && h.Node != 0 {
 		m.setReader(h, 0)
 	}
