@@ -29,6 +29,7 @@ type leadership struct {
 	handing   int    // ticks spent waiting for a successor to catch up
 	// recentCommits holds the commit index of two moments, the older first.
 	recentCommits [2]uint64
+	flow          flow
 
 	electedWith Position // the last entry of the earlier terms
 	testimonies map[model.NodeID]Testimony
@@ -99,6 +100,7 @@ func (c *Core) Propose(term uint64, proposals ...*Proposal) {
 		entries[i] = &pb.Entry{Data: p.Data}
 	}
 	c.leadership.proposals = append(c.leadership.proposals, proposals...)
+	c.leadership.flow.note(c.now)
 	c.propose(entries...)
 }
 

@@ -126,6 +126,7 @@ func (c *Core) send(m *pb.Message) {
 		m.Commit = new(min(m.GetCommit(), e.Confirmed.Index))
 		e.Settled = c.leadership.settledAt != 0 && e.Confirmed.Index >= c.leadership.settledAt
 		c.post(e)
+	case c.nextEntryTells(m):
 	default:
 		if m.GetType() == pb.MsgVote && m.GetTerm() == c.state.Term && c.raft.BasicStatus().RaftState == raft.StateCandidate {
 			c.awaitVotes()
