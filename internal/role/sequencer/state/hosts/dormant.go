@@ -34,9 +34,12 @@ func (m *Machine) setDormant(h *Row, dormant bool) {
 
 // nextRow returns the first row from an id on that is awake, or lies on a page of ids. It is nil if there is none.
 func (m *Machine) nextRow(from, page, pageEnd model.HostID) *Row {
+	if page <= from && from < pageEnd {
+		return m.ByID(from)
+	}
 	next, found := m.awake.NextSet(uint(from))
-	if onPage := max(from, page); onPage < pageEnd && (!found || uint(onPage) < next) {
-		return m.ByID(onPage)
+	if from < page && (!found || uint(page) < next) {
+		return m.ByID(page)
 	} else if !found {
 		return nil
 	}
