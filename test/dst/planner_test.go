@@ -141,13 +141,13 @@ func (p *planner) ready() bool { return p.term == p.Core.Leading() }
 func (p *planner) doTasks() {
 	stores, catalog := p.stores(), p.machine.Catalog()
 	if !p.busy["copies"] && p.copies.Due(stores, catalog) {
-		extents := p.machine.Extents(func(*model.Extent) bool { return true })
+		extents, more := stores.Candidates(catalog)
 		forget, placements, postponed := stores.Copies(extents)
 		for _, id := range forget {
 			p.commit("removal", state.Command{RemoveNode: &state.RemoveNode{ID: id}}, func() { p.heartbeats.Forget(id) })
 		}
 		done := func() {
-			if !postponed {
+			if !postponed && !more {
 				p.copies.Done(stores, catalog)
 			}
 		}

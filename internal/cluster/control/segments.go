@@ -104,9 +104,12 @@ type TaskRequest struct {
 type Task struct {
 	Write  *model.Segment
 	Urgent bool // Write may take the workspace
-	Search []model.Segment
-	Upload *model.Segment
-	NoCopy bool `cbor:",omitempty"` // of Upload is known, so it is no failure to find it gone
+	// Patch is the segment that Write replaces, if only its Redactions are to change. Consult are carriers whose guides are to be searched. Both need Version6.
+	Patch   *model.Segment  `cbor:",omitempty"`
+	Consult []model.Segment `cbor:",omitempty"`
+	Search  []model.Segment
+	Upload  *model.Segment
+	NoCopy  bool `cbor:",omitempty"` // of Upload is known, so it is no failure to find it gone
 	// Newest goes with Upload while the store has not listed the archive. A prefix that lacks it may be an old copy.
 	Newest *model.Segment `cbor:",omitempty"`
 	Sweep  *Sweep
@@ -155,7 +158,14 @@ type Outcome struct {
 	// Searched says of each segment whether it may hold events that the first Redactions cover.
 	Searched   map[model.ExtentID]bool
 	Redactions uint64
+	Sightings  []Sightings `cbor:",omitempty"` // of the guides that could be consulted
 	Swept      *Sweep
+}
+
+// Sightings are all the seqs at which a carried guide lists redacted accounts.
+type Sightings struct {
+	Carrier model.Segment // by name
+	Seqs    []model.Seq
 }
 
 // SendState gives the leader's whole state, in parts, for a backup.

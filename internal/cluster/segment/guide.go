@@ -103,6 +103,10 @@ func newDraft(seqs model.SeqRange) *GuideDraft {
 	}
 }
 
+func (d *GuideDraft) describe(records Pages) {
+	d.head.Records, d.head.recordBytes = records, int64(records.Span().Length)
+}
+
 func (d *GuideDraft) topic(name string) *topicDraft {
 	if d.topics[name] == nil {
 		d.topics[name] = &topicDraft{Topic: Topic{Name: name}}

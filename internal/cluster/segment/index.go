@@ -175,9 +175,15 @@ func (x *Index) Matching(keys []byte, wanted func(shardKey uint32) bool) (blocks
 func Check(file []byte) error {
 	x, err := parseWhole(file)
 	for i := 0; err == nil && i < len(x.Blocks); i++ {
-		if _, err = cutChecksum(x.Blocks[i].Records.In(file, 0)); err == nil {
-			_, err = cutChecksum(x.Blocks[i].Proofs.In(file, 0))
-		}
+		err = x.Blocks[i].check(file)
+	}
+	return err
+}
+
+func (b Block) check(file []byte) error {
+	_, err := cutChecksum(b.Records.In(file, 0))
+	if err == nil {
+		_, err = cutChecksum(b.Proofs.In(file, 0))
 	}
 	return err
 }
@@ -203,14 +209,5 @@ func parseWhole(file []byte) (*Index, error) {
 // Walk visits every event of a whole segment, with its proof, and checks every checksum.
 // An event's frame is valid only during its visit.
 func Walk(file []byte, visit func(Event) error) error {
-	x, err := parseWhole(file)
-	if err != nil {
-		return err
-	}
-	for _, b := range x.Blocks {
-		if err := b.Decode(b.Records.In(file, 0), b.Proofs.In(file, 0), nil, visit); err != nil {
-			return err
-		}
-	}
-	return nil
+	return WalkMatching(file, func(uint32) bool { return true }, visit)
 }

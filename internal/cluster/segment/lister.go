@@ -75,7 +75,7 @@ func (l *lister) finish(records Pages, copier *pager) *GuideDraft {
 		return nil
 	}
 	d := newDraft(model.SeqRange{After: l.accounts[0].At - 1, Last: l.accounts[len(l.accounts)-1].At})
-	d.head.Records, d.head.recordBytes = records, int64(records.Span().Length)
+	d.describe(records)
 	room := l.plainBytes / copiesShare
 	for _, list := range slices.SortedFunc(maps.Values(l.topics), func(a, b *topicList) int {
 		return byWorth(a.name, b.name, int64(a.savedBytes), int64(b.savedBytes))

@@ -26,6 +26,7 @@ type Writer struct {
 	encoder Encoder
 	about   about
 	lister  lister
+	own     *GuideDraft // takes the lister's place after Patch
 	open    Block
 	blocks  []Block
 	keys    []byte
@@ -34,12 +35,22 @@ type Writer struct {
 
 // Add appends an event, whose seq is above the last one's. It keeps no reference to the frame.
 func (w *Writer) Add(ev Event) {
-	records, b := &w.encoder.records, &w.open
 	if len(w.keys) == 0 {
-		w.encoder.trusting = w.Trusting
-		half := cap(w.Buffer) / 2
-		records.data, records.pages, records.alone, w.proofs = w.Buffer[:0:half], nil, !w.Unguided, w.Buffer[half:half]
+		w.start()
 	}
+	if w.add(ev); w.open.FrameBytes >= blockBytes {
+		w.endBlock()
+	}
+}
+
+func (w *Writer) start() {
+	records, half := &w.encoder.records, cap(w.Buffer)/2
+	w.encoder.trusting = w.Trusting
+	records.data, records.pages, records.alone, w.proofs = w.Buffer[:0:half], nil, !w.Unguided, w.Buffer[half:half]
+}
+
+func (w *Writer) add(ev Event) {
+	records, b := &w.encoder.records, &w.open
 	if b.Count == 0 {
 		b.First, b.Records.Offset = ev.Seq, uint32(len(records.data))
 	}
@@ -56,9 +67,6 @@ func (w *Writer) Add(ev Event) {
 	b.Last, b.LastTime, b.LastWall = ev.Seq, ev.Time, ev.Wall
 	b.Count++
 	b.FrameBytes += uint32(len(ev.Before) + len(ev.After))
-	if b.FrameBytes >= blockBytes {
-		w.endBlock()
-	}
 }
 
 func (w *Writer) endBlock() {
@@ -96,9 +104,15 @@ func (w *Writer) Finish() []byte {
 	for i := range records.pages {
 		records.pages[i].Offset += uint32(len(head))
 	}
-	file, x.Own = w.lister.finish(records.pages, records).appendTo(file)
+	if w.own == nil {
+		w.own = w.lister.finish(records.pages, records)
+	} else {
+		w.own.describe(records.pages)
+	}
+	file, x.Own = w.own.appendTo(file)
 	file, x.Carried = w.Carried.appendTo(file)
 	copy(file, x.encode())
 	w.blocks, w.keys, w.proofs, w.Buffer, w.Carried, w.lister, records.data, records.pages = nil, nil, nil, nil, nil, lister{}, nil, nil
+	w.own = nil
 	return file
 }

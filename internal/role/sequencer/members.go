@@ -66,17 +66,18 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 		status.Hosts[control.HostOffline] += dormant
 	}
 	settled := o.upkeep.StoresHaveTold() // first, so that the census shows what they told
-	census := plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now)
+	census := plan.CountCopies(summary.View, o.state.Catalog().Kinds, summary.Now)
 	status.Extents, status.Bytes = census.Extents, census.Bytes
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
 	if !settled { // after a restore an extent is on no store until one reports it, and may then have a single copy
 		status.UnderReplicated = max(status.UnderReplicated, status.Unavailable)
 	}
 	catalog := o.state.Catalog()
-	survey := plan.Survey{View: summary.View, Vitals: o.contacts.Vitals, Behind: behind, Extents: catalog.All(), Now: summary.Now, Settled: settled}
+	var drafts []model.ExtentID
 	for _, d := range slices.Concat(summary.Drafts, o.state.Summary().Drafts) { // from before the catalog, and after
-		survey.Drafts = append(survey.Drafts, d.ID)
+		drafts = append(drafts, d.ID)
 	}
+	survey := plan.Survey{View: summary.View, Vitals: o.contacts.Vitals, Behind: behind, Extents: slices.Values(catalog.KindsWithout(drafts)), Now: summary.Now, Settled: settled}
 	status.Zones = survey.Zones()
 	for _, n := range summary.View.Nodes {
 		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts.ByNode[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})

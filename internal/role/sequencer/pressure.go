@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 	"driftwood.example/driftwood/internal/role/sequencer/traffic"
 )
 
@@ -107,10 +108,8 @@ func (o *leadership) stay() time.Duration {
 		return o.retention()
 	}
 	stay := 2 * o.upkeep.Span()
-	for s := range o.state.SegmentsAbove(0) {
-		if !s.Archived {
-			return min(max(stay, summary.Now-s.FirstTime), o.retention())
-		}
+	for s := range o.state.SegmentsOf(storage.OnStores, 0) {
+		return min(max(stay, summary.Now-s.FirstTime), o.retention())
 	}
 	return min(stay, o.retention())
 }

@@ -19,6 +19,8 @@ import (
 // wideTime bounds the wait for earlier carriers, without which a wide list is only shorter.
 const wideTime = 3 * time.Second
 
+var errShared = errors.New("two files share events")
+
 // Carry makes the guide that a draft is to carry, with at least the draft's redactions made. It may cover less than was asked, and says what.
 func (a *Assembler) Carry(ctx context.Context, draft *model.Segment) (*segment.GuideDraft, model.Carried, error) {
 	c := *draft.Carried
@@ -84,7 +86,7 @@ func (a *Assembler) ownGuides(ctx context.Context, run []control.ListedSegment, 
 				defer remaking.Unlock()
 				guides[i], err = a.remakeGuide(ctx, s, redacted)
 			} else if guides[i].After < s.After {
-				err = errors.New("two files share events")
+				err = errShared
 			}
 			return err
 		})
@@ -97,6 +99,8 @@ func (a *Assembler) remakeGuide(ctx context.Context, s control.ListedSegment, re
 	index, err := a.Index(ctx, &s.Segment, s.Stores)
 	if err != nil {
 		return segment.WholeGuide{}, err
+	} else if len(index.Blocks) > 0 && index.Blocks[0].First <= s.After {
+		return segment.WholeGuide{}, errShared
 	}
 	var writer segment.Writer
 	for _, plan := range splitSegment(s.After, &control.OrderReply{Segment: &s.Segment, Stores: map[model.ExtentID][]model.NodeID{s.ID: s.Stores}}, index) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 )
 
 // Census counts the copies of extents.
@@ -18,7 +19,7 @@ type Census struct {
 }
 
 // CountCopies takes a census at a log time. Only copies on stores that serve them count.
-func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Duration) Census {
+func CountCopies(view *model.View, kinds iter.Seq[catalog.Kind], now time.Duration) Census {
 	up, stores := map[model.NodeID]bool{}, 0
 	for _, n := range view.Nodes {
 		up[n.ID] = n.Serves()
@@ -28,22 +29,22 @@ func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Dur
 	}
 	isUp := func(id model.NodeID) bool { return up[id] }
 	census := Census{PerNode: map[model.NodeID]int{}}
-	for e := range extents {
-		census.Extents++
-		census.Bytes += int64(e.Length)
+	for e := range kinds {
+		census.Extents += e.Count
+		census.Bytes += e.Bytes
 		holders := e.Holders()
 		for _, id := range holders {
-			census.PerNode[id]++
+			census.PerNode[id] += e.Count
 		}
 		copies := e.Whole // a store that is only to get a copy has none
 		if !e.Sealed || now < e.ReportsDue {
 			copies = holders
 		}
 		if e.Sealed && len(holders) > 0 && model.Count(copies, isUp) < min(stores, model.Copies) {
-			census.UnderReplicated++
+			census.UnderReplicated += e.Count
 		}
 		if e.Length > 0 && model.Count(copies, isUp) == 0 {
-			census.Unavailable++
+			census.Unavailable += e.Count
 		}
 	}
 	return census

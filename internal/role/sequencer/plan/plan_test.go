@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 	"driftwood.example/driftwood/test/views"
 )
 
@@ -114,17 +115,17 @@ func TestAnUnplacedCopyIsKeptUntilItsExtentIsSafeElsewhere(t *testing.T) {
 func TestANewlySealedExtentIsNotShortUntilItsReportsAreDue(t *testing.T) {
 	view := cluster(3, 0)
 	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}, ReportsDue: time.Second}}
-	require.Zero(t, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
-	require.Equal(t, 1, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), time.Second).UnderReplicated)
+	require.Zero(t, CountCopies(view, slices.Values([]catalog.Kind{catalog.Alone(&extents[0])}), 0).UnderReplicated)
+	require.Equal(t, 1, CountCopies(view, slices.Values([]catalog.Kind{catalog.Alone(&extents[0])}), time.Second).UnderReplicated)
 	view.Nodes[2].Down = true
-	require.Equal(t, 1, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
+	require.Equal(t, 1, CountCopies(view, slices.Values([]catalog.Kind{catalog.Alone(&extents[0])}), 0).UnderReplicated)
 }
 
 func TestCopiesLeaveAFailingDisk(t *testing.T) {
 	s := Stores{View: cluster(4, 0)}
 	s.View.Nodes[0].Failing = true
 	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}}
-	require.Equal(t, 1, CountCopies(s.View, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
+	require.Equal(t, 1, CountCopies(s.View, slices.Values([]catalog.Kind{catalog.Alone(&extents[0])}), 0).UnderReplicated)
 	require.ElementsMatch(t, ids{2, 3, 4}, s.placements(extents)[0].Stores)
 	require.ElementsMatch(t, ids{2, 3, 4}, s.NewExtent(1, nil, nil))
 }
@@ -180,9 +181,9 @@ func TestAnExtentStaysUnavailableWhileItsNewCopiesAreOnlyPlanned(t *testing.T) {
 	}
 	e := model.Extent{ID: 1, Sealed: true, Length: 1, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}
 	e.Stores = s.placements([]model.Extent{e})[0].Stores
-	require.Equal(t, 1, CountCopies(s.View, slices.Values([]*model.Extent{&e}), 0).Unavailable)
+	require.Equal(t, 1, CountCopies(s.View, slices.Values([]catalog.Kind{catalog.Alone(&e)}), 0).Unavailable)
 	s.View.Nodes[0].Down = false
-	require.Zero(t, CountCopies(s.View, slices.Values([]*model.Extent{&e}), 0).Unavailable)
+	require.Zero(t, CountCopies(s.View, slices.Values([]catalog.Kind{catalog.Alone(&e)}), 0).Unavailable)
 }
 
 // Y12.

@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 )
 
 const (
@@ -43,6 +44,34 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 		placements = append(placements, state.Placement{Extent: e.ID, Stores: want})
 	}
 	return placements, postponed
+}
+
+// Candidates returns the extents that Copies is to judge, by id: at least one of each kind, and of a kind that
+// needs copies as many as a store can be given. It also reports whether more of those are left.
+func (s Stores) Candidates(c catalog.Catalog) (extents []model.Extent, more bool) {
+	r, kinds := newRereplication(s), slices.Collect(c.Kinds)
+	for _, k := range kinds {
+		r.owe(k.Extent, k.Stores, +1)
+	}
+	r.rankSpares()
+	for _, k := range kinds {
+		// Even last copies only trickle to a store that has far more to fetch, since it reports the more slowly for each.
+		want, room := r.better(k.Extent), int64(copyBudget)
+		if slices.ContainsFunc(want, func(id model.NodeID) bool { return !k.PlacedOn(id) && r.owed[id] >= 2*copyBudget }) {
+			room = 1
+		}
+		for e := range c.Of(k) {
+			if room <= 0 {
+				more = true
+				break
+			}
+			if extents, room = append(extents, *e), room-int64(e.Length)-fileCost; want == nil {
+				break
+			}
+		}
+	}
+	slices.SortFunc(extents, func(a, b model.Extent) int { return cmp.Compare(a.ID, b.ID) })
+	return extents, more
 }
 
 type rereplication struct {

@@ -8,16 +8,16 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 )
 
 // Survey is what the loss of a zone is judged by.
 type Survey struct {
 	View    *model.View
 	Vitals  func(model.NodeID) control.Vitals
-	Behind  []model.NodeID // voters that could not help to commit an entry now
-	Extents iter.Seq[*model.Extent]
-	Drafts  []model.ExtentID // which hold nothing that others do not
-	Now     time.Duration    // log time
+	Behind  []model.NodeID         // voters that could not help to commit an entry now
+	Extents iter.Seq[catalog.Kind] // without the drafts, which hold nothing that others do not
+	Now     time.Duration          // log time
 	// Settled is set once the stores have said what they hold.
 	Settled bool
 }
@@ -83,9 +83,9 @@ func (s Survey) exposed(after *model.View) (count int) {
 	gone := func(id model.NodeID) bool { return !serves[id] }
 	for e := range s.Extents {
 		switch {
-		case e.Length == 0, slices.Contains(s.Drafts, e.ID), model.Count(e.Whole, gone) < len(e.Whole):
+		case e.Length == 0, model.Count(e.Whole, gone) < len(e.Whole):
 		case e.Sealed && s.Now >= e.ReportsDue, model.Count(e.Stores, gone) >= min(len(e.Stores), after.SyncCopies): // those may be all that synced a record
-			count++
+			count += e.Count
 		}
 	}
 	return count

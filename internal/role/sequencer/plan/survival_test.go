@@ -9,14 +9,18 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 )
 
 func TestWhatTheLossOfEachZoneWouldDo(t *testing.T) {
 	type verdicts = map[model.Zone]string
 	const fewVoters, fewStores, onlyThere = "1 of 3 voters would be left", "too few stores with room would be left", "a new event may be synced only there"
-	holding := func(e model.Extent) func(*Survey) {
+	holding := func(e model.Extent, drafts ...model.ExtentID) func(*Survey) {
 		e.ID, e.Length = 1, 1
-		return func(s *Survey) { s.Extents = slices.Values([]*model.Extent{&e}) }
+		var c catalog.Catalog
+		c.Clear()
+		c.File(nil, &catalog.Filing{Extent: e})
+		return func(s *Survey) { s.Extents = slices.Values(c.KindsWithout(drafts)) }
 	}
 	for name, c := range map[string]struct {
 		zones  string
@@ -48,12 +52,9 @@ func TestWhatTheLossOfEachZoneWouldDo(t *testing.T) {
 		"an open extent in three zones": {zones: "abcabc", voters: 5, change: holding(model.Extent{Stores: ids{1, 2, 3}})},
 		"one from before the labels": {zones: "abcabc", voters: 5, change: holding(model.Extent{Stores: ids{1, 2, 4}}),
 			want: verdicts{"a": "1 extents would have no live copy"}},
-		"a draft": {zones: "abc", voters: 3, change: func(s *Survey) {
-			holding(model.Extent{Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}})(s)
-			s.Drafts = []model.ExtentID{1}
-		}},
+		"a draft": {zones: "abc", voters: 3, change: holding(model.Extent{Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}}, 1)},
 	} {
-		s := Survey{View: zoned(c.zones, c.voters), Vitals: func(model.NodeID) (none control.Vitals) { return none }, Extents: slices.Values([]*model.Extent{}), Settled: true}
+		s := Survey{View: zoned(c.zones, c.voters), Vitals: func(model.NodeID) (none control.Vitals) { return none }, Extents: slices.Values([]catalog.Kind{}), Settled: true}
 		if c.change != nil {
 			c.change(&s)
 		}

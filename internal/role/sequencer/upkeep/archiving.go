@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 const (
@@ -71,10 +72,7 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 		return task
 	}
 	for _, after := range []model.Seq{a.handedOut, 0} {
-		for segment := range s.SegmentsAbove(after) {
-			if segment.Archived {
-				continue
-			}
+		for segment := range s.SegmentsOf(storage.OnStores, after) {
 			// One with no copy is still tried, since the archive may have it from before a restore.
 			e, _ := s.Extent(segment.ID)
 			noCopy := !slices.ContainsFunc(e.Whole, summary.View.Serves)
@@ -135,7 +133,7 @@ func (a *Archiving) uploaded(s *model.Segment, view *model.View) {
 // retiredUploads yields the uploads that may still bring back a file, with the segment that has replaced it.
 func retiredUploads(s State) iter.Seq2[model.Upload, model.Segment] {
 	return func(yield func(model.Upload, model.Segment) bool) {
-		for segment := range s.SegmentsAbove(0) {
+		for segment := range s.SegmentsOf(storage.Doubted, 0) {
 			for _, u := range segment.Uploads {
 				if u.File != segment.ID && !yield(u, segment) {
 					return
@@ -234,37 +232,19 @@ func (l *Leader) noteUploading(s *model.Segment, store model.NodeID) error {
 
 // ArchiveWitnesses answers control.ArchiveWitnesses.
 func (l *Leader) ArchiveWitnesses(context.Context, *control.None) (*[]model.Segment, error) {
-	var ends []model.Segment
-	for segment := range l.State.SegmentsAbove(0) {
-		if segment.Archived {
-			ends = append(ends[:min(len(ends), 1)], segment)
-		}
-	}
-	return &ends, nil
+	return new(l.State.ArchivedEnds()), nil
 }
 
 // newestArchived is nil if that is known to be lost.
 func newestArchived(s State) *model.Segment {
-	var newest model.Segment
-	for segment := range s.SegmentsAbove(0) {
-		if segment.Archived {
-			newest = segment
-		}
-	}
-	if !newest.Archived || newest.Gone != 0 {
+	ends := s.ArchivedEnds()
+	if len(ends) == 0 || ends[len(ends)-1].Gone != 0 {
 		return nil
 	}
-	return &newest
+	return &ends[len(ends)-1]
 }
 
-func anyArchived(s State) bool {
-	for segment := range s.SegmentsAbove(0) {
-		if segment.Archived || s.Summary().Archive == 0 {
-			return segment.Archived
-		}
-	}
-	return false
-}
+func anyArchived(s State) bool { return len(s.ArchivedEnds()) > 0 }
 
 // ArchiveStatus compares what the nodes find at their --archive with the cluster's.
 //

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -21,11 +23,11 @@ func heapBytes() float64 {
 	return float64(stats.HeapAlloc)
 }
 
-// BenchmarkWindow measures the leader's work with the metadata of up to 72 hours at 6,000 events a second.
+// BenchmarkWindow measures the leader's work with the metadata of 2,000 to 250,000 segments.
 func BenchmarkWindow(b *testing.B) {
-	for _, events := range []model.Seq{15e6, 1.5e9} {
+	for _, events := range []model.Seq{2000 * segmentEvents, 63_000 * segmentEvents, 250_000 * segmentEvents} {
 		for _, archived := range []bool{false, true} {
-			b.Run(fmt.Sprintf("events=%d/archived=%t", events, archived), func(b *testing.B) {
+			b.Run(fmt.Sprintf("segments=%d/archived=%t", events/segmentEvents, archived), func(b *testing.B) {
 				w := &window{tb: b, dir: b.TempDir()}
 				w.open()
 				w.fill(events, archived)
@@ -54,6 +56,17 @@ func measure(b *testing.B, w *window, events model.Seq) {
 	report(b, "µs/trim", time.Microsecond, 100, func() {
 		w.apply(state.Command{Tick: &state.Tick{Trim: w.Summary().Bounds.Trimmed + segmentEvents}})
 	})
+	view := &model.View{SyncCopies: 2, Nodes: append(slices.Clone(w.Summary().View.Nodes), model.Node{ID: 4, Roles: model.Store})}
+	view.Nodes[0].Down = true
+	l := &Leader{
+		State: w.Machine, Vitals: noVitals, Now: time.Now, Commit: func(*state.Command) (*state.Result, error) { return new(state.Result), nil },
+		Stores: func() plan.Stores { return plan.Stores{View: view, Lost: map[model.NodeID]bool{1: true}} },
+	}
+	report(b, "µs/status", time.Microsecond, 10, func() {
+		l.Status()
+		plan.CountCopies(view, w.Catalog().Kinds, 0)
+	})
+	report(b, "ms/lost-store-plan", time.Millisecond, 3, func() { require.NoError(b, l.PlaceCopies()) })
 	var archiving Archiving
 	report(b, "µs/upload-choice", time.Microsecond, 100, func() {
 		archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, false, time.Hour, time.Now())

@@ -24,14 +24,15 @@ func (l *Leader) PlaceCopies() error {
 	if !l.copies.Due(stores, catalog) {
 		return nil
 	}
-	forget, placements, postponed := stores.Copies(l.State.Extents(func(*model.Extent) bool { return true }))
+	extents, more := stores.Candidates(catalog)
+	forget, placements, postponed := stores.Copies(extents)
 	for _, id := range forget {
 		if _, err := l.Commit(&state.Command{RemoveNode: &state.RemoveNode{ID: id}}); err != nil {
 			return err
 		}
 	}
 	err := l.place(placements)
-	if err == nil && !postponed {
+	if err == nil && !postponed && !more {
 		l.copies.Done(stores, catalog)
 	}
 	return err

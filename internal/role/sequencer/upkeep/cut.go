@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 // MaxDrafts bounds the room that is wasted while the oldest draft cannot be finished.
@@ -22,6 +23,8 @@ type State interface {
 	Catalog() catalog.Catalog
 	Extent(model.ExtentID) (model.Extent, bool)
 	SegmentsAbove(after model.Seq) iter.Seq[model.Segment]
+	SegmentsOf(list storage.SegmentList, after model.Seq) iter.Seq[model.Segment]
+	ArchivedEnds() []model.Segment
 }
 
 // Unwritten returns the drafts that a store was last given and did not write.
@@ -79,7 +82,7 @@ func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
 		}
 		after = max(after, d.Last)
 	}
-	if c.until == control.NoEnd && len(s.Drafts) >= MaxDrafts {
+	if c.until == control.NoEnd && model.Count(s.Drafts, func(d state.Draft) bool { return d.Replaces == 0 }) >= MaxDrafts {
 		c.until = after
 	}
 	c.Segment = model.Segment{After: after, Last: after}

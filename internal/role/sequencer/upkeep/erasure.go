@@ -14,8 +14,13 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// searchSegments is how many segments one task searches.
-const searchSegments = 64
+const (
+	// searchSegments is how many segments one task searches.
+	searchSegments = 64
+	// No segment is written again while the stores have more than copyBacklog each to fetch of the last ones.
+	// So new segments wait for a second or two at most, and no third copy is left for later.
+	copyBacklog = 512 << 20
+)
 
 // Erasure takes the bytes of redacted events off the disks. A pass deals with the
 // redactions made before it began. It waits for their events to be rewritten, has every
@@ -31,6 +36,9 @@ type Erasure struct {
 	handedOut    model.Seq               // tasks go round from here, so that a segment which cannot be read holds up no other
 	matches      map[model.ExtentID]bool // of the segments that were searched
 	leases       leases
+	consulted    model.Seq // the last carrier that was handed out
+	cleared      map[model.ExtentID]clearance
+	allSearched  bool // as of the last Step
 
 	// These are set once the state refers to none of the bytes.
 	afterPlan, afterRequest uint64
@@ -62,6 +70,10 @@ func (e *Erasure) suspects(s State, after model.Seq) iter.Seq2[model.Segment, bo
 func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *model.Segment, search []model.Segment) {
 	summary := s.Summary()
 	e.leases.release(node, summary.View, now)
+	room := e.target.Made > 0 && hasRoomToReplace(s)
+	if !room && e.allSearched {
+		return nil, nil
+	}
 	for _, after := range []model.Seq{e.handedOut, 0} {
 		for segment, searched := range e.suspects(s, after) {
 			switch {
@@ -69,10 +81,10 @@ func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *mode
 				return nil, search
 			case !searched && e.leases.take(segment.ID, node, now):
 				search, e.handedOut = append(search, segment), segment.Last
-			case !searched || replacing(summary.Drafts, segment.ID):
+			case !searched || !room || replacing(summary.Drafts, segment.ID):
 			case len(search) > 0:
 				return nil, search
-			case len(summary.Drafts) < 2*MaxDrafts:
+			default:
 				e.handedOut = segment.Last
 				return new(segment), nil
 			}
@@ -82,6 +94,17 @@ func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *mode
 		}
 	}
 	return nil, search
+}
+
+func hasRoomToReplace(s State) bool {
+	summary := s.Summary()
+	room := copyBacklog * int64(max(summary.View.Taking(model.Store), 1))
+	for k := range s.Catalog().Kinds {
+		if len(k.Whole) > 0 && summary.Now < k.ReportsDue { // any other is stuck, or another task's
+			room -= k.Bytes * int64(model.Count(k.Stores, func(id model.NodeID) bool { return !slices.Contains(k.Whole, id) }))
+		}
+	}
+	return room > 0 && len(summary.Drafts) < 2*MaxDrafts
 }
 
 // Searched takes what a search for the first so many redactions found.
@@ -118,6 +141,7 @@ func (e *Erasure) Step(s State, archiving *Archiving, orphans *Orphans, vitals f
 			return 0
 		}
 		e.target, e.extents, e.matches = redactions, summary.RedactedExtents, map[model.ExtentID]bool{}
+		e.cleared = map[model.ExtentID]clearance{}
 	}
 	unwritten := e.awaitWriters(s, vitals)
 	if s.Catalog().Unrewritten(e.extents) > 0 { // one that seemed empty has been claimed in
@@ -161,6 +185,7 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 			unsearched++
 		}
 	}
+	e.allSearched = unsearched == 0
 	older := func(d state.Draft) bool { return d.Redactions < e.target.Made && d.After < e.target.Through }
 	extents := s.Catalog().Unrewritten(e.extents)
 	switch {
@@ -218,16 +243,32 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 		return l.begin(Replacement(outdated, r.Node))
 	}
 	l.mu.Lock()
-	replace, search := l.erasure.Next(l.State, r.Node, l.Now())
 	target := l.erasure.target
+	if carriers := l.erasure.NextGuides(l.State); len(carriers) > 0 {
+		l.mu.Unlock()
+		return &control.Task{Consult: carriers, Stores: l.storesOf(carriers...), Redactions: target}, nil
+	}
+	replace, search := l.erasure.Next(l.State, r.Node, l.Now())
 	l.mu.Unlock()
-	if replace == nil && len(search) == 0 {
+	if replace != nil {
+		return l.beginErasing(replace, r.Node)
+	} else if len(search) == 0 {
 		replace = unwhole(l.State, l.unheld(l.plans.damaged(l.State)))
 	}
 	if replace == nil {
 		return &control.Task{Search: search, Stores: l.storesOf(search...), Redactions: target}, nil
 	}
 	return l.begin(Replacement(replace, r.Node))
+}
+
+// beginErasing lets the store patch the old file, if that is where a replay would find each of its events.
+func (l *Leader) beginErasing(old *model.Segment, writer model.NodeID) (*control.Task, error) {
+	task, err := l.begin(Replacement(old, writer))
+	bounds := l.State.Summary().Bounds
+	if err == nil && task.Write != nil && old.Guide.Exists() && len(old.Lost) == 0 && old.After >= bounds.Trimmed && l.readOrphan(old.After) == nil {
+		task.Patch, task.Stores, task.Redactions = old, l.storesOf(*old), bounds.Redactions
+	}
+	return task, err
 }
 
 // WatchErasure records when the bytes of redacted events have left every disk.

@@ -130,6 +130,7 @@ func (l *Leader) finishSearch(outcome *control.Outcome) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.erasure.Searched(outcome.Redactions, outcome.Searched)
+	l.erasure.Consulted(l.State, outcome.Redactions, outcome.Sightings)
 	if sweep != nil {
 		sweep.Unfinished = sweep.Unfinished || sweep.Through == control.NoEnd && l.orphans.unsettled(summary, l.erasure.due(summary))
 		if sweep.Kept = cmp.Or(contestWarning(summary), sweep.Kept); l.shortfall().behind[outcome.Node] {
@@ -144,15 +145,8 @@ func (l *Leader) finishSearch(outcome *control.Outcome) error {
 // Status describes the window.
 func (l *Leader) Status() (status control.WindowStatus) {
 	summary, warning := l.State.Summary(), l.ArchiveStatus().Warning
-	for s := range l.State.SegmentsAbove(0) {
-		status.Segments, status.Events, status.Bytes = status.Segments+1, status.Events+int64(s.Events), status.Bytes+int64(s.Size)
-		if s.Gone == model.Forgone {
-			status.Events -= int64(s.Events)
-		}
-		if s.Archived {
-			status.Archived, status.ArchivedBytes = status.Archived+1, status.ArchivedBytes+int64(s.Size)
-		}
-	}
+	sums := l.State.SumSegments()
+	status.Segments, status.Events, status.Bytes, status.Archived, status.ArchivedBytes = sums.Segments, sums.Events, sums.Bytes, sums.Archived, sums.ArchivedBytes
 	switch _, records, chunk, _ := l.State.Order(summary.Bounds.Spent(), 1); {
 	case chunk != nil:
 		status.Waiting = summary.Now - chunk.Time

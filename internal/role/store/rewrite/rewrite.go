@@ -42,6 +42,10 @@ type Source interface {
 	ReadSegment(ctx context.Context, s *model.Segment, stores []model.NodeID, offset, length uint32) ([]byte, error)
 	// Mentions reports whether a segment may hold events that are redacted and not yet erased.
 	Mentions(ctx context.Context, s *model.Segment, stores []model.NodeID, redactions model.Redactions) (bool, error)
+	// Sightings is the seqs of such events in a segment's carried guide. It fails if they are many.
+	Sightings(ctx context.Context, s *model.Segment, stores []model.NodeID, redactions model.Redactions) ([]model.Seq, error)
+	// Unerased redacts such events.
+	Unerased(context.Context, model.Redactions) (segment.Redactor, error)
 	// Redactor is an unknown.Redactors.
 	Redactor(context.Context, *control.UnknownSearch) (segment.Redactor, error)
 }
@@ -122,6 +126,8 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 	case len(task.Search) > 0:
 		outcome.Redactions = task.Redactions.Made
 		outcome.Searched, err = r.search(ctx, task)
+	case len(task.Consult) > 0:
+		outcome.Redactions, outcome.Sightings = task.Redactions.Made, r.consult(ctx, task)
 	case task.Upload != nil:
 		if outcome.Doubted, err = r.upload(ctx, task); err == nil {
 			outcome.Uploaded = task.Upload

@@ -58,7 +58,23 @@ func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft
 	defer func() { _ = memory.Release(buffer) }() // it fails only for memory that was not reserved
 	writer := segment.Writer{Buffer: buffer[:0], Trusting: !r.misled.Load(), Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
 	var read digest
-	err = r.Source.Walk(ctx, &draft, task.Skip, func(ev segment.Event) error {
+	if unused := writer; task.Patch == nil || r.patch(ctx, task, &draft, &writer, &read) != nil { // only a walk finds what is lost
+		draft, writer, read = *task.Write, unused, digest{}
+		if err := r.walk(ctx, task, &draft, &writer, &read); err != nil {
+			return err
+		}
+	}
+	if draft.Carried != nil {
+		writer.Carried = r.carry(ctx, &draft)
+	}
+	var file []byte
+	work.Do(work.Upkeep, func() { file = writer.Finish() })
+	return use(&draft, file, &read)
+}
+
+// walk gives a writer a draft's events, and notes them in the draft and in read.
+func (r *Rewriter) walk(ctx context.Context, task *control.Task, draft *model.Segment, writer *segment.Writer, read *digest) error {
+	err := r.Source.Walk(ctx, draft, task.Skip, func(ev segment.Event) error {
 		if draft.Events == 0 {
 			draft.FirstMicros = ev.Wall
 		}
@@ -67,7 +83,7 @@ func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft
 		read.add(ev)
 		return nil
 	})
-	if r.damage.lasts(&draft, err, time.Now()) && task.SkipDamage {
+	if r.damage.lasts(draft, err, time.Now()) && task.SkipDamage {
 		r.Log.Error("room runs out, so events that are damaged in every copy are given up", "seqs", draft.Lost)
 	} else if err != nil {
 		return fmt.Errorf("reading seqs %d to %d: %w", draft.After+1, draft.Last, err)
@@ -81,19 +97,14 @@ func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft
 	if len(draft.Lost) > 0 {
 		r.Log.Error("a segment is written without events that are lost", "seqs", draft.Lost)
 	}
-	if draft.Carried != nil {
-		writer.Carried = r.carry(ctx, &draft)
-	}
-	var file []byte
-	work.Do(work.Upkeep, func() { file = writer.Finish() })
-	return use(&draft, file, &read)
+	return nil
 }
 
 func verify(ctx context.Context, file []byte, read *digest) error {
 	var decoded digest
 	decoded.SetSeed(read.Seed())
 	slot, sliced := work.Enter(work.Upkeep), 0
-	err := segment.Walk(file, func(ev segment.Event) error {
+	err := segment.WalkMatching(file, func(key uint32) bool { return read.only == nil || read.only(key) }, func(ev segment.Event) error {
 		decoded.add(ev)
 		if sliced += len(ev.Before) + len(ev.After); sliced >= sliceBytes {
 			slot.Leave()
@@ -126,7 +137,10 @@ func (r *Rewriter) carry(ctx context.Context, draft *model.Segment) (guide *segm
 }
 
 // digest sums all that a replay shows of a run of events.
-type digest struct{ maphash.Hash }
+type digest struct {
+	maphash.Hash
+	only func(shardKey uint32) bool // if set, the run is only the blocks with such an event
+}
 
 func (d *digest) add(ev segment.Event) {
 	var header [6 * 8]byte
@@ -159,4 +173,23 @@ func (r *Rewriter) search(ctx context.Context, task *control.Task) (map[model.Ex
 		return nil, err
 	}
 	return matches, nil
+}
+
+// consult leaves out a guide that gives no answer, whose segments are then searched.
+func (r *Rewriter) consult(ctx context.Context, task *control.Task) (found []control.Sightings) {
+	var mu sync.Mutex
+	var searches errgroup.Group
+	searches.SetLimit(bucket.Parallel)
+	for _, s := range task.Consult {
+		searches.Go(func() error {
+			if seqs, err := r.Source.Sightings(ctx, &s, task.Stores[s.ID], task.Redactions); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				found = append(found, control.Sightings{Carrier: s.Name(), Seqs: seqs})
+			}
+			return nil
+		})
+	}
+	_ = searches.Wait() // none fails
+	return found
 }

@@ -22,6 +22,7 @@ const (
 	surplusList                   // those with more whole copies than they should have
 	storeList                     // by each store that holds them
 	deletedList                   // the last that were deleted, by the version of that change
+	kindList                      // by the number of their Kind
 )
 
 type listing struct {
@@ -43,15 +44,16 @@ func (a listing) compare(b listing) int {
 // Filing is an extent as the catalog has it. It is never modified once it is filed.
 type Filing struct {
 	model.Extent
-	LastSeq model.Seq
-	Segment bool
-	version uint64
+	LastSeq       model.Seq
+	Segment       bool
+	version, kind uint64
 }
 
 func (f *Filing) listings(all []listing) []listing {
 	if f == nil {
 		return all
 	}
+	all = append(all, listing{kindList, f.kind, f.ID})
 	if f.Sealed {
 		all = append(all, listing{sealedList, f.version, f.ID})
 	} else {
@@ -80,6 +82,8 @@ type Catalog struct {
 	deleted int
 	horizon uint64 // the deletions up to this version are forgotten
 	tree    *btreemap.BTreeMap[listing, *Filing]
+	tallies *btreemap.BTreeMap[uint64, Kind]
+	kinds   map[storeSet]uint64 // only File uses it, so clones may share it
 }
 
 func (c Catalog) walk(s extentList, from, through uint64) iter.Seq[*model.Extent] {
@@ -166,7 +170,7 @@ func (c Catalog) Unrewritten(through model.ExtentID) int {
 
 // Clone returns a catalog that later changes leave as it is. It counts as a change for locking.
 func (c Catalog) Clone() Catalog {
-	c.tree = c.tree.Clone()
+	c.tree, c.tallies = c.tree.Clone(), c.tallies.Clone()
 	return c
 }
 
@@ -174,6 +178,7 @@ func (c Catalog) Clone() Catalog {
 func (c *Catalog) Clear() {
 	const degree = 32
 	c.tree = btreemap.New[listing, *Filing](degree, listing.compare)
+	c.tallies, c.kinds = btreemap.New[uint64, Kind](degree, cmp.Compare), map[storeSet]uint64{}
 	c.Version++
 	c.deleted, c.horizon = 0, c.Version
 }
@@ -182,10 +187,12 @@ func (c *Catalog) Clear() {
 func (c *Catalog) File(old, next *Filing) {
 	c.Version++
 	if next != nil {
-		next.version = c.Version
+		next.version, next.kind = c.Version, c.kindOf(&next.Extent)
 	} else if old != nil {
 		c.noteDeleted(old.ID)
 	}
+	c.tally(old, -1)
+	c.tally(next, +1)
 	var buffers [2][8]listing
 	current := next.listings(buffers[1][:0])
 	for _, l := range old.listings(buffers[0][:0]) {

@@ -10,7 +10,7 @@ import (
 // A segment's list of uploads is replaced, never edited, because queries hand it out.
 
 func (m *Machine) useArchive(id uint64) error {
-	if id != m.Totals.Archive && slices.ContainsFunc(m.segments, func(s model.Segment) bool { return s.Archived }) {
+	if id != m.Totals.Archive && m.index.Archived > 0 {
 		return control.ErrOtherArchive
 	}
 	m.Totals.Archive = id
@@ -23,8 +23,9 @@ func (m *Machine) noteUploading(wanted *model.Segment, store model.NodeID) error
 		return control.ErrTaskOver
 	}
 	others := slices.DeleteFunc(slices.Clone(s.Uploads), func(u model.Upload) bool { return u.File == s.ID && u.Store == store })
-	s.Uploads = append(others, model.Upload{File: s.ID, Store: store, Again: len(others) < len(s.Uploads)})
-	m.storeSegment(s)
+	m.changeSegment(s, func() {
+		s.Uploads = append(others, model.Upload{File: s.ID, Store: store, Again: len(others) < len(s.Uploads)})
+	})
 	return nil
 }
 
@@ -40,7 +41,7 @@ func (m *Machine) noteUploaded(c *SegmentChange) error {
 		return control.ErrOtherArchive
 	}
 	m.dropSegmentExtent(s)
-	s.Archived = true
+	m.changeSegment(s, func() { s.Archived = true })
 	m.dropUploads(s, func(u model.Upload) bool { return u == model.Upload{File: s.ID, Store: c.Store} })
 	return nil
 }
@@ -54,10 +55,11 @@ func (m *Machine) settleUploads(files []model.Segment, store model.NodeID) {
 }
 
 func (m *Machine) dropUploads(s *model.Segment, settled func(model.Upload) bool) {
-	if s.Uploads = slices.DeleteFunc(slices.Clone(s.Uploads), settled); len(s.Uploads) == 0 {
-		s.Uploads = nil // as it is loaded
-	}
-	m.storeSegment(s)
+	m.changeSegment(s, func() {
+		if s.Uploads = slices.DeleteFunc(slices.Clone(s.Uploads), settled); len(s.Uploads) == 0 {
+			s.Uploads = nil // as it is loaded
+		}
+	})
 }
 
 // retireUploads returns the uploads of a segment for the one that replaces it.
@@ -74,8 +76,7 @@ func (m *Machine) retireUploads(old *model.Segment) []model.Upload {
 func (m *Machine) noteListed(listed []model.Segment) {
 	for _, found := range listed {
 		if s := m.segmentEndingAt(found.Last); s != nil && s.ID == found.ID && s.Archived {
-			s.Gone = found.Gone
-			m.storeSegment(s)
+			m.changeSegment(s, func() { s.Gone = found.Gone })
 		}
 	}
 }

@@ -82,8 +82,7 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 func (m *Machine) giveUp(lost model.SeqRange) {
 	m.Totals.GivenUp = lost
 	for rest := m.segmentsAbove(lost.After); len(rest) > 0 && rest[0].After < lost.Last; rest = rest[1:] {
-		rest[0].SkipsLost = true
-		m.storeSegment(&rest[0])
+		m.changeSegment(&rest[0], func() { rest[0].SkipsLost = true })
 	}
 }
 
@@ -138,8 +137,7 @@ func (m *Machine) tendDrafts() {
 			m.removeDraft(d.ID)
 			m.dropSegmentExtent(old)
 			d.Uploads = m.retireUploads(old)
-			*old = d.Segment
-			m.storeSegment(old)
+			m.changeSegment(old, func() { *old = d.Segment })
 		case d.After <= rewritten:
 			m.removeDraft(d.ID)
 			m.dropOrder(d.Last)
@@ -190,6 +188,7 @@ func (m *Machine) copied(e *Row) bool {
 }
 
 func (m *Machine) storeSegment(s *model.Segment) {
+	m.index.count(s, +1)
 	m.Write.Blind.Set(ledger.Segments.ByNumber(uint64(s.Last)), codec.Marshal(s))
 }
 
@@ -202,6 +201,7 @@ func (m *Machine) dropSegmentExtent(s *model.Segment) {
 func (m *Machine) trimSegments() {
 	for len(m.segments) > 0 && m.segments[0].Last <= m.Totals.Trimmed {
 		m.dropSegmentExtent(&m.segments[0])
+		m.index.count(&m.segments[0], -1)
 		m.Write.Blind.Delete(ledger.Segments.ByNumber(uint64(m.segments[0].Last)))
 		m.segments = m.segments[1:]
 	}
@@ -228,7 +228,7 @@ func (q Queries) Segments(after model.Seq, limit int) (control.Bounds, []model.S
 
 // SegmentsAbove yields the segments with events above after. It does not hold up Apply.
 func (q Queries) SegmentsAbove(after model.Seq) iter.Seq[model.Segment] {
-	const segmentsPerLock = 256
+	const segmentsPerLock = 64
 	return func(yield func(model.Segment) bool) {
 		for _, page := q.Segments(after, 1); len(page) > 0; _, page = q.Segments(page[len(page)-1].Last, segmentsPerLock) {
 			for _, s := range page {

@@ -24,7 +24,8 @@ type Machine struct {
 	extents   map[model.ExtentID]*Row
 	dirty     map[model.ExtentID]bool
 	unfiled   []*Row
-	segments  []model.Segment     // by seq
+	segments  []model.Segment // by seq
+	index     segmentIndex
 	tail      []model.OrderRecord // the newest records, for live readers
 	entryEnds []model.Seq         // the last seqs of the newest entries
 	growing   model.OrderRecord
@@ -60,11 +61,16 @@ func (m *Machine) Load() error {
 	m.extents, m.unfiled, m.segments, m.tail, m.entryEnds = map[model.ExtentID]*Row{}, nil, nil, nil, nil
 	m.catalogMu.Lock()
 	defer m.catalogMu.Unlock()
+	m.index = newSegmentIndex()
 	m.catalog.Clear()
 	m.catalog.Issued = m.Totals.LastExtent + 1
 	return errors.Join(
 		ledger.EachRow(m.DB.Reader, ledger.Extents.Key(), nil, func(_ []byte, e *Row) bool { m.extents[e.ID] = e; m.file(e); return true }),
-		ledger.EachRow(m.DB.Reader, ledger.Segments.Key(), nil, func(_ []byte, s *model.Segment) bool { m.segments = append(m.segments, *s); return true }),
+		ledger.EachRow(m.DB.Reader, ledger.Segments.Key(), nil, func(_ []byte, s *model.Segment) bool {
+			m.segments = append(m.segments, *s)
+			m.index.count(s, +1)
+			return true
+		}),
 	)
 }
 
