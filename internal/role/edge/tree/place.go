@@ -31,10 +31,10 @@ type Place struct {
 	Sources []Source // best first; never empty
 }
 
-// PlaceOf lays each zone's edges out level by level, in the order of their ids. So the tree carries
-// no byte between zones, and a far edge feeds no near one. Those without a zone make one tree. Every
-// first choice has a lower id than its follower, so edges whose views differ still
-// form no cycle. Two roots may turn to each other, but then both lag and move on.
+// PlaceOf lays each zone's edges out level by level, in the order of their ids, but voters last, since every event
+// waits for their cores. So the tree carries no byte between zones, and a far edge feeds no near one. Those without a
+// zone make one tree. Every first choice comes before its follower, so edges whose views differ form
+// no cycle, unless they differ on who votes. Then, or if two roots turn to each other, both lag and move on.
 //
 // Share is the part of the feed that the edge's readers need. An edge near the
 // top that needs little assembles it itself, or the roots' links would have to
@@ -43,13 +43,13 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 	var before, after []Source
 	own, _ := view.Node(self)
 	edges := 0
-	for _, n := range view.Nodes {
+	for _, n := range votersLast(view.Nodes) {
 		if !n.Takes(model.Edge) || n.Zone != own.Zone {
 			continue
 		}
-		if edges++; n.ID < self {
+		if edges++; n.Voter == own.Voter && n.ID < self || own.Voter && !n.Voter {
 			before = append(before, Source(n.Addr))
-		} else if n.ID > self && len(before)+len(after) < Roots-1 {
+		} else if n.ID != self && len(before)+len(after) < Roots-1 {
 			after = append(after, Source(n.Addr))
 		}
 	}
@@ -84,4 +84,16 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 		sources = append(sources, Stores)
 	}
 	return Place{Depth: depth, Sources: sources}
+}
+
+func votersLast(nodes []model.Node) []model.Node {
+	var others, voters []model.Node
+	for _, n := range nodes {
+		if n.Voter {
+			voters = append(voters, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	return append(others, voters...)
 }

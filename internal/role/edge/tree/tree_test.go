@@ -83,3 +83,18 @@ func TestNoEdgeFollowsOneOfAnotherZone(t *testing.T) {
 	}
 	require.Equal(t, 60-4*Roots, followers)
 }
+
+func TestVotersAreLeavesWhileThereAreOtherEdges(t *testing.T) {
+	view := new(model.View)
+	for id := model.NodeID(1); id <= 9; id++ {
+		view.Nodes = append(view.Nodes, model.Node{ID: id, Addr: id.String(), Roles: model.Edge, Voter: id <= 5})
+	}
+	roots := []Source{Source(view.Nodes[5].Addr), Source(view.Nodes[6].Addr), Source(view.Nodes[7].Addr)}
+	for _, n := range view.Nodes {
+		if first := PlaceOf(n.ID, view, 1).Sources[0]; n.ID >= 6 && n.ID <= 8 {
+			require.Equal(t, Stores, first)
+		} else {
+			require.Contains(t, roots, first)
+		}
+	}
+}
