@@ -93,7 +93,14 @@ func TestBadInputNamesItsCause(t *testing.T) {
 	}
 	requireError(t, 405, "InvalidRequest", r.get(syncAPI+"requestCrawl"))
 	requireError(t, 501, "MethodNotImplemented", r.get(syncAPI+"getBlob"))
-	require.Contains(t, requireError(t, 501, "MethodNotImplemented", r.post("/xrpc/network.bsky.jetstream.planSnapshot", "{}")), "planSnapshot is part of Jetstream's archive")
+	require.Contains(t, requireError(t, 501, "MethodNotImplemented", r.get("/xrpc/network.bsky.jetstream.listSegments")), "use planSnapshot")
+	for body, cause := range map[string]string{
+		`{"afterSeq":-1}`: "afterSeq", `{"afterSeq":5,"beforeSeq":5}`: "beforeSeq", `{"collections":["*"]}`: "NSID", `{"kinds":["x"]}`: "kinds", `{"dids":"x"}`: "a list",
+	} {
+		require.Contains(t, requireError(t, 400, "InvalidRequest", r.post("/xrpc/network.bsky.jetstream.planSnapshot", body)), cause)
+	}
+	requireError(t, 404, "SegmentNotFound", r.get("/xrpc/network.bsky.jetstream.getBlock?segment=x&blockIndex=0"))
+	requireError(t, 400, "InvalidRequest", r.get(syncAPI+"listReposByCollection"))
 	const dictionary = "/xrpc/network.bsky.jetstream.getZstdDictionary"
 	requireError(t, 404, "DictionaryNotFound", r.get(dictionary+"?id=5"))
 	requireError(t, 400, "InvalidRequest", r.get(dictionary+"?id=x"))

@@ -14,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/backfill"
 	"driftwood.example/driftwood/internal/role/edge"
 	"driftwood.example/driftwood/internal/role/repair"
 )
@@ -25,6 +26,7 @@ type Config struct {
 	// Readiness tells why consumers would do better on another node or, with feed, on another relay.
 	Readiness func(feed bool) error
 	Net       *rpc.Network
+	Backfill  *backfill.Server
 	Edge      *edge.Edge       // nil without the edge role
 	Repair    *repair.Repairer // nil without the ingest role
 }
@@ -47,7 +49,7 @@ func New(config Config) *Server {
 	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.feed((*edge.Edge).ServeHTTP))
 	s.mux.HandleFunc("/subscribe", s.feed((*edge.Edge).ServeRecords))
 	s.mux.HandleFunc("/xrpc/"+jetstream.Method, s.feed((*edge.Edge).ServeRecordsV2))
-	public.Mount(s.mux, config.Backend)
+	public.Mount(s.mux, config.Backend, config.Backfill)
 	s.mountProbes(s.mux)
 	s.metrics = admin.Mount(s.mux, config.Config, s.survey)
 	return s

@@ -224,7 +224,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	} else if n.formerStore != nil {
 		beat.Vitals.Stored = n.formerStore.Usage().Stored
 	}
-	beat.Vitals.Release, beat.Vitals.Version = n.Version, model.NewestVersion
+	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.Keeps = n.Version, model.NewestVersion, n.KeepRecords
 	if n.Roles.ReadsWindow() {
 		beat.Vitals.Archive = n.archive.Access()
 	}

@@ -22,6 +22,9 @@ type Config struct {
 	ArchiveURL    string        `name:"archive" placeholder:"s3://BUCKET/PREFIX" help:"Keep the window in this bucket, and only its last minutes on the stores. Keys and endpoint come from the usual AWS variables. Give every store and edge the same."`
 	RewriteAfter  time.Duration `default:"30s" help:"The most time that a compressed segment spans, and so about how old events are when they are rewritten."`
 	FirstSeq      int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
+	// On, new apps get every existing record from the relay. It is off since it fetches every repository from its host, and
+	// takes about 80 bytes a record on three stores. Turn it on if your consumers are apps (journal/kept-records.md).
+	KeepRecords model.KeepWish `placeholder:"all|none|NSID,..." help:"Fetch and keep every record of these collections, for backfills. Prefixes such as app.bsky.graph.* count. Only none drops what is kept."`
 
 	DirectoryURLs []string `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
 	FeedURLs      []string `group:"Directory and hosts" name:"plc-feed-url" placeholder:"URL" help:"Follow the change feed here, and use --plc-url only for lookups. Any further ones stand in for it, in order."`

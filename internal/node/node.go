@@ -165,12 +165,13 @@ func (n *Node) openRoles() (err error) {
 			SweepInterval: n.SweepInterval, Entries: n.entries,
 			Streams: func() repair.Streams { return n.ingest },
 		})
+		control.FetchImport.Handle(n.net, n.repair.ServeImport)
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: n.outbound, Verifier: verifier, Sockets: n.hostSlots,
 			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Passing: n.entries.Passing, Log: n.Log, Metrics: n.metrics,
 		})
 	}
-	n.api = api.New(api.Config{Version: n.Version, Readiness: n.Readiness, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{
+	n.api = api.New(api.Config{Version: n.Version, Readiness: n.Readiness, Net: n.net, Edge: n.edge, Repair: n.repair, Backfill: n.newBackfillServer(), Config: admin.Config{
 		Backend: web.Backend{Control: n.control, Outbound: n.outbound, AllowPrivate: n.AllowPrivate, TrustedProxies: n.TrustedProxies},
 		Health:  n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT, ClaimedHandle: n.directory.Handle,
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, Metrics: n.metrics, Log: n.Log,

@@ -110,6 +110,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 		core.start(n.store.Run)
 		core.start(n.rulings.Run)
 		intake.start(n.rewriter.Run)
+		intake.start(n.newKeeper().Run)
 	} else if n.formerStore != nil {
 		core.start(n.formerStore.Run)
 	}

@@ -16,5 +16,6 @@ type Commands struct {
 	Resyncs   resyncsCommand   `cmd:"" help:"List the accounts that are being checked or resynced."`
 	Explain   explainCommand   `cmd:"" help:"Tell why an account or host is or is not coming through."`
 	Backup    backupCommand    `cmd:"" help:"Save all that only the relay has, while it runs."`
+	Backfill  backfillCommand  `cmd:"" help:"Print every record of some collections, one JSON line each."`
 	Tail      tailCommand      `cmd:"" help:"Print the feed, one line an event."`
 }

@@ -19,8 +19,13 @@ import (
 	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
-// printJSON writes one line, and escapes the controls that JSON itself lets through.
 func (t *target) printJSON(value any) error {
+	t.meter.clear()
+	return writeJSON(t.out, value)
+}
+
+// writeJSON writes one line, and escapes the controls that JSON itself lets through.
+func writeJSON(out io.Writer, value any) error {
 	text, err := json.Marshal(value)
 	if err != nil {
 		return err
@@ -35,7 +40,7 @@ func (t *target) printJSON(value any) error {
 			fmt.Fprintf(&line, `\u%04x`, unit)
 		}
 	}
-	_, err = fmt.Fprintln(t.out, line.String())
+	_, err = fmt.Fprintln(out, line.String())
 	return err
 }
 

@@ -58,24 +58,28 @@ func (c *tailCommand) Run(ctx context.Context) error {
 }
 
 func (c *tailCommand) subscribe(ctx context.Context) (net.Conn, io.ReadWriter, error) {
-	address := "ws" + strings.TrimPrefix(c.URL, "http") + "/xrpc/com.atproto.sync.subscribeRepos"
+	address := "com.atproto.sync.subscribeRepos"
 	if c.Cursor != nil {
 		address += fmt.Sprintf("?cursor=%d", *c.Cursor)
 	}
+	return c.dial(ctx, "tail", address)
+}
+
+func (t *target) dial(ctx context.Context, command, method string) (net.Conn, io.ReadWriter, error) {
 	var refused error
 	conn, early, _, err := ws.Dialer{
-		Timeout: c.http.Timeout,
+		Timeout: t.http.Timeout,
 		NetDial: dialPatiently,
-		Header:  ws.HandshakeHeaderHTTP{"User-Agent": {"driftwood tail"}},
+		Header:  ws.HandshakeHeaderHTTP{"User-Agent": {"driftwood " + command}},
 		OnStatusError: func(_ int, _ []byte, answer io.Reader) {
 			if response, err := http.ReadResponse(bufio.NewReader(answer), nil); err == nil {
 				defer response.Body.Close()
-				refused = c.refusal(response)
+				refused = t.refusal(response)
 			}
 		},
-	}.Dial(ctx, address)
+	}.Dial(ctx, "ws"+strings.TrimPrefix(t.URL, "http")+"/xrpc/"+method)
 	if err != nil {
-		return nil, nil, cmp.Or(refused, c.unreachable(ctx, err))
+		return nil, nil, cmp.Or(refused, t.unreachable(ctx, err))
 	}
 	if early == nil { // otherwise it holds the first frames, and then reads on from conn
 		early = bufio.NewReader(conn)

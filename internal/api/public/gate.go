@@ -49,6 +49,11 @@ func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler
 		defer g.working.Release(1)
 		return read(c)
 	})
+	return g.admit(backend, paced)
+}
+
+// admit bounds only how many requests are inside.
+func (g *gate) admit(backend web.Backend, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		client, share := admit.ClientAddress(r, backend.TrustedProxies), g.room/addressShare
 		if web.IsLocal(client) {
@@ -59,6 +64,6 @@ func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler
 			return
 		}
 		defer g.inside.Leave(client)
-		paced.ServeHTTP(w, r)
+		next.ServeHTTP(w, r)
 	})
 }

@@ -7,12 +7,13 @@ import (
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/role/backfill"
 )
 
 const prefix = "/xrpc/com.atproto.sync."
 
 // Mount adds the routes, and the answer for every other method under /xrpc.
-func Mount(mux *http.ServeMux, backend web.Backend) {
+func Mount(mux *http.ServeMux, backend web.Backend, kept *backfill.Server) {
 	lists, lookups := newGate(1, 50, 128), newGate(16, 2000, 1024)
 	for method, handler := range map[string]http.Handler{
 		"listHosts":       lists.guard(backend, listHosts),
@@ -26,6 +27,8 @@ func Mount(mux *http.ServeMux, backend web.Backend) {
 	}
 	mux.Handle(prefix+"requestCrawl", AnyOrigin(http.MethodPost, backend.Handle(newDesk().requestCrawl)))
 	mux.Handle("/xrpc/"+jetstream.Namespace+"getZstdDictionary", AnyOrigin(http.MethodGet, http.HandlerFunc(getZstdDictionary)))
+	mux.Handle("/xrpc/_backfill", AnyOrigin(http.MethodGet, lists.guard(backend, describeBackfill)))
+	mountBackfill(mux, backend, kept)
 	mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		web.Fail(w, lacking(strings.TrimPrefix(r.URL.Path, "/xrpc/")))
@@ -35,9 +38,8 @@ func Mount(mux *http.ServeMux, backend web.Backend) {
 // lacking says why a method is not served.
 func lacking(method string) error {
 	problem := "this relay has no such method"
-	switch strings.TrimPrefix(method, jetstream.Namespace) {
-	case "planSnapshot", "listSegments", "getSegment", "getBlock":
-		problem = method + " is part of Jetstream's archive, which this relay does not serve: replay " + jetstream.Method + " from a cursor, and fetch older records from their hosts"
+	if method == jetstream.Namespace+"listSegments" {
+		problem = "this relay makes the segments of its archive on demand, so it has no list of them: use planSnapshot"
 	}
 	return web.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "%s", problem)
 }

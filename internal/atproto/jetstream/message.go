@@ -112,18 +112,12 @@ func (e *Event) appendCommit(dst []byte, i int) []byte {
 }
 
 func (e *Event) appendRecord(dst []byte, i int) ([]byte, error) {
-	record, found := car.Find(e.blocks, e.view.Ops[i].CID)
-	if !found {
-		return dst, errAbsent
+	record, err := e.record(i)
+	if err != nil {
+		return dst, err
 	}
-	if event.Repeats(e.view.Ops, i) {
-		e.repeated += len(record.Data)
-		if e.repeated > event.MaxRepeatedBytes {
-			return dst, errRepeated
-		}
-	}
-	start, limit := len(dst), event.MaxSwelling*len(record.Data)+e.spare
-	dst, err := cbor.AppendJSON(dst, record.Data, limit)
+	start, limit := len(dst), event.MaxSwelling*len(record)+e.spare
+	dst, err = cbor.AppendJSON(dst, record, limit)
 	if e.spare = min(e.spare, limit-(len(dst)-start)); errors.Is(err, cbor.ErrTooLong) {
 		e.spare = 0
 	}

@@ -49,6 +49,7 @@ type Vitals struct {
 	// Spare is the room that is left for rewriting, or 0 if that is not known.
 	Spare   int64               `cbor:",omitempty"`
 	Archive model.ArchiveAccess `cbor:",omitzero"`
+	Keeps   model.KeepWish      `cbor:",omitempty"`
 	Audience
 	// EdgeErased is how many redactions have left nothing on an edge's disk.
 	EdgeErased uint64 `cbor:",omitempty"`

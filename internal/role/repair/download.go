@@ -148,6 +148,10 @@ func (m *meter) admit(n int) error {
 		return errTrickle
 	case total > maxExport:
 		return fmt.Errorf("%w: over %d bytes", export.ErrTooLarge, maxExport)
+	case j.importing: // which happens once, and so counts against no total
+		if j.large && j.lane != j.largeSlots {
+			return errLargeWaits
+		}
 	case j.lane == j.largeSlots:
 		j.largeBytes().ReserveN(time.Now(), n) // the next download waits for it, since one that is cut would be wasted
 	case j.large:

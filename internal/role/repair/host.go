@@ -40,6 +40,7 @@ type host struct {
 	calls, fetches *gate
 	largeTurns     *semaphore.Weighted
 	largeLine      *semaphore.Weighted
+	imports        *semaphore.Weighted
 	room           *semaphore.Weighted // for jobs
 
 	asleep  *model.Host  // set while it has no reader; guarded by Repairer.mu
@@ -60,8 +61,8 @@ func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
-		largeLine: semaphore.NewWeighted(hostLargeLine),
-		room:      semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
+		largeLine: semaphore.NewWeighted(hostLargeLine), imports: semaphore.NewWeighted(hostImports),
+		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
 	h.ctx, h.end = context.WithCancel(r.life)

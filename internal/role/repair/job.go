@@ -40,6 +40,7 @@ type job struct {
 	lane        *semaphore.Weighted // the slots for exports of its size
 	large       bool                // its export has proved to be
 	hasTurn     bool                // one of its host's largeTurns
+	importing   bool
 
 	stage   atomic.Value
 	fetched atomic.Int64

@@ -34,11 +34,15 @@ func (s *Service) handleCalls() {
 	serve(s, control.Hosted, query(s.state.Hosted))
 	serve(s, control.Conclude, (*leadership).conclude)
 	serve(s, control.Fetching, (*leadership).fetching)
-	serveCommand(s, control.NoteListed, func(r *control.Listing) *state.Command { return &state.Command{Listing: r} })
+	serveCommand(s, control.NoteListed, func(r *control.Listing) *state.Command {
+		s.listed.Add(int64(len(r.Accounts)))
+		return &state.Command{Listing: r}
+	})
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 
 	s.handleDebtCalls()
+	s.handleKeepingCalls()
 	s.handleTaskCalls()
 	control.HandleOrder(s.Net, whileLeading(s, (*leadership).readOrder))
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))

@@ -35,6 +35,8 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		{tickInterval, []task{o.upkeep.PlaceCopies, o.upkeep.WatchErasure}},
 		{tickInterval, []task{o.upkeep.Free}},
 		{tickInterval, []task{o.upkeep.Unpark}},
+		// Kept records.
+		{tickInterval, []task{o.chooseScopes, o.closeImport(), o.yieldKeptRoom}},
 		// Each of these waits for the directory.
 		{historyInterval, []task{o.identities.readHistory}},
 		{tickInterval, []task{o.lookUpOverruled()}},

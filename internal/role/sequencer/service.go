@@ -93,6 +93,7 @@ type Service struct {
 	metrics          *metrics
 	short            atomic.Bool
 	longestRetention atomic.Int64 // of any voter that this process has seen before Version5
+	listed           atomic.Int64 // accounts that sweeps have told this process of
 	leadership       atomic.Pointer[leadership]
 }
 

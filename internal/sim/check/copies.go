@@ -71,6 +71,14 @@ func (c *Copies) Ask(copied *consumer.Copy) (asked []record.Holding) {
 	return asked
 }
 
+// AskAll is Ask for a copy that began with a backfill.
+func (c *Copies) AskAll() (asked []record.Holding) {
+	for did, a := range c.accounts {
+		asked = append(asked, record.Holding{DID: did, Account: a.head.Account, Host: a.head.Host})
+	}
+	return asked
+}
+
 func (a copiedAccount) sinceIn(held *consumer.Held) uint64 {
 	switch {
 	case a.opened, held != nil && held.Whole:

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -26,6 +25,9 @@ import (
 // event, resumes at the seq of its last event, and ignores its progress. It is safe for concurrent use.
 type App struct {
 	scenario.App
+	// The blocks that are left of its backfill, and the end of that. They belong to Run.
+	blocks []string
+	tip    int64
 
 	mu          sync.Mutex
 	copy        Copy
@@ -55,8 +57,13 @@ func (a *App) Run(ctx context.Context, urls []string, edge int) {
 }
 
 func (a *App) read(ctx context.Context, edge string) error {
+	if a.Backfill {
+		if err := a.backfill(ctx, edge); err != nil {
+			return err
+		}
+	}
 	first := true
-	return a.follow(ctx, edge, a.copy.Last, 1, func(row frame.Row, unreadable error) error { // only this goroutine changes the copy
+	return a.follow(ctx, edge, max(a.copy.Last, a.tip), 1, func(row frame.Row, unreadable error) error { // only this goroutine changes the copy
 		defer func() { first = first && row.DID == "" }()
 		return a.apply(row, unreadable, first)
 	})
@@ -128,22 +135,14 @@ func (a *App) apply(row frame.Row, unreadable error, first bool) error {
 }
 
 func fetchDictionary(ctx context.Context, edge string) (decoder *zstd.Decoder, id uint32, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, edge+"/xrpc/network.bsky.jetstream.getZstdDictionary", nil)
-	if err != nil {
-		return nil, 0, err
-	}
-	client := http.Client{Timeout: 2 * quickPatience, Transport: &http.Transport{TLSClientConfig: certs.Client(), DisableKeepAlives: true}}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer response.Body.Close()
-	dictionary, err := io.ReadAll(response.Body)
+	ctx, cancel := context.WithTimeout(ctx, 2*quickPatience)
+	defer cancel()
+	dictionary, err := callJetstream(ctx, http.MethodGet, edge, "getZstdDictionary", nil)
 	if err == nil {
 		decoder, err = zstd.NewReader(nil, zstd.WithDecoderDicts(dictionary))
 	}
 	if err != nil {
-		return nil, 0, fmt.Errorf("the dictionary, with status %s: %w", response.Status, err)
+		return nil, 0, fmt.Errorf("the dictionary: %w", err)
 	}
 	return decoder, binary.LittleEndian.Uint32(dictionary[4:]), nil
 }

@@ -97,6 +97,9 @@ type appVerdict struct {
 func (r *run) judgeApp(ctx context.Context, copies *check.Copies, app *consumer.App) (v appVerdict, err error) {
 	app.Inspect(func(copied *consumer.Copy, lastFailure error) {
 		asked := copies.Ask(copied)
+		if app.Backfill {
+			asked = copies.AskAll()
+		}
 		var answers [][]record.Holding
 		answers, err = ask(ctx, r, r.parts, func(part *worker.PartClient) ([]record.Holding, error) {
 			return network.FetchHoldings(ctx, part.Address, part.TLS, asked)

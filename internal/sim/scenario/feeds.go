@@ -23,6 +23,8 @@ type App struct {
 	Zstd        bool     `yaml:"zstd"`
 	// Afterwards makes it replay the log once the run is over, and not follow it.
 	Afterwards bool `yaml:"afterwards"`
+	// Backfill makes it begin with the archive, as soon as that answers. It must then have every record, however old.
+	Backfill bool `yaml:"backfill"`
 	// Crowd is how many more connections take the same messages until the load ends. They keep no copy.
 	Crowd int `yaml:"crowd"`
 }

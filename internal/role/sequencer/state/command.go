@@ -54,6 +54,7 @@ type Command struct {
 	Import       *control.Import      `cbor:",omitempty"`
 	Segment      *SegmentChange       `cbor:",omitempty"`
 	Redact       *model.Redaction     `cbor:",omitempty"`
+	Keep         *storage.KeepCommand `cbor:",omitempty"` // needs Version6
 	Quiet        []model.QuietSpan    `cbor:",omitempty"` // needs Version6
 	Contest      *model.Contest       `cbor:",omitempty"` // adds to it, or ends it if it is zero; needs Version6
 	Moved        model.NodeID         `cbor:",omitempty"` // it began this history on another folder; needs Version6

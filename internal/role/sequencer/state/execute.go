@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 func (m *Machine) execute(c *Command) (r Result) {
@@ -76,6 +77,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.rules.Redact(c.Redact.DIDs) // so the notices come after the events that it covers
 	case c.Erased != 0:
 		m.ledger.Totals.Redactions.Erased = max(m.ledger.Totals.Redactions.Erased, c.Erased)
+	case c.Keep != nil:
+		r.Extent, r.Err = m.keep(c.Keep)
 	case c.Quiet != nil:
 		m.Quiet.Note(c.Quiet)
 	case c.Contest != nil:
@@ -115,6 +118,14 @@ func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 		r.Receipt.Debtor = m.debts.Judge(b, !isNext)
 	}
 	return r
+}
+
+func (m *Machine) keep(c *storage.KeepCommand) (model.Extent, error) {
+	issued, err := m.storage.Keep(c)
+	if err == nil && c.Change != nil && c.Change.Imported != nil {
+		m.debts.Unimported(c.Change.Imported.Failed)
+	}
+	return issued, err
 }
 
 func (m *Machine) tick(t *Tick, undated bool) {

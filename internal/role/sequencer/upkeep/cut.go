@@ -25,6 +25,7 @@ type State interface {
 	SegmentsAbove(after model.Seq) iter.Seq[model.Segment]
 	SegmentsOf(list storage.SegmentList, after model.Seq) iter.Seq[model.Segment]
 	ArchivedEnds() []model.Segment
+	KeptErased(redactions uint64) bool
 }
 
 // Unwritten returns the drafts that a store was last given and did not write.

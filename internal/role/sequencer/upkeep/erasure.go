@@ -193,6 +193,8 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 		return fmt.Sprintf("%d segments to search, %d to write again", unsearched, matching)
 	case extents > 0 || summary.Bounds.Spent() < summary.Bounds.BeforeJumps(e.target.Through) || slices.ContainsFunc(summary.Drafts, older):
 		return fmt.Sprintf("waiting for the newest events to be rewritten, and %d extents to be released", extents)
+	case !s.KeptErased(e.target.Made):
+		return "waiting for the kept records to be searched, and written again"
 	}
 	return ""
 }

@@ -44,7 +44,13 @@ func (m *Machine) number(a open) {
 }
 
 // ListAccounts pages through the accounts that have a head, of their own or as their host lists it.
-func (q Queries) ListAccounts(page *control.Page) (reply control.AccountPage, err error) {
+func (q Queries) ListAccounts(page *control.Page) (control.AccountPage, error) {
+	listed, _, err := q.ListArrivals(page)
+	return listed, err
+}
+
+// ListArrivals also gives the cursor that leads from the last page to those who arrive later.
+func (q Queries) ListArrivals(page *control.Page) (reply control.AccountPage, end string, err error) {
 	limit, totals := control.PageLimit(page.Limit), q.m.published()
 	after, err := strconv.ParseUint(page.After, 10, 63)
 	if isDID := err != nil; isDID && (totals.Unnumbered || totals.ClusterVersion < model.Version6) {
@@ -55,22 +61,23 @@ func (q Queries) ListAccounts(page *control.Page) (reply control.AccountPage, er
 			return len(reply.Accounts) < limit
 		})
 		if err != nil || reply.Next != "" {
-			return reply, err
+			return reply, "", err
 		}
 	} else if err := q.m.Flush(); err != nil {
-		return reply, err
+		return reply, "", err
 	}
 	var dids []string
 	err = q.m.DB.Scan(ledger.Arrivals.Key(), ledger.Number(after+1), func(number, did []byte) (bool, error) {
+		after = binary.BigEndian.Uint64(number)
 		if dids = append(dids, string(did)); len(reply.Accounts)+len(dids) == limit {
-			reply.Next = strconv.FormatUint(binary.BigEndian.Uint64(number), 10)
+			reply.Next = strconv.FormatUint(after, 10)
 		}
 		return reply.Next == "", nil
 	})
 	if err != nil {
-		return reply, err
+		return reply, "", err
 	}
 	numbered, err := q.Accounts(dids)
 	reply.Accounts = append(reply.Accounts, slices.DeleteFunc(numbered, func(a model.Account) bool { rev, _ := a.Latest(); return rev == 0 })...)
-	return reply, err
+	return reply, strconv.FormatUint(max(after, totals.LastArrival), 10), err
 }

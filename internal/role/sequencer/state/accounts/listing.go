@@ -23,6 +23,7 @@ func (m *Machine) list(a open, h *hosts.Row, listed model.Listed) {
 	if listed.Rev == 0 {
 		listed = model.Listed{}
 	}
+	was := a.Told.Listed
 	if m.change(a).Told.Listed = listed; a.Told.StatusSeq == 0 {
 		a.Seen.Status, a.Told.Status = listed.Status, listed.Status
 	}
@@ -30,6 +31,9 @@ func (m *Machine) list(a open, h *hosts.Row, listed model.Listed) {
 		h = nil
 	}
 	m.moveHome(a, h)
+	if listed != was && listed.Rev != 0 && !a.status().Inactive && m.Observer != nil {
+		m.Observer.Arrived(a.did, a.Place.Home, was.Rev != 0)
+	}
 }
 
 // leaveList forgets a listed status for a commit from before the listing, since the stream that brings it will bring the statuses too.

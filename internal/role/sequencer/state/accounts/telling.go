@@ -32,6 +32,8 @@ type Observer interface {
 	Told(*Telling)
 	// BeganLate follows an account's first commit, if that builds on one which its host's stream should have brought.
 	BeganLate(did string, home model.HostID)
+	// Arrived says that listRepos shows a head whose records no event has brought: its first, or again another.
+	Arrived(did string, home model.HostID, again bool)
 }
 
 // Standing is what consumers were last told of an account.
@@ -81,6 +83,8 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	}
 	if kind == event.Commit && !a.hasHead() && c.Since != listed && m.Observer != nil && c.Since.Time().After(m.hosts.ByID(a.Place.Home).Added) {
 		m.Observer.BeganLate(a.did, a.Place.Home)
+	} else if !a.listable() && m.Observer != nil {
+		m.Observer.Arrived(a.did, a.Place.Home, false)
 	}
 	m.setHead(a, kind, c.Head, at)
 	if last := &a.Seen.LastCommit; !last.sameStream(c) || c.HostSeq > last.Seq {

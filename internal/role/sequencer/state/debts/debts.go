@@ -63,8 +63,24 @@ func (m *Machine) Told(t *accounts.Telling) {
 
 // BeganLate implements accounts.Observer. The whole feed shows that gap by the commit's since, which the records feed lacks.
 func (m *Machine) BeganLate(did string, home model.HostID) {
-	told := entry.Told{Seq: m.Totals.Head, Sync: true, Lacking: true, WasActive: true, Active: true}
+	told := entry.Told{Seq: max(m.Totals.Head, 1), Sync: true, Lacking: true, WasActive: true, Active: true}
 	m.change(did, home, func(r *row) { r.Hear(told, m.Totals.Now) })
+}
+
+// Arrived implements accounts.Observer. Kept records come from their import or from the log, so an account that the import will not meet owes them.
+func (m *Machine) Arrived(did string, home model.HostID, again bool) {
+	if k := m.storage.Keeping(); k.Owing || again && len(k.Scopes) > 0 {
+		m.BeganLate(did, home)
+	}
+}
+
+// Unimported takes accounts that the import could not fetch.
+func (m *Machine) Unimported(dids []string) {
+	for _, did := range dids {
+		if standing := m.standing(did); standing.Active {
+			m.BeganLate(did, standing.Home)
+		}
+	}
 }
 
 // Judge gives a seq to a batch's piece, if it is due. A repeated batch only asks how the account stands.

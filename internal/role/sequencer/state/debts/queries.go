@@ -32,11 +32,18 @@ func (q Queries) DebtCount() (total int) {
 }
 
 // Debtors pages through a host's accounts whose records are owed, by DID.
-func (q Queries) Debtors(r *control.AccountsOfHost) (dids []string, err error) {
+func (q Queries) Debtors(r *control.AccountsOfHost) ([]string, error) {
+	return q.page(ledger.Debtors.ByHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+}
+
+// AllDebtors is Debtors for every host.
+func (q Queries) AllDebtors(r *control.Page) ([]string, error) { return q.page(ledger.Debts.Key(), r) }
+
+func (q Queries) page(prefix []byte, r *control.Page) (dids []string, err error) {
 	if err := q.m.Flush(); err != nil {
 		return nil, err
 	}
-	err = q.m.DB.Scan(ledger.Debtors.ByHost(r.Host, ""), append([]byte(r.After), 0), func(did, _ []byte) (bool, error) {
+	err = q.m.DB.Scan(prefix, append([]byte(r.After), 0), func(did, _ []byte) (bool, error) {
 		dids = append(dids, string(did))
 		return len(dids) < control.PageLimit(r.Limit), nil
 	})

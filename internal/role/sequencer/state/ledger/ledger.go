@@ -163,6 +163,9 @@ const (
 	Hosts        Table = 'h'      // host id: hostSettings
 	Homes        Table = 'i'      // host id, DID: nothing
 	Held         Table = 'l'      // host id, DID: nothing
+	KeepingRow   Table = 'K'      // how the kept records stand
+	KeptFiles    Table = 'F'      // last seq: model.KeptFile
+	ImportsRow   Table = 'I'      // the accounts that their import is fetching
 	Marks        Table = 'm'      // host id, DID: nothing
 	Nodes        Table = 'n'      // node id: nodeRow
 	Owed         Table = 'j'      // log time, DID: nothing; an #identity is due then

@@ -174,6 +174,7 @@ func (m *Machine) Trim(t *Tick) {
 		m.trimSegments()
 	}
 	m.tendDrafts()
+	m.tendKept()
 	m.trimJumps()
 	m.expireUnknown(max(t.Retention, m.Totals.Retention.Kept))
 }

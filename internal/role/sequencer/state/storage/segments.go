@@ -104,11 +104,14 @@ func (m *Machine) noteWritten(s *model.Segment) error {
 	if e := m.extents[s.ID]; !e.Sealed {
 		m.Totals.Drafts = slices.Clone(m.Totals.Drafts)
 		m.Totals.Drafts[i].Contents = s.Contents
-		e.Sealed, e.Length, e.ReportsDue = true, model.PagedLength(s.Size), m.Totals.Now+copyTime
-		e.Whole = []model.NodeID{m.Totals.Drafts[i].Writer}
-		m.changeExtent(e)
+		m.sealFile(e, s.Size, m.Totals.Drafts[i].Writer)
 	}
 	return nil
+}
+
+func (m *Machine) sealFile(e *Row, size uint32, writer model.NodeID) {
+	e.Sealed, e.Length, e.ReportsDue, e.Whole = true, model.PagedLength(size), m.Totals.Now+copyTime, []model.NodeID{writer}
+	m.changeExtent(e)
 }
 
 func (m *Machine) abandonDraft(id model.ExtentID) {

@@ -29,6 +29,7 @@ type Machine struct {
 	tail      []model.OrderRecord // the newest records, for live readers
 	entryEnds []model.Seq         // the last seqs of the newest entries
 	growing   model.OrderRecord
+	kept      keeping
 
 	catalogMu sync.Mutex
 	catalog   catalog.Catalog
@@ -44,7 +45,7 @@ type Row struct {
 	LastSeq model.Seq     // the newest event stored in it, or described by it
 	Used    time.Duration // log time of its newest use
 	Pins    int           // parked commits stored in it
-	Segment bool          `cbor:",omitempty"` // it holds a segment or a draft, and goes only with that
+	Segment bool          `cbor:",omitempty"` // it holds a segment, a kept file or a draft, and goes only with that
 
 	filed   *catalog.Filing // nil until the catalog has it
 	unfiled bool            // it has changed since
@@ -71,6 +72,7 @@ func (m *Machine) Load() error {
 			m.index.count(s, +1)
 			return true
 		}),
+		m.loadKept(),
 	)
 }
 

@@ -1,0 +1,188 @@
+package public
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"github.com/cespare/xxhash/v2"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/role/backfill"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+)
+
+// maxSegment is above that of any name which a plan gives. A download may take downloadTime, and a second for each leastRate bytes.
+const maxSegment, downloadTime, leastRate = 128 << 20, 30 * time.Second, 16 << 10
+
+// archive serves the kept records.
+type archive struct{ *backfill.Server }
+
+// mountBackfill lets downloads wait for their turn however long that takes, since one client skips a block that is refused.
+func mountBackfill(mux *http.ServeMux, backend web.Backend, server *backfill.Server) {
+	a, plans, lists, blocks, segments := archive{server}, newGate(32, 200, 512), newGate(4, 200, 128), newGate(0, 0, 1024), newGate(0, 0, 64)
+	mux.Handle("/xrpc/"+jetstream.Namespace+"planSnapshot", AnyOrigin(http.MethodPost, plans.guard(backend, a.planSnapshot)))
+	mux.Handle("/xrpc/"+jetstream.Namespace+"getBlock", AnyOrigin(http.MethodGet, blocks.admit(backend, backend.Handle(a.getBlock))))
+	mux.Handle("/xrpc/"+jetstream.Namespace+"getSegment", AnyOrigin(http.MethodGet, segments.admit(backend, backend.Handle(a.getSegment))))
+	mux.Handle(prefix+"listReposByCollection", AnyOrigin(http.MethodGet, lists.guard(backend, a.listReposByCollection)))
+}
+
+func refusal(err error) error {
+	status, name := http.StatusServiceUnavailable, wire.Unavailable
+	switch {
+	case errors.Is(err, backfill.ErrOff):
+		status, name = http.StatusNotImplemented, "MethodNotImplemented"
+	case errors.Is(err, backfill.ErrNotKept):
+		status, name = http.StatusBadRequest, "CollectionNotKept"
+	case errors.Is(err, backfill.ErrTooOld):
+		status, name = http.StatusBadRequest, "CursorTooOld"
+	case errors.Is(err, backfill.ErrTooLarge):
+		status, name = http.StatusBadRequest, "InvalidRequest"
+	}
+	return web.Errorf(status, name, "%s", web.WithoutAddresses(err.Error()))
+}
+
+func selectionOf(r *jetstream.PlanRequest) (s records.Selection, err error) {
+	if _, err := filter.New(jetstream.Options{WantedDIDs: r.DIDs, WantedCollections: r.Collections, Kinds: r.Kinds}); err != nil {
+		return s, web.Invalid("%v", err)
+	}
+	wants := func(kind string) bool { return len(r.Kinds) == 0 || slices.Contains(r.Kinds, kind) }
+	if s.Collections = model.Patterns(r.Collections).Disjoint(); len(s.Collections) == 0 && wants("commit") {
+		s.Collections = model.Patterns{model.AllCollections}
+	}
+	for _, kind := range []string{"identity", "account", "sync"} {
+		if wants(kind) {
+			s.Others = append(s.Others, "#"+kind)
+		}
+	}
+	if len(r.DIDs) <= records.MaxKeys {
+		s.Keys = wire.List(r.DIDs, model.ShardKey)
+		slices.Sort(s.Keys)
+	}
+	return s, nil
+}
+
+func (a archive) planSnapshot(c *web.Call) any {
+	request := web.Body[jetstream.PlanRequest](c)
+	seqs := model.SeqRange{After: request.AfterSeq, Last: *cmp.Or(request.BeforeSeq, new(control.NoEnd))}
+	selection, err := selectionOf(&request)
+	c.Check(err)
+	if c.Require(seqs.After >= 0 && seqs.Last > seqs.After, "afterSeq must be at least 0, and beforeSeq above it"); !c.OK() {
+		return nil
+	}
+	plan, err := a.Plan(c.Context(), selection, seqs)
+	if err != nil {
+		return refusal(err)
+	}
+	answer := jetstream.Plan{SealedTipSeq: plan.Tip, PlannedThroughSeq: plan.Through, Segments: make([]jetstream.PlannedSegment, len(plan.Names))}
+	for i, name := range plan.Names {
+		text := name.String()
+		answer.Segments[i] = jetstream.PlannedSegment{
+			Name: text, Index: i, Checksum: fmt.Sprintf("%016x", xxhash.Sum64String(text)), MinSeq: name.Cuts[0] + 1, MaxSeq: name.Cuts[name.Blocks()],
+			Mode: "blocks", Blocks: []jetstream.BlockRange{{Last: name.Blocks() - 1}},
+		}
+		answer.Stats.BlocksMatched += name.Blocks()
+	}
+	answer.Stats.SegmentsExamined, answer.Stats.SegmentsMatched, answer.Stats.Entries = len(plan.Names), len(plan.Names), len(plan.Names)
+	return answer
+}
+
+var errNoSegment = web.Errorf(http.StatusNotFound, "SegmentNotFound", "give a name that planSnapshot has given")
+
+func (a archive) getBlock(c *web.Call) any {
+	name, index := records.ParseName(c.Query("segment")), c.Number("blockIndex", -1, 0, math.MaxInt32)
+	switch {
+	case name == nil || !c.OK():
+		return errNoSegment
+	case index >= name.Blocks():
+		return web.Errorf(http.StatusNotFound, "BlockNotFound", "the segment has %d blocks", name.Blocks())
+	}
+	frame, err := a.Block(c.Context(), name, index)
+	if err != nil {
+		return refusal(err)
+	}
+	return download(frame, xxhash.Sum64(frame))
+}
+
+func (a archive) getSegment(c *web.Call) any {
+	name := records.ParseName(c.Query("name"))
+	if name == nil {
+		return errNoSegment
+	}
+	frames, size := make([][]byte, name.Blocks()), 0
+	for i := range frames {
+		var err error
+		if frames[i], err = a.Block(c.Context(), name, i); err != nil {
+			return refusal(err)
+		}
+		if size += len(frames[i]); size > maxSegment {
+			return refusal(backfill.ErrTooLarge)
+		}
+	}
+	file, checksum, err := jetstream.Segment(frames)
+	c.Check(err)
+	return download(file, checksum)
+}
+
+func download(data []byte, checksum uint64) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadTime + time.Duration(len(data)/leastRate)*time.Second)) // as in web.Send
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Cache-Control", "no-store") // a delete or a redaction changes it
+		w.Header().Set("ETag", fmt.Sprintf(`"%016x"`, checksum))
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	}
+}
+
+type member struct {
+	DID string `json:"did"`
+}
+
+type memberList struct {
+	Cursor int64    `json:"cursor,omitempty,string"`
+	Repos  []member `json:"repos"`
+}
+
+func (a archive) listReposByCollection(c *web.Call) any {
+	collection, limit := c.Query("collection"), c.Number("limit", 500, 1, 2000)
+	_, err := syntax.ParseNSID(collection)
+	c.Require(err == nil, "collection must be an NSID, such as app.bsky.feed.post")
+	cursor, err := strconv.ParseUint(cmp.Or(c.Query("cursor"), "0"), 10, 63)
+	if c.Require(err == nil, "cursor must be the one that the last page gave"); !c.OK() {
+		return nil
+	}
+	dids, next, err := a.Members(c.Context(), collection, int64(cursor), limit)
+	if err != nil {
+		return refusal(err)
+	}
+	return memberList{next, wire.List(dids, func(did string) member { return member{did} })}
+}
+
+func describeBackfill(c *web.Call) any {
+	page := c.AccountQuery()
+	state, owed := web.Ask(c, control.ListKept, model.SeqRange{}), web.Ask(c, control.ListOwed, page)
+	kept, importing := state.Patterns()
+	answer := wire.Backfill{
+		Kept: append([]string{}, kept...), Importing: append([]string{}, importing...), Imported: state.Import.Accounts, Accounts: owed.Accounts,
+		Rows: state.Rows, Bytes: state.Size, Unfit: state.Unfit, Owed: owed.Owed, OwedDIDs: append([]string{}, owed.DIDs...),
+	}
+	if len(kept) > 0 {
+		answer.Behind = state.Bounds.Count(state.Seq, state.Bounds.Head)
+	}
+	if len(owed.DIDs) == page.Limit {
+		answer.Cursor = owed.DIDs[page.Limit-1]
+	}
+	return answer
+}

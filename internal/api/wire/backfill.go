@@ -1,0 +1,19 @@
+package wire
+
+// Backfill is the answer of /xrpc/_backfill.
+type Backfill struct {
+	// Kept are patterns of collections, or * for all. Those that are Importing cannot be had yet.
+	Kept      []string `json:"kept"`
+	Importing []string `json:"importing"`
+	// Imported is how many of about so many Accounts the last import has dealt with.
+	Imported int64 `json:"imported"`
+	Accounts int64 `json:"accounts"`
+	Rows     int64 `json:"rows"`
+	Bytes    int64 `json:"bytes"`
+	Behind   int64 `json:"eventsBehind"`
+	Unfit    int64 `json:"unfitRecords"`
+	// Owed counts the accounts whose records may be missing or outdated, and OwedDIDs is a page of them.
+	Owed     int64    `json:"owed"`
+	OwedDIDs []string `json:"owedDids"`
+	Cursor   string   `json:"cursor,omitempty"`
+}

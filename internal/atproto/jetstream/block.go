@@ -1,0 +1,150 @@
+package jetstream
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"math"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// The most that clients take in one block of the archive.
+const MaxBlockRows, MaxBlockBytes = 1 << 18, 256 << 20
+
+// RowKind says what a row of the archive is.
+type RowKind uint8
+
+// The kinds of row. The format has a seventh, for a create after a sync, which one client drops.
+const (
+	CreateRow RowKind = iota + 1
+	UpdateRow
+	DeleteRow
+	IdentityRow
+	AccountRow
+	SyncRow
+)
+
+// String is the row's operation, or else its kind of event.
+func (k RowKind) String() string {
+	return [...]string{"", "create", "update", "delete", "identity", "account", "sync"}[k]
+}
+
+// Row is one message of the second version, as the archive has it.
+type Row struct {
+	Seq, Micros                         int64
+	Kind                                RowKind
+	Collection, DID, Rkey, Rev, Payload []byte
+}
+
+// HasRecord reports whether the payload is a record.
+func (r *Row) HasRecord() bool { return r.Kind <= UpdateRow }
+
+// Fits reports whether the format can hold the row. The protocol allows longer paths.
+func (r *Row) Fits() bool {
+	return max(len(r.Collection), len(r.Rkey), len(r.Rev)) <= math.MaxUint8 && len(r.DID) <= math.MaxUint16
+}
+
+// A block is a count, and these columns of numbers: seq, two times, kind, and the lengths of the five texts. The texts follow.
+var columnWidths = [...]int{8, 8, 8, 1, 1, 2, 1, 1, 4}
+
+const firstLength, texts, fixedRowBytes = 4, 5, 34
+
+var (
+	errBadBlock = errors.New("a block of the archive is malformed")
+
+	blockEncoder, _ = zstd.NewWriter(nil, zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)) // the options are valid
+	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxBlockBytes))
+)
+
+// Block gathers rows. The zero value is empty.
+type Block struct {
+	Rows, Bytes int
+	numbers     [len(columnWidths)][]byte
+	texts       [texts][]byte
+}
+
+// Add copies a row, which must fit.
+func (b *Block) Add(r *Row) {
+	numbers := [len(columnWidths)]int64{r.Seq, r.Micros, 0, int64(r.Kind)}
+	for i, text := range [texts][]byte{r.Collection, r.DID, r.Rkey, r.Rev, r.Payload} {
+		numbers[firstLength+i], b.texts[i], b.Bytes = int64(len(text)), append(b.texts[i], text...), b.Bytes+len(text)
+	}
+	b.Rows, b.Bytes = b.Rows+1, b.Bytes+fixedRowBytes
+	for i, n := range numbers {
+		b.numbers[i] = binary.LittleEndian.AppendUint64(b.numbers[i], uint64(n))[:b.Rows*columnWidths[i]]
+	}
+}
+
+// Renumber gives the rows the seqs that follow one.
+func (b *Block) Renumber(after int64) {
+	for i := range b.Rows {
+		binary.LittleEndian.PutUint64(b.numbers[0][8*i:], uint64(after)+uint64(i)+1)
+	}
+}
+
+// Frame returns the block as getBlock gives it.
+func (b *Block) Frame() []byte {
+	parts := append([][]byte{binary.LittleEndian.AppendUint32(nil, uint32(b.Rows))}, b.numbers[:]...)
+	return blockEncoder.EncodeAll(bytes.Join(append(parts, b.texts[:]...), nil), make([]byte, 0, b.Bytes/3))
+}
+
+// ReadBlock checks a frame, and returns its rows. They share one Row, whose texts stay valid.
+func ReadBlock(frame []byte) (iter.Seq[*Row], error) {
+	data, err := blockDecoder.DecodeAll(frame, nil)
+	if err != nil {
+		return nil, errors.Join(errBadBlock, err)
+	}
+	return readColumns(data)
+}
+
+func readColumns(data []byte) (iter.Seq[*Row], error) {
+	if len(data) < 4 || int64(binary.LittleEndian.Uint32(data))*fixedRowBytes > int64(len(data)-4) {
+		return nil, errBadBlock
+	}
+	b, rest := Block{Rows: int(binary.LittleEndian.Uint32(data))}, data[4:]
+	for i, width := range columnWidths {
+		b.numbers[i], rest = rest[:b.Rows*width], rest[b.Rows*width:]
+	}
+	var totals [texts]int
+	for i, kind := range b.numbers[firstLength-1] {
+		if kind == 0 || RowKind(kind) > SyncRow {
+			return nil, errBadBlock
+		}
+		for text, length := range b.lengths(i) {
+			totals[text] += length
+		}
+	}
+	for i, total := range totals {
+		if total > len(rest) {
+			return nil, errBadBlock
+		}
+		b.texts[i], rest = rest[:total], rest[total:]
+	}
+	if len(rest) > 0 {
+		return nil, errBadBlock
+	}
+	return b.each, nil
+}
+
+func (b *Block) lengths(row int) [texts]int {
+	n := b.numbers[firstLength:]
+	return [texts]int{int(n[0][row]), int(binary.LittleEndian.Uint16(n[1][2*row:])), int(n[2][row]), int(n[3][row]), int(binary.LittleEndian.Uint32(n[4][4*row:]))}
+}
+
+func (b *Block) each(yield func(*Row) bool) {
+	var r Row
+	var starts [texts]int
+	fields := [texts]*[]byte{&r.Collection, &r.DID, &r.Rkey, &r.Rev, &r.Payload}
+	for i, kind := range b.numbers[firstLength-1] {
+		r.Seq, r.Micros, r.Kind = int64(binary.LittleEndian.Uint64(b.numbers[0][8*i:])), int64(binary.LittleEndian.Uint64(b.numbers[1][8*i:])), RowKind(kind)
+		for text, length := range b.lengths(i) {
+			*fields[text] = b.texts[text][starts[text]:][:length:length]
+			starts[text] += length
+		}
+		if !yield(&r) {
+			return
+		}
+	}
+}

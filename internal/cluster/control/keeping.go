@@ -1,0 +1,116 @@
+package control
+
+import (
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+var (
+	// ErrKeepingMoved refuses a change that was based on an earlier state of the kept records.
+	ErrKeepingMoved = rpc.NewError("the kept records have changed meanwhile")
+	// ErrNoRoomToKeep means that the room which is left on the stores is the window's.
+	ErrNoRoomToKeep = rpc.NewError("too few stores are up and have a quarter of their room free")
+)
+
+// Calls about kept records. Only the leader of a cluster at Version6 answers them.
+var (
+	// ListKept returns the files that have seqs in a range, and how the kept records stand.
+	ListKept = rpc.Method[model.SeqRange, KeptList]{Name: "sequencer.ListKept", Lane: rpc.Bulk}
+	// BeginKept issues the extent for a file, which is to be put on the first of its stores. It is dropped unless a change soon adds the file.
+	BeginKept = rpc.Method[KeptDraft, model.Extent]{Name: "sequencer.BeginKept", Lane: rpc.Bulk}
+	// SealKept says that that store has the file, and returns once enough other stores do.
+	SealKept = rpc.Method[model.ExtentID, None]{Name: "sequencer.SealKept", Lane: rpc.Bulk}
+	// ChangeKept applies all of a change, or nothing.
+	ChangeKept = rpc.Method[KeptChange, None]{Name: "sequencer.ChangeKept", Lane: rpc.Bulk}
+	// ListImports pages through the accounts to import, from a cursor of listRepos.
+	ListImports = rpc.Method[string, ImportPage]{Name: "sequencer.ListImports", Lane: rpc.Bulk}
+	// PendingImports are the accounts before the import's cursor that are yet to be fetched.
+	PendingImports = rpc.Method[None, []string]{Name: "sequencer.PendingImports", Lane: rpc.Bulk}
+	// FindReader names the host of an account, and the node that reads it. Either may be 0.
+	FindReader = rpc.Method[string, HostReader]{Name: "sequencer.FindReader", Lane: rpc.Bulk}
+	// ListOwed pages through all the accounts whose records are owed, by DID.
+	ListOwed = rpc.Method[Page, OwedPage]{Name: "sequencer.ListOwed", Lane: rpc.Bulk}
+)
+
+// MaxKeptListed is the most files in a KeptList.
+const MaxKeptListed = 1024
+
+// KeptList is one moment's state.
+type KeptList struct {
+	model.Keeping
+	Files   []PlacedFile
+	Bounds  Bounds
+	History uint64
+	// Due is the seq that the files must have reached for a backfill to begin now.
+	Due model.Seq
+	// Rows and Size are those of all files.
+	Rows, Size int64
+}
+
+// PlacedFile is a file and where to read it.
+type PlacedFile struct {
+	model.KeptFile
+	Stores []model.NodeID
+	Unheld bool `cbor:",omitempty"` // no store that serves is known to have all of it
+}
+
+// KeptDraft is a file that is about to be written.
+type KeptDraft struct {
+	Size       uint32
+	Redactions uint64 // it is refused unless that is all of them
+	// Replaces is set if it will free at least its own room.
+	Replaces bool
+	// Along are the earlier drafts of the same change, whose time begins anew.
+	Along []model.ExtentID
+}
+
+// KeptChange adds sealed drafts to the kept records.
+type KeptChange struct {
+	Epoch uint64
+	// Add may also describe anew a file that Remove names.
+	Add    []model.KeptFile `cbor:",omitempty"`
+	Remove []model.KeptFile `cbor:",omitempty"`
+	Unfit  int64            `cbor:",omitempty"`
+
+	Followed *Followed `cbor:",omitempty"`
+	Imported *Imported `cbor:",omitempty"`
+	// Lost says that the files in Remove, or events that no file has yet, are gone. All is then imported again.
+	Lost bool `cbor:",omitempty"`
+}
+
+// Followed says that the files now have the events above After, up to Last.
+type Followed struct {
+	model.SeqRange
+	Through int64
+}
+
+// Imported is the next step of an import.
+type Imported struct {
+	model.ImportProgress
+	Last int64 // the seq of its last row
+	// Pending are yet to be fetched, and Failed owe their records to the log.
+	Pending, Failed []string
+	Done            bool
+}
+
+// ImportPage has active accounts.
+type ImportPage struct {
+	DIDs []string
+	Next string
+	// CaughtUp is set if no account follows for now, and Final if any that does will owe its records to the log.
+	CaughtUp, Final bool
+	// Redactions is how many had been made before the accounts were read.
+	Redactions uint64
+}
+
+// HostReader is a host and its node.
+type HostReader struct {
+	Host model.HostID
+	Node model.NodeID
+}
+
+// OwedPage has some of so many accounts, and how many the hosts have in all.
+type OwedPage struct {
+	DIDs           []string
+	Owed, Accounts int64
+}

@@ -1,0 +1,140 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+)
+
+// FirstLogRow divides the seqs of kept rows. Imported ones are counted from 1, and those of the log have their times.
+const FirstLogRow int64 = 1e15
+
+// AllCollections is the pattern that covers any other.
+const AllCollections = "*"
+
+// Patterns are NSIDs, and prefixes of them that end in a star.
+type Patterns []string
+
+func covers(pattern, other string) bool {
+	prefix, isPrefix := strings.CutSuffix(pattern, "*")
+	return pattern == other || isPrefix && strings.HasPrefix(other, prefix)
+}
+
+// Cover takes a collection, or a pattern.
+func (p Patterns) Cover(other string) bool {
+	return slices.ContainsFunc(p, func(pattern string) bool { return covers(pattern, other) })
+}
+
+// Disjoint sorts the patterns, and leaves out those that another covers.
+func (p Patterns) Disjoint() (disjoint Patterns) {
+	for _, pattern := range slices.Sorted(slices.Values(p)) { // a star sorts before all that an NSID can hold
+		if !disjoint.Cover(pattern) {
+			disjoint = append(disjoint, pattern)
+		}
+	}
+	return disjoint
+}
+
+// KeepWish is a node's --keep-records. A node that was given none leaves the matter to the others, or as it is.
+type KeepWish string
+
+// UnmarshalText takes all, none, or a list of patterns.
+func (w *KeepWish) UnmarshalText(text []byte) error {
+	const maxPatterns = 100
+	*w = KeepWish(strings.ReplaceAll(string(text), " ", ""))
+	if count := len(w.Patterns()); count > maxPatterns {
+		return fmt.Errorf("%d collections are over the limit of %d: use prefixes, or all", count, maxPatterns)
+	}
+	for _, pattern := range w.Patterns() {
+		example := pattern
+		if prefix, isPrefix := strings.CutSuffix(pattern, ".*"); isPrefix {
+			example = prefix + ".a.a"
+		}
+		if _, err := syntax.ParseNSID(example); err != nil && *w != "all" {
+			return fmt.Errorf("%.80q is no collection: give all, none, or a list such as com.example.note,app.bsky.graph.*", pattern)
+		}
+	}
+	return nil
+}
+
+// Patterns are those that the node asks for.
+func (w KeepWish) Patterns() Patterns {
+	switch w {
+	case "", "none":
+		return nil
+	case "all":
+		return Patterns{AllCollections}
+	}
+	return strings.Split(string(w), ",")
+}
+
+// Scope is a pattern whose records are kept.
+type Scope struct {
+	Pattern string
+	Epoch   uint64 // in which it began
+	// Its rows are the imported ones above Floor, and those of the log above Since. Any others are left from an earlier scope.
+	Floor, Since int64
+	Whole        bool // its import is over
+}
+
+// Reaches reports whether the scope has all that followed a seq, which may be a client's cursor.
+func (s *Scope) Reaches(seq int64) bool { return seq >= s.Since || seq >= s.Floor && seq < FirstLogRow }
+
+// Keeping is how the kept records stand. No item of its lists is edited.
+type Keeping struct {
+	Scopes []Scope // disjoint; none while no records are kept
+	// Epoch rises with each change of the scopes. All files were dropped in Began, and some scope in Narrowed.
+	Epoch, Began, Narrowed uint64
+	// The files have the log up to the event Seq. Through is above the time of that one's rows, and below that of any later one.
+	Seq     Seq
+	Through int64
+	// Clean is the time up to which no death applies to a row of any file.
+	Clean int64
+	// Imported is the seq of the last imported row.
+	Imported int64
+	Import   ImportProgress
+	// Owing is set once an account that arrives owes its records to the log. Until then the import finds it.
+	Owing bool
+	// Unfit counts the records that the archive's format cannot hold.
+	Unfit int64
+}
+
+// ImportProgress is how far the scopes that are not whole have come.
+type ImportProgress struct {
+	Step     uint64
+	Cursor   string // of listRepos
+	Accounts int64
+}
+
+// Scope returns the one that covers a collection or a pattern, or nil.
+func (k *Keeping) Scope(pattern string) *Scope {
+	if i := slices.IndexFunc(k.Scopes, func(s Scope) bool { return covers(s.Pattern, pattern) }); i >= 0 {
+		return &k.Scopes[i]
+	}
+	return nil
+}
+
+// Patterns returns those that are kept, and those of them that are being imported.
+func (k *Keeping) Patterns() (all, importing Patterns) {
+	for _, s := range k.Scopes {
+		if all = append(all, s.Pattern); !s.Whole {
+			importing = append(importing, s.Pattern)
+		}
+	}
+	return all, importing
+}
+
+// KeptFile holds the kept rows with seqs above After, up to Last.
+type KeptFile struct {
+	ID          ExtentID
+	After, Last int64
+	// Size is that of the file, which begins with HeadSize bytes of directory. Bytes is that of its rows, before compression.
+	Size, HeadSize, Bytes uint32
+	Rows, Deaths          uint32 // the first includes the second
+	// It has no row that a death up to Clean applies to, none that so many Redactions cover, and none of a scope
+	// that had ended by Epoch. Every later redaction covers all its rows of that one's accounts.
+	Clean             int64
+	Redactions, Epoch uint64
+}

@@ -1,0 +1,130 @@
+package records
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/work"
+)
+
+const (
+	// fullRows and one more event fit in a block, so any range of one file does.
+	fullRows             = jetstream.MaxBlockRows - 1024
+	pageRows, pageBytes  = 4096, 1 << 20
+	maxTopics            = 1024
+	parallelCompressions = 4
+)
+
+// Builder makes one file. The zero value is empty.
+type Builder struct {
+	file    model.KeptFile
+	topics  map[string][]*draftPage
+	keys    []uint32
+	lastDID string
+}
+
+type draftPage struct {
+	jetstream.Block
+	first, last int64
+}
+
+var kindTopics = map[jetstream.RowKind][]byte{jetstream.IdentityRow: []byte("#identity"), jetstream.AccountRow: []byte("#account"), jetstream.SyncRow: []byte("#sync")}
+
+// Add copies a row, which must fit.
+func (b *Builder) Add(r *jetstream.Row) {
+	switch {
+	case len(r.Collection) == 0:
+		b.add(kindTopics[r.Kind], r)
+	case len(b.topics) >= maxTopics && b.topics[string(r.Collection)] == nil:
+		b.add([]byte(mixedTopic), r)
+	default:
+		b.add(r.Collection, r)
+	}
+}
+
+// AddDeath notes that a row ends the earlier ones of its path or, if it has none, of its account.
+func (b *Builder) AddDeath(r *jetstream.Row) {
+	b.file.Deaths++
+	b.add([]byte(DeathsTopic), &jetstream.Row{Seq: r.Seq, Kind: r.Kind, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey})
+}
+
+func (b *Builder) add(topic []byte, r *jetstream.Row) {
+	pages := b.topics[string(topic)]
+	if n := len(pages); n == 0 || pages[n-1].Rows == pageRows || pages[n-1].Bytes >= pageBytes {
+		if b.topics == nil {
+			b.topics = map[string][]*draftPage{}
+		}
+		pages = append(pages, &draftPage{first: r.Seq})
+		b.topics[string(topic)] = pages
+	}
+	p := pages[len(pages)-1]
+	before := p.Bytes
+	p.Add(r)
+	p.first, p.last = min(p.first, r.Seq), max(p.last, r.Seq)
+	b.file.Rows, b.file.Bytes = b.file.Rows+1, b.file.Bytes+uint32(p.Bytes-before)
+	if string(r.DID) != b.lastDID {
+		b.lastDID = string(r.DID)
+		b.keys = append(b.keys, model.ShardKey(b.lastDID))
+	}
+}
+
+// Rows counts the deaths too.
+func (b *Builder) Rows() int64 { return int64(b.file.Rows) }
+
+// Full reports whether the file is to end, given the limit on its Bytes.
+func (b *Builder) Full(limit uint32) bool { return b.file.Rows >= fullRows || b.file.Bytes >= limit }
+
+func (b *Builder) eachPage(yield func(string, *draftPage) bool) {
+	for _, topic := range slices.Sorted(maps.Keys(b.topics)) {
+		for _, p := range b.topics[topic] {
+			if !yield(topic, p) {
+				return
+			}
+		}
+	}
+}
+
+// Number gives imported rows the seqs that follow one, by topic, so that no two pages overlap.
+func (b *Builder) Number(after int64) {
+	for _, p := range b.eachPage {
+		p.Renumber(after)
+		p.first, p.last = after+1, after+int64(p.Rows)
+		after = p.last
+	}
+}
+
+// Finish returns the file, and notes its sizes and counts in f.
+func (b *Builder) Finish(f *model.KeptFile) []byte {
+	var d Directory
+	var frames []*[]byte
+	var compressions errgroup.Group
+	compressions.SetLimit(parallelCompressions)
+	for topic, p := range b.eachPage {
+		frame := new([]byte)
+		d.Pages, frames = append(d.Pages, Page{Topic: topic, First: p.first, Last: p.last, Rows: uint32(p.Rows), Bytes: uint32(p.Bytes)}), append(frames, frame)
+		compressions.Go(func() error { work.Do(work.Replay, func() { *frame = p.Frame() }); return nil })
+	}
+	_ = compressions.Wait() // none fails
+	size := 4 * len(b.keys)
+	for i, frame := range frames {
+		d.Pages[i].Length, size = uint32(len(*frame)), size+len(*frame)
+	}
+	file := append(append([]byte(Magic), version), codec.Marshal(&d)...)
+	f.HeadSize, file = uint32(len(file)), slices.Grow(file, size)
+	for _, frame := range frames {
+		file = append(file, *frame...)
+	}
+	slices.Sort(b.keys)
+	for _, key := range slices.Compact(b.keys) {
+		file = binary.LittleEndian.AppendUint32(file, key)
+	}
+	f.Size, f.Bytes, f.Rows, f.Deaths = uint32(len(file)), b.file.Bytes, b.file.Rows, b.file.Deaths
+	*b = Builder{}
+	return file
+}

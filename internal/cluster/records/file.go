@@ -1,0 +1,77 @@
+// Package records is the format of kept files, and the decisions about them: which rows still count,
+// how a backfill is cut into blocks, and which files to merge. It does no I/O and reads no clock.
+//
+//	"DWKPT" | version | directory, in CBOR | pages | the shard keys of its accounts, sorted
+//
+// A page is a block of Jetstream's archive with the rows of one topic, so most are served as they lie.
+package records
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sort"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Magic begins every kept file.
+const Magic = "DWKPT"
+
+const version = 1
+
+// A topic is a collection, or # and a kind, or one of these.
+const (
+	// DeathsTopic has a row without payload for each that ends earlier ones.
+	DeathsTopic = "!"
+	// mixedTopic has the collections that a file has no more topics for.
+	mixedTopic = "*"
+)
+
+var errBadFile = errors.New("the directory of a kept file is malformed")
+
+// Page describes one. Its seqs lie from First to Last.
+type Page struct {
+	_           struct{} `cbor:",toarray"`
+	Topic       string
+	First, Last int64
+	Rows, Bytes uint32
+	// Offset is stored as 0, since the pages lie in order.
+	Offset, Length uint32
+}
+
+// Directory lists a file's pages by topic.
+type Directory struct {
+	Pages []Page
+	// Keys is the offset of the shard keys.
+	Keys uint32 `cbor:"-"`
+}
+
+// ParseDirectory takes the head of a file of some size.
+func ParseDirectory(head []byte, size uint32) (*Directory, error) {
+	rest, isKept := bytes.CutPrefix(head, []byte(Magic))
+	d := new(Directory)
+	switch {
+	case isKept && len(rest) > 0 && rest[0] > version:
+		return nil, fmt.Errorf("a kept file has format %d, and this program reads up to %d: run a newer driftwood", rest[0], version)
+	case !isKept || len(rest) == 0 || codec.Unmarshal(rest[1:], d) != nil:
+		return nil, errBadFile
+	}
+	end := int64(len(head))
+	for i := range d.Pages {
+		d.Pages[i].Offset, end = uint32(end), end+int64(d.Pages[i].Length)
+	}
+	if d.Keys = uint32(end); end > int64(size) || (size-d.Keys)%4 != 0 {
+		return nil, errBadFile
+	}
+	return d, nil
+}
+
+// MayHave searches a file's shard keys for an account.
+func MayHave(keys []byte, did string) bool {
+	key := int64(model.ShardKey(did))
+	_, found := sort.Find(len(keys)/4, func(i int) int { return int(key - int64(binary.LittleEndian.Uint32(keys[4*i:]))) })
+	return found
+}

@@ -1,0 +1,54 @@
+package records
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// A merge waits for leastMerged files, unless no more would fit. So a row is written about once for each factor of that.
+	leastMerged, mostMerged = 8, 64
+	// MaxDeaths take about 400 MB on each edge that serves backfills.
+	MaxDeaths = 4 << 20
+	// SnapshotTime is how long a replaced record stays in the files, for the snapshots that began before.
+	SnapshotTime = time.Hour
+	purgeTime    = 7 * 24 * time.Hour
+)
+
+// Merges divides files that are in order into the runs that are to become one file each. It gives their indexes.
+func Merges(files []model.KeptFile, fullBytes uint32) (runs [][2]int) {
+	for from := 0; from < len(files); from++ {
+		var rows, bytes, largest uint32
+		to := from
+		for ; to < min(len(files), from+mostMerged); to++ {
+			f := &files[to]
+			if rows+f.Rows > fullRows || bytes+f.Bytes > fullBytes || (f.Last < model.FirstLogRow) != (files[from].Last < model.FirstLogRow) {
+				break
+			}
+			rows, bytes, largest = rows+f.Rows, bytes+f.Bytes, max(largest, f.Bytes)
+		}
+		if to-from >= leastMerged && largest <= bytes/2 || to-from > 1 && to < len(files) && largest <= bytes-bytes/8 {
+			runs, from = append(runs, [2]int{from, to}), to-1
+		}
+	}
+	return runs
+}
+
+// PurgeThrough returns the time up to which deaths are to be applied to every file, or 0 if that is not worth it yet.
+func PurgeThrough(k *model.Keeping, files []model.KeptFile) int64 {
+	through := k.Through - SnapshotTime.Microseconds()
+	if _, importing := k.Patterns(); len(importing) > 0 || through-k.Clean < SnapshotTime.Microseconds() {
+		return 0
+	}
+	var rows, deaths int64
+	for _, f := range files {
+		if rows += int64(f.Rows); f.Last > k.Clean {
+			deaths += int64(f.Deaths)
+		}
+	}
+	if deaths > min(MaxDeaths, rows/16) || deaths > 0 && through-k.Clean > purgeTime.Microseconds() {
+		return through
+	}
+	return 0
+}

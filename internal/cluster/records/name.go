@@ -1,0 +1,94 @@
+package records
+
+import (
+	"encoding/base64"
+	"slices"
+	"strings"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// A name has at most so many blocks, collections and accounts. A plan for more accounts has all, since clients filter again.
+const maxBlocks, MaxCollections, MaxKeys = 32, 100, 256
+
+// Selection is the rows that a plan is for.
+type Selection struct {
+	_ struct{} `cbor:",toarray"`
+	// Collections is empty if no commits are wanted, and Others has the topics of the other kinds.
+	Collections model.Patterns
+	Others      []string
+	Keys        []uint32 // sorted shard keys; none for all accounts
+}
+
+// MayWant reports whether a page can have such rows.
+func (s *Selection) MayWant(p *Page) bool {
+	switch {
+	case p.Topic == mixedTopic:
+		return len(s.Collections) > 0
+	case strings.HasPrefix(p.Topic, "#"):
+		return slices.Contains(s.Others, p.Topic)
+	}
+	return p.Topic != DeathsTopic && s.Collections.Cover(p.Topic)
+}
+
+// Wants takes a row of a page that it may want.
+func (s *Selection) Wants(p *Page, r *jetstream.Row) bool {
+	if len(s.Keys) > 0 {
+		if _, found := slices.BinarySearch(s.Keys, model.ShardKey(string(r.DID))); !found {
+			return false
+		}
+	}
+	return p.Topic != mixedTopic || s.Collections.Cover(string(r.Collection))
+}
+
+// Name is a segment as clients know it. It names no file, so it outlasts every merge, and any node can serve it.
+type Name struct {
+	_         struct{} `cbor:",toarray"`
+	Selection Selection
+	// Epoch and Tip are those of its plan.
+	Epoch uint64
+	Tip   int64
+	// Block i has the seqs above Cuts[i], up to Cuts[i+1].
+	Cuts []int64
+}
+
+const namePrefix, nameSuffix = "v1-", ".jss"
+
+func (n *Name) String() string {
+	return namePrefix + base64.RawURLEncoding.EncodeToString(codec.Marshal(n)) + nameSuffix
+}
+
+// ParseName returns nil for one that no plan can have given.
+func ParseName(text string) *Name {
+	text, begins := strings.CutPrefix(text, namePrefix)
+	text, ends := strings.CutSuffix(text, nameSuffix)
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	n := new(Name)
+	if !begins || !ends || err != nil || codec.Unmarshal(encoded, n) != nil || n.Blocks() < 1 || n.Blocks() > maxBlocks || !slices.IsSorted(n.Cuts) {
+		return nil
+	}
+	if s := &n.Selection; len(s.Collections) > MaxCollections || len(s.Others) > len(kindTopics) || len(s.Keys) > MaxKeys || n.Cuts[n.Blocks()] > n.Tip {
+		return nil
+	}
+	return n
+}
+
+// Blocks counts them.
+func (n *Name) Blocks() int { return len(n.Cuts) - 1 }
+
+// Block returns the seqs of one.
+func (n *Name) Block(i int) model.SeqRange {
+	return model.SeqRange{After: n.Cuts[i], Last: n.Cuts[i+1]}
+}
+
+// Select returns the pages that can have wanted rows within some seqs.
+func (d *Directory) Select(seqs model.SeqRange, wanted func(*Page) bool) (pages []Page) {
+	for i := range d.Pages {
+		if p := &d.Pages[i]; p.Last > seqs.After && p.First <= seqs.Last && wanted(p) {
+			pages = append(pages, *p)
+		}
+	}
+	return pages
+}

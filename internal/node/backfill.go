@@ -1,0 +1,20 @@
+package node
+
+import (
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/role/backfill"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/system/memory"
+)
+
+func (n *Node) newKeeper() *backfill.Keeper {
+	stores := extent.NewUpkeepReader(n.net, n.control)
+	return &backfill.Keeper{
+		Self: n.self.ID, Net: n.net, Control: n.control, Stores: stores, Source: assemble.New(n.control, stores, n.archive), Keep: n.store.Keep,
+		FileBytes: uint32(min(memory.Shares().Total/64, 64*memory.MiB)), Log: n.Log,
+	}
+}
+
+func (n *Node) newBackfillServer() *backfill.Server {
+	return backfill.NewServer(n.control, extent.NewReader(n.net, n.control), memory.Shares().Total/32)
+}

@@ -1,0 +1,76 @@
+package backfill
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+)
+
+// deaths are all above one seq, up to another. One goroutine at a time extends them.
+type deaths struct {
+	history, began uint64
+	after, through int64
+
+	sync.RWMutex
+	*records.Deaths
+}
+
+func newDeaths(list *control.KeptList) *deaths {
+	return &deaths{history: list.History, began: list.Began, after: list.Clean, through: list.Clean, Deaths: records.NewDeaths()}
+}
+
+// fit reports whether they can be extended to all that apply to a list's files. Those up to Clean may have left the files.
+func (d *deaths) fit(list *control.KeptList) bool {
+	return d != nil && d.history == list.History && d.began == list.Began && d.after <= list.Clean && list.Clean <= d.through
+}
+
+// serve is fit, unless purges have made half of them needless.
+func (d *deaths) serve(list *control.KeptList) bool {
+	return d.fit(list) && list.Clean-d.after <= (list.Through-d.after)/2
+}
+
+// extend keeps what it has read if it fails.
+func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
+	for d.through < through {
+		seqs := model.SeqRange{After: d.through, Last: through}
+		list, err := l.list(ctx, seqs)
+		if err != nil {
+			return err
+		} else if !d.fit(list) {
+			return control.ErrKeepingMoved
+		}
+		end := listedThrough(list, seqs)
+		files := slices.DeleteFunc(list.Files, func(f control.PlacedFile) bool { return f.Deaths == 0 })
+		excerpts, err := l.find(ctx, files, seqs, func(p *records.Page) bool { return p.Topic == records.DeathsTopic })
+		if err != nil {
+			return err
+		}
+		for _, e := range excerpts {
+			err := l.load(ctx, &e)
+			for i := 0; i < len(e.frames) && err == nil; i++ {
+				err = d.add(e.frames[i], through)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		d.through = end
+	}
+	return nil
+}
+
+func (d *deaths) add(frame []byte, through int64) error {
+	d.Lock()
+	defer d.Unlock()
+	return eachRow(frame, func(r *jetstream.Row) {
+		if r.Seq > d.through && r.Seq <= through {
+			d.Add(r)
+			d.through = r.Seq
+		}
+	})
+}

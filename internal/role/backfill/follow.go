@@ -1,0 +1,114 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/cluster/segment"
+)
+
+var errFileFull = errors.New("the file is full")
+
+// follow makes a file of the events that none has yet. If some expire meanwhile, the sequencer has begun another epoch.
+func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool, err error) {
+	bounds := &state.Bounds
+	step := &control.Followed{SeqRange: model.SeqRange{After: state.Seq, Last: bounds.BeforeJumps(bounds.Head)}, Through: bounds.NextMicros - 1}
+	if step.Last <= step.After {
+		return false, nil
+	}
+	draft := &model.Segment{After: step.After, Last: step.Last, Redactions: bounds.Redactions.Made}
+	rows, last := logRows{sieve: records.Sieve{Keeping: &state.Keeping}}, step.After
+	err = k.Source.Walk(ctx, draft, model.SeqRange{}, func(ev segment.Event) error {
+		if more = rows.Full(k.FileBytes); more {
+			step.Last, step.Through = last, ev.Wall-1
+			return errFileFull
+		}
+		last = ev.Seq
+		return rows.add(ev)
+	})
+	change := &control.KeptChange{Epoch: state.Epoch, Followed: step, Unfit: rows.unfit}
+	switch {
+	case len(draft.Lost) > 0:
+		return false, k.loseEvents(ctx, state, draft.Lost[0])
+	case err != nil && !more:
+		return false, err
+	}
+	file := model.KeptFile{After: state.Through, Last: step.Through, Clean: state.Through, Redactions: draft.Redactions, Epoch: state.Epoch}
+	if err := k.write(ctx, &rows.Builder, file, change); err != nil {
+		return false, err
+	}
+	return more, k.commit(ctx, change)
+}
+
+// loseEvents waits for events that may return, and starts over once an operator has given them up.
+func (k *Keeper) loseEvents(ctx context.Context, state *control.KeptList, lost model.SeqRange) error {
+	again := &model.Segment{After: lost.After, Last: lost.Last}
+	if err := k.Source.Walk(ctx, again, model.SeqRange{}, func(segment.Event) error { return nil }); err != nil || len(again.Lost) == 0 {
+		return err
+	}
+	k.Log.Error("events were lost before their records were kept, so all records are imported again", "seqs", lost)
+	return k.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Followed: &control.Followed{SeqRange: model.SeqRange{After: state.Seq}}, Lost: true})
+}
+
+// logRows gathers what the second version of the records feed shows of events.
+type logRows struct {
+	records.Builder
+	sieve records.Sieve
+	unfit int64
+	event jetstream.Event
+	frame []byte
+}
+
+func (l *logRows) add(ev segment.Event) error {
+	count, err := l.load(ev)
+	if err != nil {
+		return fmt.Errorf("the event of seq %d: %w", ev.Seq, err)
+	}
+	for i := range count {
+		r := l.event.Row(i, ev.Wall+int64(i)*model.OpSpacing)
+		if !l.sieve.Keeps(&model.KeptFile{}, &r) {
+			continue
+		}
+		if r.Fits() && (r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || r.Kind == jetstream.SyncRow || l.event.Deactivates()) {
+			l.AddDeath(&r)
+		}
+		l.unfit += addIfFit(&l.Builder, &r)
+	}
+	return nil
+}
+
+// load leaves out a #sync of the whole feed: only an entry's opening means that records follow.
+func (l *logRows) load(ev segment.Event) (count int, err error) {
+	if !event.IsPiece(ev.Before) {
+		after, aside := event.CutAside(ev.Before, ev.After)
+		l.frame = append(event.AppendSeq(append(l.frame[:0], ev.Before...), ev.Seq), after...)
+		if count, err = l.event.Load(l.frame, aside, ev.Seq); count > 0 && l.event.Kind(count-1) == event.Sync {
+			count--
+		}
+		return count, err
+	}
+	piece, err := event.ParsePiece(ev.After)
+	if err != nil || piece.Part == event.Owing {
+		return 0, err
+	}
+	l.frame = piece.AppendFrame(l.frame[:0], ev.Seq, time.UnixMicro(ev.Wall))
+	return l.event.Load(l.frame, nil, ev.Seq)
+}
+
+// addIfFit returns 1 for a record that it must leave out.
+func addIfFit(b *records.Builder, r *jetstream.Row) (unfit int64) {
+	switch {
+	case r.HasRecord() && (len(r.Payload) == 0 || !r.Fits()):
+		return 1
+	case r.Fits():
+		b.Add(r)
+	}
+	return 0
+}

@@ -1,0 +1,104 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/system/backoff"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const idlePause = time.Second
+
+var failurePauses = backoff.Doubling{First: idlePause / 4, Most: 4 * time.Second}
+
+// Source reads the sequenced log, as rewrite.Source does.
+type Source interface {
+	Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error
+}
+
+// Keeper runs on every store, and works on the first that is up. It keeps nothing that must last.
+type Keeper struct {
+	Self    model.NodeID
+	Net     *rpc.Network
+	Control *control.Client
+	Stores  Stores
+	Source  Source
+	// Keep makes a file durable in a new extent on this store.
+	Keep func(id model.ExtentID, file []byte, urgent bool) error
+	// FileBytes is about the most that the rows of a file take in memory.
+	FileBytes uint32
+	Log       *slog.Logger
+
+	*library
+}
+
+// job does one step, and reports whether the next is due at once.
+type job func(ctx context.Context, state *control.KeptList) (more bool, err error)
+
+// Run works until ctx ends.
+func (k *Keeper) Run(ctx context.Context) error {
+	k.library = newLibrary(k.Control, k.Stores)
+	putFile.Handle(k.Net, k.receive)
+	for k.await(ctx, true) {
+		term, end := context.WithCancel(ctx)
+		var jobs sync.WaitGroup
+		jobs.Go(func() { k.repeat(term, "following the log", k.follow) })
+		jobs.Go(func() { k.repeat(term, "importing", k.importAll) })
+		jobs.Go(func() { k.repeat(term, "merging", (&tidier{Keeper: k}).tidy) })
+		k.await(ctx, false)
+		end()
+		jobs.Wait()
+	}
+	return nil
+}
+
+// await returns once it is this node's turn, or no longer is. It reports false if ctx ends first.
+func (k *Keeper) await(ctx context.Context, turn bool) bool {
+	for ctx.Err() == nil {
+		changed, view := k.Control.Changed(), k.Control.View()
+		first := slices.IndexFunc(view.Nodes, func(n model.Node) bool { return n.Takes(model.Store) })
+		if turn == (first >= 0 && view.Nodes[first].ID == k.Self && view.Reached(model.Version6)) {
+			return true
+		}
+		_, _ = wait.Receive(ctx, changed)
+	}
+	return false
+}
+
+func (k *Keeper) repeat(ctx context.Context, name string, step job) {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+		var more bool
+		state, err := k.list(ctx, model.SeqRange{})
+		if err != nil || len(state.Scopes) == 0 { // others report that there is no leader
+			pause = idlePause
+			continue
+		}
+		switch more, err = step(ctx, state); {
+		case err != nil:
+			if pause = failurePauses.Next(pause); ctx.Err() == nil && !errors.Is(err, control.ErrKeepingMoved) {
+				complaints.Do(func() { k.Log.Warn("keeping records: "+name+" failed, and will be tried again", "problem", err) })
+			}
+		case more:
+			pause = 0
+		default:
+			pause = idlePause
+		}
+	}
+}
+
+func (k *Keeper) commit(ctx context.Context, change *control.KeptChange) error {
+	_, err := control.CallOrGiveUp(ctx, k.Control, control.ChangeKept, change)
+	return err
+}

@@ -1,0 +1,178 @@
+// Package backfill keeps every record of some collections, and serves them as Jetstream's archive does.
+//
+// One store is the Keeper. It imports the repositories that exist, follows the log, and merges and erases the files
+// that come of both. Each of its steps is one change that the sequencer applies only to the state that it was based on,
+// so a second keeper can waste work but do no harm. Every node is a Server. The live feed waits for neither.
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/system/work"
+)
+
+const cachedDirectories, parallelReads = 4096, 16
+
+// Stores reads extents. An *extent.Reader is one.
+type Stores interface {
+	ReadPaged(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error)
+}
+
+// library reads kept files. It is safe for concurrent use.
+type library struct {
+	control     *control.Client
+	stores      Stores
+	directories *lru.Cache[model.ExtentID, *records.Directory]
+	redactions  atomic.Pointer[redactions]
+}
+
+func newLibrary(leader *control.Client, stores Stores) *library {
+	l := &library{control: leader, stores: stores}
+	l.directories, _ = lru.New[model.ExtentID, *records.Directory](cachedDirectories) // fails only for a size below 1
+	return l
+}
+
+// list gives no files for the zero range.
+func (l *library) list(ctx context.Context, seqs model.SeqRange) (*control.KeptList, error) {
+	return control.CallOrGiveUp(ctx, l.control, control.ListKept, &seqs)
+}
+
+// listedThrough is the seq up to which a list has every file of a range.
+func listedThrough(list *control.KeptList, seqs model.SeqRange) int64 {
+	if len(list.Files) == control.MaxKeptListed {
+		return min(seqs.Last, list.Files[len(list.Files)-1].Last)
+	}
+	return seqs.Last
+}
+
+func (l *library) read(ctx context.Context, f *control.PlacedFile, offset, length uint32) ([]byte, error) {
+	data, err := l.stores.ReadPaged(ctx, f.Stores, f.ID, offset, length)
+	if err != nil {
+		return nil, fmt.Errorf("reading kept file %d: %w", f.ID, err)
+	}
+	return data, nil
+}
+
+func (l *library) directory(ctx context.Context, f *control.PlacedFile) (*records.Directory, error) {
+	if d, cached := l.directories.Get(f.ID); cached {
+		return d, nil
+	}
+	head, err := l.read(ctx, f, 0, f.HeadSize)
+	if err != nil {
+		return nil, err
+	}
+	d, err := records.ParseDirectory(head, f.Size)
+	if err == nil {
+		l.directories.Add(f.ID, d)
+	}
+	return d, err
+}
+
+// excerpt is some pages of a file, and their frames once those are read.
+type excerpt struct {
+	file   *control.PlacedFile
+	pages  []records.Page
+	frames [][]byte
+}
+
+func inParallel(excerpts []excerpt, step func(*excerpt) error) error {
+	var steps errgroup.Group
+	steps.SetLimit(parallelReads)
+	for i := range excerpts {
+		steps.Go(func() error { return step(&excerpts[i]) })
+	}
+	return steps.Wait()
+}
+
+// find returns an excerpt of each file.
+func (l *library) find(ctx context.Context, files []control.PlacedFile, seqs model.SeqRange, wanted func(*records.Page) bool) ([]excerpt, error) {
+	excerpts := make([]excerpt, len(files))
+	for i := range files {
+		excerpts[i].file = &files[i]
+	}
+	return excerpts, inParallel(excerpts, func(e *excerpt) error {
+		d, err := l.directory(ctx, e.file)
+		if err == nil {
+			e.pages = d.Select(seqs, wanted)
+		}
+		return err
+	})
+}
+
+// load reads adjacent pages together.
+func (l *library) load(ctx context.Context, e *excerpt) error {
+	for rest := e.pages; len(rest) > 0; {
+		run, length := 0, uint32(0)
+		for ; run < len(rest) && rest[run].Offset == rest[0].Offset+length; run++ {
+			length += rest[run].Length
+		}
+		data, err := l.read(ctx, e.file, rest[0].Offset, length)
+		if err != nil {
+			return err
+		}
+		for _, p := range rest[:run] {
+			e.frames, data = append(e.frames, data[:p.Length]), data[p.Length:]
+		}
+		rest = rest[run:]
+	}
+	return nil
+}
+
+// eachRow decodes a page in its turn for a core.
+func eachRow(frame []byte, visit func(*jetstream.Row)) error {
+	defer work.Enter(work.Replay).Leave()
+	rows, err := jetstream.ReadBlock(frame)
+	if err != nil {
+		return err
+	}
+	for r := range rows {
+		visit(r)
+	}
+	return nil
+}
+
+// redactions has the accounts of those above after, up to made. It is never modified.
+type redactions struct {
+	history, after, made uint64
+	accounts             map[string]uint64
+}
+
+// redacted returns at least the accounts of a list's redactions above some number.
+func (l *library) redacted(ctx context.Context, list *control.KeptList, after uint64) (map[string]uint64, error) {
+	made, r := list.Bounds.Redactions.Made, redactions{list.History, after, after, map[string]uint64{}}
+	if after >= made {
+		return nil, nil
+	}
+	if known := l.redactions.Load(); known != nil && known.history == r.history && known.after <= after && known.made > after {
+		if known.made >= made {
+			return known.accounts, nil
+		}
+		r = *known
+		r.accounts = maps.Clone(r.accounts)
+	}
+	for r.made < made {
+		page, err := control.CallOrGiveUp(ctx, l.control, control.ListRedactions, new(r.made))
+		if err != nil || len(*page) == 0 {
+			return nil, errors.Join(errors.New("the redactions cannot be read"), err)
+		}
+		for _, redaction := range *page {
+			for _, did := range redaction.DIDs {
+				r.accounts[did] = redaction.Number
+			}
+			r.made = redaction.Number
+		}
+	}
+	l.redactions.Store(&r)
+	return r.accounts, nil
+}

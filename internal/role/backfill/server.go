@@ -1,0 +1,145 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/system/backoff"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// patience outlasts the loss of a node, and is below the 30 s that clients allow. Some of them never ask twice.
+const patience = 20 * time.Second
+
+var retryPauses = backoff.Doubling{First: 20 * time.Millisecond, Most: 250 * time.Millisecond}
+
+// The reasons for which a request is refused. Any other error may pass.
+var (
+	ErrOff       = errors.New("this relay keeps no records, since it runs without --keep-records")
+	ErrNotKept   = errors.New("this relay does not keep those records")
+	ErrImporting = errors.New("the import of those records is under way")
+	ErrTooOld    = errors.New("the kept records do not reach back that far: drop your copy, and begin again without a cursor")
+	ErrTooLarge  = errors.New("no plan has given so large a block")
+)
+
+func refused(err error) bool {
+	return errors.Is(err, ErrOff) || errors.Is(err, ErrNotKept) || errors.Is(err, ErrImporting) || errors.Is(err, ErrTooOld) || errors.Is(err, ErrTooLarge)
+}
+
+// Server answers backfills. It is safe for concurrent use.
+type Server struct {
+	*library
+	memory    *semaphore.Weighted
+	maxMemory int64
+
+	extending *semaphore.Weighted // guards deaths
+	deaths    *deaths
+}
+
+// NewServer returns one whose blocks take about so much memory while they are made.
+func NewServer(leader *control.Client, stores Stores, memory int64) *Server {
+	return &Server{library: newLibrary(leader, stores), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1)}
+}
+
+// persist tries again, since a file may have been merged or moved after it was listed.
+func persist(ctx context.Context, try func() error) error {
+	for began, pause := time.Now(), retryPauses.First; ; pause = retryPauses.Next(pause) {
+		if err := try(); err == nil || refused(err) || time.Since(began) > patience || !wait.Sleep(ctx, pause) {
+			return err
+		}
+	}
+}
+
+// admit fails unless the files have all of a selection that follows a cursor, and have had that since an epoch.
+func admit(k *model.Keeping, selection *records.Selection, epoch uint64, cursor int64) error {
+	kept, _ := k.Patterns()
+	if len(kept) == 0 {
+		return ErrOff
+	}
+	patterns := selection.Collections
+	if len(patterns) == 0 { // the other kinds have been kept for as long as any collection
+		oldest := &k.Scopes[0]
+		for i := range k.Scopes {
+			if k.Scopes[i].Epoch < oldest.Epoch {
+				oldest = &k.Scopes[i]
+			}
+		}
+		patterns = model.Patterns{oldest.Pattern}
+	}
+	for _, pattern := range patterns {
+		switch scope := k.Scope(pattern); {
+		case scope == nil:
+			return fmt.Errorf("%w: name collections among %s", ErrNotKept, strings.Join(kept, ", "))
+		case scope.Epoch > epoch || cursor != 0 && !scope.Reaches(cursor):
+			return ErrTooOld
+		case !scope.Whole:
+			return fmt.Errorf("%w, and has done %d accounts: /xrpc/_backfill shows its progress", ErrImporting, k.Import.Accounts)
+		}
+	}
+	return nil
+}
+
+// fresh returns a state from which a selection can be served now.
+func (s *Server) fresh(ctx context.Context, selection *records.Selection, cursor int64) (state *control.KeptList, err error) {
+	due := control.NoEnd
+	err = persist(ctx, func() (err error) {
+		if state, err = s.list(ctx, model.SeqRange{}); err == nil {
+			err = admit(&state.Keeping, selection, state.Epoch, cursor)
+		}
+		if err != nil {
+			return err
+		}
+		if due = min(due, state.Due); state.Seq < due {
+			return fmt.Errorf("the kept records are %d events behind the feed, as when the stores are short of room", state.Bounds.Count(state.Seq, state.Bounds.Head))
+		}
+		if admit(&state.Keeping, selection, state.Epoch, state.Through) != nil {
+			return errors.New("the kept records have yet to reach the beginning of the import")
+		}
+		return nil
+	})
+	return state, err
+}
+
+// listFor lists files for a request that was admitted in an epoch, at a tip.
+func (s *Server) listFor(ctx context.Context, name *records.Name, seqs model.SeqRange) (*control.KeptList, []excerpt, error) {
+	list, err := s.list(ctx, seqs)
+	if err == nil {
+		err = admit(&list.Keeping, &name.Selection, name.Epoch, 0)
+	}
+	if err != nil {
+		return nil, nil, err
+	} else if name.Tip > list.Through { // the relay has gone back
+		return nil, nil, ErrTooOld
+	}
+	excerpts, err := s.find(ctx, list.Files, seqs, name.Selection.MayWant)
+	return list, excerpts, err
+}
+
+// deathsFor returns at least all that apply to the files of a list.
+func (s *Server) deathsFor(ctx context.Context, list *control.KeptList) (*deaths, error) {
+	if err := s.extending.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.extending.Release(1)
+	if !s.deaths.serve(list) {
+		now, err := s.list(ctx, model.SeqRange{}) // the list may be the older of the two
+		if err != nil {
+			return nil, err
+		}
+		if !s.deaths.serve(now) {
+			s.deaths = newDeaths(now)
+		}
+		if !s.deaths.serve(list) {
+			return nil, control.ErrKeepingMoved
+		}
+	}
+	return s.deaths, s.extend(ctx, s.deaths, list.Through)
+}

@@ -1,0 +1,142 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const partBytes, putTime = 1 << 20, 30 * time.Second
+
+// putFile takes a file to the store that the leader has chosen, so that the keeper's own does not get a copy of each.
+var putFile = rpc.Stream[filePart, control.None]{Name: "backfill.PutFile", Lane: rpc.Bulk}
+
+type filePart struct {
+	Store model.NodeID
+	ID    model.ExtentID
+	Size  int
+	Data  []byte
+}
+
+// write adds a builder's rows to a change, as a file with its copies. It waits for room, since the rows may have been dear to get.
+func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile, change *control.KeptChange) error {
+	if b.Rows() == 0 {
+		return nil
+	}
+	file := b.Finish(&f)
+	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0}
+	for _, earlier := range change.Add {
+		draft.Along = append(draft.Along, earlier.ID)
+	}
+	for waited := time.Duration(0); ; waited += idlePause {
+		issued, err := control.CallOrGiveUp(ctx, k.Control, control.BeginKept, draft)
+		switch {
+		case err == nil:
+			f.ID = issued.ID
+			change.Add = append(change.Add, f)
+			return k.put(ctx, issued, file)
+		case errors.Is(err, control.ErrKeepingMoved):
+			return k.writeRedacted(ctx, file, f, change)
+		case !errors.Is(err, control.ErrNoRoomToKeep) || draft.Replaces || !wait.Sleep(ctx, idlePause):
+			return err
+		case waited%time.Hour == 10*time.Second:
+			k.Log.Warn("no more records are kept, and backfills are refused", "problem", err)
+		}
+	}
+}
+
+// writeRedacted is write for a file that a redaction has overtaken.
+func (k *Keeper) writeRedacted(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange) error {
+	state, err := k.list(ctx, model.SeqRange{})
+	if err != nil {
+		return err
+	} else if state.Epoch != change.Epoch || state.Bounds.Redactions.Made <= f.Redactions {
+		return control.ErrKeepingMoved
+	}
+	var b records.Builder
+	sieve := &records.Sieve{Keeping: &state.Keeping}
+	if sieve.Redacted, err = k.redacted(ctx, state, f.Redactions); err != nil {
+		return err
+	}
+	if err := sift(&b, &f, file, sieve); err != nil {
+		return err
+	}
+	f.Redactions = state.Bounds.Redactions.Made
+	return k.write(ctx, &b, f, change)
+}
+
+// sift adds the rows of a whole file that still count.
+func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sieve) error {
+	d, err := records.ParseDirectory(file[:f.HeadSize], f.Size)
+	for i := 0; err == nil && i < len(d.Pages); i++ {
+		p := &d.Pages[i]
+		err = eachRow(file[p.Offset:][:p.Length], func(r *jetstream.Row) {
+			switch {
+			case !sieve.Keeps(f, r):
+			case p.Topic != records.DeathsTopic:
+				b.Add(r)
+			case r.Seq > sieve.Keeping.Clean:
+				b.AddDeath(r)
+			}
+		})
+	}
+	return err
+}
+
+func (k *Keeper) put(ctx context.Context, issued *model.Extent, file []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, putTime)
+	defer cancel()
+	store, _ := k.Control.View().Node(issued.Stores[0])
+	go k.cancelWhenDown(ctx, store.ID, cancel)
+	pipe, err := putFile.Open(ctx, k.Net, store.Addr)
+	for part := range slices.Chunk(file, partBytes) {
+		if err == nil {
+			err = pipe.Send(&filePart{store.ID, issued.ID, len(file), part})
+		}
+	}
+	if err == nil {
+		_, err = pipe.Recv()
+	}
+	if err == nil {
+		_, err = control.Call(ctx, k.Control, control.SealKept, &issued.ID)
+	}
+	return err
+}
+
+// cancelWhenDown ends a call to a node that may hang.
+func (k *Keeper) cancelWhenDown(ctx context.Context, id model.NodeID, cancel func()) {
+	for ctx.Err() == nil {
+		changed := k.Control.Changed()
+		if n, member := k.Control.View().Node(id); !member || n.Down {
+			cancel()
+		}
+		_, _ = wait.Receive(ctx, changed)
+	}
+}
+
+func (k *Keeper) receive(_ context.Context, pipe *rpc.Pipe[control.None, filePart]) error {
+	var file []byte
+	for {
+		part, err := pipe.Recv()
+		if err != nil {
+			return err
+		} else if part.Store != k.Self {
+			return errors.New("the file is for another store")
+		}
+		if file = append(slices.Grow(file, part.Size-len(file)), part.Data...); len(file) < part.Size {
+			continue
+		}
+		if err := k.Keep(part.ID, file, false); err != nil {
+			return err
+		}
+		return pipe.Send(&control.None{})
+	}
+}

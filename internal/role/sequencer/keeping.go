@@ -1,0 +1,186 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+)
+
+const (
+	// keptLag is the age of the oldest event that a backfill may leave to the live feed.
+	keptLag = 4 * time.Second
+	// A first import takes in new accounts until sweeps find fewer than fewListed in listingPause.
+	// A new host has firstSweepTime to begin. Later accounts go through the log, which is only slower.
+	fewListed, listingPause, firstSweepTime = 20, 5 * time.Second, time.Minute
+)
+
+// recentHeads are the heads of the last keptLag. It is safe for concurrent use.
+type recentHeads struct {
+	mu    sync.Mutex
+	heads []datedHead
+}
+
+type datedHead struct {
+	at   time.Time
+	head model.Seq
+}
+
+// oldest takes the present head.
+func (r *recentHeads) oldest(head model.Seq, now time.Time) model.Seq {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heads = append(r.heads, datedHead{now, head})
+	for now.Sub(r.heads[0].at) > keptLag {
+		r.heads = r.heads[1:]
+	}
+	return r.heads[0].head
+}
+
+func (s *Service) handleKeepingCalls() {
+	var heads recentHeads
+	serve(s, control.ListKept, func(o *leadership, ctx context.Context, seqs *model.SeqRange) (*control.KeptList, error) {
+		asked := time.Now()
+		if err := o.term.Barrier(ctx); err != nil {
+			return nil, err
+		}
+		list := s.state.Kept(*seqs)
+		list.Due = list.Bounds.BeforeJumps(heads.oldest(list.Bounds.Head, asked))
+		return list, nil
+	})
+	serve(s, control.BeginKept, (*leadership).beginKept)
+	serve(s, control.SealKept, (*leadership).sealKept)
+	serveCommand(s, control.ChangeKept, func(c *control.KeptChange) *state.Command {
+		return &state.Command{Keep: &storage.KeepCommand{Change: c}}
+	})
+	serve(s, control.ListImports, current(query(s.listImports)))
+	serve(s, control.PendingImports, current(query(s.state.PendingImports)))
+	serve(s, control.FindReader, query(func(did *string) (control.HostReader, error) {
+		accounts, err := s.state.Accounts([]string{*did})
+		host, _ := s.state.Host(accounts[0].Identity.Host)
+		return control.HostReader{Host: host.ID, Node: host.Node}, err
+	}))
+	serve(s, control.ListOwed, current(query(func(page *control.Page) (owed control.OwedPage, err error) {
+		for h := range s.state.Hosts(0) {
+			owed.Accounts += h.Accounts
+		}
+		owed.Owed = int64(s.state.DebtCount())
+		owed.DIDs, err = s.state.AllDebtors(page)
+		return owed, err
+	})))
+}
+
+func (o *leadership) keep(ctx context.Context, c storage.KeepCommand) (*state.Result, error) {
+	return o.commit(ctx, &state.Command{Keep: &c})
+}
+
+// beginKept leaves the last quarter of each store to the window.
+func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*model.Extent, error) {
+	stores := o.stores()
+	view := *stores.View
+	view.Nodes, stores.View = slices.Clone(view.Nodes), &view
+	for i, n := range view.Nodes {
+		if v := o.contacts.Vitals(n.ID); !d.Replaces && v.Room-int64(d.Size) < (v.Room+v.Stored)/4 {
+			view.Nodes[i].Full = true
+		}
+	}
+	chosen := stores.NewSegment(0, false)
+	if len(chosen) == 0 {
+		return nil, control.ErrNoRoomToKeep
+	}
+	result, err := o.keep(ctx, storage.KeepCommand{Begin: d, Stores: chosen})
+	if err != nil {
+		return nil, err
+	}
+	return &result.Extent, nil
+}
+
+func (o *leadership) sealKept(ctx context.Context, id *model.ExtentID) (*control.None, error) {
+	if _, err := o.keep(ctx, storage.KeepCommand{Seal: *id}); err != nil {
+		return nil, err
+	}
+	var copied bool
+	err := o.await(ctx, func(*state.Summary) (settled bool) {
+		settled, copied = o.state.KeptDraftSettled(*id)
+		return settled
+	})
+	if err == nil && !copied {
+		err = control.ErrKeepingMoved
+	}
+	return &control.None{}, err
+}
+
+func (s *Service) listImports(after *string) (control.ImportPage, error) {
+	before := s.state.Kept(model.SeqRange{})
+	listed, end, err := s.state.ListArrivals(&control.Page{After: *after, Limit: control.MaxPage})
+	page := control.ImportPage{Next: listed.Next, Redactions: before.Bounds.Redactions.Made}
+	if listed.Next == "" {
+		page.Next, page.CaughtUp, page.Final = end, true, before.Owing
+	}
+	page.DIDs = didsOf(slices.DeleteFunc(listed.Accounts, func(a model.Account) bool { return a.Status().Inactive }))
+	return page, err
+}
+
+// chooseScopes keeps what any node asks for. Nothing is given up while one is away.
+func (o *leadership) chooseScopes() (err error) {
+	view := o.state.Summary().View
+	kept, _ := o.state.Kept(model.SeqRange{}).Patterns()
+	var wanted model.Patterns
+	var asked bool
+	for _, n := range view.Nodes {
+		if v := o.contacts.Vitals(n.ID); n.Down || v.Version == 0 {
+			wanted = append(wanted, kept...)
+		} else {
+			wanted, asked = append(wanted, v.Keeps.Patterns()...), asked || v.Keeps != ""
+		}
+	}
+	if wanted = wanted.Disjoint(); !asked || slices.Equal(wanted, kept) || !view.Reached(model.Version6) {
+		return nil
+	}
+	o.Log.Info("the collections whose records are kept change", "from", kept, "to", wanted)
+	command := storage.KeepCommand{Stop: true}
+	if len(wanted) > 0 {
+		command = storage.KeepCommand{Scopes: &wanted}
+	}
+	_, err = o.keep(o.ctx, command)
+	return err
+}
+
+// yieldKeptRoom drops the kept records rather than let the feed stop. They can be fetched again.
+func (o *leadership) yieldKeptRoom() error {
+	view, list := o.state.Summary().View, o.state.Kept(model.SeqRange{})
+	onlyFull := view.LacksStores() && view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) })
+	if list.Size == 0 || !onlyFull {
+		return nil
+	}
+	o.Log.Error("the stores are full, so the kept records are dropped; they are imported again once there is room", "bytes", list.Size)
+	_, err := o.keep(o.ctx, storage.KeepCommand{Change: &control.KeptChange{Epoch: list.Epoch, Lost: true}})
+	return err
+}
+
+// closeImport decides when the first import has met the accounts that existed before it.
+func (o *leadership) closeImport() task {
+	since, listed := time.Now(), o.listed.Load()
+	return func() error {
+		list, summary := o.state.Kept(model.SeqRange{}), o.state.Summary()
+		if now := o.listed.Load(); now-listed >= fewListed || summary.LastArrival == 0 && !summary.Unnumbered {
+			since, listed = time.Now(), now
+		}
+		if len(list.Scopes) == 0 || list.Owing || time.Since(since) < listingPause {
+			return nil
+		}
+		for h := range o.state.Hosts(0) {
+			if !h.Swept && !h.Banned && o.now().Sub(h.Added).Abs() < firstSweepTime {
+				since = time.Now()
+				return nil
+			}
+		}
+		_, err := o.keep(o.ctx, storage.KeepCommand{Owing: true})
+		return err
+	}
+}

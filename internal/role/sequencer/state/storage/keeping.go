@@ -1,0 +1,150 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// KeepCommand is a step in the keeping of records. Exactly one of its actions is set.
+type KeepCommand struct {
+	Scopes *model.Patterns     `cbor:",omitempty"` // disjoint, and not empty
+	Stop   bool                `cbor:",omitempty"`
+	Owing  bool                `cbor:",omitempty"`
+	Begin  *control.KeptDraft  `cbor:",omitempty"`
+	Stores []model.NodeID      `cbor:",omitempty"` // goes with Begin
+	Seal   model.ExtentID      `cbor:",omitempty"`
+	Change *control.KeptChange `cbor:",omitempty"`
+}
+
+// keeping is all that the state has of kept records.
+type keeping struct {
+	model.Keeping
+	Drafts []keptDraft
+
+	files      []model.KeptFile // by seq
+	rows, size int64
+	redactions uint64 // the fewest of any file
+}
+
+type keptDraft struct {
+	control.KeptDraft
+	ID     model.ExtentID
+	Writer model.NodeID
+	Begun  time.Duration
+}
+
+func (m *Machine) loadKept() error {
+	m.kept = keeping{}
+	defer m.sumKept()
+	return errors.Join(
+		m.DB.Get(ledger.KeepingRow.Key(), ledger.Into(&m.kept)),
+		ledger.EachRow(m.DB.Reader, ledger.KeptFiles.Key(), nil, func(_ []byte, f *model.KeptFile) bool { m.kept.files = append(m.kept.files, *f); return true }),
+	)
+}
+
+func (m *Machine) storeKept() {
+	m.sumKept()
+	m.Write.Blind.Set(ledger.KeepingRow.Key(), codec.Marshal(&m.kept))
+}
+
+// Keeping is for the other parts of the state, which must not modify it.
+func (m *Machine) Keeping() *model.Keeping { return &m.kept.Keeping }
+
+// Keep returns the extent that Begin has issued.
+func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
+	defer m.storeKept()
+	switch {
+	case c.Scopes != nil:
+		m.setScopes(*c.Scopes, m.kept.Scopes)
+	case c.Stop:
+		m.setScopes(nil, nil)
+	case c.Owing:
+		m.kept.Owing = len(m.kept.Scopes) > 0
+	case c.Begin != nil:
+		return m.beginKept(*c.Begin, c.Stores)
+	case c.Seal != 0:
+		err = m.sealKept(c.Seal)
+	case c.Change != nil:
+		err = m.changeKept(c.Change)
+	}
+	return issued, err
+}
+
+// setScopes begins an import of the patterns, but for those that are whole among some scopes.
+func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
+	k, now := &m.kept, max(m.Totals.NextMicros-1, model.FirstLogRow)
+	// It keeps up with the ids of extents, whose jump after a restore thus leaves every earlier epoch behind.
+	k.Epoch = max(k.Epoch, uint64(m.Totals.LastExtent)) + 1
+	k.Scopes, k.Import = nil, model.ImportProgress{}
+	m.Write.Blind.Delete(ledger.ImportsRow.Key())
+	stay := 0
+	for _, pattern := range patterns {
+		scope := model.Scope{Pattern: pattern, Epoch: k.Epoch, Floor: k.Imported + 1, Since: now}
+		if i := slices.IndexFunc(sound, func(s model.Scope) bool { return s.Whole && s.Pattern == pattern }); i >= 0 {
+			scope, stay = sound[i], stay+1
+		}
+		k.Scopes = append(k.Scopes, scope)
+	}
+	k.Imported++ // so that no earlier row's seq is a cursor of the new scopes
+	if stay < len(sound) {
+		k.Narrowed = k.Epoch
+	}
+	if stay == 0 {
+		for _, f := range slices.Backward(k.files) {
+			m.unlistKept(f)
+			m.deleteExtent(f.ID)
+		}
+		k.Began, k.Seq, k.Through, k.Owing, k.Unfit = k.Epoch, m.Totals.Head, now, false, 0
+	}
+}
+
+func (m *Machine) importAgain() {
+	patterns, _ := m.kept.Patterns()
+	m.setScopes(patterns, nil)
+}
+
+func (m *Machine) changeKept(c *control.KeptChange) error {
+	k := &m.kept
+	if c.Epoch != k.Epoch || c.Followed != nil && c.Followed.After != k.Seq || c.Imported != nil && c.Imported.Step != k.Import.Step+1 || !m.canSwapKept(c) {
+		return control.ErrKeepingMoved
+	}
+	m.swapKept(c)
+	switch k.Unfit += c.Unfit; {
+	case c.Lost:
+		m.importAgain()
+	case c.Followed != nil:
+		k.Seq, k.Through = c.Followed.Last, c.Followed.Through
+	case c.Imported != nil:
+		k.Import, k.Imported, k.Scopes = c.Imported.ImportProgress, c.Imported.Last, slices.Clone(k.Scopes)
+		m.Write.Blind.Set(ledger.ImportsRow.Key(), codec.Marshal(c.Imported.Pending))
+		for i := range k.Scopes {
+			k.Scopes[i].Whole = k.Scopes[i].Whole || c.Imported.Done
+		}
+	}
+	return nil
+}
+
+// tendKept follows each tick. The window waits for nobody, so events may expire before they are in a file.
+func (m *Machine) tendKept() {
+	overtaken := len(m.kept.Scopes) > 0 && m.Totals.Trimmed > m.kept.Seq
+	if overtaken {
+		m.importAgain()
+	}
+	if m.expireKeptDrafts() || overtaken {
+		m.storeKept()
+	}
+}
+
+// PendingImports answers control.PendingImports.
+func (q Queries) PendingImports(*control.None) (dids []string, err error) {
+	if err = q.m.Flush(); err == nil {
+		err = q.m.DB.Get(ledger.ImportsRow.Key(), ledger.Into(&dids))
+	}
+	return dids, err
+}
