@@ -5,5 +5,6 @@ load: {rate: 500, duration: 4h}
 relay:
   nodes: [{count: 3}]
   retention: 2m
+  flags: [--keep-records=app.bsky.feed.post]
 consumers: [{name: live, count: 3}]
 expect: {settle: 5s}

@@ -15,6 +15,7 @@ misbehaviour:
   - {kind: identity, count: 10, at: 2s, over: 30s}
   - {kind: chain, count: 15, at: 2s, over: 30s}
   - {kind: status, count: 10, at: 2s, over: 30s}
+redactions: [25s]
 faults:
   - {kind: kill, target: leader, at: 6s, for: 2s}
   - {kind: pause, target: follower, at: 18s, for: 2s}

@@ -38,7 +38,8 @@ func TestBlocksHaveEachWantedRowOnce(t *testing.T) {
 			file := b.Finish(&f)
 			d, err := ParseDirectory(file[:f.HeadSize], f.Size)
 			require.NoError(t, err)
-			require.True(t, MayHave(file[d.Keys:], "did:web:a") && !MayHave(file[d.Keys:], "did:web:b"))
+			require.Equal(t, f.Rows > 0, MayHave(file[d.Keys:], "did:web:a"))
+			require.False(t, MayHave(file[d.Keys:], "did:web:b"))
 			selected := d.Select(seqs, selection.MayWant)
 			for _, p := range d.Pages {
 				rows, err := jetstream.ReadBlock(file[p.Offset:][:p.Length])
