@@ -87,7 +87,7 @@ func (t *Table) replay() (*layout, error) {
 		return nil, errors.Join(err, l.close())
 	}
 	r.release(l.needed())
-	t.dropped, r.tail = r.tail, l.needed()
+	r.tail = l.needed()
 	return l, nil
 }
 
@@ -102,6 +102,7 @@ func (t *Table) readJournal(l *layout) error {
 		r.tail = position(binary.BigEndian.Uint64(key))
 		return false, nil
 	})
+	t.dropped = r.tail                            // also for fileJournal, since the last position may be that of another replica's journal
 	stretch := t.sizes.Memory / 8 * 9 / stretches // one Apply may have passed the limit
 	if err := errors.Join(err, eachRecord(t.DB.Reader, r.tail+stretches*stretch, math.MaxInt64, func(position, []byte) error { return errTooLong })); err != nil {
 		return err
@@ -131,6 +132,9 @@ func (t *Table) readJournal(l *layout) error {
 			return errBadRecord
 		}
 		r.head += position(next.length)
+	}
+	if slices.ContainsFunc(l.ranges, func(k *keyRange) bool { return k.Through > r.head }) { // it would ignore the next changes
+		return errBadRecord
 	}
 	return ledger.InParallel(len(l.ranges), 1, workers, func(from, to int) (err error) {
 		for i := 0; i < len(records) && err == nil; i++ {

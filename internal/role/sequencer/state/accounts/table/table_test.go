@@ -316,3 +316,24 @@ func TestTrimmingAnOldJournalAfterAStartMakesFewFiles(t *testing.T) {
 	require.Less(t, int(created.Load()), 20)
 	require.Eventually(t, func() bool { return r.DB.Bytes(ledger.Journal.Key(), (ledger.Journal+1).Key()) == 0 }, time.Minute, time.Millisecond, "its room is freed")
 }
+
+func TestAReplicaWithLessMemoryAdoptsALongJournalWithoutAStart(t *testing.T) {
+	source := open(t, vfs.NewMem(), ample)
+	defer source.close()
+	source.applyMany(3 * upgradeAt)
+	exported := source.DB.Sub("export")
+	require.NoError(t, errors.Join(source.Flush(), source.DB.Sync(), source.Export(exported, func(kv.Reader) error { return nil })))
+	// Its own journal has been trimmed to a position within the source's.
+	for _, own := range []int{10, 14, 40} {
+		t.Run(strconv.Itoa(own), func(t *testing.T) {
+			r := open(t, vfs.NewMem(), tight)
+			defer r.close()
+			r.applyMany(upgradeAt + own)
+			r.Stop()
+			require.NoError(t, errors.Join(r.Flush(), r.Close(), r.Adopt(exported), r.Load()))
+			r.Totals = source.Totals
+			r.applyMany(5)
+			r.check()
+		})
+	}
+}
