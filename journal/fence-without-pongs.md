@@ -19,8 +19,11 @@ Bounding the clock by the operations themselves was rejected: that needs a limit
 | Polls 800 ms apart, or every 2 s while the stream serves | At most 375 |
 | The import, from what is left of 1.45 a second | 60, or up to 285 beside a busy stream |
 | 250 ms apart for 1.2 s after an election or a change of members | About 4 more each time |
+| Early, if an event would grow older than 900 ms | 12, and then one in 5 s: under 430 with the first row |
 
 Voters may share an address, so the import no longer spends the burst, and a failover's is small. A directory without a stream used to pass for unlimited (R134). Now only `--plc-unlimited` says so.
+
+A batch waits for a poll after its *newest* event. So an event that a lookup had held up waited up to 800 ms on top of that, and `faults/zones`, whose accounts are all new, once took 2.18 s on loaded cores with no fault. A batch now also gives the age of its oldest event, which brings the poll forward. Only a unit test shows the gain: under 1 s for an event that was held up for 600 ms, where the gap would make it 1.4.
 
 ## Ingest: the wrong guess
 

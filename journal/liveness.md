@@ -34,6 +34,8 @@ With slow disks on most voters, a candidate stood again after 240 ms, which thre
 | A leader that was cut off answered its own zone for up to 600 ms | Its reply says how long it has had no quorum, and edges count from then |
 | Debt began only when a probe was already late | It catches up with the probe's age, at twice the speed |
 | A writer left a slow store, was greeted by it 100 ms later, and stalled on it again for twice as long | It stays away for 1 s, leaves a demoted store at once, and is given no store that is halfway to a verdict |
+| After any hiccup, voters gave even a dead leader 500 ms | A port that refuses brings back the 240 ms |
+| A lossy leader handed over to its neighbour, whose debt was still small | It prefers another zone |
 | An edge that sent over 100 MB/s was excused any delay under 1 s. Under a crowd that is every node | Not while its consumers' pongs show no queue |
 
 Six nodes on virtual time, 40 commits/s, the default directory, and a fault in the leader's zone. Each figure is the worst of four seeds, in ms, for all hosts or the small ones. *After* has the pledge and the first three changes, which were not timed apart.

@@ -255,3 +255,6 @@ func (n *Node) Cramped() bool {
 // SkipRecovery makes the node trust its disk. If that is an old one, committed
 // entries can be lost.
 func (n *Node) SkipRecovery() { n.events.Put(n.core.SkipRecovery) }
+
+// Refused reports that nothing listens at an address.
+func (n *Node) Refused(addr string) { n.events.Put(func() { n.core.Refused(addr) }) }

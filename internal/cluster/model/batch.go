@@ -32,6 +32,8 @@ type Batch struct {
 	SetAside []AsideChange `cbor:",omitempty"`
 	// Age is how long before it was sent its newest event reached the relay. The leader takes it out.
 	Age time.Duration `cbor:",omitempty"`
+	// Span is how much older its oldest event is. The leader takes it out.
+	Span time.Duration `cbor:",omitempty"`
 	// Watermark is the last that ingest had heard of before it read any of the events. The leader takes it out.
 	Watermark int64 `cbor:",omitempty"`
 	// Steady promises a batch for the next beat. The leader takes it out.

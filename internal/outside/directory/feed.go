@@ -56,6 +56,8 @@ type Feed struct {
 
 	mu              sync.Mutex
 	wanted, hurried time.Time
+	// oldest is when the first event came that the round trip which began at polled does not serve, or zero.
+	oldest, polled time.Time
 }
 
 // Follow reads changes after a cursor, until ctx ends. It calls emit and report serially and in
@@ -73,13 +75,35 @@ func (c *Client) Follow(ctx context.Context, cursor string, emit func(Update), r
 }
 
 // Want asks for a round trip that begins after a moment, unless one has.
-func (f *Feed) Want(after time.Time) {
+func (f *Feed) Want(after time.Time) { f.WantFor(after, time.Now()) }
+
+// WantFor is Want for events of which the oldest came earlier, and was held up, as by a lookup.
+func (f *Feed) WantFor(after, oldest time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if !f.polled.After(after) && (f.oldest.IsZero() || oldest.Before(f.oldest)) {
+		f.oldest = oldest
+		wait.Signal(f.wake)
+	}
 	if after.After(f.wanted) {
 		f.wanted = after
 		wait.Signal(f.wake)
 	}
+}
+
+// served notes that a round trip has begun at a moment.
+func (f *Feed) served(began time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if began.After(f.polled) {
+		f.oldest, f.polled = time.Time{}, began
+	}
+}
+
+func (f *Feed) waitingSince() time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.oldest
 }
 
 // wantsAfter reports whether a round trip that began at a moment leaves anyone waiting.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -37,13 +39,15 @@ type follower struct {
 	status, reported Status
 
 	poll    poll
-	link    *feedStream // nil if there is no stream
+	early   *rate.Limiter // of polls that a late event brings forward
+	link    *feedStream   // nil if there is no stream
 	redial  time.Time
 	redials int
 }
 
 func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report func(Status)) *follower {
 	f := &follower{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}}
+	f.early = rate.NewLimiter(rate.Every(earlyEvery), earlyBurst)
 	for _, x := range c.exporters {
 		s := &source{exporter: x}
 		s.resume(cursor{}, 0)
@@ -106,6 +110,7 @@ func (f *follower) tell() {
 // cover ends a round trip. What it brought goes first.
 func (f *follower) cover(began time.Time) {
 	f.flush()
+	f.feed.served(began)
 	if f.status.Problem != "" && f.source.failures == 0 {
 		f.client.log.Info("reading the directory's changes again", "url", f.source.url)
 		f.status.Problem = ""

@@ -19,6 +19,9 @@ const (
 	fastPollGap = beat.Interval
 	// For hurryFor after a failover, polls are hurriedGap apart, since the events are late already.
 	hurryFor, hurriedGap = 1200 * time.Millisecond, 250 * time.Millisecond
+	// A poll comes early rather than let an event grow older than lateAfter. Those are few, since every term has them anew.
+	lateAfter              = pollGap + 100*time.Millisecond
+	earlyBurst, earlyEvery = 12, 5 * time.Second
 	// checkGap is the time between the polls that check a stream.
 	checkGap = 2 * time.Second
 	// leastOverdue, or three times the last poll's time, is how long one may take before it is made again.
@@ -61,9 +64,14 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 		return heartbeat
 	}
 	f.preferFirst(ctx, now)
-	if left := max(f.poll.began.Add(f.gap(now)).Sub(now), f.source.retryAt.Sub(now)); left > 0 {
+	regular := f.poll.began.Add(f.gap(now)).Sub(now)
+	if left := max(min(regular, f.untilEarly(now)), f.source.retryAt.Sub(now)); left > 0 {
 		return left
 	}
+	if regular > 0 {
+		f.early.AllowN(now, 1)
+	}
+	f.feed.served(now)
 	ctx, f.poll.stop = context.WithCancel(ctx)
 	s := f.source
 	if millis := s.seekTo; millis != 0 {
@@ -97,6 +105,14 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 		f.send(ctx, func(now time.Time) { f.polled(at, after, page, err, now) })
 	}()
 	return heartbeat
+}
+
+func (f *follower) untilEarly(now time.Time) time.Duration {
+	oldest := f.feed.waitingSince()
+	if oldest.IsZero() || f.status.Absent || f.early.TokensAt(now) < 1 {
+		return checkGap
+	}
+	return max(oldest.Add(lateAfter).Sub(now), f.poll.began.Add(hurriedGap).Sub(now))
 }
 
 func (f *follower) gap(now time.Time) time.Duration {

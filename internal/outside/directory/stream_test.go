@@ -203,3 +203,22 @@ func TestAFarDirectoryAddsItsRoundTripToTheGapBetweenPolls(t *testing.T) {
 		require.LessOrEqual(t, r.keepWanting(hurryFor/2), hurriedGap+feed.roundTrip)
 	})
 }
+
+func TestAnEventThatWasHeldUpBringsAFewPollsForward(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heldUp = 600 * time.Millisecond
+		feed := &fakeFeed{ops: 1}
+		r := follow(t, start(t, feed), "")
+		r.keepWanting(2 * hurryFor)
+		feed.change(func() { feed.polls = 0 })
+		for i, began := 0, time.Now(); time.Since(began) < 5*time.Minute; i++ {
+			asked := time.Now()
+			r.WantFor(asked, asked.Add(-heldUp))
+			require.True(t, r.passes(time.Second))
+			if i < earlyBurst {
+				require.Less(t, heldUp+time.Since(asked), time.Second)
+			}
+		}
+		require.Less(t, feed.count(&feed.polls), 430)
+	})
+}

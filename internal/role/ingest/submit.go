@@ -48,11 +48,13 @@ type submission struct {
 	judged chan<- model.Debtor // for a piece
 }
 
-// aged returns the message with the age of its newest event.
+// aged returns the message with the ages of its events.
 func (s *submission) aged() *model.Batch {
 	message := s.message
 	if len(s.batch.Items) > 0 {
-		message.Age = time.Since(slices.MaxFunc(s.batch.Items, func(a, b *triage.Item) int { return a.Read.Compare(b.Read) }).Read)
+		byRead := func(a, b *triage.Item) int { return a.Read.Compare(b.Read) }
+		newest := slices.MaxFunc(s.batch.Items, byRead).Read
+		message.Age, message.Span = time.Since(newest), newest.Sub(slices.MinFunc(s.batch.Items, byRead).Read)
 	}
 	return &message
 }

@@ -59,12 +59,14 @@ func (g *gate) update(change func()) {
 	g.changed = make(chan struct{})
 }
 
-// expect begins the round trip for something that arrived at a moment.
-func (g *gate) expect(arrived time.Time) { g.feed.Want(g.fence.Needs(arrived)) }
+// expect begins the round trip for something that arrived at a moment, and in part a span before it.
+func (g *gate) expect(arrived time.Time, span time.Duration) {
+	g.feed.WantFor(g.fence.Needs(arrived), arrived.Add(-span))
+}
 
 // pass returns when something that arrived at a moment may be proposed.
 func (g *gate) pass(ctx context.Context, arrived time.Time) error {
-	g.expect(arrived)
+	g.expect(arrived, 0)
 	for {
 		g.mu.Lock()
 		admitted, changed := g.fence.Admits(arrived), g.changed

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -74,3 +75,14 @@ func (o *leadership) logChange(view *model.View, n model.Node) {
 }
 
 func (s *Service) roll() liveness.Roll { return s.contacts.Roll(time.Now()) }
+
+// signs tells Raft of refusals too, so that a leader that has died is not taken for a busy one.
+type signs struct {
+	*liveness.Monitor
+	raft *consensus.Node
+}
+
+func (s signs) Refused(addr string, now time.Time) {
+	s.Monitor.Refused(addr, now)
+	s.raft.Refused(addr)
+}

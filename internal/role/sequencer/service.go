@@ -122,7 +122,7 @@ func Open(cfg Config) (*Service, error) {
 	s.metrics = newMetrics(s)
 	s.handleCalls()
 	control.SendState.Handle(s.Net, s.sendState)
-	cfg.Net.Report(s.contacts)
+	cfg.Net.Report(signs{s.contacts, raft})
 	return s, nil
 }
 

@@ -41,9 +41,9 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		}
 		// The time on the way here is left out, which only makes the events seem newer.
 		next := arrival{batch: *batch, at: time.Now().Add(-batch.Age), received: time.Now(), watermark: batch.Watermark}
-		next.batch.Age, next.batch.Watermark = 0, 0
+		next.batch.Age, next.batch.Span, next.batch.Watermark = 0, 0, 0
 		if len(batch.Claims) > 0 {
-			o.fence.expect(next.at)
+			o.fence.expect(next.at, batch.Span)
 		}
 		wait.Send(ctx, arrivals, next)
 		return nil

@@ -187,3 +187,12 @@ func (c *Core) renewTerm() {
 	c.raiseTerm(c.leadership.term + 1)
 	c.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID))})
 }
+
+// Refused reports that nothing listens at an address. If that is the leader's, no load explains its silence.
+func (c *Core) Refused(addr string) {
+	if o := &c.election; o.lastLeader != 0 && c.peers[o.lastLeader].addr == addr && o.ledTerm == c.state.Term && o.complained != o.leaseEnds {
+		wary := o.campaignAt
+		c.restartTimer(max(0, electionTicks-c.silence()))
+		o.campaignAt = min(o.campaignAt, wary)
+	}
+}

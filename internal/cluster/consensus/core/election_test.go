@@ -134,3 +134,14 @@ func TestAVoterThatWritesItsVoteBacksNoNextCandidate(t *testing.T) {
 	require.True(t, includes(b.sent, pb.MsgVoteResp))
 	require.False(t, includes(b.sent, pb.MsgPreVoteResp))
 }
+
+func TestALeaderWhosePortRefusesGetsNoMorePatienceThanAtFirst(t *testing.T) {
+	for _, refused := range []model.NodeID{2, 3} {
+		b := elect(t, voters(1, 2, 3))
+		b.wait(1)
+		b.follow(2, 4, 5)
+		b.wait(3)
+		b.Refused(member(refused).Addr)
+		require.Equal(t, refused == 2, includes(b.wait(electionTicks), pb.MsgPreVote))
+	}
+}

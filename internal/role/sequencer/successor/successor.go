@@ -56,14 +56,11 @@ func (l Leader) giveWay(ctx context.Context, need Need) {
 	if len(heirs) == 0 || !need.Lacks() {
 		return
 	}
-	// One that is late itself, as in the same zone, would only hand over again.
 	view, roll := l.View(), l.Roll()
-	if sound := slices.DeleteFunc(slices.Clone(heirs), func(id model.NodeID) bool {
-		n, _ := view.Node(id)
-		return !n.Takes(model.Sequencer) || !roll.Sound(id)
-	}); len(sound) > 0 {
-		heirs = sound
-	}
+	self, _ := view.Node(l.ID)
+	// One that is late itself, or soon will be, would only hand over again.
+	heirs = prefer(view, heirs, func(n *model.Node) bool { return n.Takes(model.Sequencer) && roll.Sound(n.ID) })
+	heirs = prefer(view, heirs, func(n *model.Node) bool { return !n.SharesZone(&self) })
 	ctx, cancel := context.WithTimeout(ctx, liveness.DownAfter)
 	defer cancel()
 	_ = l.HandOver(ctx, need.Why, heirs...) // the next look tries again
@@ -90,4 +87,13 @@ func (l Leader) ask(ctx context.Context, need Need) (heirs []model.NodeID) {
 	}
 	calls.Wait()
 	return heirs
+}
+
+// prefer returns those that match, or all if none does.
+func prefer(view *model.View, ids []model.NodeID, match func(*model.Node) bool) []model.NodeID {
+	better := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { n, _ := view.Node(id); return !match(&n) })
+	if len(better) == 0 {
+		return ids
+	}
+	return better
 }

@@ -27,6 +27,7 @@ func TestWhoIsHandedTheLead(t *testing.T) {
 		"the only voter that has it":   {always, ids{4, 6}, nil, ids{4}},
 		"none that is late":            {always, ids{2, 3, 4}, ids{2}, ids{3, 4}},
 		"unless no other has it":       {always, ids{2}, ids{2}, ids{2}},
+		"none in the same zone":        {always, ids{3, 5}, nil, ids{3}},
 		"nobody has it":                {always, nil, nil, nil},
 		"the lack does not last":       {500 * time.Millisecond, ids{2}, nil, nil},
 		"it ends as the voters answer": {1050 * time.Millisecond, ids{2}, nil, nil},
@@ -40,7 +41,7 @@ func TestWhoIsHandedTheLead(t *testing.T) {
 			}
 			var heirs ids
 			Leader{
-				ID: 1, View: func() *model.View { return views.Cluster(6, 5) }, Roll: func() liveness.Roll { return roll },
+				ID: 1, View: func() *model.View { return views.Zoned("abcbac", 5) }, Roll: func() liveness.Roll { return roll },
 				HandOver: func(_ context.Context, _ string, among ...model.NodeID) error {
 					require.Less(t, time.Since(began), 1200*time.Millisecond, "%s: a silent voter is not waited for", name)
 					heirs = among
