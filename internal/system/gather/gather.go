@@ -29,6 +29,16 @@ func (c *Conn) Hold() {
 	c.holding = true
 }
 
+// TryHold is Hold, unless a write is waiting.
+func (c *Conn) TryHold() bool {
+	if !c.mu.TryLock() {
+		return false
+	}
+	defer c.mu.Unlock()
+	c.holding = true
+	return true
+}
+
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -60,7 +70,8 @@ func (c *Conn) TrySend() (all bool) {
 	defer c.mu.Unlock()
 	socket, err := c.SyscallConn()
 	if c.gathered == nil || err != nil {
-		return c.gathered == nil
+		c.holding = c.gathered != nil
+		return !c.holding
 	}
 	_ = socket.Write(func(fd uintptr) bool { // Send tells of any error
 		n, _ := syscall.Write(int(fd), *c.gathered)
@@ -68,6 +79,7 @@ func (c *Conn) TrySend() (all bool) {
 		return true
 	})
 	if all = len(*c.gathered) == 0; all {
+		c.holding = false
 		c.release()
 	}
 	return all

@@ -97,6 +97,9 @@ func (b *Batch) Reset(at Place) {
 // End is where the batch ends. It holds only for what is added to this batch: Cut tells how far a write came.
 func (b *Batch) End() Place { return b.whole.Place }
 
+// Bytes is the size of its messages.
+func (b *Batch) Bytes() int { return b.whole.Bytes }
+
 // Add takes messages from the next block, and reports whether there is room for
 // more. Next returns the first wanted index into its events from one on, or their number.
 func (b *Batch) Add(block *Block, next func(int) int) bool {

@@ -1,7 +1,7 @@
 // Package match lets consumers at the head sleep until the log has a message for them. It looks each new block up
 // in an index of all their filters, once.
 //
-// It only ever says "nothing for you up to here". It sends nothing and does no I/O: whatever it cannot see
+// It only ever says "nothing for you up to here". It picks no message and reads nothing: whatever it cannot see
 // at once, such as a block that has left memory or that a redaction touches, every consumer is woken to read for itself.
 package match
 
@@ -50,8 +50,10 @@ type Matcher struct {
 	// mark is how far all sleepers have come. It moves only after those have been woken who may not pass.
 	mark atomic.Pointer[Mark]
 
-	mu     sync.Mutex
-	groups map[model.FilterID]*group
+	mu         sync.Mutex
+	groups     map[model.FilterID]*group
+	due        []*Seat // for the couriers' next round
+	delivering bool
 	// These are set while there are groups.
 	index      *index
 	stop       context.CancelFunc
@@ -65,7 +67,7 @@ type group struct {
 	wanted render.Stream // only follow may call its methods
 	round  uint64        // in which the index last found it
 	// clearFrom is a seq between which and the matcher's mark the group has no message.
-	clearFrom model.Seq
+	clearFrom atomic.Int64
 	seats     int
 	sleepers  []*Seat
 }
@@ -92,7 +94,8 @@ func (m *Matcher) join(feed Feed, id model.FilterID, wanted render.Stream) *grou
 	}
 	g := m.groups[id]
 	if g == nil {
-		g = &group{id: id, wanted: wanted, clearFrom: m.begun}
+		g = &group{id: id, wanted: wanted}
+		g.clearFrom.Store(m.begun)
 		m.groups[id], m.authorless = g, m.authorless+1-min(wanted.Filter.DIDs(), 1)
 		m.index.set(g, true)
 	}
@@ -194,11 +197,15 @@ func (m *Matcher) advance(ctx context.Context, next *Mark, b *block.Block, taker
 	before := m.mark.Load()
 	for _, g := range takers {
 		for _, s := range g.sleepers {
-			s.passed.Store(before)
+			if s.passed.Store(before); s.delivery != nil {
+				m.dispatch(s)
+			} else {
+				woken = append(woken, s)
+			}
 		}
-		woken = append(woken, g.sleepers...)
 		clear(g.sleepers)
-		g.sleepers, g.clearFrom = g.sleepers[:0], max(g.clearFrom, next.Through)
+		g.sleepers = g.sleepers[:0]
+		g.clearFrom.Store(max(g.clearFrom.Load(), next.Through))
 	}
 	m.begun = max(m.begun, next.Through)
 	m.mark.Store(next)

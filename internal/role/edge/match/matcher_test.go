@@ -109,7 +109,7 @@ func (s *sleeper) want(tb testing.TB, options jetstream.Options) {
 func (s *sleeper) sleep(l *testLog, through model.Seq) {
 	s.awake = false
 	go func() {
-		s.Sleep(l, s.wanted, through)
+		s.Sleep(l, s.wanted, through, nil)
 		s.awake = true
 	}()
 	synctest.Wait()
@@ -229,7 +229,7 @@ func TestOneWhoHasBeenRousedPassesNothing(t *testing.T) {
 		defer s.Leave()
 		s.want(t, jetstream.Options{WantedDIDs: []string{"did:web:quiet.test"}})
 		s.Rouse()
-		s.settle(l, s.wanted, 0)
+		s.settle(l, s.wanted, 0, nil)
 		l.add(nil, row{author: "did:web:busy.test", topic: "a.b.c"})
 		synctest.Wait()
 		require.Zero(t, s.Passed().Through)

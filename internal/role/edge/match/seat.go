@@ -17,9 +17,12 @@ type Seat struct {
 	passed  atomic.Pointer[Mark] // nil while it sleeps
 
 	// The matcher's mutex guards these.
-	filter *filter.Filter
-	group  *group
-	slot   int // among the group's sleepers
+	filter   *filter.Filter
+	group    *group
+	slot     int // among the group's sleepers
+	delivery Delivery
+	served   bool // the couriers have it, and with it the consumer's state
+	roused   bool
 }
 
 // Seat returns a seat, which costs the matcher nothing until it is slept in.
@@ -38,19 +41,25 @@ func (s *Seat) Passed() Mark {
 	return *mark
 }
 
-// Sleep takes the last seq that the consumer has dealt with. It returns once the filter may have a
-// message above that, or Rouse has been called since it last returned. The consumer can then skip to Passed.
-func (s *Seat) Sleep(feed Feed, wanted *filter.Filter, through model.Seq) {
-	s.settle(feed, wanted, through)
-	<-s.alarm
-	if s.passed.Load() == nil { // the alarm was late, and meant for an earlier sleep
-		s.matcher.mu.Lock()
-		defer s.matcher.mu.Unlock()
-		s.rise()
+// Sleep takes the last seq that the consumer has dealt with. It returns once the filter may have a message above that which delivery,
+// if there is one, has not dealt with, or Rouse has been called since it last returned. The consumer can then skip to Passed.
+func (s *Seat) Sleep(feed Feed, wanted *filter.Filter, through model.Seq, delivery Delivery) {
+	s.settle(feed, wanted, through, delivery)
+	for <-s.alarm; !s.wake(); {
+		<-s.alarm
 	}
 }
 
-func (s *Seat) settle(feed Feed, wanted *filter.Filter, through model.Seq) {
+// wake reports false while a courier has the seat, who then rings again.
+func (s *Seat) wake() bool {
+	s.matcher.mu.Lock()
+	defer s.matcher.mu.Unlock()
+	s.rise() // the alarm may be late, and meant for an earlier sleep
+	s.roused = s.served
+	return !s.served
+}
+
+func (s *Seat) settle(feed Feed, wanted *filter.Filter, through model.Seq, delivery Delivery) {
 	m := s.matcher
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -60,12 +69,21 @@ func (s *Seat) settle(feed Feed, wanted *filter.Filter, through model.Seq) {
 			m.leave(old)
 		}
 	}
-	if through < s.group.clearFrom || len(s.alarm) > 0 {
+	s.delivery = delivery
+	s.lieDown(through)
+}
+
+// lieDown needs the mutex.
+func (s *Seat) lieDown(through model.Seq) {
+	switch owed := through < s.group.clearFrom.Load(); {
+	case s.roused, owed && s.delivery == nil:
 		s.signal()
-		return
+	case owed:
+		s.matcher.dispatch(s)
+	default:
+		s.slot, s.group.sleepers = len(s.group.sleepers), append(s.group.sleepers, s)
+		s.passed.Store(nil)
 	}
-	s.slot, s.group.sleepers = len(s.group.sleepers), append(s.group.sleepers, s)
-	s.passed.Store(nil)
 }
 
 // Rouse ends the present sleep, or else the next. Once it has returned, that sleep passes nothing more.
@@ -73,6 +91,7 @@ func (s *Seat) Rouse() {
 	s.matcher.mu.Lock()
 	defer s.matcher.mu.Unlock()
 	s.rise()
+	s.roused = true
 	s.signal()
 }
 

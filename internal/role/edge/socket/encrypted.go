@@ -15,7 +15,8 @@ var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 
 
 // gatherer is a gather.Conn.
 type gatherer interface {
-	Hold()
+	TryHold() bool
+	TrySend() bool
 	Send() error
 }
 

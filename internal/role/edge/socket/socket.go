@@ -46,6 +46,7 @@ type Socket struct {
 	transport transport // conn, without TLS
 	kernel    syscall.RawConn
 	gatherer  gatherer // nil without TLS
+	gathering bool
 	input     *bufio.Reader
 	stage     *[stageBytes]byte
 	staged    int
@@ -97,6 +98,25 @@ func (s *Socket) Appetite() int {
 	return directBytes
 }
 
+// TryClaim takes the lock for Offer and Flush, unless a control frame, or TLS itself, is waiting to answer the peer.
+func (s *Socket) TryClaim() bool {
+	if !s.TryLock() {
+		return false
+	}
+	if s.gatherer != nil && !s.gatherer.TryHold() {
+		s.Unlock()
+		return false
+	}
+	s.gathering = s.gatherer != nil
+	return true
+}
+
+// TryFlush reports whether the kernel has all that was offered, so that Flush will not wait.
+func (s *Socket) TryFlush() bool {
+	s.gathering = s.gathering && !s.gatherer.TrySend()
+	return !s.gathering
+}
+
 // Offer takes as many bytes as it can without waiting for the peer. A replay waits its turn at the cores. Flush must follow.
 func (s *Socket) Offer(buffers [][]byte, replay bool) (n int, err error) {
 	if s.closing {
@@ -107,9 +127,6 @@ func (s *Socket) Offer(buffers [][]byte, replay bool) (n int, err error) {
 	}
 	s.wrote = time.Now()
 	s.allow(s.wrote)
-	if s.gatherer != nil {
-		s.gatherer.Hold() // first, since TLS may be waiting to answer the peer, and nothing may wait in a slot
-	}
 	if replay {
 		defer work.Enter(work.Replay).Leave()
 	}
@@ -152,7 +169,8 @@ func (s *Socket) StageFragment(header ws.Header, p []byte) int {
 
 // Flush waits until the staged bytes are written.
 func (s *Socket) Flush() error {
-	if s.gatherer != nil {
+	if s.gathering {
+		s.gathering = false
 		if err := s.await(s.gatherer.Send); err != nil {
 			return err
 		}
@@ -184,10 +202,13 @@ func (s *Socket) Write(p []byte) error {
 	return nil
 }
 
-// AwaitFree waits until whoever has the lock is done.
+// AwaitFree waits until whoever has the lock is done, and so is TLS.
 func (s *Socket) AwaitFree() {
 	s.Lock()
 	defer s.Unlock()
+	if s.gatherer != nil {
+		_ = s.gatherer.Send() // it has nothing to send, but waits its turn
+	}
 }
 
 // allow gives a write that begins now at least AbandonAfter. It seldom moves the deadline, which costs a tenth of a small write.

@@ -47,11 +47,13 @@ type Consumer struct {
 	// seat is where it sleeps at the head. Whatever needs it, other than a message, rouses it.
 	seat *match.Seat
 
-	// Only the consumer's own goroutine uses these.
+	// Only the consumer's own goroutine uses these, or a courier while that sleeps.
 	reader      *feed.Reader
 	messages    render.Stream
 	batch       block.Batch
 	wroteAtHead time.Time
+	writesMuch  bool                        // its last write was no small one
+	unfinished  func(context.Context) error // what a courier has left to the goroutine
 	deflating   pace.DeflateSwitch
 	place       block.Place // from what was written, never from what was offered
 	micros      int64       // of the last message sent or passed over
@@ -129,7 +131,7 @@ func (c *Consumer) step(ctx context.Context) error {
 		return unreadable(ctx, err)
 	}
 	if c.batch.End() == c.place {
-		return c.rest()
+		return c.rest(ctx)
 	}
 	start, sent := time.Now(), c.events.Load()
 	more := c.batch.Full || c.batch.End().Through < head
@@ -141,7 +143,7 @@ func (c *Consumer) step(ctx context.Context) error {
 		c.wroteAtHead = start
 		c.busy.Store(true)
 	}
-	return c.rest()
+	return c.rest(ctx)
 }
 
 // fill takes a turn to look through history that is at hand, since a crowd that did so at once would hold up everything
@@ -176,26 +178,4 @@ func unreadable(ctx context.Context, err error) error {
 		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	return err
-}
-
-// rest waits at the head, for a message or anything else that needs the consumer, and moves past what it has slept through.
-func (c *Consumer) rest() error {
-	if err := c.reportHalt(true); err != nil {
-		return err
-	}
-	c.timing.AtHead()
-	c.seat.Sleep(c.reader, c.messages.Filter, c.place.Through)
-	if passed := c.seat.Passed(); passed.Through > c.place.Through {
-		c.micros = max(c.micros, passed.Micros)
-		c.logTime.Store(max(c.logTime.Load(), int64(passed.Time)))
-		c.moveTo(block.Place{Position: block.Position{Through: passed.Through}})
-	}
-	time.Sleep(c.pause() - time.Since(c.wroteAtHead))
-	return nil
-}
-
-// reached returns the last seq that has been sent or passed over, and its log time. Any goroutine may call it.
-func (c *Consumer) reached() (model.Seq, time.Duration) {
-	passed := c.seat.Passed()
-	return max(c.position.Load(), passed.Through), max(time.Duration(c.logTime.Load()), passed.Time)
 }

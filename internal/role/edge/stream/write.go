@@ -18,15 +18,54 @@ import (
 // write sends the batch, or as many whole messages of it as the socket has room for. It reports whether that was all,
 // and waits only to end the message in which the socket stopped.
 func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
+	if c.claimSocket() {
+		return c.conclude(ctx, c.offer(c.pause(), c.batch.Seen.IsZero()))
+	}
 	c.timing.Writing(time.Now(), c.batch.Seen)
-	if !c.claimSocket() {
-		c.timing.Wrote(time.Now(), time.Time{}, 0)
-		return false, nil
+	c.batch.Reset(c.place) // to be filled again
+	c.socket.AwaitFree()
+	c.timing.Wrote(time.Now(), time.Time{}, 0)
+	return false, nil
+}
+
+// begun is a write that the socket has been offered.
+type begun struct {
+	taken int // bytes
+	err   error
+	pins  int64
+	pause time.Duration // that came before it
+	// Once it is counted, it is known whether a ping is to follow it.
+	counted, ping bool
+	number        byte
+}
+
+func (c *Consumer) count(w *begun) (ping bool) {
+	if !w.counted {
+		w.counted = true
+		w.number, w.ping = c.timing.Sent(w.taken, time.Now())
 	}
-	buffers, pins := c.batch.Buffers(), c.batch.Pins
-	if pins > 0 && !c.hub.pinned.TryAcquire(pins) { // a frame that is begun must be ended, so its bytes are secured first
-		buffers, pins = c.batch.SmallBuffers(), 0
+	return w.ping
+}
+
+// offer needs the socket, and does not wait for the peer. Conclude must follow.
+func (c *Consumer) offer(pause time.Duration, replay bool) begun {
+	c.timing.Writing(time.Now(), c.batch.Seen)
+	buffers, w := c.batch.Buffers(), begun{pins: c.batch.Pins, pause: pause}
+	if w.pins > 0 && !c.hub.pinned.TryAcquire(w.pins) { // a frame that is begun must be ended, so its bytes are secured first
+		buffers, w.pins = c.batch.SmallBuffers(), 0
 	}
+	w.taken, w.err = c.socket.Offer(buffers, replay)
+	return w
+}
+
+// hasGone reports whether conclude will not wait.
+func (c *Consumer) hasGone(w *begun) bool {
+	return w.err == nil && w.taken == c.batch.Bytes() && c.socket.TryFlush() && !c.count(w)
+}
+
+// conclude ends a write, and gives the socket back.
+func (c *Consumer) conclude(ctx context.Context, w begun) (whole bool, err error) {
+	n, pins := w.taken, w.pins
 	unpin := func() {
 		if pins > 0 {
 			c.hub.pinned.Release(pins)
@@ -34,10 +73,9 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 		pins = 0
 	}
 	defer unpin()
-	n, err := c.socket.Offer(buffers, c.batch.Seen.IsZero())
-	if err != nil {
+	if w.err != nil {
 		c.socket.Unlock()
-		return false, err
+		return false, w.err
 	}
 	seen := c.batch.Seen
 	progress, tail := c.batch.Cut(n)
@@ -51,30 +89,25 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	} else {
 		err = c.finish(tail.Data)
 	}
-	if number, ping := c.timing.Sent(n, time.Now()); ping && err == nil {
-		err = c.socket.Write(ws.MustCompileFrame(ws.NewPingFrame([]byte{number})))
+	if c.count(&w) && err == nil {
+		err = c.socket.Write(ws.MustCompileFrame(ws.NewPingFrame([]byte{w.number})))
 	}
 	waits := c.socket.TakeWaits()
 	c.socket.Unlock()
 	if err != nil {
 		return false, err
 	}
-	c.timing.Wrote(time.Now(), seen, c.pause())
+	c.timing.Wrote(time.Now(), seen, w.pause)
 	if seen.IsZero() {
 		c.hub.Metrics.HistoryBytes.Add(float64(progress.Bytes))
 	}
 	return whole, c.advance(progress, waits)
 }
 
-// claimSocket takes the socket's lock, if the batch can go out at once. Otherwise it drops the batch, to be filled again:
-// a newer filter has been read while it was filled, or a control frame is waiting for the peer.
+// claimSocket takes the socket, if the batch can go out at once. It cannot if a newer filter
+// has been read while it was filled, or a control frame is waiting for the peer.
 func (c *Consumer) claimSocket() bool {
-	if c.options.Load() == c.messages.Filter && c.socket.TryLock() {
-		return true
-	}
-	c.batch.Reset(c.place)
-	c.socket.AwaitFree()
-	return false
+	return c.options.Load() == c.messages.Filter && c.socket.TryClaim()
 }
 
 // advance records a write, and judges the consumer's speed.
@@ -85,7 +118,7 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	c.moveTo(progress.Place)
 	c.micros = max(c.micros, progress.Micros)
 	if progress.Events > 0 {
-		c.told, c.toldAt = c.mark(), time.Now()
+		c.told, c.toldAt, c.writesMuch = c.mark(), time.Now(), progress.Bytes > smallWrite
 		c.events.Add(int64(progress.Events))
 		c.bytes.Add(int64(progress.Bytes))
 		c.hub.Sent.Add(int64(progress.Bytes))

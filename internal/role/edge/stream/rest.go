@@ -1,0 +1,79 @@
+package stream
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/match"
+	"driftwood.example/driftwood/internal/role/edge/render"
+)
+
+// After a write of up to smallWrite at the head, a consumer leaves the next to the matcher's couriers.
+const smallWrite = 16 << 10
+
+// rest waits at the head until anything needs the consumer's own goroutine.
+func (c *Consumer) rest(ctx context.Context) error {
+	if err := c.reportHalt(true); err != nil {
+		return err
+	}
+	c.timing.AtHead()
+	var delivery match.Delivery
+	if !c.writesMuch {
+		delivery = c.deliver
+	}
+	c.seat.Sleep(c.reader, c.messages.Filter, c.place.Through, delivery)
+	if finish := c.unfinished; finish != nil {
+		c.unfinished = nil
+		return finish(ctx)
+	}
+	c.skipSlept()
+	time.Sleep(c.pause() - time.Since(c.wroteAtHead))
+	return nil
+}
+
+func (c *Consumer) skipSlept() {
+	if passed := c.seat.Passed(); passed.Through > c.place.Through {
+		c.micros = max(c.micros, passed.Micros)
+		c.logTime.Store(max(c.logTime.Load(), int64(passed.Time)))
+		c.moveTo(block.Place{Position: block.Position{Through: passed.Through}})
+	}
+}
+
+// deliver is a match.Delivery: as much of a step as needs no waiting.
+func (c *Consumer) deliver(until model.Seq, pause time.Duration) (_ model.Seq, sleepsOn bool) {
+	c.skipSlept()
+	c.batch.Reset(c.place)
+	err := c.messages.Fill(&c.batch, func(want render.Want) (*block.Block, error) {
+		if want.Wait = false; want.After >= until {
+			return nil, nil
+		}
+		return c.reader.Get(want)
+	})
+	if err != nil || c.batch.End().Through < until || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
+		c.batch.Reset(c.place)
+		return 0, false
+	}
+	w := c.offer(pause, false)
+	if !c.hasGone(&w) {
+		left := w
+		c.unfinished = func(ctx context.Context) error {
+			_, err := c.conclude(ctx, left)
+			return err
+		}
+		return 0, false
+	}
+	if _, err := c.conclude(context.Background(), w); err != nil {
+		c.unfinished = func(context.Context) error { return err }
+		return 0, false
+	}
+	c.timing.AtHead()
+	return c.place.Through, !c.writesMuch
+}
+
+// reached returns the last seq that has been sent or passed over, and its log time. Any goroutine may call it.
+func (c *Consumer) reached() (model.Seq, time.Duration) {
+	passed := c.seat.Passed()
+	return max(c.position.Load(), passed.Through), max(time.Duration(c.logTime.Load()), passed.Time)
+}
