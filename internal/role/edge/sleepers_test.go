@@ -109,6 +109,9 @@ func runNarrowCrowd(t *testing.T, w *world, random *rand.Rand) {
 	}
 	for range 400 {
 		switch m := crowd[random.IntN(len(crowd))]; random.IntN(16) {
+		case 5:
+			m.next = random.IntN(m.next + 1)
+			fallthrough
 		case 0:
 			m.conn.Close()
 			connect(m)
@@ -127,4 +130,19 @@ func runNarrowCrowd(t *testing.T, w *world, random *rand.Rand) {
 		grow()
 	}
 	settle()
+}
+
+// Each write is small, so it is a courier that finds the socket full.
+func TestANarrowConsumerThatStopsReadingHoldsUpNoOther(t *testing.T) {
+	eachTransport(t, func(t *testing.T, transport func(*setup)) {
+		w := startWorld(t, transport)
+		stopped, reading := w.listen(t, "/subscribe?wantedCollections=test.*", ""), w.listen(t, "/subscribe?wantedCollections=test.*", "")
+		payload := payloadOf(t, w.commit(w.accounts[0], 1, 8000))
+		blocked := func(c stream.Description) bool { return c.Blocked > 100*time.Millisecond }
+		for !slices.ContainsFunc(w.Consumers(), blocked) {
+			w.log.sequence(payload, 0, 1)
+			reading.expect(w.records(t, w.log.head()-1), nil)
+		}
+		stopped.expect(w.records(t, 0), nil)
+	})
 }

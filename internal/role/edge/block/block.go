@@ -3,6 +3,7 @@
 package block
 
 import (
+	"iter"
 	"sort"
 	"time"
 
@@ -88,6 +89,24 @@ func (b *Block) Until(last model.Seq) *Block {
 
 // Selection is the part of the log that the block holds.
 func (b *Block) Selection() model.Selection { return model.Selection{Cover: b.Cover, Detail: b.Detail} }
+
+// Terms yields those of the events above a seq, with repeats, and perhaps of earlier ones. Frames show only their authors.
+func (b *Block) Terms(after model.Seq) iter.Seq[filter.Term] {
+	return func(yield func(filter.Term) bool) {
+		more := true
+		for _, ev := range b.Events[b.FirstAbove(after):] {
+			more = more && yield(filter.AuthorTerm(ev.ShardKey))
+		}
+		for _, mention := range b.Mentions {
+			more = more && yield(filter.SubjectTerm(mention.ShardKey))
+		}
+		for _, topic := range b.Collections {
+			for term := range filter.TopicTerms(topic) {
+				more = more && yield(term)
+			}
+		}
+	}
+}
 
 // HasMessage reports whether event i has one.
 func (b *Block) HasMessage(i int) bool { return b.offset(i+1) > b.offset(i) }

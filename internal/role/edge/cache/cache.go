@@ -102,7 +102,7 @@ func New(config Config) *Cache {
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
 	c.framesBehind.Store(new(time.Time))
-	c.heard.Store(new(redactions))
+	c.heard.Store(c.newRedactions(model.Redactions{}))
 	c.replays = narrow.New(narrow.Config{
 		Stores: c.stores.assembler, Archive: c.archive.assembler, Bytes: config.Bytes / 2, Rendered: config.Rendered,
 		Redactions: func() model.Redactions { return c.heard.Load().Redactions },
@@ -117,6 +117,7 @@ func (c *Cache) Close() { c.jobs.Wait() }
 // Tend drops what has long been unused, and returns the bytes in memory and in files.
 func (c *Cache) Tend(now time.Time, trimmed model.Seq) (memory, files int64) {
 	c.leaders.tend(now)
+	c.heard.Load().notes.Tend(now)
 	c.trimmed.Store(trimmed)
 	c.replays.Tend(now)
 	c.mu.Lock()

@@ -19,8 +19,8 @@ const (
 	pageAge   = 2 * time.Second
 	// turnBytes is what erasing, and each form, may take of the disk before the next has its turn.
 	turnBytes = 2 << 20
-	// Frames are several times all forms of records together. So they are filed only for keepFrames after a reader of them has been so far behind.
-	keepFrames, behind = 10 * time.Minute, time.Second
+	// Frames are several times all forms of records together. So they are filed only for keepFrames after a reader of them has been behind.
+	keepFrames = 10 * time.Minute
 )
 
 // Keep files what has been made, and erases what has been redacted, until ctx ends. It is
@@ -47,12 +47,6 @@ func (c *Cache) Keep(ctx context.Context) {
 		if moved < turnBytes/2 {
 			pause += keepInterval
 		}
-	}
-}
-
-func (c *Cache) noteRead(form render.Form, b *block.Block) {
-	if !form.Records && time.Since(b.Seen) > behind {
-		c.framesBehind.Store(new(time.Now()))
 	}
 }
 

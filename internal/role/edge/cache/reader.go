@@ -15,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/narrow"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/role/edge/skim"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -23,6 +24,8 @@ const (
 	// patience is how long a read is retried before its reader is told to go elsewhere.
 	patience     = 15 * time.Second
 	diskPatience = time.Second
+	// A block is new for so long.
+	newFor = time.Second
 )
 
 // errAgain means that what was found is gone or void, and the next try may do better at once.
@@ -40,6 +43,8 @@ type Reader struct {
 	search
 	ahead  ahead
 	narrow *narrow.Replay
+	skim   skim.Reader
+	atHead bool // its last block was a new one
 }
 
 // search is one look for a block, which makes whatever is missing.
@@ -68,6 +73,11 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 	if b, scan := r.narrow.Get(want); !scan {
 		return b, nil
 	}
+	if !r.atHead {
+		if passed := r.skim.Pass(r.heard.Load().notes, want); passed != nil {
+			return passed, nil
+		}
+	}
 	leavesEntry := r.inMemory
 	r.sent, r.led, r.followed, r.inMemory = want.Form, false, false, false
 	if !want.Wait {
@@ -82,9 +92,20 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 	if b.Seen.IsZero() && leavesEntry {
 		r.pass(want.Form, b.After)
 	}
-	r.noteRead(want.Form, b)
+	r.noteRead(want, b)
 	r.readAhead(want, b, head)
 	return b, nil
+}
+
+func (r *Reader) noteRead(want render.Want, b *block.Block) {
+	if r.atHead = time.Since(b.Seen) < newFor; r.atHead {
+		r.skim = skim.Reader{}
+		return
+	}
+	r.skim.Note(want, b)
+	if !want.Form.Records {
+		r.framesBehind.Store(new(time.Now()))
+	}
 }
 
 // AtHand is a match.Blocks. It renders the block if need be.

@@ -6,18 +6,24 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/skim"
 )
 
 // redactions are those that the edge has heard of.
 type redactions struct {
 	model.Redactions
 	voids atomic.Pointer[func(*block.Block) bool] // nil until an older block has needed it
+	notes *skim.Notes                             // of the log as it is with them
+}
+
+func (c *Cache) newRedactions(r model.Redactions) *redactions {
+	return &redactions{Redactions: r, notes: skim.New(c.config.Bytes / 8)}
 }
 
 // NoteRedactions keeps any block that they touch from being served.
 func (c *Cache) NoteRedactions(r model.Redactions) {
 	for old := c.heard.Load(); r.Made > old.Made || r.Made == old.Made && r.Erased > old.Erased; old = c.heard.Load() {
-		c.heard.CompareAndSwap(old, &redactions{Redactions: r})
+		c.heard.CompareAndSwap(old, c.newRedactions(r))
 	}
 }
 

@@ -64,20 +64,12 @@ func (x *index) candidates(b *block.Block, after model.Seq) []*group {
 	clear(x.found)
 	x.round, x.found = x.round+1, x.found[:0]
 	events := b.Events[b.FirstAbove(after):]
-	for i := range events {
-		x.collect(x.byTerm[filter.AuthorTerm(events[i].ShardKey)])
+	for term := range b.Terms(after) {
+		x.collect(x.byTerm[term])
 	}
 	for of, byIndex := range x.byShard {
 		for i := range events {
 			x.collect(byIndex[events[i].ShardKey%of])
-		}
-	}
-	for _, mention := range b.Mentions {
-		x.collect(x.byTerm[filter.SubjectTerm(mention.ShardKey)])
-	}
-	for _, topic := range b.Collections {
-		for term := range filter.TopicTerms(topic) {
-			x.collect(x.byTerm[term])
 		}
 	}
 	return x.found

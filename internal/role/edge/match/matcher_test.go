@@ -8,8 +8,10 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
@@ -17,6 +19,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/role/edge/skim"
 )
 
 // row is a message, in plain words. One without a topic is an event that has none.
@@ -219,6 +222,73 @@ func TestExactlyThoseAreWokenForWhomAPlainScanFindsSomething(t *testing.T) {
 			m.Wait()
 		})
 	}
+}
+
+func TestSkimmingPassesNothingThatAPlainScanFinds(t *testing.T) {
+	c, passed := chance{rand.New(rand.NewPCG(1, 44))}, 0
+	l, _ := newLog()
+	rows := map[model.Seq]row{}
+	for range 300 {
+		head := l.head
+		rows[head+1], rows[head+2] = c.row(), c.row()
+		l.add(model.Cover{{Index: 1, Of: 2}}[:c.IntN(50)/49], rows[head+1], rows[head+2])
+	}
+	for _, notes := range []*skim.Notes{skim.New(1 << 20), skim.New(16 << 10)} {
+		var reader skim.Reader
+		for range 200 {
+			s := &sleeper{Seat: new(Seat)}
+			s.want(t, c.options(false))
+			for want := (render.Want{Form: render.Form{Records: true}, Filter: s.wanted, After: c.Int64N(l.head)}); want.After < l.head; {
+				b := reader.Pass(notes, want)
+				for seq := want.After + 1; b != nil && seq <= b.Last; seq, passed = seq+1, passed+1 {
+					require.False(t, s.wants(rows[seq]), "%+v passed %v", s.options, rows[seq])
+				}
+				if b == nil {
+					b = l.blocks[want.After/3*3]
+					reader.Note(want, b)
+				}
+				want.After = b.Last
+			}
+		}
+	}
+	require.Greater(t, passed, 50_000)
+}
+
+func TestCouriersServeEachSleeperAloneAndInOrder(t *testing.T) {
+	c := chance{rand.New(rand.NewPCG(2, 44))}
+	l, m := newLog()
+	rows := make([]row, 400)
+	for i := range rows {
+		rows[i] = c.row()
+	}
+	var running sync.WaitGroup
+	crowd := make([]*sleeper, 100)
+	for i := range crowd {
+		s := &sleeper{Seat: m.Seat(model.Shard{})}
+		s.want(t, c.options(false))
+		crowd[i] = s
+		running.Go(func() {
+			defer s.Leave()
+			var at model.Seq // the race detector guards it
+			owed := func(until model.Seq) bool { return slices.ContainsFunc(rows[at/2:max(at, until)/2], s.wants) }
+			moveTo := func(until model.Seq, _ time.Duration) (model.Seq, bool) {
+				assert.False(t, owed(s.Passed().Through), "it has slept through a message")
+				at = max(at, s.Passed().Through, until)
+				return at, at%7 > 0 && owed(2*model.Seq(len(rows)))
+			}
+			for owed(2 * model.Seq(len(rows))) {
+				s.Sleep(l, s.wanted, at, moveTo)
+				moveTo(0, 0)
+			}
+		})
+	}
+	for _, r := range rows {
+		crowd[c.IntN(len(crowd)/2)].Rouse()
+		l.add(nil, r)
+		time.Sleep(time.Duration(c.IntN(2)) * time.Microsecond)
+	}
+	running.Wait()
+	m.Wait()
 }
 
 // A new filter is stored, and the seat roused, just as its consumer goes to sleep with the old one.
