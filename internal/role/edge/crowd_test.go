@@ -86,7 +86,7 @@ func runCrowd(t *testing.T, random *rand.Rand) {
 		}
 	}
 	require.Eventually(t, func() bool {
-		return w.files.Find(render.Form{Records: true, Compression: render.Deflate}, w.log.head()-270) != nil
+		return w.files.Find(render.Form{Records: true}, w.log.head()-270) != nil
 	}, deadline, poll)
 	crowd := make([]member, 10)
 	for step := range 400 {

@@ -71,9 +71,9 @@ func (w *world) work() (rendered float64, reads int64) {
 
 var keptForms = [][2]string{{"", ""}, {"", offerDeflate}, {"&compress=true", ""}}
 
-// startKept returns an edge whose 60 batches have been served live, and are now only in its files.
+// startServed returns an edge whose 60 batches have been served live, and are now only in its files.
 // Batch 30 has the one commit of accounts[5], and batch 50 one of accounts[4] that has no record.
-func startKept(t *testing.T) *world {
+func startServed(t *testing.T) *world {
 	w := startWorld(t, withTLS)
 	var live []*listener
 	for _, form := range keptForms {
@@ -93,21 +93,31 @@ func startKept(t *testing.T) *world {
 			l.expect(w.records(t, before), nil)
 		}
 	}
-	require.Eventually(t, func() bool {
-		for _, compression := range []render.Compression{render.Uncompressed, render.Deflate, render.Zstd} {
-			if w.files.Find(render.Form{Records: true, Compression: compression}, w.log.head()-1) == nil {
-				return false
-			}
-		}
-		return true
-	}, deadline, poll)
-	w.forget(t)
+	w.awaitFiled(t, render.Form{Records: true})
 	return w
+}
+
+var compressedRecords = []render.Form{{Records: true, Compression: render.Deflate}, {Records: true, Compression: render.Zstd}}
+
+// startKept is startServed after one replay of each form.
+func startKept(t *testing.T) *world {
+	w := startServed(t)
+	w.replayAll(t)
+	w.awaitFiled(t, compressedRecords...)
+	return w
+}
+
+func (w *world) awaitFiled(t *testing.T, forms ...render.Form) {
+	for _, form := range forms {
+		require.Eventually(t, func() bool { return w.files.Find(form, w.log.head()-1) != nil }, deadline, poll)
+	}
+	w.forget(t)
 }
 
 func (w *world) forget(t *testing.T) {
 	memory, _ := w.cache.Tend(time.Now().Add(time.Hour), 0)
 	require.Zero(t, memory)
+	w.cache.Tend(time.Now(), 0)
 }
 
 func (w *world) replayAll(t *testing.T) {
@@ -119,7 +129,7 @@ func (w *world) replayAll(t *testing.T) {
 	w.listen(t, "/subscribe?cursor=0&wantedCollections=test.feed.like", "").expect(w.records(t, 0), func(r record) bool { return r.Commit.Collection == "test.feed.like" })
 }
 
-func TestAReplayOfWhatWasLiveIsOnlyCopied(t *testing.T) {
+func TestASecondReplayIsOnlyCopied(t *testing.T) {
 	t.Parallel()
 	w := startKept(t)
 	rendered, reads := w.work()
@@ -147,34 +157,16 @@ func TestReadersOfAPageShareItUntilNoneLooksAtIt(t *testing.T) {
 	require.Nil(t, w.files.Reading(page))
 }
 
-func TestFramesAreKeptOnlyOnceAConsumerOfThemHasBeenBehind(t *testing.T) {
+func TestOfTheLiveFeedOnlyPlainRecordsAreKept(t *testing.T) {
 	t.Parallel()
-	w := startWorld(t)
-	frames, records := w.listen(t, "/", offerDeflate), w.listen(t, "/subscribe", "")
-	// It returns once the records have filled a page, which the frames do long before.
-	grow := func() (took time.Duration) {
-		start, before := time.Now(), w.log.head()
-		for range 3 {
-			w.log.add(1, 8, 100_000)
-			w.emit(t, w.commit(w.accounts[0], 1, 100_000))
-			for range 9 {
-				frames.message()
-				records.message()
-			}
-		}
-		took = time.Since(start)
-		require.Eventually(t, func() bool { return w.files.Find(render.Form{Records: true}, before) != nil }, deadline, poll)
-		return took
+	w := startServed(t)
+	for _, form := range compressedRecords {
+		require.Nil(t, w.files.Find(form, 0))
 	}
-	kept := func(after int64) bool { return w.files.Find(render.Form{Compression: render.Deflate}, after) != nil }
-	if grow() < time.Second { // or its consumer may have been behind
-		require.False(t, kept(0))
-	}
-	w.forget(t)
-	w.listen(t, "/?cursor=0", offerDeflate).message()
-	head := w.log.head()
-	grow()
-	require.Eventually(t, func() bool { return kept(head) }, deadline, poll)
+	records := w.metrics.renders.WithLabelValues("records")
+	rendered, reads := testutil.ToFloat64(records), w.stores.reads.Load()
+	w.replayAll(t)
+	require.Equal(t, []any{rendered, reads}, []any{testutil.ToFloat64(records), w.stores.reads.Load()})
 }
 
 func TestADamagedFileCostsOnlyTime(t *testing.T) {

@@ -58,7 +58,6 @@ type Cache struct {
 	readers        atomic.Uint64
 	leaders        leaders
 	trimmed, filed atomic.Int64
-	framesBehind   atomic.Pointer[time.Time] // when a reader of frames last was
 	erased         atomic.Uint64
 
 	mu      sync.RWMutex
@@ -101,7 +100,6 @@ func New(config Config) *Cache {
 		turns:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
-	c.framesBehind.Store(new(time.Time))
 	c.heard.Store(c.newRedactions(model.Redactions{}))
 	c.replays = narrow.New(narrow.Config{
 		Stores: c.stores.assembler, Archive: c.archive.assembler, Bytes: config.Bytes / 2, Rendered: config.Rendered,

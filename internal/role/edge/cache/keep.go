@@ -19,8 +19,6 @@ const (
 	pageAge   = 2 * time.Second
 	// turnBytes is what erasing, and each form, may take of the disk before the next has its turn.
 	turnBytes = 2 << 20
-	// Frames are several times all forms of records together. So they are filed only for keepFrames after a reader of them has been behind.
-	keepFrames = 10 * time.Minute
 )
 
 // Keep files what has been made, and erases what has been redacted, until ctx ends. It is
@@ -82,9 +80,6 @@ func (c *Cache) unfiled() map[render.Form][][]*block.Block {
 	defer c.mu.Unlock()
 	due := map[render.Form][][]*block.Block{}
 	for form, shelf := range c.shelves {
-		if !form.Records && time.Since(*c.framesBehind.Load()) > keepFrames {
-			continue
-		}
 		var run []*entry
 		size, taken := 0, 0
 		cut := func() {

@@ -92,20 +92,13 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 	if b.Seen.IsZero() && leavesEntry {
 		r.pass(want.Form, b.After)
 	}
-	r.noteRead(want, b)
-	r.readAhead(want, b, head)
-	return b, nil
-}
-
-func (r *Reader) noteRead(want render.Want, b *block.Block) {
 	if r.atHead = time.Since(b.Seen) < newFor; r.atHead {
 		r.skim = skim.Reader{}
-		return
+	} else {
+		r.skim.Note(want, b)
 	}
-	r.skim.Note(want, b)
-	if !want.Form.Records {
-		r.framesBehind.Store(new(time.Now()))
-	}
+	r.readAhead(want, b, head)
+	return b, nil
 }
 
 // AtHand is a match.Blocks. It renders the block if need be.
@@ -300,7 +293,8 @@ func (s *search) render(source *block.Block, want render.Want) *entry {
 	if err == nil && b.Last < source.Last {
 		return s.finishShort(mine, b)
 	}
-	s.finish(mine, b, err, true)
+	// Little of the live feed is read again. So of that only plain records are filed, from which their other forms can be made.
+	s.finish(mine, b, err, source.Seen.IsZero() || want.Form.Compression == render.Uncompressed)
 	s.pass(want.Form.Source(), source.Last)
 	return mine
 }
