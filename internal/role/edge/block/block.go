@@ -3,6 +3,7 @@
 package block
 
 import (
+	"hash/crc32"
 	"iter"
 	"sort"
 	"time"
@@ -37,6 +38,8 @@ type Block struct {
 	Packed func() (Packed, error) `cbor:"-"`
 	// ID names the deflate context that the messages share.
 	ID uint64 `cbor:"-"`
+	// SourceSum is the Sum of the live block that this one compresses.
+	SourceSum uint32 `cbor:"-"`
 	// Only records have a subject for each message.
 	Subjects    []Subject `cbor:"-"`
 	Collections []string  `cbor:"-"`
@@ -125,6 +128,9 @@ func (b *Block) Frame(i int) []byte {
 	}
 	return message[2:]
 }
+
+// Sum is a checksum of the messages.
+func (b *Block) Sum() uint32 { return crc32.ChecksumIEEE(b.Data) }
 
 // Size is about how much memory the block takes.
 func (b *Block) Size() int64 {

@@ -281,7 +281,8 @@ func (s *search) render(source *block.Block, want render.Want) *entry {
 	if want.Form.Records {
 		selection.Detail = model.WithoutProofs
 	}
-	if want.Form.Compression == render.Uncompressed { // records, of which an earlier block may have ended within this source
+	plain := want.Form.Compression == render.Uncompressed
+	if plain { // records, of which an earlier block may have ended within this source
 		after = want.After
 	}
 	mine := newEntry(want.Form, after, source.Last, selection)
@@ -290,11 +291,14 @@ func (s *search) render(source *block.Block, want render.Want) *entry {
 	}
 	s.led = s.led || len(source.Data) >= worthwhile && !s.followed
 	b, err := s.obtain(source, want.Form, after)
+	if err == nil && !plain && !source.Seen.IsZero() {
+		b.SourceSum = source.Sum()
+	}
 	if err == nil && b.Last < source.Last {
 		return s.finishShort(mine, b)
 	}
 	// Little of the live feed is read again. So of that only plain records are filed, from which their other forms can be made.
-	s.finish(mine, b, err, source.Seen.IsZero() || want.Form.Compression == render.Uncompressed)
+	s.finish(mine, b, err, source.Seen.IsZero() || plain)
 	s.pass(want.Form.Source(), source.Last)
 	return mine
 }

@@ -23,22 +23,24 @@ var (
 	errNotAtHand = rpc.NewError("the edge does not have that block at hand")
 )
 
-// request names a block of the whole cover. Two with the same seqs and redactions have the same messages.
+// request names a block of the whole cover. Its seqs and redactions do not fix its messages: a block
+// can show a later redaction too, and another release may write other JSON.
 type request struct {
 	Form        render.Form
 	After, Last model.Seq
 	Redactions  uint64
+	SourceSum   uint32
 }
 
-func requestFor(b *block.Block, form render.Form) request {
-	return request{form, b.After, b.Last, b.Redactions}
+func requestFor(source *block.Block, form render.Form) request {
+	return request{form, source.After, source.Last, source.Redactions, source.Sum()}
 }
 
 // Lend answers the other edges. AtHand waits for the feed to pass after, and returns nil in place of any other I/O.
 func Lend(net *rpc.Network, atHand func(ctx context.Context, form render.Form, after model.Seq) *block.Block) {
 	compress.Handle(net, func(ctx context.Context, asked *request) (*render.Compressed, error) {
 		b := atHand(ctx, asked.Form, asked.After)
-		if b == nil || requestFor(b, asked.Form) != *asked {
+		if b == nil || *asked != (request{asked.Form, b.After, b.Last, b.Redactions, b.SourceSum}) {
 			return nil, errNotAtHand
 		}
 		return render.CompressedOf(b), nil

@@ -37,16 +37,17 @@ func TestTurnsAreEvenWithinAZoneAndAnAbsenceMovesOnlyItsOwn(t *testing.T) {
 	}
 }
 
-func TestOnlyABlockWithTheSameSeqsAndRedactionsIsLent(t *testing.T) {
+func TestOnlyABlockWithTheSameSeqsRedactionsAndSourceIsLent(t *testing.T) {
 	own := &block.Block{After: 1, Last: 2, Redactions: 1, Events: []block.Event{{Seq: 2, End: 5}}, Data: []byte("plain")}
 	for _, c := range []struct {
 		theirs block.Block
 		lent   bool
 	}{
-		{block.Block{After: 1, Last: 2, Redactions: 1}, true},
-		{block.Block{After: 1, Last: 2}, false},
-		{block.Block{After: 1, Last: 3, Redactions: 1}, false},
-		{block.Block{After: 0, Last: 2, Redactions: 1}, false},
+		{block.Block{After: 1, Last: 2, Redactions: 1, SourceSum: own.Sum()}, true},
+		{block.Block{After: 1, Last: 2, Redactions: 1}, false},
+		{block.Block{After: 1, Last: 2, SourceSum: own.Sum()}, false},
+		{block.Block{After: 1, Last: 3, Redactions: 1, SourceSum: own.Sum()}, false},
+		{block.Block{After: 0, Last: 2, Redactions: 1, SourceSum: own.Sum()}, false},
 	} {
 		b := Borrower{Net: rpc.NewLone(), Patience: time.Minute}
 		c.theirs.Events, c.theirs.Data = []block.Event{{Seq: 2, End: 2}}, []byte("pl")
