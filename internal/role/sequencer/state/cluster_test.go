@@ -21,6 +21,16 @@ func TestBatchesApplyOnceAndInOrder(t *testing.T) {
 	r.expect("alice identity", "bob identity")
 }
 
+func TestABadBatchSpoilsNoOtherOfItsBeat(t *testing.T) {
+	r := newRig(t)
+	first, second := r.batch(r.claim(model.ClaimIdentity, alice)), r.batch(r.claim(model.ClaimIdentity, bob))
+	results := r.must(Command{Batches: []*model.Batch{second, {Node: node + 1}, first, first, second}}).Batches
+	for i, want := range []error{members.ErrBatchOrder, control.ErrSessionOver, nil, nil, nil} {
+		require.Equal(t, want, results[i].Err)
+	}
+	r.expect("alice identity", "bob identity")
+}
+
 func TestNodeThatIsDownLosesItsSessionAndItsExtentIsSealed(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, 1))
