@@ -129,7 +129,7 @@ func (h *host) awaitDirectory(ctx context.Context) bool {
 }
 
 func (h *host) noteListed(entries []entry) error {
-	for some := range slices.Chunk(entries, learnedTogether) {
+	for some := range slices.Chunk(entries, control.MaxPage) {
 		listing := control.Listing{Host: h.id, Accounts: make([]control.ListedAccount, len(some))}
 		for i, e := range some {
 			listing.Accounts[i] = control.ListedAccount{DID: e.ours.DID, Listed: e.listed.Listed()}

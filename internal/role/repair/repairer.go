@@ -25,6 +25,7 @@ import (
 	"driftwood.example/driftwood/internal/role/repair/entries"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/agenda"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/places"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -37,6 +38,7 @@ const (
 	nodeCalls        = 256
 	nodeFetches      = 64
 	nodeLargeFetches = 2
+	leaderCalls      = 8 // of sweeps; each rests for four fifths of its time
 	nodeLearners     = 1024
 	histories        = 1 << 16
 
@@ -115,7 +117,7 @@ func New(config Config) *Repairer {
 		largeSlots: semaphore.NewWeighted(min(nodeLargeFetches, share/largeMemory)), walkSlots: semaphore.NewWeighted(share / walkMemory),
 		learnerSlots: semaphore.NewWeighted(nodeLearners),
 		sweepStarts:  rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
-		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(),
+		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(min(machine.Cores(), leaderCalls)),
 		sweepRoom: newPageRoom(), learnRoom: newPageRoom(),
 		hosts: map[model.HostID]*host{}, resting: map[model.HostID]*resting{},
 		probes: agenda.New[*resting](), probeStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond),

@@ -34,10 +34,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.Hosted, query(s.state.Hosted))
 	serve(s, control.Conclude, (*leadership).conclude)
 	serve(s, control.Fetching, (*leadership).fetching)
-	serveCommand(s, control.NoteListed, func(r *control.Listing) *state.Command {
-		s.listed.Add(int64(len(r.Accounts)))
-		return &state.Command{Listing: r}
-	})
+	serve(s, control.NoteListed, (*leadership).noteListed)
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 

@@ -32,6 +32,7 @@ type leadership struct {
 	calls sync.RWMutex
 	// membership orders the changes that rewrite a node's whole entry.
 	membership    sync.Mutex
+	listing       sync.Mutex // held while a page of a host's list is on its way through the log
 	reports       hostReports
 	fetches       fetches
 	bulletin      atomic.Pointer[bulletin]

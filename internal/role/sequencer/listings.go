@@ -97,3 +97,15 @@ func (o *leadership) importSettings(ctx context.Context, settings *control.Impor
 	}
 	return &control.Crawled{Added: result.Added}, nil
 }
+
+// noteListed takes one page at a time, however many nodes sweep, so that a live batch waits behind one at most.
+func (o *leadership) noteListed(ctx context.Context, listing *control.Listing) (*control.None, error) {
+	o.listed.Add(int64(len(listing.Accounts)))
+	o.listing.Lock()
+	defer o.listing.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	_, err := o.commit(ctx, &state.Command{Listing: listing})
+	return &control.None{}, err
+}

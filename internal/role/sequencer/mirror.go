@@ -28,7 +28,7 @@ func (o *leadership) importDirectory() error {
 	}
 	var flowed time.Time // when the head was last seen to move
 	var inFlight []proposal
-	sparing, head := wait.NewSparing(), summary.Bounds.Head
+	sparing, head := wait.NewSparing(1), summary.Bounds.Head
 	err := o.Directory.Import(o.ctx, summary.Import.Cursor, func(update directory.Update) error {
 		if err := cmp.Or(o.awaitRoom(o.ctx), o.awaitClock(o.ctx)); err != nil {
 			return err

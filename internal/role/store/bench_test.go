@@ -147,6 +147,29 @@ func BenchmarkColdReplay(b *testing.B) {
 	}
 }
 
+// BenchmarkRefill has an empty store fetch all that two others hold, with nothing in the page cache.
+func BenchmarkRefill(b *testing.B) {
+	const size = 1 << 20
+	c, from := realCluster(b, 2)
+	var records []record
+	for _, at := range fill(b, c, from, size) {
+		records = append(records, record{at: at})
+	}
+	c.seal(records)
+	for id := range records[len(records)-1].at.Extent {
+		c.awaitWhole(id+1, 1, 2)
+	}
+	emptyPageCache(b, c.nodes[1].dir)
+	emptyPageCache(b, c.nodes[2].dir)
+	empty := c.start(&node{id: 3, fs: vfs.Default, dir: filepath.Join(b.TempDir(), "extents")})
+	for id := range records[len(records)-1].at.Extent {
+		c.edit(id+1, func(e *model.Extent) { e.Stores = []model.NodeID{1, 2, 3} })
+	}
+	c.eventually(func() bool { return empty.Usage().Stored > 0 })
+	defer testkit.MeasureBytes(b, size)()
+	c.eventually(func() bool { return empty.Usage().Stored >= int64(b.N)*size })
+}
+
 func emptyPageCache(b *testing.B, dir string) {
 	files, err := disk.Open(vfs.Default, dir, 0)
 	require.NoError(b, err)

@@ -12,12 +12,12 @@ const (
 	mostRest = 2 * time.Second
 )
 
-// Sparing runs steps of bulk work one at a time, and rests after each in proportion to how long it took.
+// Sparing runs steps of bulk work a few at a time, and rests after each in proportion to how long it took.
 // So they take a bounded share of whatever they wait for, and slow down when that is busy.
 type Sparing struct{ turn chan struct{} }
 
-// NewSparing returns one that is ready for a step.
-func NewSparing() *Sparing { return &Sparing{turn: make(chan struct{}, 1)} }
+// NewSparing returns one that is ready for so many steps at once.
+func NewSparing(turns int) *Sparing { return &Sparing{turn: make(chan struct{}, turns)} }
 
 // Do runs a step in its turn, unless ctx ends first.
 func (s *Sparing) Do(ctx context.Context, step func() error) error {

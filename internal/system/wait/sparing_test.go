@@ -11,7 +11,7 @@ import (
 
 func TestSparingStepsTakeAFifthOfTheTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, began := NewSparing(), time.Now()
+		s, began := NewSparing(1), time.Now()
 		var steps sync.WaitGroup
 		for range 11 {
 			steps.Go(func() {
