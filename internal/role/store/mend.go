@@ -16,8 +16,8 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// menders is how many copies are mended at once, so that fetching overlaps syncing.
-const menders = 3
+// menders is how many copies are mended at once, so that some fetch while the others write.
+const menders = 2 * disk.MendWrites
 
 func (s *Store) mendCopies(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: time.Minute} // an outage fails thousands at once

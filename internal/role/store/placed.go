@@ -75,6 +75,17 @@ func (p *placed) settle(findings *Findings, copies map[model.ExtentID]disk.Copy)
 	p.unsettled = left
 }
 
+// settled returns the extents whose copies are believed whole.
+func (p *placed) settled() []model.Extent {
+	whole := make([]model.Extent, 0, len(p.extents))
+	for id, e := range p.extents {
+		if !p.unsettled[id] {
+			whole = append(whole, e)
+		}
+	}
+	return whole
+}
+
 // dropped keeps a writer that wakes from a pause from storing what may have been erased since.
 func (p *placed) dropped(id model.ExtentID) bool {
 	p.mu.RLock()

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -36,8 +35,9 @@ func (s *Store) followPlans(ctx context.Context) {
 // It looks only at what has changed, unless it is to recount the files, which finds what other programs have done to them.
 func (s *Store) FollowPlan(ctx context.Context, recount bool) error {
 	if recount {
-		s.noteArrivals(s.disk.Recount())
-		s.placed.unsettle(slices.Collect(maps.Keys(s.placed.extents)))
+		changed := s.disk.Recount()
+		s.noteArrivals(changed)
+		s.placed.unsettle(changed)
 	}
 	plan, copies := s.placed.part(s.disk)
 	before := Review(s.Self, plan, copies)
@@ -58,7 +58,7 @@ func (s *Store) FollowPlan(ctx context.Context, recount bool) error {
 	s.placed.settle(&findings, copies)
 	s.losses.review(s.Self, plan, copies, time.Now())
 	if recount || !next.Changes {
-		s.whole = findings.Scrub
+		s.whole = s.placed.settled()
 	}
 	findings.Scrub = s.whole
 	s.workQueue.set(findings)

@@ -53,8 +53,9 @@ func (e *entry) growing() bool { return e.writers > 0 && !e.Damaged }
 
 // Disk is a folder of copies. It is safe for concurrent use.
 type Disk struct {
-	fs  vfs.FS
-	dir string
+	mending chan struct{} // has a token for each of the MendWrites under way
+	fs      vfs.FS
+	dir     string
 
 	ballasting sync.Mutex // held while the ballast changes, or the disk is measured
 
@@ -67,7 +68,7 @@ type Disk struct {
 // Open counts the copies in dir, which it creates if need be. They may take up
 // maxBytes, or the whole disk but a reserve if that is 0.
 func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
-	d := &Disk{fs: files, dir: dir, entries: map[model.ExtentID]*entry{}, touched: map[model.ExtentID]bool{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
+	d := &Disk{mending: make(chan struct{}, MendWrites), fs: files, dir: dir, entries: map[model.ExtentID]*entry{}, touched: map[model.ExtentID]bool{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
 	if err := files.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,9 @@ import (
 // Fetch gets records from another copy, as Read returns them.
 type Fetch func(offset, limit uint32) ([]byte, error)
 
+// MendWrites is how many steps write at once. It bounds the disk's queue, behind which a live sync must wait.
+const MendWrites = 3
+
 // Mend takes one step, of about extent.ReadSize, towards a copy that is sound up
 // to its length. It checks the next records, or fetches them if they are missing or
 // damaged, and syncs. It reports whether the copy is now whole. Urgent is as for Fits.
@@ -52,6 +55,8 @@ func (d *Disk) MendAt(wanted model.Extent, offset uint32, urgent bool, fetch Fet
 			return 0, err
 		}
 	}
+	d.mending <- struct{}{}
+	defer func() { <-d.mending }()
 	out, err := d.openOutput(e)
 	if err != nil {
 		return 0, err
