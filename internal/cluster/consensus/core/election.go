@@ -76,6 +76,8 @@ func (c *Core) noteActivity(m *pb.Message) {
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {
 			c.restartTimer(electionTicks)
+		} else if status.GetVote() == raft.None && status.Lead == raft.None { // its own log is longer, and the leader is deposed
+			c.restartTimer(turnTicks)
 		}
 	case pb.MsgVoteResp:
 		if status.RaftState == raft.StateCandidate && m.GetReject() && c.election.contested != m.GetTerm() {

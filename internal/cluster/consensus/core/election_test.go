@@ -145,3 +145,14 @@ func TestALeaderWhosePortRefusesGetsNoMorePatienceThanAtFirst(t *testing.T) {
 		require.Equal(t, refused == 2, includes(b.wait(electionTicks), pb.MsgPreVote))
 	}
 }
+
+func TestAVoterThatRefusesAShorterLogSoonStandsItself(t *testing.T) {
+	b := start(t, voters(1, 2, 3))
+	b.SkipRecovery()
+	b.follow(2, 3, 1)
+	b.wait(hiccupTicks)
+	b.follow(2, 3, 1)
+	b.wait(leaseTicks)
+	require.False(t, b.grants(3, 4, Position{1, 1}))
+	require.True(t, includes(b.wait(turnTicks+1), pb.MsgPreVote))
+}

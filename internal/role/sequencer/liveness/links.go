@@ -29,6 +29,19 @@ func (l links) usual() time.Duration {
 	return delays[(len(delays)-1)/4]
 }
 
+// charge is the delay that is held against the culprits: a node's median, or a zone's worst.
+// Every batch may wait for a zone, and its nodes must go together, or work would pass from one to the next.
+func (l links) charge(culprits []model.NodeID) time.Duration {
+	var delays []time.Duration
+	for _, id := range culprits {
+		delays = slices.AppendSeq(delays, maps.Values(l[id]))
+	}
+	if slices.Sort(delays); len(culprits) > 1 {
+		return delays[len(delays)-1]
+	}
+	return delays[(len(delays)-1)/2]
+}
+
 // suspect is a node or a zone, and its links to all others.
 type suspect struct {
 	nodes     []model.NodeID
@@ -115,9 +128,10 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 		if worst == nil {
 			break
 		}
+		delay := late.charge(worst)
 		for _, id := range worst {
-			if delays := slices.Sorted(maps.Values(late[id])); len(delays) > 0 {
-				r.blameLinks(id, delays[(len(delays)-1)/2])
+			if len(late[id]) > 0 {
+				r.blameLinks(id, delay)
 			}
 			delete(late, id)
 		}

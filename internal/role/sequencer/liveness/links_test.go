@@ -76,3 +76,21 @@ func TestAFarEdgeIsNotDemotedWhenItsRouteGrows(t *testing.T) {
 		require.Equal(t, want, c.demoted(), zones)
 	}
 }
+
+func TestALossyZonesNodesAreDemotedPromptlyAndTogether(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newCourt(6, seed)
+		c.view = zoned("abcabc", 5)
+		c.run(3 * time.Second)
+		c.link = func(from, to model.NodeID) time.Duration {
+			switch {
+			case from%3 != 0 || to%3 == 0:
+				return 0
+			case c.random.IntN(10) == 0:
+				return 330 * ms
+			}
+			return 65 * ms
+		}
+		c.until(t, 1500*ms, 3, 6)
+	}
+}
