@@ -1,0 +1,76 @@
+# One beat
+
+## The problem
+
+Each ingest node closed a batch every 20 ms by its own clock. Each batch was an entry of the log, a poll of the order by three edges, a block, and a wake-up of every consumer. So nine nodes made 450 rounds a second for the commits that three carried in 150.
+
+The floor is one round for each beat. These are messages a second at 50 beats, for three nodes with three voters and nine with five:
+
+| | Three | Nine |
+|---|---:|---:|
+| Appends to two other stores, and their answers | 600 | 1,800 |
+| Batches and receipts | 200 | 800 |
+| Raft: an entry and its answer for each follower | 200 | 400 |
+| The order, to three roots | 100 | 150 |
+| The roots' reads of extents that they do not store, and the tree | 0 | 2,100 |
+| **The floor** | **1,100** | **5,250** |
+
+Identity queries, heartbeats and probes come on top. Appends, syncs and reads still grow with nodes, since each node has its own extent.
+
+## The design
+
+- **Phase.** A receipt says how long ago the leader's first beat was. A node believes the word that came quickest, so no wall clock is read (`cluster/beat`).
+- **Promise.** A node with events in 7 of its last 16 beats promises a batch for the next, and sends an empty one if it must. The leader expects only those nodes, so an idle relay never waits.
+- **Roll.** The leader proposes once all have come, or 5 ms after most have. A later batch goes with the next beat, and its node is not expected until it is back in step.
+- **Blocks.** The leader remembers where its last 128 entries end, and edges cut live blocks there. So all edges at the head have the same blocks, which [shared forms](shared-forms.md) need.
+- **The pushed order** is the leader repeating the edge's own request 64 times. A longer stream would let redactions and places grow old on their way to a slow edge.
+
+| Not chosen | Why |
+|---|---|
+| The leader proposes every 20 ms, and nodes keep their own phase | By arithmetic, up to 20 ms more for every event |
+| Edges read the order from their own replica | Only voters have one, a slow replica would hold its edge back, and only the leader knows orphans. It would save 100 to 150 messages a second |
+| Blocks are cut where the records' times step | It needs no new field, but in a drain the times never step |
+
+## Each step's own gain
+
+Messages a second between nodes, on virtual time at 3,000 commits/s. A patch that was not kept counted them. One run each; sweeps add a few hundred to some.
+
+| After | Three: all | Raft | Order | Nine: all | Raft | Order |
+|---|---:|---:|---:|---:|---:|---:|
+| Before | 3,408 | 1,431 | 588 | 11,079 | 2,709 | 450 |
+| One entry a beat, and the pushed order (c527f5b1) | 2,204 | 693 | 100 | 10,063 | 2,180 | 100 |
+| Polls in step, and no message that only tells of a commit (213f0750) | 2,047 | 506 | 100 | 9,091 | 1,252 | 148 |
+
+Entries of batches are 50 a second on three nodes and on nine (`test/regress/beat`).
+
+**Quiet hosts are read once a beat, by one goroutine** (a8fd84b5). Before, each frame started a goroutine, which read its socket twice. A host that brings 32 KB without a pause is still read at once.
+Three real nodes on four busy cores at 4,000/s, one run each:
+
+| For each commit | Before | After |
+|---|---:|---:|
+| System calls, and of those reads | 13.6, 3.6 | 11.0, 2.4 |
+| Context switches | 5.2 | 4.6 |
+| Reading hosts in the profile, beside verifying | 47 µs, 39 | 24 µs, 45 |
+| All CPU | 603 µs | 599 µs |
+
+So the counts fell, and total CPU did not show it. [Own frames in place of gRPC](own-frames.md) have their own entry. Making voters the leaves of the edges' tree (78604da0) was not measured apart.
+
+## Latency
+
+p50 and p99 in ms on virtual time, with `--plc-unlimited`, round trips of 1 ms and syncs of 1 ms. One run each.
+
+| Nodes, commits/s | Before | After |
+|---|---|---|
+| 3, 20 | 6.1, 8.7 | 6.1, 8.7 |
+| 3, 80 | 15.4, 27.8 | 13.5, 28.6 |
+| 3, 350 | 20.7, 37.8 | 16.4, 27.0 |
+| 9, 350 | 19.8, 34.5 | 18.1, 38.6 |
+| 3, 3,000 | 16.5, 27.9 | 16.8, 27.9 |
+| 9, 3,000 | 20.8, 36.8 | 18.8, 30.3 |
+
+## What failed
+
+- A node at first promised after four beats in a row, and a quiet node's batch waited for the busy ones. At 350/s the p99 was 46 ms. The promise now outlasts a few empty beats, and a batch that was not promised waits 5 ms at most.
+- Polls of the directory were at least 20 ms apart, so they drifted against the beat: one run of nine nodes had a p50 of 29 ms and the next 19. At 15 ms apart, a stray event's poll held up the beat's, and the p99 at 80/s was 35 ms. Two polls may now begin in any 20 ms.
+- With a rate-limited directory one poll lets 360 batches through, which became as many entries and blocks: 587 reads of stores a second, from 38. Entries are now 2 ms apart unless full, which gives 59.
+- Appends around the page cache, below 512 KB, took 12 to 27% more CPU with their sync, at 19, 56 and 170 KB. Reserving the file first took 11 to 20% less in that one probe. It was not built, since the store counts room by the bytes written.
