@@ -54,13 +54,8 @@ type blockStore struct {
 }
 
 // Keep has the records kept for List, for as long as the disk has room. Call it before Add.
-func (r *Repo) Keep(hasRoom func() bool) error {
-	data, err := createScratch(r.dir)
-	if err != nil {
-		return err
-	}
-	r.kept = &blockStore{data: data, places: pairs{spill{file: r.present.file}, r.present.seed}, hasRoom: hasRoom}
-	return nil
+func (r *Repo) Keep(hasRoom func() bool) {
+	r.kept = &blockStore{data: &scratch{dir: r.dir}, places: pairs{spill{file: r.present.file}, r.present.seed}, hasRoom: hasRoom}
 }
 
 // Write takes part of a block, and never fails.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -24,7 +23,7 @@ type List struct {
 	Head   verify.Head
 	Commit []byte // the signed block
 
-	data, rows *os.File
+	data, rows *scratch
 	unread     *bufio.Reader
 }
 
@@ -37,20 +36,18 @@ func (r *Repo) List() (_ *List, err error) {
 		return nil, r.kept.failure
 	}
 	l := &lister{walk: walk{yield: r.Yield, nodes: r.nodes}, wanted: pairs{spill{file: r.present.file}, r.present.seed}}
-	if l.rows, err = createScratch(r.dir); err != nil {
-		return nil, err
-	}
+	l.rows = &scratch{dir: r.dir}
 	if root := r.commit.Head.Root; root != mst.EmptyRoot {
 		err = l.list(root, mst.RootPosition, 0)
 	}
-	if err = cmp.Or(err, l.rows.writer.Flush(), r.kept.data.writer.Flush()); err == nil {
+	if err == nil {
 		err = l.join(&r.kept.places, r.limits.listedBytes)
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.rows.close())
 	}
-	list := &List{Head: r.commit.Head, Commit: r.commitBlock, data: r.kept.data.file, rows: l.rows.file}
-	list.unread, r.kept = bufio.NewReader(io.NewSectionReader(l.rows.file, 0, l.rows.size)), nil
+	list := &List{Head: r.commit.Head, Commit: r.commitBlock, data: r.kept.data, rows: l.rows}
+	list.unread, r.kept = bufio.NewReader(io.NewSectionReader(l.rows, 0, l.rows.size)), nil
 	return list, nil
 }
 
@@ -95,7 +92,7 @@ func (l *lister) join(places *pairs, room int64) error {
 		unread := l.wanted.each(partition, func(fingerprint, row uint64) {
 			if err = cmp.Or(err, l.step()); err == nil {
 				room -= int64(place(known[fingerprint]).length())
-				_, err = l.rows.file.WriteAt(binary.LittleEndian.AppendUint64(l.row[:0], known[fingerprint]), int64(row))
+				err = l.rows.overwrite(binary.LittleEndian.AppendUint64(l.row[:0], known[fingerprint]), int64(row))
 			}
 		})
 		if room < 0 {
@@ -118,7 +115,7 @@ func (l *List) Next() (event.Row, error) {
 	names, record := make([]byte, pathSize+binary.LittleEndian.Uint32(header[12:])), make([]byte, at.length())
 	_, err := io.ReadFull(l.unread, names)
 	if err == nil {
-		_, err = l.data.ReadAt(record, at.offset())
+		err = l.data.read(record, at.offset())
 	}
 	if err != nil {
 		return event.Row{}, fmt.Errorf("reading a kept record: %s", err.Error()) // not wrapped, since it is no end
@@ -131,4 +128,4 @@ func (l *List) Next() (event.Row, error) {
 }
 
 // Close frees the list's disk space.
-func (l *List) Close() error { return errors.Join(l.data.Close(), l.rows.Close()) }
+func (l *List) Close() error { return errors.Join(l.data.close(), l.rows.close()) }

@@ -18,7 +18,7 @@ import (
 
 func keeping(t *testing.T, hasRoom bool, account *atptest.Account, cars ...[]byte) *Repo {
 	repo := newRepo(t)
-	require.NoError(t, repo.Keep(func() bool { return hasRoom }))
+	repo.Keep(func() bool { return hasRoom })
 	for _, data := range cars {
 		_ = add(repo, data) // one may be cut short
 	}
@@ -91,7 +91,7 @@ func TestADamagedRecordIsNotListed(t *testing.T) {
 	list, err := keeping(t, true, account, account.Export(0)).List()
 	require.NoError(t, err)
 	defer list.Close()
-	_, err = list.data.WriteAt(make([]byte, 1000), 0)
+	err = list.data.overwrite(make([]byte, list.data.size), 0)
 	require.NoError(t, err)
 	_, err = list.Next()
 	assert.ErrorContains(t, err, "damaged")

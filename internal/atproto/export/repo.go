@@ -68,14 +68,8 @@ func Create(dir string) (*Repo, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	nodeFile, err := createScratch(dir)
-	if err != nil {
-		return nil, err
-	}
-	presentFile, err := createScratch(dir)
-	if err != nil {
-		return nil, errors.Join(err, nodeFile.close())
-	}
+	nodeFile := &scratch{dir: dir}
+	presentFile := &scratch{dir: dir}
 	return &Repo{Yield: func() error { return nil }, dir: dir, limits: defaultLimits, nodes: newNodeStore(nodeFile), present: newFingerprints(presentFile)}, nil
 }
 

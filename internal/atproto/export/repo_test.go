@@ -130,8 +130,7 @@ func TestTopUpWalksOnlyWhatChanged(t *testing.T) {
 
 	account.Post()
 	require.NoError(t, add(repo, account.Export(first.Rev)))
-	file, err := createScratch(t.TempDir())
-	require.NoError(t, err)
+	file := &scratch{dir: t.TempDir()}
 	defer file.close()
 	w := repo.newWalk(file)
 	require.NoError(t, w.run(account.Head.Root))
@@ -147,8 +146,7 @@ func TestTopUpWalksOnlyWhatChanged(t *testing.T) {
 func TestListsThatSpillToDisk(t *testing.T) {
 	const count = 12 * partitions * chunkSize / fingerprintSize
 	repo := newRepo(t)
-	file, err := createScratch(t.TempDir())
-	require.NoError(t, err)
+	file := &scratch{dir: t.TempDir()}
 	defer file.close()
 	wanted := repo.newWalk(file).wanted
 	for i := range count {

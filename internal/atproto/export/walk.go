@@ -15,10 +15,7 @@ func (r *Repo) prove(root cid.CID) error {
 	if root == mst.EmptyRoot {
 		return nil
 	}
-	file, err := createScratch(r.dir)
-	if err != nil {
-		return err
-	}
+	file := &scratch{dir: r.dir}
 	w := r.newWalk(file)
 	if err := errors.Join(w.run(root), file.close()); err != nil {
 		// The walk marks nodes before their records are looked for.

@@ -25,9 +25,7 @@ func (r *Repairer) newExport() (*export.Repo, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := repo.Keep(r.hasRoom); err != nil {
-		return nil, errors.Join(err, repo.Close())
-	}
+	repo.Keep(r.hasRoom)
 	return repo, nil
 }
 

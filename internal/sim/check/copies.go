@@ -2,10 +2,12 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/frame"
+	"driftwood.example/driftwood/internal/sim/network/layout"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
@@ -13,6 +15,7 @@ import (
 // Copies judges what applications hold against what the hosts have.
 type Copies struct {
 	accounts map[string]copiedAccount // those that a correct relay brings to their host's head
+	quiet    []record.Holding         // those to which nothing has happened
 }
 
 type copiedAccount struct {
@@ -53,11 +56,36 @@ func NewCopies(in Input) *Copies {
 			a.oddRecords = true
 		}
 	}
-	c := &Copies{accounts: map[string]copiedAccount{}}
+	c := &Copies{accounts: map[string]copiedAccount{}, quiet: quietAccounts(in)}
 	for number, did := range dids {
 		c.accounts[did] = *byNumber[number]
 	}
 	return c
+}
+
+func quietAccounts(in Input) (quiet []record.Holding) {
+	if !slices.ContainsFunc(in.Scenario.Apps, func(app scenario.App) bool { return app.Backfill }) {
+		return nil
+	}
+	touched, struck, homes := map[uint32]bool{}, map[uint32]bool{}, layout.New(in.Scenario.Network)
+	for _, head := range in.Ledger.Heads {
+		touched[head.Account] = true
+	}
+	for _, e := range in.Ledger.Events {
+		touched[e.Account] = true
+	}
+	for _, fault := range in.Ledger.Faults {
+		touched[fault.Account] = true
+	}
+	for _, host := range in.Ledger.Hosts {
+		struck[host.Index] = host.Fault != ""
+	}
+	for account := range uint32(homes.Accounts()) {
+		if !touched[account] && !struck[homes.Home(account)] && !homes.IsWeb(account) {
+			quiet = append(quiet, record.Holding{DID: record.PLCDID(in.Scenario.Seed, account), Account: account, Host: homes.Home(account)})
+		}
+	}
+	return quiet
 }
 
 // hasOddRecords reports whether a fault may have written records that break the data model, which need not hash to their CIDs again.
@@ -76,7 +104,7 @@ func (c *Copies) AskAll() (asked []record.Holding) {
 	for did, a := range c.accounts {
 		asked = append(asked, record.Holding{DID: did, Account: a.head.Account, Host: a.head.Host})
 	}
-	return asked
+	return append(asked, c.quiet...)
 }
 
 func (a copiedAccount) sinceIn(held *consumer.Held) uint64 {
@@ -93,7 +121,9 @@ func (a copiedAccount) sinceIn(held *consumer.Held) uint64 {
 func (c *Copies) Judge(app scenario.App, copied *consumer.Copy, holdings []record.Holding) (wrong []string) {
 	collections := frame.MatchCollections(app.Collections)
 	for _, truth := range holdings {
-		a, held := c.accounts[truth.DID], copied.Accounts[truth.DID]
+		a, wrote := c.accounts[truth.DID]
+		a.head.Active = a.head.Active || !wrote
+		held := copied.Accounts[truth.DID]
 		if held == nil {
 			held = new(consumer.Held)
 		}

@@ -190,3 +190,38 @@ func TestKeptRecordsLeaveTheFeedItsRoom(t *testing.T) {
 	require.Contains(t, w.nodes[0].Output(), "no more records are kept")
 	w.awaitTruth()
 }
+
+func TestARedactionOvertakesAnImport(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.old(3, notes)
+	w.slowest = 10 * time.Second
+	w.start(1, "--keep-records=all")
+	time.Sleep(promised)
+	w.locked(func() { require.Equal(t, 1, alice.exports) })
+	w.nodes[0].Do(t, "accounts", "redact", alice.DID, "--yes")
+	alice.hidden = true
+	w.requireFirstAnswer()
+	require.Zero(t, w.storedRecords(alice.DID))
+}
+
+func TestARestoredRelayEndsWithTrueRecords(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(30, notes)
+	w.start(1, "--keep-records=all")
+	w.requireFirstAnswer()
+	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
+	for i := range 25 { // the files that the backup names are merged away
+		alice.write(remove(notes, i))
+		if time.Sleep(2 * time.Second); i == 2 {
+			relay.Do(t, "backup", backup)
+		}
+	}
+	relay.Stop(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
+	_, err := harness.Run(t, nil, "restore", "--data", relay.Data, backup)
+	require.NoError(t, err)
+	relay.Start(t)
+	time.Sleep(3 * time.Minute)
+	w.requireFirstAnswer()
+}

@@ -39,6 +39,9 @@ func (m *Machine) list(a open, h *hosts.Row, listed model.Listed) {
 // leaveList forgets a listed status for a commit from before the listing, since the stream that brings it will bring the statuses too.
 func (m *Machine) leaveList(a open, c *model.Claim) {
 	if listed := a.Told.Listed.Rev; a.onlyListed() && !a.Seen.StatusUnknown && (c.Head.Rev < listed || c.Head.Rev == listed && c.Kind == model.ClaimCommit) {
+		if a.Told.Listed.Status.Inactive && m.Observer != nil {
+			m.Observer.Arrived(a.did, a.Place.Home, true)
+		}
 		m.change(a).Seen.Status, a.Told.Status = model.Status{}, model.Status{}
 		a.Told.Listed.Status = model.Status{}
 	}

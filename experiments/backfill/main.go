@@ -1,0 +1,95 @@
+// Command backfill measures what backfills from a running relay cost. See README.md.
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/sim/consumer"
+)
+
+const parallelBlocks, sampledRows = 8, 1_000_000
+
+func main() {
+	relay := os.Args[1]
+	for _, collection := range os.Args[2:] {
+		asked := consumer.Snapshot{Kinds: []string{"commit"}}
+		if collection != "all" {
+			asked.Collections = []string{collection}
+		}
+		began := time.Now()
+		blocks, _, err := asked.Plan(context.Background(), relay)
+		check(err)
+		planned := time.Since(began)
+		var rows, sent atomic.Int64
+		var downloads errgroup.Group
+		downloads.SetLimit(parallelBlocks)
+		for _, query := range blocks {
+			downloads.Go(func() error {
+				count := int64(0)
+				sent.Add(int64(fetch(relay, query, func(*jetstream.Row) { count++ })))
+				rows.Add(count)
+				return nil
+			})
+		}
+		check(downloads.Wait())
+		took := time.Since(began).Seconds()
+		fmt.Printf("%s: %d rows in %d blocks, %.1f bytes each; plan %.2f s, in all %.2f s, %.0f rows/s\n",
+			collection, rows.Load(), len(blocks), float64(sent.Load())/float64(rows.Load()), planned.Seconds(), took, float64(rows.Load())/took)
+		compare(relay, blocks)
+	}
+}
+
+// compare sizes the first rows as the JSON of their records alone, and as Jetstream lays an import out: by account.
+func compare(relay string, blocks []string) {
+	var rows []jetstream.Row
+	var sent, text, byAccount int
+	for ; len(blocks) > 0 && len(rows) < sampledRows; blocks = blocks[1:] {
+		sent += fetch(relay, blocks[0], func(r *jetstream.Row) {
+			json, _ := cbor.AppendJSON(nil, r.Payload, 1<<24) // a delete has none
+			rows, text = append(rows, *r), text+len(json)
+		})
+	}
+	slices.SortStableFunc(rows, func(a, b jetstream.Row) int { return bytes.Compare(a.DID, b.DID) })
+	for some := range slices.Chunk(rows, 4096) {
+		var b jetstream.Block
+		for i := range some {
+			b.Add(&some[i])
+		}
+		b.Renumber(some[0].Seq)
+		byAccount += len(b.Frame())
+	}
+	n := float64(len(rows))
+	fmt.Printf("  of its first %d rows, bytes each: %.1f sent, %.1f by account, %.1f as JSON\n", len(rows), float64(sent)/n, float64(byAccount)/n, float64(text)/n)
+}
+
+func fetch(relay, query string, visit func(*jetstream.Row)) (size int) {
+	response, err := http.Get(relay + "/xrpc/" + jetstream.Namespace + "getBlock?" + query)
+	check(err)
+	defer response.Body.Close()
+	frame, err := io.ReadAll(response.Body)
+	check(err)
+	rows, err := jetstream.ReadBlock(frame)
+	check(err)
+	for r := range rows {
+		visit(r)
+	}
+	return len(frame)
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,35 @@
+package export
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAScratchFileActsAsASlice(t *testing.T) {
+	noise := rand.NewChaCha8([32]byte{})
+	chance, s := rand.New(noise), &scratch{dir: t.TempDir()}
+	draw := func(length int) []byte {
+		b := make([]byte, length)
+		_, _ = noise.Read(b)
+		return b
+	}
+	var want []byte
+	for range 40 {
+		added := draw(1 + chance.IntN(2*tailBytes>>chance.IntN(8)))
+		want = append(want, added...)
+		require.NoError(t, s.append(added))
+		from := max(0, len(want)-1-chance.IntN(tailBytes))
+		patch := draw(chance.IntN(len(want) - from))
+		copy(want[from:], patch)
+		require.NoError(t, s.overwrite(patch, int64(from)))
+		from = chance.IntN(len(want))
+		got := make([]byte, len(want)-from)
+		require.NoError(t, s.read(got, int64(from)))
+		require.True(t, bytes.Equal(want[from:], got))
+		require.Error(t, s.read(got, int64(from+1)))
+	}
+	require.NoError(t, s.close())
+}
