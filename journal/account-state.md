@@ -1,5 +1,7 @@
 # Account state: Pebble holds it, and a preloaded table answers for it
 
+[Files by range](account-table.md) have replaced this design.
+
 ## The problem
 Each claim reads and writes one of 15 M accounts. The goal is 200,000 claims/s from a cold start, which is when the backlog comes, and the same code must run on
 2 cores and 4 GB. The first version (Pebble, CBOR rows, a two-generation map with parallel prefetch) did 26,000/s cold. On 2-core VMs at 6,000/s it took 27% of each voter's CPU.

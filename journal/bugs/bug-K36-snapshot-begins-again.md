@@ -17,3 +17,5 @@ Sending only the blocks that differ from a part already received was weighed: ea
 **Cost.** A former leader that stalls holds up the next one's transfer for 2.5 s.
 
 **Test.** `TestASnapshotOutlastsItsSendersLead` (consensus).
+
+Since version 6 a snapshot is [files whose transfer resumes](../catching-up.md).

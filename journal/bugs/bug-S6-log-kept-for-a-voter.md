@@ -16,3 +16,5 @@ This was found by reading, and shown in the core alone. Once a snapshot has been
 Spooling the entries to the disk would have no such limit, but needs either I/O in the core or a second kind of replication.
 
 **Tests.** `TestASnapshotThatTheLogOutranIsNotSentWithoutEnd` and `TestTheLogThatIsKeptForOthersFitsMemoryAndDisk` (core). Both cases hold.
+
+The log is now [served from the disk](../catching-up.md), and the first of these tests has gone with its rule.

@@ -127,8 +127,8 @@ func (m *Machine) Close() error {
 // Violation is the first of the accounts' invariants that was found broken. It must not be called during an Apply.
 func (m *Machine) Violation() error { return m.accounts.Violation() }
 
-// Short reports whether the disk is down to its reserve.
-func (m *Machine) Short() bool { return m.ledger.DB.Short() }
+// Short reports whether the disk is down to its reserve, or to less than a write-back takes.
+func (m *Machine) Short() bool { return m.ledger.DB.Short() || m.accounts.Cramped() }
 
 // Applied is the index of the last entry applied.
 func (m *Machine) Applied() uint64 { return m.Summary().Applied }

@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
@@ -47,6 +48,7 @@ type Table struct {
 	grown   chan struct{}
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	cramped atomic.Bool
 
 	mu        sync.RWMutex // guards the rest, the ring's ends and the ranges' changes
 	layout    *layout      // nil unless it is loaded

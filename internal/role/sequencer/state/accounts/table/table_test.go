@@ -259,9 +259,12 @@ func TestAFullDiskHoldsWritesBackUntilThereIsRoom(t *testing.T) {
 	defer r.close()
 	r.applyMany(2 * upgradeAt)
 	full.Store(true)
-	time.AfterFunc(retryEvery/2, func() { full.Store(false) })
+	var cramped atomic.Bool
+	time.AfterFunc(retryEvery, func() { cramped.Store(r.Cramped()); full.Store(false) })
 	r.applyMany(50)
 	require.False(t, full.Load())
+	require.True(t, cramped.Load())
+	require.Eventually(t, func() bool { return !r.Cramped() }, time.Minute, time.Millisecond)
 	r.check()
 }
 

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 	"driftwood.example/driftwood/internal/system/memory"
+	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -25,6 +26,7 @@ const (
 func (t *Table) run(ctx context.Context, cold []*keyRange) {
 	for room := memory.Shares().Total / 4 * 3; ctx.Err() == nil; {
 		wrote, err := t.writeBack(ctx, false)
+		t.cramped.Store(volume.IsFull(err))
 		switch {
 		case ctx.Err() != nil:
 		case kv.MayPass(err):
@@ -44,6 +46,10 @@ func (t *Table) run(ctx context.Context, cold []*keyRange) {
 		}
 	}
 }
+
+// Cramped reports that a write-back is due and has no room, which in a large table is more than the disk's reserve.
+// Changes must then stop, or the journal fills its memory and holds back even the entries that would free some.
+func (t *Table) Cramped() bool { return t.cramped.Load() }
 
 // warm ignores errors: they come again when a row is needed.
 func (t *Table) warm(ctx context.Context, k *keyRange) {
