@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -114,6 +115,15 @@ func (w *world) awaitFiled(t *testing.T, forms ...render.Form) {
 	w.forget(t)
 }
 
+func (w *world) read(t *testing.T, page *kept.Page) *kept.Reading {
+	reading, isNew := w.files.Begin(page)
+	if isNew {
+		require.NoError(t, w.files.Read(page, reading))
+	}
+	<-reading.Done
+	return reading
+}
+
 func (w *world) forget(t *testing.T) {
 	memory, _ := w.cache.Tend(time.Now().Add(time.Hour), 0)
 	require.Zero(t, memory)
@@ -143,11 +153,10 @@ func TestASecondReplayIsOnlyCopied(t *testing.T) {
 
 func TestReadersOfAPageShareItUntilNoneLooksAtIt(t *testing.T) {
 	t.Parallel()
-	w := startKept(t)
+	w := startServed(t)
 	form := render.Form{Records: true}
 	page := w.files.Find(form, 0)
-	reading, _ := w.files.Begin(page)
-	require.NoError(t, w.files.Read(page, reading))
+	reading := w.read(t, page)
 	reader := w.feed.Join(t.Context(), 0, model.Selection{Detail: model.WithoutProofs})
 	defer reader.Close()
 	b, err := reader.Get(render.Want{Form: form, Wait: true})
@@ -200,6 +209,7 @@ func TestARedactionErasesOnlyWhatItTouches(t *testing.T) {
 	t.Parallel()
 	w := startKept(t)
 	require.True(t, w.disk.holds("a secret"))
+	defer runtime.KeepAlive(w.read(t, w.files.Find(render.Form{Records: true}, 118))) // as a reader would
 	w.log.redact(w.accounts[5].DID)
 	w.log.redact(w.accounts[4].DID)
 	require.Eventually(t, func() bool { return w.Erased() == 2 }, deadline, poll)

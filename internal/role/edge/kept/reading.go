@@ -16,6 +16,7 @@ type Reading struct {
 	Done   chan struct{}
 	Weak   weak.Pointer[Reading] // to itself
 	form   render.Form
+	shows  uint64
 	blocks []*block.Block
 }
 
@@ -34,17 +35,25 @@ func (r *Reading) Block(form render.Form, after model.Seq) *block.Block {
 func (f *Files) Reading(p *Page) *Reading {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return p.reading.Value()
+	return p.currentReading()
+}
+
+// currentReading leaves out one from before the page was checked for a redaction, which would pass for void.
+func (p *Page) currentReading() *Reading {
+	if r := p.reading.Value(); r != nil && r.shows == p.file.shows.Load() {
+		return r
+	}
+	return nil
 }
 
 // Begin returns the reading of a page. If that is new, the caller must Read it or GiveUp.
 func (f *Files) Begin(p *Page) (r *Reading, isNew bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r = p.reading.Value(); r != nil {
+	if r = p.currentReading(); r != nil {
 		return r, false
 	}
-	r = &Reading{Done: make(chan struct{}), form: p.file.form}
+	r = &Reading{Done: make(chan struct{}), form: p.file.form, shows: p.file.shows.Load()}
 	r.Weak = weak.Make(r)
 	p.reading = r.Weak
 	return r, true
