@@ -8,4 +8,4 @@
 
 A longer allowance would have hidden real losses for as long, and left erasure and rewriting at the same pace.
 
-**Tests.** `TestAStoreWithAFullWindowReportsANewCopyWithinTwoSeconds` (role/store) has a plan of 63,000 extents, on virtual time. `test/dst/window` recounts in about one round of eight. A real window of that size was not run again.
+**Tests.** `TestAStoreWithAFullWindowReportsANewCopyWithinTwoSeconds` (role/store) has a plan of 63,000 extents, on virtual time. `test/dst/window` recounts in about one round of eight. [A later run](full-window.md) had 250,000 segments.

@@ -26,3 +26,23 @@ written meanwhile. It now reads each hundred again just before it asks. The firs
 directory put 50,000 accounts a second into the log. They now count accounts too.
 
 The limits come from arithmetic: 15 M accounts an hour are 4,200 a second. No run has had that many.
+
+## A first sweep of 100 million
+
+A first sweep noted 3,300 accounts a second, on half a core. It made one call at a time, rested for four times as long, and put a hundred accounts into each entry. So it was bound by eleven round trips for each page.
+An account costs about 37 µs of CPU from the list to the disk, so 50,000 a second need two cores, and at two pages a second for each host, 25 hosts at once.
+
+An entry now takes a whole page, and a node has a call under way for each core, up to eight. Each still rests for four fifths of its time, so sweeps slow down when the leader does.
+The leader lets one page at a time into the log, however many nodes sweep. The two changes were not measured apart.
+
+One node with 8 threads on a busy machine, 50 equal hosts, a mirrored directory and 300 commits/s:
+
+| Accounts | Noted a second | Live p99 in the worst 10 s, ms |
+|---|---:|---:|
+| 1 M, before | 7,800 | 39 |
+| 300,000 | 65,000 | 99 |
+| 1 M | 85,000 | 33 |
+| 3 M, twice | 76,000; 78,000 | 134; 89 |
+
+The machine's own load varied threefold between those runs, so what the sweep adds to the p99 is not known, and it may be 50 ms or more. `leaderCalls` trades one for the other.
+It was not run at full traffic or on several nodes. A node still begins only 25 sweeps a second, and accounts that the directory must be asked about still go at 200.

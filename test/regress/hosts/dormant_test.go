@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 func listOf(t *testing.T, count int) string {
 	var list []byte
 	for i := range count {
-		list = fmt.Appendf(list, "http://127.1.%d.%d:9\n", i/256, i%256)
+		list = fmt.Appendf(list, "http://127.%d.%d.%d:9\n", 1+i>>16, byte(i>>8), byte(i))
 	}
 	return writeList(t, list)
 }
@@ -101,4 +101,12 @@ func TestAHostThatWasLongOfflineGoesOnFromItsCursor(t *testing.T) {
 		history := feed.AwaitHead(t, a.DID, a.Head.Commit.String())
 		require.Equal(t, h.Sent().Contents(), history.Contents())
 	}
+}
+
+func TestHostsBeyondTheMemoryAreRefusedWithTheCause(t *testing.T) {
+	harness.NeedsReal(t, "simulated nodes share one budget of memory")
+	relay := harness.StartRelay(t, harness.NewDirectory(t).URL, 1, "--memory", "512MiB")[0]
+	_, err := relay.Try(t, "hosts", "import", listOf(t, 132_000))
+	require.ErrorContains(t, err, "the leader's --memory allows 131072")
+	relay.Do(t, "hosts", "import", listOf(t, 2000))
 }
