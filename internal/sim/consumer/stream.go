@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -83,6 +84,7 @@ type stream struct {
 	socket   *socket
 	buffer   *bufio.Reader
 	joined   []byte
+	large    []byte // a frame that the buffer cannot hold
 	inflater inflater
 	// first is the header of the last message's first frame, and wire its length before decompression.
 	first ws.Header
@@ -156,9 +158,9 @@ func (s *stream) join() ([]byte, error) {
 
 func (s *stream) payload(length int) ([]byte, error) {
 	if length > s.buffer.Size() {
-		large := make([]byte, length)
-		_, err := io.ReadFull(s.buffer, large)
-		return large, err
+		s.large = slices.Grow(s.large[:0], length)[:length]
+		_, err := io.ReadFull(s.buffer, s.large)
+		return s.large, err
 	}
 	payload, err := s.buffer.Peek(length)
 	if err != nil {
