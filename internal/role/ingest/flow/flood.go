@@ -10,6 +10,8 @@ const (
 	// A host floods once it has sent floodFactor times its own pace for floodBurst, and until it has not for floodMemory.
 	floodFactor             = 4
 	floodBurst, floodMemory = 500 * time.Millisecond, 30 * time.Second
+	// A flood rises as if it had at least so many consumers, since rendering it for just one can cost as much.
+	leastCrowd = 10
 )
 
 // flood paces a host that sends far more than others of its size, by a governor of its own. What the consumers have
@@ -33,7 +35,9 @@ func (f *flood) allows(weight int64, p *Pressure, now time.Time) bool {
 		f.governor, f.left = nil, burst
 		return true
 	}
-	rate := max(f.governor.Rate(p.Following, governor.For(p.Paced).Yielding(), now), least)
+	crowd := p.Following
+	crowd.Consumers = max(crowd.Consumers, leastCrowd)
+	rate := max(f.governor.Rate(crowd, governor.For(p.Paced).Yielding(), now), least)
 	if rate > least && f.ordinary <= 0 {
 		f.governor.Pushed(now)
 	}
