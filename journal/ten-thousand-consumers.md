@@ -54,12 +54,22 @@ The bytes are live heap and stacks. The collector lets the heap's part grow by 1
 | Before couriers and `skim`, with a pause of 40 ms | 3.0 | 56 to 3,400 ms | 19, 25 and 23 s |
 | The same with 20 ms | 3.1 | 46 to 4,800 ms | 23, 26 and 21 s |
 
+With couriers and `skim`, at 7f605c37, the scenarios as they are, **one run each**. No message was lost or wrong.
+
+| | Result | Goal |
+|---|---|---|
+| `crowds/narrow`, worst 10 s | 96 ms over all. By class: 97, **102, 102 and 105**. A profiler ran for 8 s of it | 100 ms |
+| `crowds/return` | All live in 9.3 s, in 1.6 GB. Those who stayed: 445 ms | 10 s; 500 ms |
+
+There is little slack. With the simulator and both nodes on the same four busy cores, at 1,000 commits/s, the return took 12.9 s and delayed those who stayed by up to 7.6 s.
+
 ## Wrong guesses
 
 - **That waking only the right goroutines would do.** A block woke thousands, and the feed then waited behind them at each step and each lock. It fell seconds behind with a core idle.
 - **That a scan is cheap enough for a return,** at a nanosecond an event. It is 20 million blocks, each cold, at 1.5 µs or more.
 - **That a reader should stop reading ahead when it waits for another's block.** In a crowd the lead then changed hands at every piece, and no window grew:
   0.8 to 1.5 s for 100 pieces in `TestACrowdCostsTheLeaderAndTheStoresWhatOneReaderDoes`, against 0.3 to 0.6 when it takes three such waits in a row.
+- **That a shared page could outlive a redaction harmlessly.** It then passed for void, and a good page was read again from the stores.
 - The first `Want.Unwanted` spared the rendering of old frames too. So a crowd that names accounts read frames again and again, at ten times the size of records.
 
 Not built: the matcher's own history in place of `skim`, which would not help an edge that had no consumers; and an index of filters with over 256 terms, at 50 bytes a term, where a sieve takes 2.
@@ -85,6 +95,9 @@ With no fallback at all there is no such hole, and any block's references resolv
 
 ## What is left
 
+- Three classes miss 100 ms by up to 5. Try a longest pause of 30 ms between rounds, and watch what it costs the return.
+- `crowds/idle`, and so the resident memory of an idle consumer, has not been measured on a quiet machine. Nor have 83d8e9e under these crowds, an RSA certificate, or `forty-late` since compressed forms are no longer filed live.
+- A lone replay from files now allocates each page: 1.5 to 2.1 µs a record on the busy machine, where 1.5 was measured before.
 - A write still costs twice what the kernel and TLS take. Equal filters could share one batch, and a courier could prefetch.
 - A courier waits while a block is compressed or borrowed, and the others of its round with it.
 - Collection and subject filters of the first version get everyone's `identity` and `account`, which makes a third of this crowd's writes.
