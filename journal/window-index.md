@@ -66,14 +66,62 @@ What pages cost, for 24,700 simulated frames and for the 150 real ones, in bytes
 A store reads 16 KB at least, so smaller pages would save it nothing. No dictionary was tried.
 Own guides take 21 bytes an event and carried ones 22, which is **1.5%** of the window. Pages add 0.3 to 0.8%.
 
+## Results
+
+On a quiet machine of 32 cores, with `experiments/window`: one real edge of 4 cores, cold and under TLS.
+The leader, the store and the bucket are a stand-in that answers from the page cache, the bucket after 30 ms and without TLS. Every message's seq and account were checked.
+Four such runs shared the machine, on cores of their own. Each figure is one run, unless it is a range of three.
+
+A *thin* window has the real number of segments and of wanted events, and little else:
+
+| From the bucket | 3 hours | 24 hours | 72 hours | Reads, at 72 hours | Read; sent |
+|---|---:|---:|---:|---:|---|
+| A rare collection: 1 M commits, 3 M `#identity` | 1.4 s | 7.7 s | **23.7 to 24.0 s** | 5,213 | 394 MB; 1,164 MB |
+| 100 accounts: 10,478 events | 0.7 s | 2.7 s | **7.1 to 7.2 s** | 21,571 | 169 MB; 5 MB |
+| One account | | | 1.7 s | 402 | 1 MB |
+| 100 of the first, each at its own place | | | **277 s**, in 613 MB | 334,534 | 21 GB; 59 GB |
+| 100 of the second | | | **174 s**, in 320 MB | 692,056 | 9.3 GB; 283 MB |
+
+From the store the first two took 11.1 and 18.1 s, and the last 63 s. The 18.1 s had only 5.6 s of CPU, and its wait is not explained.
+The 174 s are the pace of 4,000 requests a second. The 277 s are 4.5 µs for each of 205 M messages, three quarters of them `#identity`.
+
+A window with every event shows what the thin one hides, which is the size of the tables:
+
+| Reads from the bucket | 1.7 M events | 6.8 M | 27 M | 72 hours [x] |
+|---|---:|---:|---:|---:|
+| A rare collection | 25 | 78 | 115, in 0.7 s | under 6,600 |
+| 100 accounts | 92 | 346 | 998, in 0.6 s | under 57,000, or 14 s |
+| 100 subjects | 99 | 386 | 1,422, in 1.2 s | 81,000, or 20 s, besides the `#identity` events |
+
+Over those 27 M events a collection of 0.7% took 2.1 s, which is **two minutes** for 72 hours [x]. Posts, at 10%, passed a million events a second, and read 4.1 times their answer.
+
+| µs an event, for 24,700 frames of 5.5 KB; three runs in turn | Format 2 | Format 3 |
+|---|---:|---:|
+| Writing | 18.6 to 19.6 | 15.1 to 15.7 |
+| Reading with proofs | 7.9 to 8.2 | **8.4 to 8.6** |
+| Reading records | 1.32 to 1.38 | **1.43 to 1.45** |
+
+Pages and guides made writing 2 to 3 µs dearer on a busy machine. A rewrite now hashes each block only when it reads the file back, which more than repays that. Merging for a carrier is not in these figures.
+Reading a stored commit by its fixed layout went after 20% of a replay's profile; its own gain was not timed.
+
+### Misses
+
+- **Forty heavy laggards got 327,000 to 346,000 events/s** in all, against 500,000. That is 10 µs an event. In an earlier profile rendering had 58%, decoding 17%, and writing renderings to disk that nobody read again 11%. What they add to live latency was not measured.
+- **3,000 narrow replays took the live p99 to 392 ms** for the worst 10 s, against 250, so `scenarios/crowds/replays.yaml` fails. That was one run, with the replays beginning at 100 s. Only the 5 s in which all 3,000 connected were over the limit, and the generator's worst lag was 148 ms. Afterwards no 5 s passed 136 ms. All had caught up in 31 s, in 1.3 GB, with every message right.
+- **Accounts read 34 times their answer,** not three.
+- **Decoding is 5% dearer.**
+
 ## Wrong guesses
 
 - The encoder's table of recent hashes needs no clearing to be deterministic, so that was dropped for the pages' sake. A full table then made every link compare itself with a random hash, for 8% of the profile. Each slot now has a byte of its hash.
 - "A row that fails within a second of being listed has not merely moved" was the first test for damage. A round that takes longer to reach the damage would never have learnt of it. Two failures, with a listing between, now decide.
 - Turns for rounds were expected to protect the live feed. With 3,000 replays it fell 35 s behind all the same, because they all scanned the last minute at once, outside any gate. Scans now take turns too.
+- A place that was encoded as an array was expected to be left out when zero. The library sends it all the same, which killed the last release's voters in a rolling upgrade. `make upgrade` found it.
 
 ## What is left
 
+- Find what holds up live consumers while thousands connect and begin: handshakes, time cursors or first rounds.
+- For heavy laggards, keep no rendering on disk that no other reader is near, and hash subjects only if a filter asks.
 - A carried guide that could not be made, as while a bucket was down, is never made later. Its 64 segments cost 64 reads and not one.
 - Segments of formats 1 and 2 are scanned, also for a filter of accounts, which used their shard keys before.
 - An account's event costs a page of 18 KB, and on the whole feed a block of 1 MB. Accounts with a million events miss the minute.
