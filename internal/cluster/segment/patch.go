@@ -11,7 +11,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/postings"
 )
 
-// ErrNoPatch means that a file is to be written from its events: it has no guide, or its notices would not be rare.
+// ErrNoPatch means that a file is to be written from its events: it has no guide, its notices would not be rare,
+// or a collection that the guide only names may have lost its last event.
 var ErrNoPatch = errors.New("the segment cannot be patched")
 
 // Patch takes the place of all calls of Add. It gives the writer the events of a whole file, as a redactor leaves them.
@@ -28,6 +29,7 @@ func (w *Writer) Patch(file []byte, r Redactor, changed func(Event), pause func(
 	keys := x.Keys.In(file, 0)
 	matching, _ := x.Matching(keys, r.MayCover) // and those
 	var notices []Event
+	thinned := map[string]bool{} // the topics that lose events
 	mostNotices := fewEvents + len(keys)/keySize/rareShare
 	w.start()
 	for i, b := range x.Blocks {
@@ -35,9 +37,14 @@ func (w *Writer) Patch(file []byte, r Redactor, changed func(Event), pause func(
 			err = w.copyBlock(b, file, keys[:keySize*b.Count], guide.Records)
 		} else {
 			err = b.Decode(b.Records.In(file, 0), b.Proofs.In(file, 0), nil, func(ev Event) error {
+				was := ev
 				redacted, err := Redact(r, &ev)
 				if redacted {
 					notices = append(notices, ev.clone())
+					w.about.load(&was)
+					for _, name := range w.about.topics {
+						thinned[string(name)] = true
+					}
 				}
 				w.add(ev)
 				changed(ev)
@@ -52,6 +59,9 @@ func (w *Writer) Patch(file []byte, r Redactor, changed func(Event), pause func(
 		}
 		keys = keys[keySize*b.Count:]
 		pause()
+	}
+	if slices.ContainsFunc(guide.Topics, func(t Topic) bool { return t.Unguided && thinned[t.Name] && w.lister.topics[t.Name] == nil }) {
+		return ErrNoPatch
 	}
 	w.own, err = guide.patch(notices)
 	return err

@@ -141,3 +141,23 @@ func BenchmarkErasure(b *testing.B) {
 		})
 	}
 }
+
+func TestTheNameOfACommonCollectionGoesWithItsLastEvent(t *testing.T) {
+	const accounts, each = 3, 40 // together they are too many to list
+	var frames [][]byte
+	for i := range accounts {
+		a := atptest.NewAccount(fmt.Sprint("inventor", i))
+		for j := range each {
+			frames = append(frames, a.Commit(atptest.Write{Path: fmt.Sprint("test.secret.name/", j), Record: atptest.Record("")}).Frame(1))
+		}
+	}
+	events := eventsOf(t, frames)
+	file := write(events)
+	for i := range accounts - 1 {
+		var err error
+		file, err = patch(file, events[i*each].ShardKey)
+		require.NoError(t, err)
+	}
+	_, err := patch(file, events[len(events)-1].ShardKey)
+	require.ErrorIs(t, err, ErrNoPatch)
+}
