@@ -39,6 +39,15 @@ A host takes 0.9 KB on a follower and **1.45 KB on the leader**, which also keep
 
 The first version searched for the next awake row from every row of a page. A status took 437 ms, and only the profile showed it.
 
+## A model-run review
+
+| Find | Fix | Test, which failed before |
+|---|---|---|
+| A host with no stream and no account was kept out of repair. An account that moved there before its first commit changed nothing that the node hears of, so the host was never swept. The code before sleepers passed | A host's first account counts as a change | `TestAHostWithoutAStreamIsSweptThoughItsFirstAccountComesLate`, on whole nodes |
+| Hosts that fail are tried on another reader, 20 a second, by id. Dormant ones took all 20, so a live host that only its reader could not reach stayed unread. 270,000 of them fill almost four hours, by arithmetic | Dormant hosts have their own 20 | `TestDormantHostsKeepNoOtherFromBeingTriedOnAnotherReader`, of the mover alone |
+
+The pages of assignments, a sleeper's cursor and first sweeps by pages were read, with no find.
+
 ## What it costs, and what is left
 
 - A lost node's dormant hosts move at about 1,400 a second, and join the end of the next reader's line. They used to be dialled at once.

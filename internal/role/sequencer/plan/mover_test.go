@@ -274,3 +274,22 @@ func TestAReaderThatReachesNoHostIsNotFedOneAfterAnother(t *testing.T) {
 	}
 	require.Positive(t, y.count(cutOff), "it gets another chance")
 }
+
+func TestDormantHostsKeepNoOtherFromBeingTriedOnAnotherReader(t *testing.T) {
+	for _, dormant := range []int{0, 5000} {
+		y := newYard(3, dormant+12)
+		for i := range y.hosts {
+			if h := &y.hosts[i]; i < dormant {
+				h.Reach, h.Dormant, h.Cost = Failing, true, 0
+			} else {
+				h.Reach = Connected
+			}
+		}
+		y.run(retriesIfQuiet.First + 5*time.Second)
+		picky := &y.hosts[len(y.hosts)-1]
+		barred := picky.Node
+		picky.Reach = Failing
+		y.run(15 * time.Second)
+		require.NotEqual(t, barred, picky.Node, "beside %d dormant hosts", dormant)
+	}
+}

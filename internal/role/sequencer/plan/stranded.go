@@ -47,8 +47,12 @@ func (all *retrials) retry(p *placement, hosts iter.Seq[HostLoad], now time.Time
 		all.hosts, all.shunned = map[model.HostID]*retrial{}, map[model.NodeID]time.Time{}
 	}
 	connected, onTrial, outdone := map[model.NodeID]bool{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}
-	left := retriesInARound
+	leftAwake, leftDormant := retriesInARound, retriesInARound // the dormant ones can fill every round for hours
 	for h := range hosts {
+		left := &leftAwake
+		if h.Dormant {
+			left = &leftDormant
+		}
 		r := all.hosts[h.ID]
 		if r == nil {
 			r = &retrial{lively: h.Cost >= quietCost}
@@ -66,10 +70,10 @@ func (all *retrials) retry(p *placement, hosts iter.Seq[HostLoad], now time.Time
 		case h.Reach == Unknown, h.Reach == Dialling && !r.read:
 		case r.failing.IsZero():
 			r.failing = now
-		case left > 0 && now.Sub(r.failing) >= r.patience():
+		case *left > 0 && now.Sub(r.failing) >= r.patience():
 			if to := p.readerAfter(h.Node); to != nil {
 				p.give(h, to)
-				r.failing, r.failed, r.moved, left = time.Time{}, append(r.failed, h.Node), now, left-1
+				r.failing, r.failed, r.moved, *left = time.Time{}, append(r.failed, h.Node), now, *left-1
 			}
 		}
 		if id := r.suspect(h.Node, now); id != 0 {

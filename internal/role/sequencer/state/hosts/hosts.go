@@ -176,6 +176,9 @@ func (m *Machine) CountMarked(h *Row, delta int64) {
 }
 
 func (m *Machine) CountAccounts(h *Row, delta int64) {
+	if h.Accounts == 0 { // a host without a stream is asked nothing until its node hears of an account
+		m.changeHost(h)
+	}
 	h.Accounts, m.dirty.progress[h] = h.Accounts+delta, true
 }
 
