@@ -72,3 +72,22 @@ A model-run review of the tests that are gone, outside accounts, repair, hosts' 
 | Three of late uploads, `TestAnErasureThatACopyHeldUp...` | As strict about the bytes, and stricter about saying "erased" |
 | Unit tests of clocks, jumps and runs | The mechanisms are gone. Their faults have tests in `sequencer/clock`, `incarnation` and `test/regress/leader` |
 | Unit tests of the lease, levels, stamps, rivals, uploads and unknown files | Likewise: see [the list](histories-and-erasure.md#tests) |
+
+## Since efbaeca1
+
+A model-run review of the 14 tests that are gone, and of the hunks up to 12f5cd41 that change an assertion, a limit or a workload. Those that are not listed are as strict, or stricter.
+
+| Gone or changed | Verdict |
+|---|---|
+| `TestALeaderNamesTheMembersThatDoNotAnswer`, and those of Q55, G14 and G16 | **Weaker:** the successors are handed the leader's verdict, and nothing showed on whole nodes that it arises. `TestASpareTakesTheSeatOfAVoterWhosePortIsClosed` now does. Spares that answer probes but not Raft are no longer tried in turn. A voter behind a link that passes only small writes keeps its seat, as it did before |
+| Q57's test | Two halves, in `liveness` and `successor`, with the same demands. No test joins them |
+| `TestASnapshotThatTheLogOutranIsNotSentWithoutEnd` | **It had no successor. It is back** as `TestALogThatOutgrowsItsMemoryOutrunsNoSnapshot`, where even the first transfer must succeed |
+| `TestAFloodDoesNotUseUpACrowdsSlack`, `TestFanOutCountsWhatConsumersTake` | Reversed on purpose: they demanded the fixed budget that [the governor](governor.md) replaces. Other hosts' delay under a flood has its old limit. Nothing demands spare capacity during a flood any more |
+| `TestConsumersThatAreLateByThemselvesCutNoUnusedBudget` | **Weaker,** for the same reason. The rate may fall while consumers are late, and must then come back to within a fifth |
+| `TestAnAccountIsCheckedIfItsEventsCannotBeReadAgain` | One row waits a minute longer, and now forbids giving up early. The old expectation lost commits (R128). The account's later events wait that minute |
+| `scenarios/refetch-crowd.yaml`, with its gap at 70 s | The same limits, and the same 80 s of load after the gap. Growth now counts from a higher base, since the old base failed two runs with no large entry. **It has never been run whole, so it proves nothing yet** |
+| `TestTheLeadersZoneSlowsByAsMuchAsAnElectionWaits` | Stricter: its delay is in three tests with a limit of 2 s, where it had 4 |
+| `TestAReplayOfWhatWasLiveIsOnlyCopied` | Weaker on purpose: a first replay compresses again. It must still read no store and render no record |
+| Two of the skipper, three of the cache of accounts | The mechanisms are gone. `edge/narrow` and `accounts/table` have their successors, which were compared by name only |
+| `lossWouldBeMissed` in `test/dst/accounts` | Slightly fewer faults: with sweeps off, no stream is lost while the reader's own cursor is below 2 |
+| `TestBatchesAdaptToLoad`, `TestADrainWaitsForThoseWhoSlipOnAnyEdge` | As exact, for the new timings |

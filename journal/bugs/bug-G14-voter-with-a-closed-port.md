@@ -10,4 +10,4 @@
 
 **Cost.** A voter that only its leader cannot call loses its seat too, if there is a spare.
 
-**Tests.** `TestALeaderNamesTheMembersThatDoNotAnswer` (core) and `TestASpareTakesTheSeatOfAVoterThatDoesNotAnswerItsLeader` (plan).
+**Tests.** `TestASpareTakesTheSeatOfAVoterWhosePortIsClosed` (whole nodes) and `TestASpareTakesTheSeatOfAVoterThatDoesNotAnswerItsLeader` (plan).

@@ -15,6 +15,6 @@ A present follower is always left what one sync covers, or on a nearly full disk
 This was found by reading, and shown in the core alone. Once a snapshot has been sent in vain, the leader keeps four times the share for that follower until it has caught up, which from 4 GiB on is the old 1 GiB. A follower whose disk takes no snapshot never gets that.
 Spooling the entries to the disk would have no such limit, but needs either I/O in the core or a second kind of replication.
 
-**Tests.** `TestASnapshotThatTheLogOutranIsNotSentWithoutEnd` and `TestTheLogThatIsKeptForOthersFitsMemoryAndDisk` (core). Both cases hold.
+**Tests.** `TestALogThatOutgrowsItsMemoryOutrunsNoSnapshot` and `TestTheLogThatIsKeptForOthersFitsMemoryAndDisk` (core). Both cases hold.
 
 The log is now [served from the disk](../catching-up.md), and the first of these tests has gone with its rule.
