@@ -40,6 +40,19 @@ So the number of reads must not follow the number of segments, and rare events m
 - An event with over 1,024 subjects, one that cannot be read, and topics beyond a segment's 1,024th go under `*`, which every search takes.
 - Whatever cannot be read falls back: from a carried guide to the own ones, and from those to the scan, which alone calls an event lost.
 
+### A model-run review
+
+It read the guides, narrow replays, erasure by guides and patches, trusted links, each zone's own copy, and the recount of a store's files.
+
+**One find: a collection's name outlived its erasure.** A guide only names a common collection, so a patch could not tell that its last event had gone. Three accounts with 40 events each, erased in turn, left the name in the file, and with 10 each did not. A patch now gives way to a whole rewrite if it takes an event from such a collection and finds no other in the blocks that it decodes. `TestTheNameOfACollectionIsErasedWithItsLastAccount` failed before.
+
+No false "nothing here" was found. Two stories on whole nodes, in `test/regress/stores/guides_test.go`, passed 10 seeds each:
+
+- Three zones, power cuts with jumps, erasures at random moments and partial expiry. Then 30 filters must equal a scan, and no store may hold an erased byte.
+- A segment is lost before or after its carrier is written, and is given up for an erasure. Filters get the notice.
+
+Restores, mixed formats, trusted links and the recount were only read. No story on whole nodes is long enough for a full turn of the wide lists.
+
 ## Options
 
 The design on paper, in [record-formats.md](record-formats.md), had rows moved into pages by collection, and index files of their own.

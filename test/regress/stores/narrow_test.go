@@ -25,7 +25,11 @@ import (
 )
 
 // records replays the records feed until it has had so many #identity events.
-func (w *world) records(n *harness.Node, filter string, ends int) (messages []string) {
+func (w *world) records(n *harness.Node, filter string, ends int) []string {
+	return w.recordsUntil(n, filter, `"kind":"identity"`, ends)
+}
+
+func (w *world) recordsUntil(n *harness.Node, filter, end string, ends int) (messages []string) {
 	conn, early, _, err := ws.Dial(w.Context(), "ws://"+n.Listen+"/subscribe?cursor=0"+filter)
 	require.NoError(w, err)
 	defer conn.Close()
@@ -40,7 +44,7 @@ func (w *world) records(n *harness.Node, filter string, ends int) (messages []st
 	for ends > 0 {
 		text, err := wsutil.ReadServerText(stream)
 		require.NoError(w, err)
-		ends -= strings.Count(string(text), `"kind":"identity"`)
+		ends -= strings.Count(string(text), end)
 		if !strings.HasPrefix(string(text), `{"did":""`) {
 			messages = append(messages, string(text))
 		}
