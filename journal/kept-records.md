@@ -1,1 +1,90 @@
 # Kept records
+
+## The problem
+
+Each new app had to ask hosts about every account, and so had an indexer that was down for longer than the window. Jetstream's archive
+mixes collections: one cost 4.57 GB for an answer of 38 MB. **[x]** marks arithmetic.
+
+## The design
+
+    "DWKPT" | version | directory | pages, by topic | the shard keys of its accounts
+
+- **A page is a block of Jetstream's archive,** with the rows of one collection or kind. A full page of which every row counts is sent as it lies.
+- **A file covers a range of seqs,** and has at most 64 MB or 261,120 rows. It is an extent like a segment's, so copies, zones, scrubbing and draining needed no code. Raft lists the files.
+- **One store is the keeper.** Each second it makes a file of the new events, and it merges small files. Every step is a compare-and-swap in the state, so a second keeper only wastes work.
+- **The import** walks `listRepos`. The node that reads a host fetches, with half of repair's slots. Its rows are counted from 1, by collection within a file.
+- **A *death*** is a delete, an update, a `sync` or a deactivation, kept once more under a topic of its own. A serving node holds in memory those that some file is not yet purged of.
+- **A name** holds a filter and the cuts of up to 32 blocks, and no file. A plan waits until the files have every event of 4 s ago.
+
+### Why a copy ends true
+
+- The log is kept from a moment *Since*, and each export is fetched later and is no older than the feed's head. The log's ops, applied to any such export, end at the present.
+- A death before Since does not apply to imported rows. Otherwise an account's old `sync` would end a collection that was added later.
+- Every account that the relay lists is met by the import or has a debt. One flag in the state divides them: it is set before the import's last page is read.
+- A record that is only *replaced* after a plan's tip stays in its blocks, for an hour. Otherwise a snapshot would lack each profile that was edited while it ran.
+- A file notes how many redactions it is free of, and is refused unless that is all of them. Erasure waits for every file and draft.
+
+## Options
+
+The design on paper is in [record-formats.md](record-formats.md).
+
+| Option | Why it lost |
+|---|---|
+| Compact each 70 minutes, and read newer deaths from the window | Every serving node would scan the window, and blocks would have two sources. A file a second costs about six entries of Raft |
+| Deaths as stored hashes of 8 bytes | With a known hash, anyone could craft a delete that ends another's record. Stored as rows, they are hashed in memory with secret seeds |
+| Blocks as equal parts of a range | They would not line up with pages, so every row would be compressed again |
+| Import tasks for every node, handed out by the leader | Leases, ranges of seqs and their loss, to spread the compression, which is a seventh of the work |
+| Drop the log's rows up to each imported rev | It needs a rev for each active account. So a record written during the import comes twice |
+| A stored index for `listReposByCollection` | Its counts must follow every death. A scan of the collection is exact, and costs rare ones nothing |
+| A missing flag means "keep nothing" | One mistaken restart would drop days of importing |
+
+## Rooflines [x]
+
+| | What it cannot avoid |
+|---|---|
+| Import | A record and its share of the tree are 400 bytes: under 1 µs to hash and parse, and 2 to compress. That is over 2 M a second on 8 cores |
+| A large backfill | 280 bytes to decompress and one look-up, about 0.5 µs a row on either side |
+| 25 billion records | At Jetstream's 77 bytes, 1.9 TB a copy, in 115,000 files. At the 13.5 µs below, 94 CPU-hours. Hosts decide: one with 500,000 accounts, at 10 requests a second, takes 14 hours |
+| A rare collection among those | A directory and a page from up to 115,000 files: **minutes, against the goal of 2 s** |
+
+## First figures
+
+By [experiments/backfill](../experiments/backfill/README.md). One node, the simulator and the client shared three cores of a loaded machine, and each is one run, so **the times prove nothing**.
+Records are 200 bytes of random letters, and accounts share them by template, so the sizes are too small. No run had the 200 M records that the goal asks for.
+
+| Records | Import, the node's CPU | On disk | The rare collection | All, to one client | Most memory |
+|---:|---:|---:|---|---|---:|
+| 2.1 M | 13.2 µs each | 70.0 bytes | 1,184 in 0.05 s | 0.69 M/s, and 1.03 in an earlier run | 861 MB |
+| 8.1 M | 13.8 | 69.4 | 4,447 in 0.09 s | Not reached in the run's time | 1,021 MB |
+| 26.9 M | 13.5 | 69.5 | 14,838 in 0.08 s | 0.95 M/s, for 2 µs of the node each | 1,219 MB |
+
+- 13.5 µs would be 590,000 a second on 8 cores [x], against a goal of 800,000. The keeper also takes no rows while a file gets its copies.
+- It was 18.2 µs at first. A third went to the five scratch files of each export. Those now begin in memory, which also serves repair.
+- The same rows laid out by account, as Jetstream imports them, took 80 bytes. Grouping by collection gains from the shared records here, so real ones must decide.
+- The rare collection was sent in 26 bytes a row, for 190 of JSON. What is read beyond that, in a store's records of 16 KB, was not measured.
+- In a model of 5,000 s, merges write each row again 5.2 times at one row a second, 4.5 at 350, and 1.7 at 20,000.
+- The live p99 beside an import and 20 backfills was **not measured**.
+
+## Tests
+
+`test/regress/backfill` stages whole nodes. `scenarios/faults/backfill.yaml` compares three apps with 991 accounts, quiet ones too. The reference PDS's records reach `driftwood backfill`.
+With four rules taken out at once, their four tests failed: the debt of a late account, the erasure, Since, and the tip. Plans of several pages need 1,024 files, and were run once with that limit set to 2.
+
+**No stock client of the archive was run, nor `tap`.** The registries at hand did not serve the Go, TypeScript or Python clients. The simulator has a reader of its own, written from the same description.
+
+## Wrong guesses
+
+- That sweeps have listed every account once they fall quiet. The largest run ended its import with 50,054 of 60,000. Under `--directory-mirror`, an identity that arrived between a sweep and its learner was left for the next sweep, an hour later. The learner now lists those too: 60,000, against 54,212.
+  The first import still ends by such a lull. What is listed later is right, but comes at the pace of entries, and is not counted as owed until then.
+
+## What is left
+
+- **A loss imports everything again,** and refuses all earlier cursors. It should fetch only that file's accounts, behind a `sync`. That needs their list outside the file. A restore mostly causes a loss, since the backup names small files that were merged.
+- Nothing checks in the background that the rows still match the accounts' heads.
+- The files never go to the bucket.
+- Rare collections need files of their own, or a merged directory, beyond a few thousand files. A plan for some DIDs reads their whole collections.
+- `listReposByCollection` reads up to a million rows again for each page, and may repeat accounts beyond them. An update or a `sync` moves an account back in its order.
+- Up to 2,000 accounts are fetched at once, in order of arrival. A slow or dead host can fill those places, for 15 minutes or 30 s at a time.
+- Deaths have no bound in memory but the purge, which begins at 4 M, spares the last hour, and waits for an import.
+- Dropping the files when the stores are full has no test, nor has an expiry that overtakes the keeper. A disk that is too small makes the import begin again after each retention.
+- No metrics, and nothing in `cluster status` or the dashboard.

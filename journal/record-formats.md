@@ -111,7 +111,9 @@ With tier 0's 13 that is at most 46 bytes an event, or **1.6%** of the window, a
 | An index in Pebble on each store | It cannot lie in a bucket, and writes each posting ten times |
 | Postings of seqs | They outlast a rewrite, but each hit then needs a second read to find its page |
 
-## Kept records (not built)
+## Kept records (on paper)
+
+They were [built more simply](kept-records.md).
 
 They are the log, compacted: the same row pages, in files that Raft only lists. A file begins with `DWKPT` and has the index's sections, with all rows inline.
 

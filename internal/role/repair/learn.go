@@ -44,7 +44,7 @@ func (h *host) learn(cursor string) {
 		if p.cursor != cursor {
 			cursor, earlier = p.cursor, passed
 		}
-		unknown := slices.DeleteFunc(p.entries, func(e entry) bool { return isResolved(&e.ours) || !policy.Unnoted(&e.ours, e.listed) })
+		unknown := slices.DeleteFunc(p.entries, func(e entry) bool { return !policy.Unnoted(&e.ours, e.listed) || isResolved(&e.ours) && !h.onlyMirrored(&e) })
 		skipped := min(max(0, skip-passed), len(unknown))
 		passed += skipped
 		for some := range slices.Chunk(unknown[skipped:], learnedTogether) {
@@ -69,6 +69,11 @@ func (h *host) learn(cursor string) {
 }
 
 func isResolved(a *model.Account) bool { return !a.Resolved.IsZero() }
+
+// onlyMirrored reports a quiet account whose identity the directory's import has brought since the sweep passed it.
+func (h *host) onlyMirrored(e *entry) bool {
+	return h.isHome(&e.ours) && e.ours.Listed.Rev == 0 && !policy.Suspect(&e.ours, e.listed, model.Host{Name: h.name, Added: h.added})
+}
 
 // learnSome spares the directory the accounts that have written since their page was read.
 func (h *host) learnSome(entries []entry, spare, unknown *int) error {
