@@ -30,7 +30,7 @@ The design on paper is in [record-formats.md](record-formats.md).
 
 | Option | Why it lost |
 |---|---|
-| Compact each 70 minutes, and read newer deaths from the window | Every serving node would scan the window, and blocks would have two sources. A file a second costs about six entries of Raft |
+| Compact each 70 minutes, and read newer deaths from the window | Every serving node would scan the window, and blocks would have two sources. A file a second costs about five entries of Raft |
 | Deaths as stored hashes of 8 bytes | With a known hash, anyone could craft a delete that ends another's record. Stored as rows, they are hashed in memory with secret seeds |
 | Blocks as equal parts of a range | They would not line up with pages, so every row would be compressed again |
 | Import tasks for every node, handed out by the leader | Leases, ranges of seqs and their loss, to spread the compression, which is a seventh of the work |

@@ -44,7 +44,9 @@ func (h *host) learn(cursor string) {
 		if p.cursor != cursor {
 			cursor, earlier = p.cursor, passed
 		}
-		unknown := slices.DeleteFunc(p.entries, func(e entry) bool { return !policy.Unnoted(&e.ours, e.listed) || isResolved(&e.ours) && !h.onlyMirrored(&e) })
+		unknown := slices.DeleteFunc(p.entries, func(e entry) bool {
+			return !policy.Unnoted(&e.ours, e.listed) || isResolved(&e.ours) && !h.onlyMirrored(&e)
+		})
 		skipped := min(max(0, skip-passed), len(unknown))
 		passed += skipped
 		for some := range slices.Chunk(unknown[skipped:], learnedTogether) {

@@ -186,7 +186,7 @@ func TestTheCommandPrintsTheRecordsAndFollowsThroughARestart(t *testing.T) {
 	w := newAnyWorld(t)
 	alice := w.old(2, notes, likes)
 	w.start(1, "--keep-records=all")
-	time.Sleep(2 * time.Second)
+	w.nodes[0].AwaitOutput(t, "whose records are kept")
 	command := harness.StartProgram(t, nil, "backfill", notes, "--follow", "--url", w.nodes[0].URL)
 	command.AwaitOutput(t, "printed 2 lines")
 	alice.write(alice.put(notes, 0))
