@@ -49,7 +49,7 @@ The design on paper is in [record-formats.md](record-formats.md).
 
 ## First figures
 
-By [experiments/backfill](../experiments/backfill/README.md). One node, the simulator and the client shared three cores of a loaded machine, and each is one run, so **the times prove nothing**.
+By `experiments/backfill`. One node, the simulator and the client shared three cores of a loaded machine, and each is one run, so **the times prove nothing**.
 Records are 200 bytes of random letters, and accounts share them by template, so the sizes are too small. No run had the 200 M records that the goal asks for.
 
 | Records | Import, the node's CPU | On disk | The rare collection | All, to one client | Most memory |
