@@ -43,7 +43,7 @@ func lead(batches []sent) (entries int, waits map[model.NodeID][]time.Duration) 
 	var roll Roll
 	waits = map[model.NodeID][]time.Duration{}
 	for from, i := 0, 0; i < len(batches); i++ {
-		roll.Add(batches[i].node, batches[i].steady, start.Add(batches[i].at))
+		roll.Add(batches[i].node, batches[i].steady, false, start.Add(batches[i].at))
 		if due := max(roll.Due().Sub(start), batches[i].at); i+1 == len(batches) || due <= batches[i+1].at {
 			for _, b := range batches[from : i+1] {
 				waits[b.node] = append(waits[b.node], due-b.at)
@@ -115,6 +115,23 @@ func TestAQuietNodeBesideBusyOnesHardlyWaits(t *testing.T) {
 	}
 	_, waits := lead(batches)
 	require.LessOrEqual(t, slices.Max(waits[9]), grace)
+
+	_, waits = lead([]sent{{1, 0, true}, {1, Interval, true}, {9, Interval + leastGap, false}, {1, 2 * Interval, true}})
+	require.Equal(t, []time.Duration{0}, waits[9], "the beat has just passed")
+}
+
+func TestEmptyBatchesLeaveNoNodeBehind(t *testing.T) {
+	var roll Roll
+	for node := range model.NodeID(3) {
+		roll.Add(node, true, false, start)
+	}
+	roll.Proposed(start)
+	roll.Add(0, true, true, start.Add(Interval))
+	roll.Add(1, true, true, start.Add(Interval))
+	stored := start.Add(Interval + grace + ms)
+	require.True(t, roll.Due().After(stored))
+	roll.Add(2, true, false, stored)
+	require.Equal(t, stored, roll.Due())
 }
 
 func TestAnIdleRelayNeverWaits(t *testing.T) {

@@ -30,10 +30,12 @@ type promise struct {
 	made time.Time
 	// expected is set unless the node missed the last beat, and fresh if it has a batch in this one.
 	expected, fresh bool
+	// An empty batch waits for no store, so it says nothing of when the others are due.
+	empty bool
 }
 
 // Add notes a batch that is ready. A steady one promises another for the next beat.
-func (r *Roll) Add(node model.NodeID, steady bool, now time.Time) {
+func (r *Roll) Add(node model.NodeID, steady, empty bool, now time.Time) {
 	if r.promised == nil {
 		r.promised = map[model.NodeID]promise{}
 	}
@@ -41,7 +43,7 @@ func (r *Roll) Add(node model.NodeID, steady bool, now time.Time) {
 	if !known {
 		r.stray = cmp.Or(r.stray, now)
 	}
-	if r.promised[node] = (promise{made: now, expected: last.expected, fresh: true}); !steady {
+	if r.promised[node] = (promise{made: now, expected: last.expected, fresh: true, empty: empty}); !steady {
 		delete(r.promised, node)
 	}
 	r.AddExtra(now)
@@ -54,10 +56,10 @@ func (r *Roll) AddExtra(now time.Time) {
 		switch {
 		case now.Sub(p.made) > forgetAfter:
 			delete(r.promised, node)
-		case p.expected && p.fresh:
-			come++
-		case p.expected:
+		case p.expected && (!p.fresh || now.Sub(p.made) > Interval/2):
 			absent++
+		case p.expected && !p.empty:
+			come++
 		}
 	}
 	if r.first = cmp.Or(r.first, now); absent == 0 || come > absent {
@@ -73,13 +75,23 @@ func (r *Roll) Due() time.Time {
 			due = due.Add(grace)
 		}
 	}
-	if latest := r.stray.Add(grace); !r.stray.IsZero() && latest.Before(due) {
+	if latest := r.strayDue(); !r.stray.IsZero() && latest.Before(due) {
 		due = latest
 	}
 	if earliest := r.last.Add(leastGap); due.Before(earliest) {
 		return earliest
 	}
 	return due
+}
+
+// strayDue lets a batch that was not promised wait only for a beat that is about to come.
+func (r *Roll) strayDue() time.Time {
+	for _, p := range r.promised {
+		if p.expected && !p.fresh && r.stray.Sub(p.made) > Interval/2 {
+			return r.stray.Add(grace)
+		}
+	}
+	return r.stray
 }
 
 func (r *Roll) awaitsAny() bool {

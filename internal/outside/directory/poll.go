@@ -15,8 +15,9 @@ import (
 const (
 	// pollGap keeps polls within a limited server's rate, and leaves the import a request in five seconds.
 	pollGap = 800 * time.Millisecond
-	// Any other gets two in each fastPollGap, so that a beat's batches need not wait because of an event between beats.
-	fastPollGap = beat.Interval
+	// Any other gets two for each fastPollGap. A few can be saved up, so that a beat's batches need not wait because of events between beats.
+	fastPollGap              = beat.Interval
+	fastPollCost, savedPolls = fastPollGap / 2, 4
 	// For hurryFor after a failover, polls are hurriedGap apart, since the events are late already.
 	hurryFor, hurriedGap = 1200 * time.Millisecond, 250 * time.Millisecond
 	// A poll comes early rather than let an event grow older than lateAfter. Those are few, since every term has them anew.
@@ -42,8 +43,8 @@ var (
 type poll struct {
 	stop      context.CancelFunc // nil unless one runs
 	began     time.Time
-	before    time.Time // when the one before it began
-	asking    bool      // it has sent a request
+	owed      time.Duration // how long after that it and those before it are paid for, if the server has no limit
+	asking    bool          // it has sent a request
 	took      time.Duration
 	more      bool     // the last page may not be the feed's last
 	next      position // where to read on, if so
@@ -128,7 +129,7 @@ func (f *follower) gap(now time.Time) time.Duration {
 	case !f.feed.wantsAfter(f.status.Covered):
 		return heartbeat
 	case !f.source.limited():
-		return fastPollGap - min(f.poll.began.Sub(f.poll.before), fastPollGap)
+		return max(f.poll.owed-savedPolls*fastPollCost, 0)
 	case f.feed.hurries(now):
 		return hurriedGap
 	}
@@ -148,7 +149,8 @@ func (f *follower) reader(ctx context.Context, repeats int) func(position, int) 
 		}
 		began := time.Now()
 		f.send(ctx, func(time.Time) {
-			f.poll.before, f.poll.began, f.poll.asking = f.poll.began, began, true
+			f.poll.owed = max(f.poll.owed-began.Sub(f.poll.began), 0) + fastPollCost
+			f.poll.began, f.poll.asking = began, true
 			f.owe(began)
 		})
 		request, cancel := context.WithTimeout(ctx, timeout)

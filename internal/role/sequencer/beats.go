@@ -49,7 +49,7 @@ func (b *beats) add(batch *model.Batch) seat {
 	if batch.HasPiece() {
 		b.roll.AddExtra(now)
 	} else {
-		b.roll.Add(batch.Node, batch.Steady, now)
+		b.roll.Add(batch.Node, batch.Steady, len(batch.Claims) == 0, now)
 	}
 	if batch.Steady = false; b.open == nil {
 		b.open = &gathering{done: make(chan struct{})}
