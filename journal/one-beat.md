@@ -71,6 +71,7 @@ p50 and p99 in ms on virtual time, with `--plc-unlimited`, round trips of 1 ms a
 ## What failed
 
 - A node at first promised after four beats in a row, and a quiet node's batch waited for the busy ones. At 350/s the p99 was 46 ms. The promise now outlasts a few empty beats, and a batch that was not promised waits 5 ms at most.
-- Polls of the directory were at least 20 ms apart, so they drifted against the beat: one run of nine nodes had a p50 of 29 ms and the next 19. At 15 ms apart, a stray event's poll held up the beat's, and the p99 at 80/s was 35 ms. Two polls may now begin in any 20 ms.
+- At 80/s, where nodes keep making and ending promises, the p99 was still 32 to 43 ms in one run of seven. Three guesses did not cure it, though each removed a wait: saved-up polls, no wait for a beat that has passed, and no grace from an empty batch. A trace then showed it: a stray batch's 5 ms ran out in the middle of a beat, and the node that came a moment later waited for the next. Such a node's batch now goes at once, and 30 seeds gave 25 to 27 ms.
+- Polls of the directory were at least 20 ms apart, so they drifted against the beat: one run of nine nodes had a p50 of 29 ms and the next 19. At 15 ms apart, a stray event's poll held up the beat's, and the p99 at 80/s was 35 ms. There may now be two for each 20 ms, and four can be saved up.
 - With a rate-limited directory one poll lets 360 batches through, which became as many entries and blocks: 587 reads of stores a second, from 38. Entries are now 2 ms apart unless full, which gives 59.
 - Appends around the page cache, below 512 KB, took 12 to 27% more CPU with their sync, at 19, 56 and 170 KB. Reserving the file first took 11 to 20% less in that one probe. It was not built, since the store counts room by the bytes written.

@@ -118,6 +118,9 @@ func TestAQuietNodeBesideBusyOnesHardlyWaits(t *testing.T) {
 
 	_, waits = lead([]sent{{1, 0, true}, {1, Interval, true}, {9, Interval + leastGap, false}, {1, 2 * Interval, true}})
 	require.Equal(t, []time.Duration{0}, waits[9], "the beat has just passed")
+
+	_, waits = lead([]sent{{1, 0, true}, {2, 0, true}, {9, Interval - 4*ms, false}, {1, Interval, true}, {2, Interval + 3*ms, true}, {1, 2 * Interval, true}})
+	require.Zero(t, waits[2][1], "the quiet node's batch has cut the beat in two")
 }
 
 func TestEmptyBatchesLeaveNoNodeBehind(t *testing.T) {

@@ -32,6 +32,8 @@ type promise struct {
 	expected, fresh bool
 	// An empty batch waits for no store, so it says nothing of when the others are due.
 	empty bool
+	// overtaken is set if its batch was about due when a stray one could wait no longer. It then has the same hurry.
+	overtaken bool
 }
 
 // Add notes a batch that is ready. A steady one promises another for the next beat.
@@ -40,7 +42,7 @@ func (r *Roll) Add(node model.NodeID, steady, empty bool, now time.Time) {
 		r.promised = map[model.NodeID]promise{}
 	}
 	last, known := r.promised[node]
-	if !known {
+	if !known || last.overtaken {
 		r.stray = cmp.Or(r.stray, now)
 	}
 	if r.promised[node] = (promise{made: now, expected: last.expected, fresh: true, empty: empty}); !steady {
@@ -108,7 +110,8 @@ func (r *Roll) awaitsAny() bool {
 func (r *Roll) Proposed(now time.Time) {
 	betweenBeats := r.most.IsZero() && !r.stray.IsZero()
 	for node, p := range r.promised {
-		r.promised[node] = promise{made: p.made, expected: p.fresh || p.expected && betweenBeats}
+		spared := p.expected && betweenBeats
+		r.promised[node] = promise{made: p.made, expected: p.fresh || spared, overtaken: spared && now.Sub(p.made) > Interval/2}
 	}
 	*r = Roll{promised: r.promised, last: now}
 }
