@@ -88,6 +88,7 @@ A model-run review of the 14 tests that are gone, and of the hunks up to 12f5cd4
 | `scenarios/refetch-crowd.yaml`, with its gap at 70 s | The same limits, and the same 80 s of load after the gap. Growth now counts from a higher base, since the old base failed two runs with no large entry. **It has never been run whole, so it proves nothing yet** |
 | `TestTheLeadersZoneSlowsByAsMuchAsAnElectionWaits` | Stricter: its delay is in three tests with a limit of 2 s, where it had 4 |
 | `TestAReplayOfWhatWasLiveIsOnlyCopied` | Weaker on purpose: a first replay compresses again. It must still read no store and render no record |
+| W1's random crowd | **Weaker:** it no longer began with deflated blocks in the files, for a replay's to overlap. One replay now puts them there, and the old wait is back |
 | Two of the skipper, three of the cache of accounts | The mechanisms are gone. `edge/narrow` and `accounts/table` have their successors, which were compared by name only |
 | `lossWouldBeMissed` in `test/dst/accounts` | Slightly fewer faults: with sweeps off, no stream is lost while the reader's own cursor is below 2 |
 | `TestBatchesAdaptToLoad`, `TestADrainWaitsForThoseWhoSlipOnAnyEdge` | As exact, for the new timings |

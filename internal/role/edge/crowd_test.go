@@ -88,6 +88,16 @@ func runCrowd(t *testing.T, random *rand.Rand) {
 	require.Eventually(t, func() bool {
 		return w.files.Find(render.Form{Records: true}, w.log.head()-270) != nil
 	}, deadline, poll)
+	// Deflated ones are kept only once they have been replayed.
+	w.cache.Tend(time.Now().Add(time.Hour), 0)
+	w.cache.Tend(time.Now(), 0)
+	replay := &member{records: true, next: len(records) - 400}
+	connect(replay)
+	read(replay, 400)
+	replay.conn.Close()
+	require.Eventually(t, func() bool {
+		return w.files.Find(render.Form{Records: true, Compression: render.Deflate}, w.log.head()-270) != nil
+	}, deadline, poll)
 	crowd := make([]member, 10)
 	for step := range 400 {
 		m := &crowd[random.IntN(len(crowd))]
