@@ -75,3 +75,20 @@ p50 and p99 in ms on virtual time, with `--plc-unlimited`, round trips of 1 ms a
 - Polls of the directory were at least 20 ms apart, so they drifted against the beat: one run of nine nodes had a p50 of 29 ms and the next 19. At 15 ms apart, a stray event's poll held up the beat's, and the p99 at 80/s was 35 ms. There may now be two for each 20 ms, and four can be saved up.
 - With a rate-limited directory one poll lets 360 batches through, which became as many entries and blocks: 587 reads of stores a second, from 38. Entries are now 2 ms apart unless full, which gives 59.
 - Appends around the page cache, below 512 KB, took 12 to 27% more CPU with their sync, at 19, 56 and 170 KB. Reserving the file first took 11 to 20% less in that one probe. It was not built, since the store counts room by the bytes written.
+
+## One node's drain: nothing was gained
+
+190,000 commits/s on 8 cores leave 42 µs a commit, of which [verifying takes 20](roofline.md) with warm caches.
+On three busy cores, drains like `make bench` gave 32,900, 35,900, 22,900 and 33,200 commits/s, at 85 to 92 µs. In all but the third the relay used 2.7 of its cores, and the simulator under 0.8 of one. In the third the relay was mostly idle when sampled, for a reason that was not found.
+
+The last profile has verifying at 40%, readers 16%, ingest's loop 7%, packing 6%, appending 4%, and nothing else over 4%. So on three cores the limit is CPU, spread thin, and the loop is the largest serial stage. With the 20,000 new accounts of `make bench`, their lookups took about a tenth more.
+Eight quiet cores were not measured, so whether the simulator or ingest's window of 48 MiB limits them is open.
+
+## What is left
+
+**Half the CPU, nine nodes within 1.4 times three, and a worst p99 of 150 ms are not shown here.** On a machine full of other work, whole runs of the crowd took 945 µs on three nodes at c527f5b1, and 1,542 on nine at c81e8b51 with 600,000 accounts. Both failed their checks, with worst p99s of 0.9 and 6.6 s. Eighteen nodes were not run.
+
+- **Nine idle nodes used 1.2 cores under `perf`**, as much as 200 µs a commit at 6,000/s. Half is the Go scheduler and its monitor, for timers, heartbeats and probes that each have a phase of their own. Let them share the beat's wake-up.
+- The leader reads hosts and serves consumers like any node, while every event waits for it. On nodes of one core it should shed both.
+- Hosts' sockets are still in the runtime's poller, so each frame wakes an idle thread for nothing.
+- The collector takes 40 to 50 µs a commit, with most of `--memory` unused.
