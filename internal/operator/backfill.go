@@ -93,8 +93,9 @@ func (c *backfillCommand) awaitImport(ctx context.Context) error {
 			return err
 		}
 		if !slices.ContainsFunc(c.Collections, model.Patterns(status.Importing).Cover) {
-			if len(status.Kept) > 0 && status.Owed+status.Unfit > 0 {
-				c.warn("%s accounts have yet to be fetched, and %s records cannot be kept: see %s/xrpc/_backfill", count(status.Owed), count(status.Unfit), c.URL)
+			if len(status.Kept) > 0 && status.UnlistedHosts+status.Owed+status.Unfit > 0 {
+				c.warn("%s hosts have yet to be listed and %s accounts to be fetched, and %s records cannot be kept: see %s/xrpc/_backfill",
+					count(status.UnlistedHosts), count(status.Owed), count(status.Unfit), c.URL)
 			}
 			return nil
 		} else if !waited {

@@ -176,7 +176,7 @@ func describeBackfill(c *web.Call) any {
 	kept, importing := state.Patterns()
 	answer := wire.Backfill{
 		Kept: append([]string{}, kept...), Importing: append([]string{}, importing...), Imported: state.Import.Accounts, Accounts: owed.Accounts,
-		Rows: state.Rows, Bytes: state.Size, Unfit: state.Unfit, Owed: owed.Owed, OwedDIDs: append([]string{}, owed.DIDs...),
+		Rows: state.Rows, Bytes: state.Size, Unfit: state.Unfit, UnlistedHosts: owed.UnsweptHosts, Owed: owed.Owed, OwedDIDs: append([]string{}, owed.DIDs...),
 	}
 	if len(kept) > 0 {
 		answer.Behind = state.Bounds.Count(state.Seq, state.Bounds.Head)

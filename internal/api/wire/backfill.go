@@ -12,6 +12,8 @@ type Backfill struct {
 	Bytes    int64 `json:"bytes"`
 	Behind   int64 `json:"eventsBehind"`
 	Unfit    int64 `json:"unfitRecords"`
+	// UnlistedHosts have yet to list their accounts, so Owed may lack those.
+	UnlistedHosts int64 `json:"unlistedHosts"`
 	// Owed counts the accounts whose records may be missing or outdated, and OwedDIDs is a page of them.
 	Owed     int64    `json:"owed"`
 	OwedDIDs []string `json:"owedDids"`

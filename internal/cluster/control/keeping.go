@@ -113,4 +113,5 @@ type HostReader struct {
 type OwedPage struct {
 	DIDs           []string
 	Owed, Accounts int64
+	UnsweptHosts   int64
 }

@@ -66,10 +66,8 @@ func (s *Service) handleKeepingCalls() {
 		return control.HostReader{Host: host.ID, Node: host.Node}, err
 	}))
 	serve(s, control.ListOwed, current(query(func(page *control.Page) (owed control.OwedPage, err error) {
-		for h := range s.state.Hosts(0) {
-			owed.Accounts += h.Accounts
-		}
-		owed.Owed = int64(s.state.DebtCount())
+		sums := s.state.SumHosts()
+		owed.Accounts, owed.UnsweptHosts, owed.Owed = sums.Accounts, sums.Unswept, int64(s.state.DebtCount())
 		owed.DIDs, err = s.state.AllDebtors(page)
 		return owed, err
 	})))

@@ -46,6 +46,7 @@ type world struct {
 	seq       int64
 	accounts  []*account
 	nodes     []*harness.Node
+	listsFrom time.Time // listRepos fails before
 
 	mu      sync.Mutex // for all that the host's calls read
 	byDID   map[string]*account
@@ -90,6 +91,11 @@ func (w *world) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 		})
 		_ = json.NewEncoder(answer).Encode(map[string]any{"did": r.FormValue("repo"), "collections": append([]string{}, model.Patterns(collections).Disjoint()...)})
 		return
+	case ".listRepos":
+		if time.Now().Before(w.listsFrom) {
+			http.Error(answer, "not now", http.StatusInternalServerError)
+			return
+		}
 	case ".getRepo":
 		var fails bool
 		w.locked(func() { a := w.byDID[r.FormValue("did")]; a.exports, fails = a.exports+1, a.failing })

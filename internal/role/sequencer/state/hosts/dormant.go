@@ -62,6 +62,7 @@ type HostSums struct {
 	Hosts                  int
 	ByNode                 map[model.NodeID]int
 	Accounts, Marked, Held int64
+	Unswept                int64 // hosts, but for the banned
 }
 
 // SumHosts looks at every row, and copies none.
@@ -69,6 +70,9 @@ func (q Queries) SumHosts() HostSums {
 	sums := HostSums{ByNode: map[model.NodeID]int{}}
 	for h := range q.m.rows(0, 1, noEnd) {
 		if h.Admission == admitted {
+			if !h.Swept && !h.banned() {
+				sums.Unswept++
+			}
 			sums.ByNode[h.Node]++
 			sums.Hosts, sums.Accounts, sums.Marked, sums.Held = sums.Hosts+1, sums.Accounts+h.Accounts, sums.Marked+h.Marked, sums.Held+h.Held
 		}

@@ -1,0 +1,77 @@
+//go:build regress
+
+package backfill
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
+)
+
+// unseenStatus changes what the host lists, and keeps that off the stream.
+func (a *account) unseenStatus(status string) {
+	a.hidden = status != ""
+	a.w.host.Omit(a.w.t, a.AccountFrame(1, status == "", status), nil)
+}
+
+func TestKeptRecordsFollowWhatOnlyASweepShows(t *testing.T) {
+	w := newWorld(t)
+	paused, deleted, edited, back := w.old(3, notes), w.old(3, notes), w.old(3, notes), w.old(3, notes)
+	back.unseenStatus("deactivated")
+	w.start(1, "--keep-records=all", "--sweep-interval=1m")
+	w.requireFirstAnswer()
+	paused.unseenStatus("deactivated")
+	deleted.unseenStatus("deleted")
+	edited.unseen(remove(notes, 0))
+	back.unseenStatus("")
+	time.Sleep(5 * time.Minute)
+	w.requireSoon()
+}
+
+func TestAnOldBeforeSeqBringsNoDeletedRecord(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.start(1, "--keep-records=all")
+	w.requireFirstAnswer()
+	bounded := commitsOf()
+	_, tip, err := bounded.Plan(t.Context(), w.nodes[0].URL)
+	require.NoError(t, err)
+	bounded.BeforeSeq = tip
+	check := func() error {
+		time.Sleep(time.Minute)
+		w.requireSoon()
+		a := newApp()
+		require.NoError(t, a.catchUp(t, w.nodes[0], bounded))
+		for name := range a.records() {
+			if w.truth()[name] == 0 {
+				return fmt.Errorf("%s was sent a minute after its delete", name)
+			}
+		}
+		return nil
+	}
+	alice.write(remove(notes, 0))
+	require.NoError(t, check())
+	alice.unseen(remove(notes, 1))
+	alice.write(alice.put(notes, 3))
+	testkit.OpenBug(t, "KR1", check())
+}
+
+func TestAHostThatHasNotListedItsAccountsIsCounted(t *testing.T) {
+	w := newWorld(t)
+	w.old(3, notes)
+	writer := w.old(3, notes)
+	w.listsFrom = time.Now().Add(3 * time.Minute)
+	w.start(1, "--keep-records=all", "--sweep-interval=1m")
+	time.Sleep(promised)
+	writer.write(writer.put(notes, 3))
+	time.Sleep(2 * time.Minute)
+	require.ErrorContains(t, w.compare(w.nodes[0]), "has 4 records, and the host 7")
+	require.EqualValues(t, 1, w.status().UnlistedHosts, "nothing shows what the backfill lacks")
+	time.Sleep(5 * time.Minute)
+	w.requireSoon()
+	require.Zero(t, w.status().UnlistedHosts)
+}
