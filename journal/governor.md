@@ -35,6 +35,8 @@ All of it concerned floods. A cap had kept them harmless by leaving the machine 
 | Pings, and a lower target for a node as floods take more of it (4fa55d9c) | 140 to 230 ms there, at 40 MB/s where the cap gave 7.5. The two were not measured apart. But on 32 cores the flood of 1 MB began at the 143 MB/s that the first had proved, and others had 1.5 s |
 | A governor for each flood | 0.46 and 0.57 s, on a busy machine |
 | It also rises only in even steps, and stops at a queue of 130 ms (chosen) | 0.51 and 0.8 s there. The last three runs each had one stall, 6 to 8 s into that flood whatever its rate, with the generator as late. The simulator's consumers were then allocating 8 GB/s |
+| The same, with simulated consumers that reuse their buffer | 57 ms there, but 365 on a quiet machine |
+| A flood's first step goes by the true number of consumers | With one, 80 MB of records that swell came in at once, and delayed a post by 335 to 485 ms, against 33 to 43 at 83d8e9e. Counting at least ten gives 12 to 48 |
 | That sharp stop also for the *predicted* queue | Entries missed the capacity by 62% in their model |
 | A delay that stands by itself is learnt over 5 s, and one late report ends the large steps | As little as 8% and 70% of the capacity in the model |
 | The peer's TCP window in place of pings | Not built. It ends at the first proxy, and its peak is unknown while a queue stands |
@@ -50,22 +52,28 @@ So the roofline is 1.9 core-seconds for each survivor. For 99% of small hosts' c
 Dials had half the weight of verifying, and rewriting took a fifth of what was left. With twice that weight, verifying waited for 60 to 70% of the storm. They are now equal, which leaves rewriting a ninth.
 
 ## H3 stays open
-A governor sets a rate, and [H3](bugs/bug-H3-strangers-delay-everyone.md) is a matter of order: a new key or a move cannot wait for a release, and may not be overtaken by it. Any pause between a commit's chaining and its seq can cost it, whatever sets the pause. Only a resync's releases, which were already in steps, now follow the governor.
+A governor sets a rate, and [H3](bugs/bug-H3-strangers-delay-everyone.md) is a matter of order: a new key or a move cannot wait for a release, and may not be overtaken by it. Any pause between a commit's chaining and its seq can cost it, whatever sets the pause. The case `K46` takes 2.9 s on 4 cores, and 3.1 at 83d8e9e. Only a resync's releases, which were already in steps, now follow the governor.
 
 ## Runs
 One run each on a quiet machine of 32 cores, with frames of about 5.5 KB. Other changes landed between 83d8e9e and these, and the two were not run alternately. Figures are the worst-10-s p99.
 
-| Scenario | 83d8e9e | cd72ac93 |
-|---|---|---|
-| `surge` | 18.8 s | 201 ms, and 85 for small hosts. Four of its five spans of 5 s had 79 to 83 |
-| `fairness` | | 169 ms |
-| `floods` | | 1.5 s, with the second design above |
-| `loss-at-peak`, ended at 62 s | 1.8 s, and 4.1 for small hosts | 1.7 and 2.9 s, with dials at twice the weight of verifying |
-| `drain-crowd` | | 26,000 to 29,000 commits/s at 460 ms for 10 s. Then 8.4 s: the machine's host withheld 580 core-seconds, and the generator was 2 s late. That led to the rule for hosts that return |
+| Scenario | 83d8e9e | cd72ac93 | 8d8778ae |
+|---|---|---|---|
+| `surge` | 18.8 s | 201 ms, and 85 for small hosts | |
+| `fairness` | | 169 ms | |
+| `floods` | | **1.5 s**, with the second design above | **365 ms**, over its limit, while the flood of 1 MB went out at 9 GB/s and more |
+| `loss-at-peak`, ended at 62 s; all and small hosts | 1.8 and 4.1 s | 1.7 and **2.9 s**, at 648 µs a commit, with dials at twice the weight of verifying | **3.5 and 4.6 s**, at 703 µs, with equal weights. Which change did that, or whether the machine, is not known |
+| `drain-crowd`, ended at 105 and 100 s | | **8.4 s**: the machine's host withheld 580 core-seconds, and the generator was 2 s late. That led to the rule for hosts that return | 554 ms, at 25,000 to 33,000 commits/s on 91% of the cores |
+| `hang-ups`, `unfinished-frames`, `too-many-hosts` | | | 70, **320 and 304 ms**. In the last two the generator stalled as long, for 412 and 308 ms |
+
+The other ten of `strangers` passed on 4 busy cores, `invented-hosts` only when it had them to itself. There `large-host` had 87, 101, 185, 458 and 784 ms, and 1.2 s with the governor deaf, so that machine proves little. `overload` on 32 busy cores carried 13,000 commits/s, with 1.2 s for small hosts.
 
 On 4 busy cores, a drain under 53 consumers used 94% of its node's two, at 12,500 commits/s against 11,400 before. One behind a link of 2 Gbit/s filled 96% of it, with 0.7 s for the other hosts, against 99% and 1.3 s at 83d8e9e; but the hosts' own pace was most of that.
 
 ## What is left
+- **`floods` misses its limit.** A flood rises until something queues. The first receipt was then 164 ms late and the slowest 454, and the slowest count for only a quarter. The next thing to try is to give a flood's governor their whole delay.
+- **`loss-at-peak` misses 2 s.** Both survivors are at over 90% of their cores, and the window sits at its least. Run the two weights of dials alternately first.
+- `unfinished-frames` and `too-many-hosts` need a run of 83d8e9e on a quiet machine, to tell the simulator's stall from the relay's.
 - A flood can prove a high rate with bytes that nobody wants or that are parked, and then change to wanted ones. It keeps that rate until the next report, about a quarter of a second. It can also park faster than before. Neither was staged.
 - Slow clients with a tenth of the bytes hold a host to its own pace until they have lost 5 s. That pace is 1 MiB/s and a share of 32, which is less than the largest host's at the target's peak. It could follow what the other hosts send for each account.
 - Hosts' own paces are never cut for consumers, so together they can bury them.
