@@ -245,6 +245,10 @@ func TestABacklogWaitsForConsumersAndLiveEventsDoNot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.locked(func() { c.following = model.Following{Consumers: 1000, Delay: time.Minute} })
+	c.await("the node has heard of them", func() bool { // its budget is low also before it has heard any leader
+		beatReply, _ := c.ingest.config.Control.LastReply()
+		return beatReply.Following == c.following
+	})
 	c.awaitBudget(2e6)
 	behind, live := c.newPDS(), c.newPDS()
 	a, sent := behind.account("alice"), time.Now().Add(-1000*time.Hour)
