@@ -8,13 +8,13 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 | The whole | [job-and-target](job-and-target.md), [shape](shape.md), [whole-frame-log](whole-frame-log.md), [hundredfold](hundredfold.md), [first-working](first-working.md), [manual](manual.md) |
 | Verifying | [verifier](verifier.md), [signatures](signatures.md), [vector-signatures](vector-signatures.md), [vector-signatures-review](vector-signatures-review.md) |
 | Reading hosts | [ingest](ingest.md), [dormant-hosts](dormant-hosts.md), [positions-are-seqs](positions-are-seqs.md), [quiet-hosts](quiet-hosts.md), [quiet-hosts-in-the-soak](quiet-hosts-in-the-soak.md), [mover](mover.md), [switching](switching.md) |
-| Accounts and repair | [told-and-seen](told-and-seen.md), [repair](repair.md), [held-commits](held-commits.md), [sweeps](sweeps.md), [pacing-large-exports](pacing-large-exports.md), [what-consumers-are-owed](what-consumers-are-owed.md), [account-state](account-state.md), [state-parts](state-parts.md) |
+| Accounts and repair | [told-and-seen](told-and-seen.md), [repair](repair.md), [held-commits](held-commits.md), [sweeps](sweeps.md), [pacing-large-exports](pacing-large-exports.md), [what-consumers-are-owed](what-consumers-are-owed.md), [account-state](account-state.md), [state-parts](state-parts.md), [account-table](account-table.md) |
 | The directory | [directory-feed](directory-feed.md), [directory-limits](directory-limits.md), [fence-without-pongs](fence-without-pongs.md), [set-aside](set-aside.md), [doubting-the-directory](doubting-the-directory.md) |
-| Consensus and failures | [consensus](consensus.md), [snapshots](snapshots.md), [failover](failover.md), [partial-failures](partial-failures.md), [degraded-machines](degraded-machines.md), [zones](zones.md), [recorded-succession](recorded-succession.md), [proved-time](proved-time.md), [seq-jumps](seq-jumps.md), [transport](transport.md) |
-| The window | [extents](extents.md), [replication-cost](replication-cost.md), [window](window.md), [full-window](full-window.md), [segment-format](segment-format.md), [buckets](buckets.md), [bad-disks](bad-disks.md), [disk-shares](disk-shares.md), [room](room.md), [plans-by-changes](plans-by-changes.md), [backups-and-losses](backups-and-losses.md), [histories-and-erasure](histories-and-erasure.md) |
-| Consumers | [edge](edge.md), [renderings](renderings.md), [render-once](render-once.md), [shared-forms](shared-forms.md), [jetstream-v2](jetstream-v2.md), [stock-cursors](stock-cursors.md), [record-formats](record-formats.md), [repository-entries](repository-entries.md) |
-| Load and abuse | [load-control](load-control.md), [drain](drain.md), [herds](herds.md), [strangers](strangers.md), [abuse](abuse.md) |
-| Cost | [roofline](roofline.md), [ordinary-rate](ordinary-rate.md), [hot-path](hot-path.md), [single-machine](single-machine.md), [small-machines](small-machines.md), [full-load](full-load.md) |
+| Consensus and failures | [consensus](consensus.md), [snapshots](snapshots.md), [catching-up](catching-up.md), [liveness](liveness.md), [failover](failover.md), [partial-failures](partial-failures.md), [degraded-machines](degraded-machines.md), [zones](zones.md), [recorded-succession](recorded-succession.md), [proved-time](proved-time.md), [seq-jumps](seq-jumps.md), [transport](transport.md), [own-frames](own-frames.md) |
+| The window | [extents](extents.md), [replication-cost](replication-cost.md), [window](window.md), [full-window](full-window.md), [segment-format](segment-format.md), [window-index](window-index.md), [buckets](buckets.md), [bad-disks](bad-disks.md), [disk-shares](disk-shares.md), [room](room.md), [plans-by-changes](plans-by-changes.md), [backups-and-losses](backups-and-losses.md), [histories-and-erasure](histories-and-erasure.md) |
+| Consumers | [edge](edge.md), [renderings](renderings.md), [render-once](render-once.md), [shared-forms](shared-forms.md), [ten-thousand-consumers](ten-thousand-consumers.md), [jetstream-v2](jetstream-v2.md), [stock-cursors](stock-cursors.md), [record-formats](record-formats.md), [repository-entries](repository-entries.md), [kept-records](kept-records.md), [kept-records-review](kept-records-review.md) |
+| Load and abuse | [load-control](load-control.md), [governor](governor.md), [drain](drain.md), [herds](herds.md), [strangers](strangers.md), [abuse](abuse.md) |
+| Cost | [roofline](roofline.md), [one-beat](one-beat.md), [ordinary-rate](ordinary-rate.md), [hot-path](hot-path.md), [single-machine](single-machine.md), [small-machines](small-machines.md), [full-load](full-load.md) |
 | Operating | [deployment](deployment.md), [explain](explain.md), [api-errors](api-errors.md) |
 | Testing | [simulator](simulator.md), [realistic-simulator](realistic-simulator.md), [checker](checker.md), [checker-and-resyncs](checker-and-resyncs.md), [true-copy](true-copy.md), [simulated-accounts](simulated-accounts.md), [whole-nodes](whole-nodes.md), [independent-check](independent-check.md), [replaced-tests](replaced-tests.md), [known-bugs-verdicts](known-bugs-verdicts.md), [attempts-K26-K54-K76](attempts-K26-K54-K76.md) |
-| Runs | [first-release-runs](first-release-runs.md), [second-release-runs](second-release-runs.md), [third-release-runs](third-release-runs.md), [final-runs](final-runs.md), [last-round-runs](last-round-runs.md), [crowds](crowds.md), [separate-machines](separate-machines.md), [bad-day](bad-day.md), [soak-and-bad-day](soak-and-bad-day.md) |
+| Runs | [first-release-runs](first-release-runs.md), [second-release-runs](second-release-runs.md), [third-release-runs](third-release-runs.md), [final-runs](final-runs.md), [last-round-runs](last-round-runs.md), [crowds](crowds.md), [separate-machines](separate-machines.md), [bad-day](bad-day.md), [soak-and-bad-day](soak-and-bad-day.md), [target](target.md) |
