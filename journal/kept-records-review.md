@@ -22,3 +22,9 @@ collections, and malformed filters. Deactivations, deletes and returns that only
 - The import skips an account by its present status, while a debt needs a told one. An account that is inactive for a moment, untold, might get neither.
 - A host counts as listed once its first sweep ends, which may be before its accounts have all been looked up.
 - Without `--keep-records`, the first store still asks the leader for the state three times a second. Reading showed no other cost.
+
+## Quiet accounts after a reader's death
+
+`faults/backfill` failed once at 9da35158: every app lacked the older records of the same four accounts. A first sweep was recorded as done while its unknown accounts were still being looked up.
+If the reader then died, the next one learnt the rest only at its regular sweep, up to an hour later, and backfills lacked them with no sign. Staged, one had 100 records of 300.
+The sweep is now recorded when the lookups end (`TestQuietAccountsAreImportedThoughTheirHostsFirstReaderDies`). The failed run's logs do not prove that this was its cause. A lookup that fails still leaves its account to the next sweep.

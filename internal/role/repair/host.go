@@ -51,10 +51,11 @@ type host struct {
 	checking, sweeping, learning bool
 	sweeps                       policy.Sweeps
 	// strangers is how many unknown entries of its list the next learning passes over, since the last gave up behind them.
-	strangers int
-	jobs      map[string]*job
-	catchUp   policy.CatchUp
-	outage    outage
+	strangers   int
+	recordSweep func() error // see leaveToLearner
+	jobs        map[string]*job
+	catchUp     policy.CatchUp
+	outage      outage
 }
 
 func newHost(r *Repairer, state model.Host) *host {

@@ -67,7 +67,22 @@ func (h *host) learn(cursor string) {
 		}
 		break
 	}
-	h.locked(func() { h.learning, h.strangers = false, passed })
+	var record func() error
+	h.locked(func() { h.learning, h.strangers, record, h.recordSweep = false, passed, h.recordSweep, nil })
+	if record != nil {
+		h.persist(record)
+	}
+}
+
+// leaveToLearner has a first sweep recorded only once its accounts have been looked up, if that is under way.
+// Otherwise the host's next reader would not learn the rest before its regular sweep.
+func (h *host) leaveToLearner(record func() error) (left bool) {
+	h.locked(func() {
+		if left = h.learning; left {
+			h.recordSweep = record
+		}
+	})
+	return left
 }
 
 func isResolved(a *model.Account) bool { return !a.Resolved.IsZero() }

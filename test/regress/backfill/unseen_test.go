@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/kernel"
 	"driftwood.example/driftwood/test/testkit"
 )
 
@@ -74,4 +76,19 @@ func TestAHostThatHasNotListedItsAccountsIsCounted(t *testing.T) {
 	time.Sleep(5 * time.Minute)
 	w.requireSoon()
 	require.Zero(t, w.status().UnlistedHosts)
+}
+
+func TestQuietAccountsAreImportedThoughTheirHostsFirstReaderDies(t *testing.T) {
+	w := newWorld(t)
+	for range 300 {
+		w.old(1, notes)
+	}
+	w.start(1, "--keep-records=all")
+	node := w.nodes[0]
+	harness.SetLinks(t, kernel.Link{Delay: 100 * time.Millisecond}, harness.Addresses(node), []string{w.directory.URL})
+	time.Sleep(4 * time.Second) // the list has been read, and half of its accounts looked up
+	node.Kill()
+	node.Start(t)
+	time.Sleep(2 * time.Minute)
+	w.requireSoon()
 }
