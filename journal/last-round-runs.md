@@ -67,3 +67,37 @@ A model-run record of 129,198 events through 78 faults, and one of 47,745 throug
 ## Not run on this code
 
 `forty-late`, `restart-storm` and `make strangers`.
+
+## What the manual of the fifth release reported
+
+### The cost of the fixes, and large faults
+
+One machine of 32 cores with AVX-512 IFMA for each row. Nothing was lost. [The journal](last-round-runs.md) has the causes that are known.
+
+| Scenario | Figure | Fourth release | Now | At |
+|---|---|---|---|---|
+| `make bench`, alternately | Commits/s | 61,100, 85,500, 76,000 | 82,300, 79,400, 74,900 | 1b15cc1 |
+| One of three nodes of 2 cores is killed at 6,000 commits/s, which need 4.5 cores | Worst p99, and that of small hosts | **6.5, 14 s** | **11, 16 s** | fc2aa6c |
+| `scenarios/bad-day.yaml` | The same | Not run there | **20, 4.4 s** | 146b67f |
+| Three nodes of 2 cores, offered 15,000 commits/s | Small hosts' worst p99 | Not run there | 0.98 s | 146b67f |
+| `scenarios/soak.yaml`, upgrading from the fourth release | Verdict | | None: 72 GB of disk were full after 9 minutes | c7072a8 |
+
+### Pauses, overload and catching up
+
+Alternating runs on 32 cores without AVX-512, with the nodes pinned.
+
+| Scenario | Figure | Second release | Fourth release |
+|---|---|---|---|
+| Three nodes of 2 cores, 28,000 hosts, 151 consumers, 6,000 commits/s | p99 of the worst 5 s, before any fault | **8.8**, 0.41, **6.0 s** | 0.13, 0.31, 0.17 s |
+| | After a pause of 1 s | **6.2, 2.6, 4.4 s** | 0.88, 0.72, 0.97 s |
+| | After a kill | **34, 4.3, 2.3 s** | 1.7, **14**, 0.91 s |
+| | Small hosts' worst p99 | **17, 7.7, 3.5 s** | **6.5, 15, 4.7 s** |
+| The same nodes, offered 15,000/s | Commits/s carried | 12,300, 11,700, 12,700 | 11,500, 12,300, 12,500 |
+| | Small hosts' worst p99 | **9.8, 5.9, 3.5 s** | 0.68, 0.57, 0.58 s |
+| Three nodes of 4 cores, 300 consumers of records | CPU a commit | 984, 965, 1,000 µs | 997, 1,023, 1,010 µs |
+| | Worst p99 through a kill | 0.68, 0.88, 1.4 s | 0.59, 0.80, 0.75 s |
+| | The same for small hosts | 1.6, 1.5, 1.8 s | 1.5, 1.6, 1.4 s |
+| | A backlog, in commits/s | 19,100, 18,300, 20,200 | 26,600, 27,500, 25,600 |
+| | Other hosts' worst p99 meanwhile | 1.2, 1.5, 1.4 s | 0.49, 0.39, 0.46 s |
+| Forty laggards beside 260 live consumers | The slowest of records, in events/s | 6,900, 9,200 | 48,100, 26,700 |
+| | Live consumers' p99, from about 50 ms | 538, 326 ms | 186, 486 ms |

@@ -92,3 +92,12 @@ Eight quiet cores were not measured, so whether the simulator or ingest's window
 - The leader reads hosts and serves consumers like any node, while every event waits for it. On nodes of one core it should shed both.
 - Hosts' sockets are still in the runtime's poller, so each frame wakes an idle thread for nothing.
 - The collector takes 40 to 50 µs a commit, with most of `--memory` unused.
+
+## On a quiet machine
+
+749d59ba against 83d8e9e, three alternating runs on 32 cores, all clean. [Performance](../docs/performance.md#clusters-and-crowds) has each figure. The clusters ran `nine-nodes` cut to 4,000 hosts, 300,000 accounts and 32 s, with frames of 5.6 KB, so hardly any segment was written.
+The machine's host withheld at most 1.1% of the CPU time.
+
+- Three nodes take 0.72 of the old CPU, where the goal is a half. Nine take 1.9 times that, where the goal is 1.4. Both keep 150 ms.
+- Since [951d4d05](shared-forms.md#results), nine nodes went from 1,592 to 1,546 µs, and three from 827 to 825, on another machine of the same kind. So the own frames and the later steps show no gain in the total.
+- `make bench` drains 9% slower by the medians, with ranges that overlap. Its p99 at 6,000/s fell from 29 to 20 ms.
