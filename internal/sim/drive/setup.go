@@ -145,7 +145,8 @@ func (r *run) startRelay(ctx context.Context) error {
 	}
 	r.say("relay: launching %d nodes, with logs in %s", len(r.Scenario.Relay.EachNode()), r.Logs)
 	cluster, err := launch.Start(ctx, launch.Options{
-		Binary: r.RelayBinary, FirstBinary: r.FirstBinary, Scenario: r.Scenario, Directory: r.directoryURL(), Data: r.Data, Logs: r.Logs, Died: r.abort,
+		Binary: r.RelayBinary, FirstBinary: r.FirstBinary, Scenario: r.Scenario, Directory: r.directoryURL(), Data: r.Data, Logs: r.Logs,
+		Password: r.Password, Died: r.abort,
 	})
 	if err != nil {
 		return fmt.Errorf("launch the relay (logs in %s): %w", r.Logs, err)

@@ -44,6 +44,8 @@ type Options struct {
 	Directory string
 	// Data and Logs are folders that exist.
 	Data, Logs string
+	// Password is the admin password. Empty means a random one.
+	Password string
 	// Died is called when a node ends by itself.
 	Died func(error)
 }
@@ -70,7 +72,7 @@ type Cluster struct {
 
 // Start launches the nodes, and returns when all are serving.
 func Start(ctx context.Context, opts Options) (*Cluster, error) {
-	c := &Cluster{Password: rand.Text()}
+	c := &Cluster{Password: cmp.Or(opts.Password, rand.Text())}
 	if err := c.start(ctx, opts); err != nil {
 		c.Close()
 		return nil, err
