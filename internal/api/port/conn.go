@@ -4,9 +4,12 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
@@ -38,9 +41,22 @@ type conn struct {
 func greet(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Conn.(*conn)
 	c.setQueued(true)
-	c.turn.Store(new(work.Enter(work.Dial)))
-	c.setQueued(false)
+	turn, entered := work.EnterUnless(work.Greet, c.hungUp)
+	if c.setQueued(false); !entered {
+		return nil, errHungUp
+	}
+	c.turn.Store(&turn)
 	return nil, nil
+}
+
+var errHungUp = errors.New("the client has hung up")
+
+func (c *conn) hungUp() (gone bool) {
+	socket, err := c.SyscallConn()
+	return err != nil || socket.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		gone = err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE)
+	}) != nil || gone
 }
 
 func (c *conn) setQueued(queued bool) {

@@ -2,6 +2,7 @@ package port
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -19,6 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/machine"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // serve answers 200, and echoes on a connection that asks for an upgrade.
@@ -154,6 +157,48 @@ func TestHandshakesThatFailOrStallKeepNoTurnAtTheCores(t *testing.T) {
 		require.NoError(t, <-answered)
 	}
 	require.NoError(t, dial(trusting))
+}
+
+func TestABusyPortGreetsNoClientThatHasLeft(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	signed := make(chan string, 3)
+	_, consumers := files.Budget{Streams: 10, Consumers: 10}.NewSlots()
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, secure := New(inner, Config{Requests: 10, Consumers: consumers, Log: slog.New(slog.DiscardHandler), TLS: &tls.Config{
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			signed <- hello.ServerName
+			return &certified.TLS.Certificates[0], nil
+		},
+	}})
+	accepted := make(chan *conn, 3)
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context { accepted <- unwrap(c); return ctx }
+	go func() { _ = server.Serve(secure) }()
+	defer server.Close()
+
+	for range machine.Cores() - 1 {
+		defer work.Enter(work.Live).Leave()
+	}
+	last := work.Enter(work.Live)
+	for _, name := range []string{"oldest", "newer", "impatient"} {
+		client, err := net.Dial("tcp", inner.Addr().String())
+		require.NoError(t, err)
+		defer client.Close()
+		go func() { _ = tls.Client(client, &tls.Config{ServerName: name}).Handshake() }()
+		c := <-accepted
+		require.Eventually(t, func() bool {
+			c.listener.mu.Lock()
+			defer c.listener.mu.Unlock()
+			return c.queued
+		}, 8*time.Second, time.Millisecond)
+		if name == "impatient" {
+			client.Close()
+			require.Eventually(t, c.hungUp, 8*time.Second, time.Millisecond)
+		}
+	}
+	last.Leave()
+	require.ElementsMatch(t, []string{"newer", "oldest"}, []string{<-signed, <-signed})
 }
 
 func TestALargeRequestThatStallsGivesWay(t *testing.T) {

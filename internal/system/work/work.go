@@ -5,6 +5,7 @@ package work
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	Verify
 	// Dial is a handshake with a host.
 	Dial
+	// Greet is a handshake with a client. The newest goes first: in a line that is longer than
+	// their patience, each would be served just as it left, and come back.
+	Greet
 	// Upkeep frees room and repairs: rewriting, imports and exports.
 	Upkeep
 	// Replay serves consumers that are behind.
@@ -30,7 +34,7 @@ const (
 )
 
 // weights divide the time among the classes that wait, so that none starves.
-var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 32, Upkeep: 4, Replay: 1}
+var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 32, Greet: 32, Upkeep: 4, Replay: 1}
 
 var process = &gate{cores: machine.Cores()}
 
@@ -43,6 +47,11 @@ func Do(class Class, job func()) {
 
 // Enter waits for a slot, for a job that cannot be one function.
 func Enter(class Class) Slot { return process.enter(class) }
+
+// EnterUnless is Enter for a job that may become needless, which it asks now and then, and when its turn has come.
+func EnterUnless(class Class, needless func() bool) (_ Slot, entered bool) {
+	return process.enterUnless(class, needless)
+}
 
 // Slot is the right to compute.
 type Slot struct {
@@ -83,24 +92,60 @@ type gate struct {
 }
 
 func (g *gate) enter(class Class) Slot {
-	g.mu.Lock()
-	if g.hasRoom(class) {
-		g.admit(class)
-		g.mu.Unlock()
-	} else {
-		turn := make(chan struct{})
-		if g.waiting[class] = append(g.waiting[class], turn); len(g.waiting[class]) == 1 {
-			g.since[class] = time.Now()
-		}
-		g.mu.Unlock()
+	if turn := g.join(class); turn != nil {
 		<-turn
 	}
 	return Slot{g, class, time.Now()}
 }
 
+func (g *gate) enterUnless(class Class, needless func() bool) (Slot, bool) {
+	const askEvery = 500 * time.Millisecond
+	for turn := g.join(class); turn != nil; {
+		select {
+		case <-turn:
+			turn = nil
+		case <-time.After(askEvery):
+			if needless() && g.quit(class, turn) {
+				return Slot{}, false
+			}
+		}
+	}
+	if needless() {
+		g.leave(class, 0)
+		return Slot{}, false
+	}
+	return Slot{g, class, time.Now()}, true
+}
+
+// join returns nil if the job has its slot at once, and otherwise a channel that is closed when it has.
+func (g *gate) join(class Class) (turn chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.hasRoom(class) {
+		g.admit(class)
+		return nil
+	}
+	turn = make(chan struct{})
+	if g.waiting[class] = append(g.waiting[class], turn); len(g.waiting[class]) == 1 {
+		g.since[class] = time.Now()
+	}
+	return turn
+}
+
+// quit leaves the line, unless the turn has come.
+func (g *gate) quit(class Class, turn chan struct{}) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	at := slices.Index(g.waiting[class], turn)
+	if at >= 0 {
+		g.waiting[class] = slices.Delete(g.waiting[class], at, at+1)
+	}
+	return at >= 0
+}
+
 // hasRoom keeps one core for what new events wait for, and for all that takes no slot, such as system calls.
 func (g *gate) hasRoom(class Class) bool {
-	return class == Live || g.total < g.cores && (class <= Dial || g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
+	return class == Live || g.total < g.cores && (class <= Greet || g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
 }
 
 func (g *gate) admit(class Class) {
@@ -132,9 +177,17 @@ func (g *gate) leave(class Class, took time.Duration) (full bool) {
 	if next != classes {
 		now := time.Now()
 		g.waited[next], g.since[next] = g.waited[next]+now.Sub(g.since[next]), now
-		close(g.waiting[next][0])
-		g.waiting[next] = g.waiting[next][1:]
+		close(g.takeTurn(next))
 		g.admit(next)
 	}
 	return full
+}
+
+func (g *gate) takeTurn(class Class) (turn chan struct{}) {
+	if line := g.waiting[class]; class == Greet {
+		turn, g.waiting[class] = line[len(line)-1], line[:len(line)-1]
+	} else {
+		turn, g.waiting[class] = line[0], line[1:]
+	}
+	return turn
 }

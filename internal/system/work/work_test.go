@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,28 @@ func TestEveryJobRunsAndNoMoreAtOnceThanThereAreCores(t *testing.T) {
 	jobs.Wait()
 	require.False(t, crowded.Load())
 	require.EqualValues(t, 400, done.Load())
+}
+
+func TestTheNewestClientGoesFirstAndANeedlessJobLeavesTheLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{cores: 1}
+		first := g.enter(Verify)
+		var served []int
+		for i := range 4 {
+			go func() {
+				if slot, entered := g.enterUnless(Greet, func() bool { return i == 2 }); entered {
+					served = append(served, i)
+					slot.Leave()
+				}
+			}()
+			synctest.Wait()
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Len(t, g.waiting[Greet], 3)
+		first.Leave()
+		synctest.Wait()
+		require.Equal(t, []int{3, 1, 0}, served)
+		require.Zero(t, g.total)
+	})
 }
