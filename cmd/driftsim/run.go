@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
+	"time"
 
 	"driftwood.example/driftwood/internal/sim/drive"
 	"driftwood.example/driftwood/internal/sim/report"
@@ -25,6 +27,7 @@ type runCommand struct {
 	Consumers   []string `placeholder:"NAME:PORT" help:"Use these 'driftsim consumers' processes."`
 	NoFaults    bool     `help:"Leave out the scenario's process faults."`
 	Data        string   `type:"existingdir" placeholder:"DIR" help:"Where the relay's data goes while the run lasts. The default is the temporary folder."`
+	HostsData   string   `type:"existingdir" placeholder:"DIR" help:"Where the hosts' replay window goes, if not beside that."`
 	Imported    string   `type:"path" placeholder:"DIR" help:"Keep a lone relay's import of the directory here, and start from it in later runs. It needs --listen."`
 	Logs        string   `type:"path" placeholder:"DIR" help:"Where the logs of launched processes are kept. The default is a new temporary folder."`
 	JSON        string   `type:"path" placeholder:"FILE" help:"Also write the results here, as JSON."`
@@ -37,6 +40,7 @@ func (c *runCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	spareMemory(opts.Scenario)
 	if opts.Logs == "" {
 		if opts.Logs, err = os.MkdirTemp("", "driftsim-logs-"); err != nil {
 			return err
@@ -79,8 +83,15 @@ func (c *runCommand) options() (drive.Options, error) {
 	return drive.Options{
 		Scenario: s, RelayBinary: c.RelayBin, FirstBinary: c.UpgradeFrom, Edges: edges, OtherNodes: others, Password: os.Getenv("DRIFTWOOD_ADMIN_PASSWORD"),
 		Parts: c.Parts, Consumers: c.Consumers, Listen: c.Listen, PartCommand: append([]string{self, "network"}, c.args(s)...),
-		Data: c.Data, Logs: c.Logs, Imported: c.Imported, Restored: c.restored, Progress: os.Stderr,
+		Data: c.Data, HostsData: c.HostsData, Logs: c.Logs, Imported: c.Imported, Restored: c.restored, Progress: os.Stderr,
 	}, err
+}
+
+// spareMemory collects sooner in a long run. Its heap is mostly frames and records, which stay and hold no pointers.
+func spareMemory(s *scenario.Scenario) {
+	if s.Load.Length() > 5*time.Minute {
+		debug.SetGCPercent(25)
+	}
 }
 
 // watchSignals returns a channel that the first Ctrl-C closes. A second one, or any other request to end, aborts the run.

@@ -26,6 +26,7 @@ func (c *networkCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	spareMemory(s)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	exit := func() {

@@ -13,8 +13,12 @@ import (
 )
 
 // BenchmarkJudge judges a minute at 100,000 commits a second from 200,000 accounts.
-func BenchmarkJudge(b *testing.B) {
-	const total, accounts = 6_000_000, 200_000
+func BenchmarkJudge(b *testing.B) { judgeMany(b, 6_000_000, 200_000) }
+
+// BenchmarkJudgeSoak judges as much as scenarios/soak.yaml makes.
+func BenchmarkJudgeSoak(b *testing.B) { judgeMany(b, 21_600_000, 7_000_000) }
+
+func judgeMany(b *testing.B, total, accounts int64) {
 	s, err := scenario.Parse([]byte("load: {duration: 60s}"))
 	require.NoError(b, err)
 	ledger, witness := &record.Ledger{}, consumer.NewRecord(consumer.Spec{Witness: true})
@@ -38,5 +42,5 @@ func BenchmarkJudge(b *testing.B) {
 		check.Judge(check.Input{Ledger: ledger, Records: []*consumer.Record{witness}, Start: start, Scenario: s}, &findings)
 		require.Empty(b, findings.Violations())
 	}
-	b.ReportMetric(total*float64(b.N)/b.Elapsed().Seconds(), "commits/s")
+	b.ReportMetric(float64(total)*float64(b.N)/b.Elapsed().Seconds(), "commits/s")
 }

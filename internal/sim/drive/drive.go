@@ -37,6 +37,8 @@ type Options struct {
 	PartCommand []string
 	// Data is where temporary folders go, and Logs is a folder that exists.
 	Data, Logs string
+	// HostsData, if set, takes the hosts' replay window in place of Data.
+	HostsData string
 	// Imported, if set, is a folder that keeps a lone relay's data as it was after its import of the directory.
 	Imported string
 	// Restored says that the relay starts from such data.

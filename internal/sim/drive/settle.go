@@ -20,6 +20,7 @@ const (
 
 // fetchLedgers puts the merged truth of all parts into in.
 func (r *run) fetchLedgers(ctx context.Context, in *check.Input) error {
+	in.Ledger = nil // it may take gigabytes
 	ledgers, err := ask(ctx, r, r.parts, func(part *worker.PartClient) (*record.Ledger, error) {
 		return network.FetchLedger(ctx, part.Address, part.TLS)
 	})
@@ -58,6 +59,7 @@ func (r *run) awaitFeed(ctx context.Context, in *check.Input) error {
 		if err := r.await(ctx, quiet, frames, func(l look) bool { seen = l.frames; return false }); err != nil {
 			return err
 		}
+		in.Records = nil // they may take gigabytes
 		records, err := ask(ctx, r, r.consumers, func(pool *worker.ConsumersClient) ([]*consumer.Record, error) { return pool.Witnesses(ctx) })
 		if err != nil {
 			return err

@@ -41,7 +41,7 @@ func (r *run) setUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.Data = data
+	r.Data, r.HostsData = data, cmp.Or(r.HostsData, data)
 	r.onExit(func() { os.RemoveAll(data) })
 	for _, step := range []func(context.Context) error{r.startNetwork, r.reachParts, r.reachConsumers, r.restoreImport, r.startRelay, r.awaitImport, r.startConsumers, r.startApps, r.crawl} {
 		if err := step(ctx); err != nil {
@@ -59,7 +59,7 @@ func (r *run) startNetwork(ctx context.Context) error {
 	if r.Scenario.Network.Hosts > hostsPerPart && r.Listen == "" {
 		return r.startParts((r.Scenario.Network.Hosts + hostsPerPart - 1) / hostsPerPart)
 	}
-	part, err := worker.StartPart(ctx, r.Scenario, network.Options{Parts: strings.Fields(r.Listen), Dir: r.Data}, func() {})
+	part, err := worker.StartPart(ctx, r.Scenario, network.Options{Parts: strings.Fields(r.Listen), Dir: r.HostsData}, func() {})
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (r *run) startParts(count int) error {
 	}
 	for i := range count {
 		name := fmt.Sprint("part", i)
-		args := slices.Concat(r.PartCommand[1:], []string{"--parts", strings.Join(r.Parts, ","), "--part", strconv.Itoa(i), "--data", r.Data, "--stay"})
+		args := slices.Concat(r.PartCommand[1:], []string{"--parts", strings.Join(r.Parts, ","), "--part", strconv.Itoa(i), "--data", r.HostsData, "--stay"})
 		child, err := launch.StartChild("network "+name, exec.Command(r.PartCommand[0], args...), filepath.Join(r.Logs, name+".log"), r.abort)
 		if err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -54,7 +53,8 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 		case scenario.EmptyDisk:
 			return inTurn(kill, func() error { return s.noteErased(n) }, n.eraseDisk, wait, start)
 		case scenario.OldDisk:
-			return inTurn(kill, n.copyDisk, start, wait, kill, n.eraseDisk, n.restoreDisk, start)
+			old := &oldDisk{data: n.data}
+			return inTurn(kill, old.keep, start, wait, kill, old.restore, start)
 		case scenario.FlipByte:
 			flipped, err := n.flipByte(s.random)
 			s.damaged(flipped)
@@ -95,16 +95,7 @@ func (s striker) roll(ctx context.Context, nodes []*node, between time.Duration)
 	return nil
 }
 
-func (n *node) eraseDisk() error   { return os.RemoveAll(n.data) }
-func (n *node) restoreDisk() error { return os.Rename(n.data+".old", n.data) }
-
-// copyDisk uses cp, because os.CopyFS does not keep permissions.
-func (n *node) copyDisk() error {
-	if output, err := exec.Command("cp", "-a", n.data, n.data+".old").CombinedOutput(); err != nil {
-		return fmt.Errorf("copy the disk: %w: %s", err, output)
-	}
-	return nil
-}
+func (n *node) eraseDisk() error { return os.RemoveAll(n.data) }
 
 // extents returns the node's extent files that hold anything, and their total size.
 func (n *node) extents() (paths []string, size int64, err error) {

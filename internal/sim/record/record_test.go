@@ -38,5 +38,5 @@ func TestLedgerArrivesWholeOrNotAtAll(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, sent, got)
 	_, err = record.Read(bytes.NewReader(wire.Bytes()[:wire.Len()-1]))
-	require.ErrorContains(t, err, "after 65536 of 70000 events")
+	require.ErrorContains(t, err, "after 65536 of 70000 items")
 }

@@ -44,7 +44,7 @@ func handle[Request, Answer any](mux *http.ServeMux, name string, serve func(Req
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
 		}
-		_ = gob.NewEncoder(w).Encode(answer) // the caller sees an answer that is cut short
+		_ = encode(gob.NewEncoder(w), &answer) // the caller sees an answer that is cut short
 	})
 }
 
@@ -96,7 +96,7 @@ func callWithin[Answer any](ctx context.Context, timeout time.Duration, c *Clien
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
 		return answer, fmt.Errorf("%s %w %s: %s", c.Address, ErrRefused, name, bytes.TrimSpace(text))
 	}
-	if err := gob.NewDecoder(response.Body).Decode(&answer); err != nil {
+	if err := decode(gob.NewDecoder(response.Body), &answer); err != nil {
 		return answer, fmt.Errorf("read the answer of %s to %s: %w", c.Address, name, err)
 	}
 	return answer, nil

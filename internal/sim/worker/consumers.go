@@ -34,8 +34,8 @@ func ServeConsumers(ctx context.Context, listener net.Listener, urls []string) e
 	handle(mux, "open", func(specs []wireSpec) (nothing, error) { return false, w.open(ctx, specs, urls) })
 	handle(mux, "begin", withPool(w, w.begin))
 	handle(mux, "progress", withPool(w, func(p *consumer.Pool, _ nothing) consumer.Progress { return p.Progress() }))
-	handle(mux, "witnesses", withPool(w, func(p *consumer.Pool, _ nothing) []*consumer.Record { return p.Records(true) }))
-	handle(mux, "finish", withPool(w, func(p *consumer.Pool, _ nothing) []*consumer.Record { p.Close(); return p.Records(false) }))
+	handle(mux, "witnesses", withPool(w, func(p *consumer.Pool, _ nothing) records { return p.Records(true) }))
+	handle(mux, "finish", withPool(w, func(p *consumer.Pool, _ nothing) records { p.Close(); return p.Records(false) }))
 	handle(mux, "read", func(r Range) (*consumer.Record, error) { return r.Read(ctx, urls), nil })
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
@@ -111,17 +111,20 @@ func (c *ConsumersClient) Progress(ctx context.Context) (consumer.Progress, erro
 
 // Witnesses returns the witnesses' records so far.
 func (c *ConsumersClient) Witnesses(ctx context.Context) ([]*consumer.Record, error) {
-	return callWithin[[]*consumer.Record](ctx, bulkTimeout, &c.Client, "witnesses", nothing(false))
+	return callWithin[records](ctx, bulkTimeout, &c.Client, "witnesses", nothing(false))
 }
 
 // Finish ends the consumers and returns their records, in the order of Specs.
 func (c *ConsumersClient) Finish(ctx context.Context) ([]*consumer.Record, error) {
-	records, err := callWithin[[]*consumer.Record](ctx, bulkTimeout, &c.Client, "finish", nothing(false))
-	if err == nil && len(records) != len(c.Specs) {
+	all, err := callWithin[records](ctx, bulkTimeout, &c.Client, "finish", nothing(false))
+	if err != nil {
+		return nil, err
+	}
+	if len(all) != len(c.Specs) {
 		return nil, errors.New(c.Address + " answered for other consumers than it was given")
 	}
-	for i, r := range records {
+	for i, r := range all {
 		r.Spec, r.Clock, r.Worker = c.Specs[i], c.Clock, c.Address
 	}
-	return records, err
+	return all, nil
 }
