@@ -50,6 +50,7 @@ type Client struct {
 	standIns  []*server // the feed's own servers, for a lookup that no resolver answers
 	exporters []*exporter
 	domains   *lru.Cache[string, *server]
+	endpoints *lru.Cache[string, string] // to their hosts, since most accounts share a few
 	webSlots  *semaphore.Weighted
 }
 
@@ -59,6 +60,7 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("give the directory's URL")
 	}
 	domains, _ := lru.New[string, *server](knownDomains) // fails only for a size below 1
+	endpoints, _ := lru.New[string, string](knownEndpoints)
 	c := &Client{
 		trusted:      outbound.New(outbound.Config{AllowPrivate: true, UserAgent: config.UserAgent, IdlePerHost: plcLookups, Dial: config.Dial}),
 		unpooled:     outbound.New(outbound.Config{AllowPrivate: true, UserAgent: config.UserAgent, Dial: config.Dial}),
@@ -66,6 +68,7 @@ func New(config Config) (*Client, error) {
 		allowPrivate: config.AllowPrivate,
 		log:          cmp.Or(config.Log, slog.Default()),
 		domains:      domains,
+		endpoints:    endpoints,
 		webSlots:     semaphore.NewWeighted(webLookups),
 	}
 	for i, text := range slices.Concat(config.URLs, config.FeedURLs) {

@@ -43,10 +43,12 @@ func TestHistory(t *testing.T) {
 }
 
 func FuzzHistory(f *testing.F) {
+	client, err := New(Config{URLs: []string{"http://localhost:1"}})
+	require.NoError(f, err)
 	f.Add(auditLog())
 	f.Add(`{"id":"did:plc:0"}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		if history, err := new(Client).readHistory("did:plc:0", []byte(body)); err == nil && history.Present != model.Unusable {
+		if history, err := client.readHistory("did:plc:0", []byte(body)); err == nil && history.Present != model.Unusable {
 			require.Contains(t, history.All, history.Present)
 		}
 	})

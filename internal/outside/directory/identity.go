@@ -1,11 +1,12 @@
 package directory
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
 	"time"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -13,6 +14,8 @@ import (
 )
 
 const hostServiceType = "AtprotoPersonalDataServer"
+
+const knownEndpoints, usualEndpointBytes = 2048, 128
 
 type document struct {
 	ID                 string
@@ -58,16 +61,28 @@ func (d *document) key() sig.Key {
 	return sig.Key{}
 }
 
-// identity takes the host of an endpoint, even of one that wrongly has a path.
 func (c *Client) identity(endpoint string, key sig.Key) model.Identity {
-	if u, err := url.Parse(endpoint); err == nil && u.Host != "" && u.User == nil {
-		endpoint = u.Scheme + "://" + u.Host
+	host, known := c.endpoints.Peek(endpoint)
+	if !known {
+		if host = c.hostOf(endpoint); len(endpoint) <= usualEndpointBytes {
+			c.endpoints.Add(endpoint, host)
+		}
 	}
-	host, err := hostname.Normalize(endpoint, c.allowPrivate)
-	if err != nil || key.IsZero() {
+	if host == "" || key.IsZero() {
 		return model.Unusable
 	}
 	return model.Identity{Host: host, Key: key}
+}
+
+// hostOf takes the host of an endpoint, even of one that wrongly has a path. It is empty if there is none.
+func (c *Client) hostOf(endpoint string) string {
+	if u, err := url.Parse(endpoint); err == nil && u.Host != "" && u.User == nil {
+		endpoint = u.Scheme + "://" + u.Host
+	}
+	if host, err := hostname.Normalize(endpoint, c.allowPrivate); err == nil {
+		return host
+	}
+	return ""
 }
 
 // entry is one operation in the feed.

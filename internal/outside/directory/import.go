@@ -2,15 +2,15 @@ package directory
 
 import (
 	"context"
-	"errors"
+	"runtime"
 	"slices"
 	"sync"
 
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-// parallelPages are fetched and parsed at once from a server that sets no limit.
-const parallelPages = 8
+// So many pages are fetched and parsed at once from a server that sets no limit.
+const pagesPerCore, mostPages = 2, 32
 
 // Import reads the whole feed, or what follows an earlier Import's cursor, with the requests that
 // following it leaves spare. It returns nil at the feed's end. After an error, call it again.
@@ -27,46 +27,50 @@ func (c *Client) Import(ctx context.Context, text string, emit func(Update) erro
 	return err
 }
 
+// fetched is the answer to a request for a page.
+type fetched struct {
+	page []entry
+	err  error
+}
+
+// importFrom asks ahead where it may. A full page spans at least pageSize seqs, so full pages that begin so far apart
+// leave nothing out, though they may overlap.
 func (x *exporter) importFrom(ctx context.Context, after position, emit func(Update) error) error {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var pager pager
-	for parallel := 1; ; {
-		pages, err := x.pages(ctx, after, parallel)
-		if err != nil {
+	var ahead []chan fetched
+	for unasked, parallel := after, 1; ; {
+		for ; len(ahead) < parallel; unasked = unasked.plus(pageSize) {
+			from, answer := unasked, make(chan fetched, 1)
+			ahead = append(ahead, answer)
+			requests.Go(func() { answer <- x.sparePage(ctx, from) })
+		}
+		got := <-ahead[0]
+		if ahead = ahead[1:]; got.err != nil {
+			return got.err
+		}
+		next, more := pager.next(after, got.page)
+		update := Update{Changes: changesOf(got.page)}
+		if more {
+			update.Cursor = cursor{Directory: x.id, position: next}.encode()
+		}
+		if err := emit(update); err != nil || !more {
 			return err
 		}
-		for _, page := range pages {
-			next, more := pager.next(after, page)
-			update := Update{Changes: changesOf(page)}
-			if more {
-				update.Cursor = cursor{Directory: x.id, position: next}.encode()
-			}
-			if err := emit(update); err != nil || !more {
-				return err
-			}
-			after, parallel = next, 1
-			if len(page) < pageSize {
-				break // the pages after it may leave something out
-			}
-			if !next.byTime() && !x.limited() {
-				parallel = parallelPages
-			}
+		if after = next; len(got.page) < pageSize || next.byTime() || x.limited() {
+			ahead, unasked, parallel = nil, next, 1
+		} else {
+			unasked.Seq, parallel = max(unasked.Seq, next.Seq), min(pagesPerCore*runtime.GOMAXPROCS(0), mostPages)
 		}
 	}
 }
 
-// pages makes n requests at once. A full page spans at least pageSize seqs, so full pages
-// leave nothing out, though they may overlap.
-func (x *exporter) pages(ctx context.Context, after position, n int) ([][]entry, error) {
-	pages, errs := make([][]entry, n), make([]error, n)
-	var requests sync.WaitGroup
-	for i := range n {
-		requests.Go(func() {
-			errs[i] = x.awaitSpareTurn(ctx)
-			if errs[i] == nil {
-				pages[i], errs[i] = x.page(ctx, work.Upkeep, after.plus(int64(i*pageSize)), pageSize)
-			}
-		})
+func (x *exporter) sparePage(ctx context.Context, after position) (got fetched) {
+	if got.err = x.awaitSpareTurn(ctx); got.err == nil {
+		got.page, got.err = x.page(ctx, work.Upkeep, after, pageSize)
 	}
-	requests.Wait()
-	return pages, errors.Join(errs...)
+	return got
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -17,7 +18,7 @@ const (
 	// Once the feed has had no event for stillAfter, the import runs at full speed.
 	stillAfter = 5 * time.Second
 	// pagesInFlight may then be in the log, while the next are fetched.
-	pagesInFlight = 8
+	pagesInFlight = 32
 )
 
 // importDirectory stores every identity in the directory, beside the relay's other work.
@@ -40,8 +41,12 @@ func (o *leadership) importDirectory() error {
 		if now := o.state.Summary().Bounds.Head; now != head {
 			head, flowed = now, time.Now()
 		}
+		command := &state.Command{Identities: page}
+		if o.state.Summary().View.Reached(model.Version6) {
+			command = &state.Command{Imported: (*state.Imported)(page)}
+		}
 		store := func(leave int) (err error) {
-			for inFlight = append(inFlight, o.propose(&state.Command{Identities: page})); len(inFlight) > leave && err == nil; inFlight = inFlight[1:] {
+			for inFlight = append(inFlight, o.propose(command)); len(inFlight) > leave && err == nil; inFlight = inFlight[1:] {
 				_, err = inFlight[0].wait(o.ctx)
 			}
 			return err

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -25,6 +26,7 @@ type Command struct {
 	BeginSession *model.NodeID        `cbor:",omitempty"`
 	OpenExtent   *OpenExtent          `cbor:",omitempty"`
 	Identities   *Identities          `cbor:",omitempty"`
+	Imported     *Imported            `cbor:",omitempty"` // needs Version6
 	Suspect      *control.Suspicion   `cbor:",omitempty"`
 	Conclude     *legacy.Finding      `cbor:",omitempty"` // up to Version5
 	Finding      *model.Finding       `cbor:",omitempty"` // needs Version6
@@ -86,6 +88,7 @@ type Result struct {
 type (
 	Identities     = accounts.Identities
 	IdentityChange = accounts.IdentityChange
+	Imported       = accounts.Imported
 	Repark         = accounts.Repark
 	HostTakedown   = accounts.HostTakedown
 	Assignment     = hosts.Assignment
@@ -123,6 +126,8 @@ func (c *Command) MayAnnounce() bool {
 		c.Hosts != nil && (len(c.Hosts.Release) > 0 || c.Hosts.Mend != nil)
 }
 
+func (c *Command) identities() *Identities { return cmp.Or(c.Identities, (*Identities)(c.Imported)) }
+
 // appendDIDs adds the accounts that the command will read, so that they can be fetched ahead.
 func (c *Command) appendDIDs(dids []string) []string {
 	switch {
@@ -130,9 +135,9 @@ func (c *Command) appendDIDs(dids []string) []string {
 		dids = appendClaimed(dids, c.Batch)
 	case c.Batches != nil:
 		dids = appendClaimed(dids, c.Batches...)
-	case c.Identities != nil:
-		for i := range c.Identities.Changes {
-			dids = append(dids, c.Identities.Changes[i].DID)
+	case c.identities() != nil:
+		for _, change := range c.identities().Changes {
+			dids = append(dids, change.DID)
 		}
 	case c.Redact != nil:
 		dids = append(dids, c.Redact.DIDs...)

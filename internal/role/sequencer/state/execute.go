@@ -30,8 +30,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Session, r.Err = m.members.BeginSession(*c.BeginSession)
 	case c.OpenExtent != nil:
 		r.Extent, r.Err = m.members.OpenExtent(c.OpenExtent)
-	case c.Identities != nil:
-		m.rules.InstallIdentities(c.Identities)
+	case c.identities() != nil:
+		m.rules.InstallIdentities(c.identities())
 		m.ledger.DateDoubt()
 	case c.Suspect != nil:
 		m.rules.Suspect(c.Suspect)

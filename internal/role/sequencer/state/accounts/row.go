@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"fmt"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -8,13 +9,23 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/legacy"
 )
 
-// rowFormat stands where the rows of Version5 and before have a zero.
-const rowFormat = 6
+// rowFormat stands where the rows of Version5 and before have a zero. A row with nothing but an identity ends there, with identityFormat.
+const rowFormat, identityFormat = 6, 1
+
+var blankRest = func() []byte {
+	p := codec.Packing(nil)
+	new(account).packRest(&p)
+	return p.Packed()
+}()
 
 func (a *account) appendTo(dst []byte) []byte {
 	p, format := codec.Packing(dst), uint8(rowFormat)
 	a.packStart(&p, &format)
+	start := len(p.Packed())
 	a.packRest(&p)
+	if row := p.Packed(); bytes.Equal(row[start:], blankRest) {
+		return append(row[:start-1], identityFormat)
+	}
 	return p.Packed()
 }
 
@@ -23,6 +34,8 @@ func (a *account) decode(row []byte) error {
 	switch a.packStart(&p, &format); format {
 	case rowFormat:
 		a.packRest(&p)
+		return p.End()
+	case identityFormat:
 		return p.End()
 	case 0:
 		var old legacy.Row

@@ -23,6 +23,9 @@ func SizesFor(disk int64) Sizes {
 // fewestRanges keeps one write-back small beside the table. There are at most about twice as many, each with an open file.
 const fewestRanges = 48
 
+// importGrowth is about how many times larger an import makes a small table before that is written again.
+const importGrowth = 6
+
 func (s Sizes) fileBytes(l *layout) int64 { return max(2*s.Step, l.bytes/fewestRanges) }
 
 // plan is the next write-back: some neighbouring ranges, or none.
@@ -32,14 +35,19 @@ type plan struct {
 }
 
 // next has the table written once for as many bytes of changes as it has itself, or as memory holds.
-func (s Sizes) next(l *layout, journaled bool) plan {
+// The changes of an import replace nothing, so more of them may wait.
+func (s Sizes) next(l *layout, journaled, importing bool) plan {
+	worth := l.bytes
+	if importing {
+		worth *= importGrowth
+	}
 	first, due := slices.IndexFunc(l.ranges, func(k *keyRange) bool { return k.file == nil }), true
 	if first < 0 || !journaled || l.bytes < s.Step {
 		waiting := l.waiting()
 		if len(waiting) == 0 {
 			return plan{}
 		}
-		first, due = slices.Index(l.ranges, waiting[0]), l.outgrows(min(max(l.bytes, s.Step), s.Memory/8*6))
+		first, due = slices.Index(l.ranges, waiting[0]), l.outgrows(min(max(worth, s.Step), s.Memory/8*6))
 	}
 	p := plan{first, first + 1, due}
 	for bytes := l.ranges[first].bytes; journaled && p.to < len(l.ranges); p.to++ {

@@ -53,6 +53,7 @@ type Table struct {
 	mu        sync.RWMutex // guards the rest, the ring's ends and the ranges' changes
 	layout    *layout      // nil unless it is loaded
 	journaled bool         // before Version6 rows go straight to the store, where older programs look for them
+	importing bool
 	failure   error
 	trimmed   *sync.Cond
 }
@@ -231,6 +232,7 @@ func (t *Table) share(n int, pack func(i int, dst []byte) (did string, row []byt
 func (t *Table) add(record []byte) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.importing = t.Totals.Import.Cursor != "" && t.Totals.Import.Done == 0
 	if t.journaled = t.Reached(model.Version6); t.journaled {
 		t.Write.Blind.Set(ledger.Journal.ByNumber(uint64(t.layout.ring.head)), record)
 	} else {

@@ -77,7 +77,7 @@ func (t *Table) writeBack(ctx context.Context, now bool) (wrote bool, err error)
 	defer t.writing.Unlock()
 	t.mu.RLock()
 	old, journaled := t.layout, t.journaled
-	p, through := t.sizes.next(old, journaled), old.ring.head
+	p, through := t.sizes.next(old, journaled, t.importing), old.ring.head
 	t.mu.RUnlock()
 	if p.from == p.to || !p.due && !now {
 		return false, nil
