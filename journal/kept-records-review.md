@@ -6,7 +6,7 @@ It read the code of [kept records](kept-records.md), and staged its guesses on o
 
 - **A partial answer looked whole.** A host's `listRepos` failed, and the first import ended without it. A backfill had 4 records of 7, while `_backfill` showed 1 account of 1 and none owed.
   It now counts `unlistedHosts`, and the command warns of them. Plans are still answered, as with owed accounts, or one dead host would stop every backfill.
-- **KR1, open.** A delete that the stream left out reaches the files as a `sync`, which only ends rows for plans with a later tip. A client sets the tip by `beforeSeq`, and so gets that record until a purge.
+- **KR1, since [fixed](kept-records.md#what-a-plan-lacks).** A delete that the stream left out reaches the files as a `sync`, which only ends rows for plans with a later tip. A client sets the tip by `beforeSeq`, and so gets that record until a purge.
   Such a request looks like a later page of a running snapshot. A fix must tell the paths that an entry brings back from those that it drops.
 
 ## What held
@@ -27,4 +27,4 @@ collections, and malformed filters. Deactivations, deletes and returns that only
 
 `faults/backfill` failed once at 9da35158: every app lacked the older records of the same four accounts. A first sweep was recorded as done while its unknown accounts were still being looked up.
 If the reader then died, the next one learnt the rest only at its regular sweep, up to an hour later, and backfills lacked them with no sign. Staged, one had 100 records of 300.
-The sweep is now recorded when the lookups end (`TestQuietAccountsAreImportedThoughTheirHostsFirstReaderDies`). The failed run's logs do not prove that this was its cause. A lookup that fails still leaves its account to the next sweep.
+The sweep is now recorded when the lookups end (`TestQuietAccountsAreImportedThoughTheirHostsFirstReaderDies`). The failed run's logs do not prove that this was its cause.

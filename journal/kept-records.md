@@ -24,6 +24,13 @@ mixes collections: one cost 4.57 GB for an answer of 38 MB. **[x]** marks arithm
 - A record that is only *replaced* after a plan's tip stays in its blocks, for an hour. Otherwise a snapshot would lack each profile that was edited while it ran.
 - A file notes how many redactions it is free of, and is refused unless that is all of them. Erasure waits for every file and draft.
 
+### What a plan lacks
+
+- **A `sync` after the tip** (KR1) either replaces a record or drops it, and only its entry tells which. Each piece leaves a mark among the deaths, so a node knows the seqs of an account's last entry, and reads that collection's part of it when a block has such a row.
+  Ending every row at a `sync` would empty a running snapshot of that account. Holding every entry's paths in memory would cost 30 bytes for each record of each late account.
+- **A plan counts what it lacks:** owed accounts, and hosts whose accounts are not all known. It gives the larger of the counts now and at the tip, since an entry may end between them. Refusing plans instead would let one dead host stop every backfill.
+- **A host is *partial*** while its list is refused or cut short, or an account on it could not be looked up. A refused list, a failed lookup and a learner that found no slot had all counted as a whole list. The learner now waits for its slot, and goes over failed pages again after 5 s, doubling up to the interval of sweeps.
+
 ## Options
 
 The design on paper is in [record-formats.md](record-formats.md).

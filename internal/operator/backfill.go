@@ -93,10 +93,6 @@ func (c *backfillCommand) awaitImport(ctx context.Context) error {
 			return err
 		}
 		if !slices.ContainsFunc(c.Collections, model.Patterns(status.Importing).Cover) {
-			if len(status.Kept) > 0 && status.UnlistedHosts+status.Owed+status.Unfit > 0 {
-				c.warn("%s hosts have yet to be listed and %s accounts to be fetched, and %s records cannot be kept: see %s/xrpc/_backfill",
-					count(status.UnlistedHosts), count(status.Owed), count(status.Unfit), c.URL)
-			}
 			return nil
 		} else if !waited {
 			c.warn("waiting for the relay to import the records")
@@ -111,11 +107,15 @@ func (c *backfillCommand) snapshot(ctx context.Context) error {
 	if c.Cursor == 0 {
 		request.Kinds = changeKinds[:1]
 	}
+	var lacking jetstream.Lacking
 	for request.BeforeSeq == nil || request.AfterSeq < *request.BeforeSeq {
 		var plan jetstream.Plan
 		body, _ := json.Marshal(request) // it has only texts and numbers
 		if err := throughOutage(ctx, func() error { return c.xrpc(ctx, http.MethodPost, jetstream.Namespace+"planSnapshot", body, &plan) }); err != nil {
 			return err
+		}
+		if request.BeforeSeq == nil {
+			lacking = plan.Lacking
 		}
 		for some := range slices.Chunk(blockQueries(&plan), parallelBlocks) {
 			texts := make([]bytes.Buffer, len(some))
@@ -138,6 +138,10 @@ func (c *backfillCommand) snapshot(ctx context.Context) error {
 	}
 	c.Cursor = max(c.Cursor, request.AfterSeq)
 	c.warn("printed %s lines, up to --cursor %d", count(printed), c.Cursor)
+	if lacking != (jetstream.Lacking{}) {
+		c.warn("this may lack the records of %s accounts and %s hosts, which --follow or that cursor brings once the relay has them, and lacks %s records that cannot be kept: see %s/xrpc/_backfill",
+			count(lacking.Accounts), count(lacking.Hosts), count(lacking.Records), c.URL)
+	}
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
@@ -32,13 +33,17 @@ func serve(t *testing.T, handler http.Handler) (url string) {
 type Directory struct {
 	URL       string
 	documents sync.Map
+	failures  sync.Map
 }
 
 // NewDirectory serves an empty directory until the test ends.
 func NewDirectory(t *testing.T) *Directory {
 	d := new(Directory)
 	d.URL = serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if document, ok := d.documents.Load(strings.TrimPrefix(r.URL.Path, "/")); ok {
+		did := strings.TrimPrefix(r.URL.Path, "/")
+		if end, fails := d.failures.Load(did); fails && time.Now().Before(end.(time.Time)) {
+			http.Error(w, "not now", http.StatusInternalServerError)
+		} else if document, ok := d.documents.Load(did); ok {
 			_, _ = w.Write(document.([]byte))
 		} else {
 			http.NotFound(w, r)
@@ -46,6 +51,9 @@ func NewDirectory(t *testing.T) *Directory {
 	}))
 	return d
 }
+
+// FailUntil answers with an error for one DID.
+func (d *Directory) FailUntil(did string, end time.Time) { d.failures.Store(did, end) }
 
 // Publish serves a document from now on.
 func (d *Directory) Publish(did string, document []byte) { d.documents.Store(did, document) }

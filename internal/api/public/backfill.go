@@ -86,7 +86,7 @@ func (a archive) planSnapshot(c *web.Call) any {
 	if err != nil {
 		return refusal(err)
 	}
-	answer := jetstream.Plan{SealedTipSeq: plan.Tip, PlannedThroughSeq: plan.Through, Segments: make([]jetstream.PlannedSegment, len(plan.Names))}
+	answer := jetstream.Plan{SealedTipSeq: plan.Tip, PlannedThroughSeq: plan.Through, Lacking: plan.Lacking, Segments: make([]jetstream.PlannedSegment, len(plan.Names))}
 	for i, name := range plan.Names {
 		text := name.String()
 		answer.Segments[i] = jetstream.PlannedSegment{
@@ -176,8 +176,13 @@ func describeBackfill(c *web.Call) any {
 	kept, importing := state.Patterns()
 	answer := wire.Backfill{
 		Kept: append([]string{}, kept...), Importing: append([]string{}, importing...), Imported: state.Import.Accounts, Accounts: owed.Accounts,
-		Rows: state.Rows, Bytes: state.Size, Unfit: state.Unfit, UnlistedHosts: owed.UnsweptHosts, Owed: owed.Owed, OwedDIDs: append([]string{}, owed.DIDs...),
+		Rows: state.Rows, Bytes: state.Size, Unfit: state.Unfit, UnlistedHosts: state.Lacking.Hosts, Owed: state.Lacking.Accounts, OwedDIDs: append([]string{}, owed.DIDs...),
 	}
+	hosts := *web.Ask(c, control.ListUnlisted, model.HostID(c.Number("hostCursor", 0, 0, math.MaxInt32)))
+	if len(hosts) >= page.Limit {
+		hosts, answer.HostCursor = hosts[:page.Limit], int64(hosts[page.Limit-1].ID)
+	}
+	answer.UnlistedHostnames = wire.List(hosts, func(h model.Host) string { return h.Name })
 	if len(kept) > 0 {
 		answer.Behind = state.Bounds.Count(state.Seq, state.Bounds.Head)
 	}

@@ -12,8 +12,10 @@ type Backfill struct {
 	Bytes    int64 `json:"bytes"`
 	Behind   int64 `json:"eventsBehind"`
 	Unfit    int64 `json:"unfitRecords"`
-	// UnlistedHosts have yet to list their accounts, so Owed may lack those.
-	UnlistedHosts int64 `json:"unlistedHosts"`
+	// UnlistedHosts may have accounts that the relay does not know, so Owed lacks those. UnlistedHostnames is a page of them.
+	UnlistedHosts     int64    `json:"unlistedHosts"`
+	UnlistedHostnames []string `json:"unlistedHostnames"`
+	HostCursor        int64    `json:"hostCursor,omitempty,string"`
 	// Owed counts the accounts whose records may be missing or outdated, and OwedDIDs is a page of them.
 	Owed     int64    `json:"owed"`
 	OwedDIDs []string `json:"owedDids"`

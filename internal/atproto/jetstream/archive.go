@@ -26,6 +26,14 @@ type Plan struct {
 		BlocksMatched    int `json:"blocksMatched"`
 		Entries          int `json:"entries"`
 	} `json:"stats"`
+	Lacking Lacking `json:"lacking"`
+}
+
+// Lacking is this relay's addition to a plan. It counts what the plan may have no rows for.
+type Lacking struct {
+	Accounts int64 `json:"accounts"`
+	Hosts    int64 `json:"hosts"`
+	Records  int64 `json:"records"`
 }
 
 // PlannedSegment names some blocks to download.

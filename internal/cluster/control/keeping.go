@@ -30,6 +30,8 @@ var (
 	FindReader = rpc.Method[string, HostReader]{Name: "sequencer.FindReader", Lane: rpc.Bulk}
 	// ListOwed pages through all the accounts whose records are owed, by DID.
 	ListOwed = rpc.Method[Page, OwedPage]{Name: "sequencer.ListOwed", Lane: rpc.Bulk}
+	// ListUnlisted returns up to MaxPage of the hosts that a Lack counts, from behind one.
+	ListUnlisted = rpc.Method[model.HostID, []model.Host]{Name: "sequencer.ListUnlisted", Lane: rpc.Bulk}
 )
 
 // MaxKeptListed is the most files in a KeptList.
@@ -43,6 +45,8 @@ type KeptList struct {
 	History uint64
 	// Due is the seq that the files must have reached for a backfill to begin now.
 	Due model.Seq
+	// Lacking is set only in a list for no seqs.
+	Lacking model.Lack
 	// Rows and Size are those of all files.
 	Rows, Size int64
 }
@@ -82,6 +86,7 @@ type KeptChange struct {
 type Followed struct {
 	model.SeqRange
 	Through int64
+	Lacked  model.Lack
 }
 
 // Imported is the next step of an import.
@@ -109,9 +114,8 @@ type HostReader struct {
 	Node model.NodeID
 }
 
-// OwedPage has some of so many accounts, and how many the hosts have in all.
+// OwedPage has some accounts, and how many the hosts have in all.
 type OwedPage struct {
-	DIDs           []string
-	Owed, Accounts int64
-	UnsweptHosts   int64
+	DIDs     []string
+	Accounts int64
 }

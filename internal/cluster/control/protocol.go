@@ -129,6 +129,8 @@ type Suspicion struct {
 type Comparison struct {
 	Host  model.HostID
 	Epoch uint32
+	// Partial, if it is set, is all that changes. It needs Version6.
+	Partial *bool `cbor:",omitempty"`
 }
 
 // PlanStore takes a store's news and returns what it should hold.

@@ -48,6 +48,8 @@ type Host struct {
 	Compared uint32
 	// Swept says that the list has been compared at least once.
 	Swept bool
+	// Partial says that its list was refused or cut short, or has accounts that could not be looked up.
+	Partial bool `cbor:",omitempty"`
 	// Dormant says that it has long been offline. Such hosts are attended to a page at a time. It needs Version6.
 	Dormant bool `cbor:",omitempty"`
 	// Crawls counts requests to crawl the host. A new one ends a wait to redial.

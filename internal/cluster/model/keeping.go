@@ -99,6 +99,16 @@ type Keeping struct {
 	Owing bool
 	// Unfit counts the records that the archive's format cannot hold.
 	Unfit int64
+	// Lacked is how things stood at Seq.
+	Lacked Lack
+}
+
+// Lack counts the accounts whose records are owed, and the hosts that may have accounts which the relay does not know.
+type Lack struct{ Accounts, Hosts int64 }
+
+// Or takes the larger of each count.
+func (l Lack) Or(other Lack) Lack {
+	return Lack{max(l.Accounts, other.Accounts), max(l.Hosts, other.Hosts)}
 }
 
 // ImportProgress is how far the scopes that are not whole have come.

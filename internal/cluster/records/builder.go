@@ -54,6 +54,14 @@ func (b *Builder) AddDeath(r *jetstream.Row) {
 	b.add([]byte(DeathsTopic), &jetstream.Row{Seq: r.Seq, Kind: r.Kind, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey})
 }
 
+// pieceRow is the one kind of row under DeathsTopic that ends nothing.
+const pieceRow = jetstream.CreateRow
+
+// AddPiece notes that an account's entry has come as far as a seq.
+func (b *Builder) AddPiece(did string, seq int64) {
+	b.AddDeath(&jetstream.Row{Seq: seq, Kind: pieceRow, DID: []byte(did)})
+}
+
 func (b *Builder) add(topic []byte, r *jetstream.Row) {
 	pages := b.topics[string(topic)]
 	if n := len(pages); n == 0 || pages[n-1].Rows == pageRows || pages[n-1].Bytes >= pageBytes {

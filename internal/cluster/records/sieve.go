@@ -14,6 +14,8 @@ type Deaths struct {
 	accounts map[string]int32
 	paths    map[[2]uint64]int32
 	chains   []death
+	// entries has the seqs of each account's last entry, as far as that has come.
+	entries map[string]model.SeqRange
 }
 
 type death struct {
@@ -25,7 +27,7 @@ type death struct {
 
 // NewDeaths returns an empty set.
 func NewDeaths() *Deaths {
-	return &Deaths{seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, accounts: map[string]int32{}, paths: map[[2]uint64]int32{}, chains: make([]death, 1)}
+	return &Deaths{seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, accounts: map[string]int32{}, paths: map[[2]uint64]int32{}, chains: make([]death, 1), entries: map[string]model.SeqRange{}}
 }
 
 // path has secret seeds, so that nobody can make a delete that hits another's record.
@@ -35,6 +37,15 @@ func (d *Deaths) path(r *jetstream.Row) [2]uint64 {
 
 // Add takes deaths in the order of their seqs.
 func (d *Deaths) Add(r *jetstream.Row) {
+	switch entry, open := d.entries[string(r.DID)]; r.Kind {
+	case jetstream.SyncRow:
+		d.entries[string(r.DID)] = model.SeqRange{After: r.Seq, Last: r.Seq}
+	case pieceRow:
+		if open {
+			d.entries[string(r.DID)] = model.SeqRange{After: entry.After, Last: r.Seq}
+		}
+		return
+	}
 	added, index := death{seq: r.Seq, replaces: r.Kind == jetstream.UpdateRow || r.Kind == jetstream.SyncRow}, int32(len(d.chains))
 	newest := d.accounts[string(r.DID)]
 	if len(r.Collection) == 0 {
@@ -59,6 +70,9 @@ func (d *Deaths) end(r *jetstream.Row, after, asOf int64) bool {
 	return known && (ends(newest) || ends(d.paths[d.path(r)]))
 }
 
+// Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.
+func (d *Deaths) Entry(did []byte) model.SeqRange { return d.entries[string(did)] }
+
 // Sieve tells which rows still count. It is not safe for concurrent use.
 type Sieve struct {
 	Keeping *model.Keeping
@@ -66,6 +80,7 @@ type Sieve struct {
 	Redacted map[string]uint64
 	Deaths   *Deaths // may be nil
 	// AsOf is the tip of a snapshot. A record that was only replaced after that stays, or the snapshot would lack it.
+	// Whether a sync replaced it or dropped it shows only in that sync's Entry.
 	AsOf int64
 
 	collection string

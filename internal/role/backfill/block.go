@@ -74,6 +74,9 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, seqs model.Se
 			}
 		}
 	}
+	if err == nil {
+		rows, err = s.dropUnreturned(ctx, rows, deaths, name.Tip)
+	}
 	if err != nil {
 		return err
 	}

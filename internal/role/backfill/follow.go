@@ -19,15 +19,18 @@ var errFileFull = errors.New("the file is full")
 // follow makes a file of the events that none has yet. If some expire meanwhile, the sequencer has begun another epoch.
 func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool, err error) {
 	bounds := &state.Bounds
-	step := &control.Followed{SeqRange: model.SeqRange{After: state.Seq, Last: bounds.BeforeJumps(bounds.Head)}, Through: bounds.NextMicros - 1}
+	step := &control.Followed{SeqRange: model.SeqRange{After: state.Seq, Last: bounds.BeforeJumps(bounds.Head)}, Through: bounds.NextMicros - 1, Lacked: state.Lacking}
 	if step.Last <= step.After {
-		return false, nil
+		if step.Last, step.Through = step.After, state.Through; step.Lacked != state.Lacked {
+			err = k.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Followed: step})
+		}
+		return false, err
 	}
 	draft := &model.Segment{After: step.After, Last: step.Last, Redactions: bounds.Redactions.Made}
 	rows, last := logRows{sieve: records.Sieve{Keeping: &state.Keeping}}, step.After
 	err = k.Source.Walk(ctx, draft, model.SeqRange{}, func(ev segment.Event) error {
 		if more = rows.Full(k.FileBytes); more {
-			step.Last, step.Through = last, ev.Wall-1
+			step.Last, step.Through, step.Lacked = last, ev.Wall-1, step.Lacked.Or(state.Lacked)
 			return errFileFull
 		}
 		last = ev.Seq
@@ -97,6 +100,9 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	piece, err := event.ParsePiece(ev.After)
 	if err != nil || piece.Part == event.Owing {
 		return 0, err
+	}
+	if len(piece.Rows) > 0 || piece.Part == event.LastRows {
+		l.AddPiece(piece.DID, ev.Wall+int64(max(len(piece.Rows)-1, 0))*model.OpSpacing)
 	}
 	l.frame = piece.AppendFrame(l.frame[:0], ev.Seq, time.UnixMicro(ev.Wall))
 	return l.event.Load(l.frame, nil, ev.Seq)

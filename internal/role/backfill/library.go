@@ -129,6 +129,34 @@ func (l *library) load(ctx context.Context, e *excerpt) error {
 	return nil
 }
 
+// walk visits all that some pages have within some seqs, dead or not. It holds one file's pages at a time.
+func (l *library) walk(ctx context.Context, seqs model.SeqRange, wanted func(*records.Page) bool, visit func(*jetstream.Row)) error {
+	for seqs.After < seqs.Last {
+		list, err := l.list(ctx, seqs)
+		if err != nil {
+			return err
+		}
+		excerpts, err := l.find(ctx, list.Files, seqs, wanted)
+		for _, e := range excerpts {
+			if err == nil {
+				err = l.load(ctx, &e)
+			}
+			for i := 0; i < len(e.frames) && err == nil; i++ {
+				err = eachRow(e.frames[i], func(r *jetstream.Row) {
+					if r.Seq > seqs.After && r.Seq <= seqs.Last {
+						visit(r)
+					}
+				})
+			}
+		}
+		if err != nil {
+			return err
+		}
+		seqs.After = listedThrough(list, seqs)
+	}
+	return nil
+}
+
 // eachRow decodes a page in its turn for a core.
 func eachRow(frame []byte, visit func(*jetstream.Row)) error {
 	defer work.Enter(work.Replay).Leave()

@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 )
@@ -11,6 +12,7 @@ import (
 type Plan struct {
 	Names        []records.Name
 	Through, Tip int64
+	Lacking      jetstream.Lacking
 }
 
 // Plan returns the first page of the rows within some seqs.
@@ -38,7 +40,8 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 			return nil, err
 		}
 	}
-	plan := &Plan{Through: min(seqs.After, seqs.Last), Tip: seqs.Last}
+	lack := state.Lacking.Or(state.Lacked)
+	plan := &Plan{Through: min(seqs.After, seqs.Last), Tip: seqs.Last, Lacking: jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: state.Unfit}}
 	for _, name.Cuts = range cuts {
 		plan.Names = append(plan.Names, name)
 	}

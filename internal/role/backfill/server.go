@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -42,11 +44,16 @@ type Server struct {
 
 	extending *semaphore.Weighted // guards deaths
 	deaths    *deaths
+
+	seed    maphash.Seed
+	returns *lru.Cache[entryPart, []uint64]
 }
 
 // NewServer returns one whose blocks take about so much memory while they are made.
 func NewServer(leader *control.Client, stores Stores, memory int64) *Server {
-	return &Server{library: newLibrary(leader, stores), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1)}
+	s := &Server{library: newLibrary(leader, stores), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1), seed: maphash.MakeSeed()}
+	s.returns, _ = lru.New[entryPart, []uint64](cachedReturns) // fails only for a size below 1
+	return s
 }
 
 // persist tries again, since a file may have been merged or moved after it was listed.

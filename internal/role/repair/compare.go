@@ -50,6 +50,8 @@ func (c *comparison) run() {
 	if c.persist(c.markDiffering) && whole {
 		c.persist(c.markUnlisted)
 	}
+	c.locked(func() { c.unread = c.undecided || !whole })
+	c.persist(c.recordPartial)
 	if c.record.Swept {
 		c.persist(c.lookUpWeb)
 	}

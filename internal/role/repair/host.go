@@ -46,6 +46,9 @@ type host struct {
 	asleep  *model.Host  // set while it has no reader; guarded by Repairer.mu
 	unswept policy.Spell // of sweeps that gave up; it belongs to the one that runs
 
+	recording *semaphore.Weighted // guards partial
+	partial   bool                // as the sequencer has it
+
 	mu                           sync.Mutex
 	state                        model.Host
 	checking, sweeping, learning bool
@@ -53,9 +56,12 @@ type host struct {
 	// strangers is how many unknown entries of its list the next learning passes over, since the last gave up behind them.
 	strangers   int
 	recordSweep func() error // see leaveToLearner
-	jobs        map[string]*job
-	catchUp     policy.CatchUp
-	outage      outage
+	// unread is set if the last sweep did not get the whole list, and unlearned if the last learning left accounts: lapsed, if for failed lookups.
+	unread, unlearned, lapsed bool
+	relearnPause              time.Duration
+	jobs                      map[string]*job
+	catchUp                   policy.CatchUp
+	outage                    outage
 }
 
 func newHost(r *Repairer, state model.Host) *host {
@@ -63,7 +69,7 @@ func newHost(r *Repairer, state model.Host) *host {
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
 		largeLine: semaphore.NewWeighted(hostLargeLine), imports: semaphore.NewWeighted(hostImports),
-		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
+		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{}, recording: semaphore.NewWeighted(1), partial: state.Partial,
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
 	h.ctx, h.end = context.WithCancel(r.life)

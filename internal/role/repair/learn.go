@@ -1,15 +1,18 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/backoff"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -21,12 +24,15 @@ const (
 	spareLookups = 1000
 )
 
+// relearnPauses follow a pass that failed somewhere, until they are as long as the wait for a sweep.
+var relearnPauses = backoff.Doubling{First: 5 * time.Second, Most: time.Hour}
+
 // startLearning looks up the accounts that never wrote, from a place in the list on.
 // It reads that at its own pace: a large host takes hours, and its sweeps must not wait for that.
 func (h *host) startLearning(cursor string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.learning && h.learnerSlots.TryAcquire(1) {
+	if !h.learning {
 		h.learning = true
 		h.tasks.Go(func() { h.learn(cursor) })
 	}
@@ -35,9 +41,14 @@ func (h *host) startLearning(cursor string) {
 // learn spares the directory by giving up after many accounts that are not the host's. The next pass then begins behind those.
 // One whose page must give way gets in line for that page again.
 func (h *host) learn(cursor string) {
-	defer h.learnerSlots.Release(1)
+	if h.learnerSlots.Acquire(h.ctx, 1) != nil {
+		return
+	}
 	var skip, passed int
-	h.locked(func() { skip = h.strangers })
+	var whole, skipsLapses bool
+	var lapsed *string // the first page with a lookup that failed
+	h.locked(func() { skip, skipsLapses = h.strangers, h.lapsed })
+	first := cursor
 	spare, earlier := spareLookups, 0 // of those passed, so many are on earlier pages
 	var reading *pass
 	visit := func(p *page) bool {
@@ -48,9 +59,12 @@ func (h *host) learn(cursor string) {
 			return !policy.Unnoted(&e.ours, e.listed) || isResolved(&e.ours) && !h.onlyMirrored(&e)
 		})
 		skipped := min(max(0, skip-passed), len(unknown))
-		passed += skipped
+		failed := func() { lapsed = cmp.Or(lapsed, new(p.cursor)) }
+		if passed += skipped; skipped > 0 && skipsLapses {
+			failed()
+		}
 		for some := range slices.Chunk(unknown[skipped:], learnedTogether) {
-			if !reading.persist(func() error { return h.learnSome(some, &spare, &passed) }) || spare < 0 {
+			if !reading.persist(func() error { return h.learnSome(some, &spare, &passed, failed) }) || spare < 0 {
 				return false
 			}
 		}
@@ -58,7 +72,7 @@ func (h *host) learn(cursor string) {
 	}
 	for {
 		reading = h.newPass(h.learnRoom)
-		whole, _ := reading.eachPage(cursor, visit)
+		whole, _ = reading.eachPage(cursor, visit)
 		if gaveWay := reading.close(); whole {
 			passed = 0
 		} else if gaveWay && spare >= 0 {
@@ -67,11 +81,43 @@ func (h *host) learn(cursor string) {
 		}
 		break
 	}
+	if whole && lapsed != nil {
+		first = *lapsed
+	}
 	var record func() error
-	h.locked(func() { h.learning, h.strangers, record, h.recordSweep = false, passed, h.recordSweep, nil })
-	if record != nil {
+	var pause time.Duration
+	h.locked(func() {
+		h.learning, h.strangers, record, h.recordSweep = false, passed, h.recordSweep, nil
+		if h.unlearned = !whole || lapsed != nil; h.unlearned {
+			pause = relearnPauses.Next(h.relearnPause)
+		}
+		h.relearnPause, h.lapsed = pause, lapsed != nil
+	})
+	if h.persist(h.recordPartial) && record != nil {
 		h.persist(record)
 	}
+	h.learnerSlots.Release(1)
+	if pause > 0 && pause < min(h.config.SweepInterval, relearnPauses.Most) && spare >= 0 && wait.Sleep(h.ctx, pause) {
+		h.startLearning(first)
+	}
+}
+
+// recordPartial has the sequencer count the host among those that backfills may lack accounts of, or no longer.
+func (h *host) recordPartial() error {
+	if err := h.recording.Acquire(h.ctx, 1); err != nil {
+		return err
+	}
+	defer h.recording.Release(1)
+	var partial bool
+	h.locked(func() { partial = h.unread || h.unlearned || h.learning && h.partial })
+	if partial == h.partial || !h.config.Control.View().Reached(model.Version6) {
+		return nil
+	}
+	_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Partial: &partial})
+	if err == nil {
+		h.partial = partial
+	}
+	return err
 }
 
 // leaveToLearner has a first sweep recorded only once its accounts have been looked up, if that is under way.
@@ -93,13 +139,16 @@ func (h *host) onlyMirrored(e *entry) bool {
 }
 
 // learnSome spares the directory the accounts that have written since their page was read.
-func (h *host) learnSome(entries []entry, spare, unknown *int) error {
+func (h *host) learnSome(entries []entry, spare, unknown *int, failed func()) error {
 	entries, err := h.refresh(entries)
 	if err != nil {
 		return err
 	}
 	dids := didsOf(entries, isResolved)
-	confirmed, _ := h.lookUpAll(h.ctx, dids)
+	confirmed, unanswered := h.lookUpAll(h.ctx, dids)
+	if len(unanswered) > 0 {
+		failed()
+	}
 	*spare += confirmed - (len(dids) - confirmed)
 	if entries, err = h.refresh(entries); err != nil {
 		return err

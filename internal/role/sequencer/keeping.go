@@ -4,7 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -44,12 +47,20 @@ func (r *recentHeads) oldest(head model.Seq, now time.Time) model.Seq {
 
 func (s *Service) handleKeepingCalls() {
 	var heads recentHeads
+	var unlisted atomic.Int64
+	recount := rate.Sometimes{Interval: time.Second}
 	serve(s, control.ListKept, func(o *leadership, ctx context.Context, seqs *model.SeqRange) (*control.KeptList, error) {
 		asked := time.Now()
 		if err := o.term.Barrier(ctx); err != nil {
 			return nil, err
 		}
+		var lacking model.Lack // which is counted before the head is read, since what mends it lies before that
+		if seqs.Last == 0 && len(s.state.Kept(*seqs).Scopes) > 0 {
+			recount.Do(func() { unlisted.Store(s.state.SumHosts().Unlisted) })
+			lacking = model.Lack{Hosts: unlisted.Load(), Accounts: int64(s.state.DebtCount())}
+		}
 		list := s.state.Kept(*seqs)
+		list.Lacking = lacking
 		list.Due = list.Bounds.BeforeJumps(heads.oldest(list.Bounds.Head, asked))
 		return list, nil
 	})
@@ -66,11 +77,18 @@ func (s *Service) handleKeepingCalls() {
 		return control.HostReader{Host: host.ID, Node: host.Node}, err
 	}))
 	serve(s, control.ListOwed, current(query(func(page *control.Page) (owed control.OwedPage, err error) {
-		sums := s.state.SumHosts()
-		owed.Accounts, owed.UnsweptHosts, owed.Owed = sums.Accounts, sums.Unswept, int64(s.state.DebtCount())
+		owed.Accounts = s.state.SumHosts().Accounts
 		owed.DIDs, err = s.state.AllDebtors(page)
 		return owed, err
 	})))
+	serve(s, control.ListUnlisted, query(func(after *model.HostID) (page []model.Host, _ error) {
+		for h := range s.state.UnlistedHosts(*after) {
+			if page = append(page, h); len(page) == control.MaxPage {
+				break
+			}
+		}
+		return page, nil
+	}))
 }
 
 func (o *leadership) keep(ctx context.Context, c storage.KeepCommand) (*state.Result, error) {
@@ -172,8 +190,8 @@ func (o *leadership) closeImport() task {
 		if len(list.Scopes) == 0 || list.Owing || time.Since(since) < listingPause {
 			return nil
 		}
-		for h := range o.state.Hosts(0) {
-			if !h.Swept && !h.Banned && o.now().Sub(h.Added).Abs() < firstSweepTime {
+		for h := range o.state.UnlistedHosts(0) {
+			if !h.Swept && o.now().Sub(h.Added).Abs() < firstSweepTime {
 				since = time.Now()
 				return nil
 			}

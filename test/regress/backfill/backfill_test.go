@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/test/harness"
 )
@@ -91,6 +92,7 @@ func TestAccountsThatComeLateOrFailFollowThroughTheLog(t *testing.T) {
 	w.start(1, "--keep-records=all", "--sweep-interval=1m")
 	w.requireFirstAnswer()
 	require.Equal(t, []string{failing.DID}, w.status().OwedDIDs)
+	require.Equal(t, jetstream.Lacking{Accounts: 1}, w.lacking())
 
 	w.locked(func() { failing.failing, failing.hidden = false, false })
 	for _, writes := range []bool{false, true} {

@@ -4,14 +4,16 @@ package backfill
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/kernel"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // unseenStatus changes what the host lists, and keeps that off the stream.
@@ -59,7 +61,10 @@ func TestAnOldBeforeSeqBringsNoDeletedRecord(t *testing.T) {
 	require.NoError(t, check())
 	alice.unseen(remove(notes, 1))
 	alice.write(alice.put(notes, 3))
-	testkit.OpenBug(t, "KR1", check())
+	require.NoError(t, check())
+	a := newApp()
+	require.NoError(t, a.catchUp(t, w.nodes[0], bounded))
+	require.Len(t, a.records(), 1, "the record that the sync brought back stays in the snapshot")
 }
 
 func TestAHostThatHasNotListedItsAccountsIsCounted(t *testing.T) {
@@ -72,10 +77,25 @@ func TestAHostThatHasNotListedItsAccountsIsCounted(t *testing.T) {
 	writer.write(writer.put(notes, 3))
 	time.Sleep(2 * time.Minute)
 	require.ErrorContains(t, w.compare(w.nodes[0]), "has 4 records, and the host 7")
-	require.EqualValues(t, 1, w.status().UnlistedHosts, "nothing shows what the backfill lacks")
+	require.Equal(t, jetstream.Lacking{Hosts: 1}, w.lacking())
+	require.Equal(t, []string{strings.TrimPrefix(w.hostURL, "http://")}, w.status().UnlistedHostnames)
+	require.Contains(t, w.nodes[0].Do(t, "backfill", notes), "0 accounts and 1 hosts")
 	time.Sleep(5 * time.Minute)
 	w.requireSoon()
 	require.Zero(t, w.status().UnlistedHosts)
+	require.Zero(t, w.lacking())
+}
+
+func TestAHostThatRefusesItsListStaysCounted(t *testing.T) {
+	w := newWorld(t)
+	w.old(3, notes)
+	writer := w.old(3, notes)
+	w.listsFrom, w.listStatus = time.Now().Add(time.Hour), http.StatusNotImplemented
+	w.start(1, "--keep-records=all")
+	time.Sleep(promised)
+	writer.write(writer.put(notes, 3))
+	time.Sleep(2 * time.Minute)
+	require.Equal(t, jetstream.Lacking{Hosts: 1}, w.lacking())
 }
 
 func TestQuietAccountsAreImportedThoughTheirHostsFirstReaderDies(t *testing.T) {
@@ -91,4 +111,18 @@ func TestQuietAccountsAreImportedThoughTheirHostsFirstReaderDies(t *testing.T) {
 	node.Start(t)
 	time.Sleep(2 * time.Minute)
 	w.requireSoon()
+}
+
+func TestAQuietAccountWhoseLookupFailsIsCountedAndSoonFollows(t *testing.T) {
+	w := newWorld(t)
+	w.old(3, notes)
+	unlucky := w.old(3, notes)
+	w.directory.FailUntil(unlucky.DID, time.Now().Add(2*time.Minute))
+	w.start(1, "--keep-records=all", "--sweep-interval=1000h")
+	time.Sleep(100 * time.Second)
+	require.ErrorContains(t, w.compare(w.nodes[0]), "has 3 records, and the host 6")
+	require.Equal(t, jetstream.Lacking{Hosts: 1}, w.lacking())
+	time.Sleep(3 * time.Minute)
+	w.requireSoon()
+	require.Zero(t, w.lacking())
 }

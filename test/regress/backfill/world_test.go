@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/frame"
@@ -39,14 +40,15 @@ const promised = 5 * time.Second
 
 // world is one host, and a relay once that is started.
 type world struct {
-	t         *testing.T
-	directory *harness.Directory
-	host      *harness.Lister
-	hostURL   string
-	seq       int64
-	accounts  []*account
-	nodes     []*harness.Node
-	listsFrom time.Time // listRepos fails before
+	t          *testing.T
+	directory  *harness.Directory
+	host       *harness.Lister
+	hostURL    string
+	seq        int64
+	accounts   []*account
+	nodes      []*harness.Node
+	listsFrom  time.Time // listRepos fails before
+	listStatus int       // of that failure
 
 	mu      sync.Mutex // for all that the host's calls read
 	byDID   map[string]*account
@@ -93,7 +95,7 @@ func (w *world) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 		return
 	case ".listRepos":
 		if time.Now().Before(w.listsFrom) {
-			http.Error(answer, "not now", http.StatusInternalServerError)
+			http.Error(answer, "not now", cmp.Or(w.listStatus, http.StatusInternalServerError))
 			return
 		}
 	case ".getRepo":
@@ -279,4 +281,10 @@ func (w *world) awaitTruth(collections ...string) {
 func (w *world) status() (status wire.Backfill) {
 	require.NoError(w.t, harness.Call(w.t, w.nodes[0].URL, "", "_backfill", nil, &status))
 	return status
+}
+
+func (w *world) lacking() jetstream.Lacking {
+	var plan jetstream.Plan
+	require.NoError(w.t, harness.Call(w.t, w.nodes[0].URL, "", jetstream.Namespace+"planSnapshot", jetstream.PlanRequest{}, &plan))
+	return plan.Lacking
 }

@@ -29,11 +29,11 @@ type Sweeps struct {
 	opened                    time.Time // the connection that did
 }
 
-// NewSweeps plans a host's sweeps. One that has never had any is due at once.
+// NewSweeps plans a host's sweeps. One that has had none, or only part of one, is due at once.
 func NewSweeps(host model.Host, interval time.Duration, now time.Time) Sweeps {
 	s := Sweeps{interval: interval, phase: xxhash.Sum64String(host.Name)}
 	s.next = s.turnAfter(now)
-	if !host.Swept && interval > 0 {
+	if (!host.Swept || host.Partial) && interval > 0 {
 		s.next = now
 	}
 	return s

@@ -62,7 +62,7 @@ type HostSums struct {
 	Hosts                  int
 	ByNode                 map[model.NodeID]int
 	Accounts, Marked, Held int64
-	Unswept                int64 // hosts, but for the banned
+	Unlisted               int64 // hosts
 }
 
 // SumHosts looks at every row, and copies none.
@@ -70,8 +70,8 @@ func (q Queries) SumHosts() HostSums {
 	sums := HostSums{ByNode: map[model.NodeID]int{}}
 	for h := range q.m.rows(0, 1, noEnd) {
 		if h.Admission == admitted {
-			if !h.Swept && !h.banned() {
-				sums.Unswept++
+			if h.unlisted() {
+				sums.Unlisted++
 			}
 			sums.ByNode[h.Node]++
 			sums.Hosts, sums.Accounts, sums.Marked, sums.Held = sums.Hosts+1, sums.Accounts+h.Accounts, sums.Marked+h.Marked, sums.Held+h.Held

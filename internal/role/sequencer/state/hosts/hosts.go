@@ -51,6 +51,7 @@ type hostSettings struct {
 	Assignment   uint32
 	Compared     uint32
 	Swept        bool `cbor:",omitempty"`
+	Partial      bool `cbor:",omitempty"`
 	Dormant      bool `cbor:",omitempty"`
 	Crawls       uint32
 	Banned       bool
@@ -162,7 +163,10 @@ func (m *Machine) NoteClaimed(h *Row, c *model.Claim) {
 }
 
 func (m *Machine) NoteCompared(c *control.Comparison) {
-	if h := m.ByID(c.Host); h != nil && (c.Epoch > h.Compared || h.Swept != m.Upgraded()) {
+	if h := m.ByID(c.Host); h != nil && c.Partial != nil {
+		h.Partial = *c.Partial
+		m.changeHost(h)
+	} else if h != nil && (c.Epoch > h.Compared || h.Swept != m.Upgraded()) {
 		h.Compared, h.Swept = max(h.Compared, c.Epoch), m.Upgraded()
 		m.changeHost(h)
 	}
@@ -205,7 +209,7 @@ func (h *Row) load(now time.Duration) uint64 {
 func (h *Row) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
-		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Dormant: h.Dormant, Crawls: h.Crawls, Banned: h.banned(), AddedByBan: h.AddedByBan, Limits: h.limits(), OwnLimits: h.Limits,
+		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Partial: h.Partial, Dormant: h.Dormant, Crawls: h.Crawls, Banned: h.banned(), AddedByBan: h.AddedByBan, Limits: h.limits(), OwnLimits: h.Limits,
 		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse, Lag: h.Lag, Held: h.Held, Refused: h.Refused,
 	}
 }

@@ -119,7 +119,7 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	case c.Lost:
 		m.importAgain()
 	case c.Followed != nil:
-		k.Seq, k.Through = c.Followed.Last, c.Followed.Through
+		k.Seq, k.Through, k.Lacked = c.Followed.Last, c.Followed.Through, c.Followed.Lacked
 	case c.Imported != nil:
 		k.Import, k.Imported, k.Scopes = c.Imported.ImportProgress, c.Imported.Last, slices.Clone(k.Scopes)
 		m.Write.Blind.Set(ledger.ImportsRow.Key(), codec.Marshal(c.Imported.Pending))
