@@ -152,6 +152,10 @@ func (l look) level() bool {
 
 // load runs the load and the faults to their end.
 func (r *run) load(ctx context.Context) error {
+	strangers, err := r.gatherStrangers(ctx)
+	if err != nil {
+		return err
+	}
 	if err := r.warmUp(ctx); err != nil {
 		return err
 	}
@@ -161,13 +165,13 @@ func (r *run) load(ctx context.Context) error {
 		return err
 	}
 	go r.passOnCrawls(ctx)
-	defer r.startStrangers(ctx)()
+	defer r.startStrangers(ctx, strangers)()
 	striking, stopStriking := context.WithCancel(ctx)
 	defer stopStriking()
 	var faults errgroup.Group
 	faults.Go(func() error { return r.runFaults(striking) })
 	faults.Go(func() error { return r.redact(striking) })
-	err := r.watch(ctx)
+	err = r.watch(ctx)
 	if err == nil {
 		r.afterLoad, err = r.takeReading(ctx)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
 	"driftwood.example/driftwood/internal/sim/network/frame"
@@ -47,29 +48,47 @@ func (g *Group) playHosts(ctx context.Context) error {
 	default:
 		send = once(nil)
 	}
-	subnet, turns := rand.IntN(250), make(chan struct{}, crawlsAtOnce)
-	return g.each(ctx, func(ctx context.Context, index int) error {
-		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: loopback(subnet, index), Port: hostPort})
-		if err != nil {
+	// A goroutine starts only in its turn, since thousands at once would stall the load's generator.
+	all, ctx := errgroup.WithContext(ctx)
+	turns := make(chan struct{}, crawlsAtOnce)
+	for _, listener := range g.listeners {
+		turns <- struct{}{}
+		context.AfterFunc(ctx, func() { listener.Close() })
+		all.Go(func() error {
+			err := pace.Retry(ctx, time.Minute, func() error { return g.Relay.RequestCrawl(ctx, listener.Addr().String()) })
+			<-turns
+			for err == nil {
+				var conn *net.TCPConn
+				if conn, err = listener.AcceptTCP(); err == nil {
+					// Thousands of full send buffers would take the cores and memory of the relay's own machine.
+					_ = conn.SetWriteBuffer(fragmentSize)
+					go g.serve(ctx, conn, send)
+				}
+			}
+			if ctx.Err() != nil {
+				return nil
+			}
 			return err
+		})
+	}
+	return all.Wait()
+}
+
+// Listen opens the hosts' ports, until ctx ends. Call it before the load begins: for thousands it takes the whole process a while.
+func (g *Group) Listen(ctx context.Context) error {
+	if clients[g.Kind] != nil {
+		return nil
+	}
+	subnet := rand.IntN(250)
+	for i := range g.Count {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: loopback(subnet, i), Port: hostPort})
+		if err != nil {
+			return fmt.Errorf("strangers %s: %w", g.Kind, err)
 		}
 		context.AfterFunc(ctx, func() { listener.Close() })
-		turns <- struct{}{}
-		err = pace.Retry(ctx, time.Minute, func() error { return g.Relay.RequestCrawl(ctx, listener.Addr().String()) })
-		<-turns
-		for err == nil {
-			var conn *net.TCPConn
-			if conn, err = listener.AcceptTCP(); err == nil {
-				// Thousands of full send buffers would take the cores and memory of the relay's own machine.
-				_ = conn.SetWriteBuffer(fragmentSize)
-				go g.serve(ctx, conn, send)
-			}
-		}
-		if ctx.Err() != nil {
-			return nil
-		}
-		return err
-	})
+		g.listeners = append(g.listeners, listener)
+	}
+	return nil
 }
 
 // serve answers any request but a subscription with an error.

@@ -5,6 +5,7 @@ package stranger
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +23,11 @@ type Group struct {
 	// Head returns the relay's newest seq.
 	Head func() int64
 
+	listeners          []*net.TCPListener
 	connections, bytes atomic.Int64
 }
 
-// Run plays the strangers, with time zero at start, until ctx ends. It fails if they never reached the relay.
+// Run follows Listen. It plays the strangers, with time zero at start, until ctx ends. It fails if they never reached the relay.
 func (g *Group) Run(ctx context.Context, start time.Time) error {
 	if pace.Until(ctx, start.Add(g.At)) != nil {
 		return nil //nolint:nilerr // the load was ended early
