@@ -125,16 +125,25 @@ func (c *Client) Dial(ctx context.Context, host string) error {
 	return conn.Close()
 }
 
+// upgradeBuffers would be a third of a dial's garbage.
+var upgradeBuffers = sync.Pool{New: func() any {
+	return bufio.NewReadWriter(bufio.NewReaderSize(nil, maxHeaderBytes), bufio.NewWriter(nil))
+}}
+
 // upgrade has package http read the answer. That of package ws refuses a Connection header that a proxy has added to.
 func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 	key := base64.StdEncoding.EncodeToString([]byte(rand.Text()[:16]))
 	request := &http.Request{Method: http.MethodGet, URL: u, Header: http.Header{
 		"Upgrade": {"websocket"}, "Connection": {"Upgrade"}, "Sec-WebSocket-Version": {"13"}, "Sec-WebSocket-Key": {key}, "User-Agent": {userAgent},
 	}}
-	if err := request.Write(s.conn); err != nil {
+	buffers := upgradeBuffers.Get().(*bufio.ReadWriter)
+	defer upgradeBuffers.Put(buffers)
+	buffers.Writer.Reset(s.conn)
+	if err := cmp.Or(request.Write(buffers.Writer), buffers.Flush()); err != nil {
 		return fmt.Errorf("WebSocket upgrade: %w", err)
 	}
-	answer := bufio.NewReaderSize(io.LimitReader(s.conn, maxHeaderBytes+maxErrorBody), maxHeaderBytes)
+	answer := buffers.Reader
+	answer.Reset(io.LimitReader(s.conn, maxHeaderBytes+maxErrorBody))
 	if err := awaitHeader(answer); err != nil {
 		return fmt.Errorf("WebSocket upgrade: %w", err)
 	}

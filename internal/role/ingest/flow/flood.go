@@ -23,8 +23,8 @@ type flood struct {
 	ordinary    float64 // what would be left without the governor
 }
 
-func (f *flood) allows(weight int64, p *Pressure, now time.Time) bool {
-	least, elapsed := max(float64(floodFactor*ownRate*weight), p.floor()), now.Sub(f.at).Seconds()
+func (f *flood) allows(weight float64, p *Pressure, now time.Time) bool {
+	least, elapsed := max(floodFactor*ownRate*weight, p.floor()), now.Sub(f.at).Seconds()
 	burst := least * floodBurst.Seconds()
 	if f.ordinary, f.at = min(max(f.ordinary, -burst)+least*elapsed, burst), now; f.ordinary <= 0 {
 		if f.governor == nil {

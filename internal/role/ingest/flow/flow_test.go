@@ -300,6 +300,36 @@ func TestSlowConsumersMakeNoHostFallBehind(t *testing.T) {
 	})
 }
 
+func TestLargeHostsOfABusyNetworkKeepTheirPaceAndMakeUpAPauseWithNoBudget(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers, w.links, w.accounts = 10_000, 1000, 100_000_000
+		large := w.add(90, 300, usualSize)
+		for _, h := range large {
+			h.Configure(model.Host{Accounts: 1_000_000})
+		}
+		w.run(4 * time.Second)
+		w.stalledUntil = w.now.Add(time.Second)
+		w.run(3 * time.Second)
+		for _, h := range large {
+			require.Less(t, w.now.Sub(h.next), 50*time.Millisecond)
+			require.Less(t, len(h.items), 10)
+		}
+	})
+}
+
+func TestAFloodDoesNotRaiseItsOwnPace(t *testing.T) {
+	for _, accounts := range []int64{1, 30, 600} {
+		seeded(t, func(w *world, _ []*host) {
+			w.consumers, w.links, w.accounts = 10_000, 1000, 1000
+			flood := w.add(1, 3000, 100_000)
+			flood[0].Configure(model.Host{Accounts: accounts})
+			w.run(15 * time.Second)
+			w.run(5 * time.Second)
+			require.Less(t, sent(flood)/5, 1.1*(crowdFloor+ownRate*(1+leastShared*float64(accounts)/1000)))
+		})
+	}
+}
+
 func TestAScarceBudgetIsSharedAndAHostThatWasOnceBehindNeedsNone(t *testing.T) {
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers, w.links = 1000, 1000

@@ -16,8 +16,6 @@ const (
 	maxSlip = 2 * time.Second
 	// After a loss of so much it makes up none. It is late in any case, and all hosts together would bury the consumers.
 	outage = 5 * time.Second
-	// networkWeight is divided among the hosts by their accounts, on top of 1 for each.
-	networkWeight = 32
 	// decayInterval is long enough for a small host's use of the disk to change by whole bytes.
 	decayInterval = 5 * time.Second
 	// A host counts as throttled once it has waited so long since its last report.
@@ -53,8 +51,9 @@ type Lane struct {
 	waited   time.Duration  // before that, since the last report
 }
 
-func (l *Lane) weight(p *Pressure) int64 {
-	return 1 + networkWeight*l.accounts/max(p.Accounts, l.accounts, 1)
+// share is the host's part of all accounts.
+func (l *Lane) share(p *Pressure) float64 {
+	return float64(l.accounts) / float64(max(p.Accounts, l.accounts, 1))
 }
 
 // forbidden returns what keeps the host from sending anything, however much room there is.
@@ -103,8 +102,8 @@ func (l *Lane) atOwnPace(now time.Time, clock time.Duration) bool {
 	return age >= l.lag && l.ownFull-clock < maxSlip
 }
 
-func atOwnRate(cost int, weight int64) time.Duration {
-	return time.Duration(cost) * time.Second / time.Duration(ownRate*weight)
+func atOwnRate(cost int, weight float64) time.Duration {
+	return time.Duration(float64(cost) * float64(time.Second) / (ownRate * weight))
 }
 
 func (l *Lane) stop(cause model.Throttle, now time.Time) {
@@ -121,7 +120,7 @@ func (l *Lane) wait(now time.Time) time.Duration {
 }
 
 // pop takes the first item, and charges the host for it.
-func (l *Lane) pop(extra bool, weight int64, now time.Time, clock time.Duration) *triage.Item {
+func (l *Lane) pop(extra bool, weight float64, now time.Time, clock time.Duration) *triage.Item {
 	it := l.items[0]
 	if extra {
 		l.lag = min(l.lag, l.age(now))
@@ -132,7 +131,7 @@ func (l *Lane) pop(extra bool, weight int64, now time.Time, clock time.Duration)
 		weight *= ownPriority
 	}
 	l.limitFull = max(l.limitFull, clock) + l.interval
-	l.served += int64(it.Cost+frameCost) / weight
+	l.served += int64(float64(it.Cost+frameCost) / weight)
 	l.bytes, l.pending = l.bytes-it.Cost, l.pending+it.Cost
 	l.items[0], l.items = nil, l.items[1:]
 	it.Extra, it.Admitted = extra, now

@@ -9,6 +9,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ const (
 type Queue struct {
 	window   window
 	budget   budget
+	weights  weights
 	pressure Pressure
 	born     time.Time
 	ahead    int // the bytes that all lanes share
@@ -150,7 +152,7 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		l.stop(stop, now)
 		return items, true
 	}
-	extra, weight := !l.atOwnPace(now, clock), l.weight(&q.pressure)
+	extra, weight := !l.atOwnPace(now, clock), q.weights.of(l, &q.pressure)
 	if !l.flood.allows(weight, &q.pressure, now) && extra {
 		l.stop(model.ThrottleConsumers, now)
 		return items, true
@@ -163,6 +165,8 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 	q.window.used += it.Cost
 	if q.charge(l, it.Cost, extra); extra {
 		q.budget.collect(&l.owed)
+	} else {
+		q.weights.sent(l, it.Cost, &q.pressure)
 	}
 	if l.room != nil && l.bytes <= q.share()/2 {
 		close(l.room)
@@ -202,7 +206,9 @@ func (q *Queue) Hear(p Pressure, now time.Time) {
 	if p.Disk.Free == 0 { // a new leader
 		p.Disk = q.pressure.Disk
 	}
+	p.Accounts = cmp.Or(p.Accounts, q.pressure.Accounts)
 	q.pressure = p
+	q.weights.step(&p)
 	q.budget.step(p, now)
 }
 
