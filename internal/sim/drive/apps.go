@@ -78,10 +78,21 @@ func (r *run) judgeApps(ctx context.Context, in check.Input) error {
 				r.noteApp(app, verdict)
 				break
 			}
-			if err := pace.Sleep(ctx, quiet); err != nil {
+			if err := r.letRead(ctx, app, last); err != nil {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// letRead lets an application read on for as long as messages come, since a verdict can hold it still for many seconds.
+func (r *run) letRead(ctx context.Context, app *consumer.App, last int64) error {
+	for began, moving := time.Now(), true; moving && time.Since(began) < r.Scenario.Expect.Settle; {
+		if err := pace.Sleep(ctx, quiet); err != nil {
+			return err
+		}
+		app.Inspect(func(copied *consumer.Copy, _ error) { last, moving = copied.Last, copied.Last > last })
 	}
 	return nil
 }

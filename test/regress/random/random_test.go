@@ -30,6 +30,19 @@ func TestNodesOfOneRoleOrTwo(t *testing.T) {
 	run(t, "[{count: 3, roles: [sequencer, store]}, {count: 2, roles: [ingest]}, {count: 2, roles: [edge]}]", false)
 }
 
+// Most of these sleep through most faults, and some come back together from behind.
+func TestANarrowCrowd(t *testing.T) {
+	run(t, "[{count: 3}]", false, `
+  - {name: one-account, count: 8, records: true, dids: 1}
+  - {name: one-chain, count: 4, dids: 1}
+  - {name: subjects, count: 4, records: true, compress: zstd, subjects: 100}
+  - {name: sharded-blocks, count: 3, shards: 3, records: true, compress: deflate, collections: [app.bsky.graph.block]}
+  - {name: returning, count: 8, records: true, dids: 3, reconnect_at: [20s, 60s], away: 10s}
+  - {name: returning-graph, count: 4, records: true, collections: ["app.bsky.graph.*"], reconnect_at: [20s, 60s], away: 10s}
+apps:
+  - {name: follows, collections: [app.bsky.graph.follow]}`)
+}
+
 // troubles are what the hosts, their accounts and the directory may do, with how many of them do it.
 var troubles = []string{
 	"migrate, count: 9", "identity, count: 4", "chain, count: 5", "status, count: 3", "export, count: 4", "host, count: 6",
@@ -47,12 +60,12 @@ consumers:
   - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
   - {name: chains, compress: deflate, dids: 20}
   - {name: late, count: 2, join: 60s, behind: 50s, spread: true}
-  - {name: late-records, records: true, join: 80s, cursor: 0}
+  - {name: late-records, records: true, join: 80s, cursor: 0}%s
 redactions: [%s]
 misbehaviour:%s
 expect: {p99: 0s, settle: 150s}`
 
-func run(t *testing.T, nodes string, bucket bool) {
+func run(t *testing.T, nodes string, bucket bool, moreConsumers ...string) {
 	name := fnv.New64()
 	name.Write([]byte(t.Name()))
 	random := rand.New(rand.NewPCG(harness.Seed(), name.Sum64()))
@@ -61,7 +74,8 @@ func run(t *testing.T, nodes string, bucket bool) {
 		fmt.Fprintf(&misbehaviour, "\n  - {kind: %s, at: 8s, over: 70s, for: %s}", troubles[i], pick(random, "2s", "10s", "40s"))
 	}
 	yaml := fmt.Sprintf(scenario, pick(random, "stream", "stream", "polls"), nodes, bucket, pick(random, "72h", "72h", "60s"),
-		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "15s", "1h"), pick(random, "", "7s", "6s, 7s"), &misbehaviour)
+		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "15s", "1h"), strings.Join(moreConsumers, ""),
+		pick(random, "", "7s", "6s, 7s"), &misbehaviour)
 	load.Run(t, yaml, func(w *load.World) {
 		time.Sleep(5 * time.Second)
 		(&story{t: t, World: w, random: random}).tell()

@@ -1,78 +1,81 @@
 package match
 
 import (
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/system/machine"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
-// A Delivery takes a sleeping consumer as far as a seq, after so long a pause, and returns where it is then. It must not wait for the
+// A Delivery takes a sleeping consumer as far as a seq, and returns where it is then. It must not wait for the
 // consumer's peer. If it cannot do that, or the consumer needs its own goroutine from now on, it reports false, and the consumer is woken.
 //
-// Deliveries are made in rounds, by one courier for each core. To wake thousands of goroutines for a small write each would
+// A few couriers make all deliveries, in the order in which they fell due. To wake thousands of goroutines for a small write each would
 // put the feed itself behind them all, at every step and every lock.
-type Delivery func(until model.Seq, pause time.Duration) (through model.Seq, sleepsOn bool)
+type Delivery func(until model.Seq) (through model.Seq, sleepsOn bool)
 
 // A courier takes so many seats at a time.
 const handful = 16
 
+// mostCouriers leave a quarter of the cores to the feed.
+func mostCouriers() int { return machine.Cores() - machine.Cores()/4 }
+
+// visit is a seat that a courier has taken, and where its consumer is afterwards.
+type visit struct {
+	*Seat
+	through model.Seq
+}
+
 // dispatch gives a seat whose group has a message to the couriers. It needs the mutex.
 func (m *Matcher) dispatch(s *Seat) {
-	s.served, m.due = true, append(m.due, s)
-	if !m.delivering {
-		m.delivering = true
-		m.running.Go(m.deliver)
+	s.served, m.due = true, append(m.due, visit{Seat: s})
+	if len(m.due) > m.couriers*handful && m.couriers < m.mostCouriers {
+		m.couriers++
+		m.running.Go(func() {
+			for visits := m.takeDue(); len(visits) > 0; visits = m.takeDue() {
+				m.deliver(visits)
+			}
+		})
 	}
 }
 
-// deliver makes rounds while anyone is due. The larger a round, the later the next, and the more each write carries.
-func (m *Matcher) deliver() {
-	var round []*Seat
-	for pause := time.Duration(0); ; {
-		clear(round)
-		m.mu.Lock()
-		round, m.due = m.due, round[:0]
-		m.delivering = len(round) > 0
-		m.mu.Unlock()
-		if len(round) == 0 {
-			return
-		}
-		start := time.Now()
-		m.serve(round, pause)
-		pause = pace.Pause(len(round))
-		time.Sleep(pause - time.Since(start))
-	}
-}
-
-func (m *Matcher) serve(round []*Seat, pause time.Duration) {
-	var taken atomic.Int64
-	courier := func() {
-		for end := int(taken.Add(handful)); end-handful < len(round); end = int(taken.Add(handful)) {
-			m.visit(round[end-handful:min(end, len(round))], pause)
-		}
-	}
-	var others sync.WaitGroup
-	for range min(machine.Cores()-1, len(round)/handful) {
-		others.Go(courier)
-	}
-	courier()
-	others.Wait()
-}
-
-func (m *Matcher) visit(seats []*Seat, pause time.Duration) {
-	var through [handful]model.Seq
-	var sleepsOn [handful]bool
-	for i, s := range seats {
-		through[i], sleepsOn[i] = s.delivery(s.group.clearFrom.Load(), pause)
-	}
+// takeDue dismisses the courier if there is nothing.
+func (m *Matcher) takeDue() []visit {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for i, s := range seats {
-		s.served, s.roused = false, s.roused || !sleepsOn[i]
-		s.lieDown(through[i])
+	visits := m.due[:min(handful, len(m.due))]
+	if m.due = m.due[len(visits):]; len(visits) == 0 {
+		m.due, m.couriers = nil, m.couriers-1
+	}
+	return visits
+}
+
+// deliver keeps each seat for a pause after its write. So the next carries more, and one who seldom gets anything never waits for it.
+func (m *Matcher) deliver(visits []visit) {
+	defer work.Enter(work.Live).Leave()
+	pausing := visits[:0]
+	for _, v := range visits {
+		var sleepsOn bool
+		if v.through, sleepsOn = v.delivery(v.group.clearFrom.Load()); sleepsOn {
+			pausing = append(pausing, v)
+		} else {
+			v.Rouse()
+			m.release(v)
+		}
+	}
+	if pause := m.pause(); pause > 0 {
+		time.AfterFunc(pause, func() { m.release(pausing...) })
+	} else {
+		m.release(pausing...)
+	}
+}
+
+func (m *Matcher) release(visits ...visit) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, v := range visits {
+		v.served = false
+		v.lieDown(v.through)
 	}
 }

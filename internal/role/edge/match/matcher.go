@@ -44,16 +44,18 @@ func (m Mark) past(b *block.Block) *Mark {
 
 // Matcher serves the consumers of one feed, in any compression. It is safe for concurrent use.
 type Matcher struct {
-	form    render.Form
-	blocks  Blocks
-	running sync.WaitGroup
+	form         render.Form
+	blocks       Blocks
+	pause        func() time.Duration
+	mostCouriers int
+	running      sync.WaitGroup
 	// mark is how far all sleepers have come. It moves only after those have been woken who may not pass.
 	mark atomic.Pointer[Mark]
 
-	mu         sync.Mutex
-	groups     map[model.FilterID]*group
-	due        []*Seat // for the couriers' next round
-	delivering bool
+	mu       sync.Mutex
+	groups   map[model.FilterID]*group
+	due      []visit // oldest first
+	couriers int
 	// These are set while there are groups.
 	index      *index
 	stop       context.CancelFunc
@@ -72,9 +74,9 @@ type group struct {
 	sleepers  []*Seat
 }
 
-// New returns a matcher for an uncompressed form.
-func New(form render.Form, blocks Blocks) *Matcher {
-	m := &Matcher{form: form, blocks: blocks, groups: map[model.FilterID]*group{}}
+// New returns a matcher for an uncompressed form. Pause gives the least time between two deliveries to a consumer.
+func New(form render.Form, blocks Blocks, pause func() time.Duration) *Matcher {
+	m := &Matcher{form: form, blocks: blocks, pause: pause, mostCouriers: mostCouriers(), groups: map[model.FilterID]*group{}}
 	m.mark.Store(new(Mark))
 	return m
 }

@@ -52,7 +52,7 @@ type Consumer struct {
 	messages    render.Stream
 	batch       block.Batch
 	wroteAtHead time.Time
-	writesMuch  bool                        // its last write was no small one
+	lastWrite   writeSize
 	unfinished  func(context.Context) error // what a courier has left to the goroutine
 	deflating   pace.DeflateSwitch
 	place       block.Place // from what was written, never from what was offered
@@ -68,7 +68,7 @@ type Consumer struct {
 	quietFrom     atomic.Int64 // the lowest time cursor that is owed nothing up to there; 0 if that is not known
 	logTime       atomic.Int64 // of that event; 0 until there is one
 	events, bytes atomic.Int64
-	busy          atomic.Bool // it has written at the head since the last census
+	busy          atomic.Int32 // the writeSize at the head since the last census
 	timing        pace.Timing
 }
 
@@ -141,7 +141,7 @@ func (c *Consumer) step(ctx context.Context) error {
 	}
 	if c.events.Load() > sent {
 		c.wroteAtHead = start
-		c.busy.Store(true)
+		c.busy.Store(c.lastWrite)
 	}
 	return c.rest(ctx)
 }
@@ -167,10 +167,13 @@ func (c *Consumer) fill(ctx context.Context) error {
 
 // pause is the least time between writes at the head.
 func (c *Consumer) pause() time.Duration {
-	if c.Form.Records {
-		return pace.RecordsPause(c.hub.pause())
+	switch {
+	case c.lastWrite != large:
+		return c.hub.pause(small)
+	case c.Form.Records:
+		return pace.RecordsPause(c.hub.pause(large))
 	}
-	return c.hub.pause()
+	return c.hub.pause(large)
 }
 
 func unreadable(ctx context.Context, err error) error {

@@ -76,7 +76,7 @@ type Hub struct {
 	halt                   atomic.Pointer[string]
 	lastID                 atomic.Uint64
 	count                  atomic.Int64
-	busy                   atomic.Int64 // consumers at the head that were written to between the last two censuses
+	busy                   [writeSizes]atomic.Int64 // consumers, by their last write at the head between the last two censuses
 
 	mu        sync.Mutex
 	consumers map[*Consumer]bool
@@ -91,7 +91,7 @@ func NewHub(config Config) *Hub {
 		rejections: newRejections(), consumers: map[*Consumer]bool{}, matchers: map[render.Form]*match.Matcher{},
 	}
 	for _, form := range []render.Form{{}, {Records: true}, {Records: true, V2: true}} {
-		h.matchers[form] = match.New(form, config.Cache.AtHand)
+		h.matchers[form] = match.New(form, config.Cache.AtHand, func() time.Duration { return h.pause(small) })
 	}
 	return h
 }
@@ -103,8 +103,8 @@ func (h *Hub) Close() {
 	}
 }
 
-// pause is the least time between writes to a consumer at the head.
-func (h *Hub) pause() time.Duration { return pace.Pause(int(h.busy.Load())) }
+// pause is the least time after a write to a consumer at the head. A crowd of small ones does not delay the large.
+func (h *Hub) pause(after writeSize) time.Duration { return pace.Pause(int(h.busy[after].Load())) }
 
 // Count is the number of consumers.
 func (h *Hub) Count() int { return int(h.count.Load()) }
@@ -132,13 +132,10 @@ func (h *Hub) streaming() []*Consumer {
 
 // Census takes the log time of the head. It enforces bans, sums the consumers up, and lists those that are strained, the heaviest and oldest first.
 func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strained []*Consumer) {
-	consumers, busy := h.streaming(), int64(0)
+	consumers, busy := h.streaming(), [writeSizes]int64{}
 	h.enforceBans(consumers)
 	for _, c := range consumers {
-		if c.busy.Load() {
-			c.busy.Store(false)
-			busy++
-		}
+		busy[c.busy.Swap(noWrite)]++
 		if now.Sub(c.roused) >= h.Quiet { // to report its progress
 			c.roused = now
 			c.seat.Rouse()
@@ -148,7 +145,9 @@ func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strain
 			strained = append(strained, c)
 		}
 	}
-	h.busy.Store(busy)
+	for size, count := range busy {
+		h.busy[size].Store(count)
+	}
 	slices.SortFunc(strained, func(a, b *Consumer) int { return cmp.Or(b.weight()-a.weight(), cmp.Compare(a.id, b.id)) })
 	return all, strained
 }

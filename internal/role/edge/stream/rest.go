@@ -10,8 +10,22 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
-// After a write of up to smallWrite at the head, a consumer leaves the next to the matcher's couriers.
-const smallWrite = 16 << 10
+// After a small write at the head, a consumer leaves the next to the matcher's couriers.
+type writeSize = int32
+
+const (
+	noWrite writeSize = iota
+	small
+	large
+	writeSizes
+)
+
+func sizeOf(bytes int) writeSize {
+	if bytes > 16<<10 {
+		return large
+	}
+	return small
+}
 
 // rest waits at the head until anything needs the consumer's own goroutine.
 func (c *Consumer) rest(ctx context.Context) error {
@@ -20,7 +34,7 @@ func (c *Consumer) rest(ctx context.Context) error {
 	}
 	c.timing.AtHead()
 	var delivery match.Delivery
-	if !c.writesMuch {
+	if c.lastWrite != large {
 		delivery = c.deliver
 	}
 	c.seat.Sleep(c.reader, c.messages.Filter, c.place.Through, delivery)
@@ -42,7 +56,7 @@ func (c *Consumer) skipSlept() {
 }
 
 // deliver is a match.Delivery: as much of a step as needs no waiting.
-func (c *Consumer) deliver(until model.Seq, pause time.Duration) (_ model.Seq, sleepsOn bool) {
+func (c *Consumer) deliver(until model.Seq) (_ model.Seq, sleepsOn bool) {
 	c.skipSlept()
 	c.batch.Reset(c.place)
 	err := c.messages.Fill(&c.batch, func(want render.Want) (*block.Block, error) {
@@ -55,7 +69,7 @@ func (c *Consumer) deliver(until model.Seq, pause time.Duration) (_ model.Seq, s
 		c.batch.Reset(c.place)
 		return 0, false
 	}
-	w := c.offer(pause, false)
+	w := c.offer(false)
 	if !c.hasGone(&w) {
 		left := w
 		c.unfinished = func(ctx context.Context) error {
@@ -69,7 +83,8 @@ func (c *Consumer) deliver(until model.Seq, pause time.Duration) (_ model.Seq, s
 		return 0, false
 	}
 	c.timing.AtHead()
-	return c.place.Through, !c.writesMuch
+	c.busy.Store(c.lastWrite)
+	return c.place.Through, c.lastWrite != large
 }
 
 // reached returns the last seq that has been sent or passed over, and its log time. Any goroutine may call it.

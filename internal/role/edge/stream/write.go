@@ -19,7 +19,7 @@ import (
 // and waits only to end the message in which the socket stopped.
 func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	if c.claimSocket() {
-		return c.conclude(ctx, c.offer(c.pause(), c.batch.Seen.IsZero()))
+		return c.conclude(ctx, c.offer(c.batch.Seen.IsZero()))
 	}
 	c.timing.Writing(time.Now(), c.batch.Seen)
 	c.batch.Reset(c.place) // to be filled again
@@ -48,9 +48,9 @@ func (c *Consumer) count(w *begun) (ping bool) {
 }
 
 // offer needs the socket, and does not wait for the peer. Conclude must follow.
-func (c *Consumer) offer(pause time.Duration, replay bool) begun {
+func (c *Consumer) offer(replay bool) begun {
 	c.timing.Writing(time.Now(), c.batch.Seen)
-	buffers, w := c.batch.Buffers(), begun{pins: c.batch.Pins, pause: pause}
+	buffers, w := c.batch.Buffers(), begun{pins: c.batch.Pins, pause: c.pause()}
 	if w.pins > 0 && !c.hub.pinned.TryAcquire(w.pins) { // a frame that is begun must be ended, so its bytes are secured first
 		buffers, w.pins = c.batch.SmallBuffers(), 0
 	}
@@ -118,7 +118,7 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	c.moveTo(progress.Place)
 	c.micros = max(c.micros, progress.Micros)
 	if progress.Events > 0 {
-		c.told, c.toldAt, c.writesMuch = c.mark(), time.Now(), progress.Bytes > smallWrite
+		c.told, c.toldAt, c.lastWrite = c.mark(), time.Now(), sizeOf(progress.Bytes)
 		c.events.Add(int64(progress.Events))
 		c.bytes.Add(int64(progress.Bytes))
 		c.hub.Sent.Add(int64(progress.Bytes))
