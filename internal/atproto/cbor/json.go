@@ -8,7 +8,6 @@ import (
 	"math/big"
 	"slices"
 	"strconv"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/x448/float16"
@@ -155,16 +154,9 @@ func (w *jsonWriter) object(count, depth int) error {
 		if i > 0 {
 			w.out = append(w.out, ',')
 		}
-		key := w.rest
-		if len(key) > 0 && key[0]&majorMask != majorText {
-			return errBadKey
-		}
-		if err := w.value(depth + 1); err != nil {
+		key, err := w.key()
+		if err != nil {
 			return err
-		}
-		key, _ = Value(key[:len(key)-len(w.rest)]).Text()
-		if !utf8.Valid(key) { // two such keys could become the same
-			return errBadKey
 		}
 		sorted = sorted && (i == 0 || len(previous) < len(key) || len(previous) == len(key) && bytes.Compare(previous, key) < 0)
 		previous, keys, w.out = key, append(keys, key), append(w.out, ':')
@@ -177,6 +169,23 @@ func (w *jsonWriter) object(count, depth int) error {
 		return errBadKey
 	}
 	return nil
+}
+
+func (w *jsonWriter) key() (key []byte, err error) {
+	_, length, size := head(w.rest)
+	switch {
+	case len(w.rest) > 0 && w.rest[0]&majorMask != majorText:
+		return nil, errBadKey
+	case len(w.out) > w.end:
+		return nil, ErrTooLong
+	case size == 0 || length > uint64(len(w.rest)-size):
+		return nil, ErrMalformed
+	}
+	key, w.rest = w.rest[size:][:length], w.rest[size:][length:]
+	if w.out, err = jsontext.AppendQuote(w.out, key); err != nil { // two keys that are not UTF-8 could become the same
+		return nil, errBadKey
+	}
+	return key, nil
 }
 
 func repeatsAKey(keys [][]byte) bool {

@@ -144,9 +144,9 @@ func validNSID(nsid []byte) bool {
 			return false
 		}
 		if !more {
-			return count >= 3 && isLetter(segment[0]) && consistsOf(segment, "")
+			return count >= 3 && isLetter(segment[0]) && inName.spells(segment)
 		}
-		if (count == 1 && !isLetter(segment[0])) || segment[0] == '-' || segment[len(segment)-1] == '-' || !consistsOf(segment, "-") {
+		if (count == 1 && !isLetter(segment[0])) || segment[0] == '-' || segment[len(segment)-1] == '-' || !inDomain.spells(segment) {
 			return false
 		}
 		nsid = rest
@@ -154,17 +154,23 @@ func validNSID(nsid []byte) bool {
 }
 
 func validRecordKey(key []byte) bool {
-	return len(key) > 0 && len(key) <= maxRecordKeySize && string(key) != "." && string(key) != ".." && consistsOf(key, "._:~-")
+	return len(key) > 0 && len(key) <= maxRecordKeySize && string(key) != "." && string(key) != ".." && inRecordKey.spells(key)
 }
 
 func isLetter(c byte) bool { return 'a' <= c|0x20 && c|0x20 <= 'z' }
 
-// consistsOf reports whether text holds only letters, digits and the given marks.
-func consistsOf(text []byte, marks string) bool {
-	for _, c := range text {
-		if !isLetter(c) && (c < '0' || c > '9') && strings.IndexByte(marks, c) < 0 {
-			return false
-		}
+// alphabet is the letters, the digits and some marks.
+type alphabet [256]bool
+
+var inName, inDomain, inRecordKey = withMarks(""), withMarks("-"), withMarks("._:~-")
+
+func withMarks(marks string) (a alphabet) {
+	for c := range byte(128) {
+		a[c] = isLetter(c) || '0' <= c && c <= '9' || strings.IndexByte(marks, c) >= 0
 	}
-	return true
+	return a
+}
+
+func (a *alphabet) spells(text []byte) bool {
+	return !slices.ContainsFunc(text, func(c byte) bool { return !a[c] })
 }

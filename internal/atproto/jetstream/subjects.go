@@ -49,10 +49,12 @@ func subjectIn(text []byte) []byte {
 }
 
 // Subjects yields those of message i's record. Only a create or an update has one, and not a repeat that Append has just left out.
-func (e *Event) Subjects(i int) iter.Seq[[]byte] {
+func (e *Event) Subjects(i int) iter.Seq[[]byte] { return Subjects(e.shownRecord(i)) }
+
+func (e *Event) shownRecord(i int) []byte {
 	var record car.Section
 	if i < len(e.view.Ops) && e.view.Ops[i].CID != nil && (e.repeated <= event.MaxRepeatedBytes || !event.Repeats(e.view.Ops, i)) {
 		record, _ = car.Find(e.blocks, e.view.Ops[i].CID)
 	}
-	return Subjects(record.Data)
+	return record.Data
 }

@@ -16,6 +16,7 @@ type Framer struct {
 	data   bytes.Buffer
 	events []Event
 	asides []byte
+	header [ws.MaxHeaderSize]byte
 }
 
 var framers = sync.Pool{New: func() any { return new(Framer) }}
@@ -30,7 +31,7 @@ func (f *Framer) Add(ev Event, op ws.OpCode, deflated bool, parts ...[]byte) {
 		length += len(part)
 	}
 	if len(parts) > 0 {
-		_ = ws.WriteHeader(&f.data, ws.Header{Fin: true, Rsv: ws.Rsv(deflated, false, false), OpCode: op, Length: int64(length)}) // a buffer takes everything
+		_ = ws.WriteHeaderBuffer(&f.data, ws.Header{Fin: true, Rsv: ws.Rsv(deflated, false, false), OpCode: op, Length: int64(length)}, f.header[:]) // a buffer takes everything
 	}
 	for _, part := range parts {
 		f.data.Write(part)

@@ -14,8 +14,10 @@ import (
 type Fingerprint uint64
 
 // Hash returns a DID's shard key and fingerprint.
-func Hash(did []byte) (key uint32, _ Fingerprint) {
-	sum := sha256.Sum256(did)
+func Hash(did []byte) (key uint32, _ Fingerprint) { return Split(sha256.Sum256(did)) }
+
+// Split is Hash, given the DID's SHA-256.
+func Split(sum [sha256.Size]byte) (key uint32, _ Fingerprint) {
 	return binary.BigEndian.Uint32(sum[:]), Fingerprint(binary.BigEndian.Uint64(sum[4:]))
 }
 

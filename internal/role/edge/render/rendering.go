@@ -78,6 +78,8 @@ type workspace struct {
 	slot        work.Slot
 	collections map[string]uint32
 	event       messages
+
+	authors, mentioned dids // of the subjects, and of the mentions
 }
 
 var workspaces = sync.Pool{New: func() any { return &workspace{collections: map[string]uint32{}} }}
@@ -90,6 +92,7 @@ func (w *workspace) finish(source *block.Block, subjects []block.Subject, mentio
 }
 
 func (w *workspace) release() {
+	w.hashDIDs() // that an error has left
 	w.slot.Leave()
 	w.subjects, w.mentions = w.subjects[:0], w.mentions[:0]
 	clear(w.collections)
@@ -110,22 +113,24 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
 		}
-		_, account := filter.Hash(w.event.DID())
 		if messages == 0 { // a redaction would give it one, and must find it here
 			w.Add(ev, 0, false)
 			w.subjects = append(w.subjects, block.Subject{})
+			w.authors.add(nil)
 		}
 		for part := range messages {
 			w.message = w.event.append(w.message[:0], part, ev.Micros)
 			w.Add(ev, ws.OpText, false, w.message)
 			for did := range w.event.Subjects(part) {
-				key, subject := filter.Hash(did)
-				w.mentions = append(w.mentions, block.Mention{Account: subject, ShardKey: key, Message: uint32(len(w.subjects))})
+				w.mentioned.add(did)
+				w.mentions = append(w.mentions, block.Mention{Message: uint32(len(w.subjects))})
 			}
-			w.subjects = append(w.subjects, block.Subject{Account: account, Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
+			w.authors.add(w.event.DID())
+			w.subjects = append(w.subjects, block.Subject{Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
 			ev.Micros, written = ev.Micros+source.SpacedFrom.Step(ev.Seq), written+len(w.message)
 		}
 	}
+	w.hashDIDs()
 	b := w.finish(source, w.subjects, slices.Compact(w.mentions))
 	b.After = after
 	b.Detail, b.Collections = model.WithoutProofs, make([]string, len(w.collections))
@@ -133,6 +138,13 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 		b.Collections[number] = name
 	}
 	return b, nil
+}
+
+func (w *workspace) hashDIDs() {
+	w.authors.hash(func(i int, _ uint32, account filter.Fingerprint) { w.subjects[i].Account = account })
+	w.mentioned.hash(func(i int, key uint32, account filter.Fingerprint) {
+		w.mentions[i].ShardKey, w.mentions[i].Account = key, account
+	})
 }
 
 func (w *workspace) number(collection []byte) uint32 {
