@@ -5,6 +5,7 @@ import (
 
 	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // ServeHTTP serves com.atproto.sync.subscribeRepos. The stream goes on after it has returned.
@@ -21,8 +22,9 @@ func (e *Edge) ServeRecordsV2(w http.ResponseWriter, r *http.Request) {
 }
 
 func (e *Edge) serve(w http.ResponseWriter, r *http.Request, form render.Form) {
+	turn := work.Enter(work.Admit)
 	asked, refused := admit.Parse(r, form)
-	if refused == nil {
+	if turn.Leave(); refused == nil {
 		refused = e.open(w, r, asked)
 	}
 	if refused != nil {

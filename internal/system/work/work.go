@@ -26,6 +26,8 @@ const (
 	// Greet is a handshake with a client. The newest goes first: in a line that is longer than
 	// their patience, each would be served just as it left, and come back.
 	Greet
+	// Admit reads what a consumer asks for, which may be 20,000 DIDs.
+	Admit
 	// Upkeep frees room and repairs: rewriting, imports and exports.
 	Upkeep
 	// Replay serves consumers that are behind.
@@ -34,7 +36,7 @@ const (
 )
 
 // weights divide the time among the classes that wait, so that none starves.
-var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 32, Greet: 32, Upkeep: 4, Replay: 1}
+var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 32, Greet: 32, Admit: 32, Upkeep: 4, Replay: 1}
 
 var process = &gate{cores: machine.Cores()}
 
@@ -145,7 +147,7 @@ func (g *gate) quit(class Class, turn chan struct{}) bool {
 
 // hasRoom keeps one core for what new events wait for, and for all that takes no slot, such as system calls.
 func (g *gate) hasRoom(class Class) bool {
-	return class == Live || g.total < g.cores && (class <= Greet || g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
+	return class == Live || g.total < g.cores && (class <= Dial || g.busy[Greet]+g.busy[Admit]+g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
 }
 
 func (g *gate) admit(class Class) {

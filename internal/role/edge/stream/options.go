@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // input says how the consumer's own messages are read.
@@ -22,6 +23,7 @@ func (c *Consumer) input() socket.Input {
 
 // receive takes a message from a consumer of records. It runs beside the stream.
 func (c *Consumer) receive(message []byte, failure error) {
+	defer work.Enter(work.Admit).Leave()
 	var options *jetstream.Options
 	if c.Form.V2 {
 		failure = errors.New("this stream takes no messages: reconnect with other parameters")
