@@ -40,7 +40,7 @@ func New(options jetstream.Options) (*Filter, error) {
 		return nil, fmt.Errorf("the filter has %d collections, over the limit of %d", len(collections), MaxCollections)
 	}
 	f := &Filter{collections: map[string]bool{}, maxSize: max(0, options.MaxMessageSizeBytes)}
-	f.digest = sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %d", dids, subjects, collections, distinct(options.Kinds), f.maxSize))
+	f.digest = sha256.Sum256(fmt.Appendf(nil, "%s %s %q %q %d", quoted(dids), quoted(subjects), collections, distinct(options.Kinds), f.maxSize))
 	for _, pattern := range collections {
 		if err := f.addCollection(pattern); err != nil {
 			return nil, err
@@ -56,6 +56,14 @@ func New(options jetstream.Options) (*Filter, error) {
 func (f *Filter) ID(v2 bool, shard model.Shard) model.FilterID {
 	sum := sha256.Sum256(fmt.Appendf(f.digest[:len(f.digest):len(f.digest)], "%t %s", v2, shard))
 	return model.FilterID(sum[:])
+}
+
+// quoted is a quicker %q for valid DIDs, which have nothing to escape.
+func quoted(dids []string) string {
+	if len(dids) == 0 {
+		return "[]"
+	}
+	return `["` + strings.Join(dids, `" "`) + `"]`
 }
 
 func distinct(entries []string) []string {
@@ -104,8 +112,8 @@ func (f *Filter) addCollection(pattern string) error {
 	return nil
 }
 
-// Size is about how many bytes the filter's DIDs take.
-func (f *Filter) Size() int64 { return 14 * int64(f.authors.Len()+f.subjects.Len()) }
+// Size is about how many bytes the filter's DIDs take, here and in the index of live filters.
+func (f *Filter) Size() int64 { return 25 * int64(f.authors.Len()+f.subjects.Len()) }
 
 // Authors are the accounts whose events the filter wants. With none it wants those of all.
 func (f *Filter) Authors() *Accounts { return &f.authors }

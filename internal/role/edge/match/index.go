@@ -8,50 +8,77 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/filter"
 )
 
-// A term takes some 50 bytes here. So a filter with more than maxTerms is tried on every block, by its own sieve.
-const maxTerms = 256
+const (
+	// Terms share so many lists. Of millions each then takes 11 bytes, and not 50.
+	termLists = 1 << 18
+	// A longer list is searched once for each term, however often a block has that.
+	shortList = 128
+)
 
 // index finds the groups that may want something of a block. Each is filed under its filter's terms, or else under its shard.
 type index struct {
-	byTerm  lists[filter.Term]
-	byShard map[uint32]lists[uint32] // by the number of shards, and then by index
+	byTerm  lists[filter.Term, posting]
+	byShard map[uint32]lists[uint32, *group] // by the number of shards, and then by index
+	// Postings name groups by number, so that the collector need not read them.
+	groups []*group
+	unused []uint32
 
 	// Candidates reuses these.
-	round uint64
-	found []*group
-	seen  map[**group]bool // the lists that have been added
+	round    uint64
+	found    []*group
+	searched map[uint32]bool // terms, and then shards
 }
 
-type lists[K comparable] map[K][]*group
+type posting struct {
+	term  filter.Term
+	group uint32
+}
 
-func (l lists[K]) set(key K, g *group, present bool) {
+type lists[K, V comparable] map[K][]V
+
+func (l lists[K, V]) set(key K, item V, present bool) {
 	list := l[key]
 	if present {
-		l[key] = append(list, g)
+		l[key] = append(list, item)
 		return
 	}
 	last := len(list) - 1
-	list[slices.Index(list, g)], list[last] = list[last], nil
-	if l[key] = list[:last]; last == 0 {
+	list[slices.Index(list, item)] = list[last]
+	if l[key] = slices.Delete(list, last, last+1); last == 0 {
 		delete(l, key)
+	} else if last < cap(list)/4 {
+		l[key] = slices.Clone(l[key])
 	}
 }
 
 func newIndex() *index {
-	return &index{byTerm: lists[filter.Term]{}, byShard: map[uint32]lists[uint32]{}, seen: map[**group]bool{}}
+	return &index{byTerm: lists[filter.Term, posting]{}, byShard: map[uint32]lists[uint32, *group]{}, searched: map[uint32]bool{}}
 }
 
-// set adds or removes a group.
-func (x *index) set(g *group, present bool) {
-	if terms := g.wanted.Filter.Terms(); len(terms) > 0 && len(terms) <= maxTerms {
-		for _, term := range terms {
-			x.byTerm.set(term, g, present)
-		}
+// number gives a group the number under which it is filed.
+func (x *index) number(g *group) {
+	if last := len(x.unused) - 1; last >= 0 {
+		g.number, x.unused = x.unused[last], x.unused[:last]
+		x.groups[g.number] = g
+	} else {
+		g.number, x.groups = uint32(len(x.groups)), append(x.groups, g)
+	}
+}
+
+// forget takes a group that is filed under nothing.
+func (x *index) forget(g *group) { x.groups[g.number], x.unused = nil, append(x.unused, g.number) }
+
+// set adds or removes a group under some of its terms, or under its shard if it has none.
+func (x *index) set(g *group, terms []filter.Term, present bool) {
+	for _, term := range terms {
+		x.byTerm.set(term%termLists, posting{term, g.number}, present)
+	}
+	if len(terms) > 0 {
 		return
 	}
 	of := max(g.wanted.Shard.Of, 1)
 	if x.byShard[of] == nil {
-		x.byShard[of] = lists[uint32]{}
+		x.byShard[of] = lists[uint32, *group]{}
 	}
 	if x.byShard[of].set(g.wanted.Shard.Index, g, present); len(x.byShard[of]) == 0 {
 		delete(x.byShard, of)
@@ -60,27 +87,40 @@ func (x *index) set(g *group, present bool) {
 
 // candidates returns every group that wants one of a block's messages above a seq, and a few others. The list is valid until the next call.
 func (x *index) candidates(b *block.Block, after model.Seq) []*group {
-	clear(x.seen)
+	clear(x.searched)
 	clear(x.found)
 	x.round, x.found = x.round+1, x.found[:0]
-	events := b.Events[b.FirstAbove(after):]
 	for term := range b.Terms(after) {
-		x.collect(x.byTerm[term])
+		if list := x.byTerm[term%termLists]; x.isDue(uint32(term), len(list)) {
+			for _, p := range list {
+				if p.term == term {
+					x.collect(x.groups[p.group])
+				}
+			}
+		}
 	}
 	for of, byIndex := range x.byShard {
-		for i := range events {
-			x.collect(byIndex[events[i].ShardKey%of])
+		clear(x.searched)
+		for _, ev := range b.Events[b.FirstAbove(after):] {
+			if list := byIndex[ev.ShardKey%of]; x.isDue(ev.ShardKey%of, len(list)) {
+				x.collect(list...)
+			}
 		}
 	}
 	return x.found
 }
 
-func (x *index) collect(list []*group) {
-	if len(list) == 0 || x.seen[&list[0]] {
-		return
+func (x *index) isDue(key uint32, length int) bool {
+	if length <= shortList {
+		return true
 	}
-	x.seen[&list[0]] = true
-	for _, g := range list {
+	due := !x.searched[key]
+	x.searched[key] = true
+	return due
+}
+
+func (x *index) collect(groups ...*group) {
+	for _, g := range groups {
 		if g.round != x.round {
 			g.round, x.found = x.round, append(x.found, g)
 		}

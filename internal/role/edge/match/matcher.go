@@ -50,7 +50,8 @@ type Matcher struct {
 	mostCouriers int
 	running      sync.WaitGroup
 	// mark is how far all sleepers have come. It moves only after those have been woken who may not pass.
-	mark atomic.Pointer[Mark]
+	mark   atomic.Pointer[Mark]
+	filing sync.Mutex // taken before mu
 
 	mu       sync.Mutex
 	groups   map[model.FilterID]*group
@@ -63,17 +64,6 @@ type Matcher struct {
 	authorless int       // groups that name no authors
 }
 
-// group is the seats with equal filters. The matcher's mutex guards it.
-type group struct {
-	id     model.FilterID
-	wanted render.Stream // only follow may call its methods
-	round  uint64        // in which the index last found it
-	// clearFrom is a seq between which and the matcher's mark the group has no message.
-	clearFrom atomic.Int64
-	seats     int
-	sleepers  []*Seat
-}
-
 // New returns a matcher for an uncompressed form. Pause gives the least time between two deliveries to a consumer.
 func New(form render.Form, blocks Blocks, pause func() time.Duration) *Matcher {
 	m := &Matcher{form: form, blocks: blocks, pause: pause, mostCouriers: mostCouriers(), groups: map[model.FilterID]*group{}}
@@ -83,40 +73,6 @@ func New(form render.Form, blocks Blocks, pause func() time.Duration) *Matcher {
 
 // Wait returns once the matcher has stopped. Call it when every seat has been left.
 func (m *Matcher) Wait() { m.running.Wait() }
-
-// join needs the mutex.
-func (m *Matcher) join(feed Feed, id model.FilterID, wanted render.Stream) *group {
-	if len(m.groups) == 0 {
-		var ctx context.Context
-		ctx, m.stop = context.WithCancel(context.Background())
-		from := &Mark{Through: feed.Head()}
-		m.index, m.begun = newIndex(), from.Through
-		m.mark.Store(from)
-		m.running.Go(func() { m.follow(ctx, feed, from) })
-	}
-	g := m.groups[id]
-	if g == nil {
-		g = &group{id: id, wanted: wanted}
-		g.clearFrom.Store(m.begun)
-		m.groups[id], m.authorless = g, m.authorless+1-min(wanted.Filter.DIDs(), 1)
-		m.index.set(g, true)
-	}
-	g.seats++
-	return g
-}
-
-// leave needs the mutex.
-func (m *Matcher) leave(g *group) {
-	if g.seats--; g.seats == 0 {
-		delete(m.groups, g.id)
-		m.authorless -= 1 - min(g.wanted.Filter.DIDs(), 1)
-		m.index.set(g, false)
-	}
-	if len(m.groups) == 0 {
-		m.stop()
-		m.index = nil
-	}
-}
 
 // follow moves the mark to the head, a block at a time, until ctx ends. That happens under the mutex.
 func (m *Matcher) follow(ctx context.Context, feed Feed, at *Mark) {

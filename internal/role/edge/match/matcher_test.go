@@ -170,7 +170,7 @@ func (c chance) options(namesAuthors bool) jetstream.Options {
 		o.WantedDIDs = append(o.WantedDIDs, c.did())
 	}
 	for _, dids := range []*[]string{&o.WantedDIDs, &o.WantedSubjects} {
-		for i := range maxTerms * min(len(*dids), c.IntN(8)/7) {
+		for i := range termsAtOnce * min(len(*dids), c.IntN(8)/7) {
 			*dids = append(*dids, fmt.Sprintf("did:web:%d.example", i))
 		}
 	}
@@ -178,11 +178,11 @@ func (c chance) options(namesAuthors bool) jetstream.Options {
 }
 
 func TestExactlyThoseAreWokenForWhomAPlainScanFindsSomething(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(13) {
 		synctest.Test(t, func(t *testing.T) {
 			c := chance{rand.New(rand.NewPCG(seed, 44))}
 			l, m := newLog()
-			crowd := make([]*sleeper, 1+c.IntN(80))
+			crowd := make([]*sleeper, 1+c.IntN(80)+int(seed/12)*5*shortList)
 			for i := range crowd {
 				of := uint32(max(0, c.IntN(12)-7))
 				crowd[i] = &sleeper{Seat: m.Seat(model.Shard{Index: c.Uint32N(max(of, 1)), Of: of})}

@@ -16,9 +16,11 @@ type Seat struct {
 	alarm   chan struct{}
 	passed  atomic.Pointer[Mark] // nil while it sleeps
 
+	// These change only while it is awake.
+	filter *filter.Filter
+	group  *group
+
 	// The matcher's mutex guards these.
-	filter   *filter.Filter
-	group    *group
 	slot     int // among the group's sleepers
 	delivery Delivery
 	served   bool // the couriers have it, and with it the consumer's state
@@ -61,14 +63,17 @@ func (s *Seat) wake() bool {
 
 func (s *Seat) settle(feed Feed, wanted *filter.Filter, through model.Seq, delivery Delivery) {
 	m := s.matcher
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	if old := s.group; wanted != s.filter {
-		s.filter, s.group = wanted, m.join(feed, wanted.ID(m.form.V2, s.shard), render.Stream{Form: m.form, Shard: s.shard, Filter: wanted})
+		s.filter, s.group = wanted, m.join(feed, render.Stream{Form: m.form, Shard: s.shard, Filter: wanted})
 		if old != nil {
 			m.leave(old)
 		}
+		if through < s.group.clearFrom.Load() { // joining may have taken long, and catching up is no work for a courier
+			delivery = nil
+		}
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	s.delivery = delivery
 	s.lieDown(through)
 }
@@ -110,8 +115,6 @@ func (s *Seat) signal() { wait.Signal(s.alarm) }
 
 // Leave gives the seat up, which must happen while its feed still runs.
 func (s *Seat) Leave() {
-	s.matcher.mu.Lock()
-	defer s.matcher.mu.Unlock()
 	if s.group != nil {
 		s.matcher.leave(s.group)
 	}

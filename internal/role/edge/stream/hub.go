@@ -85,7 +85,7 @@ type Hub struct {
 // NewHub returns a hub with no consumers.
 func NewHub(config Config) *Hub {
 	h := &Hub{
-		Config: config, filters: semaphore.NewWeighted(config.Bytes / 2), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
+		Config: config, filters: semaphore.NewWeighted(config.Bytes / 10 * 9), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
 		scans:      semaphore.NewWeighted(int64(max(1, machine.Cores()-1))),
 		inbox:      socket.NewInbox(config.Bytes / 3),
 		rejections: newRejections(), consumers: map[*Consumer]bool{}, matchers: map[render.Form]*match.Matcher{},
@@ -135,7 +135,9 @@ func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strain
 	consumers, busy := h.streaming(), [writeSizes]int64{}
 	h.enforceBans(consumers)
 	for _, c := range consumers {
-		busy[c.busy.Swap(noWrite)]++
+		if c.busy.Load() != noWrite {
+			busy[c.busy.Swap(noWrite)]++
+		}
 		if now.Sub(c.roused) >= h.Quiet { // to report its progress
 			c.roused = now
 			c.seat.Rouse()
