@@ -14,3 +14,8 @@ The simulator has the other 14 cores. The leader's zone is killed at 35 s, and s
 - Before the loss, consumers took 533 of 1,870 µs, scaled to 6,000 commits/s. Of that, 140 went on reading from them: a quiet simulated consumer pings five times a second, so that it finds a dead edge within 600 ms. That cost does not grow with the rate.
 - Compressing took 213 µs, since each of three zones does it once.
 - In the starved run the feed stood for half a minute. The logs show 17 calls for an election, and 25 times an edge closed all its consumers. Their handshakes may have kept it starved. That was not looked into.
+
+## On separate machines
+
+**The question.** One machine holds a quarter of the target, and there the goal of 150 ms is missed by nodes of 2 cores. Do nine machines of 8 cores carry 20,000 commits/s and the whole crowd, and do six?
+What is full first: the leader, a maker of forms, the links or the disks? The relay alone needs 72 cores, so one machine cannot tell.
