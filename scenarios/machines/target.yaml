@@ -7,7 +7,7 @@ relay:
   retention: 2m
   flags: [--directory-mirror, --plc-unlimited]
   nodes: [{count: 9, cores: 8, zones: [a, b, c]}]
-machines: {network: 8, consumers: 16}
+machines: {network: 8, consumers: 26}
 consumers:
   - {name: whole, count: 5, worst_p99: 2s}
   - {name: deflated, count: 5, compress: deflate, worst_p99: 2s}

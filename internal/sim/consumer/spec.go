@@ -64,6 +64,21 @@ func Plan(s *scenario.Scenario) []Spec {
 // MustFinish reports whether the consumer reads fast enough to be expected at the head when the run ends.
 func (s Spec) MustFinish() bool { return !s.NeverReads && s.ReadRate == 0 }
 
+// Weight is roughly what it takes of its machine's link, in thousandths of the whole feed.
+func (s Spec) Weight() int {
+	plain, compressed := 1000, 700
+	if s.Records {
+		plain, compressed = 120, 50
+	}
+	switch {
+	case s.Filtered():
+		return 1
+	case s.Compress != "":
+		return 1 + compressed/s.Shard.Of
+	}
+	return 1 + plain/s.Shard.Of
+}
+
 // WantedDIDs returns the DIDs that it asks for. The accounts are dealt out to a group from the busiest down.
 func (s Spec) WantedDIDs() []string {
 	dids := make([]string, s.DIDs)

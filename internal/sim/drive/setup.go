@@ -198,12 +198,13 @@ func (r *run) startConsumers(ctx context.Context) error {
 	if slices.ContainsFunc(r.Scenario.Consumers, func(g scenario.ConsumerGroup) bool { return g.Apart }) {
 		shared = shared[:max(1, len(shared)-1)]
 	}
-	for i, spec := range consumer.Plan(r.Scenario) {
-		pool := shared[i%len(shared)]
+	loads := make([]int, len(r.consumers))
+	for _, spec := range consumer.Plan(r.Scenario) {
+		i := slices.Index(loads, slices.Min(loads[:len(shared)]))
 		if spec.Apart {
-			pool = r.consumers[len(r.consumers)-1]
+			i = len(r.consumers) - 1
 		}
-		pool.Specs = append(pool.Specs, spec)
+		r.consumers[i].Specs, loads[i] = append(r.consumers[i].Specs, spec), loads[i]+spec.Weight()
 	}
 	// Clocks are compared now, while the machines are idle.
 	if err := tell(ctx, r, r.workers(), func(c *worker.Client) error { return c.SyncClock(ctx) }); err != nil {
