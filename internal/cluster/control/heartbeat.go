@@ -65,7 +65,7 @@ type Vitals struct {
 // Audience is an edge's consumers.
 type Audience struct {
 	Consumers int
-	// Reading ones get events, and take them. The Weight of those that have not stalled is in proportion to their bytes.
+	// Reading ones get events, and take them. The Weight of those that have not stalled is about what they cost.
 	Reading, Weight int
 	Output          float64 // bytes a second
 	// Delay is how far the typical one of those is behind, and Slip how far the slowest that a drain waits for.

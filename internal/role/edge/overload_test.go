@@ -50,3 +50,23 @@ func TestAnOverloadedEdgeClosesItsOldestConsumersDownToItsShare(t *testing.T) {
 	// One that knows no other edge is taken back.
 	e.connect(t, "cursor=2900", 2900).expectAll()
 }
+
+func TestACrowdOfNarrowConsumersIsThinnedWhenTheLargeOnesAreLate(t *testing.T) {
+	t.Parallel()
+	e := startLone(t)
+	e.log.edgeShare.Store(100)
+	e.log.add(1, 1, 100)
+	narrow := make([]*client, 1000)
+	for i := range narrow {
+		narrow[i] = e.connect(t, "wantedDids=did:web:quiet.example.com", 1)
+	}
+	for range 2 {
+		c := e.connect(t, "cursor=0", 0)
+		c.expectAll()
+		go io.Copy(io.Discard, throttled{c.input}) //nolint:errcheck // it ends with the connection
+	}
+	e.log.add(30, 100, 5000)
+	frame, err := ws.ReadFrame(narrow[0].input)
+	require.NoError(t, err)
+	narrow[0].expectClose(frame, ws.StatusGoingAway)
+}

@@ -17,16 +17,17 @@ const bytesKept = 0.9
 // Census sums up the consumers over one period.
 type Census struct {
 	Live, Late, Laggards, Stalled int
-	// Weight is that of all that read. A consumer's is in proportion to its bytes.
+	// Weight is that of all that read.
 	Weight int
 
-	delays                   []time.Duration // of all that read, and had something to get
-	hopeless                 []time.Duration
-	live                     []weighed
-	liveBytes                float64
-	starved                  time.Duration // the most ground that a live one has lost while it waited for the edge
-	strained, strainedWeight int
-	unqueuedBytes            float64
+	delays               []time.Duration // of all that read, and had something to get
+	hopeless             []time.Duration
+	live                 []weighed
+	liveBytes            float64
+	starved              time.Duration // the most ground that a live one has lost while it waited for the edge
+	strained             int
+	bytes, strainedBytes float64
+	unqueuedBytes        float64
 }
 
 type weighed struct {
@@ -56,7 +57,7 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	} else if owed > LateAfter {
 		delay = max(delay, owed)
 	}
-	c.Weight += weight
+	c.Weight, c.bytes = c.Weight+weight, c.bytes+bytes
 	lost := min(delay, t.lag-t.bestLag)
 	unread := t.echo.unread(now)
 	if delay += unread; !t.wasLive && t.bestLag > hopelessAfter { // a replay is in no queue, unless it loses ground
@@ -85,12 +86,12 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	if max(lost, t.slip) < strainedAfter {
 		return false
 	}
-	c.strained, c.strainedWeight = c.strained+1, c.strainedWeight+weight
+	c.strained, c.strainedBytes = c.strained+1, c.strainedBytes+bytes
 	return true
 }
 
 // Overloaded reports that several consumers, with a fifth of the bytes, are strained. A full link fails the largest first.
-func (c *Census) Overloaded() bool { return c.strained > 1 && 5*c.strainedWeight > c.Weight }
+func (c *Census) Overloaded() bool { return c.strained > 1 && 5*c.strainedBytes > c.bytes }
 
 // Unqueued reports that the consumers with most of the bytes answer pings as promptly as ever.
 func (c *Census) Unqueued() bool { return 2*c.unqueuedBytes > c.liveBytes }

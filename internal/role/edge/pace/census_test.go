@@ -117,10 +117,15 @@ func TestAFewLargeConsumersShowAnOverloadButOneDoesNot(t *testing.T) {
 	now := time.Now()
 	var all Census
 	for range 60 {
-		all.Count(&Timing{wasLive: true}, 1, time.Hour, time.Hour, now)
+		all.Count(&Timing{wasLive: true, bytes: 1000}, 1, time.Hour, time.Hour, now)
+	}
+	for range 3000 { // narrow ones
+		all.Count(&Timing{wasLive: true, bytes: 1}, 1, time.Hour, time.Hour, now)
 	}
 	for _, overloaded := range []bool{false, true} {
-		all.Count(slipping(now, 3*time.Second), 20, time.Hour-time.Second, time.Hour, now)
+		large := slipping(now, 3*time.Second)
+		large.Sent(20_000, now)
+		all.Count(large, 20, time.Hour-time.Second, time.Hour, now)
 		require.Equal(t, overloaded, all.Overloaded())
 	}
 }

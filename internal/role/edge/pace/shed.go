@@ -5,13 +5,13 @@ import "time"
 // An overload must last shedNotice, so that a hiccup moves nobody, and is over after shedCalm.
 const shedNotice, shedCalm = 300 * time.Millisecond, 10 * time.Second
 
-// Shedder decides when an overloaded edge sends a consumer elsewhere. It sends one at a time, so that they do not swamp
-// the next edge. One must have stayed for half of the overload, so one that knows no other edge is closed ever more seldom.
+// Shedder decides when an overloaded edge sends consumers elsewhere.
+// One must have stayed for half of the overload, so one that knows no other edge is closed ever more seldom.
 type Shedder struct {
 	began, calm, last time.Time // of the overload; when there was last none, and last one
 }
 
-// Observe reports whether to close one consumer now, which must have connected before a time.
+// Observe reports whether to close some consumers now, which must have connected before a time.
 // Weight is that of the edge's consumers, and share an even part of the cluster's, or 0 if unknown.
 func (s *Shedder) Observe(now time.Time, overloaded bool, weight, share int) (shed bool, before time.Time) {
 	if !overloaded {

@@ -153,24 +153,3 @@ func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strain
 	slices.SortFunc(strained, func(a, b *Consumer) int { return cmp.Or(b.weight()-a.weight(), cmp.Compare(a.id, b.id)) })
 	return all, strained
 }
-
-// weight is the bytes that the consumer takes for each event, in units of a compressed record.
-func (c *Consumer) weight() int {
-	const frame, deflatedFrame = 18, 12
-	shown, weight := c.shown.Load(), frame
-	if shown.form.Records || shown.filter.DIDs() > 0 {
-		return 1
-	} else if shown.form.Compression != render.Uncompressed {
-		weight = deflatedFrame
-	}
-	return max(1, weight/max(int(c.Shard.Of), 1))
-}
-
-// Shed closes the first of some consumers that connected before a time, and weighs no more than the edge's surplus.
-func (h *Hub) Shed(among []*Consumer, before time.Time, surplus int) {
-	if i := slices.IndexFunc(among, func(c *Consumer) bool { return c.since.Before(before) && c.weight() <= surplus }); i >= 0 {
-		h.Log.Info("closing a consumer, so that it moves", "address", among[i].address, "cause", errCrowded)
-		h.remove(among[i]) // it counts no more, though its last write may take a while
-		among[i].end(errCrowded)
-	}
-}
