@@ -19,3 +19,24 @@ The simulator has the other 14 cores. The leader's zone is killed at 35 s, and s
 
 **The question.** One machine holds a quarter of the target, and there the goal of 150 ms is missed by nodes of 2 cores. Do nine machines of 8 cores carry 20,000 commits/s and the whole crowd, and do six?
 What is full first: the leader, a maker of forms, the links or the disks? The relay alone needs 72 cores, so one machine cannot tell.
+
+**The machines** were virtual (AMD EPYC with AVX-512 IFMA), and their hosts withheld 0 to 48% of the CPU time. All of a machine's traffic passes through one thread of a tunnel, which in all took 1.3 of the relay's 8 cores.
+One bare TCP stream carried 120 to 440 MB/s. These first runs had 3 M accounts, 30,000 hosts, 20,000 commits/s of 5.5 KB and 10,000 consumers.
+
+| Commit | Crowd | Outcome |
+|---|---|---|
+| 9c14d0a9 | Whole, on 8 machines | Stopped. The relay sequenced all 20,000/s, but each machine of consumers was full at 240 MB/s, and the first whole feed got 3,000/s |
+| 9c14d0a9 | Whole, dealt out by bytes to 26 | Stopped. The nodes used 1.7 to 3.7 cores. Their own tunnels were full at 300 to 450 MB/s and 25,000 packets a second each way, with round trips of 13 to 57 ms. Whole feeds got 17 to 98 MB/s of 112 |
+| 9c14d0a9 | Thin | **Failed P4 alone**, in 3.0 M events. Before the loss a p50 of 150 to 230 ms and a p99 of 0.3 to 1.5 s, at 1,150 µs a commit over the run. After it **25 s** and growing, with half of the cores idle; 2.4 s for small hosts |
+| About b5662358, with timers | Thin | The same, and stopped. With the governor made deaf, two more nodes were demoted and it grew worse |
+
+**So the links are full first.** The whole crowd takes 2.6 GB/s, and the nodes about 1 GB/s between them. Six survivors would each send 550 MB/s, which these machines cannot. `machines/target-thin` keeps the rate and the number of consumers, and sends a sixth of the bytes.
+
+The leader's zone was cut off silently. A new leader led 0.6 s later. What followed had four causes:
+
+1. The lost consumers went to the next edge in their lists, which then had 3,300 while others had 1,100 or none. It shed next to nobody: by weight, 3,300 narrow consumers outvoted the late large ones, and ten closes a second would have taken four minutes. An overload is now judged by measured bytes, and a step is a fiftieth of the crowd.
+2. That edge's delay held every node's budget at its floor. A host's own pace was 1 MiB/s, and 70 healthy hosts send more, so they fell behind for good.
+3. Two of five voters were gone, so every entry waited for that same node: 200 ms from a stored batch to its receipt, against 50 before.
+4. Survivors were demoted for links that their crowds had filled, and each sent its crowd on to the next.
+
+Three more faults cost only CPU. Nearly every edge compressed every block itself, since its maker's answer was late. The leader did most of the rewriting. And 30 s after the loss it sent its state to two new voters at once.
