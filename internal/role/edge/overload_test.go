@@ -66,7 +66,5 @@ func TestACrowdOfNarrowConsumersIsThinnedWhenTheLargeOnesAreLate(t *testing.T) {
 		go io.Copy(io.Discard, throttled{c.input}) //nolint:errcheck // it ends with the connection
 	}
 	e.log.add(30, 100, 5000)
-	frame, err := ws.ReadFrame(narrow[0].input)
-	require.NoError(t, err)
-	narrow[0].expectClose(frame, ws.StatusGoingAway)
+	narrow[0].expectClose(narrow[0].frame(), ws.StatusGoingAway)
 }
