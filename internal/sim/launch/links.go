@@ -87,6 +87,7 @@ func (l *links) join(caller net.Conn, to *node) {
 	id := ports{caller.RemoteAddr().(*net.TCPAddr).Port, caller.LocalAddr().(*net.TCPAddr).Port}
 	opened := time.Now()
 	from := sync.OnceValue(func() *node { return l.callerOf(id, opened) })
+	go from() // it can take a second, for which every link would stand still as the first cut began
 	go l.carry(callee, caller, func() (_, _ *node) { return from(), to })
 	l.carry(caller, callee, func() (_, _ *node) { return to, from() })
 }
@@ -98,7 +99,7 @@ type packet struct {
 	windowed bool
 }
 
-// carry asks for a connection's ends only when they matter, since that takes a read of all the machine's sockets.
+// carry waits for a connection's ends only when they matter, since finding them takes a read of all the machine's sockets.
 func (l *links) carry(to, from net.Conn, ends func() (from, to *node)) {
 	packets, window := make(chan packet, longWay), make(chan struct{}, inFlight)
 	defer close(packets)
