@@ -1,4 +1,4 @@
-// Window times replays of a long window by one real edge. See README.md.
+// Window times replays of a long window by real nodes. See README.md.
 package main
 
 import (
@@ -10,8 +10,8 @@ import (
 func main() {
 	var commands struct {
 		Make   maker    `cmd:"" help:"Write a window."`
-		Replay replayer `cmd:"" help:"Replay it from a cold edge, and check every message."`
-		Edge   server   `cmd:"" hidden:""`
+		Replay replayer `cmd:"" help:"Replay it, and check every message."`
+		Bucket bucket   `cmd:"" help:"Serve a folder as a bucket that is far away."`
 	}
 	check(kong.Parse(&commands).Run())
 }

@@ -22,19 +22,30 @@ type maker struct {
 	Unguided bool   `help:"Write format 2."`
 }
 
-// contents describes a file in which segments follow each other.
-type contents struct {
-	Traffic traffic
-	Rows    []model.Segment
+func load(path string) (t traffic, rows []model.Segment) {
+	for after := model.Seq(0); ; after = rows[len(rows)-1].Last {
+		data, err := os.ReadFile(fmt.Sprint(path, "/", after, ".row"))
+		if err != nil {
+			return traffic{Thin: rows[0].Events == thinEvents}, rows
+		}
+		rows = append(rows, model.Segment{})
+		check(codec.Unmarshal(data, &rows[len(rows)-1]))
+	}
 }
 
-func mapped(file *os.File) []byte {
-	return must(unix.Mmap(int(file.Fd()), 0, 1<<40, unix.PROT_READ, unix.MAP_SHARED))
+// mapped returns the bytes of a file that it writes. They need no memory of their own.
+func mapped(name string, data []byte) []byte {
+	file := must(os.Create(name))
+	defer file.Close()
+	return must(unix.Mmap(int(file.Fd()), 0, must(file.Write(data)), unix.PROT_READ, unix.MAP_SHARED))
 }
 
+// Run writes each segment and its row to files that are named for the seq before it.
 func (m maker) Run() error {
-	ctx, t, file := context.Background(), traffic{m.Thin}, must(os.Create(m.Path))
-	w, all, filled := fakewindow.New(ctx), mapped(file), make(chan chan *segment.Writer, runtime.GOMAXPROCS(0))
+	const needed = 1200 // segments that a later guide may read
+	check(os.MkdirAll(m.Path, 0o700))
+	ctx, t := context.Background(), traffic{m.Thin}
+	w, filled := fakewindow.New(ctx), make(chan chan *segment.Writer, runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(filled)
 		for i := range model.Seq(m.Segments) {
@@ -56,13 +67,13 @@ func (m maker) Run() error {
 		check(w.Add(ctx, writer, t.event(head+1), t.event(head+t.perSegment())))
 		s := w.Rows[len(w.Rows)-1]
 		longest = max(longest, time.Since(began))
-		data, hole := w.Files[s.ID], segment.Span{}
-		if t.Thin { // whoever reads the filler's page finds it damaged
-			hole = must(segment.ParseGuide(segment.HeadOf(s.Guide).In(data, 0), s.Guide)).Records[0].Span
+		name := fmt.Sprint(m.Path, "/", s.After)
+		check(os.WriteFile(name+".row", codec.Marshal(&s), 0o600))
+		w.Files[s.ID], size, own = mapped(name, w.Files[s.ID]), size+int64(s.Size), own+int64(s.Guide.Size)
+		if s.ID > needed {
+			check(unix.Munmap(w.Files[s.ID-needed]))
+			delete(w.Files, s.ID-needed)
 		}
-		must(file.WriteAt(data[:hole.Offset], size))
-		must(file.WriteAt(data[hole.End():], size+int64(hole.End())))
-		w.Files[s.ID], size, own = all[size:][:s.Size], size+int64(s.Size), own+int64(s.Guide.Size)
 		if s.Carried != nil {
 			carried += int64(s.Carried.Place.Size)
 		}
@@ -70,5 +81,5 @@ func (m maker) Run() error {
 	events := float64(w.Bounds().Head)
 	fmt.Printf("%.0f events of %.1f bytes without proofs, of which own guides take %.1f and carried ones %.1f; the slowest to finish took %s\n",
 		events, float64(size)/events, float64(own)/events, float64(carried)/events, longest)
-	return os.WriteFile(m.Path+".rows", codec.Marshal(&contents{t, w.Rows}), 0o600)
+	return nil
 }

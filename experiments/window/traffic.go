@@ -22,7 +22,9 @@ const (
 	accounts = 15_000_000
 	// Filters name only the watched accounts, which are as busy as any.
 	watched = 10_000
-	// A thin segment keeps the events that the narrow filters can want, and one more stands for the bytes of others.
+	// The next so many write the rare collection: a million events in 72 hours.
+	busy = 100
+	// A thin segment keeps the events that the narrow filters can want.
 	fullEvents, thinEvents = 24_700, 98
 	segmentTime            = 4114 * time.Millisecond
 
@@ -51,19 +53,16 @@ func (t traffic) perSegment() model.Seq {
 	return fullEvents
 }
 
-func (t traffic) isFiller(seq model.Seq) bool { return t.Thin && seq%thinEvents == 1 }
-
 func (t traffic) at(seq model.Seq) happening {
 	var random rand.PCG
 	random.Seed(uint64(seq), 0x9e3779b97f4a7c15*uint64(seq))
 	draw := func(n int) int { return int(random.Uint64() % uint64(n)) }
 	h := happening{"app.bsky.feed.like", watched + draw(accounts), watched + draw(1+draw(1+draw(accounts)))}
 	switch n := draw(int(t.perSegment())); {
-	case t.isFiller(seq):
 	case n < 49:
 		h.topic, h.subject = identity, -1
 	case n < 65:
-		h.topic = rare
+		h.topic, h.author = rare, watched+draw(busy)
 	case n < 82:
 		h.author = draw(watched)
 	case n < thinEvents:
@@ -99,10 +98,6 @@ func (t traffic) event(seq model.Seq) segment.Event {
 		signed := cbor.AppendBytes(texts(cbor.AppendMap(nil, 6), "did", did, "rev", rev.String(), "sig"), noise[:])
 		signed = cbor.AppendInt(texts(append(texts(cbor.AppendCID(texts(signed, "data"), new(cid.Sum(noise[1:]))), "prev"), cbor.Null...), "version"), 3)
 		row := event.Row{Path: h.topic + "/" + (rev - tid.TID(noise[0])<<10).String(), Record: h.record(at, noise)}
-		if t.isFiller(seq) {
-			row.Record = make([]byte, 512<<10)
-			_, _ = rand.NewChaCha8([32]byte{}).Read(row.Record) // it never fails
-		}
 		ev = fakewindow.Commit(did, rev, signed, row)
 		ev.Since, ev.PrevData = rev-tid.TID(binary.LittleEndian.Uint64(noise[8:])>>20), cid.Sum(noise[2:])
 	}

@@ -30,7 +30,9 @@ type Window struct {
 	// GuideBytes is the size of the own guides at which a run is carried.
 	GuideBytes int64
 	// BeforeRead may delay or fail a read. It may be nil.
-	BeforeRead          func(context.Context, model.ExtentID) error
+	BeforeRead func(context.Context, model.ExtentID) error
+	// Spoil sees the answer to each unchecked read, and may damage it. It may be nil.
+	Spoil               func([]byte)
 	Reads, Bytes, Calls atomic.Int64
 
 	assemble.Stores // only segments can be read
@@ -114,6 +116,21 @@ func (w *Window) ReadPaged(ctx context.Context, _ []model.NodeID, id model.Exten
 	w.Reads.Add(1)
 	w.Bytes.Add(int64(length))
 	return w.Files[id][offset:][:length], nil
+}
+
+// ReadUnchecked implements assemble.Stores.
+func (w *Window) ReadUnchecked(ctx context.Context, _ []model.NodeID, id model.ExtentID, ranges [][2]uint32) (data []byte, err error) {
+	if _, err := w.ReadPaged(ctx, nil, id, 0, 0); err != nil {
+		return nil, err
+	}
+	for _, at := range ranges {
+		data = append(data, w.Files[id][at[0]:][:at[1]]...)
+	}
+	w.Bytes.Add(int64(len(data)))
+	if w.Spoil != nil {
+		w.Spoil(data)
+	}
+	return data, nil
 }
 
 // Assembler returns a new one that reads the window.

@@ -67,6 +67,8 @@ type ReadRequest struct {
 	Limit  uint32
 	Cover  model.Cover `cbor:",omitempty"`       // the events wanted, if not all
 	Upkeep bool        `cbor:"Repair,omitempty"` // it is for a copy or a segment, and so waits for no replay
+	// Ranges, as offsets and lengths in a segment's file, ask for just those bytes, unchecked. They need Version6.
+	Ranges [][2]uint32 `cbor:",omitempty"`
 }
 
 // ReadReply holds whole records with their headers: at least one, whatever the

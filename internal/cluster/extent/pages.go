@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
 // ReadPaged returns a range of the file that an extent holds in pages.
@@ -14,6 +15,20 @@ func (r *Reader) ReadPaged(ctx context.Context, stores []model.NodeID, id model.
 	return ReadPages(offset, length, func(offset, limit uint32) ([]byte, error) {
 		return r.Records(ctx, stores, id, offset, limit)
 	})
+}
+
+// ReadUnchecked returns small ranges of such a file, one after another. A store does not
+// read the pages around them, and so cannot tell damage: the caller must, and then use ReadPaged.
+func (r *Reader) ReadUnchecked(ctx context.Context, stores []model.NodeID, id model.ExtentID, ranges [][2]uint32) (data []byte, err error) {
+	request := ReadRequest{Extent: id, Ranges: ranges}
+	for _, at := range ranges {
+		request.Limit += at[1]
+	}
+	err = r.fetch(ctx, stores, request, rpc.Bulk, func(reply ReadReply) bool {
+		data = reply.Records
+		return len(data) == int(request.Limit)
+	})
+	return data, err
 }
 
 // ReadPages returns a range of a file in pages, given a source of whole and sound records.

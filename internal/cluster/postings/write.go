@@ -2,6 +2,8 @@ package postings
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -19,12 +21,13 @@ type Writer struct {
 	data  []byte
 	start int // of the open page
 	last  Posting
+
+	spread []Posting
 }
 
 // Add takes postings whose keys are above all before them. It sorts them, and leaves out repeats.
 func (w *Writer) Add(list []Posting) {
-	slices.SortFunc(list, Compare)
-	for _, p := range slices.Compact(list) {
+	for _, p := range slices.Compact(w.sorted(list)) {
 		if len(w.data) == w.start {
 			w.table, w.last = append(w.table, Page{First: p.Key, Offset: uint32(w.start)}), Posting{p.Key, w.Base}
 			w.data = binary.AppendUvarint(w.data, uint64(w.Base))
@@ -37,6 +40,35 @@ func (w *Writer) Add(list []Posting) {
 			w.endPage()
 		}
 	}
+}
+
+// sorted first deals the postings into a bin for each range of keys. Those are hashes, so few share one.
+func (w *Writer) sorted(list []Posting) []Posting {
+	lowest, highest := uint32(math.MaxUint32), uint32(0)
+	for _, p := range list {
+		lowest, highest = min(lowest, p.Key), max(highest, p.Key)
+	}
+	binBits := bits.Len(uint(len(list) / 2))
+	shift, ends := max(bits.Len32(highest-lowest)-binBits, 0), make([]int32, 1<<binBits+1)
+	for _, p := range list {
+		ends[(p.Key-lowest)>>shift+1]++
+	}
+	for bin := range ends[1:] {
+		ends[bin+1] += ends[bin]
+	}
+	w.spread = slices.Grow(w.spread[:0], len(list))[:len(list)]
+	for _, p := range list {
+		end := &ends[(p.Key-lowest)>>shift]
+		w.spread[*end], *end = p, *end+1
+	}
+	var start int32
+	for _, end := range ends {
+		if end-start > 1 {
+			slices.SortFunc(w.spread[start:end], Compare)
+		}
+		start = end
+	}
+	return w.spread
 }
 
 func (w *Writer) endPage() {

@@ -11,10 +11,11 @@ import (
 )
 
 type decoder struct {
-	records, proofs streamReader
-	withProofs      bool
-	frame           frame
-	event           Event
+	records           streamReader
+	proofs            treeReader
+	withProofs, trees bool
+	frame             frame
+	event             Event
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
@@ -28,7 +29,7 @@ func Decode(records, proofs []byte, cover model.Cover, visit func(Event) error) 
 // Decode is Decode for a block of a segment. Wanted, which may be nil, sees each event before it has its frame.
 func (b Block) Decode(records, proofs []byte, wanted func(*Event) bool, visit func(Event) error) (err error) {
 	if b.paged { // damage must show before the first visit
-		if records, err = cutChecksum(records); err != nil {
+		if _, err = cutChecksum(records); err != nil {
 			return err
 		}
 	}
@@ -38,10 +39,12 @@ func (b Block) Decode(records, proofs []byte, wanted func(*Event) bool, visit fu
 func decode(records, proofs []byte, paged bool, wanted func(*Event) bool, visit func(Event) error) (err error) {
 	d := decoders.Get().(*decoder)
 	defer func() {
-		d.records.hashes, d.proofs.hashes = nil, nil
+		d.records.hashes, d.proofs.hashes, d.proofs.ends = nil, nil, nil
 		decoders.Put(d)
 	}()
-	if d.withProofs, d.proofs.text, d.proofs.failed = proofs != nil, nil, false; d.withProofs {
+	if d.withProofs, d.trees, d.proofs.text, d.proofs.failed = proofs != nil, paged, nil, false; d.withProofs && d.trees {
+		err = d.proofs.openTrees(proofs)
+	} else if d.withProofs {
 		err = d.proofs.open(proofs)
 	}
 	for more := true; more && err == nil; more = len(records) > 0 {
@@ -120,7 +123,7 @@ func (d *decoder) readCAR(kept int) {
 	nextProof := kept
 	for number := range kept {
 		nextProof = d.readProofs(nextProof)
-		readBlock(r, f, number)
+		readBlock(r, f, number, r.number(), r.piece)
 	}
 	if d.readProofs(nextProof) != kept+proofs || len(f.data) != end {
 		r.fail()
@@ -138,20 +141,27 @@ func (d *decoder) readProofs(first int) (next int) {
 		return first
 	}
 	for number := first; number < next; number++ {
-		readBlock(&d.proofs, &d.frame, number)
+		r, size := &d.proofs.streamReader, d.proofs.number()
+		switch {
+		case !d.trees:
+			readBlock(r, &d.frame, number, size, r.piece)
+		case size&1 == 0:
+			readBlock(r, &d.frame, number, size>>1, r.piece)
+		default:
+			readBlock(r, &d.frame, number, size>>1, d.proofs.node)
+		}
 	}
 	return next
 }
 
-func readBlock(r *streamReader, f *frame, number int) {
-	size := r.number()
+func readBlock(r *streamReader, f *frame, number, size int, readData func(*frame, int)) {
 	if size == 0 {
 		r.piece(f, r.number())
 		return
 	}
 	f.data = append(car.AppendSectionHead(f.data, size), make([]byte, digestSize)...)
 	b := frameBlock{start: len(f.data), firstHole: len(f.holes), state: unhashed}
-	r.piece(f, size)
+	readData(f, size)
 	b.end, b.endHole = len(f.data), len(f.holes)
 	f.blocks[number] = b
 }

@@ -3,11 +3,11 @@
 //
 // A segment is an immutable file of consecutive blocks of events:
 //
-//	index | shard keys | each block's records | each block's proofs | own guide | carried guide
+//	index | shard keys | locator | each block's records | each block's proofs | own guide | carried guide
 //
 // A block's records decode alone, to frames without proofs. With its proofs they
 // decode to the exact frames that were added. Every part has its own checksum.
-// The records are in pages, which a Guide finds. Formats 1 and 2 have neither pages nor guides.
+// The records are in small pages. A Guide gives the seqs of events, and the locator their pages. Formats 1 and 2 have none of these.
 //
 // Half of a frame is hashes, which no compressor can shrink or should spend time
 // on. So a part keeps them apart from its text, and only the text is compressed.

@@ -13,8 +13,9 @@ import (
 // keep it. It is not safe for concurrent use.
 type Encoder struct {
 	records  pager
-	proofs   streamWriter
+	proofs   treeWriter
 	trusting bool
+	trees    bool // as in format 3
 
 	parts   event.Parts
 	kept    []carBlock
@@ -47,9 +48,9 @@ func (w *recordWriter) begin(ev Event) {
 	}
 }
 
-func (w *recordWriter) finish(dst []byte) []byte {
+func (w *recordWriter) finish(dst []byte, c *compressor) []byte {
 	w.last = Event{}
-	return w.streamWriter.finish(dst)
+	return w.streamWriter.finish(dst, c)
 }
 
 // encoded is an event without its frame, and what that added to the records.
@@ -94,14 +95,14 @@ func (e *Encoder) addCommit(before []byte) {
 	}
 	w.piece(e.parts.Tail, &e.numbers)
 
-	w = &e.proofs
+	w = &e.proofs.streamWriter
 	w.number(len(e.proof))
 	w.number(e.number(e.proof, len(e.kept)))
 	written := 0
 	writeUntil := func(end int) {
 		w.number(end - written)
 		for ; written < end; written++ {
-			e.addBlock(w, e.proof[written])
+			e.addProof(e.proof[written])
 		}
 	}
 	for _, block := range e.kept {
@@ -144,7 +145,21 @@ func (e *Encoder) addBlock(w *streamWriter, block carBlock) {
 	w.piece(block.Whole, &e.numbers)
 }
 
+// addProof is addBlock, but in format 3 the lowest bit of the size says whether the block is written as a node.
+func (e *Encoder) addProof(block carBlock) {
+	switch w := &e.proofs; {
+	case !e.trees || !block.named:
+		e.addBlock(&w.streamWriter, block)
+	case w.load(block.Data):
+		w.number(len(block.Data)<<1 | 1)
+		w.node(&e.numbers)
+	default:
+		w.number(len(block.Data) << 1)
+		w.runs(block.Data, &e.numbers)
+	}
+}
+
 // Finish returns the two parts of the block, and starts the next.
 func (e *Encoder) Finish() (records, proofs []byte) {
-	return e.records.finish(nil), e.proofs.finish(nil)
+	return e.records.finish(nil, plainText), e.proofs.finish(nil, plainText)
 }

@@ -26,8 +26,6 @@ type Guide struct {
 	// Wide is what a model.Carried says.
 	Wide   postings.Table
 	Topics []Topic
-	// Records are the pages of a segment's own blocks.
-	Records Pages
 	// recordBytes is the size of the pages of all the events.
 	recordBytes int64
 }
@@ -55,7 +53,6 @@ func (g *Guide) pack(p *codec.Packer, body uint32) {
 	g.Accounts.Pack(p, &body)
 	g.Mentions.Pack(p, &body)
 	g.Wide.Pack(p, &body)
-	g.Records.pack(p, g.After, 0)
 }
 
 // HeadOf is the span that ParseGuide takes.
@@ -77,7 +74,7 @@ func ParseGuide(head []byte, place model.GuidePlace) (*Guide, error) {
 // Size is about how much memory the guide's head takes.
 func (g *Guide) Size() int64 {
 	const guideSize, postingsPageSize, pageSize, topicSize = 256, 12, 24, 64
-	size := guideSize + postingsPageSize*(len(g.Accounts)+len(g.Mentions)+len(g.Wide)) + pageSize*len(g.Records)
+	size := guideSize + postingsPageSize*(len(g.Accounts)+len(g.Mentions)+len(g.Wide))
 	for _, t := range g.Topics {
 		size += topicSize + len(t.Name) + pageSize*len(t.Copies)
 	}
@@ -101,10 +98,6 @@ func newDraft(seqs model.SeqRange) *GuideDraft {
 		head: Guide{SeqRange: seqs}, topics: map[string]*topicDraft{},
 		accounts: postings.Writer{Base: seqs.After}, mentions: postings.Writer{Base: seqs.After},
 	}
-}
-
-func (d *GuideDraft) describe(records Pages) {
-	d.head.Records, d.head.recordBytes = records, int64(records.Span().Length)
 }
 
 func (d *GuideDraft) topic(name string) *topicDraft {

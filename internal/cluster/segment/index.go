@@ -44,9 +44,9 @@ type Block struct {
 
 // Index says where a segment's parts are. It takes about 40 bytes for each MiB of the segment.
 type Index struct {
-	Blocks []Block
-	Keys   Span
-	Size   uint32 // of the whole segment
+	Blocks        []Block
+	Keys, Locator Span
+	Size          uint32 // of the whole segment
 	// Own is the guide to its events, and Carried one to earlier segments.
 	Own, Carried model.GuidePlace
 
@@ -125,7 +125,10 @@ func (x *Index) layOut() {
 	for _, b := range x.Blocks {
 		x.Keys.Length += keySize * b.Count
 	}
-	x.Size = x.Keys.End()
+	if x.Locator.Offset = x.Keys.End(); x.version > unguidedVersion {
+		x.Locator.Length = locatorSize((x.Keys.Length - crc32.Size) / keySize)
+	}
+	x.Size = x.Locator.End()
 	for i := range x.Blocks {
 		x.Blocks[i].Records.Offset, x.Blocks[i].paged = x.Size, x.version > unguidedVersion
 		x.Size = x.Blocks[i].Records.End()
@@ -197,7 +200,9 @@ func parseWhole(file []byte) (*Index, error) {
 	if int(x.Size) != len(file) {
 		return nil, ErrCorrupt
 	}
-	_, err = cutChecksum(x.Keys.In(file, 0))
+	if _, err = cutChecksum(x.Keys.In(file, 0)); err == nil && x.Locator.Length > 0 {
+		_, err = cutChecksum(x.Locator.In(file, 0))
+	}
 	for _, guide := range []model.GuidePlace{x.Own, x.Carried} {
 		if guide.Exists() && err == nil {
 			_, err = ReadWholeGuide(guide, func(span Span) ([]byte, error) { return span.In(file, 0), nil })

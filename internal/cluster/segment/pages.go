@@ -2,14 +2,15 @@ package segment
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"sort"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// pageText is the size of the text at which a page ends. Compressed, that is about what a store reads at least.
-const pageText = 48 << 10
+// A page of copies ends at pageText, which compresses to about what a store reads at least. Any page below longText is short.
+const pageText, longText = 48 << 10, 12 << 10
 
 // Page is a range of a file that DecodePages takes. Its events lie above After, up to Last.
 type Page struct {
@@ -49,7 +50,8 @@ func (ps *Pages) pack(p *codec.Packer, after model.Seq, base uint32) uint32 {
 	return base + end
 }
 
-const pageHeader = 4
+// The pages of a block are followed by blockEnd, and then by a checksum of it all.
+const pageHeader, blockEnd = 4, "\x00\x00\x00\x00"
 
 // pager writes records as pages: each its length, and a part that decodes alone.
 type pager struct {
@@ -58,7 +60,7 @@ type pager struct {
 	pages Pages
 }
 
-// endIfFull follows each event.
+// endIfFull follows each copy.
 func (p *pager) endIfFull() {
 	if len(p.text) >= pageText {
 		p.end()
@@ -69,8 +71,11 @@ func (p *pager) end() {
 	if len(p.text) == 0 {
 		return
 	}
-	start, last := len(p.data), p.last.Seq
-	p.data = p.finish(append(p.data, make([]byte, pageHeader)...))
+	start, last, c := len(p.data), p.last.Seq, shortText
+	if len(p.text) >= longText {
+		c = plainText
+	}
+	p.data = p.finish(append(p.data, make([]byte, pageHeader)...), c)
 	binary.LittleEndian.PutUint32(p.data[start:], uint32(len(p.data)-start-pageHeader))
 	p.pages = append(p.pages, Page{model.SeqRange{Last: last}, Span{uint32(start), uint32(len(p.data) - start)}})
 }
@@ -85,5 +90,9 @@ func cutPage(pages []byte) (part, rest []byte) {
 		return nil, nil
 	}
 	end := pageHeader + binary.LittleEndian.Uint32(pages)
-	return pages[pageHeader:end], pages[end:]
+	part, rest = pages[pageHeader:end], pages[end:]
+	if len(rest) >= len(blockEnd)+crc32.Size && string(rest[:len(blockEnd)]) == blockEnd {
+		rest = rest[len(blockEnd)+crc32.Size:]
+	}
+	return part, rest
 }

@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -12,11 +13,30 @@ import (
 // maxText bounds what a part may inflate to. A block ends within one frame of blockBytes.
 const maxText = 256 << 20
 
+// These fail only on invalid options.
 var (
-	// Both fail only on invalid options.
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxText))
+	plainText = newCompressor(zstd.WithWindowSize(1 << 20))
+	// A code for its letters would take a short text twice as long to write, and three times as long to read, and save 7%.
+	shortText       = newCompressor(zstd.WithWindowSize(32<<10), zstd.WithEncoderDictRaw(phrasesID, []byte(phrases)), zstd.WithNoEntropyCompression(true))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxText), zstd.WithDecoderDictRaw(phrasesID, []byte(phrases)))
 )
+
+// compressor keeps an encoder for each core. The library's own take turns, so none would find its tables in the cache.
+type compressor struct{ encoders sync.Pool }
+
+func newCompressor(options ...zstd.EOption) *compressor {
+	common := []zstd.EOption{zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1)}
+	return &compressor{sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, slices.Concat(common, options)...)
+		return encoder
+	}}}
+}
+
+func (c *compressor) append(dst, text []byte) []byte {
+	encoder := c.encoders.Get().(*zstd.Encoder)
+	defer c.encoders.Put(encoder)
+	return encoder.EncodeAll(text, dst)
+}
 
 func cutChecksum(data []byte) ([]byte, error) {
 	covered, sound := codec.CutChecksum(data)
@@ -27,11 +47,11 @@ func cutChecksum(data []byte) ([]byte, error) {
 }
 
 // appendPart appends the size of the hashes, the hashes, the compressed text and a checksum.
-func appendPart(dst, hashes, text []byte) []byte {
+func appendPart(dst, hashes, text []byte, c *compressor) []byte {
 	start := len(dst)
 	dst = slices.Grow(dst, len(hashes)+len(text)/2+64)
 	dst = append(binary.AppendUvarint(dst, uint64(len(hashes))), hashes...)
-	return codec.AppendChecksum(compressor.EncodeAll(text, dst), start)
+	return codec.AppendChecksum(c.append(dst, text), start)
 }
 
 // openPart undoes appendPart. The hashes point into the part, and the text is appended to dst.

@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -34,7 +35,7 @@ func (w *Writer) Patch(file []byte, r Redactor, changed func(Event), pause func(
 	w.start()
 	for i, b := range x.Blocks {
 		if _, matches := slices.BinarySearch(matching, i); !matches {
-			err = w.copyBlock(b, file, keys[:keySize*b.Count], guide.Records)
+			err = w.copyBlock(b, file, keys[:keySize*b.Count], x.Locator.In(file, 0))
 		} else {
 			err = b.Decode(b.Records.In(file, 0), b.Proofs.In(file, 0), nil, func(ev Event) error {
 				was := ev
@@ -88,14 +89,11 @@ func (ev *Event) clone() Event {
 	return clone
 }
 
-func (w *Writer) copyBlock(b Block, file, keys []byte, pages Pages) error {
+func (w *Writer) copyBlock(b Block, file, keys, locator []byte) error {
 	records := &w.encoder.records
-	for _, page := range pages.From(b.First) {
-		if page.Last > b.Last {
-			break
-		}
-		page.Offset += uint32(len(records.data)) - b.Records.Offset
-		records.pages = append(records.pages, page)
+	for len(w.starts)*pageEvents < (len(w.keys)+len(keys))/keySize {
+		was := binary.LittleEndian.Uint32(locator[entrySize*len(w.starts):])
+		w.starts = append(w.starts, was-b.Records.Offset+uint32(len(records.data)))
 	}
 	records.data, w.proofs = append(records.data, b.Records.In(file, 0)...), append(w.proofs, b.Proofs.In(file, 0)...)
 	w.keys, w.blocks = append(w.keys, keys...), append(w.blocks, b)

@@ -47,7 +47,12 @@ func guided(t *testing.T, file []byte) map[string][]model.Seq {
 		}
 		return events
 	}
-	records, found, topics := decode(g.Records, file), map[string][]model.Seq{}, map[uint32]string{}
+	var located Pages
+	row := &model.Segment{Last: g.Last, Contents: model.Contents{Size: x.Size, IndexSize: x.Keys.Offset, Events: uint32(g.Last - g.After)}}
+	for seq := g.After + 1; seq <= g.Last; seq++ {
+		located = append(located, Page{model.SeqRange{After: seq - 1, Last: seq}, PagesAt(row, EntryOf(row, seq).In(file, 0))})
+	}
+	records, found, topics := decode(located, file), map[string][]model.Seq{}, map[uint32]string{}
 	require.Len(t, records, int(g.Last-g.After))
 	for _, topic := range g.Topics {
 		if found[topic.Name] = nil; topic.Listed {

@@ -173,7 +173,7 @@ func TestNonsenseUnderAGoodChecksumNeverPanics(t *testing.T) {
 	for i := range 4000 {
 		texts := [2][]byte{slices.Clone(e.records.text), slices.Clone(e.proofs.text)}
 		texts[i%2][random.IntN(len(texts[i%2]))] = byte(random.Uint32() >> (i % 32))
-		if Decode(appendPart(nil, e.records.hashes, texts[0]), appendPart(nil, e.proofs.hashes, texts[1]), nil, func(Event) error { return nil }) != nil {
+		if Decode(appendPart(nil, e.records.hashes, texts[0], plainText), appendPart(nil, e.proofs.hashes, texts[1], plainText), nil, func(Event) error { return nil }) != nil {
 			refused++
 		}
 	}

@@ -35,6 +35,10 @@ func (w *streamWriter) signed(n int64) { w.text = binary.AppendVarint(w.text, n)
 
 func (w *streamWriter) piece(data []byte, blocks *blockNumbers) {
 	w.number(len(data))
+	w.runs(data, blocks)
+}
+
+func (w *streamWriter) runs(data []byte, blocks *blockNumbers) {
 	for len(data) > 0 {
 		run := findLink(data)
 		w.number(run)
@@ -79,8 +83,8 @@ func (w *streamWriter) link(digest *cid.CID, blocks *blockNumbers) {
 }
 
 // finish appends the part and starts the next.
-func (w *streamWriter) finish(dst []byte) []byte {
-	dst = appendPart(dst, w.hashes, w.text)
+func (w *streamWriter) finish(dst []byte, c *compressor) []byte {
+	dst = appendPart(dst, w.hashes, w.text, c)
 	w.text, w.hashes, w.floor = w.text[:0], w.hashes[:0], 0
 	return dst
 }

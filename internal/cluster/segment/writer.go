@@ -30,6 +30,7 @@ type Writer struct {
 	open    Block
 	blocks  []Block
 	keys    []byte
+	starts  []uint32 // of the locator's pages, among the records
 	proofs  []byte
 }
 
@@ -45,7 +46,7 @@ func (w *Writer) Add(ev Event) {
 
 func (w *Writer) start() {
 	records, half := &w.encoder.records, cap(w.Buffer)/2
-	w.encoder.trusting = w.Trusting
+	w.encoder.trusting, w.encoder.trees = w.Trusting, !w.Unguided
 	records.data, records.pages, records.alone, w.proofs = w.Buffer[:0:half], nil, !w.Unguided, w.Buffer[half:half]
 }
 
@@ -54,6 +55,10 @@ func (w *Writer) add(ev Event) {
 	if b.Count == 0 {
 		b.First, b.Records.Offset = ev.Seq, uint32(len(records.data))
 	}
+	if len(w.keys)/keySize%pageEvents == 0 && !w.Unguided {
+		records.end()
+		w.starts = append(w.starts, uint32(len(records.data)))
+	}
 	if added, isCommit := w.encoder.add(ev); !w.Unguided {
 		if isCommit {
 			w.about.loadCommit(&w.encoder.parts)
@@ -61,7 +66,6 @@ func (w *Writer) add(ev Event) {
 			w.about.load(&ev)
 		}
 		w.lister.add(added, &w.about)
-		records.endIfFull()
 	}
 	w.keys = binary.LittleEndian.AppendUint32(w.keys, ev.ShardKey)
 	b.Last, b.LastTime, b.LastWall = ev.Seq, ev.Time, ev.Wall
@@ -71,13 +75,14 @@ func (w *Writer) add(ev Event) {
 
 func (w *Writer) endBlock() {
 	records, b := &w.encoder.records, &w.open
+	var proofs []byte
 	if w.Unguided {
-		records.data = records.finish(records.data)
+		records.data, proofs = records.finish(records.data, plainText), w.encoder.proofs.finish(w.proofs, plainText)
 	} else {
 		records.end()
-		records.data = codec.AppendChecksum(records.data, int(b.Records.Offset))
+		records.data, records.pages = codec.AppendChecksum(append(records.data, blockEnd...), int(b.Records.Offset)), records.pages[:0]
+		proofs = w.encoder.proofs.finishTrees(w.proofs)
 	}
-	proofs := w.encoder.proofs.finish(w.proofs)
 	b.Records.Length, b.Proofs.Length = uint32(len(records.data))-b.Records.Offset, uint32(len(proofs)-len(w.proofs))
 	w.proofs, w.blocks, w.open = proofs, append(w.blocks, *b), Block{}
 }
@@ -92,6 +97,14 @@ func (w *Writer) Finish() []byte {
 		x.version = unguidedVersion
 	}
 	head := append(x.encode(), codec.AppendChecksum(w.keys, 0)...)
+	recordBytes := len(records.data)
+	if !w.Unguided {
+		start, first := len(head), uint32(len(head))+locatorSize(uint32(len(w.keys)/keySize))
+		for _, offset := range append(w.starts, uint32(recordBytes)) {
+			head = binary.LittleEndian.AppendUint32(head, first+offset)
+		}
+		head = codec.AppendChecksum(head, start)
+	}
 	var file []byte
 	if len(records.data) > len(w.proofs) {
 		file = append(slices.Insert(records.data, 0, head...), w.proofs...)
@@ -101,18 +114,16 @@ func (w *Writer) Finish() []byte {
 		copy(file[before:], w.proofs)
 		copy(file[copy(file, head):], records.data)
 	}
-	for i := range records.pages {
-		records.pages[i].Offset += uint32(len(head))
-	}
 	if w.own == nil {
-		w.own = w.lister.finish(records.pages, records)
-	} else {
-		w.own.describe(records.pages)
+		w.own = w.lister.finish(records)
+	}
+	if w.own != nil {
+		w.own.head.recordBytes = int64(recordBytes)
 	}
 	file, x.Own = w.own.appendTo(file)
 	file, x.Carried = w.Carried.appendTo(file)
 	copy(file, x.encode())
 	w.blocks, w.keys, w.proofs, w.Buffer, w.Carried, w.lister, records.data, records.pages = nil, nil, nil, nil, nil, lister{}, nil, nil
-	w.own = nil
+	w.own, w.starts = nil, nil
 	return file
 }

@@ -270,3 +270,7 @@ func (l *fakeLog) join(node model.Node) {
 func (s *fakeStores) ReadPaged(context.Context, []model.NodeID, model.ExtentID, uint32, uint32) ([]byte, error) {
 	return nil, errors.New("this log has no segments")
 }
+
+func (s *fakeStores) ReadUnchecked(ctx context.Context, stores []model.NodeID, id model.ExtentID, _ [][2]uint32) ([]byte, error) {
+	return s.ReadPaged(ctx, stores, id, 0, 0)
+}

@@ -38,7 +38,14 @@ func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane str
 	if err := s.accept(request.Store); err != nil {
 		return nil, err
 	}
-	records, err := s.disk.Read(request.Extent, request.Offset, request.Limit, caching)
+	var records []byte
+	var err error
+	if len(request.Ranges) > 0 && len(request.Cover) == 0 {
+		lane = "scattered"
+		records, err = s.disk.ReadUnchecked(request.Extent, request.Ranges, request.Limit)
+	} else {
+		records, err = s.disk.Read(request.Extent, request.Offset, request.Limit, caching)
+	}
 	if errors.Is(err, extent.ErrCorrupt) {
 		return nil, fmt.Errorf("%w: extent %d at offset %d", extent.ErrDamaged, request.Extent, request.Offset)
 	} else if err != nil {

@@ -273,3 +273,8 @@ func (w *world) ReadShards(_ context.Context, from []model.NodeID, locations []m
 func (w *world) ReadPaged(_ context.Context, from []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error) {
 	return extent.ReadPages(offset, length, w.records(from, id))
 }
+
+// ReadUnchecked implements assemble.Stores.
+func (w *world) ReadUnchecked(context.Context, []model.NodeID, model.ExtentID, [][2]uint32) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}

@@ -26,6 +26,8 @@ type Stores interface {
 	ReadShards(ctx context.Context, stores []model.NodeID, locations []model.Location, cover model.Cover, lane rpc.Lane) ([][]byte, error)
 	// ReadPaged reads a range of a segment's file.
 	ReadPaged(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error)
+	// ReadUnchecked reads several small ones, which may come damaged.
+	ReadUnchecked(ctx context.Context, stores []model.NodeID, id model.ExtentID, ranges [][2]uint32) ([]byte, error)
 }
 
 // Assembler reads the order log, the stores and the archive. It is safe for concurrent use.

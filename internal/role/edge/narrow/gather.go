@@ -2,8 +2,9 @@ package narrow
 
 import (
 	"cmp"
-	"context"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
@@ -25,18 +26,24 @@ func (s search) gather(l *leg) (_ []*segment.Event, last model.Seq, err error) {
 		return ev.Seq, int64(eventSize + len(ev.Before) + len(ev.After))
 	})}
 	count, _ := slices.BinarySearch(l.hits, last+1)
-	g.hits = l.hits[:count]
-	var hit rows
-	for _, seq := range g.hits {
-		if len(hit) == 0 || hit[len(hit)-1].Last < seq {
-			hit = append(hit, l.rows.above(seq - 1)[0])
+	hits, rest := make([]hit, count), l.rows
+	for i, seq := range l.hits[:count] {
+		if rest[0].Last < seq {
+			rest = rest.above(seq - 1)
 		}
+		hits[i] = hit{seq: seq, row: rest[0]}
 	}
-	if s.selection.Detail == model.WithProofs {
-		err = g.fromBlocks(hit)
-	} else {
-		err = g.fromPages(hit, l.copies)
-	}
+	var reads errgroup.Group
+	reads.Go(func() error { return g.fromCopies(l.copies) })
+	reads.Go(func() error {
+		if s.selection.Detail == model.WithoutProofs {
+			if err := g.fromPages(hits); err != nil {
+				return err
+			}
+		}
+		return g.fromBlocks(slices.DeleteFunc(hits, func(h hit) bool { return h.found || h.seq > g.events.last.Load() }))
+	})
+	err = reads.Wait()
 	events, last := g.events.trim()
 	return events, last, err
 }
@@ -63,121 +70,55 @@ func (s search) reach(l *leg) (last model.Seq) {
 type gathering struct {
 	search
 	after  model.Seq
-	hits   []model.Seq
 	events *earliest[*segment.Event]
 }
 
-func (g gathering) hitsIn(r *row) []model.Seq {
-	from, _ := slices.BinarySearch(g.hits, r.After+1)
-	to, _ := slices.BinarySearch(g.hits, r.Last+1)
-	return g.hits[from:to]
-}
-
-func (g gathering) isHit(seq model.Seq) bool {
-	_, found := slices.BinarySearch(g.hits, seq)
-	return found
-}
-
-// wantedPage is a page of copies, whose events are all wanted, or else one with hits.
-type wantedPage struct {
-	copyPage
-	whole bool
-}
-
-func (g gathering) fromPages(hit rows, copies []copyPage) error {
-	pages := make([][]wantedPage, len(hit)+1)
-	err := inParallel(hit, func(i int, r *row) error {
-		guide, err := g.guide(part{row: r})
-		if err != nil {
-			return err
-		}
-		for _, seq := range g.hitsIn(r) {
-			rest := guide.Records.From(seq)
-			if len(rest) == 0 {
-				return segment.ErrCorrupt
-			} else if n := len(pages[i]); n == 0 || pages[i][n-1].Page != rest[0] {
-				pages[i] = append(pages[i], wantedPage{copyPage: copyPage{rest[0], part{row: r}}})
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	for _, page := range copies {
-		if page.After < g.events.last.Load() {
-			pages[len(hit)] = append(pages[len(hit)], wantedPage{page, true})
-		}
-	}
-	return inParallel(nearby(slices.Concat(pages...)), g.readPages)
-}
-
-// nearby groups the pages that are worth one read.
-func nearby(pages []wantedPage) (groups [][]wantedPage) {
-	slices.SortFunc(pages, func(a, b wantedPage) int {
-		return cmp.Or(cmp.Compare(a.part.Last, b.part.Last), cmp.Compare(a.Offset, b.Offset))
-	})
-	for len(pages) > 0 {
+// runs cuts a list wherever the next item does not join those before it.
+func runs[T any](list []T, joins func(run []T, next *T) bool) (all [][]T) {
+	for len(list) > 0 {
 		n := 1
-		for n < len(pages) && pages[n].part == pages[0].part && pages[n].Offset <= pages[n-1].End()+readGap && pages[n].End()-pages[0].Offset <= maxRead {
+		for n < len(list) && joins(list[:n], &list[n]) {
 			n++
 		}
-		groups, pages = append(groups, pages[:n]), pages[n:]
+		all, list = append(all, list[:n]), list[n:]
 	}
-	return groups
+	return all
 }
 
-func (g gathering) readPages(_ int, pages []wantedPage) error {
-	due := func(p wantedPage) bool { return p.After < g.events.last.Load() }
-	if !slices.ContainsFunc(pages, due) {
-		return nil
-	}
-	start := pages[0].Offset
-	return g.read(pages[0].part, func(data [][]byte) (err error) {
-		for _, p := range pages {
-			wanted := func(seq model.Seq) bool {
-				return seq > g.after && seq <= g.events.last.Load() && (p.whole || g.isHit(seq))
-			}
-			if err == nil && due(p) {
-				err = g.collect(func(visit func(segment.Event) error) error {
-					return segment.DecodePages(p.In(data[0], start), wanted, visit)
-				})
-			}
+// isNear reports whether a read from the first span to the last should go on to the next.
+func isNear(first, last, next segment.Span) bool {
+	return next.Offset >= last.Offset && next.Offset <= last.End()+readGap && next.End()-first.Offset <= maxRead
+}
+
+func (g gathering) fromCopies(copies []copyPage) error {
+	due := func(p copyPage) bool { return p.After < g.events.last.Load() }
+	var pages []copyPage
+	for _, page := range copies {
+		if due(page) {
+			pages = append(pages, page)
 		}
-		return err
-	}, segment.Span{Offset: start, Length: pages[len(pages)-1].End() - start})
-}
-
-func (g gathering) fromBlocks(hit rows) error {
-	type wantedBlock struct {
-		segment.Block
-		row *row
 	}
-	blocks := make([][]wantedBlock, len(hit))
-	err := inParallel(hit, func(i int, r *row) error {
-		return g.inRoom(part{row: r}, 0, func(ctx context.Context, from *source) error {
-			index, err := from.Index(ctx, &r.Segment, r.Stores)
-			if err != nil {
-				return err
-			}
-			for _, seq := range g.hitsIn(r) {
-				blocks[i] = append(blocks[i], wantedBlock{index.Blocks[index.FindSeq(seq)], r})
-			}
-			return nil
-		})
+	slices.SortFunc(pages, func(a, b copyPage) int {
+		return cmp.Or(cmp.Compare(a.part.Last, b.part.Last), cmp.Compare(a.Offset, b.Offset))
 	})
-	if err != nil {
-		return err
-	}
-	return inParallel(slices.Compact(slices.Concat(blocks...)), func(_ int, b wantedBlock) error {
-		if b.First > g.events.last.Load() {
+	return inParallel(runs(pages, func(run []copyPage, next *copyPage) bool {
+		return next.part == run[0].part && isNear(run[0].Span, run[len(run)-1].Span, next.Span)
+	}), func(_ int, pages []copyPage) error {
+		if !slices.ContainsFunc(pages, due) {
 			return nil
 		}
-		return g.read(part{row: b.row}, func(data [][]byte) error {
-			return g.collect(func(visit func(segment.Event) error) error {
-				return b.Decode(data[0], data[1], func(ev *segment.Event) bool { return g.isHit(ev.Seq) }, visit)
-			})
-		}, b.Records, b.Proofs)
+		start := pages[0].Offset
+		wanted := func(seq model.Seq) bool { return seq > g.after && seq <= g.events.last.Load() }
+		return g.read(pages[0].part, func(data [][]byte) (err error) {
+			for _, p := range pages {
+				if err == nil && due(p) {
+					err = g.collect(func(visit func(segment.Event) error) error {
+						return segment.DecodePages(p.In(data[0], start), wanted, visit)
+					})
+				}
+			}
+			return err
+		}, segment.Span{Offset: start, Length: pages[len(pages)-1].End() - start})
 	})
 }
 

@@ -73,7 +73,23 @@ func TestAReplayReadsOnlyGuidesAndItsOwnEvents(t *testing.T) {
 		const tail = 8 // segments that no guide covers yet
 		require.Less(t, carriers, 200)
 		require.Less(t, reads(jetstream.Options{WantedDIDs: []string{"did:web:quiet.test"}}), 2*(carriers/model.KeySlices+model.KeySlices+tail))
-		require.Less(t, reads(jetstream.Options{WantedCollections: []string{"test.never.seen"}, Kinds: []string{"commit"}}), 3*carriers/2)
+		require.Less(t, reads(jetstream.Options{WantedCollections: []string{"test.never.seen"}, Kinds: []string{"commit"}}), carriers+tail+3*w.crowded)
+	})
+}
+
+func TestDamagedPagesAndJumpsInASegmentCostNoEventAndNoScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 6)
+		w.jumps = true
+		w.grow(30)
+		var reads atomic.Uint64
+		w.Spoil = func(data []byte) {
+			if n := reads.Add(1); n%3 == 0 {
+				data[n*7919%uint64(len(data))] ^= 1 << (n % 8)
+			}
+		}
+		require.Zero(t, w.replayAtRandom(20))
+		require.Greater(t, reads.Load(), uint64(100))
 	})
 }
 

@@ -31,6 +31,8 @@ type world struct {
 	t       *testing.T
 	random  *rand.Rand
 	replays *Replays
+	jumps   bool // inside segments
+	crowded int  // records that every search by topic must read
 	events  []segment.Event
 	authors []string
 	plain   map[render.Form][]*block.Block // one for each segment
@@ -63,6 +65,7 @@ func (w *world) rows(deletes bool) (rows []event.Row) {
 			for crowd := w.random.IntN(500) == 0; crowd && len(texts) < 1500; {
 				texts = append([]string{didOf(accounts + len(texts))}, texts...)
 			}
+			w.crowded += len(texts) / 1500
 			row.Record = cbor.AppendArray(cbor.AppendText(cbor.AppendMap(nil, 1), "x"), len(texts))
 			for _, text := range texts {
 				row.Record = cbor.AppendText(row.Record, text)
@@ -101,8 +104,10 @@ func (w *world) stored(did string, rev tid.TID) model.StoredEvent {
 
 // add writes a segment of so many events, the first of which is so far above the last.
 func (w *world) add(count int, step model.Seq, writer *segment.Writer) {
-	first := w.Bounds().Head + step
-	for seq := first; seq < first+model.Seq(count); seq++ {
+	for i, seq := 0, w.Bounds().Head+step; i < count; i, seq = i+1, seq+1 {
+		if w.jumps && w.random.IntN(100) == 0 {
+			seq += 1 << w.random.IntN(30)
+		}
 		did, n := w.did(), len(w.events)+1
 		ev := segment.Event{Seq: seq, Time: time.Duration(n), Wall: int64(1000 * n), StoredEvent: w.stored(did, tid.TID(n))}
 		w.events, w.authors = append(w.events, ev), append(w.authors, did)

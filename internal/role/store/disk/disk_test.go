@@ -466,3 +466,21 @@ func TestAStoreOfAFewMegabytesCanRewriteAnyRecordThatItTakes(t *testing.T) {
 	require.NoError(t, d.Measure())
 	require.False(t, d.Fits(batch, true), "it passes its limit no further")
 }
+
+func TestScatteredReadsGiveASegmentsBytesWithoutItsHeaders(t *testing.T) {
+	d, file, random := open(t, vfs.NewMem(), 0), make([]byte, 3<<20+17), rand.New(rand.NewPCG(1, 2))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(file)
+	require.NoError(t, d.Keep(id, file, false))
+	ranges, want := [][2]uint32{{uint32(len(file)) - 1, 1}}, slices.Clone(file[len(file)-1:])
+	for range 100 {
+		at := [2]uint32{random.Uint32N(2 << 20), random.Uint32N(40_000)}
+		ranges, want = append(ranges, at), append(want, file[at[0]:][:at[1]]...)
+	}
+	got, err := d.ReadUnchecked(id, ranges, uint32(len(want)))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(want, got))
+	_, err = d.ReadUnchecked(id, slices.Repeat(ranges, 3), 3*uint32(len(want)))
+	require.ErrorContains(t, err, "have over 4194304 bytes")
+	_, err = d.ReadUnchecked(id, [][2]uint32{{uint32(len(file)) - 1, 2}}, 2)
+	require.ErrorIs(t, err, io.EOF)
+}

@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/extent"
@@ -57,4 +58,29 @@ func (a *Appender) appendPages(offset uint32, part []byte) error {
 		offset += uint32(len(want))
 	}
 	return nil
+}
+
+// ReadUnchecked returns ranges of a segment's file, which have so many bytes in all. It leaves any fault for Read to judge.
+func (d *Disk) ReadUnchecked(id model.ExtentID, ranges [][2]uint32, size uint32) ([]byte, error) {
+	file, err := d.fs.Open(d.path(id))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	readOnce(file)
+	data := make([]byte, 0, min(size, extent.ReadSize))
+	for _, at := range ranges {
+		if int(at[1]) > cap(data)-len(data) {
+			return nil, fmt.Errorf("the ranges of a read have over %d bytes", cap(data))
+		}
+		for offset, end := at[0], at[0]+at[1]; offset < end; {
+			skip := offset % model.PageSize
+			length := min(end-offset, model.PageSize-skip)
+			if _, err := file.ReadAt(data[len(data):][:length], int64(model.PagedLength(offset-skip)+extent.HeaderSize+skip)); err != nil {
+				return nil, err
+			}
+			data, offset = data[:len(data)+int(length)], offset+length
+		}
+	}
+	return data, nil
 }
