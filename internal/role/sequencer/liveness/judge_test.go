@@ -467,3 +467,20 @@ func TestConsumersThatMeetNoQueueExcuseNoLateLink(t *testing.T) {
 	}
 	c.until(t, 1500*ms, 2)
 }
+
+func TestDemotionsDoNotChaseACrowdFromEdgeToEdge(t *testing.T) {
+	c := newCourt(9, 1)
+	c.report = func(id model.NodeID, contact *Contact) {
+		if c.view.Nodes[id-1].Degraded == "" {
+			contact.Vitals.Consumers = 9000 / (9 - len(c.demoted()))
+		}
+	}
+	for victim := range model.NodeID(4) {
+		c.link = func(from, _ model.NodeID) time.Duration { return 300 * ms * time.Duration(from/(9-victim)) }
+		c.run(3 * time.Second)
+	}
+	require.Equal(t, ids{7, 8, 9}, c.demoted())
+	c.slowLinks(6, 1500*ms)
+	c.run(2 * time.Second)
+	require.Contains(t, c.demoted(), model.NodeID(6), "no crowd explains that")
+}

@@ -18,6 +18,8 @@ const (
 	heavyIntake = 24 << 20
 	// fullLinkFloor is for an edge whose consumers may fill its link.
 	fullLinkFloor = time.Second
+	// A largeCrowd can use up a link's packets, however few bytes it wants.
+	largeCrowd = 500
 	// stallsInAProbe is how often a probe waits for a core at each end.
 	stallsInAProbe = 2
 )
@@ -60,10 +62,11 @@ type reports struct {
 // It also reports whether late links leave every reader too few stores.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) (_ map[model.NodeID]lateness, stranded bool) {
 	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
+	throng := throng(view, contacts)
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
 			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != ""
-			r.crowded[n.ID] = c.Vitals.MayFillLink()
+			r.crowded[n.ID] = c.Vitals.MayFillLink() || c.Vitals.Consumers > throng
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}
@@ -73,6 +76,20 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 	r.compare(SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
 	r.compare(noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
 	return r.late, stranded
+}
+
+// throng is the number of consumers beyond which an edge's late links say nothing against it: a third more than it would have
+// if no edge were away. Its demotion would only pass them on, and with them the delay.
+func throng(view *model.View, contacts map[model.NodeID]Contact) int {
+	consumers, edges := 0, 0
+	for _, n := range view.Nodes {
+		if c := contacts[n.ID]; n.Roles.Has(model.Edge) && !view.Far(n) {
+			if edges++; c.alive() {
+				consumers += c.Vitals.Consumers
+			}
+		}
+	}
+	return max(largeCrowd, 4*consumers/max(3*edges, 1))
 }
 
 // own takes from a probe's time what a node's busy cores have added.

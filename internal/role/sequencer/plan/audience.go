@@ -33,7 +33,7 @@ func Audience(edges []control.Vitals) (all control.Audience) {
 	var link time.Duration
 	for _, edge := range edges {
 		all.Consumers, all.Reading = all.Consumers+edge.Consumers, all.Reading+edge.Reading
-		all.Weight, all.Slip = all.Weight+edge.Weight, max(all.Slip, edge.Slip)
+		all.Weight += edge.Weight
 		if links := edge.Progress.Links; edge.MayFillLink() && len(links) > 0 {
 			link = max(link, slices.MinFunc(links, func(a, b control.LinkDelay) int { return cmp.Compare(a.Delay, b.Delay) }).Delay)
 		}
@@ -42,6 +42,25 @@ func Audience(edges []control.Vitals) (all control.Audience) {
 	for i, quicker := 0, 0; 2*quicker < all.Reading; i++ {
 		all.Delay, quicker = edges[i].Delay, quicker+edges[i].Reading
 	}
+	all.Slip = worstSlip(edges)
 	all.Delay = max(all.Delay, model.Slipping(all.Slip), link)
 	return all
+}
+
+// A drain stops long before consumers have slipped by swamped, so an edge that is there has some other trouble.
+const swamped = 2500 * time.Millisecond
+
+// worstSlip passes over those that are swamped on a minority of the edges. A wait for them would make every other edge as late.
+func worstSlip(edges []control.Vitals) time.Duration {
+	serving := model.Count(edges, func(e control.Vitals) bool { return e.Reading > 0 })
+	few := 2*model.Count(edges, func(e control.Vitals) bool { return e.Slip > swamped }) < serving
+	var worst time.Duration
+	for _, edge := range edges {
+		if !few || edge.Slip <= swamped {
+			worst = max(worst, edge.Slip)
+		} else if edge.Delay <= swamped {
+			worst = max(worst, edge.Delay)
+		}
+	}
+	return worst
 }

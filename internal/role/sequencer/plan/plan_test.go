@@ -159,6 +159,14 @@ func TestADrainWaitsForThoseWhoSlipOnAnyEdge(t *testing.T) {
 	require.Equal(t, time.Second, audienceOf(prompt, slipping, prompt).Delay)
 }
 
+func TestAFewSwampedEdgesDoNotStopADrain(t *testing.T) {
+	prompt, swamped := control.Audience{Reading: 100}, control.Audience{Reading: 100, Slip: 4270 * time.Millisecond}
+	require.Zero(t, audienceOf(prompt, swamped, prompt).Delay)
+	require.Equal(t, 4*time.Second, audienceOf(prompt, swamped, control.Audience{}).Delay, "half of those that serve anyone")
+	swamped.Delay = 1270 * time.Millisecond
+	require.Equal(t, time.Second, audienceOf(prompt, swamped, prompt).Delay, "its other consumers still count")
+}
+
 func audienceOf(audiences ...control.Audience) control.Audience {
 	var edges []control.Vitals
 	for _, audience := range audiences {
