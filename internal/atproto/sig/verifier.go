@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math/big"
-	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/sig/lanes"
 )
@@ -47,12 +47,13 @@ func Backend() string {
 // Verifier checks signatures, in vector lanes if the processor has them. It is safe for concurrent use.
 type Verifier struct {
 	vector map[byte]*lanes.Curve
+	tables *tableCache
 	scalar *scalarVerifier
 }
 
 // NewVerifier returns a Verifier.
 func NewVerifier() *Verifier {
-	v := &Verifier{vector: map[byte]*lanes.Curve{}, scalar: newScalarVerifier()}
+	v := &Verifier{vector: map[byte]*lanes.Curve{}, tables: &tableCache{seed: maphash.MakeSeed()}, scalar: newScalarVerifier()}
 	for tag, c := range curves {
 		if vector, err := c.vector(); err == nil {
 			v.vector[tag] = vector
@@ -68,8 +69,8 @@ type Check struct {
 	Signature []byte
 	Valid     bool
 
+	hash uint64 // of the key
 	// For the scalar path.
-	hash   uint64
 	public publicKey
 	uses   uint64 // with this one; 0 if the key is cached
 }
@@ -99,17 +100,25 @@ func (v *Verifier) VerifyAll(checks []Check) {
 		}
 	}
 	for tag, vector := range v.vector {
-		open = decide(vector, tag, open)
+		open = v.decide(vector, tag, open)
 	}
 	v.scalar.verifyAll(open)
 }
 
 // decide judges the checks on one curve, and returns all those that are still open.
-func decide(vector *lanes.Curve, tag byte, checks []*Check) (open []*Check) {
-	var group []lanes.Check
-	for i, c := range checks {
+func (v *Verifier) decide(vector *lanes.Curve, tag byte, checks []*Check) (open []*Check) {
+	count := 0
+	for _, c := range checks {
 		if c.Key[0] == tag {
-			group = append(slices.Grow(group, len(checks)-i), lanes.Check{Key: (*[33]byte)(c.Key[1:]), Digest: &c.Digest, Signature: (*[signatureSize]byte)(c.Signature)})
+			v.tables.expect(c)
+			count++
+		}
+	}
+	group := make([]lanes.Check, 0, count)
+	for _, c := range checks {
+		if c.Key[0] == tag {
+			table, keep := v.tables.find(c)
+			group = append(group, lanes.Check{Key: (*[33]byte)(c.Key[1:]), Digest: &c.Digest, Signature: (*[signatureSize]byte)(c.Signature), Table: table, Keep: keep})
 		}
 	}
 	vector.Verify(group)
@@ -117,7 +126,10 @@ func decide(vector *lanes.Curve, tag byte, checks []*Check) (open []*Check) {
 	for _, c := range checks {
 		verdict := lanes.Undecided
 		if c.Key[0] == tag {
-			verdict, group = group[0].Verdict, group[1:]
+			if verdict = group[0].Verdict; verdict == lanes.Valid {
+				v.tables.note(c, group[0].Table)
+			}
+			group = group[1:]
 		}
 		c.Valid = verdict == lanes.Valid
 		if verdict == lanes.Undecided {

@@ -6,3 +6,5 @@ var (
 	supported                      bool
 	k256Arithmetic, p256Arithmetic arithmetic
 )
+
+func gather(*point, *[Width]*affine) { panic("lanes: this processor has none") }

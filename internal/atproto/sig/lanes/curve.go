@@ -10,12 +10,7 @@ import (
 	k256fp "github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
 	k256fr "github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/consensys/gnark-crypto/ecc/secp256r1"
-)
-
-const (
-	keyWindow       = 5
-	generatorWindow = 8
-	generatorDigits = 256 / generatorWindow
+	p256fp "github.com/consensys/gnark-crypto/ecc/secp256r1/fp"
 )
 
 // ErrUnsupported means that the processor lacks the instructions.
@@ -25,14 +20,17 @@ var ErrUnsupported = errors.New("the processor has no AVX-512 IFMA")
 type Curve struct {
 	*constants
 	arithmetic
+	id    curveID
 	p, n  *big.Int
 	prime limbs
 	// lowestR is p - n. An r below it could also stand for the x that is r + n.
 	lowestR      limbs
 	rootExponent [32]byte // (p + 1) / 4
 	solve        func([]Check, []equation)
-	// The key's multiplier has so many parts, of so many digits.
-	keyParts, keyDigits int
+	invert       func([Width]limbs) [Width]limbs
+	// The key's multiplier has so many parts.
+	keyParts int
+	keyComb  comb
 }
 
 // constants is large enough to start on a page, which aligns its elements.
@@ -40,8 +38,7 @@ type constants struct {
 	zero, one, a, b, beta element
 	// A product with the first is in Montgomery's form, and one with the second is out of it.
 	toMontgomery, fromMontgomery element
-	// generator[i][j] is the x and y of (2j + 1) * 256^i times the generator.
-	generator [generatorDigits][1 << (generatorWindow - 1)][2]limbs
+	generator                    [1 << (generatorRows - 1)]affine
 }
 
 // K256 and P256 prepare a curve, once, and test it on this processor.
@@ -63,7 +60,8 @@ func open(build func() *Curve) (*Curve, error) {
 
 func newK256() *Curve {
 	c := newCurve(k256Arithmetic, k256fp.Modulus(), k256fr.Modulus(), big.NewInt(0), big.NewInt(7))
-	c.solve, c.keyParts, c.keyDigits, c.beta = solveK256, 2, 130/keyWindow, c.montgomery(beta).inEveryLane()
+	c.id, c.solve, c.invert = k256, solveK256, inverter(k256fp.BatchInvert)
+	c.keyParts, c.keyComb, c.beta = 2, comb{keyRows, mostColumns / 2}, c.montgomery(beta).inEveryLane()
 	_, g := secp256k1.Generators()
 	tabulate(c, g, func(p *secp256k1.G1Affine) (x, y *big.Int) { return p.X.BigInt(new(big.Int)), p.Y.BigInt(new(big.Int)) })
 	return c
@@ -72,7 +70,8 @@ func newK256() *Curve {
 func newP256() *Curve {
 	params := elliptic.P256().Params()
 	c := newCurve(p256Arithmetic, params.P, params.N, big.NewInt(-3), params.B)
-	c.solve, c.keyParts, c.keyDigits = solveP256, 1, 260/keyWindow
+	c.id, c.solve, c.invert = p256, solveP256, inverter(p256fp.BatchInvert)
+	c.keyParts, c.keyComb = 1, comb{keyRows, mostColumns}
 	_, g := secp256r1.Generators()
 	tabulate(c, g, func(p *secp256r1.G1Affine) (x, y *big.Int) { return p.X.BigInt(new(big.Int)), p.Y.BigInt(new(big.Int)) })
 	return c
@@ -92,24 +91,25 @@ func (c *Curve) montgomery(x *big.Int) limbs {
 	return limbsOfInt(scaled.Mod(scaled, c.p))
 }
 
-// affine is a point of gnark-crypto's.
-type affine[A any] interface {
+// libraryPoint is an affine point of gnark-crypto's.
+type libraryPoint[A any] interface {
 	*A
 	Add(a, b *A) *A
-	Double(*A) *A
+	ScalarMultiplication(*A, *big.Int) *A
 }
 
-func tabulate[A any, P affine[A]](c *Curve, base A, coordinates func(*A) (x, y *big.Int)) {
-	for i := range c.generator {
-		multiple, twice := base, *P(new(A)).Double(&base)
-		for j := range c.generator[i] {
-			x, y := coordinates(&multiple)
-			c.generator[i][j] = [2]limbs{c.montgomery(x), c.montgomery(y)}
-			P(&multiple).Add(&multiple, &twice)
+func tabulate[A any, P libraryPoint[A]](c *Curve, base A, coordinates func(*A) (x, y *big.Int)) {
+	multiples := make([]A, len(c.generator))
+	P(&multiples[0]).ScalarMultiplication(&base, generatorComb.factor(0))
+	for row := range generatorRows - 1 {
+		step := P(new(A)).ScalarMultiplication(&base, new(big.Int).Lsh(big.NewInt(2), uint(row*generatorComb.columns)))
+		for i := range 1 << row {
+			P(&multiples[1<<row+i]).Add(&multiples[i], step)
 		}
-		for range generatorWindow {
-			base = *P(new(A)).Double(&base)
-		}
+	}
+	for i := range multiples {
+		x, y := coordinates(&multiples[i])
+		c.generator[i] = affine{c.montgomery(x), c.montgomery(y)}
 	}
 }
 

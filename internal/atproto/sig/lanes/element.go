@@ -13,7 +13,7 @@ const (
 	limbMask = 1<<limbBits - 1
 	// montgomeryBits is such that x is held as x * 2^260, modulo the prime.
 	montgomeryBits = 5 * limbBits
-	tableSize      = 16
+	tableSize      = 1 << (keyRows - 1)
 )
 
 type (
@@ -24,6 +24,8 @@ type (
 	// point is X, Y and Z in Jacobian coordinates.
 	point   = [3]element
 	scratch = [10]element
+	// affine is the x and y of one lane.
+	affine = [2][5]uint64
 )
 
 // arithmetic is the generated routines for one curve. Each works in place, on its first argument.
@@ -33,7 +35,6 @@ type arithmetic struct {
 	negate         func(a *element, lanes uint16)
 	double         func(p *point, s *scratch)
 	add, addAffine func(p, q *point, s *scratch)
-	pick           func(out *point, table *[tableSize]point, indexes *[Width]uint64)
 }
 
 // limbs is one lane of an element.
@@ -44,7 +45,20 @@ func limbsOf(bigEndian *[32]byte) limbs {
 	for i := range w {
 		w[i] = binary.BigEndian.Uint64(bigEndian[24-8*i:])
 	}
+	return limbsOfWords(w)
+}
+
+func limbsOfWords(w [4]uint64) limbs {
 	return limbs{w[0] & limbMask, (w[0]>>52 | w[1]<<12) & limbMask, (w[1]>>40 | w[2]<<24) & limbMask, (w[2]>>28 | w[3]<<36) & limbMask, w[3] >> 16}
+}
+
+// bytes undoes limbsOf.
+func (l *limbs) bytes() *[32]byte {
+	var bigEndian [32]byte
+	for i := range 4 {
+		binary.BigEndian.PutUint64(bigEndian[24-8*i:], l[i]>>(12*i)|l[i+1]<<(limbBits-12*i))
+	}
+	return &bigEndian
 }
 
 func limbsOfInt(x *big.Int) limbs { return limbsOf((*[32]byte)(x.FillBytes(make([]byte, 32)))) }

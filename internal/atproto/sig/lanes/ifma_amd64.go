@@ -41,4 +41,4 @@ func p256Add(p *[3][5][8]uint64, q *[3][5][8]uint64, scratch *[10][5][8]uint64)
 func p256AddAffine(p *[3][5][8]uint64, q *[3][5][8]uint64, scratch *[10][5][8]uint64)
 
 //go:noescape
-func pick(out *[3][5][8]uint64, table *[16][3][5][8]uint64, indexes *[8]uint64)
+func gather(out *[3][5][8]uint64, points *[8]*[2][5]uint64)

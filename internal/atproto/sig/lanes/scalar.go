@@ -8,51 +8,14 @@ import (
 	p256fr "github.com/consensys/gnark-crypto/ecc/secp256r1/fr"
 )
 
-// multiplier is a signed integer. If it is odd it can be written in odd signed
-// digits, none of them zero, so that every lane takes the same steps.
-type multiplier struct {
-	size     [4]uint64
-	negative bool
-}
-
-func (m *multiplier) fits(digits, window int) bool {
-	length := 0
-	for i, word := range m.size {
-		if word != 0 {
-			length = 64*i + bits.Len64(word)
-		}
-	}
-	return m.size[0]&1 == 1 && length <= digits*window
-}
-
-func (m *multiplier) word(i uint) uint64 {
-	if i < uint(len(m.size)) {
-		return m.size[i]
-	}
-	return 0
-}
-
-// digit returns digit i of so many, as plus or minus 2*index + 1.
-//
-// With B = 2^window, an odd k below B^digits is the sum of (2*b[i] - (B-1)) * B^i,
-// where b[i] are the plain digits of (k - 1 + B^digits) / 2.
-func (m *multiplier) digit(i, digits, window int) (index uint64, negative bool) {
-	word, shift := uint(i*window+1)/64, uint(i*window+1)%64
-	plain := m.word(word)>>shift | m.word(word+1)<<(64-shift)
-	half := uint64(1) << (window - 1)
-	// No branch, since it would be guessed wrongly half of the time.
-	low := uint64(bit(plain&half == 0) & bit(i != digits-1))
-	return (plain ^ -low) & (half - 1), m.negative != (low == 1)
-}
-
 // equation holds what multiplies the generator and the key, to give the point whose x is r.
-// On k256 the key's share is key[0] + lambda * key[1]. The zero value fits no digits.
+// On k256 the key's share is key[0] + lambda * key[1]. The zero value fits no comb.
 type equation struct {
 	generator multiplier
 	key       [2]multiplier
 }
 
-// scalar is gnark-crypto's integer modulo a curve's order.
+// scalar is gnark-crypto's integer modulo a curve's order, or its prime.
 type scalar[E any] interface {
 	*E
 	SetBytesCanonical([]byte) error
@@ -60,6 +23,21 @@ type scalar[E any] interface {
 	Mul(a, b *E) *E
 	Neg(*E) *E
 	Bits() [4]uint64
+}
+
+// inverter works on plain residues, and leaves a zero as it is.
+func inverter[E any, S scalar[E]](invert func([]E) []E) func([Width]limbs) [Width]limbs {
+	return func(all [Width]limbs) [Width]limbs {
+		elements := make([]E, Width)
+		for i := range all {
+			S(&elements[i]).SetBytes(all[i].bytes()[:])
+		}
+		elements = invert(elements)
+		for i := range all {
+			all[i] = limbsOfWords(S(&elements[i]).Bits())
+		}
+		return all
+	}
 }
 
 // solve finds digest/s and r/s. An r or an s that is out of range leaves a zero.

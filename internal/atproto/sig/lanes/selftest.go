@@ -11,8 +11,8 @@ import (
 func (c *Curve) selfTest() error {
 	checks, want := make([]Check, 2*Width), make([]Verdict, 2*Width)
 	for i := range checks {
-		secret, x, y := c.multiple(i, 3*i+1)
-		nonce, r, _ := c.multiple(generatorDigits-1-i, 5*i)
+		secret, x, y := c.multiple(251*i + 1)
+		nonce, r, _ := c.multiple(len(c.generator) - 1 - 97*i)
 		digest := sha256.Sum256([]byte{byte(i)})
 		s := new(big.Int).Mul(r, secret)
 		s.Add(s, new(big.Int).SetBytes(digest[:])).Mul(s, nonce.ModInverse(nonce, c.n)).Mod(s, c.n)
@@ -36,9 +36,9 @@ func (c *Curve) selfTest() error {
 }
 
 // multiple returns an entry of the generator's table, and what it is a multiple by.
-func (c *Curve) multiple(digit, index int) (times, x, y *big.Int) {
-	entry := &c.generator[digit][index]
-	return new(big.Int).Lsh(big.NewInt(int64(2*index+1)), uint(digit*generatorWindow)), c.plain(entry[0]), c.plain(entry[1])
+func (c *Curve) multiple(index int) (times, x, y *big.Int) {
+	entry := &c.generator[index]
+	return generatorComb.factor(index), c.plain(entry[0]), c.plain(entry[1])
 }
 
 // plain undoes montgomery.

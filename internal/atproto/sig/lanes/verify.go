@@ -22,47 +22,75 @@ type Check struct {
 	Key       *[33]byte
 	Digest    *[32]byte
 	Signature *[64]byte
-	Verdict   Verdict
+	// Table may be one that an earlier check of the key left. Otherwise Keep asks for one to be left here.
+	Table   *Table
+	Keep    bool
+	Verdict Verdict
 }
+
+// mostTogether checks share an inversion, and the passes that make their tables.
+const mostTogether = 16 * Width
 
 // registers is the memory for one pass.
 type registers struct {
-	table        [tableSize]point // 1, 3, 5 ... times the key
+	table        [tableSize]point
+	steps        [keyRows - 1]point // what turns a row from minus to plus
 	sum, term    point
 	scratch      scratch
 	powers       [16]element
 	r, yy, value element
-	indexes      [Width]uint64
+	unkept       [mostTogether]Table
+	equations    [mostTogether]equation
 }
 
 var registersPool = sync.Pool{New: func() any { return new(registers) }}
 
-// pass checks up to Width signatures. A lane without one computes nonsense, within the same bounds.
+// pass works on up to Width checks. A lane without one computes nonsense, within the same bounds.
 type pass struct {
 	*Curve
 	*registers
-	checks    []Check
-	equations []equation
-	special   [Width]bool
+	checks  []*Check
+	special [Width]bool
 }
 
 // Verify sets each check's Verdict.
 func (c *Curve) Verify(checks []Check) {
-	if len(checks) == 0 {
-		return
+	for together := range slices.Chunk(checks, mostTogether) {
+		c.verify(together)
 	}
-	equations := make([]equation, len(checks))
-	c.solve(checks, equations)
+}
+
+func (c *Curve) verify(checks []Check) {
 	memory := registersPool.Get().(*registers)
 	defer registersPool.Put(memory)
-	for group := range slices.Chunk(checks, Width) {
-		p := pass{Curve: c, registers: memory, checks: group, equations: equations[:len(group)]}
-		p.load()
-		p.decompress()
-		p.multiplyKey()
-		p.addGenerator()
+	all, bare := make([]*Check, 0, mostTogether), make([]*Check, 0, mostTogether)
+	for i := range checks {
+		check := &checks[i]
+		if all = append(all, check); c.owns(check.Table, check.Key) {
+			continue
+		}
+		if check.Table = &memory.unkept[len(bare)]; check.Keep {
+			check.Table = new(Table)
+		}
+		bare = append(bare, check)
+	}
+	for group := range slices.Chunk(bare, Width) {
+		(&pass{Curve: c, registers: memory, checks: group}).tabulate()
+	}
+	equations := memory.equations[:len(checks)]
+	c.solve(checks, equations)
+	for group := range slices.Chunk(all, Width) {
+		p := pass{Curve: c, registers: memory, checks: group}
+		var terms terms
+		p.load(&terms, equations)
+		p.addUp(&terms)
 		p.judge()
 		equations = equations[len(group):]
+	}
+	for _, check := range bare {
+		if !check.Keep {
+			check.Table = nil
+		}
 	}
 }
 
@@ -70,117 +98,61 @@ func (p *pass) multiply(out, a, b *element) { p.mulAdd(out, a, b, &p.zero) }
 
 func (p *pass) residue(e *element, lane int) limbs { return laneOf(e, lane).modulo(p.prime) }
 
-func (p *pass) load() {
-	keyX := &p.table[0][0]
-	for lane, c := range p.checks {
-		x, r, e := limbsOf((*[32]byte)(c.Key[1:])), limbsOf((*[32]byte)(c.Signature[:32])), &p.equations[lane]
-		x.putIn(keyX, lane)
+// terms are the columns of the equations' multipliers.
+type terms struct {
+	generator [mostColumns]column
+	key       [2][mostColumns]column
+}
+
+func (p *pass) load(t *terms, equations []equation) {
+	for lane := range Width {
+		i := min(lane, len(p.checks)-1) // every lane needs points to read
+		c, e := p.checks[i], &equations[i]
+		prefetch.Value(c.Table)
+		r := limbsOf((*[32]byte)(c.Signature[:32]))
 		r.putIn(&p.r, lane)
-		ordinary := c.Key[0]|1 == 3 && x.less(p.prime) && !r.less(p.lowestR) && e.generator.fits(generatorDigits, generatorWindow)
+		ordinary := p.owns(c.Table, c.Key) && !r.less(p.lowestR) && generatorComb.fits(&e.generator)
+		generatorComb.choose(&t.generator, lane, &e.generator, p.generator[:])
 		for part := range p.keyParts {
-			ordinary = ordinary && e.key[part].fits(p.keyDigits, keyWindow)
+			ordinary = ordinary && p.keyComb.fits(&e.key[part])
+			p.keyComb.choose(&t.key[part], lane, &e.key[part], c.Table.multiples[:])
 		}
 		p.special[lane] = !ordinary
 	}
-	p.multiply(keyX, keyX, &p.toMontgomery)
 	p.multiply(&p.r, &p.r, &p.toMontgomery)
 }
 
-// decompress finds the y of each key.
-func (p *pass) decompress() {
-	x, y := &p.table[0][0], &p.table[0][1]
-	p.table[0][2] = p.one
-	p.mulAdd(&p.yy, x, x, &p.a)
-	p.mulAdd(&p.yy, &p.yy, x, &p.b)
-	p.root(y, &p.yy)
-
-	p.multiply(&p.value, y, y)
-	for lane := range p.checks {
-		p.special[lane] = p.special[lane] || p.residue(&p.value, lane) != p.residue(&p.yy, lane)
-	}
-	p.multiply(&p.value, y, &p.fromMontgomery)
-	var wrongSign uint16
-	for lane, c := range p.checks {
-		wrongSign |= (uint16(p.residue(&p.value, lane)[0]) ^ uint16(c.Key[0])) & 1 << lane
-	}
-	p.negate(y, wrongSign)
-}
-
-// root gives a square root of a, if it has one.
-func (p *pass) root(out, a *element) {
-	p.powers[1] = *a
-	for i := 2; i < len(p.powers); i++ {
-		p.multiply(&p.powers[i], &p.powers[i/2], &p.powers[i-i/2])
-	}
-	*out = p.one
-	for _, pair := range p.rootExponent {
-		for _, digit := range [...]byte{pair >> 4, pair & 15} {
-			for range 4 {
-				p.square(out)
-			}
-			if digit != 0 {
-				p.multiply(out, out, &p.powers[digit])
+// addUp goes down the columns of all the multipliers together, so that they share their doublings.
+func (p *pass) addUp(t *terms) {
+	top := p.keyComb.columns - 1
+	p.fetch(&p.sum, &t.key[0][top])
+	p.sum[2] = p.one
+	for i := top; i >= 0; i-- {
+		if i < generatorComb.columns {
+			for _, multiple := range t.generator[i].points {
+				prefetch.Value(multiple) // other work has pushed it out of the processor's cache
 			}
 		}
-	}
-}
-
-func (p *pass) multiplyKey() {
-	p.term = p.table[0]
-	p.double(&p.term, &p.scratch)
-	for i := 1; i < len(p.table); i++ {
-		p.table[i] = p.table[i-1]
-		p.add(&p.table[i], &p.term, &p.scratch)
-	}
-	top := p.keyDigits - 1
-	p.pickKey(&p.sum, 0, top)
-	for digit := top; digit >= 0; digit-- {
-		for part := range p.keyParts {
-			if digit < top || part > 0 {
-				p.pickKey(&p.term, part, digit)
-				p.add(&p.sum, &p.term, &p.scratch)
-			}
-		}
-		for i := 0; i < keyWindow && digit > 0; i++ {
+		if i < top {
+			p.fetch(&p.term, &t.key[0][i])
 			p.double(&p.sum, &p.scratch)
+			p.addAffine(&p.sum, &p.term, &p.scratch)
+		}
+		if p.keyParts > 1 {
+			p.fetch(&p.term, &t.key[1][i])
+			p.multiply(&p.term[0], &p.term[0], &p.beta)
+			p.addAffine(&p.sum, &p.term, &p.scratch)
+		}
+		if i < generatorComb.columns {
+			p.fetch(&p.term, &t.generator[i])
+			p.addAffine(&p.sum, &p.term, &p.scratch)
 		}
 	}
 }
 
-// pickKey gives the key times one digit of a part of its multiplier.
-func (p *pass) pickKey(out *point, part, digit int) {
-	var negatives uint16
-	for lane := range p.equations {
-		index, negative := p.equations[lane].key[part].digit(digit, p.keyDigits, keyWindow)
-		p.indexes[lane], negatives = index, negatives|bit(negative)<<lane
-	}
-	p.pick(out, &p.table, &p.indexes)
-	p.negate(&out[1], negatives)
-	if part == 1 {
-		p.multiply(&out[0], &out[0], &p.beta)
-	}
-}
-
-func (p *pass) addGenerator() {
-	// Other work has pushed the table out of the processor's cache, so all its points are asked for first.
-	var multiples [generatorDigits][Width]*[2]limbs
-	var negatives [generatorDigits]uint16
-	for digit := range p.generator {
-		for lane := range p.equations {
-			index, negative := p.equations[lane].generator.digit(digit, generatorDigits, generatorWindow)
-			multiples[digit][lane] = &p.generator[digit][index]
-			negatives[digit] |= bit(negative) << lane
-			prefetch.Value(multiples[digit][lane])
-		}
-	}
-	for digit := range p.generator {
-		for lane, multiple := range multiples[digit][:len(p.equations)] {
-			multiple[0].putIn(&p.term[0], lane)
-			multiple[1].putIn(&p.term[1], lane)
-		}
-		p.negate(&p.term[1], negatives[digit])
-		p.addAffine(&p.sum, &p.term, &p.scratch)
-	}
+func (p *pass) fetch(out *point, c *column) {
+	gather(out, &c.points)
+	p.negate(&out[1], c.negatives)
 }
 
 // judge compares X with r * Z^2, which spares an inversion. Z is 0 if any step met a special point.
@@ -198,11 +170,4 @@ func (p *pass) judge() {
 			*verdict = Invalid
 		}
 	}
-}
-
-func bit(set bool) uint16 {
-	if set {
-		return 1
-	}
-	return 0
 }

@@ -142,8 +142,18 @@ func spoil(random *rand.Rand, c *Curve, check Check) {
 
 // judgeGroup requires that no verdict contradicts a library, and counts the verdicts.
 func judgeGroup(t *testing.T, c *Curve, checks []Check, tally *[3]int) {
+	for i := range checks {
+		checks[i].Keep = i%3 > 0
+	}
 	c.Verify(checks)
+	again := slices.Clone(checks)
+	for i := 0; i < len(again); i += 2 {
+		again[i].Table = checks[(i+1)%len(checks)].Table
+	}
+	c.Verify(again)
 	for i, check := range checks {
+		require.Equal(t, check.Keep, check.Table != nil)
+		require.Equal(t, check.Verdict, again[i].Verdict, "with its own table, another key's or none")
 		tally[check.Verdict]++
 		for _, judge := range libraryFor(c).judges {
 			if check.Verdict != Undecided && judge(check) != (check.Verdict == Valid) {
@@ -200,10 +210,13 @@ func TestSpecialCasesAreLeftToALibraryAndSpareTheirNeighbours(t *testing.T) {
 			return signFor(c, secret.Mod(secret, c.n), u1, u2)
 		}
 		with := func(set func(Check)) Check { check := ordinary(); set(check); return check }
-		firstDigit := big.NewInt(int64(u1.Uint64()&511) - 256)
+		last := new(big.Int) // the multiple of the generator that is added last
+		for row := generatorRows - 1; row >= 0; row-- {
+			last.Lsh(last, uint(generatorComb.columns)).Add(last, big.NewInt(2*int64(u1.Bit(row*generatorComb.columns+1))-1))
+		}
 		for name, special := range map[string]Check{
-			"equal points":     keyGiving(firstDigit),
-			"opposite points":  keyGiving(new(big.Int).Neg(firstDigit)),
+			"equal points":     keyGiving(new(big.Int).Sub(new(big.Int).Lsh(last, 1), u1)),
+			"opposite points":  keyGiving(new(big.Int).Sub(last, u1)),
 			"infinity":         keyGiving(new(big.Int).Neg(u1)),
 			"a digest of zero": signFor(c, u1, new(big.Int), u2),
 			"x may be r + n":   with(func(k Check) { new(big.Int).Sub(c.p, new(big.Int).Add(c.n, big.NewInt(1))).FillBytes(k.Signature[:32]) }),
@@ -216,6 +229,26 @@ func TestSpecialCasesAreLeftToALibraryAndSpareTheirNeighbours(t *testing.T) {
 			require.Equal(t, []Verdict{Valid, Undecided, Valid}, []Verdict{checks[0].Verdict, checks[1].Verdict, checks[2].Verdict}, name)
 		}
 	})
+}
+
+func TestATableServesOnlyItsKeyOnItsCurve(t *testing.T) {
+	random, first, second := rand.New(rand.NewPCG(5, 5)), opened(t, K256), opened(t, P256)
+	secret := anyScalar(random, first)
+	sign := func(secret *big.Int) []Check {
+		return []Check{signFor(first, secret, anyScalar(random, first), anyScalar(random, first))}
+	}
+	made := sign(secret)
+	made[0].Keep = true
+	first.Verify(made)
+	table := made[0].Table
+	require.False(t, second.owns(table, made[0].Key))
+
+	later := slices.Concat(sign(secret), sign(secret))
+	later[0].Table, later[1].Table = table, table
+	later[1].Key[0] ^= 1
+	first.Verify(later)
+	require.Equal(t, []Verdict{Valid, Invalid}, []Verdict{later[0].Verdict, later[1].Verdict})
+	require.Same(t, table, later[0].Table)
 }
 
 func FuzzVerify(f *testing.F) {

@@ -5,11 +5,6 @@ import (
 	"github.com/mmcloughlin/avo/operand"
 )
 
-const (
-	tableSize = 16
-	pointSize = 3 * elementSize
-)
-
 // curve is y^2 = x^3 + ax + b, where a is 0 or -3.
 //
 // Points are Jacobian: (X, Y, Z) is (X/Z^2, Y/Z^3). The formulas know no special
@@ -136,27 +131,48 @@ func add(f field, p, q, scratch []element, affine bool) {
 	f.write(y, f.difference(f.product(r, v), w.read()))
 }
 
-// emitPick copies into each lane of out that lane of the table's entry at its index.
-func emitPick(e *emitter) {
-	e.begin("pick", "func(out "+pointType+", table *[16][3][5][8]uint64, indexes *[8]uint64)")
-	out, entry := operand.Mem(e.element("out")), operand.Mem(e.element("table"))
-	indexes, remaining, chosen := e.register(limb{at: operand.Mem(e.element("indexes"))}).at, e.GP64(), e.K()
-	var picked [pointSize / limbSize]operand.Op
-	for i := range picked {
-		picked[i] = e.zero().at
-	}
-	e.MOVQ(operand.U32(tableSize), remaining)
-	e.Label("next")
-	e.VPTESTNMQ(indexes, indexes, chosen)
-	for i, register := range picked {
-		e.VMOVDQU64(entry.Offset(i*limbSize), chosen, register)
-	}
-	e.VPSUBQ(e.constant(1).at, indexes, indexes)
-	e.ADDQ(operand.U32(pointSize), entry.Base)
-	e.DECQ(remaining)
-	e.JNZ(operand.LabelRef("next"))
-	for i, register := range picked {
-		e.VMOVDQU64(register, out.Offset(i*limbSize))
+// emitGather copies an affine point into the X and Y of each lane of out.
+func emitGather(e *emitter) {
+	e.begin("gather", "func(out "+pointType+", points *[8]*[2][5]uint64)")
+	out, points := operand.Mem(e.element("out")), operand.Mem(e.element("points"))
+	// A point has ten limbs, so its first eight are transposed, and then its last eight for the other two.
+	for _, part := range []struct{ first, wanted int }{{0, 0}, {2*limbs - lanes, 2*lanes - 2*limbs}} {
+		var rows [lanes]operand.Op
+		for lane := range rows {
+			address := e.GP64()
+			e.MOVQ(points.Offset(8*lane), address)
+			rows[lane] = e.register(limb{at: operand.Mem{Base: address, Disp: 8 * part.first}}).at
+		}
+		for i, column := range e.transpose(rows, part.wanted) {
+			e.VMOVDQU64(column, out.Offset((part.first+part.wanted+i)*limbSize))
+		}
 	}
 	e.end()
+}
+
+// transpose returns the columns from the wanted one on. Each step weaves two rows together.
+func (e *emitter) transpose(rows [lanes]operand.Op, wanted int) []operand.Op {
+	for apart := 1; apart < lanes; apart *= 2 {
+		var needed [lanes]bool
+		for column := wanted; column < lanes; column++ {
+			needed[column%(2*apart)] = true
+		}
+		var woven [lanes]operand.Op
+		for i := range woven {
+			first, second, high := rows[i&^apart], rows[i|apart], i&apart != 0
+			switch woven[i] = e.ZMM(); {
+			case !needed[i%(2*apart)]:
+			case apart == 1 && high:
+				e.VPUNPCKHQDQ(second, first, woven[i])
+			case apart == 1:
+				e.VPUNPCKLQDQ(second, first, woven[i])
+			case high:
+				e.VSHUFI64X2(operand.U8(0xdd), second, first, woven[i])
+			default:
+				e.VSHUFI64X2(operand.U8(0x88), second, first, woven[i])
+			}
+		}
+		rows = woven
+	}
+	return rows[wanted:]
 }

@@ -14,6 +14,6 @@ func generate() (map[string][]byte, error) {
 	for _, c := range curves {
 		c.emit(e)
 	}
-	emitPick(e)
+	emitGather(e)
 	return assembly.Print(e.Context, "lanes", "ifma_amd64")
 }
