@@ -4,6 +4,6 @@ package hashes
 
 const supported = false
 
-func compress(*[lanes]Sum, *[lanes][2048]byte, *[lanes]uint32, uint64) {
+func compress(*[lanes]Sum, *[lanes]*byte, *[lanes]uint32, uint64) {
 	panic("hashes: this processor has no lanes")
 }

@@ -6,16 +6,16 @@ package hashes
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"sync"
+	"unsafe"
 )
 
 const (
 	lanes = 16
 	// fewestLanes in use beat the processor's own instructions for one message.
 	fewestLanes = 5
-	// maxBlocks is the length of a lane. Longer messages are rare, and are hashed alone.
+	// Messages of over maxBlocks are rare, and are hashed alone.
 	maxBlocks  = 32
 	lengthSize = 8
 	// maxPooled keeps the memory for a rare crowd of messages out of the pool.
@@ -27,9 +27,7 @@ type Sum = [sha256.Size]byte
 
 // Batch collects messages.
 type Batch struct {
-	padded [lanes][maxBlocks * sha256.BlockSize]byte
-	state  [lanes]Sum
-	blocks [lanes]uint32
+	state [lanes]Sum
 
 	messages [][]byte
 	sums     []Sum
@@ -86,21 +84,14 @@ func (b *Batch) pass(group []int) {
 		}
 		return
 	}
-	b.blocks = [lanes]uint32{}
-	for lane, i := range group {
-		b.pad(lane, b.messages[i])
+	var starts [lanes]*byte
+	var lengths [lanes]uint32
+	for lane := range lanes {
+		message := b.messages[group[min(lane, len(group)-1)]]
+		starts[lane], lengths[lane] = unsafe.SliceData(message), uint32(len(message))
 	}
-	compress(&b.state, &b.padded, &b.blocks, uint64(b.blocks[0]))
+	compress(&b.state, &starts, &lengths, uint64(blocksOf(b.messages[group[0]])))
 	for lane, i := range group {
 		b.sums[i] = b.state[lane]
 	}
-}
-
-func (b *Batch) pad(lane int, message []byte) {
-	blocks := blocksOf(message)
-	padded := b.padded[lane][:blocks*sha256.BlockSize]
-	clear(padded[len(message):])
-	padded[copy(padded, message)] = 0x80
-	binary.BigEndian.PutUint64(padded[len(padded)-lengthSize:], 8*uint64(len(message)))
-	b.blocks[lane] = uint32(blocks)
 }

@@ -1,6 +1,7 @@
 package hashes_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -34,7 +35,7 @@ func check(t *testing.T, batch *hashes.Batch, all [][]byte) {
 
 func TestEveryLengthInEveryLaneAgreesWithTheLibrary(t *testing.T) {
 	random, batch := rand.NewChaCha8([32]byte{1}), hashes.NewBatch()
-	for size := 2200; size >= 0; size-- { // downward, so that each lane holds the remains of a longer message
+	for size := 2200; size >= 0; size-- {
 		check(t, batch, messages(random, 16, func() int { return size }))
 	}
 }
@@ -45,6 +46,19 @@ func TestMixedLengthsAgreeWithTheLibrary(t *testing.T) {
 	for round := range 600 {
 		check(t, batch, messages(random, round%60, func() int { return sizes.IntN(1 + round*4) }))
 	}
+}
+
+// FuzzBatch cuts its messages from one run of bytes, so that a read past the end of one would show.
+func FuzzBatch(f *testing.F) {
+	f.Add(bytes.Repeat([]byte{0xff}, 600), []byte{0, 1, 55, 56, 63, 64, 119, 120})
+	f.Fuzz(func(t *testing.T, data, sizes []byte) {
+		var all [][]byte
+		for _, size := range sizes {
+			cut := min(int(size), len(data))
+			all, data = append(all, data[:cut]), data[cut:]
+		}
+		check(t, hashes.NewBatch(), all)
+	})
 }
 
 func BenchmarkBatch(b *testing.B) {

@@ -4,7 +4,7 @@
 
 package hashes
 
-// compress hashes so many blocks of each lane, and reads the longest count of them from all. It leaves the sums in state.
+// compress pads and hashes a message in each lane, of which the longest has so many blocks. It leaves the sums in state.
 //
 //go:noescape
-func compress(state *[16][32]byte, padded *[16][2048]byte, blocks *[16]uint32, longest uint64)
+func compress(state *[16][32]byte, starts *[16]*byte, lengths *[16]uint32, longest uint64)

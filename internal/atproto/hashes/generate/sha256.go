@@ -15,7 +15,10 @@ import (
 
 const (
 	vectorBytes = 64
-	laneBytes   = 2048
+	lengthSize  = 8
+
+	// Predicates for VPCMPD.
+	less, notLess = U8(1), U8(5)
 
 	// Truth tables for VPTERNLOGD.
 	parity   = U8(0x96)
@@ -46,10 +49,11 @@ func (e emitter) compress() {
 	e.Function("compress")
 	e.Attributes(attr.NOSPLIT)
 	e.Pragma("noescape")
-	e.Doc("compress hashes so many blocks of each lane, and reads the longest count of them from all. It leaves the sums in state.")
-	e.SignatureExpr("func(state *[16][32]byte, padded *[16][2048]byte, blocks *[16]uint32, longest uint64)")
+	e.Doc("compress pads and hashes a message in each lane, of which the longest has so many blocks. It leaves the sums in state.")
+	e.SignatureExpr("func(state *[16][32]byte, starts *[16]*byte, lengths *[16]uint32, longest uint64)")
 	load := func(name string) reg.Register { return e.Load(e.Param(name), e.GP64()) }
-	state, padded, blocks, longest := Mem{Base: load("state")}, load("padded"), Mem{Base: load("blocks")}, load("longest")
+	state, starts, lengths, end := Mem{Base: load("state")}, Mem{Base: load("starts")}, Mem{Base: load("lengths")}, load("longest")
+	e.SHLQ(U8(6), end)
 
 	for i := range 8 {
 		word := e.ZMM()
@@ -60,7 +64,7 @@ func (e emitter) compress() {
 	e.XORQ(done, done)
 
 	e.Label("block")
-	schedule := e.loadBlocks(Mem{Base: padded}, bigEndian)
+	schedule := e.loadBlocks(starts, lengths, done, bigEndian)
 	var words [8]reg.VecVirtual
 	for i := range words {
 		words[i] = e.ZMM()
@@ -74,30 +78,72 @@ func (e emitter) compress() {
 	}
 
 	e.Comment("A lane whose message has ended keeps its state.")
-	count, running := e.ZMM(), e.K()
-	e.VPBROADCASTD(done.As32(), count)
-	e.VPCMPUD(U8(1), blocks, count, running) // count < blocks
+	running := e.K()
+	e.VPCMPD(notLess, e.everywhere(-lengthSize), e.left(lengths, done), running)
 	for i, word := range words {
 		e.VPADDD(state.Offset(i*vectorBytes), word, word)
 		e.VMOVDQU32(word, running, state.Offset(i*vectorBytes))
 	}
-	e.ADDQ(U8(64), padded)
-	e.INCQ(done)
-	e.CMPQ(done, longest)
+	e.ADDQ(U8(sha256.BlockSize), done)
+	e.CMPQ(done, end)
 	e.JB(LabelRef("block"))
 	e.storeSums(state, bigEndian)
 	e.VZEROUPPER()
 	e.RET()
 }
 
-// loadBlocks reads a block of each lane, and transposes them.
-func (e emitter) loadBlocks(padded, bigEndian Mem) (rows [16]reg.VecVirtual) {
+func (e emitter) everywhere(word int32) reg.VecVirtual {
+	scalar, out := e.GP32(), e.ZMM()
+	e.MOVL(U32(word), scalar)
+	e.VPBROADCASTD(scalar, out)
+	return out
+}
+
+// left is the bytes of each message from the present block on, and negative past its end.
+func (e emitter) left(lengths Mem, done reg.GPVirtual) reg.VecVirtual {
+	out, offset := e.ZMM(), e.ZMM()
+	e.VMOVDQU32(lengths, out)
+	e.VPBROADCASTD(done.As32(), offset)
+	e.VPSUBD(offset, out, out)
+	return out
+}
+
+// loadBlocks reads a block of each lane, pads them, and transposes them. No byte past a message is read.
+func (e emitter) loadBlocks(starts, lengths Mem, done reg.GPVirtual, bigEndian Mem) (rows [16]reg.VecVirtual) {
+	// Both tables go by how many bytes a block lacks. One more than all means that its message ended earlier.
+	const mostLacking = sha256.BlockSize + 1
+	var maskWords []uint32
+	for lacking := range mostLacking + 1 {
+		mask := ^uint64(0) >> lacking
+		maskWords = append(maskWords, uint32(mask), uint32(mask>>32))
+	}
+	paddingWords := make([]uint32, 33)
+	paddingWords[16] = 0x80
+	masks, padding := e.GP64(), e.GP64()
+	e.LEAQ(e.table("masks", maskWords), masks)
+	e.LEAQ(e.table("padding", paddingWords), padding)
+
+	left, lacking, lacks := e.left(lengths, done), e.everywhere(sha256.BlockSize), e.AllocLocal(vectorBytes)
+	e.VPSUBD(left, lacking, lacking)
+	e.VPMAXSD(e.everywhere(0), lacking, lacking)
+	e.VPMINSD(e.everywhere(mostLacking), lacking, lacking)
+	e.VMOVDQU32(lacking, lacks)
 	for i := range rows {
+		start, lack, present := e.GP64(), e.GP64(), e.K()
 		rows[i] = e.ZMM()
-		e.VMOVDQU32(padded.Offset(i*laneBytes), rows[i])
+		e.MOVQ(starts.Offset(8*i), start)
+		e.MOVL(lacks.Offset(4*i), lack.As32())
+		e.KMOVQ(Mem{Base: masks, Index: lack, Scale: 8}, present)
+		e.VMOVDQU8(Mem{Base: padding, Index: lack, Scale: 1}, rows[i])
+		e.VMOVDQU8(Mem{Base: start, Index: done, Scale: 1}, present, rows[i])
 		e.VPSHUFB(bigEndian, rows[i], rows[i])
 	}
-	return e.transpose(rows)
+	rows = e.transpose(rows)
+	bits, last := e.ZMM(), e.K()
+	e.VPSLLD(U8(3), lengths, bits)
+	e.VPCMPD(less, e.everywhere(sha256.BlockSize-lengthSize), left, last)
+	e.VMOVDQA32(bits, last, rows[15])
+	return rows
 }
 
 // storeSums turns the state, which has a row for each word, into a sum for each lane.
