@@ -3,9 +3,10 @@ package car
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"math/bits"
+	"math/rand/v2"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/hashes"
@@ -88,7 +89,7 @@ func (a *Archive) Len() int { return len(a.blocks) }
 
 // Find returns the block that a link of any kind names.
 func (a *Archive) Find(link cid.Link) ([]byte, bool) {
-	if len(a.table) == 0 {
+	if len(a.table) == 0 || len(link) < len(cid.CID{}) {
 		return nil, false
 	}
 	number := *a.slot(link)
@@ -98,11 +99,12 @@ func (a *Archive) Find(link cid.Link) ([]byte, bool) {
 	return a.blocks[number-1].Data, true
 }
 
-var tableSeed = maphash.MakeSeed()
+// tableSeed is secret, so that nobody can mine digests for one place.
+var tableSeed = rand.Uint64() | 1
 
 // slot returns the place in the table that has the link, or else the empty one where it belongs.
 func (a *Archive) slot(link cid.Link) *uint32 {
-	for i := maphash.Bytes(tableSeed, link); ; i++ {
+	for i := bits.ReverseBytes64(binary.LittleEndian.Uint64(link[len(link)-8:]) * tableSeed); ; i++ {
 		slot := &a.table[i&uint64(len(a.table)-1)]
 		if *slot == 0 || bytes.Equal(a.blocks[*slot-1].Link, link) {
 			return slot

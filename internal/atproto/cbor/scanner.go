@@ -24,7 +24,8 @@ func (s *Scanner) Failed() bool { return s.next > len(s.block) }
 // Done reports whether the whole block has matched.
 func (s *Scanner) Done() bool { return s.next == len(s.block) }
 
-func (s *Scanner) fail() { s.next = len(s.block) + 1 }
+// Fail counts as a mismatch.
+func (s *Scanner) Fail() { s.next = len(s.block) + 1 }
 
 // Accept consumes the given encoding if it comes next.
 func (s *Scanner) Accept(encoded string) bool {
@@ -39,7 +40,7 @@ func (s *Scanner) Accept(encoded string) bool {
 // Expect consumes the given encoding, which must come next.
 func (s *Scanner) Expect(encoded string) {
 	if !s.Accept(encoded) {
-		s.fail()
+		s.Fail()
 	}
 }
 
@@ -50,12 +51,16 @@ func (s *Scanner) argument(want byte) int {
 		s.next++
 		return int(s.block[s.next-1] - want)
 	}
+	if s.next+1 < len(s.block) && s.block[s.next] == want|firstSized && s.block[s.next+1] >= firstSized {
+		s.next += 2
+		return int(s.block[s.next-1])
+	}
 	if s.Failed() {
 		return 0
 	}
 	major, argument, size := head(s.block[s.next:])
 	if major != want || size != headSize(argument) || argument > uint64(max(len(s.block), 1<<16-1)) {
-		s.fail()
+		s.Fail()
 		return 0
 	}
 	s.next += size
@@ -66,7 +71,7 @@ func (s *Scanner) take(size int) []byte {
 	start := s.next
 	s.next += size
 	if s.Failed() {
-		s.fail()
+		s.Fail()
 		return nil
 	}
 	return s.block[start:s.next:s.next]
@@ -84,6 +89,18 @@ func (s *Scanner) Bytes() []byte { return s.take(s.argument(majorBytes)) }
 // Text reads a text string, which may not be valid UTF-8.
 func (s *Scanner) Text() []byte { return s.take(s.argument(majorText)) }
 
+// Value reads an item of any type and encoding, or null as nil.
+func (s *Scanner) Value() Value {
+	if s.Failed() || s.Accept(Null) {
+		return nil
+	}
+	value, _, err := Cut(s.block[s.next:])
+	if s.next += len(value); err != nil {
+		s.Fail()
+	}
+	return value
+}
+
 // Link reads a link of any kind.
 func (s *Scanner) Link() cid.Link {
 	if s.Accept(CIDHead) {
@@ -93,7 +110,7 @@ func (s *Scanner) Link() cid.Link {
 	s.Expect(linkHead)
 	link, ok := linkIn(s.Bytes())
 	if !ok {
-		s.fail()
+		s.Fail()
 	}
 	return link
 }

@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"strconv"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/car"
@@ -153,11 +154,14 @@ func appendRev(dst []byte, key string, rev tid.TID) []byte {
 // appendTime writes milliseconds, as most hosts do, unless that would lose
 // microseconds.
 func appendTime(dst []byte, at time.Time) []byte {
-	layout := "2006-01-02T15:04:05.000Z"
-	if at.UnixMicro()%1000 != 0 {
-		layout = "2006-01-02T15:04:05.000000Z"
+	text := at.UTC().AppendFormat(make([]byte, 0, 32), time.RFC3339) // any other layout takes several times as long
+	point, fraction := len(text)-len("Z"), 1e6+int64(at.Nanosecond()/1000)
+	if fraction%1000 == 0 {
+		fraction /= 1000
 	}
-	return cbor.AppendText(cbor.AppendText(dst, "time"), at.UTC().AppendFormat(make([]byte, 0, 32), layout))
+	text = strconv.AppendInt(text[:point], fraction, 10)
+	text[point] = '.'
+	return cbor.AppendText(cbor.AppendText(dst, "time"), append(text, 'Z'))
 }
 
 func countIf(present bool) int {

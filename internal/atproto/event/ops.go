@@ -47,17 +47,22 @@ func readOp(item cbor.Value, earlier []Op) (Op, error) {
 			op.Prev, prevOK = readNullableLink(value)
 		}
 	}
+	return op, op.check(cidOK, prevOK, earlier)
+}
+
+// check is told whether the links could be read.
+func (op *Op) check(cidOK, prevOK bool, earlier []Op) error {
 	switch {
 	case op.Action == 0:
-		return op, errors.New("unknown action")
+		return errors.New("unknown action")
 	case !ValidPath(op.Path):
-		return op, fmt.Errorf("%.100q is not a collection and a record key", op.Path)
+		return fmt.Errorf("%.100q is not a collection and a record key", op.Path)
 	case !cidOK || (op.CID == nil) != (op.Action == Delete):
-		return op, fmt.Errorf("cid does not fit a %s", op.Action)
+		return fmt.Errorf("cid does not fit a %s", op.Action)
 	case !prevOK || (op.Prev != nil && op.Action == Create && indexOfPath(earlier, op.Path) < 0):
-		return op, fmt.Errorf("prev does not fit a %s, so it cannot be undone", op.Action)
+		return fmt.Errorf("prev does not fit a %s, so it cannot be undone", op.Action)
 	}
-	return op, nil
+	return nil
 }
 
 func indexOfPath(ops []Op, path []byte) int {

@@ -25,6 +25,13 @@ const (
 // Kind, and the Seq and DID if they could be read. A frame of Unknown kind is no
 // error, and also has its Seq and DID.
 func Parse(frame []byte) (*Event, error) {
+	if ev := scanCommit(frame); ev != nil {
+		return ev, nil
+	}
+	return parseAny(frame)
+}
+
+func parseAny(frame []byte) (*Event, error) {
 	kind, body, err := cutFrame(frame)
 	if err != nil {
 		return nil, err
@@ -43,7 +50,9 @@ func Parse(frame []byte) (*Event, error) {
 		return ev, tooLarge("frame", len(frame), MaxFrameSize)
 	case err != nil:
 	case kind == Commit:
-		err = ev.readCommit(&f)
+		if err = ev.readCommit(&f); err == nil {
+			ev.Ops, err = readOps([]Op{}, f.ops)
+		}
 	case kind == Sync:
 		err = ev.readRevAndBlocks(&f, MaxSyncBlocks)
 	case kind == Identity:
@@ -210,6 +219,7 @@ func (ev *Event) readRevAndBlocks(f *fields, limit int) error {
 	return nil
 }
 
+// readCommit leaves out the ops.
 func (ev *Event) readCommit(f *fields) (err error) {
 	if err = ev.readRevAndBlocks(f, MaxCommitBlocks); err != nil {
 		return err
@@ -232,8 +242,7 @@ func (ev *Event) readCommit(f *fields) (err error) {
 	if tooBig, _ := f.tooBig.Bool(); tooBig && ev.PrevData.IsZero() {
 		return fmt.Errorf("%w: the host marked it tooBig", ErrTooLarge)
 	}
-	ev.Ops, err = readOps([]Op{}, f.ops)
-	return err
+	return nil
 }
 
 func readCID(v cbor.Value) cid.CID {

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -213,9 +214,12 @@ func (d *Decoder) parse(block []byte) (Node, error) {
 	if count > MaxEntries {
 		return Node{}, errWidth
 	}
+	// One spare entry lets an insertion stay in place without touching the next node.
 	first := len(d.entries)
+	d.entries = slices.Grow(d.entries, count+1)[:first+count+1]
+	entries, keys := d.entries[first:first+count:first+count+1], d.keys
 	var key []byte
-	for range count {
+	for i := range entries {
 		s.Expect(encodedKey)
 		suffix := s.Bytes()
 		s.Expect(encodedPrefix)
@@ -230,19 +234,19 @@ func (d *Decoder) parse(block []byte) (Node, error) {
 		if err := checkKey(key, shared, suffix); err != nil {
 			return Node{}, err
 		}
-		start := len(d.keys)
-		d.keys = append(append(d.keys, key[:shared]...), suffix...)
-		key = d.keys[start:]
-		d.entries = append(d.entries, Entry{Key: key, Value: value, Right: Subtree{CID: right}, rightEnd: rightEnd})
+		start := len(keys)
+		keys = append(append(keys, key[:shared]...), suffix...)
+		key = keys[start:]
+		e := &entries[i]
+		e.Key, e.Value, e.Right, e.rightEnd = key, value, Subtree{CID: right}, rightEnd
 	}
+	d.keys = keys
 	s.Expect(encodedLeft)
 	left := s.NullableCID()
 	if !s.Done() {
 		return Node{}, errEncoding
 	}
-	// One spare entry lets an insertion stay in place without touching the next node.
-	d.entries = append(d.entries, Entry{})
-	return Node{Left: Subtree{CID: left}, Entries: d.entries[first : first+count : first+count+1], block: block}, nil
+	return Node{Left: Subtree{CID: left}, Entries: entries, block: block}, nil
 }
 
 // checkKey judges a key given as a prefix of the one before it and a suffix.

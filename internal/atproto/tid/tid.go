@@ -3,6 +3,7 @@ package tid
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -24,18 +25,23 @@ func Parse[S ~string | ~[]byte](s S) (TID, error) {
 		return 0, syntaxError(string(s))
 	}
 	var t TID
+	var all byte
 	for i := range Size {
-		switch c := s[i]; {
-		case '2' <= c && c <= '7':
-			t = t<<5 | TID(c-'2')
-		case 'a' <= c && c <= 'z':
-			t = t<<5 | TID(c-'a'+6)
-		default:
-			return 0, syntaxError(string(s))
-		}
+		t, all = t<<5|TID(values[s[i]]), all|values[s[i]]
+	}
+	if int(all) >= len(alphabet) {
+		return 0, syntaxError(string(s))
 	}
 	return t, nil
 }
+
+// values has 255 for each byte outside the alphabet. A branch between digits and letters would often be guessed wrongly.
+var values = func() (values [256]byte) {
+	for c := range values {
+		values[c] = byte(strings.IndexByte(alphabet, byte(c)))
+	}
+	return values
+}()
 
 func syntaxError(s string) error { return fmt.Errorf("%.40q is not a TID", s) }
 

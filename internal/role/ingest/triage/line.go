@@ -209,6 +209,7 @@ func (c *Core) emit(it *Item, now time.Time) {
 
 // strip frees the frame of an item that will be refused.
 func (c *Core) strip(it *Item) {
+	clear(it.Event.Ops) // they may share the event's memory
 	it.Frame, it.Event.Blocks, it.Event.Ops = nil, nil, nil
 	if it.buffered {
 		c.buffer.charge(it.line, ItemOverhead-it.Cost)
