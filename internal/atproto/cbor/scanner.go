@@ -103,10 +103,9 @@ func (s *Scanner) Value() Value {
 
 // Link reads a link of any kind.
 func (s *Scanner) Link() cid.Link {
-	if s.Accept(CIDHead) {
-		s.next -= cidPrefixSize
-		return s.take(cid.BinarySize)
-	}
+	if link := s.usualLink(); link != nil {
+return link[:]
+}
 	s.Expect(linkHead)
 	link, ok := linkIn(s.Bytes())
 	if !ok {
@@ -117,11 +116,25 @@ func (s *Scanner) Link() cid.Link {
 
 // CID reads a link to a CBOR block. The result points into the block.
 func (s *Scanner) CID() *cid.CID {
-	s.Expect(CIDHead)
-	if digest := s.take(len(cid.CID{})); digest != nil {
-		return (*cid.CID)(digest)
+	if link := s.usualLink(); link != nil {
+		return (*cid.CID)(link[cidPrefixSize:])
 	}
+	s.Fail()
 	return nil
+}
+
+// usualLink consumes a link to a CBOR block if one comes next. The compiler compares up to eight bytes without a call.
+func (s *Scanner) usualLink() *[cid.BinarySize]byte {
+	const size = len(CIDHead) + len(cid.CID{})
+	if s.next+size > len(s.block) {
+		return nil
+	}
+	item := (*[size]byte)(s.block[s.next:])
+	if item[0] != CIDHead[0] || string(item[1:len(CIDHead)]) != CIDHead[1:] {
+		return nil
+	}
+	s.next += size
+	return (*[cid.BinarySize]byte)(item[size-cid.BinarySize:])
 }
 
 // NullableCID reads a link to a CBOR block, or null as nil.
