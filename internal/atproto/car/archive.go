@@ -40,7 +40,7 @@ func LoadAll(loads []Load) {
 	defer batch.Release()
 	for i := range loads {
 		l := &loads[i]
-		prefetch.Bytes(l.Data) // or else each section's length waits for the one before it
+		prefetch.Bytes(loads[min(i+1, len(loads)-1)].Data) // or else each section's length waits for the one before it
 		l.Err = l.Archive.split(l.Data)
 		for _, block := range l.Archive.blocks {
 			batch.Add(block.Data)
@@ -102,9 +102,14 @@ func (a *Archive) Find(link cid.Link) ([]byte, bool) {
 // tableSeed is secret, so that nobody can mine digests for one place.
 var tableSeed = rand.Uint64() | 1
 
+// startOf takes a digest, or a link that ends with one.
+func startOf(digest []byte) uint64 {
+	return bits.ReverseBytes64(binary.LittleEndian.Uint64(digest[len(digest)-8:]) * tableSeed)
+}
+
 // slot returns the place in the table that has the link, or else the empty one where it belongs.
 func (a *Archive) slot(link cid.Link) *uint32 {
-	for i := bits.ReverseBytes64(binary.LittleEndian.Uint64(link[len(link)-8:]) * tableSeed); ; i++ {
+	for i := startOf(link); ; i++ {
 		slot := &a.table[i&uint64(len(a.table)-1)]
 		if *slot == 0 || bytes.Equal(a.blocks[*slot-1].Link, link) {
 			return slot
@@ -117,7 +122,15 @@ func (a *Archive) Get(c *cid.CID) ([]byte, bool) {
 	if !a.lastBytes[c[len(c)-1]] {
 		return nil, false
 	}
-	return a.Find(c.Append(make([]byte, 0, cid.BinarySize)))
+	for i := startOf(c[:]); ; i++ {
+		number := a.table[i&uint64(len(a.table)-1)]
+		if number == 0 {
+			return nil, false
+		}
+		if name, isCBOR := a.blocks[number-1].Link.CID(); isCBOR && name == *c {
+			return a.blocks[number-1].Data, true
+		}
+	}
 }
 
 func cutSection(data []byte) (section, rest []byte, err error) {

@@ -104,8 +104,8 @@ func (s *Scanner) Value() Value {
 // Link reads a link of any kind.
 func (s *Scanner) Link() cid.Link {
 	if link := s.usualLink(); link != nil {
-return link[:]
-}
+		return link[:]
+	}
 	s.Expect(linkHead)
 	link, ok := linkIn(s.Bytes())
 	if !ok {
