@@ -17,7 +17,7 @@ var absences = backoff.Doubling{First: 200 * time.Millisecond, Most: 10 * time.S
 // None passes over itself, so no two ask each other. And an edge's absence moves only its own turns.
 type rota struct{ absent map[turn]absence }
 
-// turn has the form, since an edge that takes no proofs can still make records.
+// turn has the source's form, since an edge that takes no proofs can still make records.
 type turn struct {
 	maker model.NodeID
 	form  render.Form
@@ -47,7 +47,7 @@ func (r *rota) maker(view *model.View, self, leader model.NodeID, form render.Fo
 }
 
 func draw(edge model.NodeID, form render.Form, last model.Seq) uint64 {
-	job := uint64(last)<<4 | uint64(form.Compression)<<1
+	job := uint64(last) << 1
 	if form.Records {
 		job++
 	}

@@ -4,6 +4,7 @@ package share
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -15,35 +16,58 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
-// worthACall is the size of a block that takes several times as long to compress as to ask for.
-const worthACall = 24 << 10
+const (
+	// worthACall is the size of a block that takes several times as long to compress as to ask for.
+	worthACall = 24 << 10
+	// A form is asked for with its siblings for so long after it was last wanted, and then waits so long to be taken.
+	lately = time.Second
+)
 
 var (
-	compress     = rpc.Method[request, render.Compressed]{Name: "edge.Compress", Lane: rpc.Live}
+	compress     = rpc.Method[request, reply]{Name: "edge.Compress", Lane: rpc.Live}
 	errNotAtHand = rpc.NewError("the edge does not have that block at hand")
 )
 
-// request names a block of the whole cover. Its seqs and redactions do not fix its messages: a block
+// name is that of a block of the whole cover. Its seqs and redactions do not fix its messages: a block
 // can show a later redaction too, and another release may write other JSON.
-type request struct {
-	Form        render.Form
+type name struct {
 	After, Last model.Seq
 	Redactions  uint64
-	SourceSum   uint32
+	Sum         uint32
 }
 
-func requestFor(source *block.Block, form render.Form) request {
-	return request{form, source.After, source.Last, source.Redactions, source.Sum()}
+func nameOf(source *block.Block) name {
+	return name{source.After, source.Last, source.Redactions, source.Sum()}
+}
+
+// request asks for all the forms of one source together, since a call costs more than their bytes.
+type request struct {
+	Source name
+	Forms  []render.Form
+}
+
+type reply struct{ Forms []render.Compressed }
+
+// Attachments implements rpc.Attached.
+func (r *reply) Attachments() (parts []*[]byte) {
+	for i := range r.Forms {
+		parts = append(parts, &r.Forms[i].Ends, &r.Forms[i].Data)
+	}
+	return parts
 }
 
 // Lend answers the other edges. AtHand waits for the feed to pass after, and returns nil in place of any other I/O.
 func Lend(net *rpc.Network, atHand func(ctx context.Context, form render.Form, after model.Seq) *block.Block) {
-	compress.Handle(net, func(ctx context.Context, asked *request) (*render.Compressed, error) {
-		b := atHand(ctx, asked.Form, asked.After)
-		if b == nil || *asked != (request{asked.Form, b.After, b.Last, b.Redactions, b.SourceSum}) {
-			return nil, errNotAtHand
+	compress.Handle(net, func(ctx context.Context, asked *request) (*reply, error) {
+		var lent reply
+		for _, form := range asked.Forms {
+			b := atHand(ctx, form, asked.Source.After)
+			if b == nil || asked.Source != (name{b.After, b.Last, b.Redactions, b.SourceSum}) {
+				return nil, errNotAtHand
+			}
+			lent.Forms = append(lent.Forms, render.CompressedOf(b))
 		}
-		return render.CompressedOf(b), nil
+		return &lent, nil
 	})
 }
 
@@ -57,8 +81,21 @@ type Borrower struct {
 	// Asked counts the calls by their outcome.
 	Asked *prometheus.CounterVec
 
-	mu   sync.Mutex
-	rota rota
+	mu     sync.Mutex
+	rota   rota
+	wanted map[render.Form]time.Time
+	loans  map[item]loan // asked for, and not yet wanted
+}
+
+type item struct {
+	source name
+	form   render.Form
+}
+
+// loan is a call. Its blocks are missing if that has failed.
+type loan struct {
+	began  time.Time
+	blocks func() map[render.Form]*block.Block
 }
 
 // Borrow returns the source in a form, or nil if this edge is to make it.
@@ -66,37 +103,69 @@ func (b *Borrower) Borrow(source *block.Block, form render.Form) *block.Block {
 	if form.Compression == render.Uncompressed || source.Seen.IsZero() || len(source.Data) < worthACall || len(source.Cover) > 0 || !render.Portable(source) {
 		return nil
 	}
-	b.mu.Lock()
-	maker := b.rota.maker(b.View(), b.Self, b.Leader(), form, source.Last, time.Now())
-	b.mu.Unlock()
-	if maker.ID == b.Self {
-		return nil
+	if l, lent := b.loanFor(source, item{nameOf(source), form}, time.Now()); lent {
+		return l.blocks()[form]
 	}
-	made, outcome := b.ask(maker.Addr, source, form)
-	b.Asked.WithLabelValues(outcome).Inc()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if made == nil {
-		b.rota.failed(turn{maker.ID, form}, time.Now())
-	} else {
-		b.rota.worked(turn{maker.ID, form})
-	}
-	return made
+	return nil
 }
 
-// ask does not end with the consumer that came first, since others wait for the block too.
-func (b *Borrower) ask(addr string, source *block.Block, form render.Form) (made *block.Block, outcome string) {
+func (b *Borrower) loanFor(source *block.Block, it item, now time.Time) (l loan, lent bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.loans == nil {
+		b.wanted, b.loans = map[render.Form]time.Time{}, map[item]loan{}
+	}
+	b.wanted[it.form] = now
+	defer delete(b.loans, it)
+	maps.DeleteFunc(b.loans, func(_ item, l loan) bool { return now.Sub(l.began) > lately })
+	if l, lent = b.loans[it]; lent {
+		return l, true
+	}
+	maker := b.rota.maker(b.View(), b.Self, b.Leader(), it.form.Source(), source.Last, now)
+	if maker.ID == b.Self {
+		return l, false
+	}
+	asked := &request{Source: it.source}
+	l = loan{now, sync.OnceValue(func() map[render.Form]*block.Block {
+		made, outcome := b.ask(maker.Addr, source, asked)
+		b.Asked.WithLabelValues(outcome).Inc()
+		b.judge(turn{maker.ID, it.form.Source()}, made != nil)
+		return made
+	})}
+	for form, wanted := range b.wanted {
+		if form.Source() == it.form.Source() && now.Sub(wanted) < lately {
+			asked.Forms, b.loans[item{it.source, form}] = append(asked.Forms, form), l
+		}
+	}
+	return l, true
+}
+
+func (b *Borrower) judge(t turn, worked bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if worked {
+		b.rota.worked(t)
+	} else {
+		b.rota.failed(t, time.Now())
+	}
+}
+
+// ask does not end with the consumer that came first, since others wait for the blocks too.
+func (b *Borrower) ask(addr string, source *block.Block, asked *request) (made map[render.Form]*block.Block, outcome string) {
 	ctx, cancel := context.WithTimeout(context.Background(), b.Patience)
 	defer cancel()
-	messages, err := compress.Call(ctx, b.Net, addr, new(requestFor(source, form)))
-	if err == nil {
-		made, err = messages.Of(source)
-	}
+	lent, err := compress.Call(ctx, b.Net, addr, asked)
 	switch {
-	case err == nil:
-		return made, "lent"
-	case ctx.Err() != nil:
+	case err != nil && ctx.Err() != nil:
 		return nil, "late"
+	case err != nil || len(lent.Forms) != len(asked.Forms):
+		return nil, "declined"
 	}
-	return nil, "declined"
+	made = map[render.Form]*block.Block{}
+	for i, form := range asked.Forms {
+		if made[form], err = lent.Forms[i].Of(source); err != nil {
+			return nil, "declined"
+		}
+	}
+	return made, "lent"
 }

@@ -52,7 +52,7 @@ func TestOnlyABlockWithTheSameSeqsRedactionsAndSourceIsLent(t *testing.T) {
 		b := Borrower{Net: rpc.NewLone(), Patience: time.Minute}
 		c.theirs.Events, c.theirs.Data = []block.Event{{Seq: 2, End: 2}}, []byte("pl")
 		Lend(b.Net, func(context.Context, render.Form, model.Seq) *block.Block { return &c.theirs })
-		made, _ := b.ask(rpc.LoneAddr, own, zstd)
+		made, _ := b.ask(rpc.LoneAddr, own, &request{nameOf(own), []render.Form{zstd}})
 		require.Equal(t, c.lent, made != nil, "%+v", c.theirs)
 	}
 }
