@@ -130,5 +130,9 @@ func (r *ReadReply) next(at model.Location) (payload []byte, ok bool) {
 	case len(r.Records) >= int(at.Length):
 		payload, r.Records = r.Records[HeaderSize:at.Length], r.Records[at.Length:]
 	}
-	return slices.Clip(payload), HeaderSize+len(payload) == int(at.Length) && Checksum(payload) == at.Checksum
+	return slices.Clip(payload), isAt(payload, at)
+}
+
+func isAt(payload []byte, at model.Location) bool {
+	return HeaderSize+len(payload) == int(at.Length) && Checksum(payload) == at.Checksum
 }

@@ -44,17 +44,39 @@ func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) 
 			routes = append(routes, route{store: node})
 		}
 	}
-	var zone model.Zone
-	if i := slices.IndexFunc(view.Nodes, func(n model.Node) bool { return n.Addr == r.self && !n.Down }); i >= 0 {
-		zone = view.Nodes[i].Zone
-	}
+	zone := r.zone(view)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
+	r.forgive(now)
 	slices.SortStableFunc(routes, func(a, b route) int {
 		return cmp.Or(cmp.Compare(r.class(a.store, zone), r.class(b.store, zone)), cmp.Compare(r.busy[a.store.ID], r.busy[b.store.ID]))
 	})
 	return routes
+}
+
+func (r *ranking) zone(view *model.View) model.Zone {
+	if i := slices.IndexFunc(view.Nodes, func(n model.Node) bool { return n.Addr == r.self && !n.Down }); i >= 0 {
+		return view.Nodes[i].Zone
+	}
+	return ""
+}
+
+// near returns the nodes of the reader's zone that have been answering well, in any order.
+func (r *ranking) near(view *model.View, now time.Time) (nodes []*model.Node) {
+	zone := r.zone(view)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.forgive(now)
+	for _, i := range rand.Perm(len(view.Nodes)) {
+		if r.class(view.Nodes[i], zone) <= 1 {
+			nodes = append(nodes, &view.Nodes[i])
+		}
+	}
+	return nodes
+}
+
+func (r *ranking) forgive(now time.Time) {
+	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
 }
 
 // class is lower for a store that is better for a reader in a zone.

@@ -132,6 +132,10 @@ func (s *fakeStores) ReadShards(_ context.Context, _ []model.NodeID, locations [
 	return payloads, nil
 }
 
+func (*fakeStores) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
+	return nil
+}
+
 var noise = sync.OnceValue(func() []byte {
 	data := make([]byte, 2<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)

@@ -269,6 +269,10 @@ func (w *world) ReadShards(_ context.Context, from []model.NodeID, locations []m
 	return payloads, nil
 }
 
+func (*world) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
+	return nil
+}
+
 // ReadPaged implements assemble.Stores.
 func (w *world) ReadPaged(_ context.Context, from []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error) {
 	return extent.ReadPages(offset, length, w.records(from, id))

@@ -26,6 +26,10 @@ func (*alternating) ReadShards(context.Context, []model.NodeID, []model.Location
 	return nil, extent.ErrGone
 }
 
+func (*alternating) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
+	return nil
+}
+
 func (l *alternating) lead(t *testing.T) *control.Client {
 	net := rpc.NewLone()
 	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -23,7 +24,17 @@ func (a *Assembler) readPayloads(ctx context.Context, plan Plan, cover model.Cov
 	reads.SetLimit(parallelExtents)
 	var mu sync.Mutex
 	payloads := make(map[model.Location]model.Payload, len(plan.Records))
-	for extent, locations := range byExtent(plan) {
+	stored := locationsOf(plan)
+	if lane == rpc.Live && len(cover) == 0 {
+		maps.Copy(payloads, a.stores.ReadRecent(ctx, plan.Stores, stored))
+	}
+	missing := map[model.ExtentID][]model.Location{}
+	for _, at := range stored {
+		if payloads[at] == nil {
+			missing[at.Extent] = append(missing[at.Extent], at)
+		}
+	}
+	for extent, locations := range missing {
 		reads.Go(func() error {
 			read, err := a.stores.ReadShards(ctx, plan.Stores[extent], locations, cover, lane)
 			if err != nil {
@@ -40,19 +51,15 @@ func (a *Assembler) readPayloads(ctx context.Context, plan Plan, cover model.Cov
 	return payloads, reads.Wait()
 }
 
-// byExtent lists each location that a plan needs once, in rising order.
-func byExtent(plan Plan) map[model.ExtentID][]model.Location {
-	extents := map[model.ExtentID][]model.Location{}
+// locationsOf lists each location that a plan needs once, in rising order.
+func locationsOf(plan Plan) (locations []model.Location) {
 	for _, record := range plan.Records {
 		if len(record.Inline) == 0 {
-			extents[record.Location.Extent] = append(extents[record.Location.Extent], record.Location)
+			locations = append(locations, record.Location)
 		}
 	}
-	for extent, locations := range extents {
-		slices.SortFunc(locations, func(a, b model.Location) int { return cmp.Compare(a.Offset, b.Offset) })
-		extents[extent] = slices.Compact(locations)
-	}
-	return extents
+	slices.SortFunc(locations, func(a, b model.Location) int { return cmp.Or(cmp.Compare(a.Extent, b.Extent), cmp.Compare(a.Offset, b.Offset)) })
+	return slices.Compact(locations)
 }
 
 var expanded = sync.Pool{New: func() any { return new([]byte) }}

@@ -43,6 +43,10 @@ func (l *slowLog) ReadShards(ctx context.Context, _ []model.NodeID, _ []model.Lo
 	}
 }
 
+func (*slowLog) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
+	return nil
+}
+
 func newCache(t *testing.T) (*Cache, *slowLog) {
 	log := new(slowLog)
 	return cacheOf(t, log, slowOrder), log
