@@ -42,7 +42,7 @@ func (c *Client) Run(ctx context.Context) {
 				}
 			})
 		}
-		if !wait.Sleep(ctx, pause) {
+		if !wait.Tick(ctx, pause) {
 			return
 		}
 	}

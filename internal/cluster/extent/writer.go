@@ -111,7 +111,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	ctx, w.stop = context.WithCancelCause(ctx)
 	defer w.workers.Wait()
 	defer w.stop(nil)
-	tick := time.NewTicker(writerTick)
+	tick := time.NewTimer(writerTick)
 	defer tick.Stop()
 	for ctx.Err() == nil {
 		changed := w.cluster.Changed()
@@ -121,6 +121,7 @@ func (w *Writer) Run(ctx context.Context) error {
 		case <-w.events.Ready:
 		case <-changed:
 		case <-tick.C:
+			tick.Reset(wait.UntilTick(writerTick))
 		case <-ctx.Done():
 		}
 	}

@@ -112,7 +112,9 @@ func (p *Probes) probeLink(ctx context.Context, l *peerProbe) {
 			took = 0 // the outage is over, and was reported while it lasted
 		}
 		l.trip.stop(took)
-		wait.Sleep(ctx, linkInterval-took)
+		if took < linkInterval {
+			wait.Tick(ctx, linkInterval)
+		}
 	}
 }
 

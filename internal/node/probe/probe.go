@@ -82,7 +82,7 @@ func (p *Probes) Progress() control.Progress {
 
 // probeCores times a turn through the scheduler's queue. A stall fades, but outlasts the probes that it held up.
 func (p *Probes) probeCores(ctx context.Context) {
-	for wait.Sleep(ctx, coreInterval) {
+	for wait.Tick(ctx, coreInterval) {
 		runtime.Gosched()
 		p.mu.Lock()
 		p.woke, p.stall = time.Now(), p.stalled()*4/5

@@ -33,6 +33,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/share"
 	"driftwood.example/driftwood/internal/role/edge/stream"
 	"driftwood.example/driftwood/internal/role/edge/tree"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
@@ -155,8 +156,6 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 // Run serves until ctx ends. It then closes every consumer with code 1001, so
 // that they resume elsewhere, and returns nil.
 func (e *Edge) Run(ctx context.Context) error {
-	ticker := time.NewTicker(healthInterval)
-	defer ticker.Stop()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { e.cache.Keep(ctx) })
@@ -166,7 +165,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	for {
 		w.check(time.Now())
 		select {
-		case <-ticker.C:
+		case <-time.After(wait.UntilTick(healthInterval)):
 		case <-ctx.Done():
 			e.setHealth(errStopping, true)
 			e.serving.Wait()

@@ -101,7 +101,7 @@ func (s *pipeline) followPressure(ctx context.Context) error {
 		s.metrics.window.Set(float64(window))
 		s.metrics.budget.Set(budget)
 		s.metrics.buffered.Set(float64(s.holding.Used()))
-		if !wait.Sleep(ctx, flow.PressureInterval) {
+		if !wait.Tick(ctx, flow.PressureInterval) {
 			return ctx.Err()
 		}
 	}

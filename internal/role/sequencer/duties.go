@@ -57,9 +57,8 @@ func oneIn(n int, do task) task {
 
 // every repeats tasks until the term ends.
 func (o *leadership) every(interval time.Duration, tasks ...task) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
 	for o.ctx.Err() == nil {
+		next := time.After(wait.UntilTick(interval))
 		for _, do := range tasks {
 			if err := do(); o.ctx.Err() != nil {
 				return
@@ -67,6 +66,6 @@ func (o *leadership) every(interval time.Duration, tasks ...task) {
 				o.Log.Warn("a task of the leader failed", "problem", err)
 			}
 		}
-		_, _ = wait.Receive(o.ctx, ticker.C)
+		_, _ = wait.Receive(o.ctx, next)
 	}
 }

@@ -125,7 +125,7 @@ func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.None, 
 
 func (g *gate) run() {
 	view := g.o.state.Summary().ViewVersion
-	for wait.Sleep(g.o.ctx, fence.TickInterval) {
+	for wait.Tick(g.o.ctx, fence.TickInterval) {
 		now := time.Now()
 		g.update(func() { g.fence.Tick(now) })
 		if newer := g.o.state.Summary().ViewVersion; newer != view { // hosts may be on their way to another node

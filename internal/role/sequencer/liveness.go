@@ -14,7 +14,7 @@ import (
 
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
 func (s *Service) judgeNodes(ctx context.Context) error {
-	for wait.Sleep(ctx, watchInterval) {
+	for wait.Tick(ctx, watchInterval) {
 		view := s.state.Summary().View
 		if self, _ := view.Node(s.Self.ID); !self.Voter && s.raft.Status().Leader != s.Self.ID {
 			s.contacts.Reset(time.Now())

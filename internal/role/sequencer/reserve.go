@@ -17,7 +17,7 @@ const reserveInterval = 100 * time.Millisecond
 func (s *Service) Short() bool { return s.short.Load() }
 
 func (s *Service) watchReserve(ctx context.Context) error {
-	for wait.Sleep(ctx, reserveInterval) {
+	for wait.Tick(ctx, reserveInterval) {
 		s.short.Store(s.state.Short())
 	}
 	return nil

@@ -24,7 +24,7 @@ func (o *leadership) listRulings(ctx context.Context, r *control.RulingsRequest)
 		o.keptRuling.Store(&r.Kept.Last)
 	}
 	// Each entry outdates the summary, so it is cheaper to look now and then.
-	for began := time.Now(); o.state.Summary().Rulings == r.Kept && time.Since(began) < rulingsPoll && wait.Sleep(ctx, watchInterval); {
+	for began := time.Now(); o.state.Summary().Rulings == r.Kept && time.Since(began) < rulingsPoll && wait.Tick(ctx, watchInterval); {
 		continue
 	}
 	if reply = (&control.Rulings{All: o.state.Summary().Rulings}); reply.All != r.Kept {

@@ -148,7 +148,7 @@ func (s *Store) Usage() disk.Usage {
 
 func (s *Store) watchSpace(ctx context.Context) {
 	wasFull := false
-	for wait.Sleep(ctx, measureInterval) {
+	for wait.Tick(ctx, measureInterval) {
 		if err := s.disk.Measure(); err != nil {
 			s.Log.Debug("cannot measure the disk", "error", err)
 		}

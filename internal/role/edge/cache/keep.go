@@ -43,7 +43,7 @@ func (c *Cache) Keep(ctx context.Context) {
 		}
 		pause = limiter.ReserveN(time.Now(), min(moved, limiter.Burst())).Delay()
 		if moved < turnBytes/2 {
-			pause += keepInterval
+			pause += wait.UntilTick(keepInterval)
 		}
 	}
 }

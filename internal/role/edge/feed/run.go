@@ -18,8 +18,8 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// watchInterval is also the least pause after a source has failed.
-const watchInterval = 15 * time.Millisecond
+// watchInterval is also how often a source that fails is replaced.
+const watchInterval = 25 * time.Millisecond
 
 // run is the feed from one start to the next stop.
 type run struct {
@@ -64,7 +64,7 @@ func (r *run) status() Status {
 func (r *run) follow(ctx context.Context) {
 	defer r.running.Wait()
 	r.route.Patience, r.streams, r.warnings.Interval = r.Patience, map[tree.Source]*stream{}, 5*time.Second
-	for r.watch(ctx); wait.Sleep(ctx, watchInterval); {
+	for r.watch(ctx); wait.Tick(ctx, watchInterval); {
 		r.watch(ctx)
 	}
 }
