@@ -131,14 +131,17 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 		limit = sharedDiskRate
 	}
 	e.files = kept.New(kept.Config{FS: tuning.fs, Dir: config.Dir, MaxBytes: config.DiskBytes, MaxMemory: cacheBytes / 6})
-	borrower := &share.Borrower{Self: config.Self, Net: config.Net, View: config.Control.View, Leader: config.Control.Leader, Patience: tuning.sourcePatience, Asked: e.metrics.asked}
+	demand := new(share.Demand)
+	borrower := &share.Borrower{
+		Demand: demand, Self: config.Self, Net: config.Net, View: config.Control.View, Leader: config.Control.Leader, Patience: tuning.sourcePatience, Asked: e.metrics.asked,
+	}
 	e.cache = cache.New(cache.Config{
 		Assembler: assembler, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered, Borrow: borrower.Borrow,
 	})
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
 		Self: config.Self, Net: config.Net, Assembler: assembler, Cache: e.cache, Log: config.Log,
-		Races: e.metrics.races, Patience: tuning.sourcePatience, Linger: tuning.linger,
+		Forms: demand, Races: e.metrics.races, Patience: tuning.sourcePatience, Linger: tuning.linger,
 	})
 	e.streams = stream.NewHub(stream.Config{
 		Control: config.Control, Feed: e.feed, Cache: e.cache, Log: config.Log, Metrics: e.metrics.Metrics,

@@ -58,7 +58,9 @@ func locationsOf(plan Plan) (locations []model.Location) {
 			locations = append(locations, record.Location)
 		}
 	}
-	slices.SortFunc(locations, func(a, b model.Location) int { return cmp.Or(cmp.Compare(a.Extent, b.Extent), cmp.Compare(a.Offset, b.Offset)) })
+	slices.SortFunc(locations, func(a, b model.Location) int {
+		return cmp.Or(cmp.Compare(a.Extent, b.Extent), cmp.Compare(a.Offset, b.Offset))
+	})
 	return slices.Compact(locations)
 }
 

@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/role/edge/share"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -28,6 +29,7 @@ type Config struct {
 	Net       *rpc.Network
 	Assembler *assemble.Assembler
 	Cache     *cache.Cache
+	Forms     *share.Demand
 	Log       *slog.Logger
 	Races     prometheus.Counter
 	// Patience is tree.Patience, except in tests.
@@ -186,6 +188,10 @@ func (r *Reader) Get(want render.Want) (*block.Block, error) {
 	b, err := r.cache.Get(want, head)
 	if b != nil {
 		r.furthest = max(r.furthest, b.Last)
+	}
+	// What is lent, or picked by account, says nothing of the next block.
+	if b != nil && r.feed != nil && !b.Seen.IsZero() && (want.Filter == nil || want.Filter.DIDs() == 0) {
+		r.run.Forms.Note(want.Form, time.Now())
 	}
 	return b, err
 }

@@ -20,7 +20,7 @@ type Request struct {
 	After  model.Seq
 	Cover  model.Cover
 	Detail model.Detail `cbor:",omitempty"`
-	// Plain asks for whole blocks uncompressed. Only a first choice is asked so. Where a link is too thin for that, another wins the race.
+	// Plain asks for whole blocks uncompressed. Where a link is too thin for that, a packed stream wins a race.
 	Plain bool `cbor:",omitempty"`
 }
 

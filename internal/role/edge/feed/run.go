@@ -8,26 +8,37 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/pace"
+	"driftwood.example/driftwood/internal/role/edge/share"
 	"driftwood.example/driftwood/internal/role/edge/tree"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // watchInterval is also how often a source that fails is replaced.
 const watchInterval = 25 * time.Millisecond
 
+// packedAfter is the lag, in patiences, from which other parents are asked to pack. A thin link's soon grows beyond it.
+// That of busy cores does not, and packing would add to their load.
+const packedAfter = 6
+
+// preparedPerCore bounds the jobs that a rush of blocks starts, since live work waits at no gate.
+const preparedPerCore = 2
+
 // run is the feed from one start to the next stop.
 type run struct {
 	Config
-	last    atomic.Int64 // the newest seq; changed only under mu
-	reached atomic.Int64 // the highest assemble.Update.Reached; likewise
-	stop    context.CancelFunc
-	demand  func() (model.Selection, bool)
+	last      atomic.Int64 // the newest seq; changed only under mu
+	reached   atomic.Int64 // the highest assemble.Update.Reached; likewise
+	stop      context.CancelFunc
+	demand    func() (model.Selection, bool)
+	preparing errgroup.Group
 
 	// Only follow's goroutine uses these.
 	route   tree.Route
@@ -62,6 +73,8 @@ func (r *run) status() Status {
 
 // follow fills the cache from the sources that the route names, until ctx ends.
 func (r *run) follow(ctx context.Context) {
+	r.preparing.SetLimit(preparedPerCore * machine.Cores())
+	defer r.preparing.Wait() //nolint:errcheck // none fails
 	defer r.running.Wait()
 	r.route.Patience, r.streams, r.warnings.Interval = r.Patience, map[tree.Source]*stream{}, 5*time.Second
 	for r.watch(ctx); wait.Tick(ctx, watchInterval); {
@@ -126,7 +139,7 @@ func (r *run) open(ctx context.Context, now time.Time) {
 		if i > 0 {
 			r.Races.Inc()
 		}
-		request := Request{After: r.last.Load(), Cover: r.selection.Cover, Detail: r.selection.Detail, Plain: source == r.route.First()}
+		request := Request{After: r.last.Load(), Cover: r.selection.Cover, Detail: r.selection.Detail, Plain: source == r.route.First() || r.state.Behind < packedAfter*r.Patience}
 		reading, stop := context.WithCancel(ctx)
 		s := &stream{Stream: tree.Stream{Heard: now, Sent: request.After}, close: stop}
 		r.streams[source] = s
@@ -170,6 +183,7 @@ func (r *run) apply(s *stream, update *assemble.Update) error {
 		}
 		r.Cache.Append(b)
 		r.advance(b.Last)
+		r.prepare(b)
 		if n := len(b.Events); n > 0 {
 			r.state.Time = b.Events[n-1].Time
 		}
@@ -177,6 +191,22 @@ func (r *run) apply(s *stream, update *assemble.Update) error {
 	r.reached.Store(max(r.reached.Load(), update.Reached))
 	s.Stream = tree.Stream{Heard: time.Now(), Sent: max(s.Sent, sent), Alive: true}
 	return nil
+}
+
+// prepare begins to get a block's compressed forms while their consumers are still at earlier ones. So their
+// waits for other edges overlap, and this edge's turn has begun before it is asked.
+func (r *run) prepare(b *block.Block) {
+	if !share.Suits(b) {
+		return
+	}
+	for _, forms := range r.Forms.Forms(time.Now()) {
+		r.preparing.TryGo(func() error {
+			for _, form := range forms {
+				r.Cache.AtHand(form, b.After)
+			}
+			return nil
+		})
+	}
 }
 
 // advance moves the head, and wakes those who wait there. It needs the mutex.

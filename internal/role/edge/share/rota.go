@@ -11,11 +11,20 @@ import (
 
 var absences = backoff.Doubling{First: 200 * time.Millisecond, Most: 10 * time.Second}
 
+// The outcomes of a call.
+const granted, late, declined = "lent", "late", "declined"
+
+// lateTooOften is a run that jitter seldom gives.
+const lateTooOften = 3
+
 // rota says whose turn it is to make a block. The zero value is ready.
 //
 // For each block all edges put those of their zone in the same order, and ask the first that has not failed them lately.
 // None passes over itself, so no two ask each other. And an edge's absence moves only its own turns.
-type rota struct{ absent map[turn]absence }
+type rota struct {
+	absent map[turn]absence
+	usual  time.Duration // a moving average of the calls to all makers
+}
 
 // turn has the source's form, since an edge that takes no proofs can still make records.
 type turn struct {
@@ -26,6 +35,7 @@ type turn struct {
 type absence struct {
 	until  time.Time
 	length time.Duration
+	late   int // calls in a row
 }
 
 func (r *rota) maker(view *model.View, self, leader model.NodeID, form render.Form, last model.Seq, now time.Time) model.Node {
@@ -54,20 +64,22 @@ func draw(edge model.NodeID, form render.Form, last model.Seq) uint64 {
 	return rand.NewPCG(uint64(edge), job).Uint64()
 }
 
-// failed counts the calls that fail together as one.
-func (r *rota) failed(t turn, now time.Time) {
+// patience grows while all makers are slow. Links or full cores are then the cause, and each edge's making its own would add to the load.
+func (r *rota) patience(least time.Duration) time.Duration {
+	return min(max(least, 3*r.usual), 3*least)
+}
+
+func (r *rota) judge(t turn, outcome string, took time.Duration, now time.Time) {
 	if r.absent == nil {
 		r.absent = map[turn]absence{}
 	}
-	if was := r.absent[t]; !now.Before(was.until) {
-		length := absences.Next(was.length)
-		r.absent[t] = absence{now.Add(length), length}
+	r.usual += (took - r.usual) / 16
+	a := r.absent[t]
+	if a.late++; outcome == granted {
+		a.late, a.length = 0, a.length/2 // by degrees, or a maker that is mostly late would be asked again at once
+	} else if (outcome == declined || a.late >= lateTooOften) && !now.Before(a.until) { // calls that fail together count as one
+		a.length = absences.Next(a.length)
+		a.until = now.Add(a.length)
 	}
-}
-
-// worked forgives by degrees, or a maker that is mostly late would be asked again at once.
-func (r *rota) worked(t turn) {
-	if was, known := r.absent[t]; known {
-		r.absent[t] = absence{was.until, was.length / 2}
-	}
+	r.absent[t] = a
 }

@@ -19,8 +19,8 @@ import (
 const (
 	// worthACall is the size of a block that takes several times as long to compress as to ask for.
 	worthACall = 24 << 10
-	// A form is asked for with its siblings for so long after it was last wanted, and then waits so long to be taken.
-	lately = time.Second
+	// A form that has come with another waits so long to be taken.
+	unclaimedFor = time.Second
 )
 
 var (
@@ -73,18 +73,19 @@ func Lend(net *rpc.Network, atHand func(ctx context.Context, form render.Form, a
 
 // Borrower is safe for concurrent use.
 type Borrower struct {
-	Self     model.NodeID
-	Net      *rpc.Network
-	View     func() *model.View
-	Leader   func() model.NodeID
+	Self   model.NodeID
+	Net    *rpc.Network
+	View   func() *model.View
+	Leader func() model.NodeID
+	Demand *Demand
+	// Patience is the least time that a maker is given.
 	Patience time.Duration
 	// Asked counts the calls by their outcome.
 	Asked *prometheus.CounterVec
 
-	mu     sync.Mutex
-	rota   rota
-	wanted map[render.Form]time.Time
-	loans  map[item]loan // asked for, and not yet wanted
+	mu    sync.Mutex
+	rota  rota
+	loans map[item]loan // asked for, and not yet wanted
 }
 
 type item struct {
@@ -98,9 +99,14 @@ type loan struct {
 	blocks func() map[render.Form]*block.Block
 }
 
+// Suits reports whether the forms of a block are shared.
+func Suits(source *block.Block) bool {
+	return !source.Seen.IsZero() && len(source.Data) >= worthACall && len(source.Cover) == 0 && render.Portable(source)
+}
+
 // Borrow returns the source in a form, or nil if this edge is to make it.
 func (b *Borrower) Borrow(source *block.Block, form render.Form) *block.Block {
-	if form.Compression == render.Uncompressed || source.Seen.IsZero() || len(source.Data) < worthACall || len(source.Cover) > 0 || !render.Portable(source) {
+	if form.Compression == render.Uncompressed || !Suits(source) {
 		return nil
 	}
 	if l, lent := b.loanFor(source, item{nameOf(source), form}, time.Now()); lent {
@@ -113,11 +119,10 @@ func (b *Borrower) loanFor(source *block.Block, it item, now time.Time) (l loan,
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.loans == nil {
-		b.wanted, b.loans = map[render.Form]time.Time{}, map[item]loan{}
+		b.loans = map[item]loan{}
 	}
-	b.wanted[it.form] = now
 	defer delete(b.loans, it)
-	maps.DeleteFunc(b.loans, func(_ item, l loan) bool { return now.Sub(l.began) > lately })
+	maps.DeleteFunc(b.loans, func(_ item, l loan) bool { return now.Sub(l.began) > unclaimedFor })
 	if l, lent = b.loans[it]; lent {
 		return l, true
 	}
@@ -125,47 +130,38 @@ func (b *Borrower) loanFor(source *block.Block, it item, now time.Time) (l loan,
 	if maker.ID == b.Self {
 		return l, false
 	}
-	asked := &request{Source: it.source}
+	forms := append(model.Without(b.Demand.Forms(now)[it.form.Source()], it.form), it.form)
+	patience := b.rota.patience(b.Patience)
 	l = loan{now, sync.OnceValue(func() map[render.Form]*block.Block {
-		made, outcome := b.ask(maker.Addr, source, asked)
+		made, outcome := b.ask(maker.Addr, source, &request{it.source, forms}, patience)
 		b.Asked.WithLabelValues(outcome).Inc()
-		b.judge(turn{maker.ID, it.form.Source()}, made != nil)
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.rota.judge(turn{maker.ID, it.form.Source()}, outcome, time.Since(now), time.Now())
 		return made
 	})}
-	for form, wanted := range b.wanted {
-		if form.Source() == it.form.Source() && now.Sub(wanted) < lately {
-			asked.Forms, b.loans[item{it.source, form}] = append(asked.Forms, form), l
-		}
+	for _, form := range forms {
+		b.loans[item{it.source, form}] = l
 	}
 	return l, true
 }
 
-func (b *Borrower) judge(t turn, worked bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if worked {
-		b.rota.worked(t)
-	} else {
-		b.rota.failed(t, time.Now())
-	}
-}
-
 // ask does not end with the consumer that came first, since others wait for the blocks too.
-func (b *Borrower) ask(addr string, source *block.Block, asked *request) (made map[render.Form]*block.Block, outcome string) {
-	ctx, cancel := context.WithTimeout(context.Background(), b.Patience)
+func (b *Borrower) ask(addr string, source *block.Block, asked *request, patience time.Duration) (made map[render.Form]*block.Block, outcome string) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	lent, err := compress.Call(ctx, b.Net, addr, asked)
 	switch {
 	case err != nil && ctx.Err() != nil:
-		return nil, "late"
+		return nil, late
 	case err != nil || len(lent.Forms) != len(asked.Forms):
-		return nil, "declined"
+		return nil, declined
 	}
 	made = map[render.Form]*block.Block{}
 	for i, form := range asked.Forms {
 		if made[form], err = lent.Forms[i].Of(source); err != nil {
-			return nil, "declined"
+			return nil, declined
 		}
 	}
-	return made, "lent"
+	return made, granted
 }
