@@ -54,3 +54,17 @@ func TestAReadOfShardsGetsTheirEventsInTheirPlaces(t *testing.T) {
 		require.ErrorIs(t, err, extent.ErrCorrupt, "the store's record is not the one that was ordered")
 	}
 }
+
+func TestRecentRecordsOfSeveralExtentsComeOnlyIfSound(t *testing.T) {
+	c := newCluster(t, 1)
+	want, stores := map[model.Location]model.Payload{}, map[model.ExtentID][]model.NodeID{}
+	var locs []model.Location
+	for range 3 {
+		payload := randomPayload(500)
+		at := c.wait([]record{{payload: payload, pending: c.writer(time.Hour).Append(payload)}})[0].at
+		locs, want[at], stores[at.Extent] = append(locs, at), payload, []model.NodeID{1}
+	}
+	other, later := locs[0], locs[1]
+	other.Checksum, later.Offset = other.Checksum+1, later.End()
+	require.Equal(t, want, extent.NewReader(c.net, c.client).ReadRecent(t.Context(), stores, append(locs, other, later)))
+}
