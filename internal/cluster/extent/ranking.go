@@ -47,7 +47,7 @@ func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) 
 	zone := r.zone(view)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.forgive(now)
+	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
 	slices.SortStableFunc(routes, func(a, b route) int {
 		return cmp.Or(cmp.Compare(r.class(a.store, zone), r.class(b.store, zone)), cmp.Compare(r.busy[a.store.ID], r.busy[b.store.ID]))
 	})
@@ -61,22 +61,15 @@ func (r *ranking) zone(view *model.View) model.Zone {
 	return ""
 }
 
-// near returns the nodes of the reader's zone that have been answering well, in any order.
-func (r *ranking) near(view *model.View, now time.Time) (nodes []*model.Node) {
-	zone := r.zone(view)
+// nearest returns the best of stores, if that is in the reader's zone and has been answering well.
+func (r *ranking) nearest(view *model.View, stores []model.NodeID, now time.Time) (store model.Node, found bool) {
+	routes := r.order(view, stores, now)
+	if len(routes) == 0 {
+		return store, false
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.forgive(now)
-	for _, i := range rand.Perm(len(view.Nodes)) {
-		if r.class(view.Nodes[i], zone) <= 1 {
-			nodes = append(nodes, &view.Nodes[i])
-		}
-	}
-	return nodes
-}
-
-func (r *ranking) forgive(now time.Time) {
-	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
+	return routes[0].store, r.class(routes[0].store, r.zone(view)) <= 1
 }
 
 // class is lower for a store that is better for a reader in a zone.

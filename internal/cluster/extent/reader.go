@@ -12,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 const (
@@ -27,6 +28,7 @@ type Reader struct {
 	net     *rpc.Network
 	cluster Cluster
 	ranking *ranking
+	tails   tails
 	upkeep  bool
 }
 
@@ -34,6 +36,7 @@ type Reader struct {
 func NewReader(net *rpc.Network, cluster Cluster) *Reader {
 	r := &Reader{net: net, cluster: cluster}
 	r.ranking = &ranking{self: net.Addr(), busy: map[model.NodeID]int{}, shunned: map[model.NodeID]time.Time{}}
+	r.tails.limit, r.tails.byExtent = int(memory.Shares().Edge/16), map[model.ExtentID]*tail{}
 	r.forwardReads()
 	return r
 }

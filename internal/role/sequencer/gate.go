@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/beat"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory"
@@ -63,6 +64,9 @@ func (g *gate) update(change func()) {
 func (g *gate) expect(arrived time.Time, span time.Duration) {
 	g.feed.WantFor(g.fence.Needs(arrived), arrived.Add(-span))
 }
+
+// keepAhead has a round trip made in this beat, though no batch may need it. Those that are still being stored then need none.
+func (g *gate) keepAhead(now time.Time) { g.feed.Want(g.fence.Needs(now.Add(-beat.Interval / 2))) }
 
 // pass returns when something that arrived at a moment may be proposed.
 func (g *gate) pass(ctx context.Context, arrived time.Time) error {

@@ -45,6 +45,9 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		if len(batch.Claims) > 0 {
 			o.fence.expect(next.at, batch.Span)
 		}
+		if batch.Steady {
+			o.fence.keepAhead(next.received)
+		}
 		wait.Send(ctx, arrivals, next)
 		return nil
 	})

@@ -91,6 +91,7 @@ func (s *Store) writeRecords(pipe *appendPipe, marks chan<- mark) error {
 			return err
 		}
 		s.recent.add(request.At, request.Payload, time.Now())
+		s.tails.offer(request)
 		s.metrics.appended.Add(float64(request.At.Length))
 		marks <- mark{file: file, end: request.At.End()}
 	}

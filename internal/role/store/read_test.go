@@ -55,16 +55,22 @@ func TestAReadOfShardsGetsTheirEventsInTheirPlaces(t *testing.T) {
 	}
 }
 
-func TestRecentRecordsOfSeveralExtentsComeOnlyIfSound(t *testing.T) {
+func TestRecordsAreSentAheadAndCountOnlyIfTheyAreTheOrderedOnes(t *testing.T) {
 	c := newCluster(t, 1)
-	want, stores := map[model.Location]model.Payload{}, map[model.ExtentID][]model.NodeID{}
-	var locs []model.Location
-	for range 3 {
+	w, reader := c.writer(time.Hour), extent.NewReader(c.net, c.client)
+	write := func() record {
 		payload := randomPayload(500)
-		at := c.wait([]record{{payload: payload, pending: c.writer(time.Hour).Append(payload)}})[0].at
-		locs, want[at], stores[at.Extent] = append(locs, at), payload, []model.NodeID{1}
+		return c.wait([]record{{payload: payload, pending: w.Append(payload)}})[0]
 	}
-	other, later := locs[0], locs[1]
-	other.Checksum, later.Offset = other.Checksum+1, later.End()
-	require.Equal(t, want, extent.NewReader(c.net, c.client).ReadRecent(t.Context(), stores, append(locs, other, later)))
+	read := func(at model.Location) []byte {
+		return reader.ReadRecent(t.Context(), map[model.ExtentID][]model.NodeID{at.Extent: {1}}, []model.Location{at})[at]
+	}
+	first := write()
+	require.Nil(t, read(first.at), "it was written before the tail began")
+	var last record
+	require.Eventually(t, func() bool { last = write(); return read(last.at) != nil }, 10*time.Second, time.Millisecond)
+	require.Equal(t, last.payload, read(last.at), "two blocks can share a record")
+	require.Nil(t, read(first.at))
+	last.at.Checksum++
+	require.Nil(t, read(last.at))
 }

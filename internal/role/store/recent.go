@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -65,24 +64,4 @@ func (r *recent) find(request *extent.ReadRequest) (payloads [][]byte, length ui
 		length += extent.HeaderSize + uint32(len(payload))
 	}
 	return payloads, length
-}
-
-func (r *recent) at(at model.Location) []byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.payloads[recordPlace{at.Extent, at.Offset}]
-}
-
-func (s *Store) serveRecentRead(_ context.Context, request *extent.RecentRequest) (*extent.RecentReply, error) {
-	if err := s.accept(request.Store); err != nil {
-		return nil, err
-	}
-	payloads, length := make([][]byte, len(request.Records)), 0
-	for i, at := range request.Records {
-		if payloads[i] = s.recent.at(at); payloads[i] != nil {
-			length += int(at.Length)
-		}
-	}
-	s.metrics.read.WithLabelValues("live").Add(float64(length))
-	return &extent.RecentReply{Count: len(payloads), Payloads: payloads}, nil
 }

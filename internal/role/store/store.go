@@ -53,6 +53,7 @@ type Store struct {
 	Config
 	disk                      *disk.Disk
 	recent                    *recent
+	tails                     tails
 	peers                     Peers
 	historyTurns, upkeepTurns *semaphore.Weighted
 	workQueue                 *workQueue
@@ -103,7 +104,7 @@ func New(d *disk.Disk, peers Peers, config Config) *Store {
 	s.metrics = newMetrics(config.Metrics, s)
 	extent.AppendCall.Handle(config.Net, s.serveAppends)
 	extent.LiveRead.Handle(config.Net, s.serveLiveRead)
-	extent.RecentRead.Handle(config.Net, s.serveRecentRead)
+	extent.TailCall.Handle(config.Net, s.serveTail)
 	extent.BulkRead.Handle(config.Net, s.serveBulkRead)
 	extent.CheckCall.Handle(config.Net, s.serveCheck)
 	extent.NextSoundCall.Handle(config.Net, s.serveNextSound)
