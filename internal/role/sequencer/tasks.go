@@ -25,7 +25,9 @@ func (o *leadership) moveHosts() func() error {
 	inTurn := o.hostsInTurn()
 	hosts := func(yield func(plan.HostLoad) bool) {
 		inTurn(func(h model.Host) bool {
-			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: h.Cost(), Reach: o.reports.reach(&h), Dormant: h.Dormant})
+			return h.Banned || yield(plan.HostLoad{
+				ID: h.ID, Node: h.Node, Cost: h.Cost(), Reach: o.reports.reach(&h), Dormant: h.Dormant, InRepair: h.Marked > 0 || h.Position.Epoch > h.Compared,
+			})
 		})
 	}
 	return func() error {

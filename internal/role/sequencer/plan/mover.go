@@ -32,7 +32,12 @@ type HostLoad struct {
 	Reach Reach
 	// Dormant hosts are shown to a Mover a page at a time. They count for nothing on a reader.
 	Dormant bool
+	// InRepair says that a check of its list or of an account is due.
+	InRepair bool
 }
+
+// awaitsSilence reports a host whose repair counts up to half a minute of silence, which a new reader would begin again.
+func (h HostLoad) awaitsSilence() bool { return h.InRepair && h.Cost < 10*quietCost }
 
 // Reach is what a host's reader last said of its connection.
 type Reach uint8
@@ -97,7 +102,7 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 	if newRound && len(p.moves) == 0 {
 		m.retrials.retry(&p, hosts, now)
 		p.suits = func(h HostLoad, to model.NodeID) bool {
-			return h.Reach != Failing && !slices.Contains(m.retrials.hosts[h.ID].bars(now), to)
+			return h.Reach != Failing && !h.awaitsSilence() && !slices.Contains(m.retrials.hosts[h.ID].bars(now), to)
 		}
 		p.even()
 	}

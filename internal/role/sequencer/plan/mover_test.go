@@ -151,6 +151,24 @@ func TestADrainAndAReturnAreSlow(t *testing.T) {
 	require.Zero(t, y.run(time.Minute))
 }
 
+func TestOnlyAFaultMovesAQuietHostThatIsBeingRepaired(t *testing.T) {
+	y := newYard(3, 9000)
+	y.setDown(1, liveness.Contact{Silence: liveness.LostAfter})
+	y.run(time.Minute)
+	for i := range y.hosts {
+		y.hosts[i].InRepair = true
+	}
+	y.setDown(1, liveness.Contact{})
+	y.run(2 * time.Minute)
+	_, share := y.holds(1)
+	require.InDelta(t, 1.0/3, share, 0.06)
+	require.False(t, slices.ContainsFunc(y.hosts, func(h HostLoad) bool { return h.Node == 1 && h.Cost < quietCost }))
+
+	y.setDown(2, liveness.Contact{Silence: liveness.LostAfter})
+	y.run(time.Second)
+	require.Zero(t, y.count(2))
+}
+
 func TestAReaderThatThrottlesIsGivenNoHosts(t *testing.T) {
 	y := newYard(3, 3000)
 	y.setDown(1, liveness.Contact{Gone: true})
