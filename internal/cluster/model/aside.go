@@ -12,8 +12,8 @@ type SetAside struct {
 	Epoch uint32 `cbor:",omitempty"`
 	// From and Through are the host's seqs of the first and the last. With a From of 0 there are none.
 	From, Through int64 `cbor:",omitempty"`
-	// Rev is the lowest among them. It may be of an earlier epoch, which cannot be read again.
-	Rev tid.TID `cbor:",omitempty"`
+	// Rev is the lowest among them, and LastRev the highest. Either may be of an earlier epoch, which cannot be read again.
+	Rev, LastRev tid.TID `cbor:",omitempty"`
 	// Foreign is set if the directory named another host for some, and BadKey if all failed with that key.
 	Foreign bool    `cbor:",omitempty"`
 	BadKey  sig.Key `cbor:",omitzero"`
@@ -39,6 +39,7 @@ func (s *SetAside) Add(more SetAside) {
 	if s.Rev == 0 || more.Rev != 0 && more.Rev < s.Rev {
 		s.Rev = more.Rev
 	}
+	s.LastRev = max(s.LastRev, more.LastRev)
 	if s.BadKey != more.BadKey {
 		s.BadKey = sig.Key{}
 	}

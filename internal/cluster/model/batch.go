@@ -82,7 +82,8 @@ type Claim struct {
 	Epoch      uint32
 	HostSeq    int64
 
-	// For ClaimCommit and ClaimSync; Since and PrevData for ClaimCommit alone. A refusal has the rev that its event gave.
+	// For ClaimCommit and ClaimSync; Since and PrevData for ClaimCommit alone. A refusal has the rev that its event gave,
+	// and if it stands for several, the last one's in Since.
 	Key      sig.Key // the key that verified it
 	Head     Head
 	Since    tid.TID
@@ -95,6 +96,11 @@ type Claim struct {
 	Status Status
 	// For ClaimRefusal.
 	Reason string
+}
+
+// Refuses reports whether a refusal may stand for the commit with a rev.
+func (c *Claim) Refuses(rev tid.TID) bool {
+	return c.Head.Rev <= rev && rev <= max(c.Head.Rev, c.Since)
 }
 
 // Receipt confirms that a batch is committed.

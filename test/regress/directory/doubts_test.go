@@ -86,6 +86,31 @@ func TestAStrangerWhoCopiesARevCausesNoSync(t *testing.T) {
 	w.requireCommits(a.DID, first, w.post(a, w.home))
 }
 
+func TestFirstCommitsThatAMoveOvertookGiveASyncThoughTheirReaderRestarts(t *testing.T) {
+	for _, c := range []struct {
+		restarts bool
+		strays   int
+	}{{false, 1}, {true, 0}, {true, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w, a := newWorld(t, 1), atptest.NewAccount("moved")
+			w.publish(a, w.other)
+			w.publish(a, w.home)
+			w.post(a, w.other)
+			last, left := w.post(a, w.other), a.Fork()
+			for range c.strays {
+				last = w.post(left, w.other)
+			}
+			w.requireCommits(a.DID, w.post(a, w.home))
+			if w.nodes[0].AwaitCursor(t, w.other.URL, last.Seq); c.restarts {
+				w.nodes[0].Kill()
+				w.nodes[0].Start(t)
+				w.nodes[0].AwaitEdge(t)
+			}
+			harness.Follow(t, w.nodes[0].URL, 0).Await(t, "a #sync", func(got harness.History) bool { return len(got.Of(a.DID, harness.Sync)) > 0 })
+		})
+	}
+}
+
 // X3.
 func TestAnAccountsFirstCommitsGoOutThoughItsRecordIsMinutesLate(t *testing.T) {
 	if !harness.Simulated() {

@@ -87,7 +87,7 @@ func (c *Core) asideFor(it *Item, did string, seq int64) *aside {
 // place describes an item that is still in its line.
 func (it *Item) place() model.SetAside {
 	ev := it.Event
-	place := model.SetAside{DID: ev.DID, Epoch: it.Position.Epoch, From: ev.Seq, Through: ev.Seq, Rev: ev.Rev}
+	place := model.SetAside{DID: ev.DID, Epoch: it.Position.Epoch, From: ev.Seq, Through: ev.Seq, Rev: ev.Rev, LastRev: ev.Rev}
 	if it.stage == doubted && errors.Is(it.doubt, verify.ErrSignature) {
 		place.BadKey = it.badKey
 	}
@@ -188,7 +188,8 @@ func (c *Core) movedMeanwhile(it *Item, claim *model.Claim, now time.Time) {
 	}
 	if a := c.asideFor(it, claim.DID, claim.HostSeq); a != nil {
 		c.addGone(a, model.SetAside{
-			DID: claim.DID, Epoch: claim.Epoch, From: claim.HostSeq, Through: claim.HostSeq, Rev: claim.Head.Rev, Foreign: true, Refused: true,
+			DID: claim.DID, Epoch: claim.Epoch, From: claim.HostSeq, Through: claim.HostSeq, Rev: claim.Head.Rev, LastRev: claim.Head.Rev,
+			Foreign: true, Refused: true,
 		}, now)
 	}
 }
@@ -298,12 +299,12 @@ func (c *Core) giveUp(a *aside, now time.Time) {
 	c.clearGone(a)
 }
 
-// claimRefusal tells the sequencer of the first event that is gone.
+// claimRefusal tells the sequencer of the events that are gone.
 func (c *Core) claimRefusal(a *aside, why refusal, now time.Time) {
 	gone := &a.gone
 	a.source.reader.Refused(gone.DID, why.label, why.text)
 	c.batcher.add(&Item{
-		Source: a.source, Event: &event.Event{Kind: event.Commit, DID: gone.DID, Seq: gone.From, Rev: gone.Rev}, Err: why,
+		Source: a.source, Event: &event.Event{Kind: event.Commit, DID: gone.DID, Seq: gone.From, Rev: gone.Rev}, Err: refusedRun{why, gone.LastRev},
 		Position: model.StreamPosition{Epoch: gone.Epoch, Cursor: gone.From}, Read: now, buffered: true,
 	}, now)
 }

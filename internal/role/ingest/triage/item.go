@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -102,6 +103,9 @@ func (it *Item) Claim() model.Claim {
 	switch {
 	case it.Err != nil:
 		claim.Kind, claim.Reason, claim.Head.Rev = model.ClaimRefusal, Describe(it.Err), ev.Rev
+		if run, several := errors.AsType[refusedRun](it.Err); several {
+			claim.Since = run.last
+		}
 	case it.signed():
 		claim.Key, claim.Since, claim.PrevData = it.key, ev.Since, ev.PrevData
 		claim.Head = model.Head{Rev: it.head.Rev, Commit: it.head.Commit, Root: it.head.Root}
@@ -120,6 +124,14 @@ func (it *Item) Claim() model.Claim {
 type refusal struct{ label, text string }
 
 func (r refusal) Error() string { return r.text }
+
+// refusedRun is the refusal of an event, and of its account's later ones up to a rev.
+type refusedRun struct {
+	error
+	last tid.TID
+}
+
+func (r refusedRun) Unwrap() error { return r.error }
 
 var (
 	errUnknownDID   = refusal{"unknown_did", "the directory has no host and key for the account"}

@@ -29,9 +29,9 @@ func (m *Machine) judgeStranger(h *hosts.Row, a open, c *model.Claim) model.Verd
 }
 
 // mayBeFormerHosts reports whether to believe the rev of a commit that was refused, unverified, from a host that the directory does not name.
-// Once the chain has begun, that must be the very commit that it builds on, and the identity so new that a move may have come between them.
+// Once the chain has begun, the refusal must cover the very commit that it builds on, and the identity so new that a move may have come between them.
 func (m *Machine) mayBeFormerHosts(a open, c *model.Claim) bool {
-	return !a.hasHead() || c.Head.Rev == a.Told.Unheard && m.At.Sub(time.Unix(a.Resolved, 0)) < time.Hour
+	return !a.hasHead() || c.Refuses(a.Told.Unheard) && m.At.Sub(time.Unix(a.Resolved, 0)) < time.Hour
 }
 
 // noteUnheard takes a commit that was refused or parked. If the account's chain begins behind it, there is no break to
