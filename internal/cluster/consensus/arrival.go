@@ -20,7 +20,7 @@ const (
 	// lapBytes take longer than Config.LapTime, and the time in which all that has arrived could be fetched again.
 	lapBytes       = 16 << 20
 	defaultLapTime = 2 * time.Second
-	refetchRate    = sendRate / 4
+	refetchRate    = parcel.TopRate / 4
 	// crampedFor outlasts the next attempt, and so ends only if none is made.
 	crampedFor = 5 * time.Minute
 )
@@ -40,6 +40,7 @@ type arrival struct {
 	source   atomic.Pointer[string] // its address
 	lapBegan atomic.Pointer[time.Time]
 	bytes    atomic.Int64
+	pace     parcel.Pace
 	cancel   context.CancelFunc
 	done     chan struct{}
 	err      error // once it is done
@@ -123,7 +124,7 @@ func (n *Node) arrivalFor(q *inquiry) (*arrival, error) {
 // fetch goes on where a connection has failed, for as long as the source may have the file.
 func (n *Node) fetch(ctx context.Context, a *arrival, f parcel.File, w io.Writer) (writeErr error) {
 	for r := (request{Name: f.Name}); r.Offset < f.Bytes; {
-		err := n.askSource(ctx, a, r, func(data []byte) error {
+		err := n.askSource(ctx, a, r, f.Bytes, func(data []byte) error {
 			_, writeErr = w.Write(data)
 			r.Offset += int64(len(data))
 			if a.bytes.Add(int64(len(data)))%lapBytes < int64(len(data)) {
@@ -138,20 +139,29 @@ func (n *Node) fetch(ctx context.Context, a *arrival, f parcel.File, w io.Writer
 	return nil
 }
 
-func (n *Node) askSource(ctx context.Context, a *arrival, r request, take func([]byte) error) error {
+// askSource takes a file up to its end, a burst at a time.
+func (n *Node) askSource(ctx context.Context, a *arrival, r request, end int64, take func([]byte) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience := time.AfterFunc(snapshotPatience, cancel)
 	defer patience.Stop()
 	pipe, err := fileStream.Open(ctx, n.net, *a.source.Load())
-	if err != nil {
-		return err
-	}
-	r.For, r.Parcel = n.core.Self.ID, a.ID
-	for err = pipe.Send(&r); err == nil; patience.Reset(snapshotPatience) {
-		var next *piece
-		if next, err = pipe.Recv(); err == nil {
-			err = take(next.Data)
+	for r.For, r.Parcel = n.core.Self.ID, a.ID; err == nil; {
+		r.Bytes = min(a.pace.Burst(), end-r.Offset)
+		asked, awaited := time.Now(), time.Duration(0)
+		err = pipe.Send(&r)
+		for got := int64(0); got < r.Bytes && err == nil; patience.Reset(snapshotPatience) {
+			var next *piece
+			if next, err = pipe.Recv(); err != nil {
+				return err
+			} else if got == 0 {
+				awaited = time.Since(asked)
+			}
+			got, err = got+int64(len(next.Data)), take(next.Data)
+		}
+		wait.Sleep(ctx, a.pace.Rest(r.Bytes, awaited, time.Since(asked)-awaited))
+		if r.Offset += r.Bytes; r.Offset == end {
+			break
 		}
 	}
 	return err
@@ -163,7 +173,7 @@ func (n *Node) endArrival() {
 		a.cancel()
 		<-a.done
 		n.arrivals.current = nil
-		go func() { _ = n.askSource(n.links.ctx, a, request{}, func([]byte) error { return errUnwanted }) }()
+		go func() { _ = n.askSource(n.links.ctx, a, request{}, 1, func([]byte) error { return errUnwanted }) }()
 	}
 }
 

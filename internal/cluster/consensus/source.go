@@ -18,16 +18,16 @@ import (
 const (
 	// A parcel that nobody asks for outlasts a machine's restart, unless its room is needed.
 	keptFor, keptWithoutRoomFor = 15 * time.Minute, 2 * snapshotPatience
-	// sendRate, in bytes a second, leaves room on fast disks and links for live events.
-	sendRate = 256 << 20
+	// pieceBytes is small beside a burst, which is timed from its first piece.
+	pieceBytes = 64 << 10
 )
 
-// request asks for the rest of a file. With no name, it says that the parcel is no longer needed.
+// request asks for some bytes of a file, and later ones on its stream for more of that. With no name, it says that the parcel is no longer needed.
 type request struct {
-	For    model.NodeID
-	Parcel uint64
-	Name   string
-	Offset int64
+	For           model.NodeID
+	Parcel        uint64
+	Name          string
+	Offset, Bytes int64
 }
 
 type piece struct {
@@ -82,7 +82,7 @@ func (n *Node) sendFile(ctx context.Context, pipe *rpc.Pipe[piece, request]) err
 	if err != nil {
 		return err
 	}
-	p, due := n.replica.Outgoing(r.For), time.Now()
+	p := n.replica.Outgoing(r.For)
 	f, err := n.find(p, r)
 	if err != nil {
 		return err
@@ -92,19 +92,19 @@ func (n *Node) sendFile(ctx context.Context, pipe *rpc.Pipe[piece, request]) err
 		return errors.Join(errParcelGone, err)
 	}
 	defer file.Close()
-	for offset := r.Offset; offset < f.Bytes; offset += chunkBytes {
+	for ; err == nil; r, err = pipe.Recv() {
 		n.outbox.asked.Store(p.Dir, time.Now())
-		data := make([]byte, min(chunkBytes, f.Bytes-offset))
-		if read, err := file.ReadAt(data, offset); read < len(data) {
-			return errors.Join(errParcelGone, err)
+		for offset, end := r.Offset, r.Offset+r.Bytes; offset < end; offset += pieceBytes {
+			data := make([]byte, min(pieceBytes, end-offset))
+			if read, err := file.ReadAt(data, offset); read < len(data) {
+				return errors.Join(errParcelGone, err)
+			}
+			if err := pipe.Send(&piece{data}); err != nil {
+				return err
+			}
 		}
-		if err := pipe.Send(&piece{data}); err != nil {
-			return err
-		}
-		due = due.Add(time.Duration(len(data)) * time.Second / sendRate)
-		wait.Sleep(ctx, time.Until(due))
 	}
-	return nil
+	return err
 }
 
 // expireParcels removes those that have been left behind, in either direction.

@@ -34,7 +34,7 @@ const (
 
 const (
 	maxMessageBytes     = 1 << 20
-	maxInflightBytes    = 16 << 20
+	maxInflightBytes    = 2 << 20 // live events wait behind so much while a follower catches up
 	maxInflightMessages = 4096
 	maxApplyBytes       = 4 << 20
 	maxUncommittedBytes = 256 << 20
