@@ -16,12 +16,38 @@ const idleAfter = time.Hour
 // hostReports holds what each host's reader last said. It is safe for concurrent use.
 type hostReports struct {
 	mu   sync.RWMutex
-	byID []*model.HostReport // ids are dense; nil for a host that has not been reported
+	byID []keptReport // ids are dense
 	// sent is the traffic since takeTraffic, and reused has the ids that have gone to other hosts since then.
 	sent      traffic.ByHost
 	reused    []model.HostID
 	woken     []model.HostID                        // dormant hosts that have connected, since takeWoken
 	refusedAt map[model.HostID]map[string]time.Time // the last time of each sort of refusal
+}
+
+// keptReport takes a quarter of the room if all that it says is why a host is offline, as most do.
+type keptReport struct {
+	name, problem   string
+	since, nextDial time.Time
+	whole           *model.HostReport
+}
+
+func (k *keptReport) report(id model.HostID) model.HostReport {
+	if k.whole != nil {
+		return *k.whole
+	}
+	return model.HostReport{Host: id, Name: k.name, Problem: k.problem, Since: k.since, NextDial: k.nextDial}
+}
+
+func (k *keptReport) set(report model.HostReport) {
+	spare := k.whole
+	*k = keptReport{name: report.Name, problem: report.Problem, since: report.Since, nextDial: report.NextDial}
+	if k.report(report.Host) == report {
+		return
+	}
+	if k.whole = spare; spare == nil {
+		k.whole = new(model.HostReport)
+	}
+	*k.whole = report
 }
 
 func (r *hostReports) takeTraffic() (sent traffic.ByHost, reused []model.HostID) {
@@ -60,18 +86,16 @@ func (r *hostReports) put(reports []model.HostReport) {
 	for _, report := range reports {
 		id := report.Host
 		if missing := int(id) + 1 - len(r.byID); missing > 0 {
-			r.byID = append(r.byID, make([]*model.HostReport, missing)...)
+			r.byID = append(r.byID, make([]keptReport, missing)...)
 		}
-		if last := r.byID[id]; last == nil {
-			r.byID[id] = new(model.HostReport)
-		} else if last.Name != report.Name {
+		if last := &r.byID[id]; last.name != "" && last.name != report.Name {
 			r.reused = append(r.reused, id)
 			delete(r.sent, id)
 			delete(r.refusedAt, id)
 		} else if report.LastRefusal.At.IsZero() { // a new reader knows nothing of the old one's
-			report.LastRefusal = last.LastRefusal
+			report.LastRefusal = last.report(id).LastRefusal
 		}
-		*r.byID[id] = report
+		r.byID[id].set(report)
 		r.sent.Add(id, report.Sent, +1)
 		for label := range strings.FieldsSeq(report.RefusedFor) {
 			if r.refusedAt[id] == nil {
@@ -86,8 +110,8 @@ func (r *hostReports) put(reports []model.HostReport) {
 func (r *hostReports) get(h *model.Host) (report model.HostReport) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if int(h.ID) < len(r.byID) && r.byID[h.ID] != nil && r.byID[h.ID].Name == h.Name {
-		report = *r.byID[h.ID]
+	if int(h.ID) < len(r.byID) && r.byID[h.ID].name == h.Name {
+		report = r.byID[h.ID].report(h.ID)
 	}
 	return report
 }

@@ -30,8 +30,12 @@ type retrial struct {
 	failing time.Time      // since when with its present reader; zero while it is connected
 	failed  []model.NodeID // the readers that it has left since it was last connected
 	moved   time.Time
-	barred  []model.NodeID
-	barEnds time.Time
+	bar     *bar
+}
+
+type bar struct {
+	nodes []model.NodeID
+	ends  time.Time
 }
 
 // retrials finds the hosts and the readers that do not reach each other. The zero value is ready for use.
@@ -64,7 +68,7 @@ func (all *retrials) retry(p *placement, hosts iter.Seq[HostLoad], now time.Time
 				for _, id := range r.failed {
 					outdone[id] = true
 				}
-				r.barred, r.barEnds = slices.Compact(slices.Sorted(slices.Values(append(r.failed, r.bars(now)...)))), now.Add(barredFor)
+				r.bar = &bar{slices.Compact(slices.Sorted(slices.Values(append(r.failed, r.bars(now)...)))), now.Add(barredFor)}
 			}
 			r.lively, r.read, r.failing, r.failed, connected[h.Node] = true, true, time.Time{}, nil, true
 		case h.Reach == Unknown, h.Reach == Dialling && !r.read:
@@ -113,10 +117,10 @@ func (r *retrial) patience() time.Duration {
 
 // bars returns the nodes that the host is not to be given to for balance.
 func (r *retrial) bars(now time.Time) []model.NodeID {
-	if r == nil || now.After(r.barEnds) {
+	if r == nil || r.bar == nil || now.After(r.bar.ends) {
 		return nil
 	}
-	return r.barred
+	return r.bar.nodes
 }
 
 // readerAfter returns the next in turn that can take a host, or nil.

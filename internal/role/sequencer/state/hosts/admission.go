@@ -76,12 +76,12 @@ func (m *Machine) NoteLags(lags []HostLag) {
 func (m *Machine) Note(stored []HostStored, refused []HostRefused) {
 	for _, s := range stored {
 		if h := m.ByID(s.Host); h != nil {
-			h.DiskUse, m.dirty.settings[h] = model.DiskUse{Bytes: s.Bytes, Recent: s.Recent, At: m.At.UTC()}, true
+			h.DiskUse, m.dirty.settings[h] = &model.DiskUse{Bytes: s.Bytes, Recent: s.Recent, At: m.At.UTC()}, true
 		}
 	}
 	for _, r := range refused {
 		if h := m.ByID(r.Host); h != nil {
-			h.Refused, m.dirty.settings[h] = r.Refusal, true
+			h.Refused, m.dirty.settings[h] = new(r.Refusal), true
 		}
 	}
 }

@@ -56,26 +56,3 @@ func (q Queries) HostsInTurn(turn int) iter.Seq[model.Host] {
 	page := model.HostID(1 + turn%pages*span)
 	return q.m.hostsOf(admitted, 0, page, page+model.HostID(span))
 }
-
-// HostSums are sums over all hosts.
-type HostSums struct {
-	Hosts                  int
-	ByNode                 map[model.NodeID]int
-	Accounts, Marked, Held int64
-	Unlisted               int64 // hosts
-}
-
-// SumHosts looks at every row, and copies none.
-func (q Queries) SumHosts() HostSums {
-	sums := HostSums{ByNode: map[model.NodeID]int{}}
-	for h := range q.m.rows(0, 1, noEnd) {
-		if h.Admission == admitted {
-			if h.unlisted() {
-				sums.Unlisted++
-			}
-			sums.ByNode[h.Node]++
-			sums.Hosts, sums.Accounts, sums.Marked, sums.Held = sums.Hosts+1, sums.Accounts+h.Accounts, sums.Marked+h.Marked, sums.Held+h.Held
-		}
-	}
-	return sums
-}

@@ -30,6 +30,7 @@ type Machine struct {
 	hosts   []*Row // by ID - 1
 	byName  map[string]*Row
 	census  hostCensus
+	tally   tally
 	awake   bitset.BitSet // the ids of the rows that are not dormant
 	changes hostChanges
 	dirty   struct{ settings, progress map[*Row]bool }
@@ -59,11 +60,11 @@ type hostSettings struct {
 	// AddedByBan is set if the host was unknown when it was banned.
 	AddedByBan bool `cbor:",omitempty"`
 	Limits     model.Limits
-	Admission  admission     `cbor:",omitempty"`
-	DiskUse    model.DiskUse `cbor:",omitzero"`
-	Lag        time.Duration `cbor:",omitempty"`
-	Held       int64         `cbor:",omitempty"`
-	Refused    model.Refusal `cbor:",omitzero"`
+	Admission  admission      `cbor:",omitempty"`
+	DiskUse    *model.DiskUse `cbor:",omitempty"` // this and Refused are nil for most hosts
+	Lag        time.Duration  `cbor:",omitempty"`
+	Held       int64          `cbor:",omitempty"`
+	Refused    *model.Refusal `cbor:",omitempty"`
 	// AwaitedUntil is the log time until which its restored accounts wait for its word. It needs Version5.
 	AwaitedUntil time.Duration `cbor:",omitempty"`
 }
@@ -98,14 +99,20 @@ func (m *Machine) Load() error {
 	if err != nil {
 		return err
 	}
-	return ledger.EachRow(m.DB.Reader, ledger.HostProgress.Key(), nil, func(id []byte, p *hostProgress) bool {
+	err = ledger.EachRow(m.DB.Reader, ledger.HostProgress.Key(), nil, func(id []byte, p *hostProgress) bool {
 		m.hosts[binary.BigEndian.Uint64(id)-1].hostProgress = *p
 		return true
 	})
+	m.tally = tally{sums: HostSums{ByNode: map[model.NodeID]int{}}}
+	for _, h := range m.hosts {
+		m.tally.count(h)
+	}
+	return err
 }
 
 // Store adds the changed rows to the write.
 func (m *Machine) Store() {
+	m.recount()
 	for h := range m.dirty.settings {
 		m.Write.Blind.Set(ledger.Hosts.ByNumber(uint64(h.ID)), codec.Marshal(&h.hostSettings))
 	}
@@ -210,8 +217,15 @@ func (h *Row) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
 		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Partial: h.Partial, Dormant: h.Dormant, Crawls: h.Crawls, Banned: h.banned(), AddedByBan: h.AddedByBan, Limits: h.limits(), OwnLimits: h.Limits,
-		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse, Lag: h.Lag, Held: h.Held, Refused: h.Refused,
+		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: orZero(h.DiskUse), Lag: h.Lag, Held: h.Held, Refused: orZero(h.Refused),
 	}
+}
+
+func orZero[T any](p *T) (value T) {
+	if p != nil {
+		value = *p
+	}
+	return value
 }
 
 // Queries read a machine. They are safe for concurrent use.
