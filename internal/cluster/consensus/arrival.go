@@ -21,6 +21,8 @@ const (
 	lapBytes       = 16 << 20
 	defaultLapTime = 2 * time.Second
 	refetchRate    = parcel.TopRate / 4
+	// A transfer rests once no leader has asked after it for wantedFor.
+	wantedFor = 3 * time.Second
 	// crampedFor outlasts the next attempt, and so ends only if none is made.
 	crampedFor = 5 * time.Minute
 )
@@ -39,6 +41,7 @@ type arrival struct {
 	*parcel.Manifest
 	source   atomic.Pointer[string] // its address
 	lapBegan atomic.Pointer[time.Time]
+	inquired atomic.Pointer[time.Time]
 	bytes    atomic.Int64
 	pace     parcel.Pace
 	cancel   context.CancelFunc
@@ -105,16 +108,21 @@ func (n *Node) arrivalFor(q *inquiry) (*arrival, error) {
 		missing := incoming.Missing(manifest)
 		a.source.Store(&manifest.Source.Addr)
 		a.lapBegan.Store(new(time.Now()))
+		a.inquired.Store(new(time.Now()))
 		a.bytes.Store(parcel.Bytes(manifest.Files) - parcel.Bytes(missing))
 		n.log.Info("fetching a snapshot", "from", manifest.Source, "index", manifest.Base.Index, "bytes", parcel.Bytes(missing), "of", parcel.Bytes(manifest.Files))
 		go func() {
 			defer close(a.done)
 			for i := 0; i < len(missing) && a.err == nil; i++ {
+				for time.Since(*a.inquired.Load()) > wantedFor && wait.Sleep(ctx, snapshotPause) {
+					a.lapBegan.Store(new(time.Now()))
+				}
 				a.err = incoming.Save(missing[i], func(w io.Writer) error { return n.fetch(ctx, a, missing[i], w) })
 			}
 		}()
 		n.arrivals.current = a
 	}
+	a.inquired.Store(new(time.Now()))
 	if q.Source.ID == a.Source.ID && q.Source.Addr != "" {
 		a.source.Store(&q.Source.Addr)
 	}

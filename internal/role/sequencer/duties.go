@@ -23,7 +23,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 	return []duty{
 		// The nodes, and who does what.
 		{watchInterval, []task{o.watchNodes, o.moveHosts()}},
-		{voterInterval, []task{o.seatVoters, o.upgrade, o.nameHistory}},
+		{voterInterval, []task{o.seatVoters(), o.upgrade, o.nameHistory}},
 		// What the nodes are told.
 		o.keepBulletin(),
 		{pressureInterval, []task{o.measurePressure}},

@@ -4,10 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -47,8 +44,6 @@ func (r *recentHeads) oldest(head model.Seq, now time.Time) model.Seq {
 
 func (s *Service) handleKeepingCalls() {
 	var heads recentHeads
-	var unlisted atomic.Int64
-	recount := rate.Sometimes{Interval: time.Second}
 	serve(s, control.ListKept, func(o *leadership, ctx context.Context, seqs *model.SeqRange) (*control.KeptList, error) {
 		asked := time.Now()
 		if err := o.term.Barrier(ctx); err != nil {
@@ -56,8 +51,7 @@ func (s *Service) handleKeepingCalls() {
 		}
 		var lacking model.Lack // which is counted before the head is read, since what mends it lies before that
 		if seqs.Last == 0 && len(s.state.Kept(*seqs).Scopes) > 0 {
-			recount.Do(func() { unlisted.Store(s.state.SumHosts().Unlisted) })
-			lacking = model.Lack{Hosts: unlisted.Load(), Accounts: int64(s.state.DebtCount())}
+			lacking = model.Lack{Hosts: s.state.SumHosts().Unlisted, Accounts: int64(s.state.DebtCount())}
 		}
 		list := s.state.Kept(*seqs)
 		list.Lacking = lacking

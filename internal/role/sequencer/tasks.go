@@ -41,14 +41,26 @@ func (o *leadership) moveHosts() func() error {
 	}
 }
 
-func (o *leadership) seatVoters() error {
-	summary := o.state.Summary()
+func (o *leadership) seatVoters() task {
+	lastSat := map[model.NodeID]time.Time{}
+	return func() error {
+		summary, now := o.state.Summary(), time.Now()
+		for _, n := range summary.View.Nodes {
+			if n.Voter {
+				lastSat[n.ID] = now
+			}
+		}
+		return o.seat(summary, lastSat)
+	}
+}
+
+func (o *leadership) seat(summary *state.Summary, lastSat map[model.NodeID]time.Time) error {
 	self, _ := summary.View.Node(o.Self.ID)
 	if !self.Voter || self.Addr != o.Self.Addr {
 		return nil // the view has yet to catch up with the voters
 	}
 	var want []consensus.Member
-	for _, n := range plan.Seats(summary.View, self, o.roll(), o.RepairAfter) {
+	for _, n := range plan.Seats(summary.View, self, o.roll(), o.RepairAfter, lastSat) {
 		want = append(want, consensus.Member{ID: n.ID, Addr: n.Addr})
 	}
 	if len(want) == 0 {

@@ -56,17 +56,18 @@ type compaction struct {
 	began    int
 	syncing  bool
 	durable  uint64 // in the state machine
-	// learners has those that were catching up. One that restarts is out of the group until it is back, and then goes on.
-	learners map[model.NodeID]learner
+	// followers has the members, and those that lately were. A learner that restarts is out of the group until it is back,
+	// and a voter whose zone was away gets its seat again. Each then goes on from the log.
+	followers map[model.NodeID]follower
 }
 
-type learner struct {
+type follower struct {
 	match uint64
 	seen  int
 }
 
-// learnerTicks outlasts a machine's restart.
-const learnerTicks = 15 * forgetTicks
+// returnTicks outlasts a machine's restart.
+const returnTicks = 15 * forgetTicks
 
 func (c *Core) considerSync() {
 	k := &c.compaction
@@ -117,19 +118,19 @@ func (c *Core) neededByFollowers() uint64 {
 	if c.leadership.term == 0 { // it may be the next to lead them
 		return max(c.leadersBase, c.log.tail(keep.ForAbsent))
 	}
-	needed, progress, learners := c.last.Index, c.progress(), c.compaction.learners
+	needed, progress, followers := c.last.Index, c.progress(), c.compaction.followers
 	for id, p := range progress {
-		limit := keep.ForAbsent
-		if c.reachable(id) {
-			limit, learners[id] = keep.ForPresent, learner{p.Match, c.now}
-		}
-		needed = min(needed, max(p.Match, c.log.tail(limit)))
+		followers[id] = follower{p.Match, c.now}
 	}
-	for id, l := range learners {
-		if c.now-l.seen > learnerTicks || has(c.membership.Voters, id) {
-			delete(learners, id)
+	for id, f := range followers {
+		limit := keep.ForAbsent
+		if _, member := progress[id]; member && c.reachable(id) {
+			limit = keep.ForPresent
+		}
+		if c.now-f.seen > returnTicks {
+			delete(followers, id)
 		} else {
-			needed = min(needed, max(l.match, c.log.tail(keep.ForAbsent)))
+			needed = min(needed, max(f.match, c.log.tail(limit)))
 		}
 	}
 	return needed
@@ -141,7 +142,7 @@ func (c *Core) baseAt(index uint64) Base {
 
 func (c *Core) askForSnapshot(to model.NodeID) {
 	c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
-	c.compaction.learners[to] = learner{seen: c.now}
+	c.compaction.followers[to] = follower{seen: c.now}
 }
 
 // Locate says where a member is reached.
@@ -154,7 +155,7 @@ func (c *Core) Installing() bool { return c.installing }
 // the snapshot is of no use any more.
 func (c *Core) Describe(to Member, index uint64) (Transfer, bool) {
 	c.advance()
-	if c.leadership.term == 0 || index < c.log.baseIndex() || index > c.log.lastIndex() {
+	if c.leadership.term == 0 || !has(c.membership.all(), to.ID) || index < c.log.baseIndex() || index > c.log.lastIndex() {
 		return Transfer{}, false
 	}
 	transfer := Transfer{From: c.Self, To: to, Term: c.leadership.term, Base: c.baseAt(index)}

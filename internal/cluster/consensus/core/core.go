@@ -116,7 +116,7 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 		disk:     Disk{Room: AmpleRoom},
 	}
 	c.witness.note(c.last)
-	c.compaction = compaction{durable: applied, learners: map[model.NodeID]learner{}}
+	c.compaction = compaction{durable: applied, followers: map[model.NodeID]follower{}}
 	if c.installing = applied < stored.Base.Index; c.installing {
 		applied, c.out.Apply = stored.Base.Index, []Task{{Restore: stored.Base.Index}}
 	}

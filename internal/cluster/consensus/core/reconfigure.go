@@ -70,7 +70,8 @@ func (c *Core) nextMembership(want []Member) (Membership, bool) {
 		return next, true
 	}
 	ready := slices.IndexFunc(m.Learners, func(learner Member) bool { return c.caughtUp(learner.ID) })
-	mayLeave := len(m.Learners) == 0 || ready >= 0 && len(m.Voters) > 2
+	seatIsFree := len(m.Voters)%2 == 0 && len(m.Voters) < len(want) // filling it leaves the quorum as it is
+	mayLeave := len(m.Learners) == 0 || ready >= 0 && len(m.Voters) > 2 && !seatIsFree
 	for _, healthy := range []bool{false, true} {
 		if healthy && ready >= 0 {
 			next.Voters, next.Learners = append(slices.Clip(m.Voters), m.Learners[ready]), without(m.Learners, m.Learners[ready].ID)

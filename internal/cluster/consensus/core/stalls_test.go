@@ -104,6 +104,38 @@ func TestTheLogIsKeptForALearnerThatRestarts(t *testing.T) {
 	run(quorumTicks)
 	require.Empty(t, b.membership.Learners)
 	require.EqualValues(t, 3, b.log.baseIndex())
-	run(learnerTicks)
+	run(returnTicks)
 	require.Equal(t, b.last.Index, b.log.baseIndex())
+}
+
+func TestOneLearnerUnseatsOneSilentVoterWhoseLogIsKept(t *testing.T) {
+	b := elect(t, voters(1, 2, 3, 4, 5))
+	for range quorumTicks {
+		for _, id := range []model.NodeID{2, 3, 6} {
+			b.acknowledge(id, b.last.Index, Testimony{})
+		}
+		_, err := b.Reconfigure(3, voters(1, 2, 3, 6, 7).Voters)
+		require.NoError(t, err)
+		b.wait(1)
+	}
+	require.Equal(t, voters(1, 2, 3, 5, 6).Voters, b.membership.Voters, "node 7 has not caught up")
+	sent := b.last.Index
+	_, wanted := b.Describe(member(7), sent)
+	require.True(t, wanted)
+
+	b.Synced(b.applied)
+	base := b.log.baseIndex()
+	for range quorumTicks {
+		for _, id := range []model.NodeID{2, 3, 6} {
+			b.acknowledge(id, b.last.Index, Testimony{})
+		}
+		_, err := b.Reconfigure(3, voters(1, 2, 3, 6).Voters)
+		require.NoError(t, err)
+		b.wait(1)
+	}
+	require.Len(t, b.membership.all(), 4)
+	b.Synced(b.applied)
+	require.Equal(t, base, b.log.baseIndex())
+	_, wanted = b.Describe(member(7), sent)
+	require.False(t, wanted, "it has left the group")
 }

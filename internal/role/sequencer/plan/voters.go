@@ -11,9 +11,11 @@ import (
 
 // Seats chooses the voters for a leader, which keeps its seat before its equals. One whose sequencer has not worked,
 // or has not answered the leader, for longer than patience ails. A spare that does not answer counts as demoted.
-func Seats(view *model.View, leader model.Node, roll liveness.Roll, patience time.Duration) []model.Node {
+// Of equal spares the one that sat last comes first, since it may need no snapshot.
+func Seats(view *model.View, leader model.Node, roll liveness.Roll, patience time.Duration, lastSat map[model.NodeID]time.Time) []model.Node {
 	ranked := new(*view)
 	ranked.Nodes = slices.Insert(slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return n.ID == leader.ID }), 0, leader)
+	slices.SortStableFunc(ranked.Nodes[1:], func(a, b model.Node) int { return lastSat[b.ID].Compare(lastSat[a.ID]) })
 	var ailing []model.NodeID
 	for i, n := range ranked.Nodes {
 		unanswered := roll.Unanswered(n.ID, leader.ID) - liveness.LostAfter

@@ -42,7 +42,7 @@ func (c *chamber) seatedAfter(d time.Duration) ids {
 		}
 		c.monitor.Observe(c.View, c.now)
 	}
-	return listed(Seats(c.View, c.Nodes[0], c.monitor.Roll(c.now), 30*time.Second))
+	return listed(Seats(c.View, c.Nodes[0], c.monitor.Roll(c.now), 30*time.Second, nil))
 }
 
 func TestASpareTakesTheSeatOfAVoterThatIsStuck(t *testing.T) {
@@ -95,4 +95,9 @@ func TestAVotersRemovalDoesNotWaitForAnOnlySpareThatDoesNotAnswer(t *testing.T) 
 	require.ElementsMatch(t, ids{2, 3, 4}, c.seatedAfter(time.Second))
 	c.Nodes[0].Voter = false
 	require.Len(t, c.seatedAfter(time.Second), 5, "it is tried again afterwards")
+}
+
+func TestAFormerVoterIsSeatedBeforeAnEmptySpare(t *testing.T) {
+	view := cluster(7, 4)
+	require.ElementsMatch(t, ids{1, 2, 3, 4, 7}, listed(Seats(view, view.Nodes[0], liveness.Roll{}, time.Minute, map[model.NodeID]time.Time{7: time.Unix(1, 0)})))
 }

@@ -211,7 +211,7 @@ func TestSeatsInUnequalZones(t *testing.T) {
 
 func TestTheLeaderKeepsItsSeatWhenAZoneReturns(t *testing.T) {
 	view := zoned("aaabbcc", 5)
-	require.Contains(t, listed(Seats(view, view.Nodes[2], liveness.Roll{}, time.Minute)), model.NodeID(3))
+	require.Contains(t, listed(Seats(view, view.Nodes[2], liveness.Roll{}, time.Minute, nil)), model.NodeID(3))
 }
 
 func TestTheLastWorkingStoreOfASecondZoneIsIndispensable(t *testing.T) {

@@ -111,6 +111,9 @@ func TestReplicasAgreeHoweverTheyGroupRestartAndRestore(t *testing.T) {
 			}
 		}
 		require.Equal(t, image(t, r.Machine), image(t, replica))
+		kept := replica.SumHosts()
+		require.NoError(t, replica.Restore(bytes.NewReader(image(t, replica))))
+		require.Equal(t, replica.SumHosts(), kept, "against sums over every row")
 		require.NoError(t, replica.Close())
 	})
 }
