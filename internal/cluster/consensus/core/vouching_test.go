@@ -15,8 +15,11 @@ func elect(t *testing.T, m Membership) *bench {
 	b.SkipRecovery()
 	for !includes(b.wait(1), pb.MsgPreVote) {
 	}
-	b.hear(2, message(pb.MsgPreVoteResp, 2, 3, Position{}))
-	b.hear(2, message(pb.MsgVoteResp, 2, 3, Position{}))
+	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
+		for _, voter := range m.Voters[1 : len(m.Voters)/2+1] {
+			b.hear(voter.ID, message(kind, voter.ID, 3, Position{}))
+		}
+	}
 	return b
 }
 
