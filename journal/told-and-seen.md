@@ -114,6 +114,7 @@ A reader who had written none of this staged what the code overlooks. Each find 
 | From 2,000,001, after the first mends | About 14,200 | 5, of which two were the simulation's: a drop had no digest, and a guard read the leader's cursor for the reader's |
 | From 3,000,001 | About 16,900 | 1 |
 | 3,000,001 to 3,024,000, after every mend | 24,000 | 0 |
+| 5,000,001 to 5,020,000, at 73df5dbb | 20,000 | 1: an undone tombstone counted as a move, so a first commit that the stream had lost passed for one that the account came with |
 
 At one failure in several thousand, each round found a rarer bug, so more seeds may find another.
 

@@ -184,6 +184,7 @@ func TestTombstoneIsAnnouncedAndCanBeOverruled(t *testing.T) {
 	r.resolve(alice, hostA, key1)
 	r.expect("alice 0>1", `alice own status "deleted"`, `alice own status ""`)
 	require.Equal(t, []string{alice}, r.markedOn(hostA))
+	require.False(t, r.get(alice).Moved, "a head that its host lists would pass for one that it came with")
 }
 
 func TestChangeFeedDoesNotStoreStrangers(t *testing.T) {

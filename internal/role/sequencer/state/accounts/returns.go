@@ -51,6 +51,9 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 		return
 	}
 	if a.Move.Tombstoned = 0; to != nil && to.ID == from {
+		if last.Former == from && !last.Returned { // it has never moved
+			a.Move.Former = 0
+		}
 		return
 	}
 	a.Move = move{Former: last.Former, Since: revAt(m.At), Left: a.openAbsence()}
