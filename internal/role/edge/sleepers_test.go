@@ -60,19 +60,23 @@ func (m *narrowMember) change(options jetstream.Options) {
 func TestARandomCrowdOfFiltersGetsWhatAPlainScanGives(t *testing.T) {
 	t.Parallel()
 	// With a long quiet time, nothing makes up for a missed wake-up.
-	for seed, quiet := range []time.Duration{time.Hour, time.Hour, time.Millisecond} {
+	for seed, quiet := range []time.Duration{time.Hour, time.Hour, time.Millisecond, time.Hour} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			runNarrowCrowd(t, startWorld(t, func(s *setup) { s.Quiet, s.Ping = quiet, time.Hour }), rand.New(rand.NewPCG(uint64(seed), 44)))
+			runNarrowCrowd(t, startWorld(t, func(s *setup) { s.Quiet, s.Ping = quiet, time.Hour }), rand.New(rand.NewPCG(uint64(seed), 44)), seed == 3)
 		})
 	}
 }
 
-func runNarrowCrowd(t *testing.T, w *world, random *rand.Rand) {
+// In a crowd that is alike, many have equal filters, in different forms and at different places.
+func runNarrowCrowd(t *testing.T, w *world, random *rand.Rand, alike bool) {
 	collections := []string{"test.feed.post", "test.feed.like", "test.graph.follow", "test.feed.*"}
 	someone := func() *atptest.Account { return w.accounts[random.IntN(len(w.accounts))] }
 	maybe := func(entry string) []string { return []string{entry}[:random.IntN(2)] }
 	options := func() jetstream.Options {
+		if alike {
+			return jetstream.Options{WantedCollections: maybe(collections[random.IntN(2)])}
+		}
 		return jetstream.Options{WantedDIDs: maybe(someone().DID), WantedSubjects: maybe(someone().DID), WantedCollections: maybe(collections[random.IntN(4)])}
 	}
 	var records []record

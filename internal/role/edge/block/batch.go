@@ -94,6 +94,13 @@ func (b *Batch) Reset(at Place) {
 	*b = Batch{Limit: b.Limit, whole: Progress{Place: at}, runs: b.runs[:0], buffers: b.buffers[:0]}
 }
 
+// Copy makes it the same as another.
+func (b *Batch) Copy(other *Batch) {
+	runs, buffers := append(b.runs[:0], other.runs...), b.buffers
+	*b = *other
+	b.runs, b.buffers = runs, buffers
+}
+
 // End is where the batch ends. It holds only for what is added to this batch: Cut tells how far a write came.
 func (b *Batch) End() Place { return b.whole.Place }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/work"
 )
@@ -13,7 +14,7 @@ import (
 //
 // A few couriers make all deliveries, in the order in which they fell due. To wake thousands of goroutines for a small write each would
 // put the feed itself behind them all, at every step and every lock.
-type Delivery func(until model.Seq) (through model.Seq, sleepsOn bool)
+type Delivery func(until model.Seq, memo *render.Memo) (through model.Seq, sleepsOn bool)
 
 // A courier takes so many seats at a time.
 const handful = 16
@@ -55,9 +56,15 @@ func (m *Matcher) takeDue() []visit {
 func (m *Matcher) deliver(visits []visit) {
 	defer work.Enter(work.Live).Leave()
 	pausing := visits[:0]
+	var memo render.Memo
+	var last *group
 	for _, v := range visits {
+		if v.group != last {
+			last = v.group
+			memo.Forget()
+		}
 		var sleepsOn bool
-		if v.through, sleepsOn = v.delivery(v.group.clearFrom.Load()); sleepsOn {
+		if v.through, sleepsOn = v.delivery(v.group.clearFrom.Load(), &memo); sleepsOn {
 			pausing = append(pausing, v)
 		} else {
 			v.Rouse()

@@ -56,15 +56,10 @@ func (c *Consumer) skipSlept() {
 }
 
 // deliver is a match.Delivery: as much of a step as needs no waiting.
-func (c *Consumer) deliver(until model.Seq) (_ model.Seq, sleepsOn bool) {
+func (c *Consumer) deliver(until model.Seq, memo *render.Memo) (_ model.Seq, sleepsOn bool) {
 	c.skipSlept()
 	c.batch.Reset(c.place)
-	err := c.messages.Fill(&c.batch, func(want render.Want) (*block.Block, error) {
-		if want.Wait = false; want.After >= until {
-			return nil, nil
-		}
-		return c.reader.Get(want)
-	})
+	err := c.messages.FillUntil(&c.batch, c.reader.Get, until, memo)
 	if err != nil || c.batch.End().Through < until || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
 		c.batch.Reset(c.place)
 		return 0, false

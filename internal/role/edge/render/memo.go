@@ -1,0 +1,45 @@
+package render
+
+import (
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/block"
+)
+
+// Memo is the last batch that was picked for one filter and shard, which serves the next consumer who is at the same place.
+// It holds blocks, and hears of no redaction, so it must last only a moment. The zero value is empty.
+type Memo struct {
+	key   memoKey
+	batch block.Batch
+}
+
+type memoKey struct {
+	form  Form
+	start Start
+	from  block.Place
+	limit int
+}
+
+// Forget empties it, for another filter or shard.
+func (m *Memo) Forget() { m.key = memoKey{} }
+
+// FillUntil is Fill with no I/O, which stops with the block that has a seq.
+func (s *Stream) FillUntil(batch *block.Batch, blocks Blocks, until model.Seq, memo *Memo) error {
+	key := memoKey{form: s.Form, from: batch.End(), limit: batch.Limit}
+	if key.from.Through < s.Start.Head {
+		key.start = s.Start
+	}
+	// A large message may have to be read again, by the reader that found it.
+	if key == memo.key && memo.batch.End().Through >= until && memo.batch.Pins == 0 {
+		batch.Copy(&memo.batch)
+		return nil
+	}
+	err := s.Fill(batch, func(want Want) (*block.Block, error) {
+		if want.Wait = false; want.After >= until {
+			return nil, nil
+		}
+		return blocks(want)
+	})
+	memo.key = key
+	memo.batch.Copy(batch)
+	return err
+}
