@@ -12,7 +12,7 @@ consumers:
   - {name: whole, worst_p99: 250ms}
   - {name: records, records: true, worst_p99: 250ms}
   - {name: live-blocks, count: 200, records: true, collections: [app.bsky.graph.block], patience: 30s, worst_p99: 250ms}
-  - &late {name: one-account, count: 750, records: true, dids: 1, patience: 60s, join: 150s, behind: 150s, spread: true}
+  - &late {name: one-account, count: 750, apart: true, records: true, dids: 1, patience: 60s, join: 150s, behind: 150s, spread: true}
   - {<<: *late, name: accounts, dids: 100}
   - {<<: *late, name: subjects, dids: 0, subjects: 10}
   - {<<: *late, name: rare, dids: 0, collections: [org.example.rare.entry]}

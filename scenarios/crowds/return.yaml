@@ -11,7 +11,7 @@ consumers:
   - {name: whole, worst_p99: 500ms}
   - {name: records, records: true, worst_p99: 500ms}
   - {name: stayed, count: 100, records: true, collections: [app.bsky.graph.block], worst_p99: 500ms}
-  - &narrow {name: one-account, count: 2500, records: true, dids: 1, patience: 30s, reconnect_at: [15s], away: 20s, live_within: 10s}
+  - &narrow {name: one-account, count: 2500, apart: true, records: true, dids: 1, patience: 30s, reconnect_at: [15s], away: 20s, live_within: 10s}
   - {<<: *narrow, name: accounts, dids: 100}
   - {<<: *narrow, name: blocks, dids: 0, collections: [app.bsky.graph.block]}
   - {<<: *narrow, name: rare, dids: 0, collections: [org.example.rare.entry]}

@@ -198,13 +198,19 @@ func (r *run) startConsumers(ctx context.Context) error {
 	if slices.ContainsFunc(r.Scenario.Consumers, func(g scenario.ConsumerGroup) bool { return g.Apart }) {
 		shared = shared[:max(1, len(shared)-1)]
 	}
-	loads := make([]int, len(r.consumers))
+	loads, apart := make([]int, len(r.consumers)), map[string][]consumer.Spec{}
 	for _, spec := range consumer.Plan(r.Scenario) {
 		i := slices.Index(loads, slices.Min(loads[:len(shared)]))
-		if spec.Apart {
+		if spec.Apart && len(r.Consumers) == 0 {
+			apart[spec.Group] = append(apart[spec.Group], spec)
+			continue
+		} else if spec.Apart {
 			i = len(r.consumers) - 1
 		}
 		r.consumers[i].Specs, loads[i] = append(r.consumers[i].Specs, spec), loads[i]+spec.Weight()
+	}
+	if err := r.startApart(apart); err != nil {
+		return err
 	}
 	// Clocks are compared now, while the machines are idle.
 	if err := tell(ctx, r, r.workers(), func(c *worker.Client) error { return c.SyncClock(ctx) }); err != nil {
