@@ -60,6 +60,7 @@ type Slot struct {
 	gate  *gate
 	class Class
 	since time.Time
+	bytes int // that Spend has counted since it last read the clock
 }
 
 // Leave gives the slot back.
@@ -77,6 +78,17 @@ func (s Slot) Renew() Slot {
 	}
 	s.Leave()
 	return s.gate.enter(s.class)
+}
+
+// Spend is Renew before a step of so many bytes, for steps that may take hardly longer than reading the clock.
+func (s Slot) Spend(bytes int) Slot {
+	const leastStep, unchecked = 256, 16 << 10
+	if s.bytes >= unchecked {
+		s.bytes = 0
+		s = s.Renew()
+	}
+	s.bytes += max(bytes, leastStep)
+	return s
 }
 
 // gate is a weighted fair queue: the class that has used the least of its weight goes next.
@@ -97,7 +109,7 @@ func (g *gate) enter(class Class) Slot {
 	if turn := g.join(class); turn != nil {
 		<-turn
 	}
-	return Slot{g, class, time.Now()}
+	return Slot{gate: g, class: class, since: time.Now()}
 }
 
 func (g *gate) enterUnless(class Class, needless func() bool) (Slot, bool) {
@@ -116,7 +128,7 @@ func (g *gate) enterUnless(class Class, needless func() bool) (Slot, bool) {
 		g.leave(class, 0)
 		return Slot{}, false
 	}
-	return Slot{g, class, time.Now()}, true
+	return Slot{gate: g, class: class, since: time.Now()}, true
 }
 
 // join returns nil if the job has its slot at once, and otherwise a channel that is closed when it has.

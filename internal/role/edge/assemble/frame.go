@@ -28,7 +28,7 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 		defer func() { slot.Leave() }()
 		f := block.NewFramer()
 		err := each(plan.redacted.Before(func(ev segment.Event) error {
-			slot = slot.Renew()
+			slot = slot.Spend(len(ev.Before) + len(ev.After))
 			return f.AddFrame(ev)
 		}))
 		return f.Finish(block.Block{

@@ -94,7 +94,7 @@ func (r *Reader) readAhead(want render.Want, b *block.Block, head model.Seq) {
 	defer a.mu.Unlock()
 	a.pieces = slices.DeleteFunc(a.pieces, func(p piece) bool { return p.last <= b.Last })
 	room := a.window
-	want.After, want.Wait = b.Last, true
+	want.After, want.Wait, want.InTurn = b.Last, true, false
 	for _, p := range a.pieces {
 		want.After, room = p.last, room-p.weight
 	}

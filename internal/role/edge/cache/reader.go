@@ -142,6 +142,9 @@ func (s *search) get(want render.Want) (*block.Block, error) {
 		return b, nil
 	}
 	if e := s.find(want.Form, want.After, s.Selection); e != nil {
+		if want.InTurn && !wait.Closed(e.done) {
+			return nil, nil
+		}
 		return s.take(e, want.Wait)
 	}
 	if p := s.page(want.Form, want.After); p != nil {
@@ -261,6 +264,8 @@ func (s *search) derive(want render.Want) (*block.Block, error) {
 	// Old frames are rendered though this reader wants none, since they are too large to keep for the next.
 	if source == nil || want.Unwanted(source) && (want.Form.Compression != render.Uncompressed || !source.Seen.IsZero()) {
 		return source, err
+	} else if want.InTurn {
+		return nil, nil
 	}
 	return s.inTurn(func() (*block.Block, error) { return s.take(s.render(source, want), want.Wait) })
 }

@@ -108,7 +108,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 			source = source.Until(source.Events[i-1].Seq)
 			break
 		}
-		w.slot = w.slot.Renew()
+		w.slot = w.slot.Spend(len(source.Frame(i)) + len(asides[ev.Seq]))
 		messages, err := w.event.load(ev, source.Frame(i), asides[ev.Seq], source.SpacedFrom)
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)

@@ -53,6 +53,8 @@ type Want struct {
 	Filter *filter.Filter
 	// Wait allows I/O.
 	Wait bool
+	// InTurn says that the caller has a slot at the cores, and so may not even wait for a rendering.
+	InTurn bool
 }
 
 // Unwanted looks at shard keys alone.

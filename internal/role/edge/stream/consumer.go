@@ -20,6 +20,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // Consumer is a connection and a position. It holds blocks only while it offers
@@ -127,7 +128,7 @@ func (c *Consumer) step(ctx context.Context) error {
 	}
 	head := c.reader.Head()
 	c.batch.Reset(c.place)
-	if err := c.fill(ctx); err != nil {
+	if err := c.fill(); err != nil {
 		return unreadable(ctx, err)
 	}
 	if c.batch.End() == c.place {
@@ -146,21 +147,27 @@ func (c *Consumer) step(ctx context.Context) error {
 	return c.rest(ctx)
 }
 
-// fill takes a turn to look through history that is at hand, since a crowd that did so at once would hold up everything
-// else on the node. It never waits for I/O in that turn.
-func (c *Consumer) fill(ctx context.Context) error {
+// fill takes a turn at the cores to look through history that is at hand, since a crowd that did so at once would hold up the live feed.
+func (c *Consumer) fill() error {
+	var turn work.Slot
 	inTurn := false
 	err := c.messages.Fill(&c.batch, func(want render.Want) (*block.Block, error) {
-		if !inTurn && !want.Wait && c.batch.Seen.IsZero() {
-			if err := c.hub.scans.Acquire(ctx, 1); err != nil {
-				return nil, err
+		if inTurn {
+			turn = turn.Renew()
+		} else if inTurn = !want.Wait && c.batch.Seen.IsZero(); inTurn {
+			turn = work.Enter(work.Replay)
+		}
+		if want.InTurn = inTurn; inTurn {
+			if b, err := c.reader.Get(want); b != nil || err != nil {
+				return b, err
 			}
-			inTurn = true
+			turn.Leave() // a rendering takes its own
+			inTurn, want.InTurn = false, false
 		}
 		return c.reader.Get(want)
 	})
 	if inTurn {
-		c.hub.scans.Release(1)
+		turn.Leave()
 	}
 	return err
 }

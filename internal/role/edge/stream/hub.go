@@ -21,7 +21,6 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
-	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/places"
 )
 
@@ -69,14 +68,14 @@ type Hub struct {
 	Trimmed atomic.Int64 // the last seq that is known to have expired
 	Sent    atomic.Int64 // bytes, since they were last taken
 
-	filters, pinned, scans *semaphore.Weighted
-	inbox                  *places.Places
-	rejections             *rejections
-	matchers               map[render.Form]*match.Matcher
-	halt                   atomic.Pointer[string]
-	lastID                 atomic.Uint64
-	count                  atomic.Int64
-	busy                   [writeSizes]atomic.Int64 // consumers, by their last write at the head between the last two censuses
+	filters, pinned *semaphore.Weighted
+	inbox           *places.Places
+	rejections      *rejections
+	matchers        map[render.Form]*match.Matcher
+	halt            atomic.Pointer[string]
+	lastID          atomic.Uint64
+	count           atomic.Int64
+	busy            [writeSizes]atomic.Int64 // consumers, by their last write at the head between the last two censuses
 
 	mu        sync.Mutex
 	consumers map[*Consumer]bool
@@ -86,7 +85,6 @@ type Hub struct {
 func NewHub(config Config) *Hub {
 	h := &Hub{
 		Config: config, filters: semaphore.NewWeighted(config.Bytes / 10 * 9), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
-		scans:      semaphore.NewWeighted(int64(max(1, machine.Cores()-1))),
 		inbox:      socket.NewInbox(config.Bytes / 3),
 		rejections: newRejections(), consumers: map[*Consumer]bool{}, matchers: map[render.Form]*match.Matcher{},
 	}
