@@ -100,6 +100,9 @@ var (
 	Marked = rpc.Method[AccountsOfHost, []model.Account]{Name: "sequencer.Marked", Lane: rpc.Bulk}
 	// Hosted pages through all the accounts that a host has spoken for, by DID.
 	Hosted = rpc.Method[AccountsOfHost, []model.Account]{Name: "sequencer.Hosted", Lane: rpc.Bulk}
+	// PackedAccounts and HostedDIDs are Accounts and Hosted for sweeps. They need Version6.
+	PackedAccounts = rpc.Method[[]string, model.Accounts]{Name: "sequencer.PackedAccounts", Lane: rpc.Bulk}
+	HostedDIDs     = rpc.Method[AccountsOfHost, []string]{Name: "sequencer.HostedDIDs", Lane: rpc.Bulk}
 	// Suspect marks those of the accounts that are on the host.
 	Suspect = rpc.Method[Suspicion, None]{Name: "sequencer.Suspect"}
 	// Conclude applies a finding, and returns the account as it then stands.

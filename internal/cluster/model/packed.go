@@ -1,6 +1,12 @@
 package model
 
-import "driftwood.example/driftwood/internal/cluster/codec"
+import (
+	"errors"
+	"reflect"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+)
 
 // usualClaimBytes is a little more than a commit's claim takes.
 const usualClaimBytes = 208
@@ -53,4 +59,71 @@ func (h *Head) Pack(p *codec.Packer) {
 func (s *Status) Pack(p *codec.Packer) {
 	p.Flags(&s.Inactive)
 	p.Text(&s.Reason)
+}
+
+// Accounts are packed, since sweeps read every one each hour.
+type Accounts []Account
+
+// MarshalBinary implements encoding.BinaryMarshaler. Each account begins with what is unusual of it, as CBOR.
+func (as Accounts) MarshalBinary() ([]byte, error) {
+	p := codec.Packing(make([]byte, 0, 256*len(as)))
+	codec.Length(&p, &as)
+	var rest Account
+	for _, a := range as {
+		var unusual string
+		if rest = a.withoutUsual(); !reflect.ValueOf(&rest).Elem().IsZero() {
+			unusual = string(codec.Marshal(&rest))
+		}
+		p.Text(&unusual)
+		a.packUsual(&p)
+	}
+	return p.Packed(), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (as *Accounts) UnmarshalBinary(data []byte) (err error) {
+	p := codec.Unpacking(data)
+	codec.Length(&p, as)
+	for i := 0; i < len(*as) && err == nil; i++ {
+		var unusual string
+		if p.Text(&unusual); unusual != "" {
+			err = codec.Unmarshal([]byte(unusual), &(*as)[i])
+		}
+		(*as)[i].packUsual(&p)
+	}
+	return errors.Join(err, p.End())
+}
+
+func (a *Account) withoutUsual() Account {
+	rest := *a
+	rest.DID, rest.Identity, rest.Resolved, rest.Head, rest.Relayed = "", Identity{}, time.Time{}, Head{}, Relayed{}
+	rest.Listed, rest.HostStatus, rest.StatusSeq = Listed{}, Status{}, 0
+	return rest
+}
+
+func (a *Account) packUsual(p *codec.Packer) {
+	resolved, relayed, listed := !a.Resolved.IsZero(), a.Head != Head{} || a.Relayed != Relayed{}, a.Listed != Listed{}
+	p.Flags(&resolved, &relayed, &listed)
+	p.Text(&a.DID)
+	p.Text(&a.Identity.Host)
+	p.Fixed(a.Identity.Key[:])
+	a.HostStatus.Pack(p)
+	codec.Number(p, &a.StatusSeq)
+	if resolved {
+		seconds := a.Resolved.Unix() // as it is stored
+		codec.Number(p, &seconds)
+		a.Resolved = time.Unix(seconds, 0).UTC()
+	}
+	if relayed {
+		a.Head.Pack(p)
+		codec.Number(p, &a.Relayed.Host)
+		codec.Number(p, &a.Relayed.Epoch)
+		codec.Number(p, &a.Relayed.Seq)
+		codec.Number(p, &a.Relayed.Rev)
+	}
+	if listed {
+		codec.Number(p, &a.Listed.Rev)
+		p.Fixed(a.Listed.Commit[:])
+		a.Listed.Status.Pack(p)
+	}
 }

@@ -26,8 +26,8 @@ type comparison struct {
 	reset     bool // the host's stream is known to have lost events
 
 	seed maphash.Seed
-	// ours has only accounts that we know at the host, so the host cannot make it grow.
-	ours      map[uint64]struct{}
+	// ours has only accounts that we know at the host, so the host cannot make it grow. It is false for those that are miscounted.
+	ours      map[uint64]bool
 	differing []entry
 	read      time.Time // the last page
 	newest    tid.TID   // of the revs listed so far, but for those in the future
@@ -86,7 +86,7 @@ func (c *comparison) comparePage(p *page) bool {
 			c.startLearning(p.cursor)
 		}
 		if c.isHome(&e.ours) {
-			c.ours[maphash.String(c.seed, e.ours.DID)] = struct{}{}
+			c.ours[maphash.String(c.seed, e.ours.DID)] = !e.ours.Miscounted
 		}
 	}
 	c.locked(func() { c.catchUp.Named(c.newest, now) })
@@ -147,22 +147,30 @@ func (c *comparison) markUnlisted() error {
 		c.believed()
 	}
 	for request := (control.AccountsOfHost{Host: c.id, Limit: control.MaxPage}); ; {
-		accounts, err := callSparingly(c.host, control.Hosted, &request)
+		dids, err := callSparingly(c.host, control.HostedDIDs, &request)
 		if err != nil {
 			return err
 		}
-		if err := c.markAbsent(*accounts); err != nil || len(*accounts) < request.Limit {
+		left := slices.DeleteFunc(slices.Clone(*dids), func(did string) bool { return c.ours[maphash.String(c.seed, did)] })
+		if err := c.markAbsent(left); err != nil || len(*dids) < request.Limit {
 			return err
 		}
-		request.After = (*accounts)[len(*accounts)-1].DID
+		request.After = (*dids)[len(*dids)-1]
 	}
 }
 
-func (c *comparison) markAbsent(accounts []model.Account) error {
+func (c *comparison) markAbsent(dids []string) error {
+	if len(dids) == 0 {
+		return nil
+	}
+	accounts, err := callSparingly(c.host, control.PackedAccounts, &dids)
+	if err != nil {
+		return err
+	}
 	var missing []string
 	var gone, miscounted []entry
-	for i := range accounts {
-		a := &accounts[i]
+	for i := range *accounts {
+		a := &(*accounts)[i]
 		_, listed := c.ours[maphash.String(c.seed, a.DID)]
 		switch {
 		case a.Miscounted:

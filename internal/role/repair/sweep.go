@@ -49,7 +49,7 @@ func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 func (h *host) sweep(state model.Host) {
 	p := h.newPass(h.sweepRoom)
 	c := &comparison{pass: p, record: state, began: time.Now(), dated: h.config.Control.Now(), reset: state.Position.Epoch > state.Compared}
-	c.seed, c.ours = maphash.MakeSeed(), map[uint64]struct{}{}
+	c.seed, c.ours = maphash.MakeSeed(), map[uint64]bool{}
 	c.run()
 	if p.close() {
 		h.locked(func() { h.sweeps.Unfinished(time.Now()) })
@@ -211,7 +211,7 @@ func (h *pass) visitInParts(cursor string, repos []outbound.Repo, visit func(*pa
 // refresh returns entries with what we have of them now. It asks for a page at a time.
 func (h *host) refresh(entries []entry) (current []entry, err error) {
 	for some := range slices.Chunk(entries, control.MaxPage) {
-		accounts, err := callSparingly(h, control.Accounts, new(didsOf(some, nil)))
+		accounts, err := callSparingly(h, control.PackedAccounts, new(didsOf(some, nil)))
 		if err != nil {
 			return nil, err
 		}

@@ -125,12 +125,14 @@ func (w *world) serveControl(network *rpc.Network) {
 	handle(w, network, control.Beat, func(control.Heartbeat) control.HeartbeatReply {
 		return control.HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 1, ClusterVersion: model.NewestVersion}}
 	})
-	handle(w, network, control.Accounts, func(dids []string) (accounts []model.Account) {
+	read := func(dids []string) (accounts []model.Account) {
 		for _, did := range dids {
 			accounts = append(accounts, *w.accounts[did])
 		}
 		return accounts
-	})
+	}
+	handle(w, network, control.Accounts, read)
+	handle(w, network, control.PackedAccounts, func(dids []string) model.Accounts { return read(dids) })
 	handle(w, network, control.Marked, func(q control.AccountsOfHost) (page []model.Account) {
 		w.markedPages++
 		for _, did := range slices.Sorted(maps.Keys(w.accounts)) {
@@ -140,14 +142,16 @@ func (w *world) serveControl(network *rpc.Network) {
 		}
 		return page
 	})
-	handle(w, network, control.Hosted, func(q control.AccountsOfHost) (page []model.Account) {
+	hosted := func(q control.AccountsOfHost) (page []string) {
 		for _, did := range slices.Sorted(maps.Keys(w.accounts)) {
 			if a := w.accounts[did]; a.Identity.Exists() && did > q.After && len(page) < q.Limit {
-				page = append(page, *a)
+				page = append(page, did)
 			}
 		}
 		return page
-	})
+	}
+	handle(w, network, control.HostedDIDs, hosted)
+	handle(w, network, control.Hosted, func(q control.AccountsOfHost) []model.Account { return read(hosted(q)) })
 	handle(w, network, control.Lookup, func(did string) model.Identity {
 		w.accounts[did].Identity = model.Identity{Host: w.host.Name, Key: w.repos[did].Key}
 		w.accounts[did].Resolved = time.Now()

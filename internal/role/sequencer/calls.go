@@ -31,6 +31,8 @@ func (s *Service) handleCalls() {
 
 	serve(s, control.Accounts, current(query(func(dids *[]string) ([]model.Account, error) { return s.state.Accounts(*dids) })))
 	serve(s, control.Marked, query(s.state.Marked))
+	serve(s, control.PackedAccounts, current(query(func(dids *[]string) (model.Accounts, error) { return s.state.Accounts(*dids) })))
+	serve(s, control.HostedDIDs, query(s.state.HostedDIDs))
 	serve(s, control.Hosted, query(s.state.Hosted))
 	serve(s, control.Conclude, (*leadership).conclude)
 	serve(s, control.Fetching, (*leadership).fetching)

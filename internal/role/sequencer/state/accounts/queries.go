@@ -16,12 +16,17 @@ type Queries struct{ m *Machine }
 // Accounts returns accounts in the order asked. An unknown one has only its DID.
 func (q Queries) Accounts(dids []string) ([]model.Account, error) {
 	progress := q.m.published().Import
-	stored, accounts := make([]account, len(dids)), make([]model.Account, len(dids))
-	err := q.m.Read(dids, func(i int, row []byte) error { return stored[i].decode(row) })
-	for i := range stored {
-		accounts[i] = stored[i].export(dids[i])
-		date(&accounts[i], progress)
+	accounts := make([]model.Account, len(dids))
+	for i, did := range dids {
+		accounts[i].DID = did
 	}
+	err := q.m.Read(dids, func(i int, row []byte) error {
+		var stored account
+		err := stored.decode(row)
+		accounts[i] = stored.export(dids[i])
+		date(&accounts[i], progress)
+		return err
+	})
 	return accounts, err
 }
 
@@ -61,6 +66,11 @@ func (q Queries) Hosted(r *control.AccountsOfHost) ([]model.Account, error) {
 	return q.ofHost(ledger.Homes, r)
 }
 
+// HostedDIDs is Hosted without the reading of their rows.
+func (q Queries) HostedDIDs(r *control.AccountsOfHost) ([]string, error) {
+	return q.didsIn(ledger.Homes.ByHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+}
+
 func (q Queries) ofHost(index ledger.Table, r *control.AccountsOfHost) ([]model.Account, error) {
 	page, err := q.indexed(index.ByHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
 	return page.Accounts, err
@@ -73,21 +83,25 @@ func (q Queries) Takedowns(page *control.Page) (control.AccountPage, error) {
 
 // indexed reads a page of the accounts whose DIDs follow prefix in an index.
 func (q Queries) indexed(prefix []byte, page *control.Page) (reply control.AccountPage, err error) {
-	if err := q.m.Flush(); err != nil {
-		return reply, err
+	dids, err := q.didsIn(prefix, page)
+	if len(dids) >= control.PageLimit(page.Limit) {
+		reply.Next = dids[len(dids)-1]
 	}
-	var dids []string
-	err = q.m.DB.Scan(prefix, justAfter(page.After), func(did, _ []byte) (bool, error) {
-		dids = append(dids, string(did))
-		if len(dids) >= control.PageLimit(page.Limit) {
-			reply.Next = string(did)
-		}
-		return reply.Next == "", nil
-	})
 	if err == nil {
 		reply.Accounts, err = q.Accounts(dids)
 	}
 	return reply, err
+}
+
+func (q Queries) didsIn(prefix []byte, page *control.Page) (dids []string, err error) {
+	if err := q.m.Flush(); err != nil {
+		return nil, err
+	}
+	err = q.m.DB.Scan(prefix, justAfter(page.After), func(did, _ []byte) (bool, error) {
+		dids = append(dids, string(did))
+		return len(dids) < control.PageLimit(page.Limit), nil
+	})
+	return dids, err
 }
 
 func justAfter(key string) []byte { return append([]byte(key), 0) }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +16,8 @@ import (
 // fill sets every field, so that one which a pack method leaves out shows up.
 func fill(v reflect.Value, random *rand.Rand) {
 	switch {
+	case v.Type() == reflect.TypeFor[time.Time]():
+		v.Set(reflect.ValueOf(time.Unix(random.Int64N(1<<32), 0).UTC()))
 	case v.Kind() == reflect.Struct:
 		for _, field := range v.Fields() {
 			fill(field, random)
@@ -58,4 +61,22 @@ func TestPackingKeepsEveryFieldAndNoticesWrongLengths(t *testing.T) {
 		require.Equal(t, sent, received)
 	}
 	require.Error(t, new(model.Claims).UnmarshalBinary([]byte{0xff, 0xff, 0xff, 0xff, 0x7f}), "a count beyond the data")
+}
+
+func FuzzPackedAccountsKeepEveryField(f *testing.F) {
+	for field := range reflect.TypeFor[model.Account]().NumField() {
+		f.Add(uint64(1)<<field, []byte{1, 1})
+	}
+	f.Add(^uint64(0), []byte{0})
+	f.Fuzz(func(t *testing.T, fields uint64, garbage []byte) {
+		sent, received := make(model.Accounts, 3), model.Accounts{}
+		for i, a := 0, reflect.ValueOf(&sent[1]).Elem(); i < a.NumField(); i++ {
+			if fields&(1<<i) != 0 {
+				fill(a.Field(i), rand.New(rand.NewPCG(fields, uint64(i))))
+			}
+		}
+		require.NoError(t, codec.Unmarshal(codec.Marshal(&sent), &received))
+		require.Equal(t, sent, received)
+		require.NotPanics(t, func() { _ = received.UnmarshalBinary(garbage) })
+	})
 }
