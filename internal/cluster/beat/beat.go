@@ -6,14 +6,19 @@ package beat
 
 import "time"
 
-// Interval is the time between beats.
+// Interval is the usual time between beats.
 const Interval = 20 * time.Millisecond
 
 // creep is far more than two clocks drift apart in a beat.
 const creep = 100 * time.Microsecond
 
 // Phase is when a leader's first beat was, by the clock of a node that hears from it. The clocks need not agree.
-type Phase struct{ first time.Time }
+type Phase struct {
+	// Interval is that of the leader's Tempo, or zero for the usual one.
+	Interval time.Duration
+
+	first time.Time
+}
 
 // Hear takes the leader's word that its first beat was so long ago. The word that was quickest on its way is believed.
 func (p *Phase) Hear(ago time.Duration, now time.Time) {

@@ -141,3 +141,19 @@ func TestAnIdleRelayNeverWaits(t *testing.T) {
 	_, waits := lead([]sent{{1, 0, true}, {1, Interval, false}, {2, Interval + leastGap, false}, {3, Interval + 2*leastGap, false}})
 	require.Equal(t, map[model.NodeID][]time.Duration{1: {0, 0}, 2: {0}, 3: {0}}, waits)
 }
+
+func TestOnlyASmallLeaderOfManyBusyNodesSlowsTheBeat(t *testing.T) {
+	var tempo Tempo
+	now := time.Now()
+	for _, step := range []struct {
+		rate, nodes, cores int
+		want               time.Duration
+	}{{2500, 9, 2, Interval}, {6000, 9, 8, Interval}, {6000, 3, 1, Interval}, {6000, 9, 2, 2 * Interval}, {2500, 9, 2, 2 * Interval}, {350, 9, 2, Interval}} {
+		var got time.Duration
+		for range 25 {
+			now = now.Add(100 * ms)
+			got = tempo.Count(step.rate/10, step.nodes, step.cores, now)
+		}
+		require.Equal(t, step.want, got, "%+v", step)
+	}
+}

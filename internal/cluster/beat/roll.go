@@ -20,6 +20,9 @@ const (
 // Roll tells the leader when to propose the batches that are ready. It expects only the nodes
 // that have promised a batch, so the events of an idle relay never wait. The zero value is ready.
 type Roll struct {
+	// Interval is that of a Tempo, or zero for the usual one.
+	Interval time.Duration
+
 	promised map[model.NodeID]promise
 	// These are when the entry had a batch, when it had those of most nodes, and when it had one of a node that keeps no beat.
 	first, most, stray time.Time
@@ -35,6 +38,8 @@ type promise struct {
 	// overtaken is set if its batch was about due when a stray one could wait no longer. It then has the same hurry.
 	overtaken bool
 }
+
+func (r *Roll) scaled(usual time.Duration) time.Duration { return usual * max(r.Interval/Interval, 1) }
 
 // Add notes a batch that is ready. A steady one promises another for the next beat.
 func (r *Roll) Add(node model.NodeID, steady, empty bool, now time.Time) {
@@ -58,7 +63,7 @@ func (r *Roll) AddExtra(now time.Time) {
 		switch {
 		case now.Sub(p.made) > forgetAfter:
 			delete(r.promised, node)
-		case p.expected && (!p.fresh || now.Sub(p.made) > Interval/2):
+		case p.expected && (!p.fresh || now.Sub(p.made) > r.scaled(Interval/2)):
 			absent++
 		case p.expected && !p.empty:
 			come++
@@ -71,10 +76,10 @@ func (r *Roll) AddExtra(now time.Time) {
 
 // Due is when to propose what has been added, unless more is.
 func (r *Roll) Due() time.Time {
-	due := r.first.Add(longestWait)
+	due := r.first.Add(r.scaled(longestWait))
 	if !r.most.IsZero() {
 		if due = r.most; r.awaitsAny() {
-			due = due.Add(grace)
+			due = due.Add(r.scaled(grace))
 		}
 	}
 	if latest := r.strayDue(); !r.stray.IsZero() && latest.Before(due) {
@@ -89,8 +94,8 @@ func (r *Roll) Due() time.Time {
 // strayDue lets a batch that was not promised wait only for a beat that is about to come.
 func (r *Roll) strayDue() time.Time {
 	for _, p := range r.promised {
-		if p.expected && !p.fresh && r.stray.Sub(p.made) > Interval/2 {
-			return r.stray.Add(grace)
+		if p.expected && !p.fresh && r.stray.Sub(p.made) > r.scaled(Interval/2) {
+			return r.stray.Add(r.scaled(grace))
 		}
 	}
 	return r.stray
@@ -99,7 +104,7 @@ func (r *Roll) strayDue() time.Time {
 func (r *Roll) awaitsAny() bool {
 	for _, p := range r.promised {
 		// A batch that came long before the others was late for the last beat, and the next is about to come.
-		if p.expected && !p.fresh || p.fresh && r.most.Sub(p.made) > Interval/2 {
+		if p.expected && !p.fresh || p.fresh && r.most.Sub(p.made) > r.scaled(Interval/2) {
 			return true
 		}
 	}
@@ -111,7 +116,7 @@ func (r *Roll) Proposed(now time.Time) {
 	betweenBeats := r.most.IsZero() && !r.stray.IsZero()
 	for node, p := range r.promised {
 		spared := p.expected && betweenBeats
-		r.promised[node] = promise{made: p.made, expected: p.fresh || spared, overtaken: spared && now.Sub(p.made) > Interval/2}
+		r.promised[node] = promise{made: p.made, expected: p.fresh || spared, overtaken: spared && now.Sub(p.made) > r.scaled(Interval/2)}
 	}
-	*r = Roll{promised: r.promised, last: now}
+	*r = Roll{Interval: r.Interval, promised: r.promised, last: now}
 }

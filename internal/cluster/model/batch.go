@@ -113,6 +113,8 @@ type Receipt struct {
 	Fenced time.Duration `cbor:",omitempty"`
 	// FirstBeat is how long ago the leader's was.
 	FirstBeat time.Duration `cbor:",omitempty"`
+	// Beat is the time between its beats.
+	Beat time.Duration `cbor:",omitempty"`
 	// Debtor is how a piece's account stands. It is also in the receipt for a repeated batch.
 	Debtor *Debtor `cbor:",omitempty"`
 }

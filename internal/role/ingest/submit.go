@@ -234,7 +234,7 @@ func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 			continue
 		}
 		now := time.Now()
-		if receipt.FirstBeat > 0 {
+		if phase.Interval = receipt.Beat; receipt.FirstBeat > 0 {
 			phase.Hear(receipt.FirstBeat, now)
 		}
 		heard := phase

@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/beat"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -19,9 +20,10 @@ type beats struct {
 	o     *leadership
 	first time.Time
 
-	mu   sync.Mutex
-	roll beat.Roll
-	open *gathering
+	mu    sync.Mutex
+	roll  beat.Roll
+	tempo beat.Tempo
+	open  *gathering
 }
 
 // gathering is the batches of one entry.
@@ -38,7 +40,8 @@ type gathering struct {
 // seat is a batch's place in a gathering.
 type seat struct {
 	*gathering
-	index int
+	index    int
+	interval time.Duration
 }
 
 // add takes a batch that may be proposed. Batches apply in the order of the calls.
@@ -46,6 +49,7 @@ func (b *beats) add(batch *model.Batch) seat {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
+	b.roll.Interval = b.tempo.Count(len(batch.Claims), b.o.state.Summary().View.Taking(model.Ingest), machine.Cores(), now)
 	if batch.HasPiece() {
 		b.roll.AddExtra(now)
 	} else {
@@ -70,7 +74,7 @@ func (b *beats) add(batch *model.Batch) seat {
 			}
 		})
 	}
-	return seat{g, len(g.batches) - 1}
+	return seat{g, len(g.batches) - 1, b.roll.Interval}
 }
 
 func (b *beats) propose() {

@@ -28,6 +28,8 @@ type Request struct {
 type PackedUpdate struct {
 	Blocks  []block.Packed
 	Reached model.Seq
+	// Sent is how long after the request the parent began to send it.
+	Sent time.Duration `cbor:",omitempty"`
 }
 
 // Attachments implements rpc.Attached, so that a parent copies nothing for a child.
@@ -41,6 +43,8 @@ func (u *PackedUpdate) Attachments() (parts []*[]byte) {
 const (
 	updateBytes = 512 << 10
 	signOfLife  = tree.Patience / 3
+	// clockCreep is far more than two clocks drift apart between updates.
+	clockCreep = 50 * time.Microsecond
 )
 
 // ServePacked sends the feed to a child until the stream fails or ctx ends.
@@ -49,7 +53,7 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 	if err != nil {
 		return err
 	}
-	after := request.After
+	after, asked := request.After, time.Now()
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
 	reader := f.Join(ctx, after, model.Selection{Cover: request.Cover, Detail: request.Detail})
@@ -87,6 +91,7 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 				return ctx.Err()
 			}
 		}
+		update.Sent = time.Since(asked)
 		if err := child.Send(update); err != nil {
 			return err
 		}
@@ -116,12 +121,17 @@ func (r *run) read(ctx context.Context, source tree.Source, request Request, del
 		return err
 	}
 	_ = parent.Send(&request) // Recv tells why it failed
-	for {
+	for asked := time.Now(); ; asked = asked.Add(clockCreep) {
 		message, err := parent.Recv()
 		if err != nil {
 			return err
 		}
 		update, seen := &assemble.Update{Reached: message.Reached}, time.Now()
+		if transit := seen.Sub(asked) - message.Sent; transit < 0 {
+			asked = asked.Add(transit)
+		} else if transit > slowTransit*r.Patience {
+			r.slowLink.Store(&seen)
+		}
 		for _, packed := range message.Blocks {
 			b, err := packed.Unpack()
 			if err != nil {

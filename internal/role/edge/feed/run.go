@@ -24,9 +24,12 @@ import (
 // watchInterval is also how often a source that fails is replaced.
 const watchInterval = 25 * time.Millisecond
 
-// packedAfter is the lag, in patiences, from which other parents are asked to pack. A thin link's soon grows beyond it.
-// That of busy cores does not, and packing would add to their load.
-const packedAfter = 6
+// Other parents are asked to pack only if the link seems thin: an update has lately taken slowTransit patiences
+// on its way, or the feed is farBehind. Where busy cores are why it lags, packing would add to their load.
+const (
+	slowTransit, farBehind = 3, 15
+	slowLinkLasts          = 10 * time.Second
+)
 
 // preparedPerCore bounds the jobs that a rush of blocks starts, since live work waits at no gate.
 const preparedPerCore = 2
@@ -37,6 +40,7 @@ type run struct {
 	last      atomic.Int64 // the newest seq; changed only under mu
 	reached   atomic.Int64 // the highest assemble.Update.Reached; likewise
 	stop      context.CancelFunc
+	slowLink  atomic.Pointer[time.Time] // when an update was last slow on its way
 	demand    func() (model.Selection, bool)
 	preparing errgroup.Group
 
@@ -139,7 +143,7 @@ func (r *run) open(ctx context.Context, now time.Time) {
 		if i > 0 {
 			r.Races.Inc()
 		}
-		request := Request{After: r.last.Load(), Cover: r.selection.Cover, Detail: r.selection.Detail, Plain: source == r.route.First() || r.state.Behind < packedAfter*r.Patience}
+		request := Request{After: r.last.Load(), Cover: r.selection.Cover, Detail: r.selection.Detail, Plain: source == r.route.First() || !r.seemsThin(now)}
 		reading, stop := context.WithCancel(ctx)
 		s := &stream{Stream: tree.Stream{Heard: now, Sent: request.After}, close: stop}
 		r.streams[source] = s
@@ -151,6 +155,11 @@ func (r *run) open(ctx context.Context, now time.Time) {
 			s.err = err
 		})
 	}
+}
+
+func (r *run) seemsThin(now time.Time) bool {
+	slow := r.slowLink.Load()
+	return slow != nil && now.Sub(*slow) < slowLinkLasts || r.state.Behind > farBehind*r.Patience
 }
 
 // refit widens the selection at once and narrows it after a while, and reports

@@ -42,7 +42,7 @@ func (c *Core) NextBeat(now time.Time) time.Time {
 
 func (r *rhythm) gap() time.Duration {
 	if r.shared || r.paced {
-		return beat.Interval
+		return max(r.phase.Interval, beat.Interval)
 	}
 	return batchGap
 }
