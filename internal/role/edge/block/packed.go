@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
 )
@@ -21,8 +22,37 @@ type Packed struct {
 
 // Table is what describes a block's Data.
 type Table struct {
-	Events     []Event
+	Events     Events
 	AsideBytes int64
+}
+
+// Events travel packed, since reflection would cost more than their messages' bytes do.
+type Events []Event
+
+func (all *Events) pack(p *codec.Packer) {
+	codec.Length(p, all)
+	for i := range *all {
+		ev := &(*all)[i]
+		codec.Number(p, &ev.Seq)
+		codec.Number(p, &ev.Time)
+		codec.Number(p, &ev.End)
+		codec.Number(p, &ev.ShardKey)
+		codec.Number(p, &ev.Micros)
+	}
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (all *Events) MarshalBinary() ([]byte, error) {
+	p := codec.Packing(make([]byte, 0, 32*len(*all)))
+	all.pack(&p)
+	return p.Packed(), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (all *Events) UnmarshalBinary(data []byte) error {
+	p := codec.Unpacking(data)
+	all.pack(&p)
+	return p.End()
 }
 
 // AsItIs takes twice the bytes that Pack does, and no work at either end.
