@@ -5,15 +5,20 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"driftwood.example/driftwood/internal/cli"
+	"driftwood.example/driftwood/internal/system/machine"
 )
 
 // version is set by the release build.
 var version = "dev"
 
 func main() {
+	if slices.Contains(os.Args, "serve") {
+		machine.SlackenTimers()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	cli.Run(ctx, cli.Version(version), os.Args[1:])

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -49,6 +50,22 @@ func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
 	for i := range lean {
 		require.Equal(t, lean[i], records.Frame(i))
 	}
+}
+
+func FuzzEventsTravelWhole(f *testing.F) {
+	whole, _ := sampleBlock(f)
+	var table Table
+	require.NoError(f, codec.Unmarshal(codec.Marshal(whole.AsItIs().Table), &table))
+	require.Equal(f, Events(whole.Events), table.Events)
+	seed, _ := table.Events.MarshalBinary()
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var events, again Events
+		if events.UnmarshalBinary(data) == nil {
+			require.NoError(t, codec.Unmarshal(codec.Marshal(&events), &again))
+			require.Equal(t, events, again)
+		}
+	})
 }
 
 func BenchmarkPackedBlock(b *testing.B) {
