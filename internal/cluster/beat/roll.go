@@ -39,7 +39,9 @@ type promise struct {
 	overtaken bool
 }
 
-func (r *Roll) scaled(usual time.Duration) time.Duration { return usual * max(r.Interval/Interval, 1) }
+func (r *Roll) scaled(usual time.Duration) time.Duration {
+	return usual * time.Duration(max(int(r.Interval/Interval), 1))
+}
 
 // Add notes a batch that is ready. A steady one promises another for the next beat.
 func (r *Roll) Add(node model.NodeID, steady, empty bool, now time.Time) {
