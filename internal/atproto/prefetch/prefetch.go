@@ -10,5 +10,12 @@ const mostBytes = 16 << 10
 // Bytes fetches the start of data.
 func Bytes(data []byte) { lines(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), mostBytes)) }
 
-// Value fetches what a pointer points to.
-func Value[T any](value *T) { lines(unsafe.Pointer(value), int(unsafe.Sizeof(*value))) }
+// Text fetches the start of a string.
+func Text(text string) { Bytes(unsafe.Slice(unsafe.StringData(text), len(text))) }
+
+// Value fetches what a pointer points to, if anything.
+func Value[T any](value *T) {
+	if value != nil {
+		lines(unsafe.Pointer(value), int(unsafe.Sizeof(*value)))
+	}
+}

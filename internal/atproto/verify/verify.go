@@ -11,10 +11,12 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/mst"
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/atproto/sig"
 )
 
@@ -71,6 +73,8 @@ func (v *Verifier) openAll(jobs []Job, now time.Time) {
 	for i := range jobs {
 		job := &jobs[i]
 		job.workspace, job.Head = workspaces.Get().(*workspace), Head{}
+		prefetch.Text(job.Event.DID)
+		prefetch.Value(unsafe.SliceData(job.Event.Ops))
 		loads[i] = car.Load{Archive: &job.workspace.blocks, Data: job.Event.Blocks}
 	}
 	car.LoadAll(loads)

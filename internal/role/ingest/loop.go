@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// Each verifier has one group in hand and one waiting. The rest stay in the
-	// core, where hosts take turns.
-	groupsPerVerifier = 2
+	// Each verifier has one group in hand, and enough waiting to outlast a long turn of the loop.
+	// The rest stay in the core, where hosts take turns.
+	groupsPerVerifier = 6
 	// A call costs the leader more than the DIDs in it, so small queries go one at a time.
 	maxQueries = 8
 	largeQuery = 64
@@ -99,6 +99,7 @@ func (l *loop) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		l.takePiledUp()
+		l.startChecks()
 		now := time.Now()
 		if beat := l.core.NextBeat(now); woken || !beat.Equal(l.beat) {
 			if l.piling && !beat.Equal(l.beat) {
@@ -123,7 +124,7 @@ func (l *loop) takeArrivals(now time.Time) {
 	var items []*triage.Item
 	items, l.piling = l.queue.take(now)
 	l.config.Outbound.Quiet.Hold(l.piling)
-	for _, it := range items {
+	for it := range l.core.Fetched(items) {
 		l.core.Arrive(it, now)
 	}
 }
@@ -141,14 +142,14 @@ func (l *loop) takePiledUp() {
 
 func (l *loop) takeVerified(group []*triage.Item, now time.Time) {
 	l.groups--
-	for _, it := range group {
+	for it := range l.core.Fetched(group) {
 		l.core.Verified(it, now)
 	}
 }
 
 func (l *loop) startChecks() {
 	for ; l.groups < cap(l.checks); l.groups++ {
-		group := l.core.NextChecks(cap(l.checks))
+		group := l.core.NextChecks(cap(l.checks) / groupsPerVerifier)
 		if group == nil {
 			return
 		}

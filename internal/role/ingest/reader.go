@@ -331,6 +331,7 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	default:
 		r.checkTimeFor(ev)
 		it.Event, it.Frame, it.Err = ev, r.frame, invalid
+		it.Hash()
 		it.Cost += len(*r.frame) + it.Event.HiddenBytes()
 	}
 	return nil

@@ -23,10 +23,13 @@ func (l *loop) readQuietHosts() {
 			read()
 		}
 	}()
-	select {
-	case <-done:
-	case <-l.queue.wake:
-	case <-time.After(readingTime):
+	// With a backlog of checks the verifiers would run dry meanwhile.
+	if l.groups < cap(l.checks)/groupsPerVerifier {
+		select {
+		case <-done:
+		case <-l.queue.wake:
+		case <-time.After(readingTime):
+		}
 	}
 	for read := range readers {
 		go read()

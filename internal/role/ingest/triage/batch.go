@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -170,7 +171,8 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 			it.Source.reader.Refused(did, string(refused.Verdict), refused.Verdict.Reason())
 		}
 	}
-	for _, it := range batch.Items {
+	for i, it := range batch.Items {
+		prefetch.Value(batch.Items[min(i+4, len(batch.Items)-1)])
 		if it.Err == nil {
 			it.Source.reader.Stored(it.Cost, it.Extra)
 		}

@@ -48,12 +48,12 @@ func newCache(limit int, now time.Time) *cache {
 	return &cache{start: now, limit: limit, young: map[uint64]cached{}}
 }
 
-func (c *cache) hash(name string) uint64 { return max(1, maphash.String(hashSeed, name)) }
+func hashOf(name string) uint64 { return max(1, maphash.String(hashSeed, name)) }
 
 func (c *cache) seconds(t time.Time) uint32 { return uint32(t.Sub(c.start) / time.Second) }
 
 func (c *cache) get(did string, now time.Time) (identity, bool) {
-	entry, ok := c.find(c.hash(did), now)
+	entry, ok := c.find(hashOf(did), now)
 	return identity{entry.host, entry.key}, ok && !c.bypassed
 }
 
@@ -70,11 +70,11 @@ func (c *cache) find(hash uint64, now time.Time) (cached, bool) {
 
 // noteDenied remembers that a lookup named another host than the one that spoke for an account.
 func (c *cache) noteDenied(did string, host uint64, until time.Time) {
-	c.store(c.hash(did)^host, cached{expires: c.seconds(until)})
+	c.store(hashOf(did)^host, cached{expires: c.seconds(until)})
 }
 
 func (c *cache) wasDenied(did string, host uint64, now time.Time) bool {
-	_, ok := c.find(c.hash(did)^host, now)
+	_, ok := c.find(hashOf(did)^host, now)
 	return ok
 }
 
@@ -82,7 +82,7 @@ func (c *cache) compact(id model.Identity) identity {
 	if !id.Exists() {
 		return identity{}
 	}
-	return identity{c.hash(id.Host), id.Key}
+	return identity{hashOf(id.Host), id.Key}
 }
 
 // put returns the compact form of id. It keeps only identities that exist, so
@@ -92,8 +92,8 @@ func (c *cache) put(did string, id model.Identity, asked time.Time, fresh time.D
 		c.evict(did)
 		return c.compact(id)
 	}
-	entry := cached{c.hash(id.Host), c.seconds(asked.Add(fresh)), id.Key}
-	c.store(c.hash(did), entry)
+	entry := cached{hashOf(id.Host), c.seconds(asked.Add(fresh)), id.Key}
+	c.store(hashOf(did), entry)
 	return identity{entry.host, entry.key}
 }
 
@@ -107,7 +107,7 @@ func (c *cache) store(hash uint64, entry cached) {
 func (c *cache) empty(now time.Time) { c.young, c.old, c.emptied = map[uint64]cached{}, nil, now }
 
 func (c *cache) evict(did string) {
-	hash := c.hash(did)
+	hash := hashOf(did)
 	delete(c.young, hash)
 	delete(c.old, hash)
 }

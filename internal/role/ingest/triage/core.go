@@ -50,7 +50,7 @@ func NewCore(now time.Time, buffered int) *Core {
 func (c *Core) NewSource(host model.Host, reader Reader) *Source {
 	return &Source{
 		ID: host.ID, Assignment: host.Assignment,
-		name: c.cache.hash(host.Name), reader: reader, claimed: host.Claimed, inherited: host.SetAside, ledger: ledger{read: host.Position},
+		name: hashOf(host.Name), reader: reader, claimed: host.Claimed, inherited: host.SetAside, ledger: ledger{read: host.Position},
 	}
 }
 
@@ -67,6 +67,7 @@ func (c *Core) Arrive(it *Item, now time.Time) {
 		c.discard(it)
 		return
 	}
+	it.Hash()
 	it.repeated = c.claimed.covers(it)
 	c.serial++
 	it.serial, it.line = c.serial, c.line(s, it.Event.DID)
@@ -82,7 +83,7 @@ func (c *Core) Drop(s *Source) (finished, read model.StreamPosition) {
 	for s.ledger.first != nil {
 		it := s.ledger.first
 		delete(c.lines, lineKey{s, it.line.did})
-		it.line.items = nil // a lookup that hangs keeps the line, long after its frames have stopped counting
+		it.line.items, it.line.usual[0] = nil, nil // a lookup that hangs keeps the line, long after its frames have stopped counting
 		s.ledger.remove(it)
 		c.buffer.unhold(it)
 		c.release(it)

@@ -2,9 +2,13 @@ package triage
 
 import (
 	"errors"
+	"hash/maphash"
+	"iter"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
@@ -35,6 +39,8 @@ type Item struct {
 
 	key  sig.Key // to verify with
 	head verify.Head
+
+	account, commit uint64 // keyed hashes of its DID and its commit
 
 	line   *line
 	serial uint64
@@ -67,11 +73,49 @@ const (
 
 func (s stage) needsIdentity() bool { return s == unchecked || s == doubted }
 
+// Hash spares the core some work, if it is called before Arrive, from any goroutine.
+func (it *Item) Hash() {
+	if it.account == 0 {
+		it.account, it.commit = hashOf(it.Event.DID), maphash.Bytes(hashSeed, it.Event.Commit[:])
+	}
+}
+
+// Fetched yields items whose memory has been asked for ahead. In a backlog they have long left the processor's cache.
+func (c *Core) Fetched(items []*Item) iter.Seq[*Item] {
+	return func(yield func(*Item) bool) {
+		for some := range slices.Chunk(items, fewestItems) {
+			for _, it := range some {
+				prefetch.Value(it)
+			}
+			for _, it := range some {
+				prefetch.Value(it.Event)
+				prefetch.Value(it.Source)
+				prefetch.Value(it.line)
+				prefetch.Value(c.claimed.slot(it))
+			}
+			for _, it := range some {
+				if it.Event != nil {
+					prefetch.Text(it.Event.DID)
+				}
+			}
+			for _, it := range some {
+				if !yield(it) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Verify checks a group that NextChecks returned. Call it from any goroutine,
 // and then hand each item to Verified.
 func Verify(group []*Item, check func([]verify.Job, time.Time), now time.Time) {
+	for _, it := range group {
+		prefetch.Value(it)
+	}
 	jobs := make([]verify.Job, len(group))
 	for i, it := range group {
+		prefetch.Value(it.Event)
 		jobs[i] = verify.Job{Event: it.Event, Key: it.key, Whole: !it.completed}
 	}
 	check(jobs, now)

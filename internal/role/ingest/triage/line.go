@@ -16,6 +16,7 @@ type line struct {
 	source *Source
 	did    string
 	items  []*Item
+	usual  [1]*Item // spares most lines an allocation
 
 	identity           identity
 	unchecked, doubted int  // items at those stages
@@ -37,6 +38,7 @@ func (c *Core) line(s *Source, did string) *line {
 	l := c.lines[lineKey{s, did}]
 	if l == nil {
 		l = &line{source: s, did: did}
+		l.items = l.usual[:0]
 		c.lines[lineKey{s, did}] = l
 	}
 	return l
@@ -47,7 +49,9 @@ func (c *Core) join(it *Item, now time.Time) {
 	if l.stall != nil && l.unsure() > 0 || len(l.items) > 0 && l.items[len(l.items)-1].buffered {
 		c.buffer.hold(it)
 	}
-	l.items = append(l.items, it)
+	if l.items = append(l.items, it); cap(l.items) > len(l.usual) {
+		clear(l.usual[:])
+	}
 	l.unchecked++
 	id, ok := c.cache.get(l.did, now)
 	if ok { // each redaction empties the cache

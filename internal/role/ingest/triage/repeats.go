@@ -1,8 +1,6 @@
 package triage
 
 import (
-	"hash/maphash"
-
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -21,19 +19,14 @@ type claimedCommit struct {
 	rev             tid.TID
 }
 
-func (c *claimed) find(it *Item) (slot *claimedCommit, account uint64) {
-	account = maphash.String(hashSeed, it.Event.DID)
-	return &c.slots[account%uint64(len(c.slots))], account
-}
-
-func (c *claimed) fingerprint(it *Item) uint64 { return maphash.Bytes(hashSeed, it.Event.Commit[:]) }
+func (c *claimed) slot(it *Item) *claimedCommit { return &c.slots[it.account%uint64(len(c.slots))] }
 
 func (c *claimed) add(it *Item) {
 	if it.Err != nil || !it.signed() {
 		return
 	}
-	if slot, account := c.find(it); slot.account != account || slot.rev < it.Event.Rev {
-		*slot = claimedCommit{account, c.fingerprint(it), it.Event.Rev}
+	if slot := c.slot(it); slot.account != it.account || slot.rev < it.Event.Rev {
+		*slot = claimedCommit{it.account, it.commit, it.Event.Rev}
 	}
 }
 
@@ -42,8 +35,8 @@ func (c *claimed) covers(it *Item) bool {
 	if it.Err != nil || !it.signed() || it.Event.Rev == 0 {
 		return false
 	}
-	slot, account := c.find(it)
-	return slot.account == account && it.Event.Rev <= slot.rev
+	slot := c.slot(it)
+	return slot.account == it.account && it.Event.Rev <= slot.rev
 }
 
 // fate is what the sequencer would make of a commit that may be a replay.
@@ -68,7 +61,7 @@ func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
 	case relayed.Host == it.Source.ID && relayed.Epoch != it.Position.Epoch:
 		return ignored
 	}
-	if slot, account := c.find(it); ev.Rev == relayed.Rev && *slot == (claimedCommit{account, c.fingerprint(it), ev.Rev}) {
+	if slot := c.slot(it); ev.Rev == relayed.Rev && *slot == (claimedCommit{it.account, it.commit, ev.Rev}) {
 		return ignored
 	}
 	if relayed.Host != it.Source.ID { // it may be a stranger's, whose refusal waits for the directory
