@@ -50,9 +50,12 @@ func (d *document) key() sig.Key {
 		if !d.names(method.ID, "#atproto") || method.Controller != d.ID {
 			continue
 		}
-		key, err := sig.ParseLegacy(method.Type, method.PublicKeyMultibase)
+		var key sig.Key
+		var err error
 		if method.Type == "Multikey" {
 			key, err = sig.ParseMultikey(method.PublicKeyMultibase)
+		} else {
+			key, err = sig.ParseLegacy(method.Type, method.PublicKeyMultibase)
 		}
 		if err == nil {
 			return key

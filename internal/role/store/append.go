@@ -87,7 +87,7 @@ func (s *Store) writeRecords(pipe *appendPipe, marks chan<- mark) error {
 				return err
 			}
 		}
-		if err := file.Append(request.At, request.Payload); err != nil {
+		if err := file.AppendBySync(request.At, request.Payload); err != nil {
 			return err
 		}
 		s.recent.add(request.At, request.Payload, time.Now())

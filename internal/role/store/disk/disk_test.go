@@ -272,6 +272,28 @@ func TestAppendRefusesWhatWouldSpoilACopy(t *testing.T) {
 	require.Zero(t, d.Usage().Stored)
 }
 
+func TestEachSyncCoversTheRecordsThatWereLeftToIt(t *testing.T) {
+	s := newSample(slices.Repeat([]int{100, 600_000, 7, 3 << 20, 1 << 20}, 5)...)
+	folder := t.TempDir()
+	d, err := disk.Open(vfs.Default, folder, 0)
+	require.NoError(t, err)
+	a, ends := create(t, d), make(chan uint32, len(s.locs))
+	go func() {
+		defer close(ends)
+		for _, at := range s.locs {
+			if a.AppendBySync(at, s.file[at.Offset+extent.HeaderSize:at.End()]) == nil {
+				ends <- at.End()
+			}
+		}
+	}()
+	for end := range ends {
+		synced, err := a.Sync()
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, synced, end)
+	}
+	require.True(t, bytes.Equal(s.file, served(d)))
+}
+
 func TestFailedWriteOrSyncPoisonsTheCopyUntilItIsRewritten(t *testing.T) {
 	s := newSample(100, 200, 300)
 	for _, failing := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData, errorfs.OpFileSync} {

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,11 +11,14 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/volume"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // cachedTail is how much of a growing copy stays in the page cache, for the live
 // feed. The rest would push out the sequencer's state, and is seldom read.
 const cachedTail = 4 << 20
+
+const mostQueued = 16 << 20
 
 var errPoisoned = errors.New("an earlier write or sync failed")
 
@@ -116,6 +120,10 @@ type Appender struct {
 	synced  uint32
 	evicted uint32
 	failed  atomic.Bool
+	// taken is where the records end that are written or queued.
+	taken   uint32
+	queued  *wait.Queue[[2][]byte]
+	writing sync.Mutex
 }
 
 // Create begins a copy. It fails if there is one already.
@@ -128,7 +136,7 @@ func (d *Disk) Create(id model.ExtentID) (*Appender, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Appender{out: out}, nil
+	return &Appender{out: out, queued: wait.NewQueue[[2][]byte]()}, nil
 }
 
 func (d *Disk) ensure(id model.ExtentID) (e *entry, isNew bool) {
@@ -153,24 +161,69 @@ func (a *Appender) Append(at model.Location, payload []byte) error {
 	return a.append(at, payload)
 }
 
+// AppendBySync is Append, but may leave a large record to be written by the next Sync. Each direct write waits
+// for the disk and then for a core, so those that come during one sync are written together.
+func (a *Appender) AppendBySync(at model.Location, payload []byte) error {
+	err := a.out.disk.admit(a.out.entry, at.Length)
+	if err == nil {
+		err = a.queue(at, payload)
+	}
+	if unwritten := a.taken - a.written.Load(); err == nil && (unwritten < leastDirect || unwritten >= mostQueued || !a.out.disk.isRoomy()) {
+		return a.flush()
+	}
+	return err
+}
+
 func (a *Appender) append(at model.Location, payload []byte) error {
+	if err := a.queue(at, payload); err != nil {
+		return err
+	}
+	return a.flush()
+}
+
+func (a *Appender) queue(at model.Location, payload []byte) error {
 	switch {
 	case a.failed.Load():
 		return errPoisoned
-	case at.Extent != a.Extent() || at.Offset != a.written.Load() || at.End() < at.Offset:
-		return fmt.Errorf("record %+v does not follow offset %d of extent %d", at, a.written.Load(), a.Extent())
+	case at.Extent != a.Extent() || at.Offset != a.taken || at.End() < at.Offset:
+		return fmt.Errorf("record %+v does not follow offset %d of extent %d", at, a.taken, a.Extent())
 	case len(payload) == 0 || len(payload) > extent.MaxPayload || int(at.Length) != extent.HeaderSize+len(payload):
 		return fmt.Errorf("record %+v cannot have a payload of %d bytes", at, len(payload))
 	case extent.Checksum(payload) != at.Checksum:
 		return fmt.Errorf("record %+v: %w", at, extent.ErrCorrupt)
 	}
 	header := extent.Header(at)
-	if err := a.out.write(at.Offset, header[:], payload); err != nil {
+	a.queued.Put([2][]byte{header[:], payload})
+	a.taken = at.End()
+	return nil
+}
+
+func (a *Appender) flush() error {
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	if a.failed.Load() {
+		return errPoisoned
+	}
+	var parts [][]byte
+	for _, record := range a.queued.Take() {
+		parts = append(parts, record[:]...)
+	}
+	if parts == nil {
+		return nil
+	}
+	if err := a.out.write(a.written.Load(), parts...); err != nil {
 		a.failed.Store(true)
 		return err
 	}
-	a.written.Store(at.End())
+	a.written.Add(uint32(length(parts)))
 	return nil
+}
+
+// isRoomy reports room for what many streams may have queued, which counts as used only once it is written.
+func (d *Disk) isRoomy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.space.room() >= 64*mostQueued
 }
 
 func (d *Disk) admit(e *entry, n uint32) error {
@@ -184,8 +237,8 @@ func (d *Disk) admit(e *entry, n uint32) error {
 
 // Sync makes all the records so far durable, and returns where they end.
 func (a *Appender) Sync() (uint32, error) {
-	if a.failed.Load() {
-		return 0, errPoisoned
+	if err := a.flush(); err != nil {
+		return 0, err
 	}
 	end := a.written.Load()
 	if err := a.out.sync(a.synced, end); err != nil {
