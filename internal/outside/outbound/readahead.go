@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 
@@ -113,14 +114,19 @@ func (c *readAheadConn) poll(fd int, p []byte) (int, error) {
 	}
 	c.buffer = readAheads.Get().(*[readAheadSize]byte)
 	n, err := c.readSocket(fd, c.buffer[:])
-	c.unread = c.buffer[:max(n, 0)]
+	c.unread = c.buffer[:n]
 	return c.take(p), err
 }
 
+// readSocket never waits, so the scheduler is not told. It would give the core away during any large read.
 func (c *readAheadConn) readSocket(fd int, p []byte) (int, error) {
-	n, err := syscall.Read(fd, p)
-	c.run, c.emptied = c.run+max(n, 0), 0 < n && n < len(p)
-	return n, err
+	count, _, errno := syscall.RawSyscall(syscall.SYS_READ, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+	if c.emptied = false; errno != 0 {
+		return 0, errno
+	}
+	n := int(count)
+	c.run, c.emptied = c.run+n, 0 < n && n < len(p)
+	return n, nil
 }
 
 func (c *readAheadConn) take(p []byte) int {

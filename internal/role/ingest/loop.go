@@ -19,7 +19,7 @@ import (
 const (
 	// Each verifier has one group in hand, and enough waiting to outlast a long turn of the loop.
 	// The rest stay in the core, where hosts take turns.
-	groupsPerVerifier = 6
+	groupsPerVerifier = 4
 	// A call costs the leader more than the DIDs in it, so small queries go one at a time.
 	maxQueries = 8
 	largeQuery = 64

@@ -4,8 +4,8 @@ import "driftwood.example/driftwood/internal/atproto/sig/lanes"
 
 const (
 	// A group keeps one core busy for about a millisecond.
-	groupItems = 32
-	groupBytes = 256 << 10
+	groupItems = 64
+	groupBytes = 512 << 10
 	// fewestItems take longer than it does to wake another core. Groups are multiples of it, which fills the lanes.
 	fewestItems = 16
 	// maxPassed is how many items may pass one that waits for others on its curve.
