@@ -142,18 +142,27 @@ func TestAnIdleRelayNeverWaits(t *testing.T) {
 	require.Equal(t, map[model.NodeID][]time.Duration{1: {0, 0}, 2: {0}, 3: {0}}, waits)
 }
 
-func TestOnlyASmallLeaderOfManyBusyNodesSlowsTheBeat(t *testing.T) {
+func TestOnlyABusyClusterWithTimeToSpareOrACrowdedLeaderSlowsTheBeat(t *testing.T) {
 	var tempo Tempo
 	now := time.Now()
-	for _, step := range []struct {
-		rate, nodes, cores int
-		want               time.Duration
-	}{{2500, 9, 2, Interval}, {6000, 9, 8, Interval}, {6000, 3, 1, Interval}, {6000, 9, 2, 2 * Interval}, {2500, 9, 2, 2 * Interval}, {350, 9, 2, Interval}} {
+	for i, step := range []struct {
+		rate          int
+		way           time.Duration
+		crowded, slow bool
+	}{
+		{2500, 10 * ms, true, false},
+		{6000, 40 * ms, false, true}, // it has just been quick
+		{6000, 80 * ms, false, false},
+		{6000, 40 * ms, false, false},
+		{6000, 80 * ms, true, true},
+		{2500, 10 * ms, false, true},
+		{350, 10 * ms, true, false},
+	} {
 		var got time.Duration
 		for range 25 {
 			now = now.Add(100 * ms)
-			got = tempo.Count(step.rate/10, step.nodes, step.cores, now)
+			got = tempo.Count(step.rate/10, step.way, step.crowded, now)
 		}
-		require.Equal(t, step.want, got, "%+v", step)
+		require.Equal(t, step.slow, got > Interval, "step %d", i)
 	}
 }

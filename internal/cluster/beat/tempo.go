@@ -3,27 +3,33 @@ package beat
 import "time"
 
 const (
-	// A round costs the leader some messages for each node. From crowded nodes for each of its cores, those are much of its work.
-	crowded = 4
-	// busyRate is the events a second from which it needs that time for them.
+	// busyRate is the events a second from which the cores' time counts for more than a beat's wait.
 	busyRate = 3000
+	// quickWay is a time from an event's batch to its receipt that leaves a p99 of 150 ms room for a longer beat.
+	quickWay = 30 * time.Millisecond
 )
 
-// Tempo chooses the time between beats. A small leader of many busy nodes doubles it, and so halves its rounds. The zero value is ready.
+// Crowded reports whether a leader's messages to so many nodes are much of its work.
+func Crowded(nodes, cores int) bool { return nodes >= 4*cores }
+
+// Tempo chooses the time between beats. A busy cluster doubles it, if its events have time to spare or its leader is crowded.
+// That saves about an eighth of all CPU time, and adds up to 20 ms (journal/cost-of-a-commit.md). The zero value is ready.
 type Tempo struct {
-	since  time.Time
-	events int
-	busy   bool
+	since       time.Time
+	events      int
+	ways        float64 // the seconds that those took together
+	busy, quick bool
 }
 
-// Count takes a batch's events, and returns the interval for a cluster in which so many nodes read hosts.
-func (t *Tempo) Count(events, nodes, cores int, now time.Time) time.Duration {
-	t.events += events
+// Count takes the events of a batch that has its receipt, and returns the interval.
+func (t *Tempo) Count(events int, way time.Duration, crowded bool, now time.Time) time.Duration {
+	const margin = 1.5 // against changing back and forth
+	t.events, t.ways = t.events+events, t.ways+float64(events)*way.Seconds()
 	if elapsed := now.Sub(t.since); elapsed >= time.Second {
-		rate := float64(t.events) / elapsed.Seconds()
-		*t = Tempo{since: now, busy: rate >= busyRate || t.busy && rate >= busyRate*2/3}
+		load, slowness := float64(t.events)/elapsed.Seconds()/busyRate, t.ways/float64(max(t.events, 1))/quickWay.Seconds()
+		*t = Tempo{since: now, busy: load >= 1 || t.busy && load >= 1/margin, quick: slowness <= 1 || t.quick && slowness <= margin}
 	}
-	if t.busy && nodes >= crowded*cores {
+	if t.busy && (t.quick || crowded) {
 		return 2 * Interval
 	}
 	return Interval

@@ -40,8 +40,7 @@ type gathering struct {
 // seat is a batch's place in a gathering.
 type seat struct {
 	*gathering
-	index    int
-	interval time.Duration
+	index int
 }
 
 // add takes a batch that may be proposed. Batches apply in the order of the calls.
@@ -49,7 +48,6 @@ func (b *beats) add(batch *model.Batch) seat {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
-	b.roll.Interval = b.tempo.Count(len(batch.Claims), b.o.state.Summary().View.Taking(model.Ingest), machine.Cores(), now)
 	if batch.HasPiece() {
 		b.roll.AddExtra(now)
 	} else {
@@ -74,7 +72,7 @@ func (b *beats) add(batch *model.Batch) seat {
 			}
 		})
 	}
-	return seat{g, len(g.batches) - 1, b.roll.Interval}
+	return seat{g, len(g.batches) - 1}
 }
 
 func (b *beats) propose() {
@@ -99,6 +97,19 @@ func (b *beats) propose() {
 			g.results = []state.Result{*result}
 		}
 	}()
+}
+
+// pace takes the events of a batch that has been applied, and when the newest was read. It returns the time between beats.
+func (b *beats) pace(events int, read time.Time) time.Duration {
+	crowded := b.o.crowded()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.roll.Interval = b.tempo.Count(events, time.Since(read), crowded, time.Now())
+	return b.roll.Interval
+}
+
+func (o *leadership) crowded() bool {
+	return beat.Crowded(o.state.Summary().View.Taking(model.Ingest), machine.Cores())
 }
 
 // receipt waits until the batch has been applied.

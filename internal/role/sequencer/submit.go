@@ -75,7 +75,7 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 			return err
 		}
 		receipt.Fenced, receipt.FirstBeat = next.seat.proposed.Sub(next.received), time.Since(o.beats.first)
-		receipt.Beat = next.seat.interval
+		receipt.Beat = o.beats.pace(len(next.batch.Claims), next.at)
 		return pipe.Send(&receipt)
 	})
 	<-ctx.Done() // a stage that waits for the caller must not hold up the next term
