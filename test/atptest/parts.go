@@ -1,11 +1,9 @@
 package atptest
 
 import (
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/car"
-	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 )
@@ -27,14 +25,5 @@ func AppendWithoutProof(dst, before, after []byte) []byte {
 	if !p.Load(before, after) {
 		return append(dst, after...)
 	}
-	p.Blocks = slices.DeleteFunc(p.Blocks, p.IsProof)
-	size := len(p.CARHeader)
-	for _, block := range p.Blocks {
-		size += len(block.Whole)
-	}
-	dst = append(cbor.AppendBytesHead(append(dst, p.Head...), size), p.CARHeader...)
-	for _, block := range p.Blocks {
-		dst = append(dst, block.Whole...)
-	}
-	return append(dst, p.Tail...)
+	return p.AppendWithoutProof(dst)
 }

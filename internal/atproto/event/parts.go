@@ -60,3 +60,17 @@ func (p *Parts) IsProof(block car.Section) bool {
 	_, kept := slices.BinarySearchFunc(p.kept, block.Link, compareLinks)
 	return !kept
 }
+
+// AppendWithoutProof appends what follows the seq, less the proof, which it drops from Blocks.
+func (p *Parts) AppendWithoutProof(dst []byte) []byte {
+	p.Blocks = slices.DeleteFunc(p.Blocks, p.IsProof)
+	size := len(p.CARHeader)
+	for _, block := range p.Blocks {
+		size += len(block.Whole)
+	}
+	dst = append(cbor.AppendBytesHead(append(dst, p.Head...), size), p.CARHeader...)
+	for _, block := range p.Blocks {
+		dst = append(dst, block.Whole...)
+	}
+	return append(dst, p.Tail...)
+}

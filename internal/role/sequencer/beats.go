@@ -108,6 +108,12 @@ func (b *beats) pace(events int, read time.Time) time.Duration {
 	return b.roll.Interval
 }
 
+func (b *beats) slowed() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.roll.Interval > beat.Interval
+}
+
 func (o *leadership) crowded() bool {
 	return beat.Crowded(o.state.Summary().View.Taking(model.Ingest), machine.Cores())
 }

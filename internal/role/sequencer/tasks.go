@@ -17,7 +17,11 @@ const (
 )
 
 func (o *leadership) stores() plan.Stores {
-	return plan.NewStores(o.state.Summary().View, o.roll(), o.RepairAfter)
+	stores := plan.NewStores(o.state.Summary().View, o.roll(), o.RepairAfter)
+	if o.crowded() && o.beats.slowed() {
+		stores.Spared = o.Self.ID
+	}
+	return stores
 }
 
 func (o *leadership) moveHosts() func() error {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gobwas/ws"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -61,7 +63,7 @@ func (b *Block) AsItIs() Packed {
 }
 
 func (b *Block) head(cover model.Cover) Block {
-	return Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions, LastMicros: b.LastMicros, SpacedFrom: b.SpacedFrom}
+	return Block{After: b.After, Last: b.Last, Cover: cover, Detail: b.Detail, Redactions: b.Redactions, LastMicros: b.LastMicros, SpacedFrom: b.SpacedFrom}
 }
 
 var encoders = sync.Pool{New: func() any { return new(segment.Encoder) }}
@@ -74,21 +76,18 @@ var pieceMark = []byte(event.PieceMark)
 func (b *Block) Pack(cover model.Cover) (Packed, error) {
 	encoder := encoders.Get().(*segment.Encoder)
 	defer encoders.Put(encoder)
-	field, asides := []byte(seqKey), b.Asides()
+	asides := b.Asides()
 	for i, ev := range b.Events {
 		if !cover.Has(ev.ShardKey) {
 			continue
 		}
 		stored := model.StoredEvent{Before: pieceMark, ShardKey: ev.ShardKey}
 		if frame := b.Frame(i); frame != nil {
-			// Unpack writes the seq where it is cut out, so an earlier match would do no harm.
-			field = event.AppendSeq(field[:len(seqKey)], ev.Seq)
-			at := bytes.Index(frame, field)
-			if at < 0 {
+			var err error
+			if stored.Before, stored.After, err = cutAtSeq(frame, ev.Seq); err != nil {
 				*encoder = segment.Encoder{}
-				return Packed{}, fmt.Errorf("the frame at seq %d does not hold its seq", ev.Seq)
+				return Packed{}, err
 			}
-			stored.Before, stored.After = frame[:at+len(seqKey)], frame[at+len(field):]
 		}
 		if aside := asides[ev.Seq]; aside != nil {
 			stored.After = slices.Concat(stored.After, aside)
@@ -98,6 +97,40 @@ func (b *Block) Pack(cover model.Cover) (Packed, error) {
 	p := Packed{Head: b.head(cover)}
 	p.Records, p.Proofs = encoder.Finish()
 	return p.Only(b.Detail), nil
+}
+
+// cutAtSeq may find an earlier match. That does no harm, since the seq is written back where it was cut out.
+func cutAtSeq(frame []byte, seq model.Seq) (before, after []byte, err error) {
+	field := event.AppendSeq([]byte(seqKey), seq)
+	at := bytes.Index(frame, field)
+	if at < 0 {
+		return nil, nil, fmt.Errorf("the frame at seq %d does not hold its seq", seq)
+	}
+	return frame[:at+len(seqKey)], frame[at+len(field):], nil
+}
+
+// Lean returns a block of frames without their proofs.
+func (b *Block) Lean() *Block {
+	if b.Detail == model.WithoutProofs {
+		return b
+	}
+	var parts event.Parts
+	var rest []byte
+	f, head := NewFramer(), b.head(b.Cover)
+	for i, ev := range b.Events {
+		frame := b.Frame(i)
+		switch before, after, err := cutAtSeq(frame, ev.Seq); {
+		case frame == nil:
+			f.Add(ev, 0, false)
+		case err != nil || !parts.Load(before, after):
+			f.Add(ev, ws.OpBinary, false, frame)
+		default:
+			rest = parts.AppendWithoutProof(rest[:0])
+			f.Add(ev, ws.OpBinary, false, frame[:len(frame)-len(after)], rest)
+		}
+	}
+	head.Detail, f.asides = model.WithoutProofs, b.Data[int64(len(b.Data))-b.AsideBytes:]
+	return f.Finish(head)
 }
 
 // Only leaves out the proofs, unless the detail needs them.

@@ -47,6 +47,8 @@ func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
 	records, err := packed.Unpack()
 	require.NoError(t, err)
 	require.Equal(t, model.WithoutProofs, records.Detail)
+	require.Equal(t, records, whole.Lean())
+	require.Less(t, len(records.Data), len(whole.Data)/4)
 	for i := range lean {
 		require.Equal(t, lean[i], records.Frame(i))
 	}

@@ -20,7 +20,7 @@ type Request struct {
 	After  model.Seq
 	Cover  model.Cover
 	Detail model.Detail `cbor:",omitempty"`
-	// Plain asks for whole blocks uncompressed. Where a link is too thin for that, a packed stream wins a race.
+	// Plain asks for blocks uncompressed. Where a link is too thin for that, a packed stream wins a race.
 	Plain bool `cbor:",omitempty"`
 }
 
@@ -103,7 +103,9 @@ func (r *Request) pack(b *block.Block) (block.Packed, error) {
 	switch {
 	case !r.Cover.Includes(b.Cover):
 		return b.Pack(r.Cover)
-	case r.Plain && r.Detail != model.WithoutProofs:
+	case r.Plain && r.Detail == model.WithoutProofs:
+		return b.Lean().AsItIs(), nil
+	case r.Plain:
 		return b.AsItIs(), nil
 	case b.Packed == nil:
 		return b.Pack(b.Cover)

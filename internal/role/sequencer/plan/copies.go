@@ -18,6 +18,8 @@ type Stores struct {
 	Room map[model.NodeID]int64 // the part of Free that new events may take
 	// Shaky stores are on their way to being down or demoted.
 	Shaky []model.NodeID
+	// Spared is a leader whose cores are better kept from the syncs of other writers.
+	Spared model.NodeID
 	// Tight stores have no room for a further copy, though they may have some for new events.
 	Tight map[model.NodeID]bool
 	// Spent are the stores whose sound records are all on enough others, for the extents that cannot be made whole.
@@ -51,6 +53,7 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 			}
 		}
 	}
+	cost[s.Spared] += float64(len(others))
 	cost[writer] = -1
 	for _, id := range s.Shaky {
 		cost[id] = math.Inf(1)

@@ -25,4 +25,9 @@ func TestWritersThatAskTogetherShareTheStoresEvenly(t *testing.T) {
 			require.InDelta(t, model.Copies, burden[n.ID], 1, "store %d in round %d", n.ID, round)
 		}
 	}
+	for _, n := range view.Nodes[1:] {
+		require.NotContains(t, w.Choose(Stores{View: view, Spared: 1}, n.ID, nil), model.NodeID(1))
+	}
+	view.Nodes = view.Nodes[:model.Copies]
+	require.Len(t, w.Choose(Stores{View: view, Spared: 1}, 2, nil), model.Copies, "no copy is given up for that")
 }
