@@ -67,6 +67,12 @@ func TestRoundsDoNotMultiplyWithNodes(t *testing.T) {
 	}
 }
 
+func TestABusyClusterHalvesItsRounds(t *testing.T) {
+	rounds, p99 := measure(t, 3, 4000, 0)
+	require.InDelta(t, 25, rounds, 3)
+	require.Less(t, p99, 60*ms)
+}
+
 func TestASlowDiskDoesNotSlowTheBeat(t *testing.T) {
 	rounds, p99 := measure(t, 3, 2000, 33*ms)
 	require.InDelta(t, 50, rounds, 3)
