@@ -22,8 +22,13 @@ import (
 const parallelBlocks, sampledRows = 8, 1_000_000
 
 func main() {
-	relay := os.Args[1]
-	for _, collection := range os.Args[2:] {
+	relay, node := os.Args[1], process(os.Args[2])
+	for _, collection := range os.Args[3:] {
+		if collection == "import" {
+			watchImport(relay, node)
+			continue
+		}
+		cpu, read := node.cpu(), node.read()
 		asked := consumer.Snapshot{Kinds: []string{"commit"}}
 		if collection != "all" {
 			asked.Collections = []string{collection}
@@ -47,6 +52,7 @@ func main() {
 		took := time.Since(began).Seconds()
 		fmt.Printf("%s: %d rows in %d blocks, %.1f bytes each; plan %.2f s, in all %.2f s, %.0f rows/s\n",
 			collection, rows.Load(), len(blocks), float64(sent.Load())/float64(rows.Load()), planned.Seconds(), took, float64(rows.Load())/took)
+		fmt.Printf("  for each row the node took %.2f µs, and read %.0f bytes\n", (node.cpu()-cpu)*1e6/float64(rows.Load()), (node.read()-read)/float64(rows.Load()))
 		compare(relay, blocks)
 	}
 }

@@ -46,6 +46,8 @@ type Network struct {
 	DirectoryFeed string `yaml:"directory_feed"`
 	// RepoRecords is the typical number of records in a repository that misbehaves, and in every one if records are padded.
 	RepoRecords int `yaml:"repo_records"`
+	// RealRepos gives every account a whole repository of real shapes. Their sizes are very uneven, with a mean of RepoRecords.
+	RealRepos bool `yaml:"real_repos"`
 	// ReplayMemory and ReplayDisk bound, for each part, the frames that its hosts keep for replay.
 	ReplayMemory Bytes `yaml:"replay_memory"`
 	ReplayDisk   Bytes `yaml:"replay_disk"`
