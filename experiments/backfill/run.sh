@@ -10,6 +10,7 @@ cat >"$work/scenario.yaml" <<END
 name: import
 network: {hosts: 100, accounts: $accounts, largest_host: $((accounts / 50)), repo_records: 650, real_repos: true}
 load: {rate: 20, duration: 1h}
+relay: {flags: [--plc-unlimited]}
 consumers: [{name: live, count: 1}]
 expect: {during_import: true}
 END

@@ -27,6 +27,7 @@ import (
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/backfill"
 	"driftwood.example/driftwood/internal/role/edge"
 	"driftwood.example/driftwood/internal/role/ingest"
 	"driftwood.example/driftwood/internal/role/repair"
@@ -53,6 +54,7 @@ type Node struct {
 	directory  *directory.Client
 	outbound   *outbound.Client
 	archive    *archive.Archive // nil without --archive
+	backfill   *backfill.Server
 	metrics    *prometheus.Registry
 	api        *api.Server
 	probes     *probe.Probes
@@ -171,7 +173,8 @@ func (n *Node) openRoles() (err error) {
 			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Passing: n.entries.Passing, Log: n.Log, Metrics: n.metrics,
 		})
 	}
-	n.api = api.New(api.Config{Version: n.Version, Readiness: n.Readiness, Net: n.net, Edge: n.edge, Repair: n.repair, Backfill: n.newBackfillServer(), Config: admin.Config{
+	n.backfill = n.newBackfillServer()
+	n.api = api.New(api.Config{Version: n.Version, Readiness: n.Readiness, Net: n.net, Edge: n.edge, Repair: n.repair, Backfill: n.backfill, Config: admin.Config{
 		Backend: web.Backend{Control: n.control, Outbound: n.outbound, AllowPrivate: n.AllowPrivate, TrustedProxies: n.TrustedProxies},
 		Health:  n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT, ClaimedHandle: n.directory.Handle,
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, Metrics: n.metrics, Log: n.Log,

@@ -114,9 +114,7 @@ func (c *backfillCommand) snapshot(ctx context.Context) error {
 		if err := throughOutage(ctx, func() error { return c.xrpc(ctx, http.MethodPost, jetstream.Namespace+"planSnapshot", body, &plan) }); err != nil {
 			return err
 		}
-		if request.BeforeSeq == nil {
-			lacking = plan.Lacking
-		}
+		lacking = jetstream.Lacking{Accounts: max(lacking.Accounts, plan.Lacking.Accounts), Hosts: max(lacking.Hosts, plan.Lacking.Hosts), Records: plan.Lacking.Records}
 		for some := range slices.Chunk(blockQueries(&plan), parallelBlocks) {
 			texts := make([]bytes.Buffer, len(some))
 			var downloads errgroup.Group

@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -22,17 +24,29 @@ import (
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/role/backfill"
 	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/system/memory"
+	"driftwood.example/driftwood/internal/system/places"
 )
 
-// maxSegment is above that of any name which a plan gives. A download may take downloadTime, and a second for each leastRate bytes.
-const maxSegment, downloadTime, leastRate = 128 << 20, 30 * time.Second, 16 << 10
+const (
+	// A download may take downloadTime, and a second for each leastRate bytes.
+	downloadTime, leastRate = 30 * time.Second, 16 << 10
+	// One that has taken nothing for stallTime gives its memory to another that waits.
+	stallTime = 5 * time.Second
+	// planMemory is about what a full page takes while it is made.
+	planMemory = 4 * memory.MiB
+)
 
 // archive serves the kept records.
-type archive struct{ *backfill.Server }
+type archive struct {
+	*backfill.Server
+	sending *places.Places // one for each byte
+}
 
 // mountBackfill lets downloads wait for their turn however long that takes, since one client skips a block that is refused.
 func mountBackfill(mux *http.ServeMux, backend web.Backend, server *backfill.Server) {
-	a, plans, lists, blocks, segments := archive{server}, newGate(32, 200, 512), newGate(4, 200, 128), newGate(0, 0, 1024), newGate(0, 0, 64)
+	a := archive{server, places.New(int(memory.Shares().Total/32), stallTime)}
+	plans, lists, blocks, segments := newGate(min(32, memory.Shares().Total/32/planMemory), 200, 512), newGate(4, 200, 128), newGate(0, 0, 1024), newGate(0, 0, 64)
 	mux.Handle("/xrpc/"+jetstream.Namespace+"planSnapshot", AnyOrigin(http.MethodPost, plans.guard(backend, a.planSnapshot)))
 	mux.Handle("/xrpc/"+jetstream.Namespace+"getBlock", AnyOrigin(http.MethodGet, blocks.admit(backend, backend.Handle(a.getBlock))))
 	mux.Handle("/xrpc/"+jetstream.Namespace+"getSegment", AnyOrigin(http.MethodGet, segments.admit(backend, backend.Handle(a.getSegment))))
@@ -109,11 +123,9 @@ func (a archive) getBlock(c *web.Call) any {
 	case index >= name.Blocks():
 		return web.Errorf(http.StatusNotFound, "BlockNotFound", "the segment has %d blocks", name.Blocks())
 	}
-	frame, err := a.Block(c.Context(), name, index)
-	if err != nil {
-		return refusal(err)
-	}
-	return download(frame, xxhash.Sum64(frame))
+	return a.download(func(keep keepFunc) error {
+		return a.Block(c.Context(), name, index, func(frame []byte) { keep(frame, xxhash.Sum64(frame)) })
+	})
 }
 
 func (a archive) getSegment(c *web.Call) any {
@@ -121,28 +133,34 @@ func (a archive) getSegment(c *web.Call) any {
 	if name == nil {
 		return errNoSegment
 	}
-	frames, size := make([][]byte, name.Blocks()), 0
-	for i := range frames {
-		var err error
-		if frames[i], err = a.Block(c.Context(), name, i); err != nil {
-			return refusal(err)
-		}
-		if size += len(frames[i]); size > maxSegment {
-			return refusal(backfill.ErrTooLarge)
-		}
-	}
-	file, checksum, err := jetstream.Segment(frames)
-	c.Check(err)
-	return download(file, checksum)
+	return a.download(func(keep keepFunc) error { return a.Segment(c.Context(), name, keep) })
 }
 
-func download(data []byte, checksum uint64) http.HandlerFunc {
+type keepFunc = func(data []byte, checksum uint64)
+
+// download takes the memory for sending before that for making is given back, so that no bytes wait outside both.
+func (a archive) download(produce func(keepFunc) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadTime + time.Duration(len(data)/leastRate)*time.Second)) // as in web.Send
+		endBy := func(deadline time.Time) { _ = http.NewResponseController(w).SetWriteDeadline(deadline) } // as in web.Send
+		var body *bytes.Reader
+		var place *places.Place
+		err := produce(func(data []byte, checksum uint64) {
+			body = bytes.NewReader(data)
+			w.Header().Set("ETag", fmt.Sprintf(`"%016x"`, checksum))
+			place, _ = a.sending.TakeMany(r.Context(), cap(data), func() { endBy(time.Now()) })
+		})
+		if place == nil {
+			web.Fail(w, refusal(cmp.Or(err, r.Context().Err())))
+			return
+		}
+		defer place.Leave()
+		endBy(time.Now().Add(downloadTime + time.Duration(body.Len()/leastRate)*time.Second))
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Cache-Control", "no-store") // a delete or a redaction changes it
-		w.Header().Set("ETag", fmt.Sprintf(`"%016x"`, checksum))
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+		http.ServeContent(w, r, "", time.Time{}, struct {
+			io.Reader
+			io.Seeker
+		}{place.Reading(body), body})
 	}
 }
 
@@ -151,7 +169,7 @@ type member struct {
 }
 
 type memberList struct {
-	Cursor int64    `json:"cursor,omitempty,string"`
+	Cursor string   `json:"cursor,omitempty"`
 	Repos  []member `json:"repos"`
 }
 
@@ -159,20 +177,26 @@ func (a archive) listReposByCollection(c *web.Call) any {
 	collection, limit := c.Query("collection"), c.Number("limit", 500, 1, 2000)
 	_, err := syntax.ParseNSID(collection)
 	c.Require(err == nil, "collection must be an NSID, such as app.bsky.feed.post")
-	cursor, err := strconv.ParseUint(cmp.Or(c.Query("cursor"), "0"), 10, 63)
-	if c.Require(err == nil, "cursor must be the one that the last page gave"); !c.OK() {
+	seqText, listingText, _ := strings.Cut(c.Query("cursor"), "-")
+	seq, badSeq := strconv.ParseUint(cmp.Or(seqText, "0"), 10, 63)
+	listing, badListing := strconv.ParseUint(cmp.Or(listingText, "0"), 10, 32)
+	if c.Require(badSeq == nil && badListing == nil, "cursor must be the one that the last page gave"); !c.OK() {
 		return nil
 	}
-	dids, next, err := a.Members(c.Context(), collection, int64(cursor), limit)
+	dids, next, err := a.Members(c.Context(), collection, backfill.Place{Seq: int64(seq), Listing: uint32(listing)}, limit)
 	if err != nil {
 		return refusal(err)
 	}
-	return memberList{next, wire.List(dids, func(did string) member { return member{did} })}
+	answer := memberList{Repos: wire.List(dids, func(did string) member { return member{did} })}
+	if next.Listing != 0 {
+		answer.Cursor = fmt.Sprint(next.Seq, "-", next.Listing)
+	}
+	return answer
 }
 
 func describeBackfill(c *web.Call) any {
 	page := c.AccountQuery()
-	state, owed := web.Ask(c, control.ListKept, model.SeqRange{}), web.Ask(c, control.ListOwed, page)
+	state, owed := web.Ask(c, control.ListKept, control.KeptQuery{}), web.Ask(c, control.ListOwed, page)
 	kept, importing := state.Patterns()
 	answer := wire.Backfill{
 		Kept: append([]string{}, kept...), Importing: append([]string{}, importing...), Imported: state.Import.Accounts, Accounts: owed.Accounts,

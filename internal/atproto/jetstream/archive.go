@@ -80,12 +80,13 @@ type indexedBlock struct {
 	Bounds              rowBounds
 }
 
-// Segment joins blocks into the file that getSegment gives.
-func Segment(frames [][]byte) (file []byte, checksum uint64, err error) {
+// Segment joins blocks into the file that getSegment gives. It calls yield before each.
+func Segment(frames [][]byte, yield func()) (file []byte, checksum uint64, err error) {
 	header := segmentHeader{Magic: [4]byte([]byte("jss0")), Version: 1, Blocks: uint32(len(frames))}
 	file = make([]byte, binary.Size(header))
 	index, dids := make([]indexedBlock, len(frames)), map[string]bool{}
 	for i, frame := range frames {
+		yield()
 		rows, err := ReadBlock(frame)
 		if err != nil {
 			return nil, 0, err

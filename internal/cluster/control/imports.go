@@ -1,6 +1,8 @@
 package control
 
 import (
+	"encoding/binary"
+
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -22,12 +24,28 @@ type ImportRequest struct {
 // ImportPart has some records of the head at Rev.
 type ImportPart struct {
 	Rev     tid.TID
-	Records []ImportedRecord
+	Records ImportedRecords
 	Last    bool
 }
 
-// ImportedRecord has no Data if its CID is not the usual one for that.
-type ImportedRecord struct {
-	_                      struct{} `cbor:",toarray"`
-	Collection, Rkey, Data []byte
+// ImportedRecords are paths and records, each pair behind its two lengths. A record is empty if its CID is not the usual one for it.
+type ImportedRecords []byte
+
+// Append adds one.
+func (r ImportedRecords) Append(path string, record []byte) ImportedRecords {
+	r = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(r, uint32(len(path))), uint32(len(record)))
+	return append(append(r, path...), record...)
+}
+
+// All yields what Append has added.
+func (r ImportedRecords) All(yield func(path, record []byte) bool) {
+	const header = 8
+	for len(r) >= header {
+		pathEnd := header + int64(binary.LittleEndian.Uint32(r))
+		end := pathEnd + int64(binary.LittleEndian.Uint32(r[4:]))
+		if end > int64(len(r)) || !yield(r[header:pathEnd], r[pathEnd:end]) {
+			return
+		}
+		r = r[end:]
+	}
 }

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
@@ -15,7 +17,7 @@ var (
 // Calls about kept records. Only the leader of a cluster at Version6 answers them.
 var (
 	// ListKept returns the files that have seqs in a range, and how the kept records stand.
-	ListKept = rpc.Method[model.SeqRange, KeptList]{Name: "sequencer.ListKept", Lane: rpc.Bulk}
+	ListKept = rpc.Method[KeptQuery, KeptList]{Name: "sequencer.ListKept", Lane: rpc.Bulk}
 	// BeginKept issues the extent for a file, which is to be put on the first of its stores. It is dropped unless a change soon adds the file.
 	BeginKept = rpc.Method[KeptDraft, model.Extent]{Name: "sequencer.BeginKept", Lane: rpc.Bulk}
 	// SealKept says that that store has the file, and returns once enough other stores do.
@@ -34,8 +36,18 @@ var (
 	ListUnlisted = rpc.Method[model.HostID, []model.Host]{Name: "sequencer.ListUnlisted", Lane: rpc.Bulk}
 )
 
+// KeptLag is the age of the oldest event that a backfill may leave to the live feed.
+const KeptLag = 4 * time.Second
+
 // MaxKeptListed is the most files in a KeptList.
 const MaxKeptListed = 1024
+
+// KeptQuery asks for the fewest files that span some seqs, with none above a tier. Only leaves out those below it.
+type KeptQuery struct {
+	model.SeqRange
+	Tier uint8
+	Only bool
+}
 
 // KeptList is one moment's state.
 type KeptList struct {
@@ -54,6 +66,8 @@ type KeptList struct {
 // PlacedFile is a file and where to read it.
 type PlacedFile struct {
 	model.KeptFile
+	// Share is the seqs for which it stands in its list.
+	Share  model.SeqRange
 	Stores []model.NodeID
 	Unheld bool `cbor:",omitempty"` // no store that serves is known to have all of it
 }
@@ -78,7 +92,13 @@ type KeptChange struct {
 
 	Followed *Followed `cbor:",omitempty"`
 	Imported *Imported `cbor:",omitempty"`
-	// Lost says that the files in Remove, or events that no file has yet, are gone. All is then imported again.
+	// Owed are accounts whose records are to come through the log.
+	Owed []string `cbor:",omitempty"`
+	// Checked moves the background check on.
+	Checked *string `cbor:",omitempty"`
+	// Broken says that Add lacks rows of Remove that still count, and may have new deaths.
+	Broken bool `cbor:",omitempty"`
+	// Lost says that rows are gone whose accounts are not known. All is then imported again.
 	Lost bool `cbor:",omitempty"`
 }
 
@@ -92,10 +112,9 @@ type Followed struct {
 // Imported is the next step of an import.
 type Imported struct {
 	model.ImportProgress
-	Last int64 // the seq of its last row
-	// Pending are yet to be fetched, and Failed owe their records to the log.
-	Pending, Failed []string
-	Done            bool
+	Last    int64    // the seq of its last row
+	Pending []string // are yet to be fetched
+	Done    bool
 }
 
 // ImportPage has active accounts.

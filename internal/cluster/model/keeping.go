@@ -85,13 +85,15 @@ func (s *Scope) Reaches(seq int64) bool { return seq >= s.Since || seq >= s.Floo
 // Keeping is how the kept records stand. No item of its lists is edited.
 type Keeping struct {
 	Scopes []Scope // disjoint; none while no records are kept
-	// Epoch rises with each change of the scopes. All files were dropped in Began, and some scope in Narrowed.
-	Epoch, Began, Narrowed uint64
+	// Epoch rises with each change of the scopes, and each loss. Rows were last lost in Broken, and a scope was dropped in Narrowed.
+	Epoch, Broken, Narrowed uint64
 	// The files have the log up to the event Seq. Through is above the time of that one's rows, and below that of any later one.
 	Seq     Seq
 	Through int64
 	// Clean is the time up to which no death applies to a row of any file.
 	Clean int64
+	// Purged is the latest that Clean has been. Deaths up to then may have left the files.
+	Purged int64
 	// Imported is the seq of the last imported row.
 	Imported int64
 	Import   ImportProgress
@@ -99,6 +101,8 @@ type Keeping struct {
 	Owing bool
 	// Unfit counts the records that the archive's format cannot hold.
 	Unfit int64
+	// Checked is the cursor of listRepos up to which the background check has come.
+	Checked string
 	// Lacked is how things stood at Seq.
 	Lacked Lack
 }
@@ -136,10 +140,17 @@ func (k *Keeping) Patterns() (all, importing Patterns) {
 	return all, importing
 }
 
+// TopTier is that of the digests which span the most.
+const TopTier = 3
+
 // KeptFile holds the kept rows with seqs above After, up to Last.
 type KeptFile struct {
 	ID          ExtentID
 	After, Last int64
+	// Tier is above 0 for a digest, which has copies of the topics that are rare in the tier below. Parts counts the large files that it spans there.
+	Tier, Parts uint8 `cbor:",omitempty"`
+	// Events are those of the log that it was made of. Of a digest's only the last is known.
+	Events SeqRange `cbor:",omitzero"`
 	// Size is that of the file, which begins with HeadSize bytes of directory. Bytes is that of its rows, before compression.
 	Size, HeadSize, Bytes uint32
 	Rows, Deaths          uint32 // the first includes the second
@@ -148,3 +159,6 @@ type KeptFile struct {
 	Clean             int64
 	Redactions, Epoch uint64
 }
+
+// Imported reports whether the rows come from an import, and not from the log.
+func (f *KeptFile) Imported() bool { return f.Last < FirstLogRow }

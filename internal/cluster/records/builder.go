@@ -17,12 +17,16 @@ const (
 	// fullRows and one more event fit in a block, so any range of one file does.
 	fullRows             = jetstream.MaxBlockRows - 1024
 	pageRows, pageBytes  = 4096, 1 << 20
-	maxTopics            = 1024
+	maxTopics            = 1024 // and twice as many in each higher tier
 	parallelCompressions = 4
 )
 
 // Builder makes one file. The zero value is empty.
 type Builder struct {
+	// These are set for a digest.
+	Tier    uint8
+	Omitted []string
+
 	file    model.KeptFile
 	topics  map[string][]*draftPage
 	keys    []uint32
@@ -41,7 +45,7 @@ func (b *Builder) Add(r *jetstream.Row) {
 	switch {
 	case len(r.Collection) == 0:
 		b.add(kindTopics[r.Kind], r)
-	case len(b.topics) >= maxTopics && b.topics[string(r.Collection)] == nil:
+	case len(b.topics) >= maxTopics<<b.Tier && b.topics[string(r.Collection)] == nil:
 		b.add([]byte(mixedTopic), r)
 	default:
 		b.add(r.Collection, r)
@@ -60,6 +64,16 @@ const pieceRow = jetstream.CreateRow
 // AddPiece notes that an account's entry has come as far as a seq.
 func (b *Builder) AddPiece(did string, seq int64) {
 	b.AddDeath(&jetstream.Row{Seq: seq, Kind: pieceRow, DID: []byte(did)})
+}
+
+// AddRoster notes that all rows of some seqs are of accounts with those keys.
+func (b *Builder) AddRoster(seqs model.SeqRange, keys Keys) {
+	b.add([]byte(RostersTopic), &jetstream.Row{Seq: seqs.Last, Micros: seqs.After, Kind: jetstream.CreateRow, Payload: keys})
+}
+
+// Roster undoes AddRoster.
+func Roster(r *jetstream.Row) (model.SeqRange, Keys) {
+	return model.SeqRange{After: r.Micros, Last: r.Seq}, r.Payload
 }
 
 func (b *Builder) add(topic []byte, r *jetstream.Row) {
@@ -109,7 +123,7 @@ func (b *Builder) Number(after int64) {
 
 // Finish returns the file, and notes its sizes and counts in f.
 func (b *Builder) Finish(f *model.KeptFile) []byte {
-	var d Directory
+	d := Directory{Omitted: b.Omitted}
 	var frames []*[]byte
 	var compressions errgroup.Group
 	compressions.SetLimit(parallelCompressions)

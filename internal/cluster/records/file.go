@@ -8,13 +8,13 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
-	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Magic begins every kept file.
@@ -26,6 +26,8 @@ const version = 1
 const (
 	// DeathsTopic has a row without payload for each that ends earlier ones.
 	DeathsTopic = "!"
+	// RostersTopic has, in a digest, the shard keys of each file below. They say whose rows a lost one had.
+	RostersTopic = "@"
 	// mixedTopic has the collections that a file has no more topics for.
 	mixedTopic = "*"
 )
@@ -45,9 +47,14 @@ type Page struct {
 // Directory lists a file's pages by topic.
 type Directory struct {
 	Pages []Page
+	// Omitted are the topics whose rows a digest leaves to the tier below.
+	Omitted []string `cbor:",omitempty"`
 	// Keys is the offset of the shard keys.
 	Keys uint32 `cbor:"-"`
 }
+
+// Memory is about how much it takes.
+func (d *Directory) Memory() int64 { return 96 * int64(1+len(d.Pages)+len(d.Omitted)) }
 
 // ParseDirectory takes the head of a file of some size.
 func ParseDirectory(head []byte, size uint32) (*Directory, error) {
@@ -69,9 +76,19 @@ func ParseDirectory(head []byte, size uint32) (*Directory, error) {
 	return d, nil
 }
 
-// MayHave searches a file's shard keys for an account.
-func MayHave(keys []byte, did string) bool {
-	key := int64(model.ShardKey(did))
-	_, found := sort.Find(len(keys)/4, func(i int) int { return int(key - int64(binary.LittleEndian.Uint32(keys[4*i:]))) })
+// Keys are a file's shard keys, as it stores them.
+type Keys []byte
+
+func (k Keys) at(i int) uint32 { return binary.LittleEndian.Uint32(k[4*i:]) }
+
+// Has searches them.
+func (k Keys) Has(key uint32) bool {
+	_, found := sort.Find(len(k)/4, func(i int) int { return cmp.Compare(key, k.at(i)) })
 	return found
+}
+
+// All yields them.
+func (k Keys) All(yield func(uint32) bool) {
+	for i := 0; i < len(k)/4 && yield(k.at(i)); i++ {
+	}
 }

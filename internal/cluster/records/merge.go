@@ -23,7 +23,7 @@ func Merges(files []model.KeptFile, fullBytes uint32) (runs [][2]int) {
 		to := from
 		for ; to < min(len(files), from+mostMerged); to++ {
 			f := &files[to]
-			if rows+f.Rows > fullRows || bytes+f.Bytes > fullBytes || (f.Last < model.FirstLogRow) != (files[from].Last < model.FirstLogRow) {
+			if rows+f.Rows > fullRows || bytes+f.Bytes > fullBytes || f.Imported() != files[from].Imported() {
 				break
 			}
 			rows, bytes, largest = rows+f.Rows, bytes+f.Bytes, max(largest, f.Bytes)

@@ -23,14 +23,17 @@ type Selection struct {
 }
 
 // MayWant reports whether a page can have such rows.
-func (s *Selection) MayWant(p *Page) bool {
+func (s *Selection) MayWant(p *Page) bool { return s.WantsTopic(p.Topic) }
+
+// WantsTopic is MayWant for every page of one.
+func (s *Selection) WantsTopic(topic string) bool {
 	switch {
-	case p.Topic == mixedTopic:
+	case topic == mixedTopic:
 		return len(s.Collections) > 0
-	case strings.HasPrefix(p.Topic, "#"):
-		return slices.Contains(s.Others, p.Topic)
+	case strings.HasPrefix(topic, "#"):
+		return slices.Contains(s.Others, topic)
 	}
-	return p.Topic != DeathsTopic && s.Collections.Cover(p.Topic)
+	return topic != DeathsTopic && topic != RostersTopic && s.Collections.Cover(topic)
 }
 
 // Wants takes a row of a page that it may want.
@@ -50,6 +53,8 @@ type Name struct {
 	// Epoch and Tip are those of its plan.
 	Epoch uint64
 	Tip   int64
+	// Tier is the highest in which the plan found its rows.
+	Tier uint8
 	// Block i has the seqs above Cuts[i], up to Cuts[i+1].
 	Cuts []int64
 }
@@ -69,7 +74,7 @@ func ParseName(text string) *Name {
 	if !begins || !ends || err != nil || codec.Unmarshal(encoded, n) != nil || n.Blocks() < 1 || n.Blocks() > maxBlocks || !slices.IsSorted(n.Cuts) {
 		return nil
 	}
-	if s := &n.Selection; len(s.Collections) > MaxCollections || len(s.Others) > len(kindTopics) || len(s.Keys) > MaxKeys || n.Cuts[n.Blocks()] > n.Tip {
+	if s := &n.Selection; len(s.Collections) > MaxCollections || len(s.Others) > len(kindTopics) || len(s.Keys) > MaxKeys || n.Cuts[n.Blocks()] > n.Tip || n.Tier > model.TopTier {
 		return nil
 	}
 	return n
@@ -83,11 +88,13 @@ func (n *Name) Block(i int) model.SeqRange {
 	return model.SeqRange{After: n.Cuts[i], Last: n.Cuts[i+1]}
 }
 
-// Select returns the pages that can have wanted rows within some seqs.
+// Select returns the pages that can have wanted rows within some seqs, with their own seqs narrowed to those.
 func (d *Directory) Select(seqs model.SeqRange, wanted func(*Page) bool) (pages []Page) {
 	for i := range d.Pages {
 		if p := &d.Pages[i]; p.Last > seqs.After && p.First <= seqs.Last && wanted(p) {
 			pages = append(pages, *p)
+			p = &pages[len(pages)-1]
+			p.First, p.Last = max(p.First, seqs.After+1), min(p.Last, seqs.Last)
 		}
 	}
 	return pages

@@ -12,8 +12,14 @@ const (
 	// A block ends with the page that takes it past blockBytes, times the topics that are interleaved, up to maxInterleaved.
 	// So a full page is a block by itself, and few blocks share a page.
 	blockBytes, maxInterleaved = 256 << 10, 16
-	nameBytes                  = 32 << 20
+	// NameBytes is the size at which a name ends.
+	NameBytes = 32 << 20
 )
+
+// MostBlockBytes bounds the pages that a planned block touches, however its files have been merged since, given the largest of those.
+func MostBlockBytes(fileBytes uint32) int64 {
+	return 2 * (blockBytes*maxInterleaved + int64(fileBytes))
+}
 
 // Cutter divides some seqs into blocks.
 type Cutter struct {
@@ -38,11 +44,13 @@ func (c *Cutter) Add(pages []Page) {
 	if c.rows == 0 && rows > 0 && first-1 > c.seqs.After {
 		c.skipTo(first - 1)
 	}
-	full := uint32(blockBytes)
-	if first > model.FirstLogRow {
-		full *= uint32(min(len(topics), maxInterleaved))
-	}
 	slices.SortFunc(pages, func(a, b Page) int { return cmp.Compare(a.Last, b.Last) })
+	full := uint32(blockBytes)
+	for i := 1; i < len(pages); i++ {
+		if pages[i].First <= pages[i-1].Last {
+			full = blockBytes * uint32(min(len(topics), maxInterleaved))
+		}
+	}
 	for _, p := range pages {
 		if c.rows, c.bytes, c.end = c.rows+p.Rows, c.bytes+p.Bytes, min(p.Last, c.seqs.Last); c.bytes >= full {
 			c.endBlock()
@@ -65,7 +73,7 @@ func (c *Cutter) endBlock() {
 		}
 		name := &c.cuts[len(c.cuts)-1]
 		*name, c.named, c.seqs.After = append(*name, c.end), c.named+c.bytes, c.end
-		if len(*name) > maxBlocks || c.named >= nameBytes {
+		if len(*name) > maxBlocks || c.named >= NameBytes {
 			c.named = 0
 		}
 	}

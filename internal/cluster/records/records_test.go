@@ -38,8 +38,8 @@ func TestBlocksHaveEachWantedRowOnce(t *testing.T) {
 			file := b.Finish(&f)
 			d, err := ParseDirectory(file[:f.HeadSize], f.Size)
 			require.NoError(t, err)
-			require.Equal(t, f.Rows > 0, MayHave(file[d.Keys:], "did:web:a"))
-			require.False(t, MayHave(file[d.Keys:], "did:web:b"))
+			require.Equal(t, f.Rows > 0, Keys(file[d.Keys:]).Has(model.ShardKey("did:web:a")))
+			require.False(t, Keys(file[d.Keys:]).Has(model.ShardKey("did:web:b")))
 			selected := d.Select(seqs, selection.MayWant)
 			for _, p := range d.Pages {
 				rows, err := jetstream.ReadBlock(file[p.Offset:][:p.Length])
@@ -53,7 +53,7 @@ func TestBlocksHaveEachWantedRowOnce(t *testing.T) {
 						wanted = append(wanted, r.Seq)
 					}
 				}
-				if slices.Contains(selected, p) {
+				if slices.ContainsFunc(selected, func(s Page) bool { return s.Offset == p.Offset }) {
 					pages, wantedIn = append(pages, p), append(wantedIn, wanted)
 				}
 			}

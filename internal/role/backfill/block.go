@@ -7,43 +7,89 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-// Block returns one of a name's, with the rows that count now.
-func (s *Server) Block(ctx context.Context, name *records.Name, index int) (frame []byte, err error) {
-	seqs := name.Block(index)
-	err = persist(ctx, func() error {
-		list, excerpts, err := s.listFor(ctx, name, seqs)
-		if err != nil {
-			return err
-		} else if listedThrough(list, seqs) < seqs.Last {
+// maxLists is the most that a planned block needs, if digests have come or gone since.
+const maxLists = 8
+
+// Block gives keep one of a name's, with the rows that count now. Its memory is the server's until keep returns.
+func (s *Server) Block(ctx context.Context, name *records.Name, index int, keep func(frame []byte)) error {
+	return s.withBlock(ctx, name, index, func(rows []jetstream.Row, frame []byte) {
+		if frame == nil {
+			frame = frameOf(rows)
+		}
+		s.sent.Add(float64(len(rows)))
+		keep(frame)
+	})
+}
+
+func (s *Server) withBlock(ctx context.Context, name *records.Name, index int, use func(rows []jetstream.Row, page []byte)) error {
+	return persist(ctx, func() (err error) {
+		var list *control.KeptList
+		var all, some []excerpt
+		for seqs, lists := name.Block(index), 0; lists == 0 || seqs.After < seqs.Last; lists++ {
+			earlier := list
+			if lists == maxLists {
+				return ErrTooLarge
+			} else if list, some, seqs.After, err = s.listFor(ctx, name, seqs); err != nil {
+				return err
+			} else if earlier != nil && earlier.Clean != list.Clean {
+				return control.ErrKeepingMoved
+			}
+			all = append(all, some...)
+		}
+		return s.withRows(ctx, name, list, all, use)
+	})
+}
+
+func frameOf(rows []jetstream.Row) []byte {
+	defer work.Enter(work.Replay).Leave()
+	var b jetstream.Block
+	for i := range rows {
+		b.Add(&rows[i])
+	}
+	return b.Frame()
+}
+
+// Segment is Block for the file of all a name's blocks. One is made at a time, since no plan calls for any.
+func (s *Server) Segment(ctx context.Context, name *records.Name, keep func(file []byte, checksum uint64)) error {
+	if err := s.joining.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.joining.Release(1)
+	var frames [][]byte
+	room := min(records.NameBytes+s.maxMemory, 4*records.NameBytes)
+	for i := range name.Blocks() {
+		if room < 0 {
 			return ErrTooLarge
 		}
-		return s.withRows(ctx, name, seqs, list, excerpts, func(rows []jetstream.Row, page []byte) {
-			if frame = page; page != nil {
-				return
-			}
-			var b jetstream.Block
-			for i := range rows {
-				b.Add(&rows[i])
-			}
-			frame = b.Frame()
-		})
-	})
-	return frame, err
+		if err := s.Block(ctx, name, i, func(frame []byte) { frames, room = append(frames, frame), room-int64(len(frame)) }); err != nil {
+			return err
+		}
+	}
+	turn := work.Enter(work.Replay)
+	file, checksum, err := jetstream.Segment(frames, func() { turn = turn.Renew() })
+	if turn.Leave(); err == nil {
+		keep(file, checksum)
+	}
+	return err
 }
 
 func bySeq(a, b jetstream.Row) int { return cmp.Compare(a.Seq, b.Seq) }
 
 // withRows calls use with the wanted rows of some excerpts, in order, and with a page if that has just those.
-func (s *Server) withRows(ctx context.Context, name *records.Name, seqs model.SeqRange, list *control.KeptList, excerpts []excerpt, use func(rows []jetstream.Row, page []byte)) error {
+func (s *Server) withRows(ctx context.Context, name *records.Name, list *control.KeptList, excerpts []excerpt, use func(rows []jetstream.Row, page []byte)) error {
+	const blocksPerCore = 4
 	const copies = 4 // of a row's bytes, on its way from a page to a block
-	excerpts = slices.DeleteFunc(excerpts, func(e excerpt) bool { return len(e.pages) == 0 })
 	count, bytes := sizeOf(excerpts...)
-	if bytes > jetstream.MaxBlockBytes {
+	largest, redactions := uint32(0), list.Bounds.Redactions.Erased
+	for _, e := range excerpts {
+		largest, redactions = max(largest, e.file.Bytes), min(redactions, e.file.Redactions)
+	}
+	if bytes > records.MostBlockBytes(largest) {
 		return ErrTooLarge
 	}
 	deaths, err := s.deathsFor(ctx, list)
@@ -51,10 +97,10 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, seqs model.Se
 		return err
 	}
 	sieve := records.Sieve{Keeping: &list.Keeping, Deaths: deaths.Deaths, AsOf: name.Tip}
-	if sieve.Redacted, err = s.redacted(ctx, list, list.Bounds.Redactions.Erased); err != nil {
+	if sieve.Redacted, err = s.redacted(ctx, list, redactions); err != nil {
 		return err
 	}
-	memory := min(copies*bytes, s.maxMemory)
+	memory := min(max(copies*bytes, s.maxMemory/int64(blocksPerCore*machine.Cores())), s.maxMemory)
 	if err := s.memory.Acquire(ctx, memory); err != nil {
 		return err
 	}
@@ -65,7 +111,7 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, seqs model.Se
 		for i := 0; i < len(e.pages) && err == nil; i++ {
 			deaths.RLock()
 			err = eachRow(e.frames[i], func(r *jetstream.Row) {
-				if r.Seq > seqs.After && r.Seq <= seqs.Last && name.Selection.Wants(&e.pages[i], r) && sieve.Keeps(&e.file.KeptFile, r) {
+				if e.shares(r) && name.Selection.Wants(&e.pages[i], r) && sieve.Keeps(&e.file.KeptFile, r) {
 					rows = append(rows, *r)
 				}
 			})
@@ -80,11 +126,10 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, seqs model.Se
 	if err != nil {
 		return err
 	}
-	defer work.Enter(work.Replay).Leave()
 	if len(excerpts) == 1 && len(excerpts[0].pages) == 1 && len(rows) == int(count) && slices.IsSortedFunc(rows, bySeq) {
 		use(rows, excerpts[0].frames[0])
 	} else {
-		slices.SortFunc(rows, bySeq)
+		work.Do(work.Replay, func() { slices.SortFunc(rows, bySeq) })
 		use(rows, nil)
 	}
 	return nil

@@ -13,20 +13,20 @@ import (
 
 // deaths are all above one seq, up to another. One goroutine at a time extends them.
 type deaths struct {
-	history, began uint64
-	after, through int64
+	history, broken uint64
+	after, through  int64
 
 	sync.RWMutex
 	*records.Deaths
 }
 
 func newDeaths(list *control.KeptList) *deaths {
-	return &deaths{history: list.History, began: list.Began, after: list.Clean, through: list.Clean, Deaths: records.NewDeaths()}
+	return &deaths{history: list.History, broken: list.Broken, after: list.Clean, through: list.Clean, Deaths: records.NewDeaths()}
 }
 
 // fit reports whether they can be extended to all that apply to a list's files. Those up to Clean may have left the files.
 func (d *deaths) fit(list *control.KeptList) bool {
-	return d != nil && d.history == list.History && d.began == list.Began && d.after <= list.Clean && list.Clean <= d.through
+	return d != nil && d.history == list.History && d.broken == list.Broken && d.after <= list.Clean && list.Clean <= d.through
 }
 
 // serve is fit, unless purges have made half of them needless.
@@ -46,7 +46,7 @@ func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
 		}
 		end := listedThrough(list, seqs)
 		files := slices.DeleteFunc(list.Files, func(f control.PlacedFile) bool { return f.Deaths == 0 })
-		excerpts, err := l.find(ctx, files, seqs, func(p *records.Page) bool { return p.Topic == records.DeathsTopic })
+		excerpts, err := l.find(ctx, files, func(p *records.Page) bool { return p.Topic == records.DeathsTopic })
 		if err != nil {
 			return err
 		}

@@ -27,11 +27,14 @@ func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool
 		return false, err
 	}
 	draft := &model.Segment{After: step.After, Last: step.Last, Redactions: bounds.Redactions.Made}
-	rows, last := logRows{sieve: records.Sieve{Keeping: &state.Keeping}}, step.After
+	rows, last, before := logRows{sieve: records.Sieve{Keeping: &state.Keeping}}, step.After, state.Through
 	err = k.Source.Walk(ctx, draft, model.SeqRange{}, func(ev segment.Event) error {
 		if more = rows.Full(k.FileBytes); more {
 			step.Last, step.Through, step.Lacked = last, ev.Wall-1, step.Lacked.Or(state.Lacked)
 			return errFileFull
+		}
+		if last == step.After {
+			before = ev.Wall - 1
 		}
 		last = ev.Seq
 		return rows.add(ev)
@@ -43,7 +46,7 @@ func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool
 	case err != nil && !more:
 		return false, err
 	}
-	file := model.KeptFile{After: state.Through, Last: step.Through, Clean: state.Through, Redactions: draft.Redactions, Epoch: state.Epoch}
+	file := model.KeptFile{After: before, Last: step.Through, Events: step.SeqRange, Clean: before, Redactions: draft.Redactions, Epoch: state.Epoch}
 	if err := k.write(ctx, &rows.Builder, file, change); err != nil {
 		return false, err
 	}

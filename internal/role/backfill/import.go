@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -126,7 +127,7 @@ func (im *importer) fetch(ctx context.Context, a *arrival) {
 	defer cancel()
 	failures, unasked := 0, time.Duration(0)
 	for pause := time.Duration(0); failures < hostTries && unasked < readerTime && wait.Sleep(fetching, pause); pause = failurePauses.Next(max(pause, idlePause)) {
-		err := im.ask(fetching, a)
+		err := im.ask(fetching, a, im.patterns)
 		if err == nil {
 			break
 		} else if errors.Is(err, control.ErrHostFailed) {
@@ -141,20 +142,20 @@ func (im *importer) fetch(ctx context.Context, a *arrival) {
 	}
 }
 
-// ask has the account fetched by the node that reads its host, which alone knows that host's limits.
-func (im *importer) ask(ctx context.Context, a *arrival) error {
-	reader, err := control.Call(ctx, im.Control, control.FindReader, &a.did)
+// ask has an account fetched by the node that reads its host, which alone knows that host's limits. The rest can be read until ctx ends.
+func (k *Keeper) ask(ctx context.Context, a *arrival, patterns model.Patterns) error {
+	reader, err := control.Call(ctx, k.Control, control.FindReader, &a.did)
 	if err != nil {
 		return err
 	}
-	node, member := im.Control.View().Node(reader.Node)
+	node, member := k.Control.View().Node(reader.Node)
 	if !member {
 		return errors.New("no node reads its host")
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	im.fetches.Go(func() { im.cancelWhenDown(ctx, node.ID, cancel) })
-	if a.rest, err = control.FetchImport.Open(ctx, im.Net, node.Addr); err == nil {
-		err = a.rest.Send(&control.ImportRequest{Host: reader.Host, DID: a.did, Patterns: im.patterns})
+	go k.cancelWhenDown(ctx, node.ID, cancel)
+	if a.rest, err = control.FetchImport.Open(ctx, k.Net, node.Addr); err == nil {
+		err = a.rest.Send(&control.ImportRequest{Host: reader.Host, DID: a.did, Patterns: patterns})
 	}
 	if err == nil {
 		a.part, err = a.rest.Recv()
@@ -166,29 +167,38 @@ func (im *importer) ask(ctx context.Context, a *arrival) error {
 	return err
 }
 
-// take leaves an account that fails to the log, whose sync also ends any rows that it has got here.
-func (im *importer) take(ctx context.Context, a *arrival) error {
-	defer close(a.taken)
-	delete(im.pending, a.did)
-	im.step.Accounts, im.redactions = im.step.Accounts+1, min(im.redactions, a.redactions)
-	row := jetstream.Row{Micros: im.Control.Now().UnixMicro(), Kind: jetstream.CreateRow, DID: []byte(a.did)}
+// each visits the records as creates, until visit returns false, and reports whether those were all.
+func (a *arrival) each(micros int64, visit func(*jetstream.Row) bool) (whole bool) {
+	row := jetstream.Row{Micros: micros, Kind: jetstream.CreateRow, DID: []byte(a.did)}
 	for part, err := a.part, error(nil); part != nil && err == nil; part, err = a.rest.Recv() {
 		row.Rev = []byte(part.Rev.String())
-		for _, record := range part.Records {
-			row.Collection, row.Rkey, row.Payload = record.Collection, record.Rkey, record.Data
-			if im.change.Unfit += addIfFit(&im.rows, &row); !im.rows.Full(im.FileBytes) {
-				continue
-			}
-			if err := im.endFile(ctx); err != nil {
-				return err
+		for path, record := range part.Records.All {
+			row.Collection, row.Rkey, _ = bytes.Cut(path, []byte("/"))
+			if row.Payload = record; !visit(&row) {
+				return false
 			}
 		}
 		if part.Last {
-			return nil
+			return true
 		}
 	}
-	im.step.Failed = append(im.step.Failed, a.did)
-	return nil
+	return false
+}
+
+// take leaves an account that fails to the log, whose sync also ends any rows that it has got here.
+func (im *importer) take(ctx context.Context, a *arrival) (err error) {
+	defer close(a.taken)
+	delete(im.pending, a.did)
+	im.step.Accounts, im.redactions = im.step.Accounts+1, min(im.redactions, a.redactions)
+	if !a.each(im.Control.Now().UnixMicro(), func(r *jetstream.Row) bool {
+		if im.change.Unfit += addIfFit(&im.rows, r); im.rows.Full(im.FileBytes) {
+			err = im.endFile(ctx)
+		}
+		return err == nil
+	}) {
+		im.change.Owed = append(im.change.Owed, a.did)
+	}
+	return err
 }
 
 func (im *importer) endFile(ctx context.Context) error {
@@ -205,6 +215,6 @@ func (im *importer) endStep(ctx context.Context) error {
 	im.step.Step, im.step.Pending, im.step.Done = im.step.Step+1, slices.Sorted(maps.Keys(im.pending)), im.done()
 	im.change.Imported = new(im.step)
 	err := im.commit(ctx, new(im.change))
-	im.change, im.step.Failed, im.redactions = control.KeptChange{Epoch: im.change.Epoch}, nil, math.MaxUint64
+	im.change, im.redactions = control.KeptChange{Epoch: im.change.Epoch}, math.MaxUint64
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -39,8 +40,12 @@ type Keeper struct {
 	// FileBytes is about the most that the rows of a file take in memory.
 	FileBytes uint32
 	Log       *slog.Logger
+	Metrics   prometheus.Registerer
+	// Server is the node's. What it would send is checked against the accounts' heads.
+	Server *Server
 
 	*library
+	metrics *metrics
 }
 
 // job does one step, and reports whether the next is due at once.
@@ -48,7 +53,7 @@ type job func(ctx context.Context, state *control.KeptList) (more bool, err erro
 
 // Run works until ctx ends.
 func (k *Keeper) Run(ctx context.Context) error {
-	k.library = newLibrary(k.Control, k.Stores)
+	k.library, k.metrics = newLibrary(k.Control, k.Stores, int64(k.FileBytes/4)), newMetrics(k.Metrics)
 	putFile.Handle(k.Net, k.receive)
 	for k.await(ctx, true) {
 		term, end := context.WithCancel(ctx)
@@ -56,9 +61,11 @@ func (k *Keeper) Run(ctx context.Context) error {
 		jobs.Go(func() { k.repeat(term, "following the log", k.follow) })
 		jobs.Go(func() { k.repeat(term, "importing", k.importAll) })
 		jobs.Go(func() { k.repeat(term, "merging", (&tidier{Keeper: k}).tidy) })
+		jobs.Go(func() { k.repeat(term, "checking", (&checker{Keeper: k}).check) })
 		k.await(ctx, false)
 		end()
 		jobs.Wait()
+		k.metrics.hide()
 	}
 	return nil
 }
@@ -82,9 +89,11 @@ func (k *Keeper) repeat(ctx context.Context, name string, step job) {
 		var more bool
 		state, err := k.list(ctx, model.SeqRange{})
 		if err != nil || len(state.Scopes) == 0 { // others report that there is no leader
+			k.metrics.hide()
 			pause = idlePause
 			continue
 		}
+		k.metrics.show(state)
 		switch more, err = step(ctx, state); {
 		case err != nil:
 			if pause = failurePauses.Next(pause); ctx.Err() == nil && !errors.Is(err, control.ErrKeepingMoved) {

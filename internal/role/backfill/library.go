@@ -11,9 +11,11 @@ import (
 	"fmt"
 	"maps"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -22,7 +24,11 @@ import (
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-const cachedDirectories, parallelReads = 4096, 16
+const (
+	cachedDirectories, parallelReads = 1 << 16, 16
+	// A list counts as one more query for each filesPerQuery.
+	queriesPerSecond, filesPerQuery = 2000, 16
+)
 
 // Stores reads extents. An *extent.Reader is one.
 type Stores interface {
@@ -34,24 +40,39 @@ type library struct {
 	control     *control.Client
 	stores      Stores
 	directories *lru.Cache[model.ExtentID, *records.Directory]
+	room        atomic.Int64 // for more directories
+	queries     *rate.Limiter
 	redactions  atomic.Pointer[redactions]
 }
 
-func newLibrary(leader *control.Client, stores Stores) *library {
-	l := &library{control: leader, stores: stores}
-	l.directories, _ = lru.New[model.ExtentID, *records.Directory](cachedDirectories) // fails only for a size below 1
+func newLibrary(leader *control.Client, stores Stores, memory int64) *library {
+	l := &library{control: leader, stores: stores, queries: rate.NewLimiter(queriesPerSecond, queriesPerSecond/10)}
+	l.room.Store(memory)
+	l.directories, _ = lru.NewWithEvict(cachedDirectories, func(_ model.ExtentID, d *records.Directory) { l.room.Add(d.Memory()) }) // fails only for a size below 1
 	return l
 }
 
 // list gives no files for the zero range.
 func (l *library) list(ctx context.Context, seqs model.SeqRange) (*control.KeptList, error) {
-	return control.CallOrGiveUp(ctx, l.control, control.ListKept, &seqs)
+	return l.query(ctx, control.KeptQuery{SeqRange: seqs})
+}
+
+// query waits its turn, since the leader also orders the feed.
+func (l *library) query(ctx context.Context, q control.KeptQuery) (*control.KeptList, error) {
+	if err := l.queries.Wait(ctx); err != nil {
+		return nil, err
+	}
+	list, err := control.CallOrGiveUp(ctx, l.control, control.ListKept, &q)
+	if err == nil {
+		l.queries.ReserveN(time.Now(), len(list.Files)/filesPerQuery)
+	}
+	return list, err
 }
 
 // listedThrough is the seq up to which a list has every file of a range.
 func listedThrough(list *control.KeptList, seqs model.SeqRange) int64 {
 	if len(list.Files) == control.MaxKeptListed {
-		return min(seqs.Last, list.Files[len(list.Files)-1].Last)
+		return list.Files[len(list.Files)-1].Share.Last
 	}
 	return seqs.Last
 }
@@ -73,17 +94,24 @@ func (l *library) directory(ctx context.Context, f *control.PlacedFile) (*record
 		return nil, err
 	}
 	d, err := records.ParseDirectory(head, f.Size)
-	if err == nil {
-		l.directories.Add(f.ID, d)
+	if err != nil {
+		return nil, err
 	}
-	return d, err
+	if known, _ := l.directories.ContainsOrAdd(f.ID, d); !known {
+		l.room.Add(-d.Memory())
+	}
+	for l.room.Load() < 0 && l.directories.Len() > 0 {
+		l.directories.RemoveOldest()
+	}
+	return d, nil
 }
 
 // excerpt is some pages of a file, and their frames once those are read.
 type excerpt struct {
-	file   *control.PlacedFile
-	pages  []records.Page
-	frames [][]byte
+	file    *control.PlacedFile
+	omitted []string
+	pages   []records.Page
+	frames  [][]byte
 }
 
 func inParallel(excerpts []excerpt, step func(*excerpt) error) error {
@@ -96,7 +124,7 @@ func inParallel(excerpts []excerpt, step func(*excerpt) error) error {
 }
 
 // find returns an excerpt of each file.
-func (l *library) find(ctx context.Context, files []control.PlacedFile, seqs model.SeqRange, wanted func(*records.Page) bool) ([]excerpt, error) {
+func (l *library) find(ctx context.Context, files []control.PlacedFile, wanted func(*records.Page) bool) ([]excerpt, error) {
 	excerpts := make([]excerpt, len(files))
 	for i := range files {
 		excerpts[i].file = &files[i]
@@ -104,10 +132,18 @@ func (l *library) find(ctx context.Context, files []control.PlacedFile, seqs mod
 	return excerpts, inParallel(excerpts, func(e *excerpt) error {
 		d, err := l.directory(ctx, e.file)
 		if err == nil {
-			e.pages = d.Select(seqs, wanted)
+			e.omitted, e.pages = d.Omitted, d.Select(e.file.Share, wanted)
 		}
 		return err
 	})
+}
+
+func (l *library) keys(ctx context.Context, f *control.PlacedFile) (records.Keys, error) {
+	d, err := l.directory(ctx, f)
+	if err != nil || d.Keys == f.Size {
+		return nil, err
+	}
+	return l.read(ctx, f, d.Keys, f.Size-d.Keys)
 }
 
 // load reads adjacent pages together.
@@ -136,18 +172,9 @@ func (l *library) walk(ctx context.Context, seqs model.SeqRange, wanted func(*re
 		if err != nil {
 			return err
 		}
-		excerpts, err := l.find(ctx, list.Files, seqs, wanted)
-		for _, e := range excerpts {
-			if err == nil {
-				err = l.load(ctx, &e)
-			}
-			for i := 0; i < len(e.frames) && err == nil; i++ {
-				err = eachRow(e.frames[i], func(r *jetstream.Row) {
-					if r.Seq > seqs.After && r.Seq <= seqs.Last {
-						visit(r)
-					}
-				})
-			}
+		excerpts, err := l.find(ctx, list.Files, wanted)
+		for i := 0; i < len(excerpts) && err == nil; i++ {
+			err = l.eachRowOf(ctx, excerpts[i], visit)
 		}
 		if err != nil {
 			return err
@@ -155,6 +182,22 @@ func (l *library) walk(ctx context.Context, seqs model.SeqRange, wanted func(*re
 		seqs.After = listedThrough(list, seqs)
 	}
 	return nil
+}
+
+func (l *library) eachRowOf(ctx context.Context, e excerpt, visit func(*jetstream.Row)) error {
+	err := l.load(ctx, &e)
+	for i := 0; i < len(e.frames) && err == nil; i++ {
+		err = eachRow(e.frames[i], func(r *jetstream.Row) {
+			if e.shares(r) {
+				visit(r)
+			}
+		})
+	}
+	return err
+}
+
+func (e *excerpt) shares(r *jetstream.Row) bool {
+	return r.Seq > e.file.Share.After && r.Seq <= e.file.Share.Last
 }
 
 // eachRow decodes a page in its turn for a core.

@@ -1,83 +1,115 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
+	"hash/maphash"
+	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 )
 
-// recalledRows are read again for each page, to leave out the accounts that earlier pages had.
-const recalledRows = 1_000_000
+const (
+	// A page ends early after pageTime, if it has any account.
+	pageTime = 5 * time.Second
+	// memberBytes is what a listing takes for each account.
+	memberBytes = 20
+	maxListings = 256
+)
 
-// Members returns up to limit accounts that have a record in a collection, in the order of their oldest. Next is 0 at the end.
-// A cursor is a seq, so one from before the collection was imported again only brings repeats.
-func (s *Server) Members(ctx context.Context, collection string, cursor int64, limit int) (dids []string, next int64, err error) {
+// Place is where a listing of members goes on. Listing tells it from others, and is 0 at the beginning and at the end.
+type Place struct {
+	Seq     int64
+	Listing uint32
+}
+
+// listing has the hashes of the accounts that its pages up to a seq gave. No other has a record from there up to barren.
+type listing struct {
+	collection      string
+	id              uint32
+	epoch           uint64
+	given           map[uint64]struct{}
+	through, barren int64
+}
+
+// listings are those that rest between two pages, oldest first. It is safe for concurrent use.
+type listings struct {
+	most int // accounts
+
+	mu      sync.Mutex
+	resting []*listing
+}
+
+func newListings(memory int64) *listings { return &listings{most: int(memory / memberBytes)} }
+
+// take gives a new one, unless one rests at or before a place.
+func (ls *listings) take(collection string, epoch uint64, at Place) *listing {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for i, l := range ls.resting {
+		if l.collection == collection && l.id == at.Listing && l.epoch == epoch && l.through <= at.Seq {
+			ls.resting = slices.Delete(ls.resting, i, i+1)
+			return l
+		}
+	}
+	return &listing{collection: collection, id: cmp.Or(at.Listing, rand.Uint32()|1), epoch: epoch, given: map[uint64]struct{}{}}
+}
+
+func (ls *listings) put(l *listing) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.resting = append(ls.resting, l)
+	from := len(ls.resting) - 1
+	for room := ls.most - len(l.given); from > max(0, len(ls.resting)-maxListings) && len(ls.resting[from-1].given) <= room; from-- {
+		room -= len(ls.resting[from-1].given)
+	}
+	ls.resting = slices.Delete(ls.resting, 0, from)
+}
+
+// Members returns up to limit accounts that have a record in a collection, in the order of their oldest.
+// A node that does not have the listing reads the earlier rows again, and keeps how far it has come if the client leaves.
+// A place from before the collection was imported again only brings repeats.
+func (s *Server) Members(ctx context.Context, collection string, at Place, limit int) (dids []string, next Place, err error) {
 	name := &records.Name{Selection: records.Selection{Collections: model.Patterns{collection}}}
 	state, err := s.fresh(ctx, &name.Selection, 0)
 	if err != nil {
-		return nil, 0, err
+		return nil, next, err
 	}
-	if name.Epoch, name.Tip = state.Epoch, state.Through; !state.Scope(collection).Reaches(cursor) {
-		cursor = 0
+	scope := state.Scope(collection)
+	if name.Epoch, name.Tip = state.Epoch, state.Through; !scope.Reaches(at.Seq) {
+		at = Place{}
 	}
-	seen, recalled := map[string]bool{}, 0
-	isNew := func(r *jetstream.Row) bool {
-		if seen[string(r.DID)] {
-			return false
+	l := s.listings.take(collection, scope.Epoch, at)
+	defer s.listings.put(l)
+	note := func(did []byte, seq int64) {
+		if l.through = seq; len(l.given) < s.listings.most {
+			l.given[maphash.Bytes(s.seed, did)] = struct{}{}
 		}
-		seen[string(r.DID)] = true
-		return true
 	}
-	if err := s.scan(ctx, name, model.SeqRange{Last: min(cursor, name.Tip)}, func(r *jetstream.Row) bool {
-		isNew(r)
-		recalled++
-		return recalled < recalledRows
-	}); err != nil {
-		return nil, 0, err
+	if err := s.scan(ctx, name, model.SeqRange{After: l.through, Last: min(at.Seq, name.Tip)}, func(r *jetstream.Row) bool { note(r.DID, r.Seq); return true }, nil); err != nil {
+		return nil, next, err
 	}
-	err = s.scan(ctx, name, model.SeqRange{After: cursor, Last: name.Tip}, func(r *jetstream.Row) bool {
-		switch {
-		case !isNew(r):
-		case len(dids) == limit:
-			next = cursor
-		default:
-			dids, cursor = append(dids, string(r.DID)), r.Seq
+	l.through = at.Seq
+	began, page := time.Now(), map[string]bool{}
+	err = s.scan(ctx, name, model.SeqRange{After: max(at.Seq, l.barren), Last: name.Tip}, func(r *jetstream.Row) bool {
+		_, given := l.given[maphash.Bytes(s.seed, r.DID)]
+		switch isNew := !given && !page[string(r.DID)]; {
+		case isNew && len(dids) == limit, !isNew && len(dids) > 0 && time.Since(began) > pageTime:
+			next = Place{at.Seq, l.id}
+		case isNew:
+			dids, at.Seq, page[string(r.DID)] = append(dids, string(r.DID)), r.Seq, true
+		case len(dids) == 0:
+			l.barren = r.Seq
 		}
-		return next == 0
-	})
+		return next.Listing == 0
+	}, nil)
+	for i := 0; i < len(dids) && err == nil; i++ {
+		note([]byte(dids[i]), at.Seq)
+	}
 	return dids, next, err
-}
-
-// scan visits the records within some seqs, in order, until visit returns false.
-func (s *Server) scan(ctx context.Context, name *records.Name, seqs model.SeqRange, visit func(*jetstream.Row) bool) (err error) {
-	const groupRows, groupBytes = 1 << 14, 4 << 20
-	more := true
-	for err == nil && more && seqs.After < seqs.Last {
-		err = persist(ctx, func() error {
-			list, rest, err := s.listFor(ctx, name, seqs)
-			for err == nil && more && len(rest) > 0 {
-				group := 1
-				for ; group < min(len(rest), parallelReads); group++ {
-					if rows, bytes := sizeOf(rest[:group+1]...); rows > groupRows || bytes > groupBytes {
-						break
-					}
-				}
-				if err = s.withRows(ctx, name, seqs, list, slices.Clone(rest[:group]), func(rows []jetstream.Row, _ []byte) {
-					for i := 0; i < len(rows) && more; i++ {
-						more = !rows[i].HasRecord() || visit(&rows[i])
-					}
-				}); err == nil {
-					seqs.After, rest = rest[group-1].file.Last, rest[group:]
-				}
-			}
-			if err == nil {
-				seqs.After = listedThrough(list, seqs)
-			}
-			return err
-		})
-	}
-	return err
 }

@@ -6,6 +6,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // Plan is one page of a backfill.
@@ -22,26 +23,41 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 		return nil, err
 	}
 	seqs.Last = min(seqs.Last, state.Through)
-	name, cutter := records.Name{Selection: selection, Epoch: state.Epoch, Tip: seqs.Last}, records.NewCutter(seqs)
-	var cuts [][]int64
+	name := records.Name{Selection: selection, Epoch: state.Epoch, Tip: seqs.Last}
 	// A page ends only at a seq that will be taken as the next one's cursor.
-	for first := true; seqs.After < seqs.Last && (first || admit(&state.Keeping, &selection, state.Epoch, seqs.After) != nil); first = false {
+	plan, err := s.cut(ctx, name, seqs, func(seq int64) bool { return admit(&state.Keeping, &selection, state.Epoch, seq) == nil })
+	if lack := state.Lacking.Or(state.Lacked); err == nil {
+		plan.Lacking = jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: state.Unfit}
+	}
+	return plan, err
+}
+
+// cut divides the first of some seqs into blocks.
+func (s *Server) cut(ctx context.Context, name records.Name, seqs model.SeqRange, mayEnd func(seq int64) bool) (*Plan, error) {
+	cutter := records.NewCutter(seqs)
+	var cuts [][]int64
+	var tier uint8
+	name.Tier = model.TopTier
+	for first := true; seqs.After < seqs.Last && (first || !mayEnd(seqs.After)); first = false {
 		if err := persist(ctx, func() error {
-			list, excerpts, err := s.listFor(ctx, &name, seqs)
+			_, excerpts, through, err := s.listFor(ctx, &name, seqs)
 			if err != nil {
 				return err
 			}
+			turn := work.Enter(work.Replay)
 			for _, e := range excerpts {
 				cutter.Add(e.pages)
+				tier, turn = max(tier, e.file.Tier), turn.Renew()
 			}
-			cuts, seqs.After = cutter.Cuts(), listedThrough(list, seqs) // so one list has the files of any block
+			turn.Leave()
+			cuts, seqs.After = cutter.Cuts(), through // so one list has the files of any block
 			return nil
 		}); err != nil {
 			return nil, err
 		}
 	}
-	lack := state.Lacking.Or(state.Lacked)
-	plan := &Plan{Through: min(seqs.After, seqs.Last), Tip: seqs.Last, Lacking: jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: state.Unfit}}
+	plan := &Plan{Through: min(seqs.After, seqs.Last), Tip: name.Tip}
+	name.Tier = tier
 	for _, name.Cuts = range cuts {
 		plan.Names = append(plan.Names, name)
 	}

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -41,6 +44,9 @@ type Server struct {
 	*library
 	memory    *semaphore.Weighted
 	maxMemory int64
+	joining   *semaphore.Weighted
+	sent      prometheus.Counter
+	listings  *listings
 
 	extending *semaphore.Weighted // guards deaths
 	deaths    *deaths
@@ -50,8 +56,10 @@ type Server struct {
 }
 
 // NewServer returns one whose blocks take about so much memory while they are made.
-func NewServer(leader *control.Client, stores Stores, memory int64) *Server {
-	s := &Server{library: newLibrary(leader, stores), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1), seed: maphash.MakeSeed()}
+func NewServer(leader *control.Client, stores Stores, memory int64, metrics prometheus.Registerer) *Server {
+	s := &Server{library: newLibrary(leader, stores, memory/4), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1), seed: maphash.MakeSeed()}
+	s.joining, s.listings = semaphore.NewWeighted(1), newListings(memory)
+	s.sent = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "driftwood_backfill_rows_total", Help: "Rows in the blocks that were made for backfills."})
 	s.returns, _ = lru.New[entryPart, []uint64](cachedReturns) // fails only for a size below 1
 	return s
 }
@@ -115,19 +123,49 @@ func (s *Server) fresh(ctx context.Context, selection *records.Selection, cursor
 	return state, err
 }
 
-// listFor lists files for a request that was admitted in an epoch, at a tip.
-func (s *Server) listFor(ctx context.Context, name *records.Name, seqs model.SeqRange) (*control.KeptList, []excerpt, error) {
-	list, err := s.list(ctx, seqs)
-	if err == nil {
-		err = admit(&list.Keeping, &name.Selection, name.Epoch, 0)
+// listFor finds the pages of some seqs for a request that was admitted in an epoch, at a tip. It may stop short of their end.
+func (s *Server) listFor(ctx context.Context, name *records.Name, seqs model.SeqRange) (_ *control.KeptList, _ []excerpt, through int64, _ error) {
+	for query := (control.KeptQuery{SeqRange: seqs, Tier: name.Tier}); ; {
+		list, err := s.query(ctx, query)
+		if err == nil {
+			err = admit(&list.Keeping, &name.Selection, name.Epoch, 0)
+		}
+		if err != nil {
+			return nil, nil, 0, err
+		} else if name.Tip > list.Through || name.Epoch < list.Broken { // the relay has gone back, or lacks more than the plan said
+			return nil, nil, 0, ErrTooOld
+		}
+		excerpts, err := s.find(ctx, list.Files, name.Selection.MayWant)
+		if err != nil {
+			return nil, nil, 0, err
+		}
+		through = listedThrough(list, seqs)
+		if i := slices.IndexFunc(excerpts, func(e excerpt) bool { return slices.ContainsFunc(e.omitted, name.Selection.WantsTopic) }); i == 0 {
+			query.Tier = excerpts[0].file.Tier - 1
+			continue
+		} else if i > 0 {
+			excerpts, through = excerpts[:i], excerpts[i].file.Share.After
+		}
+		err = s.skipStrangers(ctx, excerpts, name.Selection.Keys)
+		return list, slices.DeleteFunc(excerpts, func(e excerpt) bool { return len(e.pages) == 0 }), through, err
 	}
-	if err != nil {
-		return nil, nil, err
-	} else if name.Tip > list.Through { // the relay has gone back
-		return nil, nil, ErrTooOld
+}
+
+// skipStrangers takes the pages from the files that have none of some accounts.
+func (s *Server) skipStrangers(ctx context.Context, excerpts []excerpt, wanted []uint32) error {
+	if len(wanted) == 0 {
+		return nil
 	}
-	excerpts, err := s.find(ctx, list.Files, seqs, name.Selection.MayWant)
-	return list, excerpts, err
+	return inParallel(excerpts, func(e *excerpt) error {
+		if len(e.pages) == 0 {
+			return nil
+		}
+		keys, err := s.keys(ctx, e.file)
+		if !slices.ContainsFunc(wanted, keys.Has) {
+			e.pages = nil
+		}
+		return err
+	})
 }
 
 // deathsFor returns at least all that apply to the files of a list.

@@ -7,20 +7,17 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
-	// lossTime is how long every store must deny having a file before all is imported again.
-	lossTime = time.Minute
 	// A round rests filePause for each file that it has listed, and spends at most roundTime on files that are not merged.
 	filePause, roundTime = 200 * time.Microsecond, time.Minute
 )
 
-// tidier merges small files, and writes again those with rows that are redacted, dead or no longer kept.
+// tidier merges small files, makes digests, mends losses, and writes again those with rows that are redacted, dead or no longer kept.
 type tidier struct {
 	*Keeper
 	purge     *deaths // while those are applied to every file
@@ -28,18 +25,19 @@ type tidier struct {
 }
 
 func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, failed error) {
-	placed, state, err := t.listAll(ctx)
-	if err != nil {
+	var tiers tiers
+	var state *control.KeptList
+	for tier := range tiers {
+		if tiers[tier], state, failed = t.listAll(ctx, uint8(tier)); failed != nil {
+			return false, failed
+		}
+	}
+	if err := t.watchLosses(ctx, state, &tiers); err != nil {
 		return false, err
 	}
-	files := make([]model.KeptFile, len(placed))
-	for i := range placed {
-		files[i] = placed[i].KeptFile
-	}
-	if err := t.watchLosses(ctx, state, placed); err != nil {
-		return false, err
-	}
-	failed = t.planPurge(ctx, state, files)
+	files, placed := unplaced(tiers[0]), slices.Concat(tiers[:]...)
+	more, failed = t.digestNext(ctx, state, &tiers)
+	failed = errors.Join(failed, t.planPurge(ctx, state, files))
 	for _, run := range slices.Backward(records.Merges(files, t.FileBytes)) {
 		if err := t.rewrite(ctx, state, placed[run[0]:run[1]]); err != nil {
 			failed = err
@@ -62,14 +60,27 @@ func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, fail
 			}
 		}
 	}
-	wait.Sleep(ctx, time.Duration(len(files))*filePause)
-	return false, failed
+	if !more {
+		wait.Sleep(ctx, time.Duration(len(files))*filePause)
+	}
+	return more, failed
+}
+
+// tiers are all the files.
+type tiers [model.TopTier + 1][]control.PlacedFile
+
+func unplaced(placed []control.PlacedFile) []model.KeptFile {
+	files := make([]model.KeptFile, len(placed))
+	for i := range placed {
+		files[i] = placed[i].KeptFile
+	}
+	return files
 }
 
 // listAll gives a state that is no older than any of the files, between which there is none that it lacks.
-func (t *tidier) listAll(ctx context.Context) (files []control.PlacedFile, list *control.KeptList, err error) {
+func (t *tidier) listAll(ctx context.Context, tier uint8) (files []control.PlacedFile, list *control.KeptList, err error) {
 	for seqs := (model.SeqRange{Last: control.NoEnd}); seqs.After < seqs.Last; seqs.After = listedThrough(list, seqs) {
-		if list, err = t.list(ctx, seqs); err != nil {
+		if list, err = t.query(ctx, control.KeptQuery{SeqRange: seqs, Tier: tier, Only: true}); err != nil {
 			return nil, nil, err
 		}
 		files = append(files, list.Files...)
@@ -116,13 +127,9 @@ func (t *tidier) mayBeRedacted(ctx context.Context, state *control.KeptList, f *
 	if len(redacted) == 0 {
 		return false, err
 	}
-	d, err := t.directory(ctx, f)
-	if err != nil {
-		return false, err
-	}
-	keys, err := t.read(ctx, f, d.Keys, f.Size-d.Keys)
+	keys, err := t.keys(ctx, f)
 	for did, number := range redacted {
-		if number > f.Redactions && records.MayHave(keys, did) {
+		if number > f.Redactions && keys.Has(model.ShardKey(did)) {
 			return true, nil
 		}
 	}
@@ -149,7 +156,7 @@ func (t *tidier) rewrite(ctx context.Context, state *control.KeptList, files []c
 		if err := sift(&rows, &f.KeptFile, file, sieve); err != nil {
 			return err
 		}
-		merged.Last, merged.Clean, change.Remove = f.Last, min(merged.Clean, f.Clean), append(change.Remove, f.KeptFile)
+		merged.Last, merged.Events.Last, merged.Clean, change.Remove = f.Last, f.Events.Last, min(merged.Clean, f.Clean), append(change.Remove, f.KeptFile)
 	}
 	if merged.Clean = max(merged.Clean, sieve.AsOf); len(files) == 1 && rows.Rows() == int64(merged.Rows) {
 		change.Add = []model.KeptFile{merged}
@@ -157,30 +164,4 @@ func (t *tidier) rewrite(ctx context.Context, state *control.KeptList, files []c
 		return err
 	}
 	return t.commit(ctx, change)
-}
-
-// watchLosses waits for a store that is only away, however long that takes.
-func (t *tidier) watchLosses(ctx context.Context, state *control.KeptList, files []control.PlacedFile) error {
-	earlier := t.goneSince
-	t.goneSince = map[model.ExtentID]time.Time{}
-	ctx, cancel := context.WithTimeout(ctx, roundTime)
-	defer cancel()
-	for _, f := range files {
-		if !f.Unheld {
-			continue
-		}
-		if _, err := t.read(ctx, &f, 0, f.Size); !errors.Is(err, extent.ErrGone) {
-			continue
-		}
-		since, known := earlier[f.ID]
-		if _, err := control.Call(ctx, t.Control, control.FilesKnown, &control.None{}); err != nil || !known {
-			since = time.Now()
-		}
-		if t.goneSince[f.ID] = since; time.Since(since) < lossTime {
-			return nil
-		}
-		t.Log.Error("a file of kept records is lost from every store, so all records are imported again", "extent", f.ID)
-		return errors.Join(t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f.KeptFile}, Lost: true}), control.ErrKeepingMoved)
-	}
-	return nil
 }

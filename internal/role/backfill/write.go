@@ -28,7 +28,7 @@ type filePart struct {
 
 // write adds a builder's rows to a change, as a file with its copies. It waits for room, since the rows may have been dear to get.
 func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile, change *control.KeptChange) error {
-	if b.Rows() == 0 {
+	if b.Rows() == 0 && f.Tier == 0 {
 		return nil
 	}
 	file := b.Finish(&f)
@@ -45,7 +45,7 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 			return k.put(ctx, issued, file)
 		case errors.Is(err, control.ErrKeepingMoved):
 			return k.writeRedacted(ctx, file, f, change)
-		case !errors.Is(err, control.ErrNoRoomToKeep) || draft.Replaces || !wait.Sleep(ctx, idlePause):
+		case !errors.Is(err, control.ErrNoRoomToKeep) || draft.Replaces || f.Tier > 0 || !wait.Sleep(ctx, idlePause):
 			return err
 		case waited%time.Hour == 10*time.Second:
 			k.Log.Warn("no more records are kept, and backfills are refused", "problem", err)
@@ -76,10 +76,15 @@ func (k *Keeper) writeRedacted(ctx context.Context, file []byte, f model.KeptFil
 // sift adds the rows of a whole file that still count.
 func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sieve) error {
 	d, err := records.ParseDirectory(file[:f.HeadSize], f.Size)
+	if err == nil {
+		b.Tier, b.Omitted = f.Tier, d.Omitted
+	}
 	for i := 0; err == nil && i < len(d.Pages); i++ {
 		p := &d.Pages[i]
 		err = eachRow(file[p.Offset:][:p.Length], func(r *jetstream.Row) {
 			switch {
+			case p.Topic == records.RostersTopic:
+				b.AddRoster(records.Roster(r))
 			case !sieve.Keeps(f, r):
 			case p.Topic != records.DeathsTopic:
 				b.Add(r)

@@ -92,18 +92,18 @@ func (h *host) lacks(ctx context.Context, request *control.ImportRequest) bool {
 func sendRecords(list *export.List, patterns model.Patterns, send func(*control.ImportPart) error) error {
 	for last := false; !last; {
 		part := &control.ImportPart{Rev: list.Head.Rev}
-		for bytes := 0; bytes < importPartBytes; {
+		for len(part.Records) < importPartBytes {
 			row, err := list.Next()
 			if last = errors.Is(err, io.EOF); last {
 				break
 			} else if err != nil {
 				return err
 			}
-			if collection, key, _ := strings.Cut(row.Path, "/"); patterns.Cover(collection) {
+			if collection, _, _ := strings.Cut(row.Path, "/"); patterns.Cover(collection) {
 				if _, isCBOR := row.Link.CID(); !isCBOR {
 					row.Record = nil
 				}
-				part.Records, bytes = append(part.Records, control.ImportedRecord{Collection: []byte(collection), Rkey: []byte(key), Data: row.Record}), bytes+len(row.Path)+len(row.Record)
+				part.Records = part.Records.Append(row.Path, row.Record)
 			}
 		}
 		part.Last = last

@@ -13,14 +13,12 @@ import (
 )
 
 const (
-	// keptLag is the age of the oldest event that a backfill may leave to the live feed.
-	keptLag = 4 * time.Second
 	// A first import takes in new accounts until sweeps find fewer than fewListed in listingPause.
 	// A new host has firstSweepTime to begin. Later accounts go through the log, which is only slower.
 	fewListed, listingPause, firstSweepTime = 20, 5 * time.Second, time.Minute
 )
 
-// recentHeads are the heads of the last keptLag. It is safe for concurrent use.
+// recentHeads are the heads of the last control.KeptLag. It is safe for concurrent use.
 type recentHeads struct {
 	mu    sync.Mutex
 	heads []datedHead
@@ -36,7 +34,7 @@ func (r *recentHeads) oldest(head model.Seq, now time.Time) model.Seq {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.heads = append(r.heads, datedHead{now, head})
-	for now.Sub(r.heads[0].at) > keptLag {
+	for now.Sub(r.heads[0].at) > control.KeptLag {
 		r.heads = r.heads[1:]
 	}
 	return r.heads[0].head
@@ -44,16 +42,16 @@ func (r *recentHeads) oldest(head model.Seq, now time.Time) model.Seq {
 
 func (s *Service) handleKeepingCalls() {
 	var heads recentHeads
-	serve(s, control.ListKept, func(o *leadership, ctx context.Context, seqs *model.SeqRange) (*control.KeptList, error) {
+	serve(s, control.ListKept, func(o *leadership, ctx context.Context, query *control.KeptQuery) (*control.KeptList, error) {
 		asked := time.Now()
 		if err := o.term.Barrier(ctx); err != nil {
 			return nil, err
 		}
 		var lacking model.Lack // which is counted before the head is read, since what mends it lies before that
-		if seqs.Last == 0 && len(s.state.Kept(*seqs).Scopes) > 0 {
+		if query.Last == 0 && len(s.state.Kept(*query).Scopes) > 0 {
 			lacking = model.Lack{Hosts: s.state.SumHosts().Unlisted, Accounts: int64(s.state.DebtCount())}
 		}
-		list := s.state.Kept(*seqs)
+		list := s.state.Kept(*query)
 		list.Lacking = lacking
 		list.Due = list.Bounds.BeforeJumps(heads.oldest(list.Bounds.Head, asked))
 		return list, nil
@@ -126,7 +124,7 @@ func (o *leadership) sealKept(ctx context.Context, id *model.ExtentID) (*control
 }
 
 func (s *Service) listImports(after *string) (control.ImportPage, error) {
-	before := s.state.Kept(model.SeqRange{})
+	before := s.state.Kept(control.KeptQuery{})
 	listed, end, err := s.state.ListArrivals(&control.Page{After: *after, Limit: control.MaxPage})
 	page := control.ImportPage{Next: listed.Next, Redactions: before.Bounds.Redactions.Made}
 	if listed.Next == "" {
@@ -139,7 +137,7 @@ func (s *Service) listImports(after *string) (control.ImportPage, error) {
 // chooseScopes keeps what any node asks for. Nothing is given up while one is away.
 func (o *leadership) chooseScopes() (err error) {
 	view := o.state.Summary().View
-	kept, _ := o.state.Kept(model.SeqRange{}).Patterns()
+	kept, _ := o.state.Kept(control.KeptQuery{}).Patterns()
 	var wanted model.Patterns
 	var asked bool
 	for _, n := range view.Nodes {
@@ -163,7 +161,7 @@ func (o *leadership) chooseScopes() (err error) {
 
 // yieldKeptRoom drops the kept records rather than let the feed stop. They can be fetched again.
 func (o *leadership) yieldKeptRoom() error {
-	view, list := o.state.Summary().View, o.state.Kept(model.SeqRange{})
+	view, list := o.state.Summary().View, o.state.Kept(control.KeptQuery{})
 	onlyFull := view.LacksStores() && view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) })
 	if list.Size == 0 || !onlyFull {
 		return nil
@@ -177,7 +175,7 @@ func (o *leadership) yieldKeptRoom() error {
 func (o *leadership) closeImport() task {
 	since, listed := time.Now(), o.listed.Load()
 	return func() error {
-		list, summary := o.state.Kept(model.SeqRange{}), o.state.Summary()
+		list, summary := o.state.Kept(control.KeptQuery{}), o.state.Summary()
 		if now := o.listed.Load(); now-listed >= fewListed || summary.LastArrival == 0 && !summary.Unnumbered {
 			since, listed = time.Now(), now
 		}

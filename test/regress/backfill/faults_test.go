@@ -109,21 +109,27 @@ func (w *world) keptFiles() map[string][]byte {
 // storedRecords counts an account's on all disks.
 func (w *world) storedRecords(did string) (count int) {
 	for _, file := range w.keptFiles() {
-		var directory *records.Directory
-		for head := 0; directory == nil; head++ {
-			directory, _ = records.ParseDirectory(file[:head], uint32(len(file)))
-		}
-		for _, p := range directory.Pages {
-			rows, err := jetstream.ReadBlock(file[p.Offset:][:p.Length])
-			require.NoError(w.t, err)
-			for r := range rows {
-				if string(r.DID) == did && r.Kind != jetstream.AccountRow {
-					count++
-				}
+		w.eachRow(file, func(_ string, r *jetstream.Row) {
+			if string(r.DID) == did && r.Kind != jetstream.AccountRow {
+				count++
 			}
-		}
+		})
 	}
 	return count
+}
+
+func (w *world) eachRow(file []byte, visit func(topic string, r *jetstream.Row)) {
+	var directory *records.Directory
+	for head := 0; directory == nil; head++ {
+		directory, _ = records.ParseDirectory(file[:head], uint32(len(file)))
+	}
+	for _, p := range directory.Pages {
+		rows, err := jetstream.ReadBlock(file[p.Offset:][:p.Length])
+		require.NoError(w.t, err)
+		for r := range rows {
+			visit(p.Topic, r)
+		}
+	}
 }
 
 func TestARedactionErasesKeptRecords(t *testing.T) {

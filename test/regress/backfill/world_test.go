@@ -57,10 +57,10 @@ type world struct {
 
 type account struct {
 	*atptest.Account
-	w                *world
-	records          map[string]uint64
-	hidden, failing  bool
-	exports, written int
+	w                            *world
+	records                      map[string]uint64
+	hidden, failing, undescribed bool
+	exports, written             int
 }
 
 func newWorld(t *testing.T) *world {
@@ -87,8 +87,11 @@ func (w *world) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
 	case ".describeRepo":
 		collections := []string{}
 		w.locked(func() {
-			for name := range w.byDID[r.FormValue("repo")].records {
-				collections = append(collections, path.Dir(name))
+			a := w.byDID[r.FormValue("repo")]
+			for name := range a.records {
+				if !a.undescribed {
+					collections = append(collections, path.Dir(name))
+				}
 			}
 		})
 		_ = json.NewEncoder(answer).Encode(map[string]any{"did": r.FormValue("repo"), "collections": append([]string{}, model.Patterns(collections).Disjoint()...)})

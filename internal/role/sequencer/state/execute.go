@@ -122,8 +122,8 @@ func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 
 func (m *Machine) keep(c *storage.KeepCommand) (model.Extent, error) {
 	issued, err := m.storage.Keep(c)
-	if err == nil && c.Change != nil && c.Change.Imported != nil {
-		m.debts.Unimported(c.Change.Imported.Failed)
+	if err == nil && c.Change != nil {
+		m.debts.Unkept(c.Change.Owed)
 	}
 	return issued, err
 }

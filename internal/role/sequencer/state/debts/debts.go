@@ -74,8 +74,8 @@ func (m *Machine) Arrived(did string, home model.HostID, again bool) {
 	}
 }
 
-// Unimported takes accounts that the import could not fetch.
-func (m *Machine) Unimported(dids []string) {
+// Unkept takes accounts whose kept records are missing or wrong.
+func (m *Machine) Unkept(dids []string) {
 	for _, did := range dids {
 		if standing := m.standing(did); standing.Active {
 			m.BeganLate(did, standing.Home)

@@ -164,7 +164,7 @@ const (
 	Homes        Table = 'i'      // host id, DID: nothing
 	Held         Table = 'l'      // host id, DID: nothing
 	KeepingRow   Table = 'K'      // how the kept records stand
-	KeptFiles    Table = 'F'      // last seq: model.KeptFile
+	KeptFiles    Table = 'F'      // tier and last seq: model.KeptFile
 	ImportsRow   Table = 'I'      // the accounts that their import is fetching
 	Marks        Table = 'm'      // host id, DID: nothing
 	Nodes        Table = 'n'      // node id: nodeRow

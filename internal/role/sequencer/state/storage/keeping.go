@@ -27,7 +27,7 @@ type keeping struct {
 	model.Keeping
 	Drafts []keptDraft
 
-	files      []model.KeptFile // by seq
+	tiers      [model.TopTier + 1]keptTier
 	rows, size int64
 	redactions uint64 // the fewest of any file
 }
@@ -44,7 +44,10 @@ func (m *Machine) loadKept() error {
 	defer m.sumKept()
 	return errors.Join(
 		m.DB.Get(ledger.KeepingRow.Key(), ledger.Into(&m.kept)),
-		ledger.EachRow(m.DB.Reader, ledger.KeptFiles.Key(), nil, func(_ []byte, f *model.KeptFile) bool { m.kept.files = append(m.kept.files, *f); return true }),
+		ledger.EachRow(m.DB.Reader, ledger.KeptFiles.Key(), nil, func(_ []byte, f *model.KeptFile) bool {
+			m.kept.tiers[f.Tier] = append(m.kept.tiers[f.Tier], *f)
+			return true
+		}),
 	)
 }
 
@@ -79,8 +82,7 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 // setScopes begins an import of the patterns, but for those that are whole among some scopes.
 func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 	k, now := &m.kept, max(m.Totals.NextMicros-1, model.FirstLogRow)
-	// It keeps up with the ids of extents, whose jump after a restore thus leaves every earlier epoch behind.
-	k.Epoch = max(k.Epoch, uint64(m.Totals.LastExtent)) + 1
+	m.nextEpoch()
 	k.Scopes, k.Import = nil, model.ImportProgress{}
 	m.Write.Blind.Delete(ledger.ImportsRow.Key())
 	stay := 0
@@ -96,11 +98,32 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 		k.Narrowed = k.Epoch
 	}
 	if stay == 0 {
-		for _, f := range slices.Backward(k.files) {
+		for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
 			m.unlistKept(f)
 			m.deleteExtent(f.ID)
 		}
-		k.Began, k.Seq, k.Through, k.Owing, k.Unfit = k.Epoch, m.Totals.Head, now, false, 0
+		k.Broken, k.Seq, k.Through, k.Owing, k.Unfit = k.Epoch, m.Totals.Head, now, false, 0
+	}
+}
+
+// nextEpoch keeps up with the ids of extents, whose jump after a restore thus leaves every earlier epoch behind.
+func (m *Machine) nextEpoch() { m.kept.Epoch = max(m.kept.Epoch, uint64(m.Totals.LastExtent)) + 1 }
+
+// breakKept has the deaths of some files applied again, although a purge may have passed their seqs.
+func (m *Machine) breakKept(added []model.KeptFile) {
+	m.nextEpoch()
+	m.kept.Broken = m.kept.Epoch
+	clean := m.kept.Through
+	for _, f := range added {
+		clean = min(clean, f.After)
+	}
+	for _, tier := range m.kept.tiers {
+		for i := range tier {
+			if f := &tier[i]; f.Clean > clean {
+				f.Clean = clean
+				m.Write.Blind.Set(keptKey(f), codec.Marshal(f))
+			}
+		}
 	}
 }
 
@@ -118,6 +141,10 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	switch k.Unfit += c.Unfit; {
 	case c.Lost:
 		m.importAgain()
+	case c.Checked != nil:
+		k.Checked = *c.Checked
+	case c.Broken:
+		m.breakKept(c.Add)
 	case c.Followed != nil:
 		k.Seq, k.Through, k.Lacked = c.Followed.Last, c.Followed.Through, c.Followed.Lacked
 	case c.Imported != nil:

@@ -58,9 +58,16 @@ func (m *Machine) expireKeptDrafts() (expired bool) {
 	return expired
 }
 
-// keptAbove is the index of the first file with seqs above one.
-func (m *Machine) keptAbove(after int64) int {
-	return sort.Search(len(m.kept.files), func(i int) bool { return m.kept.files[i].Last > after })
+// keptTier has files by seq. No two overlap.
+type keptTier []model.KeptFile
+
+// above is the index of the first file with seqs above one.
+func (t keptTier) above(after int64) int {
+	return sort.Search(len(t), func(i int) bool { return t[i].Last > after })
+}
+
+func keptKey(f *model.KeptFile) []byte {
+	return ledger.KeptFiles.ByNumber(uint64(f.Tier)<<56 | uint64(f.Last))
 }
 
 func hasFile(files []model.KeptFile, id model.ExtentID) bool {
@@ -69,13 +76,23 @@ func hasFile(files []model.KeptFile, id model.ExtentID) bool {
 
 func (m *Machine) canSwapKept(c *control.KeptChange) bool {
 	unlisted := func(f model.KeptFile) bool {
-		i := m.keptAbove(f.After)
-		return i == len(m.kept.files) || m.kept.files[i] != f
+		tier := m.kept.tiers[f.Tier]
+		i := tier.above(f.After)
+		return i == len(tier) || tier[i] != f
 	}
 	unsafe := func(f model.KeptFile) bool {
 		return !hasFile(c.Remove, f.ID) && (m.keptDraft(f.ID) == nil || !m.copied(m.extents[f.ID]))
 	}
-	return !slices.ContainsFunc(c.Remove, unlisted) && !slices.ContainsFunc(c.Add, unsafe)
+	overlaps := func(f model.KeptFile) bool {
+		tier := m.kept.tiers[f.Tier]
+		for i := tier.above(f.After); i < len(tier) && tier[i].After < f.Last; i++ {
+			if !hasFile(c.Remove, tier[i].ID) {
+				return true
+			}
+		}
+		return false
+	}
+	return !slices.ContainsFunc(c.Remove, unlisted) && !slices.ContainsFunc(c.Add, overlaps) && !slices.ContainsFunc(c.Add, unsafe)
 }
 
 func (m *Machine) swapKept(c *control.KeptChange) {
@@ -85,46 +102,72 @@ func (m *Machine) swapKept(c *control.KeptChange) {
 		}
 	}
 	for _, f := range c.Add {
-		m.kept.files = slices.Insert(m.kept.files, m.keptAbove(f.After), f)
-		m.Write.Blind.Set(ledger.KeptFiles.ByNumber(uint64(f.Last)), codec.Marshal(&f))
+		tier := &m.kept.tiers[f.Tier]
+		*tier = slices.Insert(*tier, tier.above(f.After), f)
+		m.Write.Blind.Set(keptKey(&f), codec.Marshal(&f))
 	}
 	m.kept.Drafts = slices.DeleteFunc(m.kept.Drafts, func(d keptDraft) bool { return hasFile(c.Add, d.ID) })
 }
 
 func (m *Machine) unlistKept(f model.KeptFile) {
-	i := m.keptAbove(f.After)
-	m.kept.files = slices.Delete(m.kept.files, i, i+1)
-	m.Write.Blind.Delete(ledger.KeptFiles.ByNumber(uint64(f.Last)))
+	tier := &m.kept.tiers[f.Tier]
+	i := tier.above(f.After)
+	*tier = slices.Delete(*tier, i, i+1)
+	m.Write.Blind.Delete(keptKey(&f))
 }
 
 func (m *Machine) sumKept() {
 	k := &m.kept
 	k.Clean, k.rows, k.size, k.redactions = k.Through, 0, 0, math.MaxUint64
-	for i := range k.files {
-		f := &k.files[i]
-		k.Clean, k.rows, k.size, k.redactions = min(k.Clean, f.Clean), k.rows+int64(f.Rows-f.Deaths), k.size+int64(f.Size), min(k.redactions, f.Redactions)
+	for _, tier := range k.tiers {
+		for i := range tier {
+			f := &tier[i]
+			if k.Clean, k.size, k.redactions = min(k.Clean, f.Clean), k.size+int64(f.Size), min(k.redactions, f.Redactions); f.Tier == 0 {
+				k.rows += int64(f.Rows - f.Deaths)
+			}
+		}
 	}
 	for _, s := range k.Scopes {
 		if !s.Whole {
 			k.Clean = min(k.Clean, s.Since)
 		}
 	}
+	k.Purged = max(k.Purged, k.Clean)
 }
 
 // Kept answers control.ListKept, but for Due.
-func (q Queries) Kept(seqs model.SeqRange) *control.KeptList {
+func (q Queries) Kept(query control.KeptQuery) *control.KeptList {
 	m := q.m
 	m.Mu.RLock()
 	defer m.Mu.RUnlock()
 	list := &control.KeptList{Keeping: m.kept.Keeping, Bounds: m.Bounds(), History: m.Totals.History.ID, Rows: m.kept.rows, Size: m.kept.size}
-	for _, f := range m.kept.files[m.keptAbove(seqs.After):] {
-		if f.After >= seqs.Last || len(list.Files) == control.MaxKeptListed {
-			break
-		}
-		e := m.extents[f.ID]
-		list.Files = append(list.Files, control.PlacedFile{KeptFile: f, Stores: e.Holders(), Unheld: !slices.ContainsFunc(e.Whole, m.serves)})
-	}
+	list.Files = m.appendKept(nil, query)
 	return list
+}
+
+// appendKept fills the gaps of a tier from those below. A digest that cannot be read is a gap.
+func (m *Machine) appendKept(files []control.PlacedFile, q control.KeptQuery) []control.PlacedFile {
+	fillTo := func(last int64) {
+		if q.Tier > 0 && !q.Only {
+			files = m.appendKept(files, control.KeptQuery{SeqRange: model.SeqRange{After: q.After, Last: last}, Tier: q.Tier - 1})
+		}
+	}
+	tier := m.kept.tiers[q.Tier]
+	for _, f := range tier[tier.above(q.After):] {
+		share, e := model.SeqRange{After: max(q.After, f.After), Last: min(q.Last, f.Last)}, m.extents[f.ID]
+		unheld := !slices.ContainsFunc(e.Whole, m.serves)
+		if share.After >= share.Last {
+			break
+		} else if unheld && q.Tier > 0 && !q.Only {
+			continue
+		}
+		if fillTo(share.After); len(files) == control.MaxKeptListed {
+			return files
+		}
+		files, q.After = append(files, control.PlacedFile{KeptFile: f, Share: share, Stores: e.Holders(), Unheld: unheld}), share.Last
+	}
+	fillTo(q.Last)
+	return files
 }
 
 // KeptDraftSettled reports that a draft has its copies, or never will.
