@@ -32,7 +32,7 @@ func (t *tidier) watchLosses(ctx context.Context, state *control.KeptList, all *
 		t.metrics.losses.WithLabelValues(byImport).Add(float64(len(lost)))
 		err = t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Remove: lost, Lost: true})
 	}
-	return cmp.Or(err, error(control.ErrKeepingMoved))
+	return cmp.Or(err, control.ErrKeepingMoved)
 }
 
 // findLost gives none until all that are gone have been so for their time, since one may be needed to mend another.

@@ -81,7 +81,8 @@ func (m *Machine) canSwapKept(c *control.KeptChange) bool {
 		return i == len(tier) || tier[i] != f
 	}
 	unsafe := func(f model.KeptFile) bool {
-		return !hasFile(c.Remove, f.ID) && (m.keptDraft(f.ID) == nil || !m.copied(m.extents[f.ID]))
+		outdated := f.Clean < m.kept.Clean && !c.Broken // the deaths that it needs may be gone
+		return outdated || !hasFile(c.Remove, f.ID) && (m.keptDraft(f.ID) == nil || !m.copied(m.extents[f.ID]))
 	}
 	overlaps := func(f model.KeptFile) bool {
 		tier := m.kept.tiers[f.Tier]
