@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +23,14 @@ import (
 const parallelBlocks, sampledRows = 8, 1_000_000
 
 func main() {
+	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = 256
 	relay, node := os.Args[1], process(os.Args[2])
 	for _, collection := range os.Args[3:] {
 		if collection == "import" {
 			watchImport(relay, node)
+			continue
+		} else if collection == "crowd" {
+			crowd(relay)
 			continue
 		}
 		cpu, read := node.cpu(), node.read()
@@ -55,6 +60,30 @@ func main() {
 		fmt.Printf("  for each row the node took %.2f µs, and read %.0f bytes\n", (node.cpu()-cpu)*1e6/float64(rows.Load()), (node.read()-read)/float64(rows.Load()))
 		compare(relay, blocks)
 	}
+}
+
+// crowd has 20 clients fetch all posts over and over for 20 s, each as fast as it can.
+func crowd(relay string) {
+	const clients, duration = 20, 20 * time.Second
+	var rows atomic.Int64
+	var all sync.WaitGroup
+	end := time.Now().Add(duration)
+	for range clients {
+		all.Go(func() {
+			for time.Now().Before(end) {
+				blocks, _, err := consumer.Snapshot{Kinds: []string{"commit"}, Collections: []string{"app.bsky.feed.post"}}.Plan(context.Background(), relay)
+				check(err)
+				var downloads errgroup.Group
+				downloads.SetLimit(parallelBlocks)
+				for i := 0; i < len(blocks) && time.Now().Before(end); i++ {
+					downloads.Go(func() error { fetch(relay, blocks[i], func(*jetstream.Row) { rows.Add(1) }); return nil })
+				}
+				check(downloads.Wait())
+			}
+		})
+	}
+	all.Wait()
+	fmt.Printf("%d backfills took %.0f rows/s in all\n", clients, float64(rows.Load())/duration.Seconds())
 }
 
 // compare sizes the first rows as the JSON of their records alone, and as Jetstream lays an import out: by account.

@@ -1,23 +1,35 @@
 #!/usr/bin/env bash
-# Usage: run.sh MILLIONS_OF_RECORDS. See README.md.
+# Usage: run.sh MILLIONS_OF_RECORDS [beside]. See README.md.
 set -u
 tools=${TOOLS:-bin} program=${RELAY:-bin/driftwood} relay=http://127.0.0.1:2470 accounts=$(($1 * 1600))
 work=$(mktemp -d)
 trap 'kill $(jobs -p); wait; rm -rf "$work"' EXIT
-export DRIFTWOOD_ADMIN_PASSWORD=only-for-this-run
+export DRIFTWOOD_ADMIN_PASSWORD=only-for-this-run DRIFTWOOD_CLUSTER_SECRET=only-for-this-run
 taskset -pc "${OTHER_CPUS:-8-31}" $$ >/dev/null
+load='{rate: 20, duration: 1h}' kept=all
+[ "${2:-}" = beside ] && load='{rate: 1000, duration: 55s}' kept=app.bsky.feed.post
 cat >"$work/scenario.yaml" <<END
 name: import
 network: {hosts: 100, accounts: $accounts, largest_host: $((accounts / 50)), repo_records: 650, real_repos: true}
-load: {rate: 20, duration: 1h}
+load: $load
 relay: {flags: [--plc-unlimited]}
 consumers: [{name: live, count: 1}]
 expect: {during_import: true}
 END
-taskset -c "${RELAY_CPUS:-0-7}" "$program" serve --data "$work/data" --memory 8GiB --plc-url http://127.0.0.1:4000 --plc-unlimited --directory-mirror \
-	--allow-private-hosts --keep-records all >"$work/log" 2>&1 &
+flags=(--plc-url http://127.0.0.1:4000 --plc-unlimited --directory-mirror --allow-private-hosts --join 127.0.0.1:2480)
+taskset -c "${RELAY_CPUS:-0-7}" "$program" serve "${flags[@]}" --data "$work/data" --memory 8GiB --cluster-listen 127.0.0.1:2480 --keep-records $kept >"$work/log" 2>&1 &
 node=$!
 "$tools/driftsim" run --relay $relay --listen 127.0.0.1:4000 --data "$work" "$work/scenario.yaml" >"$work/simulator" 2>&1 &
-"$tools/backfill" $relay $node import org.example.rare.entry org.example.rare.entry all || tail "$work/log" "$work/simulator"
+simulator=$!
+if [ $kept = all ]; then
+	"$tools/backfill" $relay $node import org.example.rare.entry org.example.rare.entry all || tail "$work/log" "$work/simulator"
+else
+	until grep -q '^ *25-30 ' "$work/simulator"; do sleep 0.2; done
+	"$program" serve "${flags[@]}" --data "$work/edge" --listen 127.0.0.1:2471 --cluster-listen 127.0.0.1:2481 --roles edge --keep-records app.bsky.feed.like >/dev/null 2>&1 &
+	"$tools/backfill" $relay $node crowd &
+	wait $simulator
+	curl -s "$relay/xrpc/_backfill?limit=1"
+	grep -E '^ *(seconds|[0-9]+-[0-9]+) |^checker|^generator' "$work/simulator"
+fi
 grep VmHWM /proc/$node/status
-grep -e WARN -e ERROR "$work/log" | tail -3
+grep -e WARN -e ERROR "$work/log" | tail -2 | cut -c1-200

@@ -55,7 +55,7 @@ type blockStore struct {
 
 // Keep has the records kept for List, for as long as the disk has room. Call it before Add.
 func (r *Repo) Keep(hasRoom func() bool) {
-	r.kept = &blockStore{data: &scratch{dir: r.dir}, places: pairs{spill{file: r.present.file}, r.present.seed}, hasRoom: hasRoom}
+	r.kept = &blockStore{data: r.newScratch(), places: pairs{spill{file: r.present.file}, r.present.seed}, hasRoom: hasRoom}
 }
 
 // Write takes part of a block, and never fails.

@@ -2,11 +2,13 @@ package export
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -25,6 +27,8 @@ type List struct {
 
 	data, rows *scratch
 	unread     *bufio.Reader
+	header     [rowHeader]byte
+	lent       []byte
 }
 
 // List takes over the records of a Repo that has kept them and is Proved. It leaves out any key that is
@@ -36,7 +40,7 @@ func (r *Repo) List() (_ *List, err error) {
 		return nil, r.kept.failure
 	}
 	l := &lister{walk: walk{yield: r.Yield, nodes: r.nodes}, wanted: pairs{spill{file: r.present.file}, r.present.seed}}
-	l.rows = &scratch{dir: r.dir}
+	l.rows = r.newScratch()
 	if root := r.commit.Head.Root; root != mst.EmptyRoot {
 		err = l.list(root, mst.RootPosition, 0)
 	}
@@ -107,24 +111,30 @@ func (l *lister) join(places *pairs, room int64) error {
 
 // Next returns the next record, or io.EOF.
 func (l *List) Next() (event.Row, error) {
-	var header [rowHeader]byte
-	if _, err := io.ReadFull(l.unread, header[:]); err != nil {
-		return event.Row{}, err
+	path, link, record, err := l.Lend()
+	return event.Row{Path: string(path), Link: bytes.Clone(link), Record: bytes.Clone(record)}, err
+}
+
+// Lend is Next, with bytes that are valid until the next call.
+func (l *List) Lend() (path []byte, link cid.Link, record []byte, err error) {
+	header := l.header[:]
+	if _, err := io.ReadFull(l.unread, header); err != nil {
+		return nil, nil, nil, err
 	}
-	at, pathSize := place(binary.LittleEndian.Uint64(header[:])), binary.LittleEndian.Uint32(header[8:])
-	names, record := make([]byte, pathSize+binary.LittleEndian.Uint32(header[12:])), make([]byte, at.length())
-	_, err := io.ReadFull(l.unread, names)
-	if err == nil {
+	at, pathSize := place(binary.LittleEndian.Uint64(header)), binary.LittleEndian.Uint32(header[8:])
+	namesSize := int(pathSize + binary.LittleEndian.Uint32(header[12:]))
+	l.lent = slices.Grow(l.lent[:0], namesSize+at.length())[:namesSize+at.length()]
+	path, link, record = l.lent[:pathSize], l.lent[pathSize:namesSize], l.lent[namesSize:]
+	if _, err = io.ReadFull(l.unread, l.lent[:namesSize]); err == nil {
 		err = l.data.read(record, at.offset())
 	}
 	if err != nil {
-		return event.Row{}, fmt.Errorf("reading a kept record: %s", err.Error()) // not wrapped, since it is no end
+		return nil, nil, nil, fmt.Errorf("reading a kept record: %s", err.Error()) // not wrapped, since it is no end
 	}
-	row := event.Row{Path: string(names[:pathSize]), Link: names[pathSize:], Record: record}
-	if digest, _ := row.Link.Digest(); digest != cid.Sum(record) {
-		return event.Row{}, fmt.Errorf("the kept record of %q is damaged", row.Path)
+	if digest, _ := link.Digest(); digest != cid.Sum(record) {
+		return nil, nil, nil, fmt.Errorf("the kept record of %q is damaged", path)
 	}
-	return row, nil
+	return path, link, record, nil
 }
 
 // Close frees the list's disk space.

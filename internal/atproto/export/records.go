@@ -22,8 +22,9 @@ const (
 // spill is a partitioned list of entries of one size that divides chunkSize.
 // Full chunks go to disk, so a small repository writes none.
 type spill struct {
-	file  *scratch
-	parts [partitions]struct {
+	file    *scratch
+	scanned [chunkSize]byte
+	parts   [partitions]struct {
 		chunks []int64
 		tail   []byte
 	}
@@ -54,9 +55,8 @@ func (s *spill) scan(partition, entrySize int, visit func(entry []byte)) error {
 		}
 	}
 	visitAll(s.parts[partition].tail)
-	var chunk []byte
+	chunk := s.scanned[:]
 	for _, offset := range s.parts[partition].chunks {
-		chunk = append(chunk[:0], make([]byte, chunkSize)...)
 		if err := s.file.read(chunk, offset); err != nil {
 			return fmt.Errorf("reading a list of records: %w", err)
 		}

@@ -17,6 +17,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/sig"
@@ -50,6 +52,7 @@ type Repo struct {
 	Trusted cid.CID
 
 	dir    string
+	spare  *semaphore.Weighted
 	limits limits
 
 	nodes   *nodeStore
@@ -72,6 +75,16 @@ func Create(dir string) (*Repo, error) {
 	presentFile := &scratch{dir: dir}
 	return &Repo{Yield: func() error { return nil }, dir: dir, limits: defaultLimits, nodes: newNodeStore(nodeFile), present: newFingerprints(presentFile)}, nil
 }
+
+// Borrow has the Repo and its List stay in memory for as long as spare has bytes. On disk a record costs several system calls. Call it before Add.
+func (r *Repo) Borrow(spare *semaphore.Weighted) {
+	r.spare, r.nodes.file.spare, r.present.file.spare = spare, spare, spare
+	if r.kept != nil {
+		r.kept.data.spare = spare
+	}
+}
+
+func (r *Repo) newScratch() *scratch { return &scratch{dir: r.dir, spare: r.spare} }
 
 // Close frees the Repo's disk space.
 func (r *Repo) Close() error {

@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 )
 
 func TestAScratchFileActsAsASlice(t *testing.T) {
 	noise := rand.NewChaCha8([32]byte{})
-	chance, s := rand.New(noise), &scratch{dir: t.TempDir()}
+	const spare = 3 * tailBytes
+	chance, s := rand.New(noise), &scratch{dir: t.TempDir(), spare: semaphore.NewWeighted(spare)}
 	draw := func(length int) []byte {
 		b := make([]byte, length)
 		_, _ = noise.Read(b)
@@ -31,5 +33,7 @@ func TestAScratchFileActsAsASlice(t *testing.T) {
 		require.True(t, bytes.Equal(want[from:], got))
 		require.Error(t, s.read(got, int64(from+1)))
 	}
+	require.NotNil(t, s.file)
 	require.NoError(t, s.close())
+	require.True(t, s.spare.TryAcquire(spare))
 }

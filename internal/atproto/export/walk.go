@@ -15,7 +15,7 @@ func (r *Repo) prove(root cid.CID) error {
 	if root == mst.EmptyRoot {
 		return nil
 	}
-	file := &scratch{dir: r.dir}
+	file := r.newScratch()
 	w := r.newWalk(file)
 	if err := errors.Join(w.run(root), file.close()); err != nil {
 		// The walk marks nodes before their records are looked for.

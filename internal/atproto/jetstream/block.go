@@ -6,6 +6,8 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -54,7 +56,7 @@ const firstLength, texts, fixedRowBytes = 4, 5, 34
 var (
 	errBadBlock = errors.New("a block of the archive is malformed")
 
-	blockEncoder, _ = zstd.NewWriter(nil, zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)) // the options are valid
+	blockEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)) // the options are valid
 	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxBlockBytes))
 )
 
@@ -86,8 +88,29 @@ func (b *Block) Renumber(after int64) {
 
 // Frame returns the block as getBlock gives it.
 func (b *Block) Frame() []byte {
-	parts := append([][]byte{binary.LittleEndian.AppendUint32(nil, uint32(b.Rows))}, b.numbers[:]...)
-	return blockEncoder.EncodeAll(bytes.Join(append(parts, b.texts[:]...), nil), make([]byte, 0, b.Bytes/3))
+	space := frameSpaces.Get().(*frameSpace)
+	defer frameSpaces.Put(space)
+	space.plain = binary.LittleEndian.AppendUint32(space.plain[:0], uint32(b.Rows))
+	for _, column := range slices.Concat(b.numbers[:], b.texts[:]) {
+		space.plain = append(space.plain, column...)
+	}
+	space.packed = blockEncoder.EncodeAll(space.plain, space.packed[:0])
+	return bytes.Clone(space.packed)
+}
+
+type frameSpace struct{ plain, packed []byte }
+
+var frameSpaces = sync.Pool{New: func() any { return new(frameSpace) }}
+
+// Reset empties the block, and keeps its memory.
+func (b *Block) Reset() {
+	b.Rows, b.Bytes = 0, 0
+	for i := range b.numbers {
+		b.numbers[i] = b.numbers[i][:0]
+	}
+	for i := range b.texts {
+		b.texts[i] = b.texts[i][:0]
+	}
 }
 
 // ReadBlock checks a frame, and returns its rows. They share one Row, whose texts stay valid.

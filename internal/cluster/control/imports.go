@@ -32,7 +32,7 @@ type ImportPart struct {
 type ImportedRecords []byte
 
 // Append adds one.
-func (r ImportedRecords) Append(path string, record []byte) ImportedRecords {
+func (r ImportedRecords) Append(path, record []byte) ImportedRecords {
 	r = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(r, uint32(len(path))), uint32(len(record)))
 	return append(append(r, path...), record...)
 }

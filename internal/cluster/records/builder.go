@@ -4,21 +4,22 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
 	// fullRows and one more event fit in a block, so any range of one file does.
-	fullRows             = jetstream.MaxBlockRows - 1024
-	pageRows, pageBytes  = 4096, 1 << 20
-	maxTopics            = 1024 // and twice as many in each higher tier
-	parallelCompressions = 4
+	fullRows            = jetstream.MaxBlockRows - 1024
+	pageRows, pageBytes = 4096, 1 << 20
+	maxTopics           = 1024 // and twice as many in each higher tier
 )
 
 // Builder makes one file. The zero value is empty.
@@ -36,6 +37,21 @@ type Builder struct {
 type draftPage struct {
 	jetstream.Block
 	first, last int64
+}
+
+// largePages have been full. They are for the topics that have filled one, since most fill none.
+var largePages = sync.Pool{New: func() any { return new(draftPage) }}
+
+func (p *draftPage) full() bool { return p.Rows == pageRows || p.Bytes >= pageBytes }
+
+func (p *draftPage) finish() []byte {
+	defer work.Enter(work.Upkeep).Leave()
+	frame := p.Frame()
+	if p.full() {
+		p.Reset()
+		largePages.Put(p)
+	}
+	return frame
 }
 
 var kindTopics = map[jetstream.RowKind][]byte{jetstream.IdentityRow: []byte("#identity"), jetstream.AccountRow: []byte("#account"), jetstream.SyncRow: []byte("#sync")}
@@ -78,11 +94,15 @@ func Roster(r *jetstream.Row) (model.SeqRange, Keys) {
 
 func (b *Builder) add(topic []byte, r *jetstream.Row) {
 	pages := b.topics[string(topic)]
-	if n := len(pages); n == 0 || pages[n-1].Rows == pageRows || pages[n-1].Bytes >= pageBytes {
+	if n := len(pages); n == 0 || pages[n-1].full() {
 		if b.topics == nil {
 			b.topics = map[string][]*draftPage{}
 		}
-		pages = append(pages, &draftPage{first: r.Seq})
+		p := new(draftPage)
+		if n > 0 {
+			p = largePages.Get().(*draftPage)
+		}
+		p.first, p.last, pages = r.Seq, r.Seq, append(pages, p)
 		b.topics[string(topic)] = pages
 	}
 	p := pages[len(pages)-1]
@@ -126,11 +146,11 @@ func (b *Builder) Finish(f *model.KeptFile) []byte {
 	d := Directory{Omitted: b.Omitted}
 	var frames []*[]byte
 	var compressions errgroup.Group
-	compressions.SetLimit(parallelCompressions)
+	compressions.SetLimit(machine.Cores())
 	for topic, p := range b.eachPage {
 		frame := new([]byte)
 		d.Pages, frames = append(d.Pages, Page{Topic: topic, First: p.first, Last: p.last, Rows: uint32(p.Rows), Bytes: uint32(p.Bytes)}), append(frames, frame)
-		compressions.Go(func() error { work.Do(work.Replay, func() { *frame = p.Frame() }); return nil })
+		compressions.Go(func() error { *frame = p.finish(); return nil })
 	}
 	_ = compressions.Wait() // none fails
 	size := 4 * len(b.keys)

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -33,7 +35,7 @@ type importer struct {
 	*Keeper
 	scope    model.Scope // any that is being imported; they differ only in their patterns
 	patterns model.Patterns
-	fetches  sync.WaitGroup
+	tasks    sync.WaitGroup
 	arrived  chan *arrival
 	pending  map[string]bool
 	final    bool      // no more pages are needed
@@ -41,7 +43,10 @@ type importer struct {
 
 	step   control.Imported
 	change control.KeptChange
-	rows   records.Builder
+	rows   *records.Builder
+	filed  bool // the step has a file
+	// saves write files and commit steps, in order, while the next rows are gathered.
+	saves chan func(*control.KeptChange) error
 	// redactions had been made before any of the rows was fetched.
 	redactions uint64
 }
@@ -56,27 +61,32 @@ type arrival struct {
 }
 
 func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more bool, err error) {
-	im := &importer{Keeper: k, arrived: make(chan *arrival), pending: map[string]bool{}, redactions: math.MaxUint64}
+	im := &importer{Keeper: k, arrived: make(chan *arrival), pending: map[string]bool{}, rows: new(records.Builder), redactions: math.MaxUint64}
 	if _, im.patterns = state.Patterns(); len(im.patterns) == 0 {
 		return false, nil
 	}
 	im.scope, im.change.Epoch = *state.Scope(im.patterns[0]), state.Epoch
 	im.step = control.Imported{ImportProgress: state.Import, Last: state.Imported}
-	ctx, cancel := context.WithCancel(ctx)
-	defer im.fetches.Wait()
-	defer cancel()
 	pending, err := control.CallOrGiveUp(ctx, k.Control, control.PendingImports, &control.None{})
 	if err != nil {
 		return false, err
 	}
-	im.begin(ctx, *pending, state.Bounds.Redactions.Made)
-	for !im.step.Done {
-		if err := errors.Join(im.gather(ctx), ctx.Err()); err != nil {
-			return false, err
+	im.saves = make(chan func(*control.KeptChange) error, 2)
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error { return im.save(state.Epoch) })
+	stages.Go(func() (err error) {
+		defer close(im.saves)
+		im.begin(ctx, *pending, state.Bounds.Redactions.Made)
+		for err == nil && !im.step.Done {
+			if err = errors.Join(im.gather(ctx), ctx.Err()); err == nil {
+				im.endStep(ctx)
+			}
 		}
-		if err := im.endStep(ctx); err != nil {
-			return false, err
-		}
+		return errors.Join(err, ctx.Err())
+	})
+	err = stages.Wait()
+	if im.tasks.Wait(); err != nil {
+		return false, err
 	}
 	k.Log.Info("the import of records is complete", "collections", im.patterns, "accounts", im.step.Accounts)
 	return false, nil
@@ -88,11 +98,11 @@ func (im *importer) done() bool { return im.final && len(im.pending) == 0 }
 func (im *importer) gather(ctx context.Context) (err error) {
 	stepping, cancel := context.WithTimeout(ctx, stepTime)
 	defer cancel()
-	for err == nil && stepping.Err() == nil && len(im.change.Add) == 0 && !im.done() {
+	for err == nil && stepping.Err() == nil && !im.filed && !im.done() {
 		if !im.final && len(im.pending) < fewPending && !time.Now().Before(im.nextPage) {
 			err = im.beginPage(ctx)
 		} else if a, over := wait.Receive(stepping, im.arrived); over == nil {
-			err = im.take(ctx, a)
+			im.take(ctx, a)
 		}
 		if im.rows.Full(im.FileBytes - im.FileBytes/16) { // or else the next account would leave a small file
 			break
@@ -117,7 +127,7 @@ func (im *importer) begin(ctx context.Context, dids []string, redactions uint64)
 	for _, did := range dids {
 		if !im.pending[did] {
 			im.pending[did] = true
-			im.fetches.Go(func() { im.fetch(ctx, &arrival{did: did, redactions: redactions, taken: make(chan struct{})}) })
+			im.tasks.Go(func() { im.fetch(ctx, &arrival{did: did, redactions: redactions, taken: make(chan struct{})}) })
 		}
 	}
 }
@@ -186,35 +196,62 @@ func (a *arrival) each(micros int64, visit func(*jetstream.Row) bool) (whole boo
 }
 
 // take leaves an account that fails to the log, whose sync also ends any rows that it has got here.
-func (im *importer) take(ctx context.Context, a *arrival) (err error) {
+func (im *importer) take(ctx context.Context, a *arrival) {
 	defer close(a.taken)
 	delete(im.pending, a.did)
 	im.step.Accounts, im.redactions = im.step.Accounts+1, min(im.redactions, a.redactions)
 	if !a.each(im.Control.Now().UnixMicro(), func(r *jetstream.Row) bool {
-		if im.change.Unfit += addIfFit(&im.rows, r); im.rows.Full(im.FileBytes) {
-			err = im.endFile(ctx)
+		if im.change.Unfit += addIfFit(im.rows, r); im.rows.Full(im.FileBytes) {
+			im.endFile(ctx)
 		}
-		return err == nil
+		return true
 	}) {
 		im.change.Owed = append(im.change.Owed, a.did)
 	}
-	return err
 }
 
-func (im *importer) endFile(ctx context.Context) error {
-	file := model.KeptFile{After: im.step.Last, Last: im.step.Last + im.rows.Rows(), Clean: im.scope.Since, Redactions: im.redactions, Epoch: im.change.Epoch}
-	im.rows.Number(file.After)
-	im.step.Last = file.Last
-	return im.write(ctx, &im.rows, file, &im.change)
-}
-
-func (im *importer) endStep(ctx context.Context) error {
-	if err := im.endFile(ctx); err != nil {
-		return err
+func (im *importer) endFile(ctx context.Context) {
+	rows, finished := im.rows, make(chan []byte, 1)
+	if rows.Rows() == 0 {
+		return
 	}
+	f := model.KeptFile{After: im.step.Last, Last: im.step.Last + rows.Rows(), Clean: im.scope.Since, Redactions: im.redactions, Epoch: im.change.Epoch}
+	im.rows, im.step.Last, im.filed = new(records.Builder), f.Last, true
+	im.tasks.Go(func() {
+		rows.Number(f.After)
+		finished <- rows.Finish(&f)
+	})
+	im.enqueue(ctx, func(change *control.KeptChange) error {
+		file := <-finished
+		return im.writeFinished(ctx, file, f, change)
+	})
+}
+
+func (im *importer) endStep(ctx context.Context) {
+	im.endFile(ctx)
 	im.step.Step, im.step.Pending, im.step.Done = im.step.Step+1, slices.Sorted(maps.Keys(im.pending)), im.done()
-	im.change.Imported = new(im.step)
-	err := im.commit(ctx, new(im.change))
-	im.change, im.redactions = control.KeptChange{Epoch: im.change.Epoch}, math.MaxUint64
-	return err
+	step := im.change
+	step.Imported = new(im.step)
+	im.change, im.filed, im.redactions = control.KeptChange{Epoch: step.Epoch}, false, math.MaxUint64
+	im.enqueue(ctx, func(files *control.KeptChange) error {
+		step.Add, files.Add = files.Add, nil
+		return im.commit(ctx, &step)
+	})
+}
+
+// enqueue lets nothing follow a save that was left out.
+func (im *importer) enqueue(ctx context.Context, save func(*control.KeptChange) error) {
+	if ctx.Err() == nil {
+		wait.Send(ctx, im.saves, save)
+	}
+}
+
+func (im *importer) save(epoch uint64) error {
+	files := &control.KeptChange{Epoch: epoch}
+	for save := range im.saves {
+		if err := save(files); err != nil {
+			return err
+		}
+	}
+	return nil
 }

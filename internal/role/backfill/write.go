@@ -32,6 +32,10 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 		return nil
 	}
 	file := b.Finish(&f)
+	return k.writeFinished(ctx, file, f, change)
+}
+
+func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange) error {
 	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0}
 	for _, earlier := range change.Add {
 		draft.Along = append(draft.Along, earlier.ID)

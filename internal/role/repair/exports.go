@@ -89,6 +89,9 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List,
 		return nil, err
 	}
 	defer repo.Close()
+	if j.importing { // an entry would hold the memory for hours
+		repo.Borrow(j.importMemory)
+	}
 	repo.Trusted = relayed.Commit // a new host may serve it under the old key
 	var since tid.TID
 	for range maxRounds {

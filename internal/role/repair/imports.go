@@ -1,17 +1,19 @@
 package repair
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strings"
+	"sync"
 
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // An import has at most half of a host's fetches and of the node's, and one large export, so repair always finds room.
@@ -90,26 +92,39 @@ func (h *host) lacks(ctx context.Context, request *control.ImportRequest) bool {
 }
 
 func sendRecords(list *export.List, patterns model.Patterns, send func(*control.ImportPart) error) error {
-	for last := false; !last; {
-		part := &control.ImportPart{Rev: list.Head.Rev}
-		for len(part.Records) < importPartBytes {
-			row, err := list.Next()
-			if last = errors.Is(err, io.EOF); last {
-				break
-			} else if err != nil {
-				return err
-			}
-			if collection, _, _ := strings.Cut(row.Path, "/"); patterns.Cover(collection) {
-				if _, isCBOR := row.Link.CID(); !isCBOR {
-					row.Record = nil
-				}
-				part.Records = part.Records.Append(row.Path, row.Record)
-			}
+	for {
+		part, err := nextPart(list, patterns)
+		if err == nil {
+			err = send(part)
 		}
-		part.Last = last
-		if err := send(part); err != nil {
+		if err != nil || part.Last {
 			return err
 		}
 	}
-	return nil
+}
+
+var partBuffers = sync.Pool{New: func() any { return new(control.ImportedRecords) }}
+
+func nextPart(list *export.List, patterns model.Patterns) (*control.ImportPart, error) {
+	defer work.Enter(work.Upkeep).Leave()
+	records, part := partBuffers.Get().(*control.ImportedRecords), &control.ImportPart{Rev: list.Head.Rev}
+	defer partBuffers.Put(records)
+	*records = (*records)[:0]
+	for read := 0; read < importPartBytes; {
+		path, link, record, err := list.Lend()
+		if part.Last = errors.Is(err, io.EOF); part.Last {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		read += len(path) + len(record)
+		if _, isCBOR := link.CID(); !isCBOR {
+			record = nil
+		}
+		if collection, _, _ := bytes.Cut(path, []byte("/")); patterns.Cover(string(collection)) {
+			*records = records.Append(path, record)
+		}
+	}
+	part.Records = slices.Clone(*records)
+	return part, nil
 }

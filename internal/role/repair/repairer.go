@@ -85,7 +85,7 @@ type Repairer struct {
 	tasks   sync.WaitGroup
 
 	jobSlots, callSlots, fetchSlots, largeSlots, walkSlots, learnerSlots *semaphore.Weighted
-	importSlots, largeImport                                             *semaphore.Weighted
+	importSlots, largeImport, importMemory                               *semaphore.Weighted
 
 	sweepRoom, learnRoom *places.Places
 
@@ -114,7 +114,8 @@ func New(config Config) *Repairer {
 		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
 		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
 		fetchSlots: semaphore.NewWeighted(nodeFetches), importSlots: semaphore.NewWeighted(nodeImports), largeImport: semaphore.NewWeighted(1),
-		largeSlots: semaphore.NewWeighted(min(nodeLargeFetches, share/largeMemory)), walkSlots: semaphore.NewWeighted(share / walkMemory),
+		importMemory: semaphore.NewWeighted(share / 8),
+		largeSlots:   semaphore.NewWeighted(min(nodeLargeFetches, share/largeMemory)), walkSlots: semaphore.NewWeighted(share / walkMemory),
 		learnerSlots: semaphore.NewWeighted(nodeLearners),
 		sweepStarts:  rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(min(machine.Cores(), leaderCalls)),
