@@ -1,7 +1,11 @@
 #!/usr/bin/env bash
-# Installs the reference servers and consumer into testdata/node_modules, unless they are there and current.
+# Installs the reference servers and consumer into testdata/node_modules, and tap into testdata/bin, unless they are there and current.
 set -euo pipefail
 cd "$(dirname "$0")/testdata"
+
+indigo=github.com/bluesky-social/indigo
+version=$(go list -m -f '{{.Version}}' $indigo)
+[[ $(go version -m bin/tap 2>/dev/null) == *"$version"* ]] || GOBIN=$PWD/bin go install "$indigo/cmd/tap@$version"
 
 if ! node -e 'process.exit(parseInt(process.versions.node) < 22 ? 1 : 0)' 2>/dev/null; then
 	echo "The reference servers need Node.js 22 or newer, and PATH has $(node --version 2>/dev/null || echo none)." >&2

@@ -20,10 +20,11 @@ type object = map[string]any
 
 // network is the reference software around a relay.
 type network struct {
-	hosts    [2]*host
-	nodes    []*harness.Node
-	feed     *harness.Feed
-	consumer *harness.Process
+	directoryURL string
+	hosts        [2]*host
+	nodes        []*harness.Node
+	feed         *harness.Feed
+	consumer     *harness.Process
 }
 
 // host is a reference PDS.
@@ -49,7 +50,7 @@ func startNetwork(t *testing.T, nodeCount int, env ...string) *network {
 	directoryURL := "http://localhost:" + directoryPort
 
 	// The hosts announce themselves to the first node, and the consumers read the last.
-	n := &network{nodes: harness.StartRelay(t, directoryURL, nodeCount)}
+	n := &network{directoryURL: directoryURL, nodes: harness.StartRelay(t, directoryURL, nodeCount)}
 	servers := startNodeWith(t, env, "servers.js", append([]string{t.TempDir(), n.nodes[0].URL, directoryPort}, hostPorts...)...)
 	servers.AwaitOutput(t, "servers are ready")
 	for i, hostPort := range hostPorts {
