@@ -26,8 +26,8 @@ var (
 	ChangeKept = rpc.Method[KeptChange, None]{Name: "sequencer.ChangeKept", Lane: rpc.Bulk}
 	// ListImports pages through the accounts to import, from a cursor of listRepos.
 	ListImports = rpc.Method[string, ImportPage]{Name: "sequencer.ListImports", Lane: rpc.Bulk}
-	// PendingImports are the accounts before the import's cursor that are yet to be fetched.
-	PendingImports = rpc.Method[None, []string]{Name: "sequencer.PendingImports", Lane: rpc.Bulk}
+	// PendingImports pages, by DID, through the accounts before the import's cursor that are yet to be fetched.
+	PendingImports = rpc.Method[string, ImportPage]{Name: "sequencer.PendingImports", Lane: rpc.Bulk}
 	// FindReader names the host of an account, and the node that reads it. Either may be 0.
 	FindReader = rpc.Method[string, HostReader]{Name: "sequencer.FindReader", Lane: rpc.Bulk}
 	// ListOwed pages through all the accounts whose records are owed, by DID.
@@ -112,20 +112,24 @@ type Followed struct {
 // Imported is the next step of an import.
 type Imported struct {
 	model.ImportProgress
-	Last    int64    // the seq of its last row
-	Pending []string // are yet to be fetched
-	Done    bool
+	Last int64 // the seq of its last row
+	// An account is pending from when it is Begun until it is Ended.
+	Begun, Ended []string
+	Done         bool
 }
 
 // ImportPage has active accounts.
 type ImportPage struct {
-	DIDs []string
-	Next string
+	Accounts []HostedDID
+	Next     string
 	// CaughtUp is set if no account follows for now, and Final if any that does will owe its records to the log.
 	CaughtUp, Final bool
 	// Redactions is how many had been made before the accounts were read.
 	Redactions uint64
 }
+
+// HostedDID is an account and the name of its host.
+type HostedDID struct{ DID, Host string }
 
 // HostReader is a host and its node.
 type HostReader struct {

@@ -1,13 +1,11 @@
 package backfill
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,30 +14,25 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
-	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
-	// Another page of accounts is begun while fewer than fewPending are being fetched.
-	fewPending = 1024
+	// pendingBytes is what an account takes until it is fetched, and a step begins or ends about stepAccounts at most.
+	pendingBytes, stepAccounts = 256, 4096
 	// stepTime is the most work that a restart repeats.
 	stepTime = 2 * time.Second
-	// An account is left to the log once its host has failed hostTries times, no node has asked that for readerTime, or it has taken fetchTime.
-	hostTries, readerTime, fetchTime = 3, 30 * time.Second, 15 * time.Minute
 )
 
 // importer fetches each account once. The log has all that follows a head from before the import
 // began, so whichever later head an export has, those rows and then the log's end at the account's present.
 type importer struct {
-	*Keeper
+	*fetcher
 	scope    model.Scope // any that is being imported; they differ only in their patterns
-	patterns model.Patterns
-	tasks    sync.WaitGroup
-	arrived  chan *arrival
 	pending  map[string]bool
-	final    bool      // no more pages are needed
-	nextPage time.Time // at the earliest
+	touched  map[string]bool // begun or ended in this step
+	final    bool            // no more pages are needed
+	nextPage time.Time       // at the earliest
 
 	step   control.Imported
 	change control.KeptChange
@@ -51,33 +44,20 @@ type importer struct {
 	redactions uint64
 }
 
-// arrival is an account whose export has been verified, or that has failed.
-type arrival struct {
-	did        string
-	redactions uint64
-	part       *control.ImportPart // the first, or nil
-	rest       *rpc.Pipe[control.ImportRequest, control.ImportPart]
-	taken      chan struct{}
-}
-
 func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more bool, err error) {
-	im := &importer{Keeper: k, arrived: make(chan *arrival), pending: map[string]bool{}, rows: new(records.Builder), redactions: math.MaxUint64}
-	if _, im.patterns = state.Patterns(); len(im.patterns) == 0 {
+	_, patterns := state.Patterns()
+	if len(patterns) == 0 {
 		return false, nil
 	}
+	im := &importer{fetcher: k.newFetcher(patterns), pending: map[string]bool{}, touched: map[string]bool{}, rows: new(records.Builder), redactions: math.MaxUint64}
 	im.scope, im.change.Epoch = *state.Scope(im.patterns[0]), state.Epoch
 	im.step = control.Imported{ImportProgress: state.Import, Last: state.Imported}
-	pending, err := control.CallOrGiveUp(ctx, k.Control, control.PendingImports, &control.None{})
-	if err != nil {
-		return false, err
-	}
 	im.saves = make(chan func(*control.KeptChange) error, 2)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error { return im.save(state.Epoch) })
 	stages.Go(func() (err error) {
 		defer close(im.saves)
-		im.begin(ctx, *pending, state.Bounds.Redactions.Made)
-		for err == nil && !im.step.Done {
+		for err = im.resume(ctx); err == nil && !im.step.Done; {
 			if err = errors.Join(im.gather(ctx), ctx.Err()); err == nil {
 				im.endStep(ctx)
 			}
@@ -98,8 +78,8 @@ func (im *importer) done() bool { return im.final && len(im.pending) == 0 }
 func (im *importer) gather(ctx context.Context) (err error) {
 	stepping, cancel := context.WithTimeout(ctx, stepTime)
 	defer cancel()
-	for err == nil && stepping.Err() == nil && !im.filed && !im.done() {
-		if !im.final && len(im.pending) < fewPending && !time.Now().Before(im.nextPage) {
+	for err == nil && stepping.Err() == nil && !im.filed && len(im.touched) < stepAccounts && !im.done() {
+		if !im.final && len(im.pending) < int(im.FileBytes/pendingBytes) && !time.Now().Before(im.nextPage) {
 			err = im.beginPage(ctx)
 		} else if a, over := wait.Receive(stepping, im.arrived); over == nil {
 			im.take(ctx, a)
@@ -119,87 +99,41 @@ func (im *importer) beginPage(ctx context.Context) error {
 	if im.step.Cursor, im.final = page.Next, page.Final; page.CaughtUp {
 		im.nextPage = time.Now().Add(idlePause)
 	}
-	im.begin(ctx, page.DIDs, page.Redactions)
+	im.begin(ctx, page)
 	return nil
 }
 
-func (im *importer) begin(ctx context.Context, dids []string, redactions uint64) {
-	for _, did := range dids {
-		if !im.pending[did] {
-			im.pending[did] = true
-			im.tasks.Go(func() { im.fetch(ctx, &arrival{did: did, redactions: redactions, taken: make(chan struct{})}) })
+// resume takes up the accounts that an earlier keeper had begun.
+func (im *importer) resume(ctx context.Context) error {
+	for page := new(control.ImportPage); !page.Final; {
+		var err error
+		if page, err = control.CallOrGiveUp(ctx, im.Control, control.PendingImports, &page.Next); err != nil {
+			return err
 		}
+		im.begin(ctx, page)
 	}
+	clear(im.touched)
+	return nil
 }
 
-func (im *importer) fetch(ctx context.Context, a *arrival) {
-	fetching, cancel := context.WithTimeout(ctx, fetchTime)
-	defer cancel()
-	failures, unasked := 0, time.Duration(0)
-	for pause := time.Duration(0); failures < hostTries && unasked < readerTime && wait.Sleep(fetching, pause); pause = failurePauses.Next(max(pause, idlePause)) {
-		err := im.ask(fetching, a, im.patterns)
-		if err == nil {
-			break
-		} else if errors.Is(err, control.ErrHostFailed) {
-			failures++
-		} else {
-			unasked += pause
-		}
-		im.Log.Debug("an account was not imported", "did", a.did, "error", err)
-	}
-	if wait.Send(ctx, im.arrived, a) {
-		_, _ = wait.Receive(ctx, a.taken)
-	}
-}
-
-// ask has an account fetched by the node that reads its host, which alone knows that host's limits. The rest can be read until ctx ends.
-func (k *Keeper) ask(ctx context.Context, a *arrival, patterns model.Patterns) error {
-	reader, err := control.Call(ctx, k.Control, control.FindReader, &a.did)
-	if err != nil {
-		return err
-	}
-	node, member := k.Control.View().Node(reader.Node)
-	if !member {
-		return errors.New("no node reads its host")
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	go k.cancelWhenDown(ctx, node.ID, cancel)
-	if a.rest, err = control.FetchImport.Open(ctx, k.Net, node.Addr); err == nil {
-		err = a.rest.Send(&control.ImportRequest{Host: reader.Host, DID: a.did, Patterns: patterns})
-	}
-	if err == nil {
-		a.part, err = a.rest.Recv()
-	}
-	if err != nil {
-		a.part = nil
-		cancel()
-	}
-	return err
-}
-
-// each visits the records as creates, until visit returns false, and reports whether those were all.
-func (a *arrival) each(micros int64, visit func(*jetstream.Row) bool) (whole bool) {
-	row := jetstream.Row{Micros: micros, Kind: jetstream.CreateRow, DID: []byte(a.did)}
-	for part, err := a.part, error(nil); part != nil && err == nil; part, err = a.rest.Recv() {
-		row.Rev = []byte(part.Rev.String())
-		for path, record := range part.Records.All {
-			row.Collection, row.Rkey, _ = bytes.Cut(path, []byte("/"))
-			if row.Payload = record; !visit(&row) {
-				return false
-			}
-		}
-		if part.Last {
-			return true
+func (im *importer) begin(ctx context.Context, page *control.ImportPage) {
+	im.redactionsMade.Store(page.Redactions)
+	for _, account := range page.Accounts {
+		if !im.pending[account.DID] {
+			im.pending[account.DID], im.touched[account.DID] = true, true
+			im.add(ctx, account)
 		}
 	}
-	return false
 }
 
 // take leaves an account that fails to the log, whose sync also ends any rows that it has got here.
 func (im *importer) take(ctx context.Context, a *arrival) {
 	defer close(a.taken)
 	delete(im.pending, a.did)
-	im.step.Accounts, im.redactions = im.step.Accounts+1, min(im.redactions, a.redactions)
+	im.touched[a.did] = true
+	if im.step.Accounts++; a.part != nil {
+		im.redactions = min(im.redactions, a.redactions)
+	}
 	if !a.each(im.Control.Now().UnixMicro(), func(r *jetstream.Row) bool {
 		if im.change.Unfit += addIfFit(im.rows, r); im.rows.Full(im.FileBytes) {
 			im.endFile(ctx)
@@ -229,9 +163,17 @@ func (im *importer) endFile(ctx context.Context) {
 
 func (im *importer) endStep(ctx context.Context) {
 	im.endFile(ctx)
-	im.step.Step, im.step.Pending, im.step.Done = im.step.Step+1, slices.Sorted(maps.Keys(im.pending)), im.done()
+	im.step.Step, im.step.Done = im.step.Step+1, im.done()
 	step := im.change
 	step.Imported = new(im.step)
+	for _, did := range slices.Sorted(maps.Keys(im.touched)) {
+		if im.pending[did] {
+			step.Imported.Begun = append(step.Imported.Begun, did)
+		} else {
+			step.Imported.Ended = append(step.Imported.Ended, did)
+		}
+	}
+	clear(im.touched)
 	im.change, im.filed, im.redactions = control.KeptChange{Epoch: step.Epoch}, false, math.MaxUint64
 	im.enqueue(ctx, func(files *control.KeptChange) error {
 		step.Add, files.Add = files.Add, nil

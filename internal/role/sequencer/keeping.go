@@ -8,6 +8,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
@@ -62,7 +63,7 @@ func (s *Service) handleKeepingCalls() {
 		return &state.Command{Keep: &storage.KeepCommand{Change: c}}
 	})
 	serve(s, control.ListImports, current(query(s.listImports)))
-	serve(s, control.PendingImports, current(query(s.state.PendingImports)))
+	serve(s, control.PendingImports, current(query(s.pendingImports)))
 	serve(s, control.FindReader, query(func(did *string) (control.HostReader, error) {
 		accounts, err := s.state.Accounts([]string{*did})
 		host, _ := s.state.Host(accounts[0].Identity.Host)
@@ -130,8 +131,26 @@ func (s *Service) listImports(after *string) (control.ImportPage, error) {
 	if listed.Next == "" {
 		page.Next, page.CaughtUp, page.Final = end, true, before.Owing
 	}
-	page.DIDs = didsOf(slices.DeleteFunc(listed.Accounts, func(a model.Account) bool { return a.Status().Inactive }))
+	page.Accounts = withHosts(slices.DeleteFunc(listed.Accounts, func(a model.Account) bool { return a.Status().Inactive }))
 	return page, err
+}
+
+func (s *Service) pendingImports(after *string) (control.ImportPage, error) {
+	page := control.ImportPage{Redactions: s.state.Kept(control.KeptQuery{}).Bounds.Redactions.Made}
+	dids, err := s.state.PendingImports(*after)
+	if page.Final = len(dids) == 0; page.Final || err != nil {
+		return page, err
+	}
+	accounts, err := s.state.Accounts(dids)
+	page.Accounts, page.Next = withHosts(accounts), dids[len(dids)-1]
+	return page, err
+}
+
+func withHosts(accounts []model.Account) (dids []control.HostedDID) {
+	for i := range accounts {
+		dids = append(dids, control.HostedDID{DID: accounts[i].DID, Host: accounts[i].Identity.Host})
+	}
+	return dids
 }
 
 // chooseScopes keeps what any node asks for. Nothing is given up while one is away.
@@ -157,6 +176,13 @@ func (o *leadership) chooseScopes() (err error) {
 	}
 	_, err = o.keep(o.ctx, command)
 	return err
+}
+
+// roomOfFeed counts what the kept records take as free, since they give way. Otherwise hosts would be delayed for their sake.
+func (o *leadership) roomOfFeed(view *model.View) plan.Room {
+	room := plan.MeasureRoom(view, o.contacts.Vitals)
+	kept := min(o.state.Kept(control.KeptQuery{}).Size, room.Stored)
+	return plan.Room{Free: room.Free + kept, Stored: room.Stored - kept}
 }
 
 // yieldKeptRoom drops the kept records rather than let the feed stop. They can be fetched again.

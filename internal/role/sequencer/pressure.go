@@ -94,7 +94,7 @@ func (o *leadership) measurePressure() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.audience, p.edgeShare = plan.NearAudience(view, o.contacts.Vitals)
-	p.room = cmp.Or(plan.MeasureRoom(view, o.contacts.Vitals), p.room)
+	p.room = cmp.Or(o.roomOfFeed(view), p.room)
 	if p.stay == 0 {
 		p.stay = o.stay()
 	}

@@ -4,7 +4,6 @@ package backfill
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -18,7 +17,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/sim/consumer"
-	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -181,9 +179,7 @@ func TestKeptRecordsLeaveTheFeedItsRoom(t *testing.T) {
 	w.requireFirstAnswer()
 	feed := harness.Subscribe(t, w.nodes[0].URL, 0)
 	for i := range 260 {
-		noise := make([]byte, 300_000)
-		_, _ = chance.Read(noise)
-		alice.write(atptest.Write{Path: notes + "/k0", Record: atptest.Record(fmt.Sprintf("%x", noise))})
+		alice.write(noisy(chance, notes, 0, 300_000))
 		time.Sleep(2 * time.Second)
 		require.Len(t, feed.History().Of(alice.DID, harness.Commit), i+1)
 		if i%20 == 0 {
@@ -214,6 +210,7 @@ func TestARedactionOvertakesAnImport(t *testing.T) {
 func TestARestoredRelayEndsWithTrueRecords(t *testing.T) {
 	w := newWorld(t)
 	alice := w.old(30, notes)
+	w.old(3, notes)
 	w.start(1, "--keep-records=all")
 	w.requireFirstAnswer()
 	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
@@ -230,4 +227,5 @@ func TestARestoredRelayEndsWithTrueRecords(t *testing.T) {
 	relay.Start(t)
 	time.Sleep(3 * time.Minute)
 	w.requireFirstAnswer()
+	require.Equal(t, 1, w.exports()[1], "an account that has not written is not fetched again")
 }

@@ -139,10 +139,14 @@ func (w *world) old(count int, collections ...string) *account {
 			writes = append(writes, a.put(collection, i))
 		}
 	}
+	a.longAgo(writes...)
+	return a
+}
+
+func (a *account) longAgo(writes ...atptest.Write) {
 	a.Now = func() time.Time { return time.Now().AddDate(-1, 0, 0) }
 	a.unseen(writes...)
 	a.Now = time.Now
-	return a
 }
 
 func (a *account) put(collection string, key int) atptest.Write {

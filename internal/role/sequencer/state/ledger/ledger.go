@@ -165,7 +165,7 @@ const (
 	Held         Table = 'l'      // host id, DID: nothing
 	KeepingRow   Table = 'K'      // how the kept records stand
 	KeptFiles    Table = 'F'      // tier and last seq: model.KeptFile
-	ImportsRow   Table = 'I'      // the accounts that their import is fetching
+	Imports      Table = 'I'      // DID: nothing, while their import has yet to fetch it
 	Marks        Table = 'm'      // host id, DID: nothing
 	Nodes        Table = 'n'      // node id: nodeRow
 	Owed         Table = 'j'      // log time, DID: nothing; an #identity is due then

@@ -84,7 +84,7 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 	k, now := &m.kept, max(m.Totals.NextMicros-1, model.FirstLogRow)
 	m.nextEpoch()
 	k.Scopes, k.Import = nil, model.ImportProgress{}
-	m.Write.Blind.Delete(ledger.ImportsRow.Key())
+	m.Write.Blind.DeleteRange(ledger.Imports.Key(), (ledger.Imports + 1).Key())
 	stay := 0
 	for _, pattern := range patterns {
 		scope := model.Scope{Pattern: pattern, Epoch: k.Epoch, Floor: k.Imported + 1, Since: now}
@@ -149,7 +149,12 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 		k.Seq, k.Through, k.Lacked = c.Followed.Last, c.Followed.Through, c.Followed.Lacked
 	case c.Imported != nil:
 		k.Import, k.Imported, k.Scopes = c.Imported.ImportProgress, c.Imported.Last, slices.Clone(k.Scopes)
-		m.Write.Blind.Set(ledger.ImportsRow.Key(), codec.Marshal(c.Imported.Pending))
+		for _, did := range c.Imported.Begun {
+			m.Write.Blind.Set(ledger.Imports.ByName(did), nil)
+		}
+		for _, did := range c.Imported.Ended {
+			m.Write.Blind.Delete(ledger.Imports.ByName(did))
+		}
 		for i := range k.Scopes {
 			k.Scopes[i].Whole = k.Scopes[i].Whole || c.Imported.Done
 		}
@@ -168,10 +173,13 @@ func (m *Machine) tendKept() {
 	}
 }
 
-// PendingImports answers control.PendingImports.
-func (q Queries) PendingImports(*control.None) (dids []string, err error) {
+// PendingImports returns a page of the accounts that the import has yet to fetch, from behind a DID.
+func (q Queries) PendingImports(after string) (dids []string, err error) {
 	if err = q.m.Flush(); err == nil {
-		err = q.m.DB.Get(ledger.ImportsRow.Key(), ledger.Into(&dids))
+		err = q.m.DB.Scan(ledger.Imports.Key(), append([]byte(after), 0), func(did, _ []byte) (bool, error) {
+			dids = append(dids, string(did))
+			return len(dids) < control.MaxPage, nil
+		})
 	}
 	return dids, err
 }
