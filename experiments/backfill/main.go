@@ -20,7 +20,8 @@ import (
 	"driftwood.example/driftwood/internal/sim/consumer"
 )
 
-const parallelBlocks, sampledRows = 8, 1_000_000
+// A backfill is timed over its first timedBlocks, which have about 30 M rows.
+const parallelBlocks, timedBlocks, sampledRows = 8, 12_000, 1_000_000
 
 func main() {
 	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = 256
@@ -42,6 +43,7 @@ func main() {
 		blocks, _, err := asked.Plan(context.Background(), relay)
 		check(err)
 		planned := time.Since(began)
+		blocks = blocks[:min(len(blocks), timedBlocks)]
 		var rows, sent atomic.Int64
 		var downloads errgroup.Group
 		downloads.SetLimit(parallelBlocks)
