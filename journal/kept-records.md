@@ -77,21 +77,11 @@ Records are 200 bytes of random letters, and accounts share them by template, so
 `test/regress/backfill` stages whole nodes. `scenarios/faults/backfill.yaml` compares three apps with 991 accounts, quiet ones too. The reference PDS's records reach `driftwood backfill`.
 With four rules taken out at once, their four tests failed: the debt of a late account, the erasure, Since, and the tip. Plans of several pages need 1,024 files, and were run once with that limit set to 2.
 
-**No stock client of the archive was run, nor `tap`.** The registries at hand did not serve the Go, TypeScript or Python clients. The simulator has a reader of its own, written from the same description.
+**No stock client of the archive was run.** In two tries the Go proxy gave 403 for the Go client, npm gave 404 for `@bsky/jetstream`, and PyPI was out of reach. The two clients that npm serves have no backfill. The unchanged `tap`, at the version of indigo in `go.mod`, gets the reference PDS's older records by `--signal-collection` (`test/interop`). The simulator has a reader of its own, written from the same description.
 
 ## Wrong guesses
 
 - That sweeps have listed every account once they fall quiet. The largest run ended its import with 50,054 of 60,000. Under `--directory-mirror`, an identity that arrived between a sweep and its learner was left for the next sweep, an hour later. The learner now lists those too: 60,000, against 54,212.
   The first import still ends by such a lull. What is listed later is right, but comes at the pace of entries, and is not counted as owed until then.
 
-## What is left
-
-- **A loss imports everything again,** and refuses all earlier cursors. It should fetch only that file's accounts, behind a `sync`. That needs their list outside the file. A restore mostly causes a loss, since the backup names small files that were merged.
-- Nothing checks in the background that the rows still match the accounts' heads.
-- The files never go to the bucket.
-- Rare collections need files of their own, or a merged directory, beyond a few thousand files. A plan for some DIDs reads their whole collections.
-- `listReposByCollection` reads up to a million rows again for each page, and may repeat accounts beyond them. An update or a `sync` moves an account back in its order.
-- Up to 2,000 accounts are fetched at once, in order of arrival. A slow or dead host can fill those places, for 15 minutes or 30 s at a time.
-- Deaths have no bound in memory but the purge, which begins at 4 M, spares the last hour, and waits for an import.
-- Dropping the files when the stores are full has no test, nor has an expiry that overtakes the keeper. A disk that is too small makes the import begin again after each retention.
-- No metrics, and nothing in `cluster status` or the dashboard.
+What came next, and what is left, is in [kept records at scale](kept-records-at-scale.md).
