@@ -27,7 +27,8 @@ func (o *leadership) resumeSeq(vouched bool) error {
 		return err
 	}
 	summary := o.state.Summary()
-	if jump := plan.Resume(summary, least, vouched, o.now()); jump != nil {
+	jump := plan.Resume(summary, least, vouched, o.now())
+	if jump != nil {
 		jump.History = drawHistory(summary.View, max(jump.FirstSeq, summary.History.Seq+1))
 		if _, err := o.commit(o.ctx, jump); err != nil {
 			return err
@@ -35,7 +36,8 @@ func (o *leadership) resumeSeq(vouched bool) error {
 		o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", jump.FirstSeq, "disks_may_be_old", !vouched)
 	}
 	o.term.Settle()
-	restored, passedOver := summary.Head == summary.RestoredHead && summary.Head > 0, least > summary.History.Seq+1 && least > o.FirstSeq
+	restored := summary.Head == summary.RestoredHead && (summary.Head > 0 || jump != nil) // a backup may have no event
+	passedOver := least > summary.History.Seq+1 && least > o.FirstSeq
 	if err := o.nameHistory(); err != nil || vouched || !restored && !passedOver {
 		return err
 	}
