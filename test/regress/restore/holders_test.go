@@ -139,7 +139,8 @@ func TestAnErasureAfterARestoreReachesAStoreThatReturnsLate(t *testing.T) {
 	w.awaitStatus(head, func(c wire.Cluster) bool { return c.UnderReplicated == 0 && len(w.files(prompt)) == c.Window.Segments })
 	backup := w.backup()
 	w.flow(head)
-	w.awaitStatus(head, allRewritten)
+	// An extent that is yet to be deleted would be blanked in place, and stay.
+	w.awaitStatus(head, func(c wire.Cluster) bool { return allRewritten(c) && len(w.files(store)) == c.Window.Segments })
 	files := w.files(store)
 	w.stop(prompt)
 	w.goBack(head, backup)
