@@ -169,6 +169,15 @@ func TestOnlyAFaultMovesAQuietHostThatIsBeingRepaired(t *testing.T) {
 	require.Zero(t, y.count(2))
 }
 
+func TestTheLeaderOfManyReadsLittleTraffic(t *testing.T) {
+	y := newYard(9, 9000)
+	y.Contacts[1] = liveness.Contact{Vitals: control.Vitals{Progress: control.Progress{Leader: 1}}}
+	y.run(10 * time.Second)
+	_, share := y.holds(1)
+	require.Less(t, share, 0.04)
+	require.Less(t, y.run(time.Minute), 10)
+}
+
 func TestAReaderThatThrottlesIsGivenNoHosts(t *testing.T) {
 	y := newYard(3, 3000)
 	y.setDown(1, liveness.Contact{Gone: true})

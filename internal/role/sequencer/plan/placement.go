@@ -14,6 +14,8 @@ const (
 	quietCost, smallCost = 4 * model.EventCost, 4000 * model.EventCost
 	// roundsToMoveAll bounds the traffic that slow moves interrupt at one time.
 	roundsToMoveAll = 20
+	// Leading costs about as much as reading one part in leadersPart of the traffic, and every event waits for it.
+	leadersPart = 8
 )
 
 // reader is a node that takes hosts.
@@ -21,6 +23,7 @@ type reader struct {
 	id      model.NodeID
 	weight  float64
 	sockets int
+	leads   bool
 	hosts   []HostLoad // those that it had at first
 	cost    int64
 	count   int // of its hosts, after the moves so far
@@ -48,7 +51,7 @@ func newPlacement(c Cluster) (p placement) {
 			if vitals.Throttle != 0 {
 				p.throttled, weight = true, 0
 			}
-			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
+			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
 		}
 	}
 	return p
@@ -124,7 +127,17 @@ func (p *placement) even() {
 		}
 		return h.Cost
 	}
-	p.level(func(r *reader) int64 { return r.cost }, busy, func(more, less float64) bool {
+	var leading int64
+	for _, r := range p.readers {
+		leading += r.cost / leadersPart
+	}
+	burden := func(r *reader) int64 {
+		if r.leads && leading > smallCost {
+			return r.cost + leading
+		}
+		return r.cost
+	}
+	p.level(burden, busy, func(more, less float64) bool {
 		return more > 2*less || more > 1.2*less+smallCost
 	})
 	if !p.throttled {
