@@ -36,6 +36,8 @@ type Following struct {
 	Consumers int
 	// Delay is how long events wait for the live consumers.
 	Delay time.Duration
+	// Slip is how long they wait for the slowest that a drain heeds.
+	Slip time.Duration `cbor:",omitempty"`
 	// Accounts counts those of all hosts.
 	Accounts int64
 }

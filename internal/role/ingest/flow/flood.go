@@ -36,7 +36,7 @@ func (f *flood) allows(weight float64, p *Pressure, now time.Time) bool {
 		return true
 	}
 	crowd := p.Following
-	crowd.Consumers = max(crowd.Consumers, leastCrowd)
+	crowd.Consumers, crowd.Delay = max(crowd.Consumers, leastCrowd), max(crowd.Delay, crowd.Slip)
 	rate := max(f.governor.Rate(crowd, governor.For(p.Paced).Yielding(), now), least)
 	if rate > least && f.ordinary <= 0 {
 		f.governor.Pushed(now)

@@ -60,6 +60,17 @@ func TestAFloodDelaysOnlyItself(t *testing.T) {
 	}
 }
 
+func TestAFloodStopsAsSoonForAFewConsumersAsForAll(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.consumers, w.links, w.minority = 100, 60*megabyte, true
+		w.run(2 * time.Second)
+		w.add(1, 100, megabyte)
+		w.run(10 * time.Second)
+		t.Log(w.p99(healthy))
+		require.Less(t, w.p99(healthy), 200*time.Millisecond)
+	})
+}
+
 func TestAHostGetsAllThatIsFreeWhateverTheCrowd(t *testing.T) {
 	for _, consumers := range []int{3, 300, 10_000} {
 		seeded(t, func(w *world, _ []*host) {

@@ -36,7 +36,8 @@ type world struct {
 	relay, links, freeing float64
 	trip, fence           time.Duration
 	paced                 bool
-	submitted             int // so many of the batches
+	minority              bool // of the consumers is behind those links
+	submitted             int  // so many of the batches
 	consumers             int
 	free, accounts        int64
 
@@ -120,8 +121,13 @@ func (w *world) run(length time.Duration) {
 
 func (w *world) report() {
 	w.leastFree, w.free = min(w.leastFree, w.free), w.free+int64(w.freeing*PressureInterval.Seconds())
+	slip := max(w.linksBusy.Sub(w.now), 0)
+	following := model.Following{Consumers: w.consumers, Accounts: w.accounts, Delay: slip, Slip: slip}
+	if w.minority {
+		following.Delay = model.Slipping(slip)
+	}
 	w.pressures = append(w.pressures, Pressure{
-		Following: model.Following{Consumers: w.consumers, Accounts: w.accounts, Delay: max(w.linksBusy.Sub(w.now), 0)},
+		Following: following,
 		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: 1, Paced: w.paced,
 	})
 	w.queue.Hear(w.pressures[max(len(w.pressures)-int(hearing/PressureInterval), 0)], w.now)
