@@ -55,8 +55,8 @@ func TestLoad(t *testing.T) {
 			const lasts = 6 * time.Second
 			w.crowd.rate = 1.5 * capacity
 			w.runUntil(w.now + lasts)
-			w.limit("moves", w.oracle.tally["move"], 0)
 			w.limit("events short of capacity", int(capacity*lasts.Seconds())-len(w.crowd.waits), int(capacity*lasts.Seconds()/20))
+			w.limit("moves", w.oracle.tally["move"], 0)
 			w.limitWaits(lasts, 500*ms)
 			return 0
 		}, sabotage{unboundedWork: true}, "short of capacity"},
