@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,6 +59,23 @@ func TestStaleAssignmentMovesNeitherHeadNorCursor(t *testing.T) {
 	h, _ := r.Host(hostNames[hostA])
 	require.Zero(t, h.Position)
 	r.expect()
+}
+
+func TestANodeHearsThatItsHostHasGrown(t *testing.T) {
+	r := newRig(t)
+	request, heard, replies := &control.AssignmentsRequest{Node: node, Session: r.session}, int64(0), 0
+	for i := range 600 {
+		did := fmt.Sprint(alice, i)
+		r.resolve(did, hostA, key1)
+		require.Empty(t, r.submit(r.commit(did, 0, 1)))
+		reply, err := r.Assignments(request)
+		require.NoError(t, err)
+		if request.Since = reply.Version; len(reply.Hosts) > 0 {
+			heard, replies = reply.Hosts[0].Accounts, replies+1
+		}
+	}
+	require.Greater(t, heard, int64(500))
+	require.Less(t, replies, 5)
 }
 
 func TestDomainBanTakesHostsFromTheirNode(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -190,8 +191,14 @@ func (m *Machine) CountAccounts(h *Row, delta int64) {
 	if h.Accounts == 0 { // a host without a stream is asked nothing until its node hears of an account
 		m.changeHost(h)
 	}
+	if roughly(h.Accounts) != roughly(h.Accounts+delta) { // its node sets its pace by them
+		m.changes.add(h, m.Totals.Applied)
+	}
 	h.Accounts, m.dirty.progress[h] = h.Accounts+delta, true
 }
+
+// roughly keeps a count's first four bits, and none below 256.
+func roughly(count int64) int64 { return count &^ (1<<max(bits.Len64(uint64(count))-4, 8) - 1) }
 
 func (m *Machine) CountHeld(h *Row, delta int64) { h.Held, m.dirty.settings[h] = h.Held+delta, true }
 
