@@ -29,6 +29,11 @@ func TopicTerms(topic string) iter.Seq[Term] {
 	}
 }
 
+// TermsSuffice reports whether it wants every message that has one of its Terms, of which it has some, unless hashes collide.
+func (f *Filter) TermsSuffice() bool {
+	return f.DIDs() == 0 && f.maxSize == 0 && (f.subjects.Len() > 0) != (f.Collections() > 0)
+}
+
 // Terms returns terms of which every wanted message has at least one, or none if the filter is too wide for that.
 func (f *Filter) Terms() (terms []Term) {
 	for _, key := range f.authors.keys {

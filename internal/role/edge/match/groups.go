@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
@@ -17,16 +18,22 @@ const termsAtOnce = 256
 
 // group is the seats with equal filters. The matcher's mutex guards it.
 type group struct {
-	id     model.FilterID
-	wanted render.Stream // only follow may call its methods
-	index  *index
-	filed  sync.Once
-	number uint32
-	round  uint64 // in which the index last found it
+	id           model.FilterID
+	wanted       render.Stream // only follow may call its methods
+	termsSuffice bool
+	index        *index
+	filed        sync.Once
+	number       uint32
+	round        uint64 // in which the index last found it
 	// clearFrom is a seq between which and the matcher's mark the group has no message.
 	clearFrom atomic.Int64
 	seats     int
 	sleepers  []*Seat
+}
+
+// isTaker tries a group that the index has found. One #identity finds every filter of subjects, so it spares what it can.
+func (g *group) isTaker(b *block.Block, after model.Seq) bool {
+	return g.termsSuffice || g.wanted.WantsAny(b, after)
 }
 
 // join returns a group that is in the index.
@@ -54,7 +61,7 @@ func (m *Matcher) enter(feed Feed, id model.FilterID, wanted render.Stream) *gro
 	}
 	g := m.groups[id]
 	if g == nil {
-		g = &group{id: id, wanted: wanted, index: m.index}
+		g = &group{id: id, wanted: wanted, index: m.index, termsSuffice: wanted.Shard.Of <= 1 && wanted.Filter.TermsSuffice()}
 		m.groups[id], m.authorless = g, m.authorless+1-min(wanted.Filter.DIDs(), 1)
 		m.index.number(g)
 	}

@@ -110,7 +110,7 @@ func (m *Matcher) match(ctx context.Context, after, head model.Seq) (*block.Bloc
 	}
 	b := m.block(m.form, after, head)
 	candidates, _ := m.lookUp(ctx, b, after)
-	return b, slices.DeleteFunc(candidates, func(g *group) bool { return !g.wanted.WantsAny(b, after) })
+	return b, slices.DeleteFunc(candidates, func(g *group) bool { return !g.isTaker(b, after) })
 }
 
 // block ends at the head, beyond which no consumer can read.

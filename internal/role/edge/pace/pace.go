@@ -27,6 +27,12 @@ func RecordsPause(pause time.Duration) time.Duration {
 	return max(pause, min(stretch*pause, longest))
 }
 
+// SmallPause is Pause after a write of a few messages, which costs a packet each way for next to no bytes.
+func SmallPause(consumers int) time.Duration {
+	const longest = 50 * time.Millisecond
+	return min(2*Pause(consumers), longest)
+}
+
 // Patience says when a consumer is too slow.
 type Patience struct {
 	Stall time.Duration // for which it may take no bytes

@@ -3,6 +3,7 @@
 package skim
 
 import (
+	"math"
 	"math/bits"
 	"sort"
 	"sync"
@@ -16,8 +17,9 @@ import (
 
 const (
 	runBlocks = 64
-	// It is quicker to scan the blocks than to look up more than maxTerms.
-	maxTerms = 1000
+	// To scan a block takes as long as to look up so many terms.
+	termsPerBlock = 16
+	maxTerms      = runBlocks * termsPerBlock
 	// These are about the memory of a term and of a run.
 	termBytes, runBytes = 32, 3 << 10
 	keep                = 20 * time.Second
@@ -86,11 +88,18 @@ func (e *extract) has(after model.Seq) bool {
 	return len(e.ends) > 0 && e.after <= after && after < e.ends[len(e.ends)-1].last
 }
 
+func (e *extract) firstAbove(after model.Seq) int {
+	return sort.Search(len(e.ends), func(i int) bool { return e.ends[i].last > after })
+}
+
 func (n *Notes) lookUp(form render.Form, after model.Seq, terms []filter.Term) (e extract) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	if r := n.shelves[form].Find(after); r != nil {
 		e.after, e.ends = r.after, r.ends
+		if left := len(e.ends) - e.firstAbove(after); left*termsPerBlock < len(terms) {
+			e.wanted, terms = math.MaxUint64, nil
+		}
 		for _, term := range terms {
 			e.wanted |= r.terms[term]
 		}
@@ -154,7 +163,7 @@ func (r *Reader) Pass(notes *Notes, want render.Want) *block.Block {
 		return nil
 	}
 	ends := r.last.ends
-	first := sort.Search(len(ends), func(i int) bool { return ends[i].last > want.After })
+	first := r.last.firstAbove(want.After)
 	wanted := min(first+bits.TrailingZeros64(r.last.wanted>>first), len(ends))
 	if wanted == first {
 		return nil

@@ -102,7 +102,12 @@ func (h *Hub) Close() {
 }
 
 // pause is the least time after a write to a consumer at the head. A crowd of small ones does not delay the large.
-func (h *Hub) pause(after writeSize) time.Duration { return pace.Pause(int(h.busy[after].Load())) }
+func (h *Hub) pause(after writeSize) time.Duration {
+	if after == small {
+		return pace.SmallPause(int(h.busy[small].Load()))
+	}
+	return pace.Pause(int(h.busy[large].Load()))
+}
 
 // Count is the number of consumers.
 func (h *Hub) Count() int { return int(h.count.Load()) }
