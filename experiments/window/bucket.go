@@ -38,6 +38,7 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(b.Delay)
 	refuse := func(status int, code string) { http.Error(w, "<Error><Code>"+code+"</Code></Error>", status) }
 	switch _, missing := os.Stat(path); {
+	case r.URL.Path == "/export": // it also stands for an empty directory, which tells the time
 	case r.URL.Path == "/counts":
 		fmt.Fprintf(w, "%d reads, %d MB\n", b.reads.Swap(0), b.bytes.Swap(0)/1e6)
 	case query.Has("list-type"):

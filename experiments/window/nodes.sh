@@ -1,6 +1,6 @@
 # Functions that run real nodes on a made window. Source it from the repository's root, with W set to a folder. See README.md.
 export DRIFTWOOD_CLUSTER_SECRET="a secret for this experiment" DRIFTWOOD_ADMIN_PASSWORD="a password for this experiment"
-export DRIFTWOOD_PLC_URL=http://127.0.0.1:9 DRIFTWOOD_JOIN=127.0.0.1:2571 DRIFTWOOD_MEMORY=8GiB
+export DRIFTWOOD_PLC_URL=http://127.0.0.1:9000 DRIFTWOOD_JOIN=127.0.0.1:2571 DRIFTWOOD_MEMORY=8GiB
 export AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b AWS_EC2_METADATA_DISABLED=true
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
 declare -A pid
@@ -29,6 +29,9 @@ build() {
 			internal/role/store/rewrite/write.go "$codec; s|^func (r \*Rewriter) write(.*|& ${row/AFTER/task.Write.After} { made.ID = task.Write.ID; data, _ = os.ReadFile(name); defer os.Remove(name); return \&made, r.Keep(made.ID, data, false) }|" \
 			internal/role/sequencer/state/storage/segments.go 's|^\t*m.dropOrder(d.Last)|&; m.Totals.Head = max(m.Totals.Head, d.Last)|'
 }
+
+# outside serves the bucket and the directory.
+outside() { mkdir -p "$W/bucket"; bin/window bucket "$W/bucket" "$@" & }
 
 # start N ROLES [FLAG]...: node 0 is the edge, and 1 the leader.
 start() {

@@ -104,6 +104,8 @@ type TaskRequest struct {
 type Task struct {
 	Write  *model.Segment
 	Urgent bool // Write may take the workspace
+	// ForGuide is set if Write is of no use without its carried guide. It needs Version6.
+	ForGuide bool `cbor:",omitempty"`
 	// Patch is the segment that Write replaces, if only its Redactions are to change. Consult are carriers whose guides are to be searched. Both need Version6.
 	Patch   *model.Segment  `cbor:",omitempty"`
 	Consult []model.Segment `cbor:",omitempty"`

@@ -58,7 +58,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	o.upkeep = &upkeep.Leader{
 		Commit:   func(c *state.Command) (*state.Result, error) { return o.commit(ctx, c) },
 		Conclude: func(f *model.Finding) error { _, err := o.conclude(ctx, f); return err },
-		State:    o.state, Stores: o.stores, Vitals: o.contacts.Vitals, Retention: o.retention, Now: time.Now,
+		Self:     o.Self.ID, State: o.state, Stores: o.stores, Vitals: o.contacts.Vitals, Retention: o.retention, Now: time.Now,
 		ReadChunk: o.chunkReader(), Records: o.records(), RewriteAfter: o.RewriteAfter, Log: o.Log,
 	}
 	o.fence, o.beats = newGate(o), &beats{o: o, first: time.Now()}

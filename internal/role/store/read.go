@@ -23,15 +23,15 @@ func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*
 
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
 	// Upkeep queues apart, or dozens of replays would leave it almost nothing.
-	turns := s.historyTurns
+	turns, caching := s.historyTurns, disk.Once
 	if request.Upkeep {
-		turns = s.upkeepTurns
+		turns, caching = s.upkeepTurns, disk.Uncached
 	}
 	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer turns.Release(1)
-	return s.read(request, disk.Once, "bulk")
+	return s.read(request, caching, "bulk")
 }
 
 func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane string) (*extent.ReadReply, error) {

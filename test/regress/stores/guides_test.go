@@ -5,16 +5,20 @@ package stores
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"regexp"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/johannesboyne/gofakes3"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -158,4 +162,42 @@ func TestNoGuideLeadsPastALostSegment(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAGuideThatCouldNotBeMadeIsMadeLater(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t)
+	bucket := w.withBucket()
+	n, culprit := w.add(), w.accounts(1)[0]
+	record, secret := noise(40)
+	for second := range 110 { // a segment each
+		switch second {
+		case 10:
+			w.write(culprit, "test.rare.kind", record)
+			w.send(1, 60_000) // beside which it is worth a copy
+		case 50:
+			bucket.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+		}
+		w.send(1, 2000)
+		time.Sleep(1200 * time.Millisecond)
+	}
+	holders := func() (count int) {
+		listed, err := bucket.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
+		require.NoError(t, err)
+		for _, item := range listed.Contents {
+			object, err := bucket.Backend.GetObject(fakebucket.Name, item.Key, nil)
+			require.NoError(t, err)
+			if data, _ := io.ReadAll(object.Contents); bytes.Contains(data, secret) {
+				count++
+			}
+		}
+		return count
+	}
+	require.False(t, holds(n, secret), "the carrier is on the store, without its guide")
+	require.Equal(t, 1, holders())
+	bucket.SetFault(nil)
+	time.Sleep(2 * time.Minute)
+	require.Equal(t, 2, holders())
+	n.Do(t, "accounts", "redact", culprit.DID, "--yes")
+	require.Zero(t, holders())
 }

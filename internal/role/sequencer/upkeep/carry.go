@@ -2,19 +2,26 @@ package upkeep
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 // carriedSegments is the longest run that one guide covers.
 const carriedSegments = 64
 
+// retryEvery is the pace of the tries at the guides that could not be made.
+const retryEvery = 20 * time.Second
+
 // Carrying chooses the segments that carry a guide to a run of earlier ones. The zero value is a new leader's.
 type Carrying struct {
-	recent []model.Carried // the last of those that segments carry
-	passed model.Seq       // no later guide begins below this
+	recent  []model.Carried // the last of those that segments carry
+	passed  model.Seq       // no later guide begins below this
+	retried model.Seq       // tries go round from here
+	retryAt time.Time
 }
 
 // Next returns what a new draft is to carry, or nil. A run's own guides take little more than so many bytes.
@@ -44,6 +51,41 @@ func (c *Carrying) Next(s State, since time.Duration, bytes int64) *model.Carrie
 		}
 	}
 	return nil
+}
+
+// Retry returns a segment to write again with the guide that it lacks, or nil.
+func (c *Carrying) Retry(s State, now time.Time) *model.Segment {
+	if now.Before(c.retryAt) {
+		return nil
+	}
+	c.retryAt = now.Add(retryEvery)
+	for _, after := range []model.Seq{c.retried, 0} {
+		for segment := range s.SegmentsOf(storage.Unladen, after) {
+			if summary := s.Summary(); segment.Carried.Last > summary.Bounds.Trimmed && len(segment.Lost) == 0 && segment.Gone == 0 && !replacing(summary.Drafts, segment.ID) {
+				c.retried = segment.Last
+				return &segment
+			}
+		}
+	}
+	return nil
+}
+
+// mayCarry is false while room is short.
+func (l *Leader) mayCarry() bool {
+	return !l.hurry.Load() && !slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool { return n.Full && !n.Down })
+}
+
+// retryCarrying is the task of a store that has nothing to erase.
+func (l *Leader) retryCarrying(writer model.NodeID) (*control.Task, error) {
+	unladen := l.carrying.Retry(l.State, l.Now())
+	if unladen == nil || !l.mayCarry() {
+		return &control.Task{}, nil
+	}
+	task, err := l.begin(Replacement(unladen, writer))
+	if err == nil {
+		task.ForGuide = true
+	}
+	return task, err
 }
 
 // ListSegments answers control.ListSegments.

@@ -90,6 +90,9 @@ func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
 	return c
 }
 
+// The newest events stay for a third of the span, for edges that are a little behind.
+func (c *Cut) overdue() time.Duration { return c.now - c.Segment.FirstTime - c.span - c.span/3 }
+
 // Add takes the next order records, and reports whether the segment could take more.
 func (c *Cut) Add(records []model.OrderRecord) (more bool) {
 	s := &c.Segment
@@ -97,8 +100,7 @@ func (c *Cut) Add(records []model.OrderRecord) (more bool) {
 		if s.Last == s.After {
 			s.FirstTime = r.Time
 		}
-		// The newest events stay for a third of the span, for edges that are a little behind.
-		due := c.now-s.FirstTime >= c.span+c.span/3 || c.Hurry && r.Time < c.now
+		due := c.overdue() >= 0 || c.Hurry && r.Time < c.now
 		if !due || r.Time-s.FirstTime >= c.span || r.First > c.until || (c.room <= 0 && s.Last > s.After) {
 			return false
 		}
@@ -134,7 +136,11 @@ func (l *Leader) NextRewrite(ctx context.Context, r *control.TaskRequest) (*cont
 	if err := l.abandon(Unwritten(l.State.Summary().Drafts, r.Node, false)...); err != nil || !l.admit(r, rewriting) {
 		return &control.Task{}, err
 	}
-	room := l.Stores().SegmentBytes(r.FrameBytes)
+	stores := l.Stores()
+	if r.Problem == "" && slices.Contains(stores.NewSegment(r.Node, false), r.Node) { // none waits for a store that may not write
+		l.rota.noteIdle(r.Node, l.Now())
+	}
+	room := stores.SegmentBytes(r.FrameBytes)
 	cut := NewCut(l.State.Summary(), l.Span(), room)
 	cut.Hurry = l.hurry.Load()
 	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
@@ -149,10 +155,10 @@ func (l *Leader) NextRewrite(ctx context.Context, r *control.TaskRequest) (*cont
 		}
 		more = cut.Add(records)
 	}
-	if cut.Segment.Last == cut.Segment.After {
+	if cut.Segment.Last == cut.Segment.After || !cut.Hurry && !l.rota.take(r.Node, l.Self, cut.overdue(), l.Now()) {
 		return &control.Task{}, nil
 	}
-	if !cut.Hurry && !slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool { return n.Full && !n.Down }) {
+	if l.mayCarry() {
 		cut.Segment.Carried = l.carrying.Next(l.State, cut.Segment.LastTime-l.Retention()/10, room/3)
 	}
 	return l.begin(state.Draft{Segment: cut.Segment, Writer: r.Node})

@@ -49,7 +49,7 @@ type Erasure struct {
 // suspects yields the segments above after that may hold redacted events, and whether each was searched.
 func (e *Erasure) suspects(s State, after model.Seq) iter.Seq2[model.Segment, bool] {
 	return func(yield func(model.Segment, bool) bool) {
-		clean := after <= e.cleanThrough
+		clean, drafts := after <= e.cleanThrough, s.Summary().Drafts
 		for segment := range s.SegmentsAbove(max(after, e.cleanThrough)) {
 			switch matches, searched := e.matches[segment.ID]; {
 			case segment.After >= e.target.Through:
@@ -58,6 +58,8 @@ func (e *Erasure) suspects(s State, after model.Seq) iter.Seq2[model.Segment, bo
 				if clean = false; !yield(segment, searched) {
 					return
 				}
+			case clean && replacing(drafts, segment.ID): // its next file may carry what this one does not
+				clean = false
 			case clean:
 				e.cleanThrough = segment.Last
 				delete(e.matches, segment.ID)
@@ -254,13 +256,12 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 	l.mu.Unlock()
 	if replace != nil {
 		return l.beginErasing(replace, r.Node)
-	} else if len(search) == 0 {
-		replace = unwhole(l.State, l.unheld(l.plans.damaged(l.State)))
-	}
-	if replace == nil {
+	} else if len(search) > 0 {
 		return &control.Task{Search: search, Stores: l.storesOf(search...), Redactions: target}, nil
+	} else if replace = unwhole(l.State, l.unheld(l.plans.damaged(l.State))); replace != nil {
+		return l.begin(Replacement(replace, r.Node))
 	}
-	return l.begin(Replacement(replace, r.Node))
+	return l.retryCarrying(r.Node)
 }
 
 // beginErasing lets the store patch the old file, if that is where a replay would find each of its events.

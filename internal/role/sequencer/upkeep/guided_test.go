@@ -100,3 +100,26 @@ func TestTheSumsAndListsOfSegmentsFollowEveryChange(t *testing.T) {
 		w.open()
 	}
 }
+
+func TestAGuideThatIsMadeLateIsSearchedThoughItsCarrierWasClean(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.fill(2*segmentEvents, false)
+	draft := Replacement(new(segmentAfter(w, 0)), 1)
+	draft.Stores = storeIDs
+	laden := w.apply(state.Command{Segment: &state.SegmentChange{Begin: &draft}}).Segment
+	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
+	var erasure Erasure
+	erasure.Step(w, new(Archiving), new(Orphans), noVitals, 0)
+	_, search := erasure.Next(w, 1, time.Now())
+	erasure.Searched(1, map[model.ExtentID]bool{search[0].ID: false, search[1].ID: false})
+	erasure.Step(w, new(Archiving), new(Orphans), noVitals, 0)
+
+	laden.Size = 1
+	w.apply(state.Command{Segment: &state.SegmentChange{Written: &laden}})
+	w.apply(state.Command{Copies: &control.StoreReport{Node: 2, Whole: []model.ExtentID{laden.ID}}})
+	_, search = erasure.Next(w, 1, time.Now())
+	require.Len(t, search, 1)
+	require.Equal(t, laden.ID, search[0].ID)
+}

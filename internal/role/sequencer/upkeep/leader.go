@@ -24,6 +24,7 @@ import (
 // room. The drafts are in the state, and the rest is found again by each leader. It has no clock
 // or goroutine of its own, so that a simulation can run it. It is safe for concurrent use.
 type Leader struct {
+	Self  model.NodeID
 	State *state.Machine
 	// Commit returns once a command is applied, or the term is over.
 	Commit func(*state.Command) (*state.Result, error)
@@ -53,7 +54,8 @@ type Leader struct {
 	goneSince map[model.ExtentID]time.Time // guarded by writing
 	written   map[model.ExtentID]bool      // by this leader; also guarded by writing
 	drafting  sync.Mutex                   // held from the choice of a draft to its commit
-	carrying  Carrying                     // guarded by drafting
+	carrying  Carrying                     // guarded by drafting, as is the rota
+	rota      rota
 
 	mu        sync.Mutex
 	erasure   Erasure

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,10 +20,40 @@ const (
 )
 
 var directBuffers = sync.Pool{New: func() any {
-	memory := make([]byte, directPiece+directUnit)
-	skip := -uintptr(unsafe.Pointer(&memory[0])) % directUnit
-	return (*[directPiece]byte)(memory[skip:])
+	return (*[directPiece]byte)(aligned(directPiece))
 }}
+
+func aligned(size uint32) []byte {
+	memory := make([]byte, size+directUnit)
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%directUnit:][:size]
+}
+
+// directly does I/O on a file around the page cache, or else not at all.
+func directly(fd uintptr, do func()) {
+	flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0)
+	if err != nil {
+		return
+	}
+	if _, err := unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_DIRECT); err == nil {
+		defer unix.FcntlInt(fd, unix.F_SETFL, flags) //nolint:errcheck // it cannot fail where setting the flag did not
+		do()
+	}
+}
+
+// readDirect returns nil if anything fails. The caller then reads through the cache, as for writeDirect.
+func readDirect(file vfs.File, offset, length uint32) (data []byte) {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	directly(file.Fd(), func() {
+		skip := offset % directUnit
+		buffer := aligned((skip + length + directUnit - 1) &^ (directUnit - 1))
+		if n, _ := file.ReadAt(buffer, int64(offset-skip)); n >= int(skip+length) {
+			data = buffer[skip : skip+length]
+		}
+	})
+	return data
+}
 
 func length(parts [][]byte) (size int) {
 	for _, part := range parts {
@@ -43,16 +74,12 @@ func writeDirect(fd uintptr, parts [][]byte, offset int64, size int) (done int) 
 		return n == length
 	}
 
-	flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0)
-	if err != nil || !write(int(-offset&(directUnit-1))) {
-		return done
-	}
-	if _, err := unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_DIRECT); err != nil {
-		return done
-	}
-	defer unix.FcntlInt(fd, unix.F_SETFL, flags) //nolint:errcheck // it cannot fail where setting the flag did not
-	for ok := true; ok && size-done >= directUnit; {
-		ok = write(min(size-done, directPiece) &^ (directUnit - 1))
+	if write(int(-offset & (directUnit - 1))) {
+		directly(fd, func() {
+			for ok := true; ok && size-done >= directUnit; {
+				ok = write(min(size-done, directPiece) &^ (directUnit - 1))
+			}
+		})
 	}
 	return done
 }

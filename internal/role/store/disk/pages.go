@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -12,50 +11,47 @@ import (
 
 const (
 	// syncStep bounds what a live sync can find waiting before it.
-	syncStep  = 128 * model.PageSize
+	syncStep  = 128 * (extent.HeaderSize + model.PageSize)
 	checkStep = 16 * model.PageSize
 )
 
 // Keep writes a segment's file to a new extent. It returns once that is synced,
 // and the disk itself has given the same bytes back. Urgent is as for Fits.
 func (d *Disk) Keep(id model.ExtentID, file []byte, urgent bool) error {
-	out, err := d.Create(id)
+	a, err := d.Create(id)
 	if err != nil {
 		return err
 	}
-	defer out.Close()
-	for offset := 0; offset < len(file) && err == nil; offset += syncStep {
-		// Other segments are being written and fetched meanwhile.
-		if !d.Fits(model.PagedLength(uint32(len(file)-offset)), urgent) {
+	defer a.Close()
+	for offset, end := uint32(0), model.PagedLength(uint32(len(file))); offset < end; offset += syncStep {
+		if !d.Fits(end-offset, urgent) { // other segments are being written and fetched meanwhile
 			return extent.ErrFull
+		} else if err := a.out.keep(offset, extent.Pages(id, file, offset, min(syncStep, end-offset))); err != nil {
+			return err
 		}
-		err = out.appendPages(uint32(offset), file[offset:min(offset+syncStep, len(file))])
 	}
-	return err
+	return nil
 }
 
-func (a *Appender) appendPages(offset uint32, part []byte) error {
-	at := model.Location{Extent: a.Extent(), Offset: model.PagedLength(offset)}
-	for page := range slices.Chunk(part, model.PageSize) {
-		at.Offset, at.Length, at.Checksum = at.End(), extent.HeaderSize+uint32(len(page)), extent.Checksum(page)
-		if err := a.append(at, page); err != nil {
-			return err
-		}
-	}
-	if _, err := a.Sync(); err != nil {
+func (o *output) keep(offset uint32, records []byte) error {
+	if err := o.write(offset, records); err != nil {
 		return err
 	}
-	for want := range slices.Chunk(part, checkStep) {
-		back, err := extent.ReadPages(offset, uint32(len(want)), func(offset, limit uint32) ([]byte, error) {
-			return a.out.disk.Read(a.Extent(), offset, limit, Uncached)
-		})
+	if err := o.sync(offset, offset+uint32(len(records))); err != nil {
+		return err
+	}
+	return o.disk.readBack(o.entry.id, offset, records)
+}
+
+func (d *Disk) readBack(id model.ExtentID, offset uint32, records []byte) error {
+	for len(records) > 0 {
+		back, err := d.Read(id, offset, uint32(len(records)), Uncached)
 		if err != nil {
 			return err
-		}
-		if !bytes.Equal(back, want) {
+		} else if !bytes.HasPrefix(records, back) {
 			return errors.New("the disk gave back other bytes than were written")
 		}
-		offset += uint32(len(want))
+		records, offset = records[len(back):], offset+uint32(len(back))
 	}
 	return nil
 }

@@ -113,6 +113,9 @@ func (d *Disk) readFile(id model.ExtentID, offset, limit, available uint32, cach
 func readAt(file vfs.File, offset, length uint32, caching Caching) ([]byte, error) {
 	if caching == Uncached {
 		evict(file, offset, length)
+		if data := readDirect(file, offset, length); data != nil {
+			return data, nil
+		}
 		defer evict(file, offset, length)
 	}
 	data := make([]byte, length)

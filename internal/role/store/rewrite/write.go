@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -25,7 +26,7 @@ const (
 	// sliceBytes of frames take about a millisecond.
 	sliceBytes = 256 << 10
 	// A try fails if a segment moves or is replaced meanwhile.
-	carryTime, carryTries = 15 * time.Second, 3
+	carryTime, retryTime, carryTries = 15 * time.Second, time.Minute, 3
 )
 
 // write makes a draft durable on this store, once its file has decoded to the very events that were read.
@@ -50,12 +51,17 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task) (written *mode
 // build makes a task's file in memory, which lasts while use runs.
 func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft *model.Segment, file []byte, read *digest) error) error {
 	draft := *task.Write
+	guide, covered := r.carry(ctx, task)
+	if guide == nil && task.ForGuide {
+		return control.ErrTaskOver
+	}
 	// On the heap a file would take two and a half times its size.
 	buffer, err := memory.Reserve(2 * maxFile)
 	if err != nil {
 		return fmt.Errorf("reserving memory for a segment: %w", err)
 	}
 	defer func() { _ = memory.Release(buffer) }() // it fails only for memory that was not reserved
+	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)  // only a hint
 	writer := segment.Writer{Buffer: buffer[:0], Trusting: !r.misled.Load(), Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
 	var read digest
 	if unused := writer; task.Patch == nil || r.patch(ctx, task, &draft, &writer, &read) != nil { // only a walk finds what is lost
@@ -64,9 +70,7 @@ func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft
 			return err
 		}
 	}
-	if draft.Carried != nil {
-		writer.Carried = r.carry(ctx, &draft)
-	}
+	writer.Carried, draft.Carried = guide, covered
 	var file []byte
 	work.Do(work.Upkeep, func() { file = writer.Finish() })
 	return use(&draft, file, &read)
@@ -119,21 +123,28 @@ func verify(ctx context.Context, file []byte, read *digest) error {
 	return err
 }
 
-// carry notes in the draft what its guide covers. It returns nil rather than hold rewriting up, since that only costs replays time.
-func (r *Rewriter) carry(ctx context.Context, draft *model.Segment) (guide *segment.GuideDraft) {
-	ctx, cancel := context.WithTimeout(ctx, carryTime)
+// carry returns a draft's guide, if it is to have one, and what that covers. It does without rather than hold rewriting up: the leader has it made later.
+func (r *Rewriter) carry(ctx context.Context, task *control.Task) (guide *segment.GuideDraft, _ *model.Carried) {
+	if task.Write.Carried == nil {
+		return nil, nil
+	}
+	patience := carryTime
+	if task.ForGuide {
+		patience = retryTime
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var covered model.Carried
 	var err error
 	for range carryTries {
-		if guide, covered, err = r.Source.Carry(ctx, draft); err == nil {
-			draft.Carried = &covered
-			return guide
+		if guide, covered, err = r.Source.Carry(ctx, task.Write); err == nil {
+			return guide, &covered
 		}
 	}
-	r.Log.Info("filtered replays of some segments will be slower, since their joint index could not be made", "seqs", draft.Carried.SeqRange, "problem", err)
-	draft.Carried = new(*draft.Carried)
-	return nil
+	if !task.ForGuide {
+		r.Log.Info("filtered replays of some segments are slower until their joint index can be made", "seqs", task.Write.Carried.SeqRange, "problem", err)
+	}
+	return nil, new(*task.Write.Carried)
 }
 
 // digest sums all that a replay shows of a run of events.

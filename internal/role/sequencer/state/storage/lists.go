@@ -20,6 +20,8 @@ const (
 	Doubted
 	// Carriers have a guide to earlier segments.
 	Carriers
+	// Unladen should have one, which could not be made.
+	Unladen
 	segmentLists
 )
 
@@ -31,6 +33,8 @@ func (l SegmentList) has(s *model.Segment) bool {
 		return s.Archived
 	case Doubted:
 		return slices.ContainsFunc(s.Uploads, func(u model.Upload) bool { return u.File != s.ID })
+	case Unladen:
+		return s.Carried != nil && !s.Carried.Place.Exists()
 	}
 	return s.Carried != nil && s.Carried.Place.Exists()
 }
