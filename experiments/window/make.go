@@ -19,6 +19,7 @@ type maker struct {
 	Path     string `arg:""`
 	Segments int    `default:"66"`
 	Thin     bool   `help:"Leave out the events that no narrow filter wants."`
+	Proofs   bool   `help:"Give commits proofs of the real size, and one account an event in every segment."`
 	Unguided bool   `help:"Write format 2."`
 }
 
@@ -44,7 +45,7 @@ func mapped(name string, data []byte) []byte {
 func (m maker) Run() error {
 	const needed = 1200 // segments that a later guide may read
 	check(os.MkdirAll(m.Path, 0o700))
-	ctx, t := context.Background(), traffic{m.Thin}
+	ctx, t := context.Background(), traffic{m.Thin, m.Proofs}
 	w, filled := fakewindow.New(ctx), make(chan chan *segment.Writer, runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(filled)
@@ -81,5 +82,5 @@ func (m maker) Run() error {
 	events := float64(w.Bounds().Head)
 	fmt.Printf("%.0f events of %.1f bytes without proofs, of which own guides take %.1f and carried ones %.1f; the slowest to finish took %s\n",
 		events, float64(size)/events, float64(own)/events, float64(carried)/events, longest)
-	return nil
+	return os.WriteFile(m.Path+"/everywhere", []byte(didOf(everywhere)), 0o600)
 }

@@ -15,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakewindow"
 )
 
@@ -24,6 +25,8 @@ const (
 	watched = 10_000
 	// The next so many write the rare collection: a million events in 72 hours.
 	busy = 100
+	// With proofs, this account has one event in every segment.
+	everywhere = watched + accounts
 	// A thin segment keeps the events that the narrow filters can want.
 	fullEvents, thinEvents = 24_700, 98
 	segmentTime            = 4114 * time.Millisecond
@@ -39,7 +42,7 @@ var minor = func() (names []string) {
 }()
 
 // traffic is a function of the seq, so that a consumer can check what it gets.
-type traffic struct{ Thin bool }
+type traffic struct{ Thin, Proofs bool }
 
 type happening struct {
 	topic           string
@@ -59,6 +62,8 @@ func (t traffic) at(seq model.Seq) happening {
 	draw := func(n int) int { return int(random.Uint64() % uint64(n)) }
 	h := happening{"app.bsky.feed.like", watched + draw(accounts), watched + draw(1+draw(1+draw(accounts)))}
 	switch n := draw(int(t.perSegment())); {
+	case t.Proofs && seq%fullEvents == fullEvents/2:
+		h.author = everywhere
 	case n < 49:
 		h.topic, h.subject = identity, -1
 	case n < 65:
@@ -99,6 +104,11 @@ func (t traffic) event(seq model.Seq) segment.Event {
 		signed = cbor.AppendInt(texts(append(texts(cbor.AppendCID(texts(signed, "data"), new(cid.Sum(noise[1:]))), "prev"), cbor.Null...), "version"), 3)
 		row := event.Row{Path: h.topic + "/" + (rev - tid.TID(noise[0])<<10).String(), Record: h.record(at, noise)}
 		ev = fakewindow.Commit(did, rev, signed, row)
+		if t.Proofs {
+			proof := make([]byte, 2450)                            // what a real one compresses to
+			_, _ = rand.NewChaCha8([32]byte(noise[:])).Read(proof) // it never fails
+			ev.Blocks = atptest.CAR(ev.Commit, signed, row.Record, proof[:1200], make([]byte, 1600), proof[1200:])
+		}
 		ev.Since, ev.PrevData = rev-tid.TID(binary.LittleEndian.Uint64(noise[8:])>>20), cid.Sum(noise[2:])
 	}
 	return segment.Event{Seq: seq, Time: since, Wall: at.UnixMicro(), StoredEvent: fakewindow.Stored(ev, at)}

@@ -58,12 +58,18 @@ func ReadPages(offset, length uint32, records func(offset, limit uint32) ([]byte
 
 // Pages returns the records in which an extent holds a file: the one at an offset, and those after it within limit bytes.
 func Pages(id model.ExtentID, file []byte, offset, limit uint32) []byte {
-	records, at := make([]byte, 0, limit), model.Location{Extent: id, Offset: offset}
-	for page := range slices.Chunk(file[offset/(HeaderSize+model.PageSize)*model.PageSize:], model.PageSize) {
+	rest := file[model.PagedSize(offset):]
+	if model.PagedLength(uint32(len(rest))) > limit {
+		rest = rest[:min(len(rest), int(max(limit/(HeaderSize+model.PageSize), 1))*model.PageSize)]
+	}
+	return AppendPages(nil, id, offset, rest)
+}
+
+// AppendPages appends the records of a part of a file, the first of which is at an offset of the extent.
+func AppendPages(records []byte, id model.ExtentID, offset uint32, part []byte) []byte {
+	records, at := slices.Grow(records, int(model.PagedLength(uint32(len(part))))), model.Location{Extent: id, Offset: offset}
+	for page := range slices.Chunk(part, model.PageSize) {
 		at.Offset, at.Length, at.Checksum = at.End(), HeaderSize+uint32(len(page)), Checksum(page)
-		if at.Offset > offset && at.End()-offset > limit {
-			break
-		}
 		header := Header(at)
 		records = append(append(records, header[:]...), page...)
 	}

@@ -214,5 +214,10 @@ func parseWhole(file []byte) (*Index, error) {
 // Walk visits every event of a whole segment, with its proof, and checks every checksum.
 // An event's frame is valid only during its visit.
 func Walk(file []byte, visit func(Event) error) error {
-	return WalkMatching(file, func(uint32) bool { return true }, visit)
+	x, err := parseWhole(file)
+	for i := 0; err == nil && i < len(x.Blocks); i++ {
+		b := x.Blocks[i]
+		err = b.Decode(b.Records.In(file, 0), b.Proofs.In(file, 0), nil, visit)
+	}
+	return err
 }

@@ -70,11 +70,12 @@ func (l *lister) topic(name []byte) *topicList {
 }
 
 // finish copies the smallest topics first. It writes over the pager's data and pages.
-func (l *lister) finish(copier *pager) *GuideDraft {
+func (l *lister) finish(recordBytes int, copier *pager) *GuideDraft {
 	if len(l.accounts) == 0 {
 		return nil
 	}
 	d := newDraft(model.SeqRange{After: l.accounts[0].At - 1, Last: l.accounts[len(l.accounts)-1].At})
+	d.head.recordBytes = int64(recordBytes)
 	room := l.plainBytes / copiesShare
 	for _, list := range slices.SortedFunc(maps.Values(l.topics), func(a, b *topicList) int {
 		return byWorth(a.name, b.name, int64(a.savedBytes), int64(b.savedBytes))

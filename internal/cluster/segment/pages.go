@@ -80,6 +80,13 @@ func (p *pager) end() {
 	p.pages = append(p.pages, Page{model.SeqRange{Last: last}, Span{uint32(start), uint32(len(p.data) - start)}})
 }
 
+func (p *pager) padLast(bytes int) (fits bool) {
+	start := int(p.pages[len(p.pages)-1].Offset)
+	p.data, fits = pad(p.data, start+pageHeader, bytes)
+	binary.LittleEndian.PutUint32(p.data[start:], uint32(len(p.data)-start-pageHeader))
+	return fits
+}
+
 // DecodePages visits the wanted events of adjacent pages, in order and without proofs. An event's frame is valid only during its visit.
 func DecodePages(pages []byte, wanted func(model.Seq) bool, visit func(Event) error) error {
 	return decode(pages, nil, true, func(ev *Event) bool { return wanted(ev.Seq) }, visit)

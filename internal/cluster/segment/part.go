@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"sync"
 
@@ -52,6 +53,18 @@ func appendPart(dst, hashes, text []byte, c *compressor) []byte {
 	dst = slices.Grow(dst, len(hashes)+len(text)/2+64)
 	dst = append(binary.AppendUvarint(dst, uint64(len(hashes))), hashes...)
 	return codec.AppendChecksum(c.append(dst, text), start)
+}
+
+// zstd passes over a frame that begins with skippable and its length.
+const skippable, skippableHead = "\x50\x2a\x4d\x18", 8
+
+// pad makes the part that ends data, from start on, say the same in so many more bytes. It reports false if they are too few.
+func pad(data []byte, start, bytes int) ([]byte, bool) {
+	if bytes < skippableHead {
+		return data, bytes == 0
+	}
+	data = binary.LittleEndian.AppendUint32(append(data[:len(data)-crc32.Size], skippable...), uint32(bytes-skippableHead))
+	return codec.AppendChecksum(append(data, make([]byte, bytes-skippableHead)...), start), true
 }
 
 // openPart undoes appendPart. The hashes point into the part, and the text is appended to dst.

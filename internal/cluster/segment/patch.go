@@ -1,168 +1,136 @@
 package segment
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
-	"maps"
+	"hash/crc32"
 	"slices"
 
+	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/postings"
 )
 
-// ErrNoPatch means that a file is to be written from its events: it has no guide, its notices would not be rare,
-// or a collection that the guide only names may have lost its last event.
+// ErrNoPatch means that a file is to be written from its events: it has no guide, its notices would not be rare, they
+// do not fit, much room would be wasted, or a collection that the guide only names may have lost its last event.
 var ErrNoPatch = errors.New("the segment cannot be patched")
 
-// Patch takes the place of all calls of Add. It gives the writer the events of a whole file, as a redactor leaves them.
-// Only the blocks that may change are decoded, and the others keep their bytes. It calls changed with each event of the former,
-// and pause after each block. After an error the writer is of no use.
-func (w *Writer) Patch(file []byte, r Redactor, changed func(Event), pause func()) error {
-	x, err := parseWhole(file)
+// A patch fills at most littlePadding with zeros, and one byte in paddingShare besides.
+const littlePadding, paddingShare = 64 << 10, 8
+
+// Patch turns a file into one with the events that a redactor leaves. Each block keeps its place, so the others keep their bytes.
+type Patch struct {
+	*Index // of the new file
+	Edits  model.Edits
+
+	blocks  []patchedBlock
+	padding int
+}
+
+type patchedBlock struct{ records, proofs []byte }
+
+// NewPatch reads only the head, the own guide and the blocks that may change. It calls changed with each event of those, and
+// carry for the guide that the new file is to carry, which may be nil. Each block is computed in a call of run. It trusts as a Writer may.
+func NewPatch(size uint32, read func(Span) ([]byte, error), r Redactor, changed func(Event), carry func() *GuideDraft, run func(func())) (*Patch, error) {
+	x, err := readIndex(size, read)
 	if err != nil {
-		return err
-	} else if !x.Own.Exists() || w.Unguided {
-		return ErrNoPatch
+		return nil, err
+	} else if !x.Own.Exists() {
+		return nil, ErrNoPatch
 	}
-	guide, _ := ReadWholeGuide(x.Own, func(span Span) ([]byte, error) { return span.In(file, 0), nil }) // parseWhole has read it
-	keys := x.Keys.In(file, 0)
-	matching, _ := x.Matching(keys, r.MayCover) // and those
+	guide, guideErr := ReadWholeGuide(x.Own, read)
+	keys, keysErr := readSound(read, x.Keys)
+	locator, err := readSound(read, x.Locator)
+	if err = errors.Join(guideErr, keysErr, err); err != nil {
+		return nil, err
+	}
+	matching, _ := x.Matching(keys, r.MayCover) // they are sound
+	p, w, locator := &Patch{Index: x}, &Writer{Trusting: true}, slices.Clone(locator[:len(locator)-crc32.Size])
 	var notices []Event
 	thinned := map[string]bool{} // the topics that lose events
-	mostNotices := fewEvents + len(keys)/keySize/rareShare
-	w.start()
-	for i, b := range x.Blocks {
-		if _, matches := slices.BinarySearch(matching, i); !matches {
-			err = w.copyBlock(b, file, keys[:keySize*b.Count], x.Locator.In(file, 0))
-		} else {
-			err = b.Decode(b.Records.In(file, 0), b.Proofs.In(file, 0), nil, func(ev Event) error {
-				was := ev
-				redacted, err := Redact(r, &ev)
-				if redacted {
-					notices = append(notices, ev.clone())
-					w.about.load(&was)
-					for _, name := range w.about.topics {
-						thinned[string(name)] = true
-					}
-				}
-				w.add(ev)
-				changed(ev)
-				return err
-			})
-			w.endBlock()
+	redact := func(ev Event) error {
+		was := ev
+		redacted, err := Redact(r, &ev)
+		if redacted {
+			notices = append(notices, ev.clone())
+			w.about.load(&was)
+			for _, name := range w.about.topics {
+				thinned[string(name)] = true
+			}
 		}
-		if err != nil {
-			return err
-		} else if len(notices) > mostNotices {
-			return ErrNoPatch
-		}
-		keys = keys[keySize*b.Count:]
-		pause()
-	}
-	if slices.ContainsFunc(guide.Topics, func(t Topic) bool { return t.Unguided && thinned[t.Name] && w.lister.topics[t.Name] == nil }) {
-		return ErrNoPatch
-	}
-	w.own, err = guide.patch(notices)
-	return err
-}
-
-// WalkMatching is Walk for the blocks that hold an event whose shard key is wanted. It tests the checksums of all.
-func WalkMatching(file []byte, wanted func(shardKey uint32) bool, visit func(Event) error) error {
-	err := Check(file)
-	if err != nil {
+		w.add(ev)
+		changed(ev)
 		return err
 	}
-	x, _ := ParseIndex(file) // Check has read it, and the keys
-	matching, _ := x.Matching(x.Keys.In(file, 0), wanted)
-	for i := 0; i < len(matching) && err == nil; i++ {
-		b := x.Blocks[matching[i]]
-		err = b.Decode(b.Records.In(file, 0), b.Proofs.In(file, 0), nil, visit)
+	for i, b := range x.Blocks {
+		if _, matches := slices.BinarySearch(matching, i); !matches {
+			w.keys = append(w.keys, keys[len(w.keys):][:keySize*b.Count]...)
+			continue
+		}
+		entries := locator[(len(w.keys)/keySize+pageEvents-1)/pageEvents*entrySize:]
+		records, recordsErr := read(b.Records)
+		proofs, err := read(b.Proofs)
+		if err = errors.Join(recordsErr, err); err == nil {
+			run(func() {
+				w.start()
+				if err = b.Decode(records, proofs, nil, redact); err == nil {
+					err = p.replace(b, w, entries)
+				}
+			})
+		}
+		if err != nil {
+			return nil, err
+		} else if len(notices) > fewEvents+len(keys)/keySize/rareShare {
+			return nil, ErrNoPatch
+		}
 	}
+	if slices.ContainsFunc(guide.Topics, func(t Topic) bool { return t.Unguided && thinned[t.Name] && w.lister.topics[t.Name] == nil }) {
+		return nil, ErrNoPatch
+	}
+	var own *GuideDraft
+	if run(func() { own, err = guide.patch(notices) }); err != nil {
+		return nil, err
+	}
+	p.Edits = append(p.Edits, model.Edit{Offset: x.Locator.Offset, Data: codec.AppendChecksum(locator, 0)})
+	return p, p.replaceGuides(own, carry())
+}
+
+// replace puts a writer's open block in the place of another, and its pages in the locator's entries.
+func (p *Patch) replace(old Block, w *Writer, entries []byte) error {
+	padding := w.endBlock(&old)
+	if padding < 0 {
+		return ErrNoPatch
+	}
+	for i, start := range w.starts {
+		binary.LittleEndian.PutUint32(entries[i*entrySize:], old.Records.Offset+start)
+	}
+	b := patchedBlock{w.encoder.records.data, w.proofs}
+	p.Edits = append(p.Edits, model.Edit{Offset: old.Records.Offset, Data: b.records}, model.Edit{Offset: old.Proofs.Offset, Data: b.proofs})
+	p.blocks, p.padding, w.starts = append(p.blocks, b), p.padding+padding, nil
+	return nil
+}
+
+// replaceGuides fills the own guide up, so that no byte of the old ones is left.
+func (p *Patch) replaceGuides(own, carried *GuideDraft) (err error) {
+	start := p.Own.Offset
+	var first, second []byte
+	first, p.Own = own.appendTo(nil)
+	second, p.Carried = carried.appendTo(nil)
+	spare := max(int(p.Size-start)-len(first)-len(second), 0)
+	if p.padding+spare > littlePadding+int(p.Size)/paddingShare {
+		return ErrNoPatch
+	}
+	first = codec.AppendChecksum(append(first[:len(first)-crc32.Size], make([]byte, spare)...), int(p.Own.HeadSize))
+	p.Own.Size = uint32(len(first))
+	index := p.encode()
+	p.Edits = append(p.Edits, model.Edit{Data: index}, model.Edit{Offset: start, Data: append(first, second...)})
+	p.Index, err = ParseIndex(index)
 	return err
 }
 
-func (ev *Event) clone() Event {
-	clone := *ev
-	clone.Before, clone.After = bytes.Clone(ev.Before), bytes.Clone(ev.After)
-	return clone
-}
-
-func (w *Writer) copyBlock(b Block, file, keys, locator []byte) error {
-	records := &w.encoder.records
-	for len(w.starts)*pageEvents < (len(w.keys)+len(keys))/keySize {
-		was := binary.LittleEndian.Uint32(locator[entrySize*len(w.starts):])
-		w.starts = append(w.starts, was-b.Records.Offset+uint32(len(records.data)))
+// Walk visits the events of the blocks that the patch replaces, as they come out of its edits.
+func (p *Patch) Walk(visit func(Event) error) (err error) {
+	for i := 0; i < len(p.blocks) && err == nil; i++ {
+		err = Block{paged: true}.Decode(p.blocks[i].records, p.blocks[i].proofs, nil, visit)
 	}
-	records.data, w.proofs = append(records.data, b.Records.In(file, 0)...), append(w.proofs, b.Proofs.In(file, 0)...)
-	w.keys, w.blocks = append(w.keys, keys...), append(w.blocks, b)
-	return b.check(file)
-}
-
-// patch returns the guide as it is once some events, which are in order, have taken the places of others.
-// Their accounts stay the same, and they have no subjects.
-func (g WholeGuide) patch(notices []Event) (*GuideDraft, error) {
-	d, added := newDraft(g.SeqRange), map[string][]Event{}
-	var a about
-	for _, ev := range notices {
-		if a.load(&ev); len(a.subjects) > 0 || len(a.topics) > 1 {
-			return nil, ErrNoPatch
-		}
-		for _, name := range a.topics {
-			added[string(name)] = append(added[string(name)], ev)
-		}
-	}
-	stays := func(seq model.Seq) bool {
-		_, replaced := slices.BinarySearchFunc(notices, Event{Seq: seq}, bySeq)
-		return !replaced
-	}
-	topics := slices.Clone(g.Topics)
-	for _, name := range slices.Sorted(maps.Keys(added)) {
-		if !slices.ContainsFunc(topics, func(t Topic) bool { return t.Name == name }) {
-			topics = append(topics, Topic{Name: name})
-		}
-	}
-	mentioned := map[uint32]bool{} // of the topics' keys
-	for _, t := range topics {
-		mentioned[model.ShardKey(t.Name)] = false
-	}
-	err := errors.Join(
-		d.accounts.Merge([]*postings.Reader{g.read(g.Accounts)}, func(postings.Posting) bool { return true }, func() {}),
-		d.mentions.Merge([]*postings.Reader{g.read(g.Mentions)}, func(p postings.Posting) bool {
-			if known, isTopic := mentioned[p.Key]; isTopic && !known {
-				mentioned[p.Key] = stays(p.At)
-			}
-			return stays(p.At)
-		}, func() {}))
-	copier := new(Encoder)
-	for i := 0; i < len(topics) && err == nil; i++ {
-		t := &topicDraft{Topic: topics[i]}
-		t.Copies, t.copies, err = copier.recopy(t.Copies.Span().In(g.data, 0), stays, added[t.Name])
-		// The name of a collection is content too, and goes with its last event.
-		if t.Listed = t.Listed && mentioned[model.ShardKey(t.Name)]; t.Unguided || t.Listed || len(t.Copies) > 0 {
-			d.topics[t.Name] = t
-		}
-	}
-	return d, err
-}
-
-func bySeq(a, b Event) int { return cmp.Compare(a.Seq, b.Seq) }
-
-// recopy writes a topic's copies again: those that stay, and some new ones.
-func (e *Encoder) recopy(pages []byte, stays func(model.Seq) bool, events []Event) (_ Pages, _ []byte, err error) {
-	if len(pages) > 0 {
-		err = DecodePages(pages, stays, func(ev Event) error {
-			events = append(events, ev.clone())
-			return nil
-		})
-	}
-	slices.SortFunc(events, bySeq)
-	e.records.data, e.records.pages, e.records.alone = nil, nil, true
-	for _, ev := range events {
-		e.add(ev)
-		e.records.endIfFull()
-	}
-	e.records.end()
-	return e.records.pages, e.records.data, err
+	return err
 }

@@ -27,12 +27,19 @@ func (r takedown) Apply(ev *Event) error {
 	return err
 }
 
+func newPatch(file []byte, key uint32) (*Patch, error) {
+	read := func(span Span) ([]byte, error) { return span.In(file, 0), nil }
+	return NewPatch(uint32(len(file)), read, takedown{keyRedactor(key)}, func(Event) {}, func() *GuideDraft { return nil }, func(step func()) { step() })
+}
+
 func patch(file []byte, key uint32) ([]byte, error) {
-	w := Writer{Trusting: true, Buffer: make([]byte, 0, 3*len(file))}
-	if err := w.Patch(file, takedown{keyRedactor(key)}, func(Event) {}, func() {}); err != nil {
+	p, err := newPatch(file, key)
+	if err != nil {
 		return nil, err
 	}
-	return w.Finish(), nil
+	edited := slices.Concat(file, make([]byte, int(p.Size)-len(file)))
+	p.Edits.Apply(edited, 0)
+	return edited, Check(edited)
 }
 
 // guided returns the seqs that a file's guide gives for each topic, account and subject, and checks its pages and copies.
@@ -127,9 +134,9 @@ func BenchmarkErasure(b *testing.B) {
 		b.Run(fmt.Sprint("patch/blocks=", blocks), func(b *testing.B) {
 			b.SetBytes(int64(len(file)))
 			for b.Loop() {
-				again, err := patch(file, victim)
+				p, err := newPatch(file, victim)
 				require.NoError(b, err)
-				require.NoError(b, WalkMatching(again, r.MayCover, ignore))
+				require.NoError(b, p.Walk(ignore))
 			}
 		})
 		b.Run(fmt.Sprint("anew/blocks=", blocks), func(b *testing.B) {

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -9,6 +10,9 @@ import (
 
 // blockBytes is the size of the frames at which a block ends.
 const blockBytes = 2 << 20
+
+// Each part of a block has slack, since a notice can be a little longer than the event that it replaces.
+const slack = 96
 
 // Writer builds a segment in memory. The zero value is ready. The same events
 // always give the same bytes. It is not safe for concurrent use.
@@ -26,7 +30,6 @@ type Writer struct {
 	encoder Encoder
 	about   about
 	lister  lister
-	own     *GuideDraft // takes the lister's place after Patch
 	open    Block
 	blocks  []Block
 	keys    []byte
@@ -40,7 +43,7 @@ func (w *Writer) Add(ev Event) {
 		w.start()
 	}
 	if w.add(ev); w.open.FrameBytes >= blockBytes {
-		w.endBlock()
+		w.endBlock(nil)
 	}
 }
 
@@ -73,24 +76,35 @@ func (w *Writer) add(ev Event) {
 	b.FrameBytes += uint32(len(ev.Before) + len(ev.After))
 }
 
-func (w *Writer) endBlock() {
-	records, b := &w.encoder.records, &w.open
-	var proofs []byte
+// endBlock gives the parts the lengths of those of a block that it replaces, and returns how much of that is padding, or -1 if they do not fit.
+func (w *Writer) endBlock(replaced *Block) (padding int) {
+	records, b, proofsStart := &w.encoder.records, &w.open, len(w.proofs)
 	if w.Unguided {
-		records.data, proofs = records.finish(records.data, plainText), w.encoder.proofs.finish(w.proofs, plainText)
+		records.data, w.proofs = records.finish(records.data, plainText), w.encoder.proofs.finish(w.proofs, plainText)
 	} else {
 		records.end()
+		w.proofs = w.encoder.proofs.finishTrees(w.proofs)
+		spareRecords, spareProofs := slack, slack
+		if replaced != nil {
+			spareRecords = int(b.Records.Offset+replaced.Records.Length) - len(records.data) - len(blockEnd) - crc32.Size
+			spareProofs = proofsStart + int(replaced.Proofs.Length) - len(w.proofs)
+		}
+		var fits bool
+		if w.proofs, fits = pad(w.proofs, proofsStart, spareProofs); !fits || !records.padLast(spareRecords) {
+			return -1
+		}
 		records.data, records.pages = codec.AppendChecksum(append(records.data, blockEnd...), int(b.Records.Offset)), records.pages[:0]
-		proofs = w.encoder.proofs.finishTrees(w.proofs)
+		padding = spareRecords + spareProofs
 	}
-	b.Records.Length, b.Proofs.Length = uint32(len(records.data))-b.Records.Offset, uint32(len(proofs)-len(w.proofs))
-	w.proofs, w.blocks, w.open = proofs, append(w.blocks, *b), Block{}
+	b.Records.Length, b.Proofs.Length = uint32(len(records.data))-b.Records.Offset, uint32(len(w.proofs)-proofsStart)
+	w.blocks, w.open = append(w.blocks, *b), Block{}
+	return padding
 }
 
 // Finish returns the segment, and starts the next. It is made where its larger part lies, so that little more memory is touched.
 func (w *Writer) Finish() []byte {
 	if w.open.Count > 0 {
-		w.endBlock()
+		w.endBlock(nil)
 	}
 	x, records := Index{Blocks: w.blocks, version: formatVersion}, &w.encoder.records
 	if w.Unguided {
@@ -114,16 +128,10 @@ func (w *Writer) Finish() []byte {
 		copy(file[before:], w.proofs)
 		copy(file[copy(file, head):], records.data)
 	}
-	if w.own == nil {
-		w.own = w.lister.finish(records)
-	}
-	if w.own != nil {
-		w.own.head.recordBytes = int64(recordBytes)
-	}
-	file, x.Own = w.own.appendTo(file)
+	file, x.Own = w.lister.finish(recordBytes, records).appendTo(file)
 	file, x.Carried = w.Carried.appendTo(file)
 	copy(file, x.encode())
 	w.blocks, w.keys, w.proofs, w.Buffer, w.Carried, w.lister, records.data, records.pages = nil, nil, nil, nil, nil, lister{}, nil, nil
-	w.own, w.starts = nil, nil
+	w.starts = nil
 	return file
 }

@@ -268,7 +268,7 @@ func (s *story) oldDisk(victims []*harness.Node) {
 
 // flipByte waits until the scrub has found the byte, so that no later fault takes the other copies first.
 func (s *story) flipByte(victims []*harness.Node) {
-	paths, err := filepath.Glob(filepath.Join(victims[0].Data, "extents", "*.v1"))
+	paths, err := filepath.Glob(filepath.Join(victims[0].Data, "extents", "[0-9]*"))
 	require.NoError(s.t, err)
 	if len(paths) == 0 {
 		return

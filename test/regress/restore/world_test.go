@@ -211,7 +211,7 @@ func (w *world) awaitWaiting(n *harness.Node, reason string) {
 }
 
 func (w *world) files(n *harness.Node) []string {
-	files, err := filepath.Glob(filepath.Join(n.Data, "extents", "*.v1"))
+	files, err := filepath.Glob(filepath.Join(n.Data, "extents", "[0-9]*"))
 	require.NoError(w.t, err)
 	return files
 }

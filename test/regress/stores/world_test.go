@@ -178,7 +178,7 @@ func emptied(n *harness.Node) func(wire.Cluster) bool {
 
 // files are a node's files of events, the largest first.
 func files(n *harness.Node) []string {
-	paths, _ := filepath.Glob(filepath.Join(n.Data, "extents", "*.v1")) // the pattern is sound
+	paths, _ := filepath.Glob(filepath.Join(n.Data, "extents", "[0-9]*")) // the pattern is sound
 	slices.SortFunc(paths, func(a, b string) int { return cmp.Compare(size(b), size(a)) })
 	return paths
 }

@@ -176,7 +176,10 @@ func (l *Leader) abandon(drafts ...model.ExtentID) error {
 func (l *Leader) begin(d state.Draft) (*control.Task, error) {
 	stores := l.Stores()
 	urgent := Urgent(l.State.Summary(), &d, stores.Workspace)
-	if d.Stores = stores.NewSegment(d.Writer, urgent); !slices.Contains(d.Stores, d.Writer) {
+	if d.Stores == nil {
+		d.Stores = stores.NewSegment(d.Writer, urgent)
+	}
+	if !slices.Contains(d.Stores, d.Writer) {
 		return &control.Task{}, nil
 	}
 	result, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Begin: &d}})

@@ -7,19 +7,10 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
-)
-
-const (
-	// searchSegments is how many segments one task searches.
-	searchSegments = 64
-	// No segment is written again while the stores have more than copyBacklog each to fetch of the last ones.
-	// So new segments wait for a second or two at most, and no third copy is left for later.
-	copyBacklog = 512 << 20
 )
 
 // Erasure takes the bytes of redacted events off the disks. A pass deals with the
@@ -33,10 +24,12 @@ type Erasure struct {
 	waiting string
 
 	cleanThrough model.Seq
-	handedOut    model.Seq               // tasks go round from here, so that a segment which cannot be read holds up no other
+	handedOut    model.Seq               // searches go round from here, so that a segment which cannot be read holds up no other
 	matches      map[model.ExtentID]bool // of the segments that were searched
 	leases       leases
-	consulted    model.Seq // the last carrier that was handed out
+	laps         map[model.NodeID]lap
+	amended      map[model.ExtentID]bool // of the drafts that are placed where their old files are
+	consulted    model.Seq               // the last carrier that was handed out
 	cleared      map[model.ExtentID]clearance
 	allSearched  bool // as of the last Step
 
@@ -66,47 +59,6 @@ func (e *Erasure) suspects(s State, after model.Seq) iter.Seq2[model.Segment, bo
 			}
 		}
 	}
-}
-
-// Next returns a segment for a store to write again, or else some to search.
-func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *model.Segment, search []model.Segment) {
-	summary := s.Summary()
-	e.leases.release(node, summary.View, now)
-	room := e.target.Made > 0 && hasRoomToReplace(s)
-	if !room && e.allSearched {
-		return nil, nil
-	}
-	for _, after := range []model.Seq{e.handedOut, 0} {
-		for segment, searched := range e.suspects(s, after) {
-			switch {
-			case len(search) == searchSegments:
-				return nil, search
-			case !searched && e.leases.take(segment.ID, node, now):
-				search, e.handedOut = append(search, segment), segment.Last
-			case !searched || !room || replacing(summary.Drafts, segment.ID):
-			case len(search) > 0:
-				return nil, search
-			default:
-				e.handedOut = segment.Last
-				return new(segment), nil
-			}
-		}
-		if len(search) > 0 {
-			break
-		}
-	}
-	return nil, search
-}
-
-func hasRoomToReplace(s State) bool {
-	summary := s.Summary()
-	room := copyBacklog * int64(max(summary.View.Taking(model.Store), 1))
-	for k := range s.Catalog().Kinds {
-		if len(k.Whole) > 0 && summary.Now < k.ReportsDue { // any other is stuck, or another task's
-			room -= k.Bytes * int64(model.Count(k.Stores, func(id model.NodeID) bool { return !slices.Contains(k.Whole, id) }))
-		}
-	}
-	return room > 0 && len(summary.Drafts) < 2*MaxDrafts
 }
 
 // Searched takes what a search for the first so many redactions found.
@@ -143,7 +95,7 @@ func (e *Erasure) Step(s State, archiving *Archiving, orphans *Orphans, vitals f
 			return 0
 		}
 		e.target, e.extents, e.matches = redactions, summary.RedactedExtents, map[model.ExtentID]bool{}
-		e.cleared = map[model.ExtentID]clearance{}
+		e.cleared, e.laps, e.amended = map[model.ExtentID]clearance{}, map[model.NodeID]lap{}, map[model.ExtentID]bool{}
 	}
 	unwritten := e.awaitWriters(s, vitals)
 	if s.Catalog().Unrewritten(e.extents) > 0 { // one that seemed empty has been claimed in
@@ -262,16 +214,6 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 		return l.begin(Replacement(replace, r.Node))
 	}
 	return l.retryCarrying(r.Node)
-}
-
-// beginErasing lets the store patch the old file, if that is where a replay would find each of its events.
-func (l *Leader) beginErasing(old *model.Segment, writer model.NodeID) (*control.Task, error) {
-	task, err := l.begin(Replacement(old, writer))
-	bounds := l.State.Summary().Bounds
-	if err == nil && task.Write != nil && old.Guide.Exists() && len(old.Lost) == 0 && old.After >= bounds.Trimmed && l.readOrphan(old.After) == nil {
-		task.Patch, task.Stores, task.Redactions = old, l.storesOf(*old), bounds.Redactions
-	}
-	return task, err
 }
 
 // WatchErasure records when the bytes of redacted events have left every disk.

@@ -119,6 +119,7 @@ func TestAGuideThatIsMadeLateIsSearchedThoughItsCarrierWasClean(t *testing.T) {
 	laden.Size = 1
 	w.apply(state.Command{Segment: &state.SegmentChange{Written: &laden}})
 	w.apply(state.Command{Copies: &control.StoreReport{Node: 2, Whole: []model.ExtentID{laden.ID}}})
+	erasure.Step(w, new(Archiving), new(Orphans), noVitals, 0)
 	_, search = erasure.Next(w, 1, time.Now())
 	require.Len(t, search, 1)
 	require.Equal(t, laden.ID, search[0].ID)

@@ -105,6 +105,8 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 		if view.Reached(model.Version5) && !outcome.Doubted {
 			change.Store = outcome.Node
 		}
+	case outcome.Amended && outcome.Written != nil:
+		l.noteAmended(outcome.Written.ID)
 	case outcome.Settled != nil && view.Reached(model.Version6):
 		change = &state.SegmentChange{Settled: []model.Segment{outcome.Settled.Name()}, Store: outcome.Node}
 	case outcome.Written == nil && outcome.Abandoned == 0:

@@ -3,13 +3,12 @@
 // so a test can cut the power between any two steps.
 //
 // A file holds an extent's records and nothing else. Its name is the extent's id
-// and the format's version.
+// and the format's version. See lineage for the copies that an erasure has amended.
 package disk
 
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"maps"
 	"slices"
@@ -46,6 +45,9 @@ type entry struct {
 	poisoned bool
 	removed  bool
 	writers  int // how many have the file open for writing
+	// borrowed is how much of Size takes no room of its own, until the copy's base is removed.
+	borrowed int64
+	heirs    []*entry
 }
 
 // growing reports that the file may be ahead of Size because of a write. A writer whose file was taken away keeps it open for long.
@@ -56,6 +58,7 @@ type Disk struct {
 	mending chan struct{} // has a token for each of the MendWrites under way
 	fs      vfs.FS
 	dir     string
+	files   *lineage
 
 	ballasting sync.Mutex // held while the ballast changes, or the disk is measured
 
@@ -68,12 +71,20 @@ type Disk struct {
 // Open counts the copies in dir, which it creates if need be. They may take up
 // maxBytes, or the whole disk but a reserve if that is 0.
 func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
-	d := &Disk{mending: make(chan struct{}, MendWrites), fs: files, dir: dir, entries: map[model.ExtentID]*entry{}, touched: map[model.ExtentID]bool{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
+	d := &Disk{mending: make(chan struct{}, MendWrites), fs: files, dir: dir, files: newLineage(files, dir), entries: map[model.ExtentID]*entry{}, touched: map[model.ExtentID]bool{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
 	if err := files.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
 	if err := volume.SyncFolder(files, files.PathDir(dir)); err != nil {
 		return nil, err
+	}
+	names, _ := files.List(dir) // list meets any fault
+	for _, name := range names {
+		if strings.HasSuffix(name, draftEnd) {
+			if err := files.Remove(files.PathJoin(dir, name)); err != nil {
+				return nil, err
+			}
+		}
 	}
 	ids, err := d.list()
 	if err != nil {
@@ -81,7 +92,7 @@ func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
 	}
 	for _, id := range ids {
 		e, _ := d.ensure(id)
-		size, err := d.fileSize(id)
+		size, err := d.files.size(id)
 		d.resize(e, size)
 		e.Damaged = err != nil // one bad file must not keep the others from being served
 	}
@@ -101,29 +112,15 @@ func (d *Disk) list() (ids []model.ExtentID, err error) {
 		id, idErr := strconv.ParseUint(stem, 10, 64)
 		version, versionErr := strconv.Atoi(suffix)
 		switch path := d.fs.PathJoin(d.dir, name); {
-		case idErr != nil || versionErr != nil: // not ours, such as lost+found
+		case idErr != nil || versionErr != nil:
+			ids = append(ids, d.files.learn(name)...) // none for such as lost+found
 		case version > formatVersion:
 			err = fmt.Errorf("%s has format %d, and this program reads only format %d: run a newer driftwood", path, version, formatVersion)
-		case path == d.path(model.ExtentID(id)):
+		case path == d.files.path(model.ExtentID(id)):
 			ids = append(ids, model.ExtentID(id))
 		}
 	}
 	return ids, err
-}
-
-// fileSize is 0 for a file that is missing.
-func (d *Disk) fileSize(id model.ExtentID) (uint32, error) {
-	info, err := d.fs.Stat(d.path(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return uint32(info.Size()), nil
-}
-
-func (d *Disk) path(id model.ExtentID) string {
-	return d.fs.PathJoin(d.dir, fmt.Sprintf("%012d.v%d", id, formatVersion))
 }
 
 // Copies returns the state of every copy.
@@ -168,7 +165,7 @@ func (d *Disk) Recount() (changed []model.ExtentID) {
 		}
 	}
 	for id, known := range copies {
-		if size, err := d.fileSize(id); err == nil && size != known.Size && d.noteSize(id, known.Size, size) {
+		if size, err := d.files.size(id); err == nil && size != known.Size && d.noteSize(id, known.Size, size) {
 			changed = append(changed, id)
 		}
 	}
@@ -188,12 +185,16 @@ func (d *Disk) noteSize(id model.ExtentID, before, size uint32) (changed bool) {
 
 // Remove deletes a copy. Whoever is still writing it gets an error.
 func (d *Disk) Remove(id model.ExtentID) error {
-	if err := d.fs.Remove(d.path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := d.files.remove(id); err != nil {
 		return err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if e := d.entries[id]; e != nil {
+		for _, borrower := range append(e.heirs, e) {
+			d.space.add(borrower.borrowed)
+			borrower.borrowed = 0
+		}
 		d.resize(e, 0)
 		e.removed = true
 		delete(d.entries, id)

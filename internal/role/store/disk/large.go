@@ -53,7 +53,7 @@ func (d *Disk) findLarge() {
 
 // largestRecord ends at any fault, which is for reads to report.
 func (d *Disk) largestRecord(e *entry) (largest uint32) {
-	file, err := d.fs.Open(d.path(e.id))
+	file, err := d.files.open(e.id)
 	if err != nil {
 		return 0
 	}

@@ -157,7 +157,7 @@ func (d *Disk) NextSound(id model.ExtentID, offset uint32) (uint32, error) {
 }
 
 func (d *Disk) nextHeader(id model.ExtentID, offset uint32) (uint32, error) {
-	file, err := d.fs.Open(d.path(id))
+	file, err := d.files.open(id)
 	if errors.Is(err, fs.ErrNotExist) {
 		return extent.NoOffset, nil
 	} else if err != nil {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// syncStep bounds what a live sync can find waiting before it.
-	syncStep  = 128 * (extent.HeaderSize + model.PageSize)
+	syncStep  = 128 * pageRecord
 	checkStep = 16 * model.PageSize
 )
 
@@ -58,7 +58,7 @@ func (d *Disk) readBack(id model.ExtentID, offset uint32, records []byte) error 
 
 // ReadUnchecked returns ranges of a segment's file, which have so many bytes in all. It leaves any fault for Read to judge.
 func (d *Disk) ReadUnchecked(id model.ExtentID, ranges [][2]uint32, size uint32) ([]byte, error) {
-	file, err := d.fs.Open(d.path(id))
+	file, err := d.files.open(id)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([
 	if len(records) > 0 {
 		return records, nil
 	}
-	err = fmt.Errorf("%s at offset %d: %w", d.path(id), offset, err)
+	err = fmt.Errorf("%s at offset %d: %w", d.files.path(id), offset, err)
 	if errors.Is(err, extent.ErrCorrupt) || errors.Is(err, errHole) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, d.lack(known, err)
 	}
@@ -63,10 +63,10 @@ func (d *Disk) find(id model.ExtentID) (*entry, entry) {
 // lack makes a cause an extent.ErrNoRecord, unless the file may have more than was counted, as when it is being put back.
 func (d *Disk) lack(known entry, cause error) error {
 	if !known.growing() {
-		if size, err := d.fileSize(known.id); err != nil {
+		if size, err := d.files.size(known.id); err != nil {
 			return err
 		} else if size > known.Size {
-			return fmt.Errorf("%s has grown, and is yet to be counted", d.path(known.id))
+			return fmt.Errorf("%s has grown, and is yet to be counted", d.files.path(known.id))
 		}
 	}
 	return fmt.Errorf("%w: %w", extent.ErrNoRecord, cause)
@@ -81,7 +81,7 @@ func isFault(err error) bool {
 // readFile returns the sound records among the available bytes, and what ended
 // them if that was not the limit.
 func (d *Disk) readFile(id model.ExtentID, offset, limit, available uint32, caching Caching) ([]byte, error) {
-	file, err := d.fs.Open(d.path(id))
+	file, err := d.files.open(id)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func (d *Disk) openOutput(e *entry) (*output, error) {
 	o := &output{disk: d, entry: e}
 	d.addWriters(e, 1)
 	var err error
-	if o.file, err = d.fs.OpenReadWrite(d.path(e.id), vfs.WriteCategoryUnspecified); err != nil {
+	if o.file, err = d.files.openToWrite(e.id); err != nil {
 		d.addWriters(e, -1)
 		return nil, o.poison(err)
 	}
@@ -109,7 +109,7 @@ func (o *output) poison(err error) error {
 		o.disk.space.Full = true
 		err = errors.Join(extent.ErrFull, err)
 	}
-	return fmt.Errorf("writing %s: %w", o.disk.path(o.entry.id), err)
+	return fmt.Errorf("writing %s: %w", o.disk.files.path(o.entry.id), err)
 }
 
 // Appender writes a new copy from its first record on. One goroutine may append

@@ -15,51 +15,92 @@ import (
 
 const patchReads, patchReadBytes = 8, 1 << 20
 
-// patch gives a writer the events of the file that a draft replaces. Read has those of the blocks that were made anew.
-func (r *Rewriter) patch(ctx context.Context, task *control.Task, draft *model.Segment, writer *segment.Writer, read *digest) error {
+// patch is write for a draft that differs from the file it replaces in a few blocks. It reports false if a walk must do it, which alone finds what is lost.
+func (r *Rewriter) patch(ctx context.Context, task *control.Task) (written *model.Segment, done bool, _ error) {
+	old, draft := task.Patch, *task.Write
+	p, err := r.findEdits(ctx, task, &draft)
+	if err != nil {
+		r.Log.Debug("a segment is written again from its events", "extent", old.ID, "cause", err)
+		return nil, false, nil
+	}
+	describe(&draft, p.Index)
+	draft.Events, draft.FirstMicros, draft.LastMicros = old.Events, old.FirstMicros, old.LastMicros
+	if !old.Archived && r.Amend(draft.ID, old.ID, old.Size, p.Edits) == nil {
+		r.offerEdits(&draft, old, p.Edits)
+		return &draft, true, nil
+	}
+	file, err := memory.Reserve(int(p.Size))
+	if err != nil {
+		return nil, true, err
+	}
+	defer func() { _ = memory.Release(file) }() // it fails only for memory that was not reserved
+	if err = r.readWhole(ctx, old, task.Stores[old.ID], file); err == nil {
+		p.Edits.Apply(file, 0)
+		work.Do(work.Upkeep, func() { err = segment.Check(file) })
+	}
+	if err != nil {
+		return nil, false, nil
+	}
+	return &draft, true, r.Keep(draft.ID, file, task.Urgent)
+}
+
+// findEdits fails unless the file has just the events that its row says, and the edits decode to those that were read.
+func (r *Rewriter) findEdits(ctx context.Context, task *control.Task, draft *model.Segment) (*segment.Patch, error) {
 	old := task.Patch
 	redactor, err := r.Source.Unerased(ctx, task.Redactions)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	file, err := memory.Reserve(int(old.Size))
+	var read digest
+	p, err := segment.NewPatch(old.Size, func(span segment.Span) ([]byte, error) {
+		return r.Source.ReadSegment(ctx, old, task.Stores[old.ID], span.Offset, span.Length)
+	}, redactor, read.add, func() (guide *segment.GuideDraft) {
+		guide, draft.Carried = r.carry(ctx, task)
+		return guide
+	}, func(step func()) { work.Do(work.Upkeep, step) })
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer func() { _ = memory.Release(file) }() // it fails only for memory that was not reserved
-	if err := r.readWhole(ctx, old, task.Stores[old.ID], file); err != nil {
-		return err
+	var events uint32
+	for _, b := range p.Blocks {
+		events += b.Count
 	}
-	draft.Events, draft.FirstMicros, draft.LastMicros, read.only = old.Events, old.FirstMicros, old.LastMicros, redactor.MayCover
-	slot := work.Enter(work.Upkeep)
-	defer func() { slot.Leave() }()
-	return writer.Patch(file, redactor, read.add, func() { slot = slot.Renew() })
+	if n := len(p.Blocks); n == 0 || events != old.Events || p.Blocks[0].First <= old.After || p.Blocks[n-1].Last != old.Last || p.Blocks[n-1].LastWall != old.LastMicros {
+		return nil, errors.New("the file has other events than its row says")
+	}
+	return p, verify(ctx, p.Walk, &read)
 }
 
-// readWhole fails unless the file has just the events that its row says.
 func (r *Rewriter) readWhole(ctx context.Context, s *model.Segment, stores []model.NodeID, file []byte) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(patchReads)
-	for offset := uint32(0); offset < s.Size && ctx.Err() == nil; offset += patchReadBytes {
+	for offset := uint32(0); offset < s.Size; offset += patchReadBytes {
 		reads.Go(func() error {
 			data, err := r.Source.ReadSegment(ctx, s, stores, offset, min(patchReadBytes, s.Size-offset))
 			copy(file[offset:], data)
 			return err
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return err
+	return reads.Wait()
+}
+
+func (r *Rewriter) offerEdits(draft, old *model.Segment, edits model.Edits) {
+	made := recipe{Draft: *draft, Base: old.ID, BaseSize: old.Size}
+	for _, edit := range edits {
+		made.Edited = append(made.Edited, segment.Span{Offset: edit.Offset, Length: uint32(len(edit.Data))})
 	}
-	index, err := segment.ParseIndex(file)
-	if err != nil {
-		return err
+	r.recipes.add(made)
+}
+
+// fetchEdits makes this store's copy from its own of the base. After a failure it has none, and fetches the whole.
+func (r *Rewriter) fetchEdits(ctx context.Context, e model.Extent, made *recipe) error {
+	edits := make(model.Edits, len(made.Edited))
+	for i, span := range made.Edited {
+		data, err := r.Source.ReadSegment(ctx, &made.Draft, e.Whole, span.Offset, span.Length)
+		if err != nil {
+			return err
+		}
+		edits[i] = model.Edit{Offset: span.Offset, Data: data}
 	}
-	var events uint32
-	for _, b := range index.Blocks {
-		events += b.Count
-	}
-	if n := len(index.Blocks); n == 0 || events != s.Events || index.Blocks[0].First <= s.After || index.Blocks[n-1].Last != s.Last || index.Blocks[n-1].LastWall != s.LastMicros {
-		return errors.New("the file has other events than its row says")
-	}
-	return nil
+	return r.Amend(e.ID, made.Base, made.BaseSize, edits)
 }

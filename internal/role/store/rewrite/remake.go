@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -19,8 +20,8 @@ import (
 // the cores to make it again. So a store in another zone makes its own copy, and keeps that if it is the same file.
 
 const (
-	// keptRecipes outlast the second or two in which the other stores ask.
-	keptRecipes = 8
+	// keptRecipes outlast the seconds in which the other stores ask.
+	keptRecipes = 1024
 	// After behindAfter segments in a row, rewriting is behind, and no cores are to be spared.
 	behindAfter = 3
 	// A store fetches the file after all if the recipe takes askTime, or making it remakeTime.
@@ -31,6 +32,10 @@ const (
 type recipe struct {
 	Draft model.Segment // as the leader gave it
 	Sum   [sha256.Size]byte
+	// Base is set instead if the file is that extent's, but for the Edited spans.
+	Base     model.ExtentID
+	BaseSize uint32
+	Edited   []segment.Span
 }
 
 var askRecipe = rpc.Method[model.ExtentID, recipe]{Name: "store.Recipe", Lane: rpc.Bulk}
@@ -53,10 +58,13 @@ func (r *Rewriter) offer(task *control.Task, file []byte) {
 	if self, _ := r.Control.View().Node(r.Self); self.Zone == "" || r.recipes.inARow.Load() >= behindAfter {
 		return
 	}
-	made := recipe{*task.Write, sum(file)}
-	r.recipes.mu.Lock()
-	defer r.recipes.mu.Unlock()
-	r.recipes.newest = append(r.recipes.newest[max(0, len(r.recipes.newest)+1-keptRecipes):], made)
+	r.recipes.add(recipe{Draft: *task.Write, Sum: sum(file)})
+}
+
+func (r *recipes) add(made recipe) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.newest = append(r.newest[max(0, len(r.newest)+1-keptRecipes):], made)
 }
 
 func (r *recipes) tell(_ context.Context, id *model.ExtentID) (*recipe, error) {
@@ -69,6 +77,7 @@ func (r *recipes) tell(_ context.Context, id *model.ExtentID) (*recipe, error) {
 }
 
 // Remake calls use with the file of an extent, if that is a segment which another zone has just written, and which comes out the same here.
+// If it is one that an erasure has just patched, it amends the store's copy of the old one instead.
 func (r *Rewriter) Remake(ctx context.Context, e model.Extent, use func(file []byte)) {
 	made := r.findRecipe(ctx, e)
 	if made == nil {
@@ -76,6 +85,12 @@ func (r *Rewriter) Remake(ctx context.Context, e model.Extent, use func(file []b
 	}
 	ctx, cancel := context.WithTimeout(ctx, remakeTime)
 	defer cancel()
+	if made.Base != 0 {
+		if err := r.fetchEdits(ctx, e, made); err != nil {
+			r.Log.Debug("a patched segment is fetched whole", "extent", e.ID, "cause", err)
+		}
+		return
+	}
 	r.recipes.remaking.Lock()
 	defer r.recipes.remaking.Unlock()
 	if err := r.build(ctx, &control.Task{Write: &made.Draft}, func(_ *model.Segment, file []byte, _ *digest) error {
@@ -93,13 +108,14 @@ func (r *Rewriter) findRecipe(ctx context.Context, e model.Extent) *recipe {
 	view := r.Control.View()
 	self, _ := view.Node(r.Self)
 	holders := slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return !n.Takes(model.Store) || !slices.Contains(e.Whole, n.ID) })
-	if self.Zone == "" || slices.ContainsFunc(holders, func(n model.Node) bool { return self.SharesZone(&n) }) {
+	if !view.Reached(model.Version6) || e.ReportsDue == 0 { // a copy that was lost has no recipe any more
 		return nil
 	}
+	isNear := self.Zone == "" || slices.ContainsFunc(holders, func(n model.Node) bool { return self.SharesZone(&n) })
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	for _, n := range holders {
-		if made, err := askRecipe.Call(ctx, r.Net, n.Addr, &e.ID); err == nil {
+		if made, err := askRecipe.Call(ctx, r.Net, n.Addr, &e.ID); err == nil && (made.Base != 0 || !isNear) {
 			return made
 		}
 	}

@@ -31,21 +31,30 @@ const (
 
 // write makes a draft durable on this store, once its file has decoded to the very events that were read.
 func (r *Rewriter) write(ctx context.Context, task *control.Task) (written *model.Segment, err error) {
+	if task.Patch != nil {
+		if written, done, err := r.patch(ctx, task); done {
+			return written, err
+		}
+	}
 	err = r.build(ctx, task, func(draft *model.Segment, file []byte, read *digest) error {
-		if err := verify(ctx, file, read); err != nil {
+		if err := verify(ctx, func(visit func(segment.Event) error) error { return segment.Walk(file, visit) }, read); err != nil {
 			r.misled.Store(true)
 			return fmt.Errorf("the segment of seqs %d to %d: %w", draft.After+1, draft.Last, err)
 		}
 		index, _ := segment.ParseIndex(file) // verify has read it
-		draft.Size, draft.IndexSize, draft.Guide = index.Size, index.Keys.Offset, index.Own
-		if draft.Carried != nil {
-			draft.Carried.Place = index.Carried
-		}
+		describe(draft, index)
 		written = draft
 		r.offer(task, file)
 		return r.Keep(draft.ID, file, task.Urgent)
 	})
 	return written, err
+}
+
+func describe(draft *model.Segment, index *segment.Index) {
+	draft.Size, draft.IndexSize, draft.Guide = index.Size, index.Keys.Offset, index.Own
+	if draft.Carried != nil {
+		draft.Carried.Place = index.Carried
+	}
 }
 
 // build makes a task's file in memory, which lasts while use runs.
@@ -64,11 +73,8 @@ func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft
 	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)  // only a hint
 	writer := segment.Writer{Buffer: buffer[:0], Trusting: !r.misled.Load(), Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
 	var read digest
-	if unused := writer; task.Patch == nil || r.patch(ctx, task, &draft, &writer, &read) != nil { // only a walk finds what is lost
-		draft, writer, read = *task.Write, unused, digest{}
-		if err := r.walk(ctx, task, &draft, &writer, &read); err != nil {
-			return err
-		}
+	if err := r.walk(ctx, task, &draft, &writer, &read); err != nil {
+		return err
 	}
 	writer.Carried, draft.Carried = guide, covered
 	var file []byte
@@ -104,11 +110,11 @@ func (r *Rewriter) walk(ctx context.Context, task *control.Task, draft *model.Se
 	return nil
 }
 
-func verify(ctx context.Context, file []byte, read *digest) error {
+func verify(ctx context.Context, walk func(visit func(segment.Event) error) error, read *digest) error {
 	var decoded digest
 	decoded.SetSeed(read.Seed())
 	slot, sliced := work.Enter(work.Upkeep), 0
-	err := segment.WalkMatching(file, func(key uint32) bool { return read.only == nil || read.only(key) }, func(ev segment.Event) error {
+	err := walk(func(ev segment.Event) error {
 		decoded.add(ev)
 		if sliced += len(ev.Before) + len(ev.After); sliced >= sliceBytes {
 			slot.Leave()
@@ -148,10 +154,7 @@ func (r *Rewriter) carry(ctx context.Context, task *control.Task) (guide *segmen
 }
 
 // digest sums all that a replay shows of a run of events.
-type digest struct {
-	maphash.Hash
-	only func(shardKey uint32) bool // if set, the run is only the blocks with such an event
-}
+type digest struct{ maphash.Hash }
 
 func (d *digest) add(ev segment.Event) {
 	var header [6 * 8]byte
