@@ -1,7 +1,8 @@
 # Functions that run real nodes on a made window. Source it from the repository's root, with W set to a folder. See README.md.
+H=${H:-127.0.0.1}
 export DRIFTWOOD_CLUSTER_SECRET="a secret for this experiment" DRIFTWOOD_ADMIN_PASSWORD="a password for this experiment"
-export DRIFTWOOD_PLC_URL=http://127.0.0.1:9000 DRIFTWOOD_JOIN=127.0.0.1:2571 DRIFTWOOD_MEMORY=8GiB
-export AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b AWS_EC2_METADATA_DISABLED=true
+export DRIFTWOOD_PLC_URL=http://$H:9000 DRIFTWOOD_JOIN=$H:2571 DRIFTWOOD_MEMORY=8GiB
+export AWS_ENDPOINT_URL=http://$H:9000 AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b AWS_EC2_METADATA_DISABLED=true
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
 declare -A pid
 
@@ -31,24 +32,24 @@ build() {
 }
 
 # outside serves the bucket and the directory.
-outside() { mkdir -p "$W/bucket"; bin/window bucket "$W/bucket" "$@" & }
+outside() { mkdir -p "$W/bucket"; bin/window bucket "$W/bucket" --listen $H:9000 "$@" & pid[outside]=$!; }
 
 # start N ROLES [FLAG]...: node 0 is the edge, and 1 the leader.
 start() {
 	taskset -c "${CORES_OF_NODE:-$(taskset -cp $$ | cut -d: -f2 | tr -d ' ')}" "${PROGRAM:-bin/driftwood}" serve --data "$W/node$1" --roles "$2" "${@:3}" \
-		--listen 127.0.0.1:247$1 --cluster-listen 127.0.0.1:257$1 --metrics-listen 127.0.0.1:267$1 2>>"$W/node$1.log" &
+		--listen $H:247$1 --cluster-listen $H:257$1 --metrics-listen $H:267$1 2>>"$W/node$1.log" &
 	pid[$1]=$!
 }
 stop() { for n; do kill "${pid[$n]}"; wait "${pid[$n]}"; done; }
-metric() { curl -s 127.0.0.1:267$1/metrics | awk -v name="driftwood_$2" 'index($1, name) == 1 { sum += $2 } END { printf "%.0f\n", sum }'; }
-status() { bin/driftwood cluster status --url http://127.0.0.1:2471 "$@"; }
+metric() { curl -s $H:267$1/metrics | awk -v name="driftwood_$2" 'index($1, name) == 1 { sum += $2 } END { printf "%.0f\n", sum }'; }
+status() { bin/driftwood cluster status --url http://$H:2471 "$@"; }
 
 # seed STORES: moves what `window make $W/made` wrote onto so many stores.
 seed() {
 	local stores; stores=$(seq 2 "$1")
 	MADE=$W/seeding PROGRAM=bin/seeder start 1 sequencer,store
 	for n in $stores; do MADE=$W/seeding PROGRAM=bin/seeder start "$n" store; done
-	sleep 2; bin/driftwood cluster init --url http://127.0.0.1:2471 || return
+	sleep 2; bin/driftwood cluster init --url http://$H:2471 || return
 	sleep 3; ln -s made "$W/seeding"
 	while [ -n "$(find "$W/made" -name '*[0-9]' -type f -print -quit)" ]; do sleep 1; done
 	sleep 3; rm "$W/seeding"; stop $stores 1
@@ -59,9 +60,10 @@ replay() {
 	[ -e "$W/cert" ] || openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=edge -keyout "$W/key" -out "$W/cert" 2>/dev/null
 	find "$W/node0" -mindepth 1 -maxdepth 1 -type d -exec rm -r {} + 2>/dev/null
 	CORES_OF_NODE=${EDGE_CORES:-0-3} start 0 edge --tls-cert "$W/cert" --tls-key "$W/key"
-	until curl -sfo /dev/null 127.0.0.1:2670/livez; do sleep 0.1; done; sleep 1
+	until curl -sfo /dev/null $H:2670/livez; do sleep 0.1; done; sleep 1
 	local index pages; index=$(metric 1 'store_read_bytes_total{lane="bulk"}') pages=$(metric 1 'store_read_bytes_total{lane="scattered"}')
-	bin/window replay "$W/made" "$@"
+	curl -so /dev/null $AWS_ENDPOINT_URL/counts
+	bin/window replay "$W/made" --edge $H:2470 "$@"
 	awk '/^VmHWM/ { printf "%d MB RSS; ", $2 / 1000 } FILENAME ~ /stat$/ { printf "%.1f CPU-s, ", ($14 + $15) / 100 }' /proc/"${pid[0]}"/{stat,status}
 	if [ -n "$DRIFTWOOD_ARCHIVE" ]; then curl -s $AWS_ENDPOINT_URL/counts; else
 		echo "$((($(metric 1 'store_read_bytes_total{lane="scattered"}') - pages) / 1000)) KB of pages, $((($(metric 1 'store_read_bytes_total{lane="bulk"}') - index) / 1000)) KB else"

@@ -18,7 +18,7 @@ func someKey(random *rand.Rand) uint32 {
 
 func some(random *rand.Rand, count int) (list []Posting, _ Table, _ []byte) {
 	for range count {
-		list = append(list, Posting{someKey(random), random.Int64N(1 << (1 + random.IntN(50)))})
+		list = append(list, Posting{Key: someKey(random), At: random.Int64N(1 << (1 + random.IntN(50)))})
 	}
 	w := Writer{Base: 1000}
 	w.Add(slices.Clone(list))
@@ -65,7 +65,7 @@ func TestAMergeOfSlicesHasAllTheirPostings(t *testing.T) {
 		expected = append(expected, slices.DeleteFunc(list, func(p Posting) bool { return !within(p) })...)
 	}
 	var w Writer
-	require.NoError(t, w.Merge(sources, within, func() {}))
+	require.NoError(t, w.Merge(sources, func(p *Posting) bool { return within(*p) }, func() {}))
 	table, data := w.Finish()
 	for r := table.Read(data); r.Next(); {
 		merged = append(merged, r.Posting)
@@ -86,4 +86,15 @@ func FuzzReader(f *testing.F) {
 		page[uint(damaged)%uint(len(page))]++
 		require.ErrorIs(t, table.Search(page, []uint32{0}, func(Posting) {}), ErrCorrupt)
 	})
+}
+
+func TestOnlyATableWithNotesKeepsThem(t *testing.T) {
+	for notes, want := range map[bool]uint32{true: 1<<32 - 1, false: 0} {
+		w := Writer{Base: 1 << 52, Notes: notes}
+		w.Add([]Posting{{Key: 3, At: 1<<52 + 9, Note: 1<<32 - 1}})
+		table, data := w.Finish()
+		r := table.Read(data)
+		require.True(t, r.Next())
+		require.Equal(t, Posting{Key: 3, At: 1<<52 + 9, Note: want}, r.Posting)
+	}
 }

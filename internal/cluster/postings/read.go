@@ -19,6 +19,7 @@ type Reader struct {
 	pages      Table
 	data, page []byte
 	base       int64
+	notes      bool
 }
 
 // Read takes the bytes of the table's Range.
@@ -35,15 +36,18 @@ func (r *Reader) Next() bool {
 	if step := r.number(); step > 0 {
 		r.Key, r.At = r.Key+uint32(step), r.base
 	}
-	r.At += r.number()
+	if r.At, r.Note = r.At+r.number(), 0; r.notes {
+		r.Note = uint32(r.number())
+	}
 	return r.Err == nil
 }
 
 func (r *Reader) open() {
 	length := min(int(r.pages[0].Length), len(r.data))
 	r.page, _ = codec.CutChecksum(r.data[:length]) // a damaged one has no base
-	r.base = r.number()
-	r.Posting, r.pages, r.data = Posting{r.pages[0].First, r.base}, r.pages[1:], r.data[length:]
+	first := r.number()
+	r.base, r.notes = first>>1, first&1 != 0
+	r.Posting, r.pages, r.data = Posting{Key: r.pages[0].First, At: r.base}, r.pages[1:], r.data[length:]
 }
 
 func (r *Reader) number() int64 {

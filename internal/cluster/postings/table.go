@@ -11,8 +11,9 @@ import (
 
 // Posting says that a key occurs at a number, such as a seq.
 type Posting struct {
-	Key uint32
-	At  int64
+	Key  uint32
+	Note uint32 // kept only by a table that has Notes
+	At   int64
 }
 
 // Compare is the order of a table.

@@ -11,11 +11,12 @@ import (
 
 const pageBytes = 4 << 10
 
-// Writer builds a table. A page has the base, and then for each posting its steps from the last key and from the
-// last number of that key, or the base.
+// Writer builds a table. A page has the base, with a lowest bit for Notes, and then for each posting its steps
+// from the last key and from the last number of that key, or the base, and its note.
 type Writer struct {
 	// Base should be just below the lowest number, since the distances from it are stored.
-	Base int64
+	Base  int64
+	Notes bool
 
 	table Table
 	data  []byte
@@ -29,13 +30,18 @@ type Writer struct {
 func (w *Writer) Add(list []Posting) {
 	for _, p := range slices.Compact(w.sorted(list)) {
 		if len(w.data) == w.start {
-			w.table, w.last = append(w.table, Page{First: p.Key, Offset: uint32(w.start)}), Posting{p.Key, w.Base}
-			w.data = binary.AppendUvarint(w.data, uint64(w.Base))
+			w.table, w.last = append(w.table, Page{First: p.Key, Offset: uint32(w.start)}), Posting{Key: p.Key, At: w.Base}
+			if w.data = binary.AppendUvarint(w.data, uint64(w.Base)<<1); w.Notes {
+				w.data[w.start] |= 1
+			}
 		}
 		if p.Key != w.last.Key {
 			w.last.At = w.Base
 		}
 		w.data = binary.AppendUvarint(binary.AppendUvarint(w.data, uint64(p.Key-w.last.Key)), uint64(p.At-w.last.At))
+		if w.Notes {
+			w.data = binary.AppendUvarint(w.data, uint64(p.Note))
+		}
 		if w.last = p; len(w.data)-w.start >= pageBytes {
 			w.endPage()
 		}
@@ -87,8 +93,8 @@ func (w *Writer) Finish() (Table, []byte) {
 // mergeStep is the range of keys that is in memory at once.
 const mergeStep = 1 << 22
 
-// Merge adds the postings of other tables that keep accepts. It calls pause after each short step.
-func (w *Writer) Merge(sources []*Reader, keep func(Posting) bool, pause func()) error {
+// Merge adds the postings of other tables that keep accepts, and may give a note. It calls pause after each short step.
+func (w *Writer) Merge(sources []*Reader, keep func(*Posting) bool, pause func()) error {
 	more := make([]bool, len(sources))
 	for i, r := range sources {
 		more[i] = r.Next()
@@ -97,7 +103,7 @@ func (w *Writer) Merge(sources []*Reader, keep func(Posting) bool, pause func())
 	for end := uint64(mergeStep); end <= 1<<32; end, list = end+mergeStep, list[:0] {
 		for i, r := range sources {
 			for ; more[i] && uint64(r.Key) < end; more[i] = r.Next() {
-				if keep(r.Posting) {
+				if keep(&r.Posting) {
 					list = append(list, r.Posting)
 				}
 			}

@@ -19,7 +19,7 @@ const AnyTopic = "*"
 // by their seqs, so they stay true when a segment is written again.
 type Guide struct {
 	model.SeqRange
-	// Accounts lists every event by its shard key.
+	// Accounts lists every event by its shard key. In a carried guide its notes are Hints, as are those of Wide.
 	Accounts postings.Table
 	// Mentions lists events by the shard keys of their subjects, and of the names of Listed topics.
 	Mentions postings.Table

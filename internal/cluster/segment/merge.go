@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -19,9 +20,9 @@ const (
 	mergedPage = 16 << 10
 )
 
-// Merge makes the guide that a segment carries, from the own guides of the segments in its range, in order. Earlier has
+// Merge makes the guide that a segment carries, from the own guides and locators of the segments in its range, in order. Earlier has
 // the accounts from WideAfter to there, at least those of the slice. It calls pause after each short step.
-func Merge(c *model.Carried, guides []WholeGuide, earlier []*postings.Reader, pause func()) (*GuideDraft, error) {
+func Merge(c *model.Carried, guides []WholeGuide, locators []Locator, earlier []*postings.Reader, pause func()) (*GuideDraft, error) {
 	d := newDraft(c.SeqRange)
 	var accounts, mentions []*postings.Reader
 	for _, g := range guides {
@@ -30,11 +31,16 @@ func Merge(c *model.Carried, guides []WholeGuide, earlier []*postings.Reader, pa
 		d.head.recordBytes += g.recordBytes
 	}
 	d.mergeTopics(guides)
-	d.wide.Base = c.WideAfter
-	all := func(postings.Posting) bool { return true }
+	d.wide.Base, d.wide.Notes, d.accounts.Notes = c.WideAfter, true, true
+	hint := func(p *postings.Posting) bool {
+		if i := sort.Search(len(locators), func(i int) bool { return locators[i].row.Last >= p.At }); p.At > c.After && i < len(locators) {
+			p.Note = uint32(locators[i].hint(p.At))
+		}
+		return true
+	}
 	return d, cmp.Or(
-		d.accounts.Merge(accounts, all, pause), d.mentions.Merge(mentions, all, pause),
-		d.wide.Merge(earlier, func(p postings.Posting) bool { return model.SliceOf(p.Key) == c.Slice }, pause))
+		d.accounts.Merge(accounts, hint, pause), d.mentions.Merge(mentions, func(*postings.Posting) bool { return true }, pause),
+		d.wide.Merge(earlier, func(p *postings.Posting) bool { return model.SliceOf(p.Key) == c.Slice && hint(p) }, pause))
 }
 
 // mergeTopics takes the copies of the smallest topics as they are, since each page decodes alone.

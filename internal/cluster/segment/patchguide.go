@@ -46,8 +46,8 @@ func (g WholeGuide) patch(notices []Event) (*GuideDraft, error) {
 		mentioned[model.ShardKey(t.Name)] = false
 	}
 	err := errors.Join(
-		d.accounts.Merge([]*postings.Reader{g.read(g.Accounts)}, func(postings.Posting) bool { return true }, func() {}),
-		d.mentions.Merge([]*postings.Reader{g.read(g.Mentions)}, func(p postings.Posting) bool {
+		d.accounts.Merge([]*postings.Reader{g.read(g.Accounts)}, func(*postings.Posting) bool { return true }, func() {}),
+		d.mentions.Merge([]*postings.Reader{g.read(g.Mentions)}, func(p *postings.Posting) bool {
 			if known, isTopic := mentioned[p.Key]; isTopic && !known {
 				mentioned[p.Key] = stays(p.At)
 			}

@@ -73,7 +73,7 @@ func TestARedactedFileLosesACarriedGuideThatListsTheAccount(t *testing.T) {
 	guide, err := ReadWholeGuide(x.Own, spansOf(earlier))
 	require.NoError(t, err)
 	var w Writer
-	w.Carried, err = Merge(&model.Carried{SeqRange: guide.SeqRange}, []WholeGuide{guide}, nil, func() {})
+	w.Carried, err = Merge(&model.Carried{SeqRange: guide.SeqRange}, []WholeGuide{guide}, nil, nil, func() {})
 	require.NoError(t, err)
 	w.Add(own)
 	file := w.Finish()

@@ -41,7 +41,7 @@ func (a *Assembler) Carry(ctx context.Context, draft *model.Segment) (*segment.G
 	if len(run) == 0 || run[len(run)-1].Last != c.Last || count.Made < draft.Redactions {
 		return nil, c, errors.New("the leader does not list its segments")
 	}
-	guides, err := a.ownGuides(ctx, run, count)
+	guides, locators, err := a.ownGuides(ctx, run, count)
 	if err != nil {
 		return nil, c, err
 	}
@@ -49,7 +49,7 @@ func (a *Assembler) Carry(ctx context.Context, draft *model.Segment) (*segment.G
 	earlier := a.widen(ctx, &c, listed)
 	slot := work.Enter(work.Upkeep)
 	defer func() { slot.Leave() }()
-	merged, err := segment.Merge(&c, guides, earlier, func() { slot = slot.Renew() })
+	merged, err := segment.Merge(&c, guides, locators, earlier, func() { slot = slot.Renew() })
 	return merged, c, err
 }
 
@@ -69,17 +69,18 @@ func (a *Assembler) listBetween(ctx context.Context, after, last model.Seq) (lis
 	return listed, count, nil
 }
 
-func (a *Assembler) ownGuides(ctx context.Context, run []control.ListedSegment, count model.Redactions) ([]segment.WholeGuide, error) {
+func (a *Assembler) ownGuides(ctx context.Context, run []control.ListedSegment, count model.Redactions) ([]segment.WholeGuide, []segment.Locator, error) {
 	redacted, err := a.Redacted(ctx, count)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	guides := make([]segment.WholeGuide, len(run))
+	guides, locators := make([]segment.WholeGuide, len(run)), make([]segment.Locator, len(run))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(walkReads)
 	var remaking sync.Mutex // it takes memory
 	for i, s := range run {
 		reads.Go(func() (err error) {
+			locators[i] = segment.ReadLocator(&s.Segment, a.spans(ctx, &s.Segment, s.Stores))
 			guides[i], err = segment.ReadWholeGuide(s.Guide, a.spans(ctx, &s.Segment, s.Stores))
 			if err != nil || redacted != nil && s.Redactions < count.Made && guides[i].Lists(redacted.hasKey) {
 				remaking.Lock()
@@ -91,7 +92,7 @@ func (a *Assembler) ownGuides(ctx context.Context, run []control.ListedSegment, 
 			return err
 		})
 	}
-	return guides, reads.Wait()
+	return guides, locators, reads.Wait()
 }
 
 // remakeGuide is for a segment whose own guide is damaged, or has what is redacted.

@@ -25,24 +25,17 @@ func (s search) gather(l *leg) (_ []*segment.Event, last model.Seq, err error) {
 	g := gathering{search: s, after: l.After, events: newEarliest(last, 2*s.size, func(ev *segment.Event) (model.Seq, int64) {
 		return ev.Seq, int64(eventSize + len(ev.Before) + len(ev.After))
 	})}
-	count, _ := slices.BinarySearch(l.hits, last+1)
+	count, _ := slices.BinarySearchFunc(l.hits, last+1, mark.compare)
 	hits, rest := make([]hit, count), l.rows
-	for i, seq := range l.hits[:count] {
-		if rest[0].Last < seq {
-			rest = rest.above(seq - 1)
+	for i, m := range l.hits[:count] {
+		if rest[0].Last < m.seq {
+			rest = rest.above(m.seq - 1)
 		}
-		hits[i] = hit{seq: seq, row: rest[0]}
+		hits[i] = hit{mark: m, row: rest[0]}
 	}
 	var reads errgroup.Group
 	reads.Go(func() error { return g.fromCopies(l.copies) })
-	reads.Go(func() error {
-		if s.selection.Detail == model.WithoutProofs {
-			if err := g.fromPages(hits); err != nil {
-				return err
-			}
-		}
-		return g.fromBlocks(slices.DeleteFunc(hits, func(h hit) bool { return h.found || h.seq > g.events.last.Load() }))
-	})
+	reads.Go(func() error { return g.fromSegments(hits) })
 	err = reads.Wait()
 	events, last := g.events.trim()
 	return events, last, err
@@ -58,8 +51,8 @@ func (s search) reach(l *leg) (last model.Seq) {
 		switch {
 		case len(hits) == 0 && len(copies) == 0:
 			return l.Last
-		case len(copies) == 0 || len(hits) > 0 && hits[0] < copies[0].Last:
-			last, room, hits = hits[0], room-perHit, hits[1:]
+		case len(copies) == 0 || len(hits) > 0 && hits[0].seq < copies[0].Last:
+			last, room, hits = hits[0].seq, room-perHit, hits[1:]
 		default:
 			last, room, copies = copies[0].Last, room-copyCost*int64(copies[0].Length), copies[1:]
 		}

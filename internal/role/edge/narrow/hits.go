@@ -1,7 +1,6 @@
 package narrow
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -13,41 +12,54 @@ import (
 // A store is asked for at most maxScattered places at once, each of at most maxPages. A bucket sends what lies between them, up to readGap.
 const maxScattered, maxPages = 128, 16 << 10
 
-// hit is an event that a guide has named.
+// hit is a mark that a round is looking for.
 type hit struct {
-	seq   model.Seq
+	mark
 	row   *row
 	span  segment.Span // what is to be read next
 	found bool
 }
 
-func bySeq(h hit, seq model.Seq) int { return cmp.Compare(h.seq, seq) }
+// fromSegments tries the cheaper ways first. Those are only guesses: a hit counts as found once its own event has come out of a sound page.
+func (g gathering) fromSegments(hits []hit) error {
+	if g.selection.Detail == model.WithoutProofs {
+		for _, guess := range []func([]hit) error{g.byHints, g.byLocators} {
+			if err := guess(hits); err != nil {
+				return err
+			} else if err := g.readSpans(hits, g.decodePages); err != nil {
+				return err
+			}
+			hits = slices.DeleteFunc(hits, func(h hit) bool { return h.found || h.seq > g.events.last.Load() })
+		}
+	}
+	return g.fromBlocks(hits)
+}
 
-// fromPages reads each hit's entry in the locator, and then its page. That is only a short cut:
-// a hit counts as found once its own event has come out of a sound page, and the others are left to fromBlocks.
-func (g gathering) fromPages(hits []hit) error {
+func (gathering) byHints(hits []hit) error {
+	for i := range hits {
+		hits[i].span = hits[i].hint.Pages(&hits[i].row.Segment)
+	}
+	return nil
+}
+
+func (g gathering) byLocators(hits []hit) error {
 	for i := range hits {
 		hits[i].span = segment.EntryOf(&hits[i].row.Segment, hits[i].seq)
 	}
-	err := g.readSpans(hits, func(same []hit, entry []byte) {
+	return g.readSpans(hits, func(same []hit, entry []byte) {
 		for i := range same {
 			same[i].span = segment.PagesAt(&same[i].row.Segment, entry)
 		}
 	})
-	if err != nil {
-		return err
-	}
-	return g.readSpans(hits, func(same []hit, pages []byte) {
-		found := 0
-		err := g.collect(func(visit func(segment.Event) error) error {
-			return segment.DecodePages(pages, func(seq model.Seq) bool { return found < len(same) && same[found].seq == seq }, func(ev segment.Event) error {
-				found++
-				return visit(ev)
-			})
+}
+
+func (g gathering) decodePages(same []hit, pages []byte) {
+	_ = g.collect(func(visit func(segment.Event) error) error { // a fault only leaves hits to the next way
+		return segment.DecodePages(pages, func(seq model.Seq) bool { return len(same) > 0 && same[0].seq == seq }, func(ev segment.Event) error {
+			err := visit(ev)
+			same[0].found, same = err == nil, same[1:]
+			return err
 		})
-		for i := range found {
-			same[i].found = err == nil
-		}
 	})
 }
 
@@ -97,7 +109,7 @@ func (g gathering) fromBlocks(hits []hit) error {
 			index, err := from.Index(ctx, &r.Segment, r.Stores)
 			for err == nil && len(hits) > 0 {
 				b := index.Blocks[index.FindSeq(hits[0].seq)]
-				count, _ := slices.BinarySearchFunc(hits, b.Last+1, bySeq)
+				count, _ := slices.BinarySearchFunc(hits, b.Last+1, hit.compare)
 				blocks[i], hits = append(blocks[i], wantedBlock{b, hits[:count]}), hits[count:]
 			}
 			return err
@@ -115,7 +127,7 @@ func (g gathering) fromBlocks(hits []hit) error {
 			spans = append(spans, b.Proofs)
 		}
 		isHit := func(ev *segment.Event) bool {
-			_, found := slices.BinarySearchFunc(b.hits, ev.Seq, bySeq)
+			_, found := slices.BinarySearchFunc(b.hits, ev.Seq, hit.compare)
 			return found
 		}
 		return g.read(part{row: b.hits[0].row}, func(data [][]byte) error {

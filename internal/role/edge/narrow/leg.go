@@ -23,9 +23,19 @@ type leg struct {
 	// scan is set if the guides do not say.
 	scan   bool
 	rows   rows
-	hits   []model.Seq // to be read from the segments' blocks
-	copies []copyPage  // in the order of their last seqs
+	hits   []mark     // to be read from the segments' blocks
+	copies []copyPage // in the order of their last seqs
 }
+
+// mark is an event that a guide has named.
+type mark struct {
+	seq  model.Seq
+	hint segment.Hint
+}
+
+const markSize = 16
+
+func (m mark) compare(seq model.Seq) int { return cmp.Compare(m.seq, seq) }
 
 type copyPage struct {
 	segment.Page
@@ -33,7 +43,7 @@ type copyPage struct {
 }
 
 func (l *leg) from(after model.Seq) *leg {
-	passed, _ := slices.BinarySearch(l.hits, after+1)
+	passed, _ := slices.BinarySearchFunc(l.hits, after+1, mark.compare)
 	copied, _ := slices.BinarySearchFunc(l.copies, after+1, func(p copyPage, seq model.Seq) int { return cmp.Compare(p.Last, seq) })
 	return &leg{SeqRange: model.SeqRange{After: after, Last: l.Last}, rows: l.rows.above(after), hits: l.hits[passed:], copies: l.copies[copied:]}
 }
@@ -168,17 +178,17 @@ func (s search) lookUp(l *leg, lookups map[lookup][][]uint32) error {
 	if err != nil {
 		return err
 	}
-	hits := newEarliest(l.Last, s.size/2, func(seq model.Seq) (model.Seq, int64) { return seq, 8 })
+	hits := newEarliest(l.Last, s.size/2, func(m mark) (model.Seq, int64) { return m.seq, markSize })
 	err = inParallel(slices.Concat(reads...), func(_ int, r read) error {
 		if r.after() >= hits.last.Load() {
 			return nil
 		}
 		return s.read(r.part, func(data [][]byte) error {
-			var seqs []model.Seq
-			defer func() { hits.add(seqs) }()
+			var marks []mark
+			defer func() { hits.add(marks) }()
 			return r.pages.Search(data[0], keysOf(r.lookup), func(p postings.Posting) {
 				if p.At > l.After {
-					seqs = append(seqs, p.At)
+					marks = append(marks, mark{p.At, segment.Hint(p.Note)})
 				}
 			})
 		}, segment.SpanOf(r.pages))

@@ -77,6 +77,22 @@ func TestAReplayReadsOnlyGuidesAndItsOwnEvents(t *testing.T) {
 	})
 }
 
+func TestAnAccountsEventCostsOneSmallRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 7)
+		w.add(3000, 1, new(segment.Writer))
+		w.add(1, 1, new(segment.Writer))
+		time.Sleep(time.Second) // for a heartbeat
+		var reads, bytes atomic.Int64
+		w.Spoil = func(data []byte) { reads.Add(1); bytes.Add(int64(len(data))) }
+		did := didOf(accounts / 2)
+		require.Zero(t, w.replay(w.stream(records, jetstream.Options{WantedDIDs: []string{did}}), 0))
+		events := model.Count(w.authors, func(author string) bool { return author == did })
+		require.EqualValues(t, 1, reads.Load())
+		require.Less(t, int(bytes.Load()), 5*events*int(w.Rows[0].Size/w.Rows[0].Events))
+	})
+}
+
 func TestDamagedPagesAndJumpsInASegmentCostNoEventAndNoScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 6)

@@ -28,7 +28,7 @@ type round struct {
 // Size is about how much memory it takes.
 func (r *round) Size() int64 {
 	const copySize = 40
-	size := int64(8*(cap(r.leg.rows)+cap(r.leg.hits)) + copySize*cap(r.leg.copies))
+	size := int64(8*cap(r.leg.rows) + markSize*cap(r.leg.hits) + copySize*cap(r.leg.copies))
 	for _, b := range r.blocks {
 		size += b.Size()
 	}
