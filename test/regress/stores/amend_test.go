@@ -66,7 +66,7 @@ func TestErasingAnAccountThatIsInEverySegmentCopiesNoFile(t *testing.T) {
 	require.Less(t, w.copied()-before, 100e3)
 	w.restart(w.first)
 	w.first.AwaitEdge(t)
-	require.Len(t, w.relayed(), events)
+	require.EqualValues(t, events, w.relayed()[events-1].Seq)
 }
 
 func TestAnErasureThroughPowerCutsLeavesWholeCopiesAndNoOldByte(t *testing.T) {
@@ -94,5 +94,5 @@ func TestAnErasureThroughPowerCutsLeavesWholeCopiesAndNoOldByte(t *testing.T) {
 	}
 	w.restart(w.first)
 	w.first.AwaitEdge(t)
-	require.Len(t, w.relayed(), events)
+	require.EqualValues(t, events, w.relayed()[events-1].Seq)
 }

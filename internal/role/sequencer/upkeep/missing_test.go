@@ -77,3 +77,13 @@ func TestOnlyASegmentThatAStoreHasSeenVanishIsLostWithoutAnOperator(t *testing.T
 	l.short = nil
 	require.True(t, list(2, 1, 3), "it lists again, though it seemed to lack the newest")
 }
+
+func TestALossStaysGivenUpInItsSegmentsOnceItsExtentsAreRewritten(t *testing.T) {
+	w := filledWindow(t, 1, false)
+	w.apply(state.Command{FirstSeq: 2*segmentEvents + 1})
+	w.apply(state.Command{Segment: &state.SegmentChange{GiveUp: &model.SeqRange{Last: 2 * segmentEvents}}})
+	w.rewrite(model.Segment{After: segmentEvents, Last: 2 * segmentEvents, Contents: model.Contents{Size: 1}}, 2, 3)
+	require.EqualValues(t, 2*segmentEvents, w.Summary().Bounds.Rewritten)
+	require.Equal(t, model.SeqRange{Last: segmentEvents}, new(losses).skip(w, 0))
+	require.Zero(t, new(losses).skip(w, segmentEvents))
+}

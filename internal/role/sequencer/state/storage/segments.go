@@ -86,6 +86,17 @@ func (m *Machine) giveUp(lost model.SeqRange) {
 	}
 }
 
+// stillMarked is the part of what was given up that ends with the last segment which is yet to be written again for it.
+func (m *Machine) stillMarked() (left model.SeqRange) {
+	lost := m.Totals.GivenUp
+	for rest := m.segmentsAbove(lost.After); len(rest) > 0 && rest[0].After < lost.Last && m.Reached(model.Version6); rest = rest[1:] {
+		if rest[0].SkipsLost {
+			left = model.SeqRange{After: lost.After, Last: min(rest[0].Last, lost.Last)}
+		}
+	}
+	return left
+}
+
 func (m *Machine) beginDraft(d ledger.Draft) model.Segment {
 	e := m.Issue(d.Stores)
 	e.Segment = true
@@ -145,7 +156,7 @@ func (m *Machine) tendDrafts() {
 			m.removeDraft(d.ID)
 			m.dropOrder(d.Last)
 			if last := m.Totals.GivenUp.Last; last > d.After && last <= d.Last {
-				m.Totals.GivenUp = model.SeqRange{} // it must not cover a later loss of the events between
+				m.Totals.GivenUp = m.stillMarked() // it must not cover a later loss of the events between
 			}
 			d.After = max(d.After, m.Totals.Rewritten)
 			m.segments, m.Totals.Rewritten = append(m.segments, d.Segment), d.Last
