@@ -1,0 +1,29 @@
+# Amended copies
+
+## The problem
+
+Erasing an account that is in every segment [decoded only its blocks](full-window.md), but read each file once and wrote it three times: 13.5 TB for 72 hours.
+A file never changes, and mends, restores, orphans and the bucket all rest on that.
+
+## Options
+
+| Option | Why it lost |
+|---|---|
+| A small file of replacements in the segment's row, and blanks in the old one | Every reader, restore, upload and search of unknown files needs a second case. A backup from before knows the blanks and not their replacements |
+| Write over the same extent in place | Copies differ for a while, and a mend mixes them |
+| Clone the file | It gains nothing on ext4, and each header names its extent |
+| A key for each account, which is then destroyed | No compression across accounts, and the keys are in every backup |
+| **A new extent that inherits the old one's file** | Chosen. To all but the store's own folder it is an ordinary new segment, so no command or rule of erasure changed |
+
+## What was built
+
+- A patch keeps every block in its place, and pads a shorter one with a frame that zstd skips. Blocks have 96 bytes of slack for a notice that is longer than its `#identity`. With over an eighth of padding the segment is written anew.
+- The leader gives the task to a store that has the segment, and places the new one on the same stores. The others fetch only the edits. One that fails at anything fetches the whole file, as before.
+- A store writes the changed pages to a file of their own, and reads the new extent through that. The old one stays whole, so a draft can still be given up.
+- When the old extent is deleted, its file is renamed and the pages are written over it. An erasure already waits for that deletion.
+- A header's checksum is linear in the extent's id. So the file keeps its first extent's headers, its name says whose, and reads flip the same bits in each.
+- Carriers come last, since a guide is far cheaper to make from segments that are erased.
+
+**A wrong guess** was to write the pages first and rename then. A crash between left the old extent with new pages under good checksums, and a store can be given an extent back. The rename now comes first, and the old extent counts as present, with no size, until its pages are gone.
+
+`TestAnHeirSurvivesAPowerCutOrAFaultAtEveryStep` fails each file operation in turn, and cuts the power around it.
