@@ -22,6 +22,11 @@ func TestALoneNodeWithABucket(t *testing.T)  { run(t, "[{count: 1}]", true) }
 func TestThreeNodes(t *testing.T)            { run(t, "[{count: 3}]", false) }
 func TestThreeNodesWithABucket(t *testing.T) { run(t, "[{count: 3}]", true) }
 
+// This is enough for nodes to keep the beat, and for edges to share blocks.
+func TestThreeBusyNodes(t *testing.T) {
+	runWith(t, "rate: 250, record_bytes: 4500", "[{count: 3}]", false, "\n  - {name: deflated, count: 2, compress: deflate}")
+}
+
 func TestThreeZones(t *testing.T) {
 	run(t, "[{count: 6, zones: [a, b, c]}]", false)
 }
@@ -51,8 +56,8 @@ var troubles = []string{
 
 // The redactions begin before any trouble, since the checker expects all their accounts' commits. Their erasure meets the faults.
 const scenario = `name: random
-network: {hosts: 24, accounts: 400, repo_records: 100, directory_feed: %s, replay_memory: 64MiB, replay_disk: 0}
-load: {rate: 20, duration: 90s}
+network: {hosts: 24, accounts: 400, repo_records: 100, directory_feed: %s, replay_memory: 320MiB, replay_disk: 0}
+load: {%s, duration: 90s}
 relay: {nodes: %s, bucket: %t, retention: %s, flags: [--plc-unlimited, --rewrite-after=%s, --repair-after=%s, --sweep-interval=%s, --memory=1GiB]}
 consumers:
   - {name: live, count: 2}
@@ -66,6 +71,10 @@ misbehaviour:%s
 expect: {p99: 0s, settle: 150s}`
 
 func run(t *testing.T, nodes string, bucket bool, moreConsumers ...string) {
+	runWith(t, "rate: 20", nodes, bucket, moreConsumers...)
+}
+
+func runWith(t *testing.T, traffic, nodes string, bucket bool, moreConsumers ...string) {
 	name := fnv.New64()
 	name.Write([]byte(t.Name()))
 	random := rand.New(rand.NewPCG(harness.Seed(), name.Sum64()))
@@ -73,7 +82,7 @@ func run(t *testing.T, nodes string, bucket bool, moreConsumers ...string) {
 	for _, i := range random.Perm(len(troubles))[:4] {
 		fmt.Fprintf(&misbehaviour, "\n  - {kind: %s, at: 8s, over: 70s, for: %s}", troubles[i], pick(random, "2s", "10s", "40s"))
 	}
-	yaml := fmt.Sprintf(scenario, pick(random, "stream", "stream", "polls"), nodes, bucket, pick(random, "72h", "72h", "60s"),
+	yaml := fmt.Sprintf(scenario, pick(random, "stream", "stream", "polls"), traffic, nodes, bucket, pick(random, "72h", "72h", "60s"),
 		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "15s", "1h"), strings.Join(moreConsumers, ""),
 		pick(random, "", "7s", "6s, 7s"), &misbehaviour)
 	load.Run(t, yaml, func(w *load.World) {
