@@ -67,6 +67,7 @@ type run struct {
 	meter      *meter
 
 	delivered      atomic.Int64 // frames
+	outOfRoom      atomic.Bool
 	offeredHosts   int
 	crawled, start time.Time
 	censuses       []check.Census

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -170,13 +171,19 @@ func (r *run) load(ctx context.Context) error {
 	defer stopStriking()
 	var faults errgroup.Group
 	faults.Go(func() error { return r.runFaults(striking) })
-	faults.Go(func() error { return r.redact(striking) })
+	redacting, stopRedacting := context.WithCancel(striking)
+	defer stopRedacting()
+	faults.Go(func() error { return r.redact(redacting) })
 	err = r.watch(ctx)
 	if err == nil {
 		r.afterLoad, err = r.takeReading(ctx)
 	}
-	if err != nil || r.endedEarly() {
+	if err != nil {
 		stopStriking()
+	} else if r.endedEarly() {
+		if stopRedacting(); r.cluster != nil {
+			r.cluster.Spare()
+		}
 	}
 	return errors.Join(err, faults.Wait())
 }
@@ -195,6 +202,11 @@ func (r *run) runFaults(ctx context.Context) error {
 		r.findings.Add(check.Recovery, "%v", err)
 		return nil
 	}
+	if errors.Is(err, syscall.ENOSPC) { // what has been recorded still gets its verdict
+		r.findings.Add(check.InvalidRun, "%v", err)
+		r.outOfRoom.Store(true)
+		return nil
+	}
 	if err != nil && ctx.Err() == nil {
 		r.abort(err)
 	}
@@ -206,7 +218,7 @@ func (r *run) endedEarly() bool {
 	case <-r.EndEarly:
 		return true
 	default:
-		return false
+		return r.outOfRoom.Load()
 	}
 }
 

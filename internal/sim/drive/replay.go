@@ -116,9 +116,9 @@ func describeReplay(name string, readers ...*consumer.Record) report.Replay {
 	}
 }
 
-// survivingEdges leaves out the edges that are down, if others run the relay and may have destroyed some machines.
+// survivingEdges leaves out the edges that are down, if a fault was cut short, or others run the relay and may have destroyed some machines.
 func (r *run) survivingEdges(ctx context.Context) []string {
-	if r.cluster != nil {
+	if r.cluster != nil && !r.outOfRoom.Load() {
 		return r.Edges
 	}
 	edges, _ := gather(r.Edges, func(edge string) (string, error) {

@@ -68,11 +68,13 @@ type Cluster struct {
 	lastZone   string
 	commandsMu sync.Mutex
 	commands   []Strike
+	spared     chan struct{}
+	spareOnce  sync.Once
 }
 
 // Start launches the nodes, and returns when all are serving.
 func Start(ctx context.Context, opts Options) (*Cluster, error) {
-	c := &Cluster{Password: cmp.Or(opts.Password, rand.Text())}
+	c := &Cluster{Password: cmp.Or(opts.Password, rand.Text()), spared: make(chan struct{})}
 	if err := c.start(ctx, opts); err != nil {
 		c.Close()
 		return nil, err

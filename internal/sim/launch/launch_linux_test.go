@@ -57,6 +57,14 @@ func TestFaultsLeaveTheirMarkOnTheDisk(t *testing.T) {
 	}
 }
 
+func TestASparedClusterEndsItsFaultAndBeginsNoOther(t *testing.T) {
+	cluster, opts := startThree(t, "{kind: kill, target: 1, for: 100ms}, {kind: kill, target: 2, at: 9s}")
+	var strikes []string
+	require.NoError(t, cluster.RunFaults(t.Context(), opts.Scenario, time.Now(), func(launch.Strike) { cluster.Spare() }, func(s launch.Strike) { strikes = append(strikes, s.What) }))
+	require.Equal(t, []string{"kill relay1"}, strikes)
+	require.NoError(t, cluster.Members()[1].Health(t.Context()))
+}
+
 func TestAFlippedByteChangesAnExtentUntilItIsMended(t *testing.T) {
 	cluster, opts := startThree(t, "{kind: flip_byte, target: 1}")
 	struck, done := make(chan struct{}), make(chan error, 1)

@@ -47,8 +47,8 @@ func (c *Cluster) RunFaults(ctx context.Context, s *scenario.Scenario, start tim
 		var flipped *damage
 		st := striker{c, rand.New(rand.NewPCG(s.Seed, uint64(i+1))), began, ended, func(d damage) { flipped = &d }}
 		group.Go(func() error {
-			if err := pace.Until(striking, start.Add(fault.At)); err != nil {
-				return err
+			if !c.comes(striking, start.Add(fault.At)) {
+				return context.Cause(striking)
 			}
 			if err := st.strike(striking, fault); err != nil || flipped == nil {
 				return err
@@ -60,8 +60,8 @@ func (c *Cluster) RunFaults(ctx context.Context, s *scenario.Scenario, start tim
 		// A scrub of all that a long run stores can outlast it, so a drawn flip need not be found.
 		st := striker{c, rand.New(rand.NewPCG(s.Seed, 0)), began, ended, func(damage) {}}
 		group.Go(func() error {
-			if err := pace.Until(striking, start.Add(s.RandomFaults.From)); err != nil {
-				return err
+			if !c.comes(striking, start.Add(s.RandomFaults.From)) {
+				return context.Cause(striking)
 			}
 			return st.strikeAtRandom(striking, s.RandomFaults, start.Add(s.Load.Length()))
 		})
@@ -73,6 +73,20 @@ func (c *Cluster) RunFaults(ctx context.Context, s *scenario.Scenario, start tim
 		return err
 	}
 	return c.awaitSurvivable(ctx, s.Relay.Zones()...)
+}
+
+// Spare lets RunFaults begin no more faults. Those under way run their course.
+func (c *Cluster) Spare() { c.spareOnce.Do(func() { close(c.spared) }) }
+
+// comes waits for the moment of a fault, and reports whether that is still to begin.
+func (c *Cluster) comes(ctx context.Context, moment time.Time) bool {
+	select {
+	case <-time.After(time.Until(moment)):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+	case <-c.spared:
+	}
+	return false
 }
 
 // awaitRecovery waits until every node serves and, if asked, until all data has its full number of copies.
@@ -109,11 +123,8 @@ type striker struct {
 func (s striker) strikeAtRandom(ctx context.Context, plan scenario.RandomFaults, end time.Time) error {
 	for {
 		gap, faults := s.around(plan.Gap), s.draw(plan)
-		if time.Until(end) < gap+faults[0].For {
-			return nil
-		}
-		if err := pace.Sleep(ctx, gap); err != nil {
-			return err
+		if time.Until(end) < gap+faults[0].For || !s.comes(ctx, time.Now().Add(gap)) {
+			return context.Cause(ctx)
 		}
 		for _, fault := range faults {
 			if err := s.strike(ctx, fault); err != nil {
