@@ -34,6 +34,7 @@ type Heartbeats struct {
 	looked time.Time
 	ran    time.Duration
 	since  time.Duration // from when a node with no heartbeat has had reason to call
+	grace  time.Duration // and how long it may take to learn of that
 	last   map[model.NodeID]heartbeat
 	// By address, the node whose heartbeat came last, and when a connection was last refused.
 	caller  map[string]model.NodeID
@@ -50,7 +51,7 @@ type heartbeat struct {
 
 // NewHeartbeats begins to listen.
 func NewHeartbeats(now time.Time) *Heartbeats {
-	return &Heartbeats{looked: now, last: map[model.NodeID]heartbeat{}, caller: map[string]model.NodeID{}, refused: map[string]time.Duration{}}
+	return &Heartbeats{looked: now, grace: startGrace, last: map[model.NodeID]heartbeat{}, caller: map[string]model.NodeID{}, refused: map[string]time.Duration{}}
 }
 
 func (h *Heartbeats) advance(now time.Time) time.Duration {
@@ -101,11 +102,13 @@ func (h *Heartbeats) Forget(id model.NodeID) {
 }
 
 // Reset is for as long as this node is no voter. Nobody then calls it, so no silence means anything.
+// Running nodes learn of a new voter with their next heartbeat.
 func (h *Heartbeats) Reset(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	clear(h.last)
 	h.since = h.advance(now)
+	h.grace = max(startGrace-h.since, 2*control.HeartbeatInterval)
 }
 
 // BeginTerm gives a grace to the nodes that are up in the view, and that this one has long not heard:
@@ -117,7 +120,7 @@ func (h *Heartbeats) BeginTerm(view *model.View, now time.Time) {
 	for _, n := range view.Nodes {
 		if last, heard := h.last[n.ID]; !n.Down && (heard && ran-last.at > staleAfter || !heard && ran-h.since > startGrace) {
 			delete(h.last, n.ID)
-			h.since = ran
+			h.since, h.grace = ran, startGrace
 		}
 	}
 }
@@ -132,7 +135,7 @@ func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard t
 		gone := h.refused[last.Node.Addr] > alive && ran-alive > 2*control.HeartbeatInterval // a firewall may refuse for one that still calls
 		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: gone, Vitals: last.Vitals, Ailing: last.at - last.well}
 	}
-	return all, ran - h.since - startGrace
+	return all, ran - h.since - h.grace
 }
 
 // Vitals returns a node's last figures.

@@ -84,6 +84,23 @@ func TestANewLeaderKnowsAtOnceThatTheLastOneIsGone(t *testing.T) {
 	require.Equal(t, time.Second, contacts[1].Silence)
 }
 
+func TestAVoterThatLeadsJustAfterItsSeatingSoonKnowsWhoIsCutOff(t *testing.T) {
+	view, now := &model.View{Nodes: []model.Node{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}}}, time.Unix(1e6, 0)
+	h := NewHeartbeats(now)
+	during := func(d time.Duration, step func()) []model.Node {
+		for end := now.Add(d); now.Before(end); now = now.Add(25 * ms) {
+			step()
+		}
+		contacts, unheard := h.All(now)
+		return verdicts(view, contacts, unheard, nil, new(Judge))
+	}
+	ownBeat := func() { h.Record(&control.Heartbeat{Node: view.Nodes[0], Clock: now}, now) }
+	during(time.Minute, func() { h.Reset(now) })
+	require.Empty(t, during(DownAfter, ownBeat))
+	h.BeginTerm(view, now)
+	require.Equal(t, []model.Node{{ID: 2, Addr: "b", Down: true}}, during(250*ms, ownBeat))
+}
+
 func TestAVotersAbsenceIsNoAilment(t *testing.T) {
 	view, now := cluster(1, 1), time.Unix(1e6, 0)
 	h := NewHeartbeats(now)
