@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -127,14 +128,23 @@ func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.None, 
 	return &control.None{}, nil
 }
 
+func onlyGainsReaders(old, newer *model.View) bool {
+	return newer.Taking(model.Ingest) > old.Taking(model.Ingest) && !slices.ContainsFunc(old.Nodes, func(was model.Node) bool {
+		now, _ := newer.Node(was.ID)
+		return was.Takes(model.Ingest) && !now.Takes(model.Ingest)
+	})
+}
+
 func (g *gate) run() {
-	view := g.o.state.Summary().ViewVersion
+	view := g.o.state.Summary().View
 	for wait.Tick(g.o.ctx, fence.TickInterval) {
 		now := time.Now()
 		g.update(func() { g.fence.Tick(now) })
-		if newer := g.o.state.Summary().ViewVersion; newer != view { // hosts may be on their way to another node
+		if newer := g.o.state.Summary().View; newer.Version != view.Version {
+			if !onlyGainsReaders(view, newer) { // hosts may be on their way to another node
+				g.feed.Hurry()
+			}
 			view = newer
-			g.feed.Hurry()
 		}
 		if lag := g.o.DirectoryLag; lag > 0 {
 			g.feed.Want(now.Add(-lag / 2)) // so that batches seldom have to wait
