@@ -39,14 +39,13 @@ type Probes struct {
 	mu     sync.Mutex
 	links  map[model.NodeID]*peerProbe
 	leader model.NodeID
-	woke   time.Time // when probeCores last ran
-	stall  time.Duration
+	stalls stalls
 }
 
 // New returns probes that answer their peers', and start with Run.
 func New(config Config) *Probes {
 	echo.Handle(config.Net, func(_ context.Context, request *padding) (*padding, error) { return request, nil })
-	return &Probes{config: config, started: time.Now(), woke: time.Now(), links: map[model.NodeID]*peerProbe{}}
+	return &Probes{config: config, started: time.Now(), stalls: stalls{woke: time.Now()}, links: map[model.NodeID]*peerProbe{}}
 }
 
 // Run probes until ctx ends, and returns nil. A node with no peer to be compared with probes nothing.
@@ -73,7 +72,7 @@ func (p *Probes) Run(ctx context.Context) error {
 func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	progress := control.Progress{Uptime: time.Since(p.started), Disk: max(p.disk.read(), p.mounted.read()), Stall: p.stalled(), Leader: p.leader}
+	progress := control.Progress{Uptime: time.Since(p.started), Disk: max(p.disk.read(), p.mounted.read()), Stall: p.stalls.read(time.Now()), Leader: p.leader}
 	for id, l := range p.links {
 		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: max(0, l.trip.read()-time.Duration(l.best.Load()))})
 	}
@@ -85,9 +84,7 @@ func (p *Probes) probeCores(ctx context.Context) {
 	for wait.Tick(ctx, coreInterval) {
 		runtime.Gosched()
 		p.mu.Lock()
-		p.woke, p.stall = time.Now(), p.stalled()*4/5
+		p.stalls.noteTurn(time.Now())
 		p.mu.Unlock()
 	}
 }
-
-func (p *Probes) stalled() time.Duration { return max(p.stall, time.Since(p.woke)-coreInterval) }

@@ -77,7 +77,7 @@ func TestProbesShowASlowOrBrokenLink(t *testing.T) {
 
 func TestAStallShowsBeforeTheProbeOfTheCoresHasRun(t *testing.T) {
 	probes := New(Config{Net: rpc.NewLone()})
-	probes.woke = time.Now().Add(-time.Second)
+	probes.stalls.woke = time.Now().Add(-time.Second)
 	require.GreaterOrEqual(t, probes.Progress().Stall, time.Second-coreInterval)
 }
 
