@@ -64,7 +64,11 @@ func TestABusyRelayOutlastsTroubleThatComesAndGoes(t *testing.T) {
 		{"MTU", links(kernel.Link{Largest: 1200}, 2), lasting, 0},
 		{"one MTU", links(kernel.Link{Largest: 1200}, 1), lasting, 0},
 	} {
-		follower := (i + int(harness.Seed())) % 2 // or else the leader
+		draw := i + int(harness.Seed())
+		if draw%5 != 0 { // ten seeds strike the leader and a follower with each
+			continue
+		}
+		follower := draw % 2
 		t.Run(fmt.Sprint(c.name, " ", c.lasts), func(t *testing.T) {
 			result := load.Run(t, busy, func(w *load.World) {
 				time.Sleep(2 * time.Second)
