@@ -166,6 +166,7 @@ func (n *Node) openRoles() (err error) {
 			Dir: n.dir.Path("exports"), Control: n.control, Outbound: n.outbound, Verifier: verifier, Log: n.Log, Metrics: n.metrics,
 			SweepInterval: n.SweepInterval, Entries: n.entries,
 			Streams: func() repair.Streams { return n.ingest },
+			Busy:    func() bool { return n.ingest.Throttle() == model.ThrottleBusy },
 		})
 		control.FetchImport.Handle(n.net, n.repair.ServeImport)
 		n.ingest = ingest.New(ingest.Config{

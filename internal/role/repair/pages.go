@@ -35,6 +35,8 @@ type pass struct {
 	place  *places.Place // of the present page, or nil
 	held   int
 	failed *string // the cursor of the page that ended eachPage, if one did
+	// routine is set if nothing but its turn has caused it.
+	routine bool
 }
 
 func (h *host) newPass(room *places.Places) *pass {

@@ -69,6 +69,8 @@ type Config struct {
 	SweepInterval time.Duration
 	// Streams is first called once a host is watched, since ingest is made after its Repairer.
 	Streams func() Streams
+	// Busy, if set, reports that hosts are waiting for the node to have time.
+	Busy func() bool
 	// Entries, if set, is offered the exports that resyncs verify.
 	Entries *entries.Sender
 	Log     *slog.Logger

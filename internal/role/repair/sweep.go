@@ -22,6 +22,7 @@ const (
 	maxEmptyPages = 20
 	// listedPause for each account makes two full pages a second, a fifth of what the reference host allows.
 	listedPause      = 500 * time.Microsecond
+	busyPauses       = 20
 	mostComparePause = 10 * time.Minute
 	// pagePatience is how long a page may fail before the accounts are asked about one by one.
 	pagePatience = 30 * time.Second
@@ -50,6 +51,7 @@ func (h *host) sweep(state model.Host) {
 	p := h.newPass(h.sweepRoom)
 	c := &comparison{pass: p, record: state, began: time.Now(), dated: h.config.Control.Now(), reset: state.Position.Epoch > state.Compared}
 	c.seed, c.ours = maphash.MakeSeed(), map[uint64]bool{}
+	p.routine = !c.reset
 	c.run()
 	if p.close() {
 		h.locked(func() { h.sweeps.Unfinished(time.Now()) })
@@ -155,9 +157,18 @@ func (h *pass) eachPage(cursor string, visit func(*page) bool) (whole bool, fail
 		if cursor = next; cursor == "" || empty == maxEmptyPages {
 			return true, nil
 		}
-		wait.Sleep(h.ctx, max(tick, time.Duration(listed)*listedPause))
+		h.rest(max(tick, time.Duration(listed)*listedPause))
 	}
 	return false, nil
+}
+
+// rest lasts longer while the node works off a backlog, which a sweep would slow down and then have to wait for.
+func (h *pass) rest(pause time.Duration) {
+	for range busyPauses {
+		if !wait.Sleep(h.ctx, pause) || !h.routine || h.config.Busy == nil || !h.config.Busy() {
+			return
+		}
+	}
 }
 
 // readPage returns a page that has its memory. One that must wait for that is dropped, and read again.
