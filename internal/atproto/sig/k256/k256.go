@@ -1,5 +1,5 @@
 // Package k256 checks ECDSA signatures on secp256k1 with precomputed multiples of
-// the key. All arithmetic on field elements and scalars is gnark-crypto's.
+// the key. The arithmetic is gnark-crypto's, but for the field's mul and sub.
 //
 // It runs in variable time, so it is for public data only, and it does not check
 // for low S.

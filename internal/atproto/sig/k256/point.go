@@ -12,41 +12,59 @@ import (
 // double sets p to 2p, scaled so that no small multiples remain.
 func double(p *secp256k1.G1Jac) {
 	var slope, yy, t fp.Element
-	t.Square(&p.X)
+	mul(&t, &p.X, &p.X)
 	slope = t
 	slope.Halve()
 	slope.Add(&slope, &t)
-	yy.Square(&p.Y)
-	t.Mul(&p.X, &yy)
-	p.Z.Mul(&p.Z, &p.Y)
-	p.X.Square(&slope).Sub(&p.X, &t).Sub(&p.X, &t)
-	p.Y.Sub(&t, &p.X).Mul(&p.Y, &slope).Sub(&p.Y, yy.Square(&yy))
+	mul(&yy, &p.Y, &p.Y)
+	mul(&t, &p.X, &yy)
+	mul(&p.Z, &p.Z, &p.Y)
+	mul(&p.X, &slope, &slope)
+	sub(&p.X, &p.X, &t)
+	sub(&p.X, &p.X, &t)
+	mul(&yy, &yy, &yy)
+	sub(&p.Y, &t, &p.X)
+	mul(&p.Y, &p.Y, &slope)
+	sub(&p.Y, &p.Y, &yy)
 }
 
 // add sets p to p + q, where q is not infinity.
 func add(p *secp256k1.G1Jac, q *secp256k1.G1Affine) {
 	var zz, dx, dy, dx2, dx3 fp.Element
-	zz.Square(&p.Z)
-	dx.Mul(&q.X, &zz).Sub(&dx, &p.X)
+	mul(&zz, &p.Z, &p.Z)
+	mul(&dx, &q.X, &zz)
+	sub(&dx, &dx, &p.X)
 	if p.Z.IsZero() || dx.IsZero() {
 		p.AddMixed(q) // p is infinity, q or -q
 		return
 	}
-	dy.Mul(&q.Y, &p.Z).Mul(&dy, &zz).Sub(&dy, &p.Y)
-	p.Z.Mul(&p.Z, &dx)
-	dx3.Mul(dx2.Square(&dx), &dx)
-	dx2.Mul(&dx2, &p.X)
-	p.X.Square(&dy).Sub(&p.X, &dx3).Sub(&p.X, &dx2).Sub(&p.X, &dx2)
-	dx3.Mul(&dx3, &p.Y)
-	p.Y.Sub(&dx2, &p.X).Mul(&p.Y, &dy).Sub(&p.Y, &dx3)
+	mul(&dy, &q.Y, &p.Z)
+	mul(&dy, &dy, &zz)
+	sub(&dy, &dy, &p.Y)
+	mul(&p.Z, &p.Z, &dx)
+	mul(&dx2, &dx, &dx)
+	mul(&dx3, &dx2, &dx)
+	mul(&dx2, &dx2, &p.X)
+	mul(&p.X, &dy, &dy)
+	sub(&p.X, &p.X, &dx3)
+	sub(&p.X, &p.X, &dx2)
+	sub(&p.X, &p.X, &dx2)
+	mul(&dx3, &dx3, &p.Y)
+	sub(&p.Y, &dx2, &p.X)
+	mul(&p.Y, &p.Y, &dy)
+	sub(&p.Y, &p.Y, &dx3)
 }
 
 // addAffine sets p to p + q, given the reciprocal of q.X - p.X.
 func addAffine(p, q *secp256k1.G1Affine, reciprocal *fp.Element) {
 	var slope, x fp.Element
-	slope.Sub(&q.Y, &p.Y).Mul(&slope, reciprocal)
-	x.Square(&slope).Sub(&x, &p.X).Sub(&x, &q.X)
-	p.X.Sub(&p.X, &x).Mul(&p.X, &slope)
-	p.Y.Sub(&p.X, &p.Y)
+	sub(&slope, &q.Y, &p.Y)
+	mul(&slope, &slope, reciprocal)
+	mul(&x, &slope, &slope)
+	sub(&x, &x, &p.X)
+	sub(&x, &x, &q.X)
+	sub(&p.X, &p.X, &x)
+	mul(&p.X, &p.X, &slope)
+	sub(&p.Y, &p.X, &p.Y)
 	p.X = x
 }

@@ -102,7 +102,7 @@ func (s *sums) prepare() {
 			p.point.Y.Neg(&p.point.Y)
 		}
 		if p.timesLambda {
-			p.point.X.Mul(&p.point.X, &beta)
+			mul(&p.point.X, &p.point.X, &beta)
 		}
 	}
 	for s.findPairs() >= fewestPairs {
@@ -131,17 +131,18 @@ func (s *sums) addPairs() {
 	product := fp.One()
 	for i := range s.pairs {
 		p := &s.pairs[i]
-		p.dx.Sub(&s.picks[p.first.next-1].point.X, &p.first.point.X)
+		sub(&p.dx, &s.picks[p.first.next-1].point.X, &p.first.point.X)
 		p.before = product
-		product.Mul(&product, &p.dx)
+		mul(&product, &product, &p.dx)
 	}
 	var inverse, reciprocal fp.Element
 	inverse.Inverse(&product)
 	for i := len(s.pairs) - 1; i >= 0; i-- {
 		p := &s.pairs[i]
 		second := &s.picks[p.first.next-1]
-		addAffine(&p.first.point, &second.point, reciprocal.Mul(&inverse, &p.before))
-		inverse.Mul(&inverse, &p.dx)
+		mul(&reciprocal, &inverse, &p.before)
+		mul(&inverse, &inverse, &p.dx)
+		addAffine(&p.first.point, &second.point, &reciprocal)
 		p.first.next = second.next
 	}
 }

@@ -55,9 +55,10 @@ func toAffine(points []secp256k1.G1Jac) []secp256k1.G1Affine {
 	affine := make([]secp256k1.G1Affine, len(points))
 	for i, inverse := range fp.BatchInvert(zs) {
 		var square fp.Element
-		square.Square(&inverse)
-		affine[i].X.Mul(&points[i].X, &square)
-		affine[i].Y.Mul(&points[i].Y, &square).Mul(&affine[i].Y, &inverse)
+		mul(&square, &inverse, &inverse)
+		mul(&affine[i].X, &points[i].X, &square)
+		mul(&affine[i].Y, &points[i].Y, &square)
+		mul(&affine[i].Y, &affine[i].Y, &inverse)
 	}
 	return affine
 }
