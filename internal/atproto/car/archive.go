@@ -127,8 +127,9 @@ func (a *Archive) Get(c *cid.CID) ([]byte, bool) {
 		if number == 0 {
 			return nil, false
 		}
-		if name, isCBOR := a.blocks[number-1].Link.CID(); isCBOR && name == *c {
-			return a.blocks[number-1].Data, true
+		const cut = len(cid.Prefix)
+		if block := &a.blocks[number-1]; string(block.Link[:cut]) == cid.Prefix && bytes.Equal(block.Link[cut:], c[:]) {
+			return block.Data, true
 		}
 	}
 }

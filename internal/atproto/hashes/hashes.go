@@ -1,11 +1,13 @@
 // Package hashes takes the SHA-256 of many short messages at once. With AVX-512 it hashes
 // sixteen side by side, one in each lane, which is several times faster than one after another.
+// With only the SHA instructions it hashes two.
 package hashes
 
 //go:generate go run ./generate
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"unsafe"
@@ -27,7 +29,8 @@ type Sum = [sha256.Size]byte
 
 // Batch collects messages.
 type Batch struct {
-	state [lanes]Sum
+	padded [2][maxBlocks * sha256.BlockSize]byte
+	state  [lanes]Sum
 
 	messages [][]byte
 	sums     []Sum
@@ -56,7 +59,7 @@ func (b *Batch) Run() []Sum {
 	b.sums = slices.Grow(b.sums[:0], len(b.messages))[:len(b.messages)]
 	longest := 0
 	for i, message := range b.messages {
-		if blocks := blocksOf(message); supported && blocks <= maxBlocks {
+		if blocks := blocksOf(message); (hasLanes || hasPairs) && blocks <= maxBlocks {
 			b.byBlocks[blocks], longest = append(b.byBlocks[blocks], i), max(longest, blocks)
 		} else {
 			b.sums[i] = sha256.Sum256(message)
@@ -66,8 +69,19 @@ func (b *Batch) Run() []Sum {
 	for blocks := longest; blocks > 0; blocks-- {
 		b.order, b.byBlocks[blocks] = append(b.order, b.byBlocks[blocks]...), b.byBlocks[blocks][:0]
 	}
-	for group := range slices.Chunk(b.order, lanes) {
-		b.pass(group)
+	for left := b.order; len(left) > 0; {
+		taken := 1
+		switch {
+		case hasLanes && len(left) >= fewestLanes:
+			taken = min(len(left), lanes)
+			b.pass(left[:taken])
+		case hasPairs && len(left) > 1 && blocksOf(b.messages[left[0]]) == blocksOf(b.messages[left[1]]):
+			taken = 2
+			b.pair(left[0], left[1])
+		default:
+			b.sums[left[0]] = sha256.Sum256(b.messages[left[0]])
+		}
+		left = left[taken:]
 	}
 	clear(b.messages)
 	b.messages = b.messages[:0]
@@ -78,12 +92,6 @@ func blocksOf(message []byte) int { return (len(message)+lengthSize)/sha256.Bloc
 
 // pass hashes a group of messages, of which the first is the longest.
 func (b *Batch) pass(group []int) {
-	if len(group) < fewestLanes {
-		for _, i := range group {
-			b.sums[i] = sha256.Sum256(b.messages[i])
-		}
-		return
-	}
 	var starts [lanes]*byte
 	var lengths [lanes]uint32
 	for lane := range lanes {
@@ -94,4 +102,17 @@ func (b *Batch) pass(group []int) {
 	for lane, i := range group {
 		b.sums[i] = b.state[lane]
 	}
+}
+
+// pair hashes two messages of the same count of blocks.
+func (b *Batch) pair(first, second int) {
+	blocks := blocksOf(b.messages[first])
+	for lane, message := range [...][]byte{b.messages[first], b.messages[second]} {
+		padded := b.padded[lane][:blocks*sha256.BlockSize]
+		clear(padded[len(message):])
+		padded[copy(padded, message)] = 0x80
+		binary.BigEndian.PutUint64(padded[len(padded)-lengthSize:], 8*uint64(len(message)))
+	}
+	compressPair((*[2]Sum)(b.state[:]), &b.padded, uint64(blocks))
+	b.sums[first], b.sums[second] = b.state[0], b.state[1]
 }

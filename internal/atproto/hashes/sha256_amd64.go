@@ -8,3 +8,8 @@ package hashes
 //
 //go:noescape
 func compress(state *[16][32]byte, starts *[16]*byte, lengths *[16]uint32, longest uint64)
+
+// compressPair hashes two padded messages of so many blocks. Each runs while the other waits for its last round.
+//
+//go:noescape
+func compressPair(sums *[2][32]byte, padded *[2][2048]byte, blocks uint64)

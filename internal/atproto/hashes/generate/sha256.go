@@ -34,18 +34,18 @@ func main() { assembly.Write(generate()) }
 func generate() (map[string][]byte, error) {
 	e := emitter{build.NewContext()}
 	e.ConstraintExpr("!purego")
-	e.compress()
-	return assembly.Print(e.Context, "hashes", "sha256_amd64")
-}
-
-func (e emitter) compress() {
 	initial, constants := e.table("initial", rootsOfPrimes(8, 2)), e.table("constants", rootsOfPrimes(64, 3))
 	var order []uint32
 	for word := range uint32(16) {
 		order = append(order, 0x00010203+word%4*0x04040404)
 	}
 	bigEndian := e.table("bigEndian", order)
+	e.compress(initial, constants, bigEndian)
+	e.compressPair(constants, bigEndian)
+	return assembly.Print(e.Context, "hashes", "sha256_amd64")
+}
 
+func (e emitter) compress(initial, constants, bigEndian Mem) {
 	e.Function("compress")
 	e.Attributes(attr.NOSPLIT)
 	e.Pragma("noescape")
