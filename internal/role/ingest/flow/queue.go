@@ -24,6 +24,8 @@ const (
 	MaxAhead = 512 << 10
 	// retryInterval spaces the looks at hosts that could not go on.
 	retryInterval = 10 * time.Millisecond
+	// slowQuorum is how much longer commits may take without slowing live hosts. The end of an outage lets that much out at once.
+	slowQuorum = 400 * time.Millisecond
 	// throttleMemory is how long the node counts as throttled after a host was reported so.
 	throttleMemory = 1500 * time.Millisecond
 )
@@ -86,10 +88,13 @@ func (q *Queue) share() int { return min(MaxAhead, q.ahead/max(q.lanes, 1)) }
 func (q *Queue) Full() bool { return !q.fits(q.window.limit()) }
 
 // fits leaves out what waits for a paced poll. That takes memory, but says nothing of the relay's load.
+// Nor does a slow quorum, so live hosts' bytes may wait with the leader for a while too.
 func (q *Queue) fits(limit int) bool {
 	used := q.window.used
 	if q.pressure.Paced {
 		used -= q.window.submitted
+	} else {
+		used -= min(q.window.submitted, int(q.weights.peak*slowQuorum.Seconds())/max(q.pressure.Nodes, 1))
 	}
 	return used < limit && q.window.used < q.window.most
 }

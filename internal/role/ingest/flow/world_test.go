@@ -34,7 +34,7 @@ type world struct {
 
 	// These are bytes a second. The stores free room at the third.
 	relay, links, freeing float64
-	trip, fence           time.Duration
+	trip, fence, quorum   time.Duration
 	paced                 bool
 	minority              bool // of the consumers is behind those links
 	submitted             int  // so many of the batches
@@ -171,12 +171,12 @@ func (w *world) admit() {
 		w.relayBusy = later(w.relayBusy, w.now).Add(seconds(float64(it.Cost) / w.relay))
 		done := w.relayBusy.Add(w.trip)
 		fenced := done.Truncate(cmp.Or(w.fence, 1)).Add(w.fence).Sub(done)
-		w.batches = append(w.batches, batch{it, done.Add(fenced), fenced})
+		w.batches = append(w.batches, batch{it, done.Add(fenced + w.quorum), fenced})
 	}
 }
 
 func (w *world) confirm() {
-	for ; w.submitted < len(w.batches) && !w.batches[w.submitted].done.Add(-w.batches[w.submitted].fenced).After(w.now); w.submitted++ {
+	for ; w.submitted < len(w.batches) && !w.batches[w.submitted].done.Add(-w.batches[w.submitted].fenced-w.quorum).After(w.now); w.submitted++ {
 		w.queue.Submitted(w.batches[w.submitted].item.Cost)
 	}
 	for ; len(w.batches) > 0 && !w.batches[0].done.After(w.now); w.batches = w.batches[1:] {
