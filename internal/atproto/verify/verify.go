@@ -113,15 +113,23 @@ func (v *Verifier) checkSignatures(jobs []Job) {
 
 // finishAll makes the checks that come after the signature.
 func finishAll(jobs []Job) {
+	for some := range slices.Chunk(jobs, treesTogether) {
+		finishSome(some)
+	}
+}
+
+func finishSome(jobs []Job) {
 	trees := make([]*mst.Tree, 0, len(jobs))
 	for job := range unrefused(jobs) {
+		prefetch.Bytes(job.Event.Blocks) // the signatures' tables have pushed them out
+		job.workspace.tree = treePool.Get().(*mst.Tree)
 		if !job.Event.FoldOps() {
 			job.Err = fmt.Errorf("%w: they create a record that exists, or change one that does not", ErrOps)
 		} else if job.canUndo() {
 			job.Err = job.workspace.undo(job.Event.Ops, job.signed.Head.Root)
 		}
 		if job.Err == nil {
-			trees = append(trees, &job.workspace.tree)
+			trees = append(trees, job.workspace.tree)
 		}
 	}
 	mst.HashAll(trees)
@@ -167,10 +175,16 @@ func (j *Job) finish() error {
 // workspace is the memory for checking one event.
 type workspace struct {
 	blocks car.Archive
-	tree   mst.Tree
+	tree   *mst.Tree
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+var (
+	workspaces = sync.Pool{New: func() any { return new(workspace) }}
+	treePool   = sync.Pool{New: func() any { return new(mst.Tree) }}
+)
+
+// treesTogether fill the lanes of hashes, and fit the processor's own cache.
+const treesTogether = 32
 
 // maxPooledBlocks keeps the memory of a rare large event out of the pool.
 const maxPooledBlocks = 256 << 10
@@ -178,7 +192,11 @@ const maxPooledBlocks = 256 << 10
 func (w *workspace) release(blockBytes int) {
 	if blockBytes <= maxPooledBlocks {
 		w.blocks.Reset()
-		w.tree.Reset()
+		if w.tree != nil {
+			w.tree.Reset()
+			treePool.Put(w.tree)
+			w.tree = nil
+		}
 		workspaces.Put(w)
 	}
 }
