@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,21 @@ func TestAPageWaitsForItsMemoryUnreadUnlessItsHostHasTheAccounts(t *testing.T) {
 	whole, calls = read(0, func(*pass) { require.ErrorIs(t, context.Cause(stalled.ctx), errGaveWay) })
 	require.True(t, whole)
 	require.Equal(t, 2, calls, "the page is dropped while it waits")
+}
+
+func TestOnlyARoutineSweepRestsLongerWhileTheNodeIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rest := func(routine bool, busyFor time.Duration) time.Duration {
+			began, p := time.Now(), &pass{host: &host{Repairer: new(Repairer)}, routine: routine}
+			p.ctx, p.config.Busy = t.Context(), func() bool { return time.Since(began) < busyFor }
+			p.rest(time.Second)
+			return time.Since(began)
+		}
+		require.Equal(t, time.Second, rest(true, 0))
+		require.Equal(t, time.Second, rest(false, time.Hour))
+		require.Equal(t, 3*time.Second, rest(true, 3*time.Second))
+		require.Equal(t, 20*time.Second, rest(true, time.Hour))
+	})
 }
 
 func TestASweepThatGivesWayIsMadeAgain(t *testing.T) {

@@ -19,9 +19,32 @@ const (
 	directUnit = 4 << 10
 )
 
-var directBuffers = sync.Pool{New: func() any {
-	return (*[directPiece]byte)(aligned(directPiece))
-}}
+// idleBuffers are few. A sync.Pool would keep one for each core.
+var idleBuffers struct {
+	sync.Mutex
+	all [][]byte
+}
+
+const mostIdleBuffers = 8
+
+func takeBuffer() (buffer []byte) {
+	idleBuffers.Lock()
+	defer idleBuffers.Unlock()
+	last := len(idleBuffers.all) - 1
+	if last < 0 {
+		return aligned(directPiece)
+	}
+	buffer, idleBuffers.all = idleBuffers.all[last], idleBuffers.all[:last]
+	return buffer
+}
+
+func leaveBuffer(buffer []byte) {
+	idleBuffers.Lock()
+	defer idleBuffers.Unlock()
+	if len(idleBuffers.all) < mostIdleBuffers {
+		idleBuffers.all = append(idleBuffers.all, buffer)
+	}
+}
 
 func aligned(size uint32) []byte {
 	memory := make([]byte, size+directUnit)
@@ -65,8 +88,8 @@ func length(parts [][]byte) (size int) {
 // writeDirect writes up to the last whole unit, or until anything fails, and returns how far it came. The caller
 // writes the rest through the cache, which also serves a file system without direct writes, and tells a lasting error.
 func writeDirect(fd uintptr, parts [][]byte, offset int64, size int) (done int) {
-	source, buffer := new(net.Buffers(slices.Clone(parts))), directBuffers.Get().(*[directPiece]byte)
-	defer directBuffers.Put(buffer)
+	source, buffer := new(net.Buffers(slices.Clone(parts))), takeBuffer()
+	defer leaveBuffer(buffer)
 	write := func(length int) bool {
 		_, _ = source.Read(buffer[:length]) // they are there
 		n, _ := unix.Pwrite(int(fd), buffer[:length], offset+int64(done))
