@@ -19,12 +19,14 @@ END
 flags=(--plc-url http://127.0.0.1:4000 --plc-unlimited --directory-mirror --allow-private-hosts --join 127.0.0.1:2480)
 taskset -c "${RELAY_CPUS:-0-7}" "$program" serve "${flags[@]}" --data "$work/data" --memory 8GiB --cluster-listen 127.0.0.1:2480 --keep-records $kept >"$work/log" 2>&1 &
 node=$!
+until grep -q "waiting for a cluster" "$work/log"; do sleep 0.1; done
+"$program" cluster init --url $relay >/dev/null || exit
 "$tools/driftsim" run --relay $relay --listen 127.0.0.1:4000 --data "$work" "$work/scenario.yaml" >"$work/simulator" 2>&1 &
 simulator=$!
 if [ $kept = all ]; then
 	"$tools/backfill" $relay $node import org.example.rare.entry org.example.rare.entry all || tail "$work/log" "$work/simulator"
 else
-	until grep -q '^ *25-30 ' "$work/simulator"; do sleep 0.2; done
+	sleep 33 # the load begins after about 3 s
 	"$program" serve "${flags[@]}" --data "$work/edge" --listen 127.0.0.1:2471 --cluster-listen 127.0.0.1:2481 --roles edge --keep-records app.bsky.feed.like >/dev/null 2>&1 &
 	"$tools/backfill" $relay $node crowd &
 	wait $simulator
