@@ -17,6 +17,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/sim/consumer"
 )
 
@@ -60,8 +61,26 @@ func main() {
 		fmt.Printf("%s: %d rows in %d blocks, %.1f bytes each; plan %.2f s, in all %.2f s, %.0f rows/s\n",
 			collection, rows.Load(), len(blocks), float64(sent.Load())/float64(rows.Load()), planned.Seconds(), took, float64(rows.Load())/took)
 		fmt.Printf("  for each row the node took %.2f µs, and read %.0f bytes\n", (node.cpu()-cpu)*1e6/float64(rows.Load()), (node.read()-read)/float64(rows.Load()))
-		compare(relay, blocks)
+		if compare(relay, blocks); collection != "all" {
+			if alone, among := imported(relay, collection), imported(relay, collection, "app.bsky.graph.block"); !slices.Equal(alone, among) {
+				check(fmt.Errorf("the digests give %d rows, and the files %d or others", len(alone), len(among)))
+			}
+		}
 	}
+}
+
+// imported returns the seqs of the first collection's imported rows. With a common one beside it, no digest is used.
+func imported(relay string, collections ...string) (seqs []int64) {
+	blocks, _, err := consumer.Snapshot{Kinds: []string{"commit"}, Collections: collections}.Plan(context.Background(), relay)
+	check(err)
+	for _, query := range blocks {
+		fetch(relay, query, func(r *jetstream.Row) {
+			if string(r.Collection) == collections[0] && r.Seq < model.FirstLogRow {
+				seqs = append(seqs, r.Seq)
+			}
+		})
+	}
+	return seqs
 }
 
 // crowd has 20 clients fetch all posts over and over for 20 s, each as fast as it can.

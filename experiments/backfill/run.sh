@@ -24,7 +24,7 @@ until grep -q "waiting for a cluster" "$work/log"; do sleep 0.1; done
 "$tools/driftsim" run --relay $relay --listen 127.0.0.1:4000 --data "$work" "$work/scenario.yaml" >"$work/simulator" 2>&1 &
 simulator=$!
 if [ $kept = all ]; then
-	"$tools/backfill" $relay $node import org.example.rare.entry org.example.rare.entry all || tail "$work/log" "$work/simulator"
+	"$tools/backfill" $relay $node import org.example.rare.entry all || tail "$work/log" "$work/simulator"
 else
 	sleep 33 # the load begins after about 3 s
 	"$program" serve "${flags[@]}" --data "$work/edge" --listen 127.0.0.1:2471 --cluster-listen 127.0.0.1:2481 --roles edge --keep-records app.bsky.feed.like >/dev/null 2>&1 &
