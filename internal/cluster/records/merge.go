@@ -9,8 +9,8 @@ import (
 const (
 	// A merge waits for leastMerged files, unless no more would fit. So a row is written about once for each factor of that.
 	leastMerged, mostMerged = 8, 64
-	// MaxDeaths take about 400 MB on each edge that serves backfills.
-	MaxDeaths = 4 << 20
+	// DeathBytes is about what one takes in memory.
+	DeathBytes = 100
 	// SnapshotTime is how long a replaced record stays in the files, for the snapshots that began before.
 	SnapshotTime = time.Hour
 	purgeTime    = 7 * 24 * time.Hour
@@ -36,7 +36,8 @@ func Merges(files []model.KeptFile, fullBytes uint32) (runs [][2]int) {
 }
 
 // PurgeThrough returns the time up to which deaths are to be applied to every file, or 0 if that is not worth it yet.
-func PurgeThrough(k *model.Keeping, files []model.KeptFile) int64 {
+// So many deaths are always worth it, and it takes about twice as many at most.
+func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64) int64 {
 	through := k.Through - SnapshotTime.Microseconds()
 	if _, importing := k.Patterns(); len(importing) > 0 || through-k.Clean < SnapshotTime.Microseconds() {
 		return 0
@@ -46,8 +47,11 @@ func PurgeThrough(k *model.Keeping, files []model.KeptFile) int64 {
 		if rows += int64(f.Rows); f.Last > k.Clean {
 			deaths += int64(f.Deaths)
 		}
+		if deaths > 2*many {
+			return min(through, f.Last)
+		}
 	}
-	if deaths > min(MaxDeaths, rows/16) || deaths > 0 && through-k.Clean > purgeTime.Microseconds() {
+	if deaths > min(many, rows/16) || deaths > 0 && through-k.Clean > purgeTime.Microseconds() {
 		return through
 	}
 	return 0

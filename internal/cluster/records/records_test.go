@@ -151,3 +151,17 @@ func FuzzParseName(f *testing.F) {
 		}
 	})
 }
+
+func TestAPurgeTakesNoMoreDeathsThanFit(t *testing.T) {
+	hour := SnapshotTime.Microseconds()
+	k := &model.Keeping{Through: 100 * hour}
+	var files []model.KeptFile
+	for i := range int64(100) {
+		files = append(files, model.KeptFile{After: i * hour, Last: (i + 1) * hour, Rows: 1000, Deaths: 10})
+	}
+	require.Zero(t, PurgeThrough(k, files, 2000))
+	require.Equal(t, 99*hour, PurgeThrough(k, files, 900))
+	require.Equal(t, 21*hour, PurgeThrough(k, files, 100))
+	k.Clean = 21 * hour
+	require.Equal(t, 42*hour, PurgeThrough(k, files, 100))
+}

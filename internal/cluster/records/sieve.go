@@ -70,6 +70,9 @@ func (d *Deaths) end(r *jetstream.Row, after, asOf int64) bool {
 	return known && (ends(newest) || ends(d.paths[d.path(r)]))
 }
 
+// Memory is about how much they take.
+func (d *Deaths) Memory() int64 { return int64(len(d.chains)) * DeathBytes }
+
 // Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.
 func (d *Deaths) Entry(did []byte) model.SeqRange { return d.entries[string(did)] }
 

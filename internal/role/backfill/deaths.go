@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -14,14 +15,15 @@ import (
 // deaths are all above one seq, up to another. One goroutine at a time extends them.
 type deaths struct {
 	history, broken uint64
+	room            int64
 	after, through  int64
 
 	sync.RWMutex
 	*records.Deaths
 }
 
-func newDeaths(list *control.KeptList) *deaths {
-	return &deaths{history: list.History, broken: list.Broken, after: list.Clean, through: list.Clean, Deaths: records.NewDeaths()}
+func newDeaths(list *control.KeptList, room int64) *deaths {
+	return &deaths{history: list.History, broken: list.Broken, room: room, after: list.Clean, through: list.Clean, Deaths: records.NewDeaths()}
 }
 
 // fit reports whether they can be extended to all that apply to a list's files. Those up to Clean may have left the files.
@@ -29,10 +31,14 @@ func (d *deaths) fit(list *control.KeptList) bool {
 	return d != nil && d.history == list.History && d.broken == list.Broken && d.after <= list.Clean && list.Clean <= d.through
 }
 
-// serve is fit, unless purges have made half of them needless.
+// serve is fit, unless purges have made half of them needless, or any while memory is short.
 func (d *deaths) serve(list *control.KeptList) bool {
-	return d.fit(list) && list.Clean-d.after <= (list.Through-d.after)/2
+	return d.fit(list) && list.Clean-d.after <= (list.Through-d.after)/2 && (list.Clean == d.after || !d.full())
 }
+
+func (d *deaths) full() bool { return d.Memory() > d.room }
+
+var errManyDeaths = errors.New("more records have been deleted since the last purge than this node has memory for: wait for the next, or raise --memory")
 
 // extend keeps what it has read if it fails.
 func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
@@ -51,6 +57,9 @@ func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
 			return err
 		}
 		for _, e := range excerpts {
+			if d.full() {
+				return errManyDeaths
+			}
 			err := l.load(ctx, &e)
 			for i := 0; i < len(e.frames) && err == nil; i++ {
 				err = d.add(e.frames[i], through)

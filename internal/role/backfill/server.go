@@ -24,6 +24,9 @@ import (
 // patience outlasts the loss of a node, and is below the 30 s that clients allow. Some of them never ask twice.
 const patience = 20 * time.Second
 
+// deathShares times the memory that calls for a purge may go to deaths.
+const deathShares = 4
+
 var retryPauses = backoff.Doubling{First: 20 * time.Millisecond, Most: 250 * time.Millisecond}
 
 // The reasons for which a request is refused. Any other error may pass.
@@ -180,7 +183,7 @@ func (s *Server) deathsFor(ctx context.Context, list *control.KeptList) (*deaths
 			return nil, err
 		}
 		if !s.deaths.serve(now) {
-			s.deaths = newDeaths(now)
+			s.deaths = newDeaths(now, deathShares*s.maxMemory)
 		}
 		if !s.deaths.serve(list) {
 			return nil, control.ErrKeepingMoved

@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -93,11 +94,11 @@ func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files [
 		return nil
 	}
 	t.purge = nil
-	through := records.PurgeThrough(&state.Keeping, files)
+	through := records.PurgeThrough(&state.Keeping, files, t.Server.maxMemory/records.DeathBytes)
 	if through == 0 {
 		return nil
 	}
-	purge := newDeaths(state)
+	purge := newDeaths(state, math.MaxInt64)
 	err := t.extend(ctx, purge, through)
 	if err == nil {
 		t.purge = purge
