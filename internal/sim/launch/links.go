@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 // cut holds back the bytes that go into some nodes from the others, out of them, or both, until it is healed.
@@ -34,9 +32,6 @@ func (c *cut) touches(from, to *node) (touched, inwards bool) {
 	return crosses && (inwards && c.in || !inwards && c.out), inwards
 }
 
-// ports tell one loopback connection from another.
-type ports struct{ caller, callee int }
-
 // links proxies the traffic between nodes, so that it can be cut, slowed and counted without privileges.
 // Bytes are held and not dropped: a connection that outlives a cut goes on where it stopped, as TCP would.
 type links struct {
@@ -49,7 +44,7 @@ type links struct {
 	cuts []*cut
 
 	callersMu sync.Mutex
-	callers   map[ports]*node
+	holders   map[string]*node
 	looked    time.Time
 }
 
@@ -84,10 +79,9 @@ func (l *links) join(caller net.Conn, to *node) {
 		caller.Close()
 		return
 	}
-	id := ports{caller.RemoteAddr().(*net.TCPAddr).Port, caller.LocalAddr().(*net.TCPAddr).Port}
 	opened := time.Now()
-	from := sync.OnceValue(func() *node { return l.callerOf(id, opened) })
-	go from() // it can take a second, for which every link would stand still as the first cut began
+	from := sync.OnceValue(func() *node { return l.callerOf(caller, opened) })
+	go from() // or every link would stand still for it as the first cut began
 	go l.carry(callee, caller, func() (_, _ *node) { return from(), to })
 	l.carry(caller, callee, func() (_, _ *node) { return to, from() })
 }
@@ -99,7 +93,7 @@ type packet struct {
 	windowed bool
 }
 
-// carry waits for a connection's ends only when they matter, since finding them takes a read of all the machine's sockets.
+// carry waits for a connection's ends only when they matter, since finding them takes a read of all the nodes' open files.
 func (l *links) carry(to, from net.Conn, ends func() (from, to *node)) {
 	packets, window := make(chan packet, longWay), make(chan struct{}, inFlight)
 	defer close(packets)
@@ -158,22 +152,19 @@ func (l *links) route(p *packet, from, to *node, cuts []*cut) {
 }
 
 // callerOf returns the node that opened a connection, or nil if that has ended. One look serves all that are older.
-func (l *links) callerOf(p ports, opened time.Time) *node {
+func (l *links) callerOf(conn net.Conn, opened time.Time) *node {
+	socket := fmt.Sprintf("socket:[%d]", inodeOf(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)))
 	l.callersMu.Lock()
 	defer l.callersMu.Unlock()
-	if l.looked.Before(opened) {
+	if l.holders[socket] == nil && l.looked.Before(opened) {
 		l.looked = time.Now()
-		l.callers = socketsOf(l.nodes)
+		l.holders = filesOf(l.nodes)
 	}
-	return l.callers[p]
+	return l.holders[socket]
 }
 
-// socketsOf finds which of the machine's sockets each node holds. A node that is down holds none.
-func socketsOf(nodes []*node) map[ports]*node {
-	var sockets procfs.NetTCP
-	if fs, err := procfs.NewDefaultFS(); err == nil {
-		sockets, _ = fs.NetTCP() //nolint:staticcheck // deprecated for its speed, and read only for a new connection
-	}
+// filesOf gives the node that holds each open file. One that is down holds none.
+func filesOf(nodes []*node) map[string]*node {
 	holders := map[string]*node{}
 	for _, n := range nodes {
 		if proc, err := n.proc(); err == nil {
@@ -183,11 +174,5 @@ func socketsOf(nodes []*node) map[ports]*node {
 			}
 		}
 	}
-	found := map[ports]*node{}
-	for _, socket := range sockets {
-		if n := holders[fmt.Sprintf("socket:[%d]", socket.Inode)]; n != nil {
-			found[ports{int(socket.LocalPort), int(socket.RemPort)}] = n
-		}
-	}
-	return found
+	return holders
 }
