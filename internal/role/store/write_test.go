@@ -157,7 +157,7 @@ func TestFullStorePushesBackAndRecoversAfterTrimming(t *testing.T) {
 	n := c.start(&node{id: 1, fs: vfs.NewMem(), dir: dir, maxBytes: 100_000})
 	w := c.writer(time.Hour)
 	first := c.wait([]record{{pending: w.Append(randomPayload(80_000))}})
-	second := record{payload: randomPayload(50_000)}
+	second := record{payload: randomPayload(10_000)}
 	second.pending = w.Append(second.payload)
 	c.eventually(func() bool { return n.Usage().Full })
 	requireWaiting(t, second.pending)
@@ -165,8 +165,8 @@ func TestFullStorePushesBackAndRecoversAfterTrimming(t *testing.T) {
 
 	c.edit(first[0].at.Extent, func(e *model.Extent) { e.Stores = nil })
 	c.requireReadable(c.wait([]record{second}))
-	require.False(t, n.Usage().Full)
-	require.EqualValues(t, 50_000+extent.HeaderSize, n.Usage().Stored)
+	require.Never(t, func() bool { return n.Usage().Full }, 300*time.Millisecond, 20*time.Millisecond, "not even once it is measured again")
+	require.EqualValues(t, 10_000+extent.HeaderSize, n.Usage().Stored)
 }
 
 func TestReaderGetsPastAHungLocalStore(t *testing.T) {
