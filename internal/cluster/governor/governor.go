@@ -46,6 +46,12 @@ func (t Tuning) Among(flows int) Tuning {
 	return t
 }
 
+// Pressing is for a flow whose end is worth a longer queue. Busy edges delay their consumers well before they are full.
+func (t Tuning) Pressing() Tuning {
+	t.target = max(t.target, 200*ms)
+	return t
+}
+
 // Yielding is for a flow that is to get only what other flows leave. It rises slowly, and stops at the first sign of a queue.
 func (t Tuning) Yielding() Tuning {
 	t.target, t.stop, t.daring = t.target-60*ms, t.stop-400*ms, 0
@@ -58,6 +64,8 @@ const (
 	// stride is the most bytes a second that an untried rate may add at the edges, if all consumers want all of it.
 	// It limits each step and not the rate.
 	stride = 5e8
+	// mostRise is the share that may be added to a rate to build the queue.
+	mostRise = 0.28
 	// A queue stands once a second report has shown it.
 	standsAfter = 150 * ms
 	// After a queue the stride begins again at leastTrust of its length, and doubles in each trustDoubles.
@@ -114,7 +122,7 @@ func (g *Governor) Rate(f model.Following, t Tuning, now time.Time) float64 {
 	// What has been sent since the report will have changed the queue.
 	unheard := g.sent - g.history.sentBy(now.Add(-t.hearing))
 	expected := max(queue.Seconds()+unheard/capacity-t.hearing.Seconds(), 0)
-	change := min((t.target.Seconds()-expected)/t.settle.Seconds(), float64(t.target-queue)/float64(t.stop))
+	change := min((t.target.Seconds()-expected)/t.settle.Seconds(), mostRise, float64(t.target-queue)/float64(t.stop))
 	g.rate = capacity * max(1+change, 0)
 	return g.rate
 }

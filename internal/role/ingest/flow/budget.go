@@ -44,6 +44,7 @@ type budget struct {
 	// Bytes since the last step and a second lately: out of the budget, and at hosts' own pace.
 	spent, used, passed, own float64
 	began, heard             time.Time
+	drained                  time.Time // when a host that returned with a backlog last drew on it
 }
 
 func (b *budget) refill(now time.Time) {
@@ -56,6 +57,9 @@ func (b *budget) charge(l *Lane, bytes int, extra bool) {
 	if !extra {
 		b.passed += float64(bytes)
 		return
+	}
+	if l.returned {
+		b.drained = b.at
 	}
 	b.spent, l.owed = b.spent+float64(bytes), l.owed+float64(bytes)
 	if l.owed < 0 {
@@ -81,7 +85,11 @@ func (b *budget) step(p Pressure, now time.Time) {
 		b.governor.Pushed(now)
 	}
 	b.spent, b.passed, b.heard = 0, 0, now
-	b.rate, b.bound = max(b.governor.Rate(p.Following, governor.For(p.Paced).Among(p.Nodes), now)-b.own, floor), model.ThrottleConsumers
+	tuning := governor.For(p.Paced).Among(p.Nodes)
+	if now.Sub(b.drained) < time.Second {
+		tuning = tuning.Pressing()
+	}
+	b.rate, b.bound = max(b.governor.Rate(p.Following, tuning, now)-b.own, floor), model.ThrottleConsumers
 	if p.Unstarted {
 		b.began = now.Add(-crowdsReturn)
 	} else if now.Sub(cmp.Or(b.began, now)) < crowdsReturn {

@@ -24,6 +24,8 @@ type crowd struct {
 	minority bool
 	// changes is how often the capacity moves, by up to a third.
 	changes time.Duration
+	// busy is the delay that full edges add with no queue, in a backlog's drain.
+	busy time.Duration
 }
 
 func between(random *rand.Rand, low, high float64) float64 {
@@ -57,6 +59,9 @@ func (c crowd) run(random *rand.Rand) (used float64, worst time.Duration) {
 			if at > 2*time.Second {
 				b.spent = b.rate * tick.Seconds()
 			}
+			if c.busy > 0 {
+				b.drained = start.Add(at)
+			}
 			sent += b.spent + b.passed
 		}
 		entered = append(entered, sent)
@@ -78,7 +83,7 @@ func (c crowd) run(random *rand.Rand) (used float64, worst time.Duration) {
 		if at < resumes {
 			delay += at - stalled
 		}
-		reports = append(reports[1:], delay+c.standing+seconds(random.Float64()*c.jitter.Seconds()))
+		reports = append(reports[1:], delay+c.standing+seconds(c.busy.Seconds()*moved/capacity/tick.Seconds())+seconds(random.Float64()*c.jitter.Seconds()))
 	}
 	return taken / offered, worst
 }
@@ -94,6 +99,7 @@ func TestTheBudgetsFillWhatAnyCrowdCanTakeAndKeepItsQueueShort(t *testing.T) {
 		"hiccups":    {func(c *crowd) { c.hiccups = 2 * time.Second }, 300 * ms},
 		"far away":   {func(c *crowd) { c.standing = 150 * ms }, 300 * ms},
 		"changes":    {func(c *crowd) { c.changes = 7 * time.Second }, 300 * ms},
+		"busy edges": {func(c *crowd) { c.busy = 150 * ms }, 400 * ms},
 		"a minority": {func(c *crowd) { c.minority = true }, 1200 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {

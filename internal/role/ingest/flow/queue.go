@@ -25,7 +25,7 @@ const (
 	// retryInterval spaces the looks at hosts that could not go on.
 	retryInterval = 10 * time.Millisecond
 	// slowQuorum is how much longer commits may take without slowing live hosts. The end of an outage lets that much out at once.
-	slowQuorum = 400 * time.Millisecond
+	slowQuorum = 600 * time.Millisecond
 	// throttleMemory is how long the node counts as throttled after a host was reported so.
 	throttleMemory = 1500 * time.Millisecond
 )
@@ -94,7 +94,8 @@ func (q *Queue) fits(limit int) bool {
 	if q.pressure.Paced {
 		used -= q.window.submitted
 	} else {
-		used -= min(q.window.submitted, int(q.weights.peak*slowQuorum.Seconds())/max(q.pressure.Nodes, 1))
+		live, grown := int(q.weights.peak*slowQuorum.Seconds())/max(q.pressure.Nodes, 1), max(q.window.size-leastWindow, 0)
+		used -= min(q.window.submitted, max(live-grown, 0))
 	}
 	return used < limit && q.window.used < q.window.most
 }
