@@ -66,5 +66,5 @@ func (s *StorePlans) damageProblem(machine State) string {
 		return ""
 	}
 	first := slices.Min(slices.Collect(maps.Keys(damaged)))
-	return fmt.Sprintf("%d files are damaged or missing on every store, the first being extents/%012d.v1: put a good copy back, if there is one", len(damaged), first)
+	return fmt.Sprintf("%d files are damaged or missing on every store, the first being extents/%012d*: put a good copy back under its own name, if there is one", len(damaged), first)
 }
