@@ -7,13 +7,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/test/atptest"
 )
 
 func FuzzNode(f *testing.F) {
 	e := Encoder{trees: true}
-	for _, ev := range eventsOf(f, atptest.SampleFrames(f))[:5] {
+	for _, ev := range madeEvents(f)[5:7] {
 		e.Add(ev)
 		for _, block := range e.proof {
 			require.True(f, e.proofs.load(block.Data))
