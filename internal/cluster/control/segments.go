@@ -128,6 +128,8 @@ type Task struct {
 type Sweep struct {
 	Number  uint64
 	Through model.Seq
+	// Expired ends the events of which no object need be read.
+	Expired model.Seq `cbor:",omitempty"`
 	// Doubted are the retired segments, by name, of which an upload may still arrive. Plugged are those that a plug now stops.
 	Doubted, Plugged []model.Segment `cbor:",omitempty"`
 	// Unfinished is set if some must be looked at again.

@@ -451,3 +451,20 @@ func TestABucketThatTakesNoPlugUntilItHasRoomIsPurgedFirst(t *testing.T) {
 	apply()
 	require.False(t, server.Holds(t, secret))
 }
+
+func TestObjectsThatExpiredWhileTheBucketWasDownAreDeletedUnread(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, "DRIFTWOOD_RETENTION=1m")
+	bucket, n := w.withBucket(), w.add()
+	secret := w.send(3, 100)
+	w.await(archived)
+	bucket.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+	time.Sleep(2 * time.Minute)
+	n.Stop(t)
+	bucket.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", func(r *http.Request) bool {
+		return r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".segment")
+	}))
+	require.True(t, bucket.Holds(t, secret))
+	n.Start(t)
+	w.eventually("the sweep", func() bool { return !bucket.Holds(t, secret) })
+}

@@ -92,12 +92,12 @@ func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period ti
 	if now.Sub(a.fullAt) > a.fullPause {
 		a.fullAt, a.fullAfter, a.fullPause = now, a.sweeps, min(cmp.Or(2*a.fullPause, fullSweepInterval), fullSweepInterval)
 	}
-	own, sweep := a.listings[node], &control.Sweep{Number: a.sweeps + 1, Through: control.NoEnd}
+	own, sweep := a.listings[node], &control.Sweep{Number: a.sweeps + 1, Through: control.NoEnd, Expired: s.Summary().Bounds.Trimmed}
 	doubts := slices.ContainsFunc(own.missing, func(was model.Segment) bool {
 		now := segmentAfter(s, was.Last-1) // another store may have found it since
 		return now.ID == was.ID && now.Gone == 0
 	})
-	switch trimmed := s.Summary().Bounds.Trimmed; {
+	switch trimmed := sweep.Expired; {
 	case !own.compared || doubts && now.Sub(own.at) >= period:
 	case behind, a.unfinished && now.Sub(a.sweptAt) < period:
 		return nil

@@ -21,6 +21,9 @@ import (
 // eraseTime is well within the leader's lease on a sweep.
 const eraseTime = time.Minute
 
+// With sweepRequests at once, so is a sweep of a whole window.
+const sweepRequests = 64
+
 // sweep deletes the objects up to a seq that no segment uses, but for those that the leader keeps.
 func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep, run uint64) error {
 	if err := r.samePlace(ctx, false); err != nil {
@@ -36,7 +39,7 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep, run uint64) 
 	}
 	var keep []model.ExtentID
 	if sweep.Through == control.NoEnd { // any other meets only expired events
-		if keep, err = r.offerOrphans(ctx, garbage, objects, &control.ArchiveListing{Store: r.Self, Run: run, Sweep: sweep.Number}); err != nil {
+		if keep, err = r.offerOrphans(ctx, garbage, objects, sweep.Expired, &control.ArchiveListing{Store: r.Self, Run: run, Sweep: sweep.Number}); err != nil {
 			return err
 		}
 	}
@@ -87,7 +90,7 @@ func (r *Rewriter) list(ctx context.Context, through model.Seq) (objects []model
 // deleteBut reports whether the lease has held some back.
 func (r *Rewriter) deleteBut(ctx context.Context, garbage []model.Segment, keep []model.ExtentID) (bool, error) {
 	deletes, deleting := errgroup.WithContext(ctx)
-	deletes.SetLimit(bucket.Parallel)
+	deletes.SetLimit(sweepRequests)
 	var held atomic.Bool
 	for _, object := range garbage {
 		if _, kept := slices.BinarySearch(keep, object.ID); !kept {
@@ -119,11 +122,14 @@ func (r *Rewriter) plug(ctx context.Context, sweep *control.Sweep, plugs, kept [
 	return err
 }
 
-func (r *Rewriter) offerOrphans(ctx context.Context, objects, all []model.Segment, listing *control.ArchiveListing) (keep []model.ExtentID, err error) {
+func (r *Rewriter) offerOrphans(ctx context.Context, objects, all []model.Segment, expired model.Seq, listing *control.ArchiveListing) (keep []model.ExtentID, err error) {
 	runs, files := make([][]model.Segment, len(objects)), make([]control.OrphanFile, len(objects))
 	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(bucket.Parallel)
+	reads.SetLimit(sweepRequests)
 	for i := range objects {
+		if files[i] = fileOf(&objects[i]); objects[i].Last <= expired {
+			continue
+		}
 		reads.Go(func() (err error) {
 			runs[i], files[i], err = r.describe(reading, &objects[i])
 			return err
