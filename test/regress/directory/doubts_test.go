@@ -5,6 +5,7 @@ package directory
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,6 +107,34 @@ func TestFirstCommitsThatAMoveOvertookGiveASyncThoughTheirReaderRestarts(t *test
 				w.nodes[0].Start(t)
 				w.nodes[0].AwaitEdge(t)
 			}
+			harness.Follow(t, w.nodes[0].URL, 0).Await(t, "a #sync", func(got harness.History) bool { return len(got.Of(a.DID, harness.Sync)) > 0 })
+		})
+	}
+}
+
+func TestCommitsThatANewKeyOvertookGiveASyncThoughTheirReaderRestarts(t *testing.T) {
+	for _, c := range []struct{ restarts, writesOn bool }{{false, true}, {false, false}, {true, true}, {true, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w, a := newWorld(t, 1), atptest.NewAccount("rotates")
+			w.publish(a, w.home)
+			time.Sleep(10 * time.Second) // the first sweep is over
+			overtaken := []*atptest.Commit{a.Post(), a.Post()}
+			a.RotateKey()
+			w.publish(a, w.home)
+			time.Sleep(time.Second)
+			for _, commit := range overtaken {
+				w.home.Send(t, commit.Frame(w.home.Sent().Last().Seq+1), a.Export(0))
+			}
+			if w.nodes[0].AwaitCursor(t, w.home.URL, w.home.Sent().Last().Seq); c.restarts {
+				w.nodes[0].Kill()
+				w.nodes[0].Start(t)
+				w.nodes[0].AwaitEdge(t)
+			}
+			if !c.writesOn { // its head cannot be verified, so it stays marked
+				require.Eventually(t, func() bool { return strings.Contains(w.nodes[0].Metrics(t), "driftwood_cluster_accounts_marked 1") }, time.Minute, time.Second)
+				return
+			}
+			w.post(a, w.home)
 			harness.Follow(t, w.nodes[0].URL, 0).Await(t, "a #sync", func(got harness.History) bool { return len(got.Of(a.DID, harness.Sync)) > 0 })
 		})
 	}

@@ -221,8 +221,9 @@ func (l *line) blocks(it *Item) bool {
 }
 
 // outlive forgets commits that failed with the key with which a later one has verified: their place in the chain is taken.
-func (c *Core) outlive(it *Item) {
+func (c *Core) outlive(it *Item, now time.Time) {
 	if a := it.line.gone(); a != nil && it.signed() && a.gone.BadKey == it.key && it.Event.Rev >= a.gone.Rev {
+		c.refuseGone(a, verify.ErrSignature, now)
 		c.clearGone(a)
 	}
 }
@@ -285,12 +286,20 @@ func (c *Core) review(a *aside, id identity, asked uint64, now time.Time) {
 		a.next = now
 		c.enrolRereading(a.source)
 	case foreign && (!a.gone.Foreign || !a.gone.Refused):
-		if !a.gone.Refused {
-			c.claimRefusal(a, errWrongHost, now)
-		}
-		a.gone.Foreign, a.gone.Refused = true, true
-		c.batcher.record(a)
+		a.gone.Foreign = true
+		c.refuseGone(a, errWrongHost, now)
+	case named && !a.due && !a.gone.Refused:
+		c.refuseGone(a, verify.ErrSignature, now)
 	}
+}
+
+// refuseGone stands in for the refusals that the events would have had in their line, if they left it unrefused.
+func (c *Core) refuseGone(a *aside, why error, now time.Time) {
+	if !a.gone.Refused {
+		c.claimRefusal(a, why, now)
+	}
+	a.gone.Refused = true
+	c.batcher.record(a)
 }
 
 // giveUp has the account checked in place of its events.
@@ -300,9 +309,9 @@ func (c *Core) giveUp(a *aside, now time.Time) {
 }
 
 // claimRefusal tells the sequencer of the events that are gone.
-func (c *Core) claimRefusal(a *aside, why refusal, now time.Time) {
+func (c *Core) claimRefusal(a *aside, why error, now time.Time) {
 	gone := &a.gone
-	a.source.reader.Refused(gone.DID, why.label, why.text)
+	a.source.reader.Refused(gone.DID, Label(why), Describe(why))
 	c.batcher.add(&Item{
 		Source: a.source, Event: &event.Event{Kind: event.Commit, DID: gone.DID, Seq: gone.From, Rev: gone.Rev}, Err: refusedRun{why, gone.LastRev},
 		Position: model.StreamPosition{Epoch: gone.Epoch, Cursor: gone.From}, Read: now, buffered: true,

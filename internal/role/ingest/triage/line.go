@@ -204,7 +204,7 @@ func (c *Core) emit(it *Item, now time.Time) {
 	case it.Event.Kind == event.Identity:
 		c.owe(it.line, it.Read, now)
 	default:
-		c.outlive(it)
+		c.outlive(it, now)
 	}
 	c.claimed.add(it)
 	c.finish(it)
