@@ -10,5 +10,5 @@ relay:
 consumers:
   - {name: whole, worst_p99: 100ms}
   - {name: records, records: true, worst_p99: 100ms}
-  - {name: idle, count: 10000, apart: true, records: true, dids: 1, unknown_dids: true, patience: 90s}
+  - {name: idle, count: 10000, records: true, dids: 1, unknown_dids: true, patience: 90s}
 expect: {replays: 0}

@@ -10,7 +10,7 @@ relay:
 consumers:
   - {name: whole, worst_p99: 100ms}
   - {name: records, records: true, worst_p99: 100ms}
-  - &narrow {name: one-account, count: 2500, apart: true, records: true, dids: 1, patience: 30s, worst_p99: 100ms}
+  - &narrow {name: one-account, count: 2500, records: true, dids: 1, patience: 30s, worst_p99: 100ms}
   - {<<: *narrow, name: accounts, dids: 100}
   - {<<: *narrow, name: blocks, dids: 0, collections: [app.bsky.graph.block]}
   - {<<: *narrow, name: rare, dids: 0, collections: [org.example.rare.entry]}

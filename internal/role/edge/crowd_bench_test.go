@@ -31,14 +31,13 @@ const (
 )
 
 // crowdQuery is the filter of one member. Of a narrow crowd, a quarter each want a quiet account,
-// 100 accounts with a commit in 2 s, a collection with 0.7% of the ops, and one with none. In a crowd
-// that is named for a parameter, each gives that 1,000 DIDs.
+// 100 accounts with a commit in 2 s, a collection with 0.7% of the ops, and one with none. Follows are 1,000 accounts.
 func crowdQuery(kind string, i int) string {
 	switch {
 	case kind == "compressed":
 		return "compress=true&" + crowdQuery("narrow", i)
-	case strings.HasPrefix(kind, "wanted"):
-		return kind + "=" + strings.Join(manyDIDs(1000, fmt.Sprintf("did:web:%d.test", i)), "&"+kind+"=")
+	case kind == "follows":
+		return "wantedDids=" + strings.Join(manyDIDs(1000, fmt.Sprintf("did:web:%d.test", i)), "&wantedDids=")
 	case kind == "idle" || i%4 == 0:
 		return "wantedDids=" + manyDIDs(1)[0]
 	}
@@ -138,7 +137,7 @@ func BenchmarkCrowd(b *testing.B) {
 	if address := os.Getenv(crowdAddress); address != "" {
 		beCrowd(b, address, os.Args[len(os.Args)-2], os.Args[len(os.Args)-1])
 	}
-	for _, kind := range []string{"idle", "narrow", "compressed", "wantedDids", "wantedSubjects"} {
+	for _, kind := range []string{"idle", "narrow", "compressed", "follows"} {
 		b.Run(kind, func(b *testing.B) {
 			const alone = 5 * time.Second // in which the cache fills
 			w, start := startCrowdBench(b), cpuTime(b)

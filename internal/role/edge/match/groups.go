@@ -2,7 +2,6 @@ package match
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -104,6 +103,5 @@ func (m *Matcher) file(g *group, present bool) {
 	defer m.filing.Unlock()
 	for some := range slices.Chunk(g.wanted.Filter.Terms(), termsAtOnce) {
 		set(some)
-		runtime.Gosched()
 	}
 }

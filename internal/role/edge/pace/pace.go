@@ -28,10 +28,7 @@ func RecordsPause(pause time.Duration) time.Duration {
 }
 
 // SmallPause is Pause after a write of a few messages, which costs a packet each way for next to no bytes.
-func SmallPause(consumers int) time.Duration {
-	const longest = 50 * time.Millisecond
-	return min(2*Pause(consumers), longest)
-}
+func SmallPause(consumers int) time.Duration { return min(2*Pause(consumers), maxPause) }
 
 // Patience says when a consumer is too slow.
 type Patience struct {

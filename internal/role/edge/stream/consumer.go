@@ -53,7 +53,7 @@ type Consumer struct {
 	messages    render.Stream
 	batch       block.Batch
 	wroteAtHead time.Time
-	lastWrite   writeSize
+	heft        int                         // the bytes of its largest write lately. A wide consumer has small ones too
 	unfinished  func(context.Context) error // what a courier has left to the goroutine
 	deflating   pace.DeflateSwitch
 	place       block.Place // from what was written, never from what was offered
@@ -142,7 +142,7 @@ func (c *Consumer) step(ctx context.Context) error {
 	}
 	if c.events.Load() > sent {
 		c.wroteAtHead = start
-		c.busy.Store(c.lastWrite)
+		c.busy.Store(c.writeSize())
 	}
 	return c.rest(ctx)
 }
@@ -175,7 +175,7 @@ func (c *Consumer) fill() error {
 // pause is the least time between writes at the head.
 func (c *Consumer) pause() time.Duration {
 	switch {
-	case c.lastWrite != large:
+	case c.writeSize() != large:
 		return c.hub.pause(small)
 	case c.Form.Records:
 		return pace.RecordsPause(c.hub.pause(large))

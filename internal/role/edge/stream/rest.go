@@ -10,7 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
-// After a small write at the head, a consumer leaves the next to the matcher's couriers.
+// A consumer whose writes are small leaves those at the head to the matcher's couriers.
 type writeSize = int32
 
 const (
@@ -20,11 +20,14 @@ const (
 	writeSizes
 )
 
-func sizeOf(bytes int) writeSize {
-	if bytes > 16<<10 {
+func (c *Consumer) writeSize() writeSize {
+	switch {
+	case c.heft > 16<<10:
 		return large
+	case c.heft > 0:
+		return small
 	}
-	return small
+	return noWrite
 }
 
 // rest waits at the head until anything needs the consumer's own goroutine.
@@ -34,7 +37,7 @@ func (c *Consumer) rest(ctx context.Context) error {
 	}
 	c.timing.AtHead()
 	var delivery match.Delivery
-	if c.lastWrite != large {
+	if c.writeSize() != large {
 		delivery = c.deliver
 	}
 	c.seat.Sleep(c.reader, c.messages.Filter, c.place.Through, delivery)
@@ -78,8 +81,8 @@ func (c *Consumer) deliver(until model.Seq, memo *render.Memo) (_ model.Seq, sle
 		return 0, false
 	}
 	c.timing.AtHead()
-	c.busy.Store(c.lastWrite)
-	return c.place.Through, c.lastWrite != large
+	c.busy.Store(c.writeSize())
+	return c.place.Through, c.writeSize() != large
 }
 
 // reached returns the last seq that has been sent or passed over, and its log time. Any goroutine may call it.

@@ -118,7 +118,7 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	c.moveTo(progress.Place)
 	c.micros = max(c.micros, progress.Micros)
 	if progress.Events > 0 {
-		c.told, c.toldAt, c.lastWrite = c.mark(), time.Now(), sizeOf(progress.Bytes)
+		c.told, c.toldAt, c.heft = c.mark(), time.Now(), max(progress.Bytes, c.heft*3/4)
 		c.events.Add(int64(progress.Events))
 		c.bytes.Add(int64(progress.Bytes))
 		c.hub.Sent.Add(int64(progress.Bytes))
