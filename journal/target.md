@@ -40,3 +40,5 @@ The leader's zone was cut off silently. A new leader led 0.6 s later. What follo
 4. Survivors were demoted for links that their crowds had filled, and each sent its crowd on to the next.
 
 Three more faults cost only CPU. Nearly every edge compressed every block itself, since its maker's answer was late. The leader did most of the rewriting. And 30 s after the loss it sent its state to two new voters at once.
+
+**The second question.** With those mended, do six survivors catch up, and does that hold with 100 M accounts on the voters' disks?
