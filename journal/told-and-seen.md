@@ -115,6 +115,7 @@ A reader who had written none of this staged what the code overlooks. Each find 
 | From 3,000,001 | About 16,900 | 1 |
 | 3,000,001 to 3,024,000, after every mend | 24,000 | 0 |
 | 5,000,001 to 5,020,000, at 73df5dbb | 20,000 | 1: an undone tombstone counted as a move, so a first commit that the stream had lost passed for one that the account came with |
+| 6,000,001 to 6,020,000, at 00df5251 | 20,000 | 4. In one, a parked commit of a dead branch with a higher rev lay before good ones, and a `#sync` passed them. Three were the oracle's: it took a commit that the stream had lost for read, since another host's `#sync` of that head had been refused |
 
 At one failure in several thousand, each round found a rarer bug, so more seeds may find another.
 

@@ -236,3 +236,10 @@ func TestAnExportDropsNoForkThatIsNewerThanItself(t *testing.T) {
 	r.resync(r.get(alice), 9)
 	require.Contains(t, r.feed(), "alice 1>9 as sync")
 }
+
+func TestADeadBranchWithAHigherRevHidesNoParkedCommitFromAResync(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 9), r.commit(alice, 3, 4), r.commit(alice, 4, 5))
+	r.resync(r.get(alice), 5)
+	r.expect("alice 0>1", "alice 3>4 as sync", "alice 4>5")
+}

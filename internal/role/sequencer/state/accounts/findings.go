@@ -124,7 +124,7 @@ func (m *Machine) passOver(a open, f *model.Finding) bool {
 		return true
 	case next.Claim.Head.Rev <= f.Head.Rev: // no #sync passes a commit whose stores may return
 		return false
-	case next.place() < head.Rev: // a fork, which the host has left only if its export is the newer
+	case next.place() < max(head.Rev, f.Head.Rev): // a fork, which the host has left only if its export is the newer
 		left := f.Frame != nil && next.Claim.Head.Rev <= f.Basis.ParkedRev
 		if left {
 			m.take(a, next)
