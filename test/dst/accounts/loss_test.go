@@ -134,7 +134,8 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 			continue
 		}
 		for _, c := range a.onTheirWay {
-			c.read = c.read || c.Rev == claim.Head.Rev && claim.Kind != model.ClaimSync
+			from, _ := w.leader.Host(c.from.name) // another host's #sync of that head may have been refused
+			c.read = c.read || c.Rev == claim.Head.Rev && claim.Kind != model.ClaimSync && claim.Host == from.ID
 		}
 	}
 }
