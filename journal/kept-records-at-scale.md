@@ -85,11 +85,11 @@ By `experiments/backfill`, on a quiet machine of 32 cores: 8 for one node with 8
 | Import | 7 hours and 50 CPU-hours at the rate above. Hosts decide: one with 500,000 accounts, at 10 requests a second, takes 14 hours. A node runs 32 fetches, so at half a second each, nine need 22 hours for 46 M accounts |
 | 20,000 rare records | 37 digests of the top tier, and at most 45 other files of the import, at a directory and a page each: under 3 MB |
 | Everything, to one client | 2.7 hours, at 2.2 Gbit/s |
-| Deaths | At 6,000 commits a second, if 7% end a record, 32 GiB call for a purge every 7 hours. **One core needs about 20 hours for a purge,** so backfills would get 503 after some days. At 350 a second it keeps up |
+| Deaths | At 6,000 commits a second, if 7% end a record, 32 GiB call for a purge every 7 hours. **A purge takes about 20 CPU-hours, and writes all 2.6 TB again.** Four files at a time would barely keep up, and if they do not, backfills get 503. At 350 a second one is due every five days |
 
 ## What is left
 
-- Purges run on one core and write every file again. They should be spread over the stores, or deaths be read from disk.
+- Purges run on one store, write every file again, and were not timed. They should be spread over the stores, or deaths be read from disk.
 - The files never go to the bucket.
 - No stock client of the archive has been run.
 - `listReposByCollection` orders by each account's oldest record that is left, so an update or a `sync` can move an account back. It is then never missed, but can come twice if the listing changes nodes.

@@ -11,11 +11,14 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/system/wait"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	// A round rests filePause for each file that it has listed, and spends at most roundTime on files that are not merged.
 	filePause, roundTime = 200 * time.Microsecond, time.Minute
+	// mostRenewals run at once, where memory allows.
+	mostRenewals = 4
 )
 
 // tidier merges small files, makes digests, mends losses, and writes again those with rows that are redacted, dead or no longer kept.
@@ -52,14 +55,14 @@ func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, fail
 			return f.Redactions == state.Bounds.Redactions.Made && t.outdated(state, f)
 		},
 	} {
+		var renewals errgroup.Group // one that fails holds up no other
+		renewals.SetLimit(min(mostRenewals, max(1, int(t.Server.maxMemory/2/int64(t.FileBytes)))))
 		for i := 0; i < len(placed) && time.Since(began) < roundTime; i++ {
-			if !due(&placed[i]) || placed[i].Unheld {
-				continue
-			}
-			if err := t.renew(ctx, state, &placed[i]); err != nil { // which must hold up no other file
-				failed = err
+			if due(&placed[i]) && !placed[i].Unheld {
+				renewals.Go(func() error { return t.renew(ctx, state, &placed[i]) })
 			}
 		}
+		failed = errors.Join(failed, renewals.Wait())
 	}
 	if !more {
 		wait.Sleep(ctx, time.Duration(len(files))*filePause)
