@@ -128,11 +128,22 @@ func (s search) walk(want render.Want, head model.Seq, room int64) (pieces []pie
 			job.plan, next, due = new(plans[0]), piece{plans[0].Last, weightOf(plans[0], s.Selection)}, true
 		}
 		if wanted := want; due {
-			s.jobs.Go(func() { _, _ = job.get(wanted) })
+			s.jobs.Go(func() { job.prepare(wanted, next.last) })
 		}
 		pieces, want.After, room = append(pieces, next), next.last, room-next.weight
 	}
 	return pieces
+}
+
+// prepare makes the blocks of a piece. A page has several. Where records swell, it leaves the rest to the reader.
+func (s *search) prepare(want render.Want, last model.Seq) {
+	for size := 0; want.After < last && size < pieceBytes; {
+		b, _ := s.get(want)
+		if b == nil {
+			return
+		}
+		want.After, size = b.Last, size+len(b.Data)
+	}
 }
 
 // inTurn runs early jobs a few at a time. Otherwise one deep window would fill
@@ -161,7 +172,7 @@ func (s *search) atHand(want render.Want) (next piece, due bool) {
 			return piece{e.seqs.Last, pieceBytes}, form != want.Form
 		}
 		if p := s.page(form, want.After); p != nil {
-			return piece{p.Range().Last, pieceBytes}, false
+			return piece{p.Range().Last, pieceBytes}, form != want.Form
 		}
 		if form == (render.Form{}) {
 			return piece{}, false
