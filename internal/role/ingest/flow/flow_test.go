@@ -194,6 +194,9 @@ func TestAQuorumThatBecomesSlowAddsOnlyItsOwnDelay(t *testing.T) {
 		w.quorum = 500 * time.Millisecond
 		w.run(4 * time.Second)
 		require.Less(t, w.p99(healthy), w.quorum+100*time.Millisecond)
+		w.links = 15 * megabyte
+		w.run(5 * time.Second)
+		require.Zero(t, w.queue.window.slack, "but not at the consumers' cost")
 	})
 }
 

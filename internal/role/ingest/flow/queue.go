@@ -24,8 +24,6 @@ const (
 	MaxAhead = 512 << 10
 	// retryInterval spaces the looks at hosts that could not go on.
 	retryInterval = 10 * time.Millisecond
-	// slowQuorum is how much longer commits may take without slowing live hosts. The end of an outage lets that much out at once.
-	slowQuorum = 600 * time.Millisecond
 	// throttleMemory is how long the node counts as throttled after a host was reported so.
 	throttleMemory = 1500 * time.Millisecond
 )
@@ -94,8 +92,7 @@ func (q *Queue) fits(limit int) bool {
 	if q.pressure.Paced {
 		used -= q.window.submitted
 	} else {
-		live, grown := int(q.weights.peak*slowQuorum.Seconds())/max(q.pressure.Nodes, 1), max(q.window.size-leastWindow, 0)
-		used -= min(q.window.submitted, max(live-grown, 0))
+		used -= min(q.window.submitted, q.window.slack)
 	}
 	return used < limit && q.window.used < q.window.most
 }
@@ -215,6 +212,7 @@ func (q *Queue) Hear(p Pressure, now time.Time) {
 	p.Accounts = cmp.Or(p.Accounts, q.pressure.Accounts)
 	q.pressure = p
 	q.weights.step(&p)
+	q.window.giveSlack(q.weights.peak/float64(max(p.Nodes, 1)), p.Delay, now)
 	q.budget.step(p, now)
 }
 

@@ -13,6 +13,10 @@ const (
 	unusedDecay = 0.98
 	// A probe is one round trip with a window too small to make a queue.
 	probeWindow, probeInterval = leastWindow / 4, 10 * time.Second
+	// slowQuorum is how much longer commits may take without slowing live hosts. The end of an outage lets that much out at once.
+	slowQuorum = 600 * time.Millisecond
+	// Consumers that stay overloadDelay behind for overloadAfter cannot follow the live hosts. A lost node's catch up sooner.
+	overloadDelay, overloadAfter = 300 * time.Millisecond, 3 * time.Second
 )
 
 // window bounds the bytes between the queue and their receipts, so that the node reads as fast as its
@@ -20,6 +24,9 @@ const (
 type window struct {
 	size, most, used int
 	submitted        int // of those used, the bytes that the leader has
+	// slack is how many of those do not count.
+	slack    int
+	followed time.Time // when the consumers last kept up
 	// base is what a trip takes with no queue. A slow disk or a far store must not shrink the window.
 	base            time.Duration
 	resized, probed time.Time
@@ -32,6 +39,16 @@ func (w *window) limit() int {
 		return min(probeWindow, w.size)
 	}
 	return w.size
+}
+
+// giveSlack takes the bytes a second of the node's live hosts, and the consumers' delay.
+func (w *window) giveSlack(live float64, delay time.Duration, now time.Time) {
+	if delay < overloadDelay {
+		w.followed = now
+	}
+	if w.slack = 0; now.Sub(w.followed) < overloadAfter {
+		w.slack = max(int(live*slowQuorum.Seconds())-max(w.size-leastWindow, 0), 0)
+	}
 }
 
 func (w *window) confirm(trip time.Duration, began, now time.Time) {
