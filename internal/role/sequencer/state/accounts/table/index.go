@@ -55,6 +55,8 @@ func (x *index) addresses() iter.Seq[address] {
 
 var seed = maphash.MakeSeed()
 
+func hashOf(key []byte) uint32 { return uint32(maphash.Bytes(seed, key)) | 1 }
+
 // probe is a key, and where to look for it.
 type probe struct {
 	key  []byte
@@ -63,7 +65,7 @@ type probe struct {
 }
 
 func (l *layout) probe(key []byte) probe {
-	return probe{key, uint32(maphash.Bytes(seed, key)) | 1, l.ranges[l.indexOf(key)]}
+	return probe{key, hashOf(key), l.ranges[l.indexOf(key)]}
 }
 
 // warm has the processor fetch the probes' slots together, and then their entries, which spares each two waits for memory.
@@ -81,7 +83,7 @@ func (l *layout) warm(probes []probe) {
 }
 
 func (l *layout) slot(p probe) *indexSlot {
-	return p.in.changed.seek(p.hash, func(at address) bool { key, _ := l.ring.entry(at); return bytes.Equal(key, p.key) })
+	return p.in.changed.seek(p.hash, func(at address) bool { return bytes.Equal(l.ring.key(at), p.key) })
 }
 
 // changedRow is nil unless the ring has a newer row than the key's range.
@@ -97,17 +99,39 @@ func (l *layout) changedRow(p probe) (row []byte) {
 
 // note makes an entry of the ring its key's newest, unless the key's range has that already.
 func (l *layout) note(p probe, at address, when position) {
-	k := p.in
-	if when < k.Through {
-		return
+	if when >= p.in.Through {
+		p.in.put(indexSlot{p.hash, at}, when, func(at address) bool { return bytes.Equal(l.ring.key(at), p.key) })
 	}
+}
+
+func (k *keyRange) put(next indexSlot, when position, sameKey func(address) bool) {
 	if k.changed.taken == 0 {
 		k.since = when
 	}
 	k.changed.makeRoom()
-	s := l.slot(p)
+	s := k.changed.seek(next.hash, sameKey)
 	if s.hash == 0 {
 		k.changed.taken++
 	}
-	*s = indexSlot{p.hash, at}
+	*s = next
+}
+
+// unindexed is a range's entries in a stretch of the journal, in order. A start indexes them a range at a time, whose slots fit a cache.
+type unindexed struct {
+	slots []indexSlot
+	since position
+}
+
+func (u *unindexed) add(key []byte, at address, when position) {
+	if len(u.slots) == 0 {
+		u.since = when
+	}
+	u.slots = append(u.slots, indexSlot{hashOf(key), at})
+}
+
+// index is note for each of them. It reads the ring only where two hashes are equal.
+func (l *layout) index(k *keyRange, u unindexed) {
+	for _, next := range u.slots {
+		k.put(next, u.since, func(at address) bool { return bytes.Equal(l.ring.key(at), l.ring.key(next.at)) })
+	}
 }

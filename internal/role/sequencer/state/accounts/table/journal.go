@@ -91,6 +91,11 @@ func (r *ring) entry(at address) (key, row []byte) {
 	return key, row
 }
 
+func (r *ring) key(at address) []byte {
+	key, _, _ := rowfile.CutField(r.memory[at:])
+	return key
+}
+
 func (r *ring) position(at address) position {
 	return r.tail + (int64(at)+r.size-r.tail%r.size)%r.size
 }

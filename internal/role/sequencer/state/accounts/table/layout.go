@@ -123,17 +123,10 @@ func (l *layout) add(record []byte) error {
 	if err := l.ring.add(record); err != nil {
 		return err
 	}
-	return l.noteRecord(when, len(record), nil, nil)
-}
-
-// noteRecord indexes those of a record's entries whose keys are from one up to another, or to the last if that is nil.
-func (l *layout) noteRecord(when position, length int, from, to []byte) error {
 	at := l.ring.address(when)
 	probes, addresses := make([]probe, 0, recordRows), make([]address, 0, recordRows)
-	err := eachEntry(l.ring.memory[at:][:length], func(offset int, key, _ []byte) {
-		if bytes.Compare(from, key) <= 0 && (to == nil || bytes.Compare(key, to) < 0) {
-			probes, addresses = append(probes, l.probe(key)), append(addresses, at+address(offset))
-		}
+	err := eachEntry(l.ring.memory[at:][:len(record)], func(offset int, key, _ []byte) {
+		probes, addresses = append(probes, l.probe(key)), append(addresses, at+address(offset))
 	})
 	l.warm(probes)
 	for i, p := range probes {

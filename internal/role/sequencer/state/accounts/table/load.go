@@ -112,13 +112,19 @@ func (t *Table) readJournal(l *layout) error {
 		length int
 	}
 	var found [stretches][]record
+	var entries [stretches][]unindexed // by range
 	var copying errgroup.Group
 	copying.SetLimit(2 * workers)
 	for i := range position(stretches) {
 		copying.Go(func() error {
+			entries[i] = make([]unindexed, len(l.ranges))
 			return eachRecord(t.DB.Reader, r.tail+i*stretch, r.tail+(i+1)*stretch, func(at position, data []byte) error {
 				found[i] = append(found[i], record{at, copy(r.memory[r.address(at):], data)})
-				return nil
+				return eachEntry(data, func(offset int, key, _ []byte) {
+					if k := l.indexOf(key); at >= l.ranges[k].Through {
+						entries[i][k].add(key, r.address(at)+address(offset), at)
+					}
+				})
 			})
 		})
 	}
@@ -136,11 +142,14 @@ func (t *Table) readJournal(l *layout) error {
 	if slices.ContainsFunc(l.ranges, func(k *keyRange) bool { return k.Through > r.head }) { // it would ignore the next changes
 		return errBadRecord
 	}
-	return ledger.InParallel(len(l.ranges), 1, workers, func(from, to int) (err error) {
-		for i := 0; i < len(records) && err == nil; i++ {
-			err = l.noteRecord(records[i].at, records[i].length, l.ranges[from].Start, l.ranges[to-1].end)
+	return ledger.InParallel(len(l.ranges), 1, workers, func(from, to int) error {
+		for ; from < to; from++ {
+			for i := range entries {
+				l.index(l.ranges[from], entries[i][from])
+				entries[i][from] = unindexed{}
+			}
 		}
-		return err
+		return nil
 	})
 }
 
