@@ -187,6 +187,10 @@ func (c *Core) raiseTerm(term uint64) {
 // renewTerm makes a leader stand again at once, as if it had handed over to itself.
 func (c *Core) renewTerm() {
 	c.raiseTerm(c.leadership.term + 1)
+	c.standAtOnce()
+}
+
+func (c *Core) standAtOnce() {
 	c.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID))})
 }
 

@@ -156,3 +156,14 @@ func TestAVoterThatRefusesAShorterLogSoonStandsItself(t *testing.T) {
 	require.False(t, b.grants(3, 4, Position{1, 1}))
 	require.True(t, includes(b.wait(turnTicks+1), pb.MsgPreVote))
 }
+
+func TestALeaderThatAFenceDeposesStandsAgainAtOnce(t *testing.T) {
+	b := elect(t, voters(1, 2, 3, 4, 5))
+	b.wait(1)
+	fence := Envelope{Probe: &Probe{Fence: 1003}}
+	require.True(t, includes(b.hear(4, fence), pb.MsgVote))
+	b.hear(2, message(pb.MsgVoteResp, 2, 1004, Position{}))
+	b.hear(3, message(pb.MsgVoteResp, 3, 1004, Position{}))
+	b.hear(4, fence)
+	require.EqualValues(t, 1004, b.leadership.term)
+}

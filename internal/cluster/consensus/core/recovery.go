@@ -156,6 +156,9 @@ func (c *Core) ownAnswer() Answer {
 
 func (c *Core) answerProbe(from Member, probe Probe) {
 	c.raiseTerm(probe.Fence)
+	if c.election.lastLeader == c.Self.ID && c.raft.BasicStatus().GetTerm() == probe.Fence && c.fit() { // the fence alone has deposed it
+		c.standAtOnce()
+	}
 	c.advance()
 	answer := c.ownAnswer()
 	answer.Probe, answer.Addrs = probe, map[model.NodeID]string{}
