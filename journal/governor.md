@@ -71,10 +71,8 @@ The other ten of `strangers` passed on 4 busy cores, `invented-hosts` only when 
 On 4 busy cores, a drain under 53 consumers used 94% of its node's two, at 12,500 commits/s against 11,400 before. One behind a link of 2 Gbit/s filled 96% of it, with 0.7 s for the other hosts, against 99% and 1.3 s at 83d8e9e; but the hosts' own pace was most of that.
 
 ## What is left
-- **`floods` misses its limit.** A flood rises until something queues. The first receipt was then 164 ms late and the slowest 454, and the slowest count for only a quarter. The next thing to try is to give a flood's governor their whole delay.
-- **`loss-at-peak` misses 2 s.** Both survivors are at over 90% of their cores, and the window sits at its least. Run the two weights of dials alternately first.
-- `unfinished-frames` and `too-many-hosts` need a run of 83d8e9e on a quiet machine, to tell the simulator's stall from the relay's.
+[After a loss](after-a-loss.md) takes up the misses above, the hosts' own paces and the leader's share.
+
 - A flood can prove a high rate with bytes that nobody wants or that are parked, and then change to wanted ones. It keeps that rate until the next report, about a quarter of a second. It can also park faster than before. Neither was staged.
-- Slow clients with a tenth of the bytes hold a host to its own pace until they have lost 5 s. That pace is 1 MiB/s and a share of 32, which is less than the largest host's at the target's peak. It could follow what the other hosts send for each account.
+- Slow clients with a tenth of the bytes hold a host to its own pace until they have lost 5 s.
 - Hosts' own paces are never cut for consumers, so together they can bury them.
-- The leader reads as many hosts as any other node.

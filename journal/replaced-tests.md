@@ -91,4 +91,6 @@ A model-run review of the 14 tests that are gone, and of the hunks up to 12f5cd4
 | W1's random crowd | **Weaker:** it no longer began with deflated blocks in the files, for a replay's to overlap. One replay now puts them there, and the old wait is back |
 | Two of the skipper, three of the cache of accounts | The mechanisms are gone. `edge/narrow` and `accounts/table` have their successors, which were compared by name only |
 | `lossWouldBeMissed` in `test/dst/accounts` | Slightly fewer faults: with sweeps off, no stream is lost while the reader's own cursor is below 2 |
+| The simulator's strangers | Their ports open before the load, whose generator that had stalled. They ask to be crawled as before |
+| `TestLoad/overload` | The same two limits in the other order, so that the planted bug trips the one that is meant for it |
 | `TestBatchesAdaptToLoad`, `TestADrainWaitsForThoseWhoSlipOnAnyEdge` | As exact, for the new timings |

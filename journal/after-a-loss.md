@@ -1,0 +1,44 @@
+# Keeping the rate after a loss
+
+## The problem
+[On nine machines](target.md#on-separate-machines), the loss of a zone left a p99 of 25 s, and growing, with half of the cores idle. [The governor](governor.md) had also left `floods`, two of `strangers` and `loss-at-peak` worse than at 83d8e9e.
+
+Each figure is one run. *Quiet* is a machine of 32 cores that ran nothing else, and *shared* one where other work ran at low priority and used the same disk. Latencies are the worst-10-s p99.
+
+## What held healthy hosts back
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| A reader knew only the accounts that a host had when it last changed, so one of a million accounts could count as 40, and get 1 MiB/s. `surge` had met its goal by luck | The reader hears of each eighth of growth | `surge`: 1.8 s (quiet) to 121 ms (shared, with 12 s of surge) |
+| Own paces shared 32 MiB/s by accounts, and the target sends 110 | They share twice what the network has lately sent. Each node estimates that from its smaller hosts, so no flood raises its own | In the model, 90 hosts of 1.65 MB/s make up a pause with no budget. Their pace was 1.4 |
+| The least window, over a trip of 400 ms, is 10 MB/s. A survivor needs 18. The window took a slow quorum for its own queue, and then probed with a quarter of itself | 0.6 s of live traffic may wait with the leader beside the window | In the model, with a quorum that becomes 500 ms slow: 2.2 s to under 0.6 |
+| One edge's slowest consumers held every budget at its floor | A slip of over 2.5 s does not count on a minority of the edges | Not measured alone |
+| Survivors were demoted for links that their crowds had filled with packets, and each passed its crowd on | An edge with a third more than its share of a large crowd is excused up to 1 s. Edges that are away count in the share, so a cascade ends at a third | In the judge's test, three of nine go and the fourth stays |
+| The leader, at 165 to 175% of two cores, read a full share of hosts. Its stalls showed on every node in the 0.4 to 0.6 s after a zone's return in `target` | Leading counts as an eighth of the traffic, so busy hosts move away | Not measured alone. Reading was about 15% of a leader's work |
+
+With these and the edges' own changes, the nine machines were back under 0.4 s within 10 s of the loss.
+
+**The window's slack had a cost.** In `overload` (shared) the relay sequenced all 15,000 commits/s, where it had carried 13,000, and the leader's edge fell 12 s behind, for small hosts too. The window had been protecting consumers by accident. The slack now ends once they have been 300 ms behind for 3 s.
+
+## A backlog
+Edges delay their consumers by 60 to 160 ms at 70% of their cores, and the governor aimed at 90. While a host that has returned draws on the budget, it now aims at 200. In the model of such edges that uses 100% of the capacity, against 77%.
+`drain-crowd` with 40 s away (shared) drained in about 17 s against 20, but the disk slowed the older run. Its best seconds had 41,000 commits/s against 38,000, on about three quarters of the cores. Other hosts had 0.8 s.
+
+## Floods and strangers
+The two `strangers` failed because the simulator opened up to 15,000 ports at once, in the process that makes the load. It now opens them before the load. With the same relay on 4 busy cores, that took them from 413 and 363 ms to 125 and 51. Quiet, they have 68 and 25.
+
+A flood's governor now takes the slowest consumers' whole delay: 89 ms against 230 in the model. `floods` still had **300 ms** on the quiet machine, whose host withheld 88 core-seconds of 530, and where the generator was once 279 ms late. Its p50 stayed at 22 ms or less, so these were stalls and no standing queue.
+
+## Taking over 4,650 hosts on two cores
+**Roofline.** A dial took 410 µs on an idle machine and 650 on the shared one: 40% certificates, 31% X25519 and 12% the kernel. That is 1.9 to 3 core-seconds for a survivor. For a p99 of 2 s, all must be connected 3.1 s after the kill, and the orders to dial come at 0.6 s. The survivor has 5 core-seconds until then, and the feed itself wants 5 to 6. So the goal needs the feed to fall nearly 2 s behind for the sake of hosts that send next to nothing, or a cheaper commit.
+
+| A copy of `loss-at-peak` with 600,000 accounts, shared | All | Small hosts |
+|---|---|---|
+| As it was | 1.4 s | 4.7 s |
+| Quiet hosts move from the verdict on, and beats of 160 ms while dials wait (`experiments/takeover`) | 2.0 s | 4.0 s |
+| That, and dials at four times the weight | 2.4 s | 3.3 s |
+| The early moves and that weight | 1.5 s | 3.5 s |
+
+Long beats were expected to save 40% of a commit's cost, and saved nothing: a saturated node already batches. On the quiet machine, whose host withheld 7 to 12%, the early moves gave 2.4 and 8.1 s, and with the weight 8.0 and 4.5. The survivors could carry only 7,000 commits/s there. The pause alone then cost 2.4 s and more, so both were dropped. [Resumption and standby connections](quiet-hosts.md#a-real-loss) had lost before. What stayed is that a dial reuses its buffers, a third of its garbage.
+
+## What is left
