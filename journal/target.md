@@ -42,3 +42,19 @@ The leader's zone was cut off silently. A new leader led 0.6 s later. What follo
 Three more faults cost only CPU. Nearly every edge compressed every block itself, since its maker's answer was late. The leader did most of the rewriting. And 30 s after the loss it sent its state to two new voters at once.
 
 **The second question.** With those mended, do six survivors catch up, and does that hold with 100 M accounts on the voters' disks?
+
+These machines were new, and their links slower: 100 to 260 MB/s for one stream. **Importing 100 M identities took 739 s**, at the 65 to 75 MB/s that the directory's link gave, and left 7.3 GB on each of five voters.
+Each run began from a copy of that, which lay in a quarter of the voters' memory, so the first sweep of every host ran throughout. The relay logged some timers that are not in the product. A zone was cut off for 42 s, and its nodes were killed and started again.
+
+| Commit | Load | p99 of each 5 s without a fault | Through the loss | At the return | CPU a commit; largest node | Verdict |
+|---|---|---|---|---|---|---|
+| 4af9cc72 | 20,000/s, thin crowd | 153 to 576 ms, and 2.4 s before a slow machine was demoted | **12.5 s**; first receipts 3.4 s | 1.3 s | 1,070 µs; 6.1 GB | **Failed P4 alone** |
+| dd0f43d9 | 6,000/s, whole crowd | 118 to 161 ms, and 394 in the first | 1.0 s; later 1.2, when the new leader's host withheld 38% | 0.25 s | 2,710 µs; 5.3 GB | Clean. Worst 10 s: 1.16 s, small hosts 1.20, worst class 1.48 |
+| 077e075a | 20,000/s, thin crowd | 0.2 to **2.9 s**, while two machines were demoted in turn | 1.1 s, small hosts 1.4. But the lead had left that zone, and two thirds of its consumers too | 1.4 s | 1,037 µs; 5.5 GB | **Failed P4 alone**, before the fault |
+
+- **Six machines carry 20,000/s**, on 2 to 4 of their 8 cores, at a p99 of 190 to 390 ms. No run lost an event or gave a wrong one.
+- **The target itself has no clean run**, and 150 ms is missed at its rate. The whole crowd at 20,000/s needs links that these machines lack.
+- The 12.5 s were one edge's. It had served nobody before, its machine verified at half of the others' speed, and each late consumer's blocks were compressed one after another. 077e075a compresses ahead, but the third run did not stage that again.
+- A machine whose link turns a little slow is demoted only after 3 s or more, which costs P4. Twice that came in the first ten seconds.
+- A voter that returns raises the term, and the election costs over a second. The state still went to two new voters at once, and to a third when the zone returned.
+- The first sweep costs each voter over a core.
