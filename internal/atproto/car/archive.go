@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"math/bits"
 	"math/rand/v2"
 
@@ -89,7 +90,7 @@ func (a *Archive) Len() int { return len(a.blocks) }
 
 // Find returns the block that a link of any kind names.
 func (a *Archive) Find(link cid.Link) ([]byte, bool) {
-	if len(a.table) == 0 || len(link) < len(cid.CID{}) {
+	if len(a.table) == 0 {
 		return nil, false
 	}
 	number := *a.slot(link)
@@ -99,17 +100,24 @@ func (a *Archive) Find(link cid.Link) ([]byte, bool) {
 	return a.blocks[number-1].Data, true
 }
 
-// tableSeed is secret, so that nobody can mine digests for one place.
-var tableSeed = rand.Uint64() | 1
+// The seeds are secret, so that nobody can mine links for one place.
+var digestSeed, linkSeed = rand.Uint64() | 1, maphash.MakeSeed()
 
-// startOf takes a digest, or a link that ends with one.
-func startOf(digest []byte) uint64 {
-	return bits.ReverseBytes64(binary.LittleEndian.Uint64(digest[len(digest)-8:]) * tableSeed)
+func startOf(c *cid.CID) uint64 {
+	return bits.ReverseBytes64(binary.LittleEndian.Uint64(c[len(c)-8:]) * digestSeed)
+}
+
+// startOfAny hashes all of an unusual link, since one digest can come under any number of codecs.
+func startOfAny(link cid.Link) uint64 {
+	if c, usual := link.CID(); usual {
+		return startOf(&c)
+	}
+	return maphash.Bytes(linkSeed, link)
 }
 
 // slot returns the place in the table that has the link, or else the empty one where it belongs.
 func (a *Archive) slot(link cid.Link) *uint32 {
-	for i := startOf(link); ; i++ {
+	for i := startOfAny(link); ; i++ {
 		slot := &a.table[i&uint64(len(a.table)-1)]
 		if *slot == 0 || bytes.Equal(a.blocks[*slot-1].Link, link) {
 			return slot
@@ -122,7 +130,7 @@ func (a *Archive) Get(c *cid.CID) ([]byte, bool) {
 	if !a.lastBytes[c[len(c)-1]] {
 		return nil, false
 	}
-	for i := startOf(c[:]); ; i++ {
+	for i := startOf(c); ; i++ {
 		number := a.table[i&uint64(len(a.table)-1)]
 		if number == 0 {
 			return nil, false
