@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
+	"math/bits"
 
 	"driftwood.example/driftwood/internal/atproto/prefetch"
 )
@@ -30,12 +31,12 @@ func (x *index) seek(hash uint32, wanted func(address) bool) *indexSlot {
 	}
 }
 
-func (x *index) makeRoom() {
-	if x.taken < len(x.slots)/4*3 {
+func (x *index) makeRoom(more int) {
+	if x.taken+more <= len(x.slots)/4*3 {
 		return
 	}
 	old := x.slots
-	x.slots = make([]indexSlot, max(16, 2*len(old)))
+	x.slots = make([]indexSlot, max(16, 1<<bits.Len(uint((x.taken+more)*4/3))))
 	for _, s := range old {
 		if s.hash != 0 {
 			*x.seek(s.hash, func(address) bool { return false }) = s
@@ -108,7 +109,7 @@ func (k *keyRange) put(next indexSlot, when position, sameKey func(address) bool
 	if k.changed.taken == 0 {
 		k.since = when
 	}
-	k.changed.makeRoom()
+	k.changed.makeRoom(1)
 	s := k.changed.seek(next.hash, sameKey)
 	if s.hash == 0 {
 		k.changed.taken++
@@ -129,9 +130,11 @@ func (u *unindexed) add(key []byte, at address, when position) {
 	u.slots = append(u.slots, indexSlot{hashOf(key), at})
 }
 
-// index is note for each of them. It reads the ring only where two hashes are equal.
+// index is note for each of them, for which there must be room. It reads the ring only where two hashes are equal.
 func (l *layout) index(k *keyRange, u unindexed) {
-	for _, next := range u.slots {
+	const ahead = 16
+	for i, next := range u.slots {
+		prefetch.Value(&k.changed.slots[k.changed.home(u.slots[min(i+ahead, len(u.slots)-1)].hash)])
 		k.put(next, u.since, func(at address) bool { return bytes.Equal(l.ring.key(at), l.ring.key(next.at)) })
 	}
 }

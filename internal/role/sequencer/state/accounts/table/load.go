@@ -144,6 +144,11 @@ func (t *Table) readJournal(l *layout) error {
 	}
 	return ledger.InParallel(len(l.ranges), 1, workers, func(from, to int) error {
 		for ; from < to; from++ {
+			count := 0
+			for i := range entries {
+				count += len(entries[i][from].slots)
+			}
+			l.ranges[from].changed.makeRoom(count)
 			for i := range entries {
 				l.index(l.ranges[from], entries[i][from])
 				entries[i][from] = unindexed{}
