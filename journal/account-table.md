@@ -62,11 +62,59 @@ At 1 M the whole program, with all its other changes, is no cheaper than 83d8e9e
 - **A replica with less memory lost changes** after it had adopted a long journal, which it trimmed from its former journal's position. A model-run review found that. A start now also refuses a journal that ends before a range's file.
 - The same review saw that a large range needs more room than the disk's reserve. A sequencer without it now counts as short, so that the feed waits and expiry goes on.
 
+## A smaller import
+
+The import wrote 6.2 times its state, and the goal is 4. These changes were measured only together. The bytes for each identity are arithmetic.
+
+| Change | Before | After |
+|---|---:|---:|
+| A page is packed: 15 bytes for a DID, and each host once. The log writes it twice | 190 | 112 |
+| A row with nothing but an identity ends there: in the journal; in a file | 105; 79 | 86; 60 |
+| A table that is being imported waits for six times its size in changes, and not for once that | | |
+
+Parsing was 60% of the CPU time, so it now uses a faster JSON library and remembers the hosts of endpoints. Pages are asked for in a sliding window.
+
+| Identities | 1 M | 10 M | 100 M, twice |
+|---|---:|---:|---:|
+| GB written by one voter | 0.24 | 2.8 | 32.3, 32.2 |
+| Its state then, with the journal, GB | 0.10 | 0.80 | 8.1, 8.2 |
+| Ratio | 2.4 | 3.6 | 4.0, 3.9 |
+| The leader's CPU-s; its peak MB | 16; 385 | 176; 1,600 | 2,360 and 2,331; 4,466 |
+
+The smaller two are one node on a busy machine. The largest is three voters and the simulator on a quiet machine of 32 cores, where it took 304 and 284 s. It was not timed again on 8 cores.
+Against the 6 GB that the rows alone would take, the ratio is 5.4. Leaving out the log's echo of large records would save another sixth, and was not worth a change to what a sync promises.
+
+## Lookups stay on the leader
+
+At 20,000 commits/s the leader's answers to questions for identities took 0.05 of its 2.6 cores with 100 M accounts and Zipf 0.8, and 0.09 with evenly spread writers among 5 or 10 M. Encoding adds about 0.03. Each is one profile.
+Followers would need the fence and would save a twentieth of the leader, so that was not built.
+
+## A start
+
+A voter with 100 M accounts and 4 cores took 9.0 s from listening to following, with all its files cached. Each worker parsed the whole journal for its own ranges.
+It is now parsed once, while it is copied, and each range's index is sized once and filled in one go.
+
+| Opening a journal of 2.8 GB, on 4 cores of a busy machine | s | CPU-s |
+|---|---|---|
+| Before | 7.4, 5.9, 5.3 | 26, 19, 18 |
+| Parsed once, in an earlier round | 4.4, 4.4, 6.3 | 15, 15, 19 |
+| And sized once | 3.1, 3.4, 2.8 | 10, 12, 9 |
+| The same with nothing cached | 7.2, 6.7, 7.6 | 15, 12, 20 |
+
+## Little memory
+
+`BenchmarkMachine` with heads and evenly spread writers, once, on a busy machine. It checks that every claim chains. The figures are µs of CPU for each claim.
+
+| Accounts, memory | Warm | After a start | With nothing cached | Bytes written |
+|---|---:|---:|---:|---:|
+| 1 M, 26 GiB | 10.5 | 8.3 | 9.3 | 350 to 530 |
+| 10 M, 26 GiB | 13.1 | 11.7 | 19.1 | 470 to 820 |
+| 10 M, 512 MiB | 22.6 | 21.0 | 31.0 | 3,900 to 5,500 |
+
 ## What is left
 
-- **The import writes 6.2 times the state** of 9.8 GB, and the goal is 4. By estimate, Raft's log and its echo take 22 GB, the journal 12 and the ranges 20. Packed pages of the import would be next.
+- Not measured: 100 M with heads, a real limit of 32 GiB, and a drain with a cold page cache at that size.
 - With little memory the writes still grow as the square. Beside live traffic the import rests four fifths of the time, and was not timed.
-- Not measured: 100 M with heads, a real limit of 32 GiB, and a cold page cache at that size.
-- The leader still answers every question for an identity, from its page cache. Followers would need the fence.
-- The indexes of each host's accounts and of `listRepos` stay in Pebble, about 80 bytes an account.
+- An import that filled all 32 cores changed the leader at least twice in its first minute. There were no live events then.
+- The indexes of each host's accounts and of `listRepos` stay in Pebble, about 80 bytes an account. During a first sweep, Pebble's compactions take half a core of each voter.
 - An Apply that waits for a write-back on a full disk also holds up the node's stop.

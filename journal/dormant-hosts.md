@@ -48,10 +48,26 @@ The first version searched for the next awake row from every row of a page. A st
 
 The pages of assignments, a sleeper's cursor and first sweeps by pages were read, with no find.
 
+## Smaller, and with live events
+
+A heap profile had 350 bytes of each host in the leader's copy of its report, 350 in its row and 150 in its retrial. Each now keeps what most offline hosts lack behind a pointer. The sums of a status are kept up to date, by the rows that change.
+
+Three nodes with `--memory 2GiB` and 4 threads each, 300 working hosts and 200 commits/s. One run for each size, side by side, on a nearly quiet machine. Each verdict was clean.
+
+| Offline hosts | 0 | 30,000 | 100,000 | 300,000 |
+|---|---:|---:|---:|---:|
+| Leader's cores, a minute after the import | 0.31 | 0.35 | 0.35 | 0.38 |
+| Its live heap by a profile, and its RSS, MiB | 24; 116 | 57; 198 | 103; 354 | 303; 760 |
+| The leader is killed: the worst-10-s p99, ms | 242 | 234 | 237 | 242 |
+| Status, ms | 2 | 3 | 3 | 3 |
+
+So a host takes 0.98 KB of the leader's heap, and with the collector's room 2.3 KB. All of them add 0.07 cores, and nothing to a failover.
+For the 50 s until 300,000 new hosts were dormant, the leader's tasks walked them all, and the p99 reached 156 ms against 30.
+
 ## What it costs, and what is left
 
 - A lost node's dormant hosts move at about 1,400 a second, and join the end of the next reader's line. They used to be dialled at once.
 - A host that has had a reader in this process keeps about 750 bytes more, and one with accounts 300 more in repair. Both are arithmetic.
-- Status still adds up every row, and `hosts list` with a filter walks them.
-- A failover was not timed with working hosts and live events beside the 300,000. Nor were dials that time out.
+- `hosts list` with a filter, and the search for hosts that are not yet listed, walk every row.
+- Dials that time out were not timed.
 - The limit goes by the leader's memory, and a start with less keeps the hosts that are known.

@@ -46,3 +46,17 @@ One node with 8 threads on a busy machine, 50 equal hosts, a mirrored directory 
 
 The machine's own load varied threefold between those runs, so what the sweep adds to the p99 is not known, and it may be 50 ms or more. `leaderCalls` trades one for the other.
 It was not run at full traffic or on several nodes. A node still begins only 25 sweeps a second, and accounts that the directory must be asked about still go at 200.
+
+## At full traffic
+
+Half of a sweep's cost was the CBOR of accounts, and it read each twice. They are now packed, and the walk for unlisted ones reads only DIDs. The gain was not measured by itself.
+
+With 20,000 commits/s, 1,000 hosts and one ingest node, in [the runs of a voter that catches up](catching-up.md#measured-again), once each:
+
+| Accounts | 3 M | 10 M | 100 M |
+|---|---:|---:|---:|
+| Rise of the relay's count of accounts, a second | **38,000** | 57,000 | 69,000 |
+| The median of the 5-s p99s, ms | 182 | 62 | 89 |
+
+That count includes accounts whose first commit came before the sweep, which are at most 20,000 a second. In the half minute after the largest run's load had ended, it rose by 72,000 a second.
+The first two shared their machine, and in the first the simulator itself was 180 ms late. No run had the same load without a sweep, so what one adds is still not known.
