@@ -12,13 +12,9 @@ import (
 	"driftwood.example/driftwood/internal/system/memory"
 )
 
-const (
-	// gcPercent trades memory for time while there is enough: the live heap is mostly bounded caches, and frames pass through at high rates.
-	gcPercent = 120
-	// spareThreads stand in for the two that sync the extents and the sequencer's log. The runtime is slow
-	// to replace a thread that waits for the disk, which on a small machine leaves a large share of the cores idle.
-	spareThreads = 2
-)
+// spareThreads stand in for the two that sync the extents and the sequencer's log. The runtime is slow
+// to replace a thread that waits for the disk, which on a small machine leaves a large share of the cores idle.
+const spareThreads = 2
 
 // tuneRuntime turns --memory and --edge-cache, of which either may be 0, into the process's budget.
 // It leaves alone what the operator has set with Go's own variables.
@@ -36,9 +32,6 @@ func tuneRuntime(total, edgeCache byteSize) error {
 	memory.Use(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget.Heap)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreads)
