@@ -167,10 +167,10 @@ func TestCraftedSignaturesGetTheTextbooksVerdictOnEveryPath(t *testing.T) {
 				valid++
 			}
 		}
-		for path, v := range verifiers {
+		for pass, v := range slices.Repeat(verifiers, 3) { // by the last, the keys' tables are kept
 			v.VerifyAll(checks)
 			for i, k := range checks {
-				require.Equal(t, want[i], k.Valid, "path %d, key %x, digest %x, signature %x", path, k.Key[:], k.Digest, k.Signature)
+				require.Equal(t, want[i], k.Valid, "pass %d, key %x, digest %x, signature %x", pass, k.Key[:], k.Digest, k.Signature)
 			}
 		}
 	}

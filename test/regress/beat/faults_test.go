@@ -42,33 +42,51 @@ func links(link kernel.Link, peers int) fault {
 	}
 }
 
-func TestABusyRelayOutlastsTroubleThatComesAndGoes(t *testing.T) {
-	const lasting = 10 * time.Second
-	for i, c := range []struct {
-		name         string
-		fault        fault
-		lasts, rests time.Duration
-	}{
+const lasting = 10 * time.Second
+
+type trouble struct {
+	name         string
+	fault        fault
+	lasts, rests time.Duration
+}
+
+func TestABusyRelayOutlastsPauses(t *testing.T) {
+	outlast(t, []trouble{
 		{"pause", pause, 220 * ms, 30 * ms},
 		{"pause", pause, 480 * ms, 20 * ms},
 		{"pause", pause, 1200 * ms, 300 * ms},
 		{"pause", pause, lasting, 0},
+	})
+}
+
+func TestABusyRelayOutlastsAStalledDisk(t *testing.T) {
+	outlast(t, []trouble{
 		{"disk", stallDisk, 900 * ms, 100 * ms},
 		{"disk", stallDisk, lasting, 0},
+	})
+}
+
+func TestABusyRelayOutlastsCutsAndDelays(t *testing.T) {
+	outlast(t, []trouble{
 		{"cut", links(kernel.Link{Cut: true}, 2), 450 * ms, 50 * ms},
 		{"cut", links(kernel.Link{Cut: true}, 2), 1200 * ms, 300 * ms},
 		{"one cut", links(kernel.Link{Cut: true}, 1), lasting, 0},
 		{"one slow", links(kernel.Link{Delay: 100 * ms}, 1), lasting, 0},
+	})
+}
+
+func TestABusyRelayOutlastsNarrowLinks(t *testing.T) {
+	outlast(t, []trouble{
 		{"one narrow", links(kernel.Link{BytesPerSecond: 100_000}, 1), lasting, 0},
 		{"narrow", links(kernel.Link{BytesPerSecond: 300_000}, 2), lasting, 0},
 		{"MTU", links(kernel.Link{Largest: 1200}, 2), lasting, 0},
 		{"one MTU", links(kernel.Link{Largest: 1200}, 1), lasting, 0},
-	} {
-		draw := i + int(harness.Seed())
-		if draw%5 != 0 { // ten seeds strike the leader and a follower with each
-			continue
-		}
-		follower := draw % 2
+	})
+}
+
+func outlast(t *testing.T, troubles []trouble) {
+	for i, c := range troubles {
+		follower := (i + int(harness.Seed())) % 2 // or else the leader
 		t.Run(fmt.Sprint(c.name, " ", c.lasts), func(t *testing.T) {
 			result := load.Run(t, busy, func(w *load.World) {
 				time.Sleep(2 * time.Second)
