@@ -94,3 +94,18 @@ A model-run review of the 14 tests that are gone, and of the hunks up to 12f5cd4
 | The simulator's strangers | Their ports open before the load, whose generator that had stalled. They ask to be crawled as before |
 | `TestLoad/overload` | The same two limits in the other order, so that the planted bug trips the one that is meant for it |
 | `TestBatchesAdaptToLoad`, `TestADrainWaitsForThoseWhoSlipOnAnyEdge` | As exact, for the new timings |
+
+## Since 9c14d0a9
+
+A model-run review of the changes to the scenarios, the simulator, `test/regress` and `test/dst`. No limit and no promise has changed.
+
+| Changed | Verdict |
+|---|---|
+| A fifth of the busy relay's troubles for each seed | **Weaker:** CI has one seed, so twelve of fourteen never ran. **All are back,** in four tests that run side by side |
+| `old_disk` links extents that are over a minute old | **Weaker in one case:** an erasure now writes into a file, and so would reach the old disk too. No scenario has both. One that does must copy |
+| The accounts' oracle counts a commit as read only by its own host's claim | It now matches how deliveries are counted. Over 30 seeds it audits one commit fewer of 10,930, which was excused |
+| The crowds of `return` and `replays` in their own processes | The same counts and limits. Their times cannot be compared with earlier ones, which included the simulator's own delay |
+| The proxies' search for a caller | As strict. A failed search would leave a way out uncut, which `TestPartitionsCutOnlyTheirOwnDirections` would show |
+| A run that ends early | Stricter: faults under way now finish. A full disk still fails the run |
+| A trimmed store's smaller second record | Stricter: it is still refused at first, and the store must then stay open |
+| The late erasure waits for segments | As strict for those. An extent is rightly kept, and `TestAnErasureLeavesTheOtherEventsOfAnUnknownBatch` searches its bytes |

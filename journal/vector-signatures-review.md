@@ -40,3 +40,9 @@ That includes valid signatures whose point has an x of n or more, which no signe
 
 `rpc/secret.go` was read too, and nothing was found. TLS proves that the peer holds its certificate's key, and the certificate's signature covers that key.
 A signature from a handshake cannot pass for a certificate's, since the signed bytes begin differently. Whoever has the old secret can join until every node has dropped it, as the manual says.
+
+## The combs and the one-pass reader
+
+A later model-run review compared them with 9c14d0a9, with AVX-512 and without. No verdict differed in 440,000 fuzzed frames, 57,000 edited trees that were signed again, or 95,000 crafted signatures. Those had multipliers at the combs' row ends and keys under the other curve's tag, and each was checked five times, so that tables were kept.
+
+It found one fault, by reading. An archive placed its blocks by their digest alone, and one digest is valid under any codec. So 2 MB of empty blocks filled one run of the table: 4.0 s for a frame where it had been 41 ms, in one run on a shared machine, before any signature. Links other than the usual kind are hashed whole again.
