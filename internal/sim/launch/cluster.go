@@ -59,6 +59,7 @@ type Cluster struct {
 	nodes     []*node
 	links     links
 	listeners []net.Listener
+	redacts   bool
 	tlsFlags  []string
 	bucket    *bucket // nil unless the scenario has one
 	// lastErased is the id that the last node to lose its disk had, until it is seen to be no voter.
@@ -74,7 +75,7 @@ type Cluster struct {
 
 // Start launches the nodes, and returns when all are serving.
 func Start(ctx context.Context, opts Options) (*Cluster, error) {
-	c := &Cluster{Password: cmp.Or(opts.Password, rand.Text()), spared: make(chan struct{})}
+	c := &Cluster{Password: cmp.Or(opts.Password, rand.Text()), spared: make(chan struct{}), redacts: len(opts.Scenario.Redactions) > 0}
 	if err := c.start(ctx, opts); err != nil {
 		c.Close()
 		return nil, err

@@ -53,7 +53,7 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 		case scenario.EmptyDisk:
 			return inTurn(kill, func() error { return s.noteErased(n) }, n.eraseDisk, wait, start)
 		case scenario.OldDisk:
-			old := &oldDisk{data: n.data}
+			old := &oldDisk{data: n.data, apart: s.redacts}
 			return inTurn(kill, old.keep, start, wait, kill, old.restore, start)
 		case scenario.FlipByte:
 			flipped, err := n.flipByte(s.random)

@@ -17,6 +17,8 @@ const settledAfter = time.Minute
 // oldDisk is a node's folder as it was at some time.
 type oldDisk struct {
 	data string
+	// apart shares no file, since an erasure in place would reach the old disk too.
+	apart bool
 	// linked holds the sizes of the files that it shares with the node, by their paths there.
 	linked map[string]int64
 }
@@ -31,7 +33,7 @@ func (d *oldDisk) keep() error {
 			return err
 		case info.IsDir():
 			return os.Mkdir(kept, info.Mode())
-		case filepath.Dir(path) == filepath.Join(d.data, "extents") && time.Since(info.ModTime()) > settledAfter:
+		case !d.apart && filepath.Dir(path) == filepath.Join(d.data, "extents") && time.Since(info.ModTime()) > settledAfter:
 			d.linked[path] = info.Size()
 			return os.Link(path, kept)
 		default:
