@@ -95,6 +95,8 @@ With no fallback at all there is no such hole, and any block's references resolv
 
 ## What is left
 
+[crowds-in-turn.md](crowds-in-turn.md) goes on from here.
+
 - Three classes miss 100 ms by up to 5. Try a longest pause of 30 ms between rounds, and watch what it costs the return.
 - `crowds/idle`, and so the resident memory of an idle consumer, has not been measured on a quiet machine. Nor have 83d8e9e under these crowds, an RSA certificate, or `forty-late` since compressed forms are no longer filed live.
 - A lone replay from files now allocates each page: 1.5 to 2.1 µs a record on the busy machine, where 1.5 was measured before.
