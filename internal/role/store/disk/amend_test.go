@@ -3,6 +3,7 @@ package disk_test
 import (
 	"bytes"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -136,6 +137,29 @@ func TestAnHeirSurvivesAPowerCutOrAFaultAtEveryStep(t *testing.T) {
 		}
 		armed, steps = false, max(steps, step)
 		require.True(t, line[2].isIn(t, d))
+	}
+}
+
+func TestAnHeirOfAHalfCompletedCopyGetsNoErasedPageBack(t *testing.T) {
+	for failing, failed := 1, true; failed; failing++ {
+		memory, line, step := vfs.NewMem(), generations(3, 3), math.MinInt
+		d := open(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if step++; step == failing {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})), 0)
+		require.NoError(t, d.Keep(1, line[0].file, false))
+		require.NoError(t, line[1].amend(d, line[0]))
+		require.NoError(t, line[2].amend(d, line[1]))
+		step = 0
+		_ = d.Remove(1) // it may fail
+		failed, step = step >= failing, math.MinInt
+
+		require.NoError(t, d.Remove(2))
+		require.NoError(t, d.Remove(1))
+		require.False(t, bytes.Contains(allBytes(t, memory, dir), line[1].erased), "step %d", failing)
+		require.True(t, line[2].isIn(t, d), "step %d", failing)
 	}
 }
 

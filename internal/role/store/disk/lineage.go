@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -281,8 +282,12 @@ func (l *lineage) settle(id model.ExtentID, mayTake bool) error {
 	return l.fs.Remove(l.amendmentPath(id, base))
 }
 
-// take renames a base's file, and opens it as the heir's.
+// take renames a base's file, and opens it as the heir's. It fails with fs.ErrNotExist unless that file is all of the base.
 func (l *lineage) take(id, base model.ExtentID) (vfs.File, error) {
+	_, older := l.forms(base)
+	if _, err := l.fs.Stat(l.amendmentPath(base, older)); !errors.Is(err, fs.ErrNotExist) { // the file may still have erased pages
+		return nil, cmp.Or(err, fs.ErrNotExist)
+	}
 	file, first, err := l.openWhole(base, true)
 	if err != nil {
 		return nil, err
