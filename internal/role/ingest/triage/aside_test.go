@@ -269,3 +269,17 @@ func TestWhereNothingCanBeSetAsideOnlyTheDirectoryIsWaitedFor(t *testing.T) {
 	require.EqualValues(t, 1, h.settled.Cursor)
 	require.Empty(t, h.aside)
 }
+
+func TestARepeatOfAnEventThatWasSetAsideDoesNotLetItsSuccessorGoFirst(t *testing.T) {
+	w, h := twoAccounts()
+	h.commitAt(carol, 1)
+	h.commitAt(carol, 2)
+	w.pass(time.Second)
+	h.handOver()
+	w.know(carol, h, key1)
+	h.owed += h.cost
+	w.core.Arrive(&Item{Source: h.source, Event: new(h.log[0]), Position: h.settled, Read: w.now, Cost: h.cost}, w.now)
+	w.pass(time.Second)
+	require.Equal(t, []int64{1, 2, 1}, w.accepted(carol))
+	w.requireIdle(t, h)
+}

@@ -147,9 +147,9 @@ func (c *Core) takeBack(a *aside, items []*Item, reached int64, now time.Time) {
 		at, _ := slices.BinarySearchFunc(l.items, it.Position, func(other *Item, p model.StreamPosition) int {
 			return cmp.Or(cmp.Compare(other.Position.Epoch, p.Epoch), cmp.Compare(other.Position.Cursor, p.Cursor))
 		})
-		// An old event that the host has repeated has the position of the one before it.
+		// An old event that the host has repeated has the position of the one before it, and would come too late.
 		same := func() bool {
-			return at < len(l.items) && l.items[at].Event.Seq == it.Event.Seq && l.items[at].Position.Epoch == it.Position.Epoch
+			return at < len(l.items) && l.items[at].Event.Seq == it.Event.Seq && l.items[at].Position.Epoch == it.Position.Epoch && l.items[at].Position.Cursor == it.Position.Cursor
 		}
 		for same() && l.items[at].isRefused() {
 			at++ // its refusal has yet to leave the line
