@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // stream submits claims of hostA with its cursor, under its present assignment.
@@ -242,4 +245,18 @@ func TestADeadBranchWithAHigherRevHidesNoParkedCommitFromAResync(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 9), r.commit(alice, 3, 4), r.commit(alice, 4, 5))
 	r.resync(r.get(alice), 5)
 	r.expect("alice 0>1", "alice 3>4 as sync", "alice 4>5")
+}
+
+func TestAnExportFromBeforeARewindDropsNoCommitFromAfterIt(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 4), r.commit(alice, 8, 9))
+	basis := r.get(alice)
+	r.submit(r.commit(alice, 3, 5), r.commit(alice, 5, 6))
+	r.resync(basis, 4)
+	r.resync(r.get(alice), 6)
+	var broken error
+	if !slices.Contains(r.feed(), "alice 3>5 as sync") {
+		broken = fmt.Errorf("the feed is %q", r.feed())
+	}
+	testkit.OpenBug(t, "RW1", broken)
 }
