@@ -1,8 +1,6 @@
 package state
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // stream submits claims of hostA with its cursor, under its present assignment.
@@ -254,9 +251,5 @@ func TestAnExportFromBeforeARewindDropsNoCommitFromAfterIt(t *testing.T) {
 	r.submit(r.commit(alice, 3, 5), r.commit(alice, 5, 6))
 	r.resync(basis, 4)
 	r.resync(r.get(alice), 6)
-	var broken error
-	if !slices.Contains(r.feed(), "alice 3>5 as sync") {
-		broken = fmt.Errorf("the feed is %q", r.feed())
-	}
-	testkit.OpenBug(t, "RW1", broken)
+	require.Contains(t, r.feed(), "alice 3>5 as sync")
 }

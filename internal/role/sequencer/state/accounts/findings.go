@@ -125,7 +125,7 @@ func (m *Machine) passOver(a open, f *model.Finding) bool {
 	case next.Claim.Head.Rev <= f.Head.Rev: // no #sync passes a commit whose stores may return
 		return false
 	case next.place() < max(head.Rev, f.Head.Rev): // a fork, which the host has left only if its export is the newer
-		left := f.Frame != nil && next.Claim.Head.Rev <= f.Basis.ParkedRev
+		left := f.Frame != nil && next.Claim.Head.Rev <= f.Basis.ParkedRev && next.Number <= f.Basis.Parkings
 		if left {
 			m.take(a, next)
 		}

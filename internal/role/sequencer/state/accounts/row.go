@@ -127,6 +127,7 @@ func (s *seen) packTrouble(p *codec.Packer) {
 
 func (k *parking) pack(p *codec.Packer) {
 	codec.Number(p, &k.Count)
+	codec.Number(p, &k.Last)
 	codec.Number(p, &k.Rev)
 	codec.Number(p, &k.From)
 	codec.Number(p, &k.Sync)
