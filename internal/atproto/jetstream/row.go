@@ -73,10 +73,11 @@ func (e *Event) body() (RowKind, []byte) {
 // Deactivates reports an #account that is not active.
 func (e *Event) Deactivates() bool { return e.view.Kind == event.Account && !e.view.Active }
 
-// InactiveBody is the payload of a row for an #account that is not active.
-func InactiveBody(did, status string, seq int64, at time.Time) []byte {
+// AccountBody is the payload of a row for an #account.
+func AccountBody(did string, active bool, status string, seq int64, at time.Time) []byte {
 	e := Event{seq: seq}
 	e.view.Kind, e.view.DID, e.view.Status, e.view.Time = event.Account, []byte(did), []byte(status), at.UTC().AppendFormat(nil, time.RFC3339)
+	e.view.Active = active
 	_, body := e.body()
 	return body
 }

@@ -98,6 +98,8 @@ type KeptChange struct {
 	Checked *string `cbor:",omitempty"`
 	// Broken says that Add lacks rows of Remove that still count, and may have new deaths.
 	Broken bool `cbor:",omitempty"`
+	// LostAccounts goes with Broken, and counts whose rows those were.
+	LostAccounts int64 `cbor:",omitempty"`
 	// Lost says that rows are gone whose accounts are not known. All is then imported again.
 	Lost bool `cbor:",omitempty"`
 }
@@ -106,7 +108,8 @@ type KeptChange struct {
 type Followed struct {
 	model.SeqRange
 	Through int64
-	Lacked  model.Lack
+	// Lacked takes the place of Earlier, which the keeper had read.
+	Lacked, Earlier model.Lack
 }
 
 // Imported is the next step of an import.

@@ -8,7 +8,7 @@ import (
 	"github.com/bluesky-social/indigo/atproto/syntax"
 )
 
-// FirstLogRow divides the seqs of kept rows. Imported ones are counted from 1, and those of the log have their times.
+// FirstLogRow divides the seqs of kept rows. Imported ones are counted below it, and those of the log have their times.
 const FirstLogRow int64 = 1e15
 
 // AllCollections is the pattern that covers any other.
@@ -77,10 +77,17 @@ type Scope struct {
 	// Its rows are the imported ones above Floor, and those of the log above Since. Any others are left from an earlier scope.
 	Floor, Since int64
 	Whole        bool // its import is over
+	// Born is when it began, if the log had no event then.
+	Born int64 `cbor:",omitempty"`
 }
 
-// Reaches reports whether the scope has all that followed a seq, which may be a client's cursor.
+// Reaches reports whether the scope has all that followed a seq.
 func (s *Scope) Reaches(seq int64) bool { return seq >= s.Since || seq >= s.Floor && seq < FirstLogRow }
+
+// Resumes is Reaches for a client's cursor, which may be older than the relay.
+func (s *Scope) Resumes(cursor int64) bool {
+	return s.Reaches(cursor) && (cursor <= s.Since || cursor >= s.Born)
+}
 
 // Keeping is how the kept records stand. No item of its lists is edited.
 type Keeping struct {
@@ -103,8 +110,10 @@ type Keeping struct {
 	Unfit int64
 	// Checked is the cursor of listRepos up to which the background check has come.
 	Checked string
-	// Lacked is how things stood at Seq.
+	// Lacked is how things stood at Seq, with the accounts whose rows have been found missing since.
 	Lacked Lack
+	// LostAccounts had rows in files that were lost. The last of those was mended while the files went up to LostThrough.
+	LostAccounts, LostThrough int64 `cbor:",omitempty"`
 }
 
 // Lack counts the accounts whose records are owed, and the hosts that may have accounts which the relay does not know.

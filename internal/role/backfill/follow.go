@@ -19,7 +19,7 @@ var errFileFull = errors.New("the file is full")
 // follow makes a file of the events that none has yet. If some expire meanwhile, the sequencer has begun another epoch.
 func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool, err error) {
 	bounds := &state.Bounds
-	step := &control.Followed{SeqRange: model.SeqRange{After: state.Seq, Last: bounds.BeforeJumps(bounds.Head)}, Through: bounds.NextMicros - 1, Lacked: state.Lacking}
+	step := &control.Followed{SeqRange: model.SeqRange{After: state.Seq, Last: bounds.BeforeJumps(bounds.Head)}, Through: bounds.NextMicros - 1, Lacked: state.Lacking, Earlier: state.Lacked}
 	if step.Last <= step.After {
 		if step.Last, step.Through = step.After, state.Through; step.Lacked != state.Lacked {
 			err = k.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Followed: step})

@@ -157,11 +157,11 @@ type hole struct {
 	seq  int64           // of the next
 }
 
-// end withholds an account's earlier records, since the file may have had their deletes. It may also have had the account's end.
+// end withholds an account's earlier records, since the file may have had their deletes. It may also have had the account's end, or its return.
 func (h *hole) end(a *model.Account) {
 	r := jetstream.Row{Seq: h.seq, Micros: h.seq, Kind: jetstream.AccountRow, DID: []byte(a.DID)}
-	if status := a.Status(); status.Inactive {
-		r.Payload = jetstream.InactiveBody(a.DID, status.Reason, max(a.StatusSeq, 1), time.UnixMicro(h.seq))
+	if status := a.Status(); status.Inactive || a.StatusSeq > h.Events.After && a.StatusSeq <= h.Events.Last {
+		r.Payload = jetstream.AccountBody(a.DID, !status.Inactive, status.Reason, max(a.StatusSeq, 1), time.UnixMicro(h.seq))
 	}
 	h.rows, h.seq = append(h.rows, r), h.seq-1
 }
@@ -207,6 +207,7 @@ func (t *tidier) fill(ctx context.Context, state *control.KeptList, all *tiers, 
 		}
 	}
 	t.Log.Error("files of kept records are lost from every store, so their accounts are fetched again", "files", len(holes), "accounts", owed)
+	change.LostAccounts = int64(owed)
 	t.metrics.losses.WithLabelValues(byAccounts).Add(float64(len(holes)))
 	return nil
 }

@@ -1,7 +1,6 @@
 package backfill
 
 import (
-	"cmp"
 	"context"
 	"hash/maphash"
 	"math/rand/v2"
@@ -22,7 +21,7 @@ const (
 	maxListings = 256
 )
 
-// Place is where a listing of members goes on. Listing tells it from others, and is 0 at the beginning and at the end.
+// Place is where a listing of members goes on. Listing tells the pages before it from all others, and is 0 at the beginning and at the end.
 type Place struct {
 	Seq     int64
 	Listing uint32
@@ -57,7 +56,7 @@ func (ls *listings) take(collection string, epoch uint64, at Place) *listing {
 			return l
 		}
 	}
-	return &listing{collection: collection, id: cmp.Or(at.Listing, rand.Uint32()|1), epoch: epoch, given: map[uint64]struct{}{}}
+	return &listing{collection: collection, id: at.Listing, epoch: epoch, given: map[uint64]struct{}{}}
 }
 
 func (ls *listings) put(l *listing) {
@@ -81,7 +80,7 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 		return nil, next, err
 	}
 	scope := state.Scope(collection)
-	if name.Epoch, name.Tip = state.Epoch, state.Through; !scope.Reaches(at.Seq) {
+	if name.Epoch, name.Tip = state.Epoch, state.Through; !scope.Resumes(at.Seq) {
 		at = Place{}
 	}
 	l := s.listings.take(collection, scope.Epoch, at)
@@ -100,7 +99,7 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 		_, given := l.given[maphash.Bytes(s.seed, r.DID)]
 		switch isNew := !given && !page[string(r.DID)]; {
 		case isNew && len(dids) == limit, !isNew && len(dids) > 0 && time.Since(began) > pageTime:
-			next = Place{at.Seq, l.id}
+			next = Place{at.Seq, rand.Uint32() | 1}
 		case isNew:
 			dids, at.Seq, page[string(r.DID)] = append(dids, string(r.DID)), r.Seq, true
 		case len(dids) == 0:
@@ -108,8 +107,9 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 		}
 		return next.Listing == 0
 	}, nil)
-	for i := 0; i < len(dids) && err == nil; i++ {
+	for i := 0; i < len(dids) && err == nil && next.Listing != 0; i++ {
 		note([]byte(dids[i]), at.Seq)
+		l.id = next.Listing // since the client may never get this page
 	}
 	return dids, next, err
 }

@@ -96,7 +96,7 @@ func admit(k *model.Keeping, selection *records.Selection, epoch uint64, cursor 
 		switch scope := k.Scope(pattern); {
 		case scope == nil:
 			return fmt.Errorf("%w: name collections among %s", ErrNotKept, strings.Join(kept, ", "))
-		case scope.Epoch > epoch || cursor != 0 && !scope.Reaches(cursor):
+		case scope.Epoch > epoch || cursor != 0 && !scope.Resumes(cursor):
 			return ErrTooOld
 		case !scope.Whole:
 			return fmt.Errorf("%w, and has done %d accounts: /xrpc/_backfill shows its progress", ErrImporting, k.Import.Accounts)

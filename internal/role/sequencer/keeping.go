@@ -53,7 +53,9 @@ func (s *Service) handleKeepingCalls() {
 			lacking = model.Lack{Hosts: s.state.SumHosts().Unlisted, Accounts: int64(s.state.DebtCount())}
 		}
 		list := s.state.Kept(*query)
-		list.Lacking = lacking
+		if query.Last == 0 && len(list.Scopes) > 0 { // and again, since Lacked may have grown meanwhile
+			list.Lacking = lacking.Or(model.Lack{Accounts: int64(s.state.DebtCount())})
+		}
 		list.Due = list.Bounds.BeforeJumps(heads.oldest(list.Bounds.Head, asked))
 		return list, nil
 	})

@@ -207,6 +207,17 @@ func TestARedactionOvertakesAnImport(t *testing.T) {
 	require.Zero(t, w.storedRecords(alice.DID))
 }
 
+func (w *world) restore(backup string) {
+	t, relay := w.t, w.nodes[0]
+	relay.Stop(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
+	_, err := harness.Run(t, nil, "restore", "--data", relay.Data, backup)
+	require.NoError(t, err)
+	relay.Start(t)
+	time.Sleep(3 * time.Minute)
+	w.requireFirstAnswer()
+}
+
 func TestARestoredRelayEndsWithTrueRecords(t *testing.T) {
 	w := newWorld(t)
 	alice := w.old(30, notes)
@@ -220,12 +231,6 @@ func TestARestoredRelayEndsWithTrueRecords(t *testing.T) {
 			relay.Do(t, "backup", backup)
 		}
 	}
-	relay.Stop(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
-	_, err := harness.Run(t, nil, "restore", "--data", relay.Data, backup)
-	require.NoError(t, err)
-	relay.Start(t)
-	time.Sleep(3 * time.Minute)
-	w.requireFirstAnswer()
+	w.restore(backup)
 	require.Equal(t, 1, w.exports()[1], "an account that has not written is not fetched again")
 }

@@ -55,7 +55,7 @@ func TestALostImportedFileCostsOnlyItsAccounts(t *testing.T) {
 	w.awaitTruth()
 	indexer := newApp()
 	require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{}))
-	w.lose(func(r *jetstream.Row) bool { return !ofLog(r) })
+	w.lose(imported)
 	time.Sleep(2 * time.Minute)
 	w.requireSoon()
 	require.Equal(t, []int{2, 1}, w.exports())

@@ -83,11 +83,15 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 	k, now := &m.kept, max(m.Totals.NextMicros-1, model.FirstLogRow)
 	m.nextEpoch()
+	m.skipImported()
 	k.Scopes, k.Import = nil, model.ImportProgress{}
 	m.Write.Blind.DeleteRange(ledger.Imports.Key(), (ledger.Imports + 1).Key())
 	stay := 0
 	for _, pattern := range patterns {
 		scope := model.Scope{Pattern: pattern, Epoch: k.Epoch, Floor: k.Imported + 1, Since: now}
+		if now == model.FirstLogRow {
+			scope.Born = m.At.UnixMicro()
+		}
 		if i := slices.IndexFunc(sound, func(s model.Scope) bool { return s.Whole && s.Pattern == pattern }); i >= 0 {
 			scope, stay = sound[i], stay+1
 		}
@@ -108,6 +112,12 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 
 // nextEpoch keeps up with the ids of extents, whose jump after a restore thus leaves every earlier epoch behind.
 func (m *Machine) nextEpoch() { m.kept.Epoch = max(m.kept.Epoch, uint64(m.Totals.LastExtent)) + 1 }
+
+// skipImported keeps the seqs of imports up with the clock. A cursor from a history that is gone thus lies before all new rows.
+func (m *Machine) skipImported() {
+	const microsPerRow, most = 4, model.FirstLogRow / 10 * 9
+	m.kept.Imported = max(m.kept.Imported, min((m.At.UnixMicro()-model.FirstLogRow)/microsPerRow, most))
+}
 
 // breakKept has the deaths of some files applied again, although a purge may have passed their seqs.
 func (m *Machine) breakKept(added []model.KeptFile) {
@@ -138,6 +148,7 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 		return control.ErrKeepingMoved
 	}
 	m.swapKept(c)
+	k.Lacked.Accounts += int64(len(c.Owed)) // their debts may be paid before the keeper has seen them
 	switch k.Unfit += c.Unfit; {
 	case c.Lost:
 		m.importAgain()
@@ -145,8 +156,10 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 		k.Checked = *c.Checked
 	case c.Broken:
 		m.breakKept(c.Add)
+		k.LostAccounts, k.LostThrough = k.LostAccounts+c.LostAccounts, k.Through
 	case c.Followed != nil:
-		k.Seq, k.Through, k.Lacked = c.Followed.Last, c.Followed.Through, c.Followed.Lacked
+		unseen := model.Lack{Accounts: k.Lacked.Accounts - c.Followed.Earlier.Accounts}
+		k.Seq, k.Through, k.Lacked = c.Followed.Last, c.Followed.Through, c.Followed.Lacked.Or(unseen)
 	case c.Imported != nil:
 		k.Import, k.Imported, k.Scopes = c.Imported.ImportProgress, c.Imported.Last, slices.Clone(k.Scopes)
 		for _, did := range c.Imported.Begun {

@@ -205,6 +205,10 @@ func (m *Machine) Jump(next model.Seq) (jumped bool) {
 	if next <= t.Head+1 {
 		return false
 	}
+	if len(m.kept.Scopes) > 0 {
+		m.skipImported()
+		m.storeKept()
+	}
 	jump := model.Jump{After: t.Head, Next: next}
 	if m.Upgraded() {
 		jump.FromMicros, jump.UntilMicros = t.NextMicros, m.At.UnixMicro()
