@@ -12,9 +12,9 @@ build) build ;;
 seed) seed "$2" ;;
 stores | bucket) # each further argument is the flags of one replay
 	[ "$1" = stores ] || export DRIFTWOOD_ARCHIVE=s3://window/relay
-	start 1 sequencer,store
+	start 1 sequencer,store; start 0 edge # every member must have seen the bucket
 	if [ "$1" = stores ]; then await '"segments":[1-9]'; else await "\"archived\":$segments\\b"; fi
-	stop outside; outside; sleep 3
+	stop 0 outside; outside; sleep 3
 	for flags in "${@:2}"; do echo "$1: $(replay $flags)"; done
 	;;
 erase) # after seed 4
