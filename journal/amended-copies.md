@@ -27,3 +27,22 @@ A file never changes, and mends, restores, orphans and the bucket all rest on th
 **A wrong guess** was to write the pages first and rename then. A crash between left the old extent with new pages under good checksums, and a store can be given an extent back. The rename now comes first, and the old extent counts as present, with no size, until its pages are gone.
 
 `TestAnHeirSurvivesAPowerCutOrAFaultAtEveryStep` fails each file operation in turn, and cuts the power around it.
+
+## Measured
+
+Four real stores shared 4 cores and one disk of a busy machine, with no live load. One run each.
+
+| | |
+|---|---|
+| An account in each of 24 segments of 70 MB | Erased in 4.9 s, of which 3.5 are what any erasure takes. 340 MB were written to files and sockets, where three copies are 5,000 |
+| An account in about 900 of 6,000 thin segments and in their carriers, in memory | 10.7 s, and no file was copied |
+| A lost store with 973 MB, which three others fetch | 1.3 s, as with nine `dd` at once |
+| 63,000 expired objects, in a bucket 30 ms away | Gone within 60 s of the start |
+
+The last found a fault. A full sweep read each object before it deleted any, for 4.5 minutes by its pace, and one failure began it again. Expired objects are now deleted unread, 64 at a time.
+
+## What is left
+
+- **In a bucket an erasure still fetches and uploads whole files.** An object cannot be edited. Copying parts on the server was not tried.
+- A segment is copied whole while one of its stores is down or full.
+- A wide erasure and a refill on separate machines, under load.

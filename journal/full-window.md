@@ -42,7 +42,7 @@ A redaction just after new events waits for those to be rewritten, at either siz
 | Written anew, ms | 900 | 948 | 749 |
 | Patched, ms | 58 | 176 | 754 |
 
-So the CPU follows the blocks, and **the bytes do not**: a file never changes, so each is read once and written three times. At 500 MB/s, 4.5 TB take 2.5 h by arithmetic, against 13 to 21 h. Writing in place would break every mend, and a bucket cannot do it.
+So the CPU follows the blocks, and **the bytes do not**: a file never changes, so each is read once and written three times. At 500 MB/s, 4.5 TB take 2.5 h by arithmetic, against 13 to 21 h. Writing in place would break every mend, and a bucket cannot do it. Stores now [amend their copies](amended-copies.md).
 
 Rewriting now counts only its own drafts, and erasure pauses while the stores owe 512 MB each of fresh copies. That has a test of the decisions, and no run under load.
 

@@ -1,5 +1,7 @@
 # The window's index
 
+Pages were [made smaller later](small-pages.md), which has the newer figures.
+
 ## The problem
 
 A filtered replay paid for what it skipped: 6.6 µs and 325 bytes an event, or 2.9 CPU-hours and 505 GB for one rare collection over 72 hours.
@@ -135,7 +137,5 @@ Reading a stored commit by its fixed layout went after 20% of a replay's profile
 
 - Find what holds up live consumers while thousands connect and begin: handshakes, time cursors or first rounds.
 - For heavy laggards, keep no rendering on disk that no other reader is near, and hash subjects only if a filter asks.
-- A carried guide that could not be made, as while a bucket was down, is never made later. Its 64 segments cost 64 reads and not one.
 - Segments of formats 1 and 2 are scanned, also for a filter of accounts, which used their shard keys before.
-- An account's event costs a page of 18 KB, and on the whole feed a block of 1 MB. Accounts with a million events miss the minute.
 - A filter with accounts goes by those alone, however rare its collections.
