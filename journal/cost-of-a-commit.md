@@ -77,7 +77,21 @@ Their CPU was not timed apart. Messages are counted on paper, for nine nodes at 
 
 ## Results
 
-Single runs on the shared machine, over the whole load: three nodes went from 724 to 581 µs, and their worst p99 from 49 to 83 ms. Nine went from 1,546 to 1,004 µs, and from 148 to 128 ms.
+d9adda54 against 83d8e9e, alternately, with 25 s of load, on a machine of 32 cores that ran nothing else. Its host withheld 3 to 4% of the CPU time, and 11% in the first old run.
+
+| | CPU a commit, µs | Worst-10-s p99, ms |
+|---|---|---|
+| Three nodes, 83d8e9e | 1,396, 1,188, 1,185 | 193, 70, 70 |
+| Three | 788, 704, 770 | 92, 89, 90 |
+| Nine | 1,369, 1,129 | 196, 135 |
+| Eighteen | 1,638 | 682 |
+
+**The goals are missed.** Three nodes take 0.65 of the old CPU, and nine take 1.5 to 1.8 times that. Nine kept 150 ms in one run of two, and eighteen did not. The checker found nothing but those latencies.
+Both CPU figures are still far above twice the floor.
+
+Against 9c14d0a9, in single runs on the shared machine: three nodes went from 724 to 581 µs, and their worst p99 from 49 to 83 ms. Nine went from 1,546 to 1,004 µs, and from 148 to 128 ms.
+
+The whole `nine-nodes` was not run. Two runs of 115 s with the switches, which reach rewriting, had worst p99s of 285 and 650 ms. Those were not traced.
 
 ## What is left
 
