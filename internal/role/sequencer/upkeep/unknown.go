@@ -20,6 +20,7 @@ func spare(summary *state.Summary, offered *control.Orphans, wanted []model.Exte
 		_, read := slices.BinarySearch(wanted, file.ID)
 		switch {
 		case read:
+		case offered.Store == 0 && 0 < file.Last && file.Last <= summary.Bounds.Trimmed: // expiry deletes it whoever wrote it, so it was not read
 		case (file.Problem != "" || file.Damaged) && awaitsOrphans(&summary.Bounds, file.ID):
 			spared = append(spared, file)
 		case offered.Store == 0 && isLater(summary, file):
