@@ -4,15 +4,19 @@ package stores
 
 import (
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/kernel"
 )
 
 // withCulprits has four stores and six segments of three blocks. Two accounts have an event in the first block of each.
@@ -96,3 +100,90 @@ func TestAnErasureThroughPowerCutsLeavesWholeCopiesAndNoOldByte(t *testing.T) {
 	w.first.AwaitEdge(t)
 	require.EqualValues(t, events, w.relayed()[events-1].Seq)
 }
+
+func (w *world) awaitAmendment(n *harness.Node) {
+	for range 20_000 {
+		if slices.ContainsFunc(files(n), func(name string) bool { return strings.HasSuffix(name, ".pages") }) {
+			return
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	w.Fatal("the store has amended no copy")
+}
+
+func TestAFaultAmidAmendmentsCostsNoOtherEvent(t *testing.T) {
+	for _, fault := range []string{"full disks", "an old disk", "a restore", "a late restore", "damage", "lost bases"} {
+		t.Run(fault, func(t *testing.T) {
+			w, dids, secrets := withCulprits(t)
+			saved, random := w.relayed().Of(w.author.DID, harness.Commit), rand.New(rand.NewPCG(harness.Seed(), 0))
+			n, backup, old := w.nodes[2], filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "old")
+			w.first.Do(t, "backup", backup)
+			w.first.Do(t, "accounts", "redact", dids[0], "--yes", "--no-wait")
+			w.awaitAmendment(n)
+			time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+			switch fault {
+			case "full disks":
+				for _, n := range w.nodes[1:] {
+					n.Machine(t).SetDisk(kernel.Disk{Full: true})
+				}
+				w.first.Do(t, "accounts", "redact", dids[1], "--yes", "--no-wait")
+				w.restart(w.first)
+				time.Sleep(20 * time.Second)
+				for _, n := range w.nodes[1:] {
+					n.Machine(t).SetDisk(kernel.Disk{})
+				}
+			case "an old disk":
+				n.CutPower(t)
+				require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(n.Data, "extents"))))
+				n.Start(t)
+				w.first.Do(t, "accounts", "redact", dids[1], "--yes")
+				n.Kill()
+				require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "extents")))
+				require.NoError(t, os.Rename(old, filepath.Join(n.Data, "extents")))
+				n.Start(t)
+				time.Sleep(20 * time.Second)
+			case "damage":
+				for _, name := range files(n) {
+					w.flip(n, name, random.Int64N(min(size(name), []int64{20, 1 << 30}[random.IntN(2)])))
+				}
+			case "lost bases":
+				for _, name := range files(n) {
+					if strings.HasSuffix(name, ".v1") {
+						require.NoError(t, os.Remove(name))
+					}
+				}
+			default:
+				if fault == "a late restore" {
+					backup += "2"
+					w.first.Do(t, "backup", backup)
+					w.first.Do(t, "accounts", "redact", dids[1], "--yes")
+				}
+				for _, n := range w.nodes {
+					n.CutPower(t)
+					require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
+				}
+				_, err := harness.Run(t, nil, "restore", "--data", w.first.Data, backup)
+				require.NoError(t, err)
+				for _, n := range w.nodes {
+					n.Start(t)
+				}
+			}
+			harness.AwaitHealth(t, w.nodes...)
+			for i, did := range dids {
+				w.first.Do(t, "accounts", "redact", did, "--yes", "--no-wait")
+				require.True(t, slices.EqualFunc(saved, w.relayed().Of(w.author.DID, harness.Commit), sameFrame))
+				w.first.Do(t, "accounts", "redact", did, "--yes")
+				w.requireErased(secrets[i])
+			}
+			time.Sleep(time.Minute) // for a scrub
+			for _, other := range []*harness.Node{w.nodes[1], w.nodes[3]} {
+				other.Kill()
+			}
+			w.restart(w.first)
+			w.first.AwaitEdge(t)
+			require.True(t, slices.EqualFunc(saved, w.relayed().Of(w.author.DID, harness.Commit), sameFrame))
+		})
+	}
+}
+
+func sameFrame(a, b harness.Event) bool { return slices.Equal(a.Frame, b.Frame) }
