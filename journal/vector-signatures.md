@@ -1,5 +1,7 @@
 # Signatures in vector lanes
 
+Combs and a cache of keys came later: see [one-node-drain.md](one-node-drain.md).
+
 ## The problem
 
 With millions of accounts, most keys miss the cache, and such a k256 check took 66 to 84 µs: more than the whole budget of 40 µs a commit.

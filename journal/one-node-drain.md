@@ -1,0 +1,97 @@
+# One node's drain
+
+## The problem
+
+The goal on 8 cores is 190,000 commits/s in `make bench`, or 42 µs of CPU each, and 150,000 in `make bench-full`. **Both are missed.** Frames average 5.0 KB.
+
+**Quiet machines come in two kinds under one name.** Both say "AMD EPYC", and one has no AVX-512. The fifth release drains 74,000 to 81,000/s on that kind, so [the 82,100 and 74,500](one-beat.md#on-a-quiet-machine) were probably taken without vector code. Print `grep -c avx512ifma /proc/cpuinfo` with every figure.
+
+A quiet machine of 32 cores **without AVX-512**, alternately, all clean. The new program is 4af9cc72 with timers on its batches, and the load after the drain was cut to 3 s.
+
+| `make bench` | 83d8e9e | Now |
+|---|---|---|
+| Commits/s | 75,000, 70,300, 87,000 | 98,800, 105,900, 108,200 |
+| CPU a commit, µs | 113, 115, 96 | 85, 79, 79 |
+| p50 and p99 at 6,000/s, ms | 7 and 11 to 14 | 12 to 13 and 18 to 19, as since the beat |
+| Peak memory, MB | 1,646, 1,762, 1,675 | 1,622, 1,588, 1,577 |
+
+`bench-full` gave 53,800/s at 143 µs there, in one run, with frames of 5.6 KB. The old program was not run.
+
+**No quiet machine with AVX-512 was to be had.** On a busy one, other work took one or two of the 8 cores and part of the disk. There 9c14d0a9 gave 81,200/s at 90 µs under `perf`. The new program gave 83,600 and 97,100/s at 62 and 63 µs without `perf`, which adds 5 to 10.
+
+`scenarios/paths/` had lacked `--plc-unlimited` since that became needed, and now set it. Without it one host drains at 13,000/s, which is about one window of 48 MB for each poll of the directory.
+Cut to a fifth on three busy cores, and still without it, their CPU fell from 9c14d0a9's by 6% for large records, 9% for many ops, 22% for new accounts, 5% for one host and 34% for P-256, in one run each. Their rates there were noise.
+
+## The budget
+
+`perf` on a whole drain with 8 cores of a busy Zen 5, one run each, in µs a commit. "After" has the combs, the parser and the loop's changes, but not the later steps. Floors are rough sums of [the primitives](roofline.md), with warm caches, unless they say otherwise.
+
+| Part | 9c14d0a9 | After | Floor |
+|---|---:|---:|---|
+| Reading sockets, and copying frames out | 6.8 | 6.4 | 1 |
+| Parsing, and the readers' accounts | 6.2 | 4.8 | Not timed |
+| Blocks and trees | 19.4 | 16.4 | 3.1 in the SHA-256 kernel, by this profile |
+| Signatures | 11.6 | 7.3 | 2.5 in point arithmetic, by this profile |
+| Ingest's loop, one goroutine | 5.4 | 3.4 | Not timed |
+| Packing, one goroutine | 5.0 | 4.2 | 0.5 for a copy and a checksum |
+| The store's checksum, writes and syncs | 3.5 | 3.3 | The same, and the disk's calls |
+| Raft, applying and the account table | 6.4 | 5.9 | Not timed |
+| Assembling and writing to the consumer | 5.5 | 5.5 | 1 |
+| Looking up 20,000 new accounts | 8.3 | 6.6 | Not timed |
+| The collector, stacks and the scheduler | 6.6 | 6.5 | |
+| The rest | 4.9 | 4.2 | |
+| **Sum** | **89.6** | **74.6** | |
+
+Rows that were not touched moved by up to a quarter too, which is the noise. The simulator took under 1.5 cores after the first seconds, and was not the limit.
+
+The limit moved three times. A patch that was not kept timed each batch from the queue to its packing, its sync and its receipt.
+
+1. **The loop.** Since [the beat](one-beat.md) it waited up to 4 ms in each beat of 4 ms for quiet hosts to be read, and the verifiers had 2.5 ms of work in hand. Items waited 50 to 80 ms for their checks, and 20 after the change.
+2. **The store.** Each batch of 2 MB was a direct write of its own, which waited for the disk and then for a core. Batches spent 45 ms there, at 500 MB/s.
+3. **CPU**, spread thin. The goal needs 950 MB/s of the disk. Quiet machines gave 1.4 to 2.7 GB/s, and the busy one 0.8 to 1.1.
+
+## Each change's own gain
+
+Micro-benchmarks ran on the busy machine, once each. For hashing, parsing and the field, old and new shared one core at the same time, so that they shared its noise.
+
+| Change | Before, µs | After | Its cost |
+|---|---:|---:|---|
+| **Combs in the vector code**, with a table kept for each busy key: a k256 check | 8.6 | 4.6 | A new key takes 10.8, not 9.2. Up to 46 MB |
+| The same on P-256 | 11.4 | 5.3 | A new key takes 12.5, not 11.1 |
+| **k256's field in assembly**, without AVX-512: multiplying and subtracting | 23.8 | 14.4 | Carries of our own |
+| **Two SHA-256 chains side by side**, without AVX-512: the kernels | 9.9 | 7.6 | 0.5 more in copies, and about 1.5 less in the library |
+| The sixteen-lane kernel pads for itself: with its copies | 5.1 | 4.9 | |
+| A commit in the usual order is scanned once: cutting CBOR | 1.05 | 0.55 | A second reader, fuzzed against the first |
+| The loop fetches items ahead, and readers hash their DIDs | 5.4 | 3.3 | |
+
+These were not measured apart: records that come during a sync are written together; groups have 64 checks, not 32; trees are walked 32 at a time, which showed no gain in a profile with Zen 5's larger cache; a socket's read keeps its core; and routine sweeps slow down twentyfold while the node is behind. Sweeps had 5 of 80 µs in a small `bench-full`, before their reads of the table.
+
+**The comb** writes a multiplier as five rows of plus and minus one. A key's 16 sums take 104 doublings, and then each check needs 25 and not 125. So one path serves new and kept keys, and the generator shares the doublings. A table names its key and curve, and is not used for another, so the cache cannot cause a wrong answer.
+
+**The field.** [Signatures](signatures.md) had refused arithmetic of our own. This is one routine with no branch and no rare case, whose argument is in its comment, and it keeps the library's form. The test compares it with the library on a million pairs whose words, or whose product's, sit at the carries.
+
+**One step was a bug.** To spare a hash, a CAR's blocks were placed by their digest alone. But one digest can stand under many codecs, and such a frame of 2 MB took 4 s, not 41 ms, ahead of its signature. A model-run review found it, and unusual links are hashed whole again (36d80be3).
+
+## What gained nothing
+
+On the quiet machine without AVX-512, before the field and the pairs, three runs each. All but the first and last had a window of 96 MB.
+
+| Option | Commits/s |
+|---|---|
+| None | 86,200, 83,400, 85,300 |
+| A window of 96 MB, not 48, for 250 MB more memory | 85,500, 78,500, 92,300 |
+| Huge pages under the heap | 87,600, 90,200, 86,600 |
+| A profile-guided build, from a profile with vector code | 84,000, 83,100, 86,000 |
+| 16 threads, not 10 | 80,400, 85,500, 77,800 |
+| 6 slots in the work gate, not 8 | 79,600, 84,400, 83,600 |
+
+The last two halved a batch's time in the store and the sequencer, so most of that is waiting for a thread. With the final code, two runs each, the larger window gave 101,500 and 115,100, and six verifiers 107,200 and 103,200. Neither was kept.
+
+## What is left
+
+- Time `make bench`, `bench-full` and the paths on a quiet machine with AVX-512. At 150,000/s a window of 48 MB allows a trip of 55 ms, so try the larger one there again.
+- `bench-full` has not been profiled at its full size. Most of its keys are new, and combs make those about a sixth dearer.
+- Walking trees takes 9 µs beside its hashes. Nodes are decoded into entries of pointers, of which an edit needs one or two.
+- A lookup costs about 200 µs: two goroutines, two more for HTTP, a chain of contexts, two reads of the account and a log entry of its own.
+- A frame is copied five times in user space and leaves the cache three times. Verifiers could pack it while it is warm, and the edge could frame it in place.
+- Each commit reads its account's row twice in `bench-full`, once for its key and once to apply it.
