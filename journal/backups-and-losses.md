@@ -55,6 +55,14 @@ Among nodes the median counts, and of two the earlier.
 - The node that created a cluster dated its first second by its own fast clock, before it had heard another. A leader now waits up to a second for most members.
 - A test of a backup from before a cluster grew failed once. A spare had heard the old voter's view a moment before it was asked, and had overwritten the voters that it remembered. It now records only what a leader says.
 
+## Details that left the manual
+
+After a restore, the stores or the bucket hold files that the state does not know. `cluster status` shows them as `Unknown`. They are kept for one retention, so that you can still restore a newer backup.
+
+- A store that runs out of room gives them up, oldest first.
+- One that has events of the window is read in place of what is gone. `cluster remove` waits until those are written again.
+- One that cannot be read shows as a `Problem`. Until it can, or you delete it, no event is called lost and no erasure ends.
+
 ## One loss, in many segments
 After a restore with no events, a consumer met three errors in a row, each advising the cursor of the next, and `skip-lost` was needed once for each segment's worth. A loss was cut where a segment ended. It now reaches to the first event that can be read, for at most 5 s of looking, both in the error and in what is given up.
 

@@ -27,6 +27,12 @@ Neither service was reachable. The evidence is Backblaze's API pages, Google's p
 
 `Content-MD5` is the checksum that all of them take. A server that ignores it looks like one that checks it, so a store first sends 7 bytes with a wrong sum. Until one is refused, it reads back as before.
 
+## Details that left the manual
+
+With `--archive`, segments move on to an S3 bucket, and the stores keep only the last minutes. Give every store and edge the same settings, one node at a time. Nothing moves until all can read the bucket. One that is down is awaited until it is drained, or under a fifth of the room is left.
+
+Relays find each other by the object `driftwood.lease`. After each start, a store watches that for 16 s before it deletes. It deletes nothing while it cannot write it: if the bucket is too full for that, raise the quota or delete some expired segments. Their names begin with a seq up to `trimmed` in `cluster status --json`.
+
 ## Versions
 
 Deleting by the id that an upload returned would miss retried uploads, and all that earlier releases had hidden. So each sweep ends by listing versions up to its seq.

@@ -47,6 +47,30 @@ Packing takes 18 to 19 µs, once, at the root. Unpacking takes 8.4 to 8.8 µs, o
 A cost for each host would need its bytes in the replicated state, and would still miss slow processors and other roles. Instead each reader has a capacity, corrected every 5 s by its
 machine's load against the mean, once any is over 60% busy. Three all-role machines of 2 cores at 6,000 commits/s were then 76, 77 and 74% busy. The gain in capacity has not been measured.
 
+## Details that left the manual
+
+A node is down once it is silent for 600 ms, or its port refuses connections. Its busiest hosts move first, and all have moved after 1.3 s. A new leader waits 2 s more for a node that it has had no chance to hear. A new or returned node gets up to 50 hosts a second. Ingest nodes other than the leader get equal shares, so give them like machines.
+
+A node whose links or disk are much slower than its peers', or that cannot reach the hosts, is *demoted* within about a second. So is one whose link to the leader, or to the stores that it needs, is late by over 250 ms. It gives up its hosts, its consumers, the lead and new events, as far as other nodes can take them. If it has lost only the hosts it still stores new events, and if only the stores it may lead too. Its health is 503, and `cluster status` shows `degraded` with the cause.
+
+It gets work again once its probes are within 40 ms of its peers', after a rest that doubles each time, up to 5 minutes. A restart ends the rest. Busy cores demote nobody, nor does a queue of under a second at an edge whose consumers take over 100 MB/s, or are over 500 and a third more than its share. At most half of the nodes are demoted for one cause. If all disks are overloaded, the busier stores can be demoted in turn.
+
+If a node's events have waited 5 s for stores that are up, and no other node has taken its hosts, its health is 503 and the others warn.
+
+With five voters an event waits for a third store, so that the feed can go on without any two nodes. A node that has reached no third for 1 s makes do with two.
+
+A host that its reader cannot connect to is tried on the next node after 10 s, or after 5 minutes if it has not been read lately. The wait doubles with each move, up to 6 hours. If it then connects at once, it is kept from the nodes that failed for an hour, and one of those that has no other connection is given no host for balance for 5 minutes.
+
+The voters replace a leader that is silent for 240 ms, or for 500 ms in the minute after an earlier silence, unless its port refuses. The logs give the cause of each change. The leader hands over to another voter when:
+
+| The leader | And that voter |
+|---|---|
+| Is demoted, or has written nothing for 1 s or applied nothing for 2 s while entries wait | Keeps up |
+| Hears too few nodes to carry the feed, or at most half as many, for 1 s | Hears more |
+| Gets no answer from the directory's change feed, or its lookups keep failing, or it waits for the time and is not told it | Gets one |
+
+A voter whose disk has taken nothing for 5 s, or that waits for others after a restart, has health 503 and shows as `not voting`. After `--repair-after` a spare takes its seat, as it does that of a voter with a full disk, or of one that takes no connection from the leader. A node whose sequencer's disk gives I/O errors exits.
+
 ## Measured
 
 Virtual machines (AMD EPYC) whose network ran through tunnels on their own cores, with a round trip of 2 ms. 6,000 commits/s of 5.5 KB under TLS from 2,000 hosts, one whole-feed consumer for each edge,

@@ -74,6 +74,10 @@ may be older or newer, so it counts as no answer and events wait. A cache that i
 The first version of the table dropped the time that each account's row had held for the same purpose. An independent check then moved accounts 3 s before an upgrade, with lookups 15 s stale,
 and all 60 commits of the old hosts were relayed. That field is no longer written, but it is still read.
 
+## Details that left the manual
+
+A published change takes effect even if no host announces it, since every event waits for proof that the relay has all earlier changes. That is a poll of `/export` that began after the event arrived, or an operation on `/export/stream` that the directory's own clock dates after it. Polls are 800 ms apart, to keep within the public directory's limit, or 20 ms with `--plc-unlimited`.
+
 ## Speed
 
 Lookups run at 27,000 to 39,000 a second. Mirroring reads eight pages at once and reaches 92,000 to 101,000 operations a second, with the

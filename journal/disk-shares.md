@@ -32,6 +32,12 @@ Full stores are given segments when too few others have room.
   The disk is full after about 31 hours, and the others wait until events expire. Health warns from the first seconds, and a redaction frees the room.
   To the rule such a flood is one large honest host. Telling them apart needs each host's bytes by the hour, and a promise of room to the others.
 
+## Details that left the manual
+
+A host may fill about a fifth of the stores' free room in a burst, and two thirds of the disk if it writes steadily. Until the stores hold a whole window, a host that keeps more than that fifth must also leave free what the smaller hosts will still need at their present rate. So a flood that lasts waits, and they go on.
+
+A store keeps an eighth of its room, up to 1 GiB, for rewriting, so a full one can free itself. As the disk fills it holds a quarter of that in the file `extents/workspace`, against other programs. The feed also waits while most voters have under 256 MiB free, or a quarter of a smaller disk. A data disk needs at least 200 MB, and `--max-disk` 16 MiB. A store passes a smaller limit, or one that is below what it holds, by what it needs to rewrite.
+
 ## Figures
 
 At a68f3f3, one run each. The node had `--memory 1GiB` and shared 3 cores with the simulator, on a machine with a load average of about 30.

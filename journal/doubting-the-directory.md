@@ -21,6 +21,15 @@ The test on whole nodes found a second way in. Ingest refused a commit below the
 
 Without a log, a stranger that sends a true commit and a former host that sends it late give the same frames.
 
+## Details that left the manual
+
+- While `/export` refuses, events go on with each operation on the stream.
+- Without a change feed, the relay looks up every event's account, and does not notice a new handle.
+- If the feed lacks an operation that it has shown, as after a restore of the directory or at a stand-in that never got it, the relay reads the last hour again, and waits until the feed has an operation as new as that one. For the next hour, each event of an account that it has resolved since then needs a lookup, and later one more. If the directory no longer knows the account, its events are set aside.
+- In a feed without seqs, an operation can appear behind later ones. The next poll finds it behind up to 8 of them or 1 s, and one within a few seconds finds it behind up to 500, or two pages.
+- For an hour, the feed's word on an account outranks a lookup, which a cache may answer. After that, a lookup replaces a stored identity only if the account's audit log leads from that to the answer, or there is no such log. A new relay reads the last hour of the feed, by the directory's clock if its own is ahead.
+- A second `--plc-url` stands in for the first. Each sequencer keeps to the public directory's rate limit, and obeys `Retry-After`.
+
 ## A stale cache
 
 A lookup that differs from a followed identity is news, a missed operation or a stale cache. If the audit log has the stored identity, its last entry decides. If it lacks it, the log is as stale, and there is no answer.

@@ -127,6 +127,15 @@ Now a store filters. It sums the bytes that it cuts from, and the reader compare
 a root with three children of different shards needs their union, and deeper trees soon need everything. So an edge near the top that needs a small share assembles it itself. The share that is allowed halves with each level, which bounds
 the assembling edges at 39 and the stores' output at 14.25 feeds. The price is one read of each batch by each such edge, however few of its events it gets.
 
+## Details that left the manual
+
+In each [zone](../docs/zones.md), a few edges read the feed from the stores, and the others follow them in a tree. An edge takes in only what its consumers need, so giving each edge one [shard](../docs/consuming.md#shards) divides that traffic.
+
+- With many consumers, an edge gathers its writes for up to 40 ms.
+- An edge that has more than its share of the traffic, and delays a fifth of it, closes consumers with code 1001, so that they move: ten a second, or a fifth of a large crowd.
+- An edge that is cut off closes all its consumers: after 600 ms if they can do better elsewhere, and otherwise after 10 s.
+- For consumers that are behind, an edge keeps events in nameless files on its data disk. They take at most a quarter of the free room beyond 4 GiB, and an eighth of `--max-disk`. `du` does not show them.
+
 ## With the whole relay, before the broadcast
 
 `driftsim run`, with the relay, the network and every consumer on the same machine. Other work held its load average at 55 to 140, so the latencies are upper bounds.

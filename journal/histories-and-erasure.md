@@ -59,6 +59,24 @@ It added 2,881, so the product grew by about 1,700 lines. About 700 of them are 
 
 **The leader still keeps the orphans in memory** (`upkeep/orphans.go` and `standby.go`, 299 lines). Adopting them into the catalog was designed and not built. The catalog has one row for each file, by its last seq, with no gaps. An orphan can have several runs, overlap two segments, lack a block that another copy has, or be a copy's with more redactions. No known bug rests on it, and a mistake there deletes the only copy.
 
+## Details that left the manual
+
+- It waits for the events that ingest nodes had read, and up to an hour for parked commits that no store has the room to move.
+- Unknown files are searched too. An unknown extent loses each whole batch that holds the account, and other files only the account's events.
+- The command fails, and the relay keeps trying, if the bucket will not delete.
+- It also fails if an upload got no answer and the bucket ignores `If-None-Match`, as B2 does. The bytes are then gone, but may yet arrive. No erasure counts as done until those seqs expire.
+
+A consumer that reaches lost events gets `OutdatedCursor`, with the cursor to go on from. If they may still exist, it is closed with code 1011 and can try again. `cluster status` shows a row `Lost`. Put the files back, or give up those seqs with `driftwood cluster skip-lost --yes`.
+
+| Events that are | Count as lost |
+|---|---|
+| Missing or damaged on every store that should have them | At once. A dead store counts when an empty node takes its address, or after `cluster drain --no-wait` |
+| Damaged in the bucket, or gone from it while a store watched | At once |
+| Missing from the bucket when a store or a leader starts | After `skip-lost`, since a copy may be unfinished |
+| Missing from the stores, and from before a restore | After `skip-lost`, since an unknown store may have them |
+
+A damaged file's sound records are still served. Lost events hold up any erasure, and if they were still in extents, rewriting too. The relay gives up by itself only events that every copy shows damaged, once under a fifth of the room, and less than ten minutes' worth, is left.
+
 ## Tests
 
 `test/regress/restore/{erasure,rulings,rivals}_test.go`, `test/regress/stores/{missing,bucket}_test.go`. Thirteen of them were run against 83d8e9e, and all failed there.

@@ -83,6 +83,20 @@ An earlier run, in which the load generator itself lagged by up to 189 ms, gave 
 In `scenarios/restart-storm.yaml` (four nodes on the one machine and disk) 30,000 hosts were connected 4.7 s after the restart. 800,571 commits drained at 32,000/s, and
 hosts that had caught up held a p99 of 1.3 s meanwhile.
 
+## Details that left the manual
+
+- An offline host is dialled for ever: about once a minute, and at most 50 a second for each core. `requestCrawl` or `hosts add` ends the wait, and replaces a connection that has been silent for 15 s.
+- A host that answers no ping is disconnected within about 30 s. One that goes on giving none is dialled again after 90 s of silence, or after ten minutes if that connection has brought no event.
+- A frame that cannot be read is passed over after three more dials, and the host is swept.
+- A host's events count only under the name that the directory has for it.
+- A host that resets its stream is read from its oldest event.
+- An imported host is read from its next event, if that comes within about 10 s of its first connection. Otherwise it is read from its oldest, like any new host.
+- A silent connection is replaced only once a new one is open, or once the host has refused a second for 50 s.
+- A host that an account moves to is added, if it passes the checks of `requestCrawl`.
+- New hosts are refused beyond one for each 4 KB of the leader's `--memory`. Beyond 200,000, only an operator can add any.
+- A host that never had an account, an event, a ban or a limit is forgotten after a day offline.
+- Anyone can add a removed host again. Only a ban keeps it out, and lifting that ban adds it again if it has accounts.
+
 ## Dead hosts
 
 An import of 20,000 dead hosts stalled a lone node on two cores, which then declared itself down: each was redialled about 15 times in its first 30 s.

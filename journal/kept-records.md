@@ -79,6 +79,17 @@ With four rules taken out at once, their four tests failed: the debt of a late a
 
 **No stock client of the archive was run.** In two tries the Go proxy gave 403 for the Go client, npm gave 404 for `@bsky/jetstream`, and PyPI was out of reach. The two clients that npm serves have no backfill. The unchanged `tap`, at the version of indigo in `go.mod`, gets the reference PDS's older records by `--signal-collection` (`test/interop`). The simulator has a reader of its own, written from the same description.
 
+## Details that left the manual
+
+`--keep-records all`, or a list such as `com.example.note,app.bsky.graph.*`, makes the relay serve [backfills](../docs/consuming.md#backfill). It fetches and verifies each repository once, two at a time from each host, and then follows its own log. With a list it skips the accounts for which `describeRepo` shows no such collection. `/xrpc/_backfill` shows the progress, which a restart keeps.
+
+- The cluster keeps what any node asks for, and a node without the flag changes nothing. To stop, give `none`. Widening a collection to a prefix, or to `all`, imports it again.
+- The files lie on the stores, with the window's copies, zones, daily check and redaction, and never in the bucket. Allow 110 bytes a record for each copy.
+- They take no more room once a store has only a quarter free, and backfills then get 503. Hosts are never delayed for their room: if the window then fills the stores, the files are dropped.
+- **Everything is imported again** after that, and if events expire before they are kept.
+- A file that every store has lost is made again from the window. If it is older, its accounts are fetched again, and count as owed. Only if the file that lists them is lost too is everything imported again.
+- Every ten minutes at most, the next 256 accounts are checked against their heads, which takes up to four exports. Those that differ are sent anew, behind a `sync`. With a list of collections, only those four are checked.
+
 ## Wrong guesses
 
 - That sweeps have listed every account once they fall quiet. The largest run ended its import with 50,054 of 60,000. Under `--directory-mirror`, an identity that arrived between a sweep and its learner was left for the next sweep, an hour later. The learner now lists those too: 60,000, against 54,212.

@@ -41,6 +41,12 @@ One run each, on a busy machine with 14 cores for relay and simulator, at variou
 
 The hosts of `drain-crowd` come back over about 15 s, as their back-offs end, so a short outage understates both programs.
 
+## Details that left the manual
+
+Hosts take turns, weighted by their accounts, and one under its share goes first. New events count a sixteenth as much as a backlog. A host that waits is `throttled`, and `driftwood explain HOST` gives the cause:
+
+Consumers slow a host only while events queue for them, and only if it catches up or floods: that is, sends over 1 MiB/s and its accounts' share of another 32, or of twice what the network has lately sent. It then goes as fast as every edge can serve, and as the live consumers with nine tenths of the bytes can read. One slow client holds nothing back, nor do any that have lost 5 s while others keep up, or 2.5 s on a minority of the edges. On each node, sending live events gets the cores first, then verifying new ones, dials, upkeep and replays.
+
 ## The count of mechanisms
 A model-made review of a2066bc numbered 124 loops, pacers, bounds, hedges, patiences, demotions and placement rules. The goal was 80. At 73255b2 there are **120** by the same definitions: 21 are gone, 103 remain and 17 are new. If the rules inside the mover, the queue, the ratekeeper and the work gate count as one each, there are 106.
 

@@ -63,6 +63,14 @@ Each was three real nodes for two minutes, on three overloaded cores, with one n
 Reading gave one candidate. The leader read its clock twice, and took both readings for one moment, so a stall between them put its time ahead by as much. An event that is dated then holds all later ones there until the time has caught up, and 1,333 events were 2.7 s of that feed. But the next look, at once after the stall, puts the time right, and staged stalls of 2 s misdated nothing. It would take a second stall. The present code makes each reading from one call.
 Nothing was found that dates an event early. `TestWrongClocksAmongFaultsMisdateNoEvent` now checks both sides on whole nodes, through partitions, pauses, power cuts and leaping clocks.
 
+## Details that left the manual
+
+The cluster's time dates events and jumps, and says which revs lie in the future. It is *proved* when at least two of these agree within a minute, and no other time has as many: a voter's clock, the directory's `Date` header, and those of the three busiest hosts. Hosts only bear out one of the first two.
+
+The time then runs on, also from leader to leader, whatever any clock does. The leader proves it again each minute, and before a rev is refused as from the future. A node whose clock is over a minute off warns in its health, and reads no hosts if half of the readers are left.
+
+A relay that has to jump serves nothing until the time is proved, also with `--directory-outage=flow`. The leader's clock counts alone only if the directory answers with no `Date`, and neither it nor a host has ever told the time.
+
 ## What a model-run review found
 
 Each was staged on whole nodes, on virtual time, and failed before its fix.

@@ -85,6 +85,18 @@ Killing the relay during other trouble lost an account for good. Its host had se
 A host imported at its newest event had the same hole at every reconnection. Either now starts a comparison, unless the host was added under 10 s ago. The price is a probe and
 a listing whenever such a host is dialled.
 
+## Details that left the manual
+
+A *resync* fetches the repository, verifies it whole, and sends a `#sync`. Up to 16,384 commits are parked meanwhile, and 65,536 for one host. Beyond that the oldest goes out as a `#sync` at once. A signed head is enough if the host refuses the export, if its calls or exports have failed in any way for 90 s, after an hour, or if the stores need the room. A host has 5 minutes to begin one, and must then send 16 KiB/s, or 128 KiB/s for a large one. Exports of over 32 MiB or 50,000 tree nodes are large, and take two of a host's four downloads at most. After a burst of 4 GiB, a node reads large ones at 32 MiB/s. Beyond 32 GiB, a host's next large one waits until it has earned the excess, at 1 MiB/s and 128 bytes/s for each of its accounts.
+
+A resync passes over only what the host's stream can no longer bring, however late that runs.
+
+- While the stream advances, the relay waits for a commit that was made 2 s after the gap, by the host's own revs. Other events do not show how late it runs.
+- A silent stream is dialled again, in case it has stalled. Its silence counts once the new connection has been idle for 15 s, or 90 s if it is the first that does not repeat the host's last event. A commit that the host has named gets 30 s in all. Time with no connection does not count, and the delay of the host's last commits is added, also after a restart.
+- So a gap is mended within seconds on a busy host, and after about 17 s on a silent one. Less patience would lose the commits of a host that only pauses.
+- Parked commits outweigh the head that a host names, and go out before any `#sync` above them, also the host's own.
+- A parked commit that no running store has is read again from its host, up to 100,000 seqs back. Failing that, its account waits for the stores, or gets a `#sync` if the commit is gone.
+
 ## Known limits
 
 - Nothing is checked while a host's stream is down, even if its other calls work.

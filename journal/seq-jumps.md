@@ -42,6 +42,16 @@ The argument follows at the end.
 - A node that outlived the lost events was to notice by the head in the leader's last answer. An edge can be 100 ms ahead of that, and the test hung. It now uses the edge's own newest seq.
 - Old programs were refused by the view alone. A node that has just restarted has none, and the upgrade test got an old node into a cluster at version 2 that way. The folder's format now counts too.
 
+## Details that left the manual
+
+No seq is used twice, even after going back to a backup or a snapshot. So when a lone node starts, or most voters start together, the seq jumps to the microseconds since 2026 began. A relay whose seq an earlier release put above that keeps its distance.
+
+| A consumer's cursor | Gets |
+|---|---|
+| An event that the relay holds | The next event, across any jump |
+| A seq inside a jump, from lost events or another relay | The error `OutdatedCursor`, with the cursor to go on from |
+| A time at which the relay was down, or on the records feeds the last seq before a jump plus one | An `info` named `OutdatedCursor`, and then the next event |
+
 ## Why a voter with an old disk is safe
 
 Raft assumes that no voter forgets a vote or an entry. Here one voter at a time may, so each start follows these rules.

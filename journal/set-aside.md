@@ -50,6 +50,14 @@ It removed `sequencer/awaited` and its loop (180 lines), four waits and the trim
 **Tests.** `triage/aside_test.go`, `TestWhatIsSetAsideReachesTheHostsNextReader`, and on whole nodes `TestCommitsFromLongBeforeAMoveAreReadAgain`, `TestACommitFromJustBeforeAnAccountLeftGoesOutAfterItsReturn`, `TestAStrayCommitThatWasSetAsideNeverGoesOut` and `TestAnAccountsFirstCommitsGoOutThoughItsRecordIsMinutesLate`.
 Of the 33 cases of W7, L12, S2, S9 and H4, all hold but `Caveat8`, which [asks for something wrong](bugs/bug-K119-stray-commit.md).
 
+## Details that left the manual
+
+An event waits for a lookup if its account is new or a `did:web`, or if its host or signature does not match. A `did:web`'s last host may still say that it is inactive once its document is gone.
+
+If the answer is against an event, or none comes, the event is *set aside*: the relay notes its place in the host's stream, and goes on with other accounts. After 30 s of such answers it counts as refused. The relay keeps asking, at least once a minute. If the directory bears the event out within 72 hours, it is read again on a second connection, and goes out in its turn.
+
+A `#sync` stands in for it if the host does not replay it there within a minute, or has had a break in its stream since. A host can have events of 1,024 accounts set aside. Beyond that a refusal is final, and events that get no answer from the PLC directory pause their host.
+
 ## A model-run review
 
 Four bugs lay where this meets [the account machine](told-and-seen.md#a-model-run-review). The tests are in `test/regress/repair/strays_test.go`, and the last is a story of the oracle.

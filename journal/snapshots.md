@@ -33,6 +33,12 @@ So a voter still needs room for its state and one snapshot. With less, it refuse
 
 A flag that marked the inbox as busy was deleted: the core already wants no snapshot while it installs one.
 
+## Details that left the manual
+
+`--memory` bounds the process, and must be at least 512 MiB. The kernel's socket buffers come on top, with 256 KB of unsent bytes for a consumer that stops reading. Accounts are read through the kernel's page cache, where each takes about 170 bytes. One that is not there costs a read of 4 KiB. Their changes wait in up to a fifth of `--memory` or 3.5 GiB, and with less the sequencer writes more.
+
+For a voter that is behind, the sequencers keep a log on their disks: up to the state's size or 1 GiB, whichever is more, or a quarter of the state or 128 MiB if the voter is down. It takes at most half of the spare room. A voter that needs more fetches the state's files at up to 256 MiB/s, or half of what link and disks carry. That resumes if either end restarts within 15 minutes and the log still reaches back, but gives way to the next leader's files once waiting has cost more than beginning again.
+
 ## A voter with a full disk answered nobody
 
 The independent check then filled a running voter's disk, and restarted a second voter. That waited for the first one's answer, and the feed stood until there was room.

@@ -47,6 +47,10 @@ One node with 8 threads on a busy machine, 50 equal hosts, a mirrored directory 
 The machine's own load varied threefold between those runs, so what the sweep adds to the p99 is not known, and it may be 50 ms or more. `leaderCalls` trades one for the other.
 It was not run at full traffic or on several nodes. A node still begins only 25 sweeps a second, and accounts that the directory must be asked about still go at 200.
 
+## Details that left the manual
+
+A stream can leave events out without a sign. So a *sweep* compares each host's `listRepos` with the relay's heads: at first, after the stream resets, and every `--sweep-interval`. It also finds accounts that never write, at 200 a second on each node. Once such an account is in `listRepos`, consumers are told of its gaps, statuses and identity as for any other. If a page is refused, or fails for 30 s (2 hours for a rate limit), the host is asked about each account that the relay has there, at 150 a minute, until that page works again.
+
 ## At full traffic
 
 Half of a sweep's cost was the CBOR of accounts, and it read each twice. They are now packed, and the walk for unlisted ones reads only DIDs. The gain was not measured by itself.

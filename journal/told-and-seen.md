@@ -89,6 +89,21 @@ Taking `OutdatedCursor` as the start of the replay was rejected: a host that the
 
 Of the old cases of L10, L12, W7, W8, W9, S2, S9 and O3, 51 of 53 held at the first landing. `Caveat15` is K17, and `Caveat8` [asks for something wrong](bugs/bug-K119-stray-commit.md).
 
+## Details that left the manual
+
+| What happened | Consumers get |
+|---|---|
+| Commits came out of order | The commits, in order |
+| Commits are missing, or the host built on a [refused](../docs/verification.md) one | A `#sync` at the first commit after the gap, then the later commits |
+| A forgery or a replay | Nothing |
+| The host went back to an older rev | `active: true` with the status `desynchronized`, once the host has kept to that rev for 10 s. At its first higher rev, a `#sync` and a plain `active: true` |
+| The host's stream is down, or brings no commits, and lacks its head | `desynchronized` too, and a plain `active: true` after the commits or a [late `#sync`](../docs/promises.md#completeness) |
+| An account returns to a former host | Its next one or two commits once the host has named them, and none from its absence |
+| The host's head is over 5 minutes in the future | A `#sync` once that time is near |
+| An `#account` was lost | The host's present status, once a check finds it and the host has kept to it for 10 s. If only `listRepos` gives it, for a minute |
+| The host does not have the account | `active: false`, with no status |
+| An account returns from deletion or redaction | A `#sync`, which may repeat its last rev |
+
 ## A model-run review
 
 A reader who had written none of this staged what the code overlooks. Each find failed on the program as it was. Those on whole nodes also run with their trigger left out.

@@ -133,6 +133,10 @@ Reading a stored commit by its fixed layout went after 20% of a replay's profile
 - Turns for rounds were expected to protect the live feed. With 3,000 replays it fell 35 s behind all the same, because they all scanned the last minute at once, outside any gate. Scans now take turns too.
 - A place that was encoded as an array was expected to be left out when zero. The library sends it all the same, which killed the last release's voters in a rolling upgrade. `make upgrade` found it.
 
+## Details that left the manual
+
+Segments hold their own index, by account, subject and collection, and every 64th also holds a joint one for those before it. It takes about 1.8% of the window and needs no upkeep. It has copies of rare events, which outlive them by up to 64 segments or a tenth of the retention, whichever is less. A redaction erases those too.
+
 ## What is left
 
 - Find what holds up live consumers while thousands connect and begin: handshakes, time cursors or first rounds.

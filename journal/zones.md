@@ -80,6 +80,22 @@ With those polls, three nodes also failed at one seed of three, with 2.04 s, whe
 
 With five voters and that same delay, 5 of 15 runs still took 2.1 to 2.6 s. The test's delay was then lowered and the promise given a caveat. Both were wrong, and are undone: [the election was at fault](liveness.md).
 
+## Details that left the manual
+
+| | |
+|---|---|
+| Copies | Lie in as many zones as there are. A node without a label counts as a zone by itself |
+| Saving | Once the stores name three zones, an event gets its seq only when two zones have synced it. With stores up in one zone only, the feed waits |
+| Votes | Are spread evenly. If five would give one zone the majority and three would not, there are three |
+| Reads | Go to the store in the reader's zone, and edges follow only edges of their own zone |
+| A lost store | Its copies are made again in its zone, after `--repair-after` |
+| A lost zone, or one whose disks fail | Its copies are not made again, since they would fill the other zones. Only an extent that is down to one copy gets a second. If the zone will not return, run `cluster remove` for its nodes. Empty nodes in it are filled by themselves |
+| A slow zone | Its nodes are [demoted](../docs/load.md#slow-or-lost-nodes) together |
+
+About 2 bytes go between zones for each byte of the whole feed, and nine nodes add up to 2 MB/s of their own. Clouds charge for both. To keep it so, each zone makes its own copy of a segment, unless rewriting is behind.
+
+A store fetches at most 4 GiB of copies at a time, the least safe first.
+
 ## What a second reading found
 
 A model-run review staged each of these on whole nodes before it was fixed, but for the third, which has a test of the planner.
