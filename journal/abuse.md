@@ -26,6 +26,14 @@ It was the room times the log's age over its bytes, and a backlog stores hours i
 Readers already know which events are late, so the rate is taken from the others, and times that were mostly backlog are left out.
 That was not enough. After a simulated backlog under 5 s old, which is not late, it said 4.5 hours in place of 23. So seconds far above the median rate are left out as well.
 
+## Details that left the manual
+
+`driftwood hosts top` shows the hosts that led in new accounts, events and bytes over five minutes. In a relay's first hours, many old accounts count as new. The leader logs a host that brings 1,000 accounts, 300,000 events or 3 GB in that time. `hosts list --refused REASON` finds the hosts with a [refusal](../docs/verification.md#why-an-event-is-refused) in the last hour.
+
+To drop a backlog, the relay asks the host for its newest seq, and prints it. So do `hosts restore` and `hosts unban` after a takedown. A host that is offline, or is quiet and sends no `FutureCursor`, does not tell: nothing then changes, and the error offers a seq for `hosts drop-backlog HOST --through SEQ --yes`. After that the takedown can be lifted, and whatever the host has beyond that seq is relayed. A host that replays its oldest events at any cursor can have no backlog dropped.
+
+If a takedown is interrupted, run it again. `hosts restore` reverses it, also for accounts that have moved since, except for accounts that were taken down by name or redacted. Consumers hear of each account once its host has answered for it. Until then it stays `takendown`, unless you run `accounts restore` for it. `hosts unban` alone leaves the accounts down.
+
 ## Timing
 
 One node and the simulator shared four cores of a machine with a load of 45 to 80. The node had imported 15 M identities, of which sweeps had counted about 2 M under their hosts.

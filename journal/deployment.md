@@ -24,6 +24,12 @@ The first idea was a StatefulSet for each zone, with the zone as a constant. The
 
 Checked with etcd, the API server, the controllers and the scheduler of 1.34.3, twelve made-up machines and no kubelet: strict validation and the `restricted` policy pass, a second `apply` works, 3 pods land 1, 1, 1 and 9 land 3, 3, 3, and each has its machine's zone. No build of 1.35 or of Grafana was at hand.
 
+## Details that left the manual
+
+The manifests were applied to a control plane of Kubernetes 1.34, which admitted them as `restricted` and spread 3 and 9 pods evenly. Their settings and probes are tested on plain processes. They have not been run in containers, with a kubelet, cluster DNS or real volumes.
+
+`make interop` runs the dashboard's queries in a real Prometheus, and fires each alert with its fault, with shorter waits and smaller floods. The dashboard has not been opened in Grafana.
+
 ## Alerts
 
 `TestEachAlertFiresForItsFault` runs ten relays beside Prometheus 2.42 in about 50 s. Each alert must be quiet before its fault and fire after it, and an alert with no fault fails the test. Waits and ranges are cut to seconds, and two thresholds of floods to a thousandth. The rules needed no change, but that one named its job, which left out a second relay.

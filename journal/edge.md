@@ -129,6 +129,10 @@ the assembling edges at 39 and the stores' output at 14.25 feeds. The price is o
 
 ## Details that left the manual
 
+Afterwards an error is a message, and then a close with code 1008. Nothing before it is left out. A message of over 64 KiB may come in fragments, and if it expires among them, only the close's reason names the error. The relay never closes with 1000, which stops common clients for good.
+
+After a close with 1001 (the node is stopping or overloaded) or 1011 (it cannot read the log), reconnect with your cursor. 1002 and 1007 answer a malformed frame and invalid UTF-8. A quiet stream is pinged every 25 s or sooner, and a busy one up to ten times a second. Your pongs tell the relay how fast you read, and it needs none.
+
 In each [zone](../docs/zones.md), a few edges read the feed from the stores, and the others follow them in a tree. An edge takes in only what its consumers need, so giving each edge one [shard](../docs/consuming.md#shards) divides that traffic.
 
 - With many consumers, an edge gathers its writes for up to 40 ms.

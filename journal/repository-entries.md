@@ -90,6 +90,23 @@ As many hosts with long entries that do move, or that wait for their allowance o
 
 **Left, by reading, and stated in the manual.** A relay that has gone back does not know what it sent since. If it had begun an entry whose cause does not recur, or a later `#sync` has the backup's tree, an app that ignores `OutdatedCursor` keeps a wrong copy. To send every account again would take months.
 
+## Details that left the manual
+
+| After | You get |
+|---|---|
+| A gap, even before an account's first commit, or a rewind or a move that changed the records | `sync` and the records |
+| A return to active | the same, so you may drop an inactive account |
+| A new key, or any other `#sync` that changed no record | nothing |
+| 5 s in which owed records could not be sent | an `#info` named `RecordsOwed`, with the `did`. Your copy may be wrong until they have come, with or without a new `sync`. The relay keeps trying |
+
+- The records come at a pace, among live events, and the account's own commits do not wait for them. A create never undoes a later commit. Nothing marks the last one.
+- If the account goes inactive, the rest is left out. After a failure the relay begins again, with a new `sync`.
+- Filters and shards apply as to any message. With `kinds`, take both `sync` and `commit`; `RecordsOwed` counts as `sync`.
+- The pace is 300 MB a second divided among the consumers of records, at most 8, and less while they are late. Nodes that send share it equally, as do each one's hosts. A host's records also wait while it has used half its [share of the disk](../docs/abuse.md).
+- A repository may have 32 GiB, and needs that much free disk on the node that reads its host.
+- Do not ignore an `#info` named `OutdatedCursor`. A relay that has [gone back](../docs/recovery.md#after-going-back) does not know what it sent you since, so fetch again the accounts that you last heard of.
+- A `#sync` from before the cluster's upgrade to version 6 replays as `RecordsOwed`, and no records follow. Fetch that account yourself.
+
 ## With 300 consumers
 
 `scenarios/refetch-crowd.yaml`, shortened: one node and the simulator on a quiet machine of 32 cores, 6,000 commits/s of 5.6 KB, and 300 connections to the second version. The gap came at 20 s. Three runs of each, in turn.

@@ -18,6 +18,21 @@ written (January 2027, shared machines, noisy):
 - **Claims through Raft, frames to any number of stores.** Two durable steps in a row, and a read path that assembles. Chosen.
   `whole-frame-log.md` runs the comparison.
 
+## Details that left the manual
+
+1. The leader assigns each host to an ingest node (`sequencer/plan`). There a frame waits its turn (`ingest/flow`), and gets every [check](../docs/verification.md) that needs no history (`ingest/triage`).
+2. At each *beat*, every 20 ms (40 in most busy clusters: `internal/cluster/beat`), ingest appends a *batch* of frames to its open *extent*, which two of three stores must sync (`store/append.go`), or with five voters all three. It then submits the batch's claims and its hosts' cursors.
+3. The leader waits for a round trip to the directory, the *fence*, and commits all nodes' batches of the beat as one entry (`sequencer/beats.go`).
+4. Each voter gives a claim the next seq if it has the right host and key, and chains from the account's head (`sequencer/state/accounts/claims.go`). Seq, head and cursor change in one entry, and ingest gets a *receipt*. Each account has what consumers were *told* and what its host has shown, and is *marked* for `repair` while they differ (`accounts/settle.go`).
+5. The leader pushes each entry's order to the edges, which join it with the frames that the stores have sent ahead into *blocks* (`edge/assemble`), make each form of them once (`edge/render`, `edge/cache`), and pass them down the tree (`edge/tree`). A zone's edges take turns at compressing them (`edge/share`). `edge/admit` takes consumers in, `edge/match` wakes those for whom a new block has something, and `edge/stream` writes to them. Those a little behind share notes on which blocks to pass over (`edge/skim`).
+6. The stores rewrite extents into *segments* (`store/rewrite`), each with a *guide* to its accounts, subjects and collections. Every 64th *carries* a guide to those before it. `edge/narrow` serves filtered replays from the guides.
+
+After a `#sync` or a reactivation the account has a *debt* of records (`sequencer/state/debts`). The node that reads its host pays that with a repository *entry* (`repair/entries`): *pieces* that are stored and sequenced like batches, and that only Jetstream's second version shows. A piece gets a seq only while it is true of the account's head (`internal/cluster/entry`).
+
+Every node sends each voter ten heartbeats a second, and the leader replies with its *view* of the cluster. `sequencer/liveness` says who is down or slow, and `sequencer/successor` when the leader gives way. Declaring a node down ends its ingest *session*, which seals its extents and voids its batches in flight. Heavy work passes one gate (`internal/system/work`), so that heartbeats always find a core.
+
+| `internal/cluster` | What the roles share. `consensus` is Raft, `incarnation` numbers processes, `governor` finds the rate that consumers can take, `control` and `extent` are the calls to the sequencer and the stores, and `rpc` carries them. `model` holds the shared types, `codec` encodes them, `segment` is the format of the window, and `postings` that of its guides' tables |
+
 ## Where the build departs from the first plan, and why
 - **The relay's own events live in the order record.** A takedown, a tombstone, a corrected status and a resync's `#sync` each need bytes
   on the feed. The plan sent all bytes through an ingest node's extent, but a banned or vanished host has no ingest node, and a

@@ -35,6 +35,14 @@ What is left is mostly DIDs, CIDs and text. The times were taken on a busy machi
 - **A first notice's `time_us`** is just before the asked start, or the least time cursor if that was a seq. A client that saves it, with or without adding one, gets repeats or a refusal and never a gap.
 - **The halt is an `info`**, which every feed's clients already bear. It goes only to a consumer at the head, since a replay is not halted.
 
+## Details that left the manual
+
+A time at which the relay was down gets only an `info` named `OutdatedCursor`, since the relay cannot know whether it had events then. The error for a lost seq names the cursor to go on from.
+
+The time of the last operation that expired is still a cursor. So is that of a quiet filter's last message, however old, if a consumer with the same filter in its URL has been connected within the window.
+
+Stock clients retry a refused cursor for ever, so each repeat waits longer, and `driftwood consumers` lists them. With `--expired-cursor=continue` they get an `OutdatedCursor` notice and then the oldest event, and have a gap if they ignore it. Expired events stay readable for up to 30 s, so that a replay from the oldest is not overtaken.
+
 ## What a model-run review found
 
 No false span, by reading. It suspected a filter that changes while its span is read, a partial write, lost events, a redaction, a restore, and blocks that lose `SpacedFrom` between edges or on disk. Each either ends the span or leaves it true of the log. No test was left of the old rule for ops from before the upgrade, so `TestTheLowestValidTimeSkipsNoOpOnEitherSideOfTheUpgrade` was added.

@@ -42,6 +42,8 @@ Ids are dense, so a row is used again only if no event of its host was ever judg
 
 ## Details that left the manual
 
+A request's headers may take 640 KiB and 10 s. Requests of over 8 KiB take turns, for which each waits up to 10 s more, and one that stalls for 1 s while another waits is cut. A feed's URL may have 100 different parameters.
+
 When memory is short, the hosts that use the most are disconnected and dialled again later. Large answers of hosts, and large messages of consumers, take turns: one that stalls for 2 to 3 s while another waits is cut. So do the pages of hosts that list more accounts than the relay knows there: a sweep that keeps one for a minute while another waits is made again later. The header of a host's answer may take 16 KiB. Below 1 GiB, a node fetches one large export at a time.
 
 A node needs a file for each host and consumer. With a limit of 65,536 and 4 GiB it can read 30,000 hosts, and with 1,024 only 420. Further hosts move to another node, or take turns while health warns. 10,000 consumers need 2 GiB of `--memory` and a limit of 13,000, or 17,000 on a node that also reads hosts. Further consumers get 503. At most 256 connections to the cluster port may be in their handshake, and the oldest gives way.
