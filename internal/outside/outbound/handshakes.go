@@ -11,9 +11,17 @@ import (
 // newDials lets a few at a time queue for the cores. On a busy node a turn comes only every few milliseconds.
 const newDials = 16
 
+type urgent struct{}
+
+// Urgently lets a dial pass those that wait to begin.
+func Urgently(ctx context.Context) context.Context { return context.WithValue(ctx, urgent{}, true) }
+
 // admitDial waits behind the handshakes that are ready to go on. So those begun first end
 // first, and a lost node's thousands of hosts are dialled as fast as the cores allow.
 func (c *Client) admitDial(ctx context.Context) error {
+	if ctx.Value(urgent{}) != nil {
+		return nil
+	}
 	if err := c.dials.Acquire(ctx, 1); err != nil {
 		return err
 	}

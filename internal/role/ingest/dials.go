@@ -15,6 +15,9 @@ import (
 // These are dials a second: for a node, and the others for each core.
 const trustedDials, doubtedDials, deadDials = 10_000, 1000, 50
 
+// busyLoad is about an event a second. Such a host that moves during a takeover must not wait behind thousands of quiet ones.
+const busyLoad = 40
+
 // socketLine is how many sleepers of one line may wait for a socket. The rest stay in the line, with no goroutine.
 const socketLine = 2048
 

@@ -130,8 +130,11 @@ func (s *pipeline) dialSleeper(ctx context.Context, z *sleeper, served func()) {
 		stop()
 		return
 	}
-	from := z.pastOrNew()
-	conn, err := s.subscribe(assigned, z.at.Load().Name, from.tracker.Dial(), worked)
+	from, dialling := z.pastOrNew(), assigned
+	if z.at.Load().Load >= busyLoad {
+		dialling = outbound.Urgently(assigned)
+	}
+	conn, err := s.subscribe(dialling, z.at.Load().Name, from.tracker.Dial(), worked)
 	if err == nil {
 		if s.ifAsleep(z, func() { s.wake(z, from, &reader{running: ctx, assigned: assigned, dialled: conn, hasSlot: true}, stop) }) {
 			return
