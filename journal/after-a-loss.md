@@ -41,4 +41,24 @@ A flood's governor now takes the slowest consumers' whole delay: 89 ms against 2
 
 Long beats were expected to save 40% of a commit's cost, and saved nothing: a saturated node already batches. On the quiet machine, whose host withheld 7 to 12%, the early moves gave 2.4 and 8.1 s, and with the weight 8.0 and 4.5. The survivors could carry only 7,000 commits/s there. The pause alone then cost 2.4 s and more, so both were dropped. [Resumption and standby connections](quiet-hosts.md#a-real-loss) had lost before. What stayed is that a dial reuses its buffers, a third of its garbage.
 
+## The last runs
+| Scenario | Machine, commit | Result |
+|---|---|---|
+| `floods` | Shared, 151d3961 | 75 ms |
+| `fairness` | 4 busy cores, about 8fb20f25 | 111 ms |
+| `strangers` | 4 busy cores, about b7124b64 | Seven pass, and six miss their latency |
+| Those six | Shared, 151d3961 | Five pass. **`slow-frames` has 419 ms**; its first 14 s then had 65 on 4 cores |
+| `overload`, with shorter calm phases | Shared, 151d3961 | All 15,000/s at 0.75 s. Commits had become cheaper, so this did not try the end of the slack |
+| `loss-at-peak`, with its faults at 6 and 21 s | Shared, 151d3961 | **5.2 and 5.0 s.** All hosts were connected about 7 s after the kill |
+| `slow-third` | Quiet, before the slack | **2.02 s** for the disks, and 1.4 in the worst 5 s of the lossy links |
+| `short-day`, whole | Shared, about 8fb20f25 | **2.2 s**, once, when seven stores on the one disk stalled together. Every other 5 s had under 0.95 |
+
+In that `loss-at-peak` the worst commits all came in one second, as the dials ended. That looks like a busy host which moved during the takeover, perhaps off the new leader, and waited behind the quiet ones. Busy hosts now pass that line. The cause was inferred, and not traced.
+
 ## What is left
+- **`loss-at-peak` misses 2 s, and its last run was worse than 83d8e9e's.** Run the two alternately on a quiet machine. Pings, rounds and repair's scan of every host take 8% of a survivor. A P-256 key share would save about 15% of a dial, but needs a second try for servers that lack it.
+- `floods` has yet to pass on the quiet machine, and `slow-frames` needs a trace.
+- In an overload, own paces can still bury one edge. Its consumers then count as replays, which get the least of the cores.
+- One edge that is 0.9 to 2.5 s late still stops every backlog.
+- The hour's backlog on 30,000 hosts was not run.
+- A demoted node that wins an election hands over at once, even while a voter is cut off. Once, on starved cores, the heir failed, which cost 0.65 s.
