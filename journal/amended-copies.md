@@ -46,3 +46,14 @@ The last found a fault. A full sweep read each object before it deleted any, for
 - **In a bucket an erasure still fetches and uploads whole files.** An object cannot be edited. Copying parts on the server was not tried.
 - A segment is copied whole while one of its stores is down or full.
 - A wide erasure and a refill on separate machines, under load.
+
+## A model-run review
+
+Reading found two faults, and each was staged before it was fixed.
+
+- A fault while an heir took over its base's file left that renamed, with its old pages. If the heir's own heir then took the file, it got the erased pages back under good checksums. A file with an unfinished amendment is now copied instead. Staged on a disk alone, not on whole nodes.
+- An expired object is no longer read, so nothing noted that it was damaged. If it was another history's, it was still spared and searched. The search then failed every sweep, and the erasure never ended. No object whose seqs have expired is spared now, as in expiry's own sweep.
+
+Nothing more came of full disks, an old disk, damage, lost bases and two kinds of restore amid amendments on four nodes (two seeds each), of 4,000 random orders of amending, removing, mending, faults and power cuts on one disk, or of 35,000 made-up tree nodes, a quarter of them not of the usual form.
+
+Seen but not staged: an heir counts as whole without a check of the pages that it shares, so damage there waits for the scrub. An amendment that can never be read again keeps its base until it expires.

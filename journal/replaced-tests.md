@@ -109,3 +109,4 @@ A model-run review of the changes to the scenarios, the simulator, `test/regress
 | A run that ends early | Stricter: faults under way now finish. A full disk still fails the run |
 | A trimmed store's smaller second record | Stricter: it is still refused at first, and the store must then stay open |
 | The late erasure waits for segments | As strict for those. An extent is rightly kept, and `TestAnErasureLeavesTheOtherEventsOfAnUnknownBatch` searches its bytes |
+| The reads of a replay of an unseen collection | **Weaker:** it allowed 61 beyond the carriers, where the old bound allowed 52. That one was wrong, as it fell with the carriers (106 to 97) while the other reads stayed (51, now 49). **It allows 52 again** |

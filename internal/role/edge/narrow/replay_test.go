@@ -73,7 +73,7 @@ func TestAReplayReadsOnlyGuidesAndItsOwnEvents(t *testing.T) {
 		const tail = 8 // segments that no guide covers yet
 		require.Less(t, carriers, 200)
 		require.Less(t, reads(jetstream.Options{WantedDIDs: []string{"did:web:quiet.test"}}), 2*(carriers/model.KeySlices+model.KeySlices+tail))
-		require.Less(t, reads(jetstream.Options{WantedCollections: []string{"test.never.seen"}, Kinds: []string{"commit"}}), carriers+tail+3*w.crowded)
+		require.Less(t, reads(jetstream.Options{WantedCollections: []string{"test.never.seen"}, Kinds: []string{"commit"}}), carriers+tail+5*w.crowded/2)
 	})
 }
 
