@@ -57,6 +57,13 @@ Among nodes the median counts, and of two the earlier.
 
 ## Details that left the manual
 
+Each step is safe to repeat or interrupt. A restored node does not start while it reaches the old cluster. Of two restored nodes, the one with the older state joins the other, and keeps its own in `sequencer/set-aside-*` for you to delete.
+Delete the `sequencer/` of a lost node that turns up, [before it starts](../docs/promises.md#p1-an-event-that-has-a-seq-is-saved). Never resume a snapshot of a node's memory.
+
+- An account that was being repaired at the moment of the backup can stand still for two minutes, and get a `#sync` in place of the commits that waited.
+- Later takedowns, bans and redactions are applied again, from the copies in the stores' folders and in the bucket. Those of a store that is down apply once it returns. Later limits are undone.
+- Earlier events replay if a store or the bucket still has them, in whatever file. Any that are gone [wait for `skip-lost`](../docs/history.md#lost-events).
+
 After a restore, the stores or the bucket hold files that the state does not know. `cluster status` shows them as `Unknown`. They are kept for one retention, so that you can still restore a newer backup.
 
 - A store that runs out of room gives them up, oldest first.

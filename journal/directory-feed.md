@@ -76,6 +76,18 @@ and all 60 commits of the old hosts were relayed. That field is no longer writte
 
 ## Details that left the manual
 
+| Case | Consumers get |
+|---|---|
+| Every earlier commit was relayed | The next commit |
+| A commit was on its way, or the relay was down | A `#sync` in its place |
+| The old host goes on writing | Nothing of it |
+| The account returns to a former host | Its new commits, once that host's head confirms them, and none from its absence |
+| The new host signs the same head again | A `#sync` at the same rev |
+| The new host writes before the move | Those commits after the move, if they came just before it or the host's head confirms them |
+| The new host has not activated the account | Nothing for an hour, and then the host's status |
+| A document without a usable host and key | Nothing, until it is mended |
+| A tombstone | An `#account` with the status `deleted` |
+
 A published change takes effect even if no host announces it, since every event waits for proof that the relay has all earlier changes. That is a poll of `/export` that began after the event arrived, or an operation on `/export/stream` that the directory's own clock dates after it. Polls are 800 ms apart, to keep within the public directory's limit, or 20 ms with `--plc-unlimited`.
 
 ## Speed

@@ -20,3 +20,18 @@ The promises kept every caveat that still holds.
 - A leader that hears no node declares none down, since it may have stalled itself.
 - One bad link says nothing of which end is at fault, so a cluster of two demotes nobody for its links.
 - When moving under the old name, the new relay is stopped for a minute first. It can date an event earlier than Jetstream does a moment later, and a consumer that changed over between the two would miss it.
+
+## The second cut
+
+With zones, backfill and Jetstream's second version, `docs/` had grown to 20,300 words. The same rule brought it to 16,000, of which 1,300 are the tables' bars. That misses the goal of 14,000: what is left is mostly reference, procedures and the promises' limits. The paragraphs that lost a threshold or a mechanism are whole in their subjects' entries, under "Details that left the manual".
+
+A model-run walk followed the manual through the demo, a backfill, the sample, three nodes in zones, a backup, a restore and a redaction. The cluster's steps lacked the admin password, adding a host and `--keep-records`. Nothing said that the demo's port is not the samples', or that a backfill first waits for the import.
+
+Smaller facts that left it:
+
+- `time_us` rises by at least 2. An `options_update` applies from when the relay has read it. Filters and shards make deflate save less.
+- Jetstream mostly starts an expired cursor at its oldest event, starts a future seq live, ignores the second version's filters in the first, and leaves out a record with a float. `@bsky/jetstream` could not be installed, so the simulator's apps follow its rules.
+- A restore keeps the retention. Run as root, `restore` acts as the folder's owner.
+- Segments stay on the stores while any node has the old bucket's address, or the new bucket lacks the newest segment. A node that alone cannot read the bucket is unhealthy.
+- The retention that fits leaves out time in which hosts wait for room, so it can be unknown.
+- A far edge is never demoted for its distance, and feeds no edge outside its zone.
