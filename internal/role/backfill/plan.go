@@ -2,8 +2,10 @@ package backfill
 
 import (
 	"context"
+	"errors"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/system/work"
@@ -21,6 +23,8 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	state, err := s.fresh(ctx, &selection, seqs.After)
 	if err != nil {
 		return nil, err
+	} else if s.overflows(ctx, state) {
+		return nil, errManyDeaths
 	}
 	seqs.Last = min(seqs.Last, state.Through)
 	name := records.Name{Selection: selection, Epoch: state.Epoch, Tip: seqs.Last}
@@ -34,6 +38,14 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 		plan.Lacking = jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: state.Unfit}
 	}
 	return plan, err
+}
+
+// overflows finds out early that blocks would be refused, since one client skips those. It gives up before any client does.
+func (s *Server) overflows(ctx context.Context, state *control.KeptList) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience/10)
+	defer cancel()
+	_, err := s.deathsFor(ctx, state)
+	return errors.Is(err, errManyDeaths)
 }
 
 // cut divides the first of some seqs into blocks.

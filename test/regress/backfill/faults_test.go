@@ -40,33 +40,34 @@ func TestAnImportGoesOnAfterAPowerCut(t *testing.T) {
 	require.EqualValues(t, 120, w.status().Rows)
 }
 
+func (w *world) churn(chance *rand.Rand) {
+	for range 40 {
+		a, key := w.accounts[chance.IntN(len(w.accounts))], chance.IntN(6)
+		switch turn := chance.IntN(20); {
+		case a.hidden:
+			a.setStatus("")
+		case turn == 0:
+			a.setStatus("deactivated")
+		case turn == 1:
+			a.unseen(a.put(likes, key))
+			a.write(a.put(notes, key))
+		case turn < 10 && a.records[remove(notes, key).Path] != 0:
+			a.write(remove(notes, key))
+		default:
+			a.write(a.put(notes, key), a.put(likes, key))
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
 func TestBackfillsStayTrueWhileEachNodeIsLostInTurn(t *testing.T) {
 	w, chance := newWorld(t), rand.New(rand.NewPCG(harness.Seed(), 0))
 	for range 20 {
 		w.old(4, notes, likes)
 	}
-	churn := func() {
-		for range 40 {
-			a, key := w.accounts[chance.IntN(len(w.accounts))], chance.IntN(6)
-			switch turn := chance.IntN(20); {
-			case a.hidden:
-				a.setStatus("")
-			case turn == 0:
-				a.setStatus("deactivated")
-			case turn == 1:
-				a.unseen(a.put(likes, key))
-				a.write(a.put(notes, key))
-			case turn < 10 && a.records[remove(notes, key).Path] != 0:
-				a.write(remove(notes, key))
-			default:
-				a.write(a.put(notes, key), a.put(likes, key))
-			}
-			time.Sleep(200 * time.Millisecond)
-		}
-	}
 	w.slowest = time.Second
 	w.start(3, "--keep-records=all")
-	churn()
+	w.churn(chance)
 	w.awaitTruth()
 	indexer := newApp()
 	for range w.nodes {
@@ -76,11 +77,11 @@ func TestBackfillsStayTrueWhileEachNodeIsLostInTurn(t *testing.T) {
 		lost.CutPower(t)
 		w.nodes, indexer.tip = append(w.nodes[1:], lost), tip
 		indexer.load(t, w.nodes[0], blocks)
-		churn()
+		w.churn(chance)
 		w.awaitTruth()
 		lost.Start(t)
 		harness.AwaitHealth(t, w.nodes...)
-		churn()
+		w.churn(chance)
 	}
 	time.Sleep(time.Minute)
 	w.requireSoon()
