@@ -94,6 +94,6 @@ By `experiments/backfill`, on a quiet machine of 32 cores: 8 for one node with 8
 - No stock client of the archive has been run.
 - `listReposByCollection` orders by each account's oldest record that is left, so an update or a `sync` can move an account back. It is then never missed, but can come twice if the listing changes nodes.
 - The check is a sample.
-- Mending a loss goes through all accounts. Digests above the first tier are served in no test but the benchmark, and the 503 for deaths in none.
+- Mending a loss goes through all accounts. Digests above the first tier are served in no test but the benchmark.
 - A disk that is too small makes the import begin again after each retention.
 - Nothing in `cluster status` or the dashboard.

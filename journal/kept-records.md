@@ -12,7 +12,7 @@ mixes collections: one cost 4.57 GB for an answer of 38 MB. **[x]** marks arithm
 - **A page is a block of Jetstream's archive,** with the rows of one collection or kind. A full page of which every row counts is sent as it lies.
 - **A file covers a range of seqs,** and has at most 64 MB or 261,120 rows. It is an extent like a segment's, so copies, zones, scrubbing and draining needed no code. Raft lists the files.
 - **One store is the keeper.** Each second it makes a file of the new events, and it merges small files. Every step is a compare-and-swap in the state, so a second keeper only wastes work.
-- **The import** walks `listRepos`. The node that reads a host fetches, with half of repair's slots. Its rows are counted from 1, by collection within a file.
+- **The import** walks `listRepos`. The node that reads a host fetches, with half of repair's slots. Its rows are counted, by collection within a file.
 - **A *death*** is a delete, an update, a `sync` or a deactivation, kept once more under a topic of its own. A serving node holds in memory those that some file is not yet purged of.
 - **A name** holds a filter and the cuts of up to 32 blocks, and no file. A plan waits until the files have every event of 4 s ago.
 

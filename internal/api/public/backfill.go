@@ -169,8 +169,9 @@ type member struct {
 }
 
 type memberList struct {
-	Cursor string   `json:"cursor,omitempty"`
-	Repos  []member `json:"repos"`
+	Cursor  string            `json:"cursor,omitempty"`
+	Repos   []member          `json:"repos"`
+	Lacking jetstream.Lacking `json:"lacking,omitzero"`
 }
 
 func (a archive) listReposByCollection(c *web.Call) any {
@@ -183,12 +184,12 @@ func (a archive) listReposByCollection(c *web.Call) any {
 	if c.Require(badSeq == nil && badListing == nil, "cursor must be the one that the last page gave"); !c.OK() {
 		return nil
 	}
-	dids, next, err := a.Members(c.Context(), collection, backfill.Place{Seq: int64(seq), Listing: uint32(listing)}, limit)
+	page, err := a.Members(c.Context(), collection, backfill.Place{Seq: int64(seq), Listing: uint32(listing)}, limit)
 	if err != nil {
 		return refusal(err)
 	}
-	answer := memberList{Repos: wire.List(dids, func(did string) member { return member{did} })}
-	if next.Listing != 0 {
+	answer := memberList{Repos: wire.List(page.DIDs, func(did string) member { return member{did} }), Lacking: page.Lacking}
+	if next := page.Next; next.Listing != 0 {
 		answer.Cursor = fmt.Sprint(next.Seq, "-", next.Listing)
 	}
 	return answer

@@ -27,6 +27,13 @@ type Place struct {
 	Listing uint32
 }
 
+// MemberPage is one of a listing.
+type MemberPage struct {
+	DIDs    []string
+	Next    Place
+	Lacking jetstream.Lacking
+}
+
 // listing has the hashes of the accounts that its pages up to a seq gave. No other has a record from there up to barren.
 type listing struct {
 	collection      string
@@ -73,11 +80,11 @@ func (ls *listings) put(l *listing) {
 // Members returns up to limit accounts that have a record in a collection, in the order of their oldest.
 // A node that does not have the listing reads the earlier rows again, and keeps how far it has come if the client leaves.
 // A place from before the collection was imported again only brings repeats.
-func (s *Server) Members(ctx context.Context, collection string, at Place, limit int) (dids []string, next Place, err error) {
+func (s *Server) Members(ctx context.Context, collection string, at Place, limit int) (*MemberPage, error) {
 	name := &records.Name{Selection: records.Selection{Collections: model.Patterns{collection}}}
 	state, err := s.fresh(ctx, &name.Selection, 0)
 	if err != nil {
-		return nil, next, err
+		return nil, err
 	}
 	scope := state.Scope(collection)
 	if name.Epoch, name.Tip = state.Epoch, state.Through; !scope.Resumes(at.Seq) {
@@ -91,9 +98,11 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 		}
 	}
 	if err := s.scan(ctx, name, model.SeqRange{After: l.through, Last: min(at.Seq, name.Tip)}, func(r *jetstream.Row) bool { note(r.DID, r.Seq); return true }, nil); err != nil {
-		return nil, next, err
+		return nil, err
 	}
 	l.through = at.Seq
+	var dids []string
+	var next Place
 	began, page := time.Now(), map[string]bool{}
 	err = s.scan(ctx, name, model.SeqRange{After: max(at.Seq, l.barren), Last: name.Tip}, func(r *jetstream.Row) bool {
 		_, given := l.given[maphash.Bytes(s.seed, r.DID)]
@@ -111,5 +120,5 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 		note([]byte(dids[i]), at.Seq)
 		l.id = next.Listing // since the client may never get this page
 	}
-	return dids, next, err
+	return &MemberPage{dids, next, lackingAt(name.Tip, state)}, err
 }

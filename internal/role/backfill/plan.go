@@ -30,14 +30,18 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	name := records.Name{Selection: selection, Epoch: state.Epoch, Tip: seqs.Last}
 	// A page ends only at a seq that will be taken as the next one's cursor.
 	plan, err := s.cut(ctx, name, seqs, func(seq int64) bool { return admit(&state.Keeping, &selection, state.Epoch, seq) == nil })
-	lack := state.Lacking.Or(state.Lacked)
-	if name.Tip <= state.LostThrough && name.Tip < state.Through { // what mends the loss lies beyond the tip
-		lack = lack.Or(model.Lack{Accounts: state.LostAccounts})
-	}
 	if err == nil {
-		plan.Lacking = jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: state.Unfit}
+		plan.Lacking = lackingAt(name.Tip, state)
 	}
 	return plan, err
+}
+
+func lackingAt(tip int64, state *control.KeptList) jetstream.Lacking {
+	lack := state.Lacking.Or(state.Lacked)
+	if tip <= state.LostThrough && tip < state.Through { // what mends the loss lies beyond the tip
+		lack = lack.Or(model.Lack{Accounts: state.LostAccounts})
+	}
+	return jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: state.Unfit}
 }
 
 // overflows finds out early that blocks would be refused, since one client skips those. It gives up before any client does.

@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestPurgesThatNodesDieInLeaveNothingDeadOrRedacted(t *testing.T) {
@@ -95,4 +96,5 @@ func TestDeathsBeyondMemoryRefusePlansUntilAPurge(t *testing.T) {
 	alice.write(alice.put(notes, 0))
 	time.Sleep(time.Minute)
 	w.requireSoon()
+	testkit.OpenBug(t, "KR2", err)
 }

@@ -189,3 +189,13 @@ func TestAListingMissesNobodyThoughARestoreRepeatsHalfAnImport(t *testing.T) {
 	rest, _ := w.members(cursor, 10)
 	require.Len(t, rest, 2)
 }
+
+func TestAListingCountsTheAccountsThatItMayLack(t *testing.T) {
+	w := newWorld(t)
+	w.old(3, notes).failing = true
+	w.start(1, "--keep-records=all")
+	time.Sleep(time.Minute)
+	var page struct{ Lacking jetstream.Lacking }
+	require.NoError(t, harness.Call(t, w.nodes[0].URL, "", "com.atproto.sync.listReposByCollection?collection="+notes, nil, &page))
+	require.Equal(t, jetstream.Lacking{Accounts: 1}, page.Lacking)
+}
