@@ -40,11 +40,11 @@ It found these costs:
 
 ## Results
 
-The scenarios of `scenarios/crowds`, shortened to 25 to 100 s and at most 1 M accounts. **[a]** is a run ahead of other work on a shared machine. None is an alternating series.
+The scenarios of `scenarios/crowds`, shortened to 25 to 100 s and at most 1 M accounts. **[a]** is a run ahead of other work on a shared machine. Only `narrow` is an alternating series, against 9c14d0a9.
 
 | | Before | After | Goal |
 |---|---|---|---|
-| `narrow`, worst 10 s by class | 97, 102, 102 and 105 ms | 67, 67, 79 and **125** [q]. The last has 150 events in that time and a p99 of 65 over all, and the generator stalled once for 65 ms. In the end 102 to **123** [a] | 100 |
+| `narrow`, worst 10 s of the worst class [q] | 142, 122 and 131 ms | **121**, 82 and 85. In the first the generator stalled for 62 ms. Medians fell from 39 to 50 ms to 16 to 36. One run [a] had **123** | 100 |
 | `idle`, what 10,000 add | | 0.13 cores and **54 KB** each [q]. Of that 27 KB are live, and the rest is the collector's room | 0.2; 40 |
 | `return`; those who stayed | 9.3 s; 445 ms | 7.7 s; 442 ms [q]. With the crowd apart, 8.4 s; 314 ms [a] | 10; 500 |
 | `replays`, the worst live class | 392 ms over all | 196 ms with the crowd apart [a]. Without that, 480 [a] and 774 [q] | 250 |
@@ -62,6 +62,7 @@ Crowds that nothing was tuned to [a]:
 `scenarios/refetch-crowd.yaml` had never ended. The simulator held the app still for each comparison, which took 8 s of every 9, so it never caught up. It now compares again only once messages have stopped.
 
 - That first run, ahead of other work on a shared machine: a p99 by the second of 31 to 54 ms before the gap, and 32 to 55 after it. The 300 had 27 ms from seq to receipt. Memory rose from 941 to 1,134 MB at most.
+- The whole scenario [a] ended with a true copy of 165,472 accounts, after one export, with a p99 of 39 to 44 ms throughout. **It fails on memory,** which rose from 1,151 to 1,445 MB: 294 against 256.
 - With 300 commits/s, one app, and the node killed 90 s after the gap: two exports, one `#sync`, and a true copy of 13,249 accounts.
 
 ## Wrong guesses
@@ -76,7 +77,8 @@ Not built: one queue for whole renderings, which would keep fewer buffers in the
 
 ## What is left
 
-- Time `narrow` and `mixed` in an alternating series on a quiet machine. Collections of the heap are the first suspect for their tails: among 3,000 replays each marked for 110 to 170 ms.
+- Take a heap profile of `refetch-crowd`. About 190 MB come within 15 s of the gap, while the export is fetched. It has not been run with a kill at full load.
+- `narrow` still misses in some runs. Collections of the heap are the first suspect: among 3,000 replays each marked for 110 to 170 ms.
 - An idle consumer has 14 KB of heap, half of it inside `crypto/tls`, and 12 KB of stacks. Only a poller in place of its two goroutines would reach 40 KB resident.
 - A laggard's record is framed, copied and parsed again between its segment and its JSON, for about a seventh of the cost.
 - A courier still waits while a block is compressed or borrowed, and leaves a ping to the consumer's goroutine.
