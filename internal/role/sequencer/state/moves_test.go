@@ -305,3 +305,20 @@ func TestACommitThatItsHostHasDisownedIsNotParkedAgain(t *testing.T) {
 	r.submit(stray)
 	require.Zero(t, r.get(alice).Parked)
 }
+
+func TestAnAbsenceBeginsWithTheFirstOfSeveralMovesThatAreReadAtOnce(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, minute(0)))
+	r.now = start.Add(40 * time.Minute)
+	change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostB], Key: key1}, FromFeed: true}
+	r.must(Command{Identities: &Identities{
+		Changes: []IdentityChange{change}, WasAway: []int{0}, Left: []int64{minute(10).Time().UnixMilli()}, Since: []int64{minute(30).Time().UnixMilli()},
+	}})
+	r.now = start.Add(time.Hour)
+	r.returnSince(r.now)
+	valid, stray := r.commit(alice, minute(0), minute(5)), r.commit(alice, minute(5), minute(20))
+	r.submit(valid, stray, r.status(alice, "deactivated"))
+	feed := r.feed()
+	require.Contains(t, feed, label(valid))
+	require.NotContains(t, feed, label(stray))
+}

@@ -132,6 +132,8 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 		a.Move.FormerLeft = cmp.Or(a.Move.FormerLeft, a.Move.Since)
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
 		m.ask(a, "it has been at another host")
+	} else if c.wasAway && moved && c.left > 0 && a.Move.Former == last { // it came here by way of other hosts
+		a.Move.FormerLeft = revAtMilli(c.left)
 	}
 	m.dateMove(a, c.since)
 }

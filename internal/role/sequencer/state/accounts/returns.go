@@ -18,7 +18,7 @@ import (
 // move is the account's last change of host. Its moments are revs, so that they compare with those of commits.
 type move struct {
 	Former model.HostID
-	// FormerLeft is when it left that host, if a round trip from the present one has replaced Since.
+	// FormerLeft is when it left that host, if it has been elsewhere since then.
 	FormerLeft tid.TID
 	// Tombstoned is its host before a tombstone. Undoing that is no return, since no other host has had the account.
 	Tombstoned model.HostID
