@@ -95,7 +95,7 @@ Eight quiet cores were not measured, so whether the simulator or ingest's window
 
 ## On a quiet machine
 
-749d59ba against 83d8e9e, three alternating runs on 32 cores, all clean. [Performance](../docs/performance.md#clusters-and-crowds) has each figure. The clusters ran `nine-nodes` cut to 4,000 hosts, 300,000 accounts and 32 s, with frames of 5.6 KB, so hardly any segment was written.
+749d59ba against 83d8e9e, three alternating runs on 32 cores, all clean. [A table](earlier-figures.md#clusters-and-crowds) has each figure. The clusters ran `nine-nodes` cut to 4,000 hosts, 300,000 accounts and 32 s, with frames of 5.6 KB, so hardly any segment was written.
 The machine's host withheld at most 1.1% of the CPU time.
 
 - Three nodes take 0.72 of the old CPU, where the goal is a half. Nine take 1.9 times that, where the goal is 1.4. Both keep 150 ms.
