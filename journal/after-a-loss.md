@@ -56,7 +56,7 @@ Long beats were expected to save 40% of a commit's cost, and saved nothing: a sa
 In that `loss-at-peak` the worst commits all came in one second, as the dials ended. That looks like a busy host which moved during the takeover, perhaps off the new leader, and waited behind the quiet ones. Busy hosts now pass that line. The cause was inferred, and not traced.
 
 ## What is left
-- **`loss-at-peak` misses 2 s, and its last run was worse than 83d8e9e's.** Run the two alternately on a quiet machine. Pings, rounds and repair's scan of every host take 8% of a survivor. A P-256 key share would save about 15% of a dial, but needs a second try for servers that lack it.
+- **`loss-at-peak` misses 2 s for small hosts.** 6b8f11d5 then ran in turn with 83d8e9e on a quiet machine without AVX-512, ended at 70 s. There was time for only two pairs. All hosts had 0.76 and 1.11 s against 3.46 and 2.14, and small ones 4.3 and 3.8 s against 10.2 and 5.9, at 590 µs a commit against 745. Pings, rounds and repair's scan of every host take 8% of a survivor. A P-256 key share would save about 15% of a dial, but needs a second try for servers that lack it.
 - `floods` has yet to pass on the quiet machine, and `slow-frames` needs a trace.
 - In an overload, own paces can still bury one edge. Its consumers then count as replays, which get the least of the cores.
 - One edge that is 0.9 to 2.5 s late still stops every backlog.

@@ -101,3 +101,7 @@ The whole `nine-nodes` was not run. Two runs of 115 s with the switches, which r
 - All records are deflated alone even if only posts are wanted, about 12 µs for each zone.
 - An account that ingest has not seen lately costs its batch a round trip to the leader.
 - The fence's poll should begin just after the beat, while the batches are being stored, and not when one arrives.
+
+## The whole scenario
+
+`nine-nodes` unchanged, at 6b8f11d5, three times on a quiet machine without AVX-512 whose host withheld 1 to 5%: 1,602, 1,581 and 1,403 µs a commit, and worst p99s of **323, 237 and 216 ms**. Nothing else was violated. So the shortened copy flatters both figures.

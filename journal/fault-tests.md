@@ -11,6 +11,7 @@ All runs shared a machine of 32 cores with other work, so no time here is for th
 | | The same, with the collector's default of 100% | Clean, with 2,162 MB. The three runs took 381, 313 and 350 µs a commit, so they do not show what that costs. By arithmetic it is a fifth more collections, about 1% |
 | `many-nodes` | Just after a2c0d3ba | Clean, with a worst p99 of 1.04 s, of which 0.8 is the directory's limit |
 | `bad-day` | Just before 8f1631e9 | **None.** The machine ran out of memory at 300 s. Until the directory's outage, the witness's worst second had a p99 of 1.1 s |
+| | 2cf98898, on an idle machine | **Failed its limit on exports alone:** 9,588 MB against 7,000, which was not traced. Nothing was lost in 3.3 M events. The worst 10 s had 0.86 s, small hosts 1.18, and caught-up hosts 0.97 in both drains, of 13,100 and 14,100 commits/s. The slowest laggard did not reach the head under load |
 | Its two drains alone, after outages of 12 and 15 s, with 600,000 accounts | Just before 78733365 | Clean. Hosts that had caught up had 1.0 s. It drained at only 8,100 and 10,500 commits/s, with half the nodes' cores idle |
 | `faults/mixed`, nine runs on starved cores | Just before 18af47d5 | **Two lost 8 events each** |
 | Six runs, less starved | 54af8ca4 | Clean |
@@ -86,7 +87,7 @@ So judging in windows was **not built**. Its excuses look up to minutes ahead, a
 
 ## What is left
 
-- **`bad-day` whole.** It needs about 850 s and 80 GB of memory with its data in memory.
+- **`bad-day`'s exports.** A guess is that a large repository is fetched again for its entry after each kill. A run needs about 850 s and 80 GB of memory with its data in memory.
 - The whole hour. By extrapolation it needs 55 GB of disk and 95 of memory, with `--hosts-data /dev/shm`.
 - On full cores, handshakes should give way to consumers that are in but behind. And an edge whose own process stalls still takes the leader's silence for a cut, and closes its consumers.
 - A check's 45 s on a new connection, and a count of silence that outlasts its reader.

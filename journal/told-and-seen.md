@@ -133,6 +133,7 @@ A reader who had written none of this staged what the code overlooks. Each find 
 | 6,000,001 to 6,020,000, at 00df5251 | 20,000 | 4. In one, a parked commit of a dead branch with a higher rev lay before good ones, and a `#sync` passed them. Three were the oracle's: it took a commit that the stream had lost for read, since another host's `#sync` of that head had been refused |
 | 7,000,001 to 7,020,000, at dd0f43d9 | 20,000 | 6. Two had one cause, now mended: a host's repeat of a first commit that was set aside let its successor go first. The first guess, an echo that overtook a probe, was wrong. Two more pass since parked commits are numbered as they come: a dead branch's higher rev had made an export from before a rewind seem newer than the commits after it. **Two still fail.** In 7012135 sweeps are off, and an account moved to a silent host before any of its commits was read. In 7002873 a stray bears the millisecond of the return, which is all that the directory dates. They are AC3 and AC2, and the oracle was left as it is |
 | 8,000,001 to 8,020,000, at e89d657d | 20,000 | 2. Several moves on one page of the directory's feed hid when the absence began, which is mended. In 8013069, AC1, dates had to judge, and by reading took a dead branch with the highest rev for the history |
+| 9,000,001 to 9,020,000, at 1b930303 | 20,000 | 0 |
 
 At one failure in several thousand, each round found a rarer bug, so more seeds may find another.
 
