@@ -58,3 +58,7 @@ Each run began from a copy of that, which lay in a quarter of the voters' memory
 - A machine whose link turns a little slow is demoted only after 3 s or more, which costs P4. Twice that came in the first ten seconds.
 - A voter that returns raises the term, and the election costs over a second. The state still went to two new voters at once, and to a third when the zone returned.
 - The first sweep costs each voter over a core.
+
+## An hour's backlog
+
+**The question.** One machine drains the bad day's outages at 13,000 commits/s with cores idle, and its disk holds only minutes of a backlog. Do the target's machines drain 21.6 M commits in 15 minutes under 300 large consumers? If not, are their links full, or does the governor still saw?
