@@ -98,6 +98,15 @@ type Cutoff struct {
 	Blind bool
 }
 
+// Export is one answer to getRepo, as far as it came.
+type Export struct {
+	DID  string
+	Host uint32
+	// From is when it was asked for, and To when its last bytes were written, in Unix microseconds.
+	From, To int64
+	Bytes    int64
+}
+
 // Host is one simulated host.
 type Host struct {
 	Index    uint32
@@ -172,6 +181,7 @@ type Ledger struct {
 	Faults  []Fault
 	Cutoffs []Cutoff
 	Hosts   []Host
+	Exports []Export
 	// WebAccounts maps each did:web to its account.
 	WebAccounts map[string]uint32
 	// Lookups holds the number of each account's directory lookups since the load began.
@@ -186,6 +196,7 @@ func (l *Ledger) Merge(o *Ledger) {
 	l.Faults = append(l.Faults, o.Faults...)
 	l.Cutoffs = append(l.Cutoffs, o.Cutoffs...)
 	l.Hosts = append(l.Hosts, o.Hosts...)
+	l.Exports = append(l.Exports, o.Exports...)
 	l.WebAccounts = union(l.WebAccounts, o.WebAccounts)
 	l.Lookups = union(l.Lookups, o.Lookups)
 	l.Stats.Add(o.Stats)

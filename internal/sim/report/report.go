@@ -41,6 +41,8 @@ type Network struct {
 	ExportBytes   int64 `json:"export_bytes"`
 	Lookups       int64 `json:"lookups"`
 	RepeatLookups int64 `json:"repeat_lookups"`
+
+	Exporters []Exporters `json:"exports_by_kind"`
 }
 
 // Consumers sums up the consumers.

@@ -19,6 +19,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	line("events: %d delivered, %d commits, %d of them untimed, %d resyncs, %d verified by indigo", r.Events, r.Commits, r.Untimed, r.Resyncs, r.Verified)
 	n, c := r.Network, r.Consumers
 	line("network: %d host connections, %d exports of %.0f MB, %d lookups, %d repeated", n.Connections, n.Exports, megabytes(n.ExportBytes), n.Lookups, n.RepeatLookups)
+	for _, group := range n.Exporters {
+		line("exports: %v", group)
+	}
 	line("consumers: %d took %.2f GB as %.2f GB, %d reconnects, %d ConsumerTooSlow, %d refused cursors", c.Count, float64(c.Bytes)/1e9, float64(c.Wire)/1e9, c.Reconnects, c.TooSlow, c.Refused)
 	line("faults: %d", len(r.Faults))
 	for i, command := range r.Commands {

@@ -250,7 +250,7 @@ func (s *Store) Ledger() *record.Ledger {
 		if struck[index] {
 			entry.Subscriptions = host.Subscriptions()
 		}
-		ledger.Hosts = append(ledger.Hosts, entry)
+		ledger.Hosts, ledger.Exports = append(ledger.Hosts, entry), append(ledger.Exports, host.Exports()...)
 		if first := s.Plan.First(index); s.Plan.IsWeb(first) {
 			ledger.WebAccounts[s.did(first)] = first
 		}

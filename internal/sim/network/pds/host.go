@@ -93,6 +93,7 @@ type Host struct {
 	fate                          *socket.Step
 	firstConnected, lastConnected int64
 	subscriptions                 []record.Subscription
+	exports                       []record.Export
 }
 
 // NewHost returns a healthy host with no events.

@@ -5,13 +5,16 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"driftwood.example/driftwood/internal/sim/network/mst"
 	"driftwood.example/driftwood/internal/sim/network/repo"
+	"driftwood.example/driftwood/internal/sim/record"
 )
 
 var routes = map[string]func(*Host, http.ResponseWriter, *http.Request){
@@ -150,9 +153,8 @@ func (h *Host) getRepo(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	h.shared.Exports.Add(1)
 	w.Header().Set("Content-Type", "application/vnd.ipld.car")
-	counted := countingWriter{w, h}
+	counted := h.countExport(w, account.Repo.DID)
 	if account.Export != nil {
 		account.Export(counted, account, export)
 	} else {
@@ -169,7 +171,24 @@ func (s *Shared) WriteExport(w io.Writer, account Account, export repo.Export) {
 
 type countingWriter struct {
 	http.ResponseWriter
-	host *Host
+	host   *Host
+	export int // among the host's
+}
+
+func (h *Host) countExport(w http.ResponseWriter, did string) countingWriter {
+	h.shared.Exports.Add(1)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now().UnixMicro()
+	h.exports = append(h.exports, record.Export{DID: did, Host: h.index, From: now, To: now})
+	return countingWriter{w, h, len(h.exports) - 1}
+}
+
+// Exports returns the host's exports so far, in order of time.
+func (h *Host) Exports() []record.Export {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clone(h.exports)
 }
 
 func (c countingWriter) Write(b []byte) (int, error) {
@@ -177,6 +196,10 @@ func (c countingWriter) Write(b []byte) (int, error) {
 	if c.host.hasOwnWindow() {
 		c.host.shared.GreedyExportBytes.Add(int64(len(b)))
 	}
+	c.host.mu.Lock()
+	export := &c.host.exports[c.export]
+	export.To, export.Bytes = time.Now().UnixMicro(), export.Bytes+int64(len(b))
+	c.host.mu.Unlock()
 	return c.ResponseWriter.Write(b)
 }
 
