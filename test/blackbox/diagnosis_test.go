@@ -89,3 +89,18 @@ func writeLines(t *testing.T, lines ...string) string {
 	require.NoError(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600))
 	return path
 }
+
+func TestExplainTellsARedactionFromATakedown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	relay := w.startRelay(1)[0]
+	w.flow(relay)
+	byName, withHost, takenDown := w.authors[0], w.authors[1], w.authors[2]
+	relay.Do(t, "accounts", "redact", byName.DID, "--yes", "--no-wait")
+	relay.Do(t, "hosts", "redact", withHost.host.Name, "--yes", "--no-wait")
+	relay.Do(t, "accounts", "takedown", takenDown.DID)
+
+	require.Contains(t, relay.Do(t, "explain", byName.DID), "redacted the account")
+	require.Contains(t, relay.Do(t, "explain", withHost.DID), "redacted the account")
+	require.NotContains(t, relay.Do(t, "explain", takenDown.DID), "redacted")
+}

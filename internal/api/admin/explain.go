@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,6 +79,9 @@ func (a *api) explainAccount(c *web.Call, did string) any {
 	if e.Host != nil && account.Mark != 0 {
 		e.Repair = a.survey.Repair(c.Context(), e.Host.Host, account.DID)
 	}
+	if account.TakenDown {
+		e.Redacted = lastRedacted(c, account.DID)
+	}
 	if c.OK() {
 		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{DID: account.DID})
 	}
@@ -89,6 +93,21 @@ func (a *api) explainAccount(c *web.Call, did string) any {
 	defer cancel()
 	e.HostRev, _, _ = a.Outbound.LatestCommit(ctx, account.Identity.Host, account.DID)
 	return explain.Account(account, e)
+}
+
+// lastRedacted reads every redaction, since an account's own row does not tell one from a takedown.
+func lastRedacted(c *web.Call, did string) (at time.Time) {
+	for after := uint64(0); ; {
+		page := *web.Ask(c, control.ListRedactions, after)
+		if len(page) == 0 {
+			return at
+		}
+		for _, made := range page {
+			if after = made.Number; slices.Contains(made.DIDs, did) {
+				at = made.At
+			}
+		}
+	}
 }
 
 func evidence(c *web.Call, host string) explain.Evidence {

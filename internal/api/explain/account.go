@@ -43,6 +43,9 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 	case a.WithHost:
 		return verdict{stopped, "An operator of this relay took the account down with " + strings.Join(a.TakenDownWith(), " and ") + ".",
 			"Its commits are dropped until you run `driftwood hosts restore " + strings.Join(a.TakenDownWith(), "` and `driftwood hosts restore ") + "`."}
+	case a.TakenDown && !e.Redacted.IsZero():
+		return verdict{stopped, "An operator of this relay redacted the account (" + e.when(e.Redacted) + "), so its earlier events replay as takedowns.",
+			"Its commits are dropped until you run `driftwood accounts restore " + a.DID + "`. That resyncs it, and brings no earlier event back."}
 	case a.TakenDown:
 		return verdict{stopped, "An operator of this relay took the account down.",
 			"Its commits are dropped until you run `driftwood accounts restore " + a.DID + "`. It is resynced then if it missed any."}

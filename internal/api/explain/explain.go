@@ -26,6 +26,8 @@ type Evidence struct {
 	Doubts control.Doubts
 	// Strays are the host's commits of other hosts' accounts.
 	Strays control.Doubts
+	// Redacted is when the account was last redacted, if ever. It is only looked up for one that is taken down.
+	Redacted time.Time
 	// HostRev is the account's newest rev as its host gives it, or 0.
 	HostRev        tid.TID
 	Policy         control.Policy
