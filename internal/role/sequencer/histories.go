@@ -53,7 +53,7 @@ func (ids *identities) readHistory() error {
 	return nil
 }
 
-// clearStrangers takes the rev out of each refusal from a host that the account has never had.
+// clearStrangers takes the revs out of each refusal from a host that the account has never had.
 func (ids *identities) clearStrangers(claims model.Claims) {
 	for i := range claims {
 		c := &claims[i]
@@ -70,7 +70,7 @@ func (ids *identities) clearStrangers(claims model.Claims) {
 			continue
 		}
 		if stored, err := ids.o.state.Accounts([]string{c.DID}); err == nil && stored[0].Identity == history.Present {
-			c.Head.Rev = 0
+			c.Head.Rev, c.Since = 0, 0
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ const (
 	probesPerTick               = 1024
 	// A host's probes make four lookups a second, after a burst of 20.
 	probeCost, probesAllowed = 250 * time.Millisecond, 5 * time.Second
+	// The sequencer has auditTime to learn whether the account has ever had this host, before it gets a refusal.
+	auditTime = 4 * time.Second
 )
 
 // aside is what one host has set aside for one account.
@@ -41,6 +44,7 @@ type aside struct {
 	answered uint64    // the core's serial when that was asked for
 	awaited  bool      // a barrier waits for a newer answer
 	failing  time.Time // since when readings have brought nothing
+	disputed time.Time // since when answers have named another host, while the refusal is still to come
 
 	since, next time.Time // when gone last grew; when to ask or read again
 }
@@ -230,6 +234,7 @@ func (c *Core) outlive(it *Item, now time.Time) {
 
 func (c *Core) clearGone(a *aside) {
 	a.gone, a.due, a.awaited, a.failing = model.SetAside{DID: a.gone.DID}, false, false, time.Time{}
+	a.disputed = time.Time{}
 	c.batcher.record(a)
 }
 
@@ -279,12 +284,15 @@ func (c *Core) review(a *aside, id identity, asked uint64, now time.Time) {
 		return
 	}
 	named := id.host == a.source.name
-	was := a.due
-	a.answered, a.awaited, a.due = asked, false, named && id.key != a.gone.BadKey
+	was, disputed := a.due, cmp.Or(a.disputed, now)
+	a.answered, a.awaited, a.due, a.disputed = asked, false, named && id.key != a.gone.BadKey, time.Time{}
 	switch foreign := !named && id != (identity{}); {
 	case a.due && !was:
 		a.next = now
 		c.enrolRereading(a.source)
+	case foreign && !a.gone.Refused && now.Sub(disputed) < auditTime:
+		a.gone.Foreign, a.disputed, a.next = true, disputed, now.Add(shortestProbe)
+		c.batcher.record(a)
 	case foreign && (!a.gone.Foreign || !a.gone.Refused):
 		a.gone.Foreign = true
 		c.refuseGone(a, errWrongHost, now)

@@ -106,7 +106,7 @@ func (c *Core) NextQuery(now time.Time) *Query {
 	for i := range n {
 		q.lines[i] = c.queries.pop()
 		q.DIDs[i] = q.lines[i].did
-		if q.lines[i].elsewhere() {
+		if a := q.lines[i].gone(); q.lines[i].elsewhere() || a != nil && !a.disputed.IsZero() {
 			q.Disputed = append(q.Disputed, q.DIDs[i])
 		}
 	}

@@ -84,7 +84,7 @@ func refusalOf(c *model.Claim, reason string) *model.Claim {
 }
 
 func (m *Machine) refuse(a open, c *model.Claim, why string) {
-	m.noteUnheard(a, c.Head.Rev)
+	m.noteUnheard(a, m.firstRecent(c))
 	a.Seen.Refused = 0
 	m.ask(a, why)
 	a.Seen.Refused = max(c.Head.Rev, 1)

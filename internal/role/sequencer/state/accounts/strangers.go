@@ -15,7 +15,7 @@ func (m *Machine) judgeStranger(h *hosts.Row, a open, c *model.Claim) model.Verd
 	}
 	if c.Kind == model.ClaimRefusal {
 		if m.mayBeFormerHosts(a, c) {
-			m.noteUnheard(a, c.Head.Rev)
+			m.noteUnheard(a, m.firstRecent(c))
 		}
 		return model.Noted
 	}
@@ -57,6 +57,14 @@ func (m *Machine) beginChain(a open, c *model.Claim) (broken bool) {
 		}
 	}
 	return broken
+}
+
+// firstRecent is the rev of a refused claim. If that stands for old commits and for recent ones, it is the lowest that those can have.
+func (m *Machine) firstRecent(c *model.Claim) tid.TID {
+	if lowest := revAt(m.At.Add(time.Second - model.ReplayWindow)); c.Kind == model.ClaimRefusal && c.Head.Rev != 0 && !m.recent(c.Head.Rev) && c.Refuses(lowest) {
+		return lowest
+	}
+	return c.Head.Rev
 }
 
 func (m *Machine) recent(rev tid.TID) bool {
