@@ -48,7 +48,7 @@ release() {
 
 # The manual links to the journal.
 manual() {
-	cp -R LICENSE ./*.md docs journal scenarios deploy "$1"
+	cp -R --parents LICENSE ./*.md docs journal scenarios deploy test/README.md "$1"
 	rm "$1/deploy/package.sh"
 }
 

@@ -4,7 +4,7 @@ The measurements of a2066bc and the programs before it, as its manual gave them.
 
 Every run had all syncs and checks on, and frames of about 5.6 KB from [the simulator](../docs/simulator.md), unless it says otherwise. A cell with several figures gives every run.
 *Worst p99* is the p99 of the worst 10 s, from a host's send to a consumer's receipt, and *the sample* is 150 commits of the public network.
-The machines were AMD EPYC (Zen 5) virtual machines with AVX-512 IFMA. The [glossary](../docs/architecture.md#glossary) explains the roles.
+The machines were AMD EPYC (Zen 5) virtual machines with AVX-512 IFMA. [Operating](../docs/operating.md) explains the roles.
 
 ## One machine
 

@@ -25,12 +25,8 @@ func example(t *testing.T, heading, fileName string, replacements ...string) str
 	require.NoError(t, err)
 	match := regexp.MustCompile("(?s)# " + heading + "\n.*?```\\w+\n(.*?)```").FindSubmatch(page)
 	require.NotNil(t, match, "no program under %q", heading)
-	return saveExample(t, match[1], fileName, replacements...)
-}
-
-func saveExample(t *testing.T, program []byte, fileName string, replacements ...string) string {
 	path := filepath.Join(t.TempDir(), fileName)
-	require.NoError(t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(program))), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(match[1]))), 0o600))
 	return path
 }
 
@@ -109,9 +105,7 @@ func TestTheBackfillExampleKeepsATrueCopyOfManyAccounts(t *testing.T) {
 		awaitRelayed(quiet[i], quiet[i].post("only"))
 	}
 	front := startBalancer(t, relay)
-	program, err := os.ReadFile("../../docs/copy-from-hosts.mjs")
-	require.NoError(t, err)
-	copier := startNode(t, saveExample(t, program, "copy.mjs",
+	copier := startNode(t, example(t, "Copying from the hosts", "copy.mjs",
 		"127.0.0.1:2470", strings.TrimPrefix(front.URL, "http://"), "app.bsky.feed.post", "test.driftwood.note", "limit=1000", "limit=5"))
 	awaitCopyOf := func(s *session, keys ...string) {
 		t.Helper()
