@@ -70,6 +70,8 @@ type Audience struct {
 	Output          float64 // bytes a second
 	// Delay is how far the typical one of those is behind, and Slip how far the slowest that a drain waits for.
 	Delay, Slip time.Duration
+	// Behind is the part of those for which the edge itself has lacked an event. It is 0 only while the edge follows no feed.
+	Behind time.Duration `cbor:",omitempty"`
 	// Unqueued is set while the pongs of most of them show no queue on the way.
 	Unqueued bool `cbor:",omitempty"`
 }

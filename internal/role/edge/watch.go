@@ -100,6 +100,9 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 	audience := control.Audience{Reading: all.Reading(), Weight: all.Weight, Delay: status.Behind + all.Delay(), Slip: status.Behind + all.Slip()}
 	audience.Output, w.balanced = (3*w.vitals.Load().Output+float64(w.streams.Sent.Swap(0))/now.Sub(w.balanced).Seconds())/4, now
 	audience.Unqueued = all.Unqueued()
+	if status.Running {
+		audience.Behind = max(status.Behind, time.Microsecond)
+	}
 	w.vitals.Store(&audience)
 	memory, files := w.cache.Tend(now, w.streams.Trimmed.Load())
 	w.metrics.observe(all, int(w.children.Load()), status, memory, files)

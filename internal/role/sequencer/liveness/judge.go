@@ -140,7 +140,8 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 	nodes = slices.Clone(nodes)
 	overdue := func(n model.Node) bool {
 		r := j.records[n.ID]
-		return r != nil && n.Degraded == "" && r.cause != "" && r.Debt >= DownAfter
+		// A slow feed is only a symptom, and gives way to a cause.
+		return r != nil && (n.Degraded == "" || n.Degraded == slowFeed) && r.cause != "" && r.cause != n.Degraded && r.Debt >= DownAfter
 	}
 	view := &model.View{Nodes: nodes, SyncCopies: syncCopies}
 	room, taken := (len(nodes)-model.Count(nodes, view.Far))/2, map[string]int{}

@@ -28,6 +28,7 @@ const (
 const (
 	SlowDisk  = "its disk syncs slowly"
 	slowLinks = "its links to other nodes are slow"
+	slowFeed  = "it cannot follow the feed as its peers do"
 	noOutside = "it cannot reach the hosts"
 	noStores  = "it reaches too few stores"
 )
@@ -39,6 +40,8 @@ func hampered(cause string) model.Roles {
 		return 0
 	case noOutside:
 		return model.AllRoles &^ model.Store
+	case slowFeed: // leading may be what is too much for it, and would be for the next
+		return model.AllRoles &^ model.Sequencer
 	case noStores:
 		return model.Ingest | model.Edge
 	}
@@ -65,7 +68,7 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 	throng := throng(view, contacts)
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
-			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != ""
+			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && n.Degraded != slowFeed
 			r.crowded[n.ID] = c.Vitals.MayFillLink() || c.Vitals.Consumers > throng
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
@@ -75,6 +78,7 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 	stranded = r.compareLinks(view, floor, standings)
 	r.compare(SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
 	r.compare(noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
+	r.compareFeeds(view, contacts, floor)
 	return r.late, stranded
 }
 
