@@ -98,3 +98,40 @@ func TestATransferResumesAfterAPowerCut(t *testing.T) {
 		})
 	}
 }
+
+func TestMembersFetchALargeStateInTurn(t *testing.T) {
+	for name, bytes := range map[string]int64{"each waits for the last": 8 << 30, "but not for ever": 32 << 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			leader := newMember(t, 1)
+			leader.retention, leader.bytes = core.Retention{SyncEvery: 1}, bytes
+			g, items := group{leader.start(consensus.Config{Bootstrap: true})}, []string(nil)
+			for i := range 50 {
+				items = append(items, fmt.Sprint(i))
+				g.commit(items[i])
+			}
+			var begun atomic.Int32
+			stalled, resume := context.WithCancel(t.Context())
+			leader.setFault(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, "files/a") {
+					begun.Add(1)
+					<-stalled.Done()
+				}
+				return nil
+			})
+			g = append(g, newMember(t, 2).start(consensus.Config{}), newMember(t, 3).start(consensus.Config{}))
+			_, term := g.leader()
+			_, err := term.Reconfigure(t.Context(), []consensus.Member{g[0].Member, g[1].Member, g[2].Member})
+			require.NoError(t, err)
+			require.Eventually(t, func() bool { return begun.Load() > 0 }, patience, poll)
+			if both := func() bool { return begun.Load() > 1 }; bytes > 1<<30 {
+				require.Never(t, both, 2*time.Second, poll)
+			} else {
+				require.Eventually(t, both, patience, poll)
+			}
+			resume()
+			g.reconfigure(g...)
+			g.hold(items...)
+		})
+	}
+}

@@ -41,6 +41,7 @@ type list struct {
 	sending       func(file string) // if set, it is called before each file of a snapshot is sent
 	folder        volume.Folder
 	streams       bool
+	bytes         int64 // that it claims to have
 }
 
 // room refuses restores while it is full.
@@ -108,7 +109,7 @@ func (l *list) Restore(r io.Reader) error {
 }
 
 func (l *list) Folder() volume.Folder { return l.folder }
-func (l *list) Bytes() int64          { return 0 }
+func (l *list) Bytes() int64          { return l.bytes }
 func (l *list) Exports() bool         { return !l.streams }
 
 func (l *list) Check(_ volume.Folder, name string) error {
@@ -177,6 +178,7 @@ type member struct {
 	room      room
 	sending   atomic.Pointer[func(file string)]
 	streams   bool
+	bytes     int64
 
 	node    *consensus.Node
 	machine *list
@@ -223,7 +225,7 @@ func (m *member) start(config consensus.Config) *member {
 	if config.Net == nil {
 		config.Net = listen(m.t)
 	}
-	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state, forgetful: m.forgetful, room: &m.room}
+	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state, forgetful: m.forgetful, room: &m.room, bytes: m.bytes}
 	m.machine.sending = func(file string) {
 		if hook := m.sending.Load(); hook != nil {
 			(*hook)(file)

@@ -112,7 +112,7 @@ func Open(config Config) (*Node, error) {
 		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}
-	n.snapshots.sending = map[model.NodeID]context.CancelFunc{}
+	n.snapshots.sending, n.snapshots.turn = map[model.NodeID]context.CancelFunc{}, make(chan struct{}, 1)
 	n.arrivals.lapTime, n.arrivals.inquired = cmp.Or(config.LapTime, defaultLapTime), time.Now()
 	n.status.Store(new(n.core.Status()))
 	return n, nil

@@ -24,6 +24,8 @@ const (
 	snapshotPause = 500 * time.Millisecond
 	// snapshotPatience is how long a connection may make no progress.
 	snapshotPatience = time.Minute
+	// A transfer that is slower than turnRate, in bytes a second, leaves room for another.
+	turnRate = 16 << 20
 )
 
 // inquiry is a leader's call to a member that needs a snapshot.
@@ -54,6 +56,7 @@ var (
 type snapshots struct {
 	sending map[model.NodeID]context.CancelFunc // only the loop touches it
 	senders sync.WaitGroup
+	turn    chan struct{} // full while a transfer has the link to itself
 }
 
 // wait ends every transfer.
@@ -99,6 +102,11 @@ func (n *Node) sendSnapshot(ctx context.Context, to Member) error {
 	if !n.replica.machine.Exports() {
 		return errStreamOnly
 	}
+	endTurn, err := n.awaitTurn(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer endTurn()
 	head, err := n.describe(ctx, to, n.replica.machine.Applied())
 	for next := (&inquiry{Head: head}); err == nil; {
 		var answer *progress
@@ -110,6 +118,25 @@ func (n *Node) sendSnapshot(ctx context.Context, to Member) error {
 		next, err = n.followUp(ctx, to, answer)
 	}
 	return err
+}
+
+// awaitTurn lets one member fetch at a time, since each takes up to half of the link. A turn lapses, or a slow member would keep all others waiting.
+func (n *Node) awaitTurn(ctx context.Context, to Member) (end func(), err error) {
+	n.restoring.RLock()
+	length := time.Duration(n.replica.machine.Bytes()/turnRate) * time.Second
+	n.restoring.RUnlock()
+	for ; err == nil; _, err = n.describe(ctx, to, n.replica.machine.Applied()) {
+		select {
+		case n.snapshots.turn <- struct{}{}:
+			turn, end := context.WithTimeout(ctx, length)
+			context.AfterFunc(turn, func() { <-n.snapshots.turn })
+			return end, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(snapshotPause):
+		}
+	}
+	return nil, err
 }
 
 func (n *Node) followUp(ctx context.Context, to Member, answer *progress) (*inquiry, error) {
