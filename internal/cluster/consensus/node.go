@@ -258,3 +258,6 @@ func (n *Node) SkipRecovery() { n.events.Put(n.core.SkipRecovery) }
 
 // Refused reports that nothing listens at an address.
 func (n *Node) Refused(addr string) { n.events.Put(func() { n.core.Refused(addr) }) }
+
+// SetDemoted has the node stand for election after all others.
+func (n *Node) SetDemoted(demoted bool) { n.events.Put(func() { n.core.SetDemoted(demoted) }) }

@@ -14,10 +14,15 @@ import (
 
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
 func (s *Service) judgeNodes(ctx context.Context) error {
-	for wait.Tick(ctx, watchInterval) {
+	for demoted := false; wait.Tick(ctx, watchInterval); {
 		view := s.state.Summary().View
-		if self, _ := view.Node(s.Self.ID); !self.Voter && s.raft.Status().Leader != s.Self.ID {
+		self, _ := view.Node(s.Self.ID)
+		if !self.Voter && s.raft.Status().Leader != s.Self.ID {
 			s.contacts.Reset(time.Now())
+		}
+		if demoted != (self.Degraded != "") {
+			demoted = !demoted
+			s.raft.SetDemoted(demoted)
 		}
 		s.contacts.Observe(view, time.Now())
 	}

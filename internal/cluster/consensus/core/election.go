@@ -23,6 +23,7 @@ type election struct {
 	failures   int    // candidacies since the last leader; each doubles the next one's time
 	contested  uint64 // the last term in which a voter refused it, so that the vote may be split
 	restUntil  int    // the node gave its leadership away, and does not want it back
+	demoted    bool
 	waryUntil  int
 	pledged    int // until when it takes nothing from the leader of ledTerm
 	complained int // leaseEnds at the last silence that was logged
@@ -35,9 +36,14 @@ func (c *Core) restartTimer(least int) {
 	turn := slices.IndexFunc(others, func(m Member) bool { return m.ID == c.Self.ID })
 	if turn < 0 || c.now < c.election.restUntil || c.applyStall() >= stallTicks {
 		turn = len(others)
+	} else if c.election.demoted {
+		turn += len(others) + 1
 	}
 	c.election.campaignAt = c.now + least + turn*turnTicks + c.rand.IntN(2)
 }
+
+// SetDemoted has the node stand after all others, since it would hand over as soon as it had won.
+func (c *Core) SetDemoted(demoted bool) { c.election.demoted = demoted }
 
 // silence is how long ago this node last heard another lead.
 func (c *Core) silence() int { return c.now - (c.election.leaseEnds - leaseTicks) }
@@ -62,6 +68,9 @@ func (c *Core) breaksPledge(m *pb.Message) bool {
 // noteActivity restarts the timer if m came from the leader or won this node's vote.
 func (c *Core) noteActivity(m *pb.Message) {
 	status := c.raft.BasicStatus()
+	if c.election.demoted && m.GetType() == pb.MsgPreVote && status.Lead == raft.None && c.last.Compare(Position{m.GetLogTerm(), m.GetIndex()}) > 0 {
+		c.election.campaignAt = min(c.election.campaignAt, c.now+turnTicks/2) // perhaps only its log can win
+	}
 	if m.GetTerm() != status.GetTerm() {
 		return
 	}

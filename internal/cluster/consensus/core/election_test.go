@@ -167,3 +167,16 @@ func TestALeaderThatAFenceDeposesStandsAgainAtOnce(t *testing.T) {
 	b.hear(4, fence)
 	require.EqualValues(t, 1004, b.leadership.term)
 }
+
+func TestADemotedVoterStandsAfterAllOthersUnlessItsLogIsLonger(t *testing.T) {
+	for rivals, hurries := range map[Position]bool{{2, 2}: false, {1, 1}: true} {
+		b := start(t, voters(1, 2, 3, 4, 5))
+		b.SkipRecovery()
+		b.SetDemoted(true)
+		b.follow(2, 3, 5)
+		require.False(t, includes(b.wait(electionTicks+turnTicks), pb.MsgPreVote), "it has the first turn")
+		b.hear(3, message(pb.MsgPreVote, 3, 4, rivals))
+		require.Equal(t, hurries, includes(b.wait(3*turnTicks), pb.MsgPreVote))
+		require.Equal(t, !hurries, includes(b.wait(2*turnTicks), pb.MsgPreVote))
+	}
+}

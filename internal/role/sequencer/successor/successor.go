@@ -60,6 +60,7 @@ func (l Leader) giveWay(ctx context.Context, need Need) {
 	self, _ := view.Node(l.ID)
 	// One that is late itself, or soon will be, would only hand over again.
 	heirs = prefer(view, heirs, func(n *model.Node) bool { return n.Takes(model.Sequencer) && roll.Sound(n.ID) })
+	heirs = prefer(view, heirs, func(n *model.Node) bool { return n.Degraded == "" && roll.Silence(n.ID) < liveness.DownAfter/2 })
 	heirs = prefer(view, heirs, func(n *model.Node) bool { return !n.SharesZone(&self) })
 	ctx, cancel := context.WithTimeout(ctx, liveness.DownAfter)
 	defer cancel()

@@ -72,3 +72,17 @@ func TestALeaderGivesWayToAVoterThatHearsTheWorkers(t *testing.T) {
 	roll.Stranded = true
 	require.EqualValues(t, 3, betterPlaced(view, roll, 1), "Q57: the workers that it hears cannot reach each other")
 }
+
+func TestAmongLateVotersADemotedOneIsNotHandedTheLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		view, late := views.Zoned("abc", 3), liveness.Standing{Debt: liveness.DownAfter / 2}
+		view.Nodes[1].Degraded, view.Nodes[1].Relieved = liveness.SlowDisk, model.AllRoles
+		roll := liveness.Roll{Standings: map[model.NodeID]liveness.Standing{2: late, 3: late}}
+		var heirs ids
+		Leader{
+			ID: 1, View: func() *model.View { return view }, Roll: func() liveness.Roll { return roll },
+			HandOver: func(_ context.Context, _ string, among ...model.NodeID) error { heirs = among; return nil },
+		}.giveWay(t.Context(), Need{Lacks: func() bool { return true }, Has: func(context.Context, model.Node) bool { return true }})
+		require.Equal(t, ids{3}, heirs)
+	})
+}
