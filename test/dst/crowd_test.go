@@ -101,7 +101,7 @@ type socket struct {
 }
 
 func newSockets(now time.Time) *sockets {
-	return &sockets{byHost: map[model.HostID]*socket{}, queue: flow.NewQueue(48<<20, now), from: map[*triage.Item]*socket{}}
+	return &sockets{byHost: map[model.HostID]*socket{}, queue: flow.NewQueue(48<<20, 0, now), from: map[*triage.Item]*socket{}}
 }
 
 func (s *sockets) wake(k *socket) {

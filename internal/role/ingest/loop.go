@@ -49,11 +49,11 @@ type loop struct {
 	cleared                              atomic.Uint64 // the core's, for heartbeats
 }
 
-func newLoop(in *Ingest, moving, buffered int64) *loop {
+func newLoop(in *Ingest, moving, fenced, buffered int64) *loop {
 	groups := groupsPerVerifier * runtime.GOMAXPROCS(0)
 	return &loop{
 		Ingest: in, core: triage.NewCore(time.Now(), int(buffered)),
-		queue:    newQueue(moving),
+		queue:    newQueue(moving, fenced),
 		checks:   make(chan []*triage.Item, groups),
 		verified: make(chan []*triage.Item, groups),
 		actions:  make(chan func(time.Time), maxLookups),

@@ -34,9 +34,9 @@ type pipeline struct {
 }
 
 func newPipeline(in *Ingest) *pipeline {
-	moving, still := divideMemory(in.config.Memory)
+	moving, fenced, still := divideMemory(in.config.Memory)
 	return &pipeline{
-		Ingest: in, loop: newLoop(in, moving, still/2), holding: holding.NewPool(still), paces: newPaces(machine.Cores()),
+		Ingest: in, loop: newLoop(in, moving, fenced, still/2), holding: holding.NewPool(still), paces: newPaces(machine.Cores()),
 		seconds: semaphore.NewWeighted(secondConnections),
 	}
 }

@@ -12,10 +12,10 @@ import (
 )
 
 // divideMemory splits the memory for hosts' events into what is on its way to a receipt, as much
-// again for the queue, and the rest for bytes that do not move on by themselves.
-func divideMemory(size int64) (moving, still int64) {
-	moving = min(size/5, 48<<20)
-	return moving, size - 2*moving
+// again for the queue, what may wait beside those for a paced poll, and the rest for bytes that do not move on by themselves.
+func divideMemory(size int64) (moving, fenced, still int64) {
+	moving, fenced = min(size/5, 48<<20), max(size-256<<20, 0)/3*2
+	return moving, fenced, size - 2*moving - fenced
 }
 
 // queue carries items from the readers to the loop. They pile up, since waking
@@ -31,8 +31,8 @@ type queue struct {
 	resting bool // the loop will come back by itself
 }
 
-func newQueue(memory int64) *queue {
-	return &queue{Queue: flow.NewQueue(int(memory), time.Now()), wake: make(chan struct{}, 1)}
+func newQueue(moving, fenced int64) *queue {
+	return &queue{Queue: flow.NewQueue(int(moving), int(fenced), time.Now()), wake: make(chan struct{}, 1)}
 }
 
 // put returns once the host may be read again. The item is in the queue even if ctx ends first.
@@ -62,10 +62,14 @@ func (q *queue) take(now time.Time) (items []*triage.Item, again bool) {
 }
 
 // submitted has the loop use any room that a batch leaves while the leader has it.
-func (q *queue) submitted(bytes int) {
+func (q *queue) submitted(batch *triage.Batch, bytes int, now time.Time) {
+	admitted, known := batch.Admitted(now)
 	q.Lock()
 	defer q.Unlock()
 	full := q.Full()
+	if known {
+		q.Durable(admitted, now)
+	}
 	if q.Submitted(bytes); full && !q.Full() {
 		wait.Signal(q.wake)
 	}

@@ -199,7 +199,7 @@ func (s *submitter) transmit(ctx context.Context, pipe *rpc.Pipe[model.Batch, mo
 			return
 		}
 		if bytes := sub.batch.Window(); sub.window.CompareAndSwap(0, int64(bytes)) {
-			s.loop.queue.submitted(bytes)
+			s.loop.queue.submitted(sub.batch, bytes, time.Now())
 		}
 		if pipe.Send(sub.aged()) != nil {
 			return

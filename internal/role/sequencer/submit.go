@@ -12,7 +12,7 @@ import (
 
 // pipelineDepth is how many of a session's batches may wait at each stage.
 // Their bytes are bounded by what ingest keeps in flight.
-const pipelineDepth = 256
+const pipelineDepth = 512
 
 type arrival struct {
 	batch     model.Batch

@@ -46,7 +46,7 @@ func Divide(total int64) Budget {
 		Total:      total,
 		Accounts:   min(total/5, total/4-56*MiB, 3584*MiB), // a start reads them all
 		Database:   min(total/16, 256*MiB),
-		Intake:     min(total/8, 512*MiB),
+		Intake:     min(total/8, GiB),
 		Identities: min(total/32, 64*MiB),
 		Sockets:    total / 4,
 		Store:      min(total/32, 256*MiB),

@@ -12,6 +12,8 @@ const (
 	floodBurst, floodMemory = 500 * time.Millisecond, 30 * time.Second
 	// A flood rises as if it had at least so many consumers, since rendering it for just one can cost as much.
 	leastCrowd = 10
+	// A host's part of the budget is reckoned among at least so many accounts, since anyone has a large part of a few.
+	leastNetwork = 10_000
 )
 
 // flood paces a host that sends far more than others of its size, by a governor of its own. What the consumers have
@@ -23,8 +25,13 @@ type flood struct {
 	ordinary    float64 // what would be left without the governor
 }
 
-func (f *flood) allows(weight float64, p *Pressure, now time.Time) bool {
-	least, elapsed := max(floodFactor*ownRate*weight, p.floor()), now.Sub(f.at).Seconds()
+// partOf returns what a host gets of the budget by its accounts. So much is no flood, or a large host's backlog would start slowly.
+func partOf(budget float64, l *Lane, p *Pressure) float64 {
+	return budget * min(l.share(p), float64(l.accounts)/leastNetwork)
+}
+
+func (f *flood) allows(weight, part float64, p *Pressure, now time.Time) bool {
+	least, elapsed := max(floodFactor*ownRate*weight, part, p.floor()), now.Sub(f.at).Seconds()
 	burst := least * floodBurst.Seconds()
 	if f.ordinary, f.at = min(max(f.ordinary, -burst)+least*elapsed, burst), now; f.ordinary <= 0 {
 		if f.governor == nil {

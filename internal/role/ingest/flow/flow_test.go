@@ -83,6 +83,18 @@ func TestAHostGetsAllThatIsFreeWhateverTheCrowd(t *testing.T) {
 	}
 }
 
+func TestTheBacklogOfAHostWithMostAccountsIsNoFlood(t *testing.T) {
+	for accounts, fast := range map[int64]bool{20_000: true, 20: false} {
+		seeded(t, func(w *world, _ []*host) {
+			w.run(2 * time.Second)
+			late := behind(time.Hour, w.add(1, 50, 10*usualSize))
+			late[0].Configure(model.Host{Accounts: accounts})
+			w.run(time.Second)
+			require.Equal(t, fast, sent(late) > 0.93*w.relay, sent(late))
+		})
+	}
+}
+
 func TestAFloodDoesNotInheritTheRateOfAnEarlierOne(t *testing.T) {
 	seeded(t, func(w *world, healthy []*host) {
 		w.consumers = 30
@@ -235,6 +247,45 @@ func TestUnderPacedPollsABacklogFillsTheConsumersLinksAndDelaysNoOtherHostForLon
 			require.Less(t, w.p99(healthy), 2*time.Second)
 		})
 	}
+}
+
+func TestUnderPacedPollsABacklogGoesAsFastAsTheRelayAndItsMemoryAllow(t *testing.T) {
+	for room, want := range map[int]float64{fenced: 380 * megabyte, 128 << 20: 140 * megabyte} {
+		seeded(t, func(w *world, healthy []*host) {
+			w.paced, w.fence, w.queue = true, 800*time.Millisecond, NewQueue(memory, room, w.now)
+			behind(time.Hour, w.add(1, 50, 10*usualSize))[0].Configure(model.Host{Accounts: 20_000})
+			w.run(4 * time.Second)
+			w.run(8 * time.Second)
+			require.Greater(t, sent(w.order)/8, want)
+			require.Less(t, w.p99(healthy), w.fence+prompt)
+		})
+	}
+}
+
+func TestUnderPacedPollsANewBacklogDoesNotBuryALoneConsumer(t *testing.T) {
+	for _, links := range []float64{60, 125, 250} {
+		seeded(t, func(w *world, healthy []*host) {
+			w.paced, w.fence, w.links = true, 800*time.Millisecond, links*megabyte
+			w.run(3 * time.Second)
+			behind(time.Hour, w.add(60, 5, 10*usualSize))
+			for range 2 {
+				w.run(4 * time.Second)
+				require.Less(t, w.p99(healthy), 2*time.Second, links)
+			}
+			require.Greater(t, sent(w.order)/4, 0.7*w.links)
+		})
+	}
+}
+
+func TestAnOutageOfPacedPollsDoesNotFillTheRoomForThem(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.paced, w.fence, w.links, w.consumers = true, 800*time.Millisecond, 80*megabyte, 300
+		behind(time.Hour, w.add(60, 5, 10*usualSize))
+		w.run(20 * time.Second)
+		w.fence = time.Hour
+		w.run(10 * time.Second)
+		require.Less(t, float64(w.queue.window.used), 2*w.links)
+	})
 }
 
 func TestABacklogGoesAsFastAsTheRelayAndConsumersAllow(t *testing.T) {

@@ -31,6 +31,7 @@ const (
 // Queue holds the frames that have been read and may not yet go on.
 type Queue struct {
 	window   window
+	polls    pollRoom
 	budget   budget
 	weights  weights
 	pressure Pressure
@@ -49,9 +50,11 @@ type Queue struct {
 }
 
 // NewQueue returns a queue that lets at most so many bytes be on their way, and keeps about as many itself.
-func NewQueue(memory int, now time.Time) *Queue {
+// Fenced more may wait for a paced poll.
+func NewQueue(memory, fenced int, now time.Time) *Queue {
 	return &Queue{
 		window: window{size: min(leastWindow, memory), most: memory},
+		polls:  pollRoom{most: fenced},
 		budget: budget{rate: crowdFloor, bound: model.ThrottleConsumers, at: now, heard: now},
 		born:   now, ahead: memory / 8,
 	}
@@ -94,7 +97,7 @@ func (q *Queue) fits(limit int) bool {
 	} else {
 		used -= min(q.window.submitted, q.window.slack)
 	}
-	return used < limit && q.window.used < q.window.most
+	return used < limit && q.window.used < q.window.most+q.polls.size
 }
 
 // Submitted takes a change in the window's bytes that have been sent to the leader, and have no receipt.
@@ -156,8 +159,12 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		return items, true
 	}
 	extra, weight := !l.atOwnPace(now, clock), q.weights.of(l, &q.pressure)
-	if !l.flood.allows(weight, &q.pressure, now) && extra {
+	if !l.flood.allows(weight, partOf(q.budget.rate, l, &q.pressure), &q.pressure, now) && extra {
 		l.stop(model.ThrottleConsumers, now)
+		return items, true
+	}
+	if extra && q.window.used >= max(q.window.most, q.polls.size) { // the rest spares live hosts a wait for two polls
+		l.stop(model.ThrottleBusy, now)
 		return items, true
 	}
 	if extra && !q.budget.collect(&l.owed) {
@@ -196,12 +203,24 @@ func (q *Queue) Release(l *Lane, cost int, extra bool) {
 // Stored charges for an item that has gone to the stores.
 func (q *Queue) Stored(l *Lane, cost int, extra bool) {
 	l.Store(cost - triage.ItemOverhead)
+	q.polls.confirm(cost)
 	q.charge(l, cost, extra)
 }
 
 // Confirmed takes the mean moment at which a batch's items were admitted, and how long it waited for the directory's feed.
 func (q *Queue) Confirmed(admitted time.Time, fenced time.Duration, now time.Time) {
-	q.window.confirm(max(now.Sub(admitted)-fenced, time.Microsecond), admitted, now)
+	if trip := now.Sub(admitted) - fenced; q.pressure.Paced {
+		q.polls.delayed(trip)
+	} else {
+		q.window.confirm(trip, admitted, now)
+	}
+}
+
+// Durable takes that moment as the batch goes to the leader. Under paced polls it leaves the window then.
+func (q *Queue) Durable(admitted, now time.Time) {
+	if q.pressure.Paced {
+		q.window.confirm(now.Sub(admitted), admitted, now)
+	}
 }
 
 // Hear takes the pressure, once in each PressureInterval.
@@ -213,6 +232,7 @@ func (q *Queue) Hear(p Pressure, now time.Time) {
 	q.pressure = p
 	q.weights.step(&p)
 	q.window.giveSlack(q.weights.peak/float64(max(p.Nodes, 1)), p.Delay, now)
+	q.polls.step(&p)
 	q.budget.step(p, now)
 }
 

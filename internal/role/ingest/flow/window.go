@@ -55,7 +55,7 @@ func (w *window) confirm(trip time.Duration, began, now time.Time) {
 	if began.Sub(w.resized) < settling {
 		return
 	}
-	if w.base == 0 || trip < w.base || w.probing {
+	if trip = max(trip, time.Microsecond); w.base == 0 || trip < w.base || w.probing {
 		w.base = trip
 	}
 	allowed := w.base + max(queueTarget, w.base/2)

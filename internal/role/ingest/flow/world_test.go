@@ -19,6 +19,7 @@ const (
 	usualSize = 5500
 	megabyte  = 1_000_000
 	memory    = 48 << 20
+	fenced    = 512 << 20
 	// hearing is how late a node learns of its consumers and stores.
 	hearing = 300 * time.Millisecond
 )
@@ -73,7 +74,7 @@ func seeded(t *testing.T, test func(w *world, healthy []*host)) {
 	for seed := range uint64(2) {
 		now := time.Unix(1e9, 0)
 		w := &world{
-			t: t, random: rand.New(rand.NewPCG(seed, 1)), queue: NewQueue(memory, now), now: now, hosts: map[*triage.Source]*host{},
+			t: t, random: rand.New(rand.NewPCG(seed, 1)), queue: NewQueue(memory, fenced, now), now: now, hosts: map[*triage.Source]*host{},
 			relay: 400 * megabyte, links: 1000 * megabyte, trip: 20 * time.Millisecond, consumers: 1, free: 1e13, leastFree: 1e13,
 		}
 		healthy := slices.Concat(w.add(20, 97, usualSize), w.add(30, 2, usualSize))
@@ -164,7 +165,7 @@ func (w *world) admit() {
 		}
 		before, items = len(items), w.queue.Take(items, w.now)
 	}
-	if used := w.queue.window.used; used > memory+megabyte {
+	if used := w.queue.window.used; used > memory+megabyte && (!w.paced || used > memory+w.queue.polls.most+megabyte) {
 		require.FailNow(w.t, "the window is overdrawn", "%d bytes", used)
 	}
 	for _, it := range items {
@@ -177,6 +178,7 @@ func (w *world) admit() {
 
 func (w *world) confirm() {
 	for ; w.submitted < len(w.batches) && !w.batches[w.submitted].done.Add(-w.batches[w.submitted].fenced-w.quorum).After(w.now); w.submitted++ {
+		w.queue.Durable(w.batches[w.submitted].item.Admitted, w.now)
 		w.queue.Submitted(w.batches[w.submitted].item.Cost)
 	}
 	for ; len(w.batches) > 0 && !w.batches[0].done.After(w.now); w.batches = w.batches[1:] {

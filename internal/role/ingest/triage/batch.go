@@ -12,8 +12,8 @@ const (
 	batchBytes = 2 << 20
 	// idleGap spaces the empty batches, which let the sequencer seal idle extents.
 	idleGap = 800 * time.Millisecond
-	// Beyond maxUnconfirmed batches without a receipt, only full ones are closed. Twice as many may wait for a paced poll.
-	maxUnconfirmed = 64
+	// Beyond maxUnconfirmed batches without a receipt, only full ones are closed. A backlog has some 300 wait for a paced poll.
+	maxUnconfirmed, maxFenced = 64, 384
 )
 
 // Batch is a run of finished items, and the cursors that they complete.
@@ -133,7 +133,7 @@ func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 	if b.closed.len() == 0 {
 		wait, limit := c.untilBatch(now), uint64(maxUnconfirmed)
 		if b.paced {
-			limit *= 2
+			limit = maxFenced
 		}
 		empty := len(b.items)+len(b.moved)+len(b.aside) == 0 && !b.promised
 		if empty {

@@ -1,0 +1,41 @@
+package flow
+
+import "time"
+
+const (
+	// Paced polls are pollSteps apart. What one lets out shows in the consumers' delay within hearingSteps.
+	pollSteps, hearingSteps = int(800 * time.Millisecond / PressureInterval), int(550 * time.Millisecond / PressureInterval)
+	// A burst may be leap times one that both the leader and the consumers took promptly, and otherwise creep times.
+	promptly    = 250 * time.Millisecond
+	leap, creep = 4, 1.3
+)
+
+// pollRoom is the bytes that may wait for a paced poll beside the window, which alone would be filled only once for each.
+// They all go out at once, so it follows the bursts that the consumers have taken, and closes in an outage.
+type pollRoom struct {
+	size, most int
+	lately     [hearingSteps + pollSteps]struct { // the newest step first
+		confirmed int
+		delay     time.Duration
+	}
+}
+
+func (r *pollRoom) confirm(bytes int) { r.lately[0].confirmed += bytes }
+
+func (r *pollRoom) delayed(by time.Duration) { r.lately[0].delay = max(r.lately[0].delay, by) }
+
+func (r *pollRoom) step(p *Pressure) {
+	r.delayed(p.Delay)
+	burst, growth := 0, float64(leap)
+	for age, s := range r.lately {
+		if age >= hearingSteps && p.Paced {
+			burst += s.confirmed
+		}
+		if s.delay >= promptly {
+			growth = creep
+		}
+	}
+	r.size = min(int(growth*float64(burst)), r.most)
+	copy(r.lately[1:], r.lately[:])
+	r.lately[0].confirmed = 0
+}
