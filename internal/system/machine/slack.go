@@ -2,6 +2,7 @@ package machine
 
 import (
 	"os"
+	"os/exec"
 	"runtime"
 	"time"
 
@@ -19,13 +20,20 @@ const (
 func SlackenTimers() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	program, err := os.Executable()
-	if err != nil || cores > fewCores || isSlack() {
+	program, _ := exec.LookPath(os.Args[0]) // the process is named after it
+	if cores > fewCores || isSlack() || !isRunning(program) {
 		return
 	}
 	if _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); isSlack() { // a real-time thread's stays 0
 		_ = unix.Exec(program, os.Args, os.Environ())
 	}
+}
+
+// isRunning is false for a file that has replaced ours, and for ours if a loader was started in its place.
+func isRunning(program string) bool {
+	named, _ := os.Stat(program)
+	running, _ := os.Stat("/proc/self/exe")
+	return os.SameFile(named, running)
 }
 
 func isSlack() bool {
