@@ -198,6 +198,33 @@ func TestOrdinarySignaturesNeedNoLibrary(t *testing.T) {
 	})
 }
 
+// addedUp is what a comb has made of a multiplier once it has added the columns from one down to another.
+func addedUp(c comb, m *multiplier, from, to int) *big.Int {
+	sum := new(big.Int)
+	for row := range c.rows {
+		for i := to; i <= from; i++ {
+			digit := big.NewInt(int64(c.row(m, row)>>i&1^uint64(bit(m.negative)))*2 - 1)
+			sum.Add(sum, digit.Lsh(digit, uint(row*c.columns+i-to)))
+		}
+	}
+	return sum
+}
+
+// meetingEarly returns the secret with which the sum so far equals the first multiple of the generator. Doublings follow that step.
+func meetingEarly(c *Curve, u1, u2 *big.Int) *big.Int {
+	solved, first, top := make([]equation, 1), generatorComb.columns-1, c.keyComb.columns-1
+	c.solve([]Check{signFor(c, u1, u1, u2)}, solved)
+	e := &solved[0]
+	sum := addedUp(c.keyComb, &e.key[0], top, first)
+	if c.keyParts > 1 {
+		lambda := new(big.Int).Sub(u2, addedUp(c.keyComb, &e.key[0], top, 0))
+		lambda.Mul(lambda, new(big.Int).ModInverse(addedUp(c.keyComb, &e.key[1], top, 0), c.n))
+		sum.Add(sum, lambda.Mul(lambda, addedUp(c.keyComb, &e.key[1], top, first)))
+	}
+	secret := addedUp(generatorComb, &e.generator, first, first)
+	return secret.Mul(secret, new(big.Int).ModInverse(sum, c.n)).Mod(secret, c.n)
+}
+
 func TestSpecialCasesAreLeftToALibraryAndSpareTheirNeighbours(t *testing.T) {
 	eachCurve(t, func(t *testing.T, c *Curve) {
 		random := rand.New(rand.NewPCG(4, 4))
@@ -217,6 +244,8 @@ func TestSpecialCasesAreLeftToALibraryAndSpareTheirNeighbours(t *testing.T) {
 		for name, special := range map[string]Check{
 			"equal points":     keyGiving(new(big.Int).Sub(new(big.Int).Lsh(last, 1), u1)),
 			"opposite points":  keyGiving(new(big.Int).Sub(last, u1)),
+			"equal early":      signFor(c, meetingEarly(c, u1, u2), u1, u2),
+			"opposite early":   signFor(c, new(big.Int).Sub(c.n, meetingEarly(c, u1, u2)), u1, u2),
 			"infinity":         keyGiving(new(big.Int).Neg(u1)),
 			"a digest of zero": signFor(c, u1, new(big.Int), u2),
 			"x may be r + n":   with(func(k Check) { new(big.Int).Sub(c.p, new(big.Int).Add(c.n, big.NewInt(1))).FillBytes(k.Signature[:32]) }),
