@@ -95,7 +95,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 	view := w.config.Control.View()
 	self, _ := view.Node(w.config.Self) // the share is that of the near edges, to which a far one's consumers would not move
 	if shed, before := w.shedder.Observe(now, all.Overloaded(), all.Weight, beatReply.EdgeShare); shed && !view.Far(self) {
-		w.streams.Shed(strained, before, all.Weight, all.Weight-beatReply.EdgeShare)
+		w.streams.Shed(strained, before, all.Crowding(), all.Weight-beatReply.EdgeShare)
 	}
 	audience := control.Audience{Reading: all.Reading(), Weight: all.Weight, Delay: status.Behind + all.Delay(), Slip: status.Behind + all.Slip()}
 	audience.Output, w.balanced = (3*w.vitals.Load().Output+float64(w.streams.Sent.Swap(0))/now.Sub(w.balanced).Seconds())/4, now

@@ -28,6 +28,8 @@ type Census struct {
 	strained             int
 	bytes, strainedBytes float64
 	unqueuedBytes        float64
+	// The most bytes of one consumer.
+	mostPrompt, mostStrained float64
 }
 
 type weighed struct {
@@ -84,14 +86,25 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 		}
 	}
 	if max(lost, t.slip) < strainedAfter {
+		c.mostPrompt = max(c.mostPrompt, bytes)
 		return false
 	}
+	c.mostStrained = max(c.mostStrained, bytes)
 	c.strained, c.strainedBytes = c.strained+1, c.strainedBytes+bytes
 	return true
 }
 
 // Overloaded reports that several consumers, with a fifth of the bytes, are strained. A full link fails the largest first.
 func (c *Census) Overloaded() bool { return c.strained > 1 && 5*c.strainedBytes > c.bytes }
+
+// Crowding is the weight that may be to blame for the strain. None is if nobody waits for the edge and its link
+// serves the largest consumer promptly: the strained ones then have poor links of their own.
+func (c *Census) Crowding() int {
+	if c.starved < strainedAfter && c.mostPrompt > c.mostStrained {
+		return 0
+	}
+	return c.Weight
+}
 
 // Unqueued reports that the consumers with most of the bytes answer pings as promptly as ever.
 func (c *Census) Unqueued() bool { return 2*c.unqueuedBytes > c.liveBytes }

@@ -129,3 +129,22 @@ func TestAFewLargeConsumersShowAnOverloadButOneDoesNot(t *testing.T) {
 		require.Equal(t, overloaded, all.Overloaded())
 	}
 }
+
+func TestPoorLinksBesideALargerPromptConsumerBlameNoCrowd(t *testing.T) {
+	now := time.Now()
+	var all Census
+	for range 2 {
+		poor := slipping(now, 3*time.Second)
+		poor.Sent(20_000, now)
+		all.Count(poor, 20, time.Hour-time.Second, time.Hour, now)
+	}
+	all.Count(&Timing{wasLive: true, bytes: 10_000}, 1, time.Hour, time.Hour, now)
+	require.Equal(t, all.Weight, all.Crowding())
+	all.Count(&Timing{wasLive: true, bytes: 30_000}, 20, time.Hour, time.Hour, now)
+	require.True(t, all.Overloaded())
+	require.Zero(t, all.Crowding())
+
+	waitsForTheEdge := &Timing{wasLive: true, bestLag: 1, delay: time.Second, left: now.Add(-time.Second)}
+	all.Count(waitsForTheEdge, 1, time.Hour-time.Second, time.Hour, now)
+	require.Equal(t, all.Weight, all.Crowding())
+}
