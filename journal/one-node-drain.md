@@ -19,7 +19,7 @@ A quiet machine of 32 cores **without AVX-512**, alternately, all clean. The new
 
 **No quiet machine with AVX-512 was to be had.** On a busy one, other work took one or two of the 8 cores and part of the disk. There 9c14d0a9 gave 81,200/s at 90 µs under `perf`. The new program gave 83,600 and 97,100/s at 62 and 63 µs without `perf`, which adds 5 to 10.
 
-`scenarios/paths/` had lacked `--plc-unlimited` since that became needed, and now set it. Without it one host drains at 13,000/s, which is about one window of 48 MB for each poll of the directory.
+`scenarios/paths/` had lacked `--plc-unlimited` since that became needed. It was added, and [taken out again](replaced-tests.md#up-to-198720ae). Without it one host drains at 13,000/s, which is about one window of 48 MB for each poll of the directory.
 Cut to a fifth on three busy cores, and still without it, their CPU fell from 9c14d0a9's by 6% for large records, 9% for many ops, 22% for new accounts, 5% for one host and 34% for P-256, in one run each. Their rates there were noise.
 
 ## The budget

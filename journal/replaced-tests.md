@@ -110,3 +110,15 @@ A model-run review of the changes to the scenarios, the simulator, `test/regress
 | A trimmed store's smaller second record | Stricter: it is still refused at first, and the store must then stay open |
 | The late erasure waits for segments | As strict for those. An extent is rightly kept, and `TestAnErasureLeavesTheOtherEventsOfAnUnknownBatch` searches its bytes |
 | The reads of a replay of an unseen collection | **Weaker:** it allowed 61 beyond the carriers, where the old bound allowed 52. That one was wrong, as it fell with the carriers (106 to 97) while the other reads stayed (51, now 49). **It allows 52 again** |
+
+## Up to 198720ae
+
+A model-run review of the changes that had had no second reader, or only a glance.
+
+| Changed | Verdict |
+|---|---|
+| `scenarios/paths/*` with `--plc-unlimited` | **Weaker, and undone.** The flag was allowed for `bench` and for limits under 2 s. These have 2 s, and it hid that one host drained at 13,000/s with the defaults |
+| `scenarios/fence.yaml` with that flag | Outside that allowance too, but it stays: it times a round trip of 20 or 100 ms, which polls that are 0.8 s apart would hide. Every other scenario of the fifth release that got the flag is `bench`, or has a limit under 2 s |
+| The lanes' special points | The rebuilt inputs do meet equal and opposite points: the test demands `Undecided`, which nothing else gets. **Weaker in one way:** they met them in the last two additions, so nothing showed that the mark survives the doublings that now follow the others. **Two more cases meet them at the generator's first addition,** and pass |
+| `apart: true` in `scenarios/crowds/*` | As strict: the same counts and limits, and the same checker judges every record. Each group's process has a share of the cores, so a crowd may connect at another speed than before |
+| The strangers' ports | As strict: as many ask to be crawled at once, from the same moment, and a group that never reaches the relay still fails the run |

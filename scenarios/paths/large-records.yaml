@@ -4,4 +4,3 @@ network: {hosts: 1000, accounts: 20000}
 load: {backlog: 3000, record_bytes: 999000, ops: 1, rate: 10, duration: 2s}
 relay:
   nodes: [{cores: 8}]
-  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag

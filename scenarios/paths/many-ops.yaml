@@ -4,4 +4,3 @@ network: {hosts: 1000, accounts: 20000}
 load: {backlog: 10000, ops: 200, rate: 20, duration: 2s}
 relay:
   nodes: [{cores: 8}]
-  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag

@@ -4,4 +4,3 @@ network: {hosts: 1000, accounts: 20000}
 load: {backlog: 300000, one_host: true, rate: 1000, duration: 2s}
 relay:
   nodes: [{cores: 8}]
-  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag

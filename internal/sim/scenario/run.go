@@ -105,7 +105,7 @@ type ConsumerGroup struct {
 	Subjects int `yaml:"subjects"`
 	// Shards makes consumer i read shard i modulo Shards.
 	Shards int `yaml:"shards"`
-	// Apart gives the group the last process of consumers to itself, so that its link can be slowed.
+	// Apart gives the group a process of its own. On several machines all such groups share the last, whose link can be slowed.
 	Apart bool `yaml:"apart"`
 	// Join is when the consumers connect, from the start of the load.
 	Join time.Duration `yaml:"join"`

@@ -1,0 +1,18 @@
+# A second reading of the last changes
+
+A model-run review read the last changes before the sixth release against the promises, and staged what they overlooked.
+Each find repeated on the unchanged program, and passed with its trigger left out.
+
+## Finds
+
+| Trigger | What happened | Fix |
+|---|---|---|
+| A stranger sends a new account's earlier commit, and the relay restarts within 30 s | A needless `#sync`. The new reader refused what it had inherited at once, and had never had the audit log read | It disputes the account first, and refuses 4 s later. The first reader's 30 s would have delayed every repair after a restart |
+| A former host sends commits of which the first is over 72 hours old, and the reader changes | No `#sync`, though recent commits were lost. The run was judged by its lowest rev | A run that reaches into the replay window counts from the start of that |
+| Two consumers with poor links of their own, on an edge that has more than its share | 1,394 of 2,000 healthy narrow consumers were closed in 10 s. With one poor link, none | The crowd is spared while nobody waits for the edge and the largest consumer is prompt. None is closed now. The thinning of a real overload was not run again on separate machines |
+| On two cores or fewer, the program is started by a link, or by the loader, or its file is replaced as it starts | It took the name of the link's target, or did not start, or ran the other file | It executes again only the running file, by the name that it was started with. Otherwise it does without the slack |
+
+## What held
+- Commits that come up to three minutes before their key or their move go out with no `#sync`, with or without a restart between.
+- The second execution keeps an ignored `SIGHUP`, the process id and a clean stop. A deleted file goes on. The unit's filter of system calls was only read. The program has always needed Linux.
+- Polling ahead changes when the directory is asked, and not what the fence admits. A record that is sent ahead counts only with the ordered checksum. Both were only read.
