@@ -28,9 +28,12 @@ func (o *leadership) moveHosts() func() error {
 	var mover plan.Mover
 	inTurn := o.hostsInTurn()
 	hosts := func(yield func(plan.HostLoad) bool) {
+		sending := o.state.Sending()
 		inTurn(func(h model.Host) bool {
+			long, owes := sending[h.ID]
 			return h.Banned || yield(plan.HostLoad{
 				ID: h.ID, Node: h.Node, Cost: h.Cost(), Reach: o.reports.reach(&h), Dormant: h.Dormant, InRepair: h.Marked > 0 || h.Position.Epoch > h.Compared,
+				Owes: owes, LongEntry: long,
 			})
 		})
 	}

@@ -34,6 +34,19 @@ type HostLoad struct {
 	Dormant bool
 	// InRepair says that a check of its list or of an account is due.
 	InRepair bool
+	// Owes says that an account's records are owed, and LongEntry that many of one's have been sent. A new reader fetches and sends them all again.
+	Owes, LongEntry bool
+}
+
+// worth is the traffic that moving a host shifts, for the work that this wastes. It bars no move, since any host can have a debt at will.
+func (h HostLoad) worth() float64 {
+	switch {
+	case h.LongEntry:
+		return float64(h.Cost) / 1024
+	case h.Owes:
+		return float64(h.Cost) / 8
+	}
+	return float64(h.Cost)
 }
 
 // awaitsSilence reports a host whose repair counts up to half a minute of silence, which a new reader would begin again.

@@ -169,6 +169,27 @@ func TestOnlyAFaultMovesAQuietHostThatIsBeingRepaired(t *testing.T) {
 	require.Zero(t, y.count(2))
 }
 
+func TestHostsThatOweRecordsAreTheLastToMoveForBalance(t *testing.T) {
+	for name, c := range map[string]struct {
+		long  bool
+		hosts int
+		stays bool
+	}{"owed": {false, 1, true}, "under way": {true, 3, true}, "all are under way": {true, 9000, false}} {
+		y := newYard(3, 9000)
+		y.setDown(1, liveness.Contact{Silence: liveness.LostAfter})
+		y.run(5 * time.Second)
+		indebted := slices.SortedFunc(slices.Values(y.hosts), costliestFirst)[:c.hosts]
+		for _, h := range indebted {
+			y.hosts[h.ID-1].Owes, y.hosts[h.ID-1].LongEntry = true, c.long
+		}
+		y.setDown(1, liveness.Contact{})
+		y.run(10 * time.Second)
+		_, share := y.holds(1)
+		require.Greater(t, share, 0.27, name)
+		require.Equal(t, c.stays, !slices.ContainsFunc(indebted, func(h HostLoad) bool { return y.hosts[h.ID-1].Node != h.Node }), name)
+	}
+}
+
 func TestTheLeaderOfManyReadsLittleTraffic(t *testing.T) {
 	y := newYard(9, 9000)
 	y.Contacts[1] = liveness.Contact{Vitals: control.Vitals{Progress: control.Progress{Leader: 1}}}

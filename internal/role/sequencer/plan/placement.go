@@ -61,6 +61,10 @@ func costliestFirst(a, b HostLoad) int {
 	return cmp.Or(cmp.Compare(b.Cost, a.Cost), cmp.Compare(a.ID, b.ID))
 }
 
+func worthiestFirst(a, b HostLoad) int {
+	return cmp.Or(cmp.Compare(b.worth(), a.worth()), cmp.Compare(a.ID, b.ID))
+}
+
 // sort files the hosts under their readers, and returns those that must move: the costliest of a node
 // that has a budget, all of any other that takes none, and those that would find a socket only elsewhere.
 func (p *placement) sort(hosts iter.Seq[HostLoad], budgets map[model.NodeID]int) (leaving []HostLoad) {
@@ -146,7 +150,7 @@ func (p *placement) even() {
 	}
 }
 
-// level moves hosts, costliest first, from the reader that has the most by some measure to the one that has the least
+// level moves hosts, worthiest first, from the reader that has the most by some measure to the one that has the least
 // for its weight, while they are far apart. A weight limits what a node is given, and takes nothing from it.
 func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, farApart func(more, less float64) bool) {
 	givers := slices.SortedStableFunc(slices.Values(p.readers), func(a, b *reader) int { return cmp.Compare(has(b), has(a)) })
@@ -168,7 +172,7 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 		if to == nil {
 			return
 		}
-		slices.SortFunc(from.hosts, costliestFirst)
+		slices.SortFunc(from.hosts, worthiestFirst)
 		for _, h := range from.hosts {
 			// A move that swapped the two readers' ranks could be undone by the next.
 			if to != nil && size(h) > 0 && p.suits(h, to.id) && to.weighed(has(to)+size(h)) <= float64(has(from)-size(h)+1) {

@@ -68,6 +68,20 @@ func TestADebtFollowsItsAccountAndIsToldOnce(t *testing.T) {
 	assert.Zero(t, r.DebtCount())
 }
 
+func TestALongEntryIsUnderWayWhileItMoves(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.sync(alice, 2))
+	for index := range uint32(17) {
+		assert.Equal(t, map[model.HostID]bool{hostA: false}, r.Sending())
+		r.must(Command{Batch: r.piece(index, 2, 1)})
+	}
+	assert.Equal(t, map[model.HostID]bool{hostA: true}, r.Sending())
+	for range 12 {
+		r.must(Command{Tick: &Tick{Elapsed: entry.Patience}})
+	}
+	assert.Equal(t, map[model.HostID]bool{hostA: false}, r.Sending())
+}
+
 func TestNoDebtArisesBeforeVersion6(t *testing.T) {
 	r := newRigAt(t, model.Version5)
 	r.submit(r.commit(alice, 0, 1), r.sync(alice, 2))

@@ -17,8 +17,12 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
-// reviewsPerTick keeps the return of a large host's accounts from holding up live events.
-const reviewsPerTick = 1024
+const (
+	// reviewsPerTick keeps the return of a large host's accounts from holding up live events.
+	reviewsPerTick = 1024
+	// An entry is long from about its first megabyte, and under way until it has stood still for so long.
+	longPieces, longPause = 16, time.Minute
+)
 
 // Machine holds the debts. Its caller holds the ledger's lock.
 type Machine struct {
@@ -27,6 +31,8 @@ type Machine struct {
 	storage  *storage.Machine
 	standing func(did string) model.Standing
 	counts   map[model.HostID]int
+	// longMoved is when an indebted host last had a piece of a long entry. It is not stored, so it must decide nothing in the state.
+	longMoved map[model.HostID]time.Duration
 }
 
 // row is a debt, and its places in the two indexes.
@@ -44,7 +50,7 @@ func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, standing func(d
 
 // Load counts each host's debts.
 func (m *Machine) Load() error {
-	m.counts = map[model.HostID]int{}
+	m.counts, m.longMoved = map[model.HostID]int{}, map[model.HostID]time.Duration{}
 	return m.DB.Scan(ledger.Debtors.Key(), nil, func(key, _ []byte) (bool, error) {
 		host, _ := ledger.CutHost(key)
 		m.counts[host]++
@@ -89,6 +95,9 @@ func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 	debt := m.change(b.Piece.DID, standing.Home, func(r *row) {
 		if !repeated && r.Take(&b.Piece, standing.Basis(), m.Totals.Now) {
 			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
+			if r.Next > longPieces {
+				m.longMoved[standing.Home] = m.Totals.Now
+			}
 		}
 	})
 	return &model.Debtor{Debt: debt, Head: standing.Basis()}
@@ -144,6 +153,7 @@ func (m *Machine) store(did string, old, r *row) {
 		m.Write.Visible.Delete(reviewKey(old.Review, did))
 		if m.counts[old.Home]--; m.counts[old.Home] == 0 {
 			delete(m.counts, old.Home)
+			delete(m.longMoved, old.Home)
 		}
 	}
 	if !r.Owed() {

@@ -21,6 +21,18 @@ func (q Queries) Indebted(node model.NodeID) (ids []model.HostID) {
 	return ids
 }
 
+// Sending has every host that owes records, with whether a long entry of it is under way.
+func (q Queries) Sending() map[model.HostID]bool {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	long := make(map[model.HostID]bool, len(q.m.counts))
+	for id := range q.m.counts {
+		moved, known := q.m.longMoved[id]
+		long[id] = known && q.m.Totals.Now-moved < longPause
+	}
+	return long
+}
+
 // DebtCount is how many accounts' records are owed.
 func (q Queries) DebtCount() (total int) {
 	q.m.Mu.RLock()
