@@ -16,5 +16,5 @@ func (n *Node) newKeeper() *backfill.Keeper {
 }
 
 func (n *Node) newBackfillServer() *backfill.Server {
-	return backfill.NewServer(n.control, extent.NewReader(n.net, n.control), memory.Shares().Total/32, n.metrics)
+	return backfill.NewServer(n.control, extent.NewReader(n.net, n.control), n.dir.Path(""), memory.Shares().Total/32, n.metrics)
 }

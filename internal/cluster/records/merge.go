@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/sorted"
 )
 
 const (
 	// A merge waits for leastMerged files, unless no more would fit. So a row is written about once for each factor of that.
 	leastMerged, mostMerged = 8, 64
-	// DeathBytes is about what one takes in memory.
-	DeathBytes = 100
+	// DeathBytes is the most that one takes in memory.
+	DeathBytes = 2 * sorted.ItemBytes
 	// SnapshotTime is how long a replaced record stays in the files, for the snapshots that began before.
 	SnapshotTime = time.Hour
 	purgeTime    = 7 * 24 * time.Hour

@@ -76,8 +76,9 @@ func TestBlocksHaveEachWantedRowOnce(t *testing.T) {
 
 func TestTheSieveKeepsWhatAnAppWouldHold(t *testing.T) {
 	keeping := &model.Keeping{Scopes: []model.Scope{{Pattern: model.AllCollections, Since: model.FirstLogRow}}}
+	dir := t.TempDir()
 	for seed := range uint64(200) {
-		chance, sieve := rand.New(rand.NewPCG(seed, 0)), Sieve{Keeping: keeping, Deaths: NewDeaths(), AsOf: model.FirstLogRow + 30}
+		chance, deaths := rand.New(rand.NewPCG(seed, 0)), NewDeaths(dir, int64(seed%2)<<20)
 		var all []*jetstream.Row
 		for seq := model.FirstLogRow + 1; seq < model.FirstLogRow+36; seq++ {
 			r := row(seq, jetstream.RowKind(1+chance.IntN(3)), fmt.Sprint(chance.IntN(3)), fmt.Sprint(chance.IntN(2)), fmt.Sprint(chance.IntN(2)))
@@ -85,9 +86,10 @@ func TestTheSieveKeepsWhatAnAppWouldHold(t *testing.T) {
 				r.Kind, r.Collection, r.Rkey = jetstream.AccountRow+jetstream.RowKind(chance.IntN(2)), nil, nil
 			}
 			if all = append(all, r); r.Kind != jetstream.CreateRow {
-				sieve.Deaths.Add(r)
+				require.NoError(t, deaths.Add(deaths.AppendItems(nil, r)))
 			}
 		}
+		sieve := Sieve{Keeping: keeping, Deaths: deaths.Search(), AsOf: model.FirstLogRow + 30}
 		for i, r := range all {
 			ended := r.HasRecord() && slices.ContainsFunc(all[i+1:], func(later *jetstream.Row) bool {
 				hits := string(later.DID) == string(r.DID) && (later.Rkey == nil || string(later.Rkey) == string(r.Rkey) && string(later.Collection) == string(r.Collection))
@@ -96,6 +98,7 @@ func TestTheSieveKeepsWhatAnAppWouldHold(t *testing.T) {
 			})
 			require.Equal(t, !ended, sieve.Keeps(&model.KeptFile{}, r), "seed %d, row %d", seed, i)
 		}
+		deaths.Close()
 	}
 }
 

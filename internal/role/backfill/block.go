@@ -96,7 +96,7 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 	if err != nil {
 		return err
 	}
-	sieve := records.Sieve{Keeping: &list.Keeping, Deaths: deaths.Deaths, AsOf: name.Tip}
+	sieve := records.Sieve{Keeping: &list.Keeping, AsOf: name.Tip}
 	if sieve.Redacted, err = s.redacted(ctx, list, redactions); err != nil {
 		return err
 	}
@@ -109,19 +109,18 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 	rows := make([]jetstream.Row, 0, min(count, jetstream.MaxBlockRows))
 	for _, e := range excerpts {
 		for i := 0; i < len(e.pages) && err == nil; i++ {
-			deaths.RLock()
 			err = eachRow(e.frames[i], func(r *jetstream.Row) {
 				if e.shares(r) && name.Selection.Wants(&e.pages[i], r) && sieve.Keeps(&e.file.KeptFile, r) {
 					rows = append(rows, *r)
 				}
 			})
-			if deaths.RUnlock(); len(rows) > jetstream.MaxBlockRows {
+			if len(rows) > jetstream.MaxBlockRows {
 				return ErrTooLarge
 			}
 		}
 	}
 	if err == nil {
-		rows, err = s.dropUnreturned(ctx, rows, deaths, name.Tip)
+		rows, err = s.dropDead(ctx, rows, deaths, sieve)
 	}
 	if err != nil {
 		return err

@@ -3,27 +3,38 @@ package backfill
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/system/machine"
+	"driftwood.example/driftwood/internal/system/sorted"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // deaths are all above one seq, up to another. One goroutine at a time extends them.
 type deaths struct {
 	history, broken uint64
-	room            int64
 	after, through  int64
+	stuck           bool // the disk has taken no more
+	unreadable      atomic.Bool
+	diskTurns       *semaphore.Weighted
 
 	sync.RWMutex
 	*records.Deaths
 }
 
-func newDeaths(list *control.KeptList, room int64) *deaths {
-	return &deaths{history: list.History, broken: list.Broken, room: room, after: list.Clean, through: list.Clean, Deaths: records.NewDeaths()}
+func newDeaths(list *control.KeptList, empty *records.Deaths) *deaths {
+	turns := semaphore.NewWeighted(int64(max(1, machine.Cores()/4)))
+	return &deaths{history: list.History, broken: list.Broken, after: list.Clean, through: list.Clean, diskTurns: turns, Deaths: empty}
 }
 
 // fit reports whether they can be extended to all that apply to a list's files. Those up to Clean may have left the files.
@@ -31,14 +42,46 @@ func (d *deaths) fit(list *control.KeptList) bool {
 	return d != nil && d.history == list.History && d.broken == list.Broken && d.after <= list.Clean && list.Clean <= d.through
 }
 
-// serve is fit, unless purges have made half of them needless, or any while memory is short.
+// serve is fit, unless they cannot be read, or purges have made half of them needless, or any while room is short.
 func (d *deaths) serve(list *control.KeptList) bool {
-	return d.fit(list) && list.Clean-d.after <= (list.Through-d.after)/2 && (list.Clean == d.after || !d.full())
+	return d.fit(list) && !d.unreadable.Load() && list.Clean-d.after <= (list.Through-d.after)/2 && (list.Clean == d.after || !d.stuck)
 }
 
-func (d *deaths) full() bool { return d.Memory() > d.room }
+var errManyDeaths = errors.New("this node's disk does not take the list of the records that were deleted since the last purge")
 
-var errManyDeaths = errors.New("more records have been deleted since the last purge than this node has memory for: wait for the next, or raise --memory")
+// search holds no slot for a core while it may wait for the disk, so that one which stalls delays nothing else.
+func (d *deaths) search(ctx context.Context, use func(*records.DeathSearch)) error {
+	d.RLock()
+	defer d.RUnlock()
+	if !d.OnDisk() {
+		defer work.Enter(work.Replay).Leave()
+	} else if err := d.diskTurns.Acquire(ctx, 1); err != nil {
+		return err
+	} else {
+		defer d.diskTurns.Release(1)
+	}
+	search := d.Search()
+	if use(search); search.Err() != nil {
+		d.unreadable.Store(true)
+	}
+	return withoutPath(search.Err())
+}
+
+// withoutPath is for errors that clients see.
+func withoutPath(err error) error {
+	if failure, hasPath := errors.AsType[*fs.PathError](err); hasPath {
+		return failure.Err
+	}
+	return err
+}
+
+func (d *deaths) close() {
+	if d != nil {
+		d.Lock()
+		defer d.Unlock()
+		d.Close()
+	}
+}
 
 // extend keeps what it has read if it fails.
 func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
@@ -57,9 +100,6 @@ func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
 			return err
 		}
 		for _, e := range excerpts {
-			if d.full() {
-				return errManyDeaths
-			}
 			err := l.load(ctx, &e)
 			for i := 0; i < len(e.frames) && err == nil; i++ {
 				err = d.add(e.frames[i], through)
@@ -74,12 +114,22 @@ func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
 }
 
 func (d *deaths) add(frame []byte, through int64) error {
+	var items []sorted.Item
+	last := d.through
+	if err := eachRow(frame, func(r *jetstream.Row) {
+		if r.Seq > last && r.Seq <= through {
+			items, last = d.AppendItems(items, r), r.Seq
+		}
+	}); err != nil {
+		return err
+	}
 	d.Lock()
 	defer d.Unlock()
-	return eachRow(frame, func(r *jetstream.Row) {
-		if r.Seq > d.through && r.Seq <= through {
-			d.Add(r)
-			d.through = r.Seq
-		}
-	})
+	err := d.Add(items)
+	if d.stuck = err != nil; d.stuck {
+		d.unreadable.Store(errors.Is(err, sorted.ErrUnreadable))
+		return fmt.Errorf("%w: %w", errManyDeaths, withoutPath(err))
+	}
+	d.through = last
+	return nil
 }

@@ -12,6 +12,9 @@ import (
 
 const cachedReturns = 256
 
+// searchedRows take about one turn on a core.
+const searchedRows = 4096
+
 // entryPart is what an entry has of one collection.
 type entryPart struct {
 	history         uint64
@@ -19,18 +22,24 @@ type entryPart struct {
 	did, collection string
 }
 
-// dropUnreturned leaves out the records of accounts that were synced after a tip, unless the sync has brought their paths back.
-func (s *Server) dropUnreturned(ctx context.Context, rows []jetstream.Row, d *deaths, tip int64) ([]jetstream.Row, error) {
+// dropDead also leaves out the records of accounts that were synced after the tip, unless the sync has brought their paths back.
+func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, sieve records.Sieve) ([]jetstream.Row, error) {
 	synced := map[entryPart][]*jetstream.Row{}
-	d.RLock()
-	for i := range rows {
-		r := &rows[i]
-		if seqs := d.Entry(r.DID); seqs.After > tip && r.HasRecord() {
-			part := entryPart{d.history, seqs, string(r.DID), string(r.Collection)}
-			synced[part] = append(synced[part], r)
+	for some := range slices.Chunk(rows, searchedRows) {
+		if err := d.search(ctx, func(search *records.DeathSearch) {
+			sieve.Deaths = search
+			for i := range some {
+				if r := &some[i]; !sieve.Counts(r) {
+					r.Seq = 0
+				} else if seqs := search.Entry(r.DID); seqs.After > sieve.AsOf && r.HasRecord() {
+					part := entryPart{d.history, seqs, string(r.DID), string(r.Collection)}
+					synced[part] = append(synced[part], r)
+				}
+			}
+		}); err != nil {
+			return nil, err
 		}
 	}
-	d.RUnlock()
 	for part, doubtful := range synced {
 		returned, err := s.returned(ctx, part)
 		if err != nil {

@@ -24,9 +24,6 @@ import (
 // patience outlasts the loss of a node, and is below the 30 s that clients allow. Some of them never ask twice.
 const patience = 20 * time.Second
 
-// deathShares times the memory that calls for a purge may go to deaths.
-const deathShares = 4
-
 var retryPauses = backoff.Doubling{First: 20 * time.Millisecond, Most: 250 * time.Millisecond}
 
 // The reasons for which a request is refused. Any other error may pass.
@@ -53,14 +50,15 @@ type Server struct {
 
 	extending *semaphore.Weighted // guards deaths
 	deaths    *deaths
+	dir       string
 
 	seed    maphash.Seed
 	returns *lru.Cache[entryPart, []uint64]
 }
 
-// NewServer returns one whose blocks take about so much memory while they are made.
-func NewServer(leader *control.Client, stores Stores, memory int64, metrics prometheus.Registerer) *Server {
-	s := &Server{library: newLibrary(leader, stores, memory/4), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1), seed: maphash.MakeSeed()}
+// NewServer returns one whose blocks take about so much memory while they are made. Deaths beyond as much again go to a folder.
+func NewServer(leader *control.Client, stores Stores, dir string, memory int64, metrics prometheus.Registerer) *Server {
+	s := &Server{library: newLibrary(leader, stores, memory/4), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1), dir: dir, seed: maphash.MakeSeed()}
 	s.joining, s.listings = semaphore.NewWeighted(1), newListings(memory)
 	s.sent = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "driftwood_backfill_rows_total", Help: "Rows in the blocks that were made for backfills."})
 	s.returns, _ = lru.New[entryPart, []uint64](cachedReturns) // fails only for a size below 1
@@ -183,7 +181,8 @@ func (s *Server) deathsFor(ctx context.Context, list *control.KeptList) (*deaths
 			return nil, err
 		}
 		if !s.deaths.serve(now) {
-			s.deaths = newDeaths(now, deathShares*s.maxMemory)
+			s.deaths.close()
+			s.deaths = newDeaths(now, records.NewDeaths(s.dir, s.maxMemory))
 		}
 		if !s.deaths.serve(list) {
 			return nil, control.ErrKeepingMoved

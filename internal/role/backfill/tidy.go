@@ -3,7 +3,6 @@ package backfill
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -101,7 +100,7 @@ func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files [
 	if through == 0 {
 		return nil
 	}
-	purge := newDeaths(state, math.MaxInt64)
+	purge := newDeaths(state, records.NewDeaths("", 0))
 	err := t.extend(ctx, purge, through)
 	if err == nil {
 		t.purge = purge
@@ -144,7 +143,7 @@ func (t *tidier) mayBeRedacted(ctx context.Context, state *control.KeptList, f *
 func (t *tidier) rewrite(ctx context.Context, state *control.KeptList, files []control.PlacedFile) (err error) {
 	sieve, change := &records.Sieve{Keeping: &state.Keeping}, &control.KeptChange{Epoch: state.Epoch}
 	if t.purge != nil {
-		sieve.Deaths, sieve.AsOf = t.purge.Deaths, t.purge.through
+		sieve.Deaths, sieve.AsOf = t.purge.Search(), t.purge.through
 	}
 	var rows records.Builder
 	merged := files[0].KeptFile

@@ -11,12 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/system/memory"
+	"driftwood.example/driftwood/internal/system/sorted"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
+	"driftwood.example/driftwood/test/kernel"
 )
 
 func TestPurgesThatNodesDieInLeaveNothingDeadOrRedacted(t *testing.T) {
@@ -74,27 +74,48 @@ func TestAHostsTakedownAndRedactionReachItsQuietAccounts(t *testing.T) {
 	}
 }
 
-// A client may skip a block that is refused, so the plan must be.
-func TestDeathsBeyondMemoryRefusePlansUntilAPurge(t *testing.T) {
+// flood updates and deletes records of a node with the least memory, until so many times a 32nd of that would be needed to note it.
+func (a *account) flood(shares float64) {
 	const perCommit = 200
-	w := newWorld(t)
-	alice := w.old(perCommit, notes)
-	w.start(1, "--keep-records=all", "--memory=512MiB")
-	w.requireFirstAnswer()
-	for range memory.Least / 8 / records.DeathBytes / perCommit * 21 / 20 {
+	for turn := range int(shares * memory.Least / 32 / sorted.ItemBytes / perCommit) {
 		var writes []atptest.Write
 		for key := range perCommit {
-			writes = append(writes, alice.put(notes, key))
+			if writes = append(writes, a.put(notes, key)); key == turn%perCommit {
+				writes[key] = remove(notes, key)
+			}
 		}
-		alice.write(writes...)
+		a.write(writes...)
 		time.Sleep(200 * time.Millisecond)
 	}
+}
+
+func TestDeathsBeyondMemoryStopNoBackfill(t *testing.T) {
+	w := newWorld(t)
+	alice, bob := w.old(200, notes), w.old(4, likes)
+	relay, edge := harness.NewNode(t, w.directory.URL), harness.NewNode(t, w.directory.URL)
+	harness.Link(relay)
+	w.nodes, edge.Join = []*harness.Node{relay, edge}, relay.Join
+	relay.Flags, edge.Flags = []string{"--keep-records=all", "--memory=512MiB"}, []string{"--roles=edge", "--memory=512MiB"}
+	relay.Start(t)
+	relay.Do(t, "cluster", "init")
+	edge.Start(t)
+	harness.AwaitHealth(t, w.nodes...)
+	w.crawl()
+	w.requireFirstAnswer()
+	bob.write(remove(likes, 0), bob.put(likes, 1))
+	alice.flood(1.15)
+	bob.write(remove(likes, 1), bob.put(likes, 2))
 	time.Sleep(promised)
-	_, _, err := commitsOf().Plan(t.Context(), w.nodes[0].URL)
-	require.ErrorContains(t, err, "since the last purge")
+	require.NoError(t, w.compare(w.nodes[0]))
+
+	edge.Machine(t).SetDisk(kernel.Disk{Full: true})
+	_, _, err := commitsOf().Plan(t.Context(), edge.URL)
+	require.ErrorContains(t, err, "no space left", "a client may skip a block that is refused, so the plan must be")
+	edge.Machine(t).SetDisk(kernel.Disk{})
+	w.requireSoon()
+
 	harness.Leap(t, 130*time.Minute, 65*time.Minute, w.nodes...)
 	alice.write(alice.put(notes, 0))
 	time.Sleep(time.Minute)
 	w.requireSoon()
-	testkit.OpenBug(t, "KR2", err)
 }

@@ -117,6 +117,10 @@ func (w *world) start(nodes int, flags ...string) {
 	for _, n := range w.nodes {
 		n.Flags = flags
 	}
+	w.crawl()
+}
+
+func (w *world) crawl() {
 	require.NoError(w.t, w.nodes[0].RequestCrawl(w.t.Context(), strings.TrimPrefix(w.hostURL, "http://")))
 }
 

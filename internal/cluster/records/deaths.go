@@ -1,0 +1,111 @@
+package records
+
+import (
+	"bytes"
+	"hash/maphash"
+	"math"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/sorted"
+)
+
+// Deaths holds the rows of DeathsTopic, as items whose group is the account and whose value is the seq.
+// It is not safe to add some while others search.
+type Deaths struct {
+	sorted.Set
+	// seeds are secret, so that nobody can make a delete that hits another's record.
+	seeds [3]maphash.Seed
+}
+
+// An item's key is the hash of its path, which may be empty, plus one of these.
+const (
+	withdrawn = iota
+	replaced  // other records take the place of those that it ends
+	// These two have their seqs inverted, so that the newest comes first.
+	synced
+	pieced
+)
+
+// NewDeaths returns an empty set. What exceeds some memory goes to a folder, if one is given.
+func NewDeaths(dir string, memory int64) *Deaths {
+	return &Deaths{sorted.Set{Dir: dir, RunBytes: memory}, [3]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed(), maphash.MakeSeed()}}
+}
+
+func (d *Deaths) account(did []byte) sorted.Item {
+	return sorted.Item{Group: maphash.Bytes(d.seeds[0], did), Key: maphash.Bytes(d.seeds[2], did)}
+}
+
+func (d *Deaths) path(account sorted.Item, r *jetstream.Row) sorted.Item {
+	if len(r.Collection) > 0 {
+		account.Key ^= maphash.Bytes(d.seeds[0], r.Collection) ^ maphash.Bytes(d.seeds[1], r.Rkey)
+	}
+	return account
+}
+
+func mark(subject sorted.Item, how uint64, seq int64) sorted.Item {
+	return sorted.Item{Group: subject.Group, Key: subject.Key + how, Value: uint64(seq)}
+}
+
+// AppendItems gives those of one death, for Add.
+func (d *Deaths) AppendItems(items []sorted.Item, r *jetstream.Row) []sorted.Item {
+	switch subject := d.path(d.account(r.DID), r); r.Kind {
+	case pieceRow:
+		return append(items, mark(subject, pieced, math.MaxInt64-r.Seq))
+	case jetstream.SyncRow:
+		return append(items, mark(subject, replaced, r.Seq), mark(subject, synced, math.MaxInt64-r.Seq))
+	case jetstream.UpdateRow:
+		return append(items, mark(subject, replaced, r.Seq))
+	default:
+		return append(items, mark(subject, withdrawn, r.Seq))
+	}
+}
+
+// DeathSearch is quickest for runs of one account's rows. It is not safe for concurrent use.
+type DeathSearch struct {
+	deaths  *Deaths
+	reader  *sorted.Reader
+	did     []byte
+	account sorted.Item
+	mortal  bool // the account has any death
+}
+
+// Search returns one that is good until deaths are added.
+func (d *Deaths) Search() *DeathSearch { return &DeathSearch{deaths: d, reader: d.Reader()} }
+
+// Err is set if deaths on disk could not be read. No answer counts then.
+func (s *DeathSearch) Err() error { return s.reader.Err() }
+
+func (s *DeathSearch) open(did []byte) bool {
+	if !bytes.Equal(did, s.did) {
+		s.did, s.account = append(s.did[:0], did...), s.deaths.account(did)
+		s.mortal = s.reader.Open(s.account.Group)
+	}
+	return s.mortal
+}
+
+// next returns math.MaxInt64 if there is none.
+func (s *DeathSearch) next(subject sorted.Item, how uint64, after int64) int64 {
+	if seq, found := s.reader.Least(mark(subject, how, after+1)); found {
+		return int64(seq)
+	}
+	return math.MaxInt64
+}
+
+func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
+	ends := func(subject sorted.Item) bool {
+		return s.next(subject, withdrawn, after) < math.MaxInt64 || s.next(subject, replaced, after) <= asOf
+	}
+	return s.open(r.DID) && (ends(s.account) || ends(s.deaths.path(s.account, r)))
+}
+
+// Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.
+func (s *DeathSearch) Entry(did []byte) (seqs model.SeqRange) {
+	if s.open(did) {
+		seqs.After = math.MaxInt64 - s.next(s.account, synced, 0)
+	}
+	if seqs.After > 0 {
+		seqs.Last = max(seqs.After, math.MaxInt64-s.next(s.account, pieced, 0))
+	}
+	return seqs
+}
