@@ -27,8 +27,8 @@ if [ $kept = all ]; then
 	"$tools/backfill" $relay $node import org.example.rare.entry all || tail "$work/log" "$work/simulator"
 else
 	sleep 33 # the load begins after about 3 s
-	"$program" serve "${flags[@]}" --data "$work/edge" --listen 127.0.0.1:2471 --cluster-listen 127.0.0.1:2481 --roles edge --keep-records app.bsky.feed.like >/dev/null 2>&1 &
-	"$tools/backfill" $relay $node crowd &
+	"$program" serve "${flags[@]}" --data "$work/edge" --listen 127.0.0.1:2471 --cluster-listen 127.0.0.1:2481 --roles edge --keep-records "${ADDED:-app.bsky.feed.like}" >/dev/null 2>&1 &
+	[ -n "${NO_CROWD:-}" ] || "$tools/backfill" $relay $node crowd &
 	wait $simulator
 	curl -s "$relay/xrpc/_backfill?limit=1"
 	grep -E '^ *(seconds|[0-9]+-[0-9]+) |^checker|^generator' "$work/simulator"

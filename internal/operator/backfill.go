@@ -89,7 +89,12 @@ func throughOutage(ctx context.Context, try func() error) error {
 func (c *backfillCommand) awaitImport(ctx context.Context) error {
 	for waited := false; ; waited = true {
 		var status wire.Backfill
-		if err := c.xrpc(ctx, http.MethodGet, "_backfill?limit=1", nil, &status); err != nil {
+		ask := func() error { return c.xrpc(ctx, http.MethodGet, "_backfill?limit=1", nil, &status) }
+		err := ask()
+		if err != nil && waited { // a wrong --url fails at once
+			err = throughOutage(ctx, ask)
+		}
+		if err != nil {
 			return err
 		}
 		if !slices.ContainsFunc(c.Collections, model.Patterns(status.Importing).Cover) {

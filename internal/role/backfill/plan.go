@@ -23,8 +23,8 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	state, err := s.fresh(ctx, &selection, seqs.After)
 	if err != nil {
 		return nil, err
-	} else if s.overflows(ctx, state) {
-		return nil, errManyDeaths
+	} else if err := s.checkRoom(ctx, state); err != nil {
+		return nil, err
 	}
 	seqs.Last = min(seqs.Last, state.Through)
 	name := records.Name{Selection: selection, Epoch: state.Epoch, Tip: seqs.Last}
@@ -44,12 +44,14 @@ func lackingAt(tip int64, state *control.KeptList) jetstream.Lacking {
 	return jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: state.Unfit}
 }
 
-// overflows finds out early that blocks would be refused, since one client skips those. It gives up before any client does.
-func (s *Server) overflows(ctx context.Context, state *control.KeptList) bool {
+// checkRoom finds out early that blocks would be refused, since one client skips those. It gives up before any client does.
+func (s *Server) checkRoom(ctx context.Context, state *control.KeptList) error {
 	ctx, cancel := context.WithTimeout(ctx, patience/10)
 	defer cancel()
-	_, err := s.deathsFor(ctx, state)
-	return errors.Is(err, errManyDeaths)
+	if _, err := s.deathsFor(ctx, state); errors.Is(err, errManyDeaths) {
+		return err
+	}
+	return nil
 }
 
 // cut divides the first of some seqs into blocks.

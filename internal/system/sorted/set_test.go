@@ -13,7 +13,9 @@ func TestASetAnswersAsAListDoes(t *testing.T) {
 	for seed := range uint64(30) {
 		chance := rand.New(rand.NewPCG(seed, 0))
 		s, groups := &Set{Dir: t.TempDir(), RunBytes: []int64{0, 5000, 1 << 30}[seed%3]}, 1+chance.Uint64N(1<<(seed%12))
-		draw := func() Item { return Item{-chance.Uint64N(groups) * (1 + seed%2*0x9e3779b97f4a7c14), chance.Uint64N(4), chance.Uint64N(1000)} }
+		draw := func() Item {
+			return Item{-chance.Uint64N(groups) * (1 + seed%2*0x9e3779b97f4a7c14), chance.Uint64N(4), chance.Uint64N(1000)}
+		}
 		var all []Item
 		for range 40 {
 			items := make([]Item, chance.IntN(1<<chance.IntN(9)))

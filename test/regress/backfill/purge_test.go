@@ -96,11 +96,7 @@ func TestDeathsBeyondMemoryStopNoBackfill(t *testing.T) {
 	harness.Link(relay)
 	w.nodes, edge.Join = []*harness.Node{relay, edge}, relay.Join
 	relay.Flags, edge.Flags = []string{"--keep-records=all", "--memory=512MiB"}, []string{"--roles=edge", "--memory=512MiB"}
-	relay.Start(t)
-	relay.Do(t, "cluster", "init")
-	edge.Start(t)
-	harness.AwaitHealth(t, w.nodes...)
-	w.crawl()
+	w.startCluster()
 	w.requireFirstAnswer()
 	bob.write(remove(likes, 0), bob.put(likes, 1))
 	alice.flood(1.15)

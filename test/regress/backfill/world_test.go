@@ -120,6 +120,16 @@ func (w *world) start(nodes int, flags ...string) {
 	w.crawl()
 }
 
+// startCluster is start for nodes that have their own flags, and know whom to join.
+func (w *world) startCluster() {
+	for _, n := range w.nodes {
+		n.Start(w.t)
+	}
+	w.nodes[0].Do(w.t, "cluster", "init")
+	harness.AwaitHealth(w.t, w.nodes...)
+	w.crawl()
+}
+
 func (w *world) crawl() {
 	require.NoError(w.t, w.nodes[0].RequestCrawl(w.t.Context(), strings.TrimPrefix(w.hostURL, "http://")))
 }

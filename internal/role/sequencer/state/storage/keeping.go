@@ -79,7 +79,7 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 	return issued, err
 }
 
-// setScopes begins an import of the patterns, but for those that are whole among some scopes.
+// setScopes begins an import of the patterns, but for those that a whole one among some scopes covers.
 func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 	k, now := &m.kept, max(m.Totals.NextMicros-1, model.FirstLogRow)
 	m.nextEpoch()
@@ -92,13 +92,14 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 		if now == model.FirstLogRow {
 			scope.Born = m.At.UnixMicro()
 		}
-		if i := slices.IndexFunc(sound, func(s model.Scope) bool { return s.Whole && s.Pattern == pattern }); i >= 0 {
+		if i := slices.IndexFunc(sound, func(s model.Scope) bool { return s.Whole && model.Patterns{s.Pattern}.Cover(pattern) }); i >= 0 {
 			scope, stay = sound[i], stay+1
+			scope.Pattern = pattern
 		}
 		k.Scopes = append(k.Scopes, scope)
 	}
 	k.Imported++ // so that no earlier row's seq is a cursor of the new scopes
-	if stay < len(sound) {
+	if slices.ContainsFunc(sound, func(s model.Scope) bool { return !slices.Contains(k.Scopes, s) }) {
 		k.Narrowed = k.Epoch
 	}
 	if stay == 0 {
