@@ -1,11 +1,8 @@
 package blackbox
 
 import (
-	"fmt"
-	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,18 +14,7 @@ import (
 
 func awaitHealthOf(t *testing.T, n *harness.Node, status int, text string) {
 	t.Helper()
-	harness.Await(t, func() error {
-		answer, err := http.Get(n.URL + "/xrpc/_health")
-		if err != nil {
-			return err
-		}
-		defer answer.Body.Close()
-		body, err := io.ReadAll(answer.Body)
-		if err == nil && (answer.StatusCode != status || !strings.Contains(string(body), text)) {
-			err = fmt.Errorf("health is %d %s", answer.StatusCode, body)
-		}
-		return err
-	})
+	harness.Await(t, func() error { return n.HealthIs(t.Context(), status, text) })
 }
 
 func TestAnArchiveIsGivenToOneNodeAtATime(t *testing.T) {

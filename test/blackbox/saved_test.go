@@ -193,7 +193,7 @@ func TestRestoreRefusesWhatItCannotUseAndHarmsNothing(t *testing.T) {
 	require.Equal(t, before, w.flow(n)[:len(before)])
 }
 
-// This follows "When voters wait for a lost one" in docs/recovery.md.
+// This follows "When a start waits" in docs/recovery.md.
 func TestAfterATotalOutageWithOneDiskEmptied(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -2,7 +2,6 @@ package blackbox
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,21 +47,9 @@ func archiveEnv(endpoint string) []string {
 	return append(fakebucket.Env(endpoint), quickRewrite, "DRIFTWOOD_ARCHIVE=s3://"+fakebucket.Name+"/relay")
 }
 
-func awaitWindow(t *testing.T, n *harness.Node, met func(wire.Cluster) bool) (status wire.Cluster) {
+func awaitWindow(t *testing.T, n *harness.Node, met func(wire.Cluster) bool) wire.Cluster {
 	t.Helper()
-	harness.Await(t, func() error {
-		output, err := n.Try(t, "cluster", "status", "--json")
-		if err != nil {
-			return err
-		}
-		status = wire.Cluster{}
-		require.NoError(t, json.Unmarshal([]byte(output), &status))
-		if !met(status) {
-			return fmt.Errorf("the window is not as awaited: %s", output)
-		}
-		return nil
-	})
-	return status
+	return harness.AwaitCluster(t, n, met)
 }
 
 func allRewritten(c wire.Cluster) bool { return c.Window.Rewritten == c.Head }

@@ -1,7 +1,6 @@
 package blackbox
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -111,18 +110,7 @@ type clusterStatus struct {
 
 func awaitStatus(t *testing.T, n *harness.Node, met func(clusterStatus) bool) {
 	t.Helper()
-	harness.Await(t, func() error {
-		output, err := n.Try(t, "cluster", "status", "--json")
-		if err != nil {
-			return err
-		}
-		var status clusterStatus
-		require.NoError(t, json.Unmarshal([]byte(output), &status))
-		if !met(status) {
-			return fmt.Errorf("the cluster is not as awaited: %s", output)
-		}
-		return nil
-	})
+	harness.AwaitCluster(t, n, met)
 }
 
 func destroy(t *testing.T, n *harness.Node) {

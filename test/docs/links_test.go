@@ -56,7 +56,7 @@ func anchors(t *testing.T, root fs.FS, page string) (names []string) {
 }
 
 func TestLinksAndAnchorsResolve(t *testing.T) {
-	checkLinks(t, root, "*.md", "*/*.md", "experiments/*/*.md")
+	checkLinks(t, root, "*.md", "*/*.md", "experiments/*/*.md", "journal/bugs/*.md")
 }
 
 func TestLinksResolveInAReleaseArchive(t *testing.T) {

@@ -2,9 +2,7 @@ package docs
 
 import (
 	"fmt"
-	"io"
 	"io/fs"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -30,15 +28,7 @@ func TestEveryFlagOfServeIsDocumented(t *testing.T) {
 var metricName = regexp.MustCompile("`(driftwood_\\w*[a-z])[`{]")
 
 func scrape(t *testing.T, node *harness.Node) []string {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/admin/metrics", nil)
-	require.NoError(t, err)
-	request.SetBasicAuth("admin", node.Password)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	return captures(regexp.MustCompile(`# TYPE (driftwood_\w+)`), string(text))
+	return captures(regexp.MustCompile(`# TYPE (driftwood_\w+)`), node.Metrics(t))
 }
 
 // declaredCounters returns the ends of the counters' names, from the roles' source.

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -146,6 +147,42 @@ func AwaitHealth(t *testing.T, nodes ...*Node) {
 	for _, n := range nodes {
 		Await(t, func() error { return n.Health(t.Context()) })
 	}
+}
+
+// HealthIs returns an error unless the node's health has a status code and contains a text.
+func (n *Node) HealthIs(ctx context.Context, status int, text string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/xrpc/_health", nil)
+	if err != nil {
+		return err
+	}
+	answer, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(answer.Body)
+	if err == nil && (answer.StatusCode != status || !strings.Contains(string(body), text)) {
+		err = fmt.Errorf("health is %d %s", answer.StatusCode, body)
+	}
+	return err
+}
+
+// AwaitCluster waits until the JSON of `cluster status` meets a condition, and returns it.
+func AwaitCluster[Status any](t *testing.T, n *Node, met func(Status) bool) (status Status) {
+	t.Helper()
+	Await(t, func() error {
+		output, err := n.Try(t, "cluster", "status", "--json")
+		if err != nil {
+			return err
+		}
+		var now Status
+		require.NoError(t, json.Unmarshal([]byte(output), &now))
+		if status = now; !met(status) {
+			return fmt.Errorf("the cluster is not as awaited: %s", output)
+		}
+		return nil
+	})
+	return status
 }
 
 // Link makes the nodes each other's --join list.

@@ -4,7 +4,6 @@
 package hosts
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,17 +35,6 @@ func writeList(t *testing.T, list []byte) string {
 	return path
 }
 
-func awaitStatus(t *testing.T, n *harness.Node, met func(wire.Cluster) bool) (status wire.Cluster) {
-	harness.Await(t, func() error {
-		output, err := n.Try(t, "cluster", "status", "--json")
-		if status = (wire.Cluster{}); err == nil && (json.Unmarshal([]byte(output), &status) != nil || !met(status)) {
-			err = fmt.Errorf("the status is %s", output)
-		}
-		return err
-	})
-	return status
-}
-
 func TestDormantHostsOfALostLeaderAreReadWhenTheyReturn(t *testing.T) {
 	harness.NeedsSimulation(t)
 	const offline, returning = 9000, 9 // three pages
@@ -66,11 +54,11 @@ func TestDormantHostsOfALostLeaderAreReadWhenTheyReturn(t *testing.T) {
 	}
 	time.Sleep(40 * time.Second)
 
-	leader := awaitStatus(t, nodes[0], func(c wire.Cluster) bool { return c.Hosts["offline"] == offline+returning }).Leader
+	leader := harness.AwaitCluster(t, nodes[0], func(c wire.Cluster) bool { return c.Hosts["offline"] == offline+returning }).Leader
 	lost := slices.IndexFunc(nodes, func(n *harness.Node) bool { return n.ClusterAddr == leader })
 	nodes[lost].Kill()
 	survivor := nodes[(lost+1)%len(nodes)]
-	awaitStatus(t, survivor, func(c wire.Cluster) bool {
+	harness.AwaitCluster(t, survivor, func(c wire.Cluster) bool {
 		return !slices.ContainsFunc(c.Nodes, func(n wire.Node) bool { return n.Addr == leader && n.Hosts > 0 })
 	})
 	harness.Mend(t)
@@ -81,7 +69,7 @@ func TestDormantHostsOfALostLeaderAreReadWhenTheyReturn(t *testing.T) {
 		require.NoError(t, history.Check())
 		require.Len(t, history.Of(a.DID, harness.Commit), 3)
 	}
-	awaitStatus(t, survivor, func(c wire.Cluster) bool {
+	harness.AwaitCluster(t, survivor, func(c wire.Cluster) bool {
 		return c.Hosts["offline"] == offline && c.Hosts["active"]+c.Hosts["idle"] == returning
 	})
 }

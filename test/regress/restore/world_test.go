@@ -4,9 +4,6 @@
 package restore
 
 import (
-	"encoding/json"
-	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -152,21 +149,9 @@ func (w *world) goBack(n *harness.Node, backup string) {
 	require.NoError(w.t, w.restore(n, backup))
 }
 
-func (w *world) awaitStatus(n *harness.Node, met func(wire.Cluster) bool) (status wire.Cluster) {
+func (w *world) awaitStatus(n *harness.Node, met func(wire.Cluster) bool) wire.Cluster {
 	w.t.Helper()
-	harness.Await(w.t, func() error {
-		output, err := n.Try(w.t, "cluster", "status", "--json")
-		if err != nil {
-			return err
-		}
-		status = wire.Cluster{}
-		require.NoError(w.t, json.Unmarshal([]byte(output), &status))
-		if !met(status) {
-			return fmt.Errorf("the cluster is not as awaited: %s", output)
-		}
-		return nil
-	})
-	return status
+	return harness.AwaitCluster(w.t, n, met)
 }
 
 func allRewritten(c wire.Cluster) bool { return c.Window.Rewritten == c.Head }
@@ -188,16 +173,7 @@ func voters(count int) func(wire.Cluster) bool {
 }
 
 func (w *world) health(n *harness.Node, status int, text string) error {
-	answer, err := http.Get(n.URL + "/xrpc/_health")
-	if err != nil {
-		return err
-	}
-	defer answer.Body.Close()
-	body, err := io.ReadAll(answer.Body)
-	if err == nil && (answer.StatusCode != status || !strings.Contains(string(body), text)) {
-		err = fmt.Errorf("health is %d %s", answer.StatusCode, body)
-	}
-	return err
+	return n.HealthIs(w.t.Context(), status, text)
 }
 
 func (w *world) awaitHealth(n *harness.Node, status int, text string) {

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -131,21 +130,9 @@ func (w *world) storedAt(addr string) (total int64) {
 	return total
 }
 
-func (w *world) await(met func(wire.Cluster) bool) (status wire.Cluster) {
+func (w *world) await(met func(wire.Cluster) bool) wire.Cluster {
 	w.Helper()
-	harness.Await(w.T, func() error {
-		output, err := w.first.Try(w.T, "cluster", "status", "--json")
-		if err != nil {
-			return err
-		}
-		status = wire.Cluster{}
-		require.NoError(w, json.Unmarshal([]byte(output), &status))
-		if !met(status) {
-			return fmt.Errorf("the cluster is not as awaited: %s", output)
-		}
-		return nil
-	})
-	return status
+	return harness.AwaitCluster(w.T, w.first, met)
 }
 
 func (w *world) status() wire.Cluster { return w.await(func(wire.Cluster) bool { return true }) }
