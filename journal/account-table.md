@@ -97,7 +97,7 @@ It is now parsed once, while it is copied, and each range's index is sized once 
 | Opening a journal of 2.8 GB, on 4 cores of a busy machine | s | CPU-s |
 |---|---|---|
 | Before | 7.4, 5.9, 5.3 | 26, 19, 18 |
-| Parsed once, in an earlier round | 4.4, 4.4, 6.3 | 15, 15, 19 |
+| Parsed once, in an earlier run | 4.4, 4.4, 6.3 | 15, 15, 19 |
 | And sized once | 3.1, 3.4, 2.8 | 10, 12, 9 |
 | The same with nothing cached | 7.2, 6.7, 7.6 | 15, 12, 20 |
 

@@ -97,6 +97,6 @@ Both wrong accounts lacked one record and had had no `sync`, on a host that had 
 | P5 | No live reader was skipped. Expired cursors and slow consumers were not tried |
 | Completeness: every account at its head, and no needless `#sync` | Held |
 | An app ends with a true copy | Broken twice, as above; held in the last run |
-| Zones, upgrades, and the brief's scale | Not tried |
+| Zones, upgrades, and the full scale | Not tried |
 
 The reference PDS took only about 15 commits/s there, and was not in the same run as the other hosts.

@@ -55,7 +55,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K49 | Open: a stranger who copies a rev can cause one `#sync` before an account's first commit or in its first hour; later ones are fixed (H4); `TestAStrangerWhoCopiesARevCausesNoSync`. Slots of the cache cost only time, and break no promise |
 | K50 | Not shown: 100 and 400 hosts that delivered an event on each connection and then left frames unfinished delayed new hosts by at most 62 ms (E1). Bodiless requests give way after 250 ms, `TestUnfinishedRequestsGiveWayAndConsumersDoNot`; a flood was not run again |
 | K51 | Fixed (K51): parked commits are moved out, whatever is being released, `TestParkedCommitsAreMovedOutOfExtentsWhoseRoomIsWanted`. If parked commits alone fill the stores, the feed still waits 5 s for them, since the only other way is to drop valid commits sooner |
-| K52 | Breaks no promise: the brief makes the directory the authority, and the protocol signs neither `#identity` nor `#account` |
+| K52 | Breaks no promise: P3 makes the directory the authority, and the protocol signs neither `#identity` nor `#account` |
 | K53 | Breaks no promise: it is what the operator asks for with `--allow-private-hosts`, which is off by default, and link-local and metadata addresses stay refused |
 | K54 | Fixed where the proxy sets any forwarding header (N17), `TestGuessesThroughAnUndeclaredProxyAreLimited`. Otherwise no fix is possible beyond 40 guesses a second: of [three rules that were tried](attempts-K26-K54-K76.md), two let twelve guesses keep the operator out, and the third gave a guesser no limit |
 | K55 | Breaks no promise: whoever has the cluster secret can already join as a node and make every call, so the token adds no power. The old secret must work during a rotation, or that would stop the feed, and it ends with the second restart |
@@ -85,10 +85,10 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K79 | Fixed (K79, Q27, W8), `TestAHostThatCannotListIsAskedAboutEachAccount`. After a rewind no fix is possible, since revs never go back; consumers are told (K120) |
 | K80 | Breaks no promise: the chain is of delivered commits, hosts keep no earlier ones, and a held account is resynced when it is let through (`TestOnlySurplusAccountsAreHeld`) |
 | K81 | No fix is possible: to deliver a commit again and to erase it exclude each other. It takes an operator's `redact --yes`, and the seq then replays as an explicit takedown |
-| K82 | Breaks no promise: the brief asks that seqs only increase and that a break be an explicit resync. A lone node cannot tell its disk from an older copy, so without the jump it could use a seq twice |
+| K82 | Breaks no promise: P1 and P2 ask that seqs only increase and that a break be an explicit resync. A lone node cannot tell its disk from an older copy, so without the jump it could use a seq twice |
 | K83 | Breaks no promise: the break is announced, as P2 asks. What `tap` makes of a `#sync` is not the relay's to change |
 | K84 | Breaks no promise: until the stores have said what they hold after a restore, the relay cannot tell lost events from late ones, and 1011 asks the consumer to reconnect with its cursor. Nothing is skipped, `TestNothingIsLostBeforeTheStoresOfARestoredClusterReturn` |
-| K85 | Fixed before this round, `TestARedactedAccountsCommitsReachNoStore`, `TestAnEventThatWaitedThroughARedactionIsAskedAboutAgain` |
+| K85 | Fixed before these verdicts, `TestARedactedAccountsCommitsReachNoStore`, `TestAnEventThatWaitedThroughARedactionIsAskedAboutAgain` |
 | K86 | Fixed (K86), `TestSegmentsOfReplacedEntriesAreFreed`. The third seed was the audit's own race with the leader's next pass, which drops the lost node (`TestRereplicate`). The 3,900 seeds were not run again |
 | K87 | Not shown: a check with 4,799 moves at afaf386 had no such violation. The soak did not fit on the machine's disk |
 | K88 | Not shown: two more runs of [`loss-at-peak`](last-round-runs.md) recovered within 40 s of the kill |
@@ -117,7 +117,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K111 | Breaks no promise: a weakness of the checker, which is unchanged. The relay's own statuses have exact tests in `test/regress/repair` (W9) |
 | K112 | Breaks no promise: a weakness of the simulator, which is unchanged |
 | K113 | Breaks no promise: a weakness of those runs. Later checks cut the power of real processes' disks, and lost nothing |
-| K114 | Breaks no promise: this round's model-run checks had power cuts, slow disks, buckets, five voters and upgrades, though not scale |
+| K114 | Breaks no promise: the model-run checks of afaf386 had power cuts, slow disks, buckets, five voters and upgrades, though not scale |
 | K115 | Breaks no promise: it is a weakness of the tests. The rules have staged tests in `consensus/core`, and 1,650 further seeds of `test/dst` passed |
 | K116 | Breaks no promise: CI plants the bugs and needs the public test sets. The vector tests can run only on a processor that runs the vector code |
 | K117 | Not shown: B2, Google's storage and a running indigo cannot be reached from the tests, so the first two are tried only against a fake with their known refusals (`TestServersThatRefuseExtras`). Python's `atproto`, and the older tests against a2066bc, were not tried |

@@ -1,4 +1,4 @@
-# The large fault runs after the last round's fixes
+# The large fault runs before the fifth release
 
 One virtual machine of 32 cores with AVX-512 IFMA and one disk, with nothing else running. Its host took up to 7% of the CPU time. Limits, workloads and seeds are unchanged, and each figure is one run.
 

@@ -30,7 +30,7 @@ So its cursor moves only once it stays with one node for 30 s. Our own clock wou
 Three of 1,600 accounts that moved and moved back lost two commits. Each had stayed for 2 s on a quiet host that was being redialled after a node's fault. The relay was right to refuse the first, and a `#sync` named the second.
 The checker took the relay to be behind only if another event of that host had waited too, or a twentieth of all events. Quiet hosts are dialled last, and have neither.
 
-Hosts now record their subscriptions. Allowing any later subscription that asks for the commit again would be too loose, since a refused commit holds the cursor for 30 s however promptly it was read. A first version asked only that each earlier subscription had ended within 10 s. A reviewer showed that this excused a healthy reader that dropped the commit and was redialled later for another reason.
+Hosts now record their subscriptions. Allowing any later subscription that asks for the commit again would be too loose, since a refused commit holds the cursor for 30 s however promptly it was read. A first version asked only that each earlier subscription had ended within 10 s. A model-run review showed that this excused a healthy reader that dropped the commit and was redialled later for another reason.
 So a subscription that had the commit for 2 s must now have met a fault by then. Where faults come from outside, a healthy event that took 2 s stands for one.
 
 ## A drawn fault that no relay of three voters survives alone

@@ -28,7 +28,7 @@ always because something overtook what waited. So here **nothing of the account 
 | For where the records wait | |
 |---|---|
 | All pieces on the stores before the `sync`, as first planned | Their extents need pins, reparking and erasure, as parked commits do, for up to 32 GB. And a stored piece cannot be amended, so it needs a mask |
-| **On the sender's disk, verified whole before the `sync`** | A host that dies then leaves no account empty, which was the plan's reason. If the sender dies too, the account is partial until the host returns, and consumers get `RecordsOwed` |
+| **On the sender's disk, verified whole before the `sync`** | A host that dies then leaves no account empty, which was the reason to store every piece first. If the sender dies too, the account is partial until the host returns, and consumers get `RecordsOwed` |
 
 | For the pace | |
 |---|---|

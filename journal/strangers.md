@@ -70,7 +70,7 @@ The load was 1,000 commits/s of 5.5 KB; 2,000 for the hang-ups; and 200 of 72 KB
 The first of the three large `too-many-hosts` runs missed the 250 ms. Its worst seconds came before the strangers began, and the cause was not found.
 An earlier large `no-body` run gave 344 ms, when all 15,000 clients dialled at one instant from the consumer's own process. They now start over 1.5 s.
 
-A reviewer ran the scenarios again without the capped buffers and the spread dials, once each, at a load average of 40 to 90.
+A model-run review ran the scenarios again without the capped buffers and the spread dials, once each, at a load average of 40 to 90.
 
 | Input | Worst 10 s p99 in ms | Generator's lag, p99 |
 |---|---|---|
