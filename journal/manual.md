@@ -35,3 +35,35 @@ Smaller facts that left it:
 - Segments stay on the stores while any node has the old bucket's address, or the new bucket lacks the newest segment. A node that alone cannot read the bucket is unhealthy.
 - The retention that fits leaves out time in which hosts wait for room, so it can be unknown.
 - A far edge is never demoted for its distance, and feeds no edge outside its zone.
+
+## The third cut
+
+`docs/` had 15,800 words by `wc -w`, and a sample of 390 in a file of its own. The same rule applied, with one more: nothing that `--help` says is repeated. The glossary went, since each page explains its words or links to them. About 240 words on virtual time moved to `test/README.md`, and so were not saved. The result is about 14,500 with the sample, of which 1,500 are the tables' bars and other punctuation. No caveat left the promises.
+
+**The sample is on the consumers' page again.** Moving it out had saved a reader nothing, and left three cases of [W8](bugs/bug-W8-untold.md) with no verdict, since they run it from that page. Nothing was wrong with those cases, so they were not replaced. `silent-gap`, `silent-deleted` and `silent-tombstone` hold unchanged at 76df7134.
+
+A model-run walk on loopback took the demo (scaled down), a backfill, the short sample, one node grown to three zones, the moderation commands, a redaction, a backup, a restore and a removal. It did not take the steps for indigo, Kubernetes or a bucket. The pages' names and numbers were compared with the source. Three things were false:
+
+- Two voters' clocks were said to prove the time. Only the directory or a host can bear one out.
+- `driftwood_edge_consumers` was said to have a state `broadcast`.
+- Four labels of refusals were missing.
+
+Limits that left the manual, and where they are set, under `internal/`:
+
+| Limit | In |
+|---|---|
+| A host has 5 minutes to begin an export, and must then send 16 KiB/s, or 128 KiB/s beyond 32 MiB or 50,000 tree nodes | `role/repair/download.go` |
+| Sweeps learn 200 accounts a second on each node. Without `listRepos`, a host is asked about 150 a minute | `role/repair/repairer.go`, `unlisted.go` |
+| A host that answers no ping is dialled again within about 30 s. An unreadable frame is skipped after three more tries, and the host is swept. One that resets is read from its oldest event | `role/ingest/stream` |
+| An event that is set aside counts as refused after 30 s of contradiction. Its host has a minute to replay it, on a stream with no break since | `role/ingest/triage` |
+| A host's HTTP header may take 16 KiB | `outside/outbound/client.go` |
+| A large message is cut if it stalls for 2 s while another waits | `role/ingest`, `role/edge/socket/listen.go` |
+| A request of over 8 KiB is cut if it stalls for 1 s. A feed's URL may have 100 different parameters | `api/port/port.go`, `role/edge/admit/request.go` |
+| Loopback gets 40 tries of the password a second, unless it is a proxy | `api/admin/auth.go` |
+| A record becomes a note if its commit's JSON exceeds three times its CBOR plus 2 MiB | `atproto/event/records.go` |
+| A store reserves an eighth of its room, up to 1 GiB, for rewriting, and exceeds a `--max-disk` of under 16 MiB | `cluster/model/node.go`, `role/store/disk/workspace.go` |
+| Parked commits can delay an erasure for an hour if the stores are full | `role/sequencer/state/storage/pins.go` |
+| Kept accounts are spot-checked against their heads, and one that differs is sent anew | `role/backfill/check.go` |
+| With five voters, an event waits up to 1 s for a third store, so that the feed can go on without any two nodes | See [degraded-machines](degraded-machines.md) |
+
+**What is left.** The promises' limits are still the hardest text to read. `scenarios/README.md` has 5,600 words, and was not cut.

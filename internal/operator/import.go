@@ -34,7 +34,8 @@ type hostsImport struct {
 }
 
 func (*hostsImport) Help() string {
-	return "A file has one host a line, or is a table with a column headed hostname, host or url, or is JSON from listHosts. Hosts marked banned are banned here too. " +
+	return "A file has one host a line, with # comments, or is a table with a column headed hostname, host or url, JSON from listHosts, or the output of 'goat relay host list'. " +
+		"It may have 32 MB, and one bad line stops the import. Known hosts are not changed, except that those marked banned are banned here too. " +
 		"With the other relay's admin password, its takedowns, domain bans, limits and host cursors come as well."
 }
 
