@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -120,8 +121,11 @@ func (n *Node) sendSnapshot(ctx context.Context, to Member) error {
 	return err
 }
 
-// awaitTurn lets one member fetch at a time, since each takes up to half of the link. A turn lapses, or a slow member would keep all others waiting.
+// awaitTurn lets one learner fetch at a time, since each takes up to half of the link. A turn lapses, or a slow one would keep all others waiting.
 func (n *Node) awaitTurn(ctx context.Context, to Member) (end func(), err error) {
+	if slices.ContainsFunc(n.Status().Voters, func(m Member) bool { return m.ID == to.ID }) {
+		return func() {}, nil // the quorum may be waiting for it
+	}
 	n.restoring.RLock()
 	length := time.Duration(n.replica.machine.Bytes()/turnRate) * time.Second
 	n.restoring.RUnlock()
