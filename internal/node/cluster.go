@@ -234,7 +234,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	beat.Vitals.Progress = n.probes.Progress()
 	if n.ingest != nil {
 		beat.Vitals.Throttle, beat.Vitals.IngestCleared = n.ingest.Throttle(), min(n.ingest.Cleared(), n.entries.Cleared())
-		beat.Vitals.Unstored = n.ingest.Unstored()
+		beat.Vitals.Unstored, beat.Vitals.Surging = n.ingest.Unstored(), n.ingest.Surging()
 		n.ingest.Measure(&beat.Vitals.Progress)
 	}
 	if n.edge != nil {

@@ -60,6 +60,8 @@ type Vitals struct {
 	Unstored bool `cbor:",omitempty"`
 	// Throttle is set while an ingest node holds hosts back because of load.
 	Throttle model.Throttle `cbor:",omitempty"`
+	// Surging is set while it reads a backlog or a flood.
+	Surging bool `cbor:",omitempty"`
 }
 
 // Audience is an edge's consumers.
@@ -70,7 +72,7 @@ type Audience struct {
 	Output          float64 // bytes a second
 	// Delay is how far the typical one of those is behind, and Slip how far the slowest that a drain waits for.
 	Delay, Slip time.Duration
-	// Behind is the part of those for which the edge itself has lacked an event. It is 0 only while the edge follows no feed.
+	// Behind is how long the edge itself has lacked an event, beyond the time for a burst. It is 0 only while the edge follows no feed.
 	Behind time.Duration `cbor:",omitempty"`
 	// Unqueued is set while the pongs of most of them show no queue on the way.
 	Unqueued bool `cbor:",omitempty"`

@@ -40,6 +40,9 @@ func For(paced bool) Tuning {
 	return Tuning{target: 90 * ms, mostBase: 400 * ms, hearing: 200 * ms, span: 400 * ms, settle: 500 * ms, stop: 500 * ms, daring: 0.3}
 }
 
+// Burst is how long consumers may take over events that come together.
+func (t Tuning) Burst() time.Duration { return t.burst }
+
 // Among is for one of several flows that may all try a higher rate at once.
 func (t Tuning) Among(flows int) Tuning {
 	t.flows = flows

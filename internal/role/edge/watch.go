@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/governor"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/pace"
@@ -101,7 +102,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 	audience.Output, w.balanced = (3*w.vitals.Load().Output+float64(w.streams.Sent.Swap(0))/now.Sub(w.balanced).Seconds())/4, now
 	audience.Unqueued = all.Unqueued()
 	if status.Running {
-		audience.Behind = max(status.Behind, time.Microsecond)
+		audience.Behind = max(status.Behind-governor.For(beatReply.Paced).Burst(), time.Microsecond)
 	}
 	w.vitals.Store(&audience)
 	memory, files := w.cache.Tend(now, w.streams.Trimmed.Load())

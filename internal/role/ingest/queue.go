@@ -121,3 +121,14 @@ func (in *Ingest) Throttle() model.Throttle {
 	defer s.loop.queue.Unlock()
 	return s.loop.queue.Throttle(time.Now())
 }
+
+// Surging reports that the node reads a backlog or a flood, as fast as the consumers allow.
+func (in *Ingest) Surging() bool {
+	s := in.current.Load()
+	if s == nil {
+		return false
+	}
+	s.loop.queue.Lock()
+	defer s.loop.queue.Unlock()
+	return s.loop.queue.Surging(time.Now())
+}

@@ -27,6 +27,8 @@ const (
 	roomHorizon = 30 * time.Second
 	// After a restart a crowd of consumers may be on its way back, so the first backlog waits so long at the floor.
 	crowdsReturn = 1500 * time.Millisecond
+	// surgeMemory is how long a surge may take to leave the edges' queues.
+	surgeMemory = 1500 * time.Millisecond
 	// budgetBurst is how long an unused budget adds up.
 	budgetBurst = 100 * time.Millisecond
 )
@@ -45,6 +47,7 @@ type budget struct {
 	spent, used, passed, own float64
 	began, heard             time.Time
 	drained                  time.Time // when a host that returned with a backlog last drew on it
+	surged                   time.Time // when it last carried a fifth of the traffic
 }
 
 func (b *budget) refill(now time.Time) {
@@ -77,6 +80,9 @@ func (b *budget) collect(owed *float64) bool {
 func (b *budget) step(p Pressure, now time.Time) {
 	elapsed := max(now.Sub(b.heard), PressureInterval).Seconds()
 	b.used, b.own = b.used+(b.spent/elapsed-b.used)/4, b.own+(b.passed/elapsed-b.own)/4
+	if b.spent > 0 && 4*b.used > b.own {
+		b.surged = now
+	}
 	if b.began.IsZero() && b.spent+b.passed > 0 {
 		b.began = now
 	}

@@ -247,6 +247,9 @@ func (q *Queue) Throttle(now time.Time) model.Throttle {
 	return q.throttle
 }
 
+// Surging reports that much of the traffic has lately been beyond the hosts' own pace, and so follows the consumers.
+func (q *Queue) Surging(now time.Time) bool { return now.Sub(q.budget.surged) < surgeMemory }
+
 // Report returns what has held a host back since its last report, and its use of the disk.
 func (q *Queue) Report(l *Lane, now time.Time) (cause model.Throttle, use model.DiskUse) {
 	if l.wait(now) >= noticeable {

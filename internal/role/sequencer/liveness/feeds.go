@@ -39,8 +39,19 @@ func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contac
 		}
 	}
 	for _, id := range late {
-		if prompt >= promptPerLate*spent && (!r.crowded[id] || lags[id] > fullLinkFloor) {
+		if prompt >= promptPerLate*spent && (!r.crowded[id] && !surges(contacts) || lags[id] > fullLinkFloor) {
 			r.blame(id, cmp.Or(r.late[id].cause, slowFeed), lags[id])
 		}
 	}
+}
+
+// surges reports whether a third of the bytes are read by nodes with a backlog or a flood. Those go as fast as the slowest edge allows, so one always lags.
+func surges(contacts map[model.NodeID]Contact) bool {
+	intake := map[bool]float64{}
+	for _, c := range contacts {
+		if c.alive() {
+			intake[c.Vitals.Surging] += c.Vitals.Progress.Intake
+		}
+	}
+	return 2*intake[true] > intake[false]
 }

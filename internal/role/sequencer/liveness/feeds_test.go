@@ -47,6 +47,11 @@ func TestFeedsThatLoadHoldsBackMoveLittleOrNothing(t *testing.T) {
 		require.Zero(t, c.demotions, "of %d", nodes)
 	}
 	c := newCourt(9, 1)
+	c.report = func(id model.NodeID, contact *Contact) {
+		contact.Vitals.Surging, contact.Vitals.Behind = true, ms+600*ms*time.Duration(id/9)
+	}
+	c.run(time.Minute)
+	require.Zero(t, c.demotions, "a drain goes as fast as the slowest edge")
 	for victim := range model.NodeID(3) {
 		c.starve(9 - victim)
 		c.run(1500 * ms)
