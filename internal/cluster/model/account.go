@@ -86,8 +86,6 @@ type Account struct {
 	// ParkedRev is the highest rev among them.
 	Parked    uint32
 	ParkedRev tid.TID
-	// Parkings numbers the one that came last.
-	Parkings uint32 `cbor:",omitempty"`
 	// Trouble is the last cause of a mark, for operators. It outlives the mark.
 	Trouble   string
 	TroubleAt time.Time
@@ -171,12 +169,11 @@ type Basis struct {
 	Mark      uint64
 	Parked    uint32
 	ParkedRev tid.TID
-	Parkings  uint32 `cbor:",omitempty"`
 }
 
 // Basis is what a finding needs of the account.
 func (a Account) Basis() Basis {
-	return Basis{DID: a.DID, Identity: a.Identity, Head: a.Head, StatusSeq: a.StatusSeq, Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Parkings: a.Parkings}
+	return Basis{DID: a.DID, Identity: a.Identity, Head: a.Head, StatusSeq: a.StatusSeq, Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev}
 }
 
 // FindingKind says what a check found.

@@ -54,3 +54,12 @@ func TestASeedRepeatsExactly(t *testing.T) {
 	}
 	require.Equal(t, runs[0].String(), runs[1].String())
 }
+
+// A change to the simulation can reshuffle these, so each has a staged test too.
+func TestTheSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{8013069} {
+		_, err := simulate(seed, sabotage{}, io.Discard)
+		require.NoError(t, err)
+	}
+}

@@ -137,7 +137,7 @@ func (a *account) export(did string) model.Account {
 		Refused: seen.Refused != 0, RefusedRev: seen.Refused, Rewound: seen.Course == rewound, Stalled: unixOrZero(seen.StalledAt),
 		TakenDown: a.Ban.TakenDown, WithHost: a.Ban.WithHost, DownWith: a.Ban.Hosts, Held: a.Place.Held, Miscounted: a.gone() != a.Place.Uncounted,
 		Moved: a.Move.Former != 0, Returned: a.Move.Returned, Vouched: a.Move.Vouched,
-		Parked: a.Parked.Count, ParkedRev: a.Parked.Rev, Parkings: a.Parked.Last, Rereading: a.Parked.Mislaid.Reread > told.Head.Rev,
+		Parked: a.Parked.Count, ParkedRev: a.Parked.Rev, Rereading: a.Parked.Mislaid.Reread > told.Head.Rev,
 		Trouble: a.Note.Text, TroubleAt: unixOrZero(a.Note.At),
 	}
 	if a.Place.Due {

@@ -21,7 +21,7 @@ func (m *Machine) Take(f *model.Finding) (_ model.Account, more int) {
 		case model.Stalled:
 			m.takeStall(a, f)
 		case model.Named:
-			m.vouch(a, f.Head.Rev, f.Basis.ParkedRev, f.Stands)
+			m.vouch(a, f.Head.Rev, &f.Basis, f.Stands)
 			m.release(a)
 		case model.Resynced:
 			more = m.resync(a, f)
@@ -62,7 +62,7 @@ func (m *Machine) takeInStep(a open, basis *model.Basis) {
 	}
 	if a.flows() && a.listable() {
 		a.Move.Settling = false
-		m.vouch(a, max(a.Told.Head.Rev, a.Told.Listed.Rev), 0, false)
+		m.vouch(a, max(a.Told.Head.Rev, a.Told.Listed.Rev), new(model.Basis), false)
 	}
 }
 
@@ -99,7 +99,7 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 	if f.Frame == nil {
 		m.judgeByDate(a)
 	} else if a.doubts(f.Head.Rev) {
-		m.vouch(a, f.Head.Rev, f.Basis.ParkedRev, false)
+		m.vouch(a, f.Head.Rev, &f.Basis, false)
 	}
 	for steps := 0; steps < ReleaseStep && more < stepBytes; steps++ {
 		if m.readAgain(a) {
@@ -125,7 +125,7 @@ func (m *Machine) passOver(a open, f *model.Finding) bool {
 	case next.Claim.Head.Rev <= f.Head.Rev: // no #sync passes a commit whose stores may return
 		return false
 	case next.place() < max(head.Rev, f.Head.Rev): // a fork, which the host has left only if its export is the newer
-		left := f.Frame != nil && next.Claim.Head.Rev <= f.Basis.ParkedRev && next.Number <= f.Basis.Parkings
+		left := f.Frame != nil && next.Claim.Head.Rev <= f.Basis.ParkedRev && next.Number <= f.Basis.Mark
 		if left {
 			m.take(a, next)
 		}

@@ -18,7 +18,6 @@ const maxParkedPerHost = 1 << 16
 // parking sums up an account's parked commits.
 type parking struct {
 	Count uint32
-	Last  uint32  // the Number of the one that came last
 	Rev   tid.TID // the highest, also if that is mislaid
 	From  tid.TID // none has a lower place
 	// Sync is the rev of the host's newest parked #sync. Those before it need wait for no gap to close.
@@ -36,8 +35,8 @@ func (k *parking) include(c *model.Claim) {
 type parkedCommit struct {
 	Claim model.Claim
 	At    storage.Spot
-	// Number is its turn among the account's. After a rewind, revs do not show that.
-	Number uint32 `cbor:",omitempty"`
+	// Number is that of the question that it raised. After a rewind, revs do not show what came first.
+	Number uint64 `cbor:",omitempty"`
 
 	// suffix ends its key: its place, and from Version6 on its rev and kind, so that no commit displaces another.
 	suffix []byte
@@ -67,8 +66,7 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
 	}
 	byPlace := ledger.Number(uint64(place))
 	p := &parkedCommit{Claim: *c, At: at, suffix: slices.Concat(byPlace, ledger.Number(uint64(c.Head.Rev)), []byte{byte(c.Kind)})}
-	a.Parked.Last++
-	p.Number = a.Parked.Last
+	p.Number = m.Totals.LastMark + 1
 	for _, suffix := range [][]byte{p.suffix, byPlace} { // a commit that is read again replaces its row
 		twin := &parkedCommit{Claim: model.Claim{DID: a.did}, suffix: suffix}
 		if m.Check(m.Write.Get(twin.key(), ledger.Into(twin))); twin.Claim.Head.Rev == c.Head.Rev && twin.Claim.Kind == c.Kind {

@@ -133,19 +133,19 @@ func (v *move) disowns(c *model.Claim) bool {
 	return rev < v.Vouched && v.datedAway(rev) || v.Returned && rev > v.Vouched && v.Denied.Includes(c.Host, c.Epoch, c.HostSeq, rev)
 }
 
-// vouch takes the head that the host has named, once its stream has come as far. Asked is the highest rev that was parked when it was asked.
-func (m *Machine) vouch(a open, named, asked tid.TID, stands bool) {
+// vouch takes the head that the host has named, once its stream has come as far.
+func (m *Machine) vouch(a open, named tid.TID, asked *model.Basis, stands bool) {
 	if !a.Move.Returned {
 		return
 	}
 	v := &m.change(a).Move
 	if stands {
-		m.dropStrays(a, named, asked)
+		m.dropStrays(a, named, asked.ParkedRev, asked.Mark)
 	} else {
-		m.dropStrays(a, named, 0)
+		m.dropStrays(a, named, 0, asked.Mark)
 	}
 	// The first head may be from before the account left. A later one was made here, after every stray.
-	ends := (v.Named || v.Left == 0) && named > v.Vouched && (stands || asked <= named)
+	ends := (v.Named || v.Left == 0) && named > v.Vouched && (stands || asked.ParkedRev <= named)
 	v.Returned, v.Vouched, v.Named = !ends, max(v.Vouched, named, 1), true
 }
 
@@ -155,7 +155,7 @@ const maxJudgedAgain = 64
 // judgeByDate is for when the parked commits can wait no longer for the host's word.
 func (m *Machine) judgeByDate(a open) {
 	if highest := a.Parked.Rev; a.doubts(highest) {
-		m.dropStrays(a, highest+1, 0)
+		m.dropStrays(a, highest+1, 0, 0)
 		if a.Move.Vouched = max(a.Move.Vouched, a.Parked.Rev); a.Parked.Count > maxJudgedAgain {
 			if a.Move.Returned = false; a.Move.Dated {
 				a.Move.Vouched = max(a.Move.Vouched, a.Move.Since) // so dates decide for what is still to come
@@ -166,7 +166,8 @@ func (m *Machine) judgeByDate(a open) {
 
 // dropStrays follows the history back from a named head, and drops the parked commits that are beside it, or above it up to a rev.
 // Where it has a gap, those are dropped that are dated between the account's departure and its return.
-func (m *Machine) dropStrays(a open, named, denied tid.TID) {
+// Dates also decide for those that came after both the question and that history, since the host may have rewound.
+func (m *Machine) dropStrays(a open, named, denied tid.TID, question uint64) {
 	var parked []*parkedCommit
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { parked = append(parked, p); return true })
 	roots := map[cid.CID]bool{a.Told.Head.Root: true}
@@ -177,21 +178,22 @@ func (m *Machine) dropStrays(a open, named, denied tid.TID) {
 	k, v := &m.change(a).Parked, &a.Move
 	k.Rev, k.Sync = 0, 0
 	child := &model.Claim{Kind: model.ClaimCommit, Since: named} // the oldest that is known to be in the history
+	covered := question
 	for _, p := range parked {
 		c, keep := &p.Claim, true
 		switch rev := c.Head.Rev; {
 		case rev > named:
-			if keep = rev > denied; !keep && rev > v.Denied.Rev {
+			if keep = rev > denied || p.Number > question; !keep && rev > v.Denied.Rev {
 				v.Denied = model.Relayed{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Rev: rev}
 			}
 		case rev == child.Head.Rev: // a #sync of the same head
 		case rev == child.Since || child.LacksSince() && c.Head.Root == child.PrevData || rev <= v.Vouched:
-			child = c
+			child, covered = c, max(covered, p.Number)
 		case child.Kind == model.ClaimCommit && (rev > child.Since && !child.LacksSince() || child.LacksSince() && roots[child.PrevData]):
-			keep = false
+			keep = p.Number > covered && !v.datedAway(rev)
 		default:
 			if keep = !v.datedAway(rev); keep {
-				child = c
+				child, covered = c, max(covered, p.Number)
 			}
 		}
 		if keep {

@@ -127,7 +127,6 @@ func (s *seen) packTrouble(p *codec.Packer) {
 
 func (k *parking) pack(p *codec.Packer) {
 	codec.Number(p, &k.Count)
-	codec.Number(p, &k.Last)
 	codec.Number(p, &k.Rev)
 	codec.Number(p, &k.From)
 	codec.Number(p, &k.Sync)

@@ -118,7 +118,7 @@ func (m *Machine) setHead(a open, kind event.Kind, head model.Head, at storage.S
 		seen.follow()
 	}
 	if max(a.Parked.Rev, a.Parked.Mislaid.Reread) <= head.Rev {
-		a.Parked = parking{Count: a.Parked.Count, Last: a.Parked.Last, From: a.Parked.From}
+		a.Parked = parking{Count: a.Parked.Count, From: a.Parked.From}
 	}
 }
 

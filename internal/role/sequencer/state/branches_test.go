@@ -1,0 +1,52 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// AC1. The host rewinds behind a gap, and sets its clock back, so the dead branch has the highest rev.
+func TestADeadBranchDisownsNoCommitThatCameAfterIt(t *testing.T) {
+	for name, judge := range map[string]func(*rig, model.Account){
+		"at a deactivation": func(r *rig, _ model.Account) { r.submit(r.status(alice, "deactivated"), r.status(alice, "")) },
+		"with no export": func(r *rig, before model.Account) {
+			r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: before.Basis(), Head: model.Head{Rev: minute(63)}}})
+		},
+		"named before the rewind": func(r *rig, before model.Account) { r.named(before, minute(69)) },
+		"denied after it":         func(r *rig, before model.Account) { r.named(before, minute(61)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := awayForAnHour(t)
+			r.submit(r.commit(alice, minute(61), minute(69)))
+			before := r.get(alice)
+			first, second := r.commit(alice, minute(61), minute(62)), r.commit(alice, minute(62), minute(63))
+			r.submit(first, second)
+			judge(r, before)
+			r.resync(r.get(alice), minute(63))
+			require.Subset(t, r.feed(), []string{label(first) + " as sync", label(second)})
+			require.Zero(t, r.get(alice).Parked)
+		})
+	}
+}
+
+func TestWithNoWordFromTheHostALaterCommitDisownsAnUndatedStray(t *testing.T) {
+	r := returnsAfterAnHour(t, false)
+	stray, valid, pause := r.commit(alice, minute(0), minute(30)), r.commit(alice, minute(0), minute(61)), r.status(alice, "deactivated")
+	r.submit(stray, valid, pause)
+	r.expect(label(valid), label(pause))
+}
+
+func TestAnExportDropsNoLaterForkThoughAllThatWasParkedHasGoneMeanwhile(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 9))
+	before := r.get(alice)
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, FromFeed: true}}}})
+	r.resolve(alice, hostA, key1)
+	r.submit(r.commit(alice, 3, 5))
+	r.resync(before, 4)
+	r.resync(r.get(alice), 5)
+	require.Contains(t, r.feed(), "alice 3>5 as sync")
+}
