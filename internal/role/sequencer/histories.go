@@ -53,8 +53,8 @@ func (ids *identities) readHistory() error {
 	return nil
 }
 
-// clearStrangers takes the revs out of each refusal from a host that the account has never had.
-func (ids *identities) clearStrangers(claims model.Claims) {
+// clearStrangers takes the revs out of each refusal from a host that the account has never had, and lists those from one that it has.
+func (ids *identities) clearStrangers(claims model.Claims) (former []int) {
 	for i := range claims {
 		c := &claims[i]
 		if c.Kind != model.ClaimRefusal || c.Head.Rev == 0 {
@@ -66,13 +66,19 @@ func (ids *identities) clearStrangers(claims model.Claims) {
 			history = *known
 		}
 		ids.mu.Unlock()
-		if len(history.All) == 0 || !ids.o.fence.current() || history.Names(ids.o.state.HostName(c.Host)) {
-			continue
-		}
-		if stored, err := ids.o.state.Accounts([]string{c.DID}); err == nil && stored[0].Identity == history.Present {
-			c.Head.Rev, c.Since = 0, 0
+		switch {
+		case len(history.All) == 0:
+		case history.Names(ids.o.state.HostName(c.Host)):
+			if ids.o.state.Summary().View.Reached(model.Version6) {
+				former = append(former, i)
+			}
+		case ids.o.fence.current():
+			if stored, err := ids.o.state.Accounts([]string{c.DID}); err == nil && stored[0].Identity == history.Present {
+				c.Head.Rev, c.Since = 0, 0
+			}
 		}
 	}
+	return former
 }
 
 var errStaleAnswer = errors.New("its answer differs from what it has said before, and its audit log does not lead from that to this")

@@ -94,6 +94,6 @@ func (o *leadership) admit(ctx context.Context, next *arrival) error {
 	}
 	o.metrics.fenceWait.Observe(time.Since(next.received).Seconds())
 	next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
-	o.identities.clearStrangers(next.batch.Claims)
+	next.batch.Former = o.identities.clearStrangers(next.batch.Claims)
 	return o.identities.disputeDoubted(&next.batch, next.watermark)
 }

@@ -94,9 +94,10 @@ func TestOnlyAFormerHostsRefusedCommitCanCauseASync(t *testing.T) {
 			r.readFeed()
 			r.requireBobAt(newHost)
 			ids, host := r.leadership.Load().identities, call(r, control.GetHost, oldHost).Host
+			var former []int
 			believed := func() bool {
 				claims := model.Claims{{Kind: model.ClaimRefusal, DID: bob.DID, Host: host.ID, Head: model.Head{Rev: tid.TID(7)}}}
-				ids.clearStrangers(claims)
+				former = ids.clearStrangers(claims)
 				return claims[0].Head.Rev != 0
 			}
 			require.True(t, believed(), "nothing speaks against it yet")
@@ -108,6 +109,7 @@ func TestOnlyAFormerHostsRefusedCommitCanCauseASync(t *testing.T) {
 				return len(ids.unread) == 0 && (len(history.All) > 0 || !c.audits)
 			})
 			require.Equal(t, c.believed, believed())
+			require.Equal(t, c.former, len(former) == 1)
 
 			r.directory.publish(bob, oldHost)
 			r.directory.publish(bob, newHost)

@@ -169,6 +169,7 @@ func (s *session) submit() {
 		s.leader.serve(func() {
 			s.leader.passFence()
 			for i, message := range messages {
+				message.Former = s.leader.fromFormerHosts(message.Claims)
 				result := s.leader.apply(&state.Command{Batch: message}, s.now)
 				receipts[i] = result.Receipt
 				if !errors.Is(result.Err, control.ErrSessionOver) {

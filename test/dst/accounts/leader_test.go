@@ -160,6 +160,17 @@ func (l *leader) passFence() {
 	}
 }
 
+// fromFormerHosts is what the audit logs say of a batch.
+func (l *leader) fromFormerHosts(claims model.Claims) (former []int) {
+	for i, c := range claims {
+		names := func(id model.Identity) bool { return id.Host == l.HostName(c.Host) }
+		if c.Kind == model.ClaimRefusal && c.Head.Rev != 0 && slices.ContainsFunc(l.world.namedSince(l.world.account(c.DID), 0), names) {
+			former = append(former, i)
+		}
+	}
+	return former
+}
+
 func (l *leader) lookUp(did string) (identity model.Identity, err error) {
 	w := l.world
 	l.serve(func() {

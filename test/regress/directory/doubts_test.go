@@ -87,6 +87,28 @@ func TestAStrangerWhoCopiesARevCausesNoSync(t *testing.T) {
 	w.requireCommits(a.DID, first, w.post(a, w.home))
 }
 
+// AC3. Neither host lists its accounts.
+func TestAnAccountThatMovedToASilentHostIsFoundByItsFormerHostsCommit(t *testing.T) {
+	for name, former := range map[string]bool{"a former host": true, "a stranger": false} {
+		t.Run(name, func(t *testing.T) {
+			w, a := newWorld(t, 1), atptest.NewAccount("moved")
+			mark := atptest.NewAccount("first")
+			passed := w.post(mark, w.home).Seq
+			time.Sleep(10 * time.Second)
+			if former {
+				w.publish(a, w.other)
+			}
+			w.publish(a, w.home)
+			time.Sleep(time.Second)
+			w.post(a, w.other)
+			w.home.Send(t, a.SyncFrame(passed), a.Export(0)) // so only its calls show it
+			time.Sleep(2 * time.Minute)
+			got := harness.Follow(t, w.nodes[0].URL, 0).AwaitHead(t, mark.DID, w.post(mark, w.home).Head.CID)
+			require.Equal(t, former, len(got.Of(a.DID, harness.Sync)) == 1)
+		})
+	}
+}
+
 func TestFirstCommitsThatAMoveOvertookGiveASyncThoughTheirReaderRestarts(t *testing.T) {
 	for _, c := range []struct {
 		restarts bool

@@ -27,6 +27,9 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 			}
 			_, disputed := slices.BinarySearch(b.Disputed, i)
 			verdict = m.judge(h, a, judged, at, disputed)
+			if _, former := slices.BinarySearch(b.Former, i); former && a.Identity.Host != h.Name && m.recent(m.firstRecent(c)) {
+				m.seekFirstCommit(a)
+			}
 			m.settle(a)
 			// Moving a host makes it replay, so replays must not be a reason to move it again.
 			if verdict != model.Replayed {

@@ -20,12 +20,19 @@ func (m *Machine) judgeStranger(h *hosts.Row, a open, c *model.Claim) model.Verd
 		return model.Noted
 	}
 	m.noteUnheard(a, c.Head.Rev)
-	// Its first commit was on its way when it moved. Ingest has verified that, so it is not a stranger's word.
-	if c.Head.Rev != 0 && a.Resolved != 0 && !a.hasHead() && !a.Place.Due {
+	if c.Head.Rev != 0 {
+		m.seekFirstCommit(a)
+	}
+	return model.WrongHost
+}
+
+// seekFirstCommit follows a commit from a former host, which its signature or the audit log shows to be one.
+// On a stranger's word it would let anyone fill another host's checks and its count of accounts.
+func (m *Machine) seekFirstCommit(a open) {
+	if a.Resolved != 0 && !a.hasHead() && !a.Place.Due {
 		m.ask(a, "its first commit was on its way when it moved")
 		m.followMove(a)
 	}
-	return model.WrongHost
 }
 
 // mayBeFormerHosts reports whether to believe the rev of a commit that was refused, unverified, from a host that the directory does not name.
