@@ -25,3 +25,18 @@ func (id Identity) Exists() bool { return id.Host != "" }
 
 // Deleted reports a tombstone, if the account has been looked up.
 func (id Identity) Deleted() bool { return id == Identity{} }
+
+// Stay is the first host of several operations on an account that name more than one, in Unix milliseconds.
+type Stay struct {
+	_           struct{} `cbor:",toarray"`
+	Host        string
+	From, Until int64
+}
+
+// Left is when those operations first named another host than the one that the account had before them, or 0.
+func (s Stay) Left(before string) int64 {
+	if s.Host == before {
+		return s.Until
+	}
+	return s.From
+}

@@ -19,8 +19,8 @@ type Change struct {
 	Several bool
 	// WasAway is set if one of those named another host.
 	WasAway bool
-	// Left is then the Unix milliseconds of the first that did, or 0.
-	Left int64
+	// First is then where they began.
+	First model.Stay
 	// Since is the Unix milliseconds of the first operation from which on its host has been named, or 0.
 	Since int64
 }

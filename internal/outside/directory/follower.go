@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -129,7 +130,7 @@ func (f *follower) take(e entry) {
 	if !e.nullified {
 		f.taken++
 		e.order = f.taken
-		e.Since, e.firstHost, e.first = e.millis, e.Identity.Host, e.millis
+		e.Since = e.millis
 		if earlier, several := f.backlog[e.DID]; several {
 			e.follow(&earlier)
 		}
@@ -142,14 +143,11 @@ func (f *follower) take(e entry) {
 
 // follow makes an entry stand for an earlier one of its account too.
 func (e *entry) follow(earlier *entry) {
-	e.Several, e.WasAway, e.firstHost, e.first, e.changed = true, earlier.WasAway, earlier.firstHost, earlier.first, earlier.changed
+	e.Several, e.WasAway, e.First = true, earlier.WasAway, earlier.First
 	if e.Identity.Host == earlier.Identity.Host {
 		e.Since = earlier.Since
-	} else {
-		e.WasAway, e.changed = true, cmp.Or(e.changed, e.millis)
-	}
-	if e.Left = e.changed; e.firstHost != e.Identity.Host {
-		e.Left = e.first
+	} else if !e.WasAway {
+		e.WasAway, e.First = true, model.Stay{Host: earlier.Identity.Host, From: earlier.Since, Until: e.millis}
 	}
 }
 

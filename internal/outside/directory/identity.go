@@ -95,10 +95,7 @@ type entry struct {
 	millis    int64 // 0 if it is unreadable, which only a feed with seqs can do without
 	cid       string
 	nullified bool // a later entry overrules it
-	// Of the operations that it stands for in a backlog: the first one's host and time, and when the host first changed.
-	firstHost      string
-	first, changed int64
-	order          int // among the entries that a follower has taken
+	order     int  // among the entries that a follower has taken
 }
 
 func (c *Client) readEntry(line []byte) (entry, error) {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 func TestFeedThatGivesItsSeqsOutAgainIsReadAgain(t *testing.T) {
@@ -325,6 +327,8 @@ func TestABacklogTellsWhenAnAccountLeftAndCameBack(t *testing.T) {
 		r := follow(t, start(t, &fakeFeed{ops: 5, dids: 1, hosts: map[int64]int64{4: 1, 5: 1}}), "")
 		r.sync(t)
 		minute := func(n int) int64 { return genesis.Add(time.Duration(n) * time.Minute).UnixMilli() }
-		require.Equal(t, []Change{{DID: "did:plc:0", Identity: r.changes[0].Identity, Several: true, WasAway: true, Left: minute(2), Since: minute(4)}}, r.changes)
+		last := r.changes[0].Identity
+		first := model.Stay{Host: last.Host, From: minute(1), Until: minute(2)}
+		require.Equal(t, []Change{{DID: "did:plc:0", Identity: last, Several: true, WasAway: true, First: first, Since: minute(4)}}, r.changes)
 	})
 }

@@ -91,7 +91,8 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	}
 	changes := make([]state.IdentityChange, len(update.Changes))
 	var repeats, wasAway []int
-	var since, left []int64
+	var since []int64
+	var firsts []model.Stay
 	view := ids.o.state.Summary().View
 	upgraded := view.Reached(model.Version5)
 	for i := range update.Changes {
@@ -108,8 +109,8 @@ func (ids *identities) absorb(update directory.Update) proposal {
 		if upgraded {
 			since = append(since, c.Since)
 		}
-		if view.Reached(model.Version6) {
-			left = append(left, c.Left)
+		if c.WasAway && view.Reached(model.Version6) {
+			firsts = append(firsts, c.First)
 		}
 		if upgraded && c.WasAway {
 			wasAway = append(wasAway, i)
@@ -119,7 +120,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	if update.WentBack && upgraded {
 		kept = max(1, update.Kept.Unix())
 	}
-	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, Left: left, WasAway: wasAway, Kept: kept, Cursor: update.Cursor}})
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, Firsts: firsts, WasAway: wasAway, Kept: kept, Cursor: update.Cursor}})
 }
 
 func (ids *identities) wasForeseen(c *directory.Change) bool {

@@ -141,12 +141,14 @@ func (l *leader) follow(through time.Duration) {
 func fold(ids *state.Identities, c state.IdentityChange, millis int64) {
 	i := slices.IndexFunc(ids.Changes, func(earlier state.IdentityChange) bool { return earlier.DID == c.DID })
 	if i < 0 {
-		ids.Changes, ids.Since, ids.Left = append(ids.Changes, c), append(ids.Since, millis), append(ids.Left, 0)
+		ids.Changes, ids.Since = append(ids.Changes, c), append(ids.Since, millis)
 		return
 	}
-	if ids.Changes[i].Identity.Host != c.Identity.Host {
-		ids.Left[i], ids.Since[i] = cmp.Or(ids.Left[i], ids.Since[i]), millis
-		ids.WasAway = slices.Compact(slices.Sorted(slices.Values(append(ids.WasAway, i))))
+	if host := ids.Changes[i].Identity.Host; host != c.Identity.Host {
+		if at, wasAway := slices.BinarySearch(ids.WasAway, i); !wasAway {
+			ids.WasAway, ids.Firsts = slices.Insert(ids.WasAway, at, i), slices.Insert(ids.Firsts, at, model.Stay{Host: host, From: ids.Since[i], Until: millis})
+		}
+		ids.Since[i] = millis
 	}
 	ids.Changes[i] = c
 }

@@ -210,7 +210,7 @@ func (r *rig) awayBetween(left, back int) {
 	r.now = start.Add(2 * time.Hour)
 	change := IdentityChange{DID: alice, Identity: r.get(alice).Identity, FromFeed: true}
 	r.must(Command{Identities: &Identities{
-		Changes: []IdentityChange{change}, WasAway: []int{0}, Left: []int64{minute(left).Time().UnixMilli()}, Since: []int64{minute(back).Time().UnixMilli()},
+		Changes: []IdentityChange{change}, WasAway: []int{0}, Firsts: []model.Stay{{Host: "c.example.com", From: minute(left).Time().UnixMilli()}}, Since: []int64{minute(back).Time().UnixMilli()},
 	}})
 	r.tickFor(time.Minute)
 	r.feed()
@@ -304,21 +304,4 @@ func TestACommitThatItsHostHasDisownedIsNotParkedAgain(t *testing.T) {
 	r.named(r.get(alice), minute(0))
 	r.submit(stray)
 	require.Zero(t, r.get(alice).Parked)
-}
-
-func TestAnAbsenceBeginsWithTheFirstOfSeveralMovesThatAreReadAtOnce(t *testing.T) {
-	r := newRig(t)
-	r.submit(r.commit(alice, 0, minute(0)))
-	r.now = start.Add(40 * time.Minute)
-	change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostB], Key: key1}, FromFeed: true}
-	r.must(Command{Identities: &Identities{
-		Changes: []IdentityChange{change}, WasAway: []int{0}, Left: []int64{minute(10).Time().UnixMilli()}, Since: []int64{minute(30).Time().UnixMilli()},
-	}})
-	r.now = start.Add(time.Hour)
-	r.returnSince(r.now)
-	valid, stray := r.commit(alice, minute(0), minute(5)), r.commit(alice, minute(5), minute(20))
-	r.submit(valid, stray, r.status(alice, "deactivated"))
-	feed := r.feed()
-	require.Contains(t, feed, label(valid))
-	require.NotContains(t, feed, label(stray))
 }

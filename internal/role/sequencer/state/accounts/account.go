@@ -19,7 +19,7 @@ type account struct {
 	Ban    ban
 	Move   move
 	Note   note
-	// Earlier has the hosts that it has left before Move.Former. Once there are maxEarlier, any host may be among them.
+	// Earlier has the hosts that it has left, beside Move.Former. Once there are maxEarlier, any host may be among them.
 	Earlier []model.HostID
 }
 

@@ -31,8 +31,8 @@ type Identities struct {
 	Since []int64 `cbor:",omitempty"`
 	// WasAway has the indexes, in rising order, of changes that stand for operations of which one named another host.
 	WasAway []int `cbor:",omitempty"`
-	// Left, if set, has for each change the Unix milliseconds of the first such operation, or 0. It needs Version6.
-	Left []int64 `cbor:",omitempty"`
+	// Firsts, if set, has for each of WasAway where its operations began. It needs Version6.
+	Firsts []model.Stay `cbor:",omitempty"`
 	// Kept is set if the directory may have lost the changes after that Unix time. Rechecked ends that in logs from before Version6.
 	Kept      int64 `cbor:",omitempty"`
 	Rechecked bool  `cbor:",omitempty"`
@@ -57,18 +57,19 @@ type IdentityChange struct {
 type fullChange struct {
 	*IdentityChange
 	repeats, wasAway bool
-	since, left      int64
+	since            int64
+	first            model.Stay
 }
 
 func (ids *Identities) change(i int) fullChange {
 	c := fullChange{IdentityChange: &ids.Changes[i]}
 	_, c.repeats = slices.BinarySearch(ids.Repeats, i)
-	_, c.wasAway = slices.BinarySearch(ids.WasAway, i)
+	away, wasAway := slices.BinarySearch(ids.WasAway, i)
+	if c.wasAway = wasAway; wasAway && away < len(ids.Firsts) {
+		c.first = ids.Firsts[away]
+	}
 	if i < len(ids.Since) {
 		c.since = ids.Since[i]
-	}
-	if i < len(ids.Left) {
-		c.left = ids.Left[i]
 	}
 	return c
 }
@@ -128,12 +129,13 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 		m.followMove(a)
 	}
 	if c.wasAway && !c.repeats && last != 0 && a.Place.Home == last {
-		m.noteReturn(a, revAtMilli(c.left))
+		m.noteReturn(a, revAtMilli(c.first.Left(c.Identity.Host)))
 		a.Move.FormerLeft = cmp.Or(a.Move.FormerLeft, a.Move.Since)
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
 		m.ask(a, "it has been at another host")
-	} else if c.wasAway && moved && c.left > 0 && a.Move.Former == last { // it came here by way of other hosts
-		a.Move.FormerLeft = revAtMilli(c.left)
+	}
+	if former := m.hosts.ByID(a.Move.Former); former != nil && c.first.From > 0 && (moved || !c.repeats) { // it may have left before the last of the moves
+		a.Move.FormerLeft = min(cmp.Or(a.Move.FormerLeft, a.Move.Since), revAtMilli(c.first.Left(former.Name)))
 	}
 	m.dateMove(a, c.since)
 }

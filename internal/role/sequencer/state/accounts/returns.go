@@ -56,19 +56,20 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 		}
 		return
 	}
-	a.Move = move{Former: last.Former, Since: revAt(m.At), Left: a.openAbsence()}
+	a.Move = move{Former: last.Former, FormerLeft: cmp.Or(last.FormerLeft, last.Since), Since: revAt(m.At), Left: a.openAbsence()}
 	switch {
 	case to == nil:
 	case to.ID == last.Former:
-		m.noteReturn(a, cmp.Or(last.FormerLeft, last.Since))
+		m.noteReturn(a, a.Move.FormerLeft)
 	case to.ID == a.Seen.LastCommit.Host || a.wasEarlierAt(to.ID):
 		m.noteReturn(a, 1) // its departure is not kept
 	}
+	earlier := from
 	if from != 0 && !a.Place.Held {
-		if last.Former != 0 && !a.wasEarlierAt(last.Former) {
-			a.Earlier = append(slices.Clip(a.Earlier), last.Former)
-		}
-		a.Move.Former = from
+		earlier, a.Move.Former, a.Move.FormerLeft = last.Former, from, 0
+	}
+	if earlier != 0 && !a.wasEarlierAt(earlier) {
+		a.Earlier = append(slices.Clip(a.Earlier), earlier)
 	}
 }
 

@@ -1,0 +1,70 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// arrivesAtB has the feed give several operations as one change. The first named a host between two minutes, and the last is of minute 30.
+func (r *rig) arrivesAtB(first string, from, until int) {
+	millis := func(n int) int64 { return minute(n).Time().UnixMilli() }
+	change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostB], Key: key1}, FromFeed: true}
+	r.must(Command{Identities: &Identities{
+		Changes: []IdentityChange{change}, WasAway: []int{0}, Firsts: []model.Stay{{Host: first, From: millis(from), Until: millis(until)}}, Since: []int64{millis(30)},
+	}})
+}
+
+// In each, the account leaves at minute 10, and a deactivation leaves it to dates to judge.
+func TestAnAbsenceBeginsWhenTheDirectoryFirstNamesAnotherHost(t *testing.T) {
+	for name, leave := range map[string]func(*rig){
+		"by way of a third host": func(r *rig) { r.arrivesAtB("c.example.com", 10, 30) },
+		"after a new handle":     func(r *rig) { r.arrivesAtB(hostNames[hostA], 2, 10) },
+		"to one host twice":      func(r *rig) { r.arrivesAtB(hostNames[hostB], 10, 25) },
+		"as a lookup shows first": func(r *rig) {
+			r.moveTo(alice, hostNames[hostB])
+			r.arrivesAtB("c.example.com", 10, 30)
+		},
+		"by way of no host": func(r *rig) {
+			r.now = minute(10).Time()
+			r.moveTo(alice, "")
+			r.now = minute(30).Time()
+			r.moveTo(alice, hostNames[hostB])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.submit(r.commit(alice, 0, minute(0)))
+			r.now = minute(40).Time()
+			leave(r)
+			r.now = start.Add(time.Hour)
+			r.returnSince(r.now)
+			valid, stray := r.commit(alice, minute(0), minute(5)), r.commit(alice, minute(5), minute(20))
+			r.submit(valid, stray, r.status(alice, "deactivated"))
+			feed := r.feed()
+			require.Contains(t, feed, label(valid))
+			require.NotContains(t, feed, label(stray))
+		})
+	}
+}
+
+func TestAHostAtWhichAnAccountWasHeldIsAFormerOne(t *testing.T) {
+	r := newRig(t)
+	r.limit(control.LimitHost, hostNames[hostA], 1)
+	r.submit(r.commit(bob, 0, 1), r.commit(alice, 0, minute(0)))
+	require.True(t, r.get(alice).Held)
+	r.moveTo(alice, hostNames[hostB])
+	r.submit(from(hostB, r.sync(alice, minute(0))))
+	r.now = start.Add(time.Hour)
+	r.returnSince(r.now)
+	stray, valid := r.commit(alice, minute(0), minute(20)), r.commit(alice, minute(0), minute(61))
+	r.submit(stray, valid)
+	r.named(r.get(alice), minute(61))
+	feed := r.feed()
+	require.NotContains(t, feed, label(stray))
+	require.Contains(t, feed, label(valid))
+}
