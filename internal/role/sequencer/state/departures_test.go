@@ -68,3 +68,25 @@ func TestAHostAtWhichAnAccountWasHeldIsAFormerOne(t *testing.T) {
 	require.NotContains(t, feed, label(stray))
 	require.Contains(t, feed, label(valid))
 }
+
+// AC2. The rev is ahead of its host's clock.
+func TestADeactivationFromTheAbsenceVouchesForNoLaterRev(t *testing.T) {
+	for name, valid := range map[string]bool{"valid": true, "stray": false} {
+		t.Run(name, func(t *testing.T) {
+			r := awayForAnHour(t)
+			commit := r.commit(alice, minute(0), minute(60))
+			pause := r.status(alice, "deactivated")
+			pause.Time = minute(59).Time().UnixMicro()
+			r.submit(commit, pause, r.status(alice, ""))
+			r.expect(`alice status "deactivated"`, `alice status ""`)
+			if valid {
+				r.named(r.get(alice), commit.Head.Rev)
+				r.expect(label(commit))
+			} else {
+				r.named(r.get(alice), minute(0))
+				r.expect()
+			}
+			require.Zero(t, r.get(alice).Parked)
+		})
+	}
+}

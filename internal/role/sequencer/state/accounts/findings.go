@@ -68,7 +68,7 @@ func (m *Machine) takeInStep(a open, basis *model.Basis) {
 
 func (m *Machine) takeStatus(a open, f *model.Finding) {
 	if a.Told.StatusSeq == f.Basis.StatusSeq {
-		m.setStatus(a, f.Status)
+		m.setStatus(a, f.Status, 0)
 		m.resume(a)
 	}
 }
@@ -97,7 +97,7 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 		return 0
 	}
 	if f.Frame == nil {
-		m.judgeByDate(a)
+		m.judgeByDate(a, 0)
 	} else if a.doubts(f.Head.Rev) {
 		m.vouch(a, f.Head.Rev, &f.Basis, false)
 	}

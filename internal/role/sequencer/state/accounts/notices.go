@@ -50,7 +50,7 @@ func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sigh
 	case c.Time != 0 && c.Time == last.Time && c.Status.Inactive != a.Seen.Status.Inactive:
 		m.ask(a, "the host sent a status that may be a replay of its last one")
 	}
-	if m.setStatus(a, c.Status); a.Ban.TakenDown {
+	if m.setStatus(a, c.Status, c.Time); a.Ban.TakenDown {
 		return model.TakenDown
 	}
 	m.passOn(a, c.Status, at)

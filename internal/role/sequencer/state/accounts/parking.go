@@ -88,7 +88,7 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
 // makeRoom has the oldest parked commit go out, as a #sync if need be. If it cannot, its host is to bring it again.
 func (m *Machine) makeRoom(a open) {
 	if a.flows() {
-		m.judgeByDate(a)
+		m.judgeByDate(a, 0)
 	}
 	switch oldest := m.firstParked(a); {
 	case oldest == nil:

@@ -153,11 +153,14 @@ func (m *Machine) vouch(a open, named tid.TID, asked *model.Basis, stands bool) 
 // maxJudgedAgain keeps a host from having thousands of parked commits read for each of its events.
 const maxJudgedAgain = 64
 
-// judgeByDate is for when the parked commits can wait no longer for the host's word.
-func (m *Machine) judgeByDate(a open) {
+// judgeByDate is for when the parked commits can wait no longer for the host's word. Next is the date of the event that follows them, or 0.
+func (m *Machine) judgeByDate(a open, next tid.TID) {
 	if highest := a.Parked.Rev; a.doubts(highest) {
 		m.dropStrays(a, highest+1, 0, 0)
-		if a.Move.Vouched = max(a.Move.Vouched, a.Parked.Rev); a.Parked.Count > maxJudgedAgain {
+		if highest = a.Parked.Rev; a.Move.datedAway(next) { // all were sent before the return, so a later rev shows nothing
+			highest = min(highest, next)
+		}
+		if a.Move.Vouched = max(a.Move.Vouched, highest); a.Parked.Count > maxJudgedAgain {
 			if a.Move.Returned = false; a.Move.Dated {
 				a.Move.Vouched = max(a.Move.Vouched, a.Move.Since) // so dates decide for what is still to come
 			}

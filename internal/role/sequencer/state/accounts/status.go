@@ -6,10 +6,10 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// setStatus takes the host's word on the account's status, from its stream or from a check. The caller tells consumers.
-func (m *Machine) setStatus(a open, status model.Status) {
+// setStatus takes the host's word on the account's status, from its stream or, with no date, from a check. The caller tells consumers.
+func (m *Machine) setStatus(a open, status model.Status, micros int64) {
 	if status.Inactive && a.flows() {
-		m.judgeByDate(a) // an inactive account's host names no head
+		m.judgeByDate(a, revAt(time.UnixMicro(micros))) // an inactive account's host names no head
 		m.release(a)
 	}
 	seen := &m.change(a).Seen
