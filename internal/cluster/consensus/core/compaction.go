@@ -49,7 +49,8 @@ func (c *Core) affordable() Retention {
 // the replay after a crash under light load.
 const syncTicks = 1500
 
-const mostDropped = 256 << 20
+// The next write waits while files are removed, about 7 ms for 16 MiB. So each sync shortens a long log by only shrinkBytes, unless room is short.
+const shrinkBytes, mostDropped = 16 << 20, 256 << 20
 
 type compaction struct {
 	unsynced int // bytes applied since the last sync began
@@ -87,10 +88,11 @@ func (c *Core) Synced(index uint64) {
 		return
 	}
 	index, last := min(index, c.applied), c.log.lastIndex()
+	before := max(c.compaction.durable, c.log.baseIndex())
 	c.compaction.durable = max(c.compaction.durable, index)
 	c.log.hollow(min(index, c.log.tail(min(c.Retention.SyncEvery, c.Retention.Memory/8))))
-	// The next write waits while files are removed, so a long log goes a part at a time.
-	part := c.log.tail(max(0, c.log.bytes(c.log.baseIndex(), last)-mostDropped))
+	dropped := min(c.log.bytes(before, max(before, index))+max(shrinkBytes, mostDropped-c.disk.Room), mostDropped)
+	part := c.log.tail(max(0, c.log.bytes(c.log.baseIndex(), last)-dropped))
 	c.compact(min(index, part, max(c.neededByFollowers(), last-min(last, uint64(c.Retention.Memory/2/markBytes)))))
 }
 
