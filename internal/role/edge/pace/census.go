@@ -37,7 +37,7 @@ type weighed struct {
 	bytes float64
 }
 
-// Count adds a consumer, given its log time and the head's. It starts its next period, and reports whether it is strained.
+// Count adds a consumer, given its log time and the head's. It starts its next period, and reports whether it is strained and might gain by a move.
 // One that is near the head is live even if it has yet to reach it: after an outage, few of those who come back ever would.
 func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.Time) bool {
 	t.mu.Lock()
@@ -61,6 +61,12 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	}
 	c.Weight, c.bytes = c.Weight+weight, c.bytes+bytes
 	lost := min(delay, t.lag-t.bestLag)
+	// Log time moves in steps of a second, so one that is on its way to the head seems to lose ground at each.
+	gains := false
+	if !t.wasLive && !t.inHistory && delay > 0 {
+		t.bestDelay = min(cmp.Or(t.bestDelay, delay), delay)
+		gains = delay < min(t.bestDelay+LateAfter, hopelessAfter)
+	}
 	unread := t.echo.unread(now)
 	if delay += unread; !t.wasLive && t.bestLag > hopelessAfter { // a replay is in no queue, unless it loses ground
 		delay = lost
@@ -91,7 +97,7 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	}
 	c.mostStrained = max(c.mostStrained, bytes)
 	c.strained, c.strainedBytes = c.strained+1, c.strainedBytes+bytes
-	return true
+	return !gains
 }
 
 // Overloaded reports that several consumers, with a fifth of the bytes, are strained. A full link fails the largest first.

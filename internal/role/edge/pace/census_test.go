@@ -148,3 +148,18 @@ func TestPoorLinksBesideALargerPromptConsumerBlameNoCrowd(t *testing.T) {
 	all.Count(waitsForTheEdge, 1, time.Hour-time.Second, time.Hour, now)
 	require.Equal(t, all.Weight, all.Crowding())
 }
+
+func TestAConsumerThatHasJustMovedIsNotSentOnWhileItGains(t *testing.T) {
+	for speed, sentOn := range map[float64]bool{1.3: false, 0.5: true} {
+		var timing Timing
+		named := false
+		for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += 100 * time.Millisecond {
+			now, head := time.Unix(1e6, 0).Add(elapsed), time.Hour+elapsed
+			at := time.Hour - 1500*time.Millisecond + time.Duration(speed*float64(elapsed))
+			timing.Writing(now, now.Add(at-head))
+			timing.Wrote(now, now.Add(at-head), 0)
+			named = new(Census).Count(&timing, 1, at.Truncate(time.Second), head.Truncate(time.Second), now) || named
+		}
+		require.Equal(t, sentOn, named, speed)
+	}
+}
