@@ -3,6 +3,7 @@ package edge
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/machine"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // sharing is three edges, each with a consumer of every compressed form.
@@ -78,4 +81,28 @@ func TestAnEdgeWhoseMakerHangsCompressesForItself(t *testing.T) {
 	})
 	s.flow(t, 20, 30)
 	require.Greater(t, s.rendered("records+zstd"), float64(3+20*30))
+}
+
+// It is not parallel, since it takes every core.
+func TestCouriersThatWaitForAMakerLeaveTheCoresToOthers(t *testing.T) {
+	s := startSharing(t, time.Hour)
+	hang, answer := context.WithCancel(t.Context())
+	defer answer()
+	var asked atomic.Bool
+	for _, e := range s.edges {
+		rpc.Method[control.None, control.None]{Name: "edge.Compress"}.Handle(e.config.Net, func(context.Context, *control.None) (*control.None, error) {
+			asked.Store(true)
+			<-hang.Done()
+			return nil, hang.Err()
+		})
+	}
+	s.emit(t, s.commit(s.accounts[0], 1, 20_000), s.commit(s.accounts[1], 1, 20_000))
+	require.Eventually(t, asked.Load, deadline, poll)
+	time.Sleep(100 * time.Millisecond) // for the couriers to get there
+	began := time.Now()
+	for range machine.Cores() {
+		slot, entered := work.EnterUnless(work.Verify, func() bool { return time.Since(began) > deadline })
+		require.True(t, entered)
+		defer slot.Leave()
+	}
 }

@@ -20,8 +20,7 @@ const (
 	balanceInterval = 100 * time.Millisecond
 	// A feed that still moves is cut off only once it is this far behind.
 	maxBehind = 30 * time.Second
-	// Consumers are closed after this many failed checks in a row. Counting checks
-	// lets a process that was paused hear from the leader first.
+	// Consumers are closed after this many failed checks in a row.
 	failedChecks = 3
 	// While no peer is ahead they have nowhere better to go, and are left alone for up to so many.
 	hopelessChecks = 400
@@ -49,6 +48,8 @@ type watcher struct {
 	shedder  pace.Shedder
 	balanced time.Time
 	flowed   time.Time // when the feed was last not halted
+	// These are how long the leader has been silent, and the feed stuck, while this process ran.
+	silent, stuck pace.Watched
 }
 
 // consult asks other edges how they fare, for as long as this one is unhealthy, or about to be.
@@ -70,11 +71,12 @@ func (w *watcher) check(now time.Time) {
 	view := w.config.Control.View()
 	w.noteHalt(now, haltCause(&beatReply, recent, view))
 	self, _ := view.Node(w.config.Self)
+	silence := time.Since(w.config.Control.LastHeard())
 	var problem error
 	switch {
 	case self.Relieved.Has(model.Edge):
 		problem = stream.ErrDemoted
-	case !recent, w.outrun.Load() && time.Since(w.config.Control.LastHeard()) > abandonAfter:
+	case !recent, w.outrun.Load() && silence > abandonAfter:
 		problem = errNoLeader
 	case status.Stuck > w.tuning.maxStuck || status.Behind > maxBehind:
 		problem = errCutOff
@@ -84,7 +86,9 @@ func (w *watcher) check(now time.Time) {
 		failures = w.failures.Load() + 1
 	}
 	w.failures.Store(failures)
-	w.setHealth(problem, failures >= hopelessChecks || failures >= failedChecks && (w.outrun.Load() || errors.Is(problem, stream.ErrDemoted)))
+	silent, stuck := w.silent.Observe(now, silence, 2*healthInterval), w.stuck.Observe(now, status.Stuck, 2*healthInterval)
+	proven := silent > abandonAfter || stuck > w.tuning.maxStuck || status.Behind > maxBehind
+	w.setHealth(problem, failures >= hopelessChecks || failures >= failedChecks && (proven && w.outrun.Load() || errors.Is(problem, stream.ErrDemoted)))
 	if now.Sub(w.balanced) >= balanceInterval {
 		w.balance(now, status, beatReply)
 	}

@@ -28,15 +28,17 @@ const (
 	Greet
 	// Admit reads what a consumer asks for, which may be 20,000 DIDs.
 	Admit
+	// Rejoin serves consumers that are only seconds behind, as after the loss of their edge.
+	Rejoin
 	// Upkeep frees room and repairs: rewriting, imports and exports.
 	Upkeep
-	// Replay serves consumers that are behind.
+	// Replay serves consumers that are further behind.
 	Replay
 	classes
 )
 
 // weights divide the time among the classes that wait, so that none starves.
-var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 32, Greet: 32, Admit: 32, Upkeep: 4, Replay: 1}
+var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 32, Greet: 32, Admit: 32, Rejoin: 8, Upkeep: 4, Replay: 1}
 
 var process = &gate{cores: machine.Cores()}
 
@@ -78,6 +80,13 @@ func (s Slot) Renew() Slot {
 	}
 	s.Leave()
 	return s.gate.enter(s.class)
+}
+
+// Aside gives the slot up while a job waits for something else.
+func (s *Slot) Aside(waits func()) {
+	s.Leave()
+	waits()
+	*s = s.gate.enter(s.class)
 }
 
 // Spend is Renew before a step of so many bytes, for steps that may take hardly longer than reading the clock.
@@ -159,7 +168,7 @@ func (g *gate) quit(class Class, turn chan struct{}) bool {
 
 // hasRoom keeps one core for what new events wait for, and for all that takes no slot, such as system calls.
 func (g *gate) hasRoom(class Class) bool {
-	return class == Live || g.total < g.cores && (class <= Dial || g.busy[Greet]+g.busy[Admit]+g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
+	return class == Live || g.total < g.cores && (class <= Dial || g.busy[Greet]+g.busy[Admit]+g.busy[Rejoin]+g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
 }
 
 func (g *gate) admit(class Class) {

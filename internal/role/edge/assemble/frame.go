@@ -19,9 +19,9 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 		selection.Detail = model.WithProofs
 	}
 	each, err := a.fetch(ctx, plan, selection, lane)
-	class := work.Replay
-	if lane == rpc.Live {
-		class = work.Live
+	class := work.Live
+	if lane != rpc.Live {
+		class = block.HistoryClass(plan.lastMicros())
 	}
 	return func() (*block.Block, error) {
 		slot := work.Enter(class)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // maxRuns is the most buffers that one writev takes.
@@ -103,6 +104,14 @@ func (b *Batch) Copy(other *Batch) {
 
 // End is where the batch ends. It holds only for what is added to this batch: Cut tells how far a write came.
 func (b *Batch) End() Place { return b.whole.Place }
+
+// Class is how urgent it is to fill and write.
+func (b *Batch) Class() work.Class {
+	if b.Seen.IsZero() {
+		return HistoryClass(b.whole.Micros)
+	}
+	return work.Live
+}
 
 // Bytes is the size of its messages.
 func (b *Batch) Bytes() int { return b.whole.Bytes }

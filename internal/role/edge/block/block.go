@@ -74,10 +74,21 @@ type Mention struct {
 
 // Class is how urgent work on the block is.
 func (b *Block) Class() work.Class {
-	if b.Seen.IsZero() {
-		return work.Replay
+	if !b.Seen.IsZero() {
+		return work.Live
+	} else if last := len(b.Events) - 1; last >= 0 {
+		return HistoryClass(b.Events[last].Micros)
 	}
-	return work.Live
+	return HistoryClass(b.LastMicros)
+}
+
+// HistoryClass is how urgent work is on events of that time which did not come with the live feed.
+func HistoryClass(micros int64) work.Class {
+	const recent = 30 * time.Second
+	if time.Since(time.UnixMicro(micros)).Abs() < recent {
+		return work.Rejoin
+	}
+	return work.Replay
 }
 
 // Until returns the part of the block that ends at or before last.

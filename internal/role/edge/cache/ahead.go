@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// A smaller block is not worth rendering on another core.
 	worthwhile = 32 << 10
 	maxFollows = 3
+	// These hold a crowd that follows one reader to 5,000 wake-ups a second, or else to four each.
+	trailEach, maxTrail = 200 * time.Microsecond, 250 * time.Millisecond
 )
 
 // ahead is what is being made for a reader before it gets there.
@@ -67,6 +70,13 @@ func (l *leaders) count() int64 {
 type piece struct {
 	last   model.Seq
 	weight int64
+}
+
+// trail lets the reader in front get ahead. A crowd that woke for each block as it was made would cost several times what making it does.
+func (r *Reader) trail() {
+	defer r.trailing.Add(-1)
+	r.onHeels = false
+	wait.Sleep(r.ctx, min(time.Duration(r.trailing.Add(1))*trailEach, maxTrail))
 }
 
 // readAhead notes that the reader has come to a block, and tops its window up.

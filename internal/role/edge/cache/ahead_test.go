@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,4 +75,39 @@ func stock(t *testing.T, c *Cache, place string, blocks model.Seq) {
 			c.Append(at(after + 1))
 		}
 	}
+}
+
+func TestACrowdThatIsBehindDoesNotWakeForEachBlockAsItIsMade(t *testing.T) {
+	const crowd, blocks, compressTime = 500, 100, 10 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newCache(t)
+		core := make(chan bool, 1)
+		c.turns = semaphore.NewWeighted(1)
+		c.config.Borrow = func(source *block.Block, _ render.Form) *block.Block {
+			core <- true
+			time.Sleep(compressTime)
+			<-core
+			return new(*source)
+		}
+		stock(t, c, "memory", blocks)
+		time.Sleep(time.Second)
+		var readers sync.WaitGroup
+		var waits atomic.Int64
+		start := time.Now()
+		for range crowd {
+			readers.Go(func() {
+				r := reader(t.Context(), c)
+				for after := range model.Seq(blocks) {
+					asked := time.Now()
+					_, err := r.Get(render.Want{Form: render.Form{Compression: render.Deflate}, After: after, Wait: true}, blocks)
+					if assert.NoError(t, err); time.Since(asked) > 0 {
+						waits.Add(1)
+					}
+				}
+			})
+		}
+		readers.Wait()
+		require.Less(t, int(waits.Load()), crowd*blocks/3)
+		require.Less(t, time.Since(start), blocks*compressTime+maxTrail)
+	})
 }

@@ -57,6 +57,7 @@ type Cache struct {
 
 	readers        atomic.Uint64
 	leaders        leaders
+	trailing       atomic.Int64 // the readers that are letting another get ahead
 	trimmed, filed atomic.Int64
 	erased         atomic.Uint64
 

@@ -45,6 +45,8 @@ type Reader struct {
 	narrow *narrow.Replay
 	skim   skim.Reader
 	atHead bool // its last block was a new one
+	// onHeels is set once it has waited for another's block, far from the head.
+	onHeels bool
 }
 
 // search is one look for a block, which makes whatever is missing.
@@ -70,6 +72,11 @@ func (c *Cache) Reader(ctx context.Context, needs Needs) *Reader {
 // Get returns the block that is wanted, and reads ahead as far as head. Unless it may wait, it returns
 // nil in place of any I/O. It returns assemble.ErrTrimmed if the next event has expired.
 func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err error) {
+	if r.onHeels && !want.Wait {
+		return nil, nil
+	} else if r.onHeels {
+		r.trail()
+	}
 	if b, scan := r.narrow.Get(want); !scan {
 		return b, nil
 	}
@@ -98,6 +105,7 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 		r.skim.Note(want, b)
 	}
 	r.readAhead(want, b, head)
+	r.onHeels = r.onHeels || r.followed && !r.led
 	return b, nil
 }
 
@@ -181,7 +189,7 @@ func (s *search) take(e *entry, mayWait bool) (*block.Block, error) {
 		if _, err := wait.Receive(s.ctx, e.done); err != nil {
 			return nil, err
 		}
-		if e.err == nil && e.block.Seen.IsZero() {
+		if e.err == nil && time.Since(e.block.Seen) > maxTrail {
 			s.led, s.followed = s.led || e.reader == s.reader, s.followed || e.reader != s.reader
 		}
 	}

@@ -14,7 +14,7 @@ import (
 //
 // A few couriers make all deliveries, in the order in which they fell due. To wake thousands of goroutines for a small write each would
 // put the feed itself behind them all, at every step and every lock.
-type Delivery func(until model.Seq, memo *render.Memo) (through model.Seq, sleepsOn bool)
+type Delivery func(until model.Seq, memo *render.Memo, turn *work.Slot) (through model.Seq, sleepsOn bool)
 
 // A courier takes so many seats at a time.
 const handful = 16
@@ -54,7 +54,8 @@ func (m *Matcher) takeDue() []visit {
 
 // deliver keeps each seat for a pause after its write. So the next carries more, and one who seldom gets anything never waits for it.
 func (m *Matcher) deliver(visits []visit) {
-	defer work.Enter(work.Live).Leave()
+	turn := work.Enter(work.Live)
+	defer func() { turn.Leave() }()
 	pausing := visits[:0]
 	var memo render.Memo
 	var last *group
@@ -64,7 +65,7 @@ func (m *Matcher) deliver(visits []visit) {
 			memo.Forget()
 		}
 		var sleepsOn bool
-		if v.through, sleepsOn = v.delivery(v.group.clearFrom.Load(), &memo); sleepsOn {
+		if v.through, sleepsOn = v.delivery(v.group.clearFrom.Load(), &memo, &turn); sleepsOn {
 			pausing = append(pausing, v)
 		} else {
 			v.Rouse()

@@ -20,6 +20,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/skim"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // row is a message, in plain words. One without a topic is an event that has none.
@@ -271,14 +272,14 @@ func TestCouriersServeEachSleeperAloneAndInOrder(t *testing.T) {
 			defer s.Leave()
 			var at model.Seq // the race detector guards it
 			owed := func(until model.Seq) bool { return slices.ContainsFunc(rows[at/2:max(at, until)/2], s.wants) }
-			moveTo := func(until model.Seq, _ *render.Memo) (model.Seq, bool) {
+			moveTo := func(until model.Seq, _ *render.Memo, _ *work.Slot) (model.Seq, bool) {
 				assert.False(t, owed(s.Passed().Through), "it has slept through a message")
 				at = max(at, s.Passed().Through, until)
 				return at, at%7 > 0 && owed(2*model.Seq(len(rows)))
 			}
 			for owed(2 * model.Seq(len(rows))) {
 				s.Sleep(l, s.wanted, at, moveTo)
-				moveTo(0, nil)
+				moveTo(0, nil, nil)
 			}
 		})
 	}

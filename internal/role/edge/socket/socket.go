@@ -118,7 +118,7 @@ func (s *Socket) TryFlush() bool {
 }
 
 // Offer takes as many bytes as it can without waiting for the peer. A replay waits its turn at the cores. Flush must follow.
-func (s *Socket) Offer(buffers [][]byte, replay bool) (n int, err error) {
+func (s *Socket) Offer(buffers [][]byte, class work.Class) (n int, err error) {
 	if s.closing {
 		return 0, net.ErrClosed
 	}
@@ -127,8 +127,8 @@ func (s *Socket) Offer(buffers [][]byte, replay bool) (n int, err error) {
 	}
 	s.wrote = time.Now()
 	s.allow(s.wrote)
-	if replay {
-		defer work.Enter(work.Replay).Leave()
+	if class != work.Live {
+		defer work.Enter(class).Leave()
 	}
 	if s.gatherer != nil {
 		return s.offerEncrypted(buffers)

@@ -136,7 +136,11 @@ func (c *Consumer) step(ctx context.Context) error {
 	}
 	start, sent := time.Now(), c.events.Load()
 	more := c.batch.Full || c.batch.End().Through < head
+	rejoining := c.batch.Full && c.batch.Bytes() > 0 && c.batch.Class() == work.Rejoin
 	whole, err := c.write(ctx)
+	if err == nil && whole && rejoining {
+		err = c.hurry(ctx)
+	}
 	if c.chooseCompression(more); err != nil || !whole || more {
 		return err
 	}
@@ -155,7 +159,7 @@ func (c *Consumer) fill() error {
 		if inTurn {
 			turn = turn.Renew()
 		} else if inTurn = !want.Wait && c.batch.Seen.IsZero(); inTurn {
-			turn = work.Enter(work.Replay)
+			turn = work.Enter(c.batch.Class())
 		}
 		if want.InTurn = inTurn; inTurn {
 			if b, err := c.reader.Get(want); b != nil || err != nil {

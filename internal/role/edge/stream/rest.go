@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/match"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // A consumer whose writes are small leaves those at the head to the matcher's couriers.
@@ -59,25 +60,22 @@ func (c *Consumer) skipSlept() {
 }
 
 // deliver is a match.Delivery: as much of a step as needs no waiting.
-func (c *Consumer) deliver(until model.Seq, memo *render.Memo) (_ model.Seq, sleepsOn bool) {
+func (c *Consumer) deliver(until model.Seq, memo *render.Memo, turn *work.Slot) (_ model.Seq, sleepsOn bool) {
 	c.skipSlept()
 	c.batch.Reset(c.place)
-	err := c.messages.FillUntil(&c.batch, c.reader.Get, until, memo)
+	err := c.messages.FillUntil(&c.batch, func(want render.Want) (b *block.Block, err error) {
+		want.InTurn = true
+		if b, err = c.reader.Get(want); b == nil && err == nil { // it may be on its way from another edge
+			want.InTurn = false
+			turn.Aside(func() { b, err = c.reader.Get(want) })
+		}
+		return b, err
+	}, until, memo)
 	if err != nil || c.batch.End().Through < until || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
 		c.batch.Reset(c.place)
 		return 0, false
 	}
-	w := c.offer(false)
-	if !c.hasGone(&w) {
-		left := w
-		c.unfinished = func(ctx context.Context) error {
-			_, err := c.conclude(ctx, left)
-			return err
-		}
-		return 0, false
-	}
-	if _, err := c.conclude(context.Background(), w); err != nil {
-		c.unfinished = func(context.Context) error { return err }
+	if c.unfinished = c.writeInTurn(); c.unfinished != nil {
 		return 0, false
 	}
 	c.timing.AtHead()

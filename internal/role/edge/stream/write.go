@@ -12,20 +12,62 @@ import (
 
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // write sends the batch, or as many whole messages of it as the socket has room for. It reports whether that was all,
 // and waits only to end the message in which the socket stopped.
 func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	if c.claimSocket() {
-		return c.conclude(ctx, c.offer(c.batch.Seen.IsZero()))
+		return c.conclude(ctx, c.offer(c.batch.Class()))
 	}
 	c.timing.Writing(time.Now(), c.batch.Seen)
 	c.batch.Reset(c.place) // to be filled again
 	c.socket.AwaitFree()
 	c.timing.Wrote(time.Now(), time.Time{}, 0)
 	return false, nil
+}
+
+// writeInTurn is write for one who has the socket and a turn at the cores. It returns what remains to be done outside that, if anything.
+func (c *Consumer) writeInTurn() (finish func(context.Context) error) {
+	w := c.offer(work.Live)
+	if !c.hasGone(&w) {
+		left := w
+		return func(ctx context.Context) error {
+			_, err := c.conclude(ctx, left)
+			return err
+		}
+	}
+	if _, err := c.conclude(context.Background(), w); err != nil {
+		return func(context.Context) error { return err }
+	}
+	return nil
+}
+
+// hurry fills its turns with writes, until it would have to wait. With a turn for each,
+// a wide consumer would get a tenth of the others' time, and lose ground.
+func (c *Consumer) hurry(ctx context.Context) error {
+	var finish func(context.Context) error
+	turn := work.Enter(work.Rejoin)
+	for full := true; full && finish == nil && ctx.Err() == nil; {
+		turn = turn.Renew()
+		err := c.messages.Fill(&c.batch, func(want render.Want) (*block.Block, error) {
+			want.Wait, want.InTurn = false, true
+			return c.reader.Get(want)
+		})
+		if err != nil || c.batch.Bytes() == 0 || c.batch.Class() != work.Rejoin || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
+			c.batch.Reset(c.place) // the next step meets the cause
+			break
+		}
+		full = c.batch.Full
+		finish = c.writeInTurn()
+	}
+	if turn.Leave(); finish != nil {
+		return finish(ctx)
+	}
+	return nil
 }
 
 // begun is a write that the socket has been offered.
@@ -48,13 +90,13 @@ func (c *Consumer) count(w *begun) (ping bool) {
 }
 
 // offer needs the socket, and does not wait for the peer. Conclude must follow.
-func (c *Consumer) offer(replay bool) begun {
+func (c *Consumer) offer(class work.Class) begun {
 	c.timing.Writing(time.Now(), c.batch.Seen)
 	buffers, w := c.batch.Buffers(), begun{pins: c.batch.Pins, pause: c.pause()}
 	if w.pins > 0 && !c.hub.pinned.TryAcquire(w.pins) { // a frame that is begun must be ended, so its bytes are secured first
 		buffers, w.pins = c.batch.SmallBuffers(), 0
 	}
-	w.taken, w.err = c.socket.Offer(buffers, replay)
+	w.taken, w.err = c.socket.Offer(buffers, class)
 	return w
 }
 
