@@ -31,6 +31,7 @@ const (
 type pressure struct {
 	mu        sync.Mutex
 	audience  control.Audience
+	late      plan.Stragglers
 	edgeShare int
 	accounts  int64
 	room      plan.Room // zero until it is known
@@ -93,7 +94,7 @@ func (o *leadership) measurePressure() error {
 	p := &o.pressure
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.audience, p.edgeShare = plan.NearAudience(view, o.contacts.Vitals)
+	p.audience, p.edgeShare = plan.NearAudience(view, p.late.PassOver(view, o.contacts.Vitals, time.Now()))
 	p.room = cmp.Or(o.roomOfFeed(view), p.room)
 	if p.stay == 0 {
 		p.stay = o.stay()
