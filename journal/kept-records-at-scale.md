@@ -89,7 +89,7 @@ By `experiments/backfill`, on a quiet machine of 32 cores: 8 for one node with 8
 
 ## What is left
 
-- Purges run on one store, write every file again, and were not timed. They should be spread over the stores, or deaths be read from disk.
+- Purges run on one store, write every file again, and were not timed. They should be spread over the stores. Deaths have since gone [to disk](deaths-on-disk.md).
 - The files never go to the bucket.
 - No stock client of the archive has been run.
 - `listReposByCollection` orders by each account's oldest record that is left, so an update or a `sync` can move an account back. It is then never missed, but can come twice if the listing changes nodes.

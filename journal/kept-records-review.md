@@ -44,7 +44,7 @@ It read [what came next](kept-records-at-scale.md). Each find failed before its 
 | A listing left out owed accounts with no sign | | It has `lacking` |
 | With deaths beyond memory, plans were given and their blocks refused. One client skips a refused block | Only blocks read the deaths | A plan reads them for up to 2 s. A node that needs longer still gives its first plans |
 
-**Open, KR2.** One account's 700,000 updates in 12 minutes stopped every backfill of a node with 512 MiB, until a purge two hours later. Purging sooner would take records from running snapshots. Deaths should be read from disk.
+**KR2, since [fixed](deaths-on-disk.md).** One account's 700,000 updates in 12 minutes stopped every backfill of a node with 512 MiB, until a purge two hours later. Purging sooner would take records from running snapshots. Deaths should be read from disk.
 
 **What held.** Power cuts of any node of three, timed at purges, and no redacted row on any disk afterwards. A host's takedown and redaction. A redaction while a file is lost, and a file made again after one.
 A loss during a change of collections, and one on a removed host. A copy with files of 3 KB, digests of two and lists of eight reached the third tier, and stayed true through purges and random lost files, on four seeds.

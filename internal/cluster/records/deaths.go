@@ -68,6 +68,7 @@ type DeathSearch struct {
 	did     []byte
 	account sorted.Item
 	mortal  bool // the account has any death
+	entry   model.SeqRange
 }
 
 // Search returns one that is good until deaths are added.
@@ -79,7 +80,10 @@ func (s *DeathSearch) Err() error { return s.reader.Err() }
 func (s *DeathSearch) open(did []byte) bool {
 	if !bytes.Equal(did, s.did) {
 		s.did, s.account = append(s.did[:0], did...), s.deaths.account(did)
-		s.mortal = s.reader.Open(s.account.Group)
+		s.mortal, s.entry = s.reader.Open(s.account.Group), model.SeqRange{}
+		if last := math.MaxInt64 - s.next(s.account, synced, 0); last > 0 {
+			s.entry = model.SeqRange{After: last, Last: max(last, math.MaxInt64-s.next(s.account, pieced, 0))}
+		}
 	}
 	return s.mortal
 }
@@ -100,12 +104,7 @@ func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
 }
 
 // Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.
-func (s *DeathSearch) Entry(did []byte) (seqs model.SeqRange) {
-	if s.open(did) {
-		seqs.After = math.MaxInt64 - s.next(s.account, synced, 0)
-	}
-	if seqs.After > 0 {
-		seqs.Last = max(seqs.After, math.MaxInt64-s.next(s.account, pieced, 0))
-	}
-	return seqs
+func (s *DeathSearch) Entry(did []byte) model.SeqRange {
+	s.open(did)
+	return s.entry
 }

@@ -7,6 +7,11 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 // A file is read in chunks of so many items.
@@ -61,7 +66,14 @@ func (r *run) search(first Item) int {
 	return part[0] + search(r.searched()[part[0]:part[1]], first)
 }
 
-func (r *run) write(dir string, fill func([]Item) error) (err error) {
+// write takes at most half of the room that others could use.
+func (r *run) write(dir string, fill func([]Item) error) error {
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	if err != nil {
+		return err
+	} else if 2*int64(r.count)*ItemBytes > int64(usage.AvailBytes)-volume.Reserve(int64(usage.TotalBytes)) {
+		return syscall.ENOSPC
+	}
 	if r.file, err = os.CreateTemp(dir, "sorted-"); err != nil {
 		return err
 	} else if err := os.Remove(r.file.Name()); err != nil {

@@ -1,11 +1,14 @@
 package sorted
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -59,4 +62,13 @@ func TestABadDiskGivesErrorsAndLosesNothing(t *testing.T) {
 	r = s.Reader()
 	r.Open(1)
 	require.ErrorIs(t, r.Err(), ErrUnreadable)
+}
+
+func TestAFileThatWouldCrowdTheDiskIsNotBegun(t *testing.T) {
+	dir := t.TempDir()
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	require.NoError(t, err)
+	large := &run{count: int(usage.AvailBytes / 4 * 3 / ItemBytes)}
+	defer large.close()
+	require.ErrorIs(t, large.write(dir, func([]Item) error { return errors.New("begun") }), syscall.ENOSPC)
 }

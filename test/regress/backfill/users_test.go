@@ -242,3 +242,25 @@ func TestTheCommandAwaitsAnImportThroughARestart(t *testing.T) {
 	w.nodes[0].Start(t)
 	require.Contains(t, <-output, `"rkey":"k1"`)
 }
+
+func TestAnImportDelaysNoRepair(t *testing.T) {
+	repairTime := func(kept string) time.Duration {
+		w := newWorld(t)
+		for range 100 {
+			w.old(1, notes)
+		}
+		alice := w.accounts[0]
+		w.slowest = 2 * time.Second
+		w.start(1, "--keep-records="+kept)
+		feed := harness.Subscribe(t, w.nodes[0].URL, 0)
+		alice.write(alice.put(notes, 1))
+		time.Sleep(20 * time.Second)
+		alice.unseen(alice.put(notes, 2))
+		alice.write(alice.put(notes, 3))
+		began := time.Now()
+		feed.Await(t, "the #sync", func(h harness.History) bool { return len(h.Of(alice.DID, harness.Sync)) == 1 })
+		require.Equal(t, kept == "all", len(w.status().Importing) > 0)
+		return time.Since(began)
+	}
+	require.Less(t, repairTime("all"), repairTime("none")+time.Second)
+}
