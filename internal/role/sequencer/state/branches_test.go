@@ -50,3 +50,20 @@ func TestAnExportDropsNoLaterForkThoughAllThatWasParkedHasGoneMeanwhile(t *testi
 	r.resync(r.get(alice), 5)
 	require.Contains(t, r.feed(), "alice 3>5 as sync")
 }
+
+func TestAnExportDropsAllOfABranchThatTheStreamHasLeftToo(t *testing.T) {
+	for name, left := range map[string]bool{"the export's head came last": true, "it came first, so the export may be cached": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			if r.submit(r.commit(alice, 0, 1)); !left {
+				r.submit(r.commit(alice, 2, 5))
+			}
+			if r.submit(r.commit(alice, 3, 8), r.commit(alice, 8, 9)); left {
+				r.submit(r.commit(alice, 2, 5))
+			}
+			r.resync(r.get(alice), 5)
+			r.expect("alice 0>1", "alice 2>5 as sync")
+			require.Equal(t, left, r.get(alice).Parked == 0)
+		})
+	}
+}

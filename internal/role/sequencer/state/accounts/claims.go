@@ -190,4 +190,6 @@ func sightingOf(c *model.Claim) sighting {
 
 func (s sighting) precedes(c *model.Claim) bool { return s.sameStream(c) && c.HostSeq > s.Seq }
 
+func (s sighting) follows(c *model.Claim) bool { return s.sameStream(c) && c.HostSeq < s.Seq }
+
 func (s sighting) sameStream(c *model.Claim) bool { return s.Host == c.Host && s.Epoch == c.Epoch }

@@ -3,6 +3,7 @@ package accounts
 import (
 	"cmp"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -127,6 +128,7 @@ func (m *Machine) passOver(a open, f *model.Finding) bool {
 	case next.place() < max(head.Rev, f.Head.Rev): // a fork, which the host has left only if its export is the newer
 		left := f.Frame != nil && next.Claim.Head.Rev <= f.Basis.ParkedRev && next.Number <= f.Basis.Mark
 		if left {
+			m.dropBranch(a, next.Claim.Head.Rev)
 			m.take(a, next)
 		}
 		return left
@@ -142,4 +144,19 @@ func (m *Machine) passOver(a open, f *model.Finding) bool {
 		m.answer(a)
 	}
 	return false
+}
+
+// dropBranch drops what builds on a commit that the host has left, as far as its stream has left that too.
+func (m *Machine) dropBranch(a open, root tid.TID) {
+	var branch []*parkedCommit
+	dead, tip := map[tid.TID]bool{root: true}, root
+	m.eachParked(a, root, func(p *parkedCommit) bool {
+		if c := &p.Claim; dead[c.Since] && a.Seen.LastCommit.follows(c) {
+			dead[c.Head.Rev], tip, branch = true, max(tip, c.Head.Rev), append(branch, p)
+		}
+		return p.place() <= tip
+	})
+	for _, p := range branch {
+		m.unpark(a, p)
+	}
 }
