@@ -278,14 +278,20 @@ func (c *Core) probed(l *line, stored *control.StoredIdentity, q *Query, now tim
 	}
 }
 
-// review holds the events that are gone against an answer.
+// review holds the events that are gone against an answer. Answers can cross, and one that bears them out lets later
+// events through too. So it always counts, and stands until a question that is asked after it.
 func (c *Core) review(a *aside, id identity, asked uint64, now time.Time) {
+	named := id.host == a.source.name
+	due := named && id.key != a.gone.BadKey
+	if due {
+		c.serial++
+		asked = c.serial
+	}
 	if asked < a.answered {
 		return
 	}
-	named := id.host == a.source.name
 	was, disputed := a.due, cmp.Or(a.disputed, now)
-	a.answered, a.awaited, a.due, a.disputed = asked, false, named && id.key != a.gone.BadKey, time.Time{}
+	a.answered, a.awaited, a.due, a.disputed = asked, false, due, time.Time{}
 	switch foreign := !named && id != (identity{}); {
 	case a.due && !was:
 		a.next = now

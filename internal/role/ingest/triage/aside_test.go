@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -282,4 +283,34 @@ func TestARepeatOfAnEventThatWasSetAsideDoesNotLetItsSuccessorGoFirst(t *testing
 	w.pass(time.Second)
 	require.Equal(t, []int64{1, 2, 1}, w.accepted(carol))
 	w.requireIdle(t, h)
+}
+
+func TestAnswersThatCrossLetNoEventPassThoseThatWereSetAside(t *testing.T) {
+	for name, denialFirst := range map[string]bool{"the denial comes first": true, "it comes last": false} {
+		t.Run(name, func(t *testing.T) {
+			w, h := twoAccounts()
+			w.know(carol, w.host("old.example"), key1)
+			w.failsFor = carol
+			h.commitAt(carol, 1)
+			w.pass(time.Second)
+			h.handOver()
+			w.failsFor, w.roundTrip = "", time.Hour
+			h.commitAt(carol, 2)
+			w.settle()
+			h.commitAt(carol, 3)
+			lookup, query, denial := w.asked[0], w.core.NextQuery(w.now), []control.StoredIdentity{w.stored[carol]}
+			w.asked, w.roundTrip = nil, 0
+
+			if w.publish(carol, h, key1); denialFirst {
+				w.core.Stored(query, denial, w.now)
+			}
+			if w.answerLookup(lookup); !denialFirst {
+				w.core.Stored(query, denial, w.now)
+			}
+			w.verified(w.core.NextChecks(1)[0])
+			w.pass(2 * longestRetry)
+			require.Equal(t, []int64{1, 2, 3}, w.accepted(carol))
+			w.requireIdle(t, h)
+		})
+	}
 }
