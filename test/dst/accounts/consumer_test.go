@@ -101,11 +101,9 @@ func (c *consumer) ownFrame(payload model.Payload, asked time.Duration) *frame {
 	must(err)
 	ev, err := event.Parse(slices.Concat(stored.Before, event.AppendSeq(nil, 1), stored.After))
 	must(err)
-	for _, signed := range c.commits {
-		if ev.Kind == event.Sync && signed.Rev == ev.Rev {
-			ev.Blocks, err = car.FindBlock(ev.Blocks, signed.Commit)
-			must(err)
-		}
+	if ev.Kind == event.Sync {
+		ev.Blocks, err = car.FindBlock(ev.Blocks, c.revs[ev.Rev].Commit)
+		must(err)
 	}
 	return &frame{Event: *ev, sent: asked, own: true}
 }

@@ -156,7 +156,10 @@ func (w *world) sign(a *account, parent *commit, key sig.Key, skew time.Duration
 		c.Rev = parent.Rev &^ 1023
 	}
 	c.Rev += tid.TID(len(w.commits)) << 10
-	w.commits[c.block] = c
+	for w.revs[c.Rev] != nil { // a clock that has gone back
+		c.Rev++
+	}
+	w.commits[c.block], w.revs[c.Rev] = c, c
 	return c
 }
 

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
 const (
@@ -37,6 +39,7 @@ type world struct {
 	hosts         []*host
 	accounts      []*account
 	commits       map[string]*commit // by their block
+	revs          map[tid.TID]*commit
 	nodes         []*node
 	leader        *leader
 	consumer      *consumer
@@ -77,7 +80,7 @@ func simulate(seed uint64, s sabotage, trace io.Writer) (*world, error) {
 func play(seed uint64, s sabotage, trace io.Writer, script func(*world)) (w *world, err error) {
 	life, end := context.WithCancel(context.Background())
 	w = &world{rand: rand.New(rand.NewPCG(seed, 0)), sabotage: s, trace: trace, life: life, tally: map[string]int{}, commits: map[string]*commit{}}
-	w.leader, w.consumer = newLeader(w), &consumer{world: w}
+	w.leader, w.consumer, w.revs = newLeader(w), &consumer{world: w}, map[tid.TID]*commit{}
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("seed %d, at %v: %v", seed, w.now, cause)
