@@ -19,6 +19,8 @@ const usualSync, stallPoll = time.Millisecond, 10 * time.Millisecond
 // Disk says how a machine's disk behaves. The zero Disk is sound. The files are real ones, and nothing is really synced.
 type Disk struct {
 	SyncTime time.Duration
+	// InTurn serves the syncs one at a time.
+	InTurn bool
 	// Stalled keeps every sync from ending.
 	Stalled bool
 	// Full fails every write that would make a file longer.
@@ -99,10 +101,22 @@ func (p *Process) write(c *call, offset int64) (uintptr, syscall.Errno) {
 }
 
 // sync takes time, so that a crash can fall between a write and its sync.
+// nextSync returns how long a sync that begins now takes.
+func (m *Machine) nextSync() time.Duration {
+	m.k.mu.Lock()
+	defer m.k.mu.Unlock()
+	takes := cmp.Or(m.disk.SyncTime, usualSync)
+	if m.disk.InTurn {
+		takes += max(time.Until(m.diskFree), 0)
+		m.diskFree = time.Now().Add(takes)
+	}
+	return takes
+}
+
 func (p *Process) sync(fd int) syscall.Errno {
 	done := p.unsynced.beginSync(fd)
 	enter(p)
-	time.Sleep(cmp.Or(p.machine.diskNow().SyncTime, usualSync))
+	time.Sleep(p.machine.nextSync())
 	for p.machine.diskNow().Stalled {
 		time.Sleep(stallPoll)
 	}

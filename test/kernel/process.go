@@ -15,8 +15,9 @@ type Machine struct {
 	clockError atomic.Int64
 
 	// The kernel's lock guards these.
-	off  bool
-	disk Disk
+	off      bool
+	disk     Disk
+	diskFree time.Time // when the syncs that are served in turn end
 }
 
 // NewMachine returns a sound one.

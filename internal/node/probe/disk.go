@@ -49,9 +49,17 @@ func (p *Probes) fill(ctx context.Context, path string, watch *stopwatch) (err e
 			return err
 		}
 		watch.stop(time.Since(began))
-		wait.Sleep(ctx, diskInterval-time.Since(began))
+		wait.Sleep(ctx, p.diskGap()-time.Since(began))
 	}
 	return nil
+}
+
+// diskGap spares a demoted node's disk, on which probes could take half the syncs that its votes wait for.
+func (p *Probes) diskGap() time.Duration {
+	if self, _ := p.config.Control.View().Node(p.config.Self.ID); self.Degraded != "" {
+		return time.Second
+	}
+	return diskInterval
 }
 
 // OnOtherDisks is false if either path is missing.

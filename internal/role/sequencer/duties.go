@@ -20,9 +20,10 @@ type duty struct {
 
 // duties lists all that a leader does unasked. Calls that they start are added to calls.
 func (o *leadership) duties(calls *sync.WaitGroup) []duty {
+	moves := o.newHostMoves()
 	return []duty{
 		// The nodes, and who does what.
-		{watchInterval, []task{o.watchNodes, o.moveHosts()}},
+		{watchInterval, []task{func() error { return o.watchNodes(moves) }, moves.commit}},
 		{voterInterval, []task{o.seatVoters(), o.upgrade, o.nameHistory}},
 		// What the nodes are told.
 		o.keepBulletin(),

@@ -30,15 +30,16 @@ func (s *Service) judgeNodes(ctx context.Context) error {
 }
 
 // watchNodes keeps the view in step with the verdicts. Faults come together and slow the
-// commits, so a demotion that falls due while one is on its way does not wait for it.
-func (o *leadership) watchNodes() error {
+// commits, so neither a further demotion nor the moves of hosts wait for one that is on its way.
+func (o *leadership) watchNodes(moves *hostMoves) error {
 	o.membership.Lock()
 	defer o.membership.Unlock()
-	view, proposed := o.state.Summary().View, map[model.NodeID]bool{}
+	foreseen := o.state.Summary()
+	view, proposed := foreseen.View, map[model.NodeID]bool{}
 	var last proposal
 	for changed := o.verdicts(view); len(changed)+len(proposed) > 0; {
 		if len(changed) > 0 {
-			last = o.propose(&state.Command{SetNodes: changed})
+			last, foreseen = o.propose(&state.Command{SetNodes: changed}), foresee(*foreseen, changed)
 		}
 		for _, n := range changed {
 			proposed[n.ID] = true
@@ -53,6 +54,9 @@ func (o *leadership) watchNodes() error {
 		case <-time.After(watchInterval):
 		}
 		changed = slices.DeleteFunc(o.verdicts(view), func(n model.Node) bool { return proposed[n.ID] || n.Down || n.Degraded == "" })
+		if len(changed) == 0 {
+			moves.propose(foreseen)
+		}
 	}
 	return nil
 }

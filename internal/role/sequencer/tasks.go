@@ -24,30 +24,6 @@ func (o *leadership) stores() plan.Stores {
 	return stores
 }
 
-func (o *leadership) moveHosts() func() error {
-	var mover plan.Mover
-	inTurn := o.hostsInTurn()
-	hosts := func(yield func(plan.HostLoad) bool) {
-		sending := o.state.Sending()
-		inTurn(func(h model.Host) bool {
-			long, owes := sending[h.ID]
-			return h.Banned || yield(plan.HostLoad{
-				ID: h.ID, Node: h.Node, Cost: h.Cost(), Reach: o.reports.reach(&h), Dormant: h.Dormant, InRepair: h.Marked > 0 || h.Position.Epoch > h.Compared,
-				Owes: owes, LongEntry: long,
-			})
-		})
-	}
-	return func() error {
-		cluster := plan.Cluster{Summary: o.state.Summary(), Roll: o.roll()}
-		moves := mover.Next(time.Now(), cluster, hosts)
-		if len(moves) == 0 {
-			return nil
-		}
-		_, err := o.commit(o.ctx, &state.Command{Assign: moves})
-		return err
-	}
-}
-
 func (o *leadership) seatVoters() task {
 	lastSat := map[model.NodeID]time.Time{}
 	return func() error {

@@ -341,3 +341,16 @@ func TestDormantHostsKeepNoOtherFromBeingTriedOnAnotherReader(t *testing.T) {
 		require.NotEqual(t, barred, picky.Node, "beside %d dormant hosts", dormant)
 	}
 }
+
+func TestALostNodesHostsPassOverAFewReadersThatAreFailingToo(t *testing.T) {
+	for nodes, passed := range map[int]bool{9: true, 3: false} {
+		y := newYard(nodes, 900)
+		y.run(time.Second)
+		before := y.count(2)
+		y.Standings[2] = liveness.Standing{Weight: 1, Debt: liveness.DownAfter / 2}
+		y.setDown(1, liveness.Contact{Gone: true})
+		y.run(ms)
+		require.Zero(t, y.count(1))
+		require.Equal(t, passed, y.count(2) == before, nodes)
+	}
+}

@@ -24,6 +24,7 @@ type reader struct {
 	weight  float64
 	sockets int
 	leads   bool
+	shaky   bool       // it is on its way to a verdict, and most are not
 	hosts   []HostLoad // those that it had at first
 	cost    int64
 	count   int // of its hosts, after the moves so far
@@ -34,6 +35,14 @@ type reader struct {
 func (r *reader) weighed(amount int64) float64 { return float64(amount+1) / r.weight }
 
 func (r *reader) free() int { return r.sockets - r.count }
+
+// fitness ranks the readers for a host that must move. A shaky one would soon pass it on.
+func (r *reader) fitness() int {
+	if r.free() > 0 && !r.shaky {
+		return 2
+	}
+	return min(r.free(), 1)
+}
 
 // placement is one pass of a Mover over the hosts.
 type placement struct {
@@ -53,6 +62,10 @@ func newPlacement(c Cluster) (p placement) {
 			}
 			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
 		}
+	}
+	mostSound := 2*model.Count(p.readers, func(r *reader) bool { return c.Sound(r.id) }) > len(p.readers)
+	for _, r := range p.readers {
+		r.shaky = mostSound && !c.Sound(r.id)
 	}
 	return p
 }
@@ -113,7 +126,7 @@ func (p *placement) deal(hosts []HostLoad) {
 	for _, h := range hosts {
 		p.give(h, slices.MinFunc(p.readers, func(a, b *reader) int {
 			return cmp.Or(
-				cmp.Compare(min(b.free(), 1), min(a.free(), 1)),
+				cmp.Compare(b.fitness(), a.fitness()),
 				cmp.Compare(a.given, b.given),
 				cmp.Compare(a.cost+int64(a.count), b.cost+int64(b.count)),
 			)
