@@ -57,8 +57,7 @@ In that `loss-at-peak` the worst commits all came in one second, as the dials en
 
 ## What is left
 - **`loss-at-peak` misses 2 s for small hosts.** 6b8f11d5 then ran in turn with 83d8e9e on a quiet machine without AVX-512, ended at 70 s. There was time for only two pairs. All hosts had 0.76 and 1.11 s against 3.46 and 2.14, and small ones 4.3 and 3.8 s against 10.2 and 5.9, at 590 µs a commit against 745. Pings, rounds and repair's scan of every host take 8% of a survivor. A P-256 key share would save about 15% of a dial, but needs a second try for servers that lack it.
-- `floods` has yet to pass on the quiet machine, and `slow-frames` needs a trace.
+- [A later entry](paced-backlogs.md) takes up `floods`, `slow-frames`, `slow-third`, and one late edge that stopped every backlog.
 - In an overload, own paces can still bury one edge. Its consumers then count as replays, which get the least of the cores.
-- One edge that is 0.9 to 2.5 s late still stops every backlog.
 - The hour's backlog on 30,000 hosts was not run.
 - A demoted node that wins an election hands over at once, even while a voter is cut off. Once, on starved cores, the heir failed, which cost 0.65 s.

@@ -42,7 +42,7 @@ In the model of `flow`, a backlog behind links of 50 MB/s went at 32 MB/s before
 ## Costs, and a miss
 
 - The median is about 270 to 500 ms, from 20.
-- A node has at most 48 MB on its way, so under paced polls it drains at most 60 MB/s.
+- A node has at most 48 MB on its way, so under paced polls it drains at most 60 MB/s. [That has since been mended](paced-backlogs.md).
 - An event can wait 800 ms and then meet a fault. A consumer that tries two dead edges of a lost zone in turn, for 600 ms each, got 2.07 to 2.10 s in `TestNineNodesLoseZones`, while the first receipt stayed at 0.9 s. Polls 690 ms apart would just pass, and leave no request for anything else. That was not done: a consumer is to try an edge of another zone next.
 - A directory that is restored under a stream that stays open can hide a change until the next check. If the lead moves in those 2 s, the change is read but the loss is not noticed.
 

@@ -16,8 +16,8 @@ type Stores struct {
 	Lost map[model.NodeID]bool  // down for so long that their copies are made again
 	Free map[model.NodeID]int64 // bytes
 	Room map[model.NodeID]int64 // the part of Free that new events may take
-	// Shaky stores are on their way to being down or demoted.
-	Shaky []model.NodeID
+	// Shaky stores are on their way to being down or demoted, and Late ones have just begun to lag.
+	Shaky, Late []model.NodeID
 	// Spared is a leader whose cores are better kept from the syncs of other writers.
 	Spared model.NodeID
 	// Tight stores have no room for a further copy, though they may have some for new events.
@@ -55,6 +55,11 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 	}
 	cost[s.Spared] += float64(len(others))
 	cost[writer] = -1
+	if 2*len(s.Late) < s.View.Taking(model.Store) { // or the others would get every writer
+		for _, id := range s.Late {
+			cost[id] += 2 * float64(len(others)+1)
+		}
+	}
 	for _, id := range s.Shaky {
 		cost[id] = math.Inf(1)
 	}

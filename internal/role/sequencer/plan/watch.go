@@ -24,6 +24,9 @@ func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Sto
 		if !roll.Sound(n.ID) {
 			stores.Shaky = append(stores.Shaky, n.ID)
 		}
+		if roll.Standings[n.ID].Debt > liveness.DownAfter/12 {
+			stores.Late = append(stores.Late, n.ID)
+		}
 		stores.Free[n.ID] = c.Vitals.DiskFree
 		if workspace := model.Workspace(c.Vitals.DiskTotal); workspace > 0 && n.Serves() {
 			stores.Room[n.ID], stores.Workspace = c.Vitals.Room, min(workspace, cmp.Or(stores.Workspace, workspace))

@@ -31,3 +31,10 @@ func TestWritersThatAskTogetherShareTheStoresEvenly(t *testing.T) {
 	view.Nodes = view.Nodes[:model.Copies]
 	require.Len(t, w.Choose(Stores{View: view, Spared: 1}, 2, nil), model.Copies, "no copy is given up for that")
 }
+
+func TestANewExtentPassesOverAFewStoresThatHaveBegunToLag(t *testing.T) {
+	s := Stores{View: cluster(7, 0), Late: ids{2, 3, 4}}
+	require.ElementsMatch(t, ids{5, 6, 7}, s.NewExtent(2, ids{1}, nil))
+	s.Late = ids{2, 3, 4, 5}
+	require.Contains(t, s.NewExtent(2, nil, nil), model.NodeID(2))
+}
