@@ -25,6 +25,8 @@ import (
 const (
 	// The newest events are in the files, or easily read again, by the time that they have lain unused for keepLive.
 	keepLive, keepHistory = 4 * time.Second, 20 * time.Second
+	// leastLive still lets a small page be filed.
+	leastLive = pageAge + time.Second
 	// maxPassed bytes serve a replay that follows close behind another.
 	maxPassed = 64 << 20
 	// pageReads at once keep a disk busy.
@@ -71,7 +73,8 @@ type Cache struct {
 // queue has its least recently used entry in front.
 type queue struct {
 	list.List
-	size int64
+	size   int64
+	asides int64 // of its frames
 }
 
 // entry is a block in memory, or one that is being made. It has its outcome once done is closed.
@@ -122,12 +125,18 @@ func (c *Cache) Tend(now time.Time, trimmed model.Seq) (memory, files int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.now = now
-	for q, keep := range map[*queue]time.Duration{&c.live: keepLive, &c.wanted: keepHistory, &c.passed: keepLive} {
+	for q, keep := range map[*queue]time.Duration{&c.live: c.liveFor(), &c.wanted: keepHistory, &c.passed: keepLive} {
 		for q.Len() > 0 && now.Sub(q.oldest().used) > keep {
 			c.drop(q.oldest())
 		}
 	}
 	return c.size(), c.filed.Load()
+}
+
+// liveFor has the pieces of repository entries take their room from the oldest live events. Each is held as an aside, and again as records.
+func (c *Cache) liveFor() time.Duration {
+	pieces := 2 * float64(c.live.asides) / float64(c.live.size+1)
+	return max(time.Duration(float64(keepLive)*(1-pieces)), leastLive)
 }
 
 func (c *Cache) size() int64 { return c.live.size + c.wanted.size + c.passed.size }
@@ -271,9 +280,11 @@ func (c *Cache) enqueue(e *entry, to *queue) {
 	if e.queue != nil {
 		e.queue.Remove(e.place)
 		e.queue.size -= e.block.Size()
+		e.queue.asides -= e.block.AsideBytes
 	}
 	if e.queue, e.used = to, c.now; to != nil {
 		e.place = to.PushBack(e)
 		to.size += e.block.Size()
+		to.asides += e.block.AsideBytes
 	}
 }

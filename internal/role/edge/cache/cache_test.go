@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
@@ -222,4 +223,23 @@ func TestAHungBucketHoldsUpOnlyItsOwnReaders(t *testing.T) {
 		time.Sleep(time.Second)
 		require.LessOrEqual(t, read(t, reader(t.Context(), c), 1000, 10), 10*readTime)
 	})
+}
+
+func TestAnEntrysPiecesTakeTheirRoomFromTheOldestSecondOfLiveEvents(t *testing.T) {
+	// Each 20 ms bring so many bytes of frames and of pieces, and the pieces' records.
+	held := func(frames, pieces int) (memory int64) {
+		c, _ := newCache(t)
+		now := time.Now()
+		for seq := range model.Seq(400) {
+			c.Append(&block.Block{After: seq, Last: seq + 1, Seen: now, Data: make([]byte, frames+pieces), AsideBytes: int64(pieces)})
+			records := c.claim(newEntry(render.Form{Records: true}, seq, seq+1, model.Selection{}), seq, 0)
+			c.finish(records, &block.Block{After: seq, Last: seq + 1, Seen: now, Data: make([]byte, pieces)}, nil, false)
+			now = now.Add(20 * time.Millisecond)
+			memory, _ = c.Tend(now, 0)
+		}
+		return memory
+	}
+	require.InEpsilon(t, 200*80_000, held(80_000, 0), 0.03)
+	require.InEpsilon(t, 200*80_000, held(80_000, 12_000), 0.03)
+	require.InEpsilon(t, 150*80_000, held(0, 40_000), 0.03, "three seconds are always held")
 }
