@@ -24,6 +24,7 @@ var stories = map[string]func(*session) []harness.Content{
 	"migration": migration,
 	"rotation":  keyRotation,
 	"rewind":    rewind,
+	"skipping":  gap,
 	"samepath":  onePathTwice,
 }
 
@@ -154,6 +155,15 @@ func rewind(s *session) []harness.Content {
 	before := withoutSyncs(s.sent(s.post("lost")))
 	s.settle()
 	s.call("com.atproto.repo.importRepo", backup, nil)
+	s.post("after")
+	return resynced(s, before)
+}
+
+func gap(s *session) []harness.Content {
+	before := withoutSyncs(s.sent(s.commit(write("create", "kept", 10), write("create", "gone", 20))))
+	s.settle()
+	s.loseNextCommit()
+	s.commit(write("create", "unseen", 30), write("delete", "gone", 0))
 	s.post("after")
 	return resynced(s, before)
 }

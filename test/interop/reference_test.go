@@ -137,6 +137,11 @@ func (s *session) rotateKey() {
 	require.NoError(s.t, harness.Call(s.t, s.host.url+"/operator", "", "rotateKey?did="+s.DID, object{}, nil))
 }
 
+// loseNextCommit has the host store it and not stream it, as if it had crashed in between.
+func (s *session) loseNextCommit() {
+	require.NoError(s.t, harness.Call(s.t, s.host.url+"/operator", "", "loseNextCommit?did="+s.DID, object{}, nil))
+}
+
 func write(action, key string, size int) object {
 	w := object{"$type": "com.atproto.repo.applyWrites#" + action, "collection": "test.driftwood.note", "rkey": key}
 	if action != "delete" {

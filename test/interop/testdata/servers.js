@@ -21,7 +21,14 @@ async function newSecretKey() {
 
 // What takes a mailbox or a shell on a real PDS.
 function addOperatorRoutes({ app, ctx }) {
+  const unsent = new Set()
+  const sequenceCommit = ctx.sequencer.sequenceCommit.bind(ctx.sequencer)
+  ctx.sequencer.sequenceCommit = async (did, commit) => unsent.delete(did) || sequenceCommit(did, commit)
   app
+    .post('/operator/xrpc/loseNextCommit', (req, res) => {
+      unsent.add(req.query.did)
+      res.json({})
+    })
     .get('/operator/xrpc/mailedToken', async (req, res) => {
       res.json({ token: await ctx.accountManager.createEmailToken(req.query.did, req.query.purpose) })
     })
