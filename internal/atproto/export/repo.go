@@ -6,7 +6,7 @@
 //
 // Tree nodes go to disk behind a small index. Records are hashed, and a
 // fingerprint of each is kept, also on disk, as are their bytes if they are to be
-// listed. Nothing is synced, since the files are of no use after a crash.
+// listed. The files are of no use after a crash.
 package export
 
 import (
@@ -85,6 +85,14 @@ func (r *Repo) Borrow(spare *semaphore.Weighted) {
 }
 
 func (r *Repo) newScratch() *scratch { return &scratch{dir: r.dir, spare: r.spare} }
+
+// WriteBack waits for the disk once a few megabytes have gathered. Left to itself, the kernel writes gigabytes
+// at once, and every sync on that disk waits for them. It may be called by the reader that Add was given.
+func (r *Repo) WriteBack() {
+	if r.nodes.file.writeBack(); r.kept != nil {
+		r.kept.data.writeBack()
+	}
+}
 
 // Close frees the Repo's disk space.
 func (r *Repo) Close() error {

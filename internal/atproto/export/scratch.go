@@ -12,6 +12,9 @@ import (
 // A scratch may always have tailBytes in memory, which is above all that the typical repository needs.
 const tailBytes, sheetBytes = 256 << 10, 32 << 10
 
+// dirtyBytes hold up a disk of 100 MB/s for 40 ms.
+const dirtyBytes = 4 << 20
+
 type sheet [sheetBytes]byte
 
 var sheets = sync.Pool{New: func() any { return new(sheet) }}
@@ -25,6 +28,7 @@ type scratch struct {
 	file          *os.File // nil while the tail is all of it
 	tail          []*sheet
 	written, size int64
+	synced        int64
 	failure       error
 }
 
@@ -61,6 +65,12 @@ func (s *scratch) flush() (err error) {
 		_, err = s.file.Write(s.tail[i][:])
 	}
 	return err
+}
+
+func (s *scratch) writeBack() {
+	if s.failure == nil && s.written-s.synced >= dirtyBytes {
+		s.synced, s.failure = s.written, s.file.Sync()
+	}
 }
 
 func (s *scratch) dropTail() {

@@ -37,3 +37,14 @@ func TestAScratchFileActsAsASlice(t *testing.T) {
 	require.NoError(t, s.close())
 	require.True(t, s.spare.TryAcquire(spare))
 }
+
+func TestAnExportThatIsWrittenBackLeavesTheKernelLittleToWrite(t *testing.T) {
+	repo := newRepo(t)
+	repo.Keep(func() bool { return true })
+	for range 3 * dirtyBytes / tailBytes {
+		_, _ = repo.kept.Write(make([]byte, tailBytes))
+		repo.WriteBack()
+		require.NoError(t, repo.kept.data.failure)
+		require.Less(t, repo.kept.data.written-repo.kept.data.synced, int64(dirtyBytes))
+	}
+}

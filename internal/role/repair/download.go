@@ -99,7 +99,7 @@ func (j *job) download(ctx context.Context, repo *export.Repo, since tid.TID) er
 	}
 	defer body.Close()
 	credit := max(stallLimit, startLimit-time.Since(began))
-	m := &meter{job: j, nodes: repo.Nodes, body: body, watchdog: watchdog, credit: credit, turn: work.Enter(work.Upkeep)}
+	m := &meter{job: j, nodes: repo.Nodes, writeBack: repo.WriteBack, body: body, watchdog: watchdog, credit: credit, turn: work.Enter(work.Upkeep)}
 	defer func() { m.turn.Leave() }()
 	if err := repo.Add(m); err != nil {
 		return fmt.Errorf("getRepo: %w", cmp.Or(context.Cause(ctx), err))
@@ -110,12 +110,13 @@ func (j *job) download(ctx context.Context, repo *export.Repo, since tid.TID) er
 // meter keeps a download within its limits of size and speed. Only time spent
 // waiting for the host counts against it.
 type meter struct {
-	job      *job
-	nodes    func() int
-	body     io.Reader
-	watchdog *time.Timer
-	credit   time.Duration
-	turn     work.Slot // held between reads, while the blocks are hashed
+	job       *job
+	nodes     func() int
+	writeBack func()
+	body      io.Reader
+	watchdog  *time.Timer
+	credit    time.Duration
+	turn      work.Slot // held between reads, while the blocks are hashed
 }
 
 func (m *meter) Read(p []byte) (int, error) {
@@ -128,6 +129,7 @@ func (m *meter) Read(p []byte) (int, error) {
 	waited, leastRate := time.Since(began), time.Duration(leastSmallRate)
 	if m.job.lane == m.job.largeSlots {
 		leastRate = leastLargeRate
+		m.writeBack()
 		time.Sleep(m.job.largeRate.ReserveN(time.Now(), n).Delay()) // milliseconds at most
 	}
 	// A host may send the export's header long before its first block.

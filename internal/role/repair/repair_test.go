@@ -249,9 +249,11 @@ func TestDownloadLimits(t *testing.T) {
 			require.NoError(t, j.lane.Acquire(ctx, 1))
 			watchdog := time.AfterFunc(stallLimit, func() { cancel(errTrickle) })
 			defer watchdog.Stop()
-			m := &meter{j, noNodes, drip{ctx, rate}, watchdog, stallLimit, work.Enter(work.Upkeep)}
+			writtenBack := false
+			m := &meter{j, noNodes, func() { writtenBack = true }, drip{ctx, rate}, watchdog, stallLimit, work.Enter(work.Upkeep)}
 			_, err = io.CopyN(io.Discard, m, size)
 			m.turn.Leave()
+			require.Equal(t, j.lane == h.largeSlots, writtenBack, "only a large export waits for the disk")
 			return j.lane == h.largeSlots, err
 		}
 		for _, rate := range []int{0, 100, leastSmallRate / 2} {
