@@ -87,7 +87,7 @@ So judging in windows was **not built**. Its excuses look up to minutes ahead, a
 
 ## What is left
 
-- **`bad-day`'s exports.** A guess is that a large repository is fetched again for its entry after each kill. A run needs about 850 s and 80 GB of memory with its data in memory.
+- **`bad-day`'s exports.** Moves for balance had its large repository [fetched again](large-entries.md), which is mended. A run needs about 850 s and 80 GB of memory with its data in memory.
 - The whole hour. By extrapolation it needs 55 GB of disk and 95 of memory, with `--hosts-data /dev/shm`.
 - On full cores, handshakes should give way to consumers that are in but behind. And an edge whose own process stalls still takes the leader's silence for a cut, and closes its consumers.
 - A check's 45 s on a new connection, and a count of silence that outlasts its reader.
