@@ -122,3 +122,14 @@ A model-run review of the changes that had had no second reader, or only a glanc
 | The lanes' special points | The rebuilt inputs do meet equal and opposite points: the test demands `Undecided`, which nothing else gets. **Weaker in one way:** they met them in the last two additions, so nothing showed that the mark survives the doublings that now follow the others. **Two more cases meet them at the generator's first addition,** and pass |
 | `apart: true` in `scenarios/crowds/*` | As strict: the same counts and limits, and the same checker judges every record. Each group's process has a share of the cores, so a crowd may connect at another speed than before |
 | The strangers' ports | As strict: as many ask to be crawled at once, from the same moment, and a group that never reaches the relay still fails the run |
+
+## Since 198720ae
+
+The same review read every hunk that takes a line out of a test. Those that are not listed follow a new signature, or share a helper.
+
+| Changed | Verdict |
+|---|---|
+| `TestAnAbsenceBeginsWithTheFirstOfSeveralMovesThatAreReadAtOnce` | Stricter: it is one of five rows of its successor |
+| `TestTheSeedsThatStillFail` | The three seeds must now pass. The oracle's only other change is that no two commits share a rev |
+| `TestDeathsBeyondMemoryRefusePlansUntilAPurge` | Reversed on purpose. A plan must still be refused when the deaths have no room |
+| The bound on the window in the model of intake | Larger under paced polls, by the memory that is set aside for them. Otherwise as strict |
