@@ -234,6 +234,9 @@ func (q *Queue) Hear(p Pressure, now time.Time) {
 	q.window.giveSlack(q.weights.peak/float64(max(p.Nodes, 1)), p.Delay, now)
 	q.polls.step(&p)
 	q.budget.step(p, now)
+	if q.Surging(now) && len(q.stopped) > 0 && q.Throttle(now) != 0 { // it is not over because the consumers have halted it
+		q.budget.surged = now
+	}
 }
 
 // Limits returns the size of the window, and the budget's bytes a second.

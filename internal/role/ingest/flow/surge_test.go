@@ -20,8 +20,10 @@ func TestABacklogIsASurgeAndABusyNetworkIsNot(t *testing.T) {
 			require.False(t, w.queue.Surging(w.now), second)
 		}
 		behind(time.Hour, w.add(60, 50, usualSize))
-		for second := range 5 {
-			w.run(time.Second)
+		for second := range 12 {
+			if w.run(time.Second); second == 4 {
+				w.links = megabyte
+			}
 			require.True(t, w.queue.Surging(w.now), second)
 		}
 	})

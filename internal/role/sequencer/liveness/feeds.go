@@ -39,7 +39,7 @@ func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contac
 		}
 	}
 	for _, id := range late {
-		if prompt >= promptPerLate*spent && (!r.crowded[id] && !surges(contacts) || lags[id] > fullLinkFloor) {
+		if prompt >= promptPerLate*spent && !r.crowded[id] && !surges(contacts) {
 			r.blame(id, cmp.Or(r.late[id].cause, slowFeed), lags[id])
 		}
 	}

@@ -48,7 +48,7 @@ func TestFeedsThatLoadHoldsBackMoveLittleOrNothing(t *testing.T) {
 	}
 	c := newCourt(9, 1)
 	c.report = func(id model.NodeID, contact *Contact) {
-		contact.Vitals.Surging, contact.Vitals.Behind = true, ms+600*ms*time.Duration(id/9)
+		contact.Vitals.Surging, contact.Vitals.Behind = true, ms+3000*ms*time.Duration(id/9)
 	}
 	c.run(time.Minute)
 	require.Zero(t, c.demotions, "a drain goes as fast as the slowest edge")
