@@ -24,7 +24,7 @@ The judge takes a node's stalls off its probes, so that load demotes nobody. So 
 | How long the edge itself has lacked an event, against the median edge | Chosen. It was already measured, and no slow client adds to it |
 
 Load can look the same, so there are bounds. Three edges must keep up for each node that is late or demoted: two of nine can go, one of six, and none of three. The node keeps the lead, which would weigh on its successor too, unless its probes are late as well.
-A crowded edge is excused up to 1 s. A model-run review found that the governor lets the slowest edge lag on purpose in a drain, and that paced polls bring bursts. So a surge excuses 1 s too, and a burst's 0.9 s are taken off.
+A crowded edge is excused. A model-run review found that the governor lets the slowest edge lag on purpose in a drain, and that paced polls bring bursts. So a surge excuses it too, and a burst's 0.9 s are taken off.
 
 Nine nodes on virtual time, of which one runs for a third of the time and takes in less than the feed. Worst-10-s p99, over 12 seeds:
 
@@ -42,6 +42,17 @@ Six real processes on a machine with a load average of 100, of which one was sto
 | 5 to 6% | 4.8 s, and never demoted | **2.0 and 2.7 s** |
 
 With a twentieth of a core the judge needed 0.3 s from the first report. But the node made that report late, and took 3 s to close its consumers.
+
+**On a quiet machine of 32 cores it showed no gain.** In a copy of `target.yaml`, six busy loops shared one node's two cores for 12 s. Then 3,000 hosts were away for 8 s, and the leader's zone was killed during their drain. The two commits ran in turn, with other changes between them, and each run was cut off before its verdict.
+
+| | 76df7134 | be0cb312 |
+|---|---|---|
+| The worst second's p99 beside the loops | 1.2, 0.4, 1.2 s | 0.6, **2.1, 2.8 s** |
+| Demotions then | None | None |
+| Demotions in the drain | None, in the two runs that got there | **One, in two runs of three** |
+
+The host withheld much in the first pair. Beside busy loops on the shared machine, a node's feed stayed within 0.11 s while its hosts' events took a second. That may be why none went here; why the later commit was worse was not traced.
+A surge and a crowd had excused only 1 s, and a surge ended once the consumers halted it. Both were changed after these runs, which were not repeated.
 
 **A second move.** At 077e075a one shard of the whole feed was 2.3 s late on its next edge, which then shed it, and it ended at 4.0 s. Ground is measured in log time, which moves in steps of a second, so a consumer that gains seems to lose a second at each step. A test shows that; that it was the cause there is inferred.
 One that has yet to reach the head is no longer shed while its delay falls.
@@ -63,11 +74,13 @@ To take entries without the fence is unsafe: the silent voter could win with the
 
 A demoted voter now stands after all others, unless a candidate shows a shorter log. A leader whose possible heirs are all late no longer picks a demoted one among them.
 `faults/zones` and `faults/failover` then ran together, twice, on three cores beside ten busy loops. Each passed once, and took **2.02 and 2.14 s** once, where the p99 was 1.2 s with no fault. No run had more than the one hand-over that its lossy zone calls for.
+With no loops, on a machine that other work loaded, `zones` passed once and once took **2.3 s**, when an election took 0.33 s. Nobody was demoted then.
 
 ## What is left
 
 - `catch-up.yaml` has not run since, so its goal of 50 ms is not shown.
-- A starved edge that has a third more than its share of the consumers, as half of them do after the loss of a zone, is demoted only once it is 1 s behind. That is too late for P4. So is the wait under paced polls.
+- A starved edge that has a third more than its share of the consumers, as half of them do after the loss of a zone, only sheds consumers. Under paced polls the demotion comes 0.9 s later, which is too late for P4.
+- **A starved node whose hosts are late while its feed keeps up is not demoted.** The same comparison of the time from a read to its receipt should mend that.
 - In a cluster of three, or with fewer than four edges that have consumers, a starved machine still keeps its work.
 - An edge whose feed keeps up while its compression does not is not judged.
 - A spare that is back before its zone's voters is sent a snapshot for those few seconds.
