@@ -61,6 +61,8 @@ After the upgrade no invariant was broken in their 1,224 rows. Six held accounts
 | L10 | A host lost a commit, and is silent | It is silent for three minutes, and then sends it | Must repair within two minutes, so sends a `#sync` |
 | K44, M22 | The stream is gone, or brings only notices, for good | It brings the commits tomorrow | Says `desynchronized`, and waits 72 hours or one |
 | K119, X6 | A stray commit, with a fast clock or no date for the move, and then a break or a deactivation | A valid commit, and then the same | Goes by the date. A `#sync` follows |
+| AC2 | A stray from the millisecond of a return, and then a break or a deactivation | A valid commit from it, and then the same | Relays it. [Why](#the-last-three-seeds-and-a-second-reading) |
+| AC3 | With no audit log, a former host sends the only commit of an account that has left it | A stranger names the account | Leaves it to a sweep |
 | G24 | A list shows a lost takedown | A cached list shows an old one | Believes it after a minute with no event |
 | X5 | A listed account went back, and wrote | Its host listed it under a made-up rev | Relays the commit, and then a `#sync` |
 | K11, K12 | A long run that the host has since dropped | A flood without end | A `#sync` |
@@ -131,7 +133,7 @@ A reader who had written none of this staged what the code overlooks. Each find 
 | 3,000,001 to 3,024,000, after every mend | 24,000 | 0 |
 | 5,000,001 to 5,020,000, at 73df5dbb | 20,000 | 1: an undone tombstone counted as a move, so a first commit that the stream had lost passed for one that the account came with |
 | 6,000,001 to 6,020,000, at 00df5251 | 20,000 | 4. In one, a parked commit of a dead branch with a higher rev lay before good ones, and a `#sync` passed them. Three were the oracle's: it took a commit that the stream had lost for read, since another host's `#sync` of that head had been refused |
-| 7,000,001 to 7,020,000, at dd0f43d9 | 20,000 | 6. Two had one cause, now mended: a host's repeat of a first commit that was set aside let its successor go first. The first guess, an echo that overtook a probe, was wrong. Two more pass since parked commits are numbered as they come: a dead branch's higher rev had made an export from before a rewind seem newer than the commits after it. **Two still fail.** In 7012135 sweeps are off, and an account moved to a silent host before any of its commits was read. In 7002873 a stray bears the millisecond of the return, which is all that the directory dates. They are AC3 and AC2, and the oracle was left as it is |
+| 7,000,001 to 7,020,000, at dd0f43d9 | 20,000 | 6. Two had one cause, now mended: a host's repeat of a first commit that was set aside let its successor go first. The first guess, an echo that overtook a probe, was wrong. Two more pass since parked commits are numbered as they come: a dead branch's higher rev had made an export from before a rewind seem newer than the commits after it. Two were left. In 7012135 sweeps are off, and an account moved to a silent host before any of its commits was read. In 7002873 a stray bears the millisecond of the return, which is all that the directory dates. They are AC3 and AC2, and the oracle was left as it is |
 | 8,000,001 to 8,020,000, at e89d657d | 20,000 | 2. Several moves on one page of the directory's feed hid when the absence began, which is mended. In 8013069, AC1, dates had to judge, and by reading took a dead branch with the highest rev for the history |
 | 9,000,001 to 9,020,000, at 1b930303 | 20,000 | 0 |
 
@@ -144,8 +146,38 @@ The second is wider than P3: it stands even if the account returns, so only stag
 
 **`faults/mixed`** passed 4 runs of 4, and 9 of 9 of a smaller copy on virtual time with kills until its end. It can still fail by chance. In one run the last repair came 62 s after the last restart, and passed only because others came between. That is within the promised two minutes, and beyond the scenario's 45 s.
 
-**What is left.**
+## The last three seeds, and a second reading
 
+| Cause | Rule | Test |
+|---|---|---|
+| AC1. After a rewind a dead branch can have the highest rev. At a deactivation, with no export, or as a named head it disowned the commits that came after it | A history or an answer disowns only what was parked before it. Dates decide for the rest | `TestADeadBranchDisownsNoCommitThatCameAfterIt` |
+| The numbers of parked commits began again once all had gone, as at a tombstone | Each has the number of its question. A counter and two fields went | `TestAnExportDropsNoLaterForkThoughAllThatWasParkedHasGoneMeanwhile` |
+| AC2. The stray was 3 ms older than the return, and its rev 3 ms ahead. The deactivation behind it was dated in the absence | Such a deactivation vouches for no later rev | `TestADeactivationFromTheAbsenceVouchesForNoLaterRev` |
+| AC3. Only a verified commit from a former host had the new one asked. It also showed with sweeps on, at a host with no list | So does a refused one, if the audit log names its host | `TestAnAccountThatMovedToASilentHostIsFoundByItsFormerHostsCommit` |
+| The departure from A was dated too late if a page had B, C and B, or the way led through no host, so a stray went out. After a new handle it was too early, so a commit was lost | A change carries its first stay, and the state holds that against the host that was left | `TestAnAbsenceBeginsWhenTheDirectoryFirstNamesAnotherHost`, whose first row replaces an earlier test |
+| A host that had held the account over its limit was no former one, so a stray went out | It is among the earlier hosts | `TestAHostAtWhichAnAccountWasHeldIsAFormerOne` |
+| An export dropped only the first commit of a dead branch, and the feed ended at the last | The rest goes too, if the stream has left it as well | `TestAnExportDropsAllOfABranchThatTheStreamHasLeftToo` |
+| A slow lookup crossed a query. Its answer let new events through, and counted as too old for those that were set aside, which were lost | An answer that bears them out always counts, until a later question | `TestAnswersThatCrossLetNoEventPassThoseThatWereSetAside` |
+
+**What lost.**
+
+- Counting the millisecond of a return as absence is the safe error, and one line. But 38 of 2,000 seeds then lose a valid commit, since simulated hosts write at the instant of the return, so it needs a wider excuse. Holding such a commit through any deactivation passed those seeds, and failed `TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation`. What is left equals a clock that is 1 ms fast, and P3 names it.
+- Believing every refusal, for AC3, would let a stranger fill any host's checks and its count of accounts.
+- Dropping every parked commit that came before the head's, at an export, lost good ones behind a late commit.
+
+**The oracle's checks and excuses are unchanged.** Its world gained the audit log, folds operations as the follower does, and no longer gives two commits one rev. Its last change, dd0f43d9, is as strict: only a commit's own host sends it as a commit.
+
+Random seeds had become slow to find anything. So a copy drew round trips, rewinds, moves, pauses, gaps, tombstones, disputes and lost activations in three runs of four, and other faults seldom. The last two rows above came from it.
+
+| Seeds | Run | Failed |
+|---|---|---|
+| 11,000,001 to 11,020,000, at 198720ae, before these mends | 20,000 | 0 |
+| 900,000,001 to 900,025,000 of the copy, as the mends came | 25,000 | 3: the last two rows, and the repeated rev. None in the last 8,000 |
+
+## What is left
+
+- A host counts as a former one only if the relay saw the account there. After A, C and B in one page, a move to C is no return, so a stray can go out if C was not read meanwhile. The oracle excuses that. By reading.
+- A leader that dies between a restore's jump and its call for later rulings may leave those to the stores' own offers. By reading.
 - Commits that are parked when their account moves are dropped, though they passed the fence before the move. Letting them out first was weighed and not built. They would get their seqs once the relay knew of the move, and mostly of a new key, which P2 and P3 forbid: a consumer that checks them against the directory would refuse them.
 - A new host's commit from under 2 s before the move waits for no head, so that an ordinary move costs no time.
 - A batch can still get its seqs in the moment between its stores' end and their being found down.
