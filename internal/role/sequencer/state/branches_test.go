@@ -67,3 +67,14 @@ func TestAnExportDropsAllOfABranchThatTheStreamHasLeftToo(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOldRevAfterAResetHasAnInactiveAccountChecked(t *testing.T) {
+	r := newRig(t)
+	replay := r.commit(alice, 0, 5)
+	r.submit(replay, r.status(alice, "deactivated"), replay)
+	require.Empty(t, r.markedOn(hostA))
+	rewound := r.commit(alice, 1, 2)
+	rewound.Epoch, rewound.HostSeq = 1, 1
+	r.submit(rewound)
+	require.Equal(t, []string{alice}, r.markedOn(hostA))
+}

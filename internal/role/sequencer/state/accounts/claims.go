@@ -160,7 +160,7 @@ func (m *Machine) judgeOld(a open, c *model.Claim) {
 		if c.Head.Rev == a.Told.Unheard { // the chain began with its successor
 			m.noteUnheard(a, c.Head.Rev)
 		}
-	case a.Seen.Status.Inactive && a.Seen.LastNotice.precedes(c):
+	case a.Seen.Status.Inactive && !a.Seen.LastNotice.follows(c):
 		m.ask(a, "the host sent a commit while the account was inactive")
 	}
 }
