@@ -104,7 +104,7 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 	var dids []string
 	var next Place
 	began, page := time.Now(), map[string]bool{}
-	err = s.scan(ctx, name, model.SeqRange{After: max(at.Seq, l.barren), Last: name.Tip}, func(r *jetstream.Row) bool {
+	err = s.scanToNow(ctx, name, max(at.Seq, l.barren), func(r *jetstream.Row) bool {
 		_, given := l.given[maphash.Bytes(s.seed, r.DID)]
 		switch isNew := !given && !page[string(r.DID)]; {
 		case isNew && len(dids) == limit, !isNew && len(dids) > 0 && time.Since(began) > pageTime:
@@ -115,10 +115,32 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 			l.barren = r.Seq
 		}
 		return next.Listing == 0
-	}, nil)
+	})
 	for i := 0; i < len(dids) && err == nil && next.Listing != 0; i++ {
 		note([]byte(dids[i]), at.Seq)
 		l.id = next.Listing // since the client may never get this page
 	}
 	return &MemberPage{dids, next, lackingAt(name.Tip, state)}, err
+}
+
+// scanToNow goes on past the tip, since a scan leaves out what was deleted while it ran, and so must see what took its place.
+// Those records count even if they are dead in turn, which lets it end.
+func (s *Server) scanToNow(ctx context.Context, name *records.Name, after int64, visit func(*jetstream.Row) bool) error {
+	more := true
+	err := s.scan(ctx, name, model.SeqRange{After: after, Last: name.Tip}, func(r *jetstream.Row) bool { more = visit(r); return more }, nil)
+	if err != nil || !more {
+		return err
+	}
+	after = max(after, name.Tip)
+	return persist(ctx, func() error {
+		now, err := s.list(ctx, model.SeqRange{})
+		if err != nil {
+			return err
+		}
+		return s.walk(ctx, model.SeqRange{After: after, Last: now.Through}, name.Selection.MayWant, func(r *jetstream.Row) {
+			if more && r.HasRecord() && name.Selection.Collections.Cover(string(r.Collection)) {
+				more, after = visit(r), r.Seq
+			}
+		})
+	})
 }

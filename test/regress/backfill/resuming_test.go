@@ -5,14 +5,17 @@ package backfill
 import (
 	"fmt"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/kernel"
 )
 
 func (w *world) members(cursor string, limit int) (dids []string, next string) {
@@ -198,4 +201,29 @@ func TestAListingCountsTheAccountsThatItMayLack(t *testing.T) {
 	var page struct{ Lacking jetstream.Lacking }
 	require.NoError(t, harness.Call(t, w.nodes[0].URL, "", "com.atproto.sync.listReposByCollection?collection="+notes, nil, &page))
 	require.Equal(t, jetstream.Lacking{Accounts: 1}, page.Lacking)
+}
+
+func TestAnAccountThatSwapsItsOnlyRecordDuringAPageIsListed(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(1, notes)
+	w.start(3, "--keep-records=all")
+	w.requireFirstAnswer()
+	nodes := harness.Addresses(w.nodes...)
+	harness.SetLinks(t, kernel.Link{Delay: 20 * time.Millisecond}, nodes, nodes)
+	var listing sync.WaitGroup
+	defer listing.Wait()
+	end := time.Now().Add(20 * time.Second)
+	for _, n := range w.nodes {
+		listing.Go(func() {
+			for ; time.Now().Before(end) && !t.Failed(); time.Sleep(70 * time.Millisecond) {
+				var page struct{ Repos []struct{ DID string } }
+				assert.NoError(t, harness.Call(t, n.URL, "", "com.atproto.sync.listReposByCollection?collection="+notes, nil, &page))
+				assert.Len(t, page.Repos, 1)
+			}
+		})
+	}
+	for key := 0; time.Now().Before(end); key++ {
+		alice.write(alice.put(notes, key+1), remove(notes, key))
+		time.Sleep(300 * time.Millisecond)
+	}
 }
