@@ -6,6 +6,7 @@ load:
     - {rate: 5000, duration: 140s}
     - {rate: 1000, duration: 160s}
 relay:
+  flags: [--plc-unlimited]
   nodes:
     - {roles: [ingest, store, sequencer]}
     - {roles: [edge]}
