@@ -22,6 +22,7 @@ All runs shared a machine of 32 cores with other work, so no time here is for th
 | The same, twice | Just after a2c0d3ba | None. Starved by other work and by each other, they fell minutes behind, and were stopped |
 | At 2,000 commits/s, with 10,000 hosts and 600,000 accounts | Just after a2c0d3ba | Clean, with 58 faults |
 | At 4,000 commits/s, with 30,000 hosts and 1 M accounts | 6101970b | Clean, with 58 faults, though up to 100 s behind |
+| **The whole hour of `soak`**, unchanged, upgrading from 83d8e9e | 198720ae | **Clean:** 21.7 M events and 227 faults. The p50 was 101 ms, and the worst 10 s had 18 s, and 22 for small hosts; the scenario overlaps its faults and sets no limit. The largest node had 6.2 GB, and the relay's data 67 GB at most. The last two events or heads came two minutes after the others |
 
 ## A move or a new key that overtook an account's first commits
 
@@ -88,7 +89,7 @@ So judging in windows was **not built**. Its excuses look up to minutes ahead, a
 ## What is left
 
 - **`bad-day`'s exports.** Moves for balance had its large repository [fetched again](large-entries.md), which is mended. A run needs about 850 s and 80 GB of memory with its data in memory.
-- The whole hour. By extrapolation it needs 55 GB of disk and 95 of memory, with `--hosts-data /dev/shm`.
+- A snapshot's files outlive a kill just after its install, until the node has run for some minutes. In the soak that kept 3.4 GB.
 - On full cores, handshakes should give way to consumers that are in but behind. And an edge whose own process stalls still takes the leader's silence for a cut, and closes its consumers.
 - A check's 45 s on a new connection, and a count of silence that outlasts its reader.
 - After an outage of the directory the governors have forgotten their rate. One late edge of eight held all at the floor for 8 s.

@@ -62,3 +62,19 @@ Each run began from a copy of that, which lay in a quarter of the voters' memory
 ## An hour's backlog
 
 **The question.** One machine drains the bad day's outages at 13,000 commits/s with cores idle, and its disk holds only minutes of a backlog. Do the target's machines drain 21.6 M commits in 15 minutes under 300 large consumers? If not, are their links full, or does the governor still saw?
+
+These 36 machines lay in three real zones. One stream carried about 200 MB/s within a zone and 65 between two, and the hosts withheld 0 to 24% of the relay's CPU time. `machines/target-backlog` keeps three minutes, so that the disks hold it. No new commits come while it drains.
+
+**Roofline.** The crowd takes 124 KB for each commit, and the nodes pass about 55 more among themselves. Nine tunnels were full at about 380 MB/s each, which allows 19,000 commits/s, or 19 minutes. One whole feed between zones allows 12,000.
+
+| Commit | Backlog, and whole feeds | Drain | Verdict |
+|---|---|---|---|
+| 198720ae | 5 minutes; ten | 12,200/s | Clean |
+| 198720ae | 5 minutes; one, in nine shards | 20,300/s, and 22,400 steady. Each node sent 320 to 410 MB/s, with half of its cores idle | Clean |
+| 198720ae | The hour; ten | **18 min 45 s**, by the nodes' counters | **Failed.** Nine consumers fell out of the three minutes and got `ConsumerTooSlow`. One was the witness, which had taken 58 MB/s, so the checker saw only the first 6.4 M events |
+| 20194acf | The hour; ten, in three shards each | **23 min 32 s** | **None.** Five consumers of two edges fell out of the window, and the coordinator was stopped while it waited. The log ended at seq 21,643,220, for 21.6 M commits and 0.2% of other events |
+
+- **The goal of 15 minutes is missed, at 80 to 100% of what the links allow.** Neither hour was checked event by event.
+- A drain fills the links, and does not wait for a minority. A consumer that has left the live ring is then a replay, with the least claim on its edge, and loses minutes until the drain ends. With a real window that costs it only time.
+- The budgets still swing between their floor and twice the mean, every 2 to 4 s. Hosts' own paces carry most of the flow, so the links stay nearly full.
+- Each hour had one node demoted for 5 s, for a link that the drain had filled. Its consumers went to one neighbour and never came back.
