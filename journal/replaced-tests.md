@@ -133,3 +133,5 @@ The same review read every hunk that takes a line out of a test. Those that are 
 | `TestTheSeedsThatStillFail` | The three seeds must now pass. The oracle's only other change is that no two commits share a rev |
 | `TestDeathsBeyondMemoryRefusePlansUntilAPurge` | Reversed on purpose. A plan must still be refused when the deaths have no room |
 | The bound on the window in the model of intake | Larger under paced polls, by the memory that is set aside for them. Otherwise as strict |
+| `scenarios/long-laggards.yaml` with `--plc-unlimited` | **Weaker, and undone:** its limit is 2 s. It was not run again |
+| `machines/target-backlog`, with each whole feed in three shards | **Weaker:** the same bytes, but no one connection must carry a whole feed. Its figure holds for sharded consumers only |

@@ -6,7 +6,6 @@ load:
     - {rate: 5000, duration: 140s}
     - {rate: 1000, duration: 160s}
 relay:
-  flags: [--plc-unlimited]
   nodes:
     - {roles: [ingest, store, sequencer]}
     - {roles: [edge]}
