@@ -135,3 +135,12 @@ The same review read every hunk that takes a line out of a test. Those that are 
 | The bound on the window in the model of intake | Larger under paced polls, by the memory that is set aside for them. Otherwise as strict |
 | `scenarios/long-laggards.yaml` with `--plc-unlimited` | **Weaker, and undone:** its limit is 2 s. It was not run again |
 | `machines/target-backlog`, with each whole feed in three shards | **Weaker:** the same bytes, but no one connection must carry a whole feed. Its figure holds for sharded consumers only |
+
+## A narrow link that outlasted its mending
+
+`TestThreeBusyNodes` failed at 1165d25c: a node was still demoted for slow links 90 s after they were mended. The first guess, the day's changes to demotion, was wrong, since the links were still slow.
+The simulated kernel fixed a packet's arrival when it was sent, and a connection holds 2 MiB, which take 105 s at 20 kB/s. In three repeats, which all failed, the last packets were due 104 s after the mending.
+A run at 198720ae had such a backlog too, and passed. Only the connections that carry probes count, so presumably others had filled; that was not traced.
+
+A link's speed now holds a packet only while the link is narrow, as `Link` always said. Arrivals during the fault are as before, and so are the test's limits, faults and seed.
+`TestANarrowLinkIsSlowUntilItIsMendedAndNoLonger` checks both halves with no relay, and failed before.

@@ -29,6 +29,8 @@ type packet struct {
 	kind packetKind
 	data []byte
 	due  time.Time
+	// carried is when a narrow link will have got it through. It counts only for as long as the link is narrow.
+	carried time.Time
 }
 
 // SetLink changes one direction.
@@ -75,7 +77,10 @@ func (s *socket) send(p packet) {
 		p.due = s.flight[len(s.flight)-1].due
 	}
 	if link.BytesPerSecond > 0 {
-		p.due = p.due.Add(time.Duration(len(p.data)) * time.Second / time.Duration(link.BytesPerSecond))
+		if p.carried = p.due; len(s.flight) > 0 && p.carried.Before(s.flight[len(s.flight)-1].carried) {
+			p.carried = s.flight[len(s.flight)-1].carried
+		}
+		p.carried = p.carried.Add(time.Duration(len(p.data)) * time.Second / time.Duration(link.BytesPerSecond))
 	}
 	if s.flight = append(s.flight, p); len(s.flight) == 1 {
 		k.at(p.due, s.deliver)
@@ -88,6 +93,10 @@ func (s *socket) deliver() {
 		switch {
 		case time.Now().Before(p.due):
 			k.at(p.due, s.deliver)
+			return
+		case link.BytesPerSecond > 0 && time.Now().Before(p.carried):
+			k.held[s] = true
+			k.at(p.carried, s.deliver)
 			return
 		case link.Cut, s.machine.off, s.peer.machine.off, link.Largest > 0 && len(p.data) > link.Largest:
 			k.held[s] = true

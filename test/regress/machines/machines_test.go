@@ -226,3 +226,36 @@ func TestALinkHoldsBytesUntilItIsMended(t *testing.T) {
 	harness.Cut(t, caller, callee)
 	require.Equal(t, time.Second, took())
 }
+
+func TestANarrowLinkIsSlowUntilItIsMendedAndNoLonger(t *testing.T) {
+	_, _, caller := connect(t)
+	callee := harness.FreeAddress(t)
+	const piece, pieces = 1000, 2000
+	var received atomic.Int64
+	start(newMachine(t), func() {
+		listener, err := net.Listen("tcp", callee)
+		assert.NoError(t, err)
+		conn, err := listener.Accept()
+		assert.NoError(t, err)
+		for range pieces {
+			_, err := io.ReadFull(conn, make([]byte, piece))
+			assert.NoError(t, err)
+			received.Add(1)
+		}
+	})
+	harness.SetOneWay(t, kernel.Link{BytesPerSecond: 20 * piece}, []string{caller}, []string{callee})
+	start(harness.Machine(t, caller), func() {
+		conn, err := net.Dial("tcp", callee)
+		assert.NoError(t, err)
+		for range pieces {
+			_, err := conn.Write(make([]byte, piece))
+			assert.NoError(t, err)
+		}
+	})
+	harness.SetOneWay(t, kernel.Link{}, []string{callee}, []string{caller}) // a change of another link frees nothing
+	time.Sleep(9 * time.Second)
+	require.InDelta(t, 200, received.Load(), 1)
+	harness.Mend(t)
+	time.Sleep(time.Millisecond)
+	require.EqualValues(t, pieces, received.Load())
+}
