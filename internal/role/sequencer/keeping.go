@@ -189,9 +189,12 @@ func (o *leadership) roomOfFeed(view *model.View) plan.Room {
 
 // yieldKeptRoom drops the kept records rather than let the feed stop. They can be fetched again.
 func (o *leadership) yieldKeptRoom() error {
-	view, list := o.state.Summary().View, o.state.Kept(control.KeptQuery{})
-	onlyFull := view.LacksStores() && view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) })
-	if list.Size == 0 || !onlyFull {
+	view := o.state.Summary().View
+	if onlyFull := view.LacksStores() && view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) }); !onlyFull {
+		return nil
+	}
+	list := o.state.Kept(control.KeptQuery{})
+	if list.Size == 0 {
 		return nil
 	}
 	o.Log.Error("the stores are full, so the kept records are dropped; they are imported again once there is room", "bytes", list.Size)
