@@ -28,6 +28,8 @@ Two more things held it back. The window was resized at receipts, so once for ea
 
 The machine's host withheld CPU in the first pair. Both drains take about 2 s longer than they did: two polls to open the room, and the last one.
 
+With 900,000 commits on the one host, 1165d25c then gave 58,000, 61,800 and 58,300 overall against 62,000, 73,100 and 73,500. The steady rates were 67,700, 69,300 and 63,800 against 66,300, 76,500 and 76,900.
+
 ## Floods, slow frames and the surge
 
 Neither earlier failure repeated, and nothing was changed for them, so their causes stay unknown. Both had come from machines that stalled or shared their disk.
@@ -37,6 +39,8 @@ Neither earlier failure repeated, and nothing was changed for them, so their cau
 | `floods` | 50 and 65 ms. 83d8e9e had 39 in one run |
 | `strangers/slow-frames` | 28 ms, and 38 on a shared machine |
 | `surge` | 91 ms, and 101 for small hosts |
+
+At 1165d25c all thirteen of `strangers` passed there, four at a time on 8 cores each, with 20 to 144 ms. So did `fairness`, with 24. On the busy machine the twelve that were run had all missed their latency, with the generator up to 160 to 780 ms late.
 
 ## The bad day's drain
 
@@ -54,10 +58,14 @@ One late edge could still stop every backlog for good. Consumers that alone have
 | The verdict and each step of moves were commits in a row, and hosts went to the next node to fail | Moves are proposed while the verdict is on its way, and pass over a minority of shaky readers | Nothing on virtual time. With real processes at 2,000 commits/s (busy; slow disks or lossy links), a mean of 1.83 s against 2.08, and better in five pairs of six |
 | New extents went to the other slow stores | They pass over a minority that has been late for 50 ms | No such extent in three runs (busy), against 14. The p99 was within the noise |
 
+With all three, `slow-third` passed three times on the quiet machine at 1165d25c: 1.43, 1.66 and 1.63 s.
+
 Keeping a slow store until its replacement is issued was not built. Its syncs would keep every commit at 1 s, which by arithmetic gains nothing.
 
 ## What is left
 
-- Under paced polls a backlog takes 2 s longer than at 83d8e9e, and a node with `--memory` of 2 GiB or less still drains 60 MB/s at most.
+- **A drain under a crowd and paced polls has no quiet figure.** A smaller `drain-crowd` without its mirror and its flag had **2.5 s** on the busy machine, with the generator up to 374 ms late. Its bursts averaged about 19 MB a node, which needs none of the new room, but the older program was not run. The poll's 800 ms and the governor's target of 700 leave little of the 2 s, so try a lower target first.
+- `overload` and `short-day` were not run again.
+- Under paced polls a backlog takes 1 to 3 s longer than at 83d8e9e, and a node with `--memory` of 2 GiB or less still drains 60 MB/s at most.
 - Hosts that return with a backlog are not sampled for their own pace. While most consumers are late, the large hosts of a very busy network therefore lose ground.
 - A new extent needs a commit. A spare on other stores, in hand beforehand, would shorten the chain above.
