@@ -131,7 +131,7 @@ The same review read every hunk that takes a line out of a test. Those that are 
 |---|---|
 | `TestAnAbsenceBeginsWithTheFirstOfSeveralMovesThatAreReadAtOnce` | Stricter: it is one of five rows of its successor |
 | `TestTheSeedsThatStillFail` | The three seeds must now pass. The oracle's only other change is that no two commits share a rev |
-| `TestDeathsBeyondMemoryRefusePlansUntilAPurge` | Reversed on purpose. A plan must still be refused when the deaths have no room |
+| `TestDeathsBeyondMemoryRefusePlansUntilAPurge` | Reversed on purpose, as `TestDeathsBeyondMemoryStopNoBackfill`. That compares the whole backfill with the hosts, still demands a refused plan when the disk is full, and keeps the purge. As strict |
 | The bound on the window in the model of intake | Larger under paced polls, by the memory that is set aside for them. Otherwise as strict |
 | `scenarios/long-laggards.yaml` with `--plc-unlimited` | **Weaker, and undone:** its limit is 2 s. It was not run again |
 | `machines/target-backlog`, with each whole feed in three shards | **Weaker:** the same bytes, but no one connection must carry a whole feed. Its figure holds for sharded consumers only |
@@ -144,3 +144,4 @@ A run at 198720ae had such a backlog too, and passed. Only the connections that 
 
 A link's speed now holds a packet only while the link is narrow, as `Link` always said. Arrivals during the fault are as before, and so are the test's limits, faults and seed.
 `TestANarrowLinkIsSlowUntilItIsMendedAndNoLonger` checks both halves with no relay, and failed before.
+The model-run review found it as strict: while a link stays narrow, the old and the new rule give each packet the same arrival.
