@@ -4,13 +4,16 @@ package edge
 
 import (
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // The official clients ignore their progress, and come back with the time of their last message.
@@ -53,4 +56,28 @@ func TestAnExpiredCursorGoesOnIfItsFilterHasMissedNothing(t *testing.T) {
 	awaitExpiry(resumed.Seq + 1e6)
 	require.True(t, w.tooOld(last, rare), "it lacks the third")
 	require.False(t, w.tooOld(resumed.Seq, rare))
+}
+
+// The records that follow a #sync take seqs which the whole feed does not show.
+func TestTheWholeFeedsNewestCursorOutlastsASilentWindow(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, "--retention", "10s")
+	a, feed := w.author(), harness.Subscribe(t, w.relay.URL, 0)
+	resume := func() error {
+		a.host.Send(t, a.Post().Frame(a.seq()+1), a.Export(0))
+		feed.AwaitHead(t, a.DID, a.host.Sent().Last().Head.CID)
+		time.Sleep(time.Minute)
+		conn, input := w.dial(fmt.Sprint("/xrpc/com.atproto.sync.subscribeRepos?cursor=", feed.History().Last().Seq))
+		a.send(a.Post())
+		frame, err := wsutil.ReadServerBinary(struct {
+			io.Reader
+			io.Writer
+		}{input, conn})
+		require.NoError(t, err)
+		_, err = harness.Decode(frame)
+		return err
+	}
+	require.NoError(t, resume())
+	a.Post() // a gap
+	testkit.OpenBug(t, "Q1", resume())
 }
