@@ -156,6 +156,7 @@ The second is wider than P3: it stands even if the account returns, so only stag
 | AC3. Only a verified commit from a former host had the new one asked. It also showed with sweeps on, at a host with no list | So does a refused one, if the audit log names its host | `TestAnAccountThatMovedToASilentHostIsFoundByItsFormerHostsCommit` |
 | The departure from A was dated too late if a page had B, C and B, or the way led through no host, so a stray went out. After a new handle it was too early, so a commit was lost | A change carries its first stay, and the state holds that against the host that was left | `TestAnAbsenceBeginsWhenTheDirectoryFirstNamesAnotherHost`, whose first row replaces an earlier test |
 | A host that had held the account over its limit was no former one, so a stray went out | It is among the earlier hosts | `TestAHostAtWhichAnAccountWasHeldIsAFormerOne` |
+| An activation was lost, and after a reset the host showed only a rewound commit. The account stayed inactive until a sweep | Any commit that is not known to precede the status has it checked | `TestAnOldRevAfterAResetHasAnInactiveAccountChecked` |
 | An export dropped only the first commit of a dead branch, and the feed ended at the last | The rest goes too, if the stream has left it as well | `TestAnExportDropsAllOfABranchThatTheStreamHasLeftToo` |
 | A slow lookup crossed a query. Its answer let new events through, and counted as too old for those that were set aside, which were lost | An answer that bears them out always counts, until a later question | `TestAnswersThatCrossLetNoEventPassThoseThatWereSetAside` |
 
@@ -173,9 +174,13 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 |---|---|---|
 | 11,000,001 to 11,020,000, at 198720ae, before these mends | 20,000 | 0 |
 | 900,000,001 to 900,025,000 of the copy, as the mends came | 25,000 | 3: the last two rows, and the repeated rev. None in the last 8,000 |
+| 10,000,001 to 10,020,000, at 9c78a78f | 20,000 | 1: the lost activation, in 10005104 |
+| The same, at 1165d25c, which mends that | 20,000 | 0 |
+| 12,000,001 to 12,006,000, at fe87adbb | 6,000 | 0 |
 
 ## What is left
 
+- More seeds may find another rare cause. Draw them as the copy did.
 - A host counts as a former one only if the relay saw the account there. After A, C and B in one page, a move to C is no return, so a stray can go out if C was not read meanwhile. The oracle excuses that. By reading.
 - A leader that dies between a restore's jump and its call for later rulings may leave those to the stores' own offers. By reading.
 - Commits that are parked when their account moves are dropped, though they passed the fence before the move. Letting them out first was weighed and not built. They would get their seqs once the relay knew of the move, and mostly of a new key, which P2 and P3 forbid: a consumer that checks them against the directory would refuse them.
