@@ -44,7 +44,20 @@ The guess was that the download costs it. Heap profiles show nothing of the expo
 The host took a quarter and a third of the CPU time in the first and third runs before, and the third had a p99 of 451 ms before its gap.
 
 The rule compares the highest reading of 80 s with the highest of 2 s. With no entry a node swings by over 100 MB, as it builds each segment and collects its heap.
-On a loaded machine, with 20 consumers and one run each, the rule gave 95 MB for a repository of 1 MB, and 134 for one of 700.
+On a loaded machine, with 20 consumers and one run each, the rule gave 95 MB for a repository of 1 MB, and 134 for one of 700, which had 213 before.
+
+A second series had the gap at the scenario's own 70 s, and ended at 100. Two nodes ran side by side, with their data on disk and in memory, and the host took under 1% of the CPU time.
+
+| | Growth on disk; in memory, MB | Of the mean, MB |
+|---|---|---|
+| After, as above | 114, 74, 126; 132, 168, 196 | 56 to 91 |
+| And at 4 MB/s instead of 8, with the export written back | 97, 124, 97; 107, 95, 113 | 32 to 67 |
+
+Half the pace saves about 25 MB and doubles an entry's time, so it stays at 8. The p99 of a second was about 37 ms before and after the gap, and at most 68 after it but for one second in five of the twelve runs.
+
+**A wrong guess** was that such a second, of 2 to 4 s, came from the kernel writing 2 GB back at once. So a large export is now synced every 4 MB. But the second came again with that, and with no disk, always 7 or 8 s after the strike.
+The progress line takes the last 1,000 commits, timed or not, and the account's own dozen parked ones are released then. That is by reading.
+The sync showed neither a gain nor a cost to the feed. It stays for kernels that write back after the usual 30 s, which was not measured: these machines' image waits ten minutes.
 
 ## Through a kill
 
@@ -57,6 +70,7 @@ On the quiet machine, ended early, the worst second after a kill had a p99 of 76
 
 ## What is left
 
+- `refetch-crowd` has not been run whole since. Its rule looks at 80 s, and these runs at about 30.
 - The greedy hosts' exports were 42 GB in that bad day. Their accounts write more during a download than a copy may hold, so the entry fetches again. A host's allowance of 32 GiB is each node's own, and begins again at a start.
 - A download is not ended when its copy has outgrown its memory.
 - A host that moves during a resync's download has it fetched again for the entry.
