@@ -177,9 +177,11 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 | 10,000,001 to 10,020,000, at 9c78a78f | 20,000 | 1: the lost activation, in 10005104 |
 | The same, at 1165d25c, which mends that | 20,000 | 0 |
 | 12,000,001 to 12,006,000, at fe87adbb | 6,000 | 0 |
+| 12,006,001 to 12,020,000, with the same rules | 14,000 | 1: AC4, in 12007064 |
 
 ## What is left
 
+- **AC4.** An account with no head is restored before its host has been read, is announced as active, and is never checked. By reading, it has no home, so its question is never due. Giving it one at the restore, as `followMove` does, is untried.
 - More seeds may find another rare cause. Draw them as the copy did.
 - A host counts as a former one only if the relay saw the account there. After A, C and B in one page, a move to C is no return, so a stray can go out if C was not read meanwhile. The oracle excuses that. By reading.
 - A leader that dies between a restore's jump and its call for later rulings may leave those to the stores' own offers. By reading.
