@@ -47,6 +47,8 @@ A usual window rises by about 20 ms, and the worst by 30 to 70. The last row has
 By arithmetic a beat's live work is 13 ms of CPU, which takes 4 ms on three cores and 13 on the one that replays leave. The rest of the rise was not traced.
 Compressed laggards are three times slower than with 83d8e9e. That is probably the price of [no longer filing compressed forms](ten-thousand-consumers.md#wide-consumers-and-the-kept-files): half of the edge's time goes on compressing.
 
+`long-laggards`, cut to 50 s and with a warm page cache, rose from 34 to 37 ms, and with 83d8e9e from 27 to 38 [q]. It had lacked `--plc-unlimited`, so that waits of 0.8 s for the directory hid any rise.
+
 ## An idle consumer
 
 Resident memory of an edge with 10,000 under TLS, over one without them, at 2,000 commits/s [b]:
@@ -77,7 +79,7 @@ A million events of 100 accounts are a million requests. Amazon takes 5,500 a se
 |---|---|
 | 10,000 narrow ones at a p99 of 100 ms | [121, 82 and 85](crowds-in-turn.md#results); not run again |
 | Idle ones add 0.2 cores and 40 KB | 0.13 cores; **53 KB** |
-| All return in 10 s, and those who stayed keep 500 ms | 9.7 s and 198 ms [q] |
+| All return in 10 s, and those who stayed keep 500 ms | 9.7 and **10.7** s; 198 and 210 ms [q]. Without these changes, 10.2 and 7.3 s |
 | 72 hours of a rare collection in a minute | [7 s, and 16 from a bucket](small-pages.md#replays-on-real-nodes); not run again |
 | The same for 100 accounts with 1 M events | 6 s, and by arithmetic **250** from a bucket; not run again |
 | 100 such replays in 5 minutes | 183 s for accounts; **383** for the collection, on half of the cores |
@@ -86,6 +88,7 @@ A million events of 100 accounts are a million requests. Amazon takes 5,500 a se
 
 ## What is left
 
+- `crowds/return`, cut to 45 s, failed its 10 s in one run of two, with these changes and without. They may have slowed it: time it with and without the sleep in `cache.Reader.trail`.
 - An edge whose live crowd needs four fifths of its cores does not catch up. It must shed, which this staging leaves out.
 - Work on live blocks waits for nothing, even for a consumer that is 3 s behind. While it fills the cores, those further behind get next to no turns.
 - A cold edge drops live blocks after 3 to 4 s, and then fetches them again for the same crowd.
