@@ -12,6 +12,8 @@ All runs shared a machine of 32 cores with other work, so no time here is for th
 | `many-nodes` | Just after a2c0d3ba | Clean, with a worst p99 of 1.04 s, of which 0.8 is the directory's limit |
 | `bad-day` | Just before 8f1631e9 | **None.** The machine ran out of memory at 300 s. Until the directory's outage, the witness's worst second had a p99 of 1.1 s |
 | | 2cf98898, on an idle machine | **Failed its limit on exports alone:** 9,588 MB against 7,000, which was not traced. Nothing was lost in 3.3 M events. The worst 10 s had 0.86 s, small hosts 1.18, and caught-up hosts 0.97 in both drains, of 13,100 and 14,100 commits/s. The slowest laggard did not reach the head under load |
+| | 43e2a170 | **None.** Other work left it too little memory |
+| | fe87adbb, beside work at low priority, with the hosts' windows on disk | **Clean**, in 3.3 M events. The worst 10 s had 0.97 s, small hosts 1.15, and caught-up hosts 0.99 in both drains, of 13,700 and 12,000 commits/s. [The large repository](large-entries.md) was fetched twice. Two greedy accounts, which the limit leaves out, took 29 GB more in eleven fetches |
 | Its two drains alone, after outages of 12 and 15 s, with 600,000 accounts | Just before 78733365 | Clean. Hosts that had caught up had 1.0 s. It drained at only 8,100 and 10,500 commits/s, with half the nodes' cores idle |
 | `faults/mixed`, nine runs on starved cores | Just before 18af47d5 | **Two lost 8 events each** |
 | Six runs, less starved | 54af8ca4 | Clean |
@@ -88,7 +90,7 @@ So judging in windows was **not built**. Its excuses look up to minutes ahead, a
 
 ## What is left
 
-- **`bad-day`'s exports.** Moves for balance had its large repository [fetched again](large-entries.md), which is mended. A run needs about 850 s and 80 GB of memory with its data in memory.
+- The greedy accounts of `bad-day` are fetched again and again. A run needs about 800 s and 90 GB of memory with the relay's data in memory.
 - A snapshot's files outlive a kill just after its install, until the node has run for some minutes. In the soak that kept 3.4 GB.
 - On full cores, handshakes should give way to consumers that are in but behind. And an edge whose own process stalls still takes the leader's silence for a cut, and closes its consumers.
 - A check's 45 s on a new connection, and a count of silence that outlasts its reader.

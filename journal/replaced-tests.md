@@ -145,3 +145,10 @@ A run at 198720ae had such a backlog too, and passed. Only the connections that 
 A link's speed now holds a packet only while the link is narrow, as `Link` always said. Arrivals during the fault are as before, and so are the test's limits, faults and seed.
 `TestANarrowLinkIsSlowUntilItIsMendedAndNoLonger` checks both halves with no relay, and failed before.
 The model-run review found it as strict: while a link stays narrow, the old and the new rule give each packet the same arrival.
+
+## Kept records that give way
+
+`TestKeptRecordsAreDroppedBeforeTheFeedStops` failed CI twice, for two reasons.
+
+1. At 1165d25c the feed stood for 2 s: up to one until the leader's next tick, and one until the store had deleted. That was the relay's fault. The leader now looks every 25 ms. So a short absence of one store, while another is full, more surely costs an import.
+2. At 016d396a the second import had then ended before the test asked for its refusal, and the backfill was whole. The test's host now takes 5 s over an export. It demands the same refusal, and now also a true copy afterwards. 24 runs passed.

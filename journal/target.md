@@ -59,6 +59,37 @@ Each run began from a copy of that, which lay in a quarter of the voters' memory
 - A voter that returns raises the term, and the election costs over a second. The state still went to two new voters at once, and to a third when the zone returned.
 - The first sweep costs each voter over a core.
 
+## The last runs
+
+**The question.** Does the target keep 2 s now that a starved edge is demoted and a crowd rejoins in its own line? And what does 83d8e9e do on the same machines?
+
+The machines were those of [the backlog](#an-hours-backlog), in three real zones that the labels did not follow. Importing 100 M identities took 468 and 460 s. The load lasted 110 s, or 100 with 3 M accounts.
+The leader's zone was cut off after 40 to 50 s, its nodes were killed 15 s later, and they started again 42 s after the cut. Their disks kept unsynced writes.
+
+| Commit | Accounts, rate, crowd | p99 of each 5 s before the loss | Worst 10 s: all, small hosts, worst class | CPU a commit; largest node | Verdict |
+|---|---|---|---|---|---|
+| 1165d25c | 100 M, 20,000/s, thin | 216 to 656 ms | **8.8, 3.3, 9.5 s** | 1,144 µs; 5.3 GB | **Failed P4 alone** |
+
+The host of one survivor withheld 24 to 44% of its CPU time. That node was given a second crowd and half as many hosts again, took 0.5 to 1.4 s from reading an event to its seq, and was not demoted, since a crowded edge is excused.
+So sixteen machines were tried under a load, and **the rest ran on the nine from which least was withheld**, up to 9% then. During the runs that was still up to 40% for seconds. Three runs of the thin target were decided on after the first, and all are here.
+
+| Commit | Accounts, rate, crowd | p99 of each 5 s before the loss | Worst 10 s: all, small hosts, worst class | CPU a commit; largest node | Verdict |
+|---|---|---|---|---|---|
+| 83d8e9e | 3 M, 20,000/s, thin | 191 to 248 ms, and 1.1 s in the first ten | **2.46, 2.51, 3.03 s** | 1,361 µs; 3.8 GB | **Failed P4 alone** |
+| 1165d25c | The same | 131 to 254 ms | 1.19, 1.56, 1.25 s | 961 µs; 2.3 GB | Clean |
+| fe87adbb | 100 M, 20,000/s, thin | 197 to 314 ms | **2.01**, 1.69, **2.16 s** | 1,159 µs; 5.7 GB | **Failed P4 alone** |
+| fe87adbb | The same | 170 to 366 ms | 1.61, 1.89, 1.64 s | 1,112 µs; 5.7 GB | Clean |
+| fe87adbb | The same | 190 to 274 ms | **2.36, 2.25, 2.42 s** | 1,147 µs; 6.0 GB | **Failed P4 alone** |
+| fe87adbb | 100 M, 6,000/s, whole | 124 to 173 ms | 1.02, 1.32, 1.89 s | 2,856 µs; 5.6 GB | Clean |
+
+83d8e9e has no zones and no subjects, so in the first two rows those 700 consumers asked for ten accounts each. It was not tried with 100 M accounts.
+
+- **The target is not met.** With a sixth of the crowd's bytes, one run of three kept 2 s, and none kept 150 ms. No run lost an event or gave a wrong one.
+- In those three the leader's zone had only one voter of five, which is the easier case. In the other three rows it had two.
+- The 2.01 s were the loss itself. In the third run that cost 1.5 s. But 10 s later a survivor was demoted for 5 s for its disk, and its crowd went to a machine that lacked a fifth of its CPU time.
+- **The gain over 83d8e9e is modest at 3 M accounts:** 29% of the CPU, and half of the delay at a loss, in one run each.
+- What to try next: move hosts off a reader whose time from read to seq is many times its peers', crowded or not; and let a demotion for a disk leave the node's consumers where they are.
+
 ## An hour's backlog
 
 **The question.** One machine drains the bad day's outages at 13,000 commits/s with cores idle, and its disk holds only minutes of a backlog. Do the target's machines drain 21.6 M commits in 15 minutes under 300 large consumers? If not, are their links full, or does the governor still saw?

@@ -63,6 +63,7 @@ func TestReadersThatStallHoldLittleMemoryAndStopNobody(t *testing.T) {
 func TestKeptRecordsAreDroppedBeforeTheFeedStops(t *testing.T) {
 	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
 	alice := w.old(1, notes)
+	w.slowest = 5 * time.Second // or the second import could end before its refusal is seen
 	w.start(1, "--keep-records=all", "--max-disk=64MB", "--retention=200s")
 	w.requireFirstAnswer()
 	feed, most := harness.Subscribe(t, w.nodes[0].URL, 0), int64(0)
@@ -78,6 +79,7 @@ func TestKeptRecordsAreDroppedBeforeTheFeedStops(t *testing.T) {
 	}
 	require.Contains(t, w.nodes[0].Output(), "the kept records are dropped")
 	require.ErrorContains(t, w.compare(w.nodes[0]), "503")
+	w.awaitTruth()
 }
 
 func TestARareCollectionIsReadFromADigest(t *testing.T) {
