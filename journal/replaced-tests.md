@@ -130,11 +130,21 @@ The same review read every hunk that takes a line out of a test. Those that are 
 | Changed | Verdict |
 |---|---|
 | `TestAnAbsenceBeginsWithTheFirstOfSeveralMovesThatAreReadAtOnce` | Stricter: it is one of five rows of its successor |
-| `TestTheSeedsThatStillFail` | The three seeds must now pass. The oracle's only other change is that no two commits share a rev |
+| `TestTheSeedsThatStillFail` | The three seeds must now pass. So must the fourth, which `TestTheSeedThatStillFails` had. The oracle's other changes are below |
 | `TestDeathsBeyondMemoryRefusePlansUntilAPurge` | Reversed on purpose, as `TestDeathsBeyondMemoryStopNoBackfill`. That compares the whole backfill with the hosts, still demands a refused plan when the disk is full, and keeps the purge. As strict |
 | The bound on the window in the model of intake | Larger under paced polls, by the memory that is set aside for them. Otherwise as strict |
 | `scenarios/long-laggards.yaml` with `--plc-unlimited` | **Weaker, and undone:** its limit is 2 s. It was not run again |
 | `machines/target-backlog`, with each whole feed in three shards | **Weaker:** the same bytes, but no one connection must carry a whole feed. Its figure holds for sharded consumers only |
+
+## The world of the accounts' oracle
+
+A second model-run review read all that changed in `test/dst/accounts` since 198720ae. **It judges as strictly as before:** no check, excuse, fault or limit changed, and each sabotage is still caught. Its world is kinder in two ways.
+
+| Changed | Verdict |
+|---|---|
+| A page of moves passes on its first host | As strict. `fold` gives what the follower's `follow` gives, and the oracle's own knowledge of strays does not come from it |
+| It has an audit log | **Kinder than the product.** It answers at once, also while the directory is down. The real one is read after a dispute, ten a second, and never for a `did:web`. Without it seed 7012135 fails again, so the seeds show AC3 mended only where the log comes in time. `docs/promises.md` names that limit |
+| No two commits share a rev | As strict, and **a little narrower.** `sign` always claimed it, and the consumer finds the commit of a relay's `#sync` by its rev. A `#sync` of a rev that nobody signed now fails at once. But no seed has a host that signs two trees under one rev, which had happened only by accident |
 
 ## A narrow link that outlasted its mending
 

@@ -112,6 +112,20 @@ func TestAnAccountStaysDownUntilEachOfItsHostsIsRestored(t *testing.T) {
 	require.False(t, r.get(alice).TakenDown)
 }
 
+func TestARestoredAccountIsCheckedAtAHostThatWasNeverRead(t *testing.T) {
+	const unheard = "did:plc:unheard"
+	r := newRig(t)
+	r.resolve(unheard, hostA, key1)
+	r.moveTo(unheard, refuge)
+	r.moderate(control.TakeDownAccount, unheard, false)
+	require.Empty(t, r.Candidates())
+	r.moderate(control.TakeDownAccount, unheard, true)
+	require.Len(t, r.Candidates(), 1)
+	require.EqualValues(t, 1, r.add(refuge).Marked)
+	r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(unheard).Basis(), Status: model.Deleted}})
+	r.expect(`unheard own status "takendown"`, `unheard own status ""`, `unheard own status "deleted"`)
+}
+
 func TestAnEarlierTakedownGetsTheNameOfTheHostThatItsAccountLeft(t *testing.T) {
 	r := newRigAt(t, model.Version4)
 	r.submit(r.commit(alice, 0, 1), r.commit(bob, 0, 1))

@@ -72,7 +72,7 @@ func (m *Machine) RedactAgain(did string, rev tid.TID, restored bool) {
 }
 
 func (m *Machine) setBan(a open, b ban) {
-	was := a.Ban.TakenDown
+	was, withHost := a.Ban.TakenDown, a.Ban.WithHost
 	switch m.change(a).Ban = b; {
 	case b.TakenDown && !was:
 		m.Write.Blind.Set(ledger.Takedowns.ByName(a.did), nil)
@@ -80,6 +80,8 @@ func (m *Machine) setBan(a open, b ban) {
 		m.Write.Blind.Delete(ledger.Takedowns.ByName(a.did))
 		if h := m.hosts.Named(a.Identity.Host); h != nil {
 			m.moveHome(a, h)
+		} else if a.Identity.Exists() && !withHost { // one that went down with a host has had its own sought already
+			m.moveHome(a, m.hosts.Discover(a.Identity.Host))
 		}
 		m.ask(a, "its takedown was reversed") // its events were dropped meanwhile
 		m.resume(a)
