@@ -162,3 +162,6 @@ The model-run review found it as strict: while a link stays narrow, the old and 
 
 1. At 1165d25c the feed stood for 2 s: up to one until the leader's next tick, and one until the store had deleted. That was the relay's fault. The leader now looks every 25 ms. So a short absence of one store, while another is full, more surely costs an import.
 2. At 016d396a the second import had then ended before the test asked for its refusal, and the backfill was whole. The test's host now takes 5 s over an export. It demands the same refusal, and now also a true copy afterwards. 24 runs passed.
+
+A model-run review found its demands stricter: each commit still has 2 s, the disk fills by the same writes after the first import, and nothing promises a refusal once the backfill is whole.
+It covers a little less: the second import's one export now comes seconds after the drop, and so never while the store is still deleting.
