@@ -100,3 +100,63 @@ Both wrong accounts lacked one record and had had no `sync`, on a host that had 
 | Zones, upgrades, and the full scale | Not tried |
 
 The reference PDS took only about 15 commits/s there, and was not in the same run as the other hosts.
+
+## A record with zones, backfill and the reference PDS
+
+Another model-run review, which had written none of the relay, extended that recorder. Each node is a real process in its own network namespace, and all but a lone one are in three zones, with `--keep-records all`.
+The 48 hosts and 2,600 to 3,100 accounts have the troubles above, and **two reference PDSes are in the same run**, with 14 accounts that move, change keys, rewind and pause.
+The load is 250 commits/s unless the table says otherwise, and about 15 more from the reference PDSes. It ran on four to eight cores of a shared machine.
+
+Faults of *zones* are kills, pauses, cuts of three kinds, and empty and old disks, of the leader's zone over half the time. Each lasts until every healthy host has had a new commit relayed.
+Faults of *nodes* are kills, pauses, empty and old disks, partial cuts, two nodes or all at once, and the directory away.
+Faults of *power* lose unsynced writes, in a zone or everywhere. With three nodes they come with hung, dead, old and empty disks, wrong clocks, a failing bucket, and short cuts on top of the other faults.
+
+| Run | Commit | Nodes; faults | Events | Verdict | p99 | Recorder's stalls |
+|---:|---|---|---:|---|---:|---:|
+| 1 | 86f02ec9 | 3; 4 of zones | 22,121 | Clean | 0.98 s | 2 |
+| 2 | 86f02ec9 | 6; 36 of zones and nodes | 94,315 | **Failed**: A, and the judge's error | 1.31 s | 28 |
+| 3 | 1165d25c | 3; 19 of power | 77,506 | Clean but for latency, and starved | **2.36 s** | 46 |
+| 4 | 43e2a170 | 6 with split roles, a polled directory, a window of 100 s and slow exports; 31 of zones and nodes | 85,611 | **Failed**: B, and no backfill was served | 0.95 s | 5 |
+| 5 | 1eb8454f | As 4 with quick exports; 30 | 83,355 | Clean. Its feed was never silent for a window, so it cannot show B | 0.90 s | 0 |
+| 6 | d172b44e | 3 at 1,200 commits/s; 9 of zones and of all nodes | 94,187 | Clean | 0.88 s | 2 |
+| 7 | d172b44e | 1; 17, six of power | 50,739 | Clean | 0.76 s | 7 |
+| 8 | 5bd92e85 | As 2, after the last fixes; 37 | 94,999 | Clean | 0.90 s | 5 |
+| 9 | 5d2437f4 | As 3; 19 | 75,554 | Clean but for latency, and starved | **4.26 s** | 6 |
+
+The p99 is over a whole run, of faultless accounts on faultless hosts (194 to 3,496 commits), outside outages of two nodes, of all, or of the directory. A stall is a wake-up of the recorder over 100 ms late.
+Only run 5 had none. Run 8's worst was 154 ms, and its slowest commit took 1.46 s.
+Runs 3 and 9 missed 2 s, and the cause was not traced. The machine's load was 60 and 90 on 32 cores, and a short cut can part the only two nodes that are up.
+Four starts before run 1 ended with no verdict, since the recorder had set up the reference PDS wrongly.
+
+| Promise | What is checked | In run 8 |
+|---|---|---|
+| P1 | Each node's live reader, replays during the faults, and each node's whole replay equal the first reader's frames | Held |
+| P2, P3 | Chains; each commit was made by its account, sent by its host of the time, and has the blocks and ops that were sent | Held, with 203 forgeries, 276 moves and over 150 new keys |
+| P5 | A reader that stalls for 36 s gets no gap. In runs 4 and 5, an expired cursor gets its error on all three feeds | Held. 12 got `ConsumerTooSlow`. The judge does not ask why 36 others were cut, while nodes were being killed |
+| Completeness | Every account ends at its head, and a faultless one loses no commit and gets no `#sync` | Held |
+| Zones | Once the status says that a loss would be survived, the feed goes on during it | Held, 14 times |
+| A true copy | Live and replaying apps of the second version end with the hosts' exports | Held, over 205,111 messages |
+| Subjects and narrow replays | Filtered readers, on all three feeds, get what the judge's own filter takes from the unfiltered record | Held |
+| Backfill | Plans and blocks from random nodes, fresh and resumed, plus the feed after the tip, give a true copy. None has a record that was gone 5 s before | Held, 49 times |
+| Lists | Pages from random nodes, and saved cursors, miss nobody. `listRepos` repeats nobody | Held, 160 times |
+| Erasure | No later reader gets the records. A marker in each is in no file or object, even inside zstd frames | Held: 62 to 188 files before, and none after, for three accounts |
+
+After each run, up to 22 errors are planted in its record, one at a time, and the check that is meant for each must fail. All were caught, in every run. The checks that judge during the run have none: zones, expired cursors, and narrow replays outside the second version.
+
+It does not check scale, TLS, upgrades, restores, slow links, compression, `did:web`, or files that have no name. Frames are smaller than the network's.
+
+### What it found
+
+- **A. `listReposByCollection` left out an account that always had a record.** A page reads the rows up to its tip, but applies deletes up to the present. So an account that swapped its only record for another during the last page had neither. Fixed in 921394d9, with a test that failed before.
+  The last page now also reads the creates after its tip, dead or not. Scanning again until the tip stands still might never end on a slow node.
+- **B. A needless `OutdatedCursor`. Not fixed: Q1 in the known issues.** An entry takes seqs that the whole feed does not show. If one is the last thing in the log and expires, the newest cursor of that feed is below `Trimmed`. Staged, it shows after a gap and not without one.
+  It needs a relay that is silent for a whole window. The fix is to keep the last *shown* seq that expired in the bounds, which changes the stored state, and came too late for this release.
+
+### Faults of the recorder
+
+- In run 2 the judge refused 15 rows and 3 listings that were *ahead* of the feed: the import had fetched records whose commits the host's stream had left out or was yet to bring. Nothing promises otherwise. It now accepts those if the host wrote them, and still refuses what is deleted or inactive. Nobody else reviewed that correction.
+- In run 4 exports took up to 4 s, two at a time from a host, so the first import outlasted the run. Backfills rightly got 503, which the judge counts as a failure. Its wait for them made the silence that showed B.
+
+### What is left
+
+Q1, and the latency of run 9 on a quiet machine. An erasure's command took up to 3.4 minutes under these faults, where the manual says a minute or two.
