@@ -120,11 +120,12 @@ Faults of *power* lose unsynced writes, in a zone or everywhere. With three node
 | 5 | 1eb8454f | As 4 with quick exports; 30 | 83,355 | Clean. Its feed was never silent for a window, so it cannot show B | 0.90 s | 0 |
 | 6 | d172b44e | 3 at 1,200 commits/s; 9 of zones and of all nodes | 94,187 | Clean | 0.88 s | 2 |
 | 7 | d172b44e | 1; 17, six of power | 50,739 | Clean | 0.76 s | 7 |
-| 8 | 5bd92e85 | As 2, after the last fixes; 37 | 94,999 | Clean | 0.90 s | 5 |
+| 8 | 5bd92e85 | As 2; 37 | 94,999 | Clean | 0.90 s | 5 |
 | 9 | 5d2437f4 | As 3; 19 | 75,554 | Clean but for latency, and starved | **4.26 s** | 6 |
+| 10 | 44b72c40 | As 2 for half as long, after one more fix; 20 | 51,419 | Clean | 0.88 s | 0 |
 
 The p99 is over a whole run, of faultless accounts on faultless hosts (194 to 3,496 commits), outside outages of two nodes, of all, or of the directory. A stall is a wake-up of the recorder over 100 ms late.
-Only run 5 had none. Run 8's worst was 154 ms, and its slowest commit took 1.46 s.
+Only runs 5 and 10 had none. Run 8's worst was 154 ms, and its slowest commit took 1.46 s.
 Runs 3 and 9 missed 2 s, and the cause was not traced. The machine's load was 60 and 90 on 32 cores, and a short cut can part the only two nodes that are up.
 Four starts before run 1 ended with no verdict, since the recorder had set up the reference PDS wrongly.
 
