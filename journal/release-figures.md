@@ -1,0 +1,42 @@
+# The release's figures
+
+Old and new ran alternately, three times each, on quiet machines of 32 AMD EPYC cores, with a fresh machine for each table. **None had AVX-512 IFMA.** Each program was built by `make build` and driven by its own commit's simulator.
+A cell gives every run, in order. *Withheld* is the steal time of `/proc/stat` over a whole run, as a share of busy and stolen time.
+
+## `make bench`
+
+One node of 8 cores, with frames of 5.0 to 5.1 KB. The two later programs had `--plc-unlimited`, which the first does not know.
+
+| | 7fa25fb, [the first](first-working.md) | 83d8e9e | 5bd92e85 |
+|---|---|---|---|
+| Commits/s, without the first and last tenth | 60,100, 67,100, 69,300 | 84,600, 76,700, 80,100 | 92,400, 99,100, 93,900 |
+| Over the whole drain | 55,000, 63,500, 66,700 | 78,100, 70,400, 75,500 | 79,900, 84,800, 82,400 |
+| CPU a commit in the drain, µs | 139, 119, 116 | 98, 110, 102 | 91, 85, 91 |
+| At 6,000/s: CPU a commit, µs | 261, 280, 256 | 186, 206, 187 | 172, 166, 179 |
+| p50, ms | 6.2, 6.2, 5.7 | 16.7, 17.1, 16.7 | 12.2, 12.1, 12.6 |
+| Worst-10-s p99, ms | 14.8, 11.5, 9.6 | 28.4, 29.6, 28.9 | 18.6, 18.8, 18.8 |
+| Peak memory, MB | 1,517, 1,499, 1,468 | 1,714, 1,759, 1,643 | 1,432, 1,488, 1,472 |
+| Generator's lag at p99, ms | 3.6, 1.5, 1.4 | 1.5 each | 1.5 each |
+| Withheld, % | 0.0, 0.1, 0.1 | 0.1, 0.5, 0.1 | 0.7, 0.2, 0.9 |
+| Checker | All clean | All clean | All clean |
+
+By the first row's medians, the new program drains 1.17 times as fast as 83d8e9e, and 1.40 times as fast as the first. Over the whole drain that is 1.09 and 1.30. **The goal of 190,000/s is missed, and the p50 is twice the first program's.**
+[Earlier runs](one-node-drain.md) on another such machine gave 98,800 to 108,200/s, or 1.41 times 83d8e9e. Whether the code or the machine made the difference was not examined.
+There 83d8e9e had a p50 of 7 ms. Its own `bench.yaml` lacks the flag, with which each event waits for a poll.
+
+## Nine nodes of 2 cores
+
+[`nine-nodes`](cost-of-a-commit.md), whole: 28,000 hosts under TLS, 1.5 M accounts, 300 consumers, and 6,000 commits/s for 70 s after a backlog of 30,000. Frames average 5.6 KB. Its limit on the worst 10 s is 150 ms.
+
+| | 83d8e9e | 0207232e |
+|---|---|---|
+| CPU a commit, µs | 2,262, 2,089, 2,155 | 1,358, 1,516, 1,345 |
+| p50, ms | 224, 199, 216 | 57, 68, 57 |
+| Worst-10-s p99, ms | 7,066, 746, 3,034 | **182, 202, 162** |
+| The same for small hosts | 2,342, 707, 1,792 | 183, 191, 162 |
+| Peak memory of a node, MB | 2,403, 2,354, 2,317 | 1,406, 1,392, 1,398 |
+| Generator's lag at p99, ms | 4.2, 3.6, 3.8 | 3.6, 4.2, 3.6 |
+| Withheld, % | 0.5, 0.4, 0.8 | 0.1, 1.5, 0.2 |
+| Checker | **All failed,** on latency alone | **All failed,** on latency alone |
+
+The new program takes 0.63 of the old CPU time by medians. **It missed 150 ms in every run.**
