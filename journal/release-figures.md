@@ -40,3 +40,28 @@ There 83d8e9e had a p50 of 7 ms. Its own `bench.yaml` lacks the flag, with which
 | Checker | **All failed,** on latency alone | **All failed,** on latency alone |
 
 The new program takes 0.63 of the old CPU time by medians. **It missed 150 ms in every run.**
+
+## Three nodes of 6 cores
+
+The same scenario, with only the nodes changed.
+
+| | 83d8e9e | 0207232e |
+|---|---|---|
+| CPU a commit, µs | 1,488, 1,273, 1,265 | 824, 753, 1,005 |
+| p50, ms | 42, 39, 39 | 46, 44, 53 |
+| Worst-10-s p99, ms | 76, 71, 69 | 90, 88, **614** |
+| The same for small hosts | 74, 71, 69 | 98, 90, 598 |
+| Peak memory of a node, MB | 2,492, 2,567, 2,540 | 1,853, 1,816, 1,950 |
+| Generator's lag at p99, ms | 4.0, 2.8, 3.1 | 3.3, 3.0, 7.5 |
+| Withheld, % | 1.6, 0.1, 0.8 | 0.5, 0.1, **32** |
+| Checker | All clean | Clean, clean, **failed** on latency alone |
+
+The failed run was late in its first 15 s, and each later 5 s had a p99 of 131 ms or less. The host is the likely cause, but its share was taken only for the whole run, which was not repeated.
+
+**Both goals for CPU time are missed.** By medians, three nodes take 0.65 of the old, for a goal of half. Nine take 1.65 times as much as three, on another machine, for a goal of 1.4. The two clean runs' worst p99 is about 18 ms above the old median.
+
+## What is left
+
+- `surge` and `short-day` were not run, for lack of time.
+- Nothing was timed with AVX-512 IFMA.
+- Time `make bench` against 4af9cc72 on one machine, to see whether the drain has slowed since.
