@@ -1,6 +1,6 @@
 # The release's figures
 
-Old and new ran alternately, three times each, on quiet machines of 32 AMD EPYC cores, with a fresh machine for each table. **None had AVX-512 IFMA.** Each program was built by `make build` and driven by its own commit's simulator.
+Old and new ran alternately, three times each, on quiet machines of 32 AMD EPYC cores, with a fresh machine for each table. **None had AVX-512 IFMA,** except where that is said. Each program was built by `make build` and driven by its own commit's simulator.
 A cell gives every run, in order. *Withheld* is the steal time of `/proc/stat` over a whole run, as a share of busy and stolen time.
 
 ## `make bench`
@@ -60,8 +60,34 @@ The failed run was late in its first 15 s, and each later 5 s had a p99 of 131 m
 
 **Both goals for CPU time are missed.** By medians, three nodes take 0.65 of the old, for a goal of half. Nine take 1.65 times as much as three, on another machine, for a goal of 1.4. The two clean runs' worst p99 is about 18 ms above the old median.
 
+## `make bench` with AVX-512 IFMA
+
+Alternately on another idle machine, both under the new simulator. Its host withheld 5% over the six runs, which were all clean.
+
+| | 83d8e9e | 68be8aed |
+|---|---|---|
+| Commits/s | 120,400, 123,300, 120,500 | 127,800, 128,300, **108,600** |
+| CPU a commit, µs | 66, 65, 66 | 58, 59, 68 |
+| Worst-10-s p99 at 6,000/s, ms | 36, 28, 29 | 16, 17, 17 |
+
+Here the median gains only 6%, and one run lost to the old program.
+
+## The last checks
+
+One run each. The product's code has not changed since 0207232e.
+
+| Check | Commit | Verdict |
+|---|---|---|
+| The 176 cases that guard earlier fixes | 5d2437f4, before AC4's fix | 170 hold. `K21`, `Caveat8` and `upgrade-half-back` fail as at 83d8e9e. The fixes refuse the triggers of [`takedown-move`](positions-are-seqs.md) and both `first-seq-falls` |
+| CI, with `make upgrade` | 1165d25c, 016d396a | **Failed:** see [the tests' changes](replaced-tests.md) |
+| | 551f315f | Passed in 366 s |
+| `make coverage` | 682b711e | 89.3% |
+| `make demo` with the README's backfill, and `make test` on two cores, in a new clone | 682b711e | Both passed. 63 packages' results were cached, so the 143 s say little |
+| All six of `zones/*`, at once | 551f315f | Clean, with a worst 10 s of 1.58 s. In `crossing`, 2.30 bytes crossed for each of the feed |
+| `refetch-crowd`, whole | 68be8aed | Clean, within its 256 MB, at 41 ms |
+| `overload` | 68be8aed | Clean, at 0.76 s |
+
 ## What is left
 
 - `surge` and `short-day` were not run, for lack of time.
-- Nothing was timed with AVX-512 IFMA.
 - Time `make bench` against 4af9cc72 on one machine, to see whether the drain has slowed since.
