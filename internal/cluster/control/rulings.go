@@ -12,13 +12,20 @@ var (
 	// OfferRulings applies those that the state lacks. They come in order.
 	OfferRulings = rpc.Method[[]model.Ruling, None]{Name: "sequencer.OfferRulings", Lane: rpc.Bulk}
 	// KeptRulings is answered by every node, with a page of those that it or its archive has.
-	KeptRulings = rpc.Method[KeptRequest, []model.Ruling]{Name: "node.KeptRulings", Lane: rpc.Bulk}
+	KeptRulings = rpc.Method[KeptRequest, KeptReply]{Name: "node.KeptRulings", Lane: rpc.Bulk}
 )
 
 // KeptRequest names the cluster, since an address from a backup may now be another's.
 type KeptRequest struct {
 	Cluster uint64
 	After   model.RulingStamp
+}
+
+// KeptReply has them in order.
+type KeptReply struct {
+	Rulings []model.Ruling
+	// WithArchive says that the node has an archive, and could read it.
+	WithArchive bool
 }
 
 // RulingsRequest asks for those after a stamp.

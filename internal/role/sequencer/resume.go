@@ -22,7 +22,7 @@ const (
 // resumeSeq makes the seq jump where the operator asks, and past all that a lost
 // part of the log can have used unless most voters vouch for this one.
 func (o *leadership) resumeSeq(vouched bool) error {
-	least, err := o.leastSeq(vouched)
+	least, archived, err := o.leastSeq(vouched)
 	if err != nil {
 		return err
 	}
@@ -30,34 +30,36 @@ func (o *leadership) resumeSeq(vouched bool) error {
 	jump := plan.Resume(summary, least, vouched, o.now())
 	if jump != nil {
 		jump.History = drawHistory(summary.View, max(jump.FirstSeq, summary.History.Seq+1))
+		restored := summary.Head == summary.RestoredHead // a backup may have no event
+		passedOver := archived.Seq > summary.History.Seq
+		if jump.History != nil && !vouched && (restored || passedOver) { // before Version6 the stores offer the rulings
+			jump.Setback = &state.Setback{Seq: jump.History.Seq, Archived: archived.Seq != 0}
+		}
 		if _, err := o.commit(o.ctx, jump); err != nil {
 			return err
 		}
 		o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", jump.FirstSeq, "disks_may_be_old", !vouched)
 	}
 	o.term.Settle()
-	restored := summary.Head == summary.RestoredHead && (summary.Head > 0 || jump != nil) // a backup may have no event
-	passedOver := least > summary.History.Seq+1 && least > o.FirstSeq
-	if err := o.nameHistory(); err != nil || vouched || !restored && !passedOver {
+	if err := o.nameHistory(); err != nil {
 		return err
 	}
 	return o.recoverRulings()
 }
 
-// leastSeq returns the least that the next seq may be, once the time has passed that.
-func (o *leadership) leastSeq(vouched bool) (model.Seq, error) {
+// leastSeq returns the least that the next seq may be, once the time has passed that, and the archive's newest history if it was read.
+func (o *leadership) leastSeq(vouched bool) (least model.Seq, archived model.History, err error) {
 	if vouched {
 		if limit := model.SeqAt(o.now()); o.FirstSeq > max(limit, o.state.Summary().Head+1) {
 			o.Log.Error("--first-seq is ahead of the time, so the seq jumps only as far as that", "limit", limit)
-			return limit, nil
+			return limit, archived, nil
 		}
-		return o.FirstSeq, nil
+		return o.FirstSeq, archived, nil
 	}
-	archived, err := o.awaitArchive()
-	if err != nil {
-		return 0, err
+	if archived, err = o.awaitArchive(); err != nil {
+		return 0, archived, err
 	}
-	least := max(o.FirstSeq, archived.Seq+1, o.state.Summary().History.Seq+1)
+	least = max(o.FirstSeq, archived.Seq+1, o.state.Summary().History.Seq+1)
 	due := plan.Due(o.state.Summary(), least, o.now())
 	_, err = o.Holds.Until(o.ctx, func(context.Context) hold.Wait {
 		if !due.After(o.now()) {
@@ -68,7 +70,7 @@ func (o *leadership) leastSeq(vouched bool) (model.Seq, error) {
 			SkipIf: "the time is right, and you will take a new backup and give up all earlier ones",
 		}
 	})
-	return least, err
+	return least, archived, err
 }
 
 // drawHistory is nil before Version6.

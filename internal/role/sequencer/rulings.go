@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -52,13 +53,47 @@ func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) 
 	return &control.None{}, err
 }
 
+var waitForRulings = hold.Wait{
+	For:    "the archive cannot be read, and may have later takedowns, bans or redactions: see the stores' logs for why",
+	SkipIf: "none was made after this state, or they may stay undone until the archive can be read",
+}
+
 // recoverRulings applies, before a state that has gone back serves, the later rulings that any node or the archive
 // has kept. Those of a node that does not answer are applied once it has joined.
 func (o *leadership) recoverRulings() error {
 	summary := o.state.Summary()
-	if !summary.View.Reached(model.Version6) { // the stores offer them then
+	if summary.RulingsSought == summary.Setback {
 		return nil
 	}
+	var later []model.Ruling
+	if _, err := o.Holds.Until(o.ctx, func(ctx context.Context) hold.Wait {
+		if o.Holds.Shown() != nil {
+			wait.Sleep(ctx, archiveRetry)
+		}
+		unread := summary.Setback.Archived
+		for _, kept := range o.askForRulings(summary) {
+			later, unread = append(later, kept.Rulings...), unread && !kept.WithArchive
+		}
+		slices.SortFunc(later, func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
+		if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); unread {
+			return waitForRulings
+		}
+		return hold.Wait{}
+	}); err != nil {
+		return err
+	}
+	if len(later) > 0 {
+		o.Log.Info("applying the takedowns, bans and redactions that came after this state", "count", len(later))
+	}
+	if _, err := o.offerRulings(o.ctx, &later); err != nil {
+		return err
+	}
+	_, err := o.commit(o.ctx, &state.Command{Sought: &summary.Setback})
+	return err
+}
+
+// askForRulings asks every node that the leader knows of.
+func (o *leadership) askForRulings(summary *state.Summary) []control.KeptReply {
 	addrs := append([]string{o.Self.Addr}, o.Peers...)
 	for _, n := range summary.View.Nodes {
 		addrs = append(addrs, n.Addr)
@@ -66,30 +101,28 @@ func (o *leadership) recoverRulings() error {
 	for _, store := range summary.Awaited {
 		addrs = append(addrs, store.Addr)
 	}
+	for _, c := range o.roll().Contacts {
+		addrs = append(addrs, c.Node.Addr)
+	}
 	slices.Sort(addrs)
 	addrs = slices.Compact(addrs)
-	kept := make([][]model.Ruling, len(addrs))
+	kept := make([]control.KeptReply, len(addrs))
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
 		calls.Go(func() { kept[i] = o.rulingsAt(addr, summary.Rulings.Last) })
 	}
 	calls.Wait()
-	later := slices.SortedFunc(slices.Values(slices.Concat(kept...)), func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
-	if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); len(later) > 0 {
-		o.Log.Info("applying the takedowns, bans and redactions that came after this state", "count", len(later))
-	}
-	_, err := o.offerRulings(o.ctx, &later)
-	return err
+	return kept
 }
 
-func (o *leadership) rulingsAt(addr string, after model.RulingStamp) (kept []model.Ruling) {
-	for {
+func (o *leadership) rulingsAt(addr string, after model.RulingStamp) control.KeptReply {
+	for kept := (control.KeptReply{WithArchive: true}); ; after = kept.Rulings[len(kept.Rulings)-1].Stamp {
 		ctx, cancel := context.WithTimeout(o.ctx, recoveryTime)
 		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &control.KeptRequest{Cluster: o.Cluster, After: after})
-		if cancel(); err != nil || len(*page) == 0 {
+		cancel()
+		if kept.WithArchive = kept.WithArchive && err == nil && page.WithArchive; err != nil || len(page.Rulings) == 0 {
 			return kept
 		}
-		kept = append(kept, *page...)
-		after = kept[len(kept)-1].Stamp
+		kept.Rulings = append(kept.Rulings, page.Rulings...)
 	}
 }

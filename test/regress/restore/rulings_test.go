@@ -3,9 +3,13 @@
 package restore
 
 import (
+	"context"
 	"errors"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,8 +63,17 @@ func TestTheRulingsOfAStoreThatReturnsLateAreAppliedThen(t *testing.T) {
 	w.requireRuled(head, saved)
 }
 
-func TestARestoreUndoesNoRulingThatOnlyTheBucketHas(t *testing.T) {
-	t.Parallel()
+func awaitBanIn(t *testing.T, server *fakebucket.Server) {
+	harness.Await(t, func() error {
+		if !server.Holds(t, []byte("banned.example.com")) {
+			return errors.New("the bucket lacks the ban")
+		}
+		return nil
+	})
+}
+
+// ruledInTheBucketAlone returns a lone node that has been restored, and has yet to start.
+func ruledInTheBucketAlone(t *testing.T) (*world, *fakebucket.Server, harness.History) {
 	server := fakebucket.Start(t)
 	w := newWorld(t, 1, archiveEnv(server)...).found()
 	n := w.nodes[0]
@@ -69,19 +82,93 @@ func TestARestoreUndoesNoRulingThatOnlyTheBucketHas(t *testing.T) {
 	backup := w.backup()
 	w.with(slowRewrite).restart()
 	w.rule(n)
-	harness.Await(t, func() error {
-		if !server.Holds(t, []byte("banned.example.com")) {
-			return errors.New("the bucket lacks the ban")
-		}
-		return nil
-	})
+	awaitBanIn(t, server)
 	n.Kill()
 	require.NoError(t, os.RemoveAll(n.Data))
 	require.NoError(t, w.restore(n, backup))
+	return w, server, saved
+}
+
+func readsRulings(r *http.Request) bool {
+	return r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "_rulings/all")
+}
+
+func TestARestoreThatIsKilledAfterItsJumpUndoesNoRuling(t *testing.T) {
+	t.Parallel()
+	w, server, saved := ruledInTheBucketAlone(t)
+	n := w.nodes[0]
+	asked, noteAsked := context.WithCancel(t.Context())
+	server.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
+		if readsRulings(r) {
+			noteAsked()
+			time.Sleep(2 * time.Second)
+		}
+		return false
+	})
+	n.Launch(t)
+	<-asked.Done()
+	n.Kill()
+	require.Contains(t, n.Output(), "the seq jumps")
+	w.start(n)
+	w.requireRuled(n, saved)
+}
+
+func TestARestoreWaitsForTheBucketsRulings(t *testing.T) {
+	t.Parallel()
+	w, server, saved := ruledInTheBucketAlone(t)
+	mended := time.Now().Add(15 * time.Second)
+	server.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", func(r *http.Request) bool {
+		return readsRulings(r) && time.Now().Before(mended)
+	}))
+	w.start(w.nodes[0])
+	w.requireRuled(w.nodes[0], saved)
+}
+
+func TestTheBucketsRulingsApplyLaterIfAnOperatorSkipsThem(t *testing.T) {
+	t.Parallel()
+	w, server, saved := ruledInTheBucketAlone(t)
+	n := w.nodes[0]
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", readsRulings))
+	w.start(n)
+	w.awaitWaiting(n, "later takedowns")
+	n.Do(t, "cluster", "skip-recovery", "--yes")
+	w.flow(n)
+	server.SetFault(nil)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Redactions == 1 })
+	w.requireRuled(n, saved)
+}
+
+func TestARestoreUndoesNoRulingThatOnlyTheBucketHas(t *testing.T) {
+	t.Parallel()
+	w, _, saved := ruledInTheBucketAlone(t)
+	n := w.nodes[0]
 	w.start(n)
 	head := w.awaitStatus(n, func(wire.Cluster) bool { return true })
 	require.EqualValues(t, 1, head.Window.Redactions)
 	w.requireRuled(n, saved)
+}
+
+func TestARestoreUndoesNoRulingInABucketThatOnlyANewStoreReads(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w, head, store := newSplit(t)
+	head.Env = append(head.Env, "DRIFTWOOD_ROLES=sequencer,ingest")
+	store.Env = append(append(store.Env, "DRIFTWOOD_ROLES=store,edge"), archiveEnv(server)...)
+	saved := w.found().flow(store)
+	w.awaitStatus(head, allArchived)
+	backup := w.backup()
+	w.with(slowRewrite).restart()
+	w.rule(head)
+	awaitBanIn(t, server)
+	for _, n := range w.nodes {
+		n.Kill()
+		require.NoError(t, os.RemoveAll(n.Data))
+	}
+	require.NoError(t, w.restore(head, backup))
+	w.start(store, head)
+	head.AwaitOutput(t, "leading")
+	require.Regexp(t, "(?s)applying the takedowns.*leading", head.Output())
+	w.requireRuled(store, saved)
 }
 
 func TestARestoreTakesNoRulingFromAnotherClusterAtAFormerAddress(t *testing.T) {

@@ -61,6 +61,8 @@ type Command struct {
 	Contest      *model.Contest       `cbor:",omitempty"` // adds to it, or ends it if it is zero; needs Version6
 	Moved        model.NodeID         `cbor:",omitempty"` // it began this history on another folder; needs Version6
 	Rulings      []model.Ruling       `cbor:",omitempty"` // of a history that was lost; needs Version6
+	Setback      *Setback             `cbor:",omitempty"` // goes with FirstSeq, from Version6 on
+	Sought       *Setback             `cbor:",omitempty"` // its Rulings have all been given; needs Version6
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of
@@ -100,6 +102,7 @@ type (
 	Chunk          = storage.Chunk
 	Draft          = ledger.Draft
 	Import         = ledger.Import
+	Setback        = ledger.Setback
 )
 
 // HostChanges are the leader's upkeep of the host table.

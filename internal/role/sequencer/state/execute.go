@@ -15,6 +15,9 @@ func (m *Machine) execute(c *Command) (r Result) {
 	if c.History != nil {
 		m.ledger.Totals.History = *c.History
 	}
+	if c.Setback != nil {
+		m.ledger.Totals.Setback = *c.Setback
+	}
 	if c.Clocks != nil {
 		m.ledger.Totals.Clocks = *c.Clocks
 	}
@@ -87,6 +90,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.storage.NoteMove(c.Moved)
 	case c.Rulings != nil:
 		m.recoverRulings(c.Rulings)
+	case c.Sought != nil:
+		m.ledger.Totals.RulingsSought = *c.Sought
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:

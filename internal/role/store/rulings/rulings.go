@@ -128,10 +128,11 @@ func (k *Keeper) readArchive(ctx context.Context) ([]model.Ruling, error) {
 }
 
 // Kept answers control.KeptRulings.
-func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*[]model.Ruling, error) {
+func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.KeptReply, error) {
 	if r.Cluster != k.Cluster() {
 		return nil, errors.New("this node is not of that cluster")
 	}
+	var reply control.KeptReply
 	all, _ := k.File.All()
 	if k.Archive != nil {
 		ctx, cancel := context.WithTimeout(ctx, readTime)
@@ -140,11 +141,12 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*[]model.Rul
 		if err != nil {
 			k.Log.Warn("cannot read the takedowns, bans and redactions in the archive yet", "problem", err)
 		}
-		all = union(all, lacking(all, archived))
+		all, reply.WithArchive = union(all, lacking(all, archived)), err == nil
 	}
 	first, found := slices.BinarySearchFunc(all, model.Ruling{Stamp: r.After}, byStamp)
 	if found {
 		first++
 	}
-	return new(model.FirstRulings(all[first:])), nil
+	reply.Rulings = model.FirstRulings(all[first:])
+	return &reply, nil
 }

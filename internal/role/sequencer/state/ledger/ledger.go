@@ -100,10 +100,19 @@ type Totals struct {
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	LiveRate        control.LiveRate     `cbor:",omitzero"`  // as a leader last measured it; zero before Version6
 	Rulings         model.RulingSet      `cbor:",omitzero"`  // zero before Version6
+	Setback         Setback              `cbor:",omitzero"`  // the last; zero before Version6
+	RulingsSought   Setback              `cbor:",omitzero"`  // the last whose lost rulings have been asked for
 	Moved           Moves                `cbor:",omitzero"`
 	Reissued        uint64               `cbor:",omitempty"` // how many unknown files have been given new ids
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5
+}
+
+// Setback is a start from a state that had gone back, and so may lack rulings.
+type Setback struct {
+	Seq model.Seq // to which it jumped
+	// Archived says that the archive named a history then, so a node can read it.
+	Archived bool `cbor:",omitempty"`
 }
 
 // Policy is what operators have decided.
