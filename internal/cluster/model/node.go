@@ -183,3 +183,6 @@ func SameItems[T comparable](a, b []T) bool {
 
 // Workspace is what a store of some capacity keeps from new events, so that it can rewrite when it is full.
 func Workspace(capacity int64) int64 { return min(1<<30, capacity/8) }
+
+// Margin is the room that a full store waits for, so that it does not flap.
+func Margin(capacity int64) int64 { return min(64<<20, capacity/16) }

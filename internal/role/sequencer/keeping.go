@@ -96,7 +96,7 @@ func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*mode
 	view := *stores.View
 	view.Nodes, stores.View = slices.Clone(view.Nodes), &view
 	for i, n := range view.Nodes {
-		if v := o.contacts.Vitals(n.ID); !d.Replaces && v.Room-int64(d.Size) < (v.Room+v.Stored)/4 {
+		if !d.Replaces && plan.Cramps(o.contacts.Vitals(n.ID), int64(d.Size)) {
 			view.Nodes[i].Full = true
 		}
 	}
@@ -187,12 +187,27 @@ func (o *leadership) roomOfFeed(view *model.View) plan.Room {
 	return plan.Room{Free: room.Free + kept, Stored: room.Stored - kept}
 }
 
-// yieldKeptRoom drops the kept records rather than let the feed stop. They can be fetched again.
-func (o *leadership) yieldKeptRoom() error {
-	view := o.state.Summary().View
-	if onlyFull := view.LacksStores() && view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) }); !onlyFull {
-		return nil
+// yieldKeptRoom does not let the feed stop for the kept records' sake.
+func (o *leadership) yieldKeptRoom() task {
+	var yield plan.Yield
+	capacity := func(id model.NodeID) int64 { return o.contacts.Vitals(id).DiskTotal }
+	return func() (err error) {
+		view := o.state.Summary().View
+		if !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full && capacity(n.ID) > 0 }) {
+			return nil
+		}
+		if shed, dropAll := yield.Next(view, o.state.Catalog(), capacity, time.Now()); shed != nil {
+			store, _ := view.Node(shed.Store)
+			o.Log.Warn("a full store gives up copies of kept records, until it has room again", "store", store.Addr, "files", len(shed.Extents))
+			_, err = o.keep(o.ctx, storage.KeepCommand{Shed: shed})
+		} else if dropAll {
+			err = o.dropKept()
+		}
+		return err
 	}
+}
+
+func (o *leadership) dropKept() error {
 	list := o.state.Kept(control.KeptQuery{})
 	if list.Size == 0 {
 		return nil

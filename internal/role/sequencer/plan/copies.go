@@ -22,6 +22,8 @@ type Stores struct {
 	Spared model.NodeID
 	// Tight stores have no room for a further copy, though they may have some for new events.
 	Tight map[model.NodeID]bool
+	// Cramped stores are in their last quarter, which kept records leave to the window.
+	Cramped map[model.NodeID]bool
 	// Spent are the stores whose sound records are all on enough others, for the extents that cannot be made whole.
 	Spent map[model.ExtentID][]model.NodeID
 	// Workspace is the least that any store keeps for rewriting, or 0 if that is unknown.
@@ -151,6 +153,9 @@ func (s Stores) NewSegment(writer model.NodeID, urgent bool) []model.NodeID {
 // Only a copy that was checked for this purpose counts: Whole may name some that are gone, above all after a restore.
 func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
 	for _, e := range extents {
+		if slices.Contains(e.Shed, store) {
+			continue
+		}
 		doubtful := func(id model.NodeID) bool {
 			return !checked(id, e.ID) || !view.Serves(id) || !slices.Contains(e.Whole, id)
 		}

@@ -140,6 +140,14 @@ func (r *rereplication) rankSpares() {
 
 func (r *rereplication) busy(id model.NodeID) bool { return r.owed[id] >= copyBudget }
 
+// welcoming leaves out the cramped stores for a kept file. One that needs a copy may go to those that have not shed it.
+func (r *rereplication) welcoming(e *model.Extent, stores []*model.Node, needy bool) []*model.Node {
+	if !e.Kept {
+		return stores
+	}
+	return slices.DeleteFunc(slices.Clone(stores), func(n *model.Node) bool { return r.Cramped[n.ID] && (!needy || slices.Contains(e.Shed, n.ID)) })
+}
+
 // better returns the stores that an extent should have, or nil if it has those, or there are too few.
 func (r *rereplication) better(e *model.Extent) []model.NodeID {
 	if len(e.Holders()) == 0 {
@@ -169,7 +177,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 	if scarce && len(good) >= places { // its stores have yet to report it, and it can be spread after that
 		good = model.Disperse(nil, places, good)
 	} else {
-		good = model.Disperse(nil, places, good, r.spare)
+		good = model.Disperse(nil, places, good, r.welcoming(e, r.spare, len(good) < syncCopies))
 	}
 	want := idsOf(slices.Concat(good, awaited, poor))
 	// Nor must a dead store's drain wait for another dead one.
@@ -183,7 +191,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 		want = (&model.Extent{Whole: want, Stores: unspent}).Holders()
 		// A tight store still takes a draft that frees room.
 		if len(want) < model.Copies {
-			want = idsOf(model.Disperse(r.members(want), model.Copies, r.open))
+			want = idsOf(model.Disperse(r.members(want), model.Copies, r.welcoming(e, r.open, true)))
 		}
 	}
 	if len(want) < syncCopies || model.SameItems(want, e.Stores) {

@@ -151,7 +151,7 @@ func (s *StorePlans) judgeUnplaced(machine *state.Machine, r *control.StoreRepor
 	}
 	return keep, slices.DeleteFunc(extents, func(e model.Extent) bool {
 		_, kept := slices.BinarySearch(keep, e.ID)
-		return kept
+		return kept || slices.Contains(e.Shed, r.Node) // the feed cannot wait for the others to be read
 	}), takenBack
 }
 

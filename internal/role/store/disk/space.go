@@ -11,9 +11,6 @@ import (
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
-// maxMargin is the room that a full store waits for, so that it does not flap.
-const maxMargin = 64 << 20
-
 // Usage is how much room a store takes and has.
 type Usage struct {
 	DiskFree, DiskTotal, Stored int64
@@ -66,7 +63,7 @@ func (s *space) empty() space {
 	return empty
 }
 
-func (s *space) margin() int64 { return min(maxMargin, s.capacity()/16) }
+func (s *space) margin() int64 { return model.Margin(s.capacity()) }
 
 // needed is the room with which a full store goes on.
 func (s *space) needed() int64 { return max(s.margin(), s.refused) }

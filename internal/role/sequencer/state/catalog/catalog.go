@@ -83,7 +83,7 @@ type Catalog struct {
 	horizon uint64 // the deletions up to this version are forgotten
 	tree    *btreemap.BTreeMap[listing, *Filing]
 	tallies *btreemap.BTreeMap[uint64, Kind]
-	kinds   map[storeSet]uint64 // only File uses it, so clones may share it
+	kinds   map[traits]uint64 // only File uses it, so clones may share it
 }
 
 func (c Catalog) walk(s extentList, from, through uint64) iter.Seq[*model.Extent] {
@@ -178,7 +178,7 @@ func (c Catalog) Clone() Catalog {
 func (c *Catalog) Clear() {
 	const degree = 32
 	c.tree = btreemap.New[listing, *Filing](degree, listing.compare)
-	c.tallies, c.kinds = btreemap.New[uint64, Kind](degree, cmp.Compare), map[storeSet]uint64{}
+	c.tallies, c.kinds = btreemap.New[uint64, Kind](degree, cmp.Compare), map[traits]uint64{}
 	c.Version++
 	c.deleted, c.horizon = 0, c.Version
 }

@@ -81,6 +81,9 @@ func (m *Machine) Place(placements []Placement) {
 	for _, p := range placements {
 		if e := m.extents[p.Extent]; e != nil && e.Sealed {
 			e.Stores, e.ReportsDue = p.Stores, 0
+			if e.Shed = slices.DeleteFunc(slices.Clone(e.Shed), e.PlacedOn); len(e.Shed) == 0 {
+				e.Shed = nil // as it is loaded
+			}
 			m.changeExtent(e)
 			m.dropSurplus(e)
 		}

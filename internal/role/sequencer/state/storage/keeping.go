@@ -19,6 +19,7 @@ type KeepCommand struct {
 	Begin  *control.KeptDraft  `cbor:",omitempty"`
 	Stores []model.NodeID      `cbor:",omitempty"` // goes with Begin
 	Seal   model.ExtentID      `cbor:",omitempty"`
+	Shed   *Shedding           `cbor:",omitempty"`
 	Change *control.KeptChange `cbor:",omitempty"`
 }
 
@@ -73,6 +74,8 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 		return m.beginKept(*c.Begin, c.Stores)
 	case c.Seal != 0:
 		err = m.sealKept(c.Seal)
+	case c.Shed != nil:
+		m.shed(c.Shed)
 	case c.Change != nil:
 		err = m.changeKept(c.Change)
 	}

@@ -23,7 +23,7 @@ func (m *Machine) beginKept(d control.KeptDraft, stores []model.NodeID) (model.E
 		}
 	}
 	e := m.Issue(stores)
-	e.Segment, d.Along = true, nil
+	e.Segment, e.Kept, d.Along = true, true, nil
 	m.kept.Drafts = append(m.kept.Drafts, keptDraft{d, e.ID, stores[0], m.Totals.Now})
 	return e.Extent, nil
 }
@@ -56,6 +56,21 @@ func (m *Machine) expireKeptDrafts() (expired bool) {
 		return stalled
 	})
 	return expired
+}
+
+// Shedding takes a store's copies of kept files.
+type Shedding struct {
+	Store   model.NodeID
+	Extents []model.ExtentID
+}
+
+func (m *Machine) shed(s *Shedding) {
+	for _, id := range s.Extents {
+		if e := m.extents[id]; e != nil && len(e.Whole) > 1 && slices.Contains(e.Whole, s.Store) {
+			e.Stores, e.Whole, e.Shed = model.Without(e.Holders(), s.Store), model.Without(e.Whole, s.Store), append(slices.Clip(e.Shed), s.Store)
+			m.changeExtent(e)
+		}
+	}
 }
 
 // keptTier has files by seq. No two overlap.

@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+)
+
+const (
+	// A store sheds one part in shedPart of its size at a time, which leaves it Cramped.
+	shedPart = 8
+	// shedTime is ample for it to delete those copies, and to say that it has room.
+	shedTime = 3 * time.Second
+)
+
+// Yield decides how kept records make room for the feed. The zero value is a new leader's.
+type Yield struct{ shedAt map[model.NodeID]time.Time }
+
+// Next returns copies that a full store is to give up, which are made again when it has room. All records are
+// dropped only if too many stores say themselves that they are full, since one that is silent may soon be back.
+func (y *Yield) Next(view *model.View, c catalog.Catalog, capacity func(model.NodeID) int64, now time.Time) (_ *storage.Shedding, dropAll bool) {
+	full := func(n *model.Node) bool { return n.Takes(model.Store) && n.Full && now.Sub(y.shedAt[n.ID]) > shedTime }
+	stopped := !view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) && !full(n) }) &&
+		view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) })
+	dropAll = stopped && !view.Durable(func(n *model.Node) bool { return n.Roles.Has(model.Store) && !n.Leaves() && !n.WrittenOff && !full(n) })
+
+	// These judge the copies that would be left, the most cautious first.
+	suffice := []func([]model.NodeID) bool{
+		func(left []model.NodeID) bool {
+			return view.Durable(func(n *model.Node) bool { return n.Serves() && slices.Contains(left, n.ID) })
+		},
+		func(left []model.NodeID) bool { return slices.ContainsFunc(left, view.Serves) },
+		func(left []model.NodeID) bool {
+			return slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return !n.WrittenOff && slices.Contains(left, n.ID) })
+		},
+	}
+	if !stopped || dropAll {
+		suffice = suffice[:1]
+	}
+	for _, suffices := range suffice {
+		for _, n := range view.Nodes {
+			if !full(&n) {
+				continue
+			}
+			if spare := spareCopies(c, n.ID, capacity(n.ID), suffices); spare != nil {
+				if y.shedAt == nil {
+					y.shedAt = map[model.NodeID]time.Time{}
+				}
+				y.shedAt[n.ID] = now
+				return &storage.Shedding{Store: n.ID, Extents: spare}, false
+			}
+		}
+	}
+	return nil, dropAll
+}
+
+// spareCopies gives none if they are too few to let the store go on.
+func spareCopies(c catalog.Catalog, store model.NodeID, capacity int64, suffices func([]model.NodeID) bool) (spare []model.ExtentID) {
+	var bytes int64
+	for k := range c.Kinds {
+		if !k.Kept || !slices.Contains(k.Whole, store) || !suffices(model.Without(k.Whole, store)) {
+			continue
+		}
+		for e := range c.Of(k) {
+			if spare, bytes = append(spare, e.ID), bytes+int64(e.Length); bytes >= capacity/shedPart {
+				return spare
+			}
+		}
+	}
+	if bytes < model.Margin(capacity) {
+		return nil
+	}
+	return spare
+}
