@@ -48,6 +48,9 @@ func (e *Event) Load(frame, aside []byte, seq int64) (messages int, err error) {
 	return 0, nil
 }
 
+// Blocks is the CAR of a commit.
+func (e *Event) Blocks() []byte { return e.view.Blocks }
+
 // DID names the event's account.
 func (e *Event) DID() []byte { return e.view.DID }
 

@@ -91,6 +91,19 @@ func (t *Tree) keepCID(c cid.CID) *cid.CID {
 	return &t.cids[len(t.cids)-1]
 }
 
+// Shows reports whether any key in the nodes that it has begins with a prefix.
+func (t *Tree) Shows(prefix []byte) bool {
+	return t.root.node.shows(prefix)
+}
+
+func (n *Node) shows(prefix []byte) bool {
+	if n == nil {
+		return false
+	}
+	i, _ := n.search(prefix)
+	return i < len(n.Entries) && bytes.HasPrefix(n.Entries[i].Key, prefix) || n.Child(i).node.shows(prefix)
+}
+
 // Set makes a key hold a value, or removes the key if the value is nil. It
 // returns the value that the key held, or nil if it was absent.
 func (t *Tree) Set(key []byte, value cid.Link) (cid.Link, error) {

@@ -69,17 +69,33 @@ func (b *Builder) Add(r *jetstream.Row) {
 }
 
 // AddDeath notes that a row ends the earlier ones of its path or, if it has none, of its account.
-func (b *Builder) AddDeath(r *jetstream.Row) {
-	b.file.Deaths++
-	b.add([]byte(DeathsTopic), &jetstream.Row{Seq: r.Seq, Kind: r.Kind, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey})
+func (b *Builder) AddDeath(r *jetstream.Row) { b.addDeath(r, false) }
+
+// AddLeaving is AddDeath for a delete after which the account is not known to have a record in the collection.
+func (b *Builder) AddLeaving(r *jetstream.Row) { b.addDeath(r, true) }
+
+// CopyDeath takes a row of DeathsTopic.
+func (b *Builder) CopyDeath(r *jetstream.Row) { b.addDeath(r, isLast(r)) }
+
+// lastMark is the rev of the death that empties a collection, or completes an entry.
+var lastMark = []byte("last")
+
+func isLast(death *jetstream.Row) bool { return len(death.Rev) > 0 }
+
+func (b *Builder) addDeath(r *jetstream.Row, last bool) {
+	death := jetstream.Row{Seq: r.Seq, Kind: r.Kind, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey}
+	if b.file.Deaths++; last {
+		death.Rev = lastMark
+	}
+	b.add([]byte(DeathsTopic), &death)
 }
 
-// pieceRow is the one kind of row under DeathsTopic that ends nothing.
+// pieceRow is the one kind of row under DeathsTopic that ends no record. Its key is a collection, so that no scope leaves it out.
 const pieceRow = jetstream.CreateRow
 
-// AddPiece notes that an account's entry has come as far as a seq.
-func (b *Builder) AddPiece(did string, seq int64) {
-	b.AddDeath(&jetstream.Row{Seq: seq, Kind: pieceRow, DID: []byte(did)})
+// AddPiece notes that an account's entry has come as far as a seq, with a record of some collection or with none.
+func (b *Builder) AddPiece(did, collection string, seq int64, last bool) {
+	b.addDeath(&jetstream.Row{Seq: seq, Kind: pieceRow, DID: []byte(did), Rkey: []byte(collection)}, last)
 }
 
 // AddRoster notes that all rows of some seqs are of accounts with those keys.

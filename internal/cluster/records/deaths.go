@@ -18,10 +18,12 @@ type Deaths struct {
 	seeds [3]maphash.Seed
 }
 
-// An item's key is the hash of its path, which may be empty, plus one of these.
+// An item's key is the hash of its path, which may be empty or only a collection, plus one of these.
 const (
 	withdrawn = iota
 	replaced  // other records take the place of those that it ends
+	brought   // an entry has a record in the collection
+	completed // an entry has ended
 	// These two have their seqs inverted, so that the newest comes first.
 	synced
 	pieced
@@ -51,12 +53,21 @@ func mark(subject sorted.Item, how uint64, seq int64) sorted.Item {
 func (d *Deaths) AppendItems(items []sorted.Item, r *jetstream.Row) []sorted.Item {
 	switch subject := d.path(d.account(r.DID), r); r.Kind {
 	case pieceRow:
+		if len(r.Rkey) > 0 {
+			items = append(items, mark(d.path(subject, &jetstream.Row{Collection: r.Rkey}), brought, r.Seq))
+		}
+		if isLast(r) {
+			items = append(items, mark(subject, completed, r.Seq))
+		}
 		return append(items, mark(subject, pieced, math.MaxInt64-r.Seq))
 	case jetstream.SyncRow:
 		return append(items, mark(subject, replaced, r.Seq), mark(subject, synced, math.MaxInt64-r.Seq))
 	case jetstream.UpdateRow:
 		return append(items, mark(subject, replaced, r.Seq))
 	default:
+		if isLast(r) {
+			items = append(items, mark(d.path(d.account(r.DID), &jetstream.Row{Collection: r.Collection}), withdrawn, r.Seq))
+		}
 		return append(items, mark(subject, withdrawn, r.Seq))
 	}
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// A merge waits for leastMerged files, unless no more would fit. So a row is written about once for each factor of that.
 	leastMerged, mostMerged = 8, 64
-	// DeathBytes is the most that one takes in memory.
+	// DeathBytes is about the most that one takes in memory.
 	DeathBytes = 2 * sorted.ItemBytes
 	// SnapshotTime is how long a replaced record stays in the files, for the snapshots that began before.
 	SnapshotTime = time.Hour

@@ -57,6 +57,8 @@ type Name struct {
 	Tier uint8
 	// Block i has the seqs above Cuts[i], up to Cuts[i+1].
 	Cuts []int64
+	// Joins adds the dead creates and the stubs of the accounts that are still in their collections. No client can ask for them.
+	Joins bool `cbor:"-"`
 }
 
 const namePrefix, nameSuffix = "v1-", ".jss"

@@ -96,7 +96,7 @@ func TestTheSieveKeepsWhatAnAppWouldHold(t *testing.T) {
 				withdraws := later.Kind == jetstream.DeleteRow || later.Kind == jetstream.AccountRow
 				return hits && later.Kind != jetstream.CreateRow && (withdraws || later.Seq <= sieve.AsOf)
 			})
-			require.Equal(t, !ended, sieve.Keeps(&model.KeptFile{}, r), "seed %d, row %d", seed, i)
+			require.Equal(t, !ended, sieve.Counts(r), "seed %d, row %d", seed, i)
 		}
 		deaths.Close()
 	}

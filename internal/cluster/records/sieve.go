@@ -19,13 +19,12 @@ type Sieve struct {
 	scope      *model.Scope
 }
 
-// Keeps takes a row of a file.
+// Keeps reports whether a row of a file is neither redacted nor left from an earlier scope.
 func (s *Sieve) Keeps(f *model.KeptFile, r *jetstream.Row) bool {
-	return (r.Kind == jetstream.AccountRow || s.Redacted[string(r.DID)] <= f.Redactions) && s.Counts(r)
+	return (r.Kind == jetstream.AccountRow || s.Redacted[string(r.DID)] <= f.Redactions) && s.inScope(r)
 }
 
-// Counts is Keeps for a row that is not redacted.
-func (s *Sieve) Counts(r *jetstream.Row) bool {
+func (s *Sieve) inScope(r *jetstream.Row) bool {
 	if len(r.Collection) == 0 {
 		return true
 	}
@@ -33,9 +32,11 @@ func (s *Sieve) Counts(r *jetstream.Row) bool {
 		s.collection = string(r.Collection)
 		s.scope = s.Keeping.Scope(s.collection)
 	}
-	if s.scope == nil || !s.scope.Reaches(r.Seq) {
-		return false
-	}
+	return s.scope != nil && s.scope.Reaches(r.Seq)
+}
+
+// Counts reports whether a backfill has a row that is kept.
+func (s *Sieve) Counts(r *jetstream.Row) bool {
 	// An import is newer than all that came before its scope began.
-	return s.Deaths == nil || !r.HasRecord() || len(r.Payload) == 0 || !s.Deaths.end(r, max(r.Seq, s.scope.Since), s.AsOf)
+	return s.inScope(r) && !IsStub(r) && (s.Deaths == nil || !r.HasRecord() || !s.Deaths.end(r, max(r.Seq, s.scope.Since), s.AsOf))
 }

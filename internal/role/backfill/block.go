@@ -120,7 +120,7 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 		}
 	}
 	if err == nil {
-		rows, err = s.dropDead(ctx, rows, deaths, sieve)
+		rows, err = s.dropDead(ctx, rows, deaths, sieve, name.Joins)
 	}
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -70,6 +71,7 @@ type logRows struct {
 	unfit int64
 	event jetstream.Event
 	frame []byte
+	proof proof
 }
 
 func (l *logRows) add(ev segment.Event) error {
@@ -77,17 +79,29 @@ func (l *logRows) add(ev segment.Event) error {
 	if err != nil {
 		return fmt.Errorf("the event of seq %d: %w", ev.Seq, err)
 	}
+	l.proof.loaded = false
 	for i := range count {
 		r := l.event.Row(i, ev.Wall+int64(i)*model.OpSpacing)
 		if !l.sieve.Keeps(&model.KeptFile{}, &r) {
 			continue
 		}
-		if r.Fits() && (r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || r.Kind == jetstream.SyncRow || l.event.Deactivates()) {
+		if r.Kind == jetstream.DeleteRow && !l.proof.shows(l.event.Blocks(), r.Collection) {
+			l.leave(r)
+		} else if r.Fits() && (r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || r.Kind == jetstream.SyncRow || l.event.Deactivates()) {
 			l.AddDeath(&r)
 		}
 		l.unfit += addIfFit(&l.Builder, &r)
 	}
 	return nil
+}
+
+func (l *logRows) leave(r jetstream.Row) {
+	if !r.Fits() {
+		r.Rkey = nil
+	}
+	if r.Fits() {
+		l.AddLeaving(&r)
+	}
 }
 
 // load leaves out a #sync of the whole feed: only an entry's opening means that records follow.
@@ -104,11 +118,21 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	if err != nil || piece.Part == event.Owing {
 		return 0, err
 	}
-	if len(piece.Rows) > 0 || piece.Part == event.LastRows {
-		l.AddPiece(piece.DID, ev.Wall+int64(max(len(piece.Rows)-1, 0))*model.OpSpacing)
-	}
+	l.notePiece(piece, ev.Wall)
 	l.frame = piece.AppendFrame(l.frame[:0], ev.Seq, time.UnixMicro(ev.Wall))
 	return l.event.Load(l.frame, nil, ev.Seq)
+}
+
+// notePiece marks the last row of each collection.
+func (l *logRows) notePiece(p *event.Piece, first int64) {
+	if len(p.Rows) == 0 && p.Part == event.LastRows {
+		l.AddPiece(p.DID, "", first, true)
+	}
+	for i, row := range p.Rows {
+		if end := i == len(p.Rows)-1; end || path.Dir(row.Path) != path.Dir(p.Rows[i+1].Path) {
+			l.AddPiece(p.DID, path.Dir(row.Path), first+int64(i)*model.OpSpacing, end && p.Part == event.LastRows)
+		}
+	}
 }
 
 // addIfFit returns 1 for a record that it must leave out.

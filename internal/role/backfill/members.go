@@ -77,11 +77,11 @@ func (ls *listings) put(l *listing) {
 	ls.resting = slices.Delete(ls.resting, 0, from)
 }
 
-// Members returns up to limit accounts that have a record in a collection, in the order of their oldest.
+// Members returns up to limit accounts that have a record in a collection, in the order in which they joined it.
 // A node that does not have the listing reads the earlier rows again, and keeps how far it has come if the client leaves.
 // A place from before the collection was imported again only brings repeats.
 func (s *Server) Members(ctx context.Context, collection string, at Place, limit int) (*MemberPage, error) {
-	name := &records.Name{Selection: records.Selection{Collections: model.Patterns{collection}}}
+	name := &records.Name{Selection: records.Selection{Collections: model.Patterns{collection}}, Joins: true}
 	state, err := s.fresh(ctx, &name.Selection, 0)
 	if err != nil {
 		return nil, err

@@ -23,13 +23,19 @@ type entryPart struct {
 }
 
 // dropDead also leaves out the records of accounts that were synced after the tip, unless the sync has brought their paths back.
-func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, sieve records.Sieve) ([]jetstream.Row, error) {
+func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, sieve records.Sieve, joins bool) ([]jetstream.Row, error) {
 	synced := map[entryPart][]*jetstream.Row{}
 	for some := range slices.Chunk(rows, searchedRows) {
 		if err := d.search(ctx, func(search *records.DeathSearch) {
 			sieve.Deaths = search
 			for i := range some {
-				if r := &some[i]; !sieve.Counts(r) {
+				r := &some[i]
+				if joins {
+					if _, stayed := sieve.Stub(r); stayed {
+						continue
+					}
+				}
+				if !sieve.Counts(r) {
 					r.Seq = 0
 				} else if seqs := search.Entry(r.DID); seqs.After > sieve.AsOf && r.HasRecord() {
 					part := entryPart{d.history, seqs, string(r.DID), string(r.Collection)}

@@ -146,6 +146,7 @@ func (t *tidier) rewrite(ctx context.Context, state *control.KeptList, files []c
 		sieve.Deaths, sieve.AsOf = t.purge.Search(), t.purge.through
 	}
 	var rows records.Builder
+	var newStubs bool
 	merged := files[0].KeptFile
 	merged.Redactions, merged.Epoch = state.Bounds.Redactions.Made, state.Epoch
 	for _, f := range files {
@@ -156,12 +157,12 @@ func (t *tidier) rewrite(ctx context.Context, state *control.KeptList, files []c
 		if err != nil {
 			return err
 		}
-		if err := sift(&rows, &f.KeptFile, file, sieve); err != nil {
+		if newStubs, err = sift(&rows, &f.KeptFile, file, sieve); err != nil {
 			return err
 		}
 		merged.Last, merged.Events.Last, merged.Clean, change.Remove = f.Last, f.Events.Last, min(merged.Clean, f.Clean), append(change.Remove, f.KeptFile)
 	}
-	if merged.Clean = max(merged.Clean, sieve.AsOf); len(files) == 1 && rows.Rows() == int64(merged.Rows) {
+	if merged.Clean = max(merged.Clean, sieve.AsOf); len(files) == 1 && !newStubs && rows.Rows() == int64(merged.Rows) {
 		change.Add = []model.KeptFile{merged}
 	} else if err := t.write(ctx, &rows, merged, change); err != nil {
 		return err

@@ -70,7 +70,7 @@ func (k *Keeper) writeRedacted(ctx context.Context, file []byte, f model.KeptFil
 	if sieve.Redacted, err = k.redacted(ctx, state, f.Redactions); err != nil {
 		return err
 	}
-	if err := sift(&b, &f, file, sieve); err != nil {
+	if _, err := sift(&b, &f, file, sieve); err != nil {
 		return err
 	}
 	f.Redactions = state.Bounds.Redactions.Made
@@ -78,11 +78,12 @@ func (k *Keeper) writeRedacted(ctx context.Context, file []byte, f model.KeptFil
 }
 
 // sift adds the rows of a whole file that still count.
-func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sieve) error {
+func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sieve) (newStubs bool, _ error) {
 	d, err := records.ParseDirectory(file[:f.HeadSize], f.Size)
 	if err == nil {
 		b.Tier, b.Omitted = f.Tier, d.Omitted
 	}
+	var joiners records.Joiners
 	for i := 0; err == nil && i < len(d.Pages); i++ {
 		p := &d.Pages[i]
 		err = eachRow(file[p.Offset:][:p.Length], func(r *jetstream.Row) {
@@ -90,14 +91,22 @@ func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sie
 			case p.Topic == records.RostersTopic:
 				b.AddRoster(records.Roster(r))
 			case !sieve.Keeps(f, r):
-			case p.Topic != records.DeathsTopic:
+			case p.Topic == records.DeathsTopic:
+				if r.Seq > sieve.Keeping.Clean {
+					b.CopyDeath(r)
+				}
+			case sieve.Counts(r):
+				joiners.Add(r)
 				b.Add(r)
-			case r.Seq > sieve.Keeping.Clean:
-				b.AddDeath(r)
+			default:
+				if stub, stayed := sieve.Stub(r); stayed && joiners.Add(r) {
+					b.Add(&stub)
+					newStubs = newStubs || !records.IsStub(r) || stub.Micros != r.Micros
+				}
 			}
 		})
 	}
-	return err
+	return newStubs, err
 }
 
 func (k *Keeper) put(ctx context.Context, issued *model.Extent, file []byte) error {
