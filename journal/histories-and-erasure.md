@@ -51,6 +51,26 @@ Takedowns, bans, redactions and their reversals are rows of the state, stamped w
 - A redaction that is applied again covers everything up to now, since the hosts have sent the same events again. If every copy of it is late, that takes in what the account has posted since being restored.
 - An address from a backup may be another cluster's by now, so the request names the cluster.
 
+### Three leads, staged
+
+They had been found by reading only. Each was staged on whole nodes, on virtual time.
+
+| Lead | What the unchanged program did | Rule | Test |
+|---|---|---|---|
+| A leader dies between a restore's jump and its call for rulings | It replayed redacted commits. "Restored" was inferred from the head, which the jump moves | The jump records a `Setback`, and the state the last one whose rulings were sought. Every leader seeks them, before it serves, while the two differ | `TestARestoreThatIsKilledAfterItsJumpUndoesNoRuling` |
+| Found beside it: the bucket gives its lease, and answers 503 for the rulings | The same. A failed read looked like no rulings | The reply says whether the archive was read. If that had named a history, the start waits for it, or for `skip-recovery` | `TestARestoreWaitsForTheBucketsRulings` |
+| An account is restored by name before its host is asked | It announced as active a deactivated account that no host had shown. "Active" was only the zero value | Its status is unknown until its host answers. The command says so, and a second one overrules that | `TestARestoredAccountThatNoHostHasShownGetsItsHostsStatus` |
+| A batch gets its seqs after its stores' end, before they are found down | It does. Health names the stores. After a power cut of all three and of the node that read it, two stores give the event at its seq | None is needed | `TestACommitThatGetsItsSeqJustAfterItsStoresEndIsSaved` |
+
+- Asking for rulings at every start needs no record, but a silent node would cost each failover 15 s. Applying them before the jump would give their notices seqs that the lost history has used.
+- An account that a host has shown still gets its last known status at once, since its `#account` events are read during a takedown. At a removed host that can be out of date, exactly as for that host's other accounts. To wait there would leave the reversal without effect for good.
+- `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` demanded the false "active" between `takendown` and `deleted`. It now forbids it.
+- Stores that end just before a batch's seqs cannot be told from stores that end just after. Two of them, in two zones, have synced it either way, so one lost machine or zone leaves a copy.
+
+**X14 stays open.** A full bucket takes no lease, so a restart looks like a disk's image beside a running original, which could not object. To delete then would widen P1's limit, which covers only a stopped original. An original could object by deleting an object, which a full bucket allows. That was not built: it is a second protocol in front of the only copy, for a fault that costs time.
+
+**What is left,** by reading. A restore does not wait for the bucket's rulings if the lease is missing, as after X14: it reads them once. A store that does not answer gives its own once it has joined, as the manual says.
+
 ## What it removed, and what it did not
 
 Gone: `ask.go`, `level.go`, `places.go`, `rivals.go` and `trace.go` (309 lines), and 1,147 lines in all. Four timers (the rival's hour, the late upload's minute, and the two patiences for stamps), the count of changes of the lease and the asker's three. Twelve fields of state or status: `Rivalled`, `Restored`, `At`, `ArchiveLevel`, `Level`, `Split`, `History`, `Stamp`, `Unstamped`, `Rival`, `Recent` and `Unanswered`.

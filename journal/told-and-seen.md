@@ -187,10 +187,7 @@ The end of a host's takedown does not: its accounts had homes, and lose them onl
 ## What is left
 
 - **Seed 13009404 fails,** with and without the mend of AC4. An account of which nothing was read moved to a host, and wrote there before the relay came to it. Such an account is only listed, once a sweep has looked it up. The product's sweep does that (`learn`), and the simulation's copy does not. With that lookup added in a scratch copy, the seed passes. Add it to the simulation, which will reshuffle the seeds. The case was not staged on whole nodes.
-- An account that an operator restores by name is announced as active before its host is asked. It stays so if that host is never admitted, or has been removed.
 - More seeds may find another rare cause. Draw them as the copy did.
 - A host counts as a former one only if the relay saw the account there. After A, C and B in one page, a move to C is no return, so a stray can go out if C was not read meanwhile. The oracle excuses that. By reading.
-- A leader that dies between a restore's jump and its call for later rulings may leave those to the stores' own offers. By reading.
 - Commits that are parked when their account moves are dropped, though they passed the fence before the move. Letting them out first was weighed and not built. They would get their seqs once the relay knew of the move, and mostly of a new key, which P2 and P3 forbid: a consumer that checks them against the directory would refuse them.
 - A new host's commit from under 2 s before the move waits for no head, so that an ordinary move costs no time.
-- A batch can still get its seqs in the moment between its stores' end and their being found down.

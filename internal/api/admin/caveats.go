@@ -36,6 +36,8 @@ func stillInForce(c *web.Call, reversed control.Moderation) string {
 	case control.TakeDownAccount:
 		if account := c.Account(reversed.Subject); account.HostStatus.Inactive {
 			return reversed.Subject + " stays inactive: its host says that it is " + cmp.Or(account.HostStatus.Reason, "not active") + ", and only the host can change that"
+		} else if account.StatusUnknown && !account.Identity.Deleted() {
+			return reversed.Subject + " stays inactive until its host answers for it, since no host has shown it yet: to announce it as active now, restore it again"
 		}
 	}
 	return ""

@@ -123,7 +123,7 @@ func TestARestoredAccountIsCheckedAtAHostThatWasNeverRead(t *testing.T) {
 	require.Len(t, r.Candidates(), 1)
 	require.EqualValues(t, 1, r.add(refuge).Marked)
 	r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(unheard).Basis(), Status: model.Deleted}})
-	r.expect(`unheard own status "takendown"`, `unheard own status ""`, `unheard own status "deleted"`)
+	r.expect(`unheard own status "takendown"`, `unheard own status "deleted"`)
 }
 
 func TestAnEarlierTakedownGetsTheNameOfTheHostThatItsAccountLeft(t *testing.T) {

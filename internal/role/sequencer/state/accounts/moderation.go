@@ -13,11 +13,13 @@ type HostTakedown struct {
 	Host string `cbor:",omitempty"`
 }
 
-// TakeDown is for an operator who names the account, and so need not wait for its host.
+// TakeDown is for an operator who names the account. Its reversal announces the last known status, with no wait for
+// the host. If no host has shown the account there is none, so it waits after all, until it is reversed once more.
 func (m *Machine) TakeDown(did string, down bool) {
 	a := m.account(did)
 	if a.Ban.TakenDown || down || a.Seen.StatusUnknown {
-		m.change(a).Seen.StatusUnknown = false
+		unshown := !a.listable() && a.Seen.LastNotice.Host == 0
+		m.change(a).Seen.StatusUnknown = unshown && !down && a.Ban.TakenDown && a.Told.Status.Inactive
 		m.setBan(a, ban{TakenDown: down})
 	}
 }
