@@ -1,6 +1,8 @@
 package model
 
 import (
+	"hash/crc32"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/sig"
@@ -31,7 +33,40 @@ type Stay struct {
 	_           struct{} `cbor:",toarray"`
 	Host        string
 	From, Until int64
+	// Trail has each host that those operations left.
+	Trail Trail
 }
+
+// Leave takes an operation that names another host than the one before it.
+func (s *Stay) Leave(host string, from, until int64) {
+	if len(s.Trail) == 0 {
+		s.Host, s.From, s.Until = host, from, until
+	}
+	s.Trail = s.Trail.With(host)
+}
+
+// Trail has the hosts that an account has left, the latest last. They are hashes of names, since the relay may know
+// no such host yet. It errs only by having a host too many, which delays a commit, and once it is full it has all.
+type Trail []uint32
+
+const fullTrail = 16
+
+func trailMark(host string) uint32 { return crc32.ChecksumIEEE([]byte(host)) }
+
+// With leaves t as it is.
+func (t Trail) With(host string) Trail { return t.Then(Trail{trailMark(host)}) }
+
+// Then leaves both as they are.
+func (t Trail) Then(later Trail) Trail {
+	t = append(slices.DeleteFunc(slices.Clone(t), func(mark uint32) bool { return slices.Contains(later, mark) }), later...)
+	return t[max(0, len(t)-fullTrail):]
+}
+
+func (t Trail) Has(host string) bool {
+	return len(t) >= fullTrail || slices.Contains(t, trailMark(host))
+}
+
+func (t Trail) EndsAt(host string) bool { return len(t) > 0 && t[len(t)-1] == trailMark(host) }
 
 // Left is when those operations first named another host than the one that the account had before them, or 0.
 func (s Stay) Left(before string) int64 {

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -146,8 +145,9 @@ func (e *entry) follow(earlier *entry) {
 	e.Several, e.WasAway, e.First = true, earlier.WasAway, earlier.First
 	if e.Identity.Host == earlier.Identity.Host {
 		e.Since = earlier.Since
-	} else if !e.WasAway {
-		e.WasAway, e.First = true, model.Stay{Host: earlier.Identity.Host, From: earlier.Since, Until: e.millis}
+	} else {
+		e.WasAway = true
+		e.First.Leave(earlier.Identity.Host, earlier.Since, e.millis)
 	}
 }
 

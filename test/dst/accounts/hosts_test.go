@@ -85,8 +85,8 @@ type account struct {
 	clockBack     time.Duration
 	heard         heard
 	onTheirWay    []*commit
-	// It wasHeld over a limit, has returned to a former host, or leftUnseen one that the relay had no event of it from.
-	wasHeld, returned, leftUnseen bool
+	// It wasHeld over a limit, has returned to a former host, or leftUnknown: before the relay had ever looked it up (AC5).
+	wasHeld, returned, leftUnknown bool
 }
 
 func (w *world) build() {

@@ -145,9 +145,11 @@ func fold(ids *state.Identities, c state.IdentityChange, millis int64) {
 		return
 	}
 	if host := ids.Changes[i].Identity.Host; host != c.Identity.Host {
-		if at, wasAway := slices.BinarySearch(ids.WasAway, i); !wasAway {
-			ids.WasAway, ids.Firsts = slices.Insert(ids.WasAway, at, i), slices.Insert(ids.Firsts, at, model.Stay{Host: host, From: ids.Since[i], Until: millis})
+		at, wasAway := slices.BinarySearch(ids.WasAway, i)
+		if !wasAway {
+			ids.WasAway, ids.Firsts = slices.Insert(ids.WasAway, at, i), slices.Insert(ids.Firsts, at, model.Stay{})
 		}
+		ids.Firsts[at].Leave(host, ids.Since[i], millis)
 		ids.Since[i] = millis
 	}
 	ids.Changes[i] = c

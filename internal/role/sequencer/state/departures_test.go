@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +89,62 @@ func TestADeactivationFromTheAbsenceVouchesForNoLaterRev(t *testing.T) {
 				r.expect()
 			}
 			require.Zero(t, r.get(alice).Parked)
+		})
+	}
+}
+
+// strayGoesOut has the account come to host A at minute 60, which then brings a commit of minute 20 that it has dropped, and a valid one.
+func (r *rig) strayGoesOut() bool {
+	r.now = start.Add(time.Hour)
+	r.returnSince(r.now)
+	r.resolve(alice, hostA, key1)
+	stray, valid := r.commit(alice, minute(0), minute(20)), r.commit(alice, minute(0), minute(61))
+	r.submit(stray, valid)
+	r.named(r.get(alice), minute(61))
+	feed := r.feed()
+	if slices.Contains(feed, label(stray)) {
+		return true
+	}
+	require.Contains(r.t, feed, label(valid))
+	return false
+}
+
+func TestAHostIsAFormerOneThoughTheAccountWasNeverReadThere(t *testing.T) {
+	page := func(r *rig, hosts ...string) {
+		var first model.Stay
+		for i, host := range hosts[:len(hosts)-1] {
+			first.Leave(host, minute(i+1).Time().UnixMilli(), minute(i+2).Time().UnixMilli())
+		}
+		change := IdentityChange{DID: alice, Identity: model.Identity{Host: hosts[len(hosts)-1], Key: key1}, FromFeed: true}
+		r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, WasAway: []int{0}, Firsts: []model.Stay{first}, Since: []int64{r.now.UnixMilli()}}})
+	}
+	a, b := hostNames[hostA], hostNames[hostB]
+	for name, travel := range map[string]func(*rig){
+		"nothing was read":             func(r *rig) { r.moveTo(alice, b) },
+		"only the next host was read":  func(r *rig) { r.moveTo(alice, b); r.submit(from(hostB, r.commit(alice, 0, minute(0)))) },
+		"it left and came in one page": func(r *rig) { page(r, b, a) },
+		"it left by way of no host":    func(r *rig) { r.moveTo(alice, ""); r.moveTo(alice, b) },
+		"it was restored while it was away": func(r *rig) {
+			r.moveTo(alice, refuge)
+			r.moderate(control.TakeDownAccount, alice, false)
+			r.moderate(control.TakeDownAccount, alice, true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.now = minute(30).Time()
+			travel(r)
+			require.False(t, r.strayGoesOut())
+		})
+	}
+	for _, hosts := range [][]string{{refuge, b}, {stranger, refuge, b}, {refuge, b, refuge}, {stranger, b}} {
+		t.Run(strings.Join(hosts, " "), func(t *testing.T) {
+			r := newRig(t)
+			r.submit(r.commit(alice, 0, minute(0)))
+			r.now = minute(30).Time()
+			page(r, hosts...)
+			r.moveTo(alice, refuge)
+			require.Equal(t, slices.Contains(hosts, refuge), r.get(alice).Returned)
 		})
 	}
 }

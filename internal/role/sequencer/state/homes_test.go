@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 const refuge, stranger = "refuge.example", "stranger.example"
@@ -172,4 +174,31 @@ func TestAHostThatIsImportedAgainHasNoStart(t *testing.T) {
 	r.must(Command{Crawl: &control.Crawl{Names: []string{h.Name}, Cursor: model.Live, ByOperator: true}})
 	h, _ = r.Host(h.Name)
 	require.Equal(t, model.StreamPosition{Cursor: model.Live}, h.Position)
+}
+
+func (r *rig) turnAway(name string) {
+	r.must(Command{Hosts: &HostChanges{Expire: []HostExpiry{{Name: name, DIDs: r.livingOn(name)}}}})
+	require.Empty(r.t, r.Candidates())
+}
+
+func TestAnAccountThatWentDownWithAHostIsCheckedWhenItIsRestoredByName(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.must(Command{TakeDown: &HostTakedown{DIDs: []string{alice}, Host: hostNames[hostA]}})
+	r.moveTo(alice, refuge)
+	r.turnAway(refuge)
+	r.moderate(control.TakeDownAccount, alice, true)
+	require.EqualValues(t, 1, r.add(refuge).Marked)
+}
+
+func TestAnAccountIsCheckedAtAHostThatIsAdmittedAfterItWasTurnedAway(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.moveTo(alice, refuge)
+	r.turnAway(refuge)
+	var err error
+	if r.add(refuge).Marked == 0 {
+		err = errors.New("no check is due")
+	}
+	testkit.OpenBug(t, "AC7", err)
 }

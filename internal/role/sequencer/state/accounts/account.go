@@ -19,8 +19,8 @@ type account struct {
 	Ban    ban
 	Move   move
 	Note   note
-	// Earlier has the hosts that it has left, beside Move.Former. Once there are maxEarlier, any host may be among them.
-	Earlier []model.HostID
+	// Earlier has the hosts that the directory has named before, whether or not the account was read there.
+	Earlier model.Trail
 }
 
 // told is what consumers have, from the feed or from listRepos.

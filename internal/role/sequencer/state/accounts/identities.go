@@ -125,17 +125,34 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	}
 	last := cmp.Or(a.Place.Home, a.Move.Tombstoned)
 	moved := was.Host != c.Identity.Host || was.Deleted() != c.Identity.Deleted()
-	if moved && (a.Place.Home != 0 || a.known() || a.Seen.Question != 0 || a.Seen.HeadHidden) {
-		m.followMove(a)
+	followed := a.Place.Home != 0 || a.known() || a.Seen.Question != 0 || a.Seen.HeadHidden
+	if resolved == imported && !followed { // those moves may be years old
+		return
 	}
-	if c.wasAway && !c.repeats && last != 0 && a.Place.Home == last {
+	if moved && was.Exists() {
+		a.Earlier = a.Earlier.With(was.Host)
+	}
+	undone := was.Deleted() && a.Earlier.EndsAt(c.Identity.Host)
+	switch {
+	case moved && followed:
+		m.followMove(a)
+	case moved && len(a.Earlier) > 0 && !undone:
+		m.noteMove(a, nil)
+	}
+	a.Earlier = a.Earlier.Then(c.first.Trail)
+	stayed := !moved || undone || last != 0 && a.Place.Home == last
+	if c.wasAway && !c.repeats && stayed || moved && c.Identity.Exists() && c.first.Trail.Has(c.Identity.Host) {
 		m.noteReturn(a, revAtMilli(c.first.Left(c.Identity.Host)))
 		a.Move.FormerLeft = cmp.Or(a.Move.FormerLeft, a.Move.Since)
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
 		m.ask(a, "it has been at another host")
 	}
-	if former := m.hosts.ByID(a.Move.Former); former != nil && c.first.From > 0 && (moved || !c.repeats) { // it may have left before the last of the moves
-		a.Move.FormerLeft = min(cmp.Or(a.Move.FormerLeft, a.Move.Since), revAtMilli(c.first.Left(former.Name)))
+	if c.first.From > 0 && (moved || !c.repeats) { // it may have left before the last of the moves
+		left := was.Host
+		if former := m.hosts.ByID(a.Move.Former); former != nil {
+			left = former.Name
+		}
+		a.Move.FormerLeft = min(cmp.Or(a.Move.FormerLeft, a.Move.Since), revAtMilli(c.first.Left(left)))
 	}
 	m.dateMove(a, c.since)
 }

@@ -20,6 +20,7 @@ func (m *Machine) TakeDown(did string, down bool) {
 	if a.Ban.TakenDown || down || a.Seen.StatusUnknown {
 		unshown := !a.listable() && a.Seen.LastNotice.Host == 0
 		m.change(a).Seen.StatusUnknown = unshown && !down && a.Ban.TakenDown && a.Told.Status.Inactive
+		a.Ban.WithHost = false // so that a restore seeks its host
 		m.setBan(a, ban{TakenDown: down})
 	}
 }

@@ -18,7 +18,7 @@ import (
 // move is the account's last change of host. Its moments are revs, so that they compare with those of commits.
 type move struct {
 	Former model.HostID
-	// FormerLeft is when it left that host, if it has been elsewhere since then.
+	// FormerLeft is when it left that host, if it has been elsewhere since then. With no Former, it is its first departure.
 	FormerLeft tid.TID
 	// Tombstoned is its host before a tombstone. Undoing that is no return, since no other host has had the account.
 	Tombstoned model.HostID
@@ -42,7 +42,7 @@ type move struct {
 
 func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
 
-// noteMove comes before the account's home changes.
+// noteMove comes before the account's home changes. One that gets no home moves to nil.
 func (m *Machine) noteMove(a open, to *hosts.Row) {
 	last := m.change(a).Move
 	from := cmp.Or(a.Place.Home, last.Tombstoned)
@@ -56,27 +56,20 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 		}
 		return
 	}
+	if former := m.hosts.ByID(last.Former); former != nil && !a.Earlier.Has(former.Name) { // a row from before Version6
+		a.Earlier = model.Trail{}.With(former.Name).Then(a.Earlier)
+	}
 	a.Move = move{Former: last.Former, FormerLeft: cmp.Or(last.FormerLeft, last.Since), Since: revAt(m.At), Left: a.openAbsence()}
-	switch {
-	case to == nil:
-	case to.ID == last.Former:
+	switch earlier := a.Earlier.Has(a.Identity.Host); {
+	case !a.Identity.Exists():
+	case to != nil && to.ID == last.Former, earlier && last.Former == 0:
 		m.noteReturn(a, a.Move.FormerLeft)
-	case to.ID == a.Seen.LastCommit.Host || a.wasEarlierAt(to.ID):
+	case to != nil && to.ID == a.Seen.LastCommit.Host, earlier:
 		m.noteReturn(a, 1) // its departure is not kept
 	}
-	earlier := from
 	if from != 0 && !a.Place.Held {
-		earlier, a.Move.Former, a.Move.FormerLeft = last.Former, from, 0
+		a.Move.Former, a.Move.FormerLeft = from, 0
 	}
-	if earlier != 0 && !a.wasEarlierAt(earlier) {
-		a.Earlier = append(slices.Clip(a.Earlier), earlier)
-	}
-}
-
-const maxEarlier = 16
-
-func (a *account) wasEarlierAt(host model.HostID) bool {
-	return len(a.Earlier) >= maxEarlier || slices.Contains(a.Earlier, host)
 }
 
 // noteEarly takes an event that its host sent well before the directory named it, and returns the claim to judge.

@@ -92,7 +92,7 @@ func (a *account) packRest(p *codec.Packer) {
 		a.Move.pack(p)
 	}
 	if travelled {
-		codec.Length(p, &a.Earlier)
+		codec.Length(p, (*[]uint32)(&a.Earlier))
 		for i := range a.Earlier {
 			codec.Number(p, &a.Earlier[i])
 		}

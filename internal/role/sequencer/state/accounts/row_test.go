@@ -43,7 +43,7 @@ func TestPackingKeepsEveryFieldAndNoticesWrongLengths(t *testing.T) {
 		var a, decoded account
 		fill(reflect.ValueOf(&a).Elem(), random)
 		a.Ban.Hosts = []string{"a.example", "b.example"}[:1+n%2]
-		a.Earlier = [][]model.HostID{nil, {7, 1 << 20}}[n%2]
+		a.Earlier = []model.Trail{nil, {7, 1 << 20}}[n%2]
 		row := a.appendTo(nil)
 		require.NoError(t, decoded.decode(row))
 		require.Equal(t, a, decoded)
