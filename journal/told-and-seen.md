@@ -188,6 +188,6 @@ The end of a host's takedown does not: its accounts had homes, and lose them onl
 
 - **Seed 13009404 fails,** with and without the mend of AC4. An account of which nothing was read moved to a host, and wrote there before the relay came to it. Such an account is only listed, once a sweep has looked it up. The product's sweep does that (`learn`), and the simulation's copy does not. With that lookup added in a scratch copy, the seed passes. Add it to the simulation, which will reshuffle the seeds. The case was not staged on whole nodes.
 - More seeds may find another rare cause. Draw them as the copy did.
-- A host counts as a former one only if the relay saw the account there. After A, C and B in one page, a move to C is no return, so a stray can go out if C was not read meanwhile. The oracle excuses that. By reading.
+- [Moves of accounts that were never read](unseen-moves.md#what-is-left) have three open cases.
 - Commits that are parked when their account moves are dropped, though they passed the fence before the move. Letting them out first was weighed and not built. They would get their seqs once the relay knew of the move, and mostly of a new key, which P2 and P3 forbid: a consumer that checks them against the directory would refuse them.
 - A new host's commit from under 2 s before the move waits for no head, so that an ordinary move costs no time.

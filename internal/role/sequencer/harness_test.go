@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -61,6 +63,9 @@ func newRigWith(t *testing.T, config Config, beforeStart func(*fakeDirectory)) *
 	r.config.Dir, r.config.Log, r.config.RepairAfter = "sequencer", quiet, time.Hour
 	if r.config.DescribeHost == nil {
 		r.config.DescribeHost = func(context.Context, string) error { return nil }
+	}
+	r.config.LatestCommit = func(context.Context, string, string) (tid.TID, cid.CID, error) {
+		return 0, cid.CID{}, context.DeadlineExceeded
 	}
 	if r.config.DateOfHost == nil {
 		r.config.DateOfHost = func(context.Context, string) (time.Time, error) { return time.Now(), nil }

@@ -23,6 +23,7 @@ type leadership struct {
 	ctx        context.Context
 	term       *consensus.Term
 	identities *identities
+	leads      leads
 	fence      *gate
 	beats      *beats
 	upkeep     *upkeep.Leader

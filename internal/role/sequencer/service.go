@@ -20,6 +20,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -73,6 +75,8 @@ type Config struct {
 	// DescribeHost checks that a host which an account has moved to answers as one. AllowPrivate lifts the limit on how many are added.
 	DescribeHost func(ctx context.Context, host string) error
 	AllowPrivate bool
+	// LatestCommit asks a host for an account's head.
+	LatestCommit func(ctx context.Context, host, did string) (tid.TID, cid.CID, error)
 	// DateOfHost asks a host for the time.
 	DateOfHost func(ctx context.Context, host string) (time.Time, error)
 	// RepairAfter is how long a node may be down before its copies and its vote go to others.

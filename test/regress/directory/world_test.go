@@ -23,10 +23,10 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // directory has a change feed that can only be polled.
 type directory struct {
-	url   string
-	began time.Time
-	polls atomic.Int64
-	down  atomic.Bool
+	url            string
+	began          time.Time
+	polls          atomic.Int64
+	down, noAudits atomic.Bool
 
 	mu  sync.Mutex
 	ops []operation
@@ -80,7 +80,7 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	switch {
-	case document == nil:
+	case document == nil, audit && d.noAudits.Load():
 		w.WriteHeader(http.StatusNotFound)
 	case audit:
 		fmt.Fprintf(w, "[%s]", strings.Join(log, ","))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // arrivesAtB has the feed give several operations as one change. The first named a host between two minutes, and the last is of minute 30.
@@ -147,4 +149,22 @@ func TestAHostIsAFormerOneThoughTheAccountWasNeverReadThere(t *testing.T) {
 			require.Equal(t, slices.Contains(hosts, refuge), r.get(alice).Returned)
 		})
 	}
+}
+
+func TestAReturnIsSeenThoughTheAccountWasNeverLookedUp(t *testing.T) {
+	const unknown = "did:plc:unknown"
+	r := newRig(t)
+	r.now = start.Add(time.Hour)
+	for _, host := range []model.HostID{hostB, hostA} {
+		change := IdentityChange{DID: unknown, Identity: model.Identity{Host: hostNames[host], Key: key1}, FromFeed: true}
+		r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}}})
+	}
+	r.resolve(unknown, hostA, key1)
+	stray := r.commit(unknown, minute(0), minute(20))
+	r.submit(stray)
+	var err error
+	if slices.Contains(r.feed(), label(stray)) {
+		err = errors.New("a stray went out")
+	}
+	testkit.OpenBug(t, "AC5", err)
 }

@@ -33,6 +33,8 @@ type Identities struct {
 	WasAway []int `cbor:",omitempty"`
 	// Firsts, if set, has for each of WasAway where its operations began. It needs Version6.
 	Firsts []model.Stay `cbor:",omitempty"`
+	// Unread has accounts with no head here, for which the host that the directory names has shown a recent one. It needs Version6.
+	Unread []string `cbor:",omitempty"`
 	// Kept is set if the directory may have lost the changes after that Unix time. Rechecked ends that in logs from before Version6.
 	Kept      int64 `cbor:",omitempty"`
 	Rechecked bool  `cbor:",omitempty"`
@@ -112,6 +114,11 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 		}
 		m.setIdentity(a, c, resolved)
 		m.resume(a)
+		m.settle(a)
+	}
+	for _, did := range ids.Unread {
+		a := m.account(did)
+		m.seekFirstCommit(a)
 		m.settle(a)
 	}
 }

@@ -26,7 +26,7 @@ func (m *Machine) judgeStranger(h *hosts.Row, a open, c *model.Claim) model.Verd
 	return model.WrongHost
 }
 
-// seekFirstCommit follows a commit from a former host, which its signature or the audit log shows to be one.
+// seekFirstCommit follows a commit from a former host, which its signature or the audit log shows to be one, or else the present host's answer.
 // On a stranger's word it would let anyone fill another host's checks and its count of accounts.
 func (m *Machine) seekFirstCommit(a open) {
 	if a.Resolved != 0 && !a.hasHead() && !a.Place.Due {

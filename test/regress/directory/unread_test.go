@@ -1,0 +1,60 @@
+package directory
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// foundWithNoAuditLog has a host send the first commit of an account that lives at a silent one, and reports whether a #sync follows.
+func foundWithNoAuditLog(t *testing.T, then func(w *world, arrive func())) bool {
+	w, a, mark := newWorld(t, 1), atptest.NewAccount("moved"), atptest.NewAccount("first")
+	w.noAudits.Store(true)
+	passed := w.post(mark, w.home).Seq
+	time.Sleep(10 * time.Second)
+	w.publish(a, w.other)
+	w.publish(a, w.home)
+	time.Sleep(time.Second)
+	w.post(a, w.other)
+	then(w, func() { w.home.Send(t, a.SyncFrame(passed), a.Export(0)) }) // so only its calls show it
+	time.Sleep(3 * time.Minute)
+	got := harness.Follow(t, w.nodes[0].URL, 0).AwaitHead(t, mark.DID, w.post(mark, w.home).Head.CID)
+	return len(got.Of(a.DID, harness.Sync)) == 1
+}
+
+// AC3.
+func TestAnAccountThatMovedToASilentHostIsFoundWithNoAuditLog(t *testing.T) {
+	require.True(t, foundWithNoAuditLog(t, func(_ *world, arrive func()) { arrive() }))
+}
+
+func TestAnUnprovenCommitCountsUnderNoHostUntilThatHasTheAccount(t *testing.T) {
+	require.True(t, foundWithNoAuditLog(t, func(w *world, arrive func()) {
+		for range 30 {
+			time.Sleep(time.Second)
+			response, err := http.Get(w.nodes[0].URL + "/xrpc/com.atproto.sync.getHostStatus?hostname=" + w.home.Name)
+			require.NoError(t, err)
+			var host struct{ AccountCount int }
+			require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&host), response.Body.Close()))
+			require.Equal(t, 1, host.AccountCount)
+		}
+		arrive()
+	}))
+}
+
+func TestAnUnprovenCommitOutlastsARestart(t *testing.T) {
+	require.True(t, foundWithNoAuditLog(t, func(w *world, arrive func()) {
+		time.Sleep(30 * time.Second)
+		w.nodes[0].Kill()
+		w.nodes[0].Start(t)
+		w.nodes[0].AwaitEdge(t)
+		time.Sleep(10 * time.Second)
+		arrive()
+	}))
+}
