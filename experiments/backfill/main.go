@@ -31,6 +31,13 @@ func main() {
 		if collection == "import" {
 			watchImport(relay, node)
 			continue
+		} else if collection == "withdraw" {
+			withdraw(relay, node)
+			continue
+		} else if collection == "members" {
+			timeMembers(relay, "org.example.rare.entry")
+			timeMembers(relay, "app.bsky.feed.post")
+			continue
 		} else if collection == "crowd" {
 			crowd(relay)
 			continue

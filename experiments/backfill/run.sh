@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: run.sh MILLIONS_OF_RECORDS [beside]. See README.md.
+# Usage: run.sh MILLIONS_OF_RECORDS [beside | purge]. See README.md.
 set -u
 tools=${TOOLS:-bin} program=${RELAY:-bin/driftwood} relay=http://127.0.0.1:2470 accounts=$(($1 * 1600))
 work=$(mktemp -d)
@@ -8,6 +8,7 @@ export DRIFTWOOD_ADMIN_PASSWORD=only-for-this-run DRIFTWOOD_CLUSTER_SECRET=only-
 taskset -pc "${OTHER_CPUS:-8-31}" $$ >/dev/null
 load='{rate: 20, duration: 1h}' kept=all
 [ "${2:-}" = beside ] && load='{rate: 1000, duration: 55s}' kept=app.bsky.feed.post
+[ "${2:-}" = purge ] && export DRIFTWOOD_REWRITE_AFTER=2s # so that a redaction waits for the kept files alone
 cat >"$work/scenario.yaml" <<END
 name: import
 network: {hosts: 100, accounts: $accounts, largest_host: $((accounts / 50)), repo_records: 650, real_repos: true}
@@ -17,13 +18,23 @@ consumers: [{name: live, count: 1}]
 expect: {during_import: true}
 END
 flags=(--plc-url http://127.0.0.1:4000 --plc-unlimited --directory-mirror --allow-private-hosts --join 127.0.0.1:2480)
-taskset -c "${RELAY_CPUS:-0-7}" "$program" serve "${flags[@]}" --data "$work/data" --memory 8GiB --cluster-listen 127.0.0.1:2480 --keep-records $kept >"$work/log" 2>&1 &
+serve() { exec taskset -c "${RELAY_CPUS:-0-7}" "$1" serve "${flags[@]}" --data "$work/data" --memory 8GiB --cluster-listen 127.0.0.1:2480 --keep-records $kept >"$work/log" 2>&1; }
+serve "$program" &
 node=$!
 until grep -q "waiting for a cluster" "$work/log"; do sleep 0.1; done
 "$program" cluster init --url $relay >/dev/null || exit
 "$tools/driftsim" run --relay $relay --listen 127.0.0.1:4000 --data "$work" "$work/scenario.yaml" >"$work/simulator" 2>&1 &
 simulator=$!
-if [ $kept = all ]; then
+if [ "${2:-}" = purge ]; then
+	RELAY=$program "$tools/backfill" $relay $node import org.example.rare.entry all members withdraw || exit
+	sleep 5
+	kill $node && wait $node
+	serve "$tools/hasty" &
+	node=$!
+	timeout 600 sh -c "until grep -m1 -o 'have left the kept files.*' $work/log; do sleep 0.2; done"
+	awk '{print "for", ($14 + $15) / 100, "s of CPU"}' /proc/$node/stat
+	grep ^write_bytes /proc/$node/io
+elif [ $kept = all ]; then
 	"$tools/backfill" $relay $node import org.example.rare.entry all || tail "$work/log" "$work/simulator"
 else
 	sleep 33 # the load begins after about 3 s

@@ -10,11 +10,11 @@ import (
 func (n *Node) newKeeper() *backfill.Keeper {
 	stores := extent.NewUpkeepReader(n.net, n.control)
 	return &backfill.Keeper{
-		Self: n.self.ID, Net: n.net, Control: n.control, Stores: stores, Source: assemble.New(n.control, stores, n.archive), Keep: n.store.Keep,
+		Self: n.self.ID, Net: n.net, Control: n.control, Source: assemble.New(n.control, stores, n.archive), Keep: n.store.Keep,
 		FileBytes: uint32(min(memory.Shares().Total/64, 64*memory.MiB)), Log: n.Log, Metrics: n.metrics, Server: n.backfill,
 	}
 }
 
 func (n *Node) newBackfillServer() *backfill.Server {
-	return backfill.NewServer(n.control, extent.NewReader(n.net, n.control), n.dir.Path(""), memory.Shares().Total/32, n.metrics)
+	return backfill.NewServer(n.control, n.net, assemble.New(n.control, extent.NewReader(n.net, n.control), n.archive), n.dir.Path(""), memory.Shares().Total/32, n.metrics)
 }

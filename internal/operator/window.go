@@ -28,6 +28,9 @@ func (c *skipLost) Run(ctx context.Context) error {
 	if err := c.post(ctx, "/admin/cluster/skip-lost", nil, &lost); err != nil {
 		return err
 	}
+	if lost.Last == 0 {
+		return c.done("gave up", "the lost files of kept records, whose accounts are fetched again")
+	}
 	return c.done("gave up", "the lost events among "+lost.String())
 }
 

@@ -11,7 +11,7 @@ var (
 	// ErrKeepingMoved refuses a change that was based on an earlier state of the kept records.
 	ErrKeepingMoved = rpc.NewError("the kept records have changed meanwhile")
 	// ErrNoRoomToKeep means that the room which is left on the stores is the window's.
-	ErrNoRoomToKeep = rpc.NewError("too few stores are up and have a quarter of their room free")
+	ErrNoRoomToKeep = rpc.NewError("too few stores are up and have a quarter of their room free, or the bucket is behind")
 )
 
 // Calls about kept records. Only the leader of a cluster at Version6 answers them.
@@ -59,8 +59,8 @@ type KeptList struct {
 	Due model.Seq
 	// Lacking is set only in a list for no seqs.
 	Lacking model.Lack
-	// Rows and Size are those of all files.
-	Rows, Size int64
+	// Rows and Size are those of all files, and OnStores is the size of those that are not in the archive.
+	Rows, Size, OnStores int64
 }
 
 // PlacedFile is a file and where to read it.
@@ -69,7 +69,7 @@ type PlacedFile struct {
 	// Share is the seqs for which it stands in its list.
 	Share  model.SeqRange
 	Stores []model.NodeID
-	Unheld bool `cbor:",omitempty"` // no store that serves is known to have all of it
+	Unheld bool `cbor:",omitempty"` // no store that serves is known to have all of it, or the archive has lost it
 }
 
 // KeptDraft is a file that is about to be written.

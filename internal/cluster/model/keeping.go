@@ -167,6 +167,36 @@ type KeptFile struct {
 	// that had ended by Epoch. Every later redaction covers all its rows of that one's accounts.
 	Clean             int64
 	Redactions, Epoch uint64
+	Shelving
+}
+
+// Shelving is what only the sequencer says of a kept file. The fields are a Segment's.
+type Shelving struct {
+	History  uint64  `cbor:",omitempty"`
+	Archived bool    `cbor:",omitempty"`
+	Gone     Absence `cbor:",omitempty"`
+}
+
+// The objects of kept files lie behind those of all events, by tier and seq, so that no expiry meets them.
+const firstKeptObject, tierShift = 1 << 62, 56
+
+// Object is the file as the archive knows it.
+func (f *KeptFile) Object() Segment {
+	last := firstKeptObject | int64(f.Tier)<<tierShift | f.Last
+	return Segment{ID: f.ID, History: f.History, Last: last, Archived: f.Archived, Gone: f.Gone, Contents: Contents{Size: f.Size}}
+}
+
+// IsKeptObject takes the Last of an object.
+func IsKeptObject(last Seq) bool { return last >= firstKeptObject }
+
+// KeptPlace is the tier and the Last of an object's kept file.
+func (s *Segment) KeptPlace() (tier uint8, last int64) {
+	return uint8((s.Last - firstKeptObject) >> tierShift), s.Last % (1 << tierShift)
+}
+
+// InWindow reports whether the log can give the same rows again. After a purge that would bring back rows whose deaths are gone.
+func (f *KeptFile) InWindow(k *Keeping, trimmed Seq) bool {
+	return !f.Imported() && f.After >= k.Purged && f.Events.After >= trimmed
 }
 
 // Imported reports whether the rows come from an import, and not from the log.

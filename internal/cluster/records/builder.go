@@ -169,19 +169,22 @@ func (b *Builder) Finish(f *model.KeptFile) []byte {
 		compressions.Go(func() error { *frame = p.finish(); return nil })
 	}
 	_ = compressions.Wait() // none fails
-	size := 4 * len(b.keys)
-	for i, frame := range frames {
-		d.Pages[i].Length, size = uint32(len(*frame)), size+len(*frame)
+	var keys Keys
+	slices.Sort(b.keys)
+	for _, key := range slices.Compact(b.keys) {
+		keys = binary.LittleEndian.AppendUint32(keys, key)
 	}
-	file := append(append([]byte(Magic), version), codec.Marshal(&d)...)
+	size := len(keys)
+	for i, frame := range frames {
+		d.Pages[i].Length, d.Pages[i].Sum, size = uint32(len(*frame)), codec.Checksum(*frame), size+len(*frame)
+	}
+	d.KeysSum = codec.Checksum(keys)
+	file := d.head()
 	f.HeadSize, file = uint32(len(file)), slices.Grow(file, size)
 	for _, frame := range frames {
 		file = append(file, *frame...)
 	}
-	slices.Sort(b.keys)
-	for _, key := range slices.Compact(b.keys) {
-		file = binary.LittleEndian.AppendUint32(file, key)
-	}
+	file = append(file, keys...)
 	f.Size, f.Bytes, f.Rows, f.Deaths = uint32(len(file)), b.file.Bytes, b.file.Rows, b.file.Deaths
 	*b = Builder{}
 	return file

@@ -1,7 +1,7 @@
 // Package records is the format of kept files, and the decisions about them: which rows still count,
 // how a backfill is cut into blocks, and which files to merge. It does no I/O and reads no clock.
 //
-//	"DWKPT" | version | directory, in CBOR | pages | the shard keys of its accounts, sorted
+//	"DWKPT" | version | the size of the head, and its checksum | directory, in CBOR | pages | the shard keys of its accounts, sorted
 //
 // A page is a block of Jetstream's archive with the rows of one topic, so most are served as they lie.
 package records
@@ -32,7 +32,10 @@ const (
 	mixedTopic = "*"
 )
 
-var errBadFile = errors.New("the directory of a kept file is malformed")
+// ErrDamaged means that a part of a file is not as it was written. Each has a checksum, since a bucket checks no range.
+var ErrDamaged = errors.New("the file is damaged")
+
+const directoryAt = len(Magic) + 1 + 4 + 4
 
 // Page describes one. Its seqs lie from First to Last.
 type Page struct {
@@ -42,6 +45,17 @@ type Page struct {
 	Rows, Bytes uint32
 	// Offset is stored as 0, since the pages lie in order.
 	Offset, Length uint32
+	Sum            uint32
+}
+
+// Check takes the page's bytes.
+func (p *Page) Check(frame []byte) error { return checkSum(frame, p.Sum) }
+
+func checkSum(part []byte, sum uint32) error {
+	if codec.Checksum(part) != sum {
+		return ErrDamaged
+	}
+	return nil
 }
 
 // Directory lists a file's pages by topic.
@@ -50,28 +64,53 @@ type Directory struct {
 	// Omitted are the topics whose rows a digest leaves to the tier below.
 	Omitted []string `cbor:",omitempty"`
 	// Keys is the offset of the shard keys.
-	Keys uint32 `cbor:"-"`
+	Keys    uint32 `cbor:"-"`
+	KeysSum uint32
+}
+
+// CheckKeys takes the end of the file.
+func (d *Directory) CheckKeys(keys Keys) error { return checkSum(keys, d.KeysSum) }
+
+func (d *Directory) head() []byte {
+	encoded := codec.Marshal(d)
+	head := binary.LittleEndian.AppendUint32(append([]byte(Magic), version), uint32(directoryAt+len(encoded)))
+	return append(binary.LittleEndian.AppendUint32(head, codec.Checksum(encoded)), encoded...)
+}
+
+// Check takes a whole file.
+func Check(file []byte) error {
+	d, err := ParseDirectory(file, uint32(len(file)))
+	if err != nil {
+		return err
+	}
+	for _, p := range d.Pages {
+		err = cmp.Or(err, p.Check(file[p.Offset:][:p.Length]))
+	}
+	return cmp.Or(err, d.CheckKeys(file[d.Keys:]))
 }
 
 // Memory is about how much it takes.
 func (d *Directory) Memory() int64 { return 96 * int64(1+len(d.Pages)+len(d.Omitted)) }
 
-// ParseDirectory takes the head of a file of some size.
+// ParseDirectory takes at least the head of a file of some size.
 func ParseDirectory(head []byte, size uint32) (*Directory, error) {
 	rest, isKept := bytes.CutPrefix(head, []byte(Magic))
 	d := new(Directory)
 	switch {
 	case isKept && len(rest) > 0 && rest[0] > version:
 		return nil, fmt.Errorf("a kept file has format %d, and this program reads up to %d: run a newer driftwood", rest[0], version)
-	case !isKept || len(rest) == 0 || codec.Unmarshal(rest[1:], d) != nil:
-		return nil, errBadFile
+	case !isKept || len(head) < directoryAt || rest[0] != version:
+		return nil, ErrDamaged
 	}
-	end := int64(len(head))
+	end, sum := int64(binary.LittleEndian.Uint32(rest[1:])), binary.LittleEndian.Uint32(rest[5:])
+	if end < int64(directoryAt) || end > int64(len(head)) || checkSum(head[directoryAt:end], sum) != nil || codec.Unmarshal(head[directoryAt:end], d) != nil {
+		return nil, ErrDamaged
+	}
 	for i := range d.Pages {
 		d.Pages[i].Offset, end = uint32(end), end+int64(d.Pages[i].Length)
 	}
 	if d.Keys = uint32(end); end > int64(size) || (size-d.Keys)%4 != 0 {
-		return nil, errBadFile
+		return nil, ErrDamaged
 	}
 	return d, nil
 }

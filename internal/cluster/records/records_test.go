@@ -1,6 +1,7 @@
 package records
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -129,6 +131,18 @@ func TestANewerFileIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "run a newer driftwood")
 }
 
+func TestNoBitOfAFileFlipsUnseen(t *testing.T) {
+	var b Builder
+	b.Add(row(1, jetstream.CreateRow, "did:web:a", "a.b.c", "k"))
+	file := b.Finish(new(model.KeptFile))
+	for bit := range 8 * len(file) {
+		require.NoError(t, Check(file))
+		file[bit/8] ^= 1 << (bit % 8)
+		require.Error(t, Check(file), bit)
+		file[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
 func FuzzParseDirectory(f *testing.F) {
 	var b Builder
 	var described model.KeptFile
@@ -136,6 +150,9 @@ func FuzzParseDirectory(f *testing.F) {
 	file := b.Finish(&described)
 	f.Add(file[:described.HeadSize], described.Size)
 	f.Fuzz(func(t *testing.T, head []byte, size uint32) {
+		if len(head) > directoryAt { // or no change would get past the checksum
+			binary.LittleEndian.PutUint64(head[directoryAt-8:], uint64(codec.Checksum(head[directoryAt:]))<<32|uint64(len(head)))
+		}
 		if d, err := ParseDirectory(head, size); err == nil {
 			require.LessOrEqual(t, d.Keys, size)
 			for _, p := range d.Pages {

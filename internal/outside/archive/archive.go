@@ -5,6 +5,7 @@
 //	PREFIX/CLUSTER/.stamp-NODE               by which other nodes see that they look at the same place as a store
 //	PREFIX/CLUSTER/_rulings/all              the operators' takedowns, bans and redactions
 //	PREFIX/CLUSTER/LAST-ID-HISTORY.segment   in the order of their seqs; an empty one is a plug
+//	PREFIX/CLUSTER/LAST-ID-HISTORY.records   a file of kept records, behind all of those
 //
 // A segment from before Version6 has no history in its name.
 package archive
@@ -55,6 +56,9 @@ func (a *Archive) name(s *model.Segment) string {
 	name := fmt.Sprintf("%s%020d-%020d", a.folder(), cmp.Or(s.FileLast, s.Last), s.ID)
 	if s.History != 0 {
 		name += fmt.Sprintf("-%016x", s.History)
+	}
+	if model.IsKeptObject(s.Last) {
+		return name + ".records"
 	}
 	return name + ".segment"
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +24,7 @@ var failurePauses = backoff.Doubling{First: idlePause / 4, Most: 4 * time.Second
 
 // Source reads the sequenced log, as rewrite.Source does.
 type Source interface {
+	Files
 	Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error
 }
 
@@ -33,7 +33,6 @@ type Keeper struct {
 	Self    model.NodeID
 	Net     *rpc.Network
 	Control *control.Client
-	Stores  Stores
 	Source  Source
 	// Keep makes a file durable in a new extent on this store.
 	Keep func(id model.ExtentID, file []byte, urgent bool) error
@@ -46,6 +45,7 @@ type Keeper struct {
 
 	*library
 	metrics *metrics
+	doubted sync.Map // the ids of the files in which a reader has met damage
 }
 
 // job does one step, and reports whether the next is due at once.
@@ -53,7 +53,8 @@ type job func(ctx context.Context, state *control.KeptList) (more bool, err erro
 
 // Run works until ctx ends.
 func (k *Keeper) Run(ctx context.Context) error {
-	k.library, k.metrics = newLibrary(k.Control, k.Stores, int64(k.FileBytes/4)), newMetrics(k.Metrics)
+	k.library, k.metrics = newLibrary(k.Control, k.Net, k.Source, int64(k.FileBytes/4)), newMetrics(k.Metrics)
+	doubtFile.Handle(k.Net, k.noteDoubt)
 	putFile.Handle(k.Net, k.receive)
 	for k.await(ctx, true) {
 		term, end := context.WithCancel(ctx)
@@ -74,8 +75,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 func (k *Keeper) await(ctx context.Context, turn bool) bool {
 	for ctx.Err() == nil {
 		changed, view := k.Control.Changed(), k.Control.View()
-		first := slices.IndexFunc(view.Nodes, func(n model.Node) bool { return n.Takes(model.Store) })
-		if turn == (first >= 0 && view.Nodes[first].ID == k.Self && view.Reached(model.Version6)) {
+		if turn == (keeperOf(view).ID == k.Self && view.Reached(model.Version6)) {
 			return true
 		}
 		_, _ = wait.Receive(ctx, changed)

@@ -6,9 +6,9 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"sync/atomic"
 	"time"
@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -30,23 +31,24 @@ const (
 	queriesPerSecond, filesPerQuery = 2000, 16
 )
 
-// Stores reads extents. An *extent.Reader is one.
-type Stores interface {
-	ReadPaged(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error)
+// Files reads from the stores or the archive, as rewrite.Source does.
+type Files interface {
+	ReadSegment(ctx context.Context, s *model.Segment, stores []model.NodeID, offset, length uint32) ([]byte, error)
 }
 
 // library reads kept files. It is safe for concurrent use.
 type library struct {
 	control     *control.Client
-	stores      Stores
+	net         *rpc.Network
+	files       Files
 	directories *lru.Cache[model.ExtentID, *records.Directory]
 	room        atomic.Int64 // for more directories
 	queries     *rate.Limiter
 	redactions  atomic.Pointer[redactions]
 }
 
-func newLibrary(leader *control.Client, stores Stores, memory int64) *library {
-	l := &library{control: leader, stores: stores, queries: rate.NewLimiter(queriesPerSecond, queriesPerSecond/10)}
+func newLibrary(leader *control.Client, net *rpc.Network, files Files, memory int64) *library {
+	l := &library{control: leader, net: net, files: files, queries: rate.NewLimiter(queriesPerSecond, queriesPerSecond/10)}
 	l.room.Store(memory)
 	l.directories, _ = lru.NewWithEvict(cachedDirectories, func(_ model.ExtentID, d *records.Directory) { l.room.Add(d.Memory()) }) // fails only for a size below 1
 	return l
@@ -77,24 +79,26 @@ func listedThrough(list *control.KeptList, seqs model.SeqRange) int64 {
 	return seqs.Last
 }
 
-func (l *library) read(ctx context.Context, f *control.PlacedFile, offset, length uint32) ([]byte, error) {
-	data, err := l.stores.ReadPaged(ctx, f.Stores, f.ID, offset, length)
+func (l *library) read(ctx context.Context, f *control.PlacedFile, offset, length uint32, check func([]byte) error) ([]byte, error) {
+	data, err := l.files.ReadSegment(ctx, new(f.Object()), f.Stores, offset, length)
+	if err == nil {
+		err = check(data)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("reading kept file %d: %w", f.ID, err)
+		return nil, l.inFile(ctx, f, err)
 	}
 	return data, nil
 }
 
 func (l *library) directory(ctx context.Context, f *control.PlacedFile) (*records.Directory, error) {
-	if d, cached := l.directories.Get(f.ID); cached {
+	d, cached := l.directories.Get(f.ID)
+	if cached {
 		return d, nil
 	}
-	head, err := l.read(ctx, f, 0, f.HeadSize)
-	if err != nil {
-		return nil, err
-	}
-	d, err := records.ParseDirectory(head, f.Size)
-	if err != nil {
+	if _, err := l.read(ctx, f, 0, f.HeadSize, func(head []byte) (err error) {
+		d, err = records.ParseDirectory(head, f.Size)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	if known, _ := l.directories.ContainsOrAdd(f.ID, d); !known {
@@ -143,7 +147,7 @@ func (l *library) keys(ctx context.Context, f *control.PlacedFile) (records.Keys
 	if err != nil || d.Keys == f.Size {
 		return nil, err
 	}
-	return l.read(ctx, f, d.Keys, f.Size-d.Keys)
+	return l.read(ctx, f, d.Keys, f.Size-d.Keys, func(keys []byte) error { return d.CheckKeys(keys) })
 }
 
 // load reads adjacent pages together.
@@ -153,12 +157,13 @@ func (l *library) load(ctx context.Context, e *excerpt) error {
 		for ; run < len(rest) && rest[run].Offset == rest[0].Offset+length; run++ {
 			length += rest[run].Length
 		}
-		data, err := l.read(ctx, e.file, rest[0].Offset, length)
-		if err != nil {
+		if _, err := l.read(ctx, e.file, rest[0].Offset, length, func(data []byte) (err error) {
+			for _, p := range rest[:run] {
+				e.frames, err, data = append(e.frames, data[:p.Length]), cmp.Or(err, p.Check(data[:p.Length])), data[p.Length:]
+			}
 			return err
-		}
-		for _, p := range rest[:run] {
-			e.frames, data = append(e.frames, data[:p.Length]), data[p.Length:]
+		}); err != nil {
+			return err
 		}
 		rest = rest[run:]
 	}

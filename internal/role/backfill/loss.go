@@ -15,7 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
-// lossTime is how long every store must deny having a file before it counts as lost.
+// lossTime is how long every store must deny having a file, or the archive must give it damaged, before it counts as lost.
 const lossTime = time.Minute
 
 var errUntraced = errors.New("neither the window nor a digest says whose rows they were")
@@ -28,7 +28,7 @@ func (t *tidier) watchLosses(ctx context.Context, state *control.KeptList, all *
 	}
 	err := t.mend(ctx, state, all, lost)
 	if errors.Is(err, errUntraced) {
-		t.Log.Error("files of kept records are lost from every store, so all records are imported again", "files", len(lost), "problem", err)
+		t.Log.Error("files of kept records are lost, so all records are imported again", "files", len(lost), "problem", err)
 		t.metrics.losses.WithLabelValues(byImport).Add(float64(len(lost)))
 		err = t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Remove: lost, Lost: true})
 	}
@@ -42,13 +42,13 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
 	for _, f := range files {
-		if !f.Unheld {
-			continue
-		}
-		if _, err := t.read(ctx, &f, 0, f.Size); !errors.Is(err, extent.ErrGone) {
-			continue
-		}
 		since, known := earlier[f.ID]
+		if _, doubted := t.doubted.LoadAndDelete(f.ID); !f.Unheld && !doubted && !known {
+			continue
+		}
+		if _, err := t.read(ctx, &f, 0, f.Size, records.Check); !errors.Is(err, extent.ErrGone) && !errors.Is(err, records.ErrDamaged) {
+			continue
+		}
 		if _, err := control.Call(ctx, t.Control, control.FilesKnown, &control.None{}); err != nil || !known {
 			since = time.Now()
 		}
@@ -102,9 +102,9 @@ func (t *tidier) replay(ctx context.Context, state *control.KeptList, events mod
 	return draft.Redactions, err
 }
 
-// remake writes a file of the log again, with the same seqs. After a purge that would bring back rows whose deaths are gone.
+// remake writes a file of the log again, with the same seqs.
 func (t *tidier) remake(ctx context.Context, state *control.KeptList, f model.KeptFile) (err error) {
-	if f.Imported() || f.After < state.Purged {
+	if !f.InWindow(&state.Keeping, state.Bounds.Trimmed) {
 		return errUntraced
 	}
 	rows, change := logRows{sieve: records.Sieve{Keeping: &state.Keeping}}, &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
@@ -115,7 +115,7 @@ func (t *tidier) remake(ctx context.Context, state *control.KeptList, f model.Ke
 	if err := t.write(ctx, &rows.Builder, f, change); err != nil {
 		return err
 	}
-	t.Log.Warn("a file of kept records is lost from every store, and is made again from the window", "extent", f.ID)
+	t.Log.Warn("a file of kept records is lost, and is made again from the window", "extent", f.ID)
 	t.metrics.losses.WithLabelValues(byWindow).Inc()
 	return t.commit(ctx, change)
 }
@@ -206,7 +206,7 @@ func (t *tidier) fill(ctx context.Context, state *control.KeptList, all *tiers, 
 			return err
 		}
 	}
-	t.Log.Error("files of kept records are lost from every store, so their accounts are fetched again", "files", len(holes), "accounts", owed)
+	t.Log.Error("files of kept records are lost, so their accounts are fetched again", "files", len(holes), "accounts", owed)
 	change.LostAccounts = int64(owed)
 	t.metrics.losses.WithLabelValues(byAccounts).Add(float64(len(holes)))
 	return nil

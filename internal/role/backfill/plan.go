@@ -63,6 +63,9 @@ func (s *Server) cut(ctx context.Context, name records.Name, seqs model.SeqRange
 	for first := true; seqs.After < seqs.Last && (first || !mayEnd(seqs.After)); first = false {
 		if err := persist(ctx, func() error {
 			_, excerpts, through, err := s.listFor(ctx, &name, seqs)
+			if err == nil {
+				err = s.probe(ctx, excerpts)
+			}
 			if err != nil {
 				return err
 			}

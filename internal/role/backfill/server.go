@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/backoff"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -57,8 +58,8 @@ type Server struct {
 }
 
 // NewServer returns one whose blocks take about so much memory while they are made. Deaths beyond as much again go to a folder.
-func NewServer(leader *control.Client, stores Stores, dir string, memory int64, metrics prometheus.Registerer) *Server {
-	s := &Server{library: newLibrary(leader, stores, memory/4), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1), dir: dir, seed: maphash.MakeSeed()}
+func NewServer(leader *control.Client, net *rpc.Network, files Files, dir string, memory int64, metrics prometheus.Registerer) *Server {
+	s := &Server{library: newLibrary(leader, net, files, memory/4), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1), dir: dir, seed: maphash.MakeSeed()}
 	s.joining, s.listings = semaphore.NewWeighted(1), newListings(memory)
 	s.sent = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "driftwood_backfill_rows_total", Help: "Rows in the blocks that were made for backfills."})
 	s.returns, _ = lru.New[entryPart, []uint64](cachedReturns) // fails only for a size below 1

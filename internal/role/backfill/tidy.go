@@ -23,8 +23,9 @@ const (
 // tidier merges small files, makes digests, mends losses, and writes again those with rows that are redacted, dead or no longer kept.
 type tidier struct {
 	*Keeper
-	purge     *deaths // while those are applied to every file
-	goneSince map[model.ExtentID]time.Time
+	purge      *deaths // while those are applied to every file
+	purgeBegan time.Time
+	goneSince  map[model.ExtentID]time.Time
 }
 
 func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, failed error) {
@@ -95,7 +96,10 @@ func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files [
 	if t.purge.fit(state) && t.purge.through > state.Clean {
 		return nil
 	}
-	t.purge = nil
+	if t.purge.fit(state) {
+		t.Log.Info("dead records have left the kept files", "took", time.Since(t.purgeBegan).Round(time.Millisecond), "rows", state.Rows)
+	}
+	t.purge, t.purgeBegan = nil, time.Now()
 	through := records.PurgeThrough(&state.Keeping, files, t.Server.maxMemory/records.DeathBytes)
 	if through == 0 {
 		return nil
@@ -153,7 +157,7 @@ func (t *tidier) rewrite(ctx context.Context, state *control.KeptList, files []c
 		if sieve.Redacted, err = t.redacted(ctx, state, f.Redactions); err != nil {
 			return err
 		}
-		file, err := t.read(ctx, &f, 0, f.Size)
+		file, err := t.read(ctx, &f, 0, f.Size, records.Check)
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,8 @@ const (
 	// A first import takes in new accounts until sweeps find fewer than fewListed in listingPause.
 	// A new host has firstSweepTime to begin. Later accounts go through the log, which is only slower.
 	fewListed, listingPause, firstSweepTime = 20, 5 * time.Second, time.Minute
+	// Files that wait for the archive take one part in so many of the stores, which the window needs while the bucket is away.
+	waitingPart = 16
 )
 
 // recentHeads are the heads of the last control.KeptLag. It is safe for concurrent use.
@@ -92,7 +94,10 @@ func (o *leadership) keep(ctx context.Context, c storage.KeepCommand) (*state.Re
 
 // beginKept leaves the last quarter of each store to the window.
 func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*model.Extent, error) {
-	stores := o.stores()
+	stores, list := o.stores(), o.state.Kept(control.KeptQuery{})
+	if room := plan.MeasureRoom(stores.View, o.contacts.Vitals); !d.Replaces && list.OnStores < list.Size && list.OnStores > (room.Free+room.Stored)/waitingPart {
+		return nil, control.ErrNoRoomToKeep
+	}
 	view := *stores.View
 	view.Nodes, stores.View = slices.Clone(view.Nodes), &view
 	for i, n := range view.Nodes {
@@ -183,7 +188,7 @@ func (o *leadership) chooseScopes() (err error) {
 // roomOfFeed counts what the kept records take as free, since they give way. Otherwise hosts would be delayed for their sake.
 func (o *leadership) roomOfFeed(view *model.View) plan.Room {
 	room := plan.MeasureRoom(view, o.contacts.Vitals)
-	kept := min(o.state.Kept(control.KeptQuery{}).Size, room.Stored)
+	kept := min(o.state.Kept(control.KeptQuery{}).OnStores, room.Stored)
 	return plan.Room{Free: room.Free + kept, Stored: room.Stored - kept}
 }
 
@@ -209,7 +214,7 @@ func (o *leadership) yieldKeptRoom() task {
 
 func (o *leadership) dropKept() error {
 	list := o.state.Kept(control.KeptQuery{})
-	if list.Size == 0 {
+	if list.Size == 0 || list.OnStores < list.Size/2 { // the few that are not in the archive are not worth the rest
 		return nil
 	}
 	o.Log.Error("the stores are full, so the kept records are dropped; they are imported again once there is room", "bytes", list.Size)

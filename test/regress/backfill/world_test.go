@@ -28,6 +28,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -47,6 +48,7 @@ type world struct {
 	seq        int64
 	accounts   []*account
 	nodes      []*harness.Node
+	bucket     *fakebucket.Server
 	listsFrom  time.Time // listRepos fails before
 	listStatus int       // of that failure
 

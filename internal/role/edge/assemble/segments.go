@@ -71,8 +71,8 @@ func (a *Assembler) ReadScattered(ctx context.Context, s *model.Segment, stores 
 }
 
 func inSegment(s *model.Segment, err error) error {
-	if err == nil {
-		return nil
+	if err == nil || model.IsKeptObject(s.Last) {
+		return err
 	}
 	if errors.Is(err, segment.ErrCorrupt) { // no other copy would differ
 		err = fmt.Errorf("%w: %w", extent.ErrGone, err)

@@ -28,7 +28,8 @@ const (
 type Archiving struct {
 	leases leases
 	// Uploads go round from the last one handed out, so that one which cannot be done holds up no other.
-	handedOut model.Seq
+	// Segments go first, and then kept files.
+	handedOut [2]model.Seq
 	gone      map[model.ExtentID]bool // these wait until a store has a copy again
 	inUse     bool                    // some store has an archive
 	// A store that has made a request has ended the upload before it.
@@ -71,13 +72,15 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 	if a.uploadNext = task.Sweep != nil; a.uploadNext || behind {
 		return task
 	}
-	for _, after := range []model.Seq{a.handedOut, 0} {
-		for segment := range s.SegmentsOf(storage.OnStores, after) {
+	for i, due := range []iter.Seq[model.Segment]{
+		s.SegmentsOf(storage.OnStores, a.handedOut[0]), s.SegmentsOf(storage.OnStores, 0), s.KeptObjects(false, a.handedOut[1]), s.KeptObjects(false, 0),
+	} {
+		for segment := range due {
 			// One with no copy is still tried, since the archive may have it from before a restore.
 			e, _ := s.Extent(segment.ID)
 			noCopy := !slices.ContainsFunc(e.Whole, summary.View.Serves)
 			if (!noCopy || !a.gone[segment.ID]) && a.leases.take(segment.ID, r.Node, now) {
-				a.handedOut = segment.Last
+				a.handedOut[i/2] = segment.Last
 				if task = (control.Task{Upload: new(segment), NoCopy: noCopy}); !own.compared {
 					task.Newest = newestArchived(s)
 				}
@@ -94,7 +97,7 @@ func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period ti
 	}
 	own, sweep := a.listings[node], &control.Sweep{Number: a.sweeps + 1, Through: control.NoEnd, Expired: s.Summary().Bounds.Trimmed}
 	doubts := slices.ContainsFunc(own.missing, func(was model.Segment) bool {
-		now := segmentAfter(s, was.Last-1) // another store may have found it since
+		now := s.Object(&was) // another store may have found it since
 		return now.ID == was.ID && now.Gone == 0
 	})
 	switch trimmed := sweep.Expired; {
@@ -133,7 +136,7 @@ func (a *Archiving) uploaded(s *model.Segment, view *model.View) {
 // retiredUploads yields the uploads that may still bring back a file, with the segment that has replaced it.
 func retiredUploads(s State) iter.Seq2[model.Upload, model.Segment] {
 	return func(yield func(model.Upload, model.Segment) bool) {
-		for segment := range s.SegmentsOf(storage.Doubted, 0) {
+		for _, segment := range slices.AppendSeq(s.KeptUploads(), s.SegmentsOf(storage.Doubted, 0)) {
 			for _, u := range segment.Uploads {
 				if u.File != segment.ID && !yield(u, segment) {
 					return
@@ -159,8 +162,12 @@ func revocable(s State) (count uint64, why string) {
 	for u, segment := range retiredUploads(s) {
 		if u.Erased < min(segment.Redactions, erased-count) {
 			count = erased - u.Erased
-			why = fmt.Sprintf("they have left every store and the bucket, but an upload of seqs %d to %d got no answer, and this bucket cannot refuse it: "+
-				"if it still arrives it is deleted within an hour, and it counts as settled once those seqs expire", segment.After+1, segment.Last)
+			what, until := fmt.Sprintf("seqs %d to %d", segment.After+1, segment.Last), "once those seqs expire"
+			if model.IsKeptObject(segment.Last) {
+				what, until = "kept records", "after one retention"
+			}
+			why = fmt.Sprintf("they have left every store and the bucket, but an upload of %s got no answer, and this bucket cannot refuse it: "+
+				"if it still arrives it is deleted within an hour, and it counts as settled %s", what, until)
 		}
 	}
 	return count, why
@@ -238,7 +245,7 @@ func (l *Leader) ArchiveWitnesses(context.Context, *control.None) (*[]model.Segm
 // newestArchived is nil if that is known to be lost.
 func newestArchived(s State) *model.Segment {
 	ends := s.ArchivedEnds()
-	if len(ends) == 0 || ends[len(ends)-1].Gone != 0 {
+	if len(ends) == 0 || ends[len(ends)-1].Gone != 0 || model.IsKeptObject(ends[0].Last) {
 		return nil
 	}
 	return &ends[len(ends)-1]

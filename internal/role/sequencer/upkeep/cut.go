@@ -25,6 +25,10 @@ type State interface {
 	SegmentsAbove(after model.Seq) iter.Seq[model.Segment]
 	SegmentsOf(list storage.SegmentList, after model.Seq) iter.Seq[model.Segment]
 	ArchivedEnds() []model.Segment
+	Object(name *model.Segment) model.Segment
+	KeptObjects(archived bool, after model.Seq) iter.Seq[model.Segment]
+	KeptUploads() []model.Segment
+	CanRemakeKept(object *model.Segment) bool
 	KeptErased(redactions uint64) bool
 }
 

@@ -82,7 +82,7 @@ func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error)
 	l.mu.Lock()
 	lost, short := l.losses.stoppedAt(l.State, l.Now()), l.shortfall()
 	l.mu.Unlock()
-	if lost.Last == 0 && len(short.segments) > 0 {
+	if lost.Last == 0 && len(short.segments)+len(short.kept) > 0 {
 		return l.forgo(short)
 	}
 	if absent := absentStores(l.State.Summary()); lost.Last == 0 && len(absent) > 0 {

@@ -30,17 +30,14 @@ type listing struct {
 }
 
 // compare takes the sizes of the objects, and returns the segments whose Gone must change.
-func (c *listing) compare(s State, sizes map[model.ExtentID]uint32) (changed []model.Segment) {
+func (c *listing) compare(s State, sizes map[model.ExtentID]uint32, needless func(*model.Segment) bool) (changed []model.Segment) {
 	earlier := c.doubted
 	c.missing, c.doubted = nil, map[model.ExtentID]bool{}
-	for segment := range s.SegmentsAbove(0) {
-		if !segment.Archived {
-			continue
-		}
+	look := func(segment model.Segment) {
 		found := segment.Name()
-		if c.newest = segment.ID; sizes[segment.ID] != segment.Size {
+		if sizes[segment.ID] != segment.Size {
 			c.missing, found.Gone = append(c.missing, segment), segment.Gone
-			if c.doubted[segment.ID] = !c.compared || earlier[segment.ID]; !c.doubted[segment.ID] {
+			if c.doubted[segment.ID] = (!c.compared || earlier[segment.ID]) && !needless(&segment); !c.doubted[segment.ID] {
 				found.Gone = max(found.Gone, model.Vanished)
 			}
 		}
@@ -48,8 +45,32 @@ func (c *listing) compare(s State, sizes map[model.ExtentID]uint32) (changed []m
 			changed = append(changed, found)
 		}
 	}
+	for segment := range s.SegmentsAbove(0) {
+		if segment.Archived {
+			c.newest = segment.ID
+			look(segment)
+		}
+	}
+	for object := range s.KeptObjects(true, 0) {
+		look(object)
+	}
 	c.compared = true
 	return changed
+}
+
+// needlessKept tells the missing objects of kept files that no operator is asked about: those that can be made
+// again, and those that a history which was undone has merged or purged, as its own objects of the same seqs show.
+func needlessKept(s State, unused []control.OrphanFile) func(*model.Segment) bool {
+	replacedThrough := map[bool]model.Seq{} // of the import, and of the log
+	imported := func(last model.Seq) bool { return last < (&model.KeptFile{Last: model.FirstLogRow}).Object().Last }
+	for _, file := range unused {
+		if model.IsKeptObject(file.Last) && file.Last < (&model.KeptFile{Tier: 1}).Object().Last && s.Summary().IsUnknown(file.ID) {
+			replacedThrough[imported(file.Last)] = max(replacedThrough[imported(file.Last)], file.Last)
+		}
+	}
+	return func(object *model.Segment) bool {
+		return model.IsKeptObject(object.Last) && (object.Last <= replacedThrough[imported(object.Last)] || s.CanRemakeKept(object))
+	}
 }
 
 // shortfall is the archived segments that the stores which are up have found missing, and that no orphan stands in for.
@@ -57,6 +78,7 @@ type shortfall struct {
 	at       time.Time
 	segments []model.Segment // by seq, without those that were given up
 	doubted  int
+	kept     []model.Segment // the objects of kept files that wait for an operator
 	// behind are the stores that lack the newest one. Theirs may be an old copy of the prefix, so they change nothing there.
 	behind map[model.NodeID]bool
 }
@@ -73,14 +95,18 @@ func (l *Leader) shortfall() *shortfall {
 			continue
 		}
 		for _, was := range c.missing {
-			if s := segmentAfter(l.State, was.Last-1); s.ID == was.ID && s.Gone != model.Forgone && !l.orphans.cover(l.State, &s) {
+			if s := l.State.Object(&was); s.ID == was.ID && s.Gone != model.Forgone && !l.orphans.cover(l.State, &s) {
 				missing[s.Last] = s
 				l.short.behind[store] = l.short.behind[store] || s.ID == c.newest && s.Gone == 0
 			}
 		}
 	}
 	for _, last := range slices.Sorted(maps.Keys(missing)) {
-		if l.short.segments = append(l.short.segments, missing[last]); missing[last].Gone == 0 {
+		if model.IsKeptObject(last) {
+			if missing[last].Gone == 0 {
+				l.short.kept = append(l.short.kept, missing[last])
+			}
+		} else if l.short.segments = append(l.short.segments, missing[last]); missing[last].Gone == 0 {
 			l.short.doubted++
 		}
 	}
@@ -104,6 +130,8 @@ func (s *shortfall) warning() string {
 		return fmt.Sprintf("the bucket lacks %d segments, so their replays fail: %s", len(s.segments), missingAdvice)
 	case len(s.segments) > 0:
 		return fmt.Sprintf("the bucket has lost %d segments, and consumers are told to skip them: put the objects back, or run driftwood cluster skip-lost --yes", len(s.segments))
+	case len(s.kept) > 0:
+		return fmt.Sprintf("the bucket lacks %d files of kept records, so backfills fail: %s", len(s.kept), missingAdvice)
 	}
 	return ""
 }
@@ -123,7 +151,7 @@ func (l *Leader) offerListing(offered *control.Orphans) (keep []model.ExtentID, 
 	}
 	maps.Copy(c.during, found.Sizes)
 	found.Sizes, c.during = c.during, nil
-	changed := c.compare(l.State, found.Sizes)
+	changed := c.compare(l.State, found.Sizes, needlessKept(l.State, offered.Files))
 	keep, l.short = l.orphans.Offer(l.State, offered), nil
 	if l.reviewStandby(); l.shortfall().behind[found.Store] {
 		keep = fileIDs(offered.Files)
@@ -158,7 +186,7 @@ func (l *Leader) noteListed(changed []model.Segment) (err error) {
 // forgo gives up all that the archive lacks.
 func (l *Leader) forgo(short *shortfall) (*model.SeqRange, error) {
 	var changed []model.Segment
-	for _, s := range short.segments {
+	for _, s := range slices.Concat(short.segments, short.kept) {
 		changed = append(changed, s.Name())
 		changed[len(changed)-1].Gone = model.Forgone
 	}
@@ -170,15 +198,17 @@ const relistPause = 5 * time.Second
 
 // AbsentFromArchive answers control.AbsentFromArchive.
 func (l *Leader) AbsentFromArchive(_ context.Context, denied *model.Segment) (*control.None, error) {
-	own := segmentAfter(l.State, denied.Last-1)
+	own := l.State.Object(denied)
 	archived := denied.Archived || own.ID == denied.ID && own.Archived
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case own.ID == denied.ID && own.Gone != 0, !archived && l.orphans.unlisted(denied.ID):
 		return &control.None{}, nil
-	case own.ID == denied.ID && own.Archived && slices.ContainsFunc(l.shortfall().segments, func(s model.Segment) bool { return s.ID == own.ID }):
+	case own.ID == denied.ID && own.Archived && slices.ContainsFunc(slices.Concat(l.shortfall().segments, l.shortfall().kept), func(s model.Segment) bool { return s.ID == own.ID }):
 		return nil, errors.New("it was missing at the start: " + missingAdvice)
+	case own.ID != denied.ID && model.IsKeptObject(denied.Last):
+		return nil, control.ErrKeepingMoved
 	case l.Now().Sub(l.archiving.relistedAt) > relistPause:
 		l.archiving.relistedAt, l.archiving.fullAfter = l.Now(), l.archiving.sweeps
 	}

@@ -24,7 +24,7 @@ func spare(summary *state.Summary, offered *control.Orphans, wanted []model.Exte
 		case (file.Problem != "" || file.Damaged) && awaitsOrphans(&summary.Bounds, file.ID):
 			spared = append(spared, file)
 		case offered.Store == 0 && isLater(summary, file):
-			if !expired(&summary.Bounds, offered.Runs, file.ID) {
+			if !expired(&summary.Bounds, offered.Runs, file) {
 				spared = append(spared, file)
 			}
 		case !summary.IsUnknown(file.ID):
@@ -43,11 +43,16 @@ func isLater(summary *state.Summary, file control.OrphanFile) bool {
 	return file.ID > summary.LastExtent || file.History != 0 && file.History != own.ID && file.ID > model.ExtentID(own.Seq)
 }
 
-// expired reports that all events of a file are older than the window.
-func expired(bounds *control.Bounds, runs []model.Segment, id model.ExtentID) bool {
+// expired reports that all events of a file are older than the window. A kept file goes with the events of its history.
+func expired(bounds *control.Bounds, runs []model.Segment, file control.OrphanFile) bool {
+	if model.IsKeptObject(file.Last) {
+		return !slices.ContainsFunc(runs, func(run model.Segment) bool {
+			return run.History == file.History && run.LastMicros >= bounds.TrimmedMicros
+		})
+	}
 	var newest int64
 	for _, run := range runs {
-		if run.ID == id {
+		if run.ID == file.ID {
 			newest = max(newest, run.LastMicros)
 		}
 	}

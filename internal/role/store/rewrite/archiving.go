@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/system/work"
@@ -27,7 +28,11 @@ func (r *Rewriter) upload(ctx context.Context, task *control.Task) (doubted bool
 		return false, err
 	}
 	// The bytes may be the archive's own answer, and are about to replace what it has.
-	if work.Do(work.Upkeep, func() { err = segment.Check(file) }); err != nil {
+	check := segment.Check
+	if model.IsKeptObject(s.Last) {
+		check = records.Check
+	}
+	if work.Do(work.Upkeep, func() { err = check(file) }); err != nil {
 		return false, fmt.Errorf("segment %d: %w", s.ID, err)
 	}
 	if err := r.samePlace(ctx, true); err != nil {

@@ -167,7 +167,10 @@ func objectOf(file control.OrphanFile) *model.Segment {
 const describeTries = 3
 
 func (r *Rewriter) describe(ctx context.Context, object *model.Segment) (runs []model.Segment, file control.OrphanFile, err error) {
-	file = fileOf(object)
+	if file = fileOf(object); model.IsKeptObject(object.Last) { // no event can be read from it, so an erasure deletes it
+		file.Damaged = true
+		return nil, file, nil
+	}
 	for range describeTries {
 		runs, err = segment.Runs(object.ID, object.Size, func(span segment.Span) ([]byte, error) { return unknownObjects{r}.Read(ctx, file, span) })
 		for i := range runs {

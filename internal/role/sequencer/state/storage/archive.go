@@ -9,8 +9,28 @@ import (
 
 // A segment's list of uploads is replaced, never edited, because queries hand it out.
 
+// objectAt returns what now stands in the place of a segment or a kept file, or nil.
+func (m *Machine) objectAt(name *model.Segment) *model.Segment {
+	if model.IsKeptObject(name.Last) {
+		return m.keptObject(name)
+	}
+	return m.segmentEndingAt(name.Last)
+}
+
+// Object returns the segment that has another's last seq, or a kept file's object as it is now. It may be the zero value.
+func (q Queries) Object(name *model.Segment) model.Segment {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	if s := q.m.objectAt(name); s != nil {
+		return *s
+	} else if rest := q.m.segmentsAbove(name.Last - 1); len(rest) > 0 {
+		return rest[0]
+	}
+	return model.Segment{}
+}
+
 func (m *Machine) useArchive(id uint64) error {
-	if id != m.Totals.Archive && m.index.Archived > 0 {
+	if id != m.Totals.Archive && m.index.Archived+m.kept.inArchive.Len() > 0 {
 		return control.ErrOtherArchive
 	}
 	m.Totals.Archive = id
@@ -18,7 +38,7 @@ func (m *Machine) useArchive(id uint64) error {
 }
 
 func (m *Machine) noteUploading(wanted *model.Segment, store model.NodeID) error {
-	s := m.segmentEndingAt(wanted.Last)
+	s := m.objectAt(wanted)
 	if s == nil || s.ID != wanted.ID || s.Archived {
 		return control.ErrTaskOver
 	}
@@ -30,10 +50,10 @@ func (m *Machine) noteUploading(wanted *model.Segment, store model.NodeID) error
 }
 
 func (m *Machine) noteUploaded(c *SegmentChange) error {
-	s := m.segmentEndingAt(c.Uploaded.Last)
 	if c.Store != 0 && m.Reached(model.Version6) { // also if the file was retired meanwhile
 		m.settleUploads([]model.Segment{*c.Uploaded}, c.Store)
 	}
+	s := m.objectAt(c.Uploaded)
 	switch {
 	case s == nil || s.ID != c.Uploaded.ID:
 		return control.ErrTaskOver
@@ -48,7 +68,7 @@ func (m *Machine) noteUploaded(c *SegmentChange) error {
 
 func (m *Machine) settleUploads(files []model.Segment, store model.NodeID) {
 	for _, file := range files {
-		if s := m.segmentEndingAt(file.Last); s != nil {
+		if s := m.objectAt(&file); s != nil {
 			m.dropUploads(s, func(u model.Upload) bool { return u.File == file.ID && (store == 0 || u.Store == store && !u.Again) })
 		}
 	}
@@ -75,7 +95,7 @@ func (m *Machine) retireUploads(old *model.Segment) []model.Upload {
 
 func (m *Machine) noteListed(listed []model.Segment) {
 	for _, found := range listed {
-		if s := m.segmentEndingAt(found.Last); s != nil && s.ID == found.ID && s.Archived {
+		if s := m.objectAt(&found); s != nil && s.ID == found.ID && s.Archived {
 			m.changeSegment(s, func() { s.Gone = found.Gone })
 		}
 	}
@@ -86,7 +106,7 @@ func (q Queries) Garbage(objects []model.Segment) []model.Segment {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
 	return slices.DeleteFunc(slices.Clone(objects), func(object model.Segment) bool {
-		s := q.m.segmentEndingAt(object.Last)
+		s := q.m.objectAt(&object)
 		return s != nil && s.ID == object.ID && s.History == object.History
 	})
 }

@@ -27,10 +27,11 @@ type KeepCommand struct {
 type keeping struct {
 	model.Keeping
 	Drafts []keptDraft
+	// Uploading are the objects that have uploads.
+	Uploading []model.Segment `cbor:",omitempty"`
 
-	tiers      [model.TopTier + 1]keptTier
-	rows, size int64
-	redactions uint64 // the fewest of any file
+	tiers [model.TopTier + 1]keptTier
+	keptSums
 }
 
 type keptDraft struct {
@@ -41,28 +42,32 @@ type keptDraft struct {
 }
 
 func (m *Machine) loadKept() error {
-	m.kept = keeping{}
+	m.kept = keeping{keptSums: newKeptSums()}
 	defer m.sumKept()
 	return errors.Join(
 		m.DB.Get(ledger.KeepingRow.Key(), ledger.Into(&m.kept)),
 		ledger.EachRow(m.DB.Reader, ledger.KeptFiles.Key(), nil, func(_ []byte, f *model.KeptFile) bool {
 			m.kept.tiers[f.Tier] = append(m.kept.tiers[f.Tier], *f)
+			m.kept.count(f, +1)
 			return true
 		}),
 	)
 }
 
-func (m *Machine) storeKept() {
+// settleKept ends a change of the files. In the middle of one, some are missing from the sums.
+func (m *Machine) settleKept() {
 	m.sumKept()
-	m.Write.Blind.Set(ledger.KeepingRow.Key(), codec.Marshal(&m.kept))
+	m.storeKept()
 }
+
+func (m *Machine) storeKept() { m.Write.Blind.Set(ledger.KeepingRow.Key(), codec.Marshal(&m.kept)) }
 
 // Keeping is for the other parts of the state, which must not modify it.
 func (m *Machine) Keeping() *model.Keeping { return &m.kept.Keeping }
 
 // Keep returns the extent that Begin has issued.
 func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
-	defer m.storeKept()
+	defer m.settleKept()
 	switch {
 	case c.Scopes != nil:
 		m.setScopes(*c.Scopes, m.kept.Scopes)
@@ -107,8 +112,7 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 	}
 	if stay == 0 {
 		for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
-			m.unlistKept(f)
-			m.deleteExtent(f.ID)
+			m.retireKept(f)
 		}
 		k.Broken, k.Seq, k.Through, k.Owing, k.Unfit = k.Epoch, m.Totals.Head, now, false, 0
 	}
@@ -134,7 +138,9 @@ func (m *Machine) breakKept(added []model.KeptFile) {
 	for _, tier := range m.kept.tiers {
 		for i := range tier {
 			if f := &tier[i]; f.Clean > clean {
+				m.kept.count(f, -1)
 				f.Clean = clean
+				m.kept.count(f, +1)
 				m.Write.Blind.Set(keptKey(f), codec.Marshal(f))
 			}
 		}
@@ -180,13 +186,13 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 }
 
 // tendKept follows each tick. The window waits for nobody, so events may expire before they are in a file.
-func (m *Machine) tendKept() {
+func (m *Machine) tendKept(retention time.Duration) {
 	overtaken := len(m.kept.Scopes) > 0 && m.Totals.Trimmed > m.kept.Seq
 	if overtaken {
 		m.importAgain()
 	}
-	if m.expireKeptDrafts() || overtaken {
-		m.storeKept()
+	if settled := m.expireKeptUploads(retention); m.expireKeptDrafts() || settled || overtaken {
+		m.settleKept()
 	}
 }
 

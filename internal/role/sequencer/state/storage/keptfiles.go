@@ -23,7 +23,7 @@ func (m *Machine) beginKept(d control.KeptDraft, stores []model.NodeID) (model.E
 		}
 	}
 	e := m.Issue(stores)
-	e.Segment, e.Kept, d.Along = true, true, nil
+	e.Segment, e.Kept, e.Used, d.Along = true, true, m.Totals.Now, nil
 	m.kept.Drafts = append(m.kept.Drafts, keptDraft{d, e.ID, stores[0], m.Totals.Now})
 	return e.Extent, nil
 }
@@ -91,9 +91,11 @@ func hasFile(files []model.KeptFile, id model.ExtentID) bool {
 
 func (m *Machine) canSwapKept(c *control.KeptChange) bool {
 	unlisted := func(f model.KeptFile) bool {
-		tier := m.kept.tiers[f.Tier]
-		i := tier.above(f.After)
-		return i == len(tier) || tier[i] != f
+		listed := m.keptFile(new(f.Object()))
+		if listed != nil {
+			f.Shelving = listed.Shelving // it may have moved meanwhile
+		}
+		return listed == nil || *listed != f
 	}
 	unsafe := func(f model.KeptFile) bool {
 		outdated := f.Clean < m.kept.Clean && !c.Broken // the deaths that it needs may be gone
@@ -112,12 +114,21 @@ func (m *Machine) canSwapKept(c *control.KeptChange) bool {
 }
 
 func (m *Machine) swapKept(c *control.KeptChange) {
+	staying := map[model.ExtentID]model.Shelving{}
 	for _, f := range c.Remove {
-		if m.unlistKept(f); !hasFile(c.Add, f.ID) {
-			m.deleteExtent(f.ID)
+		if !hasFile(c.Add, f.ID) {
+			m.retireKept(f)
+			continue
 		}
+		staying[f.ID] = m.keptFile(new(f.Object())).Shelving
+		m.unlistKept(f)
 	}
 	for _, f := range c.Add {
+		var stays bool
+		if f.Shelving, stays = staying[f.ID]; !stays {
+			f.History = m.Totals.History.ID
+		}
+		m.kept.count(&f, +1)
 		tier := &m.kept.tiers[f.Tier]
 		*tier = slices.Insert(*tier, tier.above(f.After), f)
 		m.Write.Blind.Set(keptKey(&f), codec.Marshal(&f))
@@ -128,21 +139,14 @@ func (m *Machine) swapKept(c *control.KeptChange) {
 func (m *Machine) unlistKept(f model.KeptFile) {
 	tier := &m.kept.tiers[f.Tier]
 	i := tier.above(f.After)
+	m.kept.count(&(*tier)[i], -1)
 	*tier = slices.Delete(*tier, i, i+1)
 	m.Write.Blind.Delete(keptKey(&f))
 }
 
 func (m *Machine) sumKept() {
 	k := &m.kept
-	k.Clean, k.rows, k.size, k.redactions = k.Through, 0, 0, math.MaxUint64
-	for _, tier := range k.tiers {
-		for i := range tier {
-			f := &tier[i]
-			if k.Clean, k.size, k.redactions = min(k.Clean, f.Clean), k.size+int64(f.Size), min(k.redactions, f.Redactions); f.Tier == 0 {
-				k.rows += int64(f.Rows - f.Deaths)
-			}
-		}
-	}
+	k.Clean = k.cleans.least(k.Through)
 	for _, s := range k.Scopes {
 		if !s.Whole {
 			k.Clean = min(k.Clean, s.Since)
@@ -156,7 +160,7 @@ func (q Queries) Kept(query control.KeptQuery) *control.KeptList {
 	m := q.m
 	m.Mu.RLock()
 	defer m.Mu.RUnlock()
-	list := &control.KeptList{Keeping: m.kept.Keeping, Bounds: m.Bounds(), History: m.Totals.History.ID, Rows: m.kept.rows, Size: m.kept.size}
+	list := &control.KeptList{Keeping: m.kept.Keeping, Bounds: m.Bounds(), History: m.Totals.History.ID, Rows: m.kept.rows, Size: m.kept.size, OnStores: m.kept.size - m.kept.archivedSize}
 	list.Files = m.appendKept(nil, query)
 	return list
 }
@@ -170,17 +174,20 @@ func (m *Machine) appendKept(files []control.PlacedFile, q control.KeptQuery) []
 	}
 	tier := m.kept.tiers[q.Tier]
 	for _, f := range tier[tier.above(q.After):] {
-		share, e := model.SeqRange{After: max(q.After, f.After), Last: min(q.Last, f.Last)}, m.extents[f.ID]
-		unheld := !slices.ContainsFunc(e.Whole, m.serves)
+		share := model.SeqRange{After: max(q.After, f.After), Last: min(q.Last, f.Last)}
+		placed := control.PlacedFile{KeptFile: f, Share: share, Unheld: f.Gone != 0}
+		if e := m.extents[f.ID]; e != nil {
+			placed.Stores, placed.Unheld = e.Holders(), !slices.ContainsFunc(e.Whole, m.serves)
+		}
 		if share.After >= share.Last {
 			break
-		} else if unheld && q.Tier > 0 && !q.Only {
+		} else if placed.Unheld && q.Tier > 0 && !q.Only {
 			continue
 		}
 		if fillTo(share.After); len(files) == control.MaxKeptListed {
 			return files
 		}
-		files, q.After = append(files, control.PlacedFile{KeptFile: f, Share: share, Stores: e.Holders(), Unheld: unheld}), share.Last
+		files, q.After = append(files, placed), share.Last
 	}
 	fillTo(q.Last)
 	return files
@@ -201,5 +208,5 @@ func (q Queries) KeptDraftSettled(id model.ExtentID) (settled, copied bool) {
 func (q Queries) KeptErased(redactions uint64) bool {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
-	return q.m.kept.redactions >= redactions && !slices.ContainsFunc(q.m.kept.Drafts, func(d keptDraft) bool { return d.Redactions < redactions })
+	return q.m.kept.redactions.least(math.MaxInt64) >= int64(redactions) && !slices.ContainsFunc(q.m.kept.Drafts, func(d keptDraft) bool { return d.Redactions < redactions })
 }

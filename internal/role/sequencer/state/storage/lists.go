@@ -81,6 +81,10 @@ func (x *segmentIndex) count(s *model.Segment, sign int) {
 
 // changeSegment is the only way to modify one.
 func (m *Machine) changeSegment(s *model.Segment, change func()) {
+	if model.IsKeptObject(s.Last) {
+		m.changeKeptObject(s, change)
+		return
+	}
 	m.index.count(s, -1)
 	change()
 	m.storeSegment(s)
@@ -112,7 +116,7 @@ func (q Queries) firstOf(l SegmentList, after model.Seq) (model.Segment, bool) {
 	return model.Segment{}, false
 }
 
-// ArchivedEnds returns the oldest segment in the archive and, if that is another, the newest.
+// ArchivedEnds returns the oldest segment in the archive and, if that is another, the newest. Without any it returns a kept file's object, if one is there.
 func (q Queries) ArchivedEnds() (ends []model.Segment) {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
@@ -121,6 +125,8 @@ func (q Queries) ArchivedEnds() (ends []model.Segment) {
 		for _, last := range slices.Compact([]model.Seq{oldest, newest}) {
 			ends = append(ends, *q.m.segmentEndingAt(last))
 		}
+	} else if last, id, found := q.m.kept.inArchive.Min(); found {
+		ends = append(ends, q.m.keptFile(&model.Segment{ID: id, Last: last}).Object())
 	}
 	return ends
 }

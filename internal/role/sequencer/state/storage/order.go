@@ -174,7 +174,7 @@ func (m *Machine) Trim(t *Tick) {
 		m.trimSegments()
 	}
 	m.tendDrafts()
-	m.tendKept()
+	m.tendKept(max(t.Retention, m.Totals.Retention.Kept))
 	m.trimJumps()
 	m.expireUnknown(max(t.Retention, m.Totals.Retention.Kept))
 }
