@@ -61,7 +61,7 @@ After the upgrade no invariant was broken in their 1,224 rows. Six held accounts
 | L10 | A host lost a commit, and is silent | It is silent for three minutes, and then sends it | Must repair within two minutes, so sends a `#sync` |
 | K44, M22 | The stream is gone, or brings only notices, for good | It brings the commits tomorrow | Says `desynchronized`, and waits 72 hours or one |
 | K119, X6 | A stray commit, with a fast clock or no date for the move, and then a break or a deactivation | A valid commit, and then the same | Goes by the date. A `#sync` follows |
-| AC2 | A stray from the millisecond of a return, and then a break or a deactivation | A valid commit from it, and then the same | Relays it. [Why](#the-last-three-seeds-and-a-second-reading) |
+| AC2 | A stray from the millisecond of a return, and then a break or a deactivation | A valid commit from it, and then the same | [Holds or refuses it](the-tied-millisecond.md) |
 | AC3 | With no audit log, a former host sends the only commit of an account that has left it | A stranger names the account | Leaves it to a sweep |
 | G24 | A list shows a lost takedown | A cached list shows an old one | Believes it after a minute with no event |
 | X5 | A listed account went back, and wrote | Its host listed it under a made-up rev | Relays the commit, and then a `#sync` |

@@ -33,19 +33,19 @@ type Stay struct {
 	_           struct{} `cbor:",toarray"`
 	Host        string
 	From, Until int64
-	// Trail has each host that those operations left.
-	Trail Trail
+	// Trail has each host that those operations left, and Keys the keys under which they did.
+	Trail, Keys Trail
 }
 
 // Leave takes an operation that names another host than the one before it.
-func (s *Stay) Leave(host string, from, until int64) {
+func (s *Stay) Leave(left Identity, from, until int64) {
 	if len(s.Trail) == 0 {
-		s.Host, s.From, s.Until = host, from, until
+		s.Host, s.From, s.Until = left.Host, from, until
 	}
-	s.Trail = s.Trail.With(host)
+	s.Trail, s.Keys = s.Trail.With(left.Host), s.Keys.With(string(left.Key[:]))
 }
 
-// Trail has the hosts that an account has left, the latest last. They are hashes of names, since the relay may know
+// Trail has the hosts that an account has left, or its keys there, the latest last. They are hashes of names, since the relay may know
 // no such host yet. It errs only by having a host too many, which delays a commit, and once it is full it has all.
 type Trail []uint32
 

@@ -147,7 +147,7 @@ func (e *entry) follow(earlier *entry) {
 		e.Since = earlier.Since
 	} else {
 		e.WasAway = true
-		e.First.Leave(earlier.Identity.Host, earlier.Since, e.millis)
+		e.First.Leave(earlier.Identity, earlier.Since, e.millis)
 	}
 }
 

@@ -328,10 +328,11 @@ func TestABacklogTellsWhenAnAccountLeftAndCameBack(t *testing.T) {
 		r.sync(t)
 		minute := func(n int) int64 { return genesis.Add(time.Duration(n) * time.Minute).UnixMilli() }
 		last := r.changes[0].Identity
-		trail := r.changes[0].First.Trail
+		trail, keys := r.changes[0].First.Trail, r.changes[0].First.Keys
+		require.True(t, keys.Has(string(last.Key[:])))
 		require.Len(t, trail, 3)
 		require.True(t, trail.Has(last.Host))
-		first := model.Stay{Host: last.Host, From: minute(1), Until: minute(2), Trail: trail}
+		first := model.Stay{Host: last.Host, From: minute(1), Until: minute(2), Trail: trail, Keys: keys}
 		require.Equal(t, []Change{{DID: "did:plc:0", Identity: last, Several: true, WasAway: true, First: first, Since: minute(4)}}, r.changes)
 	})
 }

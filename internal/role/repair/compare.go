@@ -76,13 +76,12 @@ func (c *comparison) comparePage(p *page) bool {
 		if e.listed.Rev.Time().Before(clusterNow) {
 			c.newest = max(c.newest, e.listed.Rev)
 		}
-		switch {
-		case policy.Suspect(&e.ours, e.listed, c.record):
+		switch policy.Compare(&e.ours, e.listed, c.record) {
+		case policy.Check:
 			c.differing = append(c.differing, e)
-		case !policy.Unnoted(&e.ours, e.listed):
-		case c.isHome(&e.ours):
+		case policy.Note:
 			quiet = append(quiet, e)
-		case e.ours.Resolved.IsZero():
+		case policy.Learn:
 			c.startLearning(p.cursor)
 		}
 		if c.isHome(&e.ours) {

@@ -144,12 +144,12 @@ func fold(ids *state.Identities, c state.IdentityChange, millis int64) {
 		ids.Changes, ids.Since = append(ids.Changes, c), append(ids.Since, millis)
 		return
 	}
-	if host := ids.Changes[i].Identity.Host; host != c.Identity.Host {
+	if left := ids.Changes[i].Identity; left.Host != c.Identity.Host {
 		at, wasAway := slices.BinarySearch(ids.WasAway, i)
 		if !wasAway {
 			ids.WasAway, ids.Firsts = slices.Insert(ids.WasAway, at, i), slices.Insert(ids.Firsts, at, model.Stay{})
 		}
-		ids.Firsts[at].Leave(host, ids.Since[i], millis)
+		ids.Firsts[at].Leave(left, ids.Since[i], millis)
 		ids.Since[i] = millis
 	}
 	ids.Changes[i] = c

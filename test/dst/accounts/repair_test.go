@@ -33,6 +33,7 @@ type repairer struct {
 	sweeps    policy.Sweeps
 	histories map[string]policy.History
 	running   map[string]bool
+	learning  bool
 }
 
 func newRepairer(ctx context.Context, r *reader, assigned model.Host) *repairer {
@@ -307,10 +308,17 @@ func (p *repairer) sweepIfDue() {
 			a.leftToSweep = true
 		}
 	}
-	differing := slices.DeleteFunc(slices.Clone(list), func(l listed) bool { return !policy.Suspect(&l.before, l.Answer, record) })
-	p.noteListed(slices.DeleteFunc(slices.Clone(list), func(l listed) bool {
-		return policy.Suspect(&l.before, l.Answer, record) || !policy.Unnoted(&l.before, l.Answer) || l.before.Identity.Host != record.Name
-	}))
+	steps := map[policy.Step][]listed{}
+	for _, l := range list {
+		step := policy.Compare(&l.before, l.Answer, record)
+		steps[step] = append(steps[step], l)
+	}
+	if unknown := steps[policy.Learn]; len(unknown) > 0 && !p.learning {
+		p.learning = true
+		p.spawn(p.ctx, func() { p.learn(unknown) })
+	}
+	p.noteListed(steps[policy.Note])
+	differing := steps[policy.Check]
 	if len(differing) > 0 {
 		p.awaitStream(list)
 		differing = slices.DeleteFunc(differing, func(l listed) bool {
@@ -373,6 +381,17 @@ func (p *repairer) readList() (list []listed) {
 		}
 	})
 	return list
+}
+
+// learn looks up the listed accounts that the relay has never heard of, and asks again after a failure.
+func (p *repairer) learn(unknown []listed) {
+	for _, l := range unknown {
+		for _, err := p.leader.lookUp(l.before.DID); err != nil; _, err = p.leader.lookUp(l.before.DID) {
+			p.sleep(5 * time.Second)
+		}
+	}
+	p.noteListed(unknown)
+	p.learning = false
 }
 
 func (p *repairer) noteListed(list []listed) {

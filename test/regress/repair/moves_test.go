@@ -24,8 +24,9 @@ type followed struct {
 	other           *host
 	down, noLookups atomic.Bool
 
-	mu  sync.Mutex
-	ops []string
+	mu    sync.Mutex
+	ops   []string
+	moved time.Time // the date of the last
 }
 
 func newFollowed(t *testing.T, flags ...string) *followed {
@@ -56,8 +57,9 @@ func (f *followed) move(a account, to *host) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.directory.Publish(a.DID, a.Document(to.URL))
+	f.moved = time.Now()
 	f.ops = append(f.ops, fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":%q}}`,
-		len(f.ops)+1, a.DID, time.Now().Format(time.RFC3339Nano), a.Key, to.URL))
+		len(f.ops)+1, a.DID, f.moved.Format(time.RFC3339Nano), a.Key, to.URL))
 }
 
 // settled returns an account whose first commit has been relayed, and which is also at that commit on the other host.
@@ -107,10 +109,40 @@ func TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation(t *testing.T) {
 	a.require("commit identity")
 	f.restart(func() {
 		f.move(a, f.host)
+		time.Sleep(time.Millisecond) // on virtual time they would bear the return's own
 		a.post(5)
 		a.sendStatus("deactivated")
 	})
 	a.require("commit identity identity" + commits(5) + "inactive:deactivated")
+}
+
+// AC2. Until the account is active again, the relay gets the same in both.
+func TestCommitsFromTheMillisecondOfAReturnWaitForTheirHostsWord(t *testing.T) {
+	for name, kept := range map[string]int{"valid": 5, "stray": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowed(t)
+			a := f.settled("returns")
+			f.move(a, f.other)
+			a.require("commit identity")
+			f.restart(func() {
+				f.move(a, f.host)
+				a.Now = func() time.Time { return f.moved.Truncate(time.Millisecond) }
+				a.post(kept)
+				stray := a.Fork()
+				for range 5 - kept {
+					f.host.stream(stray.Post().Frame)
+				}
+				a.Now = time.Now
+				a.sendStatus("deactivated")
+			})
+			a.require("commit identity inactive:deactivated identity")
+			a.sendStatus("")
+			time.Sleep(time.Minute)
+			a.require("commit identity inactive:deactivated identity active" + commits(kept))
+			a.post(1)
+			a.require("commit identity inactive:deactivated identity active" + commits(kept+1))
+		})
+	}
 }
 
 func TestConsumersHearThatAnOldHostWasRelayedInAnOutage(t *testing.T) {
@@ -174,4 +206,21 @@ func TestAStrayCommitThatWasSetAsideNeverGoesOut(t *testing.T) {
 	a.post(1)
 	a.require("commit identity identity commit")
 	require.Equal(t, a.Head.Rev.String(), f.feed.History().Of(a.DID).Last().Rev)
+}
+
+// Seed 13009404. Nothing of the account was read, so the relay has no identity for it when its new host lists it.
+func TestAnUnreadAccountThatWroteBeforeItsNewHostWasAddedIsListed(t *testing.T) {
+	f := newFollowed(t)
+	f.settled("known")
+	a := f.account("unread")
+	a.write()
+	f.move(a, f.other)
+	f.other.calls.Omit(t, a.Post().Frame(1), a.Export(0))
+	time.Sleep(2 * time.Second)
+	require.NoError(t, f.relay.RequestCrawl(t.Context(), f.other.Name))
+	require.Eventually(t, func() bool { return f.relay.ListRepos(t)[a.DID].Rev == a.Head.Rev.String() }, harness.Patience, time.Second)
+	next := a.Post()
+	f.other.calls.Omit(t, next.Frame(1), a.Export(0))
+	f.other.stream(next.Frame)
+	a.require("commit")
 }

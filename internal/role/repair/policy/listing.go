@@ -59,6 +59,34 @@ func StillSuspect(before, now *model.Account, listed Answer, host model.Host) bo
 	return Suspect(now, listed, host) && (unchanged || headHidden || listed.Rev > now.Head.Rev)
 }
 
+// Step is what a sweep does about an entry of a host's list.
+type Step uint8
+
+const (
+	// Pass leaves the account as it is.
+	Pass Step = iota
+	// Check has it checked, unless the stream explains the difference.
+	Check
+	// Note records the listing, for listRepos.
+	Note
+	// Learn looks it up first.
+	Learn
+)
+
+// Compare holds an entry of a host's list against what we have.
+func Compare(a *model.Account, listed Answer, host model.Host) Step {
+	switch {
+	case Suspect(a, listed, host):
+		return Check
+	case !Unnoted(a, listed):
+	case a.Identity.Host == host.Name:
+		return Note
+	case a.Resolved.IsZero():
+		return Learn
+	}
+	return Pass
+}
+
 // Unnoted reports whether a listing is news of an account that has no head here.
 func Unnoted(a *model.Account, listed Answer) bool {
 	return a.Head.Rev == 0 && a.Mark == 0 && listed.Rev != 0 && !listed.Commit.IsZero() && a.Listed != listed.Listed()

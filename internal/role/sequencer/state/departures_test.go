@@ -115,7 +115,7 @@ func TestAHostIsAFormerOneThoughTheAccountWasNeverReadThere(t *testing.T) {
 	page := func(r *rig, hosts ...string) {
 		var first model.Stay
 		for i, host := range hosts[:len(hosts)-1] {
-			first.Leave(host, minute(i+1).Time().UnixMilli(), minute(i+2).Time().UnixMilli())
+			first.Leave(model.Identity{Host: host, Key: key1}, minute(i+1).Time().UnixMilli(), minute(i+2).Time().UnixMilli())
 		}
 		change := IdentityChange{DID: alice, Identity: model.Identity{Host: hosts[len(hosts)-1], Key: key1}, FromFeed: true}
 		r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, WasAway: []int{0}, Firsts: []model.Stay{first}, Since: []int64{r.now.UnixMilli()}}})

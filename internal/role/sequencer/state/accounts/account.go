@@ -21,6 +21,8 @@ type account struct {
 	Note   note
 	// Earlier has the hosts that the directory has named before, whether or not the account was read there.
 	Earlier model.Trail
+	// LeftKeys has the keys under which it left them.
+	LeftKeys model.Trail
 }
 
 // told is what consumers have, from the feed or from listRepos.
@@ -147,7 +149,7 @@ func (a *account) export(did string) model.Account {
 		exported.Told = told.Status
 	}
 	if a.Move.Returned && a.Move.Dated && a.Move.Left != 0 {
-		exported.Left, exported.Back = a.Move.Left, a.Move.Since
+		exported.Left, exported.Back = a.Move.Left, a.Move.back()
 	}
 	if a.Move.Settling {
 		exported.Settling = a.Move.Since.Time()

@@ -57,6 +57,9 @@ const inDispute = "another host spoke for the account while the directory was un
 // judge decides one claim, and acts on the decision. A disputed commit is parked until the directory has confirmed
 // the account's identity. Any other disputed event is refused, and the account's check makes up for it if the host was the right one.
 func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, disputed bool) model.Verdict {
+	if a.Identity.Host == h.Name {
+		m.noteActivation(a, c)
+	}
 	if disputed && c.Kind != model.ClaimCommit {
 		m.judge(h, a, refusalOf(c, inDispute), at, false)
 		return model.WrongHost

@@ -161,6 +161,10 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 		}
 		a.Move.FormerLeft = min(cmp.Or(a.Move.FormerLeft, a.Move.Since), revAtMilli(c.first.Left(left)))
 	}
+	if (moved || c.wasAway && !c.repeats) && was.Exists() {
+		a.LeftKeys = a.LeftKeys.With(string(was.Key[:]))
+	}
+	a.LeftKeys = a.LeftKeys.Then(c.first.Keys)
 	m.dateMove(a, c.since)
 }
 

@@ -25,6 +25,8 @@ type move struct {
 	// Since is when the directory began to name the present host if Dated, and otherwise when we heard of that, which may be long after.
 	Since tid.TID
 	Dated bool
+	// Tie is how far beyond Since a rev may still be from before the move.
+	Tie tid.TID
 	// Settling lasts until the new host has shown the account as active.
 	Settling bool
 
@@ -95,7 +97,7 @@ func (m *Machine) noteReturn(a open, left tid.TID) {
 
 // openAbsence is the start of an earlier absence whose commits may yet come, or 0. It then counts as a part of the next.
 func (a *account) openAbsence() tid.TID {
-	if a.Told.Head.Rev < a.Move.Since {
+	if a.Told.Head.Rev < a.Move.back() {
 		return a.Move.Left
 	}
 	return 0
@@ -107,7 +109,11 @@ func (v *move) afterReturn() bool { return v.Returned || v.Vouched != 0 }
 func (m *Machine) dateMove(a open, millis int64) {
 	if v := &a.Move; v.Since != 0 && !v.Dated && millis > 0 {
 		m.change(a)
-		v.Since, v.Dated = min(v.Since, revAtMilli(millis)), true
+		heard := v.Since
+		v.Since, v.Tie, v.Dated = min(heard, revAtMilli(millis)), 0, true
+		if a.LeftKeys.Has(string(a.Identity.Key[:])) {
+			v.Tie = min(heard, revAtMilli(millis+1)) - v.Since
+		}
 	}
 }
 
@@ -118,7 +124,7 @@ func (a *account) doubts(rev tid.TID) bool {
 
 // datedAway reports a rev of the time between the account's departure and its return.
 func (v *move) datedAway(rev tid.TID) bool {
-	return v.afterReturn() && v.Dated && 0 < v.Left && v.Left < rev && rev < v.Since
+	return v.afterReturn() && v.Dated && 0 < v.Left && v.Left < rev && rev < v.back()
 }
 
 // disowns reports a commit that has been judged a stray before.
@@ -146,6 +152,16 @@ func (m *Machine) vouch(a open, named tid.TID, asked *model.Basis, stands bool) 
 // maxJudgedAgain keeps a host from having thousands of parked commits read for each of its events.
 const maxJudgedAgain = 64
 
+// judgeAtPause is for an account that has become inactive, since its host then names no head. A tie is left for it to settle afterwards.
+func (m *Machine) judgeAtPause(a open, date tid.TID) {
+	if v := &a.Move; a.doubts(a.Parked.Rev) && v.tied(a.Parked.Rev) && a.Parked.Count <= maxJudgedAgain {
+		m.dropStrays(a, v.Left, 0, 0)
+		v.Vouched = max(v.Vouched, v.Left)
+		return
+	}
+	m.judgeByDate(a, date)
+}
+
 // judgeByDate is for when the parked commits can wait no longer for the host's word. Next is the date of the event that follows them, or 0.
 func (m *Machine) judgeByDate(a open, next tid.TID) {
 	if highest := a.Parked.Rev; a.doubts(highest) {
@@ -155,7 +171,7 @@ func (m *Machine) judgeByDate(a open, next tid.TID) {
 		}
 		if a.Move.Vouched = max(a.Move.Vouched, highest); a.Parked.Count > maxJudgedAgain {
 			if a.Move.Returned = false; a.Move.Dated {
-				a.Move.Vouched = max(a.Move.Vouched, a.Move.Since) // so dates decide for what is still to come
+				a.Move.Vouched = max(a.Move.Vouched, a.Move.back()) // so dates decide for what is still to come
 			}
 		}
 	}

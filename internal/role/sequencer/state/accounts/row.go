@@ -59,7 +59,7 @@ func (a *account) packRest(p *codec.Packer) {
 	listed, parked, moved, noted := told.Listed.Rev != 0, a.Parked != parking{}, a.Move != move{}, a.Note != note{}
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
-	redacted, travelled := told.Redacted != 0, len(a.Earlier) > 0
+	redacted, travelled := told.Redacted != 0, len(a.Earlier)+len(a.LeftKeys) > 0
 	headless := told.Head == model.Head{}
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
 		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless)
@@ -92,10 +92,8 @@ func (a *account) packRest(p *codec.Packer) {
 		a.Move.pack(p)
 	}
 	if travelled {
-		codec.Length(p, (*[]uint32)(&a.Earlier))
-		for i := range a.Earlier {
-			codec.Number(p, &a.Earlier[i])
-		}
+		packTrail(p, &a.Earlier)
+		packTrail(p, &a.LeftKeys)
 	}
 	if banned {
 		a.Ban.pack(p)
@@ -103,6 +101,13 @@ func (a *account) packRest(p *codec.Packer) {
 	if noted {
 		p.Text(&a.Note.Text)
 		codec.Number(p, &a.Note.At)
+	}
+}
+
+func packTrail(p *codec.Packer, t *model.Trail) {
+	codec.Length(p, (*[]uint32)(t))
+	for i := range *t {
+		codec.Number(p, &(*t)[i])
 	}
 }
 
@@ -141,6 +146,7 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.FormerLeft)
 	codec.Number(p, &v.Tombstoned)
 	codec.Number(p, &v.Since)
+	codec.Number(p, &v.Tie)
 	codec.Number(p, &v.Left)
 	codec.Number(p, &v.Vouched)
 	codec.Number(p, &v.LastQuestion)

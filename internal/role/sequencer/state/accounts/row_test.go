@@ -44,6 +44,7 @@ func TestPackingKeepsEveryFieldAndNoticesWrongLengths(t *testing.T) {
 		fill(reflect.ValueOf(&a).Elem(), random)
 		a.Ban.Hosts = []string{"a.example", "b.example"}[:1+n%2]
 		a.Earlier = []model.Trail{nil, {7, 1 << 20}}[n%2]
+		a.LeftKeys = []model.Trail{nil, {9}, {3, 1 << 31}}[n%3]
 		row := a.appendTo(nil)
 		require.NoError(t, decoded.decode(row))
 		require.Equal(t, a, decoded)

@@ -9,7 +9,7 @@ import (
 // setStatus takes the host's word on the account's status, from its stream or, with no date, from a check. The caller tells consumers.
 func (m *Machine) setStatus(a open, status model.Status, micros int64) {
 	if status.Inactive && a.flows() {
-		m.judgeByDate(a, revAt(time.UnixMicro(micros))) // an inactive account's host names no head
+		m.judgeAtPause(a, revAt(time.UnixMicro(micros)))
 		m.release(a)
 	}
 	seen := &m.change(a).Seen
