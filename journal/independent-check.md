@@ -150,8 +150,8 @@ It does not check scale, TLS, upgrades, restores, slow links, compression, `did:
 
 - **A. `listReposByCollection` left out an account that always had a record.** A page reads the rows up to its tip, but applies deletes up to the present. So an account that swapped its only record for another during the last page had neither. Fixed in 921394d9, with a test that failed before.
   The last page now also reads the creates after its tip, dead or not. Scanning again until the tip stands still might never end on a slow node.
-- **B. A needless `OutdatedCursor`. Not fixed: Q1 in the known issues.** An entry takes seqs that the whole feed does not show. If one is the last thing in the log and expires, the newest cursor of that feed is below `Trimmed`. Staged, it shows after a gap and not without one.
-  It needs a relay that is silent for a whole window. The fix is to keep the last *shown* seq that expired in the bounds, which changes the stored state, and came too late for this release.
+- **B. A needless `OutdatedCursor`. Fixed (Q1).** An entry takes seqs that the whole feed does not show. If one is the last thing in the log and expires, the newest cursor of that feed is below `Trimmed`. Staged, it shows after a gap and not without one.
+  It needs a relay that is silent for a whole window. The state now keeps each run of pieces that ends the log at a tick, which is at most one row a tick, and a cursor within the last expired run goes on. Keeping only the newest run would fail a consumer that returns just after the next entry.
 
 ### Faults of the recorder
 
@@ -160,4 +160,4 @@ It does not check scale, TLS, upgrades, restores, slow links, compression, `did:
 
 ### What is left
 
-Q1, and the latency of run 9 on a quiet machine. An erasure's command took up to 3.4 minutes under these faults, where the manual says a minute or two.
+The latency of run 9 on a quiet machine. An erasure's command took up to 3.4 minutes under these faults, where the manual says a minute or two.

@@ -207,6 +207,8 @@ type Bounds struct {
 	Head    model.Seq
 	// TrimmedMicros is the lowest time cursor that has missed nothing: the time of the last op that expired, or just above.
 	TrimmedMicros int64 `cbor:",omitempty"`
+	// Unshown is how many of the last expired events the whole feed leaves out. Only ConfirmBounds gives it.
+	Unshown int64 `cbor:",omitempty"`
 	// Rewritten is the last seq that is in a segment.
 	Rewritten  model.Seq        `cbor:",omitempty"`
 	Redactions model.Redactions `cbor:",omitzero"`

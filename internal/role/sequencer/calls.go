@@ -127,7 +127,10 @@ func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Acc
 }
 
 func (o *leadership) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
-	return new(o.upkeep.Offered(o.state.Summary().Bounds)), nil
+	bounds := o.upkeep.Offered(o.state.Summary().Bounds)
+	unshown, err := o.state.UnshownAt(bounds.Trimmed)
+	bounds.Unshown = unshown
+	return &bounds, err
 }
 
 // ofUpkeep answers a call with a method of the leader's Upkeep.

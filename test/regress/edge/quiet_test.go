@@ -13,7 +13,6 @@ import (
 
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // The official clients ignore their progress, and come back with the time of their last message.
@@ -63,12 +62,20 @@ func TestTheWholeFeedsNewestCursorOutlastsASilentWindow(t *testing.T) {
 	harness.NeedsSimulation(t)
 	w := newWorld(t, "--retention", "10s")
 	a, feed := w.author(), harness.Subscribe(t, w.relay.URL, 0)
-	resume := func() error {
+	post := func() int64 {
 		a.host.Send(t, a.Post().Frame(a.seq()+1), a.Export(0))
 		feed.AwaitHead(t, a.DID, a.host.Sent().Last().Head.CID)
-		time.Sleep(time.Minute)
-		conn, input := w.dial(fmt.Sprint("/xrpc/com.atproto.sync.subscribeRepos?cursor=", feed.History().Last().Seq))
-		a.send(a.Post())
+		time.Sleep(3 * time.Second)
+		return feed.History().Last().Seq
+	}
+	resync := func() int64 {
+		a.Post() // a gap
+		return post()
+	}
+	resume := func(cursor int64) error {
+		conn, input := w.dial(fmt.Sprint("/xrpc/com.atproto.sync.subscribeRepos?cursor=", cursor))
+		defer func() { _ = conn.Close() }()
+		post()
 		frame, err := wsutil.ReadServerBinary(struct {
 			io.Reader
 			io.Writer
@@ -77,7 +84,22 @@ func TestTheWholeFeedsNewestCursorOutlastsASilentWindow(t *testing.T) {
 		_, err = harness.Decode(frame)
 		return err
 	}
-	require.NoError(t, resume())
-	a.Post() // a gap
-	testkit.OpenBug(t, "Q1", resume())
+	post()
+	cursor := resync()
+	time.Sleep(time.Minute)
+	require.NoError(t, resume(cursor))
+
+	cursor = resync()
+	time.Sleep(time.Minute)
+	require.ErrorContains(t, resume(cursor-1), "OutdatedCursor", "it lacks the #sync")
+
+	cursor = resync()
+	time.Sleep(time.Minute)
+	resync()
+	require.NoError(t, resume(cursor), "a later entry does not hide the one that has expired")
+
+	cursor = resync()
+	post()
+	time.Sleep(time.Minute)
+	require.ErrorContains(t, resume(cursor), "OutdatedCursor", "it lacks the one commit after the entry")
 }

@@ -108,7 +108,9 @@ func (c *Consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 		after = bounds.Head
 	case admit.FromOldest:
 	case admit.AfterSeq:
-		after = c.Cursor.Value
+		if after = c.Cursor.Value; after >= bounds.Trimmed-bounds.Unshown {
+			after = max(after, bounds.Trimmed)
+		}
 	case admit.FromSeq:
 		after = c.Cursor.Value - 1
 	case admit.FromTime:

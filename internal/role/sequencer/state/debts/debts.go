@@ -95,6 +95,7 @@ func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 	debt := m.change(b.Piece.DID, standing.Home, func(r *row) {
 		if !repeated && r.Take(&b.Piece, standing.Basis(), m.Totals.Now) {
 			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
+			m.storage.Unshown()
 			if r.Next > longPieces {
 				m.longMoved[standing.Home] = m.Totals.Now
 			}
@@ -121,6 +122,7 @@ func (m *Machine) Review() {
 		m.change(did, m.standing(did).Home, func(r *row) {
 			if r.Debt.Review(m.Totals.Now) {
 				m.storage.SequenceOwn(model.Payload(nil).AppendPiece(&event.Piece{Part: event.Owing, DID: did}))
+				m.storage.Unshown()
 			}
 			r.Review = r.NextReview(m.Totals.Now)
 		})

@@ -102,6 +102,7 @@ type Totals struct {
 	Rulings         model.RulingSet      `cbor:",omitzero"`  // zero before Version6
 	Setback         Setback              `cbor:",omitzero"`  // the last; zero before Version6
 	RulingsSought   Setback              `cbor:",omitzero"`  // the last whose lost rulings have been asked for
+	Unshown         model.SeqRange       `cbor:",omitzero"`  // the newest run of pieces
 	Moved           Moves                `cbor:",omitzero"`
 	Reissued        uint64               `cbor:",omitempty"` // how many unknown files have been given new ids
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
@@ -188,6 +189,7 @@ const (
 	Notices      Table = 'u'      // DID: the times of its earlier notices
 	Chunks       Table = 's'      // last seq: Chunk
 	Takedowns    Table = 't'      // DID: nothing
+	Unshown      Table = 'U'      // last seq: a model.SeqRange of pieces
 	VersionRow   Table = 'v'      // model.ClusterVersion
 )
 

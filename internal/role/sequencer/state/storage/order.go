@@ -168,11 +168,13 @@ func (m *Machine) SealOrder(chunk *Chunk) error {
 
 // Trim drops the events that a tick has expired, and the drafts that have stalled.
 func (m *Machine) Trim(t *Tick) {
-	if t.Trim > m.Totals.Trimmed {
+	trimmed := m.Totals.Trimmed
+	if t.Trim > trimmed {
 		m.dropOrder(t.Trim)
 		m.Totals.Trimmed, m.Totals.TrimmedMicros = t.Trim, max(m.Totals.TrimmedMicros, t.TrimMicros)
 		m.trimSegments()
 	}
+	m.tendUnshown(trimmed)
 	m.tendDrafts()
 	m.tendKept(max(t.Retention, m.Totals.Retention.Kept))
 	m.trimJumps()
