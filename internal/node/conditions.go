@@ -102,7 +102,8 @@ func (n *Node) conditions() (c conditions) {
 	if self.Voter {
 		c.check(unfit, n.whyNoVote())
 	}
-	c.when(self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)), unfit, "the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
+	soundEdge := slices.ContainsFunc(view.Nodes, func(e model.Node) bool { return e.Takes(model.Edge) && e.Degraded == "" && !view.Far(e) })
+	c.when(self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge) || soundEdge), unfit, "the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
 	c.when(slices.Contains(reply.Unstored, self.ID), broken, "this node's hosts are not relayed, because too few stores take its events: mend its links to them, or their disks")
 	if n.Roles.ReadsWindow() {
 		c.check(unfit, reply.Archive.Judge(n.archive.Access()))

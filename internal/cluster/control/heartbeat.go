@@ -141,6 +141,9 @@ type Progress struct {
 	Intake  float64       // bytes a second from hosts
 	Heard   string        `cbor:",omitempty"` // a host that has just sent it a frame
 	Sockets int           // for hosts, in all
+	Cores   int           `cbor:",omitempty"` // of a node that reads hosts
+	// Carrying is how long its hosts' events take just now from being read to being stored, or 0 if there are none.
+	Carrying time.Duration `cbor:",omitempty"`
 
 	Disk    time.Duration // for a sync
 	Outside time.Duration // for a frame or a connection from beyond the cluster

@@ -101,3 +101,16 @@ func TestALeaderKeepsItsLeadWhenAZonesVotersReturnOneByOne(t *testing.T) {
 		assert.Equal(t, silences, s.logged("the leader is silent"))
 	})
 }
+
+func TestANodeWithAStalledDiskKeepsItsConsumers(t *testing.T) {
+	runTarget(t, 100, 12*time.Second, 2*time.Second, func(s site) {
+		victim := s.Nodes[s.random.IntN(9)].Machine(t)
+		s.Strike("a disk stalls", false, func() {
+			victim.SetDisk(kernel.Disk{Stalled: true})
+			time.Sleep(4 * time.Second)
+			victim.SetDisk(kernel.Disk{})
+		})
+		assert.Positive(t, s.logged("its disk syncs slowly"))
+		assert.Zero(t, s.logged("closing all consumers"))
+	})
+}

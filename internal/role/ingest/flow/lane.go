@@ -49,6 +49,7 @@ type Lane struct {
 	throttle model.Throttle // the last cause
 	waiting  time.Time      // since when, if it waits now
 	waited   time.Duration  // before that, since the last report
+	barred   time.Time      // when it last waited for anything but this node
 }
 
 // share is the host's part of all accounts.
@@ -107,6 +108,9 @@ func atOwnRate(cost int, weight float64) time.Duration {
 }
 
 func (l *Lane) stop(cause model.Throttle, now time.Time) {
+	if cause != model.ThrottleBusy {
+		l.barred = now
+	}
 	if l.throttle = cause; l.waiting.IsZero() {
 		l.waiting = now
 	}
@@ -134,7 +138,7 @@ func (l *Lane) pop(extra bool, weight float64, now time.Time, clock time.Duratio
 	l.served += int64(float64(it.Cost+frameCost) / weight)
 	l.bytes, l.pending = l.bytes-it.Cost, l.pending+it.Cost
 	l.items[0], l.items = nil, l.items[1:]
-	it.Extra, it.Admitted = extra, now
+	it.Extra, it.Admitted, it.Queued = extra, now, min(now.Sub(it.Read), now.Sub(l.barred))
 	it.Limited = !l.waiting.IsZero() && !l.throttle.Shared()
 	return it
 }

@@ -34,6 +34,8 @@ type Item struct {
 	Extra    bool
 	// Limited says that it waited there for a limit on its own host, and not for the relay.
 	Limited bool
+	// Queued is how long it waited there for this node alone.
+	Queued time.Duration
 	// Err is why the event is refused.
 	Err error
 

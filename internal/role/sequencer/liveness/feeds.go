@@ -32,7 +32,7 @@ func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contac
 		switch {
 		case follows && isLate(lag, sorted[(len(sorted)-1)/2], feedFloor+floor, false):
 			late, spent = append(late, n.ID), spent+1
-		case n.Degraded != "" && !n.Down:
+		case n.Degraded != "" && !n.Down && !n.Takes(model.Edge):
 			spent++
 		case follows && lag < severe && n.Takes(model.Edge):
 			prompt++
@@ -40,7 +40,8 @@ func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contac
 	}
 	for _, id := range late {
 		if prompt >= promptPerLate*spent && !r.crowded[id] && !surges(contacts) {
-			r.blame(id, cmp.Or(r.late[id].cause, slowFeed), lags[id])
+			was := r.late[id] // a slow feed is only a symptom, so any other cause keeps its name
+			r.late[id] = lateness{cmp.Or(was.cause, slowFeed), max(was.wait, lags[id]), was.roles | hampered(slowFeed)}
 		}
 	}
 }

@@ -58,3 +58,23 @@ func TestFeedsThatLoadHoldsBackMoveLittleOrNothing(t *testing.T) {
 	}
 	require.Equal(t, ids{8, 9}, c.demoted(), "each has passed its load on to the next")
 }
+
+func TestASlowDiskCostsANodeItsConsumersOnlyIfTheyAreHarmed(t *testing.T) {
+	for seed := range uint64(8) {
+		c, behind := newCourt(9, seed), ms
+		c.report = func(id model.NodeID, contact *Contact) {
+			if contact.Vitals.Behind = c.noise(); id == 4 {
+				contact.Vitals.Behind, contact.Vitals.Progress.Disk = behind, time.Minute
+			}
+		}
+		c.run(time.Minute)
+		require.Equal(t, model.AllRoles&^model.Edge, c.view.Nodes[3].Relieved)
+		if seed%2 == 0 {
+			behind = time.Second
+		} else {
+			c.slowLinks(4, 400*ms)
+		}
+		c.run(DownAfter)
+		require.Equal(t, model.AllRoles, c.view.Nodes[3].Relieved)
+	}
+}

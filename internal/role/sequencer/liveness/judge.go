@@ -37,8 +37,10 @@ type Judge struct {
 
 // Standing is what a Judge thinks of a node.
 type Standing struct {
-	// Weight is the part of its share of hosts that it may be given. It rises from 0 once the node is neither down nor demoted.
+	// Weight is the part of its share of hosts that it may be given. It rises from 0 once the node is not down, demoted or overloaded.
 	Weight float64
+	// Overloaded says that it has more hosts than it can carry as promptly as its peers do.
+	Overloaded bool
 	// Debt is how long it has been late, in proportion to the delay. It counts as that much silence would.
 	Debt time.Duration
 	// Heard is for how long it has been alive without a break.
@@ -47,9 +49,13 @@ type Standing struct {
 
 type record struct {
 	Standing
-	cause    string // why it is late now, if it is
-	demoted  bool   // in the view
-	silent   bool
+	cause   string // why it is late now, if it is
+	demoted bool   // in the view
+	silent  bool
+	strain  strain
+	// harm is the Debt for each role alone, and hampered are those that a demotion takes whatever its cause.
+	harm     map[model.Roles]time.Duration
+	hampered model.Roles
 	setbacks int
 	rested   time.Time // when its rest ends
 	away     time.Time // when it was last down or demoted
@@ -59,7 +65,8 @@ func (r *record) rest() time.Duration { return rests.After(r.setbacks) }
 
 // Observe takes the newest heartbeats. Call it many times a second.
 func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.NodeID]Contact) {
-	late, stranded := findLate(view, contacts, j.Standings())
+	found, stranded := findLate(view, contacts, j.Standings())
+	slow := found.slowReaders()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.stranded = stranded
@@ -68,7 +75,7 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 	for _, n := range view.Nodes {
 		r := known[n.ID]
 		if r == nil {
-			r = new(record)
+			r = &record{harm: map[model.Roles]time.Duration{}}
 		}
 		j.records[n.ID] = r
 		c, heard := contacts[n.ID]
@@ -82,24 +89,34 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 	}
 	for _, n := range view.Nodes {
 		r := j.records[n.ID]
-		r.charge(elapsed, late[n.ID], now.Sub(j.returned))
+		r.charge(elapsed, found.late[n.ID], now.Sub(j.returned))
+		r.Overloaded, r.Weight = r.strain.observe(slow[n.ID], elapsed, now)
 		r.follow(now, n)
 		if !r.silent && contacts[n.ID].Vitals.Progress.Uptime <= startUp {
-			r.Debt, r.setbacks, r.rested = 0, 0, now // an operator who mends a machine restarts it
+			r.Debt, r.setbacks, r.rested, r.strain = 0, 0, now, strain{} // an operator who mends a machine restarts it
 		}
 	}
 }
 
 func (r *record) charge(elapsed time.Duration, late lateness, sinceOutage time.Duration) {
-	if r.cause = late.cause; r.cause == "" {
-		r.Debt = max(0, r.Debt-elapsed/payBack)
-		return
+	grown := func(debt time.Duration, isLate bool) time.Duration {
+		if !isLate {
+			return max(0, debt-elapsed/payBack)
+		}
+		more := time.Duration(float64(elapsed) * min(1, late.wait.Seconds()/severe.Seconds()))
+		if late.cause != noOutside { // which one slow host can bring about
+			more = max(more, min(catchUp*elapsed, min(late.wait, sinceOutage)-debt))
+		}
+		return min(debt+more, LostAfter)
 	}
-	more := time.Duration(float64(elapsed) * min(1, late.wait.Seconds()/severe.Seconds()))
-	if r.cause != noOutside { // which one slow host can bring about
-		more = max(more, min(catchUp*elapsed, min(late.wait, sinceOutage)-r.Debt))
+	if r.cause, r.Debt = late.cause, grown(r.Debt, late.cause != ""); !r.demoted {
+		r.hampered = 0
 	}
-	r.Debt = min(r.Debt+more, LostAfter)
+	for role := model.Ingest; role <= model.Edge; role <<= 1 {
+		if r.harm[role] = min(grown(r.harm[role], late.roles.Has(role)), r.Debt); r.harm[role] >= DownAfter {
+			r.hampered |= role
+		}
+	}
 }
 
 // follow keeps the record in step with the verdicts.
@@ -111,7 +128,7 @@ func (r *record) follow(now time.Time, n model.Node) {
 	if r.demoted = n.Degraded != ""; r.demoted || n.Down {
 		r.away = now
 	}
-	r.Weight = min(1, now.Sub(r.away).Seconds()/(2*r.rest()).Seconds())
+	r.Weight = min(r.Weight, now.Sub(r.away).Seconds()/(2*r.rest()).Seconds())
 }
 
 // Stranded reports whether no reader of hosts reaches enough of the stores that are up.
@@ -161,22 +178,28 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 		}
 		nodes[i].Relieved = 0
 	}
-	relieve(view)
+	j.relieve(view)
 	return nodes
 }
 
-// relieve takes from the demoted nodes each role that their cause hampers, and that the cluster can do without them.
-func relieve(view *model.View) {
+// relieve takes from the demoted nodes each role that their faults hamper, and that the cluster can do without them.
+func (j *Judge) relieve(view *model.View) {
 	nodes := view.Nodes
+	harmed := func(n model.Node) model.Roles {
+		if r := j.records[n.ID]; r != nil && n.Degraded != "" {
+			return r.hampered | hampered(n.Degraded)
+		}
+		return hampered(n.Degraded)
+	}
 	for role := model.Ingest; role <= model.Edge; role <<= 1 {
 		able := view.Spread(func(n *model.Node) bool {
-			return !hampered(n.Degraded).Has(role) && n.Takes(role) && (role != model.Store || !n.Full) && (role != model.Sequencer || n.Voter) && !view.Far(*n)
+			return !harmed(*n).Has(role) && n.Takes(role) && (role != model.Store || !n.Full) && (role != model.Sequencer || n.Voter) && !view.Far(*n)
 		})
 		if able.Stores == 0 || role == model.Store && !able.Covers(view.Need()) {
 			continue
 		}
 		for i, n := range nodes {
-			nodes[i].Relieved |= n.Roles & role & hampered(n.Degraded)
+			nodes[i].Relieved |= n.Roles & role & harmed(n)
 		}
 	}
 }

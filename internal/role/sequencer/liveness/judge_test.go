@@ -138,7 +138,7 @@ func TestALaggingNodeIsDemotedUntilItKeepsUp(t *testing.T) {
 			c.run(5 * time.Second)
 			inflict(c, victim)
 			c.until(t, 1100*ms, victim)
-			kept := map[string]model.Roles{"outside": model.Store}[name]
+			kept := map[string]model.Roles{"outside": model.Store, "disk": model.Edge}[name]
 			require.Equal(t, model.AllRoles&^kept, c.view.Nodes[victim-1].Relieved, name)
 			c.run(time.Minute)
 			require.Equal(t, ids{victim}, c.demoted(), name)
@@ -351,7 +351,7 @@ func TestTwoNodesOfThreeThatAilDifferentlyEachLoseWhatTheyCannotDo(t *testing.T)
 		c.report = func(id model.NodeID, contact *Contact) { ail(id, &contact.Vitals.Progress) }
 		c.until(t, 2*time.Second, 2, 3)
 		c.run(time.Minute)
-		require.Equal(t, []model.Roles{0, model.AllRoles &^ model.Store, model.AllRoles}, []model.Roles{c.view.Nodes[0].Relieved, c.view.Nodes[1].Relieved, c.view.Nodes[2].Relieved})
+		require.Equal(t, []model.Roles{0, model.AllRoles &^ model.Store, model.AllRoles &^ model.Edge}, []model.Roles{c.view.Nodes[0].Relieved, c.view.Nodes[1].Relieved, c.view.Nodes[2].Relieved})
 	}
 }
 

@@ -42,6 +42,8 @@ func hampered(cause string) model.Roles {
 		return model.AllRoles &^ model.Store
 	case slowFeed: // leading may be what is too much for it, and would be for the next
 		return model.AllRoles &^ model.Sequencer
+	case SlowDisk: // live consumers are served from memory, but repairs need the disk
+		return model.AllRoles &^ model.Edge
 	case noStores:
 		return model.Ingest | model.Edge
 	}
@@ -52,6 +54,8 @@ func hampered(cause string) model.Roles {
 type lateness struct {
 	cause string
 	wait  time.Duration
+	// roles are those that this cause hampers, or a lesser one.
+	roles model.Roles
 }
 
 // reports is what the nodes that can be judged have lately said.
@@ -61,14 +65,14 @@ type reports struct {
 	demoted, crowded map[model.NodeID]bool
 }
 
-// findLate returns the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
+// findLate finds the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 // It also reports whether late links leave every reader too few stores.
-func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) (_ map[model.NodeID]lateness, stranded bool) {
+func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) (_ reports, stranded bool) {
 	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
 	throng := throng(view, contacts)
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
-			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && n.Degraded != slowFeed
+			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && n.Degraded != slowFeed && (n.Degraded != SlowDisk || !n.Takes(model.Edge))
 			r.crowded[n.ID] = c.Vitals.MayFillLink() || c.Vitals.Consumers > throng
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
@@ -76,10 +80,10 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 		}
 	}
 	stranded = r.compareLinks(view, floor, standings)
-	r.compare(SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
-	r.compare(noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
+	r.compare(view, SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
+	r.compare(view, noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
 	r.compareFeeds(view, contacts, floor)
-	return r.late, stranded
+	return r, stranded
 }
 
 // throng is the number of consumers beyond which an edge's late links say nothing against it: a third more than it would have
@@ -102,9 +106,11 @@ func (r reports) own(wait time.Duration, id model.NodeID) time.Duration {
 }
 
 func (r reports) blame(id model.NodeID, cause string, wait time.Duration) {
-	if wait > r.late[id].wait {
-		r.late[id] = lateness{cause, wait}
+	late := r.late[id]
+	if late.roles |= hampered(cause); wait > late.wait {
+		late.cause, late.wait = cause, wait
 	}
+	r.late[id] = late
 }
 
 // isLate asks more of a demoted node, which has no work, or a fault that shows only under load would pass.
@@ -115,18 +121,26 @@ func isLate(wait, usual, floor time.Duration, demoted bool) bool {
 	return usual < severe && wait > floor+peerFactor*usual
 }
 
-// compare blames the nodes that wait much longer than the median of those that have measured a wait.
-func (r reports) compare(cause string, gauge func(control.Progress) time.Duration, floor time.Duration) {
+// usual is the median among the nodes that have measured a wait.
+func (r reports) usual(gauge func(control.Progress) time.Duration) time.Duration {
 	var waits []time.Duration
 	for _, p := range r.progress {
 		if wait := gauge(p); wait > 0 {
 			waits = append(waits, wait)
 		}
 	}
-	slices.Sort(waits)
-	for id, p := range r.progress {
-		if wait := r.own(gauge(p), id); wait > 0 && isLate(wait, waits[(len(waits)-1)/2], floor, r.demoted[id]) {
-			r.blame(id, cause, wait)
+	if slices.Sort(waits); len(waits) == 0 {
+		return 0
+	}
+	return waits[(len(waits)-1)/2]
+}
+
+// compare blames the nodes that wait much longer than is usual.
+func (r reports) compare(view *model.View, cause string, gauge func(control.Progress) time.Duration, floor time.Duration) {
+	usual := r.usual(gauge)
+	for _, n := range view.Nodes {
+		if wait := r.own(gauge(r.progress[n.ID]), n.ID); wait > 0 && isLate(wait, usual, floor, r.demoted[n.ID] || n.Degraded == cause) {
+			r.blame(n.ID, cause, wait)
 		}
 	}
 }

@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// A silent or late node loses movesPerStep hosts for each silenceStep, and the rest at liveness.LostAfter. So a pause
-	// costs a few hundred dials, and a loss still leaves time, within two seconds, to dial every host.
-	movesPerStep = 100
-	silenceStep  = 300 * time.Millisecond
-	everything   = math.MaxInt32
+	// A silent or late node loses movesPerCore hosts in each silenceStep for each core of the other readers, but at least movesPerStep,
+	// and the rest at liveness.LostAfter. So a pause costs those a twentieth of their time, and a large cluster does not wait to dial.
+	movesPerCore, movesPerStep = 25, 100
+	silenceStep                = 300 * time.Millisecond
+	everything                 = math.MaxInt32
 
 	// Without a fault, hosts move once in a round: drainMoves from a node that an operator empties,
 	// or else slowMoves to nodes with less than their share.
@@ -134,5 +134,11 @@ func (c Cluster) allowance(n model.Node) int {
 	if !mayReturn(n) || n.Draining || trouble >= liveness.LostAfter || Superseded(c.View, n) {
 		return everything
 	}
-	return movesPerStep * int(trouble/silenceStep)
+	cores := 0
+	for _, other := range c.View.Nodes {
+		if other.Takes(model.Ingest) && c.Sound(other.ID) {
+			cores += c.Contacts[other.ID].Vitals.Progress.Cores
+		}
+	}
+	return max(movesPerStep, movesPerCore*cores) * int(trouble/silenceStep)
 }

@@ -354,3 +354,41 @@ func TestALostNodesHostsPassOverAFewReadersThatAreFailingToo(t *testing.T) {
 		require.Equal(t, passed, y.count(2) == before, nodes)
 	}
 }
+
+func TestAnOverloadedReaderGivesUpTrafficAndIsGivenNoOrphans(t *testing.T) {
+	y := newYard(9, 9000)
+	y.run(10 * time.Second)
+	hosts, before := y.holds(2)
+	y.Standings[2] = liveness.Standing{Overloaded: true}
+	require.Less(t, y.run(2*round), 2*slowMoves)
+	_, after := y.holds(2)
+	require.InDelta(t, before*4/9, after, before/20)
+
+	y.setDown(1, liveness.Contact{Gone: true})
+	y.run(ms)
+	require.Less(t, y.count(2), hosts)
+}
+
+func TestAHostThatOverloadsItsReaderByItselfIsNotPassedAround(t *testing.T) {
+	y := newYard(3, 300)
+	y.hosts[0].Cost = 2_000_000 * model.EventCost
+	y.run(10 * time.Second)
+	reader := y.hosts[0].Node
+	y.Standings[reader] = liveness.Standing{Overloaded: true}
+	y.run(time.Minute)
+	require.Equal(t, reader, y.hosts[0].Node)
+}
+
+func TestSurvivorsWithManyCoresDialALostZonesHostsSooner(t *testing.T) {
+	y := newYard(9, 30_000)
+	for id := range y.Contacts {
+		y.Contacts[id] = liveness.Contact{Vitals: control.Vitals{Progress: control.Progress{Cores: 8}}}
+	}
+	y.run(5 * time.Second)
+	for id := range model.NodeID(3) {
+		y.setDown(id+1, liveness.Contact{Silence: liveness.DownAfter + ms})
+	}
+	require.Greater(t, y.run(25*ms), 7000)
+	y.run(silenceStep)
+	require.Zero(t, y.count(1)+y.count(2)+y.count(3))
+}

@@ -16,23 +16,29 @@ const (
 	roundsToMoveAll = 20
 	// Leading costs about as much as reading one part in leadersPart of the traffic, and every event waits for it.
 	leadersPart = 8
+	// An overloaded reader gives up one part in overloadPart of its traffic in a round.
+	overloadPart = 3
 )
 
 // reader is a node that takes hosts.
 type reader struct {
-	id      model.NodeID
-	weight  float64
-	sockets int
-	leads   bool
-	shaky   bool       // it is on its way to a verdict, and most are not
-	hosts   []HostLoad // those that it had at first
-	cost    int64
-	count   int // of its hosts, after the moves so far
-	given   int // of those, the ones that it has yet to dial
+	id         model.NodeID
+	weight     float64
+	sockets    int
+	leads      bool
+	shaky      bool // it is overloaded or on its way to a verdict, and most are not
+	overloaded bool
+	hosts      []HostLoad // those that it had at first
+	cost       int64
+	leading    int64 // what leading costs it
+	count      int   // of its hosts, after the moves so far
+	given      int   // of those, the ones that it has yet to dial
 }
 
 // weighed is what an amount comes to on this reader. With no weight, even nothing is too much.
 func (r *reader) weighed(amount int64) float64 { return float64(amount+1) / r.weight }
+
+func (r *reader) burden() int64 { return r.cost + r.leading }
 
 func (r *reader) free() int { return r.sockets - r.count }
 
@@ -60,12 +66,12 @@ func newPlacement(c Cluster) (p placement) {
 			if vitals.Throttle != 0 {
 				p.throttled, weight = true, 0
 			}
-			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
+			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, overloaded: c.Standings[n.ID].Overloaded, leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
 		}
 	}
 	mostSound := 2*model.Count(p.readers, func(r *reader) bool { return c.Sound(r.id) }) > len(p.readers)
 	for _, r := range p.readers {
-		r.shaky = mostSound && !c.Sound(r.id)
+		r.shaky = r.overloaded || mostSound && !c.Sound(r.id)
 	}
 	return p
 }
@@ -134,6 +140,28 @@ func (p *placement) deal(hosts []HostLoad) {
 	}
 }
 
+// shed takes busy hosts from the overloaded readers. One that is most of a reader's traffic stays, since it would overload the next.
+func (p *placement) shed() {
+	takers := slices.DeleteFunc(slices.Clone(p.readers), func(r *reader) bool { return r.shaky || r.weight == 0 })
+	for _, from := range p.readers {
+		if !from.overloaded || len(takers) == 0 {
+			continue
+		}
+		keep, most := from.cost-from.cost/overloadPart, len(p.moves)+slowMoves
+		slices.SortFunc(from.hosts, worthiestFirst)
+		for _, h := range from.hosts {
+			if h.Cost < quietCost || from.cost-h.Cost < keep || len(p.moves) == most {
+				continue
+			}
+			to := slices.MinFunc(takers, func(a, b *reader) int { return cmp.Compare(a.weighed(a.burden()), b.weighed(b.burden())) })
+			if to.free() > 0 && p.suits(h, to.id) {
+				from.cost, from.count = from.cost-h.Cost, from.count-1
+				p.give(h, to)
+			}
+		}
+	}
+}
+
 // even makes one round of slow moves: of busy hosts, which even out the traffic in the fewest moves,
 // and then of quiet ones, since a lost node's must all be dialled. A reader that throttles is given none, and stops
 // all moves of quiet hosts. Its busy ones may still go, or it could never be rid of what it took over from a node that is back.
@@ -148,13 +176,15 @@ func (p *placement) even() {
 	for _, r := range p.readers {
 		leading += r.cost / leadersPart
 	}
-	burden := func(r *reader) int64 {
+	for _, r := range p.readers {
 		if r.leads && leading > smallCost {
-			return r.cost + leading
+			r.leading = leading
 		}
-		return r.cost
 	}
-	p.level(burden, busy, func(more, less float64) bool {
+	if p.shed(); len(p.moves) > 0 {
+		return
+	}
+	p.level((*reader).burden, busy, func(more, less float64) bool {
 		return more > 2*less || more > 1.2*less+smallCost
 	})
 	if !p.throttled {
