@@ -18,17 +18,27 @@ consumers: [{name: live, count: 1}]
 expect: {during_import: true}
 END
 flags=(--plc-url http://127.0.0.1:4000 --plc-unlimited --directory-mirror --allow-private-hosts --join 127.0.0.1:2480)
-serve() { exec taskset -c "${RELAY_CPUS:-0-7}" "$1" serve "${flags[@]}" --data "$work/data" --memory 8GiB --cluster-listen 127.0.0.1:2480 --keep-records $kept >"$work/log" 2>&1; }
+serve() { exec taskset -c "${RELAY_CPUS:-0-7}" "$1" serve "${flags[@]}" --data "$work/data" --memory 8GiB --cluster-listen 127.0.0.1:2480 --keep-records $kept >>"$work/log" 2>&1; }
 serve "$program" &
 node=$!
 until grep -q "waiting for a cluster" "$work/log"; do sleep 0.1; done
 "$program" cluster init --url $relay >/dev/null || exit
+add_stores() {
+	stores=()
+	for ((i = 1; i < ${STORES:-1}; i++)); do
+		taskset -c "${RELAY_CPUS:-$((8 * i + 8))-$((8 * i + 15))}" "$1" serve "${flags[@]}" --data "$work/store$i" --memory 8GiB --roles store \
+			--listen 127.0.0.1:$((2471 + i)) --cluster-listen 127.0.0.1:$((2481 + i)) >>"$work/log" 2>&1 &
+		stores+=($!)
+	done
+}
+add_stores "$program"
 "$tools/driftsim" run --relay $relay --listen 127.0.0.1:4000 --data "$work" "$work/scenario.yaml" >"$work/simulator" 2>&1 &
 simulator=$!
 if [ "${2:-}" = purge ]; then
 	RELAY=$program "$tools/backfill" $relay $node import org.example.rare.entry all members withdraw || exit
 	sleep 5
-	kill $node && wait $node
+	kill $node "${stores[@]}" && wait $node "${stores[@]}"
+	add_stores "$tools/hasty"
 	serve "$tools/hasty" &
 	node=$!
 	timeout 600 sh -c "until grep -m1 -o 'have left the kept files.*' $work/log; do sleep 0.2; done"

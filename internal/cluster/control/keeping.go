@@ -94,6 +94,8 @@ type KeptChange struct {
 	Imported *Imported `cbor:",omitempty"`
 	// Owed are accounts whose records are to come through the log.
 	Owed []string `cbor:",omitempty"`
+	// Purge begins one, up to that time.
+	Purge int64 `cbor:",omitempty"`
 	// Checked moves the background check on.
 	Checked *string `cbor:",omitempty"`
 	// Broken says that Add lacks rows of Remove that still count, and may have new deaths.

@@ -101,6 +101,8 @@ type Keeping struct {
 	Clean int64
 	// Purged is the latest that Clean has been. Deaths up to then may have left the files.
 	Purged int64
+	// Purging is the time up to which deaths are to be applied to every file.
+	Purging int64 `cbor:",omitempty"`
 	// Imported is the seq of the last imported row.
 	Imported int64
 	Import   ImportProgress
@@ -115,6 +117,9 @@ type Keeping struct {
 	// LostAccounts had rows in files that were lost. The last of those was mended while the files went up to LostThrough.
 	LostAccounts, LostThrough int64 `cbor:",omitempty"`
 }
+
+// IsPurging reports whether a purge is under way.
+func (k *Keeping) IsPurging() bool { return k.Purging > k.Clean }
 
 // Lack counts the accounts whose records are owed, and the hosts that may have accounts which the relay does not know.
 type Lack struct{ Accounts, Hosts int64 }

@@ -55,6 +55,7 @@ type job func(ctx context.Context, state *control.KeptList) (more bool, err erro
 func (k *Keeper) Run(ctx context.Context) error {
 	k.library, k.metrics = newLibrary(k.Control, k.Net, k.Source, int64(k.FileBytes/4)), newMetrics(k.Metrics)
 	doubtFile.Handle(k.Net, k.noteDoubt)
+	renewFile.Handle(k.Net, k.newRenewer().renew)
 	putFile.Handle(k.Net, k.receive)
 	for k.await(ctx, true) {
 		term, end := context.WithCancel(ctx)

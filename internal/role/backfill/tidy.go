@@ -1,29 +1,29 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/system/wait"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
 	// A round rests filePause for each file that it has listed, and spends at most roundTime on files that are not merged.
 	filePause, roundTime = 200 * time.Microsecond, time.Minute
-	// mostRenewals run at once, where memory allows.
-	mostRenewals = 4
+	// searchedFiles are noted in one entry of the log.
+	searchedFiles = 128
 )
 
 // tidier merges small files, makes digests, mends losses, and writes again those with rows that are redacted, dead or no longer kept.
 type tidier struct {
 	*Keeper
-	purge      *deaths // while those are applied to every file
 	purgeBegan time.Time
 	goneSince  map[model.ExtentID]time.Time
 }
@@ -43,27 +43,19 @@ func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, fail
 	more, failed = t.digestNext(ctx, state, &tiers)
 	failed = errors.Join(failed, t.planPurge(ctx, state, files))
 	for _, run := range slices.Backward(records.Merges(files, t.FileBytes)) {
-		if err := t.rewrite(ctx, state, placed[run[0]:run[1]]); err != nil {
+		if err := t.rewrite(ctx, state, placed[run[0]:run[1]], nil); err != nil {
 			failed = err
 		}
 		placed = slices.Delete(placed, run[0], run[1])
 	}
-	began := time.Now()
-	for _, due := range []func(*control.PlacedFile) bool{
-		func(f *control.PlacedFile) bool { return f.Redactions < state.Bounds.Redactions.Made },
-		func(f *control.PlacedFile) bool {
-			return f.Redactions == state.Bounds.Redactions.Made && t.outdated(state, f)
-		},
-	} {
-		var renewals errgroup.Group // one that fails holds up no other
-		renewals.SetLimit(min(mostRenewals, max(1, int(t.Server.maxMemory/2/int64(t.FileBytes)))))
-		for i := 0; i < len(placed) && time.Since(began) < roundTime; i++ {
-			if due(&placed[i]) && !placed[i].Unheld {
-				renewals.Go(func() error { return t.renew(ctx, state, &placed[i]) })
-			}
+	placed = slices.DeleteFunc(placed, func(f control.PlacedFile) bool { return f.Unheld })
+	due, err := t.search(ctx, state, placed)
+	for _, f := range placed {
+		if f.Redactions == state.Bounds.Redactions.Made && (f.Epoch < state.Narrowed || f.Clean < state.Purging) {
+			due = append(due, f)
 		}
-		failed = errors.Join(failed, renewals.Wait())
 	}
+	failed = errors.Join(failed, err, t.renewAll(ctx, *state, due))
 	if !more {
 		wait.Sleep(ctx, time.Duration(len(files))*filePause)
 	}
@@ -92,41 +84,37 @@ func (t *tidier) listAll(ctx context.Context, tier uint8) (files []control.Place
 	return files, list, nil
 }
 
-func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files []model.KeptFile) error {
-	if t.purge.fit(state) && t.purge.through > state.Clean {
-		return nil
+// search returns the files that a new redaction may touch. It reads only the keys of the others, and notes that they are free of it.
+func (t *tidier) search(ctx context.Context, state *control.KeptList, files []control.PlacedFile) (touched []control.PlacedFile, failed error) {
+	made, began := state.Bounds.Redactions.Made, time.Now()
+	var unsearched []excerpt
+	for i := range files {
+		if files[i].Redactions < made {
+			unsearched = append(unsearched, excerpt{file: &files[i]})
+		}
 	}
-	if t.purge.fit(state) {
-		t.Log.Info("dead records have left the kept files", "took", time.Since(t.purgeBegan).Round(time.Millisecond), "rows", state.Rows)
+	for some := range slices.Chunk(unsearched, searchedFiles) {
+		var mu sync.Mutex
+		change := &control.KeptChange{Epoch: state.Epoch}
+		failed = cmp.Or(failed, inParallel(some, func(e *excerpt) error {
+			may, err := t.mayBeRedacted(ctx, state, e.file)
+			mu.Lock()
+			defer mu.Unlock()
+			if searched := e.file.KeptFile; may {
+				touched = append(touched, *e.file)
+			} else if searched.Redactions = made; err == nil {
+				change.Remove, change.Add = append(change.Remove, e.file.KeptFile), append(change.Add, searched)
+			}
+			return err
+		}))
+		if len(change.Add) > 0 {
+			failed = cmp.Or(failed, t.commit(ctx, change))
+		}
+		if time.Since(began) > roundTime {
+			break
+		}
 	}
-	t.purge, t.purgeBegan = nil, time.Now()
-	through := records.PurgeThrough(&state.Keeping, files, t.Server.maxMemory/records.DeathBytes)
-	if through == 0 {
-		return nil
-	}
-	purge := newDeaths(state, records.NewDeaths("", 0))
-	err := t.extend(ctx, purge, through)
-	if err == nil {
-		t.purge = purge
-	}
-	return err
-}
-
-func (t *tidier) outdated(state *control.KeptList, f *control.PlacedFile) bool {
-	return f.Epoch < state.Narrowed || t.purge != nil && f.Clean < t.purge.through
-}
-
-// renew reads only the keys of a file that a redaction does not touch.
-func (t *tidier) renew(ctx context.Context, state *control.KeptList, f *control.PlacedFile) error {
-	touched, err := t.mayBeRedacted(ctx, state, f)
-	if err != nil {
-		return err
-	} else if touched || t.outdated(state, f) {
-		return t.rewrite(ctx, state, []control.PlacedFile{*f})
-	}
-	searched := f.KeptFile
-	searched.Redactions = state.Bounds.Redactions.Made
-	return t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f.KeptFile}, Add: []model.KeptFile{searched}})
+	return touched, failed
 }
 
 func (t *tidier) mayBeRedacted(ctx context.Context, state *control.KeptList, f *control.PlacedFile) (bool, error) {
@@ -143,21 +131,21 @@ func (t *tidier) mayBeRedacted(ctx context.Context, state *control.KeptList, f *
 	return false, err
 }
 
-// rewrite makes one file of some that are adjacent.
-func (t *tidier) rewrite(ctx context.Context, state *control.KeptList, files []control.PlacedFile) (err error) {
+// rewrite makes one file of some that are adjacent. It applies the deaths of a purge, unless those are nil.
+func (k *Keeper) rewrite(ctx context.Context, state *control.KeptList, files []control.PlacedFile, purge *deaths) (err error) {
 	sieve, change := &records.Sieve{Keeping: &state.Keeping}, &control.KeptChange{Epoch: state.Epoch}
-	if t.purge != nil {
-		sieve.Deaths, sieve.AsOf = t.purge.Search(), t.purge.through
+	if purge != nil {
+		sieve.Deaths, sieve.AsOf = purge.Search(), purge.through
 	}
 	var rows records.Builder
 	var newStubs bool
 	merged := files[0].KeptFile
 	merged.Redactions, merged.Epoch = state.Bounds.Redactions.Made, state.Epoch
 	for _, f := range files {
-		if sieve.Redacted, err = t.redacted(ctx, state, f.Redactions); err != nil {
+		if sieve.Redacted, err = k.redacted(ctx, state, f.Redactions); err != nil {
 			return err
 		}
-		file, err := t.read(ctx, &f, 0, f.Size, records.Check)
+		file, err := k.read(ctx, &f, 0, f.Size, records.Check)
 		if err != nil {
 			return err
 		}
@@ -168,8 +156,8 @@ func (t *tidier) rewrite(ctx context.Context, state *control.KeptList, files []c
 	}
 	if merged.Clean = max(merged.Clean, sieve.AsOf); len(files) == 1 && !newStubs && rows.Rows() == int64(merged.Rows) {
 		change.Add = []model.KeptFile{merged}
-	} else if err := t.write(ctx, &rows, merged, change); err != nil {
+	} else if err := k.write(ctx, &rows, merged, change); err != nil {
 		return err
 	}
-	return t.commit(ctx, change)
+	return k.commit(ctx, change)
 }

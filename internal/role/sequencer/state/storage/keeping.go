@@ -112,14 +112,16 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 	}
 	if stay == 0 {
 		for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
-			m.retireKept(f)
+			m.removeKept(f)
 		}
 		k.Broken, k.Seq, k.Through, k.Owing, k.Unfit = k.Epoch, m.Totals.Head, now, false, 0
 	}
 }
 
 // nextEpoch keeps up with the ids of extents, whose jump after a restore thus leaves every earlier epoch behind.
-func (m *Machine) nextEpoch() { m.kept.Epoch = max(m.kept.Epoch, uint64(m.Totals.LastExtent)) + 1 }
+func (m *Machine) nextEpoch() {
+	m.kept.Epoch, m.kept.Purging = max(m.kept.Epoch, uint64(m.Totals.LastExtent))+1, 0
+}
 
 // skipImported keeps the seqs of imports up with the clock. A cursor from a history that is gone thus lies before all new rows.
 func (m *Machine) skipImported() {
@@ -162,6 +164,8 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	switch k.Unfit += c.Unfit; {
 	case c.Lost:
 		m.importAgain()
+	case c.Purge != 0:
+		k.Purging = c.Purge
 	case c.Checked != nil:
 		k.Checked = *c.Checked
 	case c.Broken:

@@ -114,29 +114,39 @@ func (m *Machine) canSwapKept(c *control.KeptChange) bool {
 }
 
 func (m *Machine) swapKept(c *control.KeptChange) {
-	staying := map[model.ExtentID]model.Shelving{}
 	for _, f := range c.Remove {
-		if !hasFile(c.Add, f.ID) {
-			m.retireKept(f)
-			continue
+		if !slices.ContainsFunc(c.Add, func(next model.KeptFile) bool { return next.Tier == f.Tier && next.Last == f.Last }) {
+			m.removeKept(f)
 		}
-		staying[f.ID] = m.keptFile(new(f.Object())).Shelving
-		m.unlistKept(f)
 	}
 	for _, f := range c.Add {
-		var stays bool
-		if f.Shelving, stays = staying[f.ID]; !stays {
-			f.History = m.Totals.History.ID
-		}
-		m.kept.count(&f, +1)
-		tier := &m.kept.tiers[f.Tier]
-		*tier = slices.Insert(*tier, tier.above(f.After), f)
-		m.Write.Blind.Set(keptKey(&f), codec.Marshal(&f))
+		m.listKept(f)
 	}
 	m.kept.Drafts = slices.DeleteFunc(m.kept.Drafts, func(d keptDraft) bool { return hasFile(c.Add, d.ID) })
 }
 
-func (m *Machine) unlistKept(f model.KeptFile) {
+// listKept puts a file in the place of any that ends at the same seq, so that the tier's others need not move.
+func (m *Machine) listKept(f model.KeptFile) {
+	tier := &m.kept.tiers[f.Tier]
+	f.Shelving = model.Shelving{History: m.Totals.History.ID}
+	if i := tier.above(f.Last - 1); i == len(*tier) || (*tier)[i].Last != f.Last {
+		*tier = slices.Insert(*tier, i, f)
+	} else {
+		old := (*tier)[i]
+		if old.ID == f.ID {
+			f.Shelving = old.Shelving
+		} else {
+			m.retireKept(old)
+		}
+		m.kept.count(&old, -1)
+		(*tier)[i] = f
+	}
+	m.kept.count(&f, +1)
+	m.Write.Blind.Set(keptKey(&f), codec.Marshal(&f))
+}
+
+func (m *Machine) removeKept(f model.KeptFile) {
+	m.retireKept(f)
 	tier := &m.kept.tiers[f.Tier]
 	i := tier.above(f.After)
 	m.kept.count(&(*tier)[i], -1)

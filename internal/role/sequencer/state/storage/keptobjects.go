@@ -59,10 +59,9 @@ func (m *Machine) changeKeptObject(s *model.Segment, change func()) {
 	m.storeKept()
 }
 
-// retireKept leaves the file's object to the next full sweep.
+// retireKept takes a file that is still listed. It leaves its object to the next full sweep.
 func (m *Machine) retireKept(f model.KeptFile) {
 	s := m.keptObject(new(f.Object()))
-	m.unlistKept(f)
 	if m.dropSegmentExtent(s); len(s.Uploads) > 0 { // any later redaction may cover some of its rows
 		m.changeKeptObject(s, func() {
 			*s = model.Segment{Last: s.Last, LastTime: m.Totals.Now, Redactions: math.MaxUint64, Uploads: m.retireUploads(s)}

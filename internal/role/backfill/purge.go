@@ -1,0 +1,130 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// mostRenewals run at once on a store, where memory allows.
+	mostRenewals = 4
+	// renewTime is ample for a store to read a purge's deaths, and to write a file. It forgets them after as long without one.
+	renewTime = 5 * time.Minute
+)
+
+// renewFile has a store write a file again. A purge does that to all of them, so the keeper shares the work out.
+var renewFile = rpc.Method[renewal, control.None]{Name: "backfill.RenewFile", Lane: rpc.Bulk}
+
+type renewal struct {
+	State control.KeptList
+	File  control.PlacedFile
+}
+
+// planPurge records how far the next one goes, so that no other keeper begins it again.
+func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files []model.KeptFile) error {
+	if state.IsPurging() {
+		return nil
+	}
+	if !t.purgeBegan.IsZero() {
+		t.Log.Info("dead records have left the kept files", "took", time.Since(t.purgeBegan).Round(time.Millisecond), "rows", state.Rows)
+		t.purgeBegan = time.Time{}
+	}
+	through := records.PurgeThrough(&state.Keeping, files, t.Server.maxMemory/records.DeathBytes)
+	if through == 0 {
+		return nil
+	}
+	err := t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Purge: through})
+	if err == nil {
+		state.Purging, t.purgeBegan = through, time.Now()
+	}
+	return err
+}
+
+// renewAll gives each store the next file when it has ended one. A file or a store that fails holds up no other.
+func (t *tidier) renewAll(ctx context.Context, state control.KeptList, files []control.PlacedFile) error {
+	var lanes errgroup.Group
+	var taken atomic.Int64
+	state.Files = nil
+	began := time.Now()
+	lane := func(store model.Node) (failed error) {
+		ctx, cancel := context.WithTimeout(ctx, roundTime+renewTime)
+		defer cancel()
+		go t.cancelWhenDown(ctx, store.ID, cancel)
+		for i := taken.Add(1); int(i) <= len(files) && time.Since(began) < roundTime; i = taken.Add(1) {
+			if _, err := renewFile.Call(ctx, t.Net, store.Addr, &renewal{state, files[i-1]}); err != nil {
+				if failed = err; errors.Is(err, control.ErrKeepingMoved) || !wait.Sleep(ctx, idlePause) {
+					break
+				}
+			}
+		}
+		return failed
+	}
+	for range min(mostRenewals, len(files)) {
+		for _, n := range t.Control.View().Nodes {
+			if n.Takes(model.Store) {
+				lanes.Go(func() error { return lane(n) })
+			}
+		}
+	}
+	return lanes.Wait()
+}
+
+// renewer answers renewFile. It is safe for concurrent use.
+type renewer struct {
+	*Keeper
+	slots   *semaphore.Weighted
+	loading *semaphore.Weighted // guards the rest
+	purge   *deaths
+	through int64
+	idle    *time.Timer
+}
+
+func (k *Keeper) newRenewer() *renewer {
+	r := &renewer{Keeper: k, slots: semaphore.NewWeighted(max(1, k.Server.maxMemory/2/int64(k.FileBytes))), loading: semaphore.NewWeighted(1)}
+	r.idle = time.AfterFunc(renewTime, func() {
+		if r.loading.TryAcquire(1) {
+			r.purge = nil
+			r.loading.Release(1)
+		}
+	})
+	return r
+}
+
+func (r *renewer) renew(ctx context.Context, asked *renewal) (*control.None, error) {
+	if err := r.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.slots.Release(1)
+	purge, err := r.deathsOf(ctx, &asked.State)
+	if err != nil {
+		return nil, err
+	}
+	return &control.None{}, r.rewrite(ctx, &asked.State, []control.PlacedFile{asked.File}, purge)
+}
+
+// deathsOf gives nil unless a purge is under way.
+func (r *renewer) deathsOf(ctx context.Context, state *control.KeptList) (*deaths, error) {
+	if !state.IsPurging() {
+		return nil, nil
+	}
+	if err := r.loading.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.loading.Release(1)
+	defer r.idle.Reset(renewTime)
+	if !r.purge.fit(state) || r.through != state.Purging {
+		r.purge, r.through = newDeaths(state, records.NewDeaths("", 0)), state.Purging
+	}
+	return r.purge, r.extend(ctx, r.purge, r.through)
+}
