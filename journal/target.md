@@ -109,3 +109,7 @@ These 36 machines lay in three real zones. One stream carried about 200 MB/s wit
 - A drain fills the links, and does not wait for a minority. A consumer that has left the live ring is then a replay, with the least claim on its edge, and loses minutes until the drain ends. With a real window that costs it only time.
 - The budgets still swing between their floor and twice the mean, every 2 to 4 s. Hosts' own paces carry most of the flow, so the links stay nearly full.
 - Each hour had one node demoted for 5 s, for a link that the drain had filled. Its consumers went to one neighbour and never came back.
+
+## With slow readers relieved
+
+**The question.** Hosts now leave a reader that is far slower than its peers, a slow disk moves no consumers, and a lost node's hosts are dialled sooner. Does the target keep 2 s on nine machines that were not chosen? One machine cannot hold 100 M accounts five times under this load.
