@@ -72,9 +72,9 @@ func (w *world) work() (rendered float64, reads int64) {
 
 var keptForms = [][2]string{{"", ""}, {"", offerDeflate}, {"&compress=true", ""}}
 
-// startServed returns an edge whose 60 batches have been served live, and are now only in its files.
+// startKept returns an edge whose 60 batches have been served live, and are now only in its files.
 // Batch 30 has the one commit of accounts[5], and batch 50 one of accounts[4] that has no record.
-func startServed(t *testing.T) *world {
+func startKept(t *testing.T) *world {
 	w := startWorld(t, withTLS)
 	var live []*listener
 	for _, form := range keptForms {
@@ -94,17 +94,7 @@ func startServed(t *testing.T) *world {
 			l.expect(w.records(t, before), nil)
 		}
 	}
-	w.awaitFiled(t, render.Form{Records: true})
-	return w
-}
-
-var compressedRecords = []render.Form{{Records: true, Compression: render.Deflate}, {Records: true, Compression: render.Zstd}}
-
-// startKept is startServed after one replay of each form.
-func startKept(t *testing.T) *world {
-	w := startServed(t)
-	w.replayAll(t)
-	w.awaitFiled(t, compressedRecords...)
+	w.awaitFiled(t, render.Form{Records: true}, render.Form{Records: true, Compression: render.Deflate}, render.Form{Records: true, Compression: render.Zstd})
 	return w
 }
 
@@ -139,7 +129,7 @@ func (w *world) replayAll(t *testing.T) {
 	w.listen(t, "/subscribe?cursor=0&wantedCollections=test.feed.like", "").expect(w.records(t, 0), func(r record) bool { return r.Commit.Collection == "test.feed.like" })
 }
 
-func TestASecondReplayIsOnlyCopied(t *testing.T) {
+func TestAReplayOfWhatWasLiveIsOnlyCopied(t *testing.T) {
 	t.Parallel()
 	w := startKept(t)
 	rendered, reads := w.work()
@@ -153,7 +143,7 @@ func TestASecondReplayIsOnlyCopied(t *testing.T) {
 
 func TestReadersOfAPageShareItUntilNoneLooksAtIt(t *testing.T) {
 	t.Parallel()
-	w := startServed(t)
+	w := startKept(t)
 	form := render.Form{Records: true}
 	page := w.files.Find(form, 0)
 	reading := w.read(t, page)
@@ -166,16 +156,16 @@ func TestReadersOfAPageShareItUntilNoneLooksAtIt(t *testing.T) {
 	require.Nil(t, w.files.Reading(page))
 }
 
-func TestOfTheLiveFeedOnlyPlainRecordsAreKept(t *testing.T) {
+func TestFramesThatWereDeflatedLiveAreKept(t *testing.T) {
 	t.Parallel()
-	w := startServed(t)
-	for _, form := range compressedRecords {
-		require.Nil(t, w.files.Find(form, 0))
-	}
-	records := w.metrics.renders.WithLabelValues("records")
-	rendered, reads := testutil.ToFloat64(records), w.stores.reads.Load()
-	w.replayAll(t)
-	require.Equal(t, []any{rendered, reads}, []any{testutil.ToFloat64(records), w.stores.reads.Load()})
+	w := startWorld(t)
+	live := w.listen(t, "/", offerDeflate)
+	w.emit(t, w.commit(w.accounts[0], 1, 1000))
+	sent := live.message()
+	w.awaitFiled(t, render.Form{Compression: render.Deflate})
+	reads := w.stores.reads.Load()
+	require.Equal(t, sent, w.listen(t, "/?cursor=0", offerDeflate).message())
+	require.Equal(t, reads, w.stores.reads.Load())
 }
 
 func TestADamagedFileCostsOnlyTime(t *testing.T) {

@@ -310,8 +310,7 @@ func (s *search) render(source *block.Block, want render.Want) *entry {
 	if err == nil && b.Last < source.Last {
 		return s.finishShort(mine, b)
 	}
-	// Little of the live feed is read again. So of that only plain records are filed, from which their other forms can be made.
-	s.finish(mine, b, err, source.Seen.IsZero() || plain)
+	s.finish(mine, b, err, true)
 	s.pass(want.Form.Source(), source.Last)
 	return mine
 }
