@@ -24,5 +24,5 @@ Three more were only read, and were mended: a voter's snapshot waited behind a l
 
 ## What is left
 - While most consumers are late, large hosts that have returned still lose ground. To count their bytes would let a backlog whose dates are close together go around the budget.
-- A new reader's 4 s are enough for about 30 audit logs. A stranger with more accounts set aside can still cause a `#sync` for a new one.
+- A new reader's 4 s are enough for about 30 audit logs. A stranger with more accounts set aside could still cause a `#sync` for a new one, until [refusals came to wait for the log](waiting-for-audit-logs.md).
 - Kept records are dropped once too few stores are both up and not full, which fe87adbb looks for every 25 ms. So with one store of three full, even a short absence of another costs a whole import. That was only read.

@@ -178,15 +178,17 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 | The same, at 1165d25c, which mends that | 20,000 | 0 |
 | 12,000,001 to 12,006,000, at fe87adbb | 6,000 | 0 |
 | 12,006,001 to 12,020,000, with the same rules | 14,000 | 1: AC4, in 12007064 |
-| 13,000,001 to 13,020,000, at 0207232e, which mends that | 20,000 | 1: 13009404, the simulation's own. See what is left |
+| 13,000,001 to 13,020,000, at 0207232e, which mends that | 20,000 | 1: 13009404, the simulation's own |
 
 **AC4.** An account moved to an unknown host before any of its events was read, so the move was not followed. It was then taken down and restored, which announced it as active. A restore gave it a home only at a known host, so its check never came due.
 Now the restore makes that host a candidate, as a move does, and it must pass the same admission. `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` stages it.
 The end of a host's takedown does not: its accounts had homes, and lose them only if a host is turned away.
 
+**Seed 13009404.** An account of which nothing was read moved to a host, and wrote there before the relay came to it. Such an account is only listed, once a sweep has looked it up.
+The simulation's sweep lacked that lookup. `TestAnUnreadAccountThatWroteBeforeItsNewHostWasAddedIsListed` stages the case on whole nodes, and needed no mend. Both sweeps now sort a list by `policy.Compare`, and the seed passes.
+
 ## What is left
 
-- **Seed 13009404 fails,** with and without the mend of AC4. An account of which nothing was read moved to a host, and wrote there before the relay came to it. Such an account is only listed, once a sweep has looked it up. The product's sweep does that (`learn`), and the simulation's copy does not. With that lookup added in a scratch copy, the seed passes. Add it to the simulation, which will reshuffle the seeds. The case was not staged on whole nodes.
 - More seeds may find another rare cause. Draw them as the copy did.
 - [Moves of accounts that were never read](unseen-moves.md#what-is-left) have three open cases.
 - Commits that are parked when their account moves are dropped, though they passed the fence before the move. Letting them out first was weighed and not built. They would get their seqs once the relay knew of the move, and mostly of a new key, which P2 and P3 forbid: a consumer that checks them against the directory would refuse them.

@@ -40,4 +40,9 @@ type ListedAccount struct {
 
 // Dispute names accounts that a host has spoken for although their stored identity names another.
 // They do not flow through an outage of the directory. The leader keeps them in memory, so repeat it.
-var Dispute = rpc.Method[[]string, None]{Name: "sequencer.Dispute", Lane: rpc.Live}
+var Dispute = rpc.Method[[]string, DisputeReply]{Name: "sequencer.Dispute", Lane: rpc.Live}
+
+// DisputeReply lists the accounts whose audit logs are still to be read. Until then a stranger's refusal would be believed.
+type DisputeReply struct {
+	Unaudited []string `cbor:",omitempty"`
+}

@@ -186,7 +186,10 @@ func (l *loop) startQuestions(ctx context.Context, now time.Time) {
 
 func (l *loop) query(ctx context.Context, query *triage.Query) {
 	if len(query.Disputed) > 0 {
-		_, _ = control.Call(ctx, l.config.Control, control.Dispute, &query.Disputed) // the next query repeats it
+		query.Unaudited = query.Disputed
+		if reply, err := control.Call(ctx, l.config.Control, control.Dispute, &query.Disputed); err == nil { // or else the next query repeats it
+			query.Unaudited = reply.Unaudited
+		}
 	}
 	for {
 		answer, err := control.Call(ctx, l.config.Control, control.Identities, &query.DIDs)

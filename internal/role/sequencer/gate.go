@@ -117,15 +117,15 @@ func (g *gate) problem() (problem string, halted bool) {
 	return g.fence.Problem()
 }
 
-func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.None, error) {
-	o.identities.disputeHistory(*dids)
+func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.DisputeReply, error) {
+	unaudited := o.identities.disputeHistory(*dids)
 	g, now := o.fence, time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, did := range *dids {
 		g.fence.Dispute(did, now)
 	}
-	return &control.None{}, nil
+	return &control.DisputeReply{Unaudited: unaudited}, nil
 }
 
 func onlyGainsReaders(old, newer *model.View) bool {

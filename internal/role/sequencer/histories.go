@@ -13,22 +13,39 @@ import (
 // a rev, so it counts only if its host may once have been the account's. The directory's audit log tells.
 
 const (
-	// historyInterval paces the requests. A refusal whose account has no history yet is believed.
+	// historyInterval paces the requests. A refusal whose account has no history is believed.
 	historyInterval = 100 * time.Millisecond
 	mostHistories   = 1 << 14
 	mostUnread      = 256
+	// A directory that fails a request auditTries times, while it is otherwise well, has no such log to give.
+	auditTries = 5
 )
 
-// disputeHistory has the histories read of accounts for which another host has spoken. Its refusal follows some seconds later.
-func (ids *identities) disputeHistory(dids []string) {
+// audit is an account's history, as far as the directory has given it.
+type audit struct {
+	directory.History
+	queued, answered bool
+	failures         int
+}
+
+// disputeHistory has the histories read of accounts for which another host has spoken. It returns those whose refusals must wait for that.
+func (ids *identities) disputeHistory(dids []string) (unaudited []string) {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
 	for _, did := range dids {
-		if directory.IsPLC(did) && len(ids.unread) < mostUnread && !ids.histories.Contains(did) {
-			ids.histories.Add(did, new(directory.History))
-			ids.unread = append(ids.unread, did)
+		a, known := ids.histories.Get(did)
+		if !known {
+			a = &audit{answered: !directory.IsPLC(did)}
+		}
+		if !a.answered && !a.queued && len(ids.unread) < mostUnread {
+			ids.histories.Add(did, a)
+			a.queued, ids.unread = true, append(ids.unread, did)
+		}
+		if !a.answered && a.failures < auditTries {
+			unaudited = append(unaudited, did)
 		}
 	}
+	return unaudited
 }
 
 func (ids *identities) readHistory() error {
@@ -45,10 +62,12 @@ func (ids *identities) readHistory() error {
 		return nil
 	}
 	history, unanswered := ids.o.Directory.History(ids.o.ctx, did)
+	outage, _ := ids.o.directoryProblem()
+	failed := unanswered != nil && outage == ""
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	if *into = history; unanswered != nil {
-		ids.histories.Remove(did) // the next dispute asks again
+	if into.History, into.queued, into.answered = history, false, unanswered == nil; failed { // the next dispute asks again
+		into.failures++
 	}
 	return nil
 }
@@ -63,7 +82,7 @@ func (ids *identities) clearStrangers(claims model.Claims) (former []int) {
 		var history directory.History
 		ids.mu.Lock()
 		if known, ok := ids.histories.Get(c.DID); ok {
-			history = *known
+			history = known.History
 		}
 		ids.mu.Unlock()
 		switch {

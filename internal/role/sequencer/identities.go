@@ -33,7 +33,7 @@ type identities struct {
 	unapplied map[string]*model.Identity // the feed's last word, until the state has it
 	lookups   map[string]*lookup         // those that are running
 	foreseen  *simplelru.LRU[string, foreseen]
-	histories *simplelru.LRU[string, *directory.History]
+	histories *simplelru.LRU[string, *audit]
 	unread    []string // of those
 	overruled []string // a lookup has replaced the feed's word on them
 
@@ -49,7 +49,7 @@ type foreseen struct {
 func newIdentities(o *leadership) *identities {
 	ids := &identities{o: o, unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
 	ids.foreseen, _ = simplelru.NewLRU[string, foreseen](mostForeseen, nil) // fails only for a size below 1
-	ids.histories, _ = simplelru.NewLRU[string, *directory.History](mostHistories, nil)
+	ids.histories, _ = simplelru.NewLRU[string, *audit](mostHistories, nil)
 	return ids
 }
 

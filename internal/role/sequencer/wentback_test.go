@@ -101,13 +101,9 @@ func TestOnlyAFormerHostsRefusedCommitCanCauseASync(t *testing.T) {
 				return claims[0].Head.Rev != 0
 			}
 			require.True(t, believed(), "nothing speaks against it yet")
-			call(r, control.Dispute, []string{bob.DID})
-			r.eventually(func() bool {
-				ids.mu.Lock()
-				defer ids.mu.Unlock()
-				history, _ := ids.histories.Peek(bob.DID)
-				return len(ids.unread) == 0 && (len(history.All) > 0 || !c.audits)
-			})
+			unaudited := func() []string { return call(r, control.Dispute, []string{bob.DID, "did:web:example.com"}).Unaudited }
+			require.Equal(t, []string{bob.DID}, unaudited())
+			r.eventually(func() bool { return len(unaudited()) == 0 })
 			require.Equal(t, c.believed, believed())
 			require.Equal(t, c.former, len(former) == 1)
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -106,6 +107,8 @@ func (s *session) dispatch() {
 	if query := s.core.NextQuery(now); query != nil {
 		later(func() {
 			answer := s.storedIdentities(query.DIDs)
+			// The audit logs of every other account come only after the faults.
+			query.Unaudited = slices.DeleteFunc(slices.Clone(query.Disputed), func(did string) bool { return did[len(did)-1]%2 == 0 || s.now > faultTime })
 			s.core.Stored(query, answer, s.clock())
 		})
 	}

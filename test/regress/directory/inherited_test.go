@@ -40,6 +40,29 @@ func TestAStrangersCommitsThatWereSetAsideCauseNoSync(t *testing.T) {
 	})
 }
 
+// Their audit logs take a minute to read, which is longer than any reader keeps a frame.
+func TestAStrangerWithManyAccountsCausesNoSync(t *testing.T) {
+	withEitherReader(t, func(w *world, handOver func(*harness.Host)) {
+		accounts := make([]*atptest.Account, 600)
+		for i := range accounts {
+			accounts[i] = atptest.NewAccount(fmt.Sprint("new", i))
+			w.publish(accounts[i], w.home)
+		}
+		for _, a := range accounts {
+			w.post(a, w.other)
+		}
+		firsts := map[*atptest.Account]harness.Event{}
+		for i := 0; i < len(accounts); i += 10 {
+			firsts[accounts[i]] = w.post(accounts[i], w.home)
+		}
+		handOver(w.other)
+		time.Sleep(3 * time.Minute)
+		for a, first := range firsts {
+			w.requireCommits(a.DID, first, w.post(a, w.home))
+		}
+	})
+}
+
 func TestCommitsThatAMoveOvertookGiveASyncThoughTheFirstIsDaysOld(t *testing.T) {
 	for _, chainBegun := range []bool{false, true} {
 		t.Run(fmt.Sprint("chainBegun=", chainBegun), func(t *testing.T) {
@@ -56,6 +79,17 @@ func TestCommitsThatAMoveOvertookGiveASyncThoughTheFirstIsDaysOld(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestAFormerHostsCommitsGiveASyncThoughAuditLogsKeepFailing(t *testing.T) {
+	withEitherReader(t, func(w *world, handOver func(*harness.Host)) {
+		w.auditsFail.Store(true)
+		a := w.moveAfterAnOldCommit()
+		w.post(a, w.other)
+		w.requireCommits(a.DID, w.post(a, w.home))
+		handOver(w.other)
+		harness.Follow(w.t, w.nodes[0].URL, 0).Await(w.t, "a #sync", func(got harness.History) bool { return len(got.Of(a.DID, harness.Sync)) > 0 })
+	})
 }
 
 func TestAnOldCommitAndAStrayThatWereSetAsideCauseNoSync(t *testing.T) {

@@ -27,6 +27,7 @@ type directory struct {
 	began          time.Time
 	polls          atomic.Int64
 	down, noAudits atomic.Bool
+	auditsFail     atomic.Bool
 
 	mu  sync.Mutex
 	ops []operation
@@ -82,6 +83,8 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case document == nil, audit && d.noAudits.Load():
 		w.WriteHeader(http.StatusNotFound)
+	case audit && d.auditsFail.Load():
+		w.WriteHeader(http.StatusInternalServerError)
 	case audit:
 		fmt.Fprintf(w, "[%s]", strings.Join(log, ","))
 	default:

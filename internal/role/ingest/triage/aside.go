@@ -1,7 +1,6 @@
 package triage
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -25,8 +24,6 @@ const (
 	probesPerTick               = 1024
 	// A host's probes make four lookups a second, after a burst of 20.
 	probeCost, probesAllowed = 250 * time.Millisecond, 5 * time.Second
-	// The sequencer has auditTime to learn whether the account has ever had this host, before it gets a refusal.
-	auditTime = 4 * time.Second
 )
 
 // aside is what one host has set aside for one account.
@@ -44,7 +41,7 @@ type aside struct {
 	answered uint64    // the core's serial when that was asked for
 	awaited  bool      // a barrier waits for a newer answer
 	failing  time.Time // since when readings have brought nothing
-	disputed time.Time // since when answers have named another host, while the refusal is still to come
+	audited  bool      // at the last query, the sequencer could tell a former host's refusal from a stranger's
 
 	since, next time.Time // when gone last grew; when to ask or read again
 }
@@ -173,13 +170,16 @@ func (c *Core) addGone(a *aside, place model.SetAside, now time.Time) {
 
 // refuseForNow refuses a doubted item, and has it read again if the directory changes its answer.
 // A notice from another's host is not, since it would be stale by then.
+// Any host can copy a rev, so until the sequencer has the audit log, that is left to a second refusal.
 func (c *Core) refuseForNow(it *Item, now time.Time) {
 	place := it.place()
-	place.Refused = true
-	if it.Err == nil && (it.signed() || !place.Foreign) {
+	place.Refused = !place.Foreign || place.Rev == 0 || it.line.stall.audited
+	if !place.Refused || it.Err == nil && (it.signed() || !place.Foreign) {
 		// Joined to events that are due, one that has just been read again would be so for ever.
 		if a := c.asideFor(it, place.DID, place.From); a != nil && (!it.again || !a.due) {
-			c.addGone(a, place, now)
+			if c.addGone(a, place, now); !place.Refused {
+				it.Event.Rev = 0
+			}
 		}
 	}
 	it.refuse(it.doubt)
@@ -234,7 +234,7 @@ func (c *Core) outlive(it *Item, now time.Time) {
 
 func (c *Core) clearGone(a *aside) {
 	a.gone, a.due, a.awaited, a.failing = model.SetAside{DID: a.gone.DID}, false, false, time.Time{}
-	a.disputed = time.Time{}
+	a.audited = false
 	c.batcher.record(a)
 }
 
@@ -290,15 +290,17 @@ func (c *Core) review(a *aside, id identity, asked uint64, now time.Time) {
 	if asked < a.answered {
 		return
 	}
-	was, disputed := a.due, cmp.Or(a.disputed, now)
-	a.answered, a.awaited, a.due, a.disputed = asked, false, due, time.Time{}
+	was := a.due
+	a.answered, a.awaited, a.due = asked, false, due
 	switch foreign := !named && id != (identity{}); {
 	case a.due && !was:
 		a.next = now
 		c.enrolRereading(a.source)
-	case foreign && !a.gone.Refused && now.Sub(disputed) < auditTime:
-		a.gone.Foreign, a.disputed, a.next = true, disputed, now.Add(shortestProbe)
-		c.batcher.record(a)
+	case foreign && !a.gone.Refused && !a.audited:
+		if !a.gone.Foreign {
+			a.gone.Foreign, a.next = true, now.Add(shortestProbe)
+			c.batcher.record(a)
+		}
 	case foreign && (!a.gone.Foreign || !a.gone.Refused):
 		a.gone.Foreign = true
 		c.refuseGone(a, errWrongHost, now)

@@ -45,6 +45,7 @@ type stall struct {
 	unanswered time.Time // since when lookups have got no answer
 	followed   bool      // the change feed keeps the stored identity current
 	looking    bool      // a lookup is queued or running
+	audited    bool      // as an aside's
 	denied     bool      // the last answer left events in doubt
 }
 
@@ -61,11 +62,24 @@ type Query struct {
 	DIDs []string
 	// Disputed are those for which a host has spoken that their identity does not name.
 	Disputed []string
-	lines    []*line
-	began    time.Time
-	serial   uint64
+	// Unaudited is for the caller to set, to those of Disputed whose audit logs the sequencer has yet to read.
+	Unaudited []string
+	lines     []*line
+	began     time.Time
+	serial    uint64
 	// redactions had been made by then.
 	redactions uint64
+}
+
+func (q *Query) audited() map[string]bool {
+	audited := make(map[string]bool, len(q.Disputed))
+	for _, did := range q.Disputed {
+		audited[did] = true
+	}
+	for _, did := range q.Unaudited {
+		delete(audited, did)
+	}
+	return audited
 }
 
 func (c *Core) query(l *line) {
@@ -106,7 +120,7 @@ func (c *Core) NextQuery(now time.Time) *Query {
 	for i := range n {
 		q.lines[i] = c.queries.pop()
 		q.DIDs[i] = q.lines[i].did
-		if a := q.lines[i].gone(); q.lines[i].elsewhere() || a != nil && !a.disputed.IsZero() {
+		if a := q.lines[i].gone(); q.lines[i].elsewhere() || a != nil && a.gone.Foreign && !a.gone.Refused && !a.due {
 			q.Disputed = append(q.Disputed, q.DIDs[i])
 		}
 	}
@@ -116,7 +130,11 @@ func (c *Core) NextQuery(now time.Time) *Query {
 // Stored takes the answer to a query, which has an entry for each DID.
 func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) {
 	c.handedOut--
+	audited := q.audited()
 	for i, l := range q.lines {
+		if a := l.gone(); a != nil {
+			a.audited = audited[l.did]
+		}
 		c.probed(l, &answer[i], q, now)
 		if l.source.dropped || len(l.items) == 0 {
 			l.querying = false
@@ -143,7 +161,7 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 		l.querying = false
 		if l.stall != nil {
 			l.stall.queried, l.stall.followed = q.began, answer[i].Fresh > 0 && !c.cache.bypassed
-			if c.feedDecides(l, now) {
+			if l.stall.audited = audited[l.did]; c.feedDecides(l, now) {
 				c.deny(l, q.began, now)
 			}
 			c.pursue(l, now)
