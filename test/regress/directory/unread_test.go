@@ -1,3 +1,5 @@
+//go:build regress
+
 package directory
 
 import (
