@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
@@ -76,7 +77,9 @@ func withdraw(relay string, node process) {
 	for group := range slices.Chunk(listAll(relay+"/xrpc/com.atproto.sync.listRepos?"), 16) {
 		some = append(some, group[0])
 	}
-	for group := range slices.Chunk(some, 500) {
-		operate("takedown", group...)
+	var operators sync.WaitGroup
+	for group := range slices.Chunk(some, len(some)/32+1) {
+		operators.Go(func() { operate("takedown", group...) })
 	}
+	operators.Wait()
 }

@@ -39,8 +39,11 @@ func Merges(files []model.KeptFile, fullBytes uint32) (runs [][2]int) {
 // PurgeThrough returns the time up to which deaths are to be applied to every file, or 0 if that is not worth it yet.
 // So many deaths are always worth it, and it takes about twice as many at most.
 func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64) int64 {
-	through := k.Through - SnapshotTime.Microseconds()
-	if _, importing := k.Patterns(); len(importing) > 0 || through-k.Clean < SnapshotTime.Microseconds() {
+	through, clean := k.Through-SnapshotTime.Microseconds(), k.Clean
+	for _, s := range k.Scopes {
+		clean = max(clean, s.Born) // Clean is no time on a relay that had no event
+	}
+	if _, importing := k.Patterns(); len(importing) > 0 || through-clean < SnapshotTime.Microseconds() {
 		return 0
 	}
 	var rows, deaths int64
@@ -52,7 +55,7 @@ func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64) int64 {
 			return min(through, f.Last)
 		}
 	}
-	if deaths > min(many, rows/16) || deaths > 0 && through-k.Clean > purgeTime.Microseconds() {
+	if deaths > min(many, rows/16) || deaths > 0 && through-clean > purgeTime.Microseconds() {
 		return through
 	}
 	return 0

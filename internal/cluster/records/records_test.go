@@ -185,3 +185,12 @@ func TestAPurgeTakesNoMoreDeathsThanFit(t *testing.T) {
 	k.Clean = 21 * hour
 	require.Equal(t, 42*hour, PurgeThrough(k, files, 100))
 }
+
+func TestANewRelaysFirstDeathBringsNoPurge(t *testing.T) {
+	born := 2 * model.FirstLogRow
+	k := &model.Keeping{Scopes: []model.Scope{{Whole: true, Born: born}}, Clean: model.FirstLogRow, Through: born + 3*SnapshotTime.Microseconds()}
+	files := []model.KeptFile{{Last: 1000, Rows: 1000}, {After: born, Last: born + 1, Rows: 2, Deaths: 1}}
+	require.Zero(t, PurgeThrough(k, files, 1000))
+	k.Through += purgeTime.Microseconds()
+	require.Positive(t, PurgeThrough(k, files, 1000))
+}
