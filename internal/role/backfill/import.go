@@ -20,6 +20,8 @@ import (
 const (
 	// pendingBytes is what an account takes until it is fetched, and a step begins or ends about stepAccounts at most.
 	pendingBytes, stepAccounts = 256, 4096
+	// copiedFiles may wait for their copies at once. Each takes up to a second, since stores ask for their work.
+	copiedFiles = 12
 	// stepTime is the most work that a restart repeats.
 	stepTime = 2 * time.Second
 )
@@ -38,8 +40,9 @@ type importer struct {
 	change control.KeptChange
 	rows   *records.Builder
 	filed  bool // the step has a file
-	// saves write files and commit steps, in order, while the next rows are gathered.
-	saves chan func(*control.KeptChange) error
+	// saves write files, in order, while the next rows are gathered. commits wait for their copies, and then end the steps.
+	saves, commits stage
+	files          control.KeptChange // has those of a step; only saves use it
 	// redactions had been made before any of the rows was fetched.
 	redactions uint64
 }
@@ -52,9 +55,13 @@ func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more b
 	im := &importer{fetcher: k.newFetcher(patterns), pending: map[string]bool{}, touched: map[string]bool{}, rows: new(records.Builder), redactions: math.MaxUint64}
 	im.scope, im.change.Epoch = *state.Scope(im.patterns[0]), state.Epoch
 	im.step = control.Imported{ImportProgress: state.Import, Last: state.Imported}
-	im.saves = make(chan func(*control.KeptChange) error, 2)
+	im.saves, im.commits, im.files.Epoch = make(stage, 2), make(stage, 2*copiedFiles), state.Epoch
 	stages, ctx := errgroup.WithContext(ctx)
-	stages.Go(func() error { return im.save(state.Epoch) })
+	stages.Go(im.commits.run)
+	stages.Go(func() error {
+		defer close(im.commits)
+		return im.saves.run()
+	})
 	stages.Go(func() (err error) {
 		defer close(im.saves)
 		for err = im.resume(ctx); err == nil && !im.step.Done; {
@@ -155,10 +162,17 @@ func (im *importer) endFile(ctx context.Context) {
 		rows.Number(f.After)
 		finished <- rows.Finish(&f)
 	})
-	im.enqueue(ctx, func(change *control.KeptChange) error {
+	im.saves.add(ctx, func() error {
 		file := <-finished
-		return im.writeFinished(ctx, file, f, change)
+		return im.writeFinished(ctx, file, f, &im.files, im.sealLater)
 	})
+}
+
+func (im *importer) sealLater(ctx context.Context, id model.ExtentID) error {
+	sealed := make(chan error, 1)
+	im.tasks.Go(func() { sealed <- im.seal(ctx, id) })
+	im.commits.add(ctx, func() error { return <-sealed })
+	return nil
 }
 
 func (im *importer) endStep(ctx context.Context) {
@@ -175,23 +189,26 @@ func (im *importer) endStep(ctx context.Context) {
 	}
 	clear(im.touched)
 	im.change, im.filed, im.redactions = control.KeptChange{Epoch: step.Epoch}, false, math.MaxUint64
-	im.enqueue(ctx, func(files *control.KeptChange) error {
-		step.Add, files.Add = files.Add, nil
-		return im.commit(ctx, &step)
+	im.saves.add(ctx, func() error {
+		step.Add, im.files.Add = im.files.Add, nil
+		im.commits.add(ctx, func() error { return im.commit(ctx, &step) })
+		return nil
 	})
 }
 
-// enqueue lets nothing follow a save that was left out.
-func (im *importer) enqueue(ctx context.Context, save func(*control.KeptChange) error) {
+// stage does its work in order, up to the first failure.
+type stage chan func() error
+
+// add lets nothing follow work that was left out.
+func (s stage) add(ctx context.Context, work func() error) {
 	if ctx.Err() == nil {
-		wait.Send(ctx, im.saves, save)
+		wait.Send(ctx, s, work)
 	}
 }
 
-func (im *importer) save(epoch uint64) error {
-	files := &control.KeptChange{Epoch: epoch}
-	for save := range im.saves {
-		if err := save(files); err != nil {
+func (s stage) run() error {
+	for work := range s {
+		if err := work(); err != nil {
 			return err
 		}
 	}

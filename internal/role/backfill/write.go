@@ -32,10 +32,11 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 		return nil
 	}
 	file := b.Finish(&f)
-	return k.writeFinished(ctx, file, f, change)
+	return k.writeFinished(ctx, file, f, change, k.seal)
 }
 
-func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange) error {
+// writeFinished calls seal once the first store has the file.
+func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange, seal func(context.Context, model.ExtentID) error) error {
 	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0}
 	for _, earlier := range change.Add {
 		draft.Along = append(draft.Along, earlier.ID)
@@ -46,7 +47,10 @@ func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFil
 		case err == nil:
 			f.ID = issued.ID
 			change.Add = append(change.Add, f)
-			return k.put(ctx, issued, file)
+			if err := k.put(ctx, issued, file); err != nil {
+				return err
+			}
+			return seal(ctx, issued.ID)
 		case errors.Is(err, control.ErrKeepingMoved):
 			return k.writeRedacted(ctx, file, f, change)
 		case !errors.Is(err, control.ErrNoRoomToKeep) || draft.Replaces || f.Tier > 0 || !wait.Sleep(ctx, idlePause):
@@ -123,9 +127,14 @@ func (k *Keeper) put(ctx context.Context, issued *model.Extent, file []byte) err
 	if err == nil {
 		_, err = pipe.Recv()
 	}
-	if err == nil {
-		_, err = control.Call(ctx, k.Control, control.SealKept, &issued.ID)
-	}
+	return err
+}
+
+// seal returns once the file has its copies.
+func (k *Keeper) seal(ctx context.Context, id model.ExtentID) error {
+	ctx, cancel := context.WithTimeout(ctx, putTime)
+	defer cancel()
+	_, err := control.Call(ctx, k.Control, control.SealKept, &id)
 	return err
 }
 
