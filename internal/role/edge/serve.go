@@ -62,9 +62,10 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked admit.Request)
 		e.roster.Leave(address)
 		return refused
 	}
-	e.serving.Go(func() {
-		defer e.roster.Leave(address)
-		c.Attend(shift, *bounds)
+	e.serving.Add(1)
+	go c.Attend(shift, *bounds, func() {
+		e.roster.Leave(address)
+		e.serving.Done()
 	})
 	return nil
 }

@@ -95,6 +95,14 @@ func (b *Batch) Reset(at Place) {
 	*b = Batch{Limit: b.Limit, whole: Progress{Place: at}, runs: b.runs[:0], buffers: b.buffers[:0]}
 }
 
+// Shrink frees what writes of many runs have left behind. The batch must be empty.
+func (b *Batch) Shrink() {
+	const fewRuns = 16
+	if cap(b.runs) > fewRuns {
+		b.runs, b.buffers = nil, nil
+	}
+}
+
 // Copy makes it the same as another.
 func (b *Batch) Copy(other *Batch) {
 	runs, buffers := append(b.runs[:0], other.runs...), b.buffers

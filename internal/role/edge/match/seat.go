@@ -9,12 +9,13 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// Seat is where one consumer sleeps. Only that may call Sleep and Leave.
+// Seat is where one consumer sleeps. Only that may call Sleep, Park and Leave.
 type Seat struct {
 	matcher *Matcher
 	shard   model.Shard
 	alarm   chan struct{}
-	passed  atomic.Pointer[Mark] // nil while it sleeps
+	passed  atomic.Pointer[Mark]   // nil while it sleeps
+	parked  atomic.Pointer[func()] // waits for the alarm, if no goroutine does
 
 	// These change only while it is awake.
 	filter *filter.Filter
@@ -47,6 +48,28 @@ func (s *Seat) Passed() Mark {
 // if there is one, has not dealt with, or Rouse has been called since it last returned. The consumer can then skip to Passed.
 func (s *Seat) Sleep(feed Feed, wanted *filter.Filter, through model.Seq, delivery Delivery) {
 	s.settle(feed, wanted, through, delivery)
+	s.await()
+}
+
+// Park is Sleep without a stack to keep and to scan. It returns at once, and a new goroutine calls resume when the sleep has ended.
+func (s *Seat) Park(feed Feed, wanted *filter.Filter, through model.Seq, delivery Delivery, resume func()) {
+	s.settle(feed, wanted, through, delivery)
+	s.parked.Store(new(func() {
+		s.await()
+		resume()
+	}))
+	if len(s.alarm) > 0 {
+		s.unpark()
+	}
+}
+
+func (s *Seat) unpark() {
+	if parked := s.parked.Swap(nil); parked != nil {
+		go (*parked)()
+	}
+}
+
+func (s *Seat) await() {
 	for <-s.alarm; !s.wake(); {
 		<-s.alarm
 	}
@@ -111,7 +134,10 @@ func (s *Seat) rise() {
 	}
 }
 
-func (s *Seat) signal() { wait.Signal(s.alarm) }
+func (s *Seat) signal() {
+	wait.Signal(s.alarm)
+	s.unpark()
+}
 
 // Leave gives the seat up, which must happen while its feed still runs.
 func (s *Seat) Leave() {

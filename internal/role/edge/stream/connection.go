@@ -110,43 +110,73 @@ func (c *Consumer) upgrade(w http.ResponseWriter, r *http.Request) bool {
 	return err == nil
 }
 
-// Attend runs the connection from the upgrade to its end.
-func (c *Consumer) Attend(shift context.Context, bounds control.Bounds) {
-	ctx, end := context.WithCancelCause(shift)
-	defer end(nil)
-	c.end = end
+// attendance is a connection from its upgrade to its end. One goroutine at a time has it, and none while it is parked.
+type attendance struct {
+	*Consumer
+	ctx, shift context.Context
+	peerGone   chan struct{}
+
+	stopListening, stopPings, done func()
+	stopEviction                   func() bool
+}
+
+// Attend runs the connection, which may go on after it has returned. It calls done once that has ended.
+func (c *Consumer) Attend(shift context.Context, bounds control.Bounds, done func()) {
+	a := &attendance{Consumer: c, shift: shift, peerGone: make(chan struct{}), done: done}
+	a.ctx, c.end = context.WithCancelCause(shift)
 	if err := c.setFilter(c.options.Swap(new(filter.Filter))); err != nil {
-		end(err)
+		c.end(err)
 	}
-	defer func() { _ = c.setFilter(new(filter.Filter)) }() // there is always room for less
-	defer context.AfterFunc(shift, func() {
-		if errors.Is(context.Cause(shift), ErrDemoted) {
-			time.AfterFunc(demotionGrace, c.socket.Reset)
-		} else {
-			time.AfterFunc(evictionGrace, c.socket.Abort)
-		}
-	})()
-	listening, stopListening := context.WithCancel(context.Background())
-	defer c.socket.KeepAlive(c.hub.Ping)()
-	peerGone := make(chan struct{})
+	a.stopEviction, a.stopPings = context.AfterFunc(shift, a.evict), c.socket.KeepAlive(c.hub.Ping)
+	var listening context.Context
+	listening, a.stopListening = context.WithCancel(context.Background())
 	go func() {
-		defer close(peerGone)
+		defer close(a.peerGone)
 		_ = c.socket.Listen(listening, c.input()) // whatever the cause, the peer has gone
-		end(nil)
+		c.end(nil)
 		c.socket.Abort()
 	}()
+	if err := c.join(a.ctx, bounds); err != nil {
+		a.close(err)
+	} else {
+		a.proceed(nil)
+	}
+}
 
-	err := c.stream(ctx, bounds)
-	reason := c.dismiss(ctx, shift, err)
-	c.hub.Metrics.Disconnects.WithLabelValues(reason).Inc()
-	c.hub.Log.Debug("a consumer left", "address", c.address, "cursor", c.position.Load(), "reason", reason, "error", err)
+func (a *attendance) evict() {
+	if errors.Is(context.Cause(a.shift), ErrDemoted) {
+		time.AfterFunc(demotionGrace, a.socket.Reset)
+	} else {
+		time.AfterFunc(evictionGrace, a.socket.Abort)
+	}
+}
+
+// proceed takes the outcome of the last step.
+func (a *attendance) proceed(err error) {
+	if err = a.stream(a.ctx, err); errors.Is(err, errParks) {
+		a.seat.Park(a.reader, a.messages.Filter, a.place.Through, a.deliver, func() { a.proceed(a.rise(a.ctx)) })
+	} else {
+		a.close(err)
+	}
+}
+
+func (a *attendance) close(cause error) {
+	a.quit()
+	reason := a.dismiss(a.ctx, a.shift, cause)
+	a.hub.Metrics.Disconnects.WithLabelValues(reason).Inc()
+	a.hub.Log.Debug("a consumer left", "address", a.address, "cursor", a.position.Load(), "reason", reason, "error", cause)
 	select {
-	case <-peerGone:
+	case <-a.peerGone:
 	case <-time.After(socket.AbandonAfter): // closed sooner, the socket would answer a ping with a reset, which drops the error
 	}
-	stopListening()
-	c.socket.Abort()
-	<-peerGone
+	a.stopListening()
+	a.socket.Abort()
+	<-a.peerGone
+	a.stopPings()
+	a.stopEviction()
+	_ = a.setFilter(new(filter.Filter)) // there is always room for less
+	a.end(nil)
+	a.done()
 }
 
 // dismiss tells the consumer why its stream ended, if it can still be told, and

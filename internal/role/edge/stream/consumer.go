@@ -73,8 +73,8 @@ type Consumer struct {
 	timing        pace.Timing
 }
 
-// stream sends events until it has a reason to stop.
-func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
+// join finds the consumer's start, and gives it a reader. Quit must follow, even after an error.
+func (c *Consumer) join(ctx context.Context, bounds control.Bounds) error {
 	c.messages = render.Stream{Form: c.Form, Shard: c.Shard, Filter: c.options.Load()}
 	c.chooseCompression(false)
 	c.show()
@@ -84,26 +84,34 @@ func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	}
 	c.told, c.toldAt = max(c.told, c.mark()), time.Now()
 	c.hub.add(c)
-	defer c.hub.remove(c)
 	if err := c.awaitHello(ctx); err != nil {
 		return err
 	}
 	c.reader = c.hub.Feed.Join(ctx, bounds.Head, c.Selection())
-	defer c.reader.Close()
-	defer c.seat.Leave()
-	defer context.AfterFunc(ctx, c.seat.Rouse)()
-	for ctx.Err() == nil {
-		err := c.step(ctx)
+	context.AfterFunc(ctx, c.seat.Rouse)
+	return nil
+}
+
+func (c *Consumer) quit() {
+	if c.reader != nil {
+		c.seat.Leave()
+		c.reader.Close()
+	}
+	c.hub.remove(c)
+}
+
+// stream takes the outcome of the last step, and sends events until it has a reason to stop.
+func (c *Consumer) stream(ctx context.Context, err error) error {
+	for ; ; err = c.step(ctx) {
 		if errors.Is(err, assemble.ErrTrimmed) {
 			err = c.overtaken(ctx)
 		} else if lost, ok := errors.AsType[model.LostError](err); ok {
 			err = c.passLost(lost)
 		}
-		if err != nil {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
 }
 
 func (c *Consumer) moveTo(place block.Place) {

@@ -2,11 +2,11 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
-	"driftwood.example/driftwood/internal/role/edge/match"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/system/work"
 )
@@ -31,17 +31,24 @@ func (c *Consumer) writeSize() writeSize {
 	return noWrite
 }
 
-// rest waits at the head until anything needs the consumer's own goroutine.
+// errParks ends a consumer's goroutine, and not its stream.
+var errParks = errors.New("the couriers serve the consumer")
+
+// rest waits at the head for the next large write, or leaves small ones to the couriers.
 func (c *Consumer) rest(ctx context.Context) error {
 	if err := c.reportHalt(true); err != nil {
 		return err
 	}
-	c.timing.AtHead()
-	var delivery match.Delivery
-	if c.writeSize() != large {
-		delivery = c.deliver
+	if c.timing.AtHead(); c.writeSize() != large {
+		c.batch.Shrink()
+		return errParks
 	}
-	c.seat.Sleep(c.reader, c.messages.Filter, c.place.Through, delivery)
+	c.seat.Sleep(c.reader, c.messages.Filter, c.place.Through, nil)
+	return c.rise(ctx)
+}
+
+// rise follows a sleep.
+func (c *Consumer) rise(ctx context.Context) error {
 	if finish := c.unfinished; finish != nil {
 		c.unfinished = nil
 		return finish(ctx)
