@@ -18,10 +18,19 @@ type picker struct {
 // pick returns a picker that is valid until the next.
 func (s *Stream) pick(b *block.Block) picker {
 	s.topics = s.topics[:0]
-	for _, name := range b.Collections {
-		s.topics = append(s.topics, s.Filter.Interest(name))
+	if s.Filter.DIDs() == 0 { // or it comes to fewer messages than the block has topics
+		for _, name := range b.Collections {
+			s.topics = append(s.topics, s.Filter.Interest(name))
+		}
 	}
 	return picker{s, b}
+}
+
+func (p picker) interest(topic uint32) filter.Interest {
+	if len(p.topics) == 0 {
+		return p.Filter.Interest(p.block.Collections[topic])
+	}
+	return p.topics[topic]
 }
 
 // WantsAny reports whether a block in one of the stream's forms has a message for it above a seq.
@@ -98,7 +107,7 @@ func (p picker) wants(i int) bool {
 		return p.Filter.DIDs() == 0 || p.wantsFrame(b.Frame(i))
 	}
 	about := &b.Subjects[i]
-	interest := p.topics[about.Collection]
+	interest := p.interest(about.Collection)
 	return (interest == filter.Wanted || interest == filter.BySubject && p.hasSubject(i)) &&
 		p.Filter.WantsSize(int(about.Size)) && (p.Filter.DIDs() == 0 || p.Filter.Authors().Has(ev.ShardKey, about.Account))
 }

@@ -17,11 +17,12 @@ import (
 
 const (
 	runBlocks = 64
+	sieveBits = 1 << 17
 	// To scan a block takes as long as to look up so many terms.
 	termsPerBlock = 16
 	maxTerms      = runBlocks * termsPerBlock
 	// These are about the memory of a term and of a run.
-	termBytes, runBytes = 32, 3 << 10
+	termBytes, runBytes = 32, 3<<10 + sieveBits/8
 	keep                = 20 * time.Second
 )
 
@@ -42,6 +43,12 @@ type run struct {
 	after model.Seq
 	ends  []end                  // it only grows, and never moves
 	terms map[filter.Term]uint64 // with a bit for each block that has it
+	// sieve rules out most other terms. Each would cost several misses of the processor's cache in the map.
+	sieve [sieveBits / 64]uint64
+}
+
+func (r *run) sieveAt(term filter.Term) (word *uint64, bit uint64) {
+	return &r.sieve[term%sieveBits/64], 1 << (term % 64)
 }
 
 // end is all that one needs of a block who passes over it.
@@ -101,7 +108,9 @@ func (n *Notes) lookUp(form render.Form, after model.Seq, terms []filter.Term) (
 			e.wanted, terms = math.MaxUint64, nil
 		}
 		for _, term := range terms {
-			e.wanted |= r.terms[term]
+			if word, bit := r.sieveAt(term); *word&bit != 0 {
+				e.wanted |= r.terms[term]
+			}
 		}
 	}
 	return e
@@ -126,6 +135,8 @@ func (n *Notes) add(form render.Form, after model.Seq, b *block.Block) {
 		n.size, next.event = n.size-r.size(), r.ends[len(r.ends)-1].event
 	}
 	for term := range b.Terms(after) {
+		word, bit := r.sieveAt(term)
+		*word |= bit
 		r.terms[term] |= 1 << len(r.ends)
 	}
 	if count := len(b.Events); count > 0 {
@@ -144,11 +155,13 @@ type Reader struct {
 	filter *filter.Filter
 	terms  []filter.Term // none if the filter is too wide
 	last   extract
+	passed *block.Block
 }
 
 func feedOf(form render.Form) render.Form { return render.Form{Records: form.Records, V2: form.V2} }
 
 // Pass returns a block without messages that stands for as many as are known to have nothing for the filter, or nil.
+// It is valid until the next call.
 func (r *Reader) Pass(notes *Notes, want render.Want) *block.Block {
 	if notes != r.notes || want.Filter != r.filter {
 		*r = Reader{notes: notes, filter: want.Filter}
@@ -169,11 +182,15 @@ func (r *Reader) Pass(notes *Notes, want render.Want) *block.Block {
 		return nil
 	}
 	e := &ends[wanted-1]
-	passed := &block.Block{After: want.After, Last: e.last, LastMicros: e.micros}
-	if e.event.Seq > want.After {
-		passed.Events = []block.Event{e.event}
+	if r.passed == nil {
+		r.passed = new(block.Block)
 	}
-	return passed
+	b := r.passed
+	b.After, b.Last, b.LastMicros, b.Events = want.After, e.last, e.micros, b.Events[:0]
+	if e.event.Seq > want.After {
+		b.Events = append(b.Events, e.event)
+	}
+	return b
 }
 
 // Note takes the block that was read since Pass had returned nil.
