@@ -131,6 +131,7 @@ func (s *Socket) Offer(buffers [][]byte, class work.Class) (n int, err error) {
 		defer work.Enter(class).Leave()
 	}
 	if s.gatherer != nil {
+		defer s.TryFlush() // the kernel's part costs more than encrypting, and belongs in the turn too
 		return s.offerEncrypted(buffers)
 	}
 	failure := s.kernel.Write(func(fd uintptr) bool {
