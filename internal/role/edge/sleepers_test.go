@@ -3,6 +3,7 @@ package edge
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -149,4 +150,16 @@ func TestANarrowConsumerThatStopsReadingHoldsUpNoOther(t *testing.T) {
 		}
 		stopped.expect(w.records(t, 0), nil)
 	})
+}
+
+// It counts the process's goroutines, and so runs alone.
+func TestAnIdleConsumerHasOneGoroutine(t *testing.T) {
+	const idle = 200
+	w := startWorld(t)
+	w.listen(t, "/subscribe", "")
+	before := runtime.NumGoroutine()
+	for range idle {
+		w.listen(t, "/subscribe?wantedCollections=test.never.seen", "")
+	}
+	require.Eventually(t, func() bool { return w.streams.Count() > idle && runtime.NumGoroutine() < before+idle*3/2 }, deadline, poll)
 }
