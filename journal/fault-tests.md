@@ -90,7 +90,7 @@ So judging in windows was **not built**. Its excuses look up to minutes ahead, a
 
 ## What is left
 
-- The greedy accounts of `bad-day` are fetched again and again. A run needs about 800 s and 90 GB of memory with the relay's data in memory.
+- `bad-day` has not been run since [its greedy accounts' fetches were bounded](pacing-large-exports.md#exports-that-nothing-could-use). A run needs about 800 s and 90 GB of memory with the relay's data in memory.
 - A snapshot's files outlive a kill just after its install, until the node has run for some minutes. In the soak that kept 3.4 GB.
 - On full cores, handshakes should give way to consumers that are in but behind. And an edge whose own process stalls still takes the leader's silence for a cut, and closes its consumers.
 - A check's 45 s on a new connection, and a count of silence that outlasts its reader.

@@ -71,6 +71,5 @@ On the quiet machine, ended early, the worst second after a kill had a p99 of 76
 ## What is left
 
 - `refetch-crowd` has not been run whole since. Its rule looks at 80 s, and these runs at about 30.
-- The greedy hosts' exports were 42 GB in that bad day. Their accounts write more during a download than a copy may hold, so the entry fetches again. A host's allowance of 32 GiB is each node's own, and begins again at a start.
-- A download is not ended when its copy has outgrown its memory.
+- The greedy hosts' exports were 42 GB in that bad day. Their accounts write more during a download than a copy may hold, so the entry fetched again, [until that was ended](pacing-large-exports.md#exports-that-nothing-could-use). A host's allowance of 32 GiB is each node's own, and begins again at a start.
 - A host that moves during a resync's download has it fetched again for the entry.

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -129,4 +132,33 @@ func TestRecordsAreSentForAGapBeforeAnAccountsFirstCommit(t *testing.T) {
 	messages := harness.NewMirror(t, "", w.relay).Await(t, func(messages harness.Messages) error { return young.hasRecords(messages, 2) })
 	require.Empty(t, messages.Of(old.DID, "sync"), "its host was not read when it first wrote")
 	young.require("commit")
+}
+
+// The node has room for 16 MiB of commits, and the account writes 30 MB during a download.
+func TestAnAccountThatOutwritesItsExportIsFetchedAgainOnlyOnceItHasSlowedDown(t *testing.T) {
+	harness.NeedsSimulation(t)
+	a := newWorld(t, "--memory", "512MiB").known("alice")
+	var begun, whole atomic.Int64
+	a.host.replace("getRepo", func(w http.ResponseWriter, r *http.Request) {
+		begun.Add(1)
+		select {
+		case <-time.After(30 * time.Second):
+			whole.Add(1)
+			a.host.honest(w, r)
+		case <-r.Context().Done():
+		}
+	})
+	mirror, write := a.returns(), a.NewPosts(1)[0]
+	for i := range 200 {
+		write.Record = atptest.Record(fmt.Sprint(i, strings.Repeat("x", 500_000)))
+		commit := a.Commit(write)
+		a.host.calls.Omit(t, commit.Frame(1), a.Export(0))
+		a.host.stream(commit.Frame)
+		time.Sleep(500 * time.Millisecond)
+	}
+	require.EqualValues(t, 1, begun.Load())
+	require.Zero(t, whole.Load())
+	time.Sleep(time.Minute)
+	mirror.Await(t, func(messages harness.Messages) error { return a.hasRecords(messages, 2) })
+	require.EqualValues(t, 1, whole.Load())
 }

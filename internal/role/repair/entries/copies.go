@@ -1,10 +1,12 @@
 package entries
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/entry"
@@ -28,16 +30,22 @@ type copies struct {
 // watched is a copy that is safe for concurrent use.
 type watched struct {
 	hosted
-	all *copies
+	all   *copies
+	began time.Time
+	// life ends when the copy is dropped.
+	life context.Context
+	end  context.CancelFunc
 
-	mu   sync.Mutex
-	copy *entry.Copy // nil once it has been dropped
-	size int64
+	mu      sync.Mutex
+	copy    *entry.Copy // nil once it has been dropped
+	size    int64
+	outgrew time.Duration // how long that took, if it has outgrown the memory
 }
 
 // watch must come before the download begins.
 func (c *copies) watch(account hosted) *watched {
-	w := &watched{hosted: account, all: c, copy: entry.NewCopy(account.did, rand.Uint64()|1)}
+	w := &watched{hosted: account, all: c, copy: entry.NewCopy(account.did, rand.Uint64()|1), began: time.Now()}
+	w.life, w.end = context.WithCancel(context.Background())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.byDID[w.did] = append([]*watched{w}, c.byDID[w.did]...)
@@ -69,6 +77,19 @@ func (w *watched) close() {
 func (w *watched) drop() {
 	w.all.used.Add(-w.size)
 	w.copy, w.size = nil, 0
+	w.end()
+}
+
+// while runs work that is of no use without the copy, and ends it if that outgrows the memory.
+func (w *watched) while(ctx context.Context, work func(context.Context) error) (outgrew time.Duration, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(w.life, cancel)()
+	err = work(ctx)
+	if w.close(); err != nil && w.outgrew > 0 {
+		return w.outgrew, errOutgrown
+	}
+	return 0, err
 }
 
 // use drops a copy that grows while memory is short.
@@ -81,6 +102,7 @@ func (w *watched) use(step func(*entry.Copy)) error {
 	step(w.copy)
 	growth := int64(w.copy.Size()) - w.size
 	if w.size += growth; w.all.used.Add(growth) > w.all.limit && growth > 0 && w.size > ownBytes {
+		w.outgrew = max(time.Since(w.began), 1)
 		w.drop()
 	}
 	return nil

@@ -37,6 +37,8 @@ type history struct {
 	ended   time.Time
 	// outdated is set if the last one's copy fell behind the feed.
 	outdated bool
+	// outgrew is how soon the last copy outgrew the memory, if it did, for whatever cause.
+	outgrew time.Duration
 }
 
 func (h history) due(cause model.Seq, now time.Time) bool {
@@ -61,26 +63,46 @@ func (j *job) run(ctx context.Context) {
 	if err != nil || !debtor.Owed() {
 		return
 	}
-	if o := j.takeOffer(j.did); o != nil {
-		defer o.copy.close()
-		records, err := o.Records(ctx)
-		_ = o.Close() // its files have no names
-		j.report(ctx, j.pay(ctx, o.copy, records, err))
-		return
-	}
 	past, _ := j.histories.Peek(j.hosted)
 	if past.cause != debtor.Cause {
-		past = history{cause: debtor.Cause}
+		past = history{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew}
+	}
+	if o := j.takeOffer(j.did); o != nil {
+		past.outgrew, err = o.copy.while(ctx, func(ctx context.Context) error {
+			records, err := o.Records(ctx)
+			_ = o.Close() // its files have no names
+			return j.pay(ctx, o.copy, records, err)
+		})
+	} else {
+		past.outgrew, err = j.fetchAndPay(ctx, debtor, past)
+		past.fetches, past.ended, past.outdated = past.fetches+1, time.Now(), errors.Is(err, errOutdated)
+	}
+	j.report(ctx, err)
+	j.histories.Add(j.hosted, past)
+}
+
+// fetchAndPay fetches nothing for a copy that cannot last. If one has outgrown the memory, another must first live for twice as long with no download.
+func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past history) (outgrew time.Duration, err error) {
+	if past.outgrew > 0 {
+		outgrew, err = j.copies.watch(j.hosted).while(ctx, func(ctx context.Context) error {
+			wait.Sleep(ctx, min(max(2*past.outgrew, leads.First), leads.Most))
+			return ctx.Err()
+		})
+		if err == nil {
+			debtor, err = j.read(ctx)
+		}
+		if err != nil {
+			return max(outgrew, past.outgrew), err
+		}
 	}
 	w := j.copies.watch(j.hosted)
-	defer w.close()
-	if past.outdated { // the host's exports may lag, so the commits to amend one by are gathered first
-		wait.Sleep(ctx, leads.After(past.fetches))
-	}
-	records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
-	err = j.pay(ctx, w, records, err)
-	j.report(ctx, err)
-	j.histories.Add(j.hosted, history{debtor.Cause, past.fetches + 1, time.Now(), errors.Is(err, errOutdated)})
+	return w.while(ctx, func(ctx context.Context) error {
+		if past.outdated { // the host's exports may lag, so the commits to amend one by are gathered first
+			wait.Sleep(ctx, leads.After(past.fetches))
+		}
+		records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
+		return j.pay(ctx, w, records, err)
+	})
 }
 
 // The outcomes of a job.
