@@ -62,6 +62,8 @@ purges and restores would each have to reach them, and each purge would upload e
 
 ## What is left
 
+Some of it has [since been done](kept-records-last-gaps.md).
+
 - No stock client of the archive has been run. In a third try, npm gave 404 for `@bsky/jetstream`, and the Go proxy 403.
 - With a bucket, the window outlasts the loss of every store, and kept records do not. Those of hosts that are gone are then lost.
 - `listReposByCollection` orders by each account's oldest record that is left, which is not always its joining.

@@ -1,0 +1,64 @@
+# Kept records: joining, room, the bucket and purges
+
+It follows [deaths on disk](deaths-on-disk.md). **[x]** marks arithmetic.
+
+## The order of joining
+
+`listReposByCollection` ordered by each account's oldest record that was left. An update, a delete of that record, or a resync so moved the account to the end.
+
+| Option | Why it lost |
+|---|---|
+| A count of records for each account and collection | Hundreds of millions of counters [x], which every create would change |
+| Join up the lives of an account's rows | A dead first row is decided only by later ones, so a first page could read the whole collection |
+| **Ask the delete's own proof** (chosen) | |
+
+A commit carries both neighbours of each path that it deletes, and a collection is one range of the tree. So the keeper sees at once whether a delete was the last, and marks its death so.
+An account's place is its first create, dead or not, with no such mark after it, no deactivation, and no completed entry that lacked the collection. A purge leaves a *stub* for it, one for each account, collection and file.
+A row that has stopped counting never counts again, so places move only to the end, and paging skips nobody. A live record always counts.
+
+- A delete without a proof counts as the last. The account then moves to its oldest record, as before.
+- An account keeps its place while its entry is under way, even if that will turn out to lack the collection.
+- **The wrong guess:** that an entry's end can be judged without its `sync`. The entry's own rows were then ended by it. A model of 300 steps on a whole node found that at step 92. The earlier code fails it at step 5.
+
+## A full store beside an absent one
+
+All records were dropped once too few stores were both up and not full. Now a full store gives up its own copies, an eighth of its size at a time, and gets them back when it has a quarter free.
+It first gives those that are safe without it, at once. Only while the feed stands does it give those with one other copy that is up, and then those whose other copy is away. It never gives the last.
+Everything is dropped only if the feed would stand even with every absent store back.
+
+- Waiting some minutes before dropping lost: the feed would stand meanwhile, and silence would still decide.
+- Such a copy is deleted without the usual reading of the others, which would take far longer than the feed's 2 s.
+- **Left:** if a full store has little but last copies while another is away, the feed waits until they are copied.
+
+## The bucket
+
+The archive takes a kept file for a segment whose seq lies behind all events. Uploads, permits, plugs, leases, sweeps, old versions and the reader are so the window's own code.
+A file moves once it has 16 MB or is a minute old. The files that wait may take a 16th of the stores. A retired object goes with the next hourly sweep, or an erasure's.
+
+- Keeping the stores' copies too lost: stores beside a bucket are sized for minutes, and not for 2.6 TB.
+- Directories, pages and keys now have checksums. A bucket checks no range, and one flipped bit in a topic would have left a collection out with no sign. A reader that meets damage tells the keeper, which mends it as a loss.
+- An object that is missing at a start waits for `skip-lost`, since the prefix may be half copied. It does not if the window has its rows, or a history that a restore undid has replaced it.
+- A plan reads one byte from the bucket, so that the plan is refused, and not its blocks.
+- With the data folder gone, a backup and the bucket gave every record back with no export, and an earlier cursor still converged.
+
+## Imports and purges on several stores
+
+Every earlier figure was of one node. Running three stores showed these:
+
+- **The import waited for each file's copies,** 0.5 to 1.1 s for 170,000 records, since stores ask for their work twice a second. That caps any cluster at about 340,000 a second [x]. Twelve files may now wait at once, and the steps still end in order.
+- **A new relay read all its files again at its first death,** since a log with no event seemed to have gone unpurged for decades.
+- **A purge ran on one store,** and a new keeper began it again. The keeper now hands files to every store, and the state records how far the purge goes.
+- A redaction took one entry of Raft for each file that it did not touch, and each entry summed all files. Now 128 share one, and the sums are kept up. Neither was timed alone.
+
+## Stock clients
+
+The archive's Go and TypeScript clients were refused by their registries three times, and nothing said that this had changed, so they were not asked for again. PyPI is out of reach. **No stock client of the archive has been run.**
+The two Jetstream clients that install name neither `planSnapshot` nor `getSegment` in their code, so older records cannot reach them.
+
+## What is left
+
+- A restore from a backup that is older than the last purge fetches the accounts of every purged file again. The window would adopt the newer files.
+- Nothing reads the bucket for damage, as with the window. Backfills from a bucket were not timed.
+- While the bucket is away and the stores fill, the files that wait for it keep their 16th.
+- A purge still writes every file again.
+- The check is a sample, and `cluster status` shows nothing of kept records.
