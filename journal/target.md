@@ -88,7 +88,7 @@ So sixteen machines were tried under a load, and **the rest ran on the nine from
 - In those three the leader's zone had only one voter of five, which is the easier case. In the first and the last row it had two.
 - The 2.01 s were the loss itself. In the third run that cost 1.5 s. But 10 s later a survivor was demoted for 5 s for its disk, and its crowd went to a machine that lacked a fifth of its CPU time.
 - **The gain over 83d8e9e is modest at 3 M accounts:** 29% of the CPU, and half of the delay at a loss, in one run each.
-- What to try next: move hosts off a reader whose time from read to seq is many times its peers', crowded or not; and let a demotion for a disk leave the node's consumers where they are.
+- [A later entry](slow-readers.md) takes up the slow reader, the slow disk and the loss itself.
 
 ## An hour's backlog
 
