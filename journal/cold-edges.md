@@ -88,6 +88,8 @@ A million events of 100 accounts are a million requests. Amazon takes 5,500 a se
 
 ## What is left
 
+[parked-consumers.md](parked-consumers.md) goes on from here.
+
 - `crowds/return`, cut to 45 s, failed its 10 s in one run of two, with these changes and without. They may have slowed it: time it with and without the sleep in `cache.Reader.trail`.
 - An edge whose live crowd needs four fifths of its cores does not catch up. It must shed, which this staging leaves out.
 - Work on live blocks waits for nothing, even for a consumer that is 3 s behind. While it fills the cores, those further behind get next to no turns.
