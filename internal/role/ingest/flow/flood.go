@@ -30,7 +30,8 @@ func partOf(budget float64, l *Lane, p *Pressure) float64 {
 	return budget * min(l.share(p), float64(l.accounts)/leastNetwork)
 }
 
-func (f *flood) allows(weight, part float64, p *Pressure, now time.Time) bool {
+// allows is told whether the consumers have just proven quick. The room for paced polls then bounds each step.
+func (f *flood) allows(weight, part float64, proven bool, p *Pressure, now time.Time) bool {
 	least, elapsed := max(floodFactor*ownRate*weight, part, p.floor()), now.Sub(f.at).Seconds()
 	burst := least * floodBurst.Seconds()
 	if f.ordinary, f.at = min(max(f.ordinary, -burst)+least*elapsed, burst), now; f.ordinary <= 0 {
@@ -43,7 +44,9 @@ func (f *flood) allows(weight, part float64, p *Pressure, now time.Time) bool {
 		return true
 	}
 	crowd := p.Following
-	crowd.Consumers, crowd.Delay = max(crowd.Consumers, leastCrowd), max(crowd.Delay, crowd.Slip)
+	if crowd.Delay = max(crowd.Delay, crowd.Slip); !proven {
+		crowd.Consumers = max(crowd.Consumers, leastCrowd)
+	}
 	rate := max(f.governor.Rate(crowd, governor.For(p.Paced).Yielding(), now), least)
 	if rate > least && f.ordinary <= 0 {
 		f.governor.Pushed(now)

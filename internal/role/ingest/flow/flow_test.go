@@ -277,6 +277,31 @@ func TestUnderPacedPollsANewBacklogDoesNotBuryALoneConsumer(t *testing.T) {
 	}
 }
 
+func TestUnderPacedPollsASmallHostsBacklogSoonHasTheRelaysRate(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.paced, w.fence = true, 800*time.Millisecond
+		w.run(3 * time.Second)
+		alone := behind(time.Hour, w.add(1, 50, 10*usualSize))
+		w.run(4 * time.Second)
+		require.Greater(t, sent(alone), 700.0*megabyte)
+		require.Less(t, w.p99(healthy), w.fence+prompt)
+	})
+}
+
+func TestUnderPacedPollsOneHostDoesNotBuryALoneConsumer(t *testing.T) {
+	for _, links := range []float64{40, 60, 125, 200, 250} {
+		seeded(t, func(w *world, healthy []*host) {
+			w.paced, w.fence, w.links = true, 800*time.Millisecond, links*megabyte
+			w.run(3 * time.Second)
+			behind(time.Hour, w.add(1, 50, 10*usualSize))
+			for range 3 {
+				w.run(4 * time.Second)
+				require.Less(t, w.p99(healthy), 2*time.Second, links)
+			}
+		})
+	}
+}
+
 func TestAnOutageOfPacedPollsDoesNotFillTheRoomForThem(t *testing.T) {
 	seeded(t, func(w *world, _ []*host) {
 		w.paced, w.fence, w.links, w.consumers = true, 800*time.Millisecond, 80*megabyte, 300

@@ -8,12 +8,15 @@ const (
 	// A burst may be leap times one that both the leader and the consumers took promptly, and otherwise creep times.
 	promptly    = 250 * time.Millisecond
 	leap, creep = 4, 1.3
+	// Consumers that took largeBurst promptly have over 1 Gbit/s.
+	largeBurst = 32 << 20
 )
 
 // pollRoom is the bytes that may wait for a paced poll beside the window, which alone would be filled only once for each.
 // They all go out at once, so it follows the bursts that the consumers have taken, and closes in an outage.
 type pollRoom struct {
 	size, most int
+	proven     bool                               // the last burst was large, and taken promptly
 	lately     [hearingSteps + pollSteps]struct { // the newest step first
 		confirmed int
 		delay     time.Duration
@@ -36,6 +39,7 @@ func (r *pollRoom) step(p *Pressure) {
 		}
 	}
 	r.size = min(int(growth*float64(burst)), r.most)
+	r.proven = growth == leap && burst >= largeBurst
 	copy(r.lately[1:], r.lately[:])
 	r.lately[0].confirmed = 0
 }

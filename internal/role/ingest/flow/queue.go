@@ -159,7 +159,7 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		return items, true
 	}
 	extra, weight := !l.atOwnPace(now, clock), q.weights.of(l, &q.pressure)
-	if !l.flood.allows(weight, partOf(q.budget.rate, l, &q.pressure), &q.pressure, now) && extra {
+	if !l.flood.allows(weight, partOf(q.budget.rate, l, &q.pressure), q.polls.proven, &q.pressure, now) && extra {
 		l.stop(model.ThrottleConsumers, now)
 		return items, true
 	}
