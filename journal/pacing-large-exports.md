@@ -27,6 +27,8 @@ An account whose copy never outgrew the memory meets neither rule, and the whole
 
 In `TestAnAccountThatOutwritesItsExportIsFetchedAgainOnlyOnceItHasSlowedDown` an account writes 1 MB/s for 100 s, and an export takes 30 s. Three downloads began in that time before. Now one does, and is cut. The records come once the account has stopped.
 
+On the real clock, one node with `--memory 1GiB` read an account that wrote 30 MB/s for 45 s, with a replay window of 32 MiB, and was killed for 4 s. One run each, on four cores of a busy machine, both clean: 3,482 MB in four fetches before, and 1,319 MB in three after. Their gaps did not fall alike.
+
 ## What is left
 
 - The bad day has not been run with this.

@@ -96,6 +96,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:
 		r.Added, r.Err = m.hosts.Crawl(c.Crawl)
+		m.accounts.Rehome(c.Crawl.Names)
 	case c.Import != nil:
 		r.Added = m.importSettings(c.Import)
 	case c.TakeDown != nil:
@@ -138,6 +139,7 @@ func (m *Machine) tick(t *Tick, undated bool) {
 	m.accounts.ExpireChanges(m.ledger.Totals.Now - t.Elapsed)
 	if !undated {
 		m.rules.PayOwed()
+		m.accounts.RehomeMore()
 		m.debts.Review()
 		m.ledger.DateDoubt()
 	}

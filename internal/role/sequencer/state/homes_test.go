@@ -1,8 +1,9 @@
 package state
 
 import (
-	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 const refuge, stranger = "refuge.example", "stranger.example"
@@ -196,9 +196,24 @@ func TestAnAccountIsCheckedAtAHostThatIsAdmittedAfterItWasTurnedAway(t *testing.
 	r.submit(r.commit(alice, 0, 1))
 	r.moveTo(alice, refuge)
 	r.turnAway(refuge)
-	var err error
-	if r.add(refuge).Marked == 0 {
-		err = errors.New("no check is due")
+	require.EqualValues(t, 1, r.add(refuge).Marked)
+}
+
+func TestManyEvictedAccountsComeHomeInStepsUnlessTheyHaveMovedOn(t *testing.T) {
+	const count = 1100
+	r := newRig(t)
+	var dids []string
+	for i := range count {
+		did := fmt.Sprint("did:plc:evicted", i)
+		r.resolve(did, hostA, key1)
+		r.submit(r.commit(did, 0, 1))
+		r.moveTo(did, refuge)
+		dids = append(dids, did)
 	}
-	testkit.OpenBug(t, "AC7", err)
+	r.must(Command{Hosts: &HostChanges{Expire: []HostExpiry{{Name: refuge, DIDs: dids}}}})
+	r.moveTo(dids[0], hostNames[hostB])
+	require.Less(t, r.add(refuge).Marked, int64(count-1))
+	r.tickFor(time.Second)
+	h, _ := r.Host(refuge)
+	require.EqualValues(t, count-1, h.Marked)
 }

@@ -67,16 +67,6 @@ func (m *Machine) recount(a open) {
 	}
 }
 
-// Evict stops counting accounts under a host that has not passed its admission.
-func (m *Machine) Evict(h *hosts.Row, dids []string) {
-	for _, did := range dids {
-		if a := m.account(did); h.IsCandidate() && a.Place.Home == h.ID {
-			m.moveHome(a, nil)
-			m.settle(a)
-		}
-	}
-}
-
 // setHeld counts the account under its home, which it must have.
 func (m *Machine) setHeld(a open, held bool) {
 	if a.Place.Held == held {

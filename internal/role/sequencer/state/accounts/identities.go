@@ -136,6 +136,9 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	if resolved == imported && !followed { // those moves may be years old
 		return
 	}
+	if moved && followed && a.Place.Home == 0 {
+		m.Write.Visible.Delete(evictedKey(was.Host, a.did))
+	}
 	if moved && was.Exists() {
 		a.Earlier = a.Earlier.With(was.Host)
 	}

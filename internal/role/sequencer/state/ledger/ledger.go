@@ -167,6 +167,8 @@ const (
 	Debts        Table = 'd'      // DID: the records that it owes to consumers
 	Debtors      Table = 'k'      // host id, DID: nothing
 	SetAside     Table = 'Y'      // host id, DID: model.SetAside
+	Evicted      Table = 'E'      // host's name, 0, DID: nothing
+	Rehoming     Table = 'H'      // host's name: nothing, while it has been added and has evicted accounts
 	Extents      Table = 'e'      // extent id: Row
 	Changes      Table = 'f'      // period, DID: model.Identity
 	TotalsRow    Table = 'g'      // totals
