@@ -50,6 +50,18 @@ Every earlier figure was of one node. Running three stores showed these:
 - **A purge ran on one store,** and a new keeper began it again. The keeper now hands files to every store, and the state records how far the purge goes.
 - A redaction took one entry of Raft for each file that it did not touch, and each entry summed all files. Now 128 share one, and the sums are kept up. Neither was timed alone.
 
+By `experiments/backfill/run.sh N purge`. Nodes, hosts and client shared four cores of a loaded machine, the data lay in memory, and each is one run, so **the times prove little**.
+With three stores and 4.2 M records, the import went from 92,000 to 261,000 a second once it no longer waited for copies. With one node:
+
+| Records | A takedown is unserved after | A redaction is erased after | A purge, with one account in 16 dead | Its CPU | Listing all who have posts |
+|---:|---:|---:|---:|---:|---:|
+| 2.1 M | 0.6 s | 8.7 s | 4.0 s | 7.5 s | 0.3 s |
+| 8.4 M | 0.2 | 10.1 | 9.1 | 21.9 | 1.4 |
+| 25.1 M | 0.6 | 7.9 | 30.3 | 67.7 | 4.9 |
+
+The window was rewritten after 2 s, so that the redaction shows the kept files' part. At 2.7 µs a record, a purge of 25 billion takes 19 CPU-hours [x].
+Six runs on a quiet machine reached their time limit and gave no figure, probably because the script then made its takedowns one at a time.
+
 ## Stock clients
 
 The archive's Go and TypeScript clients were refused by their registries three times, and nothing said that this had changed, so they were not asked for again. PyPI is out of reach. **No stock client of the archive has been run.**
@@ -60,5 +72,6 @@ The two Jetstream clients that install name neither `planSnapshot` nor `getSegme
 - A restore from a backup that is older than the last purge fetches the accounts of every purged file again. The window would adopt the newer files.
 - Nothing reads the bucket for damage, as with the window. Backfills from a bucket were not timed.
 - While the bucket is away and the stores fill, the files that wait for it keep their 16th.
+- **Time `STORES=3 run.sh 20 purge` on a quiet machine, and 200 M records.** The goal for the import is shown only for one node, and what sharing a purge out gains was not measured.
 - A purge still writes every file again.
 - The check is a sample, and `cluster status` shows nothing of kept records.
