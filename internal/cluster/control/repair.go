@@ -46,3 +46,6 @@ var Dispute = rpc.Method[[]string, DisputeReply]{Name: "sequencer.Dispute", Lane
 type DisputeReply struct {
 	Unaudited []string `cbor:",omitempty"`
 }
+
+// FewAccounts is the most for which a call of PackedAccounts waits for the next beat, in place of a round of the log of its own.
+const FewAccounts = MaxPage / 16

@@ -162,7 +162,7 @@ func (c *comparison) markAbsent(dids []string) error {
 	if len(dids) == 0 {
 		return nil
 	}
-	accounts, err := callSparingly(c.host, control.PackedAccounts, &dids)
+	accounts, err := c.readAccounts(dids)
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,8 @@ const (
 	nodeCalls        = 256
 	nodeFetches      = 64
 	nodeLargeFetches = 2
-	leaderCalls      = 8 // of sweeps; each rests for four fifths of its time
+	leaderCalls      = 8                                     // of sweeps; each rests for four fifths of its time
+	smallLeaderCalls = control.MaxPage / control.FewAccounts // likewise; together they ask for one page
 	nodeLearners     = 1024
 	histories        = 1 << 16
 
@@ -57,6 +58,8 @@ const (
 	tick = 100 * time.Millisecond
 	// sweepScanGap is the time between looks for hosts that need a sweep.
 	sweepScanGap = time.Second
+	// leastScanned is how many hosts are worth a wake-up.
+	leastScanned = 128
 )
 
 // Config describes a Repairer.
@@ -93,9 +96,9 @@ type Repairer struct {
 
 	sweepStarts, probeStarts, lookupRate, largeRate *rate.Limiter
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
-	leader      *wait.Sparing
-	histories   *lru.Cache[hosted, policy.History]
-	largeTotals *lru.Cache[string, *rate.Limiter]
+	leader, leaderForFew *wait.Sparing
+	histories            *lru.Cache[hosted, policy.History]
+	largeTotals          *lru.Cache[string, *rate.Limiter]
 
 	mu      sync.Mutex // taken before a host's
 	hosts   map[model.HostID]*host
@@ -121,7 +124,8 @@ func New(config Config) *Repairer {
 		learnerSlots: semaphore.NewWeighted(nodeLearners),
 		sweepStarts:  rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(min(machine.Cores(), leaderCalls)),
-		sweepRoom: newPageRoom(), learnRoom: newPageRoom(),
+		leaderForFew: wait.NewSparing(smallLeaderCalls),
+		sweepRoom:    newPageRoom(), learnRoom: newPageRoom(),
 		hosts: map[model.HostID]*host{}, resting: map[model.HostID]*resting{},
 		probes: agenda.New[*resting](), probeStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond),
 	}
@@ -134,22 +138,35 @@ func New(config Config) *Repairer {
 // Run works until ctx ends, and returns nil once all work has stopped.
 func (r *Repairer) Run(ctx context.Context) error {
 	r.tasks.Go(func() { r.probeResting(ctx) })
-	for wait.Sleep(ctx, sweepScanGap) {
-		for _, h := range r.watched() {
-			if progress, ok := r.config.Streams().Progress(h.id); ok {
-				h.probeIfDown(time.Now())
-				h.sweepIfDue(progress, time.Now())
-				if !progress.Connected {
-					r.restIfGone(h)
-				}
-			}
-		}
+	for rest := sweepScanGap; wait.Sleep(ctx, rest); {
+		rest = sweepScanGap - r.scan(ctx)
 	}
 	r.mu.Lock()
 	r.end()
 	r.mu.Unlock()
 	r.tasks.Wait()
 	return nil
+}
+
+// scan looks at a part of the hosts in each tick. A second's sweeps would otherwise begin together, and hold up a beat.
+func (r *Repairer) scan(ctx context.Context) (paused time.Duration) {
+	hosts := r.watched()
+	part := max(leastScanned, len(hosts)/int(sweepScanGap/tick)+1)
+	for i, h := range hosts {
+		if i > 0 && i%part == 0 {
+			if paused += tick; !wait.Sleep(ctx, tick) {
+				break
+			}
+		}
+		if progress, ok := r.config.Streams().Progress(h.id); ok && h.ctx.Err() == nil {
+			h.probeIfDown(time.Now())
+			h.sweepIfDue(progress, time.Now())
+			if !progress.Connected {
+				r.restIfGone(h)
+			}
+		}
+	}
+	return paused
 }
 
 // Watch takes in the latest state of a host that the node reads. It does not block.
@@ -192,8 +209,21 @@ func (r *Repairer) watched() []*host {
 }
 
 // callSparingly makes a sweep's call to the leader.
-func callSparingly[Q, A any](h *host, method rpc.Method[Q, A], request *Q) (reply *A, err error) {
-	err = h.leader.Do(h.ctx, func() (err error) {
+func callSparingly[Q, A any](h *host, method rpc.Method[Q, A], request *Q) (*A, error) {
+	return callInTurn(h, h.leader, method, request)
+}
+
+// readAccounts has more turns for calls that spend their time waiting for a beat.
+func (h *host) readAccounts(dids []string) (*model.Accounts, error) {
+	turns := h.leader
+	if len(dids) <= control.FewAccounts {
+		turns = h.leaderForFew
+	}
+	return callInTurn(h, turns, control.PackedAccounts, &dids)
+}
+
+func callInTurn[Q, A any](h *host, turns *wait.Sparing, method rpc.Method[Q, A], request *Q) (reply *A, err error) {
+	err = turns.Do(h.ctx, func() (err error) {
 		reply, err = control.Call(h.ctx, h.config.Control, method, request)
 		return err
 	})

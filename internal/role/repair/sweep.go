@@ -222,7 +222,7 @@ func (h *pass) visitInParts(cursor string, repos []outbound.Repo, visit func(*pa
 // refresh returns entries with what we have of them now. It asks for a page at a time.
 func (h *host) refresh(entries []entry) (current []entry, err error) {
 	for some := range slices.Chunk(entries, control.MaxPage) {
-		accounts, err := callSparingly(h, control.PackedAccounts, new(didsOf(some, nil)))
+		accounts, err := h.readAccounts(didsOf(some, nil))
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,8 @@ type beats struct {
 	roll  beat.Roll
 	tempo beat.Tempo
 	open  *gathering
+	last  time.Time // when an entry was proposed
+	ride  *ride
 }
 
 // gathering is the batches of one entry.
@@ -86,6 +88,8 @@ func (b *beats) propose() {
 		command = &state.Command{Batch: g.batches[0]}
 	}
 	entry := b.o.propose(command)
+	b.last = g.proposed
+	b.depart(entry.raft)
 	b.o.metrics.beats.Inc()
 	go func() {
 		defer close(g.done)

@@ -31,14 +31,14 @@ func (s *Service) handleCalls() {
 
 	serve(s, control.Accounts, current(query(func(dids *[]string) ([]model.Account, error) { return s.state.Accounts(*dids) })))
 	serve(s, control.Marked, query(s.state.Marked))
-	serve(s, control.PackedAccounts, current(query(func(dids *[]string) (model.Accounts, error) { return s.state.Accounts(*dids) })))
+	serve(s, control.PackedAccounts, (*leadership).sweptAccounts)
 	serve(s, control.HostedDIDs, query(s.state.HostedDIDs))
 	serve(s, control.Hosted, query(s.state.Hosted))
 	serve(s, control.Conclude, (*leadership).conclude)
 	serve(s, control.Fetching, (*leadership).fetching)
 	serve(s, control.NoteListed, (*leadership).noteListed)
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
-	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
+	serve(s, control.Compared, (*leadership).noteCompared)
 
 	s.handleDebtCalls()
 	s.handleKeepingCalls()

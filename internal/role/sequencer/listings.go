@@ -98,6 +98,24 @@ func (o *leadership) importSettings(ctx context.Context, settings *control.Impor
 	return &control.Crawled{Added: result.Added}, nil
 }
 
+// sweptAccounts answers with all that was committed before the call.
+func (o *leadership) sweptAccounts(ctx context.Context, dids *[]string) (*model.Accounts, error) {
+	barrier := o.term.Barrier
+	if len(*dids) <= control.FewAccounts {
+		barrier = o.barrierWithBeat
+	}
+	if err := barrier(ctx); err != nil {
+		return nil, err
+	}
+	accounts, err := o.state.Accounts(*dids)
+	return new(model.Accounts(accounts)), err
+}
+
+func (o *leadership) noteCompared(ctx context.Context, comparison *control.Comparison) (*control.None, error) {
+	_, err := o.commitWithBeat(ctx, &state.Command{Compared: comparison})
+	return &control.None{}, err
+}
+
 // noteListed takes one page at a time, however many nodes sweep, so that a live batch waits behind one at most.
 func (o *leadership) noteListed(ctx context.Context, listing *control.Listing) (*control.None, error) {
 	o.listed.Add(int64(len(listing.Accounts)))

@@ -29,6 +29,7 @@ type keptReport struct {
 	name, problem   string
 	since, nextDial time.Time
 	whole           *model.HostReport
+	connected       bool // as in whole, which a walk of all hosts is spared
 }
 
 func (k *keptReport) report(id model.HostID) model.HostReport {
@@ -40,7 +41,7 @@ func (k *keptReport) report(id model.HostID) model.HostReport {
 
 func (k *keptReport) set(report model.HostReport) {
 	spare := k.whole
-	*k = keptReport{name: report.Name, problem: report.Problem, since: report.Since, nextDial: report.NextDial}
+	*k = keptReport{name: report.Name, problem: report.Problem, since: report.Since, nextDial: report.NextDial, connected: report.Connected}
 	if k.report(report.Host) == report {
 		return
 	}
@@ -106,12 +107,19 @@ func (r *hostReports) put(reports []model.HostReport) {
 	}
 }
 
-// get goes by the name too, since a removed host's id is used again.
+// find goes by the name too, since a removed host's id is used again. It needs the mutex.
+func (r *hostReports) find(h *model.Host) *keptReport {
+	if int(h.ID) >= len(r.byID) || r.byID[h.ID].name != h.Name {
+		return nil
+	}
+	return &r.byID[h.ID]
+}
+
 func (r *hostReports) get(h *model.Host) (report model.HostReport) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if int(h.ID) < len(r.byID) && r.byID[h.ID].name == h.Name {
-		report = r.byID[h.ID].report(h.ID)
+	if kept := r.find(h); kept != nil {
+		report = kept.report(h.ID)
 	}
 	return report
 }
@@ -136,13 +144,16 @@ func (r *hostReports) status(h *model.Host) control.HostStatus {
 const longestOwnPause = time.Minute
 
 func (r *hostReports) reach(h *model.Host) plan.Reach {
-	switch report := r.get(h); {
-	case report.Connected:
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	switch kept := r.find(h); {
+	case kept == nil:
+	case kept.connected:
 		return plan.Connected
-	case report.Problem != "" && time.Until(report.NextDial) < longestOwnPause:
-		return plan.Failing
-	case report.Problem == "" && report.Host != 0:
+	case kept.problem == "":
 		return plan.Dialling
+	case time.Until(kept.nextDial) < longestOwnPause:
+		return plan.Failing
 	}
 	return plan.Unknown
 }
