@@ -16,7 +16,8 @@
 A reader that takes 150 ms more than three times the median, for 600 ms, gives up a third of its traffic each second. It gets none of a lost node's hosts, and earns its share back over a minute.
 No host of over a third of its traffic moves, since that would overload the next. Load needs no excuse, because only readers that are not overloaded take anything.
 
-The judge and the mover have unit tests. **The gain on whole nodes is not measured.**
+The judge and the mover have unit tests. Two readers of one core then carried 4,000 commits/s on a shared machine, and eight busy loops joined one for 15 s. The worst-10-s p99 was 7.2 s at 7e2488e7 and 0.88 s afterwards, with no demotion.
+That is one run each, with other changes between them, and the moves were not traced.
 
 ## A slow disk
 
@@ -59,7 +60,7 @@ The guess was that the weight decides. It does little, probably because much of 
 
 ## What is left
 
-- Stage a reader beside busy loops on whole nodes, before and after.
+- No test on whole nodes stages a slow reader, and no log line says that one gives up hosts.
 - **`loss-at-peak` misses 2 s for small hosts.** Repeat the last row on a quiet machine, with `strangers`. A reader lines its new hosts up as they are told to it; see that the costliest go first.
 - The largest part of a loss is now the moved consumers' catching up, with a quarter of a handshake's weight.
 - `short-day` and the soak's overlapping faults were not run again.
