@@ -87,9 +87,27 @@ On the quiet machine without AVX-512, before the field and the pairs, three runs
 
 The last two halved a batch's time in the store and the sequencer, so most of that is waiting for a thread. With the final code, two runs each, the larger window gave 101,500 and 115,100, and six verifiers 107,200 and 103,200. Neither was kept.
 
+## The roofline
+
+`experiments/baredrain` only reads, verifies, checksums, syncs and sends a scenario's commits, on 8 cores. It uses the relay's verifier, so it bounds the design around that code, and says nothing of a better verifier.
+
+| Commits/s, and µs each | Bare | The relay, steady | Goal |
+|---|---|---|---|
+| `bench`, quiet, no AVX-512, in turn | 123,900, 123,400, 120,900; 61 to 62 | 83,800, 92,100, 93,600; 91 to 105 | 190,000 |
+| `bench-full`, the same machine | 70,900, 74,400, 72,100; 99 to 106 | Not run again: 53,800 above, on another | 150,000 |
+| `bench`, busy, with AVX-512, once | 167,900; 29 | 127,300; 58 | 190,000 |
+
+The bare runs had 400,000 commits of 5.0 KB, or 150,000 of 5.6 KB, so more of their keys were new than in the benchmarks. That lowers the roofline, most for `bench-full`. The quiet host withheld under 0.5%.
+
+**Without AVX-512 both goals lie above the roofline,** and `bench` is within 1.3 to 1.5 times of it. Verifying alone takes 54 µs, or 83 to 89. With AVX-512 the relay takes twice the bare CPU time, and the bare program used only 5 of its 8 cores, for a reason that was not found.
+In a profiled drain there, the simulator took 1 to 2 of its 24 cores after the first 2 s, and the relay 7 of its 8.
+A window of 96 MB gave 115,200/s there, and with a collector at 250% too, 129,900 for twice the memory. Neither was kept.
+
+**Has the drain slowed since 4af9cc72?** Not in parsing and verifying: by Cachegrind, a frame of `BenchmarkFrame/1op/whole` takes 824,773 instructions there and 824,706 at 5bd92e85, without vector or SHA instructions. The machine has no counters for a whole relay, and the two were still not timed in turn.
+
 ## What is left
 
-- Time `make bench`, `bench-full` and the paths on a quiet machine with AVX-512. At 150,000/s a window of 48 MB allows a trip of 55 ms, so try the larger one there again.
+- Time `make bench`, `bench-full` and the paths on a quiet machine with AVX-512. Run `baredrain` beside them, with the whole count.
 - `bench-full` has not been profiled at its full size. Most of its keys are new, and combs make those about a sixth dearer.
 - Walking trees takes 9 µs beside its hashes. Nodes are decoded into entries of pointers, of which an edit needs one or two.
 - A lookup costs about 200 µs: two goroutines, two more for HTTP, a chain of contexts, two reads of the account and a log entry of its own.

@@ -30,6 +30,18 @@ The machine's host withheld CPU in the first pair. Both drains take about 2 s lo
 
 With 900,000 commits on the one host, 1165d25c then gave 58,000, 61,800 and 58,300 overall against 62,000, 73,100 and 73,500. The steady rates were 67,700, 69,300 and 63,800 against 66,300, 76,500 and 76,900.
 
+### One host counted as a flood after all
+
+A later trace of `paths/one-host` showed smooth reading that took 4 s to rise from 140 to 400 MB/s, with 5 of 8 cores idle. That fits the flood's governor, not the room: the host has only some of the accounts, and a flood rises as if it had ten consumers.
+
+| In the model, with one consumer | MB in the first 4 s | Others' p99 behind 40, 60, 125 and 200 MB/s |
+|---|---|---|
+| Before | 435 | 1.08, 0.89, 0.82, 0.82 s |
+| The true count of consumers, whenever polls are paced | 1,056 | **2.50**, 1.65, 1.17, 1.29 |
+| **The same, only after they took a burst of 32 MB within 250 ms** (chosen) | 750 | 1.08, 0.89, 0.82, 1.23 |
+
+With real processes on a busy machine, one pair gave 34,300 and 37,100 commits/s overall. On a quiet one the new program gave 53,800, 53,100 and 59,600, or 69,400 to 73,200 steady. The older programs were not run on that machine, so the change's own gain there is unknown.
+
 ## Floods, slow frames and the surge
 
 Neither earlier failure repeated, and nothing was changed for them, so their causes stay unknown. Both had come from machines that stalled or shared their disk.
