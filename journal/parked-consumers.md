@@ -21,6 +21,7 @@ Wide consumers keep their goroutines, since a new stack would have to grow at ev
 | | Result | Goal |
 |---|---|---|
 | Forty laggards, up to 45 s behind: the live p99 by 5 s [q] | From 43 to 47 ms. 83d8e9e went from 58 to 62. One run [a] went from 42 to 50 | 20 more |
+| The same with no compressed form filed for the first 38 s, so that they fill the edge [a] | From 41 to 52 ms. The slowest was still behind when the load ended, after 20 s | 20 more |
 | 3,000 replays that connect together: worst 10 s of the worst live class [q] | 95 ms. The slowest replay's first event came after 20 s | 250 |
 | An idle consumer [b] | 37 KB | 40 |
 | 10,000 return; those who stayed [q] | 8.5 and 9.6 s; 218 and 234 ms. Before the changes, one run [a] beside the whole CI took 18.8 s | 10; 500 |
@@ -31,7 +32,7 @@ Wide consumers keep their goroutines, since a new stack would have to grow at ev
 ## Wrong guesses
 
 - **That the relay made the laggards' 70 ms.** These runs have the laggards `apart`, and then 83d8e9e shows no such rise either. Before, they inflated and checked
-  their replays in the process that also timed the live consumers. But apart they have fewer cores, and their edge peaked at 2.3 of its 3. So this does not show a full edge,
+  their replays in the process that also timed the live consumers. But apart they have fewer cores, and their edge peaked at 2.3 of its 3. So only the run with unfiled forms shows a full edge,
   and the clients probably bound both times of catching up. The program without the filing was not run this way.
 - That only a poller would reach 40 KB. The stream's stack was the larger of the two.
 - That the sleep in `cache.Reader.trail` bounds a return. Handshakes fill the first 3.5 s, and then `rejoin` holds 2.3 to 2.7 of the 3 cores that it may have. It was not timed without the sleep.
@@ -41,4 +42,4 @@ Wide consumers keep their goroutines, since a new stack would have to grow at ev
 - **On 2 cores the cold edge leaves half a core idle.** Once all its consumers are behind there is next to no live work (0.04 cores), and the gate still keeps one core for it:
   `rejoin` got 0.85. Try letting `Rejoin` take the last core in `gate.hasRoom` while nothing live uses it. Live, that crowd needs 1.6 cores, so 2 s would still be hard.
 - The narrow crowd still misses in some runs. A collection marks for 100 to 200 ms with 10,000 consumers, which is the first suspect. Each census also takes about 12 ms.
-- Forty laggards on a full edge, or hours behind, and the cost of filing to a store on the same disk at 20,000 commits/s.
+- Forty laggards that are hours behind, and the cost of filing to a store on the same disk at 20,000 commits/s.
