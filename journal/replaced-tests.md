@@ -165,3 +165,20 @@ The model-run review found it as strict: while a link stays narrow, the old and 
 
 A model-run review found its demands stricter: each commit still has 2 s, the disk fills by the same writes after the first import, and nothing promises a refusal once the backfill is whole.
 It covers a little less: the second import's one export now comes seconds after the drop, and so never while the store is still deleting.
+
+## Restored accounts, tied returns and filed forms
+
+A model-run review read every hunk that takes a line out of a test from 7e2488e7 to f11f727b.
+
+| Changed | Verdict |
+|---|---|
+| `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` | As strict. It still demands an exact sequence, now without an "active" that no host had shown |
+| `TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation` writes 1 ms later | As strict together with its new twin, which has the old history. There the valid commits wait for a reactivation, and the strays never go out |
+| P3's "or in that millisecond" | A true limit: [two histories](the-tied-millisecond.md#the-two-histories-that-are-left) give the same bytes, and the relay makes the safe error |
+| The oracle's `leftUnknown` | It excuses fewer histories than `leftUnseen`. **But it asks the relay's own state,** so a bug that forgot a lookup would excuse itself |
+| The oracle's `fold` | As strict. It shares `Stay.Leave` with the follower, and the oracle's knowledge of strays does not come from it |
+| The simulated sweep looks up unknown accounts | As strict. It follows the product's `policy.Compare`, and no check changed |
+| `TestTheWholeFeedsNewestCursorOutlastsASilentWindow` | Stricter: the open bug must pass, and two cursors that lack one event must be refused. It no longer resumes after a plain commit |
+| `TestOfTheLiveFeedOnlyPlainRecordsAreKept` | Reversed on purpose. `TestAReplayOfWhatWasLiveIsOnlyCopied` demands of the first replay what was demanded of the second |
+| Two tests of the judge leave a slow disk its edge | Changed on purpose, and as exact |
+| `TestOnlyAFormerHostsRefusedCommitCanCauseASync` | As strict. It waits on the reply, not on private fields |
