@@ -17,6 +17,19 @@ stores | bucket) # each further argument is the flags of one replay
 	stop 0 outside; outside; sleep 3
 	for flags in "${@:2}"; do echo "$1: $(replay $flags)"; done
 	;;
+quiet) # from wherever the window is now
+	[ ! -d "$W/bucket/window" ] || export DRIFTWOOD_ARCHIVE=s3://window/relay
+	stop outside; outside
+	began=$EPOCHREALTIME; start 1 sequencer,store,edge; await '"segments":[1-9]'
+	echo -n "$segments segments: a start $(since "$began") s; "
+	sleep 20 # for the bucket's lease
+	for letter in a b c; do
+		began=$EPOCHREALTIME
+		bin/driftwood accounts redact "did:web:$letter$RANDOM.example.com" --yes --url "http://$H:2471" >/dev/null
+		echo -n "a redaction $(since "$began") s, a status $(curl -fsSo /dev/null -w '%{time_total}' -u "admin:$DRIFTWOOD_ADMIN_PASSWORD" "$H:2471/admin/cluster") s; "
+	done
+	echo "$(awk '/^VmHWM/ { print int($2 / 1000) }' /proc/"${pid[1]}"/status) MB RSS, $(io 1)"
+	;;
 erase) # after seed 4
 	stores 4
 	began=$EPOCHREALTIME
