@@ -78,7 +78,7 @@ With no loops, on a machine that other work loaded, `zones` passed once and once
 
 ## What is left
 
-- `catch-up.yaml` has not run since, so its goal of 50 ms is not shown.
+- `catch-up.yaml` has [run once since](three-sizes.md#a-voter-that-catches-up), and its goal of 50 ms is still not shown.
 - A starved edge that has a third more than its share of the consumers, as half of them do after the loss of a zone, only sheds consumers. Under paced polls the demotion comes 0.9 s later, which is too late for P4.
 - **A starved node whose hosts are late while its feed keeps up is not demoted.** The same comparison of the time from a read to its receipt should mend that.
 - In a cluster of three, or with fewer than four edges that have consumers, a starved machine still keeps its work.

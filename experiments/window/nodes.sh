@@ -18,17 +18,18 @@ overlaid() {
 	go build -overlay "$dir/overlay" -o "$out" "$package" && rm -r "$dir"
 }
 
-# The seeder is the relay, but its stores take the made files for their next segments. All that is timed runs the real program.
+# The seeder is the relay, but its stores take the made files for their next segments, straight into the bucket if it has one. All that is timed runs the real program.
 build() {
 	local codec='s|^import (|&"os"; "fmt"; "driftwood.example/driftwood/internal/cluster/codec"|; /^\t"fmt"/d'
 	local row='var made model.Segment; name := fmt.Sprint(os.Getenv("MADE"), "/", AFTER); data, _ := os.ReadFile(name + ".row"); if codec.Unmarshal(data, \&made) == nil'
 	go build -o bin/ ./cmd/driftwood ./experiments/window &&
 		overlaid bin/window-thin ./experiments/window \
 			internal/cluster/segment/lister.go 's|16 << 10, 16$|16 << 10, 1|' internal/cluster/segment/merge.go 's|mergedCopiesShare = .*|mergedCopiesShare = 1|' &&
+		overlaid bin/window-tiny ./experiments/window experiments/window/traffic.go 's|24_700, 98$|24_700, 4|' &&
 		overlaid bin/seeder ./cmd/driftwood \
 			internal/role/sequencer/upkeep/cut.go "$codec; s|^\tcut.Hurry = .*|&; ${row/AFTER/cut.Segment.Last} { made.Contents, made.FirstTime, made.LastTime = model.Contents{}, 0, 0; return l.begin(state.Draft{Segment: made, Writer: r.Node}) }|" \
-			internal/role/store/rewrite/write.go "$codec; s|^func (r \*Rewriter) write(.*|& ${row/AFTER/task.Write.After} { made.ID = task.Write.ID; data, _ = os.ReadFile(name); defer os.Remove(name); return \&made, r.Keep(made.ID, data, false) }|" \
-			internal/role/sequencer/state/storage/segments.go 's|^\t*m.dropOrder(d.Last)|&; m.Totals.Head = max(m.Totals.Head, d.Last)|'
+			internal/role/store/rewrite/write.go "$codec; s|^func (r \*Rewriter) write(.*|& ${row/AFTER/task.Write.After} { made.ID = task.Write.ID; data, _ = os.ReadFile(name); defer os.Remove(name); if made.History = task.Write.History; r.Archive != nil { _, err = r.Archive.Upload(ctx, \&made, data); return \&made, err }; return \&made, r.Keep(made.ID, data, false) }|" \
+			internal/role/sequencer/state/storage/segments.go 's|^import (|&"os"|; s|^\t*m.dropOrder(d.Last)|&; m.Totals.Head = max(m.Totals.Head, d.Last); if d.Archived = os.Getenv("DRIFTWOOD_ARCHIVE") != ""; d.Archived { m.deleteExtent(d.ID) }|'
 }
 
 # outside serves the bucket and the directory.

@@ -7,6 +7,8 @@ io() { for n; do cat /proc/"${pid[$n]}"/{io,stat}; done | awk '/^rchar/ { r += $
 stores() { start 1 sequencer,store,edge "${@:2}"; for n in $(seq 2 "$1"); do start "$n" store; done; await '"segments":[1-9]'; sleep 3; }
 [ "$1" = build ] || { outside --delay 0; segments=$(find "$W/made" -name '*.row' | wc -l); }
 
+[ ! -d "$W/bucket/window" ] || export DRIFTWOOD_ARCHIVE=s3://window/relay
+
 case $1 in
 build) build ;;
 seed) seed "$2" ;;
@@ -18,20 +20,19 @@ stores | bucket) # each further argument is the flags of one replay
 	for flags in "${@:2}"; do echo "$1: $(replay $flags)"; done
 	;;
 quiet) # from wherever the window is now
-	[ ! -d "$W/bucket/window" ] || export DRIFTWOOD_ARCHIVE=s3://window/relay
 	stop outside; outside
 	began=$EPOCHREALTIME; start 1 sequencer,store,edge; await '"segments":[1-9]'
 	echo -n "$segments segments: a start $(since "$began") s; "
 	sleep 20 # for the bucket's lease
 	for letter in a b c; do
 		began=$EPOCHREALTIME
-		bin/driftwood accounts redact "did:web:$letter$RANDOM.example.com" --yes --url "http://$H:2471" >/dev/null
+		bin/driftwood accounts redact "did:web:$letter$RANDOM.example.com" --yes --url "http://$H:2471" &>/dev/null || exit
 		echo -n "a redaction $(since "$began") s, a status $(curl -fsSo /dev/null -w '%{time_total}' -u "admin:$DRIFTWOOD_ADMIN_PASSWORD" "$H:2471/admin/cluster") s; "
 	done
 	echo "$(awk '/^VmHWM/ { print int($2 / 1000) }' /proc/"${pid[1]}"/status) MB RSS, $(io 1)"
 	;;
 erase) # after seed 4
-	stores 4
+	stores 4; sleep 17 # for the bucket's lease
 	began=$EPOCHREALTIME
 	bin/driftwood accounts redact "$(cat "$W/made/everywhere")" --yes --url "http://$H:2471" >/dev/null
 	echo "erasing from $segments segments: $(since "$began") s; in files and sockets $(io 1 2 3 4)"
@@ -49,7 +50,6 @@ lose) # after seed 4
 	echo "the same files with nine dd at once: $(since "$began") s"
 	;;
 expire) # from wherever the window is now
-	[ ! -d "$W/bucket/window" ] || export DRIFTWOOD_ARCHIVE=s3://window/relay
 	stop outside; outside
 	stores 1 --retention 1m
 	while [ "$(status --json | tr -d ' \n' | grep -ciE "\"segments\":$segments\\b")" = 1 ]; do sleep 1; done
