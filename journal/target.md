@@ -113,3 +113,19 @@ These 36 machines lay in three real zones. One stream carried about 200 MB/s wit
 ## With slow readers relieved
 
 **The question.** Hosts now leave a reader that is far slower than its peers, a slow disk moves no consumers, and a lost node's hosts are dialled sooner. Does the target keep 2 s on nine machines that were not chosen? One machine cannot hold 100 M accounts five times under this load.
+
+These nine machines had **no AVX-512**, and their hosts withheld up to 68% of the CPU time. The crowd was the thin one, at 20,000 commits/s. The leader's zone had two voters, and was cut off after about 43 s.
+The logs were lost with the machine that had fetched them, so these figures come from notes made at the time.
+
+| Commit | Accounts, fault | p99 before the loss | Worst 10 s: all, small hosts | CPU a commit | Verdict |
+|---|---|---|---|---|---|
+| 09af4405 | 100 M; the cut, a power loss and the return | 237 to 1,229 ms | **44, 39 s** | 1,544 µs | **Failed P4 alone** |
+| 7e2488e7, before those changes | 3 M; a cut of 42 s | | Single seconds had up to **47 s** | | Stopped before a verdict |
+| 098071c5 | The same | Up to **9 s** | **25, 24 s** | 1,599 µs | **Failed P4 alone** |
+
+**The answer is no.** The relay collapses on such machines with the changes and without them, so they are not shown to help or to harm. The first run showed how:
+
+- One survivor's feed fell 37 s behind, and it was not demoted again. Survivors shed consumers to each other and back.
+- Every budget sat at its floor, and the relay delivered about 16,000 commits/s with 15 to 35% of the cores idle.
+- Just after the election one survivor closed all its 2,178 consumers as cut off.
+- A voter that returned raised the term to 1,005.
