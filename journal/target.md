@@ -129,3 +129,7 @@ The logs were lost with the machine that had fetched them, so these figures come
 - Every budget sat at its floor, and the relay delivered about 16,000 commits/s with 15 to 35% of the cores idle.
 - Just after the election one survivor closed all its 2,178 consumers as cut off.
 - A voter that returned raised the term to 1,005.
+
+## What fills a survivor
+
+**The question.** A commit costs 1,100 to 1,600 µs on these machines, and the floor is 136. Where does that go at 20,000 commits/s, before and after the loss, and what holds the rate down while cores are idle? One machine carries only a quarter of that rate on nine nodes, where the costs that do not grow with it hide the rest.
