@@ -20,6 +20,24 @@ Counting the whole millisecond as absence lost a valid commit in 38 of 2,000 see
 
 With none of these the commit counts as from the absence (`accounts/ties.go`). A row has the length of the tie, and 4 bytes for each key that the account left under.
 
+## An activation that is not relayed
+
+Seed 14031156 lost a valid commit of that millisecond, although its host had announced the account just before. It was the relay's fault.
+Ingest had set aside a stray and a deactivation. The activation joined them, and the reader restarted. What is read again from such a run is refused unless it is a commit, and a refusal had no date, so the tie stood. A break followed.
+
+The sign depended on the event's being relayed at the right moment. Reading found three more ways to lose it.
+
+| The activation | Now |
+|---|---|
+| Lay in a run that was set aside | Its refusal carries its date |
+| Was refused by ingest, or by the sequencer, since the relay had yet to hear of the return | It is set aside like a commit, and so comes again in its place |
+| Came after a lookup had shown the return, and before the feed dated it | The row keeps it until then |
+
+Dating the first refusal too would need no second reading, but that one passes the strays that are set aside before it, and would vouch for them. Relaying the activation was rejected, since it may be from the absence.
+`TestAnActivationThatCameBeforeAReturnWasKnownIsReportedInItsPlace` failed before in its three rows, and `TestAnActivationEndsTheTieHoweverItComes` in the three that demand the commit. The oracle is unchanged.
+
+By reading, the sign is still lost if it is relayed before the relay has heard even of the departure, or if two come before the date and the commit lies between them. The commit is then refused only before a break, which the promises state.
+
 ## The two histories that are left
 
 An account returns under its old key at 12:00:00.0005, which the directory gives as .000. Its host announces nothing.

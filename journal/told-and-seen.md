@@ -180,7 +180,7 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 | 12,006,001 to 12,020,000, with the same rules | 14,000 | 1: AC4, in 12007064 |
 | 13,000,001 to 13,020,000, at 0207232e, which mends that | 20,000 | 1: 13009404, the simulation's own |
 | 14,000,001 to 14,020,000, at 3bc462d6, with [the tie](the-tied-millisecond.md) and [late audit logs](waiting-for-audit-logs.md) | 20,000 | 0 |
-| 14,020,001 to 14,040,000, at 923a2460, which mends AC7 | 20,000 | 1: 14031156 loses a valid commit after a round trip. It is open |
+| 14,020,001 to 14,040,000, at 923a2460, which mends AC7 | 20,000 | 1: 14031156 loses a valid commit after a round trip, since [an activation was refused](the-tied-millisecond.md#an-activation-that-is-not-relayed) |
 
 **AC4.** An account moved to an unknown host before any of its events was read, so the move was not followed. It was then taken down and restored, which announced it as active. A restore gave it a home only at a known host, so its check never came due.
 Now the restore makes that host a candidate, as a move does, and it must pass the same admission. `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` stages it.

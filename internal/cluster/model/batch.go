@@ -93,11 +93,20 @@ type Claim struct {
 
 	// For ClaimIdentity and ClaimAccount: the event's own time in Unix
 	// microseconds, or 0. It tells a replay from news across epochs.
+	// A refusal has it only for an activation that is in its place among the account's commits.
 	Time int64
 	// For ClaimAccount.
 	Status Status
 	// For ClaimRefusal.
 	Reason string
+}
+
+// Activated is the Time of an #account that calls the account active, refused or not, and otherwise 0.
+func (c *Claim) Activated() int64 {
+	if c.Kind == ClaimRefusal || c.Kind == ClaimAccount && !c.Status.Inactive {
+		return c.Time
+	}
+	return 0
 }
 
 // Refuses reports whether a refusal may stand for the commit with a rev.

@@ -169,12 +169,12 @@ func (c *Core) addGone(a *aside, place model.SetAside, now time.Time) {
 }
 
 // refuseForNow refuses a doubted item, and has it read again if the directory changes its answer.
-// A notice from another's host is not, since it would be stale by then.
+// A notice from another's host is not, since it would be stale by then, but for an activation, whose date still counts.
 // Any host can copy a rev, so until the sequencer has the audit log, that is left to a second refusal.
 func (c *Core) refuseForNow(it *Item, now time.Time) {
 	place := it.place()
 	place.Refused = !place.Foreign || place.Rev == 0 || it.line.stall.audited
-	if !place.Refused || it.Err == nil && (it.signed() || !place.Foreign) {
+	if !place.Refused || it.Err == nil && (it.signed() || it.datedActivation() || !place.Foreign) {
 		// Joined to events that are due, one that has just been read again would be so for ever.
 		if a := c.asideFor(it, place.DID, place.From); a != nil && (!it.again || !a.due) {
 			if c.addGone(a, place, now); !place.Refused {
@@ -185,9 +185,9 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 	it.refuse(it.doubt)
 }
 
-// movedMeanwhile sets aside a commit that was on its way to the sequencer when its account moved. The account may come back.
+// movedMeanwhile sets aside a commit or an activation that was on its way to the sequencer when its account moved. The account may come back.
 func (c *Core) movedMeanwhile(it *Item, claim *model.Claim, now time.Time) {
-	if claim.Kind != model.ClaimCommit && claim.Kind != model.ClaimSync {
+	if claim.Kind != model.ClaimCommit && claim.Kind != model.ClaimSync && claim.Activated() == 0 {
 		return
 	}
 	if a := c.asideFor(it, claim.DID, claim.HostSeq); a != nil {

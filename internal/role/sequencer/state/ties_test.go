@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,17 +15,19 @@ import (
 // tied is a rev from the millisecond of the return.
 func tied(micros tid.TID) tid.TID { return minute(60) + micros<<10 }
 
-// returnsWith has an account leave under key1, and come back at minute 60. The relay hears of that a second later.
+// hearOfMove has the directory's feed bring a move of some minute a second later.
+func (r *rig) hearOfMove(host model.HostID, key sig.Key, at int) {
+	r.now = minute(at).Time().Add(time.Second)
+	change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[host], Key: key}, FromFeed: true}
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Since: []int64{minute(at).Time().UnixMilli()}}})
+}
+
+// returnsWith has an account leave under key1, and come back at minute 60.
 func returnsWith(t *testing.T, key sig.Key) *rig {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, minute(0)))
-	name := func(host model.HostID, key sig.Key, at int) {
-		r.now = minute(at).Time().Add(time.Second)
-		change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[host], Key: key}, FromFeed: true}
-		r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Since: []int64{minute(at).Time().UnixMilli()}}})
-	}
-	name(hostB, key2, 10)
-	name(hostA, key, 60)
+	r.hearOfMove(hostB, key2, 10)
+	r.hearOfMove(hostA, key, 60)
 	r.tickFor(time.Minute)
 	r.feed()
 	return r
@@ -97,4 +100,64 @@ func TestBeforeABreakTheMillisecondOfAReturnNeedsASignOfArrival(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An activation is a sign of arrival though it is not relayed, or comes before the directory's feed has dated the return.
+func TestAnActivationEndsTheTieHoweverItComes(t *testing.T) {
+	refused := func(c model.Claim) model.Claim { c.Kind = model.ClaimRefusal; return c }
+	for name, c := range map[string]struct {
+		at                      tid.TID
+		refused, undated, after bool
+		relayed                 bool
+	}{
+		"refused":                   {at: tied(0), refused: true, relayed: true},
+		"refused, from the absence": {at: minute(59), refused: true},
+		"undated":                   {at: tied(0), undated: true, relayed: true},
+		"undated, from the absence": {at: minute(59), undated: true},
+		"undated, after the commit": {at: tied(0), undated: true, after: true},
+		"undated and refused":       {at: tied(0), undated: true, refused: true, relayed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.submit(r.commit(alice, 0, minute(0)))
+			r.hearOfMove(hostB, key2, 10)
+			if c.undated {
+				r.now = minute(60).Time().Add(time.Second)
+				r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}}}}})
+			} else {
+				r.hearOfMove(hostA, key1, 60)
+			}
+			activate := func() {
+				if sign := r.statusAt("", c.at); c.refused {
+					r.submit(refused(sign))
+				} else {
+					r.submit(sign)
+				}
+			}
+			if !c.after {
+				activate()
+			}
+			tie := r.commit(alice, minute(0), tied(400))
+			if r.submit(tie); c.after {
+				activate()
+			}
+			if c.undated {
+				r.hearOfMove(hostA, key1, 60)
+			}
+			r.tickFor(2 * time.Minute)
+			r.submit(r.commit(alice, minute(61), minute(62)))
+			r.named(r.get(alice), minute(62))
+			require.Equal(t, c.relayed, slices.Contains(r.feed(), label(tie)))
+		})
+	}
+}
+
+func TestADisputedIdentityIsNoSignOfArrival(t *testing.T) {
+	r := returnsWith(t, key1)
+	identity := r.statusAt("", tied(0))
+	identity.Kind = model.ClaimIdentity
+	b := r.batch(identity)
+	b.Disputed = []int{0}
+	r.must(Command{Batch: b})
+	require.Equal(t, tied(1000), r.get(alice).Back)
 }

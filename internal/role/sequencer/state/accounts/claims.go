@@ -85,7 +85,7 @@ func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, d
 
 func refusalOf(c *model.Claim, reason string) *model.Claim {
 	refusal := *c
-	refusal.Kind, refusal.Reason = model.ClaimRefusal, reason
+	refusal.Kind, refusal.Reason, refusal.Time = model.ClaimRefusal, reason, c.Activated()
 	return &refusal
 }
 

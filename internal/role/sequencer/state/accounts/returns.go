@@ -27,6 +27,8 @@ type move struct {
 	Dated bool
 	// Tie is how far beyond Since a rev may still be from before the move.
 	Tie tid.TID
+	// Activation is the last that has come while the move had no date.
+	Activation activation
 	// Settling lasts until the new host has shown the account as active.
 	Settling bool
 
@@ -114,6 +116,7 @@ func (m *Machine) dateMove(a open, millis int64) {
 		if a.LeftKeys.Has(string(a.Identity.Key[:])) {
 			v.Tie = min(heard, revAtMilli(millis+1)) - v.Since
 		}
+		v.endTie()
 	}
 }
 

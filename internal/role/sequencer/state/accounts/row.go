@@ -154,7 +154,11 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Denied.Epoch)
 	codec.Number(p, &v.Denied.Seq)
 	codec.Number(p, &v.Denied.Rev)
-	p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named)
+	activated := v.Activation != activation{}
+	if p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated); activated {
+		codec.Number(p, &v.Activation.At)
+		codec.Number(p, &v.Activation.From)
+	}
 }
 
 func (b *ban) pack(p *codec.Packer) {

@@ -16,10 +16,24 @@ func (v *move) back() tid.TID { return v.Since + v.Tie }
 
 func (v *move) tied(rev tid.TID) bool { return rev >= v.Since && v.datedAway(rev) }
 
-// noteActivation ends the tie for the commits that follow in the host's stream.
+// activation is a host's announcement of an account as active: its date, and the lowest rev that did not come before it.
+type activation struct{ At, From tid.TID }
+
+// noteActivation ends the tie for the commits that follow in the host's stream. If the move has no date yet, it does so then.
 func (m *Machine) noteActivation(a open, c *model.Claim) {
-	if v := &a.Move; v.Tie != 0 && c.Kind == model.ClaimAccount && !c.Status.Inactive && revAt(time.UnixMicro(c.Time)) >= v.Since {
+	if v, at := &a.Move, c.Activated(); at != 0 && (v.Tie != 0 || v.Since != 0 && !v.Dated) {
 		m.change(a)
-		v.Tie = min(v.Tie, max(v.Since, a.Parked.Rev+1, v.Denied.Rev+1)-v.Since)
+		v.Activation = activation{revAt(time.UnixMicro(at)), max(a.Parked.Rev, v.Denied.Rev) + 1}
+		v.endTie()
 	}
+}
+
+func (v *move) endTie() {
+	if !v.Dated {
+		return
+	}
+	if v.Activation.At >= v.Since {
+		v.Tie = min(v.Tie, max(v.Since, v.Activation.From)-v.Since)
+	}
+	v.Activation = activation{}
 }
