@@ -74,4 +74,4 @@ The two Jetstream clients that install name neither `planSnapshot` nor `getSegme
 - While the bucket is away and the stores fill, the files that wait for it keep their 16th.
 - **Time `STORES=3 run.sh 20 purge` on a quiet machine, and 200 M records.** The goal for the import is shown only for one node, and what sharing a purge out gains was not measured.
 - A purge still writes every file again.
-- The check is a sample, and `cluster status` shows nothing of kept records.
+- The check is a sample.

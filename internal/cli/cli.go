@@ -4,6 +4,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"runtime"
 	"slices"
 
@@ -30,6 +31,9 @@ func (versionCommand) Run(version Version) error {
 	return err
 }
 
+// valueless matches what kong says of a flag that ends the line, or that another flag follows.
+var valueless = regexp.MustCompile(`^(--[\w-]+): expected \w+ value but got "(EOL|--)`)
+
 // Run carries out a command line. If that fails, it prints why and ends the process.
 func Run(ctx context.Context, version Version, args []string) {
 	switch {
@@ -49,6 +53,9 @@ func Run(ctx context.Context, version Version, args []string) {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)
 	command, err := parser.Parse(args)
+	if flag := valueless.FindStringSubmatch(fmt.Sprint(err)); flag != nil {
+		parser.Fatalf("%s needs a value: --help says which", flag[1])
+	}
 	parser.FatalIfErrorf(err)
 	command.FatalIfErrorf(command.Run())
 }

@@ -51,7 +51,13 @@ type recordLine struct {
 
 var changeKinds = []string{"commit", "sync", "account"}
 
+func (*backfillCommand) Help() string {
+	return "Apply the lines in order: create and update set a record, delete removes it, and sync or an inactive account removes all of the account's. " +
+		"The relay must keep the collections: see --keep-records of serve."
+}
+
 func (c *backfillCommand) Run(ctx context.Context) error {
+	c.Collections = strings.Split(strings.Join(c.Collections, ","), ",") // as --keep-records takes them
 	if err := c.awaitImport(ctx); err != nil {
 		return err
 	}
@@ -114,9 +120,8 @@ func (c *backfillCommand) snapshot(ctx context.Context) error {
 	}
 	var lacking jetstream.Lacking
 	for request.BeforeSeq == nil || request.AfterSeq < *request.BeforeSeq {
-		var plan jetstream.Plan
-		body, _ := json.Marshal(request) // it has only texts and numbers
-		if err := throughOutage(ctx, func() error { return c.xrpc(ctx, http.MethodPost, jetstream.Namespace+"planSnapshot", body, &plan) }); err != nil {
+		plan, err := c.plan(ctx, &request)
+		if err != nil {
 			return err
 		}
 		lacking = jetstream.Lacking{Accounts: max(lacking.Accounts, plan.Lacking.Accounts), Hosts: max(lacking.Hosts, plan.Lacking.Hosts), Records: plan.Lacking.Records}
@@ -146,6 +151,19 @@ func (c *backfillCommand) snapshot(ctx context.Context) error {
 			count(lacking.Accounts), count(lacking.Hosts), count(lacking.Records), c.URL)
 	}
 	return nil
+}
+
+func (c *backfillCommand) plan(ctx context.Context, request *jetstream.PlanRequest) (plan jetstream.Plan, err error) {
+	body, _ := json.Marshal(request) // it has only texts and numbers
+	var last error
+	err = throughOutage(ctx, func() error {
+		if last != nil {
+			c.meter.update("waiting for the relay: %s", last)
+		}
+		last = c.xrpc(ctx, http.MethodPost, jetstream.Namespace+"planSnapshot", body, &plan)
+		return last
+	})
+	return plan, err
 }
 
 func blockQueries(plan *jetstream.Plan) (queries []string) {

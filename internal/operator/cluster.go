@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/secret"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -111,7 +112,7 @@ func (c *clusterStatus) Run(ctx context.Context) error {
 			nodes[i+1] = append(nodes[i+1], n.Zone)
 		}
 	}
-	return c.show(cluster, slices.Concat(summary(cluster), wire.List(cluster.Zones, zoneSummary), windowSummary(cluster.Window), [][]string{nil}, nodes)...)
+	return c.show(cluster, slices.Concat(summary(cluster), wire.List(cluster.Zones, zoneSummary), recordsSummary(cluster), windowSummary(cluster.Window), [][]string{nil}, nodes)...)
 }
 
 func zoneSummary(zone wire.Zone) []string {
@@ -119,6 +120,28 @@ func zoneSummary(zone wire.Zone) []string {
 		return row("Zone "+zone.Name, "its loss would be survived")
 	}
 	return row("Zone "+zone.Name, "its loss would NOT be survived: "+strings.Join(zone.Risks, "; "))
+}
+
+func recordsSummary(c wire.Cluster) [][]string {
+	r := c.Records
+	if r == nil {
+		return nil
+	}
+	names := func(patterns []string) string {
+		if slices.Contains(patterns, model.AllCollections) {
+			return "all collections"
+		}
+		return strings.Join(patterns, ", ")
+	}
+	text := fmt.Sprintf("%s: %s rows in %s, %s events behind the feed", names(r.Kept), count(r.Rows), size(r.Bytes), count(r.Behind))
+	if r.Owed > 0 || r.UnlistedHosts > 0 {
+		text += fmt.Sprintf("; they may lack %s accounts and %s hosts, which /xrpc/_backfill names", count(r.Owed), count(r.UnlistedHosts))
+	}
+	rows := [][]string{{"Records", text}}
+	if len(r.Importing) > 0 {
+		rows = append(rows, row("Importing", fmt.Sprintf("%s: %s of about %s accounts", names(r.Importing), count(r.Imported), count(c.Accounts))))
+	}
+	return rows
 }
 
 func vote(n wire.Node, leader string) string {

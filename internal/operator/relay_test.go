@@ -142,12 +142,14 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 	t.Parallel()
 	n := harness.StartRelay(t, harness.NewDirectory(t).URL, 1)[0]
 	for advice, args := range map[string][]string{
-		"add --yes":          {"cluster", "skip-recovery"},
-		"add a node first":   {"cluster", "remove", "local"},
-		"cluster status":     {"cluster", "drain", "relay7:2471"},
-		"--rate, --accounts": {"hosts", "limit", "pds.example.com"},
-		"is not a DID":       {"accounts", "takedown", "alice.example.com"},
-		"FutureCursor":       {"tail", "--cursor=99"},
+		"add --yes":                    {"cluster", "skip-recovery"},
+		"add a node first":             {"cluster", "remove", "local"},
+		"cluster status":               {"cluster", "drain", "relay7:2471"},
+		"--rate, --accounts":           {"hosts", "limit", "pds.example.com"},
+		"is not a DID":                 {"accounts", "takedown", "alice.example.com"},
+		"--keep-records needs a value": {"serve", "--keep-records"},
+		"--cursor needs a value":       {"tail", "--cursor", "--json"},
+		"FutureCursor":                 {"tail", "--cursor=99"},
 	} {
 		_, err := n.Try(t, args...)
 		require.ErrorContains(t, err, advice)

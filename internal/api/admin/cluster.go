@@ -114,6 +114,12 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 	for _, zone := range s.Zones {
 		c.Zones = append(c.Zones, wire.Zone{Name: string(zone.Name), Survivable: len(zone.Risks) == 0, Risks: zone.Risks})
 	}
+	if r := s.Records; r != nil {
+		c.Records = &wire.Records{
+			Kept: r.Kept, Importing: r.Importing, Imported: r.Imported, Rows: r.Rows, Bytes: r.Bytes, Behind: r.Behind,
+			Owed: r.Lacking.Accounts, UnlistedHosts: r.Lacking.Hosts,
+		}
+	}
 	view, sizes := model.View{SyncCopies: s.SyncCopies}, map[model.NodeID]int64{}
 	for _, n := range s.Nodes {
 		if n.ID == s.Leader {

@@ -21,3 +21,15 @@ type Backfill struct {
 	OwedDIDs []string `json:"owedDids"`
 	Cursor   string   `json:"cursor,omitempty"`
 }
+
+// Records is what a cluster's status says of the kept records. The fields mean what Backfill's do.
+type Records struct {
+	Kept          []string `json:"kept"`
+	Importing     []string `json:"importing,omitempty"`
+	Imported      int64    `json:"imported"`
+	Rows          int64    `json:"rows"`
+	Bytes         int64    `json:"bytes"`
+	Behind        int64    `json:"eventsBehind"`
+	Owed          int64    `json:"owed"`
+	UnlistedHosts int64    `json:"unlistedHosts"`
+}

@@ -26,6 +26,8 @@ type Cluster struct {
 	Unavailable     int     `json:"unavailable"`
 	Window          Window  `json:"window"`
 
+	Records *Records `json:"records,omitempty"` // only while some are kept
+
 	Hosts            map[string]int `json:"hosts"` // by status
 	Accounts         int64          `json:"accounts"`
 	Marked           int64          `json:"marked"`

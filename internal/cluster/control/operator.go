@@ -182,6 +182,16 @@ type ClusterStatus struct {
 	Accounts, Marked, Held                int64
 	Window                                WindowStatus
 	DirectoryProblem                      string
+	Records                               *RecordsStatus `cbor:",omitempty"` // nil while none are kept
+}
+
+// RecordsStatus is how the kept records stand.
+type RecordsStatus struct {
+	Kept, Importing model.Patterns
+	Imported        int64 // accounts, in the last import
+	Rows, Bytes     int64
+	Behind          int64 // events that the files have yet to take in
+	Lacking         model.Lack
 }
 
 // NodeStatus is a member and what it holds.

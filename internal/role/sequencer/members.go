@@ -57,6 +57,7 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 	}
 	hosts := o.state.SumHosts()
 	status.Accounts, status.Marked, status.Held = hosts.Accounts, hosts.Marked, hosts.Held
+	status.Records = o.recordsStatus(hosts.Unlisted)
 	dormant := hosts.Hosts
 	for h := range o.state.HostsInTurn(0) {
 		status.Hosts[o.reports.status(&h)]++
@@ -83,6 +84,18 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts.ByNode[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})
 	}
 	return status
+}
+
+func (o *leadership) recordsStatus(unlistedHosts int64) *control.RecordsStatus {
+	list := o.state.Kept(control.KeptQuery{})
+	kept, importing := list.Patterns()
+	if len(kept) == 0 {
+		return nil
+	}
+	return &control.RecordsStatus{
+		Kept: kept, Importing: importing, Imported: list.Import.Accounts, Rows: list.Rows, Bytes: list.Size,
+		Behind: list.Bounds.Count(list.Seq, list.Bounds.Head), Lacking: model.Lack{Hosts: unlistedHosts, Accounts: int64(o.state.DebtCount())},
+	}
 }
 
 // awaitVerdict returns once the view is right about whether a node is up. It lags by seconds if the node has just died as leader.

@@ -36,10 +36,13 @@ func Replace(path string, write func(io.Writer) error) error {
 	if err = draft.Truncate(0); err == nil {
 		err = errors.Join(write(draft), draft.Sync())
 	}
+	if err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
 	if err != nil {
 		return errors.Join(err, os.Remove(draft.Name()))
 	}
-	return errors.Join(os.Rename(draft.Name(), path), SyncFolder(vfs.Default, filepath.Dir(path)))
+	return SyncFolder(vfs.Default, filepath.Dir(path))
 }
 
 // claimDraft locks a file, which may be left over from a crash. It returns nil if another has it, or has just renamed it.

@@ -34,3 +34,10 @@ func TestReplacementsThatOverlapEachLeaveAWholeFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, left, 1)
 }
+
+func TestAFailedRenameLeavesNoDraft(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "folder")
+	require.NoError(t, os.Mkdir(folder, 0o700))
+	require.Error(t, Replace(folder, func(io.Writer) error { return nil }))
+	require.NoFileExists(t, folder+DraftSuffix)
+}
