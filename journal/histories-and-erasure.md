@@ -67,7 +67,7 @@ They had been found by reading only. Each was staged on whole nodes, on virtual 
 - `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` demanded the false "active" between `takendown` and `deleted`. It now forbids it.
 - Stores that end just before a batch's seqs cannot be told from stores that end just after. Two of them, in two zones, have synced it either way, so one lost machine or zone leaves a copy.
 
-**X14 stays open.** A full bucket takes no lease, so a restart looks like a disk's image beside a running original, which could not object. To delete then would widen P1's limit, which covers only a stopped original. An original could object by deleting an object, which a full bucket allows. That was not built: it is a second protocol in front of the only copy, for a fault that costs time.
+**X14 stayed open here,** and was [ended later](bugs/bug-X14-full-bucket-at-a-restart.md). A full bucket takes no lease, so a restart looks like a disk's image beside a running original, which could not object. To delete then would widen P1's limit, which covers only a stopped original. An original could object by deleting an object, which a full bucket allows. That was not built: it is a second protocol in front of the only copy, for a fault that costs time.
 
 **What is left,** by reading. A restore does not wait for the bucket's rulings if the lease is missing, as after X14: it reads them once. A store that does not answer gives its own once it has joined, as the manual says.
 

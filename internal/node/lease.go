@@ -5,6 +5,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/archive"
 )
 
 // ownLease is archive.Lease.Own.
@@ -19,4 +20,13 @@ func (n *Node) ownLease() model.Lease {
 func (n *Node) leaseContests(ctx context.Context, lease model.Lease) (bool, error) {
 	contests, err := control.CallOrGiveUp(ctx, n.control, control.SeeLease, &lease)
 	return err == nil && *contests, err
+}
+
+// expiry is archive.Lease.Expiry.
+func (n *Node) expiry() archive.Expiry {
+	reply, _ := n.control.LastReply()
+	if !reply.TimeProved {
+		return archive.Expiry{Lifetime: reply.Lifetime}
+	}
+	return archive.Expiry{Lifetime: reply.Lifetime, Now: reply.Time}
 }

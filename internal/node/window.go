@@ -26,7 +26,7 @@ func (n *Node) openArchive() error {
 	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster, State: archiveState{n}}
 	stampCall.Handle(n.net, n.answerStamp)
 	if n.Roles.Has(model.Store) {
-		n.archive.Lease = &archive.Lease{Own: n.ownLease, Contests: n.leaseContests}
+		n.archive.Lease = &archive.Lease{Own: n.ownLease, Contests: n.leaseContests, Expiry: n.expiry}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@
 //
 //	PREFIX/driftwood.json                    whose prefix it is
 //	PREFIX/driftwood.lease                   the newest history of that cluster
+//	PREFIX/CLUSTER/.lifetime                 for how long any history keeps an event, at most
 //	PREFIX/CLUSTER/.stamp-NODE               by which other nodes see that they look at the same place as a store
 //	PREFIX/CLUSTER/_rulings/all              the operators' takedowns, bans and redactions
 //	PREFIX/CLUSTER/LAST-ID-HISTORY.segment   in the order of their seqs; an empty one is a plug

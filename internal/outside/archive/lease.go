@@ -54,6 +54,7 @@ type Lease struct {
 	Own func() model.Lease
 	// Contests has the leader record a lease that contests its history, and reports whether this one does. Own may be out of date.
 	Contests func(context.Context, model.Lease) (bool, error)
+	Expiry   func() Expiry
 
 	mu       sync.Mutex
 	held     model.History // as the last look found it, unmarked
@@ -64,7 +65,7 @@ type Lease struct {
 }
 
 // ErrNoLease is a Fault that will not pass by itself.
-var ErrNoLease = errors.New("nothing is deleted from the bucket until the stores can get and put their lease")
+var ErrNoLease = errors.New("deletions in the bucket wait until the stores can get and put their lease")
 
 // Fault says why the lease cannot be read or written, if that keeps the store from deleting. The lease may be nil.
 func (l *Lease) Fault() error {
@@ -77,6 +78,17 @@ func (l *Lease) Fault() error {
 		return fmt.Errorf("%w: %w", ErrNoLease, l.fault)
 	}
 	return l.fault
+}
+
+// IsOutOfReach reports whether the lease has long been impossible to take, though nothing is known to contest it.
+func (l *Lease) IsOutOfReach() bool {
+	if l == nil {
+		return false
+	}
+	own := l.Own()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return own.History.ID != 0 && !own.Contested && l.failures >= restLooks
 }
 
 // Allows reports whether the store may delete. A node that keeps no lease looks for no rival.
@@ -114,12 +126,16 @@ func (l *Lease) release() {
 	l.held, l.rest = model.History{}, 0
 }
 
-// KeepLease looks after the lease until ctx ends.
+// KeepLease looks after the lease and the lifetime until ctx ends.
 func (a *Archive) KeepLease(ctx context.Context) {
+	var stated time.Duration
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		pause = retryInterval
 		if own := a.Lease.Own().History; own.ID != 0 && a.Access().ID != 0 {
 			a.Lease.note(a.lookAtLease(ctx, own))
+			if lifetime := a.Lease.Expiry().Lifetime; lifetime != 0 && (lifetime != stated || !a.Lease.IsHeld()) { // a rival disturbs the lease first
+				stated = a.stateLifetime(ctx, lifetime)
+			}
 			pause = lookInterval
 		}
 	}

@@ -22,6 +22,8 @@ type shelf struct {
 	Bucket
 	objects *sync.Map
 	quota   *atomic.Bool // makes it full for all
+	// lifetime is that of the histories which are started on it.
+	lifetime time.Duration
 }
 
 func (s shelf) String() string { return "shelf/" }
@@ -44,7 +46,9 @@ func (s shelf) Put(_ context.Context, name string, data []byte) error {
 
 func (s shelf) Delete(_ context.Context, name string) error { s.objects.Delete(name); return nil }
 
-func newShelf() shelf { return shelf{objects: new(sync.Map), quota: new(atomic.Bool)} }
+func newShelf() shelf {
+	return shelf{objects: new(sync.Map), quota: new(atomic.Bool), lifetime: time.Hour}
+}
 
 // cluster is what a history's state records.
 type cluster struct {
@@ -59,6 +63,7 @@ func (s shelf) open(c *cluster) *Archive {
 			c.contested.CompareAndSwap(false, lease.Contests(c.history))
 			return lease.Contests(c.history), nil
 		},
+		Expiry: func() Expiry { return Expiry{Lifetime: s.lifetime, Now: time.Now()} },
 	}}
 	a.access.Store(&model.ArchiveAccess{ID: 1})
 	s.objects.Store(markerName, a.marker(1))

@@ -31,6 +31,7 @@ import (
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/memory"
 )
@@ -194,7 +195,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		o.tellClock(&beatReply)
 		o.bulletin.Load().tell(&beatReply)
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
-		beatReply.RetentionWarning = retentionWarning(summary)
+		beatReply.Lifetime, beatReply.RetentionWarning = upkeep.Lifetime(o.retention()), retentionWarning(summary)
 		beatReply.Watermark = summary.Watermark()
 		beatReply.Unfollowed, beatReply.Paced = !o.fence.current(), o.fence.paced()
 	}

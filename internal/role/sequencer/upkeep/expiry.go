@@ -24,6 +24,11 @@ const parallelUnparks = 64
 // replay from the oldest event needs that head start while its connection gathers speed.
 func trimGrace(retention time.Duration) time.Duration { return min(retention/2, 30*time.Second) }
 
+// Lifetime is the age at which an event is given up.
+func Lifetime(retention time.Duration) time.Duration {
+	return retention + MaxTick + trimGrace(retention)
+}
+
 // logPoint is the place just after an event.
 type logPoint struct {
 	seq    model.Seq
@@ -102,7 +107,7 @@ func (l *Leader) Unpark() error {
 func (l *Leader) expire(summary *state.Summary) (logPoint, error) {
 	retention, bounds := l.Retention(), &summary.Bounds
 	cutoff := summary.Now - retention - MaxTick
-	through, err := l.expiredThrough(logPoint{bounds.Trimmed, bounds.TrimmedMicros}, cutoff-trimGrace(retention), bounds.Dating)
+	through, err := l.expiredThrough(logPoint{bounds.Trimmed, bounds.TrimmedMicros}, summary.Now-Lifetime(retention), bounds.Dating)
 	if err != nil {
 		return through, err
 	}
@@ -125,7 +130,7 @@ func (l *Leader) expireForRoom(summary *state.Summary, through logPoint) (logPoi
 		return through, nil
 	}
 	l.nextForRoom.Store(int64(summary.Now + roomPause))
-	cutoff := summary.Now - lower - MaxTick - trimGrace(lower)
+	cutoff := summary.Now - Lifetime(lower)
 	for segment := range l.State.SegmentsAbove(through.seq) {
 		if segment.LastTime > cutoff {
 			return through, nil

@@ -43,7 +43,14 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep, run uint64) 
 			return err
 		}
 	}
-	if sweep.Unfinished, err = r.deleteBut(ctx, garbage, keep); err != nil {
+	garbage = slices.DeleteFunc(garbage, func(object model.Segment) bool {
+		_, kept := slices.BinarySearch(keep, object.ID)
+		return kept
+	})
+	if garbage, err = r.deleteOutlived(ctx, garbage, sweep.Expired); err != nil {
+		return err
+	}
+	if sweep.Unfinished, err = r.deleteAll(ctx, garbage); err != nil {
 		return err
 	}
 	var unerased, unasked error
@@ -87,21 +94,40 @@ func (r *Rewriter) list(ctx context.Context, through model.Seq) (objects []model
 	return objects, plugs, r.Archive.Answers(ctx) // a server that has lost its database lists nothing
 }
 
-// deleteBut reports whether the lease has held some back.
-func (r *Rewriter) deleteBut(ctx context.Context, garbage []model.Segment, keep []model.ExtentID) (bool, error) {
+// deleteOutlived makes room for a lease that the bucket does not take, from the oldest object on, and returns the rest.
+// It goes by the times in each object, since another history's seqs say nothing of its age.
+func (r *Rewriter) deleteOutlived(ctx context.Context, garbage []model.Segment, expired model.Seq) (rest []model.Segment, _ error) {
+	for ; len(garbage) > 0 && garbage[0].Last <= expired && r.Archive.Lease.IsOutOfReach(); garbage = garbage[1:] {
+		runs, file, err := r.describe(ctx, &garbage[0])
+		if err != nil {
+			return nil, err
+		} else if len(runs) == 0 || file.Damaged {
+			rest = append(rest, garbage[0])
+			continue
+		}
+		err = r.Archive.DeleteOutlived(ctx, &garbage[0], time.UnixMicro(runs[len(runs)-1].LastMicros))
+		if errors.Is(err, archive.ErrNotAlone) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return append(rest, garbage...), nil
+}
+
+// deleteAll reports whether the lease has held some back.
+func (r *Rewriter) deleteAll(ctx context.Context, garbage []model.Segment) (bool, error) {
 	deletes, deleting := errgroup.WithContext(ctx)
 	deletes.SetLimit(sweepRequests)
 	var held atomic.Bool
 	for _, object := range garbage {
-		if _, kept := slices.BinarySearch(keep, object.ID); !kept {
-			deletes.Go(func() error {
-				if err := r.Archive.Delete(deleting, &object); !errors.Is(err, archive.ErrNotAlone) {
-					return err
-				}
-				held.Store(true)
-				return nil
-			})
-		}
+		deletes.Go(func() error {
+			if err := r.Archive.Delete(deleting, &object); !errors.Is(err, archive.ErrNotAlone) {
+				return err
+			}
+			held.Store(true)
+			return nil
+		})
 	}
 	err := deletes.Wait()
 	return held.Load(), err
