@@ -24,6 +24,8 @@ An only voter waits for every `--join` address, so an unused one stops the feed.
 
 That test and `TestAnOnlyVoterStartsBesideAnUnusedAddress`, which is expected to fail, give the node the same disk and the same answers. So no rule passes both, and a stop is better than a loss. Health names the address.
 
+Waiting only for addresses that are new to the folder, as [a larger group does](../recorded-succession.md#cold-starts), fails the same way. An address can be in `--join` from the first day, and get its node after the disk was copied. To ask every member before the group grows would make a witness reliable, but an only voter may have none.
+
 If all members move at once and no `--join` list is current, no node has any address of another. No fix is possible.
 
 **Since.** [Recorded identities](../recorded-succession.md) replaced this, and say what is left.

@@ -16,6 +16,8 @@ to just that stop while the third voter is lost too, the parting is believed wro
 **Why a crash stays open.** A mark of a clean stop, a boot id or a counter on the disk is in every copy of the disk, and a snapshot of the file system keeps inodes and times too. The proof must be in another node's memory, and must be the run's *last* word.
 After a crash the survivor cannot tell "it died just as we lost touch" from "it went on with the third voter, and was then put back". Its view of the two is the same, and only the first is safe. Five voters need no proof.
 
+**Ruling out the unsafe history** was weighed too, by argument. The two could commit that the absent voter has no vote, and a crash of either would then need only the other's answer. But if the third was only cut off, and one of the two is then lost with its disk, the two that are left could never elect a leader. Today they go on by themselves. That trades a stop which one command ends for a restore. A refused connection does not show that the third is dead, since a firewall gives the same.
+
 **Cost.** Nine bytes in each Raft heartbeat, and up to 500 ms at a stop. With the third voter away, the new leader waits 1 s for it before it jumps.
 
 **Tests.** `core/parting_test.go`, and `TestAVoterRestartsWhileAnotherIsDead` (regress/leader). The simulation now sends a parting at each stop that keeps its disk, among its old disks and lost messages.

@@ -25,5 +25,8 @@ With five voters an event now takes as long as the slowest of three syncs, and a
 
 **Still open.** Two stores that go on alone for over a second, and lose the leader only then, still stop the feed. Nothing is lost. Sending the third copy by way of the leader was built, and taken out again. On a busy machine the test's event had its third copy in 5 runs of 9, and the other four failed as before. It has to notice the bad link, dial again and get a new extent within the writer's second. To wait longer would hold up every writer behind a store that hangs.
 
+**A way round in the writer would pass the test, and mend only its first seconds.** The test's cluster was left with its first cut, on virtual time, with two seeds. After 1 s the third store was still in use. After 3 s and 23 s it was demoted for its links, and the status showed two copies. From then on no writer wants a third, and no extent is issued on that store. The test posts its event before that verdict.
+So a fix must also keep a demoted store in every extent, and wait for it. That undoes the demotion, by which a store whose links are merely slow delays no event. Two histories look the same when an event is confirmed: the two sound stores go on for hours, or they are cut off in the next moment. Waiting for the third delays the first, which is far commoner. Not waiting stops the second, and loses nothing.
+
 **Tests.** `regress/leader/stuck_test.go`; in plan, `TestTwoNodesOfThreeThatAilDifferently…`, `TestOneBadLinkToTheLeader…`, `TestALeaderGivesWay…` and `TestAHostThatOnlyItsReaderCannotReach…`. `TestTheSmallSideOfASplitConfirmsNothing…` (placement). The other eight cases hold.
 `TestTheLargerSideOfASplitGoesOn` is expected to fail.
