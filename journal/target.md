@@ -133,3 +133,25 @@ The logs were lost with the machine that had fetched them, so these figures come
 ## What fills a survivor
 
 **The question.** A commit costs 1,100 to 1,600 µs on these machines, and the floor is 136. Where does that go at 20,000 commits/s, before and after the loss, and what holds the rate down while cores are idle? One machine carries only a quarter of that rate on nine nodes, where the costs that do not grow with it hide the rest.
+
+Two sets of nine machines with AVX-512, not chosen, ran 2cfd9640 with 3 M accounts and the thin crowd for 100 s. The leader's zone was cut off for 42 and 36 s. The second set was borrowed because a wrong address had lost the first one's profiles.
+
+| CPU time withheld | p99 of each 5 s before the loss | The worst 5 s of the loss | Worst 10 s: all, small hosts | CPU a commit | Verdict |
+|---|---|---|---|---|---|
+| Up to 54% | **3.1 to 11.6 s** | It was still catching up | **11.6**, 1.2 s | 1,088 µs | **Failed P4 alone** |
+| Not recorded | 131 to 499 ms | 1.9 s | 1.89, 1.29 s | 1,021 µs | Clean |
+
+**The first failed before any fault, with a third to a half of the cores idle.** For 28 s the relay took some large hosts more slowly than they sent. The budgets swung between 1 and 14 MB/s, while no edge's median consumer was late. Six survivors then carried the same load at 250 to 700 ms.
+So a healthy host can still be held back by the control of load, and the 9 s of 098071c5 above may be the same.
+
+Only two nodes' profiles were fetched, 12 s each before the loss. They used 2.2 cores each, beside 1.0 for the machine's tunnel. The parts overlap.
+
+| Part | Share |
+|---|---:|
+| System calls | 17% |
+| Compressing live forms. Over a third of that is deflate's Huffman tables and output, made anew for each message | 17% |
+| Rewriting, half of it to make further copies | 11% |
+| The scheduler | 7% |
+| Copying memory | 7% |
+| Verifying | 6% |
+| JSON | 5% |
