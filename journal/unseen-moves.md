@@ -17,10 +17,10 @@ A stranger gains one small call a second, and all strangers ten. A sender has 1,
 - Believing a few unproven refusals for each named host would outlast a leader. But a stranger could keep those places full, and they count against the host's limit.
 - Believing an old head would let a stranger have every dormant account of a large host checked. A sweep only lists those.
 
-**The oracle** excused a stray whenever the account's last relayed commit was not from the host that it left. Now it does so only if the relay had no row for the account when it left.
+**The oracle** excused a stray whenever the account's last relayed commit was not from the host that it left. That was narrowed to an account with no row when it left, and went with AC5.
 
 ## What is left
 
-- **AC5.** With no row, the directory's changes are dropped, and an operation does not name the host before it. A mend needs a row for each change, which is the mirror, or an audit log for each first lookup.
+- **AC5** was left here, and [is mended](first-lookups.md).
 - **AC6.** Leads are in the leader's memory, for about 85 minutes, which the open test stages. A lone node that restarts refuses the commit again. By reading, a change of leader that the reader outlives loses the lead. Ingest has the refused commits set aside, and could name them to each new leader. Leads beyond the bounds, and hosts with no `getLatestCommit`, also wait for a sweep.
 - An account is not filed if the fifth release evicted it, or if its host never became a candidate. It then waits for its next event or a sweep. By reading.

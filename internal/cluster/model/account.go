@@ -38,6 +38,7 @@ type Account struct {
 	DID      string
 	Identity Identity
 	Resolved time.Time // when the directory last stated Identity
+	Untraced bool      `cbor:",omitempty"` // Identity serves no event until a lookup has brought its Past
 	Head     Head
 	Relayed  Relayed
 	Listed   Listed `cbor:",omitzero"`

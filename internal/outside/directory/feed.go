@@ -23,6 +23,13 @@ type Change struct {
 	First model.Stay
 	// Since is the Unix milliseconds of the first operation from which on its host has been named, or 0.
 	Since int64
+	// Amended is those of its last operation, or 0 if that is the account's first.
+	Amended int64
+}
+
+// Word is what is kept of the change for a while, even if its account is unknown.
+func (c *Change) Word() *model.Word {
+	return &model.Word{Identity: c.Identity, Genesis: c.Amended == 0, Amended: c.Amended}
 }
 
 // Update is a run of changes, oldest first. It may be empty.

@@ -21,7 +21,10 @@ func IsPLC(did string) bool { return strings.HasPrefix(did, "did:plc:") }
 type History struct {
 	// All has the identity after each operation, even one that a later one has overruled.
 	All     []model.Identity
+	At      []int64 // the Unix milliseconds of each
 	Present model.Identity
+	// Withheld says that the directory gave the document, and failed to give a log that it may have.
+	Withheld bool
 }
 
 // Names reports whether a host has ever been the account's.
@@ -35,7 +38,9 @@ func (c *Client) History(ctx context.Context, did string) (history History, fail
 	defer cancel()
 	for _, r := range c.resolvers {
 		_, err := r.call(ctx, func() (_ model.Identity, err error) {
-			history, err = c.fetchHistory(ctx, r.url, did)
+			if history, err = c.getHistory(ctx, r.url, did); hasNoLog(err) {
+				err = nil
+			}
 			return history.Present, err
 		})
 		if err == nil && len(history.All) > 0 {
@@ -48,11 +53,11 @@ func (c *Client) History(ctx context.Context, did string) (history History, fail
 	return History{}, failure
 }
 
-func (c *Client) fetchHistory(ctx context.Context, directory, did string) (history History, err error) {
+// hasNoLog reports a failure that is the server's answer to a request for an audit log.
+func hasNoLog(err error) bool { return namesNobody(err) || isAbsent(err) }
+
+func (c *Client) getHistory(ctx context.Context, directory, did string) (History, error) {
 	body, err := c.trusted.Get(ctx, directory+"/"+url.PathEscape(did)+"/log/audit", maxAuditLog)
-	if namesNobody(err) || isAbsent(err) {
-		return History{}, nil
-	}
 	if err != nil {
 		return History{}, err
 	}
@@ -70,7 +75,7 @@ func (c *Client) readHistory(did string, body []byte) (history History, err erro
 		if err != nil || e.DID != did {
 			return History{}, fmt.Errorf("%.80q is not an operation of the account's", line)
 		}
-		if history.All = append(history.All, e.Identity); !e.nullified {
+		if history.All, history.At = append(history.All, e.Identity), append(history.At, e.millis); !e.nullified {
 			history.Present = e.Identity
 		}
 	}

@@ -109,6 +109,7 @@ func (c *Client) readEntry(line []byte) (entry, error) {
 			VerificationMethods map[string]string
 			Services            map[string]struct{ Type, Endpoint string }
 			SigningKey, Service string
+			Prev                string
 		}
 	}
 	if err := decode(line, &exported); err != nil {
@@ -126,6 +127,9 @@ func (c *Client) readEntry(line []byte) (entry, error) {
 		nullified: exported.Nullified != nil && exported.Nullified != false,
 	}
 	op := &exported.Operation
+	if op.Prev != "" {
+		e.Amended = max(millis, 1)
+	}
 	switch service := op.Services["atproto_pds"]; {
 	case op.Type == "plc_tombstone":
 		e.Identity = model.Identity{}

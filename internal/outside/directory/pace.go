@@ -66,6 +66,7 @@ type server struct {
 	url   string // of a directory
 	slots *semaphore.Weighted
 	pause pause
+	logs  logRecord
 }
 
 func newServer(url string, slots int64, gap time.Duration) *server {

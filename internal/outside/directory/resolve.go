@@ -31,12 +31,21 @@ const (
 	knownDomains  = 8192
 	// tombstoneMessage is all that tells the directory's 404 for a tombstone from that for an unknown DID.
 	tombstoneMessage = "DID not available"
+	// unknownMessage tells its 404 for an unknown DID from that of a server with no such route.
+	unknownMessage = "DID not registered"
 )
 
 // Resolve looks a DID up. Only a tombstone gives the zero identity: a DID that is unknown or
 // of another method, or whose document names no host and key, is model.Unusable. An error means
 // that there was no answer; outbound.RetryAfter tells if the server asked for a pause.
 func (c *Client) Resolve(ctx context.Context, did string) (model.Identity, error) {
+	return c.resolve(ctx, did, c.fetch)
+}
+
+// fetcher asks one directory about a did:plc.
+type fetcher func(ctx context.Context, s *server, did string) (model.Identity, error)
+
+func (c *Client) resolve(ctx context.Context, did string, fetch fetcher) (model.Identity, error) {
 	parsed, err := syntax.ParseDID(did)
 	if err != nil {
 		return model.Unusable, nil
@@ -46,7 +55,7 @@ func (c *Client) Resolve(ctx context.Context, did string) (model.Identity, error
 	identity := model.Unusable
 	switch parsed.Method() {
 	case "plc":
-		identity, err = c.resolvePLC(ctx, did)
+		identity, err = c.resolvePLC(ctx, did, fetch)
 	case "web":
 		identity, err = c.resolveWeb(ctx, parsed)
 	}
@@ -63,17 +72,17 @@ func (c *Client) LookupsFail() bool {
 
 // resolvePLC goes on past a directory that does not know the DID, since a replica trails. That
 // answer stands if no other directory gives one. A feed's server need serve no documents, so only a document counts from it.
-func (c *Client) resolvePLC(ctx context.Context, did string) (model.Identity, error) {
-	identity, err := c.askEach(ctx, c.resolvers, did)
+func (c *Client) resolvePLC(ctx context.Context, did string, fetch fetcher) (model.Identity, error) {
+	identity, err := askEach(ctx, c.resolvers, did, fetch)
 	if err != nil {
-		if found, failed := c.askEach(ctx, c.standIns, did); failed == nil && found.Exists() {
+		if found, failed := askEach(ctx, c.standIns, did, fetch); failed == nil && found.Exists() {
 			return found, nil
 		}
 	}
 	return identity, err
 }
 
-func (c *Client) askEach(ctx context.Context, servers []*server, did string) (_ model.Identity, failure error) {
+func askEach(ctx context.Context, servers []*server, did string, fetch fetcher) (_ model.Identity, failure error) {
 	answered := false
 	for i, r := range servers {
 		timeout := lookupTimeout
@@ -81,7 +90,7 @@ func (c *Client) askEach(ctx context.Context, servers []*server, did string) (_ 
 			timeout = nextAfter
 		}
 		asking, cancel := context.WithTimeout(ctx, timeout)
-		identity, err := r.call(asking, func() (model.Identity, error) { return c.fetch(asking, r.url, did) })
+		identity, err := r.call(asking, func() (model.Identity, error) { return fetch(asking, r, did) })
 		cancel()
 		if err == nil && identity != model.Unusable {
 			return identity, nil
@@ -94,8 +103,8 @@ func (c *Client) askEach(ctx context.Context, servers []*server, did string) (_ 
 	return model.Unusable, failure
 }
 
-func (c *Client) fetch(ctx context.Context, directory, did string) (model.Identity, error) {
-	body, err := c.trusted.Get(ctx, directory+"/"+url.PathEscape(did), maxDocument)
+func (c *Client) fetch(ctx context.Context, s *server, did string) (model.Identity, error) {
+	body, err := c.trusted.Get(ctx, s.url+"/"+url.PathEscape(did), maxDocument)
 	switch refusal := outbound.Refusal(err); {
 	case err == nil:
 		return c.readDocument(did, body)

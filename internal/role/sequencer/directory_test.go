@@ -34,6 +34,7 @@ type fakeDirectory struct {
 	held      chan struct{}
 	// beforeAnswer runs once a lookup has read its document.
 	beforeAnswer func()
+	lookups      int
 	audits       bool // it serves audit logs
 	auditsFrom   int  // if set, a cache gives them as they were after so many operations
 }
@@ -60,8 +61,12 @@ func (d *fakeDirectory) cache(a *atptest.Account, host string) {
 func (d *fakeDirectory) publish(a *atptest.Account, host string) {
 	d.cache(a, host)
 	d.do(func() {
-		d.feed = append(d.feed, fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":"https://%s"}}`,
-			len(d.feed)+1, a.DID, time.Now().Add(-d.age).Format(time.RFC3339Nano), a.Key, host))
+		prev := "null"
+		if slices.ContainsFunc(d.feed, func(line string) bool { return strings.Contains(line, a.DID) }) {
+			prev = `"earlier"`
+		}
+		d.feed = append(d.feed, fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":"https://%s","prev":%s}}`,
+			len(d.feed)+1, a.DID, time.Now().Add(-d.age).Format(time.RFC3339Nano), a.Key, host, prev))
 	})
 }
 
@@ -83,6 +88,9 @@ func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			if date := d.date(); !date.IsZero() {
 				w.Header().Set("Date", date.UTC().Format(http.TimeFormat))
 			}
+		}
+		if strings.HasPrefix(r.URL.Path, "/did:") {
+			d.lookups++
 		}
 		switch document := d.documents[r.URL.Path[1:]]; {
 		case d.down, d.feedDown && r.URL.Path == "/export":

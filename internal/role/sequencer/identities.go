@@ -30,8 +30,8 @@ type identities struct {
 	requests singleflight.Group
 
 	mu        sync.Mutex
-	unapplied map[string]*model.Identity // the feed's last word, until the state has it
-	lookups   map[string]*lookup         // those that are running
+	unapplied map[string]*directory.Change // the feed's last word, until the state has it
+	lookups   map[string]*lookup           // those that are running
 	foreseen  *simplelru.LRU[string, foreseen]
 	histories *simplelru.LRU[string, *audit]
 	unread    []string // of those
@@ -47,7 +47,7 @@ type foreseen struct {
 }
 
 func newIdentities(o *leadership) *identities {
-	ids := &identities{o: o, unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
+	ids := &identities{o: o, unapplied: map[string]*directory.Change{}, lookups: map[string]*lookup{}}
 	ids.foreseen, _ = simplelru.NewLRU[string, foreseen](mostForeseen, nil) // fails only for a size below 1
 	ids.histories, _ = simplelru.NewLRU[string, *audit](mostHistories, nil)
 	return ids
@@ -91,16 +91,16 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	}
 	changes := make([]state.IdentityChange, len(update.Changes))
 	var repeats, wasAway []int
-	var since []int64
+	var since, amended []int64
 	var firsts []model.Stay
 	view := ids.o.state.Summary().View
 	upgraded := view.Reached(model.Version5)
 	for i := range update.Changes {
 		c := &update.Changes[i]
-		ids.unapplied[c.DID] = &c.Identity
+		ids.unapplied[c.DID] = c
 		ids.histories.Remove(c.DID)
 		if l := ids.lookups[c.DID]; l != nil {
-			l.changed = &c.Identity
+			l.changed = c.Word()
 		}
 		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: true}
 		if foreseen := ids.wasForeseen(c); (foreseen || c.MayRepeat) && upgraded {
@@ -108,6 +108,9 @@ func (ids *identities) absorb(update directory.Update) proposal {
 		}
 		if upgraded {
 			since = append(since, c.Since)
+		}
+		if view.Reached(model.Version6) {
+			amended = append(amended, c.Amended)
 		}
 		if c.WasAway && view.Reached(model.Version6) {
 			firsts = append(firsts, c.First)
@@ -120,7 +123,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	if update.WentBack && upgraded {
 		kept = max(1, update.Kept.Unix())
 	}
-	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, Firsts: firsts, WasAway: wasAway, Kept: kept, Cursor: update.Cursor}})
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, Amended: amended, Firsts: firsts, WasAway: wasAway, Kept: kept, Cursor: update.Cursor}})
 }
 
 func (ids *identities) wasForeseen(c *directory.Change) bool {
@@ -133,19 +136,19 @@ func (ids *identities) applied(update directory.Update) {
 	defer ids.mu.Unlock()
 	for i := range update.Changes {
 		c := &update.Changes[i]
-		if ids.unapplied[c.DID] == &c.Identity {
+		if ids.unapplied[c.DID] == c {
 			delete(ids.unapplied, c.DID)
 		}
 	}
 }
 
 // recentChange returns the change feed's last word on a DID, if it has had one lately.
-func (ids *identities) recentChange(did string) (*model.Identity, error) {
+func (ids *identities) recentChange(did string) (*model.Word, error) {
 	ids.mu.Lock()
 	changed := ids.unapplied[did]
 	ids.mu.Unlock()
 	if changed != nil {
-		return changed, nil
+		return changed.Word(), nil
 	}
 	return ids.o.state.RecentChange(did)
 }

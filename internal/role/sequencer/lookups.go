@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -21,8 +23,24 @@ const usualCaching = time.Minute
 // lookup is one request to the directory.
 type lookup struct {
 	began    time.Time
-	changed  *model.Identity // what the change feed has said since then
+	changed  *model.Word // what the change feed has said since then
 	identity model.Identity
+	// A first lookup reads the history, and holds it against the time at which the feed has last amended the account.
+	first   bool
+	history directory.History
+	amended int64
+}
+
+// past is nil if the row has nothing to learn.
+func (l *lookup) past(stored *model.Account, identity model.Identity) *model.Past {
+	if !l.first {
+		return nil
+	}
+	l.history.Withheld = l.history.Withheld || stored.Untraced
+	if past := l.history.Past(identity, l.amended); len(past.Hosts) > 0 || stored.Untraced {
+		return &past
+	}
+	return nil
 }
 
 // lookup has one request at a time for an account. Those who ask while it runs share the next one, so that each answer is newer than its question.
@@ -57,7 +75,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	ids.mu.Lock()
 	ids.lookups[did] = l
 	ids.mu.Unlock()
-	identity, fromFeed, err := ids.ask(did)
+	identity, fromFeed, err := ids.ask(did, l)
 	if err == nil {
 		err = ids.o.awaitClock(ids.o.ctx)
 	}
@@ -66,7 +84,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	ids.mu.Lock()
 	delete(ids.lookups, did)
 	if l.changed != nil {
-		identity, fromFeed, err = *l.changed, true, nil
+		identity, l.amended, fromFeed, err = l.changed.Identity, l.changed.Amended, true, nil
 	}
 	var proposed *proposal
 	var replaces bool
@@ -76,7 +94,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 			ids.foreseen.Add(did, foreseen{identity, time.Now()})
 		}
 		changes := []state.IdentityChange{{DID: did, Identity: identity, Create: true}}
-		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes}}))
+		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Past: l.past(&stored[0], identity)}}))
 	}
 	ids.mu.Unlock()
 
@@ -95,24 +113,40 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 }
 
 // ask lets the change feed's recent word outrank a lookup, which a cache may answer.
-func (ids *identities) ask(did string) (_ model.Identity, fromFeed bool, _ error) {
+func (ids *identities) ask(did string, l *lookup) (_ model.Identity, fromFeed bool, _ error) {
 	changed, err := ids.recentChange(did)
-	if err != nil {
+	stored, readErr := ids.o.state.Accounts([]string{did})
+	if err := cmp.Or(err, readErr); err != nil {
 		return model.Identity{}, false, err
 	}
-	if changed != nil && ids.o.fence.current() {
-		return *changed, true, ids.o.fence.pass(ids.o.ctx, time.Now()) // which brings any newer change
+	l.first = (stored[0].Resolved.IsZero() || stored[0].Untraced) && ids.o.state.Summary().View.Reached(model.Version6)
+	if changed != nil {
+		l.amended = changed.Amended
 	}
-	ids.o.metrics.lookups.Inc()
-	identity, err := ids.o.Directory.Resolve(ids.o.ctx, did)
+	if changed != nil && ids.o.fence.current() {
+		if l.first && !changed.Genesis && changed.Identity.Exists() {
+			_, _ = ids.request(did, l) // with no answer, its past is unknown
+		}
+		return changed.Identity, true, ids.o.fence.pass(ids.o.ctx, l.began) // which brings any newer change
+	}
+	identity, err := ids.request(did, l)
 	if err == nil && changed == nil {
 		identity, err = ids.checkAnswer(did, identity)
 	}
-	fromFeed = changed != nil && identity == *changed
+	fromFeed = changed != nil && identity == changed.Identity
 	if err == nil && changed != nil && !fromFeed && !ids.flowsOn(did, identity) {
 		err = errors.New("its answer differs from its last change, and its change feed cannot tell which is newer")
 	}
 	return identity, fromFeed, err
+}
+
+func (ids *identities) request(did string, l *lookup) (identity model.Identity, err error) {
+	ids.o.metrics.lookups.Inc()
+	if !l.first {
+		return ids.o.Directory.Resolve(ids.o.ctx, did)
+	}
+	identity, l.history, err = ids.o.Directory.Trace(ids.o.ctx, did)
+	return identity, err
 }
 
 // flowsOn reports whether an answer counts against the feed's word while the feed is away. An operator who has given
@@ -129,7 +163,7 @@ func (ids *identities) flowsOn(did string, answer model.Identity) bool {
 func (ids *identities) worthStoring(stored *model.Account, answer model.Identity) bool {
 	now, totals := ids.o.now(), ids.o.state.Summary()
 	endsDoubt := totals.InDoubt(stored.Resolved) && !totals.InDoubt(now)
-	confirms := answer.Exists() && (stored.Parked > 0 || endsDoubt || freshness(stored, now) < model.IdentityLifetime/2)
+	confirms := answer.Exists() && (stored.Parked > 0 || stored.Untraced || endsDoubt || freshness(stored, now) < model.IdentityLifetime/2)
 	return answer != model.Unusable && (stored.Identity != answer || confirms)
 }
 
@@ -158,7 +192,7 @@ func (o *leadership) storedIdentities(_ context.Context, dids *[]string) (*[]con
 			switch trust := f.Trust(a.DID); {
 			case a.TakenDown:
 				identities[i].Fresh = control.NotStored
-			case trust == fence.LookUp || !a.Identity.Exists() || doubted[i] && !f.Flowing():
+			case trust == fence.LookUp || !a.Identity.Exists() || a.Untraced || doubted[i] && !f.Flowing():
 			case trust == fence.Followed && freshness(a, now) > 0:
 				identities[i].Fresh = freshness(a, now)
 			case lookupsFail || f.InOutage():

@@ -62,7 +62,7 @@ func (ids *identities) inheritOverruled() error {
 			if err != nil {
 				return err
 			}
-			if changed != nil && !a.Resolved.IsZero() && *changed != a.Identity {
+			if changed != nil && !a.Resolved.IsZero() && changed.Identity != a.Identity {
 				ids.noteOverruled(a.DID)
 			}
 		}

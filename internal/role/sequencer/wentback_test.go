@@ -134,12 +134,13 @@ func TestACacheThatOutlastsTheFeedsWordUndoesNoMove(t *testing.T) {
 
 func TestALookupCorrectsAStaleIdentityThatTheAuditLogHasLeftBehind(t *testing.T) {
 	r := newRigWith(t, Config{}, func(d *fakeDirectory) {
-		d.audits, d.age = true, 24*time.Hour
+		d.audits, d.auditsFrom, d.age = true, 1, 24*time.Hour
 		d.publish(bob, oldHost)
 		d.moveBehindACache()
 	})
 	r.readFeed()
 	r.requireBobAt(oldHost)
+	r.directory.do(func() { r.directory.auditsFrom = 0 })
 	r.directory.cache(bob, newHost)
 	r.requireBobAt(newHost)
 }

@@ -247,7 +247,7 @@ func (w *world) roundTrip(a *account) {
 		home.stall(lasting + w.between(0, 3*time.Second))
 	}
 	w.post(a, w.rand.IntN(3))
-	a.returned, a.leftUnknown = true, a.leftUnknown || w.leader.read(a.did).Resolved.IsZero()
+	a.returned = true
 	w.after(2*ms, func() {
 		if a.home != home || !w.settled(a) || a.repo().status.Inactive {
 			return

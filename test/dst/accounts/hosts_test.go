@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -85,8 +86,8 @@ type account struct {
 	clockBack     time.Duration
 	heard         heard
 	onTheirWay    []*commit
-	// It wasHeld over a limit, has returned to a former host, or leftUnknown: before the relay had ever looked it up (AC5).
-	wasHeld, returned, leftUnknown bool
+	// It wasHeld over a limit, or has returned to a former host.
+	wasHeld, returned bool
 }
 
 func (w *world) build() {
@@ -144,6 +145,16 @@ func (w *world) namedSince(a *account, moment time.Duration) (identities []model
 		}
 	}
 	return identities
+}
+
+func (w *world) auditLog(a *account) *directory.History {
+	log := new(directory.History)
+	for _, n := range a.namings {
+		if n.from <= w.now {
+			log.All, log.At = append(log.All, n.Identity), append(log.At, w.clock().Add(n.from-w.now).UnixMilli())
+		}
+	}
+	return log
 }
 
 func (w *world) named(a *account) model.Identity { return w.namedSince(a, w.now)[0] }

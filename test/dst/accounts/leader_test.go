@@ -185,7 +185,11 @@ func (l *leader) lookUp(did string) (identity model.Identity, err error) {
 		l.follow(w.now)
 		identity = w.named(w.account(did))
 		if stored := l.read(did); stored.Identity != identity || identity.Exists() && stored.Parked > 0 {
-			l.apply(&state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{{DID: did, Identity: identity, Create: true}}}}, w.now)
+			ids := &state.Identities{Changes: []state.IdentityChange{{DID: did, Identity: identity, Create: true}}}
+			if stored.Resolved.IsZero() {
+				ids.Past = new(w.auditLog(w.account(did)).Past(identity, 0))
+			}
+			l.apply(&state.Command{Identities: ids}, w.now)
 		}
 	})
 	return identity, err

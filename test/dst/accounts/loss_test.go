@@ -144,7 +144,7 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 	head := a.heard.head
 	if signed.stray && !a.repo().head.descendsFrom(signed) {
-		if !signed.misdated && !a.leftUnknown {
+		if !signed.misdated {
 			failf("a commit from an absence relayed: %s", signed.block)
 		}
 		c.tally["excused: stray"]++

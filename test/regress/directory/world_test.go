@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -37,6 +38,7 @@ type operation struct {
 	*atptest.Account
 	host *harness.Host
 	at   time.Time
+	prev string // empty for an account's first
 }
 
 func newDirectory(t *testing.T) *directory {
@@ -50,12 +52,16 @@ func newDirectory(t *testing.T) *directory {
 func (d *directory) publish(a *atptest.Account, host *harness.Host) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.ops = append(d.ops, operation{a, host, time.Now()})
+	op := operation{Account: a, host: host, at: time.Now()}
+	if slices.ContainsFunc(d.ops, func(earlier operation) bool { return earlier.DID == a.DID }) {
+		op.prev = "earlier"
+	}
+	d.ops = append(d.ops, op)
 }
 
 func (op operation) line(seq int) string {
-	return fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":%q}}`,
-		seq, op.DID, op.at.Format(time.RFC3339Nano), op.Key, op.host.URL)
+	return fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":%q,"prev":%q}}`,
+		seq, op.DID, op.at.Format(time.RFC3339Nano), op.Key, op.host.URL, op.prev)
 }
 
 func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -20,7 +20,9 @@ func TestFeedsWordOnAnyDIDIsKeptForAnHourOrTwo(t *testing.T) {
 		for range 2 {
 			got, err := r.RecentChange("did:plc:x")
 			require.NoError(t, err)
-			require.Equal(t, want, got)
+			if require.Equal(t, want == nil, got == nil); want != nil {
+				require.Equal(t, *want, got.Identity)
+			}
 			require.NoError(t, r.flush())
 		}
 	}

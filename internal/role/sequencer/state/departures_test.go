@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // arrivesAtB has the feed give several operations as one change. The first named a host between two minutes, and the last is of minute 30.
@@ -151,20 +149,42 @@ func TestAHostIsAFormerOneThoughTheAccountWasNeverReadThere(t *testing.T) {
 	}
 }
 
+// AC5.
 func TestAReturnIsSeenThoughTheAccountWasNeverLookedUp(t *testing.T) {
 	const unknown = "did:plc:unknown"
-	r := newRig(t)
-	r.now = start.Add(time.Hour)
-	for _, host := range []model.HostID{hostB, hostA} {
-		change := IdentityChange{DID: unknown, Identity: model.Identity{Host: hostNames[host], Key: key1}, FromFeed: true}
-		r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}}})
+	a, b := hostNames[hostA], hostNames[hostB]
+	millis := func(n int) int64 { return minute(n).Time().UnixMilli() }
+	lookUp := func(r *rig, host string, past model.Past) {
+		change := IdentityChange{DID: unknown, Identity: model.Identity{Host: host, Key: key1}, Create: true}
+		r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Past: &past}})
 	}
-	r.resolve(unknown, hostA, key1)
-	stray := r.commit(unknown, minute(0), minute(20))
-	r.submit(stray)
-	var err error
-	if slices.Contains(r.feed(), label(stray)) {
-		err = errors.New("a stray went out")
+	for name, travel := range map[string]func(*rig){
+		"it is back at its first lookup": func(r *rig) {
+			lookUp(r, a, model.Past{Hosts: model.Trail{}.With(a).With(b), Left: millis(10), Since: millis(60)})
+		},
+		"it is away then": func(r *rig) {
+			lookUp(r, b, model.Past{Hosts: model.Trail{}.With(a), Left: millis(10), Since: millis(10)})
+			change := IdentityChange{DID: unknown, Identity: model.Identity{Host: a, Key: key1}, FromFeed: true}
+			r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Since: []int64{millis(60)}}})
+		},
+		"its log falls short": func(r *rig) { lookUp(r, a, model.UnknownPast(millis(10), millis(60))) },
+	} {
+		for _, judge := range []string{"the host's head", "dates"} {
+			t.Run(name+", by "+judge, func(t *testing.T) {
+				r := newRig(t)
+				r.now = minute(62).Time()
+				travel(r)
+				before, stray, after := r.commit(unknown, minute(0), minute(5)), r.commit(unknown, minute(5), minute(20)), r.commit(unknown, minute(5), minute(61))
+				r.submit(before, stray, after)
+				if judge == "dates" {
+					r.submit(r.status(unknown, "deactivated"))
+				} else {
+					r.named(r.get(unknown), minute(61))
+				}
+				feed := r.feed()
+				require.NotContains(t, feed, label(stray))
+				require.Subset(t, feed, []string{label(before), label(after)})
+			})
+		}
 	}
-	testkit.OpenBug(t, "AC5", err)
 }

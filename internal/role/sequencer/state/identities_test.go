@@ -36,5 +36,5 @@ func TestARepeatedChangeOutranksLookupsAndIsNotAnnouncedAgain(t *testing.T) {
 	require.False(t, r.get(alice).OwesIdentity)
 	recent, err := r.RecentChange(alice)
 	require.NoError(t, err)
-	require.Equal(t, &identity, recent)
+	require.Equal(t, &model.Word{Identity: identity}, recent)
 }

@@ -3,10 +3,13 @@
 package plc
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,9 +37,13 @@ type Trouble struct {
 	Stalled bool
 }
 
+var notRegistered = map[string]string{"message": "DID not registered"}
+
 type change struct {
 	Identity
 	at time.Time
+	// amends is set unless it is the account's first operation.
+	amends bool
 }
 
 // Directory serves the identities of all parts. It is safe for concurrent use.
@@ -50,7 +57,7 @@ type Directory struct {
 
 	mu      sync.Mutex
 	changes []change
-	changed map[uint32]Identity
+	changed map[uint32][]change
 	trouble Trouble
 	wakers  socket.Wakers
 	lookups map[uint32]uint32
@@ -65,7 +72,7 @@ type Directory struct {
 func New(ring *keys.Ring, accounts int, habits Habits, genesis func(account uint32) (Identity, bool)) *Directory {
 	d := &Directory{
 		ring: ring, accounts: uint64(accounts), genesis: genesis, habits: habits, mux: http.NewServeMux(),
-		changed: map[uint32]Identity{}, lookups: map[uint32]uint32{}, exports: map[string][]time.Time{},
+		changed: map[uint32][]change{}, lookups: map[uint32]uint32{}, exports: map[string][]time.Time{},
 	}
 	if !habits.NoExport {
 		d.mux.HandleFunc("GET /export", d.export)
@@ -75,6 +82,7 @@ func New(ring *keys.Ring, accounts int, habits Habits, genesis func(account uint
 	}
 	d.mux.HandleFunc("GET /_health", func(http.ResponseWriter, *http.Request) {})
 	d.mux.HandleFunc("GET /{did}", d.resolve)
+	d.mux.HandleFunc("GET /{did}/log/audit", d.audit)
 	return d
 }
 
@@ -98,16 +106,18 @@ func (d *Directory) Publish(ctx context.Context, id Identity) error {
 	if err := pace.Sleep(ctx, d.currentTrouble().Lag); err != nil {
 		return err
 	}
+	first, _ := d.first(id.Key.Account)
 	d.mu.Lock()
-	d.changed[id.Key.Account] = id
+	earlier := d.changed[id.Key.Account]
+	accepted := change{id, time.Now(), len(earlier) > 0 || first.DID == id.DID}
+	d.changed[id.Key.Account] = append(earlier, accepted)
 	d.mu.Unlock()
-	accepted := time.Now()
 	if err := pace.Sleep(ctx, publishDelay(id)); err != nil {
 		return err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.changes = append(d.changes, change{id, accepted})
+	d.changes = append(d.changes, accepted)
 	d.wakers.Wake()
 	return nil
 }
@@ -152,37 +162,59 @@ func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (d *Directory) resolve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/did+ld+json")
-	var body any = map[string]string{"message": "DID not registered"}
-	if id, ok := d.lookUp(r.PathValue("did")); ok {
-		body = id.Document(d.ring)
-	} else {
-		if id.DID != "" {
-			body = map[string]string{"message": "DID not available: " + id.DID}
-		}
+	var body any = notRegistered
+	switch log := d.lookUp(r.PathValue("did")); {
+	case len(log) == 0:
 		w.WriteHeader(http.StatusNotFound)
+	case log[len(log)-1].Host == "":
+		body = map[string]string{"message": "DID not available: " + log[0].DID}
+		w.WriteHeader(http.StatusNotFound)
+	default:
+		body = log[len(log)-1].Document(d.ring)
 	}
 	_ = json.NewEncoder(w).Encode(body) // It fails only if the client has left.
 }
 
-func (d *Directory) lookUp(did string) (Identity, bool) {
+// audit counts as a lookup. Its entries have no seq.
+func (d *Directory) audit(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	var lines [][]byte
+	for _, c := range d.lookUp(r.PathValue("did")) {
+		lines = append(lines, c.exportLine(d.ring, 0))
+	}
+	if lines == nil {
+		w.WriteHeader(http.StatusNotFound)
+		_ = json.NewEncoder(w).Encode(notRegistered) // It fails only if the client has left.
+		return
+	}
+	_, _ = fmt.Fprintf(w, "[%s]", bytes.Join(lines, []byte(",")))
+}
+
+// first fails for an account that starts without a did:plc.
+func (d *Directory) first(account uint32) (change, bool) {
+	if uint64(account) >= d.accounts {
+		return change{}, false
+	}
+	id, ok := d.genesis(account)
+	return change{Identity: id, at: genesisTime.Add(time.Duration(account) * time.Millisecond)}, ok
+}
+
+// lookUp returns a DID's operations.
+func (d *Directory) lookUp(did string) (log []change) {
 	account, known := record.PLCAccount(did)
-	var id Identity
-	known = known && uint64(account) < d.accounts
-	if known {
-		id, _ = d.genesis(account)
+	if known = known && uint64(account) < d.accounts; known {
+		first, _ := d.first(account)
+		log = append(log, first)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.answered++
-	if newer, ok := d.changed[account]; ok {
-		id = newer
-	}
-	if !known || id.DID != did {
-		return Identity{}, false
+	if log = slices.DeleteFunc(append(log, d.changed[account]...), func(c change) bool { return c.DID != did }); !known || len(log) == 0 {
+		return nil
 	}
 	if _, again := d.lookups[account]; again {
 		d.repeats++
 	}
 	d.lookups[account]++
-	return id, id.Host != ""
+	return log
 }

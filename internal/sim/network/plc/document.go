@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
-	"time"
 
 	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
@@ -68,9 +67,12 @@ type operation struct {
 	Sig  string  `json:"sig"`
 }
 
-// exportLine returns the identity as one entry of the change feed.
-func (id Identity) exportLine(ring *keys.Ring, seq uint64, at time.Time) []byte {
-	op := operation{Type: "plc_tombstone"}
+// exportLine returns one entry of the change feed, or with no seq, of an audit log.
+func (c change) exportLine(ring *keys.Ring, seq uint64) []byte {
+	id, op := c.Identity, operation{Type: "plc_tombstone"}
+	if c.amends {
+		op.Prev = new(dagcbor.Sum([]byte(id.DID)).String())
+	}
 	if id.Host != "" {
 		op.Type, op.Methods.Atproto = "plc_operation", "did:key:"+ring.Multikey(id.Key)
 		op.RotationKeys, op.AlsoKnownAs = []string{op.Methods.Atproto}, []string{"at://" + Handle(id.Key.Account)}
@@ -82,8 +84,8 @@ func (id Identity) exportLine(ring *keys.Ring, seq uint64, at time.Time) []byte 
 		Operation operation `json:"operation"`
 		CID       string    `json:"cid"`
 		CreatedAt string    `json:"createdAt"`
-		Seq       uint64    `json:"seq"`
-	}{"sequenced_op", id.DID, op, dagcbor.Sum(strconv.AppendUint([]byte(id.DID), seq, 10)).String(), at.UTC().Format("2006-01-02T15:04:05.000Z"), seq})
+		Seq       uint64    `json:"seq,omitempty"`
+	}{"sequenced_op", id.DID, op, dagcbor.Sum(strconv.AppendUint([]byte(id.DID), seq, 10)).String(), c.at.UTC().Format("2006-01-02T15:04:05.000Z"), seq})
 	if err != nil {
 		panic(fmt.Sprintf("plc: strings and numbers did not encode: %v", err))
 	}

@@ -37,8 +37,8 @@ func (d *Directory) page(after uint64, count int) (lines [][]byte, last uint64) 
 	for last = after; len(entries) < count && last < d.accounts+uint64(len(changes)); last++ {
 		if last >= d.accounts {
 			entries = append(entries, entry{changes[last-d.accounts], last + 1, len(entries)})
-		} else if id, ok := d.genesis(uint32(last)); ok {
-			entries = append(entries, entry{change{id, genesisTime.Add(time.Duration(last) * time.Millisecond)}, last + 1, len(entries)})
+		} else if first, ok := d.first(uint32(last)); ok {
+			entries = append(entries, entry{first, last + 1, len(entries)})
 		}
 	}
 	lines = make([][]byte, len(entries))
@@ -46,7 +46,7 @@ func (d *Directory) page(after uint64, count int) (lines [][]byte, last uint64) 
 	for chunk := range slices.Chunk(entries, linesPerWorker) {
 		workers.Go(func() {
 			for _, e := range chunk {
-				lines[e.to] = e.exportLine(d.ring, e.seq, e.at)
+				lines[e.to] = e.exportLine(d.ring, e.seq)
 			}
 		})
 	}

@@ -23,6 +23,8 @@ type account struct {
 	Earlier model.Trail
 	// LeftKeys has the keys under which it left them.
 	LeftKeys model.Trail
+	// Untraced says that a lookup must bring its past before any of its events is judged.
+	Untraced bool
 }
 
 // told is what consumers have, from the feed or from listRepos.
@@ -132,7 +134,7 @@ func (a *account) status() model.Status {
 func (a *account) export(did string) model.Account {
 	told, seen := &a.Told, &a.Seen
 	exported := model.Account{
-		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved),
+		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Untraced: a.Untraced,
 		Head: told.Head, Listed: told.Listed, StatusSeq: told.StatusSeq, OwesSync: told.Broken, OwesIdentity: told.OldIdentity,
 		Relayed:    model.Relayed{Host: seen.LastCommit.Host, Epoch: seen.LastCommit.Epoch, Seq: seen.LastCommit.Seq, Rev: told.Head.Rev},
 		HostStatus: seen.Status, StatusUnknown: seen.StatusUnknown, Hint: seen.Hint, Shown: seen.Rev, ShownAt: unixOrZero(seen.ListedAt),

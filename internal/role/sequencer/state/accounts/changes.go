@@ -33,8 +33,14 @@ func changeKey(period uint64, did string) []byte {
 	return append(ledger.Changes.ByNumber(period), did...)
 }
 
-func (m *Machine) noteChange(change *IdentityChange) {
-	key, row := changeKey(periodOf(m.Totals.Now), change.DID), codec.Marshal(&change.Identity)
+// noteChange stores a model.Word, or before Version6 only its identity.
+func (m *Machine) noteChange(ids *Identities, i int) {
+	change := &ids.Changes[i]
+	var word any = &change.Identity
+	if i < len(ids.Amended) {
+		word = &model.Word{Identity: change.Identity, Genesis: ids.Amended[i] == 0, Amended: ids.Amended[i]}
+	}
+	key, row := changeKey(periodOf(m.Totals.Now), change.DID), codec.Marshal(word)
 	m.Write.Blind.Set(key, row)
 	m.changes.Lock()
 	defer m.changes.Unlock()
@@ -54,7 +60,13 @@ func (m *Machine) forgetChanges() {
 }
 
 // RecentChange returns the change feed's last word on a DID, or nil if it has had none for a period or two.
-func (q Queries) RecentChange(did string) (identity *model.Identity, err error) {
+func (q Queries) RecentChange(did string) (word *model.Word, err error) {
+	decode := func(row []byte) error {
+		if word = new(model.Word); codec.Unmarshal(row, word) == nil {
+			return nil
+		}
+		return codec.Unmarshal(row, &word.Identity)
+	}
 	now := q.m.published().Now
 	for _, period := range []uint64{periodOf(now), periodOf(now) - 1} {
 		key := changeKey(period, did)
@@ -62,15 +74,15 @@ func (q Queries) RecentChange(did string) (identity *model.Identity, err error) 
 		row := q.m.changes.rows[string(key)]
 		q.m.changes.RUnlock()
 		if row != nil {
-			err = codec.Unmarshal(row, &identity)
+			err = decode(row)
 		} else {
-			err = q.m.DB.Get(key, ledger.Into(&identity))
+			err = q.m.DB.Get(key, decode)
 		}
-		if identity != nil || err != nil {
+		if word != nil || err != nil {
 			break
 		}
 	}
-	return identity, err
+	return word, err
 }
 
 // RecentlyChanged returns the DIDs for which RecentChange has a word, in rising order.

@@ -33,6 +33,10 @@ type Identities struct {
 	WasAway []int `cbor:",omitempty"`
 	// Firsts, if set, has for each of WasAway where its operations began. It needs Version6.
 	Firsts []model.Stay `cbor:",omitempty"`
+	// Amended, if set, has for each change the Unix milliseconds of its last operation, or 0 if that is the account's first. It needs Version6.
+	Amended []int64 `cbor:",omitempty"`
+	// Past goes with the single change of an account's first lookup. It needs Version6.
+	Past *model.Past `cbor:",omitempty"`
 	// Unread has accounts with no head here, for which the host that the directory names has shown a recent one. It needs Version6.
 	Unread []string `cbor:",omitempty"`
 	// Kept is set if the directory may have lost the changes after that Unix time. Rechecked ends that in logs from before Version6.
@@ -59,7 +63,7 @@ type IdentityChange struct {
 type fullChange struct {
 	*IdentityChange
 	repeats, wasAway bool
-	since            int64
+	since, amended   int64
 	first            model.Stay
 }
 
@@ -72,6 +76,9 @@ func (ids *Identities) change(i int) fullChange {
 	}
 	if i < len(ids.Since) {
 		c.since = ids.Since[i]
+	}
+	if i < len(ids.Amended) {
+		c.amended = ids.Amended[i]
 	}
 	return c
 }
@@ -93,7 +100,7 @@ func (m *Machine) noteProgress(ids *Identities) {
 	}
 	for i := range ids.Changes {
 		if ids.Changes[i].FromFeed {
-			m.noteChange(&ids.Changes[i])
+			m.noteChange(ids, i)
 		}
 	}
 }
@@ -112,7 +119,12 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 		if a.Resolved == 0 && !create || ids.Import != nil && a.Resolved > imported {
 			continue
 		}
-		m.setIdentity(a, c, resolved)
+		if c.amended != 0 && m.lacksPast(a) {
+			m.change(a).Untraced = true
+		}
+		if m.setIdentity(a, c, resolved); ids.Past != nil {
+			m.notePast(a, ids.Past)
+		}
 		m.resume(a)
 		m.settle(a)
 	}
@@ -134,6 +146,9 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	moved := was.Host != c.Identity.Host || was.Deleted() != c.Identity.Deleted()
 	followed := a.Place.Home != 0 || a.known() || a.Seen.Question != 0 || a.Seen.HeadHidden
 	if resolved == imported && !followed { // those moves may be years old
+		if moved {
+			a.noteImportedMove(was)
+		}
 		return
 	}
 	if moved && followed && a.Place.Home == 0 {
