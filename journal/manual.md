@@ -67,3 +67,26 @@ Limits that left the manual, and where they are set, under `internal/`:
 | With five voters, an event waits up to 1 s for a third store, so that the feed can go on without any two nodes | See [degraded-machines](degraded-machines.md) |
 
 **What is left.** The promises' limits are still the hardest text to read. `scenarios/README.md` has 5,600 words, and was not cut.
+
+## The fourth cut
+
+`docs/` had 14,740 words by `wc -w`. The rule was the same, and the result is under 13,850. The largest saving was in the metrics: those that serve only diagnosis are now listed by subject, since each one's `HELP` line has its meaning. The commands are listed by task. The promises lost only sentences that another bullet, another page or the changelog has.
+
+A model-run walk on loopback took the demo, a backfill, three nodes in zones with SeaweedFS and `--keep-records all`, the loss of a zone, and two restores: one with two of the three stores, and one with only the backup and the bucket. It found:
+
+- The README said to add `--keep-records`, which needs a value. The error read `expected value value but got "EOL"`.
+- `cluster status` showed nothing of kept records, though backfills wait while those are behind.
+- After the first restore, backfills waited 65 s, and `driftwood backfill` printed nothing meanwhile. Seven files of kept records that the backup listed were on no store, and were then made again from the window.
+- After the second, backfills waited for `skip-lost`, and the error blamed a lack of room. All records were then imported again, since the last events were lost before they had been kept. The manual named only expiry as a cause.
+- A backup to a folder's name left its draft behind.
+
+**Left:** `driftwood backfill --cursor` with a seq in the future prints nothing and succeeds. The kept records can lag behind a cursor that the live feed gave, so the plan's tip does not show that it is wrong.
+
+Facts that left the manual:
+
+- A resync verifies only the signed head once the host has refused the repository, failed for 90 s or taken an hour.
+- A host that was never used, banned or limited is forgotten after a day offline.
+- A beat is 20 or 40 ms. The records that follow a `sync` are stored and sequenced like batches (`repair/entries`), and `sequencer/successor` says when the leader gives way.
+- Health is 503 once events have waited 5 s for stores that are up, or a voter's disk has stalled for 5 s. It warns of a clock that is over a minute off, and before a host has used its share of the disk.
+- An edge with only a slow disk keeps the consumers that it has. When memory is short, the hosts that use the most are disconnected.
+- Extents become segments within about a minute. A longer retention applies at once.

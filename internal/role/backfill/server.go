@@ -115,7 +115,7 @@ func (s *Server) fresh(ctx context.Context, selection *records.Selection, cursor
 			return err
 		}
 		if due = min(due, state.Due); state.Seq < due {
-			return fmt.Errorf("the kept records are %d events behind the feed, as when the stores are short of room", state.Bounds.Count(state.Seq, state.Bounds.Head))
+			return fmt.Errorf("the kept records are %d events behind the feed, as when events are lost or the stores are short of room", state.Bounds.Count(state.Seq, state.Bounds.Head))
 		}
 		if admit(&state.Keeping, selection, state.Epoch, state.Through) != nil {
 			return errors.New("the kept records have yet to reach the beginning of the import")
