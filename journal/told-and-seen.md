@@ -181,6 +181,7 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 | 13,000,001 to 13,020,000, at 0207232e, which mends that | 20,000 | 1: 13009404, the simulation's own |
 | 14,000,001 to 14,020,000, at 3bc462d6, with [the tie](the-tied-millisecond.md) and [late audit logs](waiting-for-audit-logs.md) | 20,000 | 0 |
 | 14,020,001 to 14,040,000, at 923a2460, which mends AC7 | 20,000 | 1: 14031156 loses a valid commit after a round trip, since [an activation was refused](the-tied-millisecond.md#an-activation-that-is-not-relayed) |
+| 16,000,001 to 16,020,000, at 4f5083d4, which mends that | 20,000 | 2: 16014658 and 16000337. Both also fail without that mend |
 
 **AC4.** An account moved to an unknown host before any of its events was read, so the move was not followed. It was then taken down and restored, which announced it as active. A restore gave it a home only at a known host, so its check never came due.
 Now the restore makes that host a candidate, as a move does, and it must pass the same admission. `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` stages it.
@@ -188,6 +189,13 @@ The end of a host's takedown does not: its accounts had homes, and lose them onl
 
 **Seed 13009404.** An account of which nothing was read moved to a host, and wrote there before the relay came to it. Such an account is only listed, once a sweep has looked it up.
 The simulation's sweep lacked that lookup. `TestAnUnreadAccountThatWroteBeforeItsNewHostWasAddedIsListed` stages the case on whole nodes, and needed no mend. Both sweeps now sort a list by `policy.Compare`, and the seed passes.
+
+**Seed 16014658** let a stray out. An account made a round trip before any of its events was read, so both moves were dated while it had no home. A former host's commit then had its first commit sought, which gave it a home, and that counted as one more move, with no date.
+Now only a change in the directory is a move. It is also noted when there is no room for the new host, which the second noting had covered in part. `TestSeekingAFirstCommitKeepsTheDatesOfAnAbsence` stages it.
+
+**Seed 16000337** never announced an account, with sweeps off. A reset had lost its only commit. The sweep that followed saw that, but a tombstone came before its report, which was dropped as a stranger's. The tombstone was later undone.
+Widening the oracle's excuse for such accounts would have been one line. Instead a former host's list now counts as its commit does, and the question outlasts the tombstone, whose end is no return. `TestAFormerHostsListHasAnUnreadAccountChecked` stages it, and a move in its place.
+Former hosts are known by a checksum, which a stranger can match. That gains it a check in each sweep, only of accounts that have moved and have no head.
 
 ## What is left
 

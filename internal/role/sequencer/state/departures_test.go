@@ -188,3 +188,55 @@ func TestAReturnIsSeenThoughTheAccountWasNeverLookedUp(t *testing.T) {
 		}
 	}
 }
+
+// The account has no home until its first commit is sought. That is no further move.
+func TestSeekingAFirstCommitKeepsTheDatesOfAnAbsence(t *testing.T) {
+	for name, seek := range map[string]func(*rig){
+		"not sought":                func(*rig) {},
+		"by a former host's commit": func(r *rig) { r.submit(from(hostB, r.commit(alice, minute(0), minute(15)))) },
+		"by its host's answer":      func(r *rig) { r.must(Command{Identities: &Identities{Unread: []string{alice}}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.hearOfMove(hostB, key1, 10)
+			r.hearOfMove(hostA, key1, 60)
+			r.now = minute(70).Time()
+			seek(r)
+			valid, stray := r.commit(alice, 0, minute(5)), r.commit(alice, minute(5), minute(20))
+			r.submit(valid, stray, r.commit(alice, minute(61), minute(62)))
+			r.named(r.get(alice), minute(62))
+			feed := r.feed()
+			require.Contains(t, feed, label(valid))
+			require.NotContains(t, feed, label(stray))
+		})
+	}
+}
+
+// The stream has lost the account's only commit, and the directory changes before the sweep reports that.
+func TestAFormerHostsListHasAnUnreadAccountChecked(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after string
+		lister        model.HostID
+		checked       bool
+	}{
+		"it has moved":                {before: hostNames[hostB], after: hostNames[hostB], lister: hostA, checked: true},
+		"its tombstone is undone":     {after: hostNames[hostA], lister: hostA, checked: true},
+		"the host has never been its": {before: refuge, after: refuge, lister: hostB},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			name := func(id model.Identity) {
+				r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, Identity: id, FromFeed: true}}}})
+			}
+			if c.before == "" {
+				name(model.Identity{})
+			} else {
+				name(model.Identity{Host: c.before, Key: key1})
+			}
+			r.must(Command{Suspect: &control.Suspicion{Host: c.lister, DIDs: []string{alice}, Listed: []model.Listed{{Rev: minute(0)}}}})
+			name(model.Identity{Host: c.after, Key: key1})
+			require.Equal(t, c.checked, r.get(alice).Mark != 0)
+			require.False(t, r.get(alice).Returned)
+		})
+	}
+}

@@ -36,15 +36,25 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 	}
 }
 
-// followMove crawls the account's new host, and checks that nothing was lost on the way.
-func (m *Machine) followMove(a open) {
-	var h *hosts.Row
-	if a.Identity.Exists() {
-		h = m.hosts.Discover(a.Identity.Host)
+// discoverHost has the host that the directory names crawled. It is nil if there is none, or no room for it.
+func (m *Machine) discoverHost(a open) *hosts.Row {
+	if !a.Identity.Exists() {
+		return nil
 	}
-	if h != m.hosts.ByID(a.Place.Home) {
+	return m.hosts.Discover(a.Identity.Host)
+}
+
+// followMove takes a change in the directory. A move must be noted only once, since that erases its date.
+func (m *Machine) followMove(a open) {
+	h := m.discoverHost(a)
+	if h != m.hosts.ByID(a.Place.Home) || h == nil && a.Identity.Exists() {
 		m.noteMove(a, h)
 	}
+	m.arrive(a, h)
+}
+
+// arrive gives the account its home after a move, and checks that nothing was lost on the way.
+func (m *Machine) arrive(a open, h *hosts.Row) {
 	m.moveHome(a, h)
 	seen := &a.Seen
 	if h != nil && (a.listable() || seen.Status.Inactive || a.Told.Broken || seen.Question != 0 || seen.HeadHidden || seen.Rev != 0) {

@@ -159,6 +159,8 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	}
 	undone := was.Deleted() && a.Earlier.EndsAt(c.Identity.Host)
 	switch {
+	case followed && undone && last == 0: // it had no home to leave
+		m.arrive(a, m.discoverHost(a))
 	case moved && followed:
 		m.followMove(a)
 	case moved && len(a.Earlier) > 0 && !undone:

@@ -52,7 +52,14 @@ func (m *Machine) Suspect(s *control.Suspicion) {
 	h := m.hosts.ByID(s.Host)
 	for i, did := range s.DIDs {
 		a := m.account(did)
-		if h == nil || a.Identity.Host != h.Name {
+		if h == nil {
+			continue
+		}
+		if a.Identity.Host != h.Name {
+			if i < len(s.Listed) && s.Listed[i].Rev != 0 && a.Earlier.Has(h.Name) {
+				m.seekFirstCommit(a)
+				m.settle(a)
+			}
 			continue
 		}
 		m.moveHome(a, h)

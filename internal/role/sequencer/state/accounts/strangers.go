@@ -26,12 +26,16 @@ func (m *Machine) judgeStranger(h *hosts.Row, a open, c *model.Claim) model.Verd
 	return model.WrongHost
 }
 
-// seekFirstCommit follows a commit from a former host, which its signature or the audit log shows to be one, or else the present host's answer.
+// seekFirstCommit follows a commit from a former host, which its signature or the audit log shows to be one, or else the present host's answer or a former one's list.
 // On a stranger's word it would let anyone fill another host's checks and its count of accounts.
 func (m *Machine) seekFirstCommit(a open) {
 	if a.Resolved != 0 && !a.hasHead() && !a.Place.Due {
 		m.ask(a, "its first commit was on its way when it moved")
-		m.followMove(a)
+		h := m.discoverHost(a)
+		if h != nil && a.Place.Home == 0 && a.Move.Since == 0 { // it moved before it had a row
+			a.Move.Since = revAt(m.At)
+		}
+		m.arrive(a, h)
 	}
 }
 
