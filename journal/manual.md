@@ -72,7 +72,7 @@ Limits that left the manual, and where they are set, under `internal/`:
 
 `docs/` had 14,740 words by `wc -w`. The rule was the same, and the result is under 13,850. The largest saving was in the metrics: those that serve only diagnosis are now listed by subject, since each one's `HELP` line has its meaning. The commands are listed by task. The promises lost only sentences that another bullet, another page or the changelog has.
 
-A model-run walk on loopback took the demo, a backfill, three nodes in zones with SeaweedFS and `--keep-records all`, the loss of a zone, and two restores: one with two of the three stores, and one with only the backup and the bucket. It found:
+A model-run walk on loopback took the demo, a backfill, three nodes in zones with SeaweedFS and `--keep-records all`, the loss of a zone, a far edge, a redaction, a frozen bucket, `--keep-records none`, and two restores: one with two of the three stores, and one with only the backup and the bucket. It found:
 
 - The README said to add `--keep-records`, which needs a value. The error read `expected value value but got "EOL"`.
 - `cluster status` showed nothing of kept records, though backfills wait while those are behind.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/gobwas/ws/wsutil"
@@ -34,6 +35,8 @@ type backfillCommand struct {
 	Collections []string `arg:"" name:"collection" help:"An NSID, or a prefix such as app.bsky.graph.*."`
 	Follow      bool     `env:"-" short:"f" help:"Go on with the live feed."`
 	Cursor      int64    `env:"-" placeholder:"SEQ" help:"Print only what has changed after this seq."`
+
+	telling sync.Mutex // guards the meter while blocks are downloaded
 }
 
 // recordLine is a message of Jetstream's second version, in brief.
@@ -81,7 +84,7 @@ func (c *backfillCommand) xrpc(ctx context.Context, verb, method string, body []
 	return c.send(request, answer)
 }
 
-func throughOutage(ctx context.Context, try func() error) error {
+func (c *backfillCommand) throughOutage(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; {
 		err := try()
 		refusal, answered := errors.AsType[*wire.Error](err)
@@ -89,6 +92,9 @@ func throughOutage(ctx context.Context, try func() error) error {
 		if err == nil || final || time.Since(began) > outageTime || !wait.Sleep(ctx, time.Second) {
 			return err
 		}
+		c.telling.Lock()
+		c.meter.update("waiting for the relay: %s", err)
+		c.telling.Unlock()
 	}
 }
 
@@ -98,7 +104,7 @@ func (c *backfillCommand) awaitImport(ctx context.Context) error {
 		ask := func() error { return c.xrpc(ctx, http.MethodGet, "_backfill?limit=1", nil, &status) }
 		err := ask()
 		if err != nil && waited { // a wrong --url fails at once
-			err = throughOutage(ctx, ask)
+			err = c.throughOutage(ctx, ask)
 		}
 		if err != nil {
 			return err
@@ -120,8 +126,9 @@ func (c *backfillCommand) snapshot(ctx context.Context) error {
 	}
 	var lacking jetstream.Lacking
 	for request.BeforeSeq == nil || request.AfterSeq < *request.BeforeSeq {
-		plan, err := c.plan(ctx, &request)
-		if err != nil {
+		var plan jetstream.Plan
+		body, _ := json.Marshal(request) // it has only texts and numbers
+		if err := c.throughOutage(ctx, func() error { return c.xrpc(ctx, http.MethodPost, jetstream.Namespace+"planSnapshot", body, &plan) }); err != nil {
 			return err
 		}
 		lacking = jetstream.Lacking{Accounts: max(lacking.Accounts, plan.Lacking.Accounts), Hosts: max(lacking.Hosts, plan.Lacking.Hosts), Records: plan.Lacking.Records}
@@ -153,19 +160,6 @@ func (c *backfillCommand) snapshot(ctx context.Context) error {
 	return nil
 }
 
-func (c *backfillCommand) plan(ctx context.Context, request *jetstream.PlanRequest) (plan jetstream.Plan, err error) {
-	body, _ := json.Marshal(request) // it has only texts and numbers
-	var last error
-	err = throughOutage(ctx, func() error {
-		if last != nil {
-			c.meter.update("waiting for the relay: %s", last)
-		}
-		last = c.xrpc(ctx, http.MethodPost, jetstream.Namespace+"planSnapshot", body, &plan)
-		return last
-	})
-	return plan, err
-}
-
 func blockQueries(plan *jetstream.Plan) (queries []string) {
 	for _, s := range plan.Segments {
 		for _, blocks := range s.Blocks {
@@ -183,7 +177,7 @@ func (c *backfillCommand) download(ctx context.Context, query string, lines io.W
 		frame, err = io.ReadAll(io.LimitReader(body, jetstream.MaxBlockBytes))
 		return err
 	})
-	if err := throughOutage(ctx, func() error { return c.xrpc(ctx, http.MethodGet, jetstream.Namespace+"getBlock?"+query, nil, read) }); err != nil {
+	if err := c.throughOutage(ctx, func() error { return c.xrpc(ctx, http.MethodGet, jetstream.Namespace+"getBlock?"+query, nil, read) }); err != nil {
 		return err
 	}
 	rows, err := jetstream.ReadBlock(frame)
@@ -216,7 +210,7 @@ func (c *backfillCommand) follow(ctx context.Context) error {
 	query := url.Values{"collections": c.Collections, "kinds": changeKinds, "cursor": {fmt.Sprint(c.Cursor + 1)}}
 	var conn io.Closer
 	var feed io.ReadWriter
-	if err := throughOutage(ctx, func() (err error) {
+	if err := c.throughOutage(ctx, func() (err error) {
 		conn, feed, err = c.dial(ctx, "backfill", jetstream.Method+"?"+query.Encode())
 		return err
 	}); err != nil {
