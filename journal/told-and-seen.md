@@ -182,6 +182,7 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 | 14,000,001 to 14,020,000, at 3bc462d6, with [the tie](the-tied-millisecond.md) and [late audit logs](waiting-for-audit-logs.md) | 20,000 | 0 |
 | 14,020,001 to 14,040,000, at 923a2460, which mends AC7 | 20,000 | 1: 14031156 loses a valid commit after a round trip, since [an activation was refused](the-tied-millisecond.md#an-activation-that-is-not-relayed) |
 | 16,000,001 to 16,020,000, at 4f5083d4, which mends that | 20,000 | 2: 16014658 and 16000337. Both also fail without that mend |
+| 16,020,001 to 16,040,000, at 3992c5f8, which mends those and has [first lookups](first-lookups.md) | 20,000 | 1: 16025388. Another range, run for first lookups, found 15000871 |
 
 **AC4.** An account moved to an unknown host before any of its events was read, so the move was not followed. It was then taken down and restored, which announced it as active. A restore gave it a home only at a known host, so its check never came due.
 Now the restore makes that host a candidate, as a move does, and it must pass the same admission. `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` stages it.
@@ -196,6 +197,12 @@ Now only a change in the directory is a move. It is also noted when there is no 
 **Seed 16000337** never announced an account, with sweeps off. A reset had lost its only commit. The sweep that followed saw that, but a tombstone came before its report, which was dropped as a stranger's. The tombstone was later undone.
 Widening the oracle's excuse for such accounts would have been one line. Instead a former host's list now counts as its commit does, and the question outlasts the tombstone, whose end is no return. `TestAFormerHostsListHasAnUnreadAccountChecked` stages it, and a move in its place.
 Former hosts are known by a checksum, which a stranger can match. That gains it a check in each sweep, only of accounts that have moved and have no head.
+
+**Seeds 16025388 and 15000871** had one cause: an event from behind its host's cursor was taken for the account's last word.
+In the first, an account's first commit waited for the directory through a reset, which lost its later ones, and through the sweep, which found a tombstone. In the second, a dispute refused a deactivation and an activation, and the host later repeated both. The activation had the cursor's own seq and was skipped, so the account stayed inactive.
+That seed passes before 4f5083d4, but its staged test does not depend on that change.
+Now such an event goes out and has its account checked, if it is from an earlier epoch or changes the status (`overtaken_test.go`). Checking after every event that was set aside was rejected: an outage of the directory would end with a check of each account that wrote.
+The repeated status is wrong until that check, which takes 10 s or more.
 
 ## What is left
 

@@ -26,7 +26,10 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 				judged = m.noteEarly(a, c)
 			}
 			_, disputed := slices.BinarySearch(b.Disputed, i)
-			verdict = m.judge(h, a, judged, at, disputed)
+			was := a.Seen.Status
+			if verdict = m.judge(h, a, judged, at, disputed); verdict == model.Sequenced && overtaken(c, h.Position, a.Seen.Status != was) {
+				m.ask(a, "an event came after later ones of its host")
+			}
 			if _, former := slices.BinarySearch(b.Former, i); former && a.Identity.Host != h.Name && m.recent(m.firstRecent(c)) {
 				m.seekFirstCommit(a)
 			}
@@ -50,6 +53,12 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 		}
 	}
 	return refused
+}
+
+// overtaken reports an event that was set aside or repeated, and whose successors may never come. A reset may have lost
+// them, and been compared without the account. Or they were refused, and only a commit would show that by a break.
+func overtaken(c *model.Claim, read model.StreamPosition, changesStatus bool) bool {
+	return c.Epoch < read.Epoch || changesStatus && c.Epoch == read.Epoch && c.HostSeq <= read.Cursor
 }
 
 const inDispute = "another host spoke for the account while the directory was unreachable"
