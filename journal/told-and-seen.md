@@ -207,6 +207,6 @@ The repeated status is wrong until that check, which takes 10 s or more.
 ## What is left
 
 - More seeds may find another rare cause. Draw them as the copy did.
-- [Moves of accounts that were never read](unseen-moves.md#what-is-left) have three open cases.
+- [Moves of accounts that were never read](unseen-moves.md#what-is-left) leave some accounts to a sweep.
 - Commits that are parked when their account moves are dropped, though they passed the fence before the move. Letting them out first was weighed and not built. They would get their seqs once the relay knew of the move, and mostly of a new key, which P2 and P3 forbid: a consumer that checks them against the directory would refuse them.
 - A new host's commit from under 2 s before the move waits for no head, so that an ordinary move costs no time.

@@ -29,7 +29,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		o.keepBulletin(),
 		{pressureInterval, []task{o.measurePressure}},
 		// The hosts.
-		{leadInterval, []task{o.followLeads(calls)}},
+		{leadInterval, []task{oneIn(10, o.findLeads), o.followLeads(calls)}},
 		{admitInterval, []task{o.admitHosts(calls), o.mendHomes()}},
 		{tickInterval, []task{o.watchTraffic(), o.recordDiskUse, o.reviewHosts(), oneIn(2, o.storeLags), oneIn(60, o.expireDeadHosts()), o.reviewDormancy()}},
 		// The window. The last two wait for stores.

@@ -72,6 +72,16 @@ func (ids *identities) readHistory() error {
 	return nil
 }
 
+// history is empty unless it has been read.
+func (ids *identities) history(did string) directory.History {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	if known, ok := ids.histories.Get(did); ok {
+		return known.History
+	}
+	return directory.History{}
+}
+
 // clearStrangers takes the revs out of each refusal from a host that the account has never had, and lists those from one that it has.
 func (ids *identities) clearStrangers(claims model.Claims) (former []int) {
 	for i := range claims {
@@ -79,13 +89,7 @@ func (ids *identities) clearStrangers(claims model.Claims) (former []int) {
 		if c.Kind != model.ClaimRefusal || c.Head.Rev == 0 {
 			continue
 		}
-		var history directory.History
-		ids.mu.Lock()
-		if known, ok := ids.histories.Get(c.DID); ok {
-			history = known.History
-		}
-		ids.mu.Unlock()
-		switch {
+		switch history := ids.history(c.DID); {
 		case len(history.All) == 0:
 		case history.Names(ids.o.state.HostName(c.Host)):
 			if ids.o.state.Summary().View.Reached(model.Version6) {

@@ -95,6 +95,5 @@ func (o *leadership) admit(ctx context.Context, next *arrival) error {
 	o.metrics.fenceWait.Observe(time.Since(next.received).Seconds())
 	next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
 	next.batch.Former = o.identities.clearStrangers(next.batch.Claims)
-	o.noteLeads(&next.batch)
 	return o.identities.disputeDoubted(&next.batch, next.watermark)
 }

@@ -2,44 +2,61 @@ package sequencer
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/backoff"
 )
 
-// A refused commit may be the only sign of an account that has moved to a silent host. If no audit log tells its
-// sender from a stranger, the host that the directory names is asked. Only if that has a recent head is the account
+// A refused commit may be the only sign of an account that has moved to a silent host. Unless the audit log shows its
+// sender to be a stranger, the host that the directory names is asked. Only if that has a recent head is the account
 // counted and checked there, so a stranger gains nothing but these paced calls.
+//
+// Such a commit is a lead for as long as the state has it set aside. A leader keeps only the pace, and which it has ended.
 
-const (
-	// One call begins in each leadInterval, and a sender has one at a time, senderPause apart.
-	leadInterval, senderPause = 100 * time.Millisecond, time.Second
-	// Beyond mostLeads in all, a sender has fewLeads.
-	leadsPerSender, mostLeads, fewLeads = 1024, 1 << 14, 4
-)
+// One call begins in each leadInterval, and a sender has one at a time, senderPause apart.
+const leadInterval, senderPause = 100 * time.Millisecond, time.Second
 
-// leadRetry ends a lead once it has reached its longest pause.
-var leadRetry = backoff.Doubling{First: 5 * time.Second, Most: time.Hour}
+var leadRetry = backoff.Doubling{First: 5 * time.Second, Most: 10 * time.Minute}
 
 // leads are the accounts to ask about. Senders take turns. It is safe for concurrent use.
 type leads struct {
 	mu       sync.Mutex
 	bySender map[model.HostID]*leadSender
 	turns    []*leadSender // those with no call running
-	count    int
 }
 
 type leadSender struct {
-	id    model.HostID
-	next  time.Time
-	tries map[string]attempt
+	id   model.HostID
+	next time.Time
+	// revs has the last refused rev of each account, as of an edition of the sender's rows.
+	edition uint64
+	revs    map[string]tid.TID
+	tries   map[string]attempt // of those that have not ended
 }
 
-func (l *leads) add(sender model.HostID, did string) {
+// outdated forgets the senders that have nothing set aside, and returns those whose rows have changed.
+func (l *leads) outdated(editions map[model.HostID]uint64) (senders []model.HostID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.bySender, func(id model.HostID, _ *leadSender) bool { return editions[id] == 0 })
+	l.turns = slices.DeleteFunc(l.turns, func(s *leadSender) bool { return l.bySender[s.id] != s })
+	for id, edition := range editions {
+		if s := l.bySender[id]; s == nil || s.edition != edition {
+			senders = append(senders, id)
+		}
+	}
+	return senders
+}
+
+// update takes a sender's refused revs. Those that are new become leads, as far as sift keeps them.
+func (l *leads) update(sender model.HostID, edition uint64, revs map[string]tid.TID, sift func(dids []string) ([]string, error)) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bySender == nil {
@@ -50,10 +67,22 @@ func (l *leads) add(sender model.HostID, did string) {
 		s = &leadSender{id: sender, tries: map[string]attempt{}}
 		l.bySender[sender], l.turns = s, append(l.turns, s)
 	}
-	if _, has := s.tries[did]; !has && (len(s.tries) < fewLeads || len(s.tries) < leadsPerSender && l.count < mostLeads) {
-		s.tries[did] = attempt{}
-		l.count++
+	var news []string
+	for did, rev := range revs {
+		if _, open := s.tries[did]; !open && s.revs[did] != rev {
+			news = append(news, did)
+		}
 	}
+	news, err := sift(news)
+	if err != nil {
+		return err
+	}
+	s.edition, s.revs = edition, revs
+	maps.DeleteFunc(s.tries, func(did string, _ attempt) bool { return revs[did] == 0 })
+	for _, did := range news {
+		s.tries[did] = attempt{}
+	}
+	return nil
 }
 
 // take returns nil if nothing is due. Otherwise the caller owes a call to end.
@@ -71,13 +100,6 @@ func (l *leads) take(now time.Time) (*leadSender, string) {
 			}
 		}
 	}
-	l.turns = slices.DeleteFunc(l.turns, func(s *leadSender) bool {
-		idle := len(s.tries) == 0 && !now.Before(s.next)
-		if idle {
-			delete(l.bySender, s.id)
-		}
-		return idle
-	})
 	return nil, ""
 }
 
@@ -85,57 +107,70 @@ func (l *leads) end(s *leadSender, did string, answered bool, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.turns = append(l.turns, s)
-	if wait := leadRetry.Next(s.tries[did].wait); !answered && wait < leadRetry.Most {
+	if try, open := s.tries[did]; open && !answered {
+		wait := leadRetry.Next(try.wait)
 		s.tries[did] = attempt{wait: wait, next: now.Add(wait)}
 		return
 	}
 	delete(s.tries, did)
-	l.count--
 }
 
-// noteLeads takes the refusals of a batch that no audit log has cleared or borne out.
-func (o *leadership) noteLeads(b *model.Batch) {
-	for i := range b.Claims {
-		c := &b.Claims[i]
-		if c.Kind != model.ClaimRefusal || c.Head.Rev == 0 {
-			continue
+// findLeads compares the leads with what the hosts have set aside.
+func (o *leadership) findLeads() error {
+	editions := o.state.SetAsideEditions()
+	for _, sender := range o.leads.outdated(editions) {
+		name := o.state.HostName(sender)
+		revs := map[string]tid.TID{}
+		for _, run := range o.state.SetAside(&model.Host{ID: sender, Name: name}) {
+			if run.Foreign && run.Refused && run.LastRev != 0 {
+				revs[run.DID] = run.LastRev
+			}
 		}
-		if _, former := slices.BinarySearch(b.Former, i); former {
-			continue
-		}
-		if host, _ := o.hostOfUnread(c.DID); host != "" && host != o.state.HostName(c.Host) {
-			o.leads.add(c.Host, c.DID)
+		err := o.leads.update(sender, editions[sender], revs, func(dids []string) (unread []string, err error) {
+			accounts, err := o.state.Accounts(dids)
+			for i := range accounts {
+				if unreadElsewhere(&accounts[i], name) {
+					unread = append(unread, dids[i])
+				}
+			}
+			return unread, err
+		})
+		if err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
-// hostOfUnread is empty for an account that has a head or a check.
-func (o *leadership) hostOfUnread(did string) (string, error) {
-	stored, err := o.state.Accounts([]string{did})
-	if err != nil || stored[0].Head.Rev != 0 || stored[0].Mark != 0 {
-		return "", err
-	}
-	return stored[0].Identity.Host, nil
+// unreadElsewhere reports an account that is at another host than the sender, and has neither a head nor a check.
+func unreadElsewhere(a *model.Account, sender string) bool {
+	return a.Head.Rev == 0 && a.Mark == 0 && a.Identity.Exists() && a.Identity.Host != sender
 }
 
 // followLeads returns a task, whose questions are added to calls.
 func (o *leadership) followLeads(calls *sync.WaitGroup) task {
 	return func() error {
-		if !o.state.Summary().View.Reached(model.Version6) {
-			return nil
-		}
 		if s, did := o.leads.take(time.Now()); s != nil {
-			calls.Go(func() { o.leads.end(s, did, o.followLead(did) == nil, time.Now()) })
+			calls.Go(func() { o.leads.end(s, did, o.followLead(o.state.HostName(s.id), did) == nil, time.Now()) })
 		}
 		return nil
 	}
 }
 
-func (o *leadership) followLead(did string) error {
-	host, err := o.hostOfUnread(did)
-	if host == "" {
+var errUnaudited = errors.New("the account's audit log is yet to be read")
+
+func (o *leadership) followLead(sender, did string) error {
+	stored, err := o.state.Accounts([]string{did})
+	if err != nil || !unreadElsewhere(&stored[0], sender) {
 		return err
 	}
+	if len(o.identities.disputeHistory([]string{did})) > 0 {
+		return errUnaudited
+	}
+	if history := o.identities.history(did); history.Present == stored[0].Identity && !history.Names(sender) {
+		return nil
+	}
+	host := stored[0].Identity.Host
 	if err := o.state.Admissible(host); err != nil {
 		return err
 	}

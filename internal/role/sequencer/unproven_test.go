@@ -1,23 +1,26 @@
 package sequencer
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/test/testkit"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func TestAFloodOfLeadsIsBoundedAndDelaysNoOtherSender(t *testing.T) {
+func keepAll(dids []string) ([]string, error) { return dids, nil }
+
+func TestAFloodOfLeadsDelaysNoOtherSenderAndGoesWithItsRows(t *testing.T) {
 	var l leads
-	for i := range 2 * leadsPerSender {
-		l.add(1, fmt.Sprint(i))
+	revs := map[string]tid.TID{}
+	for i := range 1024 {
+		revs[fmt.Sprint(i)] = 1
 	}
-	l.add(2, "moved")
-	require.Equal(t, leadsPerSender+1, l.count)
+	require.NoError(t, l.update(1, 1, revs, keepAll))
+	require.NoError(t, l.update(2, 2, map[string]tid.TID{"moved": 1}, keepAll))
 	now := time.Unix(1, 0)
 	flood, did := l.take(now)
 	l.end(flood, did, false, now)
@@ -30,27 +33,29 @@ func TestAFloodOfLeadsIsBoundedAndDelaysNoOtherSender(t *testing.T) {
 	paused, _ := l.take(now)
 	require.Nil(t, paused)
 
-	for range 12 * leadsPerSender {
-		now = now.Add(time.Hour)
-		if s, did := l.take(now); s != nil {
-			l.end(s, did, false, now)
-		}
-	}
-	require.Zero(t, l.count)
+	require.Equal(t, []model.HostID{1}, l.outdated(map[model.HostID]uint64{1: 3, 2: 2}))
+	require.NoError(t, l.update(1, 3, nil, keepAll))
+	require.Empty(t, flood.tries)
+	require.Empty(t, l.outdated(nil))
 	require.Empty(t, l.bySender)
+	require.Empty(t, l.turns)
 }
 
-func TestALeadOutlastsALongOutageOfTheNamedHost(t *testing.T) {
+// AC6.
+func TestALeadLastsUntilItIsAnsweredAndOnlyANewCommitRenewsIt(t *testing.T) {
 	var l leads
-	l.add(1, "moved")
-	for second := range int64(2 * 3600) {
-		if s, did := l.take(time.Unix(second, 0)); s != nil {
-			l.end(s, did, false, time.Unix(second, 0))
+	now := time.Unix(0, 0)
+	asks := func(rev tid.TID, answered bool) bool {
+		now = now.Add(leadRetry.Most)
+		require.NoError(t, l.update(1, uint64(now.Unix()), map[string]tid.TID{"moved": rev}, keepAll))
+		s, did := l.take(now)
+		if s != nil {
+			l.end(s, did, answered, now)
 		}
+		return s != nil
 	}
-	var err error
-	if l.count == 0 {
-		err = errors.New("it was given up")
+	for range model.ReplayWindow / leadRetry.Most {
+		require.True(t, asks(1, false))
 	}
-	testkit.OpenBug(t, "AC6", err)
+	require.Equal(t, []bool{true, false, true}, []bool{asks(1, true), asks(1, true), asks(2, true)})
 }

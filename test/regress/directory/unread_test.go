@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,11 @@ import (
 
 // foundWithNoAuditLog has a host send the first commit of an account that lives at a silent one, and reports whether a #sync follows.
 func foundWithNoAuditLog(t *testing.T, then func(w *world, arrive func())) bool {
-	w, a, mark := newWorld(t, 1), atptest.NewAccount("moved"), atptest.NewAccount("first")
+	return foundAmong(t, 1, then)
+}
+
+func foundAmong(t *testing.T, nodes int, then func(w *world, arrive func())) bool {
+	w, a, mark := newWorld(t, nodes), atptest.NewAccount("moved"), atptest.NewAccount("first")
 	w.noAudits.Store(true)
 	passed := w.post(mark, w.home).Seq
 	time.Sleep(10 * time.Second)
@@ -57,6 +62,36 @@ func TestAnUnprovenCommitOutlastsARestart(t *testing.T) {
 		w.nodes[0].Start(t)
 		w.nodes[0].AwaitEdge(t)
 		time.Sleep(10 * time.Second)
+		arrive()
+	}))
+}
+
+// AC6.
+func TestAnUnprovenCommitOutlastsALongSilenceOfTheNamedHost(t *testing.T) {
+	require.True(t, foundWithNoAuditLog(t, func(_ *world, arrive func()) {
+		time.Sleep(2 * time.Hour)
+		arrive()
+		time.Sleep(10 * time.Minute)
+	}))
+}
+
+// AC6. A new reader would refuse the commit again, so the one that has stays up.
+func TestAnUnprovenCommitOutlastsItsLeader(t *testing.T) {
+	type status struct{ Leader string }
+	type host struct{ Hostname, Node string }
+	require.True(t, foundAmong(t, 3, func(w *world, arrive func()) {
+		for wasReader := true; wasReader; {
+			time.Sleep(30 * time.Second)
+			var hosts []host
+			require.NoError(t, json.Unmarshal([]byte(w.nodes[0].Do(t, "hosts", "list", "--json")), &hosts))
+			leader := harness.AwaitCluster(t, w.nodes[0], func(s status) bool { return s.Leader != "" }).Leader
+			wasReader = slices.Contains(hosts, host{w.other.Name, leader})
+			n := w.nodes[slices.IndexFunc(w.nodes, func(n *harness.Node) bool { return n.ClusterAddr == leader })]
+			n.Kill()
+			time.Sleep(10 * time.Second)
+			n.Start(t)
+			harness.AwaitHealth(t, w.nodes...)
+		}
 		arrive()
 	}))
 }

@@ -275,3 +275,17 @@ func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.Assignmen
 	reply.Redactions = m.ledger.Totals.Redactions.Made
 	return reply, nil
 }
+
+// SetAside returns what a host has set aside, by DID.
+func (m *Machine) SetAside(host *model.Host) []model.SetAside {
+	m.ledger.Mu.RLock()
+	defer m.ledger.Mu.RUnlock()
+	return m.aside.Of(host)
+}
+
+// SetAsideEditions has a number above 0 for each host that has set something aside, which changes whenever that does.
+func (m *Machine) SetAsideEditions() map[model.HostID]uint64 {
+	m.ledger.Mu.RLock()
+	defer m.ledger.Mu.RUnlock()
+	return m.aside.Editions()
+}

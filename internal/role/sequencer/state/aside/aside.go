@@ -1,5 +1,5 @@
 // Package aside is the part of the sequencer's state that keeps what each host has set aside, for the
-// host's next reader. It decides nothing: ingest bounds the rows, and reads their events again.
+// host's next reader and for the leader's leads. It decides nothing: ingest bounds the rows, and reads their events again.
 package aside
 
 import (
@@ -19,6 +19,9 @@ type Machine struct {
 	*ledger.Ledger
 	hosts  *hosts.Machine
 	byHost map[model.HostID]map[string]row
+	// editions has a number for each of those hosts, which changes with its rows. It is this process's own.
+	editions map[model.HostID]uint64
+	edits    uint64
 }
 
 type row struct {
@@ -32,7 +35,7 @@ func New(l *ledger.Ledger, h *hosts.Machine) *Machine { return &Machine{Ledger: 
 
 // Load reads the rows from the store.
 func (m *Machine) Load() error {
-	m.byHost = map[model.HostID]map[string]row{}
+	m.byHost, m.editions = map[model.HostID]map[string]row{}, map[model.HostID]uint64{}
 	return ledger.EachRow(m.DB.Reader, ledger.SetAside.Key(), nil, func(key []byte, r *row) bool {
 		host, _ := ledger.CutHost(key)
 		m.index(host, *r)
@@ -45,7 +48,16 @@ func (m *Machine) index(host model.HostID, r row) {
 		m.byHost[host] = map[string]row{}
 	}
 	m.byHost[host][r.DID] = r
+	m.edit(host)
 }
+
+func (m *Machine) edit(host model.HostID) {
+	m.edits++
+	m.editions[host] = m.edits
+}
+
+// Editions has a number above 0 for each host with rows, which changes whenever they do.
+func (m *Machine) Editions() map[model.HostID]uint64 { return maps.Clone(m.editions) }
 
 // Note takes the changes of a batch, in the entry that moves their hosts' cursors.
 func (m *Machine) Note(b *model.Batch) {
@@ -64,8 +76,10 @@ func (m *Machine) Note(b *model.Batch) {
 
 func (m *Machine) remove(host model.HostID, did string) {
 	m.Write.Blind.Delete(ledger.SetAside.ByHost(host, did))
+	m.edit(host)
 	if delete(m.byHost[host], did); len(m.byHost[host]) == 0 {
 		delete(m.byHost, host)
+		delete(m.editions, host)
 	}
 }
 
