@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/render"
@@ -24,6 +25,8 @@ import (
 type testDisk struct {
 	vfs.FS
 	full atomic.Bool
+	// Reads hang while this is locked.
+	stall sync.RWMutex
 
 	mu    sync.Mutex
 	files []vfs.File
@@ -38,12 +41,24 @@ func (d *testDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func (d *testDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if err == nil {
-		d.files = append(d.files, file)
-	}
-	return file, err
+	d.files = append(d.files, file)
+	return stallingFile{file, &d.stall}, nil
+}
+
+type stallingFile struct {
+	vfs.File
+	stall *sync.RWMutex
+}
+
+func (f stallingFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.stall.RLock()
+	defer f.stall.RUnlock()
+	return f.File.ReadAt(p, offset)
 }
 
 // each visits the files that are still open.
@@ -168,6 +183,23 @@ func TestFramesThatWereDeflatedLiveAreKept(t *testing.T) {
 	require.Equal(t, reads, w.stores.reads.Load())
 }
 
+func TestARedactionErasesFramesThatWereDeflatedLive(t *testing.T) {
+	t.Parallel()
+	w, form := startWorld(t), render.Form{Compression: render.Deflate}
+	live := w.listen(t, "/", offerDeflate)
+	w.emit(t, w.commit(w.accounts[0], 1, 1000))
+	live.message()
+	w.awaitFiled(t, form)
+	filed := string(w.read(t, w.files.Find(form, 0)).Block(form, 0).Data)
+	require.True(t, w.disk.holds(filed))
+	w.log.redact(w.accounts[0].DID)
+	notice, err := event.Parse(w.listen(t, "/?cursor=0", offerDeflate).message())
+	require.NoError(t, err)
+	require.Equal(t, event.Account, notice.Kind)
+	require.Eventually(t, func() bool { return w.Erased() == 1 }, deadline, poll)
+	require.False(t, w.disk.holds(filed))
+}
+
 func TestADamagedFileCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	w := startKept(t)
@@ -180,6 +212,15 @@ func TestADamagedFileCostsOnlyTime(t *testing.T) {
 	_, reads := w.work()
 	w.replayAll(t)
 	require.Greater(t, w.stores.reads.Load(), reads)
+}
+
+// A node with such a disk is demoted, but keeps its consumers.
+func TestAReplayGoesOnWithoutTheFilesWhileTheirDiskHangs(t *testing.T) {
+	t.Parallel()
+	w := startKept(t)
+	w.disk.stall.Lock()
+	defer w.disk.stall.Unlock()
+	w.replayAll(t)
 }
 
 func TestTheFilesGoLongBeforeTheDiskIsFull(t *testing.T) {

@@ -60,6 +60,7 @@ type Cache struct {
 	readers        atomic.Uint64
 	leaders        leaders
 	trailing       atomic.Int64 // the readers that are letting another get ahead
+	hanging        atomic.Int64 // reads of the files that are overdue, during which no other is begun
 	trimmed, filed atomic.Int64
 	erased         atomic.Uint64
 

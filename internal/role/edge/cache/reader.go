@@ -221,7 +221,7 @@ func (s *search) checked(b *block.Block, mayWait bool, forget func()) (*block.Bl
 }
 
 func (s *search) page(form render.Form, after model.Seq) *kept.Page {
-	if p := s.config.Files.Find(form, after); p != nil && p.Selection.Includes(s.Selection) {
+	if p := s.config.Files.Find(form, after); p != nil && p.Selection.Includes(s.Selection) && s.hanging.Load() <= 0 {
 		return p
 	}
 	return nil
@@ -245,24 +245,32 @@ func (s *search) load(p *kept.Page, want render.Want) (*block.Block, error) {
 	return s.checked(b, want.Wait, func() { s.config.Files.Forget(p) })
 }
 
-// read gives the page up if the disk is so slow that making it again is quicker.
+// read gives the page up if the disk is so slow that making it again is quicker. So no consumer ever waits in the disk itself.
 func (c *Cache) read(p *kept.Page) *kept.Reading {
-	ctx, cancel := context.WithTimeout(context.Background(), diskPatience) // others may wait for it
-	defer cancel()
-	files := c.config.Files
-	r, isNew := files.Begin(p)
-	switch {
-	case !isNew:
-		if _, err := wait.Receive(ctx, r.Done); err != nil {
-			files.Forget(p)
-		}
-	case c.disk.Acquire(ctx, 1) == nil:
-		c.warn(files.Read(p, r))
-		c.disk.Release(1)
-	default:
-		files.GiveUp(p, r)
+	r, isNew := c.config.Files.Begin(p)
+	if isNew {
+		c.jobs.Go(func() { c.fill(p, r) })
+	}
+	select {
+	case <-r.Done:
+	case <-time.After(diskPatience):
+		c.config.Files.Forget(p)
 	}
 	return r
+}
+
+func (c *Cache) fill(p *kept.Page, r *kept.Reading) {
+	ctx, cancel := context.WithTimeout(context.Background(), diskPatience) // others may wait for it
+	defer cancel()
+	if c.disk.Acquire(ctx, 1) != nil {
+		c.config.Files.GiveUp(p, r)
+		return
+	}
+	defer c.disk.Release(1)
+	overdue := time.AfterFunc(diskPatience, func() { c.hanging.Add(1) })
+	if c.warn(c.config.Files.Read(p, r)); !overdue.Stop() {
+		c.hanging.Add(-1)
+	}
 }
 
 func (s *search) derive(want render.Want) (*block.Block, error) {
