@@ -88,7 +88,7 @@ func runCrowd(t *testing.T, random *rand.Rand) {
 	require.Eventually(t, func() bool {
 		return w.files.Find(render.Form{Records: true}, w.log.head()-270) != nil
 	}, deadline, poll)
-	// Deflated ones are kept only once they have been replayed.
+	// Deflated ones that leave memory before they are filed are kept once they have been replayed.
 	w.cache.Tend(time.Now().Add(time.Hour), 0)
 	w.cache.Tend(time.Now(), 0)
 	replay := &member{records: true, next: len(records) - 400}

@@ -87,12 +87,16 @@ func (w *world) work() (rendered float64, reads int64) {
 
 var keptForms = [][2]string{{"", ""}, {"", offerDeflate}, {"&compress=true", ""}}
 
-// startKept returns an edge whose 60 batches have been served live, and are now only in its files.
+var recordForms = []render.Form{{Records: true}, {Records: true, Compression: render.Deflate}, {Records: true, Compression: render.Zstd}}
+
+func startKept(t *testing.T) *world { return startServed(t, len(keptForms)) }
+
+// startServed returns an edge whose 60 batches have been served live in the first so many forms, and are now only in its files.
 // Batch 30 has the one commit of accounts[5], and batch 50 one of accounts[4] that has no record.
-func startKept(t *testing.T) *world {
+func startServed(t *testing.T, forms int) *world {
 	w := startWorld(t, withTLS)
 	var live []*listener
-	for _, form := range keptForms {
+	for _, form := range keptForms[:forms] {
 		live = append(live, w.listen(t, "/subscribe?"+form[0], form[1]))
 	}
 	for i := range 60 {
@@ -109,7 +113,7 @@ func startKept(t *testing.T) *world {
 			l.expect(w.records(t, before), nil)
 		}
 	}
-	w.awaitFiled(t, render.Form{Records: true}, render.Form{Records: true, Compression: render.Deflate}, render.Form{Records: true, Compression: render.Zstd})
+	w.awaitFiled(t, recordForms[:forms]...)
 	return w
 }
 
@@ -154,6 +158,20 @@ func TestAReplayOfWhatWasLiveIsOnlyCopied(t *testing.T) {
 	names, err := w.disk.List(w.config.Dir)
 	require.NoError(t, err)
 	require.Empty(t, names, "nothing is left behind by a crash")
+}
+
+func TestAFormThatWasNotLiveIsMadeOnceFromTheFiledRecords(t *testing.T) {
+	t.Parallel()
+	w := startServed(t, 1)
+	records := w.metrics.renders.WithLabelValues("records")
+	plain, reads := testutil.ToFloat64(records), w.stores.reads.Load()
+	w.replayAll(t)
+	require.Equal(t, plain, testutil.ToFloat64(records))
+	w.awaitFiled(t, recordForms...)
+	rendered, _ := w.work()
+	w.replayAll(t)
+	renderedAgain, readsAfter := w.work()
+	require.Equal(t, []any{rendered, reads}, []any{renderedAgain, readsAfter})
 }
 
 func TestReadersOfAPageShareItUntilNoneLooksAtIt(t *testing.T) {

@@ -278,7 +278,12 @@ func TestCouriersServeEachSleeperAloneAndInOrder(t *testing.T) {
 				return at, at%7 > 0 && owed(2*model.Seq(len(rows)))
 			}
 			for owed(2 * model.Seq(len(rows))) {
-				s.Sleep(l, s.wanted, at, moveTo)
+				if resumed := make(chan struct{}); i%4 == 0 {
+					s.Sleep(l, s.wanted, at, moveTo)
+				} else {
+					s.Park(l, s.wanted, at, moveTo, func() { close(resumed) })
+					<-resumed
+				}
 				moveTo(0, nil, nil)
 			}
 		})
