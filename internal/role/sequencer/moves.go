@@ -45,6 +45,10 @@ func (m *hostMoves) propose(summary *state.Summary) {
 	for _, move := range moves {
 		m.pending[move.Host] = move.Node
 	}
+	for id, hosts := range m.mover.Shed() {
+		n, _ := summary.View.Node(id)
+		m.o.Log.Warn("a node reads far more slowly than its peers, and gives up hosts", "addr", n.Addr, "hosts", hosts, "carrying", m.o.contacts.Vitals(id).Progress.Carrying)
+	}
 	if len(moves) > 0 {
 		m.last = m.o.propose(&state.Command{Assign: moves})
 	}

@@ -140,26 +140,41 @@ func (p *placement) deal(hosts []HostLoad) {
 	}
 }
 
-// shed takes busy hosts from the overloaded readers. One that is most of a reader's traffic stays, since it would overload the next.
-func (p *placement) shed() {
+func (p *placement) weighLeading() {
+	var leading int64
+	for _, r := range p.readers {
+		leading += r.cost / leadersPart
+	}
+	for _, r := range p.readers {
+		if r.leads && leading > smallCost {
+			r.leading = leading
+		}
+	}
+}
+
+// shed takes busy hosts from the overloaded readers, and counts them. One that is most of a reader's traffic stays, since it would overload the next.
+func (p *placement) shed() map[model.NodeID]int {
+	taken := map[model.NodeID]int{}
 	takers := slices.DeleteFunc(slices.Clone(p.readers), func(r *reader) bool { return r.shaky || r.weight == 0 })
 	for _, from := range p.readers {
 		if !from.overloaded || len(takers) == 0 {
 			continue
 		}
-		keep, most := from.cost-from.cost/overloadPart, len(p.moves)+slowMoves
+		keep := from.cost - from.cost/overloadPart
 		slices.SortFunc(from.hosts, worthiestFirst)
 		for _, h := range from.hosts {
-			if h.Cost < quietCost || from.cost-h.Cost < keep || len(p.moves) == most {
+			if h.Cost < quietCost || from.cost-h.Cost < keep || taken[from.id] == slowMoves {
 				continue
 			}
 			to := slices.MinFunc(takers, func(a, b *reader) int { return cmp.Compare(a.weighed(a.burden()), b.weighed(b.burden())) })
 			if to.free() > 0 && p.suits(h, to.id) {
 				from.cost, from.count = from.cost-h.Cost, from.count-1
 				p.give(h, to)
+				taken[from.id]++
 			}
 		}
 	}
+	return taken
 }
 
 // even makes one round of slow moves: of busy hosts, which even out the traffic in the fewest moves,
@@ -171,18 +186,6 @@ func (p *placement) even() {
 			return 0
 		}
 		return h.Cost
-	}
-	var leading int64
-	for _, r := range p.readers {
-		leading += r.cost / leadersPart
-	}
-	for _, r := range p.readers {
-		if r.leads && leading > smallCost {
-			r.leading = leading
-		}
-	}
-	if p.shed(); len(p.moves) > 0 {
-		return
 	}
 	p.level((*reader).burden, busy, func(more, less float64) bool {
 		return more > 2*less || more > 1.2*less+smallCost
