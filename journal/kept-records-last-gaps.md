@@ -67,11 +67,22 @@ Six runs on a quiet machine reached their time limit and gave no figure, probabl
 The archive's Go and TypeScript clients were refused by their registries three times, and nothing said that this had changed, so they were not asked for again. PyPI is out of reach. **No stock client of the archive has been run.**
 The two Jetstream clients that install name neither `planSnapshot` nor `getSegment` in their code, so older records cannot reach them.
 
+## A second reading
+
+**Files that were written again filled the stores.** A draft that replaced others skipped every limit, as if it freed its own room. One that replaces an object in the bucket frees none, and the records were not dropped either, since most lay in the bucket.
+In `TestObjectsThatAreWrittenAgainStopNeitherTheFeedNorBackfills` a store of 160 MB has 160 MB of records in a bucket that refuses uploads. After a narrower `--keep-records` the feed stopped at the 16th commit, in two runs of two. Without the narrowing it did not.
+
+- Such a draft now waits, for a minute at a time, while a 32nd of the stores waits for the bucket. So does an import. The log's next file may take a 16th, so neither holds up backfills.
+- It may still use a store's last quarter, or an erasure would wait for the window to shrink.
+- Only a file of the last minute's rows now waits for a merge before it moves. A full file has about 7 MB [x], so every one had waited a minute, and a limit on the room was a limit on the rate. That import took 12 minutes of virtual time, and now takes under 3.
+- **The wrong guess:** that refusing only the records' uploads would stop the feed. The window went on moving to the bucket, and only backfills failed.
+
 ## What is left
 
 - A restore from a backup that is older than the last purge fetches the accounts of every purged file again. The window would adopt the newer files.
 - Nothing reads the bucket for damage, as with the window. Backfills from a bucket were not timed.
 - While the bucket is away and the stores fill, the files that wait for it keep their 16th.
+- By reading: when a bucket is added to stores that hold more than that, backfills get 503 until the rest has moved.
 - **Time `STORES=3 run.sh 20 purge` on a quiet machine, and 200 M records.** The goal for the import is shown only for one node, and what sharing a purge out gains was not measured.
 - A purge still writes every file again.
 - The check is a sample.

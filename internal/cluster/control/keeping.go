@@ -76,8 +76,11 @@ type PlacedFile struct {
 type KeptDraft struct {
 	Size       uint32
 	Redactions uint64 // it is refused unless that is all of them
-	// Replaces is set if it will free at least its own room.
+	// Replaces is set if it takes the place of other files. That frees its own room, unless any of them is Archived.
 	Replaces bool
+	Archived bool `cbor:",omitempty"`
+	// Follows is set for the log's next file, for which backfills wait.
+	Follows bool `cbor:",omitempty"`
 	// Along are the earlier drafts of the same change, whose time begins anew.
 	Along []model.ExtentID
 }

@@ -37,7 +37,8 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 
 // writeFinished calls seal once the first store has the file.
 func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange, seal func(context.Context, model.ExtentID) error) error {
-	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0}
+	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0, Follows: change.Followed != nil}
+	draft.Archived = slices.ContainsFunc(change.Remove, func(old model.KeptFile) bool { return old.Archived })
 	for _, earlier := range change.Add {
 		draft.Along = append(draft.Along, earlier.ID)
 	}
@@ -53,9 +54,9 @@ func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFil
 			return seal(ctx, issued.ID)
 		case errors.Is(err, control.ErrKeepingMoved):
 			return k.writeRedacted(ctx, file, f, change)
-		case !errors.Is(err, control.ErrNoRoomToKeep) || draft.Replaces || f.Tier > 0 || !wait.Sleep(ctx, idlePause):
+		case !errors.Is(err, control.ErrNoRoomToKeep) || draft.Replaces && waited >= roundTime || f.Tier > 0 || !wait.Sleep(ctx, idlePause):
 			return err
-		case waited%time.Hour == 10*time.Second:
+		case !draft.Replaces && waited%time.Hour == 10*time.Second:
 			k.Log.Warn("no more records are kept, and backfills are refused", "problem", err)
 		}
 	}

@@ -95,7 +95,12 @@ func (o *leadership) keep(ctx context.Context, c storage.KeepCommand) (*state.Re
 // beginKept leaves the last quarter of each store to the window.
 func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*model.Extent, error) {
 	stores, list := o.stores(), o.state.Kept(control.KeptQuery{})
-	if room := plan.MeasureRoom(stores.View, o.contacts.Vitals); !d.Replaces && list.OnStores < list.Size && list.OnStores > (room.Free+room.Stored)/waitingPart {
+	room := plan.MeasureRoom(stores.View, o.contacts.Vitals)
+	mayWait := (room.Free + room.Stored) / waitingPart
+	if !d.Follows {
+		mayWait /= 2 // or else a purge or an import would hold up backfills
+	}
+	if (!d.Replaces || d.Archived) && list.OnStores < list.Size && list.OnStores > mayWait {
 		return nil, control.ErrNoRoomToKeep
 	}
 	view := *stores.View

@@ -25,18 +25,23 @@ import (
 	"driftwood.example/driftwood/test/harness"
 )
 
-// startWithBucket returns once the import has moved there. The settings outlast a restart.
+// startWithBucket returns once the import has moved there.
 func (w *world) startWithBucket(nodes int, env ...string) {
+	w.beginWithBucket(nodes, env...)
+	w.requireFirstAnswer()
+	w.requireMoved()
+}
+
+// beginWithBucket takes settings that outlast a restart.
+func (w *world) beginWithBucket(nodes int, env ...string) {
 	w.bucket = fakebucket.Start(w.t)
-	env = append(append(env, fakebucket.Env(w.bucket.URL)...), "DRIFTWOOD_ARCHIVE=s3://"+fakebucket.Name+"/relay", "DRIFTWOOD_KEEP_RECORDS=all", "DRIFTWOOD_REWRITE_AFTER=5s")
+	env = append(append(fakebucket.Env(w.bucket.URL), "DRIFTWOOD_ARCHIVE=s3://"+fakebucket.Name+"/relay", "DRIFTWOOD_KEEP_RECORDS=all", "DRIFTWOOD_REWRITE_AFTER=5s"), env...)
 	for range nodes {
 		n := harness.NewNode(w.t, w.directory.URL)
 		w.nodes, n.Env = append(w.nodes, n), append(n.Env, env...)
 	}
 	harness.Link(w.nodes...)
 	w.startCluster()
-	w.requireFirstAnswer()
-	w.requireMoved()
 }
 
 func (w *world) requireMoved() {

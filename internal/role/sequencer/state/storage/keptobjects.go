@@ -14,7 +14,7 @@ import (
 
 // The archive takes a kept file for a segment, and so uploads, lists, plugs and deletes it like one.
 
-// A file that is smaller than settledSize stays on the stores for settleTime, since most are merged by then.
+// A file of the log's newest rows that is smaller than settledSize stays on the stores for settleTime, since most are merged by then.
 const settledSize, settleTime = 16 << 20, time.Minute
 
 func (m *Machine) keptFile(object *model.Segment) *model.KeptFile {
@@ -98,7 +98,8 @@ func (q Queries) firstKeptObject(archived bool, after model.Seq) (model.Segment,
 	m.Mu.RLock()
 	defer m.Mu.RUnlock()
 	for last, id := range m.kept.objectsOf(archived).Ascend(btreemap.GT(after), btreemap.Max[model.Seq]()) {
-		if f := m.keptFile(&model.Segment{ID: id, Last: last}); archived || f.Size >= settledSize || m.Totals.Now-m.extents[id].Used >= settleTime {
+		f := m.keptFile(&model.Segment{ID: id, Last: last})
+		if archived || f.Size >= settledSize || m.kept.Through-f.Last >= settleTime.Microseconds() || m.Totals.Now-m.extents[id].Used >= settleTime {
 			return f.Object(), true
 		}
 	}
