@@ -182,3 +182,13 @@ A model-run review read every hunk that takes a line out of a test from 7e2488e7
 | `TestOfTheLiveFeedOnlyPlainRecordsAreKept` | Reversed on purpose. `TestAReplayOfWhatWasLiveIsOnlyCopied` demands of the first replay what was demanded of the second |
 | Two tests of the judge leave a slow disk its edge | Changed on purpose, and as exact |
 | `TestOnlyAFormerHostsRefusedCommitCanCauseASync` | As strict. It waits on the reply, not on private fields |
+
+A second model-run review checked that list, and read what it left out.
+
+| Changed | Verdict |
+|---|---|
+| The oracle's `leftUnknown` | Gone with AC5's fix, and its excuse with it. Stricter |
+| `TestOfTheLiveFeedOnlyPlainRecordsAreKept` and `TestASecondReplayIsOnlyCopied` | Their successors no longer showed that a compressed form is made from filed records, with no read of a store. `TestAFormThatWasNotLiveIsMadeOnceFromTheFiledRecords` does again |
+| Parking (1ac8ee6c) | It replaced no test. But the couriers' random test served only sleeping seats, while in the product they serve only parked ones. Three in four now park |
+| `TestKeptRecordsAreMergedPurgedAndErasedInTheBucket` waits for true backfills before its 80 s begin | Looser in time: by 0.6 to 21 s in six seeds, and by 90 s at most. No promise names that time, and all other demands stand. Without the wait it passed seeds 1 to 30, so the failure behind it was not seen again |
+| `TestAnAccountIsCheckedAtAHostThatIsAdmittedAfterItWasTurnedAway` | Stricter: the open bug must pass, with exactly one check |

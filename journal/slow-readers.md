@@ -58,9 +58,28 @@ These are single runs of a copy with 600,000 accounts and only the kill, two at 
 
 The guess was that the weight decides. It does little, probably because much of the feed's work takes no slot. The last row is within the noise, as the unchanged relay had 2.5 and 3.1 s in two other runs, so nothing was changed.
 
+## A second reading
+
+A model-run review read these rules, [parking and filing](parked-consumers.md), the sweeps' rides on the beat, and one host's quick rise. It found no loss and no wrong answer, and the race detector no race.
+
+**A hung disk held a replay for good.** The consumer that began to read a kept page waited in the disk itself, and was still pinged. Until a slow disk left an edge its consumers, the demotion had closed it.
+The read now has a goroutine of its own, and while one is over a second old no other begins: giving up page by page would cost a second for each. The simulated disk stalls only syncs, so the test is the edge's own.
+
+**A slow reader on whole nodes.** Computing takes no time there. Pauses of 130 ms in every 133 moved nothing, and a narrow link demoted the reader first.
+So the test gives it 520 idle consumers, which excuse the link, and narrows its way to the stores by 4% a second. In 24 seeds it gave up 4 to 14 of about 20 hosts in one to three rounds, and none was demoted. Without the rule it was demoted in 3 seeds of 3.
+
+| Staged on virtual time | Outcome |
+|---|---|
+| One of three readers is 260 ms from the others | It gave up hosts three times in 160 s, and kept one. One seed |
+| Two crowded readers, whose links together carry, by estimate, a tenth more than the load | Hosts went back and forth, for up to 15 rounds in 80 s, since a reader that was overloaded a moment ago is given them too. 7 of 16 seeds missed 2 s |
+| The same, and no reader is given more than its weight's part of all traffic | Up to 16 rounds, and 4 of 16 missed. That is within the noise, so nothing was changed |
+
+Every run that missed had demotions for slow links. In those that were traced, each put all hosts on one link, which was then demoted in turn, and the p99 reached a minute. P4 asks for a machine to spare, and these had none.
+
 ## What is left
 
-- No test on whole nodes stages a slow reader, and no log line says that one gives up hosts.
+- With no reader to spare, a demotion for a full link makes things far worse.
+- Whether one host's backlog passes from reader to reader was only read: its cost soon exceeds the third that may move.
 - **`loss-at-peak` misses 2 s for small hosts.** Repeat the last row on a quiet machine, with `strangers`. A reader lines its new hosts up as they are told to it; see that the costliest go first.
 - The largest part of a loss is now the moved consumers' catching up, with a quarter of a handshake's weight.
 - `short-day` and the soak's overlapping faults were not run again.
