@@ -35,6 +35,17 @@ A first lookup brings the account's *past*: the hosts and keys that it has left,
 
 `TestALookupCorrectsAStaleIdentityThatTheAuditLogHasLeftBehind` needed a stale first answer beside a fresh log. Its log is now stale too at first.
 
+## What it costs
+
+`make bench` (20,000 accounts, frames of 5.0 KB, a relay on 8 cores of a quiet 32-core EPYC), three alternating runs. The simulator's logs have one operation each, and real ones are longer.
+
+| | Lookups | Drain, µs a commit | Live p99, ms |
+|---|---|---|---|
+| a601fd19 | 21,029, 20,924, 21,096 | 96.6, 83.9, 90.7 | 19.1, 19.1, 18.8 |
+| 6c92f0d8 | 20,819, 20,767, 20,759 | 81.0, 82.4, 96.0 | 19.0, 18.8, 18.1 |
+
+Of the seeds from 15,000,001 to 15,003,000, one failed. It has no move, and failed before this too.
+
 ## What is left: two histories that look the same
 
 | One | The other | The relay |
