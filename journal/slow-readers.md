@@ -64,6 +64,7 @@ A model-run review read these rules, [parking and filing](parked-consumers.md), 
 
 **A hung disk held a replay for good.** The consumer that began to read a kept page waited in the disk itself, and was still pinged. Until a slow disk left an edge its consumers, the demotion had closed it.
 The read now has a goroutine of its own, and while one is over a second old no other begins: giving up page by page would cost a second for each. The simulated disk stalls only syncs, so the test is the edge's own.
+It costs one replay of records from the files about 6% more CPU time: 1,519 to 1,642 ns an event, where it took 1,470 to 1,506, in three alternate runs on a quiet machine of 32 cores. The rate stayed near a million events a second.
 
 **A slow reader on whole nodes.** Computing takes no time there. Pauses of 130 ms in every 133 moved nothing, and a narrow link demoted the reader first.
 So the test gives it 520 idle consumers, which excuse the link, and narrows its way to the stores by 4% a second. In 24 seeds it gave up 4 to 14 of about 20 hosts in one to three rounds, and none was demoted. Without the rule it was demoted in 3 seeds of 3.
