@@ -72,6 +72,8 @@ type Audience struct {
 	Output          float64 // bytes a second
 	// Delay is how far the typical one of those is behind, and Slip how far the slowest that a drain waits for.
 	Delay, Slip time.Duration
+	// Few is the part of Delay that only a minority has. It is set only where the leader sums up the edges.
+	Few time.Duration `cbor:"-"`
 	// Behind is how long the edge itself has lacked an event, beyond the time for a burst. It is 0 only while the edge follows no feed.
 	Behind time.Duration `cbor:",omitempty"`
 	// Unqueued is set while the pongs of most of them show no queue on the way.

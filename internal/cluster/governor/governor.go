@@ -55,6 +55,14 @@ func (t Tuning) Pressing() Tuning {
 	return t
 }
 
+// Keeping is for a flow that falls behind for good while it is held. That is worse than a long queue or a bold step.
+func (t Tuning) Keeping() Tuning {
+	if t.burst == 0 { // paced polls leave no time for either
+		t.target, t.daring = 400*ms, 0.6
+	}
+	return t
+}
+
 // Yielding is for a flow that is to get only what other flows leave. It rises slowly, and stops at the first sign of a queue.
 func (t Tuning) Yielding() Tuning {
 	t.target, t.stop, t.daring = t.target-60*ms, t.stop-400*ms, 0

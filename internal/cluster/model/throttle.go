@@ -38,8 +38,16 @@ type Following struct {
 	Delay time.Duration
 	// Slip is how long they wait for the slowest that a drain heeds.
 	Slip time.Duration `cbor:",omitempty"`
+	// Few is the part of Delay that only a minority has.
+	Few time.Duration `cbor:",omitempty"`
 	// Accounts counts those of all hosts.
 	Accounts int64
+}
+
+// Common leaves out the delay that only a minority has.
+func (f Following) Common() Following {
+	f.Delay, f.Few = f.Delay-f.Few, 0
+	return f
 }
 
 // Slipping is the Delay for which that of the slowest consumers counts. It is discounted while it is short.

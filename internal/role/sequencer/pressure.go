@@ -54,7 +54,7 @@ func (p *pressure) share() model.DiskShare {
 }
 
 func (p *pressure) following() model.Following {
-	return model.Following{Consumers: p.audience.Consumers, Delay: p.audience.Delay, Slip: p.audience.Slip, Accounts: p.accounts}
+	return model.Following{Consumers: p.audience.Consumers, Delay: p.audience.Delay, Slip: p.audience.Slip, Few: p.audience.Few, Accounts: p.accounts}
 }
 
 func (p *pressure) tell(beatReply *control.HeartbeatReply) {

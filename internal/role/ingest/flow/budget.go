@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/governor"
@@ -35,36 +36,51 @@ const (
 
 func (p *Pressure) floor() float64 { return max(crowdFloor, loneFloor/float64(max(p.Consumers, 1))) }
 
+// room is the bytes a second at which this node would use up its part of the stores' free room in roomHorizon.
+func (p *Pressure) room() float64 {
+	return cmp.Or(float64(p.Disk.Free)/roomHorizon.Seconds()/float64(max(p.Nodes, 1)), math.Inf(1))
+}
+
+// bucket is bytes that come at a rate.
+type bucket struct {
+	rate, left float64
+	at         time.Time
+}
+
+func (b *bucket) refill(now time.Time) {
+	b.left, b.at = min(b.left+b.rate*now.Sub(b.at).Seconds(), b.rate*budgetBurst.Seconds()), now
+}
+
+// meter is the bytes since the last step, and a second lately.
+type meter struct{ bytes, rate float64 }
+
+func (m *meter) step(elapsed time.Duration) {
+	m.bytes, m.rate = 0, m.rate+(m.bytes/max(elapsed, PressureInterval).Seconds()-m.rate)/4
+}
+
 // budget is the bytes a second that hosts may send beyond their own pace: what is left of the governor's rate.
 type budget struct {
 	governor governor.Governor
-	rate     float64
-	bound    model.Throttle // what set the rate
-	left     float64
-	at       time.Time
+	bucket
+	bound model.Throttle // what set the rate
 
-	// Bytes since the last step and a second lately: out of the budget, and at hosts' own pace.
-	spent, used, passed, own float64
-	began, heard             time.Time
-	drained                  time.Time // when a host that returned with a backlog last drew on it
-	surged                   time.Time // when it last carried a fifth of the traffic
-}
-
-func (b *budget) refill(now time.Time) {
-	b.left, b.at = min(b.left+b.rate*now.Sub(b.at).Seconds(), b.rate*budgetBurst.Seconds()), now
+	spent, own   meter // out of the budget, and at hosts' own pace
+	began, heard time.Time
+	drained      time.Time // when a host that returned with a backlog last drew on it
+	surged       time.Time // when it last carried a fifth of the traffic
 }
 
 // charge takes bytes that are on their way to the consumers, or gives them back.
 // They are the lane's debt, since the others must not wait while a large frame is paid for.
 func (b *budget) charge(l *Lane, bytes int, extra bool) {
 	if !extra {
-		b.passed += float64(bytes)
+		b.own.bytes += float64(bytes)
 		return
 	}
 	if l.returned {
 		b.drained = b.at
 	}
-	b.spent, l.owed = b.spent+float64(bytes), l.owed+float64(bytes)
+	b.spent.bytes, l.owed = b.spent.bytes+float64(bytes), l.owed+float64(bytes)
 	if l.owed < 0 {
 		b.left, l.owed = b.left-l.owed, 0
 	}
@@ -78,30 +94,30 @@ func (b *budget) collect(owed *float64) bool {
 }
 
 func (b *budget) step(p Pressure, now time.Time) {
-	elapsed := max(now.Sub(b.heard), PressureInterval).Seconds()
-	b.used, b.own = b.used+(b.spent/elapsed-b.used)/4, b.own+(b.passed/elapsed-b.own)/4
-	if b.spent > 0 && 4*b.used > b.own {
+	spent, sent := b.spent.bytes, b.spent.bytes+b.own.bytes
+	b.spent.step(now.Sub(b.heard))
+	b.own.step(now.Sub(b.heard))
+	if b.heard = now; spent > 0 && 4*b.spent.rate > b.own.rate {
 		b.surged = now
 	}
-	if b.began.IsZero() && b.spent+b.passed > 0 {
+	if b.began.IsZero() && sent > 0 {
 		b.began = now
 	}
 	floor := p.floor()
-	if b.governor.Sent(b.spent + b.passed); b.used > 1.5*floor {
+	if b.governor.Sent(sent); b.spent.rate > 1.5*floor {
 		b.governor.Pushed(now)
 	}
-	b.spent, b.passed, b.heard = 0, 0, now
 	tuning := governor.For(p.Paced).Among(p.Nodes)
 	if now.Sub(b.drained) < time.Second {
 		tuning = tuning.Pressing()
 	}
-	b.rate, b.bound = max(b.governor.Rate(p.Following, tuning, now)-b.own, floor), model.ThrottleConsumers
+	b.rate, b.bound = max(b.governor.Rate(p.Following, tuning, now)-b.own.rate, floor), model.ThrottleConsumers
 	if p.Unstarted {
 		b.began = now.Add(-crowdsReturn)
 	} else if now.Sub(cmp.Or(b.began, now)) < crowdsReturn {
 		b.rate = crowdFloor
 	}
-	if room := float64(p.Disk.Free) / roomHorizon.Seconds() / float64(max(p.Nodes, 1)); room > 0 && room < b.rate {
+	if room := p.room(); room < b.rate {
 		b.rate, b.bound = room, model.ThrottleRoom
 	}
 }

@@ -55,14 +55,14 @@ func (c crowd) run(random *rand.Rand) (used float64, worst time.Duration) {
 		for i := range budgets {
 			b := &budgets[i]
 			b.step(Pressure{Following: model.Following{Consumers: c.consumers, Delay: reports[0]}, Nodes: c.nodes}, start.Add(at))
-			b.passed = c.live / float64(c.nodes) * tick.Seconds() * between(random, 0.8, 1.25)
+			b.own.bytes = c.live / float64(c.nodes) * tick.Seconds() * between(random, 0.8, 1.25)
 			if at > 2*time.Second {
-				b.spent = b.rate * tick.Seconds()
+				b.spent.bytes = b.rate * tick.Seconds()
 			}
 			if c.busy > 0 {
 				b.drained = start.Add(at)
 			}
-			sent += b.spent + b.passed
+			sent += b.spent.bytes + b.own.bytes
 		}
 		entered = append(entered, sent)
 		moved := min(sent-arrived, capacity*tick.Seconds())

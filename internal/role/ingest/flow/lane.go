@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// ownRate is the most bytes a second that count as a host's own pace, for each unit of its weight.
+	// ownRate is the most bytes a second of a host's own pace that are assured, for each unit of its weight.
 	ownRate = 1 << 20
 	// A turn holds so many times more of its new events, or hundreds of hosts that catch up would crowd out a busy live one.
 	ownPriority = 16
@@ -33,12 +33,13 @@ type Lane struct {
 	owed   float64 // bytes by which it has overdrawn the budget
 
 	// lag is the age at which its events are due, so that it stays as far behind as it is.
-	lag time.Duration
+	lag      time.Duration
+	regained time.Duration // when that was last lowered
 	// returned says that it came with a backlog, and has not caught up.
 	returned bool
 	// These are token buckets, kept as the moment when each is full again.
-	ownFull, limitFull time.Duration
-	flood              flood
+	ownFull, leewayFull, limitFull time.Duration
+	flood                          flood
 
 	accounts int64
 	interval time.Duration // between events, if the operator set a rate
@@ -90,17 +91,39 @@ func (l *Lane) age(now time.Time) time.Duration {
 	return l.lag
 }
 
-// atOwnPace reports whether the first item needs no budget: the host is neither catching up nor flooding.
-// So no consumer can make a host fall behind, and one whose clock is wrong is never starved.
-func (l *Lane) atOwnPace(now time.Time, clock time.Duration) bool {
+// pace is what lets an item go on.
+type pace int
+
+const (
+	// assured is the host's own pace, up to a rate that no consumer can cut.
+	assured pace = iota
+	// inLeeway is its own pace beyond that rate.
+	inLeeway
+	// budgeted is catching up or flooding.
+	budgeted
+)
+
+// pace classes the first item, given the host's leeway in bytes a second. One whose clock is wrong is never starved.
+func (l *Lane) pace(leeway, regain float64, now time.Time, clock time.Duration) pace {
 	age := l.age(now)
 	if age-l.lag > outage {
 		l.lag, l.returned = age, true
 	}
+	if age < l.lag {
+		l.lag, l.regained = l.lag-time.Duration(regain*float64(min(clock-l.regained, budgetBurst))), clock
+	}
 	if l.lag = max(l.lag, age-maxSlip); age.Abs() < maxSlip {
 		l.lag, l.returned = min(l.lag, age), false // it has caught up
 	}
-	return age >= l.lag && l.ownFull-clock < maxSlip
+	switch {
+	case age < l.lag:
+		return budgeted
+	case l.ownFull-clock < maxSlip:
+		return assured
+	case max(l.leewayFull-clock, 0).Seconds()*leeway+float64(l.items[0].Cost) < floodBurst.Seconds()*leeway:
+		return inLeeway
+	}
+	return budgeted
 }
 
 func atOwnRate(cost int, weight float64) time.Duration {
@@ -124,12 +147,15 @@ func (l *Lane) wait(now time.Time) time.Duration {
 }
 
 // pop takes the first item, and charges the host for it.
-func (l *Lane) pop(extra bool, weight float64, now time.Time, clock time.Duration) *triage.Item {
-	it := l.items[0]
-	if extra {
-		l.lag = min(l.lag, l.age(now))
-	} else {
+func (l *Lane) pop(at pace, weight float64, now time.Time, clock time.Duration) *triage.Item {
+	it, extra := l.items[0], at == budgeted
+	switch at {
+	case assured:
 		l.ownFull = max(l.ownFull, clock) + atOwnRate(it.Cost, weight)
+	case inLeeway:
+		l.leewayFull = max(l.leewayFull, clock) + atOwnRate(it.Cost, leewayOf(l, weight)/ownRate)
+	case budgeted:
+		l.lag = min(l.lag, l.age(now))
 	}
 	if !extra && !l.returned {
 		weight *= ownPriority

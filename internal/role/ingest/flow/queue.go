@@ -34,6 +34,7 @@ type Queue struct {
 	polls    pollRoom
 	budget   budget
 	weights  weights
+	leeway   leeway
 	pressure Pressure
 	born     time.Time
 	ahead    int // the bytes that all lanes share
@@ -55,7 +56,7 @@ func NewQueue(memory, fenced int, now time.Time) *Queue {
 	return &Queue{
 		window: window{size: min(leastWindow, memory), most: memory},
 		polls:  pollRoom{most: fenced},
-		budget: budget{rate: crowdFloor, bound: model.ThrottleConsumers, at: now, heard: now},
+		budget: budget{bucket: bucket{rate: crowdFloor, at: now}, bound: model.ThrottleConsumers, heard: now},
 		born:   now, ahead: memory / 8,
 	}
 }
@@ -109,6 +110,7 @@ func (q *Queue) Empty() bool { return q.lanes == 0 }
 // Take appends the items that may go on now. Each one's cost must come back through Release.
 func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 	q.budget.refill(now)
+	q.leeway.refill(now)
 	if now.Sub(q.retried) >= retryInterval && len(q.stopped) > 0 {
 		q.round, q.stopped, q.retried = append(q.stopped, q.round...), nil, now
 	}
@@ -129,9 +131,9 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 		l.served = max(l.served, q.virtual-quantum)
 		stop := false
 		if l.served < q.virtual && len(l.items) > 0 {
-			// The lane that empties the budget ends its turn, or it would be first for all that comes.
-			had := q.budget.left > 0
-			if items, stop = q.serve(l, items, now); had && q.budget.left <= 0 {
+			// The lane that empties the budget or the leeway ends its turn, or it would be first for all that comes.
+			budget, leeway := q.budget.left, q.leeway.left
+			if items, stop = q.serve(l, items, now); budget > 0 && q.budget.left <= 0 || leeway > 0 && q.leeway.left <= 0 {
 				stop = false
 			} else if !stop && len(l.items) > 0 {
 				continue
@@ -158,8 +160,14 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		l.stop(stop, now)
 		return items, true
 	}
-	extra, weight := !l.atOwnPace(now, clock), q.weights.of(l, &q.pressure)
-	if !l.flood.allows(weight, partOf(q.budget.rate, l, &q.pressure), q.polls.proven, &q.pressure, now) && extra {
+	weight := q.weights.of(l, &q.pressure)
+	leeway := leewayOf(l, weight)
+	at := l.pace(leeway, q.leeway.regain, now, clock)
+	if at == inLeeway && q.leeway.left <= 0 {
+		at = budgeted
+	}
+	extra := at == budgeted
+	if !l.flood.allows(weight, max(partOf(q.budget.rate, l, &q.pressure), ownRate*weight+leeway), q.polls.proven, &q.pressure, now) && extra {
 		l.stop(model.ThrottleConsumers, now)
 		return items, true
 	}
@@ -171,12 +179,15 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		l.stop(q.budget.bound, now)
 		return items, true
 	}
-	it := l.pop(extra, weight, now, clock)
+	it := l.pop(at, weight, now, clock)
 	q.window.used += it.Cost
-	if q.charge(l, it.Cost, extra); extra {
-		q.budget.collect(&l.owed)
-	} else {
+	switch q.charge(l, it.Cost, extra); at {
+	case assured:
 		q.weights.sent(l, it.Cost, &q.pressure)
+	case inLeeway:
+		q.leeway.take(it.Cost)
+	case budgeted:
+		q.budget.collect(&l.owed)
 	}
 	if l.room != nil && l.bytes <= q.share()/2 {
 		close(l.room)
@@ -233,6 +244,7 @@ func (q *Queue) Hear(p Pressure, now time.Time) {
 	q.weights.step(&p)
 	q.window.giveSlack(q.weights.peak/float64(max(p.Nodes, 1)), p.Delay, now)
 	q.polls.step(&p)
+	q.leeway.step(p, &q.budget, now)
 	q.budget.step(p, now)
 	if q.Surging(now) && len(q.stopped) > 0 && q.Throttle(now) != 0 { // it is not over because the consumers have halted it
 		q.budget.surged = now

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -27,4 +28,68 @@ func TestABacklogIsASurgeAndABusyNetworkIsNot(t *testing.T) {
 			require.True(t, w.queue.Surging(w.now), second)
 		}
 	})
+}
+
+// oneOfNine makes the world a node of a busy cluster, whose few large hosts send most of the traffic. It returns one of those.
+func (w *world) oneOfNine(healthy []*host) *host {
+	w.nodes, w.consumers = 9, 10_000
+	for _, h := range healthy {
+		h.rate /= 5
+	}
+	return w.add(1, 1500, usualSize)[0]
+}
+
+func TestALargeHostOfANewRelayKeepsUpThoughSomeEdgeIsAlwaysLate(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		large, seen := w.oneOfNine(healthy), int64(0)
+		w.noisy, w.accounts = true, 130_000
+		var worst time.Duration
+		for range 30 {
+			w.run(time.Second)
+			seen, w.accounts = seen+int64(len(large.delays)), w.accounts+25_000
+			large.Configure(model.Host{Accounts: seen})
+			worst = max(worst, w.p99([]*host{large}))
+		}
+		t.Log(worst)
+		require.Less(t, worst, time.Second)
+	})
+}
+
+func TestALateHostRegainsGroundThoughOneEdgeStaysFarBehind(t *testing.T) {
+	for _, lag := range []time.Duration{4 * time.Second, 9 * time.Second} {
+		seeded(t, func(w *world, healthy []*host) {
+			large := w.oneOfNine(healthy)
+			w.minority, w.links, w.accounts = true, megabyte, 3_000_000
+			behind(lag, []*host{large})[0].Configure(model.Host{Accounts: 200_000})
+			w.run(3 * lag)
+			require.Less(t, w.now.Sub(large.next), prompt)
+		})
+	}
+}
+
+func TestASurgeThatMostConsumersCannotFollowWaitsAtItsHosts(t *testing.T) {
+	for paced, worst := range map[bool]time.Duration{false: 1200 * time.Millisecond, true: 1500 * time.Millisecond} {
+		for _, count := range []int{1, 5, 20} {
+			seeded(t, func(w *world, healthy []*host) {
+				w.consumers, w.accounts, w.links = 300, 3_000_000, float64(15+3*count)*megabyte
+				if w.paced = paced; paced {
+					w.fence = 800 * time.Millisecond
+				}
+				large := w.add(count, 200, usualSize)
+				for _, h := range large {
+					h.Configure(model.Host{Accounts: 10_000})
+				}
+				w.run(5 * time.Second)
+				for _, h := range large {
+					h.rate *= 8
+				}
+				for range 3 {
+					w.run(8 * time.Second)
+					t.Log(paced, count, w.p99(healthy), sent(w.order)/8/w.links)
+					assert.Less(t, w.p99(healthy), worst)
+					assert.Greater(t, sent(w.order)/8, 0.8*w.links)
+				}
+			})
+		}
+	}
 }

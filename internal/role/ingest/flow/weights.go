@@ -25,7 +25,7 @@ func (w *weights) of(l *Lane, p *Pressure) float64 {
 	return 1 + max(leastShared, headroom*w.peak/ownRate)*l.share(p)
 }
 
-// sent takes bytes that went on at a host's own pace.
+// sent takes bytes that went on at a host's assured pace.
 func (w *weights) sent(l *Lane, bytes int, p *Pressure) {
 	if !l.returned && l.share(p)*float64(max(leastShared, 2*headroom*p.Nodes)) < 1 {
 		w.bytes += bytes

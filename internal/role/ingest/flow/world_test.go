@@ -38,8 +38,10 @@ type world struct {
 	trip, fence, quorum   time.Duration
 	paced                 bool
 	minority              bool // of the consumers is behind those links
+	noisy                 bool // some edge of many is late at most moments, whatever is sent
 	submitted             int  // so many of the batches
-	consumers             int
+	consumers, nodes      int
+	noise                 time.Duration
 	free, accounts        int64
 
 	stalledUntil, relayBusy, linksBusy time.Time
@@ -125,11 +127,19 @@ func (w *world) report() {
 	slip := max(w.linksBusy.Sub(w.now), 0)
 	following := model.Following{Consumers: w.consumers, Accounts: w.accounts, Delay: slip, Slip: slip}
 	if w.minority {
-		following.Delay = model.Slipping(slip)
+		following.Delay, following.Few = model.Slipping(slip), model.Slipping(slip)
+	}
+	if w.noisy {
+		if w.random.IntN(6) == 0 {
+			w.noise = seconds(0.7 * w.random.Float64())
+		}
+		following.Slip += w.noise
+		following.Delay = max(slip, model.Slipping(following.Slip))
+		following.Few = following.Delay - slip
 	}
 	w.pressures = append(w.pressures, Pressure{
 		Following: following,
-		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: 1, Paced: w.paced,
+		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: max(w.nodes, 1), Paced: w.paced,
 	})
 	w.queue.Hear(w.pressures[max(len(w.pressures)-int(hearing/PressureInterval), 0)], w.now)
 	if len(w.pressures)%int(time.Second/PressureInterval) > 0 {

@@ -43,7 +43,9 @@ func Audience(edges []control.Vitals) (all control.Audience) {
 		all.Delay, quicker = edges[i].Delay, quicker+edges[i].Reading
 	}
 	all.Slip = worstSlip(edges)
-	all.Delay = max(all.Delay, model.Slipping(all.Slip), link)
+	common := max(all.Delay, link)
+	all.Delay = max(common, model.Slipping(all.Slip))
+	all.Few = all.Delay - common
 	return all
 }
 

@@ -167,6 +167,13 @@ func TestAFewSwampedEdgesDoNotStopADrain(t *testing.T) {
 	require.Equal(t, time.Second, audienceOf(prompt, swamped, prompt).Delay, "its other consumers still count")
 }
 
+func TestOneLateEdgeIsNotTheDelayOfMostConsumers(t *testing.T) {
+	prompt, late := control.Audience{Reading: 100, Delay: 30 * time.Millisecond}, control.Audience{Reading: 100, Delay: time.Second, Slip: 1270 * time.Millisecond}
+	one, two := audienceOf(prompt, late, prompt), audienceOf(prompt, late, late)
+	require.Equal(t, []time.Duration{time.Second, 970 * time.Millisecond}, []time.Duration{one.Delay, one.Few})
+	require.Equal(t, []time.Duration{time.Second, 0}, []time.Duration{two.Delay, two.Few})
+}
+
 func audienceOf(audiences ...control.Audience) control.Audience {
 	var edges []control.Vitals
 	for _, audience := range audiences {
