@@ -183,6 +183,9 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 | 14,020,001 to 14,040,000, at 923a2460, which mends AC7 | 20,000 | 1: 14031156 loses a valid commit after a round trip, since [an activation was refused](the-tied-millisecond.md#an-activation-that-is-not-relayed) |
 | 16,000,001 to 16,020,000, at 4f5083d4, which mends that | 20,000 | 2: 16014658 and 16000337. Both also fail without that mend |
 | 16,020,001 to 16,040,000, at 3992c5f8, which mends those and has [first lookups](first-lookups.md) | 20,000 | 1: 16025388. Another range, run for first lookups, found 15000871 |
+| 16,040,001 to 16,060,000, at 1d0f3f89, which mends those | 20,000 | 0 |
+| 16,060,001 to 16,080,000, at 8fe2c949, with [leads that outlast a leader](unseen-moves.md) | 20,000 | 2: 16078778, and 16065860, the simulation's own. Both also fail before 4f5083d4 |
+| The same, with both mends | 20,000 | 0 |
 
 **AC4.** An account moved to an unknown host before any of its events was read, so the move was not followed. It was then taken down and restored, which announced it as active. A restore gave it a home only at a known host, so its check never came due.
 Now the restore makes that host a candidate, as a move does, and it must pass the same admission. `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` stages it.
@@ -203,6 +206,13 @@ In the first, an account's first commit waited for the directory through a reset
 That seed passes before 4f5083d4, but its staged test does not depend on that change.
 Now such an event goes out and has its account checked, if it is from an earlier epoch or changes the status (`overtaken_test.go`). Checking after every event that was set aside was rejected: an outage of the directory would end with a check of each account that wrote.
 The repeated status is wrong until that check, which takes 10 s or more.
+
+**Seed 16078778** left an account inactive. It is 10005104 again: an activation was lost, and after a reset the only sign was a rewound commit. The state had been mended, but ingest has its own copy of that rule, by which it drops replays unverified, and that had not.
+Ingest now notes a deactivation as it arrives, and reports such a commit (`TestAnOldRevAfterAResetMarksOnlyAnInactiveAccount`). Asking the leader for the status would not do: the deactivation was 76 ms older, and could still be on its way.
+
+**Seed 16065860 replaced a check of the oracle's.** A stray was made 9 ms before a return, and a break followed. Simulated revs run ahead in a burst, and this one lay after the return, so the relay could not tell it from a valid commit. P3 names that limit. But the oracle took a clock for wrong only from 10 ms on.
+It now excuses a stray if its host's clock is off, or if its rev or a stray successor's lies outside the absence. That is wider for an error of under 10 ms that crosses the return, as in 7002873, which is left to its staged test. It is narrower for a rev that is further off and still within the absence.
+In the same 20,000 seeds it excused 359 strays, and the old check 358. Going by the stray's own rev alone was tried, and failed 3 of 3,000 seeds.
 
 ## What is left
 

@@ -33,4 +33,5 @@ A new leader has read no audit logs, so a lead waits for its own, and ends with 
 
 - **AC5** was left here, and [is mended](first-lookups.md).
 - A refusal that cannot be set aside is no lead, and a host with no `getLatestCommit` ends none. Those accounts wait for a sweep.
+- So does one that has a tombstone just when its lead is looked at, which ends the lead though the tombstone may be undone. By reading.
 - An account is not filed if the fifth release evicted it, or if its host never became a candidate. It then waits for its next event or a sweep. By reading.

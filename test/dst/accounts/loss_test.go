@@ -140,11 +140,23 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 	}
 }
 
+// passesByDate reports a stray that a wrong clock hides: its host's is off, or its rev or a successor's lies outside
+// the absence and the millisecond of its end. Revs run ahead in a burst, and after one from a fast clock.
+func (w *world) passesByDate(a *account, stray *commit) bool {
+	named := func(moment time.Duration) bool { return w.namedSince(a, max(moment, 0))[0].Host == stray.from.name }
+	for _, c := range w.commits {
+		if dated := w.now + c.Rev.Time().Sub(w.clock()); c.stray && c.descendsFrom(stray) && named(dated) && named(dated.Truncate(ms)-1) {
+			return true
+		}
+	}
+	return stray.from.skew != 0
+}
+
 // noteDelivery comes before the account's head moves to a commit.
 func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 	head := a.heard.head
 	if signed.stray && !a.repo().head.descendsFrom(signed) {
-		if !signed.misdated {
+		if !c.passesByDate(a, signed) {
 			failf("a commit from an absence relayed: %s", signed.block)
 		}
 		c.tally["excused: stray"]++

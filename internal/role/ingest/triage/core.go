@@ -69,6 +69,7 @@ func (c *Core) Arrive(it *Item, now time.Time) {
 	}
 	it.Hash()
 	it.repeated = c.claimed.covers(it)
+	c.claimed.noteStatus(it)
 	c.serial++
 	it.serial, it.line = c.serial, c.line(s, it.Event.DID)
 	c.join(it, now)

@@ -17,6 +17,7 @@ type claimed struct {
 type claimedCommit struct {
 	account, commit uint64
 	rev             tid.TID
+	paused          bool // the account's last #account to arrive called it inactive
 }
 
 func (c *claimed) slot(it *Item) *claimedCommit { return &c.slots[it.account%uint64(len(c.slots))] }
@@ -25,8 +26,24 @@ func (c *claimed) add(it *Item) {
 	if it.Err != nil || !it.signed() {
 		return
 	}
-	if slot := c.slot(it); slot.account != it.account || slot.rev < it.Event.Rev {
-		*slot = claimedCommit{it.account, it.commit, it.Event.Rev}
+	if slot := c.take(it); slot.rev < it.Event.Rev {
+		slot.commit, slot.rev = it.commit, it.Event.Rev
+	}
+}
+
+// take empties a slot that is another account's.
+func (c *claimed) take(it *Item) *claimedCommit {
+	slot := c.slot(it)
+	if slot.account != it.account {
+		*slot = claimedCommit{account: it.account}
+	}
+	return slot
+}
+
+// noteStatus takes an event as it arrives, since the sequencer's answers may be from before it.
+func (c *claimed) noteStatus(it *Item) {
+	if it.Err == nil && it.Event.Kind == event.Account {
+		c.take(it).paused = !it.Event.Active
 	}
 }
 
@@ -50,7 +67,8 @@ const (
 
 // foresee follows the sequencer's rule for a rev that is not above the head, which never goes back.
 func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
-	ev := it.Event
+	ev, slot := it.Event, c.slot(it)
+	own := slot.account == it.account
 	switch {
 	case relayed.Includes(it.Source.ID, it.Position.Epoch, ev.Seq, ev.Rev):
 		return ignored
@@ -58,13 +76,11 @@ func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
 		return judged
 	case ev.Kind == event.Sync && ev.Rev == relayed.Rev: // it may be the head, signed again
 		return judged
-	case relayed.Host == it.Source.ID && relayed.Epoch != it.Position.Epoch:
+	case relayed.Host == it.Source.ID && relayed.Epoch != it.Position.Epoch && (!own || !slot.paused): // or it may show a lost activation
 		return ignored
-	}
-	if slot := c.slot(it); ev.Rev == relayed.Rev && *slot == (claimedCommit{it.account, it.commit, ev.Rev}) {
+	case ev.Rev == relayed.Rev && own && slot.commit == it.commit && slot.rev == ev.Rev:
 		return ignored
-	}
-	if relayed.Host != it.Source.ID { // it may be a stranger's, whose refusal waits for the directory
+	case relayed.Host != it.Source.ID: // it may be a stranger's, whose refusal waits for the directory
 		return judged
 	}
 	return marked

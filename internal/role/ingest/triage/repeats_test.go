@@ -66,3 +66,29 @@ func TestRewindGivesBackEverythingAndNamesWhereToReadAgain(t *testing.T) {
 	require.EqualValues(t, []int64{1, 3}, []int64{finished.Cursor, read.Cursor})
 	require.Zero(t, h.held)
 }
+
+// After a rewind and a lost activation, it is the only sign that the account is active.
+func TestAnOldRevAfterAResetMarksOnlyAnInactiveAccount(t *testing.T) {
+	for name, c := range map[string]struct {
+		statuses []bool
+		want     []string
+	}{
+		"active":       {nil, []string{"1"}},
+		"inactive":     {[]bool{false}, []string{"1", "2", "!3"}},
+		"active again": {[]bool{false, true}, []string{"1", "2", "3"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, h := twoAccounts()
+			h.commitAt(alice, 20)
+			w.settle()
+			w.relayed(alice, model.Relayed{Host: h.source.ID, Seq: 1, Rev: 20})
+			h.epoch++
+			for _, active := range c.statuses {
+				h.send(event.NewAccount(alice, active, ""), nil)
+			}
+			h.commitAt(alice, 10)
+			w.settle()
+			require.Equal(t, c.want, w.take())
+		})
+	}
+}
