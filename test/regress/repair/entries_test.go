@@ -162,3 +162,27 @@ func TestAnAccountThatOutwritesItsExportIsFetchedAgainOnlyOnceItHasSlowedDown(t 
 	mirror.Await(t, func(messages harness.Messages) error { return a.hasRecords(messages, 2) })
 	require.EqualValues(t, 1, whole.Load())
 }
+
+// Only the first download is slow. Later ones would end long before the copy is full.
+func TestAnAccountThatOnceOutwroteItsExportGetsItsRecordsThoughItWritesOn(t *testing.T) {
+	harness.NeedsSimulation(t)
+	a := newWorld(t, "--memory", "512MiB").known("alice")
+	var begun atomic.Int64
+	a.host.replace("getRepo", func(w http.ResponseWriter, r *http.Request) {
+		if begun.Add(1) == 1 {
+			<-r.Context().Done()
+			return
+		}
+		a.host.honest(w, r)
+	})
+	mirror, write := a.returns(), a.NewPosts(1)[0]
+	for i := 0; i < 600 && begun.Load() < 2; i++ {
+		write.Record = atptest.Record(fmt.Sprint(i, strings.Repeat("x", 700_000)))
+		commit := a.Commit(write)
+		a.host.calls.Omit(t, commit.Frame(1), a.Export(0))
+		a.host.stream(commit.Frame)
+		time.Sleep(time.Second)
+	}
+	require.EqualValues(t, 2, begun.Load())
+	mirror.Await(t, func(messages harness.Messages) error { return a.hasRecords(messages, 2) })
+}

@@ -82,8 +82,9 @@ func (j *job) run(ctx context.Context) {
 }
 
 // fetchAndPay fetches nothing for a copy that cannot last. If one has outgrown the memory, another must first live for twice as long with no download.
+// That ends once attempts are a minute apart, since the next download may be quicker than the last.
 func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past history) (outgrew time.Duration, err error) {
-	if past.outgrew > 0 {
+	if past.outgrew > 0 && retries.After(past.fetches) < leads.Most {
 		outgrew, err = j.copies.watch(j.hosted).while(ctx, func(ctx context.Context) error {
 			wait.Sleep(ctx, min(max(2*past.outgrew, leads.First), leads.Most))
 			return ctx.Err()
