@@ -62,6 +62,8 @@ func refusal(err error) error {
 		status, name = http.StatusBadRequest, "CollectionNotKept"
 	case errors.Is(err, backfill.ErrTooOld):
 		status, name = http.StatusBadRequest, "CursorTooOld"
+	case errors.Is(err, backfill.ErrFuture):
+		status, name = http.StatusBadRequest, "FutureCursor"
 	case errors.Is(err, backfill.ErrUnreadable):
 		err = backfill.ErrUnreadable
 	case errors.Is(err, backfill.ErrTooLarge):

@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"errors"
+	"time"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -10,6 +11,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/system/work"
 )
+
+// clockSlack is how far the time of a row that a restore has undone may be ahead of this node's.
+const clockSlack = time.Minute
 
 // Plan is one page of a backfill.
 type Plan struct {
@@ -23,6 +27,8 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	state, err := s.fresh(ctx, &selection, seqs.After)
 	if err != nil {
 		return nil, err
+	} else if seqs.After > max(state.Bounds.NextMicros, s.control.Now().Add(clockSlack).UnixMicro()) {
+		return nil, ErrFuture
 	} else if err := s.checkRoom(ctx, state); err != nil {
 		return nil, err
 	}

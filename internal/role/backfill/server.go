@@ -33,6 +33,7 @@ var (
 	ErrNotKept   = errors.New("this relay does not keep those records")
 	ErrImporting = errors.New("the import of those records is under way")
 	ErrTooOld    = errors.New("the kept records do not reach back that far: drop your copy, and begin again without a cursor")
+	ErrFuture    = errors.New("the cursor is in the future: give the seq of the last row that you have")
 	ErrTooLarge  = errors.New("no plan has given so large a block")
 )
 

@@ -243,6 +243,17 @@ func TestTheCommandAwaitsAnImportThroughARestart(t *testing.T) {
 	require.Contains(t, <-output, `"rkey":"k1"`)
 }
 
+func TestTheCommandRefusesACursorInTheFuture(t *testing.T) {
+	w := newWorld(t)
+	w.old(2, notes)
+	w.start(1, "--keep-records=all")
+	w.requireFirstAnswer()
+	w.nodes[0].Do(t, "backfill", notes, "--cursor", fmt.Sprint(time.Now().UnixMicro()))
+	text, err := w.nodes[0].Try(t, "backfill", notes, "--cursor", fmt.Sprint(time.Now().Add(time.Hour).UnixMicro()))
+	require.Error(t, err)
+	require.Contains(t, fmt.Sprint(text, err), "the cursor is in the future")
+}
+
 func TestAnImportDelaysNoRepair(t *testing.T) {
 	repairTime := func(kept string) time.Duration {
 		w := newWorld(t)
