@@ -192,3 +192,11 @@ A second model-run review checked that list, and read what it left out.
 | Parking (1ac8ee6c) | It replaced no test. But the couriers' random test served only sleeping seats, while in the product they serve only parked ones. Three in four now park |
 | `TestKeptRecordsAreMergedPurgedAndErasedInTheBucket` waits for true backfills before its 80 s begin | Looser in time: by 0.6 to 21 s in six seeds, and by 90 s at most. No promise names that time, and all other demands stand. Without the wait it passed seeds 1 to 30, so the failure behind it was not seen again |
 | `TestAnAccountIsCheckedAtAHostThatIsAdmittedAfterItWasTurnedAway` | Stricter: the open bug must pass, with exactly one check |
+
+## A full bucket at a restart
+
+| Changed | Verdict |
+|---|---|
+| `TestABucketThatIsFullAtARestartGetsRoomBack` | Stricter: the deletion that was an open bug must come. It no longer awaits the warning, which its new twin does. That also forbids a deletion before the former retention has passed |
+
+The same reading found no way in which a deletion without the lease reaches a kept file, whose name lies behind every expired seq, or an event that a restored state or a raised retention still keeps. Those three were read, and not staged.
