@@ -69,7 +69,17 @@ They had been found by reading only. Each was staged on whole nodes, on virtual 
 
 **X14 stayed open here,** and was [ended later](bugs/bug-X14-full-bucket-at-a-restart.md). A full bucket takes no lease, so a restart looks like a disk's image beside a running original, which could not object. To delete then would widen P1's limit, which covers only a stopped original. An original could object by deleting an object, which a full bucket allows. That was not built: it is a second protocol in front of the only copy, for a fault that costs time.
 
-**What is left,** by reading. A restore does not wait for the bucket's rulings if the lease is missing, as after X14: it reads them once. A store that does not answer gives its own once it has joined, as the manual says.
+**A second reading** found that the lease had stood in for the bucket. Each of these failed in two runs of two, and its twin without the trigger passed.
+
+| The unchanged program | Rule | Test |
+|---|---|---|
+| With no lease, as after X14, one 503 for the rulings let it replay redacted commits | A restore waits if its state had an archive, or a node has one that it cannot read | `TestARestoreWaitsForTheRulingsOfABucketWithNoLease` |
+| Started without `--archive`, it did not wait for them | The same | `TestARestoreThatIsNotGivenItsBucketWaitsForTheRulings` |
+| After a skip, a bucket that took no lease was never asked again | A store also reads them while the lease is out of reach, and writes only as its holder | `TestSkippedRulingsApplyLaterThoughTheBucketTakesNoLease` |
+
+The first try made an operator skip a dead bucket twice, so the `Setback` now records the first skip.
+
+**What is left,** by reading. A store that does not answer gives its own once it has joined, as the manual says. A backup from before version 6 serves until the cluster has reached that version, and gets its rulings then.
 
 ## What it removed, and what it did not
 

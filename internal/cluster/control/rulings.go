@@ -24,8 +24,9 @@ type KeptRequest struct {
 // KeptReply has them in order.
 type KeptReply struct {
 	Rulings []model.Ruling
-	// WithArchive says that the node has an archive, and could read it.
+	// WithArchive says that the node has an archive, and could read it. Unread says that it has one, and could not.
 	WithArchive bool
+	Unread      bool `cbor:",omitempty"`
 }
 
 // RulingsRequest asks for those after a stamp.

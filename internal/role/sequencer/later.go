@@ -36,14 +36,20 @@ var (
 	}
 )
 
+// sighting is the archive's newest history, if it was read.
+type sighting struct {
+	model.History
+	skipped bool // an operator would not wait for it
+}
+
 // awaitArchive returns the newest history in the archive, once that can be read and is not later than this state's.
 // A state that was restored, and so has no members, follows any.
-func (o *leadership) awaitArchive() (newest model.History, err error) {
+func (o *leadership) awaitArchive() (newest sighting, err error) {
 	s := o.state.Summary()
 	own := cmp.Or(s.History, model.History{Seq: s.Head + 1})
 	patience, began := o.patienceForArchive(s), time.Now()
 	complaints := rate.Sometimes{Interval: time.Minute}
-	_, err = o.Holds.Until(o.ctx, func(ctx context.Context) hold.Wait {
+	newest.skipped, err = o.Holds.Until(o.ctx, func(ctx context.Context) hold.Wait {
 		if o.Holds.Shown() != nil {
 			wait.Sleep(ctx, archiveRetry)
 		}
@@ -52,7 +58,7 @@ func (o *leadership) awaitArchive() (newest model.History, err error) {
 			complaints.Do(func() { o.Log.Warn("cannot read the archive's newest history", "problem", err) })
 			return waitForArchive
 		}
-		if newest = found; newest.After(own) && len(s.View.Nodes) > 0 {
+		if newest.History = found; newest.After(own) && len(s.View.Nodes) > 0 {
 			return waitForOperator
 		}
 		return hold.Wait{}

@@ -30,10 +30,10 @@ func (o *leadership) resumeSeq(vouched bool) error {
 	jump := plan.Resume(summary, least, vouched, o.now())
 	if jump != nil {
 		jump.History = drawHistory(summary.View, max(jump.FirstSeq, summary.History.Seq+1))
-		restored := summary.Head == summary.RestoredHead // a backup may have no event
+		restored := summary.Head == summary.RestoredHead && len(summary.View.Nodes) == 0 // a backup may have no event
 		passedOver := archived.Seq > summary.History.Seq
 		if jump.History != nil && !vouched && (restored || passedOver) { // before Version6 the stores offer the rulings
-			jump.Setback = &state.Setback{Seq: jump.History.Seq, Archived: archived.Seq != 0}
+			jump.Setback = &state.Setback{Seq: jump.History.Seq, Archived: archived.Seq != 0 || summary.Archive != 0, Skipped: archived.skipped}
 		}
 		if _, err := o.commit(o.ctx, jump); err != nil {
 			return err
@@ -47,8 +47,8 @@ func (o *leadership) resumeSeq(vouched bool) error {
 	return o.recoverRulings()
 }
 
-// leastSeq returns the least that the next seq may be, once the time has passed that, and the archive's newest history if it was read.
-func (o *leadership) leastSeq(vouched bool) (least model.Seq, archived model.History, err error) {
+// leastSeq returns the least that the next seq may be, once the time has passed that, and what the archive has shown.
+func (o *leadership) leastSeq(vouched bool) (least model.Seq, archived sighting, err error) {
 	if vouched {
 		if limit := model.SeqAt(o.now()); o.FirstSeq > max(limit, o.state.Summary().Head+1) {
 			o.Log.Error("--first-seq is ahead of the time, so the seq jumps only as far as that", "limit", limit)

@@ -54,7 +54,7 @@ func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) 
 }
 
 var waitForRulings = hold.Wait{
-	For:    "the archive cannot be read, and may have later takedowns, bans or redactions: see the stores' logs for why",
+	For:    "the archive cannot be read, and may have later takedowns, bans or redactions: give the stores their --archive, or see their logs for why",
 	SkipIf: "none was made after this state, or they may stay undone until the archive can be read",
 }
 
@@ -70,12 +70,12 @@ func (o *leadership) recoverRulings() error {
 		if o.Holds.Shown() != nil {
 			wait.Sleep(ctx, archiveRetry)
 		}
-		unread := summary.Setback.Archived
+		archived, read := summary.Setback.Archived, false
 		for _, kept := range o.askForRulings(summary) {
-			later, unread = append(later, kept.Rulings...), unread && !kept.WithArchive
+			later, archived, read = append(later, kept.Rulings...), archived || kept.Unread, read || kept.WithArchive
 		}
 		slices.SortFunc(later, func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
-		if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); unread {
+		if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); archived && !read && !summary.Setback.Skipped {
 			return waitForRulings
 		}
 		return hold.Wait{}
@@ -120,6 +120,7 @@ func (o *leadership) rulingsAt(addr string, after model.RulingStamp) control.Kep
 		ctx, cancel := context.WithTimeout(o.ctx, recoveryTime)
 		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &control.KeptRequest{Cluster: o.Cluster, After: after})
 		cancel()
+		kept.Unread = kept.Unread || err == nil && page.Unread
 		if kept.WithArchive = kept.WithArchive && err == nil && page.WithArchive; err != nil || len(page.Rulings) == 0 {
 			return kept
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -264,4 +265,49 @@ func TestARestoreRelaysNoRedactedCommitAgainThoughItsAccountWasRestored(t *testi
 			}
 		})
 	}
+}
+
+// A store deletes a lease that it cannot write over, as in a full bucket.
+func loseLease(t *testing.T, server *fakebucket.Server) {
+	_, err := server.Backend.DeleteObject(fakebucket.Name, "relay/driftwood.lease")
+	require.NoError(t, err)
+}
+
+func TestARestoreWaitsForTheRulingsOfABucketWithNoLease(t *testing.T) {
+	t.Parallel()
+	w, server, saved := ruledInTheBucketAlone(t)
+	loseLease(t, server)
+	mended := time.Now().Add(15 * time.Second)
+	server.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", func(r *http.Request) bool {
+		return readsRulings(r) && time.Now().Before(mended)
+	}))
+	w.start(w.nodes[0])
+	w.requireRuled(w.nodes[0], saved)
+}
+
+func TestSkippedRulingsApplyLaterThoughTheBucketTakesNoLease(t *testing.T) {
+	t.Parallel()
+	w, server, saved := ruledInTheBucketAlone(t)
+	n, isPut := w.nodes[0], func(r *http.Request) bool { return r.Method == http.MethodPut }
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool { return isPut(r) || readsRulings(r) }))
+	w.start(n)
+	w.awaitWaiting(n, "later takedowns")
+	n.Do(t, "cluster", "skip-recovery", "--yes")
+	w.flow(n)
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", isPut))
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Redactions == 1 })
+	w.requireRuled(n, saved)
+}
+
+func TestARestoreThatIsNotGivenItsBucketWaitsForTheRulings(t *testing.T) {
+	t.Parallel()
+	w, _, saved := ruledInTheBucketAlone(t)
+	n, env := w.nodes[0], w.nodes[0].Env
+	n.Env = append(slices.Clip(env), "DRIFTWOOD_ARCHIVE=")
+	w.start(n)
+	w.awaitWaiting(n, "later takedowns")
+	n.Stop(t)
+	n.Env = env
+	w.start(n)
+	w.requireRuled(n, saved)
 }

@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -89,11 +90,16 @@ func (k *Keeper) followState(ctx context.Context) (time.Duration, error) {
 }
 
 // followArchive works only while the lease is held, so that a copy of a data folder passes no ruling to its original.
+// It also reads a bucket that takes no lease, to which no copy can have written one.
 func (k *Keeper) followArchive() func(context.Context) (time.Duration, error) {
 	var compared model.RulingSet
 	var at time.Time
+	var unwritten bool
 	return func(ctx context.Context) (time.Duration, error) {
-		if _, kept := k.File.All(); kept == compared && time.Since(at) < recheckInterval || !k.Archive.Lease.IsHeld() {
+		_, kept := k.File.All()
+		held := k.Archive.Lease.IsHeld()
+		due := kept != compared || time.Since(at) >= recheckInterval || held && unwritten
+		if !due || !held && !k.Archive.Lease.IsOutOfReach() {
 			return retryPause / 5, nil
 		}
 		began := time.Now()
@@ -102,11 +108,11 @@ func (k *Keeper) followArchive() func(context.Context) (time.Duration, error) {
 			err = k.File.Add(archived)
 		}
 		own, kept := k.File.All()
-		if err == nil && len(archived) < len(own) {
+		if err == nil && len(archived) < len(own) && held {
 			err = k.Archive.WriteRulings(ctx, appendRulings(slices.Clone(header), own))
 		}
 		if err == nil {
-			compared, at = kept, began
+			compared, at, unwritten = kept, began, !held
 		}
 		return min(restFactor*time.Since(began), time.Minute), err
 	}
@@ -142,6 +148,7 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.Kep
 			k.Log.Warn("cannot read the takedowns, bans and redactions in the archive yet", "problem", err)
 		}
 		all, reply.WithArchive = union(all, lacking(all, archived)), err == nil
+		reply.Unread = err != nil && !errors.Is(err, bucket.ErrNotFound) // a prefix with no marker may be new
 	}
 	first, found := slices.BinarySearchFunc(all, model.Ruling{Stamp: r.After}, byStamp)
 	if found {

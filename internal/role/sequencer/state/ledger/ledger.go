@@ -112,8 +112,10 @@ type Totals struct {
 // Setback is a start from a state that had gone back, and so may lack rulings.
 type Setback struct {
 	Seq model.Seq // to which it jumped
-	// Archived says that the archive named a history then, so a node can read it.
+	// Archived says that the state had an archive, or that one named a history then.
 	Archived bool `cbor:",omitempty"`
+	// Skipped says that an operator had it start without the archive.
+	Skipped bool `cbor:",omitempty"`
 }
 
 // Policy is what operators have decided.
