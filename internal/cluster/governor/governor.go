@@ -57,8 +57,8 @@ func (t Tuning) Pressing() Tuning {
 
 // Keeping is for a flow that falls behind for good while it is held. That is worse than a long queue or a bold step.
 func (t Tuning) Keeping() Tuning {
-	if t.burst == 0 { // paced polls leave no time for either
-		t.target, t.daring = 400*ms, 0.6
+	if t.target, t.daring = max(t.target, 400*ms), 0.6; t.burst > 0 {
+		t.daring = 2 // a burst that is taken quickly shows how much more would fit
 	}
 	return t
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -40,18 +39,32 @@ func (w *world) oneOfNine(healthy []*host) *host {
 }
 
 func TestALargeHostOfANewRelayKeepsUpThoughSomeEdgeIsAlwaysLate(t *testing.T) {
-	seeded(t, func(w *world, healthy []*host) {
-		large, seen := w.oneOfNine(healthy), int64(0)
-		w.noisy, w.accounts = true, 130_000
-		var worst time.Duration
-		for range 30 {
-			w.run(time.Second)
-			seen, w.accounts = seen+int64(len(large.delays)), w.accounts+25_000
-			large.Configure(model.Host{Accounts: seen})
-			worst = max(worst, w.p99([]*host{large}))
+	for _, fence := range []time.Duration{0, 800 * time.Millisecond} {
+		seeded(t, func(w *world, healthy []*host) {
+			large, seen := w.oneOfNine(healthy), int64(0)
+			w.noisy, w.accounts, w.fence, w.paced = true, 130_000, fence, fence > 0
+			for range 30 {
+				w.run(time.Second)
+				require.Less(t, w.p99([]*host{large}), fence+700*time.Millisecond)
+				seen, w.accounts = seen+int64(len(large.delays)), w.accounts+25_000
+				large.Configure(model.Host{Accounts: seen})
+			}
+		})
+	}
+}
+
+func TestAfterAStallHostsHaveTheWholeWindow(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers, w.accounts, w.trip = 10_000, 3_000_000, 100*time.Millisecond
+		large := w.add(1, 1300, usualSize)[0]
+		large.Configure(model.Host{Accounts: 200_000})
+		w.run(12 * time.Second)
+		w.stalledUntil = w.now.Add(800 * time.Millisecond)
+		for range 400 {
+			w.run(step)
+			require.False(t, w.queue.window.probing)
 		}
-		t.Log(worst)
-		require.Less(t, worst, time.Second)
+		require.Less(t, w.now.Sub(large.next), 50*time.Millisecond)
 	})
 }
 
@@ -85,9 +98,8 @@ func TestASurgeThatMostConsumersCannotFollowWaitsAtItsHosts(t *testing.T) {
 				}
 				for range 3 {
 					w.run(8 * time.Second)
-					t.Log(paced, count, w.p99(healthy), sent(w.order)/8/w.links)
-					assert.Less(t, w.p99(healthy), worst)
-					assert.Greater(t, sent(w.order)/8, 0.8*w.links)
+					require.Less(t, w.p99(healthy), worst, count)
+					require.Greater(t, sent(w.order)/8, 0.8*w.links, count)
 				}
 			})
 		}

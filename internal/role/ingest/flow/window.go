@@ -13,6 +13,7 @@ const (
 	unusedDecay = 0.98
 	// A probe is one round trip with a window too small to make a queue.
 	probeWindow, probeInterval = leastWindow / 4, 10 * time.Second
+	probeDoubts                = 4
 	// slowQuorum is how much longer commits may take without slowing live hosts. The end of an outage lets that much out at once.
 	slowQuorum = 600 * time.Millisecond
 	// Consumers that stay overloadDelay behind for overloadAfter cannot follow the live hosts. A lost node's catch up sooner.
@@ -32,6 +33,7 @@ type window struct {
 	resized, probed time.Time
 	filled          bool // since it was resized
 	probing         bool
+	doubts          int // trips in a row that call for a probe
 }
 
 func (w *window) limit() int {
@@ -67,8 +69,12 @@ func (w *window) confirm(trip time.Duration, began, now time.Time) {
 	}
 	w.size = min(max(int(float64(w.size)*change), leastWindow), w.most)
 	// A window that stays full hides the base, which may have risen or fallen.
-	doubtful := trip > allowed && w.size <= leastWindow || w.base > queueTarget
-	if w.probing = w.filled && doubtful && now.Sub(w.probed) > probeInterval; w.probing {
+	// A few slow trips may be a stall, after which the hosts need all of the window.
+	doubtful := w.filled && (trip > allowed && w.size <= leastWindow || w.base > queueTarget)
+	if w.doubts++; !doubtful {
+		w.doubts = 0
+	}
+	if w.probing = w.doubts >= probeDoubts && now.Sub(w.probed) > probeInterval; w.probing {
 		w.probed = now
 	}
 	w.resized, w.filled = now, false
