@@ -200,3 +200,14 @@ A second model-run review checked that list, and read what it left out.
 | `TestABucketThatIsFullAtARestartGetsRoomBack` | Stricter: the deletion that was an open bug must come. It no longer awaits the warning, which its new twin does. That also forbids a deletion before the former retention has passed |
 
 The same reading found no way in which a deletion without the lease reaches a kept file, whose name lies behind every expired seq, or an event that a restored state or a raised retention still keeps. Those three were read, and not staged.
+
+A third model-run review read the tests that changed with AC5 and AC6.
+
+| Changed | Verdict |
+|---|---|
+| `TestALookupCorrectsAStaleIdentityThatTheAuditLogHasLeftBehind` begins with a stale log too | As strict. A first lookup now reads the log, so only that stores the stale identity. The correction is still demanded beside a fresh log |
+| `TestAReturnIsSeenThoughTheAccountWasNeverLookedUp` is given the past | The old history ends in the state alone, which cannot know it. `TestAFirstLookupShowsAReturn` and a test on a whole node cover the lookup, so together they are stricter |
+| `TestAFloodOfLeadsIsBoundedAndDelaysNoOtherSender` lost its bound and its expiry | As strict on turns and pace. Leads now go with their rows, which its successor demands, and `TestWhatAHostSetsAsideIsBoundedAndExpires` bounds those. **The bound on all senders is looser:** it was 16,384 and 4 a sender, and is 65,536 a reader and 8 a sender. The pace of calls is the same |
+| `TestALeadOutlastsALongOutageOfTheNamedHost` | Stricter: 72 hours in place of two, and an answer must end the lead |
+
+The oracle's excuse for a stray was [replaced](told-and-seen.md) by that review's author, and awaits another reader.

@@ -186,6 +186,7 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 | 16,040,001 to 16,060,000, at 1d0f3f89, which mends those | 20,000 | 0 |
 | 16,060,001 to 16,080,000, at 8fe2c949, with [leads that outlast a leader](unseen-moves.md) | 20,000 | 2: 16078778, and 16065860, the simulation's own. Both also fail before 4f5083d4 |
 | The same, with both mends | 20,000 | 0 |
+| 16,080,001 to 16,100,000, at 1c0f670f | 20,000 | 1: 16086575, a mistake in the new check. A clock that was set back dated a stray before the departure, but in an earlier time at another host, which the check took for the absence. The old check passes it, and so does the mended one |
 
 **AC4.** An account moved to an unknown host before any of its events was read, so the move was not followed. It was then taken down and restored, which announced it as active. A restore gave it a home only at a known host, so its check never came due.
 Now the restore makes that host a candidate, as a move does, and it must pass the same admission. `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` stages it.

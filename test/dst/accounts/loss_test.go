@@ -143,13 +143,26 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 // passesByDate reports a stray that a wrong clock hides: its host's is off, or its rev or a successor's lies outside
 // the absence and the millisecond of its end. Revs run ahead in a burst, and after one from a fast clock.
 func (w *world) passesByDate(a *account, stray *commit) bool {
-	named := func(moment time.Duration) bool { return w.namedSince(a, max(moment, 0))[0].Host == stray.from.name }
 	for _, c := range w.commits {
-		if dated := w.now + c.Rev.Time().Sub(w.clock()); c.stray && c.descendsFrom(stray) && named(dated) && named(dated.Truncate(ms)-1) {
+		if !c.stray || !c.descendsFrom(stray) {
+			continue
+		}
+		dated := w.now + c.Rev.Time().Sub(w.clock())
+		if a.wasAt(stray.from, min(dated, stray.sent), max(dated.Truncate(ms)-1, stray.sent)) {
 			return true
 		}
 	}
 	return stray.from.skew != 0
+}
+
+// wasAt reports whether the directory has named a host at any moment between two.
+func (a *account) wasAt(h *host, from, through time.Duration) bool {
+	for i, n := range a.namings {
+		if n.Host == h.name && n.from <= through && (i == len(a.namings)-1 || a.namings[i+1].from > from) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteDelivery comes before the account's head moves to a commit.
