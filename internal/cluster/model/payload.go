@@ -101,9 +101,27 @@ func (p Payload) NextIn(buffer *[]byte) (StoredEvent, Payload, error) {
 	return StoredEvent{Before: frame[:slot], After: frame[slot:], ShardKey: key}, rest, nil
 }
 
+// FirstBytes is how long the first event is once expanded, or 0 if NextIn would refuse it. Skip must have taken it.
+func (p Payload) FirstBytes() int {
+	frame := p[payloadHeader:][:binary.LittleEndian.Uint32(p)]
+	if binary.LittleEndian.Uint32(p[4:])&(erased|compressed) != compressed {
+		return len(frame)
+	}
+	size, _ := expandedBytes(frame)
+	return size
+}
+
+func expandedBytes(packed []byte) (int, error) {
+	size, err := minlz.DecodedLen(packed)
+	if err != nil || size > maxShrink*len(packed) {
+		return 0, ErrBadPayload
+	}
+	return size, nil
+}
+
 func expand(buffer, packed []byte) ([]byte, error) {
-	if size, err := minlz.DecodedLen(packed); err != nil || size > maxShrink*len(packed) {
-		return nil, ErrBadPayload
+	if _, err := expandedBytes(packed); err != nil {
+		return nil, err
 	}
 	return minlz.Decode(buffer, packed)
 }

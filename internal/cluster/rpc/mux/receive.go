@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"time"
+
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 // readFrames never waits for anything but the socket, so a call that is not read holds up no other.
@@ -50,7 +52,7 @@ func (call *Call) readPart(h header) error {
 		return errBadFrame
 	}
 	if h.kind != kindMore {
-		call.partial, call.partialIsLast = make([]byte, 0, h.number), h.kind == kindLast
+		call.partial, call.partialIsLast = memory.Uncleared(int(h.number)), h.kind == kindLast
 	}
 	have := len(call.partial)
 	if int(h.length) > cap(call.partial)-have {

@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
 const buildTimeout = 10 * time.Second
@@ -75,13 +76,21 @@ type events func(visit func(segment.Event) error) error
 
 // fetch reads a plan's events that are in the cover. Their redactions are yet to be made.
 func (a *Assembler) fetch(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane) (events, error) {
+	each, _, err := a.fetchForFraming(ctx, plan, selection, lane)
+	return each, err
+}
+
+// fetchForFraming is fetch, and also returns the way to a framer that suits the events.
+func (a *Assembler) fetchForFraming(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane) (each events, newFramer func() *block.Framer, err error) {
 	if plan.Segment != nil {
-		return a.fetchBlock(ctx, plan, selection)
+		each, err = a.fetchBlock(ctx, plan, selection)
+		return each, block.NewFramer, err
 	}
 	payloads, err := a.readPayloads(ctx, plan, selection.Cover, lane)
-	return func(visit func(segment.Event) error) error {
+	each = func(visit func(segment.Event) error) error {
 		return eachInRecords(plan, payloads, selection.Cover, visit)
-	}, err
+	}
+	return each, func() *block.Framer { return block.NewFramerFor(measure(plan, payloads, selection.Cover)) }, err
 }
 
 // WithoutArchive returns an assembler that never waits for the bucket.

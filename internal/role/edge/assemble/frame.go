@@ -18,7 +18,7 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 	if plan.Segment == nil {
 		selection.Detail = model.WithProofs
 	}
-	each, err := a.fetch(ctx, plan, selection, lane)
+	each, newFramer, err := a.fetchForFraming(ctx, plan, selection, lane)
 	class := work.Live
 	if lane != rpc.Live {
 		class = block.HistoryClass(plan.lastMicros())
@@ -26,7 +26,7 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 	return func() (*block.Block, error) {
 		slot := work.Enter(class)
 		defer func() { slot.Leave() }()
-		f := block.NewFramer()
+		f := newFramer()
 		err := each(plan.redacted.Before(func(ev segment.Event) error {
 			slot = slot.Spend(len(ev.Before) + len(ev.After))
 			return f.AddFrame(ev)

@@ -70,7 +70,28 @@ var expanded = sync.Pool{New: func() any { return new([]byte) }}
 func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover model.Cover, visit func(segment.Event) error) error {
 	buffer := expanded.Get().(*[]byte)
 	defer expanded.Put(buffer)
-	for _, record := range plan.Records {
+	return eachStored(plan, payloads, cover, func(record *model.OrderRecord, seq model.Seq, micros int64, first model.Payload) error {
+		stored, _, err := first.NextIn(buffer)
+		if err != nil {
+			return err
+		}
+		return visit(segment.Event{Seq: seq, Time: record.Time, Wall: micros, StoredEvent: stored.WithSince(record.Since)})
+	})
+}
+
+// measure counts the events that eachInRecords would visit, and about their bytes. That tells of any fault.
+func measure(plan Plan, payloads map[model.Location]model.Payload, cover model.Cover) (count, bytes int) {
+	_ = eachStored(plan, payloads, cover, func(_ *model.OrderRecord, _ model.Seq, _ int64, first model.Payload) error {
+		count, bytes = count+1, bytes+first.FirstBytes()
+		return nil
+	})
+	return count, bytes
+}
+
+// eachStored visits the plan's events in the cover, each as the first of a payload.
+func eachStored(plan Plan, payloads map[model.Location]model.Payload, cover model.Cover, visit func(*model.OrderRecord, model.Seq, int64, model.Payload) error) error {
+	for r := range plan.Records {
+		record := &plan.Records[r]
 		rest := record.Inline
 		if len(rest) == 0 {
 			rest = payloads[record.Location]
@@ -89,11 +110,7 @@ func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover m
 			if err != nil || seq <= plan.After || !cover.Has(key) {
 				continue
 			}
-			var stored model.StoredEvent
-			stored, _, err = first.NextIn(buffer)
-			if err == nil {
-				err = visit(segment.Event{Seq: seq, Time: record.Time, Wall: micros, StoredEvent: stored.WithSince(record.Since)})
-			}
+			err = visit(record, seq, micros, first)
 		}
 		if err != nil {
 			return fmt.Errorf("the record at seq %d, in extent %d: %w", record.First, record.Location.Extent, err)

@@ -9,20 +9,30 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 // Framer joins messages into a block. It works in memory that is reused, so a block costs two allocations of exactly its size.
 type Framer struct {
-	data   bytes.Buffer
-	events []Event
-	asides []byte
-	header [ws.MaxHeaderSize]byte
+	data    bytes.Buffer
+	events  []Event
+	asides  []byte
+	header  [ws.MaxHeaderSize]byte
+	inPlace bool // data is to be the block's
 }
 
 var framers = sync.Pool{New: func() any { return new(Framer) }}
 
 // NewFramer returns a framer that is valid until Finish.
 func NewFramer() *Framer { return framers.Get().(*Framer) }
+
+// NewFramerFor is NewFramer for so many stored frames, of so many bytes in all. It builds their block in place, which saves a copy.
+// Any other messages give a right block too.
+func NewFramerFor(frames, size int) *Framer {
+	const headerBytes, seqBytes = 4, 9
+	data := memory.Uncleared(size + frames*(headerBytes+seqBytes) + size/256) // some frames gain a field, or have a longer header
+	return &Framer{data: *bytes.NewBuffer(data), events: make([]Event, 0, frames), inPlace: true}
+}
 
 // Add appends a message made of parts. Without any, the event has no message.
 func (f *Framer) Add(ev Event, op ws.OpCode, deflated bool, parts ...[]byte) {
@@ -61,9 +71,15 @@ func (f *Framer) AddFrame(ev segment.Event) error {
 func (f *Framer) Finish(head Block) *Block {
 	f.data.Write(f.asides)
 	head.AsideBytes, f.asides = int64(len(f.asides)), nil
+	if f.inPlace && f.data.Available() <= f.data.Len()/16 {
+		head.Data, head.Events = f.data.Bytes(), f.events
+		return &head
+	}
 	head.Data, head.Events = bytes.Clone(f.data.Bytes()), slices.Clone(f.events)
-	f.data.Reset()
-	f.events = f.events[:0]
-	framers.Put(f)
+	if !f.inPlace {
+		f.data.Reset()
+		f.events = f.events[:0]
+		framers.Put(f)
+	}
 	return &head
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
@@ -109,6 +110,9 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 			break
 		}
 		w.slot = w.slot.Spend(len(source.Frame(i)) + len(asides[ev.Seq]))
+		if i+1 < len(source.Events) { // finding a record hops from block to block of its frame, and would wait for each
+			prefetch.Bytes(source.Frame(i + 1))
+		}
 		messages, err := w.event.load(ev, source.Frame(i), asides[ev.Seq], source.SpacedFrom)
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
