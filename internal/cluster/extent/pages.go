@@ -57,12 +57,13 @@ func ReadPages(offset, length uint32, records func(offset, limit uint32) ([]byte
 }
 
 // Pages returns the records in which an extent holds a file: the one at an offset, and those after it within limit bytes.
-func Pages(id model.ExtentID, file []byte, offset, limit uint32) []byte {
+// It overwrites a buffer, which may be nil.
+func Pages(buffer []byte, id model.ExtentID, file []byte, offset, limit uint32) []byte {
 	rest := file[model.PagedSize(offset):]
 	if model.PagedLength(uint32(len(rest))) > limit {
 		rest = rest[:min(len(rest), int(max(limit/(HeaderSize+model.PageSize), 1))*model.PageSize)]
 	}
-	return AppendPages(nil, id, offset, rest)
+	return AppendPages(buffer[:0], id, offset, rest)
 }
 
 // AppendPages appends the records of a part of a file, the first of which is at an offset of the extent.

@@ -50,7 +50,11 @@ func (s *Store) MendNext(ctx context.Context, now time.Time) (idle <-chan struct
 	}
 	if s.Remake != nil && s.disk.Fits(e.Length, urgent) && len(s.disk.CopiesOf(slices.Values([]model.ExtentID{e.ID}))) == 0 {
 		s.Remake(ctx, e, func(file []byte) {
-			mend(func(offset, limit uint32) ([]byte, error) { return extent.Pages(e.ID, file, offset, limit), nil })
+			var records []byte // each step is done with them before the next
+			mend(func(offset, limit uint32) ([]byte, error) {
+				records = extent.Pages(records, e.ID, file, offset, limit)
+				return records, nil
+			})
 		})
 	}
 	mend(s.fetcher(ctx, e.ID, sources))

@@ -183,7 +183,7 @@ func TestHeirsOfOneBaseAndOfEachOtherOutliveItAndCanBeMended(t *testing.T) {
 				for _, g := range left {
 					for whole := false; !whole; {
 						whole, err = d.Mend(model.Extent{ID: g.id, Length: model.PagedLength(uint32(len(g.file)))}, true, func(offset, limit uint32) ([]byte, error) {
-							return extent.Pages(g.id, g.file, offset, limit), nil
+							return extent.Pages(nil, g.id, g.file, offset, limit), nil
 						})
 						require.NoError(t, err)
 					}

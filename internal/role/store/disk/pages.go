@@ -23,10 +23,13 @@ func (d *Disk) Keep(id model.ExtentID, file []byte, urgent bool) error {
 		return err
 	}
 	defer a.Close()
+	var records []byte
 	for offset, end := uint32(0), model.PagedLength(uint32(len(file))); offset < end; offset += syncStep {
 		if !d.Fits(end-offset, urgent) { // other segments are being written and fetched meanwhile
 			return extent.ErrFull
-		} else if err := a.out.keep(offset, extent.Pages(id, file, offset, min(syncStep, end-offset))); err != nil {
+		}
+		records = extent.Pages(records, id, file, offset, min(syncStep, end-offset))
+		if err := a.out.keep(offset, records); err != nil {
 			return err
 		}
 	}

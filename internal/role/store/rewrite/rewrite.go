@@ -24,6 +24,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/system/backoff"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -71,6 +72,7 @@ type Rewriter struct {
 	misled  atomic.Bool
 	damage  damage
 	recipes recipes
+	room    memory.Spare // in which files are built
 }
 
 // Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
@@ -81,6 +83,7 @@ func (r *Rewriter) Run(ctx context.Context) error {
 	workers.Go(func() { r.work(ctx, "erasing", control.NextErasure) })
 	workers.Go(func() { r.work(ctx, "archiving", control.NextArchiving) })
 	workers.Wait()
+	r.room.Drop()
 	return nil
 }
 

@@ -10,13 +10,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/bucket"
-	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -65,12 +63,11 @@ func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft
 		return control.ErrTaskOver
 	}
 	// On the heap a file would take two and a half times its size.
-	buffer, err := memory.Reserve(2 * maxFile)
+	buffer, err := r.room.Take(2 * maxFile)
 	if err != nil {
 		return fmt.Errorf("reserving memory for a segment: %w", err)
 	}
-	defer func() { _ = memory.Release(buffer) }() // it fails only for memory that was not reserved
-	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)  // only a hint
+	defer r.room.Leave(buffer)
 	writer := segment.Writer{Buffer: buffer[:0], Trusting: !r.misled.Load(), Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
 	var read digest
 	if err := r.walk(ctx, task, &draft, &writer, &read); err != nil {
