@@ -2,13 +2,14 @@ package outbound
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/cid"
