@@ -32,6 +32,7 @@ const (
 type host struct {
 	*Repairer
 	id             model.HostID
+	wasConnected   bool // at the last scan, to which it belongs
 	name           string
 	serial         uint64 // tells its fetches from those that earlier readers began
 	added          time.Time

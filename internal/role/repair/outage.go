@@ -30,7 +30,7 @@ func (h *host) reachable() (reachable bool) {
 	return (reachable || h.connected()) && h.config.Control.View().Reached(model.Version6)
 }
 
-// probeIfDown is called every second.
+// probeIfDown is called every second while the stream is down.
 func (h *host) probeIfDown(now time.Time) {
 	h.observe(func(c *policy.CatchUp) {
 		switch o := &h.outage; {

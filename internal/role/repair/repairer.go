@@ -138,8 +138,8 @@ func New(config Config) *Repairer {
 // Run works until ctx ends, and returns nil once all work has stopped.
 func (r *Repairer) Run(ctx context.Context) error {
 	r.tasks.Go(func() { r.probeResting(ctx) })
-	for rest := sweepScanGap; wait.Sleep(ctx, rest); {
-		rest = sweepScanGap - r.scan(ctx)
+	for rest, number := sweepScanGap, 0; wait.Sleep(ctx, rest); number++ {
+		rest = sweepScanGap - r.scan(ctx, number)
 	}
 	r.mu.Lock()
 	r.end()
@@ -149,7 +149,7 @@ func (r *Repairer) Run(ctx context.Context) error {
 }
 
 // scan looks at a part of the hosts in each tick. A second's sweeps would otherwise begin together, and hold up a beat.
-func (r *Repairer) scan(ctx context.Context) (paused time.Duration) {
+func (r *Repairer) scan(ctx context.Context, number int) (paused time.Duration) {
 	hosts := r.watched()
 	part := max(leastScanned, len(hosts)/int(sweepScanGap/tick)+1)
 	for i, h := range hosts {
@@ -158,7 +158,11 @@ func (r *Repairer) scan(ctx context.Context) (paused time.Duration) {
 				break
 			}
 		}
-		if progress, ok := r.config.Streams().Progress(h.id); ok && h.ctx.Err() == nil {
+		if h.wasConnected && sitsOut(h.id, number, len(hosts)) {
+			continue
+		}
+		progress, ok := r.config.Streams().Progress(h.id)
+		if h.wasConnected = progress.Connected; ok && h.ctx.Err() == nil {
 			h.probeIfDown(time.Now())
 			h.sweepIfDue(progress, time.Now())
 			if !progress.Connected {

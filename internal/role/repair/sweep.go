@@ -36,12 +36,12 @@ func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 	defer h.mu.Unlock()
 	// A reader that is evicted goes back, and may use the same epochs again.
 	h.state.Position.Epoch, h.state.Compared = progress.Epoch, min(h.state.Compared, progress.Epoch)
-	state := h.state
 	h.sweeps.Observe(progress, now)
 	switch {
 	case h.sweeping || !progress.Connected && !h.outage.answers:
-	case state.Position.Epoch > state.Compared, h.sweeps.Due(now) && h.sweepStarts.AllowN(now, 1):
+	case h.state.Position.Epoch > h.state.Compared, h.sweeps.Due(now) && h.sweepStarts.AllowN(now, 1):
 		h.sweeping = true
+		state := h.state // it goes on the heap, so only a host that is due may pay for it
 		h.tasks.Go(func() { h.sweep(state) })
 	}
 }

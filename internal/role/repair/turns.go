@@ -1,0 +1,12 @@
+package repair
+
+import "driftwood.example/driftwood/internal/cluster/model"
+
+// A look at a host costs a dozen misses of the processor's cache. So a node that has over scannedTogether takes
+// the connected ones in turns, and sees a reset or an outage up to mostTurns scans after it began.
+const scannedTogether, mostTurns = 2000, 5
+
+// sitsOut reports whether a scan leaves out a host that was connected at the last look.
+func sitsOut(id model.HostID, scan, hosts int) bool {
+	return (int(id)+scan)%min(1+hosts/scannedTogether, mostTurns) != 0
+}
