@@ -6,14 +6,17 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/RaduBerinde/btreemap"
+	"golang.org/x/time/rate"
 )
 
 // bucket is as much of S3 as the relay uses, over a folder.
@@ -21,32 +24,54 @@ type bucket struct {
 	Path   string        `arg:""`
 	Listen string        `default:"127.0.0.1:9000"`
 	Delay  time.Duration `default:"30ms"`
+	Limit  float64       `default:"1e9" help:"Refuse the reads beyond so many a second, as Amazon does."`
 
-	listings               sync.Map // by the number in a continuation token
-	requests, reads, bytes atomic.Int64
+	limiter               *rate.Limiter
+	reads, refused, bytes atomic.Int64
+
+	mu    sync.RWMutex
+	sizes *btreemap.BTreeMap[string, int64] // by path
 }
 
+// object has the fields that Amazon sends, since parsing them is most of what a listing costs.
 type object struct {
-	Key  string
-	Size int64
+	Key, LastModified, ETag string
+	Size                    int64
+	StorageClass            string
 }
 
-func (b *bucket) Run() error { return http.ListenAndServe(b.Listen, b) }
+func (b *bucket) Run() error {
+	b.sizes, b.limiter = btreemap.New[string, int64](32, strings.Compare), rate.NewLimiter(rate.Limit(b.Limit), int(b.Limit/10))
+	check(filepath.Walk(b.Path, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			b.sizes.ReplaceOrInsert(path, info.Size())
+		}
+		return err
+	}))
+	return http.ListenAndServe(b.Listen, b)
+}
+
+func (b *bucket) change(do func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	do()
+}
 
 func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	path, query, number := filepath.Join(b.Path, r.URL.Path), r.URL.Query(), b.requests.Add(1)
+	path, query := filepath.Join(b.Path, r.URL.Path), r.URL.Query()
 	time.Sleep(b.Delay)
 	refuse := func(status int, code string) { http.Error(w, "<Error><Code>"+code+"</Code></Error>", status) }
 	switch _, missing := os.Stat(path); {
 	case r.URL.Path == "/export": // it also stands for an empty directory, which tells the time
 	case r.URL.Path == "/counts":
-		fmt.Fprintf(w, "%d reads, %d MB\n", b.reads.Swap(0), b.bytes.Swap(0)/1e6)
+		fmt.Fprintf(w, "%d reads, %d refused, %d MB\n", b.reads.Swap(0), b.refused.Swap(0), b.bytes.Swap(0)/1e6)
 	case query.Has("list-type"):
-		b.list(w, r, path, number)
+		b.list(w, query, path+"/")
 	case len(query) > 0:
 		refuse(http.StatusNotImplemented, "NotImplemented")
 	case r.Method == http.MethodDelete:
 		check(os.RemoveAll(path))
+		b.change(func() { b.sizes.Delete(path) })
 		w.WriteHeader(http.StatusNoContent)
 	case r.Method == http.MethodPut && missing == nil && r.Header.Get("If-None-Match") != "":
 		refuse(http.StatusPreconditionFailed, "PreconditionFailed")
@@ -54,9 +79,13 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		check(os.MkdirAll(filepath.Dir(path), 0o700))
 		file := must(os.CreateTemp(b.Path, "upload"))
 		defer file.Close()
-		if _, err := io.Copy(file, r.Body); err == nil {
+		if size, err := io.Copy(file, r.Body); err == nil {
 			check(os.Rename(file.Name(), path))
+			b.change(func() { b.sizes.ReplaceOrInsert(path, size) })
 		}
+	case !b.limiter.Allow():
+		b.refused.Add(1)
+		refuse(http.StatusServiceUnavailable, "SlowDown")
 	case missing != nil:
 		refuse(http.StatusNotFound, "NoSuchKey")
 	default:
@@ -68,32 +97,24 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (b *bucket) list(w http.ResponseWriter, r *http.Request, root string, number int64) {
+func (b *bucket) list(w http.ResponseWriter, query url.Values, root string) {
 	const page = 1000
-	query := r.URL.Query()
-	kept, continues := b.listings.LoadAndDelete(query.Get("continuation-token"))
-	rest, _ := kept.([]object)
-	if prefix := query.Get("prefix"); !continues {
-		check(filepath.Walk(filepath.Join(root, prefix), func(path string, info fs.FileInfo, err error) error {
-			key := must(filepath.Rel(root, path))
-			if err == nil && !info.IsDir() {
-				rest = append(rest, object{key, info.Size()})
-			} else if err == nil && query.Has("delimiter") && path != filepath.Join(root, prefix) {
-				return fs.SkipDir
-			}
-			return nil
-		}))
-		slices.SortFunc(rest, func(a, b object) int { return strings.Compare(a.Key, b.Key) })
-	}
 	answer := struct {
 		XMLName               xml.Name `xml:"ListBucketResult"`
 		Contents              []object
 		IsTruncated           bool
 		NextContinuationToken string `xml:",omitempty"`
-	}{Contents: rest[:min(page, len(rest))], IsTruncated: len(rest) > page}
-	if answer.IsTruncated {
-		answer.NextContinuationToken = fmt.Sprint(number)
-		b.listings.Store(answer.NextContinuationToken, rest[page:])
+	}{}
+	prefix := root + query.Get("prefix")
+	b.mu.RLock()
+	for path, size := range b.sizes.Ascend(btreemap.GT(max(prefix, root+query.Get("start-after"), root+query.Get("continuation-token"))), btreemap.LT(prefix+"\xff")) {
+		if answer.IsTruncated = len(answer.Contents) == page; answer.IsTruncated {
+			answer.NextContinuationToken = answer.Contents[page-1].Key
+			break
+		} else if !query.Has("delimiter") || !strings.Contains(path[len(prefix):], "/") {
+			answer.Contents = append(answer.Contents, object{path[len(root):], "2023-11-14T22:13:20.000Z", fmt.Sprintf(`"%032x"`, size), size, "STANDARD"})
+		}
 	}
+	b.mu.RUnlock()
 	_ = xml.NewEncoder(w).Encode(answer) // the relay may have gone
 }

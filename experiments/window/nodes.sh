@@ -33,7 +33,7 @@ build() {
 }
 
 # outside serves the bucket and the directory.
-outside() { mkdir -p "$W/bucket"; bin/window bucket "$W/bucket" --listen $H:9000 "$@" & pid[outside]=$!; }
+outside() { mkdir -p "$W/bucket"; bin/window bucket "$W/bucket" --listen $H:9000 "$@" & pid[outside]=$!; until curl -so /dev/null $H:9000/export; do sleep 0.1; done; }
 
 # start N ROLES [FLAG]...: node 0 is the edge, and 1 the leader.
 start() {

@@ -52,10 +52,11 @@ func awaitSegments(t *testing.T, met func(count int) bool) {
 	require.NoError(t, err)
 	harness.Await(t, func() error {
 		var segments []string
-		for object, err := range archive.List(t.Context(), "") {
-			if err != nil {
-				return err
-			}
+		objects, err := archive.List(t.Context(), bucket.Names{})
+		if err != nil {
+			return err
+		}
+		for _, object := range objects {
 			if strings.HasSuffix(object.Name, ".segment") && object.Size > 0 { // an empty one only stops a late upload
 				segments = append(segments, object.Name)
 			}

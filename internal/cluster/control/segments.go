@@ -130,6 +130,8 @@ type Sweep struct {
 	Through model.Seq
 	// Expired ends the events of which no object need be read.
 	Expired model.Seq `cbor:",omitempty"`
+	// Splits are the last seqs of some segments, at even steps, from which the archive can be listed side by side.
+	Splits []model.Seq `cbor:",omitempty"`
 	// Doubted are the retired segments, by name, of which an upload may still arrive. Plugged are those that a plug now stops.
 	Doubted, Plugged []model.Segment `cbor:",omitempty"`
 	// Unfinished is set if some must be looked at again.

@@ -1,5 +1,10 @@
 package model
 
+import (
+	"iter"
+	"sort"
+)
+
 // GuidePlace is where a guide lies in a segment's file. It is zero if there is none. As an array it would be encoded even then.
 type GuidePlace struct {
 	Offset, HeadSize, Size uint32
@@ -29,6 +34,20 @@ const (
 
 // SliceOf takes a shard key.
 func SliceOf(key uint32) KeySlice { return KeySlice(key / sliceWidth) }
+
+// BySlice yields the part of some sorted keys that each slice has, if any.
+func BySlice(keys []uint32) iter.Seq2[KeySlice, []uint32] {
+	return func(yield func(KeySlice, []uint32) bool) {
+		for rest := keys; len(rest) > 0; {
+			slice := SliceOf(rest[0])
+			count := sort.Search(len(rest), func(i int) bool { return SliceOf(rest[i]) > slice })
+			if !yield(slice, rest[:count]) {
+				return
+			}
+			rest = rest[count:]
+		}
+	}
+}
 
 // Keys returns the ends of the slice.
 func (s KeySlice) Keys() (first, last uint32) {

@@ -16,7 +16,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"sync/atomic"
 
@@ -34,8 +33,8 @@ type Bucket interface {
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	Has(ctx context.Context, name string) (bool, error)
 	Delete(ctx context.Context, name string) error
-	Purge(ctx context.Context, start, end string, retired func(names []string) ([]string, error)) error
-	List(ctx context.Context, folder string) iter.Seq2[bucket.Object, error]
+	Purge(ctx context.Context, among bucket.Names, retired func(names []string) ([]string, error)) error
+	List(ctx context.Context, names bucket.Names) ([]bucket.Object, error)
 }
 
 // Archive is safe for concurrent use.
@@ -124,13 +123,22 @@ func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {
 	return a.Bucket.Delete(ctx, a.name(s))
 }
 
-// Purge removes what a bucket with versioning keeps of the deleted segments up to a seq, if unused picks them.
-func (a *Archive) Purge(ctx context.Context, through model.Seq, unused func([]model.Segment) ([]model.Segment, error)) error {
-	end := fmt.Sprintf("%s%020d", a.folder(), uint64(through)+1)
-	if through == math.MaxInt64 {
-		end = a.folder() + "~" // which takes in the names that begin with an underscore
+// names are those of the objects up to a seq.
+func (a *Archive) names(through model.Seq, splits []model.Seq) bucket.Names {
+	after := func(last model.Seq) string { return fmt.Sprintf("%s%020d", a.folder(), uint64(last)+1) }
+	names := bucket.Names{Folder: a.folder()}
+	if through < math.MaxInt64 { // else it takes in the names that begin with an underscore
+		names.End = after(through)
 	}
-	return a.Bucket.Purge(ctx, a.folder(), end, func(names []string) (retired []string, err error) {
+	for _, last := range splits {
+		names.Splits = append(names.Splits, after(last))
+	}
+	return names
+}
+
+// Purge removes what a bucket with versioning keeps of the deleted segments up to a seq, if unused picks them.
+func (a *Archive) Purge(ctx context.Context, through model.Seq, splits []model.Seq, unused func([]model.Segment) ([]model.Segment, error)) error {
+	return a.Bucket.Purge(ctx, a.names(through, splits), func(names []string) (retired []string, err error) {
 		var deleted []model.Segment
 		for _, name := range names {
 			if s, ours := a.parse(name); ours {
@@ -150,15 +158,15 @@ func (a *Archive) parse(name string) (s model.Segment, ours bool) {
 	return s, a.name(&s) == name
 }
 
-// List yields this cluster's objects, of which only the ID, History, Last and Size are known. An error ends it.
-func (a *Archive) List(ctx context.Context) iter.Seq2[model.Segment, error] {
-	return func(yield func(model.Segment, error) bool) {
-		for object, err := range a.Bucket.List(ctx, a.folder()) {
-			s, ours := a.parse(object.Name)
+// List returns this cluster's objects up to a seq, of which only the ID, History, Last and Size are known. The splits are as in bucket.Names.
+func (a *Archive) List(ctx context.Context, through model.Seq, splits []model.Seq) ([]model.Segment, error) {
+	objects, err := a.Bucket.List(ctx, a.names(through, splits))
+	listed := make([]model.Segment, 0, len(objects))
+	for _, object := range objects {
+		if s, ours := a.parse(object.Name); ours {
 			s.Size = uint32(object.Size)
-			if (err != nil || ours) && !yield(s, err) {
-				return
-			}
+			listed = append(listed, s)
 		}
 	}
+	return listed, err
 }

@@ -3,6 +3,7 @@ package archive_test
 import (
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -126,11 +127,8 @@ func TestTwoHistoriesThatIssueTheSameIDKeepBothObjects(t *testing.T) {
 		written[i].Size = uint32(i + 1)
 		require.NoError(t, upload(t, a, &written[i], make([]byte, i+1)))
 	}
-	var listed []model.Segment
-	for object, err := range a.List(t.Context()) {
-		require.NoError(t, err)
-		listed = append(listed, object)
-	}
+	listed, err := a.List(t.Context(), math.MaxInt64, nil)
+	require.NoError(t, err)
 	require.Equal(t, written, listed)
 }
 
@@ -202,11 +200,8 @@ func TestASuccessThatIsNotTheBucketsCountsForNothing(t *testing.T) {
 	for _, page := range []string{"<html>Down for maintenance</html>", "Down for maintenance"} {
 		answer(page)
 		require.Error(t, a.Delete(t.Context(), segment), page)
-		var failure error
-		for _, err := range a.List(t.Context()) {
-			failure = err
-		}
+		_, failure := a.List(t.Context(), math.MaxInt64, []model.Seq{1})
 		require.Error(t, failure, page)
-		require.Error(t, a.Purge(t.Context(), 1, func(all []model.Segment) ([]model.Segment, error) { return all, nil }), page)
+		require.Error(t, a.Purge(t.Context(), 1, nil, func(all []model.Segment) ([]model.Segment, error) { return all, nil }), page)
 	}
 }

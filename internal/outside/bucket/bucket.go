@@ -223,15 +223,34 @@ func (b *Bucket) delete(ctx context.Context, name string, version *string) (hidd
 	return err == nil && aws.ToBool(answer.DeleteMarker), b.failure("deleting", name, err)
 }
 
-// List yields the objects under a folder, page after page. That is "" or ends in a slash, since some servers list nothing else. An error ends it.
-func (b *Bucket) List(ctx context.Context, folder string) iter.Seq2[Object, error] {
-	return b.list(ctx, folder, nil)
+// Names are those that a listing takes.
+type Names struct {
+	// Folder is "" or ends in a slash, since some servers list nothing else.
+	Folder string
+	// End sorts after them all, unless it is "".
+	End string
+	// Splits only make a listing quicker. They rise, and have at best just under a page of 1,000 between them.
+	Splits []string
+}
+
+// List returns the objects in the order of their names.
+func (b *Bucket) List(ctx context.Context, names Names) ([]Object, error) {
+	return inRanges(ctx, func(ctx context.Context, after string) iter.Seq2[Object, error] {
+		return b.list(ctx, names.Folder, nil, b.keyAfter(after))
+	}, func(o Object) string { return o.Name }, names.Splits, names.End)
+}
+
+func (b *Bucket) keyAfter(name string) *string {
+	if name == "" {
+		return nil
+	}
+	return aws.String(b.prefix + name)
 }
 
 // Has asks a listing whether there is an object. Some servers deny one that they have, and some refuse to say that one is missing.
 func (b *Bucket) Has(ctx context.Context, name string) (bool, error) {
 	folder, _ := path.Split(name)
-	for object, err := range b.list(ctx, folder, aws.String("/")) {
+	for object, err := range b.list(ctx, folder, aws.String("/"), nil) {
 		if err != nil || object.Name == name {
 			return err == nil, err
 		}
@@ -239,9 +258,9 @@ func (b *Bucket) Has(ctx context.Context, name string) (bool, error) {
 	return false, nil
 }
 
-func (b *Bucket) list(ctx context.Context, folder string, delimiter *string) iter.Seq2[Object, error] {
+func (b *Bucket) list(ctx context.Context, folder string, delimiter, after *string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + folder), Delimiter: delimiter})
+		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + folder), Delimiter: delimiter, StartAfter: after})
 		for pages.HasMorePages() {
 			pageCtx, cancel := withDeadline(ctx, 0)
 			page, err := pages.NextPage(pageCtx)

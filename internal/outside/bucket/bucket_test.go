@@ -26,9 +26,10 @@ func open(t *testing.T, endpoint, address string) *bucket.Bucket {
 	return b
 }
 
-func list(t *testing.T, b *bucket.Bucket, start string) (names []string) {
-	for object, err := range b.List(t.Context(), start) {
-		require.NoError(t, err)
+func list(t *testing.T, b *bucket.Bucket, folder string, splits ...string) (names []string) {
+	objects, err := b.List(t.Context(), bucket.Names{Folder: folder, Splits: splits})
+	require.NoError(t, err)
+	for _, object := range objects {
 		names = append(names, object.Name)
 	}
 	return names
@@ -64,6 +65,7 @@ func checkContract(t *testing.T, endpoint string) {
 	}
 	require.NoError(t, writers.Wait())
 	assert.Equal(t, names, list(t, b, "segments/"))
+	assert.Equal(t, names, list(t, b, "segments/", "segments/00015", "segments/00016", "segments/1003", "segments/2"))
 	for range 2 {
 		require.NoError(t, b.Delete(ctx, "owner"))
 	}
@@ -88,14 +90,13 @@ func checkPlug(t *testing.T, b *bucket.Bucket) {
 	require.ErrorIs(t, create(""), bucket.ErrExists)
 	require.NoError(t, b.Delete(t.Context(), "p/retired"))
 	require.NoError(t, create(""))
-	require.NoError(t, b.Purge(t.Context(), "p/", "q", everything))
+	require.NoError(t, b.Purge(t.Context(), bucket.Names{Folder: "p/"}, everything))
 	require.ErrorIs(t, create("secret"), bucket.ErrExists)
 	_, err := b.Get(t.Context(), "p/retired", 0, 6)
 	require.ErrorIs(t, err, bucket.ErrShort)
-	for object, err := range b.List(t.Context(), "p/") {
-		require.NoError(t, err)
-		require.Zero(t, object.Size)
-	}
+	objects, err := b.List(t.Context(), bucket.Names{Folder: "p/"})
+	require.NoError(t, err)
+	require.Equal(t, []bucket.Object{{Name: "p/retired"}}, objects)
 }
 
 func TestContract(t *testing.T) { checkContract(t, fakebucket.Start(t).URL) }
@@ -140,7 +141,7 @@ func checkPurge(t *testing.T, endpoint string) {
 	for _, name := range []string{"s/0-older", "s/1-deleted", "s/3-beyond"} {
 		require.NoError(t, b.Delete(ctx, name))
 	}
-	require.NoError(t, b.Purge(ctx, "s/", "s/3", everything))
+	require.NoError(t, b.Purge(ctx, bucket.Names{Folder: "s/", End: "s/3", Splits: []string{"s/1", "s/2", "s/4"}}, everything))
 	left, err := client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: aws.String(fakebucket.Name), Prefix: aws.String("versioned/")})
 	require.NoError(t, err)
 	var keys []string
@@ -181,7 +182,7 @@ func TestPurgeSparesAVersionThatIsBeingWritten(t *testing.T) {
 		}
 		return !r.URL.Query().Has("versioning")
 	})
-	require.NoError(t, open(t, server.URL, "s3://archive").Purge(t.Context(), "", "z", func(names []string) ([]string, error) {
+	require.NoError(t, open(t, server.URL, "s3://archive").Purge(t.Context(), bucket.Names{}, func(names []string) ([]string, error) {
 		assert.Equal(t, []string{"retired", "used-again"}, names)
 		return []string{"retired"}, nil
 	}))
@@ -218,7 +219,7 @@ func TestPurgeFailsOnlyWhereVersionsMayBeLeft(t *testing.T) {
 		require.NoError(t, b.Put(t.Context(), "a", []byte("secret")))
 		require.NoError(t, b.Delete(t.Context(), "a"))
 		server.SetFault(c.fault)
-		assert.Equal(t, c.fails, b.Purge(t.Context(), "", "z", everything) != nil, name)
+		assert.Equal(t, c.fails, b.Purge(t.Context(), bucket.Names{}, everything) != nil, name)
 	}
 }
 

@@ -33,14 +33,23 @@ func (d *doubt) Do(request *http.Request) (*http.Response, error) {
 	if err = errors.Join(err, answer.Body.Close()); err != nil {
 		return nil, err
 	}
-	var root struct{ XMLName xml.Name }
-	_ = xml.Unmarshal(body, &root) // what is not XML has no name
-	name := root.XMLName.Local
+	name := rootOf(body)
 	if !strings.HasSuffix(name, "Result") && name != "VersioningConfiguration" && (request.Method != http.MethodDelete || len(body) > 0) {
 		return nil, errPage
 	}
 	answer.Body = io.NopCloser(bytes.NewReader(body))
 	return answer, nil
+}
+
+// rootOf returns "" for what is not XML.
+func rootOf(body []byte) string {
+	tokens := xml.NewDecoder(bytes.NewReader(body))
+	for {
+		token, err := tokens.Token()
+		if root, found := token.(xml.StartElement); found || err != nil {
+			return root.Name.Local
+		}
+	}
 }
 
 func (d *doubt) send(request *http.Request) (*http.Response, error) {

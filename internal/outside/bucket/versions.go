@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -27,16 +28,19 @@ type version struct {
 	latest, marker, empty bool
 }
 
-// Purge removes what a bucket with versioning has kept of the deleted objects whose names begin with start
-// and sort before end. Without an error, nothing is left of those that retired has picked from their names.
+// Purge removes what a bucket with versioning has kept of the deleted objects among some names.
+// Without an error, nothing is left of those that retired has picked from their names.
 // An empty object counts as deleted too, and stays, while the versions under it go. So do the old ones of a name that begins with a dot or an underscore.
 //
 // A listing alone proves nothing: SeaweedFS shows a version that is being written as an old one.
-func (b *Bucket) Purge(ctx context.Context, start, end string, retired func(names []string) ([]string, error)) error {
+func (b *Bucket) Purge(ctx context.Context, among Names, retired func(names []string) ([]string, error)) error {
 	if b.neverVersioned(ctx) {
 		return nil
 	}
-	listed, err := b.listVersions(ctx, start, end)
+	start := among.Folder
+	listed, err := inRanges(ctx, func(ctx context.Context, after string) iter.Seq2[version, error] {
+		return b.listVersions(ctx, start, after)
+	}, func(v version) string { return v.name }, among.Splits, among.End)
 	// Keys that may not ask can still see whether a delete only hides.
 	if answered(err, "AccessDenied") && b.Put(ctx, start+Probe, []byte(Probe)) == nil {
 		if hidden, failure := b.delete(ctx, start+Probe, nil); failure == nil && !hidden {
@@ -93,37 +97,50 @@ func (b *Bucket) neverVersioned(ctx context.Context) bool {
 	return err == nil && setting.Status == ""
 }
 
-func (b *Bucket) listVersions(ctx context.Context, start, end string) (listed []version, err error) {
-	wanted := func(key *string) bool { return key != nil && *key < b.prefix+end }
-	request := &s3.ListObjectVersionsInput{Bucket: &b.name, Prefix: aws.String(b.prefix + start)}
-	for {
-		pageCtx, cancel := withDeadline(ctx, 0)
-		page, err := b.client.ListObjectVersions(pageCtx, request)
-		cancel()
-		if err != nil {
-			return nil, err
-		}
-		for _, m := range page.DeleteMarkers {
-			if wanted(m.Key) {
-				listed = append(listed, version{strings.TrimPrefix(*m.Key, b.prefix), m.VersionId, aws.ToBool(m.IsLatest), true, false})
+func (b *Bucket) listVersions(ctx context.Context, folder, after string) iter.Seq2[version, error] {
+	return func(yield func(version, error) bool) {
+		request := &s3.ListObjectVersionsInput{Bucket: &b.name, Prefix: aws.String(b.prefix + folder), KeyMarker: b.keyAfter(after)}
+		for more := true; more; {
+			pageCtx, cancel := withDeadline(ctx, 0)
+			page, err := b.client.ListObjectVersions(pageCtx, request)
+			cancel()
+			var listed []version
+			if err == nil {
+				listed, err = b.versionsIn(page)
 			}
-		}
-		for _, v := range page.Versions {
-			switch {
-			case !wanted(v.Key):
-			case v.VersionId == nil && !aws.ToBool(v.IsLatest):
-				return nil, errOtherVersions
-			default:
-				listed = append(listed, version{strings.TrimPrefix(*v.Key, b.prefix), v.VersionId, aws.ToBool(v.IsLatest), false, v.Size != nil && *v.Size == 0})
+			if err != nil {
+				yield(version{}, err)
+				return
 			}
+			for _, v := range listed {
+				if !yield(v, nil) {
+					return
+				}
+			}
+			more, request.KeyMarker, request.VersionIdMarker = aws.ToBool(page.IsTruncated), page.NextKeyMarker, page.NextVersionIdMarker
 		}
-		more := aws.ToBool(page.IsTruncated)
-		if more && page.NextKeyMarker == nil {
-			return nil, errOtherVersions
-		}
-		if !more || !wanted(page.NextKeyMarker) {
-			return listed, nil
-		}
-		request.KeyMarker, request.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
 	}
+}
+
+// versionsIn returns those of a page in the order of their names.
+func (b *Bucket) versionsIn(page *s3.ListObjectVersionsOutput) (listed []version, _ error) {
+	if aws.ToBool(page.IsTruncated) && page.NextKeyMarker == nil {
+		return nil, errOtherVersions
+	}
+	for _, m := range page.DeleteMarkers {
+		if m.Key != nil {
+			listed = append(listed, version{strings.TrimPrefix(*m.Key, b.prefix), m.VersionId, aws.ToBool(m.IsLatest), true, false})
+		}
+	}
+	for _, v := range page.Versions {
+		switch {
+		case v.Key == nil:
+		case v.VersionId == nil && !aws.ToBool(v.IsLatest):
+			return nil, errOtherVersions
+		default:
+			listed = append(listed, version{strings.TrimPrefix(*v.Key, b.prefix), v.VersionId, aws.ToBool(v.IsLatest), false, v.Size != nil && *v.Size == 0})
+		}
+	}
+	slices.SortStableFunc(listed, func(a, b version) int { return strings.Compare(a.name, b.name) })
+	return listed, nil
 }

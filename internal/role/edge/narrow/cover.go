@@ -78,17 +78,14 @@ const (
 
 // lookUpAccounts adds the keys that each table is to be asked for, in order. It copies none, since a redaction can name a million.
 func (g guides) lookUpAccounts(seqs model.SeqRange, keys []uint32, lookups map[lookup][][]uint32) {
-	for len(keys) > 0 {
-		slice := model.SliceOf(keys[0])
-		count := sort.Search(len(keys), func(i int) bool { return model.SliceOf(keys[i]) > slice })
+	for slice, own := range model.BySlice(keys) {
 		for _, s := range cover(seqs, func(after model.Seq) stretch { return g.wide(slice, after, seqs.Last) }) {
 			l := lookup{s.part, accountsTable}
 			if s.wide {
 				l.table = wideTable
 			}
-			lookups[l] = append(lookups[l], keys[:count])
+			lookups[l] = append(lookups[l], own)
 		}
-		keys = keys[count:]
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	// Full sweeps bound the life of an object that arrived after its segment was replaced.
 	// They are close together after an erasure or a loss, and the pause then doubles.
 	firstSweepInterval, fullSweepInterval = time.Minute, time.Hour
+	// splitSegments fit in one page of a listing, with room for objects that the state does not know.
+	splitSegments = 960
 	// sweeping is the lease on the sweep. No segment has this id.
 	sweeping model.ExtentID = 0
 )
@@ -115,6 +117,7 @@ func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period ti
 	}
 	if a.sweeps, a.sweptAt = sweep.Number, now; sweep.Through == control.NoEnd {
 		own.during, own.sweep, own.at, sweep.Doubted = map[model.ExtentID]uint32{}, sweep.Number, now, doubted(s)
+		sweep.Splits = s.EveryLast(splitSegments)
 	}
 	return sweep
 }

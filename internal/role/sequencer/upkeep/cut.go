@@ -24,6 +24,7 @@ type State interface {
 	Extent(model.ExtentID) (model.Extent, bool)
 	SegmentsAbove(after model.Seq) iter.Seq[model.Segment]
 	SegmentsOf(list storage.SegmentList, after model.Seq) iter.Seq[model.Segment]
+	EveryLast(step int) []model.Seq
 	ArchivedEnds() []model.Segment
 	Object(name *model.Segment) model.Segment
 	KeptObjects(archived bool, after model.Seq) iter.Seq[model.Segment]

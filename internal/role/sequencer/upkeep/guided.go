@@ -22,7 +22,7 @@ const (
 // NextGuides returns carriers for a store to consult.
 func (e *Erasure) NextGuides(s State) (carriers []model.Segment) {
 	for carrier := range s.SegmentsOf(storage.Carriers, e.consulted) {
-		if carrier.After >= e.target.Through || len(carriers) == searchSegments {
+		if carrier.After >= e.target.Through || len(carriers) == control.MaxPage {
 			break
 		}
 		carriers, e.consulted = append(carriers, carrier), carrier.Last

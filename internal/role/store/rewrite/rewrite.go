@@ -43,8 +43,8 @@ type Source interface {
 	ReadSegment(ctx context.Context, s *model.Segment, stores []model.NodeID, offset, length uint32) ([]byte, error)
 	// Mentions reports whether a segment may hold events that are redacted and not yet erased.
 	Mentions(ctx context.Context, s *model.Segment, stores []model.NodeID, redactions model.Redactions) (bool, error)
-	// Sightings is the seqs of such events in a segment's carried guide. It fails if they are many.
-	Sightings(ctx context.Context, s *model.Segment, stores []model.NodeID, redactions model.Redactions) ([]model.Seq, error)
+	// Sightings is the seqs of such events in carried guides. It leaves out a guide that gives no answer, whose segments are then searched.
+	Sightings(ctx context.Context, carriers []model.Segment, stores map[model.ExtentID][]model.NodeID, redactions model.Redactions) []control.Sightings
 	// Unerased redacts such events.
 	Unerased(context.Context, model.Redactions) (segment.Redactor, error)
 	// Redactor is an unknown.Redactors.
@@ -134,7 +134,7 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 		outcome.Redactions = task.Redactions.Made
 		outcome.Searched, err = r.search(ctx, task)
 	case len(task.Consult) > 0:
-		outcome.Redactions, outcome.Sightings = task.Redactions.Made, r.consult(ctx, task)
+		outcome.Redactions, outcome.Sightings = task.Redactions.Made, r.Source.Sightings(ctx, task.Consult, task.Stores, task.Redactions)
 	case task.Upload != nil:
 		if outcome.Doubted, err = r.upload(ctx, task); err == nil {
 			outcome.Uploaded = task.Upload

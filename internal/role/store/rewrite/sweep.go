@@ -29,7 +29,7 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep, run uint64) 
 	if err := r.samePlace(ctx, false); err != nil {
 		return err
 	}
-	objects, plugs, err := r.list(ctx, sweep.Through)
+	objects, plugs, err := r.list(ctx, sweep)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep, run uint64) 
 	if len(keep) > 0 && r.Archive.Lease.Allows() {
 		unerased = unknown.Eraser{Holder: unknownObjects{r}, Control: r.Control, Redactors: r.Source.Redactor}.Erase(ctx, eraseTime)
 	}
-	err = r.Archive.Purge(ctx, sweep.Through, func(deleted []model.Segment) (unused []model.Segment, _ error) {
+	err = r.Archive.Purge(ctx, sweep.Through, sweep.Splits, func(deleted []model.Segment) (unused []model.Segment, _ error) {
 		unused, unasked = r.unused(ctx, deleted)
 		return unused, unasked
 	})
@@ -79,18 +79,17 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep, run uint64) 
 }
 
 // list counts a plug among the objects only for a sweep of what has expired.
-func (r *Rewriter) list(ctx context.Context, through model.Seq) (objects []model.Segment, plugs []model.ExtentID, _ error) {
-	for object, err := range r.Archive.List(ctx) {
-		if err != nil {
-			return nil, nil, err
-		} else if object.Last > through {
-			break
-		} else if object.Size == 0 && through == control.NoEnd {
-			plugs = append(plugs, object.ID)
-		} else {
-			objects = append(objects, object)
-		}
+func (r *Rewriter) list(ctx context.Context, sweep *control.Sweep) (objects []model.Segment, plugs []model.ExtentID, err error) {
+	if objects, err = r.Archive.List(ctx, sweep.Through, sweep.Splits); err != nil {
+		return nil, nil, err
 	}
+	objects = slices.DeleteFunc(objects, func(object model.Segment) bool {
+		isPlug := object.Size == 0 && sweep.Through == control.NoEnd
+		if isPlug {
+			plugs = append(plugs, object.ID)
+		}
+		return isPlug
+	})
 	return objects, plugs, r.Archive.Answers(ctx) // a server that has lost its database lists nothing
 }
 

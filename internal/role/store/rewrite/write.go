@@ -185,22 +185,3 @@ func (r *Rewriter) search(ctx context.Context, task *control.Task) (map[model.Ex
 	}
 	return matches, nil
 }
-
-// consult leaves out a guide that gives no answer, whose segments are then searched.
-func (r *Rewriter) consult(ctx context.Context, task *control.Task) (found []control.Sightings) {
-	var mu sync.Mutex
-	var searches errgroup.Group
-	searches.SetLimit(bucket.Parallel)
-	for _, s := range task.Consult {
-		searches.Go(func() error {
-			if seqs, err := r.Source.Sightings(ctx, &s, task.Stores[s.ID], task.Redactions); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				found = append(found, control.Sightings{Carrier: s.Name(), Seqs: seqs})
-			}
-			return nil
-		})
-	}
-	_ = searches.Wait() // none fails
-	return found
-}

@@ -97,6 +97,16 @@ func (q Queries) SumSegments() SegmentSums {
 	return q.m.index.SegmentSums
 }
 
+// EveryLast returns the last seq of one segment in so many.
+func (q Queries) EveryLast(step int) (lasts []model.Seq) {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	for i := step; i < len(q.m.segments); i += step {
+		lasts = append(lasts, q.m.segments[i-1].Last)
+	}
+	return lasts
+}
+
 // SegmentsOf is SegmentsAbove for those of a list.
 func (q Queries) SegmentsOf(l SegmentList, after model.Seq) iter.Seq[model.Segment] {
 	return func(yield func(model.Segment) bool) {

@@ -1,0 +1,55 @@
+package bucket_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/outside/bucket"
+	"driftwood.example/driftwood/test/fakebucket"
+)
+
+func TestAListingInRangesIsWholeWhereverAServerBegins(t *testing.T) {
+	server := fakebucket.Start(t)
+	b := open(t, server.URL, "s3://archive/relay")
+	var names []string
+	for i := range 30 {
+		names = append(names, fmt.Sprintf("s/%02d-x", i))
+		require.NoError(t, b.Put(t.Context(), names[i], []byte("x")))
+	}
+	splits := []string{"s/00", "s/10", "s/10+", "s/20", "s/40"}
+	for name, c := range map[string]struct {
+		begin  func(asked string) string
+		refuse bool
+	}{
+		"where it is told": {begin: func(asked string) string { return asked }},
+		"at the start":     {begin: func(string) string { return "" }},
+		"a little late":    {begin: func(asked string) string { return asked + "~" }},
+		"at the end":       {begin: func(string) string { return "~" }},
+		"nowhere":          {refuse: true},
+	} {
+		var wholes atomic.Int64
+		server.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
+			query := r.URL.Query()
+			if !query.Has("start-after") {
+				wholes.Add(1)
+				return false
+			} else if c.refuse {
+				return fakebucket.Refuse(http.StatusNotImplemented, "NotImplemented")(w, r)
+			}
+			query.Set("start-after", c.begin(query.Get("start-after")))
+			r.URL.RawQuery = query.Encode()
+			return false
+		})
+		require.Equal(t, names, list(t, b, "s/", splits...), name)
+		if name == "where it is told" {
+			require.EqualValues(t, 1, wholes.Load(), "the ranges were read for nothing")
+		}
+		objects, err := b.List(t.Context(), bucket.Names{Folder: "s/", End: "s/15", Splits: splits})
+		require.NoError(t, err)
+		require.Len(t, objects, 15, name)
+	}
+}
