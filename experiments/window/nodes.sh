@@ -25,6 +25,7 @@ build() {
 	go build -o bin/ ./cmd/driftwood ./experiments/window &&
 		overlaid bin/window-thin ./experiments/window \
 			internal/cluster/segment/lister.go 's|16 << 10, 16$|16 << 10, 1|' internal/cluster/segment/merge.go 's|mergedCopiesShare = .*|mergedCopiesShare = 1|' &&
+		overlaid bin/driftwood-apart ./cmd/driftwood internal/role/edge/narrow/hits.go 's|return next.row == run.0..row && next.span == run.0..span|return false|; s|return next.row == first.row && isNear(|return false \&\& isNear(|' &&
 		overlaid bin/window-tiny ./experiments/window experiments/window/traffic.go 's|24_700, 98$|24_700, 4|' &&
 		overlaid bin/seeder ./cmd/driftwood \
 			internal/role/sequencer/upkeep/cut.go "$codec; s|^\tcut.Hurry = .*|&; ${row/AFTER/cut.Segment.Last} { made.Contents, made.FirstTime, made.LastTime = model.Contents{}, 0, 0; return l.begin(state.Draft{Segment: made, Writer: r.Node}) }|" \
@@ -64,6 +65,7 @@ replay() {
 	until curl -sfo /dev/null $H:2670/livez; do sleep 0.1; done; sleep 1
 	local index pages; index=$(metric 1 'store_read_bytes_total{lane="bulk"}') pages=$(metric 1 'store_read_bytes_total{lane="scattered"}')
 	curl -so /dev/null $AWS_ENDPOINT_URL/counts
+	[ -z "$PROFILE" ] || { sleep 1; curl -so "$PROFILE" -u "admin:$DRIFTWOOD_ADMIN_PASSWORD" -k "https://$H:2470/admin/debug/pprof/profile?seconds=${PROFILE_SECONDS:-8}"; } >/dev/null &
 	bin/window replay "$W/made" --edge $H:2470 "$@"
 	awk '/^VmHWM/ { printf "%d MB RSS; ", $2 / 1000 } FILENAME ~ /stat$/ { printf "%.1f CPU-s, ", ($14 + $15) / 100 }' /proc/"${pid[0]}"/{stat,status}
 	if [ -n "$DRIFTWOOD_ARCHIVE" ]; then curl -s $AWS_ENDPOINT_URL/counts; else

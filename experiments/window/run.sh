@@ -16,7 +16,7 @@ stores | bucket) # each further argument is the flags of one replay
 	[ "$1" = stores ] || export DRIFTWOOD_ARCHIVE=s3://window/relay
 	start 1 sequencer,store; start 0 edge # every member must have seen the bucket
 	if [ "$1" = stores ]; then await '"segments":[1-9]'; else await "\"archived\":$segments\\b"; fi
-	stop 0 outside; outside; sleep 3
+	stop 0 outside; outside $BUCKET_FLAGS; sleep 3
 	for flags in "${@:2}"; do echo "$1: $(replay $flags)"; done
 	;;
 quiet) # from wherever the window is now

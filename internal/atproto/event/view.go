@@ -20,7 +20,7 @@ type View struct {
 
 // Load reads a canonical frame.
 func (v *View) Load(frame []byte) error {
-	if v.loadCommit(frame) {
+	if v.loadCommit(frame) || v.loadNotice(frame) {
 		return nil
 	}
 	return v.loadAny(frame)
@@ -39,6 +39,41 @@ func (v *View) loadCommit(frame []byte) (isCommit bool) {
 	v.DID, v.Time = scanToBlocks(&s)
 	v.Blocks = s.Bytes()
 	return !s.Failed() && !slices.ContainsFunc(v.Ops, func(op Op) bool { return op.Action == 0 || !ValidPath(op.Path) })
+}
+
+// loadNotice scans an #identity or an #account. Those pass every filter of collections, so they are most of a narrow replay.
+func (v *View) loadNotice(frame []byte) (isNotice bool) {
+	s := cbor.NewScanner(frame)
+	*v = View{Kind: Identity, Ops: v.Ops[:0]}
+	var hasText bool
+	if s.Accept("\xa2\x61t\x69#identity\x62op\x01") {
+		if hasText = !s.Accept("\xa3"); hasText {
+			s.Expect("\xa4")
+		}
+	} else {
+		s.Expect("\xa2\x61t\x68#account\x62op\x01")
+		if v.Kind, hasText = Account, !s.Accept("\xa4"); hasText {
+			s.Expect("\xa5")
+		}
+	}
+	s.Expect("\x63did")
+	v.DID = s.Text()
+	s.Expect("\x63seq")
+	s.Value()
+	s.Expect("\x64time")
+	if v.Time = s.Text(); v.Kind == Account {
+		if v.Active = s.Accept("\x66active\xf5"); !v.Active {
+			s.Expect("\x66active\xf4")
+		}
+		if hasText {
+			s.Expect("\x66status")
+			v.Status = s.Text()
+		}
+	} else if hasText {
+		s.Expect("\x66handle")
+		v.Handle = s.Text()
+	}
+	return s.Done()
 }
 
 func (v *View) loadAny(frame []byte) error {

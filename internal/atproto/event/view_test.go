@@ -34,3 +34,21 @@ func FuzzAScannedCommitIsWhatItsFieldsSay(f *testing.F) {
 		require.Equal(t, read, scanned)
 	})
 }
+
+func FuzzAScannedNoticeIsWhatItsFieldsSay(f *testing.F) {
+	for _, ev := range []*Event{
+		{Kind: Identity, DID: "did:web:a.test"}, {Kind: Identity, DID: "did:web:a.test", Handle: "a.test"},
+		NewAccount("did:web:a.test", true, ""), NewAccount("did:web:a.test", false, ""), NewAccount("did:web:a.test", false, "takendown"),
+	} {
+		frame, slot := ev.AppendCanonical(nil, time.Unix(1e9, 0))
+		frame = slices.Concat(frame[:slot], AppendSeq(nil, 1<<40), frame[slot:])
+		require.True(f, new(View).loadNotice(frame))
+		f.Add(frame)
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if scanned, read := new(View), new(View); scanned.loadNotice(frame) {
+			require.NoError(t, read.loadAny(frame))
+			require.Equal(t, read, scanned)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -62,10 +63,17 @@ func (e *Event) Kind(i int) event.Kind {
 	return e.view.Kind
 }
 
-// Topic is what a filter asks of message i: its collection, or if it is no op then # and its kind.
+var kindTopics = func() (topics [event.Error + 1][]byte) {
+	for kind := range topics {
+		topics[kind] = slices.Clip([]byte("#" + event.Kind(kind).String()))
+	}
+	return topics
+}()
+
+// Topic is what a filter asks of message i: its collection, or if it is no op then # and its kind. It must not be modified.
 func (e *Event) Topic(i int) []byte {
 	if i >= len(e.view.Ops) {
-		return []byte("#" + e.view.Kind.String())
+		return kindTopics[e.view.Kind]
 	}
 	collection, _, _ := bytes.Cut(e.view.Ops[i].Path, []byte("/"))
 	return collection

@@ -29,6 +29,7 @@ type Bucket interface {
 	Put(ctx context.Context, name string, data []byte) error
 	Create(ctx context.Context, name string, data []byte) (atOnce bool, err error)
 	Unanswered() uint64
+	Detours() uint64
 	RefusesDamage(ctx context.Context, name string) bool
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	Has(ctx context.Context, name string) (bool, error)

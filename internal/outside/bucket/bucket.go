@@ -23,8 +23,10 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -54,11 +56,15 @@ const (
 	hashStep      = 512 << 10
 )
 
+// MaxReads at once find their connections open.
+const MaxReads = 1024
+
 // Bucket is safe for concurrent use.
 type Bucket struct {
 	client       *s3.Client
 	name, prefix string
 	doubt        *doubt
+	direct       *direct
 }
 
 // Object is one entry of a listing. Its name is without the prefix.
@@ -80,7 +86,8 @@ func Open(ctx context.Context, address string) (*Bucket, error) {
 		config.WithRequestChecksumCalculation(aws.RequestChecksumCalculationWhenRequired),
 		config.WithResponseChecksumValidation(aws.ResponseChecksumValidationWhenRequired),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-			t.MaxIdleConnsPerHost, t.ResponseHeaderTimeout, t.DisableCompression = t.MaxIdleConns, answerTimeout, true
+			t.MaxIdleConns, t.MaxIdleConnsPerHost, t.MaxConnsPerHost = MaxReads, MaxReads, 2*MaxReads
+			t.ResponseHeaderTimeout, t.DisableCompression = answerTimeout, true
 		})),
 		config.WithRetryer(func() aws.Retryer {
 			return retry.NewStandard(func(o *retry.StandardOptions) { o.MaxBackoff, o.RateLimiter = time.Second, ratelimit.None })
@@ -95,7 +102,9 @@ func Open(ctx context.Context, address string) (*Bucket, error) {
 		o.HTTPClient = writes
 		o.UsePathStyle, o.APIOptions = o.BaseEndpoint != nil, append(o.APIOptions, omitExtras)
 	})
-	return &Bucket{client: client, doubt: writes, name: u.Host, prefix: strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
+	signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+	reads := &direct{client: settings.HTTPClient, credentials: settings.Credentials, region: settings.Region, signer: signer}
+	return &Bucket{client: client, doubt: writes, direct: reads, name: u.Host, prefix: strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
 }
 
 // omitExtras leaves out what no server needs and Google's refuses: a signed Accept-Encoding, and the parameter x-id.
@@ -188,21 +197,38 @@ func (b *Bucket) put(ctx context.Context, name string, data, sum []byte, ifNoneM
 func (b *Bucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	ctx, cancel := withDeadline(ctx, length)
 	defer cancel()
-	answer, err := b.client.GetObject(ctx, &s3.GetObjectInput{
-		Bucket: &b.name, Key: aws.String(b.prefix + name), Range: aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
-	})
+	key, tries := b.prefix+name, retry.DefaultMaxAttempts
+	if data, err := b.direct.get(ctx, key, offset, length); err == nil {
+		return data, nil
+	} else if !errors.Is(err, errNoRoot) {
+		tries--
+	}
+	if ctx.Err() == nil {
+		b.direct.detoured.Add(1)
+	}
+	answer, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key, Range: aws.String(rangeOf(offset, length))},
+		func(o *s3.Options) { o.RetryMaxAttempts = tries })
 	if err != nil {
 		return nil, b.failure("reading", name, err)
 	}
 	defer answer.Body.Close()
-	size := aws.ToInt64(answer.ContentLength)
-	sent := cmp.Or(aws.ToString(answer.ContentRange), "bytes 0-") // an answer without a range is the whole object
+	data, err := readRange(answer.Body, aws.ToInt64(answer.ContentLength), aws.ToString(answer.ContentRange), offset, length)
+	if raw, ok := awsmiddleware.GetRawResponse(answer.ResultMetadata).(*smithyhttp.Response); ok && err == nil && raw.Request != nil {
+		b.direct.learn(raw.Request, key)
+	}
+	return data, b.failure("reading", name, err)
+}
+
+func rangeOf(offset, length int64) string { return fmt.Sprintf("bytes=%d-%d", offset, offset+length-1) }
+
+func readRange(body io.Reader, size int64, sent string, offset, length int64) ([]byte, error) {
+	sent = cmp.Or(sent, "bytes 0-") // an answer without a range is the whole object
 	if size <= 0 || size > length || !strings.HasPrefix(sent, fmt.Sprintf("bytes %d-", offset)) {
-		return nil, b.failure("reading", name, errors.New("the server sent another range than was asked for"))
+		return nil, errors.New("the server sent another range than was asked for")
 	}
 	data := make([]byte, size)
-	if _, err := io.ReadFull(answer.Body, data); err != nil {
-		return nil, b.failure("reading", name, err)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return nil, err
 	}
 	return data, nil
 }

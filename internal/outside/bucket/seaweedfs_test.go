@@ -12,4 +12,5 @@ func TestContractOnSeaweedFS(t *testing.T) {
 	endpoint := fakebucket.StartSeaweedFS(t)
 	checkContract(t, endpoint)
 	checkPurge(t, endpoint)
+	checkDirect(t, endpoint)
 }

@@ -93,5 +93,13 @@ func (a *Assembler) fetchForFraming(ctx context.Context, plan Plan, selection mo
 	return each, func() *block.Framer { return block.NewFramerFor(measure(plan, payloads, selection.Cover)) }, err
 }
 
+// Detours is that of the bucket, if there is one.
+func (a *Assembler) Detours() uint64 {
+	if a.archive == nil {
+		return 0
+	}
+	return a.archive.Bucket.Detours()
+}
+
 // WithoutArchive returns an assembler that never waits for the bucket.
 func (a *Assembler) WithoutArchive() *Assembler { return New(a.Control, a.stores, nil) }

@@ -1,7 +1,6 @@
 package narrow
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,13 +41,12 @@ func (e *earliest[T]) add(items []T) {
 
 // trim sorts the items, and keeps at least one. Call it last of all.
 func (e *earliest[T]) trim() (kept []T, last model.Seq) {
-	compare := func(a, b T) int {
-		seqA, _ := e.measure(a)
-		seqB, _ := e.measure(b)
-		return cmp.Compare(seqA, seqB)
+	seqOf := func(item T) model.Seq {
+		seq, _ := e.measure(item)
+		return seq
 	}
-	slices.SortFunc(e.items, compare)
-	e.items, e.used = slices.CompactFunc(e.items, func(a, b T) bool { return compare(a, b) == 0 }), 0
+	mergeSort(e.items, make([]T, len(e.items)/2), seqOf)
+	e.items, e.used = slices.CompactFunc(e.items, func(a, b T) bool { return seqOf(a) == seqOf(b) }), 0
 	for i, item := range e.items {
 		seq, size := e.measure(item)
 		if e.used += size; e.used >= e.room && i+1 < len(e.items) {
@@ -58,4 +56,25 @@ func (e *earliest[T]) trim() (kept []T, last model.Seq) {
 		}
 	}
 	return e.items, e.last.Load()
+}
+
+// mergeSort takes one look at each item of a run that is in order already, as those of a page are. Spare has room for half of them.
+func mergeSort[T any](items, spare []T, seqOf func(T) model.Seq) {
+	half := len(items) / 2
+	if half == 0 {
+		return
+	}
+	mergeSort(items[:half], spare, seqOf)
+	mergeSort(items[half:], spare, seqOf)
+	if seqOf(items[half-1]) <= seqOf(items[half]) {
+		return
+	}
+	left, right := spare[:copy(spare, items[:half])], items[half:]
+	for i := 0; len(left) > 0; i++ {
+		if len(right) > 0 && seqOf(right[0]) < seqOf(left[0]) {
+			items[i], right = right[0], right[1:]
+		} else {
+			items[i], left = left[0], left[1:]
+		}
+	}
 }

@@ -1,8 +1,10 @@
 package narrow
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,7 +96,7 @@ func (g gathering) fromCopies(copies []copyPage) error {
 	slices.SortFunc(pages, func(a, b copyPage) int {
 		return cmp.Or(cmp.Compare(a.part.Last, b.part.Last), cmp.Compare(a.Offset, b.Offset))
 	})
-	return inParallel(runs(pages, func(run []copyPage, next *copyPage) bool {
+	return inParallel(g.parallel(), runs(pages, func(run []copyPage, next *copyPage) bool {
 		return next.part == run[0].part && isNear(run[0].Span, run[len(run)-1].Span, next.Span)
 	}), func(_ int, pages []copyPage) error {
 		if !slices.ContainsFunc(pages, due) {
@@ -115,15 +117,32 @@ func (g gathering) fromCopies(copies []copyPage) error {
 	})
 }
 
+// tray is where a page's events wait until their size is known, so that they take two allocations in all.
+type tray struct {
+	events []segment.Event
+	frames []byte
+}
+
+var trays = sync.Pool{New: func() any { return new(tray) }}
+
 func (g gathering) collect(decode func(visit func(segment.Event) error) error) error {
-	var events []*segment.Event
-	defer func() { g.events.add(events) }()
-	return decode(g.redacted.Before(func(ev segment.Event) error {
+	h := trays.Get().(*tray)
+	defer trays.Put(h)
+	h.events, h.frames = h.events[:0], h.frames[:0]
+	err := decode(g.redacted.Before(func(ev segment.Event) error {
 		if g.selection.Cover.Has(ev.ShardKey) {
-			frame := slices.Concat(ev.Before, ev.After)
-			ev.Before, ev.After = frame[:len(ev.Before)], frame[len(ev.Before):]
-			events = append(events, &ev)
+			h.events, h.frames = append(h.events, ev), append(append(h.frames, ev.Before...), ev.After...)
 		}
 		return nil
 	}))
+	events, frames := slices.Clone(h.events), bytes.Clone(h.frames)
+	kept := make([]*segment.Event, len(events))
+	for i := range events {
+		ev := &events[i]
+		slot, end := len(ev.Before), len(ev.Before)+len(ev.After)
+		ev.Before, ev.After, frames = frames[:slot:slot], frames[slot:end:end], frames[end:]
+		kept[i] = ev
+	}
+	g.events.add(kept)
+	return err
 }

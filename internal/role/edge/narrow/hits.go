@@ -67,7 +67,7 @@ func (g gathering) decodePages(same []hit, pages []byte) {
 func (g gathering) readSpans(hits []hit, use func(same []hit, data []byte)) error {
 	alike := runs(hits, func(run []hit, next *hit) bool { return next.row == run[0].row && next.span == run[0].span })
 	alike = slices.DeleteFunc(alike, func(same []hit) bool { return same[0].span.Length == 0 })
-	return inParallel(runs(alike, func(run [][]hit, same *[]hit) bool {
+	return inParallel(g.parallel(), runs(alike, func(run [][]hit, same *[]hit) bool {
 		first, last, next := &run[0][0], &run[len(run)-1][0], &(*same)[0]
 		if first.row.Archived {
 			return next.row == first.row && isNear(first.span, last.span, next.span)
@@ -103,7 +103,7 @@ func (g gathering) fromBlocks(hits []hit) error {
 	}
 	bySegment := runs(hits, func(run []hit, next *hit) bool { return next.row == run[0].row })
 	blocks := make([][]wantedBlock, len(bySegment))
-	err := inParallel(bySegment, func(i int, hits []hit) error {
+	err := inParallel(g.parallel(), bySegment, func(i int, hits []hit) error {
 		r := hits[0].row
 		return g.inRoom(part{row: r}, 0, func(ctx context.Context, from *source) error {
 			index, err := from.Index(ctx, &r.Segment, r.Stores)
@@ -118,7 +118,7 @@ func (g gathering) fromBlocks(hits []hit) error {
 	if err != nil {
 		return err
 	}
-	return inParallel(slices.Concat(blocks...), func(_ int, b wantedBlock) error {
+	return inParallel(g.parallel(), slices.Concat(blocks...), func(_ int, b wantedBlock) error {
 		if b.First > g.events.last.Load() {
 			return nil
 		}

@@ -15,6 +15,8 @@ const (
 	legBytes, maxLeg = 512, 8192
 	// lookAhead is how many segments after its own the carriers of a seq may lie.
 	lookAhead = 1200
+	// A leg asks up to maxCloser own guides where the carried ones do not say.
+	maxCloser = 128
 )
 
 // leg says where the wanted events of a range are, for one round or several. It is never modified.
@@ -92,7 +94,7 @@ func (s search) findTopics(l *leg, g guides, lookups map[lookup][][]uint32) erro
 		if !f.unguided || !f.part.carried {
 			return false
 		}
-		if len(closer) < parallelReads { // most of the rest would be read for nothing, if these do not say either
+		if len(closer) < maxCloser { // most of the rest would be read for nothing, if these do not say either
 			closer = append(closer, cover(f.SeqRange, g.own)...)
 		} else {
 			l.Last = min(l.Last, f.After)
@@ -127,7 +129,7 @@ func (s search) findTopics(l *leg, g guides, lookups map[lookup][][]uint32) erro
 
 func (s search) ask(stretches []stretch) ([]finding, error) {
 	found := make([]finding, len(stretches))
-	return found, inParallel(stretches, func(i int, at stretch) error {
+	return found, inParallel(s.parallel(), stretches, func(i int, at stretch) error {
 		g, err := s.guide(at.part)
 		if err != nil {
 			return err
@@ -165,7 +167,7 @@ func (s search) lookUp(l *leg, lookups map[lookup][][]uint32) error {
 		return cmp.Or(cmp.Compare(a.after(), b.after()), cmp.Compare(a.part.Last, b.part.Last), cmp.Compare(a.table, b.table))
 	})
 	reads := make([][]read, len(tables))
-	err := inParallel(tables, func(i int, at lookup) error {
+	err := inParallel(s.parallel(), tables, func(i int, at lookup) error {
 		g, err := s.guide(at.part)
 		if err != nil {
 			return err
@@ -179,7 +181,7 @@ func (s search) lookUp(l *leg, lookups map[lookup][][]uint32) error {
 		return err
 	}
 	hits := newEarliest(l.Last, s.size/2, func(m mark) (model.Seq, int64) { return m.seq, markSize })
-	err = inParallel(slices.Concat(reads...), func(_ int, r read) error {
+	err = inParallel(s.parallel(), slices.Concat(reads...), func(_ int, r read) error {
 		if r.after() >= hits.last.Load() {
 			return nil
 		}

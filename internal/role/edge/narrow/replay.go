@@ -12,15 +12,14 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
-	"driftwood.example/driftwood/internal/system/machine"
 )
 
 const (
@@ -61,8 +60,8 @@ type Replays struct {
 func New(config Config) *Replays {
 	return &Replays{
 		config: config, catalog: &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1), failures: map[place]failure{}},
-		stores:  newSource(config.Stores, 8, min(config.Bytes/8, 8<<20), rate.Inf),
-		archive: newSource(config.Archive, min(8+config.Bytes>>21, 64), min(config.Bytes/4, 32<<20), rate.Limit(min(bucketReadsPerCore*machine.Cores(), maxBucketReads))),
+		stores:  newSource(config.Stores, 8, min(config.Bytes/8, 8<<20), leastStoreRead, nil),
+		archive: newSource(config.Archive, min(8+config.Bytes>>21, 64), min(config.Bytes/4, bucket.MaxReads*leastBucketRead), leastBucketRead, newPace(config.Archive.Detours)),
 		own:     newShelf[model.ExtentID, *segment.Guide](config.Bytes / 8), carried: newShelf[model.ExtentID, *segment.Guide](config.Bytes / 4),
 		held: newShelf[*Replay, *round](config.Bytes / 2),
 	}

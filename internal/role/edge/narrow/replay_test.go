@@ -171,7 +171,7 @@ func TestReplaysTakeTurnsAndHoldNoMoreThanTheirRoom(t *testing.T) {
 		w.replays = w.cold(room)
 		var reading atomic.Int64
 		w.BeforeRead = func(context.Context, model.ExtentID) error {
-			assert.LessOrEqual(t, reading.Add(1)*leastRead, int64(room))
+			assert.LessOrEqual(t, reading.Add(1)*leastStoreRead, int64(room))
 			time.Sleep(time.Millisecond)
 			reading.Add(-1)
 			return nil

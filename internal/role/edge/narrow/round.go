@@ -74,10 +74,7 @@ func (s search) make(l *leg, form render.Form) (*round, error) {
 	}
 	// Records can swell to hundreds of times their frames.
 	blocks := newEarliest(last, 2*s.size, func(b *block.Block) (model.Seq, int64) { return b.Last, b.Size() })
-	cores := make(chan struct{}, machine.Cores())
-	err = inParallel(append(pieces, piece{head, events}), func(_ int, p piece) error {
-		cores <- struct{}{}
-		defer func() { <-cores }()
+	err = inParallel(machine.Cores(), append(pieces, piece{head, events}), func(_ int, p piece) error {
 		return s.render(p.Block, p.events, form, blocks)
 	})
 	made := &round{filter: s.filter, form: form, redactions: s.redactions, leg: l}

@@ -9,21 +9,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
 	readTimeout = 10 * time.Second
-	// leastRead is what a read counts for, however small.
-	leastRead = 128 << 10
-	// parallelReads of one round hide the round trips to a bucket.
-	parallelReads = 128
-	// A request to a bucket computes for a quarter of a millisecond outside any slot, so they are paced. Amazon takes 5,500 a second.
-	bucketReadsPerCore, maxBucketReads, burstReads = 1000, 5000, 16
+	// A read counts for at least so much, however small. From a bucket that is what its connection takes.
+	leastStoreRead, leastBucketRead = 128 << 10, 64 << 10
+	// The rounds that are being made share twice the reads that a bucket can have under way, and each has at least leastParallel.
+	leastParallel = 32
 )
 
 // errRow means that a segment could not be read, and is marked so that another try goes a different way.
@@ -33,13 +31,13 @@ var errRow = errors.New("a segment could not be read")
 type source struct {
 	*assemble.Assembler
 	turns, room *semaphore.Weighted
-	size        int64
-	pace        *rate.Limiter
+	size, least int64
+	pace        *pace
 }
 
-func newSource(assembler *assemble.Assembler, turns, size int64, pace rate.Limit) *source {
-	size = max(size, leastRead)
-	return &source{assembler, semaphore.NewWeighted(turns), semaphore.NewWeighted(size), size, rate.NewLimiter(pace, burstReads)}
+func newSource(assembler *assemble.Assembler, turns, size, least int64, pace *pace) *source {
+	size = max(size, least)
+	return &source{assembler, semaphore.NewWeighted(turns), semaphore.NewWeighted(size), size, least, pace}
 }
 
 func (rs *Replays) sourceOf(r *row) *source {
@@ -76,12 +74,12 @@ func (r *Replay) read(p part, use func(data [][]byte) error, spans ...segment.Sp
 // inRoom runs a read of so many bytes, and marks the row if that fails.
 func (r *Replay) inRoom(p part, size int64, read func(context.Context, *source) error) error {
 	from := r.sourceOf(p.row)
-	size = min(max(size, leastRead), from.size)
+	size = min(max(size, from.least), from.size)
 	if err := from.room.Acquire(r.ctx, size); err != nil {
 		return err
 	}
 	defer from.room.Release(size)
-	if err := from.pace.Wait(r.ctx); err != nil {
+	if err := from.pace.wait(r.ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, readTimeout)
@@ -115,11 +113,16 @@ func (r *Replay) guide(p part) (*segment.Guide, error) {
 	return g, err
 }
 
+// parallel is how many reads a round has under way.
+func (rs *Replays) parallel() int {
+	return max(2*bucket.MaxReads/max(int(rs.making.Load()), 2), leastParallel)
+}
+
 // inParallel begins the jobs in order, and none after one has failed.
-func inParallel[T any](jobs []T, do func(i int, job T) error) error {
+func inParallel[T any](most int, jobs []T, do func(i int, job T) error) error {
 	var workers errgroup.Group
 	var begun atomic.Int64
-	for range min(len(jobs), parallelReads) {
+	for range min(len(jobs), most) {
 		workers.Go(func() error {
 			for i := int(begun.Add(1) - 1); i < len(jobs); i = int(begun.Add(1) - 1) {
 				if err := do(i, jobs[i]); err != nil {
