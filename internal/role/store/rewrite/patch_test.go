@@ -48,12 +48,14 @@ func redactedWindow(t *testing.T) (*fakewindow.Window, *countedWalks, *Rewriter)
 
 func TestGuidesShowWhereARedactedAccountIsUnlessTheyAreDamaged(t *testing.T) {
 	w, _, r := redactedWindow(t)
-	task := &control.Task{Consult: w.Rows[1:], Redactions: w.Bounds().Redactions}
+	consult := func() []control.Sightings {
+		return r.Source.Sightings(t.Context(), w.Rows[1:], nil, w.Bounds().Redactions)
+	}
 	clean := control.Sightings{Carrier: w.Rows[1].Name()}
-	require.ElementsMatch(t, []control.Sightings{clean, {Carrier: w.Rows[2].Name(), Seqs: []model.Seq{15}}}, r.consult(t.Context(), task))
+	require.ElementsMatch(t, []control.Sightings{clean, {Carrier: w.Rows[2].Name(), Seqs: []model.Seq{15}}}, consult())
 	file := w.Files[w.Rows[2].ID]
 	clear(file[segment.HeadOf(w.Rows[2].Carried.Place).End():])
-	require.Equal(t, []control.Sightings{clean}, r.consult(t.Context(), task))
+	require.Equal(t, []control.Sightings{clean}, consult())
 }
 
 func TestAPatchGivesWhatAWalkDoesAndTrustsNoOtherFile(t *testing.T) {
