@@ -17,6 +17,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -155,7 +157,15 @@ func (a *Archive) Purge(ctx context.Context, through model.Seq, splits []model.S
 }
 
 func (a *Archive) parse(name string) (s model.Segment, ours bool) {
-	_, _ = fmt.Sscanf(name, "%x/%d-%d-%x", new(uint64), &s.Last, &s.ID, &s.History) // a name that is not ours is not made again
+	_, file, _ := strings.Cut(name, "/")
+	file, _, _ = strings.Cut(file, ".")
+	last, file, _ := strings.Cut(file, "-")
+	id, history, _ := strings.Cut(file, "-")
+	number := func(text string, base int) uint64 {
+		n, _ := strconv.ParseUint(text, base, 64) // a name that is not ours is not made again
+		return n
+	}
+	s = model.Segment{Last: model.Seq(number(last, 10)), ID: model.ExtentID(number(id, 10)), History: number(cmp.Or(history, "0"), 16)}
 	return s, a.name(&s) == name
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // doubt sees each try of each request, refuses answers that are not the bucket's, and notes the writes whose outcome is not known.
@@ -37,8 +39,35 @@ func (d *doubt) Do(request *http.Request) (*http.Response, error) {
 	if !strings.HasSuffix(name, "Result") && name != "VersioningConfiguration" && (request.Method != http.MethodDelete || len(body) > 0) {
 		return nil, errPage
 	}
-	answer.Body = io.NopCloser(bytes.NewReader(body))
+	if answer.Body = io.NopCloser(bytes.NewReader(body)); len(body) > longAnswer {
+		answer.Body = &inSlot{Reader: answer.Body}
+	}
 	return answer, nil
+}
+
+// A longAnswer takes the SDK a millisecond to parse, and a page of a listing takes it twenty.
+const longAnswer = 16 << 10
+
+// inSlot has its reader compute in a slot until it is closed.
+type inSlot struct {
+	io.Reader
+	slot *work.Slot
+}
+
+func (s *inSlot) Read(part []byte) (int, error) {
+	if s.slot == nil {
+		s.slot = new(work.Enter(work.Upkeep))
+	}
+	*s.slot = s.slot.Renew()
+	return s.Reader.Read(part)
+}
+
+func (s *inSlot) Close() error {
+	if s.slot != nil {
+		s.slot.Leave()
+	}
+	s.slot = nil
+	return nil
 }
 
 // rootOf returns "" for what is not XML.

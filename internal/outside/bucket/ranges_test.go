@@ -3,12 +3,14 @@ package bucket_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/outside/bucket"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/test/fakebucket"
 )
 
@@ -51,5 +53,19 @@ func TestAListingInRangesIsWholeWhereverAServerBegins(t *testing.T) {
 		objects, err := b.List(t.Context(), bucket.Names{Folder: "s/", End: "s/15", Splits: splits})
 		require.NoError(t, err)
 		require.Len(t, objects, 15, name)
+	}
+}
+
+func TestParsingALongListingGivesItsSlotBack(t *testing.T) {
+	server := fakebucket.Start(t)
+	b := open(t, server.URL, "s3://archive")
+	page := "<ListBucketResult>" + strings.Repeat("<Contents><Key>a</Key></Contents>", 1000)
+	for _, end := range []string{"</ListBucketResult>", "<Contents><Size>x</Size></Contents>"} {
+		server.SetFault(func(w http.ResponseWriter, _ *http.Request) bool { fmt.Fprint(w, page, end); return true })
+		for range machine.Cores() + 1 { // the last would wait for ever
+			_, err := b.List(t.Context(), bucket.Names{})
+			require.Equal(t, end == "</ListBucketResult>", err == nil)
+			require.NoError(t, b.Purge(t.Context(), bucket.Names{}, everything))
+		}
 	}
 }
