@@ -51,11 +51,14 @@ const longAnswer = 16 << 10
 // inSlot has its reader compute in a slot until it is closed.
 type inSlot struct {
 	io.Reader
-	slot *work.Slot
+	slot   *work.Slot
+	closed bool
 }
 
 func (s *inSlot) Read(part []byte) (int, error) {
-	if s.slot == nil {
+	if s.closed {
+		return 0, http.ErrBodyReadAfterClose
+	} else if s.slot == nil {
 		s.slot = new(work.Enter(work.Upkeep))
 	}
 	*s.slot = s.slot.Renew()
@@ -66,7 +69,7 @@ func (s *inSlot) Close() error {
 	if s.slot != nil {
 		s.slot.Leave()
 	}
-	s.slot = nil
+	s.slot, s.closed = nil, true
 	return nil
 }
 

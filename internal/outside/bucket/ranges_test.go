@@ -65,7 +65,7 @@ func TestParsingALongListingGivesItsSlotBack(t *testing.T) {
 		for range machine.Cores() + 1 { // the last would wait for ever
 			_, err := b.List(t.Context(), bucket.Names{})
 			require.Equal(t, end == "</ListBucketResult>", err == nil)
-			require.NoError(t, b.Purge(t.Context(), bucket.Names{}, everything))
+			require.Equal(t, err == nil, b.Purge(t.Context(), bucket.Names{}, everything) == nil)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -74,9 +73,11 @@ func (c client) Has(_ context.Context, name string) (bool, error) { return c.obj
 
 func (client) Unanswered() uint64 { return 0 }
 
+func (client) Detours() uint64 { return 0 }
+
 func (client) RefusesDamage(context.Context, string) bool { return false }
 
-func (client) Purge(context.Context, string, string, func([]string) ([]string, error)) error {
+func (client) Purge(context.Context, bucket.Names, func([]string) ([]string, error)) error {
 	return nil
 }
 
@@ -98,17 +99,15 @@ func (c client) Delete(_ context.Context, name string) error {
 	return nil
 }
 
-func (c client) List(_ context.Context, start string) iter.Seq2[bucket.Object, error] {
-	return func(yield func(bucket.Object, error) bool) {
-		names := slices.Sorted(maps.Keys(c.objects))
-		if err := c.store.interrupt("listing"); err != nil || c.refuses() {
-			yield(bucket.Object{}, errRefused)
-			return
-		}
-		for _, name := range names {
-			if strings.HasPrefix(name, start) && !yield(bucket.Object{Name: name, Size: int64(len(c.objects[name]))}, nil) {
-				return
-			}
+func (c client) List(_ context.Context, wanted bucket.Names) (objects []bucket.Object, _ error) {
+	names := slices.Sorted(maps.Keys(c.objects))
+	if err := c.store.interrupt("listing"); err != nil || c.refuses() {
+		return nil, errRefused
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, wanted.Folder) && (wanted.End == "" || name < wanted.End) {
+			objects = append(objects, bucket.Object{Name: name, Size: int64(len(c.objects[name]))})
 		}
 	}
+	return objects, nil
 }
