@@ -72,7 +72,7 @@ func (c *comparison) comparePage(p *page) bool {
 	var quiet []entry
 	now, clusterNow := time.Now(), c.config.Control.Now()
 	c.read = now
-	for _, e := range p.entries {
+	for i, e := range p.entries {
 		if e.listed.Rev.Time().Before(clusterNow) {
 			c.newest = max(c.newest, e.listed.Rev)
 		}
@@ -80,7 +80,7 @@ func (c *comparison) comparePage(p *page) bool {
 		case policy.Check:
 			c.differing = append(c.differing, e)
 		case policy.Note:
-			quiet = append(quiet, e)
+			quiet = append(slices.Grow(quiet, len(p.entries)-i), e) // in a first sweep they all are
 		case policy.Learn:
 			c.startLearning(p.cursor)
 		}

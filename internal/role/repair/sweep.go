@@ -220,7 +220,8 @@ func (h *pass) visitInParts(cursor string, repos []outbound.Repo, visit func(*pa
 }
 
 // refresh returns entries with what we have of them now. It asks for a page at a time.
-func (h *host) refresh(entries []entry) (current []entry, err error) {
+func (h *host) refresh(entries []entry) ([]entry, error) {
+	current := slices.Grow([]entry(nil), len(entries))
 	for some := range slices.Chunk(entries, control.MaxPage) {
 		accounts, err := h.readAccounts(didsOf(some, nil))
 		if err != nil {
