@@ -187,6 +187,7 @@ Random seeds had become slow to find anything. So a copy drew round trips, rewin
 | 16,060,001 to 16,080,000, at 8fe2c949, with [leads that outlast a leader](unseen-moves.md) | 20,000 | 2: 16078778, and 16065860, the simulation's own. Both also fail before 4f5083d4 |
 | The same, with both mends | 20,000 | 0 |
 | 16,080,001 to 16,100,000, at 1c0f670f | 20,000 | 1: 16086575, a mistake in the new check. A clock that was set back dated a stray before the departure, but in an earlier time at another host, which the check took for the absence. The old check passes it, and so does the mended one |
+| 16,100,001 to 16,120,000, at ff154c8a, with every mend | 20,000 | 0 |
 
 **AC4.** An account moved to an unknown host before any of its events was read, so the move was not followed. It was then taken down and restored, which announced it as active. A restore gave it a home only at a known host, so its check never came due.
 Now the restore makes that host a candidate, as a move does, and it must pass the same admission. `TestARestoredAccountIsCheckedAtAHostThatWasNeverRead` stages it.
@@ -217,7 +218,7 @@ In the same 20,000 seeds it excused 359 strays, and the old check 358. Going by 
 
 ## What is left
 
-- More seeds may find another rare cause. Draw them as the copy did.
+- More seeds may well find another rare cause: the last 120,000 found four of the relay's. Draw them as the copy did.
 - [Moves of accounts that were never read](unseen-moves.md#what-is-left) leave some accounts to a sweep.
 - Commits that are parked when their account moves are dropped, though they passed the fence before the move. Letting them out first was weighed and not built. They would get their seqs once the relay knew of the move, and mostly of a new key, which P2 and P3 forbid: a consumer that checks them against the directory would refuse them.
 - A new host's commit from under 2 s before the move waits for no head, so that an ordinary move costs no time.
