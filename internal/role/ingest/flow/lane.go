@@ -38,8 +38,10 @@ type Lane struct {
 	// returned says that it came with a backlog, and has not caught up.
 	returned bool
 	// These are token buckets, kept as the moment when each is full again.
-	ownFull, leewayFull, limitFull time.Duration
-	flood                          flood
+	ownFull, limitFull time.Duration
+	flood              flood
+	// Of its leeway, so much time was used up when it wrote the last item that was looked at.
+	leewayUsed, written time.Duration
 
 	accounts int64
 	interval time.Duration // between events, if the operator set a rate
@@ -115,12 +117,15 @@ func (l *Lane) pace(leeway, regain float64, now time.Time, clock time.Duration) 
 	if l.lag = max(l.lag, age-maxSlip); age.Abs() < maxSlip {
 		l.lag, l.returned = min(l.lag, age), false // it has caught up
 	}
+	// Leeway goes by the host's clock. It is to keep a host on time, and one that writes far more would be late with it too.
+	l.leewayUsed = min(max(l.leewayUsed-(clock-age-l.written), 0), budgetBurst)
+	l.written = clock - age
 	switch {
 	case age < l.lag:
 		return budgeted
 	case l.ownFull-clock < maxSlip:
 		return assured
-	case max(l.leewayFull-clock, 0).Seconds()*leeway+float64(l.items[0].Cost) < floodBurst.Seconds()*leeway:
+	case float64(l.items[0].Cost) < (budgetBurst-l.leewayUsed).Seconds()*leeway:
 		return inLeeway
 	}
 	return budgeted
@@ -153,7 +158,7 @@ func (l *Lane) pop(at pace, weight float64, now time.Time, clock time.Duration) 
 	case assured:
 		l.ownFull = max(l.ownFull, clock) + atOwnRate(it.Cost, weight)
 	case inLeeway:
-		l.leewayFull = max(l.leewayFull, clock) + atOwnRate(it.Cost, leewayOf(l, weight)/ownRate)
+		l.leewayUsed += atOwnRate(it.Cost, leewayOf(l, weight)/ownRate)
 	case budgeted:
 		l.lag = min(l.lag, l.age(now))
 	}

@@ -2,8 +2,9 @@
 //
 // Hosts take turns by deficit round robin, and two things limit the total. The window bounds
 // what is on its way to a receipt. The budget bounds what hosts send beyond their own pace,
-// and follows the consumers and the stores' room. A host that waits is not read, so its
-// backlog stays with it.
+// and follows the consumers and the stores' room. Their own pace is assured up to a rate, and
+// beyond it has leeway, which only most consumers together can cut. A host that waits is not
+// read, so its backlog stays with it.
 //
 // It does no I/O and reads no clock. Nothing here is safe for concurrent use.
 package flow
@@ -167,7 +168,7 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		at = budgeted
 	}
 	extra := at == budgeted
-	if !l.flood.allows(weight, max(partOf(q.budget.rate, l, &q.pressure), ownRate*weight+leeway), q.polls.proven, &q.pressure, now) && extra {
+	if !l.flood.allows(weight, max(partOf(q.budget.rate, l, &q.pressure), ownRate*weight+leeway), q.polls.proven, &q.pressure, now) && at != assured {
 		l.stop(model.ThrottleConsumers, now)
 		return items, true
 	}

@@ -105,3 +105,17 @@ func TestASurgeThatMostConsumersCannotFollowWaitsAtItsHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodFromAHostWithManyAccountsHasNoUseOfItsLeeway(t *testing.T) {
+	for _, size := range []int{28_000, megabyte} {
+		seeded(t, func(w *world, healthy []*host) {
+			w.consumers, w.accounts, w.links = 300, 3_000_000, 24*megabyte
+			w.run(3 * time.Second)
+			w.add(1, 300*megabyte/float64(size), size)[0].Configure(model.Host{Accounts: 10_000})
+			for range 2 {
+				w.run(8 * time.Second)
+				require.Less(t, w.p99(healthy), prompt, size)
+			}
+		})
+	}
+}
