@@ -24,6 +24,8 @@ var (
 	NextErasure = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextErasure", Lane: rpc.Bulk}
 	// NextArchiving hands out an upload, or a sweep of the archive.
 	NextArchiving = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextArchiving", Lane: rpc.Bulk}
+	// BeginUpload lets a store put a patched segment straight into the archive, or gives ErrTaskOver. It needs Version6.
+	BeginUpload = rpc.Method[DraftUpload, None]{Name: "sequencer.BeginUpload", Lane: rpc.Bulk}
 	// FinishTask takes a task's outcome.
 	FinishTask = rpc.Method[Outcome, None]{Name: "sequencer.FinishTask", Lane: rpc.Bulk}
 	// Garbage returns those of the archive's objects that no segment uses. They give only ID, History, Last and Size.
@@ -100,6 +102,12 @@ type TaskRequest struct {
 	Lost    model.SeqRange `cbor:",omitzero"`
 }
 
+// DraftUpload is a store's request, and the draft that it was given, by name.
+type DraftUpload struct {
+	TaskRequest
+	Draft model.Segment
+}
+
 // Task has at most one of Write, Search, Upload and Sweep.
 type Task struct {
 	Write  *model.Segment
@@ -155,7 +163,7 @@ type Outcome struct {
 	Amended bool `cbor:",omitempty"`
 	// Abandoned is a draft that the store could not write.
 	Abandoned model.ExtentID
-	// Uploaded is in the Archive, with the same bytes.
+	// Uploaded is in the Archive, with the same bytes. After BeginUpload it is the draft, which no store has.
 	Uploaded *model.Segment
 	Archive  uint64
 	Doubted  bool `cbor:",omitempty"` // an earlier try at it may still arrive

@@ -148,6 +148,7 @@ func (s *Service) handleTaskCalls() {
 	serve(s, control.ListSegments, ofUpkeep((*upkeep.Leader).ListSegments))
 	serve(s, control.NextErasure, ofUpkeep((*upkeep.Leader).NextErasure))
 	serve(s, control.NextArchiving, ofUpkeep((*upkeep.Leader).NextArchiving))
+	serve(s, control.BeginUpload, ofUpkeep((*upkeep.Leader).BeginUpload))
 	serve(s, control.FinishTask, ofUpkeep((*upkeep.Leader).FinishTask))
 	serve(s, control.OfferOrphans, current(ofUpkeep((*upkeep.Leader).OfferOrphans)))
 	serve(s, control.Garbage, current(query(func(objects *[]model.Segment) ([]model.Segment, error) { return s.state.Garbage(*objects), nil })))

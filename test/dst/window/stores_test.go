@@ -174,7 +174,7 @@ func (s *store) work() {
 	r := rewrite.Rewriter{Self: s.id, Control: w.leader.client, Source: assemble.New(w.leader.client, w, w.archive()), Keep: s.keep, Amend: s.amend, Log: quiet}
 	request := &control.TaskRequest{Node: s.id, FrameBytes: 4000}
 	next := []rpc.Method[control.TaskRequest, control.Task]{control.NextRewrite, control.NextErasure, control.NextArchiving}[w.random.IntN(3)]
-	if next == control.NextArchiving && w.bucket != nil {
+	if next != control.NextRewrite && w.bucket != nil {
 		r.Archive, request.Archives = w.archiveOf(s), true
 		request.Archive, _ = r.Archive.Identify(w.t.Context(), true)
 	}

@@ -34,9 +34,9 @@ type Archiving struct {
 	handedOut [2]model.Seq
 	gone      map[model.ExtentID]bool // these wait until a store has a copy again
 	inUse     bool                    // some store has an archive
-	// A store that has made a request has ended the upload before it.
+	// A store that has made a request has ended the upload before it, of that kind of work.
 	requests    uint64
-	lastRequest map[model.NodeID]uint64
+	lastRequest map[problemKey]uint64
 	listings    map[model.NodeID]*listing
 
 	sweeps, lastFull uint64 // the numbers of the last sweep that began, and of the last full one that ended
@@ -53,11 +53,8 @@ type Archiving struct {
 // Next returns a store's task, which may be empty. Expired objects are swept once in a period. A store that is behind only lists.
 func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period time.Duration, now time.Time) (task control.Task) {
 	summary := s.Summary()
-	if a.lastRequest == nil {
-		a.lastRequest, a.listings = map[model.NodeID]uint64{}, map[model.NodeID]*listing{}
-	}
-	a.requests++
-	a.inUse, a.lastRequest[r.Node] = a.inUse || r.Archives, a.requests
+	a.noteRequest(r.Node, archiving)
+	a.inUse = a.inUse || r.Archives
 	a.leases.release(r.Node, summary.View, now)
 	own := a.listings[r.Node]
 	if own == nil || own.run != r.Run {
@@ -91,6 +88,19 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 		}
 	}
 	return task
+}
+
+func (a *Archiving) noteRequest(node model.NodeID, work string) {
+	if a.lastRequest == nil {
+		a.lastRequest, a.listings = map[problemKey]uint64{}, map[model.NodeID]*listing{}
+	}
+	a.requests++
+	a.lastRequest[problemKey{node, work}] = a.requests
+}
+
+// mayBeUploading reports whether an upload that a store began before so many requests may be under way.
+func (a *Archiving) mayBeUploading(node model.NodeID, requests uint64) bool {
+	return min(a.lastRequest[problemKey{node, archiving}], a.lastRequest[problemKey{node, erasing}]) <= requests
 }
 
 func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period time.Duration, now time.Time) *control.Sweep {
@@ -229,6 +239,19 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 		task.Stores = l.storesOf(*task.Upload)
 	}
 	return &task, nil
+}
+
+// BeginUpload answers control.BeginUpload. Only a process that has found the archive whole may, while its own uploads work.
+func (l *Leader) BeginUpload(_ context.Context, r *control.DraftUpload) (*control.None, error) {
+	l.mu.Lock()
+	own := l.archiving.listings[r.Node]
+	trusted := own != nil && own.run == r.Run && own.compared && !l.shortfall().behind[r.Node] && l.problems[problemKey{r.Node, archiving}].Problem == ""
+	l.mu.Unlock()
+	if !trusted || r.Archive != l.State.Summary().Archive {
+		return nil, control.ErrTaskOver
+	}
+	_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Uploading: &r.Draft, Store: r.Node}})
+	return &control.None{}, err
 }
 
 // noteUploading lets any later leader know of an upload, whatever becomes of its store.

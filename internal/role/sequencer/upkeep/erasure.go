@@ -166,7 +166,7 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 		case !n.HasFiles() && vitals(n.ID).Stored == 0:
 		case !answered || slices.ContainsFunc(left, suspect):
 			return "waiting for the store " + n.Addr + " to delete its old copies, and to search the files that the state does not know"
-		case n.Roles.Has(model.Store) && archiving.lastRequest[n.ID] <= e.afterRequest:
+		case n.Roles.Has(model.Store) && archiving.mayBeUploading(n.ID, e.afterRequest):
 			return "waiting for the store " + n.Addr + " to end its upload"
 		}
 	}
@@ -190,9 +190,12 @@ func (e *Erasure) due(summary *state.Summary) uint64 {
 
 // NextErasure answers control.NextErasure.
 func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*control.Task, error) {
+	l.mu.Lock()
+	l.archiving.noteRequest(r.Node, erasing)
+	l.mu.Unlock()
 	l.drafting.Lock()
 	defer l.drafting.Unlock()
-	if err := l.abandon(Unwritten(l.State.Summary().Drafts, r.Node, true)...); err != nil || !l.admit(r, "erase") {
+	if err := l.abandon(Unwritten(l.State.Summary().Drafts, r.Node, true)...); err != nil || !l.admit(r, erasing) {
 		return &control.Task{}, err
 	}
 	if outdated := l.orphans.Outdated(l.State); outdated != nil {

@@ -65,7 +65,7 @@ type Leader struct {
 	losses    losses
 }
 
-const rewriting, archiving = "rewrite", "archive"
+const rewriting, erasing, archiving = "rewrite", "erase", "archive"
 
 type problemKey struct {
 	node model.NodeID

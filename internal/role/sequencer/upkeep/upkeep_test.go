@@ -134,6 +134,25 @@ func noVitals(model.NodeID) (none control.Vitals) { return none }
 
 func cleared(model.NodeID) control.Vitals { return control.Vitals{IngestCleared: 1} }
 
+func TestAnErasureWaitsForAStoreThatMayBeUploadingAPatch(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.apply(state.Command{Upgrade: model.NewestVersion})
+	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.AllRoles}}})
+	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
+	var erasure Erasure
+	var archives Archiving
+	step := func(work string) uint64 {
+		erasure.Reported(1, 1, nil, nil)
+		archives.noteRequest(1, work)
+		return erasure.Step(w, &archives, new(Orphans), cleared, 0)
+	}
+	require.Zero(t, step(erasing)+step(archiving)+step(archiving))
+	require.Contains(t, erasure.waiting, "to end its upload")
+	require.EqualValues(t, 1, step(erasing))
+}
+
 func TestAnErasureWaitsForBytesThatWereNeverClaimed(t *testing.T) {
 	w := &window{tb: t, dir: t.TempDir()}
 	w.open()
@@ -147,6 +166,7 @@ func TestAnErasureWaitsForBytesThatWereNeverClaimed(t *testing.T) {
 	var archiving Archiving
 	step := func(open ...model.ExtentID) uint64 {
 		erasure.Reported(1, 1, nil, open)
+		archiving.noteRequest(1, erasing)
 		archiving.Next(w, &control.TaskRequest{Node: 1}, false, time.Hour, time.Unix(1.8e9, 0))
 		return erasure.Step(w, &archiving, new(Orphans), cleared, 0)
 	}
@@ -210,6 +230,7 @@ func TestAnErasureIsRevocableUntilEveryDoubtfulUploadIsPlugged(t *testing.T) {
 		for range 4 {
 			for _, store := range storeIDs[:2] {
 				erasure.Reported(store, 1, nil, nil)
+				archiving.noteRequest(store, erasing)
 				if sweep := archiving.Next(w, &control.TaskRequest{Node: store, Archive: archiveID}, false, time.Hour, time.Unix(1.8e9, 0)).Sweep; sweep != nil {
 					plugged, archiving.listings[store].compared = sweep.Doubted, true
 					archiving.Swept(sweep)

@@ -41,6 +41,32 @@ func (r *Rewriter) upload(ctx context.Context, task *control.Task) (doubted bool
 	return r.Archive.Upload(bucket.WithPermit(ctx, r.permit(s)), s, file)
 }
 
+// uploadDraft reports whether it has put a draft straight into the archive, and then says so in the outcome.
+func (r *Rewriter) uploadDraft(ctx context.Context, request *control.TaskRequest, draft *model.Segment, file []byte, outcome *control.Outcome) bool {
+	if request.Archive == 0 || r.samePlace(ctx, true) != nil {
+		return false
+	}
+	var doubted bool
+	_, err := control.CallOrGiveUp(ctx, r.Control, control.BeginUpload, &control.DraftUpload{TaskRequest: *request, Draft: draft.Name()})
+	if err == nil {
+		doubted, err = r.Archive.Upload(bucket.WithPermit(ctx, r.permit(draft)), draft, file)
+	}
+	if err != nil {
+		r.Log.Debug("a patched segment goes to the stores first", "extent", draft.ID, "cause", err)
+		r.settle(ctx, draft, doubted)
+		return false
+	}
+	outcome.Uploaded, outcome.Doubted = draft, doubted
+	return true
+}
+
+// settle takes an upload that has failed.
+func (r *Rewriter) settle(ctx context.Context, s *model.Segment, doubted bool) {
+	if !doubted && r.Control.View().Reached(model.Version6) {
+		_, _ = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, &control.Outcome{Node: r.Self, Settled: s}) // or else it stays in doubt
+	}
+}
+
 // permit lets a segment's bytes out only while the leader has just said that it is in use. This process
 // may be paused at any point, and wake when the segment has been erased and the store removed.
 func (r *Rewriter) permit(s *model.Segment) func(context.Context) error {
@@ -64,6 +90,8 @@ func (r *Rewriter) samePlace(ctx context.Context, renew bool) error {
 	if r.SamePlace == nil {
 		return nil
 	}
+	r.stamping.Lock() // the others would find another stamp than they are asked for
+	defer r.stamping.Unlock()
 	return r.SamePlace(ctx, renew)
 }
 

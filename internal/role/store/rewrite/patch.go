@@ -16,7 +16,7 @@ import (
 const patchReads, patchReadBytes = 8, 1 << 20
 
 // patch is write for a draft that differs from the file it replaces in a few blocks. It reports false if a walk must do it, which alone finds what is lost.
-func (r *Rewriter) patch(ctx context.Context, task *control.Task) (written *model.Segment, done bool, _ error) {
+func (r *Rewriter) patch(ctx context.Context, task *control.Task, upload uploader) (written *model.Segment, done bool, _ error) {
 	old, draft := task.Patch, *task.Write
 	p, err := r.findEdits(ctx, task, &draft)
 	if err != nil {
@@ -41,7 +41,15 @@ func (r *Rewriter) patch(ctx context.Context, task *control.Task) (written *mode
 	if err != nil {
 		return nil, false, nil
 	}
+	if old.Archived && carriesNoMore(&draft, old) && upload(&draft, file) {
+		return nil, true, nil
+	}
 	return &draft, true, r.Keep(draft.ID, file, task.Urgent)
+}
+
+// carriesNoMore reports whether a draft has no event that the old file lacks. An upload may arrive after its draft was given up, and a later erasure goes by the old file.
+func carriesNoMore(draft, old *model.Segment) bool {
+	return draft.Carried == nil || !draft.Carried.Place.Exists() || old.Carried != nil && old.Carried.Place.Exists() && old.Carried.Includes(draft.Carried.SeqRange)
 }
 
 // findEdits fails unless the file has just the events that its row says, and the edits decode to those that were read.

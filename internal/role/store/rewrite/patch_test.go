@@ -68,7 +68,7 @@ func TestAPatchGivesWhatAWalkDoesAndTrustsNoOtherFile(t *testing.T) {
 				return nil
 			})
 		}
-		written, err := r.write(t.Context(), &control.Task{Write: &model.Segment{After: 10, Last: 20, Redactions: 1}, Patch: patch, Redactions: w.Bounds().Redactions})
+		written, err := r.write(t.Context(), &control.Task{Write: &model.Segment{After: 10, Last: 20, Redactions: 1}, Patch: patch, Redactions: w.Bounds().Redactions}, nil)
 		require.NoError(t, err)
 		return append(frames, fmt.Sprint(written.Events, written.FirstMicros, written.LastMicros))
 	}

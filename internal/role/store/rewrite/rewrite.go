@@ -69,15 +69,18 @@ type Rewriter struct {
 	SamePlace func(ctx context.Context, renew bool) error
 
 	// misled is set once a file has not read back, as when a block's link is not its hash. Each is checked from then on.
-	misled  atomic.Bool
-	damage  damage
-	recipes recipes
-	room    memory.Spare // in which files are built
+	misled   atomic.Bool
+	run      uint64 // names this process
+	stamping sync.Mutex
+	damage   damage
+	recipes  recipes
+	room     memory.Spare // in which files are built
 }
 
 // Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
 func (r *Rewriter) Run(ctx context.Context) error {
 	askRecipe.Handle(r.Net, r.recipes.tell)
+	r.run = rand.Uint64()
 	var workers sync.WaitGroup
 	workers.Go(func() { r.work(ctx, "rewriting", control.NextRewrite) })
 	workers.Go(func() { r.work(ctx, "erasing", control.NextErasure) })
@@ -88,15 +91,13 @@ func (r *Rewriter) Run(ctx context.Context) error {
 }
 
 func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[control.TaskRequest, control.Task]) {
-	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes, Archives: r.Archive != nil, Run: rand.Uint64()}
+	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes, Archives: r.Archive != nil, Run: r.run}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := idlePause; wait.Sleep(ctx, pause); {
-		if next == control.NextArchiving {
-			// Until the prefix is known to be this cluster's there is no id. The store then gets no task, but shows that it uploads nothing.
-			access := r.Archive.Access()
-			if request.Archive = access.ID; !access.Pending {
-				request.Problem = cmp.Or(access.Problem, request.Problem)
-			}
+		// Until the prefix is known to be this cluster's there is no id. The store then gets no upload, but shows that it has none under way.
+		access := r.Archive.Access()
+		if request.Archive = access.ID; next == control.NextArchiving && !access.Pending {
+			request.Problem = cmp.Or(access.Problem, request.Problem)
 		}
 		busy, err := r.Do(ctx, next, new(request))
 		if next == control.NextRewrite {
@@ -124,7 +125,7 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 	case err != nil:
 		return false, err
 	case task.Write != nil:
-		outcome.Written, err = r.write(ctx, task)
+		outcome.Written, err = r.write(ctx, task, func(draft *model.Segment, file []byte) bool { return r.uploadDraft(ctx, request, draft, file, outcome) })
 		made, _ := r.recipes.tell(ctx, &task.Write.ID) // most have none
 		outcome.Amended = made != nil && made.Base != 0
 		if err != nil { // another store gets the range while this one pauses
@@ -140,9 +141,7 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 			outcome.Uploaded = task.Upload
 			break
 		}
-		if !outcome.Doubted && r.Control.View().Reached(model.Version6) {
-			_, _ = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, &control.Outcome{Node: r.Self, Settled: task.Upload}) // or else it stays in doubt
-		}
+		r.settle(ctx, task.Upload, outcome.Doubted)
 		if task.NoCopy && errors.Is(err, extent.ErrGone) {
 			outcome.Gone, err = task.Upload.ID, nil
 		}

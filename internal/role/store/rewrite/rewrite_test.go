@@ -54,9 +54,9 @@ func TestABlockWithAFalseHashIsKeptAsItIsOnTheSecondTry(t *testing.T) {
 		return segment.Walk(file, func(ev segment.Event) error { kept = append(kept, string(ev.After)); return nil })
 	}
 	task := &control.Task{Write: &model.Segment{Last: 1}}
-	_, err := r.write(t.Context(), task)
+	_, err := r.write(t.Context(), task, nil)
 	require.ErrorContains(t, err, "other events")
-	_, err = r.write(t.Context(), task)
+	_, err = r.write(t.Context(), task, nil)
 	require.NoError(t, err)
 	require.Equal(t, []string{string(stored.After)}, kept)
 }

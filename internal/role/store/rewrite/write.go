@@ -27,10 +27,13 @@ const (
 	carryTime, retryTime, carryTries = 15 * time.Second, time.Minute, 3
 )
 
-// write makes a draft durable on this store, once its file has decoded to the very events that were read.
-func (r *Rewriter) write(ctx context.Context, task *control.Task) (written *model.Segment, err error) {
+// uploader reports whether it has put a draft's file into the archive.
+type uploader func(draft *model.Segment, file []byte) bool
+
+// write makes a draft durable on this store, once its file has decoded to the very events that were read. It returns nil for one that was uploaded instead.
+func (r *Rewriter) write(ctx context.Context, task *control.Task, upload uploader) (written *model.Segment, err error) {
 	if task.Patch != nil {
-		if written, done, err := r.patch(ctx, task); done {
+		if written, done, err := r.patch(ctx, task, upload); done {
 			return written, err
 		}
 	}

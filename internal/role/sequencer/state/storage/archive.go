@@ -5,6 +5,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
 // A segment's list of uploads is replaced, never edited, because queries hand it out.
@@ -37,8 +38,21 @@ func (m *Machine) useArchive(id uint64) error {
 	return nil
 }
 
+// draftOf returns the index of the draft with a name, or -1.
+func (m *Machine) draftOf(name *model.Segment) int {
+	return slices.IndexFunc(m.Totals.Drafts, func(d ledger.Draft) bool { return d.ID == name.ID && d.History == name.History && d.Last == name.Last })
+}
+
 func (m *Machine) noteUploading(wanted *model.Segment, store model.NodeID) error {
 	s := m.objectAt(wanted)
+	if i := m.draftOf(wanted); i >= 0 && s != nil {
+		// It counts as a retired file's until the draft takes the segment's place, which it may never do.
+		upload := model.Upload{File: wanted.ID, Store: store, History: wanted.History, Erased: m.Totals.Drafts[i].Redactions}
+		if !slices.Contains(s.Uploads, upload) { // the call may be repeated
+			m.changeSegment(s, func() { s.Uploads = append(slices.Clone(s.Uploads), upload) })
+		}
+		return nil
+	}
 	if s == nil || s.ID != wanted.ID || s.Archived {
 		return control.ErrTaskOver
 	}
@@ -53,12 +67,16 @@ func (m *Machine) noteUploaded(c *SegmentChange) error {
 	if c.Store != 0 && m.Reached(model.Version6) { // also if the file was retired meanwhile
 		m.settleUploads([]model.Segment{*c.Uploaded}, c.Store)
 	}
-	s := m.objectAt(c.Uploaded)
+	s, draft := m.objectAt(c.Uploaded), m.draftOf(c.Uploaded)
 	switch {
-	case s == nil || s.ID != c.Uploaded.ID:
+	case s == nil || s.ID != c.Uploaded.ID && draft < 0:
 		return control.ErrTaskOver
 	case c.Archive != m.Totals.Archive:
 		return control.ErrOtherArchive
+	case draft >= 0: // tendDrafts swaps it in
+		m.Totals.Drafts = slices.Clone(m.Totals.Drafts)
+		m.Totals.Drafts[draft].Contents, m.Totals.Drafts[draft].Archived = c.Uploaded.Contents, true
+		return nil
 	}
 	m.dropSegmentExtent(s)
 	m.changeSegment(s, func() { s.Archived = true })
@@ -107,6 +125,6 @@ func (q Queries) Garbage(objects []model.Segment) []model.Segment {
 	defer q.m.Mu.RUnlock()
 	return slices.DeleteFunc(slices.Clone(objects), func(object model.Segment) bool {
 		s := q.m.objectAt(&object)
-		return s != nil && s.ID == object.ID && s.History == object.History
+		return s != nil && s.ID == object.ID && s.History == object.History || q.m.draftOf(&object) >= 0
 	})
 }

@@ -144,11 +144,13 @@ func (m *Machine) tendDrafts() {
 		old := m.segmentEndingAt(d.Last)
 		wanted := (d.Replaces == 0 && d.Last > rewritten) || (old != nil && old.ID == d.Replaces)
 		switch {
-		case !wanted || m.stalled(&d, e):
+		case !wanted || !d.Archived && m.stalled(&d, e):
 			m.abandonDraft(d.ID)
-		case !m.copied(e):
+		case !d.Archived && !m.copied(e):
 		case old != nil:
-			m.removeDraft(d.ID)
+			if m.removeDraft(d.ID); d.Archived {
+				m.deleteExtent(d.ID)
+			}
 			m.dropSegmentExtent(old)
 			d.Uploads = m.retireUploads(old)
 			m.changeSegment(old, func() { *old = d.Segment })
