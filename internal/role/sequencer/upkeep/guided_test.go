@@ -124,3 +124,28 @@ func TestAGuideThatIsMadeLateIsSearchedThoughItsCarrierWasClean(t *testing.T) {
 	require.Len(t, search, 1)
 	require.Equal(t, laden.ID, search[0].ID)
 }
+
+func TestADraftsObjectIsGarbageOnlyOnceTheDraftIsGivenUp(t *testing.T) {
+	w := filledWindow(t, 1, true)
+	old := segmentAfter(w, 0)
+	change := func(c state.SegmentChange) model.Segment { return w.apply(state.Command{Segment: &c}).Segment }
+	upload := func() model.Segment {
+		draft := Replacement(&old, storeIDs[0])
+		draft.Stores = storeIDs
+		s := change(state.SegmentChange{Begin: &draft})
+		change(state.SegmentChange{Uploading: &s, Store: storeIDs[0]})
+		require.Empty(t, w.Garbage([]model.Segment{old, s}))
+		return s
+	}
+	first := upload()
+	change(state.SegmentChange{Abandon: first.ID})
+	second := upload()
+	second.Size = 7
+	change(state.SegmentChange{Uploaded: &second, Store: storeIDs[0], Archive: w.Summary().Archive})
+
+	require.Equal(t, []model.Segment{old, first}, w.Garbage([]model.Segment{old, first, second}))
+	require.Equal(t, []model.Segment{first.Name()}, doubted(w))
+	now := segmentAfter(w, 0)
+	_, onStores := w.Extent(now.ID)
+	require.True(t, now.Archived && now.Size == 7 && !onStores && len(w.Summary().Drafts) == 0)
+}
