@@ -16,8 +16,8 @@ Holding a backlog costs only time. Holding a live host makes it late for every c
 | A host's bytes | Follow | At a queue of |
 |---|---|---|
 | Its own clock, up to its assured pace | Nothing | |
-| **Its own clock, beyond that: *leeway*** | The median edge's median consumer, and full links | 400 ms |
-| Catching up | Also the slowest that a drain heeds | 90 or 200 ms |
+| **Its own clock, beyond that: *leeway*** | The median edge's median consumer | 400 ms |
+| Catching up | Also the slowest that a drain heeds, and any edge's full link | 90 or 200 ms |
 | A flood | The same, undiscounted | 30 ms |
 
 A host's leeway is 8 KiB/s for each account, up to 16 MiB/s or three times its assured pace. That is a bound and no estimate, so it only has to be generous. A stranger with few accounts gains nothing.
@@ -35,7 +35,7 @@ These are from the seeded model, but for the last row, which is one whole node o
 | The lag 300 ms after stores stalled for 0.8 s | 500 to 650 ms | None | The window had taken the stall for a queue, and probed with 1 MiB. It now takes four slow trips in a row |
 | A host of 56 MB/s, with two clients of five that read half as fast | 4.2 s | 19 ms | Leeway |
 
-In the trace of nine nodes, no event now drew on the budget before a zone's cut, and 1 to 6% in the second after it.
+In the trace of nine nodes, no event now drew on the budget just before a zone's cut, and at most 6% in any 200 ms after it.
 
 ## What it costs
 In a true overload the queue stands higher. With hosts that offer 2.5 times what the links carry, the others have 0.5 s where they had 0.16, and 1.0 s at the onset where they had 0.53. A minority that cannot follow the live rate now falls behind, where it used to make large hosts late for everyone.

@@ -43,9 +43,8 @@ func Audience(edges []control.Vitals) (all control.Audience) {
 		all.Delay, quicker = edges[i].Delay, quicker+edges[i].Reading
 	}
 	all.Slip = worstSlip(edges)
-	common := max(all.Delay, link)
-	all.Delay = max(common, model.Slipping(all.Slip))
-	all.Few = all.Delay - common
+	all.Few = max(model.Slipping(all.Slip)-all.Delay, link-all.Delay, 0)
+	all.Delay += all.Few
 	return all
 }
 

@@ -187,6 +187,7 @@ func TestADrainSlowsForAQueueInABusyEdgesLink(t *testing.T) {
 	require.Zero(t, Audience([]control.Vitals{edge}).Delay, "an idle link that is slow is a fault")
 	edge.Output = 2 * heavyOutput
 	require.Equal(t, 200*time.Millisecond, Audience([]control.Vitals{edge}).Delay)
+	require.Equal(t, 200*time.Millisecond, Audience([]control.Vitals{edge}).Few, "a starved machine looks the same, so live hosts do not wait for it")
 }
 
 func TestAnExtentStaysUnavailableWhileItsNewCopiesAreOnlyPlanned(t *testing.T) {
