@@ -123,18 +123,39 @@ func (s *Scanner) CID() *cid.CID {
 	return nil
 }
 
-// usualLink consumes a link to a CBOR block if one comes next. The compiler compares up to eight bytes without a call.
+// usualLink consumes a link to a CBOR block if one comes next.
 func (s *Scanner) usualLink() *[cid.BinarySize]byte {
-	const size = len(CIDHead) + len(cid.CID{})
-	if s.next+size > len(s.block) {
+	if s.Failed() || !BeginsWithCID(s.block[s.next:]) {
 		return nil
 	}
-	item := (*[size]byte)(s.block[s.next:])
-	if item[0] != CIDHead[0] || string(item[1:len(CIDHead)]) != CIDHead[1:] {
-		return nil
+	s.next += CIDSize
+	return (*[cid.BinarySize]byte)(s.block[s.next-cid.BinarySize:])
+}
+
+// CIDSize is the length of a link to a CBOR block.
+const CIDSize = len(CIDHead) + len(cid.CID{})
+
+// BeginsWithCID reports a whole link to a CBOR block. The compiler compares up to eight bytes without a call.
+func BeginsWithCID(data []byte) bool {
+	return len(data) >= CIDSize && data[0] == CIDHead[0] && string(data[1:len(CIDHead)]) == CIDHead[1:]
+}
+
+// ShortUint reads a canonical integer below 65,536, and says how many bytes it takes. That is 0 for anything else.
+func ShortUint(head *[3]byte) (value, width int) { return shortHead(head, majorUint) }
+
+// ShortBytesHead is ShortUint for the length of a byte string.
+func ShortBytesHead(head *[3]byte) (length, width int) { return shortHead(head, majorBytes) }
+
+func shortHead(head *[3]byte, major byte) (argument, width int) {
+	switch info := head[0] - major; {
+	case info < firstSized:
+		return int(info), 1
+	case info == firstSized && head[1] >= firstSized:
+		return int(head[1]), 2
+	case info == firstSized+1 && head[1] != 0:
+		return int(head[1])<<8 | int(head[2]), 3
 	}
-	s.next += size
-	return (*[cid.BinarySize]byte)(item[size-cid.BinarySize:])
+	return 0, 0
 }
 
 // NullableCID reads a link to a CBOR block, or null as nil.

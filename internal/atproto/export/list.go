@@ -69,7 +69,7 @@ func (l *lister) list(c cid.CID, at mst.Position, depth int) error {
 	}
 	_, node, err := l.load(c, at, depth)
 	for i := 0; err == nil && i <= len(node.Entries); i++ {
-		if child := node.Child(i).CID; child != nil {
+		if child := node.Child(i); child != nil {
 			err = l.list(*child, at.Below(&node, i), depth+1)
 		}
 		if err == nil && i < len(node.Entries) && event.ValidPath(node.Entries[i].Key) {

@@ -107,7 +107,7 @@ func (w *walk) visit(c cid.CID, at mst.Position, depth, parent int, check edges)
 		if known {
 			below = edges{left: check.left && i == 0, right: check.right && i == len(node.Entries)}
 		}
-		if child := node.Child(i).CID; child != nil && below != (edges{}) {
+		if child := node.Child(i); child != nil && below != (edges{}) {
 			if err := w.visit(*child, at.Below(&node, i), depth+1, self, below); err != nil {
 				return err
 			}

@@ -30,7 +30,8 @@ type Sum = [sha256.Size]byte
 // Batch collects messages.
 type Batch struct {
 	padded [2][maxBlocks * sha256.BlockSize]byte
-	state  [lanes]Sum
+	ended  [lanes]Sum
+	state  [sha256.Size / 4][lanes]uint32
 
 	messages [][]byte
 	sums     []Sum
@@ -57,18 +58,7 @@ func (b *Batch) Add(message []byte) { b.messages = append(b.messages, message) }
 // Run empties the batch, and returns the sums in order. They are valid until the next Run or Release.
 func (b *Batch) Run() []Sum {
 	b.sums = slices.Grow(b.sums[:0], len(b.messages))[:len(b.messages)]
-	longest := 0
-	for i, message := range b.messages {
-		if blocks := blocksOf(message); (hasLanes || hasPairs) && blocks <= maxBlocks {
-			b.byBlocks[blocks], longest = append(b.byBlocks[blocks], i), max(longest, blocks)
-		} else {
-			b.sums[i] = sha256.Sum256(message)
-		}
-	}
-	b.order = b.order[:0]
-	for blocks := longest; blocks > 0; blocks-- {
-		b.order, b.byBlocks[blocks] = append(b.order, b.byBlocks[blocks]...), b.byBlocks[blocks][:0]
-	}
+	b.sortByBlocks(b.passShort())
 	for left := b.order; len(left) > 0; {
 		taken := 1
 		switch {
@@ -88,19 +78,57 @@ func (b *Batch) Run() []Sum {
 	return b.sums
 }
 
+// passShort hashes the first messages as they come, for as long as each is one block, and returns how many.
+// Sorting those would take half as long as hashing them.
+func (b *Batch) passShort() (done int) {
+	b.sums = slices.Grow(b.sums, lanes)
+	var starts [lanes]*byte
+	var lengths, offsets [lanes]uint32
+	for hasLanes && len(b.messages)-done >= fewestLanes {
+		group := b.messages[done:min(done+lanes, len(b.messages))]
+		for lane := range lanes {
+			message := group[min(lane, len(group)-1)]
+			if len(message) >= sha256.BlockSize-lengthSize {
+				return done
+			}
+			starts[lane], lengths[lane] = unsafe.SliceData(message), uint32(len(message))
+		}
+		compress((*[lanes]Sum)(b.sums[done:done+lanes]), &b.state, &starts, &lengths, &offsets, 1)
+		done += len(group)
+	}
+	return done
+}
+
+// sortByBlocks puts the messages from one on in order, the longest first. It hashes those that gain nothing from company.
+func (b *Batch) sortByBlocks(from int) {
+	longest := 0
+	for i := from; i < len(b.messages); i++ {
+		message := b.messages[i]
+		if blocks := blocksOf(message); (hasLanes || hasPairs) && blocks <= maxBlocks {
+			b.byBlocks[blocks], longest = append(b.byBlocks[blocks], i), max(longest, blocks)
+		} else {
+			b.sums[i] = sha256.Sum256(message)
+		}
+	}
+	b.order = b.order[:0]
+	for blocks := longest; blocks > 0; blocks-- {
+		b.order, b.byBlocks[blocks] = append(b.order, b.byBlocks[blocks]...), b.byBlocks[blocks][:0]
+	}
+}
+
 func blocksOf(message []byte) int { return (len(message)+lengthSize)/sha256.BlockSize + 1 }
 
 // pass hashes a group of messages, of which the first is the longest.
 func (b *Batch) pass(group []int) {
 	var starts [lanes]*byte
-	var lengths [lanes]uint32
+	var lengths, offsets [lanes]uint32
 	for lane := range lanes {
 		message := b.messages[group[min(lane, len(group)-1)]]
 		starts[lane], lengths[lane] = unsafe.SliceData(message), uint32(len(message))
 	}
-	compress(&b.state, &starts, &lengths, uint64(blocksOf(b.messages[group[0]])))
+	compress(&b.ended, &b.state, &starts, &lengths, &offsets, uint64(blocksOf(b.messages[group[0]])))
 	for lane, i := range group {
-		b.sums[i] = b.state[lane]
+		b.sums[i] = b.ended[lane]
 	}
 }
 
@@ -113,6 +141,6 @@ func (b *Batch) pair(first, second int) {
 		padded[copy(padded, message)] = 0x80
 		binary.BigEndian.PutUint64(padded[len(padded)-lengthSize:], 8*uint64(len(message)))
 	}
-	compressPair((*[2]Sum)(b.state[:]), &b.padded, uint64(blocks))
-	b.sums[first], b.sums[second] = b.state[0], b.state[1]
+	compressPair((*[2]Sum)(b.ended[:]), &b.padded, uint64(blocks))
+	b.sums[first], b.sums[second] = b.ended[0], b.ended[1]
 }

@@ -82,3 +82,27 @@ func BenchmarkBatch(b *testing.B) {
 		})
 	}
 }
+
+func TestChainsAgreeWithTheLibrary(t *testing.T) {
+	random, batch := rand.NewChaCha8([32]byte{3}), hashes.NewBatch()
+	sizes := rand.New(random)
+	for round := range 600 {
+		size := func() int { return sizes.IntN(1 + round*4) }
+		all, later := messages(random, round%40, size), messages(random, round%90, size)
+		for _, message := range all {
+			batch.Add(message)
+		}
+		hashed := map[int]int{}
+		batch.Chain(func(number int, sum *hashes.Sum) {
+			require.Equal(t, sha256.Sum256(all[number]), *sum, "round %d, message %d", round, number)
+			hashed[number]++
+			for range min(sizes.IntN(3), len(later)) {
+				batch.Add(later[0])
+				all, later = append(all, later[0]), later[1:]
+			}
+		})
+		for number := range all {
+			require.Equal(t, 1, hashed[number], "round %d, message %d", round, number)
+		}
+	}
+}

@@ -4,10 +4,11 @@
 
 package hashes
 
-// compress pads and hashes a message in each lane, of which the longest has so many blocks. It leaves the sums in state.
+// compress pads a message in each lane, and hashes so many blocks from its offset on. State must be as the call that ended at
+// that offset left it, unless the offset is 0. Sums are right for the messages that have ended.
 //
 //go:noescape
-func compress(state *[16][32]byte, starts *[16]*byte, lengths *[16]uint32, longest uint64)
+func compress(sums *[16][32]byte, state *[8][16]uint32, starts *[16]*byte, lengths *[16]uint32, offsets *[16]uint32, blocks uint64)
 
 // compressPair hashes two padded messages of so many blocks. Each runs while the other waits for its last round.
 //

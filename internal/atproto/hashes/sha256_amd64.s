@@ -98,143 +98,172 @@ DATA bigEndian<>+56(SB)/4, $0x08090a0b
 DATA bigEndian<>+60(SB)/4, $0x0c0d0e0f
 GLOBL bigEndian<>(SB), RODATA|NOPTR, $64
 
-// func compress(state *[16][32]byte, starts *[16]*byte, lengths *[16]uint32, longest uint64)
+// func compress(sums *[16][32]byte, state *[8][16]uint32, starts *[16]*byte, lengths *[16]uint32, offsets *[16]uint32, blocks uint64)
 // Requires: AVX, AVX512BW, AVX512F, AVX512VL
-TEXT ·compress(SB), NOSPLIT, $64-32
-	MOVQ         state+0(FP), AX
-	MOVQ         starts+8(FP), CX
-	MOVQ         lengths+16(FP), DX
-	MOVQ         longest+24(FP), BX
-	SHLQ         $0x06, BX
-	VPBROADCASTD initial<>+0(SB), Z0
+TEXT ·compress(SB), NOSPLIT, $64-48
+	MOVQ         state+8(FP), AX
+	MOVQ         blocks+40(FP), CX
+	MOVQ         starts+16(FP), DX
+	MOVQ         lengths+24(FP), BX
+	MOVQ         offsets+32(FP), SI
+	SHLQ         $0x06, CX
+	MOVL         $0x00000000, DI
+	VPBROADCASTD DI, Z0
+	VPCMPD       $0x00, (SI), Z0, K1
+	VMOVDQU32    (AX), Z0
+	VPBROADCASTD initial<>+0(SB), K1, Z0
 	VMOVDQU32    Z0, (AX)
-	VPBROADCASTD initial<>+4(SB), Z0
+	VMOVDQU32    64(AX), Z0
+	VPBROADCASTD initial<>+4(SB), K1, Z0
 	VMOVDQU32    Z0, 64(AX)
-	VPBROADCASTD initial<>+8(SB), Z0
+	VMOVDQU32    128(AX), Z0
+	VPBROADCASTD initial<>+8(SB), K1, Z0
 	VMOVDQU32    Z0, 128(AX)
-	VPBROADCASTD initial<>+12(SB), Z0
+	VMOVDQU32    192(AX), Z0
+	VPBROADCASTD initial<>+12(SB), K1, Z0
 	VMOVDQU32    Z0, 192(AX)
-	VPBROADCASTD initial<>+16(SB), Z0
+	VMOVDQU32    256(AX), Z0
+	VPBROADCASTD initial<>+16(SB), K1, Z0
 	VMOVDQU32    Z0, 256(AX)
-	VPBROADCASTD initial<>+20(SB), Z0
+	VMOVDQU32    320(AX), Z0
+	VPBROADCASTD initial<>+20(SB), K1, Z0
 	VMOVDQU32    Z0, 320(AX)
-	VPBROADCASTD initial<>+24(SB), Z0
+	VMOVDQU32    384(AX), Z0
+	VPBROADCASTD initial<>+24(SB), K1, Z0
 	VMOVDQU32    Z0, 384(AX)
-	VPBROADCASTD initial<>+28(SB), Z0
+	VMOVDQU32    448(AX), Z0
+	VPBROADCASTD initial<>+28(SB), K1, Z0
 	VMOVDQU32    Z0, 448(AX)
-	XORQ         SI, SI
+	XORQ         DI, DI
 
 block:
-	LEAQ         masks<>+0(SB), DI
-	LEAQ         padding<>+0(SB), R8
-	VMOVDQU32    (DX), Z0
-	VPBROADCASTD SI, Z1
+	LEAQ         masks<>+0(SB), R8
+	LEAQ         padding<>+0(SB), R9
+	VMOVDQU32    (BX), Z0
+	VPSUBD       (SI), Z0, Z0
+	VPBROADCASTD DI, Z1
 	VPSUBD       Z1, Z0, Z0
-	MOVL         $0x00000040, R9
-	VPBROADCASTD R9, Z1
+	MOVL         $0x00000040, R10
+	VPBROADCASTD R10, Z1
 	VPSUBD       Z0, Z1, Z1
-	MOVL         $0x00000000, R9
-	VPBROADCASTD R9, Z2
+	MOVL         $0x00000000, R10
+	VPBROADCASTD R10, Z2
 	VPMAXSD      Z2, Z1, Z1
-	MOVL         $0x00000041, R9
-	VPBROADCASTD R9, Z2
+	MOVL         $0x00000041, R10
+	VPBROADCASTD R10, Z2
 	VPMINSD      Z2, Z1, Z1
 	VMOVDQU32    Z1, (SP)
-	MOVQ         (CX), R9
-	MOVL         (SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z1
-	VMOVDQU8     (R9)(SI*1), K1, Z1
+	MOVL         (SI), R10
+	ADDQ         (DX), R10
+	MOVL         (SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z1
+	VMOVDQU8     (R10)(DI*1), K1, Z1
 	VPSHUFB      bigEndian<>+0(SB), Z1, Z1
-	MOVQ         8(CX), R9
-	MOVL         4(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z2
-	VMOVDQU8     (R9)(SI*1), K1, Z2
+	MOVL         4(SI), R10
+	ADDQ         8(DX), R10
+	MOVL         4(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z2
+	VMOVDQU8     (R10)(DI*1), K1, Z2
 	VPSHUFB      bigEndian<>+0(SB), Z2, Z2
-	MOVQ         16(CX), R9
-	MOVL         8(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z3
-	VMOVDQU8     (R9)(SI*1), K1, Z3
+	MOVL         8(SI), R10
+	ADDQ         16(DX), R10
+	MOVL         8(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z3
+	VMOVDQU8     (R10)(DI*1), K1, Z3
 	VPSHUFB      bigEndian<>+0(SB), Z3, Z3
-	MOVQ         24(CX), R9
-	MOVL         12(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z4
-	VMOVDQU8     (R9)(SI*1), K1, Z4
+	MOVL         12(SI), R10
+	ADDQ         24(DX), R10
+	MOVL         12(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z4
+	VMOVDQU8     (R10)(DI*1), K1, Z4
 	VPSHUFB      bigEndian<>+0(SB), Z4, Z4
-	MOVQ         32(CX), R9
-	MOVL         16(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z5
-	VMOVDQU8     (R9)(SI*1), K1, Z5
+	MOVL         16(SI), R10
+	ADDQ         32(DX), R10
+	MOVL         16(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z5
+	VMOVDQU8     (R10)(DI*1), K1, Z5
 	VPSHUFB      bigEndian<>+0(SB), Z5, Z5
-	MOVQ         40(CX), R9
-	MOVL         20(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z6
-	VMOVDQU8     (R9)(SI*1), K1, Z6
+	MOVL         20(SI), R10
+	ADDQ         40(DX), R10
+	MOVL         20(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z6
+	VMOVDQU8     (R10)(DI*1), K1, Z6
 	VPSHUFB      bigEndian<>+0(SB), Z6, Z6
-	MOVQ         48(CX), R9
-	MOVL         24(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z7
-	VMOVDQU8     (R9)(SI*1), K1, Z7
+	MOVL         24(SI), R10
+	ADDQ         48(DX), R10
+	MOVL         24(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z7
+	VMOVDQU8     (R10)(DI*1), K1, Z7
 	VPSHUFB      bigEndian<>+0(SB), Z7, Z7
-	MOVQ         56(CX), R9
-	MOVL         28(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z8
-	VMOVDQU8     (R9)(SI*1), K1, Z8
+	MOVL         28(SI), R10
+	ADDQ         56(DX), R10
+	MOVL         28(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z8
+	VMOVDQU8     (R10)(DI*1), K1, Z8
 	VPSHUFB      bigEndian<>+0(SB), Z8, Z8
-	MOVQ         64(CX), R9
-	MOVL         32(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z9
-	VMOVDQU8     (R9)(SI*1), K1, Z9
+	MOVL         32(SI), R10
+	ADDQ         64(DX), R10
+	MOVL         32(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z9
+	VMOVDQU8     (R10)(DI*1), K1, Z9
 	VPSHUFB      bigEndian<>+0(SB), Z9, Z9
-	MOVQ         72(CX), R9
-	MOVL         36(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z10
-	VMOVDQU8     (R9)(SI*1), K1, Z10
+	MOVL         36(SI), R10
+	ADDQ         72(DX), R10
+	MOVL         36(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z10
+	VMOVDQU8     (R10)(DI*1), K1, Z10
 	VPSHUFB      bigEndian<>+0(SB), Z10, Z10
-	MOVQ         80(CX), R9
-	MOVL         40(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z11
-	VMOVDQU8     (R9)(SI*1), K1, Z11
+	MOVL         40(SI), R10
+	ADDQ         80(DX), R10
+	MOVL         40(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z11
+	VMOVDQU8     (R10)(DI*1), K1, Z11
 	VPSHUFB      bigEndian<>+0(SB), Z11, Z11
-	MOVQ         88(CX), R9
-	MOVL         44(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z12
-	VMOVDQU8     (R9)(SI*1), K1, Z12
+	MOVL         44(SI), R10
+	ADDQ         88(DX), R10
+	MOVL         44(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z12
+	VMOVDQU8     (R10)(DI*1), K1, Z12
 	VPSHUFB      bigEndian<>+0(SB), Z12, Z12
-	MOVQ         96(CX), R9
-	MOVL         48(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z13
-	VMOVDQU8     (R9)(SI*1), K1, Z13
+	MOVL         48(SI), R10
+	ADDQ         96(DX), R10
+	MOVL         48(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z13
+	VMOVDQU8     (R10)(DI*1), K1, Z13
 	VPSHUFB      bigEndian<>+0(SB), Z13, Z13
-	MOVQ         104(CX), R9
-	MOVL         52(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z14
-	VMOVDQU8     (R9)(SI*1), K1, Z14
+	MOVL         52(SI), R10
+	ADDQ         104(DX), R10
+	MOVL         52(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z14
+	VMOVDQU8     (R10)(DI*1), K1, Z14
 	VPSHUFB      bigEndian<>+0(SB), Z14, Z14
-	MOVQ         112(CX), R9
-	MOVL         56(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z15
-	VMOVDQU8     (R9)(SI*1), K1, Z15
+	MOVL         56(SI), R10
+	ADDQ         112(DX), R10
+	MOVL         56(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z15
+	VMOVDQU8     (R10)(DI*1), K1, Z15
 	VPSHUFB      bigEndian<>+0(SB), Z15, Z15
-	MOVQ         120(CX), R9
-	MOVL         60(SP), R10
-	KMOVQ        (DI)(R10*8), K1
-	VMOVDQU8     (R8)(R10*1), Z16
-	VMOVDQU8     (R9)(SI*1), K1, Z16
+	MOVL         60(SI), R10
+	ADDQ         120(DX), R10
+	MOVL         60(SP), R11
+	KMOVQ        (R8)(R11*8), K1
+	VMOVDQU8     (R9)(R11*1), Z16
+	VMOVDQU8     (R10)(DI*1), K1, Z16
 	VPSHUFB      bigEndian<>+0(SB), Z16, Z16
 	VPUNPCKLDQ   Z2, Z1, Z17
 	VPUNPCKHDQ   Z2, Z1, Z1
@@ -300,9 +329,9 @@ block:
 	VSHUFI32X4   $0xdd, Z8, Z2, Z2
 	VSHUFI32X4   $0x88, Z9, Z1, Z8
 	VSHUFI32X4   $0xdd, Z9, Z1, Z1
-	VPSLLD       $0x03, (DX), Z9
-	MOVL         $0x00000038, DI
-	VPBROADCASTD DI, Z18
+	VPSLLD       $0x03, (BX), Z9
+	MOVL         $0x00000038, R8
+	VPBROADCASTD R8, Z18
 	VPCMPD       $0x01, Z18, Z0, K1
 	VMOVDQA32    Z9, K1, Z1
 	VMOVDQU32    (AX), Z0
@@ -2059,10 +2088,11 @@ block:
 	VPADDD       Z1, Z0, Z0
 
 	// A lane whose message has ended keeps its state.
-	MOVL         $0xfffffff8, DI
-	VPBROADCASTD DI, Z1
-	VMOVDQU32    (DX), Z2
-	VPBROADCASTD SI, Z3
+	MOVL         $0xfffffff8, R8
+	VPBROADCASTD R8, Z1
+	VMOVDQU32    (BX), Z2
+	VPSUBD       (SI), Z2, Z2
+	VPBROADCASTD DI, Z3
 	VPSUBD       Z3, Z2, Z2
 	VPCMPD       $0x05, Z1, Z2, K1
 	VPADDD       (AX), Z0, Z0
@@ -2081,9 +2111,10 @@ block:
 	VMOVDQU32    Z22, K1, 384(AX)
 	VPADDD       448(AX), Z23, Z23
 	VMOVDQU32    Z23, K1, 448(AX)
-	ADDQ         $0x40, SI
-	CMPQ         SI, BX
+	ADDQ         $0x40, DI
+	CMPQ         DI, CX
 	JB           block
+	MOVQ         sums+0(FP), CX
 	VMOVDQU32    (AX), Z0
 	VPSHUFB      bigEndian<>+0(SB), Z0, Z0
 	VMOVDQU32    64(AX), Z1
@@ -2164,22 +2195,22 @@ block:
 	VSHUFI32X4   $0xdd, Z1, Z8, Z1
 	VSHUFI32X4   $0x88, Z0, Z9, Z8
 	VSHUFI32X4   $0xdd, Z0, Z9, Z0
-	VMOVDQU32    Y4, (AX)
-	VMOVDQU32    Y15, 32(AX)
-	VMOVDQU32    Y13, 64(AX)
-	VMOVDQU32    Y16, 96(AX)
-	VMOVDQU32    Y12, 128(AX)
-	VMOVDQU32    Y10, 160(AX)
-	VMOVDQU32    Y7, 192(AX)
-	VMOVDQU32    Y8, 224(AX)
-	VMOVDQU32    Y6, 256(AX)
-	VMOVDQU32    Y14, 288(AX)
-	VMOVDQU32    Y11, 320(AX)
-	VMOVDQU32    Y3, 352(AX)
-	VMOVDQU32    Y2, 384(AX)
-	VMOVDQU32    Y1, 416(AX)
-	VMOVDQU32    Y5, 448(AX)
-	VMOVDQU32    Y0, 480(AX)
+	VMOVDQU32    Y4, (CX)
+	VMOVDQU32    Y15, 32(CX)
+	VMOVDQU32    Y13, 64(CX)
+	VMOVDQU32    Y16, 96(CX)
+	VMOVDQU32    Y12, 128(CX)
+	VMOVDQU32    Y10, 160(CX)
+	VMOVDQU32    Y7, 192(CX)
+	VMOVDQU32    Y8, 224(CX)
+	VMOVDQU32    Y6, 256(CX)
+	VMOVDQU32    Y14, 288(CX)
+	VMOVDQU32    Y11, 320(CX)
+	VMOVDQU32    Y3, 352(CX)
+	VMOVDQU32    Y2, 384(CX)
+	VMOVDQU32    Y1, 416(CX)
+	VMOVDQU32    Y5, 448(CX)
+	VMOVDQU32    Y0, 480(CX)
 	VZEROUPPER
 	RET
 

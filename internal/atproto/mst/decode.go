@@ -11,75 +11,38 @@ import (
 	"driftwood.example/driftwood/internal/atproto/hashes"
 )
 
-// Decoder decodes nodes into memory that it reuses after Reset.
-type Decoder struct {
-	entries   []Entry
-	keys      []byte
-	unchecked []readNode
-}
-
-// readNode is a node whose keys have yet to be hashed.
-type readNode struct {
-	block   []byte
-	entries []Entry
-	height  int
-}
-
-// Reset invalidates the nodes decoded so far, and lets go of their blocks.
-func (d *Decoder) Reset() {
-	clear(d.entries)
-	d.forgetUnchecked()
-	d.entries, d.keys = d.entries[:0], d.keys[:0]
-}
-
-// Decode reads a node and checks every rule that holds for it at its position.
-// The node points into the block.
-func (d *Decoder) Decode(block []byte, at Position) (Node, error) {
-	node, err := d.read(block, at)
+// read decodes a node, and checks every rule that holds for it at its position but the heights of its keys.
+func (m *memory) read(n *node, block []byte, at Position) error {
+	n.block = m.keep(block)
+	err := m.parse(n)
 	if err == nil {
-		err = d.checkHeights()
-	}
-	return node, err
-}
-
-// read is Decode, but leaves the heights of the keys to checkHeights.
-func (d *Decoder) read(block []byte, at Position) (Node, error) {
-	node, err := d.parse(block)
-	if err == nil {
-		err = node.place(at)
+		err = m.place(n, at)
 	}
 	if err != nil {
-		return Node{}, invalid(block, err)
-	}
-	d.unchecked = append(d.unchecked, readNode{block, node.Entries, node.Height})
-	return node, nil
-}
-
-// checkHeights hashes together the keys of all the nodes read since it was last called.
-func (d *Decoder) checkHeights() error {
-	defer d.forgetUnchecked()
-	batch := hashes.NewBatch()
-	defer batch.Release()
-	for _, node := range d.unchecked {
-		for i := range node.entries {
-			batch.Add(node.entries[i].Key)
-		}
-	}
-	sums := batch.Run()
-	for _, node := range d.unchecked {
-		for i := range node.entries {
-			if heightOf(&sums[i]) != node.height {
-				return invalid(node.block, errHeight)
-			}
-		}
-		sums = sums[len(node.entries):]
+		return invalid(block, err)
 	}
 	return nil
 }
 
-func (d *Decoder) forgetUnchecked() {
-	clear(d.unchecked)
-	d.unchecked = d.unchecked[:0]
+// checkHeights hashes together the keys of nodes that have just been read.
+func (m *memory) checkHeights(nodes []*node) error {
+	batch := hashes.NewBatch()
+	defer batch.Release()
+	for _, n := range nodes {
+		for _, e := range n.entries {
+			batch.Add(m.at(e.key))
+		}
+	}
+	sums := batch.Run()
+	for _, n := range nodes {
+		for i := range n.entries {
+			if heightOf(&sums[i]) != n.height {
+				return invalid(m.at(n.block), errHeight)
+			}
+		}
+		sums = sums[len(n.entries):]
+	}
+	return nil
 }
 
 func invalid(block []byte, why error) error {
@@ -98,46 +61,79 @@ var (
 	errSuperfluous = errors.New("a node without entries is a leaf or the root")
 )
 
-func (d *Decoder) parse(block []byte) (Node, error) {
+// parse keeps its place in a variable, since a cbor.Scanner's calls would take most of its time.
+func (m *memory) parse(n *node) error {
+	block, base := m.at(n.block), n.block.from
 	s := cbor.NewScanner(block)
 	s.Expect(encodedEntries)
 	count := s.Array()
 	if count > MaxEntries {
-		return Node{}, errWidth
+		return errWidth
 	}
 	// One spare entry lets an insertion stay in place without touching the next node.
-	first := len(d.entries)
-	d.entries = slices.Grow(d.entries, count+1)[:first+count+1]
-	entries, keys := d.entries[first:first+count:first+count+1], d.keys
+	first := len(m.entries)
+	m.entries = slices.Grow(m.entries, count+1)[:first+count+1]
+	entries, text, at := m.entries[first:first+count:first+count+1], m.text, s.Offset()
 	var key []byte
 	for i := range entries {
-		s.Expect(encodedKey)
-		suffix := s.Bytes()
-		s.Expect(encodedPrefix)
-		shared := s.Uint()
-		s.Expect(encodedRight)
-		right, rightEnd := s.NullableCID(), s.Offset()
-		s.Expect(encodedValue)
-		value := s.Link()
-		if s.Failed() {
-			return Node{}, errEncoding
+		// An entry goes on for longer than this after its start, and after its key.
+		const ahead = 8
+		if at+ahead > len(block) || block[at] != encodedKey[0] || string(block[at+1:at+len(encodedKey)]) != encodedKey[1:] {
+			return errEncoding
 		}
-		if err := checkKey(key, shared, suffix); err != nil {
-			return Node{}, err
+		size, width := cbor.ShortBytesHead((*[3]byte)(block[at+len(encodedKey):]))
+		if at += len(encodedKey) + width + size; width == 0 || at+ahead > len(block) {
+			return errEncoding
 		}
-		start := len(keys)
-		keys = append(append(keys, key[:shared]...), suffix...)
-		key = keys[start:]
+		suffix, after := block[at-size:at], (*[ahead]byte)(block[at:])
+		shared, width := cbor.ShortUint((*[3]byte)(after[len(encodedPrefix):]))
+		if string(after[:len(encodedPrefix)]) != encodedPrefix || width == 0 {
+			return errEncoding
+		}
 		e := &entries[i]
-		e.Key, e.Value, e.Right, e.rightEnd = key, value, Subtree{CID: right}, rightEnd
+		if e.right, at = linkAfter(encodedRight, block, at+len(encodedPrefix)+width, base); !follows(encodedValue, block, at) {
+			return errEncoding
+		}
+		at += len(encodedValue)
+		size, width = cid.BinarySize, cbor.CIDSize
+		if !cbor.BeginsWithCID(block[at:]) {
+			s := cbor.NewScanner(block[at:])
+			size = len(s.Link())
+			if width = s.Offset(); s.Failed() {
+				return errEncoding
+			}
+		}
+		at += width
+		if err := checkKey(key, shared, suffix); err != nil {
+			return err
+		}
+		start := len(text)
+		text = append(append(text, key[:shared]...), suffix...)
+		key = text[start:]
+		e.key, e.value = span{uint32(start), uint32(len(text))}, span{base + uint32(at-size), base + uint32(at)}
 	}
-	d.keys = keys
-	s.Expect(encodedLeft)
-	left := s.NullableCID()
-	if !s.Done() {
-		return Node{}, errEncoding
+	m.text, n.entries = text, entries
+	if n.left, at = linkAfter(encodedLeft, block, at, base); at != len(block) {
+		return errEncoding
 	}
-	return Node{Left: Subtree{CID: left}, Entries: entries, block: block}, nil
+	return nil
+}
+
+// follows reports whether a field's name of one letter comes at an offset, and something after it.
+func follows(name string, block []byte, at int) bool {
+	return at+len(name) < len(block) && block[at] == name[0] && block[at+1] == name[1]
+}
+
+// linkAfter reads a field with a child or null. It returns the offset of its end, or else one past the block's.
+func linkAfter(name string, block []byte, at int, base uint32) (child, int) {
+	if follows(name, block, at) {
+		if at += len(name); block[at] == cbor.Null[0] {
+			return child{}, at + len(cbor.Null)
+		} else if cbor.BeginsWithCID(block[at:]) {
+			return child{cid: base + uint32(at+len(cbor.CIDHead))}, at + cbor.CIDSize
+		}
+	}
+	return child{}, len(block) + 1
 }
 
 // checkKey judges a key given as a prefix of the one before it and a suffix.
@@ -160,26 +156,26 @@ func checkKey(previous []byte, shared int, suffix []byte) error {
 }
 
 // place sets the node's height and checks it against its position.
-func (n *Node) place(at Position) error {
-	n.Height = at.height
-	if n.Height == anyHeight && len(n.Entries) > 0 {
-		n.Height = KeyHeight(n.Entries[0].Key)
+func (m *memory) place(n *node, at Position) error {
+	n.height = at.height
+	if n.height == anyHeight && len(n.entries) > 0 {
+		n.height = KeyHeight(m.at(n.entries[0].key))
 	}
-	hasChild := !n.Left.isEmpty()
-	for i := range n.Entries {
-		hasChild = hasChild || !n.Entries[i].Right.isEmpty()
+	hasChild := !n.left.isEmpty()
+	if n.height == 0 {
+		hasChild = hasChild || slices.ContainsFunc(n.entries, func(e entry) bool { return !e.right.isEmpty() })
 	}
 	switch {
-	case hasChild && n.Height == 0:
+	case hasChild && n.height == 0:
 		return errBelowLeaf
-	case len(n.Entries) == 0:
+	case len(n.entries) == 0:
 		// Only the root of the empty tree and a pass-through level have no entries.
 		if isRoot := at.height == anyHeight; isRoot == hasChild {
 			return errSuperfluous
 		}
-		n.Height = max(n.Height, 0)
-	case bytes.Compare(n.Entries[0].Key, at.after) <= 0,
-		at.before != nil && bytes.Compare(n.Entries[len(n.Entries)-1].Key, at.before) >= 0:
+		n.height = max(n.height, 0)
+	case bytes.Compare(m.at(n.entries[0].key), at.after) <= 0,
+		at.before != nil && bytes.Compare(m.at(n.entries[len(n.entries)-1].key), at.before) >= 0:
 		return errRange
 	}
 	return nil

@@ -8,16 +8,17 @@ var SharedPrefix = sharedPrefix
 func (t *Tree) Encode() map[cid.CID][]byte {
 	t.Root()
 	blocks := map[cid.CID][]byte{}
-	var collect func(*Subtree)
-	collect = func(s *Subtree) {
-		if s.node == nil {
+	var collect func(child)
+	collect = func(c child) {
+		n := t.node(c)
+		if n == nil {
 			return
 		}
-		blocks[*s.CID] = s.node.appendTo(nil)
-		for i := range len(s.node.Entries) + 1 {
-			collect(s.node.Child(i))
+		blocks[*t.cid(c)] = t.encode(nil, n)
+		for i := range len(n.entries) + 1 {
+			collect(*n.child(i))
 		}
 	}
-	collect(t.top())
+	collect(*t.top())
 	return blocks
 }

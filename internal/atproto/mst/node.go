@@ -8,10 +8,12 @@
 package mst
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -43,40 +45,105 @@ const (
 	encodedLeft    = "\x61l"
 )
 
-// Subtree is the place of a child in its parent. The zero value is empty.
-type Subtree struct {
-	// CID is nil once the subtree has been edited.
-	CID *cid.CID
-	// node is nil unless a Tree has loaded or made it.
-	node *Node
+// span is a stretch of a memory's text.
+type span struct{ from, to uint32 }
+
+// child is the place of a subtree in its parent. The zero value is empty.
+type child struct {
+	// cid is where the text has its CID, which is stale while its node is edited. It is 0 for a new node until that is hashed.
+	cid uint32
+	// node is its number from 1, or 0 unless a Tree has loaded or made it.
+	node uint32
 }
 
-func (s Subtree) isEmpty() bool { return s == Subtree{} }
+func (c child) isEmpty() bool { return c == child{} }
 
-// Entry is a key, its record, and the subtree of the keys that follow it.
-type Entry struct {
-	Key   []byte
-	Value cid.Link
-	Right Subtree
-
-	rightEnd int // the offset in the node's block just past the link to Right
+// entry is a key, its record, and the subtree of the keys that follow it.
+type entry struct {
+	key, value span
+	right      child
 }
 
-// Node is one decoded block of a tree.
-type Node struct {
-	Height  int
-	Left    Subtree
-	Entries []Entry
+type node struct {
+	height  int
+	left    child
+	entries []entry
 
-	block []byte // that it was decoded from; nil once more than a child's CID has changed
+	block  span // that it was decoded from, where its children's CIDs are; zero once more than those has changed
+	edited bool // since it was last hashed
 }
 
-// Child returns the subtree before entry i, or after the last entry.
-func (n *Node) Child(i int) *Subtree {
+// child returns the subtree before entry i, or after the last entry.
+func (n *node) child(i int) *child {
 	if i == 0 {
-		return &n.Left
+		return &n.left
 	}
-	return &n.Entries[i-1].Right
+	return &n.entries[i-1].right
+}
+
+// memory has the bytes of many nodes in one text, and refers to them by offsets.
+// So entries are small, and neither the collector nor a reset has to visit them.
+type memory struct {
+	text    []byte
+	entries []entry
+	nodes   []*node // those beyond its length are spare
+}
+
+func (m *memory) reset() { m.text, m.entries, m.nodes = m.text[:0], m.entries[:0], m.nodes[:0] }
+
+func (m *memory) at(s span) []byte { return m.text[s.from:s.to:s.to] }
+
+func (m *memory) keep(data []byte) span {
+	if len(m.text) == 0 {
+		m.text = append(m.text, 0) // so that nothing is at 0
+	}
+	from := len(m.text)
+	m.text = append(m.text, data...)
+	return span{uint32(from), uint32(len(m.text))}
+}
+
+// cid returns nil for an empty subtree.
+func (m *memory) cid(c child) *cid.CID {
+	if c.cid == 0 {
+		return nil
+	}
+	return (*cid.CID)(m.text[c.cid:])
+}
+
+// node returns nil for a subtree that is empty or absent.
+func (m *memory) node(c child) *node {
+	if c.node == 0 {
+		return nil
+	}
+	return m.nodes[c.node-1]
+}
+
+// newNode gives a subtree a node without entries.
+func (m *memory) newNode(c *child) *node {
+	count := len(m.nodes) + 1
+	m.nodes, c.node = slices.Grow(m.nodes, 1)[:count], uint32(count)
+	if m.nodes[count-1] == nil {
+		m.nodes[count-1] = new(node)
+	}
+	*m.nodes[count-1] = node{}
+	return m.nodes[count-1]
+}
+
+// search returns the first entry whose key is not less, and whether that is equal.
+func (m *memory) search(n *node, key []byte) (int, bool) {
+	low, high := 0, len(n.entries)
+	for low < high {
+		middle := (low + high) / 2
+		switch order := bytes.Compare(m.at(n.entries[middle].key), key); {
+		case order < 0:
+			low = middle + 1
+		case order > 0:
+			high = middle
+		default:
+			return middle, true
+		}
+	}
+	return low, false
 }
 
 // Position is what a node's ancestors demand of it.
@@ -90,14 +157,14 @@ var RootPosition = Position{height: anyHeight}
 
 const anyHeight = -1
 
-// Below returns the position of child i of the node n, which is at p.
-func (p Position) Below(n *Node, i int) Position {
-	p.height = n.Height - 1
+// below returns the position of child i of the node n, which is at p.
+func (m *memory) below(p Position, n *node, i int) Position {
+	p.height = n.height - 1
 	if i > 0 {
-		p.after = n.Entries[i-1].Key
+		p.after = m.at(n.entries[i-1].key)
 	}
-	if i < len(n.Entries) {
-		p.before = n.Entries[i].Key
+	if i < len(n.entries) {
+		p.before = m.at(n.entries[i].key)
 	}
 	return p
 }
@@ -106,52 +173,27 @@ func (p Position) Below(n *Node, i int) Position {
 func KeyHeight(key []byte) int { return heightOf(new(sha256.Sum256(key))) }
 
 func heightOf(digest *hashes.Sum) int {
-	zeros := 0
-	for rest := digest[:]; len(rest) > 0; rest = rest[8:] {
-		word := binary.BigEndian.Uint64(rest)
-		zeros += bits.LeadingZeros64(word)
-		if word != 0 {
-			break
-		}
+	at := 0
+	for at < len(digest)-8 && binary.BigEndian.Uint64(digest[at:]) == 0 {
+		at += 8
 	}
-	return zeros / 2
+	return (8*at + bits.LeadingZeros64(binary.BigEndian.Uint64(digest[at:]))) / 2
 }
 
-// appendTo appends the node's encoding. Every child must have its CID.
-func (n *Node) appendTo(dst []byte) []byte {
-	if n.block == nil {
-		return n.encode(dst)
-	}
-	// Only canonical blocks are decoded, so this one needs just its children's new CIDs.
-	dst = append(dst, n.block...)
-	block := dst[len(dst)-len(n.block):]
-	n.Left.patch(block)
-	for i := range n.Entries {
-		n.Entries[i].Right.patch(block[:n.Entries[i].rightEnd])
-	}
-	return dst
-}
-
-// patch writes the CID of a subtree that may have been edited into the link that ends an encoding.
-func (s *Subtree) patch(encoded []byte) {
-	if s.node != nil {
-		*(*cid.CID)(encoded[len(encoded)-len(s.CID):]) = *s.CID
-	}
-}
-
-func (n *Node) encode(dst []byte) []byte {
-	dst = cbor.AppendArray(append(dst, encodedEntries...), len(n.Entries))
+// encode appends a node's encoding. Every child must have its CID.
+func (m *memory) encode(dst []byte, n *node) []byte {
+	dst = cbor.AppendArray(append(dst, encodedEntries...), len(n.entries))
 	var previous []byte
-	for i := range n.Entries {
-		entry := &n.Entries[i]
-		shared := sharedPrefix(previous, entry.Key)
-		dst = cbor.AppendBytes(append(dst, encodedKey...), entry.Key[shared:])
+	for _, e := range n.entries {
+		key := m.at(e.key)
+		shared := sharedPrefix(previous, key)
+		dst = cbor.AppendBytes(append(dst, encodedKey...), key[shared:])
 		dst = cbor.AppendInt(append(dst, encodedPrefix...), int64(shared))
-		dst = cbor.AppendCID(append(dst, encodedRight...), entry.Right.CID)
-		dst = cbor.AppendLink(append(dst, encodedValue...), entry.Value)
-		previous = entry.Key
+		dst = cbor.AppendCID(append(dst, encodedRight...), m.cid(e.right))
+		dst = cbor.AppendLink(append(dst, encodedValue...), m.at(e.value))
+		previous = key
 	}
-	return cbor.AppendCID(append(dst, encodedLeft...), n.Left.CID)
+	return cbor.AppendCID(append(dst, encodedLeft...), m.cid(n.left))
 }
 
 func sharedPrefix(a, b []byte) int {

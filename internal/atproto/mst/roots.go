@@ -16,79 +16,96 @@ func (t *Tree) Root() cid.CID {
 	if top.isEmpty() {
 		return EmptyRoot
 	}
-	if top.CID == nil {
+	if t.isEdited(*top) {
 		HashAll([]*Tree{t})
 	}
-	return *top.CID
+	return *t.cid(*top)
 }
 
 // top passes over the levels without entries.
-func (t *Tree) top() *Subtree {
+func (t *Tree) top() *child {
 	top := &t.root
-	for top.node != nil && len(top.node.Entries) == 0 {
-		top = &top.node.Left
+	for n := t.node(*top); n != nil && len(n.entries) == 0; n = t.node(*top) {
+		top = &n.left
 	}
 	return top
 }
+
+func (t *Tree) isEdited(c child) bool { return c.node != 0 && t.node(c).edited }
 
 // HashAll does the work of Root for many trees, faster together than apart.
 func HashAll(trees []*Tree) {
 	h := hashings.Get().(*hashing)
 	for _, t := range trees {
-		h.schedule(t, t.top())
+		if top := t.top(); t.isEdited(*top) {
+			h.schedule(t, top, noParent)
+		}
 	}
-	batch := hashes.NewBatch()
-	defer batch.Release()
-	for i := 0; i < len(h.rounds) && len(h.rounds[i]) > 0; i++ {
-		h.hash(h.rounds[i], batch)
-		clear(h.rounds[i])
-		h.rounds[i] = h.rounds[i][:0]
-	}
+	h.batch.Chain(h.hashed)
+	clear(h.nodes)
+	h.nodes, h.added, h.encoded = h.nodes[:0], h.added[:0], h.encoded[:0]
 	if cap(h.encoded) <= maxPooledBytes {
 		hashings.Put(h)
 	}
 }
 
-const maxPooledBytes = 1 << 20
+const (
+	maxPooledBytes = 1 << 20
+	noParent       = -1
+)
 
 var hashings = sync.Pool{New: func() any { return new(hashing) }}
 
-// hashing gives edited subtrees their CIDs in rounds, each after those of its children.
+// hashing gives edited subtrees their CIDs, each once its children have theirs.
 type hashing struct {
-	rounds  [][]unhashed
+	nodes   []unhashed
+	batch   hashes.Batch
+	added   []int // the node of each of the batch's messages
 	encoded []byte
 }
 
 type unhashed struct {
-	tree    *Tree
-	subtree *Subtree
+	tree            *Tree
+	subtree         child
+	parent, awaited int
 }
 
-// schedule returns the first round in which the subtree has its CID.
-func (h *hashing) schedule(t *Tree, s *Subtree) (round int) {
-	if s.CID != nil || s.node == nil {
-		return 0
+func (h *hashing) schedule(t *Tree, c *child, parent int) {
+	if c.cid == 0 {
+		c.cid = t.keep(make([]byte, len(cid.CID{}))).from
 	}
-	for i := range len(s.node.Entries) + 1 {
-		if child := s.node.Child(i); child.node != nil {
-			round = max(round, h.schedule(t, child))
+	self, n := len(h.nodes), t.node(*c)
+	h.nodes = append(h.nodes, unhashed{tree: t, subtree: *c, parent: parent})
+	for i := range len(n.entries) + 1 {
+		if below := n.child(i); t.isEdited(*below) {
+			h.nodes[self].awaited++
+			h.schedule(t, below, self)
 		}
 	}
-	if round == len(h.rounds) {
-		h.rounds = append(h.rounds, nil)
-	}
-	h.rounds[round] = append(h.rounds[round], unhashed{t, s})
-	return round + 1
+	h.addIfReady(self)
 }
 
-func (h *hashing) hash(round []unhashed, batch *hashes.Batch) {
-	h.encoded = h.encoded[:0]
-	for _, u := range round {
-		start := len(h.encoded)
-		h.encoded = u.subtree.node.appendTo(h.encoded)
-		batch.Add(h.encoded[start:])
+func (h *hashing) addIfReady(i int) {
+	u := &h.nodes[i]
+	if u.awaited > 0 {
+		return
 	}
-	for i, sum := range batch.Run() {
-		round[i].subtree.CID = round[i].tree.keepCID(sum)
+	h.added = append(h.added, i)
+	// Only canonical blocks are decoded, and their children's new CIDs are written into them.
+	if n := u.tree.node(u.subtree); n.block != (span{}) {
+		h.batch.Add(u.tree.at(n.block))
+	} else {
+		start := len(h.encoded)
+		h.encoded = u.tree.encode(h.encoded, n)
+		h.batch.Add(h.encoded[start:])
+	}
+}
+
+func (h *hashing) hashed(message int, sum *hashes.Sum) {
+	u := &h.nodes[h.added[message]]
+	*u.tree.cid(u.subtree), u.tree.node(u.subtree).edited = *sum, false
+	if u.parent != noParent {
+		h.nodes[u.parent].awaited--
+		h.addIfReady(u.parent)
 	}
 }

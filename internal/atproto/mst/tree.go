@@ -9,7 +9,7 @@ import (
 )
 
 // EmptyRoot is the CID of the tree without keys.
-var EmptyRoot = cid.Sum(new(Node).appendTo(nil))
+var EmptyRoot = cid.Sum(new(memory).encode(nil, new(node)))
 
 // Blocks supplies the nodes of a partial tree, with their hashes checked.
 type Blocks interface {
@@ -18,25 +18,21 @@ type Blocks interface {
 }
 
 // Tree is a partial tree in memory: an absent subtree is known by its CID alone.
-// The zero value is the empty tree. It points into its blocks and into the keys
-// and values given to it. After an error it must be loaded again.
+// The zero value is the empty tree. It copies its blocks, and the keys and values
+// given to it, up to 4 GiB in all. After an error it must be loaded again.
 //
 // Edits may leave levels without entries on top. Root drops them, so that an
 // edit never needs a node only to learn how tall the tree is.
 type Tree struct {
-	root   Subtree
+	memory
+	root   child
 	height int
-
-	decoder Decoder
-	nodes   []Node
-	cids    []cid.CID
 }
 
-// Reset makes the tree empty and lets go of its blocks, but keeps its memory.
+// Reset makes the tree empty, but keeps its memory.
 func (t *Tree) Reset() {
-	t.decoder.Reset()
-	clear(t.nodes)
-	t.root, t.height, t.nodes, t.cids = Subtree{}, 0, t.nodes[:0], t.cids[:0]
+	t.reset()
+	t.root, t.height = child{}, 0
 }
 
 // Load replaces the tree with the one under root. It checks every node that can
@@ -46,34 +42,33 @@ func (t *Tree) Load(root cid.CID, blocks Blocks) error {
 	if root == EmptyRoot {
 		return nil
 	}
-	t.root.CID = t.keepCID(root)
-	block, ok := blocks.Get(t.root.CID)
+	t.root.cid = t.keep(root[:]).from
+	block, ok := blocks.Get(t.cid(t.root))
 	if !ok {
 		return nil
 	}
 	if err := t.load(&t.root, block, RootPosition, blocks); err != nil {
 		return err
 	}
-	t.height = t.root.node.Height
-	return t.decoder.checkHeights()
+	t.height = t.node(t.root).height
+	return t.checkHeights(t.nodes)
 }
 
-func (t *Tree) load(s *Subtree, block []byte, at Position, blocks Blocks) error {
+func (t *Tree) load(c *child, block []byte, at Position, blocks Blocks) error {
 	if len(t.nodes) == blocks.Len() {
 		return fmt.Errorf("%w: a node is linked twice", ErrInvalid)
 	}
-	node, err := t.decoder.read(block, at)
-	if err != nil {
+	n := t.newNode(c)
+	if err := t.read(n, block, at); err != nil {
 		return err
 	}
-	s.node = t.keepNode(node)
-	for i := range len(node.Entries) + 1 {
-		child := s.node.Child(i)
-		if child.CID == nil {
+	for i := range len(n.entries) + 1 {
+		below := n.child(i)
+		if below.isEmpty() {
 			continue
 		}
-		if block, ok := blocks.Get(child.CID); ok {
-			if err := t.load(child, block, at.Below(s.node, i), blocks); err != nil {
+		if block, ok := blocks.Get(t.cid(*below)); ok {
+			if err := t.load(below, block, t.below(at, n, i), blocks); err != nil {
 				return err
 			}
 		}
@@ -81,34 +76,23 @@ func (t *Tree) load(s *Subtree, block []byte, at Position, blocks Blocks) error 
 	return nil
 }
 
-func (t *Tree) keepNode(n Node) *Node {
-	t.nodes = append(t.nodes, n)
-	return &t.nodes[len(t.nodes)-1]
-}
-
-func (t *Tree) keepCID(c cid.CID) *cid.CID {
-	t.cids = append(t.cids, c)
-	return &t.cids[len(t.cids)-1]
-}
-
 // Shows reports whether any key in the nodes that it has begins with a prefix.
 func (t *Tree) Shows(prefix []byte) bool {
-	return t.root.node.shows(prefix)
-}
-
-func (n *Node) shows(prefix []byte) bool {
-	if n == nil {
-		return false
+	for n := t.node(t.root); n != nil; {
+		i, _ := t.search(n, prefix)
+		if i < len(n.entries) && bytes.HasPrefix(t.at(n.entries[i].key), prefix) {
+			return true
+		}
+		n = t.node(*n.child(i))
 	}
-	i, _ := n.search(prefix)
-	return i < len(n.Entries) && bytes.HasPrefix(n.Entries[i].Key, prefix) || n.Child(i).node.shows(prefix)
+	return false
 }
 
-// Set makes a key hold a value, or removes the key if the value is nil. It
-// returns the value that the key held, or nil if it was absent.
+// Set makes a key hold a value, or removes the key if the value is nil. It returns
+// the value that the key held, which is valid until a Reset or Load, or nil if it was absent.
 func (t *Tree) Set(key []byte, value cid.Link) (cid.Link, error) {
-	if t.root.node == nil && t.root.CID != nil {
-		return nil, missing(t.root)
+	if t.root.node == 0 && !t.root.isEmpty() {
+		return nil, t.missing(t.root)
 	}
 	height := KeyHeight(key)
 	for ; t.height < height; t.height++ {
@@ -117,102 +101,101 @@ func (t *Tree) Set(key []byte, value cid.Link) (cid.Link, error) {
 	return t.set(&t.root, t.height-height, key, value)
 }
 
-// set edits the node that is the given number of levels below s.
-func (t *Tree) set(s *Subtree, levels int, key []byte, value cid.Link) (old cid.Link, err error) {
-	n, err := t.open(*s)
+// set edits the node that is the given number of levels below c.
+func (t *Tree) set(c *child, levels int, key []byte, value cid.Link) (old cid.Link, err error) {
+	n, err := t.open(c)
 	if err != nil {
 		return nil, err
 	}
-	i, found := n.search(key)
+	i, found := t.search(n, key)
 	if found {
-		old = n.Entries[i].Value
+		old = t.at(n.entries[i].value)
 	}
-	hadChild := !n.Child(i).isEmpty()
+	hadChild := !n.child(i).isEmpty()
 	switch {
 	case levels > 0:
-		old, err = t.set(n.Child(i), levels-1, key, value)
-		if hadChild && !n.Child(i).isEmpty() {
-			*s = Subtree{node: n} // which keeps its block
+		old, err = t.set(n.child(i), levels-1, key, value)
+		if hadChild && !n.child(i).isEmpty() {
+			n.edited = true // but it keeps its block
 			return old, err
 		}
 	case found && value != nil:
-		n.Entries[i].Value = value
+		n.entries[i].value = t.keep(value)
 	case found:
-		*n.Child(i), err = t.merge(*n.Child(i), n.Entries[i].Right)
-		n.Entries = slices.Delete(n.Entries, i, i+1)
+		*n.child(i), err = t.merge(*n.child(i), n.entries[i].right)
+		n.entries = slices.Delete(n.entries, i, i+1)
 	case value != nil:
-		var right Subtree
-		*n.Child(i), right, err = t.split(*n.Child(i), key)
-		n.Entries = slices.Insert(n.Entries, i, Entry{Key: key, Value: value, Right: right})
+		var right child
+		*n.child(i), right, err = t.split(*n.child(i), key)
+		n.entries = slices.Insert(n.entries, i, entry{t.keep(key), t.keep(value), right})
 	}
-	*s = edited(n)
+	*c = t.reshaped(*c)
 	return old, err
 }
 
 // split divides a subtree into the keys before and after a key of a higher level.
-func (t *Tree) split(s Subtree, key []byte) (left, right Subtree, err error) {
-	if s.isEmpty() {
-		return s, s, nil
+func (t *Tree) split(c child, key []byte) (left, right child, err error) {
+	if c.isEmpty() {
+		return c, c, nil
 	}
-	n, err := t.open(s)
+	n, err := t.open(&c)
 	if err != nil {
 		return left, right, err
 	}
-	i, _ := n.search(key)
-	*n.Child(i), right, err = t.split(*n.Child(i), key)
-	right = t.subtree(right, n.Entries[i:])
-	n.Entries = n.Entries[:i:i]
-	return edited(n), right, err
+	i, _ := t.search(n, key)
+	*n.child(i), right, err = t.split(*n.child(i), key)
+	right = t.subtree(right, n.entries[i:])
+	n.entries = n.entries[:i:i]
+	return t.reshaped(c), right, err
 }
 
 // merge joins two neighbouring subtrees of one level.
-func (t *Tree) merge(left, right Subtree) (Subtree, error) {
+func (t *Tree) merge(left, right child) (child, error) {
 	if left.isEmpty() {
 		return right, nil
 	}
 	if right.isEmpty() {
 		return left, nil
 	}
-	l, err := t.open(left)
+	l, err := t.open(&left)
 	if err != nil {
-		return Subtree{}, err
+		return child{}, err
 	}
-	r, err := t.open(right)
+	r, err := t.open(&right)
 	if err != nil {
-		return Subtree{}, err
+		return child{}, err
 	}
-	seam := l.Child(len(l.Entries))
-	*seam, err = t.merge(*seam, r.Left)
-	l.Entries = append(l.Entries, r.Entries...)
-	return edited(l), err
+	seam := l.child(len(l.entries))
+	*seam, err = t.merge(*seam, r.left)
+	l.entries = append(l.entries, r.entries...)
+	return t.reshaped(left), err
 }
 
 // open returns the top node of a subtree, which is a new one if it is empty.
-func (t *Tree) open(s Subtree) (*Node, error) {
+func (t *Tree) open(c *child) (*node, error) {
 	switch {
-	case s.node != nil:
-		return s.node, nil
-	case s.CID != nil:
-		return nil, missing(s)
+	case c.node != 0:
+		return t.node(*c), nil
+	case !c.isEmpty():
+		return nil, t.missing(*c)
 	}
-	return t.keepNode(Node{}), nil
+	return t.newNode(c), nil
 }
 
-func missing(s Subtree) error { return fmt.Errorf("%w: %s", ErrMissingNode, s.CID) }
+func (t *Tree) missing(c child) error { return fmt.Errorf("%w: %s", ErrMissingNode, t.cid(c)) }
 
-func (t *Tree) subtree(left Subtree, entries []Entry) Subtree {
-	return edited(t.keepNode(Node{Left: left, Entries: entries}))
+func (t *Tree) subtree(left child, entries []entry) (c child) {
+	n := t.newNode(&c)
+	n.left, n.entries = left, entries
+	return t.reshaped(c)
 }
 
-// edited returns the subtree of a changed node, pruned if nothing is left in it.
-func edited(n *Node) Subtree {
-	n.block = nil
-	if len(n.Entries) == 0 && n.Left.isEmpty() {
-		return Subtree{}
+// reshaped returns a subtree whose node must be encoded anew, pruned if nothing is left in it.
+func (t *Tree) reshaped(c child) child {
+	n := t.node(c)
+	if len(n.entries) == 0 && n.left.isEmpty() {
+		return child{}
 	}
-	return Subtree{node: n}
-}
-
-func (n *Node) search(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(n.Entries, key, func(e Entry, key []byte) int { return bytes.Compare(e.Key, key) })
+	n.block, n.edited = span{}, true
+	return c
 }

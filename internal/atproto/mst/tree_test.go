@@ -70,12 +70,13 @@ func FuzzDecodeTakesOneEncodingOnly(f *testing.F) {
 		f.Add(block)
 	}
 	f.Fuzz(func(t *testing.T, block []byte) {
-		node, err := new(Decoder).Decode(block, RootPosition)
+		var decoder Decoder
+		node, err := decoder.Decode(block, RootPosition)
 		if err != nil {
 			require.ErrorIs(t, err, ErrInvalid)
 			return
 		}
-		require.Equal(t, block, node.encode(nil))
+		require.Equal(t, block, decoder.encode(nil, node.read))
 		require.True(t, slices.IsSortedFunc(node.Entries, func(a, b Entry) int { return strings.Compare(string(a.Key), string(b.Key)) }))
 	})
 }

@@ -57,7 +57,7 @@ func BenchmarkFrame(b *testing.B) {
 func timeFrames(b *testing.B, frames [][]byte, key sig.Key, check func([]verify.Job, time.Time)) {
 	b.ReportAllocs()
 	var out []byte
-	jobs, total := make([]verify.Job, 0, min(32, len(frames))), 0
+	jobs, total := make([]verify.Job, 0, min(64, len(frames))), 0
 	for i := 0; b.Loop(); i++ {
 		ev, err := event.Parse(frames[i%len(frames)])
 		if err != nil {

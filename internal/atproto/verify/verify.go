@@ -184,7 +184,7 @@ var (
 )
 
 // treesTogether fill the lanes of hashes, and fit the processor's own cache.
-const treesTogether = 32
+const treesTogether = 64
 
 // maxPooledBlocks keeps the memory of a rare large event out of the pool.
 const maxPooledBlocks = 256 << 10

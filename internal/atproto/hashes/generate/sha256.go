@@ -18,7 +18,7 @@ const (
 	lengthSize  = 8
 
 	// Predicates for VPCMPD.
-	less, notLess = U8(1), U8(5)
+	equal, less, notLess = U8(0), U8(1), U8(5)
 
 	// Truth tables for VPTERNLOGD.
 	parity   = U8(0x96)
@@ -45,26 +45,34 @@ func generate() (map[string][]byte, error) {
 	return assembly.Print(e.Context, "hashes", "sha256_amd64")
 }
 
+// messages has an item of each array for each lane.
+type messages struct{ starts, lengths, offsets Mem }
+
 func (e emitter) compress(initial, constants, bigEndian Mem) {
 	e.Function("compress")
 	e.Attributes(attr.NOSPLIT)
 	e.Pragma("noescape")
-	e.Doc("compress pads and hashes a message in each lane, of which the longest has so many blocks. It leaves the sums in state.")
-	e.SignatureExpr("func(state *[16][32]byte, starts *[16]*byte, lengths *[16]uint32, longest uint64)")
+	e.Doc("compress pads a message in each lane, and hashes so many blocks from its offset on. State must be as the call that ended at",
+		"that offset left it, unless the offset is 0. Sums are right for the messages that have ended.")
+	e.SignatureExpr("func(sums *[16][32]byte, state *[8][16]uint32, starts *[16]*byte, lengths, offsets *[16]uint32, blocks uint64)")
 	load := func(name string) reg.Register { return e.Load(e.Param(name), e.GP64()) }
-	state, starts, lengths, end := Mem{Base: load("state")}, Mem{Base: load("starts")}, Mem{Base: load("lengths")}, load("longest")
+	state, end := Mem{Base: load("state")}, load("blocks")
+	in := messages{starts: Mem{Base: load("starts")}, lengths: Mem{Base: load("lengths")}, offsets: Mem{Base: load("offsets")}}
 	e.SHLQ(U8(6), end)
 
+	beginning := e.K()
+	e.VPCMPD(equal, in.offsets, e.everywhere(0), beginning)
 	for i := range 8 {
 		word := e.ZMM()
-		e.VPBROADCASTD(initial.Offset(4*i), word)
+		e.VMOVDQU32(state.Offset(i*vectorBytes), word)
+		e.VPBROADCASTD(initial.Offset(4*i), beginning, word)
 		e.VMOVDQU32(word, state.Offset(i*vectorBytes))
 	}
 	done := e.GP64()
 	e.XORQ(done, done)
 
 	e.Label("block")
-	schedule := e.loadBlocks(starts, lengths, done, bigEndian)
+	schedule := e.loadBlocks(in, done, bigEndian)
 	var words [8]reg.VecVirtual
 	for i := range words {
 		words[i] = e.ZMM()
@@ -79,7 +87,7 @@ func (e emitter) compress(initial, constants, bigEndian Mem) {
 
 	e.Comment("A lane whose message has ended keeps its state.")
 	running := e.K()
-	e.VPCMPD(notLess, e.everywhere(-lengthSize), e.left(lengths, done), running)
+	e.VPCMPD(notLess, e.everywhere(-lengthSize), e.left(in, done), running)
 	for i, word := range words {
 		e.VPADDD(state.Offset(i*vectorBytes), word, word)
 		e.VMOVDQU32(word, running, state.Offset(i*vectorBytes))
@@ -87,7 +95,7 @@ func (e emitter) compress(initial, constants, bigEndian Mem) {
 	e.ADDQ(U8(sha256.BlockSize), done)
 	e.CMPQ(done, end)
 	e.JB(LabelRef("block"))
-	e.storeSums(state, bigEndian)
+	e.storeSums(Mem{Base: load("sums")}, state, bigEndian)
 	e.VZEROUPPER()
 	e.RET()
 }
@@ -100,16 +108,17 @@ func (e emitter) everywhere(word int32) reg.VecVirtual {
 }
 
 // left is the bytes of each message from the present block on, and negative past its end.
-func (e emitter) left(lengths Mem, done reg.GPVirtual) reg.VecVirtual {
+func (e emitter) left(in messages, done reg.GPVirtual) reg.VecVirtual {
 	out, offset := e.ZMM(), e.ZMM()
-	e.VMOVDQU32(lengths, out)
+	e.VMOVDQU32(in.lengths, out)
+	e.VPSUBD(in.offsets, out, out)
 	e.VPBROADCASTD(done.As32(), offset)
 	e.VPSUBD(offset, out, out)
 	return out
 }
 
 // loadBlocks reads a block of each lane, pads them, and transposes them. No byte past a message is read.
-func (e emitter) loadBlocks(starts, lengths Mem, done reg.GPVirtual, bigEndian Mem) (rows [16]reg.VecVirtual) {
+func (e emitter) loadBlocks(in messages, done reg.GPVirtual, bigEndian Mem) (rows [16]reg.VecVirtual) {
 	// Both tables go by how many bytes a block lacks. One more than all means that its message ended earlier.
 	const mostLacking = sha256.BlockSize + 1
 	var maskWords []uint32
@@ -123,7 +132,7 @@ func (e emitter) loadBlocks(starts, lengths Mem, done reg.GPVirtual, bigEndian M
 	e.LEAQ(e.table("masks", maskWords), masks)
 	e.LEAQ(e.table("padding", paddingWords), padding)
 
-	left, lacking, lacks := e.left(lengths, done), e.everywhere(sha256.BlockSize), e.AllocLocal(vectorBytes)
+	left, lacking, lacks := e.left(in, done), e.everywhere(sha256.BlockSize), e.AllocLocal(vectorBytes)
 	e.VPSUBD(left, lacking, lacking)
 	e.VPMAXSD(e.everywhere(0), lacking, lacking)
 	e.VPMINSD(e.everywhere(mostLacking), lacking, lacking)
@@ -131,7 +140,8 @@ func (e emitter) loadBlocks(starts, lengths Mem, done reg.GPVirtual, bigEndian M
 	for i := range rows {
 		start, lack, present := e.GP64(), e.GP64(), e.K()
 		rows[i] = e.ZMM()
-		e.MOVQ(starts.Offset(8*i), start)
+		e.MOVL(in.offsets.Offset(4*i), start.As32())
+		e.ADDQ(in.starts.Offset(8*i), start)
 		e.MOVL(lacks.Offset(4*i), lack.As32())
 		e.KMOVQ(Mem{Base: masks, Index: lack, Scale: 8}, present)
 		e.VMOVDQU8(Mem{Base: padding, Index: lack, Scale: 1}, rows[i])
@@ -140,14 +150,14 @@ func (e emitter) loadBlocks(starts, lengths Mem, done reg.GPVirtual, bigEndian M
 	}
 	rows = e.transpose(rows)
 	bits, last := e.ZMM(), e.K()
-	e.VPSLLD(U8(3), lengths, bits)
+	e.VPSLLD(U8(3), in.lengths, bits)
 	e.VPCMPD(less, e.everywhere(sha256.BlockSize-lengthSize), left, last)
 	e.VMOVDQA32(bits, last, rows[15])
 	return rows
 }
 
 // storeSums turns the state, which has a row for each word, into a sum for each lane.
-func (e emitter) storeSums(state, bigEndian Mem) {
+func (e emitter) storeSums(sums, state, bigEndian Mem) {
 	var rows [16]reg.VecVirtual
 	for i := range 8 {
 		rows[i] = e.ZMM()
@@ -156,7 +166,7 @@ func (e emitter) storeSums(state, bigEndian Mem) {
 		rows[i+8] = rows[i]
 	}
 	for lane, sum := range e.transpose(rows) {
-		e.VMOVDQU32(sum.AsY(), state.Offset(lane*sha256.Size))
+		e.VMOVDQU32(sum.AsY(), sums.Offset(lane*sha256.Size))
 	}
 }
 
