@@ -19,6 +19,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -138,7 +139,7 @@ func (s *submitter) packItems(items []*triage.Item, compress bool) ([]model.Clai
 			size += len(*it.Frame) + canonicalSlack
 		}
 	}
-	claims, payload := make([]model.Claim, len(items)), make(model.Payload, 0, size)
+	claims, payload := make([]model.Claim, len(items)), model.Payload(memory.Uncleared(size))
 	for i, it := range items {
 		if i+1 < len(items) && items[i+1].Err == nil {
 			prefetch.Value(items[i+1].Event)
