@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"runtime"
@@ -37,4 +38,10 @@ func tuneRuntime(total, edgeCache byteSize) error {
 		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreads)
 	}
 	return nil
+}
+
+func spaceCollections(ctx context.Context) {
+	if os.Getenv("GOGC") == "" {
+		memory.SpaceCollections(ctx)
+	}
 }

@@ -45,6 +45,9 @@ func (c *serveCommand) Run(ctx context.Context, version Version) error {
 	if err := tuneRuntime(c.Memory, c.EdgeCache); err != nil {
 		return err
 	}
+	if c.ClusterListen != "" { // a lone node's events meet one collector, and have time to spare
+		go spaceCollections(ctx)
+	}
 	n, err := node.Open(config)
 	if err != nil {
 		return err
