@@ -22,6 +22,7 @@ type Machine[T any] struct {
 	peers  peers
 	supply supply
 	third  third
+	doubt  doubt
 
 	queue    []record[T]    // unconfirmed, in order
 	placed   int            // how many of queue have a place
@@ -112,7 +113,9 @@ func (m *Machine[T]) Failed(store model.NodeID, now time.Time) { m.peers.get(sto
 
 // Step acts on the events so far. Call it after them, and every few tens of milliseconds.
 func (m *Machine[T]) Step(now time.Time) Output[T] {
-	m.out = Output[T]{}
+	if m.out = (Output[T]{}); now.After(m.doubt.until) {
+		m.doubt = doubt{}
+	}
 	m.confirm(now)
 	m.cutSlowStores(now)
 	m.cutStalledStores(now)
@@ -215,7 +218,7 @@ func (m *Machine[T]) abandonIfHopeless() {
 
 // isGood reports whether a new extent should use a store.
 func (m *Machine[T]) isGood(n *model.Node) bool {
-	return n.Takes(model.Store) && !n.Full && !m.peers.shunned(n.ID)
+	return n.Takes(model.Store) && !n.Full && !m.peers.shunned(n.ID) && !m.doubt.covers(n)
 }
 
 type goodStore struct {
@@ -245,7 +248,7 @@ func (m *Machine[T]) reachable(e *extent) []*peer {
 		return stores
 	}
 	for _, p := range m.peers {
-		if p.state == linked && slices.Contains(e.Stores, p.id) {
+		if p.state == linked && slices.Contains(e.Stores, p.id) && !m.doubts(p.id) {
 			stores = append(stores, p)
 		}
 	}

@@ -46,6 +46,26 @@ func TestAWriterFollowsLabelsAndAZonesReturn(t *testing.T) {
 	}
 }
 
+func TestAWriterOfFiveVotersWaitsOnlyForOneStoreOfASilentZone(t *testing.T) {
+	for _, silent := range []int{1, 3} {
+		w := withFiveVoters(t, 9)
+		w.label()
+		w.run(2*time.Second, batch)
+		first := int(w.storesInUse()[0] - 1)
+		for i := range silent {
+			w.stores[(first+3*i)%9].hung = true
+		}
+		w.run(1200*time.Millisecond, batch)
+		w.drain()
+		require.Less(t, w.worst, 500*time.Millisecond, "with no verdict of the leader's")
+		require.Equal(t, 2, w.zonesInUse())
+		if silent == 1 {
+			w.run(time.Second, batch)
+			require.Equal(t, 3, w.zonesInUse())
+		}
+	}
+}
+
 func TestTheStoresOfOneZoneConfirmNothing(t *testing.T) {
 	w := newWorld(t, 1, 6)
 	w.label()
