@@ -11,37 +11,43 @@ import (
 const (
 	// feedFloor is what a sound feed may take beyond a probe.
 	feedFloor = 150 * time.Millisecond
+	// Load excuses a feed until its consumers could only just move in time. A drain excuses it for as long as it waits for an edge.
+	loadFloor, surgeFloor = LostAfter, 2500 * time.Millisecond
 	// With so many peers that keep up for each edge that does not, none gets more than a third more work.
-	promptPerLate = 3
+	// For an edge that is past every excuse they take half more, as they must when a zone is lost.
+	promptPerLate, othersPerHopeless = 3, 2
 )
 
 // compareFeeds blames the few edges that fall behind the feed which their peers follow. A machine that is short of cores
 // has its probes excused, and only this shows it. Where many are behind, or few could take the work, it is load, and moves nothing.
 func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contact, floor time.Duration) {
-	lags, sorted, spent := map[model.NodeID]time.Duration{}, []time.Duration(nil), 0
-	for _, n := range view.Nodes {
-		if _, judged := r.progress[n.ID]; judged && contacts[n.ID].Vitals.Behind > 0 {
-			lags[n.ID], sorted = contacts[n.ID].Vitals.Behind, append(sorted, contacts[n.ID].Vitals.Behind)
-		}
+	lag := func(n model.Node) time.Duration { return contacts[n.ID].Vitals.Behind }
+	following := slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool {
+		_, judged := r.progress[n.ID]
+		return !judged || lag(n) == 0
+	})
+	if len(following) == 0 {
+		return
 	}
-	slices.Sort(sorted)
-	var late []model.NodeID
-	prompt := 0
-	for _, n := range view.Nodes {
-		lag, follows := lags[n.ID]
-		switch {
-		case follows && isLate(lag, sorted[(len(sorted)-1)/2], feedFloor+floor, false):
-			late, spent = append(late, n.ID), spent+1
-		case n.Degraded != "" && !n.Down && !n.Takes(model.Edge):
+	slices.SortStableFunc(following, func(a, b model.Node) int { return cmp.Compare(lag(b), lag(a)) })
+	usual, excused, surging := lag(following[len(following)/2]), loadFloor, surges(contacts)
+	if surging {
+		excused = surgeFloor
+	}
+	late := func(n model.Node) bool { return isLate(lag(n), usual, feedFloor+floor, false) }
+	hopeless := func(n model.Node) bool { return lag(n) > excused+peerFactor*usual }
+	gone := func(n model.Node) bool { return n.Degraded != "" && !n.Down && !n.Takes(model.Edge) }
+	prompt := model.Count(following, func(n model.Node) bool { return n.Takes(model.Edge) && !late(n) && lag(n) < severe })
+	others := model.Count(following, func(n model.Node) bool { return n.Takes(model.Edge) && !hopeless(n) })
+	spent := model.Count(view.Nodes, gone)
+	few := prompt >= promptPerLate*(spent+model.Count(following, func(n model.Node) bool { return late(n) && !gone(n) }))
+	for _, n := range following { // the worst first
+		if hopeless(n) && !gone(n) {
 			spent++
-		case follows && lag < severe && n.Takes(model.Edge):
-			prompt++
 		}
-	}
-	for _, id := range late {
-		if prompt >= promptPerLate*spent && !r.crowded[id] && !surges(contacts) {
-			was := r.late[id] // a slow feed is only a symptom, so any other cause keeps its name
-			r.late[id] = lateness{cmp.Or(was.cause, slowFeed), max(was.wait, lags[id]), was.roles | hampered(slowFeed)}
+		if hopeless(n) && others >= othersPerHopeless*spent || late(n) && few && !r.crowded[n.ID] && !surging {
+			was := r.late[n.ID] // a slow feed is only a symptom, so any other cause keeps its name
+			r.late[n.ID] = lateness{cmp.Or(was.cause, slowFeed), max(was.wait, lag(n)), was.roles | hampered(slowFeed)}
 		}
 	}
 }

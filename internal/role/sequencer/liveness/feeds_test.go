@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -40,15 +41,24 @@ func TestAStarvedMachineIsDemotedBeforeItIsHalfASecondBehind(t *testing.T) {
 }
 
 func TestFeedsThatLoadHoldsBackMoveLittleOrNothing(t *testing.T) {
-	for nodes, victims := range map[int]ids{3: {2}, 6: {2, 3}, 9: {2, 3, 4}, 4: {1, 2, 3, 4}} {
-		c := newCourt(nodes, 1)
-		c.starve(victims...)
+	for _, load := range []struct {
+		nodes         int
+		starved, lost ids
+	}{
+		{2, ids{2}, nil}, {3, ids{2}, ids{2}}, {3, ids{2, 3}, nil}, {4, ids{1, 2, 3, 4}, nil}, {5, ids{2, 3}, ids{2}},
+		{6, ids{2, 3}, ids{2, 3}}, {9, ids{2, 3, 4}, ids{2, 3, 4}}, {9, ids{2, 3, 4, 5, 6}, nil},
+	} {
+		c := newCourt(load.nodes, 1)
+		c.starve(load.starved...)
+		c.run(2 * loadFloor)
+		require.Zero(t, c.demotions, "%v", load)
 		c.run(time.Minute)
-		require.Zero(t, c.demotions, "of %d", nodes)
+		require.Equal(t, load.lost, c.demoted(), "%v", load)
+		require.Equal(t, len(load.lost), c.demotions, "%v", load)
 	}
 	c := newCourt(9, 1)
 	c.report = func(id model.NodeID, contact *Contact) {
-		contact.Vitals.Surging, contact.Vitals.Behind = true, ms+3000*ms*time.Duration(id/9)
+		contact.Vitals.Surging, contact.Vitals.Behind = true, ms+surgeFloor*time.Duration(id/9)
 	}
 	c.run(time.Minute)
 	require.Zero(t, c.demotions, "a drain goes as fast as the slowest edge")
@@ -57,6 +67,24 @@ func TestFeedsThatLoadHoldsBackMoveLittleOrNothing(t *testing.T) {
 		c.run(1500 * ms)
 	}
 	require.Equal(t, ids{8, 9}, c.demoted(), "each has passed its load on to the next")
+}
+
+func TestNoLoadExcusesAFeedForEver(t *testing.T) {
+	loads := map[string]func(*control.Vitals){
+		"a crowd":            func(v *control.Vitals) { v.Output = 1e9 },
+		"a surge":            func(v *control.Vitals) { v.Surging = true },
+		"late peers as well": func(v *control.Vitals) { v.Behind += 300 * ms },
+	}
+	for name, add := range loads {
+		c := newCourt(6, 1)
+		c.starve(4)
+		starved := c.report
+		c.report = func(id model.NodeID, contact *Contact) {
+			starved(id, contact)
+			add(&contact.Vitals)
+		}
+		require.Greater(t, c.until(t, 2*surgeFloor+time.Second, 4), 2*loadFloor, name)
+	}
 }
 
 func TestASlowDiskCostsANodeItsConsumersOnlyIfTheyAreHarmed(t *testing.T) {
