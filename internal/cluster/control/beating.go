@@ -75,6 +75,7 @@ func (c *Client) targets() ([]string, time.Duration) {
 func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.answered[addr] = time.Now()
 	changed := beatReply.Removed && !c.removed
 	c.removed = c.removed || beatReply.Removed
 	c.replacedBy = cmp.Or(c.replacedBy, beatReply.ReplacedBy)

@@ -27,8 +27,9 @@ type Client struct {
 	mu         sync.Mutex
 	view       *model.View
 	beatReply  HeartbeatReply
-	asked      time.Time // for beatReply, which no answer to an earlier call replaces
-	heard      time.Time // from the leader
+	asked      time.Time            // for beatReply, which no answer to an earlier call replaces
+	heard      time.Time            // from the leader
+	answered   map[string]time.Time // by address, when a voter last did, leading or not
 	leader     *leader
 	removed    bool
 	replacedBy *incarnation.Process
@@ -49,7 +50,7 @@ type leader struct {
 // NewClient returns a client that finds the cluster through the seed addresses.
 // Heartbeat describes this node; the client fills in Clock, Node.BadClock and ViewVersion.
 func NewClient(net *rpc.Network, seeds []string, heartbeat func() Heartbeat) *Client {
-	return &Client{net: net, seeds: seeds, heartbeat: heartbeat, view: &model.View{}, changed: make(chan struct{})}
+	return &Client{net: net, seeds: seeds, heartbeat: heartbeat, view: &model.View{}, answered: map[string]time.Time{}, changed: make(chan struct{})}
 }
 
 // View returns the newest known membership.
@@ -72,6 +73,14 @@ func (c *Client) LastHeard() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.heard.Add(-c.beatReply.Unbacked)
+}
+
+// HearsMostVoters reports whether they have answered since a moment. If none of them leads, an election is under way.
+func (c *Client) HearsMostVoters(since time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	heard := model.Count(c.view.Nodes, func(n model.Node) bool { return n.Voter && c.answered[n.Addr].After(since) })
+	return 2*heard > model.Count(c.view.Nodes, func(n model.Node) bool { return n.Voter })
 }
 
 // Leader is the member that last answered as leader, or 0.

@@ -18,11 +18,11 @@ const (
 	peerTimeout = 200 * time.Millisecond
 )
 
-// askReach asks an edge for the newest seq that it could serve. One that is unhealthy says 0.
+// askReach asks an edge for the newest seq that it could serve. One that could take no consumer says 0.
 var askReach = rpc.Method[control.None, model.Seq]{Name: "edge.Reach", Lane: rpc.Control}
 
 func (e *Edge) reach(context.Context, *control.None) (*model.Seq, error) {
-	if e.Health() != nil {
+	if e.Health() != nil || e.missesLeader() {
 		return new(model.Seq), nil
 	}
 	if status := e.feed.Check(time.Now()); status.Running {
@@ -30,6 +30,10 @@ func (e *Edge) reach(context.Context, *control.None) (*model.Seq, error) {
 	}
 	beatReply, _ := e.config.Control.LastReply()
 	return &beatReply.Bounds.Head, nil
+}
+
+func (e *Edge) missesLeader() bool {
+	return time.Since(e.config.Control.LastHeard()) >= abandonAfter-leadLasts
 }
 
 // peersToAsk draws some edges, evenly over the zones, so that no zone that is cut off makes most of them.
@@ -44,8 +48,8 @@ func peersToAsk(view *model.View, id model.NodeID) []*model.Node {
 	return model.Disperse([]*model.Node{&self}, 1+peersAsked, edges)[1:]
 }
 
-// noPeerIsAhead reports whether consumers would gain nothing by moving. The
-// peers that say so must be most, or they may be cut off together with this one.
+// noPeerIsAhead reports whether consumers would gain nothing by moving. The peers that say so must be most, or they may be cut off
+// together with this one. But an edge that hears the voters of an election is not cut off, however slowly its peers answer.
 func (e *Edge) noPeerIsAhead(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
@@ -66,5 +70,6 @@ func (e *Edge) noPeerIsAhead(ctx context.Context) bool {
 		})
 	}
 	calls.Wait()
-	return !ahead.Load() && 2*(level.Load()+1) > int64(len(peers)+1)
+	electing := e.missesLeader() && e.config.Control.HearsMostVoters(time.Now().Add(-abandonAfter))
+	return !ahead.Load() && (electing || 2*(level.Load()+1) > int64(len(peers)+1))
 }

@@ -55,7 +55,7 @@ type watcher struct {
 // consult asks other edges how they fare, for as long as this one is unhealthy, or about to be.
 func (w *watcher) consult(ctx context.Context) {
 	for excused := time.Now(); wait.Tick(ctx, healthInterval); {
-		if w.failures.Load() == 0 && time.Since(w.config.Control.LastHeard()) < abandonAfter-leadLasts || w.noPeerIsAhead(ctx) {
+		if w.failures.Load() == 0 && !w.missesLeader() || w.noPeerIsAhead(ctx) {
 			excused = time.Now()
 		}
 		w.outrun.Store(time.Since(excused) > leadLasts)
