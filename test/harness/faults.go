@@ -63,6 +63,15 @@ func SetOneWay(t *testing.T, link kernel.Link, from, to []string) {
 	}
 }
 
+// SetClientLinks sets the way from a node to those who are connected to its public port.
+func (n *Node) SetClientLinks(t *testing.T, link kernel.Link) {
+	t.Helper()
+	Tell("the links from %s to its clients are %+v", n.Listen, link)
+	for _, client := range Callers(t, n.Listen) {
+		world.SetLink(n.machine, client, link)
+	}
+}
+
 // SetLinks is SetOneWay in both directions.
 func SetLinks(t *testing.T, link kernel.Link, side, others []string) {
 	t.Helper()

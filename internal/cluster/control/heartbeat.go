@@ -105,7 +105,7 @@ type HeartbeatReply struct {
 	TimeProved bool `cbor:",omitempty"`
 	// Following is what ingest nodes set their budgets by.
 	Following model.Following
-	// EdgeShare is the weight of consumers that each edge would have if all had as much.
+	// EdgeShare is the weight of consumers beyond which a late edge may send some away.
 	EdgeShare int
 	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
 	NoHosts      bool

@@ -94,7 +94,8 @@ func (o *leadership) measurePressure() error {
 	p := &o.pressure
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.audience, p.edgeShare = plan.NearAudience(view, p.late.PassOver(view, o.contacts.Vitals, time.Now()))
+	p.audience = plan.NearAudience(view, p.late.PassOver(view, o.contacts.Vitals, time.Now()))
+	p.edgeShare = plan.EdgeShare(view, o.contacts.Vitals)
 	p.room = cmp.Or(o.roomOfFeed(view), p.room)
 	if p.stay == 0 {
 		p.stay = o.stay()

@@ -9,22 +9,15 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// NearAudience leaves out the far edges, for whose consumers nothing waits. Share is the weight that each of the others
-// would have if all had as much, or 0 for a lone one, which has nowhere to send anyone.
-func NearAudience(view *model.View, vitals func(model.NodeID) control.Vitals) (all control.Audience, share int) {
+// NearAudience leaves out the far edges, for whose consumers nothing waits.
+func NearAudience(view *model.View, vitals func(model.NodeID) control.Vitals) control.Audience {
 	var edges []control.Vitals
-	taking := 0
 	for _, n := range view.Nodes {
 		if !n.Down && !view.Far(n) {
-			if edges = append(edges, vitals(n.ID)); n.Takes(model.Edge) {
-				taking++
-			}
+			edges = append(edges, vitals(n.ID))
 		}
 	}
-	if all = Audience(edges); taking > 1 {
-		share = (all.Weight + taking - 1) / taking
-	}
-	return all, share
+	return Audience(edges)
 }
 
 // Audience sums up the edges in the one delay that a drain follows: that of the edge with the median reading consumer, unless

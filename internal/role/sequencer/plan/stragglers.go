@@ -26,7 +26,7 @@ type awaited struct{ slowest, typical time.Duration }
 
 // PassOver takes the newest vitals, and returns them without those consumers' slips. Each counts again once it is short.
 func (s *Stragglers) PassOver(view *model.View, vitals func(model.NodeID) control.Vitals, now time.Time) func(model.NodeID) control.Vitals {
-	most, _ := NearAudience(view, func(id model.NodeID) control.Vitals {
+	most := NearAudience(view, func(id model.NodeID) control.Vitals {
 		edge := vitals(id)
 		edge.Slip = 0
 		return edge

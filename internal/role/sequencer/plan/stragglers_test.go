@@ -17,7 +17,7 @@ func TestConsumersThatStayLateStopBacklogsOnlyForAWhile(t *testing.T) {
 		vitals := func(id model.NodeID) control.Vitals { return control.Vitals{Audience: edges[id-1]} }
 		var all control.Audience
 		for end := now.Add(length); now.Before(end); now = now.Add(50 * ms) {
-			all, _ = NearAudience(view, s.PassOver(view, vitals, now))
+			all = NearAudience(view, s.PassOver(view, vitals, now))
 		}
 		return all.Delay
 	}

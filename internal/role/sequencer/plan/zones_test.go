@@ -224,12 +224,12 @@ func TestTheLastWorkingStoreOfASecondZoneIsIndispensable(t *testing.T) {
 func TestAFarEdgesConsumersHoldNothingBack(t *testing.T) {
 	view := zoned("abcz", 3)
 	view.Nodes[3].Roles = model.Edge
-	all, share := NearAudience(view, func(id model.NodeID) control.Vitals {
+	vitals := func(id model.NodeID) control.Vitals {
 		if id == 4 {
 			return control.Vitals{Audience: control.Audience{Consumers: 900, Reading: 900, Weight: 900, Delay: 900, Slip: 900}}
 		}
 		return control.Vitals{Audience: control.Audience{Consumers: 1, Reading: 1, Weight: 1, Delay: 1}}
-	})
-	require.Equal(t, control.Audience{Consumers: 3, Reading: 3, Weight: 3, Delay: 1}, all)
-	require.Equal(t, 1, share)
+	}
+	require.Equal(t, control.Audience{Consumers: 3, Reading: 3, Weight: 3, Delay: 1}, NearAudience(view, vitals))
+	require.Equal(t, 1, EdgeShare(view, vitals))
 }

@@ -1,0 +1,123 @@
+//go:build regress
+
+package zones
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/harness/load"
+	"driftwood.example/driftwood/test/kernel"
+)
+
+// survivors are the six nodes that the loss of the leader's zone leaves. The consumers of that zone go to the heirs.
+type survivors struct {
+	site
+	lost          string
+	heirs, others []*harness.Node
+}
+
+func runSurvivors(t *testing.T, consumers int, worst time.Duration, story func(survivors)) {
+	result := load.Run(t, fmt.Sprintf(`
+network: {hosts: 90, accounts: 900}
+load: {rate: 100, duration: 25s}
+relay:
+  flags: [--plc-unlimited]
+  nodes: [{count: 9, zones: [a, b, c]}]
+consumers: [{name: live, count: %d}]
+expect: {worst_p99: %[2]s, p99: %[2]s}
+`, consumers, worst), func(w *load.World) {
+		s := site{t, w, rand.New(rand.NewPCG(harness.Seed(), 0))}
+		s.mend()
+		s.await("five voters", func(c wire.Cluster) bool {
+			return len(slices.DeleteFunc(c.Nodes, func(n wire.Node) bool { return !n.Voter })) == 5
+		})
+		lost := slices.Index(names, s.leaders())
+		s.strike("is cut off, and its survivors are slow", names[lost], func() {
+			story(survivors{s, names[lost], s.nodes(names[(lost+1)%3]), s.nodes(names[(lost+2)%3])})
+			s.mend()
+		})
+	})
+	t.Log("worst p99:", result.All.WorstP99)
+}
+
+func (s survivors) cut() { s.setLinks(s.lost, kernel.Link{Cut: true}) }
+
+func (s survivors) all() []*harness.Node { return slices.Concat(s.heirs, s.others) }
+
+// inFits stops each node for so long, again and again, and lets it run for 50 ms between.
+func inFits(length time.Duration, stops map[*harness.Node]time.Duration) {
+	var nodes sync.WaitGroup
+	for n, stop := range stops {
+		nodes.Go(func() {
+			for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				resume := n.Pause()
+				time.Sleep(stop)
+				resume()
+			}
+		})
+	}
+	nodes.Wait()
+}
+
+func TestACrowdDoesNotExcuseASurvivorThatFallsFarBehind(t *testing.T) {
+	runSurvivors(t, 9, 3*time.Second, func(s survivors) {
+		victim := s.heirs[s.random.IntN(3)]
+		s.crowd(victim)
+		s.cut()
+		time.Sleep(2 * time.Second)
+		others := slices.DeleteFunc(s.all(), func(n *harness.Node) bool { return n == victim })
+		harness.SetOneWay(t, kernel.Link{BytesPerSecond: 100_000}, harness.Addresses(others...), harness.Addresses(victim))
+		inFits(15*time.Second, map[*harness.Node]time.Duration{victim: 200 * time.Millisecond})
+		assert.Contains(t, victim.Output(), "closing all consumers")
+		assert.Equal(t, 3+1, s.logged("closing all consumers"))
+	})
+}
+
+func TestSurvivorsKeepTheirConsumersThroughASlowElection(t *testing.T) {
+	runSurvivors(t, 9, 3*time.Second, func(s survivors) {
+		stops := map[*harness.Node]time.Duration{}
+		for _, n := range s.all() {
+			n.Machine(t).SetDisk(kernel.Disk{SyncTime: 150 * time.Millisecond})
+			stops[n] = time.Duration(s.random.IntN(150)) * time.Millisecond
+		}
+		stops[s.all()[s.random.IntN(6)]] = 250 * time.Millisecond
+		s.cut()
+		inFits(2*time.Second, stops)
+		for _, n := range s.all() {
+			n.Machine(t).SetDisk(kernel.Disk{})
+		}
+		assert.Equal(t, 3, s.logged(`cause="the node is cut off`))
+	})
+}
+
+// Computing takes no time here, so narrow links to the consumers stand in for a lack of cores.
+func TestSurvivorsSendConsumersOnlyToThoseThatAreQuicker(t *testing.T) {
+	const shedding = "closing consumers"
+	runSurvivors(t, 36, 10*time.Second, func(s survivors) {
+		narrow := func(nodes []*harness.Node, speed int) {
+			for _, n := range nodes {
+				n.SetClientLinks(t, kernel.Link{BytesPerSecond: speed})
+			}
+		}
+		s.cut()
+		time.Sleep(2 * time.Second)
+		narrow(s.others, 250_000)
+		time.Sleep(time.Second)
+		narrow(s.heirs, 300_000)
+		time.Sleep(8 * time.Second)
+		assert.Zero(t, s.logged(shedding))
+		narrow(s.others, 0)
+		time.Sleep(4 * time.Second)
+		assert.Positive(t, s.logged(shedding))
+		narrow(s.heirs, 0)
+	})
+}
