@@ -167,8 +167,17 @@ func (g *gate) quit(class Class, turn chan struct{}) bool {
 }
 
 // hasRoom keeps one core for what new events wait for, and for all that takes no slot, such as system calls.
+// A small machine cannot spare it while a crowd catches up, which would then lose ground (journal/slow-survivors.md).
 func (g *gate) hasRoom(class Class) bool {
-	return class == Live || g.total < g.cores && (class <= Dial || g.busy[Greet]+g.busy[Admit]+g.busy[Rejoin]+g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
+	const smallMachine = 3
+	lesser := g.busy[Greet] + g.busy[Admit] + g.busy[Upkeep] + g.busy[Replay]
+	urgent := class <= Dial
+	if g.cores > smallMachine {
+		lesser += g.busy[Rejoin]
+	} else if class == Rejoin {
+		urgent = true
+	}
+	return class == Live || g.total < g.cores && (urgent || lesser < max(1, g.cores-1))
 }
 
 func (g *gate) admit(class Class) {

@@ -46,6 +46,16 @@ func TestOneCoreIsKeptForLiveWork(t *testing.T) {
 	require.True(t, g.hasRoom(Live))
 }
 
+func TestOnlyASmallMachineGivesEveryCoreToACrowdThatRejoins(t *testing.T) {
+	for cores, want := range map[int]int{1: 1, 2: 2, 3: 3, 4: 3, 8: 7} {
+		g := &gate{cores: cores}
+		for g.hasRoom(Rejoin) {
+			g.enter(Rejoin)
+		}
+		require.Equal(t, want, g.total)
+	}
+}
+
 func TestEveryJobRunsAndNoMoreAtOnceThanThereAreCores(t *testing.T) {
 	g := &gate{cores: 2}
 	var running, done atomic.Int64
