@@ -2,7 +2,7 @@ package repair
 
 import "driftwood.example/driftwood/internal/cluster/model"
 
-// A look at a host costs a dozen misses of the processor's cache. So a node that has over scannedTogether takes
+// A look at a host costs a dozen misses of the processor's cache. So a node that has scannedTogether or more takes
 // the connected ones in turns, and sees a reset or an outage up to mostTurns scans after it began.
 const scannedTogether, mostTurns = 2000, 5
 
