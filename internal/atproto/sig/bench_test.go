@@ -21,7 +21,7 @@ func signAll(curve string, seeds []uint64) []signed {
 }
 
 // groupSize is that of a busy relay.
-const groupSize = 16
+const groupSize = 64
 
 func verifyAll(b *testing.B, verifier *sig.Verifier, all []signed) {
 	for group := range slices.Chunk(all, groupSize) {

@@ -27,7 +27,7 @@ type Curve struct {
 	lowestR      limbs
 	rootExponent [32]byte // (p + 1) / 4
 	solve        func([]Check, []equation)
-	invert       func([Width]limbs) [Width]limbs
+	invert       func([]limbs)
 	// The key's multiplier has so many parts.
 	keyParts int
 	keyComb  comb

@@ -25,10 +25,10 @@ type scalar[E any] interface {
 	Bits() [4]uint64
 }
 
-// inverter works on plain residues, and leaves a zero as it is.
-func inverter[E any, S scalar[E]](invert func([]E) []E) func([Width]limbs) [Width]limbs {
-	return func(all [Width]limbs) [Width]limbs {
-		elements := make([]E, Width)
+// inverter works on plain residues in place, and leaves a zero as it is.
+func inverter[E any, S scalar[E]](invert func([]E) []E) func([]limbs) {
+	return func(all []limbs) {
+		elements := make([]E, len(all))
 		for i := range all {
 			S(&elements[i]).SetBytes(all[i].bytes()[:])
 		}
@@ -36,7 +36,6 @@ func inverter[E any, S scalar[E]](invert func([]E) []E) func([Width]limbs) [Widt
 		for i := range all {
 			all[i] = limbsOfWords(S(&elements[i]).Bits())
 		}
-		return all
 	}
 }
 

@@ -19,11 +19,28 @@ func (c *Curve) owns(t *Table, key *[33]byte) bool {
 	return t != nil && t.curve == c.id && t.key == *key
 }
 
-// tabulate fills in the tables of up to Width checks.
-func (p *pass) tabulate() {
-	p.decompress()
-	p.combine()
-	p.flatten()
+// tabulate fills in the tables of some passes' checks. It takes each step for them all, so that they share an inversion
+// and their square roots overlap.
+func (c *Curve) tabulate(passes []pass) {
+	for i := range passes {
+		passes[i].loadKeys()
+	}
+	c.takeRoots(passes)
+	products := make([]limbs, 0, len(passes)*Width)
+	for i := range passes {
+		p := &passes[i]
+		p.chooseRoots()
+		p.combine()
+		products = p.multiplyOut(products)
+	}
+	c.invert(products)
+	for i := range passes {
+		passes[i].flatten(products[i*Width:][:Width])
+		passes[i].store()
+	}
+}
+
+func (p *pass) store() {
 	for lane, c := range p.checks {
 		for i := range p.table {
 			c.Table.multiples[i] = affine{laneOf(&p.table[i][0], lane), laneOf(&p.table[i][1], lane)}
@@ -34,9 +51,9 @@ func (p *pass) tabulate() {
 	}
 }
 
-// decompress finds the y of each key, and leaves the points in sum.
-func (p *pass) decompress() {
-	x, y := &p.sum[0], &p.sum[1]
+// loadKeys leaves the keys in sum, but for their y, whose square is yy.
+func (p *pass) loadKeys() {
+	x := &p.sum[0]
 	for lane, c := range p.checks {
 		plain := limbsOf((*[32]byte)(c.Key[1:]))
 		plain.putIn(x, lane)
@@ -46,8 +63,11 @@ func (p *pass) decompress() {
 	p.sum[2] = p.one
 	p.mulAdd(&p.yy, x, x, &p.a)
 	p.mulAdd(&p.yy, &p.yy, x, &p.b)
-	p.root(y, &p.yy)
+}
 
+// chooseRoots checks each y, and gives it its key's sign.
+func (p *pass) chooseRoots() {
+	y := &p.sum[1]
 	p.multiply(&p.value, y, y)
 	for lane := range p.checks {
 		p.special[lane] = p.special[lane] || p.residue(&p.value, lane) != p.residue(&p.yy, lane)
@@ -60,20 +80,25 @@ func (p *pass) decompress() {
 	p.negate(y, wrongSign)
 }
 
-// root gives a square root of a, if it has one.
-func (p *pass) root(out, a *element) {
-	p.powers[1] = *a
-	for i := 2; i < len(p.powers); i++ {
-		p.multiply(&p.powers[i], &p.powers[i/2], &p.powers[i-i/2])
+// takeRoots makes each y a square root of yy, if that has one. A squaring would wait for the one before it, so the passes take turns.
+func (c *Curve) takeRoots(passes []pass) {
+	for i := range passes {
+		p := &passes[i]
+		p.sum[1], p.powers[1] = p.one, p.yy
+		for i := 2; i < len(p.powers); i++ {
+			p.multiply(&p.powers[i], &p.powers[i/2], &p.powers[i-i/2])
+		}
 	}
-	*out = p.one
-	for _, pair := range p.rootExponent {
+	for _, pair := range c.rootExponent {
 		for _, digit := range [...]byte{pair >> 4, pair & 15} {
 			for range 4 {
-				p.square(out)
+				for i := range passes {
+					c.square(&passes[i].sum[1])
+				}
 			}
-			if digit != 0 {
-				p.multiply(out, out, &p.powers[digit])
+			for i := 0; i < len(passes) && digit != 0; i++ {
+				p := &passes[i]
+				p.multiply(&p.sum[1], &p.sum[1], &p.powers[digit])
 			}
 		}
 	}
@@ -104,21 +129,26 @@ func (p *pass) combine() {
 	}
 }
 
-// flatten makes the multiples affine, with one inversion for them all.
-func (p *pass) flatten() {
-	products, inverse := &p.powers, &p.value
+// multiplyOut appends for each lane the product of its multiples' Z.
+func (p *pass) multiplyOut(dst []limbs) []limbs {
+	products := &p.powers
 	products[0] = p.table[0][2]
 	for i := 1; i < len(p.table); i++ {
 		p.multiply(&products[i], &products[i-1], &p.table[i][2])
 	}
-	p.multiply(inverse, &products[len(p.table)-1], &p.fromMontgomery)
-	var plain [Width]limbs
-	for lane := range p.checks {
-		plain[lane] = p.residue(inverse, lane)
-		p.special[lane] = p.special[lane] || plain[lane] == limbs{}
+	p.multiply(&p.value, &products[len(p.table)-1], &p.fromMontgomery)
+	for lane := range Width {
+		product := p.residue(&p.value, lane)
+		dst, p.special[lane] = append(dst, product), p.special[lane] || product == limbs{}
 	}
-	for lane, inverted := range p.invert(plain) {
-		inverted.putIn(inverse, lane)
+	return dst
+}
+
+// flatten makes the multiples affine, given the inverses of those products.
+func (p *pass) flatten(inverses []limbs) {
+	products, inverse := &p.powers, &p.value
+	for lane := range inverses {
+		inverses[lane].putIn(inverse, lane)
 	}
 	p.multiply(inverse, inverse, &p.toMontgomery)
 	for i := len(p.table) - 1; i > 0; i-- {

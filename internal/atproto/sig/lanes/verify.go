@@ -28,8 +28,12 @@ type Check struct {
 	Verdict Verdict
 }
 
-// mostTogether checks share an inversion, and the passes that make their tables.
-const mostTogether = 16 * Width
+const (
+	// mostTogether checks share an inversion, and the passes that make their tables.
+	mostTogether = 16 * Width
+	// passesTogether make their tables side by side.
+	passesTogether = 8
+)
 
 // registers is the memory for one pass.
 type registers struct {
@@ -39,11 +43,16 @@ type registers struct {
 	scratch      scratch
 	powers       [16]element
 	r, yy, value element
-	unkept       [mostTogether]Table
-	equations    [mostTogether]equation
 }
 
-var registersPool = sync.Pool{New: func() any { return new(registers) }}
+// workspace is the memory for checks that are made together.
+type workspace struct {
+	registers [passesTogether]registers
+	unkept    [mostTogether]Table
+	equations [mostTogether]equation
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // pass works on up to Width checks. A lane without one computes nonsense, within the same bounds.
 type pass struct {
@@ -61,8 +70,8 @@ func (c *Curve) Verify(checks []Check) {
 }
 
 func (c *Curve) verify(checks []Check) {
-	memory := registersPool.Get().(*registers)
-	defer registersPool.Put(memory)
+	memory := workspaces.Get().(*workspace)
+	defer workspaces.Put(memory)
 	all, bare := make([]*Check, 0, mostTogether), make([]*Check, 0, mostTogether)
 	for i := range checks {
 		check := &checks[i]
@@ -74,13 +83,17 @@ func (c *Curve) verify(checks []Check) {
 		}
 		bare = append(bare, check)
 	}
-	for group := range slices.Chunk(bare, Width) {
-		(&pass{Curve: c, registers: memory, checks: group}).tabulate()
+	for some := range slices.Chunk(bare, passesTogether*Width) {
+		passes := make([]pass, 0, passesTogether)
+		for group := range slices.Chunk(some, Width) {
+			passes = append(passes, pass{Curve: c, registers: &memory.registers[len(passes)], checks: group})
+		}
+		c.tabulate(passes)
 	}
 	equations := memory.equations[:len(checks)]
 	c.solve(checks, equations)
 	for group := range slices.Chunk(all, Width) {
-		p := pass{Curve: c, registers: memory, checks: group}
+		p := pass{Curve: c, registers: &memory.registers[0], checks: group}
 		var terms terms
 		p.load(&terms, equations)
 		p.addUp(&terms)

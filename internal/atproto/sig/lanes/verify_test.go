@@ -182,6 +182,11 @@ func TestMixedLanesAgreeWithTwoLibraries(t *testing.T) {
 			judgeGroup(t, c, mixedGroup(random, c, anyScalar), &tally)
 			judgeGroup(t, c, mixedGroup(random, c, edgyScalar), &tally)
 		}
+		var crowd []Check // whose passes share an inversion
+		for len(crowd) <= 2*mostTogether {
+			crowd = slices.Concat(crowd, mixedGroup(random, c, anyScalar), mixedGroup(random, c, edgyScalar))
+		}
+		judgeGroup(t, c, crowd, &tally)
 		require.Greater(t, slices.Min(tally[:]), 50, "undecided, valid, invalid: %v", tally)
 	})
 }
