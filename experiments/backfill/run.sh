@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: run.sh MILLIONS_OF_RECORDS [beside | purge]. See README.md.
+# Usage: run.sh MILLIONS_OF_RECORDS [beside | purge | bucket]. See README.md.
 set -u
 tools=${TOOLS:-bin} program=${RELAY:-bin/driftwood} relay=http://127.0.0.1:2470 accounts=$(($1 * 1600))
 work=$(mktemp -d)
@@ -18,10 +18,28 @@ consumers: [{name: live, count: 1}]
 expect: {during_import: true}
 END
 flags=(--plc-url http://127.0.0.1:4000 --plc-unlimited --directory-mirror --allow-private-hosts --join 127.0.0.1:2480)
+if [ "${2:-}" = bucket ]; then
+	mkdir "$work/bucket" && flags+=(--archive s3://kept/relay)
+	export AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b AWS_EC2_METADATA_DISABLED=true
+	"$tools/window" bucket "$work/bucket" &
+fi
+# await SECONDS COMMAND...: ends the run, with its logs, unless the command succeeds in time.
+await() {
+	local end=$((SECONDS + $1))
+	until "${@:2}"; do
+		((SECONDS < end)) || { tail -n 5 "$work"/{log,simulator} | cut -c1-200; exit 1; }
+		sleep 0.2
+	done
+}
+measure() {
+	[ -z "${PROFILE:-}" ] || (sleep "${PROFILE_AFTER:-0}"; curl -so "$PROFILE.$1" -u admin:$DRIFTWOOD_ADMIN_PASSWORD "$relay/admin/debug/pprof/profile?seconds=5") &
+	RELAY=$program timeout "${LIMIT:-400}" "$tools/backfill" $relay $node "$@" || await 0 false
+}
+moved() { (($(du -sm "$work/data/extents" | cut -f1) < 30)); }
 serve() { exec taskset -c "${RELAY_CPUS:-0-7}" "$1" serve "${flags[@]}" --data "$work/data" --memory 8GiB --cluster-listen 127.0.0.1:2480 --keep-records $kept >>"$work/log" 2>&1; }
 serve "$program" &
 node=$!
-until grep -q "waiting for a cluster" "$work/log"; do sleep 0.1; done
+await 10 grep -qs "waiting for a cluster" "$work/log"
 "$program" cluster init --url $relay >/dev/null || exit
 add_stores() {
 	stores=()
@@ -35,17 +53,22 @@ add_stores "$program"
 "$tools/driftsim" run --relay $relay --listen 127.0.0.1:4000 --data "$work" "$work/scenario.yaml" >"$work/simulator" 2>&1 &
 simulator=$!
 if [ "${2:-}" = purge ]; then
-	RELAY=$program "$tools/backfill" $relay $node import org.example.rare.entry all members withdraw || exit
+	measure import org.example.rare.entry all members withdraw
 	sleep 5
 	kill $node "${stores[@]}" && wait $node "${stores[@]}"
 	add_stores "$tools/hasty"
 	serve "$tools/hasty" &
 	node=$!
-	timeout 600 sh -c "until grep -m1 -o 'have left the kept files.*' $work/log; do sleep 0.2; done"
-	awk '{print "for", ($14 + $15) / 100, "s of CPU"}' /proc/$node/stat
-	grep ^write_bytes /proc/$node/io
+	await "${LIMIT:-400}" grep -m1 -o 'have left the kept files.*' "$work/log"
+	for pid in $node "${stores[@]}"; do awk '{printf "%s s of CPU, ", ($14 + $15) / 100}' /proc/$pid/stat; grep ^write_bytes /proc/$pid/io; done
+elif [ "${2:-}" = bucket ]; then
+	measure import
+	began=$SECONDS && await "${LIMIT:-400}" moved && echo "in the bucket $((SECONDS - began)) s later"
+	for asked in org.example.rare.entry all members; do
+		curl -so /dev/null $AWS_ENDPOINT_URL/counts && measure $asked && curl -s $AWS_ENDPOINT_URL/counts
+	done
 elif [ $kept = all ]; then
-	"$tools/backfill" $relay $node import org.example.rare.entry all || tail "$work/log" "$work/simulator"
+	measure import org.example.rare.entry all
 else
 	sleep 33 # the load begins after about 3 s
 	"$program" serve "${flags[@]}" --data "$work/edge" --listen 127.0.0.1:2471 --cluster-listen 127.0.0.1:2481 --roles edge --keep-records "${ADDED:-app.bsky.feed.like}" >/dev/null 2>&1 &
