@@ -104,7 +104,8 @@ func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sie
 				joiners.Add(r)
 				b.Add(r)
 			default:
-				if stub, stayed := sieve.Stub(r); stayed && joiners.Add(r) {
+				// Without deaths, an earlier create may be from before the account left.
+				if stub, stayed := sieve.Stub(r); stayed && (sieve.Deaths == nil || joiners.Add(r)) {
 					b.Add(&stub)
 					newStubs = newStubs || !records.IsStub(r) || stub.Micros != r.Micros
 				}
