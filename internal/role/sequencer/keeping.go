@@ -100,7 +100,9 @@ func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*mode
 	if !d.Follows {
 		mayWait /= 2 // or else a purge or an import would hold up backfills
 	}
-	if (!d.Replaces || d.Archived) && list.OnStores < list.Size && list.OnStores > mayWait {
+	freesRoom := d.Replaces && !d.Archived
+	draining := d.Follows && o.upkeep.KeptFilesMove() // a new bucket takes long to get what the stores have
+	if !freesRoom && !draining && list.OnStores < list.Size && list.OnStores > mayWait {
 		return nil, control.ErrNoRoomToKeep
 	}
 	view := *stores.View

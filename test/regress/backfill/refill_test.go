@@ -5,6 +5,7 @@ package backfill
 import (
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,4 +38,33 @@ func TestObjectsThatAreWrittenAgainStopNeitherTheFeedNorBackfills(t *testing.T) 
 	time.Sleep(3 * time.Minute)
 	w.requireMoved()
 	w.requireSoon(notes)
+}
+
+// The records take over a quarter of the store, and the bucket takes a file in 15 s.
+func TestBackfillsGoOnWhileTheRecordsMoveToANewBucket(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
+	for range 50 {
+		w.old(1, likes).longAgo(noisy(chance, notes, 0, 300_000), noisy(chance, notes, 1, 300_000), noisy(chance, notes, 2, 300_000))
+	}
+	flags := []string{"--keep-records=all", "--max-disk=160MB", "--memory=512MiB"}
+	w.start(1, flags...)
+	w.requireFirstAnswer(likes)
+	w.bucket = fakebucket.Start(t)
+	line := make(chan struct{}, 1)
+	w.bucket.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, ".records") && r.ContentLength > 1<<20 {
+			line <- struct{}{}
+			time.Sleep(15 * time.Second)
+			<-line
+		}
+		return false
+	})
+	w.nodes[0].Env = append(w.nodes[0].Env, fakebucket.Env(w.bucket.URL)...)
+	w.restart(append(flags, "--archive=s3://"+fakebucket.Name+"/relay")...)
+	alice := w.accounts[0]
+	for i := range 30 {
+		alice.write(alice.put(likes, i))
+		w.requireSoon(likes)
+	}
+	w.requireMoved()
 }

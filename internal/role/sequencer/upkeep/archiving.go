@@ -33,6 +33,7 @@ type Archiving struct {
 	// Segments go first, and then kept files.
 	handedOut [2]model.Seq
 	gone      map[model.ExtentID]bool // these wait until a store has a copy again
+	keptAt    time.Time               // when a kept file last arrived
 	inUse     bool                    // some store has an archive
 	// A store that has made a request has ended the upload before it, of that kind of work.
 	requests    uint64

@@ -121,6 +121,16 @@ func (l *Leader) noteUploaded(s *model.Segment) {
 	defer l.mu.Unlock()
 	l.archiving.uploaded(s, l.State.Summary().View)
 	l.orphans.noteArchived(s)
+	if model.IsKeptObject(s.Last) {
+		l.archiving.keptAt = l.Now()
+	}
+}
+
+// KeptFilesMove reports whether the bucket has taken one of late.
+func (l *Leader) KeptFilesMove() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.Now().Sub(l.archiving.keptAt) < time.Minute
 }
 
 // finishSearch takes the outcome of a search or a sweep.
