@@ -32,8 +32,9 @@ type Cutter struct {
 // NewCutter returns one that has no rows yet.
 func NewCutter(seqs model.SeqRange) *Cutter { return &Cutter{seqs: seqs} }
 
-// Add takes the wanted pages of the next file, and reorders them.
-func (c *Cutter) Add(pages []Page) {
+// Add takes the wanted pages of the next file, and reorders them. One that is archived gets the largest blocks, since a client
+// asks for few at a time, and each waits for the bucket.
+func (c *Cutter) Add(pages []Page, archived bool) {
 	topics, rows, first := map[string]bool{}, uint32(0), c.seqs.Last
 	for _, p := range pages {
 		topics[p.Topic], rows, first = true, rows+p.Rows, min(first, p.First)
@@ -50,6 +51,9 @@ func (c *Cutter) Add(pages []Page) {
 		if pages[i].First <= pages[i-1].Last {
 			full = blockBytes * uint32(min(len(topics), maxInterleaved))
 		}
+	}
+	if archived {
+		full = blockBytes * maxInterleaved
 	}
 	for _, p := range pages {
 		if c.rows, c.bytes, c.end = c.rows+p.Rows, c.bytes+p.Bytes, min(p.Last, c.seqs.Last); c.bytes >= full {

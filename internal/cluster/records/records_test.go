@@ -60,7 +60,7 @@ func TestBlocksHaveEachWantedRowOnce(t *testing.T) {
 				}
 			}
 			require.Equal(t, seq, after)
-			cutter.Add(selected)
+			cutter.Add(selected, seed%2 == 0)
 		}
 		got, last := 0, seqs.After
 		for _, cuts := range cutter.Cuts() {

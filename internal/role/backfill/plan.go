@@ -77,7 +77,7 @@ func (s *Server) cut(ctx context.Context, name records.Name, seqs model.SeqRange
 			}
 			turn := work.Enter(work.Replay)
 			for _, e := range excerpts {
-				cutter.Add(e.pages)
+				cutter.Add(e.pages, e.file.Archived)
 				tier, turn = max(tier, e.file.Tier), turn.Renew()
 			}
 			turn.Leave()
