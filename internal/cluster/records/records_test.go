@@ -60,7 +60,7 @@ func TestBlocksHaveEachWantedRowOnce(t *testing.T) {
 				}
 			}
 			require.Equal(t, seq, after)
-			cutter.Add(selected, seed%2 == 0)
+			cutter.Add(selected, seed >= 4)
 		}
 		got, last := 0, seqs.After
 		for _, cuts := range cutter.Cuts() {

@@ -49,7 +49,7 @@ func (t *tidier) digest(ctx context.Context, state *control.KeptList, digest mod
 			return err
 		}
 	}
-	return t.write(ctx, &rows, digest, change)
+	return t.write(ctx, &rows, digest, change, t.seal)
 }
 
 func (t *tidier) addRare(ctx context.Context, state *control.KeptList, e excerpt, rows *records.Builder) (err error) {

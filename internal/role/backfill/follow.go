@@ -48,7 +48,7 @@ func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool
 		return false, err
 	}
 	file := model.KeptFile{After: before, Last: step.Through, Events: step.SeqRange, Clean: before, Redactions: draft.Redactions, Epoch: state.Epoch}
-	if err := k.write(ctx, &rows.Builder, file, change); err != nil {
+	if err := k.write(ctx, &rows.Builder, file, change, k.seal); err != nil {
 		return false, err
 	}
 	return more, k.commit(ctx, change)

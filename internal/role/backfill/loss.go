@@ -112,7 +112,7 @@ func (t *tidier) remake(ctx context.Context, state *control.KeptList, f model.Ke
 	if f.Redactions, err = t.replay(ctx, state, f.Events, rows.add); err != nil {
 		return err
 	}
-	if err := t.write(ctx, &rows.Builder, f, change); err != nil {
+	if err := t.write(ctx, &rows.Builder, f, change, t.seal); err != nil {
 		return err
 	}
 	t.Log.Warn("a file of kept records is lost, and is made again from the window", "extent", f.ID)
@@ -224,5 +224,5 @@ func (t *tidier) writeHole(ctx context.Context, state *control.KeptList, h *hole
 	}
 	f := h.KeptFile
 	f.Clean, f.Redactions = f.After, state.Bounds.Redactions.Made
-	return t.write(ctx, &rows, f, change)
+	return t.write(ctx, &rows, f, change, t.seal)
 }

@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	// mostRenewals run at once on a store, where memory allows.
-	mostRenewals = 4
+	// A store writes up to mostRenewals files at once, where memory allows. The others that it is asked for wait their turn, or for their copies.
+	mostRenewals  = 4
+	askedRenewals = 3 * mostRenewals
 	// renewTime is ample for a store to read a purge's deaths, and to write a file. It forgets them after as long without one.
 	renewTime = 5 * time.Minute
 )
@@ -70,7 +72,7 @@ func (t *tidier) renewAll(ctx context.Context, state control.KeptList, files []c
 		}
 		return failed
 	}
-	for range min(mostRenewals, len(files)) {
+	for range min(askedRenewals, len(files)) {
 		for _, n := range t.Control.View().Nodes {
 			if n.Takes(model.Store) {
 				lanes.Go(func() error { return lane(n) })
@@ -91,7 +93,7 @@ type renewer struct {
 }
 
 func (k *Keeper) newRenewer() *renewer {
-	r := &renewer{Keeper: k, slots: semaphore.NewWeighted(max(1, k.Server.maxMemory/2/int64(k.FileBytes))), loading: semaphore.NewWeighted(1)}
+	r := &renewer{Keeper: k, slots: semaphore.NewWeighted(min(max(1, k.Server.maxMemory/2/int64(k.FileBytes)), mostRenewals)), loading: semaphore.NewWeighted(1)}
 	r.idle = time.AfterFunc(renewTime, func() {
 		if r.loading.TryAcquire(1) {
 			r.purge = nil
@@ -105,12 +107,16 @@ func (r *renewer) renew(ctx context.Context, asked *renewal) (*control.None, err
 	if err := r.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer r.slots.Release(1)
+	release := sync.OnceFunc(func() { r.slots.Release(1) })
+	defer release()
 	purge, err := r.deathsOf(ctx, &asked.State)
 	if err != nil {
 		return nil, err
 	}
-	return &control.None{}, r.rewrite(ctx, &asked.State, []control.PlacedFile{asked.File}, purge)
+	return &control.None{}, r.rewrite(ctx, &asked.State, []control.PlacedFile{asked.File}, purge, func(ctx context.Context, id model.ExtentID) error {
+		release()
+		return r.seal(ctx, id)
+	})
 }
 
 // deathsOf gives nil unless a purge is under way.

@@ -43,7 +43,7 @@ func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, fail
 	more, failed = t.digestNext(ctx, state, &tiers)
 	failed = errors.Join(failed, t.planPurge(ctx, state, files))
 	for _, run := range slices.Backward(records.Merges(files, t.FileBytes)) {
-		if err := t.rewrite(ctx, state, placed[run[0]:run[1]], nil); err != nil {
+		if err := t.rewrite(ctx, state, placed[run[0]:run[1]], nil, t.seal); err != nil {
 			failed = err
 		}
 		placed = slices.Delete(placed, run[0], run[1])
@@ -132,7 +132,7 @@ func (t *tidier) mayBeRedacted(ctx context.Context, state *control.KeptList, f *
 }
 
 // rewrite makes one file of some that are adjacent. It applies the deaths of a purge, unless those are nil.
-func (k *Keeper) rewrite(ctx context.Context, state *control.KeptList, files []control.PlacedFile, purge *deaths) (err error) {
+func (k *Keeper) rewrite(ctx context.Context, state *control.KeptList, files []control.PlacedFile, purge *deaths, seal sealer) (err error) {
 	sieve, change := &records.Sieve{Keeping: &state.Keeping}, &control.KeptChange{Epoch: state.Epoch}
 	if purge != nil {
 		sieve.Deaths, sieve.AsOf = purge.Search(), purge.through
@@ -156,7 +156,7 @@ func (k *Keeper) rewrite(ctx context.Context, state *control.KeptList, files []c
 	}
 	if merged.Clean = max(merged.Clean, sieve.AsOf); len(files) == 1 && !newStubs && rows.Rows() == int64(merged.Rows) {
 		change.Add = []model.KeptFile{merged}
-	} else if err := k.write(ctx, &rows, merged, change); err != nil {
+	} else if err := k.write(ctx, &rows, merged, change, seal); err != nil {
 		return err
 	}
 	return k.commit(ctx, change)

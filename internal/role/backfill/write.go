@@ -26,17 +26,19 @@ type filePart struct {
 	Data  []byte
 }
 
+// sealer is called once the first store has a file.
+type sealer func(context.Context, model.ExtentID) error
+
 // write adds a builder's rows to a change, as a file with its copies. It waits for room, since the rows may have been dear to get.
-func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile, change *control.KeptChange) error {
+func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile, change *control.KeptChange, seal sealer) error {
 	if b.Rows() == 0 && f.Tier == 0 {
 		return nil
 	}
 	file := b.Finish(&f)
-	return k.writeFinished(ctx, file, f, change, k.seal)
+	return k.writeFinished(ctx, file, f, change, seal)
 }
 
-// writeFinished calls seal once the first store has the file.
-func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange, seal func(context.Context, model.ExtentID) error) error {
+func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange, seal sealer) error {
 	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0, Follows: change.Followed != nil}
 	draft.Archived = slices.ContainsFunc(change.Remove, func(old model.KeptFile) bool { return old.Archived })
 	for _, earlier := range change.Add {
@@ -79,7 +81,7 @@ func (k *Keeper) writeRedacted(ctx context.Context, file []byte, f model.KeptFil
 		return err
 	}
 	f.Redactions = state.Bounds.Redactions.Made
-	return k.write(ctx, &b, f, change)
+	return k.write(ctx, &b, f, change, k.seal)
 }
 
 // sift adds the rows of a whole file that still count.
