@@ -63,6 +63,7 @@ func (o *leadership) awaitArchive() (newest sighting, err error) {
 		}
 		return hold.Wait{}
 	})
+	newest.skipped = newest.skipped && newest.ID == 0 // to pass over a later history is not to do without its rulings
 	return newest, err
 }
 

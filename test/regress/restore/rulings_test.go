@@ -311,3 +311,29 @@ func TestARestoreThatIsNotGivenItsBucketWaitsForTheRulings(t *testing.T) {
 	w.start(n)
 	w.requireRuled(n, saved)
 }
+
+func TestAnOldDiskThatIsChosenToGoOnWaitsForTheBucketsRulings(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	n := w.nodes[0]
+	saved := w.flow(n)
+	w.awaitFiles(allArchived)
+	n.Stop(t)
+	old := w.copyOf(n.Data)
+	w.with(slowRewrite).start(n)
+	w.flow(n)
+	w.rule(n)
+	awaitBanIn(t, server)
+	n.Kill()
+	require.NoError(t, os.RemoveAll(n.Data))
+	require.NoError(t, os.CopyFS(n.Data, os.DirFS(old)))
+	w.start(n)
+	w.awaitWaiting(n, "later history")
+	mended := time.Now().Add(15 * time.Second)
+	server.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", func(r *http.Request) bool {
+		return readsRulings(r) && time.Now().Before(mended)
+	}))
+	n.Do(t, "cluster", "skip-recovery", "--yes")
+	w.requireRuled(n, saved)
+}
