@@ -30,7 +30,8 @@ In `TestAnAccountThatOutwritesItsExportIsFetchedAgainOnlyOnceItHasSlowedDown` an
 On the real clock, one node with `--memory 1GiB` read an account that wrote 30 MB/s for 45 s, with a replay window of 32 MiB, and was killed for 4 s. One run each, on four cores of a busy machine, both clean: 3,482 MB in four fetches before, and 1,319 MB in three after. Their gaps did not fall alike.
 
 **The wrong guess,** found by a second reading: that the next download takes as long as the last. After one that hung, an account that went on writing 0.7 MB/s was not fetched again in 10 minutes, though its export now took no time: no copy could last for the minute.
-So the rule ends once the pauses between attempts have grown to a minute. They double up to an hour, and each such download is still cut. In `TestAnAccountThatOnceOutwroteItsExportGetsItsRecordsThoughItWritesOn` the records come after 5 minutes.
+So the rule ends two minutes after the download. The pauses between attempts double up to an hour, and each such download is still cut. See `TestAnAccountThatOnceOutwroteItsExportGetsItsRecordsThoughItWritesOn`.
+It first ended once those pauses had grown to a minute. But a new cause begins them again, so an account that also deactivated and returned every 90 s was never fetched.
 
 ## What is left
 

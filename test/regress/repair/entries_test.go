@@ -165,6 +165,15 @@ func TestAnAccountThatOutwritesItsExportIsFetchedAgainOnlyOnceItHasSlowedDown(t 
 
 // Only the first download is slow. Later ones would end long before the copy is full.
 func TestAnAccountThatOnceOutwroteItsExportGetsItsRecordsThoughItWritesOn(t *testing.T) {
+	outwriteOnce(t, 600)
+}
+
+func TestAnAccountThatOnceOutwroteItsExportGetsItsRecordsThoughItKeepsReturning(t *testing.T) {
+	outwriteOnce(t, 90)
+}
+
+// outwriteOnce has the account owe its records anew after so many commits.
+func outwriteOnce(t *testing.T, returnsAfter int) {
 	harness.NeedsSimulation(t)
 	a := newWorld(t, "--memory", "512MiB").known("alice")
 	var begun atomic.Int64
@@ -177,6 +186,10 @@ func TestAnAccountThatOnceOutwroteItsExportGetsItsRecordsThoughItWritesOn(t *tes
 	})
 	mirror, write := a.returns(), a.NewPosts(1)[0]
 	for i := 0; i < 600 && begun.Load() < 2; i++ {
+		if i > 0 && i%returnsAfter == 0 {
+			a.host.stream(func(seq int64) []byte { return a.AccountFrame(seq, false, "deactivated") })
+			a.host.stream(func(seq int64) []byte { return a.AccountFrame(seq, true, "") })
+		}
 		write.Record = atptest.Record(fmt.Sprint(i, strings.Repeat("x", 700_000)))
 		commit := a.Commit(write)
 		a.host.calls.Omit(t, commit.Frame(1), a.Export(0))

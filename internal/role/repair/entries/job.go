@@ -19,6 +19,9 @@ import (
 // feedPatience is how long the account's head in the feed may stand still below the copy's.
 const feedPatience = 30 * time.Second
 
+// downloadMemory is how long a download that was outgrown holds the next one back, which may be quicker.
+const downloadMemory = 2 * time.Minute
+
 var (
 	// retries are the pauses between fetches for one cause. A new cause waits only for the first.
 	retries = backoff.Doubling{First: time.Second, Most: time.Hour}
@@ -39,6 +42,8 @@ type history struct {
 	outdated bool
 	// outgrew is how soon the last copy outgrew the memory, if it did, for whatever cause.
 	outgrew time.Duration
+	// downloaded is when the last attempt that read an export ended, for whatever cause.
+	downloaded time.Time
 }
 
 func (h history) due(cause model.Seq, now time.Time) bool {
@@ -65,7 +70,7 @@ func (j *job) run(ctx context.Context) {
 	}
 	past, _ := j.histories.Peek(j.hosted)
 	if past.cause != debtor.Cause {
-		past = history{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew}
+		past = history{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew, downloaded: past.downloaded}
 	}
 	if o := j.takeOffer(j.did); o != nil {
 		past.outgrew, err = o.copy.while(ctx, func(ctx context.Context) error {
@@ -73,8 +78,9 @@ func (j *job) run(ctx context.Context) {
 			_ = o.Close() // its files have no names
 			return j.pay(ctx, o.copy, records, err)
 		})
+		past.downloaded = time.Now()
 	} else {
-		past.outgrew, err = j.fetchAndPay(ctx, debtor, past)
+		past.outgrew, err = j.fetchAndPay(ctx, debtor, &past)
 		past.fetches, past.ended, past.outdated = past.fetches+1, time.Now(), errors.Is(err, errOutdated)
 	}
 	j.report(ctx, err)
@@ -82,9 +88,8 @@ func (j *job) run(ctx context.Context) {
 }
 
 // fetchAndPay fetches nothing for a copy that cannot last. If one has outgrown the memory, another must first live for twice as long with no download.
-// That ends once attempts are a minute apart, since the next download may be quicker than the last.
-func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past history) (outgrew time.Duration, err error) {
-	if past.outgrew > 0 && retries.After(past.fetches) < leads.Most {
+func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past *history) (outgrew time.Duration, err error) {
+	if past.outgrew > 0 && time.Since(past.downloaded) < downloadMemory {
 		outgrew, err = j.copies.watch(j.hosted).while(ctx, func(ctx context.Context) error {
 			wait.Sleep(ctx, min(max(2*past.outgrew, leads.First), leads.Most))
 			return ctx.Err()
@@ -96,6 +101,7 @@ func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past hist
 			return max(outgrew, past.outgrew), err
 		}
 	}
+	defer func() { past.downloaded = time.Now() }()
 	w := j.copies.watch(j.hosted)
 	return w.while(ctx, func(ctx context.Context) error {
 		if past.outdated { // the host's exports may lag, so the commits to amend one by are gathered first
