@@ -102,7 +102,7 @@ func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*mode
 	}
 	freesRoom := d.Replaces && !d.Archived
 	draining := d.Follows && o.upkeep.KeptFilesMove() // a new bucket takes long to get what the stores have
-	if !freesRoom && !draining && list.OnStores < list.Size && list.OnStores > mayWait {
+	if !freesRoom && !draining && list.OnStores < list.Size && list.OnStores+o.state.KeptDrafted(d.Along) > mayWait {
 		return nil, control.ErrNoRoomToKeep
 	}
 	view := *stores.View

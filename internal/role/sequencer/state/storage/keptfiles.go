@@ -203,6 +203,18 @@ func (m *Machine) appendKept(files []control.PlacedFile, q control.KeptQuery) []
 	return files
 }
 
+// KeptDrafted is the size of the files that are not listed yet, but for some.
+func (q Queries) KeptDrafted(but []model.ExtentID) (size int64) {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	for _, d := range q.m.kept.Drafts {
+		if !slices.Contains(but, d.ID) {
+			size += int64(d.Size)
+		}
+	}
+	return size
+}
+
 // KeptDraftSettled reports that a draft has its copies, or never will.
 func (q Queries) KeptDraftSettled(id model.ExtentID) (settled, copied bool) {
 	q.m.Mu.RLock()
