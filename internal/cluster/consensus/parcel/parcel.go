@@ -68,7 +68,13 @@ func (p Parcel) Manifest() (*Manifest, error) {
 }
 
 // Clear removes the parcel.
-func (p Parcel) Clear() error { return p.FS.RemoveAll(p.Dir) }
+func (p Parcel) Clear() error {
+	names, _ := p.FS.List(p.Files().Dir) // whatever fails here, RemoveAll does or reports
+	for _, name := range names {
+		_ = volume.Remove(p.FS, p.Files().Path(name))
+	}
+	return p.FS.RemoveAll(p.Dir)
+}
 
 // renew empties the parcel for good, so that no crash leaves one snapshot's file with another's manifest.
 func (p Parcel) renew() error {

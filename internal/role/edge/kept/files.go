@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 const (
@@ -153,12 +154,21 @@ func (f *Files) Fit(trimmed model.Seq) (size int64, err error) {
 			next = slices.MaxFunc(f.files, func(a, b *file) int { return int(byForm[a.form] - byForm[b.form]) })
 		}
 		count(next, -1)
-		f.drop(next)
+		f.unlist(next)
+		go func() { // it can have gigabytes
+			volume.Shrink(next.File)
+			_ = next.Close() // nothing in it is wanted
+		}()
 	}
 	return size, err
 }
 
 func (f *Files) drop(gone *file) {
+	f.unlist(gone)
+	_ = gone.Close() // nothing in it is wanted
+}
+
+func (f *Files) unlist(gone *file) {
 	f.files = slices.DeleteFunc(f.files, func(other *file) bool { return other == gone })
 	f.mu.Lock()
 	if shelf := f.shelves[gone.form]; shelf != nil {
@@ -167,7 +177,6 @@ func (f *Files) drop(gone *file) {
 		}
 	}
 	f.mu.Unlock()
-	_ = gone.Close() // nothing in it is wanted
 }
 
 // Close drops all files.

@@ -304,7 +304,7 @@ func (l *lineage) take(id, base model.ExtentID) (vfs.File, error) {
 func (l *lineage) removeFiles(id model.ExtentID) error {
 	firsts, base := l.forms(id)
 	for _, first := range firsts {
-		if err := unlessMissing(l.fs.Remove(l.inheritedPath(id, first))); err != nil {
+		if err := unlessMissing(volume.Remove(l.fs, l.inheritedPath(id, first))); err != nil {
 			return err
 		}
 	}

@@ -80,7 +80,7 @@ func (t *Table) removeAllBut(ranges []*keyRange) error {
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, rowfile.Suffix) && !slices.Contains(needed, name) {
-			err = errors.Join(err, t.DB.FS.Remove(t.DB.Path(name)))
+			err = errors.Join(err, volume.Remove(t.DB.FS, t.DB.Path(name)))
 		}
 	}
 	return err
