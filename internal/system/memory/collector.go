@@ -27,18 +27,19 @@ type collections struct {
 	at        time.Time
 	cycles    float64
 	allocated float64 // bytes
-	marking   float64 // seconds, as if all threads had taken part
+	marking   float64 // seconds
 	live      float64 // bytes, after the last
 }
 
 func readCollections() collections {
 	samples := []metrics.Sample{
-		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/cpu/classes/gc/mark/dedicated:cpu-seconds"}, {Name: "/gc/heap/live:bytes"},
 	}
 	metrics.Read(samples)
+	markers := float64(runtime.GOMAXPROCS(0)) / 4 // work for all of a mark
 	return collections{
 		at: time.Now(), cycles: float64(samples[0].Value.Uint64()), allocated: float64(samples[1].Value.Uint64()),
-		marking: samples[2].Value.Float64() / float64(runtime.GOMAXPROCS(0)), live: float64(samples[3].Value.Uint64()),
+		marking: samples[2].Value.Float64() / markers, live: float64(samples[3].Value.Uint64()),
 	}
 }
 
