@@ -155,3 +155,7 @@ Only two nodes' profiles were fetched, 12 s each before the loss. They used 2.2 
 | Copying memory | 7% |
 | Verifying | 6% |
 | JSON | 5% |
+
+## With live hosts at their own clocks' pace
+
+**The question.** Live hosts no longer draw on the backlog's budget, and writers skip a silent zone. Do nine machines that were not chosen now keep 2 s, also without AVX-512, and where does a loss's time go on real links? Nine nodes on virtual time keep 0.8 s, but their computing takes no time.
