@@ -210,4 +210,15 @@ A third model-run review read the tests that changed with AC5 and AC6.
 | `TestAFloodOfLeadsIsBoundedAndDelaysNoOtherSender` lost its bound and its expiry | As strict on turns and pace. Leads now go with their rows, which its successor demands, and `TestWhatAHostSetsAsideIsBoundedAndExpires` bounds those. **The bound on all senders is looser:** it was 16,384 and 4 a sender, and is 65,536 a reader and 8 a sender. The pace of calls is the same |
 | `TestALeadOutlastsALongOutageOfTheNamedHost` | Stricter: 72 hours in place of two, and an answer must end the lead |
 
-The oracle's excuse for a stray was [replaced](told-and-seen.md) by that review's author, and awaits another reader.
+## The oracle's excuse for a stray
+
+That review's author [replaced](told-and-seen.md) a tolerance of 10 ms by `passesByDate` (1c0f670f, ff154c8a). A model-run review that had written none of it held that against P3.
+Going by the rev's own date is right. But the check excused more than P3 in three ways:
+
+| It excused | Verdict |
+|---|---|
+| Any stray of a host whose clock is off, even one that is dated within its absence, as the old check did | Too wide, since the date refuses that one. Removed |
+| A stray whose successor was made in a later absence, though every clock was right | Too wide, and new. A successor's date is now held against its own absence |
+| A misdated stray even where its host's head shows what it is, as the old check did | Too wide, and **left**: the oracle does not know which heads the relay was given. Only staged tests, such as `TestAFastClockHidesNoStrayCommit`, demand that refusal |
+
+The first two hid nothing that was found. The tightened check passes seeds 16,060,001 to 16,080,000 and excuses 359 strays there, as before. With moves undated on purpose, both checks fail 162 of 2,000 seeds.

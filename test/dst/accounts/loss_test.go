@@ -140,19 +140,19 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 	}
 }
 
-// passesByDate reports a stray that a wrong clock hides: its host's is off, or its rev or a successor's lies outside
-// the absence and the millisecond of its end. Revs run ahead in a burst, and after one from a fast clock.
+// passesByDate reports a stray that a wrong clock hides: its rev, or a stray successor's, lies outside the absence
+// in which that was made and the millisecond of its end. Revs also run ahead in a burst, and after one from a fast clock.
 func (w *world) passesByDate(a *account, stray *commit) bool {
 	for _, c := range w.commits {
-		if !c.stray || !c.descendsFrom(stray) {
+		if !c.stray || c.from == nil || !c.descendsFrom(stray) {
 			continue
 		}
 		dated := w.now + c.Rev.Time().Sub(w.clock())
-		if a.wasAt(stray.from, min(dated, stray.sent), max(dated.Truncate(ms)-1, stray.sent)) {
+		if a.wasAt(c.from, min(dated, c.sent), max(dated.Truncate(ms)-1, c.sent)) {
 			return true
 		}
 	}
-	return stray.from.skew != 0
+	return false
 }
 
 // wasAt reports whether the directory has named a host at any moment between two.
