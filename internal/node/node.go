@@ -60,6 +60,7 @@ type Node struct {
 	probes     *probe.Probes
 
 	hostSlots, consumerSlots *files.Slots
+	bucketReads              int
 
 	// Each role is nil unless the node has it. The sequencer opens once the node is in a cluster.
 	store     *store.Store
@@ -91,6 +92,7 @@ func Open(config Config) (n *Node, err error) {
 		sockets = sockets.WithoutHosts()
 	}
 	n.hostSlots, n.consumerSlots = sockets.NewSlots()
+	n.bucketReads = sockets.Bucket
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	work.Register(n.metrics)
 	if n.dir, err = datadir.Open(config.Data); err != nil {

@@ -23,7 +23,7 @@ func (n *Node) openArchive() error {
 	if err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
-	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster, State: archiveState{n}}
+	n.archive = &archive.Archive{Reads: n.bucketReads, Bucket: b, Cluster: n.cluster, State: archiveState{n}}
 	stampCall.Handle(n.net, n.answerStamp)
 	if n.Roles.Has(model.Store) {
 		n.archive.Lease = &archive.Lease{Own: n.ownLease, Contests: n.leaseContests, Expiry: n.expiry}

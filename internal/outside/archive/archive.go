@@ -46,6 +46,7 @@ type Archive struct {
 	Cluster func() uint64
 	State   State
 	Lease   *Lease // on a store
+	Reads   int    // that replays may have under way
 
 	access        atomic.Pointer[model.ArchiveAccess]
 	refusesDamage atomic.Bool

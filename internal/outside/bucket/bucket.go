@@ -35,6 +35,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -55,9 +56,6 @@ const (
 	slowestRate   = 512 << 10 // bytes a second
 	hashStep      = 512 << 10
 )
-
-// MaxReads at once find their connections open.
-const MaxReads = 1024
 
 // Bucket is safe for concurrent use.
 type Bucket struct {
@@ -86,7 +84,7 @@ func Open(ctx context.Context, address string) (*Bucket, error) {
 		config.WithRequestChecksumCalculation(aws.RequestChecksumCalculationWhenRequired),
 		config.WithResponseChecksumValidation(aws.ResponseChecksumValidationWhenRequired),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-			t.MaxIdleConns, t.MaxIdleConnsPerHost, t.MaxConnsPerHost = MaxReads, MaxReads, 2*MaxReads
+			t.MaxIdleConns, t.MaxIdleConnsPerHost = files.MostBucket, files.MostBucket
 			t.ResponseHeaderTimeout, t.DisableCompression = answerTimeout, true
 		})),
 		config.WithRetryer(func() aws.Retryer {

@@ -16,6 +16,9 @@ import (
 // SocketBytes is the memory of a connection: its stack, its TLS state and a small frame.
 const SocketBytes = 24 << 10
 
+// LeastBucket and MostBucket bound Budget.Bucket.
+const LeastBucket, MostBucket = 256, 1024
+
 // Budget is the most files that each part of the process may have open.
 type Budget struct {
 	// Database is the sequencer's part of the reserve, and Handshakes that of connections to the
@@ -25,6 +28,8 @@ type Budget struct {
 	Requests int
 	// Calls are requests to the directory, and as many again to hosts.
 	Calls int
+	// Bucket are the reads of one at once. LeastBucket of them are in the reserve, and the rest are files that nothing else can use.
+	Bucket int
 	// Streams are shared by hosts and consumers. Each leaves the other a part.
 	Streams, Hosts, Consumers int
 }
@@ -36,13 +41,14 @@ func Divide(limit int, socketMemory int64) Budget {
 	streams := max(min(limit-reserve-3*brief, int(socketMemory/SocketBytes)-brief), 8)
 	return Budget{
 		Database: reserve / 2, Handshakes: min(reserve/8, 256), Requests: brief, Calls: brief,
+		Bucket:  min(LeastBucket+max(limit-reserve-3*brief-streams, 0), MostBucket),
 		Streams: streams, Hosts: streams - min(streams/8, 512), Consumers: streams - streams/4,
 	}
 }
 
-// WithoutHosts is the budget of a node that reads none.
+// WithoutHosts is the budget of a node that reads none. Only a sequencer still calls them, with a quarter of the calls.
 func (b Budget) WithoutHosts() Budget {
-	b.Hosts, b.Consumers = 0, b.Streams
+	b.Hosts, b.Consumers, b.Bucket = 0, b.Streams, min(b.Bucket+b.Calls*3/4, MostBucket)
 	return b
 }
 

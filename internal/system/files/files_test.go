@@ -11,7 +11,7 @@ import (
 func TestSocketsLeaveTheNodeItsOwnFiles(t *testing.T) {
 	for limit := 256; limit <= 1<<20; limit += limit / 5 {
 		b := Divide(limit, memory.GiB)
-		require.GreaterOrEqual(t, limit-b.Requests-2*b.Calls-b.Streams-b.Database, min(limit/8, 512), limit)
+		require.GreaterOrEqual(t, limit-b.Requests-2*b.Calls-b.Streams-b.Database-(b.Bucket-LeastBucket), min(limit/8, 512), limit)
 		require.LessOrEqual(t, (b.Streams+b.Requests)*SocketBytes, memory.GiB)
 	}
 	require.Greater(t, Divide(65536, memory.Divide(4*memory.GiB/5*4).Sockets).Hosts, 30_000, "a machine of 4 GiB reads the whole network")

@@ -14,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/system/files"
 )
 
 const buildTimeout = 10 * time.Second
@@ -91,6 +92,14 @@ func (a *Assembler) fetchForFraming(ctx context.Context, plan Plan, selection mo
 		return eachInRecords(plan, payloads, selection.Cover, visit)
 	}
 	return each, func() *block.Framer { return block.NewFramerFor(measure(plan, payloads, selection.Cover)) }, err
+}
+
+// BucketReads is how many replays may have under way.
+func (a *Assembler) BucketReads() int {
+	if a.archive == nil {
+		return files.LeastBucket
+	}
+	return max(a.archive.Reads, files.LeastBucket)
 }
 
 // Detours is that of the bucket, if there is one.

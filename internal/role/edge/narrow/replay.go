@@ -15,7 +15,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
-	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
@@ -61,7 +60,7 @@ func New(config Config) *Replays {
 	return &Replays{
 		config: config, catalog: &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1), failures: map[place]failure{}},
 		stores:  newSource(config.Stores, 8, min(config.Bytes/8, 8<<20), leastStoreRead, nil),
-		archive: newSource(config.Archive, min(8+config.Bytes>>21, 64), min(config.Bytes/4, bucket.MaxReads*leastBucketRead), leastBucketRead, newPace(config.Archive.Detours)),
+		archive: newSource(config.Archive, min(8+config.Bytes>>21, 64), min(config.Bytes/4, int64(config.Archive.BucketReads())*leastBucketRead), leastBucketRead, newPace(config.Archive.Detours)),
 		own:     newShelf[model.ExtentID, *segment.Guide](config.Bytes / 8), carried: newShelf[model.ExtentID, *segment.Guide](config.Bytes / 4),
 		held: newShelf[*Replay, *round](config.Bytes / 2),
 	}

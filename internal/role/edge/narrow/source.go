@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/cluster/segment"
-	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/system/work"
 )
@@ -115,7 +114,7 @@ func (r *Replay) guide(p part) (*segment.Guide, error) {
 
 // parallel is how many reads a round has under way.
 func (rs *Replays) parallel() int {
-	return max(2*bucket.MaxReads/max(int(rs.making.Load()), 2), leastParallel)
+	return max(2*rs.archive.BucketReads()/max(int(rs.making.Load()), 2), leastParallel)
 }
 
 // inParallel begins the jobs in order, and none after one has failed.
