@@ -40,7 +40,7 @@ func (o *Opened[Row]) open(dids []string, slots []slot[Row]) error {
 			o.byDID[did], distinct = &slots[len(distinct)], append(distinct, did)
 		}
 	}
-	return o.Table.read(distinct, func(i int, packed []byte) error {
+	return o.Table.read(distinct, o.Table.recall, func(i int, packed []byte) error {
 		if slots[i] = (slot[Row]{did: distinct[i]}); packed == nil {
 			return nil
 		}

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table/rowfile"
@@ -40,7 +41,8 @@ type Table struct {
 	*ledger.Ledger
 	sizes   Sizes
 	readers chan struct{} // bounds the reads, each of which can hold a thread
-	records [][]byte      // buffers of share
+	lately  lately
+	records [][]byte // buffers of share
 
 	writing sync.Mutex // is held for a write-back
 	dropped position   // the store has no record before it; guarded by writing
@@ -60,7 +62,7 @@ type Table struct {
 
 // New returns a table that has yet to be loaded.
 func New(l *ledger.Ledger, sizes Sizes) *Table {
-	t := &Table{Ledger: l, sizes: sizes, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), grown: make(chan struct{}, 1), stop: func() {}}
+	t := &Table{Ledger: l, sizes: sizes, lately: newLately(sizes), readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), grown: make(chan struct{}, 1), stop: func() {}}
 	t.trimmed = sync.NewCond(t.mu.RLocker())
 	return t
 }
@@ -108,7 +110,7 @@ func (t *Table) awaitRoom() error {
 
 // Read decodes, in parallel, the rows of those DIDs that have one.
 func (t *Table) Read(dids []string, decode func(i int, row []byte) error) error {
-	return t.read(dids, func(i int, row []byte) error {
+	return t.read(dids, t.query, func(i int, row []byte) error {
 		if row == nil {
 			return nil
 		}
@@ -119,29 +121,48 @@ func (t *Table) Read(dids []string, decode func(i int, row []byte) error) error 
 // reader has one goroutine's buffers.
 type reader struct {
 	rowfile.Reader
-	keys   []byte
-	probes [readGrain]probe
-	rows   [readGrain][]byte
+	keys     []byte
+	recalled [latelyBytes]byte
+	probes   [readGrain]probe
+	rows     [readGrain][]byte
 }
 
 var idleReaders = sync.Pool{New: func() any { return new(reader) }}
 
+// fromFile gives a row of the probe's file, or nil.
+type fromFile func(*reader, probe) ([]byte, error)
+
+func (t *Table) query(r *reader, p probe) ([]byte, error) {
+	row, err := r.Get(p.in.file, p.key)
+	if row != nil {
+		t.lately.keep(p, row)
+	}
+	return row, err
+}
+
+func (t *Table) recall(r *reader, p probe) ([]byte, error) {
+	if row := t.lately.find(p, &r.recalled); row != nil {
+		return row, nil
+	}
+	return r.Get(p.in.file, p.key)
+}
+
 // read gives nil for a DID that has no row.
-func (t *Table) read(dids []string, take func(i int, row []byte) error) error {
+func (t *Table) read(dids []string, get fromFile, take func(i int, row []byte) error) error {
 	return t.use(func(l *layout) error {
 		return ledger.InParallel(len(dids), readGrain, cap(t.readers), func(from, to int) (err error) {
 			t.readers <- struct{}{}
 			r := idleReaders.Get().(*reader)
 			defer func() { clear(r.probes[:]); idleReaders.Put(r); <-t.readers }()
 			for ; from < to && err == nil; from += readGrain {
-				err = t.readSome(l, r, dids[from:min(from+readGrain, to)], func(i int, row []byte) error { return take(from+i, row) })
+				err = t.readSome(l, r, dids[from:min(from+readGrain, to)], get, func(i int, row []byte) error { return take(from+i, row) })
 			}
 			return err
 		})
 	})
 }
 
-func (t *Table) readSome(l *layout, r *reader, dids []string, take func(i int, row []byte) error) (err error) {
+func (t *Table) readSome(l *layout, r *reader, dids []string, get fromFile, take func(i int, row []byte) error) (err error) {
 	r.keys = r.keys[:0]
 	probes := r.probes[:len(dids)]
 	for i, did := range dids {
@@ -154,6 +175,11 @@ func (t *Table) readSome(l *layout, r *reader, dids []string, take func(i int, r
 		r.rows[i] = l.changedRow(p)
 	}
 	t.mu.RUnlock()
+	for i, p := range probes {
+		if r.rows[i] == nil {
+			prefetch.Value(t.lately.slot(p))
+		}
+	}
 	var keys [][]byte
 	var stored []int
 	for i, did := range dids {
@@ -163,7 +189,7 @@ func (t *Table) readSome(l *layout, r *reader, dids []string, take func(i int, r
 			continue
 		}
 		if row == nil {
-			if row, err = r.Get(file, probes[i].key); err != nil {
+			if row, err = get(r, probes[i]); err != nil {
 				return err
 			}
 		}

@@ -119,10 +119,13 @@ func (r *rig) applyMany(writes int) {
 }
 
 func (r *rig) check() {
-	want, read := after(r.Totals.Applied), make([]string, len(dids))
-	require.NoError(r.t, r.Read(dids, func(i int, row []byte) error { read[i] = string(row); return nil }))
-	for i, did := range dids {
-		require.Equal(r.t, want[did], read[i], did)
+	want := after(r.Totals.Applied)
+	for _, get := range []fromFile{r.recall, r.query, r.recall} {
+		read := make([]string, len(dids))
+		require.NoError(r.t, r.read(dids, get, func(i int, row []byte) error { read[i] = string(row); return nil }))
+		for i, did := range dids {
+			require.Equal(r.t, want[did], read[i], did)
+		}
 	}
 	left := slices.Sorted(maps.Keys(want))
 	require.NoError(r.t, r.Scan(nil, func(key, row []byte) (bool, error) {
@@ -227,7 +230,7 @@ func TestRacingReadersGetNoOldRowAndMemoryStaysBounded(t *testing.T) {
 	racers.Go(func() (err error) {
 		for ctx.Err() == nil && err == nil {
 			write := applied.Load()
-			err = r.read(changedBy(write), func(_ int, row []byte) error {
+			err = r.read(changedBy(write), []fromFile{r.query, r.recall}[rand.IntN(2)], func(_ int, row []byte) error {
 				if write > 0 && string(row) < rowOf(write) {
 					return fmt.Errorf("read %q after write %d", row, write)
 				}
@@ -279,6 +282,24 @@ func TestDamageThatAQueryFindsStopsTheNextApply(t *testing.T) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	require.ErrorIs(t, r.Read(dids, func(int, []byte) error { return nil }), rowfile.ErrDamaged)
 	require.ErrorContains(t, r.apply(), "empty this node's data folder")
+}
+
+func TestARowThatWasQueriedIsNotReadAgainUnlessItsFileIsReplaced(t *testing.T) {
+	r := open(t, vfs.NewMem(), ample)
+	defer r.close()
+	for range 3 {
+		r.applyMany(upgradeAt)
+		require.NoError(t, r.WriteBack())
+		r.check()
+	}
+	one, ignore := changedBy(1)[:1], func(int, []byte) error { return nil }
+	require.NoError(t, r.Read(one, ignore))
+	file, err := r.DB.FS.OpenReadWrite(r.DB.Path(r.files()[0]), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, r.layout.bytes), 0)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, r.read(one, r.recall, ignore))
+	require.ErrorIs(t, r.Read(one, ignore), rowfile.ErrDamaged)
 }
 
 func TestTheRingKeepsItsEntriesAsItGoesRound(t *testing.T) {
