@@ -28,6 +28,28 @@ So each batch logged the stages of its oldest event, on nine nodes on virtual ti
 
 Not built: the leader's list of silent nodes in each heartbeat's reply. It would reach a writer 0.3 to 0.5 s after the cut, which is no sooner.
 
+## With real cores
+
+These ran on a quiet machine of 32 cores, with TLS and frames of about 5.5 KB, shortened to 20 to 28 s and at most 600,000 accounts. All figures are worst-10-s p99s.
+
+**`target.yaml`, with a cut in place of the kill.** Survivors' hosts had seqs again before 0.6 s, and the lost ones' busiest were connected at 0.6 to 0.8 s. The latest events of those took 1.1 and 1.2 s, and the consumers had 1.96 and 2.00 s, and 2.2 and 2.4 for the worst class.
+So there the rest is the consumers' return: all 10,000, on a quarter of the target's cores. One run before the changes had 3.1 s, but its election took twice as long.
+
+**`crowds/cold`.** With `Rejoin` allowed the last core, one run had 2.9 s, and 5.9 for the worst class, against 8.6 and 8.7. It still misses 2 s. The other changes were in that run too, but its two edges have no zones and no peer to shed to.
+Only machines of up to three cores do this. On a larger one the core is a small gain, and without an idle one Go polls the network only every 10 ms.
+
+**`loss-at-peak`, with only the kill.** The two ran in turn.
+
+| Dials | All | Small hosts |
+|---|---|---|
+| As they are | 0.74, 0.66, 0.81 s | 3.8, 3.2, 3.0 s |
+| At eight times the weight, and not yielding after a turn | 3.1, 2.6, 3.1 s | 2.8, 2.5, 2.9 s |
+
+That only moves the delay to everyone, so nothing was changed. A run before these had 0.54 and 2.4 s.
+
+**Its roofline.** A dial took 1.4 to 1.7 ms there with the server's half, and held a slot for 0.75 to 1.1 ms on the nine machines. At 0.75 ms, a survivor's 4,650 take 1.75 s of both cores, from 0.4 to 0.6 s after the kill.
+So the last host is connected after 2.2 s at best, with the feed stopped meanwhile. The feed needs 1.6 of the 2 cores. The miss is within twice that 2.2 s, but the p99 has a somewhat lower floor than the last host has.
+
 ## Slow survivors
 
 Each was staged on nine nodes on virtual time, after the cut of the leader's zone, in `test/regress/zones/survivors_test.go`. The logs of the real runs are lost, so that these were their causes is inferred.
