@@ -105,11 +105,53 @@ A window of 96 MB gave 115,200/s there, and with a collector at 250% too, 129,90
 
 **Has the drain slowed since 4af9cc72?** Not in parsing and verifying: by Cachegrind, a frame of `BenchmarkFrame/1op/whole` takes 824,773 instructions there and 824,706 at 5bd92e85, without vector or SHA instructions. The machine has no counters for a whole relay, and the two were still not timed in turn.
 
+## A backlog of many accounts
+
+`bench-tune` has 3 million accounts, mostly new keys, and TLS. These are from `perf` on 500,000 of its commits of 5.6 KB, with 3 cores of a busy Intel Emerald Rapids that has AVX-512. That machine's speed varied by a fifth, so each run is scaled by a part that did not change, the signatures' main loop. There was one run for each column, and the last three rows gained from other work too.
+
+| µs a commit | 787c185b | After |
+|---|---:|---:|
+| Walking, editing and hashing trees | 14.9 | 12.6 |
+| Signatures, of which new keys' tables | 13.2, 6.4 | 12.6, 5.9 |
+| Hashing blocks, and the commit | 4.9 | 4.8 |
+| Reading rows | 4.7 | 3.4 |
+| Writing rows back, applying, and Pebble | 6.6 | Not changed |
+| Sockets, TLS and parsing | 9.9 | Not changed |
+| Ingest's loop | 3.3 | Not changed |
+| The store, the edge's checksum, and TLS to consumers | 6.8 | Not changed |
+| Packing | 3.5 | 3.4 |
+| Assembling | 2.8 | 2.0 |
+| New hosts' first sweeps | 2.4 | 1.9 |
+| **All, with the rest** | **84** | **77** |
+
+**No part is large.** Outside the verifier, a frame is passed over nine times, each for about 0.6 µs, which is what one core takes to fetch it. Three of those are checksums.
+
+| Change | Its own gain | Its cost |
+|---|---|---|
+| **A tree is one text, with offsets for pointers.** A node's new CID is written straight into its parent's block. Entries are scanned without calls, and short keys are hashed unsorted | With the next, 8 to 11% of a frame's checks without its signature, and 1.5% without AVX-512. None for 200 ops, or for exports | Each block is copied |
+| **A lane of SHA-256 takes the next node once its own has ended.** Before, each level of the trees waited for its longest node | 3.0 µs in the kernel became 1.9, and 0.3 in the library | 64 trees in the cache, not 32 |
+| **New keys' tables are made for 64 at a time**, with one inversion, and their square roots take turns | 7% of a new key's check on k256, and 3% on P-256 | 200 KB a verifier |
+| **The table keeps the rows that queries have just read**, under their file's id, so none can be stale | The second read fell from 1.7 µs to 0.5, and the first rose by 0.3 | Up to 8 MB |
+| A payload's memory is not cleared | 0.1 µs or less: the copy now waits for the memory instead | |
+
+The percentages are of old and new sharing one core at the same time. The old tree code was kept beside the new for a differential test, which agreed on 51,000 partial and damaged trees with their edits, and on 1.3 million fuzzed nodes.
+
+I expected the trees to take half as long. They gained a sixth: the time was never in the pointers, but in some 55 entries and 8 nodes that each take a little.
+
+### Not kept
+
+The first two ran `make bench`, cut to 400,000 commits, beside the plain program on the same three cores, twice.
+
+| Option | µs a commit, with and without | Why not |
+|---|---|---|
+| Huge pages under the heap | 61.8 and 66.5; 63.3 and 66.6 | By the profile, up to half of that is the heap's first growth. Where Linux gives them only on advice, it also compacts memory during the fault, and that stall was not measured. A machine set to `always` has the gain already |
+| A profile-guided build | 63.5 and 64.0; 61.0 and 62.6 | Every package is compiled twice |
+| Starting sweeps more slowly in a backlog | Not built; at most 3 | Only new hosts are swept at once, so it would suit the scenario and no real restart |
+| No comb for a key that is seen once | Not built; 0.8 by counting products | A second path through the signatures |
+
 ## What is left
 
-- Time `make bench`, `bench-full` and the paths on a quiet machine with AVX-512. Run `baredrain` beside them, with the whole count.
-- `bench-full` has not been profiled at its full size. Most of its keys are new, and combs make those about a sixth dearer.
-- Walking trees takes 9 µs beside its hashes. Nodes are decoded into entries of pointers, of which an edit needs one or two.
-- A lookup costs about 200 µs: two goroutines, two more for HTTP, a chain of contexts, two reads of the account and a log entry of its own.
-- A frame is copied five times in user space and leaves the cache three times. Verifiers could pack it while it is warm, and the edge could frame it in place.
-- Each commit reads its account's row twice in `bench-full`, once for its key and once to apply it.
+- Time `bench-full` and the paths on a quiet machine with AVX-512.
+- Hashing an edited node could begin at its first changed block, if the state after each block were kept: about 0.8 µs, by counting.
+- A lookup costs about 200 µs, or 7 a commit in `make bench`: two goroutines, two more for HTTP, a chain of contexts, three reads of the account and a log entry of its own.
+- Three passes over a frame would go if the store wrote from the payload's own memory, and the edge framed it there. Both need another format.
