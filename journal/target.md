@@ -159,3 +159,12 @@ Only two nodes' profiles were fetched, 12 s each before the loss. They used 2.2 
 ## With live hosts at their own clocks' pace
 
 **The question.** Live hosts no longer draw on the backlog's budget, and writers skip a silent zone. Do nine machines that were not chosen now keep 2 s, also without AVX-512, and where does a loss's time go on real links? Nine nodes on virtual time keep 0.8 s, but their computing takes no time.
+
+One set of nine machines, not chosen, ran 54dffd40 twice with 3 M accounts. The relay logged each batch's stages, which the product does not. The leader's zone was cut off for 40 s.
+
+| AVX-512 | Most withheld in 5 s | p99 of each 5 s before the loss | Worst 10 s: all, small hosts, worst class | After the return | CPU a commit | Verdict |
+|---|---|---|---|---|---|---|
+| On | 28% | 178 to 291 ms | 1.25, 1.15, 1.32 s | 557 ms | 1,002 µs | Clean |
+| Switched off | 42% | 151 to 272 ms, and 870 while the most starved was demoted | 1.21, 1.20, 1.40 s | 398 ms | 1,022 µs | Clean |
+
+Only one machine was starved, so these were better ones than those of the 44 s, and the runs do not show what the changes do there.
