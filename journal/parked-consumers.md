@@ -40,6 +40,6 @@ Wide consumers keep their goroutines, since a new stack would have to grow at ev
 ## What is left
 
 - **On 2 cores the cold edge leaves half a core idle.** Once all its consumers are behind there is next to no live work (0.04 cores), and the gate still keeps one core for it:
-  `rejoin` got 0.85. [It now takes that core](slow-survivors.md#with-real-cores). Live, that crowd needs 1.6 cores, so 2 s would still be hard.
+  `rejoin` got 0.85. [It now takes that core](slow-survivors.md#on-one-machine). Live, that crowd needs 1.6 cores, so 2 s would still be hard.
 - The narrow crowd still misses in some runs. A collection marks for 100 to 200 ms with 10,000 consumers, which is the first suspect. Each census also takes about 12 ms.
 - Forty laggards that are hours behind, and the cost of filing to a store on the same disk at 20,000 commits/s.

@@ -28,7 +28,22 @@ So each batch logged the stages of its oldest event, on nine nodes on virtual ti
 
 Not built: the leader's list of silent nodes in each heartbeat's reply. It would reach a writer 0.3 to 0.5 s after the cut, which is no sooner.
 
-## With real cores
+## On nine machines
+
+Two runs of the thin target had these changes, the new own pace and that log. Both were clean, at a worst-10-s p99 of 1.25 and 1.21 s. The machines were new ones, so the gain over 1.9 s is not that of any one change.
+
+| Ends, in seconds after the cut | First run | Second |
+|---|---|---|
+| A new leader | 0.26 | 0.33 |
+| The survivors' own hosts get seqs again | Before 0.6 | Before 0.6 |
+| The three verdicts | 0.59 to 0.85 | 0.60 to 0.68 |
+| The median busy host is connected, after a dial of 50 to 100 ms | 1.09 | 0.80 |
+| The latest event of a busy host has its seq, of which 1.1 to 1.2 s passed before it was read | 1.50 | 1.37 |
+| Events take under 0.3 s again, but for one quiet host's | 2.0 | 1.8 |
+
+So about half is the silence that a verdict asks for. A shorter one was not tried, since starved machines would be taken for dead.
+
+## On one machine
 
 These ran on a quiet machine of 32 cores, with TLS and frames of about 5.5 KB, shortened to 20 to 28 s and at most 600,000 accounts. All figures are worst-10-s p99s.
 
