@@ -37,6 +37,19 @@ These are from the seeded model, but for the last row, which is one whole node o
 
 In the trace of nine nodes, no event now drew on the budget just before a zone's cut, and at most 6% in any 200 ms after it.
 
+## With real processes
+**On nine machines,** in two runs of the same target at 54dffd40, hosts were throttled only in the first 2 to 5 s of the load, and for a second or two at the loss and once more later. They were other machines, with other noise, so that is no measure of the gain.
+
+These are single runs at about 276be5ec, with the worst-10-s p99.
+
+| Scenario | Machine | Result |
+|---|---|---|
+| `floods` | 32 quiet cores | 62 ms |
+| `surge` | The same | 198 ms, and 229 for small hosts |
+| `overload`, with shorter calm phases | The same | It carried 10,000 to 14,600 commits/s, and small hosts had **2.9 s** |
+| `fairness`, `large-host` | 4 busy cores | 32 and 71 ms |
+| `strangers` | The same | Eleven pass. `unfinished-messages` had **454 ms** and then 90, against 117 without leeway. `hang-ups` had **406 and 259 ms**, against 270 |
+
 ## What it costs
 In a true overload the queue stands higher. With hosts that offer 2.5 times what the links carry, the others have 0.5 s where they had 0.16, and 1.0 s at the onset where they had 0.53. A minority that cannot follow the live rate now falls behind, where it used to make large hosts late for everyone.
 
