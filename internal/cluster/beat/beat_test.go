@@ -155,6 +155,9 @@ func TestOnlyABusyClusterWithTimeToSpareOrACrowdedLeaderSlowsTheBeat(t *testing.
 		{6000, 80 * ms, false, false},
 		{6000, 40 * ms, false, false},
 		{6000, 80 * ms, true, true},
+		{20_000, 10 * ms, false, false},
+		{20_000, 10 * ms, true, true},
+		{10_000, 10 * ms, false, false}, // it has just been full
 		{2500, 10 * ms, false, true},
 		{350, 10 * ms, true, false},
 	} {
