@@ -6,7 +6,7 @@ The goal is 150 ms in the worst 10 s. [Nine real machines](target.md) had window
 
 ## Where the slowest deliveries wait
 
-A patch stamps twelve stages of each event, and notes every collection and rewriting.
+The patch in `experiments/stages` stamps twelve stages of each event, and notes every collection and rewriting.
 Runs are `nine-nodes` cut to 600,000 accounts and 32 s, with rewriting from 10 s on and frames of 5.6 KB, on a quiet machine of 32 cores. These are the worst run's means, in ms:
 
 | Stage | All | The slowest 2% |
@@ -22,7 +22,7 @@ Runs are `nine-nodes` cut to 600,000 accounts and 32 s, with rewriting from 10 s
 | Met a collection at its reader, the leader, its edge | 3, 8, 2% | 29, 20, 19% |
 | Met a rewriting at its reader, its edge | 5, 5% | 15, 10% |
 
-No stage dominates, and the fence is innocent. Each node marked every 2.5 s, for 40 to 120 ms, on all its cores. An event passes up to seven nodes.
+No stage dominates, and the fence is innocent, so its poll was left as it is. Each node marked every 2.5 s, for 40 to 120 ms, on all its cores. An event passes up to seven nodes.
 
 ## Fewer collections
 
@@ -34,3 +34,54 @@ Nearly all garbage is large buffers without pointers, so a mark costs the same h
 | Marking for 1/300 of the time, with the same bounds | 162, 86, 90 | 1,460, 1,141, 1,123 | 2,314, 2,303, 2,322 |
 
 That first rule took memory wherever it could. A lone node had 1,193 MB in `fairness`, whose limit is 1,000, and swung by 1 GB in `refetch` at a p99 of 35 ms. So the room now goes by the square of a mark's length, shrinks slowly, and is for clusters only.
+It also timed a mark by all the collector's CPU time. On eight cores few idle threads join in, so by a profile that gave a third of the true length. It now goes by the dedicated workers.
+
+## On nine real machines
+
+These are readings of the target's runs at 20,000 commits/s, before their cut. In the later two, at 54dffd40, each batch logged its stages.
+
+**The window of 500 ms was the control of load.** For 4 s the machines' host withheld CPU time, and the budgets then fell from 12 MB/s to their floor of 1.
+The first guess was rewriting, which had begun 10 s before. But on the quieter of two sampled nodes, events took 33 to 50 ms to their receipts while it rewrote, and as long while it did not.
+
+**One starved machine makes the p99.** Its host withheld 1.2 and 2.7 of its 8 cores on average, and under 0.4 of any other's. With the short beat it had 85 and 93% of the slowest 3% of batches.
+Its batches took 104 and 139 ms on average, and the others' 46 to 90. That is far below what [counts as a slow reader](slow-readers.md), so it kept its ninth of the hosts.
+
+**The long beat came and went,** since events reach their receipts in about the 30 ms that allow it. It was in force for 11 and 18 of 38 seconds.
+
+| Two runs, by their seconds | Beat of 20 ms | Of 40 ms |
+|---|---|---|
+| The consumers' p50, ms | 51, 56 | 77, 75 |
+| From a commit's time to its receipt, for the one that each batch logged: p99 without the starved node | 116, 131 | 158, 145 |
+| With it | 188, 216 | 167, 196 |
+| Cores in use, of 72 | 33.1, 33.8 | 32.0, 30.0 |
+
+The seconds were not drawn at random: the beat is short just when some node is slow. So the table flatters the long beat's latency, and its CPU time too.
+A beat's own cost is the same at any rate, so from 12,000 events a second the beat now stays short, unless the leader is crowded. That was not run on such machines again.
+
+## Freeing large files
+
+While ext4 with `discard` frees a file, every sync on the disk waits. Stores remove extents of 128 MiB all day, a voter its replaced ranges and a snapshot's links, and an edge its kept files, which can have gigabytes.
+`volume.Remove` unlinks a file, and then cuts 8 MiB from it at a time, with as long a rest. It does so only if the file has no other name, and a lease shows that nobody else has it open.
+
+| `experiments/freeing`, three times on a shared disk | At once | In steps |
+|---|---|---|
+| The slowest sync, ms | 79, 82, 60 | 13, 28, 41 |
+| The median sync, ms | 21, 5.6, 5.5 | 2.2, 2.5, 1.7 |
+| To free 1.5 GiB, s | 0.5 to 0.7 | 1.5 to 1.7 |
+
+So room comes back at about 1 GB/s, a third of the former rate. Its effect on a relay's p99 was not timed.
+
+## A voter that catches up
+
+**The [stalls of 1.3 and 1.6 s](three-sizes.md#a-voter-that-catches-up) were not reproduced.** A copy with 4 M accounts and 4,000 commits/s, on four cores, moved 364 MB in 2.5 s. The p99 of those 5 s was 59 ms, and 64 to 146 in the others.
+
+- Removing the source's links delays syncs by tens of ms, as above, and is now spread out. It cannot make the generator late, which was 1.27 s behind then.
+- The simulator's own collections come every 30 to 50 s and grow with the accounts that have written. After a million commits they took 0.9 to 1.4 s on two cores of its own, and up to 5.4 s on busy ones.
+  Their rhythm and length fit the stalls. But with its own cores the generator was at most 53 ms late, so that is a guess.
+
+## What is left
+
+- Move hosts and consumers off a node that is only twice as slow as its peers. On machines that others share, nothing else gives 150 ms.
+- A batch that misses its entry waits a whole beat: 18 of the slowest deliveries' ms above. With the long beat it could have an entry of its own.
+- A mark is as long as before, and the leader's is the longest. The first 8 s of a load, in which the heap grows, are now the worst.
+- Run `catch-up.yaml` whole with `GODEBUG=gctrace=1`, which the simulator's log then shows too.
