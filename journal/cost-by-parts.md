@@ -56,9 +56,34 @@ Percent of the relay's CPU time. A cell gives every run.
 | | | Nine | 5.5 | 5.2, 5.7 |
 | A segment's memory, and that of its pages, is used again | Rewriting | Crowd | 6.5 | 5.8, 6.5 |
 
-- **The last two show no clear gain.** Without clearing, the copy that follows probably meets the cold memory instead. Fresh pages are cheap on this machine. The target's profiles had about 2% in first writes to a segment's memory and its pages, which is the reason to keep it; that was not measured again.
+- **The last two show no clear gain here.** Without clearing, the copy that follows probably meets the cold memory instead. Fresh pages are cheap on this machine. They are not on the target's.
 - The turns have a price. A node with 2,000 hosts or more sees a reset or an outage of one up to 4 s later. A host that is down is still looked at every second, and a check that waits for a stream looks for itself.
 - A store holds one segment's memory for 15 s after it has built one.
+
+The target was profiled before, on two nodes, and at 54dffd40 on nine others. That commit has other changes too, and the machines differ.
+
+| Percent | Before | After |
+|---|---:|---:|
+| Copying into and clearing a segment's memory and its pages | 2.4 | 0.4 |
+| Finding records | 2.2 | 1.2 |
+| Building live blocks | 5.0 | 4.2 |
+| Receiving | 3.5 | 3.2 |
+
+## Against 83d8e9e
+
+The whole scenario on three nodes of 6 cores ran alternately, on a quiet machine of 32 AMD EPYC cores without AVX-512 IFMA. Frames averaged 5.6 KB. **There was time for only two runs each,** and nine nodes were not timed.
+
+| | 83d8e9e | a63d3592 |
+|---|---|---|
+| CPU a commit, µs | 1,631, 1,396 | 914, 730 |
+| Worst-10-s p99, ms | **368**, 74 | 91, 80 |
+| Peak memory of a node, MB | 2,486, 2,501 | 2,601, 2,473 |
+| Generator's lag at p99, ms | 6.5, 3.5 | 3.8, 2.8 |
+| Withheld, % | **31**, 0.2 | 1.8, 0.1 |
+| Checker | Failed on latency alone, clean | Both clean |
+
+Beside the one undisturbed old run, that is 0.52 and 0.65. **Half is not shown,** and the runs differ by more than these changes gain: about 3%, by their shares.
+The new commit also verifies more cheaply, and lets garbage take spare memory. That is probably why its peak is 600 MB above [the release's](release-figures.md).
 
 ## What is left
 
