@@ -71,14 +71,18 @@ Each was staged on nine nodes on virtual time, after the cut of the leader's zon
 
 | Seen | Cause | The rule now | Before; after |
 |---|---|---|---|
-| A feed was 37 s behind, and not demoted | A crowd, a surge, or peers 250 ms behind excused any lag. And two late edges of six spared each other | Load excuses 1.3 s beyond three times the median, and a drain 2.5 s, which is as long as it waits for an edge. The worst go first, while two others are left for each | Over 3 s in two seeds of three; 1.9 to 2.2 s |
+| A feed was 37 s behind, and not demoted | A crowd, a surge, or peers 250 ms behind excused any lag. And two late edges of six spared each other | Load excuses 1.3 s beyond three times the median, and a drain 2.5 s, which is as long as it waits for an edge. The worst go first, while two others are left for each | Over 3 s in five seeds of six; 1.8 to 2.5 s in twelve |
 | A survivor closed all its consumers as cut off | In a slow election, a peer with no leader counted as ahead. And with the lost zone among the four that are asked, one answer that took 200 ms made the edge a minority | A peer with no leader is no place to go. An edge that hears most voters is not cut off | Two of six closed, in one seed of three; none |
 | Consumers were shed to and fro | The share was the mean of all edges, so the crowded ones shed to those that were later still | Only edges that are twice as quick count | Nine moves in each of two seeds; none, until the others had room |
 
 The judge's test had required that one edge of three, two of six and three of nine keep their work though 30 s behind, and that a drain excuse 3 s. Those cases were the fault, and now require the opposite.
 
+The first test at first let 100 KB/s through to any of three nodes, and failed in four seeds of eight. At that speed the feed often kept up, so it did not stage its case. It now has 50 KB/s, and a node that is no voter. But two of those failures were the relay's, and are open:
+
 ## What is left
 
-- A starved survivor that has a crowd is left after about 1.6 s, so its consumers still miss 2 s by a little.
+- **A crowded node with a narrow way in stays a store while its feed keeps up.** In one seed that delayed other readers' events by 1.8 s, and the p99 passed 3 s. A crowd should excuse only the edge's role.
+- **When that node led, a sound one was demoted** for its link to the leader, a second before the leader itself was.
+- A starved survivor that has a crowd is left after about 1.6 s, so its consumers still miss 2 s by up to a quarter.
 - A consumer chooses its next edge, which may be a late one. That one only passes it on once it has more than the share.
 - An edge whose feed keeps up while its compression does not is still not judged.

@@ -70,12 +70,15 @@ func inFits(length time.Duration, stops map[*harness.Node]time.Duration) {
 
 func TestACrowdDoesNotExcuseASurvivorThatFallsFarBehind(t *testing.T) {
 	runSurvivors(t, 9, 3*time.Second, func(s survivors) {
-		victim := s.heirs[s.random.IntN(3)]
+		nodes := s.await("a leader", func(wire.Cluster) bool { return true }).Nodes
+		victim := s.heirs[slices.IndexFunc(s.heirs, func(n *harness.Node) bool { // one that cannot become the leader
+			return slices.ContainsFunc(nodes, func(m wire.Node) bool { return m.Addr == n.ClusterAddr && !m.Voter })
+		})]
 		s.crowd(victim)
 		s.cut()
 		time.Sleep(2 * time.Second)
 		others := slices.DeleteFunc(s.all(), func(n *harness.Node) bool { return n == victim })
-		harness.SetOneWay(t, kernel.Link{BytesPerSecond: 100_000}, harness.Addresses(others...), harness.Addresses(victim))
+		harness.SetOneWay(t, kernel.Link{BytesPerSecond: 50_000}, harness.Addresses(others...), harness.Addresses(victim))
 		inFits(15*time.Second, map[*harness.Node]time.Duration{victim: 200 * time.Millisecond})
 		assert.Contains(t, victim.Output(), "closing all consumers")
 		assert.Equal(t, 3+1, s.logged("closing all consumers"))
