@@ -58,6 +58,7 @@ Percent of the relay's CPU time. A cell gives every run.
 
 - **The last two show no clear gain here.** Without clearing, the copy that follows probably meets the cold memory instead. Fresh pages are cheap on this machine. They are not on the target's.
 - The turns have a price. A node with 2,000 hosts or more sees a reset or an outage of one up to 4 s later. A host that is down is still looked at every second, and a check that waits for a stream looks for itself.
+- **Five turns were one too many,** as a model-run review found. A host's place in a scan varies, so two looks could be 5.9 s apart, and `OutdatedCursor` can show for only 5 s, until ingest replaces the connection. With scripted streams that show it for just that long, 3% of 20,000 hosts missed their early sweep, and none of 1,999. There are now at most four turns, and none is missed. The table's figure is for five.
 - A store holds one segment's memory for 15 s after it has built one.
 
 The target was profiled before, on two nodes, and at 54dffd40 on nine others. That commit has other changes too, and the machines differ.

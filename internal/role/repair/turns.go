@@ -4,7 +4,8 @@ import "driftwood.example/driftwood/internal/cluster/model"
 
 // A look at a host costs a dozen misses of the processor's cache. So a node that has scannedTogether or more takes
 // the connected ones in turns, and sees a reset or an outage up to mostTurns scans after it began.
-const scannedTogether, mostTurns = 2000, 5
+// Those, and one more scan, must fit into the 5 s for which ingest keeps a connection whose cursor was called outdated.
+const scannedTogether, mostTurns = 2000, 4
 
 // sitsOut reports whether a scan leaves out a host that was connected at the last look.
 func sitsOut(id model.HostID, scan, hosts int) bool {
