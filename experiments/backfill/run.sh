@@ -3,7 +3,7 @@
 set -u
 tools=${TOOLS:-bin} program=${RELAY:-bin/driftwood} relay=http://127.0.0.1:2470 accounts=$(($1 * 1600))
 work=$(mktemp -d)
-trap 'kill $(jobs -p); wait; rm -rf "$work"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work"' EXIT
 export DRIFTWOOD_ADMIN_PASSWORD=only-for-this-run DRIFTWOOD_CLUSTER_SECRET=only-for-this-run
 taskset -pc "${OTHER_CPUS:-8-31}" $$ >/dev/null
 load='{rate: 20, duration: 1h}' kept=all
@@ -32,7 +32,7 @@ await() {
 	done
 }
 measure() {
-	[ -z "${PROFILE:-}" ] || (sleep "${PROFILE_AFTER:-0}"; curl -so "$PROFILE.$1" -u admin:$DRIFTWOOD_ADMIN_PASSWORD "$relay/admin/debug/pprof/profile?seconds=5") &
+	[ "${PROFILE:-}" != "$1" ] || (sleep "${PROFILE_AFTER:-0}"; curl -so "$1.prof" -u admin:$DRIFTWOOD_ADMIN_PASSWORD "$relay/admin/debug/pprof/profile?seconds=5") &
 	RELAY=$program timeout "${LIMIT:-400}" "$tools/backfill" $relay $node "$@" || await 0 false
 }
 moved() { (($(du -sm "$work/data/extents" | cut -f1) < 30)); }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -45,9 +46,14 @@ func (s *Server) withBlock(ctx context.Context, name *records.Name, index int, u
 	})
 }
 
+// spareBlocks are empty. One that grows from nothing copies its rows several times.
+var spareBlocks = sync.Pool{New: func() any { return new(jetstream.Block) }}
+
 func frameOf(rows []jetstream.Row) []byte {
 	defer work.Enter(work.Replay).Leave()
-	var b jetstream.Block
+	b := spareBlocks.Get().(*jetstream.Block)
+	defer spareBlocks.Put(b)
+	defer b.Reset()
 	for i := range rows {
 		b.Add(&rows[i])
 	}
