@@ -78,8 +78,11 @@ They had been found by reading only. Each was staged on whole nodes, on virtual 
 | After a skip, a bucket that took no lease was never asked again | A store also reads them while the lease is out of reach, and writes only as its holder | `TestSkippedRulingsApplyLaterThoughTheBucketTakesNoLease` |
 
 The first try made an operator skip a dead bucket twice, so the `Setback` now records the first skip.
+That was too wide: a skip of *the archive names a later history* counted too, and one 503 then let the old disk replay redacted commits. Now only a skip of a bucket that gave no answer counts (`TestAnOldDiskThatIsChosenToGoOnWaitsForTheBucketsRulings`).
 
-**What is left,** by reading. A store that does not answer gives its own once it has joined, as the manual says. A backup from before version 6 serves until the cluster has reached that version, and gets its rulings then.
+**A wrong guess:** that a backup from before version 6 serves before it has its rulings. A restored state has no members, so it moves to that version before its seq jumps. `TestABackupFromBeforeTheUpgradeUndoesNoLaterRedaction` passed on the unchanged program. What was ruled before the upgrade and after the backup is in no store's file, and is undone as it was in those releases.
+
+**What is left,** by reading. A store that does not answer gives its own once it has joined, as the manual says.
 
 ## What it removed, and what it did not
 

@@ -77,12 +77,21 @@ In `TestObjectsThatAreWrittenAgainStopNeitherTheFeedNorBackfills` a store of 160
 - Only a file of the last minute's rows now waits for a merge before it moves. A full file has about 7 MB [x], so every one had waited a minute, and a limit on the room was a limit on the rate. That import took 12 minutes of virtual time, and now takes under 3.
 - **The wrong guess:** that refusing only the records' uploads would stop the feed. The window went on moving to the bucket, and only backfills failed.
 
+## A third reading
+
+**A new bucket stopped backfills.** Once the first file had moved, all the others counted as waiting, and the log's next file was refused. With 45 MB on a store of 160, and an upload in 15 s, backfills got 503 (`TestBackfillsGoOnWhileTheRecordsMoveToANewBucket`).
+The limit is for a bucket that is away. So it now spares the log's next file while the bucket has taken a kept file within a minute.
+A limit above the least that has waited lost: each new leader would raise it.
+
+**A merge could drop a stub.** It took any earlier create in the file for the account's place, though that might be from before the account left. It needs two merges of one file within one purge, before that file's turn.
+It was shown on one file and not on whole nodes (`TestAMergeKeepsAStubBehindACreateThatMayBeDead`). Only a purge now drops stubs.
+
 ## What is left
 
 - A restore from a backup that is older than the last purge fetches the accounts of every purged file again. The window would adopt the newer files.
 - Nothing reads the bucket for damage, as with the window. Backfills from a bucket were not timed.
 - While the bucket is away and the stores fill, the files that wait for it keep their 16th.
-- By reading: when a bucket is added to stores that hold more than that, backfills get 503 until the rest has moved.
+- By reading: while a new bucket takes what the stores held, imports, digests and the erasure of files that have already moved wait for it.
 - **Time `STORES=3 run.sh 20 purge` on a quiet machine, and 200 M records.** The goal for the import is shown only for one node, and what sharing a purge out gains was not measured.
 - A purge still writes every file again.
 - The check is a sample.
