@@ -86,12 +86,41 @@ A limit above the least that has waited lost: each new leader would raise it.
 **A merge could drop a stub.** It took any earlier create in the file for the account's place, though that might be from before the account left. It needs two merges of one file within one purge, before that file's turn.
 It was shown on one file and not on whole nodes (`TestAMergeKeepsAStubBehindACreateThatMayBeDead`). Only a purge now drops stubs.
 
+## On a quiet machine
+
+By `experiments/backfill/run.sh`, on 32 cores: 8 for each node, with 8 GiB. The hosts and the client share those of the second and third store. The bucket is a folder that answers after 30 ms, at any bandwidth.
+**Each is one run.** In brackets are three alternating runs of 3 or 4 M records, with everything on four cores of a busy machine.
+
+| | Before | After |
+|---|---:|---:|
+| Import on three stores, 16.7 M records, a second | 914,000 (270,000 to 344,000) | 925,000 (233,000 to 256,000) |
+| A purge on them, with one account in 16 dead | 20.6 s (8.5 to 8.9) | 9.0 s (7.6 to 8.1) |
+| Its CPU | 84 s | 70 s |
+| All of 5.2 M records from the bucket, a second | 552,000 (441,000 to 545,000) | 1,082,000 (660,000 to 923,000) |
+| The node's CPU for each | 2.0 µs | 3.8 µs |
+| Blocks, of which each is a read | 1,976 | 459 |
+| Listing all who have posts, from the bucket | 13.0 s (7.9 to 8.0) | 4.2 s (2.4 to 2.5) |
+| 2,637 rare records from the bucket | 0.12 s | 0.19 s |
+
+- **The wrong guess** was that three stores slow the import. The 261,000 came of the four busy cores, and nothing was changed for it.
+- **A purge waited for copies,** as the import had. A store with 8 GiB writes two files at once, and each kept its place while the other stores fetched it. It now gives that up once the first store has the file. On four cores the CPU is the limit, and little is gained.
+- That let more files wait for a bucket than its limit allows, and `TestObjectsThatAreWrittenAgainStopNeitherTheFeedNorBackfills` failed. The limit now counts those that are not listed yet.
+- In one of five runs on the busy machine the new purge wrote a third more. The cause was not found.
+- **A backfill waited for the bucket.** Eight blocks of 2,600 rows in 30 ms are 690,000 a second at most [x]. Blocks from there now have about 11,000 rows, which must be compressed anew. Reusing their memory took that from 4.5 to 3.8 µs on the busy machine.
+
+| Option | Why it lost |
+|---|---|
+| Read the next blocks ahead (not built) | Behind a load balancer each edge would read what the others serve |
+| Larger pages (not built) | Only new files would gain, and a block that loses one row costs four times as much |
+
+One node imported **197.7 M records** at 1,093,000 a second and 6.5 µs each. It then sent 100,377 rare ones in 0.07 s, and 31.8 M of all at 3.65 M a second. It peaked at 1.8 GB, where the earlier run had 1.0, and that was not looked into.
+
 ## What is left
 
 - A restore from a backup that is older than the last purge fetches the accounts of every purged file again. The window would adopt the newer files.
-- Nothing reads the bucket for damage, as with the window. Backfills from a bucket were not timed.
+- Nothing reads the bucket for damage, as with the window. A real bucket was not timed. A store uploads one file at a time, which may limit an import there.
 - While the bucket is away and the stores fill, the files that wait for it keep their 16th.
 - By reading: while a new bucket takes what the stores held, imports, digests and the erasure of files that have already moved wait for it.
-- **Time `STORES=3 run.sh 20 purge` on a quiet machine, and 200 M records.** The goal for the import is shown only for one node, and what sharing a purge out gains was not measured.
+- The largest run is 1% short of 200 M records. One store's purge was not timed on the quiet machine, so what sharing it out gains is not known.
 - A purge still writes every file again.
 - The check is a sample.
