@@ -11,7 +11,7 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 | Accounts and repair | [told-and-seen](told-and-seen.md), [the-tied-millisecond](the-tied-millisecond.md), [unseen-moves](unseen-moves.md), [first-lookups](first-lookups.md), [repair](repair.md), [held-commits](held-commits.md), [sweeps](sweeps.md), [pacing-large-exports](pacing-large-exports.md), [what-consumers-are-owed](what-consumers-are-owed.md), [account-state](account-state.md), [state-parts](state-parts.md), [account-table](account-table.md) |
 | The directory | [directory-feed](directory-feed.md), [directory-limits](directory-limits.md), [fence-without-pongs](fence-without-pongs.md), [set-aside](set-aside.md), [waiting-for-audit-logs](waiting-for-audit-logs.md), [doubting-the-directory](doubting-the-directory.md) |
 | Consensus and failures | [consensus](consensus.md), [snapshots](snapshots.md), [catching-up](catching-up.md), [liveness](liveness.md), [failover](failover.md), [partial-failures](partial-failures.md), [degraded-machines](degraded-machines.md), [starved-machines](starved-machines.md), [slow-survivors](slow-survivors.md), [zones](zones.md), [recorded-succession](recorded-succession.md), [proved-time](proved-time.md), [seq-jumps](seq-jumps.md), [transport](transport.md), [own-frames](own-frames.md) |
-| The window | [extents](extents.md), [replication-cost](replication-cost.md), [window](window.md), [full-window](full-window.md), [three-sizes](three-sizes.md), [segment-format](segment-format.md), [window-index](window-index.md), [small-pages](small-pages.md), [amended-copies](amended-copies.md), [buckets](buckets.md), [bad-disks](bad-disks.md), [disk-shares](disk-shares.md), [room](room.md), [plans-by-changes](plans-by-changes.md), [backups-and-losses](backups-and-losses.md), [histories-and-erasure](histories-and-erasure.md) |
+| The window | [extents](extents.md), [replication-cost](replication-cost.md), [window](window.md), [full-window](full-window.md), [three-sizes](three-sizes.md), [window-in-a-bucket](window-in-a-bucket.md), [segment-format](segment-format.md), [window-index](window-index.md), [small-pages](small-pages.md), [amended-copies](amended-copies.md), [buckets](buckets.md), [bad-disks](bad-disks.md), [disk-shares](disk-shares.md), [room](room.md), [plans-by-changes](plans-by-changes.md), [backups-and-losses](backups-and-losses.md), [histories-and-erasure](histories-and-erasure.md) |
 | Consumers | [edge](edge.md), [renderings](renderings.md), [render-once](render-once.md), [shared-forms](shared-forms.md), [ten-thousand-consumers](ten-thousand-consumers.md), [crowds-in-turn](crowds-in-turn.md), [cold-edges](cold-edges.md), [parked-consumers](parked-consumers.md), [jetstream-v2](jetstream-v2.md), [stock-cursors](stock-cursors.md), [record-formats](record-formats.md), [repository-entries](repository-entries.md), [large-entries](large-entries.md), [kept-records](kept-records.md), [kept-records-review](kept-records-review.md), [kept-records-at-scale](kept-records-at-scale.md), [deaths-on-disk](deaths-on-disk.md), [kept-records-last-gaps](kept-records-last-gaps.md) |
 | Load and abuse | [load-control](load-control.md), [governor](governor.md), [after-a-loss](after-a-loss.md), [paced-backlogs](paced-backlogs.md), [leeway](leeway.md), [drain](drain.md), [herds](herds.md), [strangers](strangers.md), [abuse](abuse.md) |
 | Cost | [roofline](roofline.md), [one-beat](one-beat.md), [one-node-drain](one-node-drain.md), [cost-of-a-commit](cost-of-a-commit.md), [cost-by-parts](cost-by-parts.md), [rides](rides.md), [healthy-tail](healthy-tail.md), [ordinary-rate](ordinary-rate.md), [hot-path](hot-path.md), [single-machine](single-machine.md), [small-machines](small-machines.md), [full-load](full-load.md) |

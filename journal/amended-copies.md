@@ -43,7 +43,7 @@ The last found a fault. A full sweep read each object before it deleted any, for
 
 ## What is left
 
-- **In a bucket an erasure still fetches and uploads whole files.** An object cannot be edited. Copying parts on the server was not tried.
+- **In a bucket an erasure still fetches and uploads whole files.** An object cannot be edited, but it [no longer passes the stores](window-in-a-bucket.md). Copying parts on the server was not tried.
 - A segment is copied whole while one of its stores is down or full.
 - A wide erasure and a refill on separate machines, under load.
 

@@ -1,6 +1,6 @@
 # The goals for size, row by row
 
-Nothing in the relay was changed for these runs. **[q]** is a machine of 32 cores that ran only them, and **[b]** four cores of a busy one, which several of them shared. Each is one run, unless a cell gives more.
+Nothing in the relay was changed for the runs below. The verdicts include [later work on buckets](window-in-a-bucket.md). **[q]** is a machine of 32 cores that ran only them, and **[b]** four cores of a busy one, which several of them shared. Each is one run, unless a cell gives more.
 
 | Goal | Sizes | Verdict |
 |---|---|---|
@@ -9,8 +9,10 @@ Nothing in the relay was changed for these runs. **[q]** is a machine of 32 core
 | A voter that catches up adds 50 ms | [3, 10, 100 M](catching-up.md#measured-again), and 50 M below | It catches up through restarts, and a start follows within 10 s. **The 50 ms are not shown** |
 | A sweep notes 50,000 a second | [3, 10, 100 M](sweeps.md#at-full-traffic) | **38,000**, 57,000 and 69,000. The first shared its machine |
 | An offline host takes 1 KB, and all 0.1 cores | [30,000 to 300,000](dormant-hosts.md#smaller-and-with-live-events) | Met for the live heap, and 2.3 KB of RSS |
-| Status, rewriting and a quiet redaction do not grow | 2,000 to 250,000, below | Met on stores. **In a bucket a redaction grows** |
-| An erasure follows the account's blocks | [1, 8 and all blocks](full-window.md#an-account-in-every-segment); 3 to 12 segments, below | Met on stores, and **missed in a bucket**. Never run under load |
+| Status, rewriting and a quiet redaction do not grow | 2,000 to 250,000, below | Met on stores. In a bucket it [now](window-in-a-bucket.md) takes 4, 5 and **7 s**, of which the listing still grows |
+| An erasure follows the account's blocks | [1, 8 and all blocks](full-window.md#an-account-in-every-segment); 3 to 12 segments, below | Met on stores. **Missed in a bucket**, which cannot edit an object: each file [now](window-in-a-bucket.md#an-account-in-every-segment) goes down and up once. Never run under load |
+| 100 busy accounts replay from a bucket in a minute | [1 M events, each a request](window-in-a-bucket.md#a-hundred-busy-accounts) | **64 and 78 s**, on cores that the bucket and the consumer shared. At Amazon's promised rate the least is 182 s |
+| 100 replays of a rare collection take five minutes | [72 hours](window-in-a-bucket.md#a-hundred-replays-of-a-rare-collection) | Met: 269 and 273 s, on cores shared likewise |
 | A lost store is copied at 80% of the disks' rate | [400 to 1,400 MiB](full-window.md#a-lost-store) | **73** to 85%, on one disk. Never on separate machines |
 
 ## Many segments
@@ -82,6 +84,3 @@ The second stall rose over four seconds, as did that of [the very first run](cat
 ## What is left
 
 - Run `catch-up.yaml` with the generator on another machine, and trace the end of the transfer, when the source removes its links.
-- Upload a patched object from the store that made it.
-- List a bucket in several ranges at once, after a profile of a quiet redaction there.
-- Time the 100 rare replays to their end.
