@@ -168,3 +168,5 @@ One set of nine machines, not chosen, ran 54dffd40 twice with 3 M accounts. The 
 | Switched off | 42% | 151 to 272 ms, and 870 while the most starved was demoted | 1.21, 1.20, 1.40 s | 398 ms | 1,022 µs | Clean |
 
 Only one machine was starved, so these were better ones than those of the 44 s, and the runs do not show what the changes do there.
+
+**The next question** is whether that holds with 100 M accounts, whose first sweep costs each voter a core, and when the lost zone also loses its power. Three runs are decided on beforehand, on whichever machines come.
