@@ -36,6 +36,16 @@ Nearly all garbage is large buffers without pointers, so a mark costs the same h
 That first rule took memory wherever it could. A lone node had 1,193 MB in `fairness`, whose limit is 1,000, and swung by 1 GB in `refetch` at a p99 of 35 ms. So the room now goes by the square of a mark's length, shrinks slowly, and is for clusters only.
 It also timed a mark by all the collector's CPU time. On eight cores few idle threads join in, so by a profile that gave a third of the true length. It now goes by the dedicated workers.
 
+The final rule was timed only on `crowds/narrow`, cut to 400,000 accounts and 28 s, on the quiet machine. **It gained nothing there, and one run was worse.**
+
+| Three alternating runs at 08f26bcb | Worst 10 s of the worst class, ms | The edge's collections | Largest node, MB |
+|---|---|---|---|
+| Without it | 72, 70, 80 | 9, 9, 8 | 883, 909, 934 |
+| With it | 92, 70, **147** | 1, 1, 2 | 2,183, 2,147, 2,150 |
+
+The narrow crowd's tail is in its edge's writes, with their pause of 40 ms: 74 of 85 ms. So the collector was a wrong guess for its misses. In the worse run one collection held the edge's blocks back, for a reason that was not found.
+`restart-storm` stayed clean, with 2,250 MB of its 2,500.
+
 ## On nine real machines
 
 These are readings of the target's runs at 20,000 commits/s, before their cut. In the later two, at 54dffd40, each batch logged its stages.
@@ -78,10 +88,12 @@ So room comes back at about 1 GB/s, a third of the former rate. Its effect on a 
 - Removing the source's links delays syncs by tens of ms, as above, and is now spread out. It cannot make the generator late, which was 1.27 s behind then.
 - The simulator's own collections come every 30 to 50 s and grow with the accounts that have written. After a million commits they took 0.9 to 1.4 s on two cores of its own, and up to 5.4 s on busy ones.
   Their rhythm and length fit the stalls. But with its own cores the generator was at most 53 ms late, so that is a guess.
+  Under a crowd of 2,500 on the same two cores, the generator was up to 323 ms late, in the second of a mark of 0.95 s.
 
 ## What is left
 
 - Move hosts and consumers off a node that is only twice as slow as its peers. On machines that others share, nothing else gives 150 ms.
 - A batch that misses its entry waits a whole beat: 18 of the slowest deliveries' ms above. With the long beat it could have an entry of its own.
+- Time the final rule on `nine-nodes`, and the narrow crowd more often.
 - A mark is as long as before, and the leader's is the longest. The first 8 s of a load, in which the heap grows, are now the worst.
 - Run `catch-up.yaml` whole with `GODEBUG=gctrace=1`, which the simulator's log then shows too.
