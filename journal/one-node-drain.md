@@ -138,6 +138,17 @@ The percentages are of old and new sharing one core at the same time. The old tr
 
 I expected the trees to take half as long. They gained a sixth: the time was never in the pointers, but in some 55 entries and 8 nodes that each take a little.
 
+### Whole drains
+
+**No quiet machine was free, so these are from the same busy one, on 3 cores, and prove little.** The three programs ran in turn, with one simulator, and every check of the relays was clean. `bench-tune` was cut to 500,000 commits. The new program has others' changes of that hour too.
+
+| Thousands of commits/s; µs each | 787c185b | b1fb7d48 | `baredrain` |
+|---|---|---|---|
+| `bench`, 5.0 KB | 54.6, 36.9, 42.6; 60, 78, 69 | 50.9, 40.2, 56.5; 64, 75, 56 | 79.6, 64.5, 86.6; 30, 33, 29 |
+| `bench-tune`, 5.6 KB | 25.7, 28.4, 23.6; 98, 106, 110 | 32.1, 31.4, 34.5; 92, 98, 87 | 62.4, 40.8, 50.5; 41, 56, 46 |
+
+`bench`'s change is within the noise. Side by side on the same cores, before rows were kept, it was 60.1 against 58.0 µs, once. By the medians the relay's rate is within 1.6 times of the bare one on both, and its CPU time is 2.1 and 2.0 times that. **Both goals are still missed:** they allow 42 and 53 µs.
+
 ### Not kept
 
 The first two ran `make bench`, cut to 400,000 commits, beside the plain program on the same three cores, twice.
@@ -151,7 +162,7 @@ The first two ran `make bench`, cut to 400,000 commits, beside the plain program
 
 ## What is left
 
-- Time `bench-full` and the paths on a quiet machine with AVX-512.
+- Time `make bench`, `bench-full` and the paths on a quiet machine with AVX-512.
 - Hashing an edited node could begin at its first changed block, if the state after each block were kept: about 0.8 µs, by counting.
 - A lookup costs about 200 µs, or 7 a commit in `make bench`: two goroutines, two more for HTTP, a chain of contexts, three reads of the account and a log entry of its own.
 - Three passes over a frame would go if the store wrote from the payload's own memory, and the edge framed it there. Both need another format.
