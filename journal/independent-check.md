@@ -161,3 +161,53 @@ It does not check scale, TLS, upgrades, restores, slow links, compression, `did:
 ### What is left
 
 The latency of run 9 on a quiet machine. An erasure's command took up to 3.4 minutes under these faults, where the manual says a minute or two.
+
+## A record with returns, after this round's fixes
+
+A model-run review that had written none of the relay built the check again, from the same first recorder and outside this repository. Each node is a real process in its own network namespace, with `--keep-records all`. Unless the table says otherwise, six are in three zones and take 250 commits/s, of 1.8 KB on average, from 48 hosts and about 3,000 accounts.
+
+- **Accounts** have the troubles above, and make round trips. The former host writes meanwhile, and sends that at once or only after the return. Some new accounts do so before their first lookup. The directory serves audit logs. 120 accounts are older than the relay, and about half of those never write.
+- **Faults** are those above, of zones, nodes and power, and from run 6 on a zone that receives only 1 Mbit/s a node. *Reference* adds two reference PDSes, whose 14 accounts also move back and forth.
+- **Clients** follow all three feeds, with and without filters, replay from random cursors, and run `driftwood backfill`, fresh and resumed. From run 6 on, some connections use deflate or zstd.
+
+| Promise | What is checked |
+|---|---|
+| P1 | Every reader and replay, on each node, has the first reader's bytes at each position, and positions rise |
+| P2, P3 | Chains and revs. Each commit was made by its account, was sent by its host, has the blocks and ops that were sent, and is not from an absence |
+| P4 | The p99 of faultless accounts on faultless hosts, outside outages of two nodes, of all, or of the directory |
+| P5 | No reader has a gap or a needless error. One that stalls for 36 s reaches the end or gets `ConsumerTooSlow`. Future and expired cursors are refused |
+| Completeness | Every account ends at its head, and is listed so. A faultless one loses no commit or notice, and gets no `#sync` |
+| Zones | Once the status says that a loss would be survived, every healthy host is relayed during it |
+| The records feeds | Each op of the whole feed comes once, with the record that was written |
+| Filters | Collections, DIDs, subjects, kinds and shards give what the judge's own filter takes from the unfiltered record |
+| A true copy | A live app, each backfill with the feed after its tip, and an app that only resumes backfills all end with the hosts' records. No backfill has a record that was gone 5 s before |
+| Moderation | Nothing passes a confirmed ban or takedown, and no later reader of the whole feed gets a redacted event |
+
+After each run up to 36 errors are planted in the record, one at a time, and the check that is meant for each must find it. Each has been caught, and the four misses are in the table.
+Runs 1 to 16 shared four cores of a busy machine, often with each other, so their latencies say little.
+
+| Run | Commit | Setting | Faults | Events | Verdict | p99 |
+|---:|---|---|---:|---:|---|---:|
+| 1 | 44b7371c | | 8 | 24,247 | Clean. One planted error was found by another check than its own | 0.74 s |
+| 2 | 44b7371c | Power, a failing bucket, 23 redactions | 31 | 88,423 | Clean | 0.85 s |
+| 3, 4 | 44b7371c | Reference | | | None: the recorder had set the PDS up wrongly | |
+| 5 | 44b7371c | Reference | 10 | 33,198 | Clean | 1.04 s |
+| 6 | 5447d6d6 | Split roles, a polled directory, a bucket, a window of 100 s | 26 | 72,125 | Clean | 1.17 s |
+| 7 | a601fd19 | A control from before [AC5's mend](first-lookups.md); 3 nodes | 0 | 23,930 | **Failed, as it should**: 37 strays, 18 wrong copies | 0.72 s |
+| 8 | 5447d6d6 | Power, reference, mostly moves, short cuts on top | 19 | 76,744 | **Failed**: A. That also hid two planted errors | 0.85 s |
+| 9 | 71b1c090 | 3 nodes at 1,200 commits/s; power, a bucket | 12 | 212,539 | **Missed P4**, and otherwise clean. One planted error was missed: B | **2.06 s** |
+| 10 | 71b1c090 | A staged: old disks and power cuts | 9 | | **Failed**: A, and was stopped | |
+| 11 | 71b1c090 | As 10, with the old disks synced | 11 | 26,487 | Clean, but for B | 0.70 s |
+| 12 | 71b1c090 | Empty disks and power cuts | 13 | 26,558 | Clean, but for B | 0.73 s |
+| 13 | 2a0da1a5 | One node; power | 22 | 39,716 | **Failed**: C | **6.58 s** |
+| 14 | 2a0da1a5 | As 8 | 25 | 78,487 | Clean | 0.93 s |
+| 15 | 2a0da1a5 | As 13. Only 54 commits count for the p99 | 22 | 39,474 | Clean | 0.61 s |
+| 16 | 2a0da1a5 | Power, a bucket, reference, redactions, exports of up to 1 s | 28 | 65,317 | Clean | 1.04 s |
+
+- **A. Two nodes did not start after a power cut, by the recorder's fault.** It had put back copies of their folders without syncing them, so the cut emptied files that the relay had never written. The nodes refused the damaged state and said what to do, and the other four went on. Run 10 repeats that, and run 11 passes with a sync.
+- **B. With kept records, a faultless new account gets a `sync` and its records again in the second version.** That is meant: once the import has caught up, whoever arrives owes its records. The copies were right, and the whole feed has no `#sync` for it. The manual did not say so, and now does. Runs 11 and 12 reported these on purpose, 38 and 34 times. The others allow any `sync` in that version that leaves a true copy.
+  The error of run 9 had probably been planted in such a repeat, which the first version lacks. It now goes where both have the message.
+- **C. The judge counted a lone node's power cut as a fault that the feed must outlast.** It now counts as an outage of all. Nobody else reviewed these corrections.
+
+It does not check scale, TLS, upgrades, restores, `did:web`, hosts with wrong clocks, `listReposByCollection`, or that an erasure has left the disks. It has no delayed or lossy links, since the kernel had no `netem`.
+A backfill that ends with an error during the faults, or takes over 25 s, is counted and not judged. At the end every node must serve one.
