@@ -65,6 +65,9 @@ That only moves the delay to everyone, so nothing was changed. A run before thes
 **Its roofline.** A dial took 1.4 to 1.7 ms there with the server's half, and held a slot for 0.75 to 1.1 ms on the nine machines. At 0.75 ms, a survivor's 4,650 take 1.75 s of both cores, from 0.4 to 0.6 s after the kill.
 So the last host is connected after 2.2 s at best, with the feed stopped meanwhile. The feed needs 1.6 of the 2 cores. The miss is within twice that 2.2 s, but the p99 has a somewhat lower floor than the last host has.
 
+**`short-day`, whole, once.** It was clean at 1.29 s, and 1.22 for small hosts, so it misses its goal of 1 s. The lossy node alone was demoted, once.
+Six spans of 5 s passed 1 s, of which one came before that fault. They were not traced, and no roofline was measured. The host withheld 142 core-seconds, beside 4,400 that were used.
+
 ## Slow survivors
 
 Each was staged on nine nodes on virtual time, after the cut of the leader's zone, in `test/regress/zones/survivors_test.go`. The logs of the real runs are lost, so that these were their causes is inferred.
