@@ -18,6 +18,8 @@ const (
 	roomy, crowded                      = 0.7, 0.8
 	// Amazon always takes 5,500 a second. Any bucket may take more, so the pace rises until it meets with refusals.
 	safeReads, burstReads = 5000, 16
+	// Each read has a fee, and anyone can cause them. So those above the least pace must have been saved, from up to savedTime of it.
+	savedTime = 10 * time.Minute
 	// The pace changes once in a paceStep, and does not rise for paceRest after a detour.
 	paceStep, paceRest = 100 * time.Millisecond, 10 * time.Second
 	paceRise, paceFall = 1.07, 0.8
@@ -32,6 +34,7 @@ type gauges struct {
 // tempo decides how many reads a second a bucket gets. It is high only while it is used, so a burst opens its connections gradually.
 type tempo struct {
 	least, most, now float64
+	saved            float64 // reads
 
 	stepAt, troubledAt time.Time
 	reads              int // since stepAt
@@ -50,7 +53,10 @@ func (t *tempo) note(now time.Time, measure func() gauges) bool {
 		return false
 	}
 	found := measure()
+	t.saved = min(t.saved+t.least*elapsed.Seconds()-float64(t.reads), t.least*savedTime.Seconds())
 	switch used, busy := float64(t.reads)/elapsed.Seconds(), float64(found.busy-t.busy)/float64(elapsed); {
+	case t.saved <= 0:
+		t.now = t.least
 	case found.detours != t.detours && elapsed < paceRest:
 		t.now, t.troubledAt = t.now*paceFall, now
 	case busy > crowded && elapsed < paceRest:

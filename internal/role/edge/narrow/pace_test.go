@@ -65,3 +65,11 @@ func TestThePaceLeavesTheCoresToOthers(t *testing.T) {
 	b.read(time.Second, 1e6, 1e6)
 	require.Equal(t, b.least, b.now)
 }
+
+func TestOnlyABurstGoesBeyondTheLeastPace(t *testing.T) {
+	b := bucketRun{tempo: newTempo(4), at: time.Unix(1e9, 0)}
+	require.Less(t, b.read(time.Hour, 1e6, 1e6), 4000*71.0/60)
+	require.InDelta(t, 4000, b.read(10*time.Minute, 1e6, 1e6), 10)
+	b.read(10*time.Minute, 1, 1e6)
+	require.Greater(t, b.read(time.Minute, 1e6, 1e6), 19_000.0)
+}

@@ -61,6 +61,11 @@ func (r *Replay) read(p part, use func(data [][]byte) error, spans ...segment.Sp
 	return r.inRoom(p, size, func(ctx context.Context, from *source) (err error) {
 		data := make([][]byte, len(spans))
 		for i, span := range spans {
+			if i > 0 { // each is a request
+				if err := from.pace.wait(ctx); err != nil {
+					return err
+				}
+			}
 			if data[i], err = from.ReadSegment(ctx, &p.Segment, p.Stores, span.Offset, span.Length); err != nil {
 				return err
 			}
