@@ -21,6 +21,7 @@ All figures are from `experiments/window`, with a stand-in bucket 30 ms away and
 | Names are parsed without `Sscanf` | 1.4 s of the profile |
 
 What a listing leaves out counts as erased, so a server is not trusted with `start-after`. Each range is read up to the first name of the next, and if any two do not join, the listing is read in one piece.
+The ranges of a server that does not sort would join and still leave names out, so a name that is out of order does the same. Only a fake has shown that.
 A page takes the SDK 17 ms to parse, so that now happens in a slot, where 32 at once cannot delay live events.
 
 **What is left is the listing's XML:** 17 µs an object, or 4.4 CPU-s. To list only where the state has retired something would end that. But a copy's objects, and those that were put back, can be anywhere, and [W10](bugs/bug-W10-erased-bytes-return.md) is about what nobody expected.
@@ -49,7 +50,10 @@ A full window would take 570 GB. So the thin one was read by an edge that is edi
 | After, if the bucket refuses beyond 5,500 a second | 160,485 | 41.8 | 3,840, and 1.8% are refused | 236 |
 
 682 connections allow 46 s. The rest is the rise of the pace, the pause between rounds, and here the shared cores.
-**Amazon promises 5,500 a second, which is 182 s at best,** and charges for each request. So where it takes more, a stranger's replays can cost up to six times as much an hour as before.
+**Amazon promises 5,500 a second, which is 182 s at best,** and charges for each request. So where it takes more, a stranger's replays could cost six times as much an hour as before on four cores, and more on more.
+A second reading bounded that: reads above the old pace now come from what was saved of it, up to ten minutes' worth. In the pace's model, an hour of endless demand on four cores took 24,000 reads a second before, and takes under 4,740. Later hours take 4,000.
+The run above uses under half of what is saved, by arithmetic. A lower ceiling lost, since it would slow that run. A flag lost, since the default must be safe. A block's proofs now count as a request too.
+At Amazon's list price of $0.40 a million, 5,000 a second are $7.20 an hour for each edge. **Scans, backfills and the bytes sent have no such bound.**
 
 **A wrong guess** was that the SDK was four fifths of a read, and that 20,000 would still take a quarter of the cores. They take half, which is why the pace also goes by the cores.
 

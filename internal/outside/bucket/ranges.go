@@ -20,7 +20,7 @@ type listing[T any] func(ctx context.Context, after string) iter.Seq2[T, error]
 // inRanges returns a listing up to a name, or all of it for "". The splits are rising names, from which it is read side by side.
 //
 // What a listing leaves out counts as erased, or as lost, so a server is not trusted to begin where it is told: each range is
-// read up to the first name of the next. If they do not join, for whatever reason, the listing is read in one piece.
+// read up to the first name of the next. If they do not join, or a name is out of order, the listing is read in one piece.
 func inRanges[T any](ctx context.Context, list listing[T], name func(T) string, splits []string, end string) ([]T, error) {
 	splits = slices.DeleteFunc(slices.Clone(splits), func(split string) bool { return end != "" && split >= end })
 	ends := slices.Concat([]string{""}, splits, []string{end})
@@ -30,6 +30,7 @@ func inRanges[T any](ctx context.Context, list listing[T], name func(T) string, 
 	reads.SetLimit(parallelRanges)
 	for i := range ranges {
 		reads.Go(func() error {
+			var previous string
 			for entry, err := range list(reading, ends[i]) {
 				if err != nil {
 					return err
@@ -38,13 +39,13 @@ func inRanges[T any](ctx context.Context, list listing[T], name func(T) string, 
 				if first[i] == "" {
 					first[i] = n
 				}
-				if i > 0 && n <= ends[i] {
+				if i > 0 && n <= ends[i] || len(splits) > 0 && n < previous {
 					return errNoRanges
 				} else if ends[i+1] != "" && n > ends[i+1] {
 					next[i] = n
 					break
 				}
-				ranges[i] = append(ranges[i], entry)
+				ranges[i], previous = append(ranges[i], entry), n
 			}
 			return nil
 		})

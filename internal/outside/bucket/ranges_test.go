@@ -69,3 +69,19 @@ func TestParsingALongListingGivesItsSlotBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingThatIsOutOfOrderIsReadInOnePiece(t *testing.T) {
+	server := fakebucket.Start(t)
+	names := []string{"a1", "b2", "b1", "a2"}
+	server.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
+		fmt.Fprint(w, "<ListBucketResult>")
+		for _, name := range names {
+			if name > r.URL.Query().Get("start-after") {
+				fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", name)
+			}
+		}
+		fmt.Fprint(w, "</ListBucketResult>")
+		return true
+	})
+	require.ElementsMatch(t, names, list(t, open(t, server.URL, "s3://archive"), "", "b"))
+}
