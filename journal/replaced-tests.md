@@ -222,3 +222,20 @@ Going by the rev's own date is right. But the check excused more than P3 in thre
 | A misdated stray even where its host's head shows what it is, as the old check did | Too wide, and **left**: the oracle does not know which heads the relay was given. Only staged tests, such as `TestAFastClockHidesNoStrayCommit`, demand that refusal |
 
 The first two hid nothing that was found. The tightened check passes seeds 16,060,001 to 16,080,000 and excuses 359 strays there, as before. With moves undated on purpose, both checks fail 162 of 2,000 seeds.
+
+## Patches, listings and kept blocks
+
+A model-run review that had written none of it read 2693b470, f6152a45, 9591d517, e9e27b9c, d7ffcf3e and the kept records' changes beside them.
+
+| Changed | Verdict |
+|---|---|
+| `TestAnErasureWaitsForBytesThatWereNeverClaimed` and `TestAnErasureIsRevocableUntilEveryDoubtfulUploadIsPlugged` also send an erasing request | As strict. The product now waits for one more thing, which a new test demands |
+| `TestAPatchGoesStraightIntoTheBucket` lost its sweep (e1fbf605) | Weaker on whole nodes. The rule is demanded of the state, in `TestADraftsObjectIsGarbageOnlyOnceTheDraftIsGivenUp` |
+| The tests of `List` and `Purge` | As strict, with splits added. `checkPlug` is stricter, since an empty listing passed it |
+| `TestSocketsLeaveTheNodeItsOwnFiles` | Stricter: it counts the bucket's further connections. It does not cover `WithoutHosts` |
+| `TestBlocksHaveEachWantedRowOnce` cuts some seeds as archived | The same demand. The earlier way of cutting gets fewer of its seeds |
+| `TestAnAccountThatOnceOutwroteItsExportGetsItsRecordsThoughItWritesOn` | Unchanged, with a twin |
+
+It added `TestAFaultInAPatchsUploadLosesNothingAndBringsNothingBack`: six faults, each before and after the bucket has the object. That found nothing in four seeds.
+A patch is sent from memory that is unmapped at once. In 300 uploads that were answered early or cut short, nothing read it afterwards, since the SDK closes the body under a lock.
+No crash was staged for the files that are freed in steps. By reading, a second name or an open reader prevents the cut, and a parcel's files are checked by size.

@@ -5,11 +5,16 @@ package stores
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,9 +33,13 @@ type shared struct {
 }
 
 func (w *world) share(server *fakebucket.Server) *shared {
+	w.add("DRIFTWOOD_REWRITE_AFTER=10s")
+	return w.fillShared(server)
+}
+
+func (w *world) fillShared(server *fakebucket.Server) *shared {
 	s := &shared{world: w, server: server, guest: atptest.NewAccount("guest")}
 	w.directory.Publish(s.guest.DID, s.guest.Document(w.host.URL))
-	w.add("DRIFTWOOD_REWRITE_AFTER=10s")
 	writes := s.guest.NewPosts(1)
 	writes[0].Record, s.guestSecret = noise(100)
 	w.host.Send(w.T, s.guest.Commit(writes...).Frame(w.host.Sent().Last().Seq+1), nil)
@@ -60,7 +69,9 @@ func (s *shared) onPatch(fault fakebucket.Fault) (apply func()) {
 	s.first.Do(s.T, "accounts", "redact", s.guest.DID, "--yes", "--no-wait")
 	s.eventually("the upload", func() bool { return late.Load() != nil })
 	return func() {
-		answer, err := http.DefaultClient.Do(late.Load())
+		again := late.Load().Clone(s.Context())
+		again.Body, _ = again.GetBody() // it cannot fail for bytes
+		answer, err := http.DefaultClient.Do(again)
 		require.NoError(s, err)
 		require.NoError(s, answer.Body.Close())
 	}
@@ -122,4 +133,69 @@ func TestAPatchThatCannotBeStoppedIsNamedByALaterErasureOnly(t *testing.T) {
 	apply()
 	require.True(t, s.server.Holds(t, s.authorSecret))
 	require.EqualValues(t, 1, w.status().Window.Erased)
+}
+
+// Each fault meets a patch's upload that has no answer yet, and that the bucket has or has not applied.
+func TestAFaultInAPatchsUploadLosesNothingAndBringsNothingBack(t *testing.T) {
+	t.Parallel()
+	cutPower := func(s *shared, between func()) {
+		for _, n := range s.nodes {
+			n.CutPower(s.T)
+		}
+		between()
+		for _, n := range s.nodes {
+			n.Start(s.T)
+		}
+	}
+	restore := func(s *shared, meanwhile func()) {
+		backup := filepath.Join(s.TempDir(), "backup")
+		s.first.Do(s.T, "backup", backup)
+		meanwhile()
+		cutPower(s, func() {
+			require.NoError(s, os.RemoveAll(filepath.Join(s.first.Data, "sequencer")))
+			_, err := harness.Run(s.T, nil, "restore", "--data", s.first.Data, backup)
+			require.NoError(s, err)
+		})
+	}
+	for name, fault := range map[string]func(s *shared, uploader *harness.Node){
+		"no power":     func(s *shared, _ *harness.Node) { cutPower(s, func() {}) },
+		"a new leader": func(s *shared, _ *harness.Node) { s.crash(s.first) },
+		"a sweep":      func(s *shared, _ *harness.Node) { s.add(storeOnly) },
+		"a long pause": func(_ *shared, uploader *harness.Node) {
+			defer uploader.Pause()()
+			time.Sleep(6 * time.Minute)
+		},
+		"a restore":      func(s *shared, _ *harness.Node) { restore(s, func() {}) },
+		"a late restore": func(s *shared, _ *harness.Node) { restore(s, func() { s.awaitErased(1) }) },
+	} {
+		for _, applied := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", applied), func(t *testing.T) {
+				w := newWorld(t)
+				server := w.withBucket()
+				server.KeepVersions(t)
+				w.add(noStore, "DRIFTWOOD_REWRITE_AFTER=10s")
+				stores := map[string]*harness.Node{"a": w.add(storeOnly, "AWS_ACCESS_KEY_ID=a"), "b": w.add(storeOnly, "AWS_ACCESS_KEY_ID=b")}
+				s := w.fillShared(server)
+				saved, uploader := w.relayed().Of(w.author.DID, harness.Commit), make(chan *harness.Node, 1)
+				apply := s.onPatch(func(answer http.ResponseWriter, r *http.Request) bool {
+					_, credential, _ := strings.Cut(r.Header.Get("Authorization"), "Credential=")
+					uploader <- stores[credential[:1]]
+					return hang(answer, r)
+				})
+				if applied {
+					apply()
+				}
+				fault(s, <-uploader)
+				harness.AwaitHealth(t, w.nodes...)
+				s.awaitErased(1)
+				require.False(t, server.Holds(t, s.guestSecret))
+				w.restart(w.first)
+				w.first.AwaitEdge(t)
+				require.True(t, slices.EqualFunc(saved, w.relayed().Of(w.author.DID, harness.Commit), sameFrame))
+				w.erase()
+				apply()
+				require.False(t, server.Holds(t, s.authorSecret))
+			})
+		}
+	}
 }
