@@ -47,6 +47,8 @@ These are single runs at about 276be5ec, with the worst-10-s p99.
 | `floods` | 32 quiet cores | 62 ms |
 | `surge` | The same | 198 ms, and 229 for small hosts |
 | `overload`, with shorter calm phases | The same | It carried 10,000 to 14,600 commits/s, and small hosts had **2.9 s** |
+| `overload`, for 12 s, in turn with the old `ingest/flow` | Another such machine | 2.9 s, and 1.1 for small hosts, against 9.0 and 2.1. Its host withheld 1 and 11 core-seconds, so this shows no harm and proves no gain |
+| `drain-crowd`, with 15 s away | The same | 1.3 s, at up to 27,800 commits/s over 5 s. The generator was up to 356 ms late, and the old program was not run |
 | `fairness`, `large-host` | 4 busy cores | 32 and 71 ms |
 | `strangers` | The same | Eleven pass. `unfinished-messages` had **454 ms** and then 90, against 117 without leeway. `hang-ups` had **406 and 259 ms**, against 270 |
 
