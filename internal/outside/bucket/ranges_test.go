@@ -23,15 +23,17 @@ func TestAListingInRangesIsWholeWhereverAServerBegins(t *testing.T) {
 		require.NoError(t, b.Put(t.Context(), names[i], []byte("x")))
 	}
 	splits := []string{"s/00", "s/10", "s/10+", "s/20", "s/40"}
-	for name, c := range map[string]struct {
+	// The count is taken first, since a request that a later case gives up can reach the server during the next.
+	for _, c := range []struct {
+		name   string
 		begin  func(asked string) string
 		refuse bool
 	}{
-		"where it is told": {begin: func(asked string) string { return asked }},
-		"at the start":     {begin: func(string) string { return "" }},
-		"a little late":    {begin: func(asked string) string { return asked + "~" }},
-		"at the end":       {begin: func(string) string { return "~" }},
-		"nowhere":          {refuse: true},
+		{name: "where it is told", begin: func(asked string) string { return asked }},
+		{name: "at the start", begin: func(string) string { return "" }},
+		{name: "a little late", begin: func(asked string) string { return asked + "~" }},
+		{name: "at the end", begin: func(string) string { return "~" }},
+		{name: "nowhere", refuse: true},
 	} {
 		var wholes atomic.Int64
 		server.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
@@ -46,13 +48,13 @@ func TestAListingInRangesIsWholeWhereverAServerBegins(t *testing.T) {
 			r.URL.RawQuery = query.Encode()
 			return false
 		})
-		require.Equal(t, names, list(t, b, "s/", splits...), name)
-		if name == "where it is told" {
+		require.Equal(t, names, list(t, b, "s/", splits...), c.name)
+		if c.name == "where it is told" {
 			require.EqualValues(t, 1, wholes.Load(), "the ranges were read for nothing")
 		}
 		objects, err := b.List(t.Context(), bucket.Names{Folder: "s/", End: "s/15", Splits: splits})
 		require.NoError(t, err)
-		require.Len(t, objects, 15, name)
+		require.Len(t, objects, 15, c.name)
 	}
 }
 
