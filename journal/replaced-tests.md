@@ -232,7 +232,7 @@ A model-run review that had written none of it read 2693b470, f6152a45, 9591d517
 | `TestAnErasureWaitsForBytesThatWereNeverClaimed` and `TestAnErasureIsRevocableUntilEveryDoubtfulUploadIsPlugged` also send an erasing request | As strict. The product now waits for one more thing, which a new test demands |
 | `TestAPatchGoesStraightIntoTheBucket` lost its sweep (e1fbf605) | Weaker on whole nodes. The rule is demanded of the state, in `TestADraftsObjectIsGarbageOnlyOnceTheDraftIsGivenUp` |
 | The tests of `List` and `Purge` | As strict, with splits added. `checkPlug` is stricter, since an empty listing passed it |
-| `TestAListingInRangesIsWholeWhereverAServerBegins` counts requests in its first case | The same demands. Its cases ran in any order, so on busy cores it counted a request that another had given up. The reviewer changed this one |
+| `TestAListingInRangesIsWholeWhereverAServerBegins` counts requests in its first case | The same demands. Its cases ran in any order, so on busy cores it counted a request that another had given up. The reviewer changed this one, and another reader found each demand unchanged |
 | `TestSocketsLeaveTheNodeItsOwnFiles` | Stricter: it counts the bucket's further connections. It does not cover `WithoutHosts` |
 | `TestBlocksHaveEachWantedRowOnce` cuts some seeds as archived | The same demand. The earlier way of cutting gets fewer of its seeds |
 | `TestAnAccountThatOnceOutwroteItsExportGetsItsRecordsThoughItWritesOn` | Unchanged, with a twin |

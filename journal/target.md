@@ -170,3 +170,20 @@ One set of nine machines, not chosen, ran 54dffd40 twice with 3 M accounts. The 
 Only one machine was starved, so these were better ones than those of the 44 s, and the runs do not show what the changes do there.
 
 **The next question** is whether that holds with 100 M accounts, whose first sweep costs each voter a core, and when the lost zone also loses its power. Three runs are decided on beforehand, on whichever machines come.
+
+These had **no AVX-512**, and the import took 583 s. The program was a8509331. The leader's zone had two voters. It was cut off for 41 s, and its nodes were killed meanwhile; their disks kept unsynced writes. The second run was profiled during the loss.
+
+| Most withheld in 5 s | p99 of each 5 s before the loss | Worst 10 s: all, small hosts, worst class | CPU a commit; largest node | Verdict |
+|---|---|---|---|---|
+| 34% | 216 to 810 ms | **4.9, 3.9, 5.2 s** | 1,372 µs; 5.8 GB | **Failed P4 alone** |
+| 68%, in the lost zone | 253 to 672 ms | **3.0, 2.7, 4.2 s** | 1,329 µs; 5.8 GB | **Failed P4 alone** |
+| 35% | 240 ms to **2.0 s** | **59, 48, 64 s** | 1,362 µs; 6.3 GB | **Failed P4 alone** |
+
+**It does not hold.** No run lost an event or gave a wrong one, but the collapse is still there.
+
+- In the first, the slowest voter, which had been demoted half a minute before, won the election. It led for 4 s, until it was demoted again.
+- In the third, two of the six survivors had been demoted before the loss, and had not yet taken their share back. One was demoted again 2 s after it. A sound one then had 3,469 consumers, its feed fell over 1.3 s behind, and [the new rule](slow-survivors.md) demoted it too.
+  Four nodes were left with all the work, one of them starved. Whether the rule did harm there is not known: without it an edge once fell 37 s behind.
+- The cluster then delivered 12,000 to 19,000 commits/s for 40 s, with 10 to 40% of those nodes' cores idle. All three voters were needed for each entry, a batch took 0.3 to 1 s from its read to its seq, and the windows were often at their least.
+  **The first suspect** is that the window's slack ends when any one edge has been late for 3 s, so that a slow quorum then bounds the rate. Heeding the median edge, as [leeway](leeway.md) does, is one line in `Queue.Hear`. It was not tried, and `overload` is why the slack ends.
+- A new voter was sent 8 GB of state in the middle of that, and it was the starved node.
