@@ -203,6 +203,14 @@ Runs 1 to 16 shared four cores of a busy machine, often with each other, so thei
 | 14 | 2a0da1a5 | As 8 | 25 | 78,487 | Clean | 0.93 s |
 | 15 | 2a0da1a5 | As 13. Only 54 commits count for the p99 | 22 | 39,474 | Clean | 0.61 s |
 | 16 | 2a0da1a5 | Power, a bucket, reference, redactions, exports of up to 1 s | 28 | 65,317 | Clean | 1.04 s |
+| 17 | a8509331 | Power, a bucket, reference, 23 redactions; 6 cores | 39 | 97,617 | Clean | 0.81 s |
+| 18 | a8509331 | As 9, on 6 cores | 13 | 149,757 | Clean | 0.72 s |
+| 19 | a8509331 | As 6, on 4 cores | 27 | 72,087 | Clean | 1.10 s |
+| 20 | dade2f9a | As 8, on 5 cores | 25 | 80,120 | Clean | 0.69 s |
+| 21 | dade2f9a | 1,200 commits/s; power, a bucket; 11 cores | 26 | 218,161 | Clean | 0.76 s |
+
+Runs 17 to 21 came after the last fixes, and their two commits differ only in a test under `internal`. They judged 23.2 M messages and 168 backfills through 77 losses of a zone, with 1,825 strays from round trips. All 165 planted errors were caught, and another 20 backfills did not finish.
+Other work ran on the machine then too. The recorder woke over 100 ms late twice, in run 17. Run 18 has run 9's seed and cores that no other run shared, which suggests that run 9 was starved. That miss was not traced.
 
 - **A. Two nodes did not start after a power cut, by the recorder's fault.** It had put back copies of their folders without syncing them, so the cut emptied files that the relay had never written. The nodes refused the damaged state and said what to do, and the other four went on. Run 10 repeats that, and run 11 passes with a sync.
 - **B. With kept records, a faultless new account gets a `sync` and its records again in the second version.** That is meant: once the import has caught up, whoever arrives owes its records. The copies were right, and the whole feed has no `#sync` for it. The manual did not say so, and now does. Runs 11 and 12 reported these on purpose, 38 and 34 times. The others allow any `sync` in that version that leaves a true copy.
