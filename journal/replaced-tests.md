@@ -222,6 +222,7 @@ Going by the rev's own date is right. But the check excused more than P3 in thre
 | A misdated stray even where its host's head shows what it is, as the old check did | Too wide, and **left**: the oracle does not know which heads the relay was given. Only staged tests, such as `TestAFastClockHidesNoStrayCommit`, demand that refusal |
 
 The first two hid nothing that was found. The tightened check passes seeds 16,060,001 to 16,080,000 and excuses 359 strays there, as before. With moves undated on purpose, both checks fail 162 of 2,000 seeds.
+Another reader found that it drops one excuse, and holds a successor to its own absence, as said.
 
 ## Patches, listings and kept blocks
 
