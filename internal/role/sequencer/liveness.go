@@ -45,6 +45,7 @@ func (o *leadership) watchNodes(moves *hostMoves) error {
 			proposed[n.ID] = true
 			o.logChange(view, n)
 		}
+		moves.propose(foreseen) // at once, or a sync that began meanwhile would leave them to the next
 		select {
 		case <-last.raft.Done():
 			_, err := last.wait(o.ctx)
@@ -54,9 +55,6 @@ func (o *leadership) watchNodes(moves *hostMoves) error {
 		case <-time.After(watchInterval):
 		}
 		changed = slices.DeleteFunc(o.verdicts(view), func(n model.Node) bool { return proposed[n.ID] || n.Down || n.Degraded == "" })
-		if len(changed) == 0 {
-			moves.propose(foreseen)
-		}
 	}
 	return nil
 }
