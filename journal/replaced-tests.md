@@ -241,3 +241,24 @@ A model-run review that had written none of it read 2693b470, f6152a45, 9591d517
 It added `TestAFaultInAPatchsUploadLosesNothingAndBringsNothingBack`: six faults, each before and after the bucket has the object. That found nothing in four seeds.
 A patch is sent from memory that is unmapped at once. In 300 uploads that were answered early or cut short, nothing read it afterwards, since the SDK closes the body under a lock.
 No crash was staged for the files that are freed in steps. By reading, a second name or an open reader prevents the cut, and a parcel's files are checked by size.
+
+## Slow survivors, the collector and the beat
+
+A model-run review that had written none of it read 0cc96766, 679b7998, c6d20b59, 8a85ffab, aa16ea9f, 33f42e47, 08f26bcb and d1c3f143, and the tests of 3eff8edf and 2a0da1a5.
+
+| Changed | Verdict |
+|---|---|
+| `TestACrowdDoesNotExcuseASurvivorThatFallsFarBehind` got a narrower link and another victim (3eff8edf) | Weaker: it dropped a case that failed. That is [back](slow-survivors.md), as the open bug C3 |
+| `TestFeedsThatLoadHoldsBackMoveLittleOrNothing` demands demotions that it forbade, and a drain excuses 2.5 s, not 3 (679b7998) | A changed rule, which P4 supports. It names exactly who goes, and still forbids any demotion in the first 2.6 s or where most are late. Its load does not follow the consumers, so the review [staged that](slow-survivors.md#a-second-reading) |
+| `TestAFarEdgesConsumersHoldNothingBack`, `TestConsumersThatStayLateStopBacklogsOnlyForAWhile` (8a85ffab) | The same demands, of a function that was split |
+| The tempo's test has three more steps (d1c3f143) | Stricter |
+| `TestEveryConnectedHostHasItsTurn` wants four turns, not five (2a0da1a5) | Stricter |
+
+c6d20b59 let one kind of cut-off edge keep its consumers for 11 s, which is fixed. The rest is by reading:
+
+- A doubted zone changes only where an extent begins. A record is confirmed by the same count of synced stores and zones, which is P1's.
+- The collector's spacing leaves the limit on the heap in force, so `--memory` holds as before. The 1.75 GiB are only an aim: the percentage is up to a second old, and applies to stacks too.
+- On up to three cores, one rejoining consumer beside replays can take the spare core. Live work still never waits.
+
+`TestHostsMoveWithinOneSlowCommitOfTheVerdict` failed one run in about twenty, and was right. The moves were proposed 25 ms after their verdict, so a sync of 400 ms that began between them left them to the next.
+They are now proposed at once, and the unchanged test passed 90 seeds of 90. They are still two entries, which a sync can part.

@@ -80,7 +80,19 @@ Each was staged on nine nodes on virtual time, after the cut of the leader's zon
 
 The judge's test had required that one edge of three, two of six and three of nine keep their work though 30 s behind, and that a drain excuse 3 s. Those cases were the fault, and now require the opposite.
 
-The first test at first let 100 KB/s through to any of three nodes, and failed in four seeds of eight. At that speed the feed often kept up, so it did not stage its case. It now has 50 KB/s, and a node that is no voter. But two of those failures were the relay's, and are open:
+The first test at first let 100 KB/s through to any of three nodes, and failed in four seeds of eight. At that speed the feed often kept up, so it did not stage its case. It now has 50 KB/s, and a node that is no voter. But two of those failures were the relay's, so that case is back as C3, in `TestACrowdDoesNotExcuseAStoreWithANarrowLink`.
+The worst-10-s p99 passes 3 s in only 3 of 27 runs, up to 4.4 s. So the test also demands a demotion within 1.5 s, which none of 18 seeds had.
+Without the crowd, four seeds of six meet every demand, and the p99 is at most 1.3 s. In one the demotion came later, and in one a sound node closed its consumers or was demoted; neither was traced.
+
+## A second reading
+
+A model-run review that had written none of it read these rules.
+
+**An edge that heard only followers kept its consumers for 11 s,** where it had closed them after 0.7 s. Cut off from the leader and the other edges, it took the followers' answers for an election.
+Their view shows it as down, which takes a leader, so that now ends the excuse. It closes them after 0.9 s, and the worst-10-s p99 fell from 10.7 to 0.6 s, in three seeds each.
+
+**Demotions for a late feed are bounded, but not always by a third.** In the judge's test bed, one to three crowds made any edge that had them fall behind, and moved on whenever it was demoted.
+In ten minutes that cost 7 to 24 demotions. At most 1 edge of 3 or 5 was out at once, 2 of 4 or 6, and 4 of 9. With every edge overloaded there was none.
 
 ## What is left
 

@@ -70,6 +70,7 @@ func (e *Edge) noPeerIsAhead(ctx context.Context) bool {
 		})
 	}
 	calls.Wait()
-	electing := e.missesLeader() && e.config.Control.HearsMostVoters(time.Now().Add(-abandonAfter))
+	self, _ := e.config.Control.View().Node(e.config.Self) // if the voters say that it is down, they have a leader
+	electing := e.missesLeader() && !self.Down && e.config.Control.HearsMostVoters(time.Now().Add(-abandonAfter))
 	return !ahead.Load() && (electing || 2*(level.Load()+1) > int64(len(peers)+1))
 }

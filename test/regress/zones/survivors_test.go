@@ -3,9 +3,11 @@
 package zones
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/harness/load"
 	"driftwood.example/driftwood/test/kernel"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // survivors are the six nodes that the loss of the leader's zone leaves. The consumers of that zone go to the heirs.
@@ -25,7 +28,7 @@ type survivors struct {
 	heirs, others []*harness.Node
 }
 
-func runSurvivors(t *testing.T, consumers int, worst time.Duration, story func(survivors)) {
+func runSurvivors(t *testing.T, consumers int, worst time.Duration, story func(survivors)) (worstP99 time.Duration) {
 	result := load.Run(t, fmt.Sprintf(`
 network: {hosts: 90, accounts: 900}
 load: {rate: 100, duration: 25s}
@@ -47,6 +50,7 @@ expect: {worst_p99: %[2]s, p99: %[2]s}
 		})
 	})
 	t.Log("worst p99:", result.All.WorstP99)
+	return time.Duration(result.All.WorstP99)
 }
 
 func (s survivors) cut() { s.setLinks(s.lost, kernel.Link{Cut: true}) }
@@ -85,6 +89,34 @@ func TestACrowdDoesNotExcuseASurvivorThatFallsFarBehind(t *testing.T) {
 	})
 }
 
+// With twice the link of the test above, the feed often keeps up. The late demotion shows in every seed, and its harm in some.
+func TestACrowdDoesNotExcuseAStoreWithANarrowLink(t *testing.T) {
+	const demoted, closing, promptly, limit = `is demoted" addr=`, "closing all consumers", 1500 * time.Millisecond, 3 * time.Second
+	var broken error
+	demand := func(holds bool, otherwise string) {
+		if !holds {
+			broken = errors.Join(broken, errors.New(otherwise))
+		}
+	}
+	worst := runSurvivors(t, 9, 10*time.Second, func(s survivors) {
+		victim := s.heirs[s.random.IntN(3)]
+		s.crowd(victim)
+		s.cut()
+		time.Sleep(2 * time.Second)
+		others := slices.DeleteFunc(s.all(), func(n *harness.Node) bool { return n == victim })
+		harness.SetOneWay(t, kernel.Link{BytesPerSecond: 100_000}, harness.Addresses(others...), harness.Addresses(victim))
+		stops := map[*harness.Node]time.Duration{victim: 200 * time.Millisecond}
+		inFits(promptly, stops)
+		demand(s.logged(demoted+victim.ClusterAddr) > 0, "it stays a store")
+		inFits(15*time.Second-promptly, stops)
+		for _, n := range others {
+			demand(s.logged(demoted+n.ClusterAddr) == 0 && !strings.Contains(n.Output(), closing), "a sound node loses its work")
+		}
+	})
+	demand(worst <= limit, "the feed is late")
+	testkit.OpenBug(t, "C3", broken)
+}
+
 func TestSurvivorsKeepTheirConsumersThroughASlowElection(t *testing.T) {
 	runSurvivors(t, 9, 3*time.Second, func(s survivors) {
 		stops := map[*harness.Node]time.Duration{}
@@ -99,6 +131,29 @@ func TestSurvivorsKeepTheirConsumersThroughASlowElection(t *testing.T) {
 			n.Machine(t).SetDisk(kernel.Disk{})
 		}
 		assert.Equal(t, 3, s.logged(`cause="the node is cut off`))
+	})
+}
+
+func TestAnEdgeThatHearsOnlyFollowersClosesItsConsumers(t *testing.T) {
+	load.Run(t, `
+network: {hosts: 20, accounts: 200}
+load: {rate: 50, duration: 15s}
+relay:
+  flags: [--plc-unlimited]
+  nodes: [{count: 3, roles: [sequencer, store, ingest]}, {count: 3, roles: [edge]}]
+consumers: [{name: live, count: 3}]
+expect: {worst_p99: 2s}
+`, func(w *load.World) {
+		s := site{t, w, rand.New(rand.NewPCG(harness.Seed(), 0))}
+		leader := s.await("three voters", func(c wire.Cluster) bool {
+			return len(slices.DeleteFunc(slices.Clone(c.Nodes), func(n wire.Node) bool { return !n.Voter })) == 3
+		}).Leader
+		victim, lost := s.Nodes[3], append(harness.Addresses(s.Nodes[4:]...), leader)
+		harness.SetLinks(t, kernel.Link{Cut: true}, harness.Addresses(victim), lost)
+		time.Sleep(1500 * time.Millisecond)
+		assert.Contains(t, victim.Output(), "closing all consumers")
+		time.Sleep(3 * time.Second)
+		harness.SetLinks(t, kernel.Link{}, harness.Addresses(victim), lost)
 	})
 }
 
