@@ -187,3 +187,8 @@ These had **no AVX-512**, and the import took 583 s. The program was a8509331. T
 - The cluster then delivered 12,000 to 19,000 commits/s for 40 s, with 10 to 40% of those nodes' cores idle. All three voters were needed for each entry, a batch took 0.3 to 1 s from its read to its seq, and the windows were often at their least.
   **The first suspect** is that the window's slack ends when any one edge has been late for 3 s, so that a slow quorum then bounds the rate. Heeding the median edge, as [leeway](leeway.md) does, is one line in `Queue.Hear`. It was not tried, and `overload` is why the slack ends.
 - A new voter was sent 8 GB of state in the middle of that, and it was the starved node.
+
+## With the window's slack following most consumers
+
+**The question.** The model repeats the first suspect: with a quorum of 500 ms and one edge that stays 1 s late, healthy hosts were 2.6 s behind after 20 s, and under 0.6 s once the slack heeded only most consumers.
+Was that the collapse? Only real machines have had it, so both programs run in turn on one set, whichever come, with 100 M accounts.

@@ -212,6 +212,16 @@ func TestAQuorumThatBecomesSlowAddsOnlyItsOwnDelay(t *testing.T) {
 	})
 }
 
+func TestOneLateEdgeDoesNotLetASlowQuorumBoundTheRate(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.add(20, 97, usualSize)
+		w.run(5 * time.Second)
+		w.quorum, w.noise = 500*time.Millisecond, time.Second
+		w.run(20 * time.Second)
+		require.Less(t, w.p99(healthy), w.quorum+100*time.Millisecond)
+	})
+}
+
 func TestPacedPollsDelayNoEventByMoreThanOneFromTheFirstSecond(t *testing.T) {
 	seeded(t, func(w *world, _ []*host) {
 		w.paced, w.fence = true, 800*time.Millisecond

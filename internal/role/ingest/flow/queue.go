@@ -243,7 +243,7 @@ func (q *Queue) Hear(p Pressure, now time.Time) {
 	p.Accounts = cmp.Or(p.Accounts, q.pressure.Accounts)
 	q.pressure = p
 	q.weights.step(&p)
-	q.window.giveSlack(q.weights.peak/float64(max(p.Nodes, 1)), p.Delay, now)
+	q.window.giveSlack(q.weights.peak/float64(max(p.Nodes, 1)), p.Common().Delay, now)
 	q.polls.step(&p)
 	q.leeway.step(p, &q.budget, now)
 	q.budget.step(p, now)

@@ -16,7 +16,7 @@ const (
 	probeDoubts                = 4
 	// slowQuorum is how much longer commits may take without slowing live hosts. The end of an outage lets that much out at once.
 	slowQuorum = 600 * time.Millisecond
-	// Consumers that stay overloadDelay behind for overloadAfter cannot follow the live hosts. A lost node's catch up sooner.
+	// If most consumers stay overloadDelay behind for overloadAfter, they cannot follow the live hosts. A lost node's catch up sooner.
 	overloadDelay, overloadAfter = 300 * time.Millisecond, 3 * time.Second
 )
 
@@ -43,7 +43,8 @@ func (w *window) limit() int {
 	return w.size
 }
 
-// giveSlack takes the bytes a second of the node's live hosts, and the consumers' delay.
+// giveSlack takes the bytes a second of the node's live hosts, and the delay that most consumers have.
+// To heed a few, as a drain does, would make live hosts late for all the others.
 func (w *window) giveSlack(live float64, delay time.Duration, now time.Time) {
 	if delay < overloadDelay {
 		w.followed = now

@@ -129,10 +129,10 @@ func (w *world) report() {
 	if w.minority {
 		following.Delay, following.Few = model.Slipping(slip), model.Slipping(slip)
 	}
-	if w.noisy {
-		if w.random.IntN(6) == 0 {
-			w.noise = seconds(0.7 * w.random.Float64())
-		}
+	if w.noisy && w.random.IntN(6) == 0 {
+		w.noise = seconds(0.7 * w.random.Float64())
+	}
+	if w.noise > 0 {
 		following.Slip += w.noise
 		following.Delay = max(slip, model.Slipping(following.Slip))
 		following.Few = following.Delay - slip
