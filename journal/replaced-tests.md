@@ -262,3 +262,9 @@ c6d20b59 let one kind of cut-off edge keep its consumers for 11 s, which is fixe
 
 `TestHostsMoveWithinOneSlowCommitOfTheVerdict` failed one run in about twenty, and was right. The moves were proposed 25 ms after their verdict, so a sync of 400 ms that began between them left them to the next.
 They are now proposed at once, and the unchanged test passed 90 seeds of 90. They are still two entries, which a sync can part.
+
+## A secret that the compressor hid
+
+CI failed at 8645beba: `TestABucketThatIsTooFullForTheLeaseSaysSoUntilItTakesIt` did not find its random bytes in a bucket that had to hold them. It then passed 40 runs.
+The bytes were the first of a record, after a header that all records share. When two records began with the same byte, zstd's match took that byte too. With that byte fixed, the test failed three runs of three, and passed three with bytes from the middle.
+Both makers of such secrets now take the middle. That is stricter: a check that the bytes were gone could pass in the same way.

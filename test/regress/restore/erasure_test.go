@@ -38,7 +38,7 @@ func (c culprit) offend(t *testing.T, n *harness.Node) (secret []byte) {
 	writes[0].Record = append([]byte("\xa1\x61x\x58\xc8"), secret...)
 	require.NoError(t, n.RequestCrawl(t.Context(), c.host.Name))
 	n.AwaitCursor(t, c.host.URL, c.host.Send(t, c.Commit(writes...).Frame(c.host.Sent().Last().Seq+1), c.Export(0)).Seq)
-	return secret[:32]
+	return secret[100:][:32]
 }
 
 // holders looks on every disk, and in a bucket if there is one.

@@ -90,10 +90,11 @@ func (w *world) send(count, size int) (secret []byte) {
 	return secret
 }
 
+// noise takes the part from the middle, since a compressor's match of what precedes the record can run on into it.
 func noise(size int) (record, part []byte) {
 	random := make([]byte, size)
 	rand.Read(random)
-	return append(binary.BigEndian.AppendUint16([]byte("\xa1\x61x\x59"), uint16(size)), random...), random[:32]
+	return append(binary.BigEndian.AppendUint16([]byte("\xa1\x61x\x59"), uint16(size)), random...), random[size/2-16:][:32]
 }
 
 // relayed returns the feed, once it has all that was sent.
