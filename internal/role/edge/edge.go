@@ -166,7 +166,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	tasks.Go(func() { e.streams.ReportQuiet(ctx, e.config.Self) })
 	tasks.Go(func() { w.consult(ctx) })
 	for {
-		w.check(time.Now())
+		w.check(ctx, time.Now())
 		select {
 		case <-time.After(wait.UntilTick(healthInterval)):
 		case <-ctx.Done():

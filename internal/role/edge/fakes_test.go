@@ -19,9 +19,9 @@ import (
 
 // fakeLog stands in for the sequencer and the stores.
 type fakeLog struct {
-	orderReads, payloadReads, payloadBytes, edgeShare atomic.Int64
-	halted                                            atomic.Bool
-	silent                                            atomic.Bool // no leader answers
+	orderReads, payloadReads, payloadBytes, edgeShare, consumers atomic.Int64
+	halted                                                       atomic.Bool
+	silent                                                       atomic.Bool // no leader answers
 
 	mu         sync.Mutex
 	random     *rand.Rand
@@ -57,7 +57,10 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 		payloads: map[model.Location]model.Payload{}, ends: map[model.ExtentID]uint32{},
 	}
 	control.Beat.Handle(net, whileLeading(l, func(context.Context, *control.Heartbeat) *control.HeartbeatReply {
-		return &control.HeartbeatReply{Term: 1, Leading: true, Halted: l.halted.Load(), View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load())}
+		return &control.HeartbeatReply{
+			Term: 1, Leading: true, Halted: l.halted.Load(), View: l.view, Bounds: l.bounds,
+			EdgeShare: int(l.edgeShare.Load()), Following: model.Following{Consumers: int(l.consumers.Load())},
+		}
 	}))
 	control.ConfirmBounds.Handle(net, whileLeading(l, func(context.Context, *control.None) *control.Bounds {
 		return new(l.bounds)
