@@ -165,8 +165,9 @@ func (e *Edge) Run(ctx context.Context) error {
 	w := watcher{Edge: e, balanced: time.Now(), flowed: time.Now()}
 	tasks.Go(func() { e.streams.ReportQuiet(ctx, e.config.Self) })
 	tasks.Go(func() { w.consult(ctx) })
+	tasks.Go(func() { e.standBy(ctx) })
 	for {
-		w.check(ctx, time.Now())
+		w.check(time.Now())
 		select {
 		case <-time.After(wait.UntilTick(healthInterval)):
 		case <-ctx.Done():

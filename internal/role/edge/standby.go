@@ -2,22 +2,54 @@ package edge
 
 import (
 	"context"
+	"errors"
+	"time"
 
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/role/edge/stream"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // With standbyCrowd consumers in the cluster, an edge has none only for a while, as after its restart or demotion.
 const standbyCrowd = 100
 
-// standBy keeps an edge with no consumers at the head, if a lost edge's crowd could come to it. Otherwise it would
+// standBy keeps an edge with no consumers as ready as its peers, while their crowd could come to it. Otherwise it would
 // have to fetch what that crowd has missed beside the live feed, just when its link and the stores have least to spare.
-func (w *watcher) standBy(ctx context.Context, couldInherit bool, beatReply *control.HeartbeatReply) {
-	switch wanted := couldInherit && w.streams.Count() == 0 && beatReply.Following.Consumers >= standbyCrowd; {
-	case wanted && w.standby == nil:
-		w.standby = w.feed.Join(ctx, beatReply.Bounds.Head, model.Selection{})
-	case !wanted && w.standby != nil:
-		w.standby.Close()
-		w.standby = nil
+func (e *Edge) standBy(ctx context.Context) {
+	for wait.Tick(ctx, balanceInterval) {
+		if e.isSpare() {
+			e.renderLive(ctx)
+		}
+	}
+}
+
+func (e *Edge) isSpare() bool {
+	view := e.config.Control.View()
+	self, _ := view.Node(e.config.Self)
+	beatReply, _ := e.config.Control.LastReply()
+	return e.streams.Count() == 0 && beatReply.Following.Consumers >= standbyCrowd && e.Health() == nil && !self.Draining && !view.Far(self)
+}
+
+// renderLive makes the records, which are then kept in files: a quiet consumer's cursor is older than the frames in memory.
+// It lingers, since a new leader has yet to count the consumers, and those that come have yet to reach the head.
+func (e *Edge) renderLive(ctx context.Context) {
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	reader := e.feed.Join(ctx, 0, model.Selection{})
+	defer reader.Close()
+	for after, needed := reader.Head(), time.Now(); time.Since(needed) < e.tuning.linger && ctx.Err() == nil; {
+		if head := reader.Head(); after >= head {
+			wait.Tick(ctx, healthInterval)
+		} else if b := e.cache.AtHand(render.Form{Records: true}, after); b != nil {
+			after = b.Last
+		} else {
+			after = head
+		}
+		if e.isSpare() {
+			needed = time.Now()
+		} else if errors.Is(e.Health(), stream.ErrDemoted) {
+			return
+		}
 	}
 }

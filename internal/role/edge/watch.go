@@ -46,7 +46,6 @@ type watcher struct {
 	// outrun is set once the edge has found that its consumers would do better elsewhere.
 	outrun   atomic.Bool
 	shedder  pace.Shedder
-	standby  *feed.Reader
 	balanced time.Time
 	flowed   time.Time // when the feed was last not halted
 	// These are how long the leader has been silent, and the feed stuck, while this process ran.
@@ -64,7 +63,7 @@ func (w *watcher) consult(ctx context.Context) {
 }
 
 // check updates the edge's health, and closes its consumers if that stays bad.
-func (w *watcher) check(ctx context.Context, now time.Time) {
+func (w *watcher) check(now time.Time) {
 	status := w.feed.Check(now)
 	beatReply, recent := w.config.Control.LastReply()
 	w.cache.NoteRedactions(beatReply.Bounds.Redactions)
@@ -90,7 +89,6 @@ func (w *watcher) check(ctx context.Context, now time.Time) {
 	silent, stuck := w.silent.Observe(now, silence, 2*healthInterval), w.stuck.Observe(now, status.Stuck, 2*healthInterval)
 	proven := silent > abandonAfter || stuck > w.tuning.maxStuck || status.Behind > maxBehind
 	w.setHealth(problem, failures >= hopelessChecks || failures >= failedChecks && (proven && w.outrun.Load() || errors.Is(problem, stream.ErrDemoted)))
-	w.standBy(ctx, problem == nil && !self.Draining && !view.Far(self), &beatReply)
 	if now.Sub(w.balanced) >= balanceInterval {
 		w.balance(now, status, beatReply)
 	}
