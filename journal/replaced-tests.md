@@ -268,3 +268,27 @@ They are now proposed at once, and the unchanged test passed 90 seeds of 90. The
 CI failed at 8645beba: `TestABucketThatIsTooFullForTheLeaseSaysSoUntilItTakesIt` did not find its random bytes in a bucket that had to hold them. It then passed 40 runs.
 The bytes were the first of a record, after a header that all records share. When two records began with the same byte, zstd's match took that byte too. With that byte fixed, the test failed three runs of three, and passed three with bytes from the middle.
 Both makers of such secrets now take the middle. That is stricter: a check that the bytes were gone could pass in the same way.
+
+A model-run review that had written none of it found it as strict. The secret is still 32 random bytes of the same record, and no check has changed. In the shortest record, of 40 bytes, a match would have to run on for five.
+`TestAnErasureLeavesTheOtherEventsOfAnUnknownBatch` still takes the first bytes. Its 20 records have one secret, so the first of them holds it whole.
+
+## A late edge in the flow's test bed
+
+The bed now adds a fixed `noise` too, for `TestOneLateEdgeDoesNotLetASlowQuorumBoundTheRate`. The same review found no test weakened: the one that sets `noisy` makes the same draws, and with no noise the lines that are now skipped changed nothing for it.
+The new test alone fails if the slack heeds every edge, and `TestAQuorumThatBecomesSlowAddsOnlyItsOwnDelay` fails if the slack never ends.
+
+## The spare edge
+
+The same review staged what the standby overlooked. It changed no test, and each that it added fails without its code.
+
+| Staged | What happened | Now |
+|---|---|---|
+| A pause of 15 s, on links with room for the feed | The edge fetched all that it had missed, for nobody, filled its links, and was demoted in 4 seeds of 5 | It begins again at the head: 20 seeds of 20 |
+| A spare edge that lags | It reported that as its consumers' slip, which a drain heeds | An edge that serves nobody reports no lag, as before the standby |
+| One that lags and is still healthy | It kept its place, and would have until it was 30 s behind | It begins again after 5 s at over 1 s behind |
+| A stop just before the standby joins the feed | The feed began again after its close | The stop waits for the standby |
+| Redaction, a jump, a cut, a cluster at rest, a drain, a far edge, a first consumer of a shard or of records | Nothing was wrong | |
+
+**Open: the standby takes the whole feed, whatever the crowd reads.** Of five edges, four served an eighth of the feed. At 100 consumers the fifth made its parent fetch all of it, and the stores sent 2.5 times the bytes.
+An ingest node with an unused edge, whose links could not carry the feed, was sound with two consumers in the cluster. With a crowd on another edge it was demoted for the whole minute.
+The leader would have to tell how many consumers are on edges that take the whole feed.

@@ -11,8 +11,12 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// With standbyCrowd consumers in the cluster, an edge has none only for a while, as after its restart or demotion.
-const standbyCrowd = 100
+const (
+	// With standbyCrowd consumers in the cluster, an edge has none only for a while, as after its restart or demotion.
+	standbyCrowd = 100
+	// A feed that stays standbyLag behind would serve a crowd worse than one that begins at the head.
+	standbyLag = time.Second
+)
 
 // standBy keeps an edge with no consumers as ready as its peers, while their crowd could come to it. Otherwise it would
 // have to fetch what that crowd has missed beside the live feed, just when its link and the stores have least to spare.
@@ -28,28 +32,34 @@ func (e *Edge) isSpare() bool {
 	view := e.config.Control.View()
 	self, _ := view.Node(e.config.Self)
 	beatReply, _ := e.config.Control.LastReply()
-	return e.streams.Count() == 0 && beatReply.Following.Consumers >= standbyCrowd && e.Health() == nil && !self.Draining && !view.Far(self)
+	return e.streams.Count() == 0 && beatReply.Following.Consumers >= standbyCrowd && !self.Draining && !view.Far(self) &&
+		e.Health() == nil && e.feed.Check(time.Now()).Behind < standbyLag
 }
 
 // renderLive makes the records, which are then kept in files: a quiet consumer's cursor is older than the frames in memory.
 // It lingers, since a new leader has yet to count the consumers, and those that come have yet to reach the head.
 func (e *Edge) renderLive(ctx context.Context) {
+	if _, err := e.enter(); err != nil { // so that a stop waits for the reader
+		return
+	}
+	defer e.serving.Done()
+	defer e.feed.StopIfUnread() // after a pause it would fetch all that it has missed, for nobody
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
 	reader := e.feed.Join(ctx, 0, model.Selection{})
 	defer reader.Close()
-	for after, needed := reader.Head(), time.Now(); time.Since(needed) < e.tuning.linger && ctx.Err() == nil; {
+	for after, needed := reader.Head(), time.Now(); ctx.Err() == nil; {
+		if now := time.Now(); now.Sub(needed) >= e.tuning.linger || errors.Is(e.Health(), stream.ErrDemoted) {
+			return
+		} else if e.isSpare() {
+			needed = now
+		}
 		if head := reader.Head(); after >= head {
 			wait.Tick(ctx, healthInterval)
 		} else if b := e.cache.AtHand(render.Form{Records: true}, after); b != nil {
 			after = b.Last
 		} else {
 			after = head
-		}
-		if e.isSpare() {
-			needed = time.Now()
-		} else if errors.Is(e.Health(), stream.ErrDemoted) {
-			return
 		}
 	}
 }

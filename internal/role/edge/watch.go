@@ -48,6 +48,7 @@ type watcher struct {
 	shedder  pace.Shedder
 	balanced time.Time
 	flowed   time.Time // when the feed was last not halted
+	served   time.Time // when there was last a consumer or a child
 	// These are how long the leader has been silent, and the feed stuck, while this process ran.
 	silent, stuck pace.Watched
 }
@@ -102,10 +103,14 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 	if shed, before := w.shedder.Observe(now, all.Overloaded(), all.Weight, beatReply.EdgeShare); shed && !view.Far(self) {
 		w.streams.Shed(strained, before, all.Crowding(), all.Weight-beatReply.EdgeShare)
 	}
-	audience := control.Audience{Reading: all.Reading(), Weight: all.Weight, Delay: status.Behind + all.Delay(), Slip: status.Behind + all.Slip()}
+	audience := control.Audience{Reading: all.Reading(), Weight: all.Weight, Delay: all.Delay(), Slip: all.Slip()}
 	audience.Output, w.balanced = (3*w.vitals.Load().Output+float64(w.streams.Sent.Swap(0))/now.Sub(w.balanced).Seconds())/4, now
 	audience.Unqueued = all.Unqueued()
-	if status.Running {
+	if w.streams.Count() > 0 || w.children.Load() > 0 {
+		w.served = now
+	}
+	if status.Running && now.Sub(w.served) <= w.tuning.linger { // a standby's lag delays nobody, and is no measure for an edge with work
+		audience.Delay, audience.Slip = audience.Delay+status.Behind, audience.Slip+status.Behind
 		audience.Behind = max(status.Behind-governor.For(beatReply.Paced).Burst(), time.Microsecond)
 	}
 	w.vitals.Store(&audience)

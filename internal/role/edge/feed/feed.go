@@ -136,14 +136,27 @@ func (f *Feed) demand() (model.Selection, bool) {
 func (f *Feed) Check(now time.Time) Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.run != nil && len(f.readers) == 0 && now.Sub(f.idleSince) > f.config.Linger {
-		f.run.stop()
-		f.run = nil
+	if now.Sub(f.idleSince) > f.config.Linger {
+		f.stopIfUnread()
 	}
 	if f.run == nil {
 		return Status{}
 	}
 	return f.run.status()
+}
+
+// StopIfUnread stops a feed that has no readers, without lingering.
+func (f *Feed) StopIfUnread() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.stopIfUnread()
+}
+
+func (f *Feed) stopIfUnread() {
+	if f.run != nil && len(f.readers) == 0 {
+		f.run.stop()
+		f.run = nil
+	}
 }
 
 // Close stops the feed. Call it once every reader is closed.
