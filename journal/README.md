@@ -12,9 +12,9 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 | The directory | [directory-feed](directory-feed.md), [directory-limits](directory-limits.md), [fence-without-pongs](fence-without-pongs.md), [set-aside](set-aside.md), [waiting-for-audit-logs](waiting-for-audit-logs.md), [doubting-the-directory](doubting-the-directory.md) |
 | Consensus and failures | [consensus](consensus.md), [snapshots](snapshots.md), [catching-up](catching-up.md), [liveness](liveness.md), [failover](failover.md), [partial-failures](partial-failures.md), [degraded-machines](degraded-machines.md), [starved-machines](starved-machines.md), [slow-survivors](slow-survivors.md), [zones](zones.md), [recorded-succession](recorded-succession.md), [proved-time](proved-time.md), [seq-jumps](seq-jumps.md), [transport](transport.md), [own-frames](own-frames.md) |
 | The window | [extents](extents.md), [replication-cost](replication-cost.md), [window](window.md), [full-window](full-window.md), [three-sizes](three-sizes.md), [window-in-a-bucket](window-in-a-bucket.md), [segment-format](segment-format.md), [window-index](window-index.md), [small-pages](small-pages.md), [amended-copies](amended-copies.md), [buckets](buckets.md), [bad-disks](bad-disks.md), [disk-shares](disk-shares.md), [room](room.md), [plans-by-changes](plans-by-changes.md), [backups-and-losses](backups-and-losses.md), [histories-and-erasure](histories-and-erasure.md) |
-| Consumers | [edge](edge.md), [renderings](renderings.md), [render-once](render-once.md), [shared-forms](shared-forms.md), [ten-thousand-consumers](ten-thousand-consumers.md), [crowds-in-turn](crowds-in-turn.md), [cold-edges](cold-edges.md), [parked-consumers](parked-consumers.md), [jetstream-v2](jetstream-v2.md), [stock-cursors](stock-cursors.md), [record-formats](record-formats.md), [repository-entries](repository-entries.md), [large-entries](large-entries.md), [kept-records](kept-records.md), [kept-records-review](kept-records-review.md), [kept-records-at-scale](kept-records-at-scale.md), [deaths-on-disk](deaths-on-disk.md), [kept-records-last-gaps](kept-records-last-gaps.md) |
+| Consumers | [edge](edge.md), [renderings](renderings.md), [render-once](render-once.md), [shared-forms](shared-forms.md), [ten-thousand-consumers](ten-thousand-consumers.md), [crowds-in-turn](crowds-in-turn.md), [cold-edges](cold-edges.md), [spare-edges](spare-edges.md), [parked-consumers](parked-consumers.md), [jetstream-v2](jetstream-v2.md), [stock-cursors](stock-cursors.md), [record-formats](record-formats.md), [repository-entries](repository-entries.md), [large-entries](large-entries.md), [kept-records](kept-records.md), [kept-records-review](kept-records-review.md), [kept-records-at-scale](kept-records-at-scale.md), [deaths-on-disk](deaths-on-disk.md), [kept-records-last-gaps](kept-records-last-gaps.md) |
 | Load and abuse | [load-control](load-control.md), [governor](governor.md), [after-a-loss](after-a-loss.md), [paced-backlogs](paced-backlogs.md), [leeway](leeway.md), [drain](drain.md), [herds](herds.md), [strangers](strangers.md), [abuse](abuse.md) |
 | Cost | [roofline](roofline.md), [one-beat](one-beat.md), [one-node-drain](one-node-drain.md), [cost-of-a-commit](cost-of-a-commit.md), [cost-by-parts](cost-by-parts.md), [rides](rides.md), [healthy-tail](healthy-tail.md), [ordinary-rate](ordinary-rate.md), [hot-path](hot-path.md), [single-machine](single-machine.md), [small-machines](small-machines.md), [full-load](full-load.md) |
 | Operating | [deployment](deployment.md), [explain](explain.md), [api-errors](api-errors.md) |
 | Testing | [simulator](simulator.md), [realistic-simulator](realistic-simulator.md), [checker](checker.md), [checker-and-resyncs](checker-and-resyncs.md), [true-copy](true-copy.md), [simulated-accounts](simulated-accounts.md), [whole-nodes](whole-nodes.md), [independent-check](independent-check.md), [replaced-tests](replaced-tests.md), [known-bugs-verdicts](known-bugs-verdicts.md), [attempts-K26-K54-K76](attempts-K26-K54-K76.md), [last-review](last-review.md) |
-| Runs | [first-release-runs](first-release-runs.md), [second-release-runs](second-release-runs.md), [third-release-runs](third-release-runs.md), [final-runs](final-runs.md), [earlier-figures](earlier-figures.md), [last-round-runs](last-round-runs.md), [crowds](crowds.md), [separate-machines](separate-machines.md), [bad-day](bad-day.md), [soak-and-bad-day](soak-and-bad-day.md), [target](target.md), [fault-tests](fault-tests.md), [release-figures](release-figures.md) |
+| Runs | [first-release-runs](first-release-runs.md), [second-release-runs](second-release-runs.md), [third-release-runs](third-release-runs.md), [final-runs](final-runs.md), [earlier-figures](earlier-figures.md), [last-round-runs](last-round-runs.md), [crowds](crowds.md), [separate-machines](separate-machines.md), [bad-day](bad-day.md), [soak-and-bad-day](soak-and-bad-day.md), [target](target.md), [fault-tests](fault-tests.md), [release-figures](release-figures.md), [refetch-and-strangers](refetch-and-strangers.md) |

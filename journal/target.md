@@ -192,3 +192,20 @@ These had **no AVX-512**, and the import took 583 s. The program was a8509331. T
 
 **The question.** The model repeats the first suspect: with a quorum of 500 ms and one edge that stays 1 s late, healthy hosts were 2.6 s behind after 20 s, and under 0.6 s once the slack heeded only most consumers.
 Was that the collapse? Only real machines have had it, so both programs run in turn on one set, whichever come, with 100 M accounts.
+
+**It was not answered,** since the second run collapsed in another way, which [its own entry](spare-edges.md) takes up. So the slack's gain is shown only in the model.
+
+These machines had AVX-512, the import took 517 s, and their hosts withheld up to 62% in 5 s. Nodes were demoted in every run before any fault. A lost zone had two voters, and was cut off for 41 s and killed meanwhile.
+
+| Commit | The lost zone | Worst 10 s: all, small hosts | When | Verdict |
+|---|---|---|---|---|
+| b9d83f63 | Not the leader's, and by mistake only 5 s before the end | **2.8, 2.1 s** | Before it, on a crowded and starved edge | **Failed P4 alone** |
+| 8645beba | Not the leader's | **14, 14 s** | At the loss, on a cold edge | **Failed P4 alone** |
+| 82a0cef5 | Not the leader's | **2.8, 2.8 s**; one class 4.9 | After the return, as a crowded edge fell behind. The loss cost 1.5 s | **Failed P4 alone** |
+| 82a0cef5 | The leader's. It returned only as the load ended | **7.5, 3.6 s**; one class 9.7 | From the loss on | **Failed P4 alone** |
+| 82a0cef5 | None under load: the cut came too late | 1.2, 1.2 s; one class **2.3** | At demotions | **Failed P4 alone** |
+
+**The target is still missed.** The last three have both changes, at 1,020 to 1,190 µs a commit. No run lost an event or gave a wrong one.
+
+In the run of 7.5 s the new leader restored two demoted nodes within 1.1 s, and consumers went to them. It then demoted itself, and those two again. Three nodes were left with all consumers and most hosts, and a batch took 300 to 600 ms.
+The judge's rule of two others for each demoted edge did not prevent that. It is the next thing to stage.
