@@ -27,7 +27,7 @@ Two nodes were restarted in the first seconds, which emptied their edges. At 25 
 | They follow the feed (3e8595cc) | **7.7, 7.4, 19 s** | 600 quiet consumers still replayed after 25 s. Two other survivors were demoted, so first receipts took 6 s | **Failed P4 alone** |
 | They render too (2646da84) | **2.5, 3.0, 2.5 s** | None of 3,922 replayed after 2.3 s. First receipts took 2.4 s | **Failed P4 alone** |
 | Idle | **31, 31, 32 s** | Late until the load ended, with half of the cores idle | **Failed P4 alone** |
-| They render too | 1.84, 1.97, 2.00 s | Their median consumer lost 0.2 s at most over those 5 s | Clean, by 3 ms |
+| They render too | 1.84, 1.97, 2.00 s | Their median consumers were on time within 5 s | Clean, by 3 ms |
 | Idle | **22, 21, 25 s** | | **Failed P4 alone** |
 
 A machine was lost before the third run with rendering. The first three runs took goroutine dumps during the loss.
@@ -43,5 +43,5 @@ A spare takes the whole feed with its proofs, whatever the crowd reads, and so d
 
 - An edge that was restarted or demoted under 10 s before the loss is still partly cold. So is one whose few consumers name only accounts.
 - Why it catches up so slowly was not found. In one run two stores served about 60 and 80 MB/s of history, nearly all from their disks, two reads at a time.
-- Nobody judges an edge whose feed keeps up while its consumers fall behind, and the cold ones shed nobody in time.
+- Nobody judges an edge whose feed keeps up while its consumers fall behind, and shedding did not relieve the cold ones.
 - Consumers pile up: 3,333 on one edge, beside edges with none.
