@@ -99,6 +99,26 @@ One run each. The product's code has not changed since 0207232e.
 
 The medians give 1.33 times the old rate, and 0.79 of the roofline.
 
+## Checks on a starved machine
+
+The host of this machine of 32 cores withheld a third or more of the time that was not idle. The cases that guard earlier fixes had run twice before, on another.
+
+| Check | Commit | Verdict |
+|---|---|---|
+| The 176 cases | 7b98efef, at a load average of about 150 | 167 hold. Besides the six above, `K46` (H3), `one-bad-event` and `remove-two-dead` failed. In the last, two kills at once took both synced copies of 31 events, which is beyond P1. Those two then held twice |
+| | 50178fb5 | 173 had ended, with only the six failing, when the machine was shut down |
+| | 21dcf9d0 | 169 hold: all but the six, and `K46` |
+| CI | 8645beba | **Failed**, by [a test's fault](replaced-tests.md#a-secret-that-the-compressor-hid) |
+| | 82a0cef5 | Passed in 523 s |
+| `make strangers`, `refetch` | 21dcf9d0 | **Two strangers and `refetch` [failed](refetch-and-strangers.md)** |
+| `overload`, both programs at once on 16 cores each, twice; 41 to 43% withheld | 8645beba | 69 and 62 s. Small hosts had **5.8 and 4.9 s** |
+| | 82a0cef5, whose window keeps its slack | 66 and 62 s. Small hosts had **3.7 and 3.0 s** |
+| `bad-day`; 33% withheld | 82a0cef5 | **Failed P4, and was stopped with no verdict.** From 60 s on consumers fell behind, by 170 s after four minutes, while edges were demoted in turn |
+| Its first 88 s, with a tenth of the accounts; 31% withheld | f0d6f423 | Behind from 50 s on. In the last 8 s the first consumer got 1,400 commits/s |
+| The same; 45% withheld | 82a0cef5 | Behind from 30 s on, by 46 s at the end, at 5,200 commits/s |
+
+So both programs fall behind there, and these runs do not show whether the later one is worse. **The bad day has no clean run on any program after f0d6f423.** A first such pair is void, since the whole day was still running beside it.
+
 ## What is left
 
 - Time `make bench` against 4af9cc72 on one machine, to see whether the drain has slowed since.
