@@ -107,9 +107,10 @@ The host of this machine of 32 cores withheld a third or more of the time that w
 |---|---|---|
 | The 176 cases | 7b98efef, at a load average of about 150 | 167 hold. Besides the six above, `K46` (H3), `one-bad-event` and `remove-two-dead` failed. In the last, two kills at once took both synced copies of 31 events, which is beyond P1. Those two then held twice |
 | | 50178fb5 | 173 had ended, with only the six failing, when the machine was shut down |
-| | 21dcf9d0 | 169 hold: all but the six, and `K46` |
+| | 21dcf9d0, 8b643052 | 169 hold each time: all but the six, and `K46`. That had 2.8 s beside 2.7 for f0d6f423 |
+| The soak of those cases' own rig: five nodes, 200 s, no zones | 8b643052 | Clean in 61,421 events, at a p99 of 0.78 s. [The fuller record](independent-check.md) was not repeated after dade2f9a, since its recorder was lost |
 | CI | 8645beba | **Failed**, by [a test's fault](replaced-tests.md#a-secret-that-the-compressor-hid) |
-| | 82a0cef5 | Passed in 523 s |
+| | 82a0cef5, 8b643052 | Each passed in 523 s |
 | `make strangers`, `refetch` | 21dcf9d0 | **Two strangers and `refetch` [failed](refetch-and-strangers.md)** |
 | `overload`, both programs at once on 16 cores each, twice; 41 to 43% withheld | 8645beba | 69 and 62 s. Small hosts had **5.8 and 4.9 s** |
 | | 82a0cef5, whose window keeps its slack | 66 and 62 s. Small hosts had **3.7 and 3.0 s** |
