@@ -17,8 +17,10 @@ const (
 	Version5 ClusterVersion = 5
 	// Version6 is the sixth release.
 	Version6 ClusterVersion = 6
+	// Version7 is the seventh release. Below it, a committed command does exactly what the sixth did.
+	Version7 ClusterVersion = 7
 	// NewestVersion is the highest that this program can apply.
-	NewestVersion = Version6
+	NewestVersion = Version7
 )
 
 // Reached reports whether the cluster is known to be at a version or later, so that every member runs a program that knows it.
