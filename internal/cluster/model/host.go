@@ -28,6 +28,21 @@ func (p StreamPosition) Covers(other StreamPosition) bool {
 	return other.Epoch == p.Epoch && other.Cursor <= p.Cursor
 }
 
+// Landmarks let a new reader tell a host's stream from one that has begun again, where the digest cannot. They need Version7.
+type Landmarks struct {
+	// Newest is a date, in Unix microseconds, that no commit up to the cursor exceeds; 0 if unknown.
+	Newest int64 `cbor:"1,keyasint,omitempty"`
+	// Next is the commit for which the cursor was last set back.
+	Next Landmark `cbor:"2,keyasint,omitzero"`
+}
+
+// Landmark is a commit at its place in a stream.
+type Landmark struct {
+	Epoch uint32
+	Seq   int64
+	Rev   tid.TID
+}
+
 // Host is a server of accounts.
 type Host struct {
 	ID    HostID
@@ -40,7 +55,8 @@ type Host struct {
 	Position   StreamPosition
 	// Claimed is the furthest event that was judged. One that waits holds Position
 	// back, so a new reader gets all up to here a second time.
-	Claimed StreamPosition
+	Claimed   StreamPosition
+	Landmarks Landmarks `cbor:",omitzero"`
 	// SetAside is given only to the node that reads the host.
 	SetAside []SetAside `cbor:",omitempty"`
 	// Compared is the newest epoch for which the host's list of repositories has

@@ -123,7 +123,7 @@ func (r *reader) startAgain() bool {
 	if _, err := wait.Receive(r.running, dropped); err != nil || r.assigned.Err() != nil {
 		return false
 	}
-	r.startAt(stream.NewTracker(finished, time.Now()), finished, read, r.source.SetAside())
+	r.startAt(r.tracker.Back(finished, time.Now()), finished, read, r.source.SetAside())
 	r.status.frame(finished, model.Traffic{}, false, time.Now())
 	r.pipeline.metrics.evictions.Inc()
 	return true

@@ -48,7 +48,7 @@ func (z *sleeper) pastOrNew() *past {
 		return z.past
 	}
 	at := z.at.Load()
-	p := &past{tracker: stream.NewTracker(at.Position, z.since), settled: at.Position, claimed: at.Claimed, use: at.DiskUse}
+	p := &past{tracker: stream.NewTracker(at.Position, z.since).Knowing(at.Landmarks), settled: at.Position, claimed: at.Claimed, use: at.DiskUse}
 	p.pace.Lag = at.Lag
 	return p
 }

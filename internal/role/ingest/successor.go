@@ -28,6 +28,9 @@ const (
 	glanceTime = 2 * model.StreamLag
 )
 
+// A new stream may have no event yet, so a host that stays silent gets further glances.
+var glanceGaps = backoff.Doubling{First: stream.DoubtAfter, Most: 10 * time.Minute}
+
 var (
 	errReplaced   = errors.New("the connection was silent, and is replaced in case it has stalled")
 	errRenumbered = errors.New("the host has begun a new stream, and took the old cursor in silence")
@@ -40,7 +43,8 @@ type succession struct {
 	wanted  model.StreamPosition // a successor is wanted while the stream stays there
 	wants   bool
 	asking  bool
-	glanced bool
+	glances int       // that have shown no new stream
+	glanced time.Time // the last of them
 	retry   time.Time
 	// successor waits for the reader.
 	successor *successor
@@ -99,7 +103,7 @@ func (s *status) nextErrand(places *semaphore.Weighted, now time.Time) (_ errand
 	}
 	e := errand{plan: s.plan, beside: s.conn, at: s.read, urgent: s.wants && s.wanted == s.read}
 	e.glance = !e.urgent && s.plan.Doubt == stream.Unanswered
-	doubted := now.Sub(s.silent) >= stream.DoubtAfter+s.liveness.Spread && (s.plan.Doubt == stream.Provisional || e.glance && !s.glanced)
+	doubted := now.Sub(s.silent) >= stream.DoubtAfter+s.liveness.Spread && (s.plan.Doubt == stream.Provisional || e.glance && now.Sub(s.glanced) >= glanceGaps.After(s.glances))
 	s.asking = e.urgent || doubted && places.TryAcquire(1)
 	return e, s.asking
 }
@@ -167,7 +171,7 @@ func (s *status) endGlance(e errand, renumbered bool, err error) {
 	if !s.stands(e, err) {
 		return
 	}
-	if s.glanced = true; renumbered {
+	if s.glances, s.glanced = s.glances+1, time.Now(); renumbered {
 		s.cut = errRenumbered
 		s.conn.Close()
 	}

@@ -36,18 +36,30 @@ type Plan struct {
 // Plan holds until the next frame.
 func (t *Tracker) Plan() Plan {
 	switch cursor := t.position.Cursor; {
+	case t.searches():
+		return Plan{Doubt: Provisional, Cursor: t.oldest.below().asked}
+	case cursor == 0 && t.oldest.asked != 0:
+		return Plan{Cursor: t.oldest.asked}
 	case t.dialled == model.Live && cursor == 0, !t.outdated.IsZero() && t.Echoes():
 		return Plan{Doubt: Provisional, Cursor: cursor}
 	case !t.outdated.IsZero():
 		return Plan{Cursor: cursor}
-	case !t.joined && t.Echoes():
-		newest := t.newest
-		if !t.heard { // the host's clock may be fast
-			newest = newest.Add(verify.MaxRevAhead)
-		}
-		return Plan{Doubt: Unanswered, Cursor: t.echo(), below: cursor, newest: newest}
+	case !t.joined && (t.Echoes() || t.awaitsLandmark()):
+		return Plan{Doubt: Unanswered, Cursor: t.echo(), below: cursor, newest: t.newestPassed()}
 	}
 	return Plan{Cursor: t.echo()}
+}
+
+// newestPassed is a date that no commit up to the cursor exceeds.
+func (t *Tracker) newestPassed() time.Time {
+	newest := t.newest
+	if !t.heard { // the host's clock may be fast
+		newest = newest.Add(verify.MaxRevAhead)
+	}
+	if stored := time.UnixMicro(t.landmarks.Newest); t.landmarks.Newest != 0 && stored.Before(newest) {
+		return stored
+	}
+	return newest
 }
 
 // ShowsRenumbering reports a commit, from the host's oldest on, that has an old seq and was made after all that we have read.

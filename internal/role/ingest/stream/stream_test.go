@@ -87,8 +87,9 @@ func TestTracker(t *testing.T) {
 			dial(model.Live), known(0), dial(model.Live), known(0), frame{old(6), Take}, dial(5),
 		}, 3, 6},
 		"outdated, as an error": {at10, []any{
-			dial(9), frame{expired, Redial}, ended(true), dial(10), frame{expired, Redial}, dial(0), frame{expired, Redial}, dial(model.Live),
-		}, 2, model.Live},
+			dial(9), frame{expired, Redial}, ended(true), dial(10), frame{expired, Redial}, dial(0), frame{expired, Redial}, ended(true),
+			dial(1), frame{old(2), Take},
+		}, 1, 2},
 		"outdated in midstream":   {at10, []any{dial(9), frame{old(11), Take}, frame{outdated, Skip}, frame{old(50), Take}}, 1, 50},
 		"a second poison frame":   {at10, []any{dial(9), junk(Redial), junk(Redial), junk(Redial), junk(Skip), wait(time.Minute), junk(Skip)}, 2, 10},
 		"host ignores the cursor": {at10, []any{dial(9), frame{old(1), Take}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},

@@ -46,10 +46,12 @@ type Tracker struct {
 	// tells a replay from a new event under an old seq.
 	newest     time.Time
 	heard      bool // newest has been compared with an event's
-	strikes    int  // unreadable frames since the cursor last moved
+	landmarks  model.Landmarks
+	oldest     oldest // while the cursor is 0
+	strikes    int    // unreadable frames since the cursor last moved
 	lastMissed time.Time
-	// expired: the last connection has just shown that the event at the cursor is gone, and ended with that.
-	expired bool
+	// askOn: the last connection has just shown that its cursor will not do, and ended with that.
+	askOn bool
 
 	// The rest describes the present connection.
 	dialled  int64
@@ -68,6 +70,17 @@ func NewTracker(from model.StreamPosition, now time.Time) *Tracker {
 	return &Tracker{position: from, newest: now}
 }
 
+// Knowing adds what is stored beside the position.
+func (t *Tracker) Knowing(landmarks model.Landmarks) *Tracker {
+	t.landmarks = landmarks
+	return t
+}
+
+// Back returns a tracker that starts from an earlier position of this one.
+func (t *Tracker) Back(to model.StreamPosition, now time.Time) *Tracker {
+	return NewTracker(to, now).Knowing(t.landmarks)
+}
+
 // Position is the position after the frames seen so far.
 func (t *Tracker) Position() model.StreamPosition { return t.position }
 
@@ -75,7 +88,9 @@ func (t *Tracker) Position() model.StreamPosition { return t.position }
 // again, if it can, to see that the stream is still the same one.
 func (t *Tracker) Dial() int64 {
 	cursor := t.position.Cursor
-	if !t.expired {
+	if cursor == 0 {
+		cursor = t.oldest.asked
+	} else if !t.askOn {
 		cursor = t.echo()
 	}
 	t.Adopt(cursor)
@@ -92,7 +107,21 @@ func (t *Tracker) echo() int64 {
 // Adopt is Dial for a connection that has been opened at a Plan's cursor.
 func (t *Tracker) Adopt(cursor int64) {
 	t.dialled, t.joined = cursor, t.position.Cursor <= 0
-	t.expired, t.outdated, t.fallen = false, time.Time{}, time.Time{}
+	t.askOn, t.outdated, t.fallen = false, time.Time{}, time.Time{}
+	if t.searches() && cursor == t.oldest.below().asked {
+		t.oldest = t.oldest.below()
+	} else if t.position.Cursor == 0 { // a successor that ended at once is dialled again
+		t.oldest.asked = cursor
+	}
+}
+
+// searches reports that the connection may have begun beyond the host's oldest event, which is wanted.
+func (t *Tracker) searches() bool { return t.position.Cursor == 0 && !t.oldest.settled() }
+
+// awaitsLandmark reports that the cursor was set back, to just before a commit that we know.
+func (t *Tracker) awaitsLandmark() bool {
+	next := t.landmarks.Next
+	return next.Rev != 0 && next.Epoch == t.position.Epoch && next.Seq == t.position.Cursor+1
 }
 
 // Echoes reports whether the connection has asked for an event that we have.
@@ -108,6 +137,8 @@ func (t *Tracker) Opened(known time.Duration, now time.Time) {
 	case t.position.Cursor == model.Live:
 		// An imported host is read from the first event of this connection or, if it brings none, from its oldest.
 		t.position.Cursor = 0
+	case t.oldest.asked == model.Live: // whatever came before the next event is missed
+		t.position.Epoch++
 	}
 }
 
@@ -116,15 +147,20 @@ func (t *Tracker) Ended(now time.Time) bool {
 	if !t.outdated.IsZero() && now.Sub(t.outdated) < model.StreamLag {
 		t.refused()
 	}
-	return t.expired
+	if !t.askOn && t.oldest.settled() {
+		t.oldest = oldest{} // the host may come back with another stream
+	}
+	return t.askOn
 }
 
 // refused takes a cursor from which the host does not go on.
 func (t *Tracker) refused() {
 	switch t.outdated = (time.Time{}); {
+	case t.position.Cursor == 0 && t.joined && t.dialled >= 0:
+		t.oldest, t.askOn = t.oldest.afterRefusal(), true
 	case t.joined:
 	case t.Echoes():
-		t.expired = true
+		t.askOn = true
 	default:
 		t.restart()
 	}
@@ -137,11 +173,12 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		switch {
 		case ev.Name == "FutureCursor" && !t.joined:
 			t.restart()
+		case ev.Name == "FutureCursor" && t.position.Cursor == 0 && t.dialled > 0:
+			t.oldest, t.askOn = t.oldest.afterFuture(), true
 		case ev.Name != "OutdatedCursor": // the protocol has that as an #info
-		case t.dialled == 0 && t.position.Cursor == 0: // it has no way to ask for its oldest event
-			t.position = unplaced(t.position)
 		case t.joined:
 			t.outdate(now)
+			t.refused()
 		default:
 			t.refused()
 		}
@@ -153,6 +190,12 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		return Skip
 	case ev.Seq <= 0:
 		return Take
+	case t.searches():
+		t.oldest, t.askOn, t.outdated = t.oldest.afterEvent(), true, time.Time{}
+		return Redial
+	case t.awaitsLandmark() && ev.Seq == t.landmarks.Next.Seq && ev.Rev != t.landmarks.Next.Rev:
+		t.restart()
+		return Redial
 	case ev.Seq > t.position.Cursor:
 		// A gap is no fault, even over the cursor: deleting an account erases its events. Only after OutdatedCursor may it be a loss.
 		if !t.outdated.IsZero() && t.Echoes() && ev.Seq > t.position.Cursor+1 {
@@ -192,9 +235,10 @@ func (t *Tracker) outdate(now time.Time) {
 	switch {
 	case t.joined && t.position.Cursor > 0:
 		t.missed(now)
-	case t.joined && t.unwatched && t.dialled == 0:
-		t.restart()
 	case t.joined:
+		if t.outdated = now; t.unwatched && t.dialled == 0 {
+			t.position.Epoch, t.unwatched = t.position.Epoch+1, false
+		}
 	case t.Echoes(): // perhaps only the event that we already have is gone, as on any quiet host
 		t.outdated = now
 	case t.outdated.IsZero():
@@ -240,12 +284,16 @@ func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
 func (t *Tracker) moveTo(ev *event.Event) {
 	t.position.Cursor, t.position.Digest = ev.Seq, digest(ev)
 	t.joined, t.strikes, t.outdated, t.fallen, t.unwatched = true, 0, time.Time{}, time.Time{}, false
+	t.oldest = oldest{}
 	t.date(ev)
 }
 
 func (t *Tracker) date(ev *event.Event) {
 	if t.heard = true; ev.Time.After(t.newest) {
 		t.newest = ev.Time
+	}
+	if t.landmarks.Newest != 0 {
+		t.landmarks.Newest = max(t.landmarks.Newest, ev.Time.UnixMicro())
 	}
 }
 

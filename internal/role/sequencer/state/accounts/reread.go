@@ -49,7 +49,6 @@ func (m *Machine) readAgain(a open) bool {
 	if l.Seq <= 0 || l.Epoch != h.Position.Epoch || h.Position.Cursor-l.Seq > farthestBack {
 		return false
 	}
-	// The cursor may be further back already, for another account, or for an event that its reader has gone past.
-	m.hosts.ReadAgain(h, min(l.Seq, h.Position.Cursor+1))
+	m.hosts.GoBackFor(h, l.Seq, l.Rev)
 	return true
 }

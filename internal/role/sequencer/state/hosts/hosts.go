@@ -39,6 +39,7 @@ type Machine struct {
 type Row struct {
 	hostSettings
 	hostProgress
+	landmarks model.Landmarks
 	inherited model.Limits // follows from the policy
 }
 
@@ -98,9 +99,8 @@ func (m *Machine) Load() error {
 	if err != nil {
 		return err
 	}
-	err = ledger.EachRow(m.DB.Reader, ledger.HostProgress.Key(), nil, func(id []byte, p *hostProgress) bool {
-		m.hosts[binary.BigEndian.Uint64(id)-1].hostProgress = *p
-		return true
+	err = m.DB.Scan(ledger.HostProgress.Key(), nil, func(id, stored []byte) (bool, error) {
+		return true, m.hosts[binary.BigEndian.Uint64(id)-1].decodeProgress(stored)
 	})
 	m.tally = tally{sums: HostSums{ByNode: map[model.NodeID]int{}}}
 	for _, h := range m.hosts {
@@ -116,7 +116,7 @@ func (m *Machine) Store() {
 		m.Write.Blind.Set(ledger.Hosts.ByNumber(uint64(h.ID)), codec.Marshal(&h.hostSettings))
 	}
 	for h := range m.dirty.progress {
-		m.Write.Blind.Set(ledger.HostProgress.ByNumber(uint64(h.ID)), codec.Marshal(&h.hostProgress))
+		m.Write.Blind.Set(ledger.HostProgress.ByNumber(uint64(h.ID)), h.encodeProgress())
 	}
 	clear(m.dirty.settings)
 	clear(m.dirty.progress)
@@ -158,11 +158,15 @@ func (m *Machine) Advance(h *Row, to model.StreamPosition) {
 		m.changeHost(h)
 	}
 	if to.Epoch > h.Position.Epoch || (to.Epoch == h.Position.Epoch && to.Cursor >= h.Position.Cursor) {
+		if to.Cursor != h.Position.Cursor && to.Cursor != 0 && !h.Claimed.Covers(to) {
+			m.passEvents(h, time.Time{})
+		}
 		h.Position, m.dirty.progress[h] = to, true
 	}
 }
 
 func (m *Machine) NoteClaimed(h *Row, c *model.Claim) {
+	m.passEvents(h, dateOf(c))
 	if at := (model.StreamPosition{Epoch: c.Epoch, Cursor: c.HostSeq}); at.Epoch >= h.Claimed.Epoch && !h.Claimed.Covers(at) {
 		h.Claimed, m.dirty.progress[h] = at, true
 	}
@@ -221,7 +225,7 @@ func (h *Row) load(now time.Duration) uint64 {
 func (h *Row) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
-		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Partial: h.Partial, Dormant: h.Dormant, Crawls: h.Crawls, Banned: h.banned(), AddedByBan: h.AddedByBan, Limits: h.limits(), OwnLimits: h.Limits,
+		Claimed: h.Claimed, Landmarks: h.landmarks, Compared: h.Compared, Swept: h.Swept, Partial: h.Partial, Dormant: h.Dormant, Crawls: h.Crawls, Banned: h.banned(), AddedByBan: h.AddedByBan, Limits: h.limits(), OwnLimits: h.Limits,
 		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: orZero(h.DiskUse), Lag: h.Lag, Held: h.Held, Refused: orZero(h.Refused),
 	}
 }

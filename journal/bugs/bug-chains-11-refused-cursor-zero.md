@@ -1,0 +1,19 @@
+# chains/11 (V12): a host that refuses cursor 0 lost commits, with no `#sync`
+
+**Found by** a model-run check of commit chains.
+
+**How it showed.** Such a host was down for a second before its first event. A new account posted three times meanwhile, and once after. Consumers got only the last commit, and no sign of the others, though the host would replay them.
+
+**Cause.** After the error the reader dialled with no cursor. The last commit began the account's chain before the sweep could show a break.
+
+**Fix.** The reader searches for the lowest cursor that the host takes (`stream/oldest.go`): it gallops, and then bisects. It reads only from a cursor just above one that was refused. A silence chooses the next question and settles nothing. If events expire faster than the search runs, it takes the first cursor that works. A host that takes no cursor at all is read live and swept, and is searched again on each connection.
+
+A wrong guess, which the test on whole nodes found: that each connection has the cursor that the search last chose. A second connection that ends at once is dialled again with its own, and two commits were skipped.
+
+**Elsewhere.** The same path followed any stored cursor that was refused as outdated. And a host that hangs up after the `#info` was dialled with 0 for ever. Both now search.
+
+A position that the last release stored after such a refusal looks like a dropped backlog's. That host is still read from its next event.
+
+**Cost.** Such a host gets up to 160 dials before its first event. If it sends no `FutureCursor`, each question beyond its newest event takes 5 to 9 s.
+
+**Tests.** `TestAHostThatRefusesCursorZeroIsReadFromItsOldestEvent` fails without the fix. `stream/oldest_test.go` has 5,000 seeded hosts. The row "outdated, as an error" of `TestTracker` demanded the dial with no cursor, and now demands the search.

@@ -1,0 +1,19 @@
+# known/04 (V11): a reset during a restart silenced a host for five minutes
+
+**Found by** a model-run check of the known bugs.
+
+**How it showed.** A host that sends no `FutureCursor` began its stream again while its reader restarted. None of 75 commits came in 150 s, and `#sync`s later stood in for them.
+
+**Cause.** A new stream shows by a commit below the cursor that is newer than all that was read. A new reader did not know how new that was, and took five minutes after its own start. It also glanced at the host only once for each connection, when the new stream may have no event yet.
+
+**Fix.** From version 7 the state keeps, beside the cursor, a date that no commit up to there exceeds (`hosts/landmarks.go`). It comes from the claims' revs and times, so it is the host's own clock that is compared. Where the cursor passes events of unknown date, as in a dropped backlog, it is the latest that they can have. Glances are repeated, at pauses that double from 5 s to 10 minutes.
+
+The date only prompts a second reading of the stream, in which old commits count as replays.
+
+**Elsewhere.** A failover and an eviction make such a reader too, and get the same date.
+
+**Left.** The five minutes still apply to a host that has sent nothing since the upgrade, to one whose revs are counters, and after an event of unknown date. A `#sync` then stands in.
+
+**Cost.** About 12 bytes in each host's row. A host that never repeats its last event gets a second connection every 10 minutes while it is silent.
+
+**Tests.** `TestASilentResetDuringARestartLosesNothing` fails without the fix. `TestNoCommitUpToTheCursorIsNewerThanItsDate` covers the stored date.
