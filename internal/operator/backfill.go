@@ -52,6 +52,9 @@ type recordLine struct {
 	Note       string          `json:"note,omitempty"`
 }
 
+// errSkipped means that the live feed would go on behind a gap. The kept records have what that holds.
+var errSkipped = errors.New("the live feed no longer reaches back to the cursor")
+
 var changeKinds = []string{"commit", "sync", "account"}
 
 func (*backfillCommand) Help() string {
@@ -68,7 +71,11 @@ func (c *backfillCommand) Run(ctx context.Context) error {
 		return err
 	}
 	for ctx.Err() == nil {
-		if err := c.follow(ctx); err != nil && ctx.Err() == nil {
+		err := c.follow(ctx)
+		if errors.Is(err, errSkipped) {
+			err = c.snapshot(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("%w: resume with --cursor %d", err, c.Cursor)
 		}
 		wait.Sleep(ctx, time.Second)
@@ -231,12 +238,16 @@ func (c *backfillCommand) printMessage(text []byte) error {
 		Message string
 		Payload struct {
 			recordLine
-			Type    string `json:"$type"`
-			Message string
+			Type          string `json:"$type"`
+			Name, Message string
 		}
 	}
 	if err := json.Unmarshal(text, &message); err != nil {
 		return fmt.Errorf("a message of the feed is malformed: %w", err)
+	}
+	if message.Payload.Name == "OutdatedCursor" {
+		c.warn("%s", message.Payload.Message)
+		return errSkipped
 	}
 	line, kind := message.Payload.recordLine, strings.TrimPrefix(message.Payload.Type, jetstream.Method+"#")
 	if c.Cursor = max(c.Cursor, line.Seq); kind != "commit" {

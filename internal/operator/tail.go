@@ -67,10 +67,15 @@ func (c *tailCommand) subscribe(ctx context.Context) (net.Conn, io.ReadWriter, e
 
 func (t *target) dial(ctx context.Context, command, method string) (net.Conn, io.ReadWriter, error) {
 	var refused error
+	watched := new(watchedConn)
 	conn, early, _, err := ws.Dialer{
 		Timeout: t.http.Timeout,
-		NetDial: dialPatiently,
-		Header:  ws.HandshakeHeaderHTTP{"User-Agent": {"driftwood " + command}},
+		NetDial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dialPatiently(ctx, network, address)
+			watched.Conn = conn
+			return watched, err
+		},
+		Header: ws.HandshakeHeaderHTTP{"User-Agent": {"driftwood " + command}},
 		OnStatusError: func(_ int, _ []byte, answer io.Reader) {
 			if response, err := http.ReadResponse(bufio.NewReader(answer), nil); err == nil {
 				defer response.Body.Close()
@@ -81,13 +86,29 @@ func (t *target) dial(ctx context.Context, command, method string) (net.Conn, io
 	if err != nil {
 		return nil, nil, cmp.Or(refused, t.unreachable(ctx, err))
 	}
-	if early == nil { // otherwise it holds the first frames, and then reads on from conn
+	if watched.silence = feedSilence; early == nil { // otherwise it holds the first frames, and then reads on from conn
 		early = bufio.NewReader(conn)
 	}
 	return conn, struct {
 		io.Reader
 		io.Writer
 	}{early, conn}, nil
+}
+
+// feedSilence is over twice the time between the relay's pings.
+const feedSilence = time.Minute
+
+// watchedConn fails a read that brings nothing for some time, once that is set. A frozen node closes no connection.
+type watchedConn struct {
+	net.Conn
+	silence time.Duration
+}
+
+func (c *watchedConn) Read(p []byte) (int, error) {
+	if c.silence > 0 {
+		_ = c.SetReadDeadline(time.Now().Add(c.silence)) // if that fails, so does the read
+	}
+	return c.Conn.Read(p)
 }
 
 func (c *tailCommand) follow(feed io.ReadWriter) error {

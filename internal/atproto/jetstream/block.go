@@ -53,9 +53,10 @@ var columnWidths = [...]int{8, 8, 8, 1, 1, 2, 1, 1, 4}
 
 const firstLength, texts, fixedRowBytes = 4, 5, 34
 
-var (
-	errBadBlock = errors.New("a block of the archive is malformed")
+// ErrBadBlock refuses a frame whose columns do not agree.
+var ErrBadBlock = errors.New("a block of the archive is malformed")
 
+var (
 	blockEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)) // the options are valid
 	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxBlockBytes))
 )
@@ -67,8 +68,11 @@ type Block struct {
 	texts       [texts][]byte
 }
 
-// Add copies a row, which must fit.
+// Add copies a row. It panics if that does not fit, since a length that is cut would spoil every other row.
 func (b *Block) Add(r *Row) {
+	if !r.Fits() {
+		panic("a row is too long for a block")
+	}
 	numbers := [len(columnWidths)]int64{r.Seq, r.Micros, 0, int64(r.Kind)}
 	for i, text := range [texts][]byte{r.Collection, r.DID, r.Rkey, r.Rev, r.Payload} {
 		numbers[firstLength+i], b.texts[i], b.Bytes = int64(len(text)), append(b.texts[i], text...), b.Bytes+len(text)
@@ -117,14 +121,23 @@ func (b *Block) Reset() {
 func ReadBlock(frame []byte) (iter.Seq[*Row], error) {
 	data, err := blockDecoder.DecodeAll(frame, nil)
 	if err != nil {
-		return nil, errors.Join(errBadBlock, err)
+		return nil, errors.Join(ErrBadBlock, err)
 	}
-	return readColumns(data)
+	return readColumns(data, false)
 }
 
-func readColumns(data []byte) (iter.Seq[*Row], error) {
+// ReadCutBlock is ReadBlock for a frame in which the lengths of some keys were cut to one byte. No row's key can be trusted.
+func ReadCutBlock(frame []byte) (iter.Seq[*Row], error) {
+	data, err := blockDecoder.DecodeAll(frame, nil)
+	if err != nil {
+		return nil, errors.Join(ErrBadBlock, err)
+	}
+	return readColumns(data, true)
+}
+
+func readColumns(data []byte, keysCut bool) (iter.Seq[*Row], error) {
 	if len(data) < 4 || int64(binary.LittleEndian.Uint32(data))*fixedRowBytes > int64(len(data)-4) {
-		return nil, errBadBlock
+		return nil, ErrBadBlock
 	}
 	b, rest := Block{Rows: int(binary.LittleEndian.Uint32(data))}, data[4:]
 	for i, width := range columnWidths {
@@ -133,20 +146,23 @@ func readColumns(data []byte) (iter.Seq[*Row], error) {
 	var totals [texts]int
 	for i, kind := range b.numbers[firstLength-1] {
 		if kind == 0 || RowKind(kind) > SyncRow {
-			return nil, errBadBlock
+			return nil, ErrBadBlock
 		}
 		for text, length := range b.lengths(i) {
 			totals[text] += length
 		}
 	}
+	if keysCut {
+		totals[2] = max(totals[2], len(rest)-totals[0]-totals[1]-totals[3]-totals[4])
+	}
 	for i, total := range totals {
 		if total > len(rest) {
-			return nil, errBadBlock
+			return nil, ErrBadBlock
 		}
 		b.texts[i], rest = rest[:total], rest[total:]
 	}
 	if len(rest) > 0 {
-		return nil, errBadBlock
+		return nil, ErrBadBlock
 	}
 	return b.each, nil
 }

@@ -27,7 +27,7 @@ func FuzzReadColumns(f *testing.F) {
 	f.Add([]byte("\xff\xff\xff\xff"))
 	f.Add([]byte("\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		rows, err := readColumns(data)
+		rows, err := readColumns(data, false)
 		if err != nil {
 			return
 		}

@@ -37,8 +37,10 @@ func (p Patterns) Disjoint() (disjoint Patterns) {
 	return disjoint
 }
 
-// KeepWish is a node's --keep-records. A node that was given none leaves the matter to the others, or as it is.
+// KeepWish is a node's --keep-records. It is empty if the flag was left out.
 type KeepWish string
+
+const keepNone KeepWish = "none"
 
 // UnmarshalText takes all, none, or a list of patterns.
 func (w *KeepWish) UnmarshalText(text []byte) error {
@@ -62,7 +64,7 @@ func (w *KeepWish) UnmarshalText(text []byte) error {
 // Patterns are those that the node asks for.
 func (w KeepWish) Patterns() Patterns {
 	switch w {
-	case "", "none":
+	case "", keepNone:
 		return nil
 	case "all":
 		return Patterns{AllCollections}

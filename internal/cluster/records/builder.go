@@ -95,7 +95,11 @@ const pieceRow = jetstream.CreateRow
 
 // AddPiece notes that an account's entry has come as far as a seq, with a record of some collection or with none.
 func (b *Builder) AddPiece(did, collection string, seq int64, last bool) {
-	b.addDeath(&jetstream.Row{Seq: seq, Kind: pieceRow, DID: []byte(did), Rkey: []byte(collection)}, last)
+	r := &jetstream.Row{Seq: seq, Kind: pieceRow, DID: []byte(did), Rkey: []byte(collection)}
+	if !r.Fits() { // nor does any record of that collection
+		r.Rkey = nil
+	}
+	b.addDeath(r, last)
 }
 
 // AddRoster notes that all rows of some seqs are of accounts with those keys.

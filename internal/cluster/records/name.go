@@ -46,6 +46,17 @@ func (s *Selection) Wants(p *Page, r *jetstream.Row) bool {
 	return p.Topic != mixedTopic || s.Collections.Cover(string(r.Collection))
 }
 
+// Since is when the last import of its collections began. Imported rows come first, and yet are newer than all that came
+// before then. So a backfill must not have the earlier syncs and statuses, at which a client would drop those rows.
+func (s *Selection) Since(k *model.Keeping) (since int64) {
+	for _, pattern := range s.Collections {
+		if scope := k.Scope(pattern); scope != nil {
+			since = max(since, scope.Since)
+		}
+	}
+	return since
+}
+
 // Name is a segment as clients know it. It names no file, so it outlasts every merge, and any node can serve it.
 type Name struct {
 	_         struct{} `cbor:",toarray"`

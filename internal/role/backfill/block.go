@@ -112,11 +112,11 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 	}
 	defer s.memory.Release(memory)
 	err = inParallel(excerpts, func(e *excerpt) error { return s.load(ctx, e) })
-	rows := make([]jetstream.Row, 0, min(count, jetstream.MaxBlockRows))
+	rows, since := make([]jetstream.Row, 0, min(count, jetstream.MaxBlockRows)), name.Selection.Since(&list.Keeping)
 	for _, e := range excerpts {
 		for i := 0; i < len(e.pages) && err == nil; i++ {
 			err = eachRow(e.frames[i], func(r *jetstream.Row) {
-				if e.shares(r) && name.Selection.Wants(&e.pages[i], r) && sieve.Keeps(&e.file.KeptFile, r) {
+				if e.shares(r) && name.Selection.Wants(&e.pages[i], r) && (len(r.Collection) > 0 || r.Seq > since) && sieve.Keeps(&e.file.KeptFile, r) {
 					rows = append(rows, *r)
 				}
 			})

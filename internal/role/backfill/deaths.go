@@ -102,7 +102,9 @@ func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
 		for _, e := range excerpts {
 			err := l.load(ctx, &e)
 			for i := 0; i < len(e.frames) && err == nil; i++ {
-				err = d.add(e.frames[i], through)
+				if err = d.add(e.frames[i], through); errors.Is(err, jetstream.ErrBadBlock) {
+					err = l.addMended(ctx, d, e.file, e.frames[i], through)
+				}
 			}
 			if err != nil {
 				return err
@@ -111,6 +113,17 @@ func (l *library) extend(ctx context.Context, d *deaths, through int64) error {
 		d.through = end
 	}
 	return nil
+}
+
+func (l *library) addMended(ctx context.Context, d *deaths, f *control.PlacedFile, frame []byte, through int64) error {
+	file, err := l.read(ctx, f, 0, f.Size, records.Check)
+	if err == nil {
+		frame, err = records.MendDeaths(file, frame)
+	}
+	if err != nil {
+		return err
+	}
+	return d.add(frame, through)
 }
 
 func (d *deaths) add(frame []byte, through int64) error {

@@ -93,7 +93,7 @@ func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sie
 	var joiners records.Joiners
 	for i := 0; err == nil && i < len(d.Pages); i++ {
 		p := &d.Pages[i]
-		err = eachRow(file[p.Offset:][:p.Length], func(r *jetstream.Row) {
+		err = eachMendedRow(file, p, func(r *jetstream.Row) {
 			switch {
 			case p.Topic == records.RostersTopic:
 				b.AddRoster(records.Roster(r))
@@ -115,6 +115,18 @@ func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sie
 		})
 	}
 	return newStubs, err
+}
+
+func eachMendedRow(file []byte, p *records.Page, visit func(*jetstream.Row)) error {
+	frame := file[p.Offset:][:p.Length]
+	err := eachRow(frame, visit)
+	if p.Topic != records.DeathsTopic || !errors.Is(err, jetstream.ErrBadBlock) {
+		return err
+	}
+	if frame, err = records.MendDeaths(file, frame); err != nil {
+		return err
+	}
+	return eachRow(frame, visit)
 }
 
 func (k *Keeper) put(ctx context.Context, issued *model.Extent, file []byte) error {

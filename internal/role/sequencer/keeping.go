@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -167,29 +168,44 @@ func withHosts(accounts []model.Account) (dids []control.HostedDID) {
 	return dids
 }
 
-// chooseScopes keeps what any node asks for. Nothing is given up while one is away.
-func (o *leadership) chooseScopes() (err error) {
-	view := o.state.Summary().View
-	kept, _ := o.state.Kept(control.KeptQuery{}).Patterns()
-	var wanted model.Patterns
-	var asked bool
-	for _, n := range view.Nodes {
-		if v := o.contacts.Vitals(n.ID); n.Down || v.Version == 0 {
-			wanted = append(wanted, kept...)
-		} else {
-			wanted, asked = append(wanted, v.Keeps.Patterns()...), asked || v.Keeps != ""
+// chooseScopes keeps what any node asks for. Before Version7 only the leader remembers their wishes.
+func (o *leadership) chooseScopes() task {
+	var last model.KeepWishes
+	return func() error {
+		summary, stored := o.state.Summary(), o.state.KeepWishes()
+		if stored != nil {
+			last = stored
 		}
-	}
-	if wanted = wanted.Disjoint(); !asked || slices.Equal(wanted, kept) || !view.Reached(model.Version6) {
+		view, heard := summary.View, model.KeepWishes{}
+		for _, n := range view.Nodes {
+			if v := o.contacts.Vitals(n.ID); !n.Down && v.Version != 0 {
+				heard[n.ID] = v.Keeps
+			}
+		}
+		if len(heard) == 0 || !view.Reached(model.Version6) {
+			return nil
+		}
+		kept, _ := o.state.Kept(control.KeptQuery{}).Patterns()
+		wanted, wishes := last.Grant(kept, heard, len(heard) == len(view.Nodes) && len(summary.Awaited) == 0)
+		var command storage.KeepCommand
+		if view.Reached(model.Version7) && !maps.Equal(wishes, stored) {
+			command.Wishes = wishes
+		}
+		changes := !slices.Equal(wanted, kept)
+		if changes {
+			o.Log.Info("the collections whose records are kept change", "from", kept, "to", wanted)
+			if command.Stop = len(wanted) == 0; !command.Stop {
+				command.Scopes = &wanted
+			}
+		}
+		if changes || command.Wishes != nil {
+			if _, err := o.keep(o.ctx, command); err != nil {
+				return err
+			}
+		}
+		last = wishes
 		return nil
 	}
-	o.Log.Info("the collections whose records are kept change", "from", kept, "to", wanted)
-	command := storage.KeepCommand{Stop: true}
-	if len(wanted) > 0 {
-		command = storage.KeepCommand{Scopes: &wanted}
-	}
-	_, err = o.keep(o.ctx, command)
-	return err
 }
 
 // roomOfFeed counts what the kept records take as free, since they give way. Otherwise hosts would be delayed for their sake.

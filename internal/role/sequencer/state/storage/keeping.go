@@ -14,6 +14,7 @@ import (
 // KeepCommand is a step in the keeping of records. Exactly one of its actions is set.
 type KeepCommand struct {
 	Scopes *model.Patterns     `cbor:",omitempty"` // disjoint, and not empty
+	Wishes model.KeepWishes    `cbor:",omitempty"` // alone or with Scopes, from Version7 on
 	Stop   bool                `cbor:",omitempty"`
 	Owing  bool                `cbor:",omitempty"`
 	Begin  *control.KeptDraft  `cbor:",omitempty"`
@@ -27,6 +28,7 @@ type KeepCommand struct {
 type keeping struct {
 	model.Keeping
 	Drafts []keptDraft
+	Wishes model.KeepWishes `cbor:",omitempty"` // it is replaced, never edited
 	// Uploading are the objects that have uploads.
 	Uploading []model.Segment `cbor:",omitempty"`
 
@@ -68,6 +70,9 @@ func (m *Machine) Keeping() *model.Keeping { return &m.kept.Keeping }
 // Keep returns the extent that Begin has issued.
 func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 	defer m.settleKept()
+	if c.Wishes != nil || c.Stop {
+		m.kept.Wishes = c.Wishes
+	}
 	switch {
 	case c.Scopes != nil:
 		m.setScopes(*c.Scopes, m.kept.Scopes)
@@ -209,4 +214,11 @@ func (q Queries) PendingImports(after string) (dids []string, err error) {
 		})
 	}
 	return dids, err
+}
+
+// KeepWishes are none before Version7.
+func (q Queries) KeepWishes() model.KeepWishes {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	return q.m.kept.Wishes
 }
