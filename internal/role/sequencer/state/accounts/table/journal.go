@@ -76,12 +76,15 @@ func newRing(bytes int64) (*ring, error) {
 }
 
 func (r *ring) add(record []byte) error {
-	if len(record) > largestRecord || r.head+int64(len(record))-r.tail > r.size-hugePage {
+	if len(record) > largestRecord || !r.reaches(r.head+int64(len(record))) {
 		return fmt.Errorf("one step of the log changes over %d MiB of accounts", largestRecord/memory.MiB)
 	}
 	r.head += int64(copy(r.memory[r.address(r.head):], record))
 	return nil
 }
+
+// reaches reports whether the journal may end at a position. Its two ends must never share a page, since the tail's is released whole.
+func (r *ring) reaches(end position) bool { return end-r.tail <= r.size-hugePage }
 
 // address is that of the record at a position.
 func (r *ring) address(record position) address { return address(record % r.size) }

@@ -119,6 +119,9 @@ func (t *Table) readJournal(l *layout) error {
 		copying.Go(func() error {
 			entries[i] = make([]unindexed, len(l.ranges))
 			return eachRecord(t.DB.Reader, r.tail+i*stretch, r.tail+(i+1)*stretch, func(at position, data []byte) error {
+				if !r.reaches(at + position(len(data))) {
+					return errTooLong
+				}
 				found[i] = append(found[i], record{at, copy(r.memory[r.address(at):], data)})
 				return eachEntry(data, func(offset int, key, _ []byte) {
 					if k := l.indexOf(key); at >= l.ranges[k].Through {
