@@ -213,7 +213,7 @@ func (n *Node) SkipRecovery() error {
 }
 
 func (n *Node) heartbeat() control.Heartbeat {
-	beat := control.Heartbeat{Cluster: n.cluster(), Group: n.group(), Process: n.process, Node: n.self}
+	beat := control.Heartbeat{Cluster: n.cluster(), Group: n.group(), Process: n.process, Followed: n.followed(), Node: n.self}
 	record := n.dir.Record()
 	beat.Node.Fresh, beat.Node.Succeeds = record.Fresh, record.Succeeds
 	beat.Node.Resting = n.resting.Load()
@@ -262,6 +262,9 @@ func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.
 	}
 	beatReply, view := control.HeartbeatReply{}, n.control.View()
 	if service := n.sequencer.Load(); service != nil {
+		if service.Disputes(beat) {
+			return nil, errors.New("a heartbeat from a node that has followed voters of which this log knows nothing")
+		}
 		beatReply = service.Beat(beat)
 	}
 	if beatReply.View == nil || !beatReply.Leading && beatReply.View.Version < view.Version {

@@ -3,11 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/wait"
 )
+
+// errStartAgain ends a process whose memory is out of date, but whose folder is fit for the next.
+var errStartAgain = errors.New("start it again")
 
 // watchLog stops a node that was removed or replaced, or whose leader it cannot follow: one that is too old,
 // or one that lacks a part of the log from which this node's memory holds events and sessions.
@@ -27,7 +31,7 @@ func (n *Node) watchLog(ctx context.Context) error {
 		case led && !n.control.View().Reached(model.Version2):
 			return errors.New("the cluster still has nodes of the first release: stop every node, and then start each with this program")
 		case n.control.Outlived(seen):
-			return errors.New("the sequencers have gone back to older disks while this node ran: start it again")
+			return fmt.Errorf("the sequencers have gone back to older disks while this node ran: %w", errStartAgain)
 		}
 		seen = beatReply.Bounds.Head
 		return nil

@@ -41,6 +41,7 @@ func (n *Node) recordView(ctx context.Context) error {
 				r.Voters = voters
 			}
 			r.Stores, r.Join, r.Peers = stores, n.Join, n.peers.Book()
+			r.Followed, r.Rejoin = n.followed(), nil
 			for _, jump := range beatReply.Bounds.Jumps {
 				r.Jumped = max(r.Jumped, jump.Next)
 			}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -80,7 +81,8 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	intake.stop()
 	core.stop()
-	return errors.Join(context.Cause(failed), n.close())
+	cause := context.Cause(failed)
+	return errors.Join(cmp.Or(n.giveUpFork(cause), cause), n.close())
 }
 
 func (n *Node) startRoles(front, intake, core *stage, found bool) {
@@ -92,6 +94,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 		}
 		core.start(service.Run)
 		core.start(n.stampState)
+		core.start(n.watchForFork)
 	}
 	core.start(func(ctx context.Context) error { n.control.Run(ctx); return nil })
 	core.start(n.probes.Run)

@@ -27,6 +27,8 @@ type (
 	Member = core.Member
 	// Status is a node's view of the group.
 	Status = core.Status
+	// Seats are the voters, and the entry that made them so.
+	Seats = core.Membership
 )
 
 var (
@@ -254,7 +256,10 @@ func (n *Node) Cramped() bool {
 
 // SkipRecovery makes the node trust its disk. If that is an old one, committed
 // entries can be lost.
-func (n *Node) SkipRecovery() { n.events.Put(n.core.SkipRecovery) }
+func (n *Node) SkipRecovery() { n.events.Put(n.core.TrustDisk) }
+
+// LearnOf reports the Seats of a leader that some node has followed.
+func (n *Node) LearnOf(seats Seats) { n.events.Put(func() { n.core.LearnOf(seats) }) }
 
 // Refused reports that nothing listens at an address.
 func (n *Node) Refused(addr string) { n.events.Put(func() { n.core.Refused(addr) }) }

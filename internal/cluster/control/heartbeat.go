@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -24,6 +25,8 @@ type Heartbeat struct {
 	// Group names the history of the node's log, if it has one. A restore begins another.
 	Group   uint64              `cbor:",omitempty"`
 	Process incarnation.Process `cbor:",omitzero"`
+	// Followed are the Seats of the last leader that the node's folder has followed.
+	Followed consensus.Seats `cbor:",omitzero"`
 	// Node's ID, Addr, Roles, Zone, Retention, Fresh, Succeeds, Resting, BadClock, Full and Failing
 	// are the node's to state. The leader admits a node that it does not know.
 	Node        model.Node
@@ -99,6 +102,8 @@ type HeartbeatReply struct {
 	Unbacked time.Duration `cbor:",omitempty"`
 	// History is zero before Version6.
 	History model.History `cbor:",omitzero"`
+	// Seats are zero from a program before Version7.
+	Seats consensus.Seats `cbor:",omitzero"`
 	// Time is the cluster's, or zero until that is known.
 	Time time.Time `cbor:",omitzero"`
 	// TimeProved is set once the outside has borne that out.

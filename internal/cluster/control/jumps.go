@@ -83,10 +83,16 @@ func (r *OrderReply) Check(after model.Seq) error {
 	return nil
 }
 
-// contradicts reports whether a leader has made a jump that one of the same or a later term knew nothing of.
+// contradicts reports whether a leader neither precedes nor follows the client's: each has something that the other lacks.
 func (c *Client) contradicts(beatReply *HeartbeatReply) bool {
+	if c.leader == nil || !beatReply.Leading {
+		return false
+	}
+	if followed := &c.beatReply; followed.History.After(beatReply.History) {
+		return beatReply.Term > c.leader.term || followed.Seats.Index != 0 && beatReply.Seats.Index > followed.Seats.Index
+	}
 	jumps := beatReply.Bounds.Jumps
-	return c.leader != nil && beatReply.Term <= c.leader.term && len(jumps) > 0 && jumps[len(jumps)-1].Next-1 > c.beatReply.Bounds.Head
+	return beatReply.Term <= c.leader.term && len(jumps) > 0 && jumps[len(jumps)-1].Next-1 > c.beatReply.Bounds.Head
 }
 
 // Outlived reports whether the sequencers have gone back to before a leader that this client

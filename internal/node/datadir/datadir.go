@@ -48,6 +48,10 @@ type Record struct {
 	Clustered bool `json:"clustered"`
 	// Voters are those that the node last knew of.
 	Voters []consensus.Member `json:"voters,omitempty"`
+	// Followed are the seats of the last leader that it followed.
+	Followed consensus.Seats `json:"followed,omitzero"`
+	// Rejoin has the voters for whose log it has set its own aside, until it follows a leader. Its --join may name none of them.
+	Rejoin []consensus.Member `json:"rejoin,omitempty"`
 	// Stores are the members that it last knew to have files. A backup may be from before they joined.
 	Stores []consensus.Member `json:"stores,omitempty"`
 	// Process is the last that started as this node, on this folder or on a copy.

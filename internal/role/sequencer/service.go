@@ -189,7 +189,8 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	}
 	if o != nil && o.ctx.Err() == nil {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
-		beatReply.Unbacked = s.raft.Status().Unbacked
+		status := s.raft.Status()
+		beatReply.Unbacked, beatReply.Seats = status.Unbacked, status.Seats
 		o.pressure.tell(&beatReply)
 		beatReply.Formed, beatReply.History = summary.Formed, summary.History
 		o.tellClock(&beatReply)

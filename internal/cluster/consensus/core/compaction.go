@@ -175,7 +175,7 @@ func (c *Core) SnapshotSent(to model.NodeID, ok bool) {
 
 // Wants reports whether a snapshot is worth receiving.
 func (c *Core) Wants(t Transfer) bool {
-	return t.To.ID == c.Self.ID && !c.foreign(t.Base.Membership.Group) && !c.installing &&
+	return t.To.ID == c.Self.ID && !c.foreign(t.Base.Membership.Group) && !c.dissents(t.From.ID) && !c.installing &&
 		c.recovery.phase != listening && t.Term >= c.state.Term
 }
 

@@ -84,6 +84,7 @@ type Core struct {
 
 	election   election
 	recovery   recovery
+	forks      forks
 	leadership leadership
 	compaction compaction
 	witness    witness
@@ -114,6 +115,7 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 		peers:    map[model.NodeID]peer{},
 		keepings: map[model.NodeID]keeping{},
 		disk:     Disk{Room: AmpleRoom},
+		forks:    forks{suspects: map[string]int{}, dissenters: map[model.NodeID]dissenter{}},
 	}
 	c.witness.note(c.last)
 	c.compaction = compaction{durable: applied, followers: map[model.NodeID]follower{}}
@@ -152,6 +154,7 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 func (c *Core) Tick() {
 	c.now++
 	c.tickRecovery()
+	c.tickForks()
 	c.tickElection()
 	c.tickLeadership()
 	c.offerTokens()
@@ -292,6 +295,8 @@ func (c *Core) Status() Status {
 	return Status{
 		Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters),
 		Waiting: waiting, Stuck: c.stuckAt(waiting), Unbacked: c.unbacked(),
+		Seats:      Membership{Group: c.membership.Group, Position: c.membership.Position, Voters: c.membership.Voters},
+		Dissenters: c.dissenterAddrs(), SupersededBy: c.supersededBy(), history: c.history, trusted: c.forks.trusted,
 	}
 }
 

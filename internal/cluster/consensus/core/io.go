@@ -63,6 +63,9 @@ type Envelope struct {
 	Group uint64
 	// Fit is set if the sender has recovered, and its disk and state machine keep up.
 	Fit bool
+	// Past is zero from a program before Version7. Forked is set if the sender has found the receiver's to contradict it.
+	Past   Past `cbor:",omitzero"`
+	Forked bool `cbor:",omitempty"`
 
 	Raft *pb.Message `cbor:"-"`
 	// Confirmed and Base go with a heartbeat: an entry that the follower has confirmed, and the last that the leader has dropped.
@@ -136,7 +139,19 @@ type Status struct {
 	Stuck string
 	// Unbacked is how long ago this node, as leader, last heard from most voters.
 	Unbacked time.Duration
+	// Seats has the voters as they were committed.
+	Seats Membership
+	// Dissenters are the addresses of those whose logs contradict this one.
+	Dissenters []string
+	// SupersededBy is set if the node must give up its log and state, and start empty among these voters.
+	SupersededBy []Member
+
+	history history
+	trusted bool
 }
+
+// Disputes reports whether one who has followed some Seats must not follow this log.
+func (s Status) Disputes(seats Membership) bool { return !s.trusted && s.history.rivalledBy(seats) }
 
 // Merge joins consecutive runs of entries, so that a machine that has fallen
 // behind takes them in one step. Raft bounds their sum.

@@ -26,7 +26,11 @@ type Membership struct {
 	Group            uint64
 	Position         // of the entry that set it
 	Voters, Learners []Member
+	// Earlier has the entries of the last memberships before it, with none left out. A program before Version7 ignores and drops it.
+	Earlier []Position `cbor:",omitempty" json:",omitempty"`
 }
+
+const mostEarlier = 32
 
 func has(members []Member, id model.NodeID) bool {
 	return slices.ContainsFunc(members, func(m Member) bool { return m.ID == id })
@@ -124,3 +128,30 @@ func (h history) find(index uint64) int {
 func (h history) since(index uint64) history { return h[h.find(index):] }
 
 func (h history) newest() Membership { return h[len(h)-1] }
+
+// lineage is the Earlier of the membership that follows m.
+func (m Membership) lineage() []Position {
+	return append(slices.Clone(m.Earlier[max(0, len(m.Earlier)-mostEarlier+1):]), m.Position)
+}
+
+// inForceAt returns the entry of the membership at an index, unless that is too long ago.
+func (h history) inForceAt(index uint64) (_ Position, known bool) {
+	m := h.since(index)[0]
+	if m.Index <= index {
+		return m.Position, true
+	}
+	for _, earlier := range slices.Backward(m.Earlier) {
+		if earlier.Index <= index {
+			return earlier, true
+		}
+	}
+	return Position{}, false
+}
+
+// rivalledBy reports whether m is a membership of this group that the log lacks, and whose voters the log's own cannot outvote.
+func (h history) rivalledBy(m Membership) bool {
+	own := h.newest()
+	inForce, known := h.inForceAt(m.Index)
+	return m.Group == own.Group && known && inForce != m.Position &&
+		!isQuorum(m.Voters, func(id model.NodeID) bool { return has(own.Voters, id) })
+}

@@ -26,6 +26,9 @@ func (c *Core) Receive(e Envelope) {
 		c.meetStranger(e)
 		return
 	}
+	if c.disputes(e) {
+		return
+	}
 	c.peers[e.From.ID] = peer{addr: e.From.Addr, heard: c.now, fit: e.Fit}
 	switch {
 	case e.Probe != nil:
@@ -156,7 +159,7 @@ func (c *Core) durableIndex() uint64 {
 
 func (c *Core) post(e Envelope) {
 	if e.To.Addr != "" {
-		e.From, e.Group, e.Fit = c.Self, c.history.newest().Group, c.fit()
+		e.From, e.Group, e.Fit, e.Past = c.Self, c.history.newest().Group, c.fit(), c.past()
 		c.out.Send = append(c.out.Send, e)
 	}
 }

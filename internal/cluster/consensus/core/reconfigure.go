@@ -60,7 +60,7 @@ func validate(want []Member) error {
 // joined. A silent one leaves just before its successor joins, which could not restart while both had seats.
 func (c *Core) nextMembership(want []Member) (Membership, bool) {
 	m := c.membership
-	next := Membership{Group: m.Group, Voters: c.readdress(m.Voters, want)}
+	next := Membership{Group: m.Group, Voters: c.readdress(m.Voters, want), Earlier: m.lineage()}
 	for _, w := range want {
 		if !has(m.Voters, w.ID) {
 			next.Learners = append(next.Learners, w)

@@ -16,6 +16,8 @@ const (
 	probeTicks = 2
 	// graceTicks is how long recovery waits for those that it could do without.
 	graceTicks = 25
+	// callTicks is how long an only voter waits to be called by voters that joined after its disk's time.
+	callTicks = 2 * graceTicks
 	// fenceTerms is more terms than a candidate can stand in unnoticed.
 	fenceTerms = 1000
 )
@@ -145,6 +147,9 @@ func (c *Core) probe() {
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
 		ask(c.peers[id].addr)
 	}
+	for _, voter := range c.forks.grown.Voters {
+		ask(voter.Addr)
+	}
 	for _, addr := range slices.Concat(c.Seeds, c.silentSeeds()) {
 		ask(addr)
 	}
@@ -154,21 +159,26 @@ func (c *Core) ownAnswer() Answer {
 	return Answer{Term: c.state.Term, Last: c.last, Memberships: c.history.since(c.state.Commit)}
 }
 
-func (c *Core) answerProbe(from Member, probe Probe) {
-	c.raiseTerm(probe.Fence)
-	if c.election.lastLeader == c.Self.ID && c.raft.BasicStatus().GetTerm() == probe.Fence && c.fit() { // the fence alone has deposed it
-		c.standAtOnce()
-	}
-	c.advance()
+func (c *Core) answerTo(probe Probe) Answer {
 	answer := c.ownAnswer()
-	answer.Probe, answer.Addrs = probe, map[model.NodeID]string{}
-	answer.Parting, answer.Led = c.partingFor(from.ID, probe.Run), c.raft.BasicStatus().Lead != raft.None
+	answer.Probe, answer.Addrs, answer.Led = probe, map[model.NodeID]string{}, c.raft.BasicStatus().Lead != raft.None
 	if c.LastVoters != nil {
 		answer.Voters = c.LastVoters()
 	}
 	for _, m := range c.history.newest().all() {
 		answer.Addrs[m.ID] = c.locate(m.ID).Addr
 	}
+	return answer
+}
+
+func (c *Core) answerProbe(from Member, probe Probe) {
+	c.raiseTerm(probe.Fence)
+	if c.election.lastLeader == c.Self.ID && c.raft.BasicStatus().GetTerm() == probe.Fence && c.fit() { // the fence alone has deposed it
+		c.standAtOnce()
+	}
+	c.advance()
+	answer := c.answerTo(probe)
+	answer.Parting = c.partingFor(from.ID, probe.Run)
 	if reply := (Envelope{To: from, Answer: &answer}); !c.stalled() {
 		c.queue(write{answer: &reply})
 	} else if probe.Fence == 0 { // to claim more than the disk has is safe, unless it is a promise
@@ -247,6 +257,9 @@ func (c *Core) bestAnswer() Answer {
 func (c *Core) reviewRecovery() {
 	r := &c.recovery
 	if r.phase == listening && c.heardEnough() {
+		if c.alone() && history(c.bestAnswer().Memberships).newest().soleVoter(c.Self.ID) {
+			c.leap()
+		}
 		c.follow()
 	}
 	if r.phase != following {
@@ -307,6 +320,7 @@ func (c *Core) heardEnough() bool {
 		return false
 	}
 	fenced := func(id model.NodeID) bool { return c.answered(id) && r.answers[id].Probe.Fence == r.fence }
+	heard := func(id model.NodeID) bool { return c.answered(id) || c.dissents(id) }
 	needsFence, needsGrace := false, false
 	for _, m := range best.Memberships {
 		others := without(m.Voters, c.Self.ID)
@@ -314,7 +328,10 @@ func (c *Core) heardEnough() bool {
 		case m.soleVoter(c.Self.ID):
 			// The group may have grown since. No share of the seeds will do, as those
 			// that answer may all be spares, whose logs show nothing of it.
-			if len(c.silentSeeds()) > 0 || count(m.Learners, c.answered) < len(m.Learners) {
+			if len(c.silentSeeds()) > 0 || count(m.Learners, heard) < len(m.Learners) {
+				return false
+			}
+			if len(c.Seeds) > 0 && c.now < callTicks || history(best.Memberships).rivalledBy(c.forks.grown) {
 				return false
 			}
 		case c.forgotNothing(m):
@@ -390,15 +407,18 @@ func (c *Core) waitingFor() string {
 	if rivals := c.rivalsOf(best); len(rivals) > 0 {
 		return "an operator, since " + strings.Join(rivals, ", ") + " has another history: stop whichever node missed a restore, and delete its sequencer/"
 	}
+	if dissenters := c.dissenterAddrs(); len(dissenters) > 0 && !c.alone() {
+		return strings.Join(dissenters, ", ") + " to give up a log that contradicts this one: if that lasts, stop whichever node is not to go on, and delete its sequencer/"
+	}
 	var silent []string
 	for _, m := range best.Memberships {
 		needed := without(m.Voters, c.Self.ID)
 		silent = append(silent, c.awaitedSeeds(m)...)
 		if m.soleVoter(c.Self.ID) {
-			needed, silent = m.Learners, append(silent, c.silentSeeds()...)
+			needed, silent = slices.Concat(m.Learners, without(c.forks.grown.Voters, c.Self.ID)), append(silent, c.silentSeeds()...)
 		}
 		for _, member := range c.located(needed) {
-			if !c.answered(member.ID) {
+			if !c.answered(member.ID) && !c.dissents(member.ID) {
 				silent = append(silent, member.String())
 			}
 		}
