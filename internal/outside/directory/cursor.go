@@ -25,6 +25,14 @@ func (p position) plus(n int64) position {
 	return position{Seq: p.Seq + n}
 }
 
+// minus is the inverse of plus.
+func (p position) minus(other position) int64 {
+	if p.byTime() {
+		return p.Millis - other.Millis
+	}
+	return p.Seq - other.Seq
+}
+
 func (p position) String() string {
 	if p.byTime() {
 		return time.UnixMilli(p.Millis).UTC().Format("2006-01-02T15:04:05.000Z")
@@ -36,7 +44,7 @@ func (p position) String() string {
 type cursor struct {
 	Directory uint32 `json:"directory"`
 	position
-	Polled position `json:"polled,omitzero"` // if earlier, the place after which only the stream has shown operations
+	Polled position `json:"polled,omitzero"` // stored up to Version6: the place after which only a stream had shown operations
 	Floor  int64    `json:"floor,omitempty"` // the time after which a late operation is still looked for
 }
 

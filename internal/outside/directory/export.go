@@ -24,12 +24,11 @@ const (
 	maxPageBytes = 16 << 20
 	maxPageLines = maxPageBytes / 128 // no operation is shorter, and a line takes more memory than its text
 	linesPerTurn = 50                 // take about a millisecond to parse
-	// leastPageLimit is the fewest entries at which any directory ends a page.
-	leastPageLimit = 10
 
 	// The public directory allows 500 requests for /export in five minutes. These make at most 495.
 	exportBurst = 60
 	exportRate  = 1.45 // a second
+	requestCost = 100 * time.Second / (100 * exportRate)
 )
 
 // exporter is a server of the change feed. All of a process's requests to it share its limit.
@@ -41,8 +40,8 @@ type exporter struct {
 	budget    *rate.Limiter
 	pause     pause
 	unlimited bool
-	// What it has shown of itself.
-	hadStream, lacksStream, refused atomic.Bool
+	refused   atomic.Bool              // it has shown that it has a limit
+	followed  atomic.Pointer[position] // how far a follower has read, as of its last round trip
 }
 
 func newExporter(c *Client, address string, unlimited bool) *exporter {
@@ -149,30 +148,9 @@ func (x *exporter) readEntries(entries []entry, lines [][]byte) ([]entry, error)
 		if err != nil {
 			return nil, err
 		}
-		if e.seq == 0 {
-			x.lacksStream.Store(true)
-		}
 		entries = append(entries, e)
 	}
 	return entries, nil
-}
-
-// pager tells which page of a feed is its last. Directories end pages at different
-// lengths, so only one that is shorter than another surely is.
-type pager struct{ longest int }
-
-// next returns where to read on after a page, if the feed may have more.
-func (p *pager) next(after position, page []entry) (_ position, more bool) {
-	if len(page) < max(p.longest, leastPageLimit) {
-		return position{}, false
-	}
-	p.longest = len(page)
-	end := page[len(page)-1].position()
-	// The rest of a page's last millisecond may be on the next page.
-	if end.byTime() && end.Millis-1 > after.Millis {
-		end = end.plus(-1)
-	}
-	return end, true
 }
 
 // seek finds the place after the last entry older than a time, in a number of

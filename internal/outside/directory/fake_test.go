@@ -369,12 +369,10 @@ func (r *reader) requireOps(tb testing.TB, first, last int64) {
 	}
 }
 
-// awaitStream returns once a stream is open, a poll has confirmed its place, and the directory's clock has been read.
-func (r *reader) awaitStream(tb testing.TB, f *fakeFeed) {
+// settle returns once the reader is well past its start.
+func (r *reader) settle(tb testing.TB) {
 	tb.Helper()
-	for f.count(&f.streams) == 0 {
-		r.sync(tb)
-	}
-	time.Sleep(2 * quickReadings * time.Second)
+	r.sync(tb)
+	time.Sleep(12 * time.Second)
 	r.sync(tb)
 }

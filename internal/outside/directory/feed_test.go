@@ -100,11 +100,11 @@ func TestBrokenStreamFallsBackToPolls(t *testing.T) {
 		bubble(t, name, func(t *testing.T) {
 			feed := &fakeFeed{stream: true}
 			r := follow(t, start(t, feed), "")
-			r.awaitStream(t, feed)
+			r.settle(t)
 			feed.change(func() { breakIt(feed); feed.ops = 3 })
 			r.requireOps(t, 1, 3)
 			feed.change(func() { feed.halfOpen, feed.closing = false, "" })
-			r.awaitStream(t, feed)
+			r.settle(t)
 		})
 	}
 }
@@ -140,7 +140,7 @@ func TestExportStaysWithinThePublicLimit(t *testing.T) {
 			feed := &fakeFeed{ops: 1_000_000, pageCap: 10, stream: true}
 			client := start(t, feed)
 			r := follow(t, client, cursor{Directory: client.exporters[0].id, position: position{Seq: feed.ops}}.encode())
-			r.awaitStream(t, feed)
+			r.settle(t)
 			var pages atomic.Int64
 			go client.Import(t.Context(), "", func(Update) error { pages.Add(1); return nil }) //nolint:errcheck // it ends with the test
 			feed.change(func() { trouble(feed) })
@@ -158,7 +158,7 @@ func TestDirectoryThatIsDownGetsFewRequests(t *testing.T) {
 		feed := &fakeFeed{ops: 1, stream: true}
 		client := start(t, feed)
 		r := follow(t, client, "")
-		r.awaitStream(t, feed)
+		r.settle(t)
 		feed.change(func() { feed.status, feed.polls, feed.streams = http.StatusServiceUnavailable, 0, 0 })
 		for range 10_000 {
 			_, err := client.Resolve(t.Context(), "did:plc:alice")
@@ -198,18 +198,18 @@ func TestAnotherDirectoryStandsInOnceItHasCaughtUp(t *testing.T) {
 		bubble(t, name, func(t *testing.T) {
 			first, second := &fakeFeed{ops: 5000, dids: 1, stream: true}, &fakeFeed{ops: 4990, dids: 1, stream: true, spacing: 3}
 			r := follow(t, start(t, first, second), "")
-			r.awaitStream(t, first)
+			r.settle(t)
 			first.change(func() { fail(first) })
 			require.False(t, r.passes(5*time.Second))
 			r.requireEmitted(t, 5000)
 			second.change(func() { second.ops = 5002 })
-			r.awaitStream(t, second)
+			r.settle(t)
 			r.requireEmitted(t, 5000, 5002)
 
 			first.change(func() { first.status, first.halfOpen, first.roundTrip, first.ops = 0, false, 0, 5002 })
 			require.Less(t, r.keepWanting(2*preferGap), time.Second)
 			second.change(func() { second.polls = 0 })
-			r.awaitStream(t, first)
+			r.settle(t)
 			require.Zero(t, second.count(&second.polls))
 		})
 	}
@@ -242,7 +242,7 @@ func TestFeedThatWentBackIsFoundByTime(t *testing.T) {
 		first.stop()
 		feed.change(func() { feed.ops = 4990 })
 		r := follow(t, client, cursor)
-		r.awaitStream(t, feed)
+		r.settle(t)
 		r.requireOps(t, 4940, 4990)
 	})
 }
@@ -259,9 +259,8 @@ func TestASlowLogIsNoSilenceOfTheDirectory(t *testing.T) {
 			f.Want(time.Now())
 			time.Sleep(10 * time.Millisecond)
 			if since := *unanswered.Load(); !since.IsZero() {
-				require.Less(t, time.Since(since), streamPatience)
+				require.Less(t, time.Since(since), 400*time.Millisecond)
 			}
 		}
-		require.Equal(t, 1, feed.count(&feed.streams))
 	})
 }

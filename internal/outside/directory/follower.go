@@ -20,7 +20,7 @@ const (
 )
 
 // follower is the one goroutine that decides what to ask of the feed. Requests run
-// beside it and come back as events, so that the stream never waits for a poll.
+// beside it and come back as events.
 type follower struct {
 	client *Client
 	feed   *Feed
@@ -38,11 +38,8 @@ type follower struct {
 	found            int64 // the time of the operation at which the place was last found
 	status, reported Status
 
-	poll    poll
-	early   *rate.Limiter // of polls that a late event brings forward
-	link    *feedStream   // nil if there is no stream
-	redial  time.Time
-	redials int
+	poll  poll
+	early *rate.Limiter // of polls that a late event brings forward
 }
 
 func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report func(Status)) *follower {
@@ -83,8 +80,7 @@ func (f *follower) run(ctx context.Context) {
 		case <-timer.C:
 		}
 		f.tell()
-		now := time.Now()
-		timer.Reset(min(f.tendLink(ctx, now), f.tendPolls(ctx, now), f.tendClock(ctx, now)))
+		timer.Reset(f.tendPolls(ctx, time.Now()))
 		f.tell()
 	}
 }
@@ -111,6 +107,9 @@ func (f *follower) tell() {
 func (f *follower) cover(began time.Time) {
 	f.flush()
 	f.feed.served(began)
+	if at := f.source.at; at != (position{}) {
+		f.source.followed.Store(&at)
+	}
 	if f.status.Problem != "" && f.source.failures == 0 {
 		f.client.log.Info("reading the directory's changes again", "url", f.source.url)
 		f.status.Problem = ""
@@ -122,9 +121,9 @@ func (f *follower) cover(began time.Time) {
 }
 
 // take adds an entry to the backlog, if it is new.
-func (f *follower) take(e entry) {
+func (f *follower) take(e entry) (isNew bool) {
 	if !f.source.advance(&e) {
-		return
+		return false
 	}
 	if !e.nullified {
 		f.taken++
@@ -138,6 +137,7 @@ func (f *follower) take(e entry) {
 	if len(f.backlog) >= maxBacklog && !f.trailing() {
 		f.flush()
 	}
+	return true
 }
 
 // follow makes an entry stand for an earlier one of its account too.
@@ -179,9 +179,6 @@ func (f *follower) flush() {
 	if !f.status.Unanswered.IsZero() {
 		f.status.Unanswered = f.status.Unanswered.Add(time.Since(began))
 	}
-	if f.link != nil {
-		f.link.behind = time.Time{}
-	}
 }
 
 func changesOf(entries []entry) (changes []Change) {
@@ -195,7 +192,6 @@ func changesOf(entries []entry) (changes []Change) {
 
 // use turns to another source. What the last one brought and was not emitted may be out of date, and is dropped.
 func (f *follower) use(next *source) {
-	f.closeLink()
 	f.poll.cancel()
 	f.source.resume(f.source.settled, f.newest)
 	clear(f.backlog)
@@ -205,5 +201,5 @@ func (f *follower) use(next *source) {
 	if next.newest < f.newest && !f.wentBack {
 		next.owed = f.newest
 	}
-	f.source, f.poll, f.redial, f.redials = next, poll{}, time.Time{}, 0
+	f.source, f.poll = next, poll{}
 }

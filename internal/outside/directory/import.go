@@ -13,7 +13,7 @@ import (
 const pagesPerCore, mostPages = 2, 32
 
 // Import reads the whole feed, or what follows an earlier Import's cursor, with the requests that
-// following it leaves spare. It returns nil at the feed's end. After an error, call it again.
+// following it leaves spare. It returns nil at the feed's end, or at the follower's place. After an error, call it again.
 func (c *Client) Import(ctx context.Context, text string, emit func(Update) error) (err error) {
 	saved := decodeCursor(text)
 	if i := slices.IndexFunc(c.exporters, func(x *exporter) bool { return x.id == saved.Directory }); i >= 0 {
@@ -40,7 +40,6 @@ func (x *exporter) importFrom(ctx context.Context, after position, emit func(Upd
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var pager pager
 	var ahead []chan fetched
 	for unasked, parallel := after, 1; ; {
 		for ; len(ahead) < parallel; unasked = unasked.plus(pageSize) {
@@ -52,7 +51,10 @@ func (x *exporter) importFrom(ctx context.Context, after position, emit func(Upd
 		if ahead = ahead[1:]; got.err != nil {
 			return got.err
 		}
-		next, more := pager.next(after, got.page)
+		next, more := placeAfter(after, got.page)
+		if followed := x.followed.Load(); followed != nil && next.minus(*followed) >= 0 { // a busy feed has no empty page
+			more = false
+		}
 		update := Update{Changes: changesOf(got.page)}
 		if more {
 			update.Cursor = cursor{Directory: x.id, position: next}.encode()

@@ -23,7 +23,9 @@ const (
 	// A poll comes early rather than let an event grow older than lateAfter. Those are few, since every term has them anew.
 	lateAfter              = pollGap + 100*time.Millisecond
 	earlyBurst, earlyEvery = 12, 5 * time.Second
-	// checkGap is the time between the polls that check a stream.
+	// The further requests of a round trip are owed to the limit. Beyond freeDebt, each gap grows by a share of what is owed.
+	freeDebt, debtShares = 15 * time.Second, 20
+	// checkGap is the time between the polls that read far back.
 	checkGap = 2 * time.Second
 	// leastOverdue, or three times the last poll's time, is how long one may take before it is made again.
 	leastOverdue = time.Second
@@ -48,6 +50,8 @@ type poll struct {
 	took      time.Duration
 	more      bool     // the last page may not be the feed's last
 	next      position // where to read on, if so
+	chase     chase
+	debt      time.Duration
 	preferred time.Time
 	readBack  time.Time // when one last went back over many operations
 }
@@ -73,6 +77,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 		f.early.AllowN(now, 1)
 	}
 	f.feed.served(now)
+	following := ctx
 	ctx, f.poll.stop = context.WithCancel(ctx)
 	s := f.source
 	if millis := s.seekTo; millis != 0 {
@@ -88,11 +93,19 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 		}()
 		return heartbeat
 	}
-	at, after, repeats := s.at, s.at, len(s.trail)
+	if f.poll.chase.looksAhead() {
+		read, ahead := f.reader(ctx, 0), s.at.plus(f.poll.chase.stride)
+		go func() {
+			page, err := read(ahead, 1)
+			f.send(ctx, func(now time.Time) { f.lookedAhead(ahead, page, err, now) })
+		}()
+		return heartbeat
+	}
+	after, repeats := s.at, 0
 	switch {
-	case at.Seq != 0:
-		after = s.anchor().plus(-1)
-	case !at.byTime():
+	case after.Seq != 0:
+		after, repeats = after.plus(-1), 1
+	case !after.byTime():
 	case f.poll.more:
 		after = f.poll.next
 	case now.Sub(f.poll.readBack) >= checkGap && s.spares(exportBurst/2):
@@ -103,7 +116,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	read := f.reader(ctx, repeats)
 	go func() {
 		page, err := read(after, pageSize)
-		f.send(ctx, func(now time.Time) { f.polled(at, after, page, err, now) })
+		f.send(ctx, func(now time.Time) { f.polled(following, after, page, err, now) })
 	}()
 	return heartbeat
 }
@@ -117,23 +130,34 @@ func (f *follower) untilEarly(now time.Time) time.Duration {
 }
 
 func (f *follower) gap(now time.Time) time.Duration {
-	switch l := f.link; {
+	switch {
 	case f.poll.more:
 		return 0
 	case f.status.Absent:
 		return heartbeat
 	case f.source.failures > 0:
 		return fastPollGap
-	case !f.feed.wantsAfter(f.status.Covered) && l != nil && l.checked:
-		return checkGap
 	case !f.feed.wantsAfter(f.status.Covered):
-		return heartbeat
+		return heartbeat + f.poll.repayment()
 	case !f.source.limited():
 		return max(f.poll.owed-savedPolls*fastPollCost, 0)
 	case f.feed.hurries(now):
 		return hurriedGap
 	}
-	return min(max(f.status.Covered.Sub(f.poll.began), 0)+pollGap, checkGap) // the stream may have served since
+	return pollGap + f.poll.repayment()
+}
+
+func (p *poll) repayment() time.Duration { return max(p.debt-freeDebt, 0) / debtShares }
+
+// charge accounts for a request that begins so long after the last.
+func (f *follower) charge(gap time.Duration) {
+	p := &f.poll
+	p.owed = max(p.owed-gap, 0) + fastPollCost
+	if !p.more {
+		p.debt = max(p.debt-max(gap-pollGap, 0), 0)
+	} else if f.source.limited() && p.chase.weight > 0 && !f.status.CatchingUp {
+		p.debt += max(requestCost-gap, 0)
+	}
 }
 
 // reader returns a function that reads a page in its turn, from any goroutine. Pages start with so many entries that are no news.
@@ -149,7 +173,7 @@ func (f *follower) reader(ctx context.Context, repeats int) func(position, int) 
 		}
 		began := time.Now()
 		f.send(ctx, func(time.Time) {
-			f.poll.owed = max(f.poll.owed-began.Sub(f.poll.began), 0) + fastPollCost
+			f.charge(began.Sub(f.poll.began))
 			f.poll.began, f.poll.asking = began, true
 			f.owe(began)
 		})
@@ -187,14 +211,27 @@ func (f *follower) sought(at position, err error, now time.Time) {
 	f.poll.more, f.poll.next, f.found = true, at, at.Millis
 }
 
-// polled takes the answer to a poll that began when the source was at a place.
-func (f *follower) polled(at, after position, page []entry, err error, now time.Time) {
+func (f *follower) lookedAhead(ahead position, page []entry, err error, now time.Time) {
 	f.poll.cancel()
-	if err == nil && at.Seq != 0 && f.source.contradicts(page) {
+	switch c := &f.poll.chase; {
+	case err != nil:
+		f.failed(err, now)
+	case len(page) == 0:
+		c.ceiling, c.asked = ahead, f.poll.began
+	default:
+		c.weight = 1
+	}
+}
+
+// polled takes the answer to a poll.
+func (f *follower) polled(ctx context.Context, after position, page []entry, err error, now time.Time) {
+	f.poll.cancel()
+	s, at := f.source, f.source.at
+	if err == nil && at.Seq != 0 && len(page) > 0 && !page[0].isAt(at) {
 		f.seekAgain()
 		err = errPlaceLost
 	}
-	if s := f.source; err == nil && at.byTime() && now.Sub(s.lacked) > lackedGap && s.lacksShown(after, page) {
+	if err == nil && at.byTime() && now.Sub(s.lacked) > lackedGap && s.lacksShown(after, page) {
 		s.lacked, err = now, errPlaceLost
 		f.seekAgain()
 	}
@@ -202,19 +239,13 @@ func (f *follower) polled(at, after position, page []entry, err error, now time.
 		f.failed(err, now)
 		return
 	}
-	s, taken := f.source, f.taken
 	s.absent, f.status.Absent = false, false
-	for _, e := range page {
-		f.take(e)
-		s.polledTo(e.seq)
-	}
-	f.poll.next, f.poll.more = s.next(after, page)
-	switch {
+	switch covered := f.takePage(after, page); {
 	case f.poll.more:
-		f.status.CatchingUp, f.status.Problem = f.status.CatchingUp || f.taken-taken > len(page)/2, ""
-	// A stream can be ahead of the polls, and then vouches for what it has brought.
-	case at.Seq != 0 && (len(page) == 0 || s.anchor().Seq < at.Seq && !f.link.brought(at)):
+		f.status.Problem = ""
+	case at.Seq != 0 && len(page) == 0:
 		if s.lostSince = cmp.Or(s.lostSince, now); now.Sub(s.lostSince) > placePatience {
+			f.askIfRestored(ctx, at)
 			f.seekAgain()
 		}
 		f.failed(errPlaceLost, now)
@@ -224,15 +255,34 @@ func (f *follower) polled(at, after position, page []entry, err error, now time.
 		f.seekAgainFrom(s.owed)
 		f.failed(errPlaceLost, now)
 	default:
-		if s.failures > 0 && !s.lacksStream.Load() {
-			f.redial = now // the stream is probably back too
-		}
 		s.failures, s.lostSince = 0, time.Time{}
-		f.cover(f.poll.began)
-		if l := f.link; l != nil && l.socket != nil && f.poll.began.After(l.opened) {
-			l.checked = true
+		f.cover(covered)
+	}
+}
+
+// takePage decides whether to read on. If not, all that was published before the moment that it returns has been taken.
+func (f *follower) takePage(after position, page []entry) (covered time.Time) {
+	s, p, from, news := f.source, &f.poll, f.source.at, 0
+	for _, e := range page {
+		if f.take(e) {
+			news++
 		}
 	}
+	next, further := placeAfter(after, page)
+	// A page that reads back may have been filled by that alone.
+	cut := from.byTime() && further && (len(page) >= leastPageLimit || page[len(page)-1].millis < from.Millis)
+	p.next, p.more, covered = next, news > 0 || cut, p.began
+	if p.more && p.chase.reached(next) {
+		p.more, covered = false, p.chase.asked
+	}
+	switch full := s.seemsFull(page); {
+	case !p.more:
+		p.chase = chase{}
+	case news > 0:
+		p.chase.page(s.at.minus(from), full)
+		f.status.CatchingUp = f.status.CatchingUp || full && news > len(page)/2
+	}
+	return covered
 }
 
 func (f *follower) failed(err error, now time.Time) {
@@ -240,7 +290,7 @@ func (f *follower) failed(err error, now time.Time) {
 	s.failures++
 	s.absent = isAbsent(err) && s.at == position{}
 	s.retryAt = now.Add(max(outbound.RetryAfter(err), pollRetry.After(s.failures)))
-	f.poll.more = false
+	f.poll.more, f.poll.chase = false, chase{}
 	if !slices.ContainsFunc(f.sources, func(s *source) bool { return !s.absent }) && !f.status.Proven {
 		if !f.status.Absent {
 			f.client.log.Warn("the directory has no change feed, so every event waits for a lookup: see --plc-feed-url", "url", s.url+"/export")
@@ -254,18 +304,17 @@ func (f *follower) failed(err error, now time.Time) {
 	}
 	f.status.Problem = err.Error()
 	f.owe(now)
-	if next := slices.MinFunc(f.sources, func(a, b *source) int { return a.retryAt.Compare(b.retryAt) }); next != s && !f.streaming(now) {
+	if next := slices.MinFunc(f.sources, func(a, b *source) int { return a.retryAt.Compare(b.retryAt) }); next != s {
 		f.use(next)
 	}
 }
 
 // seekAgain finds our place by time. The source counts as trailing until it has an operation as late as any that was emitted.
-func (f *follower) seekAgain() { f.seekAgainFrom(f.source.anchor().Millis) }
+func (f *follower) seekAgain() { f.seekAgainFrom(f.source.at.Millis) }
 
 func (f *follower) seekAgainFrom(millis int64) {
 	s := f.source
-	f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.anchor().Seq)
-	f.closeLink()
+	f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.at.Seq)
 	f.poll.cancel()
 	s.wentBackAt, s.owed, f.wentBack = millis, 0, true
 	s.seekTo = s.wentBackAt - rewind.Milliseconds()

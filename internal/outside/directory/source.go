@@ -39,10 +39,8 @@ type source struct {
 	newest  int64 // the latest time on any of its entries
 	absent  bool
 
-	// Of a feed with seqs, trail has the last place that a poll has shown, and each since then.
-	// The next poll must show them again: a directory that has lost operations gives their seqs to others.
-	trail     []position
-	lostSince time.Time // since when polls have lacked one of them
+	// Of a feed with seqs, each poll must show the operation at our place again: a directory that has lost operations gives their seqs to others.
+	lostSince time.Time // since when polls have ended before it
 
 	// Of a feed that pages by time, the entries after floor are read again, and recent has their times by CID.
 	recent map[string]int64
@@ -58,17 +56,13 @@ type source struct {
 
 	failures int
 	retryAt  time.Time
-	clock    clockBounds
 }
 
 // resume goes on from a cursor, with no memory of the entries before it. Newest is the latest time on any that was emitted.
 func (s *source) resume(c cursor, newest int64) {
-	s.settled, s.at, s.trail, s.lostSince, s.recent = c, cmp.Or(c.Polled, c.position), nil, time.Time{}, map[string]int64{}
+	s.settled, s.at, s.lostSince, s.recent = c, cmp.Or(c.Polled, c.position), time.Time{}, map[string]int64{}
 	s.newest, s.floor = s.at.Millis, cmp.Or(c.Floor, max(c.Millis-overlap.Milliseconds(), 1))
 	s.emitted = position{Seq: c.Seq, Millis: newest}
-	if s.at.Seq != 0 {
-		s.trail = []position{s.at}
-	}
 }
 
 // advance reports whether an entry is new.
@@ -77,7 +71,6 @@ func (s *source) advance(e *entry) bool {
 	switch {
 	case e.seq > s.at.Seq:
 		s.at = position{Seq: e.seq, Millis: cmp.Or(e.millis, s.at.Millis)}
-		s.trail = append(s.trail, s.at)
 	case e.seq == 0 && !seen && e.millis > s.floor: // a directory with finer times gives the floor's own millisecond too
 		s.at = position{Millis: max(s.at.Millis, e.millis)}
 		s.recent[e.cid] = e.millis
@@ -100,20 +93,6 @@ func (s *source) mayHaveEmitted(e *entry) bool {
 	return e.millis != 0 && e.millis <= s.emitted.Millis-overlap.Milliseconds()
 }
 
-// anchor is the operation with which the next poll of a feed with seqs must begin.
-func (s *source) anchor() position {
-	if len(s.trail) == 0 {
-		return s.at
-	}
-	return s.trail[0]
-}
-
-// contradicts reports entries, read from the anchor on, that are not those of the trail.
-func (s *source) contradicts(entries []entry) bool {
-	shared := min(len(entries), len(s.trail))
-	return !slices.EqualFunc(entries[:shared], s.trail[:shared], entry.isAt)
-}
-
 // lacksShown reports a page of a feed without seqs that has a later entry than one which it has shown, and not that one.
 func (s *source) lacksShown(after position, page []entry) bool {
 	if len(page) == 0 {
@@ -129,13 +108,6 @@ func (s *source) lacksShown(after position, page []entry) bool {
 		}
 	}
 	return false
-}
-
-// polledTo shortens the trail.
-func (s *source) polledTo(seq int64) {
-	for len(s.trail) > 1 && s.trail[1].Seq <= seq {
-		s.trail = s.trail[1:]
-	}
 }
 
 // behind returns the place before the last so many entries of a feed that pages by time.
@@ -162,8 +134,6 @@ func (s *source) cursor() cursor {
 	c := cursor{Directory: s.id, position: s.at}
 	if s.at.byTime() {
 		c.Floor = s.floor
-	} else if len(s.trail) > 1 {
-		c.Polled = s.trail[0]
 	}
 	return c
 }

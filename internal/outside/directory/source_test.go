@@ -155,14 +155,14 @@ func TestFeedThatGoesBackUnderAnOpenStreamIsReadAgain(t *testing.T) {
 			r, client := followLive(t, feed)
 			vouch := func() int64 {
 				time.Sleep(200 * time.Millisecond)
-				defer synctest.Wait()
 				return feed.publish(0)
 			}
 			lost := vouch()
+			r.requireOps(t, 1, 2)
 			feed.change(func() { feed.made[lost] = time.Now().Add(time.Millisecond) })
 			vouch()
 			before, cursor := len(r.changes), r.cursor
-			require.Equal(t, 3, before)
+			require.Equal(t, 2, before, "nothing beyond the loss is emitted")
 			if restart {
 				r.stop()
 				r, before = follow(t, client, cursor), 0
@@ -189,7 +189,7 @@ func TestANewOperationOnAReusedSeqIsNews(t *testing.T) {
 			feed := &fakeFeed{ops: 100, stream: true}
 			client := start(t, feed)
 			r := follow(t, client, "")
-			r.awaitStream(t, feed)
+			r.settle(t)
 			feed.change(func() { feed.ops = 103 })
 			before, cursor := r.sync(t)
 			if restart {

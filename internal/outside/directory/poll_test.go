@@ -27,7 +27,7 @@ func followLive(t *testing.T, feed *fakeFeed) (*reader, *Client) {
 	client := start(t, feed)
 	feed.publish(feed.clock)
 	r := follow(t, client, "")
-	r.awaitStream(t, feed)
+	r.settle(t)
 	return r, client
 }
 
@@ -45,9 +45,6 @@ func TestStalledStreamHidesNothing(t *testing.T) {
 				r.requireOps(t, 1, feed.publish(0))
 				r.keepWanting(time.Duration(n) * 130 * time.Millisecond)
 			}
-			feed.change(func() { feed.stalled = false })
-			r.busy(feed, 100*time.Millisecond, 4*redialGap.Most)
-			require.Less(t, r.busy(feed, 100*time.Millisecond, 10*time.Second), 250*time.Millisecond, "the stream serves again")
 		})
 	}
 }
@@ -78,27 +75,6 @@ func TestNoRoundTripEndsWithoutAnOperationFromBeforeIt(t *testing.T) {
 	}
 }
 
-func TestABusyStreamSparesPollsAndCarriesTheFeedThroughARefusal(t *testing.T) {
-	for _, clock := range []time.Duration{0, -3*time.Hour + 340*time.Millisecond, time.Hour + 910*time.Millisecond} {
-		bubble(t, fmt.Sprint("clock ", clock), func(t *testing.T) {
-			feed := &fakeFeed{clock: clock, roundTrip: 20 * time.Millisecond}
-			r, _ := followLive(t, feed)
-			feed.change(func() { feed.polls = 0 })
-			require.Less(t, r.busy(feed, 100*time.Millisecond, time.Minute), 250*time.Millisecond)
-			require.LessOrEqual(t, feed.count(&feed.polls), 2*int(time.Minute/checkGap+1), "only checks, of two pages at most")
-
-			feed.change(func() { feed.exportStatus = http.StatusTooManyRequests })
-			require.Less(t, r.busy(feed, 100*time.Millisecond, time.Minute), 250*time.Millisecond)
-
-			feed.change(func() { feed.stalled = true })
-			r.busy(feed, 100*time.Millisecond, time.Second)
-			require.False(t, r.passes(time.Minute))
-			status, _ := r.state()
-			require.Greater(t, time.Since(status.Unanswered), time.Minute, "it is an outage")
-		})
-	}
-}
-
 func TestOperationsThatAreDatedByAnotherClockProveNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		feed := &fakeFeed{}
@@ -115,34 +91,6 @@ func TestOperationsThatAreDatedByAnotherClockProveNothing(t *testing.T) {
 	})
 }
 
-func TestAStreamThatIsDialledWhileExportRefusesMustConfirmItsPlace(t *testing.T) {
-	for name, c := range map[string]struct{ newLeader, lost bool }{
-		"again": {}, "by a new leader": {newLeader: true}, "again, after a loss": {lost: true}, "by a new leader, after a loss": {true, true},
-	} {
-		bubble(t, name, func(t *testing.T) {
-			feed := &fakeFeed{}
-			r, client := followLive(t, feed)
-			last := feed.publish(0)
-			_, cursor := r.sync(t)
-			feed.change(func() { feed.status = http.StatusBadGateway })
-			time.Sleep(2 * checkGap)
-			feed.change(func() {
-				if feed.status, feed.exportStatus = 0, http.StatusTooManyRequests; c.lost {
-					feed.made[last] = time.Now()
-				}
-			})
-			if c.newLeader {
-				r.stop()
-				r = follow(t, client, cursor)
-			}
-			time.Sleep(3 * redialGap.Most)
-			require.False(t, r.passes(time.Second), "nothing shows that the stream is current")
-			time.AfterFunc(100*time.Millisecond, func() { feed.publish(0) })
-			require.Equal(t, !c.lost, r.passes(time.Second))
-		})
-	}
-}
-
 // G23.
 func TestALostOperationIsMissedHoweverOftenTheLeadMoves(t *testing.T) {
 	for term := 50 * time.Millisecond; term < 20*time.Second; term = term * 3 / 2 {
@@ -150,7 +98,7 @@ func TestALostOperationIsMissedHoweverOftenTheLeadMoves(t *testing.T) {
 			feed := &fakeFeed{roundTrip: 10 * time.Millisecond}
 			r, client := followLive(t, feed)
 			r.busy(feed, 100*time.Millisecond, time.Second)
-			time.Sleep(50 * time.Millisecond)
+			r.sync(t)
 			feed.change(func() { feed.ops--; feed.closing = "restored" })
 			time.Sleep(time.Millisecond)
 			feed.change(func() { feed.closing = "" })
