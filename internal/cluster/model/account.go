@@ -92,13 +92,16 @@ type Account struct {
 	TroubleAt time.Time
 }
 
-// Hint is a status that something other than the host's word speaks for: its list, a new commit or a move.
+// Hint is a status that something other than the host's word speaks for: its list, a new commit, a move, or an #account that may be old.
 // If it is Firm, it counts where the host gives no status of its own. The zero value is none.
 type Hint struct {
 	Status Status
 	Listed int64 // the Unix time at which a list first showed it, if one did
 	Firm   bool
 }
+
+// Withheld reports an inactive status that the host's stream has brought, and that waits for the host to confirm it.
+func (h Hint) Withheld() bool { return h.Status.Inactive && h.Listed == 0 && !h.Firm }
 
 // ListStands is how long a host's list, which may be cached, must show a status before that counts.
 const ListStands = time.Minute

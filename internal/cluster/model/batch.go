@@ -42,6 +42,8 @@ type Batch struct {
 	Disputed []int `cbor:",omitempty"`
 	// Early lists the claims of events that their host sent well before the directory named it. It needs Version6.
 	Early []int `cbor:",omitempty"`
+	// Repeated lists the statuses that their host sent after events with higher seqs. It needs Version7.
+	Repeated []int `cbor:",omitempty"`
 	// Former lists the refusals of commits whose host the account's audit log names. The leader sets it, from Version6 on.
 	Former []int `cbor:",omitempty"`
 	// Ops counts the ops of each claim's event. It is empty in Version1.

@@ -102,6 +102,9 @@ func (s *submitter) pack(batch *triage.Batch) *submission {
 	if s.config.Control.View().Reached(model.Version6) {
 		sub.message.Sizes = sizesOf(batch.Items)
 	}
+	if s.config.Control.View().Reached(model.Version7) {
+		sub.message.Repeated = batch.Repeated()
+	}
 	sub.message.Claims, sub.payload = s.packItems(batch.Items, s.config.Control.View().SyncCopies > 1)
 	return sub
 }

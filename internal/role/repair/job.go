@@ -130,6 +130,7 @@ func (j *job) reread(ctx context.Context) (err error) {
 func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	facts, asked := &j.facts, time.Now()
 	j.past.Heard(facts, asked)
+	facts.StatusesStall = j.config.Control.View().Reached(model.Version7)
 	facts.Now = j.config.Control.Now()
 	stream := j.beginWait(j.did, facts.Awaited())
 	stream.Question = stream.About(facts, j.config.Control.Now())

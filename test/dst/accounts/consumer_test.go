@@ -33,6 +33,8 @@ type heard struct {
 	mayLack bool
 	// identity is the one under which its last commit came, until an #identity has consumers look again.
 	identity model.Identity
+	// activations has when its hosts sent them.
+	activations []time.Duration
 }
 
 func (c *consumer) store(at model.Location, payload []*frame) {
@@ -122,6 +124,8 @@ func (c *consumer) receive(f *frame) {
 		failf("old host relayed: %s", what)
 	case signed != nil && !slices.ContainsFunc(named, func(id model.Identity) bool { return id.Key == signed.key }):
 		failf("wrong key relayed: %s", what)
+	case f.host != nil && f.Kind == event.Account && slices.Contains(a.strayStatuses, f.Time):
+		failf("a status from an absence relayed: %s", what)
 	case a.takenDown && (f.Kind != event.Account || status.Reason != "takendown"):
 		failf("relayed while taken down: %s", what)
 	case signed != nil && a.heard.status.Inactive:
@@ -137,6 +141,9 @@ func (c *consumer) receive(f *frame) {
 	}
 	if signed != nil {
 		c.noteDelivery(a, f, signed)
+	}
+	if f.host != nil && f.Kind == event.Account && f.Active {
+		a.heard.activations = append(a.heard.activations, f.sent)
 	}
 	a.heard.any = a.heard.any || f.Kind != event.Identity
 	switch {

@@ -80,7 +80,6 @@ var faults = []fault{
 	{"round trip", loud, (*world).roundTrip},
 	{"tombstone", loud, func(w *world, a *account) {
 		if w.settled(a) {
-			a.returned = true
 			w.publish(a, model.Identity{}, 0)
 			w.publish(a, a.identity(), ms+w.spell())
 		}
@@ -213,7 +212,6 @@ func (w *world) changeIdentity(a *account, to *host) {
 	if !w.settled(a) {
 		return
 	}
-	a.returned = a.returned || to.repos[a.did] != nil
 	from, lag := a.home, pick(w, []time.Duration{0, 0, 100 * ms, 5 * time.Second, 40 * time.Second})
 	to.repos[a.did], a.home = &repo{head: a.repo().head, key: w.newKey()}, to
 	w.tracef("%s goes to %s, which is published in %v", a, to.name, lag)
@@ -247,7 +245,6 @@ func (w *world) roundTrip(a *account) {
 		home.stall(lasting + w.between(0, 3*time.Second))
 	}
 	w.post(a, w.rand.IntN(3))
-	a.returned = true
 	w.after(2*ms, func() {
 		if a.home != home || !w.settled(a) || a.repo().status.Inactive {
 			return

@@ -46,6 +46,8 @@ type repo struct {
 	head   *commit
 	key    sig.Key
 	status model.Status
+	// activated is when the host last announced it as active.
+	activated time.Duration
 }
 
 type host struct {
@@ -86,8 +88,9 @@ type account struct {
 	clockBack     time.Duration
 	heard         heard
 	onTheirWay    []*commit
-	// It wasHeld over a limit, or has returned to a former host.
-	wasHeld, returned bool
+	wasHeld       bool // over a limit
+	// strayStatuses has the dates of the inactive ones that hosts have sent while it was elsewhere.
+	strayStatuses []time.Time
 }
 
 func (w *world) build() {
@@ -178,9 +181,11 @@ func (w *world) sign(a *account, parent *commit, key sig.Key, skew time.Duration
 func (h *host) write(a *account) *commit {
 	r := h.repos[a.did]
 	r.head = h.world.sign(a, r.head, r.key, h.skew)
-	r.head.misdated, r.head.stray = h.skew != 0 || a.clockBack != 0 || r.head.Rev.Time().Sub(h.world.clock()) > 10*ms, h != a.home && h.world.named(a).Host != h.name
+	r.head.stray = h.isStranger(a)
 	return r.head
 }
+
+func (h *host) isStranger(a *account) bool { return h != a.home && h.world.named(a).Host != h.name }
 
 func (h *host) sendCommit(a *account, c *commit) {
 	ev := event.Event{Kind: event.Commit, DID: a.did, Rev: c.Rev, Commit: c.Commit, Blocks: []byte(c.block)}
@@ -204,6 +209,11 @@ func (h *host) sendStatus(a *account) {
 	status := h.repos[a.did].status
 	a.saidDeleted = a.saidDeleted || status == model.Deleted
 	h.send(*event.NewAccount(a.did, !status.Inactive, status.Reason))
+	if !status.Inactive {
+		h.repos[a.did].activated = h.world.now
+	} else if h.isStranger(a) {
+		a.strayStatuses = append(a.strayStatuses, h.stream[len(h.stream)-1].Time)
+	}
 }
 
 func (h *host) send(ev event.Event) {

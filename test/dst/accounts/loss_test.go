@@ -24,13 +24,14 @@ const (
 	outOfOrder  excuse = "its host sent it after later events"
 	putOff      excuse = "it came before the directory named its host, which then lost or repeated events"
 	pausedHost  excuse = "its host took a new connection, and was silent for longer than repair may wait"
-	datedAway   excuse = "a wrong clock or an early write dates it before a return, and a break follows it"
+	unplaced    excuse = "nothing shows it to be from after a move, and a break follows it"
 )
 
 // fate is what has become of a commit that a host has sent.
 type fate struct {
-	from      *host
-	misdated  bool
+	from *host
+	// activated is the date of the last activation that its host had sent before it, if that host's clock is right.
+	activated time.Duration
 	late      bool // it was sent after its successor
 	sent      time.Duration
 	order     int // of sending
@@ -51,6 +52,9 @@ func (h *host) noteSent(a *account, c *commit) {
 	}
 	w.tally["commits sent"]++
 	c.from, c.sent, c.order, a.onTheirWay = h, w.now, w.tally["commits sent"], append(a.onTheirWay, c)
+	if r := h.repos[a.did]; r != nil && h.skew == 0 {
+		c.activated = r.activated
+	}
 	if head := a.heard.head; head != nil && c.Rev <= head.Rev {
 		c.passed, c.excuse = true, belowRewind
 		if head.descendsFrom(c) {
@@ -140,25 +144,22 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 	}
 }
 
-// passesByDate reports a stray that a wrong clock hides: its rev, or a stray successor's, lies outside the absence
-// in which that was made and the millisecond of its end. Revs also run ahead in a burst, and after one from a fast clock.
-func (w *world) passesByDate(a *account, stray *commit) bool {
-	for _, c := range w.commits {
-		if !c.stray || c.from == nil || !c.descendsFrom(stray) {
-			continue
-		}
-		dated := w.now + c.Rev.Time().Sub(w.clock())
-		if a.wasAt(c.from, min(dated, c.sent), max(dated.Truncate(ms)-1, c.sent)) {
+// mayPrecedeMove reports a commit that a clock within five minutes of the truth could have made before the account came to its host.
+func (w *world) mayPrecedeMove(a *account, c *commit) bool {
+	dated := w.now + c.Rev.Time().Sub(w.clock())
+	for i, n := range a.namings[1:] {
+		announced := c.activated >= n.from && slices.Contains(a.heard.activations, c.activated) && dated >= n.from
+		if n.Host == c.from.name && a.namings[i].Host != n.Host && n.from <= w.now && dated < n.from+5*time.Minute && !announced {
 			return true
 		}
 	}
 	return false
 }
 
-// wasAt reports whether the directory has named a host at any moment between two.
-func (a *account) wasAt(h *host, from, through time.Duration) bool {
-	for i, n := range a.namings {
-		if n.Host == h.name && n.from <= through && (i == len(a.namings)-1 || a.namings[i+1].from > from) {
+// breaksAfter reports whether a host's stream has failed to bring, in order, the commits that lead here from an earlier one.
+func (c *commit) breaksAfter(earlier *commit) bool {
+	for ; c != earlier; c = c.parent {
+		if c.from != earlier.from || !c.read || c.invalid || c.late || c.excuse != "" {
 			return true
 		}
 	}
@@ -169,10 +170,7 @@ func (a *account) wasAt(h *host, from, through time.Duration) bool {
 func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 	head := a.heard.head
 	if signed.stray && !a.repo().head.descendsFrom(signed) {
-		if !c.passesByDate(a, signed) {
-			failf("a commit from an absence relayed: %s", signed.block)
-		}
-		c.tally["excused: stray"]++
+		failf("a commit from an absence relayed: %s", signed.block)
 	}
 	if f.host != nil && c.commits[string(f.Blocks)].from == f.host && f.wasCommit {
 		signed.delivered = true
@@ -190,8 +188,8 @@ func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 			other.excuse = cmp.Or(other.excuse, outOfOrder)
 		case !other.read && other.from.pausedFor(other.sent) >= model.StreamPatience:
 			other.excuse = cmp.Or(other.excuse, pausedHost)
-		case (other.misdated || other.early) && a.returned:
-			other.excuse = cmp.Or(other.excuse, datedAway)
+		case c.mayPrecedeMove(a, other) && signed.breaksAfter(other):
+			other.excuse = cmp.Or(other.excuse, unplaced)
 		}
 		other.passed = true
 	}

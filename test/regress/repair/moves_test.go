@@ -110,10 +110,11 @@ func TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation(t *testing.T) {
 	f.restart(func() {
 		f.move(a, f.host)
 		time.Sleep(time.Millisecond) // on virtual time they would bear the return's own
+		a.sendStatus("")
 		a.post(5)
 		a.sendStatus("deactivated")
 	})
-	a.require("commit identity identity" + commits(5) + "inactive:deactivated")
+	a.require("commit identity active identity" + commits(5) + "inactive:deactivated")
 }
 
 // AC2. Until the account is active again, the relay gets the same in both.
@@ -135,12 +136,12 @@ func TestCommitsFromTheMillisecondOfAReturnWaitForTheirHostsWord(t *testing.T) {
 				a.Now = time.Now
 				a.sendStatus("deactivated")
 			})
-			a.require("commit identity inactive:deactivated identity")
+			a.require("commit identity identity inactive:deactivated")
 			a.sendStatus("")
 			time.Sleep(time.Minute)
-			a.require("commit identity inactive:deactivated identity active" + commits(kept))
+			a.require("commit identity identity inactive:deactivated active" + commits(kept))
 			a.post(1)
-			a.require("commit identity inactive:deactivated identity active" + commits(kept+1))
+			a.require("commit identity identity inactive:deactivated active" + commits(kept+1))
 		})
 	}
 }

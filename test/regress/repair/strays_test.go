@@ -26,7 +26,7 @@ func (a account) requireOnlyCommits(count int) {
 	require.Len(a.t, a.feed.History().Of(a.DID, harness.Commit), count)
 }
 
-func TestAStrayCommitGoesByItsDateIfItsHostNamesNoHead(t *testing.T) {
+func TestAStrayCommitStaysOutIfItsHostNamesNoHead(t *testing.T) {
 	for name, status := range map[string]int{"it answers": 0, "its calls fail": http.StatusBadGateway, "it has no calls": http.StatusNotFound} {
 		t.Run(name, func(t *testing.T) {
 			f := newFollowed(t)
@@ -44,6 +44,7 @@ func TestAStrayCommitGoesByItsDateIfItsHostNamesNoHead(t *testing.T) {
 			f.move(a, f.host)
 			time.Sleep(150 * time.Second)
 			a.require("commit identity identity")
+			a.sendStatus("")
 			a.post(1)
 			a.requireOnlyCommits(2)
 		})
@@ -151,27 +152,24 @@ func TestAHostWhoseStreamIsDownIsAnnouncedThoughItsCommitsWereSetAside(t *testin
 	}
 }
 
-func TestWhatAFormerHostSaidDuringAnAbsenceDoesNotLast(t *testing.T) {
-	for name, c := range map[string]struct {
-		before time.Duration
-		story  string
-	}{"long before the return": {time.Minute, ""}, "just before it": {10 * time.Second, ""}, "and it is read late": {0, "inactive:deactivated active"}} {
+func TestWhatAFormerHostSaidDuringAnAbsenceDoesNotGoOut(t *testing.T) {
+	for name, before := range map[string]time.Duration{"long before the return": time.Minute, "just before it": 10 * time.Second, "and it is read late": 0} {
 		t.Run(name, func(t *testing.T) {
 			f := newFollowed(t, "--sweep-interval", "0")
 			a := f.settled("returns")
 			f.move(a, f.other)
-			if time.Sleep(time.Second); c.before > 0 {
+			if time.Sleep(time.Second); before > 0 {
 				f.host.stream(a.Fork().Post().Frame) // so that ingest knows of the move
 				time.Sleep(time.Second)
 				f.host.stream(a.statusFrame("deactivated"))
 			}
-			time.Sleep(max(c.before, 10*time.Second))
+			time.Sleep(max(before, 10*time.Second))
 			f.move(a, f.host)
-			if time.Sleep(10 * time.Second); c.before == 0 {
+			if time.Sleep(10 * time.Second); before == 0 {
 				f.host.stream(a.statusFrame("deactivated"))
 			}
 			time.Sleep(time.Minute)
-			a.require("commit identity identity " + c.story)
+			a.require("commit identity identity")
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -50,6 +51,16 @@ func (b *Batch) Carrying(now time.Time) time.Duration {
 		}
 	}
 	return sum / max(count, 1)
+}
+
+// Repeated is as in model.Batch.
+func (b *Batch) Repeated() (repeated []int) {
+	for i, it := range b.Items {
+		if ev := it.Event; it.Err == nil && ev.Kind == event.Account && 0 < ev.Seq && ev.Seq < it.Position.Cursor {
+			repeated = append(repeated, i)
+		}
+	}
+	return repeated
 }
 
 // Window is the bytes that the items take in their readers' window.

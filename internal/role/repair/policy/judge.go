@@ -56,7 +56,9 @@ type Case struct {
 	Repeated, Changed bool
 	// Exhausted says that the checks have failed for so long that what is signed must do.
 	Exhausted bool
-	HostAdded time.Time
+	// StatusesStall says that the sequencer takes a finding of model.Stalled for a status too, as it does from Version7 on.
+	StatusesStall bool
+	HostAdded     time.Time
 	// BadSigning is the last export that failed for its signature.
 	BadSigning Signing
 	// Forked is the last head that was found to be a rewind.
@@ -101,7 +103,7 @@ func Judge(c *Case) Decision {
 	switch {
 	case c.Current.Mark == 0 || c.Current.TakenDown || c.Current.Identity != c.Basis.Identity:
 		return overtaken
-	case !c.Answer.Status.AddsNothingTo(c.Current.HostStatus):
+	case !c.status().AddsNothingTo(c.Current.HostStatus):
 		return c.judgeStatus()
 	case c.Answer.Status.Inactive && c.Current.Parked > 0 && !c.Repeated:
 		return postpone("the host's status may be older than commits that it has sent")
@@ -202,6 +204,14 @@ func (c *Case) stillAsListed() bool {
 // Settling reports an account whose new host still has time to activate it.
 func Settling(a *model.Account, now time.Time) bool { return now.Sub(a.Settling) < settlingIn }
 
+// status is the answer's. If that gives no reason, it confirms the one that the host's stream has given.
+func (c *Case) status() model.Status {
+	if c.Answer.Status == model.Absent && c.Current.Hint.Withheld() {
+		return c.Current.Hint.Status
+	}
+	return c.Answer.Status
+}
+
 func (c *Case) judgeStatus() Decision {
 	a := &c.Current
 	relayed := a.Head.Rev != 0 || a.StatusSeq != 0 || a.ParkedRev != 0 || a.Listed.Rev != 0
@@ -214,12 +224,31 @@ func (c *Case) judgeStatus() Decision {
 		return postpone("the account has moved, and its new host has not activated it yet")
 	case c.Evidence < Stalled && (!a.StatusUnknown || !c.Answer.Status.Inactive): // consumers have such an account as inactive already
 		return waitForStream
+	case c.mayOvertakeCommits():
+		return c.stall()
 	case c.Again == nil:
 		return Decision{Action: AskAgain}
 	case c.Again.Status != c.Answer.Status:
 		return postpone("the host has changed its word on the account's status")
 	}
 	return conclude(model.StatusDiffers)
+}
+
+// mayOvertakeCommits reports an inactive status, behind which the commits that the stream has yet to bring could not go out.
+func (c *Case) mayOvertakeCommits() bool {
+	a := &c.Current
+	return c.StatusesStall && c.Answer.Status.Inactive && !a.HostStatus.Inactive && !a.StatusUnknown && c.Evidence < CaughtUp && !c.givesUpOnStream()
+}
+
+// stall tells consumers that the stream is stalled or down, and then waits for it.
+func (c *Case) stall() Decision {
+	switch {
+	case c.Current.Stalled.IsZero():
+		return conclude(model.Stalled)
+	case c.Evidence == Down:
+		return postpone("the host's stream is down, and may yet bring the commits")
+	}
+	return waitForStream
 }
 
 // A host's calls can trail its stream, so an answer older than what the stream
@@ -261,7 +290,7 @@ func (c *Case) judgeReturn() Decision {
 	switch datedAway := a.Left < named && named < a.Back; {
 	case named > a.ParkedRev && c.Evidence < Stalled:
 		return waitForStream
-	case datedAway && c.Unnamed: // a stray cannot vouch for itself, so an export decides, or else its date
+	case c.Unnamed: // a stray cannot vouch for itself, so an export decides
 		return c.judgeGap()
 	case datedAway && a.ParkedRev >= a.Back && !c.Exhausted:
 		return postpone("the host's head is from the account's absence, and older than commits that it has sent since")
@@ -288,7 +317,7 @@ func (c *Case) onceItStands(kind model.FindingKind) Decision {
 
 // Finding is what a decision to conclude reports.
 func (c *Case) Finding(kind model.FindingKind) model.Finding {
-	f := model.Finding{Kind: kind, Basis: c.Basis.Basis(), Status: c.Answer.Status}
+	f := model.Finding{Kind: kind, Basis: c.Basis.Basis(), Status: c.status()}
 	if kind == model.Named || kind == model.Stalled {
 		f.Head.Rev, f.Stands = c.Answer.Rev, c.Again != nil && *c.Again == c.Answer
 	}
@@ -320,10 +349,8 @@ func (c *Case) judgeGap() Decision {
 	case c.Basis.ParkedRev <= c.Basis.Head.Rev && c.Current.ParkedRev > c.Current.Head.Rev:
 		return overtaken // a new check has the parked commit as its proof
 	case c.Evidence >= Stalled && c.Answer.Rev <= c.Current.Head.Rev && c.Current.Parked == 0: // the #sync passes over nothing
-	case c.Evidence >= Stalled && c.Current.Stalled.IsZero():
-		return conclude(model.Stalled)
-	case c.Evidence == Down:
-		return postpone("the host's stream is down, and may yet bring the commits")
+	case c.Evidence >= Stalled:
+		return c.stall()
 	default:
 		return waitForStream
 	}

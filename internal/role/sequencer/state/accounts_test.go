@@ -102,12 +102,14 @@ func TestFindingClearsOnlyTheMarkThatItSaw(t *testing.T) {
 
 func TestAfterAMoveOnlyTheNewHostCounts(t *testing.T) {
 	r := newRig(t)
-	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3))
+	r.submit(r.commit(alice, 0, 1))
+	r.submitDisputed(r.commit(alice, 2, 3))
 	basis := r.get(alice)
 	r.resolve(alice, hostB, key1)
 	refused := r.submit(r.commit(alice, 1, 2), r.status(alice, "deactivated"), from(hostB, r.commit(alice, 1, 2)))
 	require.Equal(t, []model.RefusedClaim{{Index: 0, Verdict: model.WrongHost}, {Index: 1, Verdict: model.WrongHost}}, refused)
 	r.resync(basis, 8)
+	r.named(r.get(alice), 2)
 	r.expect("alice 0>1", "alice own identity", "alice 1>2") // and not the old host's parked commit
 	require.Empty(t, r.markedOn(hostA))
 	require.Equal(t, []string{alice}, r.markedOn(hostB))
@@ -115,7 +117,8 @@ func TestAfterAMoveOnlyTheNewHostCounts(t *testing.T) {
 
 func TestReplacedKeyCountsNeitherForNewNorForParkedCommits(t *testing.T) {
 	r := newRig(t)
-	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3))
+	r.submit(r.commit(alice, 0, 1))
+	r.submitDisputed(r.commit(alice, 2, 3))
 	r.resolve(alice, hostA, key2)
 	require.Equal(t, []model.RefusedClaim{{Verdict: model.WrongKey}}, r.submit(r.commit(alice, 1, 2)))
 	signedAgain := r.commit(alice, 1, 2)

@@ -11,7 +11,9 @@ import (
 // AC1. The host rewinds behind a gap, and sets its clock back, so the dead branch has the highest rev.
 func TestADeadBranchDisownsNoCommitThatCameAfterIt(t *testing.T) {
 	for name, judge := range map[string]func(*rig, model.Account){
-		"at a deactivation": func(r *rig, _ model.Account) { r.submit(r.status(alice, "deactivated"), r.status(alice, "")) },
+		"at a deactivation": func(r *rig, _ model.Account) {
+			r.submit(r.statusAt("deactivated", minute(70)), r.statusAt("", minute(71)))
+		},
 		"with no export": func(r *rig, before model.Account) {
 			r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: before.Basis(), Head: model.Head{Rev: minute(63)}}})
 		},
@@ -20,7 +22,7 @@ func TestADeadBranchDisownsNoCommitThatCameAfterIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := awayForAnHour(t)
-			r.submit(r.commit(alice, minute(61), minute(69)))
+			r.submit(r.statusAt("", minute(60)), r.commit(alice, minute(61), minute(69)))
 			before := r.get(alice)
 			first, second := r.commit(alice, minute(61), minute(62)), r.commit(alice, minute(62), minute(63))
 			r.submit(first, second)
@@ -34,14 +36,15 @@ func TestADeadBranchDisownsNoCommitThatCameAfterIt(t *testing.T) {
 
 func TestWithNoWordFromTheHostALaterCommitDisownsAnUndatedStray(t *testing.T) {
 	r := returnsAfterAnHour(t, false)
-	stray, valid, pause := r.commit(alice, minute(0), minute(30)), r.commit(alice, minute(0), minute(61)), r.status(alice, "deactivated")
+	stray, valid, pause := r.commit(alice, minute(0), minute(30)), r.commit(alice, minute(0), minute(65)), r.statusAt("deactivated", minute(66))
 	r.submit(stray, valid, pause)
 	r.expect(label(valid), label(pause))
 }
 
 func TestAnExportDropsNoLaterForkThoughAllThatWasParkedHasGoneMeanwhile(t *testing.T) {
 	r := newRig(t)
-	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 9))
+	r.submit(r.commit(alice, 0, 1))
+	r.submitDisputed(r.commit(alice, 2, 9))
 	before := r.get(alice)
 	r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, FromFeed: true}}}})
 	r.resolve(alice, hostA, key1)

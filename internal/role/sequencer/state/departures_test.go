@@ -21,7 +21,7 @@ func (r *rig) arrivesAtB(first string, from, until int) {
 	}})
 }
 
-// In each, the account leaves at minute 10, and a deactivation leaves it to dates to judge.
+// In each, the account leaves at minute 10, and before Version7 a deactivation leaves it to dates to judge.
 func TestAnAbsenceBeginsWhenTheDirectoryFirstNamesAnotherHost(t *testing.T) {
 	for name, leave := range map[string]func(*rig){
 		"by way of a third host": func(r *rig) { r.arrivesAtB("c.example.com", 10, 30) },
@@ -39,7 +39,7 @@ func TestAnAbsenceBeginsWhenTheDirectoryFirstNamesAnotherHost(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
+			r := newRigAt(t, model.Version6)
 			r.submit(r.commit(alice, 0, minute(0)))
 			r.now = minute(40).Time()
 			leave(r)
@@ -61,6 +61,7 @@ func TestAHostAtWhichAnAccountWasHeldIsAFormerOne(t *testing.T) {
 	require.True(t, r.get(alice).Held)
 	r.moveTo(alice, hostNames[hostB])
 	r.submit(from(hostB, r.sync(alice, minute(0))))
+	r.named(r.get(alice), minute(0))
 	r.now = start.Add(time.Hour)
 	r.returnSince(r.now)
 	stray, valid := r.commit(alice, minute(0), minute(20)), r.commit(alice, minute(0), minute(61))
@@ -80,7 +81,7 @@ func TestADeactivationFromTheAbsenceVouchesForNoLaterRev(t *testing.T) {
 			pause := r.status(alice, "deactivated")
 			pause.Time = minute(59).Time().UnixMicro()
 			r.submit(commit, pause, r.status(alice, ""))
-			r.expect(`alice status "deactivated"`, `alice status ""`)
+			r.expect(`alice status ""`)
 			if valid {
 				r.named(r.get(alice), commit.Head.Rev)
 				r.expect(label(commit))
@@ -120,8 +121,12 @@ func TestAHostIsAFormerOneThoughTheAccountWasNeverReadThere(t *testing.T) {
 	}
 	a, b := hostNames[hostA], hostNames[hostB]
 	for name, travel := range map[string]func(*rig){
-		"nothing was read":             func(r *rig) { r.moveTo(alice, b) },
-		"only the next host was read":  func(r *rig) { r.moveTo(alice, b); r.submit(from(hostB, r.commit(alice, 0, minute(0)))) },
+		"nothing was read": func(r *rig) { r.moveTo(alice, b) },
+		"only the next host was read": func(r *rig) {
+			r.moveTo(alice, b)
+			r.submit(from(hostB, r.commit(alice, 0, minute(0))))
+			r.named(r.get(alice), minute(0))
+		},
 		"it left and came in one page": func(r *rig) { page(r, b, a) },
 		"it left by way of no host":    func(r *rig) { r.moveTo(alice, ""); r.moveTo(alice, b) },
 		"it was restored while it was away": func(r *rig) {
@@ -169,17 +174,19 @@ func TestAReturnIsSeenThoughTheAccountWasNeverLookedUp(t *testing.T) {
 		},
 		"its log falls short": func(r *rig) { lookUp(r, a, model.UnknownPast(millis(10), millis(60))) },
 	} {
-		for _, judge := range []string{"the host's head", "dates"} {
+		for _, judge := range []string{"the host's head", "a later commit"} {
 			t.Run(name+", by "+judge, func(t *testing.T) {
 				r := newRig(t)
-				r.now = minute(62).Time()
+				r.now = minute(67).Time()
 				travel(r)
-				before, stray, after := r.commit(unknown, minute(0), minute(5)), r.commit(unknown, minute(5), minute(20)), r.commit(unknown, minute(5), minute(61))
+				before, stray, after := r.commit(unknown, minute(0), minute(5)), r.commit(unknown, minute(5), minute(20)), r.commit(unknown, minute(5), minute(65))
 				r.submit(before, stray, after)
-				if judge == "dates" {
-					r.submit(r.status(unknown, "deactivated"))
+				if judge == "a later commit" {
+					pause := r.statusAt("deactivated", minute(66))
+					pause.DID = unknown
+					r.submit(pause)
 				} else {
-					r.named(r.get(unknown), minute(61))
+					r.named(r.get(unknown), minute(65))
 				}
 				feed := r.feed()
 				require.NotContains(t, feed, label(stray))
@@ -202,11 +209,11 @@ func TestSeekingAFirstCommitKeepsTheDatesOfAnAbsence(t *testing.T) {
 			r.hearOfMove(hostA, key1, 60)
 			r.now = minute(70).Time()
 			seek(r)
-			valid, stray := r.commit(alice, 0, minute(5)), r.commit(alice, minute(5), minute(20))
-			r.submit(valid, stray, r.commit(alice, minute(61), minute(62)))
-			r.named(r.get(alice), minute(62))
+			stray, valid := r.commit(alice, 0, minute(20)), r.commit(alice, minute(61), minute(65))
+			r.submit(stray, valid, r.commit(alice, minute(66), minute(67)))
+			r.named(r.get(alice), minute(67))
 			feed := r.feed()
-			require.Contains(t, feed, label(valid))
+			require.Contains(t, feed, label(valid)+" as sync")
 			require.NotContains(t, feed, label(stray))
 		})
 	}

@@ -66,6 +66,14 @@ type cleanupT interface {
 func newRig(t cleanupT) *rig { return newRigAt(t, model.NewestVersion) }
 
 func newRigAt(t cleanupT, version model.ClusterVersion) *rig {
+	r := newEmptyRigAt(t, version)
+	r.resolve(alice, hostA, key1)
+	r.resolve(bob, hostA, key1)
+	return r
+}
+
+// newEmptyRigAt knows no account.
+func newEmptyRigAt(t cleanupT, version model.ClusterVersion) *rig {
 	r := &rig{Machine: openMachine(t, vfs.NewMem()), t: t, labels: map[storage.Spot]string{}}
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
 	r.must(Command{Upgrade: version})
@@ -74,8 +82,6 @@ func newRigAt(t cleanupT, version model.ClusterVersion) *rig {
 	r.must(Command{Assign: []Assignment{{Host: hostA, Node: node}, {Host: hostB, Node: node}}})
 	r.session = r.must(Command{BeginSession: new(node)}).Session
 	r.nextExtent()
-	r.resolve(alice, hostA, key1)
-	r.resolve(bob, hostA, key1)
 	return r
 }
 

@@ -76,6 +76,7 @@ func TestOnlySurplusAccountsAreHeld(t *testing.T) {
 	r.resolve(carol, hostB, key1)
 	require.Empty(t, r.heldOn(hostA))
 	r.submit(from(hostB, r.commit(carol, 0, 1)))
+	r.named(r.get(carol), 1)
 	r.expect("carol 0>1")
 	r.resolve(alice, hostB, key1)
 	require.Empty(t, r.heldOn(hostB), "an account that consumers know is never held")

@@ -18,8 +18,9 @@ func minute(n int) tid.TID { return atptest.RevAt(start.Add(time.Duration(n) * t
 func awayForAnHour(t *testing.T) *rig { return returnsAfterAnHour(t, true) }
 
 // returnsAfterAnHour has the return come from the feed, with its time, or else from a lookup.
-func returnsAfterAnHour(t *testing.T, dated bool) *rig {
-	r := newRig(t)
+func returnsAfterAnHour(t *testing.T, dated bool) *rig { return newRig(t).leaveForAnHour(dated) }
+
+func (r *rig) leaveForAnHour(dated bool) *rig {
 	r.submit(r.commit(alice, 0, minute(0)))
 	r.moveTo(alice, hostNames[hostB])
 	r.now = start.Add(time.Hour)
@@ -53,6 +54,7 @@ func TestAReturnThatIsHeardOfLateDropsNoCommit(t *testing.T) {
 			}
 			first, second, sync := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2)), r.claim(model.ClaimSync, alice)
 			sync.Head = head(minute(4))
+			sync.Head.Root = second.Head.Root
 			r.feed()
 			r.submit(first, second)
 			r.submit(sync)
@@ -96,12 +98,7 @@ func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.
 			require.Zero(t, r.get(alice).Parked)
 		}
 		t.Run(name, func(t *testing.T) { play(t, awayForAnHour(t), c.kept) })
-		t.Run(name+", with no date", func(t *testing.T) {
-			if name == "the host is elsewhere" { // nothing then speaks against them
-				c.kept = 2
-			}
-			play(t, returnsAfterAnHour(t, false), c.kept)
-		})
+		t.Run(name+", with no date", func(t *testing.T) { play(t, returnsAfterAnHour(t, false), c.kept) })
 	}
 }
 
@@ -114,16 +111,6 @@ func TestASlowClockWaitsOnceAfterAReturn(t *testing.T) {
 	r.named(basis, minute(1))
 	r.submit(third)
 	r.expect(label(first), label(second), label(third))
-}
-
-func TestAFirstMoveMakesNoCommitWait(t *testing.T) {
-	r := newRig(t)
-	r.submit(r.commit(alice, 0, minute(0)))
-	r.now = start.Add(time.Hour)
-	r.moveTo(alice, hostNames[hostB])
-	early := from(hostB, r.commit(alice, minute(0), minute(1)))
-	r.submit(early)
-	require.Contains(t, r.feed(), label(early))
 }
 
 func TestAFastClockHidesNoCommitFromWhileTheAccountWasAway(t *testing.T) {
@@ -216,13 +203,13 @@ func (r *rig) awayBetween(left, back int) {
 	r.feed()
 }
 
-func TestWithNoWordFromTheHostOnlyCommitsFromTheAbsenceAreDropped(t *testing.T) {
+func TestBeforeVersion7DatesDecideWithNoWordFromTheHost(t *testing.T) {
 	for name, then := range map[string]func(*rig) model.Claim{
 		"a #sync":        func(r *rig) model.Claim { return r.sync(alice, minute(70)) },
 		"a deactivation": func(r *rig) model.Claim { return r.status(alice, "deactivated") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
+			r := newRigAt(t, model.Version6)
 			r.submit(r.commit(alice, 0, minute(0)))
 			r.awayBetween(10, 60)
 			first, second := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2))
@@ -238,10 +225,10 @@ func TestWithNoWordFromTheHostOnlyCommitsFromTheAbsenceAreDropped(t *testing.T) 
 
 func TestAGapAfterAReturnWithNoDateIsMended(t *testing.T) {
 	r := returnsAfterAnHour(t, false)
-	behindGap := r.commit(alice, minute(1), minute(2))
+	behindGap := r.commit(alice, minute(1), minute(65))
 	r.submit(behindGap)
-	r.named(r.get(alice), minute(3))
-	r.resync(r.get(alice), minute(3))
+	r.named(r.get(alice), minute(66))
+	r.resync(r.get(alice), minute(66))
 	r.expect(label(behindGap) + " as sync")
 }
 
@@ -283,7 +270,7 @@ func TestAStrayCommitOfAnEarlierAbsenceDoesNotGoOut(t *testing.T) {
 	r.moveTo(alice, hostNames[hostB])
 	r.now = start.Add(3 * time.Hour)
 	r.returnSince(r.now)
-	r.submit(r.commit(alice, minute(0), minute(30)), r.status(alice, "deactivated"))
+	r.submit(r.commit(alice, minute(0), minute(30)), r.statusAt("deactivated", minute(185)))
 	r.expect(`alice status "deactivated"`)
 }
 

@@ -108,6 +108,7 @@ func TestAFirstCommitThatIsParkedAndThenOvertakenByAMoveIsToldOf(t *testing.T) {
 	r.resolve(alice, hostB, key1)
 	next := from(hostB, r.commit(alice, rev, rev+1))
 	r.submit(next)
+	r.named(r.get(alice), rev+1)
 	r.expect(label(next) + " as sync")
 }
 
@@ -126,6 +127,7 @@ func TestAChangeOfIdentityIsAnnouncedOnce(t *testing.T) {
 
 	r.resolve(alice, hostB, key2)
 	r.submit(from(hostB, r.claim(model.ClaimIdentity, alice)), next(hostB, 3))
+	r.named(r.get(alice), 4)
 	r.resolve(alice, hostB, key2)
 	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
 	r.expect("alice identity", "alice 3>4")

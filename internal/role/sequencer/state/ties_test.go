@@ -22,9 +22,9 @@ func (r *rig) hearOfMove(host model.HostID, key sig.Key, at int) {
 	r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Since: []int64{minute(at).Time().UnixMilli()}}})
 }
 
-// returnsWith has an account leave under key1, and come back at minute 60.
+// returnsWith has an account leave under key1, and come back at minute 60. Only Version6 has ties: later, every such date is in doubt.
 func returnsWith(t *testing.T, key sig.Key) *rig {
-	r := newRig(t)
+	r := newRigAt(t, model.Version6)
 	r.submit(r.commit(alice, 0, minute(0)))
 	r.hearOfMove(hostB, key2, 10)
 	r.hearOfMove(hostA, key, 60)

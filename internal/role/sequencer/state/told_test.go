@@ -161,7 +161,7 @@ func TestAListedAccountIsFollowedToItsNewHost(t *testing.T) {
 			r.list(model.Status{})
 			r.limit(control.LimitHost, hostNames[hostB], 1)
 			r.resolve(bob, hostB, key1)
-			r.submit(from(hostB, r.commit(bob, 0, 1)))
+			r.submit(from(hostB, r.commit(bob, 0, minute(5))))
 			if detour {
 				r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, Identity: model.Unusable, FromFeed: true}}}})
 			}

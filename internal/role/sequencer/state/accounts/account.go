@@ -150,7 +150,7 @@ func (a *account) export(did string) model.Account {
 	if seen.StatusUnknown {
 		exported.Told = told.Status
 	}
-	if a.Move.Returned && a.Move.Dated && a.Move.Left != 0 {
+	if a.Move.Returned && a.Move.Dated {
 		exported.Left, exported.Back = a.Move.Left, a.Move.back()
 	}
 	if a.Move.Settling {

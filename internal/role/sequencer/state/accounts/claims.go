@@ -3,6 +3,7 @@ package accounts
 import (
 	"slices"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
@@ -22,15 +23,15 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 		if h := m.hosts.Assigned(b.Node, c.Host, c.Assignment); h != nil {
 			m.hosts.NoteClaimed(h, c)
 			a, judged := m.account(c.DID), c
-			if _, early := slices.BinarySearch(b.Early, i); early && a.Identity.Host == h.Name {
+			how := circumstancesOf(b, i)
+			if how.early && a.Identity.Host == h.Name {
 				judged = m.noteEarly(a, c)
 			}
-			_, disputed := slices.BinarySearch(b.Disputed, i)
 			was := a.Seen.Status
-			if verdict = m.judge(h, a, judged, at, disputed); verdict == model.Sequenced && overtaken(c, h.Position, a.Seen.Status != was) {
+			if verdict = m.judge(h, a, judged, at, how); verdict == model.Sequenced && overtaken(c, h.Position, a.Seen.Status != was) {
 				m.ask(a, "an event came after later ones of its host")
 			}
-			if _, former := slices.BinarySearch(b.Former, i); former && a.Identity.Host != h.Name && m.recent(m.firstRecent(c)) {
+			if how.former && a.Identity.Host != h.Name && m.recent(m.firstRecent(c)) {
 				m.seekFirstCommit(a)
 			}
 			m.settle(a)
@@ -55,6 +56,14 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 	return refused
 }
 
+// circumstances are the lists of its batch that name a claim.
+type circumstances struct{ early, disputed, former, repeated bool }
+
+func circumstancesOf(b *model.Batch, i int) circumstances {
+	in := func(list []int) bool { _, found := slices.BinarySearch(list, i); return found }
+	return circumstances{early: in(b.Early), disputed: in(b.Disputed), former: in(b.Former), repeated: in(b.Repeated)}
+}
+
 // overtaken reports an event that was set aside or repeated, and whose successors may never come. A reset may have lost
 // them, and been compared without the account. Or they were refused, and only a commit would show that by a break.
 func overtaken(c *model.Claim, read model.StreamPosition, changesStatus bool) bool {
@@ -65,12 +74,12 @@ const inDispute = "another host spoke for the account while the directory was un
 
 // judge decides one claim, and acts on the decision. A disputed commit is parked until the directory has confirmed
 // the account's identity. Any other disputed event is refused, and the account's check makes up for it if the host was the right one.
-func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, disputed bool) model.Verdict {
+func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, how circumstances) model.Verdict {
 	if a.Identity.Host == h.Name {
 		m.noteActivation(a, c)
 	}
-	if disputed && c.Kind != model.ClaimCommit {
-		m.judge(h, a, refusalOf(c, inDispute), at, false)
+	if how.disputed && c.Kind != model.ClaimCommit {
+		m.judge(h, a, refusalOf(c, inDispute), at, circumstances{})
 		return model.WrongHost
 	}
 	if a.Identity.Host != h.Name {
@@ -84,12 +93,12 @@ func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, d
 	case a.Place.Held:
 		return m.judgeHeld(a, c)
 	case c.Kind == model.ClaimCommit || c.Kind == model.ClaimSync:
-		return m.judgeCommit(a, c, at, disputed)
+		return m.judgeCommit(a, c, at, how.disputed)
 	case c.Kind == model.ClaimRefusal:
 		m.refuse(a, c, "refused an event: "+c.Reason)
 		return model.Noted
 	}
-	return m.judgeNotice(a, c, at)
+	return m.judgeNotice(a, c, at, how)
 }
 
 func refusalOf(c *model.Claim, reason string) *model.Claim {
@@ -110,7 +119,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot, disputed 
 	case a.hasHead() && c.Head.Rev <= a.Told.Head.Rev && !a.signsAgain(c):
 		m.judgeOld(a, c)
 		return model.Replayed
-	case a.Move.disowns(c):
+	case !m.screen(a, c):
 		return model.Replayed
 	case c.Key != a.Identity.Key:
 		m.refuse(a, c, "refused a commit signed with a key that the directory has replaced")
@@ -120,14 +129,14 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot, disputed 
 		m.change(a).Seen.show(max(a.Seen.Rev, c.Head.Rev))
 		return model.TakenDown
 	case disputed:
-		m.park(a, c, at)
+		m.park(a, c, at, false)
 		m.ask(a, inDispute)
 		return model.Parked
 	}
 	m.leaveList(a, c)
-	if why := a.holdsBack(c); why != "" {
+	if why := m.holdsBack(a, c); why != "" {
 		was := a.Told.Head
-		m.park(a, c, at)
+		m.park(a, c, at, m.Reached(model.Version7))
 		if c.Kind == model.ClaimSync || !a.hasHead() {
 			m.release(a)
 		}
@@ -140,7 +149,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot, disputed 
 	listed := a.Told.Listed.Rev
 	m.accept(a, c, at)
 	// The listed head is then not in its history. Either the host has gone back, or it had made that rev up.
-	if c.Kind == model.ClaimCommit && c.Since != 0 && c.Since < listed && listed < c.Head.Rev {
+	if c.Kind == model.ClaimCommit && c.Since != 0 && c.Since < listed && listed < c.Head.Rev && !m.listsImport(a) {
 		m.ask(a, "its first commit does not build on the head that was listed")
 		a.Told.Broken = true
 	}
@@ -149,7 +158,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot, disputed 
 }
 
 // holdsBack says why a new commit or #sync cannot go out yet, or is empty.
-func (a *account) holdsBack(c *model.Claim) string {
+func (m *Machine) holdsBack(a open, c *model.Claim) string {
 	switch {
 	case a.Seen.Status.Inactive:
 		return "the host sent a commit while the account was inactive"
@@ -157,7 +166,7 @@ func (a *account) holdsBack(c *model.Claim) string {
 		return "a commit may be from when the account was at another host"
 	case a.Parked.Count > 0 && (c.Kind == model.ClaimSync || !a.hasHead()) && c.Head.Rev > a.Told.Head.Rev: // either may follow any head
 		return "a commit waits for the parked ones before it"
-	case !a.chains(c):
+	case !m.chains(a, c):
 		return "a commit does not chain from the last one relayed"
 	}
 	return ""
@@ -185,16 +194,25 @@ func (a *account) signsAgain(c *model.Claim) bool {
 
 // chains reports whether a claim with a higher rev may follow the head. A #sync always may, since it
 // announces the break. So may an account's first commit, unless it builds on a later one than we have listed.
-func (a *account) chains(c *model.Claim) bool {
+func (m *Machine) chains(a open, c *model.Claim) bool {
 	switch head, listed := &a.Told.Head, a.Told.Listed.Rev; {
 	case c.Kind == model.ClaimSync:
 		return true
 	case !a.hasHead():
-		return listed == 0 || c.Since <= listed
+		return listed == 0 || c.Since <= listed || m.listMayBeOff(a, c.Since)
 	default:
 		return c.PrevData == head.Root && (c.Since == head.Rev || c.LacksSince())
 	}
 }
+
+// listMayBeOff reports a rev that the host's stream was not to bring, since it is from before the host was added or the account came there.
+// A list can lag behind such a rev for good: the reference host updates its own only at a write, and not at a new key or an import.
+func (m *Machine) listMayBeOff(a open, since tid.TID) bool {
+	return m.Reached(model.Version7) && !model.IsCounter(since) && since < max(revAt(m.hosts.ByID(a.Place.Home).Added), a.Move.Since)
+}
+
+// listsImport reports an account that has come from another host, so that its listed rev may be one that the import made up.
+func (m *Machine) listsImport(a open) bool { return m.Reached(model.Version7) && a.Move.Since != 0 }
 
 func sightingOf(c *model.Claim) sighting {
 	return sighting{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Time: c.Time}

@@ -42,6 +42,9 @@ func (m *Machine) answer(a open) {
 	a.Seen.Question = 0
 	a.Seen.show(0)
 	a.Seen.follow()
+	if a.Seen.Hint.Withheld() {
+		a.Seen.Hint = model.Hint{}
+	}
 	if a.Parked.Count == 0 {
 		a.Parked = parking{}
 	}
@@ -85,8 +88,11 @@ func (m *Machine) takeRewind(a open, basis *model.Basis) {
 }
 
 func (m *Machine) takeStall(a open, f *model.Finding) {
-	if seen := &a.Seen; f.Head.Rev > a.Told.Head.Rev && a.flows() {
-		seen.show(f.Head.Rev)
+	ahead, hidden := f.Head.Rev > a.Told.Head.Rev, f.Status.Inactive && m.Reached(model.Version7)
+	if seen := &a.Seen; (ahead || hidden) && a.flows() {
+		if ahead {
+			seen.show(f.Head.Rev)
+		}
 		seen.Course, seen.StalledAt = stalled, cmp.Or(seen.StalledAt, m.At.Unix())
 	}
 }
@@ -98,7 +104,7 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 		return 0
 	}
 	if f.Frame == nil {
-		m.judgeByDate(a, 0)
+		m.judgeWithoutHead(a)
 	} else if a.doubts(f.Head.Rev) {
 		m.vouch(a, f.Head.Rev, &f.Basis, false)
 	}

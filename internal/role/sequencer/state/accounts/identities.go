@@ -137,6 +137,9 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 
 func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	was := a.Identity
+	if a.Parked.Count > 0 && (c.Identity != was || c.wasAway && !c.repeats) && m.Reached(model.Version7) {
+		m.releaseOverGaps(a)
+	}
 	m.change(a).Identity, a.Resolved = c.Identity, resolved
 	// An operation that leaves host and key alone has changed something else, such as the handle.
 	if (c.FromFeed && !c.repeats || c.Identity != was) && a.known() {

@@ -15,7 +15,9 @@ import (
 // rememberedNotices is how many of an account's notices are known again by their time, beside the last.
 const rememberedNotices = 16
 
-func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Verdict {
+const fromElsewhere = "the host sent a status that may be from when the account was at another host"
+
+func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circumstances) model.Verdict {
 	last := a.Seen.LastNotice
 	if last.sameStream(c) && c.HostSeq <= last.Seq {
 		return model.Replayed
@@ -27,7 +29,13 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Ver
 		return model.Replayed
 	}
 	m.noteNotice(a, c)
-	switch {
+	switch withholds := c.Kind == model.ClaimAccount && m.Reached(model.Version7); {
+	case withholds && how.repeated:
+		m.withholdStatus(a, c, "the host sent a status from behind its later events")
+		return model.Noted
+	case withholds && (how.early && c.Status.Inactive || a.doubtsStatus(c)):
+		m.withholdStatus(a, c, fromElsewhere)
+		return model.Noted
 	case c.Kind == model.ClaimAccount:
 		return m.judgeStatus(a, c, at, last)
 	case a.Ban.TakenDown:
@@ -41,7 +49,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Ver
 func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sighting) model.Verdict {
 	switch {
 	case a.Move.Returned && c.Status.Inactive:
-		m.ask(a, "the host sent a status that may be from when the account was at another host")
+		m.ask(a, fromElsewhere)
 	case c.Status.Inactive && c.Time != 0 && c.Time < a.Told.Head.Rev.Time().UnixMicro():
 		m.ask(a, "the host sent a status that is older than its last commit")
 	case last.Host != c.Host:

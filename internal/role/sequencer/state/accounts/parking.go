@@ -37,6 +37,8 @@ type parkedCommit struct {
 	At    storage.Spot
 	// Number is that of the question that it raised. After a rewind, revs do not show what came first.
 	Number uint64 `cbor:",omitempty"`
+	// Fenced says that the directory named its host and key when it came, with no dispute. It needs Version7.
+	Fenced bool `cbor:",omitempty"`
 
 	// suffix ends its key: its place, and from Version6 on its rev and kind, so that no commit displaces another.
 	suffix []byte
@@ -49,7 +51,22 @@ func parkedPrefix(did string) []byte { return append(ledger.Parked.ByName(did), 
 
 func (p *parkedCommit) key() []byte { return append(parkedPrefix(p.Claim.DID), p.suffix...) }
 
-func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
+func placeOf(c *model.Claim) tid.TID {
+	if c.Kind == model.ClaimSync || c.LacksSince() || c.Since >= c.Head.Rev {
+		return c.Head.Rev - 1
+	}
+	return c.Since
+}
+
+func (m *Machine) isParked(a open, c *model.Claim) (found bool) {
+	m.eachParked(a, placeOf(c), func(p *parkedCommit) bool {
+		found = p.Claim.Head == c.Head
+		return !found && p.place() == placeOf(c)
+	})
+	return found
+}
+
+func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	m.noteUnheard(a, c.Head.Rev) // it may never be released
 	if m.change(a); c.Kind == model.ClaimCommit && a.Seen.Status.Inactive {
 		a.Seen.Hint = hintOfActivity(a.Seen.Status)
@@ -60,12 +77,9 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
 			m.mislay(a, p)
 		}
 	}
-	place := c.Since
-	if c.Kind == model.ClaimSync || c.LacksSince() || place >= c.Head.Rev {
-		place = c.Head.Rev - 1
-	}
+	place := placeOf(c)
 	byPlace := ledger.Number(uint64(place))
-	p := &parkedCommit{Claim: *c, At: at, suffix: slices.Concat(byPlace, ledger.Number(uint64(c.Head.Rev)), []byte{byte(c.Kind)})}
+	p := &parkedCommit{Claim: *c, At: at, Fenced: fenced, suffix: slices.Concat(byPlace, ledger.Number(uint64(c.Head.Rev)), []byte{byte(c.Kind)})}
 	p.Number = m.Totals.LastMark + 1
 	for _, suffix := range [][]byte{p.suffix, byPlace} { // a commit that is read again replaces its row
 		twin := &parkedCommit{Claim: model.Claim{DID: a.did}, suffix: suffix}
@@ -88,11 +102,11 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
 // makeRoom has the oldest parked commit go out, as a #sync if need be. If it cannot, its host is to bring it again.
 func (m *Machine) makeRoom(a open) {
 	if a.flows() {
-		m.judgeByDate(a, 0)
+		m.judgeWithoutHead(a)
 	}
 	switch oldest := m.firstParked(a); {
 	case oldest == nil:
-	case a.flows() && !a.outdated(oldest) && m.readable(oldest):
+	case a.flows() && !a.outdated(oldest) && !a.doubts(oldest.Claim.Head.Rev) && m.readable(oldest):
 		m.take(a, oldest)
 		m.accept(a, &oldest.Claim, oldest.At)
 		m.release(a)

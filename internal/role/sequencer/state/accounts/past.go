@@ -35,5 +35,8 @@ func (m *Machine) notePast(a open, past *model.Past) {
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
 		m.dateMove(a, past.Since)
 		m.ask(a, "it has been at another host")
+	} else if len(past.Hosts) > 0 && m.Reached(model.Version7) {
+		a.Move.Since = cmp.Or(a.Move.Since, revAt(m.At))
+		m.dateMove(a, past.Since)
 	}
 }

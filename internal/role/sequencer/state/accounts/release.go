@@ -17,6 +17,18 @@ func (m *Machine) release(a open) {
 	}
 }
 
+// releaseOverGaps comes before an event after which the account's parked commits could not go out: an inactive status, or a new host or key.
+// They were sent before it, so they wait no longer for a gap to close.
+func (m *Machine) releaseOverGaps(a open) {
+	m.vouchBySureCommit(a)
+	for p := m.nextParked(a); p != nil; p = m.nextParked(a) {
+		abandoned := p.place() < a.Told.Head.Rev && a.Seen.LastCommit.follows(&p.Claim) // a fork that the stream has left
+		if (!p.Fenced || abandoned) && !a.outdated(p) || m.releaseOne(a, a.Parked.Rev) == nil {
+			return
+		}
+	}
+}
+
 // releaseOne takes the first parked commit and returns it, unless it must wait. Up to a rev, a gap before it is no reason to.
 func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
 	if !a.flows() {
@@ -30,7 +42,7 @@ func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
 		through = max(through, a.Parked.Sync)
 	}
 	c := &p.Claim
-	follows := c.Kind == model.ClaimCommit && a.chains(c)
+	follows := c.Kind == model.ClaimCommit && m.chains(a, c)
 	switch {
 	case a.outdated(p):
 		m.take(a, p)

@@ -13,7 +13,7 @@ import (
 
 // A host can write while its account is elsewhere, and be read only after the account's return. Such a stray commit
 // verifies, may chain, and may bear any date. So after a return every commit is parked until the host names a head,
-// which shows which of them are in the account's history. Dates decide only where that leaves it open.
+// which shows which of them are in the account's history.
 
 // move is the account's last change of host. Its moments are revs, so that they compare with those of commits.
 type move struct {
@@ -25,9 +25,9 @@ type move struct {
 	// Since is when the directory began to name the present host if Dated, and otherwise when we heard of that, which may be long after.
 	Since tid.TID
 	Dated bool
-	// Tie is how far beyond Since a rev may still be from before the move.
+	// Tie is how far beyond Since a rev may still be from the millisecond of a return. It is not set from Version7 on.
 	Tie tid.TID
-	// Activation is the last that has come while the move had no date.
+	// Activation is the first that is dated after the move, or else the last.
 	Activation activation
 	// Settling lasts until the new host has shown the account as active.
 	Settling bool
@@ -43,6 +43,9 @@ type move struct {
 	// Denied reaches to the last commit that the host has disowned, which a check's own dial may bring again.
 	Denied model.Relayed
 }
+
+// activation is a host's announcement of an account as active: its date, and the lowest rev that did not come before it.
+type activation struct{ At, From tid.TID }
 
 func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
 
@@ -79,7 +82,7 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 // noteEarly takes an event that its host sent well before the directory named it, and returns the claim to judge.
 // That host may have dropped a commit since. And a former one calls an account inactive only because it has left.
 func (m *Machine) noteEarly(a open, c *model.Claim) *model.Claim {
-	if c.Status.Inactive && a.Move.afterReturn() && a.Move.Left != 0 {
+	if c.Status.Inactive && a.Move.afterReturn() && a.Move.Left != 0 && !m.Reached(model.Version7) {
 		return refusalOf(c, "the directory named another host for the account when this was sent")
 	}
 	if !a.Move.Returned && c.Head.Rev > a.Told.Head.Rev {
@@ -113,10 +116,9 @@ func (m *Machine) dateMove(a open, millis int64) {
 		m.change(a)
 		heard := v.Since
 		v.Since, v.Tie, v.Dated = min(heard, revAtMilli(millis)), 0, true
-		if a.LeftKeys.Has(string(a.Identity.Key[:])) {
-			v.Tie = min(heard, revAtMilli(millis+1)) - v.Since
+		if !m.Reached(model.Version7) {
+			a.beginTie(min(heard, revAtMilli(millis+1)))
 		}
-		v.endTie()
 	}
 }
 
@@ -125,15 +127,35 @@ func (a *account) doubts(rev tid.TID) bool {
 	return a.Move.Returned && rev > max(a.Move.Vouched, a.Told.Head.Rev)
 }
 
-// datedAway reports a rev of the time between the account's departure and its return.
-func (v *move) datedAway(rev tid.TID) bool {
-	return v.afterReturn() && v.Dated && 0 < v.Left && v.Left < rev && rev < v.back()
+// noteActivation takes any event of the account's host.
+func (m *Machine) noteActivation(a open, c *model.Claim) {
+	if m.Reached(model.Version7) {
+		m.keepActivation(a, c)
+	} else {
+		m.endTieAt(a, c)
+	}
 }
 
-// disowns reports a commit that has been judged a stray before.
-func (v *move) disowns(c *model.Claim) bool {
-	rev := c.Head.Rev
-	return rev < v.Vouched && v.datedAway(rev) || v.Returned && rev > v.Vouched && v.Denied.Includes(c.Host, c.Epoch, c.HostSeq, rev)
+// screen reports whether a commit has not been judged a stray before. It may then have to wait.
+func (m *Machine) screen(a open, c *model.Claim) bool {
+	v, rev := &a.Move, c.Head.Rev
+	if !m.Reached(model.Version7) {
+		return !v.disownsByDate(c)
+	}
+	if v.Denied.Includes(c.Host, c.Epoch, c.HostSeq, rev) && rev > a.Parked.Mislaid.Reread {
+		return false
+	}
+	m.raiseDoubt(a, c)
+	return true
+}
+
+// judgeWithoutHead is for when the host can name no head for the commits that are in doubt.
+func (m *Machine) judgeWithoutHead(a open) {
+	if m.Reached(model.Version7) {
+		m.vouchBySureCommit(a)
+	} else {
+		m.judgeByDate(a, 0)
+	}
 }
 
 // vouch takes the head that the host has named, once its stream has come as far.
@@ -152,37 +174,9 @@ func (m *Machine) vouch(a open, named tid.TID, asked *model.Basis, stands bool) 
 	v.Returned, v.Vouched, v.Named = !ends, max(v.Vouched, named, 1), true
 }
 
-// maxJudgedAgain keeps a host from having thousands of parked commits read for each of its events.
-const maxJudgedAgain = 64
-
-// judgeAtPause is for an account that has become inactive, since its host then names no head. A tie is left for it to settle afterwards.
-func (m *Machine) judgeAtPause(a open, date tid.TID) {
-	if v := &a.Move; a.doubts(a.Parked.Rev) && v.tied(a.Parked.Rev) && a.Parked.Count <= maxJudgedAgain {
-		m.dropStrays(a, v.Left, 0, 0)
-		v.Vouched = max(v.Vouched, v.Left)
-		return
-	}
-	m.judgeByDate(a, date)
-}
-
-// judgeByDate is for when the parked commits can wait no longer for the host's word. Next is the date of the event that follows them, or 0.
-func (m *Machine) judgeByDate(a open, next tid.TID) {
-	if highest := a.Parked.Rev; a.doubts(highest) {
-		m.dropStrays(a, highest+1, 0, 0)
-		if highest = a.Parked.Rev; a.Move.datedAway(next) { // all were sent before the return, so a later rev shows nothing
-			highest = min(highest, next)
-		}
-		if a.Move.Vouched = max(a.Move.Vouched, highest); a.Parked.Count > maxJudgedAgain {
-			if a.Move.Returned = false; a.Move.Dated {
-				a.Move.Vouched = max(a.Move.Vouched, a.Move.back()) // so dates decide for what is still to come
-			}
-		}
-	}
-}
-
 // dropStrays follows the history back from a named head, and drops the parked commits that are beside it, or above it up to a rev.
-// Where it has a gap, those are dropped that are dated between the account's departure and its return.
-// Dates also decide for those that came after both the question and that history, since the host may have rewound.
+// Where it has a gap, those are dropped that may be from before the move, and the gap's #sync stands in for them.
+// So are such commits that came after both the question and that history, since the host may have rewound.
 func (m *Machine) dropStrays(a open, named, denied tid.TID, question uint64) {
 	var parked []*parkedCommit
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { parked = append(parked, p); return true })
@@ -194,28 +188,34 @@ func (m *Machine) dropStrays(a open, named, denied tid.TID, question uint64) {
 	k, v := &m.change(a).Parked, &a.Move
 	k.Rev, k.Sync = 0, 0
 	child := &model.Claim{Kind: model.ClaimCommit, Since: named} // the oldest that is known to be in the history
-	covered := question
+	covered, byDate := question, !m.Reached(model.Version7)
+	mayBeStray := func(rev tid.TID) bool { return rev < v.sureFrom() }
+	if byDate {
+		mayBeStray = v.datedAway
+	}
 	for _, p := range parked {
 		c, keep := &p.Claim, true
 		switch rev := c.Head.Rev; {
 		case rev > named:
-			if keep = rev > denied || p.Number > question; !keep && rev > v.Denied.Rev {
-				v.Denied = model.Relayed{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Rev: rev}
-			}
+			keep = rev > denied || p.Number > question
 		case rev == child.Head.Rev: // a #sync of the same head
 		case rev == child.Since || child.LacksSince() && c.Head.Root == child.PrevData || rev <= v.Vouched:
 			child, covered = c, max(covered, p.Number)
+		case !byDate && child.Kind == model.ClaimSync && c.Head.Root == child.Head.Root: // the same tree, signed anew
+			child, covered = c, max(covered, p.Number)
 		case child.Kind == model.ClaimCommit && (rev > child.Since && !child.LacksSince() || child.LacksSince() && roots[child.PrevData]):
-			keep = p.Number > covered && !v.datedAway(rev)
+			keep = p.Number > covered && !mayBeStray(rev)
 		default:
-			if keep = !v.datedAway(rev); keep {
+			if keep = !mayBeStray(rev); keep {
 				child, covered = c, max(covered, p.Number)
 			}
 		}
 		if keep {
 			k.include(c)
-		} else {
-			m.unpark(a, p)
+			continue
+		}
+		if m.unpark(a, p); c.Head.Rev > v.Denied.Rev && (c.Head.Rev > named || !byDate) {
+			v.Denied = model.Relayed{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Rev: c.Head.Rev}
 		}
 	}
 	if k.Mislaid.Rev > named && k.Mislaid.Rev <= denied {

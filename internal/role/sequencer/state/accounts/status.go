@@ -9,8 +9,7 @@ import (
 // setStatus takes the host's word on the account's status, from its stream or, with no date, from a check. The caller tells consumers.
 func (m *Machine) setStatus(a open, status model.Status, micros int64) {
 	if status.Inactive && a.flows() {
-		m.judgeAtPause(a, revAt(time.UnixMicro(micros)))
-		m.release(a)
+		m.releaseBeforePause(a, micros)
 	}
 	seen := &m.change(a).Seen
 	seen.Status, seen.StatusUnknown, seen.Hint = status, false, model.Hint{}
@@ -22,6 +21,16 @@ func (m *Machine) setStatus(a open, status model.Status, micros int64) {
 		m.ask(a, "active again, and commits may have been missed")
 	}
 	a.Move.Settling = a.Move.Settling && status.Inactive
+}
+
+func (m *Machine) releaseBeforePause(a open, micros int64) {
+	switch {
+	case !m.Reached(model.Version7):
+		m.judgeAtPause(a, revAt(time.UnixMicro(micros)))
+	case max(a.Parked.Mislaid.Rev, a.Parked.Mislaid.Reread) <= a.Told.Head.Rev: // otherwise a second reading may close the gap
+		m.releaseOverGaps(a)
+	}
+	m.release(a)
 }
 
 // hearActivity takes a head that is about to be told as the host's word that the account is active.

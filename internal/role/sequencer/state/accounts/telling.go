@@ -61,7 +61,7 @@ func (m *Machine) sequenceOwn(ev *event.Event) {
 func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	m.hearActivity(a)
 	m.payIdentity(a)
-	chains, listed, kind := a.chains(c), a.Told.Listed.Rev, event.Sync
+	chains, listed, kind := m.chains(a, c), a.Told.Listed.Rev, event.Sync
 	a.Told.Broken = m.beginChain(a, c) || a.Told.Broken
 	switch {
 	case c.Kind == model.ClaimCommit && (a.Told.Broken || !chains):

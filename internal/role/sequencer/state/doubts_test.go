@@ -1,0 +1,203 @@
+package state
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func (r *rig) submitDisputed(c model.Claim) {
+	b := r.batch(c)
+	b.Disputed = []int{0}
+	r.must(Command{Batch: b})
+}
+
+// eachArrival has an account with a head of minute 0 come to host A at minute 60, in each way that it can.
+func eachArrival(t *testing.T, test func(*testing.T, *rig)) {
+	for name, arrive := range map[string]func(*rig){
+		"a first move":      func(r *rig) { r.beginAtB(); r.hearOfMove(hostA, key1, 60) },
+		"an undated move":   func(r *rig) { r.beginAtB(); r.now = minute(60).Time(); r.resolve(alice, hostA, key1) },
+		"a return":          func(r *rig) { r.resolve(alice, hostA, key1); r.leaveForAnHour(true) },
+		"an undated return": func(r *rig) { r.resolve(alice, hostA, key1); r.leaveForAnHour(false) },
+		"by way of two others": func(r *rig) {
+			r.beginAtB()
+			r.hearOfMove(hostA, key1, 5)
+			r.moveTo(alice, refuge)
+			r.hearOfMove(hostB, key1, 20)
+			r.hearOfMove(hostA, key1, 60)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmptyRigAt(t, model.NewestVersion)
+			arrive(r)
+			r.tickFor(time.Minute)
+			r.now = minute(61).Time()
+			r.feed()
+			test(t, r)
+		})
+	}
+}
+
+func (r *rig) beginAtB() {
+	r.resolve(alice, hostB, key1)
+	r.submit(from(hostB, r.commit(alice, 0, minute(0))))
+}
+
+// byEachClock gives the dates that an event of minute 59 can bear.
+func byEachClock(t *testing.T, test func(*testing.T, *rig, tid.TID)) {
+	for clock, date := range map[string]tid.TID{"slow": minute(0) + 1, "right": minute(59), "fast": minute(63)} {
+		t.Run(clock, func(t *testing.T) { eachArrival(t, func(t *testing.T, r *rig) { test(t, r, date) }) })
+	}
+}
+
+func TestAStatusFromBeforeAMoveOnlyHasTheHostAsked(t *testing.T) {
+	byEachClock(t, func(t *testing.T, r *rig, date tid.TID) {
+		r.submit(r.statusAt("deleted", date))
+		r.expect()
+		require.Equal(t, model.Hint{Status: model.Deleted}, r.get(alice).Hint)
+		require.NotZero(t, r.get(alice).Mark)
+		r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
+		require.Zero(t, r.get(alice).Hint)
+	})
+}
+
+func TestNoDateLetsOutACommitFromBeforeAMove(t *testing.T) {
+	for name, then := range map[string]func(*rig){
+		"the host lacks it": func(r *rig) { r.named(r.get(alice), minute(0)) },
+		"a #sync":           func(r *rig) { r.submit(r.sync(alice, minute(70))); r.named(r.get(alice), minute(70)) },
+		"a gap":             func(r *rig) { r.submit(r.commit(alice, minute(69), minute(70))); r.resync(r.get(alice), minute(70)) },
+		"a deactivation":    func(r *rig) { r.submit(r.statusAt("", minute(60)), r.statusAt("deactivated", minute(70))) },
+		"a further move":    func(r *rig) { r.hearOfMove(hostB, key1, 70) },
+		"no export": func(r *rig) {
+			r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: minute(70)}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			byEachClock(t, func(t *testing.T, r *rig, date tid.TID) {
+				stray := r.commit(alice, minute(0), date)
+				r.submit(stray)
+				then(r)
+				require.NotContains(t, r.feed(), label(stray))
+			})
+		})
+	}
+}
+
+func TestNoDateDropsACommitThatLeadsToTheHostsHead(t *testing.T) {
+	byEachClock(t, func(_ *testing.T, r *rig, date tid.TID) {
+		first, second := r.commit(alice, minute(0), date), r.commit(alice, date, minute(72))
+		r.submit(first, r.statusAt("deactivated", date), r.statusAt("takendown", minute(70)), r.statusAt("", minute(71)), second)
+		r.named(r.get(alice), minute(72))
+		r.expect(`alice status "takendown"`, `alice status ""`, label(first), label(second))
+	})
+}
+
+func TestACommitThatComesAfterItsSuccessorWasNamedIsJudgedByTheHeadToo(t *testing.T) {
+	byEachClock(t, func(_ *testing.T, r *rig, date tid.TID) {
+		first, second := r.commit(alice, minute(0), date), r.commit(alice, date, minute(64))
+		for _, c := range []model.Claim{second, first} {
+			r.submit(c)
+			r.named(r.get(alice), minute(64))
+		}
+		r.expect(label(first), label(second))
+	})
+}
+
+func TestWhatFollowsItsHostsActivationIsFromAfterTheMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		at   tid.TID
+		sure bool
+	}{"after the move": {minute(60), true}, "before it": {minute(59), false}, "in the future": {minute(62), false}} {
+		t.Run(name, func(t *testing.T) {
+			eachArrival(t, func(t *testing.T, r *rig) {
+				early, active, next, pause := r.commit(alice, minute(0), minute(58)), r.statusAt("", c.at), r.commit(alice, minute(58), minute(62)), r.statusAt("deleted", minute(63))
+				if r.submit(early, active, next, pause); c.sure {
+					r.expect(label(active), label(early), label(next), label(pause))
+				} else {
+					r.expect(label(active))
+					require.Zero(t, r.get(alice).Settling)
+				}
+			})
+		})
+	}
+}
+
+func TestAnAnnouncedFirstMoveMakesNoCommitWait(t *testing.T) {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.beginAtB()
+	r.hearOfMove(hostA, key1, 60)
+	next := r.commit(alice, minute(0), minute(60))
+	r.submit(r.statusAt("", minute(60)), next)
+	require.Contains(t, r.feed(), label(next))
+}
+
+func TestARepeatedStatusOnlyHasTheHostAsked(t *testing.T) {
+	for _, statuses := range [][2]string{{"", "deactivated"}, {"takendown", ""}} {
+		r := newRig(t)
+		r.submit(r.commit(alice, 0, 1), r.status(alice, statuses[0]))
+		r.feed()
+		b := r.batch(r.status(alice, statuses[1]))
+		b.Repeated = []int{0}
+		r.must(Command{Batch: b})
+		r.expect()
+		require.NotZero(t, r.get(alice).Mark)
+	}
+}
+
+func TestCommitsBehindAGapGoOutBeforeWhatWouldStrandThem(t *testing.T) {
+	for name, then := range map[string]func(*rig){
+		"a deactivation": func(r *rig) { r.submit(r.status(alice, "deactivated")) },
+		"a move":         func(r *rig) { r.resolve(alice, hostB, key1) },
+		"a new key":      func(r *rig) { r.resolve(alice, hostA, key2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, version := range []model.ClusterVersion{model.Version6, model.Version7} {
+				r := newRigAt(t, version)
+				r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4))
+				r.submitDisputed(r.commit(alice, 5, 6))
+				then(r)
+				feed := slices.DeleteFunc(r.feed(), func(e string) bool { return e == `alice status "deactivated"` })
+				if version == model.Version6 {
+					require.Equal(t, []string{"alice 0>1"}, feed)
+				} else {
+					require.Equal(t, []string{"alice 0>1", "alice 2>3 as sync", "alice 3>4"}, feed)
+				}
+			}
+		})
+	}
+}
+
+// The hosts are added at minute 0.
+func TestAListedRevShowsAGapOnlyWhereTheStreamWasToBringIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		listed, since int
+		moved, gap    bool
+	}{
+		"a new key before the host was added": {listed: -20, since: -10},
+		"a commit that the stream lost":       {listed: -20, since: 10, gap: true},
+		"a rev that an import made up":        {listed: 19, since: 10, moved: true},
+		"an import that the list lacks":       {listed: 5, since: 10, moved: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, host := newRig(t), hostA
+			if c.moved {
+				host = hostB
+				r.hearOfMove(host, key1, 20)
+			}
+			r.must(Command{Listing: &control.Listing{Host: host, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: minute(c.listed)}}}}})
+			first := from(host, r.commit(alice, minute(c.since), minute(30)))
+			if r.submit(first); c.gap {
+				r.expect()
+			} else {
+				r.expect(label(first))
+				require.False(t, r.get(alice).OwesSync)
+			}
+		})
+	}
+}

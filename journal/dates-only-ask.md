@@ -1,0 +1,52 @@
+# A date raises a doubt, and never settles one
+
+## The problem
+
+A host can write while an account is elsewhere, and be read only after the account has come to it. Up to version 6 the relay knew that of a return, and of events that ingest had seen wait for 2 s. Where the host's head did not show which commits were strays, dates decided, in both directions. Statuses went out, and were checked afterwards.
+
+So six finds had one cause. A date let a stray out (known/02), no date was looked at (accounts/01, accounts/04, chains/13), or a guessed date dropped valid commits (accounts/02, chains/08).
+
+## The rule
+
+It is in `accounts/doubts.go`, from version 7 on, and is the same for every move.
+
+An event is *sure* to be from after the move in two cases:
+
+- It is dated over five minutes after it. A host whose clock is further ahead has all its commits refused anyway.
+- It follows, in the host's stream, an activation that is dated after the move and not over 1 s into the future. The reference host sends one at each move, so an ordinary move waits for nothing.
+
+| Any other | Becomes |
+|---|---|
+| Commit or `#sync` | Parked until the host's head, or a sure commit, is followed back to it. Before a break it is dropped, and the break's `#sync` stands in. Before an inactive status it stays parked |
+| Inactive status | A question to the host. If the host then lacks the account, the withheld status gives the reason, so a real deletion is still told as one |
+
+After a first move the doubt ends with the new host's first relayed commit, so a slow clock waits once. The departure's date is no longer used to keep or drop anything.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Better dates: the departure from the audit log, none for an unknown past | Not built. It mends two finds, and a wrong clock still lets a stray out |
+| Doubt only what is dated before the move | Not built. A clock that is 40 s fast would bring accounts/01 back |
+| Doubt everything until the stream has caught up after the move | Not built. On a quiet host that takes a second dial and 17 s for each move |
+| Measure the host's clock by its `Date` header | Not built. That has whole seconds, and may be a proxy's |
+
+## What it costs
+
+A valid commit that is not sure, and that a break follows before the host has been asked, is now dropped behind that break's `#sync`. Version 6 relayed it if its date lay outside the absence. The same bytes come from a stray with a wrong clock, so one of the two errors has to be made, and this one is told.
+
+## What is left
+
+A host whose clock is fast can announce an account as active shortly before the move, with a date after it. If the relay reads that only later, what follows it counts as sure. The reference host refuses to activate an account that the directory does not give it.
+
+## Tests that were replaced
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAFirstMoveMakesNoCommitWait` | `TestAnAnnouncedFirstMoveMakesNoCommitWait` | It demanded accounts/04 |
+| The four tests of ties, `TestAnAbsenceBeginsWhen…`, and `TestWithNoWordFromTheHostOnly…`, now `TestBeforeVersion7DatesDecide…` | Those that demand a date's verdict run at version 6, whose logs are still replayed. `doubts_test.go` has the same histories under three clocks | They demanded that dates settle |
+| `TestCommitsFromAfterAReturnOutlast…`, `TestAStrayCommitGoesByItsDate…`, `TestADeadBranchDisowns…` | The host announces the return | Without that, a fast clock's strays look the same |
+| `TestCommitsFromBeforeADepartureOutlastTheReturn`, `TestAReturnThatIsHeardOfLate…` | The `#sync` is of the same tree, and the deactivation ends | Otherwise a slow clock's strays look the same |
+| `TestWhatAFormerHostSaid…`, `TestADeactivationFromTheAbsence…`, the undated row of `TestACommitMadeWhile…` | The status or the stray must not go out | They demanded the bug |
+| Three that park a commit before a move or a new key | That commit is a disputed one | They demanded known/07 |
+| Twelve with a move by the way | The host names its head, or the event is dated five minutes later | The wait is new |

@@ -1,0 +1,57 @@
+//go:build regress
+
+package repair
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"driftwood.example/driftwood/test/harness"
+)
+
+// The relay finds the new host only through the move, and reads it from its beginning.
+func TestWhatANewHostWroteBeforeAMoveDoesNotGoOut(t *testing.T) {
+	for name, ahead := range map[string]time.Duration{"by a right clock": 0, "by a fast one": 2 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowed(t)
+			a := f.settled("tries twice")
+			firstTry := account{a.Fork(), f.world}
+			firstTry.Now = func() time.Time { return time.Now().Add(ahead) }
+			f.other.stream(firstTry.Post().Frame, firstTry.statusFrame("deleted"))
+			time.Sleep(40 * time.Second)
+			f.move(a, f.other)
+			time.Sleep(time.Minute)
+			a.postAt(f.other)
+			a.require("commit identity commit")
+			a.requireOnlyCommits(2)
+		})
+	}
+}
+
+func TestADeletionJustAfterAMoveGoesOutOnceItsHostLacksTheAccount(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("leaves for good")
+	f.move(a, f.other)
+	a.require("commit identity")
+	f.other.replace("getRepoStatus", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":"RepoNotFound"}`, http.StatusBadRequest)
+	})
+	f.other.stream(a.statusFrame("deleted"))
+	a.require("commit identity inactive:deleted")
+}
+
+func TestAStatusWaitsForTheCommitsOfAStreamThatIsDown(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "10s")
+	a := w.known("pauses")
+	w.host.replace("subscribeRepos", answer(http.StatusBadGateway, ""))
+	w.host.change(func() { w.host.cut = w.host.dials })
+	w.host.awaitHangUp(t)
+	a.post(3)
+	a.sendStatus("deactivated")
+	time.Sleep(3 * time.Minute)
+	a.require("commit active:desynchronized")
+	w.host.replace("subscribeRepos", nil)
+	a.requireOnlyCommits(4)
+	w.feed.Await(t, "the status", func(h harness.History) bool { return h.Of(a.DID).Last().Status == "deactivated" })
+}
