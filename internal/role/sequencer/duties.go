@@ -42,6 +42,8 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		{watchInterval, []task{o.yieldKeptRoom()}}, // the feed stands meanwhile
 		// Each of these waits for the directory.
 		{historyInterval, []task{o.identities.readHistory}},
+		{historyInterval, []task{o.identities.checkContested}},
+		{historyInterval, []task{o.lookUpUnsure}},
 		{tickInterval, []task{o.lookUpOverruled()}},
 		{importInterval, []task{o.importDirectory}},
 	}

@@ -122,6 +122,7 @@ func (ids *identities) checkAnswer(did string, answer model.Identity) (model.Ide
 	case err != nil || len(history.All) == 0:
 		return answer, err
 	case !slices.Contains(history.All, stored.Identity):
+		ids.contested.add(did, time.Now())
 		return answer, errStaleAnswer
 	default:
 		return history.Present, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory"
@@ -28,6 +29,9 @@ const (
 type identities struct {
 	o        *leadership
 	requests singleflight.Group
+	// Events speak against the contested identities, and the directory may have lost the unsure ones.
+	contested, unsure *secondLooks
+	unsureAsked       *rate.Limiter // anyone can ask about those
 
 	mu        sync.Mutex
 	unapplied map[string]*directory.Change // the feed's last word, until the state has it
@@ -50,6 +54,8 @@ func newIdentities(o *leadership) *identities {
 	ids := &identities{o: o, unapplied: map[string]*directory.Change{}, lookups: map[string]*lookup{}}
 	ids.foreseen, _ = simplelru.NewLRU[string, foreseen](mostForeseen, nil) // fails only for a size below 1
 	ids.histories, _ = simplelru.NewLRU[string, *audit](mostHistories, nil)
+	ids.contested, ids.unsure = newSecondLooks(removalDelay, removalRest), newSecondLooks(0, usualCaching)
+	ids.unsureAsked = rate.NewLimiter(rate.Every(historyInterval/unsureTogether), 10*unsureTogether)
 	return ids
 }
 
@@ -86,6 +92,10 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 func (ids *identities) absorb(update directory.Update) proposal {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
+	return ids.absorbLocked(update)
+}
+
+func (ids *identities) absorbLocked(update directory.Update) proposal {
 	if update.WentBack {
 		clear(ids.unapplied)
 	}

@@ -108,6 +108,7 @@ func (o *leadership) sweptAccounts(ctx context.Context, dids *[]string) (*model.
 		return nil, err
 	}
 	accounts, err := o.state.Accounts(*dids)
+	o.identities.noteUnsure(accounts)
 	return new(model.Accounts(accounts)), err
 }
 

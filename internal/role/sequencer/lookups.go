@@ -126,6 +126,8 @@ func (ids *identities) ask(did string, l *lookup) (_ model.Identity, fromFeed bo
 	if changed != nil && ids.o.fence.current() {
 		if l.first && !changed.Genesis && changed.Identity.Exists() {
 			_, _ = ids.request(did, l) // with no answer, its past is unknown
+		} else if !changed.Genesis {
+			ids.contested.add(did, time.Now())
 		}
 		return changed.Identity, true, ids.o.fence.pass(ids.o.ctx, l.began) // which brings any newer change
 	}

@@ -15,6 +15,7 @@ import (
 // expectingABeat returns a leader of the term whose rides wait so long.
 func (r *rig) expectingABeat(term *consensus.Term, within time.Duration) *leadership {
 	o := &leadership{Service: r.Service, ctx: r.t.Context(), term: term}
+	o.identities = newIdentities(o)
 	o.beats = &beats{o: o, last: time.Now().Add(within)}
 	return o
 }

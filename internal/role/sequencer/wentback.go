@@ -2,6 +2,8 @@ package sequencer
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory"
@@ -35,4 +37,27 @@ func (ids *identities) disputeDoubted(b *model.Batch, heard int64) error {
 	slices.Sort(b.Disputed)
 	b.Disputed = slices.Compact(b.Disputed)
 	return err
+}
+
+const (
+	// unsureTogether doubted accounts of a sweep are looked up at once.
+	unsureTogether = 8
+)
+
+// noteUnsure has the doubted ones among a sweep's accounts looked up, since they may never send an event.
+func (ids *identities) noteUnsure(accounts []model.Account) {
+	for i := range accounts {
+		if ids.doubted(&accounts[i]) {
+			ids.unsure.add(accounts[i].DID, time.Now())
+		}
+	}
+}
+
+func (o *leadership) lookUpUnsure() error {
+	var lookups sync.WaitGroup
+	for _, did := range o.identities.unsure.take(unsureTogether, time.Now()) {
+		lookups.Go(func() { _, _ = o.lookup(o.ctx, &did) }) // or else at the next sweep
+	}
+	lookups.Wait()
+	return nil
 }

@@ -39,6 +39,8 @@ type operation struct {
 	host *harness.Host
 	at   time.Time
 	prev string // empty for an account's first
+	// A removed one is nowhere, and an uncached one only in the feed.
+	removed, uncached bool
 }
 
 func newDirectory(t *testing.T) *directory {
@@ -74,7 +76,9 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/export" {
 		d.polls.Add(1)
 		for after, _ := strconv.Atoi(r.FormValue("after")); after < len(d.ops); after++ {
-			fmt.Fprintln(w, d.ops[after].line(after+1))
+			if !d.ops[after].removed {
+				fmt.Fprintln(w, d.ops[after].line(after+1))
+			}
 		}
 		return
 	}
@@ -82,7 +86,7 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var document []byte
 	var log []string
 	for i, op := range d.ops {
-		if op.DID == did {
+		if op.DID == did && !op.removed && !op.uncached {
 			document, log = op.Document(op.host.URL), append(log, op.line(i+1))
 		}
 	}
@@ -95,6 +99,17 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, "[%s]", strings.Join(log, ","))
 	default:
 		_, _ = w.Write(document)
+	}
+}
+
+func (d *directory) editLastOf(a *atptest.Account, edit func(*operation)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, op := range slices.Backward(d.ops) {
+		if op.DID == a.DID {
+			edit(&d.ops[i])
+			return
+		}
 	}
 }
 
