@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -62,6 +63,14 @@ func (n *Node) Health() (warning string, err error) {
 	if err = c.first(unfit, broken); err == nil && len(c) > 0 {
 		warning = c[0].why.Error()
 	}
+	// No other condition may hide this one, since it is the only notice before events are deleted.
+	switch reply, _ := n.control.LastReply(); {
+	case reply.RetentionWarning == "":
+	case err != nil:
+		err = fmt.Errorf("%w; %s", err, reply.RetentionWarning)
+	default:
+		warning = strings.TrimPrefix(warning+"; "+reply.RetentionWarning, "; ")
+	}
 	return warning, err
 }
 
@@ -116,9 +125,6 @@ func (n *Node) conditions() (c conditions) {
 	}
 
 	c.when(len(reply.Unstored) > 0, caveat, "the hosts of %d of the nodes are not relayed, because too few stores take their events: mend the links to the stores, or their disks", len(reply.Unstored))
-	if !reply.Halted && !view.LacksStores() {
-		c.say(caveat, reply.RetentionWarning)
-	}
 	c.when(reply.Halted, stalled, "the feed waits for the directory, while history is served: %s", reply.DirectoryProblem)
 	c.when(reply.DirectoryProblem != "", caveat, "the directory does not answer, so new accounts wait and moves go unseen: %s", reply.DirectoryProblem)
 	c.when(n.whyStuck() != "", caveat, "this spare sequencer is stuck, and could take no voter's place, as %s", n.whyStuck())

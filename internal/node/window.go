@@ -23,7 +23,7 @@ func (n *Node) openArchive() error {
 	if err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
-	n.archive = &archive.Archive{Reads: n.bucketReads, Bucket: b, Cluster: n.cluster, State: archiveState{n}}
+	n.archive = &archive.Archive{Reads: n.bucketReads, Bucket: b, Cluster: n.cluster, State: archiveState{n}, Unreadable: n.reportUnreadable}
 	stampCall.Handle(n.net, n.answerStamp)
 	if n.Roles.Has(model.Store) {
 		n.archive.Lease = &archive.Lease{Own: n.ownLease, Contests: n.leaseContests, Expiry: n.expiry}
@@ -49,6 +49,12 @@ func (n archiveState) Witnesses(ctx context.Context) ([]model.Segment, error) {
 func (n archiveState) Absent(ctx context.Context, s *model.Segment) error {
 	_, err := control.CallOrGiveUp(ctx, n.control, control.AbsentFromArchive, s)
 	return err
+}
+
+func (n *Node) reportUnreadable(ctx context.Context, s *model.Segment) {
+	if n.control.View().Reached(model.Version7) {
+		_, _ = control.CallOrGiveUp(ctx, n.control, control.UnreadableInArchive, new(s.Name())) // the next read that fails says it again
+	}
 }
 
 // newRewriter is for the store's share of rewriting. It reads the log as an edge does, so a segment holds what a replay gave.

@@ -17,6 +17,9 @@ var (
 	AbsentFromArchive = rpc.Method[model.Segment, None]{Name: "sequencer.AbsentFromArchive", Lane: rpc.Bulk}
 )
 
+// UnreadableInArchive names a segment that the bucket has, and fails to give. It needs Version7.
+var UnreadableInArchive = rpc.Method[model.Segment, None]{Name: "sequencer.UnreadableInArchive", Lane: rpc.Bulk}
+
 // Calls with which redacted events are erased from the files that the state does not know. They need Version6.
 var (
 	// NextUnknown hands out some files to search.

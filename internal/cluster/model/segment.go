@@ -27,6 +27,8 @@ type Segment struct {
 	Gone Absence `cbor:",omitempty"`
 	// SkipsLost is set if an operator has given up events of this very file.
 	SkipsLost bool `cbor:",omitempty"`
+	// GivenUp spans those events. It needs Version7.
+	GivenUp SeqRange `cbor:",omitzero"`
 	// FileLast is set if this is only a run of a file's events, and is the Last of the whole file.
 	FileLast Seq `cbor:",omitempty"`
 	// Uploads may still reach the archive. They are of this file, or of those that it has replaced. It needs Version5.

@@ -20,6 +20,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/bucket"
@@ -47,8 +48,11 @@ type Archive struct {
 	State   State
 	Lease   *Lease // on a store
 	Reads   int    // that replays may have under way
+	// Unreadable tells the leader of a segment that fails while the bucket works. It may be nil.
+	Unreadable func(context.Context, *model.Segment)
 
 	access        atomic.Pointer[model.ArchiveAccess]
+	lastSuspicion atomic.Pointer[time.Time]
 	refusesDamage atomic.Bool
 	conditional   atomic.Pointer[bool] // whether the server refuses to create an object that it has, once that is known
 	stamped       atomic.Bool          // this process has written a stamp
@@ -74,6 +78,9 @@ var ErrUnconfirmed = errors.New("it does not count as lost")
 // bucket still shows the marker. One answer proves nothing: it may be a gateway's, or that of a server which has lost its database.
 func (a *Archive) Read(ctx context.Context, s *model.Segment, offset, length uint32) ([]byte, error) {
 	data, err := a.readRange(ctx, s, offset, length)
+	if err != nil && a.isGivenUp(ctx, s, offset, length) {
+		return nil, fmt.Errorf("%s, and was given up: %w", err.Error(), bucket.ErrNotFound)
+	}
 	if !isAbsence(err) && !errors.Is(err, bucket.ErrDenied) { // as some servers answer for a missing object
 		return data, err
 	}
@@ -86,6 +93,30 @@ func (a *Archive) Read(ctx context.Context, s *model.Segment, offset, length uin
 	}
 	return nil, fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), bucket.ErrNotFound)
 }
+
+// isGivenUp takes a range that could not be read, as from a server that finds its own data damaged. If it fails again while the bucket
+// gives the marker, the leader is told. That may be a part of the server which will return, so only an operator can give the range up.
+func (a *Archive) isGivenUp(ctx context.Context, s *model.Segment, offset, length uint32) bool {
+	failsAlone := func() bool {
+		if ctx.Err() != nil || a.Answers(ctx) != nil {
+			return false
+		}
+		_, err := a.readRange(ctx, s, offset, length)
+		return err != nil && !isAbsence(err) && a.Answers(ctx) == nil
+	}
+	switch last := a.lastSuspicion.Load(); {
+	case !s.Archived || a.Unreadable == nil:
+	case s.SkipsLost:
+		return failsAlone()
+	case last != nil && time.Since(*last) < suspicionPause:
+	case a.lastSuspicion.CompareAndSwap(last, new(time.Now())) && failsAlone():
+		a.Unreadable(ctx, s)
+	}
+	return false
+}
+
+// suspicionPause bounds the requests that are added to a bucket which fails.
+const suspicionPause = time.Second
 
 func isAbsence(err error) bool {
 	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrShort)
@@ -113,6 +144,18 @@ func (a *Archive) get(ctx context.Context, name string, limit int64) ([]byte, er
 // Answers returns nil if the bucket gives the cluster's marker now.
 func (a *Archive) Answers(ctx context.Context) error {
 	_, err := a.readMarker(ctx)
+	return err
+}
+
+// ErrNotListed means that a listing of the prefix proves nothing.
+var ErrNotListed = errors.New("the bucket does not list objects that it gives: if the prefix of --archive has // or a part that is . or .., write it without")
+
+// Lists returns nil if a listing shows the marker, which the bucket has just given.
+func (a *Archive) Lists(ctx context.Context) error {
+	has, err := a.Bucket.Has(ctx, markerName)
+	if err == nil && !has {
+		return ErrNotListed
+	}
 	return err
 }
 

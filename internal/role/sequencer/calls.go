@@ -159,6 +159,7 @@ func (s *Service) handleTaskCalls() {
 		return none, o.upkeep.Adopt(drawHistory)
 	})
 	serve(s, control.AbsentFromArchive, current(ofUpkeep((*upkeep.Leader).AbsentFromArchive)))
+	serve(s, control.UnreadableInArchive, ofUpkeep((*upkeep.Leader).UnreadableInArchive))
 	serve(s, control.NextUnknown, ofUpkeep((*upkeep.Leader).NextUnknown))
 	serve(s, control.ReissueUnknown, ofUpkeep((*upkeep.Leader).ReissueUnknown))
 	serve(s, control.ListRulings, (*leadership).listRulings)

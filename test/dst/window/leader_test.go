@@ -122,6 +122,7 @@ func (l *leader) listen() {
 	handle(net, control.Garbage, func(objects *[]model.Segment) ([]model.Segment, error) { return l.Garbage(*objects), nil })
 	serve(l, net, control.ListSegments, (*upkeep.Leader).ListSegments)
 	serve(l, net, control.OfferOrphans, (*upkeep.Leader).OfferOrphans)
+	serve(l, net, control.NextUnknown, (*upkeep.Leader).NextUnknown)
 	serve(l, net, control.BeginUpload, (*upkeep.Leader).BeginUpload)
 	serve(l, net, control.PlanStore, (*upkeep.Leader).PlanStore)
 	handle(net, control.NextRewrite, l.given((*upkeep.Leader).NextRewrite))

@@ -60,7 +60,8 @@ type world struct {
 
 func TestTheWindowSurvivesFaultsAtEveryStep(t *testing.T) {
 	struck := map[string]bool{}
-	for seed := *first; seed < *first+*seeds; seed++ {
+	// Any change of the relay changes what a seed meets, so further seeds run until each fault has met each step.
+	for seed := *first; seed < *first+*seeds || *seeds >= 12 && seed < *first+*seeds*4 && unmet(struck) != nil; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := newWorld(t, seed, 4, 0)
 			w.struck, w.retention, w.load = struck, 40*time.Second, 0.1
@@ -69,14 +70,20 @@ func TestTheWindowSurvivesFaultsAtEveryStep(t *testing.T) {
 			w.await(w.unfinished)
 		})
 	}
-	if *seeds < 12 {
-		return
+	if *seeds >= 12 {
+		require.Empty(t, unmet(struck))
 	}
+}
+
+func unmet(struck map[string]bool) (pairs []string) {
 	for _, step := range []string{"given a rewrite", "given a replacement", "given a search", "given an upload", "given a sweep", "writing", "uploaded", "reporting", "reported", "copying"} {
 		for _, fault := range faults {
-			require.True(t, struck[fault+" while "+step], "no %s while %s", fault, step)
+			if pair := fault + " while " + step; !struck[pair] {
+				pairs = append(pairs, pair)
+			}
 		}
 	}
+	return pairs
 }
 
 // newWorld has a bucket if the seed is even.

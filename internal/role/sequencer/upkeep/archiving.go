@@ -34,7 +34,6 @@ type Archiving struct {
 	handedOut [2]model.Seq
 	gone      map[model.ExtentID]bool // these wait until a store has a copy again
 	keptAt    time.Time               // when a kept file last arrived
-	inUse     bool                    // some store has an archive
 	// A store that has made a request has ended the upload before it, of that kind of work.
 	requests    uint64
 	lastRequest map[problemKey]uint64
@@ -46,8 +45,10 @@ type Archiving struct {
 	sweptAt, fullAt  time.Time
 	relistedAt       time.Time // when a reader last caused one
 	fullPause        time.Duration
+	hasListed        bool
 	unfinished       bool   // the last full sweep kept orphans, or old versions
 	kept             string // why it kept old versions
+	superseded       bool   // an erasure has uploaded a segment since the last full sweep began, whose old object may fill a quota
 	uploadNext       bool
 }
 
@@ -55,14 +56,17 @@ type Archiving struct {
 func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period time.Duration, now time.Time) (task control.Task) {
 	summary := s.Summary()
 	a.noteRequest(r.Node, archiving)
-	a.inUse = a.inUse || r.Archives
 	a.leases.release(r.Node, summary.View, now)
+	for id, c := range a.listings {
+		n, _ := summary.View.Node(id)
+		c.given = c.given && n.Roles.Has(model.Store) // a former store asks no more
+	}
 	own := a.listings[r.Node]
 	if own == nil || own.run != r.Run {
 		own = &listing{run: r.Run}
 		a.listings[r.Node] = own
 	}
-	if own.during = nil; r.Archive == 0 {
+	if own.given, own.during = r.Archives, nil; r.Archive == 0 {
 		return task
 	}
 	// They take turns, so that a bucket which refuses the one still gets the other. Until Version6 nothing is deleted.
@@ -117,7 +121,7 @@ func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period ti
 	case !own.compared || doubts && now.Sub(own.at) >= period:
 	case behind, a.unfinished && now.Sub(a.sweptAt) < period:
 		return nil
-	case a.lastFull <= a.fullAfter:
+	case a.lastFull <= a.fullAfter, a.superseded && now.Sub(a.sweptAt) >= period:
 	case trimmed <= a.sweptThrough || now.Sub(a.sweptAt) < period:
 		return nil
 	default:
@@ -128,7 +132,7 @@ func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period ti
 	}
 	if a.sweeps, a.sweptAt = sweep.Number, now; sweep.Through == control.NoEnd {
 		own.during, own.sweep, own.at, sweep.Doubted = map[model.ExtentID]uint32{}, sweep.Number, now, doubted(s)
-		sweep.Splits = s.EveryLast(splitSegments)
+		sweep.Splits, a.superseded = s.EveryLast(splitSegments), false
 	}
 	return sweep
 }
@@ -189,8 +193,13 @@ func revocable(s State) (count uint64, why string) {
 
 // Swept takes a sweep that has ended, or nil.
 func (a *Archiving) Swept(sweep *control.Sweep) {
+	if sweep == nil || sweep.Number > a.sweeps { // another leader began it
+		return
+	}
+	for _, c := range a.listings {
+		a.hasListed = a.hasListed || c.compared
+	}
 	switch {
-	case sweep == nil || sweep.Number > a.sweeps: // another leader began it
 	case sweep.Unfinished || sweep.Kept != "":
 		a.unfinished, a.fullAfter, a.kept = true, a.sweeps, sweep.Kept
 	case sweep.Through == control.NoEnd:
@@ -208,11 +217,15 @@ func (a *Archiving) Gone(id model.ExtentID) {
 	a.gone[id] = true
 }
 
-// listed reports whether a sweep has been through the whole archive, if there is one.
-// The state knows of one if it has archived segments, even if no store was given it.
-func (a *Archiving) listed(archived bool) bool {
-	return !a.inUse && !archived || a.lastFull > 0 || a.unfinished
+// inUse reports whether a member's store was given an archive, or the state has segments in one.
+func (a *Archiving) inUse(s State) bool {
+	return anyArchived(s) || slices.ContainsFunc(s.Summary().View.Nodes, func(n model.Node) bool {
+		return a.listings[n.ID] != nil && a.listings[n.ID].given
+	})
 }
+
+// listed reports whether a sweep has been through the whole archive, if there is one.
+func (a *Archiving) listed(s State) bool { return !a.inUse(s) || a.hasListed }
 
 // NextArchiving answers control.NextArchiving.
 func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*control.Task, error) {

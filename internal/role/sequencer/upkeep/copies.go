@@ -78,7 +78,7 @@ func (l *Leader) PlanStore(_ context.Context, r *control.StoreReport) (*control.
 	l.reviewStandby()
 	workspace := l.Stores().Workspace
 	for _, d := range summary.Drafts {
-		if Urgent(summary, &d, workspace) {
+		if l.urgent(summary, &d, workspace) {
 			next.Urgent = append(next.Urgent, d.ID)
 		}
 	}

@@ -179,8 +179,11 @@ func (l *Leader) abandon(drafts ...model.ExtentID) error {
 }
 
 func (l *Leader) begin(d state.Draft) (*control.Task, error) {
+	if replacesArchived(l.State, &d) && !l.mayFetchBack() {
+		return &control.Task{}, nil
+	}
 	stores := l.Stores()
-	urgent := Urgent(l.State.Summary(), &d, stores.Workspace)
+	urgent := l.urgent(l.State.Summary(), &d, stores.Workspace)
 	if d.Stores == nil {
 		d.Stores = stores.NewSegment(d.Writer, urgent)
 	}

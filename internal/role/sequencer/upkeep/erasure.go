@@ -32,6 +32,7 @@ type Erasure struct {
 	consulted    model.Seq               // the last carrier that was handed out
 	cleared      map[model.ExtentID]clearance
 	allSearched  bool // as of the last Step
+	backlogged   bool // archived segments wait until the stores have uploaded some
 
 	// These are set once the state refers to none of the bytes.
 	afterPlan, afterRequest uint64
@@ -174,7 +175,7 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 		e.sweepAfter, archiving.fullAfter = new(archiving.sweeps), archiving.sweeps
 		archiving.sweepSoon()
 	}
-	if (archiving.inUse || anyArchived(s)) && archiving.lastFull <= *e.sweepAfter {
+	if archiving.inUse(s) && archiving.lastFull <= *e.sweepAfter {
 		return "waiting for old objects to be deleted from the archive"
 	}
 	return ""
@@ -198,10 +199,12 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 	if err := l.abandon(Unwritten(l.State.Summary().Drafts, r.Node, true)...); err != nil || !l.admit(r, erasing) {
 		return &control.Task{}, err
 	}
-	if outdated := l.orphans.Outdated(l.State); outdated != nil {
+	backlogged := !l.mayFetchBack()
+	if outdated := l.orphans.Outdated(l.State); outdated != nil && (!outdated.Archived || !backlogged) {
 		return l.begin(Replacement(outdated, r.Node))
 	}
 	l.mu.Lock()
+	l.erasure.backlogged = backlogged
 	target := l.erasure.target
 	if carriers := l.erasure.NextGuides(l.State); len(carriers) > 0 {
 		l.mu.Unlock()

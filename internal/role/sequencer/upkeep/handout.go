@@ -64,7 +64,7 @@ func (e *Erasure) nextSearch(s State, node model.NodeID, now time.Time) (search 
 func (e *Erasure) nextReplacement(s State, node model.NodeID) *model.Segment {
 	at, drafts := e.laps[node], s.Summary().Drafts
 	for segment, searched := range e.suspects(s, at.after) {
-		if !searched || segment.Carried != nil && !at.later || replacing(drafts, segment.ID) {
+		if !searched || segment.Archived && e.backlogged || segment.Carried != nil && !at.later || replacing(drafts, segment.ID) {
 			continue
 		}
 		if stores := amenders(s, &segment); stores == nil || slices.Contains(stores, node) {

@@ -121,6 +121,7 @@ func (l *Leader) noteUploaded(s *model.Segment) {
 	defer l.mu.Unlock()
 	l.archiving.uploaded(s, l.State.Summary().View)
 	l.orphans.noteArchived(s)
+	l.archiving.superseded = l.archiving.superseded || s.Last <= l.erasure.target.Through
 	if model.IsKeptObject(s.Last) {
 		l.archiving.keptAt = l.Now()
 	}
@@ -149,6 +150,12 @@ func (l *Leader) finishSearch(outcome *control.Outcome) error {
 		sweep.Unfinished = sweep.Unfinished || sweep.Through == control.NoEnd && l.orphans.unsettled(summary, l.erasure.due(summary))
 		if sweep.Kept = cmp.Or(contestWarning(summary), sweep.Kept); l.shortfall().behind[outcome.Node] {
 			sweep.Kept = l.shortfall().warning()
+		}
+		if own := l.archiving.listings[outcome.Node]; l.erasure.sweepAfter != nil && own != nil {
+			sweep.Unfinished = sweep.Unfinished || own.keepsRedacted
+			if short := l.shortfall(); len(short.segments) > 0 { // a listing that lacks those may lack the old objects too
+				sweep.Kept = cmp.Or(sweep.Kept, short.warning())
+			}
 		}
 	}
 	l.archiving.Swept(sweep)
@@ -218,7 +225,7 @@ func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, erro
 	if unread := l.orphans.Unread(view); len(unread) > 0 {
 		return nil, errors.New(unread[0])
 	}
-	if !l.plans.settled(view, l.awaited) || !l.archiving.listed(anyArchived(l.State)) {
+	if !l.plans.settled(view, l.awaited) || !l.archiving.listed(l.State) {
 		return nil, errors.New("some events cannot be read, and the stores or the archive have yet to say what they hold")
 	}
 	return &control.None{}, nil

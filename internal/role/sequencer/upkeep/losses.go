@@ -19,6 +19,7 @@ const recentLoss = 45 * time.Second
 // A store skips only what it finds lost again. The zero value is a new leader's.
 type losses struct {
 	inExtents, inSegment loss
+	unreadable           map[model.ExtentID]failing
 	// beforeVersion5 is what was given up while the state could not hold that, in the files up to issued.
 	beforeVersion5 model.SeqRange
 	issued         model.ExtentID
@@ -28,6 +29,10 @@ type losses struct {
 func (l *losses) skip(s State, after model.Seq) model.SeqRange {
 	segment := segmentAfter(s, after)
 	switch givenUp := s.Summary().GivenUp; {
+	case segment.Gone == model.Forgone:
+		return model.SeqRange{After: segment.After, Last: segment.Last}
+	case segment.GivenUp.Last > 0:
+		return segment.GivenUp
 	case givenUp.Last > 0 && (segment.ID == 0 || segment.SkipsLost):
 		return givenUp
 	case segment.ID <= l.issued:
@@ -82,7 +87,7 @@ func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error)
 	l.mu.Lock()
 	lost, short := l.losses.stoppedAt(l.State, l.Now()), l.shortfall()
 	l.mu.Unlock()
-	if lost.Last == 0 && len(short.segments)+len(short.kept) > 0 {
+	if lost.Last == 0 && len(short.segments)+len(short.kept) > 0 || short.has(lost) {
 		return l.forgo(short)
 	}
 	if absent := absentStores(l.State.Summary()); lost.Last == 0 && len(absent) > 0 {

@@ -18,7 +18,8 @@ import (
 
 // listing is what one process of a store has found in the archive.
 type listing struct {
-	run uint64
+	run   uint64
+	given bool // it has an --archive
 	// during has the sizes of the segments that were uploaded since its full sweep began. It is nil between those.
 	during   map[model.ExtentID]uint32
 	sweep    uint64
@@ -27,6 +28,8 @@ type listing struct {
 	missing  []model.Segment
 	doubted  map[model.ExtentID]bool // missing since its first
 	newest   model.ExtentID          // of the archived segments
+	// keepsRedacted is set if it has left an object from before the last redaction, because that awaits its successor.
+	keepsRedacted bool
 }
 
 // compare takes the sizes of the objects, and returns the segments whose Gone must change.
@@ -120,6 +123,11 @@ func (s *shortfall) span() model.SeqRange {
 	return model.SeqRange{After: s.segments[0].After, Last: s.segments[len(s.segments)-1].Last}
 }
 
+// has reports whether a loss begins in one of the segments.
+func (s *shortfall) has(lost model.SeqRange) bool {
+	return lost.Last > 0 && slices.ContainsFunc(s.segments, func(missing model.Segment) bool { return missing.After <= lost.After && lost.After < missing.Last })
+}
+
 const missingAdvice = "finish the copy of the prefix, correct --archive, put the objects back or, if they are lost for good, run driftwood cluster skip-lost --yes"
 
 func (s *shortfall) warning() string {
@@ -156,6 +164,12 @@ func (l *Leader) offerListing(offered *control.Orphans) (keep []model.ExtentID, 
 	if l.reviewStandby(); l.shortfall().behind[found.Store] {
 		keep = fileIDs(offered.Files)
 	}
+	awaiting := fileIDs(slices.DeleteFunc(slices.Clone(offered.Files), func(file control.OrphanFile) bool {
+		_, kept := slices.BinarySearch(keep, file.ID)
+		return kept || !awaitsSuccessor(l.State, file, found.Sizes)
+	}))
+	keep = slices.Sorted(slices.Values(slices.Concat(keep, awaiting)))
+	c.keepsRedacted = len(awaiting) > 0 && awaiting[0] <= l.State.Summary().RedactedExtents
 	if len(changed) > 0 {
 		l.archiving.sweepSoon()
 	}
@@ -185,6 +199,15 @@ func (l *Leader) noteListed(changed []model.Segment) (err error) {
 
 // forgo gives up all that the archive lacks.
 func (l *Leader) forgo(short *shortfall) (*model.SeqRange, error) {
+	if unread := l.orphans.Unread(l.State.Summary().View); len(unread) > 0 {
+		return nil, fmt.Errorf("%w: %s", control.ErrUnsafe, unread[0])
+	}
+	l.mu.Lock()
+	if l.archiving.kept == short.warning() {
+		l.archiving.kept = ""
+	}
+	l.losses.inSegment = loss{}
+	l.mu.Unlock()
 	var changed []model.Segment
 	for _, s := range slices.Concat(short.segments, short.kept) {
 		changed = append(changed, s.Name())

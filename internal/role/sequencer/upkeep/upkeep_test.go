@@ -263,7 +263,7 @@ func TestAnErasureThatGoesBackToRewritingSweepsAgain(t *testing.T) {
 	id := w.apply(state.Command{OpenExtent: &state.OpenExtent{Node: 1, Session: session, Stores: storeIDs[:1]}}).Extent.ID
 	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
 	var erasure Erasure
-	archiving := Archiving{inUse: true}
+	archiving := Archiving{listings: map[model.NodeID]*listing{1: {given: true}}}
 	step := func() uint64 { return erasure.Step(w, &archiving, new(Orphans), cleared, 0) }
 	sweep := func() {
 		archiving.sweeps++

@@ -24,8 +24,18 @@ const eraseTime = time.Minute
 // With sweepRequests at once, so is a sweep of a whole window.
 const sweepRequests = 64
 
-// sweep deletes the objects up to a seq that no segment uses, but for those that the leader keeps.
+// sweep also tells the leader of a failure that will not pass by itself, so that an erasure's command does not wait for ever.
 func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep, run uint64) error {
+	err := r.deleteGarbage(ctx, sweep, run)
+	if errors.Is(err, bucket.ErrDenied) || errors.Is(err, archive.ErrNotListed) {
+		sweep.Kept = "old objects cannot be deleted from the bucket: " + err.Error()
+		_, _ = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, &control.Outcome{Node: r.Self, Swept: sweep}) // or else the next try does
+	}
+	return err
+}
+
+// deleteGarbage deletes the objects up to a seq that no segment uses, but for those that the leader keeps.
+func (r *Rewriter) deleteGarbage(ctx context.Context, sweep *control.Sweep, run uint64) error {
 	if err := r.samePlace(ctx, false); err != nil {
 		return err
 	}
@@ -90,7 +100,10 @@ func (r *Rewriter) list(ctx context.Context, sweep *control.Sweep) (objects []mo
 		}
 		return isPlug
 	})
-	return objects, plugs, r.Archive.Answers(ctx) // a server that has lost its database lists nothing
+	if err = r.Archive.Answers(ctx); err == nil && len(objects) == 0 && sweep.Through == control.NoEnd { // a server that has lost its database lists nothing
+		err = r.Archive.Lists(ctx)
+	}
+	return objects, plugs, err
 }
 
 // deleteOutlived makes room for a lease that the bucket does not take, from the oldest object on, and returns the rest.
@@ -201,7 +214,7 @@ func (r *Rewriter) describe(ctx context.Context, object *model.Segment) (runs []
 		for i := range runs {
 			runs[i].History, runs[i].FileLast = object.History, object.Last // its name, which is above its last event if the rest were given up
 		}
-		if !errors.Is(err, segment.ErrCorrupt) && !errors.Is(err, archive.ErrUnconfirmed) {
+		if err == nil || ctx.Err() != nil {
 			return runs, file, err
 		}
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -82,7 +83,13 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 func (m *Machine) giveUp(lost model.SeqRange) {
 	m.Totals.GivenUp = lost
 	for rest := m.segmentsAbove(lost.After); len(rest) > 0 && rest[0].After < lost.Last; rest = rest[1:] {
-		m.changeSegment(&rest[0], func() { rest[0].SkipsLost = true })
+		s := &rest[0]
+		m.changeSegment(s, func() {
+			if s.SkipsLost = true; m.Reached(model.Version7) {
+				earlier := cmp.Or(s.GivenUp, lost)
+				s.GivenUp = model.SeqRange{After: min(earlier.After, lost.After), Last: min(max(earlier.Last, lost.Last), s.Last)}
+			}
+		})
 	}
 }
 
