@@ -257,7 +257,7 @@ func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.
 	if beat.Node.ID == n.self.ID && beat.Node.Addr != n.self.Addr {
 		return nil, errors.New("a heartbeat from a copy of this node")
 	}
-	if later, _ := n.hear(beat.Node.ID, beat.Process); later != nil {
+	if later, _ := (register{n}).Hear(beat.Node.ID, beat.Process); later != nil {
 		return &control.HeartbeatReply{ReplacedBy: later}, nil
 	}
 	beatReply, view := control.HeartbeatReply{}, n.control.View()

@@ -33,8 +33,18 @@ func (n *Node) leaveTo(later incarnation.Process) error {
 	return fmt.Errorf("a later process has started as this node, at %s. If that has stopped, start this one again. If not, it %s", later.Addr, emptyTheCopy)
 }
 
-// hear is incarnation.Register.Hear. Only others judge between this node and its own copy, and only those with a log.
-func (n *Node) hear(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{}) {
+// register is a consensus.Register.
+type register struct{ *Node }
+
+func (n register) Latest(of model.NodeID) incarnation.Process {
+	if book := n.peers.Book(); book.Group == n.group() {
+		return book.Latest[of]
+	}
+	return incarnation.Process{}
+}
+
+// Hear leaves it to others to judge between this node and its own copy, and only to those with a log.
+func (n register) Hear(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{}) {
 	if group := n.group(); from != n.self.ID && group != 0 {
 		return n.peers.Hear(group, from, sender)
 	}

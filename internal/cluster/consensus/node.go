@@ -42,8 +42,11 @@ var (
 // heldUpAfter is a pause after which the other voters are about to elect another leader.
 const heldUpAfter = 200 * time.Millisecond
 
-// Hear is incarnation.Register.Hear.
-type Hear func(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{})
+// Register is an incarnation.Register, for this node's group.
+type Register interface {
+	Hear(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{})
+	Latest(of model.NodeID) incarnation.Process
+}
 
 // Config describes a node.
 type Config struct {
@@ -51,9 +54,9 @@ type Config struct {
 	Dir     string
 	Net     *rpc.Network
 	Machine Machine
-	// Process is this one. Hear, if set, is given each sender of the same group.
-	Process incarnation.Process
-	Hear    Hear
+	// Process is this one. Register, if set, is given each sender of the same group.
+	Process  incarnation.Process
+	Register Register
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.
 	Bootstrap bool
@@ -71,15 +74,15 @@ type Config struct {
 
 // Node is one member of a group. It is safe for concurrent use.
 type Node struct {
-	replica *Replica
-	core    *core.Core
-	log     *slog.Logger
-	net     *rpc.Network
-	links   *links
-	process incarnation.Process
-	hear    Hear
-	stopped chan struct{}
-	status  atomic.Pointer[Status]
+	replica  *Replica
+	core     *core.Core
+	log      *slog.Logger
+	net      *rpc.Network
+	links    *links
+	process  incarnation.Process
+	register Register
+	stopped  chan struct{}
+	status   atomic.Pointer[Status]
 	// cramped is when a snapshot last found no room, unless one has since.
 	cramped atomic.Pointer[time.Time]
 
@@ -110,7 +113,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		replica: replica, core: replica.Core, log: config.Log, net: config.Net, stopped: make(chan struct{}), process: config.Process, hear: config.Hear,
+		replica: replica, core: replica.Core, log: config.Log, net: config.Net, stopped: make(chan struct{}), process: config.Process, register: config.Register,
 		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}

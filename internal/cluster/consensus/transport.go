@@ -13,6 +13,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/incarnation"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -22,6 +23,8 @@ const (
 	maxLinkBytes     = 32 << 20
 	envelopeOverhead = 256
 	linkIdleTime     = time.Minute
+	// votersInterval is how often a link tells of the voters' incarnations, beside each answer to a probe.
+	votersInterval = time.Second
 )
 
 // packet is an envelope on the wire.
@@ -31,6 +34,8 @@ type packet struct {
 	// Count and Draw are the sender's incarnation.
 	Count uint64 `cbor:",omitempty"`
 	Draw  uint64 `cbor:",omitempty"`
+	// Voters are the latest incarnations that the sender knows. The receiver may have failed to store them, or never have met them.
+	Voters map[model.NodeID]incarnation.Process `cbor:",omitempty"`
 }
 
 func messageStream(lane rpc.Lane) rpc.Stream[[]packet, struct{}] {
@@ -85,14 +90,28 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 // fromReplaced leaves the nodes of another group to the core, since a restored copy is no successor.
 func (n *Node) fromReplaced(p packet) bool {
 	e := p.Envelope
-	if n.hear == nil || e.From.ID == 0 || e.Group != 0 && e.Group != n.status.Load().Group {
+	if n.register == nil || e.From.ID == 0 || e.Group != 0 && e.Group != n.status.Load().Group {
 		return false
 	}
-	later, saved := n.hear(e.From.ID, incarnation.Process{Count: p.Count, Draw: p.Draw, Addr: e.From.Addr})
+	for id, process := range p.Voters {
+		n.register.Hear(id, process)
+	}
+	later, saved := n.register.Hear(e.From.ID, incarnation.Process{Count: p.Count, Draw: p.Draw, Addr: e.From.Addr})
 	if saved != nil && e.Probe != nil {
 		<-saved
 	}
 	return later != nil
+}
+
+func (n *Node) latestVoters() map[model.NodeID]incarnation.Process {
+	if n.register == nil {
+		return nil
+	}
+	latest := map[model.NodeID]incarnation.Process{}
+	for _, voter := range n.status.Load().Voters {
+		latest[voter.ID] = n.register.Latest(voter.ID)
+	}
+	return latest
 }
 
 // Abstain has a node that is no sequencer say so, to sequencers that have it
@@ -133,6 +152,7 @@ type peerStream struct {
 	route
 	net     *rpc.Network
 	process incarnation.Process
+	voters  func() map[model.NodeID]incarnation.Process
 	queue   *wait.Queue[core.Envelope]
 	queued  atomic.Int64
 	used    time.Time
@@ -140,6 +160,7 @@ type peerStream struct {
 
 	pipe    *rpc.Pipe[[]packet, struct{}]
 	release context.CancelFunc
+	told    time.Time // of the voters
 }
 
 func (ls *links) send(e core.Envelope) {
@@ -172,7 +193,7 @@ func (ls *links) start(r route) *peerStream {
 		}
 	}
 	ctx, stop := context.WithCancel(ls.ctx)
-	l := &peerStream{route: r, net: ls.node.net, process: ls.node.process, queue: wait.NewQueue[core.Envelope](), stop: stop}
+	l := &peerStream{route: r, net: ls.node.net, process: ls.node.process, voters: ls.node.latestVoters, queue: wait.NewQueue[core.Envelope](), stop: stop}
 	ls.open[r] = l
 	ls.running.Go(func() {
 		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
@@ -208,6 +229,9 @@ func (l *peerStream) deliver(ctx context.Context, envelopes []core.Envelope) (er
 	packets := make([]packet, len(envelopes))
 	for i, e := range envelopes {
 		packets[i] = packet{Envelope: e, Count: l.process.Count, Draw: l.process.Draw}
+		if l.voters != nil && (e.Answer != nil || time.Since(l.told) >= votersInterval) {
+			packets[i].Voters, l.told = l.voters(), time.Now()
+		}
 		if e.Raft != nil {
 			if packets[i].Raft, err = proto.Marshal(e.Raft); err != nil {
 				return err

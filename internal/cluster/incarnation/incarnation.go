@@ -3,6 +3,7 @@
 // Each start takes a number. A sequencer hears only the highest that it knows of a node, and has that on its disk before it
 // answers. A voter takes part only once it has been answered by so many that they and it leave no quorum, so no earlier process
 // can vote after that. Which of two is the higher is not a matter of safety: the clock only makes it the one that started later.
+// Sequencers also pass the voters' numbers on, for one whose disk did not take them.
 package incarnation
 
 import (

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,10 +19,6 @@ import (
 // A relay that was lost, or a copy of one, may share nothing with its successor but the archive.
 
 const archiveTimeout, archiveRetry = 5 * time.Second, 500 * time.Millisecond
-
-// shortStop is too short for a relay to be given up and restored elsewhere. A start after one is like a relay that
-// has run on, which no outage of the archive stops. If a successor does run, the two contest the lease.
-const shortStop = 10 * time.Minute
 
 var (
 	waitForArchive = hold.Wait{
@@ -47,14 +42,13 @@ type sighting struct {
 func (o *leadership) awaitArchive() (newest sighting, err error) {
 	s := o.state.Summary()
 	own := cmp.Or(s.History, model.History{Seq: s.Head + 1})
-	patience, began := o.patienceForArchive(s), time.Now()
 	complaints := rate.Sometimes{Interval: time.Minute}
 	newest.skipped, err = o.Holds.Until(o.ctx, func(ctx context.Context) hold.Wait {
 		if o.Holds.Shown() != nil {
 			wait.Sleep(ctx, archiveRetry)
 		}
 		found, err := o.newestArchived(ctx)
-		if err != nil && time.Since(began) < patience {
+		if err != nil && o.mayHaveArchive(s) {
 			complaints.Do(func() { o.Log.Warn("cannot read the archive's newest history", "problem", err) })
 			return waitForArchive
 		}
@@ -67,16 +61,10 @@ func (o *leadership) awaitArchive() (newest sighting, err error) {
 	return newest, err
 }
 
-// patienceForArchive is how long a start waits for one that cannot be read.
-func (o *leadership) patienceForArchive(s *state.Summary) time.Duration {
+// mayHaveArchive is false if none has been used, and there may be none.
+func (o *leadership) mayHaveArchive(s *state.Summary) bool {
 	restored := len(s.View.Nodes) == 0
-	switch {
-	case s.Archive == 0 && (!restored || o.NewestHistory == nil):
-		return 0 // none has been used, and there may be none
-	case !restored && o.now().Sub(time.UnixMicro(s.Clocks.Micros)).Abs() < shortStop:
-		return archiveTimeout
-	}
-	return math.MaxInt64
+	return s.Archive != 0 || restored && o.NewestHistory != nil
 }
 
 // newestArchived asks the stores and edges that are heard, if this node cannot tell. Those of Version5 do not know the call.

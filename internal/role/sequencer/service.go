@@ -50,9 +50,9 @@ type Config struct {
 	NewPeers   []string
 	LastVoters func() []consensus.Member
 
-	// Process and Hear are as in consensus.Config.
-	Process incarnation.Process
-	Hear    consensus.Hear
+	// Process and Register are as in consensus.Config.
+	Process  incarnation.Process
+	Register consensus.Register
 
 	// Founders are the first members, given to the node that creates the cluster.
 	Founders []model.Node
@@ -117,7 +117,7 @@ func Open(cfg Config) (*Service, error) {
 			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, NewSeeds: cfg.NewPeers, LastVoters: cfg.LastVoters, Log: cfg.Log,
 			Retention: core.DefaultRetention.Within(int(memory.Shares().Log)),
 		},
-		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS, Process: cfg.Process, Hear: cfg.Hear,
+		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS, Process: cfg.Process, Register: cfg.Register,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: disband.Encode(),
 	})
 	if err != nil {

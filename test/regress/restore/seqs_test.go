@@ -165,7 +165,8 @@ func TestASnapshotOfAWholeFolderWaitsForItsBucketAndThenForAnOperator(t *testing
 	w.requireGoesOn(saved)
 }
 
-func TestARestartNeedsNoBucket(t *testing.T) {
+// core/06. However short the stop, the relay may have been restored elsewhere.
+func TestARestartInAnOutageOfTheBucketWaitsForThatOrAnOperator(t *testing.T) {
 	t.Parallel()
 	harness.OnBothShapes(t, func(t *testing.T, count int) {
 		server := fakebucket.Start(t)
@@ -177,6 +178,16 @@ func TestARestartNeedsNoBucket(t *testing.T) {
 			n.Kill()
 		}
 		w.start(w.nodes...)
+		time.Sleep(20 * time.Second)
+		var elected *harness.Node
+		for _, n := range w.nodes {
+			require.Error(t, n.Health(t.Context()))
+			if n.HealthIs(t.Context(), http.StatusServiceUnavailable, "the archive cannot be read") == nil {
+				elected = n
+			}
+		}
+		require.NotNil(t, elected)
+		elected.Do(t, "cluster", "skip-recovery", "--yes")
 		harness.AwaitHealth(t, w.nodes...)
 		feed := harness.Subscribe(t, w.nodes[0].URL, w.awaitStatus(w.nodes[0], allRewritten).Head)
 		w.post()

@@ -1,0 +1,17 @@
+# core/15: twins of one voter gave one seq to two events
+
+**Found by** a model-run check of the core. It is what [G11](bug-G11-twins.md) had left.
+
+**How it showed.** A copy of a voter's folder started while another voter could not replace its `node.json`. That one restarted. A partition then left it with the earlier process, and both sides confirmed a takedown at seq 3.
+
+**Cause.** A sequencer learned of a later process only from that process, and kept it only on its own disk.
+
+**Fix.** Sequencers pass on the latest process of each voter: with every answer to a probe, so before a restarted one takes part, and once a second on each link. The second covers the same mistake for a new voter that has never met the later process.
+
+To refuse an answer until the number is stored would let one full disk stop another voter's restart.
+
+**What is left.** If none of the voters that answered could store the number, and they restart together, only the later process knows of it.
+
+**Cost.** A few hundred bytes a second on each link between sequencers. The sixth release ignores the field.
+
+**Test.** `TestAVoterThatCouldNotStoreALaterProcessIsToldOfIt` (regress/leader).
