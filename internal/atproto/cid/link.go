@@ -1,8 +1,11 @@
 package cid
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/mr-tron/base58"
 )
 
 // Link is a binary CID of any kind. Nil means absent.
@@ -72,4 +75,9 @@ func (l Link) Digest() (CID, bool) {
 func (l Link) String() string { return string(l.AppendText(nil)) }
 
 // AppendText appends the text form to dst.
-func (l Link) AppendText(dst []byte) []byte { return base32Lower.AppendEncode(append(dst, 'b'), l) }
+func (l Link) AppendText(dst []byte) []byte {
+	if bytes.HasPrefix(l, []byte(sha256Prefix)) { // version 0 has only this form
+		return append(dst, base58.Encode(l)...)
+	}
+	return base32Lower.AppendEncode(append(dst, 'b'), l)
+}
