@@ -6,8 +6,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"driftwood.example/driftwood/internal/api/admin"
+	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/api/public"
 	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
@@ -46,9 +48,9 @@ func New(config Config) *Server {
 	s.mux.HandleFunc("GET /{$}", s.welcome)
 	s.mux.HandleFunc("GET /_health", s.health)
 	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))
-	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.feed((*edge.Edge).ServeHTTP))
-	s.mux.HandleFunc("/subscribe", s.feed((*edge.Edge).ServeRecords))
-	s.mux.HandleFunc("/xrpc/"+jetstream.Method, s.feed((*edge.Edge).ServeRecordsV2))
+	s.mux.Handle("/xrpc/com.atproto.sync.subscribeRepos", port.Feed(s.feed((*edge.Edge).ServeHTTP)))
+	s.mux.Handle("/subscribe", port.Feed(s.feed((*edge.Edge).ServeRecords)))
+	s.mux.Handle("/xrpc/"+jetstream.Method, port.Feed(s.feed((*edge.Edge).ServeRecordsV2)))
 	public.Mount(s.mux, config.Backend, config.Backfill)
 	s.mountProbes(s.mux)
 	s.metrics = admin.Mount(s.mux, config.Config, s.survey)
@@ -82,6 +84,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// Other relays look for this word, so that relays never feed each other in a loop.
 	w.Header().Set("Server", "driftwood/"+s.config.Version+" (atproto-relay)")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	// The routes go by the escaped path, and a proxy that hides some of them by the resolved one.
+	if strings.Contains(r.URL.Path+"/", "/../") {
+		web.Fail(w, web.Invalid("a path must not have a segment of two dots"))
+		return
+	}
 	s.mux.ServeHTTP(w, r)
 }
 

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
+	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/system/congestion"
 )
 
@@ -19,8 +17,8 @@ import (
 const (
 	// probedWithin is the longest that a balancer is taken to leave between two checks.
 	probedWithin = time.Minute
-	// A few scrapers and probes use the metrics port, and each may keep its connection for metricsIdle.
-	metricsConnections, metricsIdle = 32, 2 * time.Minute
+	// A few scrapers and probes use the metrics port.
+	metricsConnections = 32
 )
 
 // linger goes on serving while whatever checks /readyz learns that the node is stopping.
@@ -45,10 +43,8 @@ func (n *Node) serveMetrics(ctx context.Context) error {
 	if n.monitoring == nil {
 		return nil
 	}
-	return serveUntil(ctx, &http.Server{
-		Handler: n.api.Monitoring(), ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: metricsIdle, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
-	}, netutil.LimitListener(n.monitoring, metricsConnections))
+	server, listener := port.NewForRequests(n.monitoring, n.api.Monitoring(), metricsConnections, n.Log)
+	return serveUntil(ctx, server, listener)
 }
 
 func serveUntil(ctx context.Context, server *http.Server, listener net.Listener) error {

@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	admission "driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/places"
@@ -139,7 +141,7 @@ func (c *conn) charge(bytes int) error {
 	c.giveUp = giveUp
 	l.mu.Unlock()
 	began := time.Now()
-	room, err := l.large.Take(ctx, func() { c.TCPConn.Close() })
+	room, err := l.large.TakeFor(ctx, admission.AddressGroup(c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()), func() { c.TCPConn.Close() })
 	l.mu.Lock()
 	if c.room = room; c.left.Load() {
 		c.endRequest()

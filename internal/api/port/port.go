@@ -65,6 +65,14 @@ func New(inner net.Listener, config Config) (*http.Server, net.Listener) {
 	return server, l
 }
 
+// NewForRequests is New for a plain port that has no consumers.
+func NewForRequests(inner net.Listener, handler http.Handler, requests int, log *slog.Logger) (*http.Server, net.Listener) {
+	_, none := files.Budget{}.NewSlots()
+	server, listener := New(inner, Config{Requests: requests, Consumers: none, Log: log})
+	server.Handler = handler // an offer to upgrade is ignored
+	return server, listener
+}
+
 type connKey struct{}
 
 func unwrap(served net.Conn) *conn {
@@ -72,6 +80,22 @@ func unwrap(served net.Conn) *conn {
 		served = secure.NetConn()
 	}
 	return served.(*conn)
+}
+
+var errFull = web.Errorf(http.StatusServiceUnavailable, "TooManyConsumers", "this node has no socket to spare for another consumer")
+
+// Feed refuses a plain request where it would an upgrade, since that is how a browser learns why.
+func Feed(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c, served := r.Context().Value(connKey{}).(*conn); served && c.slot.Load() == nil {
+			if !c.listener.takeSlot(c) {
+				web.Fail(w, errFull)
+				return
+			}
+			c.listener.lender.Release()
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // admit gives a request for an upgrade a consumer's slot, which it keeps until its connection closes.
@@ -83,7 +107,7 @@ func admit(consumers *files.Slots, next http.Handler) http.Handler {
 		}
 		c := r.Context().Value(connKey{}).(*conn)
 		if !c.listener.takeSlot(c) {
-			web.Fail(w, web.Errorf(http.StatusServiceUnavailable, "TooManyConsumers", "this node has no socket to spare for another consumer"))
+			web.Fail(w, errFull)
 			return
 		}
 		c.slot.Store(consumers)

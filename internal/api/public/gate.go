@@ -3,6 +3,8 @@ package public
 import (
 	"context"
 	"net/http"
+	"net/netip"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,7 +16,7 @@ import (
 
 const (
 	maxWait = 5 * time.Second
-	// addressShare keeps one public address from filling a gate's queue.
+	// addressShare keeps one public address from filling a gate's queue, or its slots.
 	addressShare = 8
 )
 
@@ -24,12 +26,60 @@ type gate struct {
 	pace    *rate.Limiter
 	room    int // requests that wait, work, or are being answered
 	inside  *admit.Roster
+
+	mu     sync.Mutex
+	share  int64 // of the working, for one public address
+	shares map[netip.Prefix]*share
+}
+
+type share struct {
+	*semaphore.Weighted
+	users int
 }
 
 func newGate(working int64, perSecond, room int) *gate {
 	return &gate{
 		working: semaphore.NewWeighted(working), pace: rate.NewLimiter(rate.Limit(perSecond), perSecond),
-		room: room, inside: admit.NewRoster(room, 0),
+		room: room, inside: admit.NewRoster(room, 0), share: max(working/addressShare, 1), shares: map[netip.Prefix]*share{},
+	}
+}
+
+// enter waits until a client may work.
+func (g *gate) enter(ctx context.Context, client netip.Addr) (leave func(), err error) {
+	own, done := g.shareOf(admit.AddressGroup(client))
+	cost := int64(1)
+	if web.IsLocal(client) {
+		cost = 0
+	}
+	if err := own.Acquire(ctx, cost); err != nil {
+		done()
+		return nil, err
+	}
+	if err = g.pace.Wait(ctx); err == nil {
+		err = g.working.Acquire(ctx, 1)
+	}
+	giveBack := func() { own.Release(cost); done() }
+	if err != nil {
+		giveBack()
+		return nil, err
+	}
+	return func() { g.working.Release(1); giveBack() }, nil
+}
+
+func (g *gate) shareOf(group netip.Prefix) (own *share, done func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if own = g.shares[group]; own == nil {
+		own = &share{Weighted: semaphore.NewWeighted(g.share)}
+		g.shares[group] = own
+	}
+	own.users++
+	return own, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if own.users--; own.users == 0 {
+			delete(g.shares, group)
+		}
 	}
 }
 
@@ -40,13 +90,14 @@ func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler
 		}
 		ctx, cancel := context.WithTimeout(c.Context(), maxWait)
 		defer cancel()
-		if g.pace.Wait(ctx) != nil || g.working.Acquire(ctx, 1) != nil {
+		leave, err := g.enter(ctx, admit.ClientAddress(c.Request, backend.TrustedProxies))
+		if err != nil {
 			if _, led := c.Control.LastReply(); !led {
 				return web.ErrNoLeader
 			}
 			return web.TooMany("requests")
 		}
-		defer g.working.Release(1)
+		defer leave()
 		return read(c)
 	})
 	return g.admit(backend, paced)

@@ -2,16 +2,16 @@
 //
 // A plain semaphore would let those who stall keep everyone else out. Here the oldest holder
 // gives way to one who waits, once it has had its grace, since an honest one is done by then, or is moving.
+// Clients take turns, and moving does not keep a place for one that holds more than another who waits.
 package places
 
 import (
 	"container/list"
 	"context"
 	"io"
+	"net/netip"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -20,22 +20,26 @@ import (
 type Places struct {
 	count int
 	grace time.Duration
-	// free has the places. Only the first in line waits for it.
-	free, first *semaphore.Weighted
 
 	mu      sync.Mutex
-	holders list.List // of *Place, oldest first, without those that have been told to go
+	free    int
+	line    line
+	holders list.List // of *Place, oldest first
+	// leaving have been told to go, and are no longer among the holders. They have one more grace for that.
+	leaving map[*Place]time.Time
 }
 
 // Place is what one holder has taken.
 type Place struct {
 	places *Places
+	client netip.Prefix
 	count  int
 	evict  func()
+	called chan struct{} // while it waits
 	// The lock of places guards these.
-	since  time.Time
-	inLine *list.Element
-	left   bool
+	taken, since time.Time
+	inLine       *list.Element
+	left         bool
 
 	unread int // bytes until its grace begins again
 }
@@ -50,8 +54,10 @@ func (h *Place) Leave() {
 	defer p.mu.Unlock()
 	if !h.left {
 		h.left = true
-		p.holders.Remove(h.inLine)
-		p.free.Release(int64(h.count))
+		p.dismiss(h)
+		delete(p.leaving, h)
+		p.free += h.count
+		p.callNext()
 	}
 }
 
@@ -75,14 +81,16 @@ func (h *Place) Moved(bytes int) {
 		h.places.mu.Lock()
 		defer h.places.mu.Unlock()
 		h.since, h.unread = time.Now(), progress
-		h.places.holders.MoveToBack(h.inLine)
+		if h.inLine != nil {
+			h.places.holders.MoveToBack(h.inLine)
+		}
 	}
 }
 
 // New returns so many places, and at least one.
 func New(count int, grace time.Duration) *Places {
 	count = max(count, 1)
-	return &Places{count: count, grace: grace, free: semaphore.NewWeighted(int64(count)), first: semaphore.NewWeighted(1)}
+	return &Places{count: count, grace: grace, free: count, leaving: map[*Place]time.Time{}, line: line{held: map[netip.Prefix]int{}, waiting: map[netip.Prefix][]*Place{}}}
 }
 
 // Take waits in turn for a place, until ctx ends. Evict must not block, and must lead to a call of
@@ -91,66 +99,101 @@ func (p *Places) Take(ctx context.Context, evict func()) (*Place, error) {
 	return p.TakeMany(ctx, 1, evict)
 }
 
+// TakeFor is Take on behalf of a client. All who name none count as one.
+func (p *Places) TakeFor(ctx context.Context, client netip.Prefix, evict func()) (*Place, error) {
+	return p.take(ctx, p.newPlace(client, 1, evict))
+}
+
 // TakeMany is Take for so many places at once, or for all that there are.
 func (p *Places) TakeMany(ctx context.Context, count int, evict func()) (*Place, error) {
-	count = min(count, p.count)
-	if err := p.first.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer p.first.Release(1)
-	if !p.free.TryAcquire(int64(count)) {
-		if err := p.await(ctx, count); err != nil {
-			return nil, err
-		}
-	}
-	return p.enter(count, evict), nil
+	return p.take(ctx, p.newPlace(netip.Prefix{}, count, evict))
 }
 
 // TryTakeMany returns nil where TakeMany would wait.
 func (p *Places) TryTakeMany(count int, evict func()) *Place {
-	count = min(count, p.count)
-	if !p.free.TryAcquire(int64(count)) { // which also fails while another waits
+	h := p.newPlace(netip.Prefix{}, count, evict)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.line.next() != nil || p.free < h.count {
 		return nil
 	}
-	return p.enter(count, evict)
+	p.enter(h)
+	return h
 }
 
-func (p *Places) enter(count int, evict func()) *Place {
+func (p *Places) newPlace(client netip.Prefix, count int, evict func()) *Place {
+	return &Place{places: p, client: client, count: min(count, p.count), evict: evict, called: make(chan struct{}, 1), unread: progress}
+}
+
+func (p *Places) take(ctx context.Context, h *Place) (*Place, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	place := &Place{places: p, count: count, evict: evict, since: time.Now(), unread: progress}
-	place.inLine = p.holders.PushBack(place)
-	return place
-}
-
-func (p *Places) await(ctx context.Context, count int) error {
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
-	go func() {
-		for pause, freed := time.Duration(0), 0; wait.Sleep(waiting, pause); {
-			var more int
-			more, pause = p.evictOldest()
-			if freed += more; freed >= count {
-				pause, freed = p.grace, 0
-			}
+	defer p.callNext()
+	for p.line.join(h); ctx.Err() == nil; {
+		var again <-chan time.Time
+		if isNext := p.line.next() == h; isNext && p.free >= h.count {
+			p.line.leave(h, true)
+			p.enter(h)
+			return h, nil
+		} else if isNext {
+			again = time.After(p.makeRoom(h))
 		}
-	}()
-	return p.free.Acquire(ctx, int64(count))
+		p.mu.Unlock()
+		select {
+		case <-h.called:
+		case <-again:
+		case <-ctx.Done():
+		}
+		p.mu.Lock()
+	}
+	p.line.leave(h, false)
+	return nil, ctx.Err()
 }
 
-// evictOldest does so if that one's grace is over. Otherwise it returns how long to wait before the next try.
-func (p *Places) evictOldest() (freed int, pause time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	front := p.holders.Front()
-	if front == nil {
-		return 0, p.grace
+func (p *Places) callNext() {
+	if next := p.line.next(); next != nil {
+		wait.Signal(next.called)
 	}
-	oldest := front.Value.(*Place)
-	if left := p.grace - time.Since(oldest.since); left > 0 {
-		return 0, left
+}
+
+func (p *Places) enter(h *Place) {
+	h.taken, h.since, h.inLine = time.Now(), time.Now(), p.holders.PushBack(h)
+	p.free -= h.count
+	p.line.hold(h.client, h.count)
+}
+
+func (p *Places) dismiss(h *Place) {
+	if h.inLine != nil {
+		p.holders.Remove(h.inLine)
+		p.line.hold(h.client, -h.count)
+		h.inLine = nil
 	}
-	p.holders.Remove(front)
-	oldest.evict()
-	return oldest.count, 0
+}
+
+// makeRoom evicts as many as a waiter needs of those whose grace is over. It returns how long to wait before the next try.
+func (p *Places) makeRoom(waiter *Place) (pause time.Duration) {
+	lacking := waiter.count - p.free
+	pause = p.grace
+	for h, told := range p.leaving {
+		if left := p.grace - time.Since(told); left > 0 {
+			lacking, pause = lacking-h.count, min(pause, left)
+		}
+	}
+	for at := p.holders.Front(); at != nil && lacking > 0; {
+		h := at.Value.(*Place)
+		at = at.Next()
+		since := h.since
+		if p.line.outranks(waiter, h) {
+			since = h.taken
+		}
+		if left := p.grace - time.Since(since); left > 0 {
+			pause = min(pause, left)
+			continue
+		}
+		p.dismiss(h)
+		p.leaving[h], lacking = time.Now(), lacking-h.count
+		h.evict()
+		p.callNext() // which may now be another
+	}
+	return pause
 }

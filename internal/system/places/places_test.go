@@ -3,11 +3,16 @@ package places
 import (
 	"context"
 	"crypto/rand"
+	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 func TestTheOldestGivesWayOnlyToOneWhoWaitsAndOnlyAfterItsGrace(t *testing.T) {
@@ -69,5 +74,36 @@ func TestAsManyGiveWayAsALargeOneNeeds(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, time.Second, time.Since(start))
 		require.Equal(t, 3, evicted)
+	})
+}
+
+func TestAClientThatHoldsMostGivesWayHoweverItMovesAndQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New(4, time.Second)
+		greedy, other := netip.MustParsePrefix("192.0.2.1/32"), netip.MustParsePrefix("192.0.2.2/32")
+		var all sync.WaitGroup
+		t.Cleanup(all.Wait)
+		var evicted atomic.Int32
+		for range 200 {
+			all.Go(func() {
+				ctx, evict := context.WithCancel(t.Context())
+				defer evict()
+				if place, err := p.TakeFor(ctx, greedy, func() { evicted.Add(1); evict() }); err == nil {
+					defer place.Leave()
+					for wait.Sleep(ctx, 300*time.Millisecond) {
+						place.Moved(progress)
+					}
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		require.Zero(t, evicted.Load())
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		for _, want := range []error{nil, nil, context.DeadlineExceeded} {
+			_, err := p.TakeFor(ctx, other, func() {})
+			require.Equal(t, want, err)
+		}
+		require.EqualValues(t, 2, evicted.Load())
 	})
 }

@@ -1,0 +1,48 @@
+package port
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+func TestAPlainRequestForAFeedLearnsThatNoSocketIsFree(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	_, consumers := files.Budget{Streams: 1, Consumers: 1}.NewSlots()
+	server, listener := New(inner, Config{Requests: 4, Consumers: consumers, Log: slog.New(slog.DiscardHandler), Handler: Feed(http.NotFoundHandler())})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	requireLine(t, send(t, inner.Addr().String(), "\r\n"), "404")
+	require.True(t, consumers.TryTake())
+	requireLine(t, send(t, inner.Addr().String(), "\r\n"), "503")
+}
+
+func TestOneAddressWithSlowLongRequestsKeepsNoOtherOut(t *testing.T) {
+	addr, part := serve(t, 300), strings.Repeat("x", 10<<10)
+	for range 200 {
+		go func() {
+			for dialer := (net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}); wait.Sleep(t.Context(), 10*time.Millisecond); {
+				if slow, err := dialer.Dial("tcp", addr); err == nil {
+					for _, err = fmt.Fprint(slow, "GET /?x=", part); err == nil && wait.Sleep(t.Context(), 250*time.Millisecond); {
+						_, err = fmt.Fprint(slow, part)
+					}
+					slow.Close()
+				}
+			}
+		}()
+	}
+	time.Sleep(time.Second)
+	for range 5 {
+		requireLine(t, send(t, addr, "Long: "+part+"\r\n\r\n"), "200")
+	}
+}

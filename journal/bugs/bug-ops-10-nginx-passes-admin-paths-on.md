@@ -1,0 +1,13 @@
+# ops/10: the public can try admin passwords
+
+**Found by** a model-run check of the operator's tools.
+
+**How it showed.** Behind the shipped nginx file, `/admin/..%2fx` gave 401 or 404 by the password.
+
+**Cause.** nginx chooses a location by the resolved path, and the node by the escaped one.
+
+**Fix.** The node answers 400, before any route, to a path that has a `..` segment once decoded. Only that can take a path out of `/admin/`. Encoded slashes alone stay allowed.
+
+**Test.** `TestAPathThatDecodesToAnotherReachesNoGuard`.
+
+**Cost.** None.

@@ -1,0 +1,46 @@
+//go:build regress
+
+package edge
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/harness"
+)
+
+// ask sends a path as it is, and leaves the connection open.
+func ask(t *testing.T, address, path string) (status int) {
+	conn, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	require.NoError(t, conn.SetDeadline(time.Now().Add(8*time.Second)))
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: relay\r\n\r\n", path)
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	require.NoError(t, err)
+	defer answer.Body.Close()
+	return answer.StatusCode
+}
+
+func TestIdleConnectionsKeepNoProbeOut(t *testing.T) {
+	private := harness.FreeAddress(t)
+	newWorld(t, "--metrics-listen", private)
+	for range 100 {
+		require.Equal(t, http.StatusOK, ask(t, private, "/livez"))
+	}
+}
+
+// A proxy that hides /admin goes by the decoded path.
+func TestAPathThatDecodesToAnotherReachesNoGuard(t *testing.T) {
+	w := newWorld(t)
+	require.Equal(t, http.StatusUnauthorized, ask(t, w.relay.Listen, "/admin/cluster"))
+	for _, path := range []string{"/admin/..%2fx", "/admin/%2e%2e/x", "/admin/a%2F..%2F.%2E", "/admin/cluster%2f..%2f..%2fx"} {
+		require.Equal(t, http.StatusBadRequest, ask(t, w.relay.Listen, path), path)
+	}
+}
