@@ -1,6 +1,7 @@
 package match
 
 import (
+	"hash/maphash"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -17,6 +18,7 @@ const (
 
 // index finds the groups that may want something of a block. Each is filed under its filter's terms, or else under its shard.
 type index struct {
+	seed    maphash.Seed
 	byTerm  lists[filter.Term, posting]
 	byShard map[uint32]lists[uint32, *group] // by the number of shards, and then by index
 	// Postings name groups by number, so that the collector need not read them.
@@ -52,7 +54,12 @@ func (l lists[K, V]) set(key K, item V, present bool) {
 }
 
 func newIndex() *index {
-	return &index{byTerm: lists[filter.Term, posting]{}, byShard: map[uint32]lists[uint32, *group]{}, searched: map[uint32]bool{}}
+	return &index{seed: maphash.MakeSeed(), byTerm: lists[filter.Term, posting]{}, byShard: map[uint32]lists[uint32, *group]{}, searched: map[uint32]bool{}}
+}
+
+// listOf uses a secret, since anyone can find DIDs whose terms share some bits.
+func (x *index) listOf(term filter.Term) filter.Term {
+	return filter.Term(maphash.Comparable(x.seed, term) % termLists)
 }
 
 // number gives a group the number under which it is filed.
@@ -71,7 +78,7 @@ func (x *index) forget(g *group) { x.groups[g.number], x.unused = nil, append(x.
 // set adds or removes a group under some of its terms, or under its shard if it has none.
 func (x *index) set(g *group, terms []filter.Term, present bool) {
 	for _, term := range terms {
-		x.byTerm.set(term%termLists, posting{term, g.number}, present)
+		x.byTerm.set(x.listOf(term), posting{term, g.number}, present)
 	}
 	if len(terms) > 0 {
 		return
@@ -91,7 +98,7 @@ func (x *index) candidates(b *block.Block, after model.Seq) []*group {
 	clear(x.found)
 	x.round, x.found = x.round+1, x.found[:0]
 	for term := range b.Terms(after) {
-		if list := x.byTerm[term%termLists]; x.isDue(uint32(term), len(list)) {
+		if list := x.byTerm[x.listOf(term)]; x.isDue(uint32(term), len(list)) {
 			for _, p := range list {
 				if p.term == term {
 					x.collect(x.groups[p.group])

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/gobwas/ws"
 
@@ -14,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -56,9 +58,16 @@ func (f Form) Detail() (detail model.Detail) {
 // fullRecords ends a block of records. Repeats, and records that swell, can be hundreds of times their frames.
 const fullRecords = 4 << 20
 
+// A mention takes mentionBytes, and over twice that until it is hashed, where its DID can take five of a record.
+const mentionBytes, mostUnhashed = int(unsafe.Sizeof(block.Mention{})), 1024
+
 // Make returns a block in a form that continues from after, given one in the form's source. It may end sooner than that does,
 // and keeps no reference to it.
 func Make(source *block.Block, form Form, after model.Seq) (*block.Block, error) {
+	if few := underWay[source.Class()]; few != nil {
+		few <- struct{}{}
+		defer func() { <-few }()
+	}
 	w := workspaces.Get().(*workspace)
 	w.Framer, w.slot = block.NewFramer(), work.Enter(source.Class())
 	defer w.release()
@@ -67,6 +76,9 @@ func Make(source *block.Block, form Form, after model.Seq) (*block.Block, error)
 	}
 	return w.compress(source, form), nil
 }
+
+// underWay bounds the workspaces of consumers that are behind. A rendering gives up its slot every millisecond, but not its memory.
+var underWay = map[work.Class]chan struct{}{work.Rejoin: make(chan struct{}, machine.Cores()), work.Replay: make(chan struct{}, machine.Cores())}
 
 var lastID atomic.Uint64
 
@@ -80,7 +92,8 @@ type workspace struct {
 	collections map[string]uint32
 	event       messages
 
-	authors, mentioned dids // of the subjects, and of the mentions
+	authors, mentioned dids // of the subjects, and of the last mentions
+	unhashed           int  // those mentions
 }
 
 var workspaces = sync.Pool{New: func() any { return &workspace{collections: map[string]uint32{}} }}
@@ -105,7 +118,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 	written, asides := 0, source.Asides()
 	for i := source.FirstAbove(after); i < len(source.Events); i++ {
 		ev := source.Events[i]
-		if written >= fullRecords {
+		if written+len(w.mentions)*mentionBytes >= fullRecords {
 			source = source.Until(source.Events[i-1].Seq)
 			break
 		}
@@ -126,8 +139,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 			w.message = w.event.append(w.message[:0], part, ev.Micros)
 			w.Add(ev, ws.OpText, false, w.message)
 			for did := range w.event.Subjects(part) {
-				w.mentioned.add(did)
-				w.mentions = append(w.mentions, block.Mention{Message: uint32(len(w.subjects))})
+				w.mention(did)
 			}
 			w.authors.add(w.event.DID())
 			w.subjects = append(w.subjects, block.Subject{Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
@@ -135,7 +147,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 		}
 	}
 	w.hashDIDs()
-	b := w.finish(source, w.subjects, slices.Compact(w.mentions))
+	b := w.finish(source, w.subjects, w.mentions)
 	b.After = after
 	b.Detail, b.Collections = model.WithoutProofs, make([]string, len(w.collections))
 	for name, number := range w.collections {
@@ -144,11 +156,27 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 	return b, nil
 }
 
+// mention lists a subject of the next message.
+func (w *workspace) mention(did []byte) {
+	w.mentioned.add(did)
+	w.mentions = append(w.mentions, block.Mention{Message: uint32(len(w.subjects))})
+	if w.unhashed++; w.unhashed == mostUnhashed {
+		w.hashMentions()
+	}
+}
+
 func (w *workspace) hashDIDs() {
 	w.authors.hash(func(i int, _ uint32, account filter.Fingerprint) { w.subjects[i].Account = account })
+	w.hashMentions()
+}
+
+func (w *workspace) hashMentions() {
+	hashed := len(w.mentions) - w.unhashed
+	fresh := w.mentions[hashed:]
 	w.mentioned.hash(func(i int, key uint32, account filter.Fingerprint) {
-		w.mentions[i].ShardKey, w.mentions[i].Account = key, account
+		fresh[i].ShardKey, fresh[i].Account = key, account
 	})
+	w.mentions, w.unhashed = w.mentions[:hashed+len(slices.Compact(fresh))], 0
 }
 
 func (w *workspace) number(collection []byte) uint32 {
