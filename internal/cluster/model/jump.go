@@ -11,6 +11,8 @@ type Jump struct {
 	// when it was made. Both are 0 in Version1.
 	FromMicros  int64 `cbor:",omitempty"`
 	UntilMicros int64 `cbor:",omitempty"`
+	// Back is set if the relay is known to have gone back to an earlier state before it. It needs Version7.
+	Back bool `cbor:",omitempty"`
 }
 
 // Strands reports whether a consumer that has read up to a cursor has seen events

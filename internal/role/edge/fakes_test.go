@@ -63,7 +63,11 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 		}
 	}))
 	control.ConfirmBounds.Handle(net, whileLeading(l, func(context.Context, *control.None) *control.Bounds {
-		return new(l.bounds)
+		bounds := l.bounds
+		if bounds.NextMicros == 0 && bounds.Dating.End > 0 {
+			bounds.NextMicros = bounds.Dating.Micros(bounds.Head + 1)
+		}
+		return &bounds
 	}))
 	control.ListRedactions.Handle(net, whileLeading(l, func(_ context.Context, after *uint64) *[]model.Redaction {
 		return new(l.redactions[*after:])

@@ -140,7 +140,11 @@ func (e *testEdge) connect(tb testing.TB, query string, cursor model.Seq) *clien
 	if buffered == nil {
 		buffered = bufio.NewReader(conn)
 	}
-	return &client{tb: tb, log: e.log, conn: conn, input: buffered, cursor: cursor}
+	c := &client{tb: tb, log: e.log, conn: conn, input: buffered, cursor: cursor}
+	if startsLive(query) {
+		c.expectNotice(c.frame(), event.Info, "Progress")
+	}
+	return c
 }
 
 // frame joins the fragments of a message, but returns a control frame that comes among them.

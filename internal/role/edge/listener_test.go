@@ -140,7 +140,26 @@ type listener struct {
 	wire, size int
 }
 
+// startsLive reports whether a stream begins with its first cursor.
+func startsLive(target string) bool {
+	return !strings.Contains(target, "cursor=") && !strings.Contains(target, "fromTime=") && !strings.Contains(target, "kinds=")
+}
+
+// listen is open, and passes over the cursor that a live start is given.
 func (w *world) listen(tb testing.TB, target, offer string) *listener {
+	l := w.open(tb, target, offer)
+	if startsLive(target) {
+		l.expectStart()
+	}
+	return l
+}
+
+func (l *listener) expectStart() {
+	require.Contains(l.tb, strings.ToLower(string(l.message())), "progress")
+	l.wire, l.size = 0, 0
+}
+
+func (w *world) open(tb testing.TB, target, offer string) *listener {
 	l := new(listener)
 	dialer := ws.Dialer{Timeout: deadline, TLSConfig: &tls.Config{InsecureSkipVerify: true}}
 	dialer.Extensions, _ = httphead.ParseOptions([]byte(offer), nil)

@@ -76,6 +76,8 @@ func TestAConsumerResumesAtAnyRecord(t *testing.T) {
 	for _, cursor := range []any{"", head + 1, testTimes.End + 1e9} {
 		live = append(live, w.listen(t, fmt.Sprint("/subscribe?cursor=", cursor), ""))
 	}
+	live[0].expectStart()
+	live[2].expectStart()
 	w.bustle(t, 1)
 	for _, l := range live {
 		l.expect(w.records(t, head), nil)

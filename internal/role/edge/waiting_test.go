@@ -2,7 +2,6 @@ package edge
 
 import (
 	"fmt"
-	"io"
 	"net/netip"
 	"slices"
 	"testing"
@@ -123,9 +122,7 @@ func TestAStalledMessageGivesWayToOneThatInflates(t *testing.T) {
 	l.send(deflated(update(jetstream.Options{WantedDIDs: slices.Repeat([]string{w.accounts[0].DID}, 5000)})))
 	l.send(ws.NewPingFrame(nil))
 	require.Equal(t, ws.OpPong, l.frame().Header.OpCode)
-	require.NoError(t, stalled.conn.SetReadDeadline(time.Now().Add(5*time.Second)))
-	_, err := stalled.input.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF, "the second message needed the place")
+	stalled.expectFailure("UpdateTooSlow", ws.StatusPolicyViolation)
 }
 
 func TestAConsumerInsideAJumpIsToldItsProgress(t *testing.T) {

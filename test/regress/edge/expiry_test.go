@@ -25,6 +25,7 @@ const (
 )
 
 type record struct {
+	Commit struct{ Rev string }
 	Micros int64 `json:"time_us"`
 	Kind   string
 	Error  struct{ Name string }

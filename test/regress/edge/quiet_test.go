@@ -17,7 +17,7 @@ import (
 
 // The official clients ignore their progress, and come back with the time of their last message.
 func TestAnExpiredCursorGoesOnIfItsFilterHasMissedNothing(t *testing.T) {
-	const rare, other = "&collections=test.rare.note&kinds=commit", "&collections=test.other.note&kinds=commit"
+	const rare = "&collections=test.rare.note&kinds=commit"
 	flags := []string{"--retention", "10s"}
 	w := newWorld(t, flags...)
 	a := w.author()
@@ -32,7 +32,8 @@ func TestAnExpiredCursorGoesOnIfItsFilterHasMissedNothing(t *testing.T) {
 		harness.Await(t, func() error {
 			a.send(a.Post())
 			time.Sleep(200 * time.Millisecond)
-			if !w.tooOld(cursor, other) {
+			// A visit keeps its filter's cursor valid, so each has a new one.
+			if !w.tooOld(cursor, fmt.Sprint("&kinds=commit&collections=test.other.note", a.seq())) {
 				return fmt.Errorf("cursor %d has not expired", cursor)
 			}
 			return nil

@@ -13,13 +13,11 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
-
-// LeastTimeCursor divides the records feed's cursors into seqs and times.
-const LeastTimeCursor = 1e15
 
 // maxNames bounds a query's parameters, since each new name takes many times its text in memory.
 const maxNames = 100
@@ -124,7 +122,7 @@ func (r *Request) readCursor(query url.Values) error {
 		r.Cursor.Kind = FromOldest
 	case !r.Form.Records:
 		r.Cursor.Kind = AfterSeq
-	case value < LeastTimeCursor:
+	case value < control.LeastTimeCursor:
 		r.Cursor.Kind = FromSeq
 	default:
 		r.Cursor.Kind = FromTime
@@ -161,7 +159,7 @@ func (r *Request) readTime(query url.Values) error {
 	if date, notDate := time.Parse(time.RFC3339, text); notDate == nil {
 		micros, err = date.UnixMicro(), nil
 	}
-	if err != nil || micros < LeastTimeCursor {
+	if err != nil || micros < control.LeastTimeCursor {
 		return fmt.Errorf("fromTime must be a time after 2001, such as 2027-01-08T12:00:00Z, or one in Unix microseconds, but is %.40q", text)
 	}
 	r.Cursor = Cursor{FromTime, micros}

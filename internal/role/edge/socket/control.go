@@ -31,8 +31,7 @@ func (s *Socket) Send(frame ws.Frame) error {
 	return err
 }
 
-// KeepAlive pings the peer whenever nothing has been sent for an interval, whatever the writer is
-// waiting for, until stop is called.
+// KeepAlive pings the peer at each interval, whatever the writer is waiting for, until stop is called.
 func (s *Socket) KeepAlive(interval time.Duration) (stop func()) {
 	var stopped atomic.Bool
 	var timer *time.Timer
@@ -41,13 +40,9 @@ func (s *Socket) KeepAlive(interval time.Duration) (stop func()) {
 	timer = time.AfterFunc(interval, func() {
 		s.Lock()
 		defer s.Unlock()
-		due := interval - time.Since(s.wrote)
-		if due <= 0 {
-			due = interval
-			_ = s.Write(ws.CompiledPing) // a failure cuts the connection
-		}
+		_ = s.Write(ws.CompiledPing) // a failure cuts the connection
 		if !stopped.Load() {
-			timer.Reset(due)
+			timer.Reset(interval)
 		}
 	})
 	return func() {

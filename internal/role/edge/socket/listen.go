@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
+	"os"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -38,6 +40,9 @@ const (
 // ErrTooLarge means that a peer's message is over MaxMessage.
 var ErrTooLarge = errors.New("the message is over the limit of 1 MiB")
 
+// ErrTooSlow means that a large message did not arrive in time, or gave way to another peer's.
+var ErrTooSlow = errors.New("the message came too slowly")
+
 var errNotUTF8 = errors.New("the text is not UTF-8")
 
 // Input says what to do with a peer's messages.
@@ -45,10 +50,13 @@ type Input struct {
 	Deflate bool // permessage-deflate was agreed, without context from the peer
 	// Text takes each text message, or why it could not be read. If nil, they are checked and discarded.
 	Text func([]byte, error)
+	// Behind, if set, is told when the peer may have sent a message that Text has yet to take, and when that is over.
+	Behind func(bool)
 	// Pong, if set, takes each pong of one byte.
 	Pong func(number byte, now time.Time)
 	// Inbox bounds how many large messages all peers together are sending.
-	Inbox *places.Places
+	Inbox  *places.Places
+	Client netip.Prefix
 }
 
 // NewInbox returns an inbox that takes about so much memory.
@@ -59,6 +67,8 @@ type listener struct {
 	*Socket
 	Input
 	limiter *rate.Limiter
+	behind  bool
+	delayed bool // the peer has had to wait since it fell behind
 
 	// These describe the message that is under way.
 	fragmented, wanted, deflated bool
@@ -71,9 +81,10 @@ func (s *Socket) Listen(ctx context.Context, input Input) error {
 	l := &listener{Socket: s, Input: input, limiter: rate.NewLimiter(inputRate, 2*MaxMessage)}
 	defer l.forget()
 	for {
+		l.catchUp()
 		header, err := l.nextHeader()
 		if err == nil {
-			err = l.limiter.WaitN(ctx, frameCost+int(min(header.Length, MaxMessage)))
+			err = l.spend(ctx, frameCost+int(min(header.Length, MaxMessage)))
 		}
 		switch {
 		case err != nil:
@@ -82,10 +93,22 @@ func (s *Socket) Listen(ctx context.Context, input Input) error {
 		default:
 			err = l.readData(ctx, header)
 		}
+		if errors.Is(err, os.ErrDeadlineExceeded) && l.Text != nil {
+			return l.giveUp()
+		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// giveUp is for a message that was cut short. It reads on for a moment, since closing with input unread would lose the error.
+func (l *listener) giveUp() error {
+	l.forget()
+	l.tell(nil, ErrTooSlow)
+	_ = l.conn.SetReadDeadline(time.Now().Add(largeGrace)) // fails only once closed
+	_, err := io.CopyN(io.Discard, l.input, maxSkipped)
+	return errors.Join(ErrTooSlow, err)
 }
 
 func (l *listener) nextHeader() (ws.Header, error) {
@@ -112,6 +135,7 @@ func (l *listener) nextHeader() (ws.Header, error) {
 func (l *listener) readData(ctx context.Context, header ws.Header) error {
 	if header.OpCode != ws.OpContinuation {
 		l.wanted, l.deflated = header.OpCode == ws.OpText, header.Rsv1()
+		l.setBehind(true)
 	}
 	l.fragmented = !header.Fin
 	start, end := len(l.message), len(l.message)+int(header.Length)
@@ -141,17 +165,19 @@ func (l *listener) readData(ctx context.Context, header ws.Header) error {
 		return nil
 	}
 	inflated, err := l.deliver(ctx)
-	return cmp.Or(err, l.limiter.WaitN(ctx, inflated))
+	return cmp.Or(err, l.spend(ctx, inflated))
 }
 
 func (l *listener) enterInbox(ctx context.Context) (err error) {
 	if l.place != nil {
 		return nil
 	}
+	began := time.Now()
 	// Setting a deadline fails only once closed, and then so does the read.
-	if l.place, err = l.Inbox.Take(ctx, func() { _ = l.conn.SetReadDeadline(time.Now()) }); err == nil {
+	if l.place, err = l.Inbox.TakeFor(ctx, l.Client, func() { _ = l.conn.SetReadDeadline(time.Now()) }); err == nil {
 		_ = l.conn.SetReadDeadline(time.Now().Add(largeTimeout))
 	}
+	l.delayed = l.delayed || time.Since(began) > refillTime
 	return err
 }
 

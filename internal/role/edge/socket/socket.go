@@ -51,7 +51,6 @@ type Socket struct {
 	stage     *[stageBytes]byte
 	staged    int
 	waits     Waits
-	wrote     time.Time // when it last sent anything
 	deadline  time.Time
 	closing   bool // a close frame has been sent
 	unended   bool // so has the first fragment of a message, and not its last
@@ -125,8 +124,7 @@ func (s *Socket) Offer(buffers [][]byte, class work.Class) (n int, err error) {
 	if len(buffers) == 0 {
 		return 0, nil
 	}
-	s.wrote = time.Now()
-	s.allow(s.wrote)
+	s.allow(time.Now())
 	if class != work.Live {
 		defer work.Enter(class).Leave()
 	}
@@ -199,7 +197,6 @@ func (s *Socket) Write(p []byte) error {
 			return err
 		}
 	}
-	s.wrote = time.Now()
 	return nil
 }
 

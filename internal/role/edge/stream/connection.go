@@ -38,6 +38,8 @@ func (e *streamError) Error() string { return e.name + ": " + e.message }
 // These errors have close codes of their own.
 const invalidMessage, messageTooLarge = "InvalidMessage", "MessageTooLarge"
 
+const updateTooSlow = "UpdateTooSlow"
+
 var closeCodes = map[string]ws.StatusCode{invalidMessage: ws.StatusInvalidFramePayloadData, messageTooLarge: ws.StatusMessageTooBig}
 
 func tooSlow(format string, args ...any) error {
@@ -172,6 +174,7 @@ func (a *attendance) close(cause error) {
 	a.stopListening()
 	a.socket.Abort()
 	<-a.peerGone
+	a.setHeld(false)
 	a.stopPings()
 	a.stopEviction()
 	_ = a.setFilter(new(filter.Filter)) // there is always room for less

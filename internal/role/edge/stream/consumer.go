@@ -45,6 +45,7 @@ type Consumer struct {
 	// options is the newest filter, which the hub's room for filters is charged with. Updated signals a new one.
 	options atomic.Pointer[filter.Filter]
 	updated chan struct{}
+	hold    atomic.Pointer[hold]
 	// seat is where it sleeps at the head. Whatever needs it, other than a message, rouses it.
 	seat *match.Seat
 
@@ -82,6 +83,9 @@ func (c *Consumer) join(ctx context.Context, bounds control.Bounds) error {
 	if err := c.start(ctx, bounds); err != nil {
 		return err
 	}
+	if err := c.reportStart(bounds); err != nil {
+		return err
+	}
 	c.told, c.toldAt = max(c.told, c.mark()), time.Now()
 	c.hub.add(c)
 	if err := c.awaitHello(ctx); err != nil {
@@ -94,6 +98,7 @@ func (c *Consumer) join(ctx context.Context, bounds control.Bounds) error {
 
 func (c *Consumer) quit() {
 	if c.reader != nil {
+		c.hub.keepSpans(c.quietSpan())
 		c.seat.Leave()
 		c.reader.Close()
 	}
@@ -127,7 +132,9 @@ func (c *Consumer) jumpTo(seq model.Seq) {
 
 // step makes one write, or waits for something to write.
 func (c *Consumer) step(ctx context.Context) error {
-	c.adoptFilter()
+	if err := c.awaitFilter(ctx); err != nil {
+		return err
+	}
 	if err := cmp.Or(c.reportHalt(false), c.reportProgress()); err != nil {
 		return err
 	}

@@ -45,9 +45,12 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	if stranded && jump.After == 0 && c.hub.ContinueExpired {
 		stranded, expired = false, true
 	}
+	onward, undone := c.undoing(bounds)
 	switch {
 	case err != nil:
 		return err
+	case undone && !c.hub.ContinueExpired:
+		return &streamError{"OutdatedCursor", fmt.Sprintf("this relay has gone back to before the time %d, and lost what it had sent since; go on from the time %d", c.Cursor.Value, onward)}
 	case stranded:
 		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d; go on from cursor %d", c.Cursor.Value, jump.After, jump.Next, bounds.Onward(jump))}
 	case after > bounds.Head:
@@ -69,6 +72,12 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	return c.notify(event.Info, "OutdatedCursor", "earlier events have expired; starting at the oldest one kept")
 }
 
+// undoing finds the jump by which the relay has gone back past a time cursor. A notice would not do, since stock clients hide it.
+func (c *Consumer) undoing(bounds control.Bounds) (onward int64, undone bool) {
+	onward, undone = bounds.Undoing(c.Cursor.Value)
+	return onward, undone && c.Cursor.Kind == admit.FromTime
+}
+
 // timeBefore is a time at which, or at which plus one, a consumer can resume in place of a cursor, and skip nothing unnoticed.
 func timeBefore(cursor admit.Cursor, bounds control.Bounds) int64 {
 	var micros int64
@@ -80,7 +89,7 @@ func timeBefore(cursor admit.Cursor, bounds control.Bounds) int64 {
 	case admit.FromHead:
 		micros = bounds.NextMicros - model.OpSpacing
 	}
-	return max(micros, admit.LeastTimeCursor)
+	return max(micros, control.LeastTimeCursor)
 }
 
 // noteDoubt tells a consumer if the relay cannot know whether its cursor came from events that a jump has undone.
@@ -89,7 +98,8 @@ func (c *Consumer) noteDoubt(bounds control.Bounds) error {
 	at := c.Cursor.Value
 	switch c.Cursor.Kind {
 	case admit.FromTime:
-		doubtful = slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return j.StrandsTime(at) })
+		_, undone := c.undoing(bounds)
+		doubtful = undone || slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return j.StrandsTime(at) })
 	case admit.AfterSeq, admit.FromSeq:
 		_, doubtful = bounds.Stranding(at)
 	default:

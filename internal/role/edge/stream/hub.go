@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/match"
@@ -79,6 +80,7 @@ type Hub struct {
 
 	mu        sync.Mutex
 	consumers map[*Consumer]bool
+	departed  []model.QuietSpan // of those that have left since the last report
 }
 
 // NewHub returns a hub with no consumers.

@@ -6,6 +6,8 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 // notify sends an event.Info or an event.Error, as the consumer's feed writes them.
@@ -45,11 +47,24 @@ func (c *Consumer) reportProgress() error {
 		return nil
 	}
 	c.told, c.toldAt = c.mark(), time.Now()
+	return c.sendProgress(c.micros)
+}
+
+// reportStart gives a cursor to a consumer that starts live. If it were cut off without one, it would start live again.
+func (c *Consumer) reportStart(bounds control.Bounds) error {
+	future := c.Cursor.Kind == admit.FromTime && c.Cursor.Value > bounds.NextMicros
+	if c.Cursor.Kind != admit.FromHead && !future || c.options.Load().NamesKinds() {
+		return nil
+	}
+	return c.sendProgress(c.startMicros)
+}
+
+func (c *Consumer) sendProgress(micros int64) error {
 	if c.Form.V2 {
-		return c.socket.Send(c.Form.Frame(jetstream.ProgressV2(c.micros)))
+		return c.socket.Send(c.Form.Frame(jetstream.ProgressV2(micros)))
 	}
 	if c.Form.Records {
-		return c.socket.Send(c.Form.Frame(jetstream.Progress(c.position.Load(), c.micros)))
+		return c.socket.Send(c.Form.Frame(jetstream.Progress(c.position.Load(), micros)))
 	}
 	return c.socket.Send(c.Form.Frame(event.ProgressFrame(c.position.Load())))
 }

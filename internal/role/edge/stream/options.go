@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
@@ -14,15 +15,26 @@ import (
 
 // input says how the consumer's own messages are read.
 func (c *Consumer) input() socket.Input {
-	input := socket.Input{Pong: c.timing.Pong, Deflate: c.Form.Compression == render.Deflate || c.Form.Compression == render.DeflateEach, Inbox: c.hub.inbox}
-	if c.Form.Records {
-		input.Text = c.receive
+	input := socket.Input{
+		Pong: c.timing.Pong, Deflate: c.Form.Compression == render.Deflate || c.Form.Compression == render.DeflateEach,
+		Inbox: c.hub.inbox, Client: admit.AddressGroup(c.address),
+	}
+	if !c.Form.Records {
+		return input
+	}
+	refused := false // then the hold stays, or a write that is under way could pass the old filter
+	input.Behind = func(behind bool) { c.setHeld(behind || refused) }
+	input.Text = func(message []byte, failure error) {
+		if err := c.receive(message, failure); err != nil {
+			refused = true
+			c.end(err)
+		}
 	}
 	return input
 }
 
 // receive takes a message from a consumer of records. It runs beside the stream.
-func (c *Consumer) receive(message []byte, failure error) {
+func (c *Consumer) receive(message []byte, failure error) error {
 	defer work.Enter(work.Admit).Leave()
 	var options *jetstream.Options
 	if c.Form.V2 {
@@ -37,19 +49,20 @@ func (c *Consumer) receive(message []byte, failure error) {
 	}
 	switch {
 	case errors.Is(failure, jetstream.ErrNotJSON):
-		c.end(&streamError{invalidMessage, failure.Error()})
+		return &streamError{invalidMessage, failure.Error()}
 	case errors.Is(failure, socket.ErrTooLarge):
-		c.end(&streamError{messageTooLarge, failure.Error()})
+		return &streamError{messageTooLarge, failure.Error()}
+	case errors.Is(failure, socket.ErrTooSlow):
+		return &streamError{updateTooSlow, failure.Error()}
 	case failure != nil:
-		c.end(&streamError{"InvalidOptions", failure.Error()})
-	case next != nil:
-		if err := c.setFilter(next); err != nil {
-			c.end(err)
-		} else {
-			wait.Signal(c.updated)
-			c.seat.Rouse()
-		}
+		return &streamError{"InvalidOptions", failure.Error()}
+	case next == nil:
+		return nil
 	}
+	if failure = c.setFilter(next); failure == nil {
+		wait.Signal(c.updated)
+	}
+	return failure
 }
 
 func (c *Consumer) awaitHello(ctx context.Context) (err error) {

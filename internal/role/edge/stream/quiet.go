@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -17,6 +18,8 @@ const (
 	quietShare = 8
 	// Between these, the pause between reports is that part too.
 	leastQuietPause, mostQuietPause = 100 * time.Millisecond, 30 * time.Second
+	// Beyond mostDeparted between two reports a span is forgotten, which can only get a cursor refused.
+	mostDeparted = 1 << 16
 )
 
 // ReportQuiet tells the leader of the consumers' spans until ctx ends.
@@ -36,12 +39,29 @@ func (h *Hub) ReportQuiet(ctx context.Context, self model.NodeID) {
 	}
 }
 
-// reportSpans sends the spans that have grown, begin before a time and reach a seq.
+// keepSpans takes those of consumers that have left, for the next report.
+func (h *Hub) keepSpans(spans ...model.QuietSpan) {
+	spans = slices.DeleteFunc(spans, func(s model.QuietSpan) bool { return s.From == 0 })
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.departed = append(h.departed, spans[:min(len(spans), mostDeparted-len(h.departed))]...)
+}
+
+func (h *Hub) takeSpans() (spans []model.QuietSpan) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	spans, h.departed = h.departed, nil
+	return spans
+}
+
+// reportSpans sends the spans that begin before a time, and that have ended, or have grown and reach a seq.
 func (h *Hub) reportSpans(ctx context.Context, reaching model.Seq, before time.Time) {
-	var spans []model.QuietSpan
+	short := func(s model.QuietSpan) bool { return s.From == 0 || s.From >= before.UnixMicro() }
+	ended := slices.DeleteFunc(h.takeSpans(), short)
+	spans := slices.Clone(ended)
 	var owners []*Consumer
 	for _, c := range h.streaming() {
-		if s := c.quietSpan(); s.From > 0 && s.From < before.UnixMicro() && s.Through >= reaching && s != c.reportedSpan {
+		if s := c.quietSpan(); !short(s) && s.Through >= reaching && s != c.reportedSpan {
 			spans, owners = append(spans, s), append(owners, c)
 		}
 	}
@@ -52,10 +72,11 @@ func (h *Hub) reportSpans(ctx context.Context, reaching model.Seq, before time.T
 	defer cancel()
 	if _, err := control.Call(ctx, h.Control, control.NoteQuiet, &spans); err != nil {
 		h.Log.Debug("quiet filters were not recorded", "error", err)
+		h.keepSpans(ended...)
 		return
 	}
 	for i, c := range owners {
-		c.reportedSpan = spans[i]
+		c.reportedSpan = spans[len(ended)+i]
 	}
 }
 

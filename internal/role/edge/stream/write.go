@@ -147,9 +147,9 @@ func (c *Consumer) conclude(ctx context.Context, w begun) (whole bool, err error
 }
 
 // claimSocket takes the socket, if the batch can go out at once. It cannot if a newer filter
-// has been read while it was filled, or a control frame is waiting for the peer.
+// has begun to arrive while it was filled, or a control frame is waiting for the peer.
 func (c *Consumer) claimSocket() bool {
-	return c.options.Load() == c.messages.Filter && c.socket.TryClaim()
+	return c.filterStands() && c.socket.TryClaim()
 }
 
 // advance records a write, and judges the consumer's speed.

@@ -211,7 +211,7 @@ func (m *Machine) Jump(next model.Seq) (jumped bool) {
 		m.skipImported()
 		m.storeKept()
 	}
-	jump := model.Jump{After: t.Head, Next: next}
+	jump := model.Jump{After: t.Head, Next: next, Back: m.Reached(model.Version7) && t.Setback.Seq >= next}
 	if m.Upgraded() {
 		jump.FromMicros, jump.UntilMicros = t.NextMicros, m.At.UnixMicro()
 	}

@@ -1,0 +1,13 @@
+# user/08: a consumer that starts live has no cursor
+
+**Found by** a model-run check of what apps do.
+
+**How it showed.** The manual's sample lost three posts that were made while it reconnected, after a quiet start.
+
+**Cause.** A cursor came only with a message.
+
+**Fix.** Every feed begins a live start, or one at a time beyond the newest event, with a progress message. A stream with `kinds` gets none, since the released manual promises that and scripts read each payload as a commit: it takes its first cursor from one without.
+
+**Test.** `TestALiveStartIsGivenItsCursor` and `TestTheFirstCursorOfAQuietStartMissesNothing`. The edge's test clients now demand that first message.
+
+**Cost.** Consumers see one more message. Stock clients that ignore progress gain nothing.

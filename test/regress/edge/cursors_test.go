@@ -1,0 +1,93 @@
+//go:build regress
+
+package edge
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func TestAQuietCursorOutlastsTheWindowThroughBriefVisits(t *testing.T) {
+	harness.NeedsSimulation(t)
+	const rare = "&collections=test.rare.note&kinds=commit"
+	w := newWorld(t, "--retention", "80s")
+	a := w.author()
+	a.send(a.Commit(atptest.Write{Path: "test.rare.note/a", Record: atptest.Record("a")}))
+	cursor := w.messages(secondVersion + "?cursor=0&kinds=commit")().Payload.Seq
+	for visit := range 20 {
+		a.send(a.Post())
+		time.Sleep(9900 * time.Millisecond)
+		require.False(t, w.tooOld(cursor, rare), "at visit %d", visit)
+		conn, _ := w.dial(fmt.Sprint(secondVersion, "?cursor=", cursor, rare))
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, conn.Close())
+	}
+}
+
+func TestTheFirstCursorOfAQuietStartMissesNothing(t *testing.T) {
+	w := newWorld(t)
+	a := w.author()
+	for range 2 { // before the relay's first event, and after it
+		first := w.records("")()
+		require.Equal(t, "progress", first.Kind)
+		a.send(a.Post())
+		w.relay.AwaitCursor(t, a.host.URL, a.seq())
+		next := w.messages(fmt.Sprint("/subscribe?cursor=", first.Micros+1))
+		got := next()
+		for got.Kind == "identity" || got.Kind == "account" {
+			got = next()
+		}
+		require.Equal(t, a.Head.Rev.String(), got.Commit.Rev, got.Kind)
+	}
+}
+
+func TestATimeAmongEventsThatARestoreHasLostIsRefused(t *testing.T) {
+	for name, saved := range map[string]int{"a backup with events": 1, "one with none": 0} {
+		t.Run(name, func(t *testing.T) {
+			w, backup := newWorld(t), filepath.Join(t.TempDir(), "relay.backup")
+			a := w.author()
+			post := func() int64 {
+				next := w.messages(secondVersion + "?kinds=commit")
+				a.send(a.Post())
+				for {
+					if seq := next().Payload.Seq; seq != 0 {
+						return seq
+					}
+				}
+			}
+			restart := func() {
+				w.relay.Start(t)
+				harness.AwaitHealth(t, w.relay)
+			}
+			var before int64
+			for range saved {
+				before = post()
+			}
+			w.relay.Do(t, "backup", backup)
+			lost := post()
+			w.relay.Stop(t)
+			whileDown := time.Now().UnixMicro()
+			restart()
+			require.False(t, w.tooOld(whileDown), "a restart loses nothing")
+
+			w.relay.Stop(t)
+			require.NoError(t, os.RemoveAll(filepath.Join(w.relay.Data, "sequencer")))
+			_, err := harness.Run(t, nil, "restore", "--data", w.relay.Data, backup)
+			require.NoError(t, err)
+			restart()
+			after := post()
+			require.True(t, w.tooOld(lost))
+			require.Equal(t, "error", w.messages(fmt.Sprint("/subscribe?cursor=", lost))().Kind)
+			require.False(t, w.tooOld(before))
+			require.False(t, w.tooOld(after))
+		})
+	}
+}
