@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -45,28 +44,15 @@ func (t *Tracker) Plan() Plan {
 	case !t.outdated.IsZero():
 		return Plan{Cursor: cursor}
 	case !t.joined && (t.Echoes() || t.awaitsLandmark()):
-		return Plan{Doubt: Unanswered, Cursor: t.echo(), below: cursor, newest: t.newestPassed()}
+		return Plan{Doubt: Unanswered, Cursor: t.echo(), below: cursor, newest: t.dates.newestCommit()}
 	}
 	return Plan{Cursor: t.echo()}
 }
 
-// newestPassed is a date that no commit up to the cursor exceeds.
-func (t *Tracker) newestPassed() time.Time {
-	newest := t.newest
-	if !t.heard { // the host's clock may be fast
-		newest = newest.Add(verify.MaxRevAhead)
-	}
-	if stored := time.UnixMicro(t.landmarks.Newest); t.landmarks.Newest != 0 && stored.Before(newest) {
-		return stored
-	}
-	return newest
-}
-
 // ShowsRenumbering reports a commit, from the host's oldest on, that has an old seq and was made after all that we have read.
-// Both of its dates must say so, and be possible: one wrong rev would have a dropped backlog relayed.
+// Both of its dates must say so, and its rev be possible: one wrong rev would have a dropped backlog relayed.
 func (p Plan) ShowsRenumbering(ev *event.Event, now time.Time) bool {
-	isNew := func(date time.Time) bool { return date.After(p.newest) && date.Sub(now) <= verify.MaxRevAhead }
-	return 0 < ev.Seq && ev.Seq < p.below && isNew(madeAt(ev)) && isNew(ev.Time)
+	return 0 < ev.Seq && ev.Seq < p.below && earlierDate(ev, now).After(p.newest)
 }
 
 // Renumbered has the next connection begin at the host's oldest event.

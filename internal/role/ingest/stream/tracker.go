@@ -41,12 +41,9 @@ const (
 // The epoch rises whenever events may have been missed, so that the host's list
 // of repositories is compared with ours.
 type Tracker struct {
-	position model.StreamPosition
-	// newest is the latest time on any event so far, or when tracking began. It
-	// tells a replay from a new event under an old seq.
-	newest     time.Time
-	heard      bool // newest has been compared with an event's
-	landmarks  model.Landmarks
+	position   model.StreamPosition
+	dates      dates
+	landmark   model.Landmark
 	oldest     oldest // while the cursor is 0
 	strikes    int    // unreadable frames since the cursor last moved
 	lastMissed time.Time
@@ -67,18 +64,18 @@ func NewTracker(from model.StreamPosition, now time.Time) *Tracker {
 	if from.Cursor == model.Live && from.Digest != 0 && !from.Dropped() {
 		from.Cursor, from.Digest = 0, 0 // imported, and connected to by a program before Version6: it may have written since
 	}
-	return &Tracker{position: from, newest: now}
+	return &Tracker{position: from, dates: dates{began: now, farthest: now, newest: now}}
 }
 
 // Knowing adds what is stored beside the position.
 func (t *Tracker) Knowing(landmarks model.Landmarks) *Tracker {
-	t.landmarks = landmarks
+	t.dates.commit, t.landmark = landmarks.Newest, landmarks.Next
 	return t
 }
 
 // Back returns a tracker that starts from an earlier position of this one.
 func (t *Tracker) Back(to model.StreamPosition, now time.Time) *Tracker {
-	return NewTracker(to, now).Knowing(t.landmarks)
+	return NewTracker(to, now).Knowing(model.Landmarks{Newest: t.dates.commit, Next: t.landmark})
 }
 
 // Position is the position after the frames seen so far.
@@ -120,7 +117,7 @@ func (t *Tracker) searches() bool { return t.position.Cursor == 0 && !t.oldest.s
 
 // awaitsLandmark reports that the cursor was set back, to just before a commit that we know.
 func (t *Tracker) awaitsLandmark() bool {
-	next := t.landmarks.Next
+	next := t.landmark
 	return next.Rev != 0 && next.Epoch == t.position.Epoch && next.Seq == t.position.Cursor+1
 }
 
@@ -193,7 +190,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 	case t.searches():
 		t.oldest, t.askOn, t.outdated = t.oldest.afterEvent(), true, time.Time{}
 		return Redial
-	case t.awaitsLandmark() && ev.Seq == t.landmarks.Next.Seq && ev.Rev != t.landmarks.Next.Rev:
+	case t.awaitsLandmark() && ev.Seq == t.landmark.Seq && ev.Rev != t.landmark.Rev:
 		t.restart()
 		return Redial
 	case ev.Seq > t.position.Cursor:
@@ -201,7 +198,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		if !t.outdated.IsZero() && t.Echoes() && ev.Seq > t.position.Cursor+1 {
 			t.position.Epoch++
 		}
-		t.moveTo(ev)
+		t.moveTo(ev, now)
 		return Take
 	case ev.Seq == t.position.Cursor:
 		return t.atCursor(ev, now)
@@ -250,7 +247,7 @@ func (t *Tracker) atCursor(ev *event.Event, now time.Time) Action {
 	switch {
 	case t.position.Digest == 0 || t.position.Digest == digest(ev):
 		t.joined, t.outdated = true, time.Time{}
-		t.date(ev)
+		t.dates.pass(ev, now)
 		return Skip
 	case t.joined:
 		return t.belowCursor(ev, now)
@@ -261,40 +258,31 @@ func (t *Tracker) atCursor(ev *event.Event, now time.Time) Action {
 
 // belowCursor passes doubtful events on, since the sequencer knows a replay.
 func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
-	switch later := ev.Time.After(t.newest); {
+	switch {
 	case !t.outdated.IsZero(): // the oldest event of a stream in which our cursor means nothing
 		t.restart()
-		t.moveTo(ev)
+		t.moveTo(ev, now)
 	case !t.joined && ev.Seq == t.dialled:
 		return Skip // some hosts start at the cursor, not after it
-	case !later:
+	case !t.dates.showNew(ev, now):
 	case !t.joined:
-		t.newest = ev.Time
+		t.dates.pass(ev, now)
 		t.restart()
 		return Redial
 	case t.fallen.IsZero():
 		t.fallen = now
 	case now.Sub(t.fallen) >= fallenFor:
 		t.position.Epoch++
-		t.moveTo(ev)
+		t.moveTo(ev, now)
 	}
 	return Take
 }
 
-func (t *Tracker) moveTo(ev *event.Event) {
+func (t *Tracker) moveTo(ev *event.Event, now time.Time) {
 	t.position.Cursor, t.position.Digest = ev.Seq, digest(ev)
 	t.joined, t.strikes, t.outdated, t.fallen, t.unwatched = true, 0, time.Time{}, time.Time{}, false
 	t.oldest = oldest{}
-	t.date(ev)
-}
-
-func (t *Tracker) date(ev *event.Event) {
-	if t.heard = true; ev.Time.After(t.newest) {
-		t.newest = ev.Time
-	}
-	if t.landmarks.Newest != 0 {
-		t.landmarks.Newest = max(t.landmarks.Newest, ev.Time.UnixMicro())
-	}
+	t.dates.pass(ev, now)
 }
 
 func (t *Tracker) restart() {

@@ -166,7 +166,7 @@ func (m *Machine) Advance(h *Row, to model.StreamPosition) {
 }
 
 func (m *Machine) NoteClaimed(h *Row, c *model.Claim) {
-	m.passEvents(h, dateOf(c))
+	m.passEvents(h, m.dateOf(c))
 	if at := (model.StreamPosition{Epoch: c.Epoch, Cursor: c.HostSeq}); at.Epoch >= h.Claimed.Epoch && !h.Claimed.Covers(at) {
 		h.Claimed, m.dirty.progress[h] = at, true
 	}

@@ -24,21 +24,23 @@ func (m *Machine) GoBackFor(h *Row, seq int64, rev tid.TID) {
 	}
 }
 
-// dateOf is zero if the claim does not tell.
-func dateOf(c *model.Claim) time.Time {
+// dateOf is zero if the claim does not tell. A date that would hide later commits, and shows none to be new, gives way to the present.
+func (m *Machine) dateOf(c *model.Claim) time.Time {
 	switch rev := max(c.Head.Rev, c.Since); {
+	case rev.Time().Sub(m.At) > verify.MaxRevAhead:
+		return m.At
 	case rev != 0 && !model.IsCounter(rev):
 		return rev.Time()
 	case c.Time != 0:
-		return time.UnixMicro(c.Time)
+		return time.UnixMicro(min(c.Time, m.At.UnixMicro()))
 	}
 	return time.Time{}
 }
 
 // passEvents notes the date of events that the cursor is to pass. With none, it is the latest that they can have.
 func (m *Machine) passEvents(h *Row, date time.Time) {
-	if latest := m.At.Add(verify.MaxRevAhead); date.IsZero() || date.After(latest) {
-		date = latest
+	if date.IsZero() {
+		date = m.At.Add(verify.MaxRevAhead)
 	}
 	if m.Reached(model.Version7) && date.UnixMicro() > h.landmarks.Newest {
 		h.landmarks.Newest, m.dirty.progress[h] = date.UnixMicro(), true
