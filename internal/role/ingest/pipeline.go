@@ -22,10 +22,11 @@ type pipeline struct {
 	hosts, sleepers sync.Map // *host and *sleeper by model.HostID
 	unreported      []*sleeper
 
-	loop    *loop
-	holding *holding.Pool
-	paces   [stream.Standings]*pace
-	readers sync.WaitGroup
+	loop       *loop
+	holding    *holding.Pool
+	paces      [stream.Standings]*pace
+	readers    sync.WaitGroup
+	standstill standstill
 	// seconds bounds the connections that are opened beside a host's own.
 	seconds *semaphore.Weighted
 	// redactions is how many had been made at its first session, or nil before that.

@@ -1,10 +1,12 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,31 +24,49 @@ const (
 	turnover = 32
 	// idleTurn is how long a host that has sent events must be quiet to give way to one that has never answered.
 	idleTurn = time.Hour
+	// If hosts have waited for busyTurn and no turn has ended, the least busy ones give way.
+	busyTurn = 3 * quietTurn
+	// So many newcomers may stand in the line of the other hosts.
+	newcomersInLine = 32
 	// newcomerPoll is how often the first host that has never answered looks for a free socket.
 	newcomerPoll = 10 * time.Millisecond
 )
 
 var errTurnOver = errors.New(model.NoSocket)
 
-// newcomers are the hosts that have never answered. They get a socket only while no other host waits for one.
+// newcomers are the hosts that have never answered. They get a socket only while no other host waits for one, or in line behind those once they have waited for a turn.
 type newcomers struct {
-	first             *semaphore.Weighted
-	waiting, dialling atomic.Int64
+	first                     *semaphore.Weighted
+	waiting, inLine, dialling atomic.Int64
 }
 
 func (n *newcomers) take(ctx context.Context, sockets *files.Slots) error {
+	if taken, err := n.poll(ctx, sockets); taken || err != nil {
+		return err
+	}
+	defer n.inLine.Add(-1)
+	return sockets.Take(ctx)
+}
+
+// poll ends with a socket, or with a place among those in line.
+func (n *newcomers) poll(ctx context.Context, sockets *files.Slots) (taken bool, _ error) {
+	began := time.Now()
 	n.waiting.Add(1)
 	defer n.waiting.Add(-1)
 	if err := n.first.Acquire(ctx, 1); err != nil {
-		return err
+		return false, err
 	}
 	defer n.first.Release(1)
 	for !sockets.TryTake() {
+		if inLine := n.inLine.Load(); time.Since(began) >= quietTurn && inLine < newcomersInLine && int64(sockets.Waiting()) > 2*inLine {
+			n.inLine.Add(1)
+			return false, nil
+		}
 		if !wait.Sleep(ctx, newcomerPoll) {
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 	}
-	return nil
+	return true, nil
 }
 
 // takeSocket calls waiting first, if it has to wait.
@@ -76,38 +96,59 @@ func (r *reader) releaseSlot() {
 	}
 }
 
+// standstill times a line for sockets in which no turn ends.
+type standstill struct {
+	sync.Mutex
+	since time.Time
+	owed  int // turns that are to end because of it
+}
+
 // endTurns disconnects the hosts that have been quiet longest, if others wait for a socket.
 // Newcomers' dials mostly fail and free their sockets again, so only a few sockets are cleared for them.
 func (s *pipeline) endTurns(now time.Time) {
+	still := &s.standstill
+	still.Lock()
+	defer still.Unlock()
 	most, forKnown := 1+s.config.Sockets.Size()/turnover, s.config.Sockets.Waiting()
 	forNewcomers := max(0, min(int(s.newcomers.waiting.Load()), most-int(s.newcomers.dialling.Load())))
 	wanted := min(forKnown+forNewcomers, most)
 	if wanted == 0 {
+		still.since, still.owed = time.Time{}, 0
 		return
 	}
-	type quietHost struct {
-		*host
-		lastEvent time.Time
+	if still.since = cmp.Or(still.since, now); now.Sub(still.since) >= busyTurn {
+		still.owed = min(forKnown+forNewcomers, (s.config.Sockets.Size()+1)/2)
 	}
-	var quiet []quietHost
-	silent := 0
+	served, silent := s.leastBusyFirst(now)
+	for i, h := range served[:min(wanted, len(served))] {
+		// One that has sent events keeps its socket while many others never have.
+		quiet := now.Sub(h.lastEvent)
+		if still.owed > 0 || h.lastEvent.IsZero() || silent < wanted && (i < forKnown && quiet > quietTurn || quiet > idleTurn) {
+			h.status.close(errTurnOver)
+			still.since, still.owed = now, max(still.owed-1, 0)
+		}
+	}
+}
+
+type servedHost struct {
+	*host
+	lastEvent time.Time
+}
+
+// leastBusyFirst returns the hosts that have had a socket for quietTurn, and counts all that have one and have sent no event.
+func (s *pipeline) leastBusyFirst(now time.Time) (served []servedHost, silent int) {
 	for h := range s.eachHost {
 		var report model.HostReport
 		h.status.change(func(r *model.HostReport) { report = *r })
 		if report.Connected && report.LastEvent.IsZero() {
 			silent++
 		}
-		if report.Connected && now.Sub(report.Since) > quietTurn && now.Sub(report.LastEvent) > quietTurn {
-			quiet = append(quiet, quietHost{h, report.LastEvent})
+		if report.Connected && now.Sub(report.Since) > quietTurn {
+			served = append(served, servedHost{h, report.LastEvent})
 		}
 	}
-	slices.SortFunc(quiet, func(a, b quietHost) int { return a.lastEvent.Compare(b.lastEvent) })
-	for i, h := range quiet[:min(wanted, len(quiet))] {
-		// One that has sent events keeps its socket while many others never have.
-		if h.lastEvent.IsZero() || silent < wanted && (i < forKnown || now.Sub(h.lastEvent) > idleTurn) {
-			h.status.close(errTurnOver)
-		}
-	}
+	slices.SortFunc(served, func(a, b servedHost) int { return a.lastEvent.Compare(b.lastEvent) })
+	return served, silent
 }
 
 func (s *status) close(why error) {
