@@ -29,7 +29,7 @@ var (
 	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	// hostHeadings are in order of preference.
 	hostHeadings = []string{"hostname", "host name", "host_name", "host", "hostnames", "hosts", "url", "pds", "endpoint"}
-	banHeadings  = []string{"banned", "blocked"}
+	banHeadings  = []string{"banned", "blocked", "is_banned", "is_blocked"}
 	banValues    = []string{"banned", "blocked", "true", "t", "yes", "y", "x", "1"}
 )
 
@@ -89,7 +89,9 @@ func readHostList(file io.Reader) ([]wire.ImportedHost, error) {
 	return list.hosts, nil
 }
 
-func isBanned(status string) bool { return strings.EqualFold(status, string(control.HostBanned)) }
+func isBanned(status string) bool {
+	return strings.EqualFold(status, string(control.HostBanned)) || strings.EqualFold(status, "blocked")
+}
 
 // readJSON takes any run of listHosts pages, lists, entries and names.
 func (l *hostList) readJSON(content []byte) error {
@@ -136,7 +138,10 @@ func (l *hostList) readText(lines []string) error {
 	titles := 0
 	for number, line := range lines {
 		cells := bareCells(line)
-		if len(cells) == 0 {
+		if layout, separator, _ := readHeading(strings.TrimLeft(line, "# ")); len(cells) == 0 && layout.ban > 0 { // a heading in a comment
+			clear(lines[:number+1])
+			return l.readTable(lines, separator, layout)
+		} else if len(cells) == 0 {
 			continue
 		}
 		if _, err := hostname.Normalize(cells[0], true); err == nil || titles == maxTitleLines {
@@ -212,9 +217,13 @@ func (l *hostList) readTable(lines []string, separator rune, layout columns) err
 		}
 		line, _ := table.FieldPos(0)
 		host := cellAt(cells, layout.host)
-		_, isHeading := findColumns([]string{host})
+		next, isHeading := findColumns(cells)
+		if _, err := hostname.Normalize(host, true); isHeading && err != nil { // tables may have been joined
+			layout = next
+			continue
+		}
 		isComment := strings.HasPrefix(strings.TrimSpace(lines[line-1]), "#") || host == "" && len(bareCells(strings.Join(cells, " "))) == 0
-		if !isHeading && !isComment {
+		if !isComment {
 			l.add(fmt.Sprint("line ", line), host, layout.banned(cells))
 		}
 	}
@@ -245,7 +254,8 @@ func findColumns(heading []string) (layout columns, found bool) {
 }
 
 func (c columns) banned(cells []string) bool {
-	return isBanned(cellAt(cells, c.status)) || slices.Contains(banValues, strings.ToLower(cellAt(cells, c.ban)))
+	return slices.ContainsFunc(cells, func(cell string) bool { return isBanned(cellAt([]string{cell}, 0)) }) ||
+		slices.Contains(banValues, strings.ToLower(cellAt(cells, c.ban)))
 }
 
 func cellAt(cells []string, column int) string {
