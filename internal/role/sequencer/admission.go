@@ -22,6 +22,8 @@ const (
 	// keptCandidates is how many wait for another try, and candidateLife for how long.
 	keptCandidates = hosts.MaxCandidates / 10
 	candidateLife  = 7 * 24 * time.Hour
+	// While candidates are few, none waits longer than promptRetry, as no offline host does. Many share one try in each admitInterval.
+	promptRetry = 45 * time.Second
 	// deadHostLife is how long a host with no account and no event may go without a connection.
 	deadHostLife = 24 * time.Hour
 )
@@ -68,6 +70,9 @@ func (a *admitter) sort(candidates []model.Host, now time.Time) (due []string, e
 	tries := make(map[string]attempt, len(candidates))
 	for i, h := range candidates {
 		try := a.tries[h.Name]
+		if over := try.wait - max(promptRetry, time.Duration(len(candidates))*admitInterval); over > 0 {
+			try.wait, try.next = try.wait-over, try.next.Add(-over)
+		}
 		switch {
 		case now.Sub(h.Added) > candidateLife, i >= keptCandidates && try.wait > 0, i >= hosts.MaxCandidates/2:
 			expired = append(expired, h)
