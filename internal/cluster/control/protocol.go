@@ -134,6 +134,8 @@ type Comparison struct {
 	Epoch uint32
 	// Partial, if it is set, is all that changes. It needs Version6.
 	Partial *bool `cbor:",omitempty"`
+	// So is Silent, which is as in model.Landmarks. It needs Version7.
+	Silent *model.StreamPosition `cbor:",omitempty"`
 }
 
 // PlanStore takes a store's news and returns what it should hold.

@@ -28,12 +28,14 @@ func (p StreamPosition) Covers(other StreamPosition) bool {
 	return other.Epoch == p.Epoch && other.Cursor <= p.Cursor
 }
 
-// Landmarks let a new reader tell a host's stream from one that has begun again, where the digest cannot. They need Version7.
+// Landmarks are what a new reader needs to know of a host's stream, beside its position. They need Version7.
 type Landmarks struct {
 	// Newest is a date, in Unix microseconds, that no commit up to the cursor exceeds; 0 if unknown.
 	Newest int64 `cbor:"1,keyasint,omitempty"`
 	// Next is the commit for which the cursor was last set back.
 	Next Landmark `cbor:"2,keyasint,omitzero"`
+	// Silent is where a reader has waited StreamPatience in vain for an event that a check expected.
+	Silent StreamPosition `cbor:"3,keyasint,omitzero"`
 }
 
 // Landmark is a commit at its place in a stream.

@@ -87,6 +87,7 @@ type place struct {
 	Home      model.HostID // 0 until the host that the directory names has spoken for it
 	Held      bool         // it turned up while Home had its limit of accounts
 	Uncounted bool         // it is gone, and left out of Home's count
+	Silent    bool         // it is among Home's Silent
 	Due       bool         // it is among Home's marks
 	Arrival   uint64       // its place in listRepos; 0 if it has none
 }

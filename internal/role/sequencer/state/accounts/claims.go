@@ -89,6 +89,7 @@ func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, h
 		m.arrivals[h.ID]++
 		m.moveHome(a, h)
 	}
+	m.admitWriter(a, h)
 	switch {
 	case a.Place.Held:
 		return m.judgeHeld(a, c)
@@ -108,7 +109,9 @@ func refusalOf(c *model.Claim, reason string) *model.Claim {
 }
 
 func (m *Machine) refuse(a open, c *model.Claim, why string) {
-	m.noteUnheard(a, m.firstRecent(c))
+	if !m.Reached(model.Version7) || !a.rebuiltSince(c) {
+		m.noteUnheard(a, m.firstRecent(c))
+	}
 	a.Seen.Refused = 0
 	m.ask(a, why)
 	a.Seen.Refused = max(c.Head.Rev, 1)

@@ -17,6 +17,7 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 		a.Seen.Refused, a.Seen.ListedAt = 0, 0
 		m.setDue(a, false)
 		m.setHeld(a, false)
+		m.setSilent(a, false)
 		if !a.Place.Uncounted {
 			m.hosts.CountAccounts(old, -1)
 		}
@@ -29,6 +30,7 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 	a.Place.Home = h.ID
 	movesIn := a.onlyListed() && a.Move.Former != 0 && !wasHeld
 	m.setHeld(a, h.Full() && !a.relayed() && !movesIn)
+	m.setSilent(a, m.Reached(model.Version7) && h.LimitsAccounts() && !a.Place.Held && a.onlyListed() && !a.relayed())
 	m.hosts.CountAccounts(h, +1)
 	m.hosts.MoveIn(h, a.did)
 	if !a.Place.Held && a.Told.Status == model.Throttled && a.onlyListed() {
@@ -67,6 +69,7 @@ func (a *account) gone() bool { return a.Place.Home != 0 && a.Seen.Status.Gone()
 
 // recount leaves an account that is gone out of its host's count, and puts it back if it returns.
 func (m *Machine) recount(a open) {
+	m.setSilent(a, a.Place.Silent && !a.relayed() && !a.gone())
 	if a.gone() == a.Place.Uncounted {
 		return
 	}
@@ -90,6 +93,28 @@ func (m *Machine) setHeld(a open, held bool) {
 		m.hosts.CountHeld(h, -1)
 		m.Write.Blind.Delete(key)
 	}
+}
+
+func (m *Machine) setSilent(a open, silent bool) {
+	if a.Place.Silent == silent {
+		return
+	}
+	if m.change(a).Place.Silent = silent; silent {
+		m.hosts.CountSilent(m.hosts.ByID(a.Place.Home), +1)
+	} else {
+		m.hosts.CountSilent(m.hosts.ByID(a.Place.Home), -1)
+	}
+}
+
+// admitWriter lets a held account in for its event, if only accounts that have never had one keep it out.
+func (m *Machine) admitWriter(a open, h *hosts.Row) {
+	if !a.Place.Held || !h.FullForSilence() {
+		return
+	}
+	if m.setHeld(a, false); a.Seen.Question != 0 { // otherwise none of its events has been dropped
+		m.letThrough(a)
+	}
+	m.tell(a)
 }
 
 // judgeHeld drops an event. A flood of them changes the row once.

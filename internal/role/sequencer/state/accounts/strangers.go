@@ -59,6 +59,11 @@ func (m *Machine) noteUnheard(a open, rev tid.TID) {
 	}
 }
 
+// rebuiltSince reports a claim from a later stream than the one in which the chain began. Such a stream may reach further back than that one did.
+func (a *account) rebuiltSince(c *model.Claim) bool {
+	return a.Seen.LastCommit.Host == c.Host && a.Seen.LastCommit.Epoch < c.Epoch
+}
+
 // beginChain reports whether a claim is the account's first, and builds on a commit that was refused.
 func (m *Machine) beginChain(a open, c *model.Claim) (broken bool) {
 	if told := &a.Told; !a.hasHead() {

@@ -65,6 +65,8 @@ type hostSettings struct {
 	Lag        time.Duration  `cbor:",omitempty"`
 	Held       int64          `cbor:",omitempty"`
 	Refused    *model.Refusal `cbor:",omitempty"`
+	// Silent counts the accounts that a sweep has let in under a limit, and that have had no event. It needs Version7.
+	Silent int64 `cbor:",omitempty"`
 	// AwaitedUntil is the log time until which its restored accounts wait for its word. It needs Version5.
 	AwaitedUntil time.Duration `cbor:",omitempty"`
 }
@@ -176,6 +178,8 @@ func (m *Machine) NoteCompared(c *control.Comparison) {
 	if h := m.ByID(c.Host); h != nil && c.Partial != nil {
 		h.Partial = *c.Partial
 		m.changeHost(h)
+	} else if h != nil && c.Silent != nil {
+		h.landmarks.Silent, m.dirty.progress[h] = *c.Silent, true
 	} else if h != nil && (c.Epoch > h.Compared || h.Swept != m.Upgraded()) {
 		h.Compared, h.Swept = max(h.Compared, c.Epoch), m.Upgraded()
 		m.changeHost(h)
@@ -203,6 +207,10 @@ func (m *Machine) CountAccounts(h *Row, delta int64) {
 func roughly(count int64) int64 { return count &^ (1<<max(bits.Len64(uint64(count))-4, 8) - 1) }
 
 func (m *Machine) CountHeld(h *Row, delta int64) { h.Held, m.dirty.settings[h] = h.Held+delta, true }
+
+func (m *Machine) CountSilent(h *Row, delta int64) {
+	h.Silent, m.dirty.settings[h] = h.Silent+delta, true
+}
 
 // Await gives a host at least so long from now to answer.
 func (m *Machine) Await(h *Row, grace time.Duration) {

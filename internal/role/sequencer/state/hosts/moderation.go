@@ -71,7 +71,9 @@ func (m *Machine) Import(list []control.ImportedHost) (added int) {
 		}
 		before := h.hostSettings
 		h.Banned = h.Banned || imported.Banned
-		h.Limits = h.Limits.Or(imported.Limits)
+		if isNew || !m.Reached(model.Version7) {
+			h.Limits = h.Limits.Or(imported.Limits)
+		}
 		if h.Banned != before.Banned || h.Limits != before.Limits {
 			m.enforceBan(h)
 		}
@@ -178,4 +180,12 @@ func (h *Row) limits() model.Limits { return h.Limits.Or(h.inherited).InForce() 
 func (h *Row) Full() bool {
 	limit := h.limits().Accounts
 	return limit != 0 && h.Accounts-h.Held >= limit
+}
+
+// LimitsAccounts reports whether the host can be Full.
+func (h *Row) LimitsAccounts() bool { return h.limits().Accounts != 0 }
+
+// FullForSilence reports a host that would have room, but for its Silent accounts.
+func (h *Row) FullForSilence() bool {
+	return h.Full() && h.Accounts-h.Held-h.Silent < h.limits().Accounts
 }
