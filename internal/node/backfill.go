@@ -1,9 +1,13 @@
 package node
 
 import (
+	"context"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/role/backfill"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/repair/entries"
 	"driftwood.example/driftwood/internal/system/memory"
 )
 
@@ -17,4 +21,13 @@ func (n *Node) newKeeper() *backfill.Keeper {
 
 func (n *Node) newBackfillServer() *backfill.Server {
 	return backfill.NewServer(n.control, n.net, assemble.New(n.control, extent.NewReader(n.net, n.control), n.archive), n.dir.Path(""), memory.Shares().Total/32, n.metrics)
+}
+
+// recall is an entries.Recall.
+func (n *Node) recall(ctx context.Context, did string, root cid.CID) (entries.Rows, bool, error) {
+	recalled, err := n.backfill.Recall(ctx, did, root)
+	if recalled == nil {
+		return nil, false, err
+	}
+	return recalled, recalled.All, nil
 }

@@ -163,10 +163,10 @@ func (n *Node) openRoles() (err error) {
 	}
 	if n.Roles.Has(model.Ingest) {
 		verifier := verify.New()
-		n.entries = entries.New(entries.Config{Self: n.self.ID, Control: n.control, Memory: min(64<<20, memory.Shares().Total/32), Log: n.Log, Metrics: n.metrics})
+		n.entries = entries.New(entries.Config{Self: n.self.ID, Control: n.control, Memory: min(64<<20, memory.Shares().Total/32), Recall: n.recall, Log: n.Log, Metrics: n.metrics})
 		n.repair = repair.New(repair.Config{
 			Dir: n.dir.Path("exports"), Control: n.control, Outbound: n.outbound, Verifier: verifier, Log: n.Log, Metrics: n.metrics,
-			SweepInterval: n.SweepInterval, Entries: n.entries,
+			SweepInterval: n.SweepInterval, Entries: n.entries, History: n.directory.History,
 			Streams: func() repair.Streams { return n.ingest },
 			Busy:    func() bool { return n.ingest.Throttle() == model.ThrottleBusy },
 		})

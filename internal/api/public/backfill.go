@@ -3,11 +3,13 @@ package public
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +35,9 @@ const (
 	downloadTime, leastRate = 30 * time.Second, 16 << 10
 	// One that has taken nothing for stallTime gives its memory to another that waits.
 	stallTime = 5 * time.Second
+	// One that has waited so long for memory goes to the disk. A backfill has many blocks, and no plan calls for a segment.
+	blockPatience, segmentPatience = 20 * time.Millisecond, 2 * stallTime
+	mostSpooled                    = 2048 * memory.MiB
 	// planMemory is about what a full page takes while it is made.
 	planMemory = 4 * memory.MiB
 )
@@ -40,12 +45,12 @@ const (
 // archive serves the kept records.
 type archive struct {
 	*backfill.Server
-	sending *places.Places // one for each byte
+	sending, spooled *places.Places // one for each byte, in memory and on the disk
 }
 
 // mountBackfill lets downloads wait for their turn however long that takes, since one client skips a block that is refused.
 func mountBackfill(mux *http.ServeMux, backend web.Backend, server *backfill.Server) {
-	a := archive{server, places.New(int(memory.Shares().Total/32), stallTime)}
+	a := archive{server, places.New(int(memory.Shares().Total/32), stallTime), places.New(int(min(memory.Shares().Total, mostSpooled)), stallTime)}
 	plans, lists, blocks, segments := newGate(min(32, memory.Shares().Total/32/planMemory), 200, 512), newGate(4, 200, 128), newGate(0, 0, 1024), newGate(0, 0, 64)
 	mux.Handle("/xrpc/"+jetstream.Namespace+"planSnapshot", AnyOrigin(http.MethodPost, plans.guard(backend, a.planSnapshot)))
 	mux.Handle("/xrpc/"+jetstream.Namespace+"getBlock", AnyOrigin(http.MethodGet, blocks.admit(backend, backend.Handle(a.getBlock))))
@@ -127,7 +132,7 @@ func (a archive) getBlock(c *web.Call) any {
 	case index >= name.Blocks():
 		return web.Errorf(http.StatusNotFound, "BlockNotFound", "the segment has %d blocks", name.Blocks())
 	}
-	return a.download(func(keep keepFunc) error {
+	return a.download(blockPatience, func(keep keepFunc) error {
 		return a.Block(c.Context(), name, index, func(frame []byte) { keep(frame, xxhash.Sum64(frame)) })
 	})
 }
@@ -137,28 +142,40 @@ func (a archive) getSegment(c *web.Call) any {
 	if name == nil {
 		return errNoSegment
 	}
-	return a.download(func(keep keepFunc) error { return a.Segment(c.Context(), name, keep) })
+	return a.download(segmentPatience, func(keep keepFunc) error { return a.Segment(c.Context(), name, keep) })
 }
 
 type keepFunc = func(data []byte, checksum uint64)
 
 // download takes the memory for sending before that for making is given back, so that no bytes wait outside both.
-func (a archive) download(produce func(keepFunc) error) http.HandlerFunc {
+func (a archive) download(patience time.Duration, produce func(keepFunc) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		endBy := func(deadline time.Time) { _ = http.NewResponseController(w).SetWriteDeadline(deadline) } // as in web.Send
-		var body *bytes.Reader
+		var body *io.SectionReader
+		var file *os.File
 		var place *places.Place
 		err := produce(func(data []byte, checksum uint64) {
-			body = bytes.NewReader(data)
+			body = io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 			w.Header().Set("ETag", fmt.Sprintf(`"%016x"`, checksum))
-			place, _ = a.sending.TakeMany(r.Context(), cap(data), func() { endBy(time.Now()) })
+			evict := func() { endBy(time.Now()) }
+			waiting, cancel := context.WithTimeout(r.Context(), patience)
+			defer cancel()
+			if place, _ = a.sending.TakeMany(waiting, cap(data), evict); place != nil || r.Context().Err() != nil {
+				return
+			}
+			if file, place = a.spool(data, evict); place != nil {
+				body = io.NewSectionReader(file, 0, body.Size())
+			} else {
+				place, _ = a.sending.TakeMany(r.Context(), cap(data), evict)
+			}
 		})
 		if place == nil {
 			web.Fail(w, refusal(cmp.Or(err, r.Context().Err())))
 			return
 		}
 		defer place.Leave()
-		endBy(time.Now().Add(downloadTime + time.Duration(body.Len()/leastRate)*time.Second))
+		defer file.Close()
+		endBy(time.Now().Add(downloadTime + time.Duration(body.Size()/leastRate)*time.Second))
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Cache-Control", "no-store") // a delete or a redaction changes it
 		http.ServeContent(w, r, "", time.Time{}, struct {
@@ -166,6 +183,24 @@ func (a archive) download(produce func(keepFunc) error) http.HandlerFunc {
 			io.Seeker
 		}{place.Reading(body), body})
 	}
+}
+
+// spool puts a download on the disk, since slow readers may hold the memory for half an hour. It gives nil if there is no room.
+func (a archive) spool(data []byte, evict func()) (*os.File, *places.Place) {
+	place := a.spooled.TryTakeMany(len(data), evict)
+	if place == nil {
+		return nil, nil
+	}
+	file, err := a.Scratch()
+	if err == nil {
+		_, err = file.Write(data)
+	}
+	if err != nil {
+		_ = file.Close() // it has no name
+		place.Leave()
+		return nil, nil
+	}
+	return file, place
 }
 
 type member struct {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -19,11 +20,20 @@ import (
 // A listed row is its record's place, the lengths of its path and its link, and those two.
 const rowHeader = 8 + 4 + 4
 
+// nowhere is the place of a record that the export lacks.
+const nowhere place = math.MaxUint64
+
+// LargeRecord is the size above which a List keeps no buffer for one, since many lists wait at once.
+const LargeRecord = 64 << 10
+
 // List reads a verified repository's records from the disk, in the order of their paths. It
 // needs no memory for the repository's size, and is not safe for concurrent use.
 type List struct {
 	Head   verify.Head
 	Commit []byte // the signed block
+	// Missing counts the records that the export lacks, which are left out, and Size is that of its blocks.
+	Missing int
+	Size    int64
 
 	data, rows *scratch
 	unread     *bufio.Reader
@@ -31,10 +41,10 @@ type List struct {
 	lent       []byte
 }
 
-// List takes over the records of a Repo that has kept them and is Proved. It leaves out any key that is
-// not a collection and a record key, for which no feed has a message. The list outlives the Repo.
+// List takes over the records of a Repo that has kept them and is Proved, or gave ErrRecordsMissing. It leaves out any key
+// that is not a collection and a record key, for which no feed has a message. The list outlives the Repo.
 func (r *Repo) List() (_ *List, err error) {
-	if !r.proved || r.kept == nil {
+	if !r.treeProved || r.kept == nil {
 		return nil, errors.New("the export is not verified, or its records were not kept")
 	} else if r.kept.failure != nil {
 		return nil, r.kept.failure
@@ -50,7 +60,7 @@ func (r *Repo) List() (_ *List, err error) {
 	if err != nil {
 		return nil, errors.Join(err, l.rows.close())
 	}
-	list := &List{Head: r.commit.Head, Commit: r.commitBlock, data: r.kept.data, rows: l.rows}
+	list := &List{Head: r.commit.Head, Commit: r.commitBlock, Missing: l.missingRecords, Size: r.kept.data.size, data: r.kept.data, rows: l.rows}
 	list.unread, r.kept = bufio.NewReader(io.NewSectionReader(l.rows, 0, l.rows.size)), nil
 	return list, nil
 }
@@ -95,8 +105,11 @@ func (l *lister) join(places *pairs, room int64) error {
 		err := places.each(partition, func(fingerprint, at uint64) { known[fingerprint] = at })
 		unread := l.wanted.each(partition, func(fingerprint, row uint64) {
 			if err = cmp.Or(err, l.step()); err == nil {
-				room -= int64(place(known[fingerprint]).length())
-				err = l.rows.overwrite(binary.LittleEndian.AppendUint64(l.row[:0], known[fingerprint]), int64(row))
+				at, found := known[fingerprint]
+				if room -= int64(place(at).length()); !found {
+					at, l.missingRecords = uint64(nowhere), l.missingRecords+1
+				}
+				err = l.rows.overwrite(binary.LittleEndian.AppendUint64(l.row[:0], at), int64(row))
 			}
 		})
 		if room < 0 {
@@ -112,21 +125,36 @@ func (l *lister) join(places *pairs, room int64) error {
 // Next returns the next record, or io.EOF.
 func (l *List) Next() (event.Row, error) {
 	path, link, record, err := l.Lend()
-	return event.Row{Path: string(path), Link: bytes.Clone(link), Record: bytes.Clone(record)}, err
+	if len(record) <= LargeRecord {
+		record = bytes.Clone(record)
+	}
+	return event.Row{Path: string(path), Link: bytes.Clone(link), Record: record}, err
+}
+
+// NextIsLarge reports whether the next record may be a LargeRecord.
+func (l *List) NextIsLarge() bool {
+	header, err := l.unread.Peek(rowHeader)
+	return err == nil && place(binary.LittleEndian.Uint64(header)).length() > LargeRecord
 }
 
 // Lend is Next, with bytes that are valid until the next call.
 func (l *List) Lend() (path []byte, link cid.Link, record []byte, err error) {
-	header := l.header[:]
-	if _, err := io.ReadFull(l.unread, header); err != nil {
-		return nil, nil, nil, err
+	header, at, pathSize, namesSize := l.header[:], nowhere, 0, 0
+	for at == nowhere && err == nil {
+		if _, err := io.ReadFull(l.unread, header); err != nil {
+			return nil, nil, nil, err
+		}
+		at, pathSize = place(binary.LittleEndian.Uint64(header)), int(binary.LittleEndian.Uint32(header[8:]))
+		if namesSize = pathSize + int(binary.LittleEndian.Uint32(header[12:])); at == nowhere {
+			_, err = l.unread.Discard(namesSize)
+		}
 	}
-	at, pathSize := place(binary.LittleEndian.Uint64(header)), binary.LittleEndian.Uint32(header[8:])
-	namesSize := int(pathSize + binary.LittleEndian.Uint32(header[12:]))
-	l.lent = slices.Grow(l.lent[:0], namesSize+at.length())[:namesSize+at.length()]
-	path, link, record = l.lent[:pathSize], l.lent[pathSize:namesSize], l.lent[namesSize:]
-	if _, err = io.ReadFull(l.unread, l.lent[:namesSize]); err == nil {
-		err = l.data.read(record, at.offset())
+	if err == nil {
+		row := l.buffer(namesSize, at.length())
+		path, link, record = row[:pathSize], row[pathSize:namesSize], row[namesSize:]
+		if _, err = io.ReadFull(l.unread, row[:namesSize]); err == nil {
+			err = l.data.read(record, at.offset())
+		}
 	}
 	if err != nil {
 		return nil, nil, nil, fmt.Errorf("reading a kept record: %s", err.Error()) // not wrapped, since it is no end
@@ -135,6 +163,14 @@ func (l *List) Lend() (path []byte, link cid.Link, record []byte, err error) {
 		return nil, nil, nil, fmt.Errorf("the kept record of %q is damaged", path)
 	}
 	return path, link, record, nil
+}
+
+func (l *List) buffer(names, record int) []byte {
+	if record > LargeRecord {
+		return make([]byte, names+record)
+	}
+	l.lent = slices.Grow(l.lent[:0], names+record)[:names+record]
+	return l.lent
 }
 
 // Close frees the list's disk space.

@@ -28,6 +28,8 @@ import (
 var (
 	// ErrIncomplete means that blocks are missing. Add another reply and try again.
 	ErrIncomplete = errors.New("the export is incomplete")
+	// ErrRecordsMissing is the ErrIncomplete of an export that has its whole tree.
+	ErrRecordsMissing = fmt.Errorf("%w, though it has its tree", ErrIncomplete)
 	// ErrTooLarge means that the replies hold more than the limits allow.
 	ErrTooLarge = errors.New("the export is too large")
 )
@@ -63,6 +65,7 @@ type Repo struct {
 	commit      verify.Commit
 	commitBlock []byte
 	proved      bool
+	treeProved  bool // it lacks only records, if anything
 }
 
 // Create returns an empty Repo that keeps its files in dir, which may be
@@ -105,7 +108,7 @@ func (r *Repo) Add(in io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("reading the export's header: %w", err)
 	}
-	if r.proved = false; r.kept != nil {
+	if r.proved, r.treeProved = false, false; r.kept != nil {
 		reader.Unheld = r.kept
 		r.kept.start = r.kept.data.size // an earlier reply may have ended within a block
 	}
@@ -184,14 +187,20 @@ func (r *Repo) Verify(did string, key sig.Key, verifier *verify.Verifier, now ti
 	if r.commitBlock == nil {
 		return verify.Head{}, nil, fmt.Errorf("%w: it has no commit", ErrIncomplete)
 	}
-	if err := verifier.Commit(&r.commit, did, key, now); err != nil && r.commit.Head.Commit != r.Trusted {
+	if err := r.CheckCommit(did, key, verifier, now); err != nil && r.commit.Head.Commit != r.Trusted {
 		return verify.Head{}, nil, err
 	}
-	if err := r.prove(r.commit.Head.Root); err != nil {
+	err := r.prove(r.commit.Head.Root)
+	if r.treeProved = err == nil || errors.Is(err, ErrRecordsMissing); err != nil {
 		return verify.Head{}, nil, err
 	}
 	r.proved = true
 	return r.commit.Head, r.commitBlock, nil
+}
+
+// CheckCommit is the part of Verify that concerns Head alone.
+func (r *Repo) CheckCommit(did string, key sig.Key, verifier *verify.Verifier, now time.Time) error {
+	return verifier.Commit(&r.commit, did, key, now)
 }
 
 // Proved reports whether Verify has succeeded since the last Add.

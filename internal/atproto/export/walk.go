@@ -25,7 +25,11 @@ func (r *Repo) prove(root cid.CID) error {
 		return err
 	}
 	if w.missingNodes+w.missingRecords > 0 {
-		return fmt.Errorf("%w: %d tree nodes and %d records are missing", ErrIncomplete, w.missingNodes, w.missingRecords)
+		kind := ErrIncomplete
+		if w.missingNodes == 0 {
+			kind = ErrRecordsMissing
+		}
+		return fmt.Errorf("%w: %d tree nodes and %d records are missing", kind, w.missingNodes, w.missingRecords)
 	}
 	return nil
 }

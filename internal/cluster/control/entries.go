@@ -36,4 +36,8 @@ type Debtor struct {
 	DID string
 	model.Debtor
 	Identity model.Identity
+	// Rewound says that its host has gone back, and Unsettled that a check or a #sync may yet show other records than the feed has.
+	Rewound, Unsettled bool `cbor:",omitempty"`
+	// Kept says that the relay keeps records.
+	Kept bool `cbor:",omitempty"`
 }

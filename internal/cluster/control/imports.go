@@ -14,11 +14,16 @@ var FetchImport = rpc.Stream[ImportRequest, ImportPart]{Name: "repair.FetchImpor
 // ErrHostFailed means that the host was asked.
 var ErrHostFailed = rpc.NewError("the host gave no sound export")
 
+// ErrHostPaused means that the host has asked for a pause.
+var ErrHostPaused = rpc.NewError("the host has asked for a pause")
+
 // ImportRequest names the records.
 type ImportRequest struct {
 	Host     model.HostID
 	DID      string
 	Patterns model.Patterns
+	// Pulls says that the caller sends another message when it wants what follows a part that Waits.
+	Pulls bool `cbor:",omitempty"`
 }
 
 // ImportPart has some records of the head at Rev.
@@ -26,6 +31,11 @@ type ImportPart struct {
 	Rev     tid.TID
 	Records ImportedRecords
 	Last    bool
+	// Waits is set on the first part alone. It has no large record, so an import that is not being read holds none in memory.
+	Waits bool `cbor:",omitempty"`
+	// Ahead is the export's head, if that was not the account's, and Exported is its size. Only the first part has them.
+	Ahead    model.Head `cbor:",omitzero"`
+	Exported int64      `cbor:",omitempty"`
 }
 
 // ImportedRecords are paths and records, each pair behind its two lengths. A record is empty if its CID is not the usual one for it.

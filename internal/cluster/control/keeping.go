@@ -83,6 +83,8 @@ type KeptDraft struct {
 	Follows bool `cbor:",omitempty"`
 	// Along are the earlier drafts of the same change, whose time begins anew.
 	Along []model.ExtentID
+	// Avoid are the stores that its writer has lately failed to reach. The leader takes it out.
+	Avoid []model.NodeID `cbor:",omitempty"`
 }
 
 // KeptChange adds sealed drafts to the kept records.
@@ -124,6 +126,14 @@ type Imported struct {
 	// An account is pending from when it is Begun until it is Ended.
 	Begun, Ended []string
 	Done         bool
+	// Ahead are the exports that were not of their accounts' heads. It needs Version7.
+	Ahead []ImportedHead `cbor:",omitempty"`
+}
+
+// ImportedHead is that of an account's export.
+type ImportedHead struct {
+	DID  string
+	Head model.Head
 }
 
 // ImportPage has active accounts.
@@ -134,6 +144,8 @@ type ImportPage struct {
 	CaughtUp, Final bool
 	// Redactions is how many had been made before the accounts were read.
 	Redactions uint64
+	// Free is the stores' room for one copy.
+	Free int64 `cbor:",omitempty"`
 }
 
 // HostedDID is an account and the name of its host.

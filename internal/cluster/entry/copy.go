@@ -39,7 +39,7 @@ const (
 	AwaitFeed
 	// Refetch needs a new copy: the entry is void, or the feed has commits that this one lacks.
 	Refetch
-	// Done means that nothing is owed.
+	// Done means that the entry has ended, or nothing is owed.
 	Done
 )
 
@@ -58,6 +58,9 @@ type Copy struct {
 	next  uint32 // the index of the next piece
 
 	tip      model.Head // zero before Begin
+	of       model.Head // of the rows, if that is not the tip
+	patch    model.Patch
+	ending   bool // the last piece has been cut
 	signed   []byte
 	unlinked []Commit // by rev
 	opening  bool     // the sync is on its way, so it is not known on which side of it a commit falls
@@ -88,6 +91,9 @@ func (c *Copy) Begin(head model.Head, signed []byte) {
 	c.link()
 }
 
+// StandIn comes before Begin, for rows that are no whole export, or are of a head that the feed cannot reach. No commit amends the latter.
+func (c *Copy) StandIn(patch model.Patch, of model.Head) { c.patch, c.of = patch, of }
+
 // Pass takes a commit, which may be a replay, or come before the one that it follows.
 func (c *Copy) Pass(commit Commit) {
 	i, _ := slices.BinarySearchFunc(c.unlinked, commit.Head.Rev, func(known Commit, rev tid.TID) int { return cmp.Compare(known.Head.Rev, rev) })
@@ -96,7 +102,7 @@ func (c *Copy) Pass(commit Commit) {
 }
 
 func (c *Copy) link() {
-	for len(c.unlinked) > 0 && c.tip.Rev != 0 && !c.opening {
+	for len(c.unlinked) > 0 && c.tip.Rev != 0 && !c.opening && c.of.Rev == 0 {
 		commit := c.unlinked[0]
 		if commit.Head.Rev > c.tip.Rev {
 			if commit.PrevData != c.tip.Root {
@@ -118,7 +124,7 @@ func (c *Copy) amend(change event.Change) {
 		return
 	}
 	var row event.Row
-	if !opened && change.Link != nil {
+	if !opened && change.Link != nil && !c.patch.IsKept() {
 		row = change.Row
 	}
 	if !known {
@@ -155,8 +161,9 @@ func (c *Copy) Supply(rows []event.Row, exhausted bool) {
 
 // Cut returns the next piece: what the sequencer is asked, and what is stored.
 func (c *Copy) Cut() (*model.Piece, *event.Piece) {
-	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: c.tip.Rev}
+	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: cmp.Or(c.of.Rev, c.tip.Rev)}
 	switch {
+	case c.next == 0 && c.patch.IsKept():
 	case c.next == 0:
 		c.opening, stored.Part, stored.Commit = true, event.Opening, c.signed
 	case len(c.unsent) > 0:
@@ -171,7 +178,8 @@ func (c *Copy) Cut() (*model.Piece, *event.Piece) {
 			stored.Part = event.LastRows
 		}
 	}
-	return &model.Piece{DID: c.did, Entry: c.entry, Index: c.next, Basis: c.tip, Rows: uint8(len(stored.Rows)), Last: stored.Part == event.LastRows}, stored
+	c.ending = stored.Part == event.LastRows
+	return &model.Piece{DID: c.did, Entry: c.entry, Index: c.next, Basis: c.tip, Rows: uint8(len(stored.Rows)), Last: c.ending, Of: c.of, Patch: c.patch}, stored
 }
 
 // Settle takes the account as it stood once the sequencer had judged the last piece, or at any later moment.
@@ -183,7 +191,7 @@ func (c *Copy) Settle(now model.Debtor) Step {
 	c.opening = false
 	c.link()
 	switch {
-	case !now.Owed():
+	case !now.Owed(), taken && c.ending:
 		return Done
 	case taken:
 		return GoOn

@@ -38,31 +38,36 @@ type Told struct {
 	Lacking           bool
 	Was, Head         model.Head
 	WasActive, Active bool
+	// Intact says that the kept records are still the account's, whether or not they are hidden. It is set from Version7 on.
+	Intact bool
 }
 
 // Hear takes an event. A new cause voids the entry under way.
 func (d *Debt) Hear(t Told, now time.Duration) {
 	breaks := t.Sync && (t.Lacking || t.Was.Root != t.Head.Root || d.Owed())
+	owed := model.Debt{Cause: t.Seq, Returned: t.Intact && (d.Returned || !t.WasActive)}
 	switch {
 	case !t.Active: // its return calls for all of them again
 		*d = Debt{}
 	case t.WasActive && !breaks:
 	case d.Owed():
-		*d = Debt{Debt: model.Debt{Cause: t.Seq}, Moved: d.Moved}
+		*d = Debt{Debt: owed, Moved: d.Moved}
 	default:
-		*d = Debt{Debt: model.Debt{Cause: t.Seq}, Moved: now}
+		*d = Debt{Debt: owed, Moved: now}
 	}
 }
 
 // Take reports whether a piece gets the next seq, given the account's head in the feed. A piece that comes twice gets one.
 func (d *Debt) Take(p *model.Piece, head model.Head, now time.Duration) bool {
 	opens, continues := p.Index == 0 && p.Entry != d.Entry, p.Entry == d.Entry && p.Index == d.Next
-	if !d.Owed() || !sameTree(p.Basis, head) || !opens && !continues {
+	if !d.Owed() || !sameTree(p.Basis, head) || !opens && !continues || p.Patch.IsKept() && !d.Returned {
 		return false
 	}
 	d.Entry, d.Next, d.Moved, d.Noticed = p.Entry, p.Index+1, now, false
-	if p.Last {
+	if p.Last && (p.Patch == 0 || p.Patch == model.AllKept) {
 		*d = Debt{}
+	} else if p.Last {
+		d.Patched = p.Patch
 	}
 	return true
 }

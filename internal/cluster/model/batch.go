@@ -46,6 +46,8 @@ type Batch struct {
 	Repeated []int `cbor:",omitempty"`
 	// Former lists the refusals of commits whose host the account's audit log names. The leader sets it, from Version6 on.
 	Former []int `cbor:",omitempty"`
+	// Incomplete lists the claims of commits that lack a record, which their host did not give. It needs Version7.
+	Incomplete []int `cbor:",omitempty"`
 	// Ops counts the ops of each claim's event. It is empty in Version1.
 	Ops []byte `cbor:",omitempty"`
 	// Piece is set, from Version6 on, if the payload is one piece of a repository entry. There are then no claims.

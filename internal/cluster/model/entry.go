@@ -27,7 +27,26 @@ type Piece struct {
 	Basis Head
 	Rows  uint8 `cbor:",omitempty"`
 	Last  bool  `cbor:",omitempty"`
+	// Of is set if the rows are of another head, which the host names and the feed cannot reach. It needs Version7.
+	Of Head `cbor:",omitzero"`
+	// Patch is set if the entry is no whole export. It needs Version7.
+	Patch Patch `cbor:",omitempty"`
 }
+
+// Patch is what consumers get while the host gives no whole export. A higher one may follow a lower.
+type Patch uint8
+
+const (
+	// SomeKept are the records that the relay kept before the account became inactive. No sync opens them, since they only add.
+	SomeKept Patch = iota + 1
+	// AllKept are the same, if they make up the head's tree. No other patch ends a debt.
+	AllKept
+	// SomeExported are those of an export that has its whole tree, but not every record.
+	SomeExported
+)
+
+// IsKept reports whether the records are the relay's own.
+func (p Patch) IsKept() bool { return p == SomeKept || p == AllKept }
 
 // HasPiece reports whether the batch is one.
 func (b *Batch) HasPiece() bool { return b.Piece.Entry != 0 }
@@ -39,6 +58,12 @@ type Debt struct {
 	// Entry is the one under way, or 0, and Next is the index of its next piece.
 	Entry uint64
 	Next  uint32
+	// Returned says that the account has become active again, and that no change of its tree has been missed since. The rest need Version7.
+	Returned bool `cbor:",omitempty"`
+	// Patched is the last that consumers have had for this cause.
+	Patched Patch `cbor:",omitempty"`
+	// Headless says that the only cause is that no head is known, without which kept records have nothing of the account.
+	Headless bool `cbor:",omitempty"`
 }
 
 // Owed is false for the zero Debt.

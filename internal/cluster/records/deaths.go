@@ -80,6 +80,9 @@ type DeathSearch struct {
 	account sorted.Item
 	mortal  bool // the account has any death
 	entry   model.SeqRange
+
+	// Pauses are the seqs within which it ends no record that an account became inactive.
+	Pauses model.SeqRange
 }
 
 // Search returns one that is good until deaths are added.
@@ -108,10 +111,14 @@ func (s *DeathSearch) next(subject sorted.Item, how uint64, after int64) int64 {
 }
 
 func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
-	ends := func(subject sorted.Item) bool {
-		return s.next(subject, withdrawn, after) < math.MaxInt64 || s.next(subject, replaced, after) <= asOf
+	ends := func(subject sorted.Item, spared model.SeqRange) bool {
+		next := s.next(subject, withdrawn, after)
+		if next > spared.After && next <= spared.Last {
+			next = s.next(subject, withdrawn, spared.Last)
+		}
+		return next < math.MaxInt64 || s.next(subject, replaced, after) <= asOf
 	}
-	return s.open(r.DID) && (ends(s.account) || ends(s.deaths.path(s.account, r)))
+	return s.open(r.DID) && (ends(s.account, s.Pauses) || ends(s.deaths.path(s.account, r), model.SeqRange{}))
 }
 
 // Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.

@@ -70,6 +70,8 @@ type Name struct {
 	Cuts []int64
 	// Joins adds the dead creates and the stubs of the accounts that are still in their collections. No client can ask for them.
 	Joins bool `cbor:"-"`
+	// Pauses is that of a DeathSearch. No client can ask for it either.
+	Pauses model.SeqRange `cbor:"-"`
 }
 
 const namePrefix, nameSuffix = "v1-", ".jss"

@@ -86,19 +86,6 @@ func (c *Client) LatestCommit(ctx context.Context, host, did string) (tid.TID, c
 	return rev, commit, nil
 }
 
-// Collections returns those in which an account has records.
-func (c *Client) Collections(ctx context.Context, host, did string) ([]string, error) {
-	var answer struct {
-		DID         string
-		Collections []string
-	}
-	err := c.query(ctx, host, "repo.describeRepo", url.Values{"repo": {did}}, maxAnswer, &answer)
-	if err == nil && (answer.DID != did || answer.Collections == nil) {
-		err = errors.New("describeRepo: the answer does not list the account's collections")
-	}
-	return answer.Collections, err
-}
-
 // ListRepos returns a page of a host's accounts, and the next cursor or "".
 func (c *Client) ListRepos(ctx context.Context, host, cursor string) ([]Repo, string, error) {
 	var answer struct {

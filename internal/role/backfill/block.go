@@ -126,7 +126,7 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 		}
 	}
 	if err == nil {
-		rows, err = s.dropDead(ctx, rows, deaths, sieve, name.Joins)
+		rows, err = s.dropDead(ctx, rows, deaths, sieve, name)
 	}
 	if err != nil {
 		return err

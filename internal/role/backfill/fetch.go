@@ -8,12 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -21,16 +22,15 @@ const (
 	hostFetches = 3
 	// arrivalBytes is what a fetch holds until its rows are taken.
 	arrivalBytes = 128 << 10
-	// An account is left to the log once its host has failed hostTries times, no node has asked that for readerTime, or it has taken fetchTime.
-	hostTries, readerTime, fetchTime = 3, 30 * time.Second, 15 * time.Minute
-	// So is a host's whole line, once it is fetchTime behind one account in each accountTime. After
-	// hostFailures in a row, each failure takes as many accounts with it as have failed.
-	accountTime, hostFailures = 2 * time.Second, 8
+	// An account is left to the log once its host has failed hostTries times, or a fetch has taken fetchTime.
+	hostTries, fetchTime = 3, 15 * time.Minute
+	// So is a host's whole line, once it has given nothing for linePatience, or is fetchTime behind one account in each accountTime.
+	linePatience, accountTime = 30 * time.Second, 2 * time.Second
 )
 
 // arrival is an account whose export has been verified, or that has failed.
 type arrival struct {
-	did        string
+	did, host  string
 	redactions uint64
 	part       *control.ImportPart // the first, or nil
 	rest       *rpc.Pipe[control.ImportRequest, control.ImportPart]
@@ -48,13 +48,23 @@ type fetcher struct {
 
 	mu    sync.Mutex
 	lines map[string]*line
+	moved time.Time // when any last gave an export
 }
 
 type line struct {
-	host              string
-	waiting           []string
-	running, failures int
-	behind            time.Duration
+	host    string
+	waiting []wanted
+	running int
+	behind  time.Duration
+	// credit is how long it may yet fail. Each export earns some, so that a large host may pause.
+	credit time.Duration
+}
+
+// wanted is an account in a line. One that has failed goes to the end, so that no other waits through its pause.
+type wanted struct {
+	did      string
+	failures int
+	retry    time.Time
 }
 
 func (k *Keeper) newFetcher(patterns model.Patterns) *fetcher {
@@ -67,71 +77,64 @@ func (f *fetcher) add(ctx context.Context, account control.HostedDID) {
 	defer f.mu.Unlock()
 	l := f.lines[account.Host]
 	if l == nil {
-		l = &line{host: account.Host}
+		l = &line{host: account.Host, credit: linePatience}
 		f.lines[l.host] = l
 	}
-	if l.waiting = append(l.waiting, account.DID); l.running < hostFetches {
+	if l.waiting = append(l.waiting, wanted{did: account.DID}); l.running < hostFetches {
 		l.running++
 		f.tasks.Go(func() { f.serve(ctx, l) })
 	}
 }
 
 func (f *fetcher) serve(ctx context.Context, l *line) {
-	for did, more := f.next(l); more && ctx.Err() == nil; did, more = f.next(l) {
-		fetched, took := f.fetch(ctx, did)
-		for _, did := range f.note(l, fetched, took) {
-			wait.Send(ctx, f.arrived, &arrival{did: did, taken: make(chan struct{})})
+	var pause time.Duration
+	for w, more := f.next(l); more && wait.Sleep(ctx, max(pause, time.Until(w.retry))); w, more = f.next(l) {
+		took, err := f.try(ctx, &arrival{did: w.did, host: l.host, redactions: f.redactionsMade.Load(), taken: make(chan struct{})})
+		for _, left := range f.note(l, w, pause+took, err) {
+			f.Log.Debug("an account was not imported", "did", left.did, "error", err)
+			wait.Send(ctx, f.arrived, &arrival{did: left.did, taken: make(chan struct{})})
+		}
+		if pause = failurePauses.Next(pause); err == nil || errors.Is(err, control.ErrHostFailed) {
+			pause = 0
 		}
 	}
 }
 
-func (f *fetcher) next(l *line) (did string, more bool) {
+func (f *fetcher) next(l *line) (w wanted, more bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if more = len(l.waiting) > 0; more {
-		did, l.waiting = l.waiting[0], l.waiting[1:]
+		w, l.waiting = l.waiting[0], l.waiting[1:]
 	} else if l.running--; l.running == 0 {
 		delete(f.lines, l.host)
 	}
-	return did, more
+	return w, more
 }
 
-// note returns the accounts that are given up.
-func (f *fetcher) note(l *line, fetched bool, took time.Duration) (left []string) {
+// note takes the outcome of a try, and returns the accounts that are given up. A host that asks for a pause gets it while any other is read.
+func (f *fetcher) note(l *line, w wanted, took time.Duration, err error) (left []wanted) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	count := 0
-	switch l.behind, l.failures = max(0, l.behind+took/hostFetches-accountTime), l.failures+1; {
-	case l.behind > fetchTime:
-		count = len(l.waiting)
-	case fetched:
-		l.failures = 0
-	case l.failures >= hostFailures:
-		count = min(l.failures, len(l.waiting))
+	now := time.Now()
+	if errors.Is(err, control.ErrHostFailed) {
+		w.failures++
+		w.retry = now.Add(idlePause << w.failures)
 	}
-	left, l.waiting, l.failures = l.waiting[:count], l.waiting[count:], l.failures+count
+	switch l.behind = max(0, l.behind+took/hostFetches-accountTime); {
+	case err == nil:
+		l.credit, f.moved = min(max(l.credit+accountTime, linePatience), fetchTime), now
+	case w.failures == hostTries || took >= fetchTime:
+		l.credit, left = l.credit-took/time.Duration(l.running), []wanted{w}
+	default:
+		l.credit, l.waiting = l.credit-took/time.Duration(l.running), append(l.waiting, w)
+	}
+	if l.behind > fetchTime || l.credit <= 0 && (!errors.Is(err, control.ErrHostPaused) || now.Sub(f.moved) > linePatience) {
+		left, l.waiting = append(left, l.waiting...), nil
+	}
 	return left
 }
 
-// fetch returns once the arrival has been taken. It holds no room during a pause.
-func (f *fetcher) fetch(ctx context.Context, did string) (fetched bool, took time.Duration) {
-	a := &arrival{did: did, redactions: f.redactionsMade.Load(), taken: make(chan struct{})}
-	failures, unasked := 0, time.Duration(0)
-	for pause := time.Duration(0); failures < hostTries && unasked < readerTime && took < fetchTime && wait.Sleep(ctx, pause); pause = failurePauses.Next(max(pause, idlePause)) {
-		spent, err := f.try(ctx, a)
-		if took += pause + spent; err == nil {
-			return true, took
-		} else if errors.Is(err, control.ErrHostFailed) {
-			failures++
-		} else {
-			unasked += pause
-		}
-		f.Log.Debug("an account was not imported", "did", did, "error", err)
-	}
-	wait.Send(ctx, f.arrived, a)
-	return false, took
-}
-
+// try returns once the arrival has been taken.
 func (f *fetcher) try(ctx context.Context, a *arrival) (took time.Duration, err error) {
 	if err := f.room.Acquire(ctx, 1); err != nil {
 		return 0, err
@@ -160,7 +163,7 @@ func (k *Keeper) ask(ctx context.Context, a *arrival, patterns model.Patterns) e
 	ctx, cancel := context.WithCancel(ctx)
 	go k.cancelWhenDown(ctx, node.ID, cancel)
 	if a.rest, err = control.FetchImport.Open(ctx, k.Net, node.Addr); err == nil {
-		err = a.rest.Send(&control.ImportRequest{Host: reader.Host, DID: a.did, Patterns: patterns})
+		err = a.rest.Send(&control.ImportRequest{Host: reader.Host, DID: a.did, Patterns: patterns, Pulls: true})
 	}
 	if err == nil {
 		a.part, err = a.rest.Recv()
@@ -185,6 +188,8 @@ func (a *arrival) each(micros int64, visit func(*jetstream.Row) bool) (whole boo
 		}
 		if part.Last {
 			return true
+		} else if part.Waits && a.rest.Send(&control.ImportRequest{}) != nil {
+			return false
 		}
 	}
 	return false

@@ -118,6 +118,9 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	if err != nil || piece.Part == event.Owing {
 		return 0, err
 	}
+	if piece.Outdates {
+		l.AddDeath(&jetstream.Row{Seq: ev.Wall, Kind: jetstream.SyncRow, DID: []byte(piece.DID)})
+	}
 	l.notePiece(piece, ev.Wall)
 	l.frame = piece.AppendFrame(l.frame[:0], ev.Seq, time.UnixMicro(ev.Wall))
 	return l.event.Load(l.frame, nil, ev.Seq)

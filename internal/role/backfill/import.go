@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -24,6 +25,9 @@ const (
 	copiedFiles = 12
 	// stepTime is the most work that a restart repeats.
 	stepTime = 2 * time.Second
+	// A host is charged for what an account's records take beyond the size of its export, or beyond usualExport.
+	// It may take one part in hostPart of the free room so. Accounts beyond that are left to the log, which makes a host wait.
+	usualExport, hostPart = 32 << 20, 5
 )
 
 // importer fetches each account once. The log has all that follows a head from before the import
@@ -32,9 +36,11 @@ type importer struct {
 	*fetcher
 	scope    model.Scope // any that is being imported; they differ only in their patterns
 	pending  map[string]bool
-	touched  map[string]bool // begun or ended in this step
-	final    bool            // no more pages are needed
-	nextPage time.Time       // at the earliest
+	touched  map[string]bool  // begun or ended in this step
+	final    bool             // no more pages are needed
+	nextPage time.Time        // at the earliest
+	free     int64            // the stores' room, as last heard; 0 if it is not known
+	charged  map[string]int64 // by host
 
 	step   control.Imported
 	change control.KeptChange
@@ -52,7 +58,7 @@ func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more b
 	if len(patterns) == 0 {
 		return false, nil
 	}
-	im := &importer{fetcher: k.newFetcher(patterns), pending: map[string]bool{}, touched: map[string]bool{}, rows: new(records.Builder), redactions: math.MaxUint64}
+	im := &importer{fetcher: k.newFetcher(patterns), pending: map[string]bool{}, touched: map[string]bool{}, charged: map[string]int64{}, rows: new(records.Builder), redactions: math.MaxUint64}
 	im.scope, im.change.Epoch = *state.Scope(im.patterns[0]), state.Epoch
 	im.step = control.Imported{ImportProgress: state.Import, Last: state.Imported}
 	im.saves, im.commits, im.files.Epoch = make(stage, 2), make(stage, 2*copiedFiles), state.Epoch
@@ -125,6 +131,7 @@ func (im *importer) resume(ctx context.Context) error {
 
 func (im *importer) begin(ctx context.Context, page *control.ImportPage) {
 	im.redactionsMade.Store(page.Redactions)
+	im.free = page.Free
 	for _, account := range page.Accounts {
 		if !im.pending[account.DID] {
 			im.pending[account.DID], im.touched[account.DID] = true, true
@@ -138,16 +145,25 @@ func (im *importer) take(ctx context.Context, a *arrival) {
 	defer close(a.taken)
 	delete(im.pending, a.did)
 	im.touched[a.did] = true
+	var uncharged int64
 	if im.step.Accounts++; a.part != nil {
-		im.redactions = min(im.redactions, a.redactions)
+		im.redactions, uncharged = min(im.redactions, a.redactions), min(cmp.Or(a.part.Exported, usualExport), usualExport)
 	}
-	if !a.each(im.Control.Now().UnixMicro(), func(r *jetstream.Row) bool {
+	whole := a.each(im.Control.Now().UnixMicro(), func(r *jetstream.Row) bool {
+		if uncharged -= int64(len(r.Payload)); uncharged < 0 && im.free > 0 {
+			if im.charged[a.host] += int64(len(r.Payload)); im.charged[a.host] > im.free/hostPart {
+				return false
+			}
+		}
 		if im.change.Unfit += addIfFit(im.rows, r); im.rows.Full(im.FileBytes) {
 			im.endFile(ctx)
 		}
 		return true
-	}) {
+	})
+	if !whole {
 		im.change.Owed = append(im.change.Owed, a.did)
+	} else if a.part.Ahead.Rev != 0 && im.Control.View().Reached(model.Version7) {
+		im.step.Ahead = append(im.step.Ahead, control.ImportedHead{DID: a.did, Head: a.part.Ahead})
 	}
 }
 
@@ -179,7 +195,7 @@ func (im *importer) endStep(ctx context.Context) {
 	im.endFile(ctx)
 	im.step.Step, im.step.Done = im.step.Step+1, im.done()
 	step := im.change
-	step.Imported = new(im.step)
+	step.Imported, im.step.Ahead = new(im.step), nil
 	for _, did := range slices.Sorted(maps.Keys(im.touched)) {
 		if im.pending[did] {
 			step.Imported.Begun = append(step.Imported.Begun, did)

@@ -44,8 +44,9 @@ type Keeper struct {
 	Server *Server
 
 	*library
-	metrics *metrics
-	doubted sync.Map // the ids of the files in which a reader has met damage
+	metrics   *metrics
+	unreached sync.Map // by store: when a file last failed to get there
+	doubted   sync.Map // the ids of the files in which a reader has met damage
 }
 
 // job does one step, and reports whether the next is due at once.

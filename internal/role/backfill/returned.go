@@ -23,14 +23,14 @@ type entryPart struct {
 }
 
 // dropDead also leaves out the records of accounts that were synced after the tip, unless the sync has brought their paths back.
-func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, sieve records.Sieve, joins bool) ([]jetstream.Row, error) {
+func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, sieve records.Sieve, name *records.Name) ([]jetstream.Row, error) {
 	synced := map[entryPart][]*jetstream.Row{}
 	for some := range slices.Chunk(rows, searchedRows) {
 		if err := d.search(ctx, func(search *records.DeathSearch) {
-			sieve.Deaths = search
+			sieve.Deaths, search.Pauses = search, name.Pauses
 			for i := range some {
 				r := &some[i]
-				if joins {
+				if name.Joins {
 					if _, stayed := sieve.Stub(r); stayed {
 						continue
 					}

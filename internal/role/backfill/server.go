@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -47,6 +48,7 @@ type Server struct {
 	memory    *semaphore.Weighted
 	maxMemory int64
 	joining   *semaphore.Weighted
+	recalling *semaphore.Weighted
 	sent      prometheus.Counter
 	listings  *listings
 
@@ -61,7 +63,7 @@ type Server struct {
 // NewServer returns one whose blocks take about so much memory while they are made. Deaths beyond as much again go to a folder.
 func NewServer(leader *control.Client, net *rpc.Network, files Files, dir string, memory int64, metrics prometheus.Registerer) *Server {
 	s := &Server{library: newLibrary(leader, net, files, memory/4), memory: semaphore.NewWeighted(memory), maxMemory: memory, extending: semaphore.NewWeighted(1), dir: dir, seed: maphash.MakeSeed()}
-	s.joining, s.listings = semaphore.NewWeighted(1), newListings(memory)
+	s.joining, s.recalling, s.listings = semaphore.NewWeighted(1), semaphore.NewWeighted(1), newListings(memory)
 	s.sent = promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "driftwood_backfill_rows_total", Help: "Rows in the blocks that were made for backfills."})
 	s.returns, _ = lru.New[entryPart, []uint64](cachedReturns) // fails only for a size below 1
 	return s
@@ -191,4 +193,16 @@ func (s *Server) deathsFor(ctx context.Context, list *control.KeptList) (*deaths
 		}
 	}
 	return s.deaths, s.extend(ctx, s.deaths, list.Through)
+}
+
+// Scratch returns an empty file with no name, so that a crash leaves nothing behind.
+func (s *Server) Scratch() (*os.File, error) {
+	file, err := os.CreateTemp(s.dir, "scratch")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }

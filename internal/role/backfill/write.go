@@ -45,12 +45,14 @@ func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFil
 		draft.Along = append(draft.Along, earlier.ID)
 	}
 	for waited := time.Duration(0); ; waited += idlePause {
+		draft.Avoid = k.avoided()
 		issued, err := control.CallOrGiveUp(ctx, k.Control, control.BeginKept, draft)
 		switch {
 		case err == nil:
 			f.ID = issued.ID
 			change.Add = append(change.Add, f)
 			if err := k.put(ctx, issued, file); err != nil {
+				k.unreached.Store(issued.Stores[0], time.Now())
 				return err
 			}
 			return seal(ctx, issued.ID)
@@ -62,6 +64,16 @@ func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFil
 			k.Log.Warn("no more records are kept, and backfills are refused", "problem", err)
 		}
 	}
+}
+
+func (k *Keeper) avoided() (stores []model.NodeID) {
+	const avoidTime = 10 * time.Minute
+	for store, failed := range k.unreached.Range {
+		if time.Since(failed.(time.Time)) < avoidTime {
+			stores = append(stores, store.(model.NodeID))
+		}
+	}
+	return stores
 }
 
 // writeRedacted is write for a file that a redaction has overtaken.

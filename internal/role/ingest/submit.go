@@ -105,6 +105,11 @@ func (s *submitter) pack(batch *triage.Batch) *submission {
 	if s.config.Control.View().Reached(model.Version7) {
 		sub.message.Repeated = batch.Repeated()
 	}
+	for i, it := range batch.Items {
+		if it.LacksRecords() && s.config.Control.View().Reached(model.Version7) {
+			sub.message.Incomplete = append(sub.message.Incomplete, i)
+		}
+	}
 	sub.message.Claims, sub.payload = s.packItems(batch.Items, s.config.Control.View().SyncCopies > 1)
 	return sub
 }

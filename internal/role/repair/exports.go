@@ -5,14 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/role/repair/entries"
+	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -60,13 +66,17 @@ func (j *job) offer(repo *export.Repo) func() {
 
 // FetchRecords is an entries.Fetch. It shares every limit with resyncs. Since any #sync
 // can call for it, even a small export counts against its host's total, and waits for that.
-func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *control.Debtor, failedBefore bool) (list *export.List, err error) {
+func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *control.Debtor, failedBefore bool) (_ *entries.Records, err error) {
 	h := r.host(id)
 	if h == nil {
 		return nil, errors.New("this node no longer reads the host")
 	}
+	if debtor.Head.Rev == 0 {
+		return nil, cmp.Or(h.seekHead(ctx, debtor.DID), errors.New("its head was not known"))
+	}
 	for h.largeDebt() > 0 && wait.Sleep(ctx, mostRest) {
 	}
+	var list *export.List
 	fetch := func(large bool) error {
 		j := newJob(h, debtor.DID)
 		j.past.Large, j.facts.Current.Identity = j.past.Large || large, debtor.Identity
@@ -80,9 +90,44 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if err = fetch(false); errors.Is(err, errLargeWaits) {
 		err = fetch(true)
 	}
-	return list, err
+	if err != nil {
+		return nil, err
+	}
+	records, feed := entries.Exported(list), debtor.Head
+	// No event leads back to the head of a host that has rewound, or from a rev that a host has made up for its list.
+	behind := debtor.Rewound && list.Head.Rev <= feed.Rev || feed.Root.IsZero() && list.Head.Rev < feed.Rev
+	records.Named = behind && records.Head != feed && r.config.Control.View().Reached(model.Version7) && h.names(ctx, debtor.DID, list.Head.Commit)
+	return records, nil
 }
 
+// names reports whether the host gives a commit as an account's head.
+func (h *host) names(ctx context.Context, did string, commit cid.CID) bool {
+	var named cid.CID
+	return h.call(ctx, firstTry, func(ctx context.Context) (err error) {
+		_, named, err = h.config.Outbound.LatestCommit(ctx, h.name, did)
+		return err
+	}) == nil && named == commit
+}
+
+// seekHead does for one account what a sweep would, if its host's list had that with a head.
+func (h *host) seekHead(ctx context.Context, did string) error {
+	account, err := h.account(ctx, did)
+	answer := policy.Answer{Status: model.Absent}
+	if err == nil && h.isHome(&account) {
+		err = h.call(ctx, retry, func(ctx context.Context) (err error) { answer, err = h.ask(ctx, &account); return err })
+	}
+	if err != nil {
+		return err
+	}
+	if !policy.Suspect(&account, answer, model.Host{Name: h.name, Added: h.added}) {
+		err = h.noteListed([]entry{{ours: account, listed: answer}})
+	} else if account.Mark == 0 {
+		_, err = control.Call(ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: []string{did}, Reason: "its host has a head that its stream has not brought"})
+	}
+	return err
+}
+
+// listExport may give a list that lacks some records.
 func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List, error) {
 	repo, err := j.newExport()
 	if err != nil {
@@ -99,13 +144,30 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List,
 			return nil, err
 		}
 		head, hasHead := repo.Head()
-		if _, _, err = j.verify(ctx, repo); !errors.Is(err, export.ErrIncomplete) || hasHead && head.Rev == since {
+		if _, _, err = j.verify(ctx, repo); errors.Is(err, verify.ErrSignature) && j.signedFormerly(ctx, repo) {
+			repo.Trusted = head.Commit
+			_, _, err = j.verify(ctx, repo)
+		}
+		if !errors.Is(err, export.ErrIncomplete) || hasHead && head.Rev == since {
 			break
 		}
 		since = cmp.Or(head.Rev, relayed.Rev)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, export.ErrRecordsMissing) {
 		return nil, fmt.Errorf("the host's export does not verify: %w", err)
 	}
 	return offered{repo, j.Repairer}.Records(ctx)
+}
+
+// signedFormerly reports whether an export is signed with a key that the account has had, as after a move with no write since.
+// Such a key may have been stolen, so it counts only for the head that the account's present host names.
+func (j *job) signedFormerly(ctx context.Context, repo *export.Repo) bool {
+	head, _ := repo.Head()
+	if j.config.History == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.lookupRate.Wait(ctx) != nil {
+		return false
+	}
+	history, _ := j.config.History(ctx, j.did) // without it, the export is tried again
+	return slices.ContainsFunc(history.All, func(former model.Identity) bool {
+		return former.Exists() && repo.CheckCommit(j.did, former.Key, j.config.Verifier, j.config.Control.Now()) == nil
+	})
 }

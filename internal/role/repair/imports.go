@@ -13,6 +13,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/entries"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -33,32 +35,33 @@ func (r *Repairer) ServeImport(ctx context.Context, pipe *rpc.Pipe[control.Impor
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
 	return holding(ctx, h.imports, func() error {
-		if err := errors.Join(h.calls.await(ctx, firstTry), h.fetches.await(ctx, firstTry)); err != nil { // a pause holds none of the node's slots
+		if h.fetches.closedFor(firstTry) > 0 && request.Pulls {
+			return control.ErrHostPaused
+		}
+		if err := h.fetches.await(ctx, firstTry); err != nil { // a pause holds none of the node's slots
 			return err
 		}
 		return holding(ctx, r.importSlots, func() error {
-			list, err := h.fetchImport(ctx, request)
+			list, ahead, err := h.fetchImport(ctx, request)
 			if err != nil {
 				return err
 			} else if list == nil {
 				return pipe.Send(&control.ImportPart{Last: true})
 			}
 			defer list.Close()
-			return sendRecords(list, request.Patterns, pipe.Send)
+			return sendRecords(list, ahead, request, pipe)
 		})
 	})
 }
 
 // fetchImport returns nil for an account that has nothing to import. An inactive one owes its records when it returns.
-func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest) (list *export.List, err error) {
+func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest) (list *export.List, ahead model.Head, err error) {
 	account, err := h.account(ctx, request.DID)
 	switch {
 	case err != nil || account.Status().Inactive:
-		return nil, err
+		return nil, ahead, err
 	case !h.isHome(&account):
-		return nil, errors.New("the account has moved")
-	case h.lacks(ctx, request):
-		return nil, nil
+		return nil, ahead, errors.New("the account has moved")
 	}
 	basis := model.Standing{Head: account.Head, Listed: account.Listed}.Basis()
 	fetch := func(large bool) error {
@@ -72,30 +75,34 @@ func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest) 
 	if err = fetch(false); errors.Is(err, errLargeWaits) {
 		err = holding(ctx, h.largeImport, func() error { return fetch(true) })
 	}
-	if err == nil && (list.Head.Rev < basis.Rev || list.Head.Rev == basis.Rev && !basis.Root.IsZero() && list.Head.Root != basis.Root) {
+	switch _, latest := account.Latest(); {
+	case ctx.Err() != nil && err != nil:
+		return nil, ahead, err
+	case outbound.RetryAfter(err) > 0 && request.Pulls:
+		return nil, ahead, control.ErrHostPaused
+	case err != nil:
+	case list.Missing > 0:
+		err = errors.Join(export.ErrRecordsMissing, list.Close())
+	case list.Head.Commit == latest || list.Head.Root == basis.Root:
+	case list.Head.Rev < basis.Rev || list.Head.Rev == basis.Rev && !basis.Root.IsZero():
 		err = errors.Join(errors.New("the export lacks the account's head"), list.Close())
+	default:
+		ahead = entries.Exported(list).Head
 	}
-	if err != nil && ctx.Err() == nil {
+	if err != nil {
 		err = fmt.Errorf("%w: %s", control.ErrHostFailed, err.Error())
 	}
-	return list, err
+	return list, ahead, err
 }
 
-// lacks takes the host's word that the account has no such records. Any that it writes later are in the log.
-func (h *host) lacks(ctx context.Context, request *control.ImportRequest) bool {
-	var collections []string
-	describe := func(ctx context.Context) (err error) {
-		collections, err = h.config.Outbound.Collections(ctx, h.name, request.DID)
-		return err
-	}
-	return !request.Patterns.Cover(model.AllCollections) && h.call(ctx, firstTry, describe) == nil && !slices.ContainsFunc(collections, request.Patterns.Cover)
-}
-
-func sendRecords(list *export.List, patterns model.Patterns, send func(*control.ImportPart) error) error {
-	for {
-		part, err := nextPart(list, patterns)
+func sendRecords(list *export.List, ahead model.Head, request *control.ImportRequest, pipe *rpc.Pipe[control.ImportPart, control.ImportRequest]) error {
+	for part := (&control.ImportPart{Waits: request.Pulls, Ahead: ahead, Exported: list.Size}); ; part = new(control.ImportPart) {
+		err := fillPart(part, list, request.Patterns)
 		if err == nil {
-			err = send(part)
+			err = pipe.Send(part)
+		}
+		if err == nil && part.Waits && !part.Last {
+			_, err = pipe.Recv()
 		}
 		if err != nil || part.Last {
 			return err
@@ -105,17 +112,17 @@ func sendRecords(list *export.List, patterns model.Patterns, send func(*control.
 
 var partBuffers = sync.Pool{New: func() any { return new(control.ImportedRecords) }}
 
-func nextPart(list *export.List, patterns model.Patterns) (*control.ImportPart, error) {
+func fillPart(part *control.ImportPart, list *export.List, patterns model.Patterns) error {
 	defer work.Enter(work.Upkeep).Leave()
-	records, part := partBuffers.Get().(*control.ImportedRecords), &control.ImportPart{Rev: list.Head.Rev}
+	records := partBuffers.Get().(*control.ImportedRecords)
 	defer partBuffers.Put(records)
-	*records = (*records)[:0]
-	for read := 0; read < importPartBytes; {
+	*records, part.Rev = (*records)[:0], list.Head.Rev
+	for read := 0; read < importPartBytes && (!part.Waits || !list.NextIsLarge()); {
 		path, link, record, err := list.Lend()
 		if part.Last = errors.Is(err, io.EOF); part.Last {
 			break
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		read += len(path) + len(record)
 		if _, isCBOR := link.CID(); !isCBOR {
@@ -126,5 +133,5 @@ func nextPart(list *export.List, patterns model.Patterns) (*control.ImportPart, 
 		}
 	}
 	part.Records = slices.Clone(*records)
-	return part, nil
+	return nil
 }

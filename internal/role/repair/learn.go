@@ -204,6 +204,9 @@ func (h *host) noteListed(entries []entry) error {
 		listing := control.Listing{Host: h.id, Accounts: make([]control.ListedAccount, len(some))}
 		for i, e := range some {
 			listing.Accounts[i] = control.ListedAccount{DID: e.ours.DID, Listed: e.listed.Listed()}
+			if e.listed.Commit.IsZero() { // a rev alone is no head
+				listing.Accounts[i].Listed.Rev = 0
+			}
 		}
 		if _, err := callSparingly(h, control.NoteListed, &listing); err != nil {
 			return err

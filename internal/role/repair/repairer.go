@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/entries"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -74,6 +75,8 @@ type Config struct {
 	Streams func() Streams
 	// Busy, if set, reports that hosts are waiting for the node to have time.
 	Busy func() bool
+	// History, if set, reads an account's audit log.
+	History func(ctx context.Context, did string) (directory.History, error)
 	// Entries, if set, is offered the exports that resyncs verify.
 	Entries *entries.Sender
 	Log     *slog.Logger

@@ -52,10 +52,14 @@ func (s *Service) debtors(dids []string) ([]control.Debtor, error) {
 		return nil, err
 	}
 	accounts, err := s.state.Accounts(dids)
-	debtors := make([]control.Debtor, len(accounts))
+	debtors, kept := make([]control.Debtor, len(accounts)), len(dids) > 0 && len(s.state.Kept(control.KeptQuery{}).Scopes) > 0
 	for i := range accounts {
-		basis := model.Standing{Head: accounts[i].Head, Listed: accounts[i].Listed}.Basis()
-		debtors[i] = control.Debtor{DID: dids[i], Debtor: model.Debtor{Debt: debts[i], Head: basis}, Identity: accounts[i].Identity}
+		a := &accounts[i]
+		basis := model.Standing{Head: a.Head, Listed: a.Listed}.Basis()
+		debtors[i] = control.Debtor{
+			DID: dids[i], Debtor: model.Debtor{Debt: debts[i], Head: basis}, Identity: a.Identity,
+			Rewound: a.Rewound, Unsettled: a.Rewound || a.OwesSync || a.Shown != 0 || a.Parked > 0, Kept: kept,
+		}
 	}
 	return debtors, err
 }

@@ -67,8 +67,8 @@ func (s *Service) handleKeepingCalls() {
 	serveCommand(s, control.ChangeKept, func(c *control.KeptChange) *state.Command {
 		return &state.Command{Keep: &storage.KeepCommand{Change: c}}
 	})
-	serve(s, control.ListImports, current(query(s.listImports)))
-	serve(s, control.PendingImports, current(query(s.pendingImports)))
+	serve(s, control.ListImports, current(withRoom(s.listImports)))
+	serve(s, control.PendingImports, current(withRoom(s.pendingImports)))
 	serve(s, control.FindReader, query(func(did *string) (control.HostReader, error) {
 		accounts, err := s.state.Accounts([]string{*did})
 		host, _ := s.state.Host(accounts[0].Identity.Host)
@@ -113,8 +113,8 @@ func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*mode
 			view.Nodes[i].Full = true
 		}
 	}
-	chosen := stores.NewSegment(0, false)
-	if len(chosen) == 0 {
+	chosen := stores.NewExtent(0, d.Avoid, nil)
+	if d.Avoid = nil; len(chosen) == 0 {
 		return nil, control.ErrNoRoomToKeep
 	}
 	result, err := o.keep(ctx, storage.KeepCommand{Begin: d, Stores: chosen})
@@ -137,6 +137,14 @@ func (o *leadership) sealKept(ctx context.Context, id *model.ExtentID) (*control
 		err = control.ErrKeepingMoved
 	}
 	return &control.None{}, err
+}
+
+func withRoom(list func(*string) (control.ImportPage, error)) func(*leadership, context.Context, *string) (*control.ImportPage, error) {
+	return func(o *leadership, _ context.Context, after *string) (*control.ImportPage, error) {
+		page, err := list(after)
+		page.Free = plan.MeasureRoom(o.state.Summary().View, o.contacts.Vitals).Free
+		return &page, err
+	}
 }
 
 func (s *Service) listImports(after *string) (control.ImportPage, error) {
@@ -246,21 +254,32 @@ func (o *leadership) dropKept() error {
 }
 
 // closeImport decides when the first import has met the accounts that existed before it.
+// It waits only for the hosts of its first minute, or new ones could keep it open for ever.
 func (o *leadership) closeImport() task {
-	since, listed := time.Now(), o.listed.Load()
+	since, began, listed, early := time.Now(), o.now(), o.listed.Load(), int64(0)
 	return func() error {
 		list, summary := o.state.Kept(control.KeptQuery{}), o.state.Summary()
-		if now := o.listed.Load(); now-listed >= fewListed || summary.LastArrival == 0 && !summary.Unnumbered {
-			since, listed = time.Now(), now
+		if summary.LastArrival == 0 && !summary.Unnumbered {
+			since, began = time.Now(), o.now()
 		}
-		if len(list.Scopes) == 0 || list.Owing || time.Since(since) < listingPause {
+		if len(list.Scopes) == 0 || list.Owing {
+			began = o.now()
 			return nil
 		}
+		var accounts int64
 		for h := range o.state.UnlistedHosts(0) {
-			if !h.Swept && o.now().Sub(h.Added).Abs() < firstSweepTime {
-				since = time.Now()
-				return nil
+			if h.Added.Sub(began) >= firstSweepTime {
+				continue
 			}
+			if accounts += h.Accounts; !h.Swept && o.now().Sub(h.Added).Abs() < firstSweepTime {
+				since = time.Now()
+			}
+		}
+		if now := o.listed.Load(); now-listed >= fewListed && (accounts != early || o.now().Sub(began) < firstSweepTime) {
+			since, listed, early = time.Now(), now, accounts
+		}
+		if time.Since(since) < listingPause {
+			return nil
 		}
 		_, err := o.keep(o.ctx, storage.KeepCommand{Owing: true})
 		return err

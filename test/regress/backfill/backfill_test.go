@@ -53,7 +53,6 @@ func TestAListOfCollectionsCanChange(t *testing.T) {
 
 	w.restart("--keep-records=" + notes)
 	w.requireFirstAnswer(notes)
-	w.locked(func() { require.Zero(t, bob.exports) })
 	for _, asked := range [][]string{nil, {likes}, {notes, likes}, {"com.example.*"}} {
 		require.ErrorContains(t, w.compare(w.nodes[0], asked...), "CollectionNotKept")
 	}

@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/test/harness"
-	"github.com/stretchr/testify/require"
 )
 
 // lose takes the files that have such a row from the stopped node, but no digest.
@@ -126,16 +127,12 @@ func TestRecordsThatMakeUpTheHeadsTreeAreCheckedWithoutTheHost(t *testing.T) {
 	require.Equal(t, []int{1}, w.exports())
 }
 
-func TestTheCheckFindsRecordsThatAHostHadDenied(t *testing.T) {
+func TestRecordsThatAHostDeniesAreImportedAndChecked(t *testing.T) {
 	w := newWorld(t)
 	w.old(3, notes)
-	denied := w.old(3, notes)
-	denied.undescribed = true
+	w.old(3, notes).undescribed = true
 	w.start(1, "--keep-records="+notes)
-	time.Sleep(time.Minute)
-	require.ErrorContains(t, w.compare(w.nodes[0], notes), "has 3 records")
-	w.locked(func() { denied.undescribed = false })
-	time.Sleep(10 * time.Minute)
-	w.requireSoon(notes)
-	w.requireMetric(`checks_total{outcome="differed"} 1`)
+	w.requireFirstAnswer(notes)
+	time.Sleep(11 * time.Minute)
+	w.requireMetric(`checks_total{outcome="matched"} 2`)
 }

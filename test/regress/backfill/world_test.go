@@ -55,6 +55,7 @@ type world struct {
 	mu      sync.Mutex // for all that the host's calls read
 	byDID   map[string]*account
 	slowest time.Duration // of an export
+	methods map[string]http.HandlerFunc
 }
 
 type account struct {
@@ -71,7 +72,7 @@ func newWorld(t *testing.T) *world {
 }
 
 func newAnyWorld(t *testing.T) *world {
-	w := &world{t: t, directory: harness.NewDirectory(t), host: harness.NewLister(t), byDID: map[string]*account{}}
+	w := &world{t: t, directory: harness.NewDirectory(t), host: harness.NewLister(t), byDID: map[string]*account{}, methods: map[string]http.HandlerFunc{}}
 	server := httptest.NewServer(w)
 	t.Cleanup(server.Close)
 	w.hostURL = strings.Replace(server.URL, "127.0.0.1", "localhost", 1)
@@ -84,7 +85,17 @@ func (w *world) locked(use func()) {
 	use()
 }
 
+// on replaces a method of the host's, or with nil restores it.
+func (w *world) on(method string, handler http.HandlerFunc) {
+	w.locked(func() { w.methods["."+method] = handler })
+}
+
 func (w *world) ServeHTTP(answer http.ResponseWriter, r *http.Request) {
+	var own http.HandlerFunc
+	if w.locked(func() { own = w.methods[path.Ext(r.URL.Path)] }); own != nil {
+		own(answer, r)
+		return
+	}
 	switch path.Ext(r.URL.Path) {
 	case ".describeRepo":
 		collections := []string{}
@@ -146,9 +157,7 @@ func (w *world) restart(flags ...string) {
 
 // old returns an account with so many records in each of some collections, of which the stream has nothing.
 func (w *world) old(count int, collections ...string) *account {
-	a := &account{Account: atptest.NewAccount(fmt.Sprint("user", len(w.accounts))), w: w, records: map[string]uint64{}}
-	w.directory.Publish(a.DID, a.Document(w.hostURL))
-	w.locked(func() { w.accounts, w.byDID[a.DID] = append(w.accounts, a), a })
+	a := w.fresh()
 	var writes []atptest.Write
 	for _, collection := range collections {
 		for i := range count {

@@ -1,5 +1,12 @@
 package triage
 
+import (
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/event"
+)
+
 // A commit that lacks a record waits while its host is asked for it, and is then verified again.
 
 func (c *Core) awaitRecords(it *Item) {
@@ -30,4 +37,19 @@ func (c *Core) Completed(it *Item, blocks []byte) {
 	it.Cost += added
 	c.buffer.charge(it.line, added)
 	c.checks.add(it)
+}
+
+// LacksRecords reports a commit that goes out without one that it writes.
+func (it *Item) LacksRecords() bool {
+	if !it.completed || it.Err != nil {
+		return false
+	}
+	_, blocks, _ := car.Sections(nil, it.Event.Blocks)
+	return slices.ContainsFunc(it.Event.Ops, func(op event.Op) bool {
+		if op.CID == nil {
+			return false
+		}
+		_, found := car.Find(blocks, op.CID)
+		return !found
+	})
 }

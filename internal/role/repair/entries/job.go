@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/entry"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -18,6 +17,9 @@ import (
 
 // feedPatience is how long the account's head in the feed may stand still below the copy's.
 const feedPatience = 30 * time.Second
+
+// patientFetches fail before consumers get a patch, and as many turns pass before a host is asked for a head that its stream may bring.
+const patientFetches = 2
 
 // downloadMemory is how long a download that was outgrown holds the next one back, which may be quicker.
 const downloadMemory = 2 * time.Minute
@@ -30,6 +32,7 @@ var (
 
 	errOutdated  = errors.New("the feed has moved past the copy")
 	errGaveWay   = errors.New("the host has used half its share of the disk, and others are waiting")
+	errPatched   = errors.New("the host's export lacks some of its records")
 	errAheadOfIt = errors.New("the host's export has commits that its stream has not brought")
 )
 
@@ -40,10 +43,13 @@ type history struct {
 	ended   time.Time
 	// outdated is set if the last one's copy fell behind the feed.
 	outdated bool
+	// keptNone is set once the relay has turned out to have none of its records.
+	keptNone bool
 	// outgrew is how soon the last copy outgrew the memory, if it did, for whatever cause.
 	outgrew time.Duration
 	// downloaded is when the last attempt that read an export ended, for whatever cause.
 	downloaded time.Time
+	spree      entry.Spree
 }
 
 func (h history) due(cause model.Seq, now time.Time) bool {
@@ -61,6 +67,7 @@ type job struct {
 	end  context.CancelFunc
 	// cleared is how many redactions had been made when it was last found owed. The sender's lock guards it.
 	cleared uint64
+	stored  int64 // bytes of pieces
 }
 
 func (j *job) run(ctx context.Context) {
@@ -70,25 +77,31 @@ func (j *job) run(ctx context.Context) {
 	}
 	past, _ := j.histories.Peek(j.hosted)
 	if past.cause != debtor.Cause {
-		past = history{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew, downloaded: past.downloaded}
+		past = history{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew, downloaded: past.downloaded, spree: past.spree}
 	}
 	if o := j.takeOffer(j.did); o != nil {
 		past.outgrew, err = o.copy.while(ctx, func(ctx context.Context) error {
-			records, err := o.Records(ctx)
-			_ = o.Close() // its files have no names
-			return j.pay(ctx, o.copy, records, err)
+			list, err := o.Records(ctx)
+			if _ = o.Close(); err != nil { // its files have no names
+				return err
+			}
+			return j.pay(ctx, o.copy, Exported(list), debtor)
 		})
 		past.downloaded = time.Now()
 	} else {
 		past.outgrew, err = j.fetchAndPay(ctx, debtor, &past)
 		past.fetches, past.ended, past.outdated = past.fetches+1, time.Now(), errors.Is(err, errOutdated)
 	}
+	past.spree.Note(j.stored, time.Now())
 	j.report(ctx, err)
 	j.histories.Add(j.hosted, past)
 }
 
 // fetchAndPay fetches nothing for a copy that cannot last. If one has outgrown the memory, another must first live for twice as long with no download.
 func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past *history) (outgrew time.Duration, err error) {
+	if debtor.Head.Rev == 0 && past.fetches < patientFetches {
+		return 0, errOutdated
+	}
 	if past.outgrew > 0 && time.Since(past.downloaded) < downloadMemory {
 		outgrew, err = j.copies.watch(j.hosted).while(ctx, func(ctx context.Context) error {
 			wait.Sleep(ctx, min(max(2*past.outgrew, leads.First), leads.Most))
@@ -107,9 +120,30 @@ func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past *his
 		if past.outdated { // the host's exports may lag, so the commits to amend one by are gathered first
 			wait.Sleep(ctx, leads.After(past.fetches))
 		}
-		records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
-		return j.pay(ctx, w, records, err)
+		records, err := j.obtain(ctx, debtor, past)
+		if err != nil {
+			return err
+		}
+		return j.pay(ctx, w, records, debtor)
 	})
+}
+
+// obtain gives a whole export or, once that keeps failing, a patch that consumers have not had.
+func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history) (*Records, error) {
+	mayPatch := past.fetches >= patientFetches && j.Control.View().Reached(model.Version7)
+	if mayPatch && debtor.Returned && debtor.Patched == 0 && !debtor.Unsettled && debtor.Head.Rev != 0 && !past.keptNone {
+		rows, all, err := j.Recall(ctx, j.did, debtor.Head.Root)
+		if past.keptNone = err == nil && rows == nil; all && !past.outdated { // an export of another head may be the first sign of a rewind
+			return &Records{Rows: rows, Head: debtor.Head, Patch: model.AllKept}, nil
+		} else if rows != nil {
+			return &Records{Rows: rows, Head: debtor.Head, Patch: model.SomeKept}, nil
+		}
+	}
+	records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
+	if err == nil && records.Patch != 0 && (!mayPatch || records.Patch <= debtor.Patched) {
+		return nil, errors.Join(errPatched, records.Close())
+	}
+	return records, err
 }
 
 // The outcomes of a job.
@@ -136,14 +170,16 @@ func (j *job) read(ctx context.Context) (*control.Debtor, error) {
 	return &reply.Debtors[0], nil
 }
 
-// pay sends a whole entry, one piece at a time, unless its records could not be had.
-func (j *job) pay(ctx context.Context, w *watched, records *export.List, err error) error {
-	if err != nil {
-		return err
-	}
+// pay sends a whole entry, one piece at a time.
+func (j *job) pay(ctx context.Context, w *watched, records *Records, debtor *control.Debtor) error {
 	defer records.Close()
-	err = w.use(func(c *entry.Copy) {
-		c.Begin(model.Head{Rev: records.Head.Rev, Commit: records.Head.Commit, Root: records.Head.Root}, records.Commit)
+	basis, of := records.Head, model.Head{}
+	if records.Named {
+		basis, of = debtor.Head, records.Head
+	}
+	err := w.use(func(c *entry.Copy) {
+		c.StandIn(records.Patch, of)
+		c.Begin(basis, records.Signed)
 	})
 	for err == nil {
 		var step entry.Step
@@ -166,7 +202,7 @@ func (j *job) pay(ctx context.Context, w *watched, records *export.List, err err
 	return err
 }
 
-func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (piece *model.Piece, _ model.Debtor, err error) {
+func (j *job) sendPiece(ctx context.Context, w *watched, records Rows) (piece *model.Piece, _ model.Debtor, err error) {
 	for !j.line.HasSpareRoom(j.host) && wait.Sleep(ctx, rereads.Most) {
 		if j.places.wanted() { // the room may take a retention to return
 			return nil, model.Debtor{}, errGaveWay
@@ -193,7 +229,9 @@ func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (
 		}
 		j.rows.Add(float64(piece.Rows))
 		passTurn(j.pacer.pace.After(entry.Cost(stored), beatReply.Following, beatReply.Paced, beatReply.DiskShare.Free, 1+int(j.others.Load()), time.Now()))
-		return piece, model.Payload(nil).AppendPiece(stored)
+		payload := model.Payload(nil).AppendPiece(stored)
+		j.stored += int64(len(payload))
+		return piece, payload
 	})
 	if err == nil && piece == nil {
 		err = errOutgrown
@@ -202,7 +240,7 @@ func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (
 }
 
 // feed reads the rows that a copy needs for its next piece. Commits do not wait for the disk meanwhile.
-func feed(w *watched, records *export.List) error {
+func feed(w *watched, records Rows) error {
 	var hungry bool
 	if err := w.use(func(c *entry.Copy) { hungry = c.Hungry() }); err != nil || !hungry {
 		return err

@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -44,8 +46,36 @@ type Line interface {
 	SendPiece(ctx context.Context, id model.HostID, cut func() (*model.Piece, model.Payload)) (model.Debtor, error)
 }
 
+// Rows gives records in the order of their paths, and then io.EOF.
+type Rows interface {
+	Next() (event.Row, error)
+	Close() error
+}
+
+// Records are what an entry is cut from.
+type Records struct {
+	Rows
+	Head   model.Head
+	Signed []byte
+	Patch  model.Patch
+	// Named says that the host names Head as its own, though the feed cannot reach that.
+	Named bool
+}
+
+// Exported takes over a list.
+func Exported(list *export.List) *Records {
+	r := &Records{Rows: list, Head: model.Head{Rev: list.Head.Rev, Commit: list.Head.Commit, Root: list.Head.Root}, Signed: list.Commit}
+	if list.Missing > 0 {
+		r.Patch = model.SomeExported
+	}
+	return r
+}
+
 // Fetch gets an account's verified records from its host, within the limits on that.
-type Fetch func(ctx context.Context, id model.HostID, debtor *control.Debtor, failedBefore bool) (*export.List, error)
+type Fetch func(ctx context.Context, id model.HostID, debtor *control.Debtor, failedBefore bool) (*Records, error)
+
+// Recall gets those that the relay kept before the account became inactive, or nil, and says whether it has no others.
+type Recall func(ctx context.Context, did string, root cid.CID) (_ Rows, all bool, _ error)
 
 // Config describes a Sender.
 type Config struct {
@@ -53,6 +83,7 @@ type Config struct {
 	Control *control.Client
 	// Memory bounds the commits that are held for all copies.
 	Memory  int64
+	Recall  Recall
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // may be nil
 }
@@ -212,12 +243,12 @@ func (s *Sender) startJobs(h *host) (started bool) {
 	}
 }
 
-// due leaves an account that is being resynced to that download. One that has no head yet waits for its first commit, or a sweep.
+// due leaves an account that is being resynced to that download. One that has no head yet waits for its first commit or a sweep, unless records are kept.
 func (s *Sender) due(h *host, debtor *control.Debtor) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	past, _ := s.histories.Peek(hosted{h.id, debtor.DID})
-	return debtor.Head.Rev != 0 && s.jobs[debtor.DID] == nil && (s.offers[debtor.DID] != nil || !s.copies.has(debtor.DID) && past.due(debtor.Cause, time.Now()))
+	return (debtor.Head.Rev != 0 || debtor.Kept) && s.jobs[debtor.DID] == nil && !past.spree.Rests(time.Now()) && (s.offers[debtor.DID] != nil || !s.copies.has(debtor.DID) && past.due(debtor.Cause, time.Now()))
 }
 
 // start waits for a place.

@@ -87,7 +87,10 @@ func Compare(a *model.Account, listed Answer, host model.Host) Step {
 	return Pass
 }
 
-// Unnoted reports whether a listing is news of an account that has no head here.
+// Unnoted reports whether a listing is news of an account that has no head here. Even one that gives no head says that the account exists.
 func Unnoted(a *model.Account, listed Answer) bool {
-	return a.Head.Rev == 0 && a.Mark == 0 && listed.Rev != 0 && !listed.Commit.IsZero() && a.Listed != listed.Listed()
+	if listed.Rev == 0 || listed.Commit.IsZero() {
+		return a.Head.Rev == 0 && a.Listed.Rev == 0 && !listed.Status.Inactive
+	}
+	return a.Head.Rev == 0 && a.Mark == 0 && a.Listed != listed.Listed()
 }

@@ -117,6 +117,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 	isNext, err := m.members.TakeBatch(b)
 	if r.Receipt.Number, r.Err = b.Number, err; isNext {
+		m.debts.NoteIncomplete(b)
 		r.Receipt.Refused = m.rules.Judge(b)
 		m.aside.Note(b)
 	}
@@ -129,7 +130,7 @@ func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 func (m *Machine) keep(c *storage.KeepCommand) (model.Extent, error) {
 	issued, err := m.storage.Keep(c)
 	if err == nil && c.Change != nil {
-		m.debts.Unkept(c.Change.Owed)
+		m.debts.FollowKept(c.Change)
 	}
 	return issued, err
 }

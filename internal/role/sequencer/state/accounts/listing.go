@@ -12,7 +12,9 @@ func (m *Machine) NoteListed(listing *control.Listing) {
 	for _, entry := range listing.Accounts {
 		a := m.account(entry.DID)
 		// A check goes by what consumers have been shown.
-		if h != nil && a.Identity.Host == h.Name && !a.hasHead() && (a.Told.Listed.Rev == 0 || !a.Place.Due) {
+		if h != nil && entry.Listed.Rev == 0 && !a.listable() && m.Observer != nil && m.Reached(model.Version7) {
+			m.Observer.Headless(a.did, h.ID, a.Identity.Host == h.Name && !entry.Listed.Status.Inactive && !a.status().Inactive)
+		} else if h != nil && a.Identity.Host == h.Name && !a.hasHead() && (a.Told.Listed.Rev == 0 || !a.Place.Due) {
 			m.list(a, h, entry.Listed)
 		}
 		m.settle(a)

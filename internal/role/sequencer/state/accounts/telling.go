@@ -20,6 +20,9 @@ type Telling struct {
 	// Head and Status are what consumers have now, and Was and WasStatus what they had before.
 	Head, Was         model.Head
 	Status, WasStatus model.Status
+	// Listed is what they had before, if Was is zero. Claim is that of a commit.
+	Listed model.Listed
+	Claim  *model.Claim
 	// Broken says that they may have lacked something of Was, so that a #sync matters even if the tree is the same.
 	Broken bool
 	// Own is set if the relay wrote the event, which is otherwise stored At.
@@ -34,6 +37,8 @@ type Observer interface {
 	BeganLate(did string, home model.HostID)
 	// Arrived says that listRepos shows a head whose records no event has brought: its first, or again another.
 	Arrived(did string, home model.HostID, again bool)
+	// Headless says whether a host has an active account of which no head is known.
+	Headless(did string, host model.HostID, active bool)
 }
 
 // Standing is what consumers were last told of an account.
@@ -43,10 +48,10 @@ func (m *Machine) Standing(did string) model.Standing {
 }
 
 // observe comes after an event has its seq, and before the account shows it.
-func (m *Machine) observe(a open, kind event.Kind, head model.Head, status model.Status, at storage.Spot) {
+func (m *Machine) observe(a open, kind event.Kind, head model.Head, status model.Status, c *model.Claim, at storage.Spot) {
 	if m.Observer != nil {
 		m.telling = Telling{
-			DID: a.did, Kind: kind, Seq: m.Totals.Head, Home: a.Place.Home, Head: head, Was: a.Told.Head,
+			DID: a.did, Kind: kind, Seq: m.Totals.Head, Home: a.Place.Home, Head: head, Was: a.Told.Head, Listed: a.Told.Listed, Claim: c,
 			Status: status, WasStatus: a.Told.Status, Broken: a.Told.Broken, Own: at == storage.Spot{}, At: at,
 		}
 		m.Observer.Told(&m.telling)
@@ -83,10 +88,10 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	}
 	if kind == event.Commit && !a.hasHead() && c.Since != listed && m.Observer != nil && c.Since.Time().After(m.hosts.ByID(a.Place.Home).Added) {
 		m.Observer.BeganLate(a.did, a.Place.Home)
-	} else if !a.listable() && m.Observer != nil {
+	} else if !a.listable() && m.Observer != nil && !m.Reached(model.Version7) { // from then on the Telling says enough
 		m.Observer.Arrived(a.did, a.Place.Home, false)
 	}
-	m.setHead(a, kind, c.Head, at)
+	m.setHead(a, kind, c.Head, c, at)
 	if last := &a.Seen.LastCommit; !last.sameStream(c) || c.HostSeq > last.Seq {
 		*last = sightingOf(c)
 	}
@@ -97,11 +102,11 @@ func (m *Machine) sync(a open, head model.Head, frame model.Payload) {
 	m.hearActivity(a)
 	m.payIdentity(a)
 	m.storage.SequenceOwn(frame)
-	m.setHead(a, event.Sync, head, storage.Spot{})
+	m.setHead(a, event.Sync, head, nil, storage.Spot{})
 }
 
-func (m *Machine) setHead(a open, kind event.Kind, head model.Head, at storage.Spot) {
-	m.observe(a, kind, head, a.Told.Status, at)
+func (m *Machine) setHead(a open, kind event.Kind, head model.Head, c *model.Claim, at storage.Spot) {
+	m.observe(a, kind, head, a.Told.Status, c, at)
 	told, seen := &m.change(a).Told, &a.Seen
 	told.Head, told.Listed, told.Broken = head, model.Listed{}, false
 	seen.Refused, seen.HeadHidden = 0, false
@@ -160,7 +165,7 @@ func (m *Machine) passOn(a open, status model.Status, at storage.Spot) {
 }
 
 func (m *Machine) setToldStatus(a open, status model.Status, at storage.Spot) {
-	m.observe(a, event.Account, a.Told.Head, status, at)
+	m.observe(a, event.Account, a.Told.Head, status, nil, at)
 	if a.Told.Status.Gone() && !a.Told.Paused && !status.Gone() {
 		m.breakChain(a)
 	}
@@ -182,6 +187,6 @@ func (m *Machine) tellIdentity(a open, at storage.Spot) {
 	} else {
 		m.storage.Sequence(at)
 	}
-	m.observe(a, event.Identity, a.Told.Head, a.Told.Status, at)
+	m.observe(a, event.Identity, a.Told.Head, a.Told.Status, nil, at)
 	m.change(a).Told.OldIdentity = false
 }

@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/entry"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
@@ -33,6 +34,8 @@ type Machine struct {
 	counts   map[model.HostID]int
 	// longMoved is when an indebted host last had a piece of a long entry. It is not stored, so it must decide nothing in the state.
 	longMoved map[model.HostID]time.Duration
+	// copiedKeys counts the rows of ledger.Copied by shard key, which spares other accounts' commits a read.
+	copiedKeys map[uint32]int32
 }
 
 // row is a debt, and its places in the two indexes.
@@ -51,6 +54,9 @@ func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, standing func(d
 // Load counts each host's debts.
 func (m *Machine) Load() error {
 	m.counts, m.longMoved = map[model.HostID]int{}, map[model.HostID]time.Duration{}
+	if err := m.loadCopied(); err != nil {
+		return err
+	}
 	return m.DB.Scan(ledger.Debtors.Key(), nil, func(key, _ []byte) (bool, error) {
 		host, _ := ledger.CutHost(key)
 		m.counts[host]++
@@ -58,31 +64,47 @@ func (m *Machine) Load() error {
 	})
 }
 
-// Told implements accounts.Observer. A commit changes no debt, so it costs no read.
+// Told implements accounts.Observer.
 func (m *Machine) Told(t *accounts.Telling) {
+	follows := m.Reached(model.Version7)
 	if t.Kind == event.Commit {
+		if follows {
+			m.followCommit(t)
+		}
 		return
 	}
 	told := entry.Told{Seq: t.Seq, Sync: t.Kind == event.Sync, Lacking: t.Broken, Was: t.Was, Head: t.Head, WasActive: !t.WasStatus.Inactive, Active: !t.Status.Inactive}
+	if follows {
+		m.followOther(t, &told)
+	}
 	m.change(t.DID, t.Home, func(r *row) { r.Hear(told, m.Totals.Now) })
+	if follows && told.Active && t.Head.Rev == 0 && t.Listed.Rev == 0 {
+		m.lackHead(t.DID, t.Home)
+	}
 }
 
 // BeganLate implements accounts.Observer. The whole feed shows that gap by the commit's since, which the records feed lacks.
 func (m *Machine) BeganLate(did string, home model.HostID) {
-	told := entry.Told{Seq: max(m.Totals.Head, 1), Sync: true, Lacking: true, WasActive: true, Active: true}
+	told := entry.Told{Seq: max(m.Totals.Head, 1), Sync: true, Lacking: true, WasActive: true, Active: true, Intact: m.intact(did)}
 	m.change(did, home, func(r *row) { r.Hear(told, m.Totals.Now) })
 }
 
 // Arrived implements accounts.Observer. Kept records come from their import or from the log, so an account that the import will not meet owes them.
 func (m *Machine) Arrived(did string, home model.HostID, again bool) {
+	if m.Reached(model.Version7) {
+		m.gainHead(did, home)
+	}
 	if k := m.storage.Keeping(); k.Owing || again && len(k.Scopes) > 0 {
 		m.BeganLate(did, home)
 	}
 }
 
-// Unkept takes accounts whose kept records are missing or wrong.
-func (m *Machine) Unkept(dids []string) {
-	for _, did := range dids {
+// FollowKept takes a change that has been applied. It may name accounts whose kept records are missing, wrong or ahead.
+func (m *Machine) FollowKept(c *control.KeptChange) {
+	if c.Imported != nil {
+		m.holdImported(c.Imported.Ahead)
+	}
+	for _, did := range c.Owed {
 		if standing := m.standing(did); standing.Active {
 			m.BeganLate(did, standing.Home)
 		}
@@ -95,7 +117,9 @@ func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 	debt := m.change(b.Piece.DID, standing.Home, func(r *row) {
 		if !repeated && r.Take(&b.Piece, standing.Basis(), m.Totals.Now) {
 			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
-			m.storage.Unshown()
+			if m.storage.Unshown(); m.Reached(model.Version7) {
+				m.took(&b.Piece)
+			}
 			if r.Next > longPieces {
 				m.longMoved[standing.Home] = m.Totals.Now
 			}
@@ -106,7 +130,7 @@ func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 
 // Review tells consumers of the debts that stand still.
 func (m *Machine) Review() {
-	if len(m.counts) == 0 {
+	if m.outdate(); len(m.counts) == 0 {
 		return
 	}
 	var due []string
@@ -121,12 +145,16 @@ func (m *Machine) Review() {
 	for _, did := range due {
 		m.change(did, m.standing(did).Home, func(r *row) {
 			if r.Debt.Review(m.Totals.Now) {
-				m.storage.SequenceOwn(model.Payload(nil).AppendPiece(&event.Piece{Part: event.Owing, DID: did}))
-				m.storage.Unshown()
+				m.sequence(&event.Piece{Part: event.Owing, DID: did})
 			}
 			r.Review = r.NextReview(m.Totals.Now)
 		})
 	}
+}
+
+func (m *Machine) sequence(own *event.Piece) {
+	m.storage.SequenceOwn(model.Payload(nil).AppendPiece(own))
+	m.storage.Unshown()
 }
 
 // change applies a rule to an account's debt, and files that under the account's present home.
@@ -139,7 +167,7 @@ func (m *Machine) change(did string, home model.HostID, rule func(*row)) model.D
 		r = row{}
 	case !old.Owed() || old.Noticed && !r.Noticed:
 		r.Home, r.Review = home, r.NextReview(m.Totals.Now)
-	default:
+	case home != 0 || !r.Headless: // an account that is only on a list has no home yet
 		r.Home = home
 	}
 	if r != old {

@@ -167,6 +167,8 @@ const (
 	HostProgress Table = 'c'      // host id: hostProgress
 	DebtReviews  Table = 'b'      // log time, DID: nothing
 	Debts        Table = 'd'      // DID: the records that it owes to consumers
+	Copied       Table = 'C'      // DID: the model.Head of the records that consumers have, if that is not the account's
+	Outdated     Table = 'D'      // DID: nothing, until the log says that its kept records are
 	Debtors      Table = 'k'      // host id, DID: nothing
 	SetAside     Table = 'Y'      // host id, DID: model.SetAside
 	Evicted      Table = 'E'      // host's name, 0, DID: nothing

@@ -1,0 +1,200 @@
+package debts
+
+import (
+	"cmp"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/mst"
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/entry"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// This file holds each new head against that of the records which consumers have. All of it begins with Version7.
+
+func (m *Machine) loadCopied() error {
+	m.copiedKeys = map[uint32]int32{}
+	return m.DB.Scan(ledger.Copied.Key(), nil, func(did, _ []byte) (bool, error) {
+		m.copiedKeys[model.ShardKey(string(did))]++
+		return true, nil
+	})
+}
+
+// copied is zero unless the records are of another head than the account's.
+func (m *Machine) copied(did string) (head model.Head) {
+	if len(m.copiedKeys) > 0 && m.copiedKeys[model.ShardKey(did)] > 0 {
+		m.Check(m.Write.Get(ledger.Copied.ByName(did), ledger.Into(&head)))
+	}
+	return head
+}
+
+func (m *Machine) setCopied(did string, head model.Head) {
+	old := m.copied(did)
+	if old == head {
+		return
+	}
+	key := model.ShardKey(did)
+	if old.Rev == 0 {
+		m.copiedKeys[key]++
+	}
+	if head.Rev != 0 {
+		m.Write.Visible.Set(ledger.Copied.ByName(did), codec.Marshal(&head))
+		return
+	}
+	m.Write.Visible.Delete(ledger.Copied.ByName(did))
+	if m.copiedKeys[key]--; m.copiedKeys[key] == 0 {
+		delete(m.copiedKeys, key)
+	}
+}
+
+func listedHead(l model.Listed) model.Head { return model.Head{Rev: l.Rev, Commit: l.Commit} }
+
+func (m *Machine) keepsRecords() bool { return len(m.storage.Keeping().Scopes) > 0 }
+
+// followCommit costs no read for one that chains from the head that consumers have.
+func (m *Machine) followCommit(t *accounts.Telling) {
+	copied, first := m.copied(t.DID), t.Was.Rev == 0
+	if !first && copied.Rev == 0 {
+		return
+	}
+	m.gainHead(t.DID, t.Home)
+	if m.keepsRecords() {
+		copied = cmp.Or(copied, listedHead(t.Listed))
+	}
+	if copied.Rev != 0 {
+		fit := entry.Compare(copied, t.Head, t.Claim)
+		if fit == entry.Misses && (!copied.Root.IsZero() || t.Claim.Since != 0) { // or else they are only unproved
+			m.noteOutdated(t.DID)
+		}
+		m.hold(t.DID, t.Home, copied, fit)
+	} else if t.Listed.Rev == 0 && m.hidesRecords(t.Claim, t.Home) {
+		m.BeganLate(t.DID, t.Home)
+	}
+}
+
+// hidesRecords reports whether the first commit of an account that was not listed builds on records that consumers must be given.
+// Only those from before the relay read its host are left to an import, or to the consumers themselves. A sweep would have listed such an account.
+func (m *Machine) hidesRecords(c *model.Claim, home model.HostID) bool {
+	if c.PrevData.IsZero() || c.PrevData == mst.EmptyRoot {
+		return false
+	}
+	h := m.hosts.ByID(home)
+	return m.storage.Keeping().Owing || h.Swept && (!h.Partial || c.Since == 0 || model.IsCounter(c.Since))
+}
+
+func (m *Machine) hold(did string, home model.HostID, copied model.Head, fit entry.Fit) {
+	if fit != entry.Leads {
+		copied = model.Head{}
+	}
+	if m.setCopied(did, copied); fit == entry.Misses {
+		m.BeganLate(did, home)
+	}
+}
+
+func (m *Machine) holdImported(heads []control.ImportedHead) {
+	for _, imported := range heads {
+		if s := m.standing(imported.DID); s.Active {
+			m.hold(imported.DID, s.Home, imported.Head, entry.Compare(imported.Head, cmp.Or(s.Head, listedHead(s.Listed)), nil))
+		}
+	}
+}
+
+// followOther amends what an event that is no commit means for the account's debt.
+func (m *Machine) followOther(t *accounts.Telling, told *entry.Told) {
+	copied := m.copied(t.DID)
+	switch {
+	case t.Kind == event.Sync:
+		m.gainHead(t.DID, t.Home)
+		m.setCopied(t.DID, model.Head{})
+		if had := cmp.Or(copied, t.Was, listedHead(t.Listed)); had.Rev != 0 && entry.Compare(had, t.Head, nil) != entry.Meets {
+			told.Lacking = true
+			m.noteOutdated(t.DID)
+		}
+	case copied.Rev != 0 && copied.Rev <= t.Head.Rev && t.WasStatus == model.Desynchronized && t.Status.Plain() == model.Status{}:
+		told.Sync, told.Lacking = true, true // its host has come back to the feed's head
+	}
+	told.Intact = t.WasStatus != model.Deleted && m.intact(t.DID)
+}
+
+func (m *Machine) noteOutdated(did string) {
+	if m.keepsRecords() {
+		m.Write.Visible.Set(ledger.Outdated.ByName(did), nil)
+	}
+}
+
+// intact reports whether the log has withdrawn every kept record that the account may no longer have.
+func (m *Machine) intact(did string) (intact bool) {
+	if intact = m.Reached(model.Version7) && m.keepsRecords(); intact {
+		m.Check(m.Write.Get(ledger.Outdated.ByName(did), func([]byte) error { intact = false; return nil }))
+	}
+	return intact
+}
+
+// outdate has the kept records withheld of the accounts whose entries have not opened since their trees changed.
+func (m *Machine) outdate() {
+	var dids []string
+	m.Check(m.Write.Scan(ledger.Outdated.Key(), nil, func(did, _ []byte) (bool, error) {
+		dids = append(dids, string(did))
+		return len(dids) < reviewsPerTick, nil
+	}))
+	for _, did := range dids {
+		m.Write.Visible.Delete(ledger.Outdated.ByName(did))
+		m.sequence(&event.Piece{Part: event.Rows, DID: did, Outdates: true})
+	}
+}
+
+// took follows a piece that has got its seq.
+func (m *Machine) took(p *model.Piece) {
+	if p.Index == 0 && !p.Patch.IsKept() {
+		m.Write.Visible.Delete(ledger.Outdated.ByName(p.DID))
+		m.setCopied(p.DID, p.Of)
+	}
+}
+
+// Headless implements accounts.Observer.
+func (m *Machine) Headless(did string, host model.HostID, active bool) {
+	if active {
+		m.lackHead(did, host)
+		return
+	}
+	m.change(did, m.standing(did).Home, func(r *row) {
+		if r.Headless && r.Home == host {
+			r.Debt = entry.Debt{}
+		}
+	})
+}
+
+// lackHead counts an account that no import can find, until the node that reads its host has asked for its head.
+func (m *Machine) lackHead(did string, home model.HostID) {
+	if !m.keepsRecords() || home == 0 {
+		return
+	}
+	m.change(did, home, func(r *row) {
+		if !r.Owed() {
+			r.Debt = entry.Debt{Debt: model.Debt{Cause: max(m.Totals.Head, 1), Headless: true}, Moved: m.Totals.Now, Noticed: true}
+		}
+	})
+}
+
+func (m *Machine) gainHead(did string, home model.HostID) {
+	if len(m.counts) == 0 {
+		return
+	}
+	m.change(did, home, func(r *row) {
+		if r.Headless {
+			r.Debt = entry.Debt{}
+		}
+	})
+}
+
+// NoteIncomplete comes before a batch is judged. A commit that lacks a record may be parked, so its debt begins here.
+func (m *Machine) NoteIncomplete(b *model.Batch) {
+	for _, i := range b.Incomplete {
+		if c, s := &b.Claims[i], m.standing(b.Claims[i].DID); s.Active && cmp.Or(s.Home, c.Host) == c.Host && c.Head.Rev > s.Head.Rev {
+			m.BeganLate(c.DID, c.Host)
+		}
+	}
+}
