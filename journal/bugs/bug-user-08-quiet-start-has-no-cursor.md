@@ -6,7 +6,7 @@
 
 **Cause.** A cursor came only with a message.
 
-**Fix.** Every feed begins a live start, or one at a time beyond the newest event, with a progress message. A stream with `kinds` gets none, since the released manual promises that and scripts read each payload as a commit: it takes its first cursor from one without.
+**Fix.** Every stream that has progress messages begins a live start, or one at a time beyond the newest event, with a progress message. A stream with `kinds` gets none, since the released manual promises that and scripts read each payload as a commit: it takes its first cursor from one without. The first attempt sent it on the unfiltered `subscribeRepos` too. A consumer written from the released manual, that of the case for feeds/03, stopped at the unknown frame. So that stream keeps to the specification, and takes its first cursor from a shard.
 
 **Test.** `TestALiveStartIsGivenItsCursor` and `TestTheFirstCursorOfAQuietStartMissesNothing`. The edge's test clients now demand that first message.
 

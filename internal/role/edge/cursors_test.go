@@ -64,7 +64,6 @@ func TestTheWholeFeedStartsAtATime(t *testing.T) {
 		w.connect(t, "fromTime="+url.QueryEscape(date), seq).expectAll()
 	}
 	future := w.connect(t, "fromTime=2100-01-01T00:00:00Z", 18)
-	future.expectNotice(future.frame(), event.Info, "Progress")
 	w.log.add(1, 2, 100)
 	future.expectAll()
 

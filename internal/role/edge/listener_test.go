@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -142,7 +143,7 @@ type listener struct {
 
 // startsLive reports whether a stream begins with its first cursor.
 func startsLive(target string) bool {
-	return !strings.Contains(target, "cursor=") && !strings.Contains(target, "fromTime=") && !strings.Contains(target, "kinds=")
+	return regexp.MustCompile("/subscribe|/v2|wantedDids=|shard=").MatchString(target) && !regexp.MustCompile("cursor=|fromTime=|kinds=|shard=0/1($|&)").MatchString(target)
 }
 
 // listen is open, and passes over the cursor that a live start is given.

@@ -21,7 +21,7 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 	if errors.Is(err, errUndated) { // the reader is told of the loss
 		err = nil
 	}
-	return after, expired, err
+	return min(after, bounds.Head), expired, err // the log may have grown meanwhile
 }
 
 // errUndated comes with the start of a segment that is gone.

@@ -53,7 +53,7 @@ func (c *Consumer) reportProgress() error {
 // reportStart gives a cursor to a consumer that starts live. If it were cut off without one, it would start live again.
 func (c *Consumer) reportStart(bounds control.Bounds) error {
 	future := c.Cursor.Kind == admit.FromTime && c.Cursor.Value > bounds.NextMicros
-	if c.Cursor.Kind != admit.FromHead && !future || c.options.Load().NamesKinds() {
+	if c.Cursor.Kind != admit.FromHead && !future || !c.reportsProgress() {
 		return nil
 	}
 	return c.sendProgress(c.startMicros)
