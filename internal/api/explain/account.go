@@ -90,7 +90,7 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return verdict{delayed, fmt.Sprintf("Its host has a commit of rev %s (%s) that the relay lacks. %s", e.HostRev, e.when(e.HostRev.Time()), host.state),
 			"If the host's stream has left it out, the account is resynced at its next commit, or after the next sweep."}
 	case a.Head.Rev == 0:
-		return verdict{flowing, "No commit of the account has arrived yet. " + host.state, "Its first valid commit starts its chain."}
+		return verdict{flowing, "No commit of the account has been relayed yet. " + host.state, "Its first valid commit starts its chain."}
 	}
 	return verdict{flowing, "The account is in step. " + host.state, host.next}
 }
@@ -103,17 +103,23 @@ const onItsWay = 5 * time.Second
 
 func (e Evidence) lacksCommit(a *model.Account) bool {
 	rev, _ := a.Latest()
-	return rev != 0 && e.HostRev > rev && e.Now.Sub(e.HostRev.Time()) > onItsWay
+	return e.HostRev > rev && (rev == 0 || e.Now.Sub(e.HostRev.Time()) > onItsWay)
 }
 
+// doubts reports whether the account's last commit is held back. Anyone can write a rev, so one that is ahead counts as of its arrival.
 func (e Evidence) doubts(a *model.Account) bool {
-	return e.Doubts.Newest.Rev > max(a.Head.Rev, a.ParkedRev)
+	return isLast(e.Doubts.Newest, a)
+}
+
+func isLast(doubt model.Refusal, a *model.Account) bool {
+	known := max(a.Head.Rev, a.ParkedRev)
+	return doubt.Rev > known && (doubt.At.IsZero() || !known.Time().After(doubt.At))
 }
 
 // waitsInDoubt goes by the host's report, which names only one account. It serves where the host's reader cannot be asked.
 func (e Evidence) waitsInDoubt(a *model.Account) bool {
 	doubt := e.Host.Report.LastDoubt
-	return doubt.DID == a.DID && doubt.Rev > max(a.Head.Rev, a.ParkedRev) && e.Now.Sub(doubt.At) < doubtLasts
+	return doubt.DID == a.DID && isLast(doubt, a) && e.Now.Sub(doubt.At) < doubtLasts
 }
 
 func (e Evidence) afterRefusal(a *model.Account) string {

@@ -35,6 +35,18 @@ func periodEnding(now time.Time, window time.Duration) period {
 	return period{From: now.Add(-window).Unix(), Step: int64(samplesPerStep * sampleEvery.Seconds())}
 }
 
+// lastStart is when the last node began to count, or 0 if each has counted through the period.
+func (p period) lastStart(nodes [][]span, now time.Time) (last int64) {
+	for _, spans := range nodes {
+		if len(spans) == 0 {
+			return now.Unix()
+		} else if began := spans[0].End - p.Step; began > p.From+p.Step {
+			last = max(last, began)
+		}
+	}
+	return last
+}
+
 // span is what one node saw in one step.
 type span struct {
 	End      int64

@@ -163,7 +163,7 @@ func (s *Survey) Activity(ctx context.Context, window time.Duration) wire.Activi
 	p := periodEnding(time.Now(), window)
 	parts, silent := askAll(ctx, s, working(model.AllRoles), askHistory, p)
 	activity := merge(parts)
-	activity.StepSeconds, activity.Silent = p.Step, silent
+	activity.StepSeconds, activity.Silent, activity.CountedSince = p.Step, silent, p.lastStart(parts, time.Now())
 	return activity
 }
 

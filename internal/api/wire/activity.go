@@ -52,6 +52,8 @@ type Activity struct {
 	Points      []Point          `json:"points"`
 	Refusals    map[string]int64 `json:"refusals"` // by reason
 	Silent      []string         `json:"silent"`
+	// CountedSince is set, in Unix seconds, if a node has started within the period, and so has forgotten its earlier refusals.
+	CountedSince int64 `json:"countedSince,omitempty"`
 }
 
 // Point describes the step that ends at Time, in Unix seconds.

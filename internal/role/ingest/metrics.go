@@ -41,7 +41,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		waiting:   gauge("waiting_bytes", "Bytes of events that wait for the directory."),
 		latency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "latency_seconds", Help: "Time from reading an event to the sequencer's receipt.",
-			Buckets: []float64{.001, .0025, .005, .01, .02, .035, .05, .1, .25, .5, 1, 2, 5, 10, 30},
+			Buckets: []float64{.001, .0025, .005, .01, .02, .035, .05, .1, .15, .25, .35, .5, .6, .7, .8, .9, 1, 1.5, 2, 3, 5, 10, 20, 30, 45, 60, 90, 150, 300, 600, 1800, 3600},
 		}),
 	}
 	events := counters("events_total", "Frames read from hosts, by kind.", "kind")

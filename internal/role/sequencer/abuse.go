@@ -29,7 +29,7 @@ type recentTraffic struct {
 
 // watchTraffic ranks the hosts, and warns of each flood once a window.
 func (o *leadership) watchTraffic() func() error {
-	window, last := traffic.NewWindow(), time.Now()
+	window, last, head := traffic.NewWindow(), time.Now(), o.state.Summary().Head
 	warned, _ := simplelru.NewLRU[[2]string, time.Time](maxWarned, nil) // fails only for a size below 1
 	o.state.TakeArrivals()                                              // those came under earlier leaders
 	return func() error {
@@ -41,9 +41,10 @@ func (o *leadership) watchTraffic() func() error {
 		}
 		_, halted := o.fence.problem()
 		short := o.hostsWaitForRoom()
-		window.Add(recent, now.Sub(last), short || halted || o.state.Summary().View.LacksStores()) // what is read then says nothing of hosts' rates
+		bounds := o.state.Summary().Bounds
+		window.Add(recent, bounds.Count(head, bounds.Head), now.Sub(last), short || halted || o.state.Summary().View.LacksStores()) // what is read then says nothing of hosts' rates
 		o.pressure.noteTraffic(recent, now.Sub(last))
-		last = now
+		last, head = now, bounds.Head
 		leaders := window.Leaders(o.state.HostName)
 		rate, known := window.LiveRate()
 		stored := o.state.Summary().LiveRate

@@ -2,7 +2,7 @@
 
 import { chart } from './chart.js';
 import { badge, bar, button, byId, draw, el, explainLink, table } from './dom.js';
-import { bytes, compact, count, duration, relative } from './format.js';
+import { bytes, clock, compact, count, duration, relative } from './format.js';
 
 const hostTones = { active: 'good', idle: 'quiet', offline: 'bad', throttled: 'warn', banned: 'bad' };
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
@@ -10,6 +10,7 @@ const tooSmall = (cluster) => cluster.fitSeconds > 0 && cluster.fitSeconds < clu
 
 const showHosts = (text, filters) => button(text, { reveal: 'hosts', filters: JSON.stringify({ search: '', status: '', refused: '', ...filters }) });
 const byAddress = (list) => list.toSorted((a, b) => a.addr.localeCompare(b.addr, 'en', { numeric: true }));
+const latency = (seconds) => `${seconds >= 3600 ? 'over ' : ''}${duration(seconds)}`; // the histogram ends there
 const words = (label) => label.replaceAll('_', ' ');
 
 function note(id, { items, total, silent }, order, lead = '') {
@@ -46,7 +47,7 @@ export function figures(cluster, activity) {
   const connected = hosts - (cluster.hosts.offline ?? 0) - (cluster.hosts.banned ?? 0);
   draw('figures',
     figure('Events a second', now ? count(now.rate) : '–', `seq ${count(cluster.head)}`),
-    figure('Latency, p99', now?.p99 ? duration(now.p99) : '–', now?.p50 ? `p50 ${duration(now.p50)}` : now ? 'no events' : ''),
+    figure('Latency, p99', now?.p99 ? latency(now.p99) : '–', now?.p50 ? `p50 ${latency(now.p50)}` : now ? 'no events' : ''),
     figure('Hosts connected', count(connected), `of ${count(hosts)}`),
     figure('Accounts', count(cluster.accounts), `${count(cluster.marked)} to check, ${count(cluster.held)} held`),
     figure('Consumers', count(sum(cluster.nodes.filter((n) => n.up).map((n) => n.consumers))), 'on all edges'),
@@ -99,6 +100,11 @@ export function leaders(all) {
 export function activity(recent, seconds) {
   chart(byId('rate'), recent, seconds, ['rate'], compact);
   chart(byId('latency'), recent, seconds, ['p99', 'p50'], duration);
+  draw('refusals-note', [
+    'in this period',
+    recent.countedSince && `a node has counted only since ${clock(recent.countedSince)}`,
+    recent.silent.length && `no answer from ${recent.silent.join(', ')}`,
+  ].filter(Boolean).join('; '));
   const refusals = Object.entries(recent.refusals).sort((a, b) => b[1] - a[1]);
   table('refusals', refusals, 'No event was refused.', [
     ['Reason', ([reason]) => showHosts(words(reason), { refused: reason }), 'name'],

@@ -37,8 +37,8 @@ type Window struct {
 // NewWindow returns an empty window.
 func NewWindow() *Window { return &Window{buckets: []ByHost{{}}, sum: ByHost{}} }
 
-// Add takes the traffic of the time since the last call. It is no sign of the live rate if the relay throttled it.
-func (w *Window) Add(recent ByHost, elapsed time.Duration, throttled bool) {
+// Add takes the traffic of the time since the last call, and how many events got a seq. It is no sign of the live rate if the relay throttled it.
+func (w *Window) Add(recent ByHost, sequenced int64, elapsed time.Duration, throttled bool) {
 	w.span = min(w.span+elapsed, control.TrafficWindow)
 	for w.age += elapsed; w.age > control.TrafficWindow/buckets; w.age -= control.TrafficWindow / buckets {
 		w.buckets = append(w.buckets, ByHost{})
@@ -55,7 +55,7 @@ func (w *Window) Add(recent ByHost, elapsed time.Duration, throttled bool) {
 		total = total.Plus(t, +1)
 	}
 	if !throttled {
-		w.live.add(total, elapsed)
+		w.live.add(total, sequenced, elapsed)
 	}
 }
 

@@ -18,16 +18,16 @@ func TestTenHostsLeadUntilTheirTrafficLeavesTheWindow(t *testing.T) {
 	for id := range model.HostID(100) {
 		recent[id] = model.Traffic{Events: int64(id), Bytes: int64(100 - id)}
 	}
-	w.Add(recent, time.Second, false)
-	w.Add(ByHost{7: {NewAccounts: 29_000}}, time.Minute, false)
-	w.Add(ByHost{7: {NewAccounts: 29_000}, 8: {NewAccounts: 3}}, time.Minute, false)
+	w.Add(recent, 0, time.Second, false)
+	w.Add(ByHost{7: {NewAccounts: 29_000}}, 0, time.Minute, false)
+	w.Add(ByHost{7: {NewAccounts: 29_000}, 8: {NewAccounts: 3}}, 0, time.Minute, false)
 	leaders := w.Leaders(name)
 	require.Equal(t, []control.Leader{{Host: "host7", Count: 58_000}, {Host: "host8", Count: 3}}, leaders.NewAccounts)
 	require.Len(t, leaders.Events, 10)
 	require.Equal(t, []string{"host99", "host90", "host0"}, []string{leaders.Events[0].Host, leaders.Events[9].Host, leaders.Bytes[0].Host})
 	require.Equal(t, []Flood{{leaders.NewAccounts[0], "new accounts"}}, Floods(leaders))
 
-	w.Add(nil, control.TrafficWindow, false)
+	w.Add(nil, 0, control.TrafficWindow, false)
 	require.Equal(t, control.Leaders{Span: control.TrafficWindow}, w.Leaders(name))
 	require.Empty(t, w.sum)
 }
@@ -35,15 +35,15 @@ func TestTenHostsLeadUntilTheirTrafficLeavesTheWindow(t *testing.T) {
 func TestABacklogIsNoPartOfTheLiveRate(t *testing.T) {
 	w := NewWindow()
 	for range 180 {
-		w.Add(ByHost{1: {Events: 30_000, Late: 29_990, Bytes: 150e6}}, time.Second, false)
+		w.Add(ByHost{1: {Events: 30_000, Late: 29_990, Bytes: 150e6}}, 30_000, time.Second, false)
 	}
 	_, known := w.LiveRate()
 	require.False(t, known)
 	for range 5 {
-		w.Add(ByHost{1: {Events: 30_000, Bytes: 150e6}}, time.Second, false)
+		w.Add(ByHost{1: {Events: 30_000, Bytes: 150e6}}, 30_000, time.Second, false)
 	}
 	for range 30 {
-		w.Add(ByHost{1: {Events: 1200, Late: 150, Refused: 50, Bytes: 6e6}}, time.Second, false)
+		w.Add(ByHost{1: {Events: 1200, Late: 150, Refused: 50, Bytes: 6e6}}, 1150, time.Second, false)
 	}
 	rate, _ := w.LiveRate()
 	require.InEpsilon(t, 1000, rate.Events, 1e-6)
@@ -52,8 +52,8 @@ func TestABacklogIsNoPartOfTheLiveRate(t *testing.T) {
 
 func TestTheLiveRateDoesNotSinkWhileHostsAreThrottled(t *testing.T) {
 	w := NewWindow()
-	w.Add(ByHost{1: {Events: 3600, Bytes: 18e6}}, 30*time.Second, false)
-	w.Add(ByHost{1: {Events: 60, Bytes: 3e5}}, time.Minute, true)
+	w.Add(ByHost{1: {Events: 3600, Bytes: 18e6}}, 3600, 30*time.Second, false)
+	w.Add(ByHost{1: {Events: 60, Bytes: 3e5}}, 60, time.Minute, true)
 	rate, _ := w.LiveRate()
 	require.Equal(t, control.LiveRate{Events: 120, Bytes: 6e5}, rate)
 }
