@@ -6,7 +6,7 @@
 |---|---|---|
 | An account that posted at home was "not coming through" for 45 s | Another host's commit had a rev two minutes ahead, and only revs were compared | A doubted commit is the last only until the account has one from after its arrival |
 | A latency of a minute showed as 30 s, and 810 ms as 988 | The histogram ended at 30 s, and had no bound between 0.5 and 1 s | It has 32 bounds up to an hour, and the figure says "over" beyond that |
-| An account that had been held was green 18 s before its `#sync` | A host's commit counted as lacking only if the account had a head | It counts with none too |
+| An account that had been held was green 18 s before its `#sync` | An account that awaited a check took its host's colour. The first guess, at how a lacking commit is judged, was wrong | It is at least delayed |
 | A restart made refusals vanish with no note | Each node keeps its own counts in memory | The panel says since when the last node has counted, and which gave no answer |
 | Forgeries moved "Retention that fits" | A refusal is reported 30 s after its event, and was subtracted from other events | The live rate counts what got a seq |
 

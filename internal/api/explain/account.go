@@ -74,6 +74,8 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 	case a.Mark != 0:
 		if a.Parked > 0 || a.HostStatus.Inactive || a.Rewound || e.Repair != nil && e.Repair.LastError != "" {
 			host.grade = stopped
+		} else if host.grade == flowing {
+			host.grade = delayed
 		}
 		return verdict{host.grade, "The account awaits a check against its host: " + a.Trouble + ".", e.nextCheck()}
 	case a.HostStatus.Inactive:
@@ -103,7 +105,7 @@ const onItsWay = 5 * time.Second
 
 func (e Evidence) lacksCommit(a *model.Account) bool {
 	rev, _ := a.Latest()
-	return e.HostRev > rev && (rev == 0 || e.Now.Sub(e.HostRev.Time()) > onItsWay)
+	return rev != 0 && e.HostRev > rev && e.Now.Sub(e.HostRev.Time()) > onItsWay
 }
 
 // doubts reports whether the account's last commit is held back. Anyone can write a rev, so one that is ahead counts as of its arrival.
