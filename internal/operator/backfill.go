@@ -235,8 +235,8 @@ func (c *backfillCommand) follow(ctx context.Context) error {
 
 func (c *backfillCommand) printMessage(text []byte) error {
 	var message struct {
-		Message string
-		Payload struct {
+		Error, Message string
+		Payload        struct {
 			recordLine
 			Type          string `json:"$type"`
 			Name, Message string
@@ -245,8 +245,8 @@ func (c *backfillCommand) printMessage(text []byte) error {
 	if err := json.Unmarshal(text, &message); err != nil {
 		return fmt.Errorf("a message of the feed is malformed: %w", err)
 	}
-	if message.Payload.Name == "OutdatedCursor" {
-		c.warn("%s", message.Payload.Message)
+	if message.Error+message.Payload.Name == "OutdatedCursor" {
+		c.warn("%s", message.Message+message.Payload.Message)
 		return errSkipped
 	}
 	line, kind := message.Payload.recordLine, strings.TrimPrefix(message.Payload.Type, jetstream.Method+"#")

@@ -56,8 +56,10 @@ func follow(t *testing.T, messages ...[]byte) (next func() string) {
 
 func TestBackfillFillsAGapOfTheLiveFeedFromTheKeptRecords(t *testing.T) {
 	t.Parallel()
-	next := follow(t, jetstream.NoticeV2(event.Info, "OutdatedCursor", "earlier events have expired"), jetstream.ProgressV2(500))
-	require.Equal(t, []string{"101", "201"}, []string{next(), next()})
+	for _, kind := range []event.Kind{event.Info, event.Error} {
+		next := follow(t, jetstream.NoticeV2(kind, "OutdatedCursor", "events have expired, or are lost"), jetstream.ProgressV2(500))
+		require.Equal(t, []string{"101", "201"}, []string{next(), next()})
+	}
 }
 
 func TestBackfillLeavesANodeThatHasFallenSilent(t *testing.T) {

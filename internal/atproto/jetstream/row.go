@@ -81,3 +81,11 @@ func AccountBody(did string, active bool, status string, seq int64, at time.Time
 	_, body := e.body()
 	return body
 }
+
+// IdentityBody is the payload of a row for an #identity that gives no handle.
+func IdentityBody(did string, seq int64, at time.Time) []byte {
+	e := Event{seq: seq}
+	e.view.Kind, e.view.DID, e.view.Time = event.Identity, []byte(did), at.UTC().AppendFormat(nil, time.RFC3339)
+	_, body := e.body()
+	return body
+}

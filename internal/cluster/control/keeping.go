@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -36,6 +37,20 @@ var (
 	ListUnlisted = rpc.Method[model.HostID, []model.Host]{Name: "sequencer.ListUnlisted", Lane: rpc.Bulk}
 )
 
+// Calls about kept files that cannot be read. A leader of the sixth release does not answer them.
+var (
+	// MissKept names those that the keeper waits for, and returns those of them that an operator has given up.
+	MissKept = rpc.Method[[]model.ExtentID, []model.ExtentID]{Name: "sequencer.MissKept", Lane: rpc.Bulk}
+	// ListStandIns returns the unknown files that may be kept ones.
+	ListStandIns = rpc.Method[None, []StandIn]{Name: "sequencer.ListStandIns", Lane: rpc.Bulk}
+)
+
+// StandIn is one copy of a file that another history has written. Its Store is 0 if that is in the archive.
+type StandIn struct {
+	OrphanFile
+	Store model.NodeID
+}
+
 // KeptLag is the age of the oldest event that a backfill may leave to the live feed.
 const KeptLag = 4 * time.Second
 
@@ -61,6 +76,12 @@ type KeptList struct {
 	Lacking model.Lack
 	// Rows and Size are those of all files, and OnStores is the size of those that are not in the archive.
 	Rows, Size, OnStores int64
+}
+
+// Undid reports whether a client that has come as far as a seq may have rows that the relay has lost.
+func (l *KeptList) Undid(seq int64) bool {
+	_, undone := l.Bounds.Undoing(seq)
+	return undone || slices.ContainsFunc(l.Undone, func(r model.SeqRange) bool { return r.After < seq && seq < r.Last })
 }
 
 // PlacedFile is a file and where to read it.
@@ -109,6 +130,8 @@ type KeptChange struct {
 	LostAccounts int64 `cbor:",omitempty"`
 	// Lost says that rows are gone whose accounts are not known. All is then imported again.
 	Lost bool `cbor:",omitempty"`
+	// Again imports all again too, but keeps the rows until that ends. It needs Version7.
+	Again bool `cbor:",omitempty"`
 }
 
 // Followed says that the files now have the events above After, up to Last.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -94,6 +95,10 @@ func (s *Scope) Resumes(cursor int64) bool {
 // Keeping is how the kept records stand. No item of its lists is edited.
 type Keeping struct {
 	Scopes []Scope // disjoint; none while no records are kept
+	// Former are whole scopes that are being imported again. Their rows stay until that ends, for the accounts whose hosts fail. It needs Version7.
+	Former []Scope `cbor:",omitempty"`
+	// Undone are the seqs of rows that only histories have had which the relay went back from. It needs Version7.
+	Undone []SeqRange `cbor:",omitempty"`
 	// Epoch rises with each change of the scopes, and each loss. Rows were last lost in Broken, and a scope was dropped in Narrowed.
 	Epoch, Broken, Narrowed uint64
 	// The files have the log up to the event Seq. Through is above the time of that one's rows, and below that of any later one.
@@ -139,12 +144,27 @@ type ImportProgress struct {
 }
 
 // Scope returns the one that covers a collection or a pattern, or nil.
-func (k *Keeping) Scope(pattern string) *Scope {
-	if i := slices.IndexFunc(k.Scopes, func(s Scope) bool { return covers(s.Pattern, pattern) }); i >= 0 {
-		return &k.Scopes[i]
+func (k *Keeping) Scope(pattern string) *Scope { return covering(k.Scopes, pattern) }
+
+// FirstScope is Scope, but gives a former one if there is any.
+func (k *Keeping) FirstScope(collection string) *Scope {
+	return cmp.Or(covering(k.Former, collection), k.Scope(collection))
+}
+
+func covering(scopes []Scope, pattern string) *Scope {
+	if i := slices.IndexFunc(scopes, func(s Scope) bool { return covers(s.Pattern, pattern) }); i >= 0 {
+		return &scopes[i]
 	}
 	return nil
 }
+
+// Needs reports whether any present scope can have rows in a file.
+func (k *Keeping) Needs(f *KeptFile) bool {
+	return slices.ContainsFunc(k.Scopes, func(s Scope) bool { return s.Reaches(f.Last) && f.Last != s.Since })
+}
+
+// ImportRate is the most rows that an import numbers in a second. The first seq of an import rises as fast with the clock, so none is used twice.
+const ImportRate = 1_000_000
 
 // Patterns returns those that are kept, and those of them that are being imported.
 func (k *Keeping) Patterns() (all, importing Patterns) {

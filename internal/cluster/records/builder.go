@@ -27,6 +27,8 @@ type Builder struct {
 	// These are set for a digest.
 	Tier    uint8
 	Omitted []string
+	// Labelled gives the file a Label.
+	Labelled bool
 
 	file    model.KeptFile
 	topics  map[string][]*draftPage
@@ -139,6 +141,11 @@ func (b *Builder) add(topic []byte, r *jetstream.Row) {
 // Rows counts the deaths too.
 func (b *Builder) Rows() int64 { return int64(b.file.Rows) }
 
+// Equals reports whether rows that were all in a file are the whole of it.
+func (b *Builder) Equals(f *model.KeptFile) bool {
+	return b.file.Rows == f.Rows && b.file.Bytes == f.Bytes
+}
+
 // Full reports whether the file is to end, given the limit on its Bytes.
 func (b *Builder) Full(limit uint32) bool { return b.file.Rows >= fullRows || b.file.Bytes >= limit }
 
@@ -164,6 +171,9 @@ func (b *Builder) Number(after int64) {
 // Finish returns the file, and notes its sizes and counts in f.
 func (b *Builder) Finish(f *model.KeptFile) []byte {
 	d := Directory{Omitted: b.Omitted}
+	if b.Labelled {
+		d.Label = &Label{f.Clean, f.Redactions, f.Epoch}
+	}
 	var frames []*[]byte
 	var compressions errgroup.Group
 	compressions.SetLimit(machine.Cores())

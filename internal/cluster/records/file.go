@@ -63,9 +63,17 @@ type Directory struct {
 	Pages []Page
 	// Omitted are the topics whose rows a digest leaves to the tier below.
 	Omitted []string `cbor:",omitempty"`
+	// Label is set from Version7 on.
+	Label *Label `cbor:",omitempty"`
 	// Keys is the offset of the shard keys.
 	Keys    uint32 `cbor:"-"`
 	KeysSum uint32
+}
+
+// Label says what had been taken out of a file's rows when it was written, for a history that does not list the file. The fields are a model.KeptFile's.
+type Label struct {
+	Clean             int64
+	Redactions, Epoch uint64
 }
 
 // CheckKeys takes the end of the file.
@@ -75,6 +83,17 @@ func (d *Directory) head() []byte {
 	encoded := codec.Marshal(d)
 	head := binary.LittleEndian.AppendUint32(append([]byte(Magic), version), uint32(directoryAt+len(encoded)))
 	return append(binary.LittleEndian.AppendUint32(head, codec.Checksum(encoded)), encoded...)
+}
+
+// PrefixSize is that of what HeadSize needs.
+const PrefixSize = uint32(directoryAt)
+
+// HeadSize takes the beginning of any file, and gives 0 if that is no kept one.
+func HeadSize(prefix []byte) uint32 {
+	if len(prefix) < directoryAt || !bytes.HasPrefix(prefix, []byte(Magic)) {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(prefix[len(Magic)+1:])
 }
 
 // Check takes a whole file.

@@ -43,3 +43,21 @@ func MendDeaths(file, frame []byte) ([]byte, error) {
 	}
 	return mended.Frame(), nil
 }
+
+// EachRow visits those of a page of a whole file, and mends that if need be.
+func EachRow(file []byte, p *Page, visit func(*jetstream.Row)) error {
+	frame := file[p.Offset:][:p.Length]
+	rows, err := jetstream.ReadBlock(frame)
+	if err != nil && p.Topic == DeathsTopic {
+		if frame, err = MendDeaths(file, frame); err == nil {
+			rows, err = jetstream.ReadBlock(frame)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for r := range rows {
+		visit(r)
+	}
+	return nil
+}

@@ -70,7 +70,9 @@ type Name struct {
 	Cuts []int64
 	// Joins adds the dead creates and the stubs of the accounts that are still in their collections. No client can ask for them.
 	Joins bool `cbor:"-"`
-	// Pauses is that of a DeathSearch. No client can ask for it either.
+	// Former reads the former scopes while their import is under way.
+	Former bool `cbor:"-"`
+	// Pauses is that of a DeathSearch. No client can ask for these either.
 	Pauses model.SeqRange `cbor:"-"`
 }
 

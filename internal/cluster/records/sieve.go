@@ -30,7 +30,7 @@ func (s *Sieve) inScope(r *jetstream.Row) bool {
 	}
 	if string(r.Collection) != s.collection {
 		s.collection = string(r.Collection)
-		s.scope = s.Keeping.Scope(s.collection)
+		s.scope = s.Keeping.FirstScope(s.collection)
 	}
 	return s.scope != nil && s.scope.Reaches(r.Seq)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -42,10 +43,12 @@ type importer struct {
 	free     int64            // the stores' room, as last heard; 0 if it is not known
 	charged  map[string]int64 // by host
 
-	step   control.Imported
-	change control.KeptChange
-	rows   *records.Builder
-	filed  bool // the step has a file
+	step    control.Imported
+	change  control.KeptChange
+	rows    *records.Builder
+	carried []jetstream.Row
+	pace    *rate.Limiter
+	filed   bool // the step has a file
 	// saves write files, in order, while the next rows are gathered. commits wait for their copies, and then end the steps.
 	saves, commits stage
 	files          control.KeptChange // has those of a step; only saves use it
@@ -62,6 +65,7 @@ func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more b
 	im.scope, im.change.Epoch = *state.Scope(im.patterns[0]), state.Epoch
 	im.step = control.Imported{ImportProgress: state.Import, Last: state.Imported}
 	im.saves, im.commits, im.files.Epoch = make(stage, 2), make(stage, 2*copiedFiles), state.Epoch
+	im.pace = rate.NewLimiter(model.ImportRate, jetstream.MaxBlockRows)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(im.commits.run)
 	stages.Go(func() error {
@@ -70,9 +74,15 @@ func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more b
 	})
 	stages.Go(func() (err error) {
 		defer close(im.saves)
-		for err = im.resume(ctx); err == nil && !im.step.Done; {
+		for err = im.resume(ctx); err == nil && !im.done(); {
 			if err = errors.Join(im.gather(ctx), ctx.Err()); err == nil {
-				im.endStep(ctx)
+				im.endStep(ctx, im.done() && len(state.Former) == 0)
+			}
+		}
+		if err == nil && len(state.Former) > 0 {
+			im.awaitCommits(ctx)
+			if err = errors.Join(im.carry(ctx), ctx.Err()); err == nil {
+				im.endStep(ctx, true)
 			}
 		}
 		return errors.Join(err, ctx.Err())
@@ -155,15 +165,19 @@ func (im *importer) take(ctx context.Context, a *arrival) {
 				return false
 			}
 		}
-		if im.change.Unfit += addIfFit(im.rows, r); im.rows.Full(im.FileBytes) {
-			im.endFile(ctx)
-		}
+		im.addRow(ctx, r)
 		return true
 	})
 	if !whole {
 		im.change.Owed = append(im.change.Owed, a.did)
 	} else if a.part.Ahead.Rev != 0 && im.Control.View().Reached(model.Version7) {
 		im.step.Ahead = append(im.step.Ahead, control.ImportedHead{DID: a.did, Head: a.part.Ahead})
+	}
+}
+
+func (im *importer) addRow(ctx context.Context, r *jetstream.Row) {
+	if im.change.Unfit += addIfFit(im.rows, r); im.rows.Full(im.FileBytes) {
+		im.endFile(ctx)
 	}
 }
 
@@ -174,6 +188,7 @@ func (im *importer) endFile(ctx context.Context) {
 	}
 	f := model.KeptFile{After: im.step.Last, Last: im.step.Last + rows.Rows(), Clean: im.scope.Since, Redactions: im.redactions, Epoch: im.change.Epoch}
 	im.rows, im.step.Last, im.filed = new(records.Builder), f.Last, true
+	_ = im.pace.WaitN(ctx, int(rows.Rows())) // once ctx has ended, nothing is saved
 	im.tasks.Go(func() {
 		rows.Number(f.After)
 		finished <- rows.Finish(&f)
@@ -191,9 +206,18 @@ func (im *importer) sealLater(ctx context.Context, id model.ExtentID) error {
 	return nil
 }
 
-func (im *importer) endStep(ctx context.Context) {
+func (im *importer) awaitCommits(ctx context.Context) {
+	committed := make(chan struct{})
+	im.saves.add(ctx, func() error {
+		im.commits.add(ctx, func() error { close(committed); return nil })
+		return nil
+	})
+	_, _ = wait.Receive(ctx, committed)
+}
+
+func (im *importer) endStep(ctx context.Context, last bool) {
 	im.endFile(ctx)
-	im.step.Step, im.step.Done = im.step.Step+1, im.done()
+	im.step.Step, im.step.Done = im.step.Step+1, last
 	step := im.change
 	step.Imported, im.step.Ahead = new(im.step), nil
 	for _, did := range slices.Sorted(maps.Keys(im.touched)) {

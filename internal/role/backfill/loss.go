@@ -20,74 +20,166 @@ const lossTime = time.Minute
 
 var errUntraced = errors.New("neither the window nor a digest says whose rows they were")
 
+// loss is a file that cannot be read.
+type loss struct {
+	model.KeptFile
+	since time.Time
+	// awaited is set while it may only have yet to be put back. It is then given up only once nothing is lost with it.
+	awaited bool
+	// owing are its accounts that have yet to be fetched again, once they have been asked for.
+	owing []string
+	hole  *hole
+}
+
+// judge takes events that are missing too for gone, as long as the file is awaited, since nothing is then given up.
+func (l *loss) judge(err error) error {
+	if _, missing := errors.AsType[model.LostError](err); missing && l.awaited {
+		return errUntraced
+	}
+	return err
+}
+
 // watchLosses waits for a store that is only away, however long that takes.
 func (t *tidier) watchLosses(ctx context.Context, state *control.KeptList, all *tiers) error {
 	lost := t.findLost(ctx, slices.Concat(all[:]...))
 	if len(lost) == 0 {
+		t.standIns = nil
 		return nil
 	}
-	err := t.mend(ctx, state, all, lost)
+	changed, err := t.mend(ctx, state, all, lost)
 	if errors.Is(err, errUntraced) {
-		t.Log.Error("files of kept records are lost, so all records are imported again", "files", len(lost), "problem", err)
-		t.metrics.losses.WithLabelValues(byImport).Add(float64(len(lost)))
-		err = t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Remove: lost, Lost: true})
+		err = t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Lost: true}, len(lost))
+	} else if !changed {
+		return err
 	}
 	return cmp.Or(err, control.ErrKeepingMoved)
 }
 
+func (t *tidier) importAgain(ctx context.Context, change *control.KeptChange, files int) error {
+	t.Log.Error("files of kept records are lost, so all records are imported again", "files", files, "others_stay", change.Again)
+	t.metrics.losses.WithLabelValues(byImport).Add(float64(files))
+	return t.commit(ctx, change)
+}
+
 // findLost gives none until all that are gone have been so for their time, since one may be needed to mend another.
-func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost []model.KeptFile) {
-	earlier := t.goneSince
-	t.goneSince = map[model.ExtentID]time.Time{}
+func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost []*loss) {
+	earlier := t.gone
+	t.gone = map[model.ExtentID]*loss{}
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
+	var missed []model.ExtentID
 	for _, f := range files {
-		since, known := earlier[f.ID]
-		if _, doubted := t.doubted.LoadAndDelete(f.ID); !f.Unheld && !doubted && !known {
+		l := earlier[f.ID]
+		if _, doubted := t.doubted.LoadAndDelete(f.ID); !f.Unheld && !doubted && l == nil {
 			continue
 		}
-		if _, err := t.read(ctx, &f, 0, f.Size, records.Check); !errors.Is(err, extent.ErrGone) && !errors.Is(err, records.ErrDamaged) {
+		_, unread := t.read(ctx, &f, 0, f.Size, records.Check)
+		if !errors.Is(unread, extent.ErrGone) && !errors.Is(unread, records.ErrDamaged) {
 			continue
 		}
-		if _, err := control.Call(ctx, t.Control, control.FilesKnown, &control.None{}); err != nil || !known {
-			since = time.Now()
+		if _, err := control.Call(ctx, t.Control, control.FilesKnown, &control.None{}); err != nil || l == nil {
+			l = &loss{since: time.Now()}
 		}
-		if t.goneSince[f.ID] = since; time.Since(since) >= lossTime {
-			lost = append(lost, f.KeptFile)
+		// The leader itself waits for what the archive has lacked from the start.
+		if l.KeptFile, l.awaited = f.KeptFile, !f.Archived && errors.Is(unread, extent.ErrGone); l.awaited && f.Tier == 0 {
+			missed = append(missed, f.ID)
+		}
+		if t.gone[f.ID] = l; time.Since(l.since) >= lossTime {
+			lost = append(lost, l)
 		}
 	}
-	if len(lost) < len(t.goneSince) {
+	if len(earlier)+len(missed) > 0 {
+		givenUp, err := control.CallOrGiveUp(ctx, t.Control, control.MissKept, &missed)
+		for i := 0; err == nil && i < len(*givenUp); i++ {
+			t.gone[(*givenUp)[i]].awaited = false
+		}
+	}
+	if len(lost) < len(t.gone) {
 		return nil
 	}
 	return lost
 }
 
 // mend first makes again what it can. The accounts of the rest then owe their records.
-func (t *tidier) mend(ctx context.Context, state *control.KeptList, all *tiers, lost []model.KeptFile) error {
-	change := &control.KeptChange{Epoch: state.Epoch}
-	var holes []*hole
-	for _, f := range lost {
-		if f.Tier > 0 {
-			change.Remove = append(change.Remove, f)
+func (t *tidier) mend(ctx context.Context, state *control.KeptList, all *tiers, lost []*loss) (changed bool, err error) {
+	if changed, err = t.replace(ctx, state, lost); changed || err != nil {
+		return changed, err
+	}
+	change, holes := &control.KeptChange{Epoch: state.Epoch}, []*loss(nil)
+	digests := slices.DeleteFunc(slices.Clone(all[1]), func(d control.PlacedFile) bool { return t.gone[d.ID] != nil })
+	for _, l := range lost {
+		if l.Tier > 0 || !state.Needs(&l.KeptFile) && (len(state.Former) == 0 || l.Imported() && !l.awaited) {
+			change.Remove = append(change.Remove, l.KeptFile)
 			continue
 		}
-		if err := t.remake(ctx, state, f); err == nil {
-			continue
-		} else if !errors.Is(err, errUntraced) {
-			return err
+		switch err := t.traceOnce(ctx, state, l, digests); {
+		case err == nil:
+			holes = append(holes, l)
+		case errors.Is(err, errUntraced) && state.Needs(&l.KeptFile) && t.Control.View().Reached(model.Version7):
+			return true, t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, len(lost))
+		case !errors.Is(err, errUntraced) || !l.awaited:
+			return false, err
 		}
-		keys, err := t.trace(ctx, state, f, slices.DeleteFunc(slices.Clone(all[1]), func(d control.PlacedFile) bool { return slices.Contains(lost, d.KeptFile) }))
-		if err != nil {
-			return err
-		}
-		holes = append(holes, &hole{KeptFile: f, keys: keys, seq: f.Last})
+	}
+	if holes, err = t.dispensable(ctx, state, holes); err != nil {
+		return false, err
 	}
 	if change.Broken = len(holes) > 0; change.Broken {
-		if err := t.fill(ctx, state, all, holes, change); err != nil {
-			return err
+		err = t.fill(ctx, state, all, holes, change)
+	}
+	if err != nil || len(change.Remove) == 0 {
+		return false, err
+	}
+	return true, t.commit(ctx, change)
+}
+
+// replace writes again those that the window or another history's files have the rows of.
+func (t *tidier) replace(ctx context.Context, state *control.KeptList, lost []*loss) (changed bool, _ error) {
+	for _, l := range lost {
+		if l.Tier > 0 || l.hole != nil {
+			continue
+		}
+		err := l.judge(t.remake(ctx, state, l.KeptFile))
+		if errors.Is(err, errUntraced) && t.Control.View().Reached(model.Version7) {
+			err = t.adopt(ctx, state, l.KeptFile)
+		}
+		if changed = changed || err == nil; err != nil && !errors.Is(err, errUntraced) {
+			return changed, err
 		}
 	}
-	return t.commit(ctx, change)
+	return changed, nil
+}
+
+func (t *tidier) traceOnce(ctx context.Context, state *control.KeptList, l *loss, digests []control.PlacedFile) error {
+	if l.hole != nil {
+		return nil
+	}
+	keys, err := t.trace(ctx, state, l.KeptFile, digests)
+	if err == nil {
+		l.hole = &hole{keys: keys}
+	}
+	return l.judge(err)
+}
+
+// dispensable has the accounts of awaited files fetched again, and leaves those files out until that has been done for all.
+func (t *tidier) dispensable(ctx context.Context, state *control.KeptList, traced []*loss) ([]*loss, error) {
+	unasked := slices.DeleteFunc(slices.Clone(traced), func(l *loss) bool { return !l.awaited || l.hole.asked })
+	if _, err := t.owe(ctx, state, unasked, func(l *loss, a *model.Account) { l.owing = append(l.owing, a.DID) }); err != nil {
+		return nil, err
+	}
+	for _, l := range traced {
+		for paid := l.awaited; paid && len(l.owing) > 0; {
+			some := l.owing[:min(len(l.owing), control.MaxPage)]
+			reply, err := control.CallOrGiveUp(ctx, t.Control, control.Debts, &control.DebtsRequest{DIDs: some})
+			if err != nil {
+				return nil, err
+			}
+			if paid = !slices.ContainsFunc(reply.Debtors, func(d control.Debtor) bool { return d.Owed() }); paid {
+				l.owing = l.owing[len(some):]
+			}
+		}
+	}
+	return slices.DeleteFunc(traced, func(l *loss) bool { return l.awaited && len(l.owing) > 0 }), nil
 }
 
 // replay visits events of the window, all or none, and returns how many redactions they are free of.
@@ -149,52 +241,72 @@ func (t *tidier) trace(ctx context.Context, state *control.KeptList, f model.Kep
 	return keys, err
 }
 
-// hole is a lost file, and what takes its place.
+// hole is what takes the place of a lost file.
 type hole struct {
 	model.KeptFile
-	keys map[uint32]bool
-	rows []jetstream.Row // the last first
-	seq  int64           // of the next
+	keys  map[uint32]bool
+	asked bool            // its accounts have been made to owe their records
+	rows  []jetstream.Row // the last first
+	seq   int64           // of the next
 }
 
-// end withholds an account's earlier records, since the file may have had their deletes. It may also have had the account's end, or its return.
+// end withholds an account's earlier records, since the file may have had their deletes. It may also have had the account's end, its return or a change of its identity.
 func (h *hole) end(a *model.Account) {
 	r := jetstream.Row{Seq: h.seq, Micros: h.seq, Kind: jetstream.AccountRow, DID: []byte(a.DID)}
 	if status := a.Status(); status.Inactive || a.StatusSeq > h.Events.After && a.StatusSeq <= h.Events.Last {
 		r.Payload = jetstream.AccountBody(a.DID, !status.Inactive, status.Reason, max(a.StatusSeq, 1), time.UnixMicro(h.seq))
 	}
-	h.rows, h.seq = append(h.rows, r), h.seq-1
+	identity := jetstream.Row{Seq: h.seq - 1, Micros: h.seq - 1, Kind: jetstream.IdentityRow, DID: r.DID}
+	identity.Payload = jetstream.IdentityBody(a.DID, h.Events.Last, time.UnixMicro(h.seq))
+	h.rows, h.seq = append(h.rows, r, identity), h.seq-2
 }
 
-// fill goes through all accounts, since only their shard keys are known.
-func (t *tidier) fill(ctx context.Context, state *control.KeptList, all *tiers, holes []*hole, change *control.KeptChange) error {
-	owed := 0
-	for page := (control.Page{Limit: control.MaxPage}); ; {
+// owe visits the accounts of some files, and has them owe their records unless that was done. It goes through all, since only their shard keys are known.
+func (t *tidier) owe(ctx context.Context, state *control.KeptList, traced []*loss, visit func(*loss, *model.Account)) (accounts int, _ error) {
+	for page, more := (control.Page{Limit: control.MaxPage}), len(traced) > 0; more; more = page.After != "" {
 		listed, err := control.CallOrGiveUp(ctx, t.Control, control.ListAccounts, &page)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		debts := &control.KeptChange{Epoch: state.Epoch}
 		for i := range listed.Accounts {
-			a := &listed.Accounts[i]
+			a, met := &listed.Accounts[i], 0
 			key := model.ShardKey(a.DID)
-			for _, h := range holes {
-				if !h.keys[key] {
+			for _, l := range traced {
+				if !l.hole.keys[key] {
 					continue
 				}
-				if debts.Owed = append(debts.Owed, a.DID); !h.Imported() {
-					h.end(a)
+				if met = 1; !l.hole.asked {
+					debts.Owed = append(debts.Owed, a.DID)
 				}
+				visit(l, a)
 			}
+			accounts += met
 		}
-		if debts.Owed = slices.Compact(debts.Owed); len(debts.Owed) > 0 {
+		if page.After, debts.Owed = listed.Next, slices.Compact(debts.Owed); len(debts.Owed) > 0 {
 			if err := t.commit(ctx, debts); err != nil {
-				return err
+				return 0, err
 			}
 		}
-		if page.After, owed = listed.Next, owed+len(debts.Owed); page.After == "" {
-			break
+	}
+	for _, l := range traced {
+		l.hole.asked = true
+	}
+	return accounts, nil
+}
+
+func (t *tidier) fill(ctx context.Context, state *control.KeptList, all *tiers, traced []*loss, change *control.KeptChange) error {
+	var holes []*hole
+	for _, l := range traced {
+		l.hole.KeptFile, l.hole.rows, l.hole.seq, holes = l.KeptFile, nil, l.Last, append(holes, l.hole)
+	}
+	owed, err := t.owe(ctx, state, traced, func(l *loss, a *model.Account) {
+		if !l.Imported() {
+			l.hole.end(a)
 		}
+	})
+	if err != nil {
+		return err
 	}
 	for _, f := range slices.Concat(all[:]...) {
 		if slices.ContainsFunc(holes, func(h *hole) bool { return f.After < h.Last && f.Last > h.After }) && !slices.Contains(change.Remove, f.KeptFile) {
@@ -218,7 +330,10 @@ func (t *tidier) writeHole(ctx context.Context, state *control.KeptList, h *hole
 	}
 	var rows records.Builder
 	for _, r := range slices.Backward(h.rows) {
-		if rows.AddDeath(&r); r.Payload != nil {
+		if r.Kind == jetstream.AccountRow {
+			rows.AddDeath(&r)
+		}
+		if r.Payload != nil {
 			rows.Add(&r)
 		}
 	}

@@ -29,6 +29,8 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 		return nil, err
 	} else if seqs.After > max(state.Bounds.NextMicros, s.control.Now().Add(clockSlack).UnixMicro()) {
 		return nil, ErrFuture
+	} else if state.Undid(seqs.After) {
+		return nil, ErrTooOld
 	} else if err := s.checkRoom(ctx, state); err != nil {
 		return nil, err
 	}

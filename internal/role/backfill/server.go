@@ -132,12 +132,12 @@ func (s *Server) fresh(ctx context.Context, selection *records.Selection, cursor
 func (s *Server) listFor(ctx context.Context, name *records.Name, seqs model.SeqRange) (_ *control.KeptList, _ []excerpt, through int64, _ error) {
 	for query := (control.KeptQuery{SeqRange: seqs, Tier: name.Tier}); ; {
 		list, err := s.query(ctx, query)
-		if err == nil {
+		if err == nil && !name.Former {
 			err = admit(&list.Keeping, &name.Selection, name.Epoch, 0)
 		}
 		if err != nil {
 			return nil, nil, 0, err
-		} else if name.Tip > list.Through || name.Epoch < list.Broken { // the relay has gone back, or lacks more than the plan said
+		} else if list.Undid(name.Tip) || name.Tip > list.Through || name.Epoch < list.Broken { // the relay has gone back, or lacks more than the plan said
 			return nil, nil, 0, ErrTooOld
 		}
 		excerpts, err := s.find(ctx, list.Files, name.Selection.MayWant)

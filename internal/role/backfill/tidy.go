@@ -25,7 +25,8 @@ const (
 type tidier struct {
 	*Keeper
 	purgeBegan time.Time
-	goneSince  map[model.ExtentID]time.Time
+	gone       map[model.ExtentID]*loss
+	standIns   map[model.ExtentID]*standIn // nil for a file that is none
 }
 
 func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, failed error) {

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const partBytes, putTime = 1 << 20, 30 * time.Second
@@ -34,6 +35,7 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 	if b.Rows() == 0 && f.Tier == 0 {
 		return nil
 	}
+	b.Labelled = k.Control.View().Reached(model.Version7) && !change.Broken
 	file := b.Finish(&f)
 	return k.writeFinished(ctx, file, f, change, seal)
 }
@@ -130,15 +132,8 @@ func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sie
 }
 
 func eachMendedRow(file []byte, p *records.Page, visit func(*jetstream.Row)) error {
-	frame := file[p.Offset:][:p.Length]
-	err := eachRow(frame, visit)
-	if p.Topic != records.DeathsTopic || !errors.Is(err, jetstream.ErrBadBlock) {
-		return err
-	}
-	if frame, err = records.MendDeaths(file, frame); err != nil {
-		return err
-	}
-	return eachRow(frame, visit)
+	defer work.Enter(work.Replay).Leave()
+	return records.EachRow(file, p, visit)
 }
 
 func (k *Keeper) put(ctx context.Context, issued *model.Extent, file []byte) error {

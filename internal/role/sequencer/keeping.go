@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
 const (
@@ -62,6 +63,8 @@ func (s *Service) handleKeepingCalls() {
 		list.Due = list.Bounds.BeforeJumps(heads.oldest(list.Bounds.Head, asked))
 		return list, nil
 	})
+	serve(s, control.MissKept, ofUpkeep((*upkeep.Leader).MissKept))
+	serve(s, control.ListStandIns, ofUpkeep((*upkeep.Leader).ListStandIns))
 	serve(s, control.BeginKept, (*leadership).beginKept)
 	serve(s, control.SealKept, (*leadership).sealKept)
 	serveCommand(s, control.ChangeKept, func(c *control.KeptChange) *state.Command {

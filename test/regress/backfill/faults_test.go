@@ -208,7 +208,7 @@ func TestARedactionOvertakesAnImport(t *testing.T) {
 	require.Zero(t, w.storedRecords(alice.DID))
 }
 
-func (w *world) restore(backup string) {
+func (w *world) restore(backup string, collections ...string) {
 	t, relay := w.t, w.nodes[0]
 	relay.Stop(t)
 	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
@@ -216,7 +216,7 @@ func (w *world) restore(backup string) {
 	require.NoError(t, err)
 	relay.Start(t)
 	time.Sleep(3 * time.Minute)
-	w.requireFirstAnswer()
+	w.requireFirstAnswer(collections...)
 }
 
 func TestARestoredRelayEndsWithTrueRecords(t *testing.T) {

@@ -102,6 +102,8 @@ func TestALostFileFromBeforeTheWindowBringsBackNothingThatWasDeleted(t *testing.
 	w.locked(func() { alice.failing, alice.hidden, carol.exports = true, true, 0 })
 	w.lose(ofLog)
 	time.Sleep(2 * time.Minute)
+	w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
+	time.Sleep(promised)
 	w.requireMetric(`lost_files_total{by="accounts"} [12]`)
 	w.requireSoon()
 	require.Equal(t, jetstream.Lacking{Accounts: 1}, w.lacking())

@@ -63,6 +63,8 @@ type Leader struct {
 	problems  map[problemKey]control.TaskRequest // the last ones
 	short     *shortfall                         // nil if it is to be found again
 	losses    losses
+
+	missedKept missedKept // also guarded by mu
 }
 
 const rewriting, erasing, archiving = "rewrite", "erase", "archive"
@@ -201,6 +203,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	if err := l.unmoved.Load(); err != nil && *err != nil {
 		status.Problems = append(status.Problems, (*err).Error())
 	}
+	status.Problems = append(status.Problems, l.missedKept.problems(l.Now())...)
 	slices.Sort(status.Problems)
 	status.Problems, status.Lost = slices.Compact(status.Problems), cmp.Or(l.losses.stoppedAt(l.State, l.Now()), short.span())
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else

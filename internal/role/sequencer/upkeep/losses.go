@@ -87,8 +87,10 @@ func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error)
 	l.mu.Lock()
 	lost, short := l.losses.stoppedAt(l.State, l.Now()), l.shortfall()
 	l.mu.Unlock()
-	if lost.Last == 0 && len(short.segments)+len(short.kept) > 0 || short.has(lost) {
+	if kept := l.giveUpKept(); lost.Last == 0 && len(short.segments)+len(short.kept) > 0 || short.has(lost) {
 		return l.forgo(short)
+	} else if lost.Last == 0 && kept {
+		return &lost, nil
 	}
 	if absent := absentStores(l.State.Summary()); lost.Last == 0 && len(absent) > 0 {
 		return nil, fmt.Errorf("%w: no event counts as lost while the store %s has yet to return since the restore: %s", control.ErrUnsafe, absent[0].Addr, absent[0].Advice())

@@ -64,9 +64,13 @@ func (l *Leader) NextUnknown(_ context.Context, last *control.UnknownSearched) (
 		l.admit(&control.TaskRequest{Node: last.Store, Problem: last.Problem}, "erase unknown files")
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	summary := l.State.Summary()
-	return l.orphans.next(summary, last, l.erasure.due(summary)), nil
+	search := l.orphans.next(summary, last, l.erasure.due(summary))
+	l.mu.Unlock()
+	if len(search.Files) > 0 && l.needsStandIns() {
+		search.Files = nil
+	}
+	return search, nil
 }
 
 // holders returns those that keep a file with an id.

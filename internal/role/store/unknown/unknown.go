@@ -64,7 +64,11 @@ func (e Eraser) erase(ctx context.Context, old control.OrphanFile, r segment.Red
 	if e.Store != 0 {
 		size = model.PagedSize(size)
 	}
-	file, changed, err := segment.Redacted(size, func(span segment.Span) ([]byte, error) { return e.Holder.Read(ctx, old, span) }, r)
+	read := func(span segment.Span) ([]byte, error) { return e.Holder.Read(ctx, old, span) }
+	file, changed, err := segment.Redacted(size, read, r)
+	if errors.Is(err, segment.ErrCorrupt) {
+		file, changed, err = redactKept(size, read, r)
+	}
 	if errors.Is(err, segment.ErrCorrupt) {
 		return old, e.Holder.Blank(ctx, old, r)
 	} else if err != nil || !changed {

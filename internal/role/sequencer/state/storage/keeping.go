@@ -75,9 +75,9 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 	}
 	switch {
 	case c.Scopes != nil:
-		m.setScopes(*c.Scopes, m.kept.Scopes)
+		m.setScopes(*c.Scopes, m.kept.Scopes, m.Reached(model.Version7))
 	case c.Stop:
-		m.setScopes(nil, nil)
+		m.setScopes(nil, nil, false)
 	case c.Owing:
 		m.kept.Owing = len(m.kept.Scopes) > 0
 	case c.Begin != nil:
@@ -93,7 +93,9 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 }
 
 // setScopes begins an import of the patterns, but for those that a whole one among some scopes covers.
-func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
+// If it carries, the rows that are kept of the others stay until that ends.
+func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carries bool) {
+	earlier := slices.Concat(m.kept.Former, m.kept.Scopes)
 	k, now := &m.kept, max(m.Totals.NextMicros-1, model.FirstLogRow)
 	m.nextEpoch()
 	m.skipImported()
@@ -115,7 +117,14 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope) {
 	if slices.ContainsFunc(sound, func(s model.Scope) bool { return !slices.Contains(k.Scopes, s) }) {
 		k.Narrowed = k.Epoch
 	}
-	if stay == 0 {
+	_, importing := k.Patterns()
+	k.Former = nil
+	for _, s := range earlier {
+		if carries && s.Whole && (importing.Cover(s.Pattern) || slices.ContainsFunc(importing, model.Patterns{s.Pattern}.Cover)) {
+			k.Former = append(k.Former, s)
+		}
+	}
+	if stay+len(k.Former) == 0 {
 		for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
 			m.removeKept(f)
 		}
@@ -131,7 +140,28 @@ func (m *Machine) nextEpoch() {
 // skipImported keeps the seqs of imports up with the clock. A cursor from a history that is gone thus lies before all new rows.
 func (m *Machine) skipImported() {
 	const microsPerRow, most = 4, model.FirstLogRow / 10 * 9
-	m.kept.Imported = max(m.kept.Imported, min((m.At.UnixMicro()-model.FirstLogRow)/microsPerRow, most))
+	row := (m.At.UnixMicro() - model.FirstLogRow) / microsPerRow
+	if m.Reached(model.Version7) { // the two lines meet in October 2026, and the steeper lasts until 2049
+		const meeting = 1_792_000_000_000_000
+		row = max(row, (meeting-model.FirstLogRow)/microsPerRow+(m.At.UnixMicro()-meeting)*(model.ImportRate/1e6))
+	}
+	m.kept.Imported = max(m.kept.Imported, min(row, most))
+}
+
+// jumpKept remembers what a jump has undone for longer than the window does, since the cursors of backfills outlast that.
+func (m *Machine) jumpKept(j model.Jump) {
+	k := &m.kept
+	if len(k.Scopes) == 0 {
+		return
+	}
+	if j.Back {
+		k.Undone = append(slices.Clone(k.Undone), model.SeqRange{After: max(j.FromMicros, model.FirstLogRow), Last: j.UntilMicros - 1})
+	}
+	if len(k.Undone) > model.MaxJumps {
+		k.Undone[1].After, k.Undone = min(k.Undone[0].After, k.Undone[1].After), k.Undone[1:]
+	}
+	m.skipImported()
+	m.storeKept()
 }
 
 // breakKept has the deaths of some files applied again, although a purge may have passed their seqs.
@@ -154,9 +184,21 @@ func (m *Machine) breakKept(added []model.KeptFile) {
 	}
 }
 
-func (m *Machine) importAgain() {
+func (m *Machine) importAgain(carries bool) {
 	patterns, _ := m.kept.Patterns()
-	m.setScopes(patterns, nil)
+	m.setScopes(patterns, nil, carries)
+}
+
+// endFormer comes with the last step of an import, which has taken what it needs of their rows.
+func (m *Machine) endFormer() {
+	k := &m.kept
+	m.nextEpoch()
+	k.Former, k.Narrowed = nil, k.Epoch
+	for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
+		if !k.Needs(&f) {
+			m.removeKept(f)
+		}
+	}
 }
 
 func (m *Machine) changeKept(c *control.KeptChange) error {
@@ -167,8 +209,8 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	m.swapKept(c)
 	k.Lacked.Accounts += int64(len(c.Owed)) // their debts may be paid before the keeper has seen them
 	switch k.Unfit += c.Unfit; {
-	case c.Lost:
-		m.importAgain()
+	case c.Lost, c.Again:
+		m.importAgain(c.Again)
 	case c.Purge != 0:
 		k.Purging = c.Purge
 	case c.Checked != nil:
@@ -190,6 +232,9 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 		for i := range k.Scopes {
 			k.Scopes[i].Whole = k.Scopes[i].Whole || c.Imported.Done
 		}
+		if c.Imported.Done && len(k.Former) > 0 {
+			m.endFormer()
+		}
 	}
 	return nil
 }
@@ -198,7 +243,7 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 func (m *Machine) tendKept(retention time.Duration) {
 	overtaken := len(m.kept.Scopes) > 0 && m.Totals.Trimmed > m.kept.Seq
 	if overtaken {
-		m.importAgain()
+		m.importAgain(false)
 	}
 	if settled := m.expireKeptUploads(retention); m.expireKeptDrafts() || settled || overtaken {
 		m.settleKept()

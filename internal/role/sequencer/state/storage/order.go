@@ -207,14 +207,11 @@ func (m *Machine) Jump(next model.Seq) (jumped bool) {
 	if next <= t.Head+1 {
 		return false
 	}
-	if len(m.kept.Scopes) > 0 {
-		m.skipImported()
-		m.storeKept()
-	}
 	jump := model.Jump{After: t.Head, Next: next, Back: m.Reached(model.Version7) && t.Setback.Seq >= next}
 	if m.Upgraded() {
 		jump.FromMicros, jump.UntilMicros = t.NextMicros, m.At.UnixMicro()
 	}
+	m.jumpKept(jump)
 	// Two jumps in a row stay two, since nodes and consumers have seen the head between them.
 	t.Head, t.Jumps = next-1, append(slices.Clip(t.Jumps), jump)
 	if excess := len(t.Jumps) - model.MaxJumps; excess > 0 && m.Reached(model.Version3) {

@@ -1,0 +1,30 @@
+package records
+
+import (
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Without writes a file again if it has anything but the statuses of some accounts. The new one has no Label.
+func Without(file []byte, erased func(did string) bool) (_ []byte, changed bool, _ error) {
+	if err := Check(file); err != nil {
+		return nil, false, err
+	}
+	d, _ := ParseDirectory(file, uint32(len(file))) // it has been checked
+	b := Builder{Omitted: d.Omitted}
+	for _, p := range d.Pages {
+		if err := EachRow(file, &p, func(r *jetstream.Row) {
+			if len(r.DID) > 0 && r.Kind != jetstream.AccountRow && erased(string(r.DID)) {
+				changed = true
+			} else {
+				b.add([]byte(p.Topic), r)
+			}
+		}); err != nil {
+			return nil, false, ErrDamaged
+		}
+	}
+	if !changed || b.Rows() == 0 {
+		return nil, changed, nil
+	}
+	return b.Finish(new(model.KeptFile)), true, nil
+}

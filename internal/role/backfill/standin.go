@@ -1,0 +1,122 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+)
+
+// standIn is a kept file of a history that a restore has undone. That may have merged, purged or erased one that
+// the restored state names. Files only grow together, and no seq is used twice, so one that has any of its rows has all that are left.
+type standIn struct {
+	object model.Segment
+	stores []model.NodeID
+	*records.Directory
+}
+
+// adopt writes a lost file again from the newest that has its rows, and applies all later redactions. If rows have left that for
+// a cause which this history lacks, nothing says whose they were. So all is imported again, and these serve where hosts fail.
+func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.KeptFile) error {
+	if err := t.findStandIns(ctx); err != nil {
+		return err
+	}
+	var newest *standIn
+	seqs := model.SeqRange{After: f.After, Last: f.Last}
+	for id, s := range t.standIns {
+		if s != nil && len(s.Select(seqs, func(*records.Page) bool { return true })) > 0 && (newest == nil || id > newest.object.ID) {
+			newest = s
+		}
+	}
+	if newest == nil {
+		return errUntraced
+	}
+	file, err := t.files.ReadSegment(ctx, &newest.object, newest.stores, 0, newest.object.Size)
+	if errors.Is(err, extent.ErrGone) || err == nil && records.Check(file) != nil {
+		return errUntraced
+	}
+	var rows records.Builder
+	for i := 0; i < len(newest.Pages) && err == nil; i++ {
+		p := &newest.Pages[i]
+		err = eachMendedRow(file, p, func(r *jetstream.Row) {
+			if within := r.Seq > f.After && r.Seq <= f.Last; within && p.Topic == records.DeathsTopic {
+				rows.CopyDeath(r)
+			} else if within {
+				rows.Add(r)
+			}
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if !rows.Equals(&f) && !newest.agrees(state, &f) && state.Needs(&f) {
+		return errors.Join(t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, 1), control.ErrKeepingMoved)
+	}
+	change := &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
+	if err := t.write(ctx, &rows, f, change, t.seal); err != nil {
+		return err
+	}
+	t.Log.Info("a file of kept records is taken over from before the restore", "extent", f.ID, "from", newest.object.ID)
+	return t.commit(ctx, change)
+}
+
+// agrees reports whether it lacks only what the state would take out of a file too.
+func (s *standIn) agrees(state *control.KeptList, f *model.KeptFile) bool {
+	return s.Label != nil && s.Label.Epoch <= state.Epoch && s.Label.Clean <= max(f.Clean, state.Purging) && s.Label.Redactions <= state.Bounds.Redactions.Made
+}
+
+// findStandIns reads the heads of the unknown files, once for each spell of losses.
+func (t *tidier) findStandIns(ctx context.Context) error {
+	if t.standIns != nil {
+		return nil
+	}
+	unknown, err := control.CallOrGiveUp(ctx, t.Control, control.ListStandIns, &control.None{})
+	if err != nil {
+		return err
+	}
+	found := map[model.ExtentID]*standIn{}
+	for _, file := range *unknown {
+		s, read := found[file.ID]
+		if !read {
+			s, err = t.readStandIn(ctx, file)
+			if errors.Is(err, extent.ErrGone) || errors.Is(err, records.ErrDamaged) { // another copy may do
+				continue
+			} else if err != nil {
+				return err
+			}
+			found[file.ID] = s
+		} else if s != nil && file.Store != 0 {
+			s.stores = append(s.stores, file.Store)
+		}
+	}
+	t.standIns = found
+	return nil
+}
+
+// readStandIn gives nil for a digest, and for a file that is no kept one.
+func (t *tidier) readStandIn(ctx context.Context, file control.StandIn) (*standIn, error) {
+	s := &standIn{object: model.Segment{ID: file.ID, History: file.History, Last: file.Last, Archived: file.Store == 0, Contents: model.Contents{Size: file.Size}}}
+	if file.Store != 0 {
+		s.object.Size, s.stores = model.PagedSize(file.Size), []model.NodeID{file.Store}
+	}
+	if s.object.Size < records.PrefixSize {
+		return nil, nil
+	}
+	head, err := t.files.ReadSegment(ctx, &s.object, s.stores, 0, records.PrefixSize)
+	size := records.HeadSize(head)
+	if err != nil || size == 0 || size > s.object.Size {
+		return nil, err
+	}
+	if head, err = t.files.ReadSegment(ctx, &s.object, s.stores, 0, size); err == nil {
+		s.Directory, err = records.ParseDirectory(head, s.object.Size)
+	}
+	if err != nil || slices.ContainsFunc(s.Pages, func(p records.Page) bool { return p.Topic == records.RostersTopic }) || len(s.Omitted) > 0 {
+		return nil, err
+	}
+	return s, nil
+}

@@ -1,0 +1,177 @@
+//go:build regress
+
+package backfill
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/frame"
+	"driftwood.example/driftwood/internal/sim/record"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// abandoned returns an account that has changed since the import, and whose host no longer gives its export.
+func (w *world) abandoned(start func()) *account {
+	a := w.old(4, notes)
+	w.old(3, notes).longAgo(noisy(rand.NewChaCha8([32]byte{}), notes, 9, 30_000)) // too large for a digest
+	w.old(3, notes)
+	start()
+	w.requireFirstAnswer(notes)
+	a.write(remove(notes, 0), a.put(notes, 1), a.put(notes, 7))
+	time.Sleep(promised)
+	w.locked(func() { a.failing = true })
+	return a
+}
+
+func (w *world) keepAll() { w.start(1, "--keep-records=all") }
+
+func TestWideningACollectionKeepsWhatHostsNoLongerGive(t *testing.T) {
+	w := newWorld(t)
+	w.abandoned(func() { w.start(1, "--keep-records="+notes) })
+	w.restart("--keep-records=all")
+	w.requireFirstAnswer()
+	time.Sleep(time.Minute)
+	w.requireSoon()
+	require.EqualValues(t, 10, w.status().Rows)
+}
+
+// takeImported removes those files from the stopped node, and returns them by path.
+func (w *world) takeImported(digests bool) map[string][]byte {
+	files := map[string][]byte{}
+	paths, err := filepath.Glob(filepath.Join(w.nodes[0].Data, "extents", "*"))
+	require.NoError(w.t, err)
+	for _, path := range paths {
+		data, _ := os.ReadFile(path)
+		d, err := records.ParseDirectory(data[min(len(data), model.RecordHeader):], model.PagedSize(uint32(len(data))))
+		if err == nil && d.Pages[0].Last < model.FirstLogRow && (digests || d.Pages[0].Topic != records.RostersTopic) {
+			files[path] = data
+			require.NoError(w.t, os.Remove(path))
+		}
+	}
+	return files
+}
+
+func TestMissingFilesWaitForAsLongAsTheyHaveWhatNoHostGives(t *testing.T) {
+	for name, putBack := range map[string]bool{"put back": true, "given up": false} {
+		for way, digests := range map[string]bool{"with the digest": true, "alone": false} {
+			t.Run(name+" "+way, func(t *testing.T) {
+				w := newWorld(t)
+				alice := w.abandoned(w.keepAll)
+				relay := w.nodes[0]
+				relay.Stop(t)
+				files := w.takeImported(digests)
+				relay.Start(t)
+				time.Sleep(3 * time.Minute)
+				require.ErrorContains(t, w.compare(relay, notes), "503")
+				if putBack {
+					relay.Stop(t)
+					for path, data := range files {
+						require.NoError(t, os.WriteFile(path, data, 0o600))
+					}
+					relay.Start(t)
+				} else {
+					status, _ := relay.Try(t, "cluster", "status")
+					require.Contains(t, status, "no store has 1 files of kept records")
+					relay.Do(t, "cluster", "skip-lost", "--yes")
+					delete(alice.records, remove(notes, 2).Path)
+					delete(alice.records, remove(notes, 3).Path)
+				}
+				w.requireFirstAnswer()
+				harness.AwaitHealth(t, relay)
+			})
+		}
+	}
+}
+
+func TestARestoreKeepsTheRecordsOfFilesThatWereWrittenAgainSinceTheBackup(t *testing.T) {
+	redact := func(w *world, a *account) {
+		w.nodes[0].Do(w.t, "accounts", "redact", a.DID, "--yes")
+		a.hidden = true
+	}
+	for name, rewrite := range map[string]func(*world, *account){
+		"by an erasure": redact,
+		"by a purge": func(w *world, a *account) {
+			for i := range 3 {
+				a.write(a.put(notes, i))
+				time.Sleep(promised)
+				harness.Leap(w.t, 65*time.Minute, 65*time.Minute, w.nodes...)
+				time.Sleep(time.Minute)
+			}
+			require.Contains(w.t, w.nodes[0].Output(), "dead records have left")
+		},
+	} {
+		for _, place := range []string{"on the store", "in the bucket"} {
+			t.Run(name+" "+place, func(t *testing.T) {
+				w := newWorld(t)
+				w.abandoned(map[string]func(){"on the store": w.keepAll, "in the bucket": func() { w.startWithBucket(1) }}[place])
+				redact(w, w.accounts[2]) // so that unknown files are searched at once
+				time.Sleep(90 * time.Second)
+				backup := filepath.Join(t.TempDir(), "backup")
+				w.nodes[0].Do(t, "backup", backup)
+				rewrite(w, w.accounts[1])
+				time.Sleep(90 * time.Second)
+				exports := w.exports()[0]
+				if w.restore(backup); name == "by an erasure" {
+					require.Equal(t, exports, w.exports()[0], "nothing is fetched again")
+				}
+			})
+		}
+	}
+}
+
+func TestTheWrongBackupCostsTheRightOneNoKeptRecord(t *testing.T) {
+	w := newWorld(t)
+	alice, bob := w.old(3, notes, likes), w.old(3, notes, likes)
+	w.start(1, "--keep-records="+notes)
+	w.requireFirstAnswer(notes)
+	relay, wrong, right := w.nodes[0], filepath.Join(t.TempDir(), "wrong"), filepath.Join(t.TempDir(), "right")
+	relay.Do(t, "backup", wrong)
+	w.restart("--keep-records=" + notes + "," + likes)
+	w.requireFirstAnswer(likes)
+	w.locked(func() { alice.failing = true })
+	relay.Do(t, "backup", right)
+	relay.Flags = nil
+	w.restore(wrong, notes)
+	relay.Do(t, "accounts", "redact", bob.DID, "--yes")
+	bob.hidden = true
+	require.Zero(t, w.storedRecords(bob.DID))
+	w.restore(right, notes, likes)
+}
+
+func TestACursorFromWhatARestoreHasUndoneIsTooOld(t *testing.T) {
+	w := newWorld(t)
+	alice, backup, indexer := w.abandoned(w.keepAll), filepath.Join(t.TempDir(), "backup"), newApp()
+	w.nodes[0].Do(t, "backup", backup)
+	alice.write(alice.put(notes, 9))
+	time.Sleep(promised)
+	require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{}))
+	w.restore(backup)
+	require.ErrorContains(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{}), "CursorTooOld")
+}
+
+func TestAnIdentityInALostFileReachesAnOldCursor(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.start(1, "--keep-records=all", "--retention=20s")
+	w.requireFirstAnswer()
+	indexer := newApp()
+	require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{}))
+	alice.announce()
+	time.Sleep(time.Minute)
+	harness.Leap(t, 70*time.Minute, 10*time.Minute, w.nodes...)
+	time.Sleep(time.Minute)
+	w.lose(ofLog)
+	time.Sleep(2 * time.Minute)
+	require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{Kinds: []string{"identity"}}))
+	require.True(t, slices.ContainsFunc(indexer.rows, func(r frame.Row) bool { return r.Kind == record.Identity }))
+}
