@@ -13,7 +13,7 @@ type hostsLimit struct {
 	connection
 	Host     string   `arg:"" help:"A host, '*.example.com' for each host at or under a domain, or 'default'."`
 	Rate     *float64 `env:"-" placeholder:"N" help:"Read at most N events a second. 0 lifts the limit."`
-	Accounts *int64   `env:"-" placeholder:"N" help:"Hold the accounts that turn up once a host has N. 0 lifts the limit, and -1 holds every new account. One that was relayed from another host is never held."`
+	Accounts *int64   `env:"-" placeholder:"N" help:"Hold the accounts that turn up once a host has N. 0 lifts the limit, and -1 holds every new account. One that moves in is not held if it was relayed before, or is over a day old."`
 	Clear    bool     `env:"-" help:"Remove the rule, so that a wider one applies."`
 }
 

@@ -12,17 +12,25 @@ type SetAside struct {
 	Epoch uint32 `cbor:",omitempty"`
 	// From and Through are the host's seqs of the first and the last. With a From of 0 there are none.
 	From, Through int64 `cbor:",omitempty"`
-	// Rev is the lowest among them, and LastRev the highest. Either may be of an earlier epoch, which cannot be read again.
+	// Rev is the lowest among them, and LastRev the highest. Either may be from before a reset, and cannot be read again then.
 	Rev, LastRev tid.TID `cbor:",omitempty"`
 	// Foreign is set if the directory named another host for some, and BadKey if all failed with that key.
 	Foreign bool    `cbor:",omitempty"`
 	BadKey  sig.Key `cbor:",omitzero"`
+	// Ends is the seq of the last status among them that needs no DID document, if there is one. It is stored from Version7 on.
+	Ends int64 `cbor:",omitempty"`
 	// Refused is set if the sequencer has heard of them as refusals.
 	Refused bool `cbor:",omitempty"`
 }
 
 // Empty reports that nothing is set aside.
 func (s *SetAside) Empty() bool { return s.From == 0 }
+
+// HoldsBack reports whether a later status is to wait for these events. Their commits could not go out behind it.
+// A deletion or a takedown does not wait, since it ends the passing on of content.
+func (s *SetAside) HoldsBack(status string) bool {
+	return s.LastRev != 0 && !s.Foreign && s.BadKey == sig.Key{} && status == "deactivated"
+}
 
 // Add widens the run to cover another of the same account.
 func (s *SetAside) Add(more SetAside) {
@@ -32,9 +40,9 @@ func (s *SetAside) Add(more SetAside) {
 	}
 	switch {
 	case more.Epoch > s.Epoch:
-		s.Epoch, s.From, s.Through = more.Epoch, more.From, more.Through
+		s.Epoch, s.From, s.Through, s.Ends = more.Epoch, more.From, more.Through, more.Ends
 	case more.Epoch == s.Epoch:
-		s.From, s.Through = min(s.From, more.From), max(s.Through, more.Through)
+		s.From, s.Through, s.Ends = min(s.From, more.From), max(s.Through, more.Through), max(s.Ends, more.Ends)
 	}
 	if s.Rev == 0 || more.Rev != 0 && more.Rev < s.Rev {
 		s.Rev = more.Rev
@@ -44,6 +52,31 @@ func (s *SetAside) Add(more SetAside) {
 		s.BadKey = sig.Key{}
 	}
 	s.Foreign, s.Refused = s.Foreign || more.Foreign, s.Refused && more.Refused
+}
+
+// Extend is Add for a stream whose seqs may have gone on through the epochs since an oldest: most begin at an event that was missed, and not at a reset.
+func (s *SetAside) Extend(more SetAside, oldest uint32) {
+	earlier, later := s, &more
+	if more.Epoch < s.Epoch {
+		earlier, later = later, earlier
+	}
+	if !s.Empty() && earlier.Epoch >= oldest && earlier.Through < later.Through {
+		earlier.Epoch = later.Epoch
+	}
+	s.Add(more)
+}
+
+// Overtaken is where a commit or an activation lies that the sequencer has refused for a change in the directory. That may change back.
+// It is empty for any other refusal.
+func (r RefusedClaim) Overtaken(c *Claim) SetAside {
+	wanted := c.Kind == ClaimCommit || c.Kind == ClaimSync || c.Activated() != 0
+	if !wanted || c.HostSeq <= 0 || r.Verdict != WrongHost && r.Key == (sig.Key{}) {
+		return SetAside{}
+	}
+	return SetAside{
+		DID: c.DID, Epoch: c.Epoch, From: c.HostSeq, Through: c.HostSeq, Rev: c.Head.Rev, LastRev: c.Head.Rev,
+		Foreign: r.Verdict == WrongHost, BadKey: r.Key, Refused: true,
+	}
 }
 
 // AsideChange replaces what a host has set aside for one account.

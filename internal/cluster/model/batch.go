@@ -44,6 +44,8 @@ type Batch struct {
 	Early []int `cbor:",omitempty"`
 	// Repeated lists the statuses that their host sent after events with higher seqs. It needs Version7.
 	Repeated []int `cbor:",omitempty"`
+	// Mislaid lists the refusals of commits that may be valid, and that ingest will not read again. It needs Version7.
+	Mislaid []int `cbor:",omitempty"`
 	// Former lists the refusals of commits whose host the account's audit log names. The leader sets it, from Version6 on.
 	Former []int `cbor:",omitempty"`
 	// Incomplete lists the claims of commits that lack a record, which their host did not give. It needs Version7.
@@ -122,7 +124,7 @@ func (c *Claim) Refuses(rev tid.TID) bool {
 type Receipt struct {
 	Number uint64
 	// Refused lists the claims that were neither sequenced, parked nor replays.
-	// It is advice, and is empty in the receipt for a repeated batch.
+	// The receipt for a repeated batch has only those that are set aside.
 	Refused []RefusedClaim
 	// Fenced is how long the batch waited for the directory's feed and for its beat, which says nothing of the relay's load.
 	Fenced time.Duration `cbor:",omitempty"`
@@ -138,6 +140,8 @@ type Receipt struct {
 type RefusedClaim struct {
 	Index   int
 	Verdict Verdict
+	// Key is the account's, for WrongKey. It needs Version7.
+	Key sig.Key `cbor:",omitzero"`
 }
 
 // Verdict is the sequencer's decision on a claim. Its text is a metric label.

@@ -1,5 +1,10 @@
 package model
 
+import "time"
+
+// EstablishedAfter is the age from which an account may move to a host that has its limit of accounts.
+const EstablishedAfter = 24 * time.Hour
+
 // Word is the change feed's last on a DID.
 type Word struct {
 	_        struct{} `cbor:",toarray"`

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -30,6 +31,17 @@ type History struct {
 // Names reports whether a host has ever been the account's.
 func (h *History) Names(host string) bool {
 	return slices.ContainsFunc(h.All, func(id model.Identity) bool { return id.Host == host })
+}
+
+// AmendedAfter reports whether an operation other than the first is dated after a moment.
+func (h *History) AmendedAfter(moment time.Time) bool {
+	return len(h.At) > 1 && h.At[len(h.At)-1] > moment.UnixMilli()
+}
+
+// Last returns a copy of the log's end.
+func (h *History) Last(operations int) History {
+	from := max(0, len(h.All)-operations)
+	return History{All: slices.Clone(h.All[from:]), At: slices.Clone(h.At[from:]), Present: h.Present}
 }
 
 // History reads the audit log of a did:plc. An error means that there was no answer.

@@ -42,6 +42,8 @@ type reader struct {
 	silence  time.Duration        // that wait, up to the last frame if that was a filler
 	idle     bool                 // none has begun
 
+	dropped uint32 // as in model.Host
+
 	// The frame being read.
 	frame    *[]byte
 	arriving time.Time // since when
@@ -53,7 +55,7 @@ func (r *reader) startAt(tracker *stream.Tracker, from, claimed model.StreamPosi
 	if claimed.Epoch >= r.claimed.Epoch && !r.claimed.Covers(claimed) {
 		r.claimed = claimed
 	}
-	r.source = r.pipeline.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed, SetAside: aside}, r.host)
+	r.source = r.pipeline.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed, SetAside: aside, Dropped: r.dropped}, r.host)
 	if l, source := r.pipeline.loop, r.source; len(aside) > 0 {
 		wait.Send(r.running, l.actions, func(now time.Time) { l.core.Adopt(source, now) })
 	}

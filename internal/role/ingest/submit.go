@@ -103,7 +103,11 @@ func (s *submitter) pack(batch *triage.Batch) *submission {
 		sub.message.Sizes = sizesOf(batch.Items)
 	}
 	if s.config.Control.View().Reached(model.Version7) {
-		sub.message.Repeated = batch.Repeated()
+		sub.message.Repeated, sub.message.Mislaid = batch.Repeated(), batch.Mislaid()
+	} else {
+		for i := range batch.SetAside {
+			batch.SetAside[i].Ends = 0
+		}
 	}
 	for i, it := range batch.Items {
 		if it.LacksRecords() && s.config.Control.View().Reached(model.Version7) {

@@ -108,7 +108,7 @@ var errStaleAnswer = errors.New("its answer differs from what it has said before
 
 // checkAnswer holds an answer that would replace a followed identity against the audit log. The feed has either
 // yet to show a change, or has missed one, or the answer is from a cache that has outlasted the feed's word.
-func (ids *identities) checkAnswer(did string, answer model.Identity) (model.Identity, error) {
+func (ids *identities) checkAnswer(did string, l *lookup, answer model.Identity) (model.Identity, error) {
 	accounts, err := ids.o.state.Accounts([]string{did})
 	if err != nil {
 		return answer, err
@@ -125,6 +125,7 @@ func (ids *identities) checkAnswer(did string, answer model.Identity) (model.Ide
 		ids.contested.add(did, time.Now())
 		return answer, errStaleAnswer
 	default:
+		l.history = history
 		return history.Present, nil
 	}
 }

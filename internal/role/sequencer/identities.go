@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// A change that a lookup has found is expected from the feed, which may trail, for feedTrails.
 	feedTrails   = time.Minute
 	mostForeseen = 1 << 16
+	// So much of the audit log is kept with each.
+	foreseenOperations = 8
 )
 
 // identities puts what the directory says into the log, in an order that never
@@ -48,6 +51,16 @@ type identities struct {
 type foreseen struct {
 	identity model.Identity
 	at       time.Time
+	// was is what it has replaced, if anything, and history the audit log that led to it.
+	was     model.Identity
+	history directory.History
+}
+
+// follows reports a change of the feed's that the audit log has before this one, and that the account's row has nothing to learn from.
+func (f *foreseen) follows(c *directory.Change) bool {
+	visits := f.was.Exists() && (c.WasAway || c.Identity.Host != f.was.Host && c.Identity.Host != f.identity.Host)
+	i := slices.Index(f.history.At, max(c.Amended, c.Since))
+	return !visits && c.Identity != f.identity && i >= 0 && f.history.All[i] == c.Identity && slices.Contains(f.history.All[i:], f.identity)
 }
 
 func newIdentities(o *leadership) *identities {
@@ -64,7 +77,7 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 	if cursor == "" {
 		// It goes ahead of every lookup's answer, so that no later leader starts later.
 		cursor = directory.Before(ids.o.now())
-		ids.absorb(directory.Update{Cursor: cursor})
+		ids.absorb(&directory.Update{Cursor: cursor})
 	}
 	room := semaphore.NewWeighted(changesInFlight)
 	return ids.o.Directory.Follow(ids.o.ctx, cursor, func(update directory.Update) {
@@ -72,7 +85,7 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 		if (len(update.Changes) > 0 || update.WentBack) && ids.o.awaitClock(ids.o.ctx) != nil || room.Acquire(ids.o.ctx, weight) != nil {
 			return // the term is over, and the next leader starts from the stored cursor
 		}
-		proposed := ids.absorb(update)
+		proposed := ids.absorb(&update)
 		await := func() {
 			defer room.Release(weight)
 			_, _ = proposed.wait(ids.o.ctx) // a failure ends the term
@@ -89,10 +102,19 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 	})
 }
 
-func (ids *identities) absorb(update directory.Update) proposal {
+func (ids *identities) absorb(update *directory.Update) proposal {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	return ids.absorbLocked(update)
+	if !update.WentBack {
+		update.Changes = slices.DeleteFunc(update.Changes, ids.isOutdated)
+	}
+	return ids.absorbLocked(*update)
+}
+
+// isOutdated reports a change that would undo a later one, which a lookup has shown ahead of the feed.
+func (ids *identities) isOutdated(c directory.Change) bool {
+	seen, ok := ids.foreseen.Peek(c.DID)
+	return ok && seen.follows(&c)
 }
 
 func (ids *identities) absorbLocked(update directory.Update) proposal {
@@ -138,7 +160,7 @@ func (ids *identities) absorbLocked(update directory.Update) proposal {
 
 func (ids *identities) wasForeseen(c *directory.Change) bool {
 	seen, _ := ids.foreseen.Peek(c.DID)
-	return ids.foreseen.Remove(c.DID) && seen.identity == c.Identity && !c.Several && ids.covered.Sub(seen.at) < feedTrails
+	return ids.foreseen.Remove(c.DID) && seen.was.Exists() && seen.identity == c.Identity && !c.Several && ids.covered.Sub(seen.at) < feedTrails
 }
 
 func (ids *identities) applied(update directory.Update) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -90,11 +91,11 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	var replaces bool
 	if err == nil && readErr == nil && ids.worthStoring(&stored[0], identity) {
 		was := stored[0].Identity
-		if replaces = !fromFeed && was.Exists() && was != identity; replaces {
-			ids.foreseen.Add(did, foreseen{identity, time.Now()})
+		if replaces = !fromFeed && was.Exists() && was != identity; replaces || !fromFeed && l.history.AmendedAfter(ids.o.now().Add(-time.Hour)) {
+			ids.foreseen.Add(did, foreseen{identity, time.Now(), was, l.history.Last(foreseenOperations)})
 		}
 		changes := []state.IdentityChange{{DID: did, Identity: identity, Create: true}}
-		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Past: l.past(&stored[0], identity)}}))
+		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Past: l.past(&stored[0], identity), Established: ids.established(l)}}))
 	}
 	ids.mu.Unlock()
 
@@ -112,6 +113,10 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	return identity, err
 }
 
+func (ids *identities) established(l *lookup) bool {
+	return l.first && len(l.history.At) > 0 && ids.o.now().Sub(time.UnixMilli(l.history.At[0])) >= model.EstablishedAfter && ids.o.state.Summary().View.Reached(model.Version7)
+}
+
 // ask lets the change feed's recent word outrank a lookup, which a cache may answer.
 func (ids *identities) ask(did string, l *lookup) (_ model.Identity, fromFeed bool, _ error) {
 	changed, err := ids.recentChange(did)
@@ -125,7 +130,9 @@ func (ids *identities) ask(did string, l *lookup) (_ model.Identity, fromFeed bo
 	}
 	if changed != nil && ids.o.fence.current() {
 		if l.first && !changed.Genesis && changed.Identity.Exists() {
-			_, _ = ids.request(did, l) // with no answer, its past is unknown
+			if _, err := ids.request(did, l); err != nil {
+				return model.Identity{}, false, err
+			}
 		} else if !changed.Genesis {
 			ids.contested.add(did, time.Now())
 		}
@@ -133,7 +140,7 @@ func (ids *identities) ask(did string, l *lookup) (_ model.Identity, fromFeed bo
 	}
 	identity, err := ids.request(did, l)
 	if err == nil && changed == nil {
-		identity, err = ids.checkAnswer(did, identity)
+		identity, err = ids.checkAnswer(did, l, identity)
 	}
 	fromFeed = changed != nil && identity == changed.Identity
 	if err == nil && changed != nil && !fromFeed && !ids.flowsOn(did, identity) {
@@ -228,5 +235,18 @@ func (o *leadership) confirm(ctx context.Context, f *model.Finding) error {
 	if err == nil && *identity == model.Unusable && (f.Kind == model.Resynced || doubted) {
 		return errors.New("the account's DID document names no host and key")
 	}
+	if f.Kind == model.StatusDiffers && o.isHeldBack(f) {
+		return errors.New("the account's status waits behind commits that are set aside")
+	}
 	return err
+}
+
+// documentPatience is how long a status waits for a document that may be gone for good.
+const documentPatience = time.Hour
+
+func (o *leadership) isHeldBack(f *model.Finding) bool {
+	host, _ := o.state.Host(f.Basis.Identity.Host)
+	return slices.ContainsFunc(o.state.SetAside(&host), func(run model.SetAside) bool {
+		return run.DID == f.Basis.DID && run.HoldsBack(f.Status.Reason) && o.now().Sub(run.Rev.Time()).Abs() < documentPatience
+	})
 }

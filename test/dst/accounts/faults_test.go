@@ -63,6 +63,14 @@ var faults = []fault{
 	{"new reader", harmless, func(w *world, _ *account) { w.leader.assign(pick(w, w.leader.hosts())) }},
 	{"new leader", harmless, func(w *world, _ *account) { w.leader.fail() }},
 	{"directory down", harmless, func(w *world, _ *account) { w.leader.directoryDownUntil = w.now + w.spell() }},
+	{"failing calls", harmless, func(w *world, a *account) { a.home.callsFailUntil = w.now + 6*w.spell() }},
+	{"missed frame", harmless, func(w *world, a *account) {
+		if r := w.readerOf(a.home); r != nil && r.connected && r.passed.Cursor > 0 && !r.tracker.Echoes() {
+			r.take(&frame{Event: event.Event{Kind: event.Info, Name: "OutdatedCursor"}})
+		}
+	}},
+	{"one subscription", harmless, func(_ *world, a *account) { a.home.takesOne = true }},
+	{"failing audit logs", harmless, func(w *world, _ *account) { w.leader.logsFailUntil = w.now + w.spell() }},
 
 	{"late commit", loud, (*world).sendLate}, // it counts as lost if the stream or the feed stalls meanwhile
 	{"gap", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 1+w.rand.IntN(3)) }},
@@ -77,6 +85,7 @@ var faults = []fault{
 	{"rewind", loud, (*world).rewind},
 	{"new key", loud, func(w *world, a *account) { w.changeIdentity(a, a.home) }},
 	{"move", loud, func(w *world, a *account) { w.changeIdentity(a, pick(w, w.hosts)) }},
+	{"second try at a move", loud, (*world).moveAtSecondTry},
 	{"round trip", loud, (*world).roundTrip},
 	{"tombstone", loud, func(w *world, a *account) {
 		if w.settled(a) {
@@ -229,6 +238,24 @@ func (w *world) changeIdentity(a *account, to *host) {
 	}
 }
 
+// moveAtSecondTry has a host import an account, perhaps write, and delete it, some time before the account moves there.
+func (w *world) moveAtSecondTry(a *account) {
+	to := pick(w, w.hosts)
+	if !w.settled(a) || to == a.home {
+		return
+	}
+	if to.repos[a.did] = (&repo{head: a.repo().head, key: a.repo().key}); w.chance(0.5) {
+		to.sendCommit(a, to.write(a))
+	}
+	to.repos[a.did].status = model.Deleted
+	to.sendStatus(a)
+	w.after(10*ms+w.spell(), func() {
+		if !a.repo().status.Inactive {
+			w.changeIdentity(a, to)
+		}
+	})
+}
+
 // roundTrip takes an account to another host and back, under one key. Its old host goes on writing, and may be read only after the return.
 func (w *world) roundTrip(a *account) {
 	home, away := a.home, pick(w, w.hosts)
@@ -367,8 +394,13 @@ func (w *world) loseStream(h *host, lose func(*host)) {
 // the relay has no cursor that the host could refuse.
 func (w *world) lossWouldBeMissed(h *host) bool {
 	known, _ := w.leader.Host(h.name)
-	r := w.nodes[max(known.Node, 1)-1].session.readers[known.ID]
+	r := w.readerOf(h)
 	return w.sweepInterval == 0 && (known.Position.Cursor < 2 || r != nil && r.passed.Cursor < 2)
+}
+
+func (w *world) readerOf(h *host) *reader {
+	known, _ := w.leader.Host(h.name)
+	return w.nodes[max(known.Node, 1)-1].session.readers[known.ID]
 }
 
 func (w *world) blame(h *host) {

@@ -48,6 +48,7 @@ type repo struct {
 	status model.Status
 	// activated is when the host last announced it as active.
 	activated time.Duration
+	paused    bool // by its last announcement
 }
 
 type host struct {
@@ -62,6 +63,8 @@ type host struct {
 	restarts                int
 	downUntil, stalledUntil time.Duration
 	stalledFrom             time.Duration
+	callsFailUntil          time.Duration
+	takesOne                bool // subscription at a time
 	omitsSince              bool
 	skew                    time.Duration // of its clock
 }
@@ -88,7 +91,8 @@ type account struct {
 	clockBack     time.Duration
 	heard         heard
 	onTheirWay    []*commit
-	wasHeld       bool // over a limit
+	untracedAt    time.Duration // its first lookup got no audit log
+	wasHeld       bool          // over a limit
 	// strayStatuses has the dates of the inactive ones that hosts have sent while it was elsewhere.
 	strayStatuses []time.Time
 }
@@ -151,7 +155,11 @@ func (w *world) namedSince(a *account, moment time.Duration) (identities []model
 }
 
 func (w *world) auditLog(a *account) *directory.History {
-	log := new(directory.History)
+	log := &directory.History{Withheld: w.now < w.leader.logsFailUntil}
+	if log.Withheld {
+		a.untracedAt = w.now
+		return log
+	}
 	for _, n := range a.namings {
 		if n.from <= w.now {
 			log.All, log.At = append(log.All, n.Identity), append(log.At, w.clock().Add(n.from-w.now).UnixMilli())
@@ -209,7 +217,7 @@ func (h *host) sendStatus(a *account) {
 	status := h.repos[a.did].status
 	a.saidDeleted = a.saidDeleted || status == model.Deleted
 	h.send(*event.NewAccount(a.did, !status.Inactive, status.Reason))
-	if !status.Inactive {
+	if h.repos[a.did].paused = status.Inactive; !status.Inactive {
 		h.repos[a.did].activated = h.world.now
 	} else if h.isStranger(a) {
 		a.strayStatuses = append(a.strayStatuses, h.stream[len(h.stream)-1].Time)

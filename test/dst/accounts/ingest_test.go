@@ -187,7 +187,7 @@ func (s *session) submit() {
 }
 
 func (s *session) store(batch *triage.Batch) *model.Batch {
-	message := &model.Batch{Node: s.node, Session: s.id, Number: batch.Number, Progress: batch.Progress, SetAside: batch.SetAside, Early: batch.Early, Repeated: batch.Repeated()}
+	message := &model.Batch{Node: s.node, Session: s.id, Number: batch.Number, Progress: batch.Progress, SetAside: batch.SetAside, Early: batch.Early, Repeated: batch.Repeated(), Mislaid: batch.Mislaid()}
 	var payload []*frame
 	for i, it := range batch.Items {
 		if it.Err == nil && s.now < s.account(it.Event.DID).disputedUntil {
@@ -197,7 +197,7 @@ func (s *session) store(batch *triage.Batch) *model.Batch {
 		if it.Err == nil {
 			payload = append(payload, s.frames[it.Event])
 		} else {
-			s.tracef("ingest refuses %s: %v", describe(it.Event), it.Err)
+			s.tracef("ingest refuses %s, seq %d: %v", describe(it.Event), it.Event.Seq, it.Err)
 		}
 	}
 	if len(payload) == 0 {
@@ -303,7 +303,8 @@ func (r *reader) reread(again *triage.Rereading) {
 	})
 	h := r.host
 	again.Untried = !r.connected || r.now < h.stalledUntil
-	for next := h.indexAfter(again.From - 1); !again.Untried && h.up() && next < len(h.stream) && !again.Done(); next++ {
+	r.tracef("%s is read again from %d for %.9q, untried: %v", h.name, again.From, again.DIDs, again.Untried)
+	for next := h.indexAfter(again.From - 1); !again.Untried && h.up() && !h.takesOne && next < len(h.stream) && !again.Done(); next++ {
 		r.tally["reread"]++
 		again.Take(r.eventOf(h.stream[next]), new([]byte), nil)
 	}

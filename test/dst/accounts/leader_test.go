@@ -25,7 +25,7 @@ type leader struct {
 	term   int
 	judged map[model.Session]uint64 // the last batch
 
-	downUntil, directoryDownUntil time.Duration
+	downUntil, directoryDownUntil, logsFailUntil time.Duration
 	// unfollowed are the directory's changes that are not in the log yet.
 	unfollowed []change
 }

@@ -22,7 +22,7 @@ const (
 	beforeChain excuse = "it is from before the account's first commit on the feed"
 	belowRewind excuse = "its host went back, and revs do not"
 	outOfOrder  excuse = "its host sent it after later events"
-	putOff      excuse = "it came before the directory named its host, which then lost or repeated events"
+	putOff      excuse = "it waited for the directory, and its host meanwhile lost or repeated events, or deleted the account"
 	pausedHost  excuse = "its host took a new connection, and was silent for longer than repair may wait"
 	unplaced    excuse = "nothing shows it to be from after a move, and a break follows it"
 )
@@ -38,9 +38,12 @@ type fate struct {
 	read      bool
 	early     bool // the directory did not name its host and key then
 	delivered bool
+	paused    bool // its host had last announced the account as inactive, or the feed had it so
+	disturbed bool // its host has lost or repeated events while it was on its way
 	asSync    bool // although consumers had the one before
 	passed    bool // the feed has its rev, or a higher one
 	stray     bool // it was made while the directory named another host
+	unnamed   bool // that excuse ends if the directory names them again in time
 	excuse    excuse
 }
 
@@ -52,6 +55,7 @@ func (h *host) noteSent(a *account, c *commit) {
 	}
 	w.tally["commits sent"]++
 	c.from, c.sent, c.order, a.onTheirWay = h, w.now, w.tally["commits sent"], append(a.onTheirWay, c)
+	c.paused = a.heard.status.Inactive || h.repos[a.did] != nil && h.repos[a.did].paused
 	if r := h.repos[a.did]; r != nil && h.skew == 0 {
 		c.activated = r.activated
 	}
@@ -66,7 +70,7 @@ func (h *host) noteSent(a *account, c *commit) {
 	}
 	named := w.named(a)
 	if c.early = named != c.identity(); c.early && (named.Deleted() || a.namings[len(a.namings)-1].Identity != c.identity()) { // a new host may write before it is named
-		c.excuse = unnamed
+		c.unnamed = true
 	}
 }
 
@@ -89,7 +93,9 @@ func (a *account) excuse(why excuse) {
 func (a *account) excuseOthersThan(named model.Identity) {
 	for _, c := range a.onTheirWay {
 		if (!c.read || !c.passed) && c.identity() != named {
-			c.excuse = cmp.Or(c.excuse, unnamed)
+			c.unnamed, c.early = true, true
+		} else if !c.passed {
+			c.unnamed = false
 		}
 	}
 }
@@ -119,9 +125,7 @@ func (w *world) noteLoss(h *host) {
 func (w *world) disturbEarly(h *host) {
 	for _, a := range w.accounts {
 		for _, c := range a.onTheirWay {
-			if c.from == h && c.early && !c.passed {
-				c.excuse = cmp.Or(c.excuse, putOff)
-			}
+			c.disturbed = c.disturbed || c.from == h && !c.passed
 		}
 	}
 }
@@ -153,13 +157,13 @@ func (w *world) mayPrecedeMove(a *account, c *commit) bool {
 			return true
 		}
 	}
-	return false
+	return a.untracedAt != 0
 }
 
 // breaksAfter reports whether a host's stream has failed to bring, in order, the commits that lead here from an earlier one.
 func (c *commit) breaksAfter(earlier *commit) bool {
 	for ; c != earlier; c = c.parent {
-		if c.from != earlier.from || !c.read || c.invalid || c.late || c.excuse != "" {
+		if c.from != earlier.from || !c.read || c.invalid || c.late || c.excuse != "" || c.unnamed {
 			return true
 		}
 	}
@@ -209,8 +213,16 @@ func (h *host) pausedFor(since time.Duration) time.Duration {
 func (w *world) auditLoss() {
 	for _, a := range w.accounts {
 		for c := a.repo().head; c != nil; c = c.parent {
+			if c.unnamed {
+				c.excuse = unnamed
+			} else if c.early && (c.disturbed || !c.passed && a.repo().status == model.Deleted) {
+				c.excuse = putOff
+			}
 			switch {
-			case !c.read || !c.passed || c.invalid:
+			case !c.read || c.invalid:
+			case !c.passed && c.excuse == "" && !c.paused && !a.wasHeld && a.disputedUntil == 0 && !w.mayPrecedeMove(a, c):
+				failf("overtaken: %s, which %s sent at %v", c.block, c.from.name, c.sent)
+			case !c.passed:
 			case c.asSync && !a.wasHeld:
 				failf("lost: %s went out as a #sync, though consumers had the one before", c.block)
 			case c.delivered:

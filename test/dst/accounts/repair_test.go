@@ -109,7 +109,7 @@ func (p *repairer) judged(did string) bool {
 // call asks the host something.
 func (p *repairer) call(ask func()) error {
 	p.sleep(p.latency())
-	if !p.host.up() {
+	if !p.host.up() || p.now < p.host.callsFailUntil {
 		return errOffline
 	}
 	ask()
@@ -156,7 +156,11 @@ func (j *job) check() error {
 	}
 	j.facts.Basis = j.facts.Current
 	if err := j.call(func() { j.facts.Answer = j.host.answer(j.did) }); err != nil {
-		return err
+		basis := &j.facts.Basis
+		if j.past.Failed(j.clock()); basis.Parked == 0 || basis.HostStatus.Inactive || !j.past.Exhausted(j.clock()) {
+			return err
+		}
+		j.facts.Answer, j.facts.Unnamed = policy.Answer{Rev: basis.ParkedRev}, true
 	}
 	decision, err := j.decide()
 	switch {

@@ -26,6 +26,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 type directory struct {
 	url            string
 	began          time.Time
+	trails         atomic.Int64 // how long the feed takes to show an operation
 	polls          atomic.Int64
 	down, noAudits atomic.Bool
 	auditsFail     atomic.Bool
@@ -75,7 +76,7 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.URL.Path == "/export" {
 		d.polls.Add(1)
-		for after, _ := strconv.Atoi(r.FormValue("after")); after < len(d.ops); after++ {
+		for after, _ := strconv.Atoi(r.FormValue("after")); after < len(d.ops) && time.Since(d.ops[after].at) >= time.Duration(d.trails.Load()); after++ {
 			if !d.ops[after].removed {
 				fmt.Fprintln(w, d.ops[after].line(after+1))
 			}
@@ -127,9 +128,14 @@ type world struct {
 	nodes       []*harness.Node
 }
 
-func newWorld(t *testing.T, nodes int) *world {
+// Its elders were made a day before the relay began.
+func newWorld(t *testing.T, nodes int, elders ...*atptest.Account) *world {
 	t.Parallel()
 	w := &world{directory: newDirectory(t), t: t, home: harness.NewHost(t), other: harness.NewHost(t)}
+	for _, a := range elders {
+		w.publish(a.Fork(), w.home)
+		w.editLastOf(a, func(op *operation) { op.at = op.at.Add(-25 * time.Hour) })
+	}
 	w.publish(atptest.NewAccount("first"), w.home)
 	w.nodes = harness.StartRelay(t, w.url, nodes)
 	for _, host := range []*harness.Host{w.home, w.other} {

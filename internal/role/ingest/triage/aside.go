@@ -38,6 +38,7 @@ type aside struct {
 	changed bool
 
 	due      bool      // the directory's last answer bears the gone events out
+	ending   bool      // that answer has no document, and they have a status that needs none
 	answered uint64    // the core's serial when that was asked for
 	awaited  bool      // a barrier waits for a newer answer
 	failing  time.Time // since when readings have brought nothing
@@ -93,6 +94,9 @@ func (it *Item) place() model.SetAside {
 		place.BadKey = it.badKey
 	}
 	place.Foreign = it.stage == doubted && errors.Is(it.doubt, errWrongHost)
+	if it.needsNoDocument() && !place.Foreign {
+		place.Ends = ev.Seq
+	}
 	return place
 }
 
@@ -102,7 +106,7 @@ func (a *aside) whole() model.SetAside {
 	if a.line != nil {
 		for _, it := range a.line.items {
 			if it.passed {
-				whole.Add(it.place())
+				whole.Extend(it.place(), a.source.oldest)
 			}
 		}
 	}
@@ -161,7 +165,7 @@ func (c *Core) unkeep(it *Item) {
 }
 
 func (c *Core) addGone(a *aside, place model.SetAside, now time.Time) {
-	a.gone.Add(place)
+	a.gone.Extend(place, a.source.oldest)
 	if a.since = now; !a.due {
 		a.next, a.answered = now.Add(shortestProbe), 0
 	}
@@ -176,7 +180,9 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 	place.Refused = !place.Foreign || place.Rev == 0 || it.line.stall.audited
 	if !place.Refused || it.Err == nil && (it.signed() || it.datedActivation() || !place.Foreign) {
 		// Joined to events that are due, one that has just been read again would be so for ever.
-		if a := c.asideFor(it, place.DID, place.From); a != nil && (!it.again || !a.due) {
+		a := c.asideFor(it, place.DID, place.From)
+		kept := a != nil && (!it.again || !a.due)
+		if it.mislaid = !kept && it.signed(); kept {
 			if c.addGone(a, place, now); !place.Refused {
 				it.Event.Rev = 0
 			}
@@ -185,16 +191,10 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 	it.refuse(it.doubt)
 }
 
-// movedMeanwhile sets aside a commit or an activation that was on its way to the sequencer when its account moved. The account may come back.
-func (c *Core) movedMeanwhile(it *Item, claim *model.Claim, now time.Time) {
-	if claim.Kind != model.ClaimCommit && claim.Kind != model.ClaimSync && claim.Activated() == 0 {
-		return
-	}
-	if a := c.asideFor(it, claim.DID, claim.HostSeq); a != nil {
-		c.addGone(a, model.SetAside{
-			DID: claim.DID, Epoch: claim.Epoch, From: claim.HostSeq, Through: claim.HostSeq, Rev: claim.Head.Rev, LastRev: claim.Head.Rev,
-			Foreign: true, Refused: true,
-		}, now)
+// changedMeanwhile sets aside an event that was on its way to the sequencer when its account's identity changed.
+func (c *Core) changedMeanwhile(it *Item, place model.SetAside, now time.Time) {
+	if a := c.asideFor(it, place.DID, place.From); a != nil {
+		c.addGone(a, place, now)
 	}
 }
 
@@ -226,7 +226,7 @@ func (l *line) blocks(it *Item) bool {
 
 // outlive forgets commits that failed with the key with which a later one has verified: their place in the chain is taken.
 func (c *Core) outlive(it *Item, now time.Time) {
-	if a := it.line.gone(); a != nil && it.signed() && a.gone.BadKey == it.key && it.Event.Rev >= a.gone.Rev {
+	if a := it.line.gone(); a != nil && it.signed() && a.gone.BadKey == it.key && it.Event.Rev >= a.gone.Rev && !it.isWithin(model.StreamPosition{Epoch: a.gone.Epoch, Cursor: a.gone.Through}) {
 		c.refuseGone(a, verify.ErrSignature, now)
 		c.clearGone(a)
 	}
@@ -234,7 +234,7 @@ func (c *Core) outlive(it *Item, now time.Time) {
 
 func (c *Core) clearGone(a *aside) {
 	a.gone, a.due, a.awaited, a.failing = model.SetAside{DID: a.gone.DID}, false, false, time.Time{}
-	a.audited = false
+	a.audited, a.ending = false, false
 	c.batcher.record(a)
 }
 
@@ -292,8 +292,9 @@ func (c *Core) review(a *aside, id identity, asked uint64, now time.Time) {
 	}
 	was := a.due
 	a.answered, a.awaited, a.due = asked, false, due
+	a.ending = id == identity{} && a.gone.Ends != 0
 	switch foreign := !named && id != (identity{}); {
-	case a.due && !was:
+	case a.due && !was, a.ending:
 		a.next = now
 		c.enrolRereading(a.source)
 	case foreign && !a.gone.Refused && !a.audited:
@@ -330,6 +331,6 @@ func (c *Core) claimRefusal(a *aside, why error, now time.Time) {
 	a.source.reader.Refused(gone.DID, Label(why), Describe(why))
 	c.batcher.add(&Item{
 		Source: a.source, Event: &event.Event{Kind: event.Commit, DID: gone.DID, Seq: gone.From, Rev: gone.Rev}, Err: refusedRun{why, gone.LastRev},
-		Position: model.StreamPosition{Epoch: gone.Epoch, Cursor: gone.From}, Read: now, buffered: true,
+		Position: model.StreamPosition{Epoch: gone.Epoch, Cursor: gone.From}, Read: now, buffered: true, mislaid: !a.failing.IsZero(),
 	}, now)
 }

@@ -206,7 +206,8 @@ func TestAnAccountIsCheckedIfItsEventsCannotBeReadAgain(t *testing.T) {
 	for name, lose := range map[string]func(*testHost){
 		"no second connection": func(h *testHost) { h.replays = false },
 		"erased":               func(h *testHost) { h.log[0].DID = bob },
-		"a new epoch":          func(h *testHost) { h.epoch++; h.send(nil, nil) },
+		"a reset":              func(h *testHost) { h.log[0].Rev++; h.epoch++; h.send(nil, nil) },
+		"a dropped backlog":    func(h *testHost) { h.source.oldest++; h.epoch++; h.send(nil, nil) },
 	} {
 		w, h := twoAccounts()
 		h.commitAt(carol, 7)

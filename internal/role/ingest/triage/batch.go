@@ -54,13 +54,24 @@ func (b *Batch) Carrying(now time.Time) time.Duration {
 }
 
 // Repeated is as in model.Batch.
-func (b *Batch) Repeated() (repeated []int) {
+func (b *Batch) Repeated() []int {
+	return b.indexes(func(it *Item) bool {
+		return it.Err == nil && it.Event.Kind == event.Account && 0 < it.Event.Seq && it.Event.Seq < it.Position.Cursor
+	})
+}
+
+// Mislaid is as in model.Batch.
+func (b *Batch) Mislaid() []int {
+	return b.indexes(func(it *Item) bool { return it.mislaid && it.Event.Seq == it.Position.Cursor })
+}
+
+func (b *Batch) indexes(of func(*Item) bool) (found []int) {
 	for i, it := range b.Items {
-		if ev := it.Event; it.Err == nil && ev.Kind == event.Account && 0 < ev.Seq && ev.Seq < it.Position.Cursor {
-			repeated = append(repeated, i)
+		if of(it) {
+			found = append(found, i)
 		}
 	}
-	return repeated
+	return found
 }
 
 // Window is the bytes that the items take in their readers' window.
@@ -185,8 +196,8 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 		if refused.Verdict == model.WrongHost || refused.Verdict == model.WrongKey || refused.Verdict == model.TakenDown {
 			c.cache.evict(did)
 		}
-		if refused.Verdict == model.WrongHost {
-			c.movedMeanwhile(it, &claims[refused.Index], c.batcher.closedAt)
+		if place := refused.Overtaken(&claims[refused.Index]); !place.Empty() {
+			c.changedMeanwhile(it, place, c.batcher.closedAt)
 		}
 		// After a stale assignment the host's new node reads the event again.
 		if it.Err == nil && refused.Verdict != model.StaleAssignment {

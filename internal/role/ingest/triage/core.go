@@ -50,7 +50,7 @@ func NewCore(now time.Time, buffered int) *Core {
 func (c *Core) NewSource(host model.Host, reader Reader) *Source {
 	return &Source{
 		ID: host.ID, Assignment: host.Assignment,
-		name: hashOf(host.Name), reader: reader, claimed: host.Claimed, inherited: host.SetAside, ledger: ledger{read: host.Position},
+		name: hashOf(host.Name), reader: reader, claimed: host.Claimed, inherited: host.SetAside, oldest: host.Dropped, ledger: ledger{read: host.Position},
 	}
 }
 

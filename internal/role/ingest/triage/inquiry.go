@@ -343,7 +343,16 @@ func (c *Core) deny(l *line, asked, now time.Time) {
 
 // endsWithItsDocument reports the last word on a did:web whose host served its document. The sequencer takes it only from the last host named.
 func (it *Item) endsWithItsDocument() bool {
-	return errors.Is(it.doubt, errUnknownDID) && it.Err == nil && it.Event.Kind == event.Account && !it.Event.Active && isWeb(it.line.did)
+	return errors.Is(it.doubt, errUnknownDID) && it.needsNoDocument()
+}
+
+// needsNoDocument reports a did:web's inactive status, unless that is to wait behind the events that are set aside.
+func (it *Item) needsNoDocument() bool {
+	if it.Err != nil || it.Event.Kind != event.Account || it.Event.Active || !isWeb(it.line.did) {
+		return false
+	}
+	a := it.line.gone()
+	return a == nil || !a.gone.HoldsBack(it.Event.Status)
 }
 
 func isWeb(did string) bool { return strings.HasPrefix(did, "did:web:") }

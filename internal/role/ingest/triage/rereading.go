@@ -54,7 +54,7 @@ func (c *Core) NextRereading(now time.Time) *Rereading {
 		r := &Rereading{Source: s, epoch: s.ledger.read.Epoch, wanted: map[string]model.SetAside{}, Returned: map[string]bool{}}
 		for _, gone := range s.dueAside(now) {
 			switch {
-			case gone.Epoch != r.epoch: // its seqs may be other events' by now
+			case gone.Epoch != r.epoch && (gone.Epoch < s.oldest || gone.Through > s.ledger.read.Cursor): // a backlog was dropped, or the stream reset
 				c.giveUp(s.asides[gone.DID], now)
 			case r.From == 0 || gone.From-r.through <= rereadGap:
 				r.From, r.through = cmp.Or(r.From, gone.From), max(r.through, gone.Through)
@@ -71,8 +71,12 @@ func (c *Core) NextRereading(now time.Time) *Rereading {
 // dueAside leaves out the accounts whose last reading has yet to leave their line.
 func (s *Source) dueAside(now time.Time) (due []model.SetAside) {
 	for _, a := range s.asides {
-		if a.due && !now.Before(a.next) && (a.line == nil || !a.line.items[0].again || a.line.blocks(a.line.items[0])) {
-			due = append(due, a.gone)
+		switch gone := a.gone; {
+		case now.Before(a.next):
+		case a.ending && gone.Ends != 0:
+			due = append(due, model.SetAside{DID: gone.DID, Epoch: gone.Epoch, From: gone.Ends, Through: gone.Ends})
+		case a.due && (a.line == nil || !a.line.items[0].again || a.line.blocks(a.line.items[0])):
+			due = append(due, gone)
 		}
 	}
 	slices.SortFunc(due, byPlace)
@@ -94,7 +98,7 @@ func (r *Rereading) Take(ev *event.Event, frame *[]byte, invalid error) (kept bo
 		invalid = errWasElsewhere
 	}
 	it := &Item{
-		Source: r.Source, Event: ev, Frame: frame, Err: invalid, Position: model.StreamPosition{Epoch: r.epoch, Cursor: ev.Seq},
+		Source: r.Source, Event: ev, Frame: frame, Err: invalid, Position: model.StreamPosition{Epoch: gone.Epoch, Cursor: ev.Seq},
 		Cost: ItemOverhead + len(*frame) + ev.HiddenBytes(), Limited: true, again: true, early: gone.Foreign, buffered: true,
 	}
 	r.items, r.bytes = append(r.items, it), r.bytes+it.Cost
@@ -117,9 +121,14 @@ func (c *Core) Reread(r *Rereading, now time.Time) {
 	for _, did := range r.DIDs {
 		a, asked := s.asides[did], r.wanted[did]
 		switch {
-		case a == nil || !a.due || a.gone.From != asked.From || a.gone.Epoch != asked.Epoch || r.epoch != s.ledger.read.Epoch:
+		case a == nil || a.gone.Epoch != asked.Epoch || r.epoch != s.ledger.read.Epoch && s.ledger.read.Cursor < r.through:
+		case a.ending && a.gone.Ends == asked.From && r.reached >= asked.From:
+			c.takeEnd(a, found[did], now)
+		case !a.due || a.gone.From != asked.From:
 		case r.Untried:
 			a.next, a.failing = now.Add(shortestProbe), time.Time{}
+		case r.reached >= asked.From && asked.Epoch != s.ledger.read.Epoch && !a.isAmong(found[did]): // its seqs are other events' by now
+			c.giveUp(a, now)
 		case r.reached >= asked.From:
 			c.takeBack(a, found[did], min(r.reached, asked.Through), now)
 		case r.reached >= r.From: // it ended before this account's turn
@@ -132,17 +141,38 @@ func (c *Core) Reread(r *Rereading, now time.Time) {
 	}
 }
 
-// takeBack puts the events up to a seq into their line, each at its place.
-func (c *Core) takeBack(a *aside, items []*Item, reached int64, now time.Time) {
-	gone := &a.gone
-	if gone.Rev != 0 && !slices.ContainsFunc(items, func(it *Item) bool { return it.Event.Rev == gone.Rev }) {
-		c.claimRefusal(a, errNotReplayed, now)
-	}
-	if gone.From, gone.Rev, a.failing = reached+1, 0, (time.Time{}); gone.From > gone.Through {
+// isAmong reports whether a reading has brought the first commit that is gone, if there is one.
+func (a *aside) isAmong(items []*Item) bool {
+	return a.gone.Rev == 0 || slices.ContainsFunc(items, func(it *Item) bool { return it.Event.Rev == a.gone.Rev })
+}
+
+// takeEnd takes back only the status that needs no document.
+func (c *Core) takeEnd(a *aside, items []*Item, now time.Time) {
+	if a.gone.Ends, a.ending = 0, false; a.gone.From == a.gone.Through {
 		c.clearGone(a)
 	}
+	c.putInLine(a, items, now)
+}
+
+// takeBack takes back the events up to a seq.
+func (c *Core) takeBack(a *aside, items []*Item, reached int64, now time.Time) {
+	gone := &a.gone
+	if a.failing = (time.Time{}); !a.isAmong(items) {
+		c.claimRefusal(a, errNotReplayed, now)
+	}
+	if gone.From, gone.Rev = reached+1, 0; gone.From > gone.Through {
+		c.clearGone(a)
+	}
+	if gone.Ends <= reached {
+		gone.Ends = 0
+	}
+	c.putInLine(a, items, now)
+}
+
+// putInLine puts events that have been read again each at its place.
+func (c *Core) putInLine(a *aside, items []*Item, now time.Time) {
 	c.batcher.record(a)
-	l := c.line(a.source, gone.DID)
+	l := c.line(a.source, a.gone.DID)
 	for _, it := range items {
 		at, _ := slices.BinarySearchFunc(l.items, it.Position, func(other *Item, p model.StreamPosition) int {
 			return cmp.Or(cmp.Compare(other.Position.Epoch, p.Epoch), cmp.Compare(other.Position.Cursor, p.Cursor))

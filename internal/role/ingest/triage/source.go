@@ -56,6 +56,7 @@ type Source struct {
 
 	asides    map[string]*aside
 	inherited []model.SetAside // until it is adopted, and once it is dropped
+	oldest    uint32           // the first epoch whose events may be read again
 	rereading bool             // it is in the rota for that, or has one
 }
 

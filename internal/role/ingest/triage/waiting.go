@@ -192,6 +192,7 @@ func (c *Core) setAside(l *line, now time.Time) {
 		c.letGo(l, func(it *Item) bool { return it.stage.needsIdentity() && (pressed || overdue(it)) }, now)
 		for _, it := range l.items {
 			if it.stage.needsIdentity() && overdue(it) {
+				it.mislaid = it.signed()
 				it.refuse(errNoDocument) // it cannot be set aside
 			}
 		}

@@ -120,7 +120,7 @@ func TestReplacedKeyCountsNeitherForNewNorForParkedCommits(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1))
 	r.submitDisputed(r.commit(alice, 2, 3))
 	r.resolve(alice, hostA, key2)
-	require.Equal(t, []model.RefusedClaim{{Verdict: model.WrongKey}}, r.submit(r.commit(alice, 1, 2)))
+	require.Equal(t, []model.RefusedClaim{{Verdict: model.WrongKey, Key: key2}}, r.submit(r.commit(alice, 1, 2)))
 	signedAgain := r.commit(alice, 1, 2)
 	signedAgain.Key = key2
 	r.submit(signedAgain)

@@ -119,7 +119,9 @@ func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 	if r.Receipt.Number, r.Err = b.Number, err; isNext {
 		m.debts.NoteIncomplete(b)
 		r.Receipt.Refused = m.rules.Judge(b)
-		m.aside.Note(b)
+		m.aside.Note(b, r.Receipt.Refused)
+	} else if err == nil {
+		r.Receipt.Refused = m.aside.Refusals(b)
 	}
 	if b.HasPiece() && err == nil {
 		r.Receipt.Debtor = m.debts.Judge(b, !isNext)

@@ -201,8 +201,8 @@ func TestAParkedCommitGetsNoSeqWhileItsStoresAreDown(t *testing.T) {
 				r.stream(parked)
 			} else {
 				setStore(false)
-				r.resync(r.get(alice), 5)
 			}
+			r.resync(r.get(alice), 5)
 			r.expect("alice 2>3", "alice sync 5")
 		})
 	}

@@ -15,6 +15,7 @@ type account struct {
 	Told   told
 	Seen   seen
 	Parked parking
+	Unread unread
 	Place  place
 	Ban    ban
 	Move   move
@@ -23,6 +24,8 @@ type account struct {
 	Earlier model.Trail
 	// LeftKeys has the keys under which it left them.
 	LeftKeys model.Trail
+	// Established says that it is too old to be one of a flood, so that no host's limit holds it after a move.
+	Established bool
 	// Untraced says that a lookup must bring its past before any of its events is judged.
 	Untraced bool
 }

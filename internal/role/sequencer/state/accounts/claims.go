@@ -34,6 +34,9 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 			if how.former && a.Identity.Host != h.Name && m.recent(m.firstRecent(c)) {
 				m.seekFirstCommit(a)
 			}
+			if how.mislaid {
+				m.noteUnread(a, c)
+			}
 			m.settle(a)
 			// Moving a host makes it replay, so replays must not be a reason to move it again.
 			if verdict != model.Replayed {
@@ -45,7 +48,7 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 			at.Index++
 		}
 		if !slices.Contains([]model.Verdict{model.Sequenced, model.Replayed, model.Parked, model.Noted}, verdict) {
-			refused = append(refused, model.RefusedClaim{Index: i, Verdict: verdict})
+			refused = append(refused, m.refusedClaim(i, c, verdict))
 		}
 	}
 	for _, p := range b.Progress {
@@ -56,12 +59,20 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 	return refused
 }
 
+func (m *Machine) refusedClaim(index int, c *model.Claim, verdict model.Verdict) model.RefusedClaim {
+	refused := model.RefusedClaim{Index: index, Verdict: verdict}
+	if verdict == model.WrongKey && m.Reached(model.Version7) {
+		refused.Key = m.account(c.DID).Identity.Key
+	}
+	return refused
+}
+
 // circumstances are the lists of its batch that name a claim.
-type circumstances struct{ early, disputed, former, repeated bool }
+type circumstances struct{ early, disputed, former, repeated, mislaid bool }
 
 func circumstancesOf(b *model.Batch, i int) circumstances {
 	in := func(list []int) bool { _, found := slices.BinarySearch(list, i); return found }
-	return circumstances{early: in(b.Early), disputed: in(b.Disputed), former: in(b.Former), repeated: in(b.Repeated)}
+	return circumstances{early: in(b.Early), disputed: in(b.Disputed), former: in(b.Former), repeated: in(b.Repeated), mislaid: in(b.Mislaid)}
 }
 
 // overtaken reports an event that was set aside or repeated, and whose successors may never come. A reset may have lost
@@ -167,7 +178,7 @@ func (m *Machine) holdsBack(a open, c *model.Claim) string {
 		return "the host sent a commit while the account was inactive"
 	case a.doubts(c.Head.Rev):
 		return "a commit may be from when the account was at another host"
-	case a.Parked.Count > 0 && (c.Kind == model.ClaimSync || !a.hasHead()) && c.Head.Rev > a.Told.Head.Rev: // either may follow any head
+	case (a.Parked.Count > 0 || m.maySeekUnread(a)) && (c.Kind == model.ClaimSync || !a.hasHead()) && c.Head.Rev > a.Told.Head.Rev: // either may follow any head
 		return "a commit waits for the parked ones before it"
 	case !m.chains(a, c):
 		return "a commit does not chain from the last one relayed"

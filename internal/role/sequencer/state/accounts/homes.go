@@ -13,6 +13,7 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 		return
 	}
 	if old != nil {
+		m.leaveUnread(a)
 		m.dropParked(a)
 		a.Seen.Refused, a.Seen.ListedAt = 0, 0
 		m.setDue(a, false)
@@ -28,7 +29,7 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 		return
 	}
 	a.Place.Home = h.ID
-	movesIn := a.onlyListed() && a.Move.Former != 0 && !wasHeld
+	movesIn := (a.onlyListed() && a.Move.Former != 0 || a.Established && len(a.Earlier) > 0) && !wasHeld
 	m.setHeld(a, h.Full() && !a.relayed() && !movesIn)
 	m.setSilent(a, m.Reached(model.Version7) && h.LimitsAccounts() && !a.Place.Held && a.onlyListed() && !a.relayed())
 	m.hosts.CountAccounts(h, +1)

@@ -37,6 +37,8 @@ type Identities struct {
 	Amended []int64 `cbor:",omitempty"`
 	// Past goes with the single change of an account's first lookup. It needs Version6.
 	Past *model.Past `cbor:",omitempty"`
+	// Established goes with that change too: the account is model.EstablishedAfter old. It needs Version7.
+	Established bool `cbor:",omitempty"`
 	// Unread has accounts with no head here, for which the host that the directory names has shown a recent one. It needs Version6.
 	Unread []string `cbor:",omitempty"`
 	// Kept is set if the directory may have lost the changes after that Unix time. Rechecked ends that in logs from before Version6.
@@ -122,6 +124,9 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 		if c.amended != 0 && m.lacksPast(a) {
 			m.change(a).Untraced = true
 		}
+		if ids.Established {
+			m.change(a).Established = true
+		}
 		if m.setIdentity(a, c, resolved); ids.Past != nil {
 			m.notePast(a, ids.Past)
 		}
@@ -136,7 +141,7 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 }
 
 func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
-	was := a.Identity
+	was, wasResolved := a.Identity, a.Resolved
 	if a.Parked.Count > 0 && (c.Identity != was || c.wasAway && !c.repeats) && m.Reached(model.Version7) {
 		m.releaseOverGaps(a)
 	}
@@ -151,6 +156,7 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	if resolved == imported && !followed { // those moves may be years old
 		if moved {
 			a.noteImportedMove(was)
+			a.Established = len(a.Earlier) > 0 && m.Reached(model.Version7)
 		}
 		return
 	}
@@ -159,10 +165,11 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	}
 	if moved && was.Exists() {
 		a.Earlier = a.Earlier.With(was.Host)
+		a.Established = a.Established || m.Reached(model.Version7) && m.At.Sub(time.Unix(wasResolved, 0)) >= model.EstablishedAfter
 	}
 	undone := was.Deleted() && a.Earlier.EndsAt(c.Identity.Host)
 	switch {
-	case followed && undone && last == 0: // it had no home to leave
+	case followed && (undone || wasResolved == 0 && m.Reached(model.Version7)) && last == 0: // it had no home to leave
 		m.arrive(a, m.discoverHost(a))
 	case moved && followed:
 		m.followMove(a)

@@ -20,7 +20,9 @@ func (m *Machine) release(a open) {
 // releaseOverGaps comes before an event after which the account's parked commits could not go out: an inactive status, or a new host or key.
 // They were sent before it, so they wait no longer for a gap to close.
 func (m *Machine) releaseOverGaps(a open) {
-	m.vouchBySureCommit(a)
+	if m.vouchBySureCommit(a); m.awaitsReading(a) {
+		return
+	}
 	for p := m.nextParked(a); p != nil; p = m.nextParked(a) {
 		abandoned := p.place() < a.Told.Head.Rev && a.Seen.LastCommit.follows(&p.Claim) // a fork that the stream has left
 		if (!p.Fenced || abandoned) && !a.outdated(p) || m.releaseOne(a, a.Parked.Rev) == nil {
@@ -38,7 +40,7 @@ func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
 	if p == nil {
 		return nil
 	}
-	if a.Parked.Mislaid.Rev <= a.Told.Head.Rev && !a.doubts(a.Parked.Sync) {
+	if a.Parked.Mislaid.Rev <= a.Told.Head.Rev && !a.doubts(a.Parked.Sync) && !m.awaitsReading(a) {
 		through = max(through, a.Parked.Sync)
 	}
 	c := &p.Claim

@@ -60,9 +60,9 @@ func (a *account) packRest(p *codec.Packer) {
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
 	redacted, travelled := told.Redacted != 0, len(a.Earlier)+len(a.LeftKeys) > 0
-	headless := told.Head == model.Head{}
+	headless, unread := told.Head == model.Head{}, a.Unread != unread{}
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -87,6 +87,9 @@ func (a *account) packRest(p *codec.Packer) {
 	}
 	if parked {
 		a.Parked.pack(p)
+	}
+	if unread {
+		a.Unread.pack(p)
 	}
 	if moved {
 		a.Move.pack(p)
@@ -139,6 +142,11 @@ func (k *parking) pack(p *codec.Packer) {
 	codec.Number(p, &k.Mislaid.Epoch)
 	codec.Number(p, &k.Mislaid.Seq)
 	codec.Number(p, &k.Mislaid.Reread)
+}
+
+func (u *unread) pack(p *codec.Packer) {
+	u.At.pack(p)
+	codec.Number(p, &u.TriedBelow)
 }
 
 func (v *move) pack(p *codec.Packer) {

@@ -24,11 +24,10 @@ func (m *Machine) setStatus(a open, status model.Status, micros int64) {
 }
 
 func (m *Machine) releaseBeforePause(a open, micros int64) {
-	switch {
-	case !m.Reached(model.Version7):
-		m.judgeAtPause(a, revAt(time.UnixMicro(micros)))
-	case max(a.Parked.Mislaid.Rev, a.Parked.Mislaid.Reread) <= a.Told.Head.Rev: // otherwise a second reading may close the gap
+	if m.Reached(model.Version7) {
 		m.releaseOverGaps(a)
+	} else {
+		m.judgeAtPause(a, revAt(time.UnixMicro(micros)))
 	}
 	m.release(a)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
@@ -60,18 +61,60 @@ func (m *Machine) edit(host model.HostID) {
 func (m *Machine) Editions() map[model.HostID]uint64 { return maps.Clone(m.editions) }
 
 // Note takes the changes of a batch, in the entry that moves their hosts' cursors.
-func (m *Machine) Note(b *model.Batch) {
+// It adds the claims that a change in the directory has overtaken, since their receipt may never arrive.
+func (m *Machine) Note(b *model.Batch, refused []model.RefusedClaim) {
 	for _, change := range b.SetAside {
 		switch h := m.hosts.Assigned(b.Node, change.Host, change.Assignment); {
 		case h == nil:
 		case change.Empty():
 			m.remove(h.ID, change.DID)
 		default:
-			r := row{SetAside: change.SetAside, Name: h.Name, Written: m.Totals.Now}
-			m.index(h.ID, r)
-			m.Write.Blind.Set(ledger.SetAside.ByHost(h.ID, r.DID), codec.Marshal(&r))
+			m.put(h, change.SetAside)
 		}
 	}
+	if !m.Reached(model.Version7) {
+		return
+	}
+	for _, refusal := range refused {
+		c := &b.Claims[refusal.Index]
+		if place := refusal.Overtaken(c); !place.Empty() {
+			h := m.hosts.ByID(c.Host)
+			run := m.runOf(h, c.DID)
+			run.Extend(place, h.Dropped)
+			m.put(h, run)
+		}
+	}
+}
+
+// Refusals returns those of a repeated batch's claims that are set aside.
+func (m *Machine) Refusals(b *model.Batch) (refused []model.RefusedClaim) {
+	if !m.Reached(model.Version7) {
+		return nil
+	}
+	for i := range b.Claims {
+		c := &b.Claims[i]
+		switch run := m.runOf(m.hosts.Assigned(b.Node, c.Host, c.Assignment), c.DID); {
+		case run.Empty() || c.Kind == model.ClaimRefusal || c.Epoch > run.Epoch || c.HostSeq < run.From || c.HostSeq > run.Through:
+		case run.BadKey != sig.Key{}:
+			refused = append(refused, model.RefusedClaim{Index: i, Verdict: model.WrongKey, Key: run.BadKey})
+		default:
+			refused = append(refused, model.RefusedClaim{Index: i, Verdict: model.WrongHost})
+		}
+	}
+	return refused
+}
+
+func (m *Machine) runOf(h *hosts.Row, did string) model.SetAside {
+	if h == nil || m.byHost[h.ID][did].Name != h.Name {
+		return model.SetAside{}
+	}
+	return m.byHost[h.ID][did].SetAside
+}
+
+func (m *Machine) put(h *hosts.Row, run model.SetAside) {
+	r := row{SetAside: run, Name: h.Name, Written: m.Totals.Now}
+	m.index(h.ID, r)
+	m.Write.Blind.Set(ledger.SetAside.ByHost(h.ID, r.DID), codec.Marshal(&r))
 }
 
 func (m *Machine) remove(host model.HostID, did string) {

@@ -110,6 +110,9 @@ func (m *Machine) DropThrough(d *control.Drop) error {
 // skipTo begins an epoch. That has the host's list compared, which resyncs what was passed over.
 func (m *Machine) skipTo(h *Row, cursor int64, digest uint64) {
 	m.Advance(h, model.StreamPosition{Epoch: max(h.Position.Epoch, h.Claimed.Epoch) + 1, Cursor: cursor, Digest: digest})
+	if m.Reached(model.Version7) {
+		h.Dropped = h.Position.Epoch
+	}
 	m.setReader(h, h.Node)
 }
 

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func TestACommitThatTheDirectoryOvertookIsSetAsideThoughItsReceiptIsLost(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"a move":    func(r *rig) { r.resolve(alice, hostB, key1) },
+		"a new key": func(r *rig) { r.resolve(alice, hostA, key2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			b := r.batch(r.commit(alice, 0, 1), r.commit(bob, 0, 1), r.commit(alice, 1, 2))
+			change(r)
+			first := r.must(Command{Batch: b}).Receipt
+			require.Len(t, first.Refused, 2)
+			require.Equal(t, first, r.must(Command{Batch: b}).Receipt)
+			runs := r.SetAside(&model.Host{ID: hostA, Name: hostNames[hostA]})
+			require.Len(t, runs, 1)
+			require.Equal(t, []int64{1, 3}, []int64{runs[0].From, runs[0].Through})
+		})
+	}
+}
+
+func TestAHostIsReadAgainOnceForACommitThatIngestCouldNotKeep(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*rig)
+		again     bool
+	}{
+		"its stream goes on": {func(*rig) {}, true},
+		"a frame is missed":  {func(r *rig) { r.advance(model.StreamPosition{Epoch: 1, Cursor: 60}) }, true},
+		"it is reset":        {func(r *rig) { r.advance(model.StreamPosition{Epoch: 1, Cursor: 1}) }, false},
+		"a backlog is dropped": {func(r *rig) {
+			r.must(Command{Drop: &control.Drop{Host: hostNames[hostA], Through: 70}})
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.submit(r.commit(alice, 0, 1))
+			refusal := r.claim(model.ClaimRefusal, alice)
+			mislay := func() {
+				b := r.batch(refusal)
+				b.Mislaid = []int{0}
+				r.must(Command{Batch: b})
+			}
+			mislay()
+			r.advance(model.StreamPosition{Cursor: 50})
+			if c.meanwhile(r); c.again {
+				r.resync(r.get(alice), 2)
+				h, _ := r.Host(hostNames[hostA])
+				require.Equal(t, refusal.HostSeq-1, h.Position.Cursor)
+				require.EqualValues(t, 1, r.get(alice).Head.Rev)
+				refusal.Assignment = h.Assignment
+				mislay()
+			}
+			r.resync(r.get(alice), 2)
+			r.expect("alice 0>1", "alice own sync 2")
+		})
+	}
+}

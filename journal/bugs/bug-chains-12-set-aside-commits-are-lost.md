@@ -1,0 +1,15 @@
+# Set-aside commits were lost at a host with one subscription, or past 1,024 accounts (V10)
+
+**Found by** a model-run check of commit chains.
+
+**How it showed.** A host answered a second subscription with 429, and three posts became a `#sync`. Of 1,100 accounts that wrote 45 s before their move, 76 got one.
+
+**Cause.** Ingest had no other way to read an event again, and no record beyond 1,024 accounts of a host.
+
+**Fix.** From version 7 on a batch names such refusals, and the account's own row keeps the first place. Before a `#sync` passes over it, the host's cursor is set back there, once. That needs one connection, and no row that a stranger could add. Setting the cursor back had been rejected since it brings an old `deleted` too; [that is now withheld](../dates-only-ask.md).
+
+**Elsewhere.** The accounts' simulation, with hosts that take one subscription and a narrower excuse, found three more: a host's own `#sync` passed over such a place; a commit that was refused again during its second reading was dropped; and so were parked commits that could not go out when their account left, though it returned. All use the same place now. It also found that a commit which disproved earlier ones under a wrong key made ingest forget later ones too.
+
+**Tests.** `TestWhatIsSetAsideComesFromAHostThatTakesOneSubscription`, `TestAHostIsReadAgainOnceForACommitThatIngestCouldNotKeep`.
+
+**Cost.** The host's other accounts wait while up to 100,000 seqs are replayed. Further back, or for an account that the directory has never named, the `#sync` stays.
