@@ -23,8 +23,13 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 		return model.Replayed
 	}
 	if m.mayBeOld(a, c) {
-		if c.Kind == model.ClaimAccount && c.Status != a.Seen.Status {
-			m.ask(a, "the host sent a status that is older than its last one")
+		const older = "the host sent a status that is older than its last one"
+		switch {
+		case c.Kind != model.ClaimAccount:
+		case m.Reached(model.Version7):
+			m.withholdStatus(a, c, older)
+		case c.Status != a.Seen.Status:
+			m.ask(a, older)
 		}
 		return model.Replayed
 	}
@@ -75,22 +80,25 @@ func (m *Machine) mayBeOld(a open, c *model.Claim) bool {
 		return false
 	case c.Time == last.Time: // in one stream, two events of the same instant
 		return last.Epoch != c.Epoch
-	case c.Kind == model.ClaimAccount && last.resetAndOlder(c):
+	case c.Kind == model.ClaimAccount && m.resetAndOlder(last, c):
 		return true
 	}
 	earlier := m.earlierNotices(a)
 	forgotten := len(earlier) == rememberedNotices && c.Time < slices.Min(earlier)
-	return slices.Contains(earlier, c.Time) || forgotten && last.resetAndOlder(c)
+	return slices.Contains(earlier, c.Time) || forgotten && m.resetAndOlder(last, c)
 }
 
-func (s sighting) resetAndOlder(c *model.Claim) bool {
-	return s.Host == c.Host && s.Epoch != c.Epoch && c.Time != 0 && c.Time < s.Time
+// resetAndOlder reports a notice that may be a replay. Being older than one that is dated far ahead is no sign of that.
+func (m *Machine) resetAndOlder(last sighting, c *model.Claim) bool {
+	latest := m.At.Add(clockError).UnixMicro()
+	misdated := m.Reached(model.Version7) && c.Time <= latest && latest < last.Time
+	return last.Host == c.Host && last.Epoch != c.Epoch && c.Time != 0 && c.Time < last.Time && !misdated
 }
 
 func (m *Machine) noteNotice(a open, c *model.Claim) {
 	last, earlier := &m.change(a).Seen.LastNotice, c.Time
 	// One that may belong to a replay leaves the doubt on the statuses behind it.
-	if !last.resetAndOlder(c) {
+	if !m.resetAndOlder(*last, c) {
 		earlier, *last = last.Time, sightingOf(c)
 	}
 	if earlier != 0 && earlier != last.Time {
