@@ -53,7 +53,7 @@ func (c *comparison) run() {
 	c.locked(func() { c.unread = c.undecided || !whole })
 	c.persist(c.recordPartial)
 	if c.record.Swept {
-		c.persist(c.lookUpWeb)
+		c.persist(func() error { return c.lookUpWeb(c.ctx) })
 	}
 }
 
@@ -70,6 +70,7 @@ func (c *comparison) awaitStream() error {
 
 func (c *comparison) comparePage(p *page) bool {
 	var quiet []entry
+	var elsewhere []string
 	now, clusterNow := time.Now(), c.config.Control.Now()
 	c.read = now
 	for i, e := range p.entries {
@@ -86,9 +87,12 @@ func (c *comparison) comparePage(p *page) bool {
 		}
 		if c.isHome(&e.ours) {
 			c.ours[maphash.String(c.seed, e.ours.DID)] = !e.ours.Miscounted
+		} else if isResolved(&e.ours) && !e.listed.Status.Inactive {
+			elsewhere = append(elsewhere, e.ours.DID)
 		}
 	}
 	c.locked(func() { c.catchUp.Named(c.newest, now) })
+	c.persist(func() error { return c.lookUpUnfollowed(c.ctx, elsewhere) })
 	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing) < min(control.MaxPage, c.freeEntries()) || c.persist(c.markDiffering))
 }
 
@@ -206,23 +210,4 @@ func (c *comparison) suspect(dids []string, entries []entry) (err error) {
 		_, err = control.Call(c.host.ctx, c.config.Control, control.Suspect, &suspicion)
 	}
 	return err
-}
-
-// lookUpWeb resolves the host's did:web accounts, whose moves no change feed shows, and neither host need announce.
-func (c *comparison) lookUpWeb() error {
-	for request := (control.AccountsOfHost{Host: c.id, After: "did:web:", Limit: control.MaxPage}); ; {
-		accounts, err := callSparingly(c.host, control.Hosted, &request)
-		if err != nil {
-			return err
-		}
-		var dids []string
-		for _, a := range *accounts {
-			if request.After = a.DID; !a.TakenDown && !a.Held {
-				dids = append(dids, a.DID)
-			}
-		}
-		if c.lookUpAll(c.ctx, dids); len(*accounts) < request.Limit {
-			return nil
-		}
-	}
 }

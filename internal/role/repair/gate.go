@@ -31,6 +31,7 @@ type gate struct {
 	mu                  sync.Mutex
 	failing             policy.Spell
 	openTime, retryTime time.Time
+	unanswered          bool // the last request
 }
 
 func newGate(slots int64) *gate { return &gate{slots: semaphore.NewWeighted(slots)} }
@@ -51,7 +52,8 @@ func (g *gate) pass(ctx context.Context, try attempt, request func() error) erro
 }
 
 func (g *gate) await(ctx context.Context, try attempt) error {
-	for delay := g.closedFor(try); delay > 0; delay = g.closedFor(try) {
+	// A retry waits once, since other requests' failures would put it off for ever.
+	for delay := g.closedFor(try); delay > 0; delay = g.closedFor(firstTry) {
 		if !wait.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
@@ -68,10 +70,16 @@ func (g *gate) closedFor(try attempt) time.Duration {
 	return time.Until(g.openTime)
 }
 
+func (g *gate) isFailing() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.unanswered || time.Now().Before(g.openTime)
+}
+
 func (g *gate) note(err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !isHostTrouble(err) {
+	if g.unanswered = isHostTrouble(err) || errors.Is(err, context.DeadlineExceeded); !isHostTrouble(err) {
 		g.failing = policy.Spell{}
 		return
 	}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -60,7 +61,8 @@ type host struct {
 	// unread is set if the last sweep did not get the whole list, and unlearned if the last learning left accounts: lapsed, if for failed lookups.
 	unread, unlearned, lapsed bool
 	relearnPause              time.Duration
-	jobs                      map[string]*job
+	jobs, suspended           map[string]*job
+	turnedAway                time.Time // when the node last had no job for it
 	catchUp                   policy.CatchUp
 	outage                    outage
 }
@@ -70,9 +72,11 @@ func newHost(r *Repairer, state model.Host) *host {
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
 		largeLine: semaphore.NewWeighted(hostLargeLine), imports: semaphore.NewWeighted(hostImports),
-		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{}, recording: semaphore.NewWeighted(1), partial: state.Partial,
+		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{}, suspended: map[string]*job{},
+		recording: semaphore.NewWeighted(1), partial: state.Partial,
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
+	h.catchUp.Recall(state.Landmarks.Silent)
 	h.ctx, h.end = context.WithCancel(r.life)
 	return h
 }
@@ -106,16 +110,19 @@ func (h *host) checkMarked() {
 		if h.reachable() && h.startChecks() {
 			fruitless = policy.Spell{}
 		}
-		if !wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) {
-			return
-		}
-		h.locked(func() { marked, h.checking = h.state.Marked > 0, h.state.Marked > 0 })
+		alive := wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest))
+		h.locked(func() {
+			marked = alive && h.state.Marked > 0
+			if h.checking = marked; !marked {
+				h.dropSuspended(func(*job) bool { return true })
+			}
+		})
 	}
 }
 
 // startChecks starts a job for each account that is due, and reports whether there was any.
 func (h *host) startChecks() (started bool) {
-	for after := ""; ; {
+	for after, began := "", time.Now(); ; {
 		page, err := control.Call(h.ctx, h.config.Control, control.Marked, &control.AccountsOfHost{Host: h.id, After: after, Limit: markedPage})
 		if err != nil {
 			h.log.Debug("cannot list marked accounts", "host", h.name, "error", err)
@@ -131,25 +138,34 @@ func (h *host) startChecks() (started bool) {
 				started = true
 			}
 		}
-		if len(*page) < markedPage || !wait.Sleep(h.ctx, tick) || !h.reachable() {
+		if len(*page) < markedPage {
+			h.locked(func() { h.dropSuspended(func(j *job) bool { return j.marked.Before(began) }) })
+			return started
+		}
+		if !wait.Sleep(h.ctx, tick) || !h.reachable() {
 			return started
 		}
 	}
 }
 
 func (h *host) due(account *model.Account) bool {
-	running := h.job(account.DID) != nil // read first: a job stores its history before it ends
+	var running, suspended *job
+	h.locked(func() { running, suspended = h.jobs[account.DID], h.suspended[account.DID] }) // read first: a job stores its history before it ends
+	if suspended != nil {
+		suspended.marked = time.Now()
+		return suspended.canGoOn(account)
+	}
 	past := h.historyOf(account.DID)
 	if !past.Changed(account) && policy.AwaitsStream(account, h.config.Control.Now()) && !h.connected() {
 		return false
 	}
-	return !running && past.Due(account, time.Now())
+	return running == nil && past.Due(account, time.Now())
 }
 
 func (h *host) job(did string) *job {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.jobs[did]
+	return cmp.Or(h.jobs[did], h.suspended[did])
 }
 
 func (h *host) historyOf(did string) policy.History {
@@ -167,19 +183,27 @@ func (h *host) start(did string) bool {
 	shared := len(h.jobs) >= ownJobs
 	if shared && !h.jobSlots.TryAcquire(1) {
 		h.room.Release(1)
+		h.turnedAway = time.Now()
 		return false
 	}
-	j := newJob(h, did)
+	j := h.takeSuspended(did)
+	if j == nil {
+		j = newJob(h, did)
+	}
 	h.jobs[did] = j
 	h.metrics.jobs.Inc()
 	h.tasks.Go(func() {
-		j.run()
+		suspended := j.run()
 		if shared {
 			h.jobSlots.Release(1)
 		}
 		h.room.Release(1)
 		h.metrics.jobs.Dec()
-		h.locked(func() { delete(h.jobs, did) })
+		h.locked(func() {
+			if delete(h.jobs, did); suspended {
+				h.keepSuspended(j)
+			}
+		})
 	})
 	return true
 }

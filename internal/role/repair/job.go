@@ -36,11 +36,17 @@ type job struct {
 	outliveHost func() bool
 	past        policy.History
 	facts       policy.Case
-	fetching    time.Duration
-	lane        *semaphore.Weighted // the slots for exports of its size
-	large       bool                // its export has proved to be
-	hasTurn     bool                // one of its host's largeTurns
-	importing   bool
+	// These outlast a suspension: when the host answered, the wait for its stream, and when the account was last seen marked.
+	asked     time.Time
+	stream    *awaited
+	marked    time.Time
+	announced time.Time // the last try to tell consumers of the wait
+
+	fetching  time.Duration
+	lane      *semaphore.Weighted // the slots for exports of its size
+	large     bool                // its export has proved to be
+	hasTurn   bool                // one of its host's largeTurns
+	importing bool
 
 	stage   atomic.Value
 	fetched atomic.Int64
@@ -52,7 +58,8 @@ func newJob(h *host, did string) *job {
 	return j
 }
 
-func (j *job) run() {
+// run reports whether the job is suspended, and is to be run again.
+func (j *job) run() (suspended bool) {
 	ctx, cancel := context.WithCancel(j.life)
 	defer cancel()
 	j.outliveHost = context.AfterFunc(j.ctx, cancel)
@@ -60,8 +67,10 @@ func (j *job) run() {
 	j.past.Begin(time.Now())
 	var problem string
 	switch err := j.check(ctx); {
+	case errors.Is(err, errSuspended):
+		return true
 	case ctx.Err() != nil:
-		return
+		return false
 	case err != nil && !errors.Is(err, errGone):
 		problem = err.Error()
 		j.metrics.checks.WithLabelValues("postponed").Inc()
@@ -69,16 +78,55 @@ func (j *job) run() {
 	}
 	j.past.End(&j.facts.Basis, problem, j.fetching, time.Now())
 	j.histories.Add(hosted{j.id, j.did}, j.past)
+	return false
 }
 
 func (j *job) check(ctx context.Context) error {
+	begin := j.reread
+	if j.stream == nil {
+		begin = j.hear
+	}
+	if err := begin(ctx); err != nil {
+		return err
+	}
+	err := j.mend(ctx)
+	j.facts.Now = j.config.Control.Now()
+	if err != nil && !errors.Is(err, errSuspended) && j.past.Overdue(&j.facts, time.Now()) {
+		_ = j.conclude(ctx, j.facts.Finding(model.Stalled)) // or else after the next check
+	}
+	return err
+}
+
+// hear gets the host's answer, and begins the wait for its stream.
+func (j *job) hear(ctx context.Context) error {
 	if j.past.Problem != "" && j.past.BadSigning != (policy.Signing{}) {
 		// Without an answer the stored key is still the best that we have.
 		_, _ = j.lookUp(ctx, j.did)
 	}
-	if err := j.call(ctx, j.attempt(), j.question); err != nil {
+	began := time.Now()
+	waiting, passed, done := j.impatient(ctx, j.calls)
+	defer done()
+	err := j.call(waiting, j.attempt(), func(ctx context.Context) error {
+		passed()
+		return j.question(ctx, j.ask)
+	})
+	if errors.Is(context.Cause(waiting), errImpatient) {
+		j.past.Failed(began)
+		err = j.question(ctx, func(context.Context, *model.Account) (policy.Answer, error) { return policy.Answer{}, errImpatient })
+	}
+	if err != nil {
 		return err
 	}
+	facts := &j.facts
+	facts.StatusesStall = j.config.Control.View().Reached(model.Version7)
+	j.asked, facts.Now = time.Now(), j.config.Control.Now()
+	j.past.Heard(facts, j.asked)
+	j.stream = j.beginWait(j.did, facts.Awaited())
+	j.stream.Question, j.stream.outlivesSite, j.stream.givesWay = j.stream.About(facts, facts.Now), facts.OutlivesItsSite(), j.givesWay
+	return nil
+}
+
+func (j *job) mend(ctx context.Context) error {
 	decision, err := j.decide(ctx)
 	switch {
 	case err != nil:
@@ -95,13 +143,13 @@ func (j *job) check(ctx context.Context) error {
 }
 
 // question reads the account and then asks the host, in that order.
-func (j *job) question(ctx context.Context) (err error) {
+func (j *job) question(ctx context.Context, ask func(context.Context, *model.Account) (policy.Answer, error)) (err error) {
 	if err := j.reread(ctx); err != nil {
 		return err
 	}
 	j.facts.Basis = j.facts.Current
 	began := time.Now()
-	if j.facts.Answer, err = j.ask(ctx, &j.facts.Basis); err != nil {
+	if j.facts.Answer, err = ask(ctx, &j.facts.Basis); err != nil {
 		j.past.Failed(began)
 	}
 	j.facts.Unnamed = err != nil || j.facts.Answer.Rev == 0
@@ -128,26 +176,14 @@ func (j *job) reread(ctx context.Context) (err error) {
 
 // decide waits until the case is clear.
 func (j *job) decide(ctx context.Context) (policy.Decision, error) {
-	facts, asked := &j.facts, time.Now()
-	j.past.Heard(facts, asked)
-	facts.StatusesStall = j.config.Control.View().Reached(model.Version7)
-	facts.Now = j.config.Control.Now()
-	stream := j.beginWait(j.did, facts.Awaited())
-	stream.Question = stream.About(facts, j.config.Control.Now())
 	for {
-		facts.Now = j.config.Control.Now()
+		j.facts.Now = j.config.Control.Now()
 		var err error
-		switch decision := policy.Judge(facts); decision.Action {
+		switch decision := policy.Judge(&j.facts); decision.Action {
 		case policy.Wait:
-			j.stage.Store(Waiting)
-			facts.Evidence, err = j.awaitEvidence(ctx, stream, facts.Evidence, min(max(leastReread, time.Since(asked)), mostReread))
+			err = j.awaitStream(ctx)
 		case policy.AskAgain:
-			wait.Sleep(ctx, time.Until(asked.Add(policy.StatusStands)))
-			err = j.call(ctx, firstTry, func(ctx context.Context) error {
-				again, err := j.ask(ctx, &facts.Basis)
-				facts.Again = &again
-				return err
-			})
+			err = j.askAgain(ctx)
 		default:
 			return decision, nil
 		}
@@ -158,6 +194,34 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 			return policy.Decision{}, err
 		}
 	}
+}
+
+// awaitStream tells consumers once it has waited for too long.
+func (j *job) awaitStream(ctx context.Context) (err error) {
+	j.stage.Store(Waiting)
+	patience := min(max(leastReread, time.Since(j.asked)), mostReread)
+	if left, behind := j.past.UntilOverdue(&j.facts, time.Now()); behind && left > 0 {
+		patience = min(patience, left)
+	} else if behind {
+		_ = j.conclude(ctx, j.facts.Finding(model.Stalled)) // or else after this wait, which must not begin anew
+		j.announced = time.Now()
+	}
+	j.facts.Evidence, err = j.awaitEvidence(ctx, j.stream, j.facts.Evidence, patience)
+	return err
+}
+
+func (j *job) askAgain(ctx context.Context) error {
+	if left := policy.StatusStands - time.Since(j.asked); left > 0 {
+		if j.givesWay() {
+			return errSuspended
+		}
+		wait.Sleep(ctx, left)
+	}
+	return j.call(ctx, firstTry, func(ctx context.Context) error {
+		again, err := j.ask(ctx, &j.facts.Basis)
+		j.facts.Again = &again
+		return err
+	})
 }
 
 func (j *job) conclude(ctx context.Context, finding model.Finding) error {
@@ -187,7 +251,9 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	if finding.Kind == model.StatusDiffers && finding.Status.Gone() {
 		j.locked(func() { j.sweeps.Lost(time.Now()) })
 	}
-	j.past.BadSigning, j.past.Forked = policy.Signing{}, policy.Signing{}
+	if finding.Kind != model.Stalled {
+		j.past.BadSigning, j.past.Forked = policy.Signing{}, policy.Signing{}
+	}
 	if finding.Kind == model.HostRewound {
 		j.past.Forked = policy.Signing{Commit: j.facts.Answer.Commit, Key: finding.Basis.Identity.Key}
 	}

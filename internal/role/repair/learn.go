@@ -97,7 +97,7 @@ func (h *host) learn(cursor string) {
 		h.persist(record)
 	}
 	h.learnerSlots.Release(1)
-	if pause > 0 && pause < min(h.config.SweepInterval, relearnPauses.Most) && spare >= 0 && wait.Sleep(h.ctx, pause) {
+	if pause > 0 && pause < min(cmp.Or(h.config.SweepInterval, relearnPauses.Most), relearnPauses.Most) && spare >= 0 && wait.Sleep(h.ctx, pause) {
 		h.startLearning(first)
 	}
 }

@@ -2,15 +2,18 @@ package repair
 
 import (
 	"context"
+	"errors"
+	"net"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 )
 
 // outage is what is known of a host whose stream has long been down. Most such hosts are gone, so one is
-// asked a single question now and then, and its accounts are checked and swept only while it answers that.
+// asked a few questions now and then, and its accounts are checked and swept only while it answers one.
 type outage struct {
 	policy.Spell
 	answers, probing bool
@@ -18,6 +21,8 @@ type outage struct {
 }
 
 const leastProbePause, mostProbePause = time.Minute, time.Hour
+
+const probedAccounts = 3
 
 func (h *host) connected() bool {
 	progress, ok := h.config.Streams().Progress(h.id)
@@ -49,11 +54,32 @@ func (h *host) startProbe(now time.Time) {
 	h.tasks.Go(h.probe)
 }
 
+// probe looks up the did:web accounts of a host that does not answer, since that has no sweep to do so.
 func (h *host) probe() {
-	accounts, err := callSparingly(h, control.Hosted, &control.AccountsOfHost{Host: h.id, Limit: 1})
-	answers := err == nil && len(*accounts) > 0 && h.call(h.ctx, firstTry, func(ctx context.Context) error {
-		_, err := h.ask(ctx, &model.Account{DID: (*accounts)[0].DID})
+	answers := h.answersAnything()
+	if !answers {
+		_ = h.lookUpWeb(h.ctx) // or else at the next probe
+	}
+	h.locked(func() { h.outage.answers, h.outage.probing = answers, false })
+}
+
+// answersAnything goes on to other accounts, and then to the list, for as long as a failure may be one account's own.
+func (h *host) answersAnything() bool {
+	accounts, err := callSparingly(h, control.Hosted, &control.AccountsOfHost{Host: h.id, Limit: probedAccounts})
+	if err != nil || len(*accounts) == 0 {
+		return false
+	}
+	for _, a := range *accounts {
+		err = h.call(h.ctx, firstTry, func(ctx context.Context) error {
+			_, err := h.ask(ctx, &model.Account{DID: a.DID})
+			return err
+		})
+		if dial, ok := errors.AsType[*net.OpError](err); err == nil || ok && dial.Op == "dial" || outbound.RetryAfter(err) > 0 {
+			return err == nil
+		}
+	}
+	return h.call(h.ctx, firstTry, func(ctx context.Context) error {
+		_, _, err := h.config.Outbound.ListRepos(ctx, h.name, "")
 		return err
 	}) == nil
-	h.locked(func() { h.outage.answers, h.outage.probing = answers, false })
 }

@@ -461,6 +461,7 @@ func TestAHeadAloneTakesBackNoStatusInACheck(t *testing.T) {
 
 func TestAListsStatusCountsOnlyOnceItHasStood(t *testing.T) {
 	w, takenDown := newWorld(t), model.Status{Inactive: true, Reason: "takendown"}
+	w.host.Swept = true
 	repo, stale := w.add("listed once", 0)
 	_, lost := w.add("listed for long", 0)
 	stale.Hint, lost.Hint = model.Hint{Status: takenDown, Listed: 1}, model.Hint{Status: takenDown, Listed: 1, Firm: true}

@@ -69,7 +69,7 @@ type Config struct {
 	Control  *control.Client
 	Outbound *outbound.Client
 	Verifier *verify.Verifier
-	// SweepInterval is how often each host's list is compared with ours; 0 for only after a reset of its stream.
+	// SweepInterval is how often each host's list is compared with ours; 0 for only at first, and after a reset of its stream.
 	SweepInterval time.Duration
 	// Streams is first called once a host is watched, since ingest is made after its Repairer.
 	Streams func() Streams
@@ -94,6 +94,8 @@ type Repairer struct {
 
 	jobSlots, callSlots, fetchSlots, largeSlots, walkSlots, learnerSlots *semaphore.Weighted
 	importSlots, largeImport, importMemory                               *semaphore.Weighted
+
+	suspendedSlots *semaphore.Weighted
 
 	sweepRoom, learnRoom *places.Places
 
@@ -124,8 +126,8 @@ func New(config Config) *Repairer {
 		fetchSlots: semaphore.NewWeighted(nodeFetches), importSlots: semaphore.NewWeighted(nodeImports), largeImport: semaphore.NewWeighted(1),
 		importMemory: semaphore.NewWeighted(share / 8),
 		largeSlots:   semaphore.NewWeighted(min(nodeLargeFetches, share/largeMemory)), walkSlots: semaphore.NewWeighted(share / walkMemory),
-		learnerSlots: semaphore.NewWeighted(nodeLearners),
-		sweepStarts:  rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
+		learnerSlots: semaphore.NewWeighted(nodeLearners), suspendedSlots: semaphore.NewWeighted(nodeSuspended),
+		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(min(machine.Cores(), leaderCalls)),
 		leaderForFew: wait.NewSparing(smallLeaderCalls),
 		sweepRoom:    newPageRoom(), learnRoom: newPageRoom(),

@@ -73,10 +73,12 @@ func (j *job) givesUpOnExport(err error, began time.Time) bool {
 // fetchInTurn fetches the repository, in the lane for its size, and returns what it proves.
 func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error) {
 	j.stage.Store(Queued)
-	ctx, cancel := context.WithCancelCause(ctx)
+	watched, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	j.tasks.Go(func() { j.watchFetch(ctx, cancel) })
-	if err = j.inTurn(ctx, j.attempt(), func() error { finding, err = j.fetch(ctx); return err }); err != nil {
+	j.tasks.Go(func() { j.watchFetch(watched, cancel) })
+	ctx, passed, done := j.impatient(watched, j.fetches)
+	defer done()
+	if err = j.inTurn(ctx, j.attempt(), func() error { passed(); finding, err = j.fetch(ctx); return err }); err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return finding, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -30,12 +31,25 @@ type Streams interface {
 type awaited struct {
 	policy.Question
 	// did is the account whose events must have been judged. A sweep has none, and never has the host dialled.
-	did string
+	did          string
+	began        time.Time
+	outlivesSite bool
+	// givesWay, if set, can end the wait with errSuspended. Events that were not judged are then waited for again at nextBarrier.
+	givesWay    func() bool
+	nextBarrier time.Time
 }
 
-func (h *host) beginWait(did string, named tid.TID) (w awaited) {
-	h.observe(func(c *policy.CatchUp) { w = awaited{c.Ask(named), did} })
+func (h *host) beginWait(did string, named tid.TID) (w *awaited) {
+	h.observe(func(c *policy.CatchUp) { w = &awaited{Question: c.Ask(named), did: did, began: time.Now()} })
 	return w
+}
+
+// barrier is the account whose events must have been judged by now, if any.
+func (w *awaited) barrier() string {
+	if w.outlivesSite && time.Since(w.began) >= policy.SiteGoneAfter {
+		return ""
+	}
+	return w.did
 }
 
 // observe reads the stream's progress under the lock, so that it never goes back.
@@ -49,25 +63,45 @@ func (h *host) observe(use func(*policy.CatchUp)) model.StreamProgress {
 	return progress
 }
 
+// lookAtStream returns the evidence for an answer, and has the host dialled if that could help.
+func (h *host) lookAtStream(w *awaited) (evidence policy.Evidence, _ model.StreamProgress) {
+	var dial bool
+	progress := h.observe(func(c *policy.CatchUp) {
+		if w.did == "" {
+			evidence = c.Explains(w.Question)
+		} else {
+			evidence, dial = c.Since(w.Question), c.WantsDial(w.Question)
+			if at, due := c.ToRecord(); due && evidence < policy.CaughtUp {
+				h.tasks.Go(func() { h.recordSilence(at) })
+			}
+		}
+	})
+	if dial && h.config.Streams().Redial(h.id, progress.Opened) {
+		h.metrics.probes.Inc()
+	}
+	return evidence, progress
+}
+
+func (h *host) recordSilence(at model.StreamPosition) {
+	if h.config.Control.View().Reached(model.Version7) {
+		_, _ = control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Silent: &at}) // or else the next reader waits anew
+	}
+}
+
 // awaitEvidence returns once the evidence for an answer is better than known, or patience runs out.
-func (h *host) awaitEvidence(ctx context.Context, w awaited, known policy.Evidence, patience time.Duration) (policy.Evidence, error) {
+func (h *host) awaitEvidence(ctx context.Context, w *awaited, known policy.Evidence, patience time.Duration) (policy.Evidence, error) {
 	began := time.Now()
 	for lastConnected := began; wait.Sleep(ctx, tick); {
-		var evidence policy.Evidence
-		var dial bool
-		progress := h.observe(func(c *policy.CatchUp) {
-			if w.did == "" {
-				evidence = c.Explains(w.Question)
-			} else {
-				evidence, dial = c.Since(w.Question), c.WantsDial(w.Question)
+		evidence, progress := h.lookAtStream(w)
+		if evidence > known {
+			if evidence == policy.Down || h.judged(ctx, w.barrier(), progress) { // what is set aside needs the stream too
+				return evidence, nil
 			}
-		})
-		if dial && h.config.Streams().Redial(h.id, progress.Opened) {
-			h.metrics.probes.Inc()
+			w.nextBarrier = time.Now().Add(min(time.Since(w.began)/2, mostReread))
 		}
 		switch {
-		case evidence > known && (evidence == policy.Down || h.judged(ctx, w.did, progress)): // what is set aside needs the stream too
-			return evidence, nil
+		case w.givesWay != nil && w.givesWay():
+			return known, errSuspended
 		case progress.Connected && time.Since(began) >= patience:
 			return known, nil
 		case progress.Connected:

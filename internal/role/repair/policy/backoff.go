@@ -52,6 +52,9 @@ type History struct {
 	answer                    Answer
 	answered                  time.Time
 	changed                   bool
+	// The account has stood at a head since a moment, while its host had more.
+	behindAt    model.Head
+	behindSince time.Time
 }
 
 // Due reports whether a marked account may be checked now.
@@ -71,6 +74,11 @@ func (h *History) Heard(c *Case, now time.Time) {
 	h.changed = h.changed || (h.answer.Rev != 0 && c.Answer.Rev != h.answer.Rev)
 	if c.Answer != h.answer || h.answered.IsZero() {
 		h.answer, h.answered = c.Answer, now
+	}
+	if !c.isBehind() {
+		h.behindSince = time.Time{}
+	} else if h.behindSince.IsZero() || h.behindAt != c.Current.Head || h.identity != c.Current.Identity {
+		h.behindAt, h.behindSince = c.Current.Head, now
 	}
 	c.Repeated, c.Changed, c.BadSigning = now.Sub(h.answered) >= StreamLag, h.changed, h.BadSigning
 	c.Forked, c.Exhausted = h.Forked, h.Exhausted(now)
@@ -92,9 +100,14 @@ func (h *History) End(basis *model.Account, problem string, fetching time.Durati
 	pause, rest := h.Again(now, mostPause), 2*fetching
 	h.Problem, h.identity, h.mark = problem, basis.Identity, basis.Mark
 	h.NextTry = now.Add(max(pause, rest))
+	for _, limit := range []time.Time{h.behindSince.Add(OverdueAfter), h.FailingSince.Add(FailurePatience)} {
+		if limit.After(now.Add(rest)) && limit.Before(h.NextTry) {
+			h.NextTry = limit
+		}
+	}
 	h.nextAfterChange = now.Add(max(min(pause, mostPauseAfterChange), rest))
 	h.forgetAt = h.nextAfterChange.Add(mostPauseAfterChange / 2)
 	if problem == "" {
-		h.answered, h.FailingSince = time.Time{}, time.Time{}
+		h.answered, h.FailingSince, h.behindSince = time.Time{}, time.Time{}, time.Time{}
 	}
 }

@@ -73,6 +73,8 @@ type CatchUp struct {
 	// waited is all the time on an idle socket, of which waitedAtCommit came before the last commit.
 	waited, waitedAtCommit time.Duration
 	downSince              time.Time
+	// An earlier reader has seen a patience of silence at recalled, and this one at recorded.
+	recalled, recorded model.StreamPosition
 }
 
 // Ask begins the wait for what a host had done when it named a rev, or none. Observe comes first.
@@ -150,6 +152,29 @@ func (c *CatchUp) trialTime() time.Duration {
 
 func (c *CatchUp) silentFor(d time.Duration) bool { return c.listening() && c.earlier+c.idle >= d }
 
+func (c *CatchUp) position() model.StreamPosition {
+	return model.StreamPosition{Epoch: c.progress.Epoch, Cursor: c.progress.Read}
+}
+
+// silenceNeeded is this reader's part of the silence that shows a commit to be lost.
+func (c *CatchUp) silenceNeeded() time.Duration {
+	if c.recalled == c.position() && c.recalled != (model.StreamPosition{}) {
+		return overdue - patience
+	}
+	return overdue
+}
+
+// Recall takes what an earlier reader's ToRecord has returned.
+func (c *CatchUp) Recall(silent model.StreamPosition) { c.recalled, c.recorded = silent, silent }
+
+// ToRecord returns, once, a position at which the stream has been silent for long enough to tell the host's next reader.
+func (c *CatchUp) ToRecord() (_ model.StreamPosition, due bool) {
+	if due = c.silentFor(patience) && c.position() != c.recorded; due {
+		c.recorded = c.position()
+	}
+	return c.recorded, due
+}
+
 // Since returns the evidence for an answer. It speaks of what has been read, which may have yet to be judged.
 func (c *CatchUp) Since(q Question) Evidence {
 	p, after := &c.progress, q.asked.Add(StreamLag)
@@ -158,7 +183,7 @@ func (c *CatchUp) Since(q Question) Evidence {
 	switch {
 	case advancing && p.Clock.After(q.named.Add(StreamLag)) && (p.Clock.After(after) || p.Steady.After(turn)):
 		return CaughtUp
-	case silent && c.now.After(turn) && (c.reached(q) || c.silentFor(overdue) && c.now.Sub(c.due(q)) >= overdue):
+	case silent && c.now.After(turn) && (c.reached(q) || c.silentFor(c.silenceNeeded()) && c.now.Sub(c.due(q)) >= overdue):
 		return CaughtUp
 	case c.IsDown():
 		return Down

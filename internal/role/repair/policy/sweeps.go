@@ -33,7 +33,7 @@ type Sweeps struct {
 func NewSweeps(host model.Host, interval time.Duration, now time.Time) Sweeps {
 	s := Sweeps{interval: interval, phase: xxhash.Sum64String(host.Name)}
 	s.next = s.turnAfter(now)
-	if (!host.Swept || host.Partial) && interval > 0 {
+	if !host.Swept || host.Partial {
 		s.next = now
 	}
 	return s

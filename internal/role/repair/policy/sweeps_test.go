@@ -47,7 +47,8 @@ func TestRestartsNeitherAddNorDelayASweep(t *testing.T) {
 		restarted = append(restarted, sweepTimes(new(NewSweeps(host, time.Hour, sweepStart.Add(at))), at, at+10*time.Minute)...)
 	}
 	require.Equal(t, times[1:], restarted)
-	require.Empty(t, sweepTimes(new(NewSweeps(model.Host{}, 0, sweepStart)), 0, 3*time.Hour))
+	require.Empty(t, sweepTimes(new(NewSweeps(host, 0, sweepStart)), 0, 3*time.Hour))
+	require.Equal(t, times[:1], sweepTimes(new(NewSweeps(model.Host{}, 0, sweepStart)), 0, 3*time.Hour))
 }
 
 func TestLostAccountsAreLookedForSoonAndThenSeldom(t *testing.T) {

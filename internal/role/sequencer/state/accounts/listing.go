@@ -26,7 +26,11 @@ func (m *Machine) list(a open, h *hosts.Row, listed model.Listed) {
 		listed = model.Listed{}
 	}
 	was := a.Told.Listed
-	if m.change(a).Told.Listed = listed; a.Told.StatusSeq == 0 {
+	switch m.change(a).Told.Listed = listed; {
+	case a.Told.StatusSeq != 0:
+	case listed.Rev == 0 && was.Rev != 0 && a.relayed() && m.Reached(model.Version7): // the feed has named it, so it cannot just be forgotten
+		a.Seen.Status = model.Absent
+	default:
 		a.Seen.Status, a.Told.Status = listed.Status, listed.Status
 	}
 	if !a.known() && !a.Place.Due {

@@ -1,0 +1,66 @@
+package repair
+
+import (
+	"errors"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+)
+
+// Where jobs are short, one that only waits gives up its place and its goroutine. It keeps its answer and
+// its question to the stream, so that thousands of accounts share one wait. The round of the marks resumes it.
+
+// Each takes about 3 KB.
+const hostSuspended, nodeSuspended = 8192, 16_384
+
+var errSuspended = errors.New("the check waits without a job")
+
+// givesWay reports that the job is to be suspended, and has then taken a place for that.
+func (j *job) givesWay() (gives bool) {
+	j.locked(func() {
+		short := len(j.jobs) >= hostJobs/2 || time.Since(j.turnedAway) <= mostRest
+		gives = short && len(j.suspended) < hostSuspended && j.suspendedSlots.TryAcquire(1)
+	})
+	return gives
+}
+
+// canGoOn reports whether a suspended job has something to do, given its account as it is now.
+func (j *job) canGoOn(account *model.Account) bool {
+	facts, now := j.facts, time.Now()
+	facts.Current, facts.Now = *account, j.config.Control.Now()
+	switch policy.Judge(&facts).Action {
+	case policy.Wait:
+		evidence, _ := j.lookAtStream(j.stream)
+		return evidence > facts.Evidence && now.After(j.stream.nextBarrier) || j.past.Overdue(&facts, now) && now.Sub(j.announced) >= mostReread
+	case policy.AskAgain:
+		return now.Sub(j.asked) >= policy.StatusStands
+	}
+	return true
+}
+
+// takeSuspended returns nil if the account has no such job. The caller holds the lock.
+func (h *host) takeSuspended(did string) *job {
+	j := h.suspended[did]
+	if j != nil {
+		delete(h.suspended, did)
+		h.suspendedSlots.Release(1)
+	}
+	return j
+}
+
+// keepSuspended leaves a job to the round of the marks, unless that is over. The caller holds the lock.
+func (h *host) keepSuspended(j *job) {
+	if h.suspended[j.did], j.marked = j, time.Now(); !h.checking {
+		h.takeSuspended(j.did)
+	}
+}
+
+// dropSuspended forgets jobs. The caller holds the lock.
+func (h *host) dropSuspended(unwanted func(*job) bool) {
+	for did, j := range h.suspended {
+		if unwanted(j) {
+			h.takeSuspended(did)
+		}
+	}
+}
