@@ -41,8 +41,9 @@ var (
 	third  = &release{commit: "fc6871e", version: 3}
 	fourth = &release{commit: "afaf386", version: 4}
 	fifth  = &release{commit: "83d8e9e", version: 5}
+	sixth  = &release{commit: "1879d136", version: 6}
 
-	releases = []*release{first, second, third, fourth, fifth}
+	releases = []*release{first, second, third, fourth, fifth, sixth}
 )
 
 func TestMain(m *testing.M) {

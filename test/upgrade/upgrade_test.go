@@ -22,6 +22,7 @@ func TestLoneNode(t *testing.T) {
 	t.Parallel()
 	for name, past := range map[string][]*release{
 		"format 1": {first}, "format 2": {second}, "format 3": {third}, "format 4": {fourth}, "format 5": {fifth},
+		"format 6": {sixth}, "format 6 that was 1": {first, sixth}, "format 6 that was 5": {fifth, sixth}, "format 6 in a bucket": {sixth},
 		"format 2 that was 1": {first, second}, "format 4 that was 1": {first, fourth}, "format 5 that was 1": {first, fifth},
 		"format 2 in a bucket": {second}, "format 3 in a bucket": {third}, "format 4 in a bucket": {fourth}, "format 5 in a bucket": {fifth},
 	} {
@@ -94,7 +95,7 @@ func TestAClusterOfTheFirstReleaseWithAllNodesStopped(t *testing.T) {
 
 func TestAClusterOfALaterReleaseWithAllNodesStopped(t *testing.T) {
 	t.Parallel()
-	for _, old := range []*release{second, third, fourth} {
+	for _, old := range []*release{second, third, fourth, sixth} {
 		t.Run(old.commit, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
@@ -137,6 +138,12 @@ func TestAClusterOfTheFifthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t
 
 func TestAClusterOfTheFifthReleaseRollsUnderLoadWithABucket(t *testing.T) {
 	rollUnderLoad(t, fifth, true)
+}
+
+func TestAClusterOfTheSixthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, sixth, false) }
+
+func TestAClusterOfTheSixthReleaseRollsUnderLoadWithABucket(t *testing.T) {
+	rollUnderLoad(t, sixth, true)
 }
 
 func rollUnderLoad(t *testing.T, old *release, bucket bool) {
@@ -224,7 +231,7 @@ func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 
 func TestABackupOfAnEarlierReleaseRestoresWithItsBucket(t *testing.T) {
 	t.Parallel()
-	for _, old := range []*release{third, fourth, fifth} {
+	for _, old := range []*release{third, fourth, fifth, sixth} {
 		t.Run(old.commit, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t).withBucket()
