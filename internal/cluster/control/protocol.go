@@ -155,6 +155,8 @@ type StoreReport struct {
 	Open []model.ExtentID `cbor:",omitempty"`
 	// Tight is set while it has no room for a copy that it was given.
 	Tight bool `cbor:",omitempty"`
+	// Unwritable are the copies that it has long failed to write, though it has room. They need Version7.
+	Unwritable []model.ExtentID `cbor:",omitempty"`
 	// Salvaged are the copies that lack records which no store gave, each with the stores whose other records it has.
 	Salvaged map[model.ExtentID][]model.NodeID `cbor:",omitempty"`
 }
@@ -173,6 +175,8 @@ type StorePlan struct {
 	Tag     uint64
 	// Urgent are the drafts that may take the workspace.
 	Urgent []model.ExtentID `cbor:",omitempty"`
+	// Inherit are files that the state does not know, to be fetched from a store that leaves. They need Version7.
+	Inherit []model.Extent `cbor:",omitempty"`
 }
 
 // Calls of the edge role.

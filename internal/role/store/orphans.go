@@ -102,3 +102,13 @@ func (s *Store) HighestID() (highest model.ExtentID) {
 	}
 	return highest
 }
+
+// inheriting returns the files that are not to be offered, since they have yet to arrive whole.
+func (s *Store) inheriting(files []model.Extent) (partial []model.ExtentID) {
+	for _, e := range files {
+		if delete(s.orphans, e.ID); s.disk.CopiesOf(slices.Values([]model.ExtentID{e.ID}))[e.ID].Sound < e.Length {
+			partial = append(partial, e.ID)
+		}
+	}
+	return partial
+}

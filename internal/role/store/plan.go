@@ -42,7 +42,10 @@ func (s *Store) FollowPlan(ctx context.Context, recount bool) error {
 	plan, copies := s.placed.part(s.disk)
 	before := Review(s.Self, plan, copies)
 	report := before.Report
-	report.Salvaged, report.Tight = s.salvages.report(before.Mend), s.Usage().Tight
+	report.Salvaged, report.Tight = s.salvages.report(before.Mend, report.Unplaced), s.Usage().Tight
+	if s.Control.View().Reached(model.Version7) {
+		report.Unwritable = s.workQueue.unwritable()
+	}
 	report.Has, report.TakesChanges = plan.Tag, true
 	next, err := control.CallOrGiveUp(ctx, s.Control, control.PlanStore, &report)
 	if err != nil {
@@ -61,8 +64,9 @@ func (s *Store) FollowPlan(ctx context.Context, recount bool) error {
 		s.whole = s.placed.settled()
 	}
 	findings.Scrub = s.whole
+	findings.Mend = append(findings.Mend, plan.Inherit...)
 	s.workQueue.set(findings)
-	keep := slices.Concat(plan.Keep, s.surplus.hold(plan.Surplus))
+	keep := slices.Concat(plan.Keep, s.surplus.hold(plan.Surplus), s.inheriting(plan.Inherit))
 	slices.Sort(keep)
 	s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, keep)))
 	return s.eraseUnknown(ctx)

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/store/disk"
 	"driftwood.example/driftwood/internal/system/backoff"
 )
 
@@ -25,6 +27,7 @@ type workQueue struct {
 type setback struct {
 	pause time.Duration
 	until time.Time
+	cause error
 }
 
 var mendPauses = backoff.Doubling{First: 250 * time.Millisecond, Most: 15 * time.Second}
@@ -72,8 +75,21 @@ func (c *workQueue) finish(id model.ExtentID, err error, now time.Time) time.Dur
 		return 0
 	}
 	pause := mendPauses.Next(c.setbacks[id].pause)
-	c.setbacks[id] = setback{pause, now.Add(pause)}
+	c.setbacks[id] = setback{pause, now.Add(pause), err}
 	return pause
+}
+
+// unwritable returns the copies whose own files have failed for as long as the pause takes to reach its longest.
+func (c *workQueue) unwritable() (ids []model.ExtentID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, s := range c.setbacks {
+		if s.pause == mendPauses.Most && errors.Is(s.cause, disk.ErrUnwritable) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 func (c *workQueue) mending(id model.ExtentID) bool {

@@ -59,15 +59,19 @@ func (s *salvages) note(id model.ExtentID, sources []model.NodeID) {
 	s.from[id] = (&model.Extent{Whole: s.from[id], Stores: sources}).Holders()
 }
 
-// report forgets the copies that need no mending any more, and returns the others.
-func (s *salvages) report(unmended []model.Extent) map[model.ExtentID][]model.NodeID {
+// report forgets the copies that need no mending any more, and returns the others. An inherited one is unplaced.
+func (s *salvages) report(unmended []model.Extent, unplaced []model.ExtentID) map[model.ExtentID][]model.NodeID {
+	ids := slices.Clone(unplaced)
+	for _, e := range unmended {
+		ids = append(ids, e.ID)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	earlier := s.from
 	s.from = map[model.ExtentID][]model.NodeID{}
-	for _, e := range unmended {
-		if from, salvaged := earlier[e.ID]; salvaged {
-			s.from[e.ID] = from
+	for _, id := range ids {
+		if from, salvaged := earlier[id]; salvaged {
+			s.from[id] = from
 		}
 	}
 	return maps.Clone(s.from)

@@ -22,8 +22,11 @@ type Stores struct {
 	Spared model.NodeID
 	// Tight stores have no room for a further copy, though they may have some for new events.
 	Tight map[model.NodeID]bool
-	// Cramped stores are in their last quarter, which kept records leave to the window.
+	// Cramped stores are in their last quarter, which kept records and twins leave to the window. Slack is the bytes that each is short of that.
 	Cramped map[model.NodeID]bool
+	Slack   map[model.NodeID]int64
+	// Unwritable are the copies that each store cannot make.
+	Unwritable map[model.NodeID][]model.ExtentID
 	// Spent are the stores whose sound records are all on enough others, for the extents that cannot be made whole.
 	Spent map[model.ExtentID][]model.NodeID
 	// Workspace is the least that any store keeps for rewriting, or 0 if that is unknown.
@@ -138,14 +141,34 @@ func (s Stores) RunOut(extents []*model.Extent, piling time.Duration) bool {
 // may go into the workspace of full stores, if the others are too few.
 func (s Stores) NewSegment(writer model.NodeID, urgent bool) []model.NodeID {
 	if ids := s.NewExtent(writer, nil, nil); ids != nil || !urgent {
-		return ids
+		return s.withoutCrampedTwin(ids)
 	}
 	view := model.View{SyncCopies: s.View.SyncCopies, Nodes: slices.Clone(s.View.Nodes)}
 	for i := range view.Nodes {
 		view.Nodes[i].Full = false
 	}
 	s.View = &view
-	return s.NewExtent(writer, nil, nil)
+	return s.withoutCrampedTwin(s.NewExtent(writer, nil, nil))
+}
+
+// With two zones left, a third copy is a twin: it lies in the zone of another. Each zone is sized
+// for one window, and twins would add half of one, so they get only the room that is to spare.
+
+// isTwin reports whether one of some stores shares a zone with another, while the rest are enough and lie in two.
+func (s Stores) isTwin(id model.NodeID, among []model.NodeID) bool {
+	rest := model.Among(model.Without(among, id))
+	zones := s.View.Spread(rest).Zones
+	return zones > 1 && zones == s.View.Spread(model.Among(among)).Zones && s.View.Durable(rest)
+}
+
+// withoutCrampedTwin takes out the fuller one. If that was to write, the other does.
+func (s Stores) withoutCrampedTwin(ids []model.NodeID) []model.NodeID {
+	twins := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return !s.Cramped[id] || !s.isTwin(id, ids) })
+	if len(twins) == 0 {
+		return ids
+	}
+	slices.Reverse(twins) // the writer is the first, and wins a tie
+	return model.Without(ids, slices.MinFunc(twins, func(a, b model.NodeID) int { return cmp.Compare(s.Free[a], s.Free[b]) }))
 }
 
 // Unplaced judges a store's copies of extents that are not placed on it. It must keep one until every

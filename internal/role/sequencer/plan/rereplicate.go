@@ -34,7 +34,9 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 	r.rankSpares()
 	for _, e := range wanting {
 		want := r.better(e) // again, since the least busy stores have changed
-		if len(r.live(e)) > 1 && slices.ContainsFunc(want, func(id model.NodeID) bool { return !e.PlacedOn(id) && r.busy(id) }) {
+		if len(r.live(e)) > 1 && slices.ContainsFunc(want, func(id model.NodeID) bool {
+			return !e.PlacedOn(id) && (r.busy(id) || r.owesItsSlack(id) && r.isTwin(id, want))
+		}) {
 			postponed = true
 			continue
 		}
@@ -140,8 +142,16 @@ func (r *rereplication) rankSpares() {
 
 func (r *rereplication) busy(id model.NodeID) bool { return r.owed[id] >= copyBudget }
 
+func (r *rereplication) owesItsSlack(id model.NodeID) bool {
+	slack, known := r.Slack[id]
+	return known && r.owed[id] > slack
+}
+
 // welcoming leaves out the cramped stores for a kept file. One that needs a copy may go to those that have not shed it.
 func (r *rereplication) welcoming(e *model.Extent, stores []*model.Node, needy bool) []*model.Node {
+	if len(r.Unwritable) > 0 {
+		stores = slices.DeleteFunc(slices.Clone(stores), func(n *model.Node) bool { return slices.Contains(r.Unwritable[n.ID], e.ID) })
+	}
 	if !e.Kept {
 		return stores
 	}
@@ -163,7 +173,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 		case n.Leaves() || n.WrittenOff:
 		case !n.Serves() && r.away[n.Zone] && mayWait:
 			awaited = append(awaited, n)
-		case r.Lost[n.ID] || n.Failing || (n.Full || r.Tight[n.ID]) && !slices.Contains(e.Whole, n.ID):
+		case r.Lost[n.ID] || n.Failing || (n.Full || r.Tight[n.ID] || slices.Contains(r.Unwritable[n.ID], e.ID)) && !slices.Contains(e.Whole, n.ID):
 			poor = append(poor, n)
 		default:
 			good = append(good, n)
@@ -184,7 +194,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 	if slices.ContainsFunc(r.members(e.Whole), func(n *model.Node) bool { return n.WrittenOff || n.Draining && n.Down }) && len(good) >= syncCopies {
 		want = idsOf(good)
 	}
-	want = want[:min(len(want), model.Copies)]
+	want = r.withoutCostlyTwin(e, want[:min(len(want), model.Copies)])
 	if scarce {
 		// Any of the old stores may have one of the synced copies of some record.
 		unspent := slices.DeleteFunc(slices.Clone(e.Stores), func(id model.NodeID) bool { return slices.Contains(r.Spent[e.ID], id) })
@@ -196,6 +206,20 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 	}
 	if len(want) < syncCopies || model.SameItems(want, e.Stores) {
 		return nil
+	}
+	return want
+}
+
+// withoutCostlyTwin gives no cramped store a twin, and takes a full one's away. The other copies must be whole, and served.
+func (r *rereplication) withoutCostlyTwin(e *model.Extent, want []model.NodeID) []model.NodeID {
+	for _, id := range want {
+		costly := r.nodes[id].Full || r.Cramped[id] && !slices.Contains(e.Whole, id) && (!e.PlacedOn(id) || r.Tight[id])
+		doubtful := func(other model.NodeID) bool {
+			return other != id && (!r.nodes[other].Serves() || e.PlacedOn(id) && !slices.Contains(e.Whole, other))
+		}
+		if costly && r.nodes[id].Serves() && !slices.ContainsFunc(want, doubtful) && r.isTwin(id, want) {
+			return model.Without(want, id)
+		}
 	}
 	return want
 }

@@ -46,4 +46,6 @@ func (r Room) Worrying(share model.DiskShare, largest int64) bool {
 func (r Room) Short() bool { return r.Free < (r.Free+r.Stored)/shortRoom }
 
 // Cramps reports whether so many more bytes would leave a store less than a quarter of its room.
-func Cramps(v control.Vitals, bytes int64) bool { return v.Room-bytes < (v.Room+v.Stored)/4 }
+func Cramps(v control.Vitals, bytes int64) bool { return bytes > slack(v) }
+
+func slack(v control.Vitals) int64 { return v.Room - (v.Room+v.Stored)/4 }

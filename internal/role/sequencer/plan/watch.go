@@ -14,7 +14,7 @@ import (
 
 // NewStores describes the stores. A node is lost once it has been down for patience, or a new one has its address.
 func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Stores {
-	stores := Stores{View: view, Lost: map[model.NodeID]bool{}, Cramped: map[model.NodeID]bool{}, Free: map[model.NodeID]int64{}, Room: map[model.NodeID]int64{}}
+	stores := Stores{View: view, Lost: map[model.NodeID]bool{}, Cramped: map[model.NodeID]bool{}, Slack: map[model.NodeID]int64{}, Free: map[model.NodeID]int64{}, Room: map[model.NodeID]int64{}}
 	var spares []int64
 	for _, n := range view.Nodes {
 		c := roll.Contacts[n.ID]
@@ -33,6 +33,7 @@ func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Sto
 		stores.Free[n.ID] = c.Vitals.DiskFree
 		if workspace := model.Workspace(c.Vitals.DiskTotal); workspace > 0 && n.Serves() {
 			stores.Room[n.ID], stores.Workspace = c.Vitals.Room, min(workspace, cmp.Or(stores.Workspace, workspace))
+			stores.Slack[n.ID] = slack(c.Vitals)
 			spares = append(spares, c.Vitals.Spare)
 		}
 	}
@@ -53,7 +54,8 @@ type CopyWatch struct {
 func (w *CopyWatch) Due(stores Stores, catalog catalog.Catalog) bool {
 	var changed []model.Extent
 	if stores.View == w.placed.View && maps.Equal(stores.Lost, w.placed.Lost) && maps.Equal(stores.Tight, w.placed.Tight) &&
-		maps.Equal(stores.Cramped, w.placed.Cramped) && maps.EqualFunc(stores.Spent, w.placed.Spent, model.SameItems) {
+		maps.Equal(stores.Cramped, w.placed.Cramped) && maps.EqualFunc(stores.Spent, w.placed.Spent, model.SameItems) &&
+		maps.EqualFunc(stores.Unwritable, w.placed.Unwritable, slices.Equal) {
 		for e := range catalog.SealedSince(w.version) {
 			changed = append(changed, *e)
 		}

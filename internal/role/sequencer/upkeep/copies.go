@@ -20,7 +20,7 @@ const maxPlacements = 1000 // in one entry
 // PlaceCopies finds stores for the extents that lack some, and removes the nodes that are replaced and empty.
 func (l *Leader) PlaceCopies() error {
 	stores, catalog := l.Stores(), l.State.Catalog()
-	stores.Spent, stores.Tight = l.plans.spent(l.State), l.plans.tight()
+	stores.Spent, stores.Tight, stores.Unwritable = l.plans.spent(l.State), l.plans.tight(), l.plans.unwritable()
 	if !l.copies.Due(stores, catalog) {
 		return nil
 	}
@@ -77,6 +77,7 @@ func (l *Leader) PlanStore(_ context.Context, r *control.StoreReport) (*control.
 	next, takenBack := l.plans.Answer(l.State, r)
 	l.reviewStandby()
 	workspace := l.Stores().Workspace
+	next.Inherit = l.inheritance(r.Node)
 	for _, d := range summary.Drafts {
 		if l.urgent(summary, &d, workspace) {
 			next.Urgent = append(next.Urgent, d.ID)
@@ -109,9 +110,10 @@ type sentPlan struct {
 	// answered is the plan that the store's last report compared its disk with, or 0 if that was not this leader's.
 	answered uint64
 	// offered has, for each of its unplaced copies, the plan that followed its first report of it.
-	offered  map[model.ExtentID]uint64
-	salvaged map[model.ExtentID][]model.NodeID
-	tight    bool
+	offered    map[model.ExtentID]uint64
+	salvaged   map[model.ExtentID][]model.NodeID
+	tight      bool
+	unwritable []model.ExtentID
 	// empty is set if the plan has no extent, and emptied if the one before had none either, so that offered has every copy.
 	empty, emptied bool
 }
@@ -237,7 +239,7 @@ func (s *StorePlans) had(r *control.StoreReport) sentPlan {
 // next notes the plan that answers a report, and returns its tag.
 func (s *StorePlans) next(r *control.StoreReport, catalog uint64, empty bool) uint64 {
 	had := s.had(r)
-	sent := sentPlan{tag: rand.Uint64() | 1, number: s.sent.Add(1), catalog: catalog, rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}, salvaged: r.Salvaged, tight: r.Tight}
+	sent := sentPlan{tag: rand.Uint64() | 1, number: s.sent.Add(1), catalog: catalog, rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}, salvaged: r.Salvaged, tight: r.Tight, unwritable: r.Unwritable}
 	sent.empty, sent.emptied = empty, empty && had.empty
 	for _, id := range r.Unplaced {
 		sent.offered[id] = cmp.Or(had.offered[id], sent.number)

@@ -43,10 +43,13 @@ func (l *Leader) OrphansOn(n model.Node) int {
 		return 1 // until it has told this leader
 	}
 	o, files := &l.orphans, map[model.ExtentID]bool{}
+	for _, b := range l.bequests(n) {
+		files[b.ID] = true
+	}
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	for _, run := range o.offers[n.ID] { // which are stale if it is down
-		if needed(l.State, &summary.Bounds, &run) {
+		if needed(l.State, &summary.Bounds, &run) || n.Draining && !n.Down { // it is about to be a bequest
 			files[run.ID] = true
 		}
 	}

@@ -197,6 +197,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	for _, store := range summary.Awaited {
 		status.Problems = append(status.Problems, "the store "+store.Addr+" has yet to return since the restore: "+store.Advice())
 	}
+	status.Problems = append(status.Problems, l.plans.writeProblems(summary.View)...)
 	if damage := l.plans.damageProblem(l.State); damage != "" {
 		status.Problems = append(status.Problems, damage)
 	}

@@ -68,3 +68,22 @@ func (s *StorePlans) damageProblem(machine State) string {
 	first := slices.Min(slices.Collect(maps.Keys(damaged)))
 	return fmt.Sprintf("%d files are damaged or missing on every store, the first being extents/%012d*: put a good copy back under its own name, if there is one", len(damaged), first)
 }
+
+func (s *StorePlans) unwritable() map[model.NodeID][]model.ExtentID {
+	copies := map[model.NodeID][]model.ExtentID{}
+	for store, sent := range s.last.Range {
+		if ids := sent.(sentPlan).unwritable; len(ids) > 0 {
+			copies[store.(model.NodeID)] = ids
+		}
+	}
+	return copies
+}
+
+func (s *StorePlans) writeProblems(view *model.View) (problems []string) {
+	for store, ids := range s.unwritable() {
+		if n, member := view.Node(store); member && !n.Down {
+			problems = append(problems, fmt.Sprintf("%s cannot write %d files, the first being extents/%012d*: check its file system, or add a store", n.Addr, len(ids), ids[0]))
+		}
+	}
+	return problems
+}

@@ -45,6 +45,7 @@ type entry struct {
 	poisoned bool
 	removed  bool
 	writers  int // how many have the file open for writing
+	appender *Appender
 	// borrowed is how much of Size takes no room of its own, until the copy's base is removed.
 	borrowed int64
 	heirs    []*entry
@@ -185,6 +186,9 @@ func (d *Disk) noteSize(id model.ExtentID, before, size uint32) (changed bool) {
 
 // Remove deletes a copy. Whoever is still writing it gets an error.
 func (d *Disk) Remove(id model.ExtentID) error {
+	if _, known := d.find(id); known.appender != nil { // an idle writer would keep the bytes, and their room
+		_ = known.appender.Close() // nothing in the file matters now
+	}
 	if err := d.files.remove(id); err != nil {
 		return err
 	}

@@ -20,6 +20,9 @@ const cachedTail = 4 << 20
 
 const mostQueued = 16 << 20
 
+// ErrUnwritable is any failure of a write but for want of room.
+var ErrUnwritable = errors.New("the file cannot be written")
+
 var errPoisoned = errors.New("an earlier write or sync failed")
 
 // output is a copy's file, open for writing.
@@ -108,6 +111,8 @@ func (o *output) poison(err error) error {
 	if volume.IsFull(err) {
 		o.disk.space.Full = true
 		err = errors.Join(extent.ErrFull, err)
+	} else {
+		err = fmt.Errorf("%w: %w", ErrUnwritable, err)
 	}
 	return fmt.Errorf("writing %s: %w", o.disk.files.path(o.entry.id), err)
 }
@@ -124,6 +129,9 @@ type Appender struct {
 	taken   uint32
 	queued  *wait.Queue[[2][]byte]
 	writing sync.Mutex
+	// open is held shared while the file is in use, since Remove closes it.
+	open   sync.RWMutex
+	closed bool
 }
 
 // Create begins a copy. It fails if there is one already.
@@ -136,7 +144,11 @@ func (d *Disk) Create(id model.ExtentID) (*Appender, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Appender{out: out, queued: wait.NewQueue[[2][]byte]()}, nil
+	a := &Appender{out: out, queued: wait.NewQueue[[2][]byte]()}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e.appender = a
+	return a, nil
 }
 
 func (d *Disk) ensure(id model.ExtentID) (e *entry, isNew bool) {
@@ -201,7 +213,11 @@ func (a *Appender) queue(at model.Location, payload []byte) error {
 func (a *Appender) flush() error {
 	a.writing.Lock()
 	defer a.writing.Unlock()
-	if a.failed.Load() {
+	a.open.RLock()
+	defer a.open.RUnlock()
+	if a.closed {
+		return errRemoved
+	} else if a.failed.Load() {
 		return errPoisoned
 	}
 	var parts [][]byte
@@ -240,6 +256,11 @@ func (a *Appender) Sync() (uint32, error) {
 	if err := a.flush(); err != nil {
 		return 0, err
 	}
+	a.open.RLock()
+	defer a.open.RUnlock()
+	if a.closed {
+		return 0, errRemoved
+	}
 	end := a.written.Load()
 	if err := a.out.sync(a.synced, end); err != nil {
 		a.failed.Store(true)
@@ -254,5 +275,13 @@ func (a *Appender) Sync() (uint32, error) {
 	return end, nil
 }
 
-// Close releases the file, without syncing it.
-func (a *Appender) Close() error { return a.out.close() }
+// Close releases the file, without syncing it. It may be called again.
+func (a *Appender) Close() error {
+	a.open.Lock()
+	defer a.open.Unlock()
+	if a.closed {
+		return nil
+	}
+	a.closed = true
+	return a.out.close()
+}

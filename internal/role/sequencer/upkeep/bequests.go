@@ -1,0 +1,82 @@
+package upkeep
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// A newer backup may need a draining store's unknown files. The catalog has no row for
+// them, so those that stay are told to fetch them, and then keep them as their own.
+
+// bequest is a file of which some stores have yet to take a copy.
+type bequest struct {
+	model.Extent
+	heirs []model.NodeID
+}
+
+// bequests leaves out the stores in their last quarter, since unknown files are kept only as room permits.
+func (l *Leader) bequests(from model.Node) (due []bequest) {
+	view := l.State.Summary().View
+	if !from.Leaves() || from.WrittenOff || !view.Reached(model.Version7) {
+		return nil
+	}
+	files := l.orphans.sparedOn(from.ID)
+	if len(files) == 0 {
+		return nil
+	}
+	var staying []*model.Node
+	for i, cramped := 0, l.Stores().Cramped; i < len(view.Nodes); i++ {
+		if n := &view.Nodes[i]; n.Serves() && !n.Leaves() && !cramped[n.ID] {
+			staying = append(staying, n)
+		}
+	}
+	for i := 0; i < len(files) && len(staying) > 0; i++ {
+		file := files[i]
+		has := slices.DeleteFunc(slices.Clone(staying), func(n *model.Node) bool { return !l.hasInherited(n.ID, from.ID, file) })
+		b := bequest{Extent: model.Extent{ID: file.ID, Sealed: true, Length: file.Size, Whole: []model.NodeID{from.ID}}}
+		turn := int(uint64(file.ID) % uint64(len(staying)))
+		for _, heir := range model.Disperse(has, model.Copies, staying[turn:], staying[:turn])[len(has):] {
+			b.heirs = append(b.heirs, heir.ID)
+		}
+		if len(b.heirs) > 0 && file.Size > 0 && file.Problem == "" {
+			due = append(due, b)
+		}
+	}
+	return due
+}
+
+// hasInherited reports whether a store has all of another's file, or all of it that is sound.
+func (l *Leader) hasInherited(store, from model.NodeID, file control.OrphanFile) bool {
+	own := l.orphans.sparedOn(store)
+	if i, found := slices.BinarySearchFunc(own, file, func(a, b control.OrphanFile) int { return cmp.Compare(a.ID, b.ID) }); found && own[i].Size >= file.Size && !own[i].Damaged {
+		return true
+	}
+	last, ok := l.plans.last.Load(store)
+	return ok && slices.Contains(last.(sentPlan).salvaged[file.ID], from)
+}
+
+// sparedOn returns a holder's files by id. The caller must not modify them.
+func (o *Orphans) sparedOn(holder model.NodeID) []control.OrphanFile {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return o.spared[holder]
+}
+
+// inheritance is empty during an erasure, which must see each file that it is to search.
+func (l *Leader) inheritance(heir model.NodeID) (files []model.Extent) {
+	summary := l.State.Summary()
+	if r := summary.Bounds.Redactions; r.Erased < r.Made {
+		return nil
+	}
+	for _, n := range summary.View.Nodes {
+		for _, b := range l.bequests(n) {
+			if slices.Contains(b.heirs, heir) && len(files) < maxPlacements {
+				files = append(files, b.Extent)
+			}
+		}
+	}
+	return files
+}

@@ -1,0 +1,13 @@
+# ops/05: `cluster remove` dropped the files that a newer backup needs
+
+**Found by** a model-run check of the operator's tools. After a restore of the older backup and the replacement of each node, the newer one replayed 1 of 101 events.
+
+**Cause.** Only files in the catalog were copied, and a drain counted no others.
+
+**Fix.** From version 7 the leader has up to three staying stores fetch each unknown file of a leaving one, and the drain counts it until they have it (`upkeep/bequests.go`). They fetch it as they mend a copy, so of a torn or damaged one they take the sound records. To refuse the removal would have been less code, but for 72 hours.
+
+**Left.** A store in its last quarter takes none, and a disk that is lost takes its copies with it: unknown files are kept as room permits, and are not re-replicated.
+
+**Cost.** After a restore a drain copies more, and waits for an erasure that is under way.
+
+**Test.** `TestARemovedStoreHandsOverTheFilesThatANewerBackupNeeds` (regress/restore).
