@@ -49,6 +49,7 @@ func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	control.Beat.Handle(network, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
 		return &control.HeartbeatReply{Term: 1, Leading: true, View: view}, nil
 	})
+	control.AwaitRulings.Handle(network, func(context.Context, *control.None) (*string, error) { return new(""), nil })
 	client := control.NewClient(network, []string{rpc.LoneAddr}, func() control.Heartbeat { return control.Heartbeat{} })
 	var running sync.WaitGroup
 	running.Go(func() { client.Run(t.Context()) })

@@ -134,6 +134,7 @@ func (n *Node) conditions() (c conditions) {
 	c.when(view.LacksStores(), stalled, "the feed has stopped, because too few stores are up and have room")
 	c.when(reply.Unreadable, caveat, "part of the history cannot be replayed, because its stores are down: bring one of them back")
 	c.say(caveat, reply.Archive.Warning)
+	c.say(caveat, n.rulings.Warning())
 	c.when(reply.OfflineHosts, stalled, "no host is connected, so no event comes in")
 	c.say(caveat, reply.DiskWarning)
 	c.when(reply.NoHosts, caveat, wire.NoHostsYet)

@@ -18,8 +18,10 @@ func (n *Node) recordPlace(ctx context.Context) error {
 			return nil
 		}
 		var err error
+		here.Contested = reply.Archive.Contested
 		if was := n.dir.Record(); here.MovedFrom(was.Place) && was.PlaceHistory != reply.History.ID && (n.archive != nil || reply.Archive.InUse != 0) {
 			_, err = control.CallOrGiveUp(ctx, n.control, control.SeeMove, &n.self.ID)
+			here.Contested = true
 		}
 		if err == nil {
 			err = n.dir.Update(func(r *datadir.Record) { r.Place, r.PlaceHistory = here, reply.History.ID })

@@ -85,7 +85,9 @@ func load(dir *datadir.Dir, stamp datadir.Stamp, backup io.Reader) error {
 	}
 	_, absent := os.Lstat(folder)
 	err = sequencer.Load(folder, file, func() error {
-		err := dir.Update(func(r *datadir.Record) { r.Cluster, r.Format, r.Founders = cluster, max(r.Format, format), nil })
+		err := dir.Update(func(r *datadir.Record) {
+			r.Cluster, r.Format, r.Founders, r.Place = cluster, max(r.Format, format), nil, r.Place.Unsettled()
+		})
 		if err != nil {
 			return err
 		}

@@ -15,5 +15,6 @@ func (n *Node) openRulings() error {
 	}
 	n.rulings = &rulings.Keeper{File: file, Cluster: n.cluster, Control: n.control, Archive: n.archive, Log: n.Log}
 	control.KeptRulings.Handle(n.net, n.rulings.Kept)
+	control.SaveRulings.Handle(n.net, n.rulings.Save)
 	return nil
 }

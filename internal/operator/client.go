@@ -90,7 +90,11 @@ func (c *connection) get(ctx context.Context, path string, query url.Values, ans
 }
 
 func (c *connection) post(ctx context.Context, path string, body, answer any) error {
-	return c.call(ctx, http.MethodPost, path, body, answer)
+	err := c.call(ctx, http.MethodPost, path, body, answer)
+	if change, ok := answer.(interface{ WhyUnsaved() string }); ok && change.WhyUnsaved() != "" {
+		c.warn("%s", change.WhyUnsaved())
+	}
+	return err
 }
 
 // call tries the cluster token, if there is one, and then the password.

@@ -47,7 +47,7 @@ func (c *adoptArchive) Run(ctx context.Context) error {
 	if !c.Yes {
 		return unconfirmed(adoptRisk)
 	}
-	if err := c.post(ctx, "/admin/cluster/adopt-archive", nil, new(struct{})); err != nil {
+	if err := c.post(ctx, "/admin/cluster/adopt-archive", nil, new(wire.Saving)); err != nil {
 		return err
 	}
 	return c.done("adopted", "the archive")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -32,26 +33,26 @@ func (a *api) dropBacklog(c *web.Call) any {
 	} else {
 		through = givenEnd(c, host)
 	}
-	drop(c, host, through)
+	drop(c, host, through, c.Query("through") == "")
 	a.record(c, fmt.Sprintf("%s through %d", name, through.Cursor))
 	answer := done
-	answer.DroppedThrough = &through.Cursor
+	answer.DroppedThrough, answer.Saving = &through.Cursor, saving(c)
 	return answer
 }
 
 // placeBeforeUnban drops the backlog that a takedown has left, and returns the seq. It is nil if there is none to drop.
 func placeBeforeUnban(c *web.Call, name string) *int64 {
 	host := c.FindHost(name)
-	if host == nil || !host.Banned || !host.Position.Dropped() || host.AddedByBan {
+	if host == nil || !host.Banned || host.AddedByBan || !host.Position.Dropped() && !slices.Contains(policy(c).Dropping, name) {
 		return nil
 	}
 	through := findEnd(c, host)
-	drop(c, host, through)
+	drop(c, host, through, true)
 	return &through.Cursor
 }
 
-func drop(c *web.Call, host *control.HostInfo, through model.StreamPosition) {
-	web.Ask(c, control.DropThrough, control.Drop{Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest})
+func drop(c *web.Call, host *control.HostInfo, through model.StreamPosition, soFar bool) {
+	web.Ask(c, control.DropThrough, control.Drop{Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest, SoFar: soFar})
 }
 
 func mayDrop(c *web.Call) bool {

@@ -2,10 +2,13 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"net/netip"
 
 	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
@@ -41,4 +44,18 @@ func stillInForce(c *web.Call, reversed control.Moderation) string {
 		}
 	}
 	return ""
+}
+
+// saving waits until the stores and the archive have a change. Like caveat, it does not fail the call.
+func saving(c *web.Call) (s wire.Saving) {
+	if !c.OK() || !c.Control.View().Reached(model.Version7) {
+		return s
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), control.SaveTime*3/2)
+	defer cancel()
+	unsaved, err := control.Call(ctx, c.Control, control.AwaitRulings, &control.None{})
+	if err != nil {
+		return wire.Saving{Unsaved: "the change is in force, but no leader has said that it is saved for a restore: repeat the command to be sure"}
+	}
+	return wire.Saving{Unsaved: *unsaved}
 }

@@ -33,7 +33,7 @@ func (a *api) addHost(c *web.Call) any {
 	host := c.Hostname(web.Body[struct{ Hostname string }](c).Hostname)
 	web.Ask(c, control.CrawlHosts, control.Crawl{Names: []string{host}, ByOperator: true})
 	a.record(c, host)
-	return done
+	return wire.Done{Success: done.Success, Saving: saving(c)}
 }
 
 func describeHost(h control.HostInfo, view *model.View) wire.Host {

@@ -26,7 +26,7 @@ func (a *api) importHosts(c *web.Call) any {
 	}
 	imported := web.Ask(c, control.ImportSettings, settings)
 	a.record(c, fmt.Sprintf("%d hosts, %d domain bans and %d takedowns", len(settings.Hosts), len(settings.BannedDomains), len(settings.Takedowns)))
-	return wire.Imported{Added: imported.Added, Skipped: len(settings.Hosts) - imported.Added, Invalid: invalid}
+	return wire.Imported{Saving: saving(c), Added: imported.Added, Skipped: len(settings.Hosts) - imported.Added, Invalid: invalid}
 }
 
 // valid leaves out the items that cannot be read, and notes why.

@@ -21,6 +21,9 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 		}
 		web.Ask(c, control.Moderate, decision)
 		a.record(c, decision.Subject)
+		if decision.Action != control.LimitHost && decision.Action != control.LimitDomain {
+			answer.Saving = saving(c)
+		}
 		if undo {
 			answer.Caveat = caveat(c, decision)
 		}
@@ -57,6 +60,9 @@ func (a *api) takeDownHost(undo bool) func(*web.Call) any {
 		page := web.Ask(c, control.TakeDownHost, control.HostTakedown{Host: host, After: body.Cursor, Undo: undo})
 		if body.Cursor == "" {
 			a.record(c, host)
+		}
+		if page.Next == "" {
+			answer.Saving = saving(c)
 		}
 		if answer.Accounts, answer.Cursor = page.Accounts, page.Next; undo && page.Next == "" {
 			answer.Caveat = caveat(c, control.Moderation{Action: control.BanHost, Subject: host})

@@ -20,7 +20,11 @@ func (a *api) redact(c *web.Call) any {
 	}
 	page := web.Ask(c, control.Redact, control.RedactRequest{DID: body.DID, Host: body.Host, After: body.Cursor})
 	a.record(c, cmp.Or(body.DID, body.Host))
-	return wire.AccountsChanged{Redaction: page.Number, Accounts: page.Accounts, Cursor: page.Next}
+	answer := wire.AccountsChanged{Redaction: page.Number, Accounts: page.Accounts, Cursor: page.Next}
+	if page.Next == "" {
+		answer.Saving = saving(c)
+	}
+	return answer
 }
 
 func redactions(c *web.Call) any {
@@ -41,7 +45,7 @@ func (a *api) skipLost(c *web.Call) any {
 func (a *api) adoptArchive(c *web.Call) any {
 	web.Ask(c, control.AdoptArchive, control.None{})
 	a.record(c, "the archive")
-	return struct{}{}
+	return saving(c)
 }
 
 func describeWindow(s *control.ClusterStatus) wire.Window {

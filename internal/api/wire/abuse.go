@@ -34,6 +34,7 @@ type AccountsChange struct {
 
 // AccountsChanged has a Cursor if the host has more. Redacted bytes are gone once Window.Erased reaches Redaction.
 type AccountsChanged struct {
+	Saving
 	Redaction uint64 `json:"redaction"`
 	Accounts  int    `json:"accounts"`
 	Cursor    string `json:"cursor,omitempty"`
@@ -91,3 +92,12 @@ type Reach struct {
 	// LeaderlessSeconds is how long it has not heard from a leader.
 	LeaderlessSeconds float64 `json:"leaderlessSeconds"`
 }
+
+// Saving is part of the answer to a change that is to outlast a restore.
+type Saving struct {
+	// Unsaved says why it would not yet, if so.
+	Unsaved string `json:"unsaved,omitempty"`
+}
+
+// WhyUnsaved lets a client find that in any answer.
+func (s Saving) WhyUnsaved() string { return s.Unsaved }

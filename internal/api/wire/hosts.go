@@ -59,6 +59,7 @@ type ImportedHost struct {
 
 // Imported tells what became of an Import.
 type Imported struct {
+	Saving
 	Added   int      `json:"added"`
 	Skipped int      `json:"skipped"` // known already, or banned
 	Invalid []string `json:"invalid"` // the reason for each name that was refused

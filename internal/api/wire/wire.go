@@ -27,6 +27,7 @@ func (e *Error) Error() string { return e.Message }
 
 // Done is the answer to a change. The reference relay spells true as a string.
 type Done struct {
+	Saving
 	Success string `json:"success"`
 	// Caveat says what keeps the subject out all the same, after a ban or a takedown is lifted, or why nothing had to be done.
 	Caveat string `json:"caveat,omitempty"`

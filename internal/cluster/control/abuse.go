@@ -19,6 +19,8 @@ type Drop struct {
 	From    model.StreamPosition
 	Through int64
 	Digest  uint64
+	// SoFar is as in model.DroppedSpan. It needs Version7.
+	SoFar bool `cbor:",omitempty"`
 }
 
 // HostTakedown asks for the page after a DID. Undo restores the accounts, and lifts the ban with the last page.

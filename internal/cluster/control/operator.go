@@ -152,6 +152,8 @@ type Policy struct {
 	BannedDomains   []string
 	Limits          []model.DomainLimits // narrowest first
 	BannedConsumers []netip.Prefix
+	// Dropping are the hosts whose takedown goes on dropping their events, though they have a cursor.
+	Dropping []string `cbor:",omitempty"`
 }
 
 // NodeChange starts something on a node, or with Undo stops it.

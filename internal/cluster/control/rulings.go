@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
@@ -15,9 +17,34 @@ var (
 	KeptRulings = rpc.Method[KeptRequest, KeptReply]{Name: "node.KeptRulings", Lane: rpc.Bulk}
 )
 
+// Calls with which a command saves its rulings. They need Version7.
+var (
+	// AwaitRulings returns "" once a restore would undo none of them, or else says why it would.
+	AwaitRulings = rpc.Method[None, string]{Name: "sequencer.AwaitRulings"}
+	// SaveRulings returns once a store and its archive have them.
+	SaveRulings = rpc.Method[SaveRequest, SaveReply]{Name: "node.SaveRulings"}
+)
+
+// SaveRequest names the last ruling, and the Branch of the archive's object.
+type SaveRequest struct {
+	Last     model.RulingStamp
+	Archived bool // the cluster has an archive
+	Branch   uint64
+}
+
+// SaveReply says that the store has them. It is zero if the store has no archive to put them in.
+type SaveReply struct {
+	Archived bool
+	Problem  string // why not
+}
+
+// SaveTime is for how long a store tries.
+const SaveTime = 8 * time.Second
+
 // KeptRequest names the cluster, since an address from a backup may now be another's.
 type KeptRequest struct {
 	Cluster uint64
+	Branch  uint64 `cbor:",omitempty"` // whose object is read too
 	After   model.RulingStamp
 }
 

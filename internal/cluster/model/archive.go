@@ -31,6 +31,8 @@ type ArchiveStatus struct {
 	Readable bool `cbor:",omitempty"`
 	// Contested is set while the state records a Contest.
 	Contested bool `cbor:",omitempty"`
+	// Branch is the Contest's, and Inherited that of the state from which the relay last went on after a loss.
+	Branch, Inherited uint64 `cbor:",omitempty"`
 	// Paused keeps all segments on the stores.
 	Paused  bool   `cbor:"Held,omitempty"`
 	Warning string `cbor:",omitempty"`
@@ -62,8 +64,10 @@ func (l Lease) Contests(own History) bool {
 
 // Contest is why another relay may need the archive's objects. Nothing is deleted there until an operator adopts it.
 type Contest struct {
-	// Moved is set if this history began with most voters on data folders that were moved or copied.
+	// Moved is set if this history began with most voters on data folders that were moved or copied, or with a restore elsewhere than at a voter.
 	Moved bool `cbor:",omitempty"`
 	// Rival is the highest seq at which a contesting lease's history began, or 0.
 	Rival Seq `cbor:",omitempty"`
+	// Branch is the id of the history in which this relay parted from the others. It names the object of its rulings, and needs Version7.
+	Branch uint64 `cbor:",omitempty"`
 }

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/fnv"
+	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
-// Ruling is an operator's takedown, ban or redaction, or the reversal of one. The stores and
+// Ruling is a takedown, a ban, a redaction or a decision to read a host, or the reversal of one. The stores and
 // the archive keep copies, so that a state which has gone back learns of those that came later.
 type Ruling struct {
 	Stamp    RulingStamp
@@ -17,6 +18,40 @@ type Ruling struct {
 	Host     string    `cbor:",omitempty"` // if the operator named a host, whose accounts these are
 	Undo     bool      `cbor:",omitempty"`
 	Revs     []tid.TID `cbor:",omitempty"` // of a redaction: the last that was relayed of each subject
+	// The rest need Version7.
+	Notices []Noticed `cbor:",omitempty"` // of a redaction, for each subject
+	// Restated is set for a redaction that was made before there were rulings. It takes nobody down: their takedowns are restated too.
+	Restated *RedactionName `cbor:",omitempty"`
+	Cursors  []int64        `cbor:",omitempty"` // from which each added host is read
+	Drop     *DroppedSpan   `cbor:",omitempty"`
+}
+
+// RedactionName tells a redaction from those of other histories.
+type RedactionName struct {
+	Number  uint64
+	Through Seq
+}
+
+// Noticed is where an account's last #identity or #account was in its host's stream.
+type Noticed struct {
+	Host  string `cbor:",omitempty"`
+	Epoch uint32 `cbor:",omitempty"`
+	Seq   int64  `cbor:",omitempty"`
+	// Times are those that the host wrote in its last few, and end with this one's.
+	Times []int64 `cbor:",omitempty"`
+}
+
+// Includes reports whether a notice that bears a time is one of those, or is older than all.
+func (n Noticed) Includes(micros int64) bool {
+	return len(n.Times) > 0 && (slices.Contains(n.Times, micros) || micros < slices.Min(n.Times))
+}
+
+// DroppedSpan is the seqs of a host that an operator has had passed over.
+type DroppedSpan struct {
+	After, Through int64
+	Digest         uint64 // of the event at Through
+	// SoFar says that a takedown goes on dropping what the host sends later.
+	SoFar bool `cbor:",omitempty"`
 }
 
 // RulingKind is stored, so each keeps its number.
@@ -29,6 +64,12 @@ const (
 	RuledHostBan
 	RuledDomainBan
 	RuledConsumerBan
+	// The rest need Version7.
+	RuledCrawlClosed
+	// RuledHost adds hosts, or with Undo removes one.
+	RuledHost
+	// RuledDrop takes a host's cursor away, or with Undo gives it the one at the end of the Drop.
+	RuledDrop
 )
 
 // RulingStamp names a ruling, and orders those of all histories without a clock, since each jump raises the head.

@@ -110,6 +110,8 @@ type Redaction struct {
 	// If it was first made in a history that was lost, Ruled is its Through there, and Revs has the last of each account there.
 	Ruled Seq       `cbor:",omitempty"`
 	Revs  []tid.TID `cbor:",omitempty"`
+	// With Notices, which need Version7, it covers above Ruled only what the hosts have sent again, and the pieces of repositories.
+	Notices []Noticed `cbor:",omitempty"`
 }
 
 // Redactions counts the redactions.

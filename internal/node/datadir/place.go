@@ -2,22 +2,43 @@ package datadir
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 // Place has digests of the machine and the inode, as far as they are known, with the path and with the device. Containers all have
-// the same path and no machine id, but a copy of their folder has another inode. Only an image of the whole disk keeps that.
+// the same path and no machine id, and the root of each volume has the same inode. But a copy of a file is born later. Only an image of the whole disk keeps that.
 type Place struct {
 	ByPath   string `json:"byPath"`
 	ByDevice string `json:"byDevice"`
+	// Born is when the file birthName was made, in Unix nanoseconds, if the file system says.
+	Born int64 `json:"born,string,omitempty"`
+	// Contested is set while the state that the folder follows may share its archive with another relay.
+	Contested bool `json:"contested,omitempty"`
+}
+
+// birthName is an empty file that is never replaced.
+const birthName = ".born"
+
+// Unsettled is the place to record when the state is replaced. Its contest must not go with it.
+func (p Place) Unsettled() Place {
+	if p.Contested {
+		return Place{Contested: true}
+	}
+	return p
 }
 
 // MovedFrom is false if only the path has changed, as with a new mount point, or only the device, as with a reboot.
 func (p Place) MovedFrom(was Place) bool {
-	return was != Place{} && p.ByPath != was.ByPath && p.ByDevice != was.ByDevice
+	copied := p.Born != 0 && was.Born != 0 && p.Born != was.Born
+	return copied || was != Place{} && p.ByPath != was.ByPath && p.ByDevice != was.ByDevice
 }
 
 // Place says where the folder lies.
@@ -31,5 +52,13 @@ func (d *Dir) Place() Place {
 	digest := func(where any) string {
 		return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendln(machine, where, stat.Ino)))
 	}
-	return Place{digest(path), digest(stat.Dev)}
+	return Place{ByPath: digest(path), ByDevice: digest(stat.Dev), Born: d.born()}
+}
+
+func (d *Dir) born() int64 {
+	path := d.Path(birthName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && volume.Replace(path, func(io.Writer) error { return nil }) != nil {
+		return 0
+	}
+	return birthTime(path)
 }

@@ -63,7 +63,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.GetStatus, (*leadership).status)
 	serve(s, control.Drain, (*leadership).drain)
 	serve(s, control.Remove, (*leadership).remove)
-	serveCommand(s, control.Moderate, func(r *control.Moderation) *state.Command { return &state.Command{Moderate: r} })
+	serve(s, control.Moderate, (*leadership).moderate)
 }
 
 func (o *leadership) beginSession(ctx context.Context, node *model.NodeID) (*model.Session, error) {
@@ -163,6 +163,7 @@ func (s *Service) handleTaskCalls() {
 	serve(s, control.NextUnknown, ofUpkeep((*upkeep.Leader).NextUnknown))
 	serve(s, control.ReissueUnknown, ofUpkeep((*upkeep.Leader).ReissueUnknown))
 	serve(s, control.ListRulings, (*leadership).listRulings)
+	serve(s, control.AwaitRulings, current((*leadership).awaitRulings))
 	serve(s, control.OfferRulings, (*leadership).offerRulings)
 	serve(s, control.FilesKnown, current(ofUpkeep((*upkeep.Leader).FilesKnown)))
 	serve(s, control.GiveUp, ofUpkeep((*upkeep.Leader).GiveUp))

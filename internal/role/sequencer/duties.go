@@ -37,6 +37,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		{tickInterval, []task{o.upkeep.PlaceCopies, o.upkeep.WatchErasure}},
 		{tickInterval, []task{o.upkeep.Free}},
 		{tickInterval, []task{o.upkeep.Unpark}},
+		{tickInterval, []task{o.restateRulings()}},
 		// Kept records.
 		{tickInterval, []task{o.chooseScopes(), o.closeImport()}},
 		{watchInterval, []task{o.yieldKeptRoom()}}, // the feed stands meanwhile

@@ -18,6 +18,9 @@ const pagePause = 100 * time.Millisecond
 func (o *leadership) redact(ctx context.Context, r *control.RedactRequest) (*control.Redacted, error) {
 	redaction, reply := &model.Redaction{Host: r.Host, DIDs: []string{r.DID}}, &control.Redacted{}
 	if r.Host != "" {
+		if _, known := o.state.Host(r.Host); !known { // to call a mistyped name erased would mislead
+			return nil, fmt.Errorf("host %s: %w", r.Host, control.ErrNotFound)
+		}
 		var err error
 		if redaction.DIDs, reply.Next, err = o.banAndList(ctx, r.Host, r.After); err != nil {
 			return nil, err
@@ -35,14 +38,14 @@ func (o *leadership) redact(ctx context.Context, r *control.RedactRequest) (*con
 
 // banAndList returns a page of the accounts whose identity names a host. The ban keeps it from adding events or accounts behind the page.
 func (o *leadership) banAndList(ctx context.Context, name, after string) (dids []string, next string, err error) {
-	host, known := o.state.Host(name)
-	if !known {
-		return nil, "", fmt.Errorf("host %s: %w", name, control.ErrNotFound)
-	}
-	if after == "" || !host.Banned {
+	if host, _ := o.state.Host(name); after == "" || !host.Banned { // that adds one which is unknown
 		if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: name}}); err != nil {
 			return nil, "", err
 		}
+	}
+	host, known := o.state.Host(name)
+	if !known {
+		return nil, "", fmt.Errorf("host %s: %w", name, control.ErrNotFound)
 	}
 	if after != "" && !wait.Sleep(ctx, pagePause) {
 		return nil, "", ctx.Err()

@@ -1,9 +1,11 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -34,6 +36,13 @@ func (o *leadership) resumeSeq(vouched bool) error {
 		passedOver := archived.Seq > summary.History.Seq
 		if jump.History != nil && !vouched && (restored || passedOver) { // before Version6 the stores offer the rulings
 			jump.Setback = &state.Setback{Seq: jump.History.Seq, Archived: archived.Seq != 0 || summary.Archive != 0, Skipped: archived.skipped}
+			if summary.View.Reached(model.Version7) && jump.Setback.Archived {
+				jump.Setback.Branch = cmp.Or(summary.Contest.Branch, summary.History.ID)
+				if summary.RulingsSought != summary.Setback { // the last start was cut short
+					jump.Setback.Branch = summary.Setback.Branch
+				}
+				jump.Setback.Elsewhere = restored && !slices.Contains(summary.RestoredVoters, o.Self.ID)
+			}
 		}
 		if _, err := o.commit(o.ctx, jump); err != nil {
 			return err

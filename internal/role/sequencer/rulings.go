@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -34,10 +35,63 @@ func (o *leadership) listRulings(ctx context.Context, r *control.RulingsRequest)
 	return reply, err
 }
 
-// awaitRulingsKept gives a store the time to write down what an operator has just ruled.
+// awaitRulings asks every store that is up, since a slow one may yet write an older object over another's.
+func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string, error) {
+	ctx, cancel := context.WithTimeout(ctx, control.SaveTime+time.Second)
+	defer cancel()
+	summary := o.state.Summary()
+	request := &control.SaveRequest{Last: summary.Rulings.Last, Archived: summary.Archive != 0, Branch: summary.Contest.Branch}
+	replies := make([]*control.SaveReply, len(summary.View.Nodes))
+	var calls sync.WaitGroup
+	for i, n := range summary.View.Nodes {
+		if n.Serves() {
+			calls.Go(func() {
+				if reply, err := control.SaveRulings.Call(ctx, o.Net, n.Addr, request); err == nil {
+					replies[i] = reply
+				}
+			})
+		}
+	}
+	calls.Wait()
+	const undone = "the change is in force, but a restore would undo it "
+	replies = model.Without(replies, nil)
+	var all control.SaveReply
+	for _, reply := range replies {
+		all.Archived, all.Problem = all.Archived || reply.Archived, cmp.Or(all.Problem, reply.Problem)
+	}
+	switch {
+	case len(replies) == 0:
+		return new(undone + "until a store is up, and has written it down"), nil
+	case !all.Archived && all.Problem != "":
+		return new(undone + "if every store were lost, until the bucket takes it: " + all.Problem), nil
+	case request.Branch != 0:
+		return new(undone + "if every store were lost and the backup were from before the archive was contested, until you run driftwood cluster adopt-archive --yes"), nil
+	}
+	return new(""), nil
+}
+
+// restateRulings returns a task that has work once in a term. A store that is awaited may have reversals.
+func (o *leadership) restateRulings() task {
+	done := false
+	return func() error {
+		if summary := o.state.Summary(); done || !summary.View.Reached(model.Version7) || len(summary.Awaited) > 0 {
+			return nil
+		}
+		rest, err := o.state.Unruled()
+		for len(rest) > 0 && err == nil {
+			page := model.FirstRulings(rest)
+			_, err = o.commit(o.ctx, &state.Command{Restate: page})
+			rest = rest[len(page):]
+		}
+		done = err == nil
+		return err
+	}
+}
+
+// awaitRulingsKept gives a store the time to write down what an operator has just ruled, until there is awaitRulings.
 func (o *leadership) awaitRulingsKept(ctx context.Context) {
 	last := o.state.Summary().Rulings.Last
-	for began := time.Now(); time.Since(began) < rulingsPoll; {
+	for began := time.Now(); time.Since(began) < rulingsPoll && !o.state.Summary().View.Reached(model.Version7); {
 		if kept := o.keptRuling.Load(); kept == nil || kept.Compare(last) >= 0 || !wait.Sleep(ctx, rollCallPoll) {
 			return
 		}
@@ -109,16 +163,16 @@ func (o *leadership) askForRulings(summary *state.Summary) []control.KeptReply {
 	kept := make([]control.KeptReply, len(addrs))
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
-		calls.Go(func() { kept[i] = o.rulingsAt(addr, summary.Rulings.Last) })
+		calls.Go(func() { kept[i] = o.rulingsAt(addr, summary.Setback.Branch, summary.Rulings.Last) })
 	}
 	calls.Wait()
 	return kept
 }
 
-func (o *leadership) rulingsAt(addr string, after model.RulingStamp) control.KeptReply {
+func (o *leadership) rulingsAt(addr string, branch uint64, after model.RulingStamp) control.KeptReply {
 	for kept := (control.KeptReply{WithArchive: true}); ; after = kept.Rulings[len(kept.Rulings)-1].Stamp {
 		ctx, cancel := context.WithTimeout(o.ctx, recoveryTime)
-		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &control.KeptRequest{Cluster: o.Cluster, After: after})
+		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &control.KeptRequest{Cluster: o.Cluster, Branch: branch, After: after})
 		cancel()
 		kept.Unread = kept.Unread || err == nil && page.Unread
 		if kept.WithArchive = kept.WithArchive && err == nil && page.WithArchive; err != nil || len(page.Rulings) == 0 {

@@ -11,6 +11,21 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
+// moderate first looks up an account that is restored and has no identity, as after a takedown ahead of its first event: its host is to be asked.
+func (o *leadership) moderate(ctx context.Context, r *control.Moderation) (*control.None, error) {
+	if r.Action == control.TakeDownAccount && r.Undo {
+		stored, err := o.state.Accounts([]string{r.Subject})
+		if err == nil && stored[0].TakenDown && stored[0].Resolved.IsZero() {
+			_, err = o.lookup(ctx, &r.Subject)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	_, err := o.commit(ctx, &state.Command{Moderate: r})
+	return &control.None{}, err
+}
+
 func (o *leadership) takeDownHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
 	if r.Undo {
 		return o.restoreHost(ctx, r)
@@ -71,6 +86,7 @@ func (o *leadership) dropThrough(ctx context.Context, r *control.Drop) (*control
 	if !o.state.Summary().View.Reached(model.Version6) {
 		return nil, fmt.Errorf("%w: not every node has been upgraded", control.ErrUnsafe)
 	}
+	r.SoFar = r.SoFar && o.state.Summary().View.Reached(model.Version7)
 	_, err := o.commit(ctx, &state.Command{Drop: r})
 	return new(control.None), err
 }

@@ -32,6 +32,14 @@ func (w *world) requireRuled(n *harness.Node, saved harness.History) {
 	require.Contains(w.t, n.Do(w.t, "domains", "list"), "banned.example.com")
 }
 
+// requireRuledLate takes all that was delivered before the rulings turned up. They had redacted only the saved part.
+func (w *world) requireRuledLate(n *harness.Node, saved, delivered harness.History) {
+	replay := harness.Subscribe(w.t, n.URL, 0).Await(w.t, "the takedown", func(h harness.History) bool { return len(h) > len(delivered) })
+	require.Equal(w.t, delivered[len(saved):], replay.Of(w.account.DID, harness.Commit))
+	require.Equal(w.t, "takendown", replay.Last().Status)
+	require.Contains(w.t, n.Do(w.t, "domains", "list"), "banned.example.com")
+}
+
 func TestARestoreUndoesNoRulingThatAStoreHas(t *testing.T) {
 	t.Parallel()
 	w, head, store := newSplit(t)
@@ -133,10 +141,10 @@ func TestTheBucketsRulingsApplyLaterIfAnOperatorSkipsThem(t *testing.T) {
 	w.start(n)
 	w.awaitWaiting(n, "later takedowns")
 	n.Do(t, "cluster", "skip-recovery", "--yes")
-	w.flow(n)
+	delivered := w.flow(n)
 	server.SetFault(nil)
 	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Redactions == 1 })
-	w.requireRuled(n, saved)
+	w.requireRuledLate(n, saved, delivered)
 }
 
 func TestARestoreUndoesNoRulingThatOnlyTheBucketHas(t *testing.T) {
@@ -293,10 +301,10 @@ func TestSkippedRulingsApplyLaterThoughTheBucketTakesNoLease(t *testing.T) {
 	w.start(n)
 	w.awaitWaiting(n, "later takedowns")
 	n.Do(t, "cluster", "skip-recovery", "--yes")
-	w.flow(n)
+	delivered := w.flow(n)
 	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", isPut))
 	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Redactions == 1 })
-	w.requireRuled(n, saved)
+	w.requireRuledLate(n, saved, delivered)
 }
 
 func TestARestoreThatIsNotGivenItsBucketWaitsForTheRulings(t *testing.T) {

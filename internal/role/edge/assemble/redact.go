@@ -27,7 +27,29 @@ type Redacted struct {
 	keys    map[uint32]uint64    // the number of each shard key's last
 	through map[string]model.Seq // by DID
 	revs    map[string]tid.TID   // commits up to these are covered at any seq; only a Redactor has them
-	sorted  []uint32             // the keys, once they have been asked for
+	resent  map[string][]resent
+	sorted  []uint32 // the keys, once they have been asked for
+}
+
+// resent is what a lost history has redacted of an account. Its host may have sent that again, up to a seq of this one.
+type resent struct {
+	through model.Seq
+	rev     tid.TID
+	notices model.Noticed
+}
+
+// covers takes in every piece, since the account's records are sent anew if it returns.
+func (r resent) covers(ev *segment.Event, rev tid.TID) bool {
+	switch {
+	case ev.Seq > r.through:
+		return false
+	case rev != 0:
+		return rev <= r.rev
+	case event.IsPiece(ev.Before):
+		return true
+	}
+	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), ev.After))
+	return err == nil && r.notices.Includes(parsed.Time.UnixMicro())
 }
 
 // Redacted returns at least the redactions that are not erased, or nil if all are.
@@ -90,9 +112,16 @@ func (r *redactions) forget(erased uint64) {
 func (s *Redacted) add(page []model.Redaction) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.resent == nil {
+		s.resent = map[string][]resent{}
+	}
 	for _, r := range page {
-		for _, did := range r.DIDs {
-			s.keys[model.ShardKey(did)], s.through[did] = r.Number, max(s.through[did], r.Through)
+		for i, did := range r.DIDs {
+			through := r.Through
+			if r.Notices != nil {
+				through, s.resent[did] = min(r.Ruled, through), append(s.resent[did], resent{through, r.Revs[i], r.Notices[i]})
+			}
+			s.keys[model.ShardKey(did)], s.through[did] = r.Number, max(s.through[did], through)
 		}
 		s.upTo = r.Number
 	}
@@ -142,9 +171,9 @@ func (s *Redacted) apply(ev *segment.Event) error {
 		return fmt.Errorf("finding the account of seq %d: %w", ev.Seq, err)
 	}
 	s.mu.RLock()
-	through := s.through[did]
+	through, again := s.through[did], s.resent[did]
 	s.mu.RUnlock()
-	if ev.Seq <= through || rev != 0 && rev <= s.revs[did] {
+	if ev.Seq <= through || rev != 0 && rev <= s.revs[did] || slices.ContainsFunc(again, func(r resent) bool { return r.covers(ev, rev) }) {
 		ev.StoredEvent = model.Redacted(did, event.IsPiece(ev.Before), time.UnixMicro(ev.Wall))
 	}
 	return nil

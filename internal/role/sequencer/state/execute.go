@@ -16,11 +16,12 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.ledger.Totals.History = *c.History
 	}
 	if c.Setback != nil {
-		m.ledger.Totals.Setback = *c.Setback
+		m.storage.NoteSetback(*c.Setback)
 	}
 	if c.Clocks != nil {
 		m.ledger.Totals.Clocks = *c.Clocks
 	}
+	ofHosts := m.hostRulings(c)
 	switch {
 	case c.Batch != nil:
 		r = m.takeBatch(c.Batch)
@@ -90,6 +91,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.storage.NoteMove(c.Moved)
 	case c.Rulings != nil:
 		m.recoverRulings(c.Rulings)
+	case c.Restate != nil:
+		m.restate(c.Restate)
 	case c.Sought != nil:
 		m.ledger.Totals.RulingsSought = *c.Sought
 	case c.Formed:
@@ -102,15 +105,14 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.TakeDown != nil:
 		r.Added = m.rules.TakeDownWithHost(c.TakeDown)
 	case c.Drop != nil:
-		r.Err = m.hosts.DropThrough(c.Drop)
+		r.Err = m.hosts.Drop(c.Drop)
 	case c.Hosts != nil:
 		m.changeHosts(c.Hosts)
 	case c.Moderate != nil:
 		r.Err = m.moderate(c.Moderate)
 	}
-	if r.Err == nil {
-		m.recordRulings(c)
-	}
+	m.recordRulings(c, ofHosts, r.Err != nil)
+	m.storage.NameBranch()
 	return r
 }
 
@@ -118,7 +120,8 @@ func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 	isNext, err := m.members.TakeBatch(b)
 	if r.Receipt.Number, r.Err = b.Number, err; isNext {
 		m.debts.NoteIncomplete(b)
-		r.Receipt.Refused = m.rules.Judge(b)
+		r.Receipt.Refused = m.rules.Judge(m.hosts.VoidDropped(b))
+		m.hosts.ReachDrops()
 		m.aside.Note(b, r.Receipt.Refused)
 	} else if err == nil {
 		r.Receipt.Refused = m.aside.Refusals(b)
@@ -189,6 +192,9 @@ func (m *Machine) moderate(mod *control.Moderation) error {
 	case control.BanDomain:
 		m.hosts.BanDomain(mod.Subject, !mod.Undo)
 	case control.BanHost, control.LimitHost:
+		if mod.Action == control.BanHost && mod.Undo {
+			m.hosts.EndDropping(mod.Subject)
+		}
 		return m.hosts.Moderate(mod)
 	case control.RemoveHost:
 		return m.hosts.RemoveForOperator(mod.Subject)

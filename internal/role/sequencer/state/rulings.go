@@ -6,12 +6,13 @@ import (
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
 var ruledActions = map[model.RulingKind]control.Action{
 	model.RuledTakedown: control.TakeDownAccount, model.RuledHostBan: control.BanHost,
-	model.RuledDomainBan: control.BanDomain, model.RuledConsumerBan: control.BanConsumer,
+	model.RuledDomainBan: control.BanDomain, model.RuledConsumerBan: control.BanConsumer, model.RuledCrawlClosed: control.CloseCrawl,
 }
 
 // Ruled returns the rulings that an operator's command makes, without their stamps.
@@ -38,16 +39,65 @@ func (c *Command) Ruled() (rulings []model.Ruling) {
 	return slices.DeleteFunc(rulings, func(r model.Ruling) bool { return len(r.Subjects) == 0 })
 }
 
-func (m *Machine) recordRulings(c *Command) {
-	for _, r := range c.Ruled() {
-		if t := &m.ledger.Totals; m.ledger.Reached(model.Version6) {
-			r.Stamp = model.RulingStamp{Head: max(t.Head, t.Rulings.Last.Head), Number: max(t.Rulings.Count, t.Rulings.Last.Number) + 1}
-			for i := 0; i < len(r.Subjects) && r.Kind == model.RuledRedaction; i++ {
-				r.Revs = append(r.Revs, m.accounts.Standing(r.Subjects[i]).Head.Rev)
+// recordRulings follows a command, with what hostRulings gave before it.
+func (m *Machine) recordRulings(c *Command, ofHosts []model.Ruling, failed bool) {
+	for _, r := range append(ofHosts, c.Ruled()...) {
+		if r.Kind == model.RuledHost && !r.Undo { // one host's refusal fails a command that has added others
+			r = m.stillInForce(r)
+		} else if failed {
+			continue
+		}
+		for i := 0; i < len(r.Subjects) && r.Kind == model.RuledRedaction && m.ledger.Reached(model.Version6); i++ {
+			if r.Revs = append(r.Revs, m.accounts.Standing(r.Subjects[i]).Head.Rev); m.ledger.Reached(model.Version7) {
+				r.Notices = append(r.Notices, m.accounts.Noticed(r.Subjects[i]))
 			}
-			m.storeRuling(&r)
+		}
+		m.stampRuling(r)
+	}
+}
+
+func (m *Machine) stampRuling(r model.Ruling) {
+	needs := model.Version6
+	if r.Kind >= model.RuledCrawlClosed {
+		needs = model.Version7
+	}
+	if t := &m.ledger.Totals; len(r.Subjects) > 0 && m.ledger.Reached(needs) {
+		r.Stamp = model.RulingStamp{Head: max(t.Head, t.Rulings.Last.Head), Number: max(t.Rulings.Count, t.Rulings.Last.Number) + 1}
+		m.storeRuling(&r)
+	}
+}
+
+// Strangers can have hosts added and expire without end, so beyond mostRulings only an operator's are recorded.
+const mostRulings = 5 * hosts.MaxOpenHosts
+
+// hostRulings returns those that a command is about to make of which hosts are read, and from where.
+func (m *Machine) hostRulings(c *Command) []model.Ruling {
+	r := model.Ruling{Kind: model.RuledHost}
+	add := func(name string, cursor int64) {
+		if !m.hosts.Standing(name).Added { // by the time of a restore, a live cursor would pass over what was relayed
+			r.Subjects, r.Cursors = append(r.Subjects, name), append(r.Cursors, max(cursor, 0))
 		}
 	}
+	switch {
+	case c.Crawl != nil && (c.Crawl.ByOperator || m.ledger.Totals.Rulings.Count < mostRulings):
+		for _, name := range c.Crawl.Names {
+			add(name, c.Crawl.Cursor)
+		}
+	case c.Import != nil:
+		for _, host := range c.Import.Hosts {
+			add(host.Name, host.Cursor)
+		}
+	case c.Moderate != nil && c.Moderate.Action == control.RemoveHost:
+		r.Subjects, r.Undo = []string{c.Moderate.Subject}, true
+	case c.Moderate != nil && c.Moderate.Action == control.DropBacklog:
+		r = model.Ruling{Kind: model.RuledDrop, Subjects: []string{c.Moderate.Subject}}
+	case c.Drop != nil:
+		span := &model.DroppedSpan{After: min(m.hosts.Standing(c.Drop.Host).Read, c.Drop.Through), Through: c.Drop.Through, Digest: c.Drop.Digest, SoFar: c.Drop.SoFar}
+		r = model.Ruling{Kind: model.RuledDrop, Subjects: []string{c.Drop.Host}, Undo: true, Drop: span}
+	default:
+		return nil
+	}
+	return []model.Ruling{r}
 }
 
 func (m *Machine) storeRuling(r *model.Ruling) {
@@ -77,10 +127,13 @@ func (m *Machine) recoverRulings(rulings []model.Ruling) {
 func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 	subjects := slices.DeleteFunc(slices.Clone(r.Subjects), func(subject string) bool { return reversed[subject] })
 	switch r.Kind {
-	case model.RuledRedaction: // it covers all up to now, since the hosts have sent the same events again
-		m.storage.Redact(model.Redaction{Host: r.Host, DIDs: r.Subjects, Ruled: r.Stamp.Head, Revs: r.Revs})
-		for i, rev := range r.Revs {
-			m.accounts.RedactAgain(r.Subjects[i], rev, reversed[r.Subjects[i]])
+	case model.RuledRedaction:
+		m.redactAgain(r, reversed)
+	case model.RuledHost, model.RuledDrop:
+		for i, name := range r.Subjects {
+			if !reversed[name] {
+				m.ruleHostAgain(r, i)
+			}
 		}
 	case model.RuledHostTakedown:
 		m.accounts.TakeDownWithHost(&HostTakedown{DIDs: subjects, Host: r.Host, Undo: r.Undo})
@@ -88,6 +141,43 @@ func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 		for _, subject := range subjects {
 			_ = m.moderate(&control.Moderation{Action: ruledActions[r.Kind], Subject: subject, Undo: r.Undo}) // it fails for a ban that is not there to lift
 		}
+	}
+}
+
+// redactAgain also covers what the hosts have sent again, since a ruling may turn up late.
+func (m *Machine) redactAgain(r *model.Ruling, reversed map[string]bool) {
+	redaction := model.Redaction{Host: r.Host, DIDs: r.Subjects, Ruled: r.Stamp.Head, Revs: r.Revs}
+	if r.Restated != nil {
+		var own model.Redaction
+		if m.ledger.Check(m.ledger.Write.Get(ledger.Redactions.ByNumber(r.Restated.Number), ledger.Into(&own))); own.Number != 0 && own.Revs == nil && own.Through == r.Restated.Through {
+			return
+		}
+		redaction.Ruled = r.Restated.Through
+	}
+	if m.ledger.Reached(model.Version7) {
+		redaction.Notices = make([]model.Noticed, len(r.Subjects))
+		copy(redaction.Notices, r.Notices)
+	}
+	m.storage.Redact(redaction)
+	for i, noticed := range redaction.Notices {
+		m.accounts.NoticeAgain(r.Subjects[i], noticed)
+	}
+	for i, rev := range r.Revs {
+		m.accounts.RedactAgain(r.Subjects[i], rev, reversed[r.Subjects[i]] || r.Restated != nil)
+	}
+}
+
+func (m *Machine) ruleHostAgain(r *model.Ruling, i int) {
+	switch name := r.Subjects[i]; {
+	case r.Kind == model.RuledHost && r.Undo:
+		_ = m.hosts.RemoveForOperator(name) // it may be gone already
+	case r.Kind == model.RuledHost:
+		m.hosts.Import([]control.ImportedHost{{Name: name, Cursor: r.Cursors[i]}})
+		m.accounts.Rehome([]string{name})
+	case r.Undo:
+		m.hosts.DropAgain(name, *r.Drop)
+	case m.hosts.Standing(name).Banned:
+		_ = m.hosts.DropBacklog(name) // the host is there
 	}
 }
 

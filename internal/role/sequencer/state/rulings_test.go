@@ -60,7 +60,7 @@ func TestARulingThatTurnsUpLateReversesNoLaterOne(t *testing.T) {
 	restored.must(Command{Redact: &model.Redaction{DIDs: []string{bob}}})
 	restored.must(Command{Rulings: lost.rulings(t)})
 	require.Equal(t, []string{bob}, restored.takenDown(t))
-	require.Len(t, restored.rulings(t), 4)
+	require.Len(t, restored.rulings(t), 5) // with the one that added the rig's hosts
 }
 
 func TestARedactedCommitThatIsDisputedAfterARestoreIsNotParked(t *testing.T) {

@@ -17,7 +17,7 @@ func contestWarning(s *state.Summary) string {
 	case s.Contest.Rival != 0:
 		return "another relay has used the same --archive, from a copy of a data folder or a backup: stop one of them; " + adoptAdvice
 	case s.Contest.Moved:
-		return "a data folder was moved or copied, so another relay may need the same --archive: give a copy its own copy of the prefix; " + adoptAdvice
+		return "a data folder was moved or copied, or a backup restored in another folder, so another relay may need the same --archive: give a copy its own copy of the prefix; " + adoptAdvice
 	}
 	return ""
 }

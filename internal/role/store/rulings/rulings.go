@@ -3,12 +3,12 @@
 package rulings
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,10 +22,6 @@ import (
 
 const (
 	retryPause = 500 * time.Millisecond
-	// recheckInterval mends the object after a slow store has written fewer over it.
-	recheckInterval = 10 * time.Minute
-	// The object is written whole, so a store rests for so many times as long as that took.
-	restFactor = 10
 	// readTime is within what a leader waits for.
 	readTime = 10 * time.Second
 )
@@ -37,6 +33,9 @@ type Keeper struct {
 	Control *control.Client
 	Archive *archive.Archive // may be nil
 	Log     *slog.Logger
+
+	archived atomic.Pointer[archived]
+	waiting  atomic.Int32 // commands
 }
 
 // Run is for a store, and works until ctx ends.
@@ -44,7 +43,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { k.repeat(ctx, k.followState) })
 	if k.Archive != nil {
-		workers.Go(func() { k.repeat(ctx, k.followArchive()) })
+		workers.Go(func() { k.repeat(ctx, k.followArchive) })
 	}
 	workers.Wait()
 	return nil
@@ -89,50 +88,6 @@ func (k *Keeper) followState(ctx context.Context) (time.Duration, error) {
 	return 0, errors.Join(err, k.File.Add(theirs))
 }
 
-// followArchive works only while the lease is held, so that a copy of a data folder passes no ruling to its original.
-// It also reads a bucket that takes no lease, to which no copy can have written one.
-func (k *Keeper) followArchive() func(context.Context) (time.Duration, error) {
-	var compared model.RulingSet
-	var at time.Time
-	var unwritten bool
-	return func(ctx context.Context) (time.Duration, error) {
-		_, kept := k.File.All()
-		held := k.Archive.Lease.IsHeld()
-		due := kept != compared || time.Since(at) >= recheckInterval || held && unwritten
-		if !due || !held && !k.Archive.Lease.IsOutOfReach() {
-			return retryPause / 5, nil
-		}
-		began := time.Now()
-		archived, err := k.readArchive(ctx)
-		if err == nil {
-			err = k.File.Add(archived)
-		}
-		own, kept := k.File.All()
-		if err == nil && len(archived) < len(own) && held {
-			err = k.Archive.WriteRulings(ctx, appendRulings(slices.Clone(header), own))
-		}
-		if err == nil {
-			compared, at, unwritten = kept, began, !held
-		}
-		return min(restFactor*time.Since(began), time.Minute), err
-	}
-}
-
-// readArchive believes damage only if it is the same twice, and the bucket still shows its marker.
-func (k *Keeper) readArchive(ctx context.Context) ([]model.Ruling, error) {
-	data, err := k.Archive.ReadRulings(ctx)
-	if err != nil || data == nil {
-		return nil, err
-	}
-	rulings, _, err := decode(data)
-	if errors.Is(err, errDamaged) {
-		if again, _ := k.Archive.ReadRulings(ctx); bytes.Equal(data, again) {
-			err = k.Archive.Answers(ctx)
-		}
-	}
-	return rulings, err
-}
-
 // Kept answers control.KeptRulings.
 func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.KeptReply, error) {
 	if r.Cluster != k.Cluster() {
@@ -143,7 +98,7 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.Kep
 	if k.Archive != nil {
 		ctx, cancel := context.WithTimeout(ctx, readTime)
 		defer cancel()
-		archived, err := k.readArchive(ctx)
+		archived, err := k.readBranches(ctx, 0, r.Branch)
 		if err != nil {
 			k.Log.Warn("cannot read the takedowns, bans and redactions in the archive yet", "problem", err)
 		}

@@ -88,7 +88,7 @@ func (q Queries) Admissible(name string) error {
 func (q Queries) Policy() control.Policy {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
-	return control.Policy{CrawlClosed: q.m.Policy.CrawlClosed, BannedDomains: q.m.Policy.BannedDomains, Limits: q.m.Policy.Limits, BannedConsumers: q.m.Policy.BannedConsumers}
+	return control.Policy{CrawlClosed: q.m.Policy.CrawlClosed, BannedDomains: q.m.Policy.BannedDomains, Limits: q.m.Policy.Limits, BannedConsumers: q.m.Policy.BannedConsumers, Dropping: q.m.Policy.Dropping}
 }
 
 // Candidates returns the hosts that await admission.

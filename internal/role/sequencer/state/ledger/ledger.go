@@ -97,6 +97,7 @@ type Totals struct {
 	Unknown         []UnknownIDs         `cbor:",omitempty"` // by Since
 	Awaited         model.AwaitedStores  `cbor:",omitempty"`
 	RestoredHead    model.Seq            `cbor:",omitempty"` // Head at the last restore
+	RestoredVoters  []model.NodeID       `cbor:",omitempty"` // those that it disbanded
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	LiveRate        control.LiveRate     `cbor:",omitzero"`  // as a leader last measured it; zero before Version6
 	Rulings         model.RulingSet      `cbor:",omitzero"`  // zero before Version6
@@ -116,6 +117,10 @@ type Setback struct {
 	Archived bool `cbor:",omitempty"`
 	// Skipped says that an operator had it start without the archive.
 	Skipped bool `cbor:",omitempty"`
+	// Branch names the object in which that state would have put its rulings during a contest. Elsewhere says that it was restored
+	// on a node that was none of its voters, so that those may still go on. Both need Version7.
+	Branch    uint64 `cbor:",omitempty"`
+	Elsewhere bool   `cbor:",omitempty"`
 }
 
 // Policy is what operators have decided.
@@ -125,6 +130,16 @@ type Policy struct {
 	Removed         []model.NodeID
 	Limits          []model.DomainLimits `cbor:",omitempty"` // narrowest first
 	BannedConsumers []netip.Prefix       `cbor:",omitempty"` // sorted
+	// Dropping is as in control.Policy. Drops are those of a lost history that their hosts have yet to be read up to. Both need Version7.
+	Dropping []string   `cbor:",omitempty"`
+	Drops    []HostDrop `cbor:",omitempty"`
+}
+
+// HostDrop is a span of a host's stream.
+type HostDrop struct {
+	Host string
+	model.DroppedSpan
+	Read int64 // the host's last cursor; a lower one is of another stream
 }
 
 // Draft is a segment that no reader uses yet. One store writes it to an extent, and the

@@ -35,3 +35,16 @@ func (m *Machine) stopAwaiting(match func(model.AwaitedStore) bool) {
 		}
 	}
 }
+
+// noteRestoredVoters keeps those of an earlier restore that has had none since.
+func (m *Machine) noteRestoredVoters() {
+	var voters []model.NodeID
+	for _, n := range m.All() {
+		if n.Voter {
+			voters = append(voters, n.ID)
+		}
+	}
+	if voters != nil {
+		m.Totals.RestoredVoters = voters
+	}
+}

@@ -46,7 +46,7 @@ func (m *Machine) reissue(id model.ExtentID) (model.ExtentID, error) {
 // NoteContest adds to the contest of the archive. The zero value ends it.
 func (m *Machine) NoteContest(c model.Contest) {
 	if known := m.Totals.Contest; c != (model.Contest{}) {
-		c = model.Contest{Moved: c.Moved || known.Moved, Rival: max(c.Rival, known.Rival)}
+		c = model.Contest{Moved: c.Moved || known.Moved, Rival: max(c.Rival, known.Rival), Branch: known.Branch}
 	}
 	m.Totals.Contest = c
 }
@@ -60,7 +60,24 @@ func (m *Machine) NoteMove(id model.NodeID) {
 	t.Moved.Nodes = append(model.Without(t.Moved.Nodes, id), id)
 	voters := model.Count(m.Members(), func(n model.Node) bool { return n.Voter })
 	if stayed := model.Count(m.Members(), func(n model.Node) bool { return n.Voter && !slices.Contains(t.Moved.Nodes, n.ID) }); 2*stayed <= voters {
-		t.Contest.Moved = true
+		m.part()
+	}
+}
+
+// NoteSetback comes with the history that follows it.
+func (m *Machine) NoteSetback(s ledger.Setback) {
+	if m.Totals.Setback = s; s.Elsewhere {
+		m.part()
+	}
+}
+
+// part contests the archive for a history whose original may go on, and leaves any earlier branch to that.
+func (m *Machine) part() { m.Totals.Contest.Moved, m.Totals.Contest.Branch = true, 0 }
+
+// NameBranch gives one to a contest that has none.
+func (m *Machine) NameBranch() {
+	if c := &m.Totals.Contest; *c != (model.Contest{}) && c.Branch == 0 && m.Reached(model.Version7) {
+		c.Branch = m.Totals.History.ID
 	}
 }
 

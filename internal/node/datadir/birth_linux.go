@@ -1,0 +1,16 @@
+package datadir
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// birthTime is 0 if it is not known.
+func birthTime(path string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
+}

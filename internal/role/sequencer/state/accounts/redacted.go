@@ -1,0 +1,41 @@
+package accounts
+
+import (
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// IsTakenDown reports whether an account is, and with which hosts.
+func (m *Machine) IsTakenDown(did string) (down bool, hosts []string) {
+	exported := m.account(did).export(did)
+	return exported.TakenDown, exported.TakenDownWith()
+}
+
+// Noticed is zero for an account that has had no notice.
+func (m *Machine) Noticed(did string) model.Noticed {
+	a := m.account(did)
+	last := a.Seen.LastNotice
+	h := m.hosts.ByID(last.Host)
+	if h == nil {
+		return model.Noticed{}
+	}
+	return model.Noticed{Host: h.Name, Epoch: last.Epoch, Seq: last.Seq, Times: append(m.earlierNotices(a), last.Time)}
+}
+
+// NoticeAgain makes replays of the notices that a lost history has redacted. The relay's own #identity, which has no handle, stands in for them.
+func (m *Machine) NoticeAgain(did string, n model.Noticed) {
+	a, h := m.account(did), m.hosts.Named(n.Host)
+	if h == nil || len(n.Times) == 0 {
+		return
+	}
+	own, earlier := a.Seen.LastNotice, n.Times[:len(n.Times)-1]
+	redacted := sighting{Host: h.ID, Epoch: n.Epoch, Seq: n.Seq, Time: n.Times[len(earlier)]}
+	if own.Host == h.ID && own.Epoch == n.Epoch && own.Seq >= n.Seq || own.Time > redacted.Time {
+		return
+	}
+	m.change(a).Seen.LastNotice = redacted
+	m.Write.Visible.Set(ledger.Notices.ByName(did), codec.Marshal(earlier))
+	m.oweIdentity(a)
+	m.settle(a)
+}

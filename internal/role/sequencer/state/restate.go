@@ -1,0 +1,174 @@
+package state
+
+import (
+	"net/netip"
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Earlier versions made fewer kinds of ruling, or none. What they have left in force is restated, since a backup may be older still.
+
+// verdict is what one ruling says of one subject.
+type verdict struct {
+	kind          model.RulingKind
+	host, subject string
+}
+
+// restatement gathers the rulings that a state lacks.
+type restatement struct {
+	ruled    map[verdict]bool
+	restated map[model.RedactionName]bool
+	redacted map[string][]model.Seq // the heads of the redactions, by their first subject
+	lacking  []model.Ruling
+}
+
+func (s *restatement) note(r *model.Ruling) {
+	switch {
+	case r.Restated != nil:
+		s.restated[*r.Restated] = true
+		return
+	case r.Kind == model.RuledRedaction:
+		s.redacted[r.Subjects[0]] = append(s.redacted[r.Subjects[0]], r.Stamp.Head)
+		r.Kind, r.Host = model.RuledTakedown, ""
+	}
+	for _, subject := range r.Subjects {
+		s.ruled[verdict{r.Kind, r.Host, subject}] = !r.Undo
+	}
+}
+
+func (s *restatement) need(kind model.RulingKind, host, subject string) {
+	if s.ruled[verdict{kind, host, subject}] {
+		return
+	}
+	if n := len(s.lacking) - 1; n < 0 || s.lacking[n].Kind != kind || s.lacking[n].Host != host || len(s.lacking[n].Subjects) == control.MaxPage {
+		s.lacking = append(s.lacking, model.Ruling{Kind: kind, Host: host})
+	}
+	r := &s.lacking[len(s.lacking)-1]
+	if r.Subjects = append(r.Subjects, subject); kind == model.RuledHost {
+		r.Cursors = append(r.Cursors, 0)
+	}
+}
+
+// Unruled returns rulings, with no stamps, for all that is in force and has none.
+func (m *Machine) Unruled() ([]model.Ruling, error) {
+	s := &restatement{ruled: map[verdict]bool{}, restated: map[model.RedactionName]bool{}, redacted: map[string][]model.Seq{}}
+	page, err := m.RulingsAfter(model.RulingStamp{})
+	for ; err == nil && len(page) > 0; page, err = m.RulingsAfter(page[len(page)-1].Stamp) {
+		for i := range page {
+			s.note(&page[i])
+		}
+	}
+	if err == nil {
+		err = m.unruledRedactions(s)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.unruledHosts(s)
+	err = m.unruledTakedowns(s)
+	return s.lacking, err
+}
+
+func (m *Machine) unruledRedactions(s *restatement) error {
+	page, err := m.Redactions(0)
+	for ; err == nil && len(page) > 0; page, err = m.Redactions(page[len(page)-1].Number) {
+		for _, made := range page {
+			name := model.RedactionName{Number: made.Number, Through: made.Through}
+			covers := func(head model.Seq) bool {
+				return head >= made.Through && head <= made.Through+model.Seq(len(made.DIDs))
+			} // its notices lie between
+			if made.Revs != nil || s.restated[name] || slices.ContainsFunc(s.redacted[made.DIDs[0]], covers) {
+				continue
+			}
+			accounts, err := m.Accounts(made.DIDs)
+			if err != nil {
+				return err
+			}
+			r := model.Ruling{Kind: model.RuledRedaction, Subjects: made.DIDs, Host: made.Host, Restated: &name}
+			for _, a := range accounts { // one that was restored has gone on, and only the date shows from where
+				r.Revs = append(r.Revs, min(a.Head.Rev, tid.TID(made.At.UnixMicro())<<10))
+			}
+			s.lacking = append(s.lacking, r)
+		}
+	}
+	return err
+}
+
+func (m *Machine) unruledHosts(s *restatement) {
+	policy := m.Policy()
+	for _, domain := range policy.BannedDomains {
+		s.need(model.RuledDomainBan, "", domain)
+	}
+	for _, addresses := range policy.BannedConsumers {
+		s.need(model.RuledConsumerBan, "", addresses.String())
+	}
+	if policy.CrawlClosed {
+		s.need(model.RuledCrawlClosed, "", "")
+	}
+	for h := range m.Hosts(0) {
+		for _, kind := range []model.RulingKind{model.RuledHost, model.RuledHostBan, model.RuledDrop} {
+			if m.HostStanding(h.Name).Shows(kind) {
+				s.need(kind, "", h.Name)
+			}
+		}
+	}
+}
+
+func (m *Machine) unruledTakedowns(s *restatement) error {
+	for after := ""; ; {
+		page, err := m.Takedowns(&control.Page{After: after, Limit: control.MaxPage})
+		for _, a := range page.Accounts {
+			if !a.WithHost {
+				s.need(model.RuledTakedown, "", a.DID)
+			}
+			for _, host := range a.TakenDownWith() {
+				s.need(model.RuledHostTakedown, host, a.DID)
+			}
+		}
+		if after = page.Next; err != nil || after == "" {
+			return err
+		}
+	}
+}
+
+// restate records what Unruled gave, but for what has been reversed since.
+func (m *Machine) restate(rulings []model.Ruling) {
+	for _, r := range rulings {
+		if r.Restated == nil {
+			r = m.stillInForce(r)
+		}
+		m.stampRuling(r)
+	}
+}
+
+func (m *Machine) stillInForce(r model.Ruling) model.Ruling {
+	left := model.Ruling{Kind: r.Kind, Host: r.Host}
+	for i, subject := range r.Subjects {
+		if !m.isInForce(verdict{r.Kind, r.Host, subject}) {
+			continue
+		}
+		if left.Subjects = append(left.Subjects, subject); r.Cursors != nil {
+			left.Cursors = append(left.Cursors, r.Cursors[i])
+		}
+	}
+	return left
+}
+
+func (m *Machine) isInForce(v verdict) bool {
+	switch policy := &m.ledger.Policy; v.kind {
+	case model.RuledTakedown, model.RuledHostTakedown:
+		down, hosts := m.accounts.IsTakenDown(v.subject)
+		return down && len(hosts) == 0 && v.host == "" || slices.Contains(hosts, v.host)
+	case model.RuledDomainBan:
+		return slices.Contains(policy.BannedDomains, v.subject)
+	case model.RuledConsumerBan:
+		return slices.ContainsFunc(policy.BannedConsumers, func(p netip.Prefix) bool { return p.String() == v.subject })
+	case model.RuledCrawlClosed:
+		return policy.CrawlClosed
+	default:
+		return m.hosts.Standing(v.subject).Shows(v.kind)
+	}
+}

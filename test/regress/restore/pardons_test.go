@@ -1,0 +1,82 @@
+//go:build regress
+
+package restore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func (w *world) rename(n *harness.Node, handle string) {
+	time.Sleep(10 * time.Millisecond)
+	n.AwaitCursor(w.t, w.host.URL, w.host.Send(w.t, w.account.IdentityFrame(w.host.Sent().Last().Seq+1, handle), nil).Seq)
+}
+
+func handles(h harness.History) (all []string) {
+	for _, ev := range h {
+		all = append(all, ev.Handle)
+	}
+	return all
+}
+
+func TestARestoreRelaysNoRedactedHandleAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	backup := w.backup()
+	w.rename(n, "erased.test")
+	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
+	w.pardon(n)
+	w.rename(n, "harmless.test")
+	w.goBack(n, backup)
+	w.start(n)
+	relayed := handles(w.flow(n))
+	require.NotContains(t, relayed, "erased.test")
+	require.Contains(t, relayed, "harmless.test")
+}
+
+func TestARedactionThatALateStoreBringsErasesOnlyWhatItHadErased(t *testing.T) {
+	t.Parallel()
+	w, head, late := newSplit(t)
+	w.found().flow(head)
+	other := w.addStore(late)
+	w.awaitStatus(head, func(c wire.Cluster) bool {
+		return allRewritten(c) && len(w.files(other)) >= c.Window.Segments && c.UnderReplicated == 0
+	})
+	backup := w.backup()
+	w.rename(head, "erased.test")
+	redacted := w.flow(head).Of(w.account.DID, harness.Commit).Last().Rev
+	w.stop(other)
+	head.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
+	head.Do(t, "accounts", "restore", w.account.DID)
+	w.goBack(head, backup)
+	w.start(head, other)
+	harness.AwaitHealth(t, head)
+	w.rename(head, "harmless.test")
+	commits := w.flow(head).Of(w.account.DID, harness.Commit)
+
+	w.start(late)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	replay := harness.Subscribe(t, head.URL, 0).Await(t, "the saved seqs", func(h harness.History) bool { return h.Last().Seq >= commits.Last().Seq })
+	require.Equal(t, commits[len(commits)-5:], replay.Of(w.account.DID, harness.Commit))
+	require.Greater(t, commits[len(commits)-5].Rev, redacted)
+	require.NotContains(t, handles(replay), "erased.test")
+	require.Contains(t, handles(replay), "harmless.test")
+}
+
+func TestAnAccountThatWasTakenDownAheadIsResyncedWhenItIsRestored(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	n.Do(t, "accounts", "takedown", w.account.DID)
+	w.post()
+	n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
+	n.Do(t, "accounts", "restore", w.account.DID)
+	harness.Subscribe(t, n.URL, 0).AwaitHead(t, w.account.DID, w.account.Head.Commit.String())
+}

@@ -1,0 +1,110 @@
+//go:build regress
+
+package restore
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// archivedWorld is a lone node whose events are all in its bucket.
+func archivedWorld(t *testing.T) (*world, *harness.Node, *fakebucket.Server, harness.History) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	saved := w.flow(w.nodes[0])
+	w.awaitFiles(allArchived)
+	return w, w.nodes[0], server, saved
+}
+
+func (w *world) loseAndRestore(n *harness.Node, backup string) {
+	n.Kill()
+	require.NoError(w.t, os.RemoveAll(n.Data))
+	require.NoError(w.t, w.restore(n, backup))
+	w.start(n)
+	harness.AwaitHealth(w.t, n)
+}
+
+func TestATrialRestoreTakesNothingFromAStoppedOriginal(t *testing.T) {
+	t.Parallel()
+	for name, inACopy := range map[string]bool{"in a new folder": false, "in a copy that has run": true} {
+		t.Run(name, func(t *testing.T) {
+			w, original, server, saved := archivedWorld(t)
+			needed, backup, trial := w.objects(server), w.backup(), w.snapshot(original)
+			if w.stop(original); inACopy {
+				w.start(trial)
+				w.awaitHealth(trial, http.StatusOK, movedWarning)
+				time.Sleep(3 * time.Second)
+				w.stop(trial)
+				w.deleteState(trial)
+			} else {
+				trial.Data = t.TempDir()
+			}
+			require.NoError(t, w.restore(trial, backup))
+			w.start(trial)
+			harness.AwaitHealth(t, trial)
+			_, err := trial.Try(t, "accounts", "redact", w.account.DID, "--yes")
+			time.Sleep(30 * time.Second)
+			w.stop(trial)
+
+			w.startAfterACopy(original)
+			require.Zero(t, w.awaitStatus(original, hasUnknown).Window.Redactions)
+			require.Subset(t, w.objects(server), needed)
+			require.ErrorContains(t, err, "adopt-archive")
+			w.requireGoesOn(saved)
+		})
+	}
+}
+
+func TestAMovedRelayKeepsItsRulingsInItsBucket(t *testing.T) {
+	t.Parallel()
+	for name, adopts := range map[string]bool{"for its own backups": false, "for all once it has adopted": true} {
+		t.Run(name, func(t *testing.T) {
+			w, n, _, saved := archivedWorld(t)
+			backup, moved := w.backup(), w.snapshot(n).Data
+			w.stop(n)
+			n.Data = moved
+			w.with(slowRewrite).start(n)
+			if w.awaitHealth(n, http.StatusOK, movedWarning); !adopts {
+				backup = w.backup()
+			}
+			w.restart()
+			w.rule(n)
+			require.Contains(t, n.Do(t, "domains", "ban", "other.example.com"), "a restore would undo it")
+			if adopts {
+				w.adopt(n)
+			}
+			w.loseAndRestore(n, backup)
+			w.requireRuled(n, saved)
+		})
+	}
+}
+
+func TestARulingIsInTheBucketBeforeItIsConfirmed(t *testing.T) {
+	w, n, server, _ := archivedWorld(t)
+	backup := w.backup()
+	server.SetFault(func(http.ResponseWriter, *http.Request) bool {
+		time.Sleep(300 * time.Millisecond)
+		return false
+	})
+	require.NotContains(t, n.Do(t, "domains", "ban", "a.example.com", "b.example.com"), "restore")
+	w.loseAndRestore(n, backup)
+	require.Contains(t, n.Do(t, "domains", "list"), "b.example.com")
+}
+
+func TestARulingThatTheBucketRefusesIsSaidToBeUnsaved(t *testing.T) {
+	w, n, server, _ := archivedWorld(t)
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool {
+		return r.Method == http.MethodPut && strings.Contains(r.URL.Path, "_rulings")
+	}))
+	require.Contains(t, n.Do(t, "accounts", "takedown", w.account.DID), "a restore would undo it")
+	w.awaitHealth(n, http.StatusOK, "lacks the newest takedowns")
+}
