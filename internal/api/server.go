@@ -85,8 +85,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Server", "driftwood/"+s.config.Version+" (atproto-relay)")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	// The routes go by the escaped path, and a proxy that hides some of them by the resolved one.
-	if strings.Contains(r.URL.Path+"/", "/../") {
-		web.Fail(w, web.Invalid("a path must not have a segment of two dots"))
+	if strings.Contains(r.URL.Path, "/..") {
+		web.Fail(w, web.Invalid("no part of a path may begin with two dots"))
 		return
 	}
 	s.mux.ServeHTTP(w, r)

@@ -13,3 +13,5 @@
 **Still open:** once the other host is banned or removed, nothing names its commit that was not relayed. Only that host's reader knew of it. The state keeps such commits by host, so `explain` would need a new call that searches them by account. Its test is expected to fail. The smaller faults of wording in the report were not looked at.
 
 **Cost.** 17 more series of `driftwood_ingest_latency_seconds`. During a rolling upgrade the dashboard's latency is that of one program's nodes.
+
+**Its check** found that the wrong first guess called a silent account on a host with no list delayed. It is taken out.

@@ -11,3 +11,5 @@
 **Test.** `internal/role/edge/updates_test.go`. Three of its tests of the hold failed on the old code, and the one for `UpdateTooSlow` never ended.
 
 **Cost.** A client that always sends above the rate now gets an error, where it fell ever further behind.
+
+**Its check** found a new bug in the fix. The 500 ms began again with each frame, so after one burst a client that pinged every 300 ms stayed held, and got the error. They now count from the last wait alone (`TestAStreamGoesOnAfterABurstThoughItsConsumerKeepsSending`).

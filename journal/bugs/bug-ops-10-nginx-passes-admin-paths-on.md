@@ -11,3 +11,5 @@
 **Test.** `TestAPathThatDecodesToAnotherReachesNoGuard`.
 
 **Cost.** None.
+
+**Its check** found that `/admin/..#x` still reached the guard, since nginx ends a path at `#` and Go does not. Any segment that begins with two dots is now refused.

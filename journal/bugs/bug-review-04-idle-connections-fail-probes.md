@@ -11,3 +11,5 @@
 **Test.** `TestIdleConnectionsKeepNoProbeOut`.
 
 **Cost.** A scraper's idle connection can be closed sooner.
+
+**Its check** found that 800 silent connections which redial still failed every probe, since each kept its place for 250 ms. One address now has half the places, and its next connection takes its own oldest one's at once (`TestAPortForRequestsLeavesHalfItsPlacesToOtherAddresses`).

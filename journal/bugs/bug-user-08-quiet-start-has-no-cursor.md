@@ -11,3 +11,5 @@
 **Test.** `TestALiveStartIsGivenItsCursor` and `TestTheFirstCursorOfAQuietStartMissesNothing`. The edge's test clients now demand that first message.
 
 **Cost.** Consumers see one more message. Stock clients that ignore progress gain nothing.
+
+**Its check** found a new bug in the fix. A relay with no event gave the least time cursor, so a client that went back 5 s had a seq, and got `FutureCursor`. An empty log's time is now three years later.

@@ -5,14 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	admission "driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/places"
@@ -23,6 +22,7 @@ import (
 type conn struct {
 	gather.Conn
 	listener *listener
+	client   netip.Prefix
 	left     atomic.Bool // it is no longer a request
 	slot     atomic.Pointer[files.Slots]
 	turn     atomic.Pointer[work.Slot] // at the cores, from its hello to the answer
@@ -141,7 +141,7 @@ func (c *conn) charge(bytes int) error {
 	c.giveUp = giveUp
 	l.mu.Unlock()
 	began := time.Now()
-	room, err := l.large.TakeFor(ctx, admission.AddressGroup(c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()), func() { c.TCPConn.Close() })
+	room, err := l.large.TakeFor(ctx, c.client, func() { c.TCPConn.Close() })
 	l.mu.Lock()
 	if c.room = room; c.left.Load() {
 		c.endRequest()

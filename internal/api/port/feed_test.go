@@ -46,3 +46,20 @@ func TestOneAddressWithSlowLongRequestsKeepsNoOtherOut(t *testing.T) {
 		requireLine(t, send(t, addr, "Long: "+part+"\r\n\r\n"), "200")
 	}
 }
+
+func TestAPortForRequestsLeavesHalfItsPlacesToOtherAddresses(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, listener := NewForRequests(inner, http.NotFoundHandler(), 4, slog.New(slog.DiscardHandler))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	slowProbe, dialer := send(t, inner.Addr().String(), ""), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	for range 200 {
+		silent, err := dialer.Dial("tcp", inner.Addr().String())
+		require.NoError(t, err)
+		defer silent.Close()
+	}
+	requireLine(t, send(t, inner.Addr().String(), "\r\n"), "404")
+	fmt.Fprint(slowProbe, "\r\n")
+	requireLine(t, slowProbe, "404")
+}

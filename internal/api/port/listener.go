@@ -4,9 +4,11 @@ import (
 	"container/list"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
+	admission "driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/places"
@@ -15,6 +17,7 @@ import (
 type listener struct {
 	net.Listener
 	places int
+	share  int // the most of those for one client, or 0 where a proxy may stand for many
 	lender *files.Slots
 	large  *places.Places
 
@@ -30,6 +33,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: gather.Conn{TCPConn: accepted.(*net.TCPConn)}, listener: l}
+	c.client = admission.AddressGroup(c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
 	for !l.enter(c) {
 		time.Sleep(time.Millisecond)
 	}
@@ -39,6 +43,7 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) enter(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.keepToShare(c.client)
 	for l.requests.Len() >= l.places+len(l.loans) && !l.borrow() {
 		oldest := l.requests.Front().Value.(*conn)
 		if oldest.queued || time.Since(oldest.since) < grace {
@@ -48,6 +53,17 @@ func (l *listener) enter(c *conn) bool {
 	}
 	c.place, c.since = l.requests.PushBack(c), time.Now()
 	return true
+}
+
+// keepToShare makes room for a client's new connection among its own.
+func (l *listener) keepToShare(client netip.Prefix) {
+	for at, left := l.requests.Back(), l.share; at != nil && left > 0; at = at.Prev() {
+		if c := at.Value.(*conn); c.client == client {
+			if left--; left == 0 {
+				l.evict(c)
+			}
+		}
+	}
 }
 
 // borrow takes at most half the slots, since a handshake has twice the memory of a stream.

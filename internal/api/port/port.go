@@ -68,9 +68,10 @@ func New(inner net.Listener, config Config) (*http.Server, net.Listener) {
 // NewForRequests is New for a plain port that has no consumers.
 func NewForRequests(inner net.Listener, handler http.Handler, requests int, log *slog.Logger) (*http.Server, net.Listener) {
 	_, none := files.Budget{}.NewSlots()
-	server, listener := New(inner, Config{Requests: requests, Consumers: none, Log: log})
+	server, plain := New(inner, Config{Requests: requests, Consumers: none, Log: log})
 	server.Handler = handler // an offer to upgrade is ignored
-	return server, listener
+	plain.(*listener).share = requests / 2
+	return server, plain
 }
 
 type connKey struct{}

@@ -3,12 +3,15 @@ package control
 // LeastTimeCursor divides the records feed's cursors into seqs and times.
 const LeastTimeCursor = 1e15
 
+// EmptyLogTime stands for the NextMicros of a log with no event. It is before any, and is still a time for a client that goes back from it.
+const EmptyLogTime = 1.1e15
+
 // Undoing reports whether the relay has gone back past a time, so that a consumer with that cursor may have
 // events which this log lacks. Onward is the time from which it misses none of this log's.
 func (b *Bounds) Undoing(micros int64) (onward int64, undone bool) {
 	for _, j := range b.Jumps {
 		back := j.Back || j.After == b.Restored && j.After > 0 // which is all that a restore recorded before Version7
-		onward = max(j.FromMicros, LeastTimeCursor+1)          // that resumes the start of an empty log
+		onward = max(j.FromMicros, EmptyLogTime)
 		if back && micros > onward && micros < j.UntilMicros {
 			return onward, true
 		}

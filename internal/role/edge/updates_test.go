@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // begin sends half a message, and returns once the edge has read that.
@@ -99,4 +100,20 @@ func TestAStreamWithFewMessagesIsPinged(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 	}
 	t.Fatal("no ping came")
+}
+
+func TestAStreamGoesOnAfterABurstThoughItsConsumerKeepsSending(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, func(s *setup) { s.Patience.Stall = 15 * time.Second })
+	l := w.followFirst(t)
+	for range 8 {
+		l.sendRead(w.wantBoth(10_000))
+	}
+	go func() {
+		for wait.Sleep(t.Context(), 100*time.Millisecond) {
+			_ = ws.WriteFrame(l.conn, ws.MaskFrame(ws.NewPongFrame(nil)))
+		}
+	}()
+	w.postBoth(t)
+	l.expect(w.records(t, 1), nil)
 }

@@ -40,6 +40,7 @@ func TestTheFirstCursorOfAQuietStartMissesNothing(t *testing.T) {
 		require.Equal(t, "progress", first.Kind)
 		a.send(a.Post())
 		w.relay.AwaitCursor(t, a.host.URL, a.seq())
+		require.NotEqual(t, "error", w.messages(fmt.Sprint("/subscribe?cursor=", first.Micros-5e6))().Kind, "stock clients go back a little")
 		next := w.messages(fmt.Sprint("/subscribe?cursor=", first.Micros+1))
 		got := next()
 		for got.Kind == "identity" || got.Kind == "account" {

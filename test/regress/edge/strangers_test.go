@@ -40,7 +40,7 @@ func TestIdleConnectionsKeepNoProbeOut(t *testing.T) {
 func TestAPathThatDecodesToAnotherReachesNoGuard(t *testing.T) {
 	w := newWorld(t)
 	require.Equal(t, http.StatusUnauthorized, ask(t, w.relay.Listen, "/admin/cluster"))
-	for _, path := range []string{"/admin/..%2fx", "/admin/%2e%2e/x", "/admin/a%2F..%2F.%2E", "/admin/cluster%2f..%2f..%2fx"} {
+	for _, path := range []string{"/admin/..%2fx", "/admin/..#x", "/admin/%2e%2e/x", "/admin/a%2F..%2F.%2E", "/admin/cluster%2f..%2f..%2fx"} {
 		require.Equal(t, http.StatusBadRequest, ask(t, w.relay.Listen, path), path)
 	}
 }

@@ -66,9 +66,10 @@ func NewInbox(bytes int64) *places.Places { return places.New(int(bytes/placeByt
 type listener struct {
 	*Socket
 	Input
-	limiter *rate.Limiter
-	behind  bool
-	delayed bool // the peer has had to wait since it fell behind
+	limiter  *rate.Limiter
+	behind   bool
+	delayed  bool      // the peer has had to wait during this message
+	refilled time.Time // by when it has sent what it queued meanwhile
 
 	// These describe the message that is under way.
 	fragmented, wanted, deflated bool

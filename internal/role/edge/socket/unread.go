@@ -36,16 +36,16 @@ func (l *listener) catchUp() {
 	if !l.behind || l.fragmented {
 		return
 	}
-	until := time.Now()
-	if l.delayed {
-		until = until.Add(refillTime)
+	if now := time.Now(); l.delayed {
+		l.delayed, l.refilled = false, now.Add(refillTime)
+	} else if l.refilled.Before(now) {
+		l.refilled = now
 	}
 	// Setting a deadline fails only once closed, and then so does the read.
-	_ = l.conn.SetReadDeadline(until)
+	_ = l.conn.SetReadDeadline(l.refilled)
 	_, err := l.input.Peek(1)
 	_ = l.conn.SetReadDeadline(time.Time{})
 	if errors.Is(err, os.ErrDeadlineExceeded) && l.inKernel() == 0 {
-		l.delayed = false
 		l.setBehind(false)
 	}
 }

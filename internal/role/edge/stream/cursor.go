@@ -81,13 +81,14 @@ func (c *Consumer) undoing(bounds control.Bounds) (onward int64, undone bool) {
 // timeBefore is a time at which, or at which plus one, a consumer can resume in place of a cursor, and skip nothing unnoticed.
 func timeBefore(cursor admit.Cursor, bounds control.Bounds) int64 {
 	var micros int64
+	last := max(bounds.NextMicros, control.EmptyLogTime) - model.OpSpacing
 	switch cursor.Kind {
 	case admit.FromTime:
-		micros = min(cursor.Value-1, bounds.NextMicros-model.OpSpacing)
+		micros = min(cursor.Value-1, last)
 	case admit.FromOldest:
 		micros = bounds.TrimmedMicros - 1
 	case admit.FromHead:
-		micros = bounds.NextMicros - model.OpSpacing
+		micros = last
 	}
 	return max(micros, control.LeastTimeCursor)
 }
