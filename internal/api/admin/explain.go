@@ -79,6 +79,9 @@ func (a *api) explainAccount(c *web.Call, did string) any {
 	if e.Host != nil && account.Mark != 0 {
 		e.Repair = a.survey.Repair(c.Context(), e.Host.Host, account.DID)
 	}
+	if debts := web.Ask(c, control.Debts, control.DebtsRequest{DIDs: []string{did}}); c.OK() {
+		e.Debt = debts.Debtors[0].Debt
+	}
 	if account.TakenDown {
 		e.Redacted = lastRedacted(c, account.DID)
 	}

@@ -28,6 +28,8 @@ type Evidence struct {
 	Strays control.Doubts
 	// Redacted is when the account was last redacted, if ever. It is only looked up for one that is taken down.
 	Redacted time.Time
+	// Debt is the account's.
+	Debt model.Debt
 	// HostRev is the account's newest rev as its host gives it, or 0.
 	HostRev        tid.TID
 	Policy         control.Policy

@@ -234,13 +234,13 @@ func (a archive) listReposByCollection(c *web.Call) any {
 	return answer
 }
 
-func describeBackfill(c *web.Call) any {
+func (a archive) describe(c *web.Call) any {
 	page := c.AccountQuery()
 	state, owed := web.Ask(c, control.ListKept, control.KeptQuery{}), web.Ask(c, control.ListOwed, page)
 	kept, importing := state.Patterns()
 	answer := wire.Backfill{
 		Kept: append([]string{}, kept...), Importing: append([]string{}, importing...), Imported: state.Import.Accounts, Accounts: owed.Accounts,
-		Rows: state.Rows, Bytes: state.Size, Unfit: state.Unfit, UnlistedHosts: state.Lacking.Hosts, Owed: state.Lacking.Accounts, OwedDIDs: append([]string{}, owed.DIDs...),
+		Rows: state.Rows, Bytes: state.Size, Unfit: a.Unfit(c.Context(), state, kept), UnlistedHosts: state.Lacking.Hosts, Owed: state.Lacking.Accounts, OwedDIDs: append([]string{}, owed.DIDs...),
 	}
 	hosts := *web.Ask(c, control.ListUnlisted, model.HostID(c.Number("hostCursor", 0, 0, math.MaxInt32)))
 	if len(hosts) >= page.Limit {

@@ -27,7 +27,7 @@ func Mount(mux *http.ServeMux, backend web.Backend, kept *backfill.Server) {
 	}
 	mux.Handle(prefix+"requestCrawl", AnyOrigin(http.MethodPost, backend.Handle(newDesk().requestCrawl)))
 	mux.Handle("/xrpc/"+jetstream.Namespace+"getZstdDictionary", AnyOrigin(http.MethodGet, http.HandlerFunc(getZstdDictionary)))
-	mux.Handle("/xrpc/_backfill", AnyOrigin(http.MethodGet, lists.guard(backend, describeBackfill)))
+	mux.Handle("/xrpc/_backfill", AnyOrigin(http.MethodGet, lists.guard(backend, archive{Server: kept}.describe)))
 	mountBackfill(mux, backend, kept)
 	mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")

@@ -88,7 +88,8 @@ func (ev *Event) FoldOps() (possible bool) {
 			net = append(net, op)
 			continue
 		}
-		if exists := net[i].CID != nil; exists == (op.Action == Create) {
+		repeated := op.Action == Create && net[i].Action == Create && bytes.Equal(op.CID, net[i].CID)
+		if exists := net[i].CID != nil; exists == (op.Action == Create) && !repeated {
 			return false
 		}
 		switch net[i].CID = op.CID; {

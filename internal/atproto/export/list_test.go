@@ -96,3 +96,14 @@ func TestADamagedRecordIsNotListed(t *testing.T) {
 	_, err = list.Next()
 	assert.ErrorContains(t, err, "damaged")
 }
+
+func TestAListThatWaitsHoldsNoLargeRecord(t *testing.T) {
+	account := atptest.NewAccount("large")
+	account.Commit(atptest.Write{Path: "a.b.c/large", Record: atptest.Record(strings.Repeat("x", 1<<20))})
+	list, err := keeping(t, true, account, account.Export(0)).List()
+	require.NoError(t, err)
+	defer list.Close()
+	_, err = list.Next()
+	require.NoError(t, err)
+	require.Less(t, cap(list.lent), 1<<17)
+}

@@ -40,6 +40,9 @@ func (e *Event) record(i int) ([]byte, error) {
 	return record.Data, nil
 }
 
+// Overflows reports whether rows have been given without their records, since the commit repeats those too often.
+func (e *Event) Overflows() bool { return e.repeated > event.MaxRepeatedBytes }
+
 // body is that of the event's message on the whole feed.
 func (e *Event) body() (RowKind, []byte) {
 	v, count, fields := &e.view, 0, []byte(nil)

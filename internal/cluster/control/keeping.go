@@ -115,6 +115,7 @@ type KeptChange struct {
 	Add    []model.KeptFile `cbor:",omitempty"`
 	Remove []model.KeptFile `cbor:",omitempty"`
 	Unfit  int64            `cbor:",omitempty"`
+	Marked int64            `cbor:",omitempty"` // needs Version7
 
 	Followed *Followed `cbor:",omitempty"`
 	Imported *Imported `cbor:",omitempty"`
@@ -132,6 +133,8 @@ type KeptChange struct {
 	Lost bool `cbor:",omitempty"`
 	// Again imports all again too, but keeps the rows until that ends. It needs Version7.
 	Again bool `cbor:",omitempty"`
+	// Gap is a seq after which the former scopes lack some of the log. It needs Version7.
+	Gap int64 `cbor:",omitempty"`
 }
 
 // Followed says that the files now have the events above After, up to Last.

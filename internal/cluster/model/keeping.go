@@ -97,6 +97,8 @@ type Keeping struct {
 	Scopes []Scope // disjoint; none while no records are kept
 	// Former are whole scopes that are being imported again. Their rows stay until that ends, for the accounts whose hosts fail. It needs Version7.
 	Former []Scope `cbor:",omitempty"`
+	// Gap, unless it is 0, is a seq after which the former scopes lack some of the log.
+	Gap int64 `cbor:",omitempty"`
 	// Undone are the seqs of rows that only histories have had which the relay went back from. It needs Version7.
 	Undone []SeqRange `cbor:",omitempty"`
 	// Epoch rises with each change of the scopes, and each loss. Rows were last lost in Broken, and a scope was dropped in Narrowed.
@@ -115,8 +117,9 @@ type Keeping struct {
 	Import   ImportProgress
 	// Owing is set once an account that arrives owes its records to the log. Until then the import finds it.
 	Owing bool
-	// Unfit counts the records that the archive's format cannot hold.
-	Unfit int64
+	// Unfit counts the records that the archive's format cannot hold, as they were written before Version7. Marked counts the later ones, which have marks in the files.
+	Unfit  int64
+	Marked int64 `cbor:",omitempty"`
 	// Checked is the cursor of listRepos up to which the background check has come.
 	Checked string
 	// Lacked is how things stood at Seq, with the accounts whose rows have been found missing since.

@@ -61,6 +61,8 @@ var kindTopics = map[jetstream.RowKind][]byte{jetstream.IdentityRow: []byte("#id
 // Add copies a row, which must fit.
 func (b *Builder) Add(r *jetstream.Row) {
 	switch {
+	case IsMark(r):
+		b.add([]byte(MarksTopic), r)
 	case len(r.Collection) == 0:
 		b.add(kindTopics[r.Kind], r)
 	case len(b.topics) >= maxTopics<<b.Tier && b.topics[string(r.Collection)] == nil:

@@ -28,6 +28,8 @@ const (
 	DeathsTopic = "!"
 	// RostersTopic has, in a digest, the shard keys of each file below. They say whose rows a lost one had.
 	RostersTopic = "@"
+	// MarksTopic has a row without payload for each record that the format cannot hold.
+	MarksTopic = "?"
 	// mixedTopic has the collections that a file has no more topics for.
 	mixedTopic = "*"
 )

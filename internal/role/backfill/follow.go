@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -28,7 +29,7 @@ func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool
 		return false, err
 	}
 	draft := &model.Segment{After: step.After, Last: step.Last, Redactions: bounds.Redactions.Made}
-	rows, last, before := logRows{sieve: records.Sieve{Keeping: &state.Keeping}}, step.After, state.Through
+	rows, last, before := k.newLogRows(state), step.After, state.Through
 	err = k.Source.Walk(ctx, draft, model.SeqRange{}, func(ev segment.Event) error {
 		if more = rows.Full(k.FileBytes); more {
 			step.Last, step.Through, step.Lacked = last, ev.Wall-1, step.Lacked.Or(state.Lacked)
@@ -40,7 +41,8 @@ func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool
 		last = ev.Seq
 		return rows.add(ev)
 	})
-	change := &control.KeptChange{Epoch: state.Epoch, Followed: step, Unfit: rows.unfit}
+	change := &control.KeptChange{Epoch: state.Epoch, Followed: step, Owed: slices.Compact(rows.owed)}
+	rows.unfit.note(change)
 	switch {
 	case len(draft.Lost) > 0:
 		return false, k.loseEvents(ctx, state, draft.Lost[0])
@@ -61,17 +63,26 @@ func (k *Keeper) loseEvents(ctx context.Context, state *control.KeptList, lost m
 		return err
 	}
 	k.Log.Error("events were lost before their records were kept, so all records are imported again", "seqs", lost)
-	return k.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Followed: &control.Followed{SeqRange: model.SeqRange{After: state.Seq}}, Lost: true})
+	change := &control.KeptChange{Epoch: state.Epoch, Followed: &control.Followed{SeqRange: model.SeqRange{After: state.Seq}}, Lost: true}
+	if k.Control.View().Reached(model.Version7) {
+		change.Lost, change.Again, change.Gap = false, true, state.Through
+	}
+	return k.commit(ctx, change)
 }
 
 // logRows gathers what the second version of the records feed shows of events.
 type logRows struct {
 	records.Builder
 	sieve records.Sieve
-	unfit int64
+	unfit unfit
+	owed  []string
 	event jetstream.Event
 	frame []byte
 	proof proof
+}
+
+func (k *Keeper) newLogRows(state *control.KeptList) *logRows {
+	return &logRows{sieve: records.Sieve{Keeping: &state.Keeping}, unfit: unfit{marks: k.Control.View().Reached(model.Version7)}}
 }
 
 func (l *logRows) add(ev segment.Event) error {
@@ -85,23 +96,22 @@ func (l *logRows) add(ev segment.Event) error {
 		if !l.sieve.Keeps(&model.KeptFile{}, &r) {
 			continue
 		}
-		if r.Kind == jetstream.DeleteRow && !l.proof.shows(l.event.Blocks(), r.Collection) {
-			l.leave(r)
-		} else if r.Fits() && (r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || r.Kind == jetstream.SyncRow || l.event.Deactivates()) {
+		leaves, fits := r.Kind == jetstream.DeleteRow && !l.proof.shows(l.event.Blocks(), r.Collection), r.Fits()
+		if !fits {
+			records.Shorten(&r)
+		}
+		if leaves {
+			l.AddLeaving(&r)
+		} else if r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || r.Kind == jetstream.SyncRow || l.event.Deactivates() {
 			l.AddDeath(&r)
 		}
-		l.unfit += addIfFit(&l.Builder, &r)
+		if fits && r.HasRecord() && len(r.Payload) == 0 && l.event.Overflows() && !event.IsPiece(ev.Before) {
+			l.owed = append(l.owed, string(r.DID))
+		} else if fits || r.HasRecord() {
+			l.unfit.add(&l.Builder, r)
+		}
 	}
 	return nil
-}
-
-func (l *logRows) leave(r jetstream.Row) {
-	if !r.Fits() {
-		r.Rkey = nil
-	}
-	if r.Fits() {
-		l.AddLeaving(&r)
-	}
 }
 
 // load leaves out a #sync of the whole feed: only an entry's opening means that records follow.
@@ -136,15 +146,4 @@ func (l *logRows) notePiece(p *event.Piece, first int64) {
 			l.AddPiece(p.DID, path.Dir(row.Path), first+int64(i)*model.OpSpacing, end && p.Part == event.LastRows)
 		}
 	}
-}
-
-// addIfFit returns 1 for a record that it must leave out.
-func addIfFit(b *records.Builder, r *jetstream.Row) (unfit int64) {
-	switch {
-	case r.HasRecord() && (len(r.Payload) == 0 || !r.Fits()):
-		return 1
-	case r.Fits():
-		b.Add(r)
-	}
-	return 0
 }

@@ -46,6 +46,7 @@ type importer struct {
 	step    control.Imported
 	change  control.KeptChange
 	rows    *records.Builder
+	unfit   unfit
 	carried []jetstream.Row
 	pace    *rate.Limiter
 	filed   bool // the step has a file
@@ -65,6 +66,7 @@ func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more b
 	im.scope, im.change.Epoch = *state.Scope(im.patterns[0]), state.Epoch
 	im.step = control.Imported{ImportProgress: state.Import, Last: state.Imported}
 	im.saves, im.commits, im.files.Epoch = make(stage, 2), make(stage, 2*copiedFiles), state.Epoch
+	im.unfit.marks = k.Control.View().Reached(model.Version7)
 	im.pace = rate.NewLimiter(model.ImportRate, jetstream.MaxBlockRows)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(im.commits.run)
@@ -176,7 +178,7 @@ func (im *importer) take(ctx context.Context, a *arrival) {
 }
 
 func (im *importer) addRow(ctx context.Context, r *jetstream.Row) {
-	if im.change.Unfit += addIfFit(im.rows, r); im.rows.Full(im.FileBytes) {
+	if im.unfit.add(im.rows, *r); im.rows.Full(im.FileBytes) {
 		im.endFile(ctx)
 	}
 }
@@ -219,6 +221,7 @@ func (im *importer) endStep(ctx context.Context, last bool) {
 	im.endFile(ctx)
 	im.step.Step, im.step.Done = im.step.Step+1, last
 	step := im.change
+	im.unfit.note(&step)
 	step.Imported, im.step.Ahead = new(im.step), nil
 	for _, did := range slices.Sorted(maps.Keys(im.touched)) {
 		if im.pending[did] {

@@ -117,6 +117,8 @@ func (t *tidier) mend(ctx context.Context, state *control.KeptList, all *tiers, 
 			holes = append(holes, l)
 		case errors.Is(err, errUntraced) && state.Needs(&l.KeptFile) && t.Control.View().Reached(model.Version7):
 			return true, t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, len(lost))
+		case errors.Is(err, errUntraced) && !l.awaited && len(state.Former) > 0:
+			change.Remove, change.Gap = append(change.Remove, l.KeptFile), cmp.Or(change.Gap, l.After)
 		case !errors.Is(err, errUntraced) || !l.awaited:
 			return false, err
 		}
@@ -199,7 +201,7 @@ func (t *tidier) remake(ctx context.Context, state *control.KeptList, f model.Ke
 	if !f.InWindow(&state.Keeping, state.Bounds.Trimmed) {
 		return errUntraced
 	}
-	rows, change := logRows{sieve: records.Sieve{Keeping: &state.Keeping}}, &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
+	rows, change := t.newLogRows(state), &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
 	f.Clean = min(f.Clean, f.After)
 	if f.Redactions, err = t.replay(ctx, state, f.Events, rows.add); err != nil {
 		return err

@@ -120,7 +120,7 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 		note([]byte(dids[i]), at.Seq)
 		l.id = next.Listing // since the client may never get this page
 	}
-	return &MemberPage{dids, next, lackingAt(name.Tip, state)}, err
+	return &MemberPage{dids, next, s.lacking(ctx, name, state)}, err
 }
 
 // scanToNow goes on past the tip, since a scan leaves out what was deleted while it ran, and so must see what took its place.

@@ -39,17 +39,17 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	// A page ends only at a seq that will be taken as the next one's cursor.
 	plan, err := s.cut(ctx, name, seqs, func(seq int64) bool { return admit(&state.Keeping, &selection, state.Epoch, seq) == nil })
 	if err == nil {
-		plan.Lacking = lackingAt(name.Tip, state)
+		plan.Lacking = s.lacking(ctx, &name, state)
 	}
 	return plan, err
 }
 
-func lackingAt(tip int64, state *control.KeptList) jetstream.Lacking {
-	lack := state.Lacking.Or(state.Lacked)
+func (s *Server) lacking(ctx context.Context, name *records.Name, state *control.KeptList) jetstream.Lacking {
+	tip, lack := name.Tip, state.Lacking.Or(state.Lacked)
 	if tip <= state.LostThrough && tip < state.Through { // what mends the loss lies beyond the tip
 		lack = lack.Or(model.Lack{Accounts: state.LostAccounts})
 	}
-	return jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: state.Unfit}
+	return jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: s.Unfit(ctx, state, name.Selection.Collections)}
 }
 
 // checkRoom finds out early that blocks would be refused, since one client skips those. It gives up before any client does.

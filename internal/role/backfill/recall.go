@@ -65,10 +65,10 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 	var paused, size int64
 	var unwritten error
 	tree := sample{records: map[string]cid.CID{}}
-	err = s.scan(ctx, name, model.SeqRange{Last: name.Tip}, func(row *jetstream.Row) bool {
+	err = s.scanRows(ctx, name, model.SeqRange{Last: name.Tip}, func(row *jetstream.Row) bool {
 		if string(row.DID) == did && row.Kind == jetstream.AccountRow {
 			paused = row.Seq
-		} else if string(row.DID) == did {
+		} else if string(row.DID) == did && row.HasRecord() {
 			tree.add(row)
 			r.places[pathOf(row)], size = spooled{row.Seq, size, len(row.Payload)}, size+int64(len(row.Payload))
 			_, unwritten = r.file.Write(row.Payload)

@@ -9,8 +9,13 @@ import (
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-// scan visits the records and statuses within some seqs, in order, until visit returns false. It calls rest, if that is set, while it holds nothing.
+// scan visits the records within some seqs, in order, until visit returns false. It calls rest, if that is set, while it holds nothing.
 func (s *Server) scan(ctx context.Context, name *records.Name, seqs model.SeqRange, visit func(*jetstream.Row) bool, rest func()) error {
+	return s.scanRows(ctx, name, seqs, func(r *jetstream.Row) bool { return !r.HasRecord() || visit(r) }, rest)
+}
+
+// scanRows is scan for rows of every kind.
+func (s *Server) scanRows(ctx context.Context, name *records.Name, seqs model.SeqRange, visit func(*jetstream.Row) bool, rest func()) error {
 	for more := true; more && seqs.After < seqs.Last; {
 		plan, err := s.cut(ctx, *name, seqs, func(int64) bool { return true })
 		if err != nil {
@@ -21,7 +26,7 @@ func (s *Server) scan(ctx context.Context, name *records.Name, seqs model.SeqRan
 				if err := s.withBlock(ctx, &part, i, func(rows []jetstream.Row, _ []byte) {
 					defer work.Enter(work.Replay).Leave()
 					for i := 0; i < len(rows) && more; i++ {
-						more = !rows[i].HasRecord() && rows[i].Kind != jetstream.AccountRow || visit(&rows[i])
+						more = visit(&rows[i])
 					}
 				}); err != nil {
 					return err

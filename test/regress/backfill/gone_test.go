@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // abandoned returns an account that has changed since the import, and whose host no longer gives its export.
@@ -42,18 +43,18 @@ func TestWideningACollectionKeepsWhatHostsNoLongerGive(t *testing.T) {
 	w.requireFirstAnswer()
 	time.Sleep(time.Minute)
 	w.requireSoon()
-	require.EqualValues(t, 10, w.status().Rows)
+	require.EqualValues(t, len(w.truth()), w.status().Rows, "the former rows have left")
 }
 
-// takeImported removes those files from the stopped node, and returns them by path.
-func (w *world) takeImported(digests bool) map[string][]byte {
+// take removes some kept files from the stopped node, and returns them by path.
+func (w *world) take(wanted func(*records.Directory) bool) map[string][]byte {
 	files := map[string][]byte{}
 	paths, err := filepath.Glob(filepath.Join(w.nodes[0].Data, "extents", "*"))
 	require.NoError(w.t, err)
 	for _, path := range paths {
 		data, _ := os.ReadFile(path)
 		d, err := records.ParseDirectory(data[min(len(data), model.RecordHeader):], model.PagedSize(uint32(len(data))))
-		if err == nil && d.Pages[0].Last < model.FirstLogRow && (digests || d.Pages[0].Topic != records.RostersTopic) {
+		if err == nil && wanted(d) {
 			files[path] = data
 			require.NoError(w.t, os.Remove(path))
 		}
@@ -69,7 +70,9 @@ func TestMissingFilesWaitForAsLongAsTheyHaveWhatNoHostGives(t *testing.T) {
 				alice := w.abandoned(w.keepAll)
 				relay := w.nodes[0]
 				relay.Stop(t)
-				files := w.takeImported(digests)
+				files := w.take(func(d *records.Directory) bool {
+					return d.Pages[0].Last < model.FirstLogRow && (digests || d.Pages[0].Topic != records.RostersTopic)
+				})
 				relay.Start(t)
 				time.Sleep(3 * time.Minute)
 				require.ErrorContains(t, w.compare(relay, notes), "503")
@@ -174,4 +177,30 @@ func TestAnIdentityInALostFileReachesAnOldCursor(t *testing.T) {
 	time.Sleep(2 * time.Minute)
 	require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{Kinds: []string{"identity"}}))
 	require.True(t, slices.ContainsFunc(indexer.rows, func(r frame.Row) bool { return r.Kind == record.Identity }))
+}
+
+func TestAnUntracedFileOfTheLogCostsOnlyTheAccountsThatMayHaveWrittenInIt(t *testing.T) {
+	w := newWorld(t)
+	w.abandoned(func() { w.start(1, "--keep-records=all", "--retention=20s") })
+	bob := w.accounts[2]
+	w.locked(func() { bob.failing, bob.hidden = true, true })
+	bob.write(remove(notes, 0))
+	time.Sleep(2 * time.Minute)
+	w.nodes[0].Stop(t)
+	require.Len(t, w.take(func(d *records.Directory) bool { return d.Pages[0].Last > model.FirstLogRow && d.Pages[0].Rows == 1 }), 1)
+	w.nodes[0].Start(t)
+	time.Sleep(2 * time.Minute)
+	_, _ = w.nodes[0].Try(t, "cluster", "skip-lost", "--yes")
+	w.requireFirstAnswer()
+}
+
+func TestStoresThatStayShortOfRoomKeepWhatHostsNoLongerGive(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
+	w.abandoned(func() { w.start(1, "--keep-records=all", "--max-disk=64MB", "--retention=10s") })
+	for range 200 {
+		w.accounts[2].write(noisy(chance, notes, 0, 300_000))
+		time.Sleep(2 * time.Second)
+	}
+	time.Sleep(2 * time.Minute)
+	testkit.OpenBug(t, "V31", w.compare(w.nodes[0]))
 }

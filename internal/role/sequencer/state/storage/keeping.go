@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -129,6 +130,10 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carrie
 			m.removeKept(f)
 		}
 		k.Broken, k.Seq, k.Through, k.Owing, k.Unfit = k.Epoch, m.Totals.Head, now, false, 0
+		k.Marked = 0
+	}
+	if len(k.Former) == 0 {
+		k.Gap = 0
 	}
 }
 
@@ -193,7 +198,7 @@ func (m *Machine) importAgain(carries bool) {
 func (m *Machine) endFormer() {
 	k := &m.kept
 	m.nextEpoch()
-	k.Former, k.Narrowed = nil, k.Epoch
+	k.Former, k.Gap, k.Narrowed = nil, 0, k.Epoch
 	for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
 		if !k.Needs(&f) {
 			m.removeKept(f)
@@ -208,9 +213,15 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	}
 	m.swapKept(c)
 	k.Lacked.Accounts += int64(len(c.Owed)) // their debts may be paid before the keeper has seen them
-	switch k.Unfit += c.Unfit; {
+	if c.Gap != 0 {
+		k.Gap = min(cmp.Or(k.Gap, c.Gap), c.Gap)
+		m.nextEpoch() // rows that are being carried were chosen without it
+	}
+	switch k.Unfit, k.Marked = k.Unfit+c.Unfit, k.Marked+c.Marked; {
 	case c.Lost, c.Again:
-		m.importAgain(c.Again)
+		if m.importAgain(c.Again); c.Again && c.Followed != nil {
+			k.Seq, k.Through = m.Totals.Head, k.Scopes[0].Since
+		}
 	case c.Purge != 0:
 		k.Purging = c.Purge
 	case c.Checked != nil:

@@ -1,0 +1,54 @@
+package backfill
+
+import (
+	"context"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
+)
+
+// unfit counts the records that the format cannot hold. Before Version7 they get no marks.
+type unfit struct {
+	marks bool
+	count int64
+}
+
+// add takes a row that fits, or has a record.
+func (u *unfit) add(b *records.Builder, r jetstream.Row) {
+	if !r.Fits() {
+		records.Shorten(&r)
+	}
+	if r.HasRecord() && len(r.Payload) == 0 {
+		records.Mark(&r)
+		if u.count++; !u.marks {
+			return
+		}
+	}
+	b.Add(&r)
+}
+
+// note moves the count to a change.
+func (u *unfit) note(change *control.KeptChange) {
+	if u.marks {
+		change.Marked = u.count
+	} else {
+		change.Unfit = u.count
+	}
+	u.count = 0
+}
+
+// Unfit counts the records of some collections that the format cannot hold. If that takes long, it gives how many were ever written in any.
+func (s *Server) Unfit(ctx context.Context, state *control.KeptList, collections model.Patterns) (count int64) {
+	if state.Marked == 0 {
+		return state.Unfit
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience/10)
+	defer cancel()
+	name := &records.Name{Selection: records.Selection{Collections: collections, Marks: true}, Epoch: state.Epoch, Tip: state.Through}
+	if s.scan(ctx, name, model.SeqRange{Last: name.Tip}, func(*jetstream.Row) bool { count++; return true }, nil) != nil {
+		count = state.Marked
+	}
+	return state.Unfit + count
+}

@@ -1,0 +1,15 @@
+# Deleted records were served while a sync's records were owed (backfill/03)
+
+**Found by** a model-run check of backfills.
+
+**How it showed.** A host deleted a record behind a `#sync`, and its exports failed. A backfill 20 s later had the record.
+
+**Cause.** The old rows died only when the entry opened.
+
+**Fix.** If an account's tree has changed unseen and no entry has opened by the next tick, the sequencer writes a piece that no feed shows. The keeper makes a death of it. The `Owing` notice was not chosen for that: it comes after 5 s, also for debts that outdate nothing, and not at all if the account is deactivated first.
+
+**Elsewhere.** A first commit that does not fit the copy does the same. `listReposByCollection` keeps the account until the entry ends.
+
+**Test.** `TestRecordsThatASyncMayHaveDeletedAreNeitherServedNorRecalled` failed on 1879d136. The find's case holds.
+
+**Cost.** After a gap at a host that never gives an export, backfills have only the account's later records, and count it as lacking.

@@ -1,0 +1,15 @@
+# One block that a host had lost emptied the account (user/03)
+
+**Found by** a model-run check that used the relay as an app would, on reference PDSes.
+
+**How it showed.** The reference PDS dropped two blocks. After the next reactivation an app lacked 48 of 49 posts, and `explain` said that the account was in step.
+
+**Cause.** An export that lacked any record gave nothing.
+
+**Fix.** After two tries, an export with a whole signed tree is sent without the records that it lacks, once for each cause. The debt stays, so a cut export never passes for whole: `lacking` counts the account, and the export is fetched again, at last hourly. `explain` names a debt.
+
+**Elsewhere.** An import leaves such an account to the log, which then does the same.
+
+**Test.** `TestAnExportThatLacksOneRecordGivesTheRest` failed on 1879d136. The find's case holds.
+
+**Cost.** An export each hour for such an account.

@@ -1,0 +1,15 @@
+# An account that was restored from an export stayed empty (user/04)
+
+**Found by** a model-run check that used the relay as an app would, on reference PDSes.
+
+**How it showed.** A user imported an earlier export and activated. Apps and backfills had 0 of 5 posts.
+
+**Cause.** A piece had to be true of the feed's head, which the host no longer had.
+
+**Fix.** Once a check has found the rewind, an export of the head that the host names pays the debt. The sequencer stores that head, and the records are owed again if the next head does not fit it, or the host comes back to the feed's.
+
+**Elsewhere.** A listed rev that a host has made up takes the same way (field/06).
+
+**Test.** `TestAnAccountThatReturnsAtAnOlderRevHasItsHostsRecords` failed on 1879d136. The find's case holds.
+
+**Cost.** On the second version, such a `sync` and its creates have a lower `rev` than the account's last commit.
