@@ -287,6 +287,10 @@ func (r *reader) next(ctx context.Context) error {
 		waited := r.pipeline.gauges.awakeFor(r.arriving.Sub(r.listened), r.arriving)
 		err = r.accept(it, ev, err)
 		r.status.event(ev, r.tracker.Position(), r.tracker.Plan(), waited, it.Read)
+		if plan := r.tracker.TakeUnrepeated(); plan != nil {
+			epoch := r.tracker.Position().Epoch
+			r.pipeline.readers.Go(func() { r.lookBack(ctx, *plan, epoch) })
+		}
 	}
 	it.Position = r.tracker.Position()
 	sent := model.Traffic{Events: 1, Bytes: int64(len(frame))}

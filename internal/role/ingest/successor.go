@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/internal/system/backoff"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // This file asks a silent host over a second connection. The first may be working, so it stays until the second is open.
@@ -79,6 +80,7 @@ type errand struct {
 	at     model.StreamPosition
 	urgent bool // repair waits for it
 	glance bool
+	from   int64 // the cursor of a glance
 }
 
 func (s *status) isIdle() bool { return s.conn != nil && s.cut == nil && s.activity == listening }
@@ -103,6 +105,9 @@ func (s *status) nextErrand(places *semaphore.Weighted, now time.Time) (_ errand
 	}
 	e := errand{plan: s.plan, beside: s.conn, at: s.read, urgent: s.wants && s.wanted == s.read}
 	e.glance = !e.urgent && s.plan.Doubt == stream.Unanswered
+	if s.glances%2 == 1 {
+		e.from = s.plan.NearCursor()
+	}
 	doubted := now.Sub(s.silent) >= stream.DoubtAfter+s.liveness.Spread && (s.plan.Doubt == stream.Provisional || e.glance && now.Sub(s.glanced) >= glanceGaps.After(s.glances))
 	s.asking = e.urgent || doubted && places.TryAcquire(1)
 	return e, s.asking
@@ -124,7 +129,7 @@ func (h *host) tendSilence(ctx context.Context, now time.Time) {
 		}
 		h.pipeline.metrics.dials.Inc()
 		if e.glance {
-			renumbered, err := h.glance(ctx, e.plan)
+			renumbered, err := h.glance(ctx, e.plan, e.from)
 			h.status.endGlance(e, renumbered, err)
 		} else {
 			conn, err := h.pipeline.config.Outbound.Subscribe(ctx, h.name, e.plan.Cursor)
@@ -133,7 +138,7 @@ func (h *host) tendSilence(ctx context.Context, now time.Time) {
 	})
 }
 
-func (h *host) glance(ctx context.Context, plan stream.Plan) (renumbered bool, err error) {
+func (h *host) glance(ctx context.Context, plan stream.Plan, from int64) (renumbered bool, err error) {
 	var held int
 	defer func() { h.holder.Add(-int64(held)) }()
 	grow := func(begun []byte, size int) ([]byte, error) {
@@ -145,11 +150,36 @@ func (h *host) glance(ctx context.Context, plan stream.Plan) (renumbered bool, e
 		}
 		return outbound.Allocate(begun, size)
 	}
-	err = h.pipeline.config.Outbound.Glance(ctx, h.name, 0, outbound.Look{First: glanceTime, Then: glanceTime, Grow: grow}, func(ev *event.Event) bool {
+	err = h.pipeline.config.Outbound.Glance(ctx, h.name, from, outbound.Look{First: glanceTime, Then: glanceTime, Grow: grow}, func(ev *event.Event) bool {
 		renumbered = plan.ShowsRenumbering(ev, time.Now())
-		return !renumbered
+		return !renumbered && !plan.IsBeyond(ev)
 	})
 	return renumbered, err
+}
+
+// lookBack begins the stream again if a glance shows that the reader has gone on in a new one. It gives up on a host that takes no second connection.
+func (h *host) lookBack(ctx context.Context, plan stream.Plan, epoch uint32) {
+	ctx, cancel := context.WithTimeout(ctx, loneAfter)
+	defer cancel()
+	for pause := time.Second; h.pipeline.seconds.Acquire(ctx, 1) == nil; pause *= 2 {
+		h.pipeline.metrics.dials.Inc()
+		renumbered, err := h.glance(ctx, plan, plan.NearCursor())
+		h.pipeline.seconds.Release(1)
+		if err == nil && (!renumbered || h.status.endEpoch(epoch)) || !wait.Sleep(ctx, max(pause, outbound.RetryAfter(err))) {
+			return
+		}
+	}
+}
+
+// endEpoch fails while there is no connection by whose end the reader could be told.
+func (s *status) endEpoch(epoch uint32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.read.Epoch == epoch && s.conn != nil {
+		s.cut = errRenumbered
+		s.conn.Close()
+	}
+	return s.read.Epoch != epoch || s.conn != nil
 }
 
 // stands ends an errand, and reports whether its connection has been idle since.

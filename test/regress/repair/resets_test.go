@@ -66,3 +66,16 @@ func TestASilentResetDuringARestartLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAResetIsSeenThoughTheNewStreamHasNoEventAtTheCursor(t *testing.T) {
+	w := newWorld(t)
+	a, other := w.known("author"), w.known("other")
+	other.post(3)
+	other.require(commits(4))
+	w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, w.host.log[:2] })
+	a.post(2)
+	w.host.stream(func(int64) []byte { return frame.Info("Erased") })
+	a.post(1)
+	w.host.change(func() { w.host.cut = w.host.stalled })
+	a.require(commits(4))
+}

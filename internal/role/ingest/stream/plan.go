@@ -57,3 +57,29 @@ func (p Plan) ShowsRenumbering(ev *event.Event, now time.Time) bool {
 
 // Renumbered has the next connection begin at the host's oldest event.
 func (t *Tracker) Renumbered() { t.restart() }
+
+// lookBack is how many seqs before the cursor a glance can begin, where a host that has gone back to a backup has its new events.
+const lookBack = 1000
+
+// NearCursor is the cursor for such a glance.
+func (p Plan) NearCursor() int64 { return max(p.below-lookBack, 0) }
+
+// IsBeyond reports an event from which on a glance can show nothing.
+func (p Plan) IsBeyond(ev *event.Event) bool { return ev.Seq >= p.below }
+
+// noteUnrepeated comes before an event moves the cursor.
+func (t *Tracker) noteUnrepeated(ev *event.Event) {
+	if t.joined || t.awaitsLandmark() && ev.Seq == t.landmark.Seq {
+		return
+	}
+	if plan := t.Plan(); plan.Doubt == Unanswered {
+		t.unrepeated = &plan
+	}
+}
+
+// TakeUnrepeated returns, once, the plan of a connection that has gone on without the event that we know.
+// That may have been erased from our stream, or never have been in this one.
+func (t *Tracker) TakeUnrepeated() (plan *Plan) {
+	plan, t.unrepeated = t.unrepeated, nil
+	return plan
+}

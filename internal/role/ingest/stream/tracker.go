@@ -48,7 +48,8 @@ type Tracker struct {
 	strikes    int    // unreadable frames since the cursor last moved
 	lastMissed time.Time
 	// askOn: the last connection has just shown that its cursor will not do, and ended with that.
-	askOn bool
+	askOn      bool
+	unrepeated *Plan
 
 	// The rest describes the present connection.
 	dialled  int64
@@ -198,6 +199,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		if !t.outdated.IsZero() && t.Echoes() && ev.Seq > t.position.Cursor+1 {
 			t.position.Epoch++
 		}
+		t.noteUnrepeated(ev)
 		t.moveTo(ev, now)
 		return Take
 	case ev.Seq == t.position.Cursor:

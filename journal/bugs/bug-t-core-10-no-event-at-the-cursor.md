@@ -1,0 +1,17 @@
+# t-core/10: a reset went unseen if the new stream had no event at the old cursor
+
+**Found by** a model-run check of the core.
+
+**How it showed.** A host went back to a backup and wrote past the relay's cursor, and the new event at that seq was erased. Ten valid commits became one `#sync`.
+
+**Cause.** A stream that went on without repeating our last event counted as ours, since hosts erase a deleted account's events.
+
+**Fix.** The reader still goes on, and a second connection glances at the 1,000 seqs before the cursor. A commit there that is newer than all that was read shows a new stream, which is then read from its start. To hang up and ask first was rejected, since a host that replays nothing would lose its live events.
+
+**Elsewhere.** The glance at a silent host began at its oldest event, and would not reach the new ones of a large, restored host. Every second one now begins near the cursor.
+
+**Left.** If the host takes only one connection, or the reader dies within that moment, a `#sync` still stands in.
+
+**Cost.** One more dial for each connection on which a host does not repeat the last event.
+
+**Test.** `TestAResetIsSeenThoughTheNewStreamHasNoEventAtTheCursor` fails without the fix.
