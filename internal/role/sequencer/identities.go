@@ -36,13 +36,14 @@ type identities struct {
 	contested, unsure *secondLooks
 	unsureAsked       *rate.Limiter // anyone can ask about those
 
-	mu        sync.Mutex
-	unapplied map[string]*directory.Change // the feed's last word, until the state has it
-	lookups   map[string]*lookup           // those that are running
-	foreseen  *simplelru.LRU[string, foreseen]
-	histories *simplelru.LRU[string, *audit]
-	unread    []string // of those
-	overruled []string // a lookup has replaced the feed's word on them
+	mu          sync.Mutex
+	unapplied   map[string]*directory.Change // the feed's last word, until the state has it
+	lookups     map[string]*lookup           // those that are running
+	foreseen    *simplelru.LRU[string, foreseen]
+	histories   *simplelru.LRU[string, *audit]
+	silentSites *simplelru.LRU[string, time.Time] // since when each lookup of a did:web has failed
+	unread      []string                          // of those
+	overruled   []string                          // a lookup has replaced the feed's word on them
 
 	covered time.Time // owned by the feed's goroutine
 }
@@ -69,6 +70,7 @@ func newIdentities(o *leadership) *identities {
 	ids.histories, _ = simplelru.NewLRU[string, *audit](mostHistories, nil)
 	ids.contested, ids.unsure = newSecondLooks(removalDelay, removalRest), newSecondLooks(0, usualCaching)
 	ids.unsureAsked = rate.NewLimiter(rate.Every(historyInterval/unsureTogether), 10*unsureTogether)
+	ids.silentSites, _ = simplelru.NewLRU[string, time.Time](mostSilentSites, nil)
 	return ids
 }
 

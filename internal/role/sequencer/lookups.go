@@ -84,6 +84,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 
 	ids.mu.Lock()
 	delete(ids.lookups, did)
+	ids.noteSite(did, err)
 	if l.changed != nil {
 		identity, l.amended, fromFeed, err = l.changed.Identity, l.changed.Amended, true, nil
 	}
@@ -237,6 +238,9 @@ func (o *leadership) confirm(ctx context.Context, f *model.Finding) error {
 	}
 	if f.Kind == model.StatusDiffers && o.isHeldBack(f) {
 		return errors.New("the account's status waits behind commits that are set aside")
+	}
+	if errors.Is(err, control.ErrDirectoryUnavailable) && o.identities.siteIsSilent(f.Basis.DID) && withoutSite(f, &stored[0]) {
+		return nil
 	}
 	return err
 }

@@ -142,9 +142,9 @@ func (o *leadership) findLeads() error {
 	return nil
 }
 
-// unreadElsewhere reports an account that is at another host than the sender, and has neither a head nor a check.
+// unreadElsewhere reports an account that is at another host than the sender, or has a tombstone, and has neither a head nor a check.
 func unreadElsewhere(a *model.Account, sender string) bool {
-	return a.Head.Rev == 0 && a.Mark == 0 && a.Identity.Exists() && a.Identity.Host != sender
+	return a.Head.Rev == 0 && a.Mark == 0 && (a.Identity.Exists() && a.Identity.Host != sender || a.Identity.Deleted() && !a.Resolved.IsZero())
 }
 
 // followLeads returns a task, whose questions are added to calls.
@@ -163,6 +163,9 @@ func (o *leadership) followLead(sender, did string) error {
 	stored, err := o.state.Accounts([]string{did})
 	if err != nil || !unreadElsewhere(&stored[0], sender) {
 		return err
+	}
+	if !stored[0].Identity.Exists() {
+		return errors.New("the account has a tombstone, which may be undone")
 	}
 	if len(o.identities.disputeHistory([]string{did})) > 0 {
 		return errUnaudited

@@ -207,3 +207,18 @@ func TestWithNoChangeFeedAnotherHostsListShowsAMove(t *testing.T) {
 	other.calls.Omit(t, a.Post().Frame(1), a.Export(0))
 	a.require("commit inactive:deactivated identity active sync")
 }
+
+func TestAWebAccountEndsThoughItsSiteIsGone(t *testing.T) {
+	for status, story := range map[string]string{"deleted": "commit inactive:", "takendown": "commit inactive:takendown", "deactivated": "commit active:desynchronized"} {
+		t.Run(status, func(t *testing.T) {
+			w := newWorld(t, "--sweep-interval", "10s")
+			w.known("neighbour")
+			a, s := w.webAccount("ends")
+			a.require("commit")
+			s.names.Store(nil)
+			a.sendStatus(status)
+			time.Sleep(150 * time.Second)
+			a.requireWithin(0, story)
+		})
+	}
+}
