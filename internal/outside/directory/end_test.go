@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestNoLengthOfAPageEndsARoundTrip(t *testing.T) {
@@ -70,6 +72,13 @@ func TestABusyDirectoryEndsRoundTripsAndAnImportWithinItsLimit(t *testing.T) {
 			require.Less(t, waited, longest)
 			require.Less(t, feed.count(&feed.polls), 500)
 			require.Len(t, imported, 1)
+			if perSecond == 10 {
+				var late error
+				if waited >= 2*time.Second {
+					late = fmt.Errorf("the p99 of the wait is %v", waited)
+				}
+				testkit.OpenBug(t, "busy-directory", late)
+			}
 		})
 	}
 }

@@ -29,7 +29,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.Lookup, (*leadership).lookup)
 	serve(s, control.Dispute, (*leadership).dispute)
 
-	serve(s, control.Accounts, current(query(func(dids *[]string) ([]model.Account, error) { return s.state.Accounts(*dids) })))
+	serve(s, control.Accounts, current((*leadership).describeAccounts))
 	serve(s, control.Marked, query(s.state.Marked))
 	serve(s, control.PackedAccounts, (*leadership).sweptAccounts)
 	serve(s, control.HostedDIDs, query(s.state.HostedDIDs))

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,8 @@ func (ids *identities) disputeDoubted(b *model.Batch, heard int64) error {
 const (
 	// unsureTogether doubted accounts of a sweep are looked up at once.
 	unsureTogether = 8
+	// unsurePatience is how long a question about one waits for its lookup.
+	unsurePatience = 2 * time.Second
 )
 
 // noteUnsure has the doubted ones among a sweep's accounts looked up, since they may never send an event.
@@ -60,4 +63,16 @@ func (o *leadership) lookUpUnsure() error {
 	}
 	lookups.Wait()
 	return nil
+}
+
+// describeAccounts looks an account up first if it is asked for alone, as by the sync API, and is doubted.
+func (o *leadership) describeAccounts(ctx context.Context, dids *[]string) (*[]model.Account, error) {
+	accounts, err := o.state.Accounts(*dids)
+	if err == nil && len(accounts) == 1 && o.identities.doubted(&accounts[0]) && o.identities.unsureAsked.Allow() {
+		ctx, cancel := context.WithTimeout(ctx, unsurePatience)
+		defer cancel()
+		_, _ = o.lookup(ctx, &accounts[0].DID) // with no answer, what is stored is the best that we have
+		accounts, err = o.state.Accounts(*dids)
+	}
+	return &accounts, err
 }

@@ -65,3 +65,12 @@ func TestAnOperationThatOnlyCachesLackStands(t *testing.T) {
 	require.True(t, w.redirects(a.DID, w.other))
 	w.requireCommits(a.DID, first)
 }
+
+func TestGetRepoFollowsNoMoveThatTheDirectoryHasLost(t *testing.T) {
+	w := newWorld(t, 1)
+	a, _ := w.movedLongAfterItsCreation()
+	w.loseLastOperation()
+	w.publish(atptest.NewAccount("later"), w.home)
+	time.Sleep(10 * time.Second)
+	require.True(t, w.redirects(a.DID, w.home))
+}

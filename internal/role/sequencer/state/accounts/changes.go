@@ -21,12 +21,15 @@ func periodOf(now time.Duration) uint64 { return 1<<32 + uint64(now/time.Hour) }
 type unflushedChanges struct {
 	sync.RWMutex
 	rows map[string][]byte
+	// forgotten says that the rows which the store still has are to be deleted.
+	forgotten bool
 }
 
 func (u *unflushedChanges) clear() {
 	u.Lock()
 	defer u.Unlock()
 	clear(u.rows)
+	u.forgotten = false
 }
 
 func changeKey(period uint64, did string) []byte {
@@ -56,7 +59,10 @@ func (m *Machine) ExpireChanges(before time.Duration) {
 // forgetChanges lets lookups correct what the directory has lost.
 func (m *Machine) forgetChanges() {
 	m.Write.Blind.DeleteRange(ledger.Changes.Key(), ledger.Changes.ByNumber(periodOf(m.Totals.Now)+1))
-	m.changes.clear()
+	m.changes.Lock()
+	defer m.changes.Unlock()
+	clear(m.changes.rows)
+	m.changes.forgotten = true
 }
 
 // RecentChange returns the change feed's last word on a DID, or nil if it has had none for a period or two.
@@ -71,11 +77,11 @@ func (q Queries) RecentChange(did string) (word *model.Word, err error) {
 	for _, period := range []uint64{periodOf(now), periodOf(now) - 1} {
 		key := changeKey(period, did)
 		q.m.changes.RLock()
-		row := q.m.changes.rows[string(key)]
+		row, forgotten := q.m.changes.rows[string(key)], q.m.changes.forgotten
 		q.m.changes.RUnlock()
 		if row != nil {
 			err = decode(row)
-		} else {
+		} else if !forgotten {
 			err = q.m.DB.Get(key, decode)
 		}
 		if word != nil || err != nil {
