@@ -12,3 +12,6 @@ var (
 	// QuietThrough gives the highest Through that is known for a span's Filter and From, or 0.
 	QuietThrough = rpc.Method[model.QuietSpan, model.Seq]{Name: "sequencer.QuietThrough"}
 )
+
+// NoteVisits is NoteQuiet for consumers that have left. It needs Version7.
+var NoteVisits = rpc.Method[[]model.QuietSpan, None]{Name: "sequencer.NoteVisits"}

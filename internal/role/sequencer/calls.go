@@ -46,6 +46,9 @@ func (s *Service) handleCalls() {
 	control.HandleOrder(s.Net, whileLeading(s, (*leadership).readOrder))
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
 	serveCommand(s, control.NoteQuiet, func(spans *[]model.QuietSpan) *state.Command { return &state.Command{Quiet: *spans} })
+	serveCommand(s, control.NoteVisits, func(spans *[]model.QuietSpan) *state.Command {
+		return &state.Command{Quiet: s.state.Quiet.Fitting(*spans)}
+	})
 	serve(s, control.QuietThrough, current(query(func(asked *model.QuietSpan) (model.Seq, error) {
 		return s.state.Quiet.Through(asked.Filter, asked.From), nil
 	})))

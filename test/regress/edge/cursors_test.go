@@ -92,3 +92,29 @@ func TestATimeAmongEventsThatARestoreHasLostIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestVisitsPushNoOtherConsumersQuietCursorOut(t *testing.T) {
+	harness.NeedsSimulation(t)
+	const rare = "&collections=test.rare.note&kinds=commit"
+	w := newWorld(t, "--retention", "80s")
+	a := w.author()
+	pass := func(seconds int) {
+		for range seconds {
+			a.send(a.Post())
+			time.Sleep(time.Second)
+		}
+	}
+	visit := func(cursor int64, seconds int) {
+		conn, _ := w.dial(fmt.Sprint(secondVersion, "?cursor=", cursor, rare))
+		pass(seconds)
+		require.NoError(t, conn.Close())
+	}
+	a.send(a.Commit(atptest.Write{Path: "test.rare.note/a", Record: atptest.Record("a")}))
+	cursor := w.messages(secondVersion + "?cursor=0&kinds=commit")().Payload.Seq
+	visit(cursor, 100)
+	for range 25 {
+		visit(time.Now().Add(-30*time.Second).UnixMicro(), 1)
+	}
+	pass(12)
+	require.False(t, w.tooOld(cursor, rare))
+}

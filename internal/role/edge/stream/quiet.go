@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -35,6 +36,7 @@ func (h *Hub) ReportQuiet(ctx context.Context, self model.NodeID) {
 		pause = min(max(long, leastQuietPause), mostQuietPause)
 		beatReply, _ := h.Control.LastReply()
 		h.reportSpans(ctx, earlierHead, beatReply.Time.Add(-long))
+		h.reportVisits(ctx, beatReply.Time.Add(-long))
 		earlierHead = beatReply.Bounds.Head
 	}
 }
@@ -54,29 +56,45 @@ func (h *Hub) takeSpans() (spans []model.QuietSpan) {
 	return spans
 }
 
-// reportSpans sends the spans that begin before a time, and that have ended, or have grown and reach a seq.
-func (h *Hub) reportSpans(ctx context.Context, reaching model.Seq, before time.Time) {
-	short := func(s model.QuietSpan) bool { return s.From == 0 || s.From >= before.UnixMicro() }
-	ended := slices.DeleteFunc(h.takeSpans(), short)
-	spans := slices.Clone(ended)
-	var owners []*Consumer
-	for _, c := range h.streaming() {
-		if s := c.quietSpan(); !short(s) && s.Through >= reaching && s != c.reportedSpan {
-			spans, owners = append(spans, s), append(owners, c)
-		}
-	}
+func isLong(s model.QuietSpan, before time.Time) bool {
+	return s.From > 0 && s.From < before.UnixMicro()
+}
+
+func (h *Hub) note(ctx context.Context, method rpc.Method[[]model.QuietSpan, control.None], spans []model.QuietSpan) (recorded bool) {
 	if len(spans) == 0 {
-		return
+		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, mostQuietPause)
 	defer cancel()
-	if _, err := control.Call(ctx, h.Control, control.NoteQuiet, &spans); err != nil {
+	_, err := control.Call(ctx, h.Control, method, &spans)
+	if err != nil {
 		h.Log.Debug("quiet filters were not recorded", "error", err)
+	}
+	return err == nil
+}
+
+// reportVisits sends the spans that have ended, and begin before a time.
+func (h *Hub) reportVisits(ctx context.Context, before time.Time) {
+	ended := slices.DeleteFunc(h.takeSpans(), func(s model.QuietSpan) bool { return !isLong(s, before) })
+	if h.Control.View().Reached(model.Version7) && !h.note(ctx, control.NoteVisits, ended) {
 		h.keepSpans(ended...)
+	}
+}
+
+// reportSpans sends the spans that have grown, begin before a time and reach a seq.
+func (h *Hub) reportSpans(ctx context.Context, reaching model.Seq, before time.Time) {
+	var spans []model.QuietSpan
+	var owners []*Consumer
+	for _, c := range h.streaming() {
+		if s := c.quietSpan(); isLong(s, before) && s.Through >= reaching && s != c.reportedSpan {
+			spans, owners = append(spans, s), append(owners, c)
+		}
+	}
+	if !h.note(ctx, control.NoteQuiet, spans) {
 		return
 	}
 	for i, c := range owners {
-		c.reportedSpan = spans[len(ended)+i]
+		c.reportedSpan = spans[i]
 	}
 }
 

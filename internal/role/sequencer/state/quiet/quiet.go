@@ -95,3 +95,23 @@ func (m *Machine) Through(filter model.FilterID, cursor int64) (through model.Se
 	}
 	return through
 }
+
+// Fitting keeps the spans that lengthen a known one, or fit in half the room. It is for those of
+// brief visits, of which anyone can make enough to push all others out. It is safe for concurrent use.
+func (m *Machine) Fitting(spans []model.QuietSpan) []model.QuietSpan {
+	m.ledger.Mu.RLock()
+	defer m.ledger.Mu.RUnlock()
+	filters, grown := len(m.spans), map[model.FilterID][]model.QuietSpan{}
+	return slices.DeleteFunc(spans, func(span model.QuietSpan) bool {
+		before, seen := grown[span.Filter]
+		if !seen {
+			before = slices.DeleteFunc(slices.Clone(m.spans[span.Filter]), func(s model.QuietSpan) bool { return s.Through < m.ledger.Totals.Trimmed })
+		}
+		after := with(slices.Clone(before), span)
+		if len(after) > max(len(before), maxSpansOfFilter/2) || len(before) == 0 && filters >= maxFilters/2 {
+			return true
+		}
+		filters, grown[span.Filter] = filters+1-min(len(before), 1), after
+		return false
+	})
+}
