@@ -25,7 +25,7 @@ func ReadLineHeader(line []byte) (Header, error) {
 	_, rest, _ := bytes.Cut(line, []byte(`_us":`))
 	h.Time, rest = numberBefore(rest, `,"cursor":`)
 	h.Seq, rest = numberBefore(rest, `,"kind":"`)
-	if h.Time <= 0 || h.Seq <= 0 {
+	if h.Time <= 0 || h.Seq <= 0 && !bytes.HasPrefix(rest, []byte(`progress"`)) { // the start of an empty log is seq 0
 		return readNotice(line)
 	}
 	kind, _, _ := bytes.Cut(rest, []byte(`"`))

@@ -13,6 +13,7 @@ func TestNoticesOfTheRecordsFeed(t *testing.T) {
 		`{"did":"","time_us":7,"kind":"error","error":{"name":"ConsumerTooSlow"}}`: {Error: "ConsumerTooSlow"},
 		`{"did":"","kind":"info","info":{"name":"OutdatedCursor"}}`:                {Info: "OutdatedCursor"},
 		`{"did":"","time_us":7,"cursor":3,"kind":"progress"}`:                      {Info: frame.Progress, Time: 7, Seq: 3},
+		`{"did":"","time_us":7,"cursor":0,"kind":"progress"}`:                      {Info: frame.Progress, Time: 7},
 	} {
 		got, err := frame.ReadLineHeader([]byte(line))
 		got.Body = nil
