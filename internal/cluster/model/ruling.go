@@ -20,6 +20,8 @@ type Ruling struct {
 	Revs     []tid.TID `cbor:",omitempty"` // of a redaction: the last that was relayed of each subject
 	// The rest need Version7.
 	Notices []Noticed `cbor:",omitempty"` // of a redaction, for each subject
+	// Ahead are the indexes of the accounts that had never been looked up, and so were not announced.
+	Ahead []int `cbor:",omitempty"`
 	// Restated is set for a redaction that was made before there were rulings. It takes nobody down: their takedowns are restated too.
 	Restated *RedactionName `cbor:",omitempty"`
 	Cursors  []int64        `cbor:",omitempty"` // from which each added host is read
@@ -87,6 +89,9 @@ func (s RulingStamp) Compare(other RulingStamp) int {
 func (s RulingStamp) Key() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(s.Head)), s.Number)
 }
+
+// TakesDown reports whether its subjects are accounts that it takes down.
+func (r *Ruling) TakesDown() bool { return r.Kind <= RuledRedaction && !r.Undo }
 
 // Reverses reports whether this later ruling undoes an earlier one, for the subjects that they share.
 func (r *Ruling) Reverses(earlier *Ruling) bool {

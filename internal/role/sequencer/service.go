@@ -108,7 +108,7 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	disband := &state.Command{Disband: true}
+	disband := &state.Command{Disband: true, NoteVoters: true}
 	for _, store := range cfg.LastStores {
 		disband.Awaited = append(disband.Awaited, model.Node{ID: store.ID, Addr: store.Addr})
 	}

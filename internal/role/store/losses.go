@@ -46,7 +46,7 @@ func (l *losses) review(self model.NodeID, plan *control.StorePlan, copies map[m
 	}
 }
 
-// Health fails until the store has compared its files with the log, and while it lacks any that no other store has.
+// Health fails until the store has compared its files with the log, and while it lacks any that no other store has, or one hangs.
 func (s *Store) Health() error {
 	l := &s.losses
 	l.mu.Lock()
@@ -57,5 +57,5 @@ func (s *Store) Health() error {
 	case l.certain > 0:
 		return fmt.Errorf("%d files are missing from extents/, and no other store has them whole: put them back, or give up what cluster status shows as lost; after going back to a copy of the folders, run driftwood restore", l.certain)
 	}
-	return nil
+	return s.hangs.health()
 }

@@ -44,6 +44,9 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 	known, copies, usage := s.orphans, s.disk.CopiesOf(slices.Values(released)), s.disk.Usage()
 	s.orphans, s.offered = orphans{}, true
 	offer := &control.Orphans{Store: s.Self, Short: max(model.Workspace(usage.DiskTotal)-usage.Room, 0)}
+	if usage.Lacks == 0 { // or else no deletion would help
+		offer.Short = max(offer.Short, usage.Wants)
+	}
 	for _, id := range released {
 		file := control.OrphanFile{ID: id, Size: copies[id].Size}
 		runs, described := known[id]
@@ -89,7 +92,7 @@ func (s *Store) readPages(id model.ExtentID, size uint32, span segment.Span) ([]
 		if offset >= size {
 			return nil, segment.ErrCorrupt
 		}
-		return s.disk.Read(id, offset, limit, disk.Once)
+		return s.readUnlessHung(id, offset, limit, disk.Once)
 	})
 }
 

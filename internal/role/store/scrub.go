@@ -57,7 +57,7 @@ func scrubRate(extents []model.Extent) rate.Limit {
 
 func (s *Store) scrubCopy(ctx context.Context, e model.Extent, limiter *rate.Limiter) {
 	for offset := uint32(0); offset < e.Length && ctx.Err() == nil; {
-		records, err := s.disk.Read(e.ID, offset, min(scrubStep, e.Length-offset), disk.Uncached)
+		records, err := s.readUnlessHung(e.ID, offset, min(scrubStep, e.Length-offset), disk.Uncached)
 		if err != nil || limiter.WaitN(ctx, min(max(len(records), scrubMinCharge), scrubStep)) != nil {
 			return
 		}

@@ -65,6 +65,7 @@ type Store struct {
 	keepsOrphans              bool
 	orphanBytes               atomic.Int64
 	losses                    losses
+	hangs                     hangs
 	salvages                  salvages
 	surplus                   surplus
 	metrics                   *metrics

@@ -49,7 +49,7 @@ func (s unknownFiles) Blank(_ context.Context, file control.OrphanFile, r segmen
 	delete(s.orphans, file.ID)
 	left := false
 	for offset := uint32(0); offset < file.Size; {
-		record, err := s.disk.Read(file.ID, offset, extent.HeaderSize, disk.Once)
+		record, err := s.readUnlessHung(file.ID, offset, extent.HeaderSize, disk.Once)
 		end, changed, keep := offset+uint32(len(record)), false, false
 		if errors.Is(err, extent.ErrNoRecord) {
 			end, err = s.disk.NextSound(file.ID, offset+1)

@@ -213,6 +213,7 @@ func TestARevFromTheFutureBringsNoDroppedBacklogBack(t *testing.T) {
 		w.host.stream(spam.Post().Frame)
 	}
 	w.mustDrop("22")
+	w.mustDrop("22", "--through=22") // so that the restore looks for no later end
 	var dials int
 	w.host.change(func() { w.host.log[21].frame, dials = event.InfoFrame("Erased", ""), w.host.dials })
 	w.relay.Do(t, "hosts", "restore", w.host.Name)

@@ -80,3 +80,20 @@ func TestAnAccountThatWasTakenDownAheadIsResyncedWhenItIsRestored(t *testing.T) 
 	n.Do(t, "accounts", "restore", w.account.DID)
 	harness.Subscribe(t, n.URL, 0).AwaitHead(t, w.account.DID, w.account.Head.Commit.String())
 }
+
+func TestARestoreAnnouncesTheTakedownOfAnAccountThatIsNewerThanTheBackup(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n, backup := w.nodes[0], w.backup()
+	w.flow(n)
+	n.Do(t, "hosts", "takedown", w.host.Name, "--yes")
+	n.Do(t, "accounts", "takedown", "did:web:mistyped.example.com")
+	w.goBack(n, backup)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	harness.Subscribe(t, n.URL, 0).AwaitStatus(t, w.account.DID, "takendown")
+	n.Do(t, "hosts", "restore", w.host.Name)
+	history := w.flow(n)
+	require.True(t, history.Of(w.account.DID, harness.Account).Last().Active)
+	require.Equal(t, history, history.Of(w.account.DID))
+}

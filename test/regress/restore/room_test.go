@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +56,18 @@ func TestUnknownFilesGiveWayToAFullStoreOldestFirst(t *testing.T) {
 	w.requireGoesOn(saved)
 	require.NoFileExists(t, unknown[0])
 	require.Subset(t, w.files(n), unknown[4:])
+}
+
+func TestUnknownFilesGiveWayToARecordThatNeedsMoreThanAWorkspace(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n, backup := w.nodes[0], w.backup()
+	_, full := w.fill()
+	w.goBack(n, backup)
+	large := w.account.Commit(atptest.Write{Path: "a.b.c/large", Record: atptest.Record(strings.Repeat("x", 400_000))})
+	w.host.Send(t, large.Frame(1), nil)
+	w.with(full).start(n)
+	n.AwaitCursor(t, w.host.URL, 1)
 }
 
 func TestALowerRetentionRelievesAFullStoreAtOnceAndNoFurther(t *testing.T) {

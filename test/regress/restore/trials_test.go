@@ -3,8 +3,10 @@
 package restore
 
 import (
+	"errors"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // archivedWorld is a lone node whose events are all in its bucket.
@@ -107,4 +110,17 @@ func TestARulingThatTheBucketRefusesIsSaidToBeUnsaved(t *testing.T) {
 	}))
 	require.Contains(t, n.Do(t, "accounts", "takedown", w.account.DID), "a restore would undo it")
 	w.awaitHealth(n, http.StatusOK, "lacks the newest takedowns")
+}
+
+// The original's own folder stands in for an image of its disk, which has the same inodes and times.
+func TestAnImageOfADiskDeletesNothingOfAStoppedOriginals(t *testing.T) {
+	w, image, server, _ := archivedWorld(t)
+	needed := w.objects(server)[0]
+	w.restart()
+	_, _ = image.Try(t, "accounts", "redact", w.account.DID, "--yes") // it is to fail
+	var err error
+	if !slices.Contains(w.objects(server), needed) {
+		err = errors.New("an object that the original needs is gone")
+	}
+	testkit.OpenBug(t, "K3", err)
 }

@@ -39,6 +39,7 @@ type Command struct {
 	RemoveNode   *RemoveNode          `cbor:",omitempty"`
 	Disband      bool                 `cbor:",omitempty"` // applied at a restore, and never replicated
 	Awaited      []model.Node         `cbor:",omitempty"` // goes with Disband: stores that the state may not know
+	NoteVoters   bool                 `cbor:",omitempty"` // goes with Disband, at any version
 	Tick         *Tick                `cbor:",omitempty"`
 	Undated      bool                 `cbor:",omitempty"` // goes with Tick, from Version5 on: At is in doubt, so it makes no event
 	Clocks       *model.ClockRecord   `cbor:",omitempty"` // alone or with Tick, from Version5 on

@@ -58,6 +58,9 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.RemoveNode != nil:
 		m.members.Remove(c.RemoveNode)
 	case c.Disband:
+		if c.NoteVoters {
+			m.members.NoteRestoredVoters()
+		}
 		m.members.Disband(c.Awaited)
 	case c.Tick != nil:
 		m.tick(c.Tick, c.Undated)

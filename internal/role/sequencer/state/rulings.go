@@ -63,6 +63,11 @@ func (m *Machine) stampRuling(r model.Ruling) {
 	}
 	if t := &m.ledger.Totals; len(r.Subjects) > 0 && m.ledger.Reached(needs) {
 		r.Stamp = model.RulingStamp{Head: max(t.Head, t.Rulings.Last.Head), Number: max(t.Rulings.Count, t.Rulings.Last.Number) + 1}
+		for i := 0; i < len(r.Subjects) && r.TakesDown() && m.ledger.Reached(model.Version7); i++ {
+			if m.accounts.IsUnresolved(r.Subjects[i]) {
+				r.Ahead = append(r.Ahead, i)
+			}
+		}
 		m.storeRuling(&r)
 	}
 }
@@ -140,6 +145,11 @@ func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 	default:
 		for _, subject := range subjects {
 			_ = m.moderate(&control.Moderation{Action: ruledActions[r.Kind], Subject: subject, Undo: r.Undo}) // it fails for a ban that is not there to lift
+		}
+	}
+	for i := 0; i < len(r.Subjects) && r.TakesDown() && m.ledger.Reached(model.Version7); i++ {
+		if _, ahead := slices.BinarySearch(r.Ahead, i); !ahead {
+			m.accounts.AnnounceAgain(r.Subjects[i])
 		}
 	}
 }

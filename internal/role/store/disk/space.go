@@ -17,7 +17,8 @@ type Usage struct {
 	Room                        int64 // what new events may still take
 	Spare                       int64 // what urgent segments may still take, together with what they must leave
 	Full                        bool
-	Tight                       bool // it has refused a further copy, and still has no room for that
+	Tight                       bool  // it has refused a further copy, and still has no room for that
+	Wants                       int64 // the further room with which a full store goes on
 	// Lacks is how much more room it would need even if it stored nothing. Limited is set if the limit, not the disk, denies it that.
 	Lacks   int64
 	Limited bool
@@ -142,6 +143,9 @@ func (d *Disk) Usage() Usage {
 	defer d.mu.Unlock()
 	usage := d.space.Usage
 	usage.Room, usage.Spare = max(d.space.room(), 0), max(d.space.spare(), 1)
+	if usage.Full {
+		usage.Wants = max(d.space.needed()-d.space.room(), 0)
+	}
 	empty := d.space.empty()
 	usage.Lacks = max(empty.needed()-empty.room(), 0)
 	usage.Outgrown = d.space.outgrows(d.space.grown())

@@ -39,3 +39,14 @@ func (m *Machine) NoticeAgain(did string, n model.Noticed) {
 	m.oweIdentity(a)
 	m.settle(a)
 }
+
+// IsUnresolved reports whether an account has never been looked up.
+func (m *Machine) IsUnresolved(did string) bool { return m.account(did).Resolved == 0 }
+
+// AnnounceAgain tells the takedown of an account that only a lost history has looked up. Consumers know it, and must hear of its return too.
+func (m *Machine) AnnounceAgain(did string) {
+	if a := m.account(did); a.Ban.TakenDown && a.status() != a.Told.Status {
+		m.announce(a, a.status())
+		m.settle(a)
+	}
+}

@@ -36,8 +36,8 @@ func (m *Machine) stopAwaiting(match func(model.AwaitedStore) bool) {
 	}
 }
 
-// noteRestoredVoters keeps those of an earlier restore that has had none since.
-func (m *Machine) noteRestoredVoters() {
+// NoteRestoredVoters keeps those of an earlier restore that has had none since.
+func (m *Machine) NoteRestoredVoters() {
 	var voters []model.NodeID
 	for _, n := range m.All() {
 		if n.Voter {

@@ -166,7 +166,6 @@ func (m *Machine) Disband(stores []model.Node) {
 	m.reviewRetention(0) // a state of any version takes its voters' along
 	defer m.reviewRetention(0)
 	stores = slices.Clone(stores)
-	m.noteRestoredVoters()
 	var open []model.ExtentID
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
 		n := m.nodes[id]

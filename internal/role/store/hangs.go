@@ -1,0 +1,80 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/store/disk"
+)
+
+const (
+	// The plan and the scrub go on without a read after readPatience. One that lasts for hangTime needs an operator.
+	readPatience, hangTime = 5 * time.Second, 30 * time.Second
+	// mostHung bounds the threads that are left waiting.
+	mostHung = 16
+)
+
+// hangs has the reads that were left behind, since none can be cancelled. It is safe for concurrent use.
+type hangs struct {
+	mu    sync.Mutex
+	since map[model.ExtentID]time.Time
+}
+
+// readUnlessHung is disk.Read, but fails if that or an earlier read of the file does not end.
+func (s *Store) readUnlessHung(id model.ExtentID, offset, limit uint32, caching disk.Caching) ([]byte, error) {
+	if !s.hangs.admits(id) {
+		return nil, errHung(id)
+	}
+	var records []byte
+	var err error
+	began, done := time.Now(), make(chan struct{})
+	go func() {
+		defer close(done)
+		records, err = s.disk.Read(id, offset, limit, caching)
+	}()
+	select {
+	case <-done:
+		return records, err
+	case <-time.After(readPatience):
+		s.hangs.leave(id, began, done)
+		return nil, errHung(id)
+	}
+}
+
+func errHung(id model.ExtentID) error {
+	return fmt.Errorf("a read of extents/%012d* hangs: repair the disk, or replace the node", id)
+}
+
+func (h *hangs) admits(id model.ExtentID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.since[id].IsZero() && len(h.since) < mostHung
+}
+
+func (h *hangs) leave(id model.ExtentID, began time.Time, done <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.since == nil {
+		h.since = map[model.ExtentID]time.Time{}
+	}
+	h.since[id] = began
+	go func() {
+		<-done
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.since, id)
+	}()
+}
+
+func (h *hangs) health() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id, since := range h.since {
+		if time.Since(since) >= hangTime {
+			return errHung(id)
+		}
+	}
+	return nil
+}
