@@ -160,7 +160,7 @@ func TestEveryTypeOfOperation(t *testing.T) {
 	require.Equal(t, []Change{
 		{DID: "did:plc:1", Identity: model.Identity{Host: "1.example", Key: testKey}},
 		{DID: "did:plc:2", Identity: model.Identity{Host: "old.example", Key: testKey}},
-		{DID: "did:plc:3"}, {DID: "did:plc:4", Identity: model.Unusable},
+		{DID: "did:plc:3"}, {DID: "did:plc:4", Identity: model.Unusable}, {DID: "did:plc:5", Identity: model.Unusable},
 	}, readExport(t, strings.Join(lines, "\r\n")))
 }
 

@@ -31,8 +31,10 @@ type follower struct {
 	sources []*source
 	source  *source // the one in use
 	// newest is the latest time on an emitted entry. A source that has nothing so late is trailing.
-	newest           int64
-	backlog          map[string]entry // by DID
+	newest  int64
+	backlog map[string]entry // by DID
+	// overruled has entries that only date a visit, until the one that overrules each has come.
+	overruled        map[string]entry
 	taken            int
 	wentBack         bool  // and no update has said so
 	found            int64 // the time of the operation at which the place was last found
@@ -43,7 +45,7 @@ type follower struct {
 }
 
 func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report func(Status)) *follower {
-	f := &follower{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}}
+	f := &follower{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}, overruled: map[string]entry{}}
 	f.early = rate.NewLimiter(rate.Every(earlyEvery), earlyBurst)
 	for _, x := range c.exporters {
 		s := &source{exporter: x}
@@ -125,14 +127,18 @@ func (f *follower) take(e entry) (isNew bool) {
 	if !f.source.advance(&e) {
 		return false
 	}
-	if !e.nullified {
-		f.taken++
-		e.order = f.taken
-		e.Since = e.millis
-		if earlier, several := f.backlog[e.DID]; several {
-			e.follow(&earlier)
-		}
+	f.taken++
+	e.order, e.Since = f.taken, e.millis
+	if earlier, overruled := f.overruled[e.DID]; overruled {
+		e.follow(&earlier)
+	} else if earlier, several := f.backlog[e.DID]; several {
+		e.follow(&earlier)
+	}
+	switch delete(f.overruled, e.DID); {
+	case !e.nullified:
 		f.backlog[e.DID] = e
+	case len(f.overruled) < maxBacklog:
+		f.overruled[e.DID] = e
 	}
 	if len(f.backlog) >= maxBacklog && !f.trailing() {
 		f.flush()
@@ -183,9 +189,7 @@ func (f *follower) flush() {
 
 func changesOf(entries []entry) (changes []Change) {
 	for _, e := range entries {
-		if !e.nullified {
-			changes = append(changes, e.Change)
-		}
+		changes = append(changes, e.Change)
 	}
 	return changes
 }

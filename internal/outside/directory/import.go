@@ -5,7 +5,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -55,7 +57,7 @@ func (x *exporter) importFrom(ctx context.Context, after position, emit func(Upd
 		if followed := x.followed.Load(); followed != nil && next.minus(*followed) >= 0 { // a busy feed has no empty page
 			more = false
 		}
-		update := Update{Changes: changesOf(got.page)}
+		update := Update{Changes: importedChanges(got.page, time.Now())}
 		if more {
 			update.Cursor = cursor{Directory: x.id, position: next}.encode()
 		}
@@ -75,4 +77,20 @@ func (x *exporter) sparePage(ctx context.Context, after position) (got fetched) 
 		got.page, got.err = x.page(ctx, work.Upkeep, after, pageSize)
 	}
 	return got
+}
+
+// importedChanges marks the accounts whose audit log must be read at their first event, since an import keeps no dates:
+// it shows them as having left their host and come back. Those are the ones with an overruled operation, or with one that a host's replay may reach behind.
+func importedChanges(page []entry, now time.Time) (changes []Change) {
+	for _, e := range page {
+		switch away := (Change{DID: e.DID, Identity: model.Unusable}); {
+		case e.nullified:
+			changes = append(changes, away)
+		case e.Amended > now.Add(-model.ReplayWindow).UnixMilli():
+			changes = append(changes, e.Change, away, e.Change)
+		default:
+			changes = append(changes, e.Change)
+		}
+	}
+	return changes
 }

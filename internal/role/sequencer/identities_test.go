@@ -184,7 +184,7 @@ func TestALookupBeginsAfterItWasAskedFor(t *testing.T) {
 func TestImportRunsBesideTheFeedAndReplacesNothingNewer(t *testing.T) {
 	carol, held := atptest.NewAccount("carol"), make(chan struct{})
 	r := newRigWith(t, Config{MirrorDirectory: true}, func(d *fakeDirectory) {
-		d.age = 24 * time.Hour
+		d.age = model.ReplayWindow + time.Hour
 		d.publish(alice, newHost)
 		d.tombstone(alice)
 		d.publish(bob, oldHost)

@@ -29,7 +29,8 @@ func TestAFirstLookupShowsAReturn(t *testing.T) {
 		"that a mirror has imported":         {hosts: thereAndBack, age: day, mirror: true, returned: true, requests: 1},
 		"none after an old move":             {hosts: there, age: day, requests: 1},
 		"none after a recent one":            {hosts: there, age: lately, requests: 1},
-		"none after an imported one":         {hosts: there, age: day, mirror: true},
+		"none after an imported one":         {hosts: there, age: 4 * day, mirror: true},
+		"none after a recent import":         {hosts: there, age: day, mirror: true, requests: 1},
 		"none for a new account":             {hosts: []string{oldHost}, age: lately},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -33,8 +33,8 @@ type heard struct {
 	mayLack bool
 	// identity is the one under which its last commit came, until an #identity has consumers look again.
 	identity model.Identity
-	// activations has when its hosts sent them.
-	activations []time.Duration
+	// activations has when each came, by when its host sent it.
+	activations map[time.Duration]time.Duration
 }
 
 func (c *consumer) store(at model.Location, payload []*frame) {
@@ -143,7 +143,10 @@ func (c *consumer) receive(f *frame) {
 		c.noteDelivery(a, f, signed)
 	}
 	if f.host != nil && f.Kind == event.Account && f.Active {
-		a.heard.activations = append(a.heard.activations, f.sent)
+		if a.heard.activations == nil {
+			a.heard.activations = map[time.Duration]time.Duration{}
+		}
+		a.heard.activations[f.sent] = c.now
 	}
 	a.heard.any = a.heard.any || f.Kind != event.Identity
 	switch {

@@ -34,6 +34,7 @@ type fate struct {
 	activated time.Duration
 	late      bool // it was sent after its successor
 	sent      time.Duration
+	readAt    time.Duration
 	order     int // of sending
 	read      bool
 	early     bool // the directory did not name its host and key then
@@ -143,7 +144,9 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 		}
 		for _, c := range a.onTheirWay {
 			from, _ := w.leader.Host(c.from.name) // another host's #sync of that head may have been refused
-			c.read = c.read || c.Rev == claim.Head.Rev && claim.Kind != model.ClaimSync && claim.Host == from.ID
+			if !c.read && c.Rev == claim.Head.Rev && claim.Kind != model.ClaimSync && claim.Host == from.ID {
+				c.read, c.readAt = true, w.now
+			}
 		}
 	}
 }
@@ -152,12 +155,17 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 func (w *world) mayPrecedeMove(a *account, c *commit) bool {
 	dated := w.now + c.Rev.Time().Sub(w.clock())
 	for i, n := range a.namings[1:] {
-		announced := c.activated >= n.from && slices.Contains(a.heard.activations, c.activated) && dated >= n.from
+		came, relayed := a.heard.activations[c.activated]
+		announced := c.activated >= n.from && relayed && came <= c.readAt && dated >= n.from
 		if n.Host == c.from.name && a.namings[i].Host != n.Host && n.from <= w.now && dated < n.from+5*time.Minute && !announced {
 			return true
 		}
 	}
 	return a.untracedAt != 0
+}
+
+func (c *commit) waitsBehindEarly() bool {
+	return c != nil && !c.passed && (c.early || c.parent.waitsBehindEarly())
 }
 
 // breaksAfter reports whether a host's stream has failed to bring, in order, the commits that lead here from an earlier one.
@@ -215,7 +223,7 @@ func (w *world) auditLoss() {
 		for c := a.repo().head; c != nil; c = c.parent {
 			if c.unnamed {
 				c.excuse = unnamed
-			} else if c.early && (c.disturbed || !c.passed && a.repo().status == model.Deleted) {
+			} else if c.early && c.disturbed || c.waitsBehindEarly() && a.repo().status == model.Deleted {
 				c.excuse = putOff
 			}
 			switch {

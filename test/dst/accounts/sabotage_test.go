@@ -20,7 +20,7 @@ type sabotage struct {
 	noFence, anyKey, anyChain, sinceNotFilled bool
 	noStatus, noTakedown, noRelease           bool
 	noChecks, noSweeps, noPatience            bool
-	version5, undated                         bool
+	version5, version6, undated               bool
 	replicaSkips, version2                    bool
 	miscount                                  int64
 }
@@ -41,6 +41,10 @@ func TestSabotageIsCaught(t *testing.T) {
 		{"takedowns are ignored", sabotage{noTakedown: true}, "relayed while taken down"},
 		{"repair does not wait for a backlog", sabotage{noPatience: true}, "needless resync"},
 		{"the rules of version 5 apply", sabotage{version5: true}, "lost: "},
+		{"the rules of version 6 apply to statuses", sabotage{version6: true}, "a status from an absence relayed"},
+		{"they apply to strays", sabotage{version6: true}, "a commit from an absence relayed"},
+		{"they apply to valid commits", sabotage{version6: true}, "lost: "},
+		{"they apply to commits before a status", sabotage{version6: true}, "overtaken: "},
 		{"moves have no dates", sabotage{undated: true}, "a commit from an absence relayed"},
 		{"marks are not checked", sabotage{noChecks: true}, "incomplete"},
 		{"lists are not compared", sabotage{noSweeps: true}, "incomplete"},
@@ -73,6 +77,9 @@ func (s sabotage) command(l *leader, c *state.Command) {
 	if s.version5 && c.Upgrade != 0 {
 		c.Upgrade = model.Version5
 	}
+	if s.version6 && c.Upgrade != 0 {
+		c.Upgrade = model.Version6
+	}
 	if s.undated && c.Identities != nil {
 		c.Identities.Since, c.Identities.WasAway = nil, nil
 	}
@@ -83,6 +90,9 @@ func (s sabotage) command(l *leader, c *state.Command) {
 	}
 	if c.Batch == nil {
 		return
+	}
+	if !l.Summary().View.Reached(model.Version7) {
+		c.Batch.Repeated, c.Batch.Mislaid = nil, nil
 	}
 	for i := range c.Batch.Claims {
 		claim := &c.Batch.Claims[i]

@@ -3,10 +3,15 @@
 package directory
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // AC5. The relay has never heard of the account until its host sends a commit from its absence.
@@ -26,4 +31,73 @@ func TestAStrayCommitIsRefusedThoughItsAccountWasNeverLookedUp(t *testing.T) {
 			w.requireCommits(a.DID, w.post(a, w.home))
 		})
 	}
+}
+
+// V19. The visit is overruled before the relay reads of it.
+func TestAStrayCommitIsRefusedThoughTheVisitWasOverruled(t *testing.T) {
+	for name, flags := range map[string][]string{"by the feed": nil, "by a mirror's import": {"--directory-mirror"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, a := &world{directory: newDirectory(t), t: t, home: harness.NewHost(t), other: harness.NewHost(t)}, atptest.NewAccount("recovers")
+			var sent []harness.Event
+			start := func() {
+				w.nodes = harness.StartRelay(t, w.url, 1, flags...)
+				require.NoError(t, w.nodes[0].RequestCrawl(t.Context(), w.home.Name))
+			}
+			if w.publish(a, w.home); flags == nil {
+				start()
+				sent = append(sent, w.post(a, w.home))
+				w.requireCommits(a.DID, sent...)
+				w.nodes[0].Stop(t)
+				start = func() { w.nodes[0].Start(t); harness.AwaitHealth(t, w.nodes[0]) }
+			}
+			w.publish(a, w.other)
+			w.editLastOf(a, func(op *operation) { op.overruled = true })
+			time.Sleep(time.Second)
+			stray := a.Fork().Post()
+			time.Sleep(time.Second)
+			if w.publish(a, w.home); flags != nil {
+				for i := range w.ops {
+					w.ops[i].at = w.ops[i].at.Add(-100 * time.Hour)
+				}
+			}
+			start()
+			time.Sleep(10 * time.Second)
+			w.home.Send(t, stray.Frame(w.home.Sent().Last().Seq+1), a.Export(0))
+			w.requireCommits(a.DID, append(sent, w.post(a, w.home))...)
+		})
+	}
+}
+
+// AC5. The round trip is older than what the relay reads of the change feed.
+func TestAStrayCommitIsRefusedThoughNothingRecordsTheAbsence(t *testing.T) {
+	a := atptest.NewAccount("returned long ago")
+	w := newWorld(t, 1, a)
+	w.noAudits.Store(true)
+	stray := w.home.Send(t, a.Fork().Post().Frame(w.home.Sent().Last().Seq+1), nil)
+	valid := w.post(a, w.home)
+	var broken error
+	if got := harness.Follow(t, w.nodes[0].URL, 0).AwaitHead(t, a.DID, valid.Head.CID).Of(a.DID); got[0].Head == stray.Head {
+		broken = errors.New("a commit that its host had dropped began the account's chain")
+	}
+	testkit.OpenBug(t, "AC5", broken)
+}
+
+// known/06. The commit reaches the relay first, and then waits for a poll that brings the new key.
+func TestACommitFromJustBeforeANewKeyGoesOut(t *testing.T) {
+	a := atptest.NewAccount("rotates")
+	w := newWorld(t, 1, a)
+	w.requireCommits(a.DID, w.post(a, w.home))
+	w.down.Store(true)
+	w.post(a, w.home)
+	time.Sleep(300 * time.Millisecond)
+	a.RotateKey()
+	w.publish(a, w.home)
+	w.down.Store(false)
+	last := w.post(a, w.home)
+	var broken error
+	if got := harness.Follow(t, w.nodes[0].URL, 0).AwaitHead(t, a.DID, last.Head.CID); len(got.Of(a.DID, harness.Commit)) < 3 {
+		broken = errors.New("a #sync stood in for it")
+	}
+	testkit.OpenBug(t, "known/06", broken)
 }

@@ -42,6 +42,7 @@ type operation struct {
 	prev string // empty for an account's first
 	// A removed one is nowhere, and an uncached one only in the feed.
 	removed, uncached bool
+	overruled         bool
 }
 
 func newDirectory(t *testing.T) *directory {
@@ -63,8 +64,8 @@ func (d *directory) publish(a *atptest.Account, host *harness.Host) {
 }
 
 func (op operation) line(seq int) string {
-	return fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":%q,"prev":%q}}`,
-		seq, op.DID, op.at.Format(time.RFC3339Nano), op.Key, op.host.URL, op.prev)
+	return fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"nullified":%t,"operation":{"type":"create","signingKey":%q,"service":%q,"prev":%q}}`,
+		seq, op.DID, op.at.Format(time.RFC3339Nano), op.overruled, op.Key, op.host.URL, op.prev)
 }
 
 func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {

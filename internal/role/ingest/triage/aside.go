@@ -181,8 +181,9 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 	if !place.Refused || it.Err == nil && (it.signed() || it.datedActivation() || !place.Foreign) {
 		// Joined to events that are due, one that has just been read again would be so for ever.
 		a := c.asideFor(it, place.DID, place.From)
-		kept := a != nil && (!it.again || !a.due)
-		if it.mislaid = !kept && it.signed(); kept {
+		// At a second refusal, later commits may have been verified already, and so go ahead of it.
+		it.mislaid = it.signed() && (a == nil || it.again && !errors.Is(it.doubt, verify.ErrSignature))
+		if a != nil && (!it.again || !a.due) {
 			if c.addGone(a, place, now); !place.Refused {
 				it.Event.Rev = 0
 			}

@@ -55,7 +55,7 @@ type Item struct {
 	passed    bool  // it is set aside, and so no longer in the ledger
 	again     bool  // it was set aside, and has been read again
 	early     bool  // the directory named another host for longer than it ever lags
-	mislaid   bool  // it is refused for want of a way to read it again
+	mislaid   bool  // it is refused, and may not be read again in its turn
 	doubt     error // why the account's identity speaks against the event
 	badKey    sig.Key
 	deniedAt  time.Time // when the directory first answered against it

@@ -201,3 +201,38 @@ func TestAListedRevShowsAGapOnlyWhereTheStreamWasToBringIt(t *testing.T) {
 		})
 	}
 }
+
+// AC5.
+func TestAWebAccountsFirstCommitWaitsForItsHostsHead(t *testing.T) {
+	const site = "did:web:a.example"
+	for name, since := range map[string]tid.TID{"the host has dropped it": minute(0), "it has kept it": minute(1), "a gap follows it": minute(2)} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.resolve(site, hostA, key1)
+			first := r.commit(site, minute(0), minute(1))
+			r.submit(first, r.commit(site, since, minute(3)))
+			r.named(r.get(site), minute(3))
+			require.Equal(t, since != minute(0), slices.Contains(r.feed(), label(first)))
+			require.False(t, r.get(site).Returned)
+		})
+	}
+}
+
+func TestANewHostThatShowsTheAccountAsActiveHasNoMoreTimeToActivateIt(t *testing.T) {
+	for name, show := range map[string]func(*rig){
+		"by a commit that is parked": func(r *rig) { r.submit(r.commit(alice, minute(1), minute(61))) },
+		"by a head": func(r *rig) {
+			r.submit(r.commit(alice, minute(1), minute(2)))
+			require.NotZero(r.t, r.get(alice).Settling)
+			r.named(r.get(alice), minute(2))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmptyRigAt(t, model.NewestVersion)
+			r.beginAtB()
+			r.hearOfMove(hostA, key1, 60)
+			show(r)
+			require.Zero(t, r.get(alice).Settling)
+		})
+	}
+}

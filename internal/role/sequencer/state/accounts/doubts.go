@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -42,6 +43,9 @@ func (a *account) arriving() bool {
 func (m *Machine) raiseDoubt(a open, c *model.Claim) {
 	v, rev := &a.Move, c.Head.Rev
 	switch {
+	case v.Since == 0 && v.Vouched == 0 && !a.hasHead() && strings.HasPrefix(a.did, "did:web:"): // nothing records a site's past
+		m.change(a)
+		v.Returned = true
 	case v.Since == 0 || rev >= v.sureFrom() || rev <= a.Told.Head.Rev:
 	case rev < v.Vouched && !m.isParked(a, c): // the head was followed back without it
 		m.change(a)

@@ -71,6 +71,9 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	if m.change(a); c.Kind == model.ClaimCommit && a.Seen.Status.Inactive {
 		a.Seen.Hint = hintOfActivity(a.Seen.Status)
 	}
+	if a.Move.Settling && m.Reached(model.Version7) { // a commit of about that time shows the account as active there
+		a.Move.Settling = c.Head.Rev.Time().Add(clockError).Before(a.Move.Since.Time())
+	}
 	// Rows whose bytes are gone would otherwise stay for as long as the account is stuck.
 	for range 2 {
 		if p := m.firstParked(a); p != nil && m.storage.Row(p.At.Location.Extent) == nil {

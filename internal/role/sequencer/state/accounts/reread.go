@@ -56,7 +56,7 @@ func (m *Machine) readAgain(a open) bool {
 
 // canGoBack takes a later epoch for the same numbering, unless the cursor is lower or a backlog has been dropped.
 func (m *Machine) canGoBack(h *hosts.Row, epoch uint32, seq int64) bool {
-	goesOn := m.Reached(model.Version7) && epoch >= h.Dropped && seq <= h.Position.Cursor
+	goesOn := m.Reached(model.Version7) && epoch >= h.Dropped && (seq <= h.Position.Cursor || epoch > h.Position.Epoch)
 	return seq > 0 && (epoch == h.Position.Epoch || goesOn) && h.Position.Cursor-seq <= farthestBack
 }
 
@@ -77,7 +77,8 @@ func (a *account) hasUnread() bool {
 // noteUnread keeps the first place, and lets no stranger displace one at the account's own host.
 func (m *Machine) noteUnread(a open, c *model.Claim) {
 	at := a.Unread.At
-	stands := a.hasUnread() && (at.Host == c.Host && at.Seq <= c.HostSeq && c.HostSeq-at.Seq <= farthestBack || at.Host != c.Host && at.Host == a.Place.Home)
+	stands := a.hasUnread() && (at.Host == c.Host && at.Seq <= c.HostSeq && m.canGoBack(m.hosts.ByID(c.Host), at.Epoch, at.Seq) ||
+		at.Host != c.Host && at.Host == a.Place.Home)
 	if a.Resolved != 0 && !stands {
 		m.change(a).Unread.At = sightingOf(c)
 	}

@@ -164,6 +164,7 @@ func (m *Machine) vouch(a open, named tid.TID, asked *model.Basis, stands bool) 
 		return
 	}
 	v := &m.change(a).Move
+	v.Settling = v.Settling && !m.Reached(model.Version7)
 	if stands {
 		m.dropStrays(a, named, asked.ParkedRev, asked.Mark)
 	} else {
