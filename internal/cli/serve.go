@@ -14,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node"
 	"driftwood.example/driftwood/internal/system/secret"
+	"driftwood.example/driftwood/internal/system/spill"
 )
 
 // serveCommand adds the flags that must be read or converted before a node can use them.
@@ -35,9 +36,12 @@ type serveCommand struct {
 
 	LogLevel  slog.Level `group:"Logs" default:"info" help:"debug, info, warn or error."`
 	LogFormat string     `group:"Logs" enum:"text,json" default:"text" help:"text or json."`
+
+	output spill.Writer
 }
 
 func (c *serveCommand) Run(ctx context.Context, version Version) error {
+	defer c.output.Flush()
 	config, err := c.config(version)
 	if err != nil {
 		return err
@@ -133,8 +137,11 @@ func (c *serveCommand) addCluster(config *node.Config) (err error) {
 
 func (c *serveCommand) logger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
+	log := slog.New(slog.NewTextHandler(&c.output, options))
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		log = slog.New(slog.NewJSONHandler(&c.output, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	c.output.Out = os.Stderr
+	c.output.Dropped = func(lines int) { log.Error("lines were dropped, since the log was not read in time", "lines", lines) }
+	return log
 }

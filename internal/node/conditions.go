@@ -95,12 +95,18 @@ func (n *Node) conditions() (c conditions) {
 		return conditions{{unfit, errors.New("the node is in no cluster yet: for a new one, run driftwood cluster init; otherwise its log says why --join leads to none")}}
 	case !recent:
 		return conditions{{unfit, n.whyNoLeader()}}
+	case reply.Starting != "" && (!member || self.Down || !reply.Formed):
+		return conditions{{unfit, errors.New(reply.Starting)}}
 	case !member || self.Down || !reply.Formed:
 		return conditions{{unfit, errors.New("the node is joining the cluster")}}
 	}
 
+	if reply.Starting != "" {
+		c.check(broken, n.whyNotStarted())
+		c.say(broken, reply.Starting)
+	}
 	replaces := slices.ContainsFunc(view.Nodes, func(old model.Node) bool {
-		return old.Voter && old.Addr == self.Addr && old.ID != self.ID && (old.WrittenOff || !old.Down)
+		return old.Voter && old.Addr == self.Addr && old.ID != self.ID && (old.WrittenOff || !old.Down) || self.InheritsSeatOf(old)
 	})
 	c.when(replaces, unfit, "the node is replacing a lost voter: restart no other voter until that is done")
 	c.when(self.Draining, unfit, "the node is being drained")
@@ -124,14 +130,16 @@ func (n *Node) conditions() (c conditions) {
 		c.check(unfit, n.edge.Health())
 	}
 
+	for _, halt := range reply.Halts(view) {
+		c.say(stalled, halt.Report)
+	}
 	c.when(len(reply.Unstored) > 0, caveat, "the hosts of %d of the nodes are not relayed, because too few stores take their events: mend the links to the stores, or their disks", len(reply.Unstored))
-	c.when(reply.Halted, stalled, "the feed waits for the directory, while history is served: %s", reply.DirectoryProblem)
+	c.say(caveat, n.whoDissents())
 	c.when(reply.DirectoryProblem != "", caveat, "the directory does not answer, so new accounts wait and moves go unseen: %s", reply.DirectoryProblem)
 	c.when(n.whyStuck() != "", caveat, "this spare sequencer is stuck, and could take no voter's place, as %s", n.whyStuck())
 	c.when(self.Degraded != "", caveat, "the node is degraded, and keeps only the work that no other can take: %s", self.Degraded)
 	c.when(self.BadClock, caveat, "this node's clock is wrong, going by the proved time, so it reads no hosts: correct it")
 	c.when(n.control.ClockIsWrong(), caveat, "this node's clock is wrong, going by the proved time, and does not date events: correct it")
-	c.when(view.LacksStores(), stalled, "the feed has stopped, because too few stores are up and have room")
 	c.when(reply.Unreadable, caveat, "part of the history cannot be replayed, because its stores are down: bring one of them back")
 	c.say(caveat, reply.Archive.Warning)
 	c.say(caveat, n.rulings.Warning())

@@ -3,6 +3,9 @@ package node
 import (
 	"errors"
 	"fmt"
+	"strings"
+
+	"driftwood.example/driftwood/internal/system/hold"
 )
 
 // This file words the conditions that have several causes.
@@ -40,12 +43,23 @@ func (n *Node) whyNoVote() error {
 	return nil
 }
 
+func (n *Node) whoDissents() string {
+	service := n.sequencer.Load()
+	if service == nil || len(service.Dissenters()) == 0 {
+		return ""
+	}
+	return "the log of " + strings.Join(service.Dissenters(), ", ") + " contradicts this node's: if that lasts, stop the side that is not to go on, and delete its sequencer/"
+}
+
 func (n *Node) whyNoLeader() error {
 	if err := n.whyNotStarted(); err != nil {
 		return err
 	}
 	if service := n.sequencer.Load(); service != nil && service.Waiting() != "" {
-		return fmt.Errorf("no leader: this voter has restarted, and waits for %s", service.Waiting())
+		return hold.Wait{
+			For:    "no leader: this voter has restarted, and waits for " + service.Waiting(),
+			SkipIf: "an awaited node's data is lost for good, for which an empty folder cannot answer, and no voter runs on an old copy of its disk",
+		}
 	}
 	return errors.New("no leader can be reached: most voters must be up, and each one's /xrpc/_health says what it waits for")
 }

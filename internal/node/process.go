@@ -43,6 +43,8 @@ func (n register) Latest(of model.NodeID) incarnation.Process {
 	return incarnation.Process{}
 }
 
+func (n register) LeftGroups() []uint64 { return n.peers.Book().Left }
+
 // Hear leaves it to others to judge between this node and its own copy, and only to those with a log.
 func (n register) Hear(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{}) {
 	if group := n.group(); from != n.self.ID && group != 0 {

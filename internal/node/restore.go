@@ -15,6 +15,8 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer"
 )
 
+var errRemovedFolder = errors.New("its node was removed from the cluster, and cannot lead it: restore on another node, or give a backup to an empty or new folder")
+
 // Restore marks a stopped node's state to found the cluster anew at its next start: the state in a backup or,
 // if that is nil, its own. That must be a voter's, unless formerVoter is set. A restore that fails changes no state.
 func Restore(path string, backup *os.File, formerVoter bool) (err error) {
@@ -50,6 +52,8 @@ func markOwnState(dir *datadir.Dir, stamp datadir.Stamp, formerVoter bool) error
 		return errors.New("its sequencer has committed nothing: give a backup, or run this on a node that was a voter")
 	case cmp.Or(stamp.Cluster, record.Cluster) != record.Cluster:
 		return errors.New("its sequencer/ belongs to another cluster than the rest of the folder: put the right one back, or delete it and give a backup")
+	case contents.Removed:
+		return errRemovedFolder
 	case stamp.Restore.Founds():
 		return nil
 	case !formerVoter && !contents.Votes:
@@ -84,7 +88,10 @@ func load(dir *datadir.Dir, stamp datadir.Stamp, backup io.Reader) error {
 		}
 	}
 	_, absent := os.Lstat(folder)
-	err = sequencer.Load(folder, file, func() error {
+	err = sequencer.Load(folder, file, func(view *model.View) error {
+		if slices.Contains(view.Removed, dir.Record().Node) {
+			return errRemovedFolder
+		}
 		err := dir.Update(func(r *datadir.Record) {
 			r.Cluster, r.Format, r.Founders, r.Place = cluster, max(r.Format, format), nil, r.Place.Unsettled()
 		})

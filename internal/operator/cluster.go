@@ -179,7 +179,8 @@ func summary(c wire.Cluster) [][]string {
 		retention += fmt.Sprintf("; the disks have room for %s without the bucket", span(c.BufferSeconds))
 	}
 	hosts := wire.List(slices.Sorted(maps.Keys(c.Hosts)), func(status string) string { return count(c.Hosts[status]) + " " + status })
-	return [][]string{
+	halts := wire.List(c.Halts, func(report string) []string { return []string{"Halted", report} })
+	return append([][]string{
 		{"Leader", fmt.Sprintf("%s, term %d", c.Leader, c.Term)},
 		{"Version", clusterVersion(c)},
 		{"Log", fmt.Sprintf("newest seq %d, %s in %s extents", c.Head, size(c.Bytes), count(c.Extents))},
@@ -188,5 +189,5 @@ func summary(c wire.Cluster) [][]string {
 		{"Hosts", cmp.Or(strings.Join(hosts, ", "), "none: add one with `driftwood hosts add HOST`")},
 		{"Accounts", fmt.Sprintf("%s, of which %s await a check and %s are held over a limit", count(c.Accounts), count(c.Marked), count(c.Held))},
 		{"Directory", cmp.Or(c.DirectoryProblem, "followed")},
-	}
+	}, halts...)
 }

@@ -44,6 +44,10 @@ func (a *api) health(*web.Call) any {
 func cluster(c *web.Call) any {
 	cluster := describeCluster(web.Ask(c, control.GetStatus, control.None{}))
 	cluster.Version = int(c.Control.View().ClusterVersion)
+	beatReply, _ := c.Control.LastReply()
+	for _, halt := range beatReply.Halts(c.Control.View()) {
+		cluster.Halts = append(cluster.Halts, halt.Report)
+	}
 	return cluster
 }
 
@@ -154,6 +158,7 @@ func describeNode(n control.NodeStatus) wire.Node {
 		{n.Down, "down"}, {n.Resting, "stopping"}, {n.Draining, wire.Draining},
 		{n.Full, "disk full"}, {n.Failing, "disk failing"}, {n.BadClock, "bad clock"},
 		{!n.Down && n.Vitals.Stuck != "", "not voting: " + n.Vitals.Stuck},
+		{n.Behind && !n.Down && !n.Resting && n.Vitals.Stuck == "" && n.Degraded == "", "catching up"},
 		{n.Degraded != "", "degraded: " + n.Degraded}, {n.Vitals.Delay > time.Second/2, "lagging"},
 	} {
 		if condition.holds {

@@ -68,6 +68,7 @@ func (e Evidence) judgeRefusals() verdict {
 func (e Evidence) judgeHost() verdict {
 	name, h := e.HostName, e.Host
 	ban := slices.IndexFunc(e.Policy.BannedDomains, func(domain string) bool { return hostname.Under(name, domain) })
+	halts := e.HeartbeatReply.Halts(e.View)
 	switch {
 	case ban >= 0:
 		domain := e.Policy.BannedDomains[ban]
@@ -80,11 +81,8 @@ func (e Evidence) judgeHost() verdict {
 		return verdict{stopped, name + " was taken down with its accounts.", "They stay down, even with its ban lifted, until you run `driftwood hosts restore " + name + "`."}
 	case h.Banned:
 		return verdict{stopped, name + " is banned.", "It is not read until you run `driftwood hosts unban " + name + "`."}
-	case e.HeartbeatReply.Halted:
-		return verdict{stopped, "The whole feed is halted, because the directory does not answer.", "Events flow again, with none lost, once it does."}
-	case e.View.LacksStores():
-		return verdict{stopped, "The whole feed has stopped, because too few stores are up and have room on their disks.",
-			"Events flow again, with none lost, once there is room: see `driftwood cluster status`."}
+	case len(halts) > 0:
+		return verdict{stopped, "The whole feed is halted, because " + halts[0].Cause + ".", "Events flow again, with none lost, once that is mended: see `driftwood cluster status`."}
 	case slices.Contains(e.HeartbeatReply.Unstored, h.Node):
 		return verdict{stopped, name + " is not relayed, because too few stores take the events of the node that reads it.",
 			"Events flow again, with none lost, once its links to the stores or their disks are mended."}

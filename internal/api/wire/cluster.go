@@ -34,6 +34,8 @@ type Cluster struct {
 	Held             int64          `json:"held"`
 	Leaders          Leaders        `json:"leaders"`
 	DirectoryProblem string         `json:"directoryProblem,omitempty"`
+	// Halts are why no event can get a seq just now.
+	Halts []string `json:"halts,omitempty"`
 }
 
 // Zone says whether the cluster would survive the loss of a zone now, and if not why.

@@ -46,6 +46,7 @@ const heldUpAfter = 200 * time.Millisecond
 type Register interface {
 	Hear(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{})
 	Latest(of model.NodeID) incarnation.Process
+	LeftGroups() []uint64
 }
 
 // Config describes a node.
@@ -108,6 +109,9 @@ func Open(config Config) (*Node, error) {
 	config.Seed, config.Retention, config.Log = rand.Uint64(), cmp.Or(config.Retention, core.DefaultRetention), cmp.Or(config.Log, slog.Default())
 	config.FS, config.SegmentBytes = cmp.Or(config.FS, vfs.Default), wal.DefaultSegmentBytes
 	config.Retention.Memory = cmp.Or(config.Retention.Memory, core.DefaultRetention.Memory)
+	if config.Register != nil {
+		config.LeftGroups = config.Register.LeftGroups
+	}
 	replica, err := OpenReplica(config)
 	if err != nil {
 		return nil, err

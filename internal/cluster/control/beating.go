@@ -26,6 +26,8 @@ func (c *Client) Run(ctx context.Context) {
 	for {
 		beat := c.heartbeat()
 		beat.Clock, beat.Node.BadClock, beat.ViewVersion = time.Now(), c.ClockIsWrong(), c.View().Version
+		last, _ := c.LastReply()
+		beat.Unled = !last.Leading || last.Starting != ""
 		addrs, pause := c.targets()
 		for _, addr := range addrs {
 			// A heartbeat waits for no other, but a slow voter is spared the extra ones of a search.
@@ -76,6 +78,9 @@ func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.answered[addr] = time.Now()
+	if beatReply.Starting != "" && c.beatReply.Leading && c.beatReply.Starting == "" {
+		return // the heartbeat said Unled, which is no longer so
+	}
 	changed := beatReply.Removed && !c.removed
 	c.removed = c.removed || beatReply.Removed
 	c.replacedBy = cmp.Or(c.replacedBy, beatReply.ReplacedBy)

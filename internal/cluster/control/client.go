@@ -15,7 +15,9 @@ import (
 const (
 	// cutOffAfter outlasts an election, so that one does not look like a partition.
 	cutOffAfter = time.Second
-	retryPause  = 20 * time.Millisecond
+	// hungAfter is far more than a call takes to notice that it was cancelled.
+	hungAfter  = 500 * time.Millisecond
+	retryPause = 20 * time.Millisecond
 )
 
 // Client follows the cluster's view and leader. It is safe for concurrent use.
@@ -124,7 +126,7 @@ func Call[Q, A any](ctx context.Context, c *Client, method rpc.Method[Q, A], req
 		if err != nil {
 			return nil, err
 		}
-		reply, err := method.Call(attempt, c.net, addr, request)
+		reply, err := callOnce(attempt, c.net, method, addr, request)
 		again := attempt.Err() != nil || errors.Is(err, ErrNotLeader) || errors.Is(err, rpc.ErrUnreachable)
 		cancel()
 		if err == nil || !again {
@@ -133,6 +135,26 @@ func Call[Q, A any](ctx context.Context, c *Client, method rpc.Method[Q, A], req
 		if !wait.Sleep(ctx, retryPause) {
 			return nil, errors.Join(ctx.Err(), err)
 		}
+	}
+}
+
+// callOnce leaves a call to this node behind if that outlasts its context, as it does in a read that hangs. Others end by themselves.
+func callOnce[Q, A any](ctx context.Context, net *rpc.Network, method rpc.Method[Q, A], addr string, request *Q) (*A, error) {
+	if addr != net.Addr() {
+		return method.Call(ctx, net, addr, request)
+	}
+	var reply *A
+	var err error
+	done := make(chan struct{})
+	go func() { defer close(done); reply, err = method.Call(ctx, net, addr, request) }()
+	if _, ended := wait.Receive(ctx, done); ended == nil {
+		return reply, err
+	}
+	select {
+	case <-done:
+		return reply, err
+	case <-time.After(hungAfter):
+		return nil, ctx.Err()
 	}
 }
 

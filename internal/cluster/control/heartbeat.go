@@ -33,6 +33,8 @@ type Heartbeat struct {
 	Clock       time.Time
 	ViewVersion uint64
 	Vitals      Vitals
+	// Unled is set until the process has followed a leader that was not Starting.
+	Unled bool `cbor:",omitempty"`
 }
 
 // Vitals are a node's own figures.
@@ -98,6 +100,8 @@ type HeartbeatReply struct {
 	// The rest is set only by the leader.
 	Bounds Bounds
 	Formed bool // the first voters are in place
+	// Starting says what it waits for, while it serves only replays.
+	Starting string `cbor:",omitempty"`
 	// Unbacked is how long ago it last heard from most voters.
 	Unbacked time.Duration `cbor:",omitempty"`
 	// History is zero before Version6.
@@ -119,6 +123,8 @@ type HeartbeatReply struct {
 	Unreadable bool `cbor:",omitempty"`
 	// Unstored are the nodes that keep their hosts, though too few stores take their events.
 	Unstored []model.NodeID `cbor:",omitempty"`
+	// Each of these stops the feed. Read them with Halts.
+	VotersFull, NoReader, NoneStored bool `cbor:",omitempty"`
 	// Witnesses are a few hosts that nodes hear just now.
 	Witnesses []string `cbor:",omitempty"`
 	// DiskShare is what each host may write.

@@ -85,7 +85,7 @@ func (r *OrderReply) Check(after model.Seq) error {
 
 // contradicts reports whether a leader neither precedes nor follows the client's: each has something that the other lacks.
 func (c *Client) contradicts(beatReply *HeartbeatReply) bool {
-	if c.leader == nil || !beatReply.Leading {
+	if c.leader == nil || !beatReply.Leading || c.beatReply.Starting != "" && beatReply.Term >= c.leader.term {
 		return false
 	}
 	if followed := &c.beatReply; followed.History.After(beatReply.History) {

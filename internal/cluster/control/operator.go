@@ -199,6 +199,7 @@ type RecordsStatus struct {
 // NodeStatus is a member and what it holds.
 type NodeStatus struct {
 	model.Node
+	Behind  bool `cbor:",omitempty"` // it is a voter that the leader cannot count on just now
 	Vitals  Vitals
 	Hosts   int
 	Extents int

@@ -40,6 +40,16 @@ type Book struct {
 	// Group is the log's. A restore begins another, in which an older copy of a node is as good as any.
 	Group  uint64                   `json:"group,string"`
 	Latest map[model.NodeID]Process `json:"latest"`
+	// Left are the last groups that the folder has been in before.
+	Left []uint64 `json:"left,omitempty"`
+}
+
+func (b Book) next(group uint64) Book {
+	const mostLeft = 16
+	if b.Group == 0 {
+		return Book{Group: group}
+	}
+	return Book{Group: group, Left: append([]uint64{b.Group}, b.Left[:min(len(b.Left), mostLeft-1)]...)}
 }
 
 // Register is a sequencer's knowledge of the other nodes. It is safe for concurrent use.
@@ -62,7 +72,7 @@ func (r *Register) Hear(group uint64, node model.NodeID, sender Process) (later 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if group != r.book.Group {
-		r.book = Book{Group: group}
+		r.book = r.book.next(group)
 	}
 	known := r.book.Latest[node]
 	switch order := sender.compare(known); {

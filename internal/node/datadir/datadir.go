@@ -146,6 +146,7 @@ func (d *Dir) read() error {
 	case r.Format < 1 || r.Node == 0:
 		return fmt.Errorf("%s was not written by driftwood: give --data an empty or new folder", d.Path(recordName))
 	}
+	r.Fresh = r.Fresh || r.Cluster == 0 // a program before Version6 may have made the record
 	return nil
 }
 

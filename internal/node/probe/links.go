@@ -56,6 +56,9 @@ func peersOf(self model.Node, view *model.View, leader model.NodeID) []model.Nod
 		return slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return n.ID == self.ID || view.Far(n) })
 	}
 	peers := neighbours(self.ID, view, func(n model.Node) bool { return !view.Far(n) })
+	if member, _ := view.Node(self.ID); member.Voter { // any of them may have to elect another
+		peers = append(peers, neighbours(self.ID, view, func(n model.Node) bool { return n.Voter })...)
+	}
 	if !self.Roles.Has(model.Ingest) {
 		return peers
 	}

@@ -9,13 +9,11 @@ import (
 
 // haltCause says why no event can get a seq, or "".
 func haltCause(beatReply *control.HeartbeatReply, recent bool, view *model.View) string {
-	switch {
-	case !recent:
+	if !recent {
 		return "this node has no leader"
-	case beatReply.Halted:
-		return "the directory does not answer"
-	case view.LacksStores():
-		return "too few stores can save them"
+	}
+	if halts := beatReply.Halts(view); len(halts) > 0 {
+		return halts[0].Cause
 	}
 	return ""
 }

@@ -15,6 +15,7 @@ const reportsWithin = 2 * time.Second
 // bulletin is the part of a heartbeat's reply that is too dear to work out for each.
 type bulletin struct {
 	noHosts, offlineHosts, unreadable bool
+	votersFull, noReader, noneStored  bool
 	witnesses                         []string
 	unstored                          []model.NodeID
 	archive                           model.ArchiveStatus
@@ -22,6 +23,7 @@ type bulletin struct {
 
 func (b *bulletin) tell(reply *control.HeartbeatReply) {
 	reply.NoHosts, reply.OfflineHosts, reply.Unreadable = b.noHosts, b.offlineHosts, b.unreadable
+	reply.VotersFull, reply.NoReader, reply.NoneStored = b.votersFull, b.noReader, b.noneStored
 	reply.Witnesses, reply.Unstored, reply.Archive = b.witnesses, b.unstored, b.archive
 }
 
@@ -42,8 +44,11 @@ func (o *leadership) keepBulletin() duty {
 		next.archive = o.upkeep.ArchiveStatus()
 		return nil
 	}), func() error {
-		roll := o.roll()
-		next.witnesses, next.unstored = roll.Witnesses(), roll.Unstored(o.state.Summary().View)
+		roll, view := o.roll(), o.state.Summary().View
+		next.witnesses, next.unstored = roll.Witnesses(), roll.Unstored(view)
+		readers := view.Taking(model.Ingest)
+		next.votersFull, next.noReader = !o.mostVotersHaveRoom(), readers == 0 && time.Since(began) >= reportsWithin && (next.offlineHosts || !next.noHosts)
+		next.noneStored = len(next.unstored) > 0 && (len(next.unstored) == readers || roll.Stranded) // a reader with no events has none that wait
 		o.bulletin.Store(new(next))
 		return nil
 	}}}

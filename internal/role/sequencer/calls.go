@@ -43,7 +43,7 @@ func (s *Service) handleCalls() {
 	s.handleDebtCalls()
 	s.handleKeepingCalls()
 	s.handleTaskCalls()
-	control.HandleOrder(s.Net, whileLeading(s, (*leadership).readOrder))
+	control.HandleOrder(s.Net, whileLeading(s, true, (*leadership).readOrder))
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
 	serveCommand(s, control.NoteQuiet, func(spans *[]model.QuietSpan) *state.Command { return &state.Command{Quiet: *spans} })
 	serveCommand(s, control.NoteVisits, func(spans *[]model.QuietSpan) *state.Command {

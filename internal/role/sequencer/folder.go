@@ -24,6 +24,7 @@ type Contents struct {
 	Entries uint64 // known to be committed; 0 if it is empty
 	Votes   bool   // its log names the node as a voter
 	Members []model.Node
+	Removed bool // its state says so of the node
 }
 
 // Inspect changes no state, and makes none.
@@ -42,7 +43,8 @@ func Inspect(dir string, self model.NodeID) (c Contents, err error) {
 	if err != nil {
 		return c, err
 	}
-	return Contents{Entries: stored.Committed(machine.Applied()), Votes: stored.Votes(self), Members: machine.Summary().View.Nodes}, machine.Close()
+	summary := machine.Summary()
+	return Contents{Entries: stored.Committed(machine.Applied()), Votes: stored.Votes(self), Members: summary.View.Nodes, Removed: summary.WasRemoved(self)}, machine.Close()
 }
 
 // Exists reports whether dir has a log or a state, which may be empty.
@@ -58,8 +60,8 @@ func openQuietly(dir string) (*state.Machine, error) {
 }
 
 // Load replaces the log and the state in dir by what control.SendState gave. It calls
-// replacing once that is known to be whole, and has changed neither if it fails before.
-func Load(dir string, saved io.Reader, replacing func() error) (err error) {
+// replacing with its view once that is known to be whole, and has changed neither if it fails before.
+func Load(dir string, saved io.Reader, replacing func(*model.View) error) (err error) {
 	incoming := filepath.Join(dir, "incoming")
 	defer func() { err = errors.Join(err, os.RemoveAll(incoming)) }()
 	if err := os.RemoveAll(incoming); err != nil {
@@ -72,10 +74,11 @@ func Load(dir string, saved io.Reader, replacing func() error) (err error) {
 	if err = machine.Restore(saved); err == nil && machine.Applied() == 0 {
 		err = errors.New("the backup holds no state")
 	}
+	view := machine.Summary().View
 	if err := errors.Join(err, machine.Close()); err != nil {
 		return err
 	}
-	if err := replacing(); err != nil {
+	if err := replacing(view); err != nil {
 		return err
 	}
 	if err := errors.Join(os.RemoveAll(logFolder(dir)), os.RemoveAll(stateFolder(dir))); err != nil {

@@ -152,11 +152,14 @@ func (g *gate) run() {
 	}
 }
 
+// looksAllUp reports whether every event waits for a lookup, as where there is no change feed.
+func (o *leadership) looksAllUp() bool { return o.fence.trust(nobody) == fence.LookUp }
+
 // directoryProblem says what is wrong with the change feed or else with lookups, and whether the feed waits for that.
 func (o *leadership) directoryProblem() (problem string, halted bool) {
 	problem, halted = o.fence.problem()
 	if lookups := o.lookupProblem.Load(); problem == "" && lookups != nil && o.Directory.LookupsFail() {
-		problem = *lookups
+		problem, halted = *lookups, o.looksAllUp()
 	}
 	if waits := o.Holds.Shown(); waits != nil && !o.mayDate() {
 		return cmp.Or(problem, "it bears out no clock") + "; the leader, " + o.Self.Addr + ", says that " + waits.Error(), true

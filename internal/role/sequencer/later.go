@@ -41,7 +41,7 @@ type sighting struct {
 // A state that was restored, and so has no members, follows any.
 func (o *leadership) awaitArchive() (newest sighting, err error) {
 	s := o.state.Summary()
-	own := cmp.Or(s.History, model.History{Seq: s.Head + 1})
+	own := ownHistory(s)
 	complaints := rate.Sometimes{Interval: time.Minute}
 	newest.skipped, err = o.Holds.Until(o.ctx, func(ctx context.Context) hold.Wait {
 		if o.Holds.Shown() != nil {
@@ -59,6 +59,10 @@ func (o *leadership) awaitArchive() (newest sighting, err error) {
 	})
 	newest.skipped = newest.skipped && newest.ID == 0 // to pass over a later history is not to do without its rulings
 	return newest, err
+}
+
+func ownHistory(s *state.Summary) model.History {
+	return cmp.Or(s.History, model.History{Seq: s.Head + 1})
 }
 
 // mayHaveArchive is false if none has been used, and there may be none.

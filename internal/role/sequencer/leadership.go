@@ -38,6 +38,7 @@ type leadership struct {
 	fetches       fetches
 	bulletin      atomic.Pointer[bulletin]
 	lookupProblem atomic.Pointer[string]
+	soleOutlet    atomic.Bool // no voter outside its zone reaches the directory
 	recentStatus  recentStatus
 	keptRuling    atomic.Pointer[model.RulingStamp] // the last that a store has; nil until one has asked
 	pressure      pressure
@@ -56,12 +57,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		return
 	}
 	o.identities = newIdentities(o)
-	o.upkeep = &upkeep.Leader{
-		Commit:   func(c *state.Command) (*state.Result, error) { return o.commit(ctx, c) },
-		Conclude: func(f *model.Finding) error { _, err := o.conclude(ctx, f); return err },
-		Self:     o.Self.ID, State: o.state, Stores: o.stores, Vitals: o.contacts.Vitals, Retention: o.retention, Now: time.Now,
-		ReadChunk: o.chunkReader(), Records: o.records(), RewriteAfter: o.RewriteAfter, Log: o.Log,
-	}
+	o.upkeep = o.newUpkeep()
 	o.fence, o.beats = newGate(o), &beats{o: o, first: time.Now()}
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
 	duties := o.duties(&tasks)
@@ -70,6 +66,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 
 	tasks.Go(o.fence.run)
 	o.watchNeeds(&tasks)
+	tasks.Go(func() { o.every(outletInterval, o.checkOutlets) })
 	for _, d := range duties {
 		tasks.Go(func() { o.every(d.interval, d.tasks...) })
 	}
@@ -80,12 +77,21 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	s.Log.Info("no longer leading", "term", term.Number())
 }
 
+func (o *leadership) newUpkeep() *upkeep.Leader {
+	return &upkeep.Leader{
+		Commit:   func(c *state.Command) (*state.Result, error) { return o.commit(o.ctx, c) },
+		Conclude: func(f *model.Finding) error { _, err := o.conclude(o.ctx, f); return err },
+		Self:     o.Self.ID, State: o.state, Stores: o.stores, Vitals: o.contacts.Vitals, Retention: o.retention, Now: time.Now,
+		ReadChunk: o.chunkReader(), Records: o.records(), RewriteAfter: o.RewriteAfter, Log: o.Log,
+	}
+}
+
 // prepare records what must precede the first batch.
 func (o *leadership) prepare(tasks *sync.WaitGroup) error {
 	vouched := o.rollCall()
 	o.keepClock(tasks, vouched)
 	if !vouched || o.FirstSeq > o.state.Summary().Head+1 {
-		if err := o.awaitClock(o.ctx); err != nil {
+		if err := o.replayUntil(o.awaitClock); err != nil {
 			return err
 		}
 	}
@@ -148,7 +154,11 @@ func (o *leadership) await(ctx context.Context, ready func(*state.Summary) bool)
 
 // asLeader runs a call under a context that also ends with the term.
 func (s *Service) asLeader(ctx context.Context, call func(context.Context, *leadership) error) error {
-	o := s.leadership.Load()
+	return s.leadership.Load().run(ctx, call)
+}
+
+// run is asLeader for a leadership that may be nil.
+func (o *leadership) run(ctx context.Context, call func(context.Context, *leadership) error) error {
 	if o == nil || !o.calls.TryRLock() {
 		return control.ErrNotLeader
 	}
@@ -168,12 +178,16 @@ func (s *Service) asLeader(ctx context.Context, call func(context.Context, *lead
 
 // serve answers a method while this node leads.
 func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*leadership, context.Context, *Q) (*A, error)) {
-	method.Handle(s.Net, whileLeading(s, answer))
+	method.Handle(s.Net, whileLeading(s, replayCalls[method.Name], answer))
 }
 
-func whileLeading[Q, A any](s *Service, answer func(*leadership, context.Context, *Q) (*A, error)) func(context.Context, *Q) (*A, error) {
+func whileLeading[Q, A any](s *Service, forReplays bool, answer func(*leadership, context.Context, *Q) (*A, error)) func(context.Context, *Q) (*A, error) {
 	return func(ctx context.Context, request *Q) (reply *A, err error) {
-		err = s.asLeader(ctx, func(ctx context.Context, o *leadership) error {
+		o := s.leadership.Load()
+		if o == nil && forReplays {
+			o = s.replayer.Load()
+		}
+		err = o.run(ctx, func(ctx context.Context, o *leadership) error {
 			reply, err = answer(o, ctx, request)
 			return err
 		})

@@ -82,9 +82,12 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 		drafts = append(drafts, d.ID)
 	}
 	survey := plan.Survey{View: summary.View, Vitals: o.contacts.Vitals, Behind: behind, Extents: slices.Values(catalog.KindsWithout(drafts)), Now: summary.Now, Settled: settled}
+	if o.soleOutlet.Load() {
+		survey.SoleOutlet = o.Self.ID
+	}
 	status.Zones = survey.Zones()
 	for _, n := range summary.View.Nodes {
-		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts.ByNode[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})
+		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Behind: slices.Contains(behind, n.ID), Vitals: o.contacts.Vitals(n.ID), Hosts: hosts.ByNode[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})
 	}
 	return status
 }

@@ -100,6 +100,7 @@ type Service struct {
 	longestRetention atomic.Int64 // of any voter that this process has seen before Version5
 	listed           atomic.Int64 // accounts that sweeps have told this process of
 	leadership       atomic.Pointer[leadership]
+	replayer         atomic.Pointer[leadership] // stands in for it in replayUntil
 }
 
 // Open opens the replica in cfg.Dir and starts to answer calls.
@@ -199,6 +200,8 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.Lifetime, beatReply.RetentionWarning = upkeep.Lifetime(o.retention()), retentionWarning(summary)
 		beatReply.Watermark = summary.Watermark()
 		beatReply.Unfollowed, beatReply.Paced = !o.fence.current(), o.fence.paced()
+	} else {
+		s.tellOfReplays(beat, summary, &beatReply)
 	}
 	return beatReply
 }

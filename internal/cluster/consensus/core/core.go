@@ -51,6 +51,8 @@ type Config struct {
 	NewSeeds []string
 	// LastVoters, if set, names the voters as this node last heard of them, with or without its log. It must not block.
 	LastVoters func() []Member
+	// LeftGroups, if set, names those whose logs this node has given up. It must not block.
+	LeftGroups func() []uint64
 	// Seed must differ from run to run.
 	Seed      uint64
 	Retention Retention

@@ -25,8 +25,11 @@ type election struct {
 	restUntil  int    // the node gave its leadership away, and does not want it back
 	demoted    bool
 	waryUntil  int
-	pledged    int // until when it takes nothing from the leader of ledTerm
-	complained int // leaseEnds at the last silence that was logged
+	pledged    int    // until when it takes nothing from the leader of ledTerm
+	stood      int    // when it last asked for votes
+	led        uint64 // the last term that it won
+	heardBy    int    // when the first answers of that term are overdue
+	complained int    // leaseEnds at the last silence that was logged
 }
 
 // restartTimer gives each voter but the last leader a turn of its own, since two
@@ -39,7 +42,7 @@ func (c *Core) restartTimer(least int) {
 	} else if c.election.demoted {
 		turn += len(others) + 1
 	}
-	c.election.campaignAt = c.now + least + turn*turnTicks + c.rand.IntN(2)
+	c.election.campaignAt = c.now + least + turn*turnTicks<<c.election.failures + c.rand.IntN(2)
 }
 
 // SetDemoted has the node stand after all others, since it would hand over as soon as it had won.
@@ -97,7 +100,24 @@ func (c *Core) noteActivity(m *pb.Message) {
 }
 
 // awaitVotes allows for slow disks. To stand again would discard the votes that they are writing, and give them more to write.
-func (c *Core) awaitVotes() { c.restartTimer(stallTicks + electionTicks<<c.election.failures) }
+func (c *Core) awaitVotes() {
+	c.election.stood = c.now
+	c.restartTimer(stallTicks + electionTicks<<c.election.failures)
+}
+
+// tickLeader has a new leader only send heartbeats for as long as its votes took. Until then no answer can be missed.
+func (c *Core) tickLeader(term uint64) {
+	o := &c.election
+	if o.led != term {
+		o.led, o.heardBy = term, c.now+min(c.now-o.stood, stallTicks)
+	}
+	if c.now >= o.heardBy || isQuorum(c.membership.Voters, func(id model.NodeID) bool { return c.progress()[id].RecentActive }) {
+		o.heardBy = 0
+		c.raft.Tick()
+	} else if c.now%heartbeatTicks == 0 {
+		c.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}
 
 // writesVote reports whether this node's vote for another is on its way to the disk.
 func (c *Core) writesVote() bool {
@@ -112,7 +132,7 @@ func (c *Core) tickElection() {
 	status := c.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader {
 		heir := c.bestOfTheSilent()
-		if c.raft.Tick(); c.raft.BasicStatus().RaftState != raft.StateLeader {
+		if c.tickLeader(status.GetTerm()); c.raft.BasicStatus().RaftState != raft.StateLeader {
 			c.Log.Warn("giving up the lead: most voters do not answer")
 			if heir != 0 { // if the way to it is only slow, it is spared the wait for a silence
 				c.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID)), To: new(uint64(heir)), Term: new(status.GetTerm())})

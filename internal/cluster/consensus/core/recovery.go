@@ -41,6 +41,8 @@ type Answer struct {
 	Addrs map[model.NodeID]string
 	// Voters are those that it last heard of, also if it is a spare or no sequencer.
 	Voters []Member `cbor:",omitempty"`
+	// Left is its Config.LeftGroups.
+	Left []uint64 `cbor:",omitempty"`
 	// Led is set while it has a leader.
 	Led bool `cbor:",omitempty"`
 	// Parting is what the asker's last run left with it.
@@ -65,7 +67,7 @@ type recovery struct {
 	seeds   map[string]bool         // the seed addresses and the voters that answers name, and whether each has answered
 	named   map[string]model.NodeID // those voters, by address
 	// rivals are the addresses that last answered with the log of another group, such as one that a restore founded.
-	rivals map[string]model.NodeID
+	rivals map[string]rival
 	// enoughAt is when the answers first sufficed, but for the grace; 0 before.
 	enoughAt int
 	fence    uint64
@@ -73,6 +75,11 @@ type recovery struct {
 	floor    Position
 	holder   model.NodeID              // of the floor
 	lowest   map[model.NodeID]Position // of each node's answers, since this one follows
+}
+
+type rival struct {
+	id    model.NodeID
+	group uint64
 }
 
 type phase uint8
@@ -84,7 +91,7 @@ const (
 )
 
 func (c *Core) startRecovery() {
-	c.recovery = recovery{answers: map[model.NodeID]Answer{}, seeds: map[string]bool{}, named: map[string]model.NodeID{}, rivals: map[string]model.NodeID{}}
+	c.recovery = recovery{answers: map[model.NodeID]Answer{}, seeds: map[string]bool{}, named: map[string]model.NodeID{}, rivals: map[string]rival{}}
 	for _, addr := range c.Seeds {
 		c.recovery.seeds[addr] = false
 	}
@@ -156,7 +163,11 @@ func (c *Core) probe() {
 }
 
 func (c *Core) ownAnswer() Answer {
-	return Answer{Term: c.state.Term, Last: c.last, Memberships: c.history.since(c.state.Commit)}
+	answer := Answer{Term: c.state.Term, Last: c.last, Memberships: c.history.since(c.state.Commit)}
+	if c.LeftGroups != nil {
+		answer.Left = c.LeftGroups()
+	}
+	return answer
 }
 
 func (c *Core) answerTo(probe Probe) Answer {
@@ -200,7 +211,7 @@ func (c *Core) meetStranger(e Envelope) {
 	case e.Answer != nil && e.Answer.Probe.Run == c.Seed:
 		c.noteSeed(*e.Answer)
 		if c.foreign(e.Group) {
-			c.recovery.rivals[e.Answer.Probe.Via] = e.From.ID
+			c.recovery.rivals[e.Answer.Probe.Via] = rival{e.From.ID, e.Group}
 		}
 	case e.Raft != nil && e.To.ID == c.Self.ID && c.now >= c.warnAt:
 		c.warnAt = c.now + forgetTicks
@@ -359,10 +370,16 @@ func (c *Core) heardEnough() bool {
 }
 
 // rivalsOf returns those that show a log to have been given up: one of its voters, or any whom an only voter must ask.
+// One whose own group was left for this one shows nothing. It counts as silent.
 func (c *Core) rivalsOf(log Answer) (addrs []string) {
 	newest := history(log.Memberships).newest()
-	for addr, id := range c.recovery.rivals {
-		if has(newest.Voters, id) || newest.soleVoter(c.Self.ID) {
+	left := slices.Clone(c.ownAnswer().Left)
+	for _, answer := range c.recovery.answers {
+		left = append(left, answer.Left...)
+	}
+	for addr, r := range c.recovery.rivals {
+		stale := slices.Contains(left, r.group) && !slices.Contains(left, newest.Group)
+		if !stale && (has(newest.Voters, r.id) || newest.soleVoter(c.Self.ID)) {
 			addrs = append(addrs, addr)
 		}
 	}

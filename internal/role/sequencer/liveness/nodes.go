@@ -54,6 +54,9 @@ func verdicts(view *model.View, contacts map[model.NodeID]Contact, unheard time.
 			consider(model.Node{ID: id})
 		}
 	}
+	for i, n := range nodes { // the state writes off only those whose successors join
+		nodes[i].WrittenOff = n.WrittenOff || n.Down && slices.ContainsFunc(nodes, func(own model.Node) bool { return n.StoodInFor(own) })
+	}
 	for i, n := range judge.Apply(nodes, view.SyncCopies) {
 		if i >= len(view.Nodes) || n != view.Nodes[i] {
 			changed = append(changed, n)

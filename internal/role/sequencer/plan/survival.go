@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -20,7 +21,12 @@ type Survey struct {
 	Now     time.Duration          // log time
 	// Settled is set once the stores have said what they hold.
 	Settled bool
+	// SoleOutlet, if set, is a voter outside whose zone none reaches the directory.
+	SoleOutlet model.NodeID
 }
+
+// deadLink is a delay with which a link cannot carry the feed.
+const deadLink = time.Second
 
 // Zones judges the loss of each zone that a member names. A node without a zone may be in any, and is lost with each.
 func (s Survey) Zones() (zones []control.ZoneStatus) {
@@ -48,19 +54,11 @@ func (s Survey) risks(zone model.Zone, withUnlabelled bool) (risks []string) {
 		n := &after.Nodes[i]
 		n.Down, n.Relieved = n.Down || lost(n), 0
 	}
-	voters := model.Count(after.Nodes, func(n model.Node) bool { return n.Voter })
-	if left := model.Count(after.Nodes, func(n model.Node) bool {
-		return n.Voter && !n.Down && !n.Resting && !slices.Contains(s.Behind, n.ID) && !s.Vitals(n.ID).Short
-	}); left <= voters/2 {
-		risks = append(risks, fmt.Sprintf("%d of %d voters would be left", left, voters))
+	if risks = s.shortages(&after); len(risks) == 0 && !s.connected(&after) {
+		risks = append(risks, "the nodes that would be left do not reach each other: "+strings.Join(s.deadLinks(&after), ", "))
 	}
-	if after.LacksStores() {
-		risks = append(risks, "too few stores with room would be left")
-	}
-	for _, role := range []model.Roles{model.Ingest, model.Edge} {
-		if after.Taking(role) == 0 {
-			risks = append(risks, fmt.Sprintf("no %s node would be left", role))
-		}
+	if outlet, known := s.View.Node(s.SoleOutlet); known && lost(&outlet) {
+		risks = append(risks, "no voter that would be left reaches the directory")
 	}
 	switch {
 	case s.View.Durable(func(n *model.Node) bool { return n.Takes(model.Store) && lost(n) }):
@@ -72,6 +70,70 @@ func (s Survey) risks(zone model.Zone, withUnlabelled bool) (risks []string) {
 		risks = append(risks, fmt.Sprintf("%d extents would have no live copy", exposed))
 	}
 	return risks
+}
+
+func (s Survey) votes(n model.Node) bool {
+	return n.Voter && !n.Down && !n.Resting && !slices.Contains(s.Behind, n.ID) && !s.Vitals(n.ID).Short
+}
+
+func (s Survey) shortages(after *model.View) (risks []string) {
+	voters := model.Count(after.Nodes, func(n model.Node) bool { return n.Voter })
+	if left := model.Count(after.Nodes, s.votes); left <= voters/2 {
+		risks = append(risks, fmt.Sprintf("%d of %d voters would be left", left, voters))
+	}
+	if after.LacksStores() {
+		risks = append(risks, "too few stores with room would be left")
+	}
+	for _, role := range []model.Roles{model.Ingest, model.Edge} {
+		if after.Taking(role) == 0 {
+			risks = append(risks, fmt.Sprintf("no %s node would be left", role))
+		}
+	}
+	return risks
+}
+
+// connected reports whether some voter could lead enough nodes, among them a reader of hosts that reaches enough stores.
+func (s Survey) connected(after *model.View) bool {
+	return slices.ContainsFunc(after.Nodes, func(leader model.Node) bool {
+		if !s.votes(leader) {
+			return false
+		}
+		led := s.seenFrom(leader.ID, after)
+		return len(s.shortages(led)) == 0 && slices.ContainsFunc(led.Nodes, func(reader model.Node) bool {
+			return reader.Takes(model.Ingest) && !s.seenFrom(reader.ID, led).LacksStores()
+		})
+	})
+}
+
+// seenFrom has those down that a node does not reach.
+func (s Survey) seenFrom(id model.NodeID, view *model.View) *model.View {
+	seen := &model.View{SyncCopies: view.SyncCopies, Nodes: slices.Clone(view.Nodes)}
+	for i, n := range seen.Nodes {
+		seen.Nodes[i].Down = n.Down || s.parted(id, n.ID)
+	}
+	return seen
+}
+
+func (s Survey) parted(a, b model.NodeID) bool {
+	waits := func(from, to model.NodeID) bool {
+		return slices.ContainsFunc(s.Vitals(from).Progress.Links, func(l control.LinkDelay) bool { return l.Peer == to && l.Delay >= deadLink })
+	}
+	return waits(a, b) || waits(b, a)
+}
+
+// deadLinks names the first few between nodes that are up.
+func (s Survey) deadLinks(view *model.View) (links []string) {
+	const enough = 3
+	for _, n := range view.Nodes {
+		for _, link := range s.Vitals(n.ID).Progress.Links {
+			if peer, member := view.Node(link.Peer); member && link.Delay >= deadLink && !n.Down && !peer.Down {
+				links = append(links, min(n.Addr, peer.Addr)+" and "+max(n.Addr, peer.Addr))
+			}
+		}
+	}
+	slices.Sort(links)
+	links = slices.Compact(links)
+	return links[:min(len(links), enough)]
 }
 
 // exposed counts the extents with events that no store of a view is sure to have.

@@ -26,7 +26,13 @@ func Seats(view *model.View, leader model.Node, roll liveness.Roll, patience tim
 			ailing = append(ailing, n.ID)
 		}
 	}
-	return Voters(ranked, NewStores(view, roll, patience).Lost, ailing...)
+	lost := NewStores(view, roll, patience).Lost
+	for _, n := range view.Nodes {
+		if n.Voter && slices.ContainsFunc(view.Nodes, func(heir model.Node) bool { return heir.InheritsSeatOf(n) }) {
+			lost[n.ID] = true
+		}
+	}
+	return Voters(ranked, lost, ailing...)
 }
 
 // fitness orders the candidates for a seat.

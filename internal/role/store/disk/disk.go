@@ -56,6 +56,7 @@ func (e *entry) growing() bool { return e.writers > 0 && !e.Damaged }
 
 // Disk is a folder of copies. It is safe for concurrent use.
 type Disk struct {
+	probing sync.Mutex
 	mending chan struct{} // has a token for each of the MendWrites under way
 	fs      vfs.FS
 	dir     string

@@ -33,6 +33,9 @@ type space struct {
 	refused     int64 // the cost of the record that did not fit
 	refusedCopy int64 // the size of a further copy that did not
 
+	// denied is set from a write that found no room until a probe works. Free bytes do not show a lack of inodes, or a quota.
+	denied bool
+
 	large map[model.ExtentID]int64 // the excess of each copy that has one
 	workspace
 }
@@ -86,7 +89,7 @@ func (s *space) measured(free, total int64) {
 	s.reviewWorkspace()
 	s.Tight = s.Tight && !s.fitsCopy(s.refusedCopy)
 	switch room := s.room(); {
-	case room <= 0:
+	case room <= 0 || s.denied:
 		s.Full = true
 	case room >= s.needed():
 		s.Full, s.refused = false, 0
@@ -96,6 +99,7 @@ func (s *space) measured(free, total int64) {
 // Measure asks the file system for its free space. Call it a few times a second:
 // it is how a full store recovers.
 func (d *Disk) Measure() error {
+	d.reviewDenial()
 	d.ballasting.Lock()
 	defer d.ballasting.Unlock()
 	usage, err := d.fs.GetDiskUsage(d.dir)

@@ -109,7 +109,7 @@ func (o *output) poison(err error) error {
 	o.entry.poisoned, o.entry.Damaged, o.entry.Sound = true, true, 0
 	o.disk.touched[o.entry.id] = true
 	if volume.IsFull(err) {
-		o.disk.space.Full = true
+		o.disk.space.Full, o.disk.space.denied = true, true
 		err = errors.Join(extent.ErrFull, err)
 	} else {
 		err = fmt.Errorf("%w: %w", ErrUnwritable, err)
