@@ -21,6 +21,8 @@ The new fields need no gate. Messages and memberships are decoded leniently, and
 
 **Elsewhere.** A node that had followed the fork would have ignored the true leader's lower term, or kept the fork's events in memory. It now exits, as it does when the sequencers go back.
 
+**A hole in the first form,** which a model-run check found. The first node had been removed, so the true log had an only voter too. Each lacked the other's membership, and both set their states aside. Now a membership with a voter that this log has removed shows nothing, and no log is given up for an only voter's. `TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter` has it.
+
 **What is left.** Until it hears from any member, the old disk leads a second feed, since it looks like a power cut. Its consumers then get `FutureCursor`. If it gains voters of its own meanwhile, neither side yields, and an operator must choose. If it has taken the bucket's lease, the next cold start waits for an operator.
 
 **Cost.** An only voter with `--cluster-listen` starts a second later. Each message has up to 45 more bytes, and each heartbeat the list of voters.

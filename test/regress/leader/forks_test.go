@@ -184,3 +184,35 @@ func TestAnOldDiskThatHasRunAloneIsSetAside(t *testing.T) {
 		})
 	}
 }
+
+func TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter(t *testing.T) {
+	t.Parallel()
+	w := &world{t: t, directory: harness.NewDirectory(t)}
+	heir, first, store := w.addNode(allRoles), w.addNode(allRoles), w.addNode("store")
+	w.start(first)
+	w.awaitHealth(first)
+	first.Stop(t)
+	putBack := w.snapshot(first)
+	for _, n := range w.nodes {
+		n.Join = []string{first.addr}
+	}
+	w.start(w.nodes...)
+	w.awaitVoters(2)
+	w.addAuthors(1)
+	heir.Do(t, "cluster", "remove", first.addr)
+	first.AwaitEnd(t)
+	saved := w.requireFlow(heir)
+
+	putBack()
+	w.start(first)
+	w.awaitHealth(first)
+	time.Sleep(3 * time.Second)
+	first.Stop(t)
+	first.Join = []string{first.addr, heir.addr}
+	w.start(first)
+	first.AwaitEnd(t)
+	require.Contains(t, first.Output(), "was removed from its cluster")
+	w.awaitHealth(heir, store)
+	w.requireFlow(heir)
+	harness.RequireReplay(t, saved, heir.Node)
+}

@@ -136,7 +136,7 @@ func (c *Core) noteDissent(from Member, answer Answer) {
 
 // LearnOf reports a membership that has been committed. If it shows an only voter's disk to be old, that recovers anew.
 func (c *Core) LearnOf(m Membership) {
-	if c.forks.trusted || !c.alone() || !c.history.rivalledBy(m) || m.Index <= c.forks.grown.Index {
+	if !c.alone() || !c.Status().Disputes(m) || m.Index <= c.forks.grown.Index {
 		return
 	}
 	c.forks.grown = m
@@ -179,7 +179,7 @@ func (c *Core) supersededBy() []Member {
 	if len(f.dissenters) == 0 {
 		return nil
 	}
-	if c.outgrown() {
+	if c.outgrown() && len(f.grown.Voters) > 1 { // or two only voters could each give way to the other
 		heard := func(id model.NodeID) bool {
 			return c.dissents(id) || c.recovery.answers[id].Last.Index >= f.grown.Index
 		}

@@ -148,10 +148,14 @@ type Status struct {
 
 	history history
 	trusted bool
+	removed func(model.NodeID) bool
 }
 
 // Disputes reports whether one who has followed some Seats must not follow this log.
-func (s Status) Disputes(seats Membership) bool { return !s.trusted && s.history.rivalledBy(seats) }
+// If this has removed one of their voters, it is those that stem from an old disk.
+func (s Status) Disputes(seats Membership) bool {
+	return !s.trusted && s.history.rivalledBy(seats) && (s.removed == nil || count(seats.Voters, s.removed) == 0)
+}
 
 // Merge joins consecutive runs of entries, so that a machine that has fallen
 // behind takes them in one step. Raft bounds their sum.

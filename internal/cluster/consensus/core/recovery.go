@@ -424,7 +424,7 @@ func (c *Core) waitingFor() string {
 	if rivals := c.rivalsOf(best); len(rivals) > 0 {
 		return "an operator, since " + strings.Join(rivals, ", ") + " has another history: stop whichever node missed a restore, and delete its sequencer/"
 	}
-	if dissenters := c.dissenterAddrs(); len(dissenters) > 0 && !c.alone() {
+	if dissenters := c.dissenterAddrs(); len(dissenters) > 0 && (!c.alone() || len(c.forks.grown.Voters) == 1) {
 		return strings.Join(dissenters, ", ") + " to give up a log that contradicts this one: if that lasts, stop whichever node is not to go on, and delete its sequencer/"
 	}
 	var silent []string
