@@ -35,7 +35,7 @@ func (n *Node) giveUpFork(cause error) error {
 	if !forked {
 		return nil
 	}
-	if err := n.dir.Update(func(r *datadir.Record) { r.Followed, r.Rejoin = consensus.Seats{}, fork.voters }); err != nil {
+	if err := n.dir.Update(func(r *datadir.Record) { r.Rejoin = fork.voters }); err != nil {
 		return err
 	}
 	return n.yield(fork.Error())

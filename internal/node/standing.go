@@ -67,12 +67,12 @@ func (n *Node) lookAtState() error {
 	return nil
 }
 
-// unstamp is for a sequencer's folder that is empty.
+// unstamp is for a sequencer's folder that is empty. To delete a log is to give up its voters too.
 func (n *Node) unstamp() error {
 	if err := n.dir.RemoveStamp(); err != nil {
 		return err
 	}
-	return n.dir.Update(func(r *datadir.Record) { r.ForceAlone = false })
+	return n.dir.Update(func(r *datadir.Record) { r.ForceAlone, r.Followed = false, consensus.Seats{} })
 }
 
 // standing is what the node tells its peers. It notes the caller's address, if that was restored, and returns all such.

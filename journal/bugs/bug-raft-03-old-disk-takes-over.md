@@ -23,6 +23,8 @@ The new fields need no gate. Messages and memberships are decoded leniently, and
 
 **A hole in the first form,** which a model-run check found. The first node had been removed, so the true log had an only voter too. Each lacked the other's membership, and both set their states aside. Now a membership with a voter that this log has removed shows nothing, and no log is given up for an only voter's. `TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter` has it.
 
+**And a second.** A voter whose `sequencer/` had been deleted, as the manual says, still named the fork's voters in its heartbeats, and was refused for good. An empty log now clears them. `TestAnOperatorChoosesBetweenTwoSidesThatEachHaveVoters` has it.
+
 **What is left.** Until it hears from any member, the old disk leads a second feed, since it looks like a power cut. Its consumers then get `FutureCursor`. If it gains voters of its own meanwhile, neither side yields, and an operator must choose. If it has taken the bucket's lease, the next cold start waits for an operator.
 
 **Cost.** An only voter with `--cluster-listen` starts a second later. Each message has up to 45 more bytes, and each heartbeat the list of voters.

@@ -4,6 +4,7 @@ package leader
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -215,4 +216,24 @@ func TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter(t *testing.T) {
 	w.awaitHealth(heir, store)
 	w.requireFlow(heir)
 	harness.RequireReplay(t, saved, heir.Node)
+}
+
+func TestAnOperatorChoosesBetweenTwoSidesThatEachHaveVoters(t *testing.T) {
+	g := grow(t, false, 10*time.Second, allRoles, allRoles)
+	g.cutFirstFrom(g.others...)
+	added := g.addNode(allRoles)
+	added.Join = g.first.Join
+	g.start(g.first, added)
+	g.awaitVoters(2)
+	time.Sleep(3 * time.Second)
+	g.mend()
+	harness.Await(t, func() error { return g.first.HealthIs(t.Context(), 200, "contradicts this node's") })
+	g.requireFlow(g.others[0])
+	for _, n := range []*node{g.first, added} {
+		n.Stop(t)
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
+		n.Join = addrs(g.others...)
+	}
+	g.start(g.first, added)
+	g.requireOneFeed()
 }
