@@ -118,7 +118,13 @@ func (c *hostsImport) apply(ctx context.Context, found wire.Import) (wire.Import
 		requests = append(requests, wire.Import{BannedDomains: chunk})
 	}
 	for chunk := range slices.Chunk(found.Takedowns, wire.MaxImport) {
-		requests = append(requests, wire.Import{Takedowns: chunk})
+		downWith := map[string][]string{}
+		for _, did := range chunk {
+			if hosts := found.DownWith[did]; hosts != nil {
+				downWith[did] = hosts
+			}
+		}
+		requests = append(requests, wire.Import{Takedowns: chunk, DownWith: downWith})
 	}
 	for chunk := range slices.Chunk(found.Hosts, wire.MaxImport) {
 		requests = append(requests, wire.Import{Hosts: chunk})

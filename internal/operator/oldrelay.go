@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -37,7 +38,7 @@ func relayURL(text string) (string, error) {
 // listedHost is an entry of listHosts or of the reference relay's /admin/pds/list.
 type listedHost struct {
 	Hostname, Host, Status string
-	Blocked                bool
+	Blocked, TakenDown     bool
 	Seq, Cursor, RepoLimit int64
 	PerSecondEventRate     struct{ Max float64 }
 	EventsSeenSinceStartup *uint64 // only indigo has it
@@ -62,6 +63,7 @@ func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
 		host := list.entry(cmp.Or(h.Hostname, h.Host))
 		host.Banned = host.Banned || h.Blocked || isBanned(h.Status)
 		if r.password != "" {
+			host.TakenDown = host.TakenDown || h.TakenDown
 			host.Cursor = max(host.Cursor, h.Seq, h.Cursor)
 			host.AccountLimit, host.RateLimit = cmp.Or(host.AccountLimit, h.accountLimit()), max(host.RateLimit, h.PerSecondEventRate.Max)
 		}
@@ -78,7 +80,14 @@ func (r oldRelay) readSettings(ctx context.Context, public []listedHost, found *
 		return nil, err
 	}
 	found.BannedDomains = bans.Domains
-	if found.Takedowns, err = readPages[string](ctx, r.get, r.meter, "/admin/repo/takedowns", url.Values{}, maxImported); err != nil {
+	getWithHosts := func(ctx context.Context, path string, query url.Values, answer any) error {
+		var page json.RawMessage
+		if err := r.get(ctx, path, query, &page); err != nil {
+			return err
+		}
+		return cmp.Or(decodeAnswer(path, bytes.NewReader(page), answer), decodeAnswer(path, bytes.NewReader(page), &struct{ DownWith *map[string][]string }{&found.DownWith}))
+	}
+	if found.Takedowns, err = readPages[string](ctx, getWithHosts, r.meter, "/admin/repo/takedowns", url.Values{}, maxImported); err != nil {
 		return nil, err
 	}
 	err = r.get(ctx, "/admin/pds/list", nil, &hosts)
@@ -105,10 +114,14 @@ func (r oldRelay) get(ctx context.Context, path string, query url.Values, answer
 	case status != http.StatusOK:
 		return fmt.Errorf("%s answered with status %d: is this a relay's URL?", request.URL.Path, status)
 	}
-	body := json.NewDecoder(io.LimitReader(response.Body, maxAnswer))
+	return decodeAnswer(request.URL.Path, io.LimitReader(response.Body, maxAnswer), answer)
+}
+
+func decodeAnswer(path string, text io.Reader, answer any) error {
+	body := json.NewDecoder(text)
 	body.UseNumber()
 	if err := body.Decode(answer); err != nil {
-		return fmt.Errorf("%s did not answer as a relay does: %s", request.URL.Path, outbound.Printable(err.Error()))
+		return fmt.Errorf("%s did not answer as a relay does: %s", path, outbound.Printable(err.Error()))
 	}
 	return nil
 }

@@ -40,10 +40,15 @@ func (a *api) dropBacklog(c *web.Call) any {
 	return answer
 }
 
+// isDropping reports a host whose events are dropped until its ban is lifted.
+func isDropping(host *model.Host, dropping []string) bool {
+	return host.Banned && !host.AddedByBan && (host.Position.Dropped() || slices.Contains(dropping, host.Name))
+}
+
 // placeBeforeUnban drops the backlog that a takedown has left, and returns the seq. It is nil if there is none to drop.
 func placeBeforeUnban(c *web.Call, name string) *int64 {
 	host := c.FindHost(name)
-	if host == nil || !host.Banned || host.AddedByBan || !host.Position.Dropped() && !slices.Contains(policy(c).Dropping, name) {
+	if host == nil || !isDropping(&host.Host, policy(c).Dropping) {
 		return nil
 	}
 	through := findEnd(c, host)

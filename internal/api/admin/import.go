@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
@@ -24,9 +25,36 @@ func (a *api) importHosts(c *web.Call) any {
 		BannedDomains: valid(c, body.BannedDomains, domain, &invalid),
 		Takedowns:     valid(c, body.Takedowns, (*web.Call).DID, &invalid),
 	}
+	settings.Takedowns = takeDownWithHosts(c, settings.Takedowns, body.DownWith)
 	imported := web.Ask(c, control.ImportSettings, settings)
+	takenDown := slices.DeleteFunc(body.Hosts, func(host wire.ImportedHost) bool { return !host.TakenDown })
+	for _, host := range valid(c, takenDown, importedHost, new([]string)) {
+		for request := (control.HostTakedown{Host: host.Name}); c.OK(); {
+			if request.After = web.Ask(c, control.TakeDownHost, request).Next; request.After == "" {
+				break
+			}
+		}
+	}
 	a.record(c, fmt.Sprintf("%d hosts, %d domain bans and %d takedowns", len(settings.Hosts), len(settings.BannedDomains), len(settings.Takedowns)))
 	return wire.Imported{Saving: saving(c), Added: imported.Added, Skipped: len(settings.Hosts) - imported.Added, Invalid: invalid}
+}
+
+// takeDownWithHosts returns the accounts that are left to be taken down by name.
+func takeDownWithHosts(c *web.Call, dids []string, downWith map[string][]string) (byName []string) {
+	byHost := map[string][]string{}
+	for _, did := range dids {
+		hosts := valid(c, downWith[did], (*web.Call).Hostname, new([]string))
+		if len(hosts) == 0 || !c.Control.View().Reached(model.Version7) {
+			byName, hosts = append(byName, did), nil
+		}
+		for _, host := range hosts {
+			byHost[host] = append(byHost[host], did)
+		}
+	}
+	for host, dids := range byHost {
+		web.Ask(c, control.TakeDownHost, control.HostTakedown{Host: host, DIDs: dids})
+	}
+	return byName
 }
 
 // valid leaves out the items that cannot be read, and notes why.

@@ -87,5 +87,11 @@ func domainBans(c *web.Call) any {
 
 func takedowns(c *web.Call) any {
 	page := web.Ask(c, control.ListTakedowns, c.AccountQuery())
-	return wire.Takedowns{DIDs: wire.List(page.Accounts, func(a model.Account) string { return a.DID }), Cursor: page.Next}
+	downWith := map[string][]string{}
+	for _, a := range page.Accounts {
+		if a.WithHost {
+			downWith[a.DID] = a.TakenDownWith()
+		}
+	}
+	return wire.Takedowns{DIDs: wire.List(page.Accounts, func(a model.Account) string { return a.DID }), DownWith: downWith, Cursor: page.Next}
 }

@@ -46,12 +46,15 @@ type Import struct {
 	Hosts         []ImportedHost `json:"hosts,omitempty"`
 	BannedDomains []string       `json:"bannedDomains,omitempty"`
 	Takedowns     []string       `json:"takedowns,omitempty"`
+	// DownWith names, for some of Takedowns, the hosts with which they went down.
+	DownWith map[string][]string `json:"downWith,omitempty"`
 }
 
 // ImportedHost is read from after Cursor or, without one, from its newest event.
 type ImportedHost struct {
 	Hostname     string  `json:"hostname"`
 	Banned       bool    `json:"banned,omitempty"`
+	TakenDown    bool    `json:"takenDown,omitempty"`
 	Cursor       int64   `json:"cursor,omitempty"`
 	AccountLimit int64   `json:"accountLimit,omitempty"`
 	RateLimit    float64 `json:"rateLimit,omitempty"`
@@ -76,8 +79,9 @@ type Limits struct {
 
 // Takedowns is a page of accounts that are taken down.
 type Takedowns struct {
-	DIDs   []string `json:"dids"`
-	Cursor string   `json:"cursor,omitempty"`
+	DIDs     []string            `json:"dids"`
+	DownWith map[string][]string `json:"downWith,omitempty"` // as in Import
+	Cursor   string              `json:"cursor,omitempty"`
 }
 
 // DomainBans lists the banned domains.

@@ -27,6 +27,8 @@ type Drop struct {
 type HostTakedown struct {
 	Host, After string
 	Undo        bool
+	// DIDs, if set, went down with the host at another relay, and are all that changes. It needs Version7.
+	DIDs []string `cbor:",omitempty"`
 }
 
 // TakenDown counts the accounts that changed. Next is empty after the last page.

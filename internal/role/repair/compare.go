@@ -25,6 +25,8 @@ type comparison struct {
 	undecided bool
 	reset     bool // the host's stream is known to have lost events
 
+	arrivals int // that it has asked about
+
 	seed maphash.Seed
 	// ours has only accounts that we know at the host, so the host cannot make it grow. It is false for those that are miscounted.
 	ours      map[uint64]bool
@@ -69,6 +71,7 @@ func (c *comparison) awaitStream() error {
 }
 
 func (c *comparison) comparePage(p *page) bool {
+	c.askAboutArrivals(p.entries)
 	var quiet []entry
 	var elsewhere []string
 	now, clusterNow := time.Now(), c.config.Control.Now()

@@ -30,6 +30,9 @@ func (o *leadership) takeDownHost(ctx context.Context, r *control.HostTakedown) 
 	if r.Undo {
 		return o.restoreHost(ctx, r)
 	}
+	if len(r.DIDs) > 0 {
+		return o.changeTakedowns(ctx, r, r.DIDs, "")
+	}
 	dids, next, err := o.banAndList(ctx, r.Host, r.After)
 	if err == nil && r.After == "" {
 		_, err = o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: r.Host}})

@@ -13,6 +13,11 @@ import (
 // fill runs hosts on a new disk for three windows. Each would write so many disks' worth in a window, and the stores
 // keep the part onDisk of each byte. It returns how much of that each could write, and the least that was free.
 func fill(wants []float64, onDisk float64) (written []float64, leastFree float64) {
+	return fillWithLatecomers(wants, len(wants), onDisk)
+}
+
+// fillWithLatecomers has only the first so many hosts write in the first window.
+func fillWithLatecomers(wants []float64, early int, onDisk float64) (written []float64, leastFree float64) {
 	const disk, stay, steps = 1e12, 72 * time.Hour, 1000
 	uses, written, leastFree := make([]model.DiskUse, len(wants)), make([]float64, len(wants)), 1
 	var kept [steps]float64
@@ -25,6 +30,9 @@ func fill(wants []float64, onDisk float64) (written []float64, leastFree float64
 		share.Promise = room.Promise(uses, steady.Rate(), time.Duration(min(step, steps))*(stay/steps), stay)
 		var small float64
 		for i, want := range wants {
+			if i >= early && step < steps {
+				break
+			}
 			lifetimes := model.Lifetimes{Kept: stay, Recent: share.Recent}
 			use := uses[i].Later(now, lifetimes)
 			bytes := min(want*disk/steps/onDisk, float64(max(share.LimitFor(use)-use.Charge(lifetimes), 0)), (disk-stored)/onDisk)
