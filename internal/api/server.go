@@ -86,7 +86,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	// The routes go by the escaped path, and a proxy that hides some of them by the resolved one.
 	if strings.Contains(r.URL.Path, "/..") {
-		web.Fail(w, web.Invalid("no part of a path may begin with two dots"))
+		http.NotFound(w, r)
 		return
 	}
 	s.mux.ServeHTTP(w, r)

@@ -12,4 +12,4 @@
 
 **Cost.** None measured.
 
-**The case `SlowRequestsKeepOutLongFilters` still shows**, since its slow client and its honest ones have one address. Before a request is whole, nothing else tells two clients apart, and a rule by size or speed is met by a client that copies the honest one's. The test above has the same load from a second address. Behind a balancer that hides addresses and does not buffer requests, all clients are still one.
+**It is fixed only in part, and its case still shows,** since the slow client and the honest ones have one address there. Its check saw the case hold with a second address, and fail again with the slow requests spread over 16. The first claim, that nothing but an address can tell clients apart, was wrong: charging for the bytes sent would. That has not been tried. It must still let an honest crowd of large requests queue, and not cut them. `TestManyAddressesWithSlowLongRequestsKeepNoOtherOut` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** nginx chooses a location by the resolved path, and the node by the escaped one.
 
-**Fix.** The node answers 400, before any route, to a path that has a `..` segment once decoded. Only that can take a path out of `/admin/`. Encoded slashes alone stay allowed.
+**Fix.** The node answers 404, before any route, to a path that has a `..` segment once decoded. Only that can take a path out of `/admin/`. Encoded slashes alone stay allowed.
 
 **Test.** `TestAPathThatDecodesToAnotherReachesNoGuard`.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A scraper's idle connection can be closed sooner.
 
-**Its check** found that 800 silent connections which redial still failed every probe, since each kept its place for 250 ms. One address now has half the places, and its next connection takes its own oldest one's at once (`TestAPortForRequestsLeavesHalfItsPlacesToOtherAddresses`).
+**Its check** found that 800 silent connections which redial still failed every probe, since each kept its place for 250 ms. A share of half the places for an address mended that, and the check then found that it cut 24 honest scrapes at once. Now, only when the port is full, the address with the most connections that await no answer loses its oldest at once (`TestSilentConnectionsOfOneAddressGiveWayAtOnce`, `TestRequestsThatAreBeingAnsweredKeepTheirPlaces`).

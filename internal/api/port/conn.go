@@ -34,6 +34,7 @@ type conn struct {
 	place    *list.Element
 	since    time.Time
 	queued   bool // for that turn, which is not its fault
+	asking   bool // its request has been read, and not yet answered
 	received int
 	room     *places.Place      // among the large requests
 	giveUp   context.CancelFunc // ends its wait for that

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAPlainRequestForAFeedLearnsThatNoSocketIsFree(t *testing.T) {
@@ -27,11 +29,12 @@ func TestAPlainRequestForAFeedLearnsThatNoSocketIsFree(t *testing.T) {
 	requireLine(t, send(t, inner.Addr().String(), "\r\n"), "503")
 }
 
-func TestOneAddressWithSlowLongRequestsKeepsNoOtherOut(t *testing.T) {
+// besideSlowRequests serves a port at which so many addresses keep 200 long requests under way.
+func besideSlowRequests(t *testing.T, addresses int) (addr, long string) {
 	addr, part := serve(t, 300), strings.Repeat("x", 10<<10)
-	for range 200 {
+	for i := range 200 {
 		go func() {
-			for dialer := (net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}); wait.Sleep(t.Context(), 10*time.Millisecond); {
+			for dialer := (net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+i%addresses))}}); wait.Sleep(t.Context(), 10*time.Millisecond); {
 				if slow, err := dialer.Dial("tcp", addr); err == nil {
 					for _, err = fmt.Fprint(slow, "GET /?x=", part); err == nil && wait.Sleep(t.Context(), 250*time.Millisecond); {
 						_, err = fmt.Fprint(slow, part)
@@ -42,12 +45,40 @@ func TestOneAddressWithSlowLongRequestsKeepsNoOtherOut(t *testing.T) {
 		}()
 	}
 	time.Sleep(time.Second)
+	return addr, "Long: " + part + "\r\n\r\n"
+}
+
+func TestOneAddressWithSlowLongRequestsKeepsNoOtherOut(t *testing.T) {
+	addr, long := besideSlowRequests(t, 1)
 	for range 5 {
-		requireLine(t, send(t, addr, "Long: "+part+"\r\n\r\n"), "200")
+		requireLine(t, send(t, addr, long), "200")
 	}
 }
 
-func TestAPortForRequestsLeavesHalfItsPlacesToOtherAddresses(t *testing.T) {
+func TestManyAddressesWithSlowLongRequestsKeepNoOtherOut(t *testing.T) {
+	addr, long := besideSlowRequests(t, 200)
+	_, err := send(t, addr, long).Read(make([]byte, 1))
+	testkit.OpenBug(t, "feeds/04", err)
+}
+
+func TestRequestsThatAreBeingAnsweredKeepTheirPlaces(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	var arrived sync.WaitGroup
+	arrived.Add(24)
+	server, listener := NewForRequests(inner, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Done(); arrived.Wait() }), 32, slog.New(slog.DiscardHandler))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	var scrapes []net.Conn
+	for range 24 {
+		scrapes = append(scrapes, send(t, inner.Addr().String(), "\r\n"))
+	}
+	for _, scrape := range scrapes {
+		requireLine(t, scrape, "200")
+	}
+}
+
+func TestSilentConnectionsOfOneAddressGiveWayAtOnce(t *testing.T) {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server, listener := NewForRequests(inner, http.NotFoundHandler(), 4, slog.New(slog.DiscardHandler))

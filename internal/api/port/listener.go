@@ -17,7 +17,7 @@ import (
 type listener struct {
 	net.Listener
 	places int
-	share  int // the most of those for one client, or 0 where a proxy may stand for many
+	fair   bool // addresses tell its clients apart, since no proxy stands for many
 	lender *files.Slots
 	large  *places.Places
 
@@ -43,7 +43,9 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) enter(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.keepToShare(c.client)
+	if l.fair && l.requests.Len() >= l.places {
+		l.evictFromLargestHolder()
+	}
 	for l.requests.Len() >= l.places+len(l.loans) && !l.borrow() {
 		oldest := l.requests.Front().Value.(*conn)
 		if oldest.queued || time.Since(oldest.since) < grace {
@@ -55,14 +57,19 @@ func (l *listener) enter(c *conn) bool {
 	return true
 }
 
-// keepToShare makes room for a client's new connection among its own.
-func (l *listener) keepToShare(client netip.Prefix) {
-	for at, left := l.requests.Back(), l.share; at != nil && left > 0; at = at.Prev() {
-		if c := at.Value.(*conn); c.client == client {
-			if left--; left == 0 {
-				l.evict(c)
+// evictFromLargestHolder gives no grace to the client with the most connections that await no answer, if it has several.
+func (l *listener) evictFromLargestHolder() {
+	var oldest *conn
+	held, most := map[netip.Prefix]int{}, 2
+	for at := l.requests.Back(); at != nil; at = at.Prev() {
+		if c := at.Value.(*conn); !c.asking {
+			if held[c.client]++; held[c.client] >= most {
+				oldest, most = c, held[c.client]
 			}
 		}
+	}
+	if oldest != nil {
+		l.evict(oldest)
 	}
 }
 
@@ -135,7 +142,7 @@ func (l *listener) changed(served net.Conn, state http.ConnState) {
 	c := unwrap(served)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
+	switch c.asking = state == http.StateActive; {
 	case c.left.Load():
 	case state == http.StateHijacked || state == http.StateClosed:
 		l.leave(c)

@@ -70,7 +70,7 @@ func NewForRequests(inner net.Listener, handler http.Handler, requests int, log 
 	_, none := files.Budget{}.NewSlots()
 	server, plain := New(inner, Config{Requests: requests, Consumers: none, Log: log})
 	server.Handler = handler // an offer to upgrade is ignored
-	plain.(*listener).share = requests / 2
+	plain.(*listener).fair = true
 	return server, plain
 }
 

@@ -41,6 +41,6 @@ func TestAPathThatDecodesToAnotherReachesNoGuard(t *testing.T) {
 	w := newWorld(t)
 	require.Equal(t, http.StatusUnauthorized, ask(t, w.relay.Listen, "/admin/cluster"))
 	for _, path := range []string{"/admin/..%2fx", "/admin/..#x", "/admin/%2e%2e/x", "/admin/a%2F..%2F.%2E", "/admin/cluster%2f..%2f..%2fx"} {
-		require.Equal(t, http.StatusBadRequest, ask(t, w.relay.Listen, path), path)
+		require.Equal(t, http.StatusNotFound, ask(t, w.relay.Listen, path), path)
 	}
 }
