@@ -51,11 +51,11 @@ type archive struct {
 // mountBackfill lets downloads wait for their turn however long that takes, since one client skips a block that is refused.
 func mountBackfill(mux *http.ServeMux, backend web.Backend, server *backfill.Server) {
 	a := archive{server, places.New(int(memory.Shares().Total/32), stallTime), places.New(int(min(memory.Shares().Total, mostSpooled)), stallTime)}
-	plans, lists, blocks, segments := newGate(min(32, memory.Shares().Total/32/planMemory), 200, 512), newGate(4, 200, 128), newGate(0, 0, 1024), newGate(0, 0, 64)
+	plans, blocks, segments := newGate(min(32, memory.Shares().Total/32/planMemory), 200, 512), newGate(0, 0, 1024), newGate(0, 0, 64)
 	mux.Handle("/xrpc/"+jetstream.Namespace+"planSnapshot", AnyOrigin(http.MethodPost, plans.guard(backend, a.planSnapshot)))
 	mux.Handle("/xrpc/"+jetstream.Namespace+"getBlock", AnyOrigin(http.MethodGet, blocks.admit(backend, backend.Handle(a.getBlock))))
 	mux.Handle("/xrpc/"+jetstream.Namespace+"getSegment", AnyOrigin(http.MethodGet, segments.admit(backend, backend.Handle(a.getSegment))))
-	mux.Handle(prefix+"listReposByCollection", AnyOrigin(http.MethodGet, lists.guard(backend, a.listReposByCollection)))
+	mux.Handle(prefix+"listReposByCollection", AnyOrigin(http.MethodGet, apart(backend, a.rescans, a.listReposByCollection)))
 }
 
 func refusal(err error) error {
@@ -213,17 +213,28 @@ type memberList struct {
 	Lacking jetstream.Lacking `json:"lacking,omitzero"`
 }
 
+func parsePlace(cursor string) (backfill.Place, error) {
+	seqText, listingText, _ := strings.Cut(cursor, "-")
+	seq, badSeq := strconv.ParseUint(cmp.Or(seqText, "0"), 10, 63)
+	listing, badListing := strconv.ParseUint(cmp.Or(listingText, "0"), 10, 32)
+	return backfill.Place{Seq: int64(seq), Listing: uint32(listing)}, errors.Join(badSeq, badListing)
+}
+
+func (a archive) rescans(r *http.Request) bool {
+	query := r.URL.Query()
+	place, err := parsePlace(query.Get("cursor"))
+	return err == nil && place.Seq > 0 && a.Rescans(query.Get("collection"), place)
+}
+
 func (a archive) listReposByCollection(c *web.Call) any {
 	collection, limit := c.Query("collection"), c.Number("limit", 500, 1, 2000)
 	_, err := syntax.ParseNSID(collection)
 	c.Require(err == nil, "collection must be an NSID, such as app.bsky.feed.post")
-	seqText, listingText, _ := strings.Cut(c.Query("cursor"), "-")
-	seq, badSeq := strconv.ParseUint(cmp.Or(seqText, "0"), 10, 63)
-	listing, badListing := strconv.ParseUint(cmp.Or(listingText, "0"), 10, 32)
-	if c.Require(badSeq == nil && badListing == nil, "cursor must be the one that the last page gave"); !c.OK() {
+	place, err := parsePlace(c.Query("cursor"))
+	if c.Require(err == nil, "cursor must be the one that the last page gave"); !c.OK() {
 		return nil
 	}
-	page, err := a.Members(c.Context(), collection, backfill.Place{Seq: int64(seq), Listing: uint32(listing)}, limit)
+	page, err := a.Members(c.Context(), collection, place, limit)
 	if err != nil {
 		return refusal(err)
 	}

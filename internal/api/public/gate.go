@@ -103,6 +103,12 @@ func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler
 	return g.admit(backend, paced)
 }
 
+// apart guards a read whose slow requests have slots of their own, so that the others never wait behind them.
+func apart(backend web.Backend, isSlow func(*http.Request) bool, read func(*web.Call) any) http.Handler {
+	gates := map[bool]http.Handler{false: newGate(4, 200, 128).guard(backend, read), true: newGate(2, 200, 128).guard(backend, read)}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { gates[isSlow(r)].ServeHTTP(w, r) })
+}
+
 // admit bounds only how many requests are inside.
 func (g *gate) admit(backend web.Backend, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

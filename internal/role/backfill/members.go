@@ -66,6 +66,15 @@ func (ls *listings) take(collection string, epoch uint64, at Place) *listing {
 	return &listing{collection: collection, id: at.Listing, epoch: epoch, given: map[uint64]struct{}{}}
 }
 
+// Rescans reports whether Members is likely to read all rows before a place again, since no listing rests there.
+func (s *Server) Rescans(collection string, at Place) bool {
+	s.listings.mu.Lock()
+	defer s.listings.mu.Unlock()
+	return !slices.ContainsFunc(s.listings.resting, func(l *listing) bool {
+		return l.collection == collection && l.id == at.Listing && l.through == at.Seq
+	})
+}
+
 func (ls *listings) put(l *listing) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
