@@ -57,8 +57,8 @@ type Copy struct {
 	entry uint64
 	next  uint32 // the index of the next piece
 
-	tip      model.Head // zero before Begin
-	of       model.Head // of the rows, if that is not the tip
+	tip      model.Head  // zero before Begin
+	of       *model.Head // of the rows, if that is not the tip
 	patch    model.Patch
 	ending   bool // the last piece has been cut
 	signed   []byte
@@ -92,7 +92,7 @@ func (c *Copy) Begin(head model.Head, signed []byte) {
 }
 
 // StandIn comes before Begin, for rows that are no whole export, or are of a head that the feed cannot reach. No commit amends the latter.
-func (c *Copy) StandIn(patch model.Patch, of model.Head) { c.patch, c.of = patch, of }
+func (c *Copy) StandIn(patch model.Patch, of *model.Head) { c.patch, c.of = patch, of }
 
 // Pass takes a commit, which may be a replay, or come before the one that it follows.
 func (c *Copy) Pass(commit Commit) {
@@ -102,7 +102,7 @@ func (c *Copy) Pass(commit Commit) {
 }
 
 func (c *Copy) link() {
-	for len(c.unlinked) > 0 && c.tip.Rev != 0 && !c.opening && c.of.Rev == 0 {
+	for len(c.unlinked) > 0 && c.tip.Rev != 0 && !c.opening && c.of == nil {
 		commit := c.unlinked[0]
 		if commit.Head.Rev > c.tip.Rev {
 			if commit.PrevData != c.tip.Root {
@@ -161,7 +161,7 @@ func (c *Copy) Supply(rows []event.Row, exhausted bool) {
 
 // Cut returns the next piece: what the sequencer is asked, and what is stored.
 func (c *Copy) Cut() (*model.Piece, *event.Piece) {
-	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: cmp.Or(c.of.Rev, c.tip.Rev)}
+	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: cmp.Or(c.of, &c.tip).Rev}
 	switch {
 	case c.next == 0 && c.patch.IsKept():
 	case c.next == 0:

@@ -28,7 +28,7 @@ type Piece struct {
 	Rows  uint8 `cbor:",omitempty"`
 	Last  bool  `cbor:",omitempty"`
 	// Of is set if the rows are of another head, which the host names and the feed cannot reach. It needs Version7.
-	Of Head `cbor:",omitzero"`
+	Of *Head `cbor:",omitempty"`
 	// Patch is set if the entry is no whole export. It needs Version7.
 	Patch Patch `cbor:",omitempty"`
 }

@@ -173,9 +173,9 @@ func (j *job) read(ctx context.Context) (*control.Debtor, error) {
 // pay sends a whole entry, one piece at a time.
 func (j *job) pay(ctx context.Context, w *watched, records *Records, debtor *control.Debtor) error {
 	defer records.Close()
-	basis, of := records.Head, model.Head{}
+	basis, of := records.Head, (*model.Head)(nil)
 	if records.Named {
-		basis, of = debtor.Head, records.Head
+		basis, of = debtor.Head, &records.Head
 	}
 	err := w.use(func(c *entry.Copy) {
 		c.StandIn(records.Patch, of)

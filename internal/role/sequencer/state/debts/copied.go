@@ -150,7 +150,7 @@ func (m *Machine) outdate() {
 func (m *Machine) took(p *model.Piece) {
 	if p.Index == 0 && !p.Patch.IsKept() {
 		m.Write.Visible.Delete(ledger.Outdated.ByName(p.DID))
-		m.setCopied(p.DID, p.Of)
+		m.setCopied(p.DID, *cmp.Or(p.Of, new(model.Head)))
 	}
 }
 
