@@ -73,6 +73,7 @@ func TestReferenceRelaysChanges(t *testing.T) {
 	var got control.Moderation
 	lead(r, control.Moderate, func(m control.Moderation) (none control.None, _ error) { got = m; return none, nil })
 	lead(r, control.GetHost, func(string) (control.HostInfo, error) { return control.HostInfo{Host: model.Host{Banned: true}}, nil })
+	lead(r, control.GetPolicy, func(control.None) (policy control.Policy, _ error) { return policy, nil })
 	const host = "pds.example.com"
 	for _, c := range []struct {
 		path, body string

@@ -23,6 +23,9 @@ func TestExplainTakesAHandleForItsAccount(t *testing.T) {
 			return map[syntax.DID]string{did: "alice.test", hostsDID: "pds.test"}[asked], nil
 		}
 	})
+	lead(r, control.Debts, func(control.DebtsRequest) (control.DebtsReply, error) {
+		return control.DebtsReply{Debtors: make([]control.Debtor, 1)}, nil
+	})
 	lead(r, control.GetPolicy, func(control.None) (control.Policy, error) { return control.Policy{}, nil })
 	lead(r, control.Accounts, func(dids []string) ([]model.Account, error) { return []model.Account{{DID: dids[0]}}, nil })
 	lead(r, control.Hosted, func(control.AccountsOfHost) ([]model.Account, error) { return nil, nil })

@@ -101,7 +101,6 @@ func TestKeptRecordsAreMergedPurgedAndErasedInTheBucket(t *testing.T) {
 	w.bucket.KeepVersions(t)
 	for range 3 {
 		w.churn(chance)
-		w.awaitTruth() // a second resync of one account waits its turn, and then makes a file
 		w.requireMoved()
 		w.requireSoon()
 	}
@@ -217,6 +216,7 @@ func TestABackupAndTheBucketBringKeptRecordsBackWithNoExport(t *testing.T) {
 	require.NoError(t, indexer.catchUp(t, relay, consumer.Snapshot{}))
 	require.Equal(t, w.truth(), indexer.records())
 
+	relay.Do(t, "cluster", "adopt-archive", "--yes")
 	relay.Do(t, "accounts", "redact", bob.DID, "--yes")
 	require.Empty(t, len(w.objectsWith(bob.owns, true)), "also in those that the backup does not know")
 }

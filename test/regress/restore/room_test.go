@@ -64,7 +64,7 @@ func TestUnknownFilesGiveWayToARecordThatNeedsMoreThanAWorkspace(t *testing.T) {
 	n, backup := w.nodes[0], w.backup()
 	_, full := w.fill()
 	w.goBack(n, backup)
-	large := w.account.Commit(atptest.Write{Path: "a.b.c/large", Record: atptest.Record(strings.Repeat("x", 400_000))})
+	large := w.account.Commit(atptest.Write{Path: "a.b.c/large", Record: atptest.Record(strings.Repeat("x", 900_000))})
 	w.host.Send(t, large.Frame(1), nil)
 	w.with(full).start(n)
 	n.AwaitCursor(t, w.host.URL, 1)

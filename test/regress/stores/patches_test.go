@@ -81,11 +81,11 @@ func (s *shared) awaitErased(count uint64) {
 	s.await(func(c wire.Cluster) bool { return c.Window.Erased == count && archived(c) })
 }
 
-func TestAPatchGoesStraightIntoTheBucket(t *testing.T) {
+func TestAPatchGoesStraightIntoTheBucketAndNoSweepTakesIt(t *testing.T) {
 	w := newWorld(t)
 	s := w.share(w.withBucket())
 	release := make(chan struct{})
-	s.onPatch(func(_ http.ResponseWriter, r *http.Request) bool {
+	apply := s.onPatch(func(_ http.ResponseWriter, r *http.Request) bool {
 		select {
 		case <-release:
 		case <-r.Context().Done():
@@ -93,6 +93,17 @@ func TestAPatchGoesStraightIntoTheBucket(t *testing.T) {
 		return false
 	})
 	require.False(t, holds(w.first, s.authorSecret))
+	apply() // so the object is there, and the store has yet to hear of it
+	var sweeps atomic.Int64
+	s.server.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Query().Has("versioning") { // it follows the deletions
+			sweeps.Add(1)
+		}
+		require.False(t, r.Method == http.MethodDelete && sweeps.Load() == 0 && strings.HasSuffix(r.URL.Path, ".segment"), "the draft's object is deleted")
+		return false
+	})
+	w.add(storeOnly) // a store begins with a sweep
+	w.eventually("a sweep", func() bool { return sweeps.Load() > 0 })
 	close(release)
 	s.awaitErased(1)
 	require.False(t, s.server.Holds(t, s.guestSecret))

@@ -76,6 +76,14 @@ func (d *Disk) amend(e, base *entry, baseSize uint32, edits model.Edits) error {
 		}
 		records = records[length:]
 	}
+	// The heir will count as whole, and the scrub begins anew with it, so the pages that it shares are checked too.
+	for offset := uint32(0); offset < size; {
+		shared, err := d.Read(e.id, offset, min(size-offset, extent.ReadSize), Uncached)
+		if err != nil {
+			return err
+		}
+		offset += uint32(len(shared))
+	}
 	return nil
 }
 

@@ -29,14 +29,20 @@ func (d *Disk) Keep(id model.ExtentID, file []byte, urgent bool) error {
 			return extent.ErrFull
 		}
 		records = extent.Pages(records, id, file, offset, min(syncStep, end-offset))
-		if err := a.out.keep(offset, records); err != nil {
+		if err := a.keep(offset, records); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (o *output) keep(offset uint32, records []byte) error {
+func (a *Appender) keep(offset uint32, records []byte) error {
+	a.open.RLock()
+	defer a.open.RUnlock()
+	if a.closed {
+		return errRemoved
+	}
+	o := a.out
 	if err := o.write(offset, records); err != nil {
 		return err
 	}
