@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/api/admin"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
@@ -30,7 +31,8 @@ var hello = rpc.Method[introduction, greeting]{Name: "node.Hello"}
 
 type introduction struct {
 	Version  model.ClusterVersion
-	Restored string `cbor:",omitempty"` // the caller's address, if its state is to found a group
+	Restored string       `cbor:",omitempty"` // the caller's address, if its state is to found a group
+	Caller   model.NodeID `cbor:",omitempty"` // if it wants to know its Latest
 }
 
 type greeting struct {
@@ -39,6 +41,7 @@ type greeting struct {
 	Version  model.ClusterVersion
 	FirstSeq model.Seq `cbor:",omitempty"` // its flag
 	Standing founding.Standing
+	Latest   incarnation.Process `cbor:",omitzero"` // of the caller
 	// Restored are the addresses of the restored nodes that it knows of, Seen is its highest seq, and Stores are those of its record. Only such a node is told them.
 	Restored []string           `cbor:",omitempty"`
 	Seen     model.Seq          `cbor:",omitempty"`
@@ -81,7 +84,7 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 }
 
 func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
-	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq}
+	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq, Latest: register{n}.Latest(caller.Caller)}
 	var restored []string
 	if g.Standing, restored = n.standing(caller.Restored); caller.Restored != "" {
 		g.Restored, g.Seen, g.Stores = restored, n.highestSeen(), n.dir.Record().Stores

@@ -3,13 +3,18 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/internal/node/founding"
 )
+
+// askPatience is all that a silent peer adds to a start.
+const askPatience = 250 * time.Millisecond
 
 const emptyTheCopy = "runs on a copy of this data folder: empty this one, and it can join as a new node"
 
@@ -22,9 +27,27 @@ func (n *Node) incarnate(ctx context.Context) error {
 			return fmt.Errorf("the node at %s %s", g.Node.Addr, emptyTheCopy)
 		}
 	}
+	last.Count = max(last.Count, n.countKnownToPeers(ctx))
 	n.process = incarnation.Next(last, n.self.Addr, time.Now())
 	n.note(func(r *datadir.Record) { r.Process = n.process })
 	return nil
+}
+
+// countKnownToPeers is for an old disk whose clock is slow too. If no peer answers in time, the process is replaced, and the next has its number.
+func (n *Node) countKnownToPeers(ctx context.Context) (count uint64) {
+	if n.ClusterListen == "" || n.cluster() == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	addrs := slices.Clone(n.Join)
+	for _, voter := range n.lastVoters() {
+		addrs = append(model.Without(addrs, voter.Addr), voter.Addr)
+	}
+	for _, g := range n.greet(ctx, model.Without(addrs, rpc.LoneAddr), &introduction{Version: model.NewestVersion, Caller: n.self.ID}) {
+		count = max(count, g.Latest.Count)
+	}
+	return count
 }
 
 // leaveTo is for a process that has been replaced. If the later one has ended, the next start follows that.

@@ -139,6 +139,7 @@ func stateFolder(dir string) string { return filepath.Join(dir, "state") }
 // Run serves until ctx ends or the disk fails.
 func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, s.state.Interrupt)
 	group.Go(func() error { return s.raft.Run(ctx) })
 	group.Go(func() error { return s.watchReserve(ctx) })
 	group.Go(func() error { return s.judgeNodes(ctx) })

@@ -77,7 +77,7 @@ func TestAReplacedProcessStaysReplacedWhenThePeersHaveRestarted(t *testing.T) {
 	w.requireFlow(twin)
 }
 
-func TestAnOldDiskWithASlowClockFollowsTheProcessesThatItHasForgottenAtItsSecondStart(t *testing.T) {
+func TestAnOldDiskWithASlowClockFollowsTheProcessesThatItHasForgotten(t *testing.T) {
 	harness.NeedsSimulation(t)
 	w := newWorld(t, alike(3))
 	w.addAuthors(2)
@@ -90,6 +90,14 @@ func TestAnOldDiskWithASlowClockFollowsTheProcessesThatItHasForgottenAtItsSecond
 	putBack()
 	n.Machine(t).SetClock(-time.Hour)
 	w.start(n)
+	w.requireFlow(n) // V33
+
+	n.Kill()
+	putBack()
+	w.cut(n.addr, addrs(w.nodes...)...)
+	w.start(n)
+	time.Sleep(time.Second)
+	w.mend()
 	n.AwaitEnd(t)
 	require.Contains(t, n.Output(), "If that has stopped, start this one again")
 	w.start(n)

@@ -124,6 +124,9 @@ func (m *Machine) Close() error {
 	return errors.Join(m.flush(), m.accounts.Close(), m.ledger.DB.Close())
 }
 
+// Interrupt precedes Close. An Apply that has to wait for room then gives context.Canceled, and changes nothing.
+func (m *Machine) Interrupt() { m.accounts.Interrupt() }
+
 // Violation is the first of the accounts' invariants that was found broken. It must not be called during an Apply.
 func (m *Machine) Violation() error { return m.accounts.Violation() }
 

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,4 +27,19 @@ func TestAJournalThatIsLongerThanTheRingIsNotReadIntoIt(t *testing.T) {
 		require.ErrorIs(t, r.readJournal(l), want, "%d pages", pages)
 		require.NoError(t, l.close())
 	}
+}
+
+// V29.
+func TestAnApplyThatWaitsForAWriteBackCanBeInterrupted(t *testing.T) {
+	r := open(t, vfs.NewMem(), tight)
+	defer r.close()
+	r.applyMany(upgradeAt)
+	r.Stop() // as if no write-back found room
+	for r.layout.ring.head-r.layout.ring.tail <= tight.Memory {
+		r.applyMany(1)
+	}
+	applied := make(chan error)
+	go func() { applied <- r.apply() }()
+	r.Interrupt()
+	require.ErrorIs(t, <-applied, context.Canceled)
 }

@@ -52,12 +52,13 @@ type Table struct {
 	running sync.WaitGroup
 	cramped atomic.Bool
 
-	mu        sync.RWMutex // guards the rest, the ring's ends and the ranges' changes
-	layout    *layout      // nil unless it is loaded
-	journaled bool         // before Version6 rows go straight to the store, where older programs look for them
-	importing bool
-	failure   error
-	trimmed   *sync.Cond
+	mu          sync.RWMutex // guards the rest, the ring's ends and the ranges' changes
+	layout      *layout      // nil unless it is loaded
+	journaled   bool         // before Version6 rows go straight to the store, where older programs look for them
+	importing   bool
+	interrupted bool
+	failure     error
+	trimmed     *sync.Cond
 }
 
 // New returns a table that has yet to be loaded.
@@ -98,11 +99,22 @@ func (t *Table) fail(err error) error {
 	return t.failure
 }
 
+// Interrupt fails an Apply that waits for a write-back, now or later. On a full disk none may ever come.
+func (t *Table) Interrupt() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.interrupted = true
+	t.trimmed.Broadcast()
+}
+
 // awaitRoom holds an Apply back while the journal takes all its memory.
 func (t *Table) awaitRoom() error {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for t.failure == nil && t.layout != nil && t.layout.ring.head-t.layout.ring.tail > t.sizes.Memory {
+		if t.interrupted {
+			return context.Canceled
+		}
 		t.trimmed.Wait()
 	}
 	return t.failure
