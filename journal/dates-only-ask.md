@@ -13,7 +13,7 @@ It is in `accounts/doubts.go`, from version 7 on, and is the same for every move
 An event is *sure* to be from after the move in two cases:
 
 - It is dated over five minutes after it. A host whose clock is further ahead has all its commits refused anyway.
-- It follows, in the host's stream, an activation that is dated after the move and not over 1 s into the future. The reference host sends one at each move, so an ordinary move waits for nothing.
+- It follows, in the host's stream, an activation that is dated after the move and not over 1 s into the future. The reference host sends one at each move, so an ordinary move waits for nothing. An undated move is mostly heard of through that very activation, so there it may be 10 s older. Without that, a soak lost a `did:web`'s last commits before its deletion.
 
 | Any other | Becomes |
 |---|---|
@@ -34,6 +34,19 @@ After a first move the doubt ends with the new host's first relayed commit, so a
 ## What it costs
 
 A valid commit that is not sure, and that a break follows before the host has been asked, is now dropped behind that break's `#sync`. Version 6 relayed it if its date lay outside the absence. The same bytes come from a stray with a wrong clock, so one of the two errors has to be made, and this one is told.
+
+## What the soaks found in it
+
+| Fault of the first version | Mend | Test |
+|---|---|---|
+| A commit that had waited went out after a withheld `deleted`, and erased it. Consumers got only `active: false` | Only the host's answer or next status ends it | `TestAWithheldStatusOutlastsTheCommitsBeforeItAndACachedList` |
+| While a document was missing, the host's head was followed back without the commits that were set aside. That looked like a break | No head is taken then, as no resync is | `TestACommitInDoubtOutlastsALossOfItsDocument` |
+
+## The accounts' simulation (V66, V67)
+
+It had passed all six finds. It now excuses no stray, forbids a status from an absence, demands the commits before a last inactive status, and demands those in flight at a departure once the account returns. Its hosts give up a move and try again, fail their calls, miss a frame and take one subscription, and its audit logs fail. Under the rules of version 6 it fails in four ways, which `TestSabotageIsCaught` demands.
+
+Two excuses are wider. That for an unsure commit before a break covers every move and clock. That for commits which waited for the directory covers a deletion meanwhile. It still has its own copy of repair's job, and no `did:web`.
 
 ## What is left
 

@@ -233,7 +233,7 @@ func (o *leadership) confirm(ctx context.Context, f *model.Finding) error {
 	}
 	identity, err := o.lookup(ctx, &f.Basis.DID)
 	// A document often vanishes with its account, and the last host named may still say so.
-	if err == nil && *identity == model.Unusable && (f.Kind == model.Resynced || doubted) {
+	if err == nil && *identity == model.Unusable && (f.Kind == model.Resynced || f.Kind == model.Named || doubted) {
 		return errors.New("the account's DID document names no host and key")
 	}
 	if f.Kind == model.StatusDiffers && o.isHeldBack(f) {

@@ -3,9 +3,12 @@
 package repair
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
 )
@@ -54,4 +57,21 @@ func TestAStatusWaitsForTheCommitsOfAStreamThatIsDown(t *testing.T) {
 	w.host.replace("subscribeRepos", nil)
 	a.requireOnlyCommits(4)
 	w.feed.Await(t, "the status", func(h harness.History) bool { return h.Of(a.DID).Last().Status == "deactivated" })
+}
+
+// The host's head cannot be followed back through commits that are set aside.
+func TestACommitInDoubtOutlastsALossOfItsDocument(t *testing.T) {
+	w, other := newWorld(t), newHost(t)
+	a := w.known("moves")
+	other.replace("getRepoStatus", answer(http.StatusBadGateway, ""))
+	w.directory.Publish(a.DID, a.Document(other.URL))
+	require.NoError(t, w.relay.RequestCrawl(t.Context(), other.Name))
+	a.postAt(other)
+	time.Sleep(3 * time.Second)
+	w.directory.Publish(a.DID, fmt.Appendf(nil, `{"id":%q}`, a.DID))
+	a.postAt(other)
+	other.replace("getRepoStatus", nil)
+	time.Sleep(2 * time.Minute)
+	w.directory.Publish(a.DID, a.Document(other.URL))
+	a.requireOnlyCommits(3)
 }

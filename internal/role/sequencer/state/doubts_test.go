@@ -129,12 +129,18 @@ func TestWhatFollowsItsHostsActivationIsFromAfterTheMove(t *testing.T) {
 }
 
 func TestAnAnnouncedFirstMoveMakesNoCommitWait(t *testing.T) {
-	r := newEmptyRigAt(t, model.NewestVersion)
-	r.beginAtB()
-	r.hearOfMove(hostA, key1, 60)
-	next := r.commit(alice, minute(0), minute(60))
-	r.submit(r.statusAt("", minute(60)), next)
-	require.Contains(t, r.feed(), label(next))
+	for _, dated := range []bool{true, false} {
+		r := newEmptyRigAt(t, model.NewestVersion)
+		r.beginAtB()
+		if r.now = minute(60).Time().Add(time.Second); dated {
+			r.hearOfMove(hostA, key1, 60)
+		} else {
+			r.resolve(alice, hostA, key1)
+		}
+		next := r.commit(alice, minute(0), minute(61))
+		r.submit(r.statusAt("", minute(60)), next)
+		require.Contains(t, r.feed(), label(next))
+	}
 }
 
 func TestARepeatedStatusOnlyHasTheHostAsked(t *testing.T) {
@@ -235,4 +241,13 @@ func TestANewHostThatShowsTheAccountAsActiveHasNoMoreTimeToActivateIt(t *testing
 			require.Zero(t, r.get(alice).Settling)
 		})
 	}
+}
+
+func TestAWithheldStatusOutlastsTheCommitsBeforeItAndACachedList(t *testing.T) {
+	eachArrival(t, func(t *testing.T, r *rig) {
+		r.submit(r.commit(alice, minute(0), minute(60)), r.statusAt("deleted", minute(61)))
+		r.named(r.get(alice), minute(60))
+		r.must(Command{Suspect: &control.Suspicion{Host: hostA, DIDs: []string{alice}, Listed: []model.Listed{{Rev: minute(60)}}}})
+		require.Equal(t, model.Hint{Status: model.Deleted}, r.get(alice).Hint)
+	})
 }

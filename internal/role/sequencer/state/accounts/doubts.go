@@ -15,8 +15,14 @@ import (
 // clockError is how far ahead a host's clock may be before its commits are refused. Logs are replayed by it, so it must not change.
 const clockError = 5 * time.Minute
 
+// lookupTime is about how long after an activation the relay hears of the move from the lookup that it causes.
+const lookupTime = 10 * time.Second
+
 // activated reports that the host has announced the account as active since the move.
-func (v *move) activated() bool { return v.Activation.At >= v.Since }
+func (v *move) activated() bool {
+	at := v.Activation.At
+	return at >= v.Since || !v.Dated && v.Since.Time().Sub(at.Time()) <= lookupTime
+}
 
 // sureFrom is the lowest rev that cannot be from before the move.
 func (v *move) sureFrom() tid.TID {

@@ -34,7 +34,9 @@ func (m *Machine) releaseBeforePause(a open, micros int64) {
 
 // hearActivity takes a head that is about to be told as the host's word that the account is active.
 func (m *Machine) hearActivity(a open) {
-	m.change(a).Seen.Hint, a.Move.Settling = model.Hint{}, false
+	if m.change(a).Move.Settling = false; !a.Seen.Hint.Withheld() { // which may have come after that head
+		a.Seen.Hint = model.Hint{}
+	}
 	if a.Seen.StatusUnknown {
 		a.Seen.StatusUnknown = false
 		m.tell(a)
@@ -47,7 +49,7 @@ func hintOfActivity(last model.Status) model.Hint { return model.Hint{Firm: last
 // hint takes a status from the host's list. That may be cached, so it counts only once it has stood, with no event between.
 func (m *Machine) hint(a open, listed model.Status) {
 	switch hint, now := &m.change(a).Seen.Hint, m.At.Unix(); {
-	case hint.Firm && hint.Listed == 0:
+	case hint.Firm && hint.Listed == 0, hint.Withheld():
 	case listed.AddsNothingTo(a.Seen.Status):
 		*hint = model.Hint{}
 	case hint.Listed == 0 || hint.Status != listed:
