@@ -29,6 +29,7 @@ func TestPurgesThatNodesDieInLeaveNothingDeadOrRedacted(t *testing.T) {
 	indexer := newApp()
 	for range 3 {
 		w.churn(chance)
+		w.awaitTruth() // a repair that is under way would bring the purge due before any node dies
 		harness.Leap(t, 130*time.Minute, 65*time.Minute, w.nodes...)
 		w.awaitTruth()
 		require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{}))

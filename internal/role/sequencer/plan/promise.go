@@ -27,6 +27,9 @@ func (r Room) Promise(uses []model.DiskUse, steady float64, age, stay time.Durat
 			bytes += float64(use.Bytes)
 		}
 	}
+	if largest <= large { // it is the next to become large, and would then wait for room that is kept for itself
+		bytes -= float64(largest)
+	}
 	rate := min(bytes/age.Seconds(), steady)
 	return model.RoomPromise{Large: large, Bytes: int64(min(rate*onDisk*(stay-age).Seconds(), float64(r.Free)))}
 }
