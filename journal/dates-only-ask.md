@@ -48,6 +48,8 @@ It had passed all six finds. It now excuses no stray, forbids a status from an a
 
 Two excuses are wider. That for an unsure commit before a break covers every move and clock. That for commits which waited for the directory covers a deletion meanwhile. It still has its own copy of repair's job, and no `did:web`.
 
+**It still finds losses.** Of seeds 1 to 3,000, nine lost a valid commit, eight behind a `#sync` and one at a deletion. None relayed a stray. As far as their traces were read, each joins a second reading or a doubt with two or more other faults: one subscription, a rewind, a tombstone, a late commit. No excuse was added for them. One is staged in `TestALateCommitCostsNoneThatAHostWithOneSubscriptionHasSetAside`, which is expected to fail. A tenth seed had the relay's own status after a failed audit log, which is now allowed.
+
 ## What is left
 
 A host whose clock is fast can announce an account as active shortly before the move, with a date after it. If the relay reads that only later, what follows it counts as sure. The reference host refuses to activate an account that the directory does not give it.

@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // TestStories repeats, in their shortest form, the faults that seeds have found. There are no sweeps to make up for them.
@@ -228,6 +229,24 @@ func TestASweepFindsAResetThatNoStreamShows(t *testing.T) {
 		})
 		require.NoError(t, err)
 	}
+}
+
+// The place to read again from counts as outdated once a commit with a higher seq has gone out.
+func TestALateCommitCostsNoneThatAHostWithOneSubscriptionHasSetAside(t *testing.T) {
+	_, err := play(*first, sabotage{}, output(t), func(w *world) {
+		w.build()
+		w.runUntil(faultTime)
+		a := w.accounts[0]
+		a.faulty, a.home.takesOne = true, true
+		w.postAndWait(a)
+		late := a.home.write(a)
+		a.repo().key = w.newKey()
+		w.publish(a, a.identity(), 40*time.Second)
+		w.post(a, 2)
+		a.home.sendCommit(a, late)
+	})
+	testkit.OpenBug(t, "chains/12", err)
+	require.ErrorContains(t, err, "lost: ")
 }
 
 func (w *world) postAndWait(a *account) {
