@@ -8,6 +8,8 @@
 
 **Fix.** One rule covers them all (`policy/overdue.go`). If a host has named a higher head, or an inactive status, and the account has not moved for two minutes, consumers are told that it is `desynchronized`. That holds whether the check waits, is postponed, or fails at the export. A postponed check is brought forward to that moment.
 
+At first the relay's own long pauses counted too, and `TestTheHourlySweepFindsWhatAStreamLeftOut` got a needless status. After one, a check now has a minute to finish.
+
 No `#sync` is sent of a head under a former key: P2 allows only the present one.
 
 **Elsewhere.** A head in the future, an export that never comes, and [a stream that seems late](bug-chains-06-pause-in-a-backlog.md).

@@ -196,11 +196,18 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	}
 }
 
+// untilOverdue is for a check that waits for the stream.
+func (j *job) untilOverdue(facts *policy.Case) (left time.Duration, behind bool) {
+	left, behind = j.past.UntilOverdue(facts, time.Now())
+	j.observe(func(c *policy.CatchUp) { left = max(left, c.Waking()) })
+	return left, behind
+}
+
 // awaitStream tells consumers once it has waited for too long.
 func (j *job) awaitStream(ctx context.Context) (err error) {
 	j.stage.Store(Waiting)
 	patience := min(max(leastReread, time.Since(j.asked)), mostReread)
-	if left, behind := j.past.UntilOverdue(&j.facts, time.Now()); behind && left > 0 {
+	if left, behind := j.untilOverdue(&j.facts); behind && left > 0 {
 		patience = min(patience, left)
 	} else if behind {
 		_ = j.conclude(ctx, j.facts.Finding(model.Stalled)) // or else after this wait, which must not begin anew

@@ -32,7 +32,8 @@ func (j *job) canGoOn(account *model.Account) bool {
 	switch policy.Judge(&facts).Action {
 	case policy.Wait:
 		evidence, _ := j.lookAtStream(j.stream)
-		return evidence > facts.Evidence && now.After(j.stream.nextBarrier) || j.past.Overdue(&facts, now) && now.Sub(j.announced) >= mostReread
+		left, behind := j.untilOverdue(&facts)
+		return evidence > facts.Evidence && now.After(j.stream.nextBarrier) || behind && left <= 0 && now.Sub(j.announced) >= mostReread
 	case policy.AskAgain:
 		return now.Sub(j.asked) >= policy.StatusStands
 	}

@@ -20,6 +20,8 @@ const (
 	mostLag = 12 * time.Hour
 	// skewMemory outlasts the usual time between sweeps, which renew it.
 	skewMemory = 2 * time.Hour
+	// wakingTime is enough for an ordinary repair.
+	wakingTime = 2 * overdue
 	// farEnough seqs past a commit, no earlier commit is still expected.
 	farEnough = 1000
 )
@@ -73,6 +75,7 @@ type CatchUp struct {
 	// waited is all the time on an idle socket, of which waitedAtCommit came before the last commit.
 	waited, waitedAtCommit time.Duration
 	downSince              time.Time
+	woke                   time.Time // when it was observed again after a pause of this process
 	// An earlier reader has seen a patience of silence at recalled, and this one at recorded.
 	recalled, recorded model.StreamPosition
 }
@@ -102,6 +105,9 @@ func (c *CatchUp) Named(rev tid.TID, now time.Time) {
 
 // Observe takes in ingest's progress.
 func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
+	if !c.now.IsZero() && now.Sub(c.now) >= wakingTime {
+		c.woke = now
+	}
 	redialled := !p.Opened.Equal(c.progress.Opened)
 	if redialled {
 		c.earlier, c.earlierOnTrial = c.earlier+c.idle, c.earlierOnTrial+c.idle
@@ -132,6 +138,9 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 		c.drained, c.echoless = c.trial, !p.Begun
 	}
 }
+
+// Waking is how much longer the stream's silence may be due only to a long pause of this process.
+func (c *CatchUp) Waking() time.Duration { return c.woke.Add(wakingTime).Sub(c.now) }
 
 // DownSince is zero for a stream that has a connection.
 func (c *CatchUp) DownSince() time.Time { return c.downSince }
