@@ -1,11 +1,14 @@
 package backfill
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"encoding/gob"
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"slices"
 
@@ -22,29 +25,29 @@ type Recalled struct {
 	// All says that they, and those written since, make up the tree that was asked for.
 	All bool
 
-	file    *os.File
-	places  map[string]spooled
-	unread  []string
-	release func()
+	file   *os.File
+	places *gob.Decoder // they follow the records in the file
 }
 
 type spooled struct {
-	seq, offset int64
-	length      int
+	Path        string
+	Seq, Offset int64
+	Length      int
 }
 
-// Recall returns nil if there are none. It reads every file that has the account, so one is open at a time.
+// Recall returns nil if there are none. It reads every file that has the account, so one runs at a time.
 // The records are of a head no older than the feed had at the call.
 func (s *Server) Recall(ctx context.Context, did string, root cid.CID) (*Recalled, error) {
 	if err := s.recalling.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	defer s.recalling.Release(1)
 	file, err := s.Scratch()
-	r := &Recalled{file: file, places: map[string]spooled{}, release: func() { s.recalling.Release(1) }}
-	if err == nil {
-		err = s.recall(ctx, r, did, root)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || len(r.unread) == 0 {
+	r := &Recalled{file: file}
+	if err = s.recall(ctx, r, did, root); err != nil || r.places == nil {
 		return nil, cmp.Or(err, r.Close())
 	}
 	return r, nil
@@ -63,21 +66,27 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 		return ErrImporting
 	}
 	var paused, size int64
-	var unwritten error
-	tree := sample{records: map[string]cid.CID{}}
+	tree, places, out := sample{records: map[string]cid.CID{}}, map[string]spooled{}, bufio.NewWriter(r.file)
 	err = s.scanRows(ctx, name, model.SeqRange{Last: name.Tip}, func(row *jetstream.Row) bool {
 		if string(row.DID) == did && row.Kind == jetstream.AccountRow {
 			paused = row.Seq
 		} else if string(row.DID) == did && row.HasRecord() {
 			tree.add(row)
-			r.places[pathOf(row)], size = spooled{row.Seq, size, len(row.Payload)}, size+int64(len(row.Payload))
-			_, unwritten = r.file.Write(row.Payload)
+			path := pathOf(row)
+			places[path], size = spooled{path, row.Seq, size, len(row.Payload)}, size+int64(len(row.Payload))
+			_, _ = out.Write(row.Payload) // Flush gives the error
 		}
-		return unwritten == nil && int64(len(r.places))*checkedBytes < s.maxMemory
+		return int64(len(places))*checkedBytes < s.maxMemory
 	}, nil)
-	r.unread = slices.DeleteFunc(slices.Sorted(maps.Keys(r.places)), func(path string) bool { return r.places[path].seq > paused })
-	r.All = tree.root() == root
-	return cmp.Or(err, unwritten)
+	index := gob.NewEncoder(out)
+	maps.DeleteFunc(places, func(_ string, p spooled) bool { return p.Seq > paused })
+	for _, path := range slices.Sorted(maps.Keys(places)) {
+		err = cmp.Or(err, index.Encode(places[path]))
+	}
+	if len(places) > 0 {
+		r.All, r.places = tree.root() == root, gob.NewDecoder(io.NewSectionReader(r.file, size, math.MaxInt64-size))
+	}
+	return cmp.Or(err, out.Flush())
 }
 
 // caughtUp returns a state whose files have every event from before the call.
@@ -98,20 +107,16 @@ func (s *Server) caughtUp(ctx context.Context) (state *control.KeptList, _ error
 
 // Next gives them in the order of their paths, and then io.EOF.
 func (r *Recalled) Next() (event.Row, error) {
-	if len(r.unread) == 0 {
-		return event.Row{}, io.EOF
+	var at spooled
+	if err := r.places.Decode(&at); err != nil {
+		return event.Row{}, err
 	}
-	path := r.unread[0]
-	record := make([]byte, r.places[path].length)
-	if _, err := r.file.ReadAt(record, r.places[path].offset); err != nil {
+	record := make([]byte, at.Length)
+	if _, err := r.file.ReadAt(record, at.Offset); err != nil {
 		return event.Row{}, errors.New("reading a recalled record: " + err.Error()) // not wrapped, since it is no end
 	}
-	r.unread = r.unread[1:]
-	return event.Row{Path: path, Link: cid.Sum(record).Link(), Record: record}, nil
+	return event.Row{Path: at.Path, Link: cid.Sum(record).Link(), Record: record}, nil
 }
 
-// Close must be called once.
-func (r *Recalled) Close() error {
-	defer r.release()
-	return r.file.Close()
-}
+// Close frees their disk space.
+func (r *Recalled) Close() error { return r.file.Close() }

@@ -144,7 +144,9 @@ func (m *Machine) Review() {
 	}))
 	for _, did := range due {
 		m.change(did, m.standing(did).Home, func(r *row) {
-			if r.Debt.Review(m.Totals.Now) {
+			if r.Headless && !m.keepsRecords() {
+				r.Debt = entry.Debt{}
+			} else if r.Debt.Review(m.Totals.Now) {
 				m.sequence(&event.Piece{Part: event.Owing, DID: did})
 			}
 			r.Review = r.NextReview(m.Totals.Now)
