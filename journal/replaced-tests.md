@@ -292,3 +292,11 @@ The same review staged what the standby overlooked. It changed no test, and each
 **Open: the standby takes the whole feed, whatever the crowd reads.** Of five edges, four served an eighth of the feed. At 100 consumers the fifth made its parent fetch all of it, and the stores sent 2.5 times the bytes.
 An ingest node with an unused edge, whose links could not carry the feed, was sound with two consumers in the cluster. With a crowd on another edge it was demoted for the whole minute.
 The leader would have to tell how many consumers are on edges that take the whole feed.
+
+## Eased tests that were tried as they had been (V63, V69)
+
+| Test | Outcome |
+|---|---|
+| `TestAPatchGoesStraightIntoTheBucketAndNoSweepTakesIt` | Its sweep is back, and passed two seeds |
+| `TestKeptRecordsAreMergedPurgedAndErasedInTheBucket` | Without its wait, seed 5 of six failed: a resync ended 17 s into the 80 s, and a new file stays on the stores for a minute by design. That form counts from before the last row exists, so the wait stays |
+| `refetch-crowd` | Its gap is at 40 s again. It was not run |

@@ -41,6 +41,8 @@ func stillInForce(c *web.Call, reversed control.Moderation) string {
 			return reversed.Subject + " stays inactive: its host says that it is " + cmp.Or(account.HostStatus.Reason, "not active") + ", and only the host can change that"
 		} else if account.StatusUnknown && !account.Identity.Deleted() {
 			return reversed.Subject + " stays inactive until its host answers for it, since no host has shown it yet: to announce it as active now, restore it again"
+		} else if account.Resolved.IsZero() && account.Trouble != "" {
+			return reversed.Subject + " could not be looked up, so what it has missed is resynced only at its next event or its host's next sweep"
 		}
 	}
 	return ""

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/fnv"
+	"math"
 	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -36,9 +37,10 @@ type RedactionName struct {
 
 // Noticed is where an account's last #identity or #account was in its host's stream.
 type Noticed struct {
-	Host  string `cbor:",omitempty"`
-	Epoch uint32 `cbor:",omitempty"`
-	Seq   int64  `cbor:",omitempty"`
+	Host   string `cbor:",omitempty"`
+	Epoch  uint32 `cbor:",omitempty"`
+	Seq    int64  `cbor:",omitempty"`
+	Status Status // as the host last gave it
 	// Times are those that the host wrote in its last few, and end with this one's.
 	Times []int64 `cbor:",omitempty"`
 }
@@ -48,10 +50,16 @@ func (n Noticed) Includes(micros int64) bool {
 	return len(n.Times) > 0 && (slices.Contains(n.Times, micros) || micros < slices.Min(n.Times))
 }
 
+// Endless is above every seq of a host.
+const Endless = math.MaxInt64
+
 // DroppedSpan is the seqs of a host that an operator has had passed over.
 type DroppedSpan struct {
-	After, Through int64
-	Digest         uint64 // of the event at Through
+	// From is how far the host had been read, in the epochs of the history that did so.
+	From    StreamPosition
+	Through int64  // Endless while a takedown or a removal stands
+	Digest  uint64 // of the event at Through
+	Micros  int64  // when that was known to be sent
 	// SoFar says that a takedown goes on dropping what the host sends later.
 	SoFar bool `cbor:",omitempty"`
 }
@@ -68,7 +76,7 @@ const (
 	RuledConsumerBan
 	// The rest need Version7.
 	RuledCrawlClosed
-	// RuledHost adds hosts, or with Undo removes one.
+	// RuledHost adds hosts, or with Undo removes one from the start of the Drop.
 	RuledHost
 	// RuledDrop takes a host's cursor away, or with Undo gives it the one at the end of the Drop.
 	RuledDrop

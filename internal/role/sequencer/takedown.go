@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -11,15 +12,16 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
+// reversalLookup is within what the admin API waits for a leader.
+const reversalLookup = 2 * time.Second
+
 // moderate first looks up an account that is restored and has no identity, as after a takedown ahead of its first event: its host is to be asked.
 func (o *leadership) moderate(ctx context.Context, r *control.Moderation) (*control.None, error) {
 	if r.Action == control.TakeDownAccount && r.Undo {
-		stored, err := o.state.Accounts([]string{r.Subject})
-		if err == nil && stored[0].TakenDown && stored[0].Resolved.IsZero() {
-			_, err = o.lookup(ctx, &r.Subject)
-		}
-		if err != nil {
-			return nil, err
+		if stored, err := o.state.Accounts([]string{r.Subject}); err == nil && stored[0].TakenDown && stored[0].Resolved.IsZero() {
+			ctx, cancel := context.WithTimeout(ctx, reversalLookup)
+			defer cancel()
+			_, _ = o.lookup(ctx, &r.Subject) // if it fails, the answer has a caveat
 		}
 	}
 	_, err := o.commit(ctx, &state.Command{Moderate: r})

@@ -101,6 +101,7 @@ func TestKeptRecordsAreMergedPurgedAndErasedInTheBucket(t *testing.T) {
 	w.bucket.KeepVersions(t)
 	for range 3 {
 		w.churn(chance)
+		w.awaitTruth() // a second resync of one account waits its turn, and then makes a file
 		w.requireMoved()
 		w.requireSoon()
 	}

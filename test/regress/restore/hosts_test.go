@@ -5,6 +5,7 @@ package restore
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,11 +19,14 @@ func TestARestoreReadsTheHostsThatWereReadLast(t *testing.T) {
 	w.flow(n)
 	backup := w.backup()
 	later.offend(t, n)
+	relayed := w.flow(n).Of(w.account.DID).Contents()
 	n.Do(t, "hosts", "remove", w.host.Name)
 	n.Do(t, "crawl", "close")
 	w.goBack(n, backup)
 	w.start(n)
 	harness.AwaitHealth(t, n)
+	require.Equal(t, relayed, harness.Subscribe(t, n.URL, 0).AwaitHead(t, w.account.DID, w.account.Head.Commit.String()).Of(w.account.DID).Contents())
+	time.Sleep(3 * time.Second)
 	hosts := n.Do(t, "hosts", "list")
 	require.Contains(t, hosts, later.host.Name)
 	require.NotContains(t, hosts, w.host.Name)
@@ -54,6 +58,8 @@ func TestARestoreKeepsWhatATakedownDrops(t *testing.T) {
 			n := w.nodes[0]
 			w.flow(n)
 			backup := w.backup()
+			valid := w.posted()
+			n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
 			n.Do(t, "hosts", "takedown", w.host.Name, "--yes")
 			spam := w.posted()
 			if liftedBefore {
@@ -64,7 +70,7 @@ func TestARestoreKeepsWhatATakedownDrops(t *testing.T) {
 			if harness.AwaitHealth(t, n); !liftedBefore {
 				n.Do(t, "hosts", "restore", w.host.Name)
 			}
-			w.requireDropped(n, spam)
+			require.Subset(t, w.requireDropped(n, spam), valid)
 		})
 	}
 }
@@ -108,6 +114,10 @@ func TestAHostCanBeTakenDownBeforeItIsSeen(t *testing.T) {
 	n, unseen := w.nodes[0], w.newCulprit("unseen")
 	n.Do(t, "hosts", "takedown", unseen.host.Name, "--yes")
 	require.Error(t, n.RequestCrawl(t.Context(), unseen.host.Name))
+	for seq := range int64(3) {
+		unseen.host.Send(t, unseen.Post().Frame(seq+1), nil)
+	}
 	n.Do(t, "hosts", "restore", unseen.host.Name)
 	unseen.offend(t, n)
+	require.Len(t, harness.Subscribe(t, n.URL, 0).AwaitHead(t, unseen.DID, unseen.Head.Commit.String()).Of(unseen.DID, harness.Commit), 1)
 }

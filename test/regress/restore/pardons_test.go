@@ -97,3 +97,26 @@ func TestARestoreAnnouncesTheTakedownOfAnAccountThatIsNewerThanTheBackup(t *test
 	require.True(t, history.Of(w.account.DID, harness.Account).Last().Active)
 	require.Equal(t, history, history.Of(w.account.DID))
 }
+
+func TestARestoreKeepsTheStatusThatARedactedNoticeGave(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	n.AwaitCursor(t, w.host.URL, w.host.Send(t, w.account.Post().Frame(1), nil).Seq)
+	backup := w.backup()
+	n.AwaitCursor(t, w.host.URL, w.host.Send(t, w.account.AccountFrame(2, false, "deactivated"), nil).Seq)
+	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
+	n.Do(t, "accounts", "restore", w.account.DID)
+	w.goBack(n, backup)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	harness.Subscribe(t, n.URL, 0).AwaitStatus(t, w.account.DID, "deactivated")
+}
+
+func TestTheTakedownOfAnAccountThatCannotBeLookedUpIsReversed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	w.directory.FailUntil(w.account.DID, time.Now().Add(time.Hour))
+	w.nodes[0].Do(t, "accounts", "takedown", w.account.DID)
+	require.Contains(t, w.nodes[0].Do(t, "accounts", "restore", w.account.DID), "could not be looked up")
+}

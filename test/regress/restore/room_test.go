@@ -30,7 +30,7 @@ func (w *world) fill() (files []string, full string) {
 		n.AwaitCursor(w.t, host.URL, host.Send(w.t, commit.Frame(int64(i+1)), nil).Seq)
 		w.awaitStatus(n, allRewritten)
 	}
-	n.Do(w.t, "hosts", "remove", host.Name) // or a restore would read it all again
+	n.Do(w.t, "hosts", "ban", host.Name) // or a restore would read it all again
 	w.awaitFiles(allRewritten)
 	var bytes int64
 	for _, file := range w.files(n) {

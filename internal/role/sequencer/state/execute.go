@@ -124,7 +124,7 @@ func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 	if r.Receipt.Number, r.Err = b.Number, err; isNext {
 		m.debts.NoteIncomplete(b)
 		r.Receipt.Refused = m.rules.Judge(m.hosts.VoidDropped(b))
-		m.hosts.ReachDrops()
+		m.hosts.ReachDrops(b.Claims)
 		m.aside.Note(b, r.Receipt.Refused)
 	} else if err == nil {
 		r.Receipt.Refused = m.aside.Refusals(b)
@@ -153,6 +153,7 @@ func (m *Machine) tick(t *Tick, undated bool) {
 		m.ledger.DateDoubt()
 	}
 	m.aside.Expire(m.ledger.Totals.Now - t.Elapsed)
+	m.hosts.ReachDrops(nil)
 	m.members.ReviewRetention(t.Elapsed)
 	m.storage.Trim(t)
 	if t.SealIdle {

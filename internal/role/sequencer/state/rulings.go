@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -83,6 +84,9 @@ func (m *Machine) hostRulings(c *Command) []model.Ruling {
 			r.Subjects, r.Cursors = append(r.Subjects, name), append(r.Cursors, max(cursor, 0))
 		}
 	}
+	unread := func(name string) *model.DroppedSpan {
+		return &model.DroppedSpan{From: m.hosts.Standing(name).Read, Through: model.Endless, Micros: c.At.UnixMicro()}
+	}
 	switch {
 	case c.Crawl != nil && (c.Crawl.ByOperator || m.ledger.Totals.Rulings.Count < mostRulings):
 		for _, name := range c.Crawl.Names {
@@ -93,12 +97,12 @@ func (m *Machine) hostRulings(c *Command) []model.Ruling {
 			add(host.Name, host.Cursor)
 		}
 	case c.Moderate != nil && c.Moderate.Action == control.RemoveHost:
-		r.Subjects, r.Undo = []string{c.Moderate.Subject}, true
+		r.Subjects, r.Undo, r.Drop = []string{c.Moderate.Subject}, true, unread(c.Moderate.Subject)
 	case c.Moderate != nil && c.Moderate.Action == control.DropBacklog:
-		r = model.Ruling{Kind: model.RuledDrop, Subjects: []string{c.Moderate.Subject}}
+		r = model.Ruling{Kind: model.RuledDrop, Subjects: []string{c.Moderate.Subject}, Drop: unread(c.Moderate.Subject)}
 	case c.Drop != nil:
-		span := &model.DroppedSpan{After: min(m.hosts.Standing(c.Drop.Host).Read, c.Drop.Through), Through: c.Drop.Through, Digest: c.Drop.Digest, SoFar: c.Drop.SoFar}
-		r = model.Ruling{Kind: model.RuledDrop, Subjects: []string{c.Drop.Host}, Undo: true, Drop: span}
+		r = model.Ruling{Kind: model.RuledDrop, Subjects: []string{c.Drop.Host}, Undo: true, Drop: unread(c.Drop.Host)}
+		r.Drop.Through, r.Drop.Digest, r.Drop.SoFar = c.Drop.Through, c.Drop.Digest, c.Drop.SoFar
 	default:
 		return nil
 	}
@@ -178,16 +182,16 @@ func (m *Machine) redactAgain(r *model.Ruling, reversed map[string]bool) {
 }
 
 func (m *Machine) ruleHostAgain(r *model.Ruling, i int) {
-	switch name := r.Subjects[i]; {
+	switch name, span := r.Subjects[i], *cmp.Or(r.Drop, new(model.DroppedSpan)); { // a restated takedown has none
 	case r.Kind == model.RuledHost && r.Undo:
-		_ = m.hosts.RemoveForOperator(name) // it may be gone already
+		m.hosts.RemoveAgain(name, span)
 	case r.Kind == model.RuledHost:
 		m.hosts.Import([]control.ImportedHost{{Name: name, Cursor: r.Cursors[i]}})
 		m.accounts.Rehome([]string{name})
 	case r.Undo:
-		m.hosts.DropAgain(name, *r.Drop)
-	case m.hosts.Standing(name).Banned:
-		_ = m.hosts.DropBacklog(name) // the host is there
+		m.hosts.DropAgain(name, span)
+	default:
+		m.hosts.TakeDownAgain(name, span)
 	}
 }
 

@@ -20,10 +20,10 @@ func (m *Machine) Noticed(did string) model.Noticed {
 	if h == nil {
 		return model.Noticed{}
 	}
-	return model.Noticed{Host: h.Name, Epoch: last.Epoch, Seq: last.Seq, Times: append(m.earlierNotices(a), last.Time)}
+	return model.Noticed{Host: h.Name, Epoch: last.Epoch, Seq: last.Seq, Status: a.Seen.Status, Times: append(m.earlierNotices(a), last.Time)}
 }
 
-// NoticeAgain makes replays of the notices that a lost history has redacted. The relay's own #identity, which has no handle, stands in for them.
+// NoticeAgain makes replays of the notices that a lost history has redacted. The relay's own #account and #identity, which has no handle, stand in for them.
 func (m *Machine) NoticeAgain(did string, n model.Noticed) {
 	a, h := m.account(did), m.hosts.Named(n.Host)
 	if h == nil || len(n.Times) == 0 {
@@ -37,6 +37,8 @@ func (m *Machine) NoticeAgain(did string, n model.Noticed) {
 	m.change(a).Seen.LastNotice = redacted
 	m.Write.Visible.Set(ledger.Notices.ByName(did), codec.Marshal(earlier))
 	m.oweIdentity(a)
+	m.setStatus(a, n.Status, redacted.Time)
+	m.tell(a)
 	m.settle(a)
 }
 

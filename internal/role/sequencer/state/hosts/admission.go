@@ -195,6 +195,9 @@ func (m *Machine) admissible(name string, byOperator bool) error {
 // Crawl adds the hosts that it may, and reports the first that it may not.
 func (m *Machine) Crawl(c *control.Crawl) (added int, refusal error) {
 	for _, name := range c.Names {
+		if c.ByOperator || !m.Policy.CrawlClosed {
+			m.keep(name)
+		}
 		if err := m.admissible(name, c.ByOperator); err != nil {
 			refusal = cmp.Or(refusal, err)
 		} else if h := m.admittedHost(name); h == nil {

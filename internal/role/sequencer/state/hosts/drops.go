@@ -15,7 +15,7 @@ type Standing struct {
 	Added, Banned bool
 	// Cursorless is set from its takedown until its backlog is given an end.
 	Cursorless bool
-	Read       int64 // the highest seq that was judged
+	Read       model.StreamPosition // of the last event that was judged
 }
 
 // Shows reports whether a ruling of some kind is in force.
@@ -29,9 +29,9 @@ func (m *Machine) Standing(name string) Standing {
 	if h == nil {
 		return Standing{}
 	}
-	s := Standing{Added: !h.AddedByBan, Banned: h.Banned, Cursorless: h.Banned && h.Position.Dropped(), Read: h.Position.Cursor}
-	if h.Claimed.Epoch == h.Position.Epoch {
-		s.Read = max(s.Read, h.Claimed.Cursor)
+	s := Standing{Added: !h.AddedByBan && !slices.ContainsFunc(m.Policy.Drops, removalOf(name)), Banned: h.Banned, Cursorless: h.Banned && h.Position.Dropped(), Read: h.Position}
+	if h.Claimed.Epoch == h.Position.Epoch && h.Claimed.Cursor > h.Position.Cursor {
+		s.Read = h.Claimed
 	}
 	return s
 }
@@ -45,69 +45,44 @@ func (q Queries) HostStanding(name string) Standing {
 
 // Drop is DropThrough, and notes whether a takedown has more to drop.
 func (m *Machine) Drop(d *control.Drop) error {
-	if !d.SoFar {
-		m.EndDropping(d.Host)
-	} else if m.Standing(d.Host).Cursorless {
-		m.Policy.Dropping, m.PolicyChanged = append(model.Without(m.Policy.Dropping, d.Host), d.Host), true
+	if m.endTakedownsDrop(d.Host, model.DroppedSpan{Through: d.Through, Digest: d.Digest, Micros: m.At.UnixMicro(), SoFar: d.SoFar}) {
+		return nil
 	}
 	return m.DropThrough(d)
+}
+
+// endTakedownsDrop reports whether that is one which the host has yet to be read up to.
+func (m *Machine) endTakedownsDrop(name string, end model.DroppedSpan) bool {
+	i := slices.IndexFunc(m.Policy.Drops, func(d ledger.HostDrop) bool { return d.Host == name && d.SoFar })
+	if i >= 0 {
+		m.Policy.Drops, m.PolicyChanged = slices.Clone(m.Policy.Drops), true
+		end.From = m.Policy.Drops[i].From
+		m.Policy.Drops[i].DroppedSpan = end
+	}
+	if !end.SoFar {
+		m.EndDropping(name)
+	} else if m.Standing(name).Cursorless {
+		m.goOnDropping(name)
+	}
+	return i >= 0
+}
+
+func (m *Machine) goOnDropping(name string) {
+	m.Policy.Dropping, m.PolicyChanged = append(model.Without(m.Policy.Dropping, name), name), true
 }
 
 // EndDropping has a host's later events relayed once its ban is lifted.
 func (m *Machine) EndDropping(name string) {
 	if slices.Contains(m.Policy.Dropping, name) {
 		m.Policy.Dropping, m.PolicyChanged = orNil(model.Without(m.Policy.Dropping, name)), true
+		m.setDrops(slices.DeleteFunc(slices.Clone(m.Policy.Drops), func(d ledger.HostDrop) bool { return d.Host == name && d.SoFar && d.Through == model.Endless }))
+		m.Policy.Drops = slices.Clone(m.Policy.Drops)
+		for i := range m.Policy.Drops {
+			d := &m.Policy.Drops[i]
+			d.SoFar = d.SoFar && d.Host != name
+		}
 	}
 }
 
 // orNil gives an empty list as it is loaded.
 func orNil[T any](list []T) []T { return append([]T(nil), list...) }
-
-// DropAgain is for a drop of a history that was lost. What that had read before it is first read again.
-func (m *Machine) DropAgain(name string, span model.DroppedSpan) {
-	switch h := m.admittedHost(name); {
-	case h == nil:
-	case h.Position.Cursor != model.Live && h.Position.Cursor < span.After:
-		m.Policy.Drops, m.PolicyChanged = append(slices.Clip(m.Policy.Drops), ledger.HostDrop{Host: name, DroppedSpan: span, Read: h.Position.Cursor}), true
-	default:
-		_ = m.Drop(&control.Drop{Host: name, From: model.StreamPosition{Epoch: h.Position.Epoch}, Through: span.Through, Digest: span.Digest, SoFar: span.SoFar}) // the host is there
-	}
-}
-
-// VoidDropped returns a batch whose claims in such drops are of no assignment.
-func (m *Machine) VoidDropped(b *model.Batch) *model.Batch {
-	if len(m.Policy.Drops) == 0 {
-		return b
-	}
-	voided := *b
-	voided.Claims = slices.Clone(b.Claims)
-	for _, d := range m.Policy.Drops {
-		h := m.byName[d.Host]
-		for i := 0; h != nil && i < len(b.Claims); i++ {
-			if c := &voided.Claims[i]; c.Host == h.ID && d.After < c.HostSeq && c.HostSeq <= d.Through {
-				c.Assignment = h.Assignment - 1
-			}
-		}
-	}
-	return &voided
-}
-
-// ReachDrops carries out those that their hosts have been read up to.
-func (m *Machine) ReachDrops() {
-	var left []ledger.HostDrop
-	for _, d := range m.Policy.Drops {
-		switch h := m.admittedHost(d.Host); {
-		case h == nil || h.Position.Cursor < d.Read:
-		case h.Position.Cursor >= d.Through:
-			m.skipTo(h, h.Position.Cursor, h.Position.Digest)
-		case h.Position.Cursor >= d.After:
-			m.skipTo(h, d.Through, d.Digest)
-		default:
-			d.Read = h.Position.Cursor
-			left = append(left, d)
-		}
-	}
-	if !slices.Equal(left, m.Policy.Drops) {
-		m.Policy.Drops, m.PolicyChanged = left, true
-	}
-}

@@ -63,6 +63,7 @@ func (m *Machine) enforceBan(h *Row) {
 // Import returns how many new hosts will be read.
 func (m *Machine) Import(list []control.ImportedHost) (added int) {
 	for _, imported := range list {
+		m.keep(imported.Name)
 		h := m.admittedHost(imported.Name)
 		isNew := h == nil || h.AddedByBan && m.Reached(model.Version5)
 		if isNew {
@@ -90,6 +91,7 @@ func (m *Machine) DropBacklog(name string) error {
 	if h == nil {
 		return fmt.Errorf("host %s: %w", name, control.ErrNotFound)
 	}
+	h.AddedByBan = h.AddedByBan && !m.Reached(model.Version7) // or its reversal would forget what is to be dropped
 	m.skipTo(h, model.Live, 0)
 	return nil
 }

@@ -139,7 +139,10 @@ type Policy struct {
 type HostDrop struct {
 	Host string
 	model.DroppedSpan
-	Read int64 // the host's last cursor; a lower one is of another stream
+	// Placed says that From is in the stream of the restored cursor, so that their epochs compare.
+	Placed bool `cbor:",omitempty"`
+	// RemoveBy is set for a removal, and is the log time at which it waits for its host no longer.
+	RemoveBy time.Duration `cbor:",omitempty"`
 }
 
 // Draft is a segment that no reader uses yet. One store writes it to an extent, and the
