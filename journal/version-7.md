@@ -13,3 +13,9 @@ Many fixes change what a committed command does. In a rolling upgrade, voters of
 ## What was not chosen
 
 A frozen copy of the accounts' rules, as `accounts/legacy` is for version 5, would leave the new rules free of gates. But it is 3,000 lines that differ in a few dozen, and storage, hosts and debts would need copies too. The last copy is also why repairs waited through that upgrade: the frozen rules took another kind of finding.
+
+## How it is checked
+
+`make upgrade` rolls a cluster from 1879d136 under load, with each program leading the other. It also runs that release's own tests of the state with a recorder, and replays their logs on both programs. The states must be the same bytes at every 50th entry, and each command must encode again as it did.
+
+The roll failed at its first run. A new field was marked `omitzero`, which the encoder ignores for a struct that is written as an array, so every piece of a resync stopped the old voters. The check of the encoding was added then, and failed on that field too. Such a field must be a pointer.

@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -35,11 +37,23 @@ func main() {
 			} else if entry.Index%imageEvery == 0 {
 				fmt.Fprintln(out, name, image(m))
 			}
+			if again := encodeAgain(entry.Data); !bytes.Equal(again, entry.Data) {
+				fmt.Fprintf(out, "%s %d would be proposed as %q\n", name, entry.Index, again)
+			}
 		}
 		fmt.Fprintln(out, name, image(m))
 		file.Close()
 		m.Close()
 	}
+}
+
+// encodeAgain shows a new field that is written though it is empty, which would stop an old voter.
+func encodeAgain(entry []byte) []byte {
+	var c state.Command
+	if len(entry) == 0 || codec.Unmarshal(entry[1:], &c) != nil {
+		return entry
+	}
+	return c.Encode()
 }
 
 func image(m *state.Machine) string {
