@@ -21,7 +21,7 @@ The new fields need no gate. Messages and memberships are decoded leniently, and
 
 **Elsewhere.** A node that had followed the fork would have ignored the true leader's lower term, or kept the fork's events in memory. It now exits, as it does when the sequencers go back.
 
-**A hole in the first form,** which a model-run check found. The first node had been removed, so the true log had an only voter too. Each lacked the other's membership, and both set their states aside. Now a membership with a voter that this log has removed shows nothing, and no log is given up for an only voter's. `TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter` has it.
+**A hole in the first form,** which a model-run check found. The first node had been removed, so the true log had an only voter too. Each lacked the other's membership, and both set their states aside. Now a membership shows nothing if it lacks this node and has a voter that this log has retired, and no log is given up for an only voter's. `TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter` has it. At first that meant only a removal, and the same check stopped the sound voter with a drained node. A drain, or the loss of the role, now counts too.
 
 **And a second.** A voter whose `sequencer/` had been deleted, as the manual says, still named the fork's voters in its heartbeats, and was refused for good. An empty log now clears them. `TestAnOperatorChoosesBetweenTwoSidesThatEachHaveVoters` has it.
 

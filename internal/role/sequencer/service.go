@@ -116,7 +116,7 @@ func Open(cfg Config) (*Service, error) {
 	raft, err := consensus.Open(consensus.Config{
 		Config: core.Config{
 			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, NewSeeds: cfg.NewPeers, LastVoters: cfg.LastVoters, Log: cfg.Log,
-			Removed:   func(id model.NodeID) bool { return machine.Summary().WasRemoved(id) },
+			Retired:   func(id model.NodeID) bool { return retired(machine.Summary(), id) },
 			Retention: core.DefaultRetention.Within(int(memory.Shares().Log)),
 		},
 		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS, Process: cfg.Process, Register: cfg.Register,

@@ -186,7 +186,11 @@ func TestAnOldDiskThatHasRunAloneIsSetAside(t *testing.T) {
 	}
 }
 
-func TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter(t *testing.T) {
+func TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter(t *testing.T) { returnAfter(t, "remove") }
+
+func TestADrainedNodesOldDiskDoesNotStopAnOnlyVoter(t *testing.T) { returnAfter(t, "drain") }
+
+func returnAfter(t *testing.T, command string) {
 	t.Parallel()
 	w := &world{t: t, directory: harness.NewDirectory(t)}
 	heir, first, store := w.addNode(allRoles), w.addNode(allRoles), w.addNode("store")
@@ -200,8 +204,9 @@ func TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter(t *testing.T) {
 	w.start(w.nodes...)
 	w.awaitVoters(2)
 	w.addAuthors(1)
-	heir.Do(t, "cluster", "remove", first.addr)
-	first.AwaitEnd(t)
+	heir.Do(t, "cluster", "drain", first.addr)
+	first.Stop(t)
+	heir.Do(t, "cluster", command, first.addr)
 	saved := w.requireFlow(heir)
 
 	putBack()
@@ -211,8 +216,10 @@ func TestARemovedNodesOldDiskDoesNotStopAnOnlyVoter(t *testing.T) {
 	first.Stop(t)
 	first.Join = []string{first.addr, heir.addr}
 	w.start(first)
-	first.AwaitEnd(t)
-	require.Contains(t, first.Output(), "was removed from its cluster")
+	if time.Sleep(5 * time.Second); command == "remove" {
+		first.AwaitEnd(t)
+		require.Contains(t, first.Output(), "was removed from its cluster")
+	}
 	w.awaitHealth(heir, store)
 	w.requireFlow(heir)
 	harness.RequireReplay(t, saved, heir.Node)

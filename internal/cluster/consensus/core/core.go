@@ -51,8 +51,8 @@ type Config struct {
 	NewSeeds []string
 	// LastVoters, if set, names the voters as this node last heard of them, with or without its log. It must not block.
 	LastVoters func() []Member
-	// Removed, if set, reports whether the state has removed a node for good. It must not block.
-	Removed func(model.NodeID) bool
+	// Retired, if set, reports whether an operator has barred a node from voting. It must not block.
+	Retired func(model.NodeID) bool
 	// LeftGroups, if set, names those whose logs this node has given up. It must not block.
 	LeftGroups func() []uint64
 	// Seed must differ from run to run.
@@ -300,7 +300,7 @@ func (c *Core) Status() Status {
 		Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters),
 		Waiting: waiting, Stuck: c.stuckAt(waiting), Unbacked: c.unbacked(),
 		Seats:      Membership{Group: c.membership.Group, Position: c.membership.Position, Voters: c.membership.Voters},
-		Dissenters: c.dissenterAddrs(), SupersededBy: c.supersededBy(), history: c.history, trusted: c.forks.trusted, removed: c.Removed,
+		Dissenters: c.dissenterAddrs(), SupersededBy: c.supersededBy(), history: c.history, trusted: c.forks.trusted, self: c.Self.ID, retired: c.Retired,
 	}
 }
 

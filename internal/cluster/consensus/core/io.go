@@ -148,13 +148,14 @@ type Status struct {
 
 	history history
 	trusted bool
-	removed func(model.NodeID) bool
+	self    model.NodeID
+	retired func(model.NodeID) bool
 }
 
 // Disputes reports whether one who has followed some Seats must not follow this log.
-// If this has removed one of their voters, it is those that stem from an old disk.
+// If they have a voter that this has retired, and lack this node, it is they that stem from an old disk.
 func (s Status) Disputes(seats Membership) bool {
-	return !s.trusted && s.history.rivalledBy(seats) && (s.removed == nil || count(seats.Voters, s.removed) == 0)
+	return !s.trusted && s.history.rivalledBy(seats) && (s.retired == nil || has(seats.Voters, s.self) || count(seats.Voters, s.retired) == 0)
 }
 
 // Merge joins consecutive runs of entries, so that a machine that has fallen
