@@ -10,6 +10,8 @@
 
 **Cost.** A small host that needs a 2 GB repository over 16 times in a row then gets one every half hour. Parked commits still go out after an hour.
 
-**Left as it is.** Each node has its own totals, until it restarts. Exports of under 32 MiB have none: an honest host may need hundreds of thousands at once, and its stream can take as much of the link.
+**Left as it is.** Each node has its own totals, until it restarts. A host cannot bring a restart about, and no attempt was made to keep them in the log.
+
+**Small exports** at first had no total. They now have one of the same size, apart from the large ones', so that one vast repository holds up no other account. An honest host that needs over 32 GiB of them at once is then repaired at its rate of refill, which can take over the two minutes. `TestAHostsSmallExportsWaitBeyondTheirTotal` fails without that, and shows what is left.
 
 **Test.** `TestAHostsLargeExportsWaitBeyondItsTotal` (role/repair), seen to fail without the total.

@@ -8,7 +8,7 @@
 
 **Fix, in part.** `explain` has the account checked when it sees a newer head. And a sweep asks the host about up to 25 accounts that have moved in within two hours and one interval.
 
-**Still open.** Any other such import shows only at the account's next commit. To find it, each sweep would have to ask about every account, which at the reference host's rate limit takes hours for a large one.
+**Still open,** so its case does not hold. There the moved accounts now become `desynchronized`, but apps and backfills still lack their records. Any other such import shows only at the account's next commit. To find it, each sweep would have to ask about every account, which at the reference host's rate limit takes hours for a large one.
 
 **Cost.** Up to 25 more calls in a sweep.
 

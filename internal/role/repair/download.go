@@ -21,7 +21,7 @@ const (
 	// slots. That bounds the disk and memory in use.
 	smallExport, smallNodes = 32 << 20, 50_000
 	maxExport               = 32 << 30
-	// A host can make gaps at will. Beyond one largest export, its large ones wait for so many bytes a second: for it, and for each of its accounts.
+	// A host can make gaps at will. Beyond one largest export, its large ones, and likewise its small ones, wait for so many bytes a second: for it, and for each of its accounts.
 	hostLargeRate, accountLargeRate = 1 << 20, 128
 	// exportStep is about as much as is hashed in a millisecond.
 	exportStep   = 256 << 10
@@ -50,6 +50,8 @@ func (j *job) inTurn(ctx context.Context, try attempt, fetch func() error) error
 		if err := j.awaitLargeTurn(ctx); err != nil {
 			return err
 		}
+	}
+	for !j.past.Large && !j.importing && j.debt(j.smallBytes()) > 0 && wait.Sleep(ctx, tick) {
 	}
 	return j.fetches.pass(ctx, try, func() error {
 		if err := j.lane.Acquire(ctx, 1); err != nil {
@@ -162,20 +164,26 @@ func (m *meter) admit(n int) error {
 		}
 		j.lane.Release(1)
 		j.lane = j.largeSlots
+	default:
+		j.smallBytes().ReserveN(time.Now(), n)
 	}
 	return nil
 }
 
-// largeBytes is the host's total for large exports. The node keeps it, since the host may leave and come back.
-func (h *host) largeBytes() *rate.Limiter {
+// largeBytes and smallBytes are the host's totals for such exports. The node keeps them, since the host may leave and come back.
+func (h *host) largeBytes() *rate.Limiter { return h.total(h.name) }
+func (h *host) smallBytes() *rate.Limiter { return h.total("small " + h.name) }
+
+func (h *host) total(key string) *rate.Limiter {
 	fresh := rate.NewLimiter(hostLargeRate, maxExport)
-	known, _, _ := h.largeTotals.PeekOrAdd(h.name, fresh)
+	known, _, _ := h.largeTotals.PeekOrAdd(key, fresh)
 	return cmp.Or(known, fresh)
 }
 
-// largeDebt is how long the host's next large export must wait.
-func (h *host) largeDebt() time.Duration {
-	total := h.largeBytes()
+func (h *host) largeDebt() time.Duration { return h.debt(h.largeBytes()) }
+
+// debt is how long the host's next export must wait for a total.
+func (h *host) debt(total *rate.Limiter) time.Duration {
 	total.SetLimit(rate.Limit(hostLargeRate + accountLargeRate*h.accounts()))
 	return time.Duration(max(0, -total.Tokens()) / float64(total.Limit()) * float64(time.Second))
 }

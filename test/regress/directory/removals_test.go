@@ -3,6 +3,7 @@
 package directory
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // movedLongAfterItsCreation returns an account that has posted at home, and that consumers know to have moved.
@@ -73,4 +75,18 @@ func TestGetRepoFollowsNoMoveThatTheDirectoryHasLost(t *testing.T) {
 	w.publish(atptest.NewAccount("later"), w.home)
 	time.Sleep(10 * time.Second)
 	require.True(t, w.redirects(a.DID, w.home))
+}
+
+func TestARemovedOperationIsUndoneThoughTheNamedHostIsSilent(t *testing.T) {
+	w := newWorld(t, 1)
+	a, _ := w.movedLongAfterItsCreation()
+	w.publish(atptest.NewAccount("later"), w.home)
+	time.Sleep(10 * time.Second)
+	w.editLastOf(a, func(op *operation) { op.removed = true })
+	time.Sleep(3 * time.Minute)
+	var stands error
+	if !w.redirects(a.DID, w.home) {
+		stands = errors.New("getRepo still follows the operation")
+	}
+	testkit.OpenBug(t, "field/03", stands)
 }

@@ -24,7 +24,16 @@ func TestThreeNodesWithABucket(t *testing.T) { run(t, "[{count: 3}]", true) }
 
 // This is enough for nodes to keep the beat, and for edges to share blocks.
 func TestThreeBusyNodes(t *testing.T) {
-	runWith(t, "rate: 250, record_bytes: 4500", "[{count: 3}]", false, "\n  - {name: deflated, count: 2, compress: deflate}")
+	runWith(t, scenario, "rate: 250, record_bytes: 4500", "[{count: 3}]", false, "\n  - {name: deflated, count: 2, compress: deflate}")
+}
+
+func TestALoneNodeWithinThePublicLimit(t *testing.T)  { runPaced(t, "[{count: 1}]") }
+func TestThreeNodesWithinThePublicLimit(t *testing.T) { runPaced(t, "[{count: 3}]") }
+
+// runPaced has the default fence, and always some moves.
+func runPaced(t *testing.T, nodes string) {
+	paced := strings.NewReplacer("--plc-unlimited, ", "", "misbehaviour:%s", "misbehaviour:%s\n  - {kind: migrate, count: 27, at: 8s, over: 70s}")
+	runWith(t, paced.Replace(scenario), "rate: 20", nodes, false)
 }
 
 func TestThreeZones(t *testing.T) {
@@ -71,10 +80,10 @@ misbehaviour:%s
 expect: {p99: 0s, settle: 150s}`
 
 func run(t *testing.T, nodes string, bucket bool, moreConsumers ...string) {
-	runWith(t, "rate: 20", nodes, bucket, moreConsumers...)
+	runWith(t, scenario, "rate: 20", nodes, bucket, moreConsumers...)
 }
 
-func runWith(t *testing.T, traffic, nodes string, bucket bool, moreConsumers ...string) {
+func runWith(t *testing.T, scenario, traffic, nodes string, bucket bool, moreConsumers ...string) {
 	name := fnv.New64()
 	name.Write([]byte(t.Name()))
 	random := rand.New(rand.NewPCG(harness.Seed(), name.Sum64()))

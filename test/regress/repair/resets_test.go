@@ -67,8 +67,8 @@ func TestASilentResetDuringARestartLosesNothing(t *testing.T) {
 	}
 }
 
-func TestAResetIsSeenThoughTheNewStreamHasNoEventAtTheCursor(t *testing.T) {
-	w := newWorld(t)
+// goBackPastTheCursor returns an account with four commits, of which two lie before the cursor in a new stream.
+func (w *world) goBackPastTheCursor() account {
 	a, other := w.known("author"), w.known("other")
 	other.post(3)
 	other.require(commits(4))
@@ -77,5 +77,9 @@ func TestAResetIsSeenThoughTheNewStreamHasNoEventAtTheCursor(t *testing.T) {
 	w.host.stream(func(int64) []byte { return frame.Info("Erased") })
 	a.post(1)
 	w.host.change(func() { w.host.cut = w.host.stalled })
-	a.require(commits(4))
+	return a
+}
+
+func TestAResetIsSeenThoughTheNewStreamHasNoEventAtTheCursor(t *testing.T) {
+	newWorld(t).goBackPastTheCursor().require(commits(4))
 }

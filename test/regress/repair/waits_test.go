@@ -66,16 +66,22 @@ func TestAHeadThatDoesNotVerifyIsToldAsDesynchronized(t *testing.T) {
 	}
 }
 
+// seemingLate returns an account whose two old commits have come with a pause between them.
+func (w *world) seemingLate() account {
+	a := w.account("old")
+	for _, age := range []time.Duration{4 * time.Hour, 3 * time.Hour} {
+		a.Now = func() time.Time { return time.Now().Add(-age) }
+		a.post(1)
+		time.Sleep(3 * time.Second)
+	}
+	a.Now = time.Now
+	return a
+}
+
 func TestAWaitForAStreamThatSeemsLateIsToldAsDesynchronized(t *testing.T) {
 	for name, lose := range map[string]func(account){"a commit": func(a account) { a.write() }, "a status": func(a account) { a.setStatus("deactivated") }} {
 		t.Run(name, func(t *testing.T) {
-			a := newWorld(t, "--sweep-interval", "10s").account("old")
-			for _, age := range []time.Duration{4 * time.Hour, 3 * time.Hour} {
-				a.Now = func() time.Time { return time.Now().Add(-age) }
-				a.post(1)
-				time.Sleep(3 * time.Second)
-			}
-			a.Now = time.Now
+			a := newWorld(t, "--sweep-interval", "10s").seemingLate()
 			a.account("neighbour").write()
 			lose(a)
 			a.requireWithin(140*time.Second, "commit commit active:desynchronized")

@@ -1,0 +1,51 @@
+//go:build regress
+
+package repair
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+// misses is an error unless consumers have so many of the account's events of a type, after a repair's time.
+func (a account) misses(count int, kind string) error {
+	time.Sleep(150 * time.Second)
+	if got := len(a.feed.History().Of(a.DID, kind)); got != count {
+		return fmt.Errorf("%d of %d %s events have come", got, count, kind)
+	}
+	return nil
+}
+
+func TestASilentResetDuringARestartIsSeenWhereRevsAreCounters(t *testing.T) {
+	w := newWorld(t)
+	a := w.account("counts")
+	a.Now = func() time.Time { return time.Unix(1, 0) }
+	post := func(count int) {
+		for range count {
+			commit := a.write()
+			commit.Message.Time = time.Now().UTC().Format("2006-01-02T15:04:05.000Z")
+			w.host.stream(commit.Frame)
+		}
+	}
+	post(10)
+	a.require(commits(10))
+	time.Sleep(time.Minute)
+	w.restart(func() { w.host.change(func() { w.host.neverFuture, w.host.log = true, nil }) })
+	post(3)
+	testkit.OpenBug(t, "known/04", a.misses(13, harness.Commit))
+}
+
+func TestAResetWithNoEventAtTheCursorIsSeenOverOneSubscription(t *testing.T) {
+	a := newRelayWithOneSubscription(t).goBackPastTheCursor()
+	testkit.OpenBug(t, "t-core/10", a.misses(4, harness.Commit))
+}
+
+func TestAPauseInAnOldBacklogPutsNoSyncOff(t *testing.T) {
+	a := newWorld(t, "--sweep-interval", "10s").seemingLate()
+	a.write()
+	testkit.OpenBug(t, "chains/06", a.misses(1, harness.Sync))
+}
