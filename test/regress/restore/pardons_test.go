@@ -110,7 +110,9 @@ func TestARestoreKeepsTheStatusThatARedactedNoticeGave(t *testing.T) {
 	w.goBack(n, backup)
 	w.start(n)
 	harness.AwaitHealth(t, n)
-	harness.Subscribe(t, n.URL, 0).AwaitStatus(t, w.account.DID, "deactivated")
+	for _, notice := range harness.Subscribe(t, n.URL, 0).AwaitStatus(t, w.account.DID, "deactivated").Of(w.account.DID, harness.Account) {
+		require.False(t, notice.Active)
+	}
 }
 
 func TestTheTakedownOfAnAccountThatCannotBeLookedUpIsReversed(t *testing.T) {
