@@ -10,6 +10,6 @@
 
 **Elsewhere.** Every conversion of a length to 8 or 16 bits outside the simulator was read: the trees of segments and the cache of account rows check first; a batch's counts of ops and KiB, and a piece's count of rows, are bounded by verification. The other callers of `Block.Add` check `Fits`, or copy rows that were read from a block.
 
-**Test.** `TestALongCollectionInAnEntryStopsNoBackfillAndNoErasure` failed on 1879d136 with the 503. `TestDeathsWhoseKeysTheSixthReleaseCutAreMended` rebuilds a spoiled page byte for byte. Both cases of the find hold.
+**Test.** `TestALongCollectionInAnEntryStopsNoBackfillAndNoErasure` failed on 1879d136 with the 503. `TestDeathsWhoseKeysTheSixthReleaseCutAreMended` rebuilds a spoiled page byte for byte. Both cases of the find hold. In one run with real processes, three nodes of 1879d136 that had such a page gave a true backfill, and ended an erasure, after a rolling upgrade.
 
 **Cost.** A reader of a spoiled page reads its whole file once.

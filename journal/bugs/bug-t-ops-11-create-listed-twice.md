@@ -10,6 +10,6 @@
 
 **Elsewhere.** A repeated update was folded already.
 
-**Test.** `TestACreateThatIsListedTwiceCountsOnce` failed on 1879d136.
+**Test.** `TestACreateThatIsListedTwiceCountsOnce` failed on 1879d136. The find's case holds.
 
 **Cost.** None.

@@ -13,3 +13,5 @@
 **Test.** `TestAnAccountThatReturnsAtAnOlderRevHasItsHostsRecords` failed on 1879d136. The find's case holds.
 
 **Cost.** On the second version, such a `sync` and its creates have a lower `rev` than the account's last commit.
+
+**What its tester found.** The first version stopped voters of 1879d136 in a half-upgraded cluster (f-stores/01). `omitzero` does not omit a struct that is encoded as an array, so every piece had the new field `Of`. It is now a pointer, and `TestAPlainPieceHasOnlyTheFieldsOfVersion6` failed before that. The case holds.

@@ -10,6 +10,6 @@
 
 **Elsewhere.** A model-run tester found that kept records lacked those which one commit repeats beyond the live feed's bound (t-ops/09). Their account now owes them too.
 
-**Test.** `TestARecordThatACommitLacksIsOwed` and `TestARecordThatOneCommitWritesToManyPathsIsKeptUnderEach` failed on 1879d136. The case of user/05 holds.
+**Test.** `TestARecordThatACommitLacksIsOwed` and `TestARecordThatOneCommitWritesToManyPathsIsKeptUnderEach` failed on 1879d136. The cases of both finds hold.
 
 **Cost.** One export for each such commit.
