@@ -42,6 +42,8 @@ A valid commit that is not sure, and that a break follows before the host has be
 | A commit that had waited went out after a withheld `deleted`, and erased it. Consumers got only `active: false` | Only the host's answer or next status ends it | `TestAWithheldStatusOutlastsTheCommitsBeforeItAndACachedList` |
 | While a document was missing, the host's head was followed back without the commits that were set aside. That looked like a break | No head is taken then, as no resync is | `TestACommitInDoubtOutlastsALossOfItsDocument` |
 
+Reading found a third: a host could raise and end the doubt by turns, and have all its parked commits read each time. Beyond 64 that now happens once between two checks.
+
 ## The accounts' simulation (V66, V67)
 
 It had passed all six finds. It now excuses no stray, forbids a status from an absence, demands the commits before a last inactive status, and demands those in flight at a departure once the account returns. Its hosts give up a move and try again, fail their calls, miss a frame and take one subscription, and its audit logs fail. Under the rules of version 6 it fails in four ways, which `TestSabotageIsCaught` demands.

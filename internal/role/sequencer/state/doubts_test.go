@@ -251,3 +251,20 @@ func TestAWithheldStatusOutlastsTheCommitsBeforeItAndACachedList(t *testing.T) {
 		require.Equal(t, model.Hint{Status: model.Deleted}, r.get(alice).Hint)
 	})
 }
+
+// Each time would read all of them, while the feed waits.
+func TestAHostsEventsHaveManyParkedCommitsJudgedOnlyOnceBetweenChecks(t *testing.T) {
+	r := awayForAnHour(t)
+	for i := range tid.TID(100) {
+		r.submitDisputed(r.commit(alice, minute(70)+i, minute(70)+i+1))
+	}
+	pause := func() { r.submit(r.statusAt("deactivated", minute(71)+tid.TID(r.hostSeq)<<10), r.status(alice, "")) }
+	pause()
+	require.False(t, r.get(alice).Returned)
+	r.submit(r.commit(alice, minute(1), minute(2)))
+	pause()
+	require.EqualValues(t, 101, r.get(alice).Parked)
+	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
+	pause()
+	require.EqualValues(t, 100, r.get(alice).Parked)
+}

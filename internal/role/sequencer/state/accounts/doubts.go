@@ -62,12 +62,15 @@ func (m *Machine) raiseDoubt(a open, c *model.Claim) {
 	}
 }
 
+// maxJudgedAgain keeps a host from having thousands of parked commits read for each of its events.
+const maxJudgedAgain = 64
+
 // vouchBySureCommit is for when the parked commits can wait no longer for the host's word. One from after the move does as well as a head.
 // With none they stay in doubt.
 func (m *Machine) vouchBySureCommit(a open) {
-	if highest := a.Parked.Rev; a.doubts(highest) && highest >= a.Move.sureFrom() {
+	if highest := a.Parked.Rev; a.doubts(highest) && highest >= a.Move.sureFrom() && !a.Move.JudgedMany {
 		m.dropStrays(a, highest, 0, 0)
-		a.Move.Returned, a.Move.Vouched = false, highest
+		a.Move.Returned, a.Move.Vouched, a.Move.JudgedMany = false, highest, a.Parked.Count > maxJudgedAgain
 	}
 }
 

@@ -12,7 +12,7 @@ func (m *Machine) Take(f *model.Finding) (_ model.Account, more int) {
 	a := m.account(f.Basis.DID)
 	sameStay := a.Identity == f.Basis.Identity && (f.Basis.Mark == 0 || f.Basis.Mark > a.Move.LastQuestion)
 	if a.Identity.Exists() && sameStay && !a.barred() && a.Place.Home != 0 {
-		switch m.change(a); f.Kind {
+		switch m.change(a).Move.JudgedMany = false; f.Kind {
 		case model.InStep:
 			m.takeInStep(a, &f.Basis)
 		case model.StatusDiffers:

@@ -58,12 +58,14 @@ func placeOf(c *model.Claim) tid.TID {
 	return c.Since
 }
 
-func (m *Machine) isParked(a open, c *model.Claim) (found bool) {
-	m.eachParked(a, placeOf(c), func(p *parkedCommit) bool {
-		found = p.Claim.Head == c.Head
-		return !found && p.place() == placeOf(c)
-	})
-	return found
+func suffixOf(c *model.Claim) []byte {
+	return slices.Concat(ledger.Number(uint64(placeOf(c))), ledger.Number(uint64(c.Head.Rev)), []byte{byte(c.Kind)})
+}
+
+func (m *Machine) isParked(a open, c *model.Claim) bool {
+	var twin parkedCommit
+	m.Check(m.Write.Get(append(parkedPrefix(a.did), suffixOf(c)...), ledger.Into(&twin)))
+	return twin.Claim.Head == c.Head
 }
 
 func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
@@ -82,7 +84,7 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	}
 	place := placeOf(c)
 	byPlace := ledger.Number(uint64(place))
-	p := &parkedCommit{Claim: *c, At: at, Fenced: fenced, suffix: slices.Concat(byPlace, ledger.Number(uint64(c.Head.Rev)), []byte{byte(c.Kind)})}
+	p := &parkedCommit{Claim: *c, At: at, Fenced: fenced, suffix: suffixOf(c)}
 	p.Number = m.Totals.LastMark + 1
 	for _, suffix := range [][]byte{p.suffix, byPlace} { // a commit that is read again replaces its row
 		twin := &parkedCommit{Claim: model.Claim{DID: a.did}, suffix: suffix}

@@ -38,6 +38,8 @@ type move struct {
 	Left, Vouched tid.TID
 	// Named says that the host has named a head since, and not only dates have raised Vouched.
 	Named bool
+	// JudgedMany says that the host's own events have had over maxJudgedAgain parked commits judged since the last check.
+	JudgedMany bool
 	// LastQuestion is the newest from before the return. An answer to it may be from the absence.
 	LastQuestion uint64
 	// Denied reaches to the last commit that the host has disowned, which a check's own dial may bring again.

@@ -163,7 +163,7 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Denied.Seq)
 	codec.Number(p, &v.Denied.Rev)
 	activated := v.Activation != activation{}
-	if p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated); activated {
+	if p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany); activated {
 		codec.Number(p, &v.Activation.At)
 		codec.Number(p, &v.Activation.From)
 	}

@@ -55,9 +55,6 @@ func (v *move) disownsByDate(c *model.Claim) bool {
 	return rev < v.Vouched && v.datedAway(rev) || v.Returned && rev > v.Vouched && v.Denied.Includes(c.Host, c.Epoch, c.HostSeq, rev)
 }
 
-// maxJudgedAgain keeps a host from having thousands of parked commits read for each of its events.
-const maxJudgedAgain = 64
-
 // judgeAtPause is for an account that has become inactive, since its host then names no head. A tie is left for it to settle afterwards.
 func (m *Machine) judgeAtPause(a open, date tid.TID) {
 	if v := &a.Move; a.doubts(a.Parked.Rev) && v.tied(a.Parked.Rev) && a.Parked.Count <= maxJudgedAgain {
