@@ -13,7 +13,7 @@ It is in `accounts/doubts.go`, from version 7 on, and is the same for every move
 An event is *sure* to be from after the move in two cases:
 
 - It is dated over five minutes after it. A host whose clock is further ahead has all its commits refused anyway.
-- It follows, in the host's stream, an activation that is dated after the move and not over 1 s into the future. The reference host sends one at each move, so an ordinary move waits for nothing. An undated move is mostly heard of through that very activation, so there it may be 10 s older. Without that, a soak lost a `did:web`'s last commits before its deletion.
+- It follows, in the host's stream, an activation that is dated after the move and not over 1 s into the future. The reference host sends one at each move, so an ordinary move waits for nothing. It may be 10 s older than the move, for a slow clock, and since an undated move is mostly heard of through that very activation. Without that, a soak lost a `did:web`'s last commits before its deletion.
 
 | Any other | Becomes |
 |---|---|
@@ -44,6 +44,20 @@ A valid commit that is not sure, and that a break follows before the host has be
 
 Reading found a third: a host could raise and end the doubt by turns, and have all its parked commits read each time. Beyond 64 that now happens once between two checks.
 
+## What its tester found
+
+A model-run check of the first version, on real processes. Each has a test in `doubts_test.go` that failed before.
+
+| Find | Mend |
+|---|---|
+| After a round trip between reference hosts, three commits were dropped with no break: an import makes up a rev for its head | The head is known by its CID |
+| A first move that was announced by a clock 0.5 s slow lost the commits before a break | The 10 s above |
+| So did a `did:web`'s, if it was read late, since all its backlog was older than the lookup | After an undated first move, what follows the host's last activation is kept before a break or a pause. It still waits for the head |
+| A write just before the move ended the new host's hour, and a false `deactivated` or `deleted` went out | Only a commit that is dated after the move does |
+| A stray that was parked during a check went out when the host named the head below it | Only a head that the stream has brought ends the doubt for later commits |
+
+One stays. An account posts, leaves, posts at the other host and returns, all unread. The other host's commit is a break, so the first posts are dropped. A slow clock's strays would look the same.
+
 ## The accounts' simulation (V66, V67)
 
 It had passed all six finds. It now excuses no stray, forbids a status from an absence, demands the commits before a last inactive status, and demands those in flight at a departure once the account returns. Its hosts give up a move and try again, fail their calls, miss a frame and take one subscription, and its audit logs fail. Under the rules of version 6 it fails in four ways, which `TestSabotageIsCaught` demands.
@@ -54,7 +68,7 @@ Two excuses are wider. That for an unsure commit before a break covers every mov
 
 ## What is left
 
-A host whose clock is fast can announce an account as active shortly before the move, with a date after it. If the relay reads that only later, what follows it counts as sure. The reference host refuses to activate an account that the directory does not give it.
+A host whose clock is fast can announce an account as active shortly before the move, with a date after it. If the relay reads that only later, what follows it counts as sure. After an undated first move, any earlier activation lets out a stray that a break follows. A clock that is over five minutes fast hides a stray too, if its stream is read so late that the rev is no longer refused. The reference host refuses to activate an account that the directory does not give it.
 
 ## Tests that were replaced
 

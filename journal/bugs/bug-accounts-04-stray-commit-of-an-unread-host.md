@@ -13,3 +13,5 @@
 **Tests.** `TestWhatANewHostWroteBeforeAMoveDoesNotGoOut`, `TestNoDateLetsOutACommitFromBeforeAMove`.
 
 **Cost.** The first commit within five minutes of an unannounced or undated move waits for one check, and 10 s more if it is dated before the move.
+
+**Its tester** found [faults in the first version](../dates-only-ask.md#what-its-tester-found).

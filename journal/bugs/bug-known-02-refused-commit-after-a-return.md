@@ -13,3 +13,5 @@
 **Tests.** `TestNoDateLetsOutACommitFromBeforeAMove`. The accounts' simulation no longer excuses any stray.
 
 **Cost.** Valid commits from before the departure, or just after an unannounced return, are dropped with the strays if a break follows them.
+
+**Its tester** found [faults in the first version](../dates-only-ask.md#what-its-tester-found).

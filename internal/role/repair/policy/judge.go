@@ -319,7 +319,7 @@ func (c *Case) onceItStands(kind model.FindingKind) Decision {
 func (c *Case) Finding(kind model.FindingKind) model.Finding {
 	f := model.Finding{Kind: kind, Basis: c.Basis.Basis(), Status: c.status()}
 	if kind == model.Named || kind == model.Stalled {
-		f.Head.Rev, f.Stands = c.Answer.Rev, c.Again != nil && *c.Again == c.Answer
+		f.Head.Rev, f.Head.Commit, f.Stands = c.Answer.Rev, c.Answer.Commit, c.Again != nil && *c.Again == c.Answer
 	}
 	return f
 }

@@ -228,9 +228,9 @@ func TestANewHostThatShowsTheAccountAsActiveHasNoMoreTimeToActivateIt(t *testing
 	for name, show := range map[string]func(*rig){
 		"by a commit that is parked": func(r *rig) { r.submit(r.commit(alice, minute(1), minute(61))) },
 		"by a head": func(r *rig) {
-			r.submit(r.commit(alice, minute(1), minute(2)))
+			r.submit(r.commit(alice, minute(1), minute(59)))
 			require.NotZero(r.t, r.get(alice).Settling)
-			r.named(r.get(alice), minute(2))
+			r.named(r.get(alice), minute(59))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -267,4 +267,40 @@ func TestAHostsEventsHaveManyParkedCommitsJudgedOnlyOnceBetweenChecks(t *testing
 	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
 	pause()
 	require.EqualValues(t, 100, r.get(alice).Parked)
+}
+
+func TestAHeadIsKnownByItsCommitThoughAnImportHasMadeUpItsRev(t *testing.T) {
+	eachArrival(t, func(_ *testing.T, r *rig) {
+		first, second := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2))
+		r.submit(first, second, r.commit(alice, minute(2), minute(30)))
+		r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: model.Head{Rev: minute(59), Commit: second.Head.Commit}}})
+		r.expect(label(first), label(second))
+	})
+}
+
+func TestCommitsAfterAnAnnouncedFirstMoveOutlastABreak(t *testing.T) {
+	for name, move := range map[string]func(*rig){
+		"its clock is a little slow":       func(r *rig) { r.hearOfMove(hostA, key1, 60) },
+		"it is undated, and heard of late": func(r *rig) { r.now = minute(90).Time(); r.resolve(alice, hostA, key1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmptyRigAt(t, model.NewestVersion)
+			r.beginAtB()
+			move(r)
+			valid := r.commit(alice, minute(0), minute(61))
+			r.submit(r.statusAt("", minute(60)-500_000<<10), valid, r.sync(alice, minute(62)))
+			r.named(r.get(alice), minute(62))
+			require.Contains(t, r.feed(), label(valid))
+		})
+	}
+}
+
+func TestAHeadThatTheStreamHasNotBroughtVouchesForNothingAboveIt(t *testing.T) {
+	r := newRig(t)
+	r.hearOfMove(hostB, key1, 60)
+	r.submit(from(hostB, r.claim(model.ClaimRefusal, alice)))
+	before := r.get(alice)
+	r.submit(from(hostB, r.commit(alice, minute(0), minute(59))))
+	r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: before.Basis(), Head: head(minute(0))}})
+	r.expect()
 }

@@ -15,13 +15,12 @@ import (
 // clockError is how far ahead a host's clock may be before its commits are refused. Logs are replayed by it, so it must not change.
 const clockError = 5 * time.Minute
 
-// lookupTime is about how long after an activation the relay hears of the move from the lookup that it causes.
-const lookupTime = 10 * time.Second
+// activationLead is how much earlier than the move its announcement may be dated: by a slow clock, or since it causes the lookup that shows an undated move.
+const activationLead = 10 * time.Second
 
 // activated reports that the host has announced the account as active since the move.
 func (v *move) activated() bool {
-	at := v.Activation.At
-	return at >= v.Since || !v.Dated && v.Since.Time().Sub(at.Time()) <= lookupTime
+	return v.Since.Time().Sub(v.Activation.At.Time()) <= activationLead
 }
 
 // sureFrom is the lowest rev that cannot be from before the move.
@@ -31,6 +30,15 @@ func (v *move) sureFrom() tid.TID {
 		return min(sure, max(v.Since, v.Activation.From))
 	}
 	return sure
+}
+
+// keptFrom is the lowest rev that is kept where the host's head shows nothing. An undated first move may lie anywhere
+// in a backlog, so the host's last activation stands for it.
+func (v *move) keptFrom() tid.TID {
+	if !v.Dated && v.Left == 0 && v.Activation.At != 0 {
+		return min(v.sureFrom(), v.Activation.From)
+	}
+	return v.sureFrom()
 }
 
 // keepActivation notes the first activation since the move. One that is dated in the future shows only a fast clock.
@@ -68,8 +76,8 @@ const maxJudgedAgain = 64
 // vouchBySureCommit is for when the parked commits can wait no longer for the host's word. One from after the move does as well as a head.
 // With none they stay in doubt.
 func (m *Machine) vouchBySureCommit(a open) {
-	if highest := a.Parked.Rev; a.doubts(highest) && highest >= a.Move.sureFrom() && !a.Move.JudgedMany {
-		m.dropStrays(a, highest, 0, 0)
+	if highest := a.Parked.Rev; a.doubts(highest) && highest >= a.Move.keptFrom() && !a.Move.JudgedMany {
+		m.dropStrays(a, model.Head{Rev: highest}, 0, 0)
 		a.Move.Returned, a.Move.Vouched, a.Move.JudgedMany = false, highest, a.Parked.Count > maxJudgedAgain
 	}
 }
@@ -87,6 +95,9 @@ func (m *Machine) withholdStatus(a open, c *model.Claim, why string) {
 	}
 	if m.refuse(a, c, why); c.Status.Inactive || a.Seen.Hint.Withheld() {
 		a.Seen.Hint = model.Hint{Status: c.Status}
+	}
+	if c.Status.Gone() && !a.Move.activated() { // that activation may have been of a first try
+		a.Move.Activation = activation{}
 	}
 	if c.Time <= 0 || revAt(time.UnixMicro(c.Time)) >= a.Move.Since {
 		a.Move.Settling = false // the host's answer need not wait for an activation

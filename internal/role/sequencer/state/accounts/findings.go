@@ -22,7 +22,7 @@ func (m *Machine) Take(f *model.Finding) (_ model.Account, more int) {
 		case model.Stalled:
 			m.takeStall(a, f)
 		case model.Named:
-			m.vouch(a, f.Head.Rev, &f.Basis, f.Stands)
+			m.vouch(a, f.Head, &f.Basis, f.Stands)
 			m.release(a)
 		case model.Resynced:
 			more = m.resync(a, f)
@@ -66,7 +66,7 @@ func (m *Machine) takeInStep(a open, basis *model.Basis) {
 	}
 	if a.flows() && a.listable() {
 		a.Move.Settling = false
-		m.vouch(a, max(a.Told.Head.Rev, a.Told.Listed.Rev), new(model.Basis), false)
+		m.vouch(a, model.Head{Rev: max(a.Told.Head.Rev, a.Told.Listed.Rev)}, new(model.Basis), false)
 	}
 }
 
@@ -106,7 +106,7 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 	if f.Frame == nil {
 		m.judgeWithoutHead(a)
 	} else if a.doubts(f.Head.Rev) {
-		m.vouch(a, f.Head.Rev, &f.Basis, false)
+		m.vouch(a, f.Head, &f.Basis, false)
 	}
 	for steps := 0; steps < ReleaseStep && more < stepBytes; steps++ {
 		if m.readAgain(a) {

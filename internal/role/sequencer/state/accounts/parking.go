@@ -73,8 +73,8 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	if m.change(a); c.Kind == model.ClaimCommit && a.Seen.Status.Inactive {
 		a.Seen.Hint = hintOfActivity(a.Seen.Status)
 	}
-	if a.Move.Settling && m.Reached(model.Version7) { // a commit of about that time shows the account as active there
-		a.Move.Settling = c.Head.Rev.Time().Add(clockError).Before(a.Move.Since.Time())
+	if a.Move.Settling && m.Reached(model.Version7) { // a commit from after the move shows the account as active there
+		a.Move.Settling = c.Head.Rev < a.Move.Since
 	}
 	// Rows whose bytes are gone would otherwise stay for as long as the account is stuck.
 	for range 2 {

@@ -161,38 +161,47 @@ func (m *Machine) judgeWithoutHead(a open) {
 }
 
 // vouch takes the head that the host has named, once its stream has come as far.
-func (m *Machine) vouch(a open, named tid.TID, asked *model.Basis, stands bool) {
+func (m *Machine) vouch(a open, head model.Head, asked *model.Basis, stands bool) {
 	if !a.Move.Returned {
 		return
 	}
 	v := &m.change(a).Move
 	v.Settling = v.Settling && !m.Reached(model.Version7)
+	named, denied := head.Rev, tid.TID(0)
 	if stands {
-		m.dropStrays(a, named, asked.ParkedRev, asked.Mark)
-	} else {
-		m.dropStrays(a, named, 0, asked.Mark)
+		denied = asked.ParkedRev
 	}
+	streamed := m.dropStrays(a, head, denied, asked.Mark)
 	// The first head may be from before the account left. A later one was made here, after every stray.
 	ends := (v.Named || v.Left == 0) && named > v.Vouched && (stands || asked.ParkedRev <= named)
+	if !streamed && a.Parked.Rev > named && m.Reached(model.Version7) { // that commit may be a backlog's, and not newer than the answer
+		ends = false
+	}
 	v.Returned, v.Vouched, v.Named = !ends, max(v.Vouched, named, 1), true
 }
 
 // dropStrays follows the history back from a named head, and drops the parked commits that are beside it, or above it up to a rev.
 // Where it has a gap, those are dropped that may be from before the move, and the gap's #sync stands in for them.
 // So are such commits that came after both the question and that history, since the host may have rewound.
-func (m *Machine) dropStrays(a open, named, denied tid.TID, question uint64) {
+// It reports whether the head is itself parked.
+func (m *Machine) dropStrays(a open, head model.Head, denied tid.TID, question uint64) (streamed bool) {
 	var parked []*parkedCommit
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { parked = append(parked, p); return true })
 	roots := map[cid.CID]bool{a.Told.Head.Root: true}
+	named, signed, byDate := head.Rev, head.Rev, !m.Reached(model.Version7)
 	for _, p := range parked {
 		roots[p.Claim.Head.Root] = true
+		if p.Claim.Head.Commit == head.Commit && !byDate { // an import makes up another rev for it
+			signed = min(named, p.Claim.Head.Rev)
+		}
+		streamed = streamed || p.Claim.Head.Rev == signed
 	}
 	slices.SortStableFunc(parked, func(p, q *parkedCommit) int { return cmp.Compare(q.Claim.Head.Rev, p.Claim.Head.Rev) })
 	k, v := &m.change(a).Parked, &a.Move
 	k.Rev, k.Sync = 0, 0
-	child := &model.Claim{Kind: model.ClaimCommit, Since: named} // the oldest that is known to be in the history
-	covered, byDate := question, !m.Reached(model.Version7)
-	mayBeStray := func(rev tid.TID) bool { return rev < v.sureFrom() }
+	child := &model.Claim{Kind: model.ClaimCommit, Since: signed} // the oldest that is known to be in the history
+	covered := question
+	mayBeStray := func(rev tid.TID) bool { return rev < v.keptFrom() }
 	if byDate {
 		mayBeStray = v.datedAway
 	}
@@ -224,4 +233,5 @@ func (m *Machine) dropStrays(a open, named, denied tid.TID, question uint64) {
 	if k.Mislaid.Rev > named && k.Mislaid.Rev <= denied {
 		k.Mislaid = mislaid{}
 	}
+	return streamed
 }
