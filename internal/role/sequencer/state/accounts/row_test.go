@@ -26,6 +26,9 @@ func fill(v reflect.Value, random *rand.Rand) {
 		for i := range v.Len() {
 			fill(v.Index(i), random)
 		}
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), random)
 	case v.Kind() == reflect.String:
 		v.SetString(strconv.Itoa(random.Int()))
 	case v.Kind() == reflect.Bool:
