@@ -54,7 +54,7 @@ A model-run check of the first version, on real processes. Each has a test in `d
 | A first move that was announced by a clock 0.5 s slow lost the commits before a break | The 10 s above |
 | So did a `did:web`'s, if it was read late, since all its backlog was older than the lookup | After an undated first move, what follows the host's last activation is kept before a break or a pause. It still waits for the head |
 | A write just before the move ended the new host's hour, and a false `deactivated` or `deleted` went out | Only a commit that is dated after the move does |
-| A stray that was parked during a check went out when the host named the head below it | Only a head that the stream has brought ends the doubt for later commits |
+| A stray that was parked during a check went out when the host named the head below it | Only a second head, which the stream has brought, ends the doubt for later commits |
 
 One stays. An account posts, leaves, posts at the other host and returns, all unread. The other host's commit is a break, so the first posts are dropped. A slow clock's strays would look the same.
 

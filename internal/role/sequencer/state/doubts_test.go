@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func (r *rig) submitDisputed(c model.Claim) {
@@ -295,12 +296,42 @@ func TestCommitsAfterAnAnnouncedFirstMoveOutlastABreak(t *testing.T) {
 	}
 }
 
-func TestAHeadThatTheStreamHasNotBroughtVouchesForNothingAboveIt(t *testing.T) {
+func TestAFirstHeadVouchesForNothingThatWasParkedDuringItsCheck(t *testing.T) {
+	for _, streamed := range []bool{false, true} {
+		r := newRig(t)
+		r.hearOfMove(hostB, key1, 60)
+		base := from(hostB, r.commit(alice, 0, minute(0)))
+		if !streamed {
+			base = from(hostB, r.claim(model.ClaimRefusal, alice))
+		}
+		r.submit(base)
+		before, stray := r.get(alice), from(hostB, r.commit(alice, minute(0), minute(59)))
+		r.submit(stray)
+		r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: before.Basis(), Head: head(minute(0))}})
+		require.NotContains(t, r.feed(), label(stray))
+	}
+}
+
+// The account's commit at the other host is the break. A slow clock's stray would look the same.
+func TestACommitFromBeforeADepartureOutlastsABreak(t *testing.T) {
 	r := newRig(t)
-	r.hearOfMove(hostB, key1, 60)
-	r.submit(from(hostB, r.claim(model.ClaimRefusal, alice)))
-	before := r.get(alice)
-	r.submit(from(hostB, r.commit(alice, minute(0), minute(59))))
-	r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: before.Basis(), Head: head(minute(0))}})
-	r.expect()
+	r.submit(r.commit(alice, 0, minute(0)))
+	r.awayBetween(10, 60)
+	valid := r.commit(alice, minute(0), minute(1))
+	r.submit(valid, r.statusAt("", minute(60)), r.sync(alice, minute(30)))
+	r.named(r.get(alice), minute(30))
+	feed := r.feed()
+	testkit.OpenBug(t, "a break after a move", unless(slices.Contains(feed, label(valid)), feed))
+}
+
+// Both events are of minute 59, by a clock that is two minutes fast.
+func TestAFastClocksEarlyActivationVouchesForNoStray(t *testing.T) {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.beginAtB()
+	r.hearOfMove(hostA, key1, 60)
+	r.now = minute(70).Time()
+	stray := r.commit(alice, minute(0), minute(61))
+	r.submit(r.statusAt("", minute(61)), stray)
+	feed := r.feed()
+	testkit.OpenBug(t, "an early activation", unless(!slices.Contains(feed, label(stray)), feed))
 }

@@ -174,7 +174,7 @@ func (m *Machine) vouch(a open, head model.Head, asked *model.Basis, stands bool
 	streamed := m.dropStrays(a, head, denied, asked.Mark)
 	// The first head may be from before the account left. A later one was made here, after every stray.
 	ends := (v.Named || v.Left == 0) && named > v.Vouched && (stands || asked.ParkedRev <= named)
-	if !streamed && a.Parked.Rev > named && m.Reached(model.Version7) { // that commit may be a backlog's, and not newer than the answer
+	if (!streamed || !v.Named) && a.Parked.Rev > named && m.Reached(model.Version7) { // that commit may be a backlog's, and not newer than the answer
 		ends = false
 	}
 	v.Returned, v.Vouched, v.Named = !ends, max(v.Vouched, named, 1), true
