@@ -3,13 +3,17 @@
 package restore
 
 import (
+	"net/http"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // core/14.
@@ -49,4 +53,24 @@ func TestADiskFromBeforeARestoreKeepsNoOtherVoterFromStarting(t *testing.T) {
 	w.start(w.nodes...)
 	w.requireGoesOn(saved)
 	w.awaitWaiting(stale, "has another history")
+}
+
+// known/09 is open for a relay whose bucket, which may name a later history, does not answer.
+func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
+	harness.NeedsSimulation(t)
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	n := w.nodes[0]
+	saved := w.flow(n)
+	w.awaitStatus(n, allArchived)
+	n.CutPower(t)
+	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+	w.start(n)
+	time.Sleep(time.Minute)
+	conn, _, _, err := ws.Dial(t.Context(), "ws://"+n.Listen+"/xrpc/com.atproto.sync.subscribeRepos")
+	if testkit.OpenBug(t, "known/09", err); err == nil {
+		conn.Close()
+	}
+	server.SetFault(nil)
+	w.requireGoesOn(saved)
 }
