@@ -108,7 +108,7 @@ func (m *Machine) unruledHosts(s *restatement) {
 	if policy.CrawlClosed {
 		s.need(model.RuledCrawlClosed, "", "")
 	}
-	for h := range m.Hosts(0) {
+	for _, h := range slices.Collect(m.Hosts(0)) { // which holds the lock while it yields
 		for _, kind := range []model.RulingKind{model.RuledHost, model.RuledHostBan, model.RuledDrop} {
 			if m.HostStanding(h.Name).Shows(kind) {
 				s.need(kind, "", h.Name)
