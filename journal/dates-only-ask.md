@@ -12,7 +12,7 @@ It is in `accounts/doubts.go`, from version 7 on, and is the same for every move
 
 An event is *sure* to be from after the move in two cases:
 
-- It is dated over five minutes after it. A host whose clock is further ahead has all its commits refused anyway.
+- It is dated over five minutes after it. A host whose clock is further ahead has its commits refused, if they are read at once.
 - It follows, in the host's stream, an activation that is dated after the move and not over 1 s into the future. The reference host sends one at each move, so an ordinary move waits for nothing. It may be 10 s older than the move, for a slow clock, and since an undated move is mostly heard of through that very activation. Without that, a soak lost a `did:web`'s last commits before its deletion.
 
 | Any other | Becomes |
@@ -55,8 +55,10 @@ A model-run check of the first version, on real processes. Each has a test in `d
 | So did a `did:web`'s, if it was read late, since all its backlog was older than the lookup | After an undated first move, what follows the host's last activation is kept before a break or a pause. It still waits for the head |
 | A write just before the move ended the new host's hour, and a false `deactivated` or `deleted` went out | Only a commit that is dated after the move does |
 | A stray that was parked during a check went out when the host named the head below it | Only a second head, which the stream has brought, ends the doubt for later commits |
+| One failed request for an audit log counted as a return at that moment, so the whole backlog of an account that never moved was unsure | With an unknown past, only what is dated before the last operation is unsure, as in version 6. All still waits for the head |
+| A commit in doubt waited in silence while its host's calls failed | After 90 s consumers are told `desynchronized` |
 
-One stays. An account posts, leaves, posts at the other host and returns, all unread. The other host's commit is a break, so the first posts are dropped. A slow clock's strays would look the same.
+Two stay, with tests that are expected to fail. A withheld deletion is never told if its host never answers again. And an account posts, leaves, posts at the other host and returns, all unread. The other host's commit is a break, so the first posts are dropped. A slow clock's strays would look the same.
 
 ## The accounts' simulation (V66, V67)
 
@@ -64,7 +66,7 @@ It had passed all six finds. It now excuses no stray, forbids a status from an a
 
 Two excuses are wider. That for an unsure commit before a break covers every move and clock. That for commits which waited for the directory covers a deletion meanwhile. It still has its own copy of repair's job, and no `did:web`.
 
-**It still finds losses.** Of seeds 1 to 3,000, nine lost a valid commit, eight behind a `#sync` and one at a deletion. None relayed a stray. As far as their traces were read, each joins a second reading or a doubt with two or more other faults: one subscription, a rewind, a tombstone, a late commit. No excuse was added for them. One is staged in `TestALateCommitCostsNoneThatAHostWithOneSubscriptionHasSetAside`, which is expected to fail. A tenth seed had the relay's own status after a failed audit log, which is now allowed.
+**It still finds losses.** Of seeds 1 to 3,000, nine lost a valid commit, eight behind a `#sync` and one at a deletion. None relayed a stray. As far as their traces were read, each joins a second reading or a doubt with two or more other faults: one subscription, a rewind, a tombstone, a late commit. No excuse was added for them. One is staged in `TestALateCommitCostsNoneThatAHostWithOneSubscriptionHasSetAside`, which is expected to fail.
 
 ## What is left
 

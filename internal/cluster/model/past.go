@@ -1,6 +1,9 @@
 package model
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // EstablishedAfter is the age from which an account may move to a host that has its limit of accounts.
 const EstablishedAfter = 24 * time.Hour
@@ -31,3 +34,6 @@ func UnknownPast(from, until int64) Past {
 	}
 	return Past{Hosts: all, Keys: all, Left: from, Since: until}
 }
+
+// Unknown reports an UnknownPast.
+func (p *Past) Unknown() bool { return slices.Equal(p.Hosts, UnknownPast(0, 0).Hosts) }

@@ -130,7 +130,7 @@ func (c *consumer) receive(f *frame) {
 		failf("relayed while taken down: %s", what)
 	case signed != nil && a.heard.status.Inactive:
 		failf("relayed while inactive: %s", what)
-	case f.own && !a.faulty && (f.Kind != event.Account || a.untracedAt == 0): // with an unknown past, a status waits for a check
+	case f.own && !a.faulty:
 		failf("needless resync: %s", what)
 	case signed != nil && !a.heard.leadsTo(f, signed):
 		failf("broken chain: %s, after %s", what, a.heard.head.block)

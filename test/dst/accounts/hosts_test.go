@@ -91,8 +91,7 @@ type account struct {
 	clockBack     time.Duration
 	heard         heard
 	onTheirWay    []*commit
-	untracedAt    time.Duration // its first lookup got no audit log
-	wasHeld       bool          // over a limit
+	wasHeld       bool // over a limit
 	// strayStatuses has the dates of the inactive ones that hosts have sent while it was elsewhere.
 	strayStatuses []time.Time
 }
@@ -157,7 +156,6 @@ func (w *world) namedSince(a *account, moment time.Duration) (identities []model
 func (w *world) auditLog(a *account) *directory.History {
 	log := &directory.History{Withheld: w.now < w.leader.logsFailUntil}
 	if log.Withheld {
-		a.untracedAt = w.now
 		return log
 	}
 	for _, n := range a.namings {

@@ -161,7 +161,7 @@ func (w *world) mayPrecedeMove(a *account, c *commit) bool {
 			return true
 		}
 	}
-	return a.untracedAt != 0
+	return false
 }
 
 func (c *commit) waitsBehindEarly() bool {

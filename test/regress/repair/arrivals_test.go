@@ -3,6 +3,7 @@
 package repair
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // The relay finds the new host only through the move, and reads it from its beginning.
@@ -74,4 +76,20 @@ func TestACommitInDoubtOutlastsALossOfItsDocument(t *testing.T) {
 	time.Sleep(2 * time.Minute)
 	w.directory.Publish(a.DID, a.Document(other.URL))
 	a.requireOnlyCommits(3)
+}
+
+// Only the host could tell it from the deletion of a first try.
+func TestADeletionJustAfterAnUnannouncedMoveIsToldThoughItsHostGoes(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("leaves for good")
+	f.move(a, f.other)
+	a.require("commit identity")
+	f.other.replace("getRepoStatus", answer(http.StatusBadGateway, ""))
+	f.other.stream(a.statusFrame("deleted"))
+	time.Sleep(3 * time.Minute)
+	var broken error
+	if len(f.feed.History().Of(a.DID, harness.Account)) == 0 {
+		broken = errors.New("consumers have been told nothing")
+	}
+	testkit.OpenBug(t, "a withheld deletion", broken)
 }

@@ -335,3 +335,28 @@ func TestAFastClocksEarlyActivationVouchesForNoStray(t *testing.T) {
 	feed := r.feed()
 	testkit.OpenBug(t, "an early activation", unless(!slices.Contains(feed, label(stray)), feed))
 }
+
+func TestAnUnknownPastCostsNoCommitFromAfterTheLastOperation(t *testing.T) {
+	for _, amended := range []int64{0, minute(1).Time().UnixMilli()} {
+		r := newEmptyRigAt(t, model.NewestVersion)
+		r.now = minute(4).Time()
+		change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}, Create: true}
+		r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Past: new(model.UnknownPast(0, amended))}})
+		valid, sync := r.commit(alice, minute(0), minute(2)), r.sync(alice, minute(3))
+		r.submit(valid, sync)
+		r.expect()
+		r.named(r.get(alice), minute(3))
+		r.expect(label(valid), label(sync))
+	}
+}
+
+func TestConsumersAreToldWhileNoHeadComesForACommitInDoubt(t *testing.T) {
+	eachArrival(t, func(_ *testing.T, r *rig) {
+		waits := r.commit(alice, minute(0), minute(61))
+		r.submit(waits)
+		r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: minute(61)}}})
+		r.expect(`alice own status "desynchronized"`)
+		r.named(r.get(alice), minute(61))
+		r.expect(label(waits), `alice own status ""`)
+	})
+}

@@ -93,8 +93,12 @@ func (m *Machine) takeStall(a open, f *model.Finding) {
 		if ahead {
 			seen.show(f.Head.Rev)
 		}
-		seen.Course, seen.StalledAt = stalled, cmp.Or(seen.StalledAt, m.At.Unix())
+		m.stall(a)
 	}
+}
+
+func (m *Machine) stall(a open) {
+	a.Seen.Course, a.Seen.StalledAt = stalled, cmp.Or(a.Seen.StalledAt, m.At.Unix())
 }
 
 // resync takes an account to a signed head. Each parked commit up to there goes out, as a #sync if it
@@ -104,7 +108,9 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 		return 0
 	}
 	if f.Frame == nil {
-		m.judgeWithoutHead(a)
+		if m.judgeWithoutHead(a); a.doubts(a.Parked.Rev) && a.Parked.Rev >= a.Move.Since && m.Reached(model.Version7) {
+			m.stall(a)
+		}
 	} else if a.doubts(f.Head.Rev) {
 		m.vouch(a, f.Head, &f.Basis, false)
 	}

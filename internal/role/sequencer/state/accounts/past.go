@@ -33,10 +33,20 @@ func (m *Machine) notePast(a open, past *model.Past) {
 	if a.Identity.Exists() && past.Hosts.Has(a.Identity.Host) {
 		m.noteReturn(a, left)
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
-		m.dateMove(a, past.Since)
+		if m.dateMove(a, past.Since); past.Unknown() && m.Reached(model.Version7) {
+			a.Move.suspectOnly()
+		}
 		m.ask(a, "it has been at another host")
 	} else if len(past.Hosts) > 0 && m.Reached(model.Version7) {
 		a.Move.Since = cmp.Or(a.Move.Since, revAt(m.At))
 		m.dateMove(a, past.Since)
 	}
+}
+
+// suspectOnly is for a move that nothing shows. No host announces one that was not made, so only what is dated before the account's last operation is unsure.
+func (v *move) suspectOnly() {
+	if !v.Dated {
+		v.Since = 0
+	}
+	v.Activation = activation{At: v.Since}
 }
