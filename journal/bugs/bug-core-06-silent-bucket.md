@@ -12,6 +12,6 @@
 
 **What is left** of K21 and [K7](bug-K7-former-voters.md). With no bucket and no member in reach, the disks, flags and answers are those of a power cut, which must recover alone. A relay that never stopped, and reaches neither its successor nor the bucket, also goes on.
 
-**Cost.** If a lone node, or most voters, start in an outage of the bucket, the relay waits for the bucket or for `cluster skip-recovery`. A rolling restart does not. This takes back a choice in [recorded-succession.md](../recorded-succession.md).
+**Cost.** If a lone node, or most voters, start in an outage of the bucket, the relay waits for the bucket or for `cluster skip-recovery`. A rolling restart of three or more voters does not. This takes back a choice in [recorded-succession.md](../recorded-succession.md).
 
-**Test.** `TestARestartInAnOutageOfTheBucketWaitsForThatOrAnOperator` (regress/restore) replaces `TestARestartNeedsNoBucket`, which demanded the bug.
+**Test.** `TestARestartInAnOutageOfTheBucketWaitsForThatOrAnOperator` (regress/restore) replaces `TestARestartNeedsNoBucket`, which demanded the bug. A model-run check judged it not as strict, since it demands the opposite of that guarantee. `TestAnOldDiskThatReachesNobodyLeadsNoSecondFeed` (regress/leader) is expected to fail.

@@ -10,7 +10,7 @@
 
 To refuse an answer until the number is stored would let one full disk stop another voter's restart.
 
-**What is left.** If none of the voters that answered could store the number, and they restart together, only the later process knows of it.
+**What is left.** If none of the voters that answered could store the number, and they restart together, only the later process knows of it. `TestTwinsDoNotBothVoteThoughNoVoterCouldStoreTheLater` is expected to fail.
 
 **Cost.** A few hundred bytes a second on each link between sequencers. The sixth release ignores the field.
 

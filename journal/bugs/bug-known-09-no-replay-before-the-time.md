@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Test.** `TestReplaysAreServedBeforeTheTimeIsProved` (regress/leader).
+**Test.** `TestReplaysAreServedBeforeTheTimeIsProved` (regress/leader). `TestReplaysAreServedWhileAStartWaitsForTheBucket` (regress/restore) is expected to fail.

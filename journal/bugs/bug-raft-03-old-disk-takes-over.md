@@ -25,7 +25,7 @@ The new fields need no gate. Messages and memberships are decoded leniently, and
 
 **And a second.** A voter whose `sequencer/` had been deleted, as the manual says, still named the fork's voters in its heartbeats, and was refused for good. An empty log now clears them. `TestAnOperatorChoosesBetweenTwoSidesThatEachHaveVoters` has it.
 
-**What is left.** Until it hears from any member, the old disk leads a second feed, since it looks like a power cut. Its consumers then get `FutureCursor`. If it gains voters of its own meanwhile, neither side yields, and an operator must choose. If it has taken the bucket's lease, the next cold start waits for an operator.
+**What is left.** Until it hears from any member, the old disk leads a second feed, since it looks like a power cut. Its consumers then get `FutureCursor`. If it gains voters of its own meanwhile, neither side yields, and an operator must choose. If it has taken the bucket's lease, the next cold start waits for an operator. Beside a cluster with only one voter it waits for an operator too. In an upgrade, the bug remains if the old disk starts under the sixth release: a model-run check saw both new voters exit.
 
 **Cost.** An only voter with `--cluster-listen` starts a second later. Each message has up to 45 more bytes, and each heartbeat the list of voters.
 
