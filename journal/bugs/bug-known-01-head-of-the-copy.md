@@ -8,10 +8,10 @@
 
 **Fix.** One rule, `entry.Compare`. The records are those of the head in the feed, or before that the listed one. Where an import or an entry had another, the sequencer stores it. A new head must have that tree, build on it, or lie before it; otherwise the records are owed. A first commit on an empty tree owes nothing. One that builds on records owes them if its host has been swept and did not list the account, whatever its dates.
 
-A row for every account was not chosen: nearly all would repeat the account's own head.
+At first only heads that differed were stored. That left the tree of a listed head unknown, which cost records (see backfill/03), so an imported account with no commit in the feed has a row too.
 
 **Elsewhere.** A `#sync`, a listing and an import go by the same rule. V51 is what known/01 left of an earlier fix. Until a host's first sweep has ended, a relay that keeps no records still goes by the date. A host that loses an imported commit and never writes again is left to the background check.
 
 **Test.** `TestAGapBeforeAFirstCommitWithoutSinceIsMended` and `TestAppsGetTheLostFirstRecordsOfANewAccountWhateverItsClock` and `TestAnImportedCommitThatTheHostLosesIsUndone` and `TestANewAccountWithNoFaultGetsNoSync` failed on 1879d136. The three cases of the finds hold.
 
-**Cost.** With kept records, a listed account whose first commit has no `since` is fetched once more.
+**Cost.** A row of about 110 bytes in the sequencer's state for each imported account, until it first writes.

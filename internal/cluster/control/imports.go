@@ -33,9 +33,10 @@ type ImportPart struct {
 	Last    bool
 	// Waits is set on the first part alone. It has no large record, so an import that is not being read holds none in memory.
 	Waits bool `cbor:",omitempty"`
-	// Ahead is the export's head, if that was not the account's, and Exported is its size. Only the first part has them.
-	Ahead    model.Head `cbor:",omitzero"`
-	Exported int64      `cbor:",omitempty"`
+	// Only the first part has the export's Head and its size. That was Ahead of the account's, or only Listed, or neither.
+	Head          *model.Head `cbor:",omitempty"`
+	Ahead, Listed bool        `cbor:",omitempty"`
+	Exported      int64       `cbor:",omitempty"`
 }
 
 // ImportedRecords are paths and records, each pair behind its two lengths. A record is empty if its CID is not the usual one for it.

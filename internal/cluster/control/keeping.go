@@ -152,8 +152,8 @@ type Imported struct {
 	// An account is pending from when it is Begun until it is Ended.
 	Begun, Ended []string
 	Done         bool
-	// Ahead are the exports that were not of their accounts' heads. It needs Version7.
-	Ahead []ImportedHead `cbor:",omitempty"`
+	// Ahead are the exports that were not of their accounts' heads, and Listed those of heads that the feed does not have. They need Version7.
+	Ahead, Listed []ImportedHead `cbor:",omitempty"`
 }
 
 // ImportedHead is that of an account's export.

@@ -124,7 +124,7 @@ func (c *Copy) amend(change event.Change) {
 		return
 	}
 	var row event.Row
-	if !opened && change.Link != nil && !c.patch.IsKept() {
+	if !opened && change.Link != nil && !c.patch.OnlyAdds() {
 		row = change.Row
 	}
 	if !known {
@@ -163,7 +163,7 @@ func (c *Copy) Supply(rows []event.Row, exhausted bool) {
 func (c *Copy) Cut() (*model.Piece, *event.Piece) {
 	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: cmp.Or(c.of, &c.tip).Rev}
 	switch {
-	case c.next == 0 && c.patch.IsKept():
+	case c.next == 0 && c.patch.OnlyAdds():
 	case c.next == 0:
 		c.opening, stored.Part, stored.Commit = true, event.Opening, c.signed
 	case len(c.unsent) > 0:

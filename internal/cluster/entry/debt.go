@@ -40,12 +40,14 @@ type Told struct {
 	WasActive, Active bool
 	// Intact says that the kept records are still the account's, whether or not they are hidden. It is set from Version7 on.
 	Intact bool
+	// Missed is that of the debt. It too is set from Version7 on.
+	Missed bool
 }
 
 // Hear takes an event. A new cause voids the entry under way.
 func (d *Debt) Hear(t Told, now time.Duration) {
 	breaks := t.Sync && (t.Lacking || t.Was.Root != t.Head.Root || d.Owed())
-	owed := model.Debt{Cause: t.Seq, Returned: t.Intact && (d.Returned || !t.WasActive)}
+	owed := model.Debt{Cause: t.Seq, Returned: t.Intact && (d.Returned || !t.WasActive), Missed: d.Missed || t.Missed}
 	switch {
 	case !t.Active: // its return calls for all of them again
 		*d = Debt{}

@@ -37,13 +37,18 @@ type Piece struct {
 type Patch uint8
 
 const (
-	// SomeKept are the records that the relay kept before the account became inactive. No sync opens them, since they only add.
+	// SomeKept are the records that the relay kept before the account became inactive.
 	SomeKept Patch = iota + 1
 	// AllKept are the same, if they make up the head's tree. No other patch ends a debt.
 	AllKept
 	// SomeExported are those of an export that has its whole tree, but not every record.
 	SomeExported
+	// SomeAnew are the same, where consumers may have records that were deleted.
+	SomeAnew
 )
+
+// OnlyAdds reports whether no sync opens the entry, at which consumers would drop records that it cannot give.
+func (p Patch) OnlyAdds() bool { return p != 0 && p != SomeAnew }
 
 // IsKept reports whether the records are the relay's own.
 func (p Patch) IsKept() bool { return p == SomeKept || p == AllKept }
@@ -60,6 +65,8 @@ type Debt struct {
 	Next  uint32
 	// Returned says that the account has become active again, and that no change of its tree has been missed since. The rest need Version7.
 	Returned bool `cbor:",omitempty"`
+	// Missed says that the tree has changed in ways that consumers have not had.
+	Missed bool `cbor:",omitempty"`
 	// Patched is the last that consumers have had for this cause.
 	Patched Patch `cbor:",omitempty"`
 	// Headless says that the only cause is that no head is known, without which kept records have nothing of the account.

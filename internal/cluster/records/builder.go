@@ -61,6 +61,8 @@ var kindTopics = map[jetstream.RowKind][]byte{jetstream.IdentityRow: []byte("#id
 // Add copies a row, which must fit.
 func (b *Builder) Add(r *jetstream.Row) {
 	switch {
+	case IsPaused(r):
+		b.add([]byte(PausedTopic), r)
 	case IsMark(r):
 		b.add([]byte(MarksTopic), r)
 	case len(r.Collection) == 0:

@@ -118,7 +118,7 @@ func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
 		}
 		return next < math.MaxInt64 || s.next(subject, replaced, after) <= asOf
 	}
-	return s.open(r.DID) && (ends(s.account, s.Pauses) || ends(s.deaths.path(s.account, r), model.SeqRange{}))
+	return IsPaused(r) && s.Pauses.Last == 0 || s.open(r.DID) && (ends(s.account, s.Pauses) || ends(s.deaths.path(s.account, r), model.SeqRange{}))
 }
 
 // Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.

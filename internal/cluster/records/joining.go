@@ -18,7 +18,7 @@ func IsStub(r *jetstream.Row) bool { return r.Kind == jetstream.CreateRow && len
 // Stub returns one for a create, dead or not, unless its account has since left the collection.
 // Once it fails for a row it always does, so an account's place never moves ahead of a cursor.
 func (s *Sieve) Stub(r *jetstream.Row) (stub jetstream.Row, stayed bool) {
-	if r.Kind != jetstream.CreateRow || IsMark(r) || !s.inScope(r) {
+	if r.Kind != jetstream.CreateRow || IsMark(r) || IsPaused(r) || !s.inScope(r) {
 		return stub, false
 	}
 	stub = jetstream.Row{Seq: r.Seq, Kind: r.Kind, DID: r.DID, Collection: r.Collection}
@@ -58,7 +58,7 @@ type Joiners struct {
 
 // Add reports whether the row is the first.
 func (j *Joiners) Add(r *jetstream.Row) (first bool) {
-	if r.Kind != jetstream.CreateRow || IsMark(r) || bytes.Equal(r.DID, j.did) && bytes.Equal(r.Collection, j.collection) {
+	if r.Kind != jetstream.CreateRow || IsMark(r) || IsPaused(r) || bytes.Equal(r.DID, j.did) && bytes.Equal(r.Collection, j.collection) {
 		return false
 	}
 	if j.met == nil {

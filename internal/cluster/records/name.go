@@ -22,6 +22,8 @@ type Selection struct {
 	Keys        []uint32 // sorted shard keys; none for all accounts
 	// Marks takes those of the collections, in place of all else. No client can ask for them.
 	Marks bool `cbor:"-"`
+	// Paused adds the collections' rows of PausedTopic.
+	Paused bool `cbor:"-"`
 }
 
 // MayWant reports whether a page can have such rows.
@@ -32,6 +34,8 @@ func (s *Selection) WantsTopic(topic string) bool {
 	switch {
 	case s.Marks || topic == MarksTopic:
 		return s.Marks && topic == MarksTopic
+	case topic == PausedTopic:
+		return s.Paused
 	case topic == mixedTopic:
 		return len(s.Collections) > 0
 	case strings.HasPrefix(topic, "#"):
@@ -47,7 +51,7 @@ func (s *Selection) Wants(p *Page, r *jetstream.Row) bool {
 			return false
 		}
 	}
-	return p.Topic != mixedTopic && p.Topic != MarksTopic || s.Collections.Cover(string(r.Collection))
+	return p.Topic != mixedTopic && p.Topic != MarksTopic && p.Topic != PausedTopic || s.Collections.Cover(string(r.Collection))
 }
 
 // Since is when the last import of its collections began. Imported rows come first, and yet are newer than all that came

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -24,6 +25,8 @@ type History struct {
 	All     []model.Identity
 	At      []int64 // the Unix milliseconds of each
 	Present model.Identity
+	// KeysUntil has the Unix milliseconds at which each former key was replaced. It lacks those of overruled operations.
+	KeysUntil map[sig.Key]int64
 	// Withheld says that the directory gave the document, and failed to give a log that it may have.
 	Withheld bool
 }
@@ -76,6 +79,16 @@ func (c *Client) getHistory(ctx context.Context, directory, did string) (History
 	return c.readHistory(did, body)
 }
 
+func (h *History) noteReplaced(by sig.Key, millis int64) {
+	if !h.Present.Exists() || h.Present.Key == by {
+		return
+	}
+	if h.KeysUntil == nil {
+		h.KeysUntil = map[sig.Key]int64{}
+	}
+	h.KeysUntil[h.Present.Key] = millis
+}
+
 func (c *Client) readHistory(did string, body []byte) (history History, err error) {
 	var lines []json.RawMessage
 	if err := decode(body, &lines); err != nil {
@@ -88,6 +101,7 @@ func (c *Client) readHistory(did string, body []byte) (history History, err erro
 			return History{}, fmt.Errorf("%.80q is not an operation of the account's", line)
 		}
 		if history.All, history.At = append(history.All, e.Identity), append(history.At, e.millis); !e.nullified {
+			history.noteReplaced(e.Identity.Key, e.millis)
 			history.Present = e.Identity
 		}
 	}

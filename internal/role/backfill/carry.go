@@ -13,10 +13,11 @@ import (
 
 // carry ends an import of what was kept before. For the accounts that still owe their records, it imports the former rows that
 // count, since their hosts may be gone for good. It fails while a file that may have such rows, or their deaths, cannot be read.
+// The rows of inactive accounts come along for Recall, but no lost file is awaited for their sake.
 func (im *importer) carry(ctx context.Context) error {
 	s := im.Server
 	owed, err := im.debtors(ctx)
-	if len(owed) == 0 {
+	if err != nil || len(owed) == 0 && im.lacksFiles.Load() {
 		return err
 	}
 	state, err := s.caughtUp(ctx)
@@ -24,7 +25,7 @@ func (im *importer) carry(ctx context.Context) error {
 		return err
 	}
 	im.redactions = min(im.redactions, state.Bounds.Redactions.Made)
-	name := &records.Name{Selection: records.Selection{Collections: im.patterns}, Epoch: state.Epoch, Tip: state.Through, Former: true}
+	name := &records.Name{Selection: records.Selection{Collections: im.patterns, Paused: true}, Epoch: state.Epoch, Tip: state.Through, Former: true, Pauses: state.Pauses()}
 	scan := func(last int64, visit func(*jetstream.Row, uint64)) error {
 		each := func(r *jetstream.Row) bool { visit(r, maphash.Bytes(s.seed, r.DID)); return true }
 		if err := s.scanRows(ctx, name, model.SeqRange{Last: im.scope.Floor - 1}, each, func() { im.addCarried(ctx) }); err != nil {
@@ -42,7 +43,7 @@ func (im *importer) carry(ctx context.Context) error {
 		}
 	}
 	return scan(im.scope.Since, func(r *jetstream.Row, account uint64) {
-		if rev, owes := owed[account]; owes && r.HasRecord() && (rev == 0 || state.Gap == 0) {
+		if rev, owes := owed[account]; r.HasRecord() && (owes && rev == 0 || (owes || records.IsPaused(r)) && state.Gap == 0) {
 			r.Kind = jetstream.CreateRow
 			im.carried = append(im.carried, *r)
 		}

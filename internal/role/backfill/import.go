@@ -170,10 +170,14 @@ func (im *importer) take(ctx context.Context, a *arrival) {
 		im.addRow(ctx, r)
 		return true
 	})
-	if !whole {
+	switch {
+	case !whole:
 		im.change.Owed = append(im.change.Owed, a.did)
-	} else if a.part.Ahead.Rev != 0 && im.Control.View().Reached(model.Version7) {
-		im.step.Ahead = append(im.step.Ahead, control.ImportedHead{DID: a.did, Head: a.part.Ahead})
+	case !im.Control.View().Reached(model.Version7):
+	case a.part.Ahead:
+		im.step.Ahead = append(im.step.Ahead, control.ImportedHead{DID: a.did, Head: *a.part.Head})
+	case a.part.Listed:
+		im.step.Listed = append(im.step.Listed, control.ImportedHead{DID: a.did, Head: *a.part.Head})
 	}
 }
 
@@ -222,7 +226,7 @@ func (im *importer) endStep(ctx context.Context, last bool) {
 	im.step.Step, im.step.Done = im.step.Step+1, last
 	step := im.change
 	im.unfit.note(&step)
-	step.Imported, im.step.Ahead = new(im.step), nil
+	step.Imported, im.step.Ahead, im.step.Listed = new(im.step), nil, nil
 	for _, did := range slices.Sorted(maps.Keys(im.touched)) {
 		if im.pending[did] {
 			step.Imported.Begun = append(step.Imported.Begun, did)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,9 +45,10 @@ type Keeper struct {
 	Server *Server
 
 	*library
-	metrics   *metrics
-	unreached sync.Map // by store: when a file last failed to get there
-	doubted   sync.Map // the ids of the files in which a reader has met damage
+	lacksFiles atomic.Bool
+	metrics    *metrics
+	unreached  sync.Map // by store: when a file last failed to get there
+	doubted    sync.Map // the ids of the files in which a reader has met damage
 }
 
 // job does one step, and reports whether the next is due at once.

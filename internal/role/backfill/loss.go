@@ -94,7 +94,7 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 			t.gone[(*givenUp)[i]].awaited = false
 		}
 	}
-	if len(lost) < len(t.gone) {
+	if t.lacksFiles.Store(len(t.gone) > 0); len(lost) < len(t.gone) {
 		return nil
 	}
 	return lost

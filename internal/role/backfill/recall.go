@@ -59,9 +59,8 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 		return err
 	}
 	kept, importing := state.Patterns()
-	// What a lost file has withheld looks like a pause, and may have been deleted.
-	name := &records.Name{Epoch: state.Epoch, Tip: state.Through, Pauses: model.SeqRange{After: state.LostThrough, Last: state.Through}}
-	name.Selection = records.Selection{Collections: kept, Others: []string{"#account"}, Keys: []uint32{model.ShardKey(did)}}
+	name := &records.Name{Epoch: state.Epoch, Tip: state.Through, Pauses: state.Pauses()}
+	name.Selection = records.Selection{Collections: kept, Others: []string{"#account"}, Keys: []uint32{model.ShardKey(did)}, Paused: true}
 	if len(importing) > 0 {
 		return ErrImporting
 	}
@@ -73,6 +72,9 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 		} else if string(row.DID) == did && row.HasRecord() {
 			tree.add(row)
 			path := pathOf(row)
+			if records.IsPaused(row) {
+				row.Seq = 0
+			}
 			places[path], size = spooled{path, row.Seq, size, len(row.Payload)}, size+int64(len(row.Payload))
 			_, _ = out.Write(row.Payload) // Flush gives the error
 		}

@@ -37,7 +37,11 @@ func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, 
 				}
 				if !sieve.Counts(r) {
 					r.Seq = 0
-				} else if seqs := search.Entry(r.DID); seqs.After > sieve.AsOf && r.HasRecord() {
+					continue
+				} else if name.Former {
+					sieve.NotePause(r)
+				}
+				if seqs := search.Entry(r.DID); seqs.After > sieve.AsOf && r.HasRecord() {
 					part := entryPart{d.history, seqs, string(r.DID), string(r.Collection)}
 					synced[part] = append(synced[part], r)
 				}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,6 +89,9 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if err = fetch(false); errors.Is(err, errLargeWaits) {
 		err = fetch(true)
 	}
+	if err != nil && debtor.Returned && debtor.Patched == 0 && h.standsStill(ctx, debtor.DID) {
+		err = fmt.Errorf("%w; %w", err, entries.ErrUnchanged)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -100,13 +102,32 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	return records, nil
 }
 
+// latest gives zeros if the host names no head.
+func (h *host) latest(ctx context.Context, did string) (rev tid.TID, commit cid.CID) {
+	if h.call(ctx, firstTry, func(ctx context.Context) (err error) {
+		rev, commit, err = h.config.Outbound.LatestCommit(ctx, h.name, did)
+		return err
+	}) != nil {
+		return 0, cid.CID{}
+	}
+	return rev, commit
+}
+
 // names reports whether the host gives a commit as an account's head.
 func (h *host) names(ctx context.Context, did string, commit cid.CID) bool {
-	var named cid.CID
-	return h.call(ctx, firstTry, func(ctx context.Context) (err error) {
-		_, named, err = h.config.Outbound.LatestCommit(ctx, h.name, did)
-		return err
-	}) == nil && named == commit
+	_, named := h.latest(ctx, did)
+	return named == commit
+}
+
+// standsStill reports whether the host names the head that we have or, if it names none, nothing has put that in doubt.
+func (h *host) standsStill(ctx context.Context, did string) bool {
+	rev, commit := h.latest(ctx, did)
+	account, err := h.account(ctx, did)
+	if err != nil || rev == 0 {
+		return err == nil && account.Mark == 0
+	}
+	ourRev, ours := account.Latest()
+	return commit == ours || rev == ourRev
 }
 
 // seekHead does for one account what a sweep would, if its host's list had that with a head.
@@ -144,7 +165,7 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List,
 			return nil, err
 		}
 		head, hasHead := repo.Head()
-		if _, _, err = j.verify(ctx, repo); errors.Is(err, verify.ErrSignature) && j.signedFormerly(ctx, repo) {
+		if _, _, err = j.verify(ctx, repo); errors.Is(err, verify.ErrSignature) && relayed.Root.IsZero() && j.signedFormerly(ctx, repo) {
 			repo.Trusted = head.Commit
 			_, _, err = j.verify(ctx, repo)
 		}
@@ -160,14 +181,17 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List,
 }
 
 // signedFormerly reports whether an export is signed with a key that the account has had, as after a move with no write since.
-// Such a key may have been stolen, so it counts only for the head that the account's present host names.
+// Such a key may have been stolen, so it counts only for a rev of its own time, that the present host names, while the feed has no head.
 func (j *job) signedFormerly(ctx context.Context, repo *export.Repo) bool {
 	head, _ := repo.Head()
 	if j.config.History == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.lookupRate.Wait(ctx) != nil {
 		return false
 	}
 	history, _ := j.config.History(ctx, j.did) // without it, the export is tried again
-	return slices.ContainsFunc(history.All, func(former model.Identity) bool {
-		return former.Exists() && repo.CheckCommit(j.did, former.Key, j.config.Verifier, j.config.Control.Now()) == nil
-	})
+	for key, until := range history.KeysUntil {
+		if head.Rev.Time().UnixMilli() <= until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
+			return true
+		}
+	}
+	return false
 }

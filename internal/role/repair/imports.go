@@ -42,26 +42,27 @@ func (r *Repairer) ServeImport(ctx context.Context, pipe *rpc.Pipe[control.Impor
 			return err
 		}
 		return holding(ctx, r.importSlots, func() error {
-			list, ahead, err := h.fetchImport(ctx, request)
+			first := &control.ImportPart{Waits: request.Pulls}
+			list, err := h.fetchImport(ctx, request, first)
 			if err != nil {
 				return err
 			} else if list == nil {
 				return pipe.Send(&control.ImportPart{Last: true})
 			}
 			defer list.Close()
-			return sendRecords(list, ahead, request, pipe)
+			return sendRecords(list, first, request, pipe)
 		})
 	})
 }
 
 // fetchImport returns nil for an account that has nothing to import. An inactive one owes its records when it returns.
-func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest) (list *export.List, ahead model.Head, err error) {
+func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest, first *control.ImportPart) (list *export.List, err error) {
 	account, err := h.account(ctx, request.DID)
 	switch {
 	case err != nil || account.Status().Inactive:
-		return nil, ahead, err
+		return nil, err
 	case !h.isHome(&account):
-		return nil, ahead, errors.New("the account has moved")
+		return nil, errors.New("the account has moved")
 	}
 	basis := model.Standing{Head: account.Head, Listed: account.Listed}.Basis()
 	fetch := func(large bool) error {
@@ -77,26 +78,28 @@ func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest) 
 	}
 	switch _, latest := account.Latest(); {
 	case ctx.Err() != nil && err != nil:
-		return nil, ahead, err
+		return nil, err
 	case outbound.RetryAfter(err) > 0 && request.Pulls:
-		return nil, ahead, control.ErrHostPaused
+		return nil, control.ErrHostPaused
 	case err != nil:
 	case list.Missing > 0:
 		err = errors.Join(export.ErrRecordsMissing, list.Close())
 	case list.Head.Commit == latest || list.Head.Root == basis.Root:
+		first.Listed = basis.Root.IsZero()
 	case list.Head.Rev < basis.Rev || list.Head.Rev == basis.Rev && !basis.Root.IsZero():
 		err = errors.Join(errors.New("the export lacks the account's head"), list.Close())
 	default:
-		ahead = entries.Exported(list).Head
+		first.Ahead = true
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: %s", control.ErrHostFailed, err.Error())
 	}
-	return list, ahead, err
+	return list, err
 }
 
-func sendRecords(list *export.List, ahead model.Head, request *control.ImportRequest, pipe *rpc.Pipe[control.ImportPart, control.ImportRequest]) error {
-	for part := (&control.ImportPart{Waits: request.Pulls, Ahead: ahead, Exported: list.Size}); ; part = new(control.ImportPart) {
+func sendRecords(list *export.List, part *control.ImportPart, request *control.ImportRequest, pipe *rpc.Pipe[control.ImportPart, control.ImportRequest]) error {
+	part.Head, part.Exported = &entries.Exported(list).Head, list.Size
+	for ; ; part = new(control.ImportPart) {
 		err := fillPart(part, list, request.Patterns)
 		if err == nil {
 			err = pipe.Send(part)

@@ -95,7 +95,7 @@ func TestAnExportThatLacksOneRecordGivesTheRest(t *testing.T) {
 	w.awaitTruth()
 	time.Sleep(time.Minute)
 	require.Equal(t, jetstream.Lacking{Accounts: 1}, w.lacking())
-	require.EqualValues(t, 1+5, w.status().Rows, "they are sent once")
+	require.EqualValues(t, 5, w.status().Rows, "they are sent once")
 	w.requireMirrored(alice)
 }
 

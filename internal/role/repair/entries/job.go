@@ -43,7 +43,7 @@ type history struct {
 	ended   time.Time
 	// outdated is set if the last one's copy fell behind the feed.
 	outdated bool
-	// keptNone is set once the relay has turned out to have none of its records.
+	// keptNone is set once a recall has given nothing, and is not worth waiting for.
 	keptNone bool
 	// outgrew is how soon the last copy outgrew the memory, if it did, for whatever cause.
 	outgrew time.Duration
@@ -130,20 +130,33 @@ func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past *his
 
 // obtain gives a whole export or, once that keeps failing, a patch that consumers have not had.
 func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history) (*Records, error) {
-	mayPatch := past.fetches >= patientFetches && j.Control.View().Reached(model.Version7)
-	if mayPatch && debtor.Returned && debtor.Patched == 0 && !debtor.Unsettled && debtor.Head.Rev != 0 && !past.keptNone {
-		rows, all, err := j.Recall(ctx, j.did, debtor.Head.Root)
-		if past.keptNone = err == nil && rows == nil; all && !past.outdated { // an export of another head may be the first sign of a rewind
-			return &Records{Rows: rows, Head: debtor.Head, Patch: model.AllKept}, nil
-		} else if rows != nil {
-			return &Records{Rows: rows, Head: debtor.Head, Patch: model.SomeKept}, nil
-		}
-	}
 	records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
-	if err == nil && records.Patch != 0 && (!mayPatch || records.Patch <= debtor.Patched) {
-		return nil, errors.Join(errPatched, records.Close())
+	if err == nil && records.Patch == 0 {
+		return records, nil
 	}
-	return records, err
+	mayPatch := past.fetches >= patientFetches && j.Control.View().Reached(model.Version7)
+	unchanged := errors.Is(err, ErrUnchanged) || err == nil && records.Head.Rev == debtor.Head.Rev
+	recalls := mayPatch && unchanged && debtor.Returned && debtor.Patched == 0 && !debtor.Unsettled && !past.keptNone
+	if err == nil {
+		if debtor.Missed || records.Named {
+			records.Patch = model.SomeAnew
+		}
+		if mayPatch && !recalls && records.Patch > debtor.Patched {
+			return records, nil
+		}
+		err = errors.Join(errPatched, records.Close())
+	}
+	if !recalls {
+		return nil, err
+	}
+	rows, all, unread := j.Recall(ctx, j.did, debtor.Head.Root)
+	if past.keptNone = rows == nil && (unread == nil || errors.Is(err, errPatched)); rows == nil {
+		return nil, errors.Join(err, unread)
+	}
+	if records = (&Records{Rows: rows, Head: debtor.Head, Patch: model.SomeKept}); all {
+		records.Patch = model.AllKept
+	}
+	return records, nil
 }
 
 // The outcomes of a job.

@@ -5,6 +5,7 @@ package entries
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"math"
@@ -70,6 +71,9 @@ func Exported(list *export.List) *Records {
 	}
 	return r
 }
+
+// ErrUnchanged comes with the failure of a Fetch, if the records that the relay has kept are still the account's.
+var ErrUnchanged = errors.New("its head has not changed")
 
 // Fetch gets an account's verified records from its host, within the limits on that.
 type Fetch func(ctx context.Context, id model.HostID, debtor *control.Debtor, failedBefore bool) (*Records, error)

@@ -36,7 +36,7 @@ func TestAPieceGetsOneSeqAndOnlyAtItsBasis(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1), r.sync(alice, 2))
 	opening := r.piece(0, 2, 0)
 	assert.EqualValues(t, 1, r.seqsFor(Command{Batch: opening}))
-	assert.Equal(t, &model.Debtor{Debt: model.Debt{Cause: 2, Entry: 1, Next: 1}, Head: head(2)}, r.must(Command{Batch: opening}).Receipt.Debtor, "a new leader is asked again")
+	assert.Equal(t, &model.Debtor{Debt: model.Debt{Cause: 2, Entry: 1, Next: 1, Missed: true}, Head: head(2)}, r.must(Command{Batch: opening}).Receipt.Debtor, "a new leader is asked again")
 
 	r.submit(r.commit(alice, 2, 3))
 	assert.Zero(t, r.seqsFor(Command{Batch: r.piece(1, 2, 200)}))

@@ -242,6 +242,9 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 	if from < model.Version6 && to >= model.Version6 {
 		m.storage.SpaceOps()
 	}
+	if from < model.Version7 && to >= model.Version7 {
+		m.storage.UpgradeKept()
+	}
 	m.members.ReviewRetention(0)
 	m.storeFormat()
 }

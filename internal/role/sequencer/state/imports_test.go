@@ -21,3 +21,12 @@ func TestAnImportAfterARestoreBeginsAboveTheFastestThatWasUndone(t *testing.T) {
 	began := time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
 	require.GreaterOrEqual(t, floorAt(began.Add(time.Hour)), floorAt(began)+rowsInAnHour)
 }
+
+func TestNoPauseFromBeforeVersion7IsRecalled(t *testing.T) {
+	r := newRigAt(t, model.Version6)
+	r.must(Command{Keep: &storage.KeepCommand{Scopes: &model.Patterns{model.AllCollections}}})
+	r.submit(r.commit(alice, 0, 1), r.sync(alice, 2), r.statusAt("deactivated", minute(1)))
+	paused := r.Summary().NextMicros - model.OpSpacing
+	r.must(Command{Upgrade: model.Version7})
+	require.GreaterOrEqual(t, r.Kept(control.KeptQuery{}).Pauses().After, paused)
+}

@@ -61,13 +61,13 @@ func (m *Machine) followCommit(t *accounts.Telling) {
 		return
 	}
 	m.gainHead(t.DID, t.Home)
-	if m.keepsRecords() {
-		copied = cmp.Or(copied, listedHead(t.Listed))
+	if first && m.keepsRecords() {
+		copied = cmp.Or(copied, m.leaveList(t))
 	}
 	if copied.Rev != 0 {
 		fit := entry.Compare(copied, t.Head, t.Claim)
-		if fit == entry.Misses && (!copied.Root.IsZero() || t.Claim.Since != 0) { // or else they are only unproved
-			m.noteOutdated(t.DID)
+		if fit == entry.Misses {
+			m.noteOutdated(t.DID, copied)
 		}
 		m.hold(t.DID, t.Home, copied, fit)
 	} else if t.Listed.Rev == 0 && m.hidesRecords(t.Claim, t.Home) {
@@ -90,12 +90,27 @@ func (m *Machine) hold(did string, home model.HostID, copied model.Head, fit ent
 		copied = model.Head{}
 	}
 	if m.setCopied(did, copied); fit == entry.Misses {
-		m.BeganLate(did, home)
+		m.owe(did, home, true)
 	}
 }
 
-func (m *Machine) holdImported(heads []control.ImportedHead) {
-	for _, imported := range heads {
+// leaveList gives the head that an account had before its first in the feed. Only an export has shown its root.
+func (m *Machine) leaveList(t *accounts.Telling) (head model.Head) {
+	key := ledger.ListedCopies.ByName(t.DID)
+	if t.Was.Rev == 0 && m.keepsRecords() {
+		m.Check(m.Write.Get(key, ledger.Into(&head)))
+	}
+	if head.Rev != 0 {
+		m.Write.Visible.Delete(key)
+	}
+	return cmp.Or(head, listedHead(t.Listed))
+}
+
+func (m *Machine) holdImported(step *control.Imported) {
+	for _, imported := range step.Listed {
+		m.Write.Visible.Set(ledger.ListedCopies.ByName(imported.DID), codec.Marshal(&imported.Head))
+	}
+	for _, imported := range step.Ahead {
 		if s := m.standing(imported.DID); s.Active {
 			m.hold(imported.DID, s.Home, imported.Head, entry.Compare(imported.Head, cmp.Or(s.Head, listedHead(s.Listed)), nil))
 		}
@@ -109,18 +124,19 @@ func (m *Machine) followOther(t *accounts.Telling, told *entry.Told) {
 	case t.Kind == event.Sync:
 		m.gainHead(t.DID, t.Home)
 		m.setCopied(t.DID, model.Head{})
-		if had := cmp.Or(copied, t.Was, listedHead(t.Listed)); had.Rev != 0 && entry.Compare(had, t.Head, nil) != entry.Meets {
-			told.Lacking = true
-			m.noteOutdated(t.DID)
+		if had := cmp.Or(copied, t.Was, m.leaveList(t)); had.Rev != 0 && entry.Compare(had, t.Head, nil) != entry.Meets {
+			told.Lacking, told.Missed = true, true
+			m.noteOutdated(t.DID, had)
 		}
 	case copied.Rev != 0 && copied.Rev <= t.Head.Rev && t.WasStatus == model.Desynchronized && t.Status.Plain() == model.Status{}:
-		told.Sync, told.Lacking = true, true // its host has come back to the feed's head
+		told.Sync, told.Lacking, told.Missed = true, true, true // its host has come back to the feed's head
 	}
 	told.Intact = t.WasStatus != model.Deleted && m.intact(t.DID)
 }
 
-func (m *Machine) noteOutdated(did string) {
-	if m.keepsRecords() {
+// noteOutdated needs proof that the tree has changed, since a purge then removes the rows for good.
+func (m *Machine) noteOutdated(did string, copied model.Head) {
+	if m.keepsRecords() && !copied.Root.IsZero() {
 		m.Write.Visible.Set(ledger.Outdated.ByName(did), nil)
 	}
 }
@@ -147,8 +163,11 @@ func (m *Machine) outdate() {
 }
 
 // took follows a piece that has got its seq.
-func (m *Machine) took(p *model.Piece) {
-	if p.Index == 0 && !p.Patch.IsKept() {
+func (m *Machine) took(p *model.Piece, s model.Standing) {
+	if p.Index == 0 && !p.Patch.OnlyAdds() {
+		if s.Head.Rev == 0 && m.keepsRecords() {
+			m.Write.Visible.Set(ledger.ListedCopies.ByName(p.DID), codec.Marshal(cmp.Or(p.Of, &p.Basis)))
+		}
 		m.Write.Visible.Delete(ledger.Outdated.ByName(p.DID))
 		m.setCopied(p.DID, *cmp.Or(p.Of, new(model.Head)))
 	}

@@ -84,8 +84,10 @@ func (m *Machine) Told(t *accounts.Telling) {
 }
 
 // BeganLate implements accounts.Observer. The whole feed shows that gap by the commit's since, which the records feed lacks.
-func (m *Machine) BeganLate(did string, home model.HostID) {
-	told := entry.Told{Seq: max(m.Totals.Head, 1), Sync: true, Lacking: true, WasActive: true, Active: true, Intact: m.intact(did)}
+func (m *Machine) BeganLate(did string, home model.HostID) { m.owe(did, home, false) }
+
+func (m *Machine) owe(did string, home model.HostID, missed bool) {
+	told := entry.Told{Seq: max(m.Totals.Head, 1), Sync: true, Lacking: true, WasActive: true, Active: true, Intact: m.intact(did), Missed: missed}
 	m.change(did, home, func(r *row) { r.Hear(told, m.Totals.Now) })
 }
 
@@ -102,7 +104,7 @@ func (m *Machine) Arrived(did string, home model.HostID, again bool) {
 // FollowKept takes a change that has been applied. It may name accounts whose kept records are missing, wrong or ahead.
 func (m *Machine) FollowKept(c *control.KeptChange) {
 	if c.Imported != nil {
-		m.holdImported(c.Imported.Ahead)
+		m.holdImported(c.Imported)
 	}
 	for _, did := range c.Owed {
 		if standing := m.standing(did); standing.Active {
@@ -118,7 +120,7 @@ func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 		if !repeated && r.Take(&b.Piece, standing.Basis(), m.Totals.Now) {
 			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
 			if m.storage.Unshown(); m.Reached(model.Version7) {
-				m.took(&b.Piece)
+				m.took(&b.Piece, standing)
 			}
 			if r.Next > longPieces {
 				m.longMoved[standing.Home] = m.Totals.Now

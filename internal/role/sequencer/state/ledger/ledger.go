@@ -187,6 +187,7 @@ const (
 	Debts        Table = 'd'      // DID: the records that it owes to consumers
 	Copied       Table = 'C'      // DID: the model.Head of the records that consumers have, if that is not the account's
 	Outdated     Table = 'D'      // DID: nothing, until the log says that its kept records are
+	ListedCopies Table = 'L'      // DID: the model.Head of its kept records, until the feed has one
 	Debtors      Table = 'k'      // host id, DID: nothing
 	SetAside     Table = 'Y'      // host id, DID: model.SetAside
 	Evicted      Table = 'E'      // host's name, 0, DID: nothing
