@@ -58,11 +58,11 @@ func (k *Keeper) followArchive(ctx context.Context) (time.Duration, error) {
 	began := time.Now()
 	kept, err := k.exchange(ctx, branch, others, writes)
 	if err == nil {
-		last = archived{branch: branch, set: kept, written: writes, at: began}
+		last = archived{branch: branch, set: kept, written: writes, at: began, restUntil: time.Now().Add(min(restFactor*time.Since(began), time.Minute))}
 	} else if last.failure == nil {
 		last.failing = began
 	}
-	last.failure, last.restUntil = err, time.Now().Add(min(restFactor*time.Since(began), time.Minute))
+	last.failure = err
 	k.archived.Store(&last)
 	return 0, err
 }

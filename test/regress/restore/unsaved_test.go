@@ -1,0 +1,89 @@
+//go:build regress
+
+package restore
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+func (w *world) lacksBan(n *harness.Node) error {
+	if !strings.Contains(n.Do(w.t, "domains", "list"), "banned.example.com") {
+		return errors.New("the restore has undone a ban")
+	}
+	return nil
+}
+
+func TestABackupFromBeforeAMoveUndoesNoRulingOfTheMovedRelay(t *testing.T) {
+	w, n, _, _ := archivedWorld(t)
+	backup, moved := w.backup(), w.snapshot(n).Data
+	w.stop(n)
+	n.Data = moved
+	w.start(n)
+	w.awaitHealth(n, http.StatusOK, movedWarning)
+	w.rule(n)
+	w.loseAndRestore(n, backup)
+	testkit.OpenBug(t, "ops/04", w.lacksBan(n))
+}
+
+func TestARestoreUndoesNoRulingThatOnlyAStoppedStoreHas(t *testing.T) {
+	t.Parallel()
+	w, head, _ := newSplit(t)
+	w.found().flow(head)
+	backup := w.backup()
+	w.rule(head)
+	w.goBack(head, backup)
+	w.start(head)
+	harness.AwaitHealth(t, head)
+	testkit.OpenBug(t, "V26", w.lacksBan(head))
+}
+
+func TestTheUnknownFilesOfALostDiskAreCopiedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3).found()
+	n, lost := w.nodes[0], w.nodes[2]
+	w.flow(n)
+	w.awaitFiles(allRewritten)
+	backup := w.backup()
+	w.flow(n)
+	w.awaitFiles(allRewritten)
+	w.goBack(n, backup)
+	w.start(w.nodes...)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return hasUnknown(c) && voters(3)(c) })
+	lost.Kill()
+	require.NoError(t, os.RemoveAll(lost.Data))
+	w.start(lost)
+	time.Sleep(30 * time.Second)
+	var err error
+	if len(w.files(lost)) < len(w.files(n)) {
+		err = errors.New("the new disk lacks them")
+	}
+	testkit.OpenBug(t, "ops/05", err)
+}
+
+func TestARulingIsSavedSoonAfterAHungBucketAnswersAgain(t *testing.T) {
+	_, n, server, _ := archivedWorld(t)
+	n.Do(t, "domains", "ban", "first.example.com")
+	mended := time.Now().Add(12 * time.Second)
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool {
+		hangs := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "_rulings") && time.Now().Before(mended)
+		if hangs {
+			time.Sleep(time.Until(mended))
+		}
+		return hangs
+	}))
+	n.Do(t, "domains", "ban", "banned.example.com")
+	time.Sleep(time.Until(mended) + 10*time.Second)
+	require.True(t, server.Holds(t, []byte("banned.example.com")))
+}
