@@ -58,6 +58,8 @@ A model-run check of the first version, on real processes. Each has a test in `d
 | One failed request for an audit log counted as a return at that moment, so the whole backlog of an account that never moved was unsure | With an unknown past, only what is dated before the last operation is unsure, as in version 6. All still waits for the head |
 | A commit in doubt waited in silence while its host's calls failed | After 90 s consumers are told `desynchronized` |
 
+The simulation then found that two of these mends went too far. A status from before a lookup with no log is withheld again, and the 10 s do not reach behind a departure.
+
 Two stay, with tests that are expected to fail. A withheld deletion is never told if its host never answers again. And an account posts, leaves, posts at the other host and returns, all unread. The other host's commit is a break, so the first posts are dropped. A slow clock's strays would look the same.
 
 ## The accounts' simulation (V66, V67)

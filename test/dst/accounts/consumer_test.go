@@ -130,7 +130,7 @@ func (c *consumer) receive(f *frame) {
 		failf("relayed while taken down: %s", what)
 	case signed != nil && a.heard.status.Inactive:
 		failf("relayed while inactive: %s", what)
-	case f.own && !a.faulty:
+	case f.own && !a.faulty && (f.Kind != event.Account || !a.untraced):
 		failf("needless resync: %s", what)
 	case signed != nil && !a.heard.leadsTo(f, signed):
 		failf("broken chain: %s, after %s", what, a.heard.head.block)

@@ -91,6 +91,7 @@ type account struct {
 	clockBack     time.Duration
 	heard         heard
 	onTheirWay    []*commit
+	untraced      bool // its first lookup got no audit log, so a status may wait for a check
 	wasHeld       bool // over a limit
 	// strayStatuses has the dates of the inactive ones that hosts have sent while it was elsewhere.
 	strayStatuses []time.Time
@@ -156,6 +157,7 @@ func (w *world) namedSince(a *account, moment time.Duration) (identities []model
 func (w *world) auditLog(a *account) *directory.History {
 	log := &directory.History{Withheld: w.now < w.leader.logsFailUntil}
 	if log.Withheld {
+		a.untraced = true
 		return log
 	}
 	for _, n := range a.namings {

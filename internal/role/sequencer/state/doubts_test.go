@@ -360,3 +360,24 @@ func TestConsumersAreToldWhileNoHeadComesForACommitInDoubt(t *testing.T) {
 		r.expect(label(waits), `alice own status ""`)
 	})
 }
+
+func TestWithNoAuditLogAStatusFromBeforeTheLookupOnlyHasTheHostAsked(t *testing.T) {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.now = minute(4).Time()
+	change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}, Create: true}
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Past: new(model.UnknownPast(0, 0))}})
+	r.submit(r.statusAt("deleted", minute(3)))
+	r.expect()
+}
+
+func TestAnActivationFromBeforeAShortAbsenceAnnouncesNoReturn(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, minute(0)))
+	r.now = minute(60).Time().Add(-time.Second)
+	r.resolve(alice, hostB, key1)
+	r.hearOfMove(hostA, key1, 60)
+	stray := r.commit(alice, minute(0), minute(60))
+	r.submit(r.statusAt("", minute(60)-3_000_000<<10), stray, r.sync(alice, minute(61)))
+	r.named(r.get(alice), minute(61))
+	require.NotContains(t, r.feed(), label(stray))
+}

@@ -20,7 +20,8 @@ const activationLead = 10 * time.Second
 
 // activated reports that the host has announced the account as active since the move.
 func (v *move) activated() bool {
-	return v.Since.Time().Sub(v.Activation.At.Time()) <= activationLead
+	at := v.Activation.At
+	return at >= v.Since || at > v.Left && v.Since.Time().Sub(at.Time()) <= activationLead
 }
 
 // sureFrom is the lowest rev that cannot be from before the move.
@@ -85,6 +86,9 @@ func (m *Machine) vouchBySureCommit(a open) {
 // doubtsStatus reports a status that may say only that the account was elsewhere.
 func (a *account) doubtsStatus(c *model.Claim) bool {
 	v, date := &a.Move, revAt(time.UnixMicro(max(c.Time, 0)))
+	if v.Returned && v.Left != 0 && v.Since == 0 { // it may have moved at any time up to its lookup
+		return c.Status.Inactive && date.Time().Unix() <= a.Resolved
+	}
 	return c.Status.Inactive && (c.Time != 0 && date < v.Since || a.arriving() && !v.activated() && date < v.sureFrom())
 }
 
