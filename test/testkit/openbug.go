@@ -8,7 +8,7 @@ import "testing"
 func OpenBug(tb testing.TB, id string, broken error) {
 	tb.Helper()
 	if broken == nil {
-		tb.Fatalf("%s no longer shows: make this a plain test, and take it out of docs/known-issues.md", id)
+		tb.Fatalf("%s no longer shows: make this a plain test, and take it out of the README's known issues", id)
 	}
 	tb.Logf("expected failure, %s: %v", id, broken)
 }
