@@ -1,6 +1,11 @@
 package operator
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestNoBanIsLostOutsideTheFirstHeadingsColumns(t *testing.T) {
 	checkLists(t, true,
@@ -13,4 +18,10 @@ func TestNoBanIsLostOutsideTheFirstHeadingsColumns(t *testing.T) {
 		"hostname,status\na.example.com,active\nb.example.com,blocked\n",
 		"a.example.com\nb.example.com blocked\n",
 	)
+}
+
+func TestNoRowOrCommentIsTakenForAHeading(t *testing.T) {
+	checkLists(t, true, "HOST STATUS\na.example.com active\n  # banned hosts\nb.example.com banned\n")
+	_, err := readHostList(strings.NewReader("hostname,status,kind\na.example.com,active,pds\n,active,pds\nb.example.com,banned,pds\n"))
+	require.ErrorContains(t, err, "line 3")
 }

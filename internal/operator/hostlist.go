@@ -217,16 +217,24 @@ func (l *hostList) readTable(lines []string, separator rune, layout columns) err
 		}
 		line, _ := table.FieldPos(0)
 		host := cellAt(cells, layout.host)
-		next, isHeading := findColumns(cells)
-		if _, err := hostname.Normalize(host, true); isHeading && err != nil { // tables may have been joined
-			layout = next
-			continue
-		}
 		isComment := strings.HasPrefix(strings.TrimSpace(lines[line-1]), "#") || host == "" && len(bareCells(strings.Join(cells, " "))) == 0
-		if !isComment {
+		switch next, isHeading := laterHeading(cells, host); {
+		case isComment:
+		case isHeading:
+			layout = next
+		default:
 			l.add(fmt.Sprint("line ", line), host, layout.banned(cells))
 		}
 	}
+}
+
+// laterHeading reads the heading of a table that was joined on. One word such as "pds" in another column does not make one.
+func laterHeading(cells []string, host string) (columns, bool) {
+	layout, namesHosts := findColumns(cells)
+	_, inPlace := findColumns([]string{host})
+	_, noHost := hostname.Normalize(host, true)
+	plainly := strings.HasPrefix(strings.ToLower(cellAt(cells, layout.host)), "hostname") // "banned" may be a row's status
+	return layout, inPlace || namesHosts && noHost != nil && (layout.status >= 0 || layout.ban >= 0 && plainly)
 }
 
 // runsOn reports a cell that opens a quote, at a column of the first line, and has swallowed what follows it for want of a proper end.

@@ -14,6 +14,10 @@ A wrong guess, which the test on whole nodes found: that each connection has the
 
 A position that the last release stored after such a refusal looks like a dropped backlog's. That host is still read from its next event.
 
-**Cost.** Such a host gets up to 160 dials before its first event. If it sends no `FutureCursor`, each question beyond its newest event takes 5 to 9 s.
+**Cost.** Such a host gets up to 160 dials before its first event. If it sends no `FutureCursor`, up to six of them take a second or two each, in which its live events can expire.
 
 **Tests.** `TestAHostThatRefusesCursorZeroIsReadFromItsOldestEvent` fails without the fix. `stream/oldest_test.go` has 5,000 seeded hosts. The row "outdated, as an error" of `TestTracker` demanded the dial with no cursor, and now demands the search.
+
+**A model-run test of the fix** found two new bugs. A host that answered a future cursor with a 400, a close or another error got the same question for ever. And at a silent one each question took 5 to 9 s, in which live commits expired. Now any question without an answer counts as future, a silence lasts a second, and the sixth ends the search. `TestASearchForTheOldestCursorThatGetsNoAnswersEndsSoon` fails without that.
+
+**Left.** So a host that refuses cursor 0 and calls no cursor future is mostly read live, as before, unless its seqs are small. `TestAHostThatRefusesCursorZeroIsReadThoughItCallsNoCursorFuture` shows that.

@@ -17,3 +17,5 @@ The date only prompts a second reading of the stream, in which old commits count
 **Cost.** About 12 bytes in each host's row. A host that never repeats its last event gets a second connection every 10 minutes while it is silent.
 
 **Tests.** `TestASilentResetDuringARestartLosesNothing` fails without the fix. `TestNoCommitUpToTheCursorIsNewerThanItsDate` covers the stored date.
+
+**A model-run test of the fix** had a backlog relayed that the last release had dropped. The first stored date was that of an old rev, though the cursor had passed newer commits before the upgrade. A first date beside a cursor is now the latest possible. `TestAFirstDateCoversWhatTheCursorPassedBeforeTheUpgrade` fails without that.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestNoBanIsLostOutsideTheFirstHeadingsColumns` fails without the fix.
+
+**A model-run test of the fix** found that a comment, or a bad row with the word `pds`, passed for a heading, and hid later bans. A later heading must now stand in the hosts' column, or name a column of statuses. `TestNoRowOrCommentIsTakenForAHeading` fails without that.

@@ -95,9 +95,6 @@ func (a *api) explainAccount(c *web.Call, did string) any {
 	ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
 	defer cancel()
 	e.HostRev, _, _ = a.Outbound.LatestCommit(ctx, account.Identity.Host, account.DID)
-	if e.Host != nil && e.LacksCommit(account) { // the host's list may never show it
-		web.Ask(c, control.Suspect, control.Suspicion{Host: e.Host.ID, DIDs: []string{account.DID}, Reason: "its host has named a head that the relay lacks"})
-	}
 	return explain.Account(account, e)
 }
 

@@ -88,9 +88,9 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return verdict{delayed, "The account waits for its host. " + host.state, host.next}
 	case e.refusesAll(): // other accounts' refusals keep out no valid event of this one
 		return verdict{flowing, "Nothing holds the account back. " + e.judgeRefusals().state, host.next}
-	case e.LacksCommit(a):
+	case e.lacksCommit(a):
 		return verdict{delayed, fmt.Sprintf("Its host has a commit of rev %s (%s) that the relay lacks. %s", e.HostRev, e.when(e.HostRev.Time()), host.state),
-			"The account is now checked, and resynced if the host's stream has left that out."}
+			"If the host's stream has left it out, the account is resynced at its next commit, or after the next sweep if the host's list shows it."}
 	case e.Debt.Owed() && !e.Debt.Headless:
 		return verdict{flowing, "The account's commits flow, but apps and backfills are still owed its records. " + host.state,
 			"They follow once its host gives a whole export that verifies. The log of the node that reads the host says why that has failed."}
@@ -106,8 +106,7 @@ const doubtLasts = 45 * time.Second
 // onItsWay is how long a commit may take to arrive.
 const onItsWay = 5 * time.Second
 
-// LacksCommit reports a head at the account's host that its stream should have brought by now.
-func (e Evidence) LacksCommit(a *model.Account) bool {
+func (e Evidence) lacksCommit(a *model.Account) bool {
 	rev, _ := a.Latest()
 	return rev != 0 && e.HostRev > rev && e.Now.Sub(e.HostRev.Time()) > onItsWay
 }

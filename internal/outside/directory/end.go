@@ -50,6 +50,9 @@ func (c *chase) page(span int64, seemsFull bool) {
 	c.stride = 2 * span
 }
 
-func (c *chase) looksAhead() bool { return c.weight >= chasedPages && c.asked.IsZero() }
+// looksAhead also lowers a ceiling, which a burst can have put minutes away.
+func (c *chase) looksAhead(at position) bool {
+	return c.weight >= chasedPages && (c.asked.IsZero() || c.ceiling.minus(at) > 2*c.stride)
+}
 
 func (c *chase) reached(at position) bool { return !c.asked.IsZero() && at.minus(c.ceiling) >= 0 }

@@ -113,3 +113,17 @@ func TestARestoreUnderAnOpenStreamIsSeenBeforeTheNextRoundTripEnds(t *testing.T)
 		}
 	})
 }
+
+func TestABurstAtABusyDirectoryHoldsTheFenceOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, roundTrip: 100 * time.Millisecond}
+		r := follow(t, start(t, feed), "")
+		r.sync(t)
+		for i := range 20 {
+			for range 600 {
+				feed.publish(0)
+			}
+			require.Less(t, r.busy(feed, 100*time.Millisecond, 30*time.Second+time.Duration(i)*300*time.Millisecond), 12*time.Second)
+		}
+	})
+}

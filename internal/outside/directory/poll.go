@@ -93,7 +93,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 		}()
 		return heartbeat
 	}
-	if f.poll.chase.looksAhead() {
+	if f.poll.chase.looksAhead(s.at) {
 		read, ahead := f.reader(ctx, 0), s.at.plus(f.poll.chase.stride)
 		go func() {
 			page, err := read(ahead, 1)
@@ -217,7 +217,7 @@ func (f *follower) lookedAhead(ahead position, page []entry, err error, now time
 	case err != nil:
 		f.failed(err, now)
 	case len(page) == 0:
-		c.ceiling, c.asked = ahead, f.poll.began
+		c.ceiling, c.asked, c.weight = ahead, f.poll.began, 1
 	default:
 		c.weight = 1
 	}

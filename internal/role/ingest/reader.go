@@ -186,7 +186,7 @@ func (r *reader) hangUp(err error) (stream.Attempt, error) {
 	if err = r.status.disconnect(err); errors.Is(err, errRenumbered) {
 		r.tracker.Renumbered()
 	}
-	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed != r.from}, err
+	return stream.Attempt{Lasted: max(time.Since(r.opened), time.Nanosecond), Advanced: r.passed != r.from}, err
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {

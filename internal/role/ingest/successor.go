@@ -103,6 +103,13 @@ func (s *status) nextErrand(places *semaphore.Weighted, now time.Time) (_ errand
 	if !s.isIdle() || s.asking || now.Before(s.retry) {
 		return errand{}, false
 	}
+	if s.plan.Searches {
+		if now.Sub(s.silent) >= stream.SearchPatience {
+			s.cut = errReplaced
+			s.conn.Close()
+		}
+		return errand{}, false
+	}
 	e := errand{plan: s.plan, beside: s.conn, at: s.read, urgent: s.wants && s.wanted == s.read}
 	e.glance = !e.urgent && s.plan.Doubt == stream.Unanswered
 	if s.glances%2 == 1 {

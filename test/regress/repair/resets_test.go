@@ -19,11 +19,19 @@ func (w *world) refuseOldCursors(expired int, refusal []byte) {
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
 		if cursor, err := strconv.Atoi(r.FormValue("cursor")); err != nil || cursor >= expired {
 			w.host.honest(out, r)
-		} else if conn, _, _, err := ws.UpgradeHTTP(r, out); err == nil {
-			defer conn.Close()
-			_ = ws.WriteFrame(conn, ws.NewBinaryFrame(refusal))
+		} else {
+			hangUpAfter(refusal)(out, r)
 		}
 	})
+}
+
+func hangUpAfter(message []byte) http.HandlerFunc {
+	return func(out http.ResponseWriter, r *http.Request) {
+		if conn, _, _, err := ws.UpgradeHTTP(r, out); err == nil {
+			defer conn.Close()
+			_ = ws.WriteFrame(conn, ws.NewBinaryFrame(message))
+		}
+	}
 }
 
 func TestAHostThatRefusesCursorZeroIsReadFromItsOldestEvent(t *testing.T) {
@@ -82,4 +90,32 @@ func (w *world) goBackPastTheCursor() account {
 
 func TestAResetIsSeenThoughTheNewStreamHasNoEventAtTheCursor(t *testing.T) {
 	newWorld(t).goBackPastTheCursor().require(commits(4))
+}
+
+func TestASearchForTheOldestCursorThatGetsNoAnswersEndsSoon(t *testing.T) {
+	const expired = 30_000
+	for name, future := range map[string]http.HandlerFunc{
+		"400":     answer(http.StatusBadRequest, ""),
+		"a close": hangUpAfter(frame.Error("InvalidRequest")),
+		"silence": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRelay(t)
+			w.refuseOldCursors(expired, frame.Error("OutdatedCursor"))
+			var refusing http.HandlerFunc
+			w.host.change(func() { w.host.neverFuture, refusing = true, w.host.replaced[".subscribeRepos"] })
+			w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+				if cursor, _ := strconv.Atoi(r.FormValue("cursor")); cursor > expired+3 && future != nil {
+					future(out, r)
+				} else {
+					refusing(out, r)
+				}
+			})
+			w.relay.Do(t, "hosts", "add", w.host.Name)
+			time.Sleep(15 * time.Second)
+			a := w.account("new")
+			a.post(3)
+			a.requireWithin(2*time.Second, commits(3))
+		})
+	}
 }

@@ -18,7 +18,7 @@ func (a account) freezeList(h *host) {
 	h.replace("listRepos", answer(http.StatusOK, fmt.Sprintf(`{"repos":[{"did":%q,"head":%q,"rev":%q}]}`, a.DID, a.Head.Commit, a.Head.Rev)))
 }
 
-func TestAHeadThatNoListShowsIsFoundByExplain(t *testing.T) {
+func TestAHeadThatNoListShowsIsFound(t *testing.T) {
 	w := newWorld(t, "--sweep-interval", "10s")
 	a := w.known("imports")
 	a.freezeList(w.host)
@@ -29,8 +29,17 @@ func TestAHeadThatNoListShowsIsFoundByExplain(t *testing.T) {
 		unseen = errors.New("no sweep has noticed the head")
 	}
 	testkit.OpenBug(t, "t-record/03", unseen)
+}
+
+func TestExplainCostsALateStreamNoCommit(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("late")
+	time.Sleep(10 * time.Second) // for the first sweep
+	w.host.change(func() { w.host.late = time.Minute })
+	a.post(3)
+	time.Sleep(8 * time.Second)
 	w.relay.Do(t, "explain", a.DID)
-	a.require("commit sync")
+	a.require(commits(4))
 }
 
 func TestAHeadThatNoListShowsIsFoundSoonAfterAMove(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
 )
@@ -48,4 +49,14 @@ func TestAPauseInAnOldBacklogPutsNoSyncOff(t *testing.T) {
 	a := newWorld(t, "--sweep-interval", "10s").seemingLate()
 	a.write()
 	testkit.OpenBug(t, "chains/06", a.misses(1, harness.Sync))
+}
+
+func TestAHostThatRefusesCursorZeroIsReadThoughItCallsNoCursorFuture(t *testing.T) {
+	w := newRelay(t)
+	w.host.change(func() { w.host.neverFuture = true })
+	w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
+	a := w.account("new")
+	a.post(3)
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	testkit.OpenBug(t, "chains/11", a.misses(3, harness.Commit))
 }

@@ -2,20 +2,26 @@ package stream
 
 import "driftwood.example/driftwood/internal/cluster/model"
 
-// mostQuestions is more than two searches among all seqs take.
-const mostQuestions = 160
+const (
+	// mostQuestions is more than two searches among all seqs take.
+	mostQuestions = 160
+	// mostUnanswered is low, since each takes time in which the host's live events can expire.
+	mostUnanswered = 6
+)
 
 // oldest looks for the lowest cursor of a host that refuses an outdated one, where it should go on from its
 // oldest event. Each connection is one question. The zero value asks for cursor 0, which most hosts take.
 type oldest struct {
-	asked  int64 // model.Live if the host takes no cursor
-	lowest int64 // every cursor below it is refused
-	enough int64 // a cursor that was not refused, or 0
-	step   int64
-	count  int
-	worked int64 // the lowest cursor that has brought an event, or 0
-	again  bool  // it has begun again once
-	outrun bool  // events expire faster than they can be searched
+	asked      int64 // model.Live if the host takes no cursor
+	lowest     int64 // every cursor below it is refused
+	enough     int64 // a cursor that was not refused, or 0
+	step       int64
+	count      int
+	worked     int64 // the lowest cursor that has brought an event, or 0
+	unanswered int
+	pending    bool // the last question has had no answer
+	again      bool // it has begun again once
+	outrun     bool // events expire faster than they can be searched
 }
 
 // settled reports whether the stream is to be read from the cursor that was asked for.
@@ -30,7 +36,8 @@ func (o oldest) afterRefusal() oldest {
 }
 
 // afterEvent goes on below a cursor that works.
-func (o oldest) afterEvent() oldest {
+func (o oldest) afterEvent(seq int64) oldest {
+	o.asked = max(min(o.asked, seq), o.lowest) // a host may answer a future cursor with its live events
 	o.worked = o.asked
 	return o.below()
 }
@@ -43,17 +50,27 @@ func (o oldest) afterFuture() oldest {
 	case o.again:
 		return oldest{asked: model.Live}
 	}
-	return oldest{again: true, count: o.count}
+	return oldest{again: true, count: o.count, unanswered: o.unanswered}
 }
 
-// below also follows a silence. If that cursor is too old after all, the search comes back to it.
+// afterNoAnswer takes a silence or a failure for a future cursor. If it is too old after all, the search comes back to it.
+func (o oldest) afterNoAnswer() oldest {
+	switch o.unanswered++; {
+	case o.asked == model.Live:
+		return oldest{}
+	case o.unanswered >= mostUnanswered:
+		return oldest{asked: model.Live}
+	}
+	return o.afterFuture()
+}
+
 func (o oldest) below() oldest {
 	o.enough, o.outrun = o.asked, false
 	return o.next()
 }
 
 func (o oldest) next() oldest {
-	switch o.count++; {
+	switch o.count, o.pending = o.count+1, false; {
 	case o.count > mostQuestions || o.lowest > maxSeq:
 		return oldest{asked: model.Live}
 	case o.enough != 0:

@@ -13,6 +13,7 @@ import (
 type strictHost struct {
 	lowest, newest int64
 	neverFuture    bool
+	silences       int
 	perDial        int64 // so many events expire, and as many are added
 }
 
@@ -32,9 +33,7 @@ func (h *strictHost) read(t *testing.T, tracker *Tracker) int64 {
 		case plan.Doubt == Sure:
 			return cursor
 		default:
-			tracker.Dial()
-			cursor = plan.Cursor
-			tracker.Adopt(cursor)
+			cursor, h.silences = tracker.Dial(), h.silences+1
 			continue
 		}
 		if tracker.Frame(answer, start) == Take {
@@ -52,7 +51,11 @@ func TestTheOldestCursorIsFound(t *testing.T) {
 	for range 5000 {
 		h := strictHost{lowest: random.Int64N(1 << random.IntN(53)), neverFuture: random.IntN(2) == 0}
 		h.newest = h.lowest + random.Int64N(1<<random.IntN(30))
-		require.Equal(t, h.lowest, h.read(t, NewTracker(model.StreamPosition{}, start)), "%+v", h)
+		cursor, want := h.read(t, NewTracker(model.StreamPosition{}, start)), h.lowest
+		if h.silences == mostUnanswered {
+			want = model.Live
+		}
+		require.Equal(t, want, cursor, "%+v", h)
 	}
 }
 

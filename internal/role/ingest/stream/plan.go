@@ -10,6 +10,9 @@ import (
 // DoubtAfter is how long a connection that is in doubt may be silent before a second one asks the host.
 const DoubtAfter = 5 * time.Second
 
+// SearchPatience is short, since a silence only chooses the next question.
+const SearchPatience = time.Second
+
 // Doubt is what a connection leaves open for as long as it brings no event.
 type Doubt uint8
 
@@ -27,6 +30,8 @@ type Plan struct {
 	Doubt Doubt
 	// Cursor is that of a connection which replaces it.
 	Cursor int64
+	// Searches says that the connection is only a question, and is simply ended after a silence of SearchPatience.
+	Searches bool
 
 	below  int64
 	newest time.Time
@@ -36,7 +41,7 @@ type Plan struct {
 func (t *Tracker) Plan() Plan {
 	switch cursor := t.position.Cursor; {
 	case t.searches():
-		return Plan{Doubt: Provisional, Cursor: t.oldest.below().asked}
+		return Plan{Doubt: Provisional, Searches: true}
 	case cursor == 0 && t.oldest.asked != 0:
 		return Plan{Cursor: t.oldest.asked}
 	case t.dialled == model.Live && cursor == 0, !t.outdated.IsZero() && t.Echoes():

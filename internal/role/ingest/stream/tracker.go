@@ -52,6 +52,7 @@ type Tracker struct {
 	unrepeated *Plan
 
 	// The rest describes the present connection.
+	opened   time.Time
 	dialled  int64
 	joined   bool      // the stream is known to continue ours
 	outdated time.Time // when the host called the cursor outdated, if no event has followed
@@ -87,7 +88,10 @@ func (t *Tracker) Position() model.StreamPosition { return t.position }
 func (t *Tracker) Dial() int64 {
 	cursor := t.position.Cursor
 	if cursor == 0 {
-		cursor = t.oldest.asked
+		if t.oldest.pending {
+			t.oldest = t.oldest.afterNoAnswer()
+		}
+		cursor, t.oldest.pending = t.oldest.asked, t.oldest.asked != 0
 	} else if !t.askOn {
 		cursor = t.echo()
 	}
@@ -106,9 +110,7 @@ func (t *Tracker) echo() int64 {
 func (t *Tracker) Adopt(cursor int64) {
 	t.dialled, t.joined = cursor, t.position.Cursor <= 0
 	t.askOn, t.outdated, t.fallen = false, time.Time{}, time.Time{}
-	if t.searches() && cursor == t.oldest.below().asked {
-		t.oldest = t.oldest.below()
-	} else if t.position.Cursor == 0 { // a successor that ended at once is dialled again
+	if t.position.Cursor == 0 { // a successor that ended at once is dialled again
 		t.oldest.asked = cursor
 	}
 }
@@ -129,6 +131,7 @@ func (t *Tracker) Echoes() bool { return 0 <= t.dialled && t.dialled < t.positio
 // With no event to resume from, only its list of repositories shows for sure what it did meanwhile.
 func (t *Tracker) Opened(known time.Duration, now time.Time) {
 	t.unwatched = t.position.Cursor <= 0 && known > newFor
+	t.opened, t.oldest.pending = now, t.searches()
 	switch {
 	case t.position.Dropped():
 		t.position = unplaced(t.position)
@@ -145,7 +148,11 @@ func (t *Tracker) Ended(now time.Time) bool {
 	if !t.outdated.IsZero() && now.Sub(t.outdated) < model.StreamLag {
 		t.refused()
 	}
-	if !t.askOn && t.oldest.settled() {
+	switch {
+	case t.askOn || t.searches():
+	case t.oldest.asked > 0 && now.Sub(t.opened) < model.StreamLag:
+		t.oldest.pending = true
+	default:
 		t.oldest = oldest{} // the host may come back with another stream
 	}
 	return t.askOn
@@ -189,7 +196,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 	case ev.Seq <= 0:
 		return Take
 	case t.searches():
-		t.oldest, t.askOn, t.outdated = t.oldest.afterEvent(), true, time.Time{}
+		t.oldest, t.askOn, t.outdated = t.oldest.afterEvent(ev.Seq), true, time.Time{}
 		return Redial
 	case t.awaitsLandmark() && ev.Seq == t.landmark.Seq && ev.Rev != t.landmark.Rev:
 		t.restart()

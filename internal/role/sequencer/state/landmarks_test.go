@@ -44,3 +44,11 @@ func TestNoCommitUpToTheCursorIsNewerThanItsDate(t *testing.T) {
 	r.must(Command{Drop: &control.Drop{Host: hostNames[hostA], Through: 50}})
 	require.Equal(t, start.Add(verify.MaxRevAhead).UnixMicro(), r.landmarks().Newest, "a dropped backlog must not look like a new stream")
 }
+
+func TestAFirstDateCoversWhatTheCursorPassedBeforeTheUpgrade(t *testing.T) {
+	r := newRigAt(t, model.Version6)
+	r.stream(r.commit(bob, 0, 1))
+	r.must(Command{Upgrade: model.Version7})
+	r.stream(r.sync(alice, tid.TID(start.Add(-time.Hour).UnixMicro()<<10)))
+	require.Equal(t, start.Add(verify.MaxRevAhead).UnixMicro(), r.landmarks().Newest)
+}

@@ -39,7 +39,7 @@ func (m *Machine) dateOf(c *model.Claim) time.Time {
 
 // passEvents notes the date of events that the cursor is to pass. With none, it is the latest that they can have.
 func (m *Machine) passEvents(h *Row, date time.Time) {
-	if date.IsZero() {
+	if date.IsZero() || h.landmarks.Newest == 0 && h.Position.Cursor != 0 { // the first also stands for all before it
 		date = m.At.Add(verify.MaxRevAhead)
 	}
 	if m.Reached(model.Version7) && date.UnixMicro() > h.landmarks.Newest {
