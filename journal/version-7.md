@@ -19,3 +19,5 @@ A frozen copy of the accounts' rules, as `accounts/legacy` is for version 5, wou
 `make upgrade` rolls a cluster from 1879d136 under load, with each program leading the other. It also runs that release's own tests of the state with a recorder, and replays their logs on both programs. The states must be the same bytes at every 50th entry, and each command must encode again as it did.
 
 The roll failed at its first run. A new field was marked `omitzero`, which the encoder ignores for a struct that is written as an array, so every piece of a resync stopped the old voters. The check of the encoding was added then, and failed on that field too. Such a field must be a pointer.
+
+The roll's last assertion, that seqs are consecutive until the upgrade, was written for version 5 and failed from version 6, where records already take seqs. From 1879d136 it allows such steps throughout. A jump would be millions.

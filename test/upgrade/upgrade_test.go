@@ -196,8 +196,10 @@ func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 	}
 
 	// From here on the resynced accounts' records take seqs, which the whole feed does not show.
-	const mostPieces = 20
-	beforeUpgrade := len(w.seen)
+	beforeUpgrade, mostPieces := len(w.seen), int64(20)
+	if old == sixth { // there they always have, and so have the notices that fill's 32 accounts owe theirs
+		beforeUpgrade, mostPieces = 0, mostPieces+32
+	}
 	restartAs(t, spare, "")
 	requireUpgraded(t, spare)
 	release(spare)
