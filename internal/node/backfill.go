@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 
-	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/role/backfill"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
@@ -24,10 +23,10 @@ func (n *Node) newBackfillServer() *backfill.Server {
 }
 
 // recall is an entries.Recall.
-func (n *Node) recall(ctx context.Context, did string, root cid.CID) (entries.Rows, bool, error) {
-	recalled, err := n.backfill.Recall(ctx, did, root)
+func (n *Node) recall(ctx context.Context, did string) (entries.Rows, error) {
+	recalled, err := n.backfill.Recall(ctx, did)
 	if recalled == nil {
-		return nil, false, err
+		return nil, err
 	}
-	return recalled, recalled.All, nil
+	return recalled, nil
 }

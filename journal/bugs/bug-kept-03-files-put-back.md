@@ -16,4 +16,4 @@ Always waiting for the operator would have been simpler, but would have ended th
 
 **Test.** `TestMissingFilesWaitForAsLongAsTheyHaveWhatNoHostGives` and `TestWideningACollectionKeepsWhatHostsNoLongerGive` and `TestAnUntracedFileOfTheLogCostsOnlyTheAccountsThatMayHaveWrittenInIt` failed on 1879d136. The find's case holds. `TestALostFileFromBeforeTheWindowBringsBackNothingThatWasDeleted` demanded that a file be given up while its account's host failed, and now runs `skip-lost` first.
 
-**Cost.** With a missing file and a failing host, backfills get 503 until an operator acts. An import of what was kept needs room for both generations.
+**Cost.** With a missing file and a failing host, backfills get 503, and erasures wait (f-records/09), until an operator acts. An import of what was kept needs room for both generations.

@@ -88,8 +88,7 @@ func (ev *Event) FoldOps() (possible bool) {
 			net = append(net, op)
 			continue
 		}
-		repeated := op.Action == Create && net[i].Action == Create && bytes.Equal(op.CID, net[i].CID)
-		if exists := net[i].CID != nil; exists == (op.Action == Create) && !repeated {
+		if exists := net[i].CID != nil; exists == (op.Action == Create) {
 			return false
 		}
 		switch net[i].CID = op.CID; {

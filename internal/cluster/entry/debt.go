@@ -62,11 +62,11 @@ func (d *Debt) Hear(t Told, now time.Duration) {
 // Take reports whether a piece gets the next seq, given the account's head in the feed. A piece that comes twice gets one.
 func (d *Debt) Take(p *model.Piece, head model.Head, now time.Duration) bool {
 	opens, continues := p.Index == 0 && p.Entry != d.Entry, p.Entry == d.Entry && p.Index == d.Next
-	if !d.Owed() || !sameTree(p.Basis, head) || !opens && !continues || p.Patch.IsKept() && !d.Returned {
+	if !d.Owed() || !sameTree(p.Basis, head) || !opens && !continues || p.Patch == model.SomeKept && !d.Returned {
 		return false
 	}
 	d.Entry, d.Next, d.Moved, d.Noticed = p.Entry, p.Index+1, now, false
-	if p.Last && (p.Patch == 0 || p.Patch == model.AllKept) {
+	if p.Last && p.Patch == 0 {
 		*d = Debt{}
 	} else if p.Last {
 		d.Patched = p.Patch

@@ -33,25 +33,20 @@ type Piece struct {
 	Patch Patch `cbor:",omitempty"`
 }
 
-// Patch is what consumers get while the host gives no whole export. A higher one may follow a lower.
+// Patch is what consumers get while the host gives no whole export. A higher one may follow a lower, and none ends the debt.
 type Patch uint8
 
 const (
 	// SomeKept are the records that the relay kept before the account became inactive.
 	SomeKept Patch = iota + 1
-	// AllKept are the same, if they make up the head's tree. No other patch ends a debt.
-	AllKept
 	// SomeExported are those of an export that has its whole tree, but not every record.
 	SomeExported
-	// SomeAnew are the same, where consumers may have records that were deleted.
+	// SomeAnew are the same where consumers may have records that were deleted, or are those of a host that has gone back.
 	SomeAnew
 )
 
 // OnlyAdds reports whether no sync opens the entry, at which consumers would drop records that it cannot give.
 func (p Patch) OnlyAdds() bool { return p != 0 && p != SomeAnew }
-
-// IsKept reports whether the records are the relay's own.
-func (p Patch) IsKept() bool { return p == SomeKept || p == AllKept }
 
 // HasPiece reports whether the batch is one.
 func (b *Batch) HasPiece() bool { return b.Piece.Entry != 0 }

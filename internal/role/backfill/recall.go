@@ -22,9 +22,6 @@ import (
 
 // Recalled are the records that an account had when it last became inactive, and has not changed since. They wait in a file with no name.
 type Recalled struct {
-	// All says that they, and those written since, make up the tree that was asked for.
-	All bool
-
 	file   *os.File
 	places *gob.Decoder // they follow the records in the file
 }
@@ -37,7 +34,7 @@ type spooled struct {
 
 // Recall returns nil if there are none. It reads every file that has the account, so one runs at a time.
 // The records are of a head no older than the feed had at the call.
-func (s *Server) Recall(ctx context.Context, did string, root cid.CID) (*Recalled, error) {
+func (s *Server) Recall(ctx context.Context, did string) (*Recalled, error) {
 	if err := s.recalling.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -47,13 +44,13 @@ func (s *Server) Recall(ctx context.Context, did string, root cid.CID) (*Recalle
 		return nil, err
 	}
 	r := &Recalled{file: file}
-	if err = s.recall(ctx, r, did, root); err != nil || r.places == nil {
+	if err = s.recall(ctx, r, did); err != nil || r.places == nil {
 		return nil, cmp.Or(err, r.Close())
 	}
 	return r, nil
 }
 
-func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.CID) error {
+func (s *Server) recall(ctx context.Context, r *Recalled, did string) error {
 	state, err := s.caughtUp(ctx)
 	if err != nil {
 		return err
@@ -65,12 +62,11 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 		return ErrImporting
 	}
 	var paused, size int64
-	tree, places, out := sample{records: map[string]cid.CID{}}, map[string]spooled{}, bufio.NewWriter(r.file)
+	places, out := map[string]spooled{}, bufio.NewWriter(r.file)
 	err = s.scanRows(ctx, name, model.SeqRange{Last: name.Tip}, func(row *jetstream.Row) bool {
 		if string(row.DID) == did && row.Kind == jetstream.AccountRow {
 			paused = row.Seq
 		} else if string(row.DID) == did && row.HasRecord() {
-			tree.add(row)
 			path := pathOf(row)
 			if records.IsPaused(row) {
 				row.Seq = 0
@@ -86,7 +82,7 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 		err = cmp.Or(err, index.Encode(places[path]))
 	}
 	if len(places) > 0 {
-		r.All, r.places = tree.root() == root, gob.NewDecoder(io.NewSectionReader(r.file, size, math.MaxInt64-size))
+		r.places = gob.NewDecoder(io.NewSectionReader(r.file, size, math.MaxInt64-size))
 	}
 	return cmp.Or(err, out.Flush())
 }

@@ -209,6 +209,11 @@ func TestARedactionOvertakesAnImport(t *testing.T) {
 }
 
 func (w *world) restore(backup string, collections ...string) {
+	w.goBack(backup)
+	w.requireFirstAnswer(collections...)
+}
+
+func (w *world) goBack(backup string) {
 	t, relay := w.t, w.nodes[0]
 	relay.Stop(t)
 	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
@@ -216,7 +221,6 @@ func (w *world) restore(backup string, collections ...string) {
 	require.NoError(t, err)
 	relay.Start(t)
 	time.Sleep(3 * time.Minute)
-	w.requireFirstAnswer(collections...)
 }
 
 func TestARestoredRelayEndsWithTrueRecords(t *testing.T) {

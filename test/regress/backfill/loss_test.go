@@ -3,6 +3,7 @@
 package backfill
 
 import (
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -137,4 +138,19 @@ func TestRecordsThatAHostDeniesAreImportedAndChecked(t *testing.T) {
 	w.requireFirstAnswer(notes)
 	time.Sleep(11 * time.Minute)
 	w.requireMetric(`checks_total{outcome="matched"} 2`)
+}
+
+func TestTheCheckMendsAnImportedCommitThatTheHostHasLost(t *testing.T) {
+	w := newWorld(t)
+	ahead := w.old(3, notes).Fork()
+	ahead.Commit(remove(notes, 0))
+	export := ahead.Export(0)
+	w.on("getRepo", func(answer http.ResponseWriter, _ *http.Request) { _, _ = answer.Write(export) })
+	w.start(1, "--keep-records="+notes)
+	time.Sleep(time.Minute)
+	require.ErrorContains(t, w.compare(w.nodes[0], notes), "has 2 records")
+	w.on("getRepo", nil)
+	time.Sleep(10 * time.Minute)
+	w.requireSoon(notes)
+	w.requireMetric(`checks_total{outcome="differed"} 1`)
 }

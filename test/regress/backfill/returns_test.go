@@ -40,7 +40,7 @@ func (w *world) requireMirrored(a *account) {
 }
 
 func TestKeptRecordsComeBackAfterAPauseAtAHostWithoutExports(t *testing.T) {
-	for kept, lacking := range map[string]int64{"all": 0, notes: 1} {
+	for _, kept := range []string{"all", notes} {
 		t.Run(kept, func(t *testing.T) {
 			w := newWorld(t)
 			alice := w.old(300, notes, likes)
@@ -53,7 +53,7 @@ func TestKeptRecordsComeBackAfterAPauseAtAHostWithoutExports(t *testing.T) {
 				alice.write(remove(notes, 20+i), alice.put(notes, 30+i), alice.put(notes, 400+i))
 				time.Sleep(20 * time.Second)
 				w.requireSoon(notes)
-				require.Equal(t, lacking, w.status().Owed)
+				require.EqualValues(t, 1, w.status().Owed, "no sync has come")
 			}
 			if kept == "all" {
 				w.requireMirrored(alice)
@@ -115,6 +115,7 @@ func TestAnAccountThatReturnsAtAnOlderRevHasItsHostsRecords(t *testing.T) {
 	w.host.Host.Send(t, alice.SyncFrame(w.seq), nil)
 	w.awaitTruth()
 	w.requireMirrored(alice)
+	require.EqualValues(t, 1, w.status().Owed, "the host may yet come back to the feed's head")
 	alice.write(alice.put(notes, 7))
 	w.awaitTruth()
 }

@@ -149,14 +149,11 @@ func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history)
 	if !recalls {
 		return nil, err
 	}
-	rows, all, unread := j.Recall(ctx, j.did, debtor.Head.Root)
+	rows, unread := j.Recall(ctx, j.did)
 	if past.keptNone = rows == nil && (unread == nil || errors.Is(err, errPatched)); rows == nil {
 		return nil, errors.Join(err, unread)
 	}
-	if records = (&Records{Rows: rows, Head: debtor.Head, Patch: model.SomeKept}); all {
-		records.Patch = model.AllKept
-	}
-	return records, nil
+	return &Records{Rows: rows, Head: debtor.Head, Patch: model.SomeKept}, nil
 }
 
 // The outcomes of a job.

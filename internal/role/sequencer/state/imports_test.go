@@ -30,3 +30,13 @@ func TestNoPauseFromBeforeVersion7IsRecalled(t *testing.T) {
 	r.must(Command{Upgrade: model.Version7})
 	require.GreaterOrEqual(t, r.Kept(control.KeptQuery{}).Pauses().After, paused)
 }
+
+func TestNothingIsRecalledAfterAChangeThatNoRootDisproves(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Keep: &storage.KeepCommand{Scopes: &model.Patterns{model.AllCollections}}})
+	r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: 1, Commit: head(1).Commit}}}}})
+	r.submit(r.sync(alice, 2), r.statusAt("deactivated", minute(1)), r.statusAt("", minute(2)))
+	debts, err := r.Debts([]string{alice})
+	require.NoError(t, err)
+	require.True(t, debts[0].Owed() && !debts[0].Returned)
+}

@@ -138,13 +138,17 @@ func (m *Machine) followOther(t *accounts.Telling, told *entry.Told) {
 func (m *Machine) noteOutdated(did string, copied model.Head) {
 	if m.keepsRecords() && !copied.Root.IsZero() {
 		m.Write.Visible.Set(ledger.Outdated.ByName(did), nil)
+	} else if m.keepsRecords() {
+		m.Write.Visible.Set(ledger.Unproved.ByName(did), nil)
 	}
 }
 
 // intact reports whether the log has withdrawn every kept record that the account may no longer have.
 func (m *Machine) intact(did string) (intact bool) {
 	if intact = m.Reached(model.Version7) && m.keepsRecords(); intact {
-		m.Check(m.Write.Get(ledger.Outdated.ByName(did), func([]byte) error { intact = false; return nil }))
+		for _, table := range []ledger.Table{ledger.Outdated, ledger.Unproved} {
+			m.Check(m.Write.Get(table.ByName(did), func([]byte) error { intact = false; return nil }))
+		}
 	}
 	return intact
 }
@@ -169,6 +173,7 @@ func (m *Machine) took(p *model.Piece, s model.Standing) {
 			m.Write.Visible.Set(ledger.ListedCopies.ByName(p.DID), codec.Marshal(cmp.Or(p.Of, &p.Basis)))
 		}
 		m.Write.Visible.Delete(ledger.Outdated.ByName(p.DID))
+		m.Write.Visible.Delete(ledger.Unproved.ByName(p.DID))
 		m.setCopied(p.DID, *cmp.Or(p.Of, new(model.Head)))
 	}
 }
