@@ -13,7 +13,7 @@ It is in `accounts/doubts.go`, from version 7 on, and is the same for every move
 An event is *sure* to be from after the move in two cases:
 
 - It is dated over five minutes after it. A host whose clock is further ahead has its commits refused, if they are read at once.
-- It follows, in the host's stream, an activation that is dated after the move and not over 1 s into the future. The reference host sends one at each move, so an ordinary move waits for nothing. It may be 10 s older than the move, for a slow clock, and since an undated move is mostly heard of through that very activation. Without that, a soak lost a `did:web`'s last commits before its deletion.
+- It follows, in the host's stream, an activation that is dated after the move and not over 10 s into the future. The reference host sends one at each move, so an ordinary move waits for nothing. It may be 10 s older than the move, for a slow clock, and since an undated move is mostly heard of through that very activation. Without that, a soak lost a `did:web`'s last commits before its deletion.
 
 | Any other | Becomes |
 |---|---|
@@ -57,10 +57,12 @@ A model-run check of the first version, on real processes. Each has a test in `d
 | A stray that was parked during a check went out when the host named the head below it | Only a second head, which the stream has brought, ends the doubt for later commits |
 | One failed request for an audit log counted as a return at that moment, so the whole backlog of an account that never moved was unsure | With an unknown past, only what is dated before the last operation is unsure, as in version 6. All still waits for the head |
 | A commit in doubt waited in silence while its host's calls failed | After 90 s consumers are told `desynchronized` |
+| Commits were dropped before a break whose `#sync` did not come, since the other host had signed the head | Consumers are told `desynchronized` at once |
+| A clock that was 2 s fast made an announcement void | It may be 10 s ahead |
 
 The simulation then found that two of these mends went too far. A status from before a lookup with no log is withheld again, and the 10 s do not reach behind a departure.
 
-Two stay, with tests that are expected to fail. A withheld deletion is never told if its host never answers again. And an account posts, leaves, posts at the other host and returns, all unread. The other host's commit is a break, so the first posts are dropped. A slow clock's strays would look the same.
+Four stay, with tests that are expected to fail. A new key drops the commits that are in doubt. At a host with one subscription a pause overtakes commits that are set aside, as it did before. A withheld deletion is never told if its host never answers again. And an account posts, leaves, posts at the other host and returns, all unread. The other host's commit is a break, so the first posts are dropped. A slow clock's strays would look the same.
 
 ## The accounts' simulation (V66, V67)
 
@@ -68,7 +70,7 @@ It had passed all six finds. It now excuses no stray, forbids a status from an a
 
 Two excuses are wider. That for an unsure commit before a break covers every move and clock. That for commits which waited for the directory covers a deletion meanwhile. It still has its own copy of repair's job, and no `did:web`.
 
-**It still finds losses.** Of seeds 1 to 3,000, nine lost a valid commit, eight behind a `#sync` and one at a deletion. None relayed a stray. As far as their traces were read, each joins a second reading or a doubt with two or more other faults: one subscription, a rewind, a tombstone, a late commit. No excuse was added for them. One is staged in `TestALateCommitCostsNoneThatAHostWithOneSubscriptionHasSetAside`, which is expected to fail.
+**It still finds losses.** Of seeds 1 to 3,000, before the last two mends, eight lost a valid commit. One relayed an old `deleted` that its host repeated under a new seq after the doubt had ended. As far as their traces were read, each loss joins a second reading or a doubt with two or more other faults: one subscription, a rewind, a tombstone, a late commit. No excuse was added for them. One is staged in `TestALateCommitCostsNoneThatAHostWithOneSubscriptionHasSetAside`, which is expected to fail.
 
 ## What is left
 
@@ -85,3 +87,5 @@ A host whose clock is fast can announce an account as active shortly before the 
 | `TestWhatAFormerHostSaid…`, `TestADeactivationFromTheAbsence…`, the undated row of `TestACommitMadeWhile…` | The status or the stray must not go out | They demanded the bug |
 | Three that park a commit before a move or a new key | That commit is a disputed one | They demanded known/07 |
 | Twelve with a move by the way | The host names its head, or the event is dated five minutes later | The wait is new |
+
+The tester judged seven of these weaker, `TestSeekingAFirstCommit…` and `TestAGapAfterAReturn…` among them. `TestAValidCommitGoesOutThoughItsHostCannotConfirmIt` keeps such demands: it must pass at version 6, and is expected to fail at 7.

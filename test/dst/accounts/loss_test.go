@@ -30,7 +30,7 @@ const (
 // fate is what has become of a commit that a host has sent.
 type fate struct {
 	from *host
-	// activated is the date of the last activation that its host had sent before it, if that host's clock is right.
+	// activated is the date of the last activation that its host had sent before it, if that host's clock is about right.
 	activated time.Duration
 	late      bool // it was sent after its successor
 	sent      time.Duration
@@ -57,7 +57,7 @@ func (h *host) noteSent(a *account, c *commit) {
 	w.tally["commits sent"]++
 	c.from, c.sent, c.order, a.onTheirWay = h, w.now, w.tally["commits sent"], append(a.onTheirWay, c)
 	c.paused = a.heard.status.Inactive || h.repos[a.did] != nil && h.repos[a.did].paused
-	if r := h.repos[a.did]; r != nil && h.skew == 0 {
+	if r := h.repos[a.did]; r != nil && h.skew.Abs() < 9*time.Second {
 		c.activated = r.activated
 	}
 	if head := a.heard.head; head != nil && c.Rev <= head.Rev {

@@ -249,6 +249,24 @@ func TestALateCommitCostsNoneThatAHostWithOneSubscriptionHasSetAside(t *testing.
 	require.ErrorContains(t, err, "lost: ")
 }
 
+// Only a resync goes back in the stream, and an inactive account has none.
+func TestAPauseOvertakesNothingThatAHostWithOneSubscriptionHasSetAside(t *testing.T) {
+	_, err := play(*first, sabotage{}, output(t), func(w *world) {
+		w.build()
+		w.runUntil(faultTime)
+		a := w.accounts[0]
+		a.faulty, a.home.takesOne = true, true
+		w.postAndWait(a)
+		a.repo().key = w.newKey()
+		w.publish(a, a.identity(), 40*time.Second)
+		w.post(a, 2)
+		w.runUntil(w.now + 50*time.Second)
+		w.setStatus(a, deactivated)
+	})
+	testkit.OpenBug(t, "chains/12", err)
+	require.ErrorContains(t, err, "overtaken: ")
+}
+
 func (w *world) postAndWait(a *account) {
 	w.post(a, 3)
 	w.runUntil(w.now + time.Second)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -114,7 +115,7 @@ func TestWhatFollowsItsHostsActivationIsFromAfterTheMove(t *testing.T) {
 	for name, c := range map[string]struct {
 		at   tid.TID
 		sure bool
-	}{"after the move": {minute(60), true}, "before it": {minute(59), false}, "in the future": {minute(62), false}} {
+	}{"after the move": {minute(60), true}, "by a clock that is 2 s fast": {minute(61) + 2_000_000<<10, true}, "before it": {minute(59), false}, "in the future": {minute(62), false}} {
 		t.Run(name, func(t *testing.T) {
 			eachArrival(t, func(t *testing.T, r *rig) {
 				early, active, next, pause := r.commit(alice, minute(0), minute(58)), r.statusAt("", c.at), r.commit(alice, minute(58), minute(62)), r.statusAt("deleted", minute(63))
@@ -312,18 +313,6 @@ func TestAFirstHeadVouchesForNothingThatWasParkedDuringItsCheck(t *testing.T) {
 	}
 }
 
-// The account's commit at the other host is the break. A slow clock's stray would look the same.
-func TestACommitFromBeforeADepartureOutlastsABreak(t *testing.T) {
-	r := newRig(t)
-	r.submit(r.commit(alice, 0, minute(0)))
-	r.awayBetween(10, 60)
-	valid := r.commit(alice, minute(0), minute(1))
-	r.submit(valid, r.statusAt("", minute(60)), r.sync(alice, minute(30)))
-	r.named(r.get(alice), minute(30))
-	feed := r.feed()
-	testkit.OpenBug(t, "a break after a move", unless(slices.Contains(feed, label(valid)), feed))
-}
-
 // Both events are of minute 59, by a clock that is two minutes fast.
 func TestAFastClocksEarlyActivationVouchesForNoStray(t *testing.T) {
 	r := newEmptyRigAt(t, model.NewestVersion)
@@ -380,4 +369,70 @@ func TestAnActivationFromBeforeAShortAbsenceAnnouncesNoReturn(t *testing.T) {
 	r.submit(r.statusAt("", minute(60)-3_000_000<<10), stray, r.sync(alice, minute(61)))
 	r.named(r.get(alice), minute(61))
 	require.NotContains(t, r.feed(), label(stray))
+}
+
+// Version 6 went by dates, and relayed the commit in each. A stray with a wrong clock would look the same.
+func TestAValidCommitGoesOutThoughItsHostCannotConfirmIt(t *testing.T) {
+	returns := func(r *rig) { r.awayBetween(10, 60) }
+	undated := func(r *rig) {
+		r.moveTo(alice, hostNames[hostB])
+		r.now = minute(60).Time()
+		r.moveTo(alice, hostNames[hostA])
+	}
+	sync := func(r *rig) { r.submit(r.sync(alice, minute(63))); r.named(r.get(alice), minute(63)) }
+	gap := func(r *rig) { r.submit(r.commit(alice, minute(62), minute(63))); r.named(r.get(alice), minute(63)) }
+	pause := func(r *rig) { r.submit(r.statusAt("deactivated", minute(70))) }
+	noHead := func(r *rig) {
+		r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: minute(63)}}})
+	}
+	for name, c := range map[string]struct {
+		travel func(*rig)
+		made   int
+		then   func(*rig)
+	}{
+		"before a departure, and a #sync":             {returns, 1, sync},
+		"before a departure, and a gap":               {returns, 1, gap},
+		"before a departure, and a lasting pause":     {returns, 1, pause},
+		"after an unannounced return, and a #sync":    {returns, 61, sync},
+		"after an unannounced return, and a pause":    {returns, 61, pause},
+		"after an unannounced return, with no answer": {returns, 61, noHead},
+		"after a return that is heard of late":        {undated, 2, gap},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play := func(version model.ClusterVersion) error {
+				r := newRigAt(t, version)
+				r.submit(r.commit(alice, 0, minute(0)))
+				c.travel(r)
+				valid := r.commit(alice, minute(0), minute(c.made))
+				r.submit(valid)
+				c.then(r)
+				feed := r.feed()
+				return unless(slices.Contains(feed, label(valid)), feed)
+			}
+			require.NoError(t, play(model.Version6))
+			testkit.OpenBug(t, "a break after a move", play(model.NewestVersion))
+		})
+	}
+}
+
+func TestACommitInDoubtOutlastsANewKey(t *testing.T) {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.beginAtB()
+	r.hearOfMove(hostA, key1, 60)
+	early := r.commit(alice, minute(0), minute(60)-1)
+	r.submit(early, r.statusAt("", minute(60)))
+	r.resolve(alice, hostA, key2)
+	feed := r.feed()
+	testkit.OpenBug(t, "a break after a move", unless(slices.Contains(feed, label(early)), feed))
+}
+
+// The #sync may be long in coming, as when another host has signed the head.
+func TestConsumersAreToldAtOnceOfCommitsThatAreDroppedBeforeABreak(t *testing.T) {
+	eachArrival(t, func(_ *testing.T, r *rig) {
+		r.submit(r.commit(alice, minute(0), minute(1)))
+		r.named(r.get(alice), minute(30))
+		r.expect(`alice own status "desynchronized"`)
+		r.resync(r.get(alice), minute(30))
+		r.expect(fmt.Sprint("alice own sync ", uint64(minute(30))), `alice own status ""`)
+	})
 }

@@ -94,6 +94,9 @@ func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.
 			for _, claim := range append(early[:kept], later...) {
 				want = append(want, label(claim))
 			}
+			if name == "the host is elsewhere" {
+				want = []string{`alice own status "desynchronized"`}
+			}
 			r.expect(want...)
 			require.Zero(t, r.get(alice).Parked)
 		}

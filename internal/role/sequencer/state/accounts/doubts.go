@@ -42,9 +42,9 @@ func (v *move) keptFrom() tid.TID {
 	return v.sureFrom()
 }
 
-// keepActivation notes the first activation since the move. One that is dated in the future shows only a fast clock.
+// keepActivation notes the first activation since the move. One that is dated well into the future shows only a fast clock.
 func (m *Machine) keepActivation(a open, c *model.Claim) {
-	if at := time.UnixMicro(c.Activated()); c.Activated() > 0 && !a.Move.activated() && at.Before(m.At.Add(time.Second)) {
+	if at := time.UnixMicro(c.Activated()); c.Activated() > 0 && !a.Move.activated() && at.Before(m.At.Add(activationLead)) {
 		m.change(a).Move.Activation = activation{revAt(at), max(a.Parked.Rev, a.Move.Denied.Rev) + 1}
 	}
 }

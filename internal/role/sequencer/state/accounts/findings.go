@@ -22,8 +22,7 @@ func (m *Machine) Take(f *model.Finding) (_ model.Account, more int) {
 		case model.Stalled:
 			m.takeStall(a, f)
 		case model.Named:
-			m.vouch(a, f.Head, &f.Basis, f.Stands)
-			m.release(a)
+			m.takeHead(a, f)
 		case model.Resynced:
 			more = m.resync(a, f)
 		}
@@ -68,6 +67,16 @@ func (m *Machine) takeInStep(a open, basis *model.Basis) {
 		a.Move.Settling = false
 		m.vouch(a, model.Head{Rev: max(a.Told.Head.Rev, a.Told.Listed.Rev)}, new(model.Basis), false)
 	}
+}
+
+// takeHead tells consumers at once if commits were dropped for a break that nothing parked can mend.
+func (m *Machine) takeHead(a open, f *model.Finding) {
+	parked, was := a.Parked.Count, a.Told.Head
+	m.vouch(a, f.Head, &f.Basis, f.Stands)
+	if parked > 0 && a.Parked.Count == 0 && a.hasHead() && f.Head.Rev > was.Rev && f.Head.Commit != was.Commit && m.Reached(model.Version7) {
+		m.takeStall(a, f)
+	}
+	m.release(a)
 }
 
 func (m *Machine) takeStatus(a open, f *model.Finding) {
