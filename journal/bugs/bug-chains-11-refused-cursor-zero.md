@@ -21,3 +21,5 @@ A position that the last release stored after such a refusal looks like a droppe
 **A model-run test of the fix** found two new bugs. A host that answered a future cursor with a 400, a close or another error got the same question for ever. And at a silent one each question took 5 to 9 s, in which live commits expired. Now any question without an answer counts as future, a silence lasts a second, and the sixth ends the search. `TestASearchForTheOldestCursorThatGetsNoAnswersEndsSoon` fails without that.
 
 **Left.** So a host that refuses cursor 0 and calls no cursor future is mostly read live, as before, unless its seqs are small. `TestAHostThatRefusesCursorZeroIsReadThoughItCallsNoCursorFuture` shows that.
+
+A second test found that an outage of just six dials in mid-search ended it too, and lost commits. A search in which a dial has failed is now made once more, from 0. `TestNoOutageInTheMidstOfASearchEndsIt` fails without that. A second such outage can still end it.

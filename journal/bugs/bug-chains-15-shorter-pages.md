@@ -16,8 +16,8 @@ Two things are still taken on trust. A page has room for two entries, since the 
 
 | Operations a second | 0.2 | 1 | 3 | 10 | 50 | 200 |
 |---|---|---|---|---|---|---|
-| Directory 20 ms away | 0.9 s | 1.4 s | 1.7 s | 1.8 s | **6.2 s** | **5.4 s** |
-| 100 ms away | 1.0 s | 1.6 s | **2.2 s** | **8.0 s** | **5.3 s** | **5.3 s** |
+| Directory 20 ms away | 0.9 s | 1.4 s | 1.6 s | 1.8 s | **7.5 s** | **5.4 s** |
+| 100 ms away | 1.0 s | 1.6 s | **2.4 s** | **8.3 s** | **6.4 s** | **5.4 s** |
 | Not chosen: a page of under ten is the end; 100 ms | 0.9 s | 0.9 s | 0.9 s | 1.5 s | 1.7 s | **5.5 s** |
 
 So a busy, distant directory that limits requests now costs the promise of 2 s. The last row is the report's proposal. It is cheaper, but lets an old host through at a directory that ends pages before ten entries. Waiting for six spare requests before each round trip was tried too, and gave 6.3 s at 10 a second and 9.5 s at 50.
@@ -27,3 +27,7 @@ With `--plc-unlimited` the cost is one more round trip after news, and several w
 **Tests.** `TestNoLengthOfAPageEndsARoundTrip` and `TestAnImportGoesOnThoughPagesGetShorter` fail without the fix. `TestABusyDirectoryEndsRoundTripsAndAnImportWithinItsLimit` gives the table's second row.
 
 **A model-run test of the fix** stopped the feed for two minutes with a burst of 600 operations, and for three with a restart. The bound was twice the last page away, and was never lowered, so the round trip waited for the feed to grow so far. The relay now goes on asking beyond the end while its bound is far off. `TestABurstAtABusyDirectoryHoldsTheFenceOnlyBriefly` fails without that. The table's first two rows are from after it.
+
+It also held the feed for up to 56 s where a third of the requests failed, since each failure forgot the bound. That now lasts until the feed goes back or another server is used, and each look that the feed has outrun makes the next longer. `TestFailedRequestsDoNotBeginABusyDirectorysRoundTripAgain` fails without that.
+
+In that test every third request fails. The longest wait was all of its five minutes before, 182 s with the lasting bound alone, and 16 s with both. Its limit was first guessed at 15 s, and is 30.

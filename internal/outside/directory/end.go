@@ -37,6 +37,7 @@ func (p *pager) seemsFull(page []entry) bool {
 type chase struct {
 	weight int
 	stride int64
+	misses int64 // looks ahead that the feed had outrun
 	// The feed had nothing beyond ceiling at asked, unless that is zero.
 	ceiling position
 	asked   time.Time
@@ -47,7 +48,7 @@ func (c *chase) page(span int64, seemsFull bool) {
 	if c.weight++; !seemsFull {
 		c.weight += shortPageWeight - 1
 	}
-	c.stride = 2 * span
+	c.stride = (2 + c.misses) * span
 }
 
 // looksAhead also lowers a ceiling, which a burst can have put minutes away.

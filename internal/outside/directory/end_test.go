@@ -127,3 +127,17 @@ func TestABurstAtABusyDirectoryHoldsTheFenceOnlyBriefly(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedRequestsDoNotBeginABusyDirectorysRoundTripAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, roundTrip: 100 * time.Millisecond}
+		r := follow(t, start(t, feed), "")
+		r.sync(t)
+		var longest time.Duration
+		for range 15_000 {
+			feed.change(func() { feed.exportStatus = map[int]int{0: http.StatusBadGateway}[feed.polls%3] })
+			longest = max(longest, r.busy(feed, 20*time.Millisecond, 20*time.Millisecond))
+		}
+		require.Less(t, longest, 30*time.Second)
+	})
+}

@@ -219,7 +219,7 @@ func (f *follower) lookedAhead(ahead position, page []entry, err error, now time
 	case len(page) == 0:
 		c.ceiling, c.asked, c.weight = ahead, f.poll.began, 1
 	default:
-		c.weight = 1
+		c.weight, c.misses = 1, c.misses+1
 	}
 }
 
@@ -290,7 +290,7 @@ func (f *follower) failed(err error, now time.Time) {
 	s.failures++
 	s.absent = isAbsent(err) && s.at == position{}
 	s.retryAt = now.Add(max(outbound.RetryAfter(err), pollRetry.After(s.failures)))
-	f.poll.more, f.poll.chase = false, chase{}
+	f.poll.more = false
 	if !slices.ContainsFunc(f.sources, func(s *source) bool { return !s.absent }) && !f.status.Proven {
 		if !f.status.Absent {
 			f.client.log.Warn("the directory has no change feed, so every event waits for a lookup: see --plc-feed-url", "url", s.url+"/export")
@@ -316,7 +316,7 @@ func (f *follower) seekAgainFrom(millis int64) {
 	s := f.source
 	f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.at.Seq)
 	f.poll.cancel()
-	s.wentBackAt, s.owed, f.wentBack = millis, 0, true
+	s.wentBackAt, s.owed, f.wentBack, f.poll.chase = millis, 0, true, chase{}
 	s.seekTo = s.wentBackAt - rewind.Milliseconds()
 	f.found = s.seekTo // in case another source takes over before it is
 }

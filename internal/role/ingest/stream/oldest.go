@@ -19,6 +19,7 @@ type oldest struct {
 	count      int
 	worked     int64 // the lowest cursor that has brought an event, or 0
 	unanswered int
+	unreached  bool // a dial has failed
 	pending    bool // the last question has had no answer
 	again      bool // it has begun again once
 	outrun     bool // events expire faster than they can be searched
@@ -54,10 +55,12 @@ func (o oldest) afterFuture() oldest {
 }
 
 // afterNoAnswer takes a silence or a failure for a future cursor. If it is too old after all, the search comes back to it.
-func (o oldest) afterNoAnswer() oldest {
-	switch o.unanswered++; {
+func (o oldest) afterNoAnswer(opened bool) oldest {
+	switch o.unanswered, o.unreached = o.unanswered+1, o.unreached || !opened; {
 	case o.asked == model.Live:
 		return oldest{}
+	case o.unreached && !o.again && (o.settled() || o.unanswered >= mostUnanswered): // cursor 0 is asked for until the host is back
+		return oldest{again: true}
 	case o.unanswered >= mostUnanswered:
 		return oldest{asked: model.Live}
 	}

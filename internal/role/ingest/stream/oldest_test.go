@@ -89,3 +89,19 @@ func TestAResetIsSeenAfterTheCursorWasSetBack(t *testing.T) {
 	require.Equal(t, Redial, reset.Frame(other, start))
 	require.Equal(t, model.StreamPosition{Epoch: 1}, reset.Position())
 }
+
+func TestNoOutageInTheMidstOfASearchEndsIt(t *testing.T) {
+	for failures := range 20 {
+		tracker, h := NewTracker(model.StreamPosition{}, start), strictHost{lowest: 1e6, newest: 2e6}
+		for range 5 {
+			tracker.Dial()
+			tracker.Opened(0, start)
+			tracker.Frame(expired, start)
+			tracker.Ended(start)
+		}
+		for range failures {
+			tracker.Dial()
+		}
+		require.Equal(t, h.lowest, h.read(t, tracker), failures)
+	}
+}

@@ -89,7 +89,7 @@ func (t *Tracker) Dial() int64 {
 	cursor := t.position.Cursor
 	if cursor == 0 {
 		if t.oldest.pending {
-			t.oldest = t.oldest.afterNoAnswer()
+			t.oldest = t.oldest.afterNoAnswer(!t.opened.IsZero())
 		}
 		cursor, t.oldest.pending = t.oldest.asked, t.oldest.asked != 0
 	} else if !t.askOn {
@@ -109,7 +109,7 @@ func (t *Tracker) echo() int64 {
 // Adopt is Dial for a connection that has been opened at a Plan's cursor.
 func (t *Tracker) Adopt(cursor int64) {
 	t.dialled, t.joined = cursor, t.position.Cursor <= 0
-	t.askOn, t.outdated, t.fallen = false, time.Time{}, time.Time{}
+	t.askOn, t.opened, t.outdated, t.fallen = false, time.Time{}, time.Time{}, time.Time{}
 	if t.position.Cursor == 0 { // a successor that ended at once is dialled again
 		t.oldest.asked = cursor
 	}
