@@ -44,7 +44,7 @@ A valid commit that is not sure, and that a break follows before the host has be
 
 Reading found a third: a host could raise and end the doubt by turns, and have all its parked commits read each time. Beyond 64 that now happens once between two checks.
 
-## What its tester found
+## What its check found
 
 A model-run check of the first version, on real processes. Each has a test in `doubts_test.go` that failed before.
 
@@ -88,4 +88,4 @@ A host whose clock is fast can announce an account as active shortly before the 
 | Three that park a commit before a move or a new key | That commit is a disputed one | They demanded known/07 |
 | Twelve with a move by the way | The host names its head, or the event is dated five minutes later | The wait is new |
 
-The tester judged seven of these weaker, `TestSeekingAFirstCommit…` and `TestAGapAfterAReturn…` among them. `TestAValidCommitGoesOutThoughItsHostCannotConfirmIt` keeps such demands: it must pass at version 6, and is expected to fail at 7.
+The check judged seven of these weaker, `TestSeekingAFirstCommit…` and `TestAGapAfterAReturn…` among them. `TestAValidCommitGoesOutThoughItsHostCannotConfirmIt` keeps such demands: it must pass at version 6, and is expected to fail at 7.

@@ -12,4 +12,4 @@
 
 A `did:plc` at a directory with no audit logs is not held either. There the rule would apply to every account, with two calls to its host before its first commit, against P4. That was not built. The public directory and the reference one serve the logs. `TestAStrayCommitIsRefusedThoughNothingRecordsTheAbsence` is expected to fail.
 
-**Its tester** found [faults in the first version](../dates-only-ask.md#what-its-tester-found).
+**Its check** found [faults in the first version](../dates-only-ask.md#what-its-check-found).

@@ -14,4 +14,4 @@
 
 **Cost.** Within five minutes of a move that the host has not announced, an inactive status waits for a check, 10 s or more. One that has ended by then is not told.
 
-**Its tester** found [faults in the first version](../dates-only-ask.md#what-its-tester-found).
+**Its check** found [faults in the first version](../dates-only-ask.md#what-its-check-found).

@@ -14,4 +14,4 @@
 
 **Cost.** With an unknown past, the first commits wait for the host's head, and a pause that is over by then is not told. While lookups fail, an account that has no row waits, as a new one always did.
 
-**Its tester** found that the first version [made this wider](../dates-only-ask.md#what-its-tester-found), which is mended. With no audit log, commits from before the last operation are still dropped if a break follows them.
+**Its check** found that the first version [made this wider](../dates-only-ask.md#what-its-check-found), which is mended. With no audit log, commits from before the last operation are still dropped if a break follows them.

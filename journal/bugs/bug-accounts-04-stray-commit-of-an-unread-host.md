@@ -14,4 +14,4 @@
 
 **Cost.** The first commit within five minutes of an unannounced or undated move waits for one check, and 10 s more if it is dated before the move.
 
-**Its tester** found [faults in the first version](../dates-only-ask.md#what-its-tester-found).
+**Its check** found [faults in the first version](../dates-only-ask.md#what-its-check-found).

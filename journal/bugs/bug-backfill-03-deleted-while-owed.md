@@ -14,4 +14,4 @@
 
 **Cost.** After a gap at a host that never gives an export, backfills have only the account's later records, and count it as lacking.
 
-**What its tester found.** A `#sync` of the same tree emptied an account with no commit in the feed, since a listed head has no root, and unknown counted as changed (f-records/03). Imports and entries now store the root for such accounts, and rows are withheld only when a known root differs. An account that 1879d136 imported has none until its first event, so its rows stay until the entry opens, and it counts as lacking. `TestASyncOfTheSameTreeCostsAQuietAccountNothing` failed before.
+**What its check found.** A `#sync` of the same tree emptied an account with no commit in the feed, since a listed head has no root, and unknown counted as changed (f-records/03). Imports and entries now store the root for such accounts, and rows are withheld only when a known root differs. An account that 1879d136 imported has none until its first event, so its rows stay until the entry opens, and it counts as lacking. `TestASyncOfTheSameTreeCostsAQuietAccountNothing` failed before.

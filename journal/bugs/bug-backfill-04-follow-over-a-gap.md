@@ -8,7 +8,7 @@
 
 **Fix.** On that notice it closes the stream, and takes a snapshot from its cursor before it follows again.
 
-**Elsewhere.** `tail` keeps no copy, and prints the notice. A model-run tester found that the *error* of the same name, at lost events, had the command reconnect for ever (t-record/02). It now takes the same way, and that case holds.
+**Elsewhere.** `tail` keeps no copy, and prints the notice. A model-run check found that the *error* of the same name, at lost events, had the command reconnect for ever (t-record/02). It now takes the same way, and that case holds.
 
 **Test.** `TestBackfillFillsAGapOfTheLiveFeedFromTheKeptRecords` in `internal/operator` failed on 1879d136. The find's case holds.
 

@@ -8,7 +8,7 @@
 
 **Elsewhere.** Reversals, redactions, drops, imports, `hosts add` and `adopt-archive` wait alike. A host's own `requestCrawl` does not.
 
-**Its tester** saw rulings stay unsaved for 74 s after a hung bucket had returned. A store rested after a failed write too, and now does so only after a success (`TestARulingIsSavedSoonAfterAHungBucketAnswersAgain`).
+**Its check** saw rulings stay unsaved for 74 s after a hung bucket had returned. A store rested after a failed write too, and now does so only after a success (`TestARulingIsSavedSoonAfterAHungBucketAnswersAgain`).
 
 **Cost.** A command takes a read and a write of the bucket longer.
 

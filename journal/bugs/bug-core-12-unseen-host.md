@@ -6,6 +6,6 @@
 
 **Fix.** The ban comes first, and adds it. `hosts redact` still refuses an unknown name, since to say "erased" of a mistyped one would mislead.
 
-**Its tester** found that nothing was dropped, since lifting the ban forgot the host. From version 7 its takedown makes it a host like any other, which is read after `hosts restore`.
+**Its check** found that nothing was dropped, since lifting the ban forgot the host. From version 7 its takedown makes it a host like any other, which is read after `hosts restore`.
 
 **Test.** `TestAHostCanBeTakenDownBeforeItIsSeen` (regress/restore).

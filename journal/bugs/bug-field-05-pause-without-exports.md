@@ -16,7 +16,7 @@ A first version ended the debt of an account whose host had just gone back, befo
 
 **Cost.** A recall reads every file that has the account, one at a time on each node. A purge, at the earliest an hour after the pause began, still removes the rows.
 
-**What its tester found.** These, each with a test.
+**What its check found.** These, each with a test.
 
 - A record that was deleted during a takedown came back (f-records/02). A recall now needs the host to name our head or, if it names none, the account to await no check. `TestNothingIsRecalledWhileTheHostNamesAnotherHead` failed before.
 - A new import dropped the rows of paused accounts (f-records/05). It now carries them under a topic that only a recall reads, until the next purge, unless a file is lost. `TestAnAccountThatIsPausedThroughANewImportGetsItsRecordsBack` failed before.

@@ -14,4 +14,4 @@
 
 **Cost.** Valid commits from before the departure, or just after an unannounced return, are dropped with the strays if a break follows them.
 
-**Its tester** found [faults in the first version](../dates-only-ask.md#what-its-tester-found).
+**Its check** found [faults in the first version](../dates-only-ask.md#what-its-check-found).

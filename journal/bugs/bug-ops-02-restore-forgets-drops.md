@@ -6,7 +6,7 @@
 
 **Fix.** From version 7 both are, the second with its span of the host's seqs. If the restored cursor is before that span, the host is read up to it, its claims within it are void, and the cursor then skips it (`state/hosts/again.go`). To skip at once would have lost what came between the backup and the drop.
 
-**Its tester** found two losses in the first version, both of commits that 1879d136 read again.
+**Its check** found two losses in the first version, both of commits that 1879d136 read again.
 - A takedown or a removal applied at the backup's cursor. They now wait for the host like a drop, a removal for an hour at most.
 - The span named no stream, so after a reset it was compared with the cursor of another. Now the cursor skips only from the very event that the span begins at, or once the reader is within it. Unless the epoch shows that it is the same stream, a claim is void only if it is also dated before the drop (`TestARecoveredDropCoversItsOwnStreamWheneverTheHostHasReset`).
 

@@ -6,7 +6,7 @@
 
 **Fix.** From version 7 the leader has up to three staying stores fetch each unknown file of a leaving one, and the drain counts it until they have it (`upkeep/bequests.go`). They fetch it as they mend a copy, so of a torn or damaged one they take the sound records. To refuse the removal would have been less code, but for 72 hours.
 
-**Its tester** found no fault with raw extents, kept records, damage, torn tails, a dead store, or a redaction before or during the drain.
+**Its check** found no fault with raw extents, kept records, damage, torn tails, a dead store, or a redaction before or during the drain.
 
 **Left.** A store in its last quarter takes none, and a disk that is lost takes its copies with it: unknown files are kept as room permits, and are not re-replicated.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The leader looks such an account up before it reverses the takedown.
 
-**Its tester** found that the first version could not restore a DID whose lookups fail. Now the reversal goes on after 2 s, and says that the account waits for its next event or a sweep (`TestTheTakedownOfAnAccountThatCannotBeLookedUpIsReversed`).
+**Its check** found that the first version could not restore a DID whose lookups fail. Now the reversal goes on after 2 s, and says that the account waits for its next event or a sweep (`TestTheTakedownOfAnAccountThatCannotBeLookedUpIsReversed`).
 
 **Test.** `TestAnAccountThatWasTakenDownAheadIsResyncedWhenItIsRestored` (regress/restore).

@@ -6,7 +6,7 @@
 
 **Cause.** A new host has an hour to activate an account. Only a relayed commit or an activation ended that.
 
-**Fix.** From version 7 on a parked commit ends it too, if it is dated after the move, and so does a head that the host names. The date only decides when the host's answer is taken. The first version allowed five minutes before the move, and its tester got a false `deactivated` from an early write.
+**Fix.** From version 7 on a parked commit ends it too, if it is dated after the move, and so does a head that the host names. The date only decides when the host's answer is taken. The first version allowed five minutes before the move, and its check got a false `deactivated` from an early write.
 
 **Elsewhere.** A withheld status that is dated after the move ends it as well.
 

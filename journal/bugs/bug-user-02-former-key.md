@@ -14,4 +14,4 @@
 
 **Cost.** One call to the host and one to the directory for each export with a bad signature.
 
-**What its tester found.** The first version took any key of the log, even an overruled operation's, for any rev, so a host with a revoked key could write new records into backfills (f-records/01). A former key now counts only if an operation that stands has named it, for a rev from before it was replaced, and while the feed has no head of the account. `TestAFormerKeySignsNoLaterRev` failed before that.
+**What its check found.** The first version took any key of the log, even an overruled operation's, for any rev, so a host with a revoked key could write new records into backfills (f-records/01). A former key now counts only if an operation that stands has named it, for a rev from before it was replaced, and while the feed has no head of the account. `TestAFormerKeySignsNoLaterRev` failed before that.

@@ -14,4 +14,4 @@
 
 **Cost.** An export each hour for such an account.
 
-**What its tester found.** The `sync` that opened such an entry wiped verified records which the host had lost and the tree still named (f-records/04). It now opens with one only if a change of the tree was missed. `TestAnExportThatLacksRecordsTakesNoneAway` failed before. After a real gap, a record whose block the host has lost is still lost.
+**What its check found.** The `sync` that opened such an entry wiped verified records which the host had lost and the tree still named (f-records/04). It now opens with one only if a change of the tree was missed. `TestAnExportThatLacksRecordsTakesNoneAway` failed before. After a real gap, a record whose block the host has lost is still lost.

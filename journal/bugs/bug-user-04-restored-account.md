@@ -14,6 +14,6 @@
 
 **Cost.** On the second version, such a `sync` and its creates have a lower `rev` than the account's last commit.
 
-**What its tester found.** The first version stopped voters of 1879d136 in a half-upgraded cluster (f-stores/01). `omitzero` does not omit a struct that is encoded as an array, so every piece had the new field `Of`. It is now a pointer, and `TestAPlainPieceHasOnlyTheFieldsOfVersion6` failed before that. The case holds.
+**What its check found.** The first version stopped voters of 1879d136 in a half-upgraded cluster (f-stores/01). `omitzero` does not omit a struct that is encoded as an array, so every piece had the new field `Of`. It is now a pointer, and `TestAPlainPieceHasOnlyTheFieldsOfVersion6` failed before that. The case holds.
 
 The export of the older head also ended the debt, so a host that was stale for 30 s left apps wrong until the next sweep (f-records/07). The debt now stays, and its retries notice the host's return. That costs an export, at last hourly, for as long as the rewind stands.

@@ -8,7 +8,7 @@
 
 **Fix.** A batch lists the commits that lack a record, and their accounts owe their records. Refusing the commit would have lost a valid one behind a `#sync`.
 
-**Elsewhere.** A model-run tester found that kept records lacked those which one commit repeats beyond the live feed's bound (t-ops/09). Their account now owes them too.
+**Elsewhere.** A model-run check found that kept records lacked those which one commit repeats beyond the live feed's bound (t-ops/09). Their account now owes them too.
 
 **Test.** `TestARecordThatACommitLacksIsOwed` and `TestARecordThatOneCommitWritesToManyPathsIsKeptUnderEach` failed on 1879d136. The cases of both finds hold.
 

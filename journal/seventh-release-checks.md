@@ -1,0 +1,40 @@
+# Checks of the seventh release
+
+All are model-run, on the real program, on 2027-01-09. They shared one busy machine, so none judges latency.
+
+## Of 1879d136
+
+| Part | New bugs | What held |
+|---|---|---|
+| A record of clients | 5 | Soaks under faults at 1,000 and 2,000 commits/s, purges, lost events on each feed, seven restores. It judged 84 of 266 promises, and no zones or stock JavaScript clients |
+| The core | 10 | Over 200 steps of growing, shrinking and old disks; 61 sets of cut or slow links |
+| The operator's tools | 12 | Certificates, damaged backups, kept files under faults of disks and the bucket |
+
+## Of the fixes
+
+Each took about half an hour. Most finds were caused by a fix whose own case held.
+
+| Fixes of | Finds | Left open |
+|---|---|---|
+| The edge | 7 | None. It also showed that feeds/04 is fixed only in part |
+| Consensus | 3 | None |
+| The stores | 6 | None. A deadlock of new leaders, which it saw once, was traced through the guards of earlier fixes |
+| Accounts' chains | 9 | A break after a move, a withheld deletion, an early activation, chains/12 |
+| Kept records | 10 | f-records/05, backfill/03. The worst, now mended, let a revoked key sign records |
+| Hosts and the directory | 7 | chains/11 for one kind of host, and waits at a directory that fails often |
+
+Most mends of these finds were tried again only by the check that had found them, and the last of each by nobody else. No check tried the fixes of V19, V20 and K47.
+
+## What is weaker than before
+
+- The accounts' oracle is stricter in most ways, but its excuse `unplaced` is wider than the one that it replaced, and covers the open bug "a break after a move". Seven tests were judged weaker for the same reason. Their old demands are now a test that is expected to fail.
+- For that bug, two soaks that demand every commit fail for one or two accounts. 1879d136 passed its one run of the first.
+- Three seeds in 1,000 of that oracle fail. They are not all traced.
+
+## The cases
+
+Of the 176 guards of earlier fixes, 170 hold, and the same six do not as at 1879d136.
+
+Of the 152 cases that first showed these bugs, 147 hold. feeds/04 and known/06 are open, and raft/06, user/06 and user/07 follow recipes that were corrected.
+
+Not run: the long scenarios, `make strangers`, and any timing against 1879d136.
