@@ -22,19 +22,22 @@ Each took about half an hour. Most finds were caused by a fix whose own case hel
 | Accounts' chains | 9 | A break after a move, a withheld deletion, an early activation, chains/12 |
 | Kept records | 10 | f-records/05, backfill/03. The worst, now mended, let a revoked key sign records |
 | Hosts and the directory | 7 | chains/11 for one kind of host, and waits at a directory that fails often |
+| Health, early replays and other stops | 1 | None. It ran the cases, and hardly any variations |
 
-Most mends of these finds were tried again only by the check that had found them, and the last of each by nobody else. No check tried the fixes of V19, V20 and K47.
+Most mends of these finds were tried again only by the check that had found them, and the last of each by nobody else. No check tried the fixes of raft/01, V19, V20 and K47.
 
 ## What is weaker than before
 
 - The accounts' oracle is stricter in most ways, but its excuse `unplaced` is wider than the one that it replaced, and covers the open bug "a break after a move". Seven tests were judged weaker for the same reason. Their old demands are now a test that is expected to fail.
 - For that bug, two soaks that demand every commit fail for one or two accounts. 1879d136 passed its one run of the first.
+- `scenarios/migrations.yaml`, once each on the same busy machine: 1879d136 was clean, with a worst p99 of 0.84 s. This tree delivered nothing in many seconds of the load, and 3,756 events or heads were still missing when the run was stopped, nearly two minutes after the load. The waits fit the new fence at 220 operations a second. Why the accounts then come so slowly is not traced.
+- Judged narrower: `TestARevFromTheFutureBringsNoDroppedBacklogBack`, `fill` in the restore's tests of room, and the replacement of `TestARestartNeedsNoBucket`.
 - Three seeds in 1,000 of that oracle fail. They are not all traced.
 
 ## The cases
 
 Of the 176 guards of earlier fixes, 170 hold, and the same six do not as at 1879d136.
 
-Of the 152 cases that first showed these bugs, 147 hold. feeds/04 and known/06 are open, and raft/06, user/06 and user/07 follow recipes that were corrected.
+Of the 152 cases that first showed these bugs, 147 held in one full run and 146 in a later one, in which one of known/01 showed. feeds/04 and known/06 are open, and raft/06, user/06 and user/07 follow recipes that were corrected.
 
-Not run: the long scenarios, `make strangers`, and any timing against 1879d136.
+Not run: the other long scenarios, `make strangers`, and any timing against 1879d136.

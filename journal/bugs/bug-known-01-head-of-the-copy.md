@@ -15,3 +15,5 @@ At first only heads that differed were stored. That left the tree of a listed he
 **Test.** `TestAGapBeforeAFirstCommitWithoutSinceIsMended` and `TestAppsGetTheLostFirstRecordsOfANewAccountWhateverItsClock` and `TestAnImportedCommitThatTheHostLosesIsUndone` and `TestANewAccountWithNoFaultGetsNoSync` failed on 1879d136. The three cases of the finds hold.
 
 **Cost.** A row of about 110 bytes in the sequencer's state for each imported account, until it first writes.
+
+**Still open in part.** The case `LostFirstPostsNeverReachApps` held in one full run, and showed in a later one for the account with counted revs. That is not traced.

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Test.** `TestReplaysAreServedBeforeTheTimeIsProved` (regress/leader). `TestReplaysAreServedWhileAStartWaitsForTheBucket` (regress/restore) is expected to fail.
+
+**Its check** found that one `getLatestCommit` ended a leader that served only replays. The fix of known/10 asks whether an account is doubted, and such a leader has no identities. It now makes no lookup. `TestReplaysAreServedBeforeTheTimeIsProved` has that request, and panicked without this.

@@ -211,7 +211,7 @@ func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 	w.requireStateLives(all...)
 	for i := 1; i < len(w.seen); i++ {
 		step := w.seen[i].Seq - w.seen[i-1].Seq
-		require.True(t, step == 1 || i >= beforeUpgrade && step <= mostPieces, "a rolling upgrade makes no jump, but %v follows %v", w.seen[i], w.seen[i-1])
+		require.True(t, step == 1 || i >= beforeUpgrade && step > 0 && step <= mostPieces, "a rolling upgrade makes no jump, but %v follows %v", w.seen[i], w.seen[i-1])
 	}
 
 	late := harness.NewNode(t, w.directory.URL)

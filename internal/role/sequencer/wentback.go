@@ -66,9 +66,10 @@ func (o *leadership) lookUpUnsure() error {
 }
 
 // describeAccounts looks an account up first if it is asked for alone, as by the sync API, and is doubted.
+// A leader that serves only replays has no identities, and makes no lookup.
 func (o *leadership) describeAccounts(ctx context.Context, dids *[]string) (*[]model.Account, error) {
 	accounts, err := o.state.Accounts(*dids)
-	if err == nil && len(accounts) == 1 && o.identities.doubted(&accounts[0]) && o.identities.unsureAsked.Allow() {
+	if err == nil && len(accounts) == 1 && o.identities != nil && o.identities.doubted(&accounts[0]) && o.identities.unsureAsked.Allow() {
 		ctx, cancel := context.WithTimeout(ctx, unsurePatience)
 		defer cancel()
 		_, _ = o.lookup(ctx, &accounts[0].DID) // with no answer, what is stored is the best that we have

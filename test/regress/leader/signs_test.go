@@ -200,6 +200,7 @@ func TestReplaysAreServedBeforeTheTimeIsProved(t *testing.T) {
 			for _, n := range w.nodes {
 				require.Equal(t, http.StatusOK, statusOf(t, n.URL+"/readyz?exclude=feed"))
 				require.Equal(t, http.StatusServiceUnavailable, statusOf(t, n.URL+"/readyz"))
+				require.Equal(t, http.StatusOK, statusOf(t, n.URL+"/xrpc/com.atproto.sync.getLatestCommit?did="+saved.Last().DID))
 				harness.RequireReplay(t, saved, n.Node)
 				require.NotContains(t, n.Output(), "the seq jumps")
 			}
