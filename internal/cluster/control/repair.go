@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
@@ -13,7 +14,23 @@ var (
 	Fetching = rpc.Method[Fetch, bool]{Name: "sequencer.Fetching"}
 	// NoteListed stores what a host lists for those of the accounts that are on it, and have no head.
 	NoteListed = rpc.Method[Listing, None]{Name: "sequencer.NoteListed", Lane: rpc.Bulk}
+	// Unsure lists an account's parked commits that may be from before its move. It needs Version7.
+	Unsure = rpc.Method[string, UnsureCommits]{Name: "sequencer.Unsure", Lane: rpc.Bulk}
 )
+
+// UnsureCommits has the newest MaxPage of those that were parked by the time of a question, oldest first.
+type UnsureCommits struct {
+	Question uint64
+	Commits  []StoredCommit
+}
+
+// StoredCommit says where a commit's bytes are.
+type StoredCommit struct {
+	Rev      tid.TID
+	Location model.Location
+	Index    uint32
+	Stores   []model.NodeID
+}
 
 // FetchingInterval is the time between a fetch's reports.
 const FetchingInterval = time.Second

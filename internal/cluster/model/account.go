@@ -1,6 +1,7 @@
 package model
 
 import (
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -29,6 +30,10 @@ type Status struct {
 
 // ReplayWindow is the oldest that a host's stream is taken to reach back.
 const ReplayWindow = 72 * time.Hour
+
+// SettlingIn is how long after a move the new host may know the account as
+// inactive, or not at all, before consumers are told so.
+const SettlingIn = time.Hour
 
 // MaxParked is the most commits of one account that wait for the ones before them.
 const MaxParked = 16_384
@@ -73,7 +78,9 @@ type Account struct {
 	// Returned is set while its commits above Vouched may be from when it was at another host.
 	Returned bool    `cbor:",omitempty"`
 	Vouched  tid.TID `cbor:",omitempty"`
-	// Left and Back then date that absence, if the directory has.
+	// Unplaced is set once a head has left it open whether some of those commits are in its history.
+	Unplaced bool `cbor:",omitempty"`
+	// Left and Back date that absence, if the directory has.
 	Left, Back tid.TID `cbor:",omitempty"`
 	// Moved is set if it has had another host, and Settling is when, until the new one has shown it as active.
 	Moved    bool      `cbor:",omitempty"`
@@ -154,7 +161,7 @@ func (a *Account) TakenDownWith() []string {
 type Finding struct {
 	Kind  FindingKind
 	Basis Basis
-	// Status is set for StatusDiffers.
+	// Status is set for StatusDiffers. From Version7 on, Head may then be the one that the host lists.
 	Status Status
 	// Head and Frame are set for Resynced: the verified head, and a payload
 	// that holds its #sync. With no Frame, parked commits alone go out, up to Head.Rev.
@@ -162,7 +169,18 @@ type Finding struct {
 	Frame Payload
 	// Stands is set for Named if the host has kept to that head, so that it has none of the commits above it.
 	Stands bool `cbor:",omitempty"`
+	// Search is set for Named and Resynced if the account is Unplaced. It needs Version7.
+	Search *Search `cbor:",omitempty"`
 }
+
+// Search says which commits a host's repository bears out, of those that were parked by the time of a question.
+type Search struct {
+	Question uint64
+	Found    []tid.TID `cbor:",omitempty"`
+}
+
+// BearsOut is false for a nil Search.
+func (s *Search) BearsOut(rev tid.TID) bool { return s != nil && slices.Contains(s.Found, rev) }
 
 // Basis is the account as it was read before the host was asked.
 type Basis struct {

@@ -41,10 +41,12 @@ var (
 
 // inTurn runs a fetch in the lane for its export's size.
 func (j *job) inTurn(ctx context.Context, try attempt, fetch func() error) error {
+	lane := j.lane
 	defer func() {
 		if j.hasTurn {
 			j.largeTurns.Release(1)
 		}
+		j.hasTurn, j.lane = false, lane
 	}()
 	if j.past.Large {
 		if err := j.awaitLargeTurn(ctx); err != nil {

@@ -231,10 +231,18 @@ func (j *job) askAgain(ctx context.Context) error {
 	})
 }
 
-func (j *job) conclude(ctx context.Context, finding model.Finding) error {
+func (j *job) conclude(ctx context.Context, finding model.Finding) (err error) {
 	// A download may have outlived the host's reader on this node.
 	if progress, reading := j.config.Streams().Progress(j.id); reading && policy.MayOvertake(&finding) && !j.judged(ctx, j.did, progress) {
 		return errors.New("the account's events have yet to be judged")
+	}
+	if j.facts.NeedsListedHead(&finding) {
+		finding.Head = j.listedHead(ctx)
+	}
+	if j.facts.NeedsSearch(&finding) {
+		if finding.Search, err = j.search(ctx); err != nil {
+			return err
+		}
 	}
 	account, err := control.Call(ctx, j.config.Control, control.Conclude, &finding)
 	if err != nil {

@@ -319,7 +319,7 @@ func TestAStaleExportIsGivenUpLikeAFailedOne(t *testing.T) {
 	file, err := export.Create(t.TempDir())
 	require.NoError(t, err)
 	defer file.Close()
-	_, err = j.complete(t.Context(), file)
+	err = j.complete(t.Context(), file, func() error { return nil })
 	require.ErrorContains(t, err, "older than the head")
 	require.True(t, j.givesUpOnExport(err, time.Now().Add(-policy.FailurePatience)))
 }

@@ -33,7 +33,8 @@ var (
 // resync brings the account to its host's head.
 func (j *job) resync(ctx context.Context) error {
 	began := time.Now()
-	finding, err := j.fetchInTurn(ctx)
+	var finding model.Finding
+	err := j.fetchInTurn(ctx, func(ctx context.Context) (err error) { finding, err = j.fetch(ctx); return err })
 	if j.givesUpOnExport(err, began) {
 		j.log.Debug("a resync goes by the signed head", "did", j.did, "host", j.name, "cause", err)
 		finding, err = j.fetchHead(ctx)
@@ -61,7 +62,7 @@ func (j *job) holdBack(ctx context.Context, finding *model.Finding) (err error) 
 
 // givesUpOnExport goes by how long the exports have failed, in whatever way, unless it is plain that none will come in time.
 func (j *job) givesUpOnExport(err error, began time.Time) bool {
-	if err == nil || slices.ContainsFunc([]error{errLargeWaits, errUnwanted, errChanged, errGone, context.Canceled}, func(ours error) bool { return errors.Is(err, ours) }) {
+	if err == nil || slices.ContainsFunc([]error{errLargeWaits, errUnwanted, errChanged, errGone, errUnread, context.Canceled}, func(ours error) bool { return errors.Is(err, ours) }) {
 		j.past.FailingSince = time.Time{}
 		return false
 	}
@@ -70,18 +71,18 @@ func (j *job) givesUpOnExport(err error, began time.Time) bool {
 	return !inactive && (errors.Is(err, errCrowded) || isRefused(err) || errors.Is(err, export.ErrTooLarge) || j.past.Exhausted(time.Now()))
 }
 
-// fetchInTurn fetches the repository, in the lane for its size, and returns what it proves.
-func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error) {
+// fetchInTurn runs a fetch of the repository, in the lane for its size.
+func (j *job) fetchInTurn(ctx context.Context, fetch func(context.Context) error) (err error) {
 	j.stage.Store(Queued)
 	watched, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	j.tasks.Go(func() { j.watchFetch(watched, cancel) })
 	ctx, passed, done := j.impatient(watched, j.fetches)
 	defer done()
-	if err = j.inTurn(ctx, j.attempt(), func() error { passed(); finding, err = j.fetch(ctx); return err }); err != nil {
+	if err = j.inTurn(ctx, j.attempt(), func() error { passed(); return fetch(ctx) }); err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
-	return finding, err
+	return err
 }
 
 // watchFetch ends a fetch for which too many commits wait, or that is no longer wanted.
@@ -122,31 +123,36 @@ func (j *job) fetch(ctx context.Context) (model.Finding, error) {
 		return model.Finding{}, err
 	}
 	defer j.offer(repo)()
-	return j.complete(ctx, repo)
+	var finding model.Finding
+	err = j.complete(ctx, repo, func() (err error) {
+		if head, hasHead := repo.Head(); hasHead && !policy.Advances(&j.facts.Current, head) {
+			finding, err = j.imported(head)
+		} else {
+			finding, err = j.prove(ctx, repo)
+		}
+		return err
+	})
+	return finding, err
 }
 
-// complete adds replies until one root is whole.
-func (j *job) complete(ctx context.Context, repo *export.Repo) (finding model.Finding, err error) {
+// complete adds replies until use finds nothing missing.
+func (j *job) complete(ctx context.Context, repo *export.Repo, use func() error) (err error) {
 	var since tid.TID
 	for range maxRounds {
 		if err := j.download(ctx, repo, since); err != nil {
-			return model.Finding{}, err
+			return err
 		}
 		head, hasHead := repo.Head()
 		if hasHead && !j.facts.Answer.ReachedBy(head) {
-			return model.Finding{}, errors.New("the host's export is older than the head that it named")
+			return errors.New("the host's export is older than the head that it named")
 		}
-		if hasHead && !policy.Advances(&j.facts.Current, head) {
-			return j.imported(head)
-		}
-		finding, err = j.prove(ctx, repo)
-		if !errors.Is(err, export.ErrIncomplete) || (hasHead && head.Rev == since) {
+		if err = use(); !errors.Is(err, export.ErrIncomplete) || (hasHead && head.Rev == since) {
 			break
 		}
 		// A write during a download can replace even the commit block.
 		since = cmp.Or(head.Rev, j.facts.Answer.Rev)
 	}
-	return finding, err
+	return err
 }
 
 // imported is the finding when a host made up a new rev for an old commit.

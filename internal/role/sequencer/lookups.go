@@ -77,6 +77,9 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	ids.lookups[did] = l
 	ids.mu.Unlock()
 	identity, fromFeed, err := ids.ask(did, l)
+	for tries := 1; err == nil && tries < auditTries && ids.outrunByFeed(l); tries++ {
+		identity, fromFeed, err = ids.ask(did, l)
+	}
 	if err == nil {
 		err = ids.o.awaitClock(ids.o.ctx)
 	}
@@ -96,7 +99,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 			ids.foreseen.Add(did, foreseen{identity, time.Now(), was, l.history.Last(foreseenOperations)})
 		}
 		changes := []state.IdentityChange{{DID: did, Identity: identity, Create: true}}
-		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Past: l.past(&stored[0], identity), Established: ids.established(l)}}))
+		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Since: ids.dateOfMove(l, &stored[0], identity), Past: l.past(&stored[0], identity), Established: ids.established(l)}}))
 	}
 	ids.mu.Unlock()
 
@@ -112,6 +115,26 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 		ids.noteOverruled(did)
 	}
 	return identity, err
+}
+
+// outrunByFeed reports a first lookup during which the feed has brought an operation that its audit log lacks. That would leave the account's past unknown.
+func (ids *identities) outrunByFeed(l *lookup) bool {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	return l.first && l.changed != nil && l.changed.Amended != l.amended && !slices.Contains(l.history.At, l.changed.Amended)
+}
+
+// showsMove reports an answer that names a new host for an account with an audit log.
+func (ids *identities) showsMove(stored *model.Account, answer model.Identity) bool {
+	return answer.Exists() && stored.Identity.Exists() && answer.Host != stored.Identity.Host && directory.IsPLC(stored.DID) && ids.o.state.Summary().View.Reached(model.Version7)
+}
+
+// dateOfMove is as state.Identities.Since. A cached log may end at an earlier stay with the same host, so it must be newer than what is stored.
+func (ids *identities) dateOfMove(l *lookup, stored *model.Account, answer model.Identity) []int64 {
+	if past := l.history.Past(answer, 0); ids.showsMove(stored, answer) && past.Since >= stored.Resolved.UnixMilli() && past.Hosts.Has(stored.Identity.Host) {
+		return []int64{past.Since}
+	}
+	return nil
 }
 
 func (ids *identities) established(l *lookup) bool {
@@ -142,6 +165,9 @@ func (ids *identities) ask(did string, l *lookup) (_ model.Identity, fromFeed bo
 	identity, err := ids.request(did, l)
 	if err == nil && changed == nil {
 		identity, err = ids.checkAnswer(did, l, identity)
+	}
+	if err == nil && ids.showsMove(&stored[0], identity) && len(l.history.All) == 0 && ids.o.fence.trust(did) == fence.LookUp {
+		l.history, _ = ids.o.Directory.History(ids.o.ctx, did) // without it the move has no date
 	}
 	fromFeed = changed != nil && identity == changed.Identity
 	if err == nil && changed != nil && !fromFeed && !ids.flowsOn(did, identity) {
@@ -224,6 +250,9 @@ func (o *leadership) confirm(ctx context.Context, f *model.Finding) error {
 	if err != nil {
 		return err
 	}
+	if o.passesSetAside(f, &stored[0]) {
+		return errors.New("the account has commits that are set aside, and are yet to be read again")
+	}
 	doubted := o.identities.doubted(&stored[0]) && !read(o.fence, (*fence.Fence).Flowing)
 	if o.fence.trust(f.Basis.DID) != fence.LookUp && !doubted {
 		if (o.FlowInOutage || o.state.Summary().InDoubt(stored[0].Resolved)) && f.Basis.Parked > 0 && o.fence.current() {
@@ -249,8 +278,19 @@ func (o *leadership) confirm(ctx context.Context, f *model.Finding) error {
 const documentPatience = time.Hour
 
 func (o *leadership) isHeldBack(f *model.Finding) bool {
-	host, _ := o.state.Host(f.Basis.Identity.Host)
-	return slices.ContainsFunc(o.state.SetAside(&host), func(run model.SetAside) bool {
-		return run.DID == f.Basis.DID && run.HoldsBack(f.Status.Reason) && o.now().Sub(run.Rev.Time()).Abs() < documentPatience
+	return o.hasSetAside(f, func(run model.SetAside) bool {
+		return run.HoldsBack(f.Status.Reason) && o.now().Sub(run.Rev.Time()).Abs() < documentPatience
 	})
+}
+
+// passesSetAside reports a head beyond commits that the directory now bears out. A check waits for those itself, unless it has outlived its host's reader.
+func (o *leadership) passesSetAside(f *model.Finding, a *model.Account) bool {
+	return (f.Kind == model.Named || f.Kind == model.Resynced) && o.hasSetAside(f, func(run model.SetAside) bool {
+		return run.BadKey != a.Identity.Key && run.Rev <= f.Head.Rev && run.LastRev > a.Head.Rev
+	})
+}
+
+func (o *leadership) hasSetAside(f *model.Finding, match func(model.SetAside) bool) bool {
+	host, _ := o.state.Host(f.Basis.Identity.Host)
+	return slices.ContainsFunc(o.state.SetAside(&host), func(run model.SetAside) bool { return run.DID == f.Basis.DID && match(run) })
 }

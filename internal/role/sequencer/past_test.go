@@ -1,12 +1,17 @@
 package sequencer
 
 import (
+	"slices"
+	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -62,5 +67,53 @@ func TestAFirstLookupShowsAReturn(t *testing.T) {
 				require.WithinDuration(t, left, a.Left.Time(), 30*time.Second)
 			}
 		})
+	}
+}
+
+func TestWithNoFeedTheAuditLogDatesAReturn(t *testing.T) {
+	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.noFeed, d.audits = true, true })
+	for _, host := range []string{oldHost, newHost, oldHost} {
+		r.directory.publish(alice, host)
+		require.Equal(t, host, call(r, control.Lookup, alice.DID).Host)
+	}
+	require.NotZero(t, r.account(alice).Back)
+}
+
+func TestAnOperationDuringAFirstLookupLeavesNoPastUnknown(t *testing.T) {
+	r, renamed := newRigWith(t, Config{}, func(d *fakeDirectory) { d.audits = true }), atptest.NewAccount("renamed")
+	r.directory.publish(renamed, oldHost)
+	r.readFeed()
+	held := make(chan struct{})
+	r.directory.do(func() { r.directory.holdAfter, r.directory.held = strconv.Itoa(len(r.directory.feed)), held })
+	r.directory.publish(renamed, oldHost)
+	var lookup sync.WaitGroup
+	lookup.Go(func() { call(r, control.Lookup, renamed.DID) })
+	r.eventually(func() bool { return r.isLookingUp(renamed.DID) })
+	close(held)
+	lookup.Wait()
+	require.False(t, r.account(renamed).Returned)
+}
+
+func (r *rig) isLookingUp(did string) bool {
+	ids := r.leadership.Load().identities
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	return ids.lookups[did] != nil
+}
+
+// A download that outlives its host's reader has no ingest to wait for.
+func TestNoResyncPassesCommitsThatAreToBeReadAgain(t *testing.T) {
+	r := newRig(t, Config{})
+	require.Equal(t, model.Sequenced, <-r.send())
+	for badKey, passes := range map[sig.Key]bool{{}: false, alice.Key: true} {
+		r.eventually(func() bool {
+			host := call(r, control.GetHost, oldHost).Host
+			run := model.SetAside{DID: alice.DID, From: 1, Through: 1, Rev: 5, LastRev: 5, BadKey: badKey}
+			r.batch.SetAside = []model.AsideChange{{Host: host.ID, Assignment: host.Assignment, SetAside: run}}
+			<-r.send()
+			return slices.Contains(r.state.SetAside(&host), run)
+		})
+		_, err := control.Call(t.Context(), r.Control, control.Conclude, &model.Finding{Kind: model.Resynced, Basis: r.account(alice).Basis(), Head: model.Head{Rev: 6}})
+		require.Equal(t, passes, err == nil, err)
 	}
 }

@@ -29,7 +29,27 @@ type commit struct {
 	block   string
 	key     sig.Key
 	invalid bool // its frame does not verify, though its repository does
+	undoes  bool // it only deletes what its parent wrote; any other creates a record
 	fate
+}
+
+func (c *commit) op() event.Op {
+	if c.undoes {
+		return event.Op{Action: event.Delete, Path: []byte(c.parent.block), Prev: c.parent.op().CID}
+	}
+	return event.Op{Action: event.Create, Path: []byte(c.block), CID: []byte(c.block)}
+}
+
+// records is the repository at a commit.
+func (c *commit) records() map[string]cid.Link {
+	records := map[string]cid.Link{}
+	for ; c != nil; c = c.parent {
+		op := c.op()
+		if _, changed := records[string(op.Path)]; !changed {
+			records[string(op.Path)] = op.CID
+		}
+	}
+	return records
 }
 
 // frame is an event as a host sent it.
@@ -173,6 +193,7 @@ func (w *world) named(a *account) model.Identity { return w.namedSince(a, w.now)
 // sign makes a commit. No two have the same rev.
 func (w *world) sign(a *account, parent *commit, key sig.Key, skew time.Duration) *commit {
 	c := &commit{parent: parent, key: key, block: fmt.Sprint(a, len(w.commits))}
+	c.undoes = parent != nil && !parent.undoes && len(w.commits)%16 == 0
 	c.Head = model.Head{Rev: atptest.RevAt(w.clock().Add(skew - a.clockBack)), Commit: cid.Sum([]byte(c.block)), Root: cid.Sum([]byte("root " + c.block))}
 	if parent != nil && c.Rev < parent.Rev {
 		c.Rev = parent.Rev &^ 1023
@@ -215,6 +236,9 @@ func (h *host) sendSync(a *account) {
 
 func (h *host) sendStatus(a *account) {
 	status := h.repos[a.did].status
+	if status.Inactive && h == a.home {
+		a.hurry()
+	}
 	a.saidDeleted = a.saidDeleted || status == model.Deleted
 	h.send(*event.NewAccount(a.did, !status.Inactive, status.Reason))
 	if h.repos[a.did].paused = status.Inactive; !status.Inactive {

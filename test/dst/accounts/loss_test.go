@@ -24,7 +24,8 @@ const (
 	outOfOrder  excuse = "its host sent it after later events"
 	putOff      excuse = "it waited for the directory, and its host meanwhile lost or repeated events, or deleted the account"
 	pausedHost  excuse = "its host took a new connection, and was silent for longer than repair may wait"
-	unplaced    excuse = "nothing shows it to be from after a move, and a break follows it"
+	traceless   excuse = "it may be from before a move, a break follows it, and the repository has no trace of it"
+	unsearched  excuse = "it may be from before a move, a break follows it, and the commits after that could not wait for an export"
 )
 
 // fate is what has become of a commit that a host has sent.
@@ -41,6 +42,8 @@ type fate struct {
 	delivered bool
 	paused    bool // its host had last announced the account as inactive, or the feed had it so
 	disturbed bool // its host has lost or repeated events while it was on its way
+	hurried   bool // a pause, a new identity or a long failure of its host's calls has met it on its way
+	dropped   bool // with its host's backlog, so that it is not read again
 	asSync    bool // although consumers had the one before
 	passed    bool // the feed has its rev, or a higher one
 	stray     bool // it was made while the directory named another host
@@ -94,7 +97,10 @@ func (a *account) excuse(why excuse) {
 func (a *account) excuseOthersThan(named model.Identity) {
 	for _, c := range a.onTheirWay {
 		if (!c.read || !c.passed) && c.identity() != named {
-			c.unnamed, c.early = true, true
+			c.unnamed, c.early, c.hurried = true, true, c.hurried || c.read
+			if c.dropped {
+				c.excuse = cmp.Or(c.excuse, barred)
+			}
 		} else if !c.passed {
 			c.unnamed = false
 		}
@@ -105,6 +111,7 @@ func (w *world) noteDrop(h *host) {
 	w.blame(h)
 	for _, a := range w.accounts {
 		for _, c := range a.onTheirWay {
+			c.dropped = c.dropped || c.from == h && !c.passed
 			if c.from == h && (!c.read || c.early && !c.passed) {
 				c.excuse = cmp.Or(c.excuse, barred)
 			}
@@ -178,6 +185,22 @@ func (c *commit) breaksAfter(earlier *commit) bool {
 	return false
 }
 
+// bearsOut reports whether the repository here has a record of an earlier commit's, or of one that follows that with no break.
+func (c *commit) bearsOut(earlier *commit) bool {
+	for records := c.records(); c.descendsFrom(earlier); c = c.parent {
+		if records[c.block] != nil && !c.breaksAfter(earlier) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *account) hurry() {
+	for _, c := range a.onTheirWay {
+		c.hurried = c.hurried || !c.passed
+	}
+}
+
 // noteDelivery comes before the account's head moves to a commit.
 func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 	head := a.heard.head
@@ -200,8 +223,13 @@ func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 			other.excuse = cmp.Or(other.excuse, outOfOrder)
 		case !other.read && other.from.pausedFor(other.sent) >= model.StreamPatience:
 			other.excuse = cmp.Or(other.excuse, pausedHost)
-		case c.mayPrecedeMove(a, other) && signed.breaksAfter(other):
-			other.excuse = cmp.Or(other.excuse, unplaced)
+		case other.early && f.host != nil && f.host != other.from: // that host's commits go out before a return
+			other.excuse = cmp.Or(other.excuse, unnamed)
+		case !c.mayPrecedeMove(a, other) || !signed.breaksAfter(other):
+		case !a.repo().head.bearsOut(other):
+			other.excuse = cmp.Or(other.excuse, traceless)
+		case other.hurried:
+			other.excuse = cmp.Or(other.excuse, unsearched)
 		}
 		other.passed = true
 	}

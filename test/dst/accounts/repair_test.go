@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
@@ -19,9 +20,10 @@ import (
 const repairTick = 100 * ms
 
 var (
-	errGone    = errors.New("no longer marked here")
-	errChanged = errors.New("it changed while it waited")
-	errOffline = errors.New("the host is down")
+	errGone     = errors.New("no longer marked here")
+	errChanged  = errors.New("it changed while it waited")
+	errInactive = errors.New("the account is inactive")
+	errOffline  = errors.New("the host is down")
 )
 
 // repairer carries out the decisions of package policy for one host, step for step as package repair does.
@@ -205,9 +207,24 @@ var findingNames = map[model.FindingKind]string{
 	model.Named: "named", model.Stalled: "stalled",
 }
 
-func (j *job) conclude(f model.Finding) error {
+func (j *job) conclude(f model.Finding) (err error) {
 	if policy.MayOvertake(&f) && !j.judged(j.did) {
 		return errors.New("its events have yet to be judged")
+	}
+	if f.Kind == model.StatusDiffers && f.Status.Inactive {
+		j.account(j.did).hurry()
+	}
+	if j.facts.NeedsListedHead(&f) {
+		_ = j.call(func() {
+			if r := j.host.repos[j.did]; r.status == deactivated {
+				f.Head = model.Head{Rev: r.head.Rev, Commit: r.head.Commit}
+			}
+		})
+	}
+	if j.facts.NeedsSearch(&f) {
+		if f.Search, err = j.search(); err != nil {
+			return err
+		}
 	}
 	after := j.leader.conclude(f)
 	j.tally["finding: "+findingNames[f.Kind]]++
@@ -219,6 +236,51 @@ func (j *job) conclude(f model.Finding) error {
 		j.past.BadSigning = policy.Signing{}
 	}
 	return nil
+}
+
+func (j *job) search() (*model.Search, error) {
+	var unsure control.UnsureCommits
+	j.leader.serve(func() {
+		var err error
+		unsure, err = j.leader.Unsure(j.did)
+		must(err)
+	})
+	search, began := &model.Search{Question: unsure.Question}, j.clock()
+	head, err := j.export()
+	if err != nil {
+		if j.past.Failed(began); errors.Is(err, errInactive) || !j.past.Exhausted(j.clock()) {
+			return nil, err
+		}
+		j.account(j.did).hurry()
+		return search, nil
+	}
+	records := head.records()
+	traces := policy.NewTraces(func(path []byte) (cid.Link, error) { return records[string(path)], nil })
+	for _, c := range unsure.Commits {
+		if borne, _ := traces.BearOut([]event.Op{j.revs[c.Rev].op()}); borne != j.sabotage.wrongTraces {
+			search.Found = append(search.Found, c.Rev)
+		}
+	}
+	j.tracef("search on %s: %d of %d", j.account(j.did), len(search.Found), len(unsure.Commits))
+	return search, nil
+}
+
+// export returns the head of one.
+func (j *job) export() (*commit, error) {
+	var exported repo
+	began := j.now
+	err := j.call(func() { exported = *j.host.repos[j.did] })
+	j.sleep(j.spell() / 4)
+	j.fetching = j.now - began
+	switch head := exported.head; {
+	case err != nil:
+		return nil, err
+	case exported.status.Inactive:
+		return nil, errInactive
+	case !j.facts.Answer.ReachedBy(verify.Head{Rev: head.Rev, Commit: head.Commit}):
+		return nil, errors.New("an old export")
+	}
+	return exported.head, nil
 }
 
 func (j *job) resync() error {
@@ -252,20 +314,15 @@ func (j *job) fetch() (model.Finding, error) {
 	if err := j.reread(); err != nil {
 		return model.Finding{}, err
 	}
-	basis, began := &j.facts.Current, j.now
+	basis := &j.facts.Current
 	j.facts.Now = j.clock()
 	if policy.Judge(&j.facts).Action != policy.Resync {
 		return model.Finding{}, errChanged
 	}
-	var exported repo
-	err := j.call(func() { exported = *j.host.repos[j.did] })
-	j.sleep(j.spell() / 4)
-	j.fetching = j.now - began
-	switch head := exported.head; {
-	case err != nil || exported.status.Inactive:
-		return model.Finding{}, errors.New("no export")
-	case !j.facts.Answer.ReachedBy(verify.Head{Rev: head.Rev, Commit: head.Commit}):
-		return model.Finding{}, errors.New("an old export")
+	head, err := j.export()
+	switch {
+	case err != nil:
+		return model.Finding{}, err
 	case basis.Parked > 0 && !policy.Advances(basis, verify.Head{Rev: head.Rev, Commit: head.Commit}):
 		return model.Finding{}, errors.New("an export from before its parked commits")
 	case head.Commit == basis.Head.Commit && !basis.OwesSync:
@@ -277,11 +334,11 @@ func (j *job) fetch() (model.Finding, error) {
 			basis.Identity = fresh
 		}
 	}
-	if exported.head.key != basis.Identity.Key {
+	if head.key != basis.Identity.Key {
 		j.past.BadSigning = policy.Signing{Commit: j.facts.Answer.Commit, Key: basis.Identity.Key}
 		return model.Finding{}, verify.ErrSignature
 	}
-	return j.resynced(exported.head), nil
+	return j.resynced(head), nil
 }
 
 func (j *job) resynced(c *commit) model.Finding {

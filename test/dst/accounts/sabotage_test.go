@@ -21,7 +21,7 @@ type sabotage struct {
 	noStatus, noTakedown, noRelease           bool
 	noChecks, noSweeps, noPatience            bool
 	version5, version6, undated               bool
-	replicaSkips, version2                    bool
+	replicaSkips, version2, wrongTraces       bool
 	miscount                                  int64
 }
 
@@ -46,6 +46,8 @@ func TestSabotageIsCaught(t *testing.T) {
 		{"they apply to valid commits", sabotage{version6: true}, "lost: "},
 		{"they apply to commits before a status", sabotage{version6: true}, "overtaken: "},
 		{"moves have no dates", sabotage{undated: true}, "a commit from an absence relayed"},
+		{"an export bears out the wrong commits", sabotage{wrongTraces: true}, "a commit from an absence relayed"},
+		{"it fails to bear out the right ones", sabotage{wrongTraces: true}, "lost: "},
 		{"marks are not checked", sabotage{noChecks: true}, "incomplete"},
 		{"lists are not compared", sabotage{noSweeps: true}, "incomplete"},
 		{"held accounts stay held", sabotage{noRelease: true}, "has room for its held accounts"},

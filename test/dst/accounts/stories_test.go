@@ -10,7 +10,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // TestStories repeats, in their shortest form, the faults that seeds have found. There are no sweeps to make up for them.
@@ -179,6 +178,38 @@ func TestStories(t *testing.T) {
 			a.home.expired = a.home.seq
 			w.post(w.accounts[hostCount-1], 1)
 		},
+		"a late commit follows those that a host with one subscription has set aside": func(w *world, a *account) {
+			w.postAndWait(a)
+			late := a.home.write(a)
+			w.setAsideForGood(a)
+			a.home.sendCommit(a, late)
+		},
+		"a pause follows them": func(w *world, a *account) {
+			w.postAndWait(a)
+			w.setAsideForGood(a)
+			w.runUntil(w.now + 50*time.Second)
+			w.setStatus(a, deactivated)
+		},
+		"a host repeats the deletion of a first try, which its fast clock dates after the move": func(w *world, a *account) {
+			w.postAndWait(a)
+			to := w.hosts[1]
+			to.skew, to.repos[a.did] = time.Minute, &repo{status: model.Deleted}
+			to.sendStatus(a)
+			deletion := to.stream[len(to.stream)-1]
+			w.moveAndWait(a, to)
+			w.postAndWait(a)
+			w.runUntil(w.now + 20*time.Second)
+			to.send(deletion.Event)
+		},
+		"commits are in doubt at both ends of a round trip": func(w *world, a *account) {
+			w.postAndWait(a)
+			for _, h := range w.hosts[1:3] {
+				h.callsFailUntil = w.now + 5*time.Second
+				w.moveAndWait(a, h)
+				w.postAndWait(a)
+			}
+			w.moveAndWait(a, w.hosts[1])
+		},
 		"a host loses events that were held up": func(w *world, a *account) {
 			w.postAndWait(a)
 			h, busy := a.home, w.accounts[hostCount-1]
@@ -231,44 +262,21 @@ func TestASweepFindsAResetThatNoStreamShows(t *testing.T) {
 	}
 }
 
-// The place to read again from counts as outdated once a commit with a higher seq has gone out.
-func TestALateCommitCostsNoneThatAHostWithOneSubscriptionHasSetAside(t *testing.T) {
-	_, err := play(*first, sabotage{}, output(t), func(w *world) {
-		w.build()
-		w.runUntil(faultTime)
-		a := w.accounts[0]
-		a.faulty, a.home.takesOne = true, true
-		w.postAndWait(a)
-		late := a.home.write(a)
-		a.repo().key = w.newKey()
-		w.publish(a, a.identity(), 40*time.Second)
-		w.post(a, 2)
-		a.home.sendCommit(a, late)
-	})
-	testkit.OpenBug(t, "chains/12", err)
-	require.ErrorContains(t, err, "lost: ")
-}
-
-// Only a resync goes back in the stream, and an inactive account has none.
-func TestAPauseOvertakesNothingThatAHostWithOneSubscriptionHasSetAside(t *testing.T) {
-	_, err := play(*first, sabotage{}, output(t), func(w *world) {
-		w.build()
-		w.runUntil(faultTime)
-		a := w.accounts[0]
-		a.faulty, a.home.takesOne = true, true
-		w.postAndWait(a)
-		a.repo().key = w.newKey()
-		w.publish(a, a.identity(), 40*time.Second)
-		w.post(a, 2)
-		w.runUntil(w.now + 50*time.Second)
-		w.setStatus(a, deactivated)
-	})
-	testkit.OpenBug(t, "chains/12", err)
-	require.ErrorContains(t, err, "overtaken: ")
-}
-
 func (w *world) postAndWait(a *account) {
 	w.post(a, 3)
+	w.runUntil(w.now + time.Second)
+}
+
+// setAsideForGood has an account write under a key that is published late, at a host that takes one subscription.
+func (w *world) setAsideForGood(a *account) {
+	a.home.takesOne, a.repo().key = true, w.newKey()
+	w.publish(a, a.identity(), 40*time.Second)
+	w.post(a, 2)
+}
+
+func (w *world) moveAndWait(a *account, to *host) {
+	to.repos[a.did], a.home = &repo{head: a.repo().head, key: a.repo().key}, to
+	w.publish(a, a.identity(), 0)
 	w.runUntil(w.now + time.Second)
 }
 

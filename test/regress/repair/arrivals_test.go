@@ -87,9 +87,34 @@ func TestADeletionJustAfterAnUnannouncedMoveIsToldThoughItsHostGoes(t *testing.T
 	f.other.replace("getRepoStatus", answer(http.StatusBadGateway, ""))
 	f.other.stream(a.statusFrame("deleted"))
 	time.Sleep(3 * time.Minute)
+	a.require("commit identity active:desynchronized")
 	var broken error
-	if len(f.feed.History().Of(a.DID, harness.Account)) == 0 {
-		broken = errors.New("consumers have been told nothing")
+	if f.feed.History().Of(a.DID).Last().Status != "deleted" {
+		broken = errors.New("consumers have been told only that it is desynchronized")
 	}
 	testkit.OpenBug(t, "a withheld deletion", broken)
+}
+
+func TestTheExportTellsValidCommitsFromStraysBeforeABreak(t *testing.T) {
+	for name, then := range map[string]func(account){
+		"a #sync": func(a account) { a.host.stream(a.SyncFrame) },
+		"a gap":   func(a account) { a.post(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowed(t)
+			a := f.settled("returns")
+			f.restart(func() {
+				a.post(2)
+				f.move(a, f.other)
+				stray := a.Fork()
+				f.host.stream(stray.Commit(stray.NewPosts(2)...).Frame, stray.Post().Frame)
+				time.Sleep(time.Second)
+				f.move(a, f.host)
+				a.write()
+				then(a)
+			})
+			history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+			require.Len(t, history.Of(a.DID, harness.Commit), 3)
+		})
+	}
 }

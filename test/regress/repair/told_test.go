@@ -44,8 +44,8 @@ func TestAFastClockHidesNoStrayCommit(t *testing.T) {
 
 func TestCommitsFromBeforeADepartureOutlastTheReturn(t *testing.T) {
 	for name, then := range map[string]func(account){
-		"and a #sync":        func(a account) { a.host.calls.Omit(a.t, a.Commit().Frame(1), a.Export(0)); a.host.stream(a.SyncFrame) },
-		"and a deactivation": func(a account) { a.sendStatus("deactivated"); a.sendStatus("") },
+		"and a #sync":        func(a account) { a.write(); a.host.stream(a.SyncFrame) },
+		"and a deactivation": func(a account) { a.sendStatus("deactivated") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFollowed(t)
@@ -58,7 +58,7 @@ func TestCommitsFromBeforeADepartureOutlastTheReturn(t *testing.T) {
 				}
 				then(a)
 			})
-			history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+			history := f.feed.Await(t, "the last event", func(h harness.History) bool { return len(h.Of(a.DID, harness.Sync, harness.Account)) > 0 })
 			require.Len(t, history.Of(a.DID, harness.Commit), 4)
 		})
 	}

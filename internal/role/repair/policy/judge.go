@@ -12,10 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// settlingIn is how long after a move the new host may know the account as
-// inactive, or not at all, before consumers are told so.
-const settlingIn = time.Hour
-
 // A stalled stream may yet bring its commits, so a #sync passes over them only after so long: the first while it brings other events, the second while it is down.
 const stalledPatience, downPatience = time.Hour, model.ReplayWindow
 
@@ -202,7 +198,7 @@ func (c *Case) stillAsListed() bool {
 }
 
 // Settling reports an account whose new host still has time to activate it.
-func Settling(a *model.Account, now time.Time) bool { return now.Sub(a.Settling) < settlingIn }
+func Settling(a *model.Account, now time.Time) bool { return now.Sub(a.Settling) < model.SettlingIn }
 
 // status is the answer's. If that gives no reason, it confirms the one that the host's stream has given.
 func (c *Case) status() model.Status {
@@ -288,7 +284,7 @@ func inDoubt(a *model.Account) bool {
 func (c *Case) judgeReturn() Decision {
 	named, a := c.Answer.Rev, &c.Current
 	switch datedAway := a.Left < named && named < a.Back; {
-	case named > a.ParkedRev && c.Evidence < Stalled:
+	case (named > a.ParkedRev || a.Unplaced && a.Rereading) && c.Evidence < Stalled:
 		return waitForStream
 	case c.Unnamed: // a stray cannot vouch for itself, so an export decides
 		return c.judgeGap()

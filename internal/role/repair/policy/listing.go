@@ -92,5 +92,8 @@ func Unnoted(a *model.Account, listed Answer) bool {
 	if listed.Rev == 0 || listed.Commit.IsZero() {
 		return a.Head.Rev == 0 && a.Listed.Rev == 0 && !listed.Status.Inactive
 	}
+	if listed.Commit == a.Listed.Commit { // an import makes up a later rev for it
+		listed.Rev = min(listed.Rev, a.Listed.Rev)
+	}
 	return a.Head.Rev == 0 && a.Mark == 0 && a.Listed != listed.Listed()
 }

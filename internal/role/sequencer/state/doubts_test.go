@@ -210,6 +210,65 @@ func TestAListedRevShowsAGapOnlyWhereTheStreamWasToBringIt(t *testing.T) {
 	}
 }
 
+func TestASyncFollowsAFirstCommitThatDoesNotBuildOnTheTreeThatWasListed(t *testing.T) {
+	for name, c := range map[string]struct {
+		since         int
+		moved, inStep bool
+	}{
+		"commits were lost before a move":    {since: -5, moved: true},
+		"an older backup was moved":          {since: -20, moved: true},
+		"the import made up a rev":           {since: -10, moved: true, inStep: true},
+		"it was restored, and then disputed": {since: -20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, host := newRig(t), hostA
+			list := func(rev tid.TID) {
+				listed := model.Listed{Rev: rev, Commit: head(minute(-10)).Commit}
+				r.must(Command{Listing: &control.Listing{Host: host, Accounts: []control.ListedAccount{{DID: alice, Listed: listed}}}})
+			}
+			if list(minute(-10)); c.moved {
+				host = hostB
+				r.hearOfMove(host, key1, 20)
+				r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
+				list(minute(19))
+			}
+			first := from(host, r.commit(alice, minute(c.since), minute(30)))
+			r.submitDisputed(first)
+			r.resolve(alice, host, key1)
+			require.Contains(t, r.feed(), label(first))
+			require.Equal(t, !c.inStep, r.get(alice).OwesSync)
+		})
+	}
+}
+
+// Consumers fetch an account when it is announced as active.
+func TestASyncFollowsAnImportIntoAnAccountThatWasAnnouncedAsActive(t *testing.T) {
+	eachArrival(t, func(t *testing.T, r *rig) {
+		active, empty, post := r.statusAt("", minute(61)), r.sync(alice, minute(59)), r.commit(alice, minute(0), minute(62))
+		r.submit(active, empty, post)
+		r.named(r.get(alice), minute(62))
+		r.expect(label(active), label(post))
+		require.True(t, r.get(alice).OwesSync)
+	})
+}
+
+// The deletion has taken the activation out of the stream.
+func TestADeletionThatMayBeFromAfterAMoveAwaitsNoActivation(t *testing.T) {
+	eachArrival(t, func(t *testing.T, r *rig) {
+		r.submit(r.statusAt("deleted", minute(59)))
+		require.Zero(t, r.get(alice).Settling)
+	})
+}
+
+func TestTheListOfAHostThatHasYetToActivateTheAccountVouchesForNothing(t *testing.T) {
+	eachArrival(t, func(t *testing.T, r *rig) {
+		stray, pause := r.commit(alice, minute(0), minute(58)), r.statusAt("deactivated", minute(59))
+		r.submit(stray, pause)
+		r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: pause.Status, Head: stray.Head}})
+		require.NotContains(t, r.feed(), label(stray))
+	})
+}
+
 // AC5.
 func TestAWebAccountsFirstCommitWaitsForItsHostsHead(t *testing.T) {
 	const site = "did:web:a.example"
@@ -313,16 +372,22 @@ func TestAFirstHeadVouchesForNothingThatWasParkedDuringItsCheck(t *testing.T) {
 	}
 }
 
-// Both events are of minute 59, by a clock that is two minutes fast.
+// Both events are of minute 59, by a clock that is two minutes fast. A stream that is just as late hides that.
 func TestAFastClocksEarlyActivationVouchesForNoStray(t *testing.T) {
-	r := newEmptyRigAt(t, model.NewestVersion)
-	r.beginAtB()
-	r.hearOfMove(hostA, key1, 60)
-	r.now = minute(70).Time()
-	stray := r.commit(alice, minute(0), minute(61))
-	r.submit(r.statusAt("", minute(61)), stray)
-	feed := r.feed()
-	testkit.OpenBug(t, "an early activation", unless(!slices.Contains(feed, label(stray)), feed))
+	readAt := func(moment int) error {
+		r := newEmptyRigAt(t, model.NewestVersion)
+		r.beginAtB()
+		r.hearOfMove(hostA, key1, 60)
+		r.now = minute(moment).Time()
+		stray := r.commit(alice, minute(0), minute(61))
+		r.submit(r.statusAt("", minute(61)), stray)
+		r.named(r.get(alice), minute(0))
+		feed := r.feed()
+		return unless(!slices.Contains(feed, label(stray)), feed)
+	}
+	require.NoError(t, readAt(60))
+	require.NoError(t, readAt(70))
+	testkit.OpenBug(t, "an early activation", readAt(61))
 }
 
 func TestAnUnknownPastCostsNoCommitFromAfterTheLastOperation(t *testing.T) {
@@ -371,32 +436,48 @@ func TestAnActivationFromBeforeAShortAbsenceAnnouncesNoReturn(t *testing.T) {
 	require.NotContains(t, r.feed(), label(stray))
 }
 
-// Version 6 went by dates, and relayed the commit in each. A stray with a wrong clock would look the same.
-func TestAValidCommitGoesOutThoughItsHostCannotConfirmIt(t *testing.T) {
+// Version 6 went by dates, and relayed the commit in each. In those that are open, a stray with a wrong clock would look the same.
+func TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt(t *testing.T) {
 	returns := func(r *rig) { r.awayBetween(10, 60) }
 	undated := func(r *rig) {
 		r.moveTo(alice, hostNames[hostB])
 		r.now = minute(60).Time()
 		r.moveTo(alice, hostNames[hostA])
 	}
-	sync := func(r *rig) { r.submit(r.sync(alice, minute(63))); r.named(r.get(alice), minute(63)) }
-	gap := func(r *rig) { r.submit(r.commit(alice, minute(62), minute(63))); r.named(r.get(alice), minute(63)) }
-	pause := func(r *rig) { r.submit(r.statusAt("deactivated", minute(70))) }
-	noHead := func(r *rig) {
+	sync := func(r *rig, valid model.Claim) {
+		r.submit(r.sync(alice, minute(63)))
+		r.named(r.get(alice), minute(63), valid)
+	}
+	gap := func(r *rig, valid model.Claim) {
+		r.submit(r.commit(alice, minute(62), minute(63)))
+		r.named(r.get(alice), minute(63), valid)
+	}
+	traceless := func(r *rig, _ model.Claim) { gap(r, model.Claim{}) }
+	listed := func(r *rig, valid model.Claim) {
+		pause := r.statusAt("deactivated", minute(62))
+		r.submit(pause)
+		r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: pause.Status, Head: valid.Head}})
+	}
+	pause := func(r *rig, _ model.Claim) { r.submit(r.statusAt("deactivated", minute(70))) }
+	noHead := func(r *rig, _ model.Claim) {
 		r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: minute(63)}}})
 	}
 	for name, c := range map[string]struct {
 		travel func(*rig)
 		made   int
-		then   func(*rig)
+		then   func(*rig, model.Claim)
+		open   bool
 	}{
-		"before a departure, and a #sync":             {returns, 1, sync},
-		"before a departure, and a gap":               {returns, 1, gap},
-		"before a departure, and a lasting pause":     {returns, 1, pause},
-		"after an unannounced return, and a #sync":    {returns, 61, sync},
-		"after an unannounced return, and a pause":    {returns, 61, pause},
-		"after an unannounced return, with no answer": {returns, 61, noHead},
-		"after a return that is heard of late":        {undated, 2, gap},
+		"before a departure, and a #sync":                {returns, 1, sync, false},
+		"before a departure, and a gap":                  {returns, 1, gap, false},
+		"before a departure, and a pause":                {returns, 1, listed, false},
+		"after an unannounced return, and a #sync":       {returns, 61, sync, false},
+		"after an unannounced return, and a pause":       {returns, 61, listed, false},
+		"after a return that is heard of late":           {undated, 2, gap, false},
+		"before a gap, with no trace":                    {returns, 1, traceless, true},
+		"before a departure, and a later pause":          {returns, 1, pause, true},
+		"after an unannounced return, and a later pause": {returns, 61, pause, true},
+		"after an unannounced return, with no answer":    {returns, 61, noHead, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play := func(version model.ClusterVersion) error {
@@ -405,12 +486,15 @@ func TestAValidCommitGoesOutThoughItsHostCannotConfirmIt(t *testing.T) {
 				c.travel(r)
 				valid := r.commit(alice, minute(0), minute(c.made))
 				r.submit(valid)
-				c.then(r)
+				c.then(r, valid)
 				feed := r.feed()
 				return unless(slices.Contains(feed, label(valid)), feed)
 			}
-			require.NoError(t, play(model.Version6))
-			testkit.OpenBug(t, "a break after a move", play(model.NewestVersion))
+			if require.NoError(t, play(model.Version6)); c.open {
+				testkit.OpenBug(t, "a break after a move", play(model.NewestVersion))
+			} else {
+				require.NoError(t, play(model.NewestVersion))
+			}
 		})
 	}
 }

@@ -54,18 +54,33 @@ func TestAReturnThatIsHeardOfLateDropsNoCommit(t *testing.T) {
 			}
 			first, second, sync := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2)), r.claim(model.ClaimSync, alice)
 			sync.Head = head(minute(4))
-			sync.Head.Root = second.Head.Root
 			r.feed()
 			r.submit(first, second)
 			r.submit(sync)
-			r.named(r.get(alice), minute(4))
+			r.named(r.get(alice), minute(4), second)
 			r.expect("alice own identity", label(first), label(second), label(sync))
 		})
 	}
 }
 
-func (r *rig) named(basis model.Account, rev tid.TID) {
-	r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: basis.Basis(), Head: model.Head{Rev: rev}, Stands: true}})
+func (r *rig) named(basis model.Account, rev tid.TID, found ...model.Claim) {
+	r.concludeBySearch(model.Finding{Kind: model.Named, Basis: basis.Basis(), Head: model.Head{Rev: rev}, Stands: true}, found...)
+}
+
+// concludeBySearch repeats a finding that calls for a search, in which the host's repository bears out the commits that are given.
+func (r *rig) concludeBySearch(f model.Finding, found ...model.Claim) Result {
+	if result := r.must(Command{Finding: &f}); !result.Account.Unplaced {
+		return result
+	}
+	unsure, err := r.Unsure(f.Basis.DID)
+	require.NoError(r.t, err)
+	f.Search = &model.Search{Question: unsure.Question}
+	for _, c := range unsure.Commits {
+		if slices.ContainsFunc(found, func(f model.Claim) bool { return f.Head.Rev == c.Rev }) {
+			f.Search.Found = append(f.Search.Found, c.Rev)
+		}
+	}
+	return r.must(Command{Finding: &f})
 }
 
 func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.T) {
@@ -228,10 +243,10 @@ func TestBeforeVersion7DatesDecideWithNoWordFromTheHost(t *testing.T) {
 
 func TestAGapAfterAReturnWithNoDateIsMended(t *testing.T) {
 	r := returnsAfterAnHour(t, false)
-	behindGap := r.commit(alice, minute(1), minute(65))
+	behindGap := r.commit(alice, minute(1), minute(2))
 	r.submit(behindGap)
-	r.named(r.get(alice), minute(66))
-	r.resync(r.get(alice), minute(66))
+	r.named(r.get(alice), minute(3), behindGap)
+	r.resync(r.get(alice), minute(3))
 	r.expect(label(behindGap) + " as sync")
 }
 

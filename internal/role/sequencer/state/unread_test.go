@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestACommitThatTheDirectoryOvertookIsSetAsideThoughItsReceiptIsLost(t *testing.T) {
@@ -63,4 +64,15 @@ func TestAHostIsReadAgainOnceForACommitThatIngestCouldNotKeep(t *testing.T) {
 			r.expect("alice 0>1", "alice own sync 2")
 		})
 	}
+}
+
+func TestAHostIsReadAgainHoweverFarBackThatIs(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	b := r.batch(r.claim(model.ClaimRefusal, alice))
+	b.Mislaid = []int{0}
+	r.must(Command{Batch: b})
+	r.advance(model.StreamPosition{Cursor: 200_000})
+	r.resync(r.get(alice), 2)
+	testkit.OpenBug(t, "chains/12", unless(r.get(alice).Head.Rev == 1, r.feed()))
 }

@@ -15,7 +15,7 @@ type account struct {
 	Told   told
 	Seen   seen
 	Parked parking
-	Unread unread
+	Unread []unread
 	Place  place
 	Ban    ban
 	Move   move
@@ -64,6 +64,8 @@ type seen struct {
 	ListedAt, StalledAt int64 // Unix seconds: when its list first showed Rev, if it did, and when its stream stalled
 	// LastCommit and LastNotice are its newest events of each sort that were relayed.
 	LastCommit, LastNotice sighting
+	// NoticeEnds says that LastNotice called it inactive. It needs Version7.
+	NoticeEnds bool
 }
 
 // course says whether consumers can be taken to the host's head. If not, they are told that the account is desynchronized.
@@ -144,7 +146,7 @@ func (a *account) export(did string) model.Account {
 		HostStatus: seen.Status, StatusUnknown: seen.StatusUnknown, Hint: seen.Hint, Shown: seen.Rev, ShownAt: unixOrZero(seen.ListedAt),
 		Refused: seen.Refused != 0, RefusedRev: seen.Refused, Rewound: seen.Course == rewound, Stalled: unixOrZero(seen.StalledAt),
 		TakenDown: a.Ban.TakenDown, WithHost: a.Ban.WithHost, DownWith: a.Ban.Hosts, Held: a.Place.Held, Miscounted: a.gone() != a.Place.Uncounted,
-		Moved: a.Move.Former != 0, Returned: a.Move.Returned, Vouched: a.Move.Vouched,
+		Moved: a.Move.Former != 0, Returned: a.Move.Returned, Vouched: a.Move.Vouched, Unplaced: a.Move.Unplaced,
 		Parked: a.Parked.Count, ParkedRev: a.Parked.Rev, Rereading: a.Parked.Mislaid.Reread > told.Head.Rev,
 		Trouble: a.Note.Text, TroubleAt: unixOrZero(a.Note.At),
 	}

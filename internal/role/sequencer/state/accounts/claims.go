@@ -161,11 +161,8 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot, disputed 
 		return model.Parked
 	}
 	listed := a.Told.Listed.Rev
-	m.accept(a, c, at)
-	// The listed head is then not in its history. Either the host has gone back, or it had made that rev up.
-	if c.Kind == model.ClaimCommit && c.Since != 0 && c.Since < listed && listed < c.Head.Rev && !m.listsImport(a) {
-		m.ask(a, "its first commit does not build on the head that was listed")
-		a.Told.Broken = true
+	if m.accept(a, c, at); !m.Reached(model.Version7) {
+		m.compareWithList(a, c, listed)
 	}
 	m.release(a)
 	return model.Sequenced
@@ -225,8 +222,22 @@ func (m *Machine) listMayBeOff(a open, since tid.TID) bool {
 	return m.Reached(model.Version7) && !model.IsCounter(since) && since < max(revAt(m.hosts.ByID(a.Place.Home).Added), a.Move.Since)
 }
 
-// listsImport reports an account that has come from another host, so that its listed rev may be one that the import made up.
-func (m *Machine) listsImport(a open) bool { return m.Reached(model.Version7) && a.Move.Since != 0 }
+// compareWithList has a #sync follow a first commit, if consumers may have had another tree than the one it builds on.
+// They cannot if the listed rev is off only for an import or a new key from before the account was first listed.
+func (m *Machine) compareWithList(a open, c *model.Claim, listed tid.TID) {
+	differs := c.Since != 0 && c.Since < listed
+	switch {
+	case !m.Reached(model.Version7):
+	case a.Move.Former != 0:
+		differs = differs || listed != 0 && c.Since > listed
+	case listed < a.Move.Since:
+		differs = false
+	}
+	if differs && c.Kind == model.ClaimCommit && listed < c.Head.Rev {
+		m.ask(a, "its first commit does not build on the head that was listed")
+		a.Told.Broken = true
+	}
+}
 
 func sightingOf(c *model.Claim) sighting {
 	return sighting{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Time: c.Time}

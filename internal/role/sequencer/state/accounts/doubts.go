@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
 // A host can write while an account is elsewhere, before a first move as well as a return, and be read only afterwards.
@@ -24,28 +25,41 @@ func (v *move) activated() bool {
 	return at >= v.Since || at > v.Left && v.Since.Time().Sub(at.Time()) <= activationLead
 }
 
-// sureFrom is the lowest rev that cannot be from before the move.
+// announces reports a rev that has come after such an announcement.
+func (v *move) announces(rev tid.TID) bool {
+	return v.activated() && v.Activation.From != 0 && rev >= v.Activation.From
+}
+
+// sureFrom is the lowest rev that need not wait for the host's head.
 func (v *move) sureFrom() tid.TID {
-	sure := revAt(v.Since.Time().Add(clockError))
-	if v.activated() {
-		return min(sure, max(v.Since, v.Activation.From))
+	if v.activated() && !v.Activation.Late {
+		return v.afterActivation(max(v.Since, v.Activation.At))
 	}
-	return sure
+	return v.beyondClockError()
 }
 
 // keptFrom is the lowest rev that is kept where the host's head shows nothing. An undated first move may lie anywhere
 // in a backlog, so the host's last activation stands for it.
 func (v *move) keptFrom() tid.TID {
-	if !v.Dated && v.Left == 0 && v.Activation.At != 0 {
-		return min(v.sureFrom(), v.Activation.From)
+	switch {
+	case !v.Dated && v.Left == 0 && v.Activation.At != 0:
+		return v.afterActivation(0)
+	case v.activated():
+		return v.afterActivation(max(v.Since, v.Activation.At))
 	}
-	return v.sureFrom()
+	return v.beyondClockError()
+}
+
+func (v *move) beyondClockError() tid.TID { return revAt(v.Since.Time().Add(clockError)) }
+
+func (v *move) afterActivation(least tid.TID) tid.TID {
+	return min(v.beyondClockError(), max(least, v.Activation.From))
 }
 
 // keepActivation notes the first activation since the move. One that is dated well into the future shows only a fast clock.
 func (m *Machine) keepActivation(a open, c *model.Claim) {
 	if at := time.UnixMicro(c.Activated()); c.Activated() > 0 && !a.Move.activated() && at.Before(m.At.Add(activationLead)) {
-		m.change(a).Move.Activation = activation{revAt(at), max(a.Parked.Rev, a.Move.Denied.Rev) + 1}
+		m.change(a).Move.Activation = activation{revAt(at), max(a.Parked.Rev, a.Move.Denied.Rev) + 1, m.At.Sub(at) > activationLead}
 	}
 }
 
@@ -76,11 +90,16 @@ const maxJudgedAgain = 64
 
 // vouchBySureCommit is for when the parked commits can wait no longer for the host's word. One from after the move does as well as a head.
 // With none they stay in doubt.
-func (m *Machine) vouchBySureCommit(a open) {
-	if highest := a.Parked.Rev; a.doubts(highest) && highest >= a.Move.keptFrom() && !a.Move.JudgedMany {
-		m.dropStrays(a, model.Head{Rev: highest}, 0, 0)
-		a.Move.Returned, a.Move.Vouched, a.Move.JudgedMany = false, highest, a.Parked.Count > maxJudgedAgain
+func (m *Machine) vouchBySureCommit(a open, search *model.Search, waits func(open, *history) bool) {
+	v, highest := &a.Move, a.Parked.Rev
+	if !a.doubts(highest) || highest < v.keptFrom() || v.JudgedMany {
+		return
 	}
+	if h := m.followBack(m.change(a), word{head: model.Head{Rev: highest}, search: search}); !waits(a, &h) {
+		m.dropStrays(a, h)
+		v.Returned, v.Vouched = false, highest
+	}
+	v.JudgedMany = a.Parked.Count > maxJudgedAgain
 }
 
 // doubtsStatus reports a status that may say only that the account was elsewhere.
@@ -89,7 +108,10 @@ func (a *account) doubtsStatus(c *model.Claim) bool {
 	if v.Returned && v.Left != 0 && v.Since == 0 { // it may have moved at any time up to its lookup
 		return c.Status.Inactive && date.Time().Unix() <= a.Resolved
 	}
-	return c.Status.Inactive && (c.Time != 0 && date < v.Since || a.arriving() && !v.activated() && date < v.sureFrom())
+	// After so short an absence, a fast clock would date the announcement of the stay before it after the return.
+	brief := v.Returned && v.Left != 0 && v.Since.Time().Sub(v.Left.Time()) < clockError
+	announced := v.activated() && (date >= v.Activation.At || c.Time == 0) && (!brief || v.Activation.From == 0)
+	return c.Status.Inactive && (c.Time != 0 && date < v.Since || a.arriving() && !announced && date < v.beyondClockError())
 }
 
 // withholdStatus has the host asked in place of an #account. The host's calls cannot tell a deletion from an account that it lacks, so the status is kept as a hint.
@@ -103,7 +125,41 @@ func (m *Machine) withholdStatus(a open, c *model.Claim, why string) {
 	if c.Status.Gone() && !a.Move.activated() { // that activation may have been of a first try
 		a.Move.Activation = activation{}
 	}
-	if c.Time <= 0 || revAt(time.UnixMicro(c.Time)) >= a.Move.Since {
+	date, v := time.UnixMicro(c.Time), &a.Move
+	erased := c.Status.Gone() && (!v.Dated || v.Since.Time().Sub(date) < clockError) // a deletion takes the activation out of the stream
+	if c.Time <= 0 || revAt(date) >= v.Since || erased {
 		a.Move.Settling = false // the host's answer need not wait for an activation
 	}
+}
+
+// pausedSinceMove tells a pause from a host that still has its copy from before the move, and has yet to activate the account.
+func (a *account) pausedSinceMove() bool {
+	last := a.Seen.LastNotice
+	return a.Seen.NoticeEnds && last.Host == a.Place.Home && revAt(time.UnixMicro(last.Time)) >= a.Move.Since
+}
+
+// statusPatience is how long consumers hear nothing of a status that may be from before a move.
+const statusPatience = 2 * time.Minute
+
+// withholdAfterMove also sets the time at which consumers are told of the wait. A host that has gone gets no check that could.
+func (m *Machine) withholdAfterMove(a open, c *model.Claim) {
+	waited, settling := a.Seen.Hint.Withheld(), a.Move.Settling
+	if m.withholdStatus(a, c, fromElsewhere); !a.Seen.Hint.Withheld() || waited && a.Move.Settling == settling {
+		return
+	}
+	due := m.Totals.Now + statusPatience
+	if a.Move.Settling {
+		due += model.SettlingIn
+	}
+	m.schedule(ledger.Withheld, a, due)
+}
+
+// tellOfWithheld calls those accounts desynchronized whose hosts have neither confirmed nor denied such a status in time.
+func (m *Machine) tellOfWithheld() {
+	m.eachDue(ledger.Withheld, func(a open) {
+		if a.Seen.Hint.Withheld() && a.flows() && a.known() {
+			m.stall(m.change(a))
+			m.settle(a)
+		}
+	})
 }

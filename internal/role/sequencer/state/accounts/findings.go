@@ -65,22 +65,34 @@ func (m *Machine) takeInStep(a open, basis *model.Basis) {
 	}
 	if a.flows() && a.listable() {
 		a.Move.Settling = false
-		m.vouch(a, model.Head{Rev: max(a.Told.Head.Rev, a.Told.Listed.Rev)}, new(model.Basis), false)
+		m.vouch(a, &model.Finding{Head: model.Head{Rev: max(a.Told.Head.Rev, a.Told.Listed.Rev)}})
 	}
 }
 
 // takeHead tells consumers at once if commits were dropped for a break that nothing parked can mend.
 func (m *Machine) takeHead(a open, f *model.Finding) {
 	parked, was := a.Parked.Count, a.Told.Head
-	m.vouch(a, f.Head, &f.Basis, f.Stands)
+	undone := m.vouch(a, f)
 	if parked > 0 && a.Parked.Count == 0 && a.hasHead() && f.Head.Rev > was.Rev && f.Head.Commit != was.Commit && m.Reached(model.Version7) {
 		m.takeStall(a, f)
 	}
-	m.release(a)
+	if m.release(a); undone {
+		m.breakChain(a)
+	}
 }
 
 func (m *Machine) takeStatus(a open, f *model.Finding) {
-	if a.Told.StatusSeq == f.Basis.StatusSeq {
+	switch {
+	case a.Told.StatusSeq != f.Basis.StatusSeq:
+	case m.overtakesUnread(a, f.Status):
+		m.seekUnread(a)
+	default:
+		if f.Status.Inactive && a.flows() && m.Reached(model.Version7) {
+			a.Parked.Mislaid.Reread = 0 // the stream has caught up
+			if f.Head.Rev != 0 && a.pausedSinceMove() {
+				m.vouch(a, f)
+			}
+		}
 		m.setStatus(a, f.Status, 0)
 		m.resume(a)
 	}
@@ -113,15 +125,8 @@ func (m *Machine) stall(a open) {
 // resync takes an account to a signed head. Each parked commit up to there goes out, as a #sync if it
 // does not chain. It may stop short, so as not to hold up live events.
 func (m *Machine) resync(a open, f *model.Finding) (more int) {
-	if !a.flows() {
+	if !a.flows() || !m.judgeForResync(a, f) {
 		return 0
-	}
-	if f.Frame == nil {
-		if m.judgeWithoutHead(a); a.doubts(a.Parked.Rev) && a.Parked.Rev >= a.Move.Since && m.Reached(model.Version7) {
-			m.stall(a)
-		}
-	} else if a.doubts(f.Head.Rev) {
-		m.vouch(a, f.Head, &f.Basis, false)
 	}
 	for steps := 0; steps < ReleaseStep && more < stepBytes; steps++ {
 		if m.readAgain(a) {
@@ -134,6 +139,23 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 		}
 	}
 	return max(more, 1)
+}
+
+// judgeForResync judges the commits that are in doubt, and reports whether the resync may go on.
+func (m *Machine) judgeForResync(a open, f *model.Finding) bool {
+	switch a.Move.Unplaced = false; {
+	case f.Frame != nil:
+		if a.doubts(f.Head.Rev) {
+			m.vouch(a, f)
+		}
+	case !m.Reached(model.Version7):
+		m.judgeByDate(a, 0)
+	default:
+		if m.vouchBySureCommit(a, f.Search, m.awaitsEvidence); a.doubts(a.Parked.Rev) && a.Parked.Rev >= a.Move.Since && !a.Move.Unplaced {
+			m.stall(a)
+		}
+	}
+	return !a.Move.Unplaced
 }
 
 // passOver takes a resync a step on when no parked commit can go out, and reports whether there may be more to do.

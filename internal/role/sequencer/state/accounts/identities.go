@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -18,9 +17,6 @@ const imported = 1
 
 // identityGrace is how long an account's host has to send the #identity for a change in the directory.
 const identityGrace = 5 * time.Second
-
-// paidPerTick keeps a directory's backlog from holding up live events.
-const paidPerTick = 2048
 
 // Identities installs what the directory said, and moves its change feed's cursor if one is given.
 type Identities struct {
@@ -205,26 +201,7 @@ func (m *Machine) oweIdentity(a open) {
 	m.change(a).Told.OldIdentity = true
 }
 
-func (m *Machine) scheduleIdentity(a open) {
-	m.Write.Visible.Set(append(ledger.Owed.ByNumber(uint64(m.Totals.Now+identityGrace)), a.did...), nil)
-}
-
-// PayOwed sends the identities that no host has sent in time. An account that is taken down or held pays once it is let through.
-func (m *Machine) PayOwed() {
-	var due [][]byte
-	now := ledger.Number(uint64(m.Totals.Now))
-	m.Check(m.Write.Scan(ledger.Owed.Key(), nil, func(key, _ []byte) (bool, error) {
-		isDue := bytes.Compare(key[:len(now)], now) <= 0
-		if isDue {
-			due = append(due, bytes.Clone(key))
-		}
-		return isDue && len(due) < paidPerTick, nil
-	}))
-	for _, key := range due {
-		m.Write.Visible.Delete(append(ledger.Owed.Key(), key...))
-		m.payIdentity(m.account(string(key[len(now):])))
-	}
-}
+func (m *Machine) scheduleIdentity(a open) { m.schedule(ledger.Owed, a, m.Totals.Now+identityGrace) }
 
 func (m *Machine) payIdentity(a open) {
 	if a.Told.OldIdentity && !a.barred() {

@@ -26,6 +26,9 @@ func (m *Machine) list(a open, h *hosts.Row, listed model.Listed) {
 		listed = model.Listed{}
 	}
 	was := a.Told.Listed
+	if listed.Commit == was.Commit && was.Rev != 0 && m.Reached(model.Version7) { // an import makes up a later rev for it
+		listed.Rev = min(listed.Rev, was.Rev)
+	}
 	switch m.change(a).Told.Listed = listed; {
 	case a.Told.StatusSeq != 0:
 	case listed.Rev == 0 && was.Rev != 0 && a.relayed() && m.Reached(model.Version7): // the feed has named it, so it cannot just be forgotten

@@ -33,13 +33,17 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 		}
 		return model.Replayed
 	}
+	if c.Kind == model.ClaimAccount && (m.overtakesUnread(a, c.Status) || a.Seen.Hint.Withheld() && m.maySeekUnread(a)) {
+		m.withholdStatus(a, c, "a status waits for commits that are to be read again") // that reading brings it too
+		return model.Noted
+	}
 	m.noteNotice(a, c)
 	switch withholds := c.Kind == model.ClaimAccount && m.Reached(model.Version7); {
 	case withholds && how.repeated:
 		m.withholdStatus(a, c, "the host sent a status from behind its later events")
 		return model.Noted
 	case withholds && (how.early && c.Status.Inactive || a.doubtsStatus(c)):
-		m.withholdStatus(a, c, fromElsewhere)
+		m.withholdAfterMove(a, c)
 		return model.Noted
 	case c.Kind == model.ClaimAccount:
 		return m.judgeStatus(a, c, at, last)
@@ -75,17 +79,18 @@ func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sigh
 // have brought back. For such a status the host is asked.
 func (m *Machine) mayBeOld(a open, c *model.Claim) bool {
 	last := a.Seen.LastNotice
+	ends := c.Status.Inactive && !a.Seen.Status.Inactive && m.Reached(model.Version7)
 	switch {
 	case last.Host != c.Host || c.Time == 0:
 		return false
 	case c.Time == last.Time: // in one stream, two events of the same instant
-		return last.Epoch != c.Epoch
+		return last.Epoch != c.Epoch || ends && a.Seen.NoticeEnds
 	case c.Kind == model.ClaimAccount && m.resetAndOlder(last, c):
 		return true
 	}
 	earlier := m.earlierNotices(a)
 	forgotten := len(earlier) == rememberedNotices && c.Time < slices.Min(earlier)
-	return slices.Contains(earlier, c.Time) || forgotten && m.resetAndOlder(last, c)
+	return slices.Contains(earlier, c.Time) || forgotten && (ends || m.resetAndOlder(last, c))
 }
 
 // resetAndOlder reports a notice that may be a replay. Being older than one that is dated far ahead is no sign of that.
@@ -100,6 +105,7 @@ func (m *Machine) noteNotice(a open, c *model.Claim) {
 	// One that may belong to a replay leaves the doubt on the statuses behind it.
 	if !m.resetAndOlder(*last, c) {
 		earlier, *last = last.Time, sightingOf(c)
+		a.Seen.NoticeEnds = c.Status.Inactive && m.Reached(model.Version7)
 	}
 	if earlier != 0 && earlier != last.Time {
 		times := append(m.earlierNotices(a), earlier)

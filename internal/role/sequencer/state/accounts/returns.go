@@ -2,10 +2,8 @@ package accounts
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
@@ -40,6 +38,8 @@ type move struct {
 	Named bool
 	// JudgedMany says that the host's own events have had over maxJudgedAgain parked commits judged since the last check.
 	JudgedMany bool
+	// Unplaced says that a head has left commits unplaced, so that the next must come with a search.
+	Unplaced bool
 	// LastQuestion is the newest from before the return. An answer to it may be from the absence.
 	LastQuestion uint64
 	// Denied reaches to the last commit that the host has disowned, which a check's own dial may bring again.
@@ -47,7 +47,11 @@ type move struct {
 }
 
 // activation is a host's announcement of an account as active: its date, and the lowest rev that did not come before it.
-type activation struct{ At, From tid.TID }
+type activation struct {
+	At, From tid.TID
+	// Late says that it was read long after its date, which would hide a fast clock.
+	Late bool
+}
 
 func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
 
@@ -151,87 +155,36 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 	return true
 }
 
-// judgeWithoutHead is for when the host can name no head for the commits that are in doubt.
+// judgeWithoutHead is for when the host can name no head for the commits that are in doubt, and they can wait no longer.
 func (m *Machine) judgeWithoutHead(a open) {
 	if m.Reached(model.Version7) {
-		m.vouchBySureCommit(a)
+		m.vouchBySureCommit(a, nil, func(a open, h *history) bool { return h.unplaced != 0 && m.awaitsReading(a) })
 	} else {
 		m.judgeByDate(a, 0)
 	}
 }
 
-// vouch takes the head that the host has named, once its stream has come as far.
-func (m *Machine) vouch(a open, head model.Head, asked *model.Basis, stands bool) {
+// vouch takes the head that the host has named, once its stream has come as far. It returns history.undone.
+func (m *Machine) vouch(a open, f *model.Finding) (undone bool) {
 	if !a.Move.Returned {
-		return
+		return false
 	}
 	v := &m.change(a).Move
 	v.Settling = v.Settling && !m.Reached(model.Version7)
-	named, denied := head.Rev, tid.TID(0)
-	if stands {
-		denied = asked.ParkedRev
+	named, w := f.Head.Rev, word{head: f.Head, question: f.Basis.Mark, search: f.Search}
+	if f.Stands {
+		w.denied = f.Basis.ParkedRev
 	}
-	streamed := m.dropStrays(a, head, denied, asked.Mark)
+	h := m.followBack(a, w)
+	if m.awaitsEvidence(a, &h) {
+		return false
+	}
+	m.dropStrays(a, h)
 	// The first head may be from before the account left. A later one was made here, after every stray.
-	ends := (v.Named || v.Left == 0) && named > v.Vouched && (stands || asked.ParkedRev <= named)
-	if (!streamed || !v.Named) && a.Parked.Rev > named && m.Reached(model.Version7) { // that commit may be a backlog's, and not newer than the answer
+	ends := (v.Named || v.Left == 0) && named > v.Vouched && (f.Stands || f.Basis.ParkedRev <= named)
+	if (!h.streamed || !v.Named) && a.Parked.Rev > named && m.Reached(model.Version7) { // that commit may be a backlog's, and not newer than the answer
 		ends = false
 	}
 	v.Returned, v.Vouched, v.Named = !ends, max(v.Vouched, named, 1), true
-}
-
-// dropStrays follows the history back from a named head, and drops the parked commits that are beside it, or above it up to a rev.
-// Where it has a gap, those are dropped that may be from before the move, and the gap's #sync stands in for them.
-// So are such commits that came after both the question and that history, since the host may have rewound.
-// It reports whether the head is itself parked.
-func (m *Machine) dropStrays(a open, head model.Head, denied tid.TID, question uint64) (streamed bool) {
-	var parked []*parkedCommit
-	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { parked = append(parked, p); return true })
-	roots := map[cid.CID]bool{a.Told.Head.Root: true}
-	named, signed, byDate := head.Rev, head.Rev, !m.Reached(model.Version7)
-	for _, p := range parked {
-		roots[p.Claim.Head.Root] = true
-		if p.Claim.Head.Commit == head.Commit && !byDate { // an import makes up another rev for it
-			signed = min(named, p.Claim.Head.Rev)
-		}
-		streamed = streamed || p.Claim.Head.Rev == signed
-	}
-	slices.SortStableFunc(parked, func(p, q *parkedCommit) int { return cmp.Compare(q.Claim.Head.Rev, p.Claim.Head.Rev) })
-	k, v := &m.change(a).Parked, &a.Move
-	k.Rev, k.Sync = 0, 0
-	child := &model.Claim{Kind: model.ClaimCommit, Since: signed} // the oldest that is known to be in the history
-	covered := question
-	mayBeStray := func(rev tid.TID) bool { return rev < v.keptFrom() }
-	if byDate {
-		mayBeStray = v.datedAway
-	}
-	for _, p := range parked {
-		c, keep := &p.Claim, true
-		switch rev := c.Head.Rev; {
-		case rev > named:
-			keep = rev > denied || p.Number > question
-		case rev == child.Head.Rev: // a #sync of the same head
-		case rev == child.Since || child.LacksSince() && c.Head.Root == child.PrevData || rev <= v.Vouched:
-			child, covered = c, max(covered, p.Number)
-		case !byDate && child.Kind == model.ClaimSync && c.Head.Root == child.Head.Root: // the same tree, signed anew
-			child, covered = c, max(covered, p.Number)
-		case child.Kind == model.ClaimCommit && (rev > child.Since && !child.LacksSince() || child.LacksSince() && roots[child.PrevData]):
-			keep = p.Number > covered && !mayBeStray(rev)
-		default:
-			if keep = !mayBeStray(rev); keep {
-				child, covered = c, max(covered, p.Number)
-			}
-		}
-		if keep {
-			k.include(c)
-			continue
-		}
-		if m.unpark(a, p); c.Head.Rev > v.Denied.Rev && (c.Head.Rev > named || !byDate) {
-			v.Denied = model.Relayed{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Rev: c.Head.Rev}
-		}
-	}
-	if k.Mislaid.Rev > named && k.Mislaid.Rev <= denied {
-		k.Mislaid = mislaid{}
-	}
-	return streamed
+	return h.undone
 }

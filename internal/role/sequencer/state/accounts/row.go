@@ -60,9 +60,9 @@ func (a *account) packRest(p *codec.Packer) {
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
 	redacted, travelled := told.Redacted != 0, len(a.Earlier)+len(a.LeftKeys) > 0
-	headless, unread := told.Head == model.Head{}, a.Unread != unread{}
+	headless, unread := told.Head == model.Head{}, len(a.Unread) > 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -89,7 +89,10 @@ func (a *account) packRest(p *codec.Packer) {
 		a.Parked.pack(p)
 	}
 	if unread {
-		a.Unread.pack(p)
+		codec.Length(p, &a.Unread)
+		for i := range a.Unread {
+			a.Unread[i].pack(p)
+		}
 	}
 	if moved {
 		a.Move.pack(p)
@@ -146,6 +149,7 @@ func (k *parking) pack(p *codec.Packer) {
 
 func (u *unread) pack(p *codec.Packer) {
 	u.At.pack(p)
+	codec.Number(p, &u.Rev)
 	codec.Number(p, &u.TriedBelow)
 }
 
@@ -163,7 +167,7 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Denied.Seq)
 	codec.Number(p, &v.Denied.Rev)
 	activated := v.Activation != activation{}
-	if p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany); activated {
+	if p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany, &v.Unplaced, &v.Activation.Late); activated {
 		codec.Number(p, &v.Activation.At)
 		codec.Number(p, &v.Activation.From)
 	}

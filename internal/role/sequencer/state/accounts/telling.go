@@ -91,7 +91,9 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	} else if !a.listable() && m.Observer != nil && !m.Reached(model.Version7) { // from then on the Telling says enough
 		m.Observer.Arrived(a.did, a.Place.Home, false)
 	}
-	m.setHead(a, kind, c.Head, c, at)
+	if m.setHead(a, kind, c.Head, c, at); kind == event.Commit && m.Reached(model.Version7) {
+		m.compareWithList(a, c, listed)
+	}
 	if last := &a.Seen.LastCommit; !last.sameStream(c) || c.HostSeq > last.Seq {
 		*last = sightingOf(c)
 	}

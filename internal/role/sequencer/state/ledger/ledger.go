@@ -205,6 +205,7 @@ const (
 	Marks        Table = 'm'      // host id, DID: nothing
 	Nodes        Table = 'n'      // node id: nodeRow
 	Owed         Table = 'j'      // log time, DID: nothing; an #identity is due then
+	Withheld     Table = 'W'      // log time, DID: nothing; a status has waited too long for its host by then
 	Order        Table = 'o'      // last seq: model.OrderRecord
 	Parked       Table = 'p'      // DID, 0, since, rev, kind: parkedCommit
 	PolicyRow    Table = 'q'      // policy

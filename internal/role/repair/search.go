@@ -1,0 +1,112 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/export"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+)
+
+var errUnread = errors.New("a parked commit cannot be read")
+
+// search finds which of the commits that may be from before the account's move its host's export bears out. With no export, none is.
+func (j *job) search(ctx context.Context) (*model.Search, error) {
+	unsure, err := control.Call(ctx, j.config.Control, control.Unsure, &j.did)
+	if err != nil {
+		return nil, err
+	}
+	search, began := &model.Search{Question: unsure.Question}, time.Now()
+	err = j.fetchInTurn(ctx, func(ctx context.Context) (err error) {
+		search.Found, err = j.searchExport(ctx, unsure.Commits)
+		return err
+	})
+	if err != nil && !j.givesUpOnExport(err, began) {
+		return nil, err
+	}
+	return search, nil
+}
+
+// searchExport takes the export as the host's word, like a head that it names. An imported one still bears the former host's signature.
+func (j *job) searchExport(ctx context.Context, commits []control.StoredCommit) (found []tid.TID, err error) {
+	j.stage.Store(Fetching)
+	defer func(began time.Time) { j.fetching += time.Since(began) }(time.Now())
+	repo, err := export.Create(j.config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer repo.Close()
+	err = j.complete(ctx, repo, func() (err error) {
+		found, err = j.borneOut(ctx, commits, policy.NewTraces(repo.Record))
+		return err
+	})
+	return found, err
+}
+
+func (j *job) borneOut(ctx context.Context, commits []control.StoredCommit, traces *policy.Traces) (found []tid.TID, err error) {
+	var payloads [][]byte
+	for i, c := range commits {
+		if i == 0 || c.Location != commits[i-1].Location {
+			payloads, err = j.config.Stores.Read(ctx, c.Stores, []model.Location{c.Location}, rpc.Bulk)
+		}
+		if len(c.Stores) == 0 || errors.Is(err, extent.ErrGone) {
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %w", errUnread, err)
+		}
+		if borne, err := traces.BearOut(opsAt(payloads[0], c.Index)); err != nil {
+			return nil, err
+		} else if borne {
+			found = append(found, c.Rev)
+		}
+	}
+	return found, nil
+}
+
+// opsAt gives none for an event that has been erased.
+func opsAt(payload model.Payload, index uint32) []event.Op {
+	for range index {
+		_, payload, _ = payload.Skip() // Next then fails too
+	}
+	stored, _, err := payload.Next()
+	if err != nil {
+		return nil
+	}
+	ev, err := event.Parse(slices.Concat(stored.Before, event.AppendSeq(nil, 1), stored.After))
+	if err != nil {
+		return nil
+	}
+	return ev.Ops
+}
+
+// searchedPages spares a large host its whole list for each such account.
+const searchedPages = 16
+
+// listedHead is zero unless the host lists the account as inactive. Its commits then wait until it is active again.
+func (j *job) listedHead(ctx context.Context) (head model.Head) {
+	cursor := ""
+	for range searchedPages {
+		err := j.call(ctx, firstTry, func(ctx context.Context) error {
+			repos, next, err := j.config.Outbound.ListRepos(ctx, j.name, cursor)
+			if i := slices.IndexFunc(repos, func(r outbound.Repo) bool { return r.DID == j.did && r.Status.Inactive }); i >= 0 {
+				head, next = model.Head{Rev: repos[i].Rev, Commit: repos[i].Commit}, ""
+			}
+			cursor = next
+			return err
+		})
+		if err != nil || cursor == "" {
+			break
+		}
+	}
+	return head
+}

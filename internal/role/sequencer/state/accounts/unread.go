@@ -1,0 +1,102 @@
+package accounts
+
+import (
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// unreadHosts bounds a row, since any host can send an account's commits.
+const unreadHosts = 4
+
+// unread is an account's first commit at one host that waited for the directory, and that ingest had no room to set aside
+// or no second connection to read. Or it was parked when the account left.
+type unread struct {
+	At sighting // it has only the host once that has been set back
+	// Rev is the highest of all such commits.
+	Rev tid.TID
+	// TriedBelow is set once the host has been set back for it, to just above the account's head.
+	TriedBelow tid.TID
+}
+
+// unreadAt gives the zero value for a host that has none.
+func (a *account) unreadAt(host model.HostID) unread {
+	for _, u := range a.Unread {
+		if u.At.Host == host {
+			return u
+		}
+	}
+	return unread{}
+}
+
+// setUnread lets no stranger displace a place at a host that the account has had.
+func (m *Machine) setUnread(a open, u unread) {
+	standing := func(u unread) int {
+		switch h := m.hosts.ByID(u.At.Host); {
+		case u.At.Host == a.Place.Home:
+			return 0
+		case h != nil && a.Earlier.Has(h.Name):
+			return 1
+		}
+		return 2
+	}
+	all := slices.Insert(slices.DeleteFunc(m.change(a).Unread, func(old unread) bool { return old.At.Host == u.At.Host }), 0, u)
+	slices.SortStableFunc(all, func(u, v unread) int { return standing(u) - standing(v) })
+	a.Unread = all[:min(len(all), unreadHosts)]
+}
+
+// isWanted reports a place that can be read again, and that no relayed commit has passed both in that host's stream and by its rev.
+func (m *Machine) isWanted(a open, u unread) bool {
+	at, last := u.At, a.Seen.LastCommit
+	ahead := u.Rev > a.Told.Head.Rev || last.Host != at.Host || last.Epoch < at.Epoch || last.Epoch == at.Epoch && last.Seq < at.Seq
+	return at.Host != 0 && ahead && m.canGoBack(m.hosts.ByID(at.Host), at.Epoch, at.Seq)
+}
+
+// noteUnread keeps the first place.
+func (m *Machine) noteUnread(a open, c *model.Claim) {
+	u := a.unreadAt(c.Host)
+	if !m.isWanted(a, u) || c.HostSeq < u.At.Seq {
+		u.At = sightingOf(c)
+	}
+	if u.Rev = max(u.Rev, c.Head.Rev, c.Since); a.Resolved != 0 {
+		m.setUnread(a, u)
+	}
+}
+
+// leaveUnread comes before a move drops the parked commits. The account may return, and that allows a new reading.
+func (m *Machine) leaveUnread(a open) {
+	if a.Parked.Count == 0 || !m.Reached(model.Version7) {
+		return
+	}
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { m.noteUnread(a, &p.Claim); return true })
+	u := a.unreadAt(a.Place.Home)
+	u.TriedBelow = 0
+	m.setUnread(a, u)
+	if v := &a.Move; v.Denied.Rev != 0 { // it outlasts a tombstone, and would cover the valid ones among the strays
+		v.Denied, v.Returned, v.Vouched, v.Named = model.Relayed{}, true, 0, false
+	}
+}
+
+// maySeekUnread allows one reading for each head.
+func (m *Machine) maySeekUnread(a open) bool {
+	u := a.unreadAt(a.Place.Home)
+	return a.Told.Head.Rev >= u.TriedBelow && m.isWanted(a, u)
+}
+
+// overtakesUnread reports a status behind which such commits could not go out.
+func (m *Machine) overtakesUnread(a open, status model.Status) bool {
+	return status.Inactive && a.flows() && m.maySeekUnread(a) && a.unreadAt(a.Place.Home).Rev > a.Told.Head.Rev
+}
+
+// seekUnread reports whether it has set the account's host back.
+func (m *Machine) seekUnread(a open) bool {
+	if !m.maySeekUnread(a) {
+		return false
+	}
+	at := a.unreadAt(a.Place.Home).At
+	m.setUnread(a, unread{At: sighting{Host: at.Host}, TriedBelow: a.Told.Head.Rev + 1})
+	a.Parked.Mislaid.Reread = max(a.Parked.Mislaid.Reread, a.Parked.Rev)
+	m.hosts.GoBackFor(m.hosts.ByID(at.Host), at.Seq, 0)
+	return true
+}
