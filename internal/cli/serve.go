@@ -52,6 +52,14 @@ func (c *serveCommand) Run(ctx context.Context, version Version) error {
 	if c.ClusterListen != "" { // a lone node's events meet one collector, and have time to spare
 		go spaceCollections(ctx)
 	}
+	if err = runNode(ctx, config); errors.As(err, new(node.MisnumberedError)) && ctx.Err() == nil {
+		config.Log.Warn("starting again, since this folder had forgotten the node's last process")
+		return runNode(ctx, config)
+	}
+	return err
+}
+
+func runNode(ctx context.Context, config node.Config) error {
 	n, err := node.Open(config)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/internal/node/founding"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // askPatience is all that a silent peer adds to a start.
@@ -33,7 +34,7 @@ func (n *Node) incarnate(ctx context.Context) error {
 	return nil
 }
 
-// countKnownToPeers is for an old disk whose clock is slow too. If no peer answers in time, the process is replaced, and the next has its number.
+// countKnownToPeers is for an old disk whose clock is slow too. If no peer answers in time, it ends with a MisnumberedError.
 func (n *Node) countKnownToPeers(ctx context.Context) (count uint64) {
 	if n.ClusterListen == "" || n.cluster() == 0 {
 		return 0
@@ -50,20 +51,29 @@ func (n *Node) countKnownToPeers(ctx context.Context) (count uint64) {
 	return count
 }
 
+// MisnumberedError ends a node that has followed no leader, and was taken for older than the last process at its own
+// address, as one with an old disk and a slow clock is. Opened again, it has a higher number.
+type MisnumberedError struct{ error }
+
 // leaveTo is for a process that has been replaced. If the later one has ended, the next start follows that.
 func (n *Node) leaveTo(later incarnation.Process) error {
 	n.note(func(r *datadir.Record) { r.Process = later })
-	return fmt.Errorf("a later process has started as this node, at %s. If that has stopped, start this one again. If not, it %s", later.Addr, emptyTheCopy)
+	err := fmt.Errorf("a later process has started as this node, at %s. If that has stopped, start this one again. If not, it %s", later.Addr, emptyTheCopy)
+	if beatReply, _ := n.control.LastReply(); later.Addr == n.self.Addr && !beatReply.Leading {
+		return MisnumberedError{err}
+	}
+	return err
 }
 
 // register is a consensus.Register.
 type register struct{ *Node }
 
 func (n register) Latest(of model.NodeID) incarnation.Process {
-	if book := n.peers.Book(); book.Group == n.group() {
-		return book.Latest[of]
-	}
-	return incarnation.Process{}
+	return n.peers.Book().LatestIn(n.group(), of)
+}
+
+func (n register) Unstored(of model.NodeID) bool {
+	return n.Latest(of) != n.dir.Record().Peers.LatestIn(n.group(), of)
 }
 
 func (n register) LeftGroups() []uint64 { return n.peers.Book().Left }
@@ -77,7 +87,17 @@ func (n register) Hear(from model.NodeID, sender incarnation.Process) (later *in
 }
 
 func (n *Node) openRegister() error {
-	n.peers = incarnation.NewRegister(n.dir.Record().Peers, func() { n.note(func(r *datadir.Record) { r.Peers = n.peers.Book() }) })
+	n.peers = incarnation.NewRegister(n.dir.Record().Peers, func() { n.note(n.copyPeers) })
+	return nil
+}
+
+func (n *Node) copyPeers(r *datadir.Record) { r.Peers = n.peers.Book() }
+
+// storePeers makes up for a write that has failed, and been logged. A voter's start may wait for it, with no leader.
+func (n *Node) storePeers(ctx context.Context) error {
+	for wait.Sleep(ctx, time.Second) {
+		_ = n.dir.Update(n.copyPeers)
+	}
 	return nil
 }
 

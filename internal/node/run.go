@@ -94,6 +94,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 		}
 		core.start(service.Run)
 		core.start(n.stampState)
+		core.start(n.storePeers)
 		core.start(n.watchForFork)
 	}
 	core.start(func(ctx context.Context) error { n.control.Run(ctx); return nil })

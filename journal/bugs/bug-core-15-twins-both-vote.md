@@ -10,8 +10,10 @@
 
 To refuse an answer until the number is stored would let one full disk stop another voter's restart.
 
-**What is left.** If none of the voters that answered could store the number, and they restart together, only the later process knows of it. `TestTwinsDoNotBothVoteThoughNoVoterCouldStoreTheLater` is expected to fail.
+**G11's rest.** If none of the voters that answered could store the number, and they restarted together, only the later process knew of it. An answer now says that it is unstored. A start waits until one other voter of three has stored it, or two of five. Those that forget then cannot recover without asking one that remembers. A failed write is tried again each second, also with no leader.
+
+So a voter's start now waits while both others, or three of four, cannot replace their `node.json`, and health names one. The sixth release never says "unstored", so the bug remains until it has left.
 
 **Cost.** A few hundred bytes a second on each link between sequencers. The sixth release ignores the field.
 
-**Test.** `TestAVoterThatCouldNotStoreALaterProcessIsToldOfIt` (regress/leader).
+**Test.** `TestAVoterThatCouldNotStoreALaterProcessIsToldOfIt`, `TestTwinsDoNotBothVoteThoughNoVoterCouldStoreTheLater` and `TestAStartThatNoVoterCouldStoreGoesOnOnceTheirDisksAreMended` (regress/leader); `TestOneOfFiveVotersWaitsUntilTwoHaveStoredItsProcess` (consensus/core).

@@ -10,10 +10,14 @@
 
 [D1](bug-D1-shared-wrong-clock.md) had left this because nodes take the jump as the sign that a state may be old. So such a leader answers only processes that have followed no other, and have nothing in memory that it could lack.
 
-**What is left.** A restored state serves nothing until it has its later redactions. Nor does a relay that [cannot read its bucket](bug-core-06-silent-bucket.md), or finds a later history there. On an old disk, a cursor from the lost part gets `FutureCursor` until the jump, and `OutdatedCursor` after it.
+**A false `FutureCursor`** came with that. On an old disk, a cursor from the lost part was above the head, and stock clients drop such a cursor. A time from that part was taken with no notice. The bounds now say that a jump is to come, and until then any cursor past the head gets 503.
+
+**A silent bucket.** The fix of [core/06](bug-core-06-silent-bucket.md) stopped replays too, where the sixth release had gone on after a stop of under ten minutes. Replays give out no seq, so after such a stop they are served again, through every wait before the jump, until the bucket names a later history. Only the elected node shows the wait: the others had repeated its advice to skip "on this node", which an existing test caught.
+
+**What is left.** A restored state serves nothing until it has its later redactions. Nor does a relay that cannot read its bucket after a longer stop: it may be a lost one whose keys were withdrawn, and would serve what its successor has erased. A lost one that starts within the ten minutes can do that, as it would if it had run on ([K21](bug-K21-lost-relay.md)).
 
 **Cost.** None.
 
-**Test.** `TestReplaysAreServedBeforeTheTimeIsProved` (regress/leader). `TestReplaysAreServedWhileAStartWaitsForTheBucket` (regress/restore) is expected to fail.
+**Test.** `TestReplaysAreServedBeforeTheTimeIsProved` and `TestAnOldDiskPutsOffALostCursorUntilItHasJumped` (regress/leader); `TestAfterAShortStopReplaysNeedNoBucket` and `TestALostRelayEndsItsReplaysOnceTheBucketNamesItsSuccessor` (regress/restore). `TestReplaysAreServedWhileAStartWaitsForTheBucket` has the long stop, and is expected to fail.
 
 **Its check** found that one `getLatestCommit` ended a leader that served only replays. The fix of known/10 asks whether an account is doubted, and such a leader has no identities. It now makes no lookup. `TestReplaysAreServedBeforeTheTimeIsProved` has that request, and panicked without this.

@@ -46,6 +46,7 @@ const heldUpAfter = 200 * time.Millisecond
 type Register interface {
 	Hear(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{})
 	Latest(of model.NodeID) incarnation.Process
+	Unstored(of model.NodeID) bool
 	LeftGroups() []uint64
 }
 
@@ -110,7 +111,7 @@ func Open(config Config) (*Node, error) {
 	config.FS, config.SegmentBytes = cmp.Or(config.FS, vfs.Default), wal.DefaultSegmentBytes
 	config.Retention.Memory = cmp.Or(config.Retention.Memory, core.DefaultRetention.Memory)
 	if config.Register != nil {
-		config.LeftGroups = config.Register.LeftGroups
+		config.LeftGroups, config.Unstored = config.Register.LeftGroups, config.Register.Unstored
 	}
 	replica, err := OpenReplica(config)
 	if err != nil {

@@ -215,6 +215,8 @@ type Bounds struct {
 	TrimmedMicros int64 `cbor:",omitempty"`
 	// Unshown is how many of the last expired events the whole feed leaves out. Only ConfirmBounds gives it.
 	Unshown int64 `cbor:",omitempty"`
+	// Provisional says that a jump is yet to come, so that the relay may have had a higher Head. Only ConfirmBounds gives it.
+	Provisional bool `cbor:",omitempty"`
 	// Rewritten is the last seq that is in a segment.
 	Rewritten  model.Seq        `cbor:",omitempty"`
 	Redactions model.Redactions `cbor:",omitzero"`

@@ -3,7 +3,7 @@
 // Each start takes a number. A sequencer hears only the highest that it knows of a node, and has that on its disk before it
 // answers. A voter takes part only once it has been answered by so many that they and it leave no quorum, so no earlier process
 // can vote after that. Which of two is the higher is not a matter of safety: the clock only makes it the one that started later.
-// Sequencers also pass the voters' numbers on, for one whose disk did not take them.
+// One whose disk does not take a number says so in its answer, and the voter waits until enough others have stored it. Those pass it on.
 package incarnation
 
 import (
@@ -42,6 +42,14 @@ type Book struct {
 	Latest map[model.NodeID]Process `json:"latest"`
 	// Left are the last groups that the folder has been in before.
 	Left []uint64 `json:"left,omitempty"`
+}
+
+// LatestIn is the zero Process if the book is another group's, or lacks the node.
+func (b Book) LatestIn(group uint64, node model.NodeID) Process {
+	if b.Group != group {
+		return Process{}
+	}
+	return b.Latest[node]
 }
 
 func (b Book) next(group uint64) Book {

@@ -141,7 +141,7 @@ func (o *leadership) unsure(_ context.Context, did *string) (*control.UnsureComm
 func (o *leadership) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
 	bounds := o.upkeep.Offered(o.state.Summary().Bounds)
 	unshown, err := o.state.UnshownAt(bounds.Trimmed)
-	bounds.Unshown = unshown
+	bounds.Unshown, bounds.Provisional = unshown, o.onlyReplays
 	return &bounds, err
 }
 

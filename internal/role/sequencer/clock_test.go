@@ -22,7 +22,11 @@ func (r *rig) awaitHold(text string) {
 	require.Nil(r.t, r.leadership.Load())
 }
 
-func (r *rig) head() model.Seq { return call(r, control.ConfirmBounds, control.None{}).Head }
+// head waits for a leader that has made its jump.
+func (r *rig) head() model.Seq {
+	r.eventually(func() bool { return !call(r, control.ConfirmBounds, control.None{}).Provisional })
+	return call(r, control.ConfirmBounds, control.None{}).Head
+}
 
 func (r *rig) requireDatedAt(truth func() time.Time) {
 	r.t.Helper()

@@ -15,7 +15,7 @@ func TestALeaderThatHasYetToLearnOfItsEndVouchesForNoLoss(t *testing.T) {
 	r := newRig(t, Config{})
 	over := r.leadership.Load().term
 	r.restart()
-	call(r, control.ConfirmBounds, control.None{})
+	r.head()
 	present := r.leadership.Load()
 	deposed := &leadership{Service: r.Service, ctx: t.Context(), term: over, upkeep: present.upkeep, fence: present.fence}
 	deposed.bulletin.Store(new(bulletin))

@@ -26,7 +26,7 @@ func (d *fakeDirectory) moveBehindACache() {
 
 // readFeed returns once all that the directory has published is applied.
 func (r *rig) readFeed() {
-	call(r, control.ConfirmBounds, control.None{})
+	r.head()
 	require.NoError(r.t, r.leadership.Load().fence.pass(r.t.Context(), time.Now()))
 	r.age(0)
 }

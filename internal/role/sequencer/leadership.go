@@ -28,6 +28,8 @@ type leadership struct {
 	beats      *beats
 	upkeep     *upkeep.Leader
 	clock      timekeeping
+	// onlyReplays marks the stand-in of a leader that waits to make its jump.
+	onlyReplays bool
 
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex
@@ -90,21 +92,17 @@ func (o *leadership) newUpkeep() *upkeep.Leader {
 func (o *leadership) prepare(tasks *sync.WaitGroup) error {
 	vouched := o.rollCall()
 	o.keepClock(tasks, vouched)
-	if !vouched || o.FirstSeq > o.state.Summary().Head+1 {
-		if err := o.replayUntil(o.awaitClock); err != nil {
-			return err
-		}
-	}
-	if err := o.upgrade(); err != nil {
+	least, archived, err := o.awaitJump(vouched)
+	if err != nil {
 		return err
 	}
-	if err := o.resumeSeq(vouched); err != nil {
+	if err := o.resumeSeq(vouched, least, archived); err != nil {
 		return err
 	}
 	if len(o.state.Summary().View.Nodes) > 0 {
 		return nil
 	}
-	_, err := o.commit(o.ctx, &state.Command{SetNodes: append([]model.Node{o.Self}, o.Founders...)})
+	_, err = o.commit(o.ctx, &state.Command{SetNodes: append([]model.Node{o.Self}, o.Founders...)})
 	return err
 }
 

@@ -21,13 +21,23 @@ const (
 	rollCallPoll = 5 * time.Millisecond
 )
 
+// awaitJump serves replays through every wait that comes before a jump, and returns what leastSeq does.
+func (o *leadership) awaitJump(vouched bool) (least model.Seq, archived sighting, err error) {
+	if !vouched || o.FirstSeq > o.state.Summary().Head+1 {
+		defer o.serveReplays()()
+		if err := o.awaitClock(o.ctx); err != nil {
+			return 0, archived, err
+		}
+	}
+	if err := o.upgrade(); err != nil {
+		return 0, archived, err
+	}
+	return o.leastSeq(vouched)
+}
+
 // resumeSeq makes the seq jump where the operator asks, and past all that a lost
 // part of the log can have used unless most voters vouch for this one.
-func (o *leadership) resumeSeq(vouched bool) error {
-	least, archived, err := o.leastSeq(vouched)
-	if err != nil {
-		return err
-	}
+func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting) error {
 	summary := o.state.Summary()
 	jump := plan.Resume(summary, least, vouched, o.now())
 	if jump != nil {

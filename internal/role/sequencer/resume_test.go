@@ -10,7 +10,7 @@ import (
 
 func TestEachJumpBeginsALaterHistory(t *testing.T) {
 	r := newRig(t, Config{})
-	call(r, control.ConfirmBounds, control.None{})
+	r.head()
 	first := r.beatReply().History
 	require.NotZero(t, first.ID)
 	r.restart()

@@ -51,7 +51,7 @@ func (r *rig) sealOrder(count int) {
 }
 
 func (r *rig) age(by time.Duration) {
-	call(r, control.ConfirmBounds, control.None{})
+	r.head()
 	_, err := r.leadership.Load().commit(r.t.Context(), &state.Command{Tick: &state.Tick{Elapsed: by}})
 	require.NoError(r.t, err)
 }

@@ -3,12 +3,15 @@
 package leader
 
 import (
+	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -98,8 +101,64 @@ func TestAnOldDiskWithASlowClockFollowsTheProcessesThatItHasForgotten(t *testing
 	w.start(n)
 	time.Sleep(time.Second)
 	w.mend()
-	n.AwaitEnd(t)
-	require.Contains(t, n.Output(), "If that has stopped, start this one again")
-	w.start(n)
+	n.AwaitOutput(t, "starting again")
+	w.awaitHealth(n)
 	w.requireFlow(n)
+}
+
+// blockRecord keeps a node from replacing its node.json.
+func (w *world) blockRecord(n *node) (mend func()) {
+	draft := filepath.Join(n.Data, "node.json"+volume.DraftSuffix)
+	harness.Await(w.t, func() error { return os.MkdirAll(filepath.Join(draft, "in the way"), 0o700) })
+	return func() { require.NoError(w.t, os.RemoveAll(draft)) }
+}
+
+const awaitsStoring = "to store that this node has started"
+
+// G11.
+func TestTwinsDoNotBothVoteThoughNoVoterCouldStoreTheLater(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, alike(3))
+	original, peers := w.leader()
+	twin := w.addNode(allRoles)
+	twin.Join = original.Join
+	resume := original.Pause()
+	require.NoError(t, os.CopyFS(twin.Data, os.DirFS(original.Data)))
+	for _, peer := range peers {
+		w.blockRecord(peer)
+	}
+	w.start(twin)
+	harness.Await(t, func() error {
+		if twin.Health(t.Context()) == nil {
+			return nil
+		}
+		return twin.HealthIs(t.Context(), http.StatusServiceUnavailable, awaitsStoring)
+	})
+	time.Sleep(5 * time.Second)
+
+	resumeTwin := twin.Pause()
+	for _, peer := range peers {
+		peer.CutPower(t)
+	}
+	resume()
+	w.start(peers...)
+	w.awaitHealth(original, peers[0], peers[1])
+	w.cut(original.addr, twin.addr, peers[0].addr)
+	w.cut(peers[1].addr, twin.addr, peers[0].addr)
+	resumeTwin()
+	require.NoError(t, w.bothServe(peers[0], peers[1]))
+}
+
+func TestAStartThatNoVoterCouldStoreGoesOnOnceTheirDisksAreMended(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, alike(3))
+	w.addAuthors(1)
+	w.requireFlow(w.nodes[0])
+	w.cutAllPower()
+	mends := []func(){w.blockRecord(w.nodes[0]), w.blockRecord(w.nodes[1]), w.blockRecord(w.nodes[2])}
+	w.start(w.nodes...)
+	harness.Await(t, func() error { return w.nodes[1].HealthIs(t.Context(), http.StatusServiceUnavailable, awaitsStoring) })
+	mends[0]()
+	w.awaitHealth(w.nodes[1], w.nodes[2])
+	w.requireFlow(w.nodes[1])
 }

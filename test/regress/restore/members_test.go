@@ -55,7 +55,67 @@ func TestADiskFromBeforeARestoreKeepsNoOtherVoterFromStarting(t *testing.T) {
 	w.awaitWaiting(stale, "has another history")
 }
 
-// known/09 is open for a relay whose bucket, which may name a later history, does not answer.
+// known/09.
+func TestAfterAShortStopReplaysNeedNoBucket(t *testing.T) {
+	harness.OnBothShapes(t, func(t *testing.T, count int) {
+		harness.NeedsSimulation(t)
+		server := fakebucket.Start(t)
+		w := newWorld(t, count, archiveEnv(server)...).found()
+		w.flow(w.nodes[0])
+		archived := w.awaitStatus(w.nodes[0], allArchived).Head
+		server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+		awaitHead := func(feed *harness.Feed) { feed.AwaitHead(t, w.account.DID, w.account.Head.Commit.String()) }
+		w.post()
+		awaitHead(harness.Subscribe(t, w.nodes[0].URL, archived))
+		for _, n := range w.nodes {
+			n.CutPower(t)
+		}
+		w.start(w.nodes...)
+		harness.Await(t, func() error { return w.connect(w.nodes[0]) })
+		feed := harness.Subscribe(t, w.nodes[0].URL, archived)
+		awaitHead(feed)
+		require.Error(t, w.nodes[0].Health(t.Context()))
+		server.SetFault(nil)
+		w.post()
+		awaitHead(feed)
+	})
+}
+
+func TestALostRelayEndsItsReplaysOnceTheBucketNamesItsSuccessor(t *testing.T) {
+	harness.NeedsSimulation(t)
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	lost, fresh := w.nodes[0], harness.NewNode(t, w.directory.URL)
+	saved := w.flow(lost)
+	w.awaitStatus(lost, allArchived)
+	backup := w.backup()
+	w.stop(lost)
+	w.nodes, fresh.Env = []*harness.Node{fresh}, lost.Env
+	require.NoError(t, w.restore(fresh, backup))
+	w.start(fresh)
+	w.requireGoesOn(saved)
+	w.awaitHistoryIn(server, w.flow(fresh)[len(saved)].Seq)
+
+	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+	w.start(lost)
+	harness.Await(t, func() error { return w.connect(lost) })
+	server.SetFault(nil)
+	lost.AwaitOutput(t, "names a later history")
+	time.Sleep(10 * time.Second)
+	require.Error(t, w.connect(lost))
+	w.awaitWaiting(lost, "names a later history")
+	require.NotContains(t, lost.Output(), "the seq jumps")
+}
+
+func (w *world) connect(n *harness.Node) error {
+	conn, _, _, err := ws.Dial(w.t.Context(), "ws://"+n.Listen+"/xrpc/com.atproto.sync.subscribeRepos")
+	if err == nil {
+		conn.Close()
+	}
+	return err
+}
+
+// known/09 is open after a long stop, if the bucket, which may name a later history and its redactions, does not answer.
 func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
 	harness.NeedsSimulation(t)
 	server := fakebucket.Start(t)
@@ -64,13 +124,11 @@ func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
 	saved := w.flow(n)
 	w.awaitStatus(n, allArchived)
 	n.CutPower(t)
+	time.Sleep(11 * time.Minute)
 	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
 	w.start(n)
 	time.Sleep(time.Minute)
-	conn, _, _, err := ws.Dial(t.Context(), "ws://"+n.Listen+"/xrpc/com.atproto.sync.subscribeRepos")
-	if testkit.OpenBug(t, "known/09", err); err == nil {
-		conn.Close()
-	}
+	testkit.OpenBug(t, "known/09", w.connect(n))
 	server.SetFault(nil)
 	w.requireGoesOn(saved)
 }

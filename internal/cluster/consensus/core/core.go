@@ -55,6 +55,8 @@ type Config struct {
 	Retired func(model.NodeID) bool
 	// LeftGroups, if set, names those whose logs this node has given up. It must not block.
 	LeftGroups func() []uint64
+	// Unstored, if set, reports whether this node's disk lacks another's latest process. It must not block.
+	Unstored func(model.NodeID) bool
 	// Seed must differ from run to run.
 	Seed      uint64
 	Retention Retention

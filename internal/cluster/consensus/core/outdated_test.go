@@ -71,3 +71,17 @@ func TestAnOnlyVoterStartsBesideAnUnusedAddress(t *testing.T) {
 	}
 	testkit.OpenBug(t, "K31", broken)
 }
+
+// G11. Two that forget could recover from each other, a third and the earlier process.
+func TestOneOfFiveVotersWaitsUntilTwoHaveStoredItsProcess(t *testing.T) {
+	five := voters(1, 2, 3, 4, 5)
+	b := start(t, five)
+	for _, v := range five.Voters[1:] {
+		b.hear(v.ID, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed, Via: v.Addr}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{five}, Unstored: v.ID != 2}})
+	}
+	b.wait(4 * graceTicks)
+	require.Contains(t, b.Status().Waiting, "to store that this node has started")
+	require.False(t, b.grants(2, 9, Position{2, 2}))
+	b.answer(3, 2, Position{2, 2}, five)
+	require.True(t, b.grants(2, 9, Position{2, 2}))
+}

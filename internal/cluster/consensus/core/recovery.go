@@ -45,6 +45,8 @@ type Answer struct {
 	Left []uint64 `cbor:",omitempty"`
 	// Led is set while it has a leader.
 	Led bool `cbor:",omitempty"`
+	// Unstored says that a restart would make it forget the asker's process, and hear an earlier one.
+	Unstored bool `cbor:",omitempty"`
 	// Parting is what the asker's last run left with it.
 	Parting *Parting `cbor:",omitempty"`
 }
@@ -189,7 +191,7 @@ func (c *Core) answerProbe(from Member, probe Probe) {
 	}
 	c.advance()
 	answer := c.answerTo(probe)
-	answer.Parting = c.partingFor(from.ID, probe.Run)
+	answer.Parting, answer.Unstored = c.partingFor(from.ID, probe.Run), c.Unstored != nil && c.Unstored(from.ID)
 	if reply := (Envelope{To: from, Answer: &answer}); !c.stalled() {
 		c.queue(write{answer: &reply})
 	} else if probe.Fence == 0 { // to claim more than the disk has is safe, unless it is a promise
@@ -345,6 +347,8 @@ func (c *Core) heardEnough() bool {
 			if len(c.Seeds) > 0 && c.now < callTicks || history(best.Memberships).rivalledBy(c.forks.grown) {
 				return false
 			}
+		case len(c.forgetful(m)) > 0:
+			return false
 		case c.forgotNothing(m):
 		case len(c.awaitedSeeds(m)) > 0:
 			return false
@@ -367,6 +371,15 @@ func (c *Core) heardEnough() bool {
 		r.fence = c.highestTerm() + fenceTerms
 	}
 	return !needsFence
+}
+
+// forgetful returns the voters that could not store this process, unless so many have that an earlier one can gather no quorum of others.
+func (c *Core) forgetful(m Membership) []Member {
+	failed := slices.DeleteFunc(slices.Clone(m.Voters), func(v Member) bool { return !c.recovery.answers[v.ID].Unstored })
+	if stored := count(without(m.Voters, c.Self.ID), c.answered) - len(failed); !has(m.Voters, c.Self.ID) || stored >= (len(m.Voters)-1)/2 {
+		return nil
+	}
+	return failed
 }
 
 // rivalsOf returns those that show a log to have been given up: one of its voters, or any whom an only voter must ask.
@@ -429,6 +442,9 @@ func (c *Core) waitingFor() string {
 	}
 	var silent []string
 	for _, m := range best.Memberships {
+		if failed := c.forgetful(m); len(failed) > 0 {
+			return fmt.Sprintf("%s to store that this node has started: mend the disk that has its node.json", c.locate(failed[0].ID))
+		}
 		needed := without(m.Voters, c.Self.ID)
 		silent = append(silent, c.awaitedSeeds(m)...)
 		if m.soleVoter(c.Self.ID) {

@@ -49,6 +49,8 @@ func tooSlow(format string, args ...any) error {
 // errUnreadable wraps a failure to read the log, which another node may not have.
 var errUnreadable = errors.New("this node cannot read the log")
 
+var errUnsettled = errors.New("the relay has restarted, and cannot yet tell whether it has lost the events at this cursor: try again with the same one")
+
 // Open upgrades a request. It returns no consumer if that is refused, or has been answered already.
 func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, address netip.Addr, bounds control.Bounds) (*Consumer, *admit.Refusal) {
 	agent := r.UserAgent()
@@ -72,9 +74,11 @@ func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, 
 	return c, nil
 }
 
-// tryCursor refuses a cursor of the second version before the upgrade. Only then do its clients give up.
+// tryCursor puts off a cursor that only a coming jump can judge, and refuses one of the second version before the upgrade. Only then do its clients give up.
 func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds, atOnce bool) *admit.Refusal {
-	if !c.Form.V2 {
+	if bounds.Provisional && pastHead(c.Cursor, bounds) {
+		return admit.Unavailable(errUnsettled)
+	} else if !c.Form.V2 {
 		return nil
 	}
 	trial := Consumer{hub: c.hub, Subscription: c.Subscription, id: c.id, since: c.since, address: c.address, userAgent: c.userAgent, seat: c.seat}

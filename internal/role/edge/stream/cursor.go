@@ -72,6 +72,16 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	return c.notify(event.Info, "OutdatedCursor", "earlier events have expired; starting at the oldest one kept")
 }
 
+func pastHead(cursor admit.Cursor, bounds control.Bounds) bool {
+	switch cursor.Kind {
+	case admit.AfterSeq, admit.FromSeq:
+		return cursor.Value > bounds.Head
+	case admit.FromTime:
+		return cursor.Value > max(bounds.NextMicros, control.EmptyLogTime)
+	}
+	return false
+}
+
 // undoing finds the jump by which the relay has gone back past a time cursor. A notice would not do, since stock clients hide it.
 func (c *Consumer) undoing(bounds control.Bounds) (onward int64, undone bool) {
 	onward, undone = bounds.Undoing(c.Cursor.Value)
