@@ -5,6 +5,7 @@ package upgrade
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -46,4 +47,55 @@ func TestARestoreUndoesNoRulingFromBeforeTheUpgrade(t *testing.T) {
 	require.NotContains(t, takedowns, culprit.DID)
 	require.Contains(t, n.Do(t, "domains", "list"), "later.example.com")
 	require.Contains(t, n.Do(t, "accounts", "redactions"), culprit.DID)
+}
+
+func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t).withBucket()
+	n, backup := w.startOld(fifth, 1)[0], filepath.Join(t.TempDir(), "relay.backup")
+	pardoned := w.banned
+	n.Do(t, "backup", backup)
+	require.NoError(t, n.RequestCrawl(t.Context(), pardoned.host.Name))
+	w.post(pardoned)
+	n.AwaitCursor(t, pardoned.host.URL, 1)
+	n.Do(t, "accounts", "redact", pardoned.DID, "--yes", "--no-wait")
+	n.Do(t, "accounts", "restore", pardoned.DID)
+	restartAs(t, n, sixth.program)
+	n.Stop(t)
+	copied := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(copied, os.DirFS(n.Data)))
+
+	awaitRuling := func(text string) {
+		require.Eventually(t, func() bool { return w.bucket.Holds(t, []byte(text)) }, harness.Patience, 100*time.Millisecond)
+	}
+	n.Program = ""
+	n.Start(t)
+	awaitRuling("Restated")
+	n.Do(t, "domains", "ban", "upgraded.example.com")
+	n.Stop(t)
+	entries, err := os.ReadDir(n.Data)
+	require.NoError(t, err)
+	for _, entry := range entries { // another folder would count as moved
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, entry.Name())))
+	}
+	require.NoError(t, os.CopyFS(n.Data, os.DirFS(copied)))
+	output, err := exec.Command(sixth.program, "restore", "--data", n.Data).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	n.Program = sixth.program
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	require.Contains(t, n.Do(t, "domains", "list"), "upgraded.example.com")
+	require.NotContains(t, n.Do(t, "accounts", "takedowns"), pardoned.DID)
+
+	n.Do(t, "domains", "ban", "back.example.com")
+	awaitRuling("back.example.com")
+	n.Kill()
+	require.NoError(t, os.RemoveAll(n.Data))
+	_, err = harness.Run(t, nil, "restore", "--data", n.Data, backup)
+	require.NoError(t, err)
+	n.Program = ""
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	require.Contains(t, n.Do(t, "domains", "list"), "back.example.com")
+	require.Contains(t, n.Do(t, "hosts", "list"), pardoned.host.Name)
 }

@@ -27,6 +27,8 @@ type Ruling struct {
 	Restated *RedactionName `cbor:",omitempty"`
 	Cursors  []int64        `cbor:",omitempty"` // from which each added host is read
 	Drop     *DroppedSpan   `cbor:",omitempty"`
+	// Lifted is set only by NoteLifted, and is never stored.
+	Lifted []string `cbor:",omitempty"`
 }
 
 // RedactionName tells a redaction from those of other histories.
@@ -107,6 +109,25 @@ func (r *Ruling) Reverses(earlier *Ruling) bool {
 		return earlier.Kind == r.Kind && earlier.Host == r.Host && !earlier.Undo
 	}
 	return r.Undo != earlier.Undo && max(r.Kind, RuledRedaction) == max(earlier.Kind, RuledRedaction)
+}
+
+// NeedsVersion7 reports whether an earlier program would take it for something else, or keep only a part of it.
+func (r *Ruling) NeedsVersion7() bool { return r.Kind >= RuledCrawlClosed || r.Restated != nil }
+
+// NoteLifted gives each takedown of a host, among some rulings in order, the accounts that a later one restores.
+// To apply both would leave those down until their host answers again, which it may never do.
+func NoteLifted(rulings []Ruling) {
+	reversals := map[string][]*Ruling{}
+	for i := range slices.Backward(rulings) {
+		r := &rulings[i]
+		for _, subject := range r.Subjects {
+			if r.Undo {
+				reversals[subject] = append(reversals[subject], r)
+			} else if r.Kind == RuledHostTakedown && slices.ContainsFunc(reversals[subject], func(later *Ruling) bool { return later.Reverses(r) }) {
+				r.Lifted = append(r.Lifted, subject)
+			}
+		}
+	}
 }
 
 // RulingSet sums up some rulings. Two sets that are equal have the same ones.

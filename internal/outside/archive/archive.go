@@ -4,8 +4,8 @@
 //	PREFIX/driftwood.lease                   the newest history of that cluster
 //	PREFIX/CLUSTER/.lifetime                 for how long any history keeps an event, at most
 //	PREFIX/CLUSTER/.stamp-NODE               by which other nodes see that they look at the same place as a store
-//	PREFIX/CLUSTER/_rulings/all              the operators' takedowns, bans and redactions, and the hosts
-//	PREFIX/CLUSTER/_rulings/BRANCH           those of a relay that shares the archive with another
+//	PREFIX/CLUSTER/_rulings/all              the operators' takedowns, bans and redactions
+//	PREFIX/CLUSTER/_rulings/BRANCH           at 0 the rulings that need version 7, or else all of a relay that shares the archive
 //	PREFIX/CLUSTER/LAST-ID-HISTORY.segment   in the order of their seqs; an empty one is a plug
 //	PREFIX/CLUSTER/LAST-ID-HISTORY.records   a file of kept records, behind all of those
 //

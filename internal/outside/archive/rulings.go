@@ -16,25 +16,30 @@ const (
 	rulingsTimeout = 2 * time.Minute
 )
 
+// RulingsObject names one that holds rulings.
+type RulingsObject string
+
+// SixthRulings is the only one that the sixth release reads and writes.
+const SixthRulings RulingsObject = "all"
+
+// RulingsOf names a branch's. Branch 0 is that of the relay which has the archive to itself.
+func RulingsOf(branch uint64) RulingsObject { return RulingsObject(fmt.Sprintf("%016x", branch)) }
+
 // rulingsName begins with an underscore, so that sweeps remove its old versions. It has a folder of its own, which is quick to list.
-// Branch 0 is that of the relay which has the archive to itself.
-func (a *Archive) rulingsName(branch uint64) string {
-	if branch == 0 {
-		return a.folder() + "_rulings/all"
-	}
-	return fmt.Sprintf("%s_rulings/%016x", a.folder(), branch)
+func (a *Archive) rulingsName(object RulingsObject) string {
+	return a.folder() + "_rulings/" + string(object)
 }
 
 // ReadRulings returns that object, or nil if there is none.
-func (a *Archive) ReadRulings(ctx context.Context, branch uint64) ([]byte, error) {
+func (a *Archive) ReadRulings(ctx context.Context, object RulingsObject) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, rulingsTimeout)
 	defer cancel()
-	data, err := a.get(ctx, a.rulingsName(branch), maxRulings)
+	data, err := a.get(ctx, a.rulingsName(object), maxRulings)
 	if errors.Is(err, bucket.ErrNotFound) { // one answer proves nothing, and the caller may write over it
-		if has, unlisted := a.Bucket.Has(ctx, a.rulingsName(branch)); !has {
+		if has, unlisted := a.Bucket.Has(ctx, a.rulingsName(object)); !has {
 			return nil, errors.Join(unlisted, a.Answers(ctx))
 		}
-		return a.get(ctx, a.rulingsName(branch), maxRulings) // another store has just written it
+		return a.get(ctx, a.rulingsName(object), maxRulings) // another store has just written it
 	} else if errors.Is(err, bucket.ErrShort) {
 		return nil, nil
 	}
@@ -42,6 +47,6 @@ func (a *Archive) ReadRulings(ctx context.Context, branch uint64) ([]byte, error
 }
 
 // WriteRulings replaces it.
-func (a *Archive) WriteRulings(ctx context.Context, branch uint64, data []byte) error {
-	return a.Bucket.Put(ctx, a.rulingsName(branch), data)
+func (a *Archive) WriteRulings(ctx context.Context, object RulingsObject, data []byte) error {
+	return a.Bucket.Put(ctx, a.rulingsName(object), data)
 }

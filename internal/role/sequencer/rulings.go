@@ -99,6 +99,9 @@ func (o *leadership) awaitRulingsKept(ctx context.Context) {
 }
 
 func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) (_ *control.None, err error) {
+	if o.state.Summary().View.Reached(model.Version7) {
+		model.NoteLifted(*rulings)
+	}
 	for rest := *rulings; len(rest) > 0 && err == nil; {
 		page := model.FirstRulings(rest)
 		_, err = o.commit(ctx, &state.Command{Rulings: page})

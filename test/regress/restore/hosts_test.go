@@ -121,3 +121,21 @@ func TestAHostCanBeTakenDownBeforeItIsSeen(t *testing.T) {
 	unseen.offend(t, n)
 	require.Len(t, harness.Subscribe(t, n.URL, 0).AwaitHead(t, unseen.DID, unseen.Head.Commit.String()).Of(unseen.DID, harness.Commit), 1)
 }
+
+func TestARestoreKeepsTheTakedownOfAHostThatHadBeenRemoved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	backup, valid := w.backup(), w.posted()
+	n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
+	n.Do(t, "hosts", "remove", w.host.Name)
+	n.Do(t, "hosts", "takedown", w.host.Name, "--yes")
+	spam := w.posted()
+	w.goBack(n, backup)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	n.Do(t, "hosts", "restore", w.host.Name)
+	require.Subset(t, w.requireDropped(n, spam), valid)
+	require.Contains(t, n.Do(t, "hosts", "list"), w.host.Name)
+}

@@ -122,3 +122,22 @@ func TestTheTakedownOfAnAccountThatCannotBeLookedUpIsReversed(t *testing.T) {
 	w.nodes[0].Do(t, "accounts", "takedown", w.account.DID)
 	require.Contains(t, w.nodes[0].Do(t, "accounts", "restore", w.account.DID), "could not be looked up")
 }
+
+func TestARestoreLeavesAPardonedHostsAccountsActiveThoughItIsNotRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	backup := w.backup()
+	n.Do(t, "hosts", "takedown", w.host.Name, "--yes")
+	n.Do(t, "hosts", "restore", w.host.Name)
+	w.flow(n)
+	n.Do(t, "hosts", "ban", w.host.Name)
+	w.goBack(n, backup)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	marker := w.newCulprit("marker")
+	marker.offend(t, n)
+	feed := harness.Subscribe(t, n.URL, 0).AwaitHead(t, marker.DID, marker.Head.Commit.String())
+	require.Empty(t, feed.Of(w.account.DID, harness.Account))
+}

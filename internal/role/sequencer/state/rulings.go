@@ -59,7 +59,7 @@ func (m *Machine) recordRulings(c *Command, ofHosts []model.Ruling, failed bool)
 
 func (m *Machine) stampRuling(r model.Ruling) {
 	needs := model.Version6
-	if r.Kind >= model.RuledCrawlClosed {
+	if r.NeedsVersion7() {
 		needs = model.Version7
 	}
 	if t := &m.ledger.Totals; len(r.Subjects) > 0 && m.ledger.Reached(needs) {
@@ -118,6 +118,10 @@ func (m *Machine) storeRuling(r *model.Ruling) {
 func (m *Machine) recoverRulings(rulings []model.Ruling) {
 	for _, r := range rulings {
 		known, reversed := false, map[string]bool{}
+		for _, subject := range r.Lifted {
+			reversed[subject] = true
+		}
+		r.Lifted = nil
 		m.ledger.Check(ledger.EachRow(m.ledger.Write.Reader, ledger.Rulings.Key(), r.Stamp.Key(), func(_ []byte, later *model.Ruling) bool {
 			if known = later.Stamp == r.Stamp; later.Reverses(&r) {
 				for _, subject := range later.Subjects {

@@ -10,6 +10,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -67,42 +68,64 @@ func (k *Keeper) followArchive(ctx context.Context) (time.Duration, error) {
 	return 0, err
 }
 
-// exchange gives the file what some objects have, and the branch's object what the file has.
+// objectsOf is two for the common branch, since an operator may go back to the sixth release on the same archive.
+func objectsOf(branch uint64) []archive.RulingsObject {
+	if branch == 0 {
+		return []archive.RulingsObject{archive.RulingsOf(0), archive.SixthRulings}
+	}
+	return []archive.RulingsObject{archive.RulingsOf(branch)}
+}
+
+func objectFor(branch uint64, r *model.Ruling) archive.RulingsObject {
+	if branch == 0 && !r.NeedsVersion7() {
+		return archive.SixthRulings
+	}
+	return archive.RulingsOf(branch)
+}
+
+// exchange gives the file what some branches have, and the own branch what the file has.
 func (k *Keeper) exchange(ctx context.Context, branch uint64, others []uint64, writes bool) (model.RulingSet, error) {
 	inherited, err := k.readBranches(ctx, others...)
 	if err != nil {
 		return model.RulingSet{}, err
 	}
-	found, err := k.readArchive(ctx, branch)
+	found, err := k.readBranches(ctx, branch)
 	if err == nil {
 		err = k.File.Add(append(inherited, found...))
 	}
 	own, kept := k.File.All()
-	if err == nil && len(found) < len(own) && writes {
-		err = k.Archive.WriteRulings(ctx, branch, appendRulings(slices.Clone(header), own))
+	unwritten := lacking(slices.SortedFunc(slices.Values(found), byStamp), own)
+	for _, object := range objectsOf(branch) {
+		belongs := func(r model.Ruling) bool { return objectFor(branch, &r) == object }
+		if err == nil && writes && slices.ContainsFunc(unwritten, belongs) {
+			part := slices.DeleteFunc(slices.Clone(own), func(r model.Ruling) bool { return !belongs(r) })
+			err = k.Archive.WriteRulings(ctx, object, appendRulings(slices.Clone(header), part))
+		}
 	}
 	return kept, err
 }
 
 func (k *Keeper) readBranches(ctx context.Context, branches ...uint64) (all []model.Ruling, _ error) {
 	for _, branch := range slices.Compact(branches) {
-		found, err := k.readArchive(ctx, branch)
-		if all = append(all, found...); err != nil {
-			return all, err
+		for _, object := range objectsOf(branch) {
+			found, err := k.readArchive(ctx, object)
+			if all = append(all, found...); err != nil {
+				return all, err
+			}
 		}
 	}
 	return all, nil
 }
 
 // readArchive believes damage only if it is the same twice, and the bucket still shows its marker.
-func (k *Keeper) readArchive(ctx context.Context, branch uint64) ([]model.Ruling, error) {
-	data, err := k.Archive.ReadRulings(ctx, branch)
+func (k *Keeper) readArchive(ctx context.Context, object archive.RulingsObject) ([]model.Ruling, error) {
+	data, err := k.Archive.ReadRulings(ctx, object)
 	if err != nil || data == nil {
 		return nil, err
 	}
 	rulings, _, err := decode(data)
 	if errors.Is(err, errDamaged) {
-		if again, _ := k.Archive.ReadRulings(ctx, branch); bytes.Equal(data, again) {
+		if again, _ := k.Archive.ReadRulings(ctx, object); bytes.Equal(data, again) {
 			err = k.Archive.Answers(ctx)
 		}
 	}

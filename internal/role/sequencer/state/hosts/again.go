@@ -29,15 +29,21 @@ func (m *Machine) DropAgain(name string, span model.DroppedSpan) {
 
 // TakeDownAgain is for the drop with which a takedown begins.
 func (m *Machine) TakeDownAgain(name string, span model.DroppedSpan) {
-	switch h := m.admittedHost(name); {
-	case h == nil || !h.Banned || slices.Contains(m.Policy.Dropping, name):
-	case h.Position.Cursor == model.Live || h.AddedByBan || span.From.Cursor <= 0:
-		_ = m.DropBacklog(name) // the host is there
-	default:
-		span.SoFar = true
-		m.awaitDrop(h, span, 0)
-		m.goOnDropping(name)
+	h := m.admittedHost(name)
+	if h == nil || !h.Banned || slices.Contains(m.Policy.Dropping, name) {
+		return
 	}
+	if i := slices.IndexFunc(m.Policy.Drops, removalOf(name)); i >= 0 { // the takedown made it known again, with no cursor
+		span.From = m.Policy.Drops[i].From
+		m.keep(name)
+	}
+	if h.Position.Cursor == model.Live || h.AddedByBan || span.From.Cursor <= 0 {
+		_ = m.DropBacklog(name) // the host is there
+		return
+	}
+	span.SoFar = true
+	m.awaitDrop(h, span, 0)
+	m.goOnDropping(name)
 }
 
 // RemoveAgain is for a removal.
