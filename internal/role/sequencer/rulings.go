@@ -3,12 +3,14 @@ package sequencer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -62,6 +64,8 @@ func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string
 	switch {
 	case len(replies) == 0:
 		return new(undone + "until a store is up, and has written it down"), nil
+	case !all.Archived && len(replies) < summary.View.SyncCopies:
+		return new(undone + "without the one store that has it, until a second is up"), nil
 	case !all.Archived && all.Problem != "":
 		return new(undone + "if every store were lost, until the bucket takes it: " + all.Problem), nil
 	case request.Branch != 0:
@@ -116,7 +120,7 @@ var waitForRulings = hold.Wait{
 }
 
 // recoverRulings applies, before a state that has gone back serves, the later rulings that any node or the archive
-// has kept. Those of a node that does not answer are applied once it has joined.
+// has kept. Those of a node that it need not wait for are applied once that has joined.
 func (o *leadership) recoverRulings() error {
 	summary := o.state.Summary()
 	if summary.RulingsSought == summary.Setback {
@@ -128,12 +132,18 @@ func (o *leadership) recoverRulings() error {
 			wait.Sleep(ctx, archiveRetry)
 		}
 		archived, read := summary.Setback.Archived, false
-		for _, kept := range o.askForRulings(summary) {
+		answers := o.askForRulings(summary)
+		for _, kept := range answers {
 			later, archived, read = append(later, kept.Rulings...), archived || kept.Unread, read || kept.WithArchive
 		}
 		slices.SortFunc(later, func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
 		if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); archived && !read && !summary.Setback.Skipped {
 			return waitForRulings
+		} else if addr := o.silentKeeper(summary, answers); addr != "" && !read {
+			return hold.Wait{
+				For:    "the store " + addr + " does not answer, and may have later takedowns, bans or redactions: start it",
+				SkipIf: "it is lost for good, or they may stay undone until it returns",
+			}
 		}
 		return hold.Wait{}
 	}); err != nil {
@@ -149,8 +159,36 @@ func (o *leadership) recoverRulings() error {
 	return err
 }
 
-// askForRulings asks every node that the leader knows of.
-func (o *leadership) askForRulings(summary *state.Summary) []control.KeptReply {
+// silentKeeper is the address of a store to wait for, if those that have not answered may be all that had confirmed
+// a ruling. A former voter is not waited for again: the start has gone on without it only on an operator's word.
+func (o *leadership) silentKeeper(summary *state.Summary, answers map[string]keptRulings) (addr string) {
+	heard := map[model.NodeID]bool{}
+	for _, store := range summary.Awaited {
+		heard[store.ID] = heard[store.ID] || store.ID == o.Self.ID || answers[store.Addr].failure == nil
+	}
+	unheard := map[model.NodeID]bool{}
+	for _, store := range summary.Awaited {
+		if heard[store.ID] {
+			continue
+		}
+		if unheard[store.ID] = true; errors.Is(answers[store.Addr].failure, rpc.ErrUnreachable) && !slices.Contains(summary.RestoredVoters, store.ID) {
+			addr = store.Addr
+		}
+	}
+	if len(unheard) == 1 && len(heard) > 1 { // a second store has confirmed each
+		return ""
+	}
+	return addr
+}
+
+// keptRulings is as much as a node has answered.
+type keptRulings struct {
+	control.KeptReply
+	failure error
+}
+
+// askForRulings asks every node that the leader knows of, and returns the answers by address.
+func (o *leadership) askForRulings(summary *state.Summary) map[string]keptRulings {
 	addrs := append([]string{o.Self.Addr}, o.Peers...)
 	for _, n := range summary.View.Nodes {
 		addrs = append(addrs, n.Addr)
@@ -163,19 +201,26 @@ func (o *leadership) askForRulings(summary *state.Summary) []control.KeptReply {
 	}
 	slices.Sort(addrs)
 	addrs = slices.Compact(addrs)
-	kept := make([]control.KeptReply, len(addrs))
+	kept := make([]keptRulings, len(addrs))
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
 		calls.Go(func() { kept[i] = o.rulingsAt(addr, summary.Setback.Branch, summary.Rulings.Last) })
 	}
 	calls.Wait()
-	return kept
+	answers := map[string]keptRulings{}
+	for i, addr := range addrs {
+		answers[addr] = kept[i]
+	}
+	return answers
 }
 
-func (o *leadership) rulingsAt(addr string, branch uint64, after model.RulingStamp) control.KeptReply {
-	for kept := (control.KeptReply{WithArchive: true}); ; after = kept.Rulings[len(kept.Rulings)-1].Stamp {
-		ctx, cancel := context.WithTimeout(o.ctx, recoveryTime)
+func (o *leadership) rulingsAt(addr string, branch uint64, after model.RulingStamp) (kept keptRulings) {
+	for kept.WithArchive = true; ; after = kept.Rulings[len(kept.Rulings)-1].Stamp {
+		ctx, cancel := context.WithTimeoutCause(o.ctx, recoveryTime, rpc.ErrUnreachable)
 		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &control.KeptRequest{Cluster: o.Cluster, Branch: branch, After: after})
+		if err != nil {
+			kept.failure = cmp.Or(context.Cause(ctx), err)
+		}
 		cancel()
 		kept.Unread = kept.Unread || err == nil && page.Unread
 		if kept.WithArchive = kept.WithArchive && err == nil && page.WithArchive; err != nil || len(page.Rulings) == 0 {

@@ -37,16 +37,33 @@ func TestABackupFromBeforeAMoveUndoesNoRulingOfTheMovedRelay(t *testing.T) {
 	testkit.OpenBug(t, "ops/04", w.lacksBan(n))
 }
 
+const silentStore = "does not answer, and may have later takedowns"
+
+// startWithoutStores starts a restored node, and has it go on before its stores have returned.
+func (w *world) startWithoutStores(n *harness.Node) {
+	w.start(n)
+	w.awaitWaiting(n, silentStore)
+	n.Do(w.t, "cluster", "skip-recovery", "--yes")
+}
+
 func TestARestoreUndoesNoRulingThatOnlyAStoppedStoreHas(t *testing.T) {
 	t.Parallel()
-	w, head, _ := newSplit(t)
-	w.found().flow(head)
-	backup := w.backup()
+	w, head, stale := newSplit(t)
+	w.found()
+	knowing := []*harness.Node{w.addStore(stale), w.addStore(stale)}
+	saved, backup := w.flow(head), w.backup()
+	w.stop(stale)
 	w.rule(head)
+	w.stop(knowing[1])
+	require.Contains(t, head.Do(t, "domains", "ban", "other.example.com"), "a restore would undo it")
+	w.nodes[1] = knowing[0]
 	w.goBack(head, backup)
-	w.start(head)
-	harness.AwaitHealth(t, head)
-	testkit.OpenBug(t, "V26", w.lacksBan(head))
+	w.start(stale, head)
+	w.awaitWaiting(head, silentStore)
+	w.start(knowing[0])
+	w.awaitStatus(head, func(wire.Cluster) bool { return true })
+	require.NoError(t, w.lacksBan(head))
+	w.requireRuled(head, saved)
 }
 
 func TestTheUnknownFilesOfALostDiskAreCopiedAgain(t *testing.T) {
