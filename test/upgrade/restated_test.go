@@ -99,3 +99,41 @@ func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.
 	require.Contains(t, n.Do(t, "domains", "list"), "back.example.com")
 	require.Contains(t, n.Do(t, "hosts", "list"), pardoned.host.Name)
 }
+
+func TestWhatAnOldStateRestatesOverrulesNothingLater(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n, older, newer := w.startOld(sixth, 1)[0], filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
+	removed, rulings := w.banned.host, filepath.Join(n.Data, "rulings")
+	goBack := func(backup string) {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
+		_, err := harness.Run(t, nil, "restore", "--data", n.Data, backup)
+		require.NoError(t, err)
+		n.Start(t)
+		harness.AwaitHealth(t, n)
+	}
+	require.NoError(t, n.RequestCrawl(t.Context(), removed.Name))
+	n.Do(t, "crawl", "close")
+	n.Do(t, "backup", older)
+	n.Do(t, "crawl", "open") // of which the sixth release makes no ruling
+	restartAs(t, n, sixth.program)
+	middle := filepath.Join(t.TempDir(), "middle")
+	n.Do(t, "backup", middle)
+	restartAs(t, n, "")
+	n.Do(t, "hosts", "remove", removed.Name)
+	n.Do(t, "backup", newer)
+
+	for _, stale := range []string{older, middle} {
+		n.Stop(t)
+		require.NoError(t, os.Remove(rulings)) // as on a disk of that age
+		goBack(stale)
+		require.Eventually(t, func() bool {
+			kept, _ := os.ReadFile(rulings)
+			return bytes.Contains(kept, []byte(removed.Name))
+		}, harness.Patience, 100*time.Millisecond)
+		n.Stop(t)
+		goBack(newer)
+		require.NotContains(t, n.Do(t, "crawl", "status"), "closed")
+		require.NotContains(t, n.Do(t, "hosts", "list"), removed.Name)
+	}
+}

@@ -27,6 +27,9 @@ type Ruling struct {
 	Restated *RedactionName `cbor:",omitempty"`
 	Cursors  []int64        `cbor:",omitempty"` // from which each added host is read
 	Drop     *DroppedSpan   `cbor:",omitempty"`
+	// AsOf is set if it only restates what a state had in force, with no ruling ever. It is the head at which that state
+	// moved to Version7. The stamp then says nothing of when it was decided, since an old disk restates what is long reversed.
+	AsOf *Seq `cbor:",omitempty"`
 	// Lifted is set only by NoteLifted, and is never stored.
 	Lifted []string `cbor:",omitempty"`
 }
@@ -108,14 +111,16 @@ func (r *Ruling) Reverses(earlier *Ruling) bool {
 	if r.Kind == RuledHostTakedown && r.Undo { // it leaves alone what went down in any other way
 		return earlier.Kind == r.Kind && earlier.Host == r.Host && !earlier.Undo
 	}
-	return r.Undo != earlier.Undo && max(r.Kind, RuledRedaction) == max(earlier.Kind, RuledRedaction)
+	return r.AsOf == nil && r.Undo != earlier.Undo && max(r.Kind, RuledRedaction) == max(earlier.Kind, RuledRedaction)
 }
 
 // NeedsVersion7 reports whether an earlier program would take it for something else, or keep only a part of it.
-func (r *Ruling) NeedsVersion7() bool { return r.Kind >= RuledCrawlClosed || r.Restated != nil }
+func (r *Ruling) NeedsVersion7() bool {
+	return r.Kind >= RuledCrawlClosed || r.Restated != nil || r.AsOf != nil
+}
 
-// NoteLifted gives each takedown of a host, among some rulings in order, the accounts that a later one restores.
-// To apply both would leave those down until their host answers again, which it may never do.
+// NoteLifted gives each takedown, among some rulings in order, the accounts that a later one restores.
+// To apply both would leave those down, or without their kept records, until their host answers again, which it may never do.
 func NoteLifted(rulings []Ruling) {
 	reversals := map[string][]*Ruling{}
 	for i := range slices.Backward(rulings) {
@@ -123,7 +128,7 @@ func NoteLifted(rulings []Ruling) {
 		for _, subject := range r.Subjects {
 			if r.Undo {
 				reversals[subject] = append(reversals[subject], r)
-			} else if r.Kind == RuledHostTakedown && slices.ContainsFunc(reversals[subject], func(later *Ruling) bool { return later.Reverses(r) }) {
+			} else if r.Kind <= RuledHostTakedown && slices.ContainsFunc(reversals[subject], func(later *Ruling) bool { return later.Reverses(r) }) {
 				r.Lifted = append(r.Lifted, subject)
 			}
 		}

@@ -123,7 +123,7 @@ func TestTheTakedownOfAnAccountThatCannotBeLookedUpIsReversed(t *testing.T) {
 	require.Contains(t, w.nodes[0].Do(t, "accounts", "restore", w.account.DID), "could not be looked up")
 }
 
-func TestARestoreLeavesAPardonedHostsAccountsActiveThoughItIsNotRead(t *testing.T) {
+func TestARestoreRepeatsNoTakedownThatWasLifted(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1).found()
 	n := w.nodes[0]
@@ -131,6 +131,8 @@ func TestARestoreLeavesAPardonedHostsAccountsActiveThoughItIsNotRead(t *testing.
 	backup := w.backup()
 	n.Do(t, "hosts", "takedown", w.host.Name, "--yes")
 	n.Do(t, "hosts", "restore", w.host.Name)
+	n.Do(t, "accounts", "takedown", w.account.DID)
+	n.Do(t, "accounts", "restore", w.account.DID)
 	w.flow(n)
 	n.Do(t, "hosts", "ban", w.host.Name)
 	w.goBack(n, backup)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
@@ -123,4 +124,34 @@ func TestAnImageOfADiskDeletesNothingOfAStoppedOriginals(t *testing.T) {
 		err = errors.New("an object that the original needs is gone")
 	}
 	testkit.OpenBug(t, "K3", err)
+}
+
+func TestATrialsRedactionStandsInForNoObjectOfTheOriginals(t *testing.T) {
+	w, original, _, _ := archivedWorld(t)
+	culprit := w.newCulprit("culprit")
+	w.with(slowRewrite).restart()
+	culprit.offend(t, original)
+	saved := w.flow(original).Of(w.account.DID)
+	w.with(quickRewrite).restart() // so that one segment has both accounts
+	w.awaitFiles(allArchived)
+	backup, trial := w.backup(), w.snapshot(original)
+	w.stop(original)
+	trial.Data = t.TempDir()
+	require.NoError(t, w.restore(trial, backup))
+	w.start(trial)
+	harness.AwaitHealth(t, trial)
+	trial.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
+	time.Sleep(10 * time.Second)
+	w.stop(trial)
+
+	w.startAfterACopy(original)
+	if w.health(original, http.StatusOK, "adopt-archive") == nil {
+		w.adopt(original)
+	}
+	backup = w.backup()
+	original.Do(t, "accounts", "redact", culprit.DID, "--yes")
+	w.goBack(original, backup)
+	w.start(original)
+	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	require.Equal(t, saved, w.flow(original).Of(w.account.DID)[:len(saved)])
 }

@@ -23,6 +23,8 @@ type restatement struct {
 	restated map[model.RedactionName]bool
 	redacted map[string][]model.Seq // the heads of the redactions, by their first subject
 	lacking  []model.Ruling
+
+	version7Head model.Seq
 }
 
 func (s *restatement) note(r *model.Ruling) {
@@ -35,16 +37,23 @@ func (s *restatement) note(r *model.Ruling) {
 		r.Kind, r.Host = model.RuledTakedown, ""
 	}
 	for _, subject := range r.Subjects {
-		s.ruled[verdict{r.Kind, r.Host, subject}] = !r.Undo
+		if _, everRuled := s.ruled[verdict{r.Kind, r.Host, subject}]; !everRuled || r.AsOf == nil {
+			s.ruled[verdict{r.Kind, r.Host, subject}] = !r.Undo
+		}
 	}
 }
 
 func (s *restatement) need(kind model.RulingKind, host, subject string) {
-	if s.ruled[verdict{kind, host, subject}] {
+	inForce, everRuled := s.ruled[verdict{kind, host, subject}]
+	if inForce {
 		return
 	}
-	if n := len(s.lacking) - 1; n < 0 || s.lacking[n].Kind != kind || s.lacking[n].Host != host || len(s.lacking[n].Subjects) == control.MaxPage {
-		s.lacking = append(s.lacking, model.Ruling{Kind: kind, Host: host})
+	asOf := &s.version7Head
+	if everRuled {
+		asOf = nil
+	}
+	if n := len(s.lacking) - 1; n < 0 || s.lacking[n].Kind != kind || s.lacking[n].Host != host || s.lacking[n].AsOf != asOf || len(s.lacking[n].Subjects) == control.MaxPage {
+		s.lacking = append(s.lacking, model.Ruling{Kind: kind, Host: host, AsOf: asOf})
 	}
 	r := &s.lacking[len(s.lacking)-1]
 	if r.Subjects = append(r.Subjects, subject); kind == model.RuledHost {
@@ -54,7 +63,7 @@ func (s *restatement) need(kind model.RulingKind, host, subject string) {
 
 // Unruled returns rulings, with no stamps, for all that is in force and has none.
 func (m *Machine) Unruled() ([]model.Ruling, error) {
-	s := &restatement{ruled: map[verdict]bool{}, restated: map[model.RedactionName]bool{}, redacted: map[string][]model.Seq{}}
+	s := &restatement{ruled: map[verdict]bool{}, restated: map[model.RedactionName]bool{}, redacted: map[string][]model.Seq{}, version7Head: m.Summary().Version7Head}
 	page, err := m.RulingsAfter(model.RulingStamp{})
 	for ; err == nil && len(page) > 0; page, err = m.RulingsAfter(page[len(page)-1].Stamp) {
 		for i := range page {
@@ -145,7 +154,7 @@ func (m *Machine) restate(rulings []model.Ruling) {
 }
 
 func (m *Machine) stillInForce(r model.Ruling) model.Ruling {
-	left := model.Ruling{Kind: r.Kind, Host: r.Host}
+	left := model.Ruling{Kind: r.Kind, Host: r.Host, AsOf: r.AsOf}
 	for i, subject := range r.Subjects {
 		if !m.isInForce(verdict{r.Kind, r.Host, subject}) {
 			continue

@@ -122,7 +122,11 @@ func (m *Machine) recoverRulings(rulings []model.Ruling) {
 			reversed[subject] = true
 		}
 		r.Lifted = nil
-		m.ledger.Check(ledger.EachRow(m.ledger.Write.Reader, ledger.Rulings.Key(), r.Stamp.Key(), func(_ []byte, later *model.Ruling) bool {
+		from := r.Stamp
+		if r.AsOf != nil {
+			from = model.RulingStamp{}
+		}
+		m.ledger.Check(ledger.EachRow(m.ledger.Write.Reader, ledger.Rulings.Key(), from.Key(), func(_ []byte, later *model.Ruling) bool {
 			if known = later.Stamp == r.Stamp; later.Reverses(&r) {
 				for _, subject := range later.Subjects {
 					reversed[subject] = true
@@ -130,10 +134,13 @@ func (m *Machine) recoverRulings(rulings []model.Ruling) {
 			}
 			return !known
 		}))
-		if !known {
-			m.applyRuling(&r, reversed)
-			m.storeRuling(&r)
+		if known {
+			continue
 		}
+		if r.AsOf == nil || *r.AsOf >= m.ledger.Totals.Version7Head { // or else this state knew more than the one that restated it
+			m.applyRuling(&r, reversed)
+		}
+		m.storeRuling(&r)
 	}
 }
 

@@ -209,6 +209,8 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	status.Problems, status.Lost = slices.Compact(status.Problems), cmp.Or(l.losses.stoppedAt(l.State, l.Now()), short.span())
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
 		status.Unerasable = l.archiving.kept
+	} else if contest := contestWarning(summary); contest != "" && l.erasure.hasOnlyArchivedLeft(l.State) {
+		status.Unerasable = contest
 	}
 	status.Erasing = cmp.Or(l.erasure.waiting, l.unerasedEdge(l.erasure.target.Made))
 	var outstanding string

@@ -33,6 +33,9 @@ func keptSuccessor(s *state.Machine, object control.OrphanFile) model.Segment {
 // mayFetchBack reports whether a further archived segment may be written again: those that wait for upload take no more than a workspace.
 func (l *Leader) mayFetchBack() bool {
 	summary, sums := l.State.Summary(), l.State.SumSegments()
+	if summary.Contest != (model.Contest{}) { // the old object must stay, and another relay could take the new one for its own
+		return false
+	}
 	backlog := sums.Bytes - sums.ArchivedBytes
 	for i := range summary.Drafts {
 		if d := &summary.Drafts[i]; replacesArchived(l.State, d) {
@@ -40,6 +43,16 @@ func (l *Leader) mayFetchBack() bool {
 		}
 	}
 	return backlog <= l.Stores().Workspace
+}
+
+// hasOnlyArchivedLeft reports whether some segments are to be written again, and each would have to be fetched back.
+func (e *Erasure) hasOnlyArchivedLeft(s State) (left bool) {
+	for segment, searched := range e.suspects(s, 0) {
+		if left = searched && segment.Archived; !left {
+			break
+		}
+	}
+	return left
 }
 
 func replacesArchived(s State, d *state.Draft) bool {

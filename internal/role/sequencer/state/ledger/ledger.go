@@ -101,6 +101,7 @@ type Totals struct {
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	LiveRate        control.LiveRate     `cbor:",omitzero"`  // as a leader last measured it; zero before Version6
 	Rulings         model.RulingSet      `cbor:",omitzero"`  // zero before Version6
+	Version7Head    model.Seq            `cbor:",omitempty"` // Head at the move to that version
 	Setback         Setback              `cbor:",omitzero"`  // the last; zero before Version6
 	RulingsSought   Setback              `cbor:",omitzero"`  // the last whose lost rulings have been asked for
 	Unshown         model.SeqRange       `cbor:",omitzero"`  // the newest run of pieces

@@ -1,0 +1,11 @@
+# V26: a restore served what only a stopped store knew to be taken down
+
+**Found by** reading. It was a caveat of the manual.
+
+**Cause.** The restored leader asked each store once, and took silence for no rulings. And one store's word confirmed a command.
+
+**Fix.** Rulings have a quorum, as events do. A command has no `unsaved` only once two stores have it, or the only one, or the bucket. A restored leader that has read no bucket waits while two stores, or the only one, have not answered. To wait for every store would have cost a skip for each lost machine. A former voter is not waited for twice.
+
+**Cost.** A restore without two such stores needs `skip-recovery` before `cluster remove`. Four tests that start without their only store now skip that wait.
+
+**Test.** `TestARestoreUndoesNoRulingThatOnlyAStoppedStoreHas` (regress/restore).

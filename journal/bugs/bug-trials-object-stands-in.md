@@ -1,0 +1,11 @@
+# A redaction on a trial reached the original through the bucket's objects
+
+**Found by** a model-run check of the core. The original later erased another account, and went back to a backup. The account that only the trial had redacted then had none of its 20 commits.
+
+**Cause.** The trial uploaded its redacted segment. Once the object that the backup named was gone, the [oldest orphan](bug-Q31-a-copys-redaction.md) stood in, and that was the trial's.
+
+**Fix.** While the archive is contested, no archived segment is written again. That gained nothing, since the old object had to stay. To choose orphans by history was rejected: a backup knows none of those that came after it.
+
+**Cost.** Such an erasure also searches the stores' unknown files only after `adopt-archive`. The command fails as before.
+
+**Test.** `TestATrialsRedactionStandsInForNoObjectOfTheOriginals` (regress/restore). In `TestACopysRedactionChangesNoEventOfTheOriginals` the copy now adopts a bucket that refuses its deletions, so that it still uploads.
