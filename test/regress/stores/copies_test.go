@@ -248,6 +248,10 @@ func TestAfterARestoreCopiesAreShortBeforeAnyStoreHasJoined(t *testing.T) {
 	_, err := harness.Run(t, nil, "restore", "--data", head.Data)
 	require.NoError(t, err)
 	head.Start(t)
+	harness.Await(t, func() error {
+		return head.HealthIs(t.Context(), http.StatusServiceUnavailable, "may have later takedowns")
+	})
+	head.Do(t, "cluster", "skip-recovery", "--yes")
 	status := w.status()
 	require.Positive(t, status.Unavailable)
 	require.Positive(t, status.UnderReplicated)
