@@ -1,15 +1,20 @@
 package directory
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Directories end pages where they like, so no length shows the feed's end. Only an answer with no news does.
-// A busy feed has news in every answer. It is asked beyond its end, and read up to there once it has grown so far.
+// A busy feed has news in every answer. So it is asked for what lies beyond a ceiling: a seq or a date that it should
+// not have reached yet. If it has nothing there, an operation that reaches the ceiling follows all that it had then.
+// A date is only a label in this. A wrong clock costs requests and time, and lets nothing through.
 
 const (
 	// leastPageLimit is the fewest entries at which a page is suspected of being full.
 	leastPageLimit = 10
-	// The look ahead follows so many pages that seem full, or three that do not.
-	chasedPages, shortPageWeight = 15, 5
+	// The look ahead follows so many pages that seem full, or five that do not.
+	chasedPages, shortPageWeight = 25, 5
 )
 
 // placeAfter returns where to read on after a page, and whether that is any further.
@@ -33,27 +38,77 @@ func (p *pager) seemsFull(page []entry) bool {
 	return len(page) == p.longest
 }
 
-// chase is a round trip's run of pages with news.
-type chase struct {
-	weight int
-	stride int64
-	misses int64 // looks ahead that the feed had outrun
-	// The feed had nothing beyond ceiling at asked, unless that is zero.
-	ceiling position
-	asked   time.Time
+// ceiling is a place beyond which the feed had nothing when it was asked.
+type ceiling struct {
+	position
+	asked time.Time
 }
 
-// page takes one that has moved the place by a span.
-func (c *chase) page(span int64, seemsFull bool) {
+// reachedBy takes the last seq and the latest date that have been read.
+func (c ceiling) reachedBy(read position) bool {
+	if c.byTime() {
+		return read.Millis > c.Millis
+	}
+	return read.Seq >= c.Seq
+}
+
+// chase is a round trip that takes more than one request.
+type chase struct {
+	begun    bool
+	weight   int  // of the pages since the last look ahead
+	full     bool // the last page seemed so
+	ceilings []ceiling
+	// The feed had outrun so many looks ahead, and so many since the last page.
+	misses, missesInRow int
+}
+
+// page takes one with news.
+func (c *chase) page(seemsFull bool) {
 	if c.weight++; !seemsFull {
 		c.weight += shortPageWeight - 1
 	}
-	c.stride = (2 + c.misses) * span
+	c.begun, c.full, c.missesInRow = true, seemsFull, 0
 }
 
-// looksAhead also lowers a ceiling, which a burst can have put minutes away.
-func (c *chase) looksAhead(at position) bool {
-	return c.weight >= chasedPages && (c.asked.IsZero() || c.ceiling.minus(at) > 2*c.stride)
+// looked takes the outcome of a look ahead.
+func (c *chase) looked(at ceiling, outrun bool) {
+	if c.begun, c.weight = true, 0; outrun {
+		c.misses, c.missesInRow = c.misses+1, c.missesInRow+1
+	} else {
+		c.ceilings = append(c.ceilings, at)
+	}
 }
 
-func (c *chase) reached(at position) bool { return !c.asked.IsZero() && at.minus(c.ceiling) >= 0 }
+// last is zero if there is none.
+func (c *chase) last() ceiling {
+	if len(c.ceilings) == 0 {
+		return ceiling{}
+	}
+	return c.ceilings[len(c.ceilings)-1]
+}
+
+// looksAhead reports whether to try a ceiling. That also lowers one which a burst has put minutes away.
+func (c *chase) looksAhead(at, ahead position, opsBetweenPages float64) bool {
+	last := c.last()
+	// After a page, the next alone may end the round trip.
+	busy := opsBetweenPages > busyOps && (c.weight == 0 || opsBetweenPages > 2*busyOps)
+	switch {
+	case c.weight < chasedPages && (!busy || c.full || c.missesInRow > 1):
+		return false
+	case last.asked.IsZero():
+		return true
+	case last.byTime() || ahead.byTime():
+		return c.weight >= chasedPages
+	}
+	return c.weight > 0 && last.minus(at) > 2*ahead.minus(at)
+}
+
+// reached returns the newest ceiling that has been, or the zero value.
+func (c *chase) reached(read position) ceiling {
+	for _, ceiling := range slices.Backward(c.ceilings) {
+		if ceiling.reachedBy(read) {
+			return ceiling
+		}
+	}
+	return ceiling{}
+}

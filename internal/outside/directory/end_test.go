@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestNoLengthOfAPageEndsARoundTrip(t *testing.T) {
@@ -42,9 +40,9 @@ func TestAnImportGoesOnThoughPagesGetShorter(t *testing.T) {
 	})
 }
 
-// From 50 operations a second on, every page has news.
+// From 50 operations a second on, every page has news. This directory cannot be asked by date.
 func TestABusyDirectoryEndsRoundTripsAndAnImportWithinItsLimit(t *testing.T) {
-	for perSecond, longest := range map[float64]time.Duration{0.2: 1500 * time.Millisecond, 1: 2 * time.Second, 3: 3 * time.Second, 10: 10 * time.Second, 50: 10 * time.Second, 200: 10 * time.Second} {
+	for perSecond, longest := range map[float64]time.Duration{0.2: 1500 * time.Millisecond, 1: 2 * time.Second, 3: 3 * time.Second, 10: 6 * time.Second, 50: 3 * time.Second, 200: 3 * time.Second} {
 		bubble(t, fmt.Sprint(perSecond), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			feed := &fakeFeed{ops: 1, roundTrip: 100 * time.Millisecond}
@@ -72,13 +70,6 @@ func TestABusyDirectoryEndsRoundTripsAndAnImportWithinItsLimit(t *testing.T) {
 			require.Less(t, waited, longest)
 			require.Less(t, feed.count(&feed.polls), 500)
 			require.Len(t, imported, 1)
-			if perSecond == 10 {
-				var late error
-				if waited >= 2*time.Second {
-					late = fmt.Errorf("the p99 of the wait is %v", waited)
-				}
-				testkit.OpenBug(t, "busy-directory", late)
-			}
 		})
 	}
 }

@@ -26,8 +26,8 @@ const (
 	linesPerTurn = 50                 // take about a millisecond to parse
 
 	// The public directory allows 500 requests for /export in five minutes. These make at most 495.
-	exportBurst = 60
-	exportRate  = 1.45 // a second
+	exportBurst = 45
+	exportRate  = 1.5 // a second
 	requestCost = 100 * time.Second / (100 * exportRate)
 )
 
@@ -41,6 +41,7 @@ type exporter struct {
 	pause     pause
 	unlimited bool
 	refused   atomic.Bool              // it has shown that it has a limit
+	importing atomic.Int32             // requests that wait for a spare turn
 	followed  atomic.Pointer[position] // how far a follower has read, as of its last round trip
 }
 
@@ -64,8 +65,18 @@ func (x *exporter) spares(requests float64) bool {
 	return !x.limited() || x.budget.Tokens() >= requests
 }
 
+// untilTurn is how long a request would have to wait.
+func (x *exporter) untilTurn() time.Duration {
+	if x.spares(1) {
+		return 0
+	}
+	return time.Duration((1 - x.budget.Tokens()) * float64(requestCost))
+}
+
 // awaitSpareTurn leaves nearly all of the burst alone, since the next leader may share our address and has a burst of its own.
 func (x *exporter) awaitSpareTurn(ctx context.Context) error {
+	x.importing.Add(1)
+	defer x.importing.Add(-1)
 	for !x.spares(exportBurst-2) && wait.Sleep(ctx, pollGap/4) {
 	}
 	return x.awaitTurn(ctx)

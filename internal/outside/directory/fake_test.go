@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -60,7 +61,11 @@ type fakeFeed struct {
 	redoneFrom                 int64 // if set, this operation and the later ones were lost and made again, a day later
 	oneAtATime                 bool  // /export refuses a request while it serves another
 	dead                       int   // so many of the first connections get no more answers
-	dids                       int64 // if set, operation n is for account n modulo this, and moves it to host n
+	// dated has a feed with seqs page by time too, as the reference does. That shows the unsequenced last operations as well.
+	dated       bool
+	unsequenced time.Duration
+	deaf        bool  // a feed with seqs has nothing after any time
+	dids        int64 // if set, operation n is for account n modulo this, and moves it to host n
 
 	conns, serving, polls, streams, lookups int
 	changed                                 *sync.Cond
@@ -184,11 +189,36 @@ func (f *fakeFeed) page(r *http.Request) string {
 		}
 		first, count = max(1, (at.Sub(genesis).Milliseconds()/max(f.stretch, 1)+1)*f.perMilli), pageSize
 	}
+	last := f.ops
+	if at, err := time.Parse(time.RFC3339, r.FormValue("after")); err == nil && f.deaf {
+		return ""
+	} else if err == nil && f.dated {
+		return f.pageByDate(at, count)
+	}
+	for f.unsequenced > 0 && time.Now().Add(f.clock).Sub(f.made[last]) < f.unsequenced {
+		last--
+	}
 	var lines []string
-	for n := first; n <= f.ops && n < first+min(count, f.pageCap); n++ {
+	for n := first; n <= last && n < first+min(count, f.pageCap); n++ {
 		if n != f.hidden {
 			lines = append(lines, f.line(n))
 		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+// pageByDate looks only at the last page of the operations that publish has added.
+func (f *fakeFeed) pageByDate(after time.Time, count int64) string {
+	var later []int64
+	for n := max(1, f.ops-pageSize); n <= f.ops; n++ {
+		if f.made[n].After(after) {
+			later = append(later, n)
+		}
+	}
+	slices.SortStableFunc(later, func(a, b int64) int { return f.made[a].Compare(f.made[b]) })
+	var lines []string
+	for _, n := range later[:min(int64(len(later)), count, f.pageCap)] {
+		lines = append(lines, f.line(n))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -23,8 +23,10 @@ const (
 	// A poll comes early rather than let an event grow older than lateAfter. Those are few, since every term has them anew.
 	lateAfter              = pollGap + 100*time.Millisecond
 	earlyBurst, earlyEvery = 12, 5 * time.Second
-	// The further requests of a round trip are owed to the limit. Beyond freeDebt, each gap grows by a share of what is owed.
-	freeDebt, debtShares = 15 * time.Second, 20
+	// Round trips move apart by gapPerToken for each request that the burst has less than ampleTokens.
+	ampleTokens, gapPerToken = exportBurst - 4, 30 * time.Millisecond
+	// What a round trip costs is averaged over so many, each up to mostExtra.
+	costMemory, mostExtra = 16, 3 * requestCost
 	// checkGap is the time between the polls that read far back.
 	checkGap = 2 * time.Second
 	// leastOverdue, or three times the last poll's time, is how long one may take before it is made again.
@@ -43,17 +45,18 @@ var (
 
 // poll is the state of the requests for /export, of which one runs at a time.
 type poll struct {
-	stop      context.CancelFunc // nil unless one runs
-	began     time.Time
-	owed      time.Duration // how long after that it and those before it are paid for, if the server has no limit
-	asking    bool          // it has sent a request
-	took      time.Duration
-	more      bool     // the last page may not be the feed's last
-	next      position // where to read on, if so
-	chase     chase
-	debt      time.Duration
-	preferred time.Time
-	readBack  time.Time // when one last went back over many operations
+	stop   context.CancelFunc // nil unless one runs
+	began  time.Time
+	owed   time.Duration // how long after that it and those before it are paid for, if the server has no limit
+	asking bool          // it has sent a request
+	took   time.Duration
+	more   bool     // the last page may not be the feed's last
+	next   position // where to read on, if so and a page has been read
+	chase  chase
+	// extra is how much of the limit's time the round trip's further requests have borrowed, and usualExtra its recent mean.
+	extra, usualExtra time.Duration
+	preferred         time.Time
+	readBack          time.Time // when one last went back over many operations
 }
 
 func (p *poll) cancel() {
@@ -70,7 +73,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	}
 	f.preferFirst(ctx, now)
 	regular := f.poll.began.Add(f.gap(now)).Sub(now)
-	if left := max(min(regular, f.untilEarly(now)), f.source.retryAt.Sub(now)); left > 0 {
+	if left := max(min(regular, f.untilEarly(now)), f.source.retryAt.Sub(now), f.source.untilTurn()); left > 0 {
 		return left
 	}
 	if regular > 0 {
@@ -93,12 +96,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 		}()
 		return heartbeat
 	}
-	if f.poll.chase.looksAhead(s.at) {
-		read, ahead := f.reader(ctx, 0), s.at.plus(f.poll.chase.stride)
-		go func() {
-			page, err := read(ahead, 1)
-			f.send(ctx, func(now time.Time) { f.lookedAhead(ahead, page, err, now) })
-		}()
+	if f.lookAhead(ctx, now) {
 		return heartbeat
 	}
 	after, repeats := s.at, 0
@@ -106,7 +104,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	case after.Seq != 0:
 		after, repeats = after.plus(-1), 1
 	case !after.byTime():
-	case f.poll.more:
+	case f.poll.more && f.poll.next != position{}:
 		after = f.poll.next
 	case now.Sub(f.poll.readBack) >= checkGap && s.spares(exportBurst/2):
 		after, f.poll.readBack = s.behind(s.depth()), now
@@ -123,7 +121,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 
 func (f *follower) untilEarly(now time.Time) time.Duration {
 	oldest := f.feed.waitingSince()
-	if oldest.IsZero() || f.status.Absent || f.early.TokensAt(now) < 1 {
+	if oldest.IsZero() || f.status.Absent || f.poll.more || f.repayment() > lateAfter-pollGap || f.early.TokensAt(now) < 1 {
 		return checkGap
 	}
 	return max(oldest.Add(lateAfter).Sub(now), f.poll.began.Add(hurriedGap).Sub(now))
@@ -132,31 +130,39 @@ func (f *follower) untilEarly(now time.Time) time.Duration {
 func (f *follower) gap(now time.Time) time.Duration {
 	switch {
 	case f.poll.more:
-		return 0
+		return f.dwell()
 	case f.status.Absent:
 		return heartbeat
 	case f.source.failures > 0:
 		return fastPollGap
 	case !f.feed.wantsAfter(f.status.Covered):
-		return heartbeat + f.poll.repayment()
+		return heartbeat + f.repayment()
 	case !f.source.limited():
 		return max(f.poll.owed-savedPolls*fastPollCost, 0)
 	case f.feed.hurries(now):
 		return hurriedGap
 	}
-	return pollGap + f.poll.repayment()
+	// Events have been waiting since the last ceiling was asked for.
+	return pollGap + max(0, f.repayment()-max(0, f.poll.began.Sub(f.status.Covered)-longestDwell))
 }
 
-func (p *poll) repayment() time.Duration { return max(p.debt-freeDebt, 0) / debtShares }
+// repayment is the further gap that keeps round trips of several requests within the limit. An import needs the burst whole.
+func (f *follower) repayment() time.Duration {
+	s, ample := f.source, f.poll.usualExtra*11/10
+	if s.importing.Load() > 0 {
+		return ample
+	}
+	return min(ample, time.Duration(max(0, ampleTokens-s.budget.Tokens())*float64(gapPerToken)))
+}
 
 // charge accounts for a request that begins so long after the last.
 func (f *follower) charge(gap time.Duration) {
 	p := &f.poll
 	p.owed = max(p.owed-gap, 0) + fastPollCost
 	if !p.more {
-		p.debt = max(p.debt-max(gap-pollGap, 0), 0)
-	} else if f.source.limited() && p.chase.weight > 0 && !f.status.CatchingUp {
-		p.debt += max(requestCost-gap, 0)
+		p.usualExtra, p.extra = p.usualExtra+(min(p.extra, mostExtra)-p.usualExtra)/costMemory, 0
+	} else if f.source.limited() && p.chase.begun {
+		p.extra += max(requestCost-gap, 0)
 	}
 }
 
@@ -211,18 +217,6 @@ func (f *follower) sought(at position, err error, now time.Time) {
 	f.poll.more, f.poll.next, f.found = true, at, at.Millis
 }
 
-func (f *follower) lookedAhead(ahead position, page []entry, err error, now time.Time) {
-	f.poll.cancel()
-	switch c := &f.poll.chase; {
-	case err != nil:
-		f.failed(err, now)
-	case len(page) == 0:
-		c.ceiling, c.asked, c.weight = ahead, f.poll.began, 1
-	default:
-		c.weight, c.misses = 1, c.misses+1
-	}
-}
-
 // polled takes the answer to a poll.
 func (f *follower) polled(ctx context.Context, after position, page []entry, err error, now time.Time) {
 	f.poll.cancel()
@@ -272,14 +266,21 @@ func (f *follower) takePage(after position, page []entry) (covered time.Time) {
 	// A page that reads back may have been filled by that alone.
 	cut := from.byTime() && further && (len(page) >= leastPageLimit || page[len(page)-1].millis < from.Millis)
 	p.next, p.more, covered = next, news > 0 || cut, p.began
-	if p.more && p.chase.reached(next) {
-		p.more, covered = false, p.chase.asked
+	if s.flow.note(news, s.at.Seq-from.Seq, p.began); news > 0 && s.newest != 0 {
+		s.dates.note(s.newest, p.began)
+	}
+	if reached := p.chase.reached(s.reach()); p.more && !reached.asked.IsZero() {
+		if p.more, covered = false, reached.asked; reached.byTime() {
+			s.dates.reached()
+		}
 	}
 	switch full := s.seemsFull(page); {
 	case !p.more:
 		p.chase = chase{}
 	case news > 0:
-		p.chase.page(s.at.minus(from), full)
+		if p.chase.page(full); p.chase.weight >= chasedPages && p.chase.last().byTime() && !from.byTime() {
+			s.dates.fail(p.began)
+		}
 		f.status.CatchingUp = f.status.CatchingUp || full && news > len(page)/2
 	}
 	return covered

@@ -31,7 +31,9 @@ var errPlaceLost = errors.New("its feed lacks an operation that it has shown")
 type source struct {
 	*exporter
 	pager
-	at position
+	flow  flow
+	dates dates
+	at    position
 	// settled is the place up to which nothing is left to emit: the last that was emitted, or found by time.
 	settled cursor
 	unsaved bool  // no cursor has been emitted since it was found

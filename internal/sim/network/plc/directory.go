@@ -55,12 +55,13 @@ type Directory struct {
 	habits   Habits
 	mux      *http.ServeMux
 
-	mu      sync.Mutex
-	changes []change
-	changed map[uint32][]change
-	trouble Trouble
-	wakers  socket.Wakers
-	lookups map[uint32]uint32
+	mu       sync.Mutex
+	changes  []change
+	accepted []change // by date, with those that have no seq yet
+	changed  map[uint32][]change
+	trouble  Trouble
+	wakers   socket.Wakers
+	lookups  map[uint32]uint32
 	// answered counts all lookups, and repeats those of an account that was asked about before.
 	answered, repeats int64
 
@@ -111,6 +112,7 @@ func (d *Directory) Publish(ctx context.Context, id Identity) error {
 	earlier := d.changed[id.Key.Account]
 	accepted := change{id, time.Now(), len(earlier) > 0 || first.DID == id.DID}
 	d.changed[id.Key.Account] = append(earlier, accepted)
+	d.accepted = append(d.accepted, accepted)
 	d.mu.Unlock()
 	if err := pace.Sleep(ctx, publishDelay(id)); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -54,13 +55,27 @@ func (d *Directory) page(after uint64, count int) (lines [][]byte, last uint64) 
 	return lines, last
 }
 
+// pageByDate has no seqs, as at the public directory, and so shows a change as soon as lookups do.
+func (d *Directory) pageByDate(after time.Time, count int) (lines [][]byte) {
+	after = after.Add(time.Millisecond - 1) // dates have whole milliseconds
+	var later []change
+	for account := uint64(max(0, after.Sub(genesisTime).Milliseconds())); account < d.accounts && len(later) < count; account++ {
+		if first, ok := d.first(uint32(account)); ok && first.at.After(after) {
+			later = append(later, first)
+		}
+	}
+	d.mu.Lock()
+	accepted := d.accepted
+	d.mu.Unlock()
+	accepted = accepted[sort.Search(len(accepted), func(i int) bool { return accepted[i].at.After(after) }):]
+	for _, c := range append(later, accepted[:min(len(accepted), count-len(later))]...) {
+		lines = append(lines, c.exportLine(d.ring, 0))
+	}
+	return lines
+}
+
 func (d *Directory) export(w http.ResponseWriter, r *http.Request) {
 	if !d.admitExport(w, r) {
-		return
-	}
-	after, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 63)
-	if err != nil {
-		http.Error(w, "after must be a seq: this directory does not serve the older export by time", http.StatusBadRequest)
 		return
 	}
 	count, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("count"), "10"))
@@ -68,7 +83,16 @@ func (d *Directory) export(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "count must be a positive number", http.StatusBadRequest)
 		return
 	}
-	lines, _ := d.page(after, min(count, maxPage))
+	var lines [][]byte
+	after := r.URL.Query().Get("after")
+	if seq, err := strconv.ParseUint(after, 10, 63); err == nil {
+		lines, _ = d.page(seq, min(count, maxPage))
+	} else if date, err := time.Parse(time.RFC3339, after); err == nil {
+		lines = d.pageByDate(date, min(count, maxPage))
+	} else {
+		http.Error(w, "after must be a seq or a date", http.StatusBadRequest)
+		return
+	}
 	w.Header().Set("Content-Type", "application/jsonlines")
 	_, _ = w.Write(bytes.Join(lines, []byte("\n"))) // It fails only if the client has left.
 }

@@ -1,0 +1,106 @@
+package directory
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"driftwood.example/driftwood/internal/outside/outbound"
+)
+
+// datedLook is how many operations beyond a date are asked for, to learn how far off it was.
+const datedLook = 50
+
+// reach is the last seq and the latest date that have been read.
+func (s *source) reach() position { return position{Seq: s.at.Seq, Millis: s.newest} }
+
+// lookAhead asks for what lies beyond a ceiling, if that is the best next request. A date is far easier to guess than a seq.
+func (f *follower) lookAhead(ctx context.Context, now time.Time) (asked bool) {
+	s, c := f.source, &f.poll.chase
+	if s.at == (position{}) || s.flow.read.IsZero() {
+		return false
+	}
+	ahead := s.dates.ceiling(s.newest, now)
+	if !s.at.byTime() && (c.full || !s.dates.usable(now)) {
+		ahead = s.flow.ceiling(s.at, c.misses, now)
+	}
+	if !c.looksAhead(s.at, ahead, f.opsBetweenPages()) {
+		return false
+	}
+	count, answered := 1, f.lookedAhead
+	switch {
+	case ahead.byTime() && !s.at.byTime() && !s.dates.served:
+		ahead, answered = position{Millis: s.newest - 1}, f.triedDates
+	case ahead.byTime():
+		count = datedLook
+	}
+	read := f.reader(ctx, 0)
+	go func() {
+		page, err := read(ahead, count)
+		f.send(ctx, func(now time.Time) {
+			if f.poll.cancel(); !f.poll.more {
+				f.poll.more, f.poll.next = true, position{}
+			}
+			if c.begun = true; err != nil {
+				f.failedAhead(ahead, err, now)
+			} else {
+				answered(ahead, page, now)
+			}
+		})
+	}()
+	return true
+}
+
+// failedAhead holds it against no feed with seqs that it takes no dates.
+func (f *follower) failedAhead(ahead position, err error, now time.Time) {
+	s, refusal := f.source, outbound.Refusal(err).Status
+	byChoice := ahead.byTime() && !s.at.byTime()
+	if byChoice && (!s.dates.served || refusal == http.StatusBadRequest || s.failures > 0) {
+		s.dates.fail(now)
+	}
+	if !byChoice || refusal != http.StatusBadRequest {
+		f.failed(err, now)
+	}
+}
+
+// triedDates takes the answer to a date just before that of a known operation.
+func (f *follower) triedDates(after position, page []entry, now time.Time) {
+	d := &f.source.dates
+	if d.served = len(page) > 0 && page[0].millis >= after.Millis; !d.served {
+		d.fail(now)
+	}
+}
+
+func (f *follower) lookedAhead(ahead position, page []entry, now time.Time) {
+	c, d := &f.poll.chase, &f.source.dates
+	c.looked(ceiling{ahead, f.poll.began}, len(page) > 0)
+	switch {
+	case !ahead.byTime() || len(page) == 0:
+	case c.misses < dateMisses || f.source.at.byTime():
+		d.outrun(page[len(page)-1].millis - ahead.Millis)
+	default:
+		d.fail(now)
+	}
+}
+
+// dwell is how long after the last request the feed should have reached its ceiling.
+// A page that fell short is followed at once if the next may well have no news.
+func (f *follower) dwell() time.Duration {
+	s, p, last := f.source, &f.poll, f.poll.chase.last()
+	if last.asked.IsZero() || p.chase.weight > 0 && (p.chase.full || f.opsBetweenPages() < 1) {
+		return 0
+	}
+	due := s.dates.due(last, &s.flow)
+	if !last.byTime() {
+		due = s.flow.due(s.at, last)
+	}
+	return min(due.Sub(p.began), longestDwell)
+}
+
+// opsBetweenPages is how much news to expect in a page that follows another as soon as it can.
+func (f *follower) opsBetweenPages() float64 {
+	if f.source.spares(2) {
+		return f.source.flow.opsIn(f.poll.took)
+	}
+	return f.source.flow.opsIn(max(f.poll.took, requestCost))
+}

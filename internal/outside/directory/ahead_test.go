@@ -1,0 +1,97 @@
+package directory
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
+)
+
+// underLoad publishes operations at random moments while a busy relay asks for round trips, of which none may
+// end without an operation from before it. It returns the p99 of the wait, and the most requests in five minutes.
+func (r *reader) underLoad(t *testing.T, feed *fakeFeed, perSecond float64, length time.Duration, each func(*rand.Rand)) (waited time.Duration, requests int) {
+	const step = 20 * time.Millisecond
+	random := rand.New(rand.NewPCG(1, 1))
+	before, _ := r.sync(t)
+	var published []time.Time
+	var waits []time.Duration
+	polls := make([]int, 5*time.Minute/step)
+	next := time.Now()
+	for end := next.Add(length); time.Now().Before(end); {
+		for ; !next.After(time.Now()); next = next.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second))) {
+			if each != nil {
+				feed.change(func() { each(random) })
+			}
+			feed.publish(feed.clock)
+			published = append(published, time.Now().Add(feed.unsequenced))
+		}
+		polls = append(polls, feed.count(&feed.polls))
+		requests = max(requests, polls[len(polls)-1]-polls[len(waits)])
+		waits = append(waits, r.keepWanting(step))
+		r.mu.Lock()
+		missing, covered := len(r.changes)-len(before), r.status.Covered
+		r.mu.Unlock()
+		require.False(t, missing < len(published) && covered.After(published[missing]))
+	}
+	slices.Sort(waits)
+	return waits[len(waits)*99/100], requests
+}
+
+func reference(roundTrip time.Duration) *fakeFeed {
+	return &fakeFeed{roundTrip: roundTrip, dated: true, unsequenced: 40 * time.Millisecond, clock: time.Hour}
+}
+
+func TestABusyDirectoryHoldsEventsForUnderTwoSecondsWithinItsLimit(t *testing.T) {
+	for _, perSecond := range []float64{1, 3, 10, 50, 200} {
+		bubble(t, fmt.Sprint(perSecond), func(t *testing.T) {
+			feed := reference(100 * time.Millisecond)
+			waited, requests := follow(t, start(t, feed), "").underLoad(t, feed, perSecond, 5*time.Minute, nil)
+			require.Less(t, waited, 2*time.Second)
+			require.Less(t, requests, 500)
+		})
+	}
+}
+
+func TestAFarDirectoryHoldsEventsForUnderTwoSecondsWithinItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := reference(250 * time.Millisecond)
+		waited, _ := follow(t, start(t, feed), "").underLoad(t, feed, 3, 5*time.Minute, nil)
+		require.Less(t, waited, 3*time.Second)
+		var late error
+		if waited >= 2*time.Second {
+			late = fmt.Errorf("the p99 of the wait is %v", waited)
+		}
+		testkit.OpenBug(t, "busy-directory", late)
+	})
+}
+
+func TestNoClockAndNoLengthOfAPageEndsABusyDirectorysRoundTrip(t *testing.T) {
+	upTo := func(random *rand.Rand, most time.Duration) time.Duration {
+		return time.Duration(random.Int64N(int64(most)))
+	}
+	for name, habit := range map[string]func(*fakeFeed, *rand.Rand){
+		"one clock":              func(*fakeFeed, *rand.Rand) {},
+		"clocks that differ":     func(f *fakeFeed, r *rand.Rand) { f.clock = upTo(r, 500*time.Millisecond) },
+		"a clock that wanders":   func(f *fakeFeed, r *rand.Rand) { f.clock += upTo(r, 200*time.Millisecond) - 100*time.Millisecond },
+		"a clock that goes back": func(f *fakeFeed, _ *rand.Rand) { f.clock = -time.Duration(f.ops/1000) * time.Hour },
+		"nothing after any date": func(f *fakeFeed, r *rand.Rand) { f.deaf, f.clock = true, f.clock+upTo(r, 50*time.Millisecond) },
+		"no dates":               func(f *fakeFeed, _ *rand.Rand) { f.dated = false },
+	} {
+		bubble(t, name, func(t *testing.T) {
+			feed := &fakeFeed{roundTrip: 50 * time.Millisecond, dated: true}
+			client := start(t, feed)
+			client.exporters[0].unlimited = true
+			waited, _ := follow(t, client, "").underLoad(t, feed, 50, time.Minute, func(random *rand.Rand) {
+				habit(feed, random)
+				feed.pageCap = 2 + random.Int64N(20)
+			})
+			require.Less(t, waited, 3*time.Second)
+		})
+	}
+}
