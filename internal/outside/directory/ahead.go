@@ -24,7 +24,7 @@ func (f *follower) lookAhead(ctx context.Context, now time.Time) (asked bool) {
 	if !s.at.byTime() && (c.full || !s.dates.usable(now)) {
 		ahead = s.flow.ceiling(s.at, c.misses, now)
 	}
-	if !c.looksAhead(s.at, ahead, f.opsBetweenPages()) {
+	if !c.looksAhead(s.at, ahead, f.busy(now)) {
 		return false
 	}
 	count, answered := 1, f.lookedAhead
@@ -87,7 +87,7 @@ func (f *follower) lookedAhead(ahead position, page []entry, now time.Time) {
 // A page that fell short is followed at once if the next may well have no news.
 func (f *follower) dwell() time.Duration {
 	s, p, last := f.source, &f.poll, f.poll.chase.last()
-	if last.asked.IsZero() || p.chase.weight > 0 && (p.chase.full || f.opsBetweenPages() < 1) {
+	if last.asked.IsZero() || p.chase.weight > 0 && (p.chase.inBacklog() || f.opsBetweenPages() < 1) {
 		return 0
 	}
 	due := s.dates.due(last, &s.flow)
@@ -100,7 +100,17 @@ func (f *follower) dwell() time.Duration {
 // opsBetweenPages is how much news to expect in a page that follows another as soon as it can.
 func (f *follower) opsBetweenPages() float64 {
 	if f.source.spares(2) {
-		return f.source.flow.opsIn(f.poll.took)
+		return f.source.flow.opsIn(f.poll.slowest)
 	}
-	return f.source.flow.opsIn(max(f.poll.took, requestCost))
+	return f.source.flow.opsIn(max(f.poll.slowest, requestCost))
+}
+
+// busy reports that a ceiling should take fewer requests than reading on. After a page, the next alone may do.
+func (f *follower) busy(now time.Time) bool {
+	s, between := f.source, f.opsBetweenPages()
+	if f.poll.chase.weight > 0 {
+		return between > 2*busyOps
+	}
+	surelyReached := s.limited() && s.dates.usable(now) && s.flow.opsIn(longestDwell) > 2
+	return between > busyOps || surelyReached && between > busyOps/4
 }

@@ -95,3 +95,18 @@ func TestNoClockAndNoLengthOfAPageEndsABusyDirectorysRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartsStayWithinThePublicLimitTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed, cursor := reference(20*time.Millisecond), ""
+		for range 10 {
+			r := follow(t, start(t, feed), cursor)
+			r.sync(t)
+			require.Less(t, r.busy(feed, 500*time.Millisecond, 30*time.Second), 2*time.Second)
+			r.stop()
+			synctest.Wait()
+			cursor = r.cursor
+		}
+		require.Less(t, feed.count(&feed.polls), 500)
+	})
+}

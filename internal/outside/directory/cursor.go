@@ -46,6 +46,8 @@ type cursor struct {
 	position
 	Polled position `json:"polled,omitzero"` // stored up to Version6: the place after which only a stream had shown operations
 	Floor  int64    `json:"floor,omitempty"` // the time after which a late operation is still looked for
+	// Rested is when, in Unix milliseconds by our clock, the burst of requests is whole again. The next reader may have the same address.
+	Rested int64 `json:"rested,omitempty"`
 }
 
 func (c cursor) encode() string {

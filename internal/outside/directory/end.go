@@ -55,6 +55,7 @@ func (c ceiling) reachedBy(read position) bool {
 // chase is a round trip that takes more than one request.
 type chase struct {
 	begun    bool
+	pages    int
 	weight   int  // of the pages since the last look ahead
 	full     bool // the last page seemed so
 	ceilings []ceiling
@@ -67,7 +68,7 @@ func (c *chase) page(seemsFull bool) {
 	if c.weight++; !seemsFull {
 		c.weight += shortPageWeight - 1
 	}
-	c.begun, c.full, c.missesInRow = true, seemsFull, 0
+	c.pages, c.begun, c.full, c.missesInRow = c.pages+1, true, seemsFull, 0
 }
 
 // looked takes the outcome of a look ahead.
@@ -79,6 +80,9 @@ func (c *chase) looked(at ceiling, outrun bool) {
 	}
 }
 
+// inBacklog reports that the pages so far have probably been cut, and so say little of where the feed ends.
+func (c *chase) inBacklog() bool { return c.full || c.pages > 2 }
+
 // last is zero if there is none.
 func (c *chase) last() ceiling {
 	if len(c.ceilings) == 0 {
@@ -88,12 +92,10 @@ func (c *chase) last() ceiling {
 }
 
 // looksAhead reports whether to try a ceiling. That also lowers one which a burst has put minutes away.
-func (c *chase) looksAhead(at, ahead position, opsBetweenPages float64) bool {
+func (c *chase) looksAhead(at, ahead position, busy bool) bool {
 	last := c.last()
-	// After a page, the next alone may end the round trip.
-	busy := opsBetweenPages > busyOps && (c.weight == 0 || opsBetweenPages > 2*busyOps)
 	switch {
-	case c.weight < chasedPages && (!busy || c.full || c.missesInRow > 1):
+	case c.weight < chasedPages && (!busy || c.inBacklog() || c.missesInRow > 1):
 		return false
 	case last.asked.IsZero():
 		return true

@@ -42,7 +42,7 @@ func TestAnImportGoesOnThoughPagesGetShorter(t *testing.T) {
 
 // From 50 operations a second on, every page has news. This directory cannot be asked by date.
 func TestABusyDirectoryEndsRoundTripsAndAnImportWithinItsLimit(t *testing.T) {
-	for perSecond, longest := range map[float64]time.Duration{0.2: 1500 * time.Millisecond, 1: 2 * time.Second, 3: 3 * time.Second, 10: 6 * time.Second, 50: 3 * time.Second, 200: 3 * time.Second} {
+	for perSecond, longest := range map[float64]time.Duration{0.2: 1500 * time.Millisecond, 1: 2 * time.Second, 3: 3 * time.Second, 10: 8 * time.Second, 50: 3 * time.Second, 200: 3 * time.Second} {
 		bubble(t, fmt.Sprint(perSecond), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			feed := &fakeFeed{ops: 1, roundTrip: 100 * time.Millisecond}

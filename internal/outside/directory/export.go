@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,6 +30,8 @@ const (
 	exportBurst = 45
 	exportRate  = 1.5 // a second
 	requestCost = 100 * time.Second / (100 * exportRate)
+
+	failoverRequests = 5
 )
 
 // exporter is a server of the change feed. All of a process's requests to it share its limit.
@@ -71,6 +74,22 @@ func (x *exporter) untilTurn() time.Duration {
 		return 0
 	}
 	return time.Duration((1 - x.budget.Tokens()) * float64(requestCost))
+}
+
+// rested is as cursor.Rested.
+func (x *exporter) rested() int64 {
+	if !x.limited() {
+		return 0
+	}
+	return time.Now().Add(time.Duration((exportBurst - x.budget.Tokens()) * float64(requestCost))).UnixMilli()
+}
+
+// inherit takes over what an earlier reader has spent of the burst, but for the few requests that a failover needs.
+func (x *exporter) inherit(rested int64) {
+	left := max(failoverRequests, exportBurst-float64(time.Until(time.UnixMilli(rested)))/float64(requestCost))
+	if spent := int(math.Ceil(x.budget.Tokens() - left)); spent > 0 {
+		x.budget.AllowN(time.Now(), spent)
+	}
 }
 
 // awaitSpareTurn leaves nearly all of the burst alone, since the next leader may share our address and has a burst of its own.

@@ -52,6 +52,7 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 		s.resume(cursor{}, 0)
 		if x.id == saved.Directory {
 			s.resume(saved, saved.Millis)
+			x.inherit(saved.Rested)
 			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.position != position{}
 		} else if saved.Millis != 0 {
 			s.seekTo = saved.Millis - rewind.Milliseconds()
@@ -179,7 +180,9 @@ func (f *follower) flush() {
 		f.emit(Update{Changes: changesOf(entries[:pageSize])})
 	}
 	s.forget()
-	f.emit(Update{Changes: changesOf(entries), Cursor: s.cursor().encode()})
+	next := s.cursor()
+	next.Rested = s.rested()
+	f.emit(Update{Changes: changesOf(entries), Cursor: next.encode()})
 
 	s.settled, s.unsaved, f.newest, f.backlog, f.status.Proven = s.cursor(), false, s.newest, map[string]entry{}, true
 	if !f.status.Unanswered.IsZero() {

@@ -24,9 +24,9 @@ const (
 	lateAfter              = pollGap + 100*time.Millisecond
 	earlyBurst, earlyEvery = 12, 5 * time.Second
 	// Round trips move apart by gapPerToken for each request that the burst has less than ampleTokens.
-	ampleTokens, gapPerToken = exportBurst - 4, 30 * time.Millisecond
+	ampleTokens, gapPerToken = exportBurst * 3 / 4, 40 * time.Millisecond
 	// What a round trip costs is averaged over so many, each up to mostExtra.
-	costMemory, mostExtra = 16, 3 * requestCost
+	costMemory, mostExtra = 8, 4 * requestCost
 	// checkGap is the time between the polls that read far back.
 	checkGap = 2 * time.Second
 	// leastOverdue, or three times the last poll's time, is how long one may take before it is made again.
@@ -45,14 +45,15 @@ var (
 
 // poll is the state of the requests for /export, of which one runs at a time.
 type poll struct {
-	stop   context.CancelFunc // nil unless one runs
-	began  time.Time
-	owed   time.Duration // how long after that it and those before it are paid for, if the server has no limit
-	asking bool          // it has sent a request
-	took   time.Duration
-	more   bool     // the last page may not be the feed's last
-	next   position // where to read on, if so and a page has been read
-	chase  chase
+	stop    context.CancelFunc // nil unless one runs
+	began   time.Time
+	owed    time.Duration // how long after that it and those before it are paid for, if the server has no limit
+	asking  bool          // it has sent a request
+	took    time.Duration
+	slowest time.Duration // of the last few, since a page with news takes longer than one without
+	more    bool          // the last page may not be the feed's last
+	next    position      // where to read on, if so and a page has been read
+	chase   chase
 	// extra is how much of the limit's time the round trip's further requests have borrowed, and usualExtra its recent mean.
 	extra, usualExtra time.Duration
 	preferred         time.Time
@@ -149,7 +150,10 @@ func (f *follower) gap(now time.Time) time.Duration {
 // repayment is the further gap that keeps round trips of several requests within the limit. An import needs the burst whole.
 func (f *follower) repayment() time.Duration {
 	s, ample := f.source, f.poll.usualExtra*11/10
-	if s.importing.Load() > 0 {
+	if !s.spares(exportBurst / 4) {
+		ample = max(ample, min(f.poll.extra, mostExtra))
+	}
+	if s.importing.Load() > 0 || !s.spares(exportBurst/4) {
 		return ample
 	}
 	return min(ample, time.Duration(max(0, ampleTokens-s.budget.Tokens())*float64(gapPerToken)))
@@ -161,7 +165,7 @@ func (f *follower) charge(gap time.Duration) {
 	p.owed = max(p.owed-gap, 0) + fastPollCost
 	if !p.more {
 		p.usualExtra, p.extra = p.usualExtra+(min(p.extra, mostExtra)-p.usualExtra)/costMemory, 0
-	} else if f.source.limited() && p.chase.begun {
+	} else if f.source.limited() && p.chase.begun && !f.status.CatchingUp {
 		p.extra += max(requestCost-gap, 0)
 	}
 }
@@ -189,6 +193,7 @@ func (f *follower) reader(ctx context.Context, repeats int) func(position, int) 
 		if err == nil {
 			f.send(ctx, func(now time.Time) {
 				f.poll.took = now.Sub(began)
+				f.poll.slowest = max(f.poll.took, f.poll.slowest*2/3)
 				if len(page) > repeats || repeats == 0 && !f.trailing() {
 					f.status.Unanswered = time.Time{}
 				}
@@ -276,6 +281,9 @@ func (f *follower) takePage(after position, page []entry) (covered time.Time) {
 	}
 	switch full := s.seemsFull(page); {
 	case !p.more:
+		if f.status.CatchingUp && news == 0 && p.chase.pages > chasedPages/shortPageWeight { // that was the rate of our reading
+			s.flow = flow{read: p.began}
+		}
 		p.chase = chase{}
 	case news > 0:
 		if p.chase.page(full); p.chase.weight >= chasedPages && p.chase.last().byTime() && !from.byTime() {
