@@ -31,7 +31,8 @@ const (
 	exportRate  = 1.5 // a second
 	requestCost = 100 * time.Second / (100 * exportRate)
 
-	failoverRequests = 5
+	// So many are left to a new leader in any case, and may follow the last cursor that is stored.
+	failoverRequests, uncountedRequests = 3, 1
 )
 
 // exporter is a server of the change feed. All of a process's requests to it share its limit.
@@ -81,7 +82,7 @@ func (x *exporter) rested() int64 {
 	if !x.limited() {
 		return 0
 	}
-	return time.Now().Add(time.Duration((exportBurst - x.budget.Tokens()) * float64(requestCost))).UnixMilli()
+	return time.Now().Add(time.Duration((exportBurst - x.budget.Tokens() + uncountedRequests) * float64(requestCost))).UnixMilli()
 }
 
 // inherit takes over what an earlier reader has spent of the burst, but for the few requests that a failover needs.

@@ -41,6 +41,11 @@ func (h *History) AmendedAfter(moment time.Time) bool {
 	return len(h.At) > 1 && h.At[len(h.At)-1] > moment.UnixMilli()
 }
 
+// EndsWith reports whether the log has come as far as a change, which has no date if amended is 0.
+func (h *History) EndsWith(present model.Identity, amended int64) bool {
+	return len(h.At) > 0 && h.Present == present && (amended == 0 || h.At[len(h.At)-1] == amended)
+}
+
 // Last returns a copy of the log's end.
 func (h *History) Last(operations int) History {
 	from := max(0, len(h.All)-operations)

@@ -122,7 +122,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 
 func (f *follower) untilEarly(now time.Time) time.Duration {
 	oldest := f.feed.waitingSince()
-	if oldest.IsZero() || f.status.Absent || f.poll.more || f.repayment() > lateAfter-pollGap || f.early.TokensAt(now) < 1 {
+	if oldest.IsZero() || f.status.Absent || f.poll.more || !f.source.spares(exportBurst/4) || f.repayment() > lateAfter-pollGap || f.early.TokensAt(now) < 1 {
 		return checkGap
 	}
 	return max(oldest.Add(lateAfter).Sub(now), f.poll.began.Add(hurriedGap).Sub(now))
@@ -140,7 +140,7 @@ func (f *follower) gap(now time.Time) time.Duration {
 		return heartbeat + f.repayment()
 	case !f.source.limited():
 		return max(f.poll.owed-savedPolls*fastPollCost, 0)
-	case f.feed.hurries(now):
+	case f.feed.hurries(now) && f.source.spares(exportBurst/3):
 		return hurriedGap
 	}
 	// Events have been waiting since the last ceiling was asked for.
@@ -149,7 +149,7 @@ func (f *follower) gap(now time.Time) time.Duration {
 
 // repayment is the further gap that keeps round trips of several requests within the limit. An import needs the burst whole.
 func (f *follower) repayment() time.Duration {
-	s, ample := f.source, f.poll.usualExtra*11/10
+	s, ample := f.source, max(f.poll.usualExtra, min(f.poll.extra, requestCost))*11/10
 	if !s.spares(exportBurst / 4) {
 		ample = max(ample, min(f.poll.extra, mostExtra))
 	}

@@ -132,7 +132,9 @@ func (ids *identities) absorbLocked(update directory.Update) proposal {
 	for i := range update.Changes {
 		c := &update.Changes[i]
 		ids.unapplied[c.DID] = c
-		ids.histories.Remove(c.DID)
+		if known, ok := ids.histories.Peek(c.DID); ok && (update.WentBack || !known.EndsWith(c.Identity, c.Amended)) {
+			ids.histories.Remove(c.DID)
+		}
 		if l := ids.lookups[c.DID]; l != nil {
 			l.changed = c.Word()
 		}

@@ -91,6 +91,9 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	if l.changed != nil {
 		identity, l.amended, fromFeed, err = l.changed.Identity, l.changed.Amended, true, nil
 	}
+	if err == nil && l.first {
+		ids.keepHistory(did, &l.history, identity, l.amended)
+	}
 	var proposed *proposal
 	var replaces bool
 	if err == nil && readErr == nil && ids.worthStoring(&stored[0], identity) {
