@@ -16,12 +16,12 @@ var errStartAgain = errors.New("start it again")
 // watchLog stops a node that was removed or replaced, or whose leader it cannot follow: one that is too old,
 // or one that lacks a part of the log from which this node's memory holds events and sessions.
 func (n *Node) watchLog(ctx context.Context) error {
-	var seen model.Seq
 	return n.onChange(ctx, helloInterval, func() error {
+		var seen model.Seq
 		if n.edge != nil {
-			seen = max(seen, n.edge.Newest())
+			seen = n.edge.Newest() // which another edge may have passed on
 		}
-		beatReply, led := n.control.LastReply()
+		_, led := n.control.LastReply()
 		switch {
 		case n.control.ReplacedBy() != nil:
 			return n.leaveTo(*n.control.ReplacedBy())
@@ -33,7 +33,6 @@ func (n *Node) watchLog(ctx context.Context) error {
 		case n.control.Outlived(seen):
 			return fmt.Errorf("the sequencers have gone back to older disks while this node ran: %w", errStartAgain)
 		}
-		seen = beatReply.Bounds.Head
 		return nil
 	})
 }

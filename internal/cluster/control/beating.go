@@ -98,6 +98,7 @@ func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) 
 			c.leader, changed = &leader{addr: addr, term: beatReply.Term, leading: leading, end: end}, true
 		}
 		c.beatReply, c.asked, c.heard = beatReply, asked, time.Now()
+		c.noteBounds(&beatReply.Bounds)
 		if c.heard.Sub(asked) <= beatTimeout { // or the reply may have lain unread
 			c.told.take(&beatReply, asked)
 		}

@@ -35,6 +35,7 @@ type Client struct {
 	leader     *leader
 	removed    bool
 	replacedBy *incarnation.Process
+	furthest   Bounds // of any leader's reply
 	outlived   bool
 	changed    chan struct{}
 	told       toldTime
@@ -129,6 +130,9 @@ func Call[Q, A any](ctx context.Context, c *Client, method rpc.Method[Q, A], req
 		reply, err := callOnce(attempt, c.net, method, addr, request)
 		again := attempt.Err() != nil || errors.Is(err, ErrNotLeader) || errors.Is(err, rpc.ErrUnreachable)
 		cancel()
+		if err == nil {
+			c.noteReply(reply)
+		}
 		if err == nil || !again {
 			return reply, err
 		}

@@ -95,11 +95,37 @@ func (c *Client) contradicts(beatReply *HeartbeatReply) bool {
 	return beatReply.Term <= c.leader.term && len(jumps) > 0 && jumps[len(jumps)-1].Next-1 > c.beatReply.Bounds.Head
 }
 
+// bounded is a reply that shows how far the log went. The node may keep events up to there in its memory.
+type bounded interface{ bounds() *Bounds }
+
+func (b *Bounds) bounds() *Bounds      { return b }
+func (r *OrderReply) bounds() *Bounds  { return &r.Bounds }
+func (l *SegmentList) bounds() *Bounds { return &l.Bounds }
+func (l *KeptList) bounds() *Bounds    { return &l.Bounds }
+
+func (c *Client) noteReply(reply any) {
+	if r, ok := reply.(bounded); ok {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.noteBounds(r.bounds())
+	}
+}
+
+// noteBounds compares both ways, since a lost log's reply can come after its successor's.
+func (c *Client) noteBounds(b *Bounds) {
+	_, earlierLost := b.Stranding(c.furthest.Head)
+	_, thisLost := c.furthest.Stranding(b.Head)
+	c.outlived = c.outlived || earlierLost || thisLost
+	if b.Head > c.furthest.Head {
+		c.furthest = *b
+	}
+}
+
 // Outlived reports whether the sequencers have gone back to before a leader that this client
-// has followed, or before a seq that the caller has seen.
+// has followed, a head that it was shown, or a seq that the caller has from elsewhere.
 func (c *Client) Outlived(seen model.Seq) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, lost := c.beatReply.Bounds.Stranding(seen)
+	_, lost := c.furthest.Stranding(seen)
 	return lost || c.outlived
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -59,6 +60,35 @@ func TestACursorInAJumpOfTheFirstReleaseIsStranded(t *testing.T) {
 		require.Equal(t, want, stranded, "cursor %d", cursor)
 		if stranded {
 			require.EqualValues(t, 40, b.Onward(jump))
+		}
+	}
+}
+
+// A replay can bring events between two heartbeats, and the leader on the old disk can have any term.
+func TestAClientHasOutlivedAHeadThatAnyReplyShowedIt(t *testing.T) {
+	for name, read := range map[string]func(context.Context, *Client) error{
+		"a call": func(ctx context.Context, c *Client) error {
+			_, err := Call(ctx, c, ReadOrder, &OrderRequest{})
+			return err
+		},
+		"the feed": func(ctx context.Context, c *Client) error {
+			_, err := NewOrderFeed(c).receive(ctx, OrderRequest{})
+			return err
+		},
+		"a list of segments": func(ctx context.Context, c *Client) error {
+			_, err := Call(ctx, c, ListSegments, new(model.Seq))
+			return err
+		},
+	} {
+		for kept, outlived := range map[model.Seq]bool{4: true, 8: false} {
+			v, shown := newVoter(t), Bounds{Head: 8}
+			v.beatReply.Store(&HeartbeatReply{Term: 1, Leading: true, Bounds: Bounds{Head: 4}})
+			HandleOrder(v.Network, func(context.Context, *OrderRequest) (*OrderReply, error) { return &OrderReply{Bounds: shown}, nil })
+			ListSegments.Handle(v.Network, func(context.Context, *model.Seq) (*SegmentList, error) { return &SegmentList{Bounds: shown}, nil })
+			ctx, client := follow(t, v)
+			require.NoError(t, read(ctx, client))
+			client.absorb(v.Addr(), time.Now(), HeartbeatReply{Term: 2, Leading: true, Bounds: Bounds{Head: 999, Jumps: []model.Jump{{After: kept, Next: 1000}}}})
+			require.Equal(t, outlived, client.Outlived(0), "%s, and the log kept %d", name, kept)
 		}
 	}
 }

@@ -88,6 +88,7 @@ func (f *OrderFeed) receive(ctx context.Context, request OrderRequest) (reply *O
 		f.pipe = nil
 		return nil, err
 	}
+	f.client.noteReply(reply)
 	f.after, _ = reply.next(request.After)
 	return reply, nil
 }
