@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -31,7 +32,7 @@ func (n *Node) watchLog(ctx context.Context) error {
 		case led && !n.control.View().Reached(model.Version2):
 			return errors.New("the cluster still has nodes of the first release: stop every node, and then start each with this program")
 		case n.control.Outlived(seen):
-			return fmt.Errorf("the sequencers have gone back to older disks while this node ran: %w", errStartAgain)
+			return fmt.Errorf("%w: %w", control.ErrOutlived, errStartAgain)
 		}
 		return nil
 	})

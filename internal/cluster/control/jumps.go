@@ -1,6 +1,8 @@
 package control
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -128,4 +130,32 @@ func (c *Client) Outlived(seen model.Seq) bool {
 	defer c.mu.Unlock()
 	_, lost := c.furthest.Stranding(seen)
 	return lost || c.outlived
+}
+
+// ErrOutlived keeps a node from joining a lost log's events to its successor's, until it has stopped.
+var ErrOutlived = errors.New("the sequencers have gone back to older disks while this node ran")
+
+// Jumped is the end of the newest jump that the client has been shown, or 0.
+func (c *Client) Jumped() model.Seq {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if jumps := c.furthest.Jumps; len(jumps) > 0 {
+		return jumps[len(jumps)-1].Next - 1
+	}
+	return 0
+}
+
+// LearnOf asks the leader for its bounds, unless the client has been shown a head as far as a seq.
+func (c *Client) LearnOf(ctx context.Context, seq model.Seq) error {
+	c.mu.Lock()
+	known := c.furthest.Head >= seq
+	c.mu.Unlock()
+	if known {
+		return nil
+	}
+	bounds, err := Call(ctx, c, ConfirmBounds, &None{})
+	if err == nil && bounds.Head < seq {
+		return fmt.Errorf("seq %d is beyond the leader's head, %d", seq, bounds.Head)
+	}
+	return err
 }

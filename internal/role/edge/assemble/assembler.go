@@ -59,6 +59,9 @@ func (a *Assembler) order(ctx context.Context, request control.OrderRequest) (*c
 }
 
 func (a *Assembler) checkOrder(ctx context.Context, request control.OrderRequest, reply *control.OrderReply, err error) (*control.OrderReply, error) {
+	if err == nil && a.Control.Outlived(0) {
+		err = control.ErrOutlived
+	}
 	if err != nil {
 		return new(control.OrderReply), fmt.Errorf("reading the order log after seq %d: %w", request.After, err)
 	}

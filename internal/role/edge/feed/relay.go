@@ -30,6 +30,8 @@ type PackedUpdate struct {
 	Reached model.Seq
 	// Sent is how long after the request the parent began to send it.
 	Sent time.Duration `cbor:",omitempty"`
+	// Jumped is the end of the parent's newest jump, which may have undone what the child has. It needs Version7.
+	Jumped model.Seq `cbor:",omitempty"`
 }
 
 // Attachments implements rpc.Attached, so that a parent copies nothing for a child.
@@ -91,6 +93,9 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 				return ctx.Err()
 			}
 		}
+		if leader := reader.run.Assembler.Control; leader.View().Reached(model.Version7) {
+			update.Jumped = leader.Jumped()
+		}
 		update.Sent = time.Since(asked)
 		if err := child.Send(update); err != nil {
 			return err
@@ -126,6 +131,9 @@ func (r *run) read(ctx context.Context, source tree.Source, request Request, del
 	for asked := time.Now(); ; asked = asked.Add(clockCreep) {
 		message, err := parent.Recv()
 		if err != nil {
+			return err
+		}
+		if err := r.Assembler.Control.LearnOf(ctx, message.Jumped); err != nil {
 			return err
 		}
 		update, seen := &assemble.Update{Reached: message.Reached}, time.Now()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
@@ -178,6 +179,9 @@ func (r *run) refit(now time.Time) bool {
 func (r *run) apply(s *stream, update *assemble.Update) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.Assembler.Control.Outlived(r.last.Load()) {
+		return control.ErrOutlived
+	}
 	sent := update.Reached
 	for _, b := range update.Blocks {
 		last := r.last.Load()
