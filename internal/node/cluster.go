@@ -223,7 +223,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	if n.store != nil {
 		usage := n.store.Usage()
 		beat.Node.Full, beat.Node.Failing = usage.Full || n.storeGivesWay(), n.store.Failing()
-		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored, Room: usage.Room, Spare: usage.Spare}
+		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored, Room: usage.Room, Spare: usage.Spare, Troubled: n.store.Troubled()}
 	} else if n.formerStore != nil {
 		beat.Vitals.Stored = n.formerStore.Usage().Stored
 	}

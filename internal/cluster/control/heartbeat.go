@@ -49,6 +49,8 @@ type Vitals struct {
 	Hears int    `cbor:",omitempty"`
 
 	DiskFree, DiskTotal, Stored int64
+	// Troubled is for how long the store's disk has hung, or refused writes.
+	Troubled time.Duration `cbor:",omitempty"`
 	// Room is what the store may still write.
 	Room int64 `cbor:",omitempty"`
 	// Spare is the room that is left for rewriting, or 0 if that is not known.

@@ -14,9 +14,14 @@ const (
 )
 
 // Failing reports whether the disk has refused writes, or hung, for Config.FailAfter.
-func (s *Store) Failing() bool {
-	since := s.troubled.Load()
-	return since != nil && time.Since(*since) > s.FailAfter
+func (s *Store) Failing() bool { return s.Troubled() > s.FailAfter }
+
+// Troubled is for how long the disk has not passed its probe.
+func (s *Store) Troubled() time.Duration {
+	if since := s.troubled.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }
 
 // probeDisk does not depend on writers, since they leave a bad store alone.

@@ -25,8 +25,8 @@ type Survey struct {
 	SoleOutlet model.NodeID
 }
 
-// deadLink is a delay with which a link cannot carry the feed.
-const deadLink = time.Second
+// With these delays a link or a disk cannot carry the feed.
+const deadLink, deadDisk = time.Second, time.Second
 
 // Zones judges the loss of each zone that a member names. A node without a zone may be in any, and is lost with each.
 func (s Survey) Zones() (zones []control.ZoneStatus) {
@@ -53,6 +53,9 @@ func (s Survey) risks(zone model.Zone, withUnlabelled bool) (risks []string) {
 	for i := range after.Nodes {
 		n := &after.Nodes[i]
 		n.Down, n.Relieved = n.Down || lost(n), 0
+		if vitals := s.Vitals(n.ID); max(vitals.Troubled, vitals.Progress.Disk) >= deadDisk { // the view says so only when its copies are given up
+			n.Failing = true
+		}
 	}
 	if risks = s.shortages(&after); len(risks) == 0 && !s.connected(&after) {
 		risks = append(risks, "the nodes that would be left do not reach each other: "+strings.Join(s.deadLinks(&after), ", "))

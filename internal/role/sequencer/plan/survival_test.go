@@ -22,6 +22,11 @@ func TestWhatTheLossOfEachZoneWouldDo(t *testing.T) {
 		c.File(nil, &catalog.Filing{Extent: e})
 		return func(s *Survey) { s.Extents = slices.Values(c.KindsWithout(drafts)) }
 	}
+	third := func(vitals control.Vitals) func(*Survey) {
+		return func(s *Survey) {
+			s.Vitals = func(id model.NodeID) control.Vitals { return map[model.NodeID]control.Vitals{3: vitals}[id] }
+		}
+	}
 	for name, c := range map[string]struct {
 		zones  string
 		voters int
@@ -52,7 +57,9 @@ func TestWhatTheLossOfEachZoneWouldDo(t *testing.T) {
 		"an open extent in three zones": {zones: "abcabc", voters: 5, change: holding(model.Extent{Stores: ids{1, 2, 3}})},
 		"one from before the labels": {zones: "abcabc", voters: 5, change: holding(model.Extent{Stores: ids{1, 2, 4}}),
 			want: verdicts{"a": "1 extents would have no live copy"}},
-		"a draft": {zones: "abc", voters: 3, change: holding(model.Extent{Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}}, 1)},
+		"a disk hangs": {zones: "abc", voters: 3, change: third(control.Vitals{Progress: control.Progress{Disk: deadDisk}}), want: verdicts{"a": fewStores, "b": fewStores}},
+		"a disk fails": {zones: "abc", voters: 3, change: third(control.Vitals{Troubled: deadDisk}), want: verdicts{"a": fewStores, "b": fewStores}},
+		"a draft":      {zones: "abc", voters: 3, change: holding(model.Extent{Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}}, 1)},
 	} {
 		s := Survey{View: zoned(c.zones, c.voters), Vitals: func(model.NodeID) (none control.Vitals) { return none }, Extents: slices.Values([]catalog.Kind{}), Settled: true}
 		if c.change != nil {
