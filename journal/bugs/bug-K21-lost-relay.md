@@ -23,3 +23,18 @@
 **Tests.** `TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed` fails without the fix. `TestASnapshotOfAWholeFolderGoesOnWhenTheLaterHistoryIsOver`. `TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed` is expected to fail.
 
 **Since.** [Recorded identities](../recorded-succession.md) replaced this, and say what is left.
+
+## What no fix can reach
+
+A node acts on its disk, its flags, its clock and the answers that it gets. Each row has two histories in which all four are the same.
+
+| It must not go on | It must go on | Why they look alike |
+|---|---|---|
+| An image of an only voter starts, cut off from the cluster that has since grown from it | The same node after a power cut, with no cluster | The disk and `--join` are from before any other member, and none can call it |
+| Most former voters start on disks of one moment, cut off from the present ones | Those voters after a power cut | They answer each other alike |
+| A lost relay starts after a restore elsewhere, with no bucket | The same relay, never restored | A restore changes nothing that it can read |
+| A relay runs on behind a partition while it is restored elsewhere | It runs on through an outage of its bucket, or beside a trial restore | Silence, or a rival in the bucket, of which health warns |
+
+The directory and the hosts keep nothing for a relay, so they are no witnesses. Nor is the length of the stop, since a power cut can last as long. A rule that waits on the left also waits on the right, where no operator may be needed. Only a witness that is required, such as a bucket for every relay and a lease in it for every event, would part them, and then its outage would stop the feed.
+
+[K31](bug-K7-former-voters.md#k31) and [S10](bug-S10-restart-beside-a-dead-voter.md) are such pairs too. There the node knows of a peer that is silent, so it takes the safe error and waits.

@@ -3,6 +3,7 @@
 package zones
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/harness/load"
 	"driftwood.example/driftwood/test/kernel"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // crowd gives a node so many idle consumers that links which are under a second late do not demote it.
@@ -68,4 +70,39 @@ expect: {worst_p99: 2s}
 		assert.Equal(t, s.logged(shedding), s.logged(shedding+`" addr=`+victim.ClusterAddr), "the others have room")
 		assert.Zero(t, s.logged("is demoted"))
 	})
+}
+
+// V41 is open. Together their links carry the load, and neither does alone.
+func TestHostsDoNotGoBackAndForthBetweenReadersWithNoRoom(t *testing.T) {
+	var demotions int
+	result := load.Run(t, `
+network: {hosts: 60, accounts: 600, largest_host: 15}
+load: {rate: 30, duration: 60s, frame_bytes: 5000, zipf: 0.1}
+relay:
+  flags: [--plc-unlimited]
+  nodes: [{count: 2, roles: [ingest, edge]}, {count: 1, roles: [sequencer]}, {count: 2, roles: [store]}]
+consumers: [{name: live, count: 2}]
+expect: {worst_p99: 2m, p99: 2m}
+`, func(w *load.World) {
+		s := site{t, w, rand.New(rand.NewPCG(harness.Seed(), 0))}
+		readers, stores := s.Nodes[:2], harness.Addresses(s.Nodes[3:]...)
+		time.Sleep(12 * time.Second)
+		s.crowd(readers[0])
+		s.crowd(readers[1])
+		narrow := func(speed int, nodes ...*harness.Node) {
+			harness.SetOneWay(t, kernel.Link{BytesPerSecond: speed}, harness.Addresses(nodes...), stores)
+		}
+		narrow(100_000, readers...)
+		narrow(5_000, readers[0])
+		time.Sleep(3 * time.Second)
+		narrow(100_000, readers[0])
+		time.Sleep(time.Until(s.End))
+		narrow(0, readers...)
+		demotions = s.logged("is demoted")
+	})
+	var broken error
+	if demotions > 1 {
+		broken = fmt.Errorf("one fault of 3 s has cost %d demotions, and a p99 of %v", demotions, result.All.WorstP99)
+	}
+	testkit.OpenBug(t, "V41", broken)
 }

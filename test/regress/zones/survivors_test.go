@@ -18,7 +18,6 @@ import (
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/harness/load"
 	"driftwood.example/driftwood/test/kernel"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // survivors are the six nodes that the loss of the leader's zone leaves. The consumers of that zone go to the heirs.
@@ -57,6 +56,14 @@ func (s survivors) cut() { s.setLinks(s.lost, kernel.Link{Cut: true}) }
 
 func (s survivors) all() []*harness.Node { return slices.Concat(s.heirs, s.others) }
 
+// heirWithNoVote cannot become the leader.
+func (s survivors) heirWithNoVote() *harness.Node {
+	nodes := s.await("a leader", func(wire.Cluster) bool { return true }).Nodes
+	return s.heirs[slices.IndexFunc(s.heirs, func(n *harness.Node) bool {
+		return slices.ContainsFunc(nodes, func(m wire.Node) bool { return m.Addr == n.ClusterAddr && !m.Voter })
+	})]
+}
+
 // inFits stops each node for so long, again and again, and lets it run for 50 ms between.
 func inFits(length time.Duration, stops map[*harness.Node]time.Duration) {
 	var nodes sync.WaitGroup
@@ -74,10 +81,7 @@ func inFits(length time.Duration, stops map[*harness.Node]time.Duration) {
 
 func TestACrowdDoesNotExcuseASurvivorThatFallsFarBehind(t *testing.T) {
 	runSurvivors(t, 9, 3*time.Second, func(s survivors) {
-		nodes := s.await("a leader", func(wire.Cluster) bool { return true }).Nodes
-		victim := s.heirs[slices.IndexFunc(s.heirs, func(n *harness.Node) bool { // one that cannot become the leader
-			return slices.ContainsFunc(nodes, func(m wire.Node) bool { return m.Addr == n.ClusterAddr && !m.Voter })
-		})]
+		victim := s.heirWithNoVote()
 		s.crowd(victim)
 		s.cut()
 		time.Sleep(2 * time.Second)
@@ -89,7 +93,7 @@ func TestACrowdDoesNotExcuseASurvivorThatFallsFarBehind(t *testing.T) {
 	})
 }
 
-// With twice the link of the test above, the feed often keeps up. The late demotion shows in every seed, and its harm in some.
+// C3. With twice the link of the test above, the feed often keeps up.
 func TestACrowdDoesNotExcuseAStoreWithANarrowLink(t *testing.T) {
 	const demoted, closing, promptly, limit = `is demoted" addr=`, "closing all consumers", 1500 * time.Millisecond, 3 * time.Second
 	var broken error
@@ -99,7 +103,7 @@ func TestACrowdDoesNotExcuseAStoreWithANarrowLink(t *testing.T) {
 		}
 	}
 	worst := runSurvivors(t, 9, 10*time.Second, func(s survivors) {
-		victim := s.heirs[s.random.IntN(3)]
+		victim := s.heirWithNoVote()
 		s.crowd(victim)
 		s.cut()
 		time.Sleep(2 * time.Second)
@@ -114,7 +118,7 @@ func TestACrowdDoesNotExcuseAStoreWithANarrowLink(t *testing.T) {
 		}
 	})
 	demand(worst <= limit, "the feed is late")
-	testkit.OpenBug(t, "C3", broken)
+	assert.NoError(t, broken)
 }
 
 func TestSurvivorsKeepTheirConsumersThroughASlowElection(t *testing.T) {

@@ -37,19 +37,31 @@ func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contac
 	late := func(n model.Node) bool { return isLate(lag(n), usual, feedFloor+floor, false) }
 	hopeless := func(n model.Node) bool { return lag(n) > excused+peerFactor*usual }
 	gone := func(n model.Node) bool { return n.Degraded != "" && !n.Down && !n.Takes(model.Edge) }
-	prompt := model.Count(following, func(n model.Node) bool { return n.Takes(model.Edge) && !late(n) && lag(n) < severe })
-	others := model.Count(following, func(n model.Node) bool { return n.Takes(model.Edge) && !hopeless(n) })
+	// An edge can follow the feed with no time left for its consumers.
+	hasRoom := func(n model.Node) bool {
+		return n.Takes(model.Edge) && contacts[n.ID].Vitals.Delay <= surgeFloor+peerFactor*usual
+	}
+	prompt := model.Count(following, func(n model.Node) bool { return hasRoom(n) && !late(n) && lag(n) < severe })
+	others := model.Count(following, func(n model.Node) bool { return hasRoom(n) && !hopeless(n) })
 	spent := model.Count(view.Nodes, gone)
 	few := prompt >= promptPerLate*(spent+model.Count(following, func(n model.Node) bool { return late(n) && !gone(n) }))
 	for _, n := range following { // the worst first
 		if hopeless(n) && !gone(n) {
 			spent++
 		}
-		if hopeless(n) && others >= othersPerHopeless*spent || late(n) && few && !r.crowded[n.ID] && !surging {
-			was := r.late[n.ID] // a slow feed is only a symptom, so any other cause keeps its name
-			r.late[n.ID] = lateness{cmp.Or(was.cause, slowFeed), max(was.wait, lag(n)), was.roles | hampered(slowFeed)}
+		switch outlier := late(n) && few && !surging; {
+		case hopeless(n) && others >= othersPerHopeless*spent, outlier && !r.crowded[n.ID]:
+			r.blameFeed(n.ID, slowFeed, lag(n))
+		case outlier && r.dispensable[n.ID]:
+			r.blameFeed(n.ID, slowCrowd, lag(n))
 		}
 	}
+}
+
+// blameFeed leaves any other cause its name, since a slow feed is only a symptom.
+func (r reports) blameFeed(id model.NodeID, cause string, lag time.Duration) {
+	was := r.late[id]
+	r.late[id] = lateness{cmp.Or(was.cause, cause), max(was.wait, lag), was.roles | hampered(cause)}
 }
 
 // surges reports whether a third of the bytes are read by nodes with a backlog or a flood. Those go as fast as the slowest edge allows, so one always lags.

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // starve has some nodes follow the feed at half of its speed, with stalls that excuse their probes.
@@ -105,4 +107,111 @@ func TestASlowDiskCostsANodeItsConsumersOnlyIfTheyAreHarmed(t *testing.T) {
 		c.run(DownAfter)
 		require.Equal(t, model.AllRoles, c.view.Nodes[3].Relieved)
 	}
+}
+
+// V40. Whichever edge is worst off gets behind the feed, and recovers once it has no consumers.
+func TestNoEdgeIsDemotedWhileTheOthersHaveNoTimeForTheirOwnConsumers(t *testing.T) {
+	c := newCourt(8, 1)
+	for victim := range model.NodeID(8) {
+		c.starve(1 + victim)
+		starved := c.report
+		c.report = func(id model.NodeID, contact *Contact) {
+			if contact.Vitals.Behind = ms; c.view.Nodes[id-1].Takes(model.Edge) {
+				starved(id, contact)
+				contact.Vitals.Delay = 20 * time.Second
+			}
+		}
+		c.run(10 * time.Second)
+	}
+	require.Zero(t, c.demotions)
+}
+
+// crowd adds consumers to what some nodes report.
+func (c *court) crowd(nodes ...model.NodeID) {
+	report := c.report
+	c.report = func(id model.NodeID, contact *Contact) {
+		if report(id, contact); slices.Contains(nodes, id) {
+			contact.Vitals.Consumers = 2 * largeCrowd
+		}
+	}
+}
+
+// C3.
+func TestACrowdExcusesOnlyAnEdgeIfOthersHaveRoomForTheRest(t *testing.T) {
+	for _, crowded := range []ids{{2}, {2, 3}, {2, 3, 4}} {
+		c := newCourt(6, 1)
+		c.slowLinks(2, 400*ms)
+		c.afflict(2, func(p *control.Progress) { p.Stall = 250 * ms })
+		c.crowd(crowded...)
+		c.run(time.Second)
+		relieved := c.view.Nodes[1].Relieved
+		if c.run(time.Minute); len(crowded) > 2 {
+			require.Zero(t, c.demotions)
+			continue
+		}
+		require.Equal(t, model.AllRoles&^model.Edge, relieved)
+		require.Equal(t, relieved, c.view.Nodes[1].Relieved)
+		require.Equal(t, 1, c.demotions)
+		c.slowLinks(2, 3*time.Second)
+		c.run(time.Second)
+		require.Equal(t, model.AllRoles, c.view.Nodes[1].Relieved)
+		c.heal()
+		c.until(t, time.Minute)
+	}
+}
+
+// C3.
+func TestAStarvedLeadersLinkIsNotHeldAgainstItsOtherEnd(t *testing.T) {
+	c := newCourt(6, 1)
+	c.afflict(1, func(p *control.Progress) { p.Stall = 250 * ms })
+	c.link = func(from, to model.NodeID) time.Duration {
+		return map[model.NodeID]time.Duration{1: 400*ms + 500*ms*time.Duration(to/6)}[from]
+	}
+	c.run(time.Minute)
+	require.Zero(t, c.demotions)
+}
+
+func (c *court) keepsConsumers(id model.NodeID) error {
+	if c.view.Nodes[id-1].Takes(model.Edge) {
+		return errors.New("the edge keeps its consumers")
+	}
+	return nil
+}
+
+// V39 is open for a starved survivor of a zone's loss. Its crowd needs over half a second to move.
+func TestACrowdLeavesAStarvedEdgeInTime(t *testing.T) {
+	c := newCourt(6, 1)
+	c.starve(2)
+	c.crowd(2, 3, 4)
+	c.run(2 * 1400 * ms)
+	testkit.OpenBug(t, "V39", c.keepsConsumers(2))
+	c.until(t, time.Second, 2)
+}
+
+// V44 is open, since a stranger can make consumers late.
+func TestAnEdgeThatIsLateOnlyForItsConsumersGivesThemUp(t *testing.T) {
+	c := newCourt(9, 1)
+	c.report = func(id model.NodeID, contact *Contact) {
+		contact.Vitals.Audience = control.Audience{Consumers: 30, Reading: 30, Behind: ms, Delay: 20 * time.Second * time.Duration(id/9)}
+	}
+	c.run(time.Minute)
+	testkit.OpenBug(t, "V44", c.keepsConsumers(9))
+}
+
+// C3 is open for the leader, which judges itself, and cannot count the time in which it did not run.
+func TestACrowdedLeaderThatRunsInFitsGivesWayPromptly(t *testing.T) {
+	c := newCourt(6, 1)
+	c.slowLinks(1, 200*ms)
+	c.afflict(1, func(p *control.Progress) { p.Stall = 400 * ms })
+	c.crowd(1)
+	for range 5 {
+		c.now = c.now.Add(200 * ms)
+		c.step()
+	}
+	var broken error
+	if c.view.Nodes[0].Takes(model.Sequencer) {
+		broken = errors.New("it still leads after 1.5 s")
+	}
+	testkit.OpenBug(t, "C3", broken)
+	c.until(t, time.Second, 1)
 }

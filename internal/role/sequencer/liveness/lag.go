@@ -31,6 +31,7 @@ const (
 	slowFeed  = "it cannot follow the feed as its peers do"
 	noOutside = "it cannot reach the hosts"
 	noStores  = "it reaches too few stores"
+	slowCrowd = "beside its consumers it is too slow for other work"
 )
 
 // hampered returns the roles that a cause of demotion affects. Only a store has no need of the outside.
@@ -43,6 +44,8 @@ func hampered(cause string) model.Roles {
 	case slowFeed: // leading may be what is too much for it, and would be for the next
 		return model.AllRoles &^ model.Sequencer
 	case SlowDisk: // live consumers are served from memory, but repairs need the disk
+		return model.AllRoles &^ model.Edge
+	case slowCrowd:
 		return model.AllRoles &^ model.Edge
 	case noStores:
 		return model.Ingest | model.Edge
@@ -63,41 +66,30 @@ type reports struct {
 	progress         map[model.NodeID]control.Progress
 	late             map[model.NodeID]lateness
 	demoted, crowded map[model.NodeID]bool
+	// dispensable are the crowded stores whose work others have room for.
+	dispensable map[model.NodeID]bool
 }
 
 // findLate finds the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 // It also reports whether late links leave every reader too few stores.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) (_ reports, stranded bool) {
-	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
+	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}, nil}, probeFloor
 	throng := throng(view, contacts)
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
-			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && n.Degraded != slowFeed && (n.Degraded != SlowDisk || !n.Takes(model.Edge))
+			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && n.Degraded != slowFeed && (hampered(n.Degraded).Has(model.Edge) || !n.Takes(model.Edge))
 			r.crowded[n.ID] = c.Vitals.MayFillLink() || c.Vitals.Consumers > throng
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}
 		}
 	}
+	r.dispensable = r.dispensableStores(view)
 	stranded = r.compareLinks(view, floor, standings)
 	r.compare(view, SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
 	r.compare(view, noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
 	r.compareFeeds(view, contacts, floor)
 	return r, stranded
-}
-
-// throng is the number of consumers beyond which an edge's late links say nothing against it: a third more than it would have
-// if no edge were away. Its demotion would only pass them on, and with them the delay.
-func throng(view *model.View, contacts map[model.NodeID]Contact) int {
-	consumers, edges := 0, 0
-	for _, n := range view.Nodes {
-		if c := contacts[n.ID]; n.Roles.Has(model.Edge) && !view.Far(n) {
-			if edges++; c.alive() {
-				consumers += c.Vitals.Consumers
-			}
-		}
-	}
-	return max(largeCrowd, 4*consumers/max(3*edges, 1))
 }
 
 // own takes from a probe's time what a node's busy cores have added.

@@ -123,6 +123,7 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 			}
 		}
 	}
+	r.compareCrowds(all, floor)
 	for len(late) > 0 {
 		worst := culprits(view, late, all, standings)
 		if worst == nil {
@@ -140,7 +141,8 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 		}
 	}
 	for id, peers := range late {
-		if leader := r.progress[id].Leader; r.spoils(peers[leader], leader) {
+		// A leader that is nearly as late for most others explains it, though its own stalls may excuse those links.
+		if leader := r.progress[id].Leader; r.spoils(peers[leader], leader) && (len(all[leader]) == 1 || all[id][leader] > peerFactor*all.charge([]model.NodeID{leader})) {
 			r.blameLinks(id, peers[leader])
 		}
 	}
@@ -197,5 +199,7 @@ func (r reports) compareWriters(view *model.View, all, late links) (allStranded 
 func (r reports) blameLinks(id model.NodeID, delay time.Duration) {
 	if !r.crowded[id] || delay > fullLinkFloor {
 		r.blame(id, slowLinks, delay)
+	} else if r.dispensable[id] {
+		r.blame(id, slowCrowd, delay)
 	}
 }
