@@ -4,8 +4,6 @@ package interop
 
 import (
 	"encoding/json"
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // withStray has a second host send a commit of an account that is in step, with a rev that is ahead.
@@ -45,11 +42,7 @@ func TestDashboardRemembersAStrayCommitOfABannedHost(t *testing.T) {
 	r.Do(t, "hosts", "ban", other.Name)
 	p.await("#hosts", "banned")
 	p.awaitExplanation(account.DID, "Last rev")
-	var broken error
-	if shown := p.text("#explanation[open]"); !strings.Contains(shown, other.Name) {
-		broken = fmt.Errorf("nothing names the commit that was not relayed: %s", shown)
-	}
-	testkit.OpenBug(t, "dashboard/01", broken)
+	require.Contains(t, p.text("#explanation[open]"), other.Name)
 }
 
 func TestDashboardShowsALatencyOfOverHalfAMinute(t *testing.T) {

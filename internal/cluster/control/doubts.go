@@ -8,6 +8,9 @@ import (
 // AskDoubts asks an ingest node which commits it holds back now, because their accounts' identities speak against them.
 var AskDoubts = rpc.Method[DoubtQuery, Doubts]{Name: "ingest.Doubts", Lane: rpc.Bulk}
 
+// UnreadStrays gives an account's Doubts at the hosts that have no reader to ask, as after a ban. It needs Version7.
+var UnreadStrays = rpc.Method[string, Doubts]{Name: "sequencer.UnreadStrays", Lane: rpc.Bulk}
+
 // DoubtQuery names an account, whichever hosts speak for it, or else a host.
 type DoubtQuery struct {
 	DID  string

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The plan and the scrub go on without a read after readPatience. One that lasts for hangTime needs an operator.
+	// The plan and the scrub go on without a read after readPatience. After hangTime the copy no longer counts as whole.
 	readPatience, hangTime = 5 * time.Second, 30 * time.Second
 	// mostHung bounds the threads that are left waiting.
 	mostHung = 16
@@ -38,7 +38,7 @@ func (s *Store) readUnlessHung(id model.ExtentID, offset, limit uint32, caching 
 	case <-done:
 		return records, err
 	case <-time.After(readPatience):
-		s.hangs.leave(id, began, done)
+		s.hangs.leave(id, began, done, func() { s.disk.Distrust(id, offset) })
 		return nil, errHung(id)
 	}
 }
@@ -53,15 +53,24 @@ func (h *hangs) admits(id model.ExtentID) bool {
 	return h.since[id].IsZero() && len(h.since) < mostHung
 }
 
-func (h *hangs) leave(id model.ExtentID, began time.Time, done <-chan struct{}) {
+func (h *hangs) has(id model.ExtentID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.since[id].IsZero()
+}
+
+// leave calls hung if the read lasts for hangTime.
+func (h *hangs) leave(id model.ExtentID, began time.Time, done <-chan struct{}, hung func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.since == nil {
 		h.since = map[model.ExtentID]time.Time{}
 	}
 	h.since[id] = began
+	lasting := time.AfterFunc(hangTime-time.Since(began), hung)
 	go func() {
 		<-done
+		lasting.Stop()
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		delete(h.since, id)

@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,31 +18,36 @@ import (
 	"driftwood.example/driftwood/internal/role/store"
 )
 
+// runWithAHungFile runs a store with the files 1 and 2, of which the first cannot be read until mended is closed.
+func runWithAHungFile(t *testing.T, mended <-chan struct{}, plan func(*control.StoreReport) *control.StorePlan) (_ *store.Store, stop func()) {
+	net, hangs := rpc.NewLone(), false
+	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
+		return &control.HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 1, ClusterVersion: model.NewestVersion}}, nil
+	})
+	control.PlanStore.Handle(net, func(_ context.Context, r *control.StoreReport) (*control.StorePlan, error) { return plan(r), nil })
+	control.OfferOrphans.Handle(net, func(context.Context, *control.Orphans) (*[]model.ExtentID, error) { return new([]model.ExtentID), nil })
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hangs && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, "01.v1") {
+			<-mended
+		}
+		return nil
+	}))
+	client := control.NewClient(net, []string{net.Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
+	s, err := store.Open(store.Config{Dir: dir, Self: 1, Net: net, Control: client, Log: quiet, FS: files})
+	require.NoError(t, err)
+	for id := range model.ExtentID(2) {
+		require.NoError(t, s.Keep(id+1, make([]byte, 1000), false))
+	}
+	hangs = true
+	stopClient, stopStore := background(t, client.Run), background(t, func(ctx context.Context) { _ = s.Run(ctx) })
+	return s, func() { stopStore(); stopClient() }
+}
+
 func TestAReadThatHangsHoldsUpNoDeletion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		net, hangs, mended := rpc.NewLone(), false, make(chan struct{})
-		control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
-			return &control.HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 1, ClusterVersion: model.NewestVersion}}, nil
-		})
-		control.PlanStore.Handle(net, func(context.Context, *control.StoreReport) (*control.StorePlan, error) {
-			return &control.StorePlan{Issued: 3}, nil
-		})
-		control.OfferOrphans.Handle(net, func(context.Context, *control.Orphans) (*[]model.ExtentID, error) { return new([]model.ExtentID), nil })
-		files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if hangs && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, "01.v1") {
-				<-mended
-			}
-			return nil
-		}))
-		client := control.NewClient(net, []string{net.Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
-		s, err := store.Open(store.Config{Dir: dir, Self: 1, Net: net, Control: client, Log: quiet, FS: files})
-		require.NoError(t, err)
-		for id := range model.ExtentID(2) {
-			require.NoError(t, s.Keep(id+1, make([]byte, 1000), false))
-		}
-		hangs = true
-		defer background(t, client.Run)()
-		defer background(t, func(ctx context.Context) { _ = s.Run(ctx) })()
+		mended := make(chan struct{})
+		s, stop := runWithAHungFile(t, mended, func(*control.StoreReport) *control.StorePlan { return &control.StorePlan{Issued: 3} })
+		defer stop()
 		time.Sleep(time.Minute)
 		stored, health := s.Usage().Stored, s.Health()
 		close(mended)
@@ -49,5 +55,27 @@ func TestAReadThatHangsHoldsUpNoDeletion(t *testing.T) {
 		require.ErrorContains(t, health, "hangs")
 		time.Sleep(time.Second)
 		require.NoError(t, s.Health())
+	})
+}
+
+func TestACopyCountsAsLostWhileItsReadHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lost, unwritable atomic.Bool
+		mended := make(chan struct{})
+		_, stop := runWithAHungFile(t, mended, func(r *control.StoreReport) *control.StorePlan {
+			e := model.Extent{ID: 1, Sealed: true, Length: model.PagedLength(1000), Stores: []model.NodeID{1}}
+			if lost.Store(len(r.Lost) > 0 || lost.Load() && len(r.Whole) == 0); !lost.Load() {
+				e.Whole = e.Stores
+			}
+			unwritable.Store(len(r.Unwritable) > 0)
+			return &control.StorePlan{Issued: 3, Extents: []model.Extent{e}}
+		})
+		defer stop()
+		time.Sleep(2 * time.Minute)
+		whileHung := []bool{lost.Load(), unwritable.Load()}
+		close(mended)
+		require.Equal(t, []bool{true, true}, whileHung)
+		time.Sleep(time.Minute)
+		require.Equal(t, []bool{false, false}, []bool{lost.Load(), unwritable.Load()})
 	})
 }

@@ -42,6 +42,9 @@ func (s *Store) MendNext(ctx context.Context, now time.Time) (idle <-chan struct
 	// A copy that is not whole may still have the records that all others lack.
 	sources := model.Without(e.Holders(), s.Self)
 	whole := false
+	if s.hangs.has(e.ID) { // or the mender would hang too
+		err = fmt.Errorf("%w: %w", disk.ErrUnwritable, errHung(e.ID))
+	}
 	mend := func(from disk.Fetch) {
 		for !whole && err == nil {
 			whole, err = s.disk.Mend(e, urgent, from)

@@ -46,3 +46,37 @@ func TestARemovedStoreHandsOverTheFilesThatANewerBackupNeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestTheUnknownFilesOfALostDiskAreCopiedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3).found()
+	n, culprit := w.nodes[0], w.newCulprit("culprit")
+	w.flow(n)
+	w.awaitFiles(allRewritten)
+	older := w.backup()
+	w.with(slowRewrite).restart()
+	culprit.offend(t, n)
+	w.flow(n)
+	w.with(quickRewrite).restart() // so that one segment has both accounts
+	w.awaitFiles(allRewritten)
+	saved := w.flow(n).Of(w.account.DID)
+	w.awaitFiles(allRewritten)
+	newer := w.backup()
+	w.goBack(n, older)
+	w.start(w.nodes...)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return hasUnknown(c) && voters(3)(c) })
+	n.Do(t, "accounts", "redact", culprit.DID, "--yes")
+	const twoSegments = 2 * 3
+	for _, lost := range w.nodes {
+		lost.Kill()
+		require.NoError(t, os.RemoveAll(lost.Data))
+		w.start(lost)
+		harness.AwaitHealth(t, lost)
+		w.awaitStatus(lost, func(c wire.Cluster) bool {
+			return len(c.Nodes) == 3 && voters(3)(c) && c.Window.UnknownFiles == twoSegments
+		})
+	}
+	w.goBack(n, newer)
+	w.start(w.nodes...)
+	require.Equal(t, saved, w.flow(n).Of(w.account.DID)[:len(saved)])
+}

@@ -18,9 +18,9 @@ import (
 )
 
 // fill has a new host write eight segments of one size. It returns them, and a setting with which they fill the store.
-func (w *world) fill() (files []string, full string) {
+func (w *world) fill(host *harness.Host) (files []string, full string) {
 	n, before := w.nodes[0], w.files(w.nodes[0])
-	host, account := harness.NewHost(w.t), atptest.NewAccount("large")
+	account := atptest.NewAccount("large")
 	w.directory.Publish(account.DID, account.Document(host.URL))
 	require.NoError(w.t, n.RequestCrawl(w.t.Context(), host.Name))
 	for i := range 8 {
@@ -30,7 +30,6 @@ func (w *world) fill() (files []string, full string) {
 		n.AwaitCursor(w.t, host.URL, host.Send(w.t, commit.Frame(int64(i+1)), nil).Seq)
 		w.awaitStatus(n, allRewritten)
 	}
-	n.Do(w.t, "hosts", "ban", host.Name) // or a restore would read it all again
 	w.awaitFiles(allRewritten)
 	var bytes int64
 	for _, file := range w.files(n) {
@@ -43,6 +42,15 @@ func (w *world) fill() (files []string, full string) {
 	return files, fmt.Sprint("DRIFTWOOD_MAX_DISK=", bytes)
 }
 
+// fillAndGoBack makes those files unknown. Their host is not to be read again, or the window itself would fill the store.
+func (w *world) fillAndGoBack(backup string) (unknown []string, full string) {
+	host := harness.NewHost(w.t)
+	unknown, full = w.fill(host)
+	w.nodes[0].Do(w.t, "hosts", "ban", host.Name)
+	w.goBack(w.nodes[0], backup)
+	return unknown, full
+}
+
 func TestUnknownFilesGiveWayToAFullStoreOldestFirst(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1).found()
@@ -50,8 +58,7 @@ func TestUnknownFilesGiveWayToAFullStoreOldestFirst(t *testing.T) {
 	saved := w.flow(n)
 	w.awaitFiles(allRewritten)
 	backup := w.backup()
-	unknown, full := w.fill()
-	w.goBack(n, backup)
+	unknown, full := w.fillAndGoBack(backup)
 	w.with(full).start(n)
 	w.requireGoesOn(saved)
 	require.NoFileExists(t, unknown[0])
@@ -62,8 +69,7 @@ func TestUnknownFilesGiveWayToARecordThatNeedsMoreThanAWorkspace(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1).found()
 	n, backup := w.nodes[0], w.backup()
-	_, full := w.fill()
-	w.goBack(n, backup)
+	_, full := w.fillAndGoBack(backup)
 	large := w.account.Commit(atptest.Write{Path: "a.b.c/large", Record: atptest.Record(strings.Repeat("x", 900_000))})
 	w.host.Send(t, large.Frame(1), nil)
 	w.with(full).start(n)
@@ -74,7 +80,7 @@ func TestALowerRetentionRelievesAFullStoreAtOnceAndNoFurther(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1).found()
 	n := w.nodes[0]
-	files, full := w.fill()
+	files, full := w.fill(harness.NewHost(t))
 	w.with(full, shortRetention).restart()
 	trimmed := w.awaitStatus(n, func(c wire.Cluster) bool { return c.Trimmed > 0 })
 	later := w.awaitStatus(n, func(c wire.Cluster) bool { return c.KeptSeconds > trimmed.KeptSeconds+6 || c.Window.Segments == 0 })

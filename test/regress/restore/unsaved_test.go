@@ -5,7 +5,6 @@ package restore
 import (
 	"errors"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -64,29 +63,6 @@ func TestARestoreUndoesNoRulingThatOnlyAStoppedStoreHas(t *testing.T) {
 	w.awaitStatus(head, func(wire.Cluster) bool { return true })
 	require.NoError(t, w.lacksBan(head))
 	w.requireRuled(head, saved)
-}
-
-func TestTheUnknownFilesOfALostDiskAreCopiedAgain(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 3).found()
-	n, lost := w.nodes[0], w.nodes[2]
-	w.flow(n)
-	w.awaitFiles(allRewritten)
-	backup := w.backup()
-	w.flow(n)
-	w.awaitFiles(allRewritten)
-	w.goBack(n, backup)
-	w.start(w.nodes...)
-	w.awaitStatus(n, func(c wire.Cluster) bool { return hasUnknown(c) && voters(3)(c) })
-	lost.Kill()
-	require.NoError(t, os.RemoveAll(lost.Data))
-	w.start(lost)
-	time.Sleep(30 * time.Second)
-	var err error
-	if len(w.files(lost)) < len(w.files(n)) {
-		err = errors.New("the new disk lacks them")
-	}
-	testkit.OpenBug(t, "ops/05", err)
 }
 
 func TestARulingIsSavedSoonAfterAHungBucketAnswersAgain(t *testing.T) {

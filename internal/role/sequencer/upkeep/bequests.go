@@ -8,8 +8,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// A newer backup may need a draining store's unknown files. The catalog has no row for
-// them, so those that stay are told to fetch them, and then keep them as their own.
+// A newer backup may need the unknown files of a store that drains or is lost. The catalog has no row
+// for them, so those that stay are told to fetch them, and then keep them as their own.
 
 // bequest is a file of which some stores have yet to take a copy.
 type bequest struct {
@@ -17,10 +17,18 @@ type bequest struct {
 	heirs []model.NodeID
 }
 
-// bequests leaves out the stores in their last quarter, since unknown files are kept only as room permits.
-func (l *Leader) bequests(from model.Node) (due []bequest) {
+// bequests are those for which a drain waits.
+func (l *Leader) bequests(from model.Node) []bequest {
+	if !from.Leaves() {
+		return nil
+	}
+	return l.shortOfCopies(from)
+}
+
+// shortOfCopies leaves out the stores in their last quarter, since unknown files are kept only as room permits.
+func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
 	view := l.State.Summary().View
-	if !from.Leaves() || from.WrittenOff || !view.Reached(model.Version7) {
+	if from.WrittenOff || !view.Reached(model.Version7) {
 		return nil
 	}
 	files := l.orphans.sparedOn(from.ID)
@@ -33,9 +41,12 @@ func (l *Leader) bequests(from model.Node) (due []bequest) {
 			staying = append(staying, n)
 		}
 	}
+	hasTwin := l.twins(staying)
 	for i := 0; i < len(files) && len(staying) > 0; i++ {
 		file := files[i]
-		has := slices.DeleteFunc(slices.Clone(staying), func(n *model.Node) bool { return !l.hasInherited(n.ID, from.ID, file) })
+		has := slices.DeleteFunc(slices.Clone(staying), func(n *model.Node) bool {
+			return n.ID != from.ID && !l.hasInherited(n.ID, from.ID, file) && (from.Leaves() || !hasTwin(n.ID, file))
+		})
 		b := bequest{Extent: model.Extent{ID: file.ID, Sealed: true, Length: file.Size, Whole: []model.NodeID{from.ID}}}
 		turn := int(uint64(file.ID) % uint64(len(staying)))
 		for _, heir := range model.Disperse(has, model.Copies, staying[turn:], staying[:turn])[len(has):] {
@@ -46,6 +57,23 @@ func (l *Leader) bequests(from model.Node) (due []bequest) {
 		}
 	}
 	return due
+}
+
+// twins tells whether a store has what an erasure made of its own copy of a file. Each store's has
+// another id, and to take them for different files would triple them at each erasure.
+func (l *Leader) twins(stores []*model.Node) func(model.NodeID, control.OrphanFile) bool {
+	summary, sizes := l.State.Summary(), map[heldFile]bool{}
+	reissued := func(id model.ExtentID) bool { return uint64(summary.UnknownRange(id).Last-id) <= summary.Reissued }
+	for _, n := range stores {
+		for _, file := range l.orphans.sparedOn(n.ID) {
+			if reissued(file.ID) && !file.Damaged {
+				sizes[heldFile{holder: n.ID, size: file.Size}] = true
+			}
+		}
+	}
+	return func(store model.NodeID, file control.OrphanFile) bool {
+		return reissued(file.ID) && sizes[heldFile{holder: store, size: file.Size}]
+	}
 }
 
 // hasInherited reports whether a store has all of another's file, or all of it that is sound.
@@ -71,12 +99,23 @@ func (l *Leader) inheritance(heir model.NodeID) (files []model.Extent) {
 	if r := summary.Bounds.Redactions; r.Erased < r.Made {
 		return nil
 	}
+	// The stores that stay are compared only after a change of members, and until none lacks a file.
+	away := func(n model.Node) bool { return n.HasFiles() && n.Down && !n.WrittenOff }
+	recount := l.unknownCopied.Load() != summary.View && !slices.ContainsFunc(summary.View.Nodes, away) && l.StoresHaveTold()
+	short := false
 	for _, n := range summary.View.Nodes {
-		for _, b := range l.bequests(n) {
-			if slices.Contains(b.heirs, heir) && len(files) < maxPlacements {
+		if n.Down || !n.Leaves() && !recount {
+			continue
+		}
+		for _, b := range l.shortOfCopies(n) {
+			named := func(e model.Extent) bool { return e.ID == b.ID || e.Length == b.Length && !n.Leaves() } // it may be a twin
+			if short = true; slices.Contains(b.heirs, heir) && len(files) < maxPlacements && !slices.ContainsFunc(files, named) {
 				files = append(files, b.Extent)
 			}
 		}
+	}
+	if recount && !short {
+		l.unknownCopied.Store(summary.View)
 	}
 	return files
 }

@@ -40,15 +40,16 @@ type Leader struct {
 	RewriteAfter time.Duration // 0 for the default
 	Log          *slog.Logger
 
-	writers     plan.Writers
-	plans       StorePlans
-	copies      plan.CopyWatch
-	orphans     Orphans
-	unmoved     atomic.Pointer[error] // why parked commits hold up an erasure
-	hurry       atomic.Bool
-	nextForRoom atomic.Int64             // the log time before which nothing more expires early
-	oldest      atomic.Int64             // the log time of the oldest event
-	expired     atomic.Pointer[logPoint] // after the last event that is older than the retention
+	writers       plan.Writers
+	plans         StorePlans
+	copies        plan.CopyWatch
+	orphans       Orphans
+	unmoved       atomic.Pointer[error]      // why parked commits hold up an erasure
+	unknownCopied atomic.Pointer[model.View] // the last in which no unknown file was short of copies
+	hurry         atomic.Bool
+	nextForRoom   atomic.Int64             // the log time before which nothing more expires early
+	oldest        atomic.Int64             // the log time of the oldest event
+	expired       atomic.Pointer[logPoint] // after the last event that is older than the retention
 
 	writing   sync.Mutex                   // held while the leader has an extent open
 	goneSince map[model.ExtentID]time.Time // guarded by writing

@@ -50,6 +50,13 @@ func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([
 	return nil, err
 }
 
+// Distrust has a copy count as damaged from an offset on, until Mend has read or replaced the rest.
+func (d *Disk) Distrust(id model.ExtentID, offset uint32) {
+	if e, _ := d.find(id); e != nil {
+		d.noteDamage(e, offset)
+	}
+}
+
 // find returns a copy's entry, which may be nil, and a snapshot of it.
 func (d *Disk) find(id model.ExtentID) (*entry, entry) {
 	d.mu.Lock()
