@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/store/rulings"
 )
 
@@ -13,8 +14,15 @@ func (n *Node) openRulings() error {
 	if err != nil {
 		return err
 	}
-	n.rulings = &rulings.Keeper{File: file, Cluster: n.cluster, Control: n.control, Archive: n.archive, Log: n.Log}
+	n.rulings = &rulings.Keeper{File: file, Cluster: n.cluster, Stores: n.lastStores, Control: n.control, Archive: n.archive, Log: n.Log}
 	control.KeptRulings.Handle(n.net, n.rulings.Kept)
 	control.SaveRulings.Handle(n.net, n.rulings.Save)
 	return nil
+}
+
+func (n *Node) lastStores() (ids []model.NodeID) {
+	for _, store := range n.dir.Record().Stores {
+		ids = append(ids, store.ID)
+	}
+	return ids
 }

@@ -6,6 +6,8 @@
 
 **Fix.** Rulings have a quorum, as events do. A command has no `unsaved` only once two stores have it, or the only one, or the bucket. A restored leader that has read no bucket waits while two stores, or the only one, have not answered. To wait for every store would have cost a skip for each lost machine. A former voter is not waited for twice.
 
-**Cost.** A restore without two such stores needs `skip-recovery` before `cluster remove`. Four tests that start without their only store now skip that wait.
+The first version also waited for stores that the lost history had drained and removed, which failed `TestRestoreFindsCopiesThatHadMovedSince`. Each answer now names the stores that its node last knew.
+
+**Cost.** A restore without two such stores needs `skip-recovery` before `cluster remove`. Five tests that start without their only store now skip that wait.
 
 **Test.** `TestARestoreUndoesNoRulingThatOnlyAStoppedStoreHas` (regress/restore).

@@ -10,7 +10,7 @@
 | A restart made refusals vanish with no note | Each node keeps its own counts in memory | The panel says since when the last node has counted, and which gave no answer |
 | Forgeries moved "Retention that fits" | A refusal is reported 30 s after its event, and was subtracted from other events | The live rate counts what got a seq |
 
-**Still open:** once the other host is banned or removed, nothing names its commit that was not relayed. Only that host's reader knew of it. The state keeps such commits by host, so `explain` would need a new call that searches them by account. Its test is expected to fail. The smaller faults of wording in the report were not looked at.
+Once the other host was banned or removed, nothing named its commit that was not relayed, since only that host's reader was asked. `explain` now also asks the leader what the hosts without a reader have set aside for the account (`TestDashboardRemembersAStrayCommitOfABannedHost`). The smaller faults of wording in the report were not looked at.
 
 **Cost.** 17 more series of `driftwood_ingest_latency_seconds`. During a rolling upgrade the dashboard's latency is that of one program's nodes.
 

@@ -8,8 +8,10 @@
 
 **Its check** found no fault with raw extents, kept records, damage, torn tails, a dead store, or a redaction before or during the drain.
 
-**Left.** A store in its last quarter takes none, and a disk that is lost takes its copies with it: unknown files are kept as room permits, and are not re-replicated.
+**A lost disk** still took its copies with it. So after each change of members, and under each new leader, the stores that stay are compared too, until none lacks a file. An erasure gives each store's copy another id, so among such ids one size counts as one file. Without that they would triple at each erasure.
+
+**Left.** A store in its last quarter takes none: unknown files are kept as room permits.
 
 **Cost.** After a restore a drain copies more, and waits for an erasure that is under way.
 
-**Test.** `TestARemovedStoreHandsOverTheFilesThatANewerBackupNeeds` (regress/restore).
+**Tests.** `TestTheUnknownFilesOfALostDiskAreCopiedAgain`, `TestARemovedStoreHandsOverTheFilesThatANewerBackupNeeds` (regress/restore).

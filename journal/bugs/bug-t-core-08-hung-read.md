@@ -6,6 +6,6 @@
 
 **Fix.** Both leave a read behind after 5 s, and try that file no more until it returns (`store/hangs.go`). It is then a file with a `Problem`: a retired one is deleted, and an unknown one kept. After 30 s health fails, and names the file.
 
-**Left.** The reads that a store serves to others, or makes while it mends, still wait. A copy that hangs counts as whole until the operator replaces the node.
+The copy still counted as whole. After those 30 s it is now reported as lost, and as [unwritable](bug-store-09-unwritable-copy.md), so another store makes it again. If the read returns, it is checked and counts again. To call the whole store failing would have stopped a lone node's feed for one file.
 
-**Test.** `TestAReadThatHangsHoldsUpNoDeletion` (store).
+**Tests.** `TestAReadThatHangsHoldsUpNoDeletion`, `TestACopyCountsAsLostWhileItsReadHangs` (store).

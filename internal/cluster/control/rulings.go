@@ -54,6 +54,8 @@ type KeptReply struct {
 	// WithArchive says that the node has an archive, and could read it. Unread says that it has one, and could not.
 	WithArchive bool
 	Unread      bool `cbor:",omitempty"`
+	// Stores are the cluster's, as the node last knew them.
+	Stores []model.NodeID `cbor:",omitempty"`
 }
 
 // RulingsRequest asks for those after a stamp.

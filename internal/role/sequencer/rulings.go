@@ -164,7 +164,7 @@ func (o *leadership) recoverRulings() error {
 func (o *leadership) silentKeeper(summary *state.Summary, answers map[string]keptRulings) (addr string) {
 	heard := map[model.NodeID]bool{}
 	for _, store := range summary.Awaited {
-		heard[store.ID] = heard[store.ID] || store.ID == o.Self.ID || answers[store.Addr].failure == nil
+		heard[store.ID] = heard[store.ID] || store.ID == o.Self.ID || answers[store.Addr].failure == nil || hadLeft(summary, answers, store.ID)
 	}
 	unheard := map[model.NodeID]bool{}
 	for _, store := range summary.Awaited {
@@ -179,6 +179,17 @@ func (o *leadership) silentKeeper(summary *state.Summary, answers map[string]kep
 		return ""
 	}
 	return addr
+}
+
+// hadLeft reports whether a node has seen the cluster without a store, and with one that came after this state.
+func hadLeft(summary *state.Summary, answers map[string]keptRulings, store model.NodeID) bool {
+	later := func(id model.NodeID) bool { return !summary.Awaited.Has(id) && !summary.WasRemoved(id) }
+	for _, kept := range answers {
+		if slices.ContainsFunc(kept.Stores, later) && !slices.Contains(kept.Stores, store) {
+			return true
+		}
+	}
+	return false
 }
 
 // keptRulings is as much as a node has answered.
@@ -220,6 +231,8 @@ func (o *leadership) rulingsAt(addr string, branch uint64, after model.RulingSta
 		page, err := control.KeptRulings.Call(ctx, o.Net, addr, &control.KeptRequest{Cluster: o.Cluster, Branch: branch, After: after})
 		if err != nil {
 			kept.failure = cmp.Or(context.Cause(ctx), err)
+		} else {
+			kept.Stores = page.Stores
 		}
 		cancel()
 		kept.Unread = kept.Unread || err == nil && page.Unread

@@ -30,6 +30,7 @@ const (
 type Keeper struct {
 	File    *File
 	Cluster func() uint64
+	Stores  func() []model.NodeID
 	Control *control.Client
 	Archive *archive.Archive // may be nil
 	Log     *slog.Logger
@@ -93,7 +94,7 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.Kep
 	if r.Cluster != k.Cluster() {
 		return nil, errors.New("this node is not of that cluster")
 	}
-	var reply control.KeptReply
+	reply := control.KeptReply{Stores: k.Stores()}
 	all, _ := k.File.All()
 	if k.Archive != nil {
 		ctx, cancel := context.WithTimeout(ctx, readTime)
