@@ -100,6 +100,7 @@ type Claim struct {
 	// For ClaimIdentity and ClaimAccount: the event's own time in Unix
 	// microseconds, or 0. It tells a replay from news across epochs.
 	// A refusal has it only for an activation that is in its place among the account's commits.
+	// From Version7 on, a commit has it if its rev is a counter.
 	Time int64
 	// For ClaimAccount.
 	Status Status

@@ -152,7 +152,14 @@ func (r *reader) sleep(pause time.Duration) {
 
 // connect also tells the loop of an epoch that begins with the connection.
 func (r *reader) connect(ctx context.Context) error {
+	if plan := r.status.takeLoneGlance(); plan != nil {
+		r.glanceAlone(ctx, *plan)
+	}
 	conn, err := r.dial(ctx)
+	if search := r.tracker.Unfinished(); err == nil && search != nil && r.finishSearch(ctx, search) {
+		conn.Close()
+		conn, err = r.dial(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -8,12 +8,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/internal/system/backoff"
-	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // This file asks a silent host over a second connection. The first may be working, so it stays until the second is open.
@@ -143,50 +141,6 @@ func (h *host) tendSilence(ctx context.Context, now time.Time) {
 			h.status.endDial(e, conn, err)
 		}
 	})
-}
-
-func (h *host) glance(ctx context.Context, plan stream.Plan, from int64) (renumbered bool, err error) {
-	var held int
-	defer func() { h.holder.Add(-int64(held)) }()
-	grow := func(begun []byte, size int) ([]byte, error) {
-		if size > held {
-			if !h.holder.TryTake(int64(size - held)) {
-				return nil, errNoMemory
-			}
-			held = size
-		}
-		return outbound.Allocate(begun, size)
-	}
-	err = h.pipeline.config.Outbound.Glance(ctx, h.name, from, outbound.Look{First: glanceTime, Then: glanceTime, Grow: grow}, func(ev *event.Event) bool {
-		renumbered = plan.ShowsRenumbering(ev, time.Now())
-		return !renumbered && !plan.IsBeyond(ev)
-	})
-	return renumbered, err
-}
-
-// lookBack begins the stream again if a glance shows that the reader has gone on in a new one. It gives up on a host that takes no second connection.
-func (h *host) lookBack(ctx context.Context, plan stream.Plan, epoch uint32) {
-	ctx, cancel := context.WithTimeout(ctx, loneAfter)
-	defer cancel()
-	for pause := time.Second; h.pipeline.seconds.Acquire(ctx, 1) == nil; pause *= 2 {
-		h.pipeline.metrics.dials.Inc()
-		renumbered, err := h.glance(ctx, plan, plan.NearCursor())
-		h.pipeline.seconds.Release(1)
-		if err == nil && (!renumbered || h.status.endEpoch(epoch)) || !wait.Sleep(ctx, max(pause, outbound.RetryAfter(err))) {
-			return
-		}
-	}
-}
-
-// endEpoch fails while there is no connection by whose end the reader could be told.
-func (s *status) endEpoch(epoch uint32) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.read.Epoch == epoch && s.conn != nil {
-		s.cut = errRenumbered
-		s.conn.Close()
-	}
-	return s.read.Epoch != epoch || s.conn != nil
 }
 
 // stands ends an errand, and reports whether its connection has been idle since.

@@ -10,6 +10,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -118,6 +119,9 @@ func (j *job) hear(ctx context.Context) error {
 		return err
 	}
 	facts := &j.facts
+	if facts.Basis.Moved && facts.Answer.Status == model.Absent && directory.IsPLC(j.did) && j.lookupRate.Allow() {
+		_, _ = j.lookUp(ctx, j.did) // the directory may have removed the move, and its feed would not say so
+	}
 	facts.StatusesStall = j.config.Control.View().Reached(model.Version7)
 	j.asked, facts.Now = time.Now(), j.config.Control.Now()
 	j.past.Heard(facts, j.asked)

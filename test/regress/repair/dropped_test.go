@@ -202,6 +202,11 @@ func TestTheBacklogOfASlowBusyHostIsDropped(t *testing.T) {
 
 // The host erases the flood's last event, and so does not repeat it.
 func TestARevFromTheFutureBringsNoDroppedBacklogBack(t *testing.T) {
+	t.Run("an end that was found", func(t *testing.T) { dropWithARevFromTheFuture(t, false) })
+	t.Run("an end that was given", func(t *testing.T) { dropWithARevFromTheFuture(t, true) })
+}
+
+func dropWithARevFromTheFuture(t *testing.T, givesEnd bool) {
 	w := newWorld(t, "--sweep-interval", "0")
 	w.known("first")
 	w.relay.Do(t, "hosts", "takedown", w.host.Name, "--yes")
@@ -213,7 +218,9 @@ func TestARevFromTheFutureBringsNoDroppedBacklogBack(t *testing.T) {
 		w.host.stream(spam.Post().Frame)
 	}
 	w.mustDrop("22")
-	w.mustDrop("22", "--through=22") // so that the restore looks for no later end
+	if givesEnd { // so that the restore looks for no later one
+		w.mustDrop("22", "--through=22")
+	}
 	var dials int
 	w.host.change(func() { w.host.log[21].frame, dials = event.InfoFrame("Erased", ""), w.host.dials })
 	w.relay.Do(t, "hosts", "restore", w.host.Name)

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"driftwood.example/driftwood/test/harness"
 )
 
 func TestConsumersHearOfAHostThatHasGoneBack(t *testing.T) {
@@ -45,4 +47,23 @@ func TestRefusedCallsMakeNoAccountActive(t *testing.T) {
 	w.host.stream(underWay.Frame)
 	time.Sleep(20 * time.Second) // twice the time for which a status must stand
 	a.require("commit inactive:takendown")
+}
+
+func TestAHostsTakedownWaitsOnlyAnHourForAStreamThatIsDown(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, "--sweep-interval", "5m")
+	a := w.known("banned")
+	w.host.replace("subscribeRepos", answer(http.StatusBadGateway, ""))
+	w.host.change(func() { w.host.cut = w.host.dials })
+	w.host.awaitHangUp(t)
+	a.post(3)
+	a.sendStatus("takendown")
+	time.Sleep(15 * time.Minute)
+	a.require("commit active:desynchronized")
+	time.Sleep(65 * time.Minute)
+	a.require("commit active:desynchronized inactive:takendown")
+	a.sendStatus("")
+	w.host.replace("subscribeRepos", nil)
+	time.Sleep(2 * time.Minute)
+	a.requireOnlyCommits(4)
 }

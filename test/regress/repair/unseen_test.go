@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
@@ -37,12 +39,12 @@ func TestASilentResetDuringARestartIsSeenWhereRevsAreCounters(t *testing.T) {
 	time.Sleep(time.Minute)
 	w.restart(func() { w.host.change(func() { w.host.neverFuture, w.host.log = true, nil }) })
 	post(3)
-	testkit.OpenBug(t, "known/04", a.misses(13, harness.Commit))
+	require.NoError(t, a.misses(13, harness.Commit))
 }
 
 func TestAResetWithNoEventAtTheCursorIsSeenOverOneSubscription(t *testing.T) {
 	a := newRelayWithOneSubscription(t).goBackPastTheCursor()
-	testkit.OpenBug(t, "t-core/10", a.misses(4, harness.Commit))
+	require.NoError(t, a.misses(4, harness.Commit))
 }
 
 func TestAPauseInAnOldBacklogPutsNoSyncOff(t *testing.T) {
@@ -58,5 +60,5 @@ func TestAHostThatRefusesCursorZeroIsReadThoughItCallsNoCursorFuture(t *testing.
 	a := w.account("new")
 	a.post(3)
 	w.relay.Do(t, "hosts", "add", w.host.Name)
-	testkit.OpenBug(t, "chains/11", a.misses(3, harness.Commit))
+	require.NoError(t, a.misses(3, harness.Commit))
 }

@@ -62,7 +62,7 @@ func (o oldest) afterNoAnswer(opened bool) oldest {
 	case o.unreached && !o.again && (o.settled() || o.unanswered >= mostUnanswered): // cursor 0 is asked for until the host is back
 		return oldest{again: true}
 	case o.unanswered >= mostUnanswered:
-		return oldest{asked: model.Live}
+		return oldest{asked: model.Live, lowest: o.lowest, enough: o.asked}
 	}
 	return o.afterFuture()
 }

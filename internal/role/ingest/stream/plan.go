@@ -32,6 +32,8 @@ type Plan struct {
 	Cursor int64
 	// Searches says that the connection is only a question, and is simply ended after a silence of SearchPatience.
 	Searches bool
+	// Replays says that the connection began with an event from before it, so that the host will keep others too.
+	Replays bool
 
 	below  int64
 	newest time.Time
@@ -73,11 +75,12 @@ func (p Plan) NearCursor() int64 { return max(p.below-lookBack, 0) }
 func (p Plan) IsBeyond(ev *event.Event) bool { return ev.Seq >= p.below }
 
 // noteUnrepeated comes before an event moves the cursor.
-func (t *Tracker) noteUnrepeated(ev *event.Event) {
+func (t *Tracker) noteUnrepeated(ev *event.Event, now time.Time) {
 	if t.joined || t.awaitsLandmark() && ev.Seq == t.landmark.Seq {
 		return
 	}
 	if plan := t.Plan(); plan.Doubt == Unanswered {
+		plan.Replays = !ev.Time.IsZero() && ev.Time.Before(t.opened) && now.Sub(t.opened) < model.StreamLag
 		t.unrepeated = &plan
 	}
 }

@@ -98,6 +98,14 @@ func (h *History) Changed(a *model.Account) bool { return a.Mark != h.mark || a.
 // End closes a check that began from basis, and spent fetching on a download.
 func (h *History) End(basis *model.Account, problem string, fetching time.Duration, now time.Time) {
 	pause, rest := h.Again(now, mostPause), 2*fetching
+	afterChange := min(pause, mostPauseAfterChange)
+	switch { // a check that has succeeded may have been only the first step
+	case problem != "":
+	case h.Problem != "":
+		pause = leastPause
+	default:
+		pause = afterChange
+	}
 	h.Problem, h.identity, h.mark = problem, basis.Identity, basis.Mark
 	h.NextTry = now.Add(max(pause, rest))
 	for _, limit := range []time.Time{h.behindSince.Add(OverdueAfter), h.FailingSince.Add(FailurePatience)} {
@@ -105,7 +113,7 @@ func (h *History) End(basis *model.Account, problem string, fetching time.Durati
 			h.NextTry = limit
 		}
 	}
-	h.nextAfterChange = now.Add(max(min(pause, mostPauseAfterChange), rest))
+	h.nextAfterChange = now.Add(max(afterChange, rest))
 	h.forgetAt = h.nextAfterChange.Add(mostPauseAfterChange / 2)
 	if problem == "" {
 		h.answered, h.FailingSince, h.behindSince = time.Time{}, time.Time{}, time.Time{}

@@ -31,6 +31,9 @@ func (a Answer) ReachedBy(head verify.Head) bool {
 	return head.Rev >= a.Rev || head.Commit == a.Commit || a.Commit.IsZero()
 }
 
+// endsAccount tells a deletion, takedown or suspension from a pause that the account's owner has chosen.
+func (a Answer) endsAccount() bool { return a.Status.Inactive && a.Status.Reason != "deactivated" }
+
 // Signing names a commit and the key that it was checked with.
 type Signing struct {
 	Commit cid.CID
@@ -158,9 +161,9 @@ func stalledFor(a *model.Account, d time.Duration, now time.Time) bool {
 	return !a.Stalled.IsZero() && now.Sub(a.Stalled) >= d
 }
 
-// AwaitsStream reports an account for which no more is to be done while its host's stream is down.
+// AwaitsStream reports an account for which no more is to be done for now, while its host's stream is down.
 func AwaitsStream(a *model.Account, now time.Time) bool {
-	return !a.Stalled.IsZero() && !stalledFor(a, downPatience, now)
+	return !a.Stalled.IsZero() && !stalledFor(a, stalledPatience, now)
 }
 
 // Assumed is the status of an account for which its host names a head and gives no status. A head shows only that the account is there.
@@ -233,6 +236,9 @@ func (c *Case) judgeStatus() Decision {
 // mayOvertakeCommits reports an inactive status, behind which the commits that the stream has yet to bring could not go out.
 func (c *Case) mayOvertakeCommits() bool {
 	a := &c.Current
+	if c.Answer.endsAccount() && stalledFor(a, stalledPatience, c.Now) { // its host has withdrawn those too
+		return false
+	}
 	return c.StatusesStall && c.Answer.Status.Inactive && !a.HostStatus.Inactive && !a.StatusUnknown && c.Evidence < CaughtUp && !c.givesUpOnStream()
 }
 

@@ -42,5 +42,5 @@ func (h *History) Overdue(c *Case, now time.Time) bool {
 
 // OutlivesItsSite reports an answer that ends a did:web, whose site may be gone with it. A deactivation does not, and stays behind the commits before it.
 func (c *Case) OutlivesItsSite() bool {
-	return strings.HasPrefix(c.Basis.DID, "did:web:") && c.Answer.Status.Inactive && c.Answer.Status.Reason != "deactivated"
+	return strings.HasPrefix(c.Basis.DID, "did:web:") && c.Answer.endsAccount()
 }

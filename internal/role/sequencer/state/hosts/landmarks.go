@@ -31,6 +31,8 @@ func (m *Machine) dateOf(c *model.Claim) time.Time {
 		return m.At
 	case rev != 0 && !model.IsCounter(rev):
 		return rev.Time()
+	case rev != 0 && c.Time != 0 && time.UnixMicro(c.Time).Sub(m.At) <= verify.MaxRevAhead:
+		return time.UnixMicro(c.Time)
 	case c.Time != 0:
 		return time.UnixMicro(min(c.Time, m.At.UnixMicro()))
 	}

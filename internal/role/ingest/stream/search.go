@@ -1,0 +1,54 @@
+package stream
+
+import (
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Search is the rest of one for a host's lowest cursor. It goes on beside a live connection, which keeps the events that could expire meanwhile.
+type Search struct {
+	oldest
+	seq     int64 // that the last question has brought
+	refused bool
+}
+
+// Unfinished returns the search that the last Dial has given up for want of answers, or nil.
+func (t *Tracker) Unfinished() *Search {
+	if o := t.oldest; t.position.Cursor == 0 && o.asked == model.Live && o.enough != 0 {
+		return &Search{oldest: oldest{lowest: o.lowest, enough: o.enough}.next()}
+	}
+	return nil
+}
+
+// Cursor is the next question.
+func (s *Search) Cursor() int64 { return s.asked }
+
+// Frame takes a frame for that cursor, and reports whether more could help.
+func (s *Search) Frame(ev *event.Event) (more bool) {
+	s.seq, s.refused = ev.Seq, s.refused || ev.Name == "OutdatedCursor"
+	return ev.Seq <= 0 && ev.Kind != event.Error
+}
+
+// Next ends a question, and reports whether there is another.
+func (s *Search) Next() (more bool) {
+	switch {
+	case s.seq <= 0 && s.refused:
+		s.oldest = s.afterRefusal()
+	case s.settled():
+		return false
+	case s.seq > 0:
+		s.oldest = s.afterEvent(s.seq)
+	default:
+		s.oldest = s.below()
+	}
+	s.seq, s.refused = 0, false
+	return s.asked != model.Live
+}
+
+// Finish reports whether a search has found events, from which the next Dial then begins.
+func (t *Tracker) Finish(s *Search) (found bool) {
+	if s.seq > 0 {
+		t.oldest = s.oldest
+	}
+	return s.seq > 0
+}
