@@ -75,7 +75,7 @@ func findEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
 	ctx, cancel := context.WithTimeout(c.Context(), searchTime+listenTime)
 	defer cancel()
 	began := time.Now()
-	var end stream.End
+	end := stream.End{Known: host.Position.Cursor}
 	look := outbound.Look{First: answerTime, Then: replayTime, Grow: outbound.Allocate}
 	why := "it sends no new event, and does not say where its stream ends"
 	for cursor, more := end.Next(); more && ctx.Err() == nil; cursor, more = end.Next() {

@@ -26,6 +26,9 @@ type comparison struct {
 	reset     bool // the host's stream is known to have lost events
 
 	arrivals int // that it has asked about
+	// departed is a sample of so many departures: accounts that have moved, and that the host still lists as active.
+	departed   []string
+	departures int
 
 	seed maphash.Seed
 	// ours has only accounts that we know at the host, so the host cannot make it grow. It is false for those that are miscounted.
@@ -56,6 +59,7 @@ func (c *comparison) run() {
 	c.persist(c.recordPartial)
 	if c.record.Swept {
 		c.persist(func() error { return c.lookUpWeb(c.ctx) })
+		c.lookUpAll(c.ctx, c.departed)
 	}
 }
 
@@ -92,6 +96,7 @@ func (c *comparison) comparePage(p *page) bool {
 			c.ours[maphash.String(c.seed, e.ours.DID)] = !e.ours.Miscounted
 		} else if isResolved(&e.ours) && !e.listed.Status.Inactive {
 			elsewhere = append(elsewhere, e.ours.DID)
+			c.noteDeparted(&e.ours)
 		}
 	}
 	c.locked(func() { c.catchUp.Named(c.newest, now) })

@@ -2,9 +2,11 @@ package repair
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -12,6 +14,20 @@ import (
 
 // A sweep asks about so many accounts that have moved in within arrivalAge.
 const mostArrivals, arrivalAge = 25, 2 * time.Hour
+
+// It looks up so many that have moved out, in case the directory has removed the move.
+const mostDeparted = 25
+
+func (c *comparison) noteDeparted(a *model.Account) {
+	if !a.Moved {
+		return
+	}
+	if c.departures++; len(c.departed) < mostDeparted {
+		c.departed = append(c.departed, a.DID)
+	} else if i := rand.IntN(c.departures); i < mostDeparted {
+		c.departed[i] = a.DID
+	}
+}
 
 // lookUpWeb resolves the host's did:web accounts.
 func (h *host) lookUpWeb(ctx context.Context) error {

@@ -90,3 +90,32 @@ func TestARemovedOperationIsUndoneThoughTheNamedHostIsSilent(t *testing.T) {
 	}
 	testkit.OpenBug(t, "field/03", stands)
 }
+
+func TestARemovedMoveIsUndoneByASweepOfTheHostThatIsNamedAgain(t *testing.T) {
+	w := newWorld(t, 1)
+	lister := harness.NewLister(t)
+	w.home = lister.Host
+	require.NoError(t, w.nodes[0].RequestCrawl(t.Context(), w.home.Name))
+	a, _ := w.movedLongAfterItsCreation()
+	lister.Omit(t, a.SyncFrame(1), a.Export(0))
+	w.publish(atptest.NewAccount("later"), w.home)
+	time.Sleep(10 * time.Second)
+	w.editLastOf(a, func(op *operation) { op.removed = true })
+	harness.Leap(t, 2*time.Hour, 2*time.Hour, w.nodes...)
+	time.Sleep(3 * time.Minute)
+	require.True(t, w.redirects(a.DID, w.home))
+}
+
+func TestARemovedMoveToAHostThatLacksTheAccountIsUndone(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w, a := newWorld(t, 1), atptest.NewAccount("moves")
+	w.publish(a, w.home)
+	w.requireCommits(a.DID, w.post(a, w.home))
+	w.publish(a, w.other)
+	w.publish(atptest.NewAccount("later"), w.home)
+	time.Sleep(30 * time.Second)
+	require.True(t, w.redirects(a.DID, w.other))
+	w.editLastOf(a, func(op *operation) { op.removed = true })
+	time.Sleep(3 * time.Minute)
+	require.True(t, w.redirects(a.DID, w.home))
+}

@@ -15,6 +15,8 @@ const gallop = 8
 type End struct {
 	// Seen is the position after the highest event that the host has sent, with no epoch.
 	Seen model.StreamPosition
+	// Known is a seq that the host has shown before the search, and may have erased since.
+	Known int64
 
 	reached  int64 // a seq that is known to exist, or to have expired
 	beyond   int64 // the lowest cursor that was called future, or 0
@@ -33,7 +35,7 @@ func (e *End) Found() (model.StreamPosition, bool) {
 	switch {
 	case e.live || e.beyond > 0 && e.Seen.Cursor >= e.beyond-1:
 		return e.Seen, true
-	case e.beyond > 0 && min(e.reached, e.within) >= e.beyond-1:
+	case e.beyond > 0 && e.within >= e.beyond-1 && (e.reached >= e.beyond-1 || e.Known == e.beyond-1):
 		return model.StreamPosition{Cursor: e.beyond - 1}, true
 	}
 	return model.StreamPosition{}, false

@@ -105,3 +105,28 @@ func TestNoOutageInTheMidstOfASearchEndsIt(t *testing.T) {
 		require.Equal(t, h.lowest, h.read(t, tracker), failures)
 	}
 }
+
+func TestASearchThatGetsNoAnswersIsFinishedBesideTheLiveConnection(t *testing.T) {
+	random, finished := rand.New(rand.NewPCG(2, 2)), 0
+	for range 2000 {
+		h := strictHost{lowest: random.Int64N(1 << random.IntN(53)), neverFuture: true}
+		h.newest = h.lowest + random.Int64N(1<<random.IntN(30))
+		tracker := NewTracker(model.StreamPosition{}, start)
+		if h.read(t, tracker) != model.Live {
+			continue
+		}
+		search := tracker.Unfinished()
+		for more := true; more; more = search.Next() {
+			if cursor := search.Cursor(); cursor < h.lowest {
+				search.Frame(expired)
+			} else if cursor < h.newest {
+				search.Frame(old(cursor + 1))
+			}
+		}
+		require.Equal(t, h.newest > h.lowest, tracker.Finish(search), "%+v", h)
+		if finished++; h.newest > h.lowest {
+			require.Equal(t, h.lowest, h.read(t, tracker), "%+v", h)
+		}
+	}
+	require.Greater(t, finished, 500)
+}

@@ -62,3 +62,17 @@ func TestSpellEndsAndLongFetchesRest(t *testing.T) {
 	history.Begin(at(700))
 	require.Zero(t, history.Repeats)
 }
+
+func TestAStepForwardAfterALongSpellIsFollowedAtOnce(t *testing.T) {
+	var h History
+	account, now := &model.Account{Mark: 1}, time.Now()
+	for range 50 {
+		h.End(account, "no head", 0, now)
+		now = h.NextTry
+	}
+	h.End(account, "", 0, now)
+	require.True(t, h.Due(account, now.Add(time.Second)))
+	h.End(account, "", 0, now)
+	require.False(t, h.Due(account, now.Add(time.Second)), "checks that keep succeeding are still paced")
+	require.True(t, h.Due(account, now.Add(time.Minute)))
+}
