@@ -181,6 +181,9 @@ func (s *status) endDial(e errand, conn *outbound.Stream, err error) {
 		return
 	default:
 		s.successor = &successor{until: time.Now().Add(loneAfter), cursor: e.plan.Cursor, from: e.at}
+		if e.plan.Doubt == stream.Unanswered {
+			s.loneGlance = &e.plan
+		}
 	}
 	s.cut = errReplaced
 	s.conn.Close()

@@ -62,3 +62,26 @@ func TestAHostThatRefusesCursorZeroIsReadThoughItCallsNoCursorFuture(t *testing.
 	w.relay.Do(t, "hosts", "add", w.host.Name)
 	require.NoError(t, a.misses(3, harness.Commit))
 }
+
+func TestASilentResetIsSeenOverOneSubscription(t *testing.T) {
+	w := newRelayWithOneSubscription(t, "--sweep-interval", "10s")
+	a := w.known("author")
+	a.post(9)
+	a.require(commits(10))
+	w.relay.AwaitCursor(t, w.host.URL, 10)
+	w.restart(func() { w.host.change(func() { w.host.neverFuture, w.host.log = true, nil }) })
+	a.post(3)
+	require.NoError(t, a.misses(13, harness.Commit))
+}
+
+func TestAHostThatRefusesCursorZeroAndCallsNoneFutureIsReadOverOneSubscription(t *testing.T) {
+	w := newRelay(t)
+	w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
+	w.host.change(func() {
+		w.host.neverFuture, w.host.replaced[".subscribeRepos"] = true, oneAtATime(w.host.replaced[".subscribeRepos"])
+	})
+	a := w.account("new")
+	a.post(3)
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	testkit.OpenBug(t, "chains/11", a.misses(3, harness.Commit))
+}

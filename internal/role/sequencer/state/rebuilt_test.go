@@ -22,3 +22,16 @@ func TestARebuiltStreamsRefusedCommitsBreakNoChain(t *testing.T) {
 		require.Equal(t, c.broken, r.get(alice).OwesSync, "%+v", c)
 	}
 }
+
+func TestACommitInARebuiltStreamLetsNoneOfItsRefusedOnesBreakTheChain(t *testing.T) {
+	for epoch, broken := range []bool{true, false} {
+		r := newRigAt(t, model.Version7)
+		old, next := r.commit(alice, 0, 2), r.commit(alice, 3, 4)
+		old.Kind, old.Epoch, next.Epoch = model.ClaimRefusal, uint32(epoch), 1
+		r.submit(r.commit(alice, 2, 3), next)
+		require.NoError(t, r.flush())
+		require.NoError(t, r.load())
+		r.submit(old)
+		require.Equal(t, broken, r.get(alice).OwesSync, "refused in epoch %d", epoch)
+	}
+}

@@ -44,6 +44,8 @@ type told struct {
 	OldIdentity bool
 	// Unheard is a recent rev from before the chain began: a refused commit's, and later the since of its first.
 	Unheard tid.TID
+	// Rebuilt says that the chain has gone on in a later stream of the same host since then.
+	Rebuilt bool
 	// Redacted is a rev above Head through which a history that was lost has redacted them. Their host sends those again.
 	Redacted tid.TID
 }

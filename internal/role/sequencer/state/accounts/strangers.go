@@ -61,7 +61,8 @@ func (m *Machine) noteUnheard(a open, rev tid.TID) {
 
 // rebuiltSince reports a claim from a later stream than the one in which the chain began. Such a stream may reach further back than that one did.
 func (a *account) rebuiltSince(c *model.Claim) bool {
-	return a.Seen.LastCommit.Host == c.Host && a.Seen.LastCommit.Epoch < c.Epoch
+	last := &a.Seen.LastCommit
+	return last.Host == c.Host && (last.Epoch < c.Epoch || last.Epoch == c.Epoch && a.Told.Rebuilt)
 }
 
 // beginChain reports whether a claim is the account's first, and builds on a commit that was refused.

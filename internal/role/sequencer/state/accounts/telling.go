@@ -95,6 +95,7 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 		m.compareWithList(a, c, listed)
 	}
 	if last := &a.Seen.LastCommit; !last.sameStream(c) || c.HostSeq > last.Seq {
+		a.Told.Rebuilt = a.Told.Unheard != 0 && a.rebuiltSince(c) && m.Reached(model.Version7)
 		*last = sightingOf(c)
 	}
 }
