@@ -16,4 +16,4 @@ At first only heads that differed were stored. That left the tree of a listed he
 
 **Cost.** A row of about 110 bytes in the sequencer's state for each imported account, until it first writes.
 
-**Still open in part.** The case `LostFirstPostsNeverReachApps` held in one full run, and showed in a later one for the account with counted revs. That is not traced.
+**A race with the sweep.** The case `LostFirstPostsNeverReachApps` still showed in one run of four, for the account with counted revs. A sweep that met a new account before its first commit came listed it as an old one, since its rev told no age, and a relay that keeps no records then owed nothing. An account now owes its records if it first appears on a list that has been read whole before. `TestAppsGetTheLostFirstRecordsOfANewAccountThatASweepMeetsFirst` stages that order, and had 1 of 4 records. Such an account gets a needless `sync` in the second version if a sweep only overtakes its stream. One that a host's first sweep lists still counts as older than the relay.

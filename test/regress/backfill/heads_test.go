@@ -145,3 +145,14 @@ func TestARecordThatACommitLacksIsOwed(t *testing.T) {
 	alice.send(commit)
 	w.awaitTruth()
 }
+
+func TestAppsGetTheLostFirstRecordsOfANewAccountThatASweepMeetsFirst(t *testing.T) {
+	w := newWorld(t)
+	w.old(1, notes)
+	w.start(1, "--sweep-interval=10s")
+	time.Sleep(20 * time.Second)
+	alice := w.old(3, notes)
+	time.Sleep(30 * time.Second)
+	alice.write(alice.put(notes, 5))
+	w.requireMirrored(alice)
+}

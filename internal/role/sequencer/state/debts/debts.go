@@ -92,11 +92,14 @@ func (m *Machine) owe(did string, home model.HostID, missed bool) {
 }
 
 // Arrived implements accounts.Observer. Kept records come from their import or from the log, so an account that the import will not meet owes them.
+// So does one that its host's whole list did not have before, whatever its rev says of its age.
 func (m *Machine) Arrived(did string, home model.HostID, again bool) {
-	if m.Reached(model.Version7) {
+	isNew := false
+	if h := m.hosts.ByID(home); m.Reached(model.Version7) {
 		m.gainHead(did, home)
+		isNew = !again && h != nil && h.Swept && !h.Partial
 	}
-	if k := m.storage.Keeping(); k.Owing || again && len(k.Scopes) > 0 {
+	if k := m.storage.Keeping(); isNew || k.Owing || again && len(k.Scopes) > 0 {
 		m.BeganLate(did, home)
 	}
 }
