@@ -300,3 +300,13 @@ The leader would have to tell how many consumers are on edges that take the whol
 | `TestAPatchGoesStraightIntoTheBucketAndNoSweepTakesIt` | Its sweep is back, and passed two seeds |
 | `TestKeptRecordsAreMergedPurgedAndErasedInTheBucket` | Without its wait, seed 5 of six failed: a resync ended 17 s into the 80 s, and a new file stays on the stores for a minute by design. That form counts from before the last row exists, so the wait stays |
 | `refetch-crowd` | Its gap is at 40 s again. It was not run |
+
+## Kept records that no longer give way
+
+| Changed | How |
+|---|---|
+| `TestKeptRecordsAreDroppedBeforeTheFeedStops` | It demanded a loss. `TestDeadRecordsLeaveBeforeTheFeedStops` has the same writes and the same 2 s for each, without the slow host |
+| `TestKeptRecordsAreDroppedForFullStoresAndNeverForSilentOnes` | `TestAFullStoreShedsOnlySpareCopiesOfKeptRecords` has its cases, without the drop |
+| `TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive` | As an expected failure it ran no `cluster skip-lost`. It now does, and demands every record |
+| `TestAMissingFileWaitsForThePausedAccountsThatItHas` | It asked for bad health. It now demands a 503 and the line in `cluster status`, and the records once the file is back |
+| `TestAPurgeDuringAPauseKeepsWhatTheHostNoLongerGives` | It pauses twice, and demands that each purge ran, that no copy piles up, and that a deletion frees the rows |

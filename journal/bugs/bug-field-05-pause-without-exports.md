@@ -14,14 +14,18 @@ A first version ended the debt of an account whose host had just gone back, befo
 
 **Test.** `TestKeptRecordsComeBackAfterAPauseAtAHostWithoutExports` failed on 1879d136. The find's case holds.
 
-**Cost.** A recall reads every file that has the account, one at a time on each node. A purge, at the earliest an hour after the pause began, still removes the rows.
+**Cost.** A recall reads every file that has the account, one at a time on each node.
 
 **What its check found.** These, each with a test.
 
 - A record that was deleted during a takedown came back (f-records/02). A recall now needs the host to name our head or, if it names none, the account to await no check. `TestNothingIsRecalledWhileTheHostNamesAnotherHead` failed before.
-- A new import dropped the rows of paused accounts (f-records/05). It now carries them under a topic that only a recall reads, until the next purge, unless a file is lost. `TestAnAccountThatIsPausedThroughANewImportGetsItsRecordsBack` failed before.
+- A new import dropped the rows of paused accounts (f-records/05). It now carries them under a topic that only a recall reads. `TestAnAccountThatIsPausedThroughANewImportGetsItsRecordsBack` failed before.
 - A `#sync` from before version 7 had left no death, so a recall undid its deletes (f-records/06). No pause from before the upgrade is recalled: `TestNoPauseFromBeforeVersion7IsRecalled`.
 - Rows that made up the head's tree ended the debt, though an earlier `sync` had never come (f-records/08). No recall ends a debt any more.
 - A `#sync` of an account that 1879d136 had imported, and so had no known root, did not prevent a recall (f-records/10). The state now remembers it: `TestNothingIsRecalledAfterAChangeThatNoRootDisproves`.
 
-Still open, each with an expected failure: a purge during a pause removes the rows, and a missing file is given up although it has a paused account's.
+**A purge during the pause** still removed the rows. It now moves them to the topic that only a recall reads. They leave at a `deleted`, a `sync`, a redaction, or a death of their path. The rows of an entry with no `sync` replace those of their paths, or each pause would have left one more copy for good. `TestAPurgeDuringAPauseKeepsWhatTheHostNoLongerGives` was the expected failure, and now also counts the copies. The cost: the records of deactivated and taken-down accounts keep their room.
+
+**A missing file** was given up although it had a paused account's rows, since a pause ends the debt that it waited for (f-records/05). It now waits for those accounts too: `TestAMissingFileWaitsForThePausedAccountsThatItHas`. On a large relay, most missing files will so need `cluster skip-lost`.
+
+**Any lost file** also ended the recall of every earlier pause, since the deaths that stand for it looked like pauses. They now have the mark of a deletion: `TestAnothersLostFileCostsAPausedAccountNothing`. That was found by reading.

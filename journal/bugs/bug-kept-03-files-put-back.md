@@ -12,7 +12,7 @@ Where a part of the log is gone for good, an account is carried only if it has n
 
 Always waiting for the operator would have been simpler, but would have ended the unattended mending that works with sound hosts.
 
-**Elsewhere.** Widening a collection to a prefix dropped its rows in the same way, and so did giving up events whose records were not yet kept. Both now carry. A damaged file, and an object that vanishes from the bucket, still cost their own accounts with no order. Events that *expire* before their records are kept still drop everything (V31).
+**Elsewhere.** Widening a collection to a prefix dropped its rows in the same way, and so did giving up events whose records were not yet kept. Both now carry. A damaged file, and an object that vanishes from the bucket, still cost their own accounts with no order. For events that *expire* before their records are kept, see [V31](bug-V31-records-dropped-for-room.md).
 
 **Test.** `TestMissingFilesWaitForAsLongAsTheyHaveWhatNoHostGives` and `TestWideningACollectionKeepsWhatHostsNoLongerGive` and `TestAnUntracedFileOfTheLogCostsOnlyTheAccountsThatMayHaveWrittenInIt` failed on 1879d136. The find's case holds. `TestALostFileFromBeforeTheWindowBringsBackNothingThatWasDeleted` demanded that a file be given up while its account's host failed, and now runs `skip-lost` first.
 

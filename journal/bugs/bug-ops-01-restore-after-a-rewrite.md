@@ -8,7 +8,9 @@
 
 **Fix.** The keeper reads the heads of the unknown files, and writes a lost file again from the newest that has its seqs. Later redactions apply to that as to the file itself. From version 7 a file's head says which purge, epoch and redactions it had been through. If this history knows them all, or no row is missing, that is the end. Otherwise nothing says whose rows are missing, so all is imported again, and the rows serve for the accounts whose hosts fail.
 
-**Elsewhere.** A model-run check found that the wrong backup, restored for 100 s, destroyed the right one's records (t-ops/04). The search of unknown files took a kept file for a corrupt segment, and deleted it. It now takes out only the redacted accounts' rows, and waits while a listed kept file is missing. A backup from before a whole new import still finds no stand-in, since the rows have other seqs.
+**Elsewhere.** A model-run check found that the wrong backup, restored for 100 s, destroyed the right one's records (t-ops/04). The search of unknown files took a kept file for a corrupt segment, and deleted it. It now takes out only the redacted accounts' rows, and waits while a listed kept file is missing.
+
+**A backup from before a whole new import** found no stand-in, since the rows have other seqs. The last step of an import now also reads the lost history's files, for the accounts whose hosts fail. It takes a row only if that counted at a time from which this history has every death, and applies the deaths of both. Imported files had no label, and a search took it off others; both now keep one. Nothing proves that the lost import had ended, so the missing files still wait for `cluster skip-lost`. `TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive` runs that. With that step, and imported files still unread for lack of a label, it had 9 of 11 records.
 
 **Test.** `TestARestoreKeepsTheRecordsOfFilesThatWereWrittenAgainSinceTheBackup` failed on 1879d136. `TestTheWrongBackupCostsTheRightOneNoKeptRecord` covers the search. The cases of both finds hold.
 

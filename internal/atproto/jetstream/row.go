@@ -76,6 +76,9 @@ func (e *Event) body() (RowKind, []byte) {
 // Deactivates reports an #account that is not active.
 func (e *Event) Deactivates() bool { return e.view.Kind == event.Account && !e.view.Active }
 
+// Deletes reports an #account that is deleted.
+func (e *Event) Deletes() bool { return e.Deactivates() && string(e.view.Status) == "deleted" }
+
 // AccountBody is the payload of a row for an #account.
 func AccountBody(did string, active bool, status string, seq int64, at time.Time) []byte {
 	e := Event{seq: seq}

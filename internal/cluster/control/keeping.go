@@ -72,6 +72,8 @@ type KeptList struct {
 	History uint64
 	// Due is the seq that the files must have reached for a backfill to begin now.
 	Due model.Seq
+	// Pauses are the seqs at which an account that became inactive had no row of a deleted record. There are none before Version7.
+	Pauses model.SeqRange `cbor:",omitzero"`
 	// Lacking is set only in a list for no seqs.
 	Lacking model.Lack
 	// Rows and Size are those of all files, and OnStores is the size of those that are not in the archive.
@@ -121,7 +123,7 @@ type KeptChange struct {
 	Imported *Imported `cbor:",omitempty"`
 	// Owed are accounts whose records are to come through the log.
 	Owed []string `cbor:",omitempty"`
-	// Purge begins one, up to that time.
+	// Purge begins one, up to that time. With Broken, which then needs Version7, it ends the backfills under way.
 	Purge int64 `cbor:",omitempty"`
 	// Checked moves the background check on.
 	Checked *string `cbor:",omitempty"`

@@ -161,7 +161,7 @@ func (c *Copy) Supply(rows []event.Row, exhausted bool) {
 
 // Cut returns the next piece: what the sequencer is asked, and what is stored.
 func (c *Copy) Cut() (*model.Piece, *event.Piece) {
-	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: cmp.Or(c.of, &c.tip).Rev}
+	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: cmp.Or(c.of, &c.tip).Rev, Repeats: c.patch.OnlyAdds()}
 	switch {
 	case c.next == 0 && c.patch.OnlyAdds():
 	case c.next == 0:

@@ -99,6 +99,8 @@ type Keeping struct {
 	Former []Scope `cbor:",omitempty"`
 	// Gap, unless it is 0, is a seq after which the former scopes lack some of the log.
 	Gap int64 `cbor:",omitempty"`
+	// Intact goes with Former. It is a seq after which the files have every death of those scopes.
+	Intact int64 `cbor:",omitempty"`
 	// Upgraded is the time of the move to Version7. Before then the log did not say when an account's rows were outdated.
 	Upgraded int64 `cbor:",omitempty"`
 	// Undone are the seqs of rows that only histories have had which the relay went back from. It needs Version7.
@@ -128,11 +130,6 @@ type Keeping struct {
 	Lacked Lack
 	// LostAccounts had rows in files that were lost. The last of those was mended while the files went up to LostThrough.
 	LostAccounts, LostThrough int64 `cbor:",omitempty"`
-}
-
-// Pauses are the seqs at which an account that became inactive had no row of a deleted record. What a lost file withholds only looks like a pause.
-func (k *Keeping) Pauses() SeqRange {
-	return SeqRange{After: max(k.LostThrough, k.Upgraded), Last: k.Through}
 }
 
 // IsPurging reports whether a purge is under way.

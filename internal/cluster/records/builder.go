@@ -80,10 +80,13 @@ func (b *Builder) AddDeath(r *jetstream.Row) { b.addDeath(r, false) }
 // AddLeaving is AddDeath for a delete after which the account is not known to have a record in the collection.
 func (b *Builder) AddLeaving(r *jetstream.Row) { b.addDeath(r, true) }
 
+// AddEnd is AddDeath for an #account after which none of the earlier records may be recalled.
+func (b *Builder) AddEnd(r *jetstream.Row) { b.addDeath(r, true) }
+
 // CopyDeath takes a row of DeathsTopic.
 func (b *Builder) CopyDeath(r *jetstream.Row) { b.addDeath(r, isLast(r)) }
 
-// lastMark is the rev of the death that empties a collection, or completes an entry.
+// lastMark is the rev of the death that empties a collection, completes an entry or ends an account.
 var lastMark = []byte("last")
 
 func isLast(death *jetstream.Row) bool { return len(death.Rev) > 0 }

@@ -24,6 +24,7 @@ const (
 	replaced  // other records take the place of those that it ends
 	brought   // an entry has a record in the collection
 	completed // an entry has ended
+	ended     // an account is withdrawn, and not only paused
 	// These two have their seqs inverted, so that the newest comes first.
 	synced
 	pieced
@@ -64,6 +65,11 @@ func (d *Deaths) AppendItems(items []sorted.Item, r *jetstream.Row) []sorted.Ite
 		return append(items, mark(subject, replaced, r.Seq), mark(subject, synced, math.MaxInt64-r.Seq))
 	case jetstream.UpdateRow:
 		return append(items, mark(subject, replaced, r.Seq))
+	case jetstream.AccountRow:
+		if isLast(r) {
+			items = append(items, mark(subject, ended, r.Seq))
+		}
+		return append(items, mark(subject, withdrawn, r.Seq))
 	default:
 		if isLast(r) {
 			items = append(items, mark(d.path(d.account(r.DID), &jetstream.Row{Collection: r.Collection}), withdrawn, r.Seq))
@@ -81,7 +87,7 @@ type DeathSearch struct {
 	mortal  bool // the account has any death
 	entry   model.SeqRange
 
-	// Pauses are the seqs within which it ends no record that an account became inactive.
+	// Pauses are the seqs within which it ends no record that an account became inactive, unless that was for good.
 	Pauses model.SeqRange
 }
 
@@ -114,7 +120,7 @@ func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
 	ends := func(subject sorted.Item, spared model.SeqRange) bool {
 		next := s.next(subject, withdrawn, after)
 		if next > spared.After && next <= spared.Last {
-			next = s.next(subject, withdrawn, spared.Last)
+			next = min(s.next(subject, withdrawn, spared.Last), s.next(subject, ended, after))
 		}
 		return next < math.MaxInt64 || s.next(subject, replaced, after) <= asOf
 	}

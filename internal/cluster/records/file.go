@@ -30,7 +30,7 @@ const (
 	RostersTopic = "@"
 	// MarksTopic has a row without payload for each record that the format cannot hold.
 	MarksTopic = "?"
-	// PausedTopic has the records of inactive accounts that an import has carried over. The next purge removes them.
+	// PausedTopic has the records of inactive accounts whose deaths are gone. No backfill has them, but their hosts may never give them again.
 	PausedTopic = "~"
 	// mixedTopic has the collections that a file has no more topics for.
 	mixedTopic = "*"

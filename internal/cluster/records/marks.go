@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -26,17 +27,30 @@ func Shorten(r *jetstream.Row) {
 	r.Collection, r.Rkey, r.Payload = r.Collection[:min(len(r.Collection), math.MaxUint8)], append([]byte("/"), sum[:]...), nil
 }
 
-// pausedRev stands for the death that hid a row, which does not reach the row's copy in a later import.
-const pausedRev = "paused"
+// pausedMark before a rev stands for the death that hid the row, which a purge removes, and which does not reach the row's copy in a later import.
+var pausedMark = []byte("~")
 
 // IsPaused reports a row of PausedTopic.
-func IsPaused(r *jetstream.Row) bool { return string(r.Rev) == pausedRev }
+func IsPaused(r *jetstream.Row) bool { return bytes.HasPrefix(r.Rev, pausedMark) }
 
-// NotePause makes a row that counts IsPaused, if it does so only for the search's Pauses.
-func (s *Sieve) NotePause(r *jetstream.Row) {
-	pauses := s.Deaths.Pauses
-	if s.Deaths.Pauses = (model.SeqRange{}); !s.Counts(r) {
-		r.Rev = []byte(pausedRev)
+// Pause makes a row IsPaused, and reports whether that has changed it.
+func Pause(r *jetstream.Row) (changed bool) {
+	if changed = !IsPaused(r); changed {
+		r.Rev = slices.Concat(pausedMark, r.Rev)
 	}
-	s.Deaths.Pauses = pauses
+	return changed
+}
+
+// Rev is that of a row, paused or not.
+func Rev(r *jetstream.Row) []byte { return bytes.TrimPrefix(r.Rev, pausedMark) }
+
+// Hides reports whether a row that counts does so only for the search's Pauses.
+func (s *Sieve) Hides(r *jetstream.Row) bool {
+	if s.Deaths == nil || s.Deaths.Pauses.Last == 0 {
+		return false
+	}
+	pauses := s.Deaths.Pauses
+	s.Deaths.Pauses = model.SeqRange{}
+	defer func() { s.Deaths.Pauses = pauses }()
+	return !s.Counts(r)
 }

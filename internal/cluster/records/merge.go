@@ -37,13 +37,13 @@ func Merges(files []model.KeptFile, fullBytes uint32) (runs [][2]int) {
 }
 
 // PurgeThrough returns the time up to which deaths are to be applied to every file, or 0 if that is not worth it yet.
-// So many deaths are always worth it, and it takes about twice as many at most.
-func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64) int64 {
-	through, clean := k.Through-SnapshotTime.Microseconds(), k.Clean
+// So many deaths are always worth it, and it takes about twice as many at most. It spares those of the last while.
+func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64, spared time.Duration) int64 {
+	through, clean := k.Through-spared.Microseconds(), k.Clean
 	for _, s := range k.Scopes {
 		clean = max(clean, s.Born) // Clean is no time on a relay that had no event
 	}
-	if _, importing := k.Patterns(); len(importing) > 0 || through-clean < SnapshotTime.Microseconds() {
+	if _, importing := k.Patterns(); len(importing) > 0 || through-clean < spared.Microseconds() {
 		return 0
 	}
 	var rows, deaths int64

@@ -179,18 +179,18 @@ func TestAPurgeTakesNoMoreDeathsThanFit(t *testing.T) {
 	for i := range int64(100) {
 		files = append(files, model.KeptFile{After: i * hour, Last: (i + 1) * hour, Rows: 1000, Deaths: 10})
 	}
-	require.Zero(t, PurgeThrough(k, files, 2000))
-	require.Equal(t, 99*hour, PurgeThrough(k, files, 900))
-	require.Equal(t, 21*hour, PurgeThrough(k, files, 100))
+	require.Zero(t, PurgeThrough(k, files, 2000, SnapshotTime))
+	require.Equal(t, 99*hour, PurgeThrough(k, files, 900, SnapshotTime))
+	require.Equal(t, 21*hour, PurgeThrough(k, files, 100, SnapshotTime))
 	k.Clean = 21 * hour
-	require.Equal(t, 42*hour, PurgeThrough(k, files, 100))
+	require.Equal(t, 42*hour, PurgeThrough(k, files, 100, SnapshotTime))
 }
 
 func TestANewRelaysFirstDeathBringsNoPurge(t *testing.T) {
 	born := 2 * model.FirstLogRow
 	k := &model.Keeping{Scopes: []model.Scope{{Whole: true, Born: born}}, Clean: model.FirstLogRow, Through: born + 3*SnapshotTime.Microseconds()}
 	files := []model.KeptFile{{Last: 1000, Rows: 1000}, {After: born, Last: born + 1, Rows: 2, Deaths: 1}}
-	require.Zero(t, PurgeThrough(k, files, 1000))
+	require.Zero(t, PurgeThrough(k, files, 1000, SnapshotTime))
 	k.Through += purgeTime.Microseconds()
-	require.Positive(t, PurgeThrough(k, files, 1000))
+	require.Positive(t, PurgeThrough(k, files, 1000, SnapshotTime))
 }

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"time"
+
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -22,6 +24,16 @@ type Sieve struct {
 // Keeps reports whether a row of a file is neither redacted nor left from an earlier scope.
 func (s *Sieve) Keeps(f *model.KeptFile, r *jetstream.Row) bool {
 	return (r.Kind == jetstream.AccountRow || s.Redacted[string(r.DID)] <= f.Redactions) && s.inScope(r)
+}
+
+// Takedown gives what stands for a row that is not kept, if that was a redacted account's delete or sync.
+// A backfill that ends before the account's own takedown would otherwise leave its client with deleted records.
+func (s *Sieve) Takedown(f *model.KeptFile, r *jetstream.Row) (_ jetstream.Row, needed bool) {
+	if r.Kind != jetstream.DeleteRow && r.Kind != jetstream.SyncRow || !s.inScope(r) {
+		return jetstream.Row{}, false
+	}
+	body := jetstream.AccountBody(string(r.DID), false, "takendown", max(f.Events.Last, 1), time.UnixMicro(r.Seq))
+	return jetstream.Row{Seq: r.Seq, Micros: r.Micros, Kind: jetstream.AccountRow, DID: r.DID, Payload: body}, true
 }
 
 func (s *Sieve) inScope(r *jetstream.Row) bool {

@@ -1,11 +1,13 @@
 package records
 
 import (
+	"math"
+
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Without writes a file again if it has anything but the statuses of some accounts. The new one has no Label.
+// Without writes a file again if it has anything but the statuses of some accounts. No history knows all the redactions in its Label.
 func Without(file []byte, erased func(did string) bool) (_ []byte, changed bool, _ error) {
 	if err := Check(file); err != nil {
 		return nil, false, err
@@ -26,5 +28,9 @@ func Without(file []byte, erased func(did string) bool) (_ []byte, changed bool,
 	if !changed || b.Rows() == 0 {
 		return nil, changed, nil
 	}
-	return b.Finish(new(model.KeptFile)), true, nil
+	var f model.KeptFile
+	if b.Labelled = d.Label != nil; b.Labelled {
+		f = model.KeptFile{Clean: d.Label.Clean, Redactions: math.MaxUint64, Epoch: d.Label.Epoch}
+	}
+	return b.Finish(&f), true, nil
 }

@@ -113,11 +113,17 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 	defer s.memory.Release(memory)
 	err = inParallel(excerpts, func(e *excerpt) error { return s.load(ctx, e) })
 	rows, since := make([]jetstream.Row, 0, min(count, jetstream.MaxBlockRows)), name.Selection.Since(&list.Keeping)
+	altered := false
 	for _, e := range excerpts {
 		for i := 0; i < len(e.pages) && err == nil; i++ {
 			err = eachRow(e.frames[i], func(r *jetstream.Row) {
-				if e.shares(r) && name.Selection.Wants(&e.pages[i], r) && (len(r.Collection) > 0 || r.Seq > since) && sieve.Keeps(&e.file.KeptFile, r) {
+				if !e.shares(r) || !name.Selection.Wants(&e.pages[i], r) || len(r.Collection) == 0 && r.Seq <= since {
+					return
+				}
+				if sieve.Keeps(&e.file.KeptFile, r) {
 					rows = append(rows, *r)
+				} else if takedown, needed := sieve.Takedown(&e.file.KeptFile, r); needed && r.Seq > since && name.Selection.WantsTopic("#account") {
+					rows, altered = append(rows, takedown), true
 				}
 			})
 			if len(rows) > jetstream.MaxBlockRows {
@@ -131,7 +137,7 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 	if err != nil {
 		return err
 	}
-	if len(excerpts) == 1 && len(excerpts[0].pages) == 1 && len(rows) == int(count) && slices.IsSortedFunc(rows, bySeq) {
+	if !altered && len(excerpts) == 1 && len(excerpts[0].pages) == 1 && len(rows) == int(count) && slices.IsSortedFunc(rows, bySeq) {
 		use(rows, excerpts[0].frames[0])
 	} else {
 		work.Do(work.Replay, func() { slices.SortFunc(rows, bySeq) })

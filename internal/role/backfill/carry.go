@@ -2,7 +2,9 @@ package backfill
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
+	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -13,11 +15,11 @@ import (
 
 // carry ends an import of what was kept before. For the accounts that still owe their records, it imports the former rows that
 // count, since their hosts may be gone for good. It fails while a file that may have such rows, or their deaths, cannot be read.
-// The rows of inactive accounts come along for Recall, but no lost file is awaited for their sake.
+// The rows of paused accounts come along for Recall.
 func (im *importer) carry(ctx context.Context) error {
 	s := im.Server
-	owed, err := im.debtors(ctx)
-	if err != nil || len(owed) == 0 && im.lacksFiles.Load() {
+	heirs, err := im.heirs(ctx)
+	if err != nil || len(heirs) == 0 {
 		return err
 	}
 	state, err := s.caughtUp(ctx)
@@ -25,49 +27,98 @@ func (im *importer) carry(ctx context.Context) error {
 		return err
 	}
 	im.redactions = min(im.redactions, state.Bounds.Redactions.Made)
-	name := &records.Name{Selection: records.Selection{Collections: im.patterns, Paused: true}, Epoch: state.Epoch, Tip: state.Through, Former: true, Pauses: state.Pauses()}
-	scan := func(last int64, visit func(*jetstream.Row, uint64)) error {
-		each := func(r *jetstream.Row) bool { visit(r, maphash.Bytes(s.seed, r.DID)); return true }
+	name := &records.Name{Selection: records.Selection{Collections: im.patterns, Paused: true}, Epoch: state.Epoch, Tip: state.Through, Former: true, Pauses: state.Pauses}
+	scan := func(last int64, visit func(*jetstream.Row)) error {
+		each := func(r *jetstream.Row) bool { visit(r); return true }
 		if err := s.scanRows(ctx, name, model.SeqRange{Last: im.scope.Floor - 1}, each, func() { im.addCarried(ctx) }); err != nil {
 			return err
 		}
 		return s.scanRows(ctx, name, model.SeqRange{After: model.FirstLogRow, Last: last}, each, func() { im.addCarried(ctx) })
 	}
+	heirOf := func(r *jetstream.Row) *heir { return heirs[maphash.Bytes(s.seed, r.DID)] }
 	if state.Gap != 0 { // it may have deleted records of any account that was not at its present head by then
-		if err := scan(state.Gap, func(r *jetstream.Row, account uint64) {
-			if rev := owed[account]; rev != 0 && rev.String() == string(r.Rev) {
-				owed[account] = 0
+		if err := scan(state.Gap, func(r *jetstream.Row) {
+			if h := heirOf(r); h != nil && h.rev != 0 && h.rev.String() == string(records.Rev(r)) {
+				h.rev = 0
 			}
 		}); err != nil {
 			return err
 		}
 	}
-	return scan(im.scope.Since, func(r *jetstream.Row, account uint64) {
-		if rev, owes := owed[account]; r.HasRecord() && (owes && rev == 0 || (owes || records.IsPaused(r)) && state.Gap == 0) {
-			r.Kind = jetstream.CreateRow
-			im.carried = append(im.carried, *r)
+	if err := scan(im.scope.Since, func(r *jetstream.Row) {
+		if h := heirOf(r); h != nil && (state.Gap == 0 || h.rev == 0 || r.Seq > state.Intact) {
+			im.inherit(h, r)
 		}
-	})
+	}); err != nil {
+		return err
+	}
+	return im.scanUndone(ctx, state, name, func(r *jetstream.Row) { im.inherit(heirOf(r), r) })
 }
 
-// debtors has the rev in the feed, if there is any, by the hash of each account that owes its records.
-func (im *importer) debtors(ctx context.Context) (map[uint64]tid.TID, error) {
-	revs := map[uint64]tid.TID{}
-	for page := (control.Page{Limit: control.MaxPage}); ; {
-		listed, err := control.CallOrGiveUp(ctx, im.Control, control.ListOwed, &page)
-		if err != nil {
-			return nil, err
-		} else if len(listed.DIDs) == 0 {
-			return revs, nil
-		}
-		accounts, err := control.CallOrGiveUp(ctx, im.Control, control.Accounts, &listed.DIDs)
-		if err != nil {
-			return nil, err
-		}
-		for _, a := range *accounts {
-			page.After, revs[maphash.String(im.Server.seed, a.DID)] = a.DID, a.Head.Rev
+// heir is an account that has got no export in the import.
+type heir struct {
+	rev    tid.TID // in the feed, until a row from before the gap shows it
+	paused bool
+}
+
+// isPaused reports an inactive account that may return to the records that it had here.
+func isPaused(a *model.Account) bool {
+	status := a.Status()
+	return status.Inactive && status != model.Deleted && a.StatusSeq != 0
+}
+
+func (im *importer) inherit(h *heir, r *jetstream.Row) {
+	if h == nil || !r.HasRecord() {
+		return
+	}
+	if r.Kind = jetstream.CreateRow; h.paused {
+		records.Pause(r)
+	}
+	im.carried = append(im.carried, *r)
+}
+
+// heirs are the accounts that owe their records or are paused, by their hashes. A pause ends a debt and a return begins one, so debts are listed before and after.
+func (im *importer) heirs(ctx context.Context) (map[uint64]*heir, error) {
+	heirs := map[uint64]*heir{}
+	for _, next := range []func(context.Context, *control.Page) ([]model.Account, error){im.nextDebtors, im.nextPaused, im.nextDebtors} {
+		for page, more := (control.Page{Limit: control.MaxPage}), true; more; more = page.After != "" {
+			accounts, err := next(ctx, &page)
+			if err != nil {
+				return nil, err
+			} else if len(accounts) > 0 && im.lacksFiles.Load() {
+				return nil, errors.New("a file is missing that may have records which no host gives")
+			}
+			for i := range accounts {
+				a := &accounts[i]
+				heirs[maphash.String(im.Server.seed, a.DID)] = &heir{a.Head.Rev, a.Status().Inactive}
+			}
 		}
 	}
+	return heirs, nil
+}
+
+// nextDebtors moves the page on, and after the last to the beginning.
+func (im *importer) nextDebtors(ctx context.Context, page *control.Page) ([]model.Account, error) {
+	listed, err := control.CallOrGiveUp(ctx, im.Control, control.ListOwed, page)
+	if page.After = ""; err != nil || len(listed.DIDs) == 0 {
+		return nil, err
+	}
+	page.After = listed.DIDs[len(listed.DIDs)-1]
+	accounts, err := control.CallOrGiveUp(ctx, im.Control, control.Accounts, &listed.DIDs)
+	if err != nil {
+		return nil, err
+	}
+	return *accounts, nil
+}
+
+// nextPaused is like nextDebtors.
+func (im *importer) nextPaused(ctx context.Context, page *control.Page) ([]model.Account, error) {
+	listed, err := control.CallOrGiveUp(ctx, im.Control, control.ListAccounts, page)
+	if err != nil {
+		return nil, err
+	}
+	page.After = listed.Next
+	return slices.DeleteFunc(listed.Accounts, func(a model.Account) bool { return !isPaused(&a) }), nil
 }
 
 // addCarried comes between two blocks, since it may wait for room.

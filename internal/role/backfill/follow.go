@@ -79,6 +79,8 @@ type logRows struct {
 	event jetstream.Event
 	frame []byte
 	proof proof
+	// repeats is that of the event, if it is a piece.
+	repeats bool
 }
 
 func (k *Keeper) newLogRows(state *control.KeptList) *logRows {
@@ -100,9 +102,14 @@ func (l *logRows) add(ev segment.Event) error {
 		if !fits {
 			records.Shorten(&r)
 		}
-		if leaves {
+		switch {
+		case leaves:
 			l.AddLeaving(&r)
-		} else if r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || r.Kind == jetstream.SyncRow || l.event.Deactivates() {
+		case l.event.Deletes():
+			l.AddEnd(&r)
+		case l.repeats:
+			l.AddDeath(&jetstream.Row{Seq: r.Seq, Kind: jetstream.UpdateRow, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey})
+		case r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || r.Kind == jetstream.SyncRow || l.event.Deactivates():
 			l.AddDeath(&r)
 		}
 		if fits && r.HasRecord() && len(r.Payload) == 0 && l.event.Overflows() && !event.IsPiece(ev.Before) {
@@ -116,7 +123,7 @@ func (l *logRows) add(ev segment.Event) error {
 
 // load leaves out a #sync of the whole feed: only an entry's opening means that records follow.
 func (l *logRows) load(ev segment.Event) (count int, err error) {
-	if !event.IsPiece(ev.Before) {
+	if l.repeats = false; !event.IsPiece(ev.Before) {
 		after, aside := event.CutAside(ev.Before, ev.After)
 		l.frame = append(event.AppendSeq(append(l.frame[:0], ev.Before...), ev.Seq), after...)
 		if count, err = l.event.Load(l.frame, aside, ev.Seq); count > 0 && l.event.Kind(count-1) == event.Sync {
@@ -131,7 +138,9 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	if piece.Outdates {
 		l.AddDeath(&jetstream.Row{Seq: ev.Wall, Kind: jetstream.SyncRow, DID: []byte(piece.DID)})
 	}
-	l.notePiece(piece, ev.Wall)
+	if l.repeats = piece.Repeats; !l.repeats { // a seq has at most one death
+		l.notePiece(piece, ev.Wall)
+	}
 	l.frame = piece.AppendFrame(l.frame[:0], ev.Seq, time.UnixMicro(ev.Wall))
 	return l.event.Load(l.frame, nil, ev.Seq)
 }

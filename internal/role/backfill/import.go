@@ -194,6 +194,7 @@ func (im *importer) endFile(ctx context.Context) {
 	}
 	f := model.KeptFile{After: im.step.Last, Last: im.step.Last + rows.Rows(), Clean: im.scope.Since, Redactions: im.redactions, Epoch: im.change.Epoch}
 	im.rows, im.step.Last, im.filed = new(records.Builder), f.Last, true
+	rows.Labelled = im.Control.View().Reached(model.Version7)
 	_ = im.pace.WaitN(ctx, int(rows.Rows())) // once ctx has ended, nothing is saved
 	im.tasks.Go(func() {
 		rows.Number(f.After)

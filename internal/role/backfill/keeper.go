@@ -46,6 +46,7 @@ type Keeper struct {
 
 	*library
 	lacksFiles atomic.Bool
+	cramped    atomic.Bool // the log's next file waits for room
 	metrics    *metrics
 	unreached  sync.Map // by store: when a file last failed to get there
 	doubted    sync.Map // the ids of the files in which a reader has met damage

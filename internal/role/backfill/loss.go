@@ -48,11 +48,28 @@ func (t *tidier) watchLosses(ctx context.Context, state *control.KeptList, all *
 	}
 	changed, err := t.mend(ctx, state, all, lost)
 	if errors.Is(err, errUntraced) {
-		err = t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Lost: true}, len(lost))
+		err = t.importAgain(ctx, t.without(state, lost), len(lost))
 	} else if !changed {
 		return err
 	}
 	return cmp.Or(err, control.ErrKeepingMoved)
+}
+
+// without is the change that gives up the files which nothing can stand for. Before Version7 all others go with them.
+func (t *tidier) without(state *control.KeptList, lost []*loss) *control.KeptChange {
+	if !t.Control.View().Reached(model.Version7) {
+		return &control.KeptChange{Epoch: state.Epoch, Lost: true}
+	}
+	change := &control.KeptChange{Epoch: state.Epoch, Again: true}
+	for _, l := range lost {
+		if l.awaited && (l.hole == nil || len(l.owing) > 0) {
+			continue
+		}
+		if change.Remove = append(change.Remove, l.KeptFile); l.Tier == 0 && !l.Imported() {
+			change.Gap = cmp.Or(change.Gap, l.After)
+		}
+	}
+	return change
 }
 
 func (t *tidier) importAgain(ctx context.Context, change *control.KeptChange, files int) error {
@@ -172,16 +189,29 @@ func (t *tidier) dispensable(ctx context.Context, state *control.KeptList, trace
 	for _, l := range traced {
 		for paid := l.awaited; paid && len(l.owing) > 0; {
 			some := l.owing[:min(len(l.owing), control.MaxPage)]
-			reply, err := control.CallOrGiveUp(ctx, t.Control, control.Debts, &control.DebtsRequest{DIDs: some})
-			if err != nil {
+			var err error
+			if paid, err = t.paid(ctx, some); err != nil {
 				return nil, err
-			}
-			if paid = !slices.ContainsFunc(reply.Debtors, func(d control.Debtor) bool { return d.Owed() }); paid {
+			} else if paid {
 				l.owing = l.owing[len(some):]
 			}
 		}
 	}
 	return slices.DeleteFunc(traced, func(l *loss) bool { return l.awaited && len(l.owing) > 0 }), nil
+}
+
+// paid reports whether none of some accounts owes its records. A pause ends a debt too, so the statuses are read before and after.
+func (t *tidier) paid(ctx context.Context, dids []string) (bool, error) {
+	before, err := control.CallOrGiveUp(ctx, t.Control, control.Accounts, &dids)
+	if err != nil {
+		return false, err
+	}
+	debts, err := control.CallOrGiveUp(ctx, t.Control, control.Debts, &control.DebtsRequest{DIDs: dids})
+	if err != nil || slices.ContainsFunc(debts.Debtors, func(d control.Debtor) bool { return d.Owed() }) {
+		return false, err
+	}
+	after, err := control.CallOrGiveUp(ctx, t.Control, control.Accounts, &dids)
+	return err == nil && slices.EqualFunc(*before, *after, func(was, is model.Account) bool { return was.StatusSeq == is.StatusSeq && !isPaused(&is) }), err
 }
 
 // replay visits events of the window, all or none, and returns how many redactions they are free of.
@@ -333,7 +363,7 @@ func (t *tidier) writeHole(ctx context.Context, state *control.KeptList, h *hole
 	var rows records.Builder
 	for _, r := range slices.Backward(h.rows) {
 		if r.Kind == jetstream.AccountRow {
-			rows.AddDeath(&r)
+			rows.AddEnd(&r)
 		}
 		if r.Payload != nil {
 			rows.Add(&r)

@@ -42,15 +42,25 @@ func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files [
 		t.Log.Info("dead records have left the kept files", "took", time.Since(t.purgeBegan).Round(time.Millisecond), "rows", state.Rows)
 		t.purgeBegan = time.Time{}
 	}
-	through := records.PurgeThrough(&state.Keeping, files, t.Server.maxMemory/records.DeathBytes)
+	many := t.Server.maxMemory / records.DeathBytes
+	through := records.PurgeThrough(&state.Keeping, files, many, records.SnapshotTime)
 	if through == 0 {
-		return nil
+		return t.purgeForRoom(ctx, state, records.PurgeThrough(&state.Keeping, files, many, 0))
 	}
 	err := t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Purge: through})
 	if err == nil {
 		state.Purging, t.purgeBegan = through, time.Now()
 	}
 	return err
+}
+
+// purgeForRoom spares no snapshot, and so ends those under way. The files stand still while they lack room, so no other purge would come due.
+func (t *tidier) purgeForRoom(ctx context.Context, state *control.KeptList, through int64) error {
+	if through == 0 || !t.cramped.Load() || state.OnStores < state.Size || !t.Control.View().Reached(model.Version7) {
+		return nil
+	}
+	t.purgeBegan = time.Now()
+	return t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Purge: through, Broken: true})
 }
 
 // renewAll gives each store the next file when it has ended one. A file or a store that fails holds up no other.

@@ -56,7 +56,7 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string) error {
 		return err
 	}
 	kept, importing := state.Patterns()
-	name := &records.Name{Epoch: state.Epoch, Tip: state.Through, Pauses: state.Pauses()}
+	name := &records.Name{Epoch: state.Epoch, Tip: state.Through, Pauses: state.Pauses}
 	name.Selection = records.Selection{Collections: kept, Others: []string{"#account"}, Keys: []uint32{model.ShardKey(did)}, Paused: true}
 	if len(importing) > 0 {
 		return ErrImporting

@@ -38,8 +38,8 @@ func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, 
 				if !sieve.Counts(r) {
 					r.Seq = 0
 					continue
-				} else if name.Former {
-					sieve.NotePause(r)
+				} else if name.Former && sieve.Hides(r) {
+					records.Pause(r)
 				}
 				if seqs := search.Entry(r.DID); seqs.After > sieve.AsOf && r.HasRecord() {
 					part := entryPart{d.history, seqs, string(r.DID), string(r.Collection)}

@@ -23,8 +23,11 @@ type standIn struct {
 // adopt writes a lost file again from the newest that has its rows, and applies all later redactions. If rows have left that for
 // a cause which this history lacks, nothing says whose they were. So all is imported again, and these serve where hosts fail.
 func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.KeptFile) error {
-	if err := t.findStandIns(ctx); err != nil {
-		return err
+	if t.standIns == nil { // once for each spell of losses
+		found, err := t.findStandIns(ctx)
+		if t.standIns = found; err != nil {
+			return err
+		}
 	}
 	var newest *standIn
 	seqs := model.SeqRange{After: f.After, Last: f.Last}
@@ -36,10 +39,7 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 	if newest == nil {
 		return errUntraced
 	}
-	file, err := t.files.ReadSegment(ctx, &newest.object, newest.stores, 0, newest.object.Size)
-	if errors.Is(err, extent.ErrGone) || err == nil && records.Check(file) != nil {
-		return errUntraced
-	}
+	file, err := t.readWhole(ctx, newest)
 	var rows records.Builder
 	for i := 0; i < len(newest.Pages) && err == nil; i++ {
 		p := &newest.Pages[i]
@@ -65,41 +65,45 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 	return t.commit(ctx, change)
 }
 
+func (l *library) readWhole(ctx context.Context, s *standIn) ([]byte, error) {
+	file, err := l.files.ReadSegment(ctx, &s.object, s.stores, 0, s.object.Size)
+	if errors.Is(err, extent.ErrGone) || err == nil && records.Check(file) != nil {
+		return nil, errUntraced
+	}
+	return file, err
+}
+
 // agrees reports whether it lacks only what the state would take out of a file too.
 func (s *standIn) agrees(state *control.KeptList, f *model.KeptFile) bool {
 	return s.Label != nil && s.Label.Epoch <= state.Epoch && s.Label.Clean <= max(f.Clean, state.Purging) && s.Label.Redactions <= state.Bounds.Redactions.Made
 }
 
-// findStandIns reads the heads of the unknown files, once for each spell of losses.
-func (t *tidier) findStandIns(ctx context.Context) error {
-	if t.standIns != nil {
-		return nil
-	}
-	unknown, err := control.CallOrGiveUp(ctx, t.Control, control.ListStandIns, &control.None{})
+// findStandIns reads the heads of the unknown files.
+func (l *library) findStandIns(ctx context.Context) (map[model.ExtentID]*standIn, error) {
+	unknown, err := control.CallOrGiveUp(ctx, l.control, control.ListStandIns, &control.None{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	found := map[model.ExtentID]*standIn{}
 	for _, file := range *unknown {
 		s, read := found[file.ID]
 		if !read {
-			s, err = t.readStandIn(ctx, file)
+			s, err = l.readStandIn(ctx, file)
 			if errors.Is(err, extent.ErrGone) || errors.Is(err, records.ErrDamaged) { // another copy may do
 				continue
 			} else if err != nil {
-				return err
+				return nil, err
 			}
 			found[file.ID] = s
 		} else if s != nil && file.Store != 0 {
 			s.stores = append(s.stores, file.Store)
 		}
 	}
-	t.standIns = found
-	return nil
+	return found, nil
 }
 
 // readStandIn gives nil for a digest, and for a file that is no kept one.
-func (t *tidier) readStandIn(ctx context.Context, file control.StandIn) (*standIn, error) {
+func (l *library) readStandIn(ctx context.Context, file control.StandIn) (*standIn, error) {
 	s := &standIn{object: model.Segment{ID: file.ID, History: file.History, Last: file.Last, Archived: file.Store == 0, Contents: model.Contents{Size: file.Size}}}
 	if file.Store != 0 {
 		s.object.Size, s.stores = model.PagedSize(file.Size), []model.NodeID{file.Store}
@@ -107,12 +111,12 @@ func (t *tidier) readStandIn(ctx context.Context, file control.StandIn) (*standI
 	if s.object.Size < records.PrefixSize {
 		return nil, nil
 	}
-	head, err := t.files.ReadSegment(ctx, &s.object, s.stores, 0, records.PrefixSize)
+	head, err := l.files.ReadSegment(ctx, &s.object, s.stores, 0, records.PrefixSize)
 	size := records.HeadSize(head)
 	if err != nil || size == 0 || size > s.object.Size {
 		return nil, err
 	}
-	if head, err = t.files.ReadSegment(ctx, &s.object, s.stores, 0, size); err == nil {
+	if head, err = l.files.ReadSegment(ctx, &s.object, s.stores, 0, size); err == nil {
 		s.Directory, err = records.ParseDirectory(head, s.object.Size)
 	}
 	if err != nil || slices.ContainsFunc(s.Pages, func(p records.Page) bool { return p.Topic == records.RostersTopic }) || len(s.Omitted) > 0 {

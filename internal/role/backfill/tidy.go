@@ -75,9 +75,9 @@ func unplaced(placed []control.PlacedFile) []model.KeptFile {
 }
 
 // listAll gives a state that is no older than any of the files, between which there is none that it lacks.
-func (t *tidier) listAll(ctx context.Context, tier uint8) (files []control.PlacedFile, list *control.KeptList, err error) {
+func (l *library) listAll(ctx context.Context, tier uint8) (files []control.PlacedFile, list *control.KeptList, err error) {
 	for seqs := (model.SeqRange{Last: control.NoEnd}); seqs.After < seqs.Last; seqs.After = listedThrough(list, seqs) {
-		if list, err = t.query(ctx, control.KeptQuery{SeqRange: seqs, Tier: tier, Only: true}); err != nil {
+		if list, err = l.query(ctx, control.KeptQuery{SeqRange: seqs, Tier: tier, Only: true}); err != nil {
 			return nil, nil, err
 		}
 		files = append(files, list.Files...)
@@ -137,9 +137,10 @@ func (k *Keeper) rewrite(ctx context.Context, state *control.KeptList, files []c
 	sieve, change := &records.Sieve{Keeping: &state.Keeping}, &control.KeptChange{Epoch: state.Epoch}
 	if purge != nil {
 		sieve.Deaths, sieve.AsOf = purge.Search(), purge.through
+		sieve.Deaths.Pauses = state.Pauses
 	}
 	var rows records.Builder
-	var newStubs bool
+	var changed bool
 	merged := files[0].KeptFile
 	merged.Redactions, merged.Epoch = state.Bounds.Redactions.Made, state.Epoch
 	for _, f := range files {
@@ -150,12 +151,12 @@ func (k *Keeper) rewrite(ctx context.Context, state *control.KeptList, files []c
 		if err != nil {
 			return err
 		}
-		if newStubs, err = sift(&rows, &f.KeptFile, file, sieve); err != nil {
+		if changed, err = sift(&rows, &f.KeptFile, file, sieve); err != nil {
 			return err
 		}
 		merged.Last, merged.Events.Last, merged.Clean, change.Remove = f.Last, f.Events.Last, min(merged.Clean, f.Clean), append(change.Remove, f.KeptFile)
 	}
-	if merged.Clean = max(merged.Clean, sieve.AsOf); len(files) == 1 && !newStubs && rows.Rows() == int64(merged.Rows) {
+	if merged.Clean = max(merged.Clean, sieve.AsOf); len(files) == 1 && !changed && rows.Rows() == int64(merged.Rows) {
 		change.Add = []model.KeptFile{merged}
 	} else if err := k.write(ctx, &rows, merged, change, seal); err != nil {
 		return err

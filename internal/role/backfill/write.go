@@ -49,6 +49,9 @@ func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFil
 	for waited := time.Duration(0); ; waited += idlePause {
 		draft.Avoid = k.avoided()
 		issued, err := control.CallOrGiveUp(ctx, k.Control, control.BeginKept, draft)
+		if draft.Follows {
+			k.cramped.Store(errors.Is(err, control.ErrNoRoomToKeep))
+		}
 		switch {
 		case err == nil:
 			f.ID = issued.ID
@@ -98,8 +101,8 @@ func (k *Keeper) writeRedacted(ctx context.Context, file []byte, f model.KeptFil
 	return k.write(ctx, &b, f, change, k.seal)
 }
 
-// sift adds the rows of a whole file that still count.
-func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sieve) (newStubs bool, _ error) {
+// sift adds the rows of a whole file that still count, and reports whether it has changed any of those.
+func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sieve) (changed bool, _ error) {
 	d, err := records.ParseDirectory(file[:f.HeadSize], f.Size)
 	if err == nil {
 		b.Tier, b.Omitted = f.Tier, d.Omitted
@@ -112,23 +115,30 @@ func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sie
 			case p.Topic == records.RostersTopic:
 				b.AddRoster(records.Roster(r))
 			case !sieve.Keeps(f, r):
+				if takedown, needed := sieve.Takedown(f, r); needed && p.Topic != records.DeathsTopic {
+					b.Add(&takedown)
+					changed = true
+				}
 			case p.Topic == records.DeathsTopic:
 				if r.Seq > sieve.Keeping.Clean {
 					b.CopyDeath(r)
 				}
-			case sieve.Counts(r):
-				joiners.Add(r)
-				b.Add(r)
-			default:
+			case !sieve.Counts(r):
 				// Without deaths, an earlier create may be from before the account left.
 				if stub, stayed := sieve.Stub(r); stayed && (sieve.Deaths == nil || joiners.Add(r)) {
 					b.Add(&stub)
-					newStubs = newStubs || !records.IsStub(r) || stub.Micros != r.Micros
+					changed = changed || !records.IsStub(r) || stub.Micros != r.Micros
 				}
+			case !sieve.Hides(r):
+				joiners.Add(r)
+				b.Add(r)
+			case !records.IsMark(r):
+				changed = records.Pause(r) || changed
+				b.Add(r)
 			}
 		})
 	}
-	return newStubs, err
+	return changed, err
 }
 
 func eachMendedRow(file []byte, p *records.Page, visit func(*jetstream.Row)) error {

@@ -219,14 +219,20 @@ func (o *leadership) chooseScopes() task {
 	}
 }
 
-// roomOfFeed counts what the kept records take as free, since they give way. Otherwise hosts would be delayed for their sake.
+// roomOfFeed counts the copies of kept records as free that would be shed while a store is away. Otherwise hosts would be delayed for their sake.
 func (o *leadership) roomOfFeed(view *model.View) plan.Room {
+	allBack := *view
+	allBack.Nodes = slices.Clone(view.Nodes)
+	for i, n := range view.Nodes {
+		allBack.Nodes[i].Down = n.Down && n.WrittenOff
+	}
 	room := plan.MeasureRoom(view, o.contacts.Vitals)
-	kept := min(o.state.Kept(control.KeptQuery{}).OnStores, room.Stored)
-	return plan.Room{Free: room.Free + kept, Stored: room.Stored - kept}
+	away := max(plan.MeasureRoom(&allBack, o.contacts.Vitals).Free-room.Free, 0)
+	spare := min(o.state.Kept(control.KeptQuery{}).OnStores, room.Stored, away)
+	return plan.Room{Free: room.Free + spare, Stored: room.Stored - spare}
 }
 
-// yieldKeptRoom does not let the feed stop for the kept records' sake.
+// yieldKeptRoom does not let the feed stop for the sake of spare copies of kept records.
 func (o *leadership) yieldKeptRoom() task {
 	var yield plan.Yield
 	capacity := func(id model.NodeID) int64 { return o.contacts.Vitals(id).DiskTotal }
@@ -235,25 +241,13 @@ func (o *leadership) yieldKeptRoom() task {
 		if !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full && capacity(n.ID) > 0 }) {
 			return nil
 		}
-		if shed, dropAll := yield.Next(view, o.state.Catalog(), capacity, time.Now()); shed != nil {
+		if shed := yield.Next(view, o.state.Catalog(), capacity, time.Now()); shed != nil {
 			store, _ := view.Node(shed.Store)
 			o.Log.Warn("a full store gives up copies of kept records, until it has room again", "store", store.Addr, "files", len(shed.Extents))
 			_, err = o.keep(o.ctx, storage.KeepCommand{Shed: shed})
-		} else if dropAll {
-			err = o.dropKept()
 		}
 		return err
 	}
-}
-
-func (o *leadership) dropKept() error {
-	list := o.state.Kept(control.KeptQuery{})
-	if list.Size == 0 || list.OnStores < list.Size/2 { // the few that are not in the archive are not worth the rest
-		return nil
-	}
-	o.Log.Error("the stores are full, so the kept records are dropped; they are imported again once there is room", "bytes", list.Size)
-	_, err := o.keep(o.ctx, storage.KeepCommand{Change: &control.KeptChange{Epoch: list.Epoch, Lost: true}})
-	return err
 }
 
 // closeImport decides when the first import has met the accounts that existed before it.

@@ -18,7 +18,6 @@ import (
 	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // abandoned returns an account that has changed since the import, and whose host no longer gives its export.
@@ -194,13 +193,29 @@ func TestAnUntracedFileOfTheLogCostsOnlyTheAccountsThatMayHaveWrittenInIt(t *tes
 	w.requireFirstAnswer()
 }
 
-func TestStoresThatStayShortOfRoomKeepWhatHostsNoLongerGive(t *testing.T) {
-	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
-	w.abandoned(func() { w.start(1, "--keep-records=all", "--max-disk=64MB", "--retention=10s") })
-	for range 200 {
-		w.accounts[2].write(noisy(chance, notes, 0, 300_000))
-		time.Sleep(2 * time.Second)
+func TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive(t *testing.T) {
+	for name, later := range map[string]func(*world, *account){
+		"alone": func(*world, *account) {},
+		"and a purge": func(w *world, alice *account) {
+			alice.write(alice.put(notes, 2), remove(notes, 3))
+			w.accounts[2].purge()
+		},
+		"and an erasure": func(w *world, _ *account) {
+			w.nodes[0].Do(w.t, "accounts", "redact", w.accounts[2].DID, "--yes")
+			w.accounts[2].hidden = true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			alice := w.abandoned(func() { w.start(1, "--keep-records="+notes) })
+			backup := filepath.Join(t.TempDir(), "backup")
+			w.nodes[0].Do(t, "backup", backup)
+			w.restart("--keep-records=all")
+			time.Sleep(time.Minute)
+			later(w, alice)
+			w.goBack(backup)
+			w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
+			w.requireFirstAnswer(notes)
+		})
 	}
-	time.Sleep(2 * time.Minute)
-	testkit.OpenBug(t, "V31", w.compare(w.nodes[0]))
 }

@@ -60,28 +60,6 @@ func TestReadersThatStallHoldLittleMemoryAndStopNobody(t *testing.T) {
 	w.requireSoon()
 }
 
-func TestKeptRecordsAreDroppedBeforeTheFeedStops(t *testing.T) {
-	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
-	alice := w.old(1, notes)
-	w.slowest = 5 * time.Second // or the second import could end before its refusal is seen
-	w.start(1, "--keep-records=all", "--max-disk=64MB", "--retention=200s")
-	w.requireFirstAnswer()
-	feed, most := harness.Subscribe(t, w.nodes[0].URL, 0), int64(0)
-	for i := 0; w.status().Bytes >= most/2; i++ {
-		most = max(most, w.status().Bytes)
-		alice.write(noisy(chance, notes, 0, 300_000))
-		time.Sleep(2 * time.Second)
-		require.Len(t, feed.History().Of(alice.DID, harness.Commit), i+1)
-		require.Less(t, i, 400)
-		if most < 30_000_000 { // the window is small until then
-			time.Sleep(18 * time.Second)
-		}
-	}
-	require.Contains(t, w.nodes[0].Output(), "the kept records are dropped")
-	require.ErrorContains(t, w.compare(w.nodes[0]), "503")
-	w.awaitTruth()
-}
-
 func TestARareCollectionIsReadFromADigest(t *testing.T) {
 	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
 	alice, bob := w.old(3, notes), w.old(3, notes)

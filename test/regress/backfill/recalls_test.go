@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAFormerKeySignsNoLaterRev(t *testing.T) {
@@ -85,4 +86,21 @@ func TestAnAccountThatIsPausedThroughANewImportGetsItsRecordsBack(t *testing.T) 
 	w.requireSoon()
 	alice.setStatus("")
 	w.awaitTruth()
+}
+
+func TestAGapCostsNoKeptRecordThatTheTreeStillNames(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(1, likes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	kept := alice.put(notes, 0)
+	alice.write(kept)
+	alice.unseen(alice.put(notes, 1))
+	export := atptest.CAR(alice.Head.Commit, slices.DeleteFunc(alice.Blocks(0), func(block []byte) bool { return bytes.Equal(block, kept.Record) })...)
+	for _, method := range []string{"getBlocks", "getRecord", "getRepo"} {
+		w.on(method, func(answer http.ResponseWriter, _ *http.Request) { _, _ = answer.Write(export) })
+	}
+	w.host.Host.Send(t, alice.SyncFrame(w.seq+1), nil)
+	time.Sleep(time.Minute)
+	testkit.OpenBug(t, "user/03", w.compare(w.nodes[0]))
 }

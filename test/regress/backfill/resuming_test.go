@@ -227,3 +227,21 @@ func TestAnAccountThatSwapsItsOnlyRecordDuringAPageIsListed(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 	}
 }
+
+func TestARedactionHidesNoDeleteFromABackfillThatIsUnderWay(t *testing.T) {
+	for name, flags := range map[string][]string{"during the erasure": {"--no-wait"}, "after it": nil} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			alice, indexer := w.abandoned(w.keepAll), newApp()
+			require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{}))
+			alice.write(remove(notes, 1))
+			time.Sleep(promised)
+			blocks, _, err := consumer.Snapshot{AfterSeq: indexer.tip}.Plan(t.Context(), w.nodes[0].URL)
+			require.NoError(t, err)
+			w.nodes[0].Do(t, append([]string{"accounts", "redact", alice.DID, "--yes"}, flags...)...)
+			alice.hidden = true
+			indexer.load(t, w.nodes[0], blocks)
+			require.Equal(t, w.truth(), indexer.records())
+		})
+	}
+}

@@ -4,12 +4,15 @@ package backfill
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -58,5 +61,96 @@ func TestAStoresAbsenceBesideAFullOneCostsNeitherTheFeedNorAnImport(t *testing.T
 			time.Sleep(15 * time.Minute)
 			require.Regexp(t, `(?m)^driftwood_store_stored_bytes 3\.\d+e\+07`, small.Metrics(t))
 		})
+	}
+}
+
+func TestStoresThatStayShortOfRoomKeepWhatHostsNoLongerGive(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
+	w.abandoned(func() { w.start(1, "--keep-records=all", "--max-disk=64MB", "--retention=10s") })
+	for range 200 {
+		w.accounts[2].write(noisy(chance, notes, 0, 300_000))
+		time.Sleep(2 * time.Second)
+	}
+	time.Sleep(2 * time.Minute)
+	require.NoError(t, w.compare(w.nodes[0]))
+}
+
+func TestDeadRecordsLeaveBeforeTheFeedStops(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
+	alice := w.old(1, notes)
+	w.start(1, "--keep-records=all", "--max-disk=64MB", "--retention=200s")
+	w.requireFirstAnswer()
+	blocks, _, err := commitsOf().Plan(t.Context(), w.nodes[0].URL)
+	require.NoError(t, err)
+	feed, most := harness.Subscribe(t, w.nodes[0].URL, 0), int64(0)
+	for i := 0; w.status().Bytes >= most/2; i++ {
+		most = max(most, w.status().Bytes)
+		alice.write(noisy(chance, notes, 0, 300_000))
+		time.Sleep(2 * time.Second)
+		require.Len(t, feed.History().Of(alice.DID, harness.Commit), i+1)
+		require.Less(t, i, 400)
+		if most < 30_000_000 { // the window is small until then
+			time.Sleep(18 * time.Second)
+		}
+	}
+	_, err = consumer.FetchBlock(t.Context(), w.nodes[0].URL, blocks[0])
+	require.ErrorContains(t, err, "CursorTooOld", "the purge has taken a record of that snapshot")
+	w.requireSoon()
+	require.Equal(t, []int{1}, w.exports())
+}
+
+// large returns an account with so many records of 300 KB.
+func (w *world) large(count int) *account {
+	a, chance := w.old(1, notes), rand.NewChaCha8([32]byte{})
+	var writes []atptest.Write
+	for key := range count {
+		writes = append(writes, noisy(chance, likes, key, 300_000))
+	}
+	for some := range slices.Chunk(writes, 3) {
+		a.longAgo(some...)
+	}
+	return a
+}
+
+func TestEventsThatExpireOnFullStoresCostOnlyTheAccountsThatWroteThem(t *testing.T) {
+	w := newWorld(t)
+	paused, pausing, writing := w.old(3, notes), w.old(3, notes), w.old(3, notes)
+	w.large(84)
+	w.abandoned(func() { w.start(1, "--keep-records=all", "--retention=100s") })
+	w.locked(func() { paused.failing, pausing.failing, writing.failing = true, true, true })
+	paused.setStatus("deactivated")
+	time.Sleep(promised)
+	w.restart("--keep-records=all", "--max-disk=64MB", "--retention=100s")
+	pausing.setStatus("deactivated")
+	writing.write(remove(notes, 0))
+	writing.hidden = true // nothing says which of its records are left
+	time.Sleep(4 * time.Minute)
+	require.ErrorContains(t, w.compare(w.nodes[0]), "503")
+	w.restart("--keep-records=all", "--retention=100s")
+	w.requireFirstAnswer()
+	paused.setStatus("")
+	pausing.setStatus("")
+	w.awaitTruth()
+}
+
+func TestAStoreThatKeptRecordsFillWaitsForRoomOrAnOrder(t *testing.T) {
+	w := newWorld(t)
+	large := w.large(118)
+	w.abandoned(w.keepAll)
+	relay := w.nodes[0]
+	for i, remedy := range [][]string{{"--keep-records=all"}, {"--keep-records=none", "--max-disk=64MB"}} {
+		relay.Stop(t)
+		relay.Flags = []string{"--keep-records=all", "--max-disk=64MB"}
+		relay.Start(t)
+		large.write(large.put(notes, i))
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, relay.Health(t.Context()), "add room")
+		w.restart(remedy...)
+		feed := harness.Subscribe(t, relay.URL, 0)
+		time.Sleep(promised)
+		require.Len(t, feed.History().Of(large.DID, harness.Commit), i+1)
+		if i == 0 {
+			w.requireSoon(notes)
+		}
 	}
 }

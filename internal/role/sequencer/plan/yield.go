@@ -19,13 +19,14 @@ const (
 // Yield decides how kept records make room for the feed. The zero value is a new leader's.
 type Yield struct{ shedAt map[model.NodeID]time.Time }
 
-// Next returns copies that a full store is to give up, which are made again when it has room. All records are
-// dropped only if too many stores say themselves that they are full, since one that is silent may soon be back.
-func (y *Yield) Next(view *model.View, c catalog.Catalog, capacity func(model.NodeID) int64, now time.Time) (_ *storage.Shedding, dropAll bool) {
+// Next returns copies that a full store is to give up, which are made again when it has room.
+// It never gives the last, since the hosts may be gone: the feed then waits for room.
+func (y *Yield) Next(view *model.View, c catalog.Catalog, capacity func(model.NodeID) int64, now time.Time) *storage.Shedding {
 	full := func(n *model.Node) bool { return n.Takes(model.Store) && n.Full && now.Sub(y.shedAt[n.ID]) > shedTime }
 	stopped := !view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) && !full(n) }) &&
 		view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) })
-	dropAll = stopped && !view.Durable(func(n *model.Node) bool { return n.Roles.Has(model.Store) && !n.Leaves() && !n.WrittenOff && !full(n) })
+	// Where the full stores alone stop the feed, no return of a silent one would bring the copies back.
+	passing := view.Durable(func(n *model.Node) bool { return n.Roles.Has(model.Store) && !n.Leaves() && !n.WrittenOff && !full(n) })
 
 	// These judge the copies that would be left, the most cautious first.
 	suffice := []func([]model.NodeID) bool{
@@ -37,7 +38,7 @@ func (y *Yield) Next(view *model.View, c catalog.Catalog, capacity func(model.No
 			return slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return !n.WrittenOff && slices.Contains(left, n.ID) })
 		},
 	}
-	if !stopped || dropAll {
+	if !stopped || !passing {
 		suffice = suffice[:1]
 	}
 	for _, suffices := range suffice {
@@ -50,11 +51,11 @@ func (y *Yield) Next(view *model.View, c catalog.Catalog, capacity func(model.No
 					y.shedAt = map[model.NodeID]time.Time{}
 				}
 				y.shedAt[n.ID] = now
-				return &storage.Shedding{Store: n.ID, Extents: spare}, false
+				return &storage.Shedding{Store: n.ID, Extents: spare}
 			}
 		}
 	}
-	return nil, dropAll
+	return nil
 }
 
 // spareCopies gives none if they are too few to let the store go on.

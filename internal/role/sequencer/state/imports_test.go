@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAnImportAfterARestoreBeginsAboveTheFastestThatWasUndone(t *testing.T) {
@@ -28,7 +30,7 @@ func TestNoPauseFromBeforeVersion7IsRecalled(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1), r.sync(alice, 2), r.statusAt("deactivated", minute(1)))
 	paused := r.Summary().NextMicros - model.OpSpacing
 	r.must(Command{Upgrade: model.Version7})
-	require.GreaterOrEqual(t, r.Kept(control.KeptQuery{}).Pauses().After, paused)
+	require.GreaterOrEqual(t, r.Kept(control.KeptQuery{}).Pauses.After, paused)
 }
 
 func TestNothingIsRecalledAfterAChangeThatNoRootDisproves(t *testing.T) {
@@ -39,4 +41,18 @@ func TestNothingIsRecalledAfterAChangeThatNoRootDisproves(t *testing.T) {
 	debts, err := r.Debts([]string{alice})
 	require.NoError(t, err)
 	require.True(t, debts[0].Owed() && !debts[0].Returned)
+}
+
+func TestASyncWithholdsTheRowsOfAnAccountWhoseRootIsNotKnown(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Keep: &storage.KeepCommand{Scopes: &model.Patterns{model.AllCollections}}})
+	r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: 1, Commit: head(1).Commit}}}}})
+	r.submit(r.sync(alice, 2))
+	synced := r.Summary().Bounds.Head
+	r.must(Command{Tick: &Tick{Retention: time.Hour}})
+	var served error
+	if r.Summary().Bounds.Head == synced {
+		served = errors.New("no piece outdates them")
+	}
+	testkit.OpenBug(t, "backfill/03", served)
 }

@@ -98,6 +98,12 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carries bool) {
 	earlier := slices.Concat(m.kept.Former, m.kept.Scopes)
 	k, now := &m.kept, max(m.Totals.NextMicros-1, model.FirstLogRow)
+	if len(k.Former) == 0 {
+		k.Intact = max(k.Purged, k.Purging)
+	}
+	if carries {
+		m.abandonImport()
+	}
 	m.nextEpoch()
 	m.skipImported()
 	k.Scopes, k.Import = nil, model.ImportProgress{}
@@ -133,7 +139,18 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carrie
 		k.Marked = 0
 	}
 	if len(k.Former) == 0 {
-		k.Gap = 0
+		k.Gap, k.Intact = 0, 0
+	}
+}
+
+// abandonImport removes the files of one that is under way. No client has had their rows, which would pass for a former scope's.
+func (m *Machine) abandonImport() {
+	k := &m.kept
+	i := slices.IndexFunc(k.Scopes, func(s model.Scope) bool { return !s.Whole })
+	for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
+		if i >= 0 && f.Imported() && f.Last > k.Scopes[i].Floor {
+			m.removeKept(f)
+		}
 	}
 }
 
@@ -202,11 +219,21 @@ func (m *Machine) importAgain(carries bool) {
 	m.setScopes(patterns, nil, carries)
 }
 
+// skipEvents gives up those that no file has yet. The rows stay, for the accounts that have not written since.
+func (m *Machine) skipEvents() {
+	k := &m.kept
+	k.Gap = cmp.Or(k.Gap, k.Through)
+	m.importAgain(true)
+	if k.Seq, k.Through = m.Totals.Head, k.Scopes[0].Since; len(k.Former) > 0 {
+		k.Intact = k.Through
+	}
+}
+
 // endFormer comes with the last step of an import, which has taken what it needs of their rows.
 func (m *Machine) endFormer() {
 	k := &m.kept
 	m.nextEpoch()
-	k.Former, k.Gap, k.Narrowed = nil, 0, k.Epoch
+	k.Former, k.Gap, k.Intact, k.Narrowed = nil, 0, 0, k.Epoch
 	for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
 		if !k.Needs(&f) {
 			m.removeKept(f)
@@ -223,14 +250,22 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	k.Lacked.Accounts += int64(len(c.Owed)) // their debts may be paid before the keeper has seen them
 	if c.Gap != 0 {
 		k.Gap = min(cmp.Or(k.Gap, c.Gap), c.Gap)
+		for _, f := range c.Remove {
+			if f.Tier == 0 {
+				k.Intact = max(k.Intact, f.Last)
+			}
+		}
 		m.nextEpoch() // rows that are being carried were chosen without it
 	}
 	switch k.Unfit, k.Marked = k.Unfit+c.Unfit, k.Marked+c.Marked; {
+	case c.Again && c.Followed != nil:
+		m.skipEvents()
 	case c.Lost, c.Again:
-		if m.importAgain(c.Again); c.Again && c.Followed != nil {
-			k.Seq, k.Through = m.Totals.Head, k.Scopes[0].Since
-		}
+		m.importAgain(c.Again)
 	case c.Purge != 0:
+		if c.Broken {
+			m.breakKept(nil)
+		}
 		k.Purging = c.Purge
 	case c.Checked != nil:
 		k.Checked = *c.Checked
@@ -261,7 +296,9 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 // tendKept follows each tick. The window waits for nobody, so events may expire before they are in a file.
 func (m *Machine) tendKept(retention time.Duration) {
 	overtaken := len(m.kept.Scopes) > 0 && m.Totals.Trimmed > m.kept.Seq
-	if overtaken {
+	if overtaken && m.Reached(model.Version7) {
+		m.skipEvents()
+	} else if overtaken {
 		m.importAgain(false)
 	}
 	if settled := m.expireKeptUploads(retention); m.expireKeptDrafts() || settled || overtaken {

@@ -171,7 +171,9 @@ func (q Queries) Kept(query control.KeptQuery) *control.KeptList {
 	m.Mu.RLock()
 	defer m.Mu.RUnlock()
 	list := &control.KeptList{Keeping: m.kept.Keeping, Bounds: m.Bounds(), History: m.Totals.History.ID, Rows: m.kept.rows, Size: m.kept.size, OnStores: m.kept.size - m.kept.archivedSize}
-	list.Files = m.appendKept(nil, query)
+	if list.Files = m.appendKept(nil, query); m.Reached(model.Version7) {
+		list.Pauses = model.SeqRange{After: list.Upgraded, Last: list.Through}
+	}
 	return list
 }
 

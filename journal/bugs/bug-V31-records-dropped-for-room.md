@@ -1,0 +1,23 @@
+# All kept records were dropped when the stores were short of room (V31)
+
+**Found by** a model-run reading of the journal, which had it as a design.
+
+**How it showed.** One account updated a large record until a store of 64 MB was three quarters full. The relay dropped every kept record, and those of a host that gave no export never came back.
+
+**Cause.** Two places took the records for a cache: the leader dropped them before the feed stopped, and the state did when events expired before they were kept. A purge could not help, since it goes by the time of the newest file, and that stood still.
+
+**Fix.**
+
+- Nothing is dropped for room. A full store still sheds its spare copies. After that, hosts are delayed and the feed waits, as for a window that does not fit.
+- Expired events are a gap, as given-up ones were: all is imported again, and the old rows stay for the accounts that have not written since. Paused rows keep their rev for that proof.
+- While the log's next file waits for room, a purge spares no snapshot. It ends the downloads under way with `CursorTooOld`.
+
+A first version no longer counted any kept bytes as free room. `TestAStoresAbsenceBesideAFullOneCostsNeitherTheFeedNorAnImport` then failed, since a host was delayed for copies that could be shed. Those still count as free.
+
+**Elsewhere.** A lost file with too few seqs for its accounts' deaths also dropped everything, and is now a gap. The rows of an import that was begun again would have passed for older ones, and are now removed. Both were found by reading, and have no test of their own.
+
+**Test.** `TestStoresThatStayShortOfRoomKeepWhatHostsNoLongerGive` was the expected failure. `TestEventsThatExpireOnFullStoresCostOnlyTheAccountsThatWroteThem` and `TestAStoreThatKeptRecordsFillWaitsForRoomOrAnOrder` are new.
+
+`TestKeptRecordsAreDroppedBeforeTheFeedStops` demanded the loss, and had been given a slow host (V69). `TestDeadRecordsLeaveBeforeTheFeedStops` has its workload and its 2 s for each commit, with no slow host, and demands a whole backfill with no second export.
+
+**Cost.** Live records that outgrow the stores now delay hosts, and can stop the feed, until an operator adds room or keeps less. After a gap, backfills get 503 until there is room for both generations. An account that wrote in the gap, and whose host gives no export, still loses its rows.
