@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 
 // datedLook is how many operations beyond a date are asked for, to learn how far off it was.
 const datedLook = 50
+
+// leastDatePatience bounds the wait for a look by date, where one by seq would do.
+const leastDatePatience = 400 * time.Millisecond
 
 // reach is the last seq and the latest date that have been read.
 func (s *source) reach() position { return position{Seq: s.at.Seq, Millis: s.newest} }
@@ -34,7 +38,13 @@ func (f *follower) lookAhead(ctx context.Context, now time.Time) (asked bool) {
 	case ahead.byTime():
 		count = datedLook
 	}
-	read := f.reader(ctx, 0)
+	patience := pollTimeout.Most
+	if ahead.byTime() && !s.at.byTime() {
+		patience = max(leastDatePatience, 3*f.poll.slowest)
+	}
+	request, cancel := context.WithTimeout(ctx, patience)
+	context.AfterFunc(ctx, cancel)
+	read := f.reader(request, 0)
 	go func() {
 		page, err := read(ahead, count)
 		f.send(ctx, func(now time.Time) {
@@ -51,14 +61,19 @@ func (f *follower) lookAhead(ctx context.Context, now time.Time) (asked bool) {
 	return true
 }
 
-// failedAhead holds it against no feed with seqs that it takes no dates.
+// failedAhead holds it against no feed with seqs that it takes no dates, or is slow with them.
 func (f *follower) failedAhead(ahead position, err error, now time.Time) {
-	s, refusal := f.source, outbound.Refusal(err).Status
-	byChoice := ahead.byTime() && !s.at.byTime()
-	if byChoice && (!s.dates.served || refusal == http.StatusBadRequest || s.failures > 0) {
+	switch s := f.source; {
+	case !ahead.byTime() || s.at.byTime():
+		f.failed(err, now)
+	case errors.Is(err, context.DeadlineExceeded):
+		s.dates.hung(now)
+	case outbound.Refusal(err).Status == http.StatusBadRequest:
 		s.dates.fail(now)
-	}
-	if !byChoice || refusal != http.StatusBadRequest {
+	default:
+		if !s.dates.served || s.failures > 0 {
+			s.dates.fail(now)
+		}
 		f.failed(err, now)
 	}
 }

@@ -110,3 +110,26 @@ func TestRestartsStayWithinThePublicLimitTogether(t *testing.T) {
 		require.Less(t, feed.count(&feed.polls), 500)
 	})
 }
+
+func TestABusyDirectorysOddMomentLeavesNoLastingWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		feed *fakeFeed
+		odd  func(*fakeFeed)
+	}{
+		"a slow page with no seqs": {&fakeFeed{dated: true, seqless: true}, func(f *fakeFeed) { f.pageTrip = 10 * time.Second }},
+		"dates that hang":          {&fakeFeed{dated: true}, func(f *fakeFeed) { f.dateTrip = time.Hour }},
+		"a gap in the seqs":        {&fakeFeed{}, func(f *fakeFeed) { f.gapAfter, f.gap = f.ops, 1_000_000 }},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			const roundTrip, gap = 100 * time.Millisecond, 40 * time.Millisecond
+			c.feed.roundTrip = roundTrip
+			r := follow(t, start(t, c.feed), "")
+			r.busy(c.feed, gap, 20*time.Second)
+			c.feed.change(func() { c.odd(c.feed) })
+			r.busy(c.feed, gap, 4*time.Second)
+			c.feed.change(func() { c.feed.pageTrip = 0 })
+			r.busy(c.feed, gap, 20*time.Second)
+			require.Less(t, r.busy(c.feed, gap, time.Minute), 4*time.Second)
+		})
+	}
+}

@@ -62,10 +62,14 @@ type fakeFeed struct {
 	oneAtATime                 bool  // /export refuses a request while it serves another
 	dead                       int   // so many of the first connections get no more answers
 	// dated has a feed with seqs page by time too, as the reference does. That shows the unsequenced last operations as well.
-	dated       bool
-	unsequenced time.Duration
-	deaf        bool  // a feed with seqs has nothing after any time
-	dids        int64 // if set, operation n is for account n modulo this, and moves it to host n
+	dated         bool
+	unsequenced   time.Duration
+	seqless       bool          // with dated, it pages only by time
+	pageTrip      time.Duration // more, for a request for a whole page
+	dateTrip      time.Duration // more, for a request by time
+	gapAfter, gap int64         // so many seqs are left out after an operation
+	deaf          bool          // a feed with seqs has nothing after any time
+	dids          int64         // if set, operation n is for account n modulo this, and moves it to host n
 
 	conns, serving, polls, streams, lookups int
 	changed                                 *sync.Cond
@@ -97,6 +101,11 @@ func (f *fakeFeed) count(counter *int) (n int) {
 
 func (f *fakeFeed) line(n int64) string {
 	at, position := genesis.Add(time.Duration(n)*time.Minute), fmt.Sprintf(`"seq":%d`, n*f.spacing)
+	if f.seqless {
+		position = `"nullified":false`
+	} else if f.gap > 0 && n > f.gapAfter {
+		position = fmt.Sprintf(`"seq":%d`, n+f.gap)
+	}
 	if f.perMilli > 0 {
 		at, position = genesis.Add(time.Duration(n/f.perMilli*max(f.stretch, 1))*time.Millisecond), `"nullified":false`
 	}
@@ -140,7 +149,12 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		switch r.URL.Path {
 		case "/export":
-			f.polls++
+			if r.FormValue("count") == strconv.Itoa(pageSize) {
+				delay += f.pageTrip
+			}
+			if f.polls++; strings.HasSuffix(r.FormValue("after"), "Z") {
+				delay += f.dateTrip
+			}
 			status = cmp.Or(f.status, f.exportStatus)
 			if f.oneAtATime && f.serving > 0 {
 				status, delay = http.StatusServiceUnavailable, 0
@@ -181,6 +195,9 @@ func (f *fakeFeed) page(r *http.Request) string {
 	defer f.mu.Unlock()
 	after, _ := strconv.ParseInt(r.FormValue("after"), 10, 64)
 	count, _ := strconv.ParseInt(r.FormValue("count"), 10, 64)
+	if f.gap > 0 && after > f.gapAfter {
+		after = max(f.gapAfter, after-f.gap)
+	}
 	first := after/f.spacing + 1
 	if f.perMilli > 0 {
 		at, _ := time.Parse(time.RFC3339, r.FormValue("after"))
@@ -192,7 +209,7 @@ func (f *fakeFeed) page(r *http.Request) string {
 	last := f.ops
 	if at, err := time.Parse(time.RFC3339, r.FormValue("after")); err == nil && f.deaf {
 		return ""
-	} else if err == nil && f.dated {
+	} else if err == nil && f.dated || f.seqless {
 		return f.pageByDate(at, count)
 	}
 	for f.unsequenced > 0 && time.Now().Add(f.clock).Sub(f.made[last]) < f.unsequenced {

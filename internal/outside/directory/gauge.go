@@ -12,6 +12,8 @@ import (
 const (
 	// flowMemory is about how many seconds the rate is taken over, unless a count is surprise deviations off it.
 	flowMemory, surprise = 20, 4
+	// Seqs that are over so many times sparser than before count as one gap.
+	sparser = 4
 	// A feed is busy if it has so many operations in the time of a request. Reading on then takes more requests than a ceiling.
 	busyOps = 0.5
 	// A ceiling lies so many deviations beyond the guess, and is read for as far beyond itself.
@@ -39,6 +41,7 @@ func (f *flow) note(ops int, seqs int64, asked time.Time) {
 		return
 	}
 	seconds, expected := asked.Sub(last).Seconds(), f.opsIn(asked.Sub(last))
+	seqs = min(seqs, int64(sparser*f.seqsPerOp())*int64(ops))
 	kept := math.Exp(-seconds / flowMemory)
 	if math.Abs(float64(ops)-expected) > surprise*math.Sqrt(expected+1) {
 		kept = 0
@@ -105,6 +108,12 @@ func (d *dates) due(c ceiling, f *flow) time.Time {
 func (d *dates) outrun(millis int64) { d.slack = min(d.slack+max(millis, leastSlack), mostSlack) }
 
 func (d *dates) reached() { d.failures, d.slack = 0, d.slack*99/100 }
+
+// hung is a failure that has cost time, and so counts for more.
+func (d *dates) hung(now time.Time) {
+	d.failures += 2
+	d.fail(now)
+}
 
 func (d *dates) fail(now time.Time) {
 	*d = dates{failures: d.failures + 1, retryAt: now.Add(datesRest.After(d.failures + 1))}

@@ -271,8 +271,9 @@ func (f *follower) takePage(after position, page []entry) (covered time.Time) {
 	// A page that reads back may have been filled by that alone.
 	cut := from.byTime() && further && (len(page) >= leastPageLimit || page[len(page)-1].millis < from.Millis)
 	p.next, p.more, covered = next, news > 0 || cut, p.began
-	if s.flow.note(news, s.at.Seq-from.Seq, p.began); news > 0 && s.newest != 0 {
-		s.dates.note(s.newest, p.began)
+	read := p.began.Add(max(0, p.took-longestDwell)) // a slow page may have been made at its end
+	if s.flow.note(news, s.at.Seq-from.Seq, read); news > 0 && s.newest != 0 {
+		s.dates.note(s.newest, read)
 	}
 	if reached := p.chase.reached(s.reach()); p.more && !reached.asked.IsZero() {
 		if p.more, covered = false, reached.asked; reached.byTime() {
@@ -286,8 +287,9 @@ func (f *follower) takePage(after position, page []entry) (covered time.Time) {
 		}
 		p.chase = chase{}
 	case news > 0:
-		if p.chase.page(full); p.chase.weight >= chasedPages && p.chase.last().byTime() && !from.byTime() {
+		if p.chase.page(full); p.chase.weight >= chasedPages && p.chase.last().byTime() {
 			s.dates.fail(p.began)
+			s.dates.note(s.newest, read)
 		}
 		f.status.CatchingUp = f.status.CatchingUp || full && news > len(page)/2
 	}
