@@ -100,6 +100,10 @@ func TestOnlyAFormerHostsRefusedCommitCanCauseASync(t *testing.T) {
 				former = ids.clearStrangers(claims)
 				return claims[0].Head.Rev != 0
 			}
+			require.Equal(t, c.former, len(ids.history(bob.DID).All) > 0, "the first lookup keeps the log of an account that has moved")
+			ids.mu.Lock()
+			ids.histories.Purge() // as under a new leader
+			ids.mu.Unlock()
 			require.True(t, believed(), "nothing speaks against it yet")
 			unaudited := func() []string { return call(r, control.Dispute, []string{bob.DID, "did:web:example.com"}).Unaudited }
 			require.Equal(t, []string{bob.DID}, unaudited())
