@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -18,7 +19,7 @@ var (
 	Unsure = rpc.Method[string, UnsureCommits]{Name: "sequencer.Unsure", Lane: rpc.Bulk}
 )
 
-// UnsureCommits has the newest MaxPage of those that were parked by the time of a question, oldest first.
+// UnsureCommits has up to MaxPage of those that were parked by the time of a question, oldest first.
 type UnsureCommits struct {
 	Question uint64
 	Commits  []StoredCommit
@@ -26,10 +27,12 @@ type UnsureCommits struct {
 
 // StoredCommit says where a commit's bytes are.
 type StoredCommit struct {
-	Rev      tid.TID
-	Location model.Location
-	Index    uint32
-	Stores   []model.NodeID
+	Rev tid.TID
+	// PrevData and Root are its trees before and after.
+	PrevData, Root cid.CID
+	Location       model.Location
+	Index          uint32
+	Stores         []model.NodeID
 }
 
 // FetchingInterval is the time between a fetch's reports.

@@ -85,6 +85,8 @@ type Account struct {
 	// Moved is set if it has had another host, and Settling is when, until the new one has shown it as active.
 	Moved    bool      `cbor:",omitempty"`
 	Settling time.Time `cbor:",omitzero"`
+	// Undated is set with Settling and a withheld status, if that is only when the move was heard of.
+	Undated bool `cbor:",omitempty"`
 	// Miscounted is set if it was gone before Version3, and its host's count still has it.
 	Miscounted bool `cbor:",omitempty"`
 	// Mark is nonzero while the account awaits a check, and changes with each
@@ -161,7 +163,7 @@ func (a *Account) TakenDownWith() []string {
 type Finding struct {
 	Kind  FindingKind
 	Basis Basis
-	// Status is set for StatusDiffers. From Version7 on, Head may then be the one that the host lists.
+	// Status is set for StatusDiffers.
 	Status Status
 	// Head and Frame are set for Resynced: the verified head, and a payload
 	// that holds its #sync. With no Frame, parked commits alone go out, up to Head.Rev.

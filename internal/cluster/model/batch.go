@@ -30,6 +30,8 @@ type Batch struct {
 	Progress []HostProgress
 	// SetAside records the events that Progress passes without a claim. It needs Version6.
 	SetAside []AsideChange `cbor:",omitempty"`
+	// Unreceipted is the first batch whose receipt SetAside takes no account of. It is set with that, from Version7 on.
+	Unreceipted uint64 `cbor:",omitempty"`
 	// Age is how long before it was sent its newest event reached the relay. The leader takes it out.
 	Age time.Duration `cbor:",omitempty"`
 	// Span is how much older its oldest event is. The leader takes it out.

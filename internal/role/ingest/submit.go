@@ -104,6 +104,7 @@ func (s *submitter) pack(batch *triage.Batch) *submission {
 	}
 	if s.config.Control.View().Reached(model.Version7) {
 		sub.message.Repeated, sub.message.Mislaid = batch.Repeated(), batch.Mislaid()
+		sub.message.Unreceipted = batch.Unreceipted
 	} else {
 		for i := range batch.SetAside {
 			batch.SetAside[i].Ends = 0

@@ -143,7 +143,15 @@ func (j *job) mend(ctx context.Context) error {
 		}
 		return errors.New(decision.Reason)
 	}
-	return j.conclude(ctx, j.facts.Finding(decision.Finding))
+	finding := j.facts.Finding(decision.Finding)
+	if err := j.conclude(ctx, finding); err != nil || !j.facts.NeedsSearch(&finding) || !j.past.Exhausted(time.Now()) {
+		return err
+	}
+	// A new check would wait as long again for the export.
+	if err := j.reread(ctx); err != nil || j.facts.Current.Unplaced {
+		return err
+	}
+	return j.mend(ctx)
 }
 
 // question reads the account and then asks the host, in that order.
@@ -239,9 +247,6 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) (err error) {
 	// A download may have outlived the host's reader on this node.
 	if progress, reading := j.config.Streams().Progress(j.id); reading && policy.MayOvertake(&finding) && !j.judged(ctx, j.did, progress) {
 		return errors.New("the account's events have yet to be judged")
-	}
-	if j.facts.NeedsListedHead(&finding) {
-		finding.Head = j.listedHead(ctx)
 	}
 	if j.facts.NeedsSearch(&finding) {
 		if finding.Search, err = j.search(ctx); err != nil {

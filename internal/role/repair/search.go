@@ -14,7 +14,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 )
 
@@ -31,7 +30,7 @@ func (j *job) search(ctx context.Context) (*model.Search, error) {
 		search.Found, err = j.searchExport(ctx, unsure.Commits)
 		return err
 	})
-	if err != nil && !j.givesUpOnExport(err, began) {
+	if err != nil && (!j.givesUpOnExport(err, began) || isRefused(err) && !j.past.Exhausted(time.Now())) {
 		return nil, err
 	}
 	return search, nil
@@ -64,7 +63,7 @@ func (j *job) borneOut(ctx context.Context, commits []control.StoredCommit, trac
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnread, err)
 		}
-		if borne, err := traces.BearOut(opsAt(payloads[0], c.Index)); err != nil {
+		if borne, err := traces.BearOut(c.PrevData, c.Root, opsAt(payloads[0], c.Index)); err != nil {
 			return nil, err
 		} else if borne {
 			found = append(found, c.Rev)
@@ -87,26 +86,4 @@ func opsAt(payload model.Payload, index uint32) []event.Op {
 		return nil
 	}
 	return ev.Ops
-}
-
-// searchedPages spares a large host its whole list for each such account.
-const searchedPages = 16
-
-// listedHead is zero unless the host lists the account as inactive. Its commits then wait until it is active again.
-func (j *job) listedHead(ctx context.Context) (head model.Head) {
-	cursor := ""
-	for range searchedPages {
-		err := j.call(ctx, firstTry, func(ctx context.Context) error {
-			repos, next, err := j.config.Outbound.ListRepos(ctx, j.name, cursor)
-			if i := slices.IndexFunc(repos, func(r outbound.Repo) bool { return r.DID == j.did && r.Status.Inactive }); i >= 0 {
-				head, next = model.Head{Rev: repos[i].Rev, Commit: repos[i].Commit}, ""
-			}
-			cursor = next
-			return err
-		})
-		if err != nil || cursor == "" {
-			break
-		}
-	}
-	return head
 }

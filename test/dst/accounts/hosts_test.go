@@ -35,9 +35,9 @@ type commit struct {
 
 func (c *commit) op() event.Op {
 	if c.undoes {
-		return event.Op{Action: event.Delete, Path: []byte(c.parent.block), Prev: c.parent.op().CID}
+		return event.Op{Action: event.Delete, Path: c.parent.op().Path, Prev: c.parent.op().CID}
 	}
-	return event.Op{Action: event.Create, Path: []byte(c.block), CID: []byte(c.block)}
+	return event.Op{Action: event.Create, Path: []byte("post/" + c.Rev.String()), CID: []byte(c.block)}
 }
 
 // records is the repository at a commit.
@@ -236,7 +236,7 @@ func (h *host) sendSync(a *account) {
 
 func (h *host) sendStatus(a *account) {
 	status := h.repos[a.did].status
-	if status.Inactive && h == a.home {
+	if status.Inactive && !h.isStranger(a) {
 		a.hurry()
 	}
 	a.saidDeleted = a.saidDeleted || status == model.Deleted

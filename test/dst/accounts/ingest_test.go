@@ -187,7 +187,7 @@ func (s *session) submit() {
 }
 
 func (s *session) store(batch *triage.Batch) *model.Batch {
-	message := &model.Batch{Node: s.node, Session: s.id, Number: batch.Number, Progress: batch.Progress, SetAside: batch.SetAside, Early: batch.Early, Repeated: batch.Repeated(), Mislaid: batch.Mislaid()}
+	message := &model.Batch{Node: s.node, Session: s.id, Number: batch.Number, Progress: batch.Progress, SetAside: batch.SetAside, Early: batch.Early, Repeated: batch.Repeated(), Mislaid: batch.Mislaid(), Unreceipted: batch.Unreceipted}
 	var payload []*frame
 	for i, it := range batch.Items {
 		if it.Err == nil && s.now < s.account(it.Event.DID).disputedUntil {

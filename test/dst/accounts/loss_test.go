@@ -98,9 +98,6 @@ func (a *account) excuseOthersThan(named model.Identity) {
 	for _, c := range a.onTheirWay {
 		if (!c.read || !c.passed) && c.identity() != named {
 			c.unnamed, c.early, c.hurried = true, true, c.hurried || c.read
-			if c.dropped {
-				c.excuse = cmp.Or(c.excuse, barred)
-			}
 		} else if !c.passed {
 			c.unnamed = false
 		}
@@ -188,7 +185,7 @@ func (c *commit) breaksAfter(earlier *commit) bool {
 // bearsOut reports whether the repository here has a record of an earlier commit's, or of one that follows that with no break.
 func (c *commit) bearsOut(earlier *commit) bool {
 	for records := c.records(); c.descendsFrom(earlier); c = c.parent {
-		if records[c.block] != nil && !c.breaksAfter(earlier) {
+		if !c.undoes && records[string(c.op().Path)] != nil && !c.breaksAfter(earlier) {
 			return true
 		}
 	}
@@ -223,9 +220,12 @@ func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 			other.excuse = cmp.Or(other.excuse, outOfOrder)
 		case !other.read && other.from.pausedFor(other.sent) >= model.StreamPatience:
 			other.excuse = cmp.Or(other.excuse, pausedHost)
+		case !c.mayPrecedeMove(a, other):
 		case other.early && f.host != nil && f.host != other.from: // that host's commits go out before a return
 			other.excuse = cmp.Or(other.excuse, unnamed)
-		case !c.mayPrecedeMove(a, other) || !signed.breaksAfter(other):
+		case !signed.breaksAfter(other):
+		case other.early && other.dropped:
+			other.excuse = cmp.Or(other.excuse, barred)
 		case !a.repo().head.bearsOut(other):
 			other.excuse = cmp.Or(other.excuse, traceless)
 		case other.hurried:

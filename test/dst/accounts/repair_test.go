@@ -214,13 +214,6 @@ func (j *job) conclude(f model.Finding) (err error) {
 	if f.Kind == model.StatusDiffers && f.Status.Inactive {
 		j.account(j.did).hurry()
 	}
-	if j.facts.NeedsListedHead(&f) {
-		_ = j.call(func() {
-			if r := j.host.repos[j.did]; r.status == deactivated {
-				f.Head = model.Head{Rev: r.head.Rev, Commit: r.head.Commit}
-			}
-		})
-	}
 	if j.facts.NeedsSearch(&f) {
 		if f.Search, err = j.search(); err != nil {
 			return err
@@ -257,7 +250,7 @@ func (j *job) search() (*model.Search, error) {
 	records := head.records()
 	traces := policy.NewTraces(func(path []byte) (cid.Link, error) { return records[string(path)], nil })
 	for _, c := range unsure.Commits {
-		if borne, _ := traces.BearOut([]event.Op{j.revs[c.Rev].op()}); borne != j.sabotage.wrongTraces {
+		if borne, _ := traces.BearOut(c.PrevData, c.Root, []event.Op{j.revs[c.Rev].op()}); borne != j.sabotage.wrongTraces {
 			search.Found = append(search.Found, c.Rev)
 		}
 	}

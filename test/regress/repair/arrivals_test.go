@@ -118,3 +118,28 @@ func TestTheExportTellsValidCommitsFromStraysBeforeABreak(t *testing.T) {
 		})
 	}
 }
+
+func TestAFirstTrysDeletionLeavesTheNewHostItsHour(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("tries twice")
+	f.other.stream(a.statusFrame("deleted"))
+	f.other.replace("getRepoStatus", answer(http.StatusBadRequest, `{"error":"RepoNotFound"}`))
+	time.Sleep(15 * time.Second)
+	f.move(a, f.other)
+	time.Sleep(3 * time.Minute)
+	a.require("commit identity")
+}
+
+func TestAGapAfterAMoveWaitsOnlyOnceForAnExportThatFails(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("returns")
+	f.host.replace("getRepo", answer(http.StatusServiceUnavailable, ""))
+	f.restart(func() {
+		f.move(a, f.other)
+		f.move(a, f.host)
+		a.post(1)
+		a.write()
+		a.post(2)
+	})
+	a.awaitPatiently("commit identity sync commit")
+}

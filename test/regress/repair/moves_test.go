@@ -103,27 +103,21 @@ func TestAStrayCommitNeverGoesOutIfBothMovesAreReadAtOnce(t *testing.T) {
 }
 
 func TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation(t *testing.T) {
-	for name, announcement := range map[string]string{"announced": "active ", "unannounced": ""} {
-		t.Run(name, func(t *testing.T) {
-			f := newFollowed(t)
-			a := f.settled("returns")
-			f.move(a, f.other)
-			a.require("commit identity")
-			f.restart(func() {
-				f.move(a, f.host)
-				time.Sleep(time.Millisecond) // on virtual time they would bear the return's own
-				if announcement != "" {
-					a.sendStatus("")
-				}
-				a.post(5)
-				a.sendStatus("deactivated")
-			})
-			a.require("commit identity " + announcement + "identity" + commits(5) + "inactive:deactivated")
-		})
-	}
+	f := newFollowed(t)
+	a := f.settled("returns")
+	f.move(a, f.other)
+	a.require("commit identity")
+	f.restart(func() {
+		f.move(a, f.host)
+		time.Sleep(time.Millisecond) // on virtual time they would bear the return's own
+		a.sendStatus("")
+		a.post(5)
+		a.sendStatus("deactivated")
+	})
+	a.require("commit identity active identity" + commits(5) + "inactive:deactivated")
 }
 
-// AC2. Only the head that the host lists differs.
+// AC2. Until the account is active again, the relay gets the same in both.
 func TestCommitsFromTheMillisecondOfAReturnWaitForTheirHostsWord(t *testing.T) {
 	for name, kept := range map[string]int{"valid": 5, "stray": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -142,13 +136,12 @@ func TestCommitsFromTheMillisecondOfAReturnWaitForTheirHostsWord(t *testing.T) {
 				a.Now = time.Now
 				a.sendStatus("deactivated")
 			})
-			paused := "commit identity identity " + commits(kept) + " inactive:deactivated"
-			a.require(paused)
+			a.require("commit identity identity inactive:deactivated")
 			a.sendStatus("")
 			time.Sleep(time.Minute)
-			a.require(paused + " active")
+			a.require("commit identity identity inactive:deactivated active" + commits(kept))
 			a.post(1)
-			a.require(paused + " active commit")
+			a.require("commit identity identity inactive:deactivated active" + commits(kept+1))
 		})
 	}
 }

@@ -45,7 +45,7 @@ func TestAFastClockHidesNoStrayCommit(t *testing.T) {
 func TestCommitsFromBeforeADepartureOutlastTheReturn(t *testing.T) {
 	for name, then := range map[string]func(account){
 		"and a #sync":        func(a account) { a.write(); a.host.stream(a.SyncFrame) },
-		"and a deactivation": func(a account) { a.sendStatus("deactivated") },
+		"and a deactivation": func(a account) { a.sendStatus("deactivated"); a.sendStatus("") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFollowed(t)
@@ -58,7 +58,7 @@ func TestCommitsFromBeforeADepartureOutlastTheReturn(t *testing.T) {
 				}
 				then(a)
 			})
-			history := f.feed.Await(t, "the last event", func(h harness.History) bool { return len(h.Of(a.DID, harness.Sync, harness.Account)) > 0 })
+			history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
 			require.Len(t, history.Of(a.DID, harness.Commit), 4)
 		})
 	}

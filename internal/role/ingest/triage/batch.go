@@ -26,6 +26,8 @@ type Batch struct {
 	Early    []int // as in model.Batch
 	// Watermark is the last that was known before any of its items was read.
 	Watermark int64
+	// Unreceipted is as in model.Batch.
+	Unreceipted uint64
 	// Steady promises a batch for the next beat.
 	Steady  bool
 	sources []*Source // of Progress
@@ -138,7 +140,7 @@ func (b *batcher) close(now time.Time) {
 		}
 	}
 	for _, a := range b.aside {
-		a.changed = false
+		a.changed, batch.Unreceipted = false, b.confirmed+1
 		batch.SetAside = append(batch.SetAside, model.AsideChange{Host: a.source.ID, Assignment: a.source.Assignment, SetAside: a.whole()})
 	}
 	b.aside, b.early = nil, nil

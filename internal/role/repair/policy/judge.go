@@ -219,7 +219,7 @@ func (c *Case) judgeStatus() Decision {
 		return overtaken
 	case c.Answer.Status.Inactive && !relayed:
 		return conclude(model.InStep)
-	case c.Answer.Status.Inactive && Settling(a, c.Now):
+	case c.Answer.Status.Inactive && Settling(a, c.Now) && !c.deletedSinceMove():
 		return postpone("the account has moved, and its new host has not activated it yet")
 	case c.Evidence < Stalled && (!a.StatusUnknown || !c.Answer.Status.Inactive): // consumers have such an account as inactive already
 		return waitForStream
@@ -231,6 +231,11 @@ func (c *Case) judgeStatus() Decision {
 		return postpone("the host has changed its word on the account's status")
 	}
 	return conclude(model.StatusDiffers)
+}
+
+// deletedSinceMove reports a deletion that the host confirms, and that no date puts before the move. It takes the activation out of the host's stream.
+func (c *Case) deletedSinceMove() bool {
+	return c.Current.Undated && c.Current.Hint.Status == model.Deleted && c.Answer.Status.Gone()
 }
 
 // mayOvertakeCommits reports an inactive status, behind which the commits that the stream has yet to bring could not go out.

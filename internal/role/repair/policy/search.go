@@ -2,9 +2,11 @@ package policy
 
 import (
 	"bytes"
+	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -13,38 +15,43 @@ func (c *Case) NeedsSearch(f *model.Finding) bool {
 	return c.Current.Unplaced && inDoubt(&c.Current) && (f.Kind == model.Named || f.Kind == model.Resynced)
 }
 
-// NeedsListedHead reports a pause behind which commits in doubt would have to stay. Only its list shows the head of an inactive account.
-func (c *Case) NeedsListedHead(f *model.Finding) bool {
-	a := &c.Current
-	return c.StatusesStall && f.Kind == model.StatusDiffers && f.Status.Inactive && !f.Status.Gone() && inDoubt(a) && a.Hint.Withheld()
-}
+// mostUndone bounds the memory for a commit. One with more paths that differ is never borne out, nor is any that builds on it.
+const mostUndone = 256
 
 // Traces looks in an account's repository for what its commits wrote. It is given them oldest first.
 type Traces struct {
 	record func(path []byte) (cid.Link, error)
-	// restored has the paths whose present records are ones that those commits found there.
-	restored map[string]bool
+	// differing has, by a commit's root, the paths at which the repository lacks what it and its ancestors have left there.
+	differing map[cid.CID][]string
 }
 
 // NewTraces takes what gives the repository's record at a path, or nil.
 func NewTraces(record func(path []byte) (cid.Link, error)) *Traces {
-	return &Traces{record, map[string]bool{}}
+	return &Traces{record, map[cid.CID][]string{}}
 }
 
-// BearOut reports that every op of a commit still holds, and that one of them has brought a record which was not there before.
-// An absent record proves nothing, since a repository without the commit may lack it too.
-func (t *Traces) BearOut(ops []event.Op) (bool, error) {
-	holds, wrote := true, false
+// BearOut reports that the repository has all that a commit and its ancestors have left, and a record that only this commit can have created.
+// A delete or an edit proves nothing, nor does a key such as "self": the user may have done the same at another host.
+func (t *Traces) BearOut(before, after cid.CID, ops []event.Op) (bool, error) {
+	differing, created := t.differing[before], false
+	if len(differing) > mostUndone {
+		t.differing[after] = differing
+		return false, nil
+	}
+	differing = slices.Clone(differing)
 	for _, op := range ops {
 		present, err := t.record(op.Path)
 		if err != nil {
 			return false, err
 		}
-		if present != nil && bytes.Equal(present, op.Prev) {
-			t.restored[string(op.Path)] = true
+		differing = slices.DeleteFunc(differing, func(path string) bool { return path == string(op.Path) })
+		if !bytes.Equal(present, op.CID) {
+			differing = append(differing, string(op.Path))
 		}
-		holds = holds && bytes.Equal(present, op.CID)
-		wrote = wrote || op.CID != nil && !t.restored[string(op.Path)]
+		_, key, _ := bytes.Cut(op.Path, []byte("/"))
+		_, notMinted := tid.Parse(key)
+		created = created || op.Action == event.Create && notMinted == nil
 	}
-	return holds && wrote, nil
+	t.differing[after] = differing
+	return created && len(differing) == 0, nil
 }

@@ -2,35 +2,54 @@ package policy
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func TestOnlyANewRecordThatIsStillThereBearsOutACommit(t *testing.T) {
-	records := map[string]cid.Link{"post": {1}, "profile": {2}}
-	op := func(path string, was, is cid.Link) event.Op { return event.Op{Path: []byte(path), Prev: was, CID: is} }
-	post, edit, other := op("post", nil, records["post"]), op("profile", cid.Link{3}, records["profile"]), cid.Link{3}
+func TestOnlyItsOwnRecordBearsOutACommit(t *testing.T) {
+	const post, like, profile = "post/3kaaaaaaaaaa2", "like/3kaaaaaaaaaa2", "profile/self"
+	records, other := map[string]cid.Link{post: {1}, profile: {2}}, cid.Link{3}
+	create := func(path string, record cid.Link) event.Op {
+		return event.Op{Action: event.Create, Path: []byte(path), CID: record}
+	}
+	posts, likes, unlikes := create(post, records[post]), create(like, other), event.Op{Action: event.Delete, Path: []byte(like)}
 	for name, c := range map[string]struct {
-		before, ops []event.Op
-		borne       bool
+		parent, sibling, ops []event.Op
+		borne                bool
 	}{
-		"a post":                     {ops: []event.Op{post}, borne: true},
-		"an edit":                    {ops: []event.Op{edit}, borne: true},
-		"a post and a delete":        {ops: []event.Op{post, op("like", other, nil)}, borne: true},
-		"no op":                      {},
-		"a delete":                   {ops: []event.Op{op("like", other, nil)}},
-		"another post at its path":   {ops: []event.Op{op("post", nil, other)}},
-		"a post and one that is not": {ops: []event.Op{post, op("like", nil, other)}},
-		"an edit that undoes one":    {before: []event.Op{op("profile", records["profile"], other)}, ops: []event.Op{edit}},
+		"a post":                        {ops: []event.Op{posts}, borne: true},
+		"beside a stray":                {sibling: []event.Op{likes}, ops: []event.Op{posts}, borne: true},
+		"that also undoes its parent":   {parent: []event.Op{likes}, ops: []event.Op{posts, unlikes}, borne: true},
+		"whose parent's record is gone": {parent: []event.Op{likes}, ops: []event.Op{posts}},
+		"with a record that is gone":    {ops: []event.Op{posts, likes}},
+		"another at its path":           {ops: []event.Op{create(post, other)}},
+		"no op":                         {},
+		"a delete":                      {ops: []event.Op{unlikes}},
+		"a profile":                     {ops: []event.Op{create(profile, records[profile])}},
+		"an edit":                       {ops: []event.Op{{Action: event.Update, Path: []byte(post), CID: records[post]}}},
 	} {
 		traces := NewTraces(func(path []byte) (cid.Link, error) { return records[string(path)], nil })
-		_, err := traces.BearOut(c.before)
-		require.NoError(t, err)
-		borne, err := traces.BearOut(c.ops)
-		require.NoError(t, err)
-		require.Equal(t, c.borne, borne, name)
+		bearOut := func(before, after byte, ops []event.Op) bool {
+			borne, err := traces.BearOut(cid.CID{before}, cid.CID{after}, ops)
+			require.NoError(t, err)
+			return borne
+		}
+		bearOut(0, 1, c.parent)
+		bearOut(1, 2, c.sibling)
+		require.Equal(t, c.borne, bearOut(1, 3, c.ops), name)
+	}
+}
+
+// The deletion has taken the activation out of the host's stream.
+func TestADeletionAfterAnUndatedMoveAwaitsNoActivation(t *testing.T) {
+	for answer, action := range map[model.Status]Action{model.Absent: Wait, {Inactive: true, Reason: "deactivated"}: Postpone} {
+		now := time.Unix(1_800_000_000, 0)
+		a := model.Account{Mark: 1, StatusSeq: 1, Settling: now, Undated: true, Hint: model.Hint{Status: model.Deleted}}
+		require.Equal(t, action, Judge(&Case{Basis: a, Current: a, Answer: Answer{Status: answer}, Now: now}).Action)
 	}
 }

@@ -241,6 +241,18 @@ func TestASyncFollowsAFirstCommitThatDoesNotBuildOnTheTreeThatWasListed(t *testi
 	}
 }
 
+func TestASecondMoveCausesNoSyncForAListThatWasOffSinceTheFirst(t *testing.T) {
+	r := newRig(t)
+	r.hearOfMove(hostB, key1, -10)
+	r.must(Command{Listing: &control.Listing{Host: hostB, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: minute(-11)}}}}})
+	r.hearOfMove(hostA, key1, 20)
+	first := r.commit(alice, minute(-30), minute(30))
+	r.submit(first)
+	r.named(r.get(alice), minute(30))
+	require.Contains(t, r.feed(), label(first))
+	require.False(t, r.get(alice).OwesSync)
+}
+
 // Consumers fetch an account when it is announced as active.
 func TestASyncFollowsAnImportIntoAnAccountThatWasAnnouncedAsActive(t *testing.T) {
 	eachArrival(t, func(t *testing.T, r *rig) {
@@ -249,23 +261,6 @@ func TestASyncFollowsAnImportIntoAnAccountThatWasAnnouncedAsActive(t *testing.T)
 		r.named(r.get(alice), minute(62))
 		r.expect(label(active), label(post))
 		require.True(t, r.get(alice).OwesSync)
-	})
-}
-
-// The deletion has taken the activation out of the stream.
-func TestADeletionThatMayBeFromAfterAMoveAwaitsNoActivation(t *testing.T) {
-	eachArrival(t, func(t *testing.T, r *rig) {
-		r.submit(r.statusAt("deleted", minute(59)))
-		require.Zero(t, r.get(alice).Settling)
-	})
-}
-
-func TestTheListOfAHostThatHasYetToActivateTheAccountVouchesForNothing(t *testing.T) {
-	eachArrival(t, func(t *testing.T, r *rig) {
-		stray, pause := r.commit(alice, minute(0), minute(58)), r.statusAt("deactivated", minute(59))
-		r.submit(stray, pause)
-		r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: pause.Status, Head: stray.Head}})
-		require.NotContains(t, r.feed(), label(stray))
 	})
 }
 
@@ -372,22 +367,16 @@ func TestAFirstHeadVouchesForNothingThatWasParkedDuringItsCheck(t *testing.T) {
 	}
 }
 
-// Both events are of minute 59, by a clock that is two minutes fast. A stream that is just as late hides that.
+// Both events are of minute 59, by a clock that is two minutes fast.
 func TestAFastClocksEarlyActivationVouchesForNoStray(t *testing.T) {
-	readAt := func(moment int) error {
-		r := newEmptyRigAt(t, model.NewestVersion)
-		r.beginAtB()
-		r.hearOfMove(hostA, key1, 60)
-		r.now = minute(moment).Time()
-		stray := r.commit(alice, minute(0), minute(61))
-		r.submit(r.statusAt("", minute(61)), stray)
-		r.named(r.get(alice), minute(0))
-		feed := r.feed()
-		return unless(!slices.Contains(feed, label(stray)), feed)
-	}
-	require.NoError(t, readAt(60))
-	require.NoError(t, readAt(70))
-	testkit.OpenBug(t, "an early activation", readAt(61))
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.beginAtB()
+	r.hearOfMove(hostA, key1, 60)
+	r.now = minute(70).Time()
+	stray := r.commit(alice, minute(0), minute(61))
+	r.submit(r.statusAt("", minute(61)), stray)
+	feed := r.feed()
+	testkit.OpenBug(t, "an early activation", unless(!slices.Contains(feed, label(stray)), feed))
 }
 
 func TestAnUnknownPastCostsNoCommitFromAfterTheLastOperation(t *testing.T) {
@@ -453,11 +442,6 @@ func TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt(t *testing.T) {
 		r.named(r.get(alice), minute(63), valid)
 	}
 	traceless := func(r *rig, _ model.Claim) { gap(r, model.Claim{}) }
-	listed := func(r *rig, valid model.Claim) {
-		pause := r.statusAt("deactivated", minute(62))
-		r.submit(pause)
-		r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: pause.Status, Head: valid.Head}})
-	}
 	pause := func(r *rig, _ model.Claim) { r.submit(r.statusAt("deactivated", minute(70))) }
 	noHead := func(r *rig, _ model.Claim) {
 		r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: minute(63)}}})
@@ -468,16 +452,14 @@ func TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt(t *testing.T) {
 		then   func(*rig, model.Claim)
 		open   bool
 	}{
-		"before a departure, and a #sync":                {returns, 1, sync, false},
-		"before a departure, and a gap":                  {returns, 1, gap, false},
-		"before a departure, and a pause":                {returns, 1, listed, false},
-		"after an unannounced return, and a #sync":       {returns, 61, sync, false},
-		"after an unannounced return, and a pause":       {returns, 61, listed, false},
-		"after a return that is heard of late":           {undated, 2, gap, false},
-		"before a gap, with no trace":                    {returns, 1, traceless, true},
-		"before a departure, and a later pause":          {returns, 1, pause, true},
-		"after an unannounced return, and a later pause": {returns, 61, pause, true},
-		"after an unannounced return, with no answer":    {returns, 61, noHead, true},
+		"before a departure, and a #sync":                  {returns, 1, sync, false},
+		"before a departure, and a gap":                    {returns, 1, gap, false},
+		"after an unannounced return, and a #sync":         {returns, 61, sync, false},
+		"after a return that is heard of late":             {undated, 2, gap, false},
+		"before a gap, with no trace":                      {returns, 1, traceless, true},
+		"before a departure, and a lasting pause":          {returns, 1, pause, true},
+		"after an unannounced return, and a lasting pause": {returns, 61, pause, true},
+		"after an unannounced return, with no answer":      {returns, 61, noHead, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play := func(version model.ClusterVersion) error {

@@ -250,6 +250,44 @@ func TestAGapAfterAReturnWithNoDateIsMended(t *testing.T) {
 	r.expect(label(behindGap) + " as sync")
 }
 
+func TestSomeCommitsBeforeABreakNeedNoTrace(t *testing.T) {
+	t.Run("one from long after the return", func(t *testing.T) {
+		r := returnsAfterAnHour(t, false)
+		behindGap := r.commit(alice, minute(1), minute(65))
+		r.submit(r.commit(alice, minute(0), minute(20)), behindGap)
+		r.named(r.get(alice), minute(66))
+		r.resync(r.get(alice), minute(66))
+		r.expect(label(behindGap) + " as sync")
+	})
+	t.Run("one whose tree is signed anew", func(t *testing.T) {
+		r := returnsAfterAnHour(t, false)
+		valid, sync := r.commit(alice, minute(0), minute(1)), r.sync(alice, minute(4))
+		sync.Head.Root = valid.Head.Root
+		r.submit(valid, sync)
+		r.named(r.get(alice), minute(4))
+		r.expect(label(valid), label(sync))
+	})
+}
+
+func TestCommitsThatAHeadHasConfirmedOutlastWhatHappensDuringASearch(t *testing.T) {
+	for name, then := range map[string]func(*rig){
+		"a deactivation": func(r *rig) { r.submit(r.statusAt("deactivated", minute(70))) },
+		"a move":         func(r *rig) { r.resolve(alice, hostB, key1) },
+		"a new key":      func(r *rig) { r.resolve(alice, hostA, key2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := awayForAnHour(t)
+			unplaced, confirmed := r.commit(alice, minute(0), minute(59)), r.commit(alice, minute(62), minute(63))
+			r.submit(unplaced, r.commit(alice, minute(61), minute(62)), confirmed)
+			r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: confirmed.Head}})
+			then(r)
+			feed := r.feed()
+			require.Contains(t, feed, label(confirmed))
+			require.NotContains(t, feed, label(unplaced))
+		})
+	}
+}
+
 func TestAParkedCommitHidesNoReturnIfBothMovesAreReadAtOnce(t *testing.T) {
 	relaysStray := func(parked bool) error {
 		r := newRig(t)

@@ -29,6 +29,19 @@ func TestACommitThatTheDirectoryOvertookIsSetAsideThoughItsReceiptIsLost(t *test
 	}
 }
 
+func TestABatchFromBeforeAReceiptErasesNoCommitThatWasOvertaken(t *testing.T) {
+	r := newRig(t)
+	overtaken := r.batch(r.commit(alice, 0, 1))
+	r.resolve(alice, hostB, key1)
+	r.must(Command{Batch: overtaken})
+	for _, receipted := range []uint64{0, 1} {
+		b := r.batch(r.claim(model.ClaimIdentity, bob))
+		b.SetAside, b.Unreceipted = []model.AsideChange{{Host: hostA, Assignment: 1, SetAside: model.SetAside{DID: alice}}}, overtaken.Number+receipted
+		r.must(Command{Batch: b})
+		require.Len(t, r.SetAside(&model.Host{ID: hostA, Name: hostNames[hostA]}), int(1-receipted))
+	}
+}
+
 func TestAHostIsReadAgainOnceForACommitThatIngestCouldNotKeep(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(*rig)

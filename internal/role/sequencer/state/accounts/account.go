@@ -34,9 +34,11 @@ type account struct {
 type told struct {
 	Head model.Head
 	// Listed is what listRepos shows until there is a Head.
-	Listed    model.Listed
-	Status    model.Status
-	StatusSeq model.Seq // 0 until an #account has told the status
+	Listed model.Listed
+	// ListsImport keeps what listsImport said before a move.
+	ListsImport bool
+	Status      model.Status
+	StatusSeq   model.Seq // 0 until an #account has told the status
 	// Paused says that Status looks like model.Absent only because its host gave no reason.
 	Paused bool
 	// Broken says that they may lack something of Head, so the chain goes on with a #sync.
@@ -162,7 +164,7 @@ func (a *account) export(did string) model.Account {
 		exported.Left, exported.Back = a.Move.Left, a.Move.back()
 	}
 	if a.Move.Settling {
-		exported.Settling = a.Move.Since.Time()
+		exported.Settling, exported.Undated = a.Move.Since.Time(), !a.Move.Dated && seen.Hint.Withheld()
 	}
 	return exported
 }

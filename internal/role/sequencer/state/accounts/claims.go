@@ -225,18 +225,23 @@ func (m *Machine) listMayBeOff(a open, since tid.TID) bool {
 // compareWithList has a #sync follow a first commit, if consumers may have had another tree than the one it builds on.
 // They cannot if the listed rev is off only for an import or a new key from before the account was first listed.
 func (m *Machine) compareWithList(a open, c *model.Claim, listed tid.TID) {
-	differs := c.Since != 0 && c.Since < listed
-	switch {
-	case !m.Reached(model.Version7):
-	case a.Move.Former != 0:
-		differs = differs || listed != 0 && c.Since > listed
-	case listed < a.Move.Since:
-		differs = false
+	if listed == 0 {
+		return
 	}
-	if differs && c.Kind == model.ClaimCommit && listed < c.Head.Rev {
+	behind := c.Since != 0 && c.Since < listed && !a.Told.ListsImport && !m.listsImport(&a.Move, listed)
+	ahead := c.Since > listed && a.Move.Former != 0 && m.Reached(model.Version7)
+	if former := m.hosts.ByID(a.Move.Former); ahead && former != nil && a.Told.ListsImport {
+		ahead = c.Since > revAt(former.Added)
+	}
+	if (behind || ahead) && c.Kind == model.ClaimCommit && listed < c.Head.Rev {
 		m.ask(a, "its first commit does not build on the head that was listed")
 		a.Told.Broken = true
 	}
+}
+
+// listsImport reports a listed rev from before the account came to the host at which it was first listed. It may not be that of its head.
+func (m *Machine) listsImport(v *move, listed tid.TID) bool {
+	return m.Reached(model.Version7) && v.Former == 0 && listed != 0 && listed < v.Since
 }
 
 func sightingOf(c *model.Claim) sighting {

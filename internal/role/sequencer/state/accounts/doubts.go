@@ -25,15 +25,36 @@ func (v *move) activated() bool {
 	return at >= v.Since || at > v.Left && v.Since.Time().Sub(at.Time()) <= activationLead
 }
 
+// follows reports an event from before it, which a second reading brings afterwards.
+func (a activation) follows(c *model.Claim, date tid.TID) bool {
+	return c.HostSeq < a.Seq && date < a.At
+}
+
+// After so many quick moves, a fast clock could date an earlier stay's announcement after the last one.
+const restless = 2
+
+func (v *move) isRestless() bool { return v.Returned && v.Hops >= restless }
+
+// hopsAfter is move.Hops after so many further moves that are heard of at once.
+func (m *Machine) hopsAfter(last *move, moves uint8) uint8 {
+	switch {
+	case !m.Reached(model.Version7):
+		return 0
+	case m.At.Sub(last.Since.Time()) < clockError:
+		return min(last.Hops+moves, restless)
+	}
+	return moves - 1
+}
+
 // announces reports a rev that has come after such an announcement.
 func (v *move) announces(rev tid.TID) bool {
 	return v.activated() && v.Activation.From != 0 && rev >= v.Activation.From
 }
 
-// sureFrom is the lowest rev that need not wait for the host's head.
+// sureFrom is the lowest rev that cannot be from before the move.
 func (v *move) sureFrom() tid.TID {
-	if v.activated() && !v.Activation.Late {
-		return v.afterActivation(max(v.Since, v.Activation.At))
+	if v.activated() {
+		return v.afterActivation(v.Since)
 	}
 	return v.beyondClockError()
 }
@@ -41,13 +62,10 @@ func (v *move) sureFrom() tid.TID {
 // keptFrom is the lowest rev that is kept where the host's head shows nothing. An undated first move may lie anywhere
 // in a backlog, so the host's last activation stands for it.
 func (v *move) keptFrom() tid.TID {
-	switch {
-	case !v.Dated && v.Left == 0 && v.Activation.At != 0:
+	if !v.Dated && v.Activation.At != 0 && (v.Left == 0 || v.activated()) {
 		return v.afterActivation(0)
-	case v.activated():
-		return v.afterActivation(max(v.Since, v.Activation.At))
 	}
-	return v.beyondClockError()
+	return v.sureFrom()
 }
 
 func (v *move) beyondClockError() tid.TID { return revAt(v.Since.Time().Add(clockError)) }
@@ -56,10 +74,11 @@ func (v *move) afterActivation(least tid.TID) tid.TID {
 	return min(v.beyondClockError(), max(least, v.Activation.From))
 }
 
-// keepActivation notes the first activation since the move. One that is dated well into the future shows only a fast clock.
+// keepActivation notes the first activation since the move, or of a restless account the last. One that is dated well into the future shows only a fast clock.
 func (m *Machine) keepActivation(a open, c *model.Claim) {
-	if at := time.UnixMicro(c.Activated()); c.Activated() > 0 && !a.Move.activated() && at.Before(m.At.Add(activationLead)) {
-		m.change(a).Move.Activation = activation{revAt(at), max(a.Parked.Rev, a.Move.Denied.Rev) + 1, m.At.Sub(at) > activationLead}
+	v, at := &a.Move, time.UnixMicro(c.Activated())
+	if c.Activated() > 0 && (!v.activated() || v.isRestless() && revAt(at) > v.Activation.At) && at.Before(m.At.Add(activationLead)) {
+		m.change(a).Move.Activation = activation{revAt(at), max(a.Parked.Rev, a.Move.Denied.Rev) + 1, c.HostSeq}
 	}
 }
 
@@ -71,6 +90,9 @@ func (a *account) arriving() bool {
 // raiseDoubt has a new commit or #sync wait for the host's head, if it may be from before the move.
 func (m *Machine) raiseDoubt(a open, c *model.Claim) {
 	v, rev := &a.Move, c.Head.Rev
+	if v.Activation.follows(c, rev) && rev >= v.Activation.From {
+		m.change(a).Move.Activation.From = rev + 1
+	}
 	switch {
 	case v.Since == 0 && v.Vouched == 0 && !a.hasHead() && strings.HasPrefix(a.did, "did:web:"): // nothing records a site's past
 		m.change(a)
@@ -89,15 +111,19 @@ func (m *Machine) raiseDoubt(a open, c *model.Claim) {
 const maxJudgedAgain = 64
 
 // vouchBySureCommit is for when the parked commits can wait no longer for the host's word. One from after the move does as well as a head.
-// With none they stay in doubt.
+// With none, and no head that was Confirmed, they stay in doubt.
 func (m *Machine) vouchBySureCommit(a open, search *model.Search, waits func(open, *history) bool) {
 	v, highest := &a.Move, a.Parked.Rev
-	if !a.doubts(highest) || highest < v.keptFrom() || v.JudgedMany {
+	sure := highest >= v.keptFrom()
+	if !sure {
+		highest = v.Confirmed
+	}
+	if !a.doubts(highest) || v.JudgedMany {
 		return
 	}
 	if h := m.followBack(m.change(a), word{head: model.Head{Rev: highest}, search: search}); !waits(a, &h) {
 		m.dropStrays(a, h)
-		v.Returned, v.Vouched = false, highest
+		v.Returned, v.Vouched = !sure, highest
 	}
 	v.JudgedMany = a.Parked.Count > maxJudgedAgain
 }
@@ -105,12 +131,12 @@ func (m *Machine) vouchBySureCommit(a open, search *model.Search, waits func(ope
 // doubtsStatus reports a status that may say only that the account was elsewhere.
 func (a *account) doubtsStatus(c *model.Claim) bool {
 	v, date := &a.Move, revAt(time.UnixMicro(max(c.Time, 0)))
-	if v.Returned && v.Left != 0 && v.Since == 0 { // it may have moved at any time up to its lookup
-		return c.Status.Inactive && date.Time().Unix() <= a.Resolved
+	final := c.Status.Gone() || a.doubts(a.Parked.Rev) // it would have consumers purge the account, or let out commits in doubt
+	if v.Returned && v.Left != 0 && v.Since == 0 {     // it may have moved at any time up to its lookup
+		age := date.Time().Sub(time.Unix(a.Resolved+1, 0))
+		return c.Status.Inactive && (age < 0 || age < clockError && final)
 	}
-	// After so short an absence, a fast clock would date the announcement of the stay before it after the return.
-	brief := v.Returned && v.Left != 0 && v.Since.Time().Sub(v.Left.Time()) < clockError
-	announced := v.activated() && (date >= v.Activation.At || c.Time == 0) && (!brief || v.Activation.From == 0)
+	announced := v.activated() && !v.Activation.follows(c, date) && (!final || !v.isRestless())
 	return c.Status.Inactive && (c.Time != 0 && date < v.Since || a.arriving() && !announced && date < v.beyondClockError())
 }
 
@@ -125,26 +151,18 @@ func (m *Machine) withholdStatus(a open, c *model.Claim, why string) {
 	if c.Status.Gone() && !a.Move.activated() { // that activation may have been of a first try
 		a.Move.Activation = activation{}
 	}
-	date, v := time.UnixMicro(c.Time), &a.Move
-	erased := c.Status.Gone() && (!v.Dated || v.Since.Time().Sub(date) < clockError) // a deletion takes the activation out of the stream
-	if c.Time <= 0 || revAt(date) >= v.Since || erased {
+	if c.Time <= 0 || revAt(time.UnixMicro(c.Time)) >= a.Move.Since {
 		a.Move.Settling = false // the host's answer need not wait for an activation
 	}
 }
 
-// pausedSinceMove tells a pause from a host that still has its copy from before the move, and has yet to activate the account.
-func (a *account) pausedSinceMove() bool {
-	last := a.Seen.LastNotice
-	return a.Seen.NoticeEnds && last.Host == a.Place.Home && revAt(time.UnixMicro(last.Time)) >= a.Move.Since
-}
-
-// statusPatience is how long consumers hear nothing of a status that may be from before a move.
+// statusPatience is how long consumers hear nothing of a new status that is withheld.
 const statusPatience = 2 * time.Minute
 
-// withholdAfterMove also sets the time at which consumers are told of the wait. A host that has gone gets no check that could.
-func (m *Machine) withholdAfterMove(a open, c *model.Claim) {
+// withholdForATime also sets the time at which consumers are told of the wait. A host that has gone gets no check that could.
+func (m *Machine) withholdForATime(a open, c *model.Claim, why string) {
 	waited, settling := a.Seen.Hint.Withheld(), a.Move.Settling
-	if m.withholdStatus(a, c, fromElsewhere); !a.Seen.Hint.Withheld() || waited && a.Move.Settling == settling {
+	if m.withholdStatus(a, c, why); !a.Seen.Hint.Withheld() || waited && a.Move.Settling == settling {
 		return
 	}
 	due := m.Totals.Now + statusPatience

@@ -89,9 +89,6 @@ func (m *Machine) takeStatus(a open, f *model.Finding) {
 	default:
 		if f.Status.Inactive && a.flows() && m.Reached(model.Version7) {
 			a.Parked.Mislaid.Reread = 0 // the stream has caught up
-			if f.Head.Rev != 0 && a.pausedSinceMove() {
-				m.vouch(a, f)
-			}
 		}
 		m.setStatus(a, f.Status, 0)
 		m.resume(a)

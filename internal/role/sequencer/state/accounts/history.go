@@ -57,7 +57,7 @@ func (m *Machine) followBack(a open, w word) history {
 			return v.datedAway(rev)
 		}
 		unsure := rev < v.keptFrom() && !w.search.BearsOut(rev)
-		if unsure && p.Claim.Kind == model.ClaimCommit {
+		if unsure && p.Claim.Kind == model.ClaimCommit && !a.outdated(p) {
 			h.unplaced = max(h.unplaced, p.Number)
 		}
 		return unsure
@@ -76,7 +76,7 @@ func (m *Machine) followBack(a open, w word) history {
 		case !byDate && child.Kind == model.ClaimSync && c.Head.Root == child.Head.Root: // the same tree, signed anew
 			child, covered = c, max(covered, p.Number)
 		case child.Kind == model.ClaimCommit && (rev > child.Since && !child.LacksSince() || child.LacksSince() && roots[child.PrevData]):
-			keep = p.Number > covered && !mayBeStray(p) // it came after both the question and that history, so the host may have rewound
+			keep = p.Number > covered && (byDate || !sightingOf(child).follows(c)) && !mayBeStray(p) // it came after both the question and that history, so the host may have rewound
 		default:
 			if keep, beforeBreak = !mayBeStray(p), true; keep {
 				child, covered = c, max(covered, p.Number)
@@ -96,13 +96,16 @@ func (m *Machine) followBack(a open, w word) history {
 func (m *Machine) awaitsEvidence(a open, h *history) bool {
 	searched := h.search != nil && h.search.Question >= h.unplaced
 	m.change(a).Move.Unplaced = h.unplaced != 0 && (m.readAgain(a) || !searched)
+	if a.Move.Unplaced {
+		a.Move.Confirmed = h.head.Rev
+	}
 	return a.Move.Unplaced
 }
 
 // dropStrays leaves the break's #sync to stand in for those that are unplaced.
 func (m *Machine) dropStrays(a open, h history) {
 	k, v := &m.change(a).Parked, &a.Move
-	k.Rev, k.Sync, v.Unplaced = 0, 0, false
+	k.Rev, k.Sync, v.Unplaced, v.Confirmed = 0, 0, false, 0
 	for _, p := range h.kept {
 		k.include(&p.Claim)
 	}
@@ -117,7 +120,7 @@ func (m *Machine) dropStrays(a open, h history) {
 	}
 }
 
-// Unsure returns where an account's newest parked commits are that may be from before its move. It leaves out their stores.
+// Unsure returns where an account's oldest parked commits are that may be from before its move. It leaves out their stores.
 func (q Queries) Unsure(did string) (unsure control.UnsureCommits, err error) {
 	var a account
 	if err := cmp.Or(q.m.Read([]string{did}, func(_ int, row []byte) error { return a.decode(row) }), q.m.Flush()); err != nil {
@@ -125,10 +128,10 @@ func (q Queries) Unsure(did string) (unsure control.UnsureCommits, err error) {
 	}
 	err = ledger.EachRow(q.m.DB.Reader, parkedPrefix(did), nil, func(_ []byte, p *parkedCommit) bool {
 		if rev := p.Claim.Head.Rev; p.Claim.Kind == model.ClaimCommit && a.doubts(rev) && rev < a.Move.keptFrom() {
-			unsure.Commits = append(unsure.Commits, control.StoredCommit{Rev: rev, Location: p.At.Location, Index: p.At.Index})
+			unsure.Commits = append(unsure.Commits, control.StoredCommit{Rev: rev, PrevData: p.Claim.PrevData, Root: p.Claim.Head.Root, Location: p.At.Location, Index: p.At.Index})
 		}
-		return true
+		return len(unsure.Commits) < control.MaxPage
 	})
-	unsure.Question, unsure.Commits = a.Seen.Question, unsure.Commits[max(0, len(unsure.Commits)-control.MaxPage):]
+	unsure.Question = a.Seen.Question
 	return unsure, err
 }

@@ -177,6 +177,7 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 	if c.wasAway && !c.repeats && stayed || moved && c.Identity.Exists() && c.first.Trail.Has(c.Identity.Host) {
 		m.noteReturn(a, revAtMilli(c.first.Left(c.Identity.Host)))
 		a.Move.FormerLeft = cmp.Or(a.Move.FormerLeft, a.Move.Since)
+		a.Move.Hops = m.hopsAfter(&a.Move, 2)
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
 		m.ask(a, "it has been at another host")
 	}

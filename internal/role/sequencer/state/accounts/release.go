@@ -44,7 +44,7 @@ func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
 		through = max(through, a.Parked.Sync)
 	}
 	c := &p.Claim
-	follows := c.Kind == model.ClaimCommit && m.chains(a, c)
+	follows := c.Kind == model.ClaimCommit && m.chains(a, c) && (a.hasHead() || !m.awaitsReading(a))
 	switch {
 	case a.outdated(p):
 		m.take(a, p)

@@ -40,6 +40,10 @@ type move struct {
 	JudgedMany bool
 	// Unplaced says that a head has left commits unplaced, so that the next must come with a search.
 	Unplaced bool
+	// Confirmed is that head, which serves if the commits cannot wait.
+	Confirmed tid.TID
+	// Hops counts the moves before this one that each came within clockError of the next, up to restless. It needs Version7.
+	Hops uint8
 	// LastQuestion is the newest from before the return. An answer to it may be from the absence.
 	LastQuestion uint64
 	// Denied reaches to the last commit that the host has disowned, which a check's own dial may bring again.
@@ -49,8 +53,7 @@ type move struct {
 // activation is a host's announcement of an account as active: its date, and the lowest rev that did not come before it.
 type activation struct {
 	At, From tid.TID
-	// Late says that it was read long after its date, which would hide a fast clock.
-	Late bool
+	Seq      int64 // it needs Version7
 }
 
 func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
@@ -72,7 +75,8 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 	if former := m.hosts.ByID(last.Former); former != nil && !a.Earlier.Has(former.Name) { // a row from before Version6
 		a.Earlier = model.Trail{}.With(former.Name).Then(a.Earlier)
 	}
-	a.Move = move{Former: last.Former, FormerLeft: cmp.Or(last.FormerLeft, last.Since), Since: revAt(m.At), Left: a.openAbsence()}
+	a.Move = move{Former: last.Former, FormerLeft: cmp.Or(last.FormerLeft, last.Since), Since: revAt(m.At), Left: a.openAbsence(), Hops: m.hopsAfter(&last, 1)}
+	a.Told.ListsImport = a.Told.ListsImport || m.listsImport(&last, a.Told.Listed.Rev)
 	switch earlier := a.Earlier.Has(a.Identity.Host); {
 	case !a.Identity.Exists():
 	case to != nil && to.ID == last.Former, earlier && last.Former == 0:

@@ -62,7 +62,7 @@ func (a *account) packRest(p *codec.Packer) {
 	redacted, travelled := told.Redacted != 0, len(a.Earlier)+len(a.LeftKeys) > 0
 	headless, unread := told.Head == model.Head{}, len(a.Unread) > 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt, &told.ListsImport)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -166,10 +166,15 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Denied.Epoch)
 	codec.Number(p, &v.Denied.Seq)
 	codec.Number(p, &v.Denied.Rev)
-	activated := v.Activation != activation{}
-	if p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany, &v.Unplaced, &v.Activation.Late); activated {
+	activated, fromVersion7 := v.Activation != activation{}, v.Activation.Seq != 0 || v.Confirmed != 0 || v.Hops != 0
+	if p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany, &v.Unplaced, &fromVersion7); activated {
 		codec.Number(p, &v.Activation.At)
 		codec.Number(p, &v.Activation.From)
+	}
+	if fromVersion7 {
+		codec.Number(p, &v.Confirmed)
+		codec.Number(p, &v.Hops)
+		codec.Number(p, &v.Activation.Seq)
 	}
 }
 

@@ -94,6 +94,7 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	if m.setHead(a, kind, c.Head, c, at); kind == event.Commit && m.Reached(model.Version7) {
 		m.compareWithList(a, c, listed)
 	}
+	a.Told.ListsImport = false
 	if last := &a.Seen.LastCommit; !last.sameStream(c) || c.HostSeq > last.Seq {
 		a.Told.Rebuilt = a.Told.Unheard != 0 && a.rebuiltSince(c) && m.Reached(model.Version7)
 		*last = sightingOf(c)

@@ -73,9 +73,6 @@ func (m *Machine) leaveUnread(a open) {
 	u := a.unreadAt(a.Place.Home)
 	u.TriedBelow = 0
 	m.setUnread(a, u)
-	if v := &a.Move; v.Denied.Rev != 0 { // it outlasts a tombstone, and would cover the valid ones among the strays
-		v.Denied, v.Returned, v.Vouched, v.Named = model.Relayed{}, true, 0, false
-	}
 }
 
 // maySeekUnread allows one reading for each head.
@@ -97,6 +94,9 @@ func (m *Machine) seekUnread(a open) bool {
 	at := a.unreadAt(a.Place.Home).At
 	m.setUnread(a, unread{At: sighting{Host: at.Host}, TriedBelow: a.Told.Head.Rev + 1})
 	a.Parked.Mislaid.Reread = max(a.Parked.Mislaid.Reread, a.Parked.Rev)
+	if v := &a.Move; v.Denied.Rev != 0 { // it would cover the valid ones among the strays, so all are judged anew
+		v.Denied, v.Returned, v.Vouched, v.Named = model.Relayed{}, true, 0, false
+	}
 	m.hosts.GoBackFor(m.hosts.ByID(at.Host), at.Seq, 0)
 	return true
 }

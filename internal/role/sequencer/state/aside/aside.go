@@ -29,6 +29,13 @@ type row struct {
 	model.SetAside
 	Name    string        // of the host, whose id may go to another
 	Written time.Duration // log time
+	// Overtaken is the last batch whose refused claims were added, until ingest has shown that it knows of them.
+	Overtaken *batchID `cbor:",omitempty"`
+}
+
+type batchID struct {
+	Session model.Session
+	Number  uint64
 }
 
 // New returns a machine that is to be loaded.
@@ -66,10 +73,14 @@ func (m *Machine) Note(b *model.Batch, refused []model.RefusedClaim) {
 	for _, change := range b.SetAside {
 		switch h := m.hosts.Assigned(b.Node, change.Host, change.Assignment); {
 		case h == nil:
+		case m.isAhead(h, change.DID, b): // its receipt will cause another change
+			if !change.Empty() {
+				m.extend(h, change.SetAside, m.byHost[h.ID][change.DID].Overtaken)
+			}
 		case change.Empty():
 			m.remove(h.ID, change.DID)
 		default:
-			m.put(h, change.SetAside)
+			m.put(h, change.SetAside, nil)
 		}
 	}
 	if !m.Reached(model.Version7) {
@@ -78,12 +89,21 @@ func (m *Machine) Note(b *model.Batch, refused []model.RefusedClaim) {
 	for _, refusal := range refused {
 		c := &b.Claims[refusal.Index]
 		if place := refusal.Overtaken(c); !place.Empty() {
-			h := m.hosts.ByID(c.Host)
-			run := m.runOf(h, c.DID)
-			run.Extend(place, h.Dropped)
-			m.put(h, run)
+			m.extend(m.hosts.ByID(c.Host), place, &batchID{b.Session, b.Number})
 		}
 	}
+}
+
+// isAhead reports a row with claims whose refusal ingest had not heard of when it closed a batch.
+func (m *Machine) isAhead(h *hosts.Row, did string, b *model.Batch) bool {
+	last := m.byHost[h.ID][did].Overtaken
+	return last != nil && last.Session == b.Session && b.Unreceipted != 0 && last.Number >= b.Unreceipted
+}
+
+func (m *Machine) extend(h *hosts.Row, more model.SetAside, overtaken *batchID) {
+	run := m.runOf(h, more.DID)
+	run.Extend(more, h.Dropped)
+	m.put(h, run, overtaken)
 }
 
 // Refusals returns those of a repeated batch's claims that are set aside.
@@ -111,8 +131,8 @@ func (m *Machine) runOf(h *hosts.Row, did string) model.SetAside {
 	return m.byHost[h.ID][did].SetAside
 }
 
-func (m *Machine) put(h *hosts.Row, run model.SetAside) {
-	r := row{SetAside: run, Name: h.Name, Written: m.Totals.Now}
+func (m *Machine) put(h *hosts.Row, run model.SetAside, overtaken *batchID) {
+	r := row{SetAside: run, Name: h.Name, Written: m.Totals.Now, Overtaken: overtaken}
 	m.index(h.ID, r)
 	m.Write.Blind.Set(ledger.SetAside.ByHost(h.ID, r.DID), codec.Marshal(&r))
 }
