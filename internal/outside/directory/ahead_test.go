@@ -133,3 +133,19 @@ func TestABusyDirectorysOddMomentLeavesNoLastingWait(t *testing.T) {
 		})
 	}
 }
+
+func TestNoLateOperationOfAFeedWithoutSeqsIsPassedInTheMidstOfARoundTrip(t *testing.T) {
+	for _, perSecond := range []float64{3, 10, 40} {
+		for _, unlimited := range []bool{false, true} {
+			bubble(t, fmt.Sprint(perSecond, ", unlimited ", unlimited), func(t *testing.T) {
+				feed := &fakeFeed{roundTrip: 100 * time.Millisecond, dated: true, seqless: true}
+				client := start(t, feed)
+				client.exporters[0].unlimited = unlimited
+				waited, _ := follow(t, client, "").underLoad(t, feed, perSecond, time.Minute, func(random *rand.Rand) {
+					feed.clock = -time.Duration(random.IntN(2)*random.IntN(900)) * time.Millisecond
+				})
+				require.Less(t, waited, 5*time.Second)
+			})
+		}
+	}
+}

@@ -45,15 +45,16 @@ var (
 
 // poll is the state of the requests for /export, of which one runs at a time.
 type poll struct {
-	stop    context.CancelFunc // nil unless one runs
-	began   time.Time
-	owed    time.Duration // how long after that it and those before it are paid for, if the server has no limit
-	asking  bool          // it has sent a request
-	took    time.Duration
-	slowest time.Duration // of the last few, since a page with news takes longer than one without
-	more    bool          // the last page may not be the feed's last
-	next    position      // where to read on, if so and a page has been read
-	chase   chase
+	stop      context.CancelFunc // nil unless one runs
+	began     time.Time
+	owed      time.Duration // how long after that it and those before it are paid for, if the server has no limit
+	asking    bool          // it has sent a request
+	took      time.Duration
+	slowest   time.Duration // of the last few, since a page with news takes longer than one without
+	more      bool          // the last page may not be the feed's last
+	next      position      // where to read on, if so and a page has been read
+	firstPage time.Time     // when the round trip's began, if it has had one
+	chase     chase
 	// extra is how much of the limit's time the round trip's further requests have borrowed, and usualExtra its recent mean.
 	extra, usualExtra time.Duration
 	preferred         time.Time
@@ -100,6 +101,9 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	if f.lookAhead(ctx, now) {
 		return heartbeat
 	}
+	if !f.poll.more || f.poll.next == (position{}) {
+		f.poll.firstPage = time.Time{}
+	}
 	after, repeats := s.at, 0
 	switch {
 	case after.Seq != 0:
@@ -110,7 +114,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	case now.Sub(f.poll.readBack) >= checkGap && s.spares(exportBurst/2):
 		after, f.poll.readBack = s.behind(s.depth()), now
 	default:
-		after = s.behind(fewOps)
+		after = s.behindLastReadBack()
 	}
 	read := f.reader(ctx, repeats)
 	go func() {
@@ -219,7 +223,7 @@ func (f *follower) sought(at position, err error, now time.Time) {
 	s := f.source
 	s.resume(cursor{position: at, Floor: at.Millis}, cmp.Or(s.wentBackAt, f.newest))
 	s.unsaved, s.seekTo, s.wentBackAt, s.emitted.Seq = at != position{}, 0, 0, 0
-	f.poll.more, f.poll.next, f.found = true, at, at.Millis
+	f.poll.more, f.poll.next, f.poll.firstPage, f.found = true, at, time.Time{}, at.Millis
 }
 
 // polled takes the answer to a poll.
@@ -279,6 +283,12 @@ func (f *follower) takePage(after position, page []entry) (covered time.Time) {
 		if p.more, covered = false, reached.asked; reached.byTime() {
 			s.dates.reached()
 		}
+	}
+	if p.firstPage.IsZero() {
+		p.firstPage, s.readBackTo = p.began, s.at.Millis
+	}
+	if s.at.byTime() && p.firstPage.Before(covered) { // only that has read back
+		covered = p.firstPage
 	}
 	switch full := s.seemsFull(page); {
 	case !p.more:

@@ -45,9 +45,10 @@ type source struct {
 	lostSince time.Time // since when polls have ended before it
 
 	// Of a feed that pages by time, the entries after floor are read again, and recent has their times by CID.
-	recent map[string]int64
-	floor  int64
-	lacked time.Time // when it was last read again for lacking one of them
+	recent     map[string]int64
+	floor      int64
+	readBackTo int64     // the place after the last page that read back
+	lacked     time.Time // when it was last read again for lacking one of them
 	// emitted is how far entries may have been emitted before the source was resumed. It has no seq if the place was found by time.
 	emitted position
 	// wentBackAt is the time of the last operation that was confirmed before the feed went back, until the place is found again.
@@ -119,6 +120,11 @@ func (s *source) behind(count int) position {
 		millis = max(millis, min(times[len(times)-count-1], s.at.Millis-overlap.Milliseconds()))
 	}
 	return position{Millis: millis}
+}
+
+// behindLastReadBack is where a poll must begin, since the pages after that one have passed any operation that came late.
+func (s *source) behindLastReadBack() position {
+	return position{Millis: max(s.floor, min(s.behind(fewOps).Millis, s.readBackTo-overlap.Milliseconds()))}
 }
 
 // depth is how many entries the longer look back covers: two pages at most, since events wait for it.
