@@ -34,8 +34,8 @@ func (h *host) look(ctx context.Context, from int64, patience time.Duration, see
 	return h.pipeline.config.Outbound.Glance(ctx, h.name, from, outbound.Look{First: patience, Then: patience, Grow: grow}, see)
 }
 
-func (h *host) glance(ctx context.Context, plan stream.Plan, from int64) (renumbered bool, err error) {
-	err = h.look(ctx, from, glanceTime, func(ev *event.Event) bool {
+func (h *host) glance(ctx context.Context, plan stream.Plan, from int64, patience time.Duration) (renumbered bool, err error) {
+	err = h.look(ctx, from, patience, func(ev *event.Event) bool {
 		renumbered = plan.ShowsRenumbering(ev, time.Now())
 		return !renumbered && !plan.IsBeyond(ev)
 	})
@@ -43,17 +43,15 @@ func (h *host) glance(ctx context.Context, plan stream.Plan, from int64) (renumb
 }
 
 // lookBack begins the stream again if a glance shows that the reader has gone on in a new one.
-// If the host takes no second connection, the first gives way, unless events could be missed meanwhile.
+// If the host takes no second connection, the glance waits until repair has the first replaced: the host may replay nothing.
 func (h *host) lookBack(ctx context.Context, plan stream.Plan, epoch uint32) {
 	ctx, cancel := context.WithTimeout(ctx, loneAfter)
 	defer cancel()
 	for pause := time.Second; h.pipeline.seconds.Acquire(ctx, 1) == nil; pause *= 2 {
 		h.pipeline.metrics.dials.Inc()
-		renumbered, err := h.glance(ctx, plan, plan.NearCursor())
+		renumbered, err := h.glance(ctx, plan, plan.NearCursor(), glanceTime)
 		h.pipeline.seconds.Release(1)
-		if err != nil && pause > time.Second && plan.Replays && h.status.lookInstead(plan, epoch) {
-			return
-		}
+		h.status.oweGlance(plan, epoch, err != nil)
 		if err == nil && (!renumbered || h.status.endEpoch(epoch)) || !wait.Sleep(ctx, max(pause, outbound.RetryAfter(err))) {
 			return
 		}
@@ -61,21 +59,38 @@ func (h *host) lookBack(ctx context.Context, plan stream.Plan, epoch uint32) {
 }
 
 // endEpoch fails while there is no connection by whose end the reader could be told.
-func (s *status) endEpoch(epoch uint32) bool { return s.cutIn(epoch, errRenumbered, nil) }
-
-func (s *status) cutIn(epoch uint32, why error, glance *stream.Plan) bool {
+func (s *status) endEpoch(epoch uint32) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.read.Epoch == epoch && s.conn != nil {
-		s.cut, s.loneGlance = why, glance
+		s.cut = errRenumbered
 		s.conn.Close()
 	}
 	return s.read.Epoch != epoch || s.conn != nil
 }
 
-// lookInstead has the reader hang up for a glance. It fails as endEpoch does.
-func (s *status) lookInstead(plan stream.Plan, epoch uint32) bool {
-	return s.cutIn(epoch, errReplaced, &plan)
+// owedGlance is one that a host has refused in an epoch.
+type owedGlance struct {
+	plan  stream.Plan
+	epoch uint32
+}
+
+func (s *status) oweGlance(plan stream.Plan, epoch uint32, owed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owed = nil; owed {
+		s.owed = &owedGlance{plan, epoch}
+	}
+}
+
+// glanceBetween uses the end of a host's only connection for any glance that is needed. The caller holds the lock.
+func (s *status) glanceBetween() {
+	if s.owed != nil && s.owed.epoch == s.read.Epoch {
+		s.loneGlance = &s.owed.plan
+	} else if s.plan.Doubt == stream.Unanswered {
+		s.loneGlance = new(s.plan)
+	}
+	s.owed = nil
 }
 
 func (s *status) takeLoneGlance() (plan *stream.Plan) {
@@ -90,7 +105,7 @@ func (r *reader) glanceAlone(ctx context.Context, plan stream.Plan) {
 	defer wait.Sleep(ctx, hangUpTime)
 	for try := 0; try < loneTries && wait.Sleep(ctx, hangUpTime<<try); try++ {
 		r.pipeline.metrics.dials.Inc()
-		renumbered, err := r.glance(ctx, plan, plan.NearCursor())
+		renumbered, err := r.glance(ctx, plan, plan.NearCursor(), stream.SearchPatience)
 		if renumbered {
 			r.tracker.Renumbered()
 		}

@@ -31,7 +31,8 @@ type status struct {
 	pace     stream.Pace
 	cut      error // why the watchdog closed conn
 	refused  refused
-	// loneGlance is owed before the next connection.
+	owed     *owedGlance
+	// loneGlance comes before the next connection.
 	loneGlance *stream.Plan
 	succession
 }

@@ -134,7 +134,7 @@ func (h *host) tendSilence(ctx context.Context, now time.Time) {
 		}
 		h.pipeline.metrics.dials.Inc()
 		if e.glance {
-			renumbered, err := h.glance(ctx, e.plan, e.from)
+			renumbered, err := h.glance(ctx, e.plan, e.from, glanceTime)
 			h.status.endGlance(e, renumbered, err)
 		} else {
 			conn, err := h.pipeline.config.Outbound.Subscribe(ctx, h.name, e.plan.Cursor)
@@ -181,9 +181,7 @@ func (s *status) endDial(e errand, conn *outbound.Stream, err error) {
 		return
 	default:
 		s.successor = &successor{until: time.Now().Add(loneAfter), cursor: e.plan.Cursor, from: e.at}
-		if e.plan.Doubt == stream.Unanswered {
-			s.loneGlance = &e.plan
-		}
+		s.glanceBetween()
 	}
 	s.cut = errReplaced
 	s.conn.Close()

@@ -4,6 +4,7 @@ package repair
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -84,4 +85,32 @@ func TestAHostThatRefusesCursorZeroAndCallsNoneFutureIsReadOverOneSubscription(t
 	a.post(3)
 	w.relay.Do(t, "hosts", "add", w.host.Name)
 	testkit.OpenBug(t, "chains/11", a.misses(3, harness.Commit))
+}
+
+func TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription(t *testing.T) {
+	w := newRelayWithOneSubscription(t)
+	a := w.goBackPastTheCursor()
+	w.keepBusy()
+	testkit.OpenBug(t, "t-core/10", a.misses(4, harness.Commit))
+}
+
+func TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept(t *testing.T) {
+	w := newRelay(t)
+	w.host.replace("subscribeRepos", oneAtATime(func(out http.ResponseWriter, r *http.Request) {
+		r.URL.RawQuery, r.Form = "", nil
+		w.host.honest(out, r)
+	}))
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	w.host.awaitDials(t, 1)
+	a := w.account("slow clock")
+	a.Now = func() time.Time { return time.Now().Add(-time.Minute) }
+	a.post(1)
+	w.relay.AwaitCursor(t, w.host.URL, 1)
+	w.restart(func() { w.host.awaitHangUp(t) })
+	w.host.awaitDials(t, 2)
+	for range 100 {
+		a.post(1)
+		time.Sleep(100 * time.Millisecond)
+	}
+	a.require(commits(101))
 }

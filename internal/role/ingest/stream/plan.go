@@ -32,8 +32,6 @@ type Plan struct {
 	Cursor int64
 	// Searches says that the connection is only a question, and is simply ended after a silence of SearchPatience.
 	Searches bool
-	// Replays says that the connection began with an event from before it, so that the host will keep others too.
-	Replays bool
 
 	below  int64
 	newest time.Time
@@ -75,12 +73,11 @@ func (p Plan) NearCursor() int64 { return max(p.below-lookBack, 0) }
 func (p Plan) IsBeyond(ev *event.Event) bool { return ev.Seq >= p.below }
 
 // noteUnrepeated comes before an event moves the cursor.
-func (t *Tracker) noteUnrepeated(ev *event.Event, now time.Time) {
+func (t *Tracker) noteUnrepeated(ev *event.Event) {
 	if t.joined || t.awaitsLandmark() && ev.Seq == t.landmark.Seq {
 		return
 	}
 	if plan := t.Plan(); plan.Doubt == Unanswered {
-		plan.Replays = !ev.Time.IsZero() && ev.Time.Before(t.opened) && now.Sub(t.opened) < model.StreamLag
 		t.unrepeated = &plan
 	}
 }

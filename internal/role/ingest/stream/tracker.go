@@ -206,7 +206,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		if !t.outdated.IsZero() && t.Echoes() && ev.Seq > t.position.Cursor+1 {
 			t.position.Epoch++
 		}
-		t.noteUnrepeated(ev, now)
+		t.noteUnrepeated(ev)
 		t.moveTo(ev, now)
 		return Take
 	case ev.Seq == t.position.Cursor:
