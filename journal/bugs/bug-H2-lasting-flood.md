@@ -17,3 +17,5 @@
 **K47**, downloads without end, has the same cause: a rate and no total. It has [an entry of its own](bug-K47-large-exports-without-end.md).
 
 **Tests.** `TestALastingFloodOnANewDiskLeavesTheOthersTheirRoom` (sequencer/plan) fails without the promise: the others get 80% of their room. `TestALargeHostThatFitsBesideTheOthersNeverWaits` guards the other side. `TestALastingFloodLeavesTheOthersTheirRoom` (regress/edge) shows it on the program, and fails at afaf386.
+
+V37, a flood that earns its rate with bytes that nobody wants, is staged in `TestBytesThatNobodyWantsEarnAFloodNoRate`. No fix was tried.

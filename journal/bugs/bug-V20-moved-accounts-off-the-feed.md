@@ -13,3 +13,5 @@
 **Cost.** Up to two more calls for each lead at such a host.
 
 **Test.** Both rows of `TestAnAccountThatMovedToASilentHostIsFoundWhateverCallsThatLacks` fail without the fix.
+
+`TestAnAccountThatMovedToASilentHostIsFoundThoughItsCommitCannotBeSetAside` shows the first of what is left, with no audit log. No fix was tried.

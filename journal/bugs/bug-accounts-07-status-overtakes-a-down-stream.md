@@ -13,3 +13,5 @@
 **Tests.** `TestAStatusWaitsForTheCommitsOfAStreamThatIsDown`.
 
 **Cost.** A host's takedown reaches consumers only with its stream, or after 72 hours of no stream, or one hour of a stream with no commits.
+
+**Second fix.** 72 hours left a deleted or taken-down account active for days. Any status but `deactivated` now waits one hour. The commits before it are then parked, and go out if it ends. Stalled accounts are checked again after that hour, so a host whose stream is down gets about one more check an hour for each. The test is `TestAHostsTakedownWaitsOnlyAnHourForAStreamThatIsDown`.

@@ -23,3 +23,5 @@ A position that the last release stored after such a refusal looks like a droppe
 **Left.** So a host that refuses cursor 0 and calls no cursor future is mostly read live, as before, unless its seqs are small. `TestAHostThatRefusesCursorZeroIsReadThoughItCallsNoCursorFuture` shows that.
 
 A second test found that an outage of just six dials in mid-search ended it too, and lost commits. A search in which a dial has failed is now made once more, from 0. `TestNoOutageInTheMidstOfASearchEndsIt` fails without that. A second such outage can still end it.
+
+**Second fix.** A search that has given up now goes on over second connections, while the live one lies unread for up to a minute and so keeps what would expire. The test above passes. A host that also takes only one connection is still read live: to search on would lose the events of one that replays nothing. `TestAHostThatRefusesCursorZeroAndCallsNoneFutureIsReadOverOneSubscription` shows that.

@@ -31,3 +31,5 @@ With `--plc-unlimited` the cost is one more round trip after news, and several w
 It also held the feed for up to 56 s where a third of the requests failed, since each failure forgot the bound. That now lasts until the feed goes back or another server is used, and each look that the feed has outrun makes the next longer. `TestFailedRequestsDoNotBeginABusyDirectorysRoundTripAgain` fails without that.
 
 In that test every third request fails. The longest wait was all of its five minutes before, 182 s with the lasting bound alone, and 16 s with both. Its limit was first guessed at 15 s, and is 30.
+
+The look ahead has since been [replaced](../ceilings-by-date.md), which has the present figures.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestARebuiltStreamsRefusedCommitsBreakNoChain` fails without the fix.
+
+**Second fix.** One flag in the row now says that the chain has gone on in a later stream, so what was left is mended. A refusal from the first stream still breaks the chain. The test is `TestACommitInARebuiltStreamLetsNoneOfItsRefusedOnesBreakTheChain`.

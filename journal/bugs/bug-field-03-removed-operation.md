@@ -15,3 +15,5 @@ Believing the audit log alone was rejected, since a cache would then undo real m
 **Cost.** One audit log for each account whose old host writes on, every 40 s at most. A search takes some tens of requests for `/export`, 5 s apart where the limit has few to spare.
 
 **Tests.** `TestAnOperationThatTheDirectoryHasRemovedIsUndone` fails without the fix, both soon after the operation and two hours later. `TestAnOperationThatOnlyCachesLackStands` is its control.
+
+**Second fix.** Two more signs cause that lookup: the new host lacks the account, or a sweep finds it still active at another. A sweep takes 25 of those at random. `TestARemovedMove…` has one test for each. Until that sweep nothing shows the removal if both hosts have the account and stay silent.

@@ -15,3 +15,7 @@
 **Cost.** One more dial for each connection on which a host does not repeat the last event.
 
 **Test.** `TestAResetIsSeenThoughTheNewStreamHasNoEventAtTheCursor` fails without the fix.
+
+**Second fix.** A glance that the host refuses is made when repair has its only connection replaced, which on a quiet host comes before any `#sync`. That leaves the host unread for up to two seconds more.
+
+**What failed.** The first version hung up at once, if the connection had begun with an event that was dated before it. A model-run check gave a host that replays nothing a slow clock, and it lost 91 of 203 commits in a loop of hang-ups. `TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept` guards that. So a busy host with one connection still gets the `#sync`, as `TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription` shows.

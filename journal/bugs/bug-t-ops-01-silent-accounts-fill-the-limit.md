@@ -13,3 +13,5 @@ Two other ways were rejected. If listed accounts had no limit, a limited host co
 **Cost.** A host can reach twice its limit, once its silent accounts write too. Accounts that were let in before the upgrade, or before the limit was set, keep their places, so such a host needs `hosts limit`.
 
 **Test.** `TestListedAccountsKeepNoWriterOut` fails without the fix.
+
+**Second fix.** Twice the limit was weaker than the last release, so a writer now displaces a silent account after all. That one has never been on the feed, and is let in again at its own event if another is still silent. An index has the silent accounts. The test demanded two relayed accounts under a limit of one, and now demands one.
