@@ -1,5 +1,7 @@
 # A date raises a doubt, and never settles one
 
+[Later work](bugs/bug-a-break-after-a-move.md) has won back most of what this rule cost, and mended the seeds that are named here.
+
 ## The problem
 
 A host can write while an account is elsewhere, and be read only after the account has come to it. Up to version 6 the relay knew that of a return, and of events that ingest had seen wait for 2 s. Where the host's head did not show which commits were strays, dates decided, in both directions. Statuses went out, and were checked afterwards.

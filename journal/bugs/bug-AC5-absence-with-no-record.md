@@ -13,3 +13,5 @@
 A `did:plc` at a directory with no audit logs is not held either. There the rule would apply to every account, with two calls to its host before its first commit, against P4. That was not built. The public directory and the reference one serve the logs. `TestAStrayCommitIsRefusedThoughNothingRecordsTheAbsence` is expected to fail.
 
 **Its check** found [faults in the first version](../dates-only-ask.md#what-its-check-found).
+
+**With no change feed** a known account's round trip between two lookups is not seen either, as a model-run check showed. The audit log has it, but is read only when the host differs. Reading it at each lookup is left to try.

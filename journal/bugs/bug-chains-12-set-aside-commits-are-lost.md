@@ -13,3 +13,19 @@
 **Tests.** `TestWhatIsSetAsideComesFromAHostThatTakesOneSubscription`, `TestAHostIsReadAgainOnceForACommitThatIngestCouldNotKeep`.
 
 **Cost.** The host's other accounts wait while up to 100,000 seqs are replayed. Further back, or for an account that the directory has never named, the `#sync` stays.
+
+## More of the same
+
+The accounts' simulation found these, and a soak the last. Each has a story, a seed that once failed, or the test that is named.
+
+| Loss | Fix |
+|---|---|
+| A late commit with a higher seq made the place look outdated | It has a rev too |
+| A pause overtook the reading | It is withheld, and the reading brings it again |
+| The place at one end of a round trip displaced that at the other | A row has one for each of four hosts |
+| A stray that had been dropped covered valid commits of the second reading | All are judged anew |
+| A parked commit began the chain ahead of the reading | It waits |
+| A batch that was closed before a receipt came replaced the run that the sequencer had extended | A batch says which receipts it knows: `TestABatchFromBeforeAReceiptErasesNoCommitThatWasOvertaken` |
+| A resync that outlived its host's reader passed over set-aside commits | The leader refuses it: `TestNoResyncPassesCommitsThatAreToBeReadAgain` |
+
+**Open.** The two bounds stay, and no fix was tried. Without that of 100,000 seqs, one user could hold a large host's accounts up for hours. Without the other, any host could add rows for made-up accounts. `TestAHostIsReadAgainHoweverFarBackThatIs` is expected to fail.

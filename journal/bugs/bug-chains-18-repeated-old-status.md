@@ -13,3 +13,5 @@
 **Tests.** `TestARepeatedStatusOnlyHasTheHostAsked`.
 
 **Cost.** A new status that a host sends out of order waits for a check.
+
+**Again, under a new seq.** The accounts' simulation relayed a first try's `deleted` that its host repeated after the move. Two notices of one instant counted as different ones. An inactive status is now withheld if the last notice was one too and has its time, or if it is older than all that are remembered. Seed 2693 and a story show it.

@@ -7,8 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
 )
 
 var (
@@ -62,4 +65,23 @@ func TestTheSeedsThatOnceFailed(t *testing.T) {
 		_, err := simulate(seed, sabotage{}, io.Discard)
 		require.NoError(t, err)
 	}
+}
+
+// The host's clock goes back, so a commit after its activation has a lower rev than a dead branch from before that.
+func TestACommitBelowADeadBranchCountsAsAnnounced(t *testing.T) {
+	_, err := play(*first, sabotage{}, output(t), func(w *world) {
+		w.build()
+		w.runUntil(faultTime)
+		a, to := w.accounts[0], w.hosts[1]
+		a.faulty = true
+		w.postAndWait(a)
+		w.moveAndWait(a, to)
+		to.sendCommit(a, w.sign(a, a.repo().head, a.repo().key, time.Minute))
+		to.sendStatus(a)
+		w.post(a, 1)
+		to.write(a).undoes = true
+		to.sendSync(a)
+	})
+	testkit.OpenBug(t, "a break after a move", err)
+	require.ErrorContains(t, err, "lost: ")
 }

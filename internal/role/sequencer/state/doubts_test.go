@@ -502,3 +502,26 @@ func TestConsumersAreToldAtOnceOfCommitsThatAreDroppedBeforeABreak(t *testing.T)
 		r.expect(fmt.Sprint("alice own sync ", uint64(minute(30))), `alice own status ""`)
 	})
 }
+
+// That of a first try would look the same.
+func TestAPauseJustAfterAnUnannouncedMoveIsToldThoughItHasEnded(t *testing.T) {
+	r := awayForAnHour(t)
+	pause := r.statusAt("deactivated", minute(61))
+	r.submit(pause, r.statusAt("", minute(62)))
+	feed := r.feed()
+	testkit.OpenBug(t, "a short pause", unless(slices.Contains(feed, label(pause)), feed))
+}
+
+// With no audit log, the leader cannot tell that host from a former one.
+func TestAStrangerWhoCopiesAWebAccountsRevCausesNoSync(t *testing.T) {
+	const site = "did:web:a.example"
+	r := newRig(t)
+	r.resolve(site, hostA, key1)
+	copied, first := from(hostB, r.claim(model.ClaimRefusal, site)), r.commit(site, minute(0), minute(1))
+	copied.Head.Rev = minute(0)
+	r.submit(copied, first)
+	r.named(r.get(site), minute(1))
+	feed := r.feed()
+	require.Len(t, feed, 1)
+	testkit.OpenBug(t, "H4", unless(slices.Contains(feed, label(first)), feed))
+}
