@@ -21,3 +21,8 @@ A first version no longer counted any kept bytes as free room. `TestAStoresAbsen
 `TestKeptRecordsAreDroppedBeforeTheFeedStops` demanded the loss, and had been given a slow host (V69). `TestDeadRecordsLeaveBeforeTheFeedStops` has its workload and its 2 s for each commit, with no slow host, and demands a whole backfill with no second export.
 
 **Cost.** Live records that outgrow the stores now delay hosts, and can stop the feed, until an operator adds room or keeps less. After a gap, backfills get 503 until there is room for both generations. An account that wrote in the gap, and whose host gives no export, still loses its rows.
+
+**What its check found.**
+
+- The purge for room asked for one death in 16 rows, so a few large dead records beside 4,000 small ones got none. Any death now does: `TestAnyDeathIsWorthAPurgeThatSparesNothing`.
+- **Still open:** only a row with its present rev proves that an account did not write in a gap. Its last commit leaves none if that was in a collection that is not kept, or was a delete before an earlier import. `TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow` shows it. A rev's date is no proof, since a lagging host's old commits fall into the gap too. The keeper would have to store each account's last rev. That was not tried.

@@ -15,3 +15,5 @@
 **Test.** `TestARestoreKeepsTheRecordsOfFilesThatWereWrittenAgainSinceTheBackup` failed on 1879d136. `TestTheWrongBackupCostsTheRightOneNoKeptRecord` covers the search. The cases of both finds hold.
 
 **Cost.** After a purge, or with files that 1879d136 wrote, a restore still costs an import and old cursors.
+
+**What the second fix's check found.** Rows of the lost history were taken with no regard to redactions. Those of any account that was ever redacted are now left out. That was found by reading. Without the fix, `TestNoRedactedRecordIsTakenFromALostHistory` failed 0 of 10 seeds; the search of unknown files can erase the rows first.

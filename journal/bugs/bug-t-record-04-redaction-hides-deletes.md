@@ -13,3 +13,5 @@
 **Test.** `TestARedactionHidesNoDeleteFromABackfillThatIsUnderWay` was the expected failure. It now demands the true copy, during the erasure and after it.
 
 **Cost.** One small row stays for each delete of a redacted account.
+
+**What its check found.** A digest that was made during the erasure lacked those takedowns. That was found by reading, and is mended with no test of its own.

@@ -37,7 +37,8 @@ func Merges(files []model.KeptFile, fullBytes uint32) (runs [][2]int) {
 }
 
 // PurgeThrough returns the time up to which deaths are to be applied to every file, or 0 if that is not worth it yet.
-// So many deaths are always worth it, and it takes about twice as many at most. It spares those of the last while.
+// So many deaths are always worth it, and it takes about twice as many at most.
+// It spares those of the last while. If it may spare none, any is worth it, since a few records can take most of the room.
 func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64, spared time.Duration) int64 {
 	through, clean := k.Through-spared.Microseconds(), k.Clean
 	for _, s := range k.Scopes {
@@ -55,7 +56,7 @@ func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64, spared t
 			return min(through, f.Last)
 		}
 	}
-	if deaths > min(many, rows/16) || deaths > 0 && through-clean > purgeTime.Microseconds() {
+	if deaths > min(many, rows/16) || deaths > 0 && (spared == 0 || through-clean > purgeTime.Microseconds()) {
 		return through
 	}
 	return 0

@@ -194,3 +194,9 @@ func TestANewRelaysFirstDeathBringsNoPurge(t *testing.T) {
 	k.Through += purgeTime.Microseconds()
 	require.Positive(t, PurgeThrough(k, files, 1000, SnapshotTime))
 }
+
+func TestAnyDeathIsWorthAPurgeThatSparesNothing(t *testing.T) {
+	k := &model.Keeping{Clean: 1, Through: 2}
+	require.Equal(t, k.Through, PurgeThrough(k, []model.KeptFile{{Last: 2, Rows: 4000, Deaths: 1}}, 1000, 0))
+	require.Zero(t, PurgeThrough(k, []model.KeptFile{{Last: 2, Rows: 4000}}, 1000, 0))
+}

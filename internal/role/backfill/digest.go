@@ -71,6 +71,8 @@ func (t *tidier) addRare(ctx context.Context, state *control.KeptList, e excerpt
 	return t.eachRowOf(ctx, e, func(r *jetstream.Row) {
 		if sieve.Keeps(&e.file.KeptFile, r) {
 			rows.Add(r)
+		} else if takedown, needed := sieve.Takedown(&e.file.KeptFile, r); needed {
+			rows.Add(&takedown)
 		}
 	})
 }

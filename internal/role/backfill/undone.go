@@ -28,6 +28,10 @@ func (im *importer) scanUndone(ctx context.Context, state *control.KeptList, nam
 	if err != nil || len(files) == 0 {
 		return err
 	}
+	redacted, err := im.redacted(ctx, state, 0)
+	if err != nil {
+		return err
+	}
 	s := im.Server
 	theirs := newDeaths(&control.KeptList{}, records.NewDeaths(s.dir, s.maxMemory))
 	defer theirs.close()
@@ -43,7 +47,7 @@ func (im *importer) scanUndone(ctx context.Context, state *control.KeptList, nam
 		}
 		var rows []jetstream.Row
 		err = eachRow(frame, func(r *jetstream.Row) {
-			if !r.HasRecord() || !name.Selection.Wants(p, r) || spans(listed, r.Seq) {
+			if !r.HasRecord() || !name.Selection.Wants(p, r) || spans(listed, r.Seq) || redacted[string(r.DID)] != 0 {
 				return
 			}
 			// The row counted until then, so only later deaths apply to it.

@@ -3,6 +3,7 @@
 package backfill
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // abandoned returns an account that has changed since the import, and whose host no longer gives its export.
@@ -218,4 +220,47 @@ func TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive(t *testing.T) {
 			w.requireFirstAnswer(notes)
 		})
 	}
+}
+
+func TestNoRedactedRecordIsTakenFromALostHistory(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.start(1, "--keep-records="+notes)
+	w.requireFirstAnswer(notes)
+	backup := filepath.Join(t.TempDir(), "backup")
+	w.nodes[0].Do(t, "backup", backup)
+	w.restart("--keep-records=all")
+	time.Sleep(time.Minute)
+	w.locked(func() { alice.failing = true })
+	w.goBack(backup)
+	w.nodes[0].Do(t, "accounts", "redact", alice.DID, "--yes", "--no-wait")
+	w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
+	alice.hidden = true
+	w.requireFirstAnswer(notes)
+	harness.Await(t, func() error {
+		if w.storedRecords(alice.DID) > 0 {
+			return errors.New("redacted records are stored")
+		}
+		return nil
+	})
+}
+
+func TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow(t *testing.T) {
+	w := newWorld(t)
+	alice := w.abandoned(func() { w.start(1, "--keep-records="+notes, "--retention=20s") })
+	bob := w.accounts[2]
+	alice.write(alice.put(likes, 0))
+	time.Sleep(promised)
+	bob.write(remove(notes, 0))
+	time.Sleep(2 * time.Minute)
+	w.nodes[0].Stop(t)
+	require.Len(t, w.take(func(d *records.Directory) bool { return d.Pages[0].Last > model.FirstLogRow && d.Pages[0].Rows == 1 }), 1)
+	w.nodes[0].Start(t)
+	time.Sleep(2 * time.Minute)
+	w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
+	harness.Await(t, func() error {
+		_, _, err := commitsOf(notes).Plan(t.Context(), w.nodes[0].URL)
+		return err
+	})
+	testkit.OpenBug(t, "an unproved silence", w.compare(w.nodes[0], notes))
 }
