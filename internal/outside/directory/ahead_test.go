@@ -58,17 +58,25 @@ func TestABusyDirectoryHoldsEventsForUnderTwoSecondsWithinItsLimit(t *testing.T)
 	}
 }
 
-func TestAFarDirectoryHoldsEventsForUnderTwoSecondsWithinItsLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed := reference(250 * time.Millisecond)
-		waited, _ := follow(t, start(t, feed), "").underLoad(t, feed, 3, 5*time.Minute, nil)
-		require.Less(t, waited, 3*time.Second)
-		var late error
-		if waited >= 2*time.Second {
-			late = fmt.Errorf("the p99 of the wait is %v", waited)
-		}
-		testkit.OpenBug(t, "busy-directory", late)
-	})
+func TestAFarOrUndatedDirectoryHoldsEventsForUnderTwoSecondsWithinItsLimit(t *testing.T) {
+	for name, c := range map[string]struct {
+		feed      *fakeFeed
+		perSecond float64
+		longest   time.Duration
+	}{
+		"far":      {reference(250 * time.Millisecond), 3, 3 * time.Second},
+		"no dates": {&fakeFeed{roundTrip: 100 * time.Millisecond}, 10, 8 * time.Second},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			waited, _ := follow(t, start(t, c.feed), "").underLoad(t, c.feed, c.perSecond, 5*time.Minute, nil)
+			require.Less(t, waited, c.longest)
+			var late error
+			if waited >= 2*time.Second {
+				late = fmt.Errorf("the p99 of the wait is %v", waited)
+			}
+			testkit.OpenBug(t, "busy-directory", late)
+		})
+	}
 }
 
 func TestNoClockAndNoLengthOfAPageEndsABusyDirectorysRoundTrip(t *testing.T) {

@@ -34,8 +34,13 @@ func placeAfter(after position, page []entry) (_ position, further bool) {
 type pager struct{ longest int }
 
 func (p *pager) seemsFull(page []entry) bool {
-	p.longest = max(p.longest, len(page), leastPageLimit)
-	return len(page) == p.longest
+	p.longest = max(p.longest, len(page))
+	return len(page) >= max(p.longest, leastPageLimit)
+}
+
+// mayBeCut reports a page of repeats that could have had no room for news. It comes before seemsFull.
+func (p *pager) mayBeCut(page []entry) bool {
+	return len(page) >= min(max(p.longest, 2), leastPageLimit)
 }
 
 // ceiling is a place beyond which the feed had nothing when it was asked.

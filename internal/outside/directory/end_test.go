@@ -132,3 +132,16 @@ func TestFailedRequestsDoNotBeginABusyDirectorysRoundTripAgain(t *testing.T) {
 		require.Less(t, longest, 30*time.Second)
 	})
 }
+
+func TestAFeedWithoutSeqsIsReadOnThoughItsPagesAreAllShort(t *testing.T) {
+	for length := int64(2); length < leastPageLimit; length++ {
+		bubble(t, fmt.Sprint(length), func(t *testing.T) {
+			feed := &fakeFeed{perMilli: 1, stretch: 60_000, pageCap: length}
+			r := follow(t, start(t, feed), "")
+			for ops := int64(1); ops <= 30; ops++ {
+				feed.change(func() { feed.ops = ops })
+				r.requireOps(t, 1, ops)
+			}
+		})
+	}
+}

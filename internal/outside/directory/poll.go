@@ -273,7 +273,7 @@ func (f *follower) takePage(after position, page []entry) (covered time.Time) {
 	}
 	next, further := placeAfter(after, page)
 	// A page that reads back may have been filled by that alone.
-	cut := from.byTime() && further && (len(page) >= leastPageLimit || page[len(page)-1].millis < from.Millis)
+	cut := from.byTime() && further && (s.mayBeCut(page) || page[len(page)-1].millis < from.Millis)
 	p.next, p.more, covered = next, news > 0 || cut, p.began
 	read := p.began.Add(max(0, p.took-longestDwell)) // a slow page may have been made at its end
 	if s.flow.note(news, s.at.Seq-from.Seq, read); news > 0 && s.newest != 0 {
