@@ -169,7 +169,7 @@ func (c *client) fragment() ws.Frame {
 	frame := ws.Frame{Header: header, Payload: make([]byte, header.Length)}
 	_, err = io.ReadFull(c.input, frame.Payload)
 	require.NoError(c.tb, err, "after seq %d", c.cursor)
-	if header.OpCode == ws.OpPing && header.Length > 0 { // it times the events, and needs no answer
+	if header.OpCode == ws.OpPing { // it needs no answer
 		return c.fragment()
 	}
 	return frame

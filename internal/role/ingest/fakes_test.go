@@ -49,6 +49,7 @@ type cluster struct {
 	claims      []model.Claim
 	reports     map[model.HostID]model.HostReport
 	watched     map[model.HostID]bool
+	lookupTakes time.Duration
 	following   model.Following
 	diskFree    int64
 	loseReceipt func(*model.Batch) bool
@@ -129,7 +130,12 @@ func (c *cluster) serve(network *rpc.Network) {
 	answer(c, network, control.Identities, func(dids []string) []control.StoredIdentity {
 		return slices.Repeat([]control.StoredIdentity{{Relayed: c.relayed}}, len(dids))
 	})
-	answer(c, network, control.Lookup, func(did string) model.Identity { return c.directory[did] })
+	control.Lookup.Handle(network, func(ctx context.Context, did *string) (found *model.Identity, _ error) {
+		var takes time.Duration
+		c.locked(func() { found, takes = new(c.directory[*did]), c.lookupTakes })
+		wait.Sleep(ctx, takes)
+		return found, nil
+	})
 	answer(c, network, control.ReportHosts, func(reports []model.HostReport) control.None {
 		for _, report := range reports {
 			c.reports[report.Host] = report

@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/flow"
 	"driftwood.example/driftwood/internal/role/ingest/holding"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -80,8 +81,8 @@ func (h *host) nextReport(now time.Time) model.HostReport {
 	return report
 }
 
-func (h *host) Release(cost int, extra bool) {
-	h.locked(func(q *flow.Queue) { q.Release(&h.lane, cost, extra) })
+func (h *host) Release(it *triage.Item) {
+	h.locked(func(q *flow.Queue) { q.Release(&h.lane, it) })
 }
 
 func (h *host) Hold(bytes int) {
@@ -89,8 +90,8 @@ func (h *host) Hold(bytes int) {
 	h.holder.Add(int64(bytes))
 }
 
-func (h *host) Stored(cost int, extra bool) {
-	h.locked(func(q *flow.Queue) { q.Stored(&h.lane, cost, extra) })
+func (h *host) Stored(it *triage.Item) {
+	h.locked(func(q *flow.Queue) { q.Stored(&h.lane, it) })
 	h.holder.Prove()
 }
 

@@ -243,7 +243,17 @@ func (c *cluster) awaitBudget(most float64) {
 
 func TestABacklogWaitsForConsumersAndLiveEventsDoNot(t *testing.T) {
 	t.Parallel()
+	requireABacklogWaits(t, newCluster(t))
+}
+
+func TestABacklogDoesNotSlipPastItsBudgetDuringALookup(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
+	c.locked(func() { c.lookupTakes = 300 * time.Millisecond })
+	requireABacklogWaits(t, c)
+}
+
+func requireABacklogWaits(t *testing.T, c *cluster) {
 	c.locked(func() { c.following = model.Following{Consumers: 1000, Delay: time.Minute} })
 	c.await("the node has heard of them", func() bool { // its budget is low also before it has heard any leader
 		beatReply, _ := c.ingest.config.Control.LastReply()
@@ -257,6 +267,7 @@ func TestABacklogWaitsForConsumersAndLiveEventsDoNot(t *testing.T) {
 		sent = sent.Add(time.Hour)
 		behind.postLarge(a)
 	}
+	began := time.Now()
 	behind.assign()
 	c.await("the host and its node say why it waits", func() bool {
 		return c.reports[behind.id].Throttle == model.ThrottleConsumers && c.ingest.Throttle() == model.ThrottleConsumers
@@ -266,6 +277,9 @@ func TestABacklogWaitsForConsumersAndLiveEventsDoNot(t *testing.T) {
 	live.awaitCursor(0, 200)
 	progress, _ := c.ingest.Progress(behind.id)
 	require.Less(t, progress.Read, int64(10), "the backlog stays with its host")
+	// One frame comes at the host's own pace, one out of the saved budget, one on credit, and one waits.
+	const unpaid, paidEachSecond = 4, 1e6 / 900_000
+	require.LessOrEqual(t, float64(progress.Read), unpaid+paidEachSecond*time.Since(began).Seconds())
 
 	c.locked(func() { c.following = model.Following{Consumers: 1} })
 	requireChain(t, behind.awaitCursor(0, 10), a)

@@ -207,16 +207,20 @@ func (q *Queue) charge(l *Lane, bytes int, extra bool) {
 }
 
 // Release takes back the cost of an item. Bytes that are not stored reach no consumer, so they cost no budget.
-func (q *Queue) Release(l *Lane, cost int, extra bool) {
-	q.window.used, l.pending = q.window.used-cost, l.pending-cost
-	q.charge(l, -cost, extra)
+func (q *Queue) Release(l *Lane, it *triage.Item) {
+	q.window.used, l.pending = q.window.used-it.Cost, l.pending-it.Cost
+	if !it.Prepaid() {
+		q.charge(l, -it.Cost, it.Extra)
+	}
 }
 
 // Stored charges for an item that has gone to the stores.
-func (q *Queue) Stored(l *Lane, cost int, extra bool) {
-	l.Store(cost - triage.ItemOverhead)
-	q.polls.confirm(cost)
-	q.charge(l, cost, extra)
+func (q *Queue) Stored(l *Lane, it *triage.Item) {
+	l.Store(it.Cost - triage.ItemOverhead)
+	q.polls.confirm(it.Cost)
+	if !it.Prepaid() {
+		q.charge(l, it.Cost, it.Extra)
+	}
 }
 
 // Confirmed takes the mean moment at which a batch's items were admitted, and how long it waited for the directory's feed.

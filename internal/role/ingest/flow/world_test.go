@@ -198,10 +198,10 @@ func (w *world) confirm() {
 		w.queue.Confirmed(it.Admitted, w.batches[0].fenced, w.now)
 		h := w.hosts[it.Source]
 		if !h.repeats {
-			w.queue.Stored(&h.Lane, it.Cost, it.Extra)
+			w.queue.Stored(&h.Lane, it)
 			w.linksBusy, w.free = later(w.linksBusy, w.now).Add(seconds(float64(it.Cost)/w.links)), w.free-int64(it.Cost)
 		}
-		w.queue.Release(&h.Lane, it.Cost, it.Extra)
+		w.queue.Release(&h.Lane, it)
 		h.delays, h.bytes = append(h.delays, later(w.linksBusy, w.now).Sub(it.Event.Time.Add(-h.clock))), h.bytes+it.Cost
 	}
 }

@@ -209,7 +209,7 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 	for i, it := range batch.Items {
 		prefetch.Value(batch.Items[min(i+4, len(batch.Items)-1)])
 		if it.Err == nil {
-			it.Source.reader.Stored(it.Cost, it.Extra)
+			it.Source.reader.Stored(it)
 		}
 		if it.Err == nil && !it.rejected {
 			it.Source.reader.Accepted()

@@ -132,6 +132,6 @@ func (c *Core) release(it *Item) {
 	if it.buffered {
 		it.Source.reader.Hold(-it.Cost)
 	} else {
-		it.Source.reader.Release(it.Cost, it.Extra)
+		it.Source.reader.Release(it)
 	}
 }

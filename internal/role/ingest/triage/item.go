@@ -212,3 +212,7 @@ func Describe(err error) string {
 	text := err.Error()
 	return text[:min(len(text), maxDescription)]
 }
+
+// Prepaid reports that the budget stays charged for an item while it waits for the directory.
+// Given back, it would let a whole backlog in during one lookup.
+func (it *Item) Prepaid() bool { return it.Extra && it.buffered }

@@ -9,11 +9,11 @@ import (
 // Reader hears what becomes of a host's events. Its methods must not block.
 type Reader interface {
 	// Release gives back the cost of an item.
-	Release(cost int, extra bool)
+	Release(it *Item)
 	// Hold reports a change in the bytes that are kept, outside the window, for the directory's sake.
 	Hold(bytes int)
 	// Stored reports an item that has gone to the stores, before its Release.
-	Stored(cost int, extra bool)
+	Stored(it *Item)
 	// Recycle gives back the frame of an item that no batch will carry.
 	Recycle(frame *[]byte)
 	// Pause asks for no more events until it is called with false.

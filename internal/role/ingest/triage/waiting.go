@@ -33,7 +33,7 @@ func (b *buffer) hold(it *Item) {
 	if !it.buffered {
 		it.buffered = true
 		b.charge(it.line, it.Cost)
-		it.Source.reader.Release(it.Cost, it.Extra)
+		it.Source.reader.Release(it)
 	}
 }
 

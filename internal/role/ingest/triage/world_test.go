@@ -59,9 +59,9 @@ type testHost struct {
 	aside   map[string]model.SetAside // as the sequencer has recorded it
 }
 
-func (h *testHost) Release(cost int, _ bool)       { h.owed -= cost }
+func (h *testHost) Release(it *Item)               { h.owed -= it.Cost }
 func (h *testHost) Hold(bytes int)                 { h.held += bytes }
-func (h *testHost) Stored(int, bool)               {}
+func (h *testHost) Stored(*Item)                   {}
 func (h *testHost) Recycle(*[]byte)                {}
 func (h *testHost) Pause(paused bool)              { h.paused = paused }
 func (h *testHost) Settled(p model.StreamPosition) { h.settled = p }
