@@ -58,7 +58,8 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 	}
 	control.Beat.Handle(net, whileLeading(l, func(context.Context, *control.Heartbeat) *control.HeartbeatReply {
 		return &control.HeartbeatReply{
-			Term: 1, Leading: true, Halted: l.halted.Load(), View: l.view, Bounds: l.bounds,
+			Term:    uint64(1 + len(l.bounds.Jumps)), // only a new leader jumps
+			Leading: true, Halted: l.halted.Load(), View: l.view, Bounds: l.bounds,
 			EdgeShare: int(l.edgeShare.Load()), Following: model.Following{Consumers: int(l.consumers.Load())},
 		}
 	}))
