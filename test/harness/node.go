@@ -1,11 +1,13 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -38,7 +40,7 @@ type Node struct {
 	machine *kernel.Machine // nil unless it is simulated
 }
 
-// NewNode prepares a lone node with an empty folder. It does not start it. The node polls its directory without a limit, unless Env says otherwise.
+// NewNode prepares a lone node with an empty folder. It does not start it. The node polls its directory without a limit, unless Env or TEST_PLC_UNLIMITED says otherwise.
 func NewNode(t *testing.T, directoryURL string) *Node {
 	t.Helper()
 	listen := FreeAddress(t)
@@ -46,11 +48,12 @@ func NewNode(t *testing.T, directoryURL string) *Node {
 	if Simulated() {
 		machine = world.NewMachine("node " + listen)
 	}
+	unlimited := "DRIFTWOOD_PLC_UNLIMITED=" + cmp.Or(os.Getenv("TEST_PLC_UNLIMITED"), "true")
 	return &Node{
 		machine: machine,
 		Node:    admin.Node{URL: "http://" + listen, Password: adminPassword},
 		Data:    filepath.Join(t.TempDir(), "data"), Directory: directoryURL, Listen: listen, ClusterAddr: FreeAddress(t),
-		Env: []string{"DRIFTWOOD_ADMIN_PASSWORD=" + adminPassword, "DRIFTWOOD_CLUSTER_SECRET=" + strings.Repeat("secret", 8), "DRIFTWOOD_PLC_UNLIMITED=true"},
+		Env: []string{"DRIFTWOOD_ADMIN_PASSWORD=" + adminPassword, "DRIFTWOOD_CLUSTER_SECRET=" + strings.Repeat("secret", 8), unlimited},
 	}
 }
 
