@@ -194,7 +194,7 @@ func (s *sockets) read(w *world) {
 	s.toVerify = s.queue.Take(s.toVerify, w.clock())
 	if w.sabotage.unboundedWork {
 		for _, it := range s.toVerify[known:] {
-			s.queue.Release(&s.from[it].lane, it.Cost, it.Extra)
+			s.queue.Release(&s.from[it].lane, it)
 			it.Cost = 0
 		}
 	}
@@ -208,8 +208,8 @@ func (s *sockets) confirm(w *world, items []*triage.Item) {
 	for _, it := range items {
 		k, c := s.from[it], w.crowd
 		delete(s.from, it)
-		s.queue.Stored(&k.lane, it.Cost, it.Extra)
-		s.queue.Release(&k.lane, it.Cost, it.Extra)
+		s.queue.Stored(&k.lane, it)
+		s.queue.Release(&k.lane, it)
 		if at := it.Position.Cursor; !k.closed && at == k.Position.Cursor {
 			k.Position.Cursor, k.Load, c.waits = at+1, k.Load+1, append(c.waits, w.now-k.sent[at])
 			if k.Accounts <= 10 {

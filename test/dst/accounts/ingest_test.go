@@ -347,12 +347,12 @@ func (r *reader) progress() model.StreamProgress {
 	return progress
 }
 
-func (r *reader) Release(cost int, _ bool)              { r.owed -= cost }
+func (r *reader) Release(it *triage.Item)               { r.owed -= it.Cost }
 func (r *reader) Hold(bytes int)                        { r.owed += bytes }
 func (r *reader) Pause(paused bool)                     { r.paused = paused }
 func (r *reader) Settled(position model.StreamPosition) { r.settled = position }
 func (r *reader) Refused(_, label, _ string)            { r.tally["refused: "+label]++ }
-func (*reader) Stored(int, bool)                        {}
+func (*reader) Stored(*triage.Item)                     {}
 func (*reader) Recycle(*[]byte)                         {}
 func (r *reader) Accepted()                             {}
 
