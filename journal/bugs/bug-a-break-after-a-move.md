@@ -8,7 +8,7 @@
 
 **Fix.** Such a commit waits for a second reading that is due, and then for a search of the host's export. It is *borne out*, with its ancestors, if the export has a record that it created under a TID, and all else that they have left. That needs no clock. With no change feed, the audit log dates a move. After an undated one, an activation that counts covers what follows it.
 
-The simulation excused 11,333 such commits in seeds 1 to 3,000. It now excuses about 290. Two kinds that this excuse had hidden now have their true ones: a commit that was in flight at a departure and that the other host's passed, and one whose host's backlog an operator had dropped.
+The simulation excused 11,333 such commits in seeds 1 to 3,000. It now excuses 179. Two kinds that this excuse had hidden now have their true ones: a commit that was in flight at a departure and that the other host's passed, and one whose host's backlog an operator had dropped.
 
 **Tests.** `TestTheExportTellsValidCommitsFromStraysBeforeABreak`, `TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt`, `TestWithNoFeedTheAuditLogDatesAReturn`. Three weakened tests, and half of a fourth, have their old demands again. Those with a lasting pause or a host that never answers do not: their demands are rows that are expected to fail.
 
@@ -25,7 +25,7 @@ A model-run check of the first version, mostly on reference hosts.
 | An activation that was read late made commits wait for the head, against a fast clock. A cached head then dropped them | Undone |
 | A pause, move or new key during the search lost the commits that the head had confirmed | The head is kept |
 | A failing export was waited for twice, 228 s | Once |
-| After any short absence, short pauses were not told | Only after three moves in quick succession, for a deletion or with commits in doubt |
+| After any short absence, short pauses were not told | Only after three quick moves of which the first was not seen announced, for a deletion or with commits in doubt. Without that first condition a soak lost a commit |
 | 1,000 later commits, or a passing 404, hid a trace | The oldest are searched, and a refusal is waited out |
 
 ## What is left
@@ -38,6 +38,6 @@ In each of these a valid commit and a stray give the relay the same bytes, but f
 | A lasting inactive status follows. The commit waits for the next activation | The host imports the true repository, which its stream does not show, and then pauses. It gives no head or export for an inactive account, and its list is stale |
 | A further move or a new key comes before the host's answer | The same, with that in place of the pause. Afterwards the commit is an old host's or key's, whatever the answer |
 
-These could be decided, and are not. A commit is dropped if one of its run's records has changed since, though a later op's `prev` may show that it was there. One whose rev is below a dead branch's is unsure though it follows the activation, as in seed 5204. And a stray goes out if the very same records, under the same TIDs, were also written at the other host; all that it leaves is then in the repository.
+These could be decided, and are not. A commit is dropped if one of its run's records has changed since, though a later op's `prev` may show that it was there. One whose rev is below a dead branch's is unsure though it follows the activation. And a stray goes out if the very same records, under the same TIDs, were also written at the other host; all that it leaves is then in the repository.
 
 **An early activation** stays. An activation from two minutes before a move, by a clock that is two minutes fast, on a stream that is two minutes late, has the bytes and the arrival of a true one. Only making every move wait for a head would tell them apart, and the attempt above shows what that loses. An activation no longer covers what a second reading brings from before it.

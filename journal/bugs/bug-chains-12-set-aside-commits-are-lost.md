@@ -29,3 +29,5 @@ The accounts' simulation found these, and a soak the last. Each has a story, a s
 | A resync that outlived its host's reader passed over set-aside commits | The leader refuses it: `TestNoResyncPassesCommitsThatAreToBeReadAgain` |
 
 **Open.** The two bounds stay, and no fix was tried. Without that of 100,000 seqs, one user could hold a large host's accounts up for hours. Without the other, any host could add rows for made-up accounts. `TestAHostIsReadAgainHoweverFarBackThatIs` is expected to fail.
+
+**Not traced.** One soak lost two commits of a `did:web` behind a `#sync`. Its site was down for 28 s, in which its host answered `FutureCursor` once and the relay was killed twice.

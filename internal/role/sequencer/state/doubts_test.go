@@ -525,3 +525,16 @@ func TestAStrangerWhoCopiesAWebAccountsRevCausesNoSync(t *testing.T) {
 	require.Len(t, feed, 1)
 	testkit.OpenBug(t, "H4", unless(slices.Contains(feed, label(first)), feed))
 }
+
+func TestQuickMovesWhoseAnnouncementsWereAllReadCostNoCommit(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, minute(0)))
+	for i, host := range []model.HostID{hostB, hostA, hostB, hostA} {
+		r.hearOfMove(host, key1, 57+i)
+		r.submit(from(host, r.statusAt("", minute(57+i))))
+	}
+	r.now = minute(64).Time()
+	valid := r.commit(alice, minute(0), minute(61))
+	r.submit(valid, r.statusAt("takendown", minute(62)), r.statusAt("", minute(63)), r.statusAt("deleted", minute(64)))
+	require.Contains(t, r.feed(), label(valid))
+}

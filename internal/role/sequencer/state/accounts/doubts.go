@@ -40,7 +40,7 @@ func (m *Machine) hopsAfter(last *move, moves uint8) uint8 {
 	switch {
 	case !m.Reached(model.Version7):
 		return 0
-	case m.At.Sub(last.Since.Time()) < clockError:
+	case m.At.Sub(last.Since.Time()) < clockError && (last.Hops > 0 || !last.activated()):
 		return min(last.Hops+moves, restless)
 	}
 	return moves - 1

@@ -42,7 +42,7 @@ type move struct {
 	Unplaced bool
 	// Confirmed is that head, which serves if the commits cannot wait.
 	Confirmed tid.TID
-	// Hops counts the moves before this one that each came within clockError of the next, up to restless. It needs Version7.
+	// Hops counts, up to restless, the quick moves since a stay whose announcement was not read. It needs Version7.
 	Hops uint8
 	// LastQuestion is the newest from before the return. An answer to it may be from the absence.
 	LastQuestion uint64
