@@ -71,3 +71,45 @@ func TestNoMixOfRestoresAndRedactionsLosesOrBringsBackAnEvent(t *testing.T) {
 		}
 	}
 }
+
+// Whatever was ruled in between, a restore brings back each commit that had gone out and was not redacted.
+func TestNoMixOfRulingsAndRestoresLosesACommitThatWasRelayed(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(harness.Seed(), 0))
+	w := newWorld(t, 1).found()
+	n, did, host := w.nodes[0], w.account.DID, w.host.Name
+	rulings := [][2][]string{
+		{{"accounts", "takedown", did}, {"accounts", "restore", did}},
+		{{"accounts", "redact", did, "--yes", "--no-wait"}, {"accounts", "restore", did}},
+		{{"hosts", "ban", host}, {"hosts", "unban", host}},
+		{{"hosts", "takedown", host, "--yes"}, {"hosts", "restore", host}},
+		{{"hosts", "remove", host}, {"hosts", "add", host}},
+	}
+	relayed := func() []harness.Content {
+		w.post()
+		harness.AwaitHealth(t, n)
+		return harness.Subscribe(t, n.URL, 0).AwaitHead(t, did, w.account.Head.Commit.String()).Of(did, harness.Commit).Contents()
+	}
+	relayed()
+	backup := w.backup()
+	for step := range 10 {
+		before := relayed()
+		switch kind := random.IntN(len(rulings) + 3); {
+		case step == 9 || kind > len(rulings):
+			w.goBack(n, backup)
+			w.start(n)
+			require.Subset(t, relayed(), before, "step %d", step)
+		case kind == len(rulings):
+			backup = w.backup()
+		default:
+			if n.Do(t, rulings[kind][0]...); random.IntN(2) == 0 {
+				w.post()
+				time.Sleep(time.Second)
+			}
+			if random.IntN(4) == 0 {
+				backup = w.backup()
+			}
+			n.Do(t, rulings[kind][1]...)
+		}
+	}
+}
