@@ -14,7 +14,7 @@ func (n *Node) openRulings() error {
 	if err != nil {
 		return err
 	}
-	n.rulings = &rulings.Keeper{File: file, Cluster: n.cluster, Stores: n.lastStores, Control: n.control, Archive: n.archive, Log: n.Log}
+	n.rulings = &rulings.Keeper{Self: n.self.ID, File: file, Cluster: n.cluster, Stores: n.lastStores, Control: n.control, Archive: n.archive, Log: n.Log}
 	control.KeptRulings.Handle(n.net, n.rulings.Kept)
 	control.SaveRulings.Handle(n.net, n.rulings.Save)
 	return nil

@@ -6,4 +6,6 @@
 
 **Fix.** The leader names the accounts that a later ruling of the same offer restores (`model.NoteLifted`). To offer the reversals first needs no new field, but a leader that died in between would ask only for what follows them.
 
+**Its check** found that a consumer who had heard only of the takedown never heard of the pardon. The account is now announced as active again, and its host is asked. It also saw an account come back that its host had deleted meanwhile, while that host could not be read. A restore loses every later status of such a host.
+
 **Test.** `TestARestoreRepeatsNoTakedownThatWasLifted` (regress/restore).

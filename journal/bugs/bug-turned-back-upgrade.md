@@ -8,6 +8,8 @@
 
 **Elsewhere.** A store's file is in a folder that the sixth release refuses, and it reads no branch's object.
 
-**Cost.** One more GET for each command. After a second upgrade, the hosts that were added or removed during the first are so again.
+**Its check** found that a second upgrade then applied the first one's removals and drops, over what had been decided since: 11 of 32 commits went out. The sixth release records no reversal of those. So a state only stores such a ruling if it is stamped before the state's own move to version 7.
+
+**Cost.** One more GET for each command.
 
 **Test.** `TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack` (upgrade).

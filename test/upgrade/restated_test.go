@@ -72,6 +72,7 @@ func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.
 	n.Start(t)
 	awaitRuling("Restated")
 	n.Do(t, "domains", "ban", "upgraded.example.com")
+	n.Do(t, "crawl", "close")
 	n.Stop(t)
 	entries, err := os.ReadDir(n.Data)
 	require.NoError(t, err)
@@ -89,6 +90,11 @@ func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.
 
 	n.Do(t, "domains", "ban", "back.example.com")
 	awaitRuling("back.example.com")
+	n.Do(t, "crawl", "open")
+	restartAs(t, n, "")
+	n.Do(t, "domains", "ban", "again.example.com") // which waits until the store has read the bucket
+	restartAs(t, n, "")
+	require.NotContains(t, n.Do(t, "crawl", "status"), "closed")
 	n.Kill()
 	require.NoError(t, os.RemoveAll(n.Data))
 	_, err = harness.Run(t, nil, "restore", "--data", n.Data, backup)
@@ -122,10 +128,19 @@ func TestWhatAnOldStateRestatesOverrulesNothingLater(t *testing.T) {
 	restartAs(t, n, "")
 	n.Do(t, "hosts", "remove", removed.Name)
 	n.Do(t, "backup", newer)
+	n.Stop(t)
+	require.NoError(t, os.RemoveAll(n.Data))
+	require.NoError(t, exec.Command(sixth.program, "restore", "--data", n.Data, older).Run())
+	n.Program = sixth.program
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	jumped := filepath.Join(t.TempDir(), "jumped") // the older state, with a head above the newer one's
+	n.Do(t, "backup", jumped)
+	n.Program = ""
 
-	for _, stale := range []string{older, middle} {
+	for _, stale := range []string{older, middle, jumped} {
 		n.Stop(t)
-		require.NoError(t, os.Remove(rulings)) // as on a disk of that age
+		require.NoError(t, os.RemoveAll(rulings)) // as on a disk of that age
 		goBack(stale)
 		require.Eventually(t, func() bool {
 			kept, _ := os.ReadFile(rulings)

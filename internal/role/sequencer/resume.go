@@ -63,6 +63,10 @@ func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting)
 	if err := o.nameHistory(); err != nil {
 		return err
 	}
+	// An old disk of the archive's own history looks like a restart. The stores would offer the rulings too, but only once it serves.
+	if s := o.state.Summary(); archived.Seq != 0 && s.RulingsSought == s.Setback && s.View.Reached(model.Version7) {
+		return o.applyLaterRulings(o.rulingsAt(o.Self.Addr, s.Contest.Branch, s.Rulings.Last).Rulings)
+	}
 	return o.recoverRulings()
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -67,7 +68,7 @@ func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string
 	case !all.Archived && len(replies) < summary.View.SyncCopies:
 		return new(undone + "without the one store that has it, until a second is up"), nil
 	case !all.Archived && all.Problem != "":
-		return new(undone + "if every store were lost, until the bucket takes it: " + all.Problem), nil
+		return new(undone + "if its stores were lost or stopped, until the bucket takes it: " + all.Problem), nil
 	case request.Branch != 0:
 		return new(undone + "if every store were lost and the backup were from before the archive was contested, until you run driftwood cluster adopt-archive --yes"), nil
 	}
@@ -149,22 +150,28 @@ func (o *leadership) recoverRulings() error {
 	}); err != nil {
 		return err
 	}
-	if len(later) > 0 {
-		o.Log.Info("applying the takedowns, bans and redactions that came after this state", "count", len(later))
-	}
-	if _, err := o.offerRulings(o.ctx, &later); err != nil {
+	if err := o.applyLaterRulings(later); err != nil {
 		return err
 	}
 	_, err := o.commit(o.ctx, &state.Command{Sought: &summary.Setback})
 	return err
 }
 
+func (o *leadership) applyLaterRulings(later []model.Ruling) error {
+	if len(later) > 0 {
+		o.Log.Info("applying the takedowns, bans and redactions that came after this state", "count", len(later))
+	}
+	_, err := o.offerRulings(o.ctx, &later)
+	return err
+}
+
 // silentKeeper is the address of a store to wait for, if those that have not answered may be all that had confirmed
 // a ruling. A former voter is not waited for again: the start has gone on without it only on an operator's word.
 func (o *leadership) silentKeeper(summary *state.Summary, answers map[string]keptRulings) (addr string) {
-	heard := map[model.NodeID]bool{}
+	heard, all := map[model.NodeID]bool{}, slices.Collect(maps.Values(answers))
 	for _, store := range summary.Awaited {
-		heard[store.ID] = heard[store.ID] || store.ID == o.Self.ID || answers[store.Addr].failure == nil || hadLeft(summary, answers, store.ID)
+		answered := slices.ContainsFunc(all, func(kept keptRulings) bool { return kept.Node == store.ID && kept.failure == nil })
+		heard[store.ID] = answered || hadLeft(summary, answers, store.ID)
 	}
 	unheard := map[model.NodeID]bool{}
 	for _, store := range summary.Awaited {
@@ -232,7 +239,7 @@ func (o *leadership) rulingsAt(addr string, branch uint64, after model.RulingSta
 		if err != nil {
 			kept.failure = cmp.Or(context.Cause(ctx), err)
 		} else {
-			kept.Stores = page.Stores
+			kept.Node, kept.Stores = page.Node, page.Stores
 		}
 		cancel()
 		kept.Unread = kept.Unread || err == nil && page.Unread

@@ -141,5 +141,9 @@ func TestARestoreRepeatsNoTakedownThatWasLifted(t *testing.T) {
 	marker := w.newCulprit("marker")
 	marker.offend(t, n)
 	feed := harness.Subscribe(t, n.URL, 0).AwaitHead(t, marker.DID, marker.Head.Commit.String())
-	require.Empty(t, feed.Of(w.account.DID, harness.Account))
+	notices := feed.Of(w.account.DID, harness.Account)
+	require.NotEmpty(t, notices, "a consumer may have heard only of the takedown")
+	for _, notice := range notices {
+		require.True(t, notice.Active)
+	}
 }

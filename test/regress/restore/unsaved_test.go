@@ -5,6 +5,7 @@ package restore
 import (
 	"errors"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -79,4 +80,33 @@ func TestARulingIsSavedSoonAfterAHungBucketAnswersAgain(t *testing.T) {
 	n.Do(t, "domains", "ban", "banned.example.com")
 	time.Sleep(time.Until(mended) + 10*time.Second)
 	require.True(t, server.Holds(t, []byte("banned.example.com")))
+}
+
+func TestANewNodeDoesNotAnswerForTheStoreThatItReplaces(t *testing.T) {
+	t.Parallel()
+	w, head, lost := newSplit(t)
+	late := w.found().addStore(lost)
+	w.flow(head)
+	backup := w.backup()
+	w.stop(late)
+	w.goBack(head, backup)
+	require.NoError(t, os.RemoveAll(lost.Data))
+	w.start(lost, head)
+	w.awaitWaiting(head, silentStore)
+	time.Sleep(10 * time.Second)
+	require.NotContains(t, head.Output(), "msg=leading")
+	w.start(late)
+	harness.AwaitHealth(t, head)
+}
+
+func TestAnOldDiskTakesTheBucketsRulingsBeforeItLeads(t *testing.T) {
+	w, n, _, saved := archivedWorld(t)
+	old := w.snapshot(n).Data
+	w.rule(n)
+	n.Kill()
+	n.Data = old
+	w.start(n)
+	n.AwaitOutput(t, "msg=leading")
+	require.Regexp(t, "(?s)applying the takedowns.*leading", n.Output())
+	w.requireRuled(n, saved)
 }

@@ -118,7 +118,8 @@ func (m *Machine) storeRuling(r *model.Ruling) {
 func (m *Machine) recoverRulings(rulings []model.Ruling) {
 	for _, r := range rulings {
 		known, reversed := false, map[string]bool{}
-		for _, subject := range r.Lifted {
+		lifted := slices.DeleteFunc(slices.Clone(r.Lifted), m.accounts.IsUnresolved) // those have nothing to lose, and no status to tell
+		for _, subject := range lifted {
 			reversed[subject] = true
 		}
 		r.Lifted = nil
@@ -137,11 +138,23 @@ func (m *Machine) recoverRulings(rulings []model.Ruling) {
 		if known {
 			continue
 		}
-		if r.AsOf == nil || *r.AsOf >= m.ledger.Totals.Version7Head { // or else this state knew more than the one that restated it
+		if !m.isOutdated(&r) {
 			m.applyRuling(&r, reversed)
+			for _, did := range lifted {
+				m.accounts.PardonAgain(did)
+			}
 		}
 		m.storeRuling(&r)
 	}
+}
+
+// isOutdated reports a ruling that an earlier version may have reversed without a trace, before this state left it.
+func (m *Machine) isOutdated(r *model.Ruling) bool {
+	t := &m.ledger.Totals
+	if r.AsOf != nil { // it is only for a state that was restored from before it
+		return t.RestoredHead != t.Version7Head || *r.AsOf < t.Version7Head
+	}
+	return r.Kind >= model.RuledCrawlClosed && r.Stamp.Head < t.Version7Head // of an upgrade that was turned back
 }
 
 func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {

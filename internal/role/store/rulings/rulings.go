@@ -28,6 +28,7 @@ const (
 
 // Keeper does that for one node.
 type Keeper struct {
+	Self    model.NodeID
 	File    *File
 	Cluster func() uint64
 	Stores  func() []model.NodeID
@@ -94,7 +95,7 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.Kep
 	if r.Cluster != k.Cluster() {
 		return nil, errors.New("this node is not of that cluster")
 	}
-	reply := control.KeptReply{Stores: k.Stores()}
+	reply := control.KeptReply{Node: k.Self, Stores: k.Stores()}
 	all, _ := k.File.All()
 	if k.Archive != nil {
 		ctx, cancel := context.WithTimeout(ctx, readTime)

@@ -52,3 +52,12 @@ func (m *Machine) AnnounceAgain(did string) {
 		m.settle(a)
 	}
 }
+
+// PardonAgain is for a takedown that a lost history has lifted. A consumer may have heard only of the takedown.
+func (m *Machine) PardonAgain(did string) {
+	if a := m.account(did); !a.status().Inactive && a.status() == a.Told.Status {
+		m.announce(a, a.status())
+		m.ask(a, "its takedown was reversed")
+		m.settle(a)
+	}
+}
