@@ -25,8 +25,9 @@ func (restoreCommand) Help() string {
   4. Start the other nodes, new ones in place of the lost, and then that one.
 
 The restored node waits until every --join address has answered that it has no
-state. Each step is safe to repeat. A lost node that turns up later needs its
-step 2.`
+state. Without a bucket it also waits for all stores but one, since they have
+the later takedowns. Each step is safe to repeat. A lost node that turns up later
+needs its step 2.`
 }
 
 func (c *restoreCommand) Run() error {
@@ -37,6 +38,7 @@ func (c *restoreCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("cannot restore %s: %w", c.Data, err)
 	}
-	_, err = fmt.Println("Restored. Start the other nodes, and then this one.")
+	_, err = fmt.Println("Restored. Start the other nodes, and then this one.\n" +
+		"If it waits for one that is lost for good, run driftwood cluster skip-recovery --yes on it.")
 	return err
 }

@@ -10,6 +10,6 @@ The first version also waited for stores that the lost history had drained and r
 
 **Its check** found that a new node at a lost store's address counted as that store. Answers now go by id (`TestANewNodeDoesNotAnswerForTheStoreThatItReplaces`). A store on an old copy of its folder still counts, which takes a second fault. It also saw an old disk replay redacted commits for seconds, if the bucket named no later history. After any jump the leader now reads the bucket's rulings before it leads (`TestAnOldDiskTakesTheBucketsRulingsBeforeItLeads`).
 
-**Cost.** A restore without two such stores needs `skip-recovery` before `cluster remove`. Five tests that start without their only store now skip that wait.
+**Cost.** A restore without two such stores needs `skip-recovery` before `cluster remove`. Six tests that start without their only store, or without both, now skip that wait.
 
 **Test.** `TestARestoreUndoesNoRulingThatOnlyAStoppedStoreHas` (regress/restore).

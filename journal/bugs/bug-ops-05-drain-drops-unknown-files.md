@@ -8,9 +8,9 @@
 
 **Its check** found no fault with raw extents, kept records, damage, torn tails, a dead store, or a redaction before or during the drain.
 
-**A lost disk** still took its copies with it. So after each change of members, and under each new leader, the stores that stay are compared too, until none lacks a file. An erasure gives each store's copy another id, so among such ids one size counts as one file. Without that they would triple at each erasure.
+**A lost disk** still took its copies with it. So after each change of members, and under each new leader, the stores that stay are compared too, until none lacks a file. An erasure gives each store's copy another id, so among such ids equal sizes are paired off. Without that they would triple at each erasure. Its check found that the first version took all files of one size for one (`TestAFileIsTheTwinOfOnlyOneOfItsSize`).
 
-**Left.** A store in its last quarter takes none: unknown files are kept as room permits.
+**Left.** A store in its last quarter takes none: unknown files are kept as room permits. None is copied while an erasure is under way, which must see each file.
 
 **Cost.** After a restore a drain copies more, and waits for an erasure that is under way.
 

@@ -6,6 +6,8 @@
 
 **Fix.** While the archive is contested, no archived segment is written again. That gained nothing, since the old object had to stay. To choose orphans by history was rejected: a backup knows none of those that came after it.
 
+**Left.** A copy of a folder still uploads, redacted, the events that were in extents when it was copied. To hold those back would leave a relay that was only moved without them in its bucket. `TestACopysRedactionOfEventsInExtentsStandsInForNoneOfTheOriginals` is expected to fail.
+
 **Cost.** Such an erasure also searches the stores' unknown files only after `adopt-archive`. The command fails as before.
 
 **Test.** `TestATrialsRedactionStandsInForNoObjectOfTheOriginals` (regress/restore). In `TestACopysRedactionChangesNoEventOfTheOriginals` the copy now adopts a bucket that refuses its deletions, so that it still uploads.

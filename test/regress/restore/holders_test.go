@@ -82,7 +82,8 @@ func TestAStoreThatJoinedAfterTheBackupIsWaitedFor(t *testing.T) {
 	for range 2 {
 		w.goBack(head, backup)
 		require.NoError(t, os.RemoveAll(store.Data))
-		w.start(store, head)
+		w.start(store)
+		w.startWithoutStores(head)
 		harness.AwaitHealth(t, head)
 		head.Do(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes", "--no-wait")
 		w.awaitProblem(head, later.ClusterAddr+" has not returned since the restore")

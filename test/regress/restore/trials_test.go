@@ -155,3 +155,28 @@ func TestATrialsRedactionStandsInForNoObjectOfTheOriginals(t *testing.T) {
 	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	require.Equal(t, saved, w.flow(original).Of(w.account.DID)[:len(saved)])
 }
+
+func TestACopysRedactionOfEventsInExtentsStandsInForNoneOfTheOriginals(t *testing.T) {
+	w, original, server, _ := archivedWorld(t)
+	own := len(w.objects(server))
+	w.with(slowRewrite).restart()
+	saved, backup, twin := w.flow(original), w.backup(), w.snapshot(original)
+	twin.Env = append(twin.Env, "DRIFTWOOD_REWRITE_AFTER=20s")
+	w.stop(original)
+	w.start(twin)
+	harness.AwaitHealth(t, twin)
+	twin.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
+	w.awaitStatus(twin, func(wire.Cluster) bool { return len(w.objects(server)) > own })
+	w.stop(twin)
+	w.with(quickRewrite).startAfterACopy(original)
+	w.awaitFiles(allArchived)
+	w.goBack(original, backup)
+	w.start(original)
+	w.awaitStatus(original, allArchived)
+	replay := harness.Subscribe(t, original.URL, 0).Await(t, "the saved seqs", func(h harness.History) bool { return len(h) >= len(saved) })
+	var err error
+	if len(replay.Of(w.account.DID, harness.Commit)) < len(saved) {
+		err = errors.New("commits replay as takedowns")
+	}
+	testkit.OpenBug(t, "a copy's redaction", err)
+}

@@ -41,11 +41,15 @@ func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
 			staying = append(staying, n)
 		}
 	}
-	hasTwin := l.twins(staying)
+	summary, twinned := l.State.Summary(), map[model.NodeID]map[model.ExtentID]bool{}
+	reissued := func(id model.ExtentID) bool { return uint64(summary.UnknownRange(id).Last-id) <= summary.Reissued }
+	for i := 0; i < len(staying) && !from.Leaves(); i++ {
+		twinned[staying[i].ID] = withTwins(files, l.orphans.sparedOn(staying[i].ID), reissued)
+	}
 	for i := 0; i < len(files) && len(staying) > 0; i++ {
 		file := files[i]
 		has := slices.DeleteFunc(slices.Clone(staying), func(n *model.Node) bool {
-			return n.ID != from.ID && !l.hasInherited(n.ID, from.ID, file) && (from.Leaves() || !hasTwin(n.ID, file))
+			return n.ID != from.ID && !l.hasInherited(n.ID, from.ID, file) && !twinned[n.ID][file.ID]
 		})
 		b := bequest{Extent: model.Extent{ID: file.ID, Sealed: true, Length: file.Size, Whole: []model.NodeID{from.ID}}}
 		turn := int(uint64(file.ID) % uint64(len(staying)))
@@ -59,21 +63,28 @@ func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
 	return due
 }
 
-// twins tells whether a store has what an erasure made of its own copy of a file. Each store's has
-// another id, and to take them for different files would triple them at each erasure.
-func (l *Leader) twins(stores []*model.Node) func(model.NodeID, control.OrphanFile) bool {
-	summary, sizes := l.State.Summary(), map[heldFile]bool{}
-	reissued := func(id model.ExtentID) bool { return uint64(summary.UnknownRange(id).Last-id) <= summary.Reissued }
-	for _, n := range stores {
-		for _, file := range l.orphans.sparedOn(n.ID) {
-			if reissued(file.ID) && !file.Damaged {
-				sizes[heldFile{holder: n.ID, size: file.Size}] = true
-			}
+// withTwins returns those of a store's files that an erasure has also made of another store's copies, by pairing off equal sizes.
+// Each store's has another id, and to take them for different files would triple them at each erasure.
+func withTwins(own, theirs []control.OrphanFile, reissued func(model.ExtentID) bool) map[model.ExtentID]bool {
+	paired, unpaired, shared := map[model.ExtentID]bool{}, map[uint32]int{}, map[model.ExtentID]bool{}
+	for _, file := range theirs {
+		if reissued(file.ID) && !file.Damaged {
+			unpaired[file.Size]++
+			shared[file.ID] = true
 		}
 	}
-	return func(store model.NodeID, file control.OrphanFile) bool {
-		return reissued(file.ID) && sizes[heldFile{holder: store, size: file.Size}]
+	for _, file := range own {
+		if shared[file.ID] {
+			unpaired[file.Size]--
+		}
 	}
+	for _, file := range own {
+		if reissued(file.ID) && !shared[file.ID] && unpaired[file.Size] > 0 {
+			unpaired[file.Size]--
+			paired[file.ID] = true
+		}
+	}
+	return paired
 }
 
 // hasInherited reports whether a store has all of another's file, or all of it that is sound.
