@@ -24,7 +24,7 @@ A model-run check of the first version, mostly on reference hosts.
 | A profile that was saved at both hosts bore out every stray before it | Only a create under a TID counts, and no ancestor may be refuted |
 | An activation that was read late made commits wait for the head, against a fast clock. A cached head then dropped them | Undone |
 | A pause, move or new key during the search lost the commits that the head had confirmed | The head is kept |
-| A failing export was waited for twice, 228 s | Once |
+| A failing export was waited for twice, 228 s | Once. One that hangs still held the account for over 350 s, with no word to consumers |
 | After any short absence, short pauses were not told | Only after three quick moves of which the first was not seen announced, for a deletion or with commits in doubt. Without that first condition a soak lost a commit |
 | 1,000 later commits, or a passing 404, hid a trace | The oldest are searched, and a refusal is waited out |
 
