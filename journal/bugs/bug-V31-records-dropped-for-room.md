@@ -26,3 +26,5 @@ A first version no longer counted any kept bytes as free room. `TestAStoresAbsen
 
 - The purge for room asked for one death in 16 rows, so a few large dead records beside 4,000 small ones got none. Any death now does: `TestAnyDeathIsWorthAPurgeThatSparesNothing`.
 - **Still open:** only a row with its present rev proves that an account did not write in a gap. Its last commit leaves none if that was in a collection that is not kept, or was a delete before an earlier import. `TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow` shows it. A rev's date is no proof, since a lagging host's old commits fall into the gap too. The keeper would have to store each account's last rev. That was not tried.
+- Stores that were away, or had yet to state their size, counted as short of room, so a restart of two nodes ended every download. Only a store's own figures count now: `TestStoresThatAreAwayEndNoDownload`.
+- **Still open, and caused by the fix:** after a gap, records that take over three eighths of the stores leave no room for their import. Backfills get 503 until room is added, and only the log says why. Before, the drop mended that, at the price of the loss. `TestAGapIsMendedInTheRoomThatTheRecordsNeed` shows it.

@@ -29,3 +29,5 @@ A first version ended the debt of an account whose host had just gone back, befo
 **A missing file** was given up although it had a paused account's rows, since a pause ends the debt that it waited for (f-records/05). It now waits for those accounts too: `TestAMissingFileWaitsForThePausedAccountsThatItHas`. On a large relay, most missing files will so need `cluster skip-lost`.
 
 **Any lost file** also ended the recall of every earlier pause, since the deaths that stand for it looked like pauses. They now have the mark of a deletion: `TestAnothersLostFileCostsAPausedAccountNothing`. That was found by reading.
+
+**Still open, and caused by the fix.** A `deleted` that comes during the relay's own takedown never reaches the log, so the hidden rows stay until a redaction: `TestADeletionDuringATakedownFreesTheRecords`.

@@ -63,7 +63,7 @@ func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFil
 			return seal(ctx, issued.ID)
 		case errors.Is(err, control.ErrKeepingMoved):
 			return k.writeRedacted(ctx, file, f, change)
-		case !errors.Is(err, control.ErrNoRoomToKeep) || draft.Replaces && waited >= roundTime || f.Tier > 0 || !wait.Sleep(ctx, idlePause):
+		case !errors.Is(err, control.ErrNoRoomToKeep) && !errors.Is(err, control.ErrNoStores), draft.Replaces && waited >= roundTime || f.Tier > 0 || !wait.Sleep(ctx, idlePause):
 			return err
 		case !draft.Replaces && waited%time.Hour == 10*time.Second:
 			k.Log.Warn("no more records are kept, and backfills are refused", "problem", err)

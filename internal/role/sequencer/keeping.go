@@ -111,14 +111,17 @@ func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*mode
 	}
 	view := *stores.View
 	view.Nodes, stores.View = slices.Clone(view.Nodes), &view
+	refusal := control.ErrNoStores
 	for i, n := range view.Nodes {
-		if !d.Replaces && plan.Cramps(o.contacts.Vitals(n.ID), int64(d.Size)) {
-			view.Nodes[i].Full = true
+		vitals := o.contacts.Vitals(n.ID)
+		view.Nodes[i].Full = n.Full || !d.Replaces && plan.Cramps(vitals, int64(d.Size))
+		if view.Nodes[i].Full && n.Takes(model.Store) && vitals.DiskTotal > 0 {
+			refusal = control.ErrNoRoomToKeep
 		}
 	}
 	chosen := stores.NewExtent(0, d.Avoid, nil)
 	if d.Avoid = nil; len(chosen) == 0 {
-		return nil, control.ErrNoRoomToKeep
+		return nil, refusal
 	}
 	result, err := o.keep(ctx, storage.KeepCommand{Begin: d, Stores: chosen})
 	if err != nil {

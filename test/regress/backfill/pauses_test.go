@@ -3,6 +3,7 @@
 package backfill
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // purge has an account update its records until every earlier death has been applied.
@@ -114,4 +116,19 @@ func TestAnothersLostFileCostsAPausedAccountNothing(t *testing.T) {
 	w.requireSoon()
 	alice.setStatus("")
 	w.awaitTruth()
+}
+
+func TestADeletionDuringATakedownFreesTheRecords(t *testing.T) {
+	w := newWorld(t)
+	alice, bob := w.old(4, notes), w.old(3, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	w.nodes[0].Do(t, "accounts", "takedown", alice.DID)
+	alice.setStatus("deleted")
+	bob.purge()
+	var stored error
+	if alice.storedPayloads() > 0 {
+		stored = errors.New("they are still stored")
+	}
+	testkit.OpenBug(t, "a deletion behind a takedown", stored)
 }

@@ -14,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAStoresAbsenceBesideAFullOneCostsNeitherTheFeedNorAnImport(t *testing.T) {
@@ -153,4 +154,39 @@ func TestAStoreThatKeptRecordsFillWaitsForRoomOrAnOrder(t *testing.T) {
 			w.requireSoon(notes)
 		}
 	}
+}
+
+func TestStoresThatAreAwayEndNoDownload(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.start(3, "--keep-records=all")
+	w.requireFirstAnswer()
+	blocks, _, err := commitsOf().Plan(t.Context(), w.nodes[0].URL)
+	require.NoError(t, err)
+	for range 3 {
+		alice.write(alice.put(notes, 0))
+		time.Sleep(promised)
+		w.nodes[1].Stop(t)
+		alice.write(alice.put(notes, 0))
+		w.nodes[2].Stop(t)
+		alice.write(alice.put(notes, 0))
+		w.nodes[1].Start(t)
+		w.nodes[2].Start(t)
+		harness.AwaitHealth(t, w.nodes...)
+		w.awaitTruth()
+	}
+	newApp().load(t, w.nodes[0], blocks)
+}
+
+func TestAGapIsMendedInTheRoomThatTheRecordsNeed(t *testing.T) {
+	w := newWorld(t)
+	large := w.large(84)
+	w.start(1, "--keep-records=all", "--retention=20s")
+	w.requireFirstAnswer(notes)
+	w.restart("--keep-records=all", "--max-disk=64MB", "--retention=20s")
+	large.write(large.put(notes, 1))
+	time.Sleep(time.Minute)
+	w.restart("--keep-records=all", "--max-disk=80MB", "--retention=20s")
+	time.Sleep(time.Minute)
+	testkit.OpenBug(t, "an import with no room", w.compare(w.nodes[0], notes))
 }
