@@ -10,7 +10,7 @@
 
 **A lost disk** still took its copies with it. So after each change of members, and under each new leader, the stores that stay are compared too, until none lacks a file. An erasure gives each store's copy another id, so among such ids equal sizes are paired off. Without that they would triple at each erasure. Its check found that the first version took all files of one size for one (`TestAFileIsTheTwinOfOnlyOneOfItsSize`).
 
-**Left.** A store in its last quarter takes none: unknown files are kept as room permits. None is copied while an erasure is under way, which must see each file.
+**Left.** A store in its last quarter takes none: unknown files are kept as room permits. None is copied while an erasure is under way, which must see each file. So with an erasure that waits for good, three disks that were replaced in turn left a newer backup 34 of 356 commits. `TestUnknownFilesAreCopiedAgainWhileAnErasureWaits` is expected to fail.
 
 **Cost.** After a restore a drain copies more, and waits for an erasure that is under way.
 

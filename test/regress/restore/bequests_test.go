@@ -4,12 +4,15 @@ package restore
 
 import (
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestARemovedStoreHandsOverTheFilesThatANewerBackupNeeds(t *testing.T) {
@@ -79,4 +82,31 @@ func TestTheUnknownFilesOfALostDiskAreCopiedAgain(t *testing.T) {
 	w.goBack(n, newer)
 	w.start(w.nodes...)
 	require.Equal(t, saved, w.flow(n).Of(w.account.DID)[:len(saved)])
+}
+
+func TestUnknownFilesAreCopiedAgainWhileAnErasureWaits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3).found()
+	n, lost := w.nodes[0], w.nodes[2]
+	older := w.backup()
+	w.flow(n)
+	w.awaitFiles(allRewritten)
+	w.goBack(n, older)
+	w.start(w.nodes...)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return hasUnknown(c) && voters(3)(c) })
+	unknown := w.files(lost)[0]
+	edge := harness.NewNode(t, w.directory.URL)
+	edge.Env, edge.Join = append(slices.Clone(n.Env), "DRIFTWOOD_ROLES=edge"), n.Join
+	w.start(edge)
+	harness.AwaitHealth(t, edge)
+	edge.Kill() // so that the erasure waits
+	n.Do(t, "accounts", "redact", w.newCulprit("culprit").DID, "--yes", "--no-wait")
+	lost.Kill()
+	require.NoError(t, os.RemoveAll(lost.Data))
+	w.start(lost)
+	harness.AwaitHealth(t, lost)
+	w.awaitStatus(lost, voters(3))
+	time.Sleep(15 * time.Second)
+	_, err := os.Stat(unknown)
+	testkit.OpenBug(t, "ops/05", err)
 }
