@@ -51,4 +51,4 @@ Model-run checks on real processes. Each has a test in `directory/ahead_test.go`
 | Dates that hung held the feed for 16 s at a time | They get 400 ms, or three pages' time, and then a long rest |
 | A gap of a million seqs held it for over a minute | One page can make seqs seem only four times sparser |
 
-Three limits were changed while these tests were written. With a restart every 30 s the longest single wait was 2.1 s, so that limit is 3 s and not 2. The p99 at ten a second, with no dates and an import, was 6.1 s, so its limit went from 10 s to 8 and not to 6. And the wave's test has no limit on its end, which the test of 600 accounts has instead.
+The p99 at ten a second, with no dates and an import, was 6.1 s, so that test's limit went from 10 s to 8, and not to the 6 that was first guessed.

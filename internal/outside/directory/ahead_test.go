@@ -110,7 +110,7 @@ func TestRestartsStayWithinThePublicLimitTogether(t *testing.T) {
 		for range 10 {
 			r := follow(t, start(t, feed), cursor)
 			r.sync(t)
-			require.Less(t, r.busy(feed, 500*time.Millisecond, 30*time.Second), 3*time.Second)
+			require.Less(t, r.busy(feed, 500*time.Millisecond, 30*time.Second), 2*time.Second)
 			r.stop()
 			synctest.Wait()
 			cursor = r.cursor

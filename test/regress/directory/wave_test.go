@@ -18,6 +18,7 @@ import (
 
 // This is scenarios/migrations.yaml in small, with the directory at a distance.
 func TestAWaveOfUnannouncedMovesHoldsUpNoFeedWithinThePublicLimit(t *testing.T) {
+	var end time.Time
 	load.Run(t, `
 network: {hosts: 20, accounts: 1500, largest_host: 200, repo_records: 10}
 load: {rate: 50, duration: 20s, frame_bytes: 1000}
@@ -27,7 +28,9 @@ misbehaviour: [{kind: migrate, variant: unannounced_same_key, count: 600, at: 5s
 expect: {worst_p99: 2s, replays: 0}
 `, func(w *load.World) {
 		harness.SetLinks(t, kernel.Link{Delay: 20 * time.Millisecond}, harness.Addresses(w.Nodes...), []string{w.Directory})
+		end = w.End
 	})
+	require.Less(t, time.Since(end), 2*time.Minute)
 }
 
 // Each account's first commit is read only after its move, and its new host is silent.
