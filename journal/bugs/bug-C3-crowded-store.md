@@ -22,3 +22,11 @@ No sound node lost its work in the last two rows.
 **Cost.** In a cluster of three, a node that has the only crowd and stays 150 ms late leaves new events with two copies.
 
 **Tests.** `TestACrowdDoesNotExcuseAStoreWithANarrowLink` (regress/zones) keeps its fault and its demands, for a node with no vote. In `liveness`: `TestACrowdExcusesOnlyAnEdgeIfOthersHaveRoomForTheRest` and `TestAStarvedLeadersLinkIsNotHeldAgainstItsOtherEnd`. `TestACrowdedLeaderThatRunsInFitsGivesWayPromptly` is expected to fail.
+
+## V65's other half
+
+The zones' tests had been given consumers that try another zone next, after 2.1 s. With the first order back, `TestZonesOfThreeAreCutOffOrSlow` took at most 1.7 s in nine seeds. But `TestNineNodesLoseZones` took 2.1 and 2.3 s for small hosts, and its twin with a bucket failed too. An edge without power refuses nobody, so each costs the consumer a timeout, which no relay can shorten. The order stays as P4 asks, and `TestConsumersThatTryEveryEdgeOfALostZoneAreOnTime` (regress/zones) is expected to fail.
+
+## V55
+
+`faults/zones` did not fail again. On four cores it passed four runs beside builds and tests, at 1.1 to 1.2 s, and three beside 16 busy loops, at up to 1.6 s. In two of those three the lossy leader's hand-over failed, and the next leader began 0.4 s after it. The disks were not starved, and the stall of 16 s stays untraced.

@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/harness/load"
 	"driftwood.example/driftwood/test/kernel"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // survivors are the six nodes that the loss of the leader's zone leaves. The consumers of that zone go to the heirs.
@@ -182,4 +183,30 @@ func TestSurvivorsSendConsumersOnlyToThoseThatAreQuicker(t *testing.T) {
 		assert.Positive(t, s.logged(shedding))
 		narrow(s.heirs, 0)
 	})
+}
+
+// V65 is open for consumers that try every edge of a zone without power, since each costs them a timeout.
+func TestConsumersThatTryEveryEdgeOfALostZoneAreOnTime(t *testing.T) {
+	result := load.Run(t, `
+network: {hosts: 30, accounts: 300}
+load: {rate: 20, duration: 20s}
+relay:
+  nodes: [{count: 3, zones: [a, b, c]}, {count: 5, zones: [c], roles: [edge]}]
+consumers: [{name: live, count: 8}]
+expect: {worst_p99: 20s, p99: 20s}
+`, func(w *load.World) {
+		time.Sleep(8 * time.Second)
+		for _, n := range w.Nodes[2:] {
+			n.CutPower(t)
+		}
+		time.Sleep(6 * time.Second)
+		for _, n := range w.Nodes[2:] {
+			n.Start(t)
+		}
+	})
+	var broken error
+	if worst := time.Duration(result.All.WorstP99); worst > 2*time.Second {
+		broken = fmt.Errorf("the p99 is %v", worst)
+	}
+	testkit.OpenBug(t, "V65", broken)
 }
