@@ -12,12 +12,16 @@
 
 **A false `FutureCursor`** came with that. On an old disk, a cursor from the lost part was above the head, and stock clients drop such a cursor. A time from that part was taken with no notice. The bounds now say that a jump is to come, and until then any cursor past the head gets 503.
 
-**A silent bucket.** The fix of [core/06](bug-core-06-silent-bucket.md) stopped replays too, where the sixth release had gone on after a stop of under ten minutes. Replays give out no seq, so after such a stop they are served again, through every wait before the jump, until the bucket names a later history. Only the elected node shows the wait: the others had repeated its advice to skip "on this node", which an existing test caught.
+**A silent bucket: an attempt that was undone.** The fix of [core/06](bug-core-06-silent-bucket.md) stopped replays too, where the sixth release had gone on after a stop of under ten minutes. Replays give out no seq, so they were served again after such a stop. A model-run check of the stores then started an old disk, and a lost relay, beside a bucket that gave 503. Both replayed posts that had been confirmed as erased. They look like a power cut, and only the bucket has the redaction, so no part of that demand is safe.
 
-**What is left.** A restored state serves nothing until it has its later redactions. Nor does a relay that cannot read its bucket after a longer stop: it may be a lost one whose keys were withdrawn, and would serve what its successor has erased. A lost one that starts within the ten minutes can do that, as it would if it had run on ([K21](bug-K21-lost-relay.md)).
+**Beside a sound bucket** the old disk also replayed them, for some seconds, since only a restore looked for later rulings before it served. Every start that jumps now reads them first, and no replay is served before the jump if there are any.
 
-**Cost.** None.
+Only the elected node shows its wait. The others had repeated its advice to skip "on this node".
 
-**Test.** `TestReplaysAreServedBeforeTheTimeIsProved` and `TestAnOldDiskPutsOffALostCursorUntilItHasJumped` (regress/leader); `TestAfterAShortStopReplaysNeedNoBucket` and `TestALostRelayEndsItsReplaysOnceTheBucketNamesItsSuccessor` (regress/restore). `TestReplaysAreServedWhileAStartWaitsForTheBucket` has the long stop, and is expected to fail.
+**What is left.** A restored state serves nothing until it has its later redactions. Nor does a relay that cannot read its bucket.
+
+**Cost.** Such a start waits for the bucket's rulings too.
+
+**Test.** `TestReplaysAreServedBeforeTheTimeIsProved` and `TestAnOldDiskPutsOffALostCursorUntilItHasJumped` (regress/leader); `TestAnOldDiskServesNothingThatTheBucketShowsToBeTakenDown` (regress/restore). `TestReplaysAreServedWhileAStartWaitsForTheBucket` is expected to fail.
 
 **Its check** found that one `getLatestCommit` ended a leader that served only replays. The fix of known/10 asks whether an account is doubted, and such a leader has no identities. It now makes no lookup. `TestReplaysAreServedBeforeTheTimeIsProved` has that request, and panicked without this.

@@ -98,3 +98,40 @@ func (o *leadership) newestArchived(ctx context.Context) (newest model.History, 
 	}
 	return model.History{}, failed
 }
+
+// archivedRulings returns those that came after a state. An old disk can lack some, though its history is the newest.
+func (o *leadership) archivedRulings(s *state.Summary) (later []model.Ruling, unread bool) {
+	if s.Archive == 0 {
+		return nil, false
+	}
+	roll, addrs := o.roll(), []string{o.Self.Addr}
+	for id, c := range roll.Contacts {
+		if id != o.Self.ID && c.Node.Roles.ReadsWindow() && roll.Alive(id) {
+			addrs = append(addrs, c.Node.Addr)
+		}
+	}
+	for _, addr := range addrs {
+		kept := o.rulingsAt(addr, s.Contest.Branch, s.Rulings.Last)
+		if kept.WithArchive {
+			return kept.Rulings, false
+		}
+		unread = unread || kept.Unread
+	}
+	return nil, unread
+}
+
+// applyArchivedRulings follows a jump that is no setback.
+func (o *leadership) applyArchivedRulings() error {
+	var later []model.Ruling
+	_, err := o.Holds.Until(o.ctx, func(ctx context.Context) (w hold.Wait) {
+		var unread bool
+		if later, unread = o.archivedRulings(o.state.Summary()); unread && wait.Sleep(ctx, archiveRetry) {
+			w = waitForRulings
+		}
+		return w
+	})
+	if err != nil {
+		return err
+	}
+	return o.applyLaterRulings(later)
+}

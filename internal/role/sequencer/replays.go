@@ -10,7 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// Only the jump and new events need the time and the archive. A leader that waits for them serves what is stored, and changes nothing.
+// Only the jump and new events need the time. A leader that waits for it serves what is stored, and changes nothing.
 // Its state may be old, and a node learns that from the jump. So it leads only processes that have followed no other leader.
 
 // replayCalls are those that an edge needs, beside the order itself.
@@ -19,42 +19,37 @@ var replayCalls = map[string]bool{
 	control.QuietThrough.Name: true, control.Accounts.Name: true,
 }
 
-// After a shortStop a relay replays beside a silent archive, as it would have if it had run on.
-// After a longer one it may well have a successor, whose redactions it lacks.
-const shortStop = 10 * time.Minute
-
-// serveReplays begins after a second. A restored state serves none, since it lacks the later redactions.
+// serveReplays begins after a second, unless the state may lack later redactions.
 func (o *leadership) serveReplays() (stop func()) {
 	ctx, end := context.WithCancel(o.ctx)
 	var serving sync.WaitGroup
-	if s := o.state.Summary(); len(s.View.Nodes) > 0 {
-		serving.Go(func() { o.replayWhileCurrent(ctx, s) })
-	}
+	serving.Go(func() {
+		reader := &leadership{Service: o.Service, ctx: ctx, term: o.term, onlyReplays: true}
+		if !reader.awaitCurrent() {
+			return
+		}
+		reader.upkeep = reader.newUpkeep()
+		reader.upkeep.Commit = func(*state.Command) (*state.Result, error) { return nil, control.ErrNotLeader }
+		o.replayer.Store(reader)
+		<-ctx.Done()
+		o.replayer.Store(nil)
+		reader.calls.Lock()
+		defer reader.calls.Unlock()
+	})
 	return func() { end(); serving.Wait() }
 }
 
-// replayWhileCurrent ends with ctx, or once the archive names a later history.
-func (o *leadership) replayWhileCurrent(ctx context.Context, s *state.Summary) {
-	ctx, end := context.WithCancel(ctx)
-	reader := &leadership{Service: o.Service, ctx: ctx, term: o.term, onlyReplays: true}
-	reader.upkeep = reader.newUpkeep()
-	reader.upkeep.Commit = func(*state.Command) (*state.Result, error) { return nil, control.ErrNotLeader }
-	for wait.Sleep(ctx, time.Second) {
-		newest, err := o.newestArchived(ctx)
-		if newest.After(ownHistory(s)) {
-			break
-		}
-		if err == nil || !o.mayHaveArchive(s) {
-			o.replayer.Store(reader)
-			<-ctx.Done()
-		} else if o.now().Sub(time.UnixMicro(s.Clocks.Micros)).Abs() < shortStop {
-			o.replayer.Store(reader)
+// awaitCurrent is false for a restored state, and for one whose archive has a later history or later rulings.
+func (o *leadership) awaitCurrent() bool {
+	s := o.state.Summary()
+	for len(s.View.Nodes) > 0 && wait.Sleep(o.ctx, time.Second) {
+		if newest, err := o.newestArchived(o.ctx); err != nil && o.mayHaveArchive(s) {
+			continue
+		} else if later, unread := o.archivedRulings(s); !unread {
+			return !newest.After(ownHistory(s)) && len(later) == 0
 		}
 	}
-	end()
-	o.replayer.Store(nil)
-	reader.calls.Lock()
-	defer reader.calls.Unlock()
+	return false
 }
 
 func (s *Service) tellOfReplays(beat *control.Heartbeat, summary *state.Summary, reply *control.HeartbeatReply) {

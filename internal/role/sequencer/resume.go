@@ -65,7 +65,7 @@ func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting)
 	}
 	// An old disk of the archive's own history looks like a restart. The stores would offer the rulings too, but only once it serves.
 	if s := o.state.Summary(); archived.Seq != 0 && s.RulingsSought == s.Setback && s.View.Reached(model.Version7) {
-		return o.applyLaterRulings(o.rulingsAt(o.Self.Addr, s.Contest.Branch, s.Rulings.Last).Rulings)
+		return o.applyArchivedRulings()
 	}
 	return o.recoverRulings()
 }

@@ -13,6 +13,7 @@ import (
 
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/kernel"
 	"driftwood.example/driftwood/test/testkit"
 )
 
@@ -55,56 +56,38 @@ func TestADiskFromBeforeARestoreKeepsNoOtherVoterFromStarting(t *testing.T) {
 	w.awaitWaiting(stale, "has another history")
 }
 
-// known/09.
-func TestAfterAShortStopReplaysNeedNoBucket(t *testing.T) {
-	harness.OnBothShapes(t, func(t *testing.T, count int) {
-		harness.NeedsSimulation(t)
-		server := fakebucket.Start(t)
-		w := newWorld(t, count, archiveEnv(server)...).found()
-		w.flow(w.nodes[0])
-		archived := w.awaitStatus(w.nodes[0], allArchived).Head
-		server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
-		awaitHead := func(feed *harness.Feed) { feed.AwaitHead(t, w.account.DID, w.account.Head.Commit.String()) }
-		w.post()
-		awaitHead(harness.Subscribe(t, w.nodes[0].URL, archived))
-		for _, n := range w.nodes {
-			n.CutPower(t)
-		}
-		w.start(w.nodes...)
-		harness.Await(t, func() error { return w.connect(w.nodes[0]) })
-		feed := harness.Subscribe(t, w.nodes[0].URL, archived)
-		awaitHead(feed)
-		require.Error(t, w.nodes[0].Health(t.Context()))
-		server.SetFault(nil)
-		w.post()
-		awaitHead(feed)
-	})
-}
-
-func TestALostRelayEndsItsReplaysOnceTheBucketNamesItsSuccessor(t *testing.T) {
-	harness.NeedsSimulation(t)
-	server := fakebucket.Start(t)
-	w := newWorld(t, 1, archiveEnv(server)...).found()
-	lost, fresh := w.nodes[0], harness.NewNode(t, w.directory.URL)
-	saved := w.flow(lost)
-	w.awaitStatus(lost, allArchived)
-	backup := w.backup()
-	w.stop(lost)
-	w.nodes, fresh.Env = []*harness.Node{fresh}, lost.Env
-	require.NoError(t, w.restore(fresh, backup))
-	w.start(fresh)
-	w.requireGoesOn(saved)
-	w.awaitHistoryIn(server, w.flow(fresh)[len(saved)].Seq)
-
-	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
-	w.start(lost)
-	harness.Await(t, func() error { return w.connect(lost) })
-	server.SetFault(nil)
-	lost.AwaitOutput(t, "names a later history")
-	time.Sleep(10 * time.Second)
-	require.Error(t, w.connect(lost))
-	w.awaitWaiting(lost, "names a later history")
-	require.NotContains(t, lost.Output(), "the seq jumps")
+func TestAnOldDiskServesNothingThatTheBucketShowsToBeTakenDown(t *testing.T) {
+	for _, silent := range []string{"nothing", "the bucket", "the time"} {
+		t.Run(silent, func(t *testing.T) {
+			harness.NeedsSimulation(t)
+			server := fakebucket.Start(t)
+			w := newWorld(t, 1, archiveEnv(server)...).found()
+			n := w.nodes[0]
+			w.flow(n)
+			w.awaitStatus(n, allArchived)
+			old := w.snapshot(n).Data
+			n.Do(t, "accounts", "takedown", w.account.DID)
+			n.Kill()
+			n.Data = old
+			harness.SetLinks(t, kernel.Link{Delay: 100 * time.Millisecond}, []string{n.Listen}, []string{server.URL})
+			switch silent {
+			case "the bucket":
+				server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+			case "the time":
+				n.Machine(t).SetClock(5 * time.Minute)
+				harness.Cut(t, n.Listen, w.directory.URL)
+			}
+			w.start(n)
+			if silent != "nothing" {
+				time.Sleep(time.Minute)
+				require.Error(t, w.connect(n))
+				server.SetFault(nil)
+				harness.SetLinks(t, kernel.Link{}, []string{n.Listen}, []string{w.directory.URL})
+			}
+			harness.Await(t, func() error { return w.connect(n) })
+			require.Contains(t, n.Do(t, "explain", w.account.DID), "took the account down")
+		})
+	}
 }
 
 func (w *world) connect(n *harness.Node) error {
@@ -115,7 +98,7 @@ func (w *world) connect(n *harness.Node) error {
 	return err
 }
 
-// known/09 is open after a long stop, if the bucket, which may name a later history and its redactions, does not answer.
+// known/09 is open for a relay whose bucket, which may have later redactions, does not answer.
 func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
 	harness.NeedsSimulation(t)
 	server := fakebucket.Start(t)
@@ -124,7 +107,6 @@ func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
 	saved := w.flow(n)
 	w.awaitStatus(n, allArchived)
 	n.CutPower(t)
-	time.Sleep(11 * time.Minute)
 	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
 	w.start(n)
 	time.Sleep(time.Minute)
