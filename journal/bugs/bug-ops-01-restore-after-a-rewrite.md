@@ -16,4 +16,4 @@
 
 **Cost.** After a purge, or with files that 1879d136 wrote, a restore still costs an import and old cursors.
 
-**What the second fix's check found.** Rows of the lost history were taken with no regard to redactions. Those of any account that was ever redacted are now left out. That was found by reading. Without the fix, `TestNoRedactedRecordIsTakenFromALostHistory` failed 0 of 10 seeds; the search of unknown files can erase the rows first.
+**What the second fix's check found.** Rows of the lost history were taken with no regard to redactions. Those of any account that was ever redacted are now left out. It showed on real processes: back up, widen, restore, redact an account while the missing files wait, and run `skip-lost`. The relay said "erased", and the records lay in a new file. That case holds now. `TestNoRedactedRecordIsTakenFromALostHistory` takes those steps, but passes without the fix too, for a cause that was not traced.
