@@ -22,7 +22,7 @@ type clusterCommands struct {
 	Status       clusterStatus `cmd:"" help:"Show the nodes, the log and its copies."`
 	Drain        clusterDrain  `cmd:"" help:"Move a node's hosts, copies and vote to the others."`
 	Remove       clusterRemove `cmd:"" help:"Drain a node, dead or alive, and then drop it for good."`
-	SkipLost     skipLost      `cmd:"" help:"Let the rewriting of the log go on past events that no store has."`
+	SkipLost     skipLost      `cmd:"" help:"Give up events and kept files that no store has, so that rewriting, replays, erasures and backfills go on."`
 	SkipRecovery skipRecovery  `cmd:"" help:"End the wait that a starting node's health shows."`
 	AdoptArchive adoptArchive  `cmd:"" help:"Say that no other relay needs the bucket, so that this one deletes there again."`
 }
