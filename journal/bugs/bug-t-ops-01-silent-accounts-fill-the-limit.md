@@ -14,4 +14,4 @@ Two other ways were rejected. If listed accounts had no limit, a limited host co
 
 **Test.** `TestListedAccountsKeepNoWriterOut` fails without the fix.
 
-**Second fix.** Twice the limit was weaker than the last release, so a writer now displaces a silent account after all. That one has never been on the feed, and is let in again at its own event if another is still silent. An index has the silent accounts. The test demanded two relayed accounts under a limit of one, and now demands one.
+**Tried and undone.** Twice the limit is weaker than the last release, so a writer was made to displace a silent account. A model-run check then had three displaced accounts deleted, taken down and emptied at the reference PDS. None of it reached the feed, and backfills went on serving their records. That is worse than a loose limit.

@@ -26,8 +26,8 @@ func TestListedAccountsKeepNoWriterOut(t *testing.T) {
 			r.expect("alice 1>2")
 			continue
 		}
-		r.expect(`bob own status ""`, "bob 1>2", "bob 2>3")
-		require.Equal(t, []string{alice, carol}, r.heldOn(hostA))
+		r.expect(`bob own status ""`, "bob 1>2", "alice 1>2", "bob 2>3")
+		require.Equal(t, []string{carol}, r.heldOn(hostA))
 	}
 }
 

@@ -70,7 +70,7 @@ func (a *account) gone() bool { return a.Place.Home != 0 && a.Seen.Status.Gone()
 
 // recount leaves an account that is gone out of its host's count, and puts it back if it returns.
 func (m *Machine) recount(a open) {
-	m.setSilent(a, a.Place.Silent && !a.relayed() && a.Parked.Count == 0 && !a.gone())
+	m.setSilent(a, a.Place.Silent && !a.relayed() && !a.gone())
 	if a.gone() == a.Place.Uncounted {
 		return
 	}
@@ -100,41 +100,22 @@ func (m *Machine) setSilent(a open, silent bool) {
 	if a.Place.Silent == silent {
 		return
 	}
-	key := ledger.Silent.ByHost(a.Place.Home, a.did)
 	if m.change(a).Place.Silent = silent; silent {
-		m.Write.Visible.Set(key, nil)
 		m.hosts.CountSilent(m.hosts.ByID(a.Place.Home), +1)
 	} else {
-		m.Write.Visible.Delete(key)
 		m.hosts.CountSilent(m.hosts.ByID(a.Place.Home), -1)
 	}
 }
 
-// admitWriter lets a held account in for its event, in the place of one that has never had any.
+// admitWriter lets a held account in for its event, if only accounts that have never had one keep it out.
 func (m *Machine) admitWriter(a open, h *hosts.Row) {
-	if !a.Place.Held || !h.FullForSilence() || !m.holdSilent(h) {
+	if !a.Place.Held || !h.FullForSilence() {
 		return
 	}
 	if m.setHeld(a, false); a.Seen.Question != 0 { // otherwise none of its events has been dropped
 		m.letThrough(a)
 	}
 	m.tell(a)
-}
-
-func (m *Machine) holdSilent(h *hosts.Row) (found bool) {
-	var did string
-	m.Check(m.Write.Scan(ledger.Silent.ByHost(h.ID, ""), nil, func(key, _ []byte) (bool, error) {
-		did = string(key)
-		return false, nil
-	}))
-	if did == "" {
-		return false
-	}
-	silent := m.account(did)
-	m.setSilent(silent, false)
-	m.setHeld(silent, true)
-	m.settle(silent)
-	return true
 }
 
 // judgeHeld drops an event. A flood of them changes the row once.

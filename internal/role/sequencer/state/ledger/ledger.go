@@ -200,7 +200,6 @@ const (
 	Hosts        Table = 'h'      // host id: hostSettings
 	Homes        Table = 'i'      // host id, DID: nothing
 	Held         Table = 'l'      // host id, DID: nothing
-	Silent       Table = 'S'      // host id, DID: nothing
 	KeepingRow   Table = 'K'      // how the kept records stand
 	KeptFiles    Table = 'F'      // tier and last seq: model.KeptFile
 	Imports      Table = 'I'      // DID: nothing, while their import has yet to fetch it
