@@ -49,7 +49,7 @@ strangers: build
 # The reference PDS, directory and consumer, and Jetstream's clients, against one node and three. It needs Node.js 22, Chromium and SeaweedFS.
 interop:
 	@test/interop/install.sh
-	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket
+	go test -tags interop -count=1 -timeout 30m -v ./test/interop ./internal/outside/bucket
 	go test -tags interop -count=1 -run SeaweedFS ./test/blackbox
 
 # The seeded simulations, the built program from outside, and the staged faults behind fixed bugs.
@@ -63,7 +63,7 @@ coverage:
 
 # From the earlier releases, which it builds from git history, to this tree.
 upgrade:
-	go test -tags upgrade -count=1 ./test/upgrade
+	go test -tags upgrade -count=1 -timeout 30m ./test/upgrade
 
 # Twice, since a build tag swaps files in and out. The second pass needs libsecp256k1-dev.
 lint:

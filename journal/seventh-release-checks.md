@@ -41,3 +41,27 @@ Of the 176 guards of earlier fixes, 170 hold, and the same six do not as at 1879
 Of the 152 cases that first showed these bugs, 147 held in one full run and 146 in a later one, in which one of known/01 showed. feeds/04 and known/06 are open, and raft/06, user/06 and user/07 follow recipes that were corrected.
 
 Not run: the other long scenarios, `make strangers`, and any timing against 1879d136.
+
+# The second checks
+
+Again model-run on one busy machine. Those of the whole system ran on 0d35a71a.
+
+| Part | New bugs | Not tried |
+|---|---|---|
+| A record of clients, at up to 1,100 commits/s. It judged 142 of 235 promises, 58 of them in part | 3 | Power cuts |
+| The core and the operator's tools | 9 | Full disks, wrong clocks |
+| Clients and the reference PDS | 8 | A stock archive client, since none could be installed |
+
+| Fixes of | Finds | Not tried |
+|---|---|---|
+| Accounts' chains | 10, eight of them caused by the fix | |
+| Rulings, starts and restores | 7, and 2 in their mends | Live twins, reads that hang |
+| The fence and hosts' streams | 6, and 1 in the limit on accounts, whose fix was undone | A half-upgraded cluster |
+| Kept records | 6 | Buckets, a half-upgraded cluster, faults under load |
+| Demotions | None | Slow and cut links. The backlog's budget was not tried on real processes |
+
+Nobody but their authors has read the last forms of C3's test, of the oracle's excuse `unnamed`, and of some of the restore's tests.
+
+The tests of accounts and faults passed with the directory's default limit too, at their first run, and CI now runs them both ways (V64).
+
+Two failures of CI came with a load average of 80 to 200 on 32 cores. `faults/kill-all` had a p99 of 2.04 s before its first fault, with the generator itself 450 ms late. `make upgrade` as a whole passed `go test`'s default of ten minutes, with no test older than 34 s. It takes eight on less busy cores, so it now has the 30 of `make regress`.

@@ -169,7 +169,7 @@ func (c *client) fragment() ws.Frame {
 	frame := ws.Frame{Header: header, Payload: make([]byte, header.Length)}
 	_, err = io.ReadFull(c.input, frame.Payload)
 	require.NoError(c.tb, err, "after seq %d", c.cursor)
-	if header.OpCode == ws.OpPing { // it needs no answer
+	if header.OpCode == ws.OpPing && header.Length > 0 { // it times the events, and needs no answer
 		return c.fragment()
 	}
 	return frame
@@ -184,7 +184,11 @@ func (c *client) send(frame ws.Frame) {
 func (c *client) read() *ws.Frame {
 	for _, want := range c.log.since(c.cursor) {
 		if c.shard.Has(want.ShardKey) {
-			if got := c.frame(); got.Header.OpCode != ws.OpBinary || !bytes.Equal(got.Payload, want.frame()) {
+			got := c.frame()
+			if got.Header.OpCode == ws.OpPing { // a slow read lasts until one is due
+				got = c.frame()
+			}
+			if got.Header.OpCode != ws.OpBinary || !bytes.Equal(got.Payload, want.frame()) {
 				return &got
 			}
 		}
