@@ -54,9 +54,9 @@ Again model-run on one busy machine. Those of the whole system ran on 0d35a71a.
 
 | Fixes of | Finds | Not tried |
 |---|---|---|
-| Accounts' chains | 10, eight of them caused by the fix | |
+| Accounts' chains | 10, eight of them caused by the fix, and 4 in its mends | The mends on a cluster, and for `did:web` |
 | Rulings, starts and restores | 7, and 2 in their mends | Live twins, reads that hang |
-| The fence and hosts' streams | 6, and 1 in the limit on accounts, whose fix was undone | A half-upgraded cluster |
+| The fence and hosts' streams | 7, and 1 in the limit on accounts, whose fix was undone | A half-upgraded cluster |
 | Kept records | 6 | Buckets, a half-upgraded cluster, faults under load |
 | Demotions | None | Slow and cut links. The backlog's budget was not tried on real processes |
 

@@ -21,3 +21,5 @@ The date only prompts a second reading of the stream, in which old commits count
 **A model-run test of the fix** had a backlog relayed that the last release had dropped. The first stored date was that of an old rev, though the cursor had passed newer commits before the upgrade. A first date beside a cursor is now the latest possible. `TestAFirstDateCoversWhatTheCursorPassedBeforeTheUpgrade` fails without that.
 
 **Second fix.** From version 7 the claim of a commit whose rev is a counter has the event's time, which dates the cursor. A host that takes one connection gets its glance when repair has that replaced. The tests are `TestASilentResetDuringARestartIsSeenWhereRevsAreCounters` and `TestASilentResetIsSeenOverOneSubscription`.
+
+**Still open.** A model-run check showed that the reset goes unseen if one earlier commit was dated ahead. That has no test yet.
