@@ -20,7 +20,7 @@ Only the elected node shows its wait. The others had repeated its advice to skip
 
 **What is left.** A restored state serves nothing until it has its later redactions. Nor does a relay that cannot read its bucket.
 
-**Cost.** Such a start waits for the bucket's rulings too.
+**Cost.** Such a start asks for the bucket's rulings too. Waiting until they could be read was undone, since it stopped a restart beside a bucket that only refuses lists, which `TestABucketThatCannotBeListedStillGetsUploads` forbids. An old disk beside such a bucket lacks the later rulings until it can be listed.
 
 **Test.** `TestReplaysAreServedBeforeTheTimeIsProved` and `TestAnOldDiskPutsOffALostCursorUntilItHasJumped` (regress/leader); `TestAnOldDiskServesNothingThatTheBucketShowsToBeTakenDown` (regress/restore). `TestReplaysAreServedWhileAStartWaitsForTheBucket` is expected to fail.
 

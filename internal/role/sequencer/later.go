@@ -119,19 +119,3 @@ func (o *leadership) archivedRulings(s *state.Summary) (later []model.Ruling, un
 	}
 	return nil, unread
 }
-
-// applyArchivedRulings follows a jump that is no setback.
-func (o *leadership) applyArchivedRulings() error {
-	var later []model.Ruling
-	_, err := o.Holds.Until(o.ctx, func(ctx context.Context) (w hold.Wait) {
-		var unread bool
-		if later, unread = o.archivedRulings(o.state.Summary()); unread && wait.Sleep(ctx, archiveRetry) {
-			w = waitForRulings
-		}
-		return w
-	})
-	if err != nil {
-		return err
-	}
-	return o.applyLaterRulings(later)
-}

@@ -65,7 +65,8 @@ func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting)
 	}
 	// An old disk of the archive's own history looks like a restart. The stores would offer the rulings too, but only once it serves.
 	if s := o.state.Summary(); archived.Seq != 0 && s.RulingsSought == s.Setback && s.View.Reached(model.Version7) {
-		return o.applyArchivedRulings()
+		later, _ := o.archivedRulings(s)
+		return o.applyLaterRulings(later)
 	}
 	return o.recoverRulings()
 }
