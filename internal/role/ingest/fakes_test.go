@@ -184,7 +184,7 @@ func (c *cluster) submit(_ context.Context, pipe *rpc.Pipe[model.Receipt, model.
 			c.locked(func() { err = c.apply(batch) })
 		}
 		if err == nil {
-			err = pipe.Send(&model.Receipt{Number: batch.Number})
+			err = pipe.Send(&model.Receipt{Number: batch.Number, Debtor: new(model.Debtor)})
 		}
 		if err != nil {
 			return err

@@ -69,11 +69,15 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 		}
 		return *issued, nil
 	}, s.config.ExtentAge, s.config.Log)
+	var numbers numbering
 	store := func(sub *submission) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.unconfirmed = append(s.unconfirmed, sub)
 		sub.message.Session, sub.message.Number = id, s.confirmed+uint64(len(s.unconfirmed))
+		if unreceipted := numbers.add(sub.batch, sub.message.Number); len(sub.message.SetAside) > 0 && s.config.Control.View().Reached(model.Version7) {
+			sub.message.Unreceipted = unreceipted
+		}
 		sub.pending = writer.Append(sub.payload)
 		wait.Signal(s.packed)
 	}
@@ -104,7 +108,6 @@ func (s *submitter) pack(batch *triage.Batch) *submission {
 	}
 	if s.config.Control.View().Reached(model.Version7) {
 		sub.message.Repeated, sub.message.Mislaid = batch.Repeated(), batch.Mislaid()
-		sub.message.Unreceipted = batch.Unreceipted
 	} else {
 		for i := range batch.SetAside {
 			batch.SetAside[i].Ends = 0

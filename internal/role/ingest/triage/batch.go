@@ -26,7 +26,7 @@ type Batch struct {
 	Early    []int // as in model.Batch
 	// Watermark is the last that was known before any of its items was read.
 	Watermark int64
-	// Unreceipted is as in model.Batch.
+	// Unreceipted is the Number of the first batch that had no receipt when this one was closed.
 	Unreceipted uint64
 	// Steady promises a batch for the next beat.
 	Steady  bool
@@ -130,7 +130,7 @@ func (b *batcher) add(it *Item, now time.Time) {
 
 func (b *batcher) close(now time.Time) {
 	b.number++
-	batch := &Batch{Number: b.number, Items: b.items, Early: b.early, Steady: b.noteBatch(len(b.items) > 0)}
+	batch := &Batch{Number: b.number, Unreceipted: b.confirmed + 1, Items: b.items, Early: b.early, Steady: b.noteBatch(len(b.items) > 0)}
 	batch.Progress, batch.sources = make([]model.HostProgress, 0, len(b.moved)), b.moved[:0]
 	for _, s := range b.moved {
 		s.moved = false
@@ -140,7 +140,7 @@ func (b *batcher) close(now time.Time) {
 		}
 	}
 	for _, a := range b.aside {
-		a.changed, batch.Unreceipted = false, b.confirmed+1
+		a.changed = false
 		batch.SetAside = append(batch.SetAside, model.AsideChange{Host: a.source.ID, Assignment: a.source.Assignment, SetAside: a.whole()})
 	}
 	b.aside, b.early = nil, nil
