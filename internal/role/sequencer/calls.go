@@ -180,6 +180,6 @@ func (s *Service) handleTaskCalls() {
 	serve(s, control.FilesKnown, current(ofUpkeep((*upkeep.Leader).FilesKnown)))
 	serve(s, control.GiveUp, ofUpkeep((*upkeep.Leader).GiveUp))
 	serve(s, control.Redact, (*leadership).redact)
-	serve(s, control.UnreadStrays, query(func(did *string) (control.Doubts, error) { return s.state.Strays(*did, time.Now()), nil }))
+	serve(s, control.UnreadStrays, query(func(did *string) (control.Doubts, error) { return s.state.Strays(*did), nil }))
 	serve(s, control.ListRedactions, query(func(after *uint64) ([]model.Redaction, error) { return s.state.Redactions(*after) }))
 }

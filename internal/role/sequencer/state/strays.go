@@ -1,14 +1,10 @@
 package state
 
-import (
-	"time"
-
-	"driftwood.example/driftwood/internal/cluster/control"
-)
+import "driftwood.example/driftwood/internal/cluster/control"
 
 // Strays answers control.UnreadStrays.
-func (m *Machine) Strays(did string, now time.Time) control.Doubts {
+func (m *Machine) Strays(did string) control.Doubts {
 	m.ledger.Mu.RLock()
 	defer m.ledger.Mu.RUnlock()
-	return m.aside.Strays(did, now)
+	return m.aside.Strays(did)
 }

@@ -29,6 +29,8 @@ type row struct {
 	model.SetAside
 	Name    string        // of the host, whose id may go to another
 	Written time.Duration // log time
+	// Arrived is when LastRev was first recorded, in Unix microseconds. It needs Version7.
+	Arrived int64 `cbor:",omitempty"`
 	// Overtaken is the last batch whose refused claims were added, until ingest has shown that it knows of them.
 	Overtaken *batchID `cbor:",omitempty"`
 }
@@ -133,6 +135,11 @@ func (m *Machine) runOf(h *hosts.Row, did string) model.SetAside {
 
 func (m *Machine) put(h *hosts.Row, run model.SetAside, overtaken *batchID) {
 	r := row{SetAside: run, Name: h.Name, Written: m.Totals.Now, Overtaken: overtaken}
+	if m.runOf(h, run.DID).LastRev == run.LastRev {
+		r.Arrived = m.byHost[h.ID][run.DID].Arrived
+	} else if m.Reached(model.Version7) {
+		r.Arrived = m.At.UnixMicro()
+	}
 	m.index(h.ID, r)
 	m.Write.Blind.Set(ledger.SetAside.ByHost(h.ID, r.DID), codec.Marshal(&r))
 }

@@ -8,14 +8,17 @@ import (
 )
 
 // Strays are an account's commits at hosts that were not its own, and that no node reads now.
-func (m *Machine) Strays(did string, now time.Time) (found control.Doubts) {
+func (m *Machine) Strays(did string) (found control.Doubts) {
 	for id, rows := range m.byHost {
 		r := rows[did]
 		if !r.Foreign || r.LastRev == 0 {
 			continue
 		}
 		if h := m.hosts.ByID(id); h == nil || h.Name != r.Name || h.Node == 0 {
-			doubt := model.Refusal{At: now.Add(r.Written - m.Totals.Now), DID: did, Rev: r.LastRev, Reason: "the directory named another host when it came"}
+			doubt := model.Refusal{DID: did, Rev: r.LastRev, Reason: "the directory named another host when it came"}
+			if r.Arrived != 0 {
+				doubt.At = time.UnixMicro(r.Arrived)
+			}
 			found.Add(control.Doubts{Accounts: 1, Newest: doubt, From: r.Name})
 		}
 	}
