@@ -193,9 +193,16 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 }
 
 // changedMeanwhile sets aside an event that was on its way to the sequencer when its account's identity changed.
+// The sequencer has recorded it already. If nobody is to read it again, that record must be taken back, or it would hold up the account's repair.
 func (c *Core) changedMeanwhile(it *Item, place model.SetAside, now time.Time) {
-	if a := c.asideFor(it, place.DID, place.From); a != nil {
+	switch a, s := c.asideFor(it, place.DID, place.From), it.Source; {
+	case a != nil:
 		c.addGone(a, place, now)
+	case s.asides[place.DID] != nil:
+		c.batcher.record(s.asides[place.DID])
+	case slices.ContainsFunc(s.inherited, func(run model.SetAside) bool { return run.DID == place.DID }): // the next source records it
+	case c.asideAllowed:
+		c.batcher.record(&aside{source: s, gone: model.SetAside{DID: place.DID}})
 	}
 }
 

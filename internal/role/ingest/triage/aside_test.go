@@ -368,3 +368,33 @@ func TestAnActivationThatCameBeforeAReturnWasKnownIsReportedInItsPlace(t *testin
 		})
 	}
 }
+
+// Repair waits for what the sequencer has as set aside.
+func TestAnOvertakenCommitThatNobodyIsToReadAgainLeavesNoRecord(t *testing.T) {
+	for name, stage := range map[string]func(*world, *testHost) (meanwhile func()){
+		"there is no room": func(w *world, h *testHost) func() {
+			for i := range AsidePerHost {
+				h.commit(fmt.Sprint("did:plc:nobody", i), key1)
+			}
+			w.pass(3 * patience)
+			return func() {}
+		},
+		"its reader has begun again": func(_ *world, h *testHost) func() { return h.handOver },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, h := twoAccounts()
+			meanwhile := stage(w, h)
+			w.verdict = model.WrongHost
+			w.onBatch = func(b *Batch) {
+				if len(b.Items) > 0 && w.verdict != "" {
+					meanwhile()
+					w.verdict, h.aside[alice] = "", model.SetAside{DID: alice, From: h.seq, Through: h.seq}
+				}
+			}
+			h.commitAt(alice, 1)
+			w.pass(time.Second)
+			require.Empty(t, w.verdict)
+			require.Zero(t, h.aside[alice])
+		})
+	}
+}
