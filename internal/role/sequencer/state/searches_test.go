@@ -1,0 +1,71 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+// The export bears the stray out, since the user has written the same record under the same TID at the other host.
+func TestARecordThatWasWrittenAtBothHostsLetsNoStrayOut(t *testing.T) {
+	firstMove := func(r *rig) { r.beginAtB(); r.hearOfMove(hostA, key1, 60) }
+	returns := func(dated bool) func(*rig) {
+		return func(r *rig) { r.resolve(alice, hostA, key1); r.leaveForAnHour(dated) }
+	}
+	for name, c := range map[string]struct {
+		arrive func(*rig)
+		date   tid.TID
+		open   bool
+	}{
+		"a first move":      {firstMove, minute(59), false},
+		"a return":          {returns(true), minute(59), false},
+		"a fast clock":      {returns(true), minute(61), true},
+		"an undated return": {returns(false), minute(59), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmptyRigAt(t, model.NewestVersion)
+			c.arrive(r)
+			stray, sync := r.commit(alice, minute(0), c.date), r.sync(alice, minute(63))
+			r.submit(stray, sync)
+			r.named(r.get(alice), minute(63), stray)
+			feed := r.feed()
+			require.Contains(t, feed, label(sync))
+			if err := unless(!slices.Contains(feed, label(stray)), feed); c.open {
+				testkit.OpenBug(t, "a record at both hosts", err)
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestAnUnknownPastIsNoRecordOfAnAbsence(t *testing.T) {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.now = minute(4).Time()
+	change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}, Create: true}
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Past: new(model.UnknownPast(0, minute(2).Time().UnixMilli()))}})
+	valid, sync := r.commit(alice, minute(0), minute(1)), r.sync(alice, minute(3))
+	r.submit(valid, sync)
+	r.named(r.get(alice), minute(3), valid)
+	r.expect(label(valid), label(sync))
+}
+
+// By a fast clock, the first activation could be of the first stay, and the commit a stray from after it.
+func TestThreeMovesThatAreReadAtOnceCostNoCommitBeforeTwoPauses(t *testing.T) {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.beginAtB()
+	for i, host := range []model.HostID{hostA, hostB, hostA} {
+		r.hearOfMove(host, key1, 58+i)
+	}
+	r.now = minute(64).Time()
+	valid := r.commit(alice, minute(0), minute(61))
+	r.submit(r.statusAt("", minute(60)), valid, r.statusAt("deactivated", minute(62)), r.statusAt("", minute(63)), r.statusAt("deactivated", minute(64)))
+	r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: model.Status{Inactive: true, Reason: "deactivated"}}})
+	feed := r.feed()
+	testkit.OpenBug(t, "three quick moves", unless(slices.Contains(feed, label(valid)), feed))
+}
