@@ -143,3 +143,26 @@ func TestAGapAfterAMoveWaitsOnlyOnceForAnExportThatFails(t *testing.T) {
 	})
 	a.awaitPatiently("commit identity sync commit")
 }
+
+func TestAGapAfterAMoveWaitsOnlyOnceForASlowExport(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("returns")
+	f.host.replace("getRepo", func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(40 * time.Second)
+		f.host.honest(w, r)
+	})
+	f.restart(func() {
+		f.move(a, f.other)
+		f.move(a, f.host)
+		time.Sleep(time.Second)
+		a.post(1)
+		a.write()
+		a.post(2)
+	})
+	time.Sleep(2 * time.Minute)
+	var late error
+	if len(f.feed.History().Of(a.DID, harness.Sync)) == 0 {
+		late = errors.New("the gap is not mended after two minutes")
+	}
+	testkit.OpenBug(t, "a break after a move", late)
+}
