@@ -310,3 +310,9 @@ The leader would have to tell how many consumers are on edges that take the whol
 | `TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive` | As an expected failure it ran no `cluster skip-lost`. It now does, and demands every record |
 | `TestAMissingFileWaitsForThePausedAccountsThatItHas` | It asked for bad health. It now demands a 503 and the line in `cluster status`, and the records once the file is back |
 | `TestAPurgeDuringAPauseKeepsWhatTheHostNoLongerGives` | It pauses twice, and demands that each purge ran, that no copy piles up, and that a deletion frees the rows |
+
+## Exports that lack records
+
+`TestAnExportThatLacksRecordsTakesNoneAway` demanded that a moved record be missing, though the relay had it. It now demands that one, and lacks another from a collection that is not kept.
+
+`TestNoRedactedRecordIsTakenFromALostHistory` passed without its fix. The account whose host fails is now another than the redacted one.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/role/backfill"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
@@ -23,10 +24,14 @@ func (n *Node) newBackfillServer() *backfill.Server {
 }
 
 // recall is an entries.Recall.
-func (n *Node) recall(ctx context.Context, did string) (entries.Rows, error) {
-	recalled, err := n.backfill.Recall(ctx, did)
+func (n *Node) recall(ctx context.Context, did string, root cid.CID) (entries.Rows, error) {
+	recalled, err := n.backfill.Recall(ctx, did, root)
 	if recalled == nil {
 		return nil, err
 	}
 	return recalled, nil
+}
+
+func (n *Node) salvage(ctx context.Context, did string, offer func([]byte)) error {
+	return n.backfill.Salvage(ctx, did, offer)
 }

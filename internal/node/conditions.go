@@ -144,6 +144,7 @@ func (n *Node) conditions() (c conditions) {
 	c.say(caveat, reply.Archive.Warning)
 	c.say(caveat, n.rulings.Warning())
 	c.when(reply.OfflineHosts, stalled, "no host is connected, so no event comes in")
+	c.say(caveat, reply.KeptWarning)
 	c.say(caveat, reply.DiskWarning)
 	c.when(reply.NoHosts, caveat, wire.NoHostsYet)
 	if n.ingest != nil {

@@ -14,7 +14,7 @@
 
 A first version no longer counted any kept bytes as free room. `TestAStoresAbsenceBesideAFullOneCostsNeitherTheFeedNorAnImport` then failed, since a host was delayed for copies that could be shed. Those still count as free.
 
-**Elsewhere.** A lost file with too few seqs for its accounts' deaths also dropped everything, and is now a gap. The rows of an import that was begun again would have passed for older ones, and are now removed. Both were found by reading, and have no test of their own.
+**Elsewhere.** A lost file with too few seqs for its accounts' deaths also dropped everything, and is now a gap. The rows of an import that was begun again would have passed for older ones, and are now removed. Both were found by reading: `TestALostFileThatBeginsAnImportIsAGapThroughItsLastSeq` and `TestAnImportThatBeginsAgainLeavesNoRowsThatPassForFormerOnes`. The beginning of the import also forgot where such a gap ended, so rows that it may have deleted were carried.
 
 **Test.** `TestStoresThatStayShortOfRoomKeepWhatHostsNoLongerGive` was the expected failure. `TestEventsThatExpireOnFullStoresCostOnlyTheAccountsThatWroteThem` and `TestAStoreThatKeptRecordsFillWaitsForRoomOrAnOrder` are new.
 
@@ -25,6 +25,26 @@ A first version no longer counted any kept bytes as free room. `TestAStoresAbsen
 **What its check found.**
 
 - The purge for room asked for one death in 16 rows, so a few large dead records beside 4,000 small ones got none. Any death now does: `TestAnyDeathIsWorthAPurgeThatSparesNothing`.
-- **Still open:** only a row with its present rev proves that an account did not write in a gap. Its last commit leaves none if that was in a collection that is not kept, or was a delete before an earlier import. `TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow` shows it. A rev's date is no proof, since a lagging host's old commits fall into the gap too. The keeper would have to store each account's last rev. That was not tried.
+- **An unproved silence:** only a row with its present rev proves that an account did not write in a gap. Its last commit leaves none if that was in a collection that is not kept, or was a delete before an earlier import. `TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow` shows it. A rev's date is no proof, since a lagging host's old commits fall into the gap too.
 - Stores that were away, or had yet to state their size, counted as short of room, so a restart of two nodes ended every download. Only a store's own figures count now: `TestStoresThatAreAwayEndNoDownload`.
-- **Still open, and caused by the fix:** after a gap, records that take over three eighths of the stores leave no room for their import. Backfills get 503 until room is added, and only the log says why. Before, the drop mended that, at the price of the loss. `TestAGapIsMendedInTheRoomThatTheRecordsNeed` shows it.
+- **Still open, and caused by the fix:** after a gap, records that take over three eighths of the stores leave no room for their import. Backfills get 503 until room is added. Before, the drop mended that, at the price of the loss. `TestAGapIsMendedInTheRoomThatTheRecordsNeed` shows it.
+
+## Proving a silence
+
+While records are kept, an account's row has the log time of its last head, and the silence that it broke during a gap's import. That costs about 13 bytes an account. `TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow` was the expected failure. `TestAGapCostsNoAccountThatWritesOnlyAfterIt` and a property test of `model.Silence` are new.
+
+Still open: an account that wrote after a lost file, but before that was given up (`TestAGapCostsNoAccountThatWritesBeforeItIsFound`). The proof would need every commit's `since`, in every collection, and the files have none.
+
+## Room
+
+Health and `cluster status` now say when a kept file waits for room. If full stores stop the feed during a second import, that gives up its files and begins again, since the former rows still stand: `TestASecondImportGivesItsRoomToTheFeed`. A first import does not, since it may have the only copy of a record.
+
+Once the only copy and the window do not fit together, the relay must drop records, drop saved events, or wait. Only waiting loses nothing, so `TestKeptRecordsThatFillAStoreStopNoFeed` stays an expected failure. No admission rules that out, since traffic can rise and a limit can be lowered afterwards.
+
+Three ways to serve backfills with no room for a second copy were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Serve the former rows, with `lacking` | They have records that were deleted in the gap |
+| Send the gap's writers again through the log, as for a lost file | After 72 hours those are most of the records, which would take the window's room and go to every live app |
+| Renumber the rows file by file | A client's old cursor must be refused, so rows do need new seqs. But an import that begins again removes its files, which would then be the only copy |

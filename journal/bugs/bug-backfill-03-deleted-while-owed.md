@@ -15,3 +15,5 @@
 **Cost.** After a gap at a host that never gives an export, backfills have only the account's later records, and count it as lacking.
 
 **What its check found.** A `#sync` of the same tree emptied an account with no commit in the feed, since a listed head has no root, and unknown counted as changed (f-records/03). Imports and entries now store the root for such accounts, and rows are withheld only when a known root differs. An account that 1879d136 imported has none until its first event, so its rows stay until the entry opens, and it counts as lacking. `TestASyncOfTheSameTreeCostsAQuietAccountNothing` failed before.
+
+**Accounts with no known root** kept their deleted records in backfills. Their rows are now hidden by a death that a purge treats as a pause, so none is destroyed. It reaches only imported rows and those from before version 7, so a first commit keeps its own. If the exports fail, and the hidden rows make up the signed head's tree, they are sent again. `TestASyncWithholdsTheRowsOfAnAccountWhoseRootIsNotKnown` was the expected failure, and `TestASyncHidesTheSixthReleasesImportUnlessThatMakesUpItsTree` stages the upgrade. The cost: if the account has a collection that is not kept, its rows prove nothing, and stay hidden until an export comes. `lacking` counts it.

@@ -30,4 +30,4 @@ A first version ended the debt of an account whose host had just gone back, befo
 
 **Any lost file** also ended the recall of every earlier pause, since the deaths that stand for it looked like pauses. They now have the mark of a deletion: `TestAnothersLostFileCostsAPausedAccountNothing`. That was found by reading.
 
-**Still open, and caused by the fix.** A `deleted` that comes during the relay's own takedown never reaches the log, so the hidden rows stay until a redaction: `TestADeletionDuringATakedownFreesTheRecords`.
+**A deletion behind a takedown,** which the fix had caused. A `deleted` or a tombstone during the relay's own takedown never reaches the log, so the hidden rows stayed. The sequencer now writes the piece that outdates them, which no feed shows. `TestADeletionDuringATakedownFreesTheRecords` was the expected failure.

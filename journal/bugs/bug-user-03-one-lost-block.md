@@ -14,4 +14,8 @@
 
 **Cost.** An export each hour for such an account.
 
-**What its check found.** The `sync` that opened such an entry wiped verified records which the host had lost and the tree still named (f-records/04). It now opens with one only if a change of the tree was missed. `TestAnExportThatLacksRecordsTakesNoneAway` failed before. After a real gap, a record whose block the host has lost is still lost.
+**What its check found.** The `sync` that opened such an entry wiped verified records which the host had lost and the tree still named (f-records/04). It now opens with one only if a change of the tree was missed. `TestAnExportThatLacksRecordsTakesNoneAway` failed before.
+
+**After a real gap** such a record was still lost. An export now takes what it lacks from the kept files, dead rows included, by the hash that its signed tree gives. A new import does so too. Redacted rows are not offered. `TestAGapCostsNoKeptRecordThatTheTreeStillNames` was the expected failure. The cost: each such export reads every file that has the account, and waits while one of those is missing.
+
+**Still open.** If the host gives no export until a purge has come, an hour or more after the gap, the rows are gone: `TestAPurgeBeforeTheExportCostsNoRecordThatTheTreeStillNames`. Keeping them as paused rows would let a recall serve deleted records. A third kind of row was not tried.

@@ -20,6 +20,13 @@ import (
 // A listed row is its record's place, the lengths of its path and its link, and those two.
 const rowHeader = 8 + 4 + 4
 
+func parseRowHeader(header []byte) (at place, pathSize, namesSize int) {
+	pathSize = int(binary.LittleEndian.Uint32(header[8:]))
+	return place(binary.LittleEndian.Uint64(header)), pathSize, pathSize + int(binary.LittleEndian.Uint32(header[12:]))
+}
+
+var errShared = fmt.Errorf("%w: too many paths share its records", ErrTooLarge)
+
 // nowhere is the place of a record that the export lacks.
 const nowhere place = math.MaxUint64
 
@@ -35,6 +42,7 @@ type List struct {
 	Missing int
 	Size    int64
 
+	room       int64 // for the bytes of more records
 	data, rows *scratch
 	unread     *bufio.Reader
 	header     [rowHeader]byte
@@ -49,18 +57,18 @@ func (r *Repo) List() (_ *List, err error) {
 	} else if r.kept.failure != nil {
 		return nil, r.kept.failure
 	}
-	l := &lister{walk: walk{yield: r.Yield, nodes: r.nodes}, wanted: pairs{spill{file: r.present.file}, r.present.seed}}
+	l := &lister{room: r.limits.listedBytes, walk: walk{yield: r.Yield, nodes: r.nodes}, wanted: pairs{spill{file: r.present.file}, r.present.seed}}
 	l.rows = r.newScratch()
 	if root := r.commit.Head.Root; root != mst.EmptyRoot {
 		err = l.list(root, mst.RootPosition, 0)
 	}
 	if err == nil {
-		err = l.join(&r.kept.places, r.limits.listedBytes)
+		err = l.join(&r.kept.places)
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.rows.close())
 	}
-	list := &List{Head: r.commit.Head, Commit: r.commitBlock, Missing: l.missingRecords, Size: r.kept.data.size, data: r.kept.data, rows: l.rows}
+	list := &List{Head: r.commit.Head, Commit: r.commitBlock, Missing: l.missingRecords, Size: r.kept.data.size, room: l.room, data: r.kept.data, rows: l.rows}
 	list.unread, r.kept = bufio.NewReader(io.NewSectionReader(l.rows, 0, l.rows.size)), nil
 	return list, nil
 }
@@ -71,6 +79,7 @@ type lister struct {
 	rows   *scratch
 	wanted pairs // the offset of each row
 	row    []byte
+	room   int64
 }
 
 func (l *lister) list(c cid.CID, at mst.Position, depth int) error {
@@ -95,7 +104,7 @@ func (l *lister) add(path []byte, link cid.Link) error {
 	return cmp.Or(l.wanted.add(link, uint64(l.rows.size)), l.rows.append(l.row))
 }
 
-func (l *lister) join(places *pairs, room int64) error {
+func (l *lister) join(places *pairs) error {
 	known := map[uint64]uint64{}
 	for partition := range partitions {
 		if l.wanted.isEmpty(partition) {
@@ -106,14 +115,14 @@ func (l *lister) join(places *pairs, room int64) error {
 		unread := l.wanted.each(partition, func(fingerprint, row uint64) {
 			if err = cmp.Or(err, l.step()); err == nil {
 				at, found := known[fingerprint]
-				if room -= int64(place(at).length()); !found {
+				if l.room -= int64(place(at).length()); !found {
 					at, l.missingRecords = uint64(nowhere), l.missingRecords+1
 				}
 				err = l.rows.overwrite(binary.LittleEndian.AppendUint64(l.row[:0], at), int64(row))
 			}
 		})
-		if room < 0 {
-			err = fmt.Errorf("%w: too many paths share its records", ErrTooLarge)
+		if l.room < 0 {
+			err = errShared
 		}
 		if err = cmp.Or(err, unread); err != nil {
 			return err
@@ -144,8 +153,7 @@ func (l *List) Lend() (path []byte, link cid.Link, record []byte, err error) {
 		if _, err := io.ReadFull(l.unread, header); err != nil {
 			return nil, nil, nil, err
 		}
-		at, pathSize = place(binary.LittleEndian.Uint64(header)), int(binary.LittleEndian.Uint32(header[8:]))
-		if namesSize = pathSize + int(binary.LittleEndian.Uint32(header[12:])); at == nowhere {
+		if at, pathSize, namesSize = parseRowHeader(header); at == nowhere {
 			_, err = l.unread.Discard(namesSize)
 		}
 	}

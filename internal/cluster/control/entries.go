@@ -40,4 +40,6 @@ type Debtor struct {
 	Rewound, Unsettled bool `cbor:",omitempty"`
 	// Kept says that the relay keeps records.
 	Kept bool `cbor:",omitempty"`
+	// Unproved says that they are hidden, since the tree may have changed unseen.
+	Unproved bool `cbor:",omitempty"`
 }

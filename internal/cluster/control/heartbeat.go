@@ -134,6 +134,8 @@ type HeartbeatReply struct {
 	// DiskWarning names the hosts that write the most, while one nears its share or room runs short.
 	DiskWarning string              `cbor:",omitempty"`
 	Archive     model.ArchiveStatus `cbor:",omitzero"`
+	// KeptWarning is set while kept records wait for room.
+	KeptWarning string `cbor:",omitempty"`
 	// Lifetime is the retention, and the grace for which expired events stay readable.
 	Lifetime time.Duration `cbor:",omitempty"`
 	// RetentionWarning is set while a lower retention has yet to take effect.

@@ -104,6 +104,8 @@ type KeptDraft struct {
 	Archived bool `cbor:",omitempty"`
 	// Follows is set for the log's next file, for which backfills wait.
 	Follows bool `cbor:",omitempty"`
+	// Optional is set for a digest, for which nothing waits. The leader takes it out.
+	Optional bool `cbor:",omitempty"`
 	// Along are the earlier drafts of the same change, whose time begins anew.
 	Along []model.ExtentID
 	// Avoid are the stores that its writer has lately failed to reach. The leader takes it out.

@@ -45,6 +45,7 @@ type Account struct {
 	Resolved time.Time // when the directory last stated Identity
 	Untraced bool      `cbor:",omitempty"` // Identity serves no event until a lookup has brought its Past
 	Head     Head
+	Silence  Silence `cbor:",omitzero"`
 	Relayed  Relayed
 	Listed   Listed `cbor:",omitzero"`
 	// HostStatus is what the host last said, and StatusSeq is the seq of the

@@ -12,6 +12,9 @@ import (
 // FirstLogRow divides the seqs of kept rows. Imported ones are counted below it, and those of the log have their times.
 const FirstLogRow int64 = 1e15
 
+// IsImportedRow takes a cursor that is no seq of the whole feed. Imports are numbered by the clock, and so begin far above any count of events.
+func IsImportedRow(cursor int64) bool { return cursor >= FirstLogRow/10 && cursor < FirstLogRow }
+
 // AllCollections is the pattern that covers any other.
 const AllCollections = "*"
 
@@ -168,6 +171,17 @@ func covering(scopes []Scope, pattern string) *Scope {
 // Needs reports whether any present scope can have rows in a file.
 func (k *Keeping) Needs(f *KeptFile) bool {
 	return slices.ContainsFunc(k.Scopes, func(s Scope) bool { return s.Reaches(f.Last) && f.Last != s.Since })
+}
+
+// HasSecondCopy reports whether an import has rows, and all its collections are still kept from before.
+func (k *Keeping) HasSecondCopy() (has bool) {
+	for _, s := range k.Scopes {
+		if !s.Whole && covering(k.Former, s.Pattern) == nil {
+			return false
+		}
+		has = has || !s.Whole && k.Imported > s.Floor
+	}
+	return has
 }
 
 // ImportRate is the most rows that an import numbers in a second. The first seq of an import rises as fast with the clock, so none is used twice.

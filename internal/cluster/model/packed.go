@@ -97,13 +97,14 @@ func (as *Accounts) UnmarshalBinary(data []byte) (err error) {
 func (a *Account) withoutUsual() Account {
 	rest := *a
 	rest.DID, rest.Identity, rest.Resolved, rest.Head, rest.Relayed = "", Identity{}, time.Time{}, Head{}, Relayed{}
-	rest.Listed, rest.HostStatus, rest.StatusSeq = Listed{}, Status{}, 0
+	rest.Listed, rest.HostStatus, rest.StatusSeq, rest.Silence = Listed{}, Status{}, 0, Silence{}
 	return rest
 }
 
 func (a *Account) packUsual(p *codec.Packer) {
 	resolved, relayed, listed := !a.Resolved.IsZero(), a.Head != Head{} || a.Relayed != Relayed{}, a.Listed != Listed{}
-	p.Flags(&resolved, &relayed, &listed)
+	dated := a.Silence != Silence{}
+	p.Flags(&resolved, &relayed, &listed, &dated)
 	p.Text(&a.DID)
 	p.Text(&a.Identity.Host)
 	p.Fixed(a.Identity.Key[:])
@@ -126,4 +127,14 @@ func (a *Account) packUsual(p *codec.Packer) {
 		p.Fixed(a.Listed.Commit[:])
 		a.Listed.Status.Pack(p)
 	}
+	if dated {
+		a.Silence.Pack(p)
+	}
+}
+
+// Pack writes or reads it.
+func (s *Silence) Pack(p *codec.Packer) {
+	codec.Number(p, &s.Since)
+	codec.Number(p, &s.Earlier.After)
+	codec.Number(p, &s.Earlier.Last)
 }

@@ -83,6 +83,13 @@ func (b *Builder) AddLeaving(r *jetstream.Row) { b.addDeath(r, true) }
 // AddEnd is AddDeath for an #account after which none of the earlier records may be recalled.
 func (b *Builder) AddEnd(r *jetstream.Row) { b.addDeath(r, true) }
 
+// AddDoubt notes that an account may have deleted records of a head whose root is not known. Those are hidden as by a pause.
+func (b *Builder) AddDoubt(did string, seq int64) {
+	b.AddDeath(&jetstream.Row{Seq: seq, Kind: doubtRow, DID: []byte(did)})
+}
+
+const doubtRow = jetstream.IdentityRow
+
 // CopyDeath takes a row of DeathsTopic.
 func (b *Builder) CopyDeath(r *jetstream.Row) { b.addDeath(r, isLast(r)) }
 

@@ -25,6 +25,7 @@ const (
 	brought   // an entry has a record in the collection
 	completed // an entry has ended
 	ended     // an account is withdrawn, and not only paused
+	doubted   // see Builder.AddDoubt
 	// These two have their seqs inverted, so that the newest comes first.
 	synced
 	pieced
@@ -63,6 +64,8 @@ func (d *Deaths) AppendItems(items []sorted.Item, r *jetstream.Row) []sorted.Ite
 		return append(items, mark(subject, pieced, math.MaxInt64-r.Seq))
 	case jetstream.SyncRow:
 		return append(items, mark(subject, replaced, r.Seq), mark(subject, synced, math.MaxInt64-r.Seq))
+	case doubtRow:
+		return append(items, mark(subject, doubted, r.Seq))
 	case jetstream.UpdateRow:
 		return append(items, mark(subject, replaced, r.Seq))
 	case jetstream.AccountRow:
@@ -125,6 +128,10 @@ func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
 		return next < math.MaxInt64 || s.next(subject, replaced, after) <= asOf
 	}
 	return IsPaused(r) && s.Pauses.Last == 0 || s.open(r.DID) && (ends(s.account, s.Pauses) || ends(s.deaths.path(s.account, r), model.SeqRange{}))
+}
+
+func (s *DeathSearch) doubt(did []byte, after, asOf int64) bool {
+	return s.Pauses.Last == 0 && s.open(did) && s.next(s.account, doubted, after) <= asOf
 }
 
 // Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.

@@ -49,6 +49,11 @@ func (s *Sieve) inScope(r *jetstream.Row) bool {
 
 // Counts reports whether a backfill has a row that is kept.
 func (s *Sieve) Counts(r *jetstream.Row) bool {
-	// An import is newer than all that came before its scope began.
-	return s.inScope(r) && !IsStub(r) && (s.Deaths == nil || !r.HasRecord() || !s.Deaths.end(r, max(r.Seq, s.scope.Since), s.AsOf))
+	return s.inScope(r) && !IsStub(r) && (s.Deaths == nil || !r.HasRecord() || !s.died(r))
+}
+
+func (s *Sieve) died(r *jetstream.Row) bool {
+	after := max(r.Seq, s.scope.Since)                           // an import is newer than all that came before its scope began
+	rooted := r.Seq > max(model.FirstLogRow, s.Keeping.Upgraded) // the sequencer knows the tree that it is of
+	return s.Deaths.end(r, after, s.AsOf) || !rooted && s.Deaths.doubt(r.DID, after, s.AsOf)
 }

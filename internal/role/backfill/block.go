@@ -131,7 +131,7 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 			}
 		}
 	}
-	if err == nil {
+	if err == nil && !name.Dead {
 		rows, err = s.dropDead(ctx, rows, deaths, sieve, name)
 	}
 	if err != nil {

@@ -37,6 +37,12 @@ func (im *importer) carry(ctx context.Context) error {
 	}
 	heirOf := func(r *jetstream.Row) *heir { return heirs[maphash.Bytes(s.seed, r.DID)] }
 	if state.Gap != 0 { // it may have deleted records of any account that was not at its present head by then
+		for _, h := range heirs {
+			if h.silence.SpansGap(&state.Keeping) {
+				h.rev = 0
+			}
+		}
+		// A row shows that too, for a head that was told again, or before silences were noted.
 		if err := scan(state.Gap, func(r *jetstream.Row) {
 			if h := heirOf(r); h != nil && h.rev != 0 && h.rev.String() == string(records.Rev(r)) {
 				h.rev = 0
@@ -57,8 +63,9 @@ func (im *importer) carry(ctx context.Context) error {
 
 // heir is an account that has got no export in the import.
 type heir struct {
-	rev    tid.TID // in the feed, until a row from before the gap shows it
-	paused bool
+	rev     tid.TID // in the feed, until it is known to have written nothing in the gap
+	silence model.Silence
+	paused  bool
 }
 
 // isPaused reports an inactive account that may return to the records that it had here.
@@ -90,7 +97,7 @@ func (im *importer) heirs(ctx context.Context) (map[uint64]*heir, error) {
 			}
 			for i := range accounts {
 				a := &accounts[i]
-				heirs[maphash.String(im.Server.seed, a.DID)] = &heir{a.Head.Rev, a.Status().Inactive}
+				heirs[maphash.String(im.Server.seed, a.DID)] = &heir{a.Head.Rev, a.Silence, a.Status().Inactive}
 			}
 		}
 	}

@@ -138,6 +138,9 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	if piece.Outdates {
 		l.AddDeath(&jetstream.Row{Seq: ev.Wall, Kind: jetstream.SyncRow, DID: []byte(piece.DID)})
 	}
+	if piece.Doubts {
+		l.AddDoubt(piece.DID, ev.Wall)
+	}
 	if l.repeats = piece.Repeats; !l.repeats { // a seq has at most one death
 		l.notePiece(piece, ev.Wall)
 	}

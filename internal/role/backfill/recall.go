@@ -34,7 +34,8 @@ type spooled struct {
 
 // Recall returns nil if there are none. It reads every file that has the account, so one runs at a time.
 // The records are of a head no older than the feed had at the call.
-func (s *Server) Recall(ctx context.Context, did string) (*Recalled, error) {
+// With a root, it gives all that are live or hidden, and only if they make up that tree.
+func (s *Server) Recall(ctx context.Context, did string, root cid.CID) (*Recalled, error) {
 	if err := s.recalling.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -44,13 +45,13 @@ func (s *Server) Recall(ctx context.Context, did string) (*Recalled, error) {
 		return nil, err
 	}
 	r := &Recalled{file: file}
-	if err = s.recall(ctx, r, did); err != nil || r.places == nil {
+	if err = s.recall(ctx, r, did, root); err != nil || r.places == nil {
 		return nil, cmp.Or(err, r.Close())
 	}
 	return r, nil
 }
 
-func (s *Server) recall(ctx context.Context, r *Recalled, did string) error {
+func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.CID) error {
 	state, err := s.caughtUp(ctx)
 	if err != nil {
 		return err
@@ -62,6 +63,7 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string) error {
 		return ErrImporting
 	}
 	var paused, size int64
+	tree := sample{records: map[string]cid.CID{}}
 	places, out := map[string]spooled{}, bufio.NewWriter(r.file)
 	err = s.scanRows(ctx, name, model.SeqRange{Last: name.Tip}, func(row *jetstream.Row) bool {
 		if string(row.DID) == did && row.Kind == jetstream.AccountRow {
@@ -73,11 +75,18 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string) error {
 			}
 			places[path], size = spooled{path, row.Seq, size, len(row.Payload)}, size+int64(len(row.Payload))
 			_, _ = out.Write(row.Payload) // Flush gives the error
+			if !root.IsZero() {
+				tree.add(row)
+			}
 		}
 		return int64(len(places))*checkedBytes < s.maxMemory
 	}, nil)
 	index := gob.NewEncoder(out)
-	maps.DeleteFunc(places, func(_ string, p spooled) bool { return p.Seq > paused })
+	if root.IsZero() {
+		maps.DeleteFunc(places, func(_ string, p spooled) bool { return p.Seq > paused })
+	} else if tree.root() != root {
+		clear(places)
+	}
 	for _, path := range slices.Sorted(maps.Keys(places)) {
 		err = cmp.Or(err, index.Encode(places[path]))
 	}

@@ -41,7 +41,7 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 }
 
 func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange, seal sealer) error {
-	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0, Follows: change.Followed != nil}
+	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0, Follows: change.Followed != nil, Optional: f.Tier > 0}
 	draft.Archived = slices.ContainsFunc(change.Remove, func(old model.KeptFile) bool { return old.Archived })
 	for _, earlier := range change.Add {
 		draft.Along = append(draft.Along, earlier.ID)

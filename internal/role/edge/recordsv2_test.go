@@ -77,7 +77,7 @@ func TestTheSecondVersionRefusesBeforeTheUpgrade(t *testing.T) {
 	for query, name := range map[string]string{
 		fmt.Sprint("cursor=", testTimes.Micros(2)): "CursorTooOld", "cursor=24664288881": "InvalidRequest", "zstdDictionary=5": "UnknownZstdDictionary",
 		"wantedDids=did:web:a.test": "InvalidRequest", "kinds=post": "InvalidRequest", "kinds=sync&collections=a.b.c": "InvalidRequest",
-		"maxMessageSizeBytes=-1": "InvalidRequest", "compress=true": "InvalidRequest",
+		"maxMessageSizeBytes=-1": "InvalidRequest", "compress=true": "InvalidRequest", "cursor=205507838767905": "CursorTooOld",
 	} {
 		request, response := httptest.NewRequest(http.MethodGet, "/v2?"+query, nil), httptest.NewRecorder()
 		request.Header.Set("Upgrade", "websocket")

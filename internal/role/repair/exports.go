@@ -89,6 +89,9 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if err = fetch(false); errors.Is(err, errLargeWaits) {
 		err = fetch(true)
 	}
+	if err == nil && debtor.Kept {
+		err = r.salvage(ctx, debtor.DID, list)
+	}
 	if err != nil && debtor.Returned && debtor.Patched == 0 && h.standsStill(ctx, debtor.DID) {
 		err = fmt.Errorf("%w; %w", err, entries.ErrUnchanged)
 	}
@@ -103,6 +106,17 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 		records.Patch = model.SomeAnew
 	}
 	return records, nil
+}
+
+// salvage takes the records that a host has lost from those that the relay keeps. If that fails, it closes the list.
+func (r *Repairer) salvage(ctx context.Context, did string, list *export.List) error {
+	if list.Missing == 0 || r.config.Salvage == nil {
+		return nil
+	}
+	if err := list.Complete(func(offer func([]byte)) error { return r.config.Salvage(ctx, did, offer) }); err != nil {
+		return errors.Join(fmt.Errorf("seeking the records that the host's export lacks: %w", err), list.Close())
+	}
+	return nil
 }
 
 // latest gives zeros if the host names no head.

@@ -76,6 +76,9 @@ func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest, 
 	if err = fetch(false); errors.Is(err, errLargeWaits) {
 		err = holding(ctx, h.largeImport, func() error { return fetch(true) })
 	}
+	if err == nil {
+		err = h.salvage(ctx, account.DID, list)
+	}
 	switch _, latest := account.Latest(); {
 	case ctx.Err() != nil && err != nil:
 		return nil, err

@@ -79,6 +79,8 @@ type Config struct {
 	Busy func() bool
 	// History, if set, reads an account's audit log.
 	History func(ctx context.Context, did string) (directory.History, error)
+	// Salvage, if set, offers the records that the relay has kept of an account.
+	Salvage func(ctx context.Context, did string, offer func(record []byte)) error
 	// Entries, if set, is offered the exports that resyncs verify.
 	Entries *entries.Sender
 	Log     *slog.Logger

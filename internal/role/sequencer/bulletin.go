@@ -16,6 +16,7 @@ const reportsWithin = 2 * time.Second
 type bulletin struct {
 	noHosts, offlineHosts, unreadable bool
 	votersFull, noReader, noneStored  bool
+	keptWarning                       string
 	witnesses                         []string
 	unstored                          []model.NodeID
 	archive                           model.ArchiveStatus
@@ -24,6 +25,7 @@ type bulletin struct {
 func (b *bulletin) tell(reply *control.HeartbeatReply) {
 	reply.NoHosts, reply.OfflineHosts, reply.Unreadable = b.noHosts, b.offlineHosts, b.unreadable
 	reply.VotersFull, reply.NoReader, reply.NoneStored = b.votersFull, b.noReader, b.noneStored
+	reply.KeptWarning = b.keptWarning
 	reply.Witnesses, reply.Unstored, reply.Archive = b.witnesses, b.unstored, b.archive
 }
 
@@ -41,7 +43,7 @@ func (o *leadership) keepBulletin() duty {
 		}
 		return nil
 	}), oneIn(3, func() error {
-		next.archive = o.upkeep.ArchiveStatus()
+		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keptRoom.warning()
 		return nil
 	}), func() error {
 		roll, view := o.roll(), o.state.Summary().View

@@ -60,6 +60,9 @@ func (s *Service) debtors(dids []string) ([]control.Debtor, error) {
 			DID: dids[i], Debtor: model.Debtor{Debt: debts[i], Head: basis}, Identity: a.Identity,
 			Rewound: a.Rewound, Unsettled: a.Rewound || a.OwesSync || a.Shown != 0 || a.Parked > 0, Kept: kept,
 		}
+		if err == nil && kept && debts[i].Owed() {
+			debtors[i].Unproved, err = s.state.Unproved(dids[i])
+		}
 	}
 	return debtors, err
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -121,8 +122,12 @@ func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*mode
 	}
 	chosen := stores.NewExtent(0, d.Avoid, nil)
 	if d.Avoid = nil; len(chosen) == 0 {
+		if errors.Is(refusal, control.ErrNoRoomToKeep) && !d.Replaces && !d.Optional {
+			o.keptRoom.refuse()
+		}
 		return nil, refusal
 	}
+	d.Optional = false
 	result, err := o.keep(ctx, storage.KeepCommand{Begin: d, Stores: chosen})
 	if err != nil {
 		return nil, err
@@ -244,7 +249,11 @@ func (o *leadership) yieldKeptRoom() task {
 		if !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full && capacity(n.ID) > 0 }) {
 			return nil
 		}
-		if shed := yield.Next(view, o.state.Catalog(), capacity, time.Now()); shed != nil {
+		if k := o.state.Kept(control.KeptQuery{}); k.HasSecondCopy() && plan.StoppedForRoom(view) {
+			o.Log.Warn("an import of kept records gives its room to the feed, and begins again")
+			patterns, _ := k.Patterns()
+			_, err = o.keep(o.ctx, storage.KeepCommand{Scopes: &patterns})
+		} else if shed := yield.Next(view, o.state.Catalog(), capacity, time.Now()); shed != nil {
 			store, _ := view.Node(shed.Store)
 			o.Log.Warn("a full store gives up copies of kept records, until it has room again", "store", store.Addr, "files", len(shed.Extents))
 			_, err = o.keep(o.ctx, storage.KeepCommand{Shed: shed})

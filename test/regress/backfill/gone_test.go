@@ -224,14 +224,14 @@ func TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive(t *testing.T) {
 
 func TestNoRedactedRecordIsTakenFromALostHistory(t *testing.T) {
 	w := newWorld(t)
-	alice := w.old(3, notes)
+	alice, bob := w.old(3, notes), w.old(3, notes)
 	w.start(1, "--keep-records="+notes)
 	w.requireFirstAnswer(notes)
+	w.locked(func() { bob.failing = true }) // so that the import waits for the order
 	backup := filepath.Join(t.TempDir(), "backup")
 	w.nodes[0].Do(t, "backup", backup)
 	w.restart("--keep-records=all")
 	time.Sleep(time.Minute)
-	w.locked(func() { alice.failing = true })
 	w.goBack(backup)
 	w.nodes[0].Do(t, "accounts", "redact", alice.DID, "--yes", "--no-wait")
 	w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
@@ -246,6 +246,14 @@ func TestNoRedactedRecordIsTakenFromALostHistory(t *testing.T) {
 }
 
 func TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow(t *testing.T) {
+	require.NoError(t, loseAnothersCommit(t, func(*account) {}))
+}
+
+func TestAGapCostsNoAccountThatWritesBeforeItIsFound(t *testing.T) {
+	testkit.OpenBug(t, "an unproved silence", loseAnothersCommit(t, func(a *account) { a.write(a.put(notes, 8)) }))
+}
+
+func loseAnothersCommit(t *testing.T, afterwards func(*account)) error {
 	w := newWorld(t)
 	alice := w.abandoned(func() { w.start(1, "--keep-records="+notes, "--retention=20s") })
 	bob := w.accounts[2]
@@ -256,11 +264,26 @@ func TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow(t *testing.T) {
 	w.nodes[0].Stop(t)
 	require.Len(t, w.take(func(d *records.Directory) bool { return d.Pages[0].Last > model.FirstLogRow && d.Pages[0].Rows == 1 }), 1)
 	w.nodes[0].Start(t)
+	afterwards(alice)
 	time.Sleep(2 * time.Minute)
 	w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
 	harness.Await(t, func() error {
 		_, _, err := commitsOf(notes).Plan(t.Context(), w.nodes[0].URL)
 		return err
 	})
-	testkit.OpenBug(t, "an unproved silence", w.compare(w.nodes[0], notes))
+	return w.compare(w.nodes[0], notes)
+}
+
+func TestAGapCostsNoAccountThatWritesOnlyAfterIt(t *testing.T) {
+	w := newWorld(t)
+	large := w.large(84)
+	alice := w.abandoned(func() { w.start(1, "--keep-records=all", "--retention=100s") })
+	w.restart("--keep-records=all", "--max-disk=64MB", "--retention=100s")
+	large.write(large.put(notes, 1))
+	time.Sleep(4 * time.Minute)
+	require.ErrorContains(t, w.compare(w.nodes[0]), "import")
+	alice.write(remove(notes, 2))
+	time.Sleep(promised)
+	w.restart("--keep-records=all", "--retention=100s")
+	w.requireFirstAnswer(notes)
 }

@@ -3,7 +3,6 @@
 package backfill
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // purge has an account update its records until every earlier death has been applied.
@@ -126,9 +124,5 @@ func TestADeletionDuringATakedownFreesTheRecords(t *testing.T) {
 	w.nodes[0].Do(t, "accounts", "takedown", alice.DID)
 	alice.setStatus("deleted")
 	bob.purge()
-	var stored error
-	if alice.storedPayloads() > 0 {
-		stored = errors.New("they are still stored")
-	}
-	testkit.OpenBug(t, "a deletion behind a takedown", stored)
+	require.Zero(t, alice.storedPayloads())
 }

@@ -53,26 +53,31 @@ func TestASyncOfTheSameTreeCostsAQuietAccountNothing(t *testing.T) {
 	w.requireSoon(notes)
 }
 
+// loseBlocks has the host give an export without some records for every call, and returns that.
+func (a *account) loseBlocks(lost ...atptest.Write) []byte {
+	export := atptest.CAR(a.Head.Commit, slices.DeleteFunc(a.Blocks(0), func(block []byte) bool {
+		return slices.ContainsFunc(lost, func(write atptest.Write) bool { return bytes.Equal(block, write.Record) })
+	})...)
+	for _, method := range []string{"getBlocks", "getRecord", "getRepo"} {
+		a.w.on(method, func(answer http.ResponseWriter, _ *http.Request) { _, _ = answer.Write(export) })
+	}
+	return export
+}
+
 func TestAnExportThatLacksRecordsTakesNoneAway(t *testing.T) {
 	w := newWorld(t)
 	alice := w.old(1, likes)
-	w.keepAll()
-	w.requireFirstAnswer()
-	kept, moved := alice.put(notes, 0), alice.put(notes, 1)
-	alice.write(kept, moved)
-	commit := alice.unseen(remove(notes, 1), atptest.Write{Path: notes + "/moved", Record: moved.Record})
-	delete(alice.records, notes+"/moved")
-	export := atptest.CAR(alice.Head.Commit, slices.DeleteFunc(alice.Blocks(0), func(block []byte) bool {
-		return bytes.Equal(block, kept.Record) || bytes.Equal(block, moved.Record)
-	})...)
-	for _, method := range []string{"getBlocks", "getRecord", "getRepo"} {
-		w.on(method, func(answer http.ResponseWriter, _ *http.Request) { _, _ = answer.Write(export) })
-	}
-	commit.Message.Blocks = export
+	w.start(1, "--keep-records="+notes)
+	w.requireFirstAnswer(notes)
+	kept, moved, unkept := alice.put(notes, 0), alice.put(notes, 1), alice.put(likes, 1)
+	alice.write(kept, moved, unkept)
+	commit := alice.unseen(remove(notes, 1), atptest.Write{Path: notes + "/moved", Record: moved.Record}, remove(likes, 1), atptest.Write{Path: notes + "/unkept", Record: unkept.Record})
+	delete(alice.records, notes+"/unkept")
+	commit.Message.Blocks = alice.loseBlocks(kept, moved, unkept)
 	alice.send(commit)
 	time.Sleep(time.Minute)
-	w.requireSoon()
-	require.EqualValues(t, 1, w.lacking().Accounts)
+	w.requireSoon(notes)
+	require.EqualValues(t, 1, w.lacking(notes).Accounts)
 }
 
 func TestAnAccountThatIsPausedThroughANewImportGetsItsRecordsBack(t *testing.T) {
@@ -96,11 +101,58 @@ func TestAGapCostsNoKeptRecordThatTheTreeStillNames(t *testing.T) {
 	kept := alice.put(notes, 0)
 	alice.write(kept)
 	alice.unseen(alice.put(notes, 1))
-	export := atptest.CAR(alice.Head.Commit, slices.DeleteFunc(alice.Blocks(0), func(block []byte) bool { return bytes.Equal(block, kept.Record) })...)
-	for _, method := range []string{"getBlocks", "getRecord", "getRepo"} {
-		w.on(method, func(answer http.ResponseWriter, _ *http.Request) { _, _ = answer.Write(export) })
-	}
+	alice.loseBlocks(kept)
 	w.host.Host.Send(t, alice.SyncFrame(w.seq+1), nil)
 	time.Sleep(time.Minute)
-	testkit.OpenBug(t, "user/03", w.compare(w.nodes[0]))
+	w.requireSoon()
+	require.Zero(t, w.lacking().Accounts)
+}
+
+func TestANewImportKeepsTheRecordsThatTheHostHasLost(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(2, likes)
+	kept := alice.put(notes, 0)
+	alice.longAgo(kept)
+	w.start(1, "--keep-records="+notes)
+	w.requireFirstAnswer(notes)
+	alice.loseBlocks(kept)
+	w.restart("--keep-records=all")
+	w.requireFirstAnswer()
+	require.Zero(t, w.lacking().Accounts)
+}
+
+func TestNoRedactedRecordCompletesAnExport(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(2, likes)
+	erased := alice.put(notes, 0)
+	alice.longAgo(erased)
+	w.keepAll()
+	w.requireFirstAnswer()
+	alice.loseBlocks(erased)
+	delete(alice.records, erased.Path)
+	w.nodes[0].Do(t, "accounts", "redact", alice.DID, "--yes", "--no-wait")
+	w.nodes[0].Do(t, "accounts", "restore", alice.DID)
+	w.awaitTruth()
+	require.EqualValues(t, 1, w.lacking().Accounts)
+}
+
+func TestAPurgeBeforeTheExportCostsNoRecordThatTheTreeStillNames(t *testing.T) {
+	w := newWorld(t)
+	alice, bob := w.old(1, likes), w.old(3, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	kept := alice.put(notes, 0)
+	alice.write(kept)
+	alice.unseen(alice.put(notes, 1))
+	w.locked(func() { alice.failing = true })
+	w.seq++
+	w.host.Host.Send(t, alice.SyncFrame(w.seq), nil)
+	bob.purge()
+	alice.loseBlocks(kept)
+	w.restart("--keep-records=all")
+	time.Sleep(time.Minute)
+	lost := w.compare(w.nodes[0])
+	delete(alice.records, kept.Path)
+	require.True(t, lost == nil || w.compare(w.nodes[0]) == nil, "the rest has come")
+	testkit.OpenBug(t, "user/03", lost)
 }

@@ -4,14 +4,17 @@ package backfill
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
@@ -188,5 +191,58 @@ func TestAGapIsMendedInTheRoomThatTheRecordsNeed(t *testing.T) {
 	time.Sleep(time.Minute)
 	w.restart("--keep-records=all", "--max-disk=80MB", "--retention=20s")
 	time.Sleep(time.Minute)
-	testkit.OpenBug(t, "an import with no room", w.compare(w.nodes[0], notes))
+	unserved := w.compare(w.nodes[0], notes)
+	var health struct{ Message string }
+	require.NoError(t, harness.Call(t, w.nodes[0].URL, "", "_health", nil, &health))
+	require.Contains(t, health.Message, "backfills get 503")
+	status, _ := w.nodes[0].Try(t, "cluster", "status")
+	require.Contains(t, status, "backfills get 503")
+	w.restart("--keep-records=all", "--retention=20s")
+	w.requireFirstAnswer(notes)
+	require.NotContains(t, w.nodes[0].Do(t, "cluster", "status"), "backfills get 503")
+	testkit.OpenBug(t, "an import with no room", unserved)
+}
+
+func TestASecondImportGivesItsRoomToTheFeed(t *testing.T) {
+	w := newWorld(t)
+	large, slow := w.large(84), w.old(1, notes)
+	w.abandoned(func() { w.start(1, "--keep-records=all", "--retention=20s") })
+	w.restart("--keep-records=all", "--max-disk=64MB", "--retention=20s")
+	var hangs atomic.Bool
+	hangs.Store(true)
+	w.on("getRepo", func(answer http.ResponseWriter, r *http.Request) {
+		a := w.byDID[r.FormValue("did")]
+		for a == slow && hangs.Load() && wait.Sleep(r.Context(), time.Second) {
+		}
+		if !a.failing {
+			_, _ = answer.Write(a.Export(0))
+		}
+	})
+	large.write(large.put(notes, 1))
+	time.Sleep(time.Minute)
+	w.restart("--keep-records=all", "--retention=20s")
+	require.Eventually(t, func() bool { return w.status().Bytes > 90_000_000 }, time.Minute, time.Second)
+	relay := w.nodes[0]
+	relay.Stop(t)
+	relay.Flags = []string{"--keep-records=all", "--max-disk=70MB", "--retention=20s"}
+	relay.Start(t)
+	harness.AwaitHealth(t, relay)
+	large.write(large.put(notes, 2))
+	relay.AwaitCursor(t, w.hostURL, w.seq)
+	require.Less(t, w.status().Bytes, int64(60_000_000), "one copy and its digest")
+	hangs.Store(false)
+	w.restart("--keep-records=all", "--retention=20s")
+	w.requireFirstAnswer(notes)
+}
+
+func TestKeptRecordsThatFillAStoreStopNoFeed(t *testing.T) {
+	w := newWorld(t)
+	w.large(118)
+	w.abandoned(w.keepAll)
+	relay := w.nodes[0]
+	relay.Stop(t)
+	relay.Flags = []string{"--max-disk=64MB"}
+	relay.Start(t)
+	time.Sleep(time.Minute)
+	testkit.OpenBug(t, "records that fill the stores", relay.Health(t.Context()))
 }

@@ -315,8 +315,8 @@ func (w *world) status() (status wire.Backfill) {
 	return status
 }
 
-func (w *world) lacking() jetstream.Lacking {
+func (w *world) lacking(collections ...string) jetstream.Lacking {
 	var plan jetstream.Plan
-	require.NoError(w.t, harness.Call(w.t, w.nodes[0].URL, "", jetstream.Namespace+"planSnapshot", jetstream.PlanRequest{}, &plan))
+	require.NoError(w.t, harness.Call(w.t, w.nodes[0].URL, "", jetstream.Namespace+"planSnapshot", jetstream.PlanRequest{Collections: collections}, &plan))
 	return plan.Lacking
 }

@@ -53,6 +53,8 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 		return &streamError{"OutdatedCursor", fmt.Sprintf("this relay has gone back to before the time %d, and lost what it had sent since; go on from the time %d", c.Cursor.Value, onward)}
 	case stranded:
 		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d; go on from cursor %d", c.Cursor.Value, jump.After, jump.Next, bounds.Onward(jump))}
+	case after > bounds.Head && c.Form.V2 && model.IsImportedRow(c.Cursor.Value):
+		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is that of an imported record, which no stream has: plan a backfill after it, and go on from its sealedTipSeq", c.Cursor.Value)}
 	case after > bounds.Head:
 		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.Cursor.Value, bounds.Head)}
 	case !expired:

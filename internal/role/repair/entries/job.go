@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/entry"
@@ -136,7 +137,11 @@ func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history)
 	}
 	mayPatch := past.fetches >= patientFetches && j.Control.View().Reached(model.Version7)
 	unchanged := errors.Is(err, ErrUnchanged) || err == nil && records.Head.Rev == debtor.Head.Rev
-	recalls := mayPatch && unchanged && debtor.Returned && debtor.Patched == 0 && !debtor.Unsettled && !past.keptNone
+	root, patch := cid.CID{}, model.SomeKept
+	if debtor.Unproved && err != nil { // records that make up the head's tree are as good as an export's
+		root, patch = debtor.Head.Root, model.SomeExported
+	}
+	recalls := mayPatch && (unchanged && debtor.Returned && !debtor.Unproved || !root.IsZero()) && debtor.Patched == 0 && !debtor.Unsettled && !past.keptNone
 	if err == nil {
 		if debtor.Missed || records.Named {
 			records.Patch = model.SomeAnew
@@ -149,11 +154,11 @@ func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history)
 	if !recalls {
 		return nil, err
 	}
-	rows, unread := j.Recall(ctx, j.did)
+	rows, unread := j.Recall(ctx, j.did, root)
 	if past.keptNone = rows == nil && (unread == nil || errors.Is(err, errPatched)); rows == nil {
 		return nil, errors.Join(err, unread)
 	}
-	return &Records{Rows: rows, Head: debtor.Head, Patch: model.SomeKept}, nil
+	return &Records{Rows: rows, Head: debtor.Head, Patch: patch}, nil
 }
 
 // The outcomes of a job.

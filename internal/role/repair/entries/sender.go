@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -77,8 +78,8 @@ var ErrUnchanged = errors.New("its head has not changed")
 // Fetch gets an account's verified records from its host, within the limits on that.
 type Fetch func(ctx context.Context, id model.HostID, debtor *control.Debtor, failedBefore bool) (*Records, error)
 
-// Recall gets those that the relay kept before the account became inactive, or nil.
-type Recall func(ctx context.Context, did string) (Rows, error)
+// Recall gets those that the relay kept before the account became inactive or, given a root, those that make up that tree. It may give nil.
+type Recall func(ctx context.Context, did string, root cid.CID) (Rows, error)
 
 // Config describes a Sender.
 type Config struct {

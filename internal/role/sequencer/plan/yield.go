@@ -23,8 +23,7 @@ type Yield struct{ shedAt map[model.NodeID]time.Time }
 // It never gives the last, since the hosts may be gone: the feed then waits for room.
 func (y *Yield) Next(view *model.View, c catalog.Catalog, capacity func(model.NodeID) int64, now time.Time) *storage.Shedding {
 	full := func(n *model.Node) bool { return n.Takes(model.Store) && n.Full && now.Sub(y.shedAt[n.ID]) > shedTime }
-	stopped := !view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) && !full(n) }) &&
-		view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) })
+	stopped := stoppedBy(view, full)
 	// Where the full stores alone stop the feed, no return of a silent one would bring the copies back.
 	passing := view.Durable(func(n *model.Node) bool { return n.Roles.Has(model.Store) && !n.Leaves() && !n.WrittenOff && !full(n) })
 
@@ -56,6 +55,16 @@ func (y *Yield) Next(view *model.View, c catalog.Catalog, capacity func(model.No
 		}
 	}
 	return nil
+}
+
+// StoppedForRoom reports whether the feed would go on but for full stores.
+func StoppedForRoom(view *model.View) bool {
+	return stoppedBy(view, func(n *model.Node) bool { return n.Full })
+}
+
+func stoppedBy(view *model.View, full func(*model.Node) bool) bool {
+	return !view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) && !full(n) }) &&
+		view.Durable(func(n *model.Node) bool { return n.Takes(model.Store) })
 }
 
 // spareCopies gives none if they are too few to let the store go on.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAnImportAfterARestoreBeginsAboveTheFastestThatWasUndone(t *testing.T) {
@@ -50,9 +48,50 @@ func TestASyncWithholdsTheRowsOfAnAccountWhoseRootIsNotKnown(t *testing.T) {
 	r.submit(r.sync(alice, 2))
 	synced := r.Summary().Bounds.Head
 	r.must(Command{Tick: &Tick{Retention: time.Hour}})
-	var served error
-	if r.Summary().Bounds.Head == synced {
-		served = errors.New("no piece outdates them")
+	require.Greater(t, r.Summary().Bounds.Head, synced)
+}
+
+func (r *rig) keeping() *control.KeptList {
+	return r.Kept(control.KeptQuery{SeqRange: model.SeqRange{Last: control.NoEnd}})
+}
+
+// changeKept adds files of some seqs.
+func (r *rig) changeKept(change control.KeptChange, files ...model.SeqRange) {
+	for _, seqs := range files {
+		id := r.must(Command{Keep: &storage.KeepCommand{Begin: &control.KeptDraft{Size: 100}, Stores: []model.NodeID{node}}}).Extent.ID
+		r.must(Command{Keep: &storage.KeepCommand{Seal: id}})
+		change.Add = append(change.Add, model.KeptFile{ID: id, After: seqs.After, Last: seqs.Last, Size: 100, Clean: r.keeping().Clean})
 	}
-	testkit.OpenBug(t, "backfill/03", served)
+	change.Epoch = r.keeping().Epoch
+	r.must(Command{Keep: &storage.KeepCommand{Change: &change}})
+}
+
+func (r *rig) importFile(done bool) {
+	k := r.keeping()
+	step := &control.Imported{ImportProgress: model.ImportProgress{Step: k.Import.Step + 1}, Last: k.Imported + 10, Done: done}
+	r.changeKept(control.KeptChange{Imported: step}, model.SeqRange{After: k.Imported, Last: step.Last})
+}
+
+func TestAnImportThatBeginsAgainLeavesNoRowsThatPassForFormerOnes(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Keep: &storage.KeepCommand{Scopes: &model.Patterns{model.AllCollections}}})
+	r.importFile(true)
+	former := r.keeping().Files
+	r.changeKept(control.KeptChange{Again: true})
+	r.importFile(false)
+	require.Len(t, r.keeping().Files, 2)
+	r.changeKept(control.KeptChange{Again: true})
+	require.Equal(t, former, r.keeping().Files)
+}
+
+func TestALostFileThatBeginsAnImportIsAGapThroughItsLastSeq(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Keep: &storage.KeepCommand{Scopes: &model.Patterns{model.AllCollections}}})
+	r.importFile(true)
+	seqs := model.SeqRange{After: r.keeping().Through + 10, Last: r.keeping().Through + 20}
+	r.changeKept(control.KeptChange{Followed: &control.Followed{Through: seqs.Last}}, seqs)
+	files := r.keeping().Files
+	r.changeKept(control.KeptChange{Again: true, Gap: seqs.After, Remove: []model.KeptFile{files[1].KeptFile}})
+	require.Equal(t, files[:1], r.keeping().Files)
+	require.Equal(t, seqs, model.SeqRange{After: r.keeping().Gap, Last: r.keeping().Intact})
 }

@@ -32,7 +32,8 @@ type account struct {
 
 // told is what consumers have, from the feed or from listRepos.
 type told struct {
-	Head model.Head
+	Head    model.Head
+	Silence model.Silence
 	// Listed is what listRepos shows until there is a Head.
 	Listed model.Listed
 	// ListsImport keeps what listsImport said before a move.
@@ -145,7 +146,7 @@ func (a *account) export(did string) model.Account {
 	told, seen := &a.Told, &a.Seen
 	exported := model.Account{
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Untraced: a.Untraced,
-		Head: told.Head, Listed: told.Listed, StatusSeq: told.StatusSeq, OwesSync: told.Broken, OwesIdentity: told.OldIdentity,
+		Head: told.Head, Silence: told.Silence, Listed: told.Listed, StatusSeq: told.StatusSeq, OwesSync: told.Broken, OwesIdentity: told.OldIdentity,
 		Relayed:    model.Relayed{Host: seen.LastCommit.Host, Epoch: seen.LastCommit.Epoch, Seq: seen.LastCommit.Seq, Rev: told.Head.Rev},
 		HostStatus: seen.Status, StatusUnknown: seen.StatusUnknown, Hint: seen.Hint, Shown: seen.Rev, ShownAt: unixOrZero(seen.ListedAt),
 		Refused: seen.Refused != 0, RefusedRev: seen.Refused, Rewound: seen.Course == rewound, Stalled: unixOrZero(seen.StalledAt),

@@ -142,6 +142,9 @@ func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
 		m.releaseOverGaps(a)
 	}
 	m.change(a).Identity, a.Resolved = c.Identity, resolved
+	if c.Identity.Deleted() && !was.Deleted() {
+		m.noteDeletion(a)
+	}
 	// An operation that leaves host and key alone has changed something else, such as the handle.
 	if (c.FromFeed && !c.repeats || c.Identity != was) && a.known() {
 		m.oweIdentity(a)

@@ -60,9 +60,9 @@ func (a *account) packRest(p *codec.Packer) {
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
 	redacted, travelled := told.Redacted != 0, len(a.Earlier)+len(a.LeftKeys) > 0
-	headless, unread := told.Head == model.Head{}, len(a.Unread) > 0
+	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt, &told.ListsImport)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt, &told.ListsImport, &dated)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -78,6 +78,9 @@ func (a *account) packRest(p *codec.Packer) {
 		codec.Number(p, &told.Listed.Rev)
 		p.Fixed(told.Listed.Commit[:])
 		told.Listed.Status.Pack(p)
+	}
+	if dated {
+		told.Silence.Pack(p)
 	}
 	if redacted {
 		codec.Number(p, &told.Redacted)

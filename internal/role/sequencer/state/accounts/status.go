@@ -11,6 +11,9 @@ func (m *Machine) setStatus(a open, status model.Status, micros int64) {
 	if status.Inactive && a.flows() {
 		m.releaseBeforePause(a, micros)
 	}
+	if status == model.Deleted && a.Seen.Status != model.Deleted {
+		m.noteDeletion(a)
+	}
 	seen := &m.change(a).Seen
 	seen.Status, seen.StatusUnknown, seen.Hint = status, false, model.Hint{}
 	switch {
@@ -21,6 +24,12 @@ func (m *Machine) setStatus(a open, status model.Status, micros int64) {
 		m.ask(a, "active again, and commits may have been missed")
 	}
 	a.Move.Settling = a.Move.Settling && status.Inactive
+}
+
+func (m *Machine) noteDeletion(a open) {
+	if a.Ban.TakenDown && a.listable() && m.Observer != nil && m.Reached(model.Version7) {
+		m.Observer.DeletedUntold(a.did)
+	}
 }
 
 func (m *Machine) releaseBeforePause(a open, micros int64) {

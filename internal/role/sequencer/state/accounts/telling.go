@@ -39,6 +39,8 @@ type Observer interface {
 	Arrived(did string, home model.HostID, again bool)
 	// Headless says whether a host has an active account of which no head is known.
 	Headless(did string, host model.HostID, active bool)
+	// DeletedUntold says that an account has been deleted, which its takedown keeps from the feed.
+	DeletedUntold(did string)
 }
 
 // Standing is what consumers were last told of an account.
@@ -113,6 +115,9 @@ func (m *Machine) setHead(a open, kind event.Kind, head model.Head, c *model.Cla
 	m.observe(a, kind, head, a.Told.Status, c, at)
 	told, seen := &m.change(a).Told, &a.Seen
 	told.Head, told.Listed, told.Broken = head, model.Listed{}, false
+	if m.Reached(model.Version7) {
+		told.Silence = told.Silence.BrokenAt(m.Totals.NextMicros-1, m.storage.Keeping())
+	}
 	seen.Refused, seen.HeadHidden = 0, false
 	if kind == event.Sync {
 		told.Unheard = 0

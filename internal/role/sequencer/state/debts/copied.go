@@ -134,35 +134,48 @@ func (m *Machine) followOther(t *accounts.Telling, told *entry.Told) {
 	told.Intact = t.WasStatus != model.Deleted && m.intact(t.DID)
 }
 
-// noteOutdated needs proof that the tree has changed, since a purge then removes the rows for good.
+// onlyDoubted is a row of ledger.Outdated. The others are empty.
+var onlyDoubted = []byte{1}
+
+// noteOutdated needs proof that the tree has changed, since a purge then removes the rows for good. Without that they are only hidden.
 func (m *Machine) noteOutdated(did string, copied model.Head) {
 	if m.keepsRecords() && !copied.Root.IsZero() {
 		m.Write.Visible.Set(ledger.Outdated.ByName(did), nil)
 	} else if m.keepsRecords() {
 		m.Write.Visible.Set(ledger.Unproved.ByName(did), nil)
+		if !m.has(ledger.Outdated, did) {
+			m.Write.Visible.Set(ledger.Outdated.ByName(did), onlyDoubted)
+		}
+	}
+}
+
+// DeletedUntold implements accounts.Observer.
+func (m *Machine) DeletedUntold(did string) {
+	if m.keepsRecords() {
+		m.Write.Visible.Set(ledger.Outdated.ByName(did), nil)
 	}
 }
 
 // intact reports whether the log has withdrawn every kept record that the account may no longer have.
-func (m *Machine) intact(did string) (intact bool) {
-	if intact = m.Reached(model.Version7) && m.keepsRecords(); intact {
-		for _, table := range []ledger.Table{ledger.Outdated, ledger.Unproved} {
-			m.Check(m.Write.Get(table.ByName(did), func([]byte) error { intact = false; return nil }))
-		}
-	}
-	return intact
+func (m *Machine) intact(did string) bool {
+	return m.Reached(model.Version7) && m.keepsRecords() && !m.has(ledger.Outdated, did) && !m.has(ledger.Unproved, did)
+}
+
+func (m *Machine) has(table ledger.Table, did string) (found bool) {
+	m.Check(m.Write.Get(table.ByName(did), func([]byte) error { found = true; return nil }))
+	return found
 }
 
 // outdate has the kept records withheld of the accounts whose entries have not opened since their trees changed.
 func (m *Machine) outdate() {
-	var dids []string
-	m.Check(m.Write.Scan(ledger.Outdated.Key(), nil, func(did, _ []byte) (bool, error) {
-		dids = append(dids, string(did))
-		return len(dids) < reviewsPerTick, nil
+	var pieces []*event.Piece
+	m.Check(m.Write.Scan(ledger.Outdated.Key(), nil, func(did, row []byte) (bool, error) {
+		pieces = append(pieces, &event.Piece{Part: event.Rows, DID: string(did), Outdates: len(row) == 0, Doubts: len(row) > 0})
+		return len(pieces) < reviewsPerTick, nil
 	}))
-	for _, did := range dids {
-		m.Write.Visible.Delete(ledger.Outdated.ByName(did))
-		m.sequence(&event.Piece{Part: event.Rows, DID: did, Outdates: true})
+	for _, p := range pieces {
+		m.Write.Visible.Delete(ledger.Outdated.ByName(p.DID))
+		m.sequence(p)
 	}
 }
 

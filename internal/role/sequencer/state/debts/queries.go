@@ -74,3 +74,9 @@ func (q Queries) Debts(dids []string) ([]model.Debt, error) {
 	}
 	return debts, err
 }
+
+// Unproved reports whether an account's tree may have changed unseen. It is as current as the last call of Debts.
+func (q Queries) Unproved(did string) (unproved bool, err error) {
+	err = q.m.DB.Get(ledger.Unproved.ByName(did), func([]byte) error { unproved = true; return nil })
+	return unproved, err
+}

@@ -99,7 +99,7 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carrie
 	earlier := slices.Concat(m.kept.Former, m.kept.Scopes)
 	k, now := &m.kept, max(m.Totals.NextMicros-1, model.FirstLogRow)
 	if len(k.Former) == 0 {
-		k.Intact = max(k.Purged, k.Purging)
+		k.Intact = max(k.Intact, k.Purged, k.Purging)
 	}
 	if carries {
 		m.abandonImport()
