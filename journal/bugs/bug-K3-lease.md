@@ -27,3 +27,7 @@ The check of uploads stays, because an earlier release knows of no lease.
 **Tests.** `test/regress/restore/rivals_test.go`: the idle original's fails without the fix. `outside/archive/lease_test.go` runs up to five stores a history on a simulated clock.
 
 This was later [replaced](../histories-and-erasure.md).
+
+## Why an image has no fix
+
+Stop a relay. In one run start its own disk, and in another an image of it on a clone of its machine. Every byte, inode, time, id and answer of the bucket is the same, so any program acts alike. The first must expire and erase with no operator, so the second deletes too. Only an operator's word after every restart would part them. A stopped original that returns finds the later history, and waits.

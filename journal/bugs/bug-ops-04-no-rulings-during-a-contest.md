@@ -11,3 +11,5 @@
 **Cost.** Each contest leaves one object of DIDs and hosts, which nothing deletes.
 
 **Test.** `TestAMovedRelayKeepsItsRulingsInItsBucket` (regress/restore).
+
+**Why no rule fixes the rest.** Take a backup, copy the folder, and make a ruling on the copy. Lose both folders, and restore. Whether the copy was a move or a trial, the backup and the bucket are the same bytes. The ruling must apply in the one case and must not in the other. Only the operator knows, and `adopt-archive` is that word. A restore could ask for it afterwards, but that needs a new command.

@@ -10,8 +10,10 @@
 
 **A lost disk** still took its copies with it. So after each change of members, and under each new leader, the stores that stay are compared too, until none lacks a file. An erasure gives each store's copy another id, so among such ids equal sizes are paired off. Without that they would triple at each erasure. Its check found that the first version took all files of one size for one (`TestAFileIsTheTwinOfOnlyOneOfItsSize`).
 
-**Left.** A store in its last quarter takes none: unknown files are kept as room permits. None is copied while an erasure is under way, which must see each file. So with an erasure that waits for good, three disks that were replaced in turn left a newer backup 34 of 356 commits. `TestUnknownFilesAreCopiedAgainWhileAnErasureWaits` is expected to fail.
+**Left.** A store in its last quarter takes none: unknown files are kept as room permits.
 
-**Cost.** After a restore a drain copies more, and waits for an erasure that is under way.
+**During an erasure** none was copied at first, since that must see each file. With one that waited for good, three disks that were replaced in turn left a newer backup 34 of 356 commits. Now copying pauses only while the stores search their unknown files, which changes ids. A store that is given a file must report anew before the erasure ends, and offers none that it is still fetching (`TestUnknownFilesAreCopiedAgainWhileAnErasureWaits`).
+
+**Cost.** After a restore a drain copies more, and an erasure waits for the copies.
 
 **Tests.** `TestTheUnknownFilesOfALostDiskAreCopiedAgain`, `TestARemovedStoreHandsOverTheFilesThatANewerBackupNeeds` (regress/restore).

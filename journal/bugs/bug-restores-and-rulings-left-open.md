@@ -1,12 +1,10 @@
 # What a restore still gets wrong about rulings
 
-**Found by** two model-run checks of the rulings' fixes, on real processes, each with a control. All are open, and none has a test yet.
+**Found by** two model-run checks of the rulings' fixes, on real processes, each with a control. All are open. `TestAStoreOnAnOldFolderDoesNotAnswerForItsLaterRulings` and `TestARestoreRelaysNothingThatWasWrittenDuringATakedown` are expected to fail.
 
-## A replayed pardon
+## Withheld commits
 
-Take a backup. Take an account down and restore it, or do that to its host. Delete the account at its host, stop or ban the host, and restore the backup. The feed's last word is `#account active`, though consumers had been told `deleted`. If the account was taken down again instead, `active` stands for one seq.
-
-**Cause.** `PardonAgain` announces the backup's status before the host has answered. It was added because consumers who had heard only of the takedown were never told of its end, which is the commoner case, so it stays. The announcement could be owed until the host answers, as after a live `hosts restore`.
+Take a backup, take an account down, let it write, restore it, and go back to the backup. What it wrote meanwhile goes out as commits, where a `#sync` had stood in. 1879d136 does the same. The reversal records no rev through which commits were withheld. No fix was tried.
 
 ## Rulings that a restore misses
 

@@ -6,7 +6,7 @@
 
 **Fix.** While the archive is contested, no archived segment is written again. That gained nothing, since the old object had to stay. To choose orphans by history was rejected: a backup knows none of those that came after it.
 
-**Left.** A copy of a folder still uploads, redacted, the events that were in extents when it was copied. To hold those back would leave a relay that was only moved without them in its bucket. `TestACopysRedactionOfEventsInExtentsStandsInForNoneOfTheOriginals` is expected to fail.
+**Events in extents.** A copy of a folder still uploaded those, redacted. Now a contested relay uploads no segment that has seqs from before its last jump and was written for an erasure that has not ended. A relay that was only moved keeps these on its stores until `adopt-archive`, which its erasure awaits anyway. `TestACopysRedactionOfEventsInExtentsStandsInForNoneOfTheOriginals` waited for that upload, and now waits for the next segment's.
 
 **Cost.** Such an erasure also searches the stores' unknown files only after `adopt-archive`. The command fails as before.
 

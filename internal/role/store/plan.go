@@ -68,7 +68,9 @@ func (s *Store) FollowPlan(ctx context.Context, recount bool) error {
 	s.workQueue.set(findings)
 	keep := slices.Concat(plan.Keep, s.surplus.hold(plan.Surplus), s.inheriting(plan.Inherit))
 	slices.Sort(keep)
-	s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, keep)))
+	// A file that is still being fetched must not be searched, or it would pass for a damaged one.
+	released := slices.DeleteFunc(Released(report.Unplaced, findings.Report.Unplaced, keep), s.workQueue.mending)
+	s.remove(ctx, s.withoutOrphans(ctx, released))
 	return s.eraseUnknown(ctx)
 }
 

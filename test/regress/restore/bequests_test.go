@@ -6,13 +6,11 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestARemovedStoreHandsOverTheFilesThatANewerBackupNeeds(t *testing.T) {
@@ -106,7 +104,10 @@ func TestUnknownFilesAreCopiedAgainWhileAnErasureWaits(t *testing.T) {
 	w.start(lost)
 	harness.AwaitHealth(t, lost)
 	w.awaitStatus(lost, voters(3))
-	time.Sleep(15 * time.Second)
-	_, err := os.Stat(unknown)
-	testkit.OpenBug(t, "ops/05", err)
+	harness.Await(t, func() error {
+		_, err := os.Stat(unknown)
+		return err
+	})
+	w.start(edge)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 }

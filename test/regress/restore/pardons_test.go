@@ -141,9 +141,49 @@ func TestARestoreRepeatsNoTakedownThatWasLifted(t *testing.T) {
 	marker := w.newCulprit("marker")
 	marker.offend(t, n)
 	feed := harness.Subscribe(t, n.URL, 0).AwaitHead(t, marker.DID, marker.Head.Commit.String())
-	notices := feed.Of(w.account.DID, harness.Account)
+	require.Empty(t, feed.Of(w.account.DID, harness.Account), "it may have been deleted since, and its host has not answered")
+	n.Do(t, "hosts", "unban", w.host.Name)
+	notices := w.flow(n).Of(w.account.DID, harness.Account)
 	require.NotEmpty(t, notices, "a consumer may have heard only of the takedown")
 	for _, notice := range notices {
 		require.True(t, notice.Active)
+	}
+}
+
+func TestAReplayedPardonIsToldOnlyOnceTheHostHasAnswered(t *testing.T) {
+	t.Parallel()
+	for name, deleted := range map[string]bool{"deleted": true, "quiet": false} {
+		for when, down := range map[string]bool{"before the takedown": false, "during it": true} {
+			t.Run(name+", from a backup "+when, func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 1).found()
+				n := w.nodes[0]
+				w.flow(n)
+				backup := w.backup()
+				if n.Do(t, "accounts", "takedown", w.account.DID); down {
+					backup = w.backup()
+				}
+				if n.Do(t, "accounts", "restore", w.account.DID); deleted {
+					n.AwaitCursor(t, w.host.URL, w.host.Send(t, w.account.AccountFrame(w.host.Sent().Last().Seq+1, false, "deleted"), nil).Seq)
+				}
+				n.Do(t, "hosts", "ban", w.host.Name)
+				w.goBack(n, backup)
+				w.start(n)
+				harness.AwaitHealth(t, n)
+				marker := w.newCulprit("marker")
+				marker.offend(t, n)
+				feed := harness.Subscribe(t, n.URL, 0).AwaitHead(t, marker.DID, marker.Head.Commit.String())
+				for _, notice := range feed.Of(w.account.DID, harness.Account) {
+					require.False(t, notice.Active)
+				}
+				if n.Do(t, "hosts", "unban", w.host.Name); deleted {
+					harness.Subscribe(t, n.URL, 0).AwaitStatus(t, w.account.DID, "deleted")
+					return
+				}
+				harness.Subscribe(t, n.URL, 0).Await(t, "the pardon", func(h harness.History) bool {
+					return h.Of(w.account.DID, harness.Account).Last().Active
+				})
+			})
+		}
 	}
 }

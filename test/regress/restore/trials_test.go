@@ -166,7 +166,9 @@ func TestACopysRedactionOfEventsInExtentsStandsInForNoneOfTheOriginals(t *testin
 	w.start(twin)
 	harness.AwaitHealth(t, twin)
 	twin.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
-	w.awaitStatus(twin, func(wire.Cluster) bool { return len(w.objects(server)) > own })
+	w.awaitStatus(twin, allRewritten)
+	w.newCulprit("later").offend(t, twin) // uploads go in order, so this one's shows that the redacted segment has had its turn
+	w.awaitStatus(twin, func(c wire.Cluster) bool { return allRewritten(c) && len(w.objects(server)) > own })
 	w.stop(twin)
 	w.with(quickRewrite).startAfterACopy(original)
 	w.awaitFiles(allArchived)
@@ -174,9 +176,5 @@ func TestACopysRedactionOfEventsInExtentsStandsInForNoneOfTheOriginals(t *testin
 	w.start(original)
 	w.awaitStatus(original, allArchived)
 	replay := harness.Subscribe(t, original.URL, 0).Await(t, "the saved seqs", func(h harness.History) bool { return len(h) >= len(saved) })
-	var err error
-	if len(replay.Of(w.account.DID, harness.Commit)) < len(saved) {
-		err = errors.New("commits replay as takedowns")
-	}
-	testkit.OpenBug(t, "a copy's redaction", err)
+	require.Equal(t, saved, replay[:len(saved)])
 }

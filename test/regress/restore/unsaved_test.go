@@ -110,3 +110,45 @@ func TestAnOldDiskTakesTheBucketsRulingsBeforeItLeads(t *testing.T) {
 	require.Regexp(t, "(?s)applying the takedowns.*leading", n.Output())
 	w.requireRuled(n, saved)
 }
+
+func TestAStoreOnAnOldFolderDoesNotAnswerForItsLaterRulings(t *testing.T) {
+	t.Parallel()
+	w, head, stale := newSplit(t)
+	stopped := w.found().addStore(stale)
+	w.flow(head)
+	backup, old := w.backup(), w.snapshot(stale).Data
+	w.flow(head)
+	head.Do(t, "domains", "ban", "banned.example.com")
+	w.stop(stopped)
+	w.goBack(head, backup)
+	stale.Data = old
+	w.start(stale, head)
+	time.Sleep(time.Minute)
+	var undone error
+	if strings.Contains(head.Output(), "msg=leading") {
+		undone = w.lacksBan(head)
+	}
+	testkit.OpenBug(t, "rulings that a restore misses", undone)
+}
+
+func TestARestoreRelaysNothingThatWasWrittenDuringATakedown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	backup := w.backup()
+	n.Do(t, "accounts", "takedown", w.account.DID)
+	w.post()
+	n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
+	n.Do(t, "accounts", "restore", w.account.DID)
+	head := w.account.Head.Commit.String()
+	relayed := harness.Subscribe(t, n.URL, 0).AwaitHead(t, w.account.DID, head).Of(w.account.DID, harness.Commit)
+	w.goBack(n, backup)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	var err error
+	if len(harness.Subscribe(t, n.URL, 0).AwaitHead(t, w.account.DID, head).Of(w.account.DID, harness.Commit)) > len(relayed) {
+		err = errors.New("the withheld commits are relayed")
+	}
+	testkit.OpenBug(t, "withheld commits", err)
+}

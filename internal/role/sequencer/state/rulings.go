@@ -172,6 +172,10 @@ func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 		m.accounts.TakeDownWithHost(&HostTakedown{DIDs: subjects, Host: r.Host, Undo: r.Undo})
 	default:
 		for _, subject := range subjects {
+			if r.Kind == model.RuledTakedown && r.Undo && m.ledger.Reached(model.Version7) {
+				m.accounts.RestoreAgain(subject)
+				continue
+			}
 			_ = m.moderate(&control.Moderation{Action: ruledActions[r.Kind], Subject: subject, Undo: r.Undo}) // it fails for a ban that is not there to lift
 		}
 	}

@@ -83,7 +83,7 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 			// One with no copy is still tried, since the archive may have it from before a restore.
 			e, _ := s.Extent(segment.ID)
 			noCopy := !slices.ContainsFunc(e.Whole, summary.View.Serves)
-			if (!noCopy || !a.gone[segment.ID]) && a.leases.take(segment.ID, r.Node, now) {
+			if (!noCopy || !a.gone[segment.ID]) && (noCopy || !couldRedactForRival(summary, &segment)) && a.leases.take(segment.ID, r.Node, now) {
 				a.handedOut[i/2] = segment.Last
 				if task = (control.Task{Upload: new(segment), NoCopy: noCopy}); !own.compared {
 					task.Newest = newestArchived(s)

@@ -104,12 +104,26 @@ func (o *Orphans) sparedOn(holder model.NodeID) []control.OrphanFile {
 	return o.spared[holder]
 }
 
-// inheritance is empty during an erasure, which must see each file that it is to search.
-func (l *Leader) inheritance(heir model.NodeID) (files []model.Extent) {
-	summary := l.State.Summary()
-	if r := summary.Bounds.Redactions; r.Erased < r.Made {
+// inheritance is empty while an erasure has the stores search their unknown files, which gives some other ids.
+// An erasure that waits for anything else goes on only once it has seen the heir's new files.
+func (l *Leader) inheritance(heir model.NodeID) []model.Extent {
+	files := l.lackedBy(heir)
+	if len(files) == 0 {
 		return nil
 	}
+	maySearch := !l.needsStandIns()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.erasure.undeleted != nil && maySearch && l.orphans.awaitSearch(l.State.Summary(), l.erasure.target.Made) {
+		return nil
+	}
+	delete(l.erasure.undeleted, heir)
+	return files
+}
+
+// lackedBy returns the unknown files of which a store is to take a copy.
+func (l *Leader) lackedBy(heir model.NodeID) (files []model.Extent) {
+	summary := l.State.Summary()
 	// The stores that stay are compared only after a change of members, and until none lacks a file.
 	away := func(n model.Node) bool { return n.HasFiles() && n.Down && !n.WrittenOff }
 	recount := l.unknownCopied.Load() != summary.View && !slices.ContainsFunc(summary.View.Nodes, away) && l.StoresHaveTold()

@@ -22,6 +22,13 @@ func contestWarning(s *state.Summary) string {
 	return ""
 }
 
+// couldRedactForRival reports a segment that must stay on the stores while the archive is contested. Another relay may have the
+// same seqs, and after a restore would read them from this object, with redactions that it was never given.
+func couldRedactForRival(s *state.Summary, segment *model.Segment) bool {
+	shared := !model.IsKeptObject(segment.Last) && s.Bounds.PastJumps(segment.After)+1 < s.History.Seq
+	return s.Contest != (model.Contest{}) && shared && segment.Redactions > s.Bounds.Redactions.Erased
+}
+
 // SeeLease answers control.SeeLease.
 func (l *Leader) SeeLease(_ context.Context, lease *model.Lease) (*bool, error) {
 	summary := l.State.Summary()

@@ -38,6 +38,19 @@ func (o *Orphans) isClean(store model.NodeID, id model.ExtentID, redactions uint
 	return found && o.clean[held(store, o.spared[store][i])] >= redactions
 }
 
+// awaitSearch reports whether a store that serves has a file to search for so many redactions.
+func (o *Orphans) awaitSearch(summary *state.Summary, redactions uint64) (due bool) {
+	o.eachSpared(summary.View, func(holder model.Node, file control.OrphanFile) {
+		due = due || holder.Serves() && o.isDue(summary, holder.ID, file, redactions)
+	})
+	return due
+}
+
+// isDue needs o.mu.
+func (o *Orphans) isDue(summary *state.Summary, holder model.NodeID, file control.OrphanFile, redactions uint64) bool {
+	return o.clean[held(holder, file)] < redactions && !mayBeNeeded(summary, file)
+}
+
 // next takes the outcome of a search, and returns the next for the files that are not yet free of so many redactions.
 func (o *Orphans) next(summary *state.Summary, last *control.UnknownSearched, due uint64) *control.UnknownSearch {
 	o.mu.Lock()
@@ -51,7 +64,7 @@ func (o *Orphans) next(summary *state.Summary, last *control.UnknownSearched, du
 	search := &control.UnknownSearch{Redactions: summary.Bounds.Redactions.Made}
 	for _, file := range o.spared[last.Store] {
 		prior := summary.UnknownRange(file.ID).Redactions
-		if o.clean[held(last.Store, file)] < due && !mayBeNeeded(summary, file) && (len(search.Files) == 0 || prior == search.Prior) {
+		if o.isDue(summary, last.Store, file, due) && (len(search.Files) == 0 || prior == search.Prior) {
 			search.Files, search.Prior = append(search.Files, file), prior
 		}
 	}

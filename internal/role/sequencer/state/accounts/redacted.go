@@ -53,11 +53,20 @@ func (m *Machine) AnnounceAgain(did string) {
 	}
 }
 
-// PardonAgain is for a takedown that a lost history has lifted. A consumer may have heard only of the takedown.
+// PardonAgain is for a takedown that a lost history has lifted. A consumer may have heard only of the takedown,
+// or also of a later deletion. So the account counts as out of step, and whatever its host then answers is told.
 func (m *Machine) PardonAgain(did string) {
 	if a := m.account(did); !a.status().Inactive && a.status() == a.Told.Status {
-		m.announce(a, a.status())
+		m.change(a).Told.Status, a.Seen.StatusUnknown = model.Desynchronized, true
 		m.ask(a, "its takedown was reversed")
 		m.settle(a)
+	}
+}
+
+// RestoreAgain reverses a takedown as a lost history did. The last known status may be long out of date, so none is told until the host answers.
+func (m *Machine) RestoreAgain(did string) {
+	if a := m.account(did); a.Ban.TakenDown {
+		m.change(a).Seen.StatusUnknown, a.Ban.WithHost = a.Told.Status.Inactive, false
+		m.setBan(a, ban{})
 	}
 }
