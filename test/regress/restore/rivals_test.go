@@ -87,12 +87,11 @@ func TestACopysRedactionChangesNoEventOfTheOriginals(t *testing.T) {
 			own := len(w.objects(server))
 			w.start(twin)
 			harness.AwaitHealth(t, twin)
-			if rewrite == quickRewrite { // it uploads, and deletes nothing, as a copy did in the sixth release
-				server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool {
-					return r.Method == http.MethodDelete || r.Method == http.MethodPut && strings.Contains(r.URL.Path, "_rulings")
-				}))
-				w.adopt(twin)
-			}
+			// It uploads, and deletes nothing, as a copy did in the sixth release.
+			server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool {
+				return r.Method == http.MethodDelete || r.Method == http.MethodPut && strings.Contains(r.URL.Path, "_rulings")
+			}))
+			w.adopt(twin)
 			twin.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
 			w.awaitStatus(twin, func(wire.Cluster) bool { return len(w.objects(server)) > own })
 			twin.Kill()
