@@ -155,7 +155,11 @@ func (n *Node) awaitCluster(ctx context.Context) error {
 // watchPeers says why a node that is in a cluster hears from no leader.
 func (n *Node) watchPeers(ctx context.Context) error {
 	for wait.Sleep(ctx, helloTimeout); ctx.Err() == nil; wait.Sleep(ctx, remindAfter) {
-		_, silent, conflict := n.peersCluster(n.greetPeers(ctx))
+		greetings := n.greetPeers(ctx)
+		if err := n.refuseOldPeers(greetings); err != nil {
+			return err
+		}
+		_, silent, conflict := n.peersCluster(greetings)
 		if conflict != nil {
 			n.Log.Error(conflict.Error())
 		}

@@ -4,15 +4,36 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/node/founding"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // errStartAgain ends a process whose memory is out of date, but whose folder is fit for the next.
 var errStartAgain = errors.New("start it again")
+
+var errUpgradeAtOnce = errors.New("stop every node, and then start each with this program")
+
+// refuseOldPeers stops a node that would be the first of its cluster to leave a release before the sixth, while that runs. Its folder is still fit for either.
+func (n *Node) refuseOldPeers(greetings []greeting) error {
+	movedOn := n.dir.Record().Format >= model.OldestServed ||
+		slices.ContainsFunc(greetings, func(g greeting) bool { return g.Node.ID != n.self.ID && g.Standing.Kind == founding.Current })
+	for _, g := range greetings {
+		switch {
+		case !errors.Is(g.err, rpc.ErrOldProgram):
+		case movedOn:
+			n.Log.Error("a node takes no part until it is upgraded", "problem", g.err)
+		default:
+			return fmt.Errorf("%w: %w", g.err, errUpgradeAtOnce)
+		}
+	}
+	return nil
+}
 
 // watchLog stops a node that was removed or replaced, or whose leader it cannot follow: one that is too old,
 // or one that lacks a part of the log from which this node's memory holds events and sessions.
@@ -29,8 +50,8 @@ func (n *Node) watchLog(ctx context.Context) error {
 		case n.control.Removed():
 			wait.Sleep(ctx, time.Second) // in case the operator's command came through this node
 			return errors.New("this node was removed from its cluster: empty its data folder, and it can join as a new node")
-		case led && !n.control.View().Reached(model.Version2):
-			return errors.New("the cluster still has nodes of the first release: stop every node, and then start each with this program")
+		case led && !n.control.View().Reached(model.OldestServed):
+			return fmt.Errorf("the cluster is still at version %d: %w", n.control.View().ClusterVersion, errUpgradeAtOnce)
 		case n.control.Outlived(seen):
 			return fmt.Errorf("%w: %w", control.ErrOutlived, errStartAgain)
 		}

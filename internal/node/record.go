@@ -61,7 +61,7 @@ func (n *Node) newPeers() []string {
 
 // admit refuses a node whose program is too old for the cluster.
 func (n *Node) admit(version model.ClusterVersion) error {
-	needed := max(n.control.View().ClusterVersion, n.dir.Record().Format, model.Version2)
+	needed := max(n.control.View().ClusterVersion, n.dir.Record().Format, model.OldestServed)
 	if version < needed {
 		return fmt.Errorf("the cluster is at version %d, which the calling node's program cannot apply: run a newer driftwood there", needed)
 	}

@@ -27,7 +27,11 @@ func TestABackupFromBeforeTheUpgradeUndoesNoLaterRedaction(t *testing.T) {
 	n.Do(t, "backup", backup)
 	for _, n := range nodes {
 		n.Env = append(n.Env, "DRIFTWOOD_REWRITE_AFTER=10m") // so that the commits' bytes stay
-		restartAs(t, n, "")
+		n.Stop(t)
+	}
+	for _, n := range nodes {
+		n.Program = ""
+		n.Start(t)
 	}
 	requireUpgraded(t, n)
 	n.Do(t, "accounts", "redact", culprit.DID, "--yes", "--no-wait")

@@ -69,45 +69,24 @@ func (w *world) requireLivesOn(all ...*harness.Node) {
 	w.flow(all...)
 }
 
-func TestAClusterOfTheFirstReleaseWithAllNodesStopped(t *testing.T) {
+func TestAClusterWithAllNodesStopped(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	all := w.startOld(first, 4)
-	w.fill(first, all...)
-	voters, spare := bySeat(t, all)
-	stopLoad := w.load()
-
-	// Beside the first release this program stops, and leaves the folder fit for either.
-	w.stopFilled(voters[0], first)
-	voters[0].Program = ""
-	voters[0].Start(t)
-	voters[0].AwaitEnd(t)
-	require.Contains(t, voters[0].Output(), "stop every node")
-	voters[0].Program = first.program
-	voters[0].Start(t, first.flags...)
-	w.moderate(voters[1], "old")
-	w.flow(all...)
-
-	w.upgradeAllAtOnce(voters, spare)
-	stopLoad()
-	w.requireLivesOn(append(voters, spare)...)
-}
-
-func TestAClusterOfALaterReleaseWithAllNodesStopped(t *testing.T) {
-	t.Parallel()
-	for _, old := range []*release{second, third, fourth, sixth} {
+	for _, old := range releases {
 		t.Run(old.commit, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
-			if old == fourth {
+			if old == fourth || old == fifth {
 				w.withBucket()
 			}
 			all := w.startOld(old, 4)
 			w.fill(old, all...)
 			voters, spare := bySeat(t, all)
-			w.stopFilled(voters[0], old)
-			voters[0].Start(t)
 			stopLoad := w.load()
+			w.stopFilled(voters[0], old)
+			if old != sixth {
+				requireRefusal(t, voters[0], "runs a release before the sixth")
+			}
+			voters[0].Start(t, old.flags...)
 			w.moderate(voters[1], "old")
 			w.flow(all...)
 			w.upgradeAllAtOnce(voters, spare)
@@ -130,25 +109,20 @@ func (w *world) upgradeAllAtOnce(voters []*harness.Node, spare *harness.Node) {
 		n.Start(w.t)
 	}
 	w.flow(voters...)
+	w.moderate(voters[0], "early") // a member that is down holds up no repair
 	spare.Start(w.t)
 	w.flow(all...)
 }
 
-func TestAClusterOfTheFifthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, fifth, false) }
-
-func TestAClusterOfTheFifthReleaseRollsUnderLoadWithABucket(t *testing.T) {
-	rollUnderLoad(t, fifth, true)
-}
-
-func TestAClusterOfTheSixthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, sixth, false) }
+func TestAClusterOfTheSixthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, false) }
 
 func TestAClusterOfTheSixthReleaseRollsUnderLoadWithABucket(t *testing.T) {
-	rollUnderLoad(t, sixth, true)
+	rollUnderLoad(t, true)
 }
 
-func rollUnderLoad(t *testing.T, old *release, bucket bool) {
+func rollUnderLoad(t *testing.T, bucket bool) {
 	t.Parallel()
-	w := newWorld(t)
+	w, old := newWorld(t), sixth
 	if bucket {
 		w.withBucket()
 	}
@@ -165,13 +139,13 @@ func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 	release := w.park(voters[0], "parkedbyold")
 	makeLeader(t, voters, "")
 	release(voters[1])
-	underNewLeader := w.missACommit(voters[1], "newleader")
+	w.moderate(voters[1], "newleader")
 	w.flow(all...)
 	w.awaitRewrite(voters[0])
 	release = w.park(voters[1], "parkedbynew")
 	makeLeader(t, voters, old.program)
 	release(voters[0])
-	underOldLeader := w.missACommit(voters[0], "oldleader")
+	w.moderate(voters[0], "oldleader")
 	w.flow(all...)
 	w.awaitRewrite(voters[0])
 	release = w.park(voters[0], "parkedacross")
@@ -195,23 +169,18 @@ func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 		require.Equal(t, n.Addr == spare.ClusterAddr, n.Version == old.version, "%+v", n)
 	}
 
-	// From here on the resynced accounts' records take seqs, which the whole feed does not show.
-	beforeUpgrade, mostPieces := len(w.seen), int64(20)
-	if old == sixth { // there they always have, and so have the notices that fill's 32 accounts owe theirs
-		beforeUpgrade, mostPieces = 0, mostPieces+32
-	}
 	restartAs(t, spare, "")
 	requireUpgraded(t, spare)
 	release(spare)
-	underNewLeader(spare)
-	underOldLeader(spare)
 	w.moderate(spare, "upgraded")
 	stopLoad()
 	w.awaitRewrite(spare)
 	w.requireStateLives(all...)
+	// The resynced accounts' records take seqs which the whole feed does not show, and so do the notices that fill's 32 accounts owe theirs.
+	const mostPieces = 20 + 32
 	for i := 1; i < len(w.seen); i++ {
 		step := w.seen[i].Seq - w.seen[i-1].Seq
-		require.True(t, step == 1 || i >= beforeUpgrade && step > 0 && step <= mostPieces, "a rolling upgrade makes no jump, but %v follows %v", w.seen[i], w.seen[i-1])
+		require.True(t, step > 0 && step <= mostPieces, "a rolling upgrade makes no jump, but %v follows %v", w.seen[i], w.seen[i-1])
 	}
 
 	late := harness.NewNode(t, w.directory.URL)
@@ -252,25 +221,31 @@ func TestABackupOfAnEarlierReleaseRestoresWithItsBucket(t *testing.T) {
 	}
 }
 
-// This program writes nothing that the first release could read, so it moves the cluster on before it serves.
-func TestTheFirstReleaseCanBePutBackWhileAMemberHasNotBeenUpgraded(t *testing.T) {
+func TestAClusterThatTheSixthReleaseHasHalfUpgraded(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	all := w.startOld(first, 4)
-	voters, _ := bySeat(t, all)
-	for _, n := range all {
-		n.Stop(t)
-	}
+	all := w.startOld(fifth, 4)
+	w.fill(fifth, all...)
+	voters, spare := bySeat(t, all)
 	for _, n := range voters {
-		n.Program = ""
-		n.Start(t)
+		restartAs(t, n, sixth.program)
 	}
-	harness.AwaitHealth(t, voters...)
-	var broken error
-	if version := status(t, voters[0]).Version; version != first.version {
-		broken = fmt.Errorf("the cluster is at version %d, which the first release refuses", version)
-	}
-	testkit.OpenBug(t, "O5", broken)
+	voters[0].Stop(t)
+	w.flow(voters[1:]...)
+	requireRefusal(t, voters[0], "still at version 5")
+	voters[0].Start(t)
+	w.flow(all...)
+	w.upgradeAllAtOnce(voters, spare)
+	w.requireLivesOn(append(voters, spare)...)
+}
+
+// requireRefusal starts a stopped node with this program, which must end and say what to do.
+func requireRefusal(t *testing.T, n *harness.Node, why string) {
+	defer func(program string) { n.Program = program }(n.Program)
+	n.Program = ""
+	n.Start(t)
+	n.AwaitEnd(t)
+	require.Regexp(t, why+".*stop every node", n.Output())
 }
 
 func bySeat(t *testing.T, all []*harness.Node) (voters []*harness.Node, spare *harness.Node) {

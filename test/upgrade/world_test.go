@@ -218,12 +218,6 @@ func (w *world) flow(nodes ...*harness.Node) {
 // moderate takes a new account down and restores it. It misses a commit meanwhile, and so is resynced.
 func (w *world) moderate(n *harness.Node, name string) {
 	w.t.Helper()
-	w.missACommit(n, name)(n)
-}
-
-// missACommit is moderate for a cluster that repairs nothing until it is upgraded. The function that it returns awaits the resync.
-func (w *world) missACommit(n *harness.Node, name string) (awaitResync func(*harness.Node)) {
-	w.t.Helper()
 	host := w.steady[1].host
 	a := w.newAuthor(name, host, host.URL)
 	post := func() {
@@ -240,7 +234,7 @@ func (w *world) missACommit(n *harness.Node, name string) (awaitResync func(*har
 	post()
 	n.AwaitCursor(w.t, host.URL, host.Sent().Last().Seq)
 	n.Do(w.t, "accounts", "restore", a.DID)
-	return func(n *harness.Node) { harness.Follow(w.t, n.URL, from).AwaitHead(w.t, a.DID, a.Head.Commit.String()) }
+	harness.Follow(w.t, n.URL, from).AwaitHead(w.t, a.DID, a.Head.Commit.String())
 }
 
 // park has a new account of the mute host skip a commit. The function that it returns sends that one, and checks the chain.

@@ -25,6 +25,9 @@ func NewError(text string) error {
 // ErrUnreachable means that a call got no answer. It may have taken effect.
 var ErrUnreachable = NewError("node unreachable")
 
+// ErrOldProgram comes with ErrUnreachable, of a node that has proved the secret.
+var ErrOldProgram = errors.New("it runs a release before the sixth, beside which this program cannot run")
+
 // remoteError is a handler's error as the caller sees it.
 type remoteError struct {
 	text     string
@@ -54,9 +57,6 @@ func fromWire(err error) error {
 		return err
 	}
 	failure, said := errors.AsType[mux.Failure](err)
-	if !said {
-		failure, said = failureInStatus(err)
-	}
 	if !said {
 		return fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}

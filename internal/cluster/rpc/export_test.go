@@ -6,7 +6,7 @@ const HandshakeTimeout = handshakeTimeout
 
 var TLSConfig = tlsConfig
 
-// NewOfVersion5 returns a network that speaks only gRPC.
+// NewOfVersion5 returns a network whose handshake is that of the fifth release.
 func NewOfVersion5(listener net.Listener, secret string) (*Network, error) {
 	config, err := tlsConfig(secret)
 	if err != nil {

@@ -24,14 +24,14 @@ func frame(conn gatheredConn, patience time.Duration, serve func(*mux.Call)) *mu
 	return mux.New(conn, patience, serve)
 }
 
-// framed is the carrier of package mux. A call's name there is its method and its caller's address.
-type framed struct {
+// carrier is a connection that this node has dialled. A call's name there is its method and its caller's address.
+type carrier struct {
 	*mux.Conn
 	self string
 }
 
-func (f framed) call(ctx context.Context, name string, request, reply any) error {
-	call, err := f.NewCall(ctx, name+" "+f.self)
+func (c *carrier) call(ctx context.Context, name string, request, reply any) error {
+	call, err := c.NewCall(ctx, name+" "+c.self)
 	if err != nil {
 		return err
 	}
@@ -42,8 +42,8 @@ func (f framed) call(ctx context.Context, name string, request, reply any) error
 	return framedCall{Call: call}.RecvMsg(reply)
 }
 
-func (f framed) open(ctx context.Context, name string) (messages, error) {
-	call, err := f.NewCall(ctx, name+" "+f.self)
+func (c *carrier) open(ctx context.Context, name string) (messages, error) {
+	call, err := c.NewCall(ctx, name+" "+c.self)
 	if err != nil {
 		return nil, err
 	}

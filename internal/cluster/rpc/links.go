@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/rpc/mux"
 	"driftwood.example/driftwood/internal/system/backoff"
-	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -22,15 +20,6 @@ const (
 )
 
 var redialPauses = backoff.Doubling{First: 50 * time.Millisecond, Most: 250 * time.Millisecond}
-
-// carrier is a connection that this node has dialled.
-type carrier interface {
-	call(ctx context.Context, name string, request, reply any) error
-	open(ctx context.Context, name string) (messages, error)
-	// Context ends with the connection.
-	Context() context.Context
-	Close()
-}
 
 // messages is one end of a call between nodes.
 type messages interface {
@@ -47,16 +36,18 @@ type route struct {
 // link is the state of a route. The network's mutex guards it.
 type link struct {
 	tried   chan struct{} // closed after the first dial
-	carrier carrier       // nil until a dial succeeds
+	carrier *carrier      // nil until a dial succeeds
 	failure error
 	wanted  time.Time
 }
 
 // over runs a call on the route's connection, and again on the next if that ends before the call begins.
-func (n *Network) over(ctx context.Context, to route, call func(carrier) error) error {
+func (n *Network) over(ctx context.Context, to route, call func(*carrier) error) error {
 	for {
 		c, err := n.carrierTo(ctx, to)
-		if err != nil {
+		if errors.Is(err, ErrOldProgram) {
+			return fmt.Errorf("%w: %w", ErrUnreachable, err)
+		} else if err != nil {
 			return fmt.Errorf("%w: %s: %v", ErrUnreachable, to.addr, err) //nolint:errorlint // its cause must not pass for the call's own error
 		}
 		if err = call(c); !errors.Is(err, mux.ErrClosed) {
@@ -66,7 +57,7 @@ func (n *Network) over(ctx context.Context, to route, call func(carrier) error) 
 }
 
 // carrierTo waits only for a route's first dial. Once that has failed, calls fail at once until a later one succeeds.
-func (n *Network) carrierTo(ctx context.Context, to route) (carrier, error) {
+func (n *Network) carrierTo(ctx context.Context, to route) (*carrier, error) {
 	if n.tls == nil || n.open.Err() != nil {
 		return nil, errors.New("this node has no open cluster port")
 	}
@@ -115,20 +106,16 @@ func (n *Network) keep(to route, l *link) {
 	}
 }
 
-func (n *Network) connect(addr string) (carrier, error) {
+func (n *Network) connect(addr string) (*carrier, error) {
 	ctx, cancel := context.WithTimeout(n.open, dialTimeout)
 	defer cancel()
 	raw, err := n.dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	below := &gather.Conn{TCPConn: raw.(*net.TCPConn)}
-	secure := tls.Client(below, n.tls)
-	if err = secure.HandshakeContext(ctx); err == nil && secure.ConnectionState().NegotiatedProtocol == mux.Protocol {
-		return framed{frame(gatheredConn{secure, below}, callerPatience, nil), n.self}, nil
-	}
-	if raw.Close(); err != nil {
+	conn, err := n.handshake(ctx, raw, tls.Client)
+	if err != nil {
 		return nil, err
 	}
-	return n.connectByGRPC(ctx, addr)
+	return &carrier{frame(conn, callerPatience, nil), n.self}, nil
 }

@@ -2,56 +2,66 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"net"
-	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/rpc/mux"
+	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/places"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
-	// handshakeTimeout is how long a peer has for TLS and the HTTP/2 preface.
+	// handshakeTimeout is how long a peer has for TLS.
 	handshakeTimeout = 20 * time.Second
 	// handshakeGrace is how long it is safe from newer connections, which wait in the kernel meanwhile.
 	handshakeGrace = 500 * time.Millisecond
+	// acceptPause follows a failure that may pass, such as a lack of file descriptors.
+	acceptPause = 50 * time.Millisecond
+	// oldProtocol is that of the releases before the sixth. It is offered only so that such a node proves the secret before it is refused.
+	oldProtocol = "h2"
 )
 
-// doorway bounds the connections that have yet to prove the secret, and closes new ones when
-// ctx ends. A gRPC server that stops waits for those that are still in their handshake.
-type doorway struct {
-	net.Listener
-	ctx      context.Context
-	places   *places.Places
-	unproven sync.Map // what to call after its handshake, by net.Conn
-}
-
-// Accept does not wrap the connection, which must stay a *net.TCPConn.
-func (d *doorway) Accept() (net.Conn, error) {
-	conn, err := d.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	cut := func() { conn.Close() }
-	place, err := d.places.Take(d.ctx, cut)
-	if err != nil {
-		cut()
-		return nil, err
-	}
-	forget := context.AfterFunc(d.ctx, cut)
-	timer := time.AfterFunc(2*handshakeTimeout, func() { forget() })
-	d.unproven.Store(conn, func(proven bool) {
-		place.Leave()
-		if !proven {
-			forget()
-			timer.Stop()
+// accept bounds the connections that have yet to prove the secret. It ends with the listener.
+func (n *Network) accept(listener net.Listener) {
+	unproven := places.New(files.Shares().Handshakes, handshakeGrace)
+	for {
+		raw, err := listener.Accept()
+		if err != nil {
+			if errors.Is(err, net.ErrClosed) || !wait.Sleep(n.open, acceptPause) {
+				return
+			}
+			continue
 		}
-	})
-	return conn, nil
+		place, err := unproven.Take(n.open, func() { raw.Close() })
+		if err != nil {
+			raw.Close()
+			return
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(n.open, handshakeTimeout)
+			defer cancel()
+			conn, err := n.handshake(ctx, raw, tls.Server)
+			if place.Leave(); err == nil {
+				n.serveFramed(conn)
+			}
+		}()
+	}
 }
 
-// leave follows a connection's handshake.
-func (d *doorway) leave(conn net.Conn, proven bool) {
-	if done, found := d.unproven.LoadAndDelete(conn); found {
-		done.(func(bool))(proven)
+// handshake closes the connection if it fails.
+func (n *Network) handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (gatheredConn, error) {
+	below := &gather.Conn{TCPConn: raw.(*net.TCPConn)}
+	secure := side(below, n.tls)
+	err := secure.HandshakeContext(ctx)
+	if err == nil && secure.ConnectionState().NegotiatedProtocol != mux.Protocol {
+		err = ErrOldProgram
 	}
+	if err != nil {
+		raw.Close()
+	}
+	return gatheredConn{secure, below}, err
 }

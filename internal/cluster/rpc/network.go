@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 
 	"driftwood.example/driftwood/internal/cluster/rpc/mux"
-	"driftwood.example/driftwood/internal/system/files"
-	"driftwood.example/driftwood/internal/system/places"
 )
 
 // Lane is a separate connection, so that bulk data never delays a heartbeat.
@@ -60,17 +58,15 @@ func New(listener net.Listener, self, secret string, previous ...string) (*Netwo
 	if err != nil {
 		return nil, err
 	}
-	config.NextProtos = []string{mux.Protocol, "h2"}
+	config.NextProtos = []string{mux.Protocol, oldProtocol}
 	return serve(listener, self, config), nil
 }
 
 func serve(listener net.Listener, self string, config *tls.Config) *Network {
 	open, cut := context.WithCancel(context.Background())
 	n := &Network{self: self, tls: config, open: open, links: map[route]*link{}, accepted: map[*mux.Conn]bool{}}
-	door := &doorway{Listener: listener, ctx: open, places: places.New(files.Shares().Handshakes, handshakeGrace)}
-	server := n.newServer(door)
-	n.stop = func() { cut(); server.Stop() }
-	go func() { _ = server.Serve(door) }() // ends with Close
+	n.stop = func() { cut(); listener.Close() }
+	go n.accept(listener)
 	return n
 }
 

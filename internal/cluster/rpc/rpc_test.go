@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/cluster/rpc/mux"
 )
 
 const secret = "a secret for the tests"
@@ -69,17 +70,20 @@ func bothWays(t *testing.T, test func(t *testing.T, caller, server *rpc.Network)
 		test(t, lone, lone)
 	})
 	t.Run("remote", func(t *testing.T) { test(t, newNode(t), newNode(t)) })
-	t.Run("to an old node", func(t *testing.T) { test(t, newNode(t), oldNode(t)) })
-	t.Run("from an old node", func(t *testing.T) { test(t, oldNode(t), newNode(t)) })
 }
 
-func oldNode(t *testing.T) *rpc.Network {
+func TestANodeOfAnOldReleaseIsNamedOnlyIfItHasTheSecret(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	network, err := rpc.NewOfVersion5(listener, secret)
+	old, err := rpc.NewOfVersion5(listener, secret)
 	require.NoError(t, err)
-	t.Cleanup(network.Close)
-	return network
+	defer old.Close()
+	_, err = echo.Call(t.Context(), newNode(t), old.Addr(), &parcel{})
+	require.ErrorIs(t, err, rpc.ErrUnreachable)
+	require.ErrorIs(t, err, rpc.ErrOldProgram)
+	_, err = echo.Call(t.Context(), listen(t, "127.0.0.1:0", strings.ToUpper(secret)), old.Addr(), &parcel{})
+	require.ErrorContains(t, err, "another cluster secret")
+	require.NotErrorIs(t, err, rpc.ErrOldProgram)
 }
 
 func TestAttachmentsArriveWhole(t *testing.T) {
@@ -228,9 +232,8 @@ func TestCloseDoesNotWaitForAHandshake(t *testing.T) {
 		"after TLS": func(conn net.Conn) error {
 			config, err := rpc.TLSConfig(secret)
 			require.NoError(t, err)
-			config.NextProtos = []string{"h2"}
-			_, err = tls.Client(conn, config).Read(make([]byte, 1)) // the server speaks first
-			return err
+			config.NextProtos = []string{mux.Protocol}
+			return tls.Client(conn, config).HandshakeContext(t.Context())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -39,7 +39,7 @@ func (s Stream[Q, A]) Handle(n *Network, serve func(context.Context, *Pipe[A, Q]
 func (s Stream[Q, A]) Open(ctx context.Context, n *Network, addr string) (*Pipe[Q, A], error) {
 	if addr != n.self {
 		var stream messages
-		if err := n.over(ctx, route{addr, s.Lane}, func(c carrier) (err error) {
+		if err := n.over(ctx, route{addr, s.Lane}, func(c *carrier) (err error) {
 			stream, err = c.open(ctx, s.Name)
 			return err
 		}); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -43,6 +44,9 @@ func (o *leadership) serveReplays() (stop func()) {
 func (o *leadership) awaitCurrent() bool {
 	s := o.state.Summary()
 	for len(s.View.Nodes) > 0 && wait.Sleep(o.ctx, time.Second) {
+		if !o.state.Summary().View.Reached(model.OldestServed) {
+			continue
+		}
 		if newest, err := o.newestArchived(o.ctx); err != nil && o.mayHaveArchive(s) {
 			continue
 		} else if later, unread := o.archivedRulings(s); !unread {

@@ -9,7 +9,7 @@ import (
 
 // upgrade raises the cluster's version to the highest that every member can apply.
 // A member that is down holds it back, since it may return with the previous program.
-// The first release is never a member, so its data moves to Version2 at once.
+// No program before OldestServed is admitted, so older data moves there at once.
 func (o *leadership) upgrade() error {
 	o.membership.Lock()
 	defer o.membership.Unlock()
@@ -23,9 +23,9 @@ func (o *leadership) upgrade() error {
 		switch {
 		case n.ID == o.Self.ID:
 		case !roll.Alive(n.ID):
-			common = model.Version2
+			common = model.OldestServed
 		default:
-			common = min(common, max(o.contacts.Vitals(n.ID).Version, model.Version2))
+			common = min(common, max(o.contacts.Vitals(n.ID).Version, model.OldestServed))
 		}
 	}
 	if common <= summary.View.ClusterVersion {
