@@ -36,7 +36,7 @@ func (n *Node) samePlace(ctx context.Context, renew bool) error {
 	peers := slices.DeleteFunc(slices.Clone(view.Nodes), func(peer model.Node) bool {
 		return peer.ID == n.self.ID || peer.Down || !peer.Roles.ReadsWindow()
 	})
-	if !view.Reached(model.Version6) || len(peers) == 0 && view.SyncCopies <= 1 {
+	if len(peers) == 0 && view.SyncCopies <= 1 {
 		return nil
 	}
 	stamp, err := n.archive.Stamp(ctx, n.self.ID, renew)

@@ -60,16 +60,9 @@ func drop(c *web.Call, host *control.HostInfo, through model.StreamPosition, soF
 	web.Ask(c, control.DropThrough, control.Drop{Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest, SoFar: soFar})
 }
 
-func mayDrop(c *web.Call) bool {
-	if c.OK() && !c.Control.View().Reached(model.Version6) {
-		c.Check(web.Errorf(http.StatusConflict, "Unsafe", "a host's backlog can be dropped once every node has been upgraded"))
-	}
-	return c.OK()
-}
-
 // findEnd fails the call unless the host shows where its backlog ends.
 func findEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
-	if !mayDrop(c) {
+	if !c.OK() {
 		return model.StreamPosition{}
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), searchTime+listenTime)
@@ -113,7 +106,7 @@ func givenEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
 	through, err := strconv.ParseInt(c.Query("through"), 10, 64)
 	c.Require(err == nil && through >= 0, "through must be a seq of the host's: a whole number, from 0 on")
 	c.Require(through >= host.Position.Cursor, "%s has been read through seq %d already", host.Name, host.Position.Cursor)
-	if mayDrop(c) {
+	if c.OK() {
 		tryEnd(c, host, through)
 	}
 	return model.StreamPosition{Cursor: through}

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"net/http"
 	"strings"
 
 	"driftwood.example/driftwood/internal/api/web"
@@ -27,9 +26,6 @@ func accountLimit(c *web.Call, given int64) int64 {
 		return given
 	}
 	c.Require(given == wire.Nobody, "a limit of accounts cannot be below -1, which admits nobody; 0 lifts it")
-	if !c.Control.View().Reached(model.Version3) {
-		c.Check(web.Errorf(http.StatusConflict, "Unsafe", "a limit that admits nobody can be set once every node has been upgraded"))
-	}
 	return model.Nobody
 }
 

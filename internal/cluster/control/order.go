@@ -61,14 +61,12 @@ func NewOrderFeed(c *Client) *OrderFeed { return &OrderFeed{client: c, end: func
 
 // Read gives what a Call of ReadOrder would.
 func (f *OrderFeed) Read(ctx context.Context, request *OrderRequest) (*OrderReply, error) {
-	if f.client.View().Reached(model.Version6) {
-		reply, err := f.receive(ctx, *request)
-		if errors.Is(err, io.EOF) {
-			reply, err = f.receive(ctx, *request)
-		}
-		if err == nil {
-			return reply, nil
-		}
+	reply, err := f.receive(ctx, *request)
+	if errors.Is(err, io.EOF) {
+		reply, err = f.receive(ctx, *request)
+	}
+	if err == nil {
+		return reply, nil
 	}
 	return Call(ctx, f.client, ReadOrder, request) // which outwaits an election, and tells any other error
 }

@@ -40,9 +40,6 @@ type tail struct {
 // Read gets the others, or tells why it cannot.
 func (r *Reader) ReadRecent(ctx context.Context, stores map[model.ExtentID][]model.NodeID, records []model.Location) map[model.Location]model.Payload {
 	view, began := r.cluster.View(), time.Now()
-	if !view.Reached(model.Version6) {
-		return nil
-	}
 	payloads := make(map[model.Location]model.Payload, len(records))
 	for _, at := range records {
 		if t := r.tailOf(at.Extent, view, stores[at.Extent]); t != nil {

@@ -19,7 +19,7 @@ const slack = 96
 type Writer struct {
 	// Buffer is where the file is built, if half its capacity is enough. It may be nil.
 	Buffer []byte
-	// Unguided writes format 2, for a cluster before Version6.
+	// Unguided writes format 2, as the releases before the sixth did.
 	Unguided bool
 	// Trusting takes each block's link for its hash, which saves a sixth of the time. The caller must
 	// read the file back, and write it again without this if it differs.

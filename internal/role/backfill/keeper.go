@@ -80,7 +80,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 func (k *Keeper) await(ctx context.Context, turn bool) bool {
 	for ctx.Err() == nil {
 		changed, view := k.Control.Changed(), k.Control.View()
-		if turn == (keeperOf(view).ID == k.Self && view.Reached(model.Version6)) {
+		if turn == (keeperOf(view).ID == k.Self) {
 			return true
 		}
 		_, _ = wait.Receive(ctx, changed)

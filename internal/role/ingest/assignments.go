@@ -19,9 +19,7 @@ func (s *pipeline) begin(ctx context.Context) (request control.AssignmentsReques
 		return request, err
 	}
 	request = control.AssignmentsRequest{Node: s.config.Self, Session: *begun}
-	if s.config.Control.View().Reached(model.Version6) {
-		request.Page = 1
-	}
+	request.Page = 1
 	reply, err := control.Call(ctx, s.config.Control, control.Assignments, new(request))
 	if err != nil {
 		return request, err

@@ -102,10 +102,8 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 // pack writes a batch's payload and claims.
 func (s *submitter) pack(batch *triage.Batch) *submission {
 	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress, SetAside: batch.SetAside, Early: batch.Early, Watermark: batch.Watermark, Steady: batch.Steady}}
-	sub.message.Ops = countOps(batch.Items, s.config.Control.View().Reached(model.Version3))
-	if s.config.Control.View().Reached(model.Version6) {
-		sub.message.Sizes = sizesOf(batch.Items)
-	}
+	sub.message.Ops = countOps(batch.Items)
+	sub.message.Sizes = sizesOf(batch.Items)
 	if s.config.Control.View().Reached(model.Version7) {
 		sub.message.Repeated, sub.message.Mislaid = batch.Repeated(), batch.Mislaid()
 	} else {
@@ -132,16 +130,13 @@ func sizesOf(items []*triage.Item) []uint16 {
 	return sizes
 }
 
-// countOps counts the messages that each event is on the records feed. Before Version3, a #sync can have no ops.
-func countOps(items []*triage.Item, syncsHaveOps bool) []byte {
+// countOps counts the messages that each event is on the records feed.
+func countOps(items []*triage.Item) []byte {
 	ops := make([]byte, len(items))
 	for i, it := range items {
 		ops[i] = byte(len(it.Event.Ops)) // at most event.MaxOps, unless it is refused
 		if it.Event.Kind == event.Sync {
-			if !syncsHaveOps {
-				it.Event.Ops = nil
-			}
-			ops[i] = byte(len(it.Event.Ops) + 1)
+			ops[i]++
 		}
 	}
 	return ops

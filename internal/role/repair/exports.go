@@ -56,7 +56,7 @@ func (o offered) Records(ctx context.Context) (list *export.List, err error) {
 
 // offer must come before a resync's download. Its result stands in for the repository's Close.
 func (j *job) offer(repo *export.Repo) func() {
-	if j.config.Entries == nil || !j.config.Control.View().Reached(model.Version6) {
+	if j.config.Entries == nil {
 		return func() { _ = repo.Close() } // its files have no names
 	}
 	take := j.config.Entries.Expect(j.id, j.did)

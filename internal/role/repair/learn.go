@@ -110,7 +110,7 @@ func (h *host) recordPartial() error {
 	defer h.recording.Release(1)
 	var partial bool
 	h.locked(func() { partial = h.unread || h.unlearned || h.learning && h.partial })
-	if partial == h.partial || !h.config.Control.View().Reached(model.Version6) {
+	if partial == h.partial {
 		return nil
 	}
 	_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Partial: &partial})

@@ -29,10 +29,10 @@ func (h *host) connected() bool {
 	return ok && progress.Connected
 }
 
-// reachable reports whether there is any use in asking the host. Repairs wait until the cluster has reached Version6.
+// reachable reports whether there is any use in asking the host.
 func (h *host) reachable() (reachable bool) {
 	h.locked(func() { reachable = h.outage.answers })
-	return (reachable || h.connected()) && h.config.Control.View().Reached(model.Version6)
+	return reachable || h.connected()
 }
 
 // probeIfDown is called every second while the stream is down.

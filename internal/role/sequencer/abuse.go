@@ -61,7 +61,7 @@ func (o *leadership) watchTraffic() func() error {
 				o.Log.Warn("a host sends unusually many "+flood.Of, "host", flood.Host, "count", flood.Count, "within", control.TrafficWindow)
 			}
 		}
-		if math.Abs(measured.Bytes-stored.Bytes) <= stored.Bytes/rateGrain || !o.state.Summary().View.Reached(model.Version6) {
+		if math.Abs(measured.Bytes-stored.Bytes) <= stored.Bytes/rateGrain {
 			return nil
 		}
 		_, err := o.commit(o.ctx, &state.Command{Hosts: &state.HostChanges{Rate: &measured}})

@@ -143,7 +143,7 @@ func (o *leadership) expire(hosts []model.Host) error {
 func (o *leadership) mendHomes() func() error {
 	after := ""
 	return func() error {
-		if summary := o.state.Summary(); summary.HomesMended || !summary.View.Reached(model.Version5) {
+		if summary := o.state.Summary(); summary.HomesMended {
 			return nil
 		}
 		page, next, err := o.state.Unmended(after)

@@ -61,7 +61,7 @@ func (b *beats) add(batch *model.Batch) seat {
 	g := b.open
 	g.batches, g.claims = append(g.batches, batch), g.claims+len(batch.Claims)
 	switch left := b.roll.Due().Sub(now); {
-	case left <= 0 || g.claims >= fullEntry || !b.o.state.Summary().View.Reached(model.Version6):
+	case left <= 0 || g.claims >= fullEntry:
 		b.propose()
 	case g.timer != nil:
 		g.timer.Reset(left)

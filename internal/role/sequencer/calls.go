@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -113,9 +112,6 @@ func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequ
 }
 
 func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
-	if !o.state.Summary().View.Reached(model.Version6) {
-		return nil, errors.New("accounts are repaired once every node has been upgraded")
-	}
 	if err := o.confirm(ctx, f); err != nil {
 		return nil, err
 	}
@@ -168,7 +164,7 @@ func (s *Service) handleTaskCalls() {
 	serve(s, control.SeeLease, current(ofUpkeep((*upkeep.Leader).SeeLease)))
 	serve(s, control.SeeMove, ofUpkeep((*upkeep.Leader).SeeMove))
 	serve(s, control.AdoptArchive, func(o *leadership, _ context.Context, none *control.None) (*control.None, error) {
-		return none, o.upkeep.Adopt(drawHistory)
+		return none, o.upkeep.Adopt(func(_ *model.View, first model.Seq) *model.History { return drawHistory(first) })
 	})
 	serve(s, control.AbsentFromArchive, current(ofUpkeep((*upkeep.Leader).AbsentFromArchive)))
 	serve(s, control.UnreadableInArchive, ofUpkeep((*upkeep.Leader).UnreadableInArchive))

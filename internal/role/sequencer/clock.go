@@ -244,7 +244,7 @@ func (o *leadership) tellClock(reply *control.HeartbeatReply) {
 
 // clockRecord is nil unless the time is proved.
 func (o *leadership) clockRecord() *model.ClockRecord {
-	if now, standing := o.clock.Now(time.Now()); standing == clock.Proved && o.state.Summary().View.Reached(model.Version5) {
+	if now, standing := o.clock.Now(time.Now()); standing == clock.Proved {
 		return &model.ClockRecord{Micros: now.UnixMicro()}
 	}
 	return nil

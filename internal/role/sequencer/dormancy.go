@@ -41,9 +41,6 @@ func (o *leadership) reviewDormancy() task {
 	return func() error {
 		view, now, kept := o.state.Summary().View, time.Now(), o.retention()
 		change := hosts.Dormancy{End: o.reports.takeWoken()}
-		if !view.Reached(model.Version6) {
-			return nil
-		}
 		for h := range inTurn {
 			switch report := o.reports.get(&h); {
 			case h.Dormant && report.Connected:

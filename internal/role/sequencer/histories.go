@@ -100,9 +100,7 @@ func (ids *identities) clearStrangers(claims model.Claims) (former []int) {
 		switch history := ids.history(c.DID); {
 		case len(history.All) == 0:
 		case history.Names(ids.o.state.HostName(c.Host)):
-			if ids.o.state.Summary().View.Reached(model.Version6) {
-				former = append(former, i)
-			}
+			former = append(former, i)
 		case ids.o.fence.current():
 			if stored, err := ids.o.state.Accounts([]string{c.DID}); err == nil && stored[0].Identity == history.Present {
 				c.Head.Rev, c.Since = 0, 0

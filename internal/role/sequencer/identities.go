@@ -127,8 +127,6 @@ func (ids *identities) absorbLocked(update directory.Update) proposal {
 	var repeats, wasAway []int
 	var since, amended []int64
 	var firsts []model.Stay
-	view := ids.o.state.Summary().View
-	upgraded := view.Reached(model.Version5)
 	for i := range update.Changes {
 		c := &update.Changes[i]
 		ids.unapplied[c.DID] = c
@@ -139,24 +137,16 @@ func (ids *identities) absorbLocked(update directory.Update) proposal {
 			l.changed = c.Word()
 		}
 		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: true}
-		if foreseen := ids.wasForeseen(c); (foreseen || c.MayRepeat) && upgraded {
+		if ids.wasForeseen(c) || c.MayRepeat {
 			repeats = append(repeats, i)
 		}
-		if upgraded {
-			since = append(since, c.Since)
-		}
-		if view.Reached(model.Version6) {
-			amended = append(amended, c.Amended)
-		}
-		if c.WasAway && view.Reached(model.Version6) {
-			firsts = append(firsts, c.First)
-		}
-		if upgraded && c.WasAway {
-			wasAway = append(wasAway, i)
+		since, amended = append(since, c.Since), append(amended, c.Amended)
+		if c.WasAway {
+			firsts, wasAway = append(firsts, c.First), append(wasAway, i)
 		}
 	}
 	var kept int64
-	if update.WentBack && upgraded {
+	if update.WentBack {
 		kept = max(1, update.Kept.Unix())
 	}
 	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, Amended: amended, Firsts: firsts, WasAway: wasAway, Kept: kept, Cursor: update.Cursor}})

@@ -201,7 +201,7 @@ func (o *leadership) chooseScopes() task {
 				heard[n.ID] = v.Keeps
 			}
 		}
-		if len(heard) == 0 || !view.Reached(model.Version6) {
+		if len(heard) == 0 {
 			return nil
 		}
 		kept, _ := o.state.Kept(control.KeptQuery{}).Patterns()

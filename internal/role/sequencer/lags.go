@@ -8,9 +8,6 @@ import (
 
 // storeLags keeps how late each host runs, which a new reader of a quiet one has no event to learn from.
 func (o *leadership) storeLags() error {
-	if !o.state.Summary().View.Reached(model.Version5) {
-		return nil
-	}
 	var changes state.HostChanges
 	for h := range o.state.HostsInTurn(0) {
 		if report := o.reports.get(&h); report.Connected && (report.Lag-h.Lag).Abs() > model.LagGrain {

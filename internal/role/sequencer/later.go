@@ -71,7 +71,7 @@ func (o *leadership) mayHaveArchive(s *state.Summary) bool {
 	return s.Archive != 0 || restored && o.NewestHistory != nil
 }
 
-// newestArchived asks the stores and edges that are heard, if this node cannot tell. Those of Version5 do not know the call.
+// newestArchived asks the stores and edges that are heard, if this node cannot tell.
 func (o *leadership) newestArchived(ctx context.Context) (newest model.History, failed error) {
 	failed = errors.New("no store or edge has told it")
 	if o.NewestHistory != nil {
@@ -80,8 +80,6 @@ func (o *leadership) newestArchived(ctx context.Context) (newest model.History, 
 		if newest, failed = o.NewestHistory(ctx); failed == nil {
 			return newest, nil
 		}
-	} else if !o.state.Summary().View.Reached(model.Version6) {
-		return model.History{}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()

@@ -151,7 +151,7 @@ func (ids *identities) ask(did string, l *lookup) (_ model.Identity, fromFeed bo
 	if err := cmp.Or(err, readErr); err != nil {
 		return model.Identity{}, false, err
 	}
-	l.first = (stored[0].Resolved.IsZero() || stored[0].Untraced) && ids.o.state.Summary().View.Reached(model.Version6)
+	l.first = (stored[0].Resolved.IsZero() || stored[0].Untraced)
 	if changed != nil {
 		l.amended = changed.Amended
 	}

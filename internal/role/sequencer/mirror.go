@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -41,10 +40,7 @@ func (o *leadership) importDirectory() error {
 		if now := o.state.Summary().Bounds.Head; now != head {
 			head, flowed = now, time.Now()
 		}
-		command := &state.Command{Identities: page}
-		if o.state.Summary().View.Reached(model.Version6) {
-			command = &state.Command{Imported: (*state.Imported)(page)}
-		}
+		command := &state.Command{Imported: (*state.Imported)(page)}
 		store := func(leave int) (err error) {
 			for inFlight = append(inFlight, o.propose(command)); len(inFlight) > leave && err == nil; inFlight = inFlight[1:] {
 				_, err = inFlight[0].wait(o.ctx)

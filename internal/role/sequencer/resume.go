@@ -41,10 +41,10 @@ func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting)
 	summary := o.state.Summary()
 	jump := plan.Resume(summary, least, vouched, o.now())
 	if jump != nil {
-		jump.History = drawHistory(summary.View, max(jump.FirstSeq, summary.History.Seq+1))
+		jump.History = drawHistory(max(jump.FirstSeq, summary.History.Seq+1))
 		restored := summary.Head == summary.RestoredHead && len(summary.View.Nodes) == 0 // a backup may have no event
 		passedOver := archived.Seq > summary.History.Seq
-		if jump.History != nil && !vouched && (restored || passedOver) { // before Version6 the stores offer the rulings
+		if !vouched && (restored || passedOver) {
 			jump.Setback = &state.Setback{Seq: jump.History.Seq, Archived: archived.Seq != 0 || summary.Archive != 0, Skipped: archived.skipped}
 			if summary.View.Reached(model.Version7) && jump.Setback.Archived {
 				jump.Setback.Branch = cmp.Or(summary.Contest.Branch, summary.History.ID)
@@ -97,19 +97,15 @@ func (o *leadership) leastSeq(vouched bool) (least model.Seq, archived sighting,
 	return least, archived, err
 }
 
-// drawHistory is nil before Version6.
-func drawHistory(view *model.View, first model.Seq) *model.History {
-	if !view.Reached(model.Version6) {
-		return nil
-	}
+func drawHistory(first model.Seq) *model.History {
 	return &model.History{ID: 1 + rand.Uint64N(math.MaxInt64), Seq: first}
 }
 
 // nameHistory is for one that began with no jump, or before Version6.
 func (o *leadership) nameHistory() (err error) {
 	s := o.state.Summary()
-	if history := drawHistory(s.View, s.Head+1); history != nil && s.History.ID == 0 {
-		_, err = o.commit(o.ctx, &state.Command{History: history})
+	if s.History.ID == 0 {
+		_, err = o.commit(o.ctx, &state.Command{History: drawHistory(s.Head + 1)})
 	}
 	return err
 }

@@ -9,14 +9,10 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
-// retention is the state's. A voter's longer one counts also before Version5, and before the state has heard of it.
+// retention is the state's. A voter's longer one counts also before the state has heard of it.
 func (o *leadership) retention() time.Duration {
 	summary := o.state.Summary()
-	retention := max(o.Self.Retention, summary.Retention.Kept, votersRetention(summary.View))
-	if !summary.View.Reached(model.Version5) {
-		return max(retention, time.Duration(o.longestRetention.Load()))
-	}
-	return retention
+	return max(o.Self.Retention, summary.Retention.Kept, votersRetention(summary.View))
 }
 
 func votersRetention(view *model.View) (longest time.Duration) {
@@ -26,16 +22,6 @@ func votersRetention(view *model.View) (longest time.Duration) {
 		}
 	}
 	return longest
-}
-
-// noteRetention stands in for the state during a rolling upgrade, in which the nodes may be given a lower value too.
-func (s *Service) noteRetention(view *model.View) {
-	if view.Reached(model.Version5) {
-		return
-	}
-	if seen, now := s.longestRetention.Load(), int64(votersRetention(view)); now > seen {
-		s.longestRetention.CompareAndSwap(seen, now) // if that fails, the next heartbeat tries again
-	}
 }
 
 func retentionWarning(summary *state.Summary) string {

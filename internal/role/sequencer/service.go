@@ -92,15 +92,14 @@ type Config struct {
 // Service is one node's sequencer.
 type Service struct {
 	Config
-	state            *state.Machine
-	raft             *consensus.Node
-	contacts         *liveness.Monitor
-	metrics          *metrics
-	short            atomic.Bool
-	longestRetention atomic.Int64 // of any voter that this process has seen before Version5
-	listed           atomic.Int64 // accounts that sweeps have told this process of
-	leadership       atomic.Pointer[leadership]
-	replayer         atomic.Pointer[leadership] // stands in for it in replayUntil
+	state      *state.Machine
+	raft       *consensus.Node
+	contacts   *liveness.Monitor
+	metrics    *metrics
+	short      atomic.Bool
+	listed     atomic.Int64 // accounts that sweeps have told this process of
+	leadership atomic.Pointer[leadership]
+	replayer   atomic.Pointer[leadership] // stands in for it in replayUntil
 }
 
 // Open opens the replica in cfg.Dir and starts to answer calls.
@@ -185,7 +184,6 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	// The leadership comes first, so that the bounds of a leader's first heartbeat reply have the jump with which it began.
 	o := s.leadership.Load()
 	summary := s.state.Summary()
-	s.noteRetention(summary.View)
 	beatReply := control.HeartbeatReply{View: summary.View, Removed: summary.WasRemoved(beat.Node.ID)}
 	if !beatReply.Removed {
 		s.contacts.Record(beat, time.Now())

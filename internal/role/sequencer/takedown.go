@@ -76,10 +76,7 @@ func (o *leadership) downWith(host, after string) (dids []string, next string, e
 }
 
 func (o *leadership) changeTakedowns(ctx context.Context, r *control.HostTakedown, dids []string, next string) (*control.TakenDown, error) {
-	change := &state.HostTakedown{DIDs: dids, Undo: r.Undo}
-	if o.state.Summary().View.Reached(model.Version5) {
-		change.Host = r.Host
-	}
+	change := &state.HostTakedown{DIDs: dids, Undo: r.Undo, Host: r.Host}
 	result, err := o.commit(ctx, &state.Command{TakeDown: change})
 	if err != nil {
 		return nil, err
@@ -88,9 +85,6 @@ func (o *leadership) changeTakedowns(ctx context.Context, r *control.HostTakedow
 }
 
 func (o *leadership) dropThrough(ctx context.Context, r *control.Drop) (*control.None, error) {
-	if !o.state.Summary().View.Reached(model.Version6) {
-		return nil, fmt.Errorf("%w: not every node has been upgraded", control.ErrUnsafe)
-	}
 	r.SoFar = r.SoFar && o.state.Summary().View.Reached(model.Version7)
 	_, err := o.commit(ctx, &state.Command{Drop: r})
 	return new(control.None), err

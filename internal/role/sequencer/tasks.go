@@ -65,7 +65,7 @@ func (o *leadership) keepTime() func() error {
 		last = last.Add(elapsed)
 		// A record made during a longer gap would look older than it is.
 		tick := &state.Command{Tick: &state.Tick{Elapsed: min(elapsed, upkeep.MaxTick), Retention: o.retention()}, Clocks: o.clockRecord()}
-		tick.Undated = !o.mayDate() && o.state.Summary().View.Reached(model.Version5)
+		tick.Undated = !o.mayDate()
 		_, err := o.commit(o.ctx, tick)
 		return err
 	}

@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"time"
-
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -36,8 +34,8 @@ func (o *leadership) upgrade() error {
 		return err
 	}
 	command := &state.Command{Upgrade: common, Jumps: summary.Bounds.Jumps, Gaps: gaps}
-	if common >= model.Version5 {
-		command.Retention = time.Duration(o.longestRetention.Load())
+	if !summary.View.Reached(model.Version5) {
+		command.Retention = votersRetention(summary.View)
 	}
 	if _, err := o.commit(o.ctx, command); err != nil {
 		return err

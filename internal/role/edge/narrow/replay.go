@@ -175,7 +175,7 @@ func (r *Replay) next(want render.Want, last *round) *round {
 func (r *Replay) firstRow(after model.Seq) *row {
 	leader := r.catalog.leader
 	beatReply, _ := leader.LastReply()
-	if after >= beatReply.Bounds.Rewritten || !leader.View().Reached(model.Version6) {
+	if after >= beatReply.Bounds.Rewritten {
 		r.scanUntil = after + headStride
 		return nil
 	}

@@ -29,7 +29,7 @@ func (h *Hub) ReportQuiet(ctx context.Context, self model.NodeID) {
 	for pause := leastQuietPause; wait.Sleep(ctx, pause); {
 		view := h.Control.View()
 		node, member := view.Node(self)
-		if !member || !view.Reached(model.Version6) {
+		if !member {
 			continue
 		}
 		long := node.Retention / quietShare
@@ -107,7 +107,7 @@ func (c *Consumer) quietSpan() model.QuietSpan {
 
 // passQuiet takes an expired time cursor past all that has expired, if its filter is known to want none of that.
 func (c *Consumer) passQuiet(ctx context.Context, bounds control.Bounds) (after model.Seq, expired bool, err error) {
-	if !c.Form.Records || c.RequireHello || !c.hub.Control.View().Reached(model.Version6) {
+	if !c.Form.Records || c.RequireHello {
 		return bounds.Trimmed, true, nil
 	}
 	asked := model.QuietSpan{Filter: c.messages.Filter.ID(c.Form.V2, c.Shard), From: c.Cursor.Value}

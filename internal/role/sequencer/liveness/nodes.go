@@ -34,12 +34,9 @@ func verdicts(view *model.View, contacts map[model.NodeID]Contact, unheard time.
 			n = c.Node
 			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, n.BadClock && fewBad
 			n.Succeeds = cmp.Or(old.Succeeds, n.Succeeds)
-			n.FormerStore = !n.Roles.Has(model.Store) && c.Vitals.Stored > 0 && view.Reached(model.Version5)
+			n.FormerStore = !n.Roles.Has(model.Store) && c.Vitals.Stored > 0
 		} else if heard || unheard > DownAfter || slices.ContainsFunc(all, func(c Contact) bool { return c.Node.Addr == old.Addr }) {
 			n.Down = true
-		}
-		if !view.Reached(model.Version6) {
-			n.Zone, n.Fresh, n.Succeeds = "", false, 0
 		}
 		n.Voter = slices.Contains(voters, n.ID)
 		nodes = append(nodes, n)

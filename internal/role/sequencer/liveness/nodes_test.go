@@ -56,14 +56,12 @@ func TestBadClocksGiveUpTheirHostsOnlyWhileHalfTheReadersAreLeft(t *testing.T) {
 	require.Empty(t, marked(1, 2, 3))
 }
 
-func TestAZoneEntersTheViewOnlyOnceEveryVoterCanDecodeIt(t *testing.T) {
+func TestAZoneEntersTheView(t *testing.T) {
 	view := cluster(1, 0)
 	labelled := view.Nodes[0]
 	labelled.Zone = "a"
 	contacts := map[model.NodeID]Contact{1: {Node: labelled}}
 	require.Equal(t, []model.Node{labelled}, verdicts(view, contacts, 0, nil, new(Judge)))
-	view.ClusterVersion = model.Version5
-	require.Empty(t, verdicts(view, contacts, 0, nil, new(Judge)))
 }
 
 func TestWitnessesAreHostsThatOthersHearJustNow(t *testing.T) {

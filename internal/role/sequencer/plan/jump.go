@@ -26,11 +26,7 @@ func Resume(s *state.Summary, first model.Seq, vouched bool, now time.Time) *sta
 	if !vouched {
 		next = max(next, model.SeqAt(now)+strides*seqStride)
 	}
-	command := &state.Command{FirstSeq: next}
-	if s.View.Reached(model.Version5) {
-		command.Strides = &strides
-	}
-	return command
+	return &state.Command{FirstSeq: next, Strides: &strides}
 }
 
 // Due is the time from which a jump to at least a seq needs no new stride. If that is yet to come, a history ran ahead of

@@ -45,6 +45,8 @@ func TestNoCopyOfAnyEarlierStateJumpsToASeqThatWasUsed(t *testing.T) {
 			s.Bounds.Head, s.NextMicros = used, now.UnixMicro()
 			if version == model.Version5 {
 				s.Bounds.Jumps = nil // they expire
+			} else {
+				s.Strides = nil // which that release did not record
 			}
 			copies = append(copies, s)
 		}

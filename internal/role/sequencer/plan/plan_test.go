@@ -138,9 +138,6 @@ func TestAMemberThatMovesToTheAddressOfOneThatIsDownReplacesNone(t *testing.T) {
 	view.Nodes[3].WrittenOff = true
 	forget, _, _ = Stores{View: view}.Copies(nil)
 	require.Equal(t, ids{4}, forget, "a new node replaces it")
-	view.Nodes[3].WrittenOff, view.ClusterVersion = false, model.Version4
-	forget, _, _ = Stores{View: view}.Copies(nil)
-	require.Equal(t, ids{4}, forget, "or the version could not rise")
 
 	view = cluster(3, 3)
 	view.Nodes[0].Addr, view.Nodes[2].Down = view.Nodes[2].Addr, true

@@ -86,8 +86,8 @@ func (s Stores) Copies(extents []model.Extent) (forget []model.NodeID, placement
 	return forget, placements, postponed
 }
 
-// Superseded reports whether a node is down and a new one runs at its address. From Version5 on, the state tells that from a member that has moved there.
+// Superseded reports whether a node is down and a new one runs at its address. The state tells that from a member that has moved there.
 func Superseded(view *model.View, n model.Node) bool {
-	return n.Down && (n.WrittenOff || !view.Reached(model.Version5)) &&
+	return n.Down && n.WrittenOff &&
 		slices.ContainsFunc(view.Nodes, func(other model.Node) bool { return other.Addr == n.Addr && !other.Down })
 }

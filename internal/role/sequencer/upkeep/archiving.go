@@ -69,8 +69,8 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 	if own.given, own.during = r.Archives, nil; r.Archive == 0 {
 		return task
 	}
-	// They take turns, so that a bucket which refuses the one still gets the other. Until Version6 nothing is deleted.
-	if summary.View.Reached(model.Version6) && (behind || !a.uploadNext) {
+	// They take turns, so that a bucket which refuses the one still gets the other.
+	if behind || !a.uploadNext {
 		task.Sweep = a.nextSweep(s, r.Node, behind, period, now)
 	}
 	if a.uploadNext = task.Sweep != nil; a.uploadNext || behind {
@@ -271,7 +271,7 @@ func (l *Leader) BeginUpload(_ context.Context, r *control.DraftUpload) (*contro
 
 // noteUploading lets any later leader know of an upload, whatever becomes of its store.
 func (l *Leader) noteUploading(s *model.Segment, store model.NodeID) error {
-	if !l.State.Summary().View.Reached(model.Version5) || slices.Contains(s.Uploads, model.Upload{File: s.ID, Store: store, Again: true}) {
+	if slices.Contains(s.Uploads, model.Upload{File: s.ID, Store: store, Again: true}) {
 		return nil
 	}
 	_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Uploading: &model.Segment{ID: s.ID, Last: s.Last}, Store: store}})

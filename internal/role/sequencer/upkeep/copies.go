@@ -183,7 +183,7 @@ func (s *StorePlans) tight() map[model.NodeID]bool {
 // It is for a store on which nothing is placed any more. One that it keeps for another store that is away does not count.
 func (l *Leader) SpareOn(n model.Node) (spare int) {
 	view := l.State.Summary().View
-	if !n.Draining || !l.hasFiles(n) || n.Down || n.Failing || !view.Reached(model.Version5) {
+	if !n.Draining || !l.hasFiles(n) || n.Down || n.Failing {
 		return 0
 	}
 	last, ok := l.plans.last.Load(n.ID)

@@ -72,14 +72,12 @@ type Cut struct {
 	room      int64 // in bytes of payloads
 	dating    model.Dating
 	payload   model.Location
-
-	notesAlone bool
 }
 
 // NewCut starts at the first seq that is in no segment and no draft. The segment
 // will span less than so much log time, and end once its payloads fill the room.
 func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
-	c := &Cut{until: control.NoEnd, now: s.Now, span: span, room: room, dating: s.Bounds.Dating, notesAlone: s.View.Reached(model.Version5)}
+	c := &Cut{until: control.NoEnd, now: s.Now, span: span, room: room, dating: s.Bounds.Dating}
 	after := s.Bounds.Spent()
 	for _, d := range s.Drafts {
 		if d.After > after {
@@ -113,7 +111,7 @@ func (c *Cut) Add(records []model.OrderRecord) (more bool) {
 			c.room -= int64(r.Location.Length)
 		}
 		c.room -= int64(len(r.Inline))
-		s.EndsAlone = c.notesAlone && r.EndsAlone(c.dating) && s.EndMicros < r.Micros
+		s.EndsAlone = r.EndsAlone(c.dating) && s.EndMicros < r.Micros
 		s.Last, s.LastTime, s.EndMicros, c.payload = r.Last(), r.Time, r.EndMicros(c.dating), r.Location
 	}
 	return len(records) > 0
@@ -197,6 +195,6 @@ func (l *Leader) begin(d state.Draft) (*control.Task, error) {
 	task := &control.Task{Write: &result.Segment, SkipDamage: l.maySkipDamage(&d, stores), Urgent: urgent}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	task.Skip = l.losses.skip(l.State, d.After)
+	task.Skip = givenUpAfter(l.State, d.After)
 	return task, nil
 }

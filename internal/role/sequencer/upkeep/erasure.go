@@ -119,7 +119,7 @@ func (e *Erasure) Step(s State, archiving *Archiving, orphans *Orphans, vitals f
 // awaitWriters names an ingest node that may still store an event which it judged before the redactions. One that is down has lost its session.
 func (e *Erasure) awaitWriters(s State, vitals func(model.NodeID) control.Vitals) string {
 	view := s.Summary().View
-	if e.written || !view.Reached(model.Version5) || e.undeleted != nil {
+	if e.written || e.undeleted != nil {
 		return ""
 	}
 	for _, n := range view.Nodes {
@@ -157,9 +157,6 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiving, orphans *Orphans, vitals func(model.NodeID) control.Vitals) string {
 	if len(summary.Awaited) > 0 { // its files outlast the window
 		return "waiting for the store " + summary.Awaited[0].Addr + " to return after the restore"
-	}
-	if !summary.View.Reached(model.Version6) {
-		return "waiting for every node to be upgraded"
 	}
 	for _, n := range summary.View.Nodes {
 		suspect := func(id model.ExtentID) bool { return !orphans.isClean(n.ID, id, e.target.Made) }
@@ -240,8 +237,7 @@ func (l *Leader) WatchErasure() error {
 // unerasedEdge says which edge may still have renderings of what the first so many redactions cover, or "".
 func (l *Leader) unerasedEdge(redactions uint64) string {
 	for _, n := range l.State.Summary().View.Nodes {
-		// An edge of Version2 keeps none.
-		if n.Roles.Has(model.Edge) && l.Vitals(n.ID).Version != model.Version2 && l.Vitals(n.ID).EdgeErased < redactions {
+		if n.Roles.Has(model.Edge) && l.Vitals(n.ID).EdgeErased < redactions {
 			return "waiting for the edge " + n.Addr + " to erase its renderings"
 		}
 	}

@@ -55,7 +55,7 @@ func (l *Leader) Free() error {
 	}
 	tick := &state.Tick{Retention: l.Retention(), Trim: through.seq, TrimMicros: through.micros}
 	view := summary.View
-	tick.SealIdle = view.Reached(model.Version3) && view.LacksStores() && slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full })
+	tick.SealIdle = view.LacksStores() && slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full })
 	if tick.Trim > summary.Bounds.Trimmed || tick.SealIdle {
 		_, failed := l.Commit(&state.Command{Tick: tick})
 		err = errors.Join(err, failed)
@@ -72,9 +72,6 @@ func (l *Leader) Free() error {
 // is resynced at those commits, which are signed, so it loses only what its host had left out. Call it every second.
 func (l *Leader) Unpark() error {
 	l.unmoved.Store(new(l.reparkForErasure()))
-	if !l.State.Summary().View.Reached(model.Version6) {
-		return nil
-	}
 	extents := l.State.Overstayed(l.reparkForRoom())
 	if len(extents) == 0 {
 		return nil

@@ -100,17 +100,16 @@ func (l *Leader) storesOf(segments ...model.Segment) map[model.ExtentID][]model.
 
 // FinishTask answers control.FinishTask.
 func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*control.None, error) {
-	view := l.State.Summary().View
 	change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive, Abandon: outcome.Abandoned}
 	switch {
 	case outcome.Uploaded != nil:
 		l.noteUploaded(outcome.Uploaded)
-		if view.Reached(model.Version5) && !outcome.Doubted {
+		if !outcome.Doubted {
 			change.Store = outcome.Node
 		}
 	case outcome.Amended && outcome.Written != nil:
 		l.noteAmended(outcome.Written.ID)
-	case outcome.Settled != nil && view.Reached(model.Version6):
+	case outcome.Settled != nil:
 		change = &state.SegmentChange{Settled: []model.Segment{outcome.Settled.Name()}, Store: outcome.Node}
 	case outcome.Written == nil && outcome.Abandoned == 0:
 		return &control.None{}, l.finishSearch(outcome)
@@ -180,7 +179,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for key, r := range l.problems {
-		givenUp := r.Lost.Last > 0 && (l.losses.skip(l.State, r.Lost.After).Includes(r.Lost) || key.work == rewriting && r.Lost.Last <= summary.Bounds.Spent())
+		givenUp := r.Lost.Last > 0 && (givenUpAfter(l.State, r.Lost.After).Includes(r.Lost) || key.work == rewriting && r.Lost.Last <= summary.Bounds.Spent())
 		if n, member := summary.View.Node(key.node); member && !n.Down && r.Problem != "" && !givenUp {
 			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, r.Problem))
 		}

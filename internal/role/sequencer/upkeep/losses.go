@@ -20,13 +20,10 @@ const recentLoss = 45 * time.Second
 type losses struct {
 	inExtents, inSegment loss
 	unreadable           map[model.ExtentID]failing
-	// beforeVersion5 is what was given up while the state could not hold that, in the files up to issued.
-	beforeVersion5 model.SeqRange
-	issued         model.ExtentID
 }
 
-// skip is what has been given up of the file that holds the first event above after. A segment that was written since is not covered.
-func (l *losses) skip(s State, after model.Seq) model.SeqRange {
+// givenUpAfter is what has been given up of the file that holds the first event above after. A segment that was written since is not covered.
+func givenUpAfter(s State, after model.Seq) model.SeqRange {
 	segment := segmentAfter(s, after)
 	switch givenUp := s.Summary().GivenUp; {
 	case segment.Gone == model.Forgone:
@@ -35,8 +32,6 @@ func (l *losses) skip(s State, after model.Seq) model.SeqRange {
 		return segment.GivenUp
 	case givenUp.Last > 0 && (segment.ID == 0 || segment.SkipsLost):
 		return givenUp
-	case segment.ID <= l.issued:
-		return l.beforeVersion5
 	}
 	return model.SeqRange{}
 }
@@ -60,7 +55,7 @@ func (l *losses) note(s State, r *control.TaskRequest, work string, now time.Tim
 
 // stands is false once the events have been given up, written or trimmed.
 func (l *losses) stands(s State, lost *loss, now time.Time) bool {
-	return lost.Last > 0 && !l.skip(s, lost.After).Includes(lost.SeqRange) && lost.After >= s.Summary().Bounds.Trimmed &&
+	return lost.Last > 0 && !givenUpAfter(s, lost.After).Includes(lost.SeqRange) && lost.After >= s.Summary().Bounds.Trimmed &&
 		lost.segment == segmentAfter(s, lost.After).ID && (lost.segment == 0 || now.Sub(lost.last) < recentLoss)
 }
 
@@ -97,14 +92,8 @@ func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error)
 	} else if lost.Last == 0 {
 		return nil, fmt.Errorf("%w: no store reports events that are lost from every store; if one that has them is down for good, run cluster drain on it first", control.ErrUnsafe)
 	}
-	if l.State.Summary().View.Reached(model.Version5) {
-		_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{GiveUp: &lost}})
-		return &lost, err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.losses.beforeVersion5, l.losses.issued = lost, l.State.Summary().LastExtent
-	return &lost, nil
+	_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{GiveUp: &lost}})
+	return &lost, err
 }
 
 // maySkipDamage reports whether room runs out behind a draft of new events, and a read reaches every copy of them.

@@ -84,33 +84,6 @@ func TestALossStaysGivenUpInItsSegmentsOnceItsExtentsAreRewritten(t *testing.T) 
 	w.apply(state.Command{Segment: &state.SegmentChange{GiveUp: &model.SeqRange{Last: 2 * segmentEvents}}})
 	w.rewrite(model.Segment{After: segmentEvents, Last: 2 * segmentEvents, Contents: model.Contents{Size: 1}}, 2, 3)
 	require.EqualValues(t, 2*segmentEvents, w.Summary().Bounds.Rewritten)
-	require.Equal(t, model.SeqRange{Last: segmentEvents}, new(losses).skip(w, 0))
-	require.Zero(t, new(losses).skip(w, segmentEvents))
-}
-
-func TestNoPatchIsUploadedBeforeVersion6(t *testing.T) {
-	for _, version := range []model.ClusterVersion{model.Version5, model.Version6} {
-		w := &window{tb: t, dir: t.TempDir()}
-		w.open()
-		defer w.Close()
-		w.apply(state.Command{Upgrade: version})
-		w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.AllRoles}}})
-		begun := false
-		l := &Leader{
-			State: w.Machine, Now: time.Now, Retention: func() time.Duration { return time.Hour }, Log: slog.New(slog.DiscardHandler), Vitals: noVitals,
-			Commit: func(c *state.Command) (*state.Result, error) {
-				if begun = c.Segment.Uploading != nil; begun {
-					return nil, nil
-				}
-				return new(w.apply(*c)), nil
-			},
-		}
-		request := control.TaskRequest{Node: 1, Archive: archiveID, Run: 1}
-		_, err := l.NextArchiving(t.Context(), &request)
-		require.NoError(t, err)
-		_, _ = l.OfferOrphans(t.Context(), &control.Orphans{Listing: &control.ArchiveListing{Store: 1, Run: 1, Sweep: l.archiving.sweeps}}) // refused unless a sweep was given
-		_, err = l.BeginUpload(t.Context(), &control.DraftUpload{TaskRequest: request})
-		require.Equal(t, version == model.Version6, begun)
-		require.Equal(t, begun, err == nil)
-	}
+	require.Equal(t, model.SeqRange{Last: segmentEvents}, givenUpAfter(w, 0))
+	require.Zero(t, givenUpAfter(w, segmentEvents))
 }

@@ -69,7 +69,7 @@ func (l *Leader) reparkForRoom() (wanted []model.ExtentID) {
 // repark takes one step with some extents, in rising order. If it can move nothing, it returns those whose parked commits no store has.
 func (l *Leader) repark(extents []model.ExtentID) (moved bool, gone []model.ExtentID, _ error) {
 	stores := l.Stores().NewExtent(0, nil, nil)
-	if len(extents) == 0 || stores == nil || !l.State.Summary().View.Reached(model.Version5) {
+	if len(extents) == 0 || stores == nil {
 		return false, nil, nil
 	}
 

@@ -62,7 +62,7 @@ func (r *Rewriter) uploadDraft(ctx context.Context, request *control.TaskRequest
 
 // settle takes an upload that has failed.
 func (r *Rewriter) settle(ctx context.Context, s *model.Segment, doubted bool) {
-	if !doubted && r.Control.View().Reached(model.Version6) {
+	if !doubted {
 		_, _ = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, &control.Outcome{Node: r.Self, Settled: s}) // or else it stays in doubt
 	}
 }

@@ -108,7 +108,7 @@ func (r *Rewriter) findRecipe(ctx context.Context, e model.Extent) *recipe {
 	view := r.Control.View()
 	self, _ := view.Node(r.Self)
 	holders := slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return !n.Takes(model.Store) || !slices.Contains(e.Whole, n.ID) })
-	if !view.Reached(model.Version6) || e.ReportsDue == 0 { // a copy that was lost has no recipe any more
+	if e.ReportsDue == 0 { // a copy that was lost has no recipe any more
 		return nil
 	}
 	isNear := self.Zone == "" || slices.ContainsFunc(holders, func(n model.Node) bool { return self.SharesZone(&n) })

@@ -145,7 +145,7 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 		if task.NoCopy && errors.Is(err, extent.ErrGone) {
 			outcome.Gone, err = task.Upload.ID, nil
 		}
-	case task.Sweep != nil && r.Control.View().Reached(model.Version6):
+	case task.Sweep != nil:
 		outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep, request.Run)
 	default:
 		return false, nil

@@ -71,7 +71,7 @@ func (r *Rewriter) build(ctx context.Context, task *control.Task, use func(draft
 		return fmt.Errorf("reserving memory for a segment: %w", err)
 	}
 	defer r.room.Leave(buffer)
-	writer := segment.Writer{Buffer: buffer[:0], Trusting: !r.misled.Load(), Unguided: !r.Control.View().Reached(model.Version6) && draft.Carried == nil}
+	writer := segment.Writer{Buffer: buffer[:0], Trusting: !r.misled.Load()}
 	var read digest
 	if err := r.walk(ctx, task, &draft, &writer, &read); err != nil {
 		return err
