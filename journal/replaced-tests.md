@@ -315,4 +315,4 @@ The leader would have to tell how many consumers are on edges that take the whol
 
 `TestAnExportThatLacksRecordsTakesNoneAway` demanded that a moved record be missing, though the relay had it. It now demands that one, and lacks another from a collection that is not kept.
 
-`TestNoRedactedRecordIsTakenFromALostHistory` passed without its fix. The account whose host fails is now another than the redacted one.
+`TestNoRedactedRecordIsTakenFromALostHistory` passed without its fix. Two other stagings did too, so that fix has no test yet.
