@@ -65,3 +65,21 @@ Nobody but their authors has read the last forms of C3's test, of the oracle's e
 The tests of accounts and faults passed with the directory's default limit too, at their first run, and CI now runs them both ways (V64).
 
 Two failures of CI came with a load average of 80 to 200 on 32 cores. `faults/kill-all` had a p99 of 2.04 s before its first fault, with the generator itself 450 ms late. `make upgrade` as a whole passed `go test`'s default of ten minutes, with no test older than 34 s. It takes eight on less busy cores, so it now has the 30 of `make regress`.
+
+# The third checks
+
+Model-run on 5e9c0d80, and shorter than the others.
+
+| Part | New bugs | Not tried |
+|---|---|---|
+| A record of clients through power cuts, full disks, clocks 30 days off, restores and the upgrade | A forgotten skip | Over 1,050 commits/s. Many promises are unjudged |
+| The operator's tools | Withheld commits | Certificates, the import from indigo, growing |
+| The core, as the feeds see it | New hosts' turns | Delay on links, unlike memory, spare edges, `tap` |
+
+The record also found that a repeated `consumers unban` gets `NotFound`. That stays, since an address within a banned range must not be called unbanned.
+
+At 083da867, 147 of the 152 cases held, with the same five exceptions. Of the 176 guards 169 held. The new exception is H3's `K46`, which ran beside CI on overloaded cores and was not run again.
+
+`faults/failover` had a worst p99 of 2.4 s in that run of CI, when the leader's outgoing links were cut. That was not traced. Eight runs at once, on four cores each, gave 1.24 to 1.42 s for 0e9556fe and 1.26 to 1.43 s for 083da867, which still had gRPC. `TestEdgesCompressEachBlockOnceBetweenThem` failed once on busy cores, and did not again.
+
+A second reader judged three earlier changes less strict: C3's test, whose victim is never a voter; the oracle's excuse `unnamed`; and the test of a commit from before a departure. The oracle has also gained the excuse `datedAway`, for about 1,100 of 484,000 commits, and its seed 301 now fails.
