@@ -25,7 +25,6 @@ const (
 	putOff      excuse = "it waited for the directory, and its host meanwhile lost or repeated events, or deleted the account"
 	pausedHost  excuse = "its host took a new connection, and was silent for longer than repair may wait"
 	traceless   excuse = "it may be from before a move, a break follows it, and the repository has no trace of it"
-	datedAway   excuse = "it is dated when the directory named another host, and a break follows it"
 	unsearched  excuse = "it may be from before a move, a break follows it, and the commits after that could not wait for an export"
 )
 
@@ -169,23 +168,6 @@ func (w *world) mayPrecedeMove(a *account, c *commit) bool {
 	return false
 }
 
-// isDatedAway reports a commit that is a stray if its host's clock is right. From its third move on, an account's absences count as one.
-func (w *world) isDatedAway(a *account, c *commit) bool {
-	dated, moves := w.now+c.Rev.Time().Sub(w.clock()), 0
-	away := a.namings[0].Host != c.from.name
-	for i, n := range a.namings[1:] {
-		if n.Host == a.namings[i].Host || n.from > w.now {
-			continue
-		}
-		if moves++; n.from <= dated {
-			away = n.Host != c.from.name
-		} else if n.Host == c.from.name && moves >= 3 {
-			return true
-		}
-	}
-	return away
-}
-
 func (c *commit) waitsBehindEarly() bool {
 	return c != nil && !c.passed && (c.early || c.parent.waitsBehindEarly())
 }
@@ -238,16 +220,13 @@ func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 			other.excuse = cmp.Or(other.excuse, outOfOrder)
 		case !other.read && other.from.pausedFor(other.sent) >= model.StreamPatience:
 			other.excuse = cmp.Or(other.excuse, pausedHost)
-		case !c.mayPrecedeMove(a, other):
-		case other.early && f.host != nil && f.host != other.from: // that host's commits go out before a return
+		case !c.mayPrecedeMove(a, other) || !signed.breaksAfter(other):
+		case other.early && f.host != nil && f.host != other.from: // that host has built on it, and revs do not go back
 			other.excuse = cmp.Or(other.excuse, unnamed)
-		case !signed.breaksAfter(other):
 		case other.early && other.dropped:
 			other.excuse = cmp.Or(other.excuse, barred)
 		case !a.repo().head.bearsOut(other):
 			other.excuse = cmp.Or(other.excuse, traceless)
-		case c.isDatedAway(a, other):
-			other.excuse = cmp.Or(other.excuse, datedAway)
 		case other.hurried:
 			other.excuse = cmp.Or(other.excuse, unsearched)
 		}

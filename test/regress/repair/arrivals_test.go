@@ -119,6 +119,21 @@ func TestTheExportTellsValidCommitsFromStraysBeforeABreak(t *testing.T) {
 	}
 }
 
+func TestASlowClockCostsNoCommitBeforeAGapAfterAMove(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("moves")
+	f.restart(func() {
+		time.Sleep(10 * time.Second)
+		f.move(a, f.other)
+		a.Now = func() time.Time { return time.Now().Add(-3 * time.Second) }
+		a.postAt(f.other)
+		a.Post()
+		a.postAt(f.other)
+	})
+	history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+	require.Len(t, history.Of(a.DID, harness.Commit), 2)
+}
+
 func TestAFirstTrysDeletionLeavesTheNewHostItsHour(t *testing.T) {
 	f := newFollowed(t)
 	a := f.settled("tries twice")

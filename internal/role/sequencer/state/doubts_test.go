@@ -437,11 +437,16 @@ func TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt(t *testing.T) {
 		r.submit(r.sync(alice, minute(63)))
 		r.named(r.get(alice), minute(63), valid)
 	}
+	imported := func(r *rig, valid model.Claim) {
+		r.submit(r.statusAt("", minute(60)), r.sync(alice, minute(30)))
+		r.named(r.get(alice), minute(30), valid)
+	}
 	gap := func(r *rig, valid model.Claim) {
 		r.submit(r.commit(alice, minute(62), minute(63)))
 		r.named(r.get(alice), minute(63), valid)
 	}
 	traceless := func(r *rig, _ model.Claim) { gap(r, model.Claim{}) }
+	tracelessImport := func(r *rig, _ model.Claim) { imported(r, model.Claim{}) }
 	pause := func(r *rig, _ model.Claim) { r.submit(r.statusAt("deactivated", minute(70))) }
 	noHead := func(r *rig, _ model.Claim) {
 		r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: minute(63)}}})
@@ -454,6 +459,8 @@ func TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt(t *testing.T) {
 	}{
 		"before a departure, and a #sync":                  {returns, 1, sync, false},
 		"before a departure, and a gap":                    {returns, 1, gap, false},
+		"before a departure, and an announced import":      {returns, 1, imported, false},
+		"before an announced import, with no trace":        {returns, 1, tracelessImport, true},
 		"after an unannounced return, and a #sync":         {returns, 61, sync, false},
 		"after a return that is heard of late":             {undated, 2, gap, false},
 		"before a gap, with no trace":                      {returns, 1, traceless, true},

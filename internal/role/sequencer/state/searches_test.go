@@ -12,6 +12,7 @@ import (
 )
 
 // The export bears the stray out, since the user has written the same record under the same TID at the other host.
+// A valid commit by a slow clock gives the relay the same bytes.
 func TestARecordThatWasWrittenAtBothHostsLetsNoStrayOut(t *testing.T) {
 	firstMove := func(r *rig) { r.beginAtB(); r.hearOfMove(hostA, key1, 60) }
 	returns := func(dated bool) func(*rig) {
@@ -20,12 +21,11 @@ func TestARecordThatWasWrittenAtBothHostsLetsNoStrayOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		arrive func(*rig)
 		date   tid.TID
-		open   bool
 	}{
-		"a first move":      {firstMove, minute(59), false},
-		"a return":          {returns(true), minute(59), false},
-		"a fast clock":      {returns(true), minute(61), true},
-		"an undated return": {returns(false), minute(59), true},
+		"a first move":      {firstMove, minute(59)},
+		"a return":          {returns(true), minute(59)},
+		"a fast clock":      {returns(true), minute(61)},
+		"an undated return": {returns(false), minute(59)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newEmptyRigAt(t, model.NewestVersion)
@@ -35,13 +35,18 @@ func TestARecordThatWasWrittenAtBothHostsLetsNoStrayOut(t *testing.T) {
 			r.named(r.get(alice), minute(63), stray)
 			feed := r.feed()
 			require.Contains(t, feed, label(sync))
-			if err := unless(!slices.Contains(feed, label(stray)), feed); c.open {
-				testkit.OpenBug(t, "a record at both hosts", err)
-			} else {
-				require.NoError(t, err)
-			}
+			testkit.OpenBug(t, "a record at both hosts", unless(!slices.Contains(feed, label(stray)), feed))
 		})
 	}
+}
+
+func TestNoDateDropsACommitThatTheExportBearsOut(t *testing.T) {
+	byEachClock(t, func(_ *testing.T, r *rig, date tid.TID) {
+		valid, sync := r.commit(alice, minute(0), date), r.sync(alice, minute(64))
+		r.submit(valid, sync)
+		r.named(r.get(alice), minute(64), valid)
+		r.expect(label(valid), label(sync))
+	})
 }
 
 func TestAnUnknownPastIsNoRecordOfAnAbsence(t *testing.T) {

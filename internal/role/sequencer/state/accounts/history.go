@@ -56,9 +56,6 @@ func (m *Machine) followBack(a open, w word) history {
 		if byDate {
 			return v.datedAway(rev)
 		}
-		if v.recordsAbsenceAt(rev) { // the user may have written the same records at the other host, so no trace outweighs that
-			return true
-		}
 		unsure := rev < v.keptFrom() && !w.search.BearsOut(rev)
 		if unsure && p.Claim.Kind == model.ClaimCommit && !a.outdated(p) {
 			h.unplaced = max(h.unplaced, p.Number)

@@ -2,9 +2,7 @@ package accounts
 
 import (
 	"cmp"
-	"time"
 
-	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -51,10 +49,4 @@ func (v *move) suspectOnly() {
 		v.Since = 0
 	}
 	v.Activation = activation{At: v.Since}
-}
-
-// recordsAbsenceAt reports a rev whose date is before a move that the directory has dated, and after the millisecond of any departure from that host.
-func (v *move) recordsAbsenceAt(rev tid.TID) bool {
-	onlySuspected := v.Activation == activation{At: v.Since}
-	return v.Dated && !onlySuspected && rev.Time().Sub(v.Left.Time()) >= time.Millisecond && rev < v.Since
 }
