@@ -23,6 +23,8 @@ var (
 type UnsureCommits struct {
 	Question uint64
 	Commits  []StoredCommit
+	// Confirmed has as many of those that are sure to be from after the move, or that lead to a head which the host has named.
+	Confirmed []StoredCommit `cbor:",omitempty"`
 }
 
 // StoredCommit says where a commit's bytes are.

@@ -27,17 +27,18 @@ func (j *job) search(ctx context.Context) (*model.Search, error) {
 	}
 	search, began := &model.Search{Question: unsure.Question}, time.Now()
 	err = j.fetchInTurn(ctx, func(ctx context.Context) (err error) {
-		search.Found, err = j.searchExport(ctx, unsure.Commits)
+		search.Found, err = j.searchExport(ctx, unsure)
 		return err
 	})
 	if err != nil && (!j.givesUpOnExport(err, began) || isRefused(err) && !j.past.Exhausted(time.Now())) {
 		return nil, err
 	}
+	j.past.Searched()
 	return search, nil
 }
 
 // searchExport takes the export as the host's word, like a head that it names. An imported one still bears the former host's signature.
-func (j *job) searchExport(ctx context.Context, commits []control.StoredCommit) (found []tid.TID, err error) {
+func (j *job) searchExport(ctx context.Context, unsure *control.UnsureCommits) (found []tid.TID, err error) {
 	j.stage.Store(Fetching)
 	defer func(began time.Time) { j.fetching += time.Since(began) }(time.Now())
 	repo, err := export.Create(j.config.Dir)
@@ -46,13 +47,32 @@ func (j *job) searchExport(ctx context.Context, commits []control.StoredCommit) 
 	}
 	defer repo.Close()
 	err = j.complete(ctx, repo, func() (err error) {
-		found, err = j.borneOut(ctx, commits, policy.NewTraces(repo.Record))
+		found, err = j.borneOut(ctx, unsure, policy.NewTraces(repo.Record))
 		return err
 	})
 	return found, err
 }
 
-func (j *job) borneOut(ctx context.Context, commits []control.StoredCommit, traces *policy.Traces) (found []tid.TID, err error) {
+func (j *job) borneOut(ctx context.Context, unsure *control.UnsureCommits, traces *policy.Traces) (found []tid.TID, err error) {
+	err = j.eachStored(ctx, unsure.Confirmed, func(_ control.StoredCommit, ops []event.Op) error {
+		traces.Confirm(ops)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = j.eachStored(ctx, unsure.Commits, func(c control.StoredCommit, ops []event.Op) error {
+		borne, err := traces.BearOut(c.PrevData, c.Root, ops)
+		if borne {
+			found = append(found, c.Rev)
+		}
+		return err
+	})
+	return found, err
+}
+
+// eachStored visits those of the commits whose bytes are not gone.
+func (j *job) eachStored(ctx context.Context, commits []control.StoredCommit, visit func(control.StoredCommit, []event.Op) error) (err error) {
 	var payloads [][]byte
 	for i, c := range commits {
 		if i == 0 || c.Location != commits[i-1].Location {
@@ -61,15 +81,13 @@ func (j *job) borneOut(ctx context.Context, commits []control.StoredCommit, trac
 		if len(c.Stores) == 0 || errors.Is(err, extent.ErrGone) {
 			continue
 		} else if err != nil {
-			return nil, fmt.Errorf("%w: %w", errUnread, err)
+			return fmt.Errorf("%w: %w", errUnread, err)
 		}
-		if borne, err := traces.BearOut(c.PrevData, c.Root, opsAt(payloads[0], c.Index)); err != nil {
-			return nil, err
-		} else if borne {
-			found = append(found, c.Rev)
+		if err := visit(c, opsAt(payloads[0], c.Index)); err != nil {
+			return err
 		}
 	}
-	return found, nil
+	return nil
 }
 
 // opsAt gives none for an event that has been erased.

@@ -128,8 +128,10 @@ func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Acc
 
 func (o *leadership) unsure(_ context.Context, did *string) (*control.UnsureCommits, error) {
 	unsure, err := o.state.Unsure(*did)
-	for i, c := range unsure.Commits {
-		unsure.Commits[i].Stores = o.state.StoresOf(c.Location.Extent)
+	for _, commits := range [][]control.StoredCommit{unsure.Commits, unsure.Confirmed} {
+		for i, c := range commits {
+			commits[i].Stores = o.state.StoresOf(c.Location.Extent)
+		}
 	}
 	return &unsure, err
 }

@@ -249,12 +249,16 @@ func (j *job) search() (*model.Search, error) {
 	}
 	records := head.records()
 	traces := policy.NewTraces(func(path []byte) (cid.Link, error) { return records[string(path)], nil })
+	for _, c := range unsure.Confirmed {
+		traces.Confirm([]event.Op{j.revs[c.Rev].op()})
+	}
 	for _, c := range unsure.Commits {
 		if borne, _ := traces.BearOut(c.PrevData, c.Root, []event.Op{j.revs[c.Rev].op()}); borne != j.sabotage.wrongTraces {
 			search.Found = append(search.Found, c.Rev)
 		}
 	}
 	j.tracef("search on %s: %d of %d", j.account(j.did), len(search.Found), len(unsure.Commits))
+	j.past.Searched()
 	return search, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
 )
@@ -119,6 +120,36 @@ func TestTheExportTellsValidCommitsFromStraysBeforeABreak(t *testing.T) {
 	}
 }
 
+func TestALaterEditCostsNoCommitBeforeABreak(t *testing.T) {
+	for name, record := range map[string][]byte{"a delete": nil, "an edit": atptest.Record("edited")} {
+		for _, announced := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", announced: ", announced), func(t *testing.T) {
+				f := newFollowed(t)
+				a := f.settled("returns")
+				f.restart(func() {
+					like := a.NewPosts(1)
+					f.host.stream(a.Commit(like...).Frame)
+					a.post(5)
+					f.move(a, f.other)
+					stray := a.Fork()
+					posts := stray.NewPosts(2)
+					f.host.stream(stray.Commit(posts[1]).Frame, stray.Commit(atptest.Write{Path: posts[1].Path}).Frame)
+					time.Sleep(time.Second)
+					if f.move(a, f.host); announced {
+						a.sendStatus("")
+					}
+					a.write()
+					a.post(1)
+					f.host.stream(a.Commit(atptest.Write{Path: like[0].Path, Record: record}).Frame)
+					a.post(1)
+				})
+				history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+				require.Len(t, history.Of(a.DID, harness.Commit), 1+6+2)
+			})
+		}
+	}
+}
+
 func TestASlowClockCostsNoCommitBeforeAGapAfterAMove(t *testing.T) {
 	f := newFollowed(t)
 	a := f.settled("moves")
@@ -175,9 +206,5 @@ func TestAGapAfterAMoveWaitsOnlyOnceForASlowExport(t *testing.T) {
 		a.post(2)
 	})
 	time.Sleep(2 * time.Minute)
-	var late error
-	if len(f.feed.History().Of(a.DID, harness.Sync)) == 0 {
-		late = errors.New("the gap is not mended after two minutes")
-	}
-	testkit.OpenBug(t, "a break after a move", late)
+	require.NotEmpty(t, f.feed.History().Of(a.DID, harness.Sync), "the gap is not mended after two minutes")
 }

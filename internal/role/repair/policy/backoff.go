@@ -52,6 +52,9 @@ type History struct {
 	answer                    Answer
 	answered                  time.Time
 	changed                   bool
+	// searched says that this check has searched an export, and unrested is how long the last took to, if no rest has followed.
+	searched bool
+	unrested time.Duration
 	// The account has stood at a head since a moment, while its host had more.
 	behindAt    model.Head
 	behindSince time.Time
@@ -95,9 +98,23 @@ func (h *History) Exhausted(now time.Time) bool {
 // Changed reports a new cause for a check since the last.
 func (h *History) Changed(a *model.Account) bool { return a.Mark != h.mark || a.Identity != h.identity }
 
+// Searched notes a search of the export. Its rest is put off by one check, since the break that called for it has yet to be mended.
+func (h *History) Searched() { h.searched = true }
+
+// restAfter is the pause that a host gets for a check's download.
+func (h *History) restAfter(fetching time.Duration) time.Duration {
+	putOff := h.searched && h.unrested == 0
+	fetching, h.unrested, h.searched = fetching+h.unrested, 0, false
+	if putOff {
+		h.unrested = fetching
+		return 0
+	}
+	return 2 * fetching
+}
+
 // End closes a check that began from basis, and spent fetching on a download.
 func (h *History) End(basis *model.Account, problem string, fetching time.Duration, now time.Time) {
-	pause, rest := h.Again(now, mostPause), 2*fetching
+	pause, rest := h.Again(now, mostPause), h.restAfter(fetching)
 	afterChange := min(pause, mostPauseAfterChange)
 	switch { // a check that has succeeded may have been only the first step
 	case problem != "":

@@ -76,3 +76,14 @@ func TestAStepForwardAfterALongSpellIsFollowedAtOnce(t *testing.T) {
 	require.False(t, h.Due(account, now.Add(time.Second)), "checks that keep succeeding are still paced")
 	require.True(t, h.Due(account, now.Add(time.Minute)))
 }
+
+func TestASearchsRestIsPutOffOnlyOnce(t *testing.T) {
+	var history History
+	search := func(now time.Time) time.Duration {
+		history.Searched()
+		history.End(&model.Account{Mark: 1}, "", time.Minute, now)
+		return history.NextTry.Sub(now)
+	}
+	require.Equal(t, leastPause, search(epoch))
+	require.Equal(t, 4*time.Minute, search(at(61)))
+}

@@ -23,11 +23,28 @@ type Traces struct {
 	record func(path []byte) (cid.Link, error)
 	// differing has, by a commit's root, the paths at which the repository lacks what it and its ancestors have left there.
 	differing map[cid.CID][]string
+	// replaced has what confirmed commits have found at the paths that they changed.
+	replaced map[cid.CID]bool
+}
+
+// entry is a digest of a path and its record, or its lack of one.
+func entry(path []byte, record cid.Link) cid.CID {
+	return cid.Sum(slices.Concat(path, []byte{0}, record))
 }
 
 // NewTraces takes what gives the repository's record at a path, or nil.
 func NewTraces(record func(path []byte) (cid.Link, error)) *Traces {
-	return &Traces{record, map[cid.CID][]string{}}
+	return &Traces{record, map[cid.CID][]string{}, map[cid.CID]bool{}}
+}
+
+// Confirm takes the ops of a commit that is no stray. What they have replaced was in the repository, and counts as if it still were.
+// All such commits come before any is borne out.
+func (t *Traces) Confirm(ops []event.Op) {
+	for _, op := range ops {
+		if !op.LacksPrev() {
+			t.replaced[entry(op.Path, op.Prev)] = true
+		}
+	}
 }
 
 // BearOut reports that the repository has all that a commit and its ancestors have left, and a record that only this commit can have created.
@@ -45,7 +62,7 @@ func (t *Traces) BearOut(before, after cid.CID, ops []event.Op) (bool, error) {
 			return false, err
 		}
 		differing = slices.DeleteFunc(differing, func(path string) bool { return path == string(op.Path) })
-		if !bytes.Equal(present, op.CID) {
+		if !bytes.Equal(present, op.CID) && !t.replaced[entry(op.Path, op.CID)] {
 			differing = append(differing, string(op.Path))
 		}
 		_, key, _ := bytes.Cut(op.Path, []byte("/"))

@@ -18,20 +18,27 @@ func TestOnlyItsOwnRecordBearsOutACommit(t *testing.T) {
 		return event.Op{Action: event.Create, Path: []byte(path), CID: record}
 	}
 	posts, likes, unlikes := create(post, records[post]), create(like, other), event.Op{Action: event.Delete, Path: []byte(like)}
+	removes := func(prev cid.Link) event.Op { return event.Op{Action: event.Delete, Path: []byte(like), Prev: prev} }
+	deletesProfile := event.Op{Action: event.Delete, Path: []byte(profile)}
 	for name, c := range map[string]struct {
-		parent, sibling, ops []event.Op
-		borne                bool
+		parent, sibling, ops, confirmed []event.Op
+		borne                           bool
 	}{
-		"a post":                        {ops: []event.Op{posts}, borne: true},
-		"beside a stray":                {sibling: []event.Op{likes}, ops: []event.Op{posts}, borne: true},
-		"that also undoes its parent":   {parent: []event.Op{likes}, ops: []event.Op{posts, unlikes}, borne: true},
-		"whose parent's record is gone": {parent: []event.Op{likes}, ops: []event.Op{posts}},
-		"with a record that is gone":    {ops: []event.Op{posts, likes}},
-		"another at its path":           {ops: []event.Op{create(post, other)}},
-		"no op":                         {},
-		"a delete":                      {ops: []event.Op{unlikes}},
-		"a profile":                     {ops: []event.Op{create(profile, records[profile])}},
-		"an edit":                       {ops: []event.Op{{Action: event.Update, Path: []byte(post), CID: records[post]}}},
+		"a post":                                  {ops: []event.Op{posts}, borne: true},
+		"beside a stray":                          {sibling: []event.Op{likes}, ops: []event.Op{posts}, borne: true},
+		"that also undoes its parent":             {parent: []event.Op{likes}, ops: []event.Op{posts, unlikes}, borne: true},
+		"whose parent's record is gone":           {parent: []event.Op{likes}, ops: []event.Op{posts}},
+		"whose parent was undone later":           {parent: []event.Op{likes}, ops: []event.Op{posts}, confirmed: []event.Op{removes(other)}, borne: true},
+		"that was undone later":                   {ops: []event.Op{likes}, confirmed: []event.Op{removes(other)}, borne: true},
+		"where another was undone later":          {ops: []event.Op{likes}, confirmed: []event.Op{removes(cid.Link{4})}},
+		"whose delete was undone later":           {ops: []event.Op{posts, deletesProfile}, confirmed: []event.Op{create(profile, other)}, borne: true},
+		"whose delete an op with no prev follows": {ops: []event.Op{posts, deletesProfile}, confirmed: []event.Op{deletesProfile}},
+		"with a record that is gone":              {ops: []event.Op{posts, likes}},
+		"another at its path":                     {ops: []event.Op{create(post, other)}},
+		"no op":                                   {},
+		"a delete":                                {ops: []event.Op{unlikes}},
+		"a profile":                               {ops: []event.Op{create(profile, records[profile])}},
+		"an edit":                                 {ops: []event.Op{{Action: event.Update, Path: []byte(post), CID: records[post]}}},
 	} {
 		traces := NewTraces(func(path []byte) (cid.Link, error) { return records[string(path)], nil })
 		bearOut := func(before, after byte, ops []event.Op) bool {
@@ -39,6 +46,7 @@ func TestOnlyItsOwnRecordBearsOutACommit(t *testing.T) {
 			require.NoError(t, err)
 			return borne
 		}
+		traces.Confirm(c.confirmed)
 		bearOut(0, 1, c.parent)
 		bearOut(1, 2, c.sibling)
 		require.Equal(t, c.borne, bearOut(1, 3, c.ops), name)

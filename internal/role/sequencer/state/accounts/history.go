@@ -71,7 +71,7 @@ func (m *Machine) followBack(a open, w word) history {
 			if c.Kind == model.ClaimCommit && !byDate {
 				child = c
 			}
-		case rev == child.Since || child.LacksSince() && c.Head.Root == child.PrevData || rev <= v.Vouched:
+		case buildsOn(child, c) || rev <= v.Vouched:
 			child, covered = c, max(covered, p.Number)
 		case !byDate && child.Kind == model.ClaimSync && c.Head.Root == child.Head.Root: // the same tree, signed anew
 			child, covered = c, max(covered, p.Number)
@@ -90,6 +90,10 @@ func (m *Machine) followBack(a open, w word) history {
 		}
 	}
 	return h
+}
+
+func buildsOn(child, parent *model.Claim) bool {
+	return parent.Head.Rev == child.Since || child.LacksSince() && parent.Head.Root == child.PrevData
 }
 
 // awaitsEvidence reports unplaced commits that a second reading or a search may yet place, and calls for that.
@@ -120,18 +124,41 @@ func (m *Machine) dropStrays(a open, h history) {
 	}
 }
 
-// Unsure returns where an account's oldest parked commits are that may be from before its move. It leaves out their stores.
+// Unsure returns where an account's oldest parked commits are, for a search. It leaves out their stores.
 func (q Queries) Unsure(did string) (unsure control.UnsureCommits, err error) {
 	var a account
 	if err := cmp.Or(q.m.Read([]string{did}, func(_ int, row []byte) error { return a.decode(row) }), q.m.Flush()); err != nil {
 		return unsure, err
 	}
+	var doubted []*parkedCommit
 	err = ledger.EachRow(q.m.DB.Reader, parkedPrefix(did), nil, func(_ []byte, p *parkedCommit) bool {
-		if rev := p.Claim.Head.Rev; p.Claim.Kind == model.ClaimCommit && a.doubts(rev) && rev < a.Move.keptFrom() {
-			unsure.Commits = append(unsure.Commits, control.StoredCommit{Rev: rev, PrevData: p.Claim.PrevData, Root: p.Claim.Head.Root, Location: p.At.Location, Index: p.At.Index})
+		if p.Claim.Kind == model.ClaimCommit && a.doubts(p.Claim.Head.Rev) {
+			doubted = append(doubted, p)
 		}
-		return len(unsure.Commits) < control.MaxPage
+		return true
 	})
+	leadsToHead := ancestry(doubted, a.Move.Confirmed)
+	for _, p := range doubted {
+		c := control.StoredCommit{Rev: p.Claim.Head.Rev, PrevData: p.Claim.PrevData, Root: p.Claim.Head.Root, Location: p.At.Location, Index: p.At.Index}
+		sure := c.Rev >= a.Move.keptFrom()
+		if !sure && len(unsure.Commits) < control.MaxPage {
+			unsure.Commits = append(unsure.Commits, c)
+		}
+		if (sure || leadsToHead[c.Rev]) && len(unsure.Confirmed) < control.MaxPage {
+			unsure.Confirmed = append(unsure.Confirmed, c)
+		}
+	}
 	unsure.Question = a.Seen.Question
 	return unsure, err
+}
+
+// ancestry follows a head back to the first break, through commits that are in their parked order.
+func ancestry(commits []*parkedCommit, head tid.TID) map[tid.TID]bool {
+	revs, child := map[tid.TID]bool{}, &model.Claim{Kind: model.ClaimCommit, Since: head}
+	for _, p := range slices.Backward(commits) {
+		if buildsOn(child, &p.Claim) {
+			child, revs[p.Claim.Head.Rev] = &p.Claim, true
+		}
+	}
+	return revs
 }
