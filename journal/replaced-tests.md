@@ -316,3 +316,11 @@ The leader would have to tell how many consumers are on edges that take the whol
 `TestAnExportThatLacksRecordsTakesNoneAway` demanded that a moved record be missing, though the relay had it. It now demands that one, and lacks another from a collection that is not kept.
 
 `TestNoRedactedRecordIsTakenFromALostHistory` passed without its fix. Two other stagings did too, so that fix has no test yet.
+
+## Commits from before a departure
+
+| Changed | How |
+|---|---|
+| The oracle's excuse `datedAway` | Gone, with the rule that needed it |
+| Its excuse `unnamed`, for a commit in flight that the other host's event passes | It needs a break again, so it covers a part of what `unplaced` did. With no such excuse about one seed in 27 fails: revs do not go back, so a return cannot bring that commit out |
+| `TestACommitFromBeforeADepartureOutlastsABreak` | Its very steps are two rows of `TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt`. With a trace it must pass. With none it is expected to fail, as it was |

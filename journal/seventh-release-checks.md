@@ -82,4 +82,4 @@ At 083da867, 147 of the 152 cases held, with the same five exceptions. Of the 17
 
 `faults/failover` had a worst p99 of 2.4 s in that run of CI, when the leader's outgoing links were cut. That was not traced. Eight runs at once, on four cores each, gave 1.24 to 1.42 s for 0e9556fe and 1.26 to 1.43 s for 083da867, which still had gRPC. `TestEdgesCompressEachBlockOnceBetweenThem` failed once on busy cores, and did not again.
 
-A second reader judged three earlier changes less strict: C3's test, whose victim is never a voter; the oracle's excuse `unnamed`; and the test of a commit from before a departure. The oracle has also gained the excuse `datedAway`, for about 1,100 of 484,000 commits, and its seed 301 now fails.
+A second reader judged three earlier changes less strict: C3's test, whose victim is never a voter; the oracle's excuse `unnamed`; and the test of a commit from before a departure. The oracle has also gained the excuse `datedAway`, for about 1,100 of 484,000 commits, and its seed 301 failed. All but C3's test have [since been mended](replaced-tests.md#commits-from-before-a-departure).

@@ -38,6 +38,6 @@ In each of these a valid commit and a stray give the relay the same bytes, but f
 | A lasting inactive status follows. The commit waits for the next activation | The host imports the true repository, which its stream does not show, and then pauses. It gives no head or export for an inactive account, and its list is stale |
 | A further move or a new key comes before the host's answer | The same, with that in place of the pause. Afterwards the commit is an old host's or key's, whatever the answer |
 
-These could be decided, and are not. A commit is dropped if one of its run's records has changed since, though a later op's `prev` may show that it was there. One whose rev is below a dead branch's is unsure though it follows the activation. And a stray goes out if the very same records, under the same TIDs, were also written at the other host; all that it leaves is then in the repository.
+One could be decided, and is not. A commit whose rev is below a dead branch's is unsure though it follows the activation. Its place in the stream would settle that, but a host that repeats a stray under a new seq gives it such a place too, so the row would have to keep what was known at the activation. [The search's own faults](bug-search-after-a-move-left-open.md) are listed apart.
 
 **An early activation** stays. An activation from two minutes before a move, by a clock that is two minutes fast, on a stream that is two minutes late, has the bytes and the arrival of a true one. Only making every move wait for a head would tell them apart, and the attempt above shows what that loses. An activation no longer covers what a second reading brings from before it.

@@ -8,22 +8,38 @@
 
 **Cause.** The search took any TID for one that only that commit can have minted. A client can choose it.
 
-**Fix, in part.** No trace counts for a commit that is dated within an absence which the directory has dated. Before a break it is dropped with no search, and the `#sync` stands in. A commit that the head leads back to is not affected. The first version took the departure's own millisecond for a part of the absence, and lost the commits of `TestTheExportTellsValidCommitsFromStraysBeforeABreak`.
+**A fix that was undone.** No trace counted for a commit that was dated within an absence which the directory had dated. The next model-run check showed that this lost a valid commit: its new host's clock was 3 s slow, and a gap followed. So did any commit that a new host wrote just before the move. The simulation needed a new excuse for about 1,100 of 484,000 commits. Its seed 301 failed all the same: a failed audit log left the start of the absence unknown, and two commits from before the departure were dropped.
 
-**Cost.** Valid commits with such a date are dropped too, if a break follows: a slow clock's, and those that a new host wrote just before the move. Only one absence is kept, so several can count as one with the stays between them, and one with an unknown start reaches back without end. The accounts' simulation has a new excuse for this, which about 1,100 of 484,000 commits get in seeds 1 to 1,000. It does not cover the unknown start, so seed 301 fails.
+That loss takes only a slow clock and a gap. The strays take a client that writes one record under one TID at two hosts, and a `#sync` follows them. So the rule and its excuse are gone, and seeds 1 to 1,000 pass.
 
-**Left.** With a fast clock, or a move that has no date, the strays still go out. Their frames and the export are then those of valid commits before a gap, so only deleting the search would end that. Without the search the simulation dropped 11,333 valid commits in 3,000 seeds.
+**Still open.** A valid commit by a slow clock gives the relay the same frames and the same export, so only deleting the search would end it. Without the search the simulation dropped 11,333 valid commits in 3,000 seeds. Asking more of a commit with such a date was considered: a TID that the host has minted, or an activation after it. Each still lets the date decide for some valid commit.
 
-**Test.** Two rows of `TestARecordThatWasWrittenAtBothHostsLetsNoStrayOut` fail without the fix, and two are expected to fail.
+**Tests.** `TestASlowClockCostsNoCommitBeforeAGapAfterAMove` and `TestNoDateDropsACommitThatTheExportBearsOut` fail with that rule. `TestARecordThatWasWrittenAtBothHostsLetsNoStrayOut` is expected to fail.
 
 ## Three quick moves, and then two pauses
 
 Open. After three announced moves that are read at once, only the last activation counts, since by a fast clock the first may be of the first stay. The commits between two activations wait for a head, which an inactive account does not show. An activation, a commit, a pause and an activation are also what a first stay, a stray and a return put on that stream. They go out when the account is active again. `TestThreeMovesThatAreReadAtOnceCostNoCommitBeforeTwoPauses` is expected to fail.
 
-## One later unlike drops a whole run
+## One later unlike dropped a whole run
 
-Open, and no fix was tried. A later op's `prev` would show that the record was there, but not at which host it was written, so this would widen what is left of the first.
+**How it showed.** A like, five posts, a round trip, a post and an unlike, all unread. None of the first six went out.
 
-## A slow export is fetched twice
+**Cause.** The export lacked the like, which refuted every commit that built on it.
 
-Open. With an export that takes 30 s, the search, the rest after it and the resync take about 140 s.
+**Fix.** The search also reads the parked commits that are sure to be from after the move, or that lead to the host's head. What their ops have replaced counts as being in the export. A stray's own delete is not among them, so it bears out nothing.
+
+**Left.** An edit that was made within the gap, or at the other host, shows in no frame that the relay has.
+
+**Cost.** A search reads up to 1,000 more frames from the stores.
+
+**Test.** All four rows of `TestALaterEditCostsNoCommitBeforeABreak` fail without the fix. Each has two strays too.
+
+## A slow export was waited for four times
+
+**How it showed.** With an export that takes 30 s, the gap was mended after about 140 s.
+
+**Cause.** A host gets a rest of twice a download's time, and one lay between the search and the resync.
+
+**Fix.** A search's rest is added to that of the next check, once. The export is still fetched twice, so one that takes a minute still misses the two minutes.
+
+**Test.** `TestAGapAfterAMoveWaitsOnlyOnceForASlowExport`, which was expected to fail, now must pass.
