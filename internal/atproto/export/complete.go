@@ -14,9 +14,9 @@ const mostSought = 1 << 16
 
 // Complete takes the Missing records from among those that a search offers. The signed tree names each by its hash, so any source will do.
 // It must come before the first record is read. The search may wait for its turn: no memory is taken until it offers one.
-func (l *List) Complete(search func(offer func(record []byte)) error) (err error) {
+func (l *List) Complete(search func(offer func(record []byte))) (err error) {
 	var sought map[cid.CID][]int64
-	unfinished := search(func(record []byte) {
+	search(func(record []byte) {
 		if sought == nil && err == nil {
 			sought, err = l.missingRows()
 		}
@@ -26,7 +26,7 @@ func (l *List) Complete(search func(offer func(record []byte)) error) (err error
 			err = l.supply(rows, record)
 		}
 	})
-	return cmp.Or(err, unfinished)
+	return err
 }
 
 // missingRows gives their offsets.

@@ -37,8 +37,10 @@ type Piece struct {
 type Patch uint8
 
 const (
+	// SomeUnsalvaged are the records of an export that lacks some, while the kept files cannot be searched for those.
+	SomeUnsalvaged Patch = iota + 1
 	// SomeKept are the records that the relay kept before the account became inactive.
-	SomeKept Patch = iota + 1
+	SomeKept
 	// SomeExported are those of an export that has its whole tree, but not every record.
 	SomeExported
 	// SomeAnew are the same where consumers may have records that were deleted, or are those of a host that has gone back.

@@ -218,11 +218,13 @@ type KeptFile struct {
 	Shelving
 }
 
-// Shelving is what only the sequencer says of a kept file. The fields are a Segment's.
+// Shelving is what only the sequencer says of a kept file. The first three fields are a Segment's.
 type Shelving struct {
 	History  uint64  `cbor:",omitempty"`
 	Archived bool    `cbor:",omitempty"`
 	Gone     Absence `cbor:",omitempty"`
+	// GivenUp is set once an operator has said that no store will have it again, until one does. It needs Version7.
+	GivenUp bool `cbor:",omitempty"`
 }
 
 // The objects of kept files lie behind those of all events, by tier and seq, so that no expiry meets them.

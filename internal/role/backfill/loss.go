@@ -41,7 +41,10 @@ func (l *loss) judge(err error) error {
 
 // watchLosses waits for a store that is only away, however long that takes.
 func (t *tidier) watchLosses(ctx context.Context, state *control.KeptList, all *tiers) error {
-	lost := t.findLost(ctx, slices.Concat(all[:]...))
+	lost, found := t.findLost(ctx, slices.Concat(all[:]...))
+	if len(found) > 0 { // the order must not cover their next loss
+		return cmp.Or(t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Found: found}), control.ErrKeepingMoved)
+	}
 	if len(lost) == 0 {
 		t.standIns = nil
 		return nil
@@ -79,7 +82,8 @@ func (t *tidier) importAgain(ctx context.Context, change *control.KeptChange, fi
 }
 
 // findLost gives none until all that are gone have been so for their time, since one may be needed to mend another.
-func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost []*loss) {
+// It also gives those that were given up, and are back.
+func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost []*loss, found []model.ExtentID) {
 	earlier := t.gone
 	t.gone = map[model.ExtentID]*loss{}
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
@@ -87,10 +91,13 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 	var missed []model.ExtentID
 	for _, f := range files {
 		l := earlier[f.ID]
-		if _, doubted := t.doubted.LoadAndDelete(f.ID); !f.Unheld && !doubted && l == nil {
+		if _, doubted := t.doubted.LoadAndDelete(f.ID); !f.Unheld && !f.GivenUp && !doubted && l == nil {
 			continue
 		}
 		_, unread := t.read(ctx, &f, 0, f.Size, records.Check)
+		if unread == nil && f.GivenUp {
+			found = append(found, f.ID)
+		}
 		if !errors.Is(unread, extent.ErrGone) && !errors.Is(unread, records.ErrDamaged) {
 			continue
 		}
@@ -98,7 +105,7 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 			l = &loss{since: time.Now()}
 		}
 		// The leader itself waits for what the archive has lacked from the start.
-		if l.KeptFile, l.awaited = f.KeptFile, !f.Archived && errors.Is(unread, extent.ErrGone); l.awaited && f.Tier == 0 {
+		if l.KeptFile, l.awaited = f.KeptFile, !f.Archived && !f.GivenUp && errors.Is(unread, extent.ErrGone); l.awaited && f.Tier == 0 {
 			missed = append(missed, f.ID)
 		}
 		if t.gone[f.ID] = l; time.Since(l.since) >= lossTime {
@@ -112,9 +119,9 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 		}
 	}
 	if t.lacksFiles.Store(len(t.gone) > 0); len(lost) < len(t.gone) {
-		return nil
+		return nil, found
 	}
-	return lost
+	return lost, found
 }
 
 // mend first makes again what it can. The accounts of the rest then owe their records.

@@ -10,18 +10,21 @@ import (
 
 // Salvage offers every record of an account that the files still have, dead or not, but none that is redacted. It takes its turn with Recall.
 func (s *Server) Salvage(ctx context.Context, did string, offer func(record []byte)) error {
-	if err := s.recalling.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.recalling.Release(1)
 	state, err := s.list(ctx, model.SeqRange{})
 	if err != nil {
 		return err
 	}
-	kept, importing := state.Patterns()
-	if len(kept) == len(importing) && len(state.Former) == 0 {
+	if kept, importing := state.Patterns(); len(kept) == len(importing) && len(state.Former) == 0 {
 		return nil
 	}
+	if state, err = s.caughtUp(ctx); err != nil {
+		return err
+	}
+	if err := s.recalling.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.recalling.Release(1)
+	kept, _ := state.Patterns()
 	name := &records.Name{Epoch: state.Epoch, Tip: state.Through, Former: true, Dead: true}
 	name.Selection = records.Selection{Collections: kept, Keys: []uint32{model.ShardKey(did)}, Paused: true}
 	var found [][]byte

@@ -89,16 +89,21 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if err = fetch(false); errors.Is(err, errLargeWaits) {
 		err = fetch(true)
 	}
+	searched := true
 	if err == nil && debtor.Kept {
-		err = r.salvage(ctx, debtor.DID, list)
+		searched, err = r.salvage(ctx, debtor.DID, list)
 	}
-	if err != nil && debtor.Returned && debtor.Patched == 0 && h.standsStill(ctx, debtor.DID) {
+	if err != nil && debtor.Returned && debtor.Patched < model.SomeKept && h.standsStill(ctx, debtor.DID) {
 		err = fmt.Errorf("%w; %w", err, entries.ErrUnchanged)
 	}
 	if err != nil {
 		return nil, err
 	}
 	records, feed := entries.Exported(list), debtor.Head
+	if !searched {
+		records.Patch = model.SomeUnsalvaged
+		return records, nil
+	}
 	// No event leads back to the head of a host that has rewound, or from a rev that a host has made up for its list.
 	behind := debtor.Rewound && list.Head.Rev <= feed.Rev || feed.Root.IsZero() && list.Head.Rev < feed.Rev
 	records.Named = behind && records.Head != feed && r.config.Control.View().Reached(model.Version7) && h.names(ctx, debtor.DID, list.Head.Commit)
@@ -108,15 +113,17 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	return records, nil
 }
 
-// salvage takes the records that a host has lost from those that the relay keeps. If that fails, it closes the list.
-func (r *Repairer) salvage(ctx context.Context, did string, list *export.List) error {
+// salvage takes the records that a host has lost from those that the relay keeps, and reports whether a later search can add none.
+// If the list itself fails, it is closed.
+func (r *Repairer) salvage(ctx context.Context, did string, list *export.List) (searched bool, _ error) {
 	if list.Missing == 0 || r.config.Salvage == nil {
-		return nil
+		return true, nil
 	}
-	if err := list.Complete(func(offer func([]byte)) error { return r.config.Salvage(ctx, did, offer) }); err != nil {
-		return errors.Join(fmt.Errorf("seeking the records that the host's export lacks: %w", err), list.Close())
+	var unread error
+	if err := list.Complete(func(offer func([]byte)) { unread = r.config.Salvage(ctx, did, offer) }); err != nil || ctx.Err() != nil {
+		return false, errors.Join(fmt.Errorf("seeking the records that the host's export lacks: %w", cmp.Or(err, ctx.Err())), list.Close())
 	}
-	return nil
+	return unread == nil || list.Missing == 0, nil
 }
 
 // latest gives zeros if the host names no head.

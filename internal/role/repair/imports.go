@@ -77,7 +77,7 @@ func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest, 
 		err = holding(ctx, h.largeImport, func() error { return fetch(true) })
 	}
 	if err == nil {
-		err = h.salvage(ctx, account.DID, list)
+		_, err = h.salvage(ctx, account.DID, list)
 	}
 	switch _, latest := account.Latest(); {
 	case ctx.Err() != nil && err != nil:

@@ -97,6 +97,35 @@ func TestMissingFilesWaitForAsLongAsTheyHaveWhatNoHostGives(t *testing.T) {
 	}
 }
 
+func TestFilesThatAreGivenUpStaySoThroughARestart(t *testing.T) {
+	for name, returns := range map[string]bool{"while they are gone": false, "but not for their next loss": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			alice := w.abandoned(w.keepAll)
+			relay, putBack := w.nodes[0], w.takeImport()
+			harness.Await(t, func() error {
+				_, err := relay.Try(t, "cluster", "skip-lost", "--yes")
+				return err
+			})
+			if returns {
+				putBack()
+				w.requireFirstAnswer()
+				time.Sleep(promised)
+				putBack = w.takeImport()
+				time.Sleep(3 * time.Minute)
+				putBack()
+			} else {
+				relay.CutPower(t)
+				relay.Start(t)
+				delete(alice.records, remove(notes, 2).Path)
+				delete(alice.records, remove(notes, 3).Path)
+				time.Sleep(2 * time.Minute)
+			}
+			w.requireFirstAnswer()
+		})
+	}
+}
+
 func TestARestoreKeepsTheRecordsOfFilesThatWereWrittenAgainSinceTheBackup(t *testing.T) {
 	redact := func(w *world, a *account) {
 		w.nodes[0].Do(w.t, "accounts", "redact", a.DID, "--yes")

@@ -3,7 +3,9 @@
 package backfill
 
 import (
+	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -125,4 +127,26 @@ func TestADeletionDuringATakedownFreesTheRecords(t *testing.T) {
 	alice.setStatus("deleted")
 	bob.purge()
 	require.Zero(t, alice.storedPayloads())
+}
+
+func TestANewImportKeepsTheRecordsOfAnAccountWhosePardonIsNotYetTold(t *testing.T) {
+	w := newWorld(t)
+	alice := w.abandoned(func() { w.start(1, "--keep-records="+notes) })
+	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
+	relay.Do(t, "backup", backup)
+	relay.Do(t, "accounts", "takedown", alice.DID)
+	relay.Do(t, "accounts", "restore", alice.DID)
+	answers := []string{"getRepoStatus", "getLatestCommit", "listRepos"}
+	for _, method := range answers {
+		w.on(method, func(answer http.ResponseWriter, _ *http.Request) { answer.WriteHeader(http.StatusInternalServerError) })
+	}
+	w.goBack(backup)
+	w.restart("--keep-records=all")
+	w.requireFirstAnswer()
+	require.Contains(t, relay.Do(t, "explain", alice.DID), "desynchronized")
+	for _, method := range answers {
+		w.on(method, nil)
+	}
+	harness.Subscribe(t, relay.URL, 0).Await(t, "the pardon", func(h harness.History) bool { return h.Of(alice.DID, harness.Account).Last().Active })
+	w.requireSoon()
 }

@@ -141,9 +141,11 @@ func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history)
 	if debtor.Unproved && err != nil { // records that make up the head's tree are as good as an export's
 		root, patch = debtor.Head.Root, model.SomeExported
 	}
-	recalls := mayPatch && (unchanged && debtor.Returned && !debtor.Unproved || !root.IsZero()) && debtor.Patched == 0 && !debtor.Unsettled && !past.keptNone
+	recalls := mayPatch && (unchanged && debtor.Returned && !debtor.Unproved || !root.IsZero()) && debtor.Patched < model.SomeKept && !debtor.Unsettled && !past.keptNone
 	if err == nil {
-		if debtor.Missed || records.Named {
+		if records.Patch == model.SomeUnsalvaged { // a sync would end the rows that may yet complete it, and no recall can read them
+			recalls = false
+		} else if debtor.Missed || records.Named {
 			records.Patch = model.SomeAnew
 		}
 		if mayPatch && !recalls && records.Patch > debtor.Patched {

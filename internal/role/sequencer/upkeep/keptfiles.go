@@ -8,6 +8,8 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 // missedKept are the kept files that no store has, as the keeper last said. The zero value is a new leader's.
@@ -41,15 +43,20 @@ func (l *Leader) MissKept(_ context.Context, ids *[]model.ExtentID) (*[]model.Ex
 	return new(m.givenUp), nil
 }
 
-// giveUpKept reports whether any was awaited.
-func (l *Leader) giveUpKept() bool {
+// giveUpKept reports whether any was awaited. Before Version7 only this leader knows of it.
+func (l *Leader) giveUpKept() (bool, error) {
+	l.mu.Lock()
+	awaited := l.missedKept.awaited(l.Now())
+	l.mu.Unlock()
+	if len(awaited) > 0 && l.State.Summary().View.Reached(model.Version7) {
+		if _, err := l.Commit(&state.Command{Keep: &storage.KeepCommand{GiveUp: awaited}}); err != nil {
+			return false, err
+		}
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	awaited := len(l.missedKept.awaited(l.Now())) > 0
-	if awaited {
-		l.missedKept.givenUp = l.missedKept.ids
-	}
-	return awaited
+	l.missedKept.givenUp = slices.Sorted(slices.Values(slices.Concat(l.missedKept.givenUp, awaited)))
+	return len(awaited) > 0, nil
 }
 
 // ListStandIns answers control.ListStandIns.

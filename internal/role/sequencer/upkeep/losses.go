@@ -82,7 +82,9 @@ func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error)
 	l.mu.Lock()
 	lost, short := l.losses.stoppedAt(l.State, l.Now()), l.shortfall()
 	l.mu.Unlock()
-	if kept := l.giveUpKept(); lost.Last == 0 && len(short.segments)+len(short.kept) > 0 || short.has(lost) {
+	if kept, err := l.giveUpKept(); err != nil {
+		return nil, err
+	} else if lost.Last == 0 && len(short.segments)+len(short.kept) > 0 || short.has(lost) {
 		return l.forgo(short)
 	} else if lost.Last == 0 && kept {
 		return &lost, nil

@@ -23,6 +23,7 @@ type KeepCommand struct {
 	Seal   model.ExtentID      `cbor:",omitempty"`
 	Shed   *Shedding           `cbor:",omitempty"`
 	Change *control.KeptChange `cbor:",omitempty"`
+	GiveUp []model.ExtentID    `cbor:",omitempty"` // from Version7 on
 }
 
 // keeping is all that the state has of kept records.
@@ -89,6 +90,8 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 		m.shed(c.Shed)
 	case c.Change != nil:
 		err = m.changeKept(c.Change)
+	case len(c.GiveUp) > 0:
+		m.setGivenUp(c.GiveUp, true)
 	}
 	return issued, err
 }
@@ -247,6 +250,7 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 		return control.ErrKeepingMoved
 	}
 	m.swapKept(c)
+	m.setGivenUp(c.Found, false)
 	k.Lacked.Accounts += int64(len(c.Owed)) // their debts may be paid before the keeper has seen them
 	if c.Gap != 0 {
 		k.Gap = min(cmp.Or(k.Gap, c.Gap), c.Gap)

@@ -145,6 +145,18 @@ func (m *Machine) listKept(f model.KeptFile) {
 	m.Write.Blind.Set(keptKey(&f), codec.Marshal(&f))
 }
 
+// setGivenUp marks files of the first tier. No other is waited for.
+func (m *Machine) setGivenUp(ids []model.ExtentID, givenUp bool) {
+	ids = slices.Sorted(slices.Values(ids))
+	for i := 0; i < len(m.kept.tiers[0]) && len(ids) > 0; i++ {
+		f := &m.kept.tiers[0][i]
+		if _, named := slices.BinarySearch(ids, f.ID); named {
+			f.GivenUp = givenUp
+			m.Write.Blind.Set(keptKey(f), codec.Marshal(f))
+		}
+	}
+}
+
 func (m *Machine) removeKept(f model.KeptFile) {
 	m.retireKept(f)
 	tier := &m.kept.tiers[f.Tier]
