@@ -27,12 +27,26 @@ type Ruling struct {
 	Restated *RedactionName `cbor:",omitempty"`
 	Cursors  []int64        `cbor:",omitempty"` // from which each added host is read
 	Drop     *DroppedSpan   `cbor:",omitempty"`
+	// Withheld has, for the reversal of a takedown, what that had kept from the feed of some subjects.
+	Withheld []WithheldRevs `cbor:",omitempty"`
 	// AsOf is set if it only restates what a state had in force, with no ruling ever. It is the head at which that state
 	// moved to Version7. The stamp then says nothing of when it was decided, since an old disk restates what is long reversed.
 	AsOf *Seq `cbor:",omitempty"`
 	// Lifted is set only by NoteLifted, and is never stored.
 	Lifted []string `cbor:",omitempty"`
 }
+
+// WithheldRevs are those that an account wrote while it was taken down.
+type WithheldRevs struct {
+	DID  string
+	Revs RevSpan
+}
+
+// RevSpan is some of an account's revs.
+type RevSpan struct{ After, Last tid.TID }
+
+// Has reports whether a rev is among them.
+func (s RevSpan) Has(rev tid.TID) bool { return s.After < rev && rev <= s.Last }
 
 // RedactionName tells a redaction from those of other histories.
 type RedactionName struct {

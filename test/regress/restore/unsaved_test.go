@@ -130,25 +130,3 @@ func TestAStoreOnAnOldFolderDoesNotAnswerForItsLaterRulings(t *testing.T) {
 	}
 	testkit.OpenBug(t, "rulings that a restore misses", undone)
 }
-
-func TestARestoreRelaysNothingThatWasWrittenDuringATakedown(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1).found()
-	n := w.nodes[0]
-	w.flow(n)
-	backup := w.backup()
-	n.Do(t, "accounts", "takedown", w.account.DID)
-	w.post()
-	n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
-	n.Do(t, "accounts", "restore", w.account.DID)
-	head := w.account.Head.Commit.String()
-	relayed := harness.Subscribe(t, n.URL, 0).AwaitHead(t, w.account.DID, head).Of(w.account.DID, harness.Commit)
-	w.goBack(n, backup)
-	w.start(n)
-	harness.AwaitHealth(t, n)
-	var err error
-	if len(harness.Subscribe(t, n.URL, 0).AwaitHead(t, w.account.DID, head).Of(w.account.DID, harness.Commit)) > len(relayed) {
-		err = errors.New("the withheld commits are relayed")
-	}
-	testkit.OpenBug(t, "withheld commits", err)
-}

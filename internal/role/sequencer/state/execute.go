@@ -21,7 +21,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	if c.Clocks != nil {
 		m.ledger.Totals.Clocks = *c.Clocks
 	}
-	ofHosts := m.hostRulings(c)
+	rulings := m.draftRulings(c)
 	switch {
 	case c.Batch != nil:
 		r = m.takeBatch(c.Batch)
@@ -114,7 +114,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Moderate != nil:
 		r.Err = m.moderate(c.Moderate)
 	}
-	m.recordRulings(c, ofHosts, r.Err != nil)
+	m.recordRulings(rulings, r.Err != nil)
 	m.storage.NameBranch()
 	return r
 }

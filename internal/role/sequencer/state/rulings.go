@@ -40,9 +40,24 @@ func (c *Command) Ruled() (rulings []model.Ruling) {
 	return slices.DeleteFunc(rulings, func(r model.Ruling) bool { return len(r.Subjects) == 0 })
 }
 
-// recordRulings follows a command, with what hostRulings gave before it.
-func (m *Machine) recordRulings(c *Command, ofHosts []model.Ruling, failed bool) {
-	for _, r := range append(ofHosts, c.Ruled()...) {
+// draftRulings comes before a command, and returns its rulings with what it is about to overwrite.
+func (m *Machine) draftRulings(c *Command) []model.Ruling {
+	rulings := c.Ruled()
+	for i := range rulings {
+		if r := &rulings[i]; r.Undo && r.Kind <= model.RuledHostTakedown && m.ledger.Reached(model.Version7) {
+			for _, did := range r.Subjects {
+				if revs, some := m.accounts.Withheld(did); some {
+					r.Withheld = append(r.Withheld, model.WithheldRevs{DID: did, Revs: revs})
+				}
+			}
+		}
+	}
+	return append(m.hostRulings(c), rulings...)
+}
+
+// recordRulings follows the command.
+func (m *Machine) recordRulings(drafts []model.Ruling, failed bool) {
+	for _, r := range drafts {
 		if r.Kind == model.RuledHost && !r.Undo { // one host's refusal fails a command that has added others
 			r = m.stillInForce(r)
 		} else if failed {
@@ -159,6 +174,9 @@ func (m *Machine) isOutdated(r *model.Ruling) bool {
 
 func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 	subjects := slices.DeleteFunc(slices.Clone(r.Subjects), func(subject string) bool { return reversed[subject] })
+	for i := 0; i < len(r.Withheld) && m.ledger.Reached(model.Version7); i++ {
+		m.accounts.WithholdAgain(r.Withheld[i].DID, r.Withheld[i].Revs)
+	}
 	switch r.Kind {
 	case model.RuledRedaction:
 		m.redactAgain(r, reversed)

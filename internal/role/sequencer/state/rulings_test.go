@@ -75,3 +75,39 @@ func TestARedactedCommitThatIsDisputedAfterARestoreIsNotParked(t *testing.T) {
 		require.Equal(t, []model.RefusedClaim{{Verdict: model.TakenDown}}, restored.must(Command{Batch: again}).Receipt.Refused, disputed)
 	}
 }
+
+func TestALiftedTakedownWithholdsTheSameRevsInAStateThatWentBack(t *testing.T) {
+	for name, rule := range map[string]func(undo bool) Command{
+		"by name": func(undo bool) Command { return ruling(control.TakeDownAccount, alice, undo) },
+		"with a host": func(undo bool) Command {
+			return Command{TakeDown: &HostTakedown{DIDs: []string{alice, bob}, Host: "former.test", Undo: undo}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, restored := newRig(t), newRig(t)
+			lost.submit(lost.commit(alice, 0, 1))
+			lost.must(rule(false))
+			lost.submit(lost.commit(alice, 1, 2), lost.commit(alice, 2, 3))
+			lost.must(rule(true))
+			rulings := lost.rulings(t)
+			model.NoteLifted(rulings)
+			restored.must(Command{Rulings: rulings})
+			refused := restored.submit(restored.commit(alice, 0, 1), restored.commit(alice, 1, 2), restored.commit(alice, 2, 3), restored.commit(alice, 3, 4))
+			require.Equal(t, []model.RefusedClaim{{Index: 1, Verdict: model.TakenDown}, {Index: 2, Verdict: model.TakenDown}}, refused)
+			require.EqualValues(t, 1, restored.get(alice).Head.Rev)
+			require.EqualValues(t, 1, restored.get(alice).Parked)
+		})
+	}
+}
+
+func TestAReversalWithholdsNothingThatNoTakedownHad(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3))
+	r.must(ruling(control.TakeDownAccount, alice, true))
+	r.must(ruling(control.TakeDownAccount, alice, false))
+	r.submit(r.commit(alice, 2, 3))
+	r.must(ruling(control.TakeDownAccount, alice, true))
+	for _, made := range r.rulings(t) {
+		require.Empty(t, made.Withheld)
+	}
+}

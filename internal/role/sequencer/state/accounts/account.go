@@ -51,6 +51,8 @@ type told struct {
 	Rebuilt bool
 	// Redacted is a rev above Head through which a history that was lost has redacted them. Their host sends those again.
 	Redacted tid.TID
+	// Withheld are revs above Head that such a history has kept from them during takedowns. It needs Version7.
+	Withheld []model.RevSpan
 }
 
 // seen is what the host that the directory names has shown.
@@ -106,6 +108,8 @@ type ban struct {
 	TakenDown bool
 	WithHost  bool
 	Hosts     []string // with which it went down
+	// Withheld is the highest rev that has been sent of it since. It needs Version7.
+	Withheld tid.TID
 }
 
 // note is for operators. No rule reads it.

@@ -86,7 +86,7 @@ const inDispute = "another host spoke for the account while the directory was un
 // judge decides one claim, and acts on the decision. A disputed commit is parked until the directory has confirmed
 // the account's identity. Any other disputed event is refused, and the account's check makes up for it if the host was the right one.
 func (m *Machine) judge(h *hosts.Row, a open, c *model.Claim, at storage.Spot, how circumstances) model.Verdict {
-	if a.Identity.Host == h.Name {
+	if m.noteWithheld(h, a, c); a.Identity.Host == h.Name {
 		m.noteActivation(a, c)
 	}
 	if how.disputed && c.Kind != model.ClaimCommit {
@@ -138,7 +138,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot, disputed 
 	case c.Key != a.Identity.Key:
 		m.refuse(a, c, "refused a commit signed with a key that the directory has replaced")
 		return model.WrongKey
-	case a.Ban.TakenDown, a.Told.Redacted != 0 && c.Head.Rev <= a.Told.Redacted:
+	case a.Ban.TakenDown, a.Told.withholds(c.Head.Rev):
 		m.noteUnheard(a, c.Head.Rev)
 		m.change(a).Seen.show(max(a.Seen.Rev, c.Head.Rev))
 		return model.TakenDown

@@ -76,6 +76,9 @@ func (m *Machine) RedactAgain(did string, rev tid.TID, restored bool) {
 
 func (m *Machine) setBan(a open, b ban) {
 	was, withHost := a.Ban.TakenDown, a.Ban.WithHost
+	if b.TakenDown {
+		b.Withheld = a.Ban.Withheld
+	}
 	switch m.change(a).Ban = b; {
 	case b.TakenDown && !was:
 		m.Write.Blind.Set(ledger.Takedowns.ByName(a.did), nil)

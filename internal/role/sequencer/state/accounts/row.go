@@ -59,10 +59,10 @@ func (a *account) packRest(p *codec.Packer) {
 	listed, parked, moved, noted := told.Listed.Rev != 0, a.Parked != parking{}, a.Move != move{}, a.Note != note{}
 	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
-	redacted, travelled := told.Redacted != 0, len(a.Earlier)+len(a.LeftKeys) > 0
+	redacted, withheld, travelled := told.Redacted != 0, len(told.Withheld) > 0, len(a.Earlier)+len(a.LeftKeys) > 0
 	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt, &told.ListsImport, &dated)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt, &told.ListsImport, &dated, &withheld)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -84,6 +84,13 @@ func (a *account) packRest(p *codec.Packer) {
 	}
 	if redacted {
 		codec.Number(p, &told.Redacted)
+	}
+	if withheld {
+		codec.Length(p, &told.Withheld)
+		for i := range told.Withheld {
+			codec.Number(p, &told.Withheld[i].After)
+			codec.Number(p, &told.Withheld[i].Last)
+		}
 	}
 	if troubled {
 		seen.packTrouble(p)
@@ -182,7 +189,10 @@ func (v *move) pack(p *codec.Packer) {
 }
 
 func (b *ban) pack(p *codec.Packer) {
-	p.Flags(&b.TakenDown, &b.WithHost)
+	withheld := b.Withheld != 0
+	if p.Flags(&b.TakenDown, &b.WithHost, &withheld); withheld {
+		codec.Number(p, &b.Withheld)
+	}
 	codec.Length(p, &b.Hosts)
 	for i := range b.Hosts {
 		p.Text(&b.Hosts[i])

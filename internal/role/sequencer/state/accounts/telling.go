@@ -122,9 +122,7 @@ func (m *Machine) setHead(a open, kind event.Kind, head model.Head, c *model.Cla
 	if kind == event.Sync {
 		told.Unheard = 0
 	}
-	if told.Redacted <= head.Rev {
-		told.Redacted = 0
-	}
+	told.forgetWithheld()
 	if seen.Rev <= head.Rev {
 		seen.show(0)
 	}

@@ -1,0 +1,60 @@
+package accounts
+
+import (
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+)
+
+// After a restore a host sends again what an account wrote while it was taken down, and by then the takedown has been
+// reversed. So each reversal names those revs, and they are withheld again. A resync stands in for them, as it had.
+
+// noteWithheld hears any host, since an account that is taken down is not looked up. A refused rev has not been checked,
+// so one that the directory does not name is believed only of the past.
+func (m *Machine) noteWithheld(h *hosts.Row, a open, c *model.Claim) {
+	if !a.Ban.TakenDown || !m.Reached(model.Version7) {
+		return
+	}
+	rev := max(c.Head.Rev, c.Since) // a refusal may stand for several
+	if a.Identity.Host != h.Name || !m.isPossible(rev) {
+		rev = min(rev, revAt(m.At.Add(time.Second)))
+	}
+	if rev > a.Ban.Withheld {
+		m.change(a).Ban.Withheld = rev
+	}
+}
+
+func (m *Machine) isPossible(rev tid.TID) bool { return rev <= revAt(m.At.Add(clockError)) }
+
+// Withheld returns the revs that a standing takedown has kept from the feed. What is parked came before it.
+func (m *Machine) Withheld(did string) (_ model.RevSpan, some bool) {
+	a := m.account(did)
+	revs := model.RevSpan{After: max(a.Told.Head.Rev, a.Parked.Rev), Last: a.Ban.Withheld}
+	if revs.Last == 0 && m.isPossible(a.Seen.Refused) { // all that an earlier version has noted
+		revs.Last = a.Seen.Refused
+	}
+	return revs, a.Ban.TakenDown && revs.After < revs.Last
+}
+
+// WithholdAgain takes what Withheld gave in a history that was lost.
+func (m *Machine) WithholdAgain(did string, revs model.RevSpan) {
+	if a := m.account(did); revs.Last > a.Told.Head.Rev {
+		m.change(a).Told.Withheld = append(slices.Clip(a.Told.Withheld), revs)
+	}
+}
+
+// withholds reports a new rev that a lost history has redacted or withheld.
+func (t *told) withholds(rev tid.TID) bool {
+	return t.Redacted != 0 && rev <= t.Redacted || slices.ContainsFunc(t.Withheld, func(revs model.RevSpan) bool { return revs.Has(rev) })
+}
+
+// forgetWithheld follows a new head, below which every rev is a replay anyway.
+func (t *told) forgetWithheld() {
+	if t.Redacted <= t.Head.Rev {
+		t.Redacted = 0
+	}
+	t.Withheld = slices.DeleteFunc(t.Withheld, func(revs model.RevSpan) bool { return revs.Last <= t.Head.Rev })
+}
