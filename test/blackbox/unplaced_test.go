@@ -1,10 +1,12 @@
 package blackbox
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +25,11 @@ func TestRestoreFindsCopiesThatHadMovedSince(t *testing.T) {
 		r.head.Do(t, "cluster", "remove", n.ClusterAddr)
 		destroy(t, n)
 	}
+	require.Eventually(t, func() bool { // a restore waits for a store of whose removal no other has heard
+		record, _ := os.ReadFile(filepath.Join(successors[0].Data, "node.json"))
+		var known struct{ Stores []any }
+		return json.Unmarshal(record, &known) == nil && len(known.Stores) == len(successors)
+	}, harness.Patience, 100*time.Millisecond)
 
 	destroy(t, r.head)
 	r.head.Data = outdated

@@ -4,9 +4,11 @@ package upgrade
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +51,20 @@ func TestARestoreUndoesNoRulingFromBeforeTheUpgrade(t *testing.T) {
 	require.Contains(t, n.Do(t, "accounts", "redactions"), culprit.DID)
 }
 
+func (w *world) awaitInBucket(text string) {
+	require.Eventually(w.t, func() bool { return w.bucket.Holds(w.t, []byte(text)) }, harness.Patience, 100*time.Millisecond)
+}
+
+// putBack keeps the folder itself, since another would count as moved.
+func putBack(t *testing.T, n *harness.Node, copied string) {
+	entries, err := os.ReadDir(n.Data)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, entry.Name())))
+	}
+	require.NoError(t, os.CopyFS(n.Data, os.DirFS(copied)))
+}
+
 func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t).withBucket()
@@ -65,21 +81,13 @@ func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.
 	copied := filepath.Join(t.TempDir(), "copy")
 	require.NoError(t, os.CopyFS(copied, os.DirFS(n.Data)))
 
-	awaitRuling := func(text string) {
-		require.Eventually(t, func() bool { return w.bucket.Holds(t, []byte(text)) }, harness.Patience, 100*time.Millisecond)
-	}
 	n.Program = ""
 	n.Start(t)
-	awaitRuling("Restated")
+	w.awaitInBucket("Restated")
 	n.Do(t, "domains", "ban", "upgraded.example.com")
 	n.Do(t, "crawl", "close")
 	n.Stop(t)
-	entries, err := os.ReadDir(n.Data)
-	require.NoError(t, err)
-	for _, entry := range entries { // another folder would count as moved
-		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, entry.Name())))
-	}
-	require.NoError(t, os.CopyFS(n.Data, os.DirFS(copied)))
+	putBack(t, n, copied)
 	output, err := exec.Command(sixth.program, "restore", "--data", n.Data).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	n.Program = sixth.program
@@ -89,7 +97,7 @@ func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.
 	require.NotContains(t, n.Do(t, "accounts", "takedowns"), pardoned.DID)
 
 	n.Do(t, "domains", "ban", "back.example.com")
-	awaitRuling("back.example.com")
+	w.awaitInBucket("back.example.com")
 	n.Do(t, "crawl", "open")
 	restartAs(t, n, "")
 	n.Do(t, "domains", "ban", "again.example.com") // which waits until the store has read the bucket
@@ -150,5 +158,64 @@ func TestWhatAnOldStateRestatesOverrulesNothingLater(t *testing.T) {
 		goBack(newer)
 		require.NotContains(t, n.Do(t, "crawl", "status"), "closed")
 		require.NotContains(t, n.Do(t, "hosts", "list"), removed.Name)
+	}
+}
+
+func TestDisksOfTheSixthReleaseTakeWhatWasDecidedUntilTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, count := range map[string]int{"a lone node": 1, "a cluster that was rolled": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t).withBucket()
+			nodes, added, copies := w.startOld(sixth, count), w.steady[1].host, map[*harness.Node]string{}
+			n := nodes[0]
+			require.NoError(t, n.RequestCrawl(t.Context(), w.steady[0].host.Name))
+			w.post(w.steady[0])
+			w.seen = harness.Follow(t, n.URL, 0).AwaitHead(t, w.steady[0].DID, w.steady[0].Head.Commit.String())
+			w.awaitRewrite(n)
+			for _, n := range nodes {
+				n.Stop(t)
+				copies[n] = filepath.Join(t.TempDir(), "copy")
+				require.NoError(t, os.CopyFS(copies[n], os.DirFS(n.Data)))
+				n.Start(t)
+				harness.AwaitHealth(t, nodes...)
+			}
+			n.Do(t, "hosts", "add", added.Name)
+			n.Do(t, "crawl", "close")
+			for _, n := range nodes {
+				restartAs(t, n, "")
+			}
+			w.awaitInBucket(added.Name)
+			var late *harness.Node
+			for _, member := range status(t, n).Nodes {
+				if !member.Voter {
+					late = nodes[slices.IndexFunc(nodes, func(n *harness.Node) bool { return n.ClusterAddr == member.Addr })]
+				}
+			}
+			for _, n := range nodes {
+				n.Kill()
+				putBack(t, n, copies[n])
+			}
+
+			for _, n := range nodes {
+				if n != late {
+					n.Start(t)
+				}
+			}
+			harness.Await(t, func() error {
+				for _, n := range nodes {
+					if n.HealthIs(t.Context(), http.StatusServiceUnavailable, "names a later history") == nil {
+						_, _ = n.Try(t, "cluster", "skip-recovery", "--yes") // the wait may have ended
+					} else if late != nil && n.HealthIs(t.Context(), http.StatusServiceUnavailable, "start every member") == nil {
+						late.Start(t)
+						late = nil
+					}
+				}
+				return n.Health(t.Context())
+			})
+			require.Nil(t, late)
+			require.Contains(t, n.Do(t, "crawl", "status"), "closed")
+			require.Contains(t, n.Do(t, "hosts", "list"), added.Name)
+		})
 	}
 }

@@ -54,6 +54,8 @@ type KeptReply struct {
 	// WithArchive says that the node has an archive, and could read it. Unread says that it has one, and could not.
 	WithArchive bool
 	Unread      bool `cbor:",omitempty"`
+	// Failing says that Unread is for an outage, and not for keys or a bucket that allow too little.
+	Failing bool `cbor:",omitempty"`
 	// Stores are the cluster's, as the Node that answers last knew them.
 	Node   model.NodeID   `cbor:",omitempty"`
 	Stores []model.NodeID `cbor:",omitempty"`

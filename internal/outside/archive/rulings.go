@@ -16,6 +16,9 @@ const (
 	rulingsTimeout = 2 * time.Minute
 )
 
+// ErrSeemsAbsent is returned if the bucket denies having an object of rulings, and gives no listing to confirm that.
+var ErrSeemsAbsent = errors.New("the object seems to be absent")
+
 // RulingsObject names one that holds rulings.
 type RulingsObject string
 
@@ -36,8 +39,10 @@ func (a *Archive) ReadRulings(ctx context.Context, object RulingsObject) ([]byte
 	defer cancel()
 	data, err := a.get(ctx, a.rulingsName(object), maxRulings)
 	if errors.Is(err, bucket.ErrNotFound) { // one answer proves nothing, and the caller may write over it
-		if has, unlisted := a.Bucket.Has(ctx, a.rulingsName(object)); !has {
-			return nil, errors.Join(unlisted, a.Answers(ctx))
+		if has, unlisted := a.Bucket.Has(ctx, a.rulingsName(object)); unlisted != nil {
+			return nil, errors.Join(ErrSeemsAbsent, unlisted, a.Answers(ctx))
+		} else if !has {
+			return nil, a.Answers(ctx)
 		}
 		return a.get(ctx, a.rulingsName(object), maxRulings) // another store has just written it
 	} else if errors.Is(err, bucket.ErrShort) {

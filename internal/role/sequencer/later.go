@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,18 +24,23 @@ const archiveTimeout, archiveRetry = 5 * time.Second, 500 * time.Millisecond
 var (
 	waitForArchive = hold.Wait{
 		For:    "the archive cannot be read, and may show that this state is out of date: see the log for why",
-		SkipIf: "the relay has not run since on another copy of this state",
+		SkipIf: "the relay has not run since on another copy of this state, and any takedowns, bans or redactions that this state lacks may stay undone until the archive can be read",
 	}
 	waitForOperator = hold.Wait{
 		For:    "the archive names a later history, so the relay has run since on a copy or a backup of this state: stop this node, and delete its sequencer/",
 		SkipIf: "this is the one to go on, and the other is stopped for good",
+	}
+	waitForMembers = hold.Wait{
+		For:    "this state is from before an upgrade that the archive records, and cannot take all later decisions at its version: start every member with this program",
+		SkipIf: "you will repeat your later decisions on hosts and on the crawl",
 	}
 )
 
 // sighting is the archive's newest history, if it was read.
 type sighting struct {
 	model.History
-	skipped bool // an operator would not wait for it
+	skipped bool           // an operator would not wait for it
+	later   []model.Ruling // than those of a state of that history
 }
 
 // awaitArchive returns the newest history in the archive, once that can be read and is not later than this state's.
@@ -52,13 +58,41 @@ func (o *leadership) awaitArchive() (newest sighting, err error) {
 			complaints.Do(func() { o.Log.Warn("cannot read the archive's newest history", "problem", err) })
 			return waitForArchive
 		}
-		if newest.History = found; newest.After(own) && len(s.View.Nodes) > 0 {
+		switch newest.History = found; {
+		case len(s.View.Nodes) == 0:
+		case newest.After(own):
 			return waitForOperator
+		case newest.Seq != 0: // an old disk of the archive's own history looks like a restart
+			kept := o.archivedRulings(s)
+			if newest.later = kept.Rulings; kept.Failing {
+				return waitForArchive
+			}
 		}
 		return hold.Wait{}
 	})
 	newest.skipped = newest.skipped && newest.ID == 0 // to pass over a later history is not to do without its rulings
 	return newest, err
+}
+
+// showsUpgrade reports whether some later rulings are from a move to Version7 that has followed a state.
+// Its disks are then old, though a rolling upgrade makes no jump that would show that.
+func showsUpgrade(later []model.Ruling, s *state.Summary) bool {
+	return slices.ContainsFunc(later, func(r model.Ruling) bool { return r.AsOf != nil && *r.AsOf >= s.Head })
+}
+
+// upgradeAgain brings such a state to Version7 before it jumps. Afterwards that version's rulings would count as those of an upgrade that was turned back.
+func (o *leadership) upgradeAgain(archived sighting) error {
+	if s := o.state.Summary(); archived.Seq == 0 || s.View.Reached(model.Version7) || !showsUpgrade(o.archivedRulings(s).Rulings, s) {
+		return nil
+	}
+	var failed error
+	_, err := o.Holds.Until(o.ctx, func(context.Context) hold.Wait {
+		if failed = o.upgrade(); failed != nil || o.state.Summary().View.Reached(model.Version7) {
+			return hold.Wait{}
+		}
+		return waitForMembers
+	})
+	return errors.Join(failed, err)
 }
 
 func ownHistory(s *state.Summary) model.History {
@@ -97,10 +131,10 @@ func (o *leadership) newestArchived(ctx context.Context) (newest model.History, 
 	return model.History{}, failed
 }
 
-// archivedRulings returns those that came after a state. An old disk can lack some, though its history is the newest.
-func (o *leadership) archivedRulings(s *state.Summary) (later []model.Ruling, unread bool) {
+// archivedRulings has those that came after a state, as far as they could be read. An old disk can lack some, though its history is the newest.
+func (o *leadership) archivedRulings(s *state.Summary) (partial control.KeptReply) {
 	if s.Archive == 0 {
-		return nil, false
+		return partial
 	}
 	roll, addrs := o.roll(), []string{o.Self.Addr}
 	for id, c := range roll.Contacts {
@@ -111,9 +145,10 @@ func (o *leadership) archivedRulings(s *state.Summary) (later []model.Ruling, un
 	for _, addr := range addrs {
 		kept := o.rulingsAt(addr, s.Contest.Branch, s.Rulings.Last)
 		if kept.WithArchive {
-			return kept.Rulings, false
+			return kept.KeptReply
+		} else if kept.Unread && !partial.Failing {
+			partial = kept.KeptReply
 		}
-		unread = unread || kept.Unread
 	}
-	return nil, unread
+	return partial
 }

@@ -49,8 +49,8 @@ func (o *leadership) awaitCurrent() bool {
 		}
 		if newest, err := o.newestArchived(o.ctx); err != nil && o.mayHaveArchive(s) {
 			continue
-		} else if later, unread := o.archivedRulings(s); !unread {
-			return !newest.After(ownHistory(s)) && len(later) == 0
+		} else if later := o.archivedRulings(s); !later.Unread {
+			return !newest.After(ownHistory(s)) && len(later.Rulings) == 0
 		}
 	}
 	return false

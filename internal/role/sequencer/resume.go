@@ -32,7 +32,10 @@ func (o *leadership) awaitJump(vouched bool) (least model.Seq, archived sighting
 	if err := o.upgrade(); err != nil {
 		return 0, archived, err
 	}
-	return o.leastSeq(vouched)
+	if least, archived, err = o.leastSeq(vouched); err != nil {
+		return 0, archived, err
+	}
+	return least, archived, o.upgradeAgain(archived)
 }
 
 // resumeSeq makes the seq jump where the operator asks, and past all that a lost
@@ -43,9 +46,13 @@ func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting)
 	if jump != nil {
 		jump.History = drawHistory(max(jump.FirstSeq, summary.History.Seq+1))
 		restored := summary.Head == summary.RestoredHead && len(summary.View.Nodes) == 0 // a backup may have no event
-		passedOver := archived.Seq > summary.History.Seq
+		passedOver := archived.Seq > summary.History.Seq ||
+			summary.View.Reached(model.Version7) && summary.Head == summary.Version7Head && showsUpgrade(archived.later, summary)
 		if !vouched && (restored || passedOver) {
 			jump.Setback = &state.Setback{Seq: jump.History.Seq, Archived: archived.Seq != 0 || summary.Archive != 0, Skipped: archived.skipped}
+			if summary.View.Reached(model.Version7) {
+				jump.Setback.After = summary.Head
+			}
 			if summary.View.Reached(model.Version7) && jump.Setback.Archived {
 				jump.Setback.Branch = cmp.Or(summary.Contest.Branch, summary.History.ID)
 				if summary.RulingsSought != summary.Setback { // the last start was cut short
@@ -63,10 +70,8 @@ func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting)
 	if err := o.nameHistory(); err != nil {
 		return err
 	}
-	// An old disk of the archive's own history looks like a restart. The stores would offer the rulings too, but only once it serves.
-	if s := o.state.Summary(); archived.Seq != 0 && s.RulingsSought == s.Setback && s.View.Reached(model.Version7) {
-		later, _ := o.archivedRulings(s)
-		return o.applyLaterRulings(later)
+	if s := o.state.Summary(); s.RulingsSought == s.Setback && s.View.Reached(model.Version7) { // the stores would offer them too, but only once it serves
+		return o.applyLaterRulings(archived.later)
 	}
 	return o.recoverRulings()
 }

@@ -140,7 +140,7 @@ func (o *leadership) recoverRulings() error {
 		slices.SortFunc(later, func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
 		if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); archived && !read && !summary.Setback.Skipped {
 			return waitForRulings
-		} else if addr := o.silentKeeper(summary, answers); addr != "" && !read {
+		} else if addr := silentKeeper(summary, answers); addr != "" && !read {
 			return hold.Wait{
 				For:    "the store " + addr + " does not answer, and may have later takedowns, bans or redactions: start it",
 				SkipIf: "it is lost for good, or they may stay undone until it returns",
@@ -165,27 +165,18 @@ func (o *leadership) applyLaterRulings(later []model.Ruling) error {
 	return err
 }
 
-// silentKeeper is the address of a store to wait for, if those that have not answered may be all that had confirmed
-// a ruling. A former voter is not waited for again: the start has gone on without it only on an operator's word.
-func (o *leadership) silentKeeper(summary *state.Summary, answers map[string]keptRulings) (addr string) {
-	heard, all := map[model.NodeID]bool{}, slices.Collect(maps.Values(answers))
+// silentKeeper is the address of a store to wait for. No other's answer stands in for it, since that may come from an old folder.
+// A former voter is not waited for again: the start has gone on without it only on an operator's word.
+func silentKeeper(summary *state.Summary, answers map[string]keptRulings) (addr string) {
+	all := slices.Collect(maps.Values(answers))
 	for _, store := range summary.Awaited {
-		answered := slices.ContainsFunc(all, func(kept keptRulings) bool { return kept.Node == store.ID && kept.failure == nil })
-		heard[store.ID] = answered || hadLeft(summary, answers, store.ID)
-	}
-	unheard := map[model.NodeID]bool{}
-	for _, store := range summary.Awaited {
-		if heard[store.ID] {
-			continue
-		}
-		if unheard[store.ID] = true; errors.Is(answers[store.Addr].failure, rpc.ErrUnreachable) && !slices.Contains(summary.RestoredVoters, store.ID) {
-			addr = store.Addr
+		moved := slices.ContainsFunc(all, func(kept keptRulings) bool { return kept.Node == store.ID && kept.failure == nil })
+		silent := !moved && errors.Is(answers[store.Addr].failure, rpc.ErrUnreachable)
+		if silent && !hadLeft(summary, answers, store.ID) && !slices.Contains(summary.RestoredVoters, store.ID) {
+			return store.Addr
 		}
 	}
-	if len(unheard) == 1 && len(heard) > 1 { // a second store has confirmed each
-		return ""
-	}
-	return addr
+	return ""
 }
 
 // hadLeft reports whether a node has seen the cluster without a store, and with one that came after this state.
@@ -242,7 +233,7 @@ func (o *leadership) rulingsAt(addr string, branch uint64, after model.RulingSta
 			kept.Node, kept.Stores = page.Node, page.Stores
 		}
 		cancel()
-		kept.Unread = kept.Unread || err == nil && page.Unread
+		kept.Unread, kept.Failing = kept.Unread || err == nil && page.Unread, kept.Failing || err == nil && page.Failing
 		if kept.WithArchive = kept.WithArchive && err == nil && page.WithArchive; err != nil || len(page.Rulings) == 0 {
 			return kept
 		}

@@ -56,7 +56,8 @@ func TestARedactionThatALateStoreBringsErasesOnlyWhatItHadErased(t *testing.T) {
 	head.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
 	head.Do(t, "accounts", "restore", w.account.DID)
 	w.goBack(head, backup)
-	w.start(head, other)
+	w.start(other)
+	w.startWithoutStores(head)
 	harness.AwaitHealth(t, head)
 	w.rename(head, "harmless.test")
 	commits := w.flow(head).Of(w.account.DID, harness.Commit)
@@ -125,28 +126,44 @@ func TestTheTakedownOfAnAccountThatCannotBeLookedUpIsReversed(t *testing.T) {
 
 func TestARestoreRepeatsNoTakedownThatWasLifted(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1).found()
-	n := w.nodes[0]
-	w.flow(n)
-	backup := w.backup()
-	n.Do(t, "hosts", "takedown", w.host.Name, "--yes")
-	n.Do(t, "hosts", "restore", w.host.Name)
-	n.Do(t, "accounts", "takedown", w.account.DID)
-	n.Do(t, "accounts", "restore", w.account.DID)
-	w.flow(n)
-	n.Do(t, "hosts", "ban", w.host.Name)
-	w.goBack(n, backup)
-	w.start(n)
-	harness.AwaitHealth(t, n)
-	marker := w.newCulprit("marker")
-	marker.offend(t, n)
-	feed := harness.Subscribe(t, n.URL, 0).AwaitHead(t, marker.DID, marker.Head.Commit.String())
-	require.Empty(t, feed.Of(w.account.DID, harness.Account), "it may have been deleted since, and its host has not answered")
-	n.Do(t, "hosts", "unban", w.host.Name)
-	notices := w.flow(n).Of(w.account.DID, harness.Account)
-	require.NotEmpty(t, notices, "a consumer may have heard only of the takedown")
-	for _, notice := range notices {
-		require.True(t, notice.Active)
+	for name, vouch := range map[string]func(*world, *harness.Node){
+		"and its host answers": func(w *world, n *harness.Node) { n.Do(w.t, "hosts", "unban", w.host.Name) },
+		"and it never does":    func(w *world, n *harness.Node) { n.Do(w.t, "accounts", "restore", w.account.DID) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1).found()
+			n := w.nodes[0]
+			saved := w.flow(n)
+			backup := w.backup()
+			n.Do(t, "hosts", "takedown", w.host.Name, "--yes")
+			n.Do(t, "hosts", "restore", w.host.Name)
+			n.Do(t, "accounts", "takedown", w.account.DID)
+			n.Do(t, "accounts", "restore", w.account.DID)
+			w.flow(n)
+			n.Do(t, "hosts", "ban", w.host.Name)
+			w.goBack(n, backup)
+			w.start(n)
+			harness.AwaitHealth(t, n)
+			marker := w.newCulprit("marker")
+			marker.offend(t, n)
+			feed := harness.Subscribe(t, n.URL, 0).AwaitHead(t, marker.DID, marker.Head.Commit.String())
+			require.Equal(t, saved, feed.Of(w.account.DID), "it may have been deleted since, and its host has not answered")
+			require.NotContains(t, n.Do(t, "accounts", "takedowns"), w.account.DID)
+			var shown struct{ Status string }
+			require.NoError(t, harness.Call(t, n.URL, "", "com.atproto.sync.getRepoStatus?did="+w.account.DID, nil, &shown))
+			require.Equal(t, "desynchronized", shown.Status)
+
+			vouch(w, n)
+			told := harness.Subscribe(t, n.URL, 0).Await(t, "the pardon, for a consumer that heard only of the takedown", func(h harness.History) bool {
+				return len(h.Of(w.account.DID, harness.Account)) > 0
+			})
+			require.True(t, told.Of(w.account.DID, harness.Account)[0].Active)
+			n.Do(t, "hosts", "unban", w.host.Name)
+			for _, notice := range w.flow(n).Of(w.account.DID, harness.Account) {
+				require.True(t, notice.Active)
+			}
+		})
 	}
 }
 

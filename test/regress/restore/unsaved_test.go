@@ -60,7 +60,7 @@ func TestARestoreUndoesNoRulingThatOnlyAStoppedStoreHas(t *testing.T) {
 	w.goBack(head, backup)
 	w.start(stale, head)
 	w.awaitWaiting(head, silentStore)
-	w.start(knowing[0])
+	w.start(knowing...)
 	w.awaitStatus(head, func(wire.Cluster) bool { return true })
 	require.NoError(t, w.lacksBan(head))
 	w.requireRuled(head, saved)
@@ -123,10 +123,35 @@ func TestAStoreOnAnOldFolderDoesNotAnswerForItsLaterRulings(t *testing.T) {
 	w.goBack(head, backup)
 	stale.Data = old
 	w.start(stale, head)
-	time.Sleep(time.Minute)
-	var undone error
-	if strings.Contains(head.Output(), "msg=leading") {
-		undone = w.lacksBan(head)
-	}
-	testkit.OpenBug(t, "rulings that a restore misses", undone)
+	w.awaitWaiting(head, silentStore)
+	w.start(stopped)
+	head.AwaitOutput(t, "msg=leading")
+	require.Regexp(t, "(?s)applying the takedowns.*leading", head.Output())
+	require.NoError(t, w.lacksBan(head))
+}
+
+func TestAnOldDiskWaitsForRulingsThatTheBucketFailsToGive(t *testing.T) {
+	w, n, server, saved := archivedWorld(t)
+	old := w.snapshot(n).Data
+	w.rule(n)
+	n.Kill()
+	n.Data = old
+	server.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", readsRulings))
+	w.start(n)
+	w.awaitWaiting(n, "the archive cannot be read")
+	server.SetFault(nil)
+	n.AwaitOutput(t, "msg=leading")
+	require.Regexp(t, "(?s)applying the takedowns.*leading", n.Output())
+	w.requireRuled(n, saved)
+}
+
+func TestARestoreBesideASilentBucketGoesOnOnlyIfItsRulingsMayStayUndone(t *testing.T) {
+	t.Parallel()
+	w, server, saved := ruledInTheBucketAlone(t)
+	n := w.nodes[0]
+	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+	w.start(n)
+	w.awaitWaiting(n, "may stay undone")
+	server.SetFault(nil)
+	w.requireRuled(n, saved)
 }

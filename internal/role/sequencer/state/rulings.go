@@ -166,8 +166,8 @@ func (m *Machine) recoverRulings(rulings []model.Ruling) {
 // isOutdated reports a ruling that an earlier version may have reversed without a trace, before this state left it.
 func (m *Machine) isOutdated(r *model.Ruling) bool {
 	t := &m.ledger.Totals
-	if r.AsOf != nil { // it is only for a state that was restored from before it
-		return t.RestoredHead != t.Version7Head || *r.AsOf < t.Version7Head
+	if r.AsOf != nil { // it is only for a state that has gone back to before it
+		return t.Setback.After != t.Version7Head || *r.AsOf < t.Version7Head
 	}
 	return r.Kind >= model.RuledCrawlClosed && r.Stamp.Head < t.Version7Head // of an upgrade that was turned back
 }

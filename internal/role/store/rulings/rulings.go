@@ -106,6 +106,7 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.Kep
 		}
 		all, reply.WithArchive = union(all, lacking(all, archived)), err == nil
 		reply.Unread = err != nil && !errors.Is(err, bucket.ErrNotFound) // a prefix with no marker may be new
+		reply.Failing = reply.Unread && !errors.Is(err, bucket.ErrDenied) && !errors.Is(err, archive.ErrSeemsAbsent)
 	}
 	first, found := slices.BinarySearchFunc(all, model.Ruling{Stamp: r.After}, byStamp)
 	if found {

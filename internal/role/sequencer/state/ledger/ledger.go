@@ -113,7 +113,8 @@ type Totals struct {
 
 // Setback is a start from a state that had gone back, and so may lack rulings.
 type Setback struct {
-	Seq model.Seq // to which it jumped
+	Seq   model.Seq // to which it jumped
+	After model.Seq `cbor:",omitempty"` // from which; it needs Version7
 	// Archived says that the state had an archive, or that one named a history then.
 	Archived bool `cbor:",omitempty"`
 	// Skipped says that an operator had it start without the archive.
