@@ -324,3 +324,17 @@ The leader would have to tell how many consumers are on edges that take the whol
 | The oracle's excuse `datedAway` | Gone, with the rule that needed it |
 | Its excuse `unnamed`, for a commit in flight that the other host's event passes | It needs a break again, so it covers a part of what `unplaced` did. With no such excuse about one seed in 27 fails: revs do not go back, so a return cannot bring that commit out |
 | `TestACommitFromBeforeADepartureOutlastsABreak` | Its very steps are two rows of `TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt`. With a trace it must pass. With none it is expected to fail, as it was |
+
+## Restores that wait for every store
+
+| Changed | How |
+|---|---|
+| `TestARemovedStoreHandsOverTheFilesThatANewerBackupNeeds`, `TestARedactionThatALateStoreBringsErasesOnlyWhatItHadErased`, `TestAnErasureAfterARestoreReachesAStoreThatReturnsLate`, `TestStatusNamesAStoreThatHasYetToReturnThoughAllCanBeRead` | Each restores without one store, and so demanded [that bug](bugs/bug-rulings-that-a-restore-misses.md). Each now demands the wait, and skips it. The rest is as it was |
+| `TestARestoreUndoesNoRulingThatOnlyAStoppedStoreHas` | It starts both stopped stores, where it started one |
+| `TestRestoreFindsCopiesThatHadMovedSince` | It lets one store hear of the last removal before it destroys the voter. It still skips nothing |
+
+## A pardon that waits for its host
+
+`TestARestoreRepeatsNoTakedownThatWasLifted` once demanded that the pardon be announced while the host was banned. That was wrong. The deleted account of `TestAReplayedPardonIsToldOnlyOnceTheHostHasAnswered` leaves the same backup and the same rulings, and must not be called active, so no program can meet both.
+
+Its first replacement asked only that no `#account` went out. It now demands that the account's feed is exactly the saved one, that no takedown is listed, and that the API says `desynchronized`. A second form keeps the host banned, and demands the announcement after `accounts restore`.
