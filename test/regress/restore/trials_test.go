@@ -178,3 +178,22 @@ func TestACopysRedactionOfEventsInExtentsStandsInForNoneOfTheOriginals(t *testin
 	replay := harness.Subscribe(t, original.URL, 0).Await(t, "the saved seqs", func(h harness.History) bool { return len(h) >= len(saved) })
 	require.Equal(t, saved, replay[:len(saved)])
 }
+
+func TestARedactionAfterASecondTrialStopsNoUploadOfNewEvents(t *testing.T) {
+	w, original, _, _ := archivedWorld(t)
+	backup := w.backup()
+	contest := func() {
+		trial := harness.NewNode(t, w.directory.URL)
+		trial.Env = original.Env
+		require.NoError(t, w.restore(trial, backup))
+		w.start(trial)
+		w.awaitHealth(original, http.StatusOK, "another relay has used")
+		w.stop(trial)
+	}
+	contest()
+	w.adopt(original)
+	contest()
+	original.Do(t, "accounts", "redact", w.newCulprit("culprit").DID, "--yes", "--no-wait")
+	head := w.flow(original).Last().Seq
+	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Head >= head && allArchived(c) })
+}

@@ -25,8 +25,15 @@ func contestWarning(s *state.Summary) string {
 // couldRedactForRival reports a segment that must stay on the stores while the archive is contested. Another relay may have the
 // same seqs, and after a restore would read them from this object, with redactions that it was never given.
 func couldRedactForRival(s *state.Summary, segment *model.Segment) bool {
-	shared := !model.IsKeptObject(segment.Last) && s.Bounds.PastJumps(segment.After)+1 < s.History.Seq
-	return s.Contest != (model.Contest{}) && shared && segment.Redactions > s.Bounds.Redactions.Erased
+	switch redactions := s.Bounds.Redactions; {
+	case s.Contest == model.Contest{}:
+		return false
+	case model.IsKeptObject(segment.Last): // any may stand in, since a merge or a new import gives old records to new files
+		return redactions.Made > redactions.Erased
+	default: // a copy begins with a jump, and has its seqs to itself from there on
+		shared := len(s.Bounds.Jumps) > 0 && s.Bounds.PastJumps(segment.After) < s.Bounds.Jumps[len(s.Bounds.Jumps)-1].After
+		return shared && segment.Redactions > redactions.Erased
+	}
 }
 
 // SeeLease answers control.SeeLease.
