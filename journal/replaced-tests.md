@@ -315,7 +315,7 @@ The leader would have to tell how many consumers are on edges that take the whol
 
 `TestAnExportThatLacksRecordsTakesNoneAway` demanded that a moved record be missing, though the relay had it. It now demands that one, and lacks another from a collection that is not kept.
 
-`TestNoRedactedRecordIsTakenFromALostHistory` passed without its fix. Two other stagings did too, so that fix has no test yet.
+`TestNoRedactedRecordIsTakenFromALostHistory` passed without its fix. It now holds up the erasure, and fails without it.
 
 ## Commits from before a departure
 

@@ -16,4 +16,4 @@
 
 **Cost.** After a purge, or with files that 1879d136 wrote, a restore still costs an import and old cursors.
 
-**What the second fix's check found.** Rows of the lost history were taken with no regard to redactions. Those of any account that was ever redacted are now left out. It showed on real processes: back up, widen, restore, redact an account while the missing files wait, and run `skip-lost`. The relay said "erased", and the records lay in a new file. That case holds now. `TestNoRedactedRecordIsTakenFromALostHistory` takes those steps, but passes without the fix too, for a cause that was not traced.
+**What the second fix's check found.** Rows of the lost history were taken with no regard to redactions. Those of any account that was ever redacted are now left out. It showed on real processes: back up, widen, restore, redact an account while the missing files wait, and run `skip-lost`. The relay said "erased", and the records lay in a new file. That case holds now. `TestNoRedactedRecordIsTakenFromALostHistory` at first took those steps, and passed without the fix too: the search of unknown files took the account's rows out seconds before the import read them. It now has a bucket refuse that search's writes and deletions, and fails without the fix in 8 seeds of 8.

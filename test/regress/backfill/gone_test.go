@@ -3,21 +3,25 @@
 package backfill
 
 import (
-	"errors"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
+	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
 )
@@ -254,24 +258,30 @@ func TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive(t *testing.T) {
 func TestNoRedactedRecordIsTakenFromALostHistory(t *testing.T) {
 	w := newWorld(t)
 	alice, bob := w.old(3, notes), w.old(3, notes)
-	w.start(1, "--keep-records="+notes)
+	w.beginWithBucket(1, "DRIFTWOOD_KEEP_RECORDS="+notes)
 	w.requireFirstAnswer(notes)
-	w.locked(func() { bob.failing = true }) // so that the import waits for the order
-	backup := filepath.Join(t.TempDir(), "backup")
-	w.nodes[0].Do(t, "backup", backup)
+	w.requireMoved()
+	w.locked(func() { bob.failing = true })
+	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
+	relay.Do(t, "backup", backup)
 	w.restart("--keep-records=all")
-	time.Sleep(time.Minute)
+	w.requireFirstAnswer(notes)
+	w.requireMoved()
+	// The erasure would otherwise take her out of the lost history's files before the import reads them.
+	w.bucket.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", func(r *http.Request) bool {
+		return r.Method != http.MethodGet && r.Method != http.MethodHead && !strings.HasSuffix(r.URL.Path, ".lease")
+	}))
+	relay.Do(t, "accounts", "redact", alice.DID, "--yes", "--no-wait")
 	w.goBack(backup)
-	w.nodes[0].Do(t, "accounts", "redact", alice.DID, "--yes", "--no-wait")
-	w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
 	alice.hidden = true
 	w.requireFirstAnswer(notes)
-	harness.Await(t, func() error {
-		if w.storedRecords(alice.DID) > 0 {
-			return errors.New("redacted records are stored")
-		}
-		return nil
-	})
+	require.NotZero(t, w.storedRecords(bob.DID))
+	require.Zero(t, w.storedRecords(alice.DID))
+	w.bucket.SetFault(nil)
+	harness.AwaitCluster(t, relay, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	for _, object := range w.keptObjects() {
+		w.eachRow(object, func(_ string, r *jetstream.Row) { require.False(t, string(r.DID) == alice.DID && r.HasRecord()) })
+	}
 }
 
 func TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow(t *testing.T) {
