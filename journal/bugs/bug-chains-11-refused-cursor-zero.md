@@ -25,3 +25,9 @@ A position that the last release stored after such a refusal looks like a droppe
 A second test found that an outage of just six dials in mid-search ended it too, and lost commits. A search in which a dial has failed is now made once more, from 0. `TestNoOutageInTheMidstOfASearchEndsIt` fails without that. A second such outage can still end it.
 
 **Second fix.** A search that has given up now goes on over second connections, while the live one lies unread for up to a minute and so keeps what would expire. The test above passes. A host that also takes only one connection is still read live: to search on would lose the events of one that replays nothing. `TestAHostThatRefusesCursorZeroAndCallsNoneFutureIsReadOverOneSubscription` shows that.
+
+**Third fix.** The second connection first asks for cursor 0, whose answer is known. If none comes, the host takes only one, so the live one is closed and the search goes on alone, at up to 0.35 s a question. That last test now passes.
+
+**Cost.** Such a host is unread meanwhile: by the arithmetic, 5 s at seq 30,000 and 11 s at a billion. If it replays nothing, what it writes then is missed.
+
+**Open.** A host that answers a question with `Retry-After` is still read live, and a new account then gets no `#sync`: `TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait`. Not yet tried: a `#sync` after a first commit in a later epoch, whose `since` is from after the host was added and the account came.

@@ -22,4 +22,6 @@ The date only prompts a second reading of the stream, in which old commits count
 
 **Second fix.** From version 7 the claim of a commit whose rev is a counter has the event's time, which dates the cursor. A host that takes one connection gets its glance when repair has that replaced. The tests are `TestASilentResetDuringARestartIsSeenWhereRevsAreCounters` and `TestASilentResetIsSeenOverOneSubscription`.
 
-**Still open.** A model-run check showed that the reset goes unseen if one earlier commit was dated ahead. That has no test yet.
+**Third fix.** A model-run check showed that the reset went unseen if one earlier commit was dated ahead. While the stored date lies ahead, the state now also keeps when the cursor last passed an event. A commit that is dated after that shows a reset, if the host is silent and the glance ends before the cursor. `TestACommitThatWasDatedAheadHidesNoResetDuringARestart` shows it.
+
+**Cost.** A host with a fast clock that erases its last event during a restart can be read again from its start. That would relay a dropped backlog, so a host that ever had one keeps the old rule.

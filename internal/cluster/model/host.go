@@ -36,6 +36,8 @@ type Landmarks struct {
 	Next Landmark `cbor:"2,keyasint,omitzero"`
 	// Silent is where a reader has waited StreamPatience in vain for an event that a check expected.
 	Silent StreamPosition `cbor:"3,keyasint,omitzero"`
+	// Passed is when the cursor last passed an event, if that is before Newest and no backlog was ever dropped.
+	Passed int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Landmark is a commit at its place in a stream.

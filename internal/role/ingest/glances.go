@@ -35,11 +35,13 @@ func (h *host) look(ctx context.Context, from int64, patience time.Duration, see
 }
 
 func (h *host) glance(ctx context.Context, plan stream.Plan, from int64, patience time.Duration) (renumbered bool, err error) {
+	suggested := false
 	err = h.look(ctx, from, patience, func(ev *event.Event) bool {
 		renumbered = plan.ShowsRenumbering(ev, time.Now())
+		suggested = (suggested || plan.SuggestsRenumbering(ev, time.Now())) && !plan.IsBeyond(ev)
 		return !renumbered && !plan.IsBeyond(ev)
 	})
-	return renumbered, err
+	return renumbered || suggested, err
 }
 
 // lookBack begins the stream again if a glance shows that the reader has gone on in a new one.
@@ -115,16 +117,38 @@ func (r *reader) glanceAlone(ctx context.Context, plan stream.Plan) {
 	}
 }
 
-// finishSearch reports whether the host has events from before the live connection that has just been opened.
-func (r *reader) finishSearch(ctx context.Context, search *stream.Search) bool {
+// finishSearch reports whether the live connection that has just been opened is to be dialled anew.
+// A host that takes no second one is asked without it, and quickly, since its events can expire meanwhile.
+func (r *reader) finishSearch(ctx context.Context, search *stream.Search, live *outbound.Stream) (redial bool) {
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
-	for more := true; more && r.pipeline.seconds.Acquire(ctx, 1) == nil; more = search.Next() {
-		r.pipeline.metrics.dials.Inc()
-		err := r.look(ctx, search.Cursor(), stream.SearchPatience, search.Frame)
-		if r.pipeline.seconds.Release(1); outbound.RetryAfter(err) > 0 {
-			return false
+	answered := false // cursor 0 has had an answer before
+	err := r.ask(ctx, 0, glanceTime, func(ev *event.Event) bool {
+		answered = ev.Seq > 0 || ev.Name == "OutdatedCursor"
+		return false
+	})
+	if outbound.RetryAfter(err) > 0 || ctx.Err() != nil {
+		return false
+	}
+	alone, gap := !answered, time.Duration(0)
+	if alone {
+		live.Close()
+		gap = hangUpTime
+		defer wait.Sleep(ctx, gap)
+	}
+	for more := true; more && ctx.Err() == nil && wait.Sleep(ctx, gap); more = search.Next() {
+		if err := r.ask(ctx, search.Cursor(), search.Patience(alone), search.Frame); outbound.RetryAfter(err) > 0 {
+			return alone
 		}
 	}
-	return r.tracker.Finish(search)
+	return r.tracker.Finish(search) || alone
+}
+
+func (h *host) ask(ctx context.Context, cursor int64, patience time.Duration, see func(*event.Event) bool) error {
+	if err := h.pipeline.seconds.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.pipeline.seconds.Release(1)
+	h.pipeline.metrics.dials.Inc()
+	return h.look(ctx, cursor, patience, see)
 }

@@ -156,7 +156,7 @@ func (r *reader) connect(ctx context.Context) error {
 		r.glanceAlone(ctx, *plan)
 	}
 	conn, err := r.dial(ctx)
-	if search := r.tracker.Unfinished(); err == nil && search != nil && r.finishSearch(ctx, search) {
+	if search := r.tracker.Unfinished(); err == nil && search != nil && r.finishSearch(ctx, search, conn) {
 		conn.Close()
 		conn, err = r.dial(ctx)
 	}

@@ -84,7 +84,7 @@ func TestAHostThatRefusesCursorZeroAndCallsNoneFutureIsReadOverOneSubscription(t
 	a := w.account("new")
 	a.post(3)
 	w.relay.Do(t, "hosts", "add", w.host.Name)
-	testkit.OpenBug(t, "chains/11", a.misses(3, harness.Commit))
+	require.NoError(t, a.misses(3, harness.Commit))
 }
 
 func TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription(t *testing.T) {
@@ -113,4 +113,32 @@ func TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	a.require(commits(101))
+}
+
+func TestACommitThatWasDatedAheadHidesNoResetDuringARestart(t *testing.T) {
+	w := newWorld(t)
+	a, ahead := w.known("author"), w.account("ahead")
+	ahead.Now = func() time.Time { return time.Now().Add(4 * time.Minute) }
+	ahead.post(1)
+	a.post(8)
+	a.require(commits(9))
+	w.relay.AwaitCursor(t, w.host.URL, 10)
+	w.restart(func() { w.host.change(func() { w.host.neverFuture, w.host.log = true, nil }) })
+	a.post(3)
+	require.NoError(t, a.misses(12, harness.Commit))
+}
+
+func TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait(t *testing.T) {
+	w := newRelay(t)
+	w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
+	var lone http.HandlerFunc
+	w.host.change(func() { w.host.neverFuture, lone = true, oneAtATime(w.host.replaced[".subscribeRepos"]) })
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		out.Header().Set("Retry-After", "30")
+		lone(out, r)
+	})
+	a := w.account("new")
+	a.post(3)
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	testkit.OpenBug(t, "chains/11", a.misses(3, harness.Commit))
 }

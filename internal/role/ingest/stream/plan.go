@@ -35,6 +35,7 @@ type Plan struct {
 
 	below  int64
 	newest time.Time
+	passed int64
 }
 
 // Plan holds until the next frame.
@@ -49,7 +50,7 @@ func (t *Tracker) Plan() Plan {
 	case !t.outdated.IsZero():
 		return Plan{Cursor: cursor}
 	case !t.joined && (t.Echoes() || t.awaitsLandmark()):
-		return Plan{Doubt: Unanswered, Cursor: t.echo(), below: cursor, newest: t.dates.newestCommit()}
+		return Plan{Doubt: Unanswered, Cursor: t.echo(), below: cursor, newest: t.dates.newestCommit(), passed: t.dates.passed}
 	}
 	return Plan{Cursor: t.echo()}
 }
@@ -58,6 +59,13 @@ func (t *Tracker) Plan() Plan {
 // Both of its dates must say so, and its rev be possible: one wrong rev would have a dropped backlog relayed.
 func (p Plan) ShowsRenumbering(ev *event.Event, now time.Time) bool {
 	return 0 < ev.Seq && ev.Seq < p.below && earlierDate(ev, now).After(p.newest)
+}
+
+// SuggestsRenumbering reports a commit under an old seq that is dated after we last read the host, though not after all that we read.
+// A fast clock does that too, so it counts only in a stream that ends before the cursor.
+func (p Plan) SuggestsRenumbering(ev *event.Event, now time.Time) bool {
+	p.newest = time.UnixMicro(p.passed)
+	return p.passed != 0 && p.ShowsRenumbering(ev, now)
 }
 
 // Renumbered has the next connection begin at the host's oldest event.
@@ -78,6 +86,7 @@ func (t *Tracker) noteUnrepeated(ev *event.Event) {
 		return
 	}
 	if plan := t.Plan(); plan.Doubt == Unanswered {
+		plan.passed = 0
 		t.unrepeated = &plan
 	}
 }

@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"time"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -22,6 +24,14 @@ func (t *Tracker) Unfinished() *Search {
 
 // Cursor is the next question.
 func (s *Search) Cursor() int64 { return s.asked }
+
+// Patience is how long that waits for an answer. A refusal comes sooner than an event, which only the last question needs.
+func (s *Search) Patience(hurried bool) time.Duration {
+	if hurried && !s.settled() {
+		return SearchPatience / 4
+	}
+	return SearchPatience
+}
 
 // Frame takes a frame for that cursor, and reports whether more could help.
 func (s *Search) Frame(ev *event.Event) (more bool) {
@@ -45,9 +55,9 @@ func (s *Search) Next() (more bool) {
 	return s.asked != model.Live
 }
 
-// Finish reports whether a search has found events, from which the next Dial then begins.
+// Finish reports whether a search has found events, from which the next Dial then begins. Otherwise that is live.
 func (t *Tracker) Finish(s *Search) (found bool) {
-	if s.seq > 0 {
+	if t.oldest.pending = false; s.seq > 0 {
 		t.oldest = s.oldest
 	}
 	return s.seq > 0

@@ -71,7 +71,7 @@ func NewTracker(from model.StreamPosition, now time.Time) *Tracker {
 
 // Knowing adds what is stored beside the position.
 func (t *Tracker) Knowing(landmarks model.Landmarks) *Tracker {
-	t.dates.commit, t.landmark = landmarks.Newest, landmarks.Next
+	t.dates.commit, t.dates.passed, t.landmark = landmarks.Newest, landmarks.Passed, landmarks.Next
 	return t
 }
 

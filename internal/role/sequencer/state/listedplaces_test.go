@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestListedAccountsKeepNoWriterOut(t *testing.T) {
@@ -39,4 +40,12 @@ func TestAnImportSetsNoLimitOnAKnownHost(t *testing.T) {
 		added, _ := r.Host(stranger)
 		require.Equal(t, []int64{want, 100}, []int64{known.Limits.Accounts, added.Limits.Accounts})
 	}
+}
+
+func TestNoMoreAccountsWriteThanAHostsLimitAllows(t *testing.T) {
+	r := newRig(t)
+	r.limit(control.LimitDomain, "", 1)
+	r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: 1, Commit: head(1).Commit}}}}})
+	r.submit(r.commit(bob, 0, 1), r.commit(alice, 1, 2))
+	testkit.OpenBug(t, "account limits", unless(r.get(alice).Head.Rev == 0 || r.get(bob).Head.Rev == 0, r.feed()))
 }

@@ -44,8 +44,13 @@ func (m *Machine) passEvents(h *Row, date time.Time) {
 	if date.IsZero() || h.landmarks.Newest == 0 && h.Position.Cursor != 0 { // the first also stands for all before it
 		date = m.At.Add(verify.MaxRevAhead)
 	}
-	if m.Reached(model.Version7) && date.UnixMicro() > h.landmarks.Newest {
-		h.landmarks.Newest, m.dirty.progress[h] = date.UnixMicro(), true
+	marks := h.landmarks
+	marks.Newest, marks.Passed = max(marks.Newest, date.UnixMicro()), 0
+	if now := m.At.UnixMicro(); now < marks.Newest && h.Dropped == 0 {
+		marks.Passed = now
+	}
+	if m.Reached(model.Version7) && marks != h.landmarks {
+		h.landmarks, m.dirty.progress[h] = marks, true
 	}
 }
 

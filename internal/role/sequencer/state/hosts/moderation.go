@@ -113,7 +113,7 @@ func (m *Machine) DropThrough(d *control.Drop) error {
 func (m *Machine) skipTo(h *Row, cursor int64, digest uint64) {
 	m.Advance(h, model.StreamPosition{Epoch: max(h.Position.Epoch, h.Claimed.Epoch) + 1, Cursor: cursor, Digest: digest})
 	if m.Reached(model.Version7) {
-		h.Dropped = h.Position.Epoch
+		h.Dropped, h.landmarks.Passed = h.Position.Epoch, 0
 	}
 	m.setReader(h, h.Node)
 }
