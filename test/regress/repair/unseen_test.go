@@ -115,17 +115,36 @@ func TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept(t *testing.T) {
 	a.require(commits(101))
 }
 
-func TestACommitThatWasDatedAheadHidesNoResetDuringARestart(t *testing.T) {
-	w := newWorld(t)
+// missesAResetBehindAWrongDate has one commit dated ahead before a silent reset during a restart.
+func (w *world) missesAResetBehindAWrongDate(first func()) error {
 	a, ahead := w.known("author"), w.account("ahead")
+	first()
 	ahead.Now = func() time.Time { return time.Now().Add(4 * time.Minute) }
 	ahead.post(1)
 	a.post(8)
 	a.require(commits(9))
-	w.relay.AwaitCursor(t, w.host.URL, 10)
+	var last int64
+	w.host.change(func() { last = int64(len(w.host.log)) })
+	w.relay.AwaitCursor(w.t, w.host.URL, last)
 	w.restart(func() { w.host.change(func() { w.host.neverFuture, w.host.log = true, nil }) })
 	a.post(3)
-	require.NoError(t, a.misses(12, harness.Commit))
+	return a.misses(12, harness.Commit)
+}
+
+func TestACommitThatWasDatedAheadHidesNoResetDuringARestart(t *testing.T) {
+	require.NoError(t, newWorld(t).missesAResetBehindAWrongDate(func() {}))
+}
+
+func TestACommitThatWasDatedAheadHidesNoResetAfterADroppedBacklog(t *testing.T) {
+	w := newWorld(t)
+	drop := func() {
+		w.relay.Do(t, "hosts", "ban", w.host.Name)
+		w.host.awaitHangUp(t)
+		w.account("spam").post(1)
+		w.relay.Do(t, "hosts", "drop-backlog", "--yes", w.host.Name)
+		w.relay.Do(t, "hosts", "unban", w.host.Name)
+	}
+	testkit.OpenBug(t, "known/04", w.missesAResetBehindAWrongDate(drop))
 }
 
 func TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait(t *testing.T) {
