@@ -342,6 +342,9 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	case ev.DID == "":
 		r.Refused("", triage.Label(invalid), triage.Describe(invalid))
 	default:
+		if r.passed.Cursor <= 0 {
+			r.pipeline.newcomers.delivered.Store(true)
+		}
 		r.checkTimeFor(ev)
 		it.Event, it.Frame, it.Err = ev, r.frame, invalid
 		it.Hash()

@@ -38,6 +38,7 @@ var errTurnOver = errors.New(model.NoSocket)
 type newcomers struct {
 	first                     *semaphore.Weighted
 	waiting, inLine, dialling atomic.Int64
+	delivered                 atomic.Bool // a host has sent its first event since the last round
 }
 
 func (n *newcomers) take(ctx context.Context, sockets *files.Slots) error {
@@ -101,6 +102,8 @@ type standstill struct {
 	sync.Mutex
 	since time.Time
 	owed  int // turns that are to end because of it
+	// Newcomers may be dead names, so few turns end for them at first. Until then, each one that delivers has more end.
+	openUntil time.Time
 }
 
 // endTurns disconnects the hosts that have been quiet longest, if others wait for a socket.
@@ -112,12 +115,14 @@ func (s *pipeline) endTurns(now time.Time) {
 	most, forKnown := 1+s.config.Sockets.Size()/turnover, s.config.Sockets.Waiting()
 	forNewcomers := max(0, min(int(s.newcomers.waiting.Load()), most-int(s.newcomers.dialling.Load())))
 	wanted := min(forKnown+forNewcomers, most)
+	delivered := s.newcomers.delivered.Swap(false)
 	if wanted == 0 {
 		still.since, still.owed = time.Time{}, 0
 		return
 	}
-	if still.since = cmp.Or(still.since, now); now.Sub(still.since) >= busyTurn {
-		still.owed = min(forKnown+forNewcomers, (s.config.Sockets.Size()+1)/2)
+	moreMayDeliver := delivered && now.Before(still.openUntil)
+	if still.since = cmp.Or(still.since, now); now.Sub(still.since) >= busyTurn || moreMayDeliver {
+		still.owed, still.openUntil = min(forKnown+forNewcomers, (s.config.Sockets.Size()+1)/2), now.Add(quietTurn)
 	}
 	served, silent := s.leastBusyFirst(now)
 	for i, h := range served[:min(wanted, len(served))] {
