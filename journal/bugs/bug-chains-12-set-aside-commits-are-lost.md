@@ -28,6 +28,10 @@ The accounts' simulation found these, and a soak the last. Each has a story, a s
 | A batch that was closed before a receipt came replaced the run that the sequencer had extended | A batch says which receipts it knows: `TestABatchFromBeforeAReceiptErasesNoCommitThatWasOvertaken` |
 | A resync that outlived its host's reader passed over set-aside commits | The leader refuses it: `TestNoResyncPassesCommitsThatAreToBeReadAgain` |
 
-**Open.** The two bounds stay, and no fix was tried. Without that of 100,000 seqs, one user could hold a large host's accounts up for hours. Without the other, any host could add rows for made-up accounts. `TestAHostIsReadAgainHoweverFarBackThatIs` is expected to fail.
+**Second fix.** The bound of 100,000 seqs also held at a small host, where its reason does not, and where seqs that are far apart reach it in a moment. From version 7 a host with at most 1,000 accounts has none. `TestWhatIsSetAsideComesFromASmallHostWhoseSeqsAreFarApart` fails without that. Such a host's accounts can now wait for a replay of its whole window.
+
+**Open.** A larger host keeps the bound, since one user could hold its accounts up for hours. `TestAHostIsReadAgainHoweverFarBackThatIs` shows that. To read only from the first such commit to the last, and then skip forward, was not built: the user chooses that span too, and a wrong skip loses others' commits.
+
+The bound of 1,024 unknown accounts stays too. With a row for each, any host could add rows without end for made-up accounts. To hold the cursor instead would let a user with 1,025 dead `did:web`s stop a host for 72 hours. One place for the whole host was not tried: nothing would say whose commits lie there, so any new account could set the host back.
 
 **Not traced.** One soak lost two commits of a `did:web` behind a `#sync`. Its site was down for 28 s, in which its host answered `FutureCursor` once and the relay was killed twice.

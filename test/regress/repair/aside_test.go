@@ -30,3 +30,18 @@ func TestWhatIsSetAsideComesFromAHostThatTakesOneSubscription(t *testing.T) {
 	w.directory.Publish(a.DID, a.Document(w.host.URL))
 	a.requireOnlyCommits(4)
 }
+
+func TestWhatIsSetAsideComesFromASmallHostWhoseSeqsAreFarApart(t *testing.T) {
+	const gap = 200_000
+	w := newRelayWithOneSubscription(t)
+	a := w.known("writes early")
+	a.RotateKey()
+	a.post(3)
+	w.host.change(func() { w.host.log = append(w.host.log, make([]logged, gap)...) })
+	neighbour := w.known("neighbour")
+	time.Sleep(50 * time.Second)
+	w.directory.Publish(a.DID, a.Document(w.host.URL))
+	a.requireOnlyCommits(4)
+	neighbour.post(1)
+	neighbour.require(commits(2))
+}

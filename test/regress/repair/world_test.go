@@ -32,7 +32,7 @@ type host struct {
 	calls     *harness.Lister
 
 	mu      sync.Mutex
-	log     []logged // by seq - 1
+	log     []logged // by seq - 1; a seq with no frame is left out
 	late    time.Duration
 	dials   int
 	open    int
@@ -119,7 +119,9 @@ func (h *host) honest(w http.ResponseWriter, r *http.Request) {
 		}
 		paused := func() bool { return h.pausesAt > 0 && next+1 >= h.pausesAt && next < opened }
 		for ; dial > h.stalled && !paused() && next < len(h.log) && !time.Now().Before(h.log[next].due); next++ {
-			batch.Add(ws.OpBinary, h.log[next].frame)
+			if h.log[next].frame != nil {
+				batch.Add(ws.OpBinary, h.log[next].frame)
+			}
 		}
 		return socket.Continue
 	}

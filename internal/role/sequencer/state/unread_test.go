@@ -1,6 +1,8 @@
 package state
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,12 +82,24 @@ func TestAHostIsReadAgainOnceForACommitThatIngestCouldNotKeep(t *testing.T) {
 }
 
 func TestAHostIsReadAgainHoweverFarBackThatIs(t *testing.T) {
-	r := newRig(t)
-	r.submit(r.commit(alice, 0, 1))
-	b := r.batch(r.claim(model.ClaimRefusal, alice))
-	b.Mislaid = []int{0}
-	r.must(Command{Batch: b})
-	r.advance(model.StreamPosition{Cursor: 200_000})
-	r.resync(r.get(alice), 2)
-	testkit.OpenBug(t, "chains/12", unless(r.get(alice).Head.Rev == 1, r.feed()))
+	passedOver := func(t *testing.T, neighbours int) error {
+		r := newRig(t)
+		for i := range neighbours {
+			did := fmt.Sprintf("did:web:n%d.example", i)
+			r.resolve(did, hostA, key1)
+			r.submit(r.commit(did, 0, 1))
+		}
+		r.submit(r.commit(alice, 0, 1))
+		b := r.batch(r.claim(model.ClaimRefusal, alice))
+		b.Mislaid = []int{0}
+		r.must(Command{Batch: b})
+		r.advance(model.StreamPosition{Cursor: 200_000})
+		r.resync(r.get(alice), 2)
+		if r.get(alice).Head.Rev != 1 {
+			return errors.New("a #sync has passed over the commit")
+		}
+		return nil
+	}
+	t.Run("a small host", func(t *testing.T) { require.NoError(t, passedOver(t, 1)) })
+	t.Run("a large host", func(t *testing.T) { testkit.OpenBug(t, "chains/12", passedOver(t, 1000)) })
 }

@@ -10,7 +10,8 @@ import (
 // Its host probably still has it, so that stream is read again from there, once, before a #sync stands in for it.
 
 // farthestBack bounds, in seqs, what a host's other accounts wait for meanwhile.
-const farthestBack = 100_000
+// A host with at most fewAccounts has no bound: few wait there, and so many of its seqs are seldom as many events.
+const farthestBack, fewAccounts = 100_000, 1000
 
 // mislaid is the first such commit of an account.
 type mislaid struct {
@@ -57,7 +58,8 @@ func (m *Machine) readAgain(a open) bool {
 // canGoBack takes a later epoch for the same numbering, unless the cursor is lower or a backlog has been dropped.
 func (m *Machine) canGoBack(h *hosts.Row, epoch uint32, seq int64) bool {
 	goesOn := m.Reached(model.Version7) && epoch >= h.Dropped && (seq <= h.Position.Cursor || epoch > h.Position.Epoch)
-	return seq > 0 && (epoch == h.Position.Epoch || goesOn) && h.Position.Cursor-seq <= farthestBack
+	inReach := h.Position.Cursor-seq <= farthestBack || m.Reached(model.Version7) && h.Accounts <= fewAccounts
+	return seq > 0 && (epoch == h.Position.Epoch || goesOn) && inReach
 }
 
 // awaitsReading reports that a second reading may yet close the account's gap, so that only a resync may pass over it.
