@@ -30,4 +30,6 @@ A second test found that an outage of just six dials in mid-search ended it too,
 
 **Cost.** Such a host is unread meanwhile: by the arithmetic, 5 s at seq 30,000 and 11 s at a billion. If it replays nothing, what it writes then is missed.
 
-**Open.** A host that answers a question with `Retry-After` is still read live, and a new account then gets no `#sync`: `TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait`. Not yet tried: a `#sync` after a first commit in a later epoch, whose `since` is from after the host was added and the account came.
+**Fourth fix.** A review found that any `Retry-After` still ended the search, and so did every 429, which counts as one of a second. The search now waits as it is asked, for five minutes in all, and puts the question once more. And a search that has closed the live connection goes on from the lowest cursor though that has no event yet, since a new live one would skip what comes between. The tests are `TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait`, whose first two rows fail without it, and `TestASearchWithNoLiveConnectionEndsAtTheLowestCursorOfAQuietHost`. The live connection can now lie unread for six minutes.
+
+**Open.** A host that asks for longer pauses is read live, as that test's last row shows. No choice is safe there. To ask sooner breaks its `Retry-After`. To wait leaves its live events unread for up to an hour a question, and loses them if it replays nothing, which only the search could tell. A `#sync` after such a first commit was not tried: the account's chain begins there as at a host whose events have expired.

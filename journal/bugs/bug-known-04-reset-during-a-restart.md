@@ -24,4 +24,10 @@ The date only prompts a second reading of the stream, in which old commits count
 
 **Third fix.** A model-run check showed that the reset went unseen if one earlier commit was dated ahead. While the stored date lies ahead, the state now also keeps when the cursor last passed an event. A commit that is dated after that shows a reset, if the host is silent and the glance ends before the cursor. `TestACommitThatWasDatedAheadHidesNoResetDuringARestart` shows it.
 
-**Cost.** A host with a fast clock that erases its last event during a restart can be read again from its start. That would relay a dropped backlog, so a host that ever had one keeps the old rule.
+As first written, that had a host with a fast clock read again from its start if it erased its last event during a restart. A backlog that the last release had dropped, which nothing records, would then have gone out. So a glance now holds its last 64 commits against their accounts (`stream/glance.go`), and only one that is neither relayed, parked nor barred counts. A host with a recorded drop keeps no such date at all.
+
+**Fourth fix.** The accounts also give a sign that needs no clock: a commit under a lower seq than the one that it builds on, which was read in this epoch. No commit of a dropped backlog is like that. `TestACommitThatWasDatedAheadHidesNoResetAfterADroppedBacklog` fails without it, and `TestAGlanceHoldsItsCommitsAgainstTheirAccounts` has both rules.
+
+**Cost.** About 10 bytes in the row of a host whose clock is fast, and a call to the leader for each glance that shows commits.
+
+**Open.** After a drop, that leaves the reset in which only accounts write that had no later seq, as that test's second row shows. Such a commit looks like one of the dropped backlog, which was never read: it is unseen, under an old seq, and no newer than the dates that the cursor has passed. To take it for new could relay the backlog. Any commit that is made after the wrong date, so within five minutes, ends the doubt, and only a sweep before that sends a `#sync`.

@@ -18,4 +18,12 @@
 
 **Second fix.** A glance that the host refuses is made when repair has its only connection replaced, which on a quiet host comes before any `#sync`. That leaves the host unread for up to two seconds more.
 
-**What failed.** The first version hung up at once, if the connection had begun with an event that was dated before it. A model-run check gave a host that replays nothing a slow clock, and it lost 91 of 203 commits in a loop of hang-ups. `TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept` guards that. So a busy host with one connection still gets the `#sync`, as `TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription` shows.
+**What failed.** The first version hung up at once, if the connection had begun with an event that was dated before it. A model-run check gave a host that replays nothing a slow clock, and it lost 91 of 203 commits in a loop of hang-ups. `TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept` guards that.
+
+**Third fix.** Repair asks ingest before each resync (`MayHaveSkipped`). If a glance is still owed, the only connection is ended for it then, when a `#sync` would otherwise follow. That needs a sign that the host replays: it has once repeated our last event, or it went on with the very next seq, so that a host which replays nothing would have had no gap. It is done once an hour at most. `TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription` and `TestAResetBehindAHoleIsSeenOverOneBusySubscriptionThatHasReplayed` fail without it.
+
+**The same mistake elsewhere.** At any host, a commit that was parked before the glance let a resync overtake the new reading, if that was long. Resyncs now wait until it is back where it was, or brings nothing for 15 s. `TestNoSyncOvertakesTheReadingOfANewStream` had 1 of 4 commits before.
+
+**Cost.** A host that takes one connection, replays nothing and has a gap for another reason loses what it writes during that one hang-up, which is 0.2 s and two dials. `TestAGapIsMendedAtABusyHostThatReplaysNothingOverOneSubscription` shows that there is no second.
+
+**Open.** A host that has repeated no event to this reader, and also lacks the one after the cursor, still gets the `#sync`: `TestAResetBehindAHoleIsSeenOverOneBusySubscription`. On its one connection it looks just like a host that replays nothing and has written during a break. Only a hang-up tells them apart, and that would cost the second kind more commits after every break.

@@ -15,3 +15,5 @@ Two other ways were rejected. If listed accounts had no limit, a limited host co
 **Test.** `TestListedAccountsKeepNoWriterOut` fails without the fix.
 
 **Tried and undone.** Twice the limit is weaker than the last release, so a writer was made to displace a silent account. A model-run check then had three displaced accounts deleted, taken down and emptied at the reference PDS. None of it reached the feed, and backfills went on serving their records. That is worse than a loose limit.
+
+**Open.** Once silent accounts fill the limit, a new writer must be held, displace one, or pass the limit. The first is this bug and the second was undone. To let no silent account in would leave them out of the backfills of every limited host. `TestNoMoreAccountsWriteThanAHostsLimitAllows` is expected to fail.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -13,8 +15,8 @@ import (
 // This file reads a little of a host's stream, to learn from where it is to be read.
 
 const (
-	// searchTime bounds how long a live connection lies unread.
-	searchTime = time.Minute
+	// A busy host's only connection is ended for a glance at most so often, since the host may replay nothing.
+	hangUpGap = time.Hour
 	// A host may be slow to let go of a connection, so the one in its place is tried so often.
 	loneTries = 5
 )
@@ -35,17 +37,27 @@ func (h *host) look(ctx context.Context, from int64, patience time.Duration, see
 }
 
 func (h *host) glance(ctx context.Context, plan stream.Plan, from int64, patience time.Duration) (renumbered bool, err error) {
-	suggested := false
-	err = h.look(ctx, from, patience, func(ev *event.Event) bool {
-		renumbered = plan.ShowsRenumbering(ev, time.Now())
-		suggested = (suggested || plan.SuggestsRenumbering(ev, time.Now())) && !plan.IsBeyond(ev)
-		return !renumbered && !plan.IsBeyond(ev)
-	})
-	return renumbered || suggested, err
+	g := plan.Glance()
+	err = h.look(ctx, from, patience, func(ev *event.Event) bool { return g.Frame(ev, time.Now()) })
+	return g.Renumbered(h.id, h.witnesses(ctx, g.Witnesses())), err
+}
+
+// witnesses returns none if the leader does not answer, which is not the host's failure.
+func (h *host) witnesses(ctx context.Context, dids []string) []model.Account {
+	if len(dids) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, glanceTime)
+	defer cancel()
+	accounts, err := control.Call(ctx, h.pipeline.config.Control, control.Accounts, &dids)
+	if err != nil {
+		return nil
+	}
+	return *accounts
 }
 
 // lookBack begins the stream again if a glance shows that the reader has gone on in a new one.
-// If the host takes no second connection, the glance waits until repair has the first replaced: the host may replay nothing.
+// If the host takes no second connection, the glance waits until repair has the first replaced, or would send a #sync: the host may replay nothing.
 func (h *host) lookBack(ctx context.Context, plan stream.Plan, epoch uint32) {
 	ctx, cancel := context.WithTimeout(ctx, loneAfter)
 	defer cancel()
@@ -65,7 +77,7 @@ func (s *status) endEpoch(epoch uint32) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.read.Epoch == epoch && s.conn != nil {
-		s.cut = errRenumbered
+		s.cut, s.retracing = errRenumbered, retracing{s.read, time.Now()}
 		s.conn.Close()
 	}
 	return s.read.Epoch != epoch || s.conn != nil
@@ -88,11 +100,34 @@ func (s *status) oweGlance(plan stream.Plan, epoch uint32, owed bool) {
 // glanceBetween uses the end of a host's only connection for any glance that is needed. The caller holds the lock.
 func (s *status) glanceBetween() {
 	if s.owed != nil && s.owed.epoch == s.read.Epoch {
-		s.loneGlance = &s.owed.plan
+		s.loneGlance, s.retracing = &s.owed.plan, retracing{s.read, time.Now()}
 	} else if s.plan.Doubt == stream.Unanswered {
 		s.loneGlance = new(s.plan)
 	}
 	s.owed = nil
+}
+
+// retracing is where a reader stood when it hung up for a stream that may be new, and that it has then read only from the middle.
+type retracing struct {
+	from  model.StreamPosition
+	since time.Time
+}
+
+// mayHaveSkipped reports that events below the cursor may yet be read. It ends the host's only connection, if only that can tell.
+func (s *status) mayHaveSkipped(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o := s.owed; o != nil && o.epoch == s.read.Epoch && o.plan.Replays && s.conn != nil && s.cut == nil && now.Sub(s.hungUp) >= hangUpGap {
+		s.glanceBetween()
+		s.cut, s.hungUp = errReplaced, now
+		s.conn.Close()
+	}
+	r, p := s.retracing, &s.pace
+	caughtUp := p.Opened.After(r.since) && p.Begun && s.read.Cursor > r.from.Cursor
+	if caughtUp || s.read.Epoch > r.from.Epoch+1 || min(now.Sub(r.since), now.Sub(p.Advanced)) >= model.StreamPatience {
+		s.retracing = retracing{}
+	}
+	return !s.retracing.since.IsZero()
 }
 
 func (s *status) takeLoneGlance() (plan *stream.Plan) {
@@ -115,40 +150,4 @@ func (r *reader) glanceAlone(ctx context.Context, plan stream.Plan) {
 			return
 		}
 	}
-}
-
-// finishSearch reports whether the live connection that has just been opened is to be dialled anew.
-// A host that takes no second one is asked without it, and quickly, since its events can expire meanwhile.
-func (r *reader) finishSearch(ctx context.Context, search *stream.Search, live *outbound.Stream) (redial bool) {
-	ctx, cancel := context.WithTimeout(ctx, searchTime)
-	defer cancel()
-	answered := false // cursor 0 has had an answer before
-	err := r.ask(ctx, 0, glanceTime, func(ev *event.Event) bool {
-		answered = ev.Seq > 0 || ev.Name == "OutdatedCursor"
-		return false
-	})
-	if outbound.RetryAfter(err) > 0 || ctx.Err() != nil {
-		return false
-	}
-	alone, gap := !answered, time.Duration(0)
-	if alone {
-		live.Close()
-		gap = hangUpTime
-		defer wait.Sleep(ctx, gap)
-	}
-	for more := true; more && ctx.Err() == nil && wait.Sleep(ctx, gap); more = search.Next() {
-		if err := r.ask(ctx, search.Cursor(), search.Patience(alone), search.Frame); outbound.RetryAfter(err) > 0 {
-			return alone
-		}
-	}
-	return r.tracker.Finish(search) || alone
-}
-
-func (h *host) ask(ctx context.Context, cursor int64, patience time.Duration, see func(*event.Event) bool) error {
-	if err := h.pipeline.seconds.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer h.pipeline.seconds.Release(1)
-	h.pipeline.metrics.dials.Inc()
-	return h.look(ctx, cursor, patience, see)
 }

@@ -34,6 +34,8 @@ type status struct {
 	owed     *owedGlance
 	// loneGlance comes before the next connection.
 	loneGlance *stream.Plan
+	hungUp     time.Time // last, for one of those
+	retracing  retracing
 	succession
 }
 

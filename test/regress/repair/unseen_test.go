@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/network/frame"
@@ -91,10 +92,96 @@ func TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription(t *testing.T)
 	w := newRelayWithOneSubscription(t)
 	a := w.goBackPastTheCursor()
 	w.keepBusy()
+	require.NoError(t, a.misses(4, harness.Commit))
+	require.Empty(t, w.feed.History().Of(a.DID, harness.Sync))
+}
+
+// goBackBehindAHole is goBackPastTheCursor with no event just after the cursor either.
+func (w *world) goBackBehindAHole(first func()) account {
+	a := w.known("author")
+	first()
+	w.known("other").post(4)
+	w.relay.AwaitCursor(w.t, w.host.URL, 6)
+	w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, w.host.log[:3] })
+	a.post(2)
+	w.host.stream(erased, erased)
+	a.post(1)
+	w.host.change(func() { w.host.cut = w.host.stalled })
+	w.keepBusy()
+	return a
+}
+
+func erased(int64) []byte { return frame.Info("Erased") }
+
+func TestAResetBehindAHoleIsSeenOverOneBusySubscriptionThatHasReplayed(t *testing.T) {
+	w := newRelayWithOneSubscription(t)
+	a := w.goBackBehindAHole(func() {
+		w.relay.AwaitCursor(t, w.host.URL, 1)
+		w.restart(func() { w.host.awaitHangUp(t) })
+	})
+	require.NoError(t, a.misses(4, harness.Commit))
+}
+
+func TestAResetBehindAHoleIsSeenOverOneBusySubscription(t *testing.T) {
+	a := newRelayWithOneSubscription(t).goBackBehindAHole(func() {})
 	testkit.OpenBug(t, "t-core/10", a.misses(4, harness.Commit))
 }
 
-func TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept(t *testing.T) {
+func TestNoSyncOvertakesTheReadingOfANewStream(t *testing.T) {
+	const old = 1500
+	w := newWorld(t)
+	early := w.known("early")
+	for range old - 1 {
+		w.host.stream(func(seq int64) []byte { return early.AccountFrame(seq, true, "") })
+	}
+	a, other := w.known("author"), w.known("other")
+	other.post(3)
+	other.require(commits(4))
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		if r.FormValue("cursor") == "0" {
+			w.host.trickle(out, r, 50*time.Millisecond)
+		} else {
+			w.host.honest(out, r)
+		}
+	})
+	w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, w.host.log[:old+2] })
+	a.post(2)
+	w.host.stream(erased)
+	a.post(1)
+	w.host.change(func() { w.host.cut = w.host.stalled })
+	require.NoError(t, a.misses(4, harness.Commit))
+}
+
+// trickle sends the log as it stands, with a pause before each event, and hangs up.
+func (h *host) trickle(out http.ResponseWriter, r *http.Request, pause time.Duration) {
+	conn, _, _, err := ws.UpgradeHTTP(r, out)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	var log []logged
+	h.change(func() { log = h.log })
+	for i := 0; i < len(log) && err == nil; i++ {
+		time.Sleep(pause)
+		err = ws.WriteFrame(conn, ws.NewBinaryFrame(log[i].frame))
+	}
+}
+
+func TestAGapIsMendedAtABusyHostThatReplaysNothingOverOneSubscription(t *testing.T) {
+	w := newRelayThatReplaysNothing(t)
+	a := w.known("gap")
+	w.relay.AwaitCursor(t, w.host.URL, 1)
+	w.restart(func() { w.host.awaitHangUp(t) })
+	w.host.awaitDials(t, 2)
+	w.keepBusy()
+	a.write()
+	a.post(1)
+	a.require("commit sync")
+	time.Sleep(150 * time.Second)
+	w.host.change(func() { require.LessOrEqual(t, w.host.dials, 4) }) // one glance, and the connection after it
+}
+
+func newRelayThatReplaysNothing(t *testing.T) *world {
 	w := newRelay(t)
 	w.host.replace("subscribeRepos", oneAtATime(func(out http.ResponseWriter, r *http.Request) {
 		r.URL.RawQuery, r.Form = "", nil
@@ -102,6 +189,11 @@ func TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept(t *testing.T) {
 	}))
 	w.relay.Do(t, "hosts", "add", w.host.Name)
 	w.host.awaitDials(t, 1)
+	return w
+}
+
+func TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept(t *testing.T) {
+	w := newRelayThatReplaysNothing(t)
 	a := w.account("slow clock")
 	a.Now = func() time.Time { return time.Now().Add(-time.Minute) }
 	a.post(1)
@@ -115,10 +207,9 @@ func TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept(t *testing.T) {
 	a.require(commits(101))
 }
 
-// missesAResetBehindAWrongDate has one commit dated ahead before a silent reset during a restart.
-func (w *world) missesAResetBehindAWrongDate(first func()) error {
+// resetBehindAWrongDate has one commit dated ahead before a silent reset during a restart. It returns an account with nine commits.
+func (w *world) resetBehindAWrongDate() account {
 	a, ahead := w.known("author"), w.account("ahead")
-	first()
 	ahead.Now = func() time.Time { return time.Now().Add(4 * time.Minute) }
 	ahead.post(1)
 	a.post(8)
@@ -127,37 +218,59 @@ func (w *world) missesAResetBehindAWrongDate(first func()) error {
 	w.host.change(func() { last = int64(len(w.host.log)) })
 	w.relay.AwaitCursor(w.t, w.host.URL, last)
 	w.restart(func() { w.host.change(func() { w.host.neverFuture, w.host.log = true, nil }) })
+	return a
+}
+
+func (a account) postsUnseen(before int) error {
 	a.post(3)
-	return a.misses(12, harness.Commit)
+	return a.misses(before+3, harness.Commit)
 }
 
 func TestACommitThatWasDatedAheadHidesNoResetDuringARestart(t *testing.T) {
-	require.NoError(t, newWorld(t).missesAResetBehindAWrongDate(func() {}))
+	t.Run("a known account writes", func(t *testing.T) {
+		require.NoError(t, newWorld(t).resetBehindAWrongDate().postsUnseen(9))
+	})
+	t.Run("a new account writes", func(t *testing.T) {
+		require.NoError(t, newWorld(t).resetBehindAWrongDate().account("new").postsUnseen(0))
+	})
 }
 
 func TestACommitThatWasDatedAheadHidesNoResetAfterADroppedBacklog(t *testing.T) {
-	w := newWorld(t)
-	drop := func() {
-		w.relay.Do(t, "hosts", "ban", w.host.Name)
-		w.host.awaitHangUp(t)
-		w.account("spam").post(1)
-		w.relay.Do(t, "hosts", "drop-backlog", "--yes", w.host.Name)
+	reset := func(t *testing.T) account {
+		w := newWorld(t)
+		w.flood()
+		w.mustDrop("21")
 		w.relay.Do(t, "hosts", "unban", w.host.Name)
+		return w.resetBehindAWrongDate()
 	}
-	testkit.OpenBug(t, "known/04", w.missesAResetBehindAWrongDate(drop))
+	t.Run("a known account writes", func(t *testing.T) { require.NoError(t, reset(t).postsUnseen(9)) })
+	t.Run("a new account writes", func(t *testing.T) {
+		testkit.OpenBug(t, "known/04", reset(t).account("new").postsUnseen(0))
+	})
 }
 
-func TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait(t *testing.T) {
+// newRelayAtAStrictHost has one that refuses cursor 0, calls none future, and asks a second subscription to wait.
+func newRelayAtAStrictHost(t *testing.T, retryAfter string) *world {
 	w := newRelay(t)
 	w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
 	var lone http.HandlerFunc
 	w.host.change(func() { w.host.neverFuture, lone = true, oneAtATime(w.host.replaced[".subscribeRepos"]) })
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
-		out.Header().Set("Retry-After", "30")
+		out.Header().Set("Retry-After", retryAfter)
 		lone(out, r)
 	})
-	a := w.account("new")
-	a.post(3)
-	w.relay.Do(t, "hosts", "add", w.host.Name)
-	testkit.OpenBug(t, "chains/11", a.misses(3, harness.Commit))
+	return w
+}
+
+func TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait(t *testing.T) {
+	read := func(t *testing.T, seconds string) error {
+		w := newRelayAtAStrictHost(t, seconds)
+		a := w.account("new")
+		a.post(3)
+		w.relay.Do(t, "hosts", "add", w.host.Name)
+		return a.misses(3, harness.Commit)
+	}
+	t.Run("a second", func(t *testing.T) { require.NoError(t, read(t, "1")) })
+	t.Run("30 s", func(t *testing.T) { require.NoError(t, read(t, "30")) })
+	t.Run("an hour", func(t *testing.T) { testkit.OpenBug(t, "chains/11", read(t, "3600")) })
 }

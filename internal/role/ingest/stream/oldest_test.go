@@ -116,7 +116,7 @@ func TestASearchThatGetsNoAnswersIsFinishedBesideTheLiveConnection(t *testing.T)
 			continue
 		}
 		search := tracker.Unfinished()
-		for more := true; more; more = search.Next() {
+		for more := true; more; more = search.Next(false) {
 			if cursor := search.Cursor(); cursor < h.lowest {
 				search.Frame(expired)
 			} else if cursor < h.newest {
@@ -129,4 +129,18 @@ func TestASearchThatGetsNoAnswersIsFinishedBesideTheLiveConnection(t *testing.T)
 		}
 	}
 	require.Greater(t, finished, 500)
+}
+
+func TestASearchWithNoLiveConnectionEndsAtTheLowestCursorOfAQuietHost(t *testing.T) {
+	h := strictHost{lowest: 30_000, newest: 30_000, neverFuture: true}
+	tracker := NewTracker(model.StreamPosition{}, start)
+	require.EqualValues(t, model.Live, h.read(t, tracker))
+	search := tracker.Unfinished()
+	for more := true; more; more = search.Next(true) {
+		if search.Cursor() < h.lowest {
+			search.Frame(expired)
+		}
+	}
+	require.True(t, tracker.Finish(search))
+	require.Equal(t, h.lowest, tracker.Dial())
 }

@@ -32,7 +32,10 @@ type Plan struct {
 	Cursor int64
 	// Searches says that the connection is only a question, and is simply ended after a silence of SearchPatience.
 	Searches bool
+	// Replays says that the host has once repeated an event, or has lost none since the last connection. Only TakeUnrepeated sets it.
+	Replays bool
 
+	epoch  uint32
 	below  int64
 	newest time.Time
 	passed int64
@@ -50,7 +53,7 @@ func (t *Tracker) Plan() Plan {
 	case !t.outdated.IsZero():
 		return Plan{Cursor: cursor}
 	case !t.joined && (t.Echoes() || t.awaitsLandmark()):
-		return Plan{Doubt: Unanswered, Cursor: t.echo(), below: cursor, newest: t.dates.newestCommit(), passed: t.dates.passed}
+		return Plan{Doubt: Unanswered, Cursor: t.echo(), epoch: t.position.Epoch, below: cursor, newest: t.dates.newestCommit(), passed: t.dates.passed}
 	}
 	return Plan{Cursor: t.echo()}
 }
@@ -59,13 +62,6 @@ func (t *Tracker) Plan() Plan {
 // Both of its dates must say so, and its rev be possible: one wrong rev would have a dropped backlog relayed.
 func (p Plan) ShowsRenumbering(ev *event.Event, now time.Time) bool {
 	return 0 < ev.Seq && ev.Seq < p.below && earlierDate(ev, now).After(p.newest)
-}
-
-// SuggestsRenumbering reports a commit under an old seq that is dated after we last read the host, though not after all that we read.
-// A fast clock does that too, so it counts only in a stream that ends before the cursor.
-func (p Plan) SuggestsRenumbering(ev *event.Event, now time.Time) bool {
-	p.newest = time.UnixMicro(p.passed)
-	return p.passed != 0 && p.ShowsRenumbering(ev, now)
 }
 
 // Renumbered has the next connection begin at the host's oldest event.
@@ -77,16 +73,13 @@ const lookBack = 1000
 // NearCursor is the cursor for such a glance.
 func (p Plan) NearCursor() int64 { return max(p.below-lookBack, 0) }
 
-// IsBeyond reports an event from which on a glance can show nothing.
-func (p Plan) IsBeyond(ev *event.Event) bool { return ev.Seq >= p.below }
-
 // noteUnrepeated comes before an event moves the cursor.
 func (t *Tracker) noteUnrepeated(ev *event.Event) {
 	if t.joined || t.awaitsLandmark() && ev.Seq == t.landmark.Seq {
 		return
 	}
 	if plan := t.Plan(); plan.Doubt == Unanswered {
-		plan.passed = 0
+		plan.passed, plan.Replays = 0, t.echoed || ev.Seq == t.position.Cursor+1
 		t.unrepeated = &plan
 	}
 }

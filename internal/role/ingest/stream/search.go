@@ -12,6 +12,8 @@ type Search struct {
 	oldest
 	seq     int64 // that the last question has brought
 	refused bool
+	framed  bool // it has had any answer
+	found   bool
 }
 
 // Unfinished returns the search that the last Dial has given up for want of answers, or nil.
@@ -35,30 +37,32 @@ func (s *Search) Patience(hurried bool) time.Duration {
 
 // Frame takes a frame for that cursor, and reports whether more could help.
 func (s *Search) Frame(ev *event.Event) (more bool) {
-	s.seq, s.refused = ev.Seq, s.refused || ev.Name == "OutdatedCursor"
+	s.seq, s.refused, s.framed = ev.Seq, s.refused || ev.Name == "OutdatedCursor", true
 	return ev.Seq <= 0 && ev.Kind != event.Error
 }
 
 // Next ends a question, and reports whether there is another.
-func (s *Search) Next() (more bool) {
+// With silenceWillDo, a lowest cursor that has no event yet is found too: a new live connection would begin after what comes meanwhile.
+func (s *Search) Next(silenceWillDo bool) (more bool) {
 	switch {
 	case s.seq <= 0 && s.refused:
 		s.oldest = s.afterRefusal()
 	case s.settled():
+		s.found = s.seq > 0 || silenceWillDo && !s.framed
 		return false
 	case s.seq > 0:
 		s.oldest = s.afterEvent(s.seq)
 	default:
 		s.oldest = s.below()
 	}
-	s.seq, s.refused = 0, false
+	s.seq, s.refused, s.framed = 0, false, false
 	return s.asked != model.Live
 }
 
-// Finish reports whether a search has found events, from which the next Dial then begins. Otherwise that is live.
+// Finish reports whether a search has found a cursor, from which the next Dial then begins. Otherwise that is live.
 func (t *Tracker) Finish(s *Search) (found bool) {
-	if t.oldest.pending = false; s.seq > 0 {
+	if t.oldest.pending = false; s.found {
 		t.oldest = s.oldest
 	}
-	return s.seq > 0
+	return s.found
 }

@@ -50,6 +50,7 @@ type Tracker struct {
 	// askOn: the last connection has just shown that its cursor will not do, and ended with that.
 	askOn      bool
 	unrepeated *Plan
+	echoed     bool // some connection has repeated our last event
 
 	// The rest describes the present connection.
 	opened   time.Time
@@ -255,7 +256,7 @@ func (t *Tracker) outdate(now time.Time) {
 func (t *Tracker) atCursor(ev *event.Event, now time.Time) Action {
 	switch {
 	case t.position.Digest == 0 || t.position.Digest == digest(ev):
-		t.joined, t.outdated = true, time.Time{}
+		t.joined, t.outdated, t.echoed = true, time.Time{}, t.echoed || !t.joined
 		t.dates.pass(ev, now)
 		return Skip
 	case t.joined:
