@@ -338,3 +338,7 @@ The leader would have to tell how many consumers are on edges that take the whol
 `TestARestoreRepeatsNoTakedownThatWasLifted` once demanded that the pardon be announced while the host was banned. That was wrong. The deleted account of `TestAReplayedPardonIsToldOnlyOnceTheHostHasAnswered` leaves the same backup and the same rulings, and must not be called active, so no program can meet both.
 
 Its first replacement asked only that no `#account` went out. It now demands that the account's feed is exactly the saved one, that no takedown is listed, and that the API says `desynchronized`. A second form keeps the host banned, and demands the announcement after `accounts restore`.
+
+## Spare rows and stand-ins
+
+`TestAPurgeBeforeTheExportCostsNoRecordThatTheTreeStillNames` was an expected failure that kept all. It now demands the record in four stagings, which begin with a list. In `loseAnothersCommit` the account's commit has two likes where it had one, so that the lost file is still the only one with one row where likes are kept.

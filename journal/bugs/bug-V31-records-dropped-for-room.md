@@ -33,7 +33,11 @@ A first version no longer counted any kept bytes as free room. `TestAStoresAbsen
 
 While records are kept, an account's row has the log time of its last head, and the silence that it broke during a gap's import. That costs about 13 bytes an account. `TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow` was the expected failure. `TestAGapCostsNoAccountThatWritesOnlyAfterIt` and a property test of `model.Silence` are new.
 
-Still open: an account that wrote after a lost file, but before that was given up (`TestAGapCostsNoAccountThatWritesBeforeItIsFound`). The proof would need every commit's `since`, in every collection, and the files have none.
+That proves nothing for an account that wrote after a lost file, but before that was given up. Its older rows are now carried as [spare ones](bug-user-03-one-lost-block.md#spare-rows), and the state notes the account. Once its exports have failed twice, the rows are sent again if they make up its signed root. `TestTheRootProvesASilenceWhereAllIsKept` had 7 of 13 records without that. It costs one reading of the files for each such account, and until then backfills count it as lacking.
+
+Still open: such an account, if it also has records that are not kept (`TestAGapCostsNoAccountThatWritesBeforeItIsFound`). What is left cannot decide that. Take two histories: in the lost file the account deleted a kept record, or wrote nothing. The files that remain are the same, the events have expired, and the time of its last head is the later write's. The roots differ, but a root says nothing without the records that were never kept. So whatever serves the record in the second history serves a deleted one in the first.
+
+Only another copy of whose rows a file had could tell. The digest is one, and the window another, and this is the case in which both are gone too. A third, such as each commit's `since` in every collection, would move the case and not end it. The rows are no longer destroyed, so an export that lacks them is completed from them.
 
 ## Room
 

@@ -48,6 +48,8 @@ type Piece struct {
 	Outdates bool
 	// Doubts says that it may have.
 	Doubts bool
+	// Spares goes with Outdates or an Opening, and says that the kept rows may be needed until an entry has ended.
+	Spares bool
 	// Repeats says that no sync has opened the entry, so its rows take the place of any that are kept.
 	Repeats bool
 }
@@ -64,7 +66,7 @@ func IsPiece(before []byte) bool { return string(before) == PieceMark }
 
 // Append appends what follows the seq in a stored piece. It is a map, to which a later release may add fields.
 func (p *Piece) Append(dst []byte) []byte {
-	dst = cbor.AppendMap(dst, 4+countIf(len(p.Rows) > 0)+countIf(len(p.Commit) > 0)+countIf(p.Doubts)+countIf(p.Repeats)+countIf(p.Outdates))
+	dst = cbor.AppendMap(dst, 4+countIf(len(p.Rows) > 0)+countIf(len(p.Commit) > 0)+countIf(p.Doubts)+countIf(p.Spares)+countIf(p.Repeats)+countIf(p.Outdates))
 	dst = cbor.AppendInt(cbor.AppendText(dst, "v"), pieceVersion)
 	dst = appendRev(appendText(dst, "did", p.DID), "rev", p.Rev)
 	dst = cbor.AppendInt(cbor.AppendText(dst, "part"), int64(p.Part))
@@ -85,6 +87,9 @@ func (p *Piece) Append(dst []byte) []byte {
 	}
 	if p.Doubts {
 		dst = cbor.AppendBool(cbor.AppendText(dst, "doubts"), true)
+	}
+	if p.Spares {
+		dst = cbor.AppendBool(cbor.AppendText(dst, "spares"), true)
 	}
 	if p.Repeats {
 		dst = cbor.AppendBool(cbor.AppendText(dst, "repeats"), true)
@@ -119,6 +124,7 @@ func ParsePiece(stored []byte) (*Piece, error) {
 	p.Rev, _ = tid.Parse(rev)
 	p.Commit, _ = fields["commit"].Bytes()
 	p.Doubts, _ = fields["doubts"].Bool()
+	p.Spares, _ = fields["spares"].Bool()
 	p.Repeats, _ = fields["repeats"].Bool()
 	p.Outdates, _ = fields["outdates"].Bool()
 	for item := range fields["rows"].Items() {

@@ -59,6 +59,6 @@ func (l *List) supply(rows []int64, record []byte) error {
 	for _, row := range rows {
 		err = cmp.Or(err, l.rows.overwrite(at, row))
 	}
-	l.Missing, l.Size = l.Missing-len(rows), l.data.size
+	l.Missing, l.Salvaged, l.Size = l.Missing-len(rows), true, l.data.size
 	return err
 }

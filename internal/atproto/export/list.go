@@ -41,6 +41,8 @@ type List struct {
 	// Missing counts the records that the export lacks, which are left out, and Size is that of its blocks.
 	Missing int
 	Size    int64
+	// Salvaged is set once Complete has found any.
+	Salvaged bool
 
 	room       int64 // for the bytes of more records
 	data, rows *scratch

@@ -42,4 +42,6 @@ type Debtor struct {
 	Kept bool `cbor:",omitempty"`
 	// Unproved says that they are hidden, since the tree may have changed unseen.
 	Unproved bool `cbor:",omitempty"`
+	// Spared says that the older ones are, since it may have written in what the kept files have lost.
+	Spared bool `cbor:",omitempty"`
 }

@@ -125,6 +125,8 @@ type KeptChange struct {
 	Imported *Imported `cbor:",omitempty"`
 	// Owed are accounts whose records are to come through the log.
 	Owed []string `cbor:",omitempty"`
+	// Spared are accounts whose rows a gap has made spare. It needs Version7.
+	Spared []string `cbor:",omitempty"`
 	// Purge begins one, up to that time. With Broken, which then needs Version7, it ends the backfills under way.
 	Purge int64 `cbor:",omitempty"`
 	// Checked moves the background check on.

@@ -60,6 +60,7 @@ type Copy struct {
 	tip      model.Head  // zero before Begin
 	of       *model.Head // of the rows, if that is not the tip
 	patch    model.Patch
+	spares   bool
 	ending   bool // the last piece has been cut
 	signed   []byte
 	unlinked []Commit // by rev
@@ -93,6 +94,9 @@ func (c *Copy) Begin(head model.Head, signed []byte) {
 
 // StandIn comes before Begin, for rows that are no whole export, or are of a head that the feed cannot reach. No commit amends the latter.
 func (c *Copy) StandIn(patch model.Patch, of *model.Head) { c.patch, c.of = patch, of }
+
+// Spare comes before Begin, for rows of which some are not the host's. If the entry breaks off, the next needs the kept ones again.
+func (c *Copy) Spare() { c.spares = true }
 
 // Pass takes a commit, which may be a replay, or come before the one that it follows.
 func (c *Copy) Pass(commit Commit) {
@@ -165,7 +169,7 @@ func (c *Copy) Cut() (*model.Piece, *event.Piece) {
 	switch {
 	case c.next == 0 && c.patch.OnlyAdds():
 	case c.next == 0:
-		c.opening, stored.Part, stored.Commit = true, event.Opening, c.signed
+		c.opening, stored.Part, stored.Commit, stored.Spares = true, event.Opening, c.signed, c.spares
 	case len(c.unsent) > 0:
 		for c.covered = 0; c.covered < len(c.unsent) && !Full(stored.Rows); c.covered++ {
 			if row := c.written[c.unsent[c.covered]]; row.Link != nil {

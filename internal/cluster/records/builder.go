@@ -83,6 +83,9 @@ func (b *Builder) AddLeaving(r *jetstream.Row) { b.addDeath(r, true) }
 // AddEnd is AddDeath for an #account after which none of the earlier records may be recalled.
 func (b *Builder) AddEnd(r *jetstream.Row) { b.addDeath(r, true) }
 
+// AddSparing is AddDeath for a sync that leaves the earlier rows as spare ones.
+func (b *Builder) AddSparing(r *jetstream.Row) { b.addDeath(r, true) }
+
 // AddDoubt notes that an account may have deleted records of a head whose root is not known. Those are hidden as by a pause.
 func (b *Builder) AddDoubt(did string, seq int64) {
 	b.AddDeath(&jetstream.Row{Seq: seq, Kind: doubtRow, DID: []byte(did)})
@@ -93,7 +96,7 @@ const doubtRow = jetstream.IdentityRow
 // CopyDeath takes a row of DeathsTopic.
 func (b *Builder) CopyDeath(r *jetstream.Row) { b.addDeath(r, isLast(r)) }
 
-// lastMark is the rev of the death that empties a collection, completes an entry or ends an account.
+// lastMark is the rev of the death that empties a collection, completes an entry, ends an account or leaves spare rows.
 var lastMark = []byte("last")
 
 func isLast(death *jetstream.Row) bool { return len(death.Rev) > 0 }

@@ -26,6 +26,7 @@ const (
 	completed // an entry has ended
 	ended     // an account is withdrawn, and not only paused
 	doubted   // see Builder.AddDoubt
+	cleared   // a sync spares no row
 	// These two have their seqs inverted, so that the newest comes first.
 	synced
 	pieced
@@ -63,6 +64,9 @@ func (d *Deaths) AppendItems(items []sorted.Item, r *jetstream.Row) []sorted.Ite
 		}
 		return append(items, mark(subject, pieced, math.MaxInt64-r.Seq))
 	case jetstream.SyncRow:
+		if !isLast(r) {
+			items = append(items, mark(subject, cleared, r.Seq))
+		}
 		return append(items, mark(subject, replaced, r.Seq), mark(subject, synced, math.MaxInt64-r.Seq))
 	case doubtRow:
 		return append(items, mark(subject, doubted, r.Seq))
@@ -119,15 +123,21 @@ func (s *DeathSearch) next(subject sorted.Item, how uint64, after int64) int64 {
 	return math.MaxInt64
 }
 
-func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
-	ends := func(subject sorted.Item, spared model.SeqRange) bool {
-		next := s.next(subject, withdrawn, after)
-		if next > spared.After && next <= spared.Last {
-			next = min(s.next(subject, withdrawn, spared.Last), s.next(subject, ended, after))
-		}
-		return next < math.MaxInt64 || s.next(subject, replaced, after) <= asOf
+func (s *DeathSearch) withdraws(subject sorted.Item, after int64, pauses model.SeqRange) bool {
+	next := s.next(subject, withdrawn, after)
+	if next > pauses.After && next <= pauses.Last {
+		next = min(s.next(subject, withdrawn, pauses.Last), s.next(subject, ended, after))
 	}
-	return IsPaused(r) && s.Pauses.Last == 0 || s.open(r.DID) && (ends(s.account, s.Pauses) || ends(s.deaths.path(s.account, r), model.SeqRange{}))
+	return next < math.MaxInt64
+}
+
+func (s *DeathSearch) ends(subject sorted.Item, after, asOf int64, pauses model.SeqRange) bool {
+	return s.withdraws(subject, after, pauses) || s.next(subject, replaced, after) <= asOf
+}
+
+func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
+	return IsPaused(r) && s.Pauses.Last == 0 ||
+		s.open(r.DID) && (s.ends(s.account, after, asOf, s.Pauses) || s.ends(s.deaths.path(s.account, r), after, asOf, model.SeqRange{}))
 }
 
 func (s *DeathSearch) doubt(did []byte, after, asOf int64) bool {

@@ -13,7 +13,9 @@ import (
 
 // IsStub reports whether a row of a collection is no record, but stands where one was created. Its Micros is 0,
 // or the seq of a sync whose entry had neither ended nor come to the collection by the time of the purge.
-func IsStub(r *jetstream.Row) bool { return r.Kind == jetstream.CreateRow && len(r.Rkey) == 0 }
+func IsStub(r *jetstream.Row) bool {
+	return r.Kind == jetstream.CreateRow && (len(r.Rkey) == 0 || IsSpare(r))
+}
 
 // Stub returns one for a create, dead or not, unless its account has since left the collection.
 // Once it fails for a row it always does, so an account's place never moves ahead of a cursor.

@@ -41,8 +41,10 @@ func Pause(r *jetstream.Row) (changed bool) {
 	return changed
 }
 
-// Rev is that of a row, paused or not.
-func Rev(r *jetstream.Row) []byte { return bytes.TrimPrefix(r.Rev, pausedMark) }
+// Rev is that of a row, even one that is paused or spare.
+func Rev(r *jetstream.Row) []byte {
+	return bytes.TrimPrefix(bytes.TrimPrefix(r.Rev, pausedMark), spareMark)
+}
 
 // Hides reports whether a row that counts does so only for the search's Pauses.
 func (s *Sieve) Hides(r *jetstream.Row) bool {

@@ -80,6 +80,8 @@ type Name struct {
 	Joins bool `cbor:"-"`
 	// Former reads the former scopes while their import is under way.
 	Former bool `cbor:"-"`
+	// Spare adds the spare rows.
+	Spare bool `cbor:"-"`
 	// Dead adds every row that a death has ended.
 	Dead bool `cbor:"-"`
 	// Pauses is that of a DeathSearch. No client can ask for these either.

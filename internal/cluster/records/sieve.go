@@ -49,7 +49,7 @@ func (s *Sieve) inScope(r *jetstream.Row) bool {
 
 // Counts reports whether a backfill has a row that is kept.
 func (s *Sieve) Counts(r *jetstream.Row) bool {
-	return s.inScope(r) && !IsStub(r) && (s.Deaths == nil || !r.HasRecord() || !s.died(r))
+	return s.inScope(r) && !IsStub(r) && !IsSpare(r) && (s.Deaths == nil || !r.HasRecord() || !s.died(r))
 }
 
 func (s *Sieve) died(r *jetstream.Row) bool {

@@ -15,7 +15,7 @@ import (
 
 // carry ends an import of what was kept before. For the accounts that still owe their records, it imports the former rows that
 // count, since their hosts may be gone for good. It fails while a file that may have such rows, or their deaths, cannot be read.
-// The rows of paused accounts come along for Recall.
+// The rows of paused accounts come along for Recall, and those that a gap may have deleted as spare ones.
 func (im *importer) carry(ctx context.Context) error {
 	s := im.Server
 	heirs, err := im.heirs(ctx)
@@ -27,7 +27,7 @@ func (im *importer) carry(ctx context.Context) error {
 		return err
 	}
 	im.redactions = min(im.redactions, state.Bounds.Redactions.Made)
-	name := &records.Name{Selection: records.Selection{Collections: im.patterns, Paused: true}, Epoch: state.Epoch, Tip: state.Through, Former: true, Pauses: state.Pauses}
+	name := &records.Name{Selection: records.Selection{Collections: im.patterns, Paused: true}, Epoch: state.Epoch, Tip: state.Through, Former: true, Spare: true, Pauses: state.Pauses}
 	scan := func(last int64, visit func(*jetstream.Row)) error {
 		each := func(r *jetstream.Row) bool { visit(r); return true }
 		if err := s.scanRows(ctx, name, model.SeqRange{Last: im.scope.Floor - 1}, each, func() { im.addCarried(ctx) }); err != nil {
@@ -52,7 +52,10 @@ func (im *importer) carry(ctx context.Context) error {
 		}
 	}
 	if err := scan(im.scope.Since, func(r *jetstream.Row) {
-		if h := heirOf(r); h != nil && (state.Gap == 0 || h.rev == 0 || r.Seq > state.Intact) {
+		h := heirOf(r)
+		if h != nil && r.HasRecord() && state.Gap != 0 && h.rev != 0 && r.Seq <= state.Intact {
+			im.spare(h, r)
+		} else {
 			im.inherit(h, r)
 		}
 	}); err != nil {
@@ -66,6 +69,7 @@ type heir struct {
 	rev     tid.TID // in the feed, until it is known to have written nothing in the gap
 	silence model.Silence
 	paused  bool
+	spared  bool
 }
 
 // isPaused reports an inactive account that may return to the records that it had here.
@@ -78,10 +82,23 @@ func (im *importer) inherit(h *heir, r *jetstream.Row) {
 	if h == nil || !r.HasRecord() {
 		return
 	}
-	if r.Kind = jetstream.CreateRow; h.paused {
-		records.Pause(r)
+	if !records.IsSpare(r) {
+		if r.Kind = jetstream.CreateRow; h.paused {
+			records.Pause(r)
+		}
 	}
 	im.carried = append(im.carried, *r)
+}
+
+// spare is inherit for a row that counts only if it turns out to be part of the head's tree.
+func (im *importer) spare(h *heir, r *jetstream.Row) {
+	if len(r.Payload) == 0 {
+		return
+	}
+	records.Spare(r, nil)
+	if im.inherit(h, r); !h.spared {
+		h.spared, im.spared = true, append(im.spared, string(r.DID))
+	}
 }
 
 // heirs are the accounts that owe their records or are paused, by their hashes. A pause ends a debt and a return begins one, so debts are listed before and after.
@@ -97,7 +114,7 @@ func (im *importer) heirs(ctx context.Context) (map[uint64]*heir, error) {
 			}
 			for i := range accounts {
 				a := &accounts[i]
-				heirs[maphash.String(im.Server.seed, a.DID)] = &heir{a.Head.Rev, a.Silence, a.Status().Inactive}
+				heirs[maphash.String(im.Server.seed, a.DID)] = &heir{rev: a.Head.Rev, silence: a.Silence, paused: a.Status().Inactive}
 			}
 		}
 	}
@@ -133,5 +150,9 @@ func (im *importer) addCarried(ctx context.Context) {
 	for i := range im.carried {
 		im.addRow(ctx, &im.carried[i])
 	}
-	im.carried = nil
+	for dids := range slices.Chunk(im.spared, control.MaxPage) {
+		change := &control.KeptChange{Epoch: im.change.Epoch, Spared: dids}
+		im.commitInTurn(ctx, func() error { return im.commit(ctx, change) })
+	}
+	im.carried, im.spared = nil, nil
 }

@@ -79,8 +79,8 @@ type logRows struct {
 	event jetstream.Event
 	frame []byte
 	proof proof
-	// repeats is that of the event, if it is a piece.
-	repeats bool
+	// These are the event's, if it is a piece.
+	repeats, spares bool
 }
 
 func (k *Keeper) newLogRows(state *control.KeptList) *logRows {
@@ -109,7 +109,9 @@ func (l *logRows) add(ev segment.Event) error {
 			l.AddEnd(&r)
 		case l.repeats:
 			l.AddDeath(&jetstream.Row{Seq: r.Seq, Kind: jetstream.UpdateRow, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey})
-		case r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || r.Kind == jetstream.SyncRow || l.event.Deactivates():
+		case r.Kind == jetstream.SyncRow:
+			l.addSync(&r)
+		case r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || l.event.Deactivates():
 			l.AddDeath(&r)
 		}
 		if fits && r.HasRecord() && len(r.Payload) == 0 && l.event.Overflows() && !event.IsPiece(ev.Before) {
@@ -121,9 +123,17 @@ func (l *logRows) add(ev segment.Event) error {
 	return nil
 }
 
+func (l *logRows) addSync(r *jetstream.Row) {
+	if l.spares {
+		l.AddSparing(r)
+	} else {
+		l.AddDeath(r)
+	}
+}
+
 // load leaves out a #sync of the whole feed: only an entry's opening means that records follow.
 func (l *logRows) load(ev segment.Event) (count int, err error) {
-	if l.repeats = false; !event.IsPiece(ev.Before) {
+	if l.repeats, l.spares = false, false; !event.IsPiece(ev.Before) {
 		after, aside := event.CutAside(ev.Before, ev.After)
 		l.frame = append(event.AppendSeq(append(l.frame[:0], ev.Before...), ev.Seq), after...)
 		if count, err = l.event.Load(l.frame, aside, ev.Seq); count > 0 && l.event.Kind(count-1) == event.Sync {
@@ -135,8 +145,8 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	if err != nil || piece.Part == event.Owing {
 		return 0, err
 	}
-	if piece.Outdates {
-		l.AddDeath(&jetstream.Row{Seq: ev.Wall, Kind: jetstream.SyncRow, DID: []byte(piece.DID)})
+	if l.spares = piece.Spares; piece.Outdates {
+		l.addSync(&jetstream.Row{Seq: ev.Wall, Kind: jetstream.SyncRow, DID: []byte(piece.DID)})
 	}
 	if piece.Doubts {
 		l.AddDoubt(piece.DID, ev.Wall)

@@ -48,6 +48,7 @@ type importer struct {
 	rows    *records.Builder
 	unfit   unfit
 	carried []jetstream.Row
+	spared  []string // the accounts that have their first spare row among those
 	pace    *rate.Limiter
 	filed   bool // the step has a file
 	// saves write files, in order, while the next rows are gathered. commits wait for their copies, and then end the steps.
@@ -213,12 +214,16 @@ func (im *importer) sealLater(ctx context.Context, id model.ExtentID) error {
 	return nil
 }
 
-func (im *importer) awaitCommits(ctx context.Context) {
-	committed := make(chan struct{})
+func (im *importer) commitInTurn(ctx context.Context, commit func() error) {
 	im.saves.add(ctx, func() error {
-		im.commits.add(ctx, func() error { close(committed); return nil })
+		im.commits.add(ctx, commit)
 		return nil
 	})
+}
+
+func (im *importer) awaitCommits(ctx context.Context) {
+	committed := make(chan struct{})
+	im.commitInTurn(ctx, func() error { close(committed); return nil })
 	_, _ = wait.Receive(ctx, committed)
 }
 

@@ -34,7 +34,7 @@ type spooled struct {
 
 // Recall returns nil if there are none. It reads every file that has the account, so one runs at a time.
 // The records are of a head no older than the feed had at the call.
-// With a root, it gives all that are live or hidden, and only if they make up that tree.
+// With a root, it gives all that are live, hidden or spare, and only if they make up that tree.
 func (s *Server) Recall(ctx context.Context, did string, root cid.CID) (*Recalled, error) {
 	if err := s.recalling.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 		return err
 	}
 	kept, importing := state.Patterns()
-	name := &records.Name{Epoch: state.Epoch, Tip: state.Through, Pauses: state.Pauses}
+	name := &records.Name{Epoch: state.Epoch, Tip: state.Through, Pauses: state.Pauses, Spare: !root.IsZero()}
 	name.Selection = records.Selection{Collections: kept, Others: []string{"#account"}, Keys: []uint32{model.ShardKey(did)}, Paused: true}
 	if len(importing) > 0 {
 		return ErrImporting

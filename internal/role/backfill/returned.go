@@ -35,7 +35,10 @@ func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, 
 						continue
 					}
 				}
-				if !sieve.Counts(r) {
+				if counts := sieve.Counts(r); !counts && name.Spare && sieve.Spares(r) {
+					records.Spare(r, nil)
+					continue
+				} else if !counts {
 					r.Seq = 0
 					continue
 				} else if name.Former && sieve.Hides(r) {

@@ -124,11 +124,7 @@ func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sie
 					b.CopyDeath(r)
 				}
 			case !sieve.Counts(r):
-				// Without deaths, an earlier create may be from before the account left.
-				if stub, stayed := sieve.Stub(r); stayed && (sieve.Deaths == nil || joiners.Add(r)) {
-					b.Add(&stub)
-					changed = changed || !records.IsStub(r) || stub.Micros != r.Micros
-				}
+				changed = addRemains(b, r, sieve, &joiners) || changed
 			case !sieve.Hides(r):
 				joiners.Add(r)
 				b.Add(r)
@@ -139,6 +135,23 @@ func sift(b *records.Builder, f *model.KeptFile, file []byte, sieve *records.Sie
 		})
 	}
 	return changed, err
+}
+
+// addRemains adds what stays of a row that does not count, and reports whether that is another row.
+func addRemains(b *records.Builder, r *jetstream.Row, sieve *records.Sieve, joiners *records.Joiners) (changed bool) {
+	var needed *jetstream.Row
+	// Without deaths, an earlier create may be from before the account left.
+	if stub, stayed := sieve.Stub(r); stayed && (sieve.Deaths == nil || joiners.Add(r)) {
+		needed = &stub
+	}
+	if sieve.Spares(r) {
+		changed = records.Spare(r, needed)
+		b.Add(r)
+	} else if needed != nil {
+		changed = len(r.Rkey) > 0 || needed.Micros != r.Micros
+		b.Add(needed)
+	}
+	return changed
 }
 
 func eachMendedRow(file []byte, p *records.Page, visit func(*jetstream.Row)) error {

@@ -61,7 +61,7 @@ func (s *Service) debtors(dids []string) ([]control.Debtor, error) {
 			Rewound: a.Rewound, Unsettled: a.Rewound || a.OwesSync || a.Shown != 0 || a.Parked > 0, Kept: kept,
 		}
 		if err == nil && kept && debts[i].Owed() {
-			debtors[i].Unproved, err = s.state.Unproved(dids[i])
+			debtors[i].Unproved, debtors[i].Spared, err = s.state.Doubts(dids[i])
 		}
 	}
 	return debtors, err

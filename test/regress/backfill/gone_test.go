@@ -285,18 +285,24 @@ func TestNoRedactedRecordIsTakenFromALostHistory(t *testing.T) {
 }
 
 func TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow(t *testing.T) {
-	require.NoError(t, loseAnothersCommit(t, func(*account) {}))
+	require.NoError(t, loseAnothersCommit(t, notes, func(*account) {}))
 }
 
 func TestAGapCostsNoAccountThatWritesBeforeItIsFound(t *testing.T) {
-	testkit.OpenBug(t, "an unproved silence", loseAnothersCommit(t, func(a *account) { a.write(a.put(notes, 8)) }))
+	testkit.OpenBug(t, "an unproved silence", loseAnothersCommit(t, notes, func(a *account) { a.write(a.put(notes, 8)) }))
 }
 
-func loseAnothersCommit(t *testing.T, afterwards func(*account)) error {
+func TestTheRootProvesASilenceWhereAllIsKept(t *testing.T) {
+	var alice *account
+	_ = loseAnothersCommit(t, "all", func(a *account) { alice = a; a.write(a.put(notes, 8)) })
+	alice.w.awaitTruth()
+}
+
+func loseAnothersCommit(t *testing.T, kept string, afterwards func(*account)) error {
 	w := newWorld(t)
-	alice := w.abandoned(func() { w.start(1, "--keep-records="+notes, "--retention=20s") })
+	alice := w.abandoned(func() { w.start(1, "--keep-records="+kept, "--retention=20s") })
 	bob := w.accounts[2]
-	alice.write(alice.put(likes, 0))
+	alice.write(alice.put(likes, 0), alice.put(likes, 1)) // only the file that is lost has one row
 	time.Sleep(promised)
 	bob.write(remove(notes, 0))
 	time.Sleep(2 * time.Minute)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/atptest"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAFormerKeySignsNoLaterRev(t *testing.T) {
@@ -134,25 +133,4 @@ func TestNoRedactedRecordCompletesAnExport(t *testing.T) {
 	w.nodes[0].Do(t, "accounts", "restore", alice.DID)
 	w.awaitTruth()
 	require.EqualValues(t, 1, w.lacking().Accounts)
-}
-
-func TestAPurgeBeforeTheExportCostsNoRecordThatTheTreeStillNames(t *testing.T) {
-	w := newWorld(t)
-	alice, bob := w.old(1, likes), w.old(3, notes)
-	w.keepAll()
-	w.requireFirstAnswer()
-	kept := alice.put(notes, 0)
-	alice.write(kept)
-	alice.unseen(alice.put(notes, 1))
-	w.locked(func() { alice.failing = true })
-	w.seq++
-	w.host.Host.Send(t, alice.SyncFrame(w.seq), nil)
-	bob.purge()
-	alice.loseBlocks(kept)
-	w.restart("--keep-records=all")
-	time.Sleep(time.Minute)
-	lost := w.compare(w.nodes[0])
-	delete(alice.records, kept.Path)
-	require.True(t, lost == nil || w.compare(w.nodes[0]) == nil, "the rest has come")
-	testkit.OpenBug(t, "user/03", lost)
 }

@@ -137,11 +137,14 @@ func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history)
 	}
 	mayPatch := past.fetches >= patientFetches && j.Control.View().Reached(model.Version7)
 	unchanged := errors.Is(err, ErrUnchanged) || err == nil && records.Head.Rev == debtor.Head.Rev
-	root, patch := cid.CID{}, model.SomeKept
-	if debtor.Unproved && err != nil { // records that make up the head's tree are as good as an export's
-		root, patch = debtor.Head.Root, model.SomeExported
+	var roots []cid.CID // to recall by
+	if (debtor.Unproved || debtor.Spared) && err != nil && !debtor.Head.Root.IsZero() {
+		roots = append(roots, debtor.Head.Root)
 	}
-	recalls := mayPatch && (unchanged && debtor.Returned && !debtor.Unproved || !root.IsZero()) && debtor.Patched < model.SomeKept && !debtor.Unsettled && !past.keptNone
+	if unchanged && debtor.Returned && !debtor.Unproved {
+		roots = append(roots, cid.CID{})
+	}
+	recalls := mayPatch && len(roots) > 0 && debtor.Patched < model.SomeKept && !debtor.Unsettled && !past.keptNone
 	if err == nil {
 		if records.Patch == model.SomeUnsalvaged { // a sync would end the rows that may yet complete it, and no recall can read them
 			recalls = false
@@ -156,11 +159,26 @@ func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history)
 	if !recalls {
 		return nil, err
 	}
-	rows, unread := j.Recall(ctx, j.did, root)
-	if past.keptNone = rows == nil && (unread == nil || errors.Is(err, errPatched)); rows == nil {
+	records, unread := j.recall(ctx, debtor.Head, roots)
+	if past.keptNone = records == nil && (unread == nil || errors.Is(err, errPatched)); records == nil {
 		return nil, errors.Join(err, unread)
 	}
-	return &Records{Rows: rows, Head: debtor.Head, Patch: patch}, nil
+	return records, nil
+}
+
+// recall gives the rows of the first root that has any, or nil. Those that make up the head's tree are as good as an export's.
+func (j *job) recall(ctx context.Context, head model.Head, roots []cid.CID) (*Records, error) {
+	for _, root := range roots {
+		switch rows, err := j.Recall(ctx, j.did, root); {
+		case err != nil:
+			return nil, err
+		case rows != nil && root.IsZero():
+			return &Records{Rows: rows, Head: head, Patch: model.SomeKept}, nil
+		case rows != nil:
+			return &Records{Rows: rows, Head: head, Patch: model.SomeExported}, nil
+		}
+	}
+	return nil, nil
 }
 
 // The outcomes of a job.
@@ -194,8 +212,11 @@ func (j *job) pay(ctx context.Context, w *watched, records *Records, debtor *con
 	if records.Named {
 		basis, of = debtor.Head, &records.Head
 	}
+	spares := records.Salvaged && j.Control.View().Reached(model.Version7)
 	err := w.use(func(c *entry.Copy) {
-		c.StandIn(records.Patch, of)
+		if c.StandIn(records.Patch, of); spares {
+			c.Spare()
+		}
 		c.Begin(basis, records.Signed)
 	})
 	for err == nil {

@@ -61,11 +61,13 @@ type Records struct {
 	Patch  model.Patch
 	// Named says that the host names Head as its own, though the feed cannot reach that.
 	Named bool
+	// Salvaged says that some come from the kept files, since the host has lost them.
+	Salvaged bool
 }
 
 // Exported takes over a list.
 func Exported(list *export.List) *Records {
-	r := &Records{Rows: list, Head: model.Head{Rev: list.Head.Rev, Commit: list.Head.Commit, Root: list.Head.Root}, Signed: list.Commit}
+	r := &Records{Rows: list, Head: model.Head{Rev: list.Head.Rev, Commit: list.Head.Commit, Root: list.Head.Root}, Signed: list.Commit, Salvaged: list.Salvaged}
 	if list.Missing > 0 {
 		r.Patch = model.SomeExported
 	}

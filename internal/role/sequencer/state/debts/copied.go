@@ -1,6 +1,7 @@
 package debts
 
 import (
+	"bytes"
 	"cmp"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -134,10 +135,10 @@ func (m *Machine) followOther(t *accounts.Telling, told *entry.Told) {
 	told.Intact = t.WasStatus != model.Deleted && m.intact(t.DID)
 }
 
-// onlyDoubted is a row of ledger.Outdated. The others are empty.
-var onlyDoubted = []byte{1}
+// These are rows of ledger.Outdated. That of a changed tree is empty.
+var onlyDoubted, deleted = []byte{1}, []byte{2}
 
-// noteOutdated needs proof that the tree has changed, since a purge then removes the rows for good. Without that they are only hidden.
+// noteOutdated makes the rows spare if the tree is known to have changed. Otherwise they are only hidden.
 func (m *Machine) noteOutdated(did string, copied model.Head) {
 	if m.keepsRecords() && !copied.Root.IsZero() {
 		m.Write.Visible.Set(ledger.Outdated.ByName(did), nil)
@@ -152,7 +153,7 @@ func (m *Machine) noteOutdated(did string, copied model.Head) {
 // DeletedUntold implements accounts.Observer.
 func (m *Machine) DeletedUntold(did string) {
 	if m.keepsRecords() {
-		m.Write.Visible.Set(ledger.Outdated.ByName(did), nil)
+		m.Write.Visible.Set(ledger.Outdated.ByName(did), deleted)
 	}
 }
 
@@ -170,7 +171,8 @@ func (m *Machine) has(table ledger.Table, did string) (found bool) {
 func (m *Machine) outdate() {
 	var pieces []*event.Piece
 	m.Check(m.Write.Scan(ledger.Outdated.Key(), nil, func(did, row []byte) (bool, error) {
-		pieces = append(pieces, &event.Piece{Part: event.Rows, DID: string(did), Outdates: len(row) == 0, Doubts: len(row) > 0})
+		doubts := bytes.Equal(row, onlyDoubted)
+		pieces = append(pieces, &event.Piece{Part: event.Rows, DID: string(did), Outdates: !doubts, Doubts: doubts, Spares: len(row) == 0})
 		return len(pieces) < reviewsPerTick, nil
 	}))
 	for _, p := range pieces {
@@ -187,6 +189,9 @@ func (m *Machine) took(p *model.Piece, s model.Standing) {
 		}
 		m.Write.Visible.Delete(ledger.Outdated.ByName(p.DID))
 		m.Write.Visible.Delete(ledger.Unproved.ByName(p.DID))
+		if m.has(ledger.Spared, p.DID) {
+			m.Write.Visible.Delete(ledger.Spared.ByName(p.DID))
+		}
 		m.setCopied(p.DID, *cmp.Or(p.Of, new(model.Head)))
 	}
 }

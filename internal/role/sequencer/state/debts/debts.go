@@ -109,6 +109,9 @@ func (m *Machine) FollowKept(c *control.KeptChange) {
 	if c.Imported != nil {
 		m.holdImported(c.Imported)
 	}
+	for _, did := range c.Spared {
+		m.Write.Visible.Set(ledger.Spared.ByName(did), nil)
+	}
 	for _, did := range c.Owed {
 		if standing := m.standing(did); standing.Active {
 			m.BeganLate(did, standing.Home)

@@ -1,6 +1,8 @@
 package debts
 
 import (
+	"errors"
+
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
@@ -75,8 +77,11 @@ func (q Queries) Debts(dids []string) ([]model.Debt, error) {
 	return debts, err
 }
 
-// Unproved reports whether an account's tree may have changed unseen. It is as current as the last call of Debts.
-func (q Queries) Unproved(did string) (unproved bool, err error) {
-	err = q.m.DB.Get(ledger.Unproved.ByName(did), func([]byte) error { unproved = true; return nil })
-	return unproved, err
+// Doubts gives those fields of a control.Debtor. It is as current as the last call of Debts.
+func (q Queries) Doubts(did string) (unproved, spared bool, err error) {
+	err = errors.Join(
+		q.m.DB.Get(ledger.Unproved.ByName(did), func([]byte) error { unproved = true; return nil }),
+		q.m.DB.Get(ledger.Spared.ByName(did), func([]byte) error { spared = true; return nil }),
+	)
+	return unproved, spared, err
 }
