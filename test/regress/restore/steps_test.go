@@ -5,6 +5,7 @@ package restore
 import (
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -293,4 +294,29 @@ func TestARestoredSeedWaitsForTheVotersThatAreSilent(t *testing.T) {
 	w.deleteState(w.nodes[1:]...)
 	w.start(w.nodes[1:]...)
 	w.requireGoesOn(saved)
+}
+
+func TestLostVotersThatReachTheRestoredRelayLeadNoFeed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	lost, other := w.nodes[:3], w.nodes[3]
+	plain := other.Env
+	other.Env = append(slices.Clone(plain), "DRIFTWOOD_ROLES=store,ingest,edge")
+	w.found().flow(other)
+	backup := w.backup()
+	w.stop(w.nodes...)
+	other.Env = plain
+	require.NoError(t, w.restore(other, backup))
+	w.start(other)
+	harness.Await(t, func() error {
+		_, _ = other.Try(t, "cluster", "skip-recovery", "--yes") // for the voters, and then for the stores
+		return other.HealthIs(t.Context(), http.StatusOK, "")
+	})
+
+	w.start(lost...)
+	for _, n := range lost {
+		w.awaitWaiting(n, "has another history")
+		require.NotContains(t, n.Output(), "leading")
+	}
+	harness.AwaitHealth(t, other)
 }

@@ -85,3 +85,22 @@ func TestOneOfFiveVotersWaitsUntilTwoHaveStoredItsProcess(t *testing.T) {
 	b.answer(3, 2, Position{2, 2}, five)
 	require.True(t, b.grants(2, 9, Position{2, 2}))
 }
+
+func TestVotersWithNoLeaderWaitIfAnyAddressShowsAnotherHistory(t *testing.T) {
+	lost := voters(1, 2, 3)
+	beside := func(led bool, left ...uint64) *bench {
+		b := start(t, lost, "addr2", "addr3", "addr4")
+		b.LeftGroups = func() []uint64 { return left }
+		b.Receive(Envelope{From: Member{ID: 44, Addr: "addr4"}, Group: 71, Answer: &Answer{Probe: Probe{Run: b.Seed, Via: "addr4"}}})
+		b.answer(2, 2, Position{2, 2}, lost)
+		b.hear(3, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed, Via: "addr3"}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{lost}, Led: led}})
+		b.wait(4 * graceTicks)
+		return b
+	}
+	b := beside(false)
+	require.Contains(t, b.Status().Waiting, "addr4 has another history")
+	require.False(t, b.grants(2, 9, Position{2, 2}), "a restore may have replaced every voter")
+
+	require.True(t, beside(true).grants(2, 9, Position{2, 2}), "a restart of one voter")
+	require.True(t, beside(false, 71).grants(2, 9, Position{2, 2}), "a power cut beside a node that missed the restore")
+}

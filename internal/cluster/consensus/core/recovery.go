@@ -382,7 +382,7 @@ func (c *Core) forgetful(m Membership) []Member {
 	return failed
 }
 
-// rivalsOf returns those that show a log to have been given up: one of its voters, or any whom an only voter must ask.
+// rivalsOf returns those that show a log to have been given up: one of its voters, or any at all if this node could help to revive it.
 // One whose own group was left for this one shows nothing. It counts as silent.
 func (c *Core) rivalsOf(log Answer) (addrs []string) {
 	newest := history(log.Memberships).newest()
@@ -392,7 +392,7 @@ func (c *Core) rivalsOf(log Answer) (addrs []string) {
 	}
 	for addr, r := range c.recovery.rivals {
 		stale := slices.Contains(left, r.group) && !slices.Contains(left, newest.Group)
-		if !stale && (has(newest.Voters, r.id) || newest.soleVoter(c.Self.ID)) {
+		if !stale && (has(newest.Voters, r.id) || c.couldRevive(newest)) {
 			addrs = append(addrs, addr)
 		}
 	}
@@ -410,9 +410,14 @@ func (c *Core) silentSeeds() (silent []string) {
 	return silent
 }
 
-// awaitedSeeds are the silent NewSeeds, if this node is to vote in a membership whose voters show no leader.
+// couldRevive reports whether this node is to vote in a membership whose voters show no leader.
+func (c *Core) couldRevive(m Membership) bool {
+	return has(m.Voters, c.Self.ID) && !slices.ContainsFunc(m.Voters, func(v Member) bool { return c.recovery.answers[v.ID].Led })
+}
+
+// awaitedSeeds are the silent NewSeeds, which may know that a membership has been replaced.
 func (c *Core) awaitedSeeds(m Membership) []string {
-	if len(c.NewSeeds) == 0 || !has(m.Voters, c.Self.ID) || slices.ContainsFunc(m.Voters, func(v Member) bool { return c.recovery.answers[v.ID].Led }) {
+	if len(c.NewSeeds) == 0 || !c.couldRevive(m) {
 		return nil
 	}
 	return slices.DeleteFunc(c.silentSeeds(), func(addr string) bool { return !slices.Contains(c.NewSeeds, addr) })
