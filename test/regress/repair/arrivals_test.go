@@ -165,6 +165,26 @@ func TestASlowClockCostsNoCommitBeforeAGapAfterAMove(t *testing.T) {
 	require.Len(t, history.Of(a.DID, harness.Commit), 2)
 }
 
+func TestCommitsBehindAGapOutlastARestartAndWhatWouldStrandThem(t *testing.T) {
+	for name, then := range map[string]func(*followed, account){
+		"a deactivation": func(_ *followed, a account) { a.sendStatus("deactivated") },
+		"a move":         func(f *followed, a account) { f.move(a, f.other) },
+		"a new key":      func(f *followed, a account) { a.RotateKey(); f.move(a, f.host) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowed(t)
+			a := f.settled("has a gap")
+			f.host.replace("getRepo", answer(http.StatusServiceUnavailable, ""))
+			a.write()
+			a.post(6)
+			time.Sleep(5 * time.Second)
+			a.require("commit")
+			f.restart(func() { then(f, a) })
+			f.feed.Await(t, "the parked commits", func(h harness.History) bool { return len(h.Of(a.DID, harness.Commit)) == 1+5 })
+		})
+	}
+}
+
 func TestAFirstTrysDeletionLeavesTheNewHostItsHour(t *testing.T) {
 	f := newFollowed(t)
 	a := f.settled("tries twice")

@@ -264,6 +264,16 @@ func TestASyncFollowsAnImportIntoAnAccountThatWasAnnouncedAsActive(t *testing.T)
 	})
 }
 
+func TestASyncIsOwedForSuchAnImportThoughNoCommitFollows(t *testing.T) {
+	eachArrival(t, func(t *testing.T, r *rig) {
+		empty := r.sync(alice, minute(59))
+		r.submit(r.statusAt("", minute(61)), empty)
+		madeUp := model.Head{Rev: minute(62), Commit: r.get(alice).Head.Commit}
+		r.concludeBySearch(model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: madeUp})
+		require.NotEqual(t, slices.Contains(r.feed(), label(empty)), r.get(alice).OwesSync, "one of the two must tell consumers of the break")
+	})
+}
+
 // AC5.
 func TestAWebAccountsFirstCommitWaitsForItsHostsHead(t *testing.T) {
 	const site = "did:web:a.example"

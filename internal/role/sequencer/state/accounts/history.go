@@ -51,6 +51,8 @@ func (m *Machine) followBack(a open, w word) history {
 	slices.SortStableFunc(parked, func(p, q *parkedCommit) int { return cmp.Compare(q.Claim.Head.Rev, p.Claim.Head.Rev) })
 	child := &model.Claim{Kind: model.ClaimCommit, Since: signed} // the oldest that is known to be in the history
 	covered := w.question
+	// An import makes up a rev for the head that consumers have, so that a break shows where none will be told.
+	inStep := !w.head.Commit.IsZero() && w.head.Commit == cmp.Or(a.Told.Head.Commit, a.Told.Listed.Commit)
 	mayBeStray := func(p *parkedCommit) bool {
 		rev := p.Claim.Head.Rev
 		if byDate {
@@ -86,7 +88,7 @@ func (m *Machine) followBack(a open, w word) history {
 			h.kept = append(h.kept, p)
 		} else {
 			h.strays = append(h.strays, p)
-			h.undone = h.undone || !byDate && !beforeBreak && c.Kind == model.ClaimSync && v.announces(c.Head.Rev)
+			h.undone = h.undone || !byDate && (inStep || !beforeBreak) && c.Kind == model.ClaimSync && v.announces(c.Head.Rev)
 		}
 	}
 	return h
