@@ -266,8 +266,8 @@ func TestASyncFollowsAnImportIntoAnAccountThatWasAnnouncedAsActive(t *testing.T)
 
 func TestASyncIsOwedForSuchAnImportThoughNoCommitFollows(t *testing.T) {
 	eachArrival(t, func(t *testing.T, r *rig) {
-		empty := r.sync(alice, minute(59))
-		r.submit(r.statusAt("", minute(61)), empty)
+		active, empty := r.statusAt("", minute(61)), r.sync(alice, minute(59))
+		r.submit(active, empty)
 		madeUp := model.Head{Rev: minute(62), Commit: r.get(alice).Head.Commit}
 		r.concludeBySearch(model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: madeUp})
 		require.NotEqual(t, slices.Contains(r.feed(), label(empty)), r.get(alice).OwesSync, "one of the two must tell consumers of the break")

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // stream submits claims of hostA with its cursor, under its present assignment.
@@ -58,6 +60,19 @@ func TestAPauseWaitsForTheStoresOfTheCommitsBeforeIt(t *testing.T) {
 	require.False(t, r.AwaitsStore(pinned))
 	r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: pause.Status}})
 	r.expect("alice 2>3 as sync", "alice 3>4", `alice own status "deactivated"`)
+}
+
+// The leader has waited for those stores in vain.
+func TestCommitsBehindAGapOutlastANewKeyWhileTheirStoresAreAway(t *testing.T) {
+	r := newRigAt(t, model.NewestVersion)
+	r.stream(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4))
+	pinned := r.extent
+	r.restart()
+	r.resolve(alice, hostA, key2)
+	r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
+	r.resync(r.get(alice), 4)
+	feed := r.feed()
+	testkit.OpenBug(t, "stranded commits", unless(slices.Contains(feed, "alice 3>4"), feed))
 }
 
 func TestParkedCommitsThatNoStoreHasAreReadAgain(t *testing.T) {

@@ -1,0 +1,15 @@
+# After a restart, a move, new key or pause stranded the parked commits
+
+**Found by** a model-run record of clients, first in a random soak.
+
+**How it showed.** A stream left out one commit and brought six. The relay restarted, and meanwhile the account moved, changed its key or was deactivated. All 120 such commits never came. One node's crash did the same in a window of under a second.
+
+**Cause.** [Those commits go out first](bug-known-07-parked-commits-at-a-move.md) only while a store vouches for their bytes. After a start none has yet, and the directory's changes are the first thing that is read.
+
+**Fix.** A new host or key waits at the leader, before it enters the log, until those extents can be read (`sequencer/stranded.go`). The state could not refuse it instead, since later changes are already behind it in the log. An inactive status is withheld, and the account's check brings it about 10 s later. Giving the commits seqs without a store's word was rejected: after a restore the bytes may be gone, and no edge could pass them.
+
+**Left.** The wait ends after 10 s, and there is then none for a minute, since the whole feed waits too. So the commits still become a `#sync` if their stores stay away for longer, or fail between the wait and the entry. A status that a check has confirmed does not wait again, and the commits then stay until the account is active.
+
+**Cost.** That wait, and one more read of the account's row for each change in the directory.
+
+**Tests.** All three rows of `TestCommitsBehindAGapOutlastARestartAndWhatWouldStrandThem` fail without the fix. The first case lost none of 150 commits on a lone node or on three, and none of 240 accounts lost any in each of four crashes of one node.
