@@ -197,7 +197,7 @@ func (n *Node) openSequencer(found bool) (*sequencer.Service, error) {
 	record := n.dir.Record()
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
-		Cluster: record.Cluster, Process: n.process, Register: register{n}, NewPeers: n.newPeers(),
+		Cluster: record.Cluster, Process: n.process, Register: register{n}, NewPeers: n.newPeers(), LostPeers: n.entrance.lost,
 		Founders: record.Founders, ForceAlone: found, LastStores: record.Stores, FirstSeq: max(n.FirstSeq, record.FirstSeq), NewestHistory: n.historyReader(), Holds: n.holds,
 		DirectoryLag: n.DirectoryLag, FlowInOutage: n.DirectoryOutage == "flow", MirrorDirectory: n.DirectoryMirror,
 		DescribeHost: n.outbound.DescribeServer, LatestCommit: n.outbound.Head, AllowPrivate: n.AllowPrivate, DateOfHost: n.directory.DateAt,

@@ -27,6 +27,7 @@ type entrance struct {
 	own      founding.Standing
 	restored map[string]bool // the addresses of nodes that have said so, here or to a peer
 	former   []string        // the members' addresses that the folder knows, which may be long gone
+	lost     []string        // the silent ones that an operator has had it go on without
 }
 
 // lookAtState compares the sequencer's folder with the rest of the data folder.
@@ -107,8 +108,8 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 	}
 	var seen model.Seq
 	var stores []consensus.Member
+	var peers []founding.Peer
 	skipped, err := n.holds.Until(ctx, func(ctx context.Context) hold.Wait {
-		var peers []founding.Peer
 		peers, seen, stores = n.askPeers(ctx, own.Kind == founding.Restored)
 		if step, why = founding.Decide(self, peers); step == founding.Wait {
 			return why
@@ -118,6 +119,7 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 	switch {
 	case err != nil: // the node is stopping
 	case step == founding.Found || skipped:
+		n.entrance.lost = founding.Silent(peers)
 		return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters, r.Stores = max(r.FirstSeq, seen+1), nil, stores })
 	case step == founding.Yield:
 		return false, n.yield(why.For)

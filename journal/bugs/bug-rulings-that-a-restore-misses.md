@@ -12,6 +12,12 @@ Nothing tells an old folder from that of a store to which nothing has happened s
 
 **Test.** `TestAStoreOnAnOldFolderDoesNotAnswerForItsLaterRulings` (regress/restore).
 
+## A restore in a new folder
+
+A model-run check of the core restored three nodes into an empty folder, with a new `--join`, while the old stores were only stopped. It led at once, without the takedown. The wait for stores excused every former voter, as one that the start had waited for already. But that earlier wait goes by the folder's record, which a new folder lacks. Now only the addresses are excused that were silent when an operator skipped it.
+
+**Test.** `TestARestoreInANewFolderWaitsForTheStoresThatWereVoters` (regress/restore).
+
 ## A silent bucket
 
 A restore does wait for its bucket. But that wait told the operator to skip it "if the relay has not run since", which is true of most restores, and the skip also gave up the bucket's rulings. It now names both conditions.

@@ -84,7 +84,7 @@ func decideRestored(self Peer, peers []Peer) (Step, hold.Wait) {
 		return p.Kind == Restored && cmp.Or(cmp.Compare(p.Entries, self.Entries), cmp.Compare(p.ID, self.ID)) > 0
 	})
 	rivals := addrsOf(peers, func(p Peer) bool { return p.Kind == Restored })
-	silent := addrsOf(peers, func(p Peer) bool { return p.Kind == Unstated })
+	silent := strings.Join(Silent(peers), ", ")
 	switch {
 	case kept != "":
 		return Wait, hold.Wait{For: fmt.Sprintf("this node was restored, but the cluster lives on at %s: stop every node there and delete its sequencer/ "+
@@ -100,6 +100,16 @@ func decideRestored(self Peer, peers []Peer) (Step, hold.Wait) {
 		}
 	}
 	return Found, hold.Wait{}
+}
+
+// Silent returns the addresses that did not answer.
+func Silent(peers []Peer) (addrs []string) {
+	for _, p := range peers {
+		if p.Kind == Unstated {
+			addrs = append(addrs, p.Addr)
+		}
+	}
+	return addrs
 }
 
 func addrsOf(peers []Peer, match func(Peer) bool) string {

@@ -140,7 +140,7 @@ func (o *leadership) recoverRulings() error {
 		slices.SortFunc(later, func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
 		if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); archived && !read && !summary.Setback.Skipped {
 			return waitForRulings
-		} else if addr := silentKeeper(summary, answers); addr != "" && !read {
+		} else if addr := o.silentKeeper(summary, answers); addr != "" && !read {
 			return hold.Wait{
 				For:    "the store " + addr + " does not answer, and may have later takedowns, bans or redactions: start it",
 				SkipIf: "it is lost for good, or they may stay undone until it returns",
@@ -166,13 +166,13 @@ func (o *leadership) applyLaterRulings(later []model.Ruling) error {
 }
 
 // silentKeeper is the address of a store to wait for. No other's answer stands in for it, since that may come from an old folder.
-// A former voter is not waited for again: the start has gone on without it only on an operator's word.
-func silentKeeper(summary *state.Summary, answers map[string]keptRulings) (addr string) {
+// One that an operator has just called lost is not waited for again.
+func (o *leadership) silentKeeper(summary *state.Summary, answers map[string]keptRulings) (addr string) {
 	all := slices.Collect(maps.Values(answers))
 	for _, store := range summary.Awaited {
 		moved := slices.ContainsFunc(all, func(kept keptRulings) bool { return kept.Node == store.ID && kept.failure == nil })
 		silent := !moved && errors.Is(answers[store.Addr].failure, rpc.ErrUnreachable)
-		if silent && !hadLeft(summary, answers, store.ID) && !slices.Contains(summary.RestoredVoters, store.ID) {
+		if silent && !hadLeft(summary, answers, store.ID) && !slices.Contains(o.LostPeers, store.Addr) {
 			return store.Addr
 		}
 	}

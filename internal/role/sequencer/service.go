@@ -49,6 +49,8 @@ type Config struct {
 	// NewPeers and LastVoters are core.Config's NewSeeds and LastVoters.
 	NewPeers   []string
 	LastVoters func() []consensus.Member
+	// LostPeers are the addresses that an operator has had this restored node start without.
+	LostPeers []string
 
 	// Process and Register are as in consensus.Config.
 	Process  incarnation.Process

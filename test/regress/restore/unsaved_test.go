@@ -130,6 +130,25 @@ func TestAStoreOnAnOldFolderDoesNotAnswerForItsLaterRulings(t *testing.T) {
 	require.NoError(t, w.lacksBan(head))
 }
 
+func TestARestoreInANewFolderWaitsForTheStoresThatWereVoters(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3).found()
+	w.flow(w.nodes[0])
+	backup := w.backup()
+	w.nodes[0].Do(t, "domains", "ban", "banned.example.com")
+	w.stop(w.nodes...)
+	w.deleteState(w.nodes...)
+	fresh := harness.NewNode(t, w.directory.URL)
+	harness.Link(fresh)
+	require.NoError(t, w.restore(fresh, backup))
+	w.start(fresh)
+	w.awaitWaiting(fresh, silentStore)
+	w.start(w.nodes...)
+	fresh.AwaitOutput(t, "msg=leading")
+	require.Regexp(t, "(?s)applying the takedowns.*leading", fresh.Output())
+	require.NoError(t, w.lacksBan(fresh))
+}
+
 func TestAnOldDiskWaitsForRulingsThatTheBucketFailsToGive(t *testing.T) {
 	w, n, server, saved := archivedWorld(t)
 	old := w.snapshot(n).Data
