@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/kernel"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func (w *world) members(cursor string, limit int) (dids []string, next string) {
@@ -244,4 +245,21 @@ func TestARedactionHidesNoDeleteFromABackfillThatIsUnderWay(t *testing.T) {
 			require.Equal(t, w.truth(), indexer.records())
 		})
 	}
+}
+
+func TestABackfillOfCollectionsThatWereAddedInTurnResumesAtItsOwnSeqs(t *testing.T) {
+	w := newWorld(t)
+	w.old(3, notes, likes)
+	w.start(1, "--keep-records="+notes)
+	w.requireFirstAnswer(notes)
+	w.restart("--keep-records=" + notes + "," + likes)
+	w.requireFirstAnswer(notes, likes)
+	whole, cut := newApp(), newApp()
+	require.NoError(t, whole.catchUp(t, w.nodes[0], commitsOf(notes, likes)))
+	cut.tip = whole.rows[0].Seq
+	err := cut.catchUp(t, w.nodes[0], commitsOf(notes, likes))
+	if err != nil {
+		require.ErrorContains(t, err, "CursorTooOld")
+	}
+	testkit.OpenBug(t, "an early seq", err)
 }
