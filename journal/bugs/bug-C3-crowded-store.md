@@ -30,3 +30,5 @@ The zones' tests had been given consumers that try another zone next, after 2.1 
 ## V55
 
 `faults/zones` did not fail again. On four cores it passed four runs beside builds and tests, at 1.1 to 1.2 s, and three beside 16 busy loops, at up to 1.6 s. In two of those three the lossy leader's hand-over failed, and the next leader began 0.4 s after it. The disks were not starved, and the stall of 16 s stays untraced.
+
+**Still open for voters.** The test's victim had been any heir, and became one with no vote, which a second reader judged less strict. With a voter as the victim and the same limits, 5 of 9 runs failed: 2 of the 3 in which it had led, and 3 of the 6 in which it had not, with a worst p99 of 3.4, 4.9 and 5.0 s. So the fix holds only for a node with no vote, and the README now says so. That form is not in the suite, since it neither passes nor fails reliably.
