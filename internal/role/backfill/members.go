@@ -17,7 +17,7 @@ const (
 	// A page ends early after pageTime, if it has any account.
 	pageTime = 5 * time.Second
 	// memberBytes is what a listing takes for each account.
-	memberBytes = 20
+	memberBytes = 32
 	maxListings = 256
 )
 
@@ -34,13 +34,13 @@ type MemberPage struct {
 	Lacking jetstream.Lacking
 }
 
-// listing has the hashes of the accounts that its pages up to a seq gave. No other has a record from there up to barren.
+// listing has the accounts that its pages up to a seq gave, and that had not left by its tip. No other has a record from there up to barren.
 type listing struct {
-	collection      string
-	id              uint32
-	epoch           uint64
-	given           map[uint64]struct{}
-	through, barren int64
+	collection           string
+	id                   uint32
+	epoch, broken        uint64
+	given                map[uint64]int64 // by hash: the seq of a row that makes it a member
+	through, barren, tip int64
 }
 
 // listings are those that rest between two pages, oldest first. It is safe for concurrent use.
@@ -53,17 +53,21 @@ type listings struct {
 
 func newListings(memory int64) *listings { return &listings{most: int(memory / memberBytes)} }
 
-// take gives a new one, unless one rests at or before a place.
-func (ls *listings) take(collection string, epoch uint64, at Place) *listing {
+// take gives a new one, unless one rests at or before a place, and the files still have every death since its tip.
+func (ls *listings) take(collection string, k *model.Keeping, at Place) *listing {
+	epoch := k.Scope(collection).Epoch
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	for i, l := range ls.resting {
 		if l.collection == collection && l.id == at.Listing && l.epoch == epoch && l.through <= at.Seq {
 			ls.resting = slices.Delete(ls.resting, i, i+1)
-			return l
+			if l.broken == k.Broken && l.tip >= k.Clean {
+				return l
+			}
+			break
 		}
 	}
-	return &listing{collection: collection, id: at.Listing, epoch: epoch, given: map[uint64]struct{}{}}
+	return &listing{collection: collection, id: at.Listing, epoch: epoch, broken: k.Broken, given: map[uint64]int64{}}
 }
 
 // Rescans reports whether Members is likely to read all rows before a place again, since no listing rests there.
@@ -99,11 +103,15 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 	if name.Epoch, name.Tip = state.Epoch, state.Through; !scope.Resumes(at.Seq) {
 		at = Place{}
 	}
-	l := s.listings.take(collection, scope.Epoch, at)
+	l := s.listings.take(collection, &state.Keeping, at)
 	defer s.listings.put(l)
+	if err := persist(ctx, func() error { return s.forgetLeavers(ctx, l, state) }); err != nil {
+		return nil, err
+	}
 	note := func(did []byte, seq int64) {
-		if l.through = seq; len(l.given) < s.listings.most {
-			l.given[maphash.Bytes(s.seed, did)] = struct{}{}
+		key := maphash.Bytes(s.seed, did)
+		if l.through = seq; len(l.given) < s.listings.most || l.given[key] != 0 {
+			l.given[key] = seq
 		}
 	}
 	if err := s.scan(ctx, name, model.SeqRange{After: l.through, Last: min(at.Seq, name.Tip)}, func(r *jetstream.Row) bool { note(r.DID, r.Seq); return true }, nil); err != nil {
@@ -112,21 +120,21 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 	l.through = at.Seq
 	var dids []string
 	var next Place
-	began, page := time.Now(), map[string]bool{}
+	began, page := time.Now(), map[string]int64{}
 	err = s.scanToNow(ctx, name, max(at.Seq, l.barren), func(r *jetstream.Row) bool {
 		_, given := l.given[maphash.Bytes(s.seed, r.DID)]
-		switch isNew := !given && !page[string(r.DID)]; {
+		switch isNew := !given && page[string(r.DID)] == 0; {
 		case isNew && len(dids) == limit, !isNew && len(dids) > 0 && time.Since(began) > pageTime:
 			next = Place{at.Seq, rand.Uint32() | 1}
 		case isNew:
-			dids, at.Seq, page[string(r.DID)] = append(dids, string(r.DID)), r.Seq, true
+			dids, at.Seq, page[string(r.DID)] = append(dids, string(r.DID)), r.Seq, r.Seq
 		case len(dids) == 0:
-			l.barren = r.Seq
+			l.barren = min(r.Seq, name.Tip) // a later row may be of one that has left
 		}
 		return next.Listing == 0
 	})
 	for i := 0; i < len(dids) && err == nil && next.Listing != 0; i++ {
-		note([]byte(dids[i]), at.Seq)
+		note([]byte(dids[i]), page[dids[i]])
 		l.id = next.Listing // since the client may never get this page
 	}
 	return &MemberPage{dids, next, s.lacking(ctx, name, state)}, err

@@ -74,8 +74,9 @@ func (l *library) readWhole(ctx context.Context, s *standIn) ([]byte, error) {
 }
 
 // agrees reports whether it lacks only what the state would take out of a file too.
+// No further purge does: this history may plan one for the same time, and yet lack the deaths that the other applied.
 func (s *standIn) agrees(state *control.KeptList, f *model.KeptFile) bool {
-	return s.Label != nil && s.Label.Epoch <= state.Epoch && s.Label.Clean <= max(f.Clean, state.Purging) && s.Label.Redactions <= state.Bounds.Redactions.Made
+	return s.Label != nil && s.Label.Epoch <= state.Epoch && s.Label.Clean <= f.Clean && s.Label.Redactions <= state.Bounds.Redactions.Made
 }
 
 // findStandIns reads the heads of the unknown files.

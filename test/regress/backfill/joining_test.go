@@ -86,3 +86,29 @@ func TestAnAccountKeepsItsPlaceForAsLongAsItHasAnyRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestASavedCursorGivesTheAccountsThatJoinAgain(t *testing.T) {
+	w := newWorld(t)
+	for range 6 {
+		w.old(1, notes, likes)
+	}
+	w.keepAll()
+	w.requireFirstAnswer()
+	first, cursor := w.members("", 5)
+	deletes, pauses, syncs, stays := w.byDID[first[0]], w.byDID[first[1]], w.byDID[first[2]], w.byDID[first[3]]
+	deletes.write(remove(notes, 0))
+	pauses.setStatus("deactivated")
+	syncs.unseen(remove(notes, 0))
+	syncs.sync()
+	stays.write(stays.put(notes, 1), remove(notes, 0))
+	time.Sleep(promised)
+	w.awaitTruth()
+	deletes.write(deletes.put(notes, 1))
+	pauses.setStatus("")
+	syncs.write(syncs.put(notes, 1))
+	w.awaitTruth()
+	all, _ := w.members("", 100)
+	rest, _ := w.members(cursor, 100)
+	require.Len(t, rest, 4)
+	require.Equal(t, all[2:], rest)
+}
