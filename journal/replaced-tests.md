@@ -342,3 +342,5 @@ Its first replacement asked only that no `#account` went out. It now demands tha
 ## Spare rows and stand-ins
 
 `TestAPurgeBeforeTheExportCostsNoRecordThatTheTreeStillNames` was an expected failure that kept all. It now demands the record in four stagings, which begin with a list. In `loseAnothersCommit` the account's commit has two likes where it had one, so that the lost file is still the only one with one row where likes are kept.
+
+`TestARestoreKeepsTheRecordsOfFilesThatWereWrittenAgainSinceTheBackup` demanded that nothing be fetched again after an erasure. That shortcut [lost records](bugs/bug-ops-01-restore-after-a-rewrite.md), and is gone with its assertion. The test still demands every record in all four forms.

@@ -39,9 +39,13 @@ Still open: such an account, if it also has records that are not kept (`TestAGap
 
 Only another copy of whose rows a file had could tell. The digest is one, and the window another, and this is the case in which both are gone too. A third, such as each commit's `since` in every collection, would move the case and not end it. The rows are no longer destroyed, so an export that lacks them is completed from them.
 
+**A return within the gap,** found by a model-run check of the clients. An account's pause survived, and the entry of its return was in the lost file. Its rows were carried as paused ones, and its new debt was not one that a recall may pay: 0 of 5 records, though it had written nothing. The import now tells the state of each active, silent account with paused rows, whose debt then counts as a return's. `TestAReturnInALostFileCostsASilentAccountNothing` failed before.
+
 ## Room
 
 Health and `cluster status` now say when a kept file waits for room. If full stores stop the feed during a second import, that gives up its files and begins again, since the former rows still stand: `TestASecondImportGivesItsRoomToTheFeed`. A first import does not, since it may have the only copy of a record.
+
+No purge ran during an import, so one that needed the room of dead rows never ended. The same check found that, with 21.6 MB of dead rows beside a new collection of 29 MB. A purge for room now also runs while an import's file waits, up to the time at which that import began. `TestDeadRecordsLeaveForAnImport` got 503 for good before. The purge makes the import repeat its step, and the first try's files hold their room for a minute. With 70 large records in place of the test's 60, the account was then left to the log, and counted as lacking. Why its export broke off was not traced. An import that carries former rows still gets no purge.
 
 Once the only copy and the window do not fit together, the relay must drop records, drop saved events, or wait. Only waiting loses nothing, so `TestKeptRecordsThatFillAStoreStopNoFeed` stays an expected failure. No admission rules that out, since traffic can rise and a limit can be lowered afterwards.
 

@@ -19,3 +19,5 @@
 **Accounts with no known root** kept their deleted records in backfills. Their rows are now hidden by a death that a purge treats as a pause, so none is destroyed. It reaches only imported rows and those from before version 7, so a first commit keeps its own. If the exports fail, and the hidden rows make up the signed head's tree, they are sent again. `TestASyncWithholdsTheRowsOfAnAccountWhoseRootIsNotKnown` was the expected failure, and `TestASyncHidesTheSixthReleasesImportUnlessThatMakesUpItsTree` stages the upgrade. The cost: if the account has a collection that is not kept, its rows prove nothing, and stay hidden until an export comes. `lacking` counts it.
 
 **Still open: a tree with no root.** That cost is a step back from 1879d136, which served the rows, right or wrong. `TestASyncOfTheSameTreeHidesNoneOfTheSixthReleasesList` shows it. What the relay has cannot decide it. Of the old head it has a commit's hash, and of the new one a root that also covers records which were never kept. A `#sync` of the same tree and one behind a delete therefore look alike, and showing the rows for the first shows a deleted record for the second. Only the host can tell them apart, by an export or by a proof for each record. Such proofs were not built. The rows are not destroyed, and the next export brings them back.
+
+Doubted rows are now [spare](bug-user-03-one-lost-block.md#spare-rows), and no longer paused, so that no recall of a pause can reach them.

@@ -16,6 +16,8 @@
 
 **Cost.** After a purge, or with files that 1879d136 wrote, a restore still costs an import and old cursors.
 
-**A purge that only looked the same,** which the fix had caused, and a model-run check of the operator's tools found. A stand-in passed for whole if this history planned a purge that went as far. But a restored state that is hours old plans one within the minute for which a missing file waits, and it lacks the deaths of the lost history. An account that had been taken down and restored after the backup had 1 of its 11 records for good, and nothing was owed. Now any purge beyond the file's own brings the import. `TestARestoreKeepsWhatOnlyTheLostHistoryHadPurged` had 4 of 8 records before. The cost: a backup from the middle of a purge needs an import too.
+**A purge that only looked the same,** which the fix had caused, and a model-run check of the operator's tools found. A stand-in passed for whole if this history planned a purge that went as far. But a restored state that is hours old plans one within the minute for which a missing file waits, and it lacks the deaths of the lost history. An account that had been taken down and restored after the backup had 1 of its 11 records for good, and nothing was owed. `TestARestoreKeepsWhatOnlyTheLostHistoryHadPurged` had 4 of 8 records.
+
+The first fix for that only distrusted purges. The same check then restored an older backup, and after it the right one. The first history had merged a file that spanned the right one's seqs and had none of their rows, with the highest id and a matching label: 0 of 20 records, and nothing owed. `TestTheWrongBackupsMergedFilesStandInForNoneOfTheRightOnes` had 2 of 4. A label cannot say which history a file is of, so **no label vouches for a stand-in any more**. The keeper takes the one that has most of the file's rows, and imports again unless those are all. The cost: a restore from before an erasure needs an import again, as in 1879d136.
 
 **What the second fix's check found.** Rows of the lost history were taken with no regard to redactions. Those of any account that was ever redacted are now left out. It showed on real processes: back up, widen, restore, redact an account while the missing files wait, and run `skip-lost`. The relay said "erased", and the records lay in a new file. That case holds now. `TestNoRedactedRecordIsTakenFromALostHistory` at first took those steps, and passed without the fix too: the search of unknown files took the account's rows out seconds before the import read them. It now has a bucket refuse that search's writes and deletions, and fails without the fix in 8 seeds of 8.

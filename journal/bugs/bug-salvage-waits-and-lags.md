@@ -22,5 +22,5 @@ Sending the usual patch at once was not chosen: it would have been the only one,
 | Suspicion | What was seen |
 |---|---|
 | A new import drops the records of an account whose pardon a restore has yet to tell | That account is `desynchronized`, which is active, so it owes its records and keeps them: `TestANewImportKeepsTheRecordsOfAnAccountWhosePardonIsNotYetTold` |
-| Widening serves the rows that a doubt had hidden | They are carried as paused rows: `TestWhatASyncHasHiddenStaysSoThroughANewImport` (upgrade) |
+| Widening serves the rows that a doubt had hidden | They were carried hidden: `TestWhatASyncHasHiddenStaysSoThroughANewImport` (upgrade) |
 | Searches delay recalls, with which they share one turn | Not shown apart. A missing file was the only way found to slow a search, and it fails every recall too. The turn goes in order of arrival, and a host has at most 8 jobs |

@@ -127,6 +127,8 @@ type KeptChange struct {
 	Owed []string `cbor:",omitempty"`
 	// Spared are accounts whose rows a gap has made spare. It needs Version7.
 	Spared []string `cbor:",omitempty"`
+	// Returned are active accounts that have written nothing in a gap, and whose rows a pause still hides. It needs Version7.
+	Returned []string `cbor:",omitempty"`
 	// Purge begins one, up to that time. With Broken, which then needs Version7, it ends the backfills under way.
 	Purge int64 `cbor:",omitempty"`
 	// Checked moves the background check on.

@@ -86,7 +86,7 @@ func (b *Builder) AddEnd(r *jetstream.Row) { b.addDeath(r, true) }
 // AddSparing is AddDeath for a sync that leaves the earlier rows as spare ones.
 func (b *Builder) AddSparing(r *jetstream.Row) { b.addDeath(r, true) }
 
-// AddDoubt notes that an account may have deleted records of a head whose root is not known. Those are hidden as by a pause.
+// AddDoubt notes that an account may have deleted records of a head whose root is not known. Those become spare.
 func (b *Builder) AddDoubt(did string, seq int64) {
 	b.AddDeath(&jetstream.Row{Seq: seq, Kind: doubtRow, DID: []byte(did)})
 }
@@ -189,7 +189,7 @@ func (b *Builder) Number(after int64) {
 func (b *Builder) Finish(f *model.KeptFile) []byte {
 	d := Directory{Omitted: b.Omitted}
 	if b.Labelled {
-		d.Label = &Label{f.Clean, f.Redactions, f.Epoch}
+		d.Label = &Label{f.Clean}
 	}
 	var frames []*[]byte
 	var compressions errgroup.Group

@@ -140,10 +140,6 @@ func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
 		s.open(r.DID) && (s.ends(s.account, after, asOf, s.Pauses) || s.ends(s.deaths.path(s.account, r), after, asOf, model.SeqRange{}))
 }
 
-func (s *DeathSearch) doubt(did []byte, after, asOf int64) bool {
-	return s.Pauses.Last == 0 && s.open(did) && s.next(s.account, doubted, after) <= asOf
-}
-
 // Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.
 func (s *DeathSearch) Entry(did []byte) model.SeqRange {
 	s.open(did)

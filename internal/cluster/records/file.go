@@ -74,10 +74,9 @@ type Directory struct {
 	KeysSum uint32
 }
 
-// Label says what had been taken out of a file's rows when it was written, for a history that does not list the file. The fields are a model.KeptFile's.
+// Label says what had been taken out of a file's rows when it was written, for a history that does not list the file. The field is a model.KeptFile's.
 type Label struct {
-	Clean             int64
-	Redactions, Epoch uint64
+	Clean int64
 }
 
 // CheckKeys takes the end of the file.

@@ -44,7 +44,16 @@ func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64, spared t
 	for _, s := range k.Scopes {
 		clean = max(clean, s.Born) // Clean is no time on a relay that had no event
 	}
-	if _, importing := k.Patterns(); len(importing) > 0 || through-clean < spared.Microseconds() {
+	for _, s := range k.Scopes {
+		if s.Whole {
+			continue
+		}
+		// The rows that are yet to be imported need the later deaths, and those that are to be carried may need any.
+		if through = min(through, s.Since); spared > 0 || len(k.Former) > 0 || through <= k.Clean {
+			return 0
+		}
+	}
+	if through-clean < spared.Microseconds() {
 		return 0
 	}
 	var rows, deaths int64

@@ -11,7 +11,7 @@ import (
 // A spare row may have been deleted unseen, and may be the last copy of a record that was not. No backfill has it.
 // It comes back only where a signed tree names it, and leaves once an entry has brought the account's records.
 
-// spareMark before a rev stands for the sync that outdated the row.
+// spareMark before a rev stands for the sync or the doubt that outdated the row.
 var spareMark = []byte("^")
 
 // IsSpare takes a row of a file.
@@ -36,12 +36,12 @@ func (s *Sieve) Spares(r *jetstream.Row) bool {
 	if s.Deaths == nil || !s.Deaths.open(r.DID) {
 		return IsSpare(r)
 	}
-	d, after := s.Deaths, max(r.Seq, s.scope.Since)
+	d, after := s.Deaths, s.born(r)
 	if d.withdraws(d.account, after, d.Pauses) || d.ends(d.deaths.path(d.account, r), after, s.AsOf, model.SeqRange{}) || d.next(d.account, cleared, after) <= s.AsOf {
 		return false
 	}
-	if sync := d.next(d.account, replaced, after); sync <= s.AsOf {
-		after = sync
+	if outdated := min(d.next(d.account, replaced, after), s.doubted(r)); outdated <= s.AsOf {
+		after = outdated
 	} else if !IsSpare(r) {
 		return false
 	}

@@ -1,13 +1,11 @@
 package records
 
 import (
-	"math"
-
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Without writes a file again if it has anything but the statuses of some accounts. No history knows all the redactions in its Label.
+// Without writes a file again if it has anything but the statuses of some accounts.
 func Without(file []byte, erased func(did string) bool) (_ []byte, changed bool, _ error) {
 	if err := Check(file); err != nil {
 		return nil, false, err
@@ -30,7 +28,7 @@ func Without(file []byte, erased func(did string) bool) (_ []byte, changed bool,
 	}
 	var f model.KeptFile
 	if b.Labelled = d.Label != nil; b.Labelled {
-		f = model.KeptFile{Clean: d.Label.Clean, Redactions: math.MaxUint64, Epoch: d.Label.Epoch}
+		f.Clean = d.Label.Clean
 	}
 	return b.Finish(&f), true, nil
 }

@@ -69,7 +69,8 @@ type heir struct {
 	rev     tid.TID // in the feed, until it is known to have written nothing in the gap
 	silence model.Silence
 	paused  bool
-	spared  bool
+	// These are set once the sequencer is to hear of them.
+	spared, returned bool
 }
 
 // isPaused reports an inactive account that may return to the records that it had here.
@@ -85,6 +86,8 @@ func (im *importer) inherit(h *heir, r *jetstream.Row) {
 	if !records.IsSpare(r) {
 		if r.Kind = jetstream.CreateRow; h.paused {
 			records.Pause(r)
+		} else if records.IsPaused(r) && h.rev == 0 && !h.returned { // its return's entry may have been in the gap
+			h.returned, im.returned = true, append(im.returned, string(r.DID))
 		}
 	}
 	im.carried = append(im.carried, *r)
@@ -150,9 +153,15 @@ func (im *importer) addCarried(ctx context.Context) {
 	for i := range im.carried {
 		im.addRow(ctx, &im.carried[i])
 	}
-	for dids := range slices.Chunk(im.spared, control.MaxPage) {
-		change := &control.KeptChange{Epoch: im.change.Epoch, Spared: dids}
-		im.commitInTurn(ctx, func() error { return im.commit(ctx, change) })
+	note := func(change control.KeptChange) {
+		change.Epoch = im.change.Epoch
+		im.commitInTurn(ctx, func() error { return im.commit(ctx, &change) })
 	}
-	im.carried, im.spared = nil, nil
+	for dids := range slices.Chunk(im.spared, control.MaxPage) {
+		note(control.KeptChange{Spared: dids})
+	}
+	for dids := range slices.Chunk(im.returned, control.MaxPage) {
+		note(control.KeptChange{Returned: dids})
+	}
+	im.carried, im.spared, im.returned = nil, nil, nil
 }

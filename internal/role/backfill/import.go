@@ -48,9 +48,10 @@ type importer struct {
 	rows    *records.Builder
 	unfit   unfit
 	carried []jetstream.Row
-	spared  []string // the accounts that have their first spare row among those
 	pace    *rate.Limiter
 	filed   bool // the step has a file
+	// These are the accounts whose first spare row is among the carried, and the active ones whose first paused row is.
+	spared, returned []string
 	// saves write files, in order, while the next rows are gathered. commits wait for their copies, and then end the steps.
 	saves, commits stage
 	files          control.KeptChange // has those of a step; only saves use it

@@ -45,11 +45,12 @@ type Keeper struct {
 	Server *Server
 
 	*library
-	lacksFiles atomic.Bool
-	cramped    atomic.Bool // the log's next file waits for room
-	metrics    *metrics
-	unreached  sync.Map // by store: when a file last failed to get there
-	doubted    sync.Map // the ids of the files in which a reader has met damage
+	lacksFiles    atomic.Bool
+	cramped       atomic.Bool // the log's next file waits for room
+	importCramped atomic.Bool // an import's does
+	metrics       *metrics
+	unreached     sync.Map // by store: when a file last failed to get there
+	doubted       sync.Map // the ids of the files in which a reader has met damage
 }
 
 // job does one step, and reports whether the next is due at once.

@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
@@ -13,15 +14,15 @@ import (
 )
 
 // standIn is a kept file of a history that a restore has undone. That may have merged, purged or erased one that
-// the restored state names. Files only grow together, and no seq is used twice, so one that has any of its rows has all that are left.
+// the restored state names. No seq is used twice, so the rows that it has of that one's seqs are that one's.
 type standIn struct {
 	object model.Segment
 	stores []model.NodeID
 	*records.Directory
 }
 
-// adopt writes a lost file again from the newest that has its rows, and applies all later redactions. If rows have left that for
-// a cause which this history lacks, nothing says whose they were. So all is imported again, and these serve where hosts fail.
+// adopt writes a lost file again from the stand-in that has most of its rows, and applies all later redactions. If any row is missing,
+// nothing says whose that was, or that this history would have taken it out too. So all is imported again, and these serve where hosts fail.
 func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.KeptFile) error {
 	if t.standIns == nil { // once for each spell of losses
 		found, err := t.findStandIns(ctx)
@@ -29,40 +30,54 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 			return err
 		}
 	}
-	var newest *standIn
-	seqs := model.SeqRange{After: f.After, Last: f.Last}
-	for id, s := range t.standIns {
-		if s != nil && len(s.Select(seqs, func(*records.Page) bool { return true })) > 0 && (newest == nil || id > newest.object.ID) {
-			newest = s
+	best, from := new(records.Builder), model.ExtentID(0)
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(t.standIns))) {
+		rows, err := t.rowsWithin(ctx, t.standIns[id], model.SeqRange{After: f.After, Last: f.Last})
+		if err != nil {
+			return err
+		}
+		// One with more rows is from before a purge whose deaths may be gone.
+		if rows.Equals(&f) || rows.Rows() > best.Rows() && rows.Rows() <= int64(f.Rows) {
+			best, from = rows, id
+		}
+		if best.Equals(&f) {
+			break
 		}
 	}
-	if newest == nil {
+	if from == 0 {
 		return errUntraced
+	} else if !best.Equals(&f) && state.Needs(&f) {
+		return errors.Join(t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, 1), control.ErrKeepingMoved)
 	}
-	file, err := t.readWhole(ctx, newest)
-	var rows records.Builder
-	for i := 0; i < len(newest.Pages) && err == nil; i++ {
-		p := &newest.Pages[i]
+	change := &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
+	if err := t.write(ctx, best, f, change, t.seal); err != nil {
+		return err
+	}
+	t.Log.Info("a file of kept records is taken over from before the restore", "extent", f.ID, "from", from)
+	return t.commit(ctx, change)
+}
+
+// rowsWithin gives none for a file that is no stand-in, gone or damaged.
+func (l *library) rowsWithin(ctx context.Context, s *standIn, seqs model.SeqRange) (*records.Builder, error) {
+	rows := new(records.Builder)
+	if s == nil || len(s.Select(seqs, func(*records.Page) bool { return true })) == 0 {
+		return rows, nil
+	}
+	file, err := l.readWhole(ctx, s)
+	if errors.Is(err, errUntraced) {
+		return rows, nil
+	}
+	for i := 0; i < len(s.Pages) && err == nil; i++ {
+		p := &s.Pages[i]
 		err = eachMendedRow(file, p, func(r *jetstream.Row) {
-			if within := r.Seq > f.After && r.Seq <= f.Last; within && p.Topic == records.DeathsTopic {
+			if within := r.Seq > seqs.After && r.Seq <= seqs.Last; within && p.Topic == records.DeathsTopic {
 				rows.CopyDeath(r)
 			} else if within {
 				rows.Add(r)
 			}
 		})
 	}
-	if err != nil {
-		return err
-	}
-	if !rows.Equals(&f) && !newest.agrees(state, &f) && state.Needs(&f) {
-		return errors.Join(t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, 1), control.ErrKeepingMoved)
-	}
-	change := &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
-	if err := t.write(ctx, &rows, f, change, t.seal); err != nil {
-		return err
-	}
-	t.Log.Info("a file of kept records is taken over from before the restore", "extent", f.ID, "from", newest.object.ID)
-	return t.commit(ctx, change)
+	return rows, err
 }
 
 func (l *library) readWhole(ctx context.Context, s *standIn) ([]byte, error) {
@@ -71,12 +86,6 @@ func (l *library) readWhole(ctx context.Context, s *standIn) ([]byte, error) {
 		return nil, errUntraced
 	}
 	return file, err
-}
-
-// agrees reports whether it lacks only what the state would take out of a file too.
-// No further purge does: this history may plan one for the same time, and yet lack the deaths that the other applied.
-func (s *standIn) agrees(state *control.KeptList, f *model.KeptFile) bool {
-	return s.Label != nil && s.Label.Epoch <= state.Epoch && s.Label.Clean <= f.Clean && s.Label.Redactions <= state.Bounds.Redactions.Made
 }
 
 // findStandIns reads the heads of the unknown files.

@@ -46,11 +46,17 @@ func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFil
 	for _, earlier := range change.Add {
 		draft.Along = append(draft.Along, earlier.ID)
 	}
+	imports := f.Imported() && f.Tier == 0 && !draft.Replaces
+	if imports {
+		defer k.importCramped.Store(false)
+	}
 	for waited := time.Duration(0); ; waited += idlePause {
 		draft.Avoid = k.avoided()
 		issued, err := control.CallOrGiveUp(ctx, k.Control, control.BeginKept, draft)
 		if draft.Follows {
 			k.cramped.Store(errors.Is(err, control.ErrNoRoomToKeep))
+		} else if imports {
+			k.importCramped.Store(errors.Is(err, control.ErrNoRoomToKeep))
 		}
 		switch {
 		case err == nil:

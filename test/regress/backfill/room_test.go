@@ -246,3 +246,18 @@ func TestKeptRecordsThatFillAStoreStopNoFeed(t *testing.T) {
 	time.Sleep(time.Minute)
 	testkit.OpenBug(t, "records that fill the stores", relay.Health(t.Context()))
 }
+
+func TestDeadRecordsLeaveForAnImport(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
+	alice := w.large(60)
+	flags := []string{"--max-disk=64MB", "--retention=8s"}
+	w.start(1, append(flags, "--keep-records="+notes)...)
+	w.requireFirstAnswer(notes)
+	for range 50 {
+		alice.write(noisy(chance, notes, 0, 300_000))
+		time.Sleep(2 * time.Second)
+	}
+	time.Sleep(time.Minute)
+	w.restart(append(flags, "--keep-records="+notes+","+likes)...)
+	w.requireFirstAnswer(notes, likes)
+}

@@ -138,7 +138,7 @@ func (m *Machine) followOther(t *accounts.Telling, told *entry.Told) {
 // These are rows of ledger.Outdated. That of a changed tree is empty.
 var onlyDoubted, deleted = []byte{1}, []byte{2}
 
-// noteOutdated makes the rows spare if the tree is known to have changed. Otherwise they are only hidden.
+// noteOutdated has the rows made spare. Unless the tree is known to have changed, they may yet prove to be its records.
 func (m *Machine) noteOutdated(did string, copied model.Head) {
 	if m.keepsRecords() && !copied.Root.IsZero() {
 		m.Write.Visible.Set(ledger.Outdated.ByName(did), nil)

@@ -112,6 +112,9 @@ func (m *Machine) FollowKept(c *control.KeptChange) {
 	for _, did := range c.Spared {
 		m.Write.Visible.Set(ledger.Spared.ByName(did), nil)
 	}
+	for _, did := range c.Returned {
+		m.change(did, m.standing(did).Home, func(r *row) { r.Returned = r.Owed() && m.intact(did) })
+	}
 	for _, did := range c.Owed {
 		if standing := m.standing(did); standing.Active {
 			m.BeganLate(did, standing.Home)
