@@ -8,4 +8,8 @@
 
 The copy still counted as whole. After those 30 s it is now reported as lost, and as [unwritable](bug-store-09-unwritable-copy.md), so another store makes it again. If the read returns, it is checked and counts again. To call the whole store failing would have stopped a lone node's feed for one file.
 
-**Tests.** `TestAReadThatHangsHoldsUpNoDeletion`, `TestACopyCountsAsLostWhileItsReadHangs` (store).
+**Its check** found two more reads with no limit. A new segment's read-back held the file open, so the plan's loop hung in deleting it, and `cluster remove` never ended. And two reads for other stores kept both turns of upkeep, which stopped rewriting and erasure in the whole cluster. Both are now left behind too. Replays' reads are not: an edge turns to another store by itself.
+
+**Cost.** A disk that takes over 5 s for one read of upkeep fails that task, which is tried again.
+
+**Tests.** `TestASegmentWhoseReadBackHangsFailsAndIsDeleted`, `TestReadsThatHangKeepNoTurnOfUpkeep`, `TestAReadThatHangsHoldsUpNoDeletion`, `TestACopyCountsAsLostWhileItsReadHangs` (store).

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The plan and the scrub go on without a read after readPatience. After hangTime the copy no longer counts as whole.
+	// The plan, the scrub and upkeep go on without a read after readPatience. After hangTime the copy no longer counts as whole.
 	readPatience, hangTime = 5 * time.Second, 30 * time.Second
 	// mostHung bounds the threads that are left waiting.
 	mostHung = 16
@@ -22,25 +22,29 @@ type hangs struct {
 	since map[model.ExtentID]time.Time
 }
 
-// readUnlessHung is disk.Read, but fails if that or an earlier read of the file does not end.
-func (s *Store) readUnlessHung(id model.ExtentID, offset, limit uint32, caching disk.Caching) ([]byte, error) {
+// unlessHung runs a read of a file, but fails if that or an earlier one does not end.
+func unlessHung[T any](s *Store, id model.ExtentID, offset uint32, read func() (T, error)) (none T, _ error) {
 	if !s.hangs.admits(id) {
-		return nil, errHung(id)
+		return none, errHung(id)
 	}
-	var records []byte
+	var result T
 	var err error
 	began, done := time.Now(), make(chan struct{})
 	go func() {
 		defer close(done)
-		records, err = s.disk.Read(id, offset, limit, caching)
+		result, err = read()
 	}()
 	select {
 	case <-done:
-		return records, err
+		return result, err
 	case <-time.After(readPatience):
 		s.hangs.leave(id, began, done, func() { s.disk.Distrust(id, offset) })
-		return nil, errHung(id)
+		return none, errHung(id)
 	}
+}
+
+func (s *Store) readUnlessHung(id model.ExtentID, offset, limit uint32, caching disk.Caching) ([]byte, error) {
+	return unlessHung(s, id, offset, func() ([]byte, error) { return s.disk.Read(id, offset, limit, caching) })
 }
 
 func errHung(id model.ExtentID) error {

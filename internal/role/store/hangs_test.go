@@ -13,12 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/store"
 )
 
-// runWithAHungFile runs a store with the files 1 and 2, of which the first cannot be read until mended is closed.
+// runWithAHungFile runs a store with the files 1 and 2, of which the first cannot be read until mended is closed, nor can an 11.
 func runWithAHungFile(t *testing.T, mended <-chan struct{}, plan func(*control.StoreReport) *control.StorePlan) (_ *store.Store, stop func()) {
 	net, hangs := rpc.NewLone(), false
 	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
@@ -27,7 +28,7 @@ func runWithAHungFile(t *testing.T, mended <-chan struct{}, plan func(*control.S
 	control.PlanStore.Handle(net, func(_ context.Context, r *control.StoreReport) (*control.StorePlan, error) { return plan(r), nil })
 	control.OfferOrphans.Handle(net, func(context.Context, *control.Orphans) (*[]model.ExtentID, error) { return new([]model.ExtentID), nil })
 	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if hangs && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, "01.v1") {
+		if hangs && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, "1.v1") {
 			<-mended
 		}
 		return nil
@@ -55,6 +56,45 @@ func TestAReadThatHangsHoldsUpNoDeletion(t *testing.T) {
 		require.ErrorContains(t, health, "hangs")
 		time.Sleep(time.Second)
 		require.NoError(t, s.Health())
+	})
+}
+
+func TestASegmentWhoseReadBackHangsFailsAndIsDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mended, kept := make(chan struct{}), make(chan error, 1)
+		var issued atomic.Uint64
+		s, stop := runWithAHungFile(t, mended, func(*control.StoreReport) *control.StorePlan {
+			return &control.StorePlan{Issued: model.ExtentID(issued.Load())}
+		})
+		defer stop()
+		defer close(mended)
+		go func() { kept <- s.Keep(11, make([]byte, 1000), false) }()
+		time.Sleep(10 * time.Second)
+		require.Len(t, kept, 1)
+		require.ErrorContains(t, <-kept, "hangs")
+		issued.Store(12)
+		time.Sleep(time.Minute)
+		require.Zero(t, s.Usage().Stored)
+	})
+}
+
+func TestReadsThatHangKeepNoTurnOfUpkeep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mended := make(chan struct{})
+		s, stop := runWithAHungFile(t, mended, func(*control.StoreReport) *control.StorePlan { return &control.StorePlan{} })
+		defer stop()
+		defer close(mended)
+		read := func(id model.ExtentID) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := extent.BulkRead.Call(ctx, s.Net, s.Net.Addr(), &extent.ReadRequest{Store: 1, Extent: id, Limit: model.PagedLength(1000), Upkeep: true})
+			return err
+		}
+		for range 3 {
+			go func() { _ = read(1) }()
+		}
+		synctest.Wait()
+		require.NoError(t, read(2))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/store/disk"
 )
 
@@ -22,16 +23,14 @@ func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*
 }
 
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
-	// Upkeep queues apart, or dozens of replays would leave it almost nothing.
-	turns, caching := s.historyTurns, disk.Once
-	if request.Upkeep {
-		turns, caching = s.upkeepTurns, disk.Uncached
+	if request.Upkeep { // it queues apart, or dozens of replays would leave it almost nothing
+		return inUpkeepTurn(ctx, s, request.Extent, request.Offset, func() (*extent.ReadReply, error) { return s.read(request, disk.Uncached, "bulk") })
 	}
-	if err := turns.Acquire(ctx, 1); err != nil {
+	if err := s.historyTurns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer turns.Release(1)
-	return s.read(request, caching, "bulk")
+	defer s.historyTurns.Release(1)
+	return s.read(request, disk.Once, "bulk")
 }
 
 func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane string) (*extent.ReadReply, error) {
@@ -58,31 +57,31 @@ func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane str
 func (s *Store) serveCheck(ctx context.Context, request *extent.ReadRequest) (*struct{}, error) {
 	err := s.accept(request.Store)
 	for offset := uint32(0); offset < request.Limit && err == nil; {
-		err = s.inUpkeepTurn(ctx, func() error {
-			records, err := s.disk.Read(request.Extent, offset, min(scrubStep, request.Limit-offset), disk.Uncached)
+		var records []byte
+		records, err = inUpkeepTurn(ctx, s, request.Extent, offset, func() ([]byte, error) {
+			return s.disk.Read(request.Extent, offset, min(scrubStep, request.Limit-offset), disk.Uncached)
+		})
+		if err == nil {
 			s.metrics.scrubbed.Add(float64(len(records)))
 			offset += uint32(len(records))
-			return err
-		})
+		}
 	}
 	return &struct{}{}, err
 }
 
-func (s *Store) serveNextSound(ctx context.Context, request *extent.ReadRequest) (next *uint32, err error) {
+func (s *Store) serveNextSound(ctx context.Context, request *extent.ReadRequest) (*uint32, error) {
 	if err := s.accept(request.Store); err != nil {
 		return nil, err
 	}
-	next = new(uint32)
-	return next, s.inUpkeepTurn(ctx, func() (err error) {
-		*next, err = s.disk.NextSound(request.Extent, request.Offset)
-		return err
-	})
+	next, err := inUpkeepTurn(ctx, s, request.Extent, request.Offset, func() (uint32, error) { return s.disk.NextSound(request.Extent, request.Offset) })
+	return &next, err
 }
 
-func (s *Store) inUpkeepTurn(ctx context.Context, read func() error) error {
+// inUpkeepTurn lets no read that hangs keep its turn.
+func inUpkeepTurn[T any](ctx context.Context, s *Store, id model.ExtentID, offset uint32, read func() (T, error)) (none T, _ error) {
 	if err := s.upkeepTurns.Acquire(ctx, 1); err != nil {
-		return err
+		return none, err
 	}
 	defer s.upkeepTurns.Release(1)
-	return read()
+	return unlessHung(s, id, offset, read)
 }

@@ -187,3 +187,25 @@ func TestAStoreThatIsLostAtARestoreIsAwaitedUntilItIsRemoved(t *testing.T) {
 	w.awaitStatus(head, func(c wire.Cluster) bool { return allRewritten(c) && c.Window.Erased == 1 })
 	harness.RequireReplay(t, saved, head)
 }
+
+func TestParkedCommitsThatAreGoneAtARestoreAreNoUnavailableHistory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	w.host.Send(t, w.account.AccountFrame(w.host.Sent().Last().Seq+1, false, "deactivated"), nil)
+	w.post()
+	n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
+	w.restart() // which seals the extent
+	backup := w.backup()
+	w.host.Send(t, w.account.AccountFrame(w.host.Sent().Last().Seq+1, true, ""), nil)
+	relayed := w.flow(n).Of(w.account.DID, harness.Commit)
+	w.awaitFiles(allRewritten)
+	n.Do(t, "hosts", "ban", w.host.Name)
+	w.goBack(n, backup)
+	w.start(n)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Unavailable > 0 })
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Unavailable == 0 })
+	n.Do(t, "hosts", "unban", w.host.Name)
+	require.Equal(t, revsOf(relayed), revsOf(w.awaitHead(n).Of(w.account.DID, harness.Commit)))
+}

@@ -56,6 +56,9 @@ func (e *entry) growing() bool { return e.writers > 0 && !e.Damaged }
 
 // Disk is a folder of copies. It is safe for concurrent use.
 type Disk struct {
+	// ReadBack is how a segment's file is checked once it is written. It is Read, unless it is set before the first write.
+	ReadBack func(id model.ExtentID, offset, limit uint32, caching Caching) ([]byte, error)
+
 	probing sync.Mutex
 	mending chan struct{} // has a token for each of the MendWrites under way
 	fs      vfs.FS
@@ -74,6 +77,7 @@ type Disk struct {
 // maxBytes, or the whole disk but a reserve if that is 0.
 func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
 	d := &Disk{mending: make(chan struct{}, MendWrites), fs: files, dir: dir, files: newLineage(files, dir), entries: map[model.ExtentID]*entry{}, touched: map[model.ExtentID]bool{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
+	d.ReadBack = d.Read
 	if err := files.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}

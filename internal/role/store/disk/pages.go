@@ -54,7 +54,7 @@ func (a *Appender) keep(offset uint32, records []byte) error {
 
 func (d *Disk) readBack(id model.ExtentID, offset uint32, records []byte) error {
 	for len(records) > 0 {
-		back, err := d.Read(id, offset, uint32(len(records)), Uncached)
+		back, err := d.ReadBack(id, offset, uint32(len(records)), Uncached)
 		if err != nil {
 			return err
 		} else if !bytes.HasPrefix(records, back) {
