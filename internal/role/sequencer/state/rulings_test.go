@@ -111,3 +111,24 @@ func TestAReversalWithholdsNothingThatNoTakedownHad(t *testing.T) {
 		require.Empty(t, made.Withheld)
 	}
 }
+
+func TestAStrangersRevIsNotWithheld(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.must(ruling(control.TakeDownAccount, alice, false))
+	r.submit(r.commit(alice, 1, 2), from(hostB, r.commit(alice, 2, 900)))
+	r.must(ruling(control.TakeDownAccount, alice, true))
+	rulings := r.rulings(t)
+	require.Equal(t, []model.WithheldRevs{{DID: alice, Revs: model.RevSpan{After: 1, Last: 2}}}, rulings[len(rulings)-1].Withheld)
+}
+
+func TestNoRevIsWithheldAfterTheResyncThatStandsInForThem(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	withheld := []model.WithheldRevs{{DID: alice, Revs: model.RevSpan{After: 1, Last: 900}}}
+	r.must(Command{Rulings: []model.Ruling{{Stamp: model.RulingStamp{Head: 9}, Kind: model.RuledTakedown, Undo: true, Subjects: []string{alice}, Withheld: withheld}}})
+	require.Len(t, r.submit(r.commit(alice, 1, 2)), 1)
+	r.resync(r.get(alice), 2)
+	require.Empty(t, r.submit(r.commit(alice, 2, 3)))
+	require.EqualValues(t, 3, r.get(alice).Head.Rev)
+}

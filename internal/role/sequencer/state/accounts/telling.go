@@ -109,6 +109,7 @@ func (m *Machine) sync(a open, head model.Head, frame model.Payload) {
 	m.payIdentity(a)
 	m.storage.SequenceOwn(frame)
 	m.setHead(a, event.Sync, head, nil, storage.Spot{})
+	a.Told.Withheld = nil // the host's present head is past all that it wrote then, whatever revs were claimed
 }
 
 func (m *Machine) setHead(a open, kind event.Kind, head model.Head, c *model.Claim, at storage.Spot) {

@@ -12,15 +12,17 @@ import (
 // After a restore a host sends again what an account wrote while it was taken down, and by then the takedown has been
 // reversed. So each reversal names those revs, and they are withheld again. A resync stands in for them, as it had.
 
-// noteWithheld hears any host, since an account that is taken down is not looked up. A refused rev has not been checked,
-// so one that the directory does not name is believed only of the past.
+// noteWithheld takes the unchecked rev of a refused commit from the account's own host. One that was taken down before its
+// first lookup has none, so any host is believed of it, but only of the past.
 func (m *Machine) noteWithheld(h *hosts.Row, a open, c *model.Claim) {
 	if !a.Ban.TakenDown || !m.Reached(model.Version7) {
 		return
 	}
 	rev := max(c.Head.Rev, c.Since) // a refusal may stand for several
-	if a.Identity.Host != h.Name || !m.isPossible(rev) {
+	if a.Resolved == 0 {
 		rev = min(rev, revAt(m.At.Add(time.Second)))
+	} else if a.Identity.Host != h.Name || !m.isPossible(rev) {
+		return
 	}
 	if rev > a.Ban.Withheld {
 		m.change(a).Ban.Withheld = rev
