@@ -38,6 +38,13 @@ A cluster that was rolled has no later history in its bucket, so its old disks l
 
 **Test.** `TestDisksOfTheSixthReleaseTakeWhatWasDecidedUntilTheUpgrade` (upgrade).
 
-## A lead of the same checks
+## Left open
+
+A model-run check of these fixes found two more forms.
+
+- A host that 1879d136 removed after the backup is read again. That release recorded no removal, and a host that is absent at the upgrade may have expired. `TestARestoreReadsNoHostThatTheSixthReleaseHadRemoved` (upgrade) is expected to fail.
+- With no bucket, voters on disks from before the upgrade ignore the restatements that current stores offer. Only the bucket is asked before the jump, and the stores' files may also hold [an old disk's](bug-stale-restatement.md). No fix was tried.
+
+## A lead of the first checks
 
 With three nodes, one crowded and starved and another killed, the status showed no new head for 17 to 21 s. It had no control.

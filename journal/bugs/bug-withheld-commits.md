@@ -18,4 +18,6 @@ The first version took the rev from `Seen.Rev`, and changed nothing: ingest refu
 
 **Limits.** A reversal under the sixth release recorded no rev, so nothing can tell its commits. Nor is a rev noted from a new host before the relay has heard of the move. The host's `#identity` and `#account` events from that time go out again, and end at the same status.
 
+**Left open**, from its check. Only a reversal carries the revs. If the takedown still stands at the restore, and is lifted before its host has been read again, they go out. To withhold all up to the reversal's date was not tried: it would not do for counters or wrong clocks. `TestATakedownThatEndsBeforeItsHostIsReadAgainRelaysNothingThatItHadWithheld` is expected to fail.
+
 **Tests.** `TestARestoreRelaysNothingThatWasWrittenDuringATakedown` (regress/restore) failed in all six forms. `TestALiftedTakedownWithholdsTheSameRevsInAStateThatWentBack`, `TestAStrangersRevIsNotWithheld`, `TestNoRevIsWithheldAfterTheResyncThatStandsInForThem` (state).

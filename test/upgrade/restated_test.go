@@ -4,17 +4,20 @@ package upgrade
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestARestoreUndoesNoRulingFromBeforeTheUpgrade(t *testing.T) {
@@ -218,4 +221,24 @@ func TestDisksOfTheSixthReleaseTakeWhatWasDecidedUntilTheUpgrade(t *testing.T) {
 			require.Contains(t, n.Do(t, "hosts", "list"), added.Name)
 		})
 	}
+}
+
+func TestARestoreReadsNoHostThatTheSixthReleaseHadRemoved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n, removed, backup := w.startOld(sixth, 1)[0], w.banned.host, filepath.Join(t.TempDir(), "relay.backup")
+	n.Do(t, "hosts", "add", removed.Name)
+	n.Do(t, "backup", backup)
+	n.Do(t, "hosts", "remove", removed.Name)
+	restartAs(t, n, "")
+	n.Stop(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
+	_, err := harness.Run(t, nil, "restore", "--data", n.Data, backup)
+	require.NoError(t, err)
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	if strings.Contains(n.Do(t, "hosts", "list"), removed.Name) {
+		err = errors.New("the removed host is read again")
+	}
+	testkit.OpenBug(t, "rulings that a restore misses", err)
 }

@@ -3,11 +3,14 @@
 package restore
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // postUnrelayed returns the revs of some commits, once the node has read them.
@@ -85,4 +88,25 @@ func TestARestoreRelaysNothingThatWasWrittenDuringATakedown(t *testing.T) {
 			require.Len(t, syncs, c.takedowns)
 		})
 	}
+}
+
+func TestATakedownThatEndsBeforeItsHostIsReadAgainRelaysNothingThatItHadWithheld(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	w.flow(n)
+	backup := w.backup()
+	n.Do(t, "accounts", "takedown", w.account.DID)
+	withheld := w.postUnrelayed(n)
+	n.Do(t, "hosts", "ban", w.host.Name)
+	w.goBack(n, backup)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	n.Do(t, "accounts", "restore", w.account.DID)
+	n.Do(t, "hosts", "unban", w.host.Name)
+	var relayed error
+	if slices.Contains(revsOf(w.awaitHead(n).Of(w.account.DID, harness.Commit)), withheld[0]) {
+		relayed = errors.New("the withheld commits are relayed")
+	}
+	testkit.OpenBug(t, "withheld commits", relayed)
 }
