@@ -74,3 +74,42 @@ func TestThreeMovesThatAreReadAtOnceCostNoCommitBeforeTwoPauses(t *testing.T) {
 	feed := r.feed()
 	testkit.OpenBug(t, "three quick moves", unless(slices.Contains(feed, label(valid)), feed))
 }
+
+func TestTheSyncOfALaterActivationVouchesAfterThreeQuickMoves(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The commits are of minutes 60 and 61. The #sync is of one of them.
+		named      int
+		gap        tid.TID
+		early, out bool
+	}{
+		"it names the last commit":       {named: 61, out: true},
+		"it came before that activation": {named: 61, early: true},
+		"it names an earlier commit":     {named: 60},
+		"a gap lies between the commits": {gap: 1, named: 61},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmptyRigAt(t, model.NewestVersion)
+			r.beginAtB()
+			for i, host := range []model.HostID{hostA, hostB, hostA} {
+				r.hearOfMove(host, key1, 57+i)
+			}
+			r.now = minute(63).Time()
+			r.submit(r.statusAt("", minute(59)))
+			first, second := r.commit(alice, minute(0), minute(60)), r.commit(alice, minute(60)+c.gap, minute(61))
+			r.submit(first, second)
+			sync := func() { r.submit(r.sync(alice, minute(c.named))) }
+			if c.early {
+				sync()
+			}
+			if r.submit(r.statusAt("deactivated", minute(62)), r.statusAt("", minute(63))); !c.early {
+				sync()
+			}
+			r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: model.Status{Inactive: true, Reason: "deactivated"}}})
+			if feed := r.feed(); c.out {
+				require.Subset(t, feed, []string{label(first), label(second)})
+			} else {
+				require.EqualValues(t, 3, r.get(alice).Parked, "they wait for a head")
+			}
+		})
+	}
+}

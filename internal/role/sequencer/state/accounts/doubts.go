@@ -113,19 +113,40 @@ const maxJudgedAgain = 64
 // vouchBySureCommit is for when the parked commits can wait no longer for the host's word. One from after the move does as well as a head.
 // With none, and no head that was Confirmed, they stay in doubt.
 func (m *Machine) vouchBySureCommit(a open, search *model.Search, waits func(open, *history) bool) {
-	v, highest := &a.Move, a.Parked.Rev
-	sure := highest >= v.keptFrom()
-	if !sure {
-		highest = v.Confirmed
+	head := a.Parked.Rev
+	if head < a.Move.keptFrom() {
+		head = a.Move.Confirmed
 	}
-	if !a.doubts(highest) || v.JudgedMany {
+	m.vouchBy(a, head, search, waits)
+}
+
+// vouchBy judges the parked commits by a head. The doubt ends only if the highest of them is sure.
+func (m *Machine) vouchBy(a open, head tid.TID, search *model.Search, waits func(open, *history) bool) {
+	v := &a.Move
+	if !a.doubts(head) || v.JudgedMany {
 		return
 	}
-	if h := m.followBack(m.change(a), word{head: model.Head{Rev: highest}, search: search}); !waits(a, &h) {
+	sure := a.Parked.Rev >= v.keptFrom()
+	if h := m.followBack(m.change(a), word{head: model.Head{Rev: head}, search: search}); !waits(a, &h) {
 		m.dropStrays(a, h)
-		v.Returned, v.Vouched = !sure, highest
+		v.Returned, v.Vouched = !sure, head
 	}
 	v.JudgedMany = a.Parked.Count > maxJudgedAgain
+}
+
+// syncNamesHead reports that nothing else vouches for the highest parked rev, which is dated after the move,
+// and that a #sync of it has followed the activation. The reference host sends one with each.
+func (m *Machine) syncNamesHead(a open) (names bool) {
+	v, rev := &a.Move, a.Parked.Sync
+	if rev != a.Parked.Rev || rev < v.Since || rev >= v.keptFrom() || v.Confirmed != 0 || !v.activated() {
+		return false
+	}
+	m.eachParked(a, rev-1, func(p *parkedCommit) bool {
+		c := &p.Claim
+		names = c.Kind == model.ClaimSync && c.Head.Rev == rev && a.Seen.LastNotice.sameStream(c) && c.HostSeq > v.Activation.Seq
+		return !names && p.place() < rev
+	})
+	return names
 }
 
 // doubtsStatus reports a status that may say only that the account was elsewhere.

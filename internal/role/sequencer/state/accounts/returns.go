@@ -161,10 +161,13 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 
 // judgeWithoutHead is for when the host can name no head for the commits that are in doubt, and they can wait no longer.
 func (m *Machine) judgeWithoutHead(a open) {
-	if m.Reached(model.Version7) {
-		m.vouchBySureCommit(a, nil, func(a open, h *history) bool { return h.unplaced != 0 && m.awaitsReading(a) })
-	} else {
+	switch {
+	case !m.Reached(model.Version7):
 		m.judgeByDate(a, 0)
+	case m.syncNamesHead(a): // it drops no commit that a search may yet place
+		m.vouchBy(a, a.Parked.Sync, nil, func(_ open, h *history) bool { return h.unplaced != 0 })
+	default:
+		m.vouchBySureCommit(a, nil, func(a open, h *history) bool { return h.unplaced != 0 && m.awaitsReading(a) })
 	}
 }
 
