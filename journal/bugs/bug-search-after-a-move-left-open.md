@@ -18,7 +18,13 @@ That loss takes only a slow clock and a gap. The strays take a client that write
 
 ## Three quick moves, and then two pauses
 
-Open. After three announced moves that are read at once, only the last activation counts, since by a fast clock the first may be of the first stay. The commits between two activations wait for a head, which an inactive account does not show. An activation, a commit, a pause and an activation are also what a first stay, a stray and a return put on that stream. They go out when the account is active again. `TestThreeMovesThatAreReadAtOnceCostNoCommitBeforeTwoPauses` is expected to fail.
+After three announced moves that are read at once, only the last activation counts, since by a fast clock the first may be of the first stay. The commits between two activations wait for a head, which an inactive account does not show. An activation, a commit, a pause and an activation are also what a first stay, a stray and a return put on that stream. They go out when the account is active again.
+
+**Fix, in part.** The reference host follows each activation with a `#sync` of its head. One that follows the last activation now serves as that head, before a pause, a new key or a move. It must be of the highest parked rev, and dated after the move, and no commit below it may need a search. On reference hosts, the two posts before a pause, a resumption and a pause now come before that status.
+
+**Still open** for a takedown that is lifted and made again, since that brings no `#sync`. Counting the activations was worked through and rejected. A pause and a resumption in the first stay, by a clock that is ahead by more than the absence lasted, give the same stream. That would let a stray out for good, to hasten commits of an account that is taken down.
+
+**Tests.** The first row of `TestTheSyncOfALaterActivationVouchesAfterThreeQuickMoves` fails without the fix. `TestThreeMovesThatAreReadAtOnceCostNoCommitBeforeTwoPauses` is expected to fail.
 
 ## One later unlike dropped a whole run
 
@@ -43,3 +49,7 @@ Open. After three announced moves that are read at once, only the last activatio
 **Fix.** A search's rest is added to that of the next check, once. The export is still fetched twice, so one that takes a minute still misses the two minutes.
 
 **Test.** `TestAGapAfterAMoveWaitsOnlyOnceForASlowExport`, which was expected to fail, now must pass.
+
+## The simulation after these fixes
+
+Of seeds 1 to 4,000, one fails: 1365, since the shorter rest changed its course. A commit is parked behind a deactivation whose end was not announced, and an operator drops its host's backlog several times. The account leaves before any check has ended, and returns. The commit would have to be read again from the dropped backlog, so it becomes a `#sync`. No excuse was added for it.
