@@ -8,6 +8,6 @@
 
 **Fix.** That head is known by its CID, so no break is counted on.
 
-**Left.** The imported head has the former key's signature, so the `#sync` comes only with the next commit, which it replaces. By the code, an empty repository that is older than the account's last commit breaks no chain. Both are t-record/03.
+**Left.** The imported head has the former key's signature, so the `#sync` comes only with the next commit, which it replaces. A tree that is older than the account's last commit breaks no chain at all, as a model-run check showed on reference hosts: its `#sync` is taken for a replay. Breaking the chain for it would turn the next commit into a `#sync` after any such replay, and was not tried. Both are t-record/03, and `TestASyncIsOwedIfANewHostIsActivatedWithAnOlderTree` is expected to fail.
 
 **Test.** `TestASyncIsOwedForSuchAnImportThoughNoCommitFollows` fails without the fix. The first case holds.

@@ -6,10 +6,12 @@
 
 **Cause.** [Those commits go out first](bug-known-07-parked-commits-at-a-move.md) only while a store vouches for their bytes. After a start none has yet, and the directory's changes are the first thing that is read.
 
-**Fix.** A new host or key waits at the leader, before it enters the log, until those extents can be read (`sequencer/stranded.go`). The state could not refuse it instead, since later changes are already behind it in the log. An inactive status is withheld, and the account's check brings it about 10 s later. Giving the commits seqs without a store's word was rejected: after a restore the bytes may be gone, and no edge could pass them.
+**Fix.** A new host or key, or a batch with an inactive status, waits at the leader, before it enters the log, until those extents can be read (`sequencer/stranded.go`). The state could not refuse it instead, since later changes are already behind it in the log. Giving the commits seqs without a store's word was rejected: after a restore the bytes may be gone, and no edge could pass them.
 
-**Left.** The wait ends after 10 s, and there is then none for a minute, since the whole feed waits too. So the commits still become a `#sync` if their stores stay away for longer, or fail between the wait and the entry. A status that a check has confirmed does not wait again, and the commits then stay until the account is active.
+**Left.** The wait ends after 10 s, and there is then none for a minute, since the whole feed waits too. So the commits still become a `#sync` if their stores stay away for longer, or fail between the wait and the entry. A status that a check has found does not wait, and the commits then stay until the account is active.
 
-**Cost.** That wait, and one more read of the account's row for each change in the directory.
+**Its check** found two things. At first an inactive status was withheld, for the account's check to bring. If the host's calls failed, a deletion was then never told, and a short pause never was. So it now waits as the other changes do, and `TestAStatusAfterARestartFollowsTheParkedCommitsThoughItsHostsCallsFail` guards that. And in 2 of 7 tries a leader that came back with an empty folder still cost the commits of the accounts that changed within 40 ms. By the code, an entry that is already proposed makes their extent unreadable after the wait has passed. That is open, and no fix was tried.
+
+**Cost.** That wait, and one more read of the account's row for each change in the directory and each inactive status.
 
 **Tests.** All three rows of `TestCommitsBehindAGapOutlastARestartAndWhatWouldStrandThem` fail without the fix. The first case lost none of 150 commits on a lone node or on three, and none of 240 accounts lost any in each of four crashes of one node.

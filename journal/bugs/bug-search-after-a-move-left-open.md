@@ -34,7 +34,7 @@ After three announced moves that are read at once, only the last activation coun
 
 **Fix.** The search also reads the parked commits that are sure to be from after the move, or that lead to the host's head. What their ops have replaced counts as being in the export. A stray's own delete is not among them, so it bears out nothing.
 
-**Left.** An edit that was made within the gap, or at the other host, shows in no frame that the relay has.
+**Left.** An edit that was made within the gap, or at the other host, shows in no frame that the relay has. The next model-run check found four more that the search misses, though the relay has their frames: one that comes after the head was named and before the export, one before a `#sync` of the same tree, one before a second break, and one behind 1,000 commits. They need the history to be followed back from the export's own head, and through commits that are borne out. That was not tried. `TestAnEditBeforeASyncOfTheSameTreeIsConfirmed` is expected to fail, and the oracle's `traceless` still excuses them all.
 
 **Cost.** A search reads up to 1,000 more frames from the stores.
 

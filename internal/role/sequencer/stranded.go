@@ -9,8 +9,9 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// An account's parked commits go out before its new host or key, or never. They cannot while no store vouches for
-// their bytes, as just after a start. So such a change waits before it enters the log, and the feed with it.
+// An account's parked commits go out before its new host or key, or never, and likewise before an inactive status.
+// They cannot while no store vouches for their bytes, as just after a start.
+// So such a change waits before it enters the log, and the feed with it.
 
 const (
 	storesPatience = 10 * time.Second
@@ -32,6 +33,22 @@ func (ids *identities) awaitParkedOf(changes []directory.Change) {
 		if changes[i].WasAway || changes[i].Identity != stored[i].Identity {
 			ids.awaitParked(&stored[i])
 		}
+	}
+}
+
+func (ids *identities) awaitParkedOfPauses(claims []model.Claim) {
+	var dids []string
+	for i := range claims {
+		if c := &claims[i]; c.Kind == model.ClaimAccount && c.Status.Inactive {
+			dids = append(dids, c.DID)
+		}
+	}
+	if len(dids) == 0 {
+		return
+	}
+	stored, _ := ids.o.state.Accounts(dids) // applying the batch fails too
+	for i := range stored {
+		ids.awaitParked(&stored[i])
 	}
 }
 

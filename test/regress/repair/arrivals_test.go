@@ -185,6 +185,21 @@ func TestCommitsBehindAGapOutlastARestartAndWhatWouldStrandThem(t *testing.T) {
 	}
 }
 
+func TestAStatusAfterARestartFollowsTheParkedCommitsThoughItsHostsCallsFail(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("has a gap")
+	f.host.replace("getRepo", answer(http.StatusBadGateway, ""))
+	a.write()
+	a.post(3)
+	time.Sleep(5 * time.Second)
+	a.require("commit")
+	f.restart(func() {
+		f.host.replace("getRepoStatus", answer(http.StatusBadGateway, ""))
+		a.sendStatus("deleted")
+	})
+	a.require("commit sync commit commit inactive:deleted")
+}
+
 func TestAFirstTrysDeletionLeavesTheNewHostItsHour(t *testing.T) {
 	f := newFollowed(t)
 	a := f.settled("tries twice")

@@ -47,21 +47,6 @@ func TestAJumpDropsNoParkedCommitBeforeTheStoresHaveAnswered(t *testing.T) {
 	r.expect("alice 1>2", "alice 2>3", "alice 3>4")
 }
 
-func TestAPauseWaitsForTheStoresOfTheCommitsBeforeIt(t *testing.T) {
-	r := newRigAt(t, model.NewestVersion)
-	r.stream(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4))
-	pinned := r.extent
-	r.restart()
-	pause := r.status(alice, "deactivated")
-	r.stream(pause)
-	r.expect()
-	require.True(t, r.AwaitsStore(pinned))
-	r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
-	require.False(t, r.AwaitsStore(pinned))
-	r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: pause.Status}})
-	r.expect("alice 2>3 as sync", "alice 3>4", `alice own status "deactivated"`)
-}
-
 // The leader has waited for those stores in vain.
 func TestCommitsBehindAGapOutlastANewKeyWhileTheirStoresAreAway(t *testing.T) {
 	r := newRigAt(t, model.NewestVersion)

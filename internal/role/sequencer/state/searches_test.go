@@ -113,3 +113,24 @@ func TestTheSyncOfALaterActivationVouchesAfterThreeQuickMoves(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEditBeforeASyncOfTheSameTreeIsConfirmed(t *testing.T) {
+	r := awayForAnHour(t)
+	like, unlike, sync := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(61), minute(62)), r.sync(alice, minute(63))
+	sync.Head.Root = unlike.Head.Root
+	r.submit(like, unlike, sync)
+	r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: sync.Head}})
+	unsure, err := r.Unsure(alice)
+	require.NoError(t, err)
+	require.True(t, r.get(alice).Unplaced)
+	testkit.OpenBug(t, "a break after a move", unless(len(unsure.Confirmed) == 1, r.feed()))
+}
+
+// Consumers fetch the account at its activation, and a later import brings it to the head that they had.
+func TestASyncIsOwedIfANewHostIsActivatedWithAnOlderTree(t *testing.T) {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.beginAtB()
+	r.hearOfMove(hostA, key1, 60)
+	r.submit(r.statusAt("", minute(60)), r.sync(alice, minute(-1)))
+	testkit.OpenBug(t, "t-record/03", unless(r.get(alice).OwesSync, r.feed()))
+}

@@ -45,9 +45,6 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	case withholds && (how.early && c.Status.Inactive || a.doubtsStatus(c)):
 		m.withholdForATime(a, c, fromElsewhere)
 		return model.Noted
-	case withholds && !m.clearWayFor(a, c.Status):
-		m.withholdForATime(a, c, "a status waits for the stores of the commits before it")
-		return model.Noted
 	case c.Kind == model.ClaimAccount:
 		return m.judgeStatus(a, c, at, last)
 	case a.Ban.TakenDown:

@@ -31,16 +31,6 @@ func (m *Machine) releaseOverGaps(a open) {
 	}
 }
 
-// clearWayFor lets out what must come before a status. It reports false if the stores of a parked commit have yet to show that they have it.
-func (m *Machine) clearWayFor(a open, status model.Status) bool {
-	if !status.Inactive || !a.flows() {
-		return true
-	}
-	m.releaseOverGaps(a)
-	p := m.nextParked(a)
-	return p == nil || m.readable(p) || m.lost(p)
-}
-
 // releaseOne takes the first parked commit and returns it, unless it must wait. Up to a rev, a gap before it is no reason to.
 func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
 	if !a.flows() {
