@@ -10,7 +10,7 @@
 
 **Left.** The wait ends after 10 s, and there is then none for a minute, since the whole feed waits too. So the commits still become a `#sync` if their stores stay away for longer, or fail between the wait and the entry. A status that a check has found does not wait, and the commits then stay until the account is active.
 
-**Its check** found two things. At first an inactive status was withheld, for the account's check to bring. If the host's calls failed, a deletion was then never told, and a short pause never was. So it now waits as the other changes do, and `TestAStatusAfterARestartFollowsTheParkedCommitsThoughItsHostsCallsFail` guards that. And in 2 of 7 tries a leader that came back with an empty folder still cost the commits of the accounts that changed within 40 ms. By the code, an entry that is already proposed makes their extent unreadable after the wait has passed. That is open, and no fix was tried.
+**Its check** found two things. At first an inactive status was withheld, for the account's check to bring. If the host's calls failed, a deletion was then never told, and a short pause never was. So it now waits as the other changes do, and `TestAStatusAfterARestartFollowsTheParkedCommitsThoughItsHostsCallsFail` guards that. And in 2 of 7 tries a leader that came back with an empty folder still cost the commits of the accounts that changed within 40 ms. By the code, an entry that is already proposed makes their extent unreadable after the wait has passed. That is open, and no fix was tried. Statuses now fall into that window too, in 7 of 16 tries. The commits then only wait for the next activation, so the withholding was not kept for it.
 
 **Cost.** That wait, and one more read of the account's row for each change in the directory and each inactive status.
 
