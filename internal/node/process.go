@@ -76,6 +76,8 @@ func (n register) Unstored(of model.NodeID) bool {
 	return n.Latest(of) != n.dir.Record().Peers.LatestIn(n.group(), of)
 }
 
+func (n register) Cluster() uint64 { return n.cluster() }
+
 func (n register) LeftGroups() []uint64 { return n.peers.Book().Left }
 
 // Hear leaves it to others to judge between this node and its own copy, and only to those with a log.

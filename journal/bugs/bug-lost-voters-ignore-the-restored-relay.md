@@ -6,8 +6,10 @@
 
 **Cause.** An answer from another group counted as an answer, but as a rival only if it came from one of the old log's voters, or the asker was an only voter. A relay that is restored in new folders, or on a node that had no vote, has no such id.
 
-**Fix.** One rule: while none of its voters shows a leader, a voter takes another group at any address that it asks for a rival (`couldRevive`). A group that was left for its own still counts as silent. The only voter's case is a part of this rule.
+**Fix.** While none of its voters shows a leader (`couldRevive`), a voter waits for an operator if any address shows a successor: another group of the same cluster that has a leader. So it does for any other group at a new `--join` address, whose answer must not do more than its silence. An abstention now says its cluster, and whether it has a leader. A successor that falls silent still counts, or its next reboot would hand over the feed.
 
-**Cost.** A relay that was restored in new folders does not know the group that it replaced. If it loses power while a lost node runs at one of its `--join` addresses, it waits for an operator, and says why. The two look alike from inside.
+**What failed.** The first form took any other group for a rival. A model-run check of it stopped two sound clusters at a power cut: one that had been restored in new folders, beside a single lost node, and one whose old `--join` address had gone to an unrelated relay.
 
-**Tests.** `TestLostVotersThatReachTheRestoredRelayLeadNoFeed` and `TestVotersWithNoLeaderWaitIfAnyAddressShowsAnotherHistory` fail without the fix. In the case that first showed it, all three now wait.
+**Cost.** A trial restore at one of the `--join` addresses looks just like a real one, so the original waits after a power cut, and says why.
+
+**Tests.** `TestLostVotersThatReachTheRestoredRelayLeadNoFeed` fails without the fix. `TestVotersWithNoLeaderWaitForARelayThatMayHaveReplacedThem` has both directions. The case that first showed it, and the two of the check, were run again.

@@ -48,6 +48,7 @@ type Register interface {
 	Latest(of model.NodeID) incarnation.Process
 	Unstored(of model.NodeID) bool
 	LeftGroups() []uint64
+	Cluster() uint64
 }
 
 // Config describes a node.
@@ -111,7 +112,7 @@ func Open(config Config) (*Node, error) {
 	config.FS, config.SegmentBytes = cmp.Or(config.FS, vfs.Default), wal.DefaultSegmentBytes
 	config.Retention.Memory = cmp.Or(config.Retention.Memory, core.DefaultRetention.Memory)
 	if config.Register != nil {
-		config.LeftGroups, config.Unstored = config.Register.LeftGroups, config.Register.Unstored
+		config.Cluster, config.LeftGroups, config.Unstored = config.Register.Cluster, config.Register.LeftGroups, config.Register.Unstored
 	}
 	replica, err := OpenReplica(config)
 	if err != nil {

@@ -53,6 +53,8 @@ type Config struct {
 	LastVoters func() []Member
 	// Retired, if set, reports whether an operator has barred a node from voting. It must not block.
 	Retired func(model.NodeID) bool
+	// Cluster, if set, names the cluster, which a restore keeps. It must not block.
+	Cluster func() uint64
 	// LeftGroups, if set, names those whose logs this node has given up. It must not block.
 	LeftGroups func() []uint64
 	// Unstored, if set, reports whether this node's disk lacks another's latest process. It must not block.

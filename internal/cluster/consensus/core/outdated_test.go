@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,21 +87,36 @@ func TestOneOfFiveVotersWaitsUntilTwoHaveStoredItsProcess(t *testing.T) {
 	require.True(t, b.grants(2, 9, Position{2, 2}))
 }
 
-func TestVotersWithNoLeaderWaitIfAnyAddressShowsAnotherHistory(t *testing.T) {
-	lost := voters(1, 2, 3)
-	beside := func(led bool, left ...uint64) *bench {
-		b := start(t, lost, "addr2", "addr3", "addr4")
-		b.LeftGroups = func() []uint64 { return left }
-		b.Receive(Envelope{From: Member{ID: 44, Addr: "addr4"}, Group: 71, Answer: &Answer{Probe: Probe{Run: b.Seed, Via: "addr4"}}})
-		b.answer(2, 2, Position{2, 2}, lost)
-		b.hear(3, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed, Via: "addr3"}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{lost}, Led: led}})
-		b.wait(4 * graceTicks)
-		return b
+func TestVotersWithNoLeaderWaitForARelayThatMayHaveReplacedThem(t *testing.T) {
+	const own, theirGroup = 7, 71
+	led, electing := Answer{Cluster: own, Led: true}, Answer{Cluster: own}
+	for name, c := range map[string]struct {
+		theirs     []Answer
+		newSeeds   []string
+		left       []uint64
+		led, waits bool
+	}{
+		"a restored relay":                     {theirs: []Answer{led}, waits: true},
+		"one that then loses its leader":       {theirs: []Answer{led, electing}, waits: true},
+		"one with no leader at a new address":  {theirs: []Answer{electing}, newSeeds: []string{"addr4"}, waits: true},
+		"a restart of one voter":               {theirs: []Answer{led}, led: true},
+		"a power cut beside a lost node":       {theirs: []Answer{electing}},
+		"a power cut beside a group that left": {theirs: []Answer{led}, left: []uint64{theirGroup}},
+		"a power cut beside another cluster":   {theirs: []Answer{{Cluster: own + 1, Led: true}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			three := voters(1, 2, 3)
+			b := start(t, three, "addr2", "addr3", "addr4")
+			b.Cluster, b.LeftGroups, b.NewSeeds = func() uint64 { return own }, func() []uint64 { return c.left }, c.newSeeds
+			for _, answer := range c.theirs {
+				answer.Probe = Probe{Run: b.Seed, Via: "addr4"}
+				b.Receive(Envelope{From: Member{ID: 44, Addr: "addr4"}, Group: theirGroup, Answer: &answer})
+			}
+			b.answer(2, 2, Position{2, 2}, three)
+			b.hear(3, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed, Via: "addr3"}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{three}, Led: c.led}})
+			b.wait(4 * graceTicks)
+			require.Equal(t, c.waits, strings.Contains(b.Status().Waiting, "addr4 has another history"))
+			require.Equal(t, !c.waits, b.grants(2, 9, Position{2, 2}))
+		})
 	}
-	b := beside(false)
-	require.Contains(t, b.Status().Waiting, "addr4 has another history")
-	require.False(t, b.grants(2, 9, Position{2, 2}), "a restore may have replaced every voter")
-
-	require.True(t, beside(true).grants(2, 9, Position{2, 2}), "a restart of one voter")
-	require.True(t, beside(false, 71).grants(2, 9, Position{2, 2}), "a power cut beside a node that missed the restore")
 }

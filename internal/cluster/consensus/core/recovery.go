@@ -43,6 +43,8 @@ type Answer struct {
 	Voters []Member `cbor:",omitempty"`
 	// Left is its Config.LeftGroups.
 	Left []uint64 `cbor:",omitempty"`
+	// Cluster is its Config.Cluster. Only an abstention has it.
+	Cluster uint64 `cbor:",omitempty"`
 	// Led is set while it has a leader.
 	Led bool `cbor:",omitempty"`
 	// Unstored says that a restart would make it forget the asker's process, and hear an earlier one.
@@ -82,6 +84,8 @@ type recovery struct {
 type rival struct {
 	id    model.NodeID
 	group uint64
+	// successor is set once it has had a leader, unless it is of another cluster, which no restore can have made of this one.
+	successor bool
 }
 
 type phase uint8
@@ -204,16 +208,27 @@ func Abstention(probe Envelope, voters []Member) Envelope {
 	return Envelope{To: probe.From, Answer: &Answer{Probe: *probe.Probe, Voters: voters}}
 }
 
+func (c *Core) cluster() (id uint64) {
+	if c.Cluster != nil {
+		id = c.Cluster()
+	}
+	return id
+}
+
 // meetStranger deals with a message for another node, from another group, from a
 // node that is no sequencer, or from this node under another address.
 func (c *Core) meetStranger(e Envelope) {
 	switch {
 	case e.Probe != nil:
-		c.post(Abstention(e, nil))
+		reply := Abstention(e, nil)
+		reply.Answer.Cluster, reply.Answer.Led = c.cluster(), c.raft.BasicStatus().Lead != raft.None
+		c.post(reply)
 	case e.Answer != nil && e.Answer.Probe.Run == c.Seed:
+		known := c.recovery.rivals[e.Answer.Probe.Via]
 		c.noteSeed(*e.Answer)
 		if c.foreign(e.Group) {
-			c.recovery.rivals[e.Answer.Probe.Via] = rival{e.From.ID, e.Group}
+			successor := known.group == e.Group && known.successor || e.Answer.Led && e.Answer.Cluster == c.cluster()
+			c.recovery.rivals[e.Answer.Probe.Via] = rival{e.From.ID, e.Group, successor}
 		}
 	case e.Raft != nil && e.To.ID == c.Self.ID && c.now >= c.warnAt:
 		c.warnAt = c.now + forgetTicks
@@ -382,7 +397,8 @@ func (c *Core) forgetful(m Membership) []Member {
 	return failed
 }
 
-// rivalsOf returns those that show a log to have been given up: one of its voters, or any at all if this node could help to revive it.
+// rivalsOf returns those that show a log to have been given up: one of its voters, or any whom an only voter must ask.
+// If this node could help to revive the log, so does a successor, and any at one of the NewSeeds.
 // One whose own group was left for this one shows nothing. It counts as silent.
 func (c *Core) rivalsOf(log Answer) (addrs []string) {
 	newest := history(log.Memberships).newest()
@@ -392,7 +408,7 @@ func (c *Core) rivalsOf(log Answer) (addrs []string) {
 	}
 	for addr, r := range c.recovery.rivals {
 		stale := slices.Contains(left, r.group) && !slices.Contains(left, newest.Group)
-		if !stale && (has(newest.Voters, r.id) || c.couldRevive(newest)) {
+		if !stale && (has(newest.Voters, r.id) || newest.soleVoter(c.Self.ID) || c.couldRevive(newest) && (r.successor || slices.Contains(c.NewSeeds, addr))) {
 			addrs = append(addrs, addr)
 		}
 	}
