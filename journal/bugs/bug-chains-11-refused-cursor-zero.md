@@ -32,4 +32,6 @@ A second test found that an outage of just six dials in mid-search ended it too,
 
 **Fourth fix.** A review found that any `Retry-After` still ended the search, and so did every 429, which counts as one of a second. The search now waits as it is asked, for five minutes in all, and puts the question once more. And a search that has closed the live connection goes on from the lowest cursor though that has no event yet, since a new live one would skip what comes between. The tests are `TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait`, whose first two rows fail without it, and `TestASearchWithNoLiveConnectionEndsAtTheLowestCursorOfAQuietHost`. The live connection can now lie unread for six minutes.
 
-**Open.** A host that asks for longer pauses is read live, as that test's last row shows. No choice is safe there. To ask sooner breaks its `Retry-After`. To wait leaves its live events unread for up to an hour a question, and loses them if it replays nothing, which only the search could tell. A `#sync` after such a first commit was not tried: the account's chain begins there as at a host whose events have expired.
+**Fifth fix.** A model-run test gave such a host 50 ms to notice a hang-up. Each question then failed, since it came at once after the last. A search that has had to begin again now notes how long the host took to accept cursor 0, if that is at most a second, and waits so long before each question. `TestAHostThatRefusesCursorZeroIsReadThoughItIsSlowToLetGo` fails without that. A slower host is still read live.
+
+**Open.** A host that asks for longer pauses is read live, as the last row of the fourth fix's test shows. No choice is safe there. To ask sooner breaks its `Retry-After`. To wait leaves its live events unread for up to an hour a question, and loses them if it replays nothing, which only the search could tell. A `#sync` after such a first commit was not tried: the account's chain begins there as at a host whose events have expired.

@@ -28,6 +28,8 @@ As first written, that had a host with a fast clock read again from its start if
 
 **Fourth fix.** The accounts also give a sign that needs no clock: a commit under a lower seq than the one that it builds on, which was read in this epoch. No commit of a dropped backlog is like that. `TestACommitThatWasDatedAheadHidesNoResetAfterADroppedBacklog` fails without it, and `TestAGlanceHoldsItsCommitsAgainstTheirAccounts` has both rules.
 
+A model-run test of that found the same loss with no restart, since only a new reader had the date. A running one now keeps it too: `TestACommitThatWasDatedAheadHidesNoResetFromItsReader`.
+
 **Cost.** About 10 bytes in the row of a host whose clock is fast, and a call to the leader for each glance that shows commits.
 
 **Open.** After a drop, that leaves the reset in which only accounts write that had no later seq, as that test's second row shows. Such a commit looks like one of the dropped backlog, which was never read: it is unseen, under an old seq, and no newer than the dates that the cursor has passed. To take it for new could relay the backlog. Any commit that is made after the wrong date, so within five minutes, ends the doubt, and only a sweep before that sends a `#sync`.

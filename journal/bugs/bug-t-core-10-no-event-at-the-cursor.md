@@ -20,10 +20,20 @@
 
 **What failed.** The first version hung up at once, if the connection had begun with an event that was dated before it. A model-run check gave a host that replays nothing a slow clock, and it lost 91 of 203 commits in a loop of hang-ups. `TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept` guards that.
 
-**Third fix.** Repair asks ingest before each resync (`MayHaveSkipped`). If a glance is still owed, the only connection is ended for it then, when a `#sync` would otherwise follow. That needs a sign that the host replays: it has once repeated our last event, or it went on with the very next seq, so that a host which replays nothing would have had no gap. It is done once an hour at most. `TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription` and `TestAResetBehindAHoleIsSeenOverOneBusySubscriptionThatHasReplayed` fail without it.
+**Third fix.** Repair asks ingest before each resync (`ingest/retracing.go`). If a glance is still owed, and the host has once repeated our last event to this reader, its only connection is ended for the glance then, once an hour at most. `TestAResetIsSeenOverOneBusySubscriptionThatHasReplayed` fails without it.
 
 **The same mistake elsewhere.** At any host, a commit that was parked before the glance let a resync overtake the new reading, if that was long. Resyncs now wait until it is back where it was, or brings nothing for 15 s. `TestNoSyncOvertakesTheReadingOfANewStream` had 1 of 4 commits before.
 
-**Cost.** A host that takes one connection, replays nothing and has a gap for another reason loses what it writes during that one hang-up, which is 0.2 s and two dials. `TestAGapIsMendedAtABusyHostThatReplaysNothingOverOneSubscription` shows that there is no second.
+**A model-run test of that fix** found these.
 
-**Open.** A host that has repeated no event to this reader, and also lacks the one after the cursor, still gets the `#sync`: `TestAResetBehindAHoleIsSeenOverOneBusySubscription`. On its one connection it looks just like a host that replays nothing and has written during a break. Only a hang-up tells them apart, and that would cost the second kind more commits after every break.
+| Fault | Fix |
+|---|---|
+| New: a host that went on with the very next seq was also taken to replay. One that does not lost 8 of 876 commits in the hang-up | Only a repeated event counts: `TestAGapEndsNoSubscriptionOfAHostThatReplaysNothing` |
+| New: the wait ended only when repair asked. After a later reset it stopped a busy host's resyncs | Each round reviews it: `TestAGapIsMendedAfterAResetThatFollowsAnOwedGlance` |
+| `OutdatedCursor` at cursor 0, as from any old reference PDS, began a second epoch and so ended the wait | It goes by the cursor |
+| A resync overtook a glance that was under way | It waits for that too, for up to 50 s |
+| A glance that was cut after 4 s, or got only an error frame, counted as no reset | The first goes on, and the second is owed |
+
+**Cost.** While a new stream is read, the host's resyncs wait for up to 30 minutes.
+
+**Open.** A host that has repeated no event to this reader still gets the `#sync`: `TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription`. On its one connection it looks just like a host that replays nothing. Only a hang-up tells them apart, and both attempts at that lost the second kind's commits. A glance between two connections also reads for only a second, which may not reach the cursor.

@@ -14,12 +14,8 @@ import (
 
 // This file reads a little of a host's stream, to learn from where it is to be read.
 
-const (
-	// A busy host's only connection is ended for a glance at most so often, since the host may replay nothing.
-	hangUpGap = time.Hour
-	// A host may be slow to let go of a connection, so the one in its place is tried so often.
-	loneTries = 5
-)
+// A host may be slow to let go of a connection, so the one in its place is tried so often.
+const loneTries = 5
 
 func (h *host) look(ctx context.Context, from int64, patience time.Duration, see func(*event.Event) bool) error {
 	var held int
@@ -36,8 +32,7 @@ func (h *host) look(ctx context.Context, from int64, patience time.Duration, see
 	return h.pipeline.config.Outbound.Glance(ctx, h.name, from, outbound.Look{First: patience, Then: patience, Grow: grow}, see)
 }
 
-func (h *host) glance(ctx context.Context, plan stream.Plan, from int64, patience time.Duration) (renumbered bool, err error) {
-	g := plan.Glance()
+func (h *host) glance(ctx context.Context, g *stream.Glance, from int64, patience time.Duration) (renumbered bool, err error) {
 	err = h.look(ctx, from, patience, func(ev *event.Event) bool { return g.Frame(ev, time.Now()) })
 	return g.Renumbered(h.id, h.witnesses(ctx, g.Witnesses())), err
 }
@@ -58,17 +53,32 @@ func (h *host) witnesses(ctx context.Context, dids []string) []model.Account {
 
 // lookBack begins the stream again if a glance shows that the reader has gone on in a new one.
 // If the host takes no second connection, the glance waits until repair has the first replaced, or would send a #sync: the host may replay nothing.
-func (h *host) lookBack(ctx context.Context, plan stream.Plan, epoch uint32) {
+func (h *host) lookBack(ctx context.Context, plan stream.Plan, epoch uint32, answered func()) {
+	defer answered()
 	ctx, cancel := context.WithTimeout(ctx, loneAfter)
 	defer cancel()
 	for pause := time.Second; h.pipeline.seconds.Acquire(ctx, 1) == nil; pause *= 2 {
-		h.pipeline.metrics.dials.Inc()
-		renumbered, err := h.glance(ctx, plan, plan.NearCursor(), glanceTime)
+		renumbered, refused, err := h.glanceToCursor(ctx, plan)
 		h.pipeline.seconds.Release(1)
-		h.status.oweGlance(plan, epoch, err != nil)
-		if err == nil && (!renumbered || h.status.endEpoch(epoch)) || !wait.Sleep(ctx, max(pause, outbound.RetryAfter(err))) {
+		h.status.oweGlance(plan, epoch, refused)
+		if !refused && (!renumbered || h.status.endEpoch(epoch)) {
 			return
 		}
+		if answered(); !wait.Sleep(ctx, max(pause, outbound.RetryAfter(err))) {
+			return
+		}
+	}
+}
+
+// glanceToCursor goes on from where each glance's time ran out.
+func (h *host) glanceToCursor(ctx context.Context, plan stream.Plan) (renumbered, refused bool, err error) {
+	for from := plan.NearCursor(); ; {
+		h.pipeline.metrics.dials.Inc()
+		g := plan.Glance()
+		if renumbered, err = h.glance(ctx, g, from, glanceTime); renumbered || g.CutAt() <= from {
+			return renumbered, err != nil || g.Refused(), err
+		}
+		from = g.CutAt()
 	}
 }
 
@@ -77,7 +87,8 @@ func (s *status) endEpoch(epoch uint32) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.read.Epoch == epoch && s.conn != nil {
-		s.cut, s.retracing = errRenumbered, retracing{s.read, time.Now()}
+		s.cut = errRenumbered
+		s.beginRetracing()
 		s.conn.Close()
 	}
 	return s.read.Epoch != epoch || s.conn != nil
@@ -100,34 +111,12 @@ func (s *status) oweGlance(plan stream.Plan, epoch uint32, owed bool) {
 // glanceBetween uses the end of a host's only connection for any glance that is needed. The caller holds the lock.
 func (s *status) glanceBetween() {
 	if s.owed != nil && s.owed.epoch == s.read.Epoch {
-		s.loneGlance, s.retracing = &s.owed.plan, retracing{s.read, time.Now()}
+		s.loneGlance = &s.owed.plan
+		s.beginRetracing()
 	} else if s.plan.Doubt == stream.Unanswered {
 		s.loneGlance = new(s.plan)
 	}
 	s.owed = nil
-}
-
-// retracing is where a reader stood when it hung up for a stream that may be new, and that it has then read only from the middle.
-type retracing struct {
-	from  model.StreamPosition
-	since time.Time
-}
-
-// mayHaveSkipped reports that events below the cursor may yet be read. It ends the host's only connection, if only that can tell.
-func (s *status) mayHaveSkipped(now time.Time) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if o := s.owed; o != nil && o.epoch == s.read.Epoch && o.plan.Replays && s.conn != nil && s.cut == nil && now.Sub(s.hungUp) >= hangUpGap {
-		s.glanceBetween()
-		s.cut, s.hungUp = errReplaced, now
-		s.conn.Close()
-	}
-	r, p := s.retracing, &s.pace
-	caughtUp := p.Opened.After(r.since) && p.Begun && s.read.Cursor > r.from.Cursor
-	if caughtUp || s.read.Epoch > r.from.Epoch+1 || min(now.Sub(r.since), now.Sub(p.Advanced)) >= model.StreamPatience {
-		s.retracing = retracing{}
-	}
-	return !s.retracing.since.IsZero()
 }
 
 func (s *status) takeLoneGlance() (plan *stream.Plan) {
@@ -142,11 +131,17 @@ func (r *reader) glanceAlone(ctx context.Context, plan stream.Plan) {
 	defer wait.Sleep(ctx, hangUpTime)
 	for try := 0; try < loneTries && wait.Sleep(ctx, hangUpTime<<try); try++ {
 		r.pipeline.metrics.dials.Inc()
-		renumbered, err := r.glance(ctx, plan, plan.NearCursor(), stream.SearchPatience)
+		g := plan.Glance()
+		renumbered, err := r.glance(ctx, g, plan.NearCursor(), stream.SearchPatience)
 		if renumbered {
 			r.tracker.Renumbered()
 		}
-		if err == nil || outbound.RetryAfter(err) > 0 {
+		pause := outbound.RetryAfter(err)
+		again := err != nil && pause == 0
+		if plan.Replays { // so a longer wait loses nothing
+			again = (err != nil || g.Refused()) && pause <= model.StreamLag && wait.Sleep(ctx, pause)
+		}
+		if !again {
 			return
 		}
 	}

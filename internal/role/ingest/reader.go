@@ -52,6 +52,7 @@ type reader struct {
 
 func (r *reader) startAt(tracker *stream.Tracker, from, claimed model.StreamPosition, aside []model.SetAside) {
 	r.tracker, r.passed = tracker, from
+	tracker.Undropped(r.dropped == 0)
 	if claimed.Epoch >= r.claimed.Epoch && !r.claimed.Covers(claimed) {
 		r.claimed = claimed
 	}
@@ -201,6 +202,9 @@ func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
 		r.dialled = nil
 		return conn, nil
 	}
+	if pause := r.tracker.LetsGoAfter(); pause > 0 {
+		wait.Sleep(ctx, pause)
+	}
 	cursor := r.tracker.Dial()
 	if next := r.status.takeSuccessor(r.tracker.Position()); next != nil {
 		if r.tracker.Adopt(next.cursor); next.conn != nil {
@@ -295,8 +299,8 @@ func (r *reader) next(ctx context.Context) error {
 		err = r.accept(it, ev, err)
 		r.status.event(ev, r.tracker.Position(), r.tracker.Plan(), waited, it.Read)
 		if plan := r.tracker.TakeUnrepeated(); plan != nil {
-			epoch := r.tracker.Position().Epoch
-			r.pipeline.readers.Go(func() { r.lookBack(ctx, *plan, epoch) })
+			epoch, answered := r.tracker.Position().Epoch, r.status.beginLookBack()
+			r.pipeline.readers.Go(func() { r.lookBack(ctx, *plan, epoch, answered) })
 		}
 	}
 	it.Position = r.tracker.Position()

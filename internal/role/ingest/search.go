@@ -37,7 +37,7 @@ func (r *reader) finishSearch(ctx context.Context, search *stream.Search, live *
 	var gap time.Duration
 	if alone {
 		live.Close()
-		gap = hangUpTime
+		gap = hangUpTime + r.tracker.LetsGoAfter()
 		defer wait.Sleep(ctx, gap)
 	}
 	for more := true; more && goesOn && wait.Sleep(ctx, gap); {

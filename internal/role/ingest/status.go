@@ -17,7 +17,8 @@ import (
 
 // status is what others may know of a reader. It is safe for concurrent use.
 type status struct {
-	source atomic.Pointer[triage.Source]
+	source      atomic.Pointer[triage.Source]
+	lookingBack atomic.Int32
 
 	mu            sync.Mutex
 	report        model.HostReport

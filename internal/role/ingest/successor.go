@@ -98,7 +98,7 @@ func (s *status) wantSuccessor(openedBy time.Time) bool {
 func (s *status) nextErrand(places *semaphore.Weighted, now time.Time) (_ errand, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.isIdle() || s.asking || now.Before(s.retry) {
+	if s.reviewRetracing(now); !s.isIdle() || s.asking || now.Before(s.retry) {
 		return errand{}, false
 	}
 	if s.plan.Searches {
@@ -134,7 +134,7 @@ func (h *host) tendSilence(ctx context.Context, now time.Time) {
 		}
 		h.pipeline.metrics.dials.Inc()
 		if e.glance {
-			renumbered, err := h.glance(ctx, e.plan, e.from, glanceTime)
+			renumbered, err := h.glance(ctx, e.plan.Glance(), e.from, glanceTime)
 			h.status.endGlance(e, renumbered, err)
 		} else {
 			conn, err := h.pipeline.config.Outbound.Subscribe(ctx, h.name, e.plan.Cursor)

@@ -5,12 +5,15 @@ package repair
 import (
 	"fmt"
 	"net/http"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
@@ -92,82 +95,135 @@ func TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription(t *testing.T)
 	w := newRelayWithOneSubscription(t)
 	a := w.goBackPastTheCursor()
 	w.keepBusy()
-	require.NoError(t, a.misses(4, harness.Commit))
-	require.Empty(t, w.feed.History().Of(a.DID, harness.Sync))
-}
-
-// goBackBehindAHole is goBackPastTheCursor with no event just after the cursor either.
-func (w *world) goBackBehindAHole(first func()) account {
-	a := w.known("author")
-	first()
-	w.known("other").post(4)
-	w.relay.AwaitCursor(w.t, w.host.URL, 6)
-	w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, w.host.log[:3] })
-	a.post(2)
-	w.host.stream(erased, erased)
-	a.post(1)
-	w.host.change(func() { w.host.cut = w.host.stalled })
-	w.keepBusy()
-	return a
+	testkit.OpenBug(t, "t-core/10", a.misses(4, harness.Commit))
 }
 
 func erased(int64) []byte { return frame.Info("Erased") }
 
-func TestAResetBehindAHoleIsSeenOverOneBusySubscriptionThatHasReplayed(t *testing.T) {
-	w := newRelayWithOneSubscription(t)
-	a := w.goBackBehindAHole(func() {
-		w.relay.AwaitCursor(t, w.host.URL, 1)
-		w.restart(func() { w.host.awaitHangUp(t) })
-	})
-	require.NoError(t, a.misses(4, harness.Commit))
-}
-
-func TestAResetBehindAHoleIsSeenOverOneBusySubscription(t *testing.T) {
-	a := newRelayWithOneSubscription(t).goBackBehindAHole(func() {})
-	testkit.OpenBug(t, "t-core/10", a.misses(4, harness.Commit))
-}
-
-func TestNoSyncOvertakesTheReadingOfANewStream(t *testing.T) {
-	const old = 1500
-	w := newWorld(t)
-	early := w.known("early")
+// goBackAfter has a host go back to a backup with so many events, and write past the cursor, at which it has none. It returns an account with four commits.
+func (w *world) goBackAfter(old int, then func()) account {
+	early := w.account("early")
 	for range old - 1 {
 		w.host.stream(func(seq int64) []byte { return early.AccountFrame(seq, true, "") })
 	}
-	a, other := w.known("author"), w.known("other")
-	other.post(3)
-	other.require(commits(4))
-	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
-		if r.FormValue("cursor") == "0" {
-			w.host.trickle(out, r, 50*time.Millisecond)
-		} else {
-			w.host.honest(out, r)
-		}
-	})
-	w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, w.host.log[:old+2] })
+	a := w.known("author")
+	w.known("other").post(3)
+	w.relay.AwaitCursor(w.t, w.host.URL, int64(old+4))
+	then()
+	w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, w.host.log[:old+1] })
 	a.post(2)
 	w.host.stream(erased)
 	a.post(1)
 	w.host.change(func() { w.host.cut = w.host.stalled })
-	require.NoError(t, a.misses(4, harness.Commit))
+	return a
 }
 
-// trickle sends the log as it stands, with a pause before each event, and hangs up.
-func (h *host) trickle(out http.ResponseWriter, r *http.Request, pause time.Duration) {
+func TestAResetIsSeenOverOneBusySubscriptionThatHasReplayed(t *testing.T) {
+	for name, refuse := range map[string]http.HandlerFunc{
+		"503":            answer(http.StatusServiceUnavailable, ""),
+		"429":            answer(http.StatusTooManyRequests, ""),
+		"an error frame": hangUpAfter(frame.Error("TooManyConnections")),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			a := w.goBackAfter(1, func() {
+				w.restart(func() {
+					w.host.awaitHangUp(t)
+					w.host.replace("subscribeRepos", slowToLetGo(300*time.Millisecond, w.host.honest, refuse))
+				})
+				w.host.awaitDials(t, 2)
+				time.Sleep(time.Minute) // in which it repeats its last event
+			})
+			w.keepBusy()
+			require.NoError(t, a.misses(4, harness.Commit))
+		})
+	}
+}
+
+// slowToLetGo takes one subscription, and notices its end late.
+func slowToLetGo(late time.Duration, subscribe, refuse http.HandlerFunc) http.HandlerFunc {
+	var taken atomic.Bool
+	return func(out http.ResponseWriter, r *http.Request) {
+		if taken.Swap(true) {
+			refuse(out, r)
+			return
+		}
+		subscribe(out, r)
+		time.AfterFunc(late, func() { taken.Store(false) })
+	}
+}
+
+func TestNoSyncOvertakesTheReadingOfANewStream(t *testing.T) {
+	const old = 1500
+	for name, c := range map[string]struct {
+		slowBelow int
+		outdated  bool
+		upgrade   time.Duration
+	}{
+		"that is slow":              {slowBelow: 1},
+		"that begins with a notice": {slowBelow: 1, outdated: true},
+		"or a slow glance":          {slowBelow: old},
+		"or a late glance":          {upgrade: 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			a := w.goBackAfter(old, func() {
+				time.Sleep(time.Minute) // so that the host is not new
+				w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+					time.Sleep(c.upgrade)
+					if cursor, _ := strconv.Atoi(r.FormValue("cursor")); cursor < c.slowBelow {
+						w.host.trickle(out, r, cursor, c.outdated)
+					} else {
+						w.host.honest(out, r)
+					}
+				})
+			})
+			w.keepBusy()
+			require.NoError(t, a.misses(4, harness.Commit))
+		})
+	}
+}
+
+func TestAGapIsMendedAfterAResetThatFollowsAnOwedGlance(t *testing.T) {
+	w := newRelayWithOneSubscription(t)
+	w.host.change(func() { w.host.log = append(w.host.log, make([]logged, 100_000)...) })
+	a := w.known("gap")
+	w.host.change(func() { w.host.expired, w.host.cut = len(w.host.log), w.host.dials })
+	w.host.awaitDials(t, 2)
+	a.post(1)
+	a.require(commits(2))
+	w.host.change(func() { w.host.stalled = w.host.dials })
+	a.post(1)
+	time.Sleep(2 * model.StreamPatience)
+	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
+	require.NoError(t, a.misses(3, harness.Commit))
+
+	w.host.change(func() { w.host.log, w.host.expired, w.host.cut = nil, 0, w.host.dials })
+	a.write()
+	w.keepBusy()
+	a.post(2)
+	a.require(commits(3) + "sync commit")
+}
+
+// trickle sends the log as it stands, at 50 events a second, and hangs up.
+func (h *host) trickle(out http.ResponseWriter, r *http.Request, cursor int, outdated bool) {
 	conn, _, _, err := ws.UpgradeHTTP(r, out)
 	if err != nil {
 		return
 	}
 	defer conn.Close()
+	if outdated {
+		err = ws.WriteFrame(conn, ws.NewBinaryFrame(frame.Info("OutdatedCursor")))
+	}
 	var log []logged
 	h.change(func() { log = h.log })
-	for i := 0; i < len(log) && err == nil; i++ {
-		time.Sleep(pause)
+	for i := cursor; i < len(log) && err == nil; i++ {
+		time.Sleep(20 * time.Millisecond)
 		err = ws.WriteFrame(conn, ws.NewBinaryFrame(log[i].frame))
 	}
 }
 
-func TestAGapIsMendedAtABusyHostThatReplaysNothingOverOneSubscription(t *testing.T) {
+func TestAGapEndsNoSubscriptionOfAHostThatReplaysNothing(t *testing.T) {
 	w := newRelayThatReplaysNothing(t)
 	a := w.known("gap")
 	w.relay.AwaitCursor(t, w.host.URL, 1)
@@ -177,8 +233,7 @@ func TestAGapIsMendedAtABusyHostThatReplaysNothingOverOneSubscription(t *testing
 	a.write()
 	a.post(1)
 	a.require("commit sync")
-	time.Sleep(150 * time.Second)
-	w.host.change(func() { require.LessOrEqual(t, w.host.dials, 4) }) // one glance, and the connection after it
+	w.host.change(func() { require.Equal(t, 2, w.host.dials) })
 }
 
 func newRelayThatReplaysNothing(t *testing.T) *world {
@@ -209,6 +264,16 @@ func TestTheOnlySubscriptionOfAHostThatReplaysNothingIsKept(t *testing.T) {
 
 // resetBehindAWrongDate has one commit dated ahead before a silent reset during a restart. It returns an account with nine commits.
 func (w *world) resetBehindAWrongDate() account {
+	a := w.readPastAWrongDate()
+	w.restart(w.resetSilently)
+	return a
+}
+
+func (w *world) resetSilently() {
+	w.host.change(func() { w.host.neverFuture, w.host.log, w.host.cut = true, nil, w.host.dials })
+}
+
+func (w *world) readPastAWrongDate() account {
 	a, ahead := w.known("author"), w.account("ahead")
 	ahead.Now = func() time.Time { return time.Now().Add(4 * time.Minute) }
 	ahead.post(1)
@@ -217,7 +282,6 @@ func (w *world) resetBehindAWrongDate() account {
 	var last int64
 	w.host.change(func() { last = int64(len(w.host.log)) })
 	w.relay.AwaitCursor(w.t, w.host.URL, last)
-	w.restart(func() { w.host.change(func() { w.host.neverFuture, w.host.log = true, nil }) })
 	return a
 }
 
@@ -273,4 +337,29 @@ func TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait(t
 	t.Run("a second", func(t *testing.T) { require.NoError(t, read(t, "1")) })
 	t.Run("30 s", func(t *testing.T) { require.NoError(t, read(t, "30")) })
 	t.Run("an hour", func(t *testing.T) { testkit.OpenBug(t, "chains/11", read(t, "3600")) })
+}
+
+func TestACommitThatWasDatedAheadHidesNoResetFromItsReader(t *testing.T) {
+	w := newWorld(t)
+	w.readPastAWrongDate()
+	time.Sleep(time.Second) // dates have whole milliseconds
+	w.resetSilently()
+	require.NoError(t, w.account("new").postsUnseen(0))
+}
+
+func TestAHostThatRefusesCursorZeroIsReadThoughItIsSlowToLetGo(t *testing.T) {
+	for _, late := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(late.String(), func(t *testing.T) {
+			w := newRelay(t)
+			w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
+			w.host.change(func() {
+				w.host.neverFuture = true
+				w.host.replaced[".subscribeRepos"] = slowToLetGo(late, w.host.replaced[".subscribeRepos"], answer(http.StatusServiceUnavailable, ""))
+			})
+			a := w.account("new")
+			a.post(3)
+			w.relay.Do(t, "hosts", "add", w.host.Name)
+			require.NoError(t, a.misses(3, harness.Commit))
+		})
+	}
 }

@@ -16,8 +16,9 @@ type dates struct {
 	heard            bool
 	// commit is in Unix microseconds. No commit up to the cursor has both of its dates after it. It is 0 if that is unknown.
 	commit int64
-	// passed is as in model.Landmarks, until an event is heard.
-	passed int64
+	// passed is as in model.Landmarks, and is kept only if undropped.
+	passed    int64
+	undropped bool
 }
 
 func isPossible(date, now time.Time) bool { return date.Sub(now) <= verify.MaxRevAhead }
@@ -41,7 +42,9 @@ func earlierDate(ev *event.Event, now time.Time) time.Time {
 }
 
 func (d *dates) pass(ev *event.Event, now time.Time) {
-	d.passed = 0
+	if d.passed = 0; d.undropped {
+		d.passed = now.UnixMicro()
+	}
 	if d.heard, d.farthest = true, later(d.farthest, ev.Time); isPossible(ev.Time, now) {
 		d.newest = later(d.newest, ev.Time)
 	} else {

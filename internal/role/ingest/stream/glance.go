@@ -17,6 +17,8 @@ const mostSighted = 64
 type Glance struct {
 	plan          Plan
 	shown, beyond bool
+	refused       bool
+	last          int64
 	sighted       []sighted
 }
 
@@ -33,11 +35,23 @@ func (p Plan) Glance() *Glance { return &Glance{plan: p} }
 // Frame reports whether more could help.
 func (g *Glance) Frame(ev *event.Event, now time.Time) (more bool) {
 	g.shown, g.beyond = g.plan.ShowsRenumbering(ev, now), ev.Seq >= g.plan.below
+	g.last, g.refused = max(g.last, ev.Seq), ev.Kind == event.Error && ev.Name != "OutdatedCursor" && ev.Name != "FutureCursor"
 	if date := earlierDate(ev, now); !date.IsZero() && ev.Seq > 0 && !g.beyond && ev.DID != "" {
 		g.sighted = append(g.sighted[max(0, len(g.sighted)+1-mostSighted):], sighted{strings.Clone(ev.DID), ev.Seq, ev.Since, ev.Rev, date})
 	}
 	return !g.shown && !g.beyond
 }
+
+// CutAt is the last seq of a glance that has ended before the cursor, or 0.
+func (g *Glance) CutAt() int64 {
+	if g.beyond {
+		return 0
+	}
+	return g.last
+}
+
+// Refused reports that its only answer was an error which says nothing of the cursor.
+func (g *Glance) Refused() bool { return g.refused && g.last == 0 }
 
 // Witnesses are the accounts that may show a new stream, where the dates alone do not.
 func (g *Glance) Witnesses() (dids []string) {

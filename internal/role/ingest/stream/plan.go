@@ -32,7 +32,7 @@ type Plan struct {
 	Cursor int64
 	// Searches says that the connection is only a question, and is simply ended after a silence of SearchPatience.
 	Searches bool
-	// Replays says that the host has once repeated an event, or has lost none since the last connection. Only TakeUnrepeated sets it.
+	// Replays says that the host has once repeated an event, so that a hang-up loses none. Only TakeUnrepeated sets it.
 	Replays bool
 
 	epoch  uint32
@@ -79,7 +79,7 @@ func (t *Tracker) noteUnrepeated(ev *event.Event) {
 		return
 	}
 	if plan := t.Plan(); plan.Doubt == Unanswered {
-		plan.passed, plan.Replays = 0, t.echoed || ev.Seq == t.position.Cursor+1
+		plan.passed, plan.Replays = 0, t.echoed
 		t.unrepeated = &plan
 	}
 }

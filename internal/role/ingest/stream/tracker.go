@@ -51,6 +51,8 @@ type Tracker struct {
 	askOn      bool
 	unrepeated *Plan
 	echoed     bool // some connection has repeated our last event
+	ended      time.Time
+	letsGo     time.Duration
 
 	// The rest describes the present connection.
 	opened   time.Time
@@ -75,6 +77,12 @@ func (t *Tracker) Knowing(landmarks model.Landmarks) *Tracker {
 	t.dates.commit, t.dates.passed, t.landmark = landmarks.Newest, landmarks.Passed, landmarks.Next
 	return t
 }
+
+// Undropped says whether it is sure that no backlog of the host's was dropped.
+func (t *Tracker) Undropped(sure bool) { t.dates.undropped = sure }
+
+// LetsGoAfter is the pause before each question of a search, at a host that takes one connection and is slow to notice its end.
+func (t *Tracker) LetsGoAfter() time.Duration { return t.letsGo }
 
 // Back returns a tracker that starts from an earlier position of this one.
 func (t *Tracker) Back(to model.StreamPosition, now time.Time) *Tracker {
@@ -131,6 +139,9 @@ func (t *Tracker) Echoes() bool { return 0 <= t.dialled && t.dialled < t.positio
 // Opened says that the connection is open, and how long ago the host was added.
 // With no event to resume from, only its list of repositories shows for sure what it did meanwhile.
 func (t *Tracker) Opened(known time.Duration, now time.Time) {
+	if waited := now.Sub(t.ended); t.oldest == (oldest{again: true}) && waited <= SearchPatience { // dials have failed since
+		t.letsGo = waited
+	}
 	t.unwatched = t.position.Cursor <= 0 && known > newFor
 	t.opened, t.oldest.pending = now, t.searches()
 	switch {
@@ -146,7 +157,7 @@ func (t *Tracker) Opened(known time.Duration, now time.Time) {
 
 // Ended says that the connection is over, and reports whether the next should follow at once.
 func (t *Tracker) Ended(now time.Time) bool {
-	if !t.outdated.IsZero() && now.Sub(t.outdated) < model.StreamLag {
+	if t.ended = now; !t.outdated.IsZero() && now.Sub(t.outdated) < model.StreamLag {
 		t.refused()
 	}
 	switch {
@@ -291,7 +302,7 @@ func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
 func (t *Tracker) moveTo(ev *event.Event, now time.Time) {
 	t.position.Cursor, t.position.Digest = ev.Seq, digest(ev)
 	t.joined, t.strikes, t.outdated, t.fallen, t.unwatched = true, 0, time.Time{}, time.Time{}, false
-	t.oldest = oldest{}
+	t.oldest, t.letsGo = oldest{}, 0
 	t.dates.pass(ev, now)
 }
 
