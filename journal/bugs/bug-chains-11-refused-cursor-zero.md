@@ -30,8 +30,10 @@ A second test found that an outage of just six dials in mid-search ended it too,
 
 **Cost.** Such a host is unread meanwhile: by the arithmetic, 5 s at seq 30,000 and 11 s at a billion. If it replays nothing, what it writes then is missed.
 
-**Fourth fix.** A review found that any `Retry-After` still ended the search, and so did every 429, which counts as one of a second. The search now waits as it is asked, for five minutes in all, and puts the question once more. And a search that has closed the live connection goes on from the lowest cursor though that has no event yet, since a new live one would skip what comes between. The tests are `TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait`, whose first two rows fail without it, and `TestASearchWithNoLiveConnectionEndsAtTheLowestCursorOfAQuietHost`. The live connection can now lie unread for six minutes.
+**Fourth fix.** A review found that any `Retry-After` still ended the search, and so did every 429, which counts as one of a second. The search now waits as it is asked, for 4 s in all, and puts the question once more. And a search that has closed the live connection goes on from the lowest cursor though that has no event yet, since a new live one would skip what comes between. The tests are `TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait`, whose first row fails without it, and `TestASearchWithNoLiveConnectionEndsAtTheLowestCursorOfAQuietHost`.
+
+**What failed.** The search at first waited for up to five minutes. A model-run test gave the host `Retry-After: 30` and a window of 30 s, and 30 of 65 live commits expired in the connection that lay unread and was then closed. `TestALongRetryAfterLeavesNoLiveConnectionUnread` guards that.
 
 **Fifth fix.** A model-run test gave such a host 50 ms to notice a hang-up. Each question then failed, since it came at once after the last. A search that has had to begin again now notes how long the host took to accept cursor 0, if that is at most a second, and waits so long before each question. `TestAHostThatRefusesCursorZeroIsReadThoughItIsSlowToLetGo` fails without that. A slower host is still read live.
 
-**Open.** A host that asks for longer pauses is read live, as the last row of the fourth fix's test shows. No choice is safe there. To ask sooner breaks its `Retry-After`. To wait leaves its live events unread for up to an hour a question, and loses them if it replays nothing, which only the search could tell. A `#sync` after such a first commit was not tried: the account's chain begins there as at a host whose events have expired.
+**Open.** A host that asks for longer pauses is read live, as the last row of the fourth fix's test shows. No choice is safe there. To ask sooner breaks its `Retry-After`. To wait loses its live events if its window is short, which only the search could tell. A `#sync` after such a first commit was not tried: the account's chain begins there as at a host whose events have expired.

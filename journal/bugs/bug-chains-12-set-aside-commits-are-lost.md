@@ -30,6 +30,8 @@ The accounts' simulation found these, and a soak the last. Each has a story, a s
 
 **Second fix.** The bound of 100,000 seqs also held at a small host, where its reason does not, and where seqs that are far apart reach it in a moment. From version 7 a host with at most 1,000 accounts has none. `TestWhatIsSetAsideComesFromASmallHostWhoseSeqsAreFarApart` fails without that. Such a host's accounts can now wait for a replay of its whole window.
 
+**A model-run test of that** had a backlog relayed that 1879d136 had dropped. That release recorded no drop, so a place from before one seemed to be in the same stream. Within 100,000 seqs it did so before that fix too. At the step to version 7, each host's epoch now counts as one that began at a drop. `TestNoHostIsReadAgainAcrossADropFromBeforeTheUpgrade` fails without that. What was set aside in an earlier epoch becomes a `#sync`, as in that release. And a host that had ever begun an epoch keeps [known/04](bug-known-04-reset-during-a-restart.md)'s open case.
+
 **Open.** A larger host keeps the bound, since one user could hold its accounts up for hours. `TestAHostIsReadAgainHoweverFarBackThatIs` shows that. To read only from the first such commit to the last, and then skip forward, was not built: the user chooses that span too, and a wrong skip loses others' commits.
 
 The bound of 1,024 unknown accounts stays too. With a row for each, any host could add rows without end for made-up accounts. To hold the cursor instead would let a user with 1,025 dead `did:web`s stop a host for 72 hours. One place for the whole host was not tried: nothing would say whose commits lie there, so any new account could set the host back.

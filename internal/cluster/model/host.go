@@ -70,7 +70,7 @@ type Host struct {
 	Swept bool
 	// Partial says that its list was refused or cut short, or has accounts that could not be looked up.
 	Partial bool `cbor:",omitempty"`
-	// Dropped is the epoch that began when its backlog was last dropped. Nothing before that is read again. It needs Version7.
+	// Dropped is the epoch that began when its backlog was last dropped, or that it had at the step to Version7. Nothing before that is read again.
 	Dropped uint32 `cbor:",omitempty"`
 	// Dormant says that it has long been offline. Such hosts are attended to a page at a time. It needs Version6.
 	Dormant bool `cbor:",omitempty"`

@@ -13,7 +13,8 @@ import (
 // This file does the I/O of a stream.Search.
 
 // A live connection lies unread for at most searchTime of questions, and searchPauses that its host has asked for.
-const searchTime, searchPauses = time.Minute, 5 * time.Minute
+// Those are short, since it may then be closed, and its events have expired.
+const searchTime, searchPauses = time.Minute, 4 * time.Second
 
 // searcher asks a host one question at a time.
 type searcher struct {

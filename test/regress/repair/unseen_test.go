@@ -313,12 +313,16 @@ func TestACommitThatWasDatedAheadHidesNoResetAfterADroppedBacklog(t *testing.T) 
 	})
 }
 
-// newRelayAtAStrictHost has one that refuses cursor 0, calls none future, and asks a second subscription to wait.
-func newRelayAtAStrictHost(t *testing.T, retryAfter string) *world {
+// newRelayAtAStrictHost has one that refuses cursor 0, calls none future, and asks a second subscription to wait. Live says that the last one it took has no cursor.
+func newRelayAtAStrictHost(t *testing.T, retryAfter string, live *atomic.Bool) *world {
 	w := newRelay(t)
 	w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
-	var lone http.HandlerFunc
-	w.host.change(func() { w.host.neverFuture, lone = true, oneAtATime(w.host.replaced[".subscribeRepos"]) })
+	var strict http.HandlerFunc
+	w.host.change(func() { w.host.neverFuture, strict = true, w.host.replaced[".subscribeRepos"] })
+	lone := oneAtATime(func(out http.ResponseWriter, r *http.Request) {
+		live.Store(r.URL.RawQuery == "")
+		strict(out, r)
+	})
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
 		out.Header().Set("Retry-After", retryAfter)
 		lone(out, r)
@@ -328,15 +332,47 @@ func newRelayAtAStrictHost(t *testing.T, retryAfter string) *world {
 
 func TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait(t *testing.T) {
 	read := func(t *testing.T, seconds string) error {
-		w := newRelayAtAStrictHost(t, seconds)
+		w := newRelayAtAStrictHost(t, seconds, new(atomic.Bool))
 		a := w.account("new")
 		a.post(3)
 		w.relay.Do(t, "hosts", "add", w.host.Name)
 		return a.misses(3, harness.Commit)
 	}
 	t.Run("a second", func(t *testing.T) { require.NoError(t, read(t, "1")) })
-	t.Run("30 s", func(t *testing.T) { require.NoError(t, read(t, "30")) })
-	t.Run("an hour", func(t *testing.T) { testkit.OpenBug(t, "chains/11", read(t, "3600")) })
+	t.Run("30 s", func(t *testing.T) { testkit.OpenBug(t, "chains/11", read(t, "30")) })
+}
+
+func TestALongRetryAfterLeavesNoLiveConnectionUnread(t *testing.T) {
+	harness.NeedsSimulation(t)
+	var live atomic.Bool
+	w := newRelayAtAStrictHost(t, "30", &live)
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	require.Eventually(t, func() (open bool) {
+		w.host.change(func() { open = live.Load() && w.host.open == 1 })
+		return open
+	}, 10*harness.Patience, 100*time.Millisecond)
+	began := time.Now()
+	w.known("live")
+	require.Less(t, time.Since(began), 10*time.Second)
+}
+
+func TestNoSyncOvertakesTheReadingOfANewStreamAfterARestart(t *testing.T) {
+	const old = 6000
+	w := newWorld(t)
+	var reading atomic.Bool
+	a := w.goBackAfter(old, func() {
+		w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+			if cursor, _ := strconv.Atoi(r.FormValue("cursor")); cursor < old/2 {
+				reading.Store(true)
+				w.host.trickle(out, r, cursor, false)
+			} else {
+				w.host.honest(out, r)
+			}
+		})
+	})
+	require.Eventually(t, reading.Load, harness.Patience, 100*time.Millisecond)
+	w.restart(func() {})
+	testkit.OpenBug(t, "a restart in a new stream", a.misses(4, harness.Commit))
 }
 
 func TestACommitThatWasDatedAheadHidesNoResetFromItsReader(t *testing.T) {

@@ -244,6 +244,7 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 	}
 	if from < model.Version7 && to >= model.Version7 {
 		m.storage.UpgradeKept()
+		m.hosts.PresumeDrops()
 		m.ledger.Totals.Version7Head = m.ledger.Totals.Head
 	}
 	m.members.ReviewRetention(0)

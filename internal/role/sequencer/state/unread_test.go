@@ -103,3 +103,19 @@ func TestAHostIsReadAgainHoweverFarBackThatIs(t *testing.T) {
 	t.Run("a small host", func(t *testing.T) { require.NoError(t, passedOver(t, 1)) })
 	t.Run("a large host", func(t *testing.T) { testkit.OpenBug(t, "chains/12", passedOver(t, 1000)) })
 }
+
+func TestNoHostIsReadAgainAcrossADropFromBeforeTheUpgrade(t *testing.T) {
+	r := newRigAt(t, model.Version6)
+	r.submit(r.commit(alice, 0, 1))
+	refusal := r.claim(model.ClaimRefusal, alice)
+	r.must(Command{Drop: &control.Drop{Host: hostNames[hostA], Through: 70}})
+	r.must(Command{Upgrade: model.Version7})
+	h, _ := r.Host(hostNames[hostA])
+	refusal.Assignment = h.Assignment
+	b := r.batch(refusal)
+	b.Mislaid = []int{0}
+	r.must(Command{Batch: b})
+	r.resync(r.get(alice), 2)
+	h, _ = r.Host(hostNames[hostA])
+	require.EqualValues(t, 70, h.Position.Cursor)
+}
