@@ -14,7 +14,7 @@ Nothing tells an old folder from that of a store to which nothing has happened s
 
 ## A restore in a new folder
 
-A model-run check of the core restored three nodes into an empty folder, with a new `--join`, while the old stores were only stopped. It led at once, without the takedown. The wait for stores excused every former voter, as one that the start had waited for already. But that earlier wait goes by the folder's record, which a new folder lacks. Now only the addresses are excused that were silent when an operator skipped it.
+A model-run check of the core restored three nodes into an empty folder, with a new `--join`, while the old stores were only stopped. It led at once, without the takedown. The wait for stores excused every former voter, as one that the start had waited for already. But that earlier wait goes by the folder's record, which a new folder lacks. Now only the addresses are excused that were silent when an operator skipped it. The wait names every silent store, since one skip gives up them all; at first it named only one.
 
 **Test.** `TestARestoreInANewFolderWaitsForTheStoresThatWereVoters` (regress/restore).
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -140,10 +141,10 @@ func (o *leadership) recoverRulings() error {
 		slices.SortFunc(later, func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
 		if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); archived && !read && !summary.Setback.Skipped {
 			return waitForRulings
-		} else if addr := o.silentKeeper(summary, answers); addr != "" && !read {
+		} else if addrs := o.silentKeepers(summary, answers); len(addrs) > 0 && !read {
 			return hold.Wait{
-				For:    "the store " + addr + " does not answer, and may have later takedowns, bans or redactions: start it",
-				SkipIf: "it is lost for good, or they may stay undone until it returns",
+				For:    "a store does not answer, and may have later takedowns, bans or redactions: start " + strings.Join(addrs, ", "),
+				SkipIf: "each of those is lost for good, or they may stay undone until it returns",
 			}
 		}
 		return hold.Wait{}
@@ -165,18 +166,18 @@ func (o *leadership) applyLaterRulings(later []model.Ruling) error {
 	return err
 }
 
-// silentKeeper is the address of a store to wait for. No other's answer stands in for it, since that may come from an old folder.
+// silentKeepers are the addresses of the stores to wait for. No other's answer stands in for one, since that may come from an old folder.
 // One that an operator has just called lost is not waited for again.
-func (o *leadership) silentKeeper(summary *state.Summary, answers map[string]keptRulings) (addr string) {
+func (o *leadership) silentKeepers(summary *state.Summary, answers map[string]keptRulings) (addrs []string) {
 	all := slices.Collect(maps.Values(answers))
 	for _, store := range summary.Awaited {
 		moved := slices.ContainsFunc(all, func(kept keptRulings) bool { return kept.Node == store.ID && kept.failure == nil })
 		silent := !moved && errors.Is(answers[store.Addr].failure, rpc.ErrUnreachable)
 		if silent && !hadLeft(summary, answers, store.ID) && !slices.Contains(o.LostPeers, store.Addr) {
-			return store.Addr
+			addrs = append(addrs, store.Addr)
 		}
 	}
-	return ""
+	return addrs
 }
 
 // hadLeft reports whether a node has seen the cluster without a store, and with one that came after this state.

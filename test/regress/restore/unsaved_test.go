@@ -143,6 +143,10 @@ func TestARestoreInANewFolderWaitsForTheStoresThatWereVoters(t *testing.T) {
 	require.NoError(t, w.restore(fresh, backup))
 	w.start(fresh)
 	w.awaitWaiting(fresh, silentStore)
+	_, refusal := fresh.Try(t, "cluster", "status")
+	for _, n := range w.nodes {
+		require.ErrorContains(t, refusal, n.ClusterAddr, "one skip gives up them all")
+	}
 	w.start(w.nodes...)
 	fresh.AwaitOutput(t, "msg=leading")
 	require.Regexp(t, "(?s)applying the takedowns.*leading", fresh.Output())
