@@ -34,7 +34,8 @@ type renewal struct {
 }
 
 // planPurge records how far the next one goes, so that no other keeper begins it again.
-func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files []model.KeptFile) error {
+// While a restore may yet need an import, only one for room begins: that import takes no row of the lost history from before a purge.
+func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files []model.KeptFile, mayImport bool) error {
 	if state.IsPurging() {
 		return nil
 	}
@@ -44,7 +45,7 @@ func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files [
 	}
 	many := t.Server.maxMemory / records.DeathBytes
 	through := records.PurgeThrough(&state.Keeping, files, many, records.SnapshotTime)
-	if through == 0 {
+	if through == 0 || mayImport {
 		return t.purgeForRoom(ctx, state, records.PurgeThrough(&state.Keeping, files, many, 0))
 	}
 	err := t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Purge: through})

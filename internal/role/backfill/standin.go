@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -30,9 +31,9 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 			return err
 		}
 	}
-	best, from := new(records.Builder), model.ExtentID(0)
+	best, from, seqs := new(records.Builder), model.ExtentID(0), model.SeqRange{After: f.After, Last: f.Last}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(t.standIns))) {
-		rows, err := t.rowsWithin(ctx, t.standIns[id], model.SeqRange{After: f.After, Last: f.Last})
+		rows, err := t.rowsWithin(ctx, t.standIns[id], seqs, lastRow)
 		if err != nil {
 			return err
 		}
@@ -48,6 +49,11 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 		return errUntraced
 	} else if !best.Equals(&f) && state.Needs(&f) {
 		return errors.Join(t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, 1), control.ErrKeepingMoved)
+	} else if !best.Equals(&f) { // another file may still have the rows that its purged deaths ended
+		var err error
+		if best, err = t.rowsWithin(ctx, t.standIns[from], seqs, state.Clean); err != nil || best.Rows() == 0 {
+			return cmp.Or(err, errUntraced)
+		}
 	}
 	change := &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
 	if err := t.write(ctx, best, f, change, t.seal); err != nil {
@@ -57,8 +63,8 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 	return t.commit(ctx, change)
 }
 
-// rowsWithin gives none for a file that is no stand-in, gone or damaged.
-func (l *library) rowsWithin(ctx context.Context, s *standIn, seqs model.SeqRange) (*records.Builder, error) {
+// rowsWithin gives none for a file that is no stand-in, gone or damaged. Each delete, update and sync after clean gets its death back.
+func (l *library) rowsWithin(ctx context.Context, s *standIn, seqs model.SeqRange, clean int64) (*records.Builder, error) {
 	rows := new(records.Builder)
 	if s == nil || len(s.Select(seqs, func(*records.Page) bool { return true })) == 0 {
 		return rows, nil
@@ -67,15 +73,23 @@ func (l *library) rowsWithin(ctx context.Context, s *standIn, seqs model.SeqRang
 	if errors.Is(err, errUntraced) {
 		return rows, nil
 	}
+	deaths := map[int64]jetstream.Row{}
 	for i := 0; i < len(s.Pages) && err == nil; i++ {
 		p := &s.Pages[i]
 		err = eachMendedRow(file, p, func(r *jetstream.Row) {
 			if within := r.Seq > seqs.After && r.Seq <= seqs.Last; within && p.Topic == records.DeathsTopic {
-				rows.CopyDeath(r)
+				deaths[r.Seq] = *r
 			} else if within {
+				ends := r.Kind == jetstream.DeleteRow || r.Kind == jetstream.UpdateRow || r.Kind == jetstream.SyncRow
+				if _, known := deaths[r.Seq]; ends && !known && r.Seq > clean {
+					deaths[r.Seq] = jetstream.Row{Seq: r.Seq, Kind: r.Kind, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey}
+				}
 				rows.Add(r)
 			}
 		})
+	}
+	for _, seq := range slices.Sorted(maps.Keys(deaths)) {
+		rows.CopyDeath(new(deaths[seq]))
 	}
 	return rows, err
 }

@@ -29,7 +29,11 @@ type tidier struct {
 	standIns   map[model.ExtentID]*standIn // nil for a file that is none
 }
 
-func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, failed error) {
+func (t *tidier) tidy(ctx context.Context, before *control.KeptList) (more bool, failed error) {
+	var unknown error
+	if len(before.Undone) > 0 { // asked first, so that the lists show every file that is missing
+		_, unknown = control.CallOrGiveUp(ctx, t.Control, control.FilesKnown, &control.None{})
+	}
 	var tiers tiers
 	var state *control.KeptList
 	for tier := range tiers {
@@ -42,7 +46,8 @@ func (t *tidier) tidy(ctx context.Context, _ *control.KeptList) (more bool, fail
 	}
 	files, placed := unplaced(tiers[0]), slices.Concat(tiers[:]...)
 	more, failed = t.digestNext(ctx, state, &tiers)
-	failed = errors.Join(failed, t.planPurge(ctx, state, files))
+	mayImport := unknown != nil || len(state.Undone) > 0 && slices.ContainsFunc(placed, func(f control.PlacedFile) bool { return f.Unheld })
+	failed = errors.Join(failed, t.planPurge(ctx, state, files, mayImport))
 	for _, run := range slices.Backward(records.Merges(files, t.FileBytes)) {
 		if err := t.rewrite(ctx, state, placed[run[0]:run[1]], nil, t.seal); err != nil {
 			failed = err
