@@ -41,6 +41,8 @@ Only another copy of whose rows a file had could tell. The digest is one, and th
 
 **A return within the gap,** found by a model-run check of the clients. An account's pause survived, and the entry of its return was in the lost file. Its rows were carried as paused ones, and its new debt was not one that a recall may pay: 0 of 5 records, though it had written nothing. The import now tells the state of each active, silent account with paused rows, whose debt then counts as a return's. `TestAReturnInALostFileCostsASilentAccountNothing` failed before.
 
+Still open: a recall after a pause waits for the host to name its head, so at a host that answers nothing the rows stay hidden (`TestAReturnInALostFileCostsNothingAtAHostThatIsDown`). It was found too late for a fix. A recall by root would serve only accounts that have written since their import, and whose records are all kept. The rest need a recall that asks no host where the return had been paid.
+
 ## Room
 
 Health and `cluster status` now say when a kept file waits for room. If full stores stop the feed during a second import, that gives up its files and begins again, since the former rows still stand: `TestASecondImportGivesItsRoomToTheFeed`. A first import does not, since it may have the only copy of a record.

@@ -331,6 +331,19 @@ func TestAGapCostsNoAccountThatWritesOnlyAfterIt(t *testing.T) {
 }
 
 func TestAReturnInALostFileCostsASilentAccountNothing(t *testing.T) {
+	loseAReturn(t, "getRepo").awaitTruth(notes)
+}
+
+func TestAReturnInALostFileCostsNothingAtAHostThatIsDown(t *testing.T) {
+	w := loseAReturn(t, "getRepo", "getRepoStatus", "getLatestCommit", "listRepos", "subscribeRepos", "describeServer")
+	time.Sleep(10 * time.Minute)
+	lost := w.compare(w.nodes[0], notes)
+	require.EqualValues(t, 1, w.lacking(notes).Accounts)
+	testkit.OpenBug(t, "a return in a gap", lost)
+}
+
+// loseAReturn loses the file in which an account became active again. Its host then hangs up on some methods.
+func loseAReturn(t *testing.T, failing ...string) *world {
 	w := newWorld(t)
 	alice := w.old(5, notes, likes)
 	w.start(1, "--keep-records="+notes, "--retention=20s")
@@ -339,7 +352,9 @@ func TestAReturnInALostFileCostsASilentAccountNothing(t *testing.T) {
 	time.Sleep(promised)
 	alice.setStatus("")
 	time.Sleep(2 * time.Minute)
-	w.locked(func() { alice.failing = true })
+	for _, method := range failing {
+		w.on(method, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	}
 	w.nodes[0].Stop(t)
 	require.NotEmpty(t, w.take(func(d *records.Directory) bool {
 		return slices.ContainsFunc(d.Pages, func(p records.Page) bool { return p.Topic == "#sync" })
@@ -347,5 +362,5 @@ func TestAReturnInALostFileCostsASilentAccountNothing(t *testing.T) {
 	w.nodes[0].Start(t)
 	time.Sleep(2 * time.Minute)
 	_, _ = w.nodes[0].Try(t, "cluster", "skip-lost", "--yes")
-	w.awaitTruth(notes)
+	return w
 }

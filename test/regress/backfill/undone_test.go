@@ -61,7 +61,7 @@ func restoreBesideAnOldImport(t *testing.T, change func(*account)) error {
 	time.Sleep(2 * time.Minute)
 	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
 	relay.Flags = []string{"--keep-records=all"} // so that stand-ins stay
-	putBack := w.takeImport() // as a store would have it that is down from now on
+	putBack := w.takeImport()                    // as a store would have it that is down from now on
 	putBack()
 	w.requireFirstAnswer()
 	relay.Do(t, "backup", backup)
