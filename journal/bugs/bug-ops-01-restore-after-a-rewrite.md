@@ -25,6 +25,8 @@ The first fix for that only distrusted purges. The same check then restored an o
 - The restored state's own planned purge also kept the import from taking the lost history's rows, since those were older: 1 of 11 records. After a restore, no routine purge is now planned while a file is missing or a store has yet to report. The second form of `TestARestoreKeepsWhatOnlyTheLostHistoryHadPurged` had 3 of 7.
 - A node that had been down through a purge still had the file with the creates, and the stand-in for the file with their deaths had lost those. So 5 deleted records came back. A stand-in that is not whole now gets a death for each of its deletes, updates and syncs. `TestAStandInThatLacksItsDeathsBringsBackNoDeletedRecord` failed before. To call the file a gap was not chosen: after any such restore, an account that has written would lose its records in backfills, unless all are kept.
 
+With traffic after the restore, the first still showed. Files were merged across the jump, and the import took every seq that such a file spans for one of its own. It no longer does so for an undone seq. `TestFilesThatMergeAcrossARestoreHideNoRowOfTheLostHistory` had 3 of 7 records before.
+
 **Still open: a purged gap.** The death that stands for a gap has no row to be made from. `TestAStandInThatLacksItsDeathsBringsBackNoRecordThatAGapMayHaveDeleted` shows it. By reading, the same holds for a deletion after which the account came back.
 
 **What the second fix's check found.** Rows of the lost history were taken with no regard to redactions. Those of any account that was ever redacted are now left out. It showed on real processes: back up, widen, restore, redact an account while the missing files wait, and run `skip-lost`. The relay said "erased", and the records lay in a new file. That case holds now. `TestNoRedactedRecordIsTakenFromALostHistory` at first took those steps, and passed without the fix too: the search of unknown files took the account's rows out seconds before the import read them. It now has a bucket refuse that search's writes and deletions, and fails without the fix in 8 seeds of 8.

@@ -39,6 +39,9 @@ func (im *importer) scanUndone(ctx context.Context, state *control.KeptList, nam
 	if err := im.eachPage(ctx, files, isDeaths, func(_ *standIn, _ *records.Page, frame []byte) error { return theirs.add(frame, lastRow) }); err != nil {
 		return err
 	}
+	isListed := func(seq int64) bool { // a file that was merged across a restore spans seqs of which it has no row
+		return spans(listed, seq) && !slices.ContainsFunc(state.Undone, func(r model.SeqRange) bool { return r.After < seq && seq < r.Last })
+	}
 	theirName := &records.Name{Former: true, Pauses: model.SeqRange{After: state.Pauses.After, Last: lastRow}}
 	return im.eachPage(ctx, files, name.Selection.MayWant, func(f *standIn, p *records.Page, frame []byte) error {
 		ours, err := s.deathsFor(ctx, state)
@@ -47,7 +50,7 @@ func (im *importer) scanUndone(ctx context.Context, state *control.KeptList, nam
 		}
 		var rows []jetstream.Row
 		err = eachRow(frame, func(r *jetstream.Row) {
-			if !r.HasRecord() || !name.Selection.Wants(p, r) || spans(listed, r.Seq) || redacted[string(r.DID)] != 0 {
+			if !r.HasRecord() || !name.Selection.Wants(p, r) || isListed(r.Seq) || redacted[string(r.DID)] != 0 {
 				return
 			}
 			// The row counted until then, so only later deaths apply to it.

@@ -106,3 +106,29 @@ func TestTheWrongBackupsMergedFilesStandInForNoneOfTheRightOnes(t *testing.T) {
 	merge(150)
 	w.restore(right)
 }
+
+func TestFilesThatMergeAcrossARestoreHideNoRowOfTheLostHistory(t *testing.T) {
+	w := newWorld(t)
+	alice, bob := w.old(4, notes), w.old(3, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	bob.write(bob.put(notes, 0))
+	time.Sleep(time.Minute)
+	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
+	relay.Do(t, "backup", backup)
+	relay.Do(t, "accounts", "takedown", alice.DID)
+	relay.Do(t, "accounts", "restore", alice.DID)
+	bob.purge()
+	w.locked(func() { alice.failing = true })
+	relay.Stop(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
+	_, err := harness.Run(t, nil, "restore", "--data", relay.Data, backup)
+	require.NoError(t, err)
+	relay.Start(t)
+	for range 120 {
+		bob.write(bob.put(notes, 0))
+		time.Sleep(time.Second)
+	}
+	time.Sleep(time.Minute)
+	w.requireFirstAnswer()
+}
