@@ -6,6 +6,6 @@
 
 **Cause.** Only an erasure let go of an extent whose parked commits no store has. Otherwise that waited for the host.
 
-**Fix.** The leader now tries every pinned extent that no store has confirmed, once all stores have told their files. If all deny it for ten seconds, it goes, and the host is read again from there when it returns (`upkeep/repark.go`).
+**An attempt that was undone.** The leader let go of every pinned extent that all stores had denied for ten seconds. Its check ran a lone node for 30 s without its files, and put them back: the parked commits were gone, and lost if their host had no backlog. That is worse than a false alarm.
 
-**Test.** `TestParkedCommitsThatAreGoneAtARestoreAreNoUnavailableHistory` (regress/restore).
+**Test.** `TestParkedCommitsThatAreGoneAtARestoreAreNoUnavailableHistory` (regress/restore) is expected to fail.

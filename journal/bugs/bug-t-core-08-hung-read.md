@@ -10,6 +10,8 @@ The copy still counted as whole. After those 30 s it is now reported as lost, an
 
 **Its check** found two more reads with no limit. A new segment's read-back held the file open, so the plan's loop hung in deleting it, and `cluster remove` never ended. And two reads for other stores kept both turns of upkeep, which stopped rewriting and erasure in the whole cluster. Both are now left behind too. Replays' reads are not: an edge turns to another store by itself.
 
-**Cost.** A disk that takes over 5 s for one read of upkeep fails that task, which is tried again.
+They were first left behind after 5 s, and a lone node with one file whose reads took 6 s then never rewrote again. So they get 30 s, after which their callers give up anyway.
+
+**Cost.** A disk that takes over 30 s for one read of upkeep fails that task, which is tried again.
 
 **Tests.** `TestASegmentWhoseReadBackHangsFailsAndIsDeleted`, `TestReadsThatHangKeepNoTurnOfUpkeep`, `TestAReadThatHangsHoldsUpNoDeletion`, `TestACopyCountsAsLostWhileItsReadHangs` (store).

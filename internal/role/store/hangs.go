@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The plan, the scrub and upkeep go on without a read after readPatience. After hangTime the copy no longer counts as whole.
+	// The plan and the scrub go on without a read after readPatience. After hangTime upkeep does too, and the copy no longer counts as whole.
 	readPatience, hangTime = 5 * time.Second, 30 * time.Second
 	// mostHung bounds the threads that are left waiting.
 	mostHung = 16
@@ -23,7 +23,7 @@ type hangs struct {
 }
 
 // unlessHung runs a read of a file, but fails if that or an earlier one does not end.
-func unlessHung[T any](s *Store, id model.ExtentID, offset uint32, read func() (T, error)) (none T, _ error) {
+func unlessHung[T any](s *Store, id model.ExtentID, offset uint32, patience time.Duration, read func() (T, error)) (none T, _ error) {
 	if !s.hangs.admits(id) {
 		return none, errHung(id)
 	}
@@ -37,14 +37,19 @@ func unlessHung[T any](s *Store, id model.ExtentID, offset uint32, read func() (
 	select {
 	case <-done:
 		return result, err
-	case <-time.After(readPatience):
+	case <-time.After(patience):
 		s.hangs.leave(id, began, done, func() { s.disk.Distrust(id, offset) })
 		return none, errHung(id)
 	}
 }
 
 func (s *Store) readUnlessHung(id model.ExtentID, offset, limit uint32, caching disk.Caching) ([]byte, error) {
-	return unlessHung(s, id, offset, func() ([]byte, error) { return s.disk.Read(id, offset, limit, caching) })
+	return unlessHung(s, id, offset, readPatience, func() ([]byte, error) { return s.disk.Read(id, offset, limit, caching) })
+}
+
+// readBack cannot wait for ever, since the file cannot be removed meanwhile.
+func (s *Store) readBack(id model.ExtentID, offset, limit uint32, caching disk.Caching) ([]byte, error) {
+	return unlessHung(s, id, offset, hangTime, func() ([]byte, error) { return s.disk.Read(id, offset, limit, caching) })
 }
 
 func errHung(id model.ExtentID) error {

@@ -83,5 +83,5 @@ func inUpkeepTurn[T any](ctx context.Context, s *Store, id model.ExtentID, offse
 		return none, err
 	}
 	defer s.upkeepTurns.Release(1)
-	return unlessHung(s, id, offset, read)
+	return unlessHung(s, id, offset, hangTime, read)
 }

@@ -102,7 +102,7 @@ func New(d *disk.Disk, peers Peers, config Config) *Store {
 		workQueue:    newWorkQueue(),
 		stopped:      make(chan struct{}),
 	}
-	d.ReadBack = s.readUnlessHung // the file cannot be removed meanwhile
+	d.ReadBack = s.readBack
 	s.metrics = newMetrics(config.Metrics, s)
 	extent.AppendCall.Handle(config.Net, s.serveAppends)
 	extent.LiveRead.Handle(config.Net, s.serveLiveRead)

@@ -9,12 +9,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // awaitProblem fails if any events are called lost meanwhile.
@@ -205,7 +207,12 @@ func TestParkedCommitsThatAreGoneAtARestoreAreNoUnavailableHistory(t *testing.T)
 	w.goBack(n, backup)
 	w.start(n)
 	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Unavailable > 0 })
-	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Unavailable == 0 })
+	time.Sleep(time.Minute)
+	var alarm error
+	if w.awaitStatus(n, func(wire.Cluster) bool { return true }).Unavailable > 0 {
+		alarm = errors.New("history counts as unavailable")
+	}
+	testkit.OpenBug(t, "a false page", alarm)
 	n.Do(t, "hosts", "unban", w.host.Name)
 	require.Equal(t, revsOf(relayed), revsOf(w.awaitHead(n).Of(w.account.DID, harness.Commit)))
 }

@@ -37,27 +37,7 @@ func (l *Leader) reparkForErasure() error {
 	through := l.erasure.extents
 	l.mu.Unlock()
 	_, gone, err := l.repark(l.State.Pinned(through))
-	return cmp.Or(l.letGoneGo(append(gone, l.goneUnconfirmed(through)...)), err)
-}
-
-// goneUnconfirmed returns the extents above an id whose parked commits no store has. A restored state pins
-// some that were deleted since, and they would count as unavailable for as long as their hosts are away.
-func (l *Leader) goneUnconfirmed(above model.ExtentID) []model.ExtentID {
-	summary := l.State.Summary()
-	extents := slices.DeleteFunc(l.State.Pinned(summary.LastExtent), func(id model.ExtentID) bool {
-		e, _ := l.State.Extent(id)
-		return id <= above || len(e.Whole) > 0 || summary.Now < e.ReportsDue
-	})
-	if len(extents) == 0 {
-		return nil
-	} else if _, err := l.FilesKnown(context.Background(), nil); err != nil {
-		return nil
-	}
-	wanted, _ := l.State.ToRepark(extents, reparkCommits) // without any, none is gone
-	readable, _, gone, _ := l.gather(wanted)
-	return slices.DeleteFunc(gone, func(id model.ExtentID) bool {
-		return slices.ContainsFunc(readable, func(move state.Repark) bool { return move.From.Location.Extent == id })
-	})
+	return cmp.Or(l.letGoneGo(gone), err)
 }
 
 // reparkForRoom copies them out of the extents whose room is wanted, which each release would keep for longer. It returns those for
