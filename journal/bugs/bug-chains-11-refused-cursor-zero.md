@@ -37,3 +37,5 @@ A second test found that an outage of just six dials in mid-search ended it too,
 **Fifth fix.** A model-run test gave such a host 50 ms to notice a hang-up. Each question then failed, since it came at once after the last. A search that has had to begin again now notes how long the host took to accept cursor 0, if that is at most a second, and waits so long before each question. `TestAHostThatRefusesCursorZeroIsReadThoughItIsSlowToLetGo` fails without that. A slower host is still read live.
 
 **Open.** A host that asks for longer pauses is read live, as the last row of the fourth fix's test shows. No choice is safe there. To ask sooner breaks its `Retry-After`. To wait loses its live events if its window is short, which only the search could tell. A `#sync` after such a first commit was not tried: the account's chain begins there as at a host whose events have expired.
+
+**A search that began again for ever.** A model-run check of the last fix found it. At a host that takes one connection, answers 429 and notices a hang-up 300 ms late, each question cost a pause. The search ran out of them, the live dial was refused too, and all began again: 0 of 323 live commits came, where 1879d136 relayed them. Now a pause that is asked of a lone connection widens the gap between two, the pauses are counted anew once the live one is closed, and a lone search that has failed is not repeated for an hour. `TestAHostThatIsSlowToLetGoAndAsksForPausesIsRead` fails without this. The last rule has no test of its own.

@@ -10,6 +10,6 @@
 
 **What failed.** The first form took any other group for a rival. A model-run check of it stopped two sound clusters at a power cut: one that had been restored in new folders, beside a single lost node, and one whose old `--join` address had gone to an unrelated relay.
 
-**Cost.** A trial restore at one of the `--join` addresses looks just like a real one, so the original waits after a power cut, and says why.
+**Cost.** A trial restore at one of the `--join` addresses looks just like a real one, so the original waits after a power cut, and says why. So does a restored relay beside lost voters that lead. Since a silent successor still counts, the wait ends only with a restart or a skip, which its text now says.
 
 **Tests.** `TestLostVotersThatReachTheRestoredRelayLeadNoFeed` fails without the fix. `TestVotersWithNoLeaderWaitForARelayThatMayHaveReplacedThem` has both directions. The case that first showed it, and the two of the check, were run again.

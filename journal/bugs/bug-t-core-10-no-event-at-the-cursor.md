@@ -37,3 +37,5 @@
 **Cost.** While a new stream is read, the host's resyncs wait for up to 30 minutes.
 
 **Open.** A host that has repeated no event to this reader still gets the `#sync`: `TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription`. On its one connection it looks just like a host that replays nothing. Only a hang-up tells them apart, and both attempts at that lost the second kind's commits. A glance between two connections also reads for only a second, which may not reach the cursor.
+
+**Look-backs that never ended.** A model-run check of the last fix found it. A host that replays nothing, reconnects every 10 s and is slow with a second connection always had a look-back under way, and so never got a resync. A run of look-backs now holds resyncs for a minute in all. After that a `#sync` may overtake one, as it always could before. `TestEndlessLookBacksPutNoResyncOffForGood` fails without this.

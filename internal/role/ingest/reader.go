@@ -19,6 +19,9 @@ import (
 // reader reads one host. It has a goroutine except while its connection is idle, which for most hosts is nearly always.
 type reader struct {
 	*host
+	// searchedInVain is when a search last failed for which the live connection had been closed.
+	searchedInVain time.Time
+
 	source  *triage.Source
 	tracker *stream.Tracker
 	hasSlot bool // for a socket

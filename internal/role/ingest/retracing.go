@@ -14,6 +14,8 @@ const (
 	hangUpGap = time.Hour
 	// longestRetracing ends the wait for a stream that was not seen to reset once more, and so is shorter than it seemed.
 	longestRetracing = 30 * time.Minute
+	// Look-backs with less than lookBackRest between them hold resyncs back for longestLookBacks in all.
+	lookBackRest, longestLookBacks = 30 * time.Second, time.Minute
 )
 
 // retracing is where a reader stood when it hung up for such a stream. The zero value is none.
@@ -41,19 +43,34 @@ func (s *status) reviewRetracing(now time.Time) {
 	}
 }
 
+// lookBacks is a run of them.
+type lookBacks struct {
+	underWay     int
+	began, ended time.Time
+}
+
 // beginLookBack holds resyncs back until end is first called.
 func (s *status) beginLookBack() (end func()) {
-	s.lookingBack.Add(1)
-	return sync.OnceFunc(func() { s.lookingBack.Add(-1) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := &s.lookBacks
+	if l.underWay++; l.underWay == 1 && time.Since(l.ended) >= lookBackRest {
+		l.began = time.Now()
+	}
+	return sync.OnceFunc(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		l.underWay, l.ended = l.underWay-1, time.Now()
+	})
 }
 
 // mayHaveSkipped reports that events below the cursor may yet be read. It ends the host's only connection, if only that can tell.
 func (s *status) mayHaveSkipped(now time.Time) bool {
-	if s.lookingBack.Load() > 0 {
-		return true
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if l := s.lookBacks; l.underWay > 0 && now.Sub(l.began) < longestLookBacks {
+		return true
+	}
 	if o := s.owed; o != nil && o.epoch == s.read.Epoch && o.plan.Replays && s.conn != nil && s.cut == nil && now.Sub(s.hungUp) >= hangUpGap {
 		s.glanceBetween()
 		s.cut, s.hungUp = errReplaced, now

@@ -21,6 +21,8 @@ type searcher struct {
 	*host
 	until  time.Time
 	paused time.Duration
+	// gap is left between two connections, if the host takes only one.
+	gap time.Duration
 }
 
 // finishSearch reports whether the live connection that has just been opened is to be dialled anew.
@@ -32,21 +34,24 @@ func (r *reader) finishSearch(ctx context.Context, search *stream.Search, live *
 		alone = ev.Seq <= 0 && ev.Name != "OutdatedCursor"
 		return false
 	})
-	if !goesOn {
+	if !goesOn || alone && time.Since(r.searchedInVain) < hangUpGap {
 		return false
 	}
-	var gap time.Duration
 	if alone {
 		live.Close()
-		gap = hangUpTime + r.tracker.LetsGoAfter()
-		defer wait.Sleep(ctx, gap)
+		s.paused, s.gap = 0, hangUpTime+r.tracker.LetsGoAfter()
+		defer func() { wait.Sleep(ctx, s.gap) }()
 	}
-	for more := true; more && goesOn && wait.Sleep(ctx, gap); {
+	for more := true; more && goesOn && wait.Sleep(ctx, s.gap); {
 		var taken bool
 		taken, goesOn = s.ask(ctx, search.Cursor(), search.Patience(alone), search.Frame)
 		more = search.Next(taken && alone)
 	}
-	return r.tracker.Finish(search) || alone
+	found := r.tracker.Finish(search)
+	if alone && !found {
+		r.searchedInVain = time.Now()
+	}
+	return found || alone
 }
 
 // ask reports whether the host has taken the cursor, and whether there is time for another question.
@@ -55,6 +60,9 @@ func (s *searcher) ask(ctx context.Context, cursor int64, patience time.Duration
 	for range 2 {
 		err := s.askOnce(ctx, cursor, patience, see)
 		pause := outbound.RetryAfter(err)
+		if s.gap > 0 { // it may still have counted the last connection
+			s.gap = max(s.gap, min(pause, stream.SearchPatience))
+		}
 		if s.paused += pause; s.paused > searchPauses || pause > 0 && !wait.Sleep(ctx, pause) {
 			return false, false
 		}

@@ -17,8 +17,7 @@ import (
 
 // status is what others may know of a reader. It is safe for concurrent use.
 type status struct {
-	source      atomic.Pointer[triage.Source]
-	lookingBack atomic.Int32
+	source atomic.Pointer[triage.Source]
 
 	mu            sync.Mutex
 	report        model.HostReport
@@ -37,6 +36,7 @@ type status struct {
 	loneGlance *stream.Plan
 	hungUp     time.Time // last, for one of those
 	retracing  retracing
+	lookBacks  lookBacks
 	succession
 }
 

@@ -456,7 +456,7 @@ func (c *Core) waitingFor() string {
 		return fmt.Sprintf("a leader to send the log up to entry %d, which %s has", c.recovery.floor.Index, c.locate(c.recovery.holder))
 	}
 	if rivals := c.rivalsOf(best); len(rivals) > 0 {
-		return "an operator, since " + strings.Join(rivals, ", ") + " has another history: stop whichever node missed a restore, and delete its sequencer/"
+		return "an operator, since " + strings.Join(rivals, ", ") + " has another history: stop whichever node missed a restore, and delete its sequencer/, and then restart this one"
 	}
 	if dissenters := c.dissenterAddrs(); len(dissenters) > 0 && (!c.alone() || len(c.forks.grown.Voters) == 1) {
 		return strings.Join(dissenters, ", ") + " to give up a log that contradicts this one: if that lasts, stop whichever node is not to go on, and delete its sequencer/"
