@@ -83,3 +83,32 @@ At 083da867, 147 of the 152 cases held, with the same five exceptions. Of the 17
 `faults/failover` had a worst p99 of 2.4 s in that run of CI, when the leader's outgoing links were cut. That was not traced. Eight runs at once, on four cores each, gave 1.24 to 1.42 s for 0e9556fe and 1.26 to 1.43 s for 083da867, which still had gRPC. `TestEdgesCompressEachBlockOnceBetweenThem` failed once on busy cores, and did not again.
 
 A second reader judged three earlier changes less strict: C3's test, whose victim is never a voter; the oracle's excuse `unnamed`; and the test of a commit from before a departure. The oracle has also gained the excuse `datedAway`, for about 1,100 of 484,000 commits, and its seed 301 failed. All but C3's test have [since been mended](replaced-tests.md#commits-from-before-a-departure).
+
+# The fourth checks
+
+Model-run on c76ad0eb for an hour, and then on each fix. [The runs](seventh-release-runs.md) have the long scenarios and the cost.
+
+| Part | New bugs | Not tried |
+|---|---|---|
+| A record of clients: 2.6 M events, 305 faults and six rolling upgrades, at up to 5,576 commits/s | Stranded commits. No delivered event was lost, changed or reordered | 147 of 266 promises are unjudged |
+| The core | 4: lost voters, a restore in a new folder, and two with hung reads | Zones, hung writes |
+| Clients | 6, in backfills, listings and late imports | Hourly purges, buckets |
+| The operator's tools | 6, three of them losses of kept records that earlier fixes had caused | Hosts from a real indigo; the recipes for clocks, twins and full disks |
+
+| Fixes | Bugs found in them or beside them | Then, in their mends |
+|---|---|---|
+| Hosts' streams | 9, three of them new | 3, all new |
+| Restores and rivals | 6, three of them new | 4, three of them new |
+| Accounts' chains | 4, one of them new | None |
+| Kept records | 3 | |
+
+Four more records through faults and the upgrade were taken on the last fixes, with 208,912 events. The two latest raised no alarm. Of the others' four, three came before version 7, and one was a copy that lacked records through an outage of 12 s.
+
+Leads that nobody traced:
+
+- Every soak with heavy churn of moves and keys under faults turned some commits into a `#sync`. Those that were read resemble known issues.
+- One account was not at its head 130 s after some 25 round trips between hosts, under elections.
+- After `hosts remove` and `hosts add`, an account that the feed had never carried began with a `#commit` over a gap.
+- On busy cores the last code's p99 was worse than c76ad0eb's in both of two pairs of runs, at worst 1.9 s against 1.0 s.
+
+The recorders of these checks are not in the repository (V68).

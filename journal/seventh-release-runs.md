@@ -42,3 +42,9 @@ One unchanged run each, of c76ad0eb.
 | `loss-at-peak` | **Failed** on latency alone: 3.6 s for small hosts, and 0.9 s for all (V38) |
 | `target` | **Failed** on latency: about 5.6 s in every class, with 0.4% waited. That was not traced, and the three runs above did not repeat it |
 | `bad-day` | **No verdict:** it was cut off after 870 s, before its check. When its load ended, 150 s after the nodes had come back, the p99 was over 60 s |
+
+The hour's `soak` was not run.
+
+## Strangers
+
+On 7edf5a91, 12 of the 13 scenarios of `make strangers` passed. `unfinished-frames` had a worst p99 of 442 ms where 250 are allowed, while the cores waited for nine tenths as long as they ran. On another machine, with under 1% waited, aa4270b7 had 47, 47 and 46 ms, and 1879d136 had 53, 66 and 60 ms.
