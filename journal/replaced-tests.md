@@ -344,3 +344,13 @@ Its first replacement asked only that no `#account` went out. It now demands tha
 `TestAPurgeBeforeTheExportCostsNoRecordThatTheTreeStillNames` was an expected failure that kept all. It now demands the record in four stagings, which begin with a list. In `loseAnothersCommit` the account's commit has two likes where it had one, so that the lost file is still the only one with one row where likes are kept.
 
 `TestARestoreKeepsTheRecordsOfFilesThatWereWrittenAgainSinceTheBackup` demanded that nothing be fetched again after an erasure. That shortcut [lost records](bugs/bug-ops-01-restore-after-a-rewrite.md), and is gone with its assertion. The test still demands every record in all four forms.
+
+## Resets behind a hole
+
+Three tests were replaced with the rule that only a host which has replayed is hung up on. A model-run check read them.
+
+| Change | Verdict |
+|---|---|
+| The test of a reset over one busy subscription erases one event, not two | Weaker in its staging. The code no longer looks at the hole |
+| The same at a host that has not replayed is expected to fail again | Weaker, and listed as t-core/10 |
+| `TestAGapEndsNoSubscriptionOfAHostThatReplaysNothing` demands exactly two dials | Stricter. It had lost its watch of 150 s, which is back |

@@ -4,7 +4,9 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,32 +15,56 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
-func TestAHostThatIsSlowToLetGoAndAsksForPausesIsRead(t *testing.T) {
+// newRelayAtASlowHost has one that refuses cursor 0, takes one subscription, and needs 300 ms to let go of it.
+func newRelayAtASlowHost(t *testing.T, retryAfter string) *world {
 	harness.NeedsSimulation(t)
+	w := newRelay(t)
+	w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
+	var strict http.HandlerFunc
+	w.host.change(func() { w.host.neverFuture, strict = true, w.host.replaced[".subscribeRepos"] })
+	lone := oneAtATime(func(out http.ResponseWriter, r *http.Request) {
+		strict(out, r)
+		if cursor, err := strconv.Atoi(r.FormValue("cursor")); err != nil || cursor >= 30_000 { // its own refusals end at once
+			time.Sleep(300 * time.Millisecond)
+		}
+	})
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		if retryAfter != "" {
+			out.Header().Set("Retry-After", retryAfter)
+		}
+		lone(out, r)
+	})
+	return w
+}
+
+func TestAHostThatIsSlowToLetGoAndAsksForPausesIsRead(t *testing.T) {
 	for _, retryAfter := range []string{"1", "2"} {
 		t.Run(retryAfter, func(t *testing.T) {
-			w := newRelay(t)
-			w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
-			var strict http.HandlerFunc
-			w.host.change(func() { w.host.neverFuture, strict = true, w.host.replaced[".subscribeRepos"] })
-			lone := oneAtATime(func(out http.ResponseWriter, r *http.Request) {
-				began := time.Now()
-				if strict(out, r); time.Since(began) > 100*time.Millisecond { // and so no refusal of its own
-					time.Sleep(300 * time.Millisecond)
-				}
-			})
-			w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
-				out.Header().Set("Retry-After", retryAfter)
-				lone(out, r)
-			})
+			w := newRelayAtASlowHost(t, retryAfter)
 			a := w.account("new")
 			a.post(3)
 			w.relay.Do(t, "hosts", "add", w.host.Name)
 			require.NoError(t, a.misses(3, harness.Commit))
 		})
 	}
+}
+
+func TestAHostThatIsSlowToLetGoAndAsksForNoPauseIsRead(t *testing.T) {
+	w := newRelayAtASlowHost(t, "")
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	a := w.account("new")
+	for range 600 {
+		a.post(1)
+		time.Sleep(200 * time.Millisecond)
+	}
+	var broken error
+	if len(a.feed.History().Of(a.DID, harness.Commit)) == 0 {
+		broken = errors.New("no commit has come in two minutes")
+	}
+	testkit.OpenBug(t, "an endless search", broken)
 }
 
 func TestEndlessLookBacksPutNoResyncOffForGood(t *testing.T) {

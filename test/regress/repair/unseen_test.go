@@ -233,6 +233,7 @@ func TestAGapEndsNoSubscriptionOfAHostThatReplaysNothing(t *testing.T) {
 	a.write()
 	a.post(1)
 	a.require("commit sync")
+	time.Sleep(150 * time.Second)
 	w.host.change(func() { require.Equal(t, 2, w.host.dials) })
 }
 
