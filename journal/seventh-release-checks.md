@@ -97,7 +97,7 @@ Model-run on c76ad0eb for an hour, and then on each fix. [The runs](seventh-rele
 
 | Fixes | Bugs found in them or beside them | Then, in their mends |
 |---|---|---|
-| Hosts' streams | 9, three of them new | 3, all new |
+| Hosts' streams | 9, three of them new | 3, all new, and 2 in the mends of those |
 | Restores and rivals | 6, three of them new | 4, three of them new |
 | Accounts' chains | 4, one of them new | None |
 | Kept records | 3 | |
@@ -109,6 +109,11 @@ Leads that nobody traced:
 - Every soak with heavy churn of moves and keys under faults turned some commits into a `#sync`. Those that were read resemble known issues.
 - One account was not at its head 130 s after some 25 round trips between hosts, under elections.
 - After `hosts remove` and `hosts add`, an account that the feed had never carried began with a `#commit` over a gap.
+- An account that was deleted after a backup is back in backfills after the restore, while its host is down.
 - On busy cores the last code's p99 was worse than c76ad0eb's in both of two pairs of runs, at worst 1.9 s against 1.0 s.
+
+At 0b2362a4, which has the last change to the product, 170 of the 176 guards held, and 145 of the 152 cases. Five exceptions are those of before. Two cases no longer reach their end: ops/09 runs a node of the fifth release beside this program, which refuses it, and ops/05 restores a backup whose stores have all been removed, which now waits for `cluster skip-recovery`. Neither was adapted and run again.
+
+The README's commands worked in a new clone, with a directory of its own that did not answer.
 
 The recorders of these checks are not in the repository (V68).

@@ -6,7 +6,7 @@
 
 **Cause.** The live dial that ends a failed search comes before the host has let go. `oldest.afterNoAnswer` takes that for an outage, and begins again at cursor 0.
 
-**Not fixed.** It was confirmed too late for a change and its check. The one to try is to dial live again after a live dial that did not open.
+**One attempt, not kept.** Dialling live again after a live dial that did not open ended the loop in three runs on real processes, with the first commits missed. The test still failed: there the lone search finds the cursor, and the dial for that is refused in turn. The cause of both is that a 503 does not widen the gap between connections, as a pause does. That is the one to try. No time was left for it and its check.
 
 The same check found that where such a host answers 429 and needs 1.2 or 1.5 s, the lone search fails after 30 s, and the commits of that time are missed with the backlog: 147 of 173. Before the lone search they were relayed. It stays, since without it every such host loses its backlog, however quick it is.
 
