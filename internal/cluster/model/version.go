@@ -19,11 +19,13 @@ const (
 	Version6 ClusterVersion = 6
 	// Version7 is the seventh release. Below it, a committed command does exactly what the sixth did.
 	Version7 ClusterVersion = 7
+	// Version8 is the eighth release. Below it, a committed command does exactly what the seventh did.
+	Version8 ClusterVersion = 8
 	// OldestServed is the lowest at which this program serves, or runs beside another. It applies the logs of all
 	// earlier ones, and a leader moves their data here before anything else.
 	OldestServed = Version6
 	// NewestVersion is the highest that this program can apply.
-	NewestVersion = Version7
+	NewestVersion = Version8
 )
 
 // Reached reports whether the cluster is known to be at a version or later, so that every member runs a program that knows it.
