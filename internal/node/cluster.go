@@ -104,11 +104,15 @@ func (n *Node) greet(ctx context.Context, addrs []string, intro *introduction) [
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
 		calls.Go(func() {
-			if g, err := hello.Call(ctx, n.net, addr, intro); err == nil {
-				greetings[i] = *g
-			} else {
-				greetings[i].err = fmt.Errorf("%s: %w", addr, err)
+			g, err := hello.Call(ctx, n.net, addr, intro)
+			if err == nil && g.Version < model.OldestServed {
+				err = rpc.ErrOldProgram
 			}
+			if err != nil {
+				greetings[i].err = fmt.Errorf("%s: %w", addr, err)
+				return
+			}
+			greetings[i] = *g
 		})
 	}
 	calls.Wait()

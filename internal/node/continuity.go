@@ -19,7 +19,16 @@ var errStartAgain = errors.New("start it again")
 
 var errUpgradeAtOnce = errors.New("stop every node, and then start each with this program")
 
-// refuseOldPeers stops a node that would be the first of its cluster to leave a release before the sixth, while that runs. Its folder is still fit for either.
+// refuseOldCluster asks the peers before a folder of a release before the seventh is changed, or takes part in an election.
+func (n *Node) refuseOldCluster(ctx context.Context) error {
+	if n.cluster() == 0 || n.dir.Record().Format >= model.OldestServed {
+		return nil
+	}
+	return n.refuseOldPeers(n.greetPeers(ctx))
+}
+
+// refuseOldPeers stops a node that would be the first of its cluster to leave a release before the seventh, while that runs.
+// Its folder is still fit for either.
 func (n *Node) refuseOldPeers(greetings []greeting) error {
 	movedOn := n.dir.Record().Format >= model.OldestServed ||
 		slices.ContainsFunc(greetings, func(g greeting) bool { return g.Node.ID != n.self.ID && g.Standing.Kind == founding.Current })

@@ -60,7 +60,9 @@ func (n *Node) Run(ctx context.Context) error {
 	front.start(n.serveHTTP)
 	core.start(n.serveMetrics)
 	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr, "signatures", sig.Backend())
-	if err := n.incarnate(ctx); err != nil {
+	if err := n.refuseOldCluster(ctx); err != nil {
+		fail(err)
+	} else if err := n.incarnate(ctx); err != nil {
 		fail(err)
 	} else if err := n.awaitCluster(ctx); err != nil {
 		fail(err)

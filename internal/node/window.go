@@ -52,9 +52,7 @@ func (n archiveState) Absent(ctx context.Context, s *model.Segment) error {
 }
 
 func (n *Node) reportUnreadable(ctx context.Context, s *model.Segment) {
-	if n.control.View().Reached(model.Version7) {
-		_, _ = control.CallOrGiveUp(ctx, n.control, control.UnreadableInArchive, new(s.Name())) // the next read that fails says it again
-	}
+	_, _ = control.CallOrGiveUp(ctx, n.control, control.UnreadableInArchive, new(s.Name())) // the next read that fails says it again
 }
 
 // newRewriter is for the store's share of rewriting. It reads the log as an edge does, so a segment holds what a replay gave.

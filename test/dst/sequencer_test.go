@@ -189,7 +189,7 @@ func (q *sequencer) export() (uint64, []byte) {
 
 // sendSnapshot takes two attempts to send the files, so that either end may restart, or lose the lead, in between.
 func (q *sequencer) sendSnapshot(to core.Member) {
-	if !q.machine.Exports() || q.machine.Applied()%4 == 0 {
+	if q.machine.Applied()%4 == 0 {
 		q.streamSnapshot(to)
 		return
 	}

@@ -42,8 +42,10 @@ var (
 	fourth = &release{commit: "afaf386", version: 4}
 	fifth  = &release{commit: "83d8e9e", version: 5}
 	sixth  = &release{commit: "1879d136", version: 6}
+	// The seventh is the last, and the only one beside which this program runs.
+	seventh = &release{commit: "ee316e5b", version: 7}
 
-	releases = []*release{first, second, third, fourth, fifth, sixth}
+	releases = []*release{first, second, third, fourth, fifth, sixth, seventh}
 )
 
 func TestMain(m *testing.M) {

@@ -186,7 +186,7 @@ func TestDisksOfTheSixthReleaseTakeWhatWasDecidedUntilTheUpgrade(t *testing.T) {
 			n.Do(t, "hosts", "add", added.Name)
 			n.Do(t, "crawl", "close")
 			for _, n := range nodes {
-				restartAs(t, n, "")
+				restartAs(t, n, seventh.program)
 			}
 			w.awaitInBucket(added.Name)
 			var late *harness.Node
@@ -195,28 +195,28 @@ func TestDisksOfTheSixthReleaseTakeWhatWasDecidedUntilTheUpgrade(t *testing.T) {
 					late = nodes[slices.IndexFunc(nodes, func(n *harness.Node) bool { return n.ClusterAddr == member.Addr })]
 				}
 			}
+			if n == late {
+				n = nodes[1]
+			}
 			for _, n := range nodes {
 				n.Kill()
 				putBack(t, n, copies[n])
+				n.Program = ""
 			}
 
 			for _, n := range nodes {
-				if n != late {
+				if n != late { // a member that is down holds nothing up
 					n.Start(t)
 				}
 			}
 			harness.Await(t, func() error {
 				for _, n := range nodes {
-					if n.HealthIs(t.Context(), http.StatusServiceUnavailable, "names a later history") == nil {
+					if n != late && n.HealthIs(t.Context(), http.StatusServiceUnavailable, "names a later history") == nil {
 						_, _ = n.Try(t, "cluster", "skip-recovery", "--yes") // the wait may have ended
-					} else if late != nil && n.HealthIs(t.Context(), http.StatusServiceUnavailable, "start every member") == nil {
-						late.Start(t)
-						late = nil
 					}
 				}
 				return n.Health(t.Context())
 			})
-			require.Nil(t, late)
 			require.Contains(t, n.Do(t, "crawl", "status"), "closed")
 			require.Contains(t, n.Do(t, "hosts", "list"), added.Name)
 		})

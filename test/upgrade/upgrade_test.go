@@ -20,6 +20,7 @@ func TestLoneNode(t *testing.T) {
 	t.Parallel()
 	for name, past := range map[string][]*release{
 		"format 1": {first}, "format 2": {second}, "format 3": {third}, "format 4": {fourth}, "format 5": {fifth},
+		"format 7": {seventh}, "format 7 that was 1": {first, seventh}, "format 7 that was 6": {sixth, seventh}, "format 7 in a bucket": {seventh},
 		"format 6": {sixth}, "format 6 that was 1": {first, sixth}, "format 6 that was 5": {fifth, sixth}, "format 6 in a bucket": {sixth},
 		"format 2 that was 1": {first, second}, "format 4 that was 1": {first, fourth}, "format 5 that was 1": {first, fifth},
 		"format 2 in a bucket": {second}, "format 3 in a bucket": {third}, "format 4 in a bucket": {fourth}, "format 5 in a bucket": {fifth},
@@ -81,8 +82,8 @@ func TestAClusterWithAllNodesStopped(t *testing.T) {
 			voters, spare := bySeat(t, all)
 			stopLoad := w.load()
 			w.stopFilled(voters[0], old)
-			if old != sixth {
-				requireRefusal(t, voters[0], "runs a release before the sixth")
+			if old != seventh {
+				requireRefusal(t, voters[0], "runs a release before the seventh")
 			}
 			voters[0].Start(t, old.flags...)
 			w.moderate(voters[1], "old")
@@ -112,15 +113,15 @@ func (w *world) upgradeAllAtOnce(voters []*harness.Node, spare *harness.Node) {
 	w.flow(all...)
 }
 
-func TestAClusterOfTheSixthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, false) }
+func TestAClusterOfTheLastReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, false) }
 
-func TestAClusterOfTheSixthReleaseRollsUnderLoadWithABucket(t *testing.T) {
+func TestAClusterOfTheLastReleaseRollsUnderLoadWithABucket(t *testing.T) {
 	rollUnderLoad(t, true)
 }
 
 func rollUnderLoad(t *testing.T, bucket bool) {
 	t.Parallel()
-	w, old := newWorld(t), sixth
+	w, old := newWorld(t), seventh
 	if bucket {
 		w.withBucket()
 	}
@@ -200,7 +201,7 @@ func rollUnderLoad(t *testing.T, bucket bool) {
 
 func TestABackupOfAnEarlierReleaseRestoresWithItsBucket(t *testing.T) {
 	t.Parallel()
-	for _, old := range []*release{third, fourth, fifth, sixth} {
+	for _, old := range []*release{third, fourth, fifth, sixth, seventh} {
 		t.Run(old.commit, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t).withBucket()
@@ -219,18 +220,18 @@ func TestABackupOfAnEarlierReleaseRestoresWithItsBucket(t *testing.T) {
 	}
 }
 
-func TestAClusterThatTheSixthReleaseHasHalfUpgraded(t *testing.T) {
+func TestAClusterThatTheLastReleaseHasHalfUpgraded(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	all := w.startOld(fifth, 4)
-	w.fill(fifth, all...)
+	all := w.startOld(sixth, 4)
+	w.fill(sixth, all...)
 	voters, spare := bySeat(t, all)
 	for _, n := range voters {
-		restartAs(t, n, sixth.program)
+		restartAs(t, n, seventh.program)
 	}
 	voters[0].Stop(t)
 	w.flow(voters[1:]...)
-	requireRefusal(t, voters[0], "still at version 5")
+	requireRefusal(t, voters[0], "still at version 6")
 	voters[0].Start(t)
 	w.flow(all...)
 	w.upgradeAllAtOnce(voters, spare)

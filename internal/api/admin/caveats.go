@@ -8,7 +8,6 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
@@ -50,7 +49,7 @@ func stillInForce(c *web.Call, reversed control.Moderation) string {
 
 // saving waits until the stores and the archive have a change. Like caveat, it does not fail the call.
 func saving(c *web.Call) (s wire.Saving) {
-	if !c.OK() || !c.Control.View().Reached(model.Version7) {
+	if !c.OK() {
 		return s
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), control.SaveTime*3/2)

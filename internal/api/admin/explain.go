@@ -13,7 +13,6 @@ import (
 	"driftwood.example/driftwood/internal/api/explain"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 func (a *api) explain(c *web.Call) any {
@@ -89,9 +88,7 @@ func (a *api) explainAccount(c *web.Call, did string) any {
 	if c.OK() {
 		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{DID: account.DID})
 	}
-	if c.Control.View().Reached(model.Version7) {
-		e.Doubts.Add(*web.Ask(c, control.UnreadStrays, account.DID))
-	}
+	e.Doubts.Add(*web.Ask(c, control.UnreadStrays, account.DID))
 	if answer := explain.Account(account, e); !answer.Flowing || !c.OK() {
 		return answer
 	}

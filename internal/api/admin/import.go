@@ -44,8 +44,8 @@ func takeDownWithHosts(c *web.Call, dids []string, downWith map[string][]string)
 	byHost := map[string][]string{}
 	for _, did := range dids {
 		hosts := valid(c, downWith[did], (*web.Call).Hostname, new([]string))
-		if len(hosts) == 0 || !c.Control.View().Reached(model.Version7) {
-			byName, hosts = append(byName, did), nil
+		if len(hosts) == 0 {
+			byName = append(byName, did)
 		}
 		for _, host := range hosts {
 			byHost[host] = append(byHost[host], did)

@@ -110,7 +110,6 @@ func (l *list) Restore(r io.Reader) error {
 
 func (l *list) Folder() volume.Folder { return l.folder }
 func (l *list) Bytes() int64          { return l.bytes }
-func (l *list) Exports() bool         { return !l.streams }
 
 func (l *list) Check(_ volume.Folder, name string) error {
 	l.sending(name)
@@ -120,6 +119,9 @@ func (l *list) Check(_ volume.Folder, name string) error {
 var exportedFiles = []string{"a", "b", "c"}
 
 func (l *list) Export(to volume.Folder) (uint64, error) {
+	if l.streams {
+		return 0, syscall.ENOSPC
+	}
 	state := l.read()
 	data, _ := json.Marshal(state)
 	if err := to.FS.MkdirAll(to.Dir, 0o700); err != nil {

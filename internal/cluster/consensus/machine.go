@@ -38,8 +38,6 @@ type Machine interface {
 	// Folder is where the state is, and Bytes about its size. Folders of exported files are kept in it.
 	Folder() volume.Folder
 	Bytes() int64
-	// Exports reports whether every member can take the state as files.
-	Exports() bool
 	// Export makes a new, durable folder of files with the state as it is now, and returns its index.
 	Export(to volume.Folder) (uint64, error)
 	// Check reads such a file, so that no damage is passed on. It may run beside any other call.

@@ -48,9 +48,8 @@ type progress struct {
 }
 
 var (
-	inquiryCall   = rpc.Method[inquiry, progress]{Name: "consensus.SnapshotInquiry", Lane: rpc.Bulk}
-	errUnwanted   = errors.New("the snapshot is of no use just now")
-	errStreamOnly = errors.New("a member may know only streamed snapshots")
+	inquiryCall = rpc.Method[inquiry, progress]{Name: "consensus.SnapshotInquiry", Lane: rpc.Bulk}
+	errUnwanted = errors.New("the snapshot is of no use just now")
 )
 
 // snapshots is the state of the transfers that a node watches over as the leader.
@@ -84,7 +83,7 @@ func (n *Node) sendSnapshots(members []Member) {
 		s.senders.Go(func() {
 			defer cancel()
 			err := n.sendSnapshot(ctx, to)
-			if errors.Is(err, errStreamOnly) || volume.IsFull(err) {
+			if volume.IsFull(err) {
 				err = n.streamSnapshot(ctx, to)
 			}
 			if err != nil && ctx.Err() == nil {
@@ -100,9 +99,6 @@ func (n *Node) sendSnapshots(members []Member) {
 }
 
 func (n *Node) sendSnapshot(ctx context.Context, to Member) error {
-	if !n.replica.machine.Exports() {
-		return errStreamOnly
-	}
 	endTurn, err := n.awaitTurn(ctx, to)
 	if err != nil {
 		return err

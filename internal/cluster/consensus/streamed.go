@@ -14,7 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// A snapshot goes as one stream while a member may run an older program, or if its sender's disk is full. That cannot resume.
+// A snapshot goes as one stream if its sender's disk has no room for a parcel. A stream cannot resume.
 
 // chunk is a part of a stream. The first has only Head, and the last only End. The receiver replies to each of those two.
 type chunk struct {

@@ -63,7 +63,7 @@ func (c *Client) CheckTimeFor(ctx context.Context, t time.Time) (passed bool) {
 	if !told.IsZero() && told.On(now).After(t) {
 		return true
 	}
-	if now.Sub(told.checked) >= checkLasts && c.View().Reached(model.Version6) {
+	if now.Sub(told.checked) >= checkLasts {
 		c.checkTime(ctx)
 	}
 	return c.Now().After(t)

@@ -19,7 +19,7 @@ import (
 // savePatience is for a disk that hangs. Its node can then confirm nothing, and the others must not wait for it.
 const savePatience = time.Second
 
-// Process is one run of a node. That of a program before Version6 has no Count, and is always heard.
+// Process is one run of a node.
 type Process struct {
 	Count uint64 `json:"count,string"`
 	Draw  uint64 `json:"draw,string"` // tells apart two that start from one copy

@@ -23,7 +23,7 @@ const (
 	Version8 ClusterVersion = 8
 	// OldestServed is the lowest at which this program serves, or runs beside another. It applies the logs of all
 	// earlier ones, and a leader moves their data here before anything else.
-	OldestServed = Version6
+	OldestServed = Version7
 	// NewestVersion is the highest that this program can apply.
 	NewestVersion = Version8
 )

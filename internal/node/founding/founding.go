@@ -15,7 +15,7 @@ import (
 type Kind uint8
 
 const (
-	// Unstated is the answer of an older program.
+	// Unstated stands for a node that did not answer.
 	Unstated Kind = iota
 	// Nothing is an empty state, or none, on a node that follows no leader.
 	Nothing

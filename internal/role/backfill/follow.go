@@ -63,10 +63,7 @@ func (k *Keeper) loseEvents(ctx context.Context, state *control.KeptList, lost m
 		return err
 	}
 	k.Log.Error("events were lost before their records were kept, so all records are imported again", "seqs", lost)
-	change := &control.KeptChange{Epoch: state.Epoch, Followed: &control.Followed{SeqRange: model.SeqRange{After: state.Seq}}, Lost: true}
-	if k.Control.View().Reached(model.Version7) {
-		change.Lost, change.Again, change.Gap = false, true, state.Through
-	}
+	change := &control.KeptChange{Epoch: state.Epoch, Followed: &control.Followed{SeqRange: model.SeqRange{After: state.Seq}}, Again: true, Gap: state.Through}
 	return k.commit(ctx, change)
 }
 
@@ -84,7 +81,7 @@ type logRows struct {
 }
 
 func (k *Keeper) newLogRows(state *control.KeptList) *logRows {
-	return &logRows{sieve: records.Sieve{Keeping: &state.Keeping}, unfit: unfit{marks: k.Control.View().Reached(model.Version7)}}
+	return &logRows{sieve: records.Sieve{Keeping: &state.Keeping}}
 }
 
 func (l *logRows) add(ev segment.Event) error {

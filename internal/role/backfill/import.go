@@ -68,7 +68,6 @@ func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more b
 	im.scope, im.change.Epoch = *state.Scope(im.patterns[0]), state.Epoch
 	im.step = control.Imported{ImportProgress: state.Import, Last: state.Imported}
 	im.saves, im.commits, im.files.Epoch = make(stage, 2), make(stage, 2*copiedFiles), state.Epoch
-	im.unfit.marks = k.Control.View().Reached(model.Version7)
 	im.pace = rate.NewLimiter(model.ImportRate, jetstream.MaxBlockRows)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(im.commits.run)
@@ -175,7 +174,6 @@ func (im *importer) take(ctx context.Context, a *arrival) {
 	switch {
 	case !whole:
 		im.change.Owed = append(im.change.Owed, a.did)
-	case !im.Control.View().Reached(model.Version7):
 	case a.part.Ahead:
 		im.step.Ahead = append(im.step.Ahead, control.ImportedHead{DID: a.did, Head: *a.part.Head})
 	case a.part.Listed:
@@ -196,7 +194,7 @@ func (im *importer) endFile(ctx context.Context) {
 	}
 	f := model.KeptFile{After: im.step.Last, Last: im.step.Last + rows.Rows(), Clean: im.scope.Since, Redactions: im.redactions, Epoch: im.change.Epoch}
 	im.rows, im.step.Last, im.filed = new(records.Builder), f.Last, true
-	rows.Labelled = im.Control.View().Reached(model.Version7)
+	rows.Labelled = true
 	_ = im.pace.WaitN(ctx, int(rows.Rows())) // once ctx has ended, nothing is saved
 	im.tasks.Go(func() {
 		rows.Number(f.After)

@@ -58,11 +58,8 @@ func (t *tidier) watchLosses(ctx context.Context, state *control.KeptList, all *
 	return cmp.Or(err, control.ErrKeepingMoved)
 }
 
-// without is the change that gives up the files which nothing can stand for. Before Version7 all others go with them.
+// without is the change that gives up the files which nothing can stand for.
 func (t *tidier) without(state *control.KeptList, lost []*loss) *control.KeptChange {
-	if !t.Control.View().Reached(model.Version7) {
-		return &control.KeptChange{Epoch: state.Epoch, Lost: true}
-	}
 	change := &control.KeptChange{Epoch: state.Epoch, Again: true}
 	for _, l := range lost {
 		if l.awaited && (l.hole == nil || len(l.owing) > 0) {
@@ -139,7 +136,7 @@ func (t *tidier) mend(ctx context.Context, state *control.KeptList, all *tiers, 
 		switch err := t.traceOnce(ctx, state, l, digests); {
 		case err == nil:
 			holes = append(holes, l)
-		case errors.Is(err, errUntraced) && state.Needs(&l.KeptFile) && t.Control.View().Reached(model.Version7):
+		case errors.Is(err, errUntraced) && state.Needs(&l.KeptFile):
 			return true, t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, len(lost))
 		case errors.Is(err, errUntraced) && !l.awaited && len(state.Former) > 0:
 			change.Remove, change.Gap = append(change.Remove, l.KeptFile), cmp.Or(change.Gap, l.After)
@@ -166,7 +163,7 @@ func (t *tidier) replace(ctx context.Context, state *control.KeptList, lost []*l
 			continue
 		}
 		err := l.judge(t.remake(ctx, state, l.KeptFile))
-		if errors.Is(err, errUntraced) && t.Control.View().Reached(model.Version7) {
+		if errors.Is(err, errUntraced) {
 			err = t.adopt(ctx, state, l.KeptFile)
 		}
 		if changed = changed || err == nil; err != nil && !errors.Is(err, errUntraced) {

@@ -57,7 +57,7 @@ func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files [
 
 // purgeForRoom spares no snapshot, and so ends those under way. The files stand still while they lack room, so no other purge would come due.
 func (t *tidier) purgeForRoom(ctx context.Context, state *control.KeptList, through int64) error {
-	if through == 0 || !t.cramped.Load() && !t.importCramped.Load() || state.OnStores < state.Size || !t.Control.View().Reached(model.Version7) {
+	if through == 0 || !t.cramped.Load() && !t.importCramped.Load() || state.OnStores < state.Size {
 		return nil
 	}
 	t.purgeBegan = time.Now()

@@ -9,9 +9,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/records"
 )
 
-// unfit counts the records that the format cannot hold. Before Version7 they get no marks.
+// unfit counts the records that the format cannot hold.
 type unfit struct {
-	marks bool
 	count int64
 }
 
@@ -22,21 +21,14 @@ func (u *unfit) add(b *records.Builder, r jetstream.Row) {
 	}
 	if r.HasRecord() && len(r.Payload) == 0 {
 		records.Mark(&r)
-		if u.count++; !u.marks {
-			return
-		}
+		u.count++
 	}
 	b.Add(&r)
 }
 
 // note moves the count to a change.
 func (u *unfit) note(change *control.KeptChange) {
-	if u.marks {
-		change.Marked = u.count
-	} else {
-		change.Unfit = u.count
-	}
-	u.count = 0
+	change.Marked, u.count = u.count, 0
 }
 
 // Unfit counts the records of some collections that the format cannot hold. If that takes long, it gives how many were ever written in any.

@@ -35,7 +35,7 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 	if b.Rows() == 0 && f.Tier == 0 {
 		return nil
 	}
-	b.Labelled = k.Control.View().Reached(model.Version7) && !change.Broken
+	b.Labelled = !change.Broken
 	file := b.Finish(&f)
 	return k.writeFinished(ctx, file, f, change, seal)
 }

@@ -90,7 +90,6 @@ func (l *loop) run(ctx context.Context) error {
 			l.core.SetWatermark(beatReply.Watermark, time.Now())
 			l.core.SetRedactions(beatReply.Bounds.Redactions.Made, time.Now())
 			l.cleared.Store(l.core.Cleared())
-			l.core.AllowSetAside(l.config.Control.View().Reached(model.Version6))
 			l.core.Tick(time.Now())
 			l.core.SetPace(l.config.Control.View().Taking(model.Ingest), beatReply.Paced)
 			l.metrics.waiting.Set(float64(l.core.Waiting()))

@@ -157,9 +157,7 @@ func (s *pipeline) wake(z *sleeper, from *past, r *reader, stop context.CancelFu
 	at := z.at.Load()
 	r.host, r.backoff = newHost(s, at, from, stop), z.backoff
 	r.status.report = z.report()
-	if r.dropped = at.Dropped; !s.config.Control.View().Reached(model.Version7) {
-		r.dropped = from.settled.Epoch // no drop is recorded, so this may have begun at one
-	}
+	r.dropped = at.Dropped
 	r.startAt(from.tracker, from.settled, from.claimed, at.SetAside)
 	s.hosts.Store(at.ID, r.host)
 	s.sleepers.Delete(at.ID)

@@ -106,7 +106,7 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	}
 	// No event leads back to the head of a host that has rewound, or from a rev that a host has made up for its list.
 	behind := debtor.Rewound && list.Head.Rev <= feed.Rev || feed.Root.IsZero() && list.Head.Rev < feed.Rev
-	records.Named = behind && records.Head != feed && r.config.Control.View().Reached(model.Version7) && h.names(ctx, debtor.DID, list.Head.Commit)
+	records.Named = behind && records.Head != feed && h.names(ctx, debtor.DID, list.Head.Commit)
 	if records.Named && debtor.Rewound { // the debt stays, since only its retries would notice that the host is back
 		records.Patch = model.SomeAnew
 	}

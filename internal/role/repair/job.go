@@ -122,7 +122,6 @@ func (j *job) hear(ctx context.Context) error {
 	if facts.Basis.Moved && facts.Answer.Status == model.Absent && directory.IsPLC(j.did) && j.lookupRate.Allow() {
 		_, _ = j.lookUp(ctx, j.did) // the directory may have removed the move, and its feed would not say so
 	}
-	facts.StatusesStall = j.config.Control.View().Reached(model.Version7)
 	j.asked, facts.Now = time.Now(), j.config.Control.Now()
 	j.past.Heard(facts, j.asked)
 	j.stream = j.beginWait(j.did, facts.Awaited())

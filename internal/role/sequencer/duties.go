@@ -39,7 +39,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		{tickInterval, []task{o.upkeep.Unpark}},
 		{tickInterval, []task{o.restateRulings()}},
 		// Kept records.
-		{tickInterval, []task{o.chooseScopes(), o.closeImport()}},
+		{tickInterval, []task{o.chooseScopes, o.closeImport()}},
 		{watchInterval, []task{o.yieldKeptRoom()}}, // the feed stands meanwhile
 		// Each of these waits for the directory.
 		{historyInterval, []task{o.identities.readHistory}},

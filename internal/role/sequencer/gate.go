@@ -35,7 +35,7 @@ func newGate(o *leadership) *gate {
 	return g
 }
 
-// takesOver reports whether the last leader kept up with the directory until a moment ago. One of Version4 gives no time.
+// takesOver reports whether the last leader kept up with the directory until a moment ago.
 func takesOver(last control.HeartbeatReply, heard, now time.Time) bool {
 	return !last.Halted && (!last.Unfollowed || last.DirectoryProblem != "") && model.ClocksAgree(cmp.Or(last.Time, heard), now)
 }

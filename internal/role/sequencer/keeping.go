@@ -187,44 +187,37 @@ func withHosts(accounts []model.Account) (dids []control.HostedDID) {
 	return dids
 }
 
-// chooseScopes keeps what any node asks for. Before Version7 only the leader remembers their wishes.
-func (o *leadership) chooseScopes() task {
-	var last model.KeepWishes
-	return func() error {
-		summary, stored := o.state.Summary(), o.state.KeepWishes()
-		if stored != nil {
-			last = stored
+// chooseScopes keeps what any node asks for.
+func (o *leadership) chooseScopes() error {
+	summary, stored := o.state.Summary(), o.state.KeepWishes()
+	view, heard := summary.View, model.KeepWishes{}
+	for _, n := range view.Nodes {
+		if v := o.contacts.Vitals(n.ID); !n.Down && v.Version != 0 {
+			heard[n.ID] = v.Keeps
 		}
-		view, heard := summary.View, model.KeepWishes{}
-		for _, n := range view.Nodes {
-			if v := o.contacts.Vitals(n.ID); !n.Down && v.Version != 0 {
-				heard[n.ID] = v.Keeps
-			}
-		}
-		if len(heard) == 0 {
-			return nil
-		}
-		kept, _ := o.state.Kept(control.KeptQuery{}).Patterns()
-		wanted, wishes := last.Grant(kept, heard, len(heard) == len(view.Nodes) && len(summary.Awaited) == 0)
-		var command storage.KeepCommand
-		if view.Reached(model.Version7) && !maps.Equal(wishes, stored) {
-			command.Wishes = wishes
-		}
-		changes := !slices.Equal(wanted, kept)
-		if changes {
-			o.Log.Info("the collections whose records are kept change", "from", kept, "to", wanted)
-			if command.Stop = len(wanted) == 0; !command.Stop {
-				command.Scopes = &wanted
-			}
-		}
-		if changes || command.Wishes != nil {
-			if _, err := o.keep(o.ctx, command); err != nil {
-				return err
-			}
-		}
-		last = wishes
+	}
+	if len(heard) == 0 {
 		return nil
 	}
+	kept, _ := o.state.Kept(control.KeptQuery{}).Patterns()
+	wanted, wishes := stored.Grant(kept, heard, len(heard) == len(view.Nodes) && len(summary.Awaited) == 0)
+	var command storage.KeepCommand
+	if !maps.Equal(wishes, stored) {
+		command.Wishes = wishes
+	}
+	changes := !slices.Equal(wanted, kept)
+	if changes {
+		o.Log.Info("the collections whose records are kept change", "from", kept, "to", wanted)
+		if command.Stop = len(wanted) == 0; !command.Stop {
+			command.Scopes = &wanted
+		}
+	}
+	if changes || command.Wishes != nil {
+		if _, err := o.keep(o.ctx, command); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // roomOfFeed counts the copies of kept records as free that would be shed while a store is away. Otherwise hosts would be delayed for their sake.

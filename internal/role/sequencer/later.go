@@ -30,10 +30,6 @@ var (
 		For:    "the archive names a later history, so the relay has run since on a copy or a backup of this state: stop this node, and delete its sequencer/",
 		SkipIf: "this is the one to go on, and the other is stopped for good",
 	}
-	waitForMembers = hold.Wait{
-		For:    "this state is from before an upgrade that the archive records, and cannot take all later decisions at its version: start every member with this program",
-		SkipIf: "you will repeat your later decisions on hosts and on the crawl",
-	}
 )
 
 // sighting is the archive's newest history, if it was read.
@@ -78,21 +74,6 @@ func (o *leadership) awaitArchive() (newest sighting, err error) {
 // Its disks are then old, though a rolling upgrade makes no jump that would show that.
 func showsUpgrade(later []model.Ruling, s *state.Summary) bool {
 	return slices.ContainsFunc(later, func(r model.Ruling) bool { return r.AsOf != nil && *r.AsOf >= s.Head })
-}
-
-// upgradeAgain brings such a state to Version7 before it jumps. Afterwards that version's rulings would count as those of an upgrade that was turned back.
-func (o *leadership) upgradeAgain(archived sighting) error {
-	if s := o.state.Summary(); archived.Seq == 0 || s.View.Reached(model.Version7) || !showsUpgrade(o.archivedRulings(s).Rulings, s) {
-		return nil
-	}
-	var failed error
-	_, err := o.Holds.Until(o.ctx, func(context.Context) hold.Wait {
-		if failed = o.upgrade(); failed != nil || o.state.Summary().View.Reached(model.Version7) {
-			return hold.Wait{}
-		}
-		return waitForMembers
-	})
-	return errors.Join(failed, err)
 }
 
 func ownHistory(s *state.Summary) model.History {

@@ -43,7 +43,6 @@ type leadership struct {
 	lookupProblem atomic.Pointer[string]
 	soleOutlet    atomic.Bool // no voter outside its zone reaches the directory
 	recentStatus  recentStatus
-	keptRuling    atomic.Pointer[model.RulingStamp] // the last that a store has; nil until one has asked
 	pressure      pressure
 	traffic       atomic.Pointer[recentTraffic]
 }
@@ -134,9 +133,6 @@ func (o *leadership) commit(ctx context.Context, c *state.Command) (*state.Resul
 	}
 	if c.RemoveNode != nil {
 		defer o.contacts.Forget(c.RemoveNode.ID)
-	}
-	if len(c.Ruled()) > 0 {
-		defer o.awaitRulingsKept(ctx)
 	}
 	return o.propose(c).wait(ctx)
 }

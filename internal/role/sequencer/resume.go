@@ -32,10 +32,7 @@ func (o *leadership) awaitJump(vouched bool) (least model.Seq, archived sighting
 	if err := o.upgrade(); err != nil {
 		return 0, archived, err
 	}
-	if least, archived, err = o.leastSeq(vouched); err != nil {
-		return 0, archived, err
-	}
-	return least, archived, o.upgradeAgain(archived)
+	return o.leastSeq(vouched)
 }
 
 // resumeSeq makes the seq jump where the operator asks, and past all that a lost
@@ -47,13 +44,12 @@ func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting)
 		jump.History = drawHistory(max(jump.FirstSeq, summary.History.Seq+1))
 		restored := summary.Head == summary.RestoredHead && len(summary.View.Nodes) == 0 // a backup may have no event
 		passedOver := archived.Seq > summary.History.Seq ||
-			summary.View.Reached(model.Version7) && summary.Head == summary.Version7Head && showsUpgrade(archived.later, summary)
+			summary.Head == summary.Version7Head && showsUpgrade(archived.later, summary)
 		if !vouched && (restored || passedOver) {
-			jump.Setback = &state.Setback{Seq: jump.History.Seq, Archived: archived.Seq != 0 || summary.Archive != 0, Skipped: archived.skipped}
-			if summary.View.Reached(model.Version7) {
-				jump.Setback.After = summary.Head
+			jump.Setback = &state.Setback{
+				Seq: jump.History.Seq, After: summary.Head, Archived: archived.Seq != 0 || summary.Archive != 0, Skipped: archived.skipped,
 			}
-			if summary.View.Reached(model.Version7) && jump.Setback.Archived {
+			if jump.Setback.Archived {
 				jump.Setback.Branch = cmp.Or(summary.Contest.Branch, summary.History.ID)
 				if summary.RulingsSought != summary.Setback { // the last start was cut short
 					jump.Setback.Branch = summary.Setback.Branch
@@ -70,7 +66,7 @@ func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting)
 	if err := o.nameHistory(); err != nil {
 		return err
 	}
-	if s := o.state.Summary(); s.RulingsSought == s.Setback && s.View.Reached(model.Version7) { // the stores would offer them too, but only once it serves
+	if s := o.state.Summary(); s.RulingsSought == s.Setback { // the stores would offer them too, but only once it serves
 		return o.applyLaterRulings(archived.later)
 	}
 	return o.recoverRulings()

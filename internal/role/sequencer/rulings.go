@@ -19,16 +19,13 @@ import (
 )
 
 const (
-	// rulingsPoll is how long a store's call waits for a new ruling, and an operator's command for a store to have it.
+	// rulingsPoll is how long a store's call waits for a new ruling.
 	rulingsPoll = 2 * time.Second
 	// recoveryTime is for one node to read its archive.
 	recoveryTime = 15 * time.Second
 )
 
 func (o *leadership) listRulings(ctx context.Context, r *control.RulingsRequest) (reply *control.Rulings, err error) {
-	if kept := o.keptRuling.Load(); kept == nil || kept.Compare(r.Kept.Last) < 0 {
-		o.keptRuling.Store(&r.Kept.Last)
-	}
 	// Each entry outdates the summary, so it is cheaper to look now and then.
 	for began := time.Now(); o.state.Summary().Rulings == r.Kept && time.Since(began) < rulingsPoll && wait.Tick(ctx, watchInterval); {
 		continue
@@ -80,7 +77,7 @@ func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string
 func (o *leadership) restateRulings() task {
 	done := false
 	return func() error {
-		if summary := o.state.Summary(); done || !summary.View.Reached(model.Version7) || len(summary.Awaited) > 0 {
+		if summary := o.state.Summary(); done || len(summary.Awaited) > 0 {
 			return nil
 		}
 		rest, err := o.state.Unruled()
@@ -94,20 +91,8 @@ func (o *leadership) restateRulings() task {
 	}
 }
 
-// awaitRulingsKept gives a store the time to write down what an operator has just ruled, until there is awaitRulings.
-func (o *leadership) awaitRulingsKept(ctx context.Context) {
-	last := o.state.Summary().Rulings.Last
-	for began := time.Now(); time.Since(began) < rulingsPoll && !o.state.Summary().View.Reached(model.Version7); {
-		if kept := o.keptRuling.Load(); kept == nil || kept.Compare(last) >= 0 || !wait.Sleep(ctx, rollCallPoll) {
-			return
-		}
-	}
-}
-
 func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) (_ *control.None, err error) {
-	if o.state.Summary().View.Reached(model.Version7) {
-		model.NoteLifted(*rulings)
-	}
+	model.NoteLifted(*rulings)
 	for rest := *rulings; len(rest) > 0 && err == nil; {
 		page := model.FirstRulings(rest)
 		_, err = o.commit(ctx, &state.Command{Rulings: page})

@@ -85,7 +85,6 @@ func (o *leadership) changeTakedowns(ctx context.Context, r *control.HostTakedow
 }
 
 func (o *leadership) dropThrough(ctx context.Context, r *control.Drop) (*control.None, error) {
-	r.SoFar = r.SoFar && o.state.Summary().View.Reached(model.Version7)
 	_, err := o.commit(ctx, &state.Command{Drop: r})
 	return new(control.None), err
 }

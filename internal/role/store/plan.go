@@ -43,9 +43,7 @@ func (s *Store) FollowPlan(ctx context.Context, recount bool) error {
 	before := Review(s.Self, plan, copies)
 	report := before.Report
 	report.Salvaged, report.Tight = s.salvages.report(before.Mend, report.Unplaced), s.Usage().Tight
-	if s.Control.View().Reached(model.Version7) {
-		report.Unwritable = s.workQueue.unwritable()
-	}
+	report.Unwritable = s.workQueue.unwritable()
 	report.Has, report.TakesChanges = plan.Tag, true
 	next, err := control.CallOrGiveUp(ctx, s.Control, control.PlanStore, &report)
 	if err != nil {

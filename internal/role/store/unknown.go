@@ -18,7 +18,7 @@ import (
 const eraseTime = time.Second
 
 func (s *Store) eraseUnknown(ctx context.Context) error {
-	if !s.keepsOrphans || s.Redactors == nil || !s.Control.View().Reached(model.Version6) {
+	if !s.keepsOrphans || s.Redactors == nil {
 		return nil
 	}
 	return unknown.Eraser{Store: s.Self, Holder: unknownFiles{s}, Control: s.Control, Redactors: s.Redactors}.Erase(ctx, eraseTime)

@@ -62,7 +62,7 @@ func (p *repairer) startChecks() {
 	for _, a := range marked {
 		if past := p.histories[a.DID]; !p.running[a.DID] && past.Due(&a, p.clock()) {
 			p.running[a.DID] = true
-			p.spawn(p.ctx, (&job{repairer: p, did: a.DID, past: past, facts: policy.Case{HostAdded: p.added, StatusesStall: true}}).run)
+			p.spawn(p.ctx, (&job{repairer: p, did: a.DID, past: past, facts: policy.Case{HostAdded: p.added}}).run)
 		}
 	}
 }

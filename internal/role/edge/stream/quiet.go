@@ -76,7 +76,7 @@ func (h *Hub) note(ctx context.Context, method rpc.Method[[]model.QuietSpan, con
 // reportVisits sends the spans that have ended, and begin before a time.
 func (h *Hub) reportVisits(ctx context.Context, before time.Time) {
 	ended := slices.DeleteFunc(h.takeSpans(), func(s model.QuietSpan) bool { return !isLong(s, before) })
-	if h.Control.View().Reached(model.Version7) && !h.note(ctx, control.NoteVisits, ended) {
+	if !h.note(ctx, control.NoteVisits, ended) {
 		h.keepSpans(ended...)
 	}
 }

@@ -47,9 +47,6 @@ type aside struct {
 	since, next time.Time // when gone last grew; when to ask or read again
 }
 
-// AllowSetAside says whether the sequencer can record events that are set aside. If not, they hold the cursor, and a refusal is final.
-func (c *Core) AllowSetAside(allowed bool) { c.asideAllowed = allowed }
-
 // Adopt takes up what a host's earlier readers have set aside. Its first item does so too.
 func (c *Core) Adopt(s *Source, now time.Time) {
 	if s.dropped {
@@ -76,7 +73,7 @@ func (c *Core) newAside(s *Source, did string) *aside {
 // asideFor returns nil if an event cannot be set aside: there is no room, or its seq would not find it again.
 func (c *Core) asideFor(it *Item, did string, seq int64) *aside {
 	switch s := it.Source; {
-	case !c.asideAllowed || s.dropped || seq <= 0 || seq != it.Position.Cursor:
+	case s.dropped || seq <= 0 || seq != it.Position.Cursor:
 		return nil
 	case s.asides[did] != nil:
 		return s.asides[did]
@@ -201,7 +198,7 @@ func (c *Core) changedMeanwhile(it *Item, place model.SetAside, now time.Time) {
 	case s.asides[place.DID] != nil:
 		c.batcher.record(s.asides[place.DID])
 	case slices.ContainsFunc(s.inherited, func(run model.SetAside) bool { return run.DID == place.DID }): // the next source records it
-	case c.asideAllowed:
+	default:
 		c.batcher.record(&aside{source: s, gone: model.SetAside{DID: place.DID}})
 	}
 }

@@ -260,18 +260,6 @@ func TestWhatAHostSetsAsideIsBoundedAndExpires(t *testing.T) {
 	w.requireIdle(t, h)
 }
 
-func TestWhereNothingCanBeSetAsideOnlyTheDirectoryIsWaitedFor(t *testing.T) {
-	w, h := twoAccounts()
-	w.core.AllowSetAside(false)
-	w.down = true
-	h.commit(site, key1)
-	h.commit(carol, key1)
-	w.pass(time.Hour)
-	require.Equal(t, []string{"!1"}, w.take())
-	require.EqualValues(t, 1, h.settled.Cursor)
-	require.Empty(t, h.aside)
-}
-
 func TestARepeatOfAnEventThatWasSetAsideDoesNotLetItsSuccessorGoFirst(t *testing.T) {
 	w, h := twoAccounts()
 	h.commitAt(carol, 1)

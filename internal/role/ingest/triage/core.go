@@ -17,9 +17,8 @@ type Core struct {
 	queries    fifo[*line]   // lines that want their stored identity
 	looking    fifo[*Source] // hosts that want a lookup and can afford one
 
-	asides       fifo[*aside]  // in the order in which Tick visits them
-	rereaders    fifo[*Source] // hosts that may have events to read again
-	asideAllowed bool
+	asides    fifo[*aside]  // in the order in which Tick visits them
+	rereaders fifo[*Source] // hosts that may have events to read again
 
 	stalled fifo[*Source]
 	buffer  buffer

@@ -332,7 +332,7 @@ func (c *Core) deny(l *line, asked, now time.Time) {
 		case it.deniedAt.IsZero():
 			it.deniedAt = now
 		case now.Sub(it.deniedAt) < patience:
-			it.early = it.early || c.asideAllowed && l.elsewhere() && now.Sub(it.deniedAt) >= grace
+			it.early = it.early || l.elsewhere() && now.Sub(it.deniedAt) >= grace
 		case it.endsWithItsDocument():
 			it.enter(ready)
 		default:

@@ -72,7 +72,6 @@ func (h *testHost) Refused(_, label, _ string)     { h.refused[label]++ }
 func newWorld() *world {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	core := NewCore(now, buffered)
-	core.AllowSetAside(true)
 	return &world{
 		core: core, now: now, directory: map[string]model.Identity{}, stored: map[string]control.StoredIdentity{},
 		lookups: map[string]int{}, hosts: map[model.HostID]*testHost{}, onBatch: func(*Batch) {},

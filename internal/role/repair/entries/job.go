@@ -135,7 +135,7 @@ func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history)
 	if err == nil && records.Patch == 0 {
 		return records, nil
 	}
-	mayPatch := past.fetches >= patientFetches && j.Control.View().Reached(model.Version7)
+	mayPatch := past.fetches >= patientFetches
 	unchanged := errors.Is(err, ErrUnchanged) || err == nil && records.Head.Rev == debtor.Head.Rev
 	var roots []cid.CID // to recall by
 	if (debtor.Unproved || debtor.Spared) && err != nil && !debtor.Head.Root.IsZero() {
@@ -212,9 +212,9 @@ func (j *job) pay(ctx context.Context, w *watched, records *Records, debtor *con
 	if records.Named {
 		basis, of = debtor.Head, &records.Head
 	}
-	spares := records.Salvaged && j.Control.View().Reached(model.Version7)
 	err := w.use(func(c *entry.Copy) {
-		if c.StandIn(records.Patch, of); spares {
+		c.StandIn(records.Patch, of)
+		if records.Salvaged {
 			c.Spare()
 		}
 		c.Begin(basis, records.Signed)

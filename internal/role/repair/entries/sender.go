@@ -155,9 +155,7 @@ func New(config Config) *Sender {
 func (s *Sender) Run(ctx context.Context, line Line, fetch Fetch) error {
 	s.line, s.fetch = line, fetch
 	for wait.Sleep(ctx, pollInterval) {
-		if s.Control.View().Reached(model.Version6) {
-			s.poll(ctx)
-		}
+		s.poll(ctx)
 	}
 	s.tasks.Wait()
 	s.dropOffers(func(*offer) bool { return true })

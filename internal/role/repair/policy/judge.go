@@ -55,9 +55,7 @@ type Case struct {
 	Repeated, Changed bool
 	// Exhausted says that the checks have failed for so long that what is signed must do.
 	Exhausted bool
-	// StatusesStall says that the sequencer takes a finding of model.Stalled for a status too, as it does from Version7 on.
-	StatusesStall bool
-	HostAdded     time.Time
+	HostAdded time.Time
 	// BadSigning is the last export that failed for its signature.
 	BadSigning Signing
 	// Forked is the last head that was found to be a rewind.
@@ -244,7 +242,7 @@ func (c *Case) mayOvertakeCommits() bool {
 	if c.Answer.endsAccount() && stalledFor(a, stalledPatience, c.Now) { // its host has withdrawn those too
 		return false
 	}
-	return c.StatusesStall && c.Answer.Status.Inactive && !a.HostStatus.Inactive && !a.StatusUnknown && c.Evidence < CaughtUp && !c.givesUpOnStream()
+	return c.Answer.Status.Inactive && !a.HostStatus.Inactive && !a.StatusUnknown && c.Evidence < CaughtUp && !c.givesUpOnStream()
 }
 
 // stall tells consumers that the stream is stalled or down, and then waits for it.

@@ -17,7 +17,7 @@ func (c *Case) isBehind() bool {
 	a := &c.Current
 	told, commit := a.Latest()
 	ahead := c.Answer.Rev > told && c.Answer.Commit != commit
-	paused := c.StatusesStall && c.Answer.Status.Inactive && !Settling(a, c.Now)
+	paused := c.Answer.Status.Inactive && !Settling(a, c.Now)
 	return (ahead || paused) && told != 0 && a.Mark != 0 && a.Identity == c.Basis.Identity && !a.StatusUnknown && !a.Status().Inactive && a.Stalled.IsZero()
 }
 

@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
@@ -62,9 +61,6 @@ func (m *Machine) Folder() volume.Folder { return m.ledger.DB.Folder }
 
 // Bytes is about the size of its files.
 func (m *Machine) Bytes() int64 { return m.accounts.Bytes() }
-
-// Exports reports whether every member's program knows snapshots that are files.
-func (m *Machine) Exports() bool { return m.Summary().View.Reached(model.Version6) }
 
 // Export makes a new folder with hard links to the state's files.
 func (m *Machine) Export(to volume.Folder) (index uint64, err error) {

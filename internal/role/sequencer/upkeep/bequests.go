@@ -28,7 +28,7 @@ func (l *Leader) bequests(from model.Node) []bequest {
 // shortOfCopies leaves out the stores in their last quarter, since unknown files are kept only as room permits.
 func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
 	view := l.State.Summary().View
-	if from.WrittenOff || !view.Reached(model.Version7) {
+	if from.WrittenOff {
 		return nil
 	}
 	files := l.orphans.sparedOn(from.ID)

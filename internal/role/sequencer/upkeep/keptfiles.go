@@ -43,12 +43,12 @@ func (l *Leader) MissKept(_ context.Context, ids *[]model.ExtentID) (*[]model.Ex
 	return new(m.givenUp), nil
 }
 
-// giveUpKept reports whether any was awaited. Before Version7 only this leader knows of it.
+// giveUpKept reports whether any was awaited.
 func (l *Leader) giveUpKept() (bool, error) {
 	l.mu.Lock()
 	awaited := l.missedKept.awaited(l.Now())
 	l.mu.Unlock()
-	if len(awaited) > 0 && l.State.Summary().View.Reached(model.Version7) {
+	if len(awaited) > 0 {
 		if _, err := l.Commit(&state.Command{Keep: &storage.KeepCommand{GiveUp: awaited}}); err != nil {
 			return false, err
 		}

@@ -60,7 +60,7 @@ func TestGuidesShowWhereARedactedAccountIsUnlessTheyAreDamaged(t *testing.T) {
 
 func TestAPatchGivesWhatAWalkDoesAndTrustsNoOtherFile(t *testing.T) {
 	w, source, r := redactedWindow(t)
-	require.Eventually(t, func() bool { return w.Leader.View().Reached(model.Version6) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return w.Leader.View().Reached(model.NewestVersion) }, time.Minute, time.Millisecond)
 	write := func(patch *model.Segment) (frames []string) {
 		r.Keep = func(_ model.ExtentID, file []byte, _ bool) error {
 			return segment.Walk(file, func(ev segment.Event) error {

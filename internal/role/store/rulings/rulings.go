@@ -55,9 +55,7 @@ func (k *Keeper) repeat(ctx context.Context, step func(context.Context) (pause t
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		var err error
-		if pause = retryPause / 5; k.Control.View().Reached(model.Version6) {
-			pause, err = step(ctx)
-		}
+		pause, err = step(ctx)
 		if err != nil && ctx.Err() == nil {
 			pause = max(pause, retryPause)
 			complaints.Do(func() { k.Log.Warn("cannot keep a copy of the takedowns, bans and redactions", "problem", err) })
