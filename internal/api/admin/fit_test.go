@@ -20,6 +20,9 @@ func TestTheRetentionThatFitsGoesByTheLiveRate(t *testing.T) {
 	status.LiveRate = control.LiveRate{Events: 1000, Bytes: 5e6}
 	require.InDelta(t, 19*3600, describeCluster(status).FitSeconds, 1)
 
+	status.Records = &control.RecordsStatus{Bytes: 108e9}
+	require.InDelta(t, 9*3600, describeCluster(status).FitSeconds, 1, "kept records leave the events less")
+
 	status.Window.Archived = 1
 	require.Zero(t, describeCluster(status).FitSeconds)
 	require.InDelta(t, 19*3600, describeCluster(status).BufferSeconds, 1)
