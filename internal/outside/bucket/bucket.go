@@ -282,13 +282,19 @@ func (b *Bucket) Has(ctx context.Context, name string) (bool, error) {
 	return false, nil
 }
 
+// What a listing leaves out counts as lost or erased, so one that is cut short must not pass for whole.
+var errCutShort = errors.New("the server cuts its listing short, and gives no way to go on")
+
 func (b *Bucket) list(ctx context.Context, folder string, delimiter, after *string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + folder), Delimiter: delimiter, StartAfter: after})
-		for pages.HasMorePages() {
+		request := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + folder), Delimiter: delimiter, StartAfter: after}
+		for more := true; more; {
 			pageCtx, cancel := withDeadline(ctx, 0)
-			page, err := pages.NextPage(pageCtx)
+			page, err := b.client.ListObjectsV2(pageCtx, request)
 			cancel()
+			if err == nil {
+				more, err = turnPage(request, page)
+			}
 			if err != nil {
 				yield(Object{}, b.failure("listing", folder, err))
 				return
@@ -300,4 +306,20 @@ func (b *Bucket) list(ctx context.Context, folder string, delimiter, after *stri
 			}
 		}
 	}
+}
+
+// turnPage makes a request ask for what follows a page, and reports whether anything does.
+func turnPage(request *s3.ListObjectsV2Input, page *s3.ListObjectsV2Output) (more bool, _ error) {
+	if !aws.ToBool(page.IsTruncated) {
+		return false, nil
+	}
+	if token := aws.ToString(page.NextContinuationToken); token != "" && token != aws.ToString(request.ContinuationToken) {
+		request.ContinuationToken = &token
+		return true, nil
+	}
+	if len(page.Contents) == 0 || aws.ToString(page.Contents[0].Key) <= aws.ToString(request.StartAfter) {
+		return false, errCutShort
+	}
+	request.ContinuationToken, request.StartAfter = nil, page.Contents[len(page.Contents)-1].Key
+	return true, nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"regexp"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/johannesboyne/gofakes3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -272,4 +275,45 @@ func TestAddresses(t *testing.T) {
 		require.ErrorContains(t, err, "s3://BUCKET/PREFIX", address)
 		assert.NotContains(t, err.Error(), "hunter2")
 	}
+}
+
+var nextToken = regexp.MustCompile(`<NextContinuationToken>[^<]*</NextContinuationToken>`)
+
+// truncating is a server that gives two names to a page, and no token for the next. It may ignore where a listing is to start.
+func truncating(t *testing.T, ignoresStart bool) *bucket.Bucket {
+	server := fakebucket.Start(t)
+	whole := gofakes3.New(server.Backend, gofakes3.WithTimeSkewLimit(0)).Server()
+	server.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
+		query := r.URL.Query()
+		if !query.Has("list-type") {
+			return false
+		}
+		query.Set("max-keys", "2")
+		if ignoresStart {
+			query.Del("start-after")
+		}
+		r.URL.RawQuery = query.Encode()
+		page := httptest.NewRecorder()
+		whole.ServeHTTP(page, r)
+		_, _ = w.Write(nextToken.ReplaceAll(page.Body.Bytes(), nil))
+		return true
+	})
+	b := open(t, server.URL, "s3://archive/relay")
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		require.NoError(t, b.Put(t.Context(), name, []byte(name)))
+	}
+	return b
+}
+
+func TestATruncatedListingWithNoTokenGoesOnBehindItsLastName(t *testing.T) {
+	b := truncating(t, false)
+	assert.Equal(t, []string{"a", "b", "c", "d", "e"}, list(t, b, ""))
+	has, err := b.Has(t.Context(), "e")
+	require.NoError(t, err)
+	assert.True(t, has)
+}
+
+func TestATruncatedListingThatCannotGoOnFails(t *testing.T) {
+	_, err := truncating(t, true).List(t.Context(), bucket.Names{})
+	require.ErrorContains(t, err, "cuts its listing short")
 }
