@@ -63,6 +63,10 @@ func windowSummary(w wire.Window) [][]string {
 	if w.Missing > 0 {
 		rows = append(rows, row("Missing", fmt.Sprintf("%s segments, with %s events, are not in the bucket", count(w.Missing), count(w.MissingEvents))))
 	}
+	if w.ParkedUnavailable > 0 {
+		const parked = "%s extents that hold only parked commits are on no live store; no replay needs them"
+		rows = append(rows, row("Parked", fmt.Sprintf(parked, count(w.ParkedUnavailable))))
+	}
 	if w.UnknownFiles > 0 {
 		rows = append(rows, row("Unknown", fmt.Sprintf("%s in %s files that this state does not know, as after a restore; they are kept for one retention, or until their room is needed", size(w.UnknownBytes), count(w.UnknownFiles))))
 	}

@@ -18,6 +18,8 @@ type Window struct {
 	// Missing counts the segments that the archive lacks. Events leaves theirs out.
 	Missing       int   `json:"missing,omitempty"`
 	MissingEvents int64 `json:"missingEvents,omitempty"`
+	// ParkedUnavailable counts the extents with no copy on a live store that hold only parked commits, which their hosts can give again.
+	ParkedUnavailable int `json:"parkedUnavailable,omitempty"`
 	// UnknownFiles were written by another history, such as the one that a restore went back from. Every copy counts.
 	UnknownFiles int   `json:"unknownFiles,omitempty"`
 	UnknownBytes int64 `json:"unknownBytes,omitempty"`

@@ -228,6 +228,8 @@ type WindowStatus struct {
 	// Lost spans the events at which rewriting has stopped, because no store has them.
 	Lost    model.SeqRange `cbor:",omitzero"`
 	Unknown UnknownFiles   `cbor:",omitzero"`
+	// ParkedUnavailable counts the extents with no copy on a live store that hold only parked commits.
+	ParkedUnavailable int `cbor:",omitempty"`
 	// Erasing says what the erasure of redacted events waits for, if any is under way.
 	Erasing string
 	// Unerasable says what keeps it from ending.

@@ -60,5 +60,5 @@ func (o *leadership) keepBulletin() duty {
 func (o *leadership) someUnreadable() bool {
 	summary := o.state.Summary()
 	return slices.ContainsFunc(summary.View.Nodes, func(n model.Node) bool { return n.HasFiles() && (n.Down || n.Failing) }) &&
-		plan.CountCopies(summary.View, o.state.Catalog().Kinds, summary.Now).Unavailable > 0
+		plan.TakeCensus(summary.View, o.state.Catalog(), summary.Bounds.Spent(), summary.Now).Unavailable > 0
 }

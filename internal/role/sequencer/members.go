@@ -68,18 +68,20 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 		status.Hosts[control.HostOffline] += dormant
 	}
 	settled := o.upkeep.StoresHaveTold() // first, so that the census shows what they told
-	census := plan.CountCopies(summary.View, o.state.Catalog().Kinds, summary.Now)
+	census := plan.TakeCensus(summary.View, o.state.Catalog(), summary.Bounds.Spent(), summary.Now)
 	status.Extents, status.Bytes = census.Extents, census.Bytes
+	status.Window.ParkedUnavailable = len(census.Parked)
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
 	if !settled { // after a restore an extent is on no store until one reports it, and may then have a single copy
-		status.UnderReplicated = max(status.UnderReplicated, status.Unavailable)
+		status.UnderReplicated = max(status.UnderReplicated, status.Unavailable+len(census.Parked))
 	}
 	catalog := o.state.Catalog()
-	var drafts []model.ExtentID
+	needless := census.Parked                                                   // the loss of a zone costs nothing in these
 	for _, d := range slices.Concat(summary.Drafts, o.state.Summary().Drafts) { // from before the catalog, and after
-		drafts = append(drafts, d.ID)
+		needless = append(needless, d.ID)
 	}
-	survey := plan.Survey{View: summary.View, Vitals: o.contacts.Vitals, Behind: behind, Extents: slices.Values(catalog.KindsWithout(drafts)), Now: summary.Now, Settled: settled}
+	extents := slices.Values(catalog.KindsWithout(needless))
+	survey := plan.Survey{View: summary.View, Vitals: o.contacts.Vitals, Behind: behind, Extents: extents, Now: summary.Now, Settled: settled}
 	if o.soleOutlet.Load() {
 		survey.SoleOutlet = o.Self.ID
 	}

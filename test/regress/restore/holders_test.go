@@ -16,7 +16,6 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // awaitProblem fails if any events are called lost meanwhile.
@@ -206,13 +205,11 @@ func TestParkedCommitsThatAreGoneAtARestoreAreNoUnavailableHistory(t *testing.T)
 	n.Do(t, "hosts", "ban", w.host.Name)
 	w.goBack(n, backup)
 	w.start(n)
-	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Unavailable > 0 })
+	harness.AwaitHealth(t, n)
 	time.Sleep(time.Minute)
-	var alarm error
-	if w.awaitStatus(n, func(wire.Cluster) bool { return true }).Unavailable > 0 {
-		alarm = errors.New("history counts as unavailable")
-	}
-	testkit.OpenBug(t, "a false page", alarm)
+	status := w.awaitStatus(n, func(wire.Cluster) bool { return true })
+	require.Zero(t, status.Unavailable)
+	require.Equal(t, 1, status.Window.ParkedUnavailable)
 	n.Do(t, "hosts", "unban", w.host.Name)
 	require.Equal(t, revsOf(relayed), revsOf(w.awaitHead(n).Of(w.account.DID, harness.Commit)))
 }

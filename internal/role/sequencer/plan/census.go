@@ -16,6 +16,28 @@ type Census struct {
 	Extents                      int
 	UnderReplicated, Unavailable int
 	PerNode                      map[model.NodeID]int
+	// Parked are the extents with no live copy that hold only parked commits. No replay needs them, so Unavailable leaves them out.
+	Parked []model.ExtentID
+}
+
+// TakeCensus is CountCopies for a catalog whose events up to spent are in segments, or have expired.
+func TakeCensus(view *model.View, c catalog.Catalog, spent model.Seq, now time.Duration) Census {
+	census := CountCopies(view, c.Kinds, now)
+	for e := range c.Expiring(0, spent) {
+		if e.Length > 0 && !slices.ContainsFunc(presumedCopies(e, now), view.Serves) {
+			census.Unavailable--
+			census.Parked = append(census.Parked, e.ID)
+		}
+	}
+	return census
+}
+
+// presumedCopies leaves out a store that is only to get a copy.
+func presumedCopies(e *model.Extent, now time.Duration) []model.NodeID {
+	if !e.Sealed || now < e.ReportsDue {
+		return e.Holders()
+	}
+	return e.Whole
 }
 
 // CountCopies takes a census at a log time. Only copies on stores that serve them count.
@@ -36,10 +58,7 @@ func CountCopies(view *model.View, kinds iter.Seq[catalog.Kind], now time.Durati
 		for _, id := range holders {
 			census.PerNode[id] += e.Count
 		}
-		copies := e.Whole // a store that is only to get a copy has none
-		if !e.Sealed || now < e.ReportsDue {
-			copies = holders
-		}
+		copies := presumedCopies(e.Extent, now)
 		if e.Sealed && len(holders) > 0 && model.Count(copies, isUp) < min(stores, model.Copies) {
 			census.UnderReplicated += e.Count
 		}
