@@ -108,6 +108,8 @@ func TestAfterAJumpAResyncWaitsForTheStoresToConfirmParkedCommits(t *testing.T) 
 		if confirmed {
 			r.expect("alice 2>3 as sync", "alice 3>4")
 		} else {
+			require.True(t, r.get(alice).Rereading, "its host is asked for them first")
+			r.resync(r.get(alice), 4)
 			r.expect("alice own sync 4")
 		}
 	}

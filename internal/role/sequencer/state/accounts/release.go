@@ -79,6 +79,9 @@ func (m *Machine) readable(p *parkedCommit) bool { return m.storage.Readable(p.A
 // lost reports a parked commit for which no store can still turn up.
 func (m *Machine) lost(p *parkedCommit) bool {
 	e := m.storage.Row(p.At.Location.Extent)
+	if e.Unconfirmed() && m.Reached(model.Version8) { // after a restore it has no holders until they report
+		return !m.storage.AwaitsStores()
+	}
 	return e == nil || len(e.Holders()) == 0 || e.Unconfirmed() && !m.storage.AwaitsStores()
 }
 

@@ -39,7 +39,9 @@ func (m *Machine) noteMislaid(a open, c *model.Claim) {
 // readAgain reports whether the account's host has been set back, to bring a mislaid commit again.
 func (m *Machine) readAgain(a open) bool {
 	if p := m.nextParked(a); p != nil && !m.readable(p) {
-		if id := p.At.Location.Extent; m.storage.Missing(id) || !m.storage.Row(id).Unconfirmed() {
+		id := p.At.Location.Extent
+		aboutToGo := m.lost(p) && m.Reached(model.Version8)
+		if aboutToGo || m.storage.Missing(id) || !m.storage.Row(id).Unconfirmed() {
 			m.noteMislaid(a, &p.Claim)
 		}
 	}
