@@ -76,6 +76,8 @@ func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
 		return judged
 	case ev.Kind == event.Sync && ev.Rev == relayed.Rev: // it may be the head, signed again
 		return judged
+	case ev.Since >= relayed.Rev: // its rev has fallen, which no replay's has
+		return judged
 	case relayed.Host == it.Source.ID && relayed.Epoch != it.Position.Epoch && (!own || !slot.paused): // or it may show a lost activation
 		return ignored
 	case ev.Rev == relayed.Rev && own && slot.commit == it.commit && slot.rev == ev.Rev:

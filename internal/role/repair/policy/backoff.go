@@ -58,6 +58,9 @@ type History struct {
 	// The account has stood at a head since a moment, while its host had more.
 	behindAt    model.Head
 	behindSince time.Time
+	// Likewise while its host had less.
+	aheadAt    model.Head
+	aheadSince time.Time
 }
 
 // Due reports whether a marked account may be checked now.
@@ -83,6 +86,12 @@ func (h *History) Heard(c *Case, now time.Time) {
 	} else if h.behindSince.IsZero() || h.behindAt != c.Current.Head || h.identity != c.Current.Identity {
 		h.behindAt, h.behindSince = c.Current.Head, now
 	}
+	if !c.isBelow(c.Answer) {
+		h.aheadAt = model.Head{}
+	} else if h.aheadAt != c.Basis.Head {
+		h.aheadAt, h.aheadSince = c.Basis.Head, now
+	}
+	c.StaysBelow = c.isBelow(c.Answer) && now.Sub(h.aheadSince) >= StreamLag
 	c.Repeated, c.Changed, c.BadSigning = now.Sub(h.answered) >= StreamLag, h.changed, h.BadSigning
 	c.Forked, c.Exhausted = h.Forked, h.Exhausted(now)
 }

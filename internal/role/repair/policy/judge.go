@@ -53,6 +53,8 @@ type Case struct {
 	// Repeated says that the host gave the same answer at least StreamLag earlier,
 	// and Changed that it has named another rev before.
 	Repeated, Changed bool
+	// StaysBelow says that its answers have been below the same head of ours for StreamLag, though they may differ.
+	StaysBelow bool
 	// Exhausted says that the checks have failed for so long that what is signed must do.
 	Exhausted bool
 	HostAdded time.Time
@@ -275,14 +277,22 @@ func (c *Case) judgeRewind() Decision {
 		return overtaken
 	case c.Basis.Rewound && !maySignAgain:
 		return conclude(model.HostRewound)
-	case !c.Repeated:
+	case !c.Repeated && !c.StaysBelow:
 		return postpone("the host's head is older than ours")
 	case c.Evidence < Stalled:
 		return waitForStream // which may bring a higher rev, or our head under a new signature
 	case maySignAgain && c.Again != nil && *c.Again == c.Answer:
 		return Decision{Action: Resync} // which shows whether that is our tree
+	case c.Again != nil && c.isBelow(c.Answer) && c.isBelow(*c.Again): // an account that keeps writing never gives one answer twice
+		return conclude(model.HostRewound)
 	}
 	return c.onceItStands(model.HostRewound)
+}
+
+// isBelow reports an answer that names an older head than ours.
+func (c *Case) isBelow(answer Answer) bool {
+	ours := c.Basis.Head
+	return !answer.Status.Inactive && answer.Rev != 0 && answer.Rev < ours.Rev && answer.Commit != ours.Commit
 }
 
 func inDoubt(a *model.Account) bool {
