@@ -36,6 +36,7 @@ func judgeMany(b *testing.B, total, accounts int64) {
 		witness.Digests.Add(seq, e.Hash)
 		ledger.Events = append(ledger.Events, record.Event{Scheduled: due, Rev: e.Rev, Account: account, Kind: record.Commit, Verdict: record.Must})
 	}
+	witness.Connections = 1
 	witness.Last, witness.LastMark, s.Expect.P99 = total, consumer.Mark{Seq: total, Time: start + 61e6}, 0
 	for b.Loop() {
 		var findings check.Findings

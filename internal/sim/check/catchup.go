@@ -24,7 +24,7 @@ type CatchUp struct {
 // measureCatchUps returns the slowest first.
 func (h *history) measureCatchUps() (all []CatchUp) {
 	for _, r := range h.Records {
-		if r.Spec.Join > 0 && r.After >= 0 && r.Spec.MustFinish() && r.Frames > 0 && len(h.events) > 0 {
+		if r.Spec.Join > 0 && r.After >= 0 && r.Spec.ReadRate == 0 && r.Frames > 0 && len(h.events) > 0 {
 			all = append(all, h.measureCatchUp(r))
 		}
 	}

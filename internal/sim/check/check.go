@@ -26,6 +26,7 @@ const (
 	RightHost   Rule = "P3 only the named host"
 	Timely      Rule = "P4 latency"
 	NoSkip      Rule = "P5 no silent skip"
+	Absent      Rule = "consumer that never connected"
 	Records     Rule = "records feed unlike the whole feed"
 	TrueCopy    Rule = "application without a true copy"
 	Redacted    Rule = "wrong redaction"

@@ -122,7 +122,7 @@ func TestOtherConsumers(t *testing.T) {
 			for _, data := range c.frames(w) {
 				_, _ = r.Add(data, later)
 			}
-			r.Dialled, r.Ended, r.EndedAt = later, c.ended, later
+			r.Connections, r.Dialled, r.Ended, r.EndedAt = 1, later, c.ended, later
 			rules, _ := w.judge(r)
 			if c.want == "" {
 				assert.Empty(t, rules)
@@ -314,6 +314,7 @@ func TestAConsumerWithNoCursorIsOwedWhatComesAfterItJoins(t *testing.T) {
 		w := newWorld(t)
 		r := consumer.NewRecord(consumer.Spec{ConsumerGroup: scenario.ConsumerGroup{Join: 9500 * time.Millisecond}})
 		r.Joined = start + r.Spec.Join.Microseconds()
+		r.FirstJoined, r.Connections = r.Joined, 1
 		for _, data := range w.frames()[first:] {
 			_, err := r.Add(data, r.Joined)
 			require.NoError(t, err)

@@ -17,6 +17,13 @@ func (h *history) judgeConsumer(r *consumer.Record) {
 	for _, problem := range r.Broken {
 		h.findings.Add(SameBytes, "%s: %s", r.Spec.Name, problem)
 	}
+	if r.Spec.Until > 0 && r.After == r.Spec.Until { // an empty stretch of a replay
+		return
+	}
+	if r.Connections == 0 {
+		h.findings.Add(Absent, "%s never connected to its feed: %s", r.Spec.Name, cmp.Or(r.LastFailure, "no attempt ended"))
+		return
+	}
 	after, filter := max(r.After, r.Spec.After), r.Spec.Filter()
 	if r.After < 0 && r.Joined > 0 && !r.Spec.Live() {
 		after = h.headAtJoining(r)
@@ -26,15 +33,21 @@ func (h *history) judgeConsumer(r *consumer.Record) {
 	}
 	h.compare(r, h.expected(r, filter, after))
 	h.judgeEnd(r, filter, max(after, r.Position()))
-	if r.Spec.Stall > 0 && !h.Disturbed && r.Connections > 1 && r.TooSlow == 0 && r.Ended == "" {
+	isSlow := r.Spec.Stall > 0 || r.Spec.ReadRate > 0
+	if isSlow && len(r.Spec.ReconnectAt) == 0 && !h.Disturbed && r.Connections > 1 && r.TooSlow == 0 && r.Ended == "" {
 		h.findings.Add(NoSkip, "%s was cut off with no error frame: %s", r.Spec.Name, r.LastFailure)
 	}
 }
 
 // headAtJoining returns the seq after which a consumer that gave no cursor must be whole: from its first event, and from any that was due later.
 func (h *history) headAtJoining(r *consumer.Record) (after int64) {
+	// Only a fault or the scenario may cost it a connection before it has a cursor, and neither excuses that it got nothing at all.
+	joined := r.FirstJoined
+	if r.Position() > 0 && (h.Disturbed || len(r.Spec.ReconnectAt) > 0) {
+		joined = r.Joined
+	}
 	for _, d := range h.events {
-		if r.Frames > 0 && d.Seq >= r.First || d.source != nil && h.scheduled(d.source) > r.Joined-r.Clock {
+		if r.Frames > 0 && d.Seq >= r.First || d.source != nil && h.scheduled(d.source) > joined-r.Clock {
 			break
 		}
 		after = d.Seq

@@ -31,13 +31,15 @@ type Drain struct {
 	SteadyRate float64 `json:"steady_per_s"`
 	// MeanwhileP99 is that of the worst 10 s, for hosts that had caught up while others had not.
 	MeanwhileP99 Latency `json:"caught_up_hosts_p99_ms"`
-	// The lag is that of all live consumers behind the first, during a drain that follows an outage.
+	// The lag is behind the first consumer, of all that must keep up.
 	LagP50 Latency `json:"consumer_lag_p50_ms"`
 	LagP99 Latency `json:"consumer_lag_p99_ms"`
 	LagMax Latency `json:"consumer_lag_max_ms"`
 
 	// untimed is the span whose commits are left out of the run's latencies.
 	untimed consumer.Span
+	// span is from the start until the hosts had caught up.
+	span consumer.Span
 }
 
 func (d Drain) covers(scheduled int64) bool {
@@ -108,7 +110,7 @@ func (h *history) measureDrain(start, end int64) Drain {
 	if d.Commits == 0 {
 		return d
 	}
-	d.FirstEvent, d.CaughtUp = since(arrivals[0]), since(last)
+	d.FirstEvent, d.CaughtUp, d.span = since(arrivals[0]), since(last), consumer.Span{From: start, To: last}
 	d.Rate, d.SteadyRate = rateOf(arrivals), rateOf(arrivals[d.Commits/10:d.Commits-d.Commits/10])
 	meanwhile := recorder{series: make(series, (last-start)/1e6+1)}
 	for _, e := range timely {

@@ -51,19 +51,33 @@ type Straggler struct {
 	Max    Latency `json:"lag_max_ms"`
 }
 
-// timeLag adds one consumer's lag behind the front, by the second in which the front passed.
-func (m *meter) timeLag(r *consumer.Record) Straggler {
-	own, into := newHistogram(), recorder{series: m.lag}
-	defer into.release()
+// receipt is a run of the history that reached a consumer together.
+type receipt struct {
+	// passed is when the front passed it.
+	passed, arrived int64
+	// events is its length, and weight is what it counts for in the consumer's lag.
+	events, weight int64
+}
+
+func (m *meter) eachReceipt(r *consumer.Record, visit func(receipt)) {
 	m.eachArrival(r, func(first, last int, arrived int64) {
+		events := int64(last - first + 1)
 		if r.Spec.Shard.Of > 1 || r.Spec.Filtered() { // the earlier ones may not be for it
 			first = last
 		}
 		// The run's middle event stands for all of it.
-		passed, count := m.front[(first+last)/2], int64(last-first+1)
-		if passed >= m.Start {
-			addLatencies(own, arrived-passed, count)
-			addLatencies(into.at(m.second(passed)), arrived-passed, count)
+		visit(receipt{passed: m.front[(first+last)/2], arrived: arrived, events: events, weight: int64(last - first + 1)})
+	})
+}
+
+// timeLag adds one consumer's lag behind the front, by the second in which the front passed.
+func (m *meter) timeLag(r *consumer.Record) Straggler {
+	own, into := newHistogram(), recorder{series: m.lag}
+	defer into.release()
+	m.eachReceipt(r, func(got receipt) {
+		if got.passed >= m.Start {
+			addLatencies(own, got.arrived-got.passed, got.weight)
+			addLatencies(into.at(m.second(got.passed)), got.arrived-got.passed, got.weight)
 		}
 	})
 	return Straggler{Name: r.Spec.Name, Edge: r.Edge, Worker: r.Worker, P99: percentile(own, 99), Max: percentile(own, 100)}
@@ -79,12 +93,5 @@ func (m *meter) timeFanOut(live []*consumer.Record) []Straggler {
 	stragglers := make([]Straggler, len(live))
 	inParallel(live, func(r *consumer.Record) { stragglers[slices.Index(live, r)] = m.timeLag(r) })
 	slices.SortStableFunc(stragglers, func(a, b Straggler) int { return cmp.Compare(b.P99, a.P99) })
-	for i := range m.drains {
-		d := &m.drains[i]
-		if d.untimed.To > m.Start {
-			lag := m.lag[min(max(0, int32(d.At)), m.second(d.untimed.To)) : m.second(d.untimed.To)+1].merged()
-			d.LagP50, d.LagP99, d.LagMax = percentile(lag, 50), percentile(lag, 99), percentile(lag, 100)
-		}
-	}
 	return stragglers
 }

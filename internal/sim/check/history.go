@@ -33,8 +33,10 @@ type history struct {
 	events   []delivery
 	dids     map[uint64]string
 	hosts    map[uint32]record.Host
-	// lines is the records feed as its witness saw it. redactions is keyed by frame.HashDID.
-	lines                 []frame.Line
+	// lines is the records feed as its witness saw it, and linesPassed the seq of its last notice of progress.
+	lines       []frame.Line
+	linesPassed int64
+	// redactions is keyed by frame.HashDID.
 	redactions            map[uint64]consumer.Span
 	eventIndex, lineIndex *frame.Index
 	// progress serves the accounts that have a cutoff.
@@ -54,7 +56,7 @@ func newHistory(in Input, findings *Findings) *history {
 			h.addWitness(r)
 		}
 		if r.Spec.RecordsWitness {
-			h.lines = r.Lines
+			h.lines, h.linesPassed = r.Lines, r.Passed
 		}
 	}
 	h.redactions = map[uint64]consumer.Span{}

@@ -83,6 +83,9 @@ func (h *history) measure() Measures {
 	m.timeLosses(live)
 	m.front = h.front(live)
 	out.Stragglers = m.timeFanOut(live)
+	for i := range m.drains {
+		m.judgeDrainLag(&m.drains[i])
+	}
 	out.All, out.Small, out.First, out.Drains = m.all.summary(), m.small.summary(), m.first.summary(), m.drains
 	out.CatchUps = h.measureCatchUps()
 	whole := m.window(0, seconds)

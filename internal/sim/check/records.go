@@ -20,16 +20,13 @@ func (h *history) judgeOps() {
 
 // judgeLines compares the records witness with the whole feed, event by event. All other consumers of records are compared with it.
 func (h *history) judgeLines() {
-	if len(h.lines) == 0 {
-		return
-	}
 	oddRecords := map[uint32]bool{}
 	for _, fault := range h.Ledger.Faults {
 		oddRecords[fault.Account] = oddRecords[fault.Account] || hasOddRecords(fault)
 	}
 	rest := h.lines
 	for _, d := range h.events {
-		if len(rest) == 0 {
+		if len(rest) == 0 && d.Seq > h.linesPassed {
 			return // judgeEnd finds what it never got
 		}
 		count := 0

@@ -54,7 +54,7 @@ func takedownLine(did string, seq int) []byte {
 func heard(spec consumer.Spec, messages [][]byte) *consumer.Record {
 	spec.Cursor = new(int64)
 	r := consumer.NewRecord(spec)
-	r.Dialled = afterTheRun
+	r.Connections, r.Dialled = 1, afterTheRun
 	for _, message := range messages {
 		_, _ = r.Add(message, afterTheRun)
 	}

@@ -48,7 +48,7 @@ type world struct {
 	memory     map[int64]int64
 	redactions map[string]consumer.Span
 
-	hostClock, consumerClock int64
+	crawled, hostClock, consumerClock int64
 }
 
 func newWorld(t *testing.T) *world {
@@ -130,7 +130,7 @@ func (w *world) frames() (frames [][]byte) {
 
 func (w *world) judge(others ...*consumer.Record) (rules []check.Rule, m check.Measures) {
 	witness := consumer.NewRecord(consumer.Spec{Witness: true})
-	witness.Clock = w.consumerClock
+	witness.Connections, witness.Clock = 1, w.consumerClock
 	var now int64
 	for i, data := range w.frames() {
 		now = max(now, cmp.Or(w.feed[i].arrives, int64(w.feed[i].rev>>10)+w.delay(i).Microseconds()))
@@ -142,10 +142,16 @@ func (w *world) judge(others ...*consumer.Record) (rules []check.Rule, m check.M
 	for i := range ledger.Events {
 		ledger.Events[i].Scheduled += w.hostClock
 	}
+	for _, r := range others {
+		if r.Frames > 0 { // what got a message had connected
+			r.Connections = max(r.Connections, 1)
+		}
+	}
 	var findings check.Findings
 	m = check.Judge(check.Input{
 		Ledger: &ledger, HostClocks: map[uint32]int64{0: w.hostClock}, Records: append(others, witness),
-		Start: start, Outages: w.outages, Strikes: w.strikes, Disturbed: w.disturbed, Censuses: w.censuses, Memory: w.memory, SyncLines: w.syncLines, Redactions: w.redactions, Scenario: w.scenario,
+		Crawled: w.crawled, Start: start, Outages: w.outages, Strikes: w.strikes, Disturbed: w.disturbed, Censuses: w.censuses,
+		Memory: w.memory, SyncLines: w.syncLines, Redactions: w.redactions, Scenario: w.scenario,
 	}, &findings)
 	for _, v := range findings.Violations() {
 		rules = append(rules, v.Rule)

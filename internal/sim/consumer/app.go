@@ -63,16 +63,20 @@ func (a *App) read(ctx context.Context, edge string) error {
 		}
 	}
 	first := true
-	return a.follow(ctx, edge, max(a.copy.Last, a.tip), 1, func(row frame.Row, unreadable error) error { // only this goroutine changes the copy
+	all := func(int) bool { return true }
+	cursor := max(a.copy.Last, a.tip) // only this goroutine changes the copy
+	return a.follow(ctx, edge, cursor, all, func(row frame.Row, unreadable error) error {
 		defer func() { first = first && row.DID == "" }()
 		return a.apply(row, unreadable, first)
 	})
 }
 
 // Accompany takes the application's messages on a connection of its own until that ends, and gives a sample of their ages.
+// The first event is in it.
 func (a *App) Accompany(ctx context.Context, edge string) (ages []time.Duration, err error) {
 	const sampleEvery = 499
-	err = a.follow(ctx, edge, 0, sampleEvery, func(row frame.Row, unreadable error) error {
+	sampled := func(count int) bool { return len(ages) == 0 || count%sampleEvery == 0 }
+	err = a.follow(ctx, edge, 0, sampled, func(row frame.Row, unreadable error) error {
 		if row.DID != "" {
 			ages = append(ages, time.Since(time.UnixMicro(row.Seq)))
 		}
@@ -81,8 +85,8 @@ func (a *App) Accompany(ctx context.Context, edge string) (ages []time.Duration,
 	return ages, err
 }
 
-// follow parses one message in so many.
-func (a *App) follow(ctx context.Context, edge string, cursor int64, every int, take func(frame.Row, error) error) error {
+// follow parses the messages that wanted picks by their count.
+func (a *App) follow(ctx context.Context, edge string, cursor int64, wanted func(int) bool, take func(frame.Row, error) error) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	query := url.Values{"collections": a.Collections, "cursor": {strconv.FormatInt(cursor, 10)}}
@@ -107,7 +111,7 @@ func (a *App) follow(ctx context.Context, edge string, cursor int64, every int, 
 		message, err := messages.next()
 		if err != nil {
 			return err
-		} else if count%every != 0 {
+		} else if !wanted(count) {
 			continue
 		}
 		var row frame.Row

@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/frame"
 	netframe "driftwood.example/driftwood/internal/sim/network/frame"
+	"driftwood.example/driftwood/internal/sim/scenario"
 )
 
 func event(seq uint64, size int) []byte {
@@ -77,6 +78,23 @@ func TestResumesFromTheStartIfNoEventHasComeYet(t *testing.T) {
 	defer cancel()
 	c.Run(ctx, time.Now())
 	assert.EqualValues(t, 1, c.Status().Last)
+}
+
+func TestALateConsumerOfRecordsFindsItsCursorAfterANoticeOfProgress(t *testing.T) {
+	const progress, line = `{"time_us":100,"cursor":6,"kind":"progress"}`, `{"did":"did:web:a.test","time_us":200,"cursor":7,"kind":"identity"}`
+	group := scenario.ConsumerGroup{Records: true, Join: 2 * time.Millisecond, Behind: time.Millisecond}
+	c := consumer.New(consumer.Spec{ConsumerGroup: group, Until: 7}, []string{
+		edge(t, "", func(conn net.Conn) {
+			_ = wsutil.WriteServerText(conn, []byte(progress))
+			_ = wsutil.WriteServerText(conn, []byte(line))
+		}),
+		edge(t, "200", func(conn net.Conn) { _ = wsutil.WriteServerText(conn, []byte(line)) }),
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	c.Run(ctx, time.Now())
+	assert.EqualValues(t, 6, c.Record().After)
+	assert.EqualValues(t, 7, c.Status().Last)
 }
 
 func TestArrivalsAreNeverEarlyAndAtMostAMillisecondLate(t *testing.T) {

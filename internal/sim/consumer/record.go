@@ -84,8 +84,8 @@ type Record struct {
 	Trimmed bool
 	// Dialled, FirstAt and EndedAt are in Unix microseconds.
 	Dialled, FirstAt, EndedAt int64
-	// Joined is when it last connected with no cursor.
-	Joined int64
+	// FirstJoined and Joined are when it first and last connected with no cursor.
+	FirstJoined, Joined int64
 	// LongestGap is the longest time between losing a connection and the next event.
 	LongestGap Span
 	// Return is from the end of its last time away until it was connected again.

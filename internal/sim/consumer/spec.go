@@ -61,8 +61,8 @@ func Plan(s *scenario.Scenario) []Spec {
 	return specs
 }
 
-// MustFinish reports whether the consumer reads fast enough to be expected at the head when the run ends.
-func (s Spec) MustFinish() bool { return !s.NeverReads && s.ReadRate == 0 }
+// MustFinish reports whether the consumer is expected to end at the head, or with an error. The run waits for it, however slowly it reads.
+func (s Spec) MustFinish() bool { return !s.NeverReads }
 
 // Weight is roughly what it takes of its machine's link, in thousandths of the whole feed.
 func (s Spec) Weight() int {

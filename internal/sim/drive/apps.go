@@ -44,6 +44,8 @@ func (r *run) startCrowd(ctx context.Context, app *consumer.App) (dismiss func()
 		end()
 		if err := crowd.Wait(); err != nil {
 			r.findings.Add(check.InvalidRun, "one of the crowd of %s was cut off: %v", app.Name, err)
+		} else if slices.ContainsFunc(ages, func(sample []time.Duration) bool { return len(sample) == 0 }) {
+			r.findings.Add(check.NoSkip, "one of the crowd of %s got no event, and no error", app.Name)
 		}
 		if all := slices.Sorted(slices.Values(slices.Concat(ages...))); len(all) > 0 {
 			r.say("%s: its crowd's p99 from seq to receipt is %v", app.Name, all[len(all)*99/100].Round(time.Millisecond))

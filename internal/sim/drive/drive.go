@@ -70,6 +70,7 @@ type run struct {
 	outOfRoom      atomic.Bool
 	offeredHosts   int
 	crawled, start time.Time
+	loadEnded      time.Time
 	censuses       []check.Census
 	redactions     map[string]consumer.Span
 	hostReports    map[string]check.HostReport

@@ -106,6 +106,29 @@ func TestABrokenRelayIsCaught(t *testing.T) {
 	}
 }
 
+func TestAConsumerThatTheRelayTurnsAwayFailsTheRun(t *testing.T) {
+	t.Parallel()
+	relay := &fakeRelay{refuse: func(r *http.Request) bool { return r.FormValue("cursor") == "3" }}
+	const consumers = "consumers: [{name: live}, {name: deaf, cursor: 3, never_reads: true}]\n"
+	result, err := drive.Run(t.Context(), options(t, relay, small+consumers+"expect: {p99: 0s, settle: 5s, replays: 0}"))
+	require.NoError(t, err)
+	require.Len(t, result.Violations, 1)
+	assert.Equal(t, check.Absent, result.Violations[0].Rule)
+	assert.Contains(t, result.Violations[0].Examples[0], "deaf-0 never connected to its feed: unexpected HTTP response status: 503")
+}
+
+func TestALoadThatIsEndedEarlyLeavesOutConsumersWhoseTimeHadNotCome(t *testing.T) {
+	t.Parallel()
+	opts := options(t, &fakeRelay{}, small+"consumers: [{name: live}, {name: late, join: 1h, behind: 1m}]\nexpect: {p99: 0s}")
+	ended := make(chan struct{})
+	close(ended)
+	opts.EndEarly = ended
+	result, err := drive.Run(t.Context(), opts)
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
+	assert.Equal(t, 1, result.Consumers.Count)
+}
+
 func TestTheLoadWaitsForARelayThatTurnsUnhealthy(t *testing.T) {
 	t.Parallel()
 	const edges, failures = 2, 10

@@ -27,6 +27,8 @@ type fakeRelay struct {
 	// accept may change an event or, by returning false, drop it. serve may do the same for one consumer.
 	accept func(event body) bool
 	serve  func(request *http.Request, seq int) bool
+	// refuse turns a consumer away.
+	refuse func(request *http.Request) bool
 	// healthy is asked for each health check.
 	healthy func() bool
 
@@ -111,6 +113,10 @@ func (f *fakeRelay) snapshot() []fakeEvent {
 }
 
 func (f *fakeRelay) subscribe(ctx context.Context, w http.ResponseWriter, r *http.Request) {
+	if f.refuse != nil && f.refuse(r) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
 	next, err := strconv.Atoi(r.FormValue("cursor"))
 	if err != nil {
 		next = len(f.snapshot())

@@ -48,7 +48,7 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	}
 	in.Memory = r.meter.bySecond()
 	r.judgeHostStatus(ctx, in.Ledger)
-	consumers := slices.Concat(pools...)
+	consumers := slices.DeleteFunc(slices.Concat(pools...), func(c *consumer.Record) bool { return r.endedBefore(c.Spec) })
 	in.Records = consumers
 	r.fetchSyncLines(ctx, &in)
 	readers, replays, err := r.replay(ctx, consumers)

@@ -175,6 +175,7 @@ func (r *run) load(ctx context.Context) error {
 	defer stopRedacting()
 	faults.Go(func() error { return r.redact(redacting) })
 	err = r.watch(ctx)
+	r.loadEnded = time.Now()
 	if err == nil {
 		r.afterLoad, err = r.takeReading(ctx)
 	}

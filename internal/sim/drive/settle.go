@@ -78,12 +78,15 @@ func (r *run) awaitFeed(ctx context.Context, in *check.Input) error {
 	}
 }
 
-// awaitConsumers waits until every consumer that can has reached the last event that it wants.
+// awaitConsumers waits until every consumer has connected, and each that reads has reached the last event that it wants.
 func (r *run) awaitConsumers(ctx context.Context, witnesses []*consumer.Record) error {
 	lasts, lastSeq := map[string]int64{}, lastSeqs(witnesses)
 	var patience time.Duration
 	for _, pool := range r.consumers {
 		for _, spec := range pool.Specs {
+			if r.endedBefore(spec) {
+				continue
+			}
 			lasts[spec.Name] = lastSeq(spec.Filter())
 			patience = max(patience, time.Until(r.start.Add(spec.Join+spec.Stall)))
 		}
@@ -98,12 +101,19 @@ func (r *run) awaitConsumers(ctx context.Context, witnesses []*consumer.Record) 
 	}
 	return r.await(ctx, patience+r.Scenario.Expect.Settle, progress, func(l look) bool {
 		for i, status := range l.statuses {
-			if l.specs[i].MustFinish() && status.Ended == "" && status.Last < lasts[l.specs[i].Name] {
+			last, awaited := lasts[l.specs[i].Name]
+			isReading := l.specs[i].MustFinish() && status.Ended == "" && status.Last < last
+			if awaited && (status.Connections == 0 || isReading) {
 				return false
 			}
 		}
 		return true
 	})
+}
+
+// endedBefore reports whether the load was ended early, before the consumer's time to join.
+func (r *run) endedBefore(spec consumer.Spec) bool {
+	return r.endedEarly() && r.start.Add(spec.Join).After(r.loadEnded)
 }
 
 // lastSeqs returns a function that finds the last event that a filter wants.
