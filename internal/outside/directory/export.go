@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -21,10 +20,8 @@ import (
 )
 
 const (
-	pageSize     = 1000
-	maxPageBytes = 16 << 20
-	maxPageLines = maxPageBytes / 128 // no operation is shorter, and a line takes more memory than its text
-	linesPerTurn = 50                 // take about a millisecond to parse
+	pageSize    = 1000
+	pageTimeout = 30 * time.Second
 
 	// The public directory allows 500 requests for /export in five minutes. These make at most 495.
 	exportBurst = 45
@@ -121,8 +118,10 @@ func (x *exporter) page(ctx context.Context, class work.Class, after position, c
 }
 
 func (x *exporter) pageThrough(ctx context.Context, via *outbound.Client, class work.Class, after position, count int) ([]entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
-	body, err := via.Get(ctx, string(x.url)+"/export?"+query.Encode(), maxPageBytes)
+	body, err := via.Download(ctx, string(x.url)+"/export?"+query.Encode())
 	x.pause.record(err)
 	if outbound.Refusal(err).Status == http.StatusTooManyRequests {
 		x.refused.Store(true)
@@ -130,18 +129,12 @@ func (x *exporter) pageThrough(ctx context.Context, via *outbound.Client, class 
 	if err != nil {
 		return nil, fmt.Errorf("read /export: %w", err)
 	}
-	body = bytes.TrimSpace(body)
-	if bytes.Count(body, []byte("\n")) >= maxPageLines {
-		return nil, fmt.Errorf("read /export: %w: over %d lines", outbound.ErrTooLarge, maxPageLines)
+	defer body.Close()
+	page, err := x.client.readPage(body, class)
+	if err != nil {
+		return nil, fmt.Errorf("read /export after %s: %w", after, err)
 	}
-	var entries []entry
-	for lines := range slices.Chunk(slices.Collect(bytes.Lines(body)), linesPerTurn) {
-		work.Do(class, func() { entries, err = x.readEntries(entries, lines) })
-		if err != nil {
-			return nil, fmt.Errorf("read /export after %s: %w", after, err)
-		}
-	}
-	return entries, nil
+	return page, nil
 }
 
 // pageOnAnyConnection asks again on a new connection if the answer is overdue, since those that are open
@@ -171,17 +164,6 @@ func (x *exporter) pageOnAnyConnection(ctx context.Context, overdue time.Duratio
 	defer again.Stop()
 	first := <-answers
 	return first.page, first.err
-}
-
-func (x *exporter) readEntries(entries []entry, lines [][]byte) ([]entry, error) {
-	for _, line := range lines {
-		e, err := x.client.readEntry(line)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, e)
-	}
-	return entries, nil
 }
 
 // seek finds the place after the last entry older than a time, in a number of

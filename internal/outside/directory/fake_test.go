@@ -70,6 +70,8 @@ type fakeFeed struct {
 	gapAfter, gap int64         // so many seqs are left out after an operation
 	deaf          bool          // a feed with seqs has nothing after any time
 	dids          int64         // if set, operation n is for account n modulo this, and moves it to host n
+	filler        int           // the bytes by which each operation is longer
+	breakAfter    int           // if set, the connection breaks after so many bytes of a page
 
 	conns, serving, polls, streams, lookups int
 	changed                                 *sync.Cond
@@ -114,6 +116,9 @@ func (f *fakeFeed) line(n int64) string {
 	}
 	if made, ok := f.made[n]; ok {
 		at = made
+	}
+	if f.filler > 0 {
+		position += fmt.Sprintf(`,"filler":"%s"`, strings.Repeat("x", f.filler))
 	}
 	layout := time.RFC3339Nano
 	if n == f.undated {
@@ -184,7 +189,9 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case status != 0:
 		w.WriteHeader(status)
 	case r.URL.Path == "/export":
-		_, _ = io.WriteString(w, f.page(r))
+		page := f.page(r)
+		w.Header().Set("Content-Length", strconv.Itoa(len(page)))
+		_, _ = io.WriteString(w, page[:min(len(page), cmp.Or(f.count(&f.breakAfter), len(page)))])
 	default:
 		f.serveStream(w, r)
 	}

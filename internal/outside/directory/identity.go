@@ -94,8 +94,9 @@ type entry struct {
 	seq       int64 // 0 in the older format, which pages by time
 	millis    int64 // 0 if it is unreadable, which only a feed with seqs can do without
 	cid       string
-	nullified bool // a later entry overrules it
-	order     int  // among the entries that a follower has taken
+	nullified bool  // a later entry overrules it
+	order     int   // among the entries that a follower has taken
+	cutBy     error // set on the last entry of a page that the relay did not read to its end
 }
 
 func (c *Client) readEntry(line []byte) (entry, error) {

@@ -115,11 +115,11 @@ func (c *Client) GetRepo(ctx context.Context, host, did string, since tid.TID) (
 	if since != 0 {
 		query.Set("since", since.String())
 	}
-	response, err := c.open(ctx, c.xrpcURL(host, "sync.getRepo", query))
+	body, err := c.Download(ctx, c.xrpcURL(host, "sync.getRepo", query))
 	if err != nil {
 		return nil, fmt.Errorf("getRepo: %w", err)
 	}
-	return response.Body, nil
+	return body, nil
 }
 
 // Block returns one block of a repository, checked against its CID. A record's path, unless it is empty, serves for a host that has no getBlocks.

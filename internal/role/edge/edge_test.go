@@ -37,7 +37,7 @@ func TestBadRequestsAreRefusedBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
 	e := startLone(t)
 	for query, cause := range map[string]string{
-		"cursor=abc": "cursor", "cursor=-1": "cursor", "cursor=1.5": "cursor", "cursor=": "cursor",
+		"cursor=abc": "cursor", "cursor=-1": "cursor", "cursor=1.5": "cursor",
 		"cursor=99999999999999999999": "cursor", "cursor=1&cursor=2": "once", "cursor=%zz": "malformed", "cursor=1;x": "malformed",
 		"shard=4/4": "shard", "shard=0/0": "shard", "shard=1": "shard", "shard=-1/2": "shard", "shard=1/2/3": "shard", "shard=": "shard",
 	} {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/atptest"
@@ -29,6 +30,59 @@ func TestAQuietCursorOutlastsTheWindowThroughBriefVisits(t *testing.T) {
 		conn, _ := w.dial(fmt.Sprint(secondVersion, "?cursor=", cursor, rare))
 		time.Sleep(100 * time.Millisecond)
 		require.NoError(t, conn.Close())
+	}
+}
+
+func TestACursorJustBeforeAQuietFiltersLastMessageGetsANoticeAndGoesOn(t *testing.T) {
+	harness.NeedsSimulation(t)
+	const rare = "/subscribe?wantedCollections=test.rare.note"
+	w := newWorld(t, "--retention", "80s")
+	a := w.author()
+	note := func(key string) {
+		a.send(a.Commit(atptest.Write{Path: "test.rare.note/" + key, Record: atptest.Record(key)}))
+	}
+	pass := func(seconds int) {
+		for range seconds {
+			a.send(a.Post())
+			time.Sleep(time.Second)
+		}
+	}
+	pass(90)
+	note("first")
+	next := w.messages(rare + "&cursor=0")
+	last := next()
+	for last.Kind != "commit" {
+		last = next()
+	}
+	pass(200)
+	note("second")
+
+	require.Equal(t, "error", w.messages(fmt.Sprint(rare, "&cursor=", last.Micros-70e6))().Kind)
+	require.Equal(t, "error", w.messages(fmt.Sprint("/subscribe?cursor=", last.Micros-5e6))().Kind, "another filter has missed events")
+	next = w.messages(fmt.Sprint(rare, "&cursor=", last.Micros-5e6))
+	require.Equal(t, "info", next().Kind)
+	got := next()
+	for got.Kind == "progress" {
+		got = next()
+	}
+	require.Equal(t, a.Head.Rev.String(), got.Commit.Rev, got.Kind)
+}
+
+func TestAnEmptyCursorStartsLive(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t)
+	a := w.author()
+	a.send(a.Post())
+	w.relay.AwaitCursor(t, a.host.URL, a.seq())
+	time.Sleep(time.Second)
+	for _, query := range []string{"?cursor=&fromTime=" + time.Now().UTC().Format(time.RFC3339Nano), "?cursor="} {
+		conn, input := w.dial("/xrpc/com.atproto.sync.subscribeRepos" + query)
+		time.Sleep(time.Second) // the stream finds its start after the handshake
+		a.send(a.Post())
+		require.NoError(t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
+		frame, err := ws.ReadFrame(input)
+		require.NoError(t, err)
+		require.Contains(t, string(frame.Payload), a.Head.Rev.String(), query)
 	}
 }
 

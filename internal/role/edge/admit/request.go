@@ -108,7 +108,7 @@ func parseQuery(raw string) (url.Values, error) {
 
 func (r *Request) readCursor(query url.Values) error {
 	text := query.Get("cursor")
-	if !query.Has("cursor") || (r.Form.Records && text == "") {
+	if text == "" { // stock clients send the name alone when they have no cursor
 		return nil
 	}
 	value, err := strconv.ParseUint(text, 10, 63)
@@ -151,7 +151,7 @@ func (r *Request) readTime(query url.Values) error {
 	if !query.Has("fromTime") {
 		return nil
 	}
-	if query.Has("cursor") {
+	if query.Get("cursor") != "" {
 		return errors.New("give fromTime or cursor, not both: fromTime until this relay has sent a seq, and then that as the cursor")
 	}
 	text := query.Get("fromTime")

@@ -64,7 +64,13 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 		}
 		return c.noteDoubt(bounds)
 	case c.Cursor.Kind != admit.FromOldest && !c.hub.ContinueExpired:
-		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.Cursor.Value, bounds.Trimmed)}
+		rewound, err := c.rewoundBeforeQuiet(ctx, bounds)
+		if err != nil {
+			return err
+		}
+		if !rewound {
+			return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.Cursor.Value, bounds.Trimmed)}
+		}
 	}
 	c.jumpTo(bounds.Trimmed)
 	if c.informed {

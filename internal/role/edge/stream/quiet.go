@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -21,6 +22,8 @@ const (
 	leastQuietPause, mostQuietPause = 100 * time.Millisecond, 30 * time.Second
 	// Beyond mostDeparted between two reports a span is forgotten, which can only get a cursor refused.
 	mostDeparted = 1 << 16
+	// longestRewind is how far before a quiet span a cursor gets a notice in place of an error.
+	longestRewind = time.Minute
 )
 
 // ReportQuiet tells the leader of the consumers' spans until ctx ends.
@@ -107,13 +110,32 @@ func (c *Consumer) quietSpan() model.QuietSpan {
 
 // passQuiet takes an expired time cursor past all that has expired, if its filter is known to want none of that.
 func (c *Consumer) passQuiet(ctx context.Context, bounds control.Bounds) (after model.Seq, expired bool, err error) {
-	if !c.Form.Records || c.RequireHello {
-		return bounds.Trimmed, true, nil
+	through, err := c.quietThrough(ctx, c.Cursor.Value)
+	if err != nil {
+		return 0, false, err
 	}
-	asked := model.QuietSpan{Filter: c.messages.Filter.ID(c.Form.V2, c.Shard), From: c.Cursor.Value}
+	return min(max(through, bounds.Trimmed), bounds.Head), through < bounds.Trimmed, nil
+}
+
+// rewoundBeforeQuiet reports a filter's expired time cursor that lies just before a span which passQuiet would take.
+// Some clients of the first version resume a few seconds before their last message, and retry a refused cursor for ever.
+func (c *Consumer) rewoundBeforeQuiet(ctx context.Context, bounds control.Bounds) (bool, error) {
+	if c.Cursor.Kind != admit.FromTime || !c.Form.Records || c.Form.V2 || c.messages.Filter.WantsAll() {
+		return false, nil
+	}
+	through, err := c.quietThrough(ctx, min(c.Cursor.Value+longestRewind.Microseconds(), bounds.TrimmedMicros))
+	return through >= bounds.Trimmed, err
+}
+
+// quietThrough is the seq up to which the consumer's filter is known to have had no message since a time, or 0.
+func (c *Consumer) quietThrough(ctx context.Context, micros int64) (model.Seq, error) {
+	if !c.Form.Records || c.RequireHello {
+		return 0, nil
+	}
+	asked := model.QuietSpan{Filter: c.messages.Filter.ID(c.Form.V2, c.Shard), From: micros}
 	through, err := control.Call(ctx, c.hub.Control, control.QuietThrough, &asked)
 	if err != nil {
-		return 0, false, unreadable(ctx, err)
+		return 0, unreadable(ctx, err)
 	}
-	return min(max(*through, bounds.Trimmed), bounds.Head), *through < bounds.Trimmed, nil
+	return *through, nil
 }

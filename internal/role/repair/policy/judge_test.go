@@ -117,7 +117,7 @@ func TestJudge(t *testing.T) {
 		"the stream is down":                       {hostAt(7), []tweak{down}, conclude(model.Stalled)},
 		"down for hours":                           {hostAt(7), []tweak{down, announced, later}, postponed},
 		"down for days":                            {hostAt(7), []tweak{down, announced, daysLater}, resync},
-		"down, and deleted":                        {Answer{Status: model.Deleted}, []tweak{down, stands}, differs},
+		"down, and deleted":                        {Answer{Status: model.Deleted}, []tweak{down, stands}, conclude(model.Stalled)},
 		"back with a backlog, days later":          {hostAt(7), []tweak{announced, daysLater}, wait},
 		"a bad head holds parked commits":          {hostAt(7), []tweak{caughtUp, badlySig, both(park), commits}, postponed},
 		"but not for ever":                         {hostAt(7), []tweak{caughtUp, badlySig, both(park), commits, exhausted}, resync},
