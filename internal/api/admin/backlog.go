@@ -20,6 +20,7 @@ import (
 const (
 	// These leave the call its answer within the 30 s that clients wait. A search that is too slow leaves time for a live event.
 	searchTime, listenTime, trialTime = 18 * time.Second, 5 * time.Second, 4 * time.Second
+	oldestTime                        = time.Second
 	// A host has answerTime to say something about a cursor, and is then read for replayTime.
 	answerTime, replayTime = 3 * time.Second, 150 * time.Millisecond
 )
@@ -57,7 +58,26 @@ func placeBeforeUnban(c *web.Call, name string) *int64 {
 }
 
 func drop(c *web.Call, host *control.HostInfo, through model.StreamPosition, soFar bool) {
-	web.Ask(c, control.DropThrough, control.Drop{Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest, SoFar: soFar})
+	if !c.OK() {
+		return
+	}
+	web.Ask(c, control.DropThrough, control.Drop{
+		Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest, SoFar: soFar,
+		Oldest: oldestEvent(c, host.Name, through.Cursor),
+	})
+}
+
+// oldestEvent tells the host's stream from a later one without a look at the backlog. A host that does not answer gives none.
+func oldestEvent(c *web.Call, host string, through int64) (oldest model.Mark) {
+	ctx, cancel := context.WithTimeout(c.Context(), oldestTime)
+	defer cancel()
+	_ = c.Outbound.Glance(ctx, host, 0, outbound.Look{First: oldestTime, Then: oldestTime, Grow: outbound.Allocate}, func(ev *event.Event) bool {
+		if 0 < ev.Seq && ev.Seq <= through {
+			oldest = stream.MarkOf(ev)
+		}
+		return ev.Seq <= 0
+	})
+	return oldest
 }
 
 // findEnd fails the call unless the host shows where its backlog ends.

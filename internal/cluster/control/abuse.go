@@ -21,6 +21,8 @@ type Drop struct {
 	Digest  uint64
 	// SoFar is as in model.DroppedSpan. It needs Version7.
 	SoFar bool `cbor:",omitempty"`
+	// Oldest is as in model.Floor. It needs Version8.
+	Oldest model.Mark `cbor:",omitzero"`
 }
 
 // HostTakedown asks for the page after a DID. Undo restores the accounts, and lifts the ban with the last page.

@@ -107,7 +107,7 @@ func TestANewSessionKeepsItsSocketsAndANewAssignmentResumesAtTheCommittedCursor(
 	claims := p.awaitCursor(0, 15)
 	requireChain(t, claims, a)
 	require.EqualValues(t, 2, claims[14].Assignment)
-	require.Equal(t, []int{0, 9}, p.dials())
+	require.Equal(t, []int{0, 7}, p.dials())
 }
 
 func TestANewSessionDropsTheHostsThatMovedMeanwhile(t *testing.T) {
@@ -217,7 +217,7 @@ func TestAQuietHostWhoseLastEventHasExpiredCostsOneMoreDialAndIsNotTakenForDead(
 	p.mu.Unlock()
 	p.assign()
 	c.await("a second connection asks what follows the cursor", func() bool { return len(p.dials()) == 3 })
-	require.Equal(t, []int{0, 2, 3}, p.dials())
+	require.Equal(t, []int{0, 1, 3}, p.dials())
 	p.post(p.account("bob"), 1)
 	p.awaitCursor(0, 4)
 }

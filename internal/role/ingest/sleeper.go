@@ -48,7 +48,7 @@ func (z *sleeper) pastOrNew() *past {
 		return z.past
 	}
 	at := z.at.Load()
-	p := &past{tracker: stream.NewTracker(at.Position, z.since).Knowing(at.Landmarks), settled: at.Position, claimed: at.Claimed, use: at.DiskUse}
+	p := &past{tracker: stream.NewTracker(at, z.since), settled: at.Position, claimed: at.Claimed, use: at.DiskUse}
 	p.pace.Lag = at.Lag
 	return p
 }
@@ -143,6 +143,7 @@ func (s *pipeline) dialSleeper(ctx context.Context, z *sleeper, served func()) {
 	}
 	stop()
 	s.config.Sockets.Release()
+	from.tracker.Failed(isDenial(err))
 	s.ifAsleep(z, func() {
 		pause := z.backoff.Next(stream.Attempt{RetryAfter: outbound.RetryAfter(err)}, rand.Float64())
 		if z.endDial = nil; ctx.Err() == nil {

@@ -85,6 +85,9 @@ func (o *leadership) changeTakedowns(ctx context.Context, r *control.HostTakedow
 }
 
 func (o *leadership) dropThrough(ctx context.Context, r *control.Drop) (*control.None, error) {
+	if !o.state.Summary().View.Reached(model.Version8) {
+		r.Oldest = model.Mark{}
+	}
 	_, err := o.commit(ctx, &state.Command{Drop: r})
 	return new(control.None), err
 }

@@ -4,7 +4,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // newRelayAtASlowHost has one that refuses cursor 0, takes one subscription, and needs 300 ms to let go of it.
@@ -60,14 +58,10 @@ func TestAHostThatIsSlowToLetGoAndAsksForNoPauseIsRead(t *testing.T) {
 		a.post(1)
 		time.Sleep(200 * time.Millisecond)
 	}
-	var broken error
-	if len(a.feed.History().Of(a.DID, harness.Commit)) == 0 {
-		broken = errors.New("no commit has come in two minutes")
-	}
-	testkit.OpenBug(t, "an endless search", broken)
+	a.require(commits(600))
 }
 
-func TestEndlessLookBacksPutNoResyncOffForGood(t *testing.T) {
+func TestAHostThatReplaysNothingAndKeepsHangingUpIsResynced(t *testing.T) {
 	harness.NeedsSimulation(t)
 	w := newRelay(t)
 	var open atomic.Int32

@@ -95,7 +95,7 @@ func TestAResetWithNoEventAtTheCursorIsSeenOverOneBusySubscription(t *testing.T)
 	w := newRelayWithOneSubscription(t)
 	a := w.goBackPastTheCursor()
 	w.keepBusy()
-	testkit.OpenBug(t, "t-core/10", a.misses(4, harness.Commit))
+	require.NoError(t, a.misses(4, harness.Commit))
 }
 
 func erased(int64) []byte { return frame.Info("Erased") }
@@ -162,8 +162,8 @@ func TestNoSyncOvertakesTheReadingOfANewStream(t *testing.T) {
 	}{
 		"that is slow":              {slowBelow: 1},
 		"that begins with a notice": {slowBelow: 1, outdated: true},
-		"or a slow glance":          {slowBelow: old},
-		"or a late glance":          {upgrade: 4 * time.Second},
+		"whose overlap is slow":     {slowBelow: old},
+		"that opens late":           {upgrade: 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -184,7 +184,7 @@ func TestNoSyncOvertakesTheReadingOfANewStream(t *testing.T) {
 	}
 }
 
-func TestAGapIsMendedAfterAResetThatFollowsAnOwedGlance(t *testing.T) {
+func TestAGapIsMendedAfterAResetThatFollowsAnUnrepeatedEvent(t *testing.T) {
 	w := newRelayWithOneSubscription(t)
 	w.host.change(func() { w.host.log = append(w.host.log, make([]logged, 100_000)...) })
 	a := w.known("gap")
@@ -310,20 +310,17 @@ func TestACommitThatWasDatedAheadHidesNoResetAfterADroppedBacklog(t *testing.T) 
 	}
 	t.Run("a known account writes", func(t *testing.T) { require.NoError(t, reset(t).postsUnseen(9)) })
 	t.Run("a new account writes", func(t *testing.T) {
-		testkit.OpenBug(t, "known/04", reset(t).account("new").postsUnseen(0))
+		require.NoError(t, reset(t).account("new").postsUnseen(0))
 	})
 }
 
-// newRelayAtAStrictHost has one that refuses cursor 0, calls none future, and asks a second subscription to wait. Live says that the last one it took has no cursor.
-func newRelayAtAStrictHost(t *testing.T, retryAfter string, live *atomic.Bool) *world {
+// newRelayAtAStrictHost has one that refuses cursor 0, calls none future, and asks a second subscription to wait.
+func newRelayAtAStrictHost(t *testing.T, retryAfter string) *world {
 	w := newRelay(t)
 	w.refuseOldCursors(30_000, frame.Error("OutdatedCursor"))
 	var strict http.HandlerFunc
 	w.host.change(func() { w.host.neverFuture, strict = true, w.host.replaced[".subscribeRepos"] })
-	lone := oneAtATime(func(out http.ResponseWriter, r *http.Request) {
-		live.Store(r.URL.RawQuery == "")
-		strict(out, r)
-	})
+	lone := oneAtATime(strict)
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
 		out.Header().Set("Retry-After", retryAfter)
 		lone(out, r)
@@ -333,28 +330,117 @@ func newRelayAtAStrictHost(t *testing.T, retryAfter string, live *atomic.Bool) *
 
 func TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait(t *testing.T) {
 	read := func(t *testing.T, seconds string) error {
-		w := newRelayAtAStrictHost(t, seconds, new(atomic.Bool))
+		w := newRelayAtAStrictHost(t, seconds)
 		a := w.account("new")
 		a.post(3)
 		w.relay.Do(t, "hosts", "add", w.host.Name)
 		return a.misses(3, harness.Commit)
 	}
 	t.Run("a second", func(t *testing.T) { require.NoError(t, read(t, "1")) })
-	t.Run("30 s", func(t *testing.T) { testkit.OpenBug(t, "chains/11", read(t, "30")) })
+	t.Run("30 s", func(t *testing.T) { require.NoError(t, read(t, "30")) })
 }
 
-func TestALongRetryAfterLeavesNoLiveConnectionUnread(t *testing.T) {
+// The host refuses cursor 0, calls none future, takes one subscription, and keeps its events for 30 s.
+func TestALongRetryAfterLetsNoEventExpireUnread(t *testing.T) {
 	harness.NeedsSimulation(t)
-	var live atomic.Bool
-	w := newRelayAtAStrictHost(t, "30", &live)
+	const first, kept, count = 30_000, 30, 150
+	w := newRelay(t)
+	var expired atomic.Int64
+	expired.Store(first)
+	w.host.change(func() { w.host.log, w.host.expired, w.host.neverFuture = make([]logged, first), first, true })
+	lone := oneAtATime(func(out http.ResponseWriter, r *http.Request) {
+		cursor, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64)
+		if err == nil && cursor < expired.Load() {
+			hangUpAfter(frame.Error("OutdatedCursor"))(out, r)
+		} else {
+			w.host.honest(out, r)
+		}
+	})
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		out.Header().Set("Retry-After", "30")
+		lone(out, r)
+	})
+	a := w.account("busy")
 	w.relay.Do(t, "hosts", "add", w.host.Name)
-	require.Eventually(t, func() (open bool) {
-		w.host.change(func() { open = live.Load() && w.host.open == 1 })
-		return open
-	}, 10*harness.Patience, 100*time.Millisecond)
-	began := time.Now()
-	w.known("live")
-	require.Less(t, time.Since(began), 10*time.Second)
+	for i := range count {
+		a.post(1)
+		expired.Store(first + int64(max(0, i-kept)))
+		time.Sleep(time.Second)
+	}
+	a.requireWithin(10*time.Second, commits(count))
+}
+
+// A new account writes twice below the old cursor, and once above it.
+func TestANewAccountLosesNoCommitBelowTheCursor(t *testing.T) {
+	for name, start := range map[string]func(*testing.T, ...string) *world{
+		"one subscription": newRelayWithOneSubscription, "any number": newWorld,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.known("author")
+			w.known("other").post(3)
+			w.relay.AwaitCursor(t, w.host.URL, 5)
+			time.Sleep(time.Minute) // for the first sweep
+			a := w.account("new")
+			w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, w.host.log[:2] })
+			a.post(2)
+			w.host.stream(erased)
+			a.post(1)
+			w.host.change(func() { w.host.cut = w.host.stalled })
+			w.keepBusy()
+			a.require(commits(3))
+		})
+	}
+}
+
+func TestAHostThatIsSlowToBeginAReplayLosesNoCommit(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "2s")
+	a := w.known("author")
+	a.post(9)
+	w.relay.AwaitCursor(t, w.host.URL, 10)
+	w.restart(func() {
+		a.post(3)
+		w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+			var dial int
+			w.host.change(func() { dial, w.host.stalled = w.host.dials+1, w.host.dials+1 })
+			begin := time.AfterFunc(45*time.Second, func() { w.host.change(func() { w.host.stalled = dial - 1 }) })
+			defer begin.Stop()
+			w.host.honest(out, r)
+		})
+	})
+	a.require(commits(13))
+}
+
+func TestAShortNewStreamIsSeenBelowADroppedBacklog(t *testing.T) {
+	w := newRelay(t)
+	w.host.change(func() { w.host.log = make([]logged, 1000) })
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	w.flood()
+	w.mustDrop("1021")
+	w.resetSilently()
+	a := w.account("new")
+	a.post(3)
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	a.require(commits(3))
+}
+
+func TestNeitherASilenceNorAnErasureBringsADroppedBacklogBack(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "0")
+	w.known("first")
+	w.relay.Do(t, "hosts", "ban", w.host.Name)
+	w.host.awaitHangUp(t)
+	spam := w.account("spam")
+	for range 20 {
+		w.host.stream(spam.Post().Frame)
+	}
+	w.mustDrop("21")
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	w.known("deleted").post(4)
+	w.relay.AwaitCursor(t, w.host.URL, 26)
+	w.restart(func() { w.host.change(func() { clear(w.host.log[20:]) }) })
+	time.Sleep(3 * time.Minute)
+	w.known("later")
+	require.Empty(t, w.feed.History().Of(spam.DID))
 }
 
 func TestNoSyncOvertakesTheReadingOfANewStreamAfterARestart(t *testing.T) {
@@ -373,7 +459,7 @@ func TestNoSyncOvertakesTheReadingOfANewStreamAfterARestart(t *testing.T) {
 	})
 	require.Eventually(t, reading.Load, harness.Patience, 100*time.Millisecond)
 	w.restart(func() {})
-	testkit.OpenBug(t, "a restart in a new stream", a.misses(4, harness.Commit))
+	require.NoError(t, a.misses(4, harness.Commit))
 }
 
 func TestACommitThatWasDatedAheadHidesNoResetFromItsReader(t *testing.T) {

@@ -16,9 +16,6 @@ type dates struct {
 	heard            bool
 	// commit is in Unix microseconds. No commit up to the cursor has both of its dates after it. It is 0 if that is unknown.
 	commit int64
-	// passed is as in model.Landmarks, and is kept only if undropped.
-	passed    int64
-	undropped bool
 }
 
 func isPossible(date, now time.Time) bool { return date.Sub(now) <= verify.MaxRevAhead }
@@ -42,10 +39,8 @@ func earlierDate(ev *event.Event, now time.Time) time.Time {
 }
 
 func (d *dates) pass(ev *event.Event, now time.Time) {
-	if d.passed = 0; d.undropped {
-		d.passed = now.UnixMicro()
-	}
-	if d.heard, d.farthest = true, later(d.farthest, ev.Time); isPossible(ev.Time, now) {
+	d.heard, d.farthest = true, later(d.farthest, ev.Time)
+	if isPossible(ev.Time, now) {
 		d.newest = later(d.newest, ev.Time)
 	} else {
 		d.newest = later(d.newest, now)
@@ -65,6 +60,15 @@ func (d *dates) newestCommit() time.Time {
 		return commit
 	}
 	return newest
+}
+
+// followsAllCommits reports a commit that was made after every one up to the cursor, those of a dropped backlog included.
+func (d *dates) followsAllCommits(ev *event.Event, now time.Time) bool {
+	newest := d.began.Add(verify.MaxRevAhead)
+	if d.commit != 0 {
+		newest = time.UnixMicro(d.commit)
+	}
+	return earlierDate(ev, now).After(newest)
 }
 
 func (d *dates) showNew(ev *event.Event, now time.Time) bool {

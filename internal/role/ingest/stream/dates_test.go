@@ -28,14 +28,14 @@ func TestOneWrongDateHidesNoReset(t *testing.T) {
 		"only notices":             {notice(10, day), notice(1, time.Minute)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tracker := NewTracker(model.StreamPosition{}, start)
+			tracker := NewTracker(&model.Host{}, start)
 			tracker.Dial()
 			tracker.Frame(commit(9, 0, 0), start)
 			tracker.Frame(c.wrong, start)
 			tracker.Frame(commit(12, 0, 0), start)
+			tracker.Frame(commit(100, 0, 0), start)
 			tracker.Dial()
-			require.Equal(t, Take, tracker.Frame(c.wrong, now), "a replay of it is no reset")
-			require.Equal(t, c.first == newCommit, tracker.Plan().ShowsRenumbering(c.first, now))
+			require.Equal(t, Skip, tracker.Frame(c.wrong, now), "a replay of it is no reset")
 			require.Equal(t, Redial, tracker.Frame(c.first, now))
 			require.Equal(t, model.StreamPosition{Epoch: 1}, tracker.Position())
 		})

@@ -125,10 +125,14 @@ func TestOnlyANewCommitUnderAnOldSeqShowsRenumbering(t *testing.T) {
 		ev.Rev = tid.TID(ev.Time.UnixMicro() << 10)
 		return ev
 	}
-	tracker := NewTracker(model.StreamPosition{Cursor: 10, Digest: digest(made(10, 30))}, start)
-	tracker.Dial()
-	require.Equal(t, Unanswered, tracker.Plan().Doubt)
-	shows := func(ev *event.Event) bool { return tracker.Plan().ShowsRenumbering(ev, start.Add(time.Hour)) }
+	tracker := NewTracker(&model.Host{Position: model.StreamPosition{Cursor: 10, Digest: digest(made(10, 30))}}, start)
+	shows := func(ev *event.Event) bool {
+		scanning := *tracker
+		scanning.Dial()
+		scanning.Silent()
+		require.Zero(t, scanning.Dial())
+		return scanning.Frame(ev, start.Add(time.Hour)) == Redial
+	}
 	require.False(t, shows(made(9, 29)), "the host's clock may be fast")
 	require.True(t, shows(made(9, 3600)))
 	require.False(t, shows(made(9, 7200)), "its clock is wrong")
@@ -136,10 +140,9 @@ func TestOnlyANewCommitUnderAnOldSeqShowsRenumbering(t *testing.T) {
 	wrongRev.Time = start
 	require.False(t, shows(wrongRev))
 
+	tracker.Dial()
 	tracker.Frame(made(10, 30), start)
 	require.Equal(t, Sure, tracker.Plan().Doubt)
-	tracker.Dial()
 	require.False(t, shows(made(9, 29)))
 	require.True(t, shows(made(1, 31)))
-	require.False(t, shows(made(11, 31)))
 }

@@ -13,7 +13,6 @@ import (
 type strictHost struct {
 	lowest, newest int64
 	neverFuture    bool
-	silences       int
 	perDial        int64 // so many events expire, and as many are added
 }
 
@@ -33,7 +32,7 @@ func (h *strictHost) read(t *testing.T, tracker *Tracker) int64 {
 		case plan.Doubt == Sure:
 			return cursor
 		default:
-			cursor, h.silences = tracker.Dial(), h.silences+1
+			cursor = tracker.Dial()
 			continue
 		}
 		if tracker.Frame(answer, start) == Take {
@@ -51,22 +50,18 @@ func TestTheOldestCursorIsFound(t *testing.T) {
 	for range 5000 {
 		h := strictHost{lowest: random.Int64N(1 << random.IntN(53)), neverFuture: random.IntN(2) == 0}
 		h.newest = h.lowest + random.Int64N(1<<random.IntN(30))
-		cursor, want := h.read(t, NewTracker(model.StreamPosition{}, start)), h.lowest
-		if h.silences == mostUnanswered {
-			want = model.Live
-		}
-		require.Equal(t, want, cursor, "%+v", h)
+		require.Equal(t, h.lowest, h.read(t, NewTracker(&model.Host{}, start)), "%+v", h)
 	}
 }
 
 func TestASearchEndsThoughEventsExpireMeanwhile(t *testing.T) {
 	h := strictHost{lowest: 1e9, newest: 1e9 + 1e7, perDial: 20}
-	cursor := h.read(t, NewTracker(model.StreamPosition{}, start))
+	cursor := h.read(t, NewTracker(&model.Host{}, start))
 	require.InDelta(t, h.lowest, cursor, float64(h.perDial*mostQuestions))
 }
 
 func TestAHostThatTakesNoCursorIsSweptAndSearchedAgain(t *testing.T) {
-	tracker, h := NewTracker(model.StreamPosition{}, start), strictHost{lowest: 8, newest: 7}
+	tracker, h := NewTracker(&model.Host{}, start), strictHost{lowest: 8, newest: 7}
 	require.EqualValues(t, model.Live, h.read(t, tracker))
 	require.Equal(t, model.StreamPosition{Epoch: 1}, tracker.Position())
 	require.False(t, tracker.Ended(start))
@@ -76,9 +71,10 @@ func TestAHostThatTakesNoCursorIsSweptAndSearchedAgain(t *testing.T) {
 
 func TestAResetIsSeenAfterTheCursorWasSetBack(t *testing.T) {
 	setBack := func() *Tracker {
-		tracker := NewTracker(model.StreamPosition{Cursor: 9}, start)
-		tracker.Knowing(model.Landmarks{Next: model.Landmark{Seq: 10, Rev: old(10).Rev}})
-		require.EqualValues(t, 9, tracker.Dial())
+		landmarks := model.Landmarks{Next: model.Landmark{Seq: 10, Rev: old(10).Rev}}
+		tracker := NewTracker(&model.Host{Position: model.StreamPosition{Cursor: 9}, Landmarks: landmarks}, start)
+		require.EqualValues(t, 6, tracker.Dial())
+		require.Equal(t, Skip, tracker.Frame(old(9), start))
 		require.Equal(t, Unanswered, tracker.Plan().Doubt)
 		return tracker
 	}
@@ -92,7 +88,7 @@ func TestAResetIsSeenAfterTheCursorWasSetBack(t *testing.T) {
 
 func TestNoOutageInTheMidstOfASearchEndsIt(t *testing.T) {
 	for failures := range 20 {
-		tracker, h := NewTracker(model.StreamPosition{}, start), strictHost{lowest: 1e6, newest: 2e6}
+		tracker, h := NewTracker(&model.Host{}, start), strictHost{lowest: 1e6, newest: 2e6}
 		for range 5 {
 			tracker.Dial()
 			tracker.Opened(0, start)
@@ -101,46 +97,8 @@ func TestNoOutageInTheMidstOfASearchEndsIt(t *testing.T) {
 		}
 		for range failures {
 			tracker.Dial()
+			tracker.Failed(false)
 		}
 		require.Equal(t, h.lowest, h.read(t, tracker), failures)
 	}
-}
-
-func TestASearchThatGetsNoAnswersIsFinishedBesideTheLiveConnection(t *testing.T) {
-	random, finished := rand.New(rand.NewPCG(2, 2)), 0
-	for range 2000 {
-		h := strictHost{lowest: random.Int64N(1 << random.IntN(53)), neverFuture: true}
-		h.newest = h.lowest + random.Int64N(1<<random.IntN(30))
-		tracker := NewTracker(model.StreamPosition{}, start)
-		if h.read(t, tracker) != model.Live {
-			continue
-		}
-		search := tracker.Unfinished()
-		for more := true; more; more = search.Next(false) {
-			if cursor := search.Cursor(); cursor < h.lowest {
-				search.Frame(expired)
-			} else if cursor < h.newest {
-				search.Frame(old(cursor + 1))
-			}
-		}
-		require.Equal(t, h.newest > h.lowest, tracker.Finish(search), "%+v", h)
-		if finished++; h.newest > h.lowest {
-			require.Equal(t, h.lowest, h.read(t, tracker), "%+v", h)
-		}
-	}
-	require.Greater(t, finished, 500)
-}
-
-func TestASearchWithNoLiveConnectionEndsAtTheLowestCursorOfAQuietHost(t *testing.T) {
-	h := strictHost{lowest: 30_000, newest: 30_000, neverFuture: true}
-	tracker := NewTracker(model.StreamPosition{}, start)
-	require.EqualValues(t, model.Live, h.read(t, tracker))
-	search := tracker.Unfinished()
-	for more := true; more; more = search.Next(true) {
-		if search.Cursor() < h.lowest {
-			search.Frame(expired)
-		}
-	}
-	require.True(t, tracker.Finish(search))
-	require.Equal(t, h.lowest, tracker.Dial())
 }

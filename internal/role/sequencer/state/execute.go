@@ -247,6 +247,9 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 		m.hosts.PresumeDrops()
 		m.ledger.Totals.Version7Head = m.ledger.Totals.Head
 	}
+	if from < model.Version8 && to >= model.Version8 {
+		m.hosts.PresumeFloors()
+	}
 	m.members.ReviewRetention(0)
 	m.storeFormat()
 }

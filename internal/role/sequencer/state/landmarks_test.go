@@ -36,6 +36,37 @@ func TestACursorThatIsSetBackKeepsItsCommit(t *testing.T) {
 	}
 }
 
+func TestMarksAreStoredFromVersion8(t *testing.T) {
+	oldest := model.Mark{Seq: 7, Digest: 70}
+	for _, version := range []model.ClusterVersion{model.Version7, model.Version8} {
+		r := newRigAt(t, version)
+		drop := &control.Drop{Host: hostNames[hostA], Through: 50, Digest: 500}
+		want := model.Marks{}
+		if version == model.Version8 {
+			drop.Oldest = oldest
+			want.Earlier = [2]model.Mark{{Seq: 60, Digest: 600}, {Seq: 70, Digest: 700}}
+			want.Floor = model.Floor{Recorded: true, End: model.Mark{Seq: 50, Digest: 500}, Oldest: oldest}
+		}
+		r.must(Command{Drop: drop})
+		for _, seq := range []int64{60, 70, 80, 80} {
+			r.hosts.Advance(r.hosts.ByID(hostA), model.StreamPosition{Epoch: 1, Cursor: seq, Digest: uint64(10 * seq)})
+		}
+		r.must(Command{Tick: &Tick{Retention: time.Hour}})
+		require.Equal(t, want, r.landmarks().Marks)
+	}
+}
+
+func TestABacklogThatWasDroppedBeforeVersion8EndsAtTheCursor(t *testing.T) {
+	r := newRigAt(t, model.Version7)
+	r.must(Command{Drop: &control.Drop{Host: hostNames[hostA], Through: 50}})
+	at := model.StreamPosition{Epoch: 1, Cursor: 60, Digest: 600}
+	r.hosts.Advance(r.hosts.ByID(hostA), at)
+	r.must(Command{Upgrade: model.Version8})
+	require.Equal(t, model.Floor{Recorded: true, End: at.Mark()}, r.landmarks().Marks.Floor)
+	undropped, _ := r.Host(hostNames[hostB])
+	require.Zero(t, undropped.Landmarks.Marks)
+}
+
 func TestNoCommitUpToTheCursorIsNewerThanItsDate(t *testing.T) {
 	r := newRig(t)
 	made := start.Add(-time.Hour).UnixMicro()

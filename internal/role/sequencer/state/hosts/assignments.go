@@ -33,7 +33,7 @@ func (m *Machine) Assign(assignments []Assignment) {
 
 // ReadAgain has the host read from one of its events on, under a new assignment.
 func (m *Machine) ReadAgain(h *Row, seq int64) {
-	h.Position, m.dirty.progress[h] = model.StreamPosition{Epoch: h.Position.Epoch, Cursor: seq - 1}, true
+	m.setPosition(h, model.StreamPosition{Epoch: h.Position.Epoch, Cursor: seq - 1})
 	m.setReader(h, h.Node)
 }
 

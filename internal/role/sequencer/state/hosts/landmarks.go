@@ -44,14 +44,19 @@ func (m *Machine) passEvents(h *Row, date time.Time) {
 	if date.IsZero() || h.landmarks.Newest == 0 && h.Position.Cursor != 0 { // the first also stands for all before it
 		date = m.At.Add(verify.MaxRevAhead)
 	}
-	marks := h.landmarks
-	marks.Newest, marks.Passed = max(marks.Newest, date.UnixMicro()), 0
-	if now := m.At.UnixMicro(); now < marks.Newest && h.Dropped == 0 {
-		marks.Passed = now
+	landmarks := h.landmarks
+	landmarks.Newest = max(landmarks.Newest, date.UnixMicro())
+	landmarks.Passed = m.passedInVersion7(h, landmarks.Newest)
+	if m.Reached(model.Version7) && landmarks != h.landmarks {
+		h.landmarks, m.dirty.progress[h] = landmarks, true
 	}
-	if m.Reached(model.Version7) && marks != h.landmarks {
-		h.landmarks, m.dirty.progress[h] = marks, true
+}
+
+func (m *Machine) setPosition(h *Row, to model.StreamPosition) {
+	if m.Reached(model.Version8) {
+		h.landmarks.Marks.Follow(h.Position, to)
 	}
+	h.Position, m.dirty.progress[h] = to, true
 }
 
 // markedProgress is how a host with landmarks is stored.

@@ -1,0 +1,62 @@
+package model
+
+// Mark is an event of a host's stream. The zero value is none.
+type Mark struct {
+	_      struct{} `cbor:",toarray"`
+	Seq    int64
+	Digest uint64 // as in StreamPosition
+}
+
+// Mark is the event at the cursor.
+func (p StreamPosition) Mark() Mark { return Mark{Seq: p.Cursor, Digest: p.Digest} }
+
+// Marks are the events, beside the cursor's, by which a reader knows a host's stream again.
+type Marks struct {
+	// Earlier are the two positions before the cursor, oldest first.
+	Earlier [2]Mark `cbor:"1,keyasint,omitzero"`
+	Floor   Floor   `cbor:"2,keyasint,omitzero"`
+}
+
+// Floor keeps a dropped backlog from being read, unless the host proves that it has begun another stream.
+type Floor struct {
+	// Recorded is false for a host that has had no drop, and for any host before Version8.
+	Recorded bool `cbor:"1,keyasint,omitempty"`
+	// End is the backlog's last event.
+	End Mark `cbor:"2,keyasint,omitzero"`
+	// Oldest is the event with which the host answered cursor 0 at the drop, if it did.
+	Oldest Mark `cbor:"3,keyasint,omitzero"`
+}
+
+// FloorAt is the floor of a backlog that ends at a position.
+func FloorAt(p StreamPosition) Floor {
+	if p.Cursor <= 0 {
+		return Floor{Recorded: true}
+	}
+	return Floor{Recorded: true, End: p.Mark()}
+}
+
+// Follow takes a change of position. The reader calls it for each event, and the sequencer for each batch.
+func (m *Marks) Follow(from, to StreamPosition) {
+	switch {
+	case to == from:
+		return
+	case to.Epoch != from.Epoch || to.Cursor < from.Cursor:
+		m.Earlier = m.before(to)
+	case to.Cursor > from.Cursor && from.Cursor > 0 && from.Digest != 0:
+		m.Earlier = [2]Mark{m.Earlier[1], from.Mark()}
+	}
+	switch below := to.Cursor != Live && to.Cursor < m.Floor.End.Seq; {
+	case below && to.Epoch != from.Epoch: // another stream, which has no such backlog
+		m.Floor = Floor{Recorded: true}
+	case below, from.Dropped(): // a backlog with no known end lies before whatever is read
+		m.Floor = FloorAt(to)
+	}
+}
+
+// before returns the marks that are sure to be of the same stream as a position to which the cursor jumps.
+func (m *Marks) before(to StreamPosition) [2]Mark {
+	if to.Mark() == m.Earlier[1] {
+		return [2]Mark{{}, m.Earlier[0]}
+	}
+	return [2]Mark{}
+}

@@ -1,0 +1,23 @@
+package hosts
+
+import "driftwood.example/driftwood/internal/cluster/model"
+
+// This file has what only the logs and rows of Version7 need.
+
+// passedInVersion7 is the value of model.Landmarks.Passed.
+func (m *Machine) passedInVersion7(h *Row, newest int64) int64 {
+	now := m.At.UnixMicro()
+	if m.Reached(model.Version8) || now >= newest || h.Dropped != 0 {
+		return 0
+	}
+	return now
+}
+
+// PresumeFloors is for the step to Version8. No backlog's end was recorded before, so it may lie anywhere up to the cursor.
+func (m *Machine) PresumeFloors() {
+	for _, h := range m.hosts {
+		if h.Dropped != 0 {
+			h.landmarks.Marks.Floor, m.dirty.progress[h] = model.FloorAt(h.Position), true
+		}
+	}
+}
