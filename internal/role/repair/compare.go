@@ -25,7 +25,8 @@ type comparison struct {
 	undecided bool
 	reset     bool // the host's stream is known to have lost events
 
-	arrivals int // that it has asked about
+	arrivals  int  // that it has asked about
+	askedEach bool // since the host's list has failed
 	// departed is a sample of so many departures: accounts that have moved, and that the host still lists as active.
 	departed   []string
 	departures int
@@ -47,6 +48,7 @@ func (c *comparison) run() {
 	if errors.Is(failure, errUnlisted) && !c.reset && !c.record.Swept { // a first sweep is for the accounts that we do not know
 		failure = nil
 	} else if failure != nil {
+		c.askedEach = true
 		whole, failure = c.askEach()
 	}
 	if c.gaveUp = failure != nil; c.gaveUp {
@@ -81,9 +83,7 @@ func (c *comparison) comparePage(p *page) bool {
 	now, clusterNow := time.Now(), c.config.Control.Now()
 	c.read = now
 	for i, e := range p.entries {
-		if e.listed.Rev.Time().Before(clusterNow) {
-			c.newest = max(c.newest, e.listed.Rev)
-		}
+		c.noteRev(e.listed.Rev, clusterNow)
 		switch policy.Compare(&e.ours, e.listed, c.record) {
 		case policy.Check:
 			c.differing = append(c.differing, e)
@@ -102,6 +102,12 @@ func (c *comparison) comparePage(p *page) bool {
 	c.locked(func() { c.catchUp.Named(c.newest, now) })
 	c.persist(func() error { return c.lookUpUnfollowed(c.ctx, elsewhere) })
 	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing) < min(control.MaxPage, c.freeEntries()) || c.persist(c.markDiffering))
+}
+
+func (c *comparison) noteRev(rev tid.TID, now time.Time) {
+	if rev.Time().Before(now) {
+		c.newest = max(c.newest, rev)
+	}
 }
 
 func (h *host) isHome(a *model.Account) bool { return a.Identity.Host == h.name }

@@ -72,6 +72,9 @@ func (h *host) sweep(state model.Host) {
 		return
 	}
 	h.metrics.sweeps.Inc()
+	if state.Swept && !c.reset && !c.askedEach {
+		h.startShare(state)
+	}
 	h.locked(func() { h.sweeps.Ended(c.began, time.Now()) })
 	if !c.gaveUp {
 		h.unswept = policy.Spell{}

@@ -35,6 +35,19 @@ func wroteAt(host model.Host, a *model.Account, listed Answer) bool {
 	return !cameWithIt && listed.Rev.Time().After(host.Added)
 }
 
+// MayHideHead reports an account that consumers have as active and in step, so that a head which no list shows would go unseen.
+func MayHideHead(a *model.Account) bool {
+	rev, _ := a.Latest()
+	return rev != 0 && a.Mark == 0 && !a.Status().Inactive
+}
+
+// ShowsHiddenHead reports a head, named by the host, that calls for a check. One from before the host was added is no news:
+// whoever has fetched the account has it, though the list may name another for good.
+func ShowsHiddenHead(a *model.Account, named Answer, host model.Host) bool {
+	rev, commit := a.Latest()
+	return named.Rev > rev && named.Commit != commit && (a.Head.Rev != 0 || named.Rev.Time().After(host.Added))
+}
+
 // Missing reports whether an account's absence from its host's list calls for a check.
 func Missing(a *model.Account) bool {
 	return !a.HostStatus.Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0 || a.Listed.Rev != 0)

@@ -15,6 +15,8 @@ const (
 	// emptyPatience is how long a host may list none of its accounts before they count as
 	// absent. It may have started on the wrong disk, and each that returns costs a resync.
 	emptyPatience = 5 * time.Minute
+	// The host is asked for each account's head once in so many sweeps, and for at least leastShare in each.
+	shares, leastShare = 24, 25
 )
 
 // Sweeps says when a host's list of repositories is compared with ours. Each host has
@@ -27,12 +29,19 @@ type Sweeps struct {
 	confirm                   time.Time // when a list is to be read again, to see whether it stands
 	unechoed                  int64     // the last cursor that has caused a sweep
 	opened                    time.Time // the connection that did
+
+	nextShare time.Time
+	askedUpTo string // a DID
+	asking    bool
 }
 
 // NewSweeps plans a host's sweeps. One that has had none, or only part of one, is due at once.
 func NewSweeps(host model.Host, interval time.Duration, now time.Time) Sweeps {
 	s := Sweeps{interval: interval, phase: xxhash.Sum64String(host.Name)}
 	s.next = s.turnAfter(now)
+	if interval > 0 {
+		s.askedUpTo = startOfShare(now.UnixNano() / int64(interval) % shares)
+	}
 	if !host.Swept || host.Partial {
 		s.next = now
 	}
@@ -104,3 +113,34 @@ func (s *Sweeps) Believes(empty bool, now time.Time) bool {
 	}
 	return now.Sub(s.emptySince) >= min(emptyPatience, cmp.Or(s.interval, emptyPatience))
 }
+
+// Share is a run of a host's accounts, in the order of their DIDs, for whose heads it is asked.
+type Share struct {
+	After string
+	Size  int
+}
+
+// startOfShare lets a host's new reader go on about where the last has stopped, since a did:plc is a hash.
+func startOfShare(number int64) string {
+	const digits = "234567abcdefghijklmnopqrstuvwxyz"
+	if number == 0 {
+		return ""
+	}
+	start := int(number) * len(digits) * len(digits) / shares
+	return "did:plc:" + string([]byte{digits[start/len(digits)], digits[start%len(digits)]})
+}
+
+// BeginShare gives one share in each interval, and none before EndShare has followed the last.
+func (s *Sweeps) BeginShare(accounts int, now time.Time) (_ Share, due bool) {
+	if s.interval == 0 || s.asking || now.Before(s.nextShare) {
+		return Share{}, false
+	}
+	s.asking, s.nextShare = true, s.turnAfter(now)
+	if accounts <= leastShare {
+		return Share{Size: leastShare}, true
+	}
+	return Share{After: s.askedUpTo, Size: max(leastShare, (accounts+shares-1)/shares)}, true
+}
+
+// EndShare takes the last DID that a share has come to, or "" if that was the host's last.
+func (s *Sweeps) EndShare(reached string) { s.asking, s.askedUpTo = false, reached }

@@ -88,3 +88,19 @@ func TestAHostThatDoesNotRepeatOurLastEventIsSweptOnce(t *testing.T) {
 		s.Ended(at(step.seconds), at(step.seconds))
 	}
 }
+
+func TestANewReaderEachHourStillComesToEveryShare(t *testing.T) {
+	var starts []string
+	for hour := range time.Duration(shares) {
+		now := sweepStart.Add(hour * time.Hour)
+		s := NewSweeps(model.Host{Swept: true}, time.Hour, now)
+		share, due := s.BeginShare(240_000, now)
+		require.True(t, due)
+		require.Equal(t, 10_000, share.Size)
+		starts = append(starts, share.After)
+		_, due = s.BeginShare(240_000, now.Add(2*time.Hour))
+		require.False(t, due, "the last has not ended")
+	}
+	require.IsIncreasing(t, starts)
+	require.Equal(t, []string{"", "did:plc:k2", "did:plc:yp"}, []string{starts[0], starts[12], starts[23]})
+}
