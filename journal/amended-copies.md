@@ -1,5 +1,7 @@
 # Amended copies
 
+They were [deleted](whole-copies.md) later.
+
 ## The problem
 
 Erasing an account that is in every segment [decoded only its blocks](full-window.md), but read each file once and wrote it three times: 13.5 TB for 72 hours.

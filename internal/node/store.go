@@ -21,7 +21,7 @@ func (n *Node) openStore() (err error) {
 		n.rewriter = n.newRewriter()
 		config.Metrics, config.Remake = n.metrics, n.rewriter.Remake
 		n.store, err = store.Open(config)
-		n.rewriter.Keep, n.rewriter.Amend = n.store.Keep, n.store.Amend
+		n.rewriter.Keep = n.store.Keep
 		return err
 	}
 	if _, err := os.Stat(config.Dir); errors.Is(err, fs.ErrNotExist) {

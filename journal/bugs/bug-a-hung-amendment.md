@@ -9,3 +9,5 @@
 **Not fixed.** It was found too late for a change and its check, so none was tried.
 
 **Test.** `TestAnAmendmentOfAHungFileEnds` is expected to fail.
+
+The fault went with [amended copies](../whole-copies.md).

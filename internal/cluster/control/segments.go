@@ -159,8 +159,6 @@ type Outcome struct {
 	Node model.NodeID
 	// Written is synced on the store, and was read back and compared.
 	Written *model.Segment
-	// Amended is set if a store that has the file which Written replaces need fetch only a little. It needs Version6.
-	Amended bool `cbor:",omitempty"`
 	// Abandoned is a draft that the store could not write.
 	Abandoned model.ExtentID
 	// Uploaded is in the Archive, with the same bytes. After BeginUpload it is the draft, which no store has.

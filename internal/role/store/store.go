@@ -41,7 +41,7 @@ type Config struct {
 	MaxBytes  int64         // 0 for the whole disk
 	FailAfter time.Duration // how long the disk must fail for Failing; 0 for the default
 	Redactors unknown.Redactors
-	// Remake, if set, may lend the file of a segment, or call Amend, so that it need not be fetched.
+	// Remake, if set, may lend the file of a segment, so that it need not be fetched.
 	Remake  func(ctx context.Context, e model.Extent, use func(file []byte))
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // may be nil
@@ -138,11 +138,6 @@ func (s *Store) Keep(id model.ExtentID, file []byte, urgent bool) error {
 	}
 	s.metrics.rewritten.Add(float64(len(file)))
 	return nil
-}
-
-// Amend is Keep for a file that is another extent's, of so many bytes, with some edits. It fails unless the store has that.
-func (s *Store) Amend(id, base model.ExtentID, baseSize uint32, edits model.Edits) error {
-	return s.disk.Amend(id, base, baseSize, edits)
 }
 
 // Usage returns the present figures. Room includes the orphans', which give way to new events.

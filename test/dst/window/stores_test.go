@@ -171,7 +171,7 @@ func (s *store) work() {
 	w := s.world
 	s.busy = true
 	defer func() { s.busy = false }()
-	r := rewrite.Rewriter{Self: s.id, Control: w.leader.client, Source: assemble.New(w.leader.client, w, w.archive()), Keep: s.keep, Amend: s.amend, Log: quiet}
+	r := rewrite.Rewriter{Self: s.id, Control: w.leader.client, Source: assemble.New(w.leader.client, w, w.archive()), Keep: s.keep, Log: quiet}
 	request := &control.TaskRequest{Node: s.id, FrameBytes: 4000}
 	next := []rpc.Method[control.TaskRequest, control.Task]{control.NextRewrite, control.NextErasure, control.NextArchiving}[w.random.IntN(3)]
 	if next != control.NextRewrite && w.bucket != nil {
@@ -190,15 +190,6 @@ func (s *store) keep(id model.ExtentID, file []byte, urgent bool) error {
 	s.doing = "writing"
 	defer func() { s.doing = "" }()
 	return s.Keep(id, file, urgent)
-}
-
-func (s *store) amend(id, base model.ExtentID, baseSize uint32, edits model.Edits) error {
-	if s.down {
-		return errDead
-	}
-	s.doing = "writing"
-	defer func() { s.doing = "" }()
-	return s.Amend(id, base, baseSize, edits)
 }
 
 // followPlan is one exchange with the leader, and the work that follows from it.

@@ -28,8 +28,7 @@ type Erasure struct {
 	matches      map[model.ExtentID]bool // of the segments that were searched
 	leases       leases
 	laps         map[model.NodeID]lap
-	amended      map[model.ExtentID]bool // of the drafts that are placed where their old files are
-	consulted    model.Seq               // the last carrier that was handed out
+	consulted    model.Seq // the last carrier that was handed out
 	cleared      map[model.ExtentID]clearance
 	allSearched  bool // as of the last Step
 	backlogged   bool // archived segments wait until the stores have uploaded some
@@ -96,7 +95,7 @@ func (e *Erasure) Step(s State, archiving *Archiving, orphans *Orphans, vitals f
 			return 0
 		}
 		e.target, e.extents, e.matches = redactions, summary.RedactedExtents, map[model.ExtentID]bool{}
-		e.cleared, e.laps, e.amended = map[model.ExtentID]clearance{}, map[model.NodeID]lap{}, map[model.ExtentID]bool{}
+		e.cleared, e.laps = map[model.ExtentID]clearance{}, map[model.NodeID]lap{}
 	}
 	unwritten := e.awaitWriters(s, vitals)
 	if s.Catalog().Unrewritten(e.extents) > 0 { // one that seemed empty has been claimed in

@@ -14,8 +14,6 @@ const (
 	// No segment is written again while the stores have more than copyBacklog each to fetch of the last ones.
 	// So new segments wait for a second or two at most, and no third copy is left for later.
 	copyBacklog = 512 << 20
-	// An amended copy counts for one byte in amendedShare.
-	amendedShare = 16
 )
 
 // lap is how far a store has come on its round of the segments to write again, so that one which cannot be holds up no other.
@@ -60,33 +58,16 @@ func (e *Erasure) nextSearch(s State, node model.NodeID, now time.Time) (search 
 	return search
 }
 
-// nextReplacement leaves a segment to the stores that have it, since they need write only what changes.
 func (e *Erasure) nextReplacement(s State, node model.NodeID) *model.Segment {
 	at, drafts := e.laps[node], s.Summary().Drafts
 	for segment, searched := range e.suspects(s, at.after) {
 		if !searched || segment.Archived && e.backlogged || segment.Carried != nil && !at.later || replacing(drafts, segment.ID) {
 			continue
 		}
-		if stores := amenders(s, &segment); stores == nil || slices.Contains(stores, node) {
-			e.laps[node] = lap{segment.Last, at.later}
-			return &segment
-		}
+		e.laps[node] = lap{segment.Last, at.later}
+		return &segment
 	}
 	return nil
-}
-
-// amenders returns a segment's stores, if each has it whole and takes new files.
-func amenders(s State, segment *model.Segment) []model.NodeID {
-	view := s.Summary().View
-	e, _ := s.Extent(segment.ID)
-	able := func(n *model.Node) bool { return n.Takes(model.Store) && !n.Full && slices.Contains(e.Whole, n.ID) }
-	if !view.Durable(able) || slices.ContainsFunc(e.Stores, func(id model.NodeID) bool {
-		n, _ := view.Node(id)
-		return !able(&n)
-	}) {
-		return nil
-	}
-	return e.Stores
 }
 
 func (e *Erasure) hasRoomToReplace(s State) bool {
@@ -101,13 +82,6 @@ func (e *Erasure) hasRoomToReplace(s State) bool {
 	for k := range s.Catalog().Kinds {
 		room -= k.Bytes * lacking(k.Extent)
 	}
-	for id, amended := range e.amended {
-		if x, found := s.Extent(id); !found || x.Sealed && lacking(&x) == 0 {
-			delete(e.amended, id)
-		} else if amended {
-			room += int64(x.Length-x.Length/amendedShare) * lacking(&x)
-		}
-	}
 	return room > 0 && len(summary.Drafts) < 2*MaxDrafts
 }
 
@@ -117,23 +91,9 @@ func (l *Leader) beginErasing(old *model.Segment, writer model.NodeID) (*control
 	if !old.Guide.Exists() || len(old.Lost) > 0 || l.readOrphan(old.After) != nil {
 		return l.begin(draft)
 	}
-	draft.Stores = slices.Clone(amenders(l.State, old))
 	task, err := l.begin(draft)
 	if bounds := l.State.Summary().Bounds; err == nil && task.Write != nil && old.After >= bounds.Trimmed {
 		task.Patch, task.Stores, task.Redactions = old, l.storesOf(*old), bounds.Redactions
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if draft.Stores != nil && l.erasure.amended != nil {
-			l.erasure.amended[task.Write.ID] = false
-		}
 	}
 	return task, err
-}
-
-func (l *Leader) noteAmended(id model.ExtentID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if _, placed := l.erasure.amended[id]; placed {
-		l.erasure.amended[id] = true
-	}
 }

@@ -107,8 +107,6 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 		if !outcome.Doubted {
 			change.Store = outcome.Node
 		}
-	case outcome.Amended && outcome.Written != nil:
-		l.noteAmended(outcome.Written.ID)
 	case outcome.Settled != nil:
 		change = &state.SegmentChange{Settled: []model.Segment{outcome.Settled.Name()}, Store: outcome.Node}
 	case outcome.Written == nil && outcome.Abandoned == 0:

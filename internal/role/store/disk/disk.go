@@ -3,7 +3,7 @@
 // so a test can cut the power between any two steps.
 //
 // A file holds an extent's records and nothing else. Its name is the extent's id
-// and the format's version. See lineage for the copies that an erasure has amended.
+// and the format's version.
 package disk
 
 import (
@@ -46,9 +46,6 @@ type entry struct {
 	removed  bool
 	writers  int // how many have the file open for writing
 	appender *Appender
-	// borrowed is how much of Size takes no room of its own, until the copy's base is removed.
-	borrowed int64
-	heirs    []*entry
 }
 
 // growing reports that the file may be ahead of Size because of a write. A writer whose file was taken away keeps it open for long.
@@ -63,7 +60,7 @@ type Disk struct {
 	mending chan struct{} // has a token for each of the MendWrites under way
 	fs      vfs.FS
 	dir     string
-	files   *lineage
+	files   *folder
 
 	ballasting sync.Mutex // held while the ballast changes, or the disk is measured
 
@@ -76,7 +73,12 @@ type Disk struct {
 // Open counts the copies in dir, which it creates if need be. They may take up
 // maxBytes, or the whole disk but a reserve if that is 0.
 func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
-	d := &Disk{mending: make(chan struct{}, MendWrites), fs: files, dir: dir, files: newLineage(files, dir), entries: map[model.ExtentID]*entry{}, touched: map[model.ExtentID]bool{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
+	d := &Disk{
+		mending: make(chan struct{}, MendWrites), fs: files, dir: dir,
+		files:   &folder{fs: files, dir: dir, inherited: map[model.ExtentID][]model.ExtentID{}},
+		entries: map[model.ExtentID]*entry{}, touched: map[model.ExtentID]bool{},
+		space: space{limit: maxBytes, large: map[model.ExtentID]int64{}},
+	}
 	d.ReadBack = d.Read
 	if err := files.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -84,13 +86,8 @@ func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
 	if err := volume.SyncFolder(files, files.PathDir(dir)); err != nil {
 		return nil, err
 	}
-	names, _ := files.List(dir) // list meets any fault
-	for _, name := range names {
-		if strings.HasSuffix(name, draftEnd) {
-			if err := files.Remove(files.PathJoin(dir, name)); err != nil {
-				return nil, err
-			}
-		}
+	if err := d.files.completeAmendments(); err != nil {
+		return nil, err
 	}
 	ids, err := d.list()
 	if err != nil {
@@ -119,7 +116,9 @@ func (d *Disk) list() (ids []model.ExtentID, err error) {
 		version, versionErr := strconv.Atoi(suffix)
 		switch path := d.fs.PathJoin(d.dir, name); {
 		case idErr != nil || versionErr != nil:
-			ids = append(ids, d.files.learn(name)...) // none for such as lost+found
+			if heir := d.files.learnInherited(name); heir != 0 { // else it is such as lost+found
+				ids = append(ids, heir)
+			}
 		case version > formatVersion:
 			err = fmt.Errorf("%s has format %d, and this program reads only format %d: run a newer driftwood", path, version, formatVersion)
 		case path == d.files.path(model.ExtentID(id)):
@@ -200,10 +199,6 @@ func (d *Disk) Remove(id model.ExtentID) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if e := d.entries[id]; e != nil {
-		for _, borrower := range append(e.heirs, e) {
-			d.space.add(borrower.borrowed)
-			borrower.borrowed = 0
-		}
 		d.resize(e, 0)
 		e.removed = true
 		delete(d.entries, id)

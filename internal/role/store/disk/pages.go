@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	pageRecord = extent.HeaderSize + model.PageSize
 	// syncStep bounds what a live sync can find waiting before it.
 	syncStep  = 128 * pageRecord
 	checkStep = 16 * model.PageSize

@@ -25,10 +25,6 @@ func (r *Rewriter) patch(ctx context.Context, task *control.Task, upload uploade
 	}
 	describe(&draft, p.Index)
 	draft.Events, draft.FirstMicros, draft.LastMicros = old.Events, old.FirstMicros, old.LastMicros
-	if !old.Archived && r.Amend(draft.ID, old.ID, old.Size, p.Edits) == nil {
-		r.offerEdits(&draft, old, p.Edits)
-		return &draft, true, nil
-	}
 	file, err := memory.Reserve(int(p.Size))
 	if err != nil {
 		return nil, true, err
@@ -90,25 +86,4 @@ func (r *Rewriter) readWhole(ctx context.Context, s *model.Segment, stores []mod
 		})
 	}
 	return reads.Wait()
-}
-
-func (r *Rewriter) offerEdits(draft, old *model.Segment, edits model.Edits) {
-	made := recipe{Draft: *draft, Base: old.ID, BaseSize: old.Size}
-	for _, edit := range edits {
-		made.Edited = append(made.Edited, segment.Span{Offset: edit.Offset, Length: uint32(len(edit.Data))})
-	}
-	r.recipes.add(made)
-}
-
-// fetchEdits makes this store's copy from its own of the base. After a failure it has none, and fetches the whole.
-func (r *Rewriter) fetchEdits(ctx context.Context, e model.Extent, made *recipe) error {
-	edits := make(model.Edits, len(made.Edited))
-	for i, span := range made.Edited {
-		data, err := r.Source.ReadSegment(ctx, &made.Draft, e.Whole, span.Offset, span.Length)
-		if err != nil {
-			return err
-		}
-		edits[i] = model.Edit{Offset: span.Offset, Data: data}
-	}
-	return r.Amend(e.ID, made.Base, made.BaseSize, edits)
 }

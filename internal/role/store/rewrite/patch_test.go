@@ -42,8 +42,7 @@ func redactedWindow(t *testing.T) (*fakewindow.Window, *countedWalks, *Rewriter)
 	}
 	w.Redact("did:web:a15.test")
 	source := &countedWalks{Source: w.Assembler()}
-	lacksBase := func(_, _ model.ExtentID, _ uint32, _ model.Edits) error { return control.ErrNotFound }
-	return w, source, &Rewriter{Amend: lacksBase, Control: w.Leader, Source: source, Log: slog.New(slog.DiscardHandler)}
+	return w, source, &Rewriter{Control: w.Leader, Source: source, Log: slog.New(slog.DiscardHandler)}
 }
 
 func TestGuidesShowWhereARedactedAccountIsUnlessTheyAreDamaged(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -58,7 +57,7 @@ func (w *world) copied() (sum float64) {
 	return sum
 }
 
-func TestErasingAnAccountThatIsInEverySegmentCopiesNoFile(t *testing.T) {
+func TestErasingAnAccountThatIsInEverySegmentWritesEachCopyOnce(t *testing.T) {
 	w, dids, secrets := withCulprits(t)
 	before, events := w.copied(), len(w.relayed())
 	require.Greater(t, before, 100e6)
@@ -67,7 +66,7 @@ func TestErasingAnAccountThatIsInEverySegmentCopiesNoFile(t *testing.T) {
 		w.requireErased(secrets[i])
 	}
 	time.Sleep(time.Minute) // for a scrub
-	require.Less(t, w.copied()-before, 100e3)
+	require.InEpsilon(t, float64(len(dids))*before, w.copied()-before, 0.02)
 	w.restart(w.first)
 	w.first.AwaitEdge(t)
 	require.EqualValues(t, events, w.relayed()[events-1].Seq)
@@ -101,25 +100,27 @@ func TestAnErasureThroughPowerCutsLeavesWholeCopiesAndNoOldByte(t *testing.T) {
 	require.EqualValues(t, events, w.relayed()[events-1].Seq)
 }
 
-func (w *world) awaitAmendment(n *harness.Node) {
+// awaitNewFile returns once a store has begun to write a segment again.
+func (w *world) awaitNewFile(n *harness.Node, old []string) {
 	for range 20_000 {
-		if slices.ContainsFunc(files(n), func(name string) bool { return strings.HasSuffix(name, ".pages") }) {
+		if slices.ContainsFunc(files(n), func(name string) bool { return !slices.Contains(old, name) && size(name) > 1e6 }) {
 			return
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
-	w.Fatal("the store has amended no copy")
+	w.Fatal("the store has written no segment again")
 }
 
-func TestAFaultAmidAmendmentsCostsNoOtherEvent(t *testing.T) {
-	for _, fault := range []string{"full disks", "an old disk", "a restore", "a late restore", "damage", "lost bases"} {
+func TestAFaultAmidAnErasureCostsNoOtherEvent(t *testing.T) {
+	for _, fault := range []string{"full disks", "an old disk", "a restore", "a late restore", "damage", "lost files"} {
 		t.Run(fault, func(t *testing.T) {
 			w, dids, secrets := withCulprits(t)
 			saved, random := w.relayed().Of(w.author.DID, harness.Commit), rand.New(rand.NewPCG(harness.Seed(), 0))
 			n, backup, old := w.nodes[2], filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "old")
 			w.first.Do(t, "backup", backup)
+			before := files(n)
 			w.first.Do(t, "accounts", "redact", dids[0], "--yes", "--no-wait")
-			w.awaitAmendment(n)
+			w.awaitNewFile(n, before)
 			time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 			switch fault {
 			case "full disks":
@@ -146,11 +147,9 @@ func TestAFaultAmidAmendmentsCostsNoOtherEvent(t *testing.T) {
 				for _, name := range files(n) {
 					w.flip(n, name, random.Int64N(min(size(name), []int64{20, 1 << 30}[random.IntN(2)])))
 				}
-			case "lost bases":
+			case "lost files":
 				for _, name := range files(n) {
-					if strings.HasSuffix(name, ".v1") {
-						require.NoError(t, os.Remove(name))
-					}
+					require.NoError(t, os.Remove(name))
 				}
 			default:
 				if fault == "a late restore" {
