@@ -73,7 +73,13 @@ func TestReferenceRelaysChanges(t *testing.T) {
 	var got control.Moderation
 	lead(r, control.Moderate, func(m control.Moderation) (none control.None, _ error) { got = m; return none, nil })
 	lead(r, control.GetHost, func(string) (control.HostInfo, error) { return control.HostInfo{Host: model.Host{Banned: true}}, nil })
-	lead(r, control.GetPolicy, func(control.None) (policy control.Policy, _ error) { return policy, nil })
+	lead(r, control.Accounts, func([]string) ([]model.Account, error) { return []model.Account{{TakenDown: !got.Undo}}, nil })
+	lead(r, control.GetPolicy, func(control.None) (policy control.Policy, _ error) {
+		if got.Action == control.BanDomain && !got.Undo {
+			policy.BannedDomains = []string{got.Subject}
+		}
+		return policy, nil
+	})
 	const host = "pds.example.com"
 	for _, c := range []struct {
 		path, body string

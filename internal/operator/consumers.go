@@ -14,8 +14,8 @@ import (
 type consumerCommands struct {
 	List       consumersList       `cmd:"" default:"withargs" help:"List the feed's consumers on all nodes, with their lag."`
 	Disconnect consumersDisconnect `cmd:"" help:"Close the connections from some addresses, on every node. They may come back."`
-	Ban        someAddresses       `cmd:"" route:"/admin/consumers/ban" field:"address" done:"banned" help:"Close and refuse the connections from some addresses, on every node."`
-	Unban      someAddresses       `cmd:"" route:"/admin/consumers/unban" field:"address" done:"unbanned" caveat:"" help:"Lift bans."`
+	Ban        someAddresses       `cmd:"" route:"/admin/consumers/ban" field:"address" done:"banned" help:"Refuse the feeds and backfills to some addresses, on every node."`
+	Unban      someAddresses       `cmd:"" route:"/admin/consumers/unban" field:"address" done:"unbanned" help:"Lift bans."`
 	Bans       nameList            `cmd:"" route:"/admin/consumers/bans" field:"addresses" help:"List the banned addresses."`
 }
 

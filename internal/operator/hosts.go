@@ -16,10 +16,10 @@ import (
 
 type hostCommands struct {
 	List        hostsList        `cmd:"" help:"List hosts, oldest first."`
-	Add         someHosts        `cmd:"" route:"/admin/pds/requestCrawl" field:"hostname" done:"crawling" help:"Read new hosts from their oldest event, or redial known ones."`
+	Add         someHosts        `cmd:"" route:"/admin/pds/requestCrawl?check=true" field:"hostname" done:"added" help:"Read new hosts from their oldest event, or redial known ones."`
 	Import      hostsImport      `cmd:"" help:"Add the hosts in a file, or another relay's hosts and settings."`
 	Ban         someHosts        `cmd:"" route:"/admin/pds/block?host=" done:"banned" help:"Stop reading hosts."`
-	Unban       someHosts        `cmd:"" route:"/admin/pds/unblock?host=" done:"unbanned" caveat:"" help:"Read banned hosts again, from where they stopped. Accounts that are taken down stay so."`
+	Unban       someHosts        `cmd:"" route:"/admin/pds/unblock?host=" done:"unbanned" help:"Read banned hosts again, from where they stopped. Accounts that are taken down stay so."`
 	Redact      hostsRedact      `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
 	Remove      someHosts        `cmd:"" route:"/admin/hosts/remove?host=" done:"removed" help:"Stop reading and listing hosts, until they are added again."`
 	Limit       hostsLimit       `cmd:"" help:"Limit the rate or the accounts of a host, of each host under a domain, or by default."`

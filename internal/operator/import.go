@@ -36,7 +36,7 @@ type hostsImport struct {
 func (*hostsImport) Help() string {
 	return "A file has one host a line, with # comments, or is a table with a column headed hostname, host or url, JSON from listHosts, or the output of 'goat relay host list'. " +
 		"It may have 32 MB, and one bad line stops the import. Known hosts are not changed, except that those marked banned are banned here too. " +
-		"With the other relay's admin password, its takedowns, domain bans, limits and host cursors come as well."
+		"With the other relay's admin password, its takedowns, domain bans, and each host's limits and cursor come as well."
 }
 
 func (c *hostsImport) Run(ctx context.Context) error {
@@ -45,13 +45,13 @@ func (c *hostsImport) Run(ctx context.Context) error {
 		return fmt.Errorf("nothing was imported from %s: %w", c.Source, err)
 	}
 	summary := summarize(found)
+	if c.fromRelay() {
+		summary.NotCopied = leftOut(withSettings)
+	}
 	if c.DryRun || (c.fromRelay() && !c.Yes) {
 		err := c.show(summary, summary.rows(withSettings)...)
 		if err == nil && !c.DryRun {
 			err = errors.New("nothing was imported yet: to import all this, add --yes")
-			if !withSettings {
-				err = fmt.Errorf("%w; for that relay's cursors, takedowns and limits too, set %s", err, oldPasswordVariable)
-			}
 		}
 		return err
 	}
@@ -64,13 +64,31 @@ func (c *hostsImport) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("stopped after adding %s hosts, and can safely be run again: %w", count(total.Added), err)
 	}
-	if err := c.show(total, row(fmt.Sprintf("added %s hosts; %s were known already or are banned", count(total.Added), count(total.Skipped)))); err != nil {
+	outcome := fmt.Sprintf("added %s hosts; %s were known already or are banned", count(total.Added), count(total.Skipped))
+	if withSettings && total.Skipped > 0 {
+		outcome += ", and the known ones keep the cursors and limits that they have here"
+	}
+	result := struct {
+		wire.Imported
+		NotCopied string `json:"notCopied,omitempty"`
+	}{total, summary.NotCopied}
+	if err := c.show(result, row(outcome)); err != nil {
 		return err
 	}
 	if len(total.Invalid) > 0 {
 		return fmt.Errorf("the relay refused %s names, such as:%w", count(len(total.Invalid)), complain(total.Invalid))
 	}
 	return nil
+}
+
+// leftOut names what another relay may have in force, and this one will not after the import.
+func leftOut(withSettings bool) string {
+	const always = "its redactions, its consumer bans, a closed requestCrawl, and its default and domain limits"
+	if !withSettings {
+		return always + ". For its cursors, takedowns, domain bans and each host's limits, set " + oldPasswordVariable
+	}
+	return always + ". A redacted account is only taken down here. " +
+		"Each imported host gets the limit that it had as its own, and later hosts get none until you run `driftwood hosts limit default`"
 }
 
 type importSummary struct {
@@ -80,6 +98,8 @@ type importSummary struct {
 	BannedHosts   int `json:"bannedHosts"`
 	BannedDomains int `json:"bannedDomains"`
 	Takedowns     int `json:"takedowns"`
+
+	NotCopied string `json:"notCopied,omitempty"`
 }
 
 func summarize(found wire.Import) importSummary {
@@ -102,13 +122,16 @@ func summarize(found wire.Import) importSummary {
 
 func (s importSummary) rows(withSettings bool) [][]string {
 	rows := [][]string{row(fmt.Sprintf("%s hosts to read, and %s to ban", count(s.Hosts), count(s.BannedHosts)))}
-	if !withSettings {
-		return rows
+	if withSettings {
+		rows = append(rows,
+			row(fmt.Sprintf("if they are new here, %s of them resume at the old relay's cursor, and the rest at their next event, or if they are quiet at their oldest", count(s.Cursors))),
+			row(fmt.Sprintf("%s have a limit of accounts or of events a second; limits by the hour and the day are not kept", count(s.Limits))),
+			row(fmt.Sprintf("%s domains to ban, and %s accounts to take down", count(s.BannedDomains), count(s.Takedowns))))
 	}
-	return append(rows,
-		row(fmt.Sprintf("%s of them resume at the old relay's cursor, and the rest at their next event, or if they are quiet at their oldest", count(s.Cursors))),
-		row(fmt.Sprintf("%s have a limit of accounts or of events a second; limits by the hour and the day are not kept", count(s.Limits))),
-		row(fmt.Sprintf("%s domains to ban, and %s accounts to take down", count(s.BannedDomains), count(s.Takedowns))))
+	if s.NotCopied != "" {
+		rows = append(rows, row("not copied: "+s.NotCopied))
+	}
+	return rows
 }
 
 // apply puts the bans first, so that nothing that is banned is ever read.

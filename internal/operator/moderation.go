@@ -37,13 +37,17 @@ func (c *connection) changeEach(ctx context.Context, app *kong.Context, subjects
 		if err := c.post(ctx, path, body, &answer); err != nil {
 			return err
 		}
-		if tags.Has("caveat") && answer.Caveat != "" {
+		if answer.Caveat != "" {
 			c.warn("%s", answer.Caveat)
 		}
 		if answer.DroppedThrough != nil {
 			c.warn("%s was taken down, so its backlog is dropped through seq %d", subject, *answer.DroppedThrough)
 		}
-		if err := c.done(tags.Get("done"), subject); err != nil {
+		outcome := tags.Get("done")
+		if answer.NotInForce {
+			outcome = "found nothing to lift for"
+		}
+		if err := c.done(outcome, subject); err != nil {
 			return err
 		}
 	}
@@ -99,7 +103,7 @@ func (c *domainsUnban) Run(ctx context.Context, app *kong.Context) error {
 
 type accountCommands struct {
 	Takedown   someAccounts       `cmd:"" route:"/admin/repo/takeDown" field:"did" done:"took down" help:"Announce accounts as taken down, and relay no more of their commits."`
-	Restore    someAccounts       `cmd:"" route:"/admin/repo/reverseTakedown" field:"did" done:"restored" caveat:"" help:"Reverse takedowns, and resync the accounts that missed commits."`
+	Restore    someAccounts       `cmd:"" route:"/admin/repo/reverseTakedown" field:"did" done:"restored" help:"Reverse takedowns, and resync the accounts that missed commits."`
 	Redact     accountsRedact     `cmd:"" help:"Take accounts down, and erase their events from the window."`
 	Takedowns  accountsTakedowns  `cmd:"" help:"List the accounts that are taken down."`
 	Redactions accountsRedactions `cmd:"" help:"List the redactions, oldest first."`

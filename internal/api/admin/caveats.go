@@ -3,7 +3,9 @@ package admin
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/netip"
+	"slices"
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
@@ -19,13 +21,48 @@ func caveat(c *web.Call, reversed control.Moderation) (text string) {
 	return text
 }
 
+// notInForce reports that there is no decision for a reversal to lift, as when its subject is mistyped.
+// The leader itself refuses that for a consumer, and for a host that it does not know.
+func notInForce(c *web.Call, reversal control.Moderation) bool {
+	switch reversal.Action {
+	case control.BanHost:
+		host := c.FindHost(reversal.Subject)
+		return host != nil && !host.Banned
+	case control.BanDomain:
+		return !slices.Contains(policy(c).BannedDomains, reversal.Subject)
+	case control.TakeDownAccount:
+		account := c.Account(reversal.Subject)
+		return !account.TakenDown && !account.StatusUnknown // a second reversal announces such an account as active
+	}
+	return false
+}
+
+// unmatchedBan warns of a ban that closes no connection. Behind a proxy that is not trusted, it will never refuse one either.
+func (a *api) unmatchedBan(c *web.Call, subject string) string {
+	addresses, err := netip.ParsePrefix(subject)
+	if err != nil {
+		return ""
+	}
+	for _, consumer := range a.survey.Consumers(c.Context(), "", math.MaxInt32).Items {
+		address, _ := netip.ParseAddr(consumer.Address) // it was written from one
+		if addresses.Contains(address) {
+			return ""
+		}
+	}
+	return "no consumer is listed at " + subject + ". If it comes through a proxy, the ban holds only once --trusted-proxies names that proxy"
+}
+
 // stillInForce says what goes on keeping a subject out, once a decision about it has been reversed.
 func stillInForce(c *web.Call, reversed control.Moderation) string {
+	var narrower string
 	switch reversed.Action {
 	case control.BanHost, control.BanDomain:
 		for _, domain := range policy(c).BannedDomains {
 			if hostname.Under(reversed.Subject, domain) {
 				return reversed.Subject + " stays banned, since the domain " + domain + " is"
+			}
+			if reversed.Action == control.BanDomain && hostname.Under(domain, reversed.Subject) {
+				narrower = domain
 			}
 		}
 	case control.BanConsumer:
@@ -33,6 +70,9 @@ func stillInForce(c *web.Call, reversed control.Moderation) string {
 		for _, ban := range policy(c).BannedConsumers {
 			if ban.Bits() <= addresses.Bits() && ban.Overlaps(addresses) {
 				return reversed.Subject + " stays banned, since the range " + ban.String() + " is"
+			}
+			if ban.Overlaps(addresses) {
+				narrower = ban.String()
 			}
 		}
 	case control.TakeDownAccount:
@@ -43,6 +83,9 @@ func stillInForce(c *web.Call, reversed control.Moderation) string {
 		} else if account.Resolved.IsZero() && account.Trouble != "" {
 			return reversed.Subject + " could not be looked up, so what it has missed is resynced only at its next event or its host's next sweep"
 		}
+	}
+	if narrower != "" {
+		return narrower + " has a ban of its own, which stays"
 	}
 	return ""
 }

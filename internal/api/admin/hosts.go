@@ -2,6 +2,9 @@ package admin
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -12,7 +15,11 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/hostname"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
+
+// checkTime is how long a host that is added has to describe itself.
+const checkTime = 3 * time.Second
 
 var hostStatuses = []control.HostStatus{control.HostActive, control.HostIdle, control.HostOffline, control.HostThrottled, control.HostBanned}
 
@@ -28,12 +35,34 @@ func listHosts(c *web.Call) any {
 	return wire.Hosts{Hosts: wire.List(page.Hosts, func(h control.HostInfo) wire.Host { return describeHost(h, view) }), Cursor: web.HostCursor(page)}
 }
 
-// addHost takes any host that is not banned.
+// addHost takes any host that is not banned. With check=true it first asks the host, and refuses a relay, which would never be read.
 func (a *api) addHost(c *web.Call) any {
-	host := c.Hostname(web.Body[struct{ Hostname string }](c).Hostname)
+	host, answer := c.Hostname(web.Body[struct{ Hostname string }](c).Hostname), done
+	if c.Query("check") == "true" {
+		answer.Caveat = checkHost(c, host)
+	}
 	web.Ask(c, control.CrawlHosts, control.Crawl{Names: []string{host}, ByOperator: true})
 	a.record(c, host)
-	return wire.Done{Success: done.Success, Saving: saving(c)}
+	answer.Saving = saving(c)
+	return answer
+}
+
+// checkHost gives a caveat for a host that does not answer, since an operator may add one before it is up.
+func checkHost(c *web.Call, host string) (caveat string) {
+	known := c.FindHost(host)
+	isUnder := func(domain string) bool { return hostname.Under(host, domain) }
+	if isBanned := known != nil && known.Banned || slices.ContainsFunc(policy(c).BannedDomains, isUnder); isBanned || !c.OK() {
+		return "" // the call fails, and nothing is sent to the host
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), checkTime)
+	defer cancel()
+	err := c.Outbound.DescribeServer(ctx, host)
+	c.Require(!errors.Is(err, outbound.ErrIsRelay), "%s was not added: %s. To read its hosts, use `driftwood hosts import`", host, outbound.ErrIsRelay)
+	if err == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s does not answer as a host now (%s). It is dialled all the same, and `driftwood explain %[1]s` tells whether it is read",
+		host, outbound.Printable(err.Error()))
 }
 
 func describeHost(h control.HostInfo, view *model.View) wire.Host {

@@ -16,6 +16,11 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 		decision := read(c)
 		decision.Undo = decision.Undo || undo
 		answer := done
+		if undo {
+			answer.NotInForce = notInForce(c, decision)
+		} else if decision.Action == control.BanConsumer {
+			answer.Caveat = a.unmatchedBan(c, decision.Subject)
+		}
 		if decision.Action == control.BanHost && decision.Undo {
 			answer.DroppedThrough = placeBeforeUnban(c, decision.Subject)
 		}

@@ -52,9 +52,12 @@ type archive struct {
 func mountBackfill(mux *http.ServeMux, backend web.Backend, server *backfill.Server) {
 	a := archive{server, places.New(int(memory.Shares().Total/32), stallTime), places.New(int(min(memory.Shares().Total, mostSpooled)), stallTime)}
 	plans, blocks, segments := newGate(min(32, memory.Shares().Total/32/planMemory), 200, 512), newGate(0, 0, 1024), newGate(0, 0, 64)
-	mux.Handle("/xrpc/"+jetstream.Namespace+"planSnapshot", AnyOrigin(http.MethodPost, plans.guard(backend, a.planSnapshot)))
-	mux.Handle("/xrpc/"+jetstream.Namespace+"getBlock", AnyOrigin(http.MethodGet, blocks.admit(backend, backend.Handle(a.getBlock))))
-	mux.Handle("/xrpc/"+jetstream.Namespace+"getSegment", AnyOrigin(http.MethodGet, segments.admit(backend, backend.Handle(a.getSegment))))
+	mount := func(verb, method string, handler http.Handler) {
+		mux.Handle("/xrpc/"+jetstream.Namespace+method, AnyOrigin(verb, unlessBanned(backend, handler)))
+	}
+	mount(http.MethodPost, "planSnapshot", plans.guard(backend, a.planSnapshot))
+	mount(http.MethodGet, "getBlock", blocks.admit(backend, backend.Handle(a.getBlock)))
+	mount(http.MethodGet, "getSegment", segments.admit(backend, backend.Handle(a.getSegment)))
 	mux.Handle(prefix+"listReposByCollection", AnyOrigin(http.MethodGet, apart(backend, a.rescans, a.listReposByCollection)))
 }
 

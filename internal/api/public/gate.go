@@ -124,3 +124,14 @@ func (g *gate) admit(backend web.Backend, next http.Handler) http.Handler {
 		next.ServeHTTP(w, r)
 	})
 }
+
+// unlessBanned refuses an address that is banned from the feeds.
+func unlessBanned(backend web.Backend, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if admit.Banned(backend.Control.View(), admit.ClientAddress(r, backend.TrustedProxies)) {
+			admit.RefusedAsBanned.Write(w)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

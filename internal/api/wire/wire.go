@@ -29,8 +29,10 @@ func (e *Error) Error() string { return e.Message }
 type Done struct {
 	Saving
 	Success string `json:"success"`
-	// Caveat says what keeps the subject out all the same, after a ban or a takedown is lifted, or why nothing had to be done.
+	// Caveat says why the change may not have the effect that was meant, or why nothing had to be done.
 	Caveat string `json:"caveat,omitempty"`
+	// NotInForce says that the ban or takedown that was to be lifted did not exist.
+	NotInForce bool `json:"notInForce,omitempty"`
 	// DroppedThrough is the host's seq up to which a backlog was dropped, if one was.
 	DroppedThrough *int64 `json:"droppedThrough,omitempty"`
 }

@@ -1,14 +1,25 @@
-// What an operator can change. `run` gets the form's values, and returns the outcome in words.
+// What an operator can change. `run` gets the form's values, and returns the outcome, as `told` does.
 // `present` says what holds for a subject now. An action that is `final` cannot be undone, so its subject must be typed again.
 
-import { get, post } from './api.js';
+import { get, post, request, sentence } from './api.js';
 import { count, limit } from './format.js';
 
-const told = (outcome, { caveat, droppedThrough }) =>
-  (caveat ? `Done, but ${caveat}.` : `${outcome}.`) + (droppedThrough === undefined ? '' : ` It is read from after its seq ${droppedThrough}.`);
+// told puts a change's answer in words. One with a `warning` is to stay in sight.
+function told(outcome, { caveat, notInForce, droppedThrough, redaction, unsaved }, remark) {
+  const sentences = [
+    notInForce ? 'There was no such ban or takedown to lift.' : !caveat && `${outcome}.`,
+    caveat && (notInForce ? `Note that ${caveat}.` : `Done, but ${caveat}.`),
+    droppedThrough !== undefined && `It is read from after its seq ${droppedThrough}.`,
+    redaction && 'The bytes are erased next: see Redactions.',
+    remark,
+    unsaved && `Warning: ${sentence(unsaved)}`,
+  ];
+  return { text: sentences.filter(Boolean).join(' '), warning: Boolean(caveat || notInForce || remark || unsaved) };
+}
+
 const once = (outcome, send) => async (values) => told(`${outcome} ${values.subject}`, await send(values));
 const inQuery = (path) => ({ subject }) => post(path, {}, { host: subject });
-const inBody = (path, field) => ({ subject }) => post(path, { [field]: subject });
+const inBody = (path, field, query) => ({ subject }) => post(path, { [field]: subject }, query);
 
 // eachPage goes through a host's accounts, a page with each request.
 const eachPage = (outcome, path) => async ({ subject }, progress) => {
@@ -23,15 +34,18 @@ const eachPage = (outcome, path) => async ({ subject }, progress) => {
   return told(`${outcome} ${subject} and ${count(accounts)} of its accounts`, notes);
 };
 
+// A count may be grouped by thousands. A rate may have a fraction, so a comma in it could mean either.
+const [wholeNumber, decimal] = [/^(\d+|-1|[1-9]\d{0,2}([,_ ]\d{3})+)$/, /^\d+(\.\d+)?$/];
+
 function parseLimit(text, name, pattern) {
-  const number = text.replace(/[\s_]|,(?=\d{3}\b)/g, '');
-  if (number && !pattern.test(number)) throw new Error(`The limit of ${name} must be a number, such as 100.`);
-  return number ? Number(number) : undefined;
+  if (!text) return undefined;
+  if (pattern.test(text)) return Number(text.replace(/[,_ ]/g, ''));
+  throw new Error(`The limit of ${name} must be a number${text.includes(',') ? ' without that comma' : ''}, such as ${pattern === decimal ? '1500 or 0.5' : '100'}.`);
 }
 
 function changeLimits({ subject, accounts, rate }) {
   if (!accounts && !rate) throw new Error('Give a limit of accounts, of events a second, or both.');
-  return post('pds/changeLimits', { host: subject, repo_limit: parseLimit(accounts, 'accounts', /^(\d+|-1)$/), per_second: parseLimit(rate, 'events', /^\d+(\.\d+)?$/) });
+  return post('pds/changeLimits', { host: subject, repo_limit: parseLimit(accounts, 'accounts', wholeNumber), per_second: parseLimit(rate, 'events', decimal) });
 }
 
 async function presentLimits(subject) {
@@ -48,20 +62,19 @@ async function presentLimits(subject) {
 async function disconnect({ subject, node, id }) {
   const { consumers, silent } = await post('consumers/disconnect', { address: subject, node, id: Number(id) });
   if (silent.length) throw new Error(`No answer from ${silent.join(', ')}.`);
-  return consumers ? `Disconnected the consumer at ${subject}.` : `The consumer at ${subject} had left already.`;
+  return told(consumers ? `Disconnected the consumer at ${subject}` : `The consumer at ${subject} had left already`, {});
 }
 
 const onAnyAccount = (outcome, path) => async ({ subject }) => {
-  const known = await get('../xrpc/com.atproto.sync.getRepoStatus', { did: subject }).then(() => true, () => false);
-  await post(path, { did: subject });
-  return `${outcome} ${subject}.${known ? '' : ' This relay has not seen it: check its spelling.'}`;
+  const unseen = await request('../xrpc/com.atproto.sync.getRepoStatus', { did: subject }).then(({ body }) => body.error === 'RepoNotFound', () => false);
+  return told(`${outcome} ${subject}`, await post(path, { did: subject }), unseen && 'This relay has not seen it: check its spelling.');
 };
 
 const [host, account, domain, address] = ['Host', 'DID', 'Domain', 'IP address or range'];
 const erased = 'replay as notices of takedown from now on, and their bytes are erased.';
 
 export const actions = {
-  addHost: { title: 'Add host', subject: host, effect: 'A new host is read from its oldest event, and a known one is dialled again.', run: once('Added', inBody('pds/requestCrawl', 'hostname')) },
+  addHost: { title: 'Add host', subject: host, effect: 'A new host is read from its oldest event, and a known one is dialled again.', run: once('Added', inBody('pds/requestCrawl', 'hostname', { check: true })) },
   removeHost: { title: 'Remove host', subject: host, effect: 'It is neither read nor listed until someone adds it again.', run: once('Removed', inQuery('hosts/remove')) },
   banHost: { title: 'Ban host', subject: host, effect: 'It is not read until you unban it.', run: once('Banned', inQuery('pds/block')) },
   unbanHost: { title: 'Unban host', subject: host, effect: 'It is read from where it stopped, unless its domain is banned. A host that was unknown before its ban is forgotten. Accounts that are taken down stay so.', run: once('Unbanned', inQuery('pds/unblock')) },
@@ -81,6 +94,6 @@ export const actions = {
   restore: { title: 'Restore account', subject: account, effect: 'It is resynced if it missed commits. Redacted events do not come back.', run: once('Restored', inBody('repo/reverseTakedown', 'did')) },
   redact: { title: 'Redact account', subject: account, final: true, effect: `It is taken down. Its events ${erased}`, run: onAnyAccount('Redacted', 'repo/redact') },
   disconnect: { title: 'Disconnect consumer', subject: address, effect: 'This one connection is closed. The consumer may come back.', run: disconnect },
-  banConsumer: { title: 'Ban consumer', subject: address, effect: "Every node closes and refuses its connections. A proxy's address stands for all consumers behind it.", run: once('Banned', inBody('consumers/ban', 'address')) },
+  banConsumer: { title: 'Ban consumer', subject: address, effect: "Every node refuses it the feeds and backfills. A proxy's address stands for all consumers behind it.", run: once('Banned', inBody('consumers/ban', 'address')) },
   unbanConsumer: { title: 'Unban consumer', subject: address, effect: 'It may connect again.', run: once('Unbanned', inBody('consumers/unban', 'address')) },
 };

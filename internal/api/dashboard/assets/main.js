@@ -112,10 +112,15 @@ onFilter(['after'], takedowns.refresh);
 const refreshAll = () => sources.forEach((source) => source.refresh());
 let noticeTimer;
 
-function announce(outcome) {
-  byId('notice').textContent = outcome;
+const clearNotice = () => byId('notice').replaceChildren();
+
+// A warning stays until the next click.
+function announce({ text, warning }) {
+  byId('notice').textContent = text;
   clearTimeout(noticeTimer);
-  noticeTimer = setTimeout(() => byId('notice').replaceChildren(), noticeTime);
+  document.removeEventListener('click', clearNotice);
+  if (warning) document.addEventListener('click', clearNotice, { once: true });
+  else noticeTimer = setTimeout(clearNotice, noticeTime);
   refreshAll();
 }
 
