@@ -22,7 +22,7 @@ const (
 	hostFetches = 3
 	// arrivalBytes is what a fetch holds until its rows are taken.
 	arrivalBytes = 128 << 10
-	// An account is left to the log once its host has failed hostTries times, or a fetch has taken fetchTime.
+	// An account is left to the log once its host has failed hostTries times, or after linePatience, or a fetch has taken fetchTime.
 	hostTries, fetchTime = 3, 15 * time.Minute
 	// So is a host's whole line, once it has given nothing for linePatience, or is fetchTime behind one account in each accountTime.
 	linePatience, accountTime = 30 * time.Second, 2 * time.Second
@@ -58,6 +58,10 @@ type line struct {
 	behind  time.Duration
 	// credit is how long it may yet fail. Each export earns some, so that a large host may pause.
 	credit time.Duration
+	noted  time.Time // the last outcome, so that tries which fail side by side cost their time once
+	// tries ends when the line is given up.
+	tries  context.Context
+	giveUp context.CancelFunc
 }
 
 // wanted is an account in a line. One that has failed goes to the end, so that no other waits through its pause.
@@ -78,9 +82,11 @@ func (f *fetcher) add(ctx context.Context, account control.HostedDID) {
 	l := f.lines[account.Host]
 	if l == nil {
 		l = &line{host: account.Host, credit: linePatience}
+		l.tries, l.giveUp = context.WithCancel(ctx)
 		f.lines[l.host] = l
 	}
-	if l.waiting = append(l.waiting, wanted{did: account.DID}); l.running < hostFetches {
+	l.waiting = append(l.waiting, wanted{did: account.DID})
+	if l.running < hostFetches {
 		l.running++
 		f.tasks.Go(func() { f.serve(ctx, l) })
 	}
@@ -89,7 +95,7 @@ func (f *fetcher) add(ctx context.Context, account control.HostedDID) {
 func (f *fetcher) serve(ctx context.Context, l *line) {
 	var pause time.Duration
 	for w, more := f.next(l); more && wait.Sleep(ctx, max(pause, time.Until(w.retry))); w, more = f.next(l) {
-		took, err := f.try(ctx, &arrival{did: w.did, host: l.host, redactions: f.redactionsMade.Load(), taken: make(chan struct{})})
+		took, err := f.try(ctx, l, &arrival{did: w.did, host: l.host, redactions: f.redactionsMade.Load(), taken: make(chan struct{})})
 		for _, left := range f.note(l, w, pause+took, err) {
 			f.Log.Debug("an account was not imported", "did", left.did, "error", err)
 			wait.Send(ctx, f.arrived, &arrival{did: left.did, taken: make(chan struct{})})
@@ -106,9 +112,17 @@ func (f *fetcher) next(l *line) (w wanted, more bool) {
 	if more = len(l.waiting) > 0; more {
 		w, l.waiting = l.waiting[0], l.waiting[1:]
 	} else if l.running--; l.running == 0 {
-		delete(f.lines, l.host)
+		f.end(l)
 	}
 	return w, more
+}
+
+// end stops a line's tries that have no answer yet. The host's later accounts get a new line.
+func (f *fetcher) end(l *line) {
+	l.giveUp()
+	if f.lines[l.host] == l {
+		delete(f.lines, l.host)
+	}
 }
 
 // note takes the outcome of a try, and returns the accounts that are given up. A host that asks for a pause gets it while any other is read.
@@ -116,26 +130,35 @@ func (f *fetcher) note(l *line, w wanted, took time.Duration, err error) (left [
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	if errors.Is(err, control.ErrHostFailed) {
+	wasted := min(took, now.Sub(l.noted))
+	l.noted, l.behind = now, max(0, l.behind+took/hostFetches-accountTime)
+	failed := errors.Is(err, control.ErrHostFailed)
+	if failed {
 		w.failures++
 		w.retry = now.Add(idlePause << w.failures)
 	}
-	switch l.behind = max(0, l.behind+took/hostFetches-accountTime); {
+	switch {
 	case err == nil:
 		l.credit, f.moved = min(max(l.credit+accountTime, linePatience), fetchTime), now
-	case w.failures == hostTries || took >= fetchTime:
-		l.credit, left = l.credit-took/time.Duration(l.running), []wanted{w}
+	case l.tries.Err() != nil:
+		return []wanted{w}
+	case w.failures == hostTries || failed && took >= linePatience || took >= fetchTime:
+		l.credit, left = l.credit-wasted, []wanted{w}
 	default:
-		l.credit, l.waiting = l.credit-took/time.Duration(l.running), append(l.waiting, w)
+		l.credit, l.waiting = l.credit-wasted, append(l.waiting, w)
 	}
-	if l.behind > fetchTime || l.credit <= 0 && (!errors.Is(err, control.ErrHostPaused) || now.Sub(f.moved) > linePatience) {
+	mayPause := errors.Is(err, control.ErrHostPaused) && now.Sub(f.moved) <= linePatience
+	if l.tries.Err() == nil && (l.behind > fetchTime || l.credit <= 0 && !mayPause) {
 		left, l.waiting = append(left, l.waiting...), nil
+		f.Log.Warn("the import goes on without a host, whose records will follow through the feed",
+			"host", l.host, "accounts", len(left)+l.running-1, "problem", err)
+		f.end(l)
 	}
 	return left
 }
 
 // try returns once the arrival has been taken.
-func (f *fetcher) try(ctx context.Context, a *arrival) (took time.Duration, err error) {
+func (f *fetcher) try(ctx context.Context, l *line, a *arrival) (took time.Duration, err error) {
 	if err := f.room.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
@@ -143,8 +166,11 @@ func (f *fetcher) try(ctx context.Context, a *arrival) (took time.Duration, err 
 	began := time.Now()
 	fetching, cancel := context.WithTimeout(ctx, fetchTime)
 	defer cancel()
+	keep := context.AfterFunc(l.tries, cancel)
 	err = f.ask(fetching, a, f.patterns)
-	if took = time.Since(began); err == nil && wait.Send(ctx, f.arrived, a) {
+	keep()
+	took = time.Since(began)
+	if err == nil && wait.Send(ctx, f.arrived, a) {
 		_, _ = wait.Receive(ctx, a.taken)
 	}
 	return took, err

@@ -16,6 +16,8 @@ import (
 const (
 	// A page ends early after pageTime, if it has any account.
 	pageTime = 5 * time.Second
+	// laterPageLag is the age of the oldest event that a page after the first may leave out.
+	laterPageLag = 4 * time.Second
 	// memberBytes is what a listing takes for each account.
 	memberBytes = 32
 	maxListings = 256
@@ -92,15 +94,19 @@ func (ls *listings) put(l *listing) {
 
 // Members returns up to limit accounts that have a record in a collection, in the order in which they joined it.
 // A node that does not have the listing reads the earlier rows again, and keeps how far it has come if the client leaves.
-// A place from before the collection was imported again only brings repeats.
+// A place from before the collection was imported again, or that a restore has undone, only brings repeats.
 func (s *Server) Members(ctx context.Context, collection string, at Place, limit int) (*MemberPage, error) {
 	name := &records.Name{Selection: records.Selection{Collections: model.Patterns{collection}}, Joins: true}
-	state, err := s.fresh(ctx, &name.Selection, 0)
+	var lag time.Duration
+	if at.Seq > 0 { // the first page has waited for the feed, and a later one must not cost a second each
+		lag = laterPageLag
+	}
+	state, err := s.recent(ctx, &name.Selection, 0, lag)
 	if err != nil {
 		return nil, err
 	}
-	scope := state.Scope(collection)
-	if name.Epoch, name.Tip = state.Epoch, state.Through; !scope.Resumes(at.Seq) {
+	name.Epoch, name.Tip = state.Epoch, state.Through
+	if !state.Scope(collection).Resumes(at.Seq) || state.Undid(at.Seq) {
 		at = Place{}
 	}
 	l := s.listings.take(collection, &state.Keeping, at)
@@ -137,7 +143,7 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 		note([]byte(dids[i]), page[dids[i]])
 		l.id = next.Listing // since the client may never get this page
 	}
-	return &MemberPage{dids, next, s.lacking(ctx, name, state)}, err
+	return &MemberPage{dids, next, s.lacking(ctx, name, state, nil)}, err
 }
 
 // scanToNow goes on past the tip, since a scan leaves out what was deleted while it ran, and so must see what took its place.

@@ -22,8 +22,13 @@ type Plan struct {
 	Lacking      jetstream.Lacking
 }
 
-// Plan returns the first page of the rows within some seqs.
-func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs model.SeqRange) (*Plan, error) {
+// Plan returns the first page of the rows within some seqs. Those include all that had a seq at the call.
+// If the selection is of some accounts, dids names them, and only their lack is counted.
+func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs model.SeqRange, dids ...string) (*Plan, error) {
+	owed := newOwedAmong(dids)
+	if err := owed.read(ctx, s.control); err != nil {
+		return nil, err
+	}
 	state, err := s.fresh(ctx, &selection, seqs.After)
 	if err != nil {
 		return nil, err
@@ -34,22 +39,17 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	} else if err := s.checkRoom(ctx, state); err != nil {
 		return nil, err
 	}
+	if err := owed.read(ctx, s.control); err != nil {
+		return nil, err
+	}
 	seqs.Last = min(seqs.Last, state.Through)
 	name := records.Name{Selection: selection, Epoch: state.Epoch, Tip: seqs.Last}
 	// A page ends only at a seq that will be taken as the next one's cursor.
 	plan, err := s.cut(ctx, name, seqs, func(seq int64) bool { return admit(&state.Keeping, &selection, state.Epoch, seq) == nil })
 	if err == nil {
-		plan.Lacking = s.lacking(ctx, &name, state)
+		plan.Lacking = s.lacking(ctx, &name, state, owed)
 	}
 	return plan, err
-}
-
-func (s *Server) lacking(ctx context.Context, name *records.Name, state *control.KeptList) jetstream.Lacking {
-	tip, lack := name.Tip, state.Lacking.Or(state.Lacked)
-	if tip <= state.LostThrough && tip < state.Through { // what mends the loss lies beyond the tip
-		lack = lack.Or(model.Lack{Accounts: state.LostAccounts})
-	}
-	return jetstream.Lacking{Accounts: lack.Accounts, Hosts: lack.Hosts, Records: s.Unfit(ctx, state, name.Selection.Collections)}
 }
 
 // checkRoom finds out early that blocks would be refused, since one client skips those. It gives up before any client does.

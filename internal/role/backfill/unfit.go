@@ -32,14 +32,24 @@ func (u *unfit) note(change *control.KeptChange) {
 }
 
 // Unfit counts the records of some collections that the format cannot hold. If that takes long, it gives how many were ever written in any.
-func (s *Server) Unfit(ctx context.Context, state *control.KeptList, collections model.Patterns) (count int64) {
+func (s *Server) Unfit(ctx context.Context, state *control.KeptList, collections model.Patterns) int64 {
+	return s.unfitAmong(ctx, state, collections, nil)
+}
+
+func (s *Server) unfitAmong(ctx context.Context, state *control.KeptList, collections model.Patterns, among *owedAmong) (count int64) {
 	if state.Marked == 0 {
 		return state.Unfit
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience/10)
 	defer cancel()
 	name := &records.Name{Selection: records.Selection{Collections: collections, Marks: true}, Epoch: state.Epoch, Tip: state.Through}
-	if s.scan(ctx, name, model.SeqRange{Last: name.Tip}, func(*jetstream.Row) bool { count++; return true }, nil) != nil {
+	visit := func(r *jetstream.Row) bool {
+		if among == nil || among.has(r.DID) {
+			count++
+		}
+		return true
+	}
+	if s.scan(ctx, name, model.SeqRange{Last: name.Tip}, visit, nil) != nil {
 		count = state.Marked
 	}
 	return state.Unfit + count

@@ -27,7 +27,8 @@ const (
 	exportStep   = 256 << 10
 	exportHeader = 100
 	// startLimit is how long a host may take to begin. Some build the whole export first.
-	startLimit = 5 * time.Minute
+	// Every backfill waits for the import, so that leaves such an account to the log sooner.
+	startLimit, importStartLimit = 5 * time.Minute, 30 * time.Second
 	// A download may fall this far behind the least rate of its lane, in bytes a second.
 	stallLimit     = 15 * time.Second
 	leastSmallRate = 16 << 10
@@ -94,15 +95,18 @@ func walking(ctx context.Context, repo *export.Repo, walk func() error) error {
 func (j *job) download(ctx context.Context, repo *export.Repo, since tid.TID) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	began := time.Now()
-	watchdog := time.AfterFunc(startLimit, func() { cancel(errTrickle) })
+	began, limit := time.Now(), startLimit
+	if j.importing {
+		limit = importStartLimit
+	}
+	watchdog := time.AfterFunc(limit, func() { cancel(errTrickle) })
 	defer watchdog.Stop()
 	body, err := j.config.Outbound.GetRepo(ctx, j.name, j.did, since)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer body.Close()
-	credit := max(stallLimit, startLimit-time.Since(began))
+	credit := max(stallLimit, limit-time.Since(began))
 	m := &meter{job: j, nodes: repo.Nodes, writeBack: repo.WriteBack, body: body, watchdog: watchdog, credit: credit, turn: work.Enter(work.Upkeep)}
 	defer func() { m.turn.Leave() }()
 	if err := repo.Add(m); err != nil {

@@ -55,6 +55,7 @@ type host struct {
 	state                        model.Host
 	checking, sweeping, learning bool
 	sweeps                       policy.Sweeps
+	spotChecks                   policy.SpotChecks
 	// strangers is how many unknown entries of its list the next learning passes over, since the last gave up behind them.
 	strangers   int
 	recordSweep func() error // see leaveToLearner

@@ -39,8 +39,8 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		{tickInterval, []task{o.upkeep.Unpark}},
 		{tickInterval, []task{o.restateRulings()}},
 		// Kept records.
-		{tickInterval, []task{o.chooseScopes, o.closeImport()}},
-		{watchInterval, []task{o.yieldKeptRoom()}}, // the feed stands meanwhile
+		{tickInterval, []task{o.chooseScopes, oneIn(4, o.oweHeadless), o.closeImport()}}, // an import is open for longer than that
+		{watchInterval, []task{o.yieldKeptRoom()}},                                       // the feed stands meanwhile
 		// Each of these waits for the directory.
 		{historyInterval, []task{o.identities.readHistory}},
 		{historyInterval, []task{o.identities.checkContested}},
