@@ -101,14 +101,15 @@ func selectionOf(r *jetstream.PlanRequest) (s records.Selection, err error) {
 }
 
 func (a archive) planSnapshot(c *web.Call) any {
-	request := web.Body[jetstream.PlanRequest](c)
+	request := web.StrictBody[jetstream.PlanRequest](c)
+	c.Require(c.URL.RawQuery == "", "a plan takes its filters in the body, and none in the URL")
 	seqs := model.SeqRange{After: request.AfterSeq, Last: *cmp.Or(request.BeforeSeq, new(control.NoEnd))}
 	selection, err := selectionOf(&request)
 	c.Check(err)
 	if c.Require(seqs.After >= 0 && seqs.Last > seqs.After, "afterSeq must be at least 0, and beforeSeq above it"); !c.OK() {
 		return nil
 	}
-	plan, err := a.Plan(c.Context(), selection, seqs)
+	plan, err := a.Plan(c.Context(), selection, seqs, request.DIDs...)
 	if err != nil {
 		return refusal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"reflect"
 	"strconv"
@@ -17,8 +18,22 @@ import (
 )
 
 // Body reads a JSON request.
-func Body[T any](c *Call) (body T) {
-	err := json.NewDecoder(c.Body).Decode(&body)
+func Body[T any](c *Call) T {
+	return decodeBody[T](c, json.NewDecoder(c.Body))
+}
+
+// StrictBody is Body for a route that would give a wrong answer if it passed over a field that it does not know.
+func StrictBody[T any](c *Call) T {
+	decoder := json.NewDecoder(c.Body)
+	decoder.DisallowUnknownFields()
+	return decodeBody[T](c, decoder)
+}
+
+func decodeBody[T any](c *Call, decoder *json.Decoder) (body T) {
+	err := decoder.Decode(&body)
+	if field, unknown := strings.CutPrefix(fmt.Sprint(err), "json: unknown field "); unknown { // the package has no type for it
+		c.Check(Invalid("this route does not support %.80s", field))
+	}
 	if over, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		c.Check(Errorf(http.StatusRequestEntityTooLarge, "PayloadTooLarge", "the body may have %d bytes at most", over.Limit))
 	}

@@ -21,6 +21,12 @@ func (w *world) plan(query string, request any) (plan jetstream.Plan, err error)
 	return plan, harness.Call(w.t, w.nodes[0].URL, "", jetstream.Namespace+"planSnapshot"+query, request, &plan)
 }
 
+func (w *world) lackingOf(dids ...string) jetstream.Lacking {
+	plan, err := w.plan("", jetstream.PlanRequest{DIDs: dids})
+	require.NoError(w.t, err)
+	return plan.Lacking
+}
+
 func TestAPlanHasEveryCommitThatAConsumerHasSeen(t *testing.T) {
 	w := newWorld(t)
 	alice := w.old(1, notes)
@@ -41,6 +47,24 @@ func TestAPlanHasEveryCommitThatAConsumerHasSeen(t *testing.T) {
 	}
 }
 
+func TestAPlanForSomeAccountsCountsOnlyTheirLack(t *testing.T) {
+	w := newWorld(t)
+	whole, owed, unfit := w.old(2, notes), w.old(2, notes), w.old(2, notes)
+	owed.failing = true
+	w.start(1, "--keep-records=all")
+	time.Sleep(time.Minute)
+	unfit.write(atptest.Write{Path: notes + "/" + strings.Repeat("k", 300), Record: atptest.Record("long")})
+	silent := harness.NewHost(t) // it lists no account
+	w.nodes[0].Do(t, "hosts", "add", silent.Name)
+	time.Sleep(time.Second)
+
+	require.Equal(t, jetstream.Lacking{Accounts: 1, Hosts: 1, Records: 1}, w.lacking())
+	require.Zero(t, w.lackingOf(whole.DID))
+	require.Equal(t, jetstream.Lacking{Accounts: 1}, w.lackingOf(whole.DID, owed.DID, owed.DID))
+	require.Equal(t, jetstream.Lacking{Records: 1}, w.lackingOf(unfit.DID))
+	require.Equal(t, jetstream.Lacking{Hosts: 1}, w.lackingOf(whole.DID, atptest.NewAccount("unknown").DID))
+}
+
 func TestAPlanJustAfterASyncHasTheNewRecordsOrSaysThatItLacksThem(t *testing.T) {
 	w := newWorld(t)
 	alice := w.old(3, notes)
@@ -55,6 +79,20 @@ func TestAPlanJustAfterASyncHasTheNewRecordsOrSaysThatItLacksThem(t *testing.T) 
 		w.requireWholeOrSaid(jetstream.PlanRequest{Kinds: []string{"commit"}, DIDs: []string{alice.DID}})
 		w.requireSoon()
 	}
+}
+
+func TestAPlanRefusesAFilterThatItDoesNotSupport(t *testing.T) {
+	w := newWorld(t)
+	w.old(1, notes)
+	w.start(1, "--keep-records=all")
+	w.requireFirstAnswer()
+	for field, value := range map[string]any{"shard": "0/4", "subjects": []string{w.accounts[0].DID}, "wantedDids": []string{w.accounts[0].DID}} {
+		_, err := w.plan("", map[string]any{field: value})
+		require.ErrorContains(t, err, "does not support")
+		require.ErrorContains(t, err, field)
+	}
+	_, err := w.plan("?shard=0/4", jetstream.PlanRequest{})
+	require.ErrorContains(t, err, "none in the URL")
 }
 
 func TestAHostWhoseExportsHangHoldsUpNoBackfillForAMinute(t *testing.T) {
