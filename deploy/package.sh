@@ -3,7 +3,7 @@
 #   package.sh release   this machine's architecture, with libsecp256k1, into bin/
 #   package.sh dist      an archive for each architecture, and their checksums, into dist/
 #   package.sh manual DIR   all of an archive but its programs, into DIR
-# VERSION overrides the version that git gives.
+# VERSION overrides the name that git gives the build.
 set -euo pipefail
 shopt -s nullglob
 cd "$(dirname "$0")/.."
@@ -28,7 +28,7 @@ compiler_for() {
 
 # build ARCH FOLDER [COMPILER] builds in pure Go if it is given no compiler.
 build() {
-	local cgo=0 tags=netgo,osusergo link="-X main.version=$version" backend="pure Go"
+	local cgo=0 tags=netgo,osusergo link="-X main.build=$version" backend="pure Go"
 	if [ -n "${3:-}" ]; then
 		cgo=1 tags+=,libsecp256k1 link+=" -linkmode external -extldflags -static" backend=libsecp256k1
 	fi

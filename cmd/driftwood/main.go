@@ -12,8 +12,8 @@ import (
 	"driftwood.example/driftwood/internal/system/machine"
 )
 
-// version is set by the release build.
-var version = "dev"
+// build is set by the release build, and names its commit.
+var build string
 
 func main() {
 	if slices.Contains(os.Args, "serve") {
@@ -21,5 +21,5 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	cli.Run(ctx, cli.Version(version), os.Args[1:])
+	cli.Run(ctx, cli.VersionOf(build), os.Args[1:])
 }

@@ -11,11 +11,21 @@ import (
 	"github.com/alecthomas/kong"
 
 	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/operator"
 )
 
 // Version names the build.
 type Version string
+
+// VersionOf numbers a release by the format of its data, and adds the name of a build if there is one.
+func VersionOf(build string) Version {
+	release := fmt.Sprint("0.", model.NewestVersion)
+	if build == "" {
+		return Version(release)
+	}
+	return Version(release + "+" + build)
+}
 
 type commandLine struct {
 	Serve serveCommand `cmd:"" help:"Run a node."`
