@@ -24,6 +24,10 @@ type habits struct {
 	ignoresCursor              bool
 	replaysNothing             bool
 	slowStart                  time.Duration
+	// cutsAt is a seq that it cannot replay. It fails on the whole page that has it.
+	cutsAt, page int64
+	// sendsOnlyLive cuts every connection that has anything to replay, and cutsAll any.
+	sendsOnlyLive, cutsAll bool
 	// goesBack loses the stream, or its end. Such a host erases no three seqs in a row, which no reader could be sure to notice.
 	goesBack bool
 }
@@ -56,6 +60,7 @@ type play struct {
 
 	connected    bool
 	begins       time.Time
+	newest       int64 // when the connection opened
 	after        int64 // the connection has sent all up to this seq
 	notices      []*event.Event
 	waitingSince time.Time
@@ -162,6 +167,7 @@ func (p *play) open(cursor int64) {
 	p.tell("is dialled at %d, with the reader at %d", cursor, p.tracker.Position().Cursor)
 	p.tracker.Opened(time.Hour, p.now)
 	p.connected, p.after, p.notices = true, cursor, nil
+	p.newest = p.seq
 	p.begins, p.waitingSince = p.now.Add(p.slowStart), p.now
 	switch {
 	case p.replaysNothing:
@@ -184,12 +190,14 @@ func (p *play) take(w *written) {
 	p.check(!w.dropped || p.undidDrop, "a dropped event is taken", w)
 	for _, earlier := range p.log {
 		if earlier.Seq < w.Seq && !w.taken && !w.dropped && !p.replaysNothing {
-			p.check(earlier.taken || earlier.dropped, "an event is overtaken", earlier)
+			p.check(earlier.taken || earlier.dropped || p.cannotReplay(earlier), "an event is overtaken", earlier)
 		}
 	}
 	w.taken = true
 	p.stored.Landmarks.Newest = max(p.stored.Landmarks.Newest, w.Time.UnixMicro())
 }
+
+func (p *play) cannotReplay(w *written) bool { return p.cutsAt-p.page < w.Seq && w.Seq <= p.cutsAt }
 
 func (p *play) deliver() {
 	for _, notice := range p.notices {
@@ -198,9 +206,16 @@ func (p *play) deliver() {
 		}
 	}
 	p.notices = nil
+	if p.cutsAll {
+		p.hangUp()
+	}
 	for _, w := range p.log {
 		if !p.connected || w.Seq <= p.after {
 			continue
+		}
+		if w.Seq <= p.newest && (p.sendsOnlyLive || p.cannotReplay(w)) {
+			p.hangUp()
+			return
 		}
 		p.after = w.Seq
 		switch p.tracker.Frame(&w.Event, p.now) {
