@@ -79,6 +79,21 @@ func TestEventsGoOutInOrderHoweverLateTheDirectoryBearsThemOut(t *testing.T) {
 	}
 }
 
+func TestAReturnWithANewKeyWaitsForNoCommitThatWasRefusedThere(t *testing.T) {
+	w, h := twoAccounts()
+	w.know(carol, w.host("other.example"), key1)
+	h.commitAt(carol, 1)
+	w.pass(2 * patience)
+	w.know(carol, h, key2)
+	h.notice(carol, event.Account)
+	w.pass(time.Second)
+	require.Equal(t, []int64{2}, w.accepted(carol))
+
+	w.know(carol, h, key1)
+	w.pass(longestProbe)
+	require.Equal(t, []int64{2, 1}, w.accepted(carol), "the directory may yet name its key")
+}
+
 func TestASilentAccountIsReadAgainWithinAMinuteOfTheAnswer(t *testing.T) {
 	w, h := twoAccounts()
 	h.notice(carol, event.Account)

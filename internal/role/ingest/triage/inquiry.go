@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -329,6 +330,8 @@ func (c *Core) deny(l *line, asked, now time.Time) {
 	for _, it := range l.items {
 		switch {
 		case it.stage != doubted || it.Read.After(asked):
+		case it.hasHadItsPatience():
+			c.refuseForNow(it, now)
 		case it.deniedAt.IsZero():
 			it.deniedAt = now
 		case now.Sub(it.deniedAt) < patience:
@@ -339,6 +342,12 @@ func (c *Core) deny(l *line, asked, now time.Time) {
 			c.refuseForNow(it, now)
 		}
 	}
+}
+
+// hasHadItsPatience reports a commit that has been read again, and fails with the present key. It can be set aside anew for
+// a later key, so a second wait would only hold back its account's later events.
+func (it *Item) hasHadItsPatience() bool {
+	return it.again && errors.Is(it.doubt, verify.ErrSignature) && it.line.gone() == nil
 }
 
 // endsWithItsDocument reports the last word on a did:web whose host served its document. The sequencer takes it only from the last host named.
