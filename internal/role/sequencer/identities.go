@@ -35,7 +35,8 @@ type identities struct {
 	requests singleflight.Group
 	// Events speak against the contested identities, and the directory may have lost the unsure ones.
 	contested, unsure *secondLooks
-	unsureAsked       *rate.Limiter             // anyone can ask about those
+	unsureAsked       *rate.Limiter // anyone can ask about those
+	rechecks          rechecks
 	waitedInVain      atomic.Pointer[time.Time] // for the stores of parked commits
 
 	mu          sync.Mutex
@@ -72,6 +73,7 @@ func newIdentities(o *leadership) *identities {
 	ids.histories, _ = simplelru.NewLRU[string, *audit](mostHistories, nil)
 	ids.contested, ids.unsure = newSecondLooks(removalDelay, removalRest), newSecondLooks(0, usualCaching)
 	ids.unsureAsked = rate.NewLimiter(rate.Every(historyInterval/unsureTogether), 10*unsureTogether)
+	ids.rechecks.pace = rate.NewLimiter(rate.Every(recheckGap), 1)
 	ids.silentSites, _ = simplelru.NewLRU[string, time.Time](mostSilentSites, nil)
 	return ids
 }

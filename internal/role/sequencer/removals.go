@@ -39,15 +39,28 @@ func (ids *identities) believed(did string) (belief, error) {
 	return belief{stored[0].Identity, stored[0].Resolved}, nil
 }
 
+// checkContested gives a turn that no contested account needs to one that has changed lately, since both its hosts may be silent.
 func (ids *identities) checkContested() error {
-	for _, did := range ids.contested.take(1, time.Now()) {
-		believed, err := ids.believed(did)
-		if err != nil || believed.stated.IsZero() || !ids.o.fence.current() {
-			return err
-		}
-		if present := ids.afterRemoval(did, believed); present != nil {
-			return ids.restate(present, believed)
-		}
+	if dids := ids.contested.take(1, time.Now()); len(dids) > 0 {
+		return ids.checkStanding(dids[0])
+	}
+	if !ids.o.fence.current() || !ids.rechecks.pace.Allow() {
+		return nil
+	}
+	did, err := ids.rechecks.next(ids.o.state.Summary().Now, ids.o.state.AmendmentAfter)
+	if did == "" {
+		return err
+	}
+	return ids.checkStanding(did)
+}
+
+func (ids *identities) checkStanding(did string) error {
+	believed, err := ids.believed(did)
+	if err != nil || believed.stated.IsZero() || !ids.o.fence.current() {
+		return err
+	}
+	if present := ids.afterRemoval(did, believed); present != nil {
+		return ids.restate(present, believed)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@
 package directory
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // movedLongAfterItsCreation returns an account that has posted at home, and that consumers know to have moved.
@@ -84,11 +82,22 @@ func TestARemovedOperationIsUndoneThoughTheNamedHostIsSilent(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	w.editLastOf(a, func(op *operation) { op.removed = true })
 	time.Sleep(3 * time.Minute)
-	var stands error
-	if !w.redirects(a.DID, w.home) {
-		stands = errors.New("getRepo still follows the operation")
-	}
-	testkit.OpenBug(t, "field/03", stands)
+	require.True(t, w.redirects(a.DID, w.home))
+}
+
+func TestAnOperationThatIsRemovedDuringARestartIsUndone(t *testing.T) {
+	w := newWorld(t, 1)
+	a, first := w.movedLongAfterItsCreation()
+	w.publish(atptest.NewAccount("later"), w.home)
+	time.Sleep(3 * time.Minute) // for the first recheck
+	require.True(t, w.redirects(a.DID, w.other))
+	w.nodes[0].Stop(t)
+	w.editLastOf(a, func(op *operation) { op.removed = true })
+	w.nodes[0].Start(t)
+	time.Sleep(3 * time.Minute)
+	w.nodes[0].AwaitCursor(t, w.other.URL, w.post(a.Fork(), w.other).Seq)
+	require.True(t, w.redirects(a.DID, w.home))
+	w.requireCommits(a.DID, first)
 }
 
 func TestARemovedMoveIsUndoneByASweepOfTheHostThatIsNamedAgain(t *testing.T) {

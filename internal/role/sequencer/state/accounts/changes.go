@@ -52,6 +52,7 @@ func (m *Machine) noteChange(ids *Identities, i int) {
 
 func (m *Machine) ExpireChanges(before time.Duration) {
 	if period := periodOf(m.Totals.Now); period > periodOf(before) {
+		m.expireAmendments()
 		m.Write.Blind.DeleteRange(ledger.Changes.Key(), ledger.Changes.ByNumber(period-1))
 	}
 }

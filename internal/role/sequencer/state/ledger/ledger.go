@@ -205,6 +205,7 @@ const (
 	KeepingRow   Table = 'K'      // how the kept records stand
 	KeptFiles    Table = 'F'      // tier and last seq: model.KeptFile
 	Imports      Table = 'I'      // DID: nothing, while their import has yet to fetch it
+	Amendments   Table = 'M'      // log time, DID: nothing; the directory changed its host or key then
 	Marks        Table = 'm'      // host id, DID: nothing
 	Nodes        Table = 'n'      // node id: nodeRow
 	Owed         Table = 'j'      // log time, DID: nothing; an #identity is due then
