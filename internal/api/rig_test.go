@@ -43,6 +43,9 @@ func (operator) InitCluster(context.Context) error       { return nil }
 func (operator) Backup(context.Context, io.Writer) error { return errors.New("no state") }
 func (operator) SkipRecovery() error                     { return errors.New("nothing to skip") }
 
+func (operator) Questions(context.Context) ([]control.Question, error) { return nil, nil }
+func (operator) Answer(context.Context, control.Answer) error          { return control.ErrNotFound }
+
 func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	network := rpc.NewLone()
 	view := &model.View{Version: 1, ClusterVersion: model.NewestVersion, Nodes: []model.Node{{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}}}

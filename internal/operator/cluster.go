@@ -25,6 +25,10 @@ type clusterCommands struct {
 	SkipLost     skipLost      `cmd:"" help:"Give up events and kept files that no store has, so that rewriting, replays, erasures and backfills go on."`
 	SkipRecovery skipRecovery  `cmd:"" help:"End the wait that a starting node's health shows."`
 	AdoptArchive adoptArchive  `cmd:"" help:"Say that no other relay needs the bucket, so that this one deletes there again."`
+
+	Rulings       listRulings   `cmd:"" help:"List the takedowns, bans and other rulings of moved relays, copies and trials that this relay lacks."`
+	AcceptRulings acceptRulings `cmd:"" help:"Apply some of those rulings."`
+	RejectRulings rejectRulings `cmd:"" help:"Go on without some of those rulings."`
 }
 
 // clusterConnection also works with the cluster secret alone, since the admin API may be off.

@@ -31,6 +31,9 @@ type Operator interface {
 	InitCluster(context.Context) error
 	// SkipRecovery lets a restarted voter vote without hearing from a dead one.
 	SkipRecovery() error
+	// Questions and Answer also work while this node is elected, and waits for an answer before it leads.
+	Questions(context.Context) ([]control.Question, error)
+	Answer(context.Context, control.Answer) error
 	// Backup writes the relay's state.
 	Backup(context.Context, io.Writer) error
 }
@@ -71,6 +74,10 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) (metrics htt
 		"POST /admin/cluster/skip-lost":     a.skipLost,
 		"POST /admin/cluster/drain":         a.drain,
 		"POST /admin/cluster/remove":        a.remove,
+
+		"GET /admin/cluster/rulings":         a.questions,
+		"POST /admin/cluster/accept-rulings": a.answer(true),
+		"POST /admin/cluster/reject-rulings": a.answer(false),
 
 		"GET /admin/hosts":         listHosts,
 		"POST /admin/hosts/import": a.importHosts,

@@ -25,7 +25,38 @@ var (
 	SaveRulings = rpc.Method[SaveRequest, SaveReply]{Name: "node.SaveRulings"}
 )
 
-// SaveRequest names the last ruling, and the Branch of the archive's object.
+// Calls that concern the rulings which other branches have put in the archive. They need Version8.
+var (
+	// ArchivedBranches names those that have any, given the cluster. Every node that can list the archive answers it.
+	ArchivedBranches = rpc.Method[uint64, []uint64]{Name: "node.ArchivedBranches", Lane: rpc.Bulk}
+	// BranchRulings returns a page of what the archive has of one branch.
+	BranchRulings = rpc.Method[KeptRequest, []model.Ruling]{Name: "node.BranchRulings", Lane: rpc.Bulk}
+	// ListQuestions describes those that the state lacks. An elected voter also answers it while it waits for an operator.
+	ListQuestions = rpc.Method[None, []Question]{Name: "sequencer.ListQuestions", Lane: rpc.Bulk}
+	// AnswerQuestion is answered likewise, and gives ErrNotFound for a name that ListQuestions would not give.
+	AnswerQuestion = rpc.Method[Answer, None]{Name: "sequencer.AnswerQuestion", Lane: rpc.Bulk}
+)
+
+// Question is whether to apply some rulings of another branch.
+type Question struct {
+	Name model.BranchEnd
+	// Rejected is set once an operator has said no.
+	Rejected bool
+	// Counts are the subjects of each action. Rulings has the first few of each, in order.
+	Counts  map[string]int
+	Rulings []RuledSubject
+}
+
+// RuledSubject is what a ruling does to one subject.
+type RuledSubject struct{ Action, Subject string }
+
+// Answer is an operator's yes or no.
+type Answer struct {
+	Name   model.BranchEnd
+	Accept bool
+}
+
+// SaveRequest names the last ruling, and the Branch to which it belongs in the archive.
 type SaveRequest struct {
 	Last     model.RulingStamp
 	Archived bool // the cluster has an archive
@@ -44,7 +75,7 @@ const SaveTime = 8 * time.Second
 // KeptRequest names the cluster, since an address from a backup may now be another's.
 type KeptRequest struct {
 	Cluster uint64
-	Branch  uint64 `cbor:",omitempty"` // whose object is read too
+	Branch  uint64 `cbor:",omitempty"` // whose objects are read too
 	After   model.RulingStamp
 }
 

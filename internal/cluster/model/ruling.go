@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"hash/fnv"
 	"math"
 	"slices"
@@ -101,6 +102,45 @@ const (
 	RuledDrop
 )
 
+// kindTraits are what the rules go by. A kind that is not listed has none.
+type kindTraits struct {
+	// takesDown is set if the subjects are accounts that go down. The reversal of any such kind reverses them all.
+	takesDown bool
+	// erases is set if their events go too, which no reversal brings back.
+	erases bool
+	// needsVersion7 is set if the sixth release decided this without a ruling.
+	needsVersion7 bool
+	// does and undoes say to an operator what a ruling and its reversal do.
+	does, undoes string
+}
+
+var rulingKinds = map[RulingKind]kindTraits{
+	RuledTakedown:     {takesDown: true, does: "take down account", undoes: "restore account"},
+	RuledHostTakedown: {takesDown: true, does: "take down account with its host", undoes: "restore account with its host"},
+	RuledRedaction:    {takesDown: true, erases: true, does: "redact account"},
+	RuledHostBan:      {does: "ban host", undoes: "unban host"},
+	RuledDomainBan:    {does: "ban domain", undoes: "unban domain"},
+	RuledConsumerBan:  {does: "ban consumer", undoes: "unban consumer"},
+	RuledCrawlClosed:  {needsVersion7: true, does: "close crawl", undoes: "open crawl"},
+	RuledHost:         {needsVersion7: true, does: "add host", undoes: "remove host"},
+	RuledDrop:         {needsVersion7: true, does: "drop backlog of host", undoes: "end dropped backlog of host"},
+}
+
+// IsTakedown reports a kind that hides accounts until it is reversed, and erases nothing.
+func (k RulingKind) IsTakedown() bool { return rulingKinds[k].takesDown && !rulingKinds[k].erases }
+
+// NeedsVersion7 reports a kind of which the sixth release made no rulings, and so recorded no reversals.
+func (k RulingKind) NeedsVersion7() bool { return rulingKinds[k].needsVersion7 }
+
+// Action says to an operator what the ruling does to each subject.
+func (r *Ruling) Action() string {
+	text := rulingKinds[r.Kind].does
+	if r.Undo {
+		text = rulingKinds[r.Kind].undoes
+	}
+	return cmp.Or(text, "of a newer program")
+}
+
 // RulingStamp names a ruling, and orders those of all histories without a clock, since each jump raises the head.
 type RulingStamp struct {
 	Head   Seq
@@ -117,20 +157,39 @@ func (s RulingStamp) Key() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(s.Head)), s.Number)
 }
 
+// BranchEnd names a branch's rulings up to one, so that an answer covers none that its operator has not been shown.
+type BranchEnd struct {
+	Branch uint64
+	Last   RulingStamp
+}
+
+const branchEndLayout = "%x-%x-%x"
+
+func (e BranchEnd) String() string {
+	return fmt.Sprintf(branchEndLayout, e.Branch, e.Last.Head, e.Last.Number)
+}
+
+// ParseBranchEnd reverses String.
+func ParseBranchEnd(text string) (e BranchEnd, valid bool) {
+	_, err := fmt.Sscanf(text, branchEndLayout, &e.Branch, &e.Last.Head, &e.Last.Number)
+	return e, err == nil && e.String() == text
+}
+
 // TakesDown reports whether its subjects are accounts that it takes down.
-func (r *Ruling) TakesDown() bool { return r.Kind <= RuledRedaction && !r.Undo }
+func (r *Ruling) TakesDown() bool { return rulingKinds[r.Kind].takesDown && !r.Undo }
 
 // Reverses reports whether this later ruling undoes an earlier one, for the subjects that they share.
 func (r *Ruling) Reverses(earlier *Ruling) bool {
 	if r.Kind == RuledHostTakedown && r.Undo { // it leaves alone what went down in any other way
 		return earlier.Kind == r.Kind && earlier.Host == r.Host && !earlier.Undo
 	}
-	return r.AsOf == nil && r.Undo != earlier.Undo && max(r.Kind, RuledRedaction) == max(earlier.Kind, RuledRedaction)
+	alike := r.Kind == earlier.Kind || rulingKinds[r.Kind].takesDown && rulingKinds[earlier.Kind].takesDown
+	return alike && r.AsOf == nil && r.Undo != earlier.Undo
 }
 
 // NeedsVersion7 reports whether an earlier program would take it for something else, or keep only a part of it.
 func (r *Ruling) NeedsVersion7() bool {
-	return r.Kind >= RuledCrawlClosed || r.Restated != nil || r.AsOf != nil
+	return r.Kind.NeedsVersion7() || r.Restated != nil || r.AsOf != nil
 }
 
 // NoteLifted gives each takedown, among some rulings in order, the accounts that a later one restores.
@@ -139,10 +198,11 @@ func NoteLifted(rulings []Ruling) {
 	reversals := map[string][]*Ruling{}
 	for i := range slices.Backward(rulings) {
 		r := &rulings[i]
+		reverses := func(later *Ruling) bool { return later.Reverses(r) }
 		for _, subject := range r.Subjects {
 			if r.Undo {
 				reversals[subject] = append(reversals[subject], r)
-			} else if r.Kind <= RuledHostTakedown && slices.ContainsFunc(reversals[subject], func(later *Ruling) bool { return later.Reverses(r) }) {
+			} else if r.Kind.IsTakedown() && slices.ContainsFunc(reversals[subject], reverses) {
 				r.Lifted = append(r.Lifted, subject)
 			}
 		}
@@ -159,7 +219,9 @@ type RulingSet struct {
 func (s *RulingSet) Add(stamp RulingStamp) {
 	sum := fnv.New64a()
 	_, _ = sum.Write(stamp.Key()) // it never fails
-	if s.Count, s.Digest = s.Count+1, s.Digest+sum.Sum64(); stamp.Compare(s.Last) > 0 {
+	s.Count++
+	s.Digest += sum.Sum64()
+	if stamp.Compare(s.Last) > 0 {
 		s.Last = stamp
 	}
 }
@@ -171,9 +233,19 @@ const RulingPage = 5000
 func FirstRulings(rulings []Ruling) []Ruling {
 	subjects := 0
 	for i := range rulings {
-		if subjects += len(rulings[i].Subjects); subjects >= RulingPage {
+		subjects += len(rulings[i].Subjects)
+		if subjects >= RulingPage {
 			return rulings[:i+1]
 		}
 	}
 	return rulings
+}
+
+// FillsPage reports whether a page that began with some rulings would take no more.
+func FillsPage(rulings []Ruling) bool {
+	subjects := 0
+	for i := range rulings {
+		subjects += len(rulings[i].Subjects)
+	}
+	return subjects >= RulingPage
 }

@@ -2,10 +2,16 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"strconv"
+	"strings"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
@@ -14,44 +20,137 @@ const (
 	maxRulings = 1 << 30
 	// rulingsTimeout stands in for the bucket's own, which goes by the size that is asked for.
 	rulingsTimeout = 2 * time.Minute
+	// rulingsLayout is an object's branch, last stamp, count, first stamp and digest.
+	rulingsLayout = "%016x-%016x-%016x-%016x-%016x-%016x-%s"
+	// sixthRulings is the name under which the sixth release kept all of them.
+	sixthRulings = "all"
 )
 
-// ErrSeemsAbsent is returned if the bucket denies having an object of rulings, and gives no listing to confirm that.
-var ErrSeemsAbsent = errors.New("the object seems to be absent")
+// ErrGone means that the bucket no longer gives an object of rulings that it has listed.
+var ErrGone = errors.New("the object is gone")
 
-// RulingsObject names one that holds rulings.
-type RulingsObject string
-
-// SixthRulings is the only one that the sixth release reads and writes.
-const SixthRulings RulingsObject = "all"
-
-// RulingsOf names a branch's. Branch 0 is that of the relay which has the archive to itself.
-func RulingsOf(branch uint64) RulingsObject { return RulingsObject(fmt.Sprintf("%016x", branch)) }
-
-// rulingsName begins with an underscore, so that sweeps remove its old versions. It has a folder of its own, which is quick to list.
-func (a *Archive) rulingsName(object RulingsObject) string {
-	return a.folder() + "_rulings/" + string(object)
+// RulingsObject holds some rulings of one branch. Branch 0 is that of the relay which has the archive to itself.
+//
+// Its name has a digest of its bytes, so a late or repeated upload changes nothing. One that has all the rulings of
+// another, and more, sorts after it.
+type RulingsObject struct {
+	Name        string // within the folder
+	Size        int64
+	Branch      uint64
+	First, Last model.RulingStamp
+	digest      string
 }
 
-// ReadRulings returns that object, or nil if there is none.
-func (a *Archive) ReadRulings(ctx context.Context, object RulingsObject) ([]byte, error) {
+// IsMutable reports an object from before Version8. Its name gives only its branch, and a late upload can write over it.
+func (o RulingsObject) IsMutable() bool { return o.digest == "" }
+
+// Matches reports whether some bytes can be the object's.
+func (o RulingsObject) Matches(data []byte) bool { return o.IsMutable() || o.digest == digestOf(data) }
+
+func digestOf(data []byte) string {
+	sum := sha256.Sum256(data)
+	return fmt.Sprintf("%x", sum[:16])
+}
+
+func parseRulings(name string) (o RulingsObject, ours bool) {
+	o.Name = name
+	branch, err := strconv.ParseUint(name, 16, 64)
+	if err == nil || name == sixthRulings {
+		o.Branch, o.Last = branch, model.RulingStamp{Head: math.MaxInt64}
+		return o, true
+	}
+	var count uint64
+	_, err = fmt.Sscanf(name, rulingsLayout, &o.Branch, &o.Last.Head, &o.Last.Number, &count, &o.First.Head, &o.First.Number, &o.digest)
+	return o, err == nil
+}
+
+func (a *Archive) rulingsFolder() string { return a.folder() + "_rulings/" }
+
+// ListRulings returns the objects of all branches. It gives bucket.ErrNotFound for a prefix that has no marker.
+func (a *Archive) ListRulings(ctx context.Context) (objects []RulingsObject, _ error) {
+	listed, err := a.Bucket.List(ctx, bucket.Names{Folder: a.rulingsFolder()})
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range listed {
+		if o, ours := parseRulings(strings.TrimPrefix(entry.Name, a.rulingsFolder())); ours {
+			o.Size = entry.Size
+			objects = append(objects, o)
+		}
+	}
+	if len(objects) > 0 {
+		return objects, nil
+	}
+	// An empty listing may also be that of a server which has lost its database.
+	if err := a.Answers(ctx); err != nil {
+		return nil, err
+	}
+	return nil, a.Lists(ctx)
+}
+
+// ReadRulings returns the bytes of an object that was listed, or ErrGone.
+func (a *Archive) ReadRulings(ctx context.Context, o RulingsObject) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, rulingsTimeout)
 	defer cancel()
-	data, err := a.get(ctx, a.rulingsName(object), maxRulings)
-	if errors.Is(err, bucket.ErrNotFound) { // one answer proves nothing, and the caller may write over it
-		if has, unlisted := a.Bucket.Has(ctx, a.rulingsName(object)); unlisted != nil {
-			return nil, errors.Join(ErrSeemsAbsent, unlisted, a.Answers(ctx))
-		} else if !has {
-			return nil, a.Answers(ctx)
-		}
-		return a.get(ctx, a.rulingsName(object), maxRulings) // another store has just written it
-	} else if errors.Is(err, bucket.ErrShort) {
+	data, err := a.get(ctx, a.rulingsFolder()+o.Name, maxRulings)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil, fmt.Errorf("reading %s: %w", a.RulingsAddress(o), ErrGone)
+	case errors.Is(err, bucket.ErrShort): // it is empty
 		return nil, nil
 	}
 	return data, err
 }
 
-// WriteRulings replaces it.
-func (a *Archive) WriteRulings(ctx context.Context, object RulingsObject, data []byte) error {
-	return a.Bucket.Put(ctx, a.rulingsName(object), data)
+// RulingsAddress is where an operator finds an object.
+func (a *Archive) RulingsAddress(o RulingsObject) string {
+	return a.Bucket.String() + a.rulingsFolder() + o.Name
+}
+
+// AddRulings writes the encoding of some rulings, which are in order.
+func (a *Archive) AddRulings(ctx context.Context, branch uint64, rulings []model.Ruling, data []byte) (RulingsObject, error) {
+	first, last := rulings[0].Stamp, rulings[len(rulings)-1].Stamp
+	o := RulingsObject{Size: int64(len(data)), Branch: branch, First: first, Last: last, digest: digestOf(data)}
+	o.Name = fmt.Sprintf(rulingsLayout, branch, uint64(last.Head), last.Number, len(rulings), uint64(first.Head), first.Number, o.digest)
+	return o, a.Bucket.Put(ctx, a.rulingsFolder()+o.Name, data)
+}
+
+// DeleteRulings removes an object whose rulings are all in a merged one, unless it sorts at or after that.
+// So no two stores delete each other's, and a listing that comes too late for a part still meets the merged object.
+func (a *Archive) DeleteRulings(ctx context.Context, part, merged RulingsObject) error {
+	if part.Name >= merged.Name {
+		return nil
+	}
+	return a.Bucket.Delete(ctx, a.rulingsFolder()+part.Name)
+}
+
+// lastRulingName begins with a dot, so that sweeps remove its old versions.
+func (a *Archive) lastRulingName(branch uint64) string {
+	return fmt.Sprintf("%s.ruled-%016x", a.folder(), branch)
+}
+
+// NoteLastRuling says how far a branch's objects go. A late upload can set that back, so it only stands in for a listing that fails.
+func (a *Archive) NoteLastRuling(ctx context.Context, branch uint64, last model.RulingStamp) error {
+	text, _ := json.Marshal(last) // it has no field that can fail
+	return a.Bucket.Put(ctx, a.lastRulingName(branch), text)
+}
+
+// LastRuling returns what was noted last.
+func (a *Archive) LastRuling(ctx context.Context, branch uint64) (last model.RulingStamp, _ error) {
+	text, err := a.get(ctx, a.lastRulingName(branch), maxMarker)
+	if err != nil {
+		return last, err
+	}
+	err = json.Unmarshal(text, &last)
+	return last, err
+}
+
+// ReplaceRulings is for a cluster below Version8, and writes over a branch's one object.
+// Branch 0 has a second, for the rulings that the sixth release knew.
+func (a *Archive) ReplaceRulings(ctx context.Context, branch uint64, sixth bool, data []byte) error {
+	name := fmt.Sprintf("%016x", branch)
+	if sixth {
+		name = sixthRulings
+	}
+	return a.Bucket.Put(ctx, a.rulingsFolder()+name, data)
 }

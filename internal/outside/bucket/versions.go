@@ -30,7 +30,7 @@ type version struct {
 
 // Purge removes what a bucket with versioning has kept of the deleted objects among some names.
 // Without an error, nothing is left of those that retired has picked from their names.
-// An empty object counts as deleted too, and stays, while the versions under it go. So do the old ones of a name that begins with a dot or an underscore.
+// An empty object counts as deleted too, and stays, while the versions under it go. So do the old ones of a name that begins with a dot.
 //
 // A listing alone proves nothing: SeaweedFS shows a version that is being written as an old one.
 func (b *Bucket) Purge(ctx context.Context, among Names, retired func(names []string) ([]string, error)) error {
@@ -65,7 +65,7 @@ func (b *Bucket) Purge(ctx context.Context, among Names, retired func(names []st
 	for _, v := range listed {
 		// Even a latest version goes: SeaweedFS calls one from before versioning so, under a marker too.
 		switch _, unwanted := slices.BinarySearch(names, v.name); {
-		case !unwanted && (v.latest || !strings.HasPrefix(v.name, start+".") && !strings.HasPrefix(v.name, start+"_")):
+		case !unwanted && (v.latest || !strings.HasPrefix(v.name, start+".")):
 		case v.empty && !hidden[v.name]:
 		case v.marker:
 			markers = append(markers, v)

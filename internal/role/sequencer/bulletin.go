@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -44,6 +45,7 @@ func (o *leadership) keepBulletin() duty {
 		return nil
 	}), oneIn(3, func() error {
 		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keptRoom.warning()
+		next.archive.Warning = strings.Join(model.Without([]string{o.rulingsWarning(), next.archive.Warning}, ""), "; ")
 		return nil
 	}), func() error {
 		roll, view := o.roll(), o.state.Summary().View

@@ -43,7 +43,7 @@ func (s *Service) handleCalls() {
 	s.handleDebtCalls()
 	s.handleKeepingCalls()
 	s.handleTaskCalls()
-	control.HandleOrder(s.Net, whileLeading(s, true, (*leadership).readOrder))
+	control.HandleOrder(s.Net, whileLeading(s, &s.replayer, (*leadership).readOrder))
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
 	serveCommand(s, control.NoteQuiet, func(spans *[]model.QuietSpan) *state.Command { return &state.Command{Quiet: *spans} })
 	serveCommand(s, control.NoteVisits, func(spans *[]model.QuietSpan) *state.Command {
@@ -175,6 +175,8 @@ func (s *Service) handleTaskCalls() {
 	serve(s, control.ListRulings, (*leadership).listRulings)
 	serve(s, control.AwaitRulings, current((*leadership).awaitRulings))
 	serve(s, control.OfferRulings, (*leadership).offerRulings)
+	serve(s, control.ListQuestions, current((*leadership).listQuestions))
+	serve(s, control.AnswerQuestion, current((*leadership).answerQuestion))
 	serve(s, control.FilesKnown, current(ofUpkeep((*upkeep.Leader).FilesKnown)))
 	serve(s, control.GiveUp, ofUpkeep((*upkeep.Leader).GiveUp))
 	serve(s, control.Redact, (*leadership).redact)

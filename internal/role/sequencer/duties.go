@@ -38,6 +38,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		{tickInterval, []task{o.upkeep.Free}},
 		{tickInterval, []task{o.upkeep.Unpark}},
 		{tickInterval, []task{o.restateRulings()}},
+		{tickInterval, []task{o.askLate()}},
 		// Kept records.
 		{tickInterval, []task{o.chooseScopes, oneIn(4, o.oweHeadless), o.closeImport()}}, // an import is open for longer than that
 		{watchInterval, []task{o.yieldKeptRoom()}},                                       // the feed stands meanwhile

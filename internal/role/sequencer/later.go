@@ -117,13 +117,7 @@ func (o *leadership) archivedRulings(s *state.Summary) (partial control.KeptRepl
 	if s.Archive == 0 {
 		return partial
 	}
-	roll, addrs := o.roll(), []string{o.Self.Addr}
-	for id, c := range roll.Contacts {
-		if id != o.Self.ID && c.Node.Roles.ReadsWindow() && roll.Alive(id) {
-			addrs = append(addrs, c.Node.Addr)
-		}
-	}
-	for _, addr := range addrs {
+	for _, addr := range o.windowReaders() {
 		kept := o.rulingsAt(addr, s.Contest.Branch, s.Rulings.Last)
 		if kept.WithArchive {
 			return kept.KeptReply
@@ -132,4 +126,15 @@ func (o *leadership) archivedRulings(s *state.Summary) (partial control.KeptRepl
 		}
 	}
 	return partial
+}
+
+// windowReaders are the addresses of this node, and of the stores and edges that it hears.
+func (o *leadership) windowReaders() []string {
+	roll, addrs := o.roll(), []string{o.Self.Addr}
+	for id, c := range roll.Contacts {
+		if id != o.Self.ID && c.Node.Roles.ReadsWindow() && roll.Alive(id) {
+			addrs = append(addrs, c.Node.Addr)
+		}
+	}
+	return addrs
 }

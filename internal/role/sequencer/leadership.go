@@ -43,6 +43,7 @@ type leadership struct {
 	lookupProblem atomic.Pointer[string]
 	soleOutlet    atomic.Bool // no voter outside its zone reaches the directory
 	recentStatus  recentStatus
+	question      atomic.Pointer[string] // about another branch's rulings
 	pressure      pressure
 	traffic       atomic.Pointer[recentTraffic]
 }
@@ -173,14 +174,24 @@ func (o *leadership) run(ctx context.Context, call func(context.Context, *leader
 
 // serve answers a method while this node leads.
 func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*leadership, context.Context, *Q) (*A, error)) {
-	method.Handle(s.Net, whileLeading(s, replayCalls[method.Name], answer))
+	var early *atomic.Pointer[leadership]
+	switch {
+	case replayCalls[method.Name]:
+		early = &s.replayer
+	case questionCalls[method.Name]:
+		early = &s.asking
+	}
+	method.Handle(s.Net, whileLeading(s, early, answer))
 }
 
-func whileLeading[Q, A any](s *Service, forReplays bool, answer func(*leadership, context.Context, *Q) (*A, error)) func(context.Context, *Q) (*A, error) {
+// whileLeading takes who else may answer, before this node leads, or nil.
+func whileLeading[Q, A any](
+	s *Service, early *atomic.Pointer[leadership], answer func(*leadership, context.Context, *Q) (*A, error),
+) func(context.Context, *Q) (*A, error) {
 	return func(ctx context.Context, request *Q) (reply *A, err error) {
 		o := s.leadership.Load()
-		if o == nil && forReplays {
-			o = s.replayer.Load()
+		if o == nil && early != nil {
+			o = early.Load()
 		}
 		err = o.run(ctx, func(ctx context.Context, o *leadership) error {
 			reply, err = answer(o, ctx, request)

@@ -52,7 +52,7 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 		status.Kept = summary.Now - o.upkeep.Oldest()
 	}
 	status.Window, status.LiveRate = o.upkeep.Status(), summary.LiveRate
-	status.Window.Problems = append(status.Window.Problems, model.Without([]string{retentionWarning(summary), o.keptRoom.warning()}, "")...)
+	status.Window.Problems = append(status.Window.Problems, model.Without([]string{retentionWarning(summary), o.rulingsWarning(), o.keptRoom.warning()}, "")...)
 	if recent := o.traffic.Load(); recent != nil {
 		status.Leaders, status.LiveRate = recent.leaders, recent.rate
 	}

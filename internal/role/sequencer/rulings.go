@@ -36,7 +36,7 @@ func (o *leadership) listRulings(ctx context.Context, r *control.RulingsRequest)
 	return reply, err
 }
 
-// awaitRulings asks every store that is up, since a slow one may yet write an older object over another's.
+// awaitRulings asks every store that is up, so that a restore which meets any of them has the ruling without the bucket.
 func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string, error) {
 	ctx, cancel := context.WithTimeout(ctx, control.SaveTime+time.Second)
 	defer cancel()
@@ -67,8 +67,6 @@ func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string
 		return new(undone + "without the one store that has it, until a second is up"), nil
 	case !all.Archived && all.Problem != "":
 		return new(undone + "if its stores were lost or stopped, until the bucket takes it: " + all.Problem), nil
-	case request.Branch != 0:
-		return new(undone + "if every store were lost and the backup were from before the archive was contested, until you run driftwood cluster adopt-archive --yes"), nil
 	}
 	return new(""), nil
 }
@@ -114,19 +112,24 @@ func (o *leadership) recoverRulings() error {
 		return nil
 	}
 	var later []model.Ruling
+	var read bool // the archive
 	if _, err := o.Holds.Until(o.ctx, func(ctx context.Context) hold.Wait {
 		if o.Holds.Shown() != nil {
 			wait.Sleep(ctx, archiveRetry)
 		}
-		archived, read := summary.Setback.Archived, false
+		archived := summary.Setback.Archived
 		answers := o.askForRulings(summary)
+		read = false
 		for _, kept := range answers {
-			later, archived, read = append(later, kept.Rulings...), archived || kept.Unread, read || kept.WithArchive
+			later = append(later, kept.Rulings...)
+			archived, read = archived || kept.Unread, read || kept.WithArchive
 		}
 		slices.SortFunc(later, func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
-		if later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp }); archived && !read && !summary.Setback.Skipped {
+		later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp })
+		if archived && !read && !summary.Setback.Skipped {
 			return waitForRulings
-		} else if addrs := o.silentKeepers(summary, answers); len(addrs) > 0 && !read {
+		}
+		if addrs := o.silentKeepers(summary, answers); len(addrs) > 0 && !read {
 			return hold.Wait{
 				For:    "a store does not answer, and may have later takedowns, bans or redactions: start " + strings.Join(addrs, ", "),
 				SkipIf: "each of those is lost for good, or they may stay undone until it returns",
@@ -138,6 +141,11 @@ func (o *leadership) recoverRulings() error {
 	}
 	if err := o.applyLaterRulings(later); err != nil {
 		return err
+	}
+	if read {
+		if err := o.awaitAnswers(); err != nil {
+			return err
+		}
 	}
 	_, err := o.commit(o.ctx, &state.Command{Sought: &summary.Setback})
 	return err

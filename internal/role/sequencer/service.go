@@ -102,6 +102,7 @@ type Service struct {
 	listed     atomic.Int64 // accounts that sweeps have told this process of
 	leadership atomic.Pointer[leadership]
 	replayer   atomic.Pointer[leadership] // stands in for it in replayUntil
+	asking     atomic.Pointer[leadership] // is one that waits for an operator's answer before it leads
 }
 
 // Open opens the replica in cfg.Dir and starts to answer calls.

@@ -123,6 +123,7 @@ func TestAnErasureFromABackupReachesACopysObjects(t *testing.T) {
 	w.with(quickRewrite).deleteState(original)
 	require.NoError(t, w.restore(original, during))
 	w.start(original)
+	w.rejectAll(original) // the copy has added a host
 	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	require.False(t, server.Holds(t, secret))
 }

@@ -98,8 +98,9 @@ func ruledInTheBucketAlone(t *testing.T) (*world, *fakebucket.Server, harness.Hi
 	return w, server, saved
 }
 
+// readsRulings takes in their listing.
 func readsRulings(r *http.Request) bool {
-	return r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "_rulings/all")
+	return r.Method == http.MethodGet && strings.Contains(r.URL.String(), "_rulings")
 }
 
 func TestARestoreThatIsKilledAfterItsJumpUndoesNoRuling(t *testing.T) {

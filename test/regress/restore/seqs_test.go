@@ -236,7 +236,7 @@ func (w *world) startAfterACopy(n *harness.Node) {
 	w.start(n)
 	w.awaitWaiting(n, "names a later history")
 	n.Do(w.t, "cluster", "skip-recovery", "--yes")
-	harness.AwaitHealth(w.t, n)
+	w.rejectAll(n)
 }
 
 // awaitHistoryIn returns once the lease names the history that begins at a seq.

@@ -5,7 +5,6 @@ package restore
 import (
 	"errors"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -30,9 +29,7 @@ func archivedWorld(t *testing.T) (*world, *harness.Node, *fakebucket.Server, har
 }
 
 func (w *world) loseAndRestore(n *harness.Node, backup string) {
-	n.Kill()
-	require.NoError(w.t, os.RemoveAll(n.Data))
-	require.NoError(w.t, w.restore(n, backup))
+	w.lose(n, backup)
 	w.start(n)
 	harness.AwaitHealth(w.t, n)
 }
@@ -82,7 +79,7 @@ func TestAMovedRelayKeepsItsRulingsInItsBucket(t *testing.T) {
 			}
 			w.restart()
 			w.rule(n)
-			require.Contains(t, n.Do(t, "domains", "ban", "other.example.com"), "a restore would undo it")
+			require.NotContains(t, n.Do(t, "domains", "ban", "other.example.com"), "a restore would undo it")
 			if adopts {
 				w.adopt(n)
 			}
@@ -174,6 +171,7 @@ func TestACopysRedactionOfEventsInExtentsStandsInForNoneOfTheOriginals(t *testin
 	w.awaitFiles(allArchived)
 	w.goBack(original, backup)
 	w.start(original)
+	w.rejectAll(original)
 	w.awaitStatus(original, allArchived)
 	replay := harness.Subscribe(t, original.URL, 0).Await(t, "the saved seqs", func(h harness.History) bool { return len(h) >= len(saved) })
 	require.Equal(t, saved, replay[:len(saved)])

@@ -15,7 +15,6 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func (w *world) lacksBan(n *harness.Node) error {
@@ -23,18 +22,6 @@ func (w *world) lacksBan(n *harness.Node) error {
 		return errors.New("the restore has undone a ban")
 	}
 	return nil
-}
-
-func TestABackupFromBeforeAMoveUndoesNoRulingOfTheMovedRelay(t *testing.T) {
-	w, n, _, _ := archivedWorld(t)
-	backup, moved := w.backup(), w.snapshot(n).Data
-	w.stop(n)
-	n.Data = moved
-	w.start(n)
-	w.awaitHealth(n, http.StatusOK, movedWarning)
-	w.rule(n)
-	w.loseAndRestore(n, backup)
-	testkit.OpenBug(t, "ops/04", w.lacksBan(n))
 }
 
 const silentStore = "does not answer, and may have later takedowns"

@@ -65,6 +65,8 @@ type Command struct {
 	Restate      []model.Ruling       `cbor:",omitempty"` // of what is in force; needs Version7
 	Setback      *Setback             `cbor:",omitempty"` // goes with FirstSeq, from Version6 on
 	Sought       *Setback             `cbor:",omitempty"` // its Rulings have all been given; needs Version6
+	Reject       *model.BranchEnd     `cbor:",omitempty"` // rulings that an operator does not want; needs Version8
+	Answered     model.Seq            `cbor:",omitempty"` // no question is left of the Setback to this seq; needs Version8
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of

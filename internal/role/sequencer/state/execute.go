@@ -98,6 +98,10 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.restate(c.Restate)
 	case c.Sought != nil:
 		m.ledger.Totals.RulingsSought = *c.Sought
+	case c.Reject != nil:
+		m.rejectRulings(*c.Reject)
+	case c.Answered != 0:
+		m.ledger.Totals.Answered = c.Answered
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:

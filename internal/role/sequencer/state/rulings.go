@@ -44,7 +44,7 @@ func (c *Command) Ruled() (rulings []model.Ruling) {
 func (m *Machine) draftRulings(c *Command) []model.Ruling {
 	rulings := c.Ruled()
 	for i := range rulings {
-		if r := &rulings[i]; r.Undo && r.Kind <= model.RuledHostTakedown && m.ledger.Reached(model.Version7) {
+		if r := &rulings[i]; r.Undo && r.Kind.IsTakedown() && m.ledger.Reached(model.Version7) {
 			for _, did := range r.Subjects {
 				if revs, some := m.accounts.Withheld(did); some {
 					r.Withheld = append(r.Withheld, model.WithheldRevs{DID: did, Revs: revs})
@@ -124,8 +124,10 @@ func (m *Machine) hostRulings(c *Command) []model.Ruling {
 	return []model.Ruling{r}
 }
 
+func rulingKey(stamp model.RulingStamp) []byte { return append(ledger.Rulings.Key(), stamp.Key()...) }
+
 func (m *Machine) storeRuling(r *model.Ruling) {
-	m.ledger.Write.Visible.Set(append(ledger.Rulings.Key(), r.Stamp.Key()...), codec.Marshal(r))
+	m.ledger.Write.Visible.Set(rulingKey(r.Stamp), codec.Marshal(r))
 	m.ledger.Totals.Rulings.Add(r.Stamp)
 }
 
@@ -169,7 +171,7 @@ func (m *Machine) isOutdated(r *model.Ruling) bool {
 	if r.AsOf != nil { // it is only for a state that has gone back to before it
 		return t.Setback.After != t.Version7Head || *r.AsOf < t.Version7Head
 	}
-	return r.Kind >= model.RuledCrawlClosed && r.Stamp.Head < t.Version7Head // of an upgrade that was turned back
+	return r.Kind.NeedsVersion7() && r.Stamp.Head < t.Version7Head // of an upgrade that was turned back
 }
 
 func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
@@ -252,4 +254,35 @@ func (m *Machine) RulingsAfter(after model.RulingStamp) (page []model.Ruling, er
 		return subjects < model.RulingPage
 	})
 	return page, err
+}
+
+// LackedRulings returns those of some rulings that the state does not have.
+func (m *Machine) LackedRulings(rulings []model.Ruling) (lacked []model.Ruling, err error) {
+	if err := m.ledger.Flush(); err != nil {
+		return nil, err
+	}
+	keys := make([][]byte, len(rulings))
+	for i := range rulings {
+		keys[i] = rulingKey(rulings[i].Stamp)
+	}
+	err = m.ledger.DB.GetEach(keys, func(i int, value []byte) error {
+		if value == nil {
+			lacked = append(lacked, rulings[i])
+		}
+		return nil
+	})
+	return lacked, err
+}
+
+func (m *Machine) rejectRulings(end model.BranchEnd) {
+	m.ledger.Write.Visible.Set(ledger.Rejected.ByNumber(end.Branch), codec.Marshal(end.Last))
+}
+
+// LastRejected is the stamp up to which an operator has rejected a branch's rulings, or zero.
+func (m *Machine) LastRejected(branch uint64) (last model.RulingStamp, err error) {
+	if err := m.ledger.Flush(); err != nil {
+		return last, err
+	}
+	err = m.ledger.DB.Get(ledger.Rejected.ByNumber(branch), ledger.Into(&last))
+	return last, err
 }

@@ -1,38 +1,44 @@
 package rulings
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// Only the holder of the lease writes the common object, so that a copy or a trial passes no ruling to its original.
-// During a contest each relay writes that of its own branch, which only a state from that branch reads.
+// Only the holder of the lease writes to the common branch, so that a copy or a trial passes no ruling to its original.
+// During a contest each relay writes to its own branch what the common one lacks.
 
 const (
-	// recheckInterval mends the object after a slow store has written fewer over it.
-	recheckInterval = 10 * time.Minute
-	// The object is written whole, so a store rests for so many times as long as that took, unless a command waits.
-	restFactor         = 10
-	idlePoll, savePoll = 100 * time.Millisecond, 10 * time.Millisecond
+	// batchTime gathers the rulings for which no command waits, such as strangers' crawls, into one object.
+	batchTime = 5 * time.Second
+	// relistInterval replaces an object that has vanished, and rereadInterval one that is damaged.
+	relistInterval, rereadInterval = 10 * time.Minute, 24 * time.Hour
+	idlePoll, savePoll             = 100 * time.Millisecond, 10 * time.Millisecond
 )
 
-// archived is the outcome of the tries at the object.
+// target is where a store's rulings belong.
+type target struct {
+	branch   uint64
+	writes   bool // or else the branch is only read
+	version7 bool
+}
+
+// archived is the outcome of the exchanges with the archive.
 type archived struct {
-	branch        uint64
-	set           model.RulingSet // that the file had at the last success
-	written       bool            // or else it was only read
-	at, restUntil time.Time
-	failure       error
-	failing       time.Time // since when
+	target  target
+	set     model.RulingSet // that the file had at the last success
+	at      time.Time
+	crowded bool // the branch has objects to merge
+	failure error
+	failing time.Time // since when
 }
 
 func (k *Keeper) lastArchived() archived {
@@ -42,94 +48,142 @@ func (k *Keeper) lastArchived() archived {
 	return archived{}
 }
 
-// followArchive also reads a bucket that takes no lease.
-func (k *Keeper) followArchive(ctx context.Context) (time.Duration, error) {
-	_, kept := k.File.All()
-	reply, led := k.Control.LastReply()
-	last, branch := k.lastArchived(), reply.Archive.Branch
-	writes := led && (branch != 0 && k.Archive.Access().ID != 0 || branch == 0 && k.Archive.Lease.IsHeld())
-	due := kept != last.set || branch != last.branch || time.Since(last.at) >= recheckInterval || writes && !last.written
-	if !due || !writes && !k.Archive.Lease.IsOutOfReach() || time.Now().Before(last.restUntil) && k.waiting.Load() == 0 {
-		return idlePoll, nil
+// holdings are the stamps in each object that a store has read or written.
+type holdings map[object][]model.RulingStamp
+
+func (h holdings) note(o object, rulings []model.Ruling) {
+	stamps := make([]model.RulingStamp, len(rulings))
+	for i := range rulings {
+		stamps[i] = rulings[i].Stamp
 	}
-	var others []uint64
-	if last.at.IsZero() { // an operator may have had the relay start without them
-		others = model.Without([]uint64{0, reply.Archive.Inherited}, branch)
-	}
-	began := time.Now()
-	kept, err := k.exchange(ctx, branch, others, writes)
-	if err == nil {
-		last = archived{branch: branch, set: kept, written: writes, at: began, restUntil: time.Now().Add(min(restFactor*time.Since(began), time.Minute))}
-	} else if last.failure == nil {
-		last.failing = began
-	}
-	last.failure = err
-	k.archived.Store(&last)
-	return 0, err
+	h[o] = stamps
 }
 
-// objectsOf is two for the common branch, since an operator may go back to the sixth release on the same archive.
-func objectsOf(branch uint64) []archive.RulingsObject {
-	if branch == 0 {
-		return []archive.RulingsObject{archive.RulingsOf(0), archive.SixthRulings}
-	}
-	return []archive.RulingsObject{archive.RulingsOf(branch)}
-}
-
-func objectFor(branch uint64, r *model.Ruling) archive.RulingsObject {
-	if branch == 0 && !r.NeedsVersion7() {
-		return archive.SixthRulings
-	}
-	return archive.RulingsOf(branch)
-}
-
-// exchange gives the file what some branches have, and the own branch what the file has.
-func (k *Keeper) exchange(ctx context.Context, branch uint64, others []uint64, writes bool) (model.RulingSet, error) {
-	inherited, err := k.readBranches(ctx, others...)
-	if err != nil {
-		return model.RulingSet{}, err
-	}
-	found, err := k.readBranches(ctx, branch)
-	if err == nil {
-		err = k.File.Add(append(inherited, found...))
-	}
-	own, kept := k.File.All()
-	unwritten := lacking(slices.SortedFunc(slices.Values(found), byStamp), own)
-	for _, object := range objectsOf(branch) {
-		belongs := func(r model.Ruling) bool { return objectFor(branch, &r) == object }
-		if err == nil && writes && slices.ContainsFunc(unwritten, belongs) {
-			part := slices.DeleteFunc(slices.Clone(own), func(r model.Ruling) bool { return !belongs(r) })
-			err = k.Archive.WriteRulings(ctx, object, appendRulings(slices.Clone(header), part))
-		}
-	}
-	return kept, err
-}
-
-func (k *Keeper) readBranches(ctx context.Context, branches ...uint64) (all []model.Ruling, _ error) {
-	for _, branch := range slices.Compact(branches) {
-		for _, object := range objectsOf(branch) {
-			found, err := k.readArchive(ctx, object)
-			if all = append(all, found...); err != nil {
-				return all, err
+// unwritten returns those of some rulings that no object has on which a target can rely.
+func (h holdings) unwritten(rulings []model.Ruling, to target) (left []model.Ruling) {
+	written := map[model.RulingStamp]bool{}
+	for o, stamps := range h {
+		if o.IsMutable() == to.version7 && (o.Branch == to.branch || o.Branch == 0 && !to.version7) {
+			for _, stamp := range stamps {
+				written[stamp] = true
 			}
 		}
 	}
-	return all, nil
-}
-
-// readArchive believes damage only if it is the same twice, and the bucket still shows its marker.
-func (k *Keeper) readArchive(ctx context.Context, object archive.RulingsObject) ([]model.Ruling, error) {
-	data, err := k.Archive.ReadRulings(ctx, object)
-	if err != nil || data == nil {
-		return nil, err
-	}
-	rulings, _, err := decode(data)
-	if errors.Is(err, errDamaged) {
-		if again, _ := k.Archive.ReadRulings(ctx, object); bytes.Equal(data, again) {
-			err = k.Archive.Answers(ctx)
+	for i := range rulings {
+		if !written[rulings[i].Stamp] {
+			left = append(left, rulings[i])
 		}
 	}
-	return rulings, err
+	return left
+}
+
+// followArchive returns a step that keeps the file and the archive alike. It also reads a bucket that takes no lease.
+func (k *Keeper) followArchive() step {
+	var held holdings
+	var heldFor target
+	var heldSince time.Time
+	return func(ctx context.Context) (time.Duration, error) {
+		reply, led := k.Control.LastReply()
+		to := target{branch: reply.Archive.Branch, version7: !k.Control.View().Reached(model.Version8)}
+		to.writes = led && (to.branch != 0 && k.Archive.Access().ID != 0 || to.branch == 0 && k.Archive.Lease.IsHeld())
+		last := k.lastArchived()
+		if !k.isDue(last, to) {
+			return idlePoll, nil
+		}
+		if to != heldFor || to.version7 || time.Since(heldSince) >= rereadInterval {
+			held, heldFor, heldSince = holdings{}, to, time.Now()
+		}
+		taken := []uint64{to.branch}
+		if last.at.IsZero() { // an operator may have had the relay start without them
+			taken = append(taken, 0, reply.Archive.Inherited)
+		}
+		began := time.Now()
+		next, err := k.exchange(ctx, held, to, taken)
+		if err != nil {
+			next = last
+			next.failure, next.failing = err, cmp.Or(last.failing, began)
+		}
+		k.archived.Store(&next)
+		return 0, err
+	}
+}
+
+func (k *Keeper) isDue(last archived, to target) bool {
+	_, kept := k.File.All()
+	switch {
+	case !to.writes && !k.Archive.Lease.IsOutOfReach():
+		return false
+	case to != last.target:
+		return true
+	case kept != last.set:
+		return k.waiting.Load() > 0 || time.Since(last.at) >= batchTime
+	}
+	return time.Since(last.at) >= relistInterval
+}
+
+// exchange gives the file what some branches have, and the target what the file has.
+func (k *Keeper) exchange(ctx context.Context, held holdings, to target, taken []uint64) (archived, error) {
+	err := withListing(ctx, k.Archive, func(objects []object) error { return k.takeObjects(ctx, held, objects, taken) })
+	if err != nil {
+		return archived{}, err
+	}
+	own, kept := k.File.All()
+	switch {
+	case to.writes && to.version7:
+		err = k.replaceObjects(ctx, to.branch, own, held.unwritten(own, to))
+	case to.writes:
+		err = k.addObjects(ctx, held, to.branch, held.unwritten(own, to))
+		if err == nil {
+			err = k.Archive.NoteLastRuling(ctx, to.branch, kept.Last)
+		}
+	}
+	crowded := to.writes && !to.version7 && mergeable(slices.Collect(maps.Keys(held)), to.branch) != nil
+	return archived{target: to, set: kept, at: time.Now(), crowded: crowded}, err
+}
+
+// takeObjects brings the holdings up to a listing, and gives the file the rulings of the taken branches.
+func (k *Keeper) takeObjects(ctx context.Context, held holdings, listed []object, taken []uint64) error {
+	var unread []object
+	wanted := map[object]bool{}
+	for _, o := range listed {
+		wanted[o] = o.Branch == 0 || slices.Contains(taken, o.Branch)
+		if _, known := held[o]; wanted[o] && !known {
+			unread = append(unread, o)
+		}
+	}
+	maps.DeleteFunc(held, func(o object, _ []model.RulingStamp) bool { return !wanted[o] })
+	found, err := readObjects(ctx, k.Archive, unread)
+	if err != nil {
+		return err
+	}
+	var rulings []model.Ruling
+	for i, o := range unread {
+		if found[i].damage != nil {
+			k.Log.Warn("an object of takedowns, bans and redactions is damaged, so what this store has is saved again", "problem", found[i].damage)
+		}
+		if slices.Contains(taken, o.Branch) {
+			rulings = append(rulings, found[i].rulings...)
+		}
+	}
+	if err := k.File.Add(rulings); err != nil {
+		return err
+	}
+	for i, o := range unread {
+		held.note(o, found[i].rulings)
+	}
+	return nil
+}
+
+func (k *Keeper) addObjects(ctx context.Context, held holdings, branch uint64, rulings []model.Ruling) error {
+	for len(rulings) > 0 {
+		written, count, err := writeObject(ctx, k.Archive, branch, rulings, fullObject)
+		if err != nil {
+			return err
+		}
+		held.note(written, rulings[:count])
+		rulings = rulings[count:]
+	}
+	return nil
 }
 
 // Save answers control.SaveRulings.
@@ -148,12 +202,15 @@ func (k *Keeper) Save(ctx context.Context, r *control.SaveRequest) (*control.Sav
 	defer k.waiting.Add(-1)
 	for {
 		last := k.lastArchived()
-		if last.written && last.branch == r.Branch && last.set.Last.Compare(r.Last) >= 0 {
+		if last.target.writes && last.target.branch == r.Branch && last.set.Last.Compare(r.Last) >= 0 {
 			return &control.SaveReply{Archived: true}, nil
-		} else if problem := k.lastingProblem(); problem != "" { // or each of a long list of takedowns would wait
+		}
+		if problem := k.lastingProblem(); problem != "" { // or each of a long list of takedowns would wait
 			return &control.SaveReply{Problem: problem}, nil
-		} else if !wait.Sleep(ctx, savePoll) {
-			return &control.SaveReply{Problem: cmp.Or(last.failure, k.Archive.Lease.Fault(), errors.New("it is slow to answer")).Error()}, nil
+		}
+		if !wait.Sleep(ctx, savePoll) {
+			problem := cmp.Or(last.failure, k.Archive.Lease.Fault(), errors.New("it is slow to answer"))
+			return &control.SaveReply{Problem: problem.Error()}, nil
 		}
 	}
 }
@@ -173,7 +230,9 @@ func (k *Keeper) lastingProblem() string {
 // Warning is "" unless the archive lacks some of the rulings, and will not have them soon.
 func (k *Keeper) Warning() string {
 	_, kept := k.File.All()
-	if last := k.lastArchived(); k.Archive == nil || last.set == kept || last.at.IsZero() && last.failure == nil || k.lastingProblem() == "" {
+	last := k.lastArchived()
+	untried := last.at.IsZero() && last.failure == nil
+	if k.Archive == nil || last.set == kept || untried || k.lastingProblem() == "" {
 		return ""
 	}
 	return "the bucket lacks the newest takedowns, bans or hosts, so a restore without the stores would undo them: " + k.lastingProblem()

@@ -1,5 +1,6 @@
 // Package rulings keeps the operators' takedowns, bans and redactions where a restore does not reach: in a file on
-// each store, and in an object in the archive. The state, the files and the object each take what another has and it lacks.
+// each store, and in objects in the archive. The state, the files and the archive each take what another has and it lacks.
+// The package goes by a ruling's stamp alone, and never asks what it means.
 package rulings
 
 import (
@@ -45,13 +46,17 @@ func (k *Keeper) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { k.repeat(ctx, k.followState) })
 	if k.Archive != nil {
-		workers.Go(func() { k.repeat(ctx, k.followArchive) })
+		workers.Go(func() { k.repeat(ctx, k.followArchive()) })
+		workers.Go(func() { k.repeat(ctx, k.mergeObjects()) })
 	}
 	workers.Wait()
 	return nil
 }
 
-func (k *Keeper) repeat(ctx context.Context, step func(context.Context) (pause time.Duration, _ error)) {
+// step does one piece of a store's work, and says how long to pause before the next.
+type step func(context.Context) (pause time.Duration, _ error)
+
+func (k *Keeper) repeat(ctx context.Context, step step) {
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		var err error
@@ -88,28 +93,70 @@ func (k *Keeper) followState(ctx context.Context) (time.Duration, error) {
 	return 0, errors.Join(err, k.File.Add(theirs))
 }
 
+var errOtherCluster = errors.New("this node is not of that cluster")
+
 // Kept answers control.KeptRulings.
 func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.KeptReply, error) {
 	if r.Cluster != k.Cluster() {
-		return nil, errors.New("this node is not of that cluster")
+		return nil, errOtherCluster
 	}
-	reply := control.KeptReply{Node: k.Self, Stores: k.Stores()}
 	all, _ := k.File.All()
-	if k.Archive != nil {
-		ctx, cancel := context.WithTimeout(ctx, readTime)
-		defer cancel()
-		archived, err := k.readBranches(ctx, 0, r.Branch)
-		if err != nil {
-			k.Log.Warn("cannot read the takedowns, bans and redactions in the archive yet", "problem", err)
+	own := slices.Clip(model.FirstRulings(following(all, r.After)))
+	reply := &control.KeptReply{Rulings: own, Node: k.Self, Stores: k.Stores()}
+	if k.Archive == nil {
+		return reply, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTime)
+	defer cancel()
+	archived, err := readPage(ctx, k.Archive, r.After, 0, r.Branch)
+	if err != nil {
+		k.Log.Warn("cannot read the takedowns, bans and redactions in the archive yet", "problem", err)
+	}
+	reply.Rulings, reply.WithArchive = model.FirstRulings(union(own, lacking(own, archived))), err == nil
+	reply.Unread = err != nil && !errors.Is(err, bucket.ErrNotFound) // a prefix with no marker may be new
+	reply.Failing = reply.Unread && k.mayHaveLater(ctx, r, err)
+	return reply, nil
+}
+
+// mayHaveLater lets a restart go on beside a bucket that only fails to list, or whose keys allow too little.
+func (k *Keeper) mayHaveLater(ctx context.Context, r *control.KeptRequest, failure error) bool {
+	if errors.Is(failure, errNoListing) {
+		if last, err := k.Archive.LastRuling(ctx, r.Branch); err == nil {
+			return last.Compare(r.After) > 0
 		}
-		all, reply.WithArchive = union(all, lacking(all, archived)), err == nil
-		reply.Unread = err != nil && !errors.Is(err, bucket.ErrNotFound) // a prefix with no marker may be new
-		reply.Failing = reply.Unread && !errors.Is(err, bucket.ErrDenied) && !errors.Is(err, archive.ErrSeemsAbsent)
 	}
-	first, found := slices.BinarySearchFunc(all, model.Ruling{Stamp: r.After}, byStamp)
-	if found {
-		first++
+	return !errors.Is(failure, bucket.ErrDenied) && !errors.Is(failure, archive.ErrNotListed)
+}
+
+// Branches answers control.ArchivedBranches.
+func (k *Keeper) Branches(ctx context.Context, cluster *uint64) (*[]uint64, error) {
+	if err := k.checkArchive(*cluster); err != nil {
+		return nil, err
 	}
-	reply.Rulings = model.FirstRulings(all[first:])
-	return &reply, nil
+	objects, err := k.Archive.ListRulings(ctx)
+	var branches []uint64
+	for _, o := range objects {
+		branches = append(branches, o.Branch)
+	}
+	slices.Sort(branches)
+	return new(slices.Compact(branches)), err
+}
+
+// OfBranch answers control.BranchRulings.
+func (k *Keeper) OfBranch(ctx context.Context, r *control.KeptRequest) (*[]model.Ruling, error) {
+	if err := k.checkArchive(r.Cluster); err != nil {
+		return nil, err
+	}
+	page, err := readPage(ctx, k.Archive, r.After, r.Branch)
+	return &page, err
+}
+
+func (k *Keeper) checkArchive(cluster uint64) error {
+	switch {
+	case cluster != k.Cluster():
+		return errOtherCluster
+	case k.Archive == nil:
+		return errors.New("this node has no --archive")
+	}
+	return nil
 }

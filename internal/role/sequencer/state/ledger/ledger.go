@@ -104,6 +104,7 @@ type Totals struct {
 	Version7Head    model.Seq            `cbor:",omitempty"` // Head at the move to that version
 	Setback         Setback              `cbor:",omitzero"`  // the last; zero before Version6
 	RulingsSought   Setback              `cbor:",omitzero"`  // the last whose lost rulings have been asked for
+	Answered        model.Seq            `cbor:",omitempty"` // the Seq of the last that has asked about other branches; 0 before Version8
 	Unshown         model.SeqRange       `cbor:",omitzero"`  // the newest run of pieces
 	Moved           Moves                `cbor:",omitzero"`
 	Reissued        uint64               `cbor:",omitempty"` // how many unknown files have been given new ids
@@ -119,7 +120,7 @@ type Setback struct {
 	Archived bool `cbor:",omitempty"`
 	// Skipped says that an operator had it start without the archive.
 	Skipped bool `cbor:",omitempty"`
-	// Branch names the object in which that state would have put its rulings during a contest. Elsewhere says that it was restored
+	// Branch is the one in which that state would have put its rulings during a contest. Elsewhere says that it was restored
 	// on a node that was none of its voters, so that those may still go on. Both need Version7.
 	Branch    uint64 `cbor:",omitempty"`
 	Elsewhere bool   `cbor:",omitempty"`
@@ -216,6 +217,7 @@ const (
 	QuietSpans   Table = 'Q'      // model.FilterID: its model.QuietSpans
 	Redactions   Table = 'r'      // number: model.Redaction
 	Rulings      Table = 'R'      // stamp: model.Ruling
+	Rejected     Table = 'x'      // branch: the model.RulingStamp up to which an operator has rejected its rulings
 	Segments     Table = 'w'      // last seq: model.Segment
 	Notices      Table = 'u'      // DID: the times of its earlier notices
 	Chunks       Table = 's'      // last seq: Chunk
