@@ -3,8 +3,6 @@ package control
 import (
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/cid"
-	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
@@ -15,27 +13,9 @@ var (
 	Fetching = rpc.Method[Fetch, bool]{Name: "sequencer.Fetching"}
 	// NoteListed stores what a host lists for those of the accounts that are on it, and have no head.
 	NoteListed = rpc.Method[Listing, None]{Name: "sequencer.NoteListed", Lane: rpc.Bulk}
-	// Unsure lists an account's parked commits that may be from before its move. It needs Version7.
-	Unsure = rpc.Method[string, UnsureCommits]{Name: "sequencer.Unsure", Lane: rpc.Bulk}
+	// Unsure serves a node of the seventh release during an upgrade. It is given no commit to look for in an export.
+	Unsure = rpc.Method[string, model.Search]{Name: "sequencer.Unsure", Lane: rpc.Bulk}
 )
-
-// UnsureCommits has up to MaxPage of those that were parked by the time of a question, oldest first.
-type UnsureCommits struct {
-	Question uint64
-	Commits  []StoredCommit
-	// Confirmed has as many of those that are sure to be from after the move, or that lead to a head which the host has named.
-	Confirmed []StoredCommit `cbor:",omitempty"`
-}
-
-// StoredCommit says where a commit's bytes are.
-type StoredCommit struct {
-	Rev tid.TID
-	// PrevData and Root are its trees before and after.
-	PrevData, Root cid.CID
-	Location       model.Location
-	Index          uint32
-	Stores         []model.NodeID
-}
 
 // FetchingInterval is the time between a fetch's reports.
 const FetchingInterval = time.Second

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -76,13 +75,12 @@ type Account struct {
 	OwesSync, OwesIdentity bool `cbor:",omitempty"`
 	// Rereading is set while its host is to bring again the parked commits that were lost.
 	Rereading bool `cbor:",omitempty"`
-	// Returned is set while its commits above Vouched may be from when it was at another host.
+	// Returned is set while its commits above Vouched may be from when it was at another host. Back is when it came, or when that was heard of.
 	Returned bool    `cbor:",omitempty"`
 	Vouched  tid.TID `cbor:",omitempty"`
-	// Unplaced is set once a head has left it open whether some of those commits are in its history.
+	Back     tid.TID `cbor:",omitempty"`
+	// Unplaced is set while a gap lies between some of those commits and the head that its host has named.
 	Unplaced bool `cbor:",omitempty"`
-	// Left and Back date that absence, if the directory has.
-	Left, Back tid.TID `cbor:",omitempty"`
 	// Moved is set if it has had another host, and Settling is when, until the new one has shown it as active.
 	Moved    bool      `cbor:",omitempty"`
 	Settling time.Time `cbor:",omitzero"`
@@ -172,18 +170,9 @@ type Finding struct {
 	Frame Payload
 	// Stands is set for Named if the host has kept to that head, so that it has none of the commits above it.
 	Stands bool `cbor:",omitempty"`
-	// Search is set for Named and Resynced if the account is Unplaced. It needs Version7.
+	// Search is set at Version7 alone, if the account is Unplaced.
 	Search *Search `cbor:",omitempty"`
 }
-
-// Search says which commits a host's repository bears out, of those that were parked by the time of a question.
-type Search struct {
-	Question uint64
-	Found    []tid.TID `cbor:",omitempty"`
-}
-
-// BearsOut is false for a nil Search.
-func (s *Search) BearsOut(rev tid.TID) bool { return s != nil && slices.Contains(s.Found, rev) }
 
 // Basis is the account as it was read before the host was asked.
 type Basis struct {

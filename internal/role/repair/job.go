@@ -124,9 +124,15 @@ func (j *job) hear(ctx context.Context) error {
 	}
 	j.asked, facts.Now = time.Now(), j.config.Control.Now()
 	j.past.Heard(facts, j.asked)
+	j.watchStream()
+	return nil
+}
+
+// watchStream begins the wait for what the host had done when it answered.
+func (j *job) watchStream() {
+	facts := &j.facts
 	j.stream = j.beginWait(j.did, facts.Awaited())
 	j.stream.Question, j.stream.outlivesSite, j.stream.givesWay = j.stream.About(facts, facts.Now), facts.OutlivesItsSite(), j.givesWay
-	return nil
 }
 
 func (j *job) mend(ctx context.Context) error {
@@ -142,15 +148,7 @@ func (j *job) mend(ctx context.Context) error {
 		}
 		return errors.New(decision.Reason)
 	}
-	finding := j.facts.Finding(decision.Finding)
-	if err := j.conclude(ctx, finding); err != nil || !j.facts.NeedsSearch(&finding) || !j.past.Exhausted(time.Now()) {
-		return err
-	}
-	// A new check would wait as long again for the export.
-	if err := j.reread(ctx); err != nil || j.facts.Current.Unplaced {
-		return err
-	}
-	return j.mend(ctx)
+	return j.conclude(ctx, j.facts.Finding(decision.Finding))
 }
 
 // question reads the account and then asks the host, in that order.
@@ -195,6 +193,9 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 			err = j.awaitStream(ctx)
 		case policy.AskAgain:
 			err = j.askAgain(ctx)
+		case policy.MoveOn:
+			j.facts.MoveOn()
+			j.watchStream()
 		default:
 			return decision, nil
 		}
@@ -217,7 +218,7 @@ func (j *job) untilOverdue(facts *policy.Case) (left time.Duration, behind bool)
 // awaitStream tells consumers once it has waited for too long.
 func (j *job) awaitStream(ctx context.Context) (err error) {
 	j.stage.Store(Waiting)
-	patience := min(max(leastReread, time.Since(j.asked)), mostReread)
+	patience := min(max(leastReread, time.Since(j.stream.began)), mostReread)
 	if left, behind := j.untilOverdue(&j.facts); behind && left > 0 {
 		patience = min(patience, left)
 	} else if behind {
@@ -242,15 +243,13 @@ func (j *job) askAgain(ctx context.Context) error {
 	})
 }
 
-func (j *job) conclude(ctx context.Context, finding model.Finding) (err error) {
+func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	// A download may have outlived the host's reader on this node.
 	if progress, reading := j.config.Streams().Progress(j.id); reading && policy.MayOvertake(&finding) && !j.judged(ctx, j.did, progress) {
 		return errors.New("the account's events have yet to be judged")
 	}
-	if j.facts.NeedsSearch(&finding) {
-		if finding.Search, err = j.search(ctx); err != nil {
-			return err
-		}
+	if j.facts.Current.Unplaced && !j.config.Control.View().Reached(model.Version8) {
+		finding.Search = model.FruitlessSearch()
 	}
 	account, err := control.Call(ctx, j.config.Control, control.Conclude, &finding)
 	if err != nil {
@@ -263,7 +262,7 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) (err error) {
 	case model.Stalled:
 		applied = !account.Stalled.IsZero()
 	case model.Named:
-		applied = !account.Returned || account.Vouched != j.facts.Basis.Vouched || account.ParkedRev != finding.Basis.ParkedRev
+		applied = !account.Returned || account.Vouched != j.facts.Basis.Vouched || account.ParkedRev != finding.Basis.ParkedRev || account.Unplaced
 	case model.Resynced:
 		applied = account.Head.Rev >= finding.Head.Rev || account.Head != finding.Basis.Head
 	}

@@ -19,7 +19,6 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
@@ -70,7 +69,6 @@ type Config struct {
 	Control  *control.Client
 	Outbound *outbound.Client
 	Verifier *verify.Verifier
-	Stores   *extent.Reader
 	// SweepInterval is how often each host's list is compared with ours; 0 for only at first, and after a reset of its stream.
 	SweepInterval time.Duration
 	// Streams is first called once a host is watched, since ingest is made after its Repairer.

@@ -34,7 +34,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.HostedDIDs, query(s.state.HostedDIDs))
 	serve(s, control.Hosted, query(s.state.Hosted))
 	serve(s, control.Conclude, (*leadership).conclude)
-	serve(s, control.Unsure, (*leadership).unsure)
+	serve(s, control.Unsure, query(func(*string) (model.Search, error) { return *model.FruitlessSearch(), nil }))
 	serve(s, control.Fetching, (*leadership).fetching)
 	serve(s, control.NoteListed, (*leadership).noteListed)
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
@@ -124,16 +124,6 @@ func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Acc
 		return nil, err
 	}
 	return &result.Account, nil
-}
-
-func (o *leadership) unsure(_ context.Context, did *string) (*control.UnsureCommits, error) {
-	unsure, err := o.state.Unsure(*did)
-	for _, commits := range [][]control.StoredCommit{unsure.Commits, unsure.Confirmed} {
-		for i, c := range commits {
-			commits[i].Stores = o.state.StoresOf(c.Location.Extent)
-		}
-	}
-	return &unsure, err
 }
 
 func (o *leadership) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {

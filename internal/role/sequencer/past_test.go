@@ -20,17 +20,17 @@ func TestAFirstLookupShowsAReturn(t *testing.T) {
 	const day, lately = 24 * time.Hour, 10 * time.Minute
 	there, thereAndBack := []string{newHost, oldHost}, []string{oldHost, newHost, oldHost}
 	for name, c := range map[string]struct {
-		hosts            []string
-		age              time.Duration
-		mirror, noLogs   bool
-		cachedAfter      int // operations of the account's
-		returned, unsure bool
-		requests         int
+		hosts          []string
+		age            time.Duration
+		mirror, noLogs bool
+		cachedAfter    int // operations of the account's
+		returned       bool
+		requests       int
 	}{
 		"from before the relay began":        {hosts: thereAndBack, age: day, returned: true, requests: 1},
 		"that the feed has brought":          {hosts: thereAndBack, age: lately, returned: true, requests: 1},
-		"that a cached log lacks":            {hosts: thereAndBack, age: lately, cachedAfter: 1, returned: true, unsure: true, requests: 1},
-		"that the feed brought, with no log": {hosts: thereAndBack, age: lately, noLogs: true, returned: true, unsure: true, requests: 2},
+		"that a cached log lacks":            {hosts: thereAndBack, age: lately, cachedAfter: 1, returned: true, requests: 1},
+		"that the feed brought, with no log": {hosts: thereAndBack, age: lately, noLogs: true, returned: true, requests: 2},
 		"that a mirror has imported":         {hosts: thereAndBack, age: day, mirror: true, returned: true, requests: 1},
 		"none after an old move":             {hosts: there, age: day, requests: 1},
 		"none after a recent one":            {hosts: there, age: lately, requests: 1},
@@ -59,24 +59,21 @@ func TestAFirstLookupShowsAReturn(t *testing.T) {
 			if require.Equal(t, c.returned, a.Returned); !c.returned {
 				return
 			}
-			left, back := time.Now().Add(time.Minute-c.age), time.Now().Add(2*time.Minute-c.age)
-			require.WithinDuration(t, back, a.Back.Time(), 30*time.Second)
-			if c.unsure {
-				require.True(t, a.Left.Time().Before(left))
-			} else {
-				require.WithinDuration(t, left, a.Left.Time(), 30*time.Second)
-			}
+			require.WithinDuration(t, time.Now().Add(2*time.Minute-c.age), a.Back.Time(), 30*time.Second)
 		})
 	}
 }
 
 func TestWithNoFeedTheAuditLogDatesAReturn(t *testing.T) {
 	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.noFeed, d.audits = true, true })
+	var published time.Time
 	for _, host := range []string{oldHost, newHost, oldHost} {
 		r.directory.publish(alice, host)
+		published = time.Now()
+		time.Sleep(2 * time.Millisecond)
 		require.Equal(t, host, call(r, control.Lookup, alice.DID).Host)
 	}
-	require.NotZero(t, r.account(alice).Back)
+	require.WithinRange(t, r.account(alice).Back.Time(), published.Add(-time.Minute), published)
 }
 
 func TestAnOperationDuringAFirstLookupLeavesNoPastUnknown(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -65,6 +66,9 @@ func (l *leader) start() {
 func (l *leader) apply(c *state.Command, asked time.Duration) state.Result {
 	c.At = l.world.clock()
 	l.world.noteModeration(c)
+	if c.Finding != nil {
+		l.world.noteNamed(c.Finding)
+	}
 	l.world.sabotage.command(l, c)
 	entry := consensus.Entry{Index: uint64(len(l.log) + 1), Data: c.Encode()}
 	l.log, entry.Local = append(l.log, entry), c
@@ -73,6 +77,13 @@ func (l *leader) apply(c *state.Command, asked time.Duration) state.Result {
 	if b := c.Batch; b != nil && c.Result.Err == nil && b.Number > l.judged[b.Session] {
 		l.judged[b.Session] = b.Number
 		l.world.noteJudged(c.Batch.Claims, &c.Result.Receipt)
+	}
+	if c.Identities != nil {
+		for _, changed := range c.Identities.Changes {
+			if a, stored := l.world.account(changed.DID), l.read(changed.DID); a.arrival.question == math.MaxUint64 && len(l.unfollowed) == 0 {
+				a.arrival.question = stored.Mark
+			}
+		}
 	}
 	l.world.consumer.read(asked)
 	return c.Result

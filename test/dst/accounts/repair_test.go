@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
@@ -183,15 +182,18 @@ func (j *job) decide() (decision policy.Decision, err error) {
 	facts, asked := &j.facts, j.clock()
 	j.past.Heard(facts, asked)
 	facts.Now = j.clock()
-	q := j.ask(facts.Awaited()).About(facts, j.clock())
+	q, began := j.ask(facts.Awaited()).About(facts, j.clock()), asked
 	for err == nil {
 		facts.Now = j.clock()
 		switch decision = policy.Judge(facts); decision.Action {
 		case policy.Wait:
-			facts.Evidence, err = j.awaitEvidence(q, j.did, facts.Evidence, min(max(200*ms, j.clock().Sub(asked)), time.Minute))
+			facts.Evidence, err = j.awaitEvidence(q, j.did, facts.Evidence, min(max(200*ms, j.clock().Sub(began)), time.Minute))
 		case policy.AskAgain:
 			j.sleep(max(0, asked.Add(policy.StatusStands).Sub(j.clock())))
 			err = j.call(func() { facts.Again = new(j.host.answer(j.did)) })
+		case policy.MoveOn:
+			facts.MoveOn()
+			q, began = j.ask(facts.Awaited()).About(facts, j.clock()), j.clock()
 		default:
 			return decision, nil
 		}
@@ -207,21 +209,17 @@ var findingNames = map[model.FindingKind]string{
 	model.Named: "named", model.Stalled: "stalled",
 }
 
-func (j *job) conclude(f model.Finding) (err error) {
+func (j *job) conclude(f model.Finding) error {
 	if policy.MayOvertake(&f) && !j.judged(j.did) {
 		return errors.New("its events have yet to be judged")
 	}
-	if f.Kind == model.StatusDiffers && f.Status.Inactive {
-		j.account(j.did).hurry()
-	}
-	if j.facts.NeedsSearch(&f) {
-		if f.Search, err = j.search(); err != nil {
-			return err
-		}
+	if j.facts.Current.Unplaced && !j.leader.Summary().View.Reached(model.Version8) {
+		f.Search = model.FruitlessSearch()
 	}
 	after := j.leader.conclude(f)
 	j.tally["finding: "+findingNames[f.Kind]]++
-	j.tracef("finding on %s at %s: %s; its mark was %d (%s), and is %d", j.account(j.did), j.host.name, findingNames[f.Kind], f.Basis.Mark, j.facts.Basis.Trouble, after.Mark)
+	j.tracef("finding on %s at %s: %s %s, %d stay parked; its mark was %d (%s), and is %d", j.account(j.did), j.host.name,
+		findingNames[f.Kind], j.revs[f.Head.Rev], after.Parked, f.Basis.Mark, j.facts.Basis.Trouble, after.Mark)
 	if f.Kind == model.StatusDiffers && after.HostStatus.Gone() {
 		j.sweeps.Lost(j.clock())
 	}
@@ -229,37 +227,6 @@ func (j *job) conclude(f model.Finding) (err error) {
 		j.past.BadSigning = policy.Signing{}
 	}
 	return nil
-}
-
-func (j *job) search() (*model.Search, error) {
-	var unsure control.UnsureCommits
-	j.leader.serve(func() {
-		var err error
-		unsure, err = j.leader.Unsure(j.did)
-		must(err)
-	})
-	search, began := &model.Search{Question: unsure.Question}, j.clock()
-	head, err := j.export()
-	if err != nil {
-		if j.past.Failed(began); errors.Is(err, errInactive) || !j.past.Exhausted(j.clock()) {
-			return nil, err
-		}
-		j.account(j.did).hurry()
-		return search, nil
-	}
-	records := head.records()
-	traces := policy.NewTraces(func(path []byte) (cid.Link, error) { return records[string(path)], nil })
-	for _, c := range unsure.Confirmed {
-		traces.Confirm([]event.Op{j.revs[c.Rev].op()})
-	}
-	for _, c := range unsure.Commits {
-		if borne, _ := traces.BearOut(c.PrevData, c.Root, []event.Op{j.revs[c.Rev].op()}); borne != j.sabotage.wrongTraces {
-			search.Found = append(search.Found, c.Rev)
-		}
-	}
-	j.tracef("search on %s: %d of %d", j.account(j.did), len(search.Found), len(unsure.Commits))
-	j.past.Searched()
-	return search, nil
 }
 
 // export returns the head of one.

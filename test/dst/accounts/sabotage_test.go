@@ -21,7 +21,7 @@ type sabotage struct {
 	noStatus, noTakedown, noRelease           bool
 	noChecks, noSweeps, noPatience            bool
 	version5, version6, undated               bool
-	replicaSkips, version2, wrongTraces       bool
+	replicaSkips, version2, version7          bool
 	miscount                                  int64
 }
 
@@ -46,8 +46,7 @@ func TestSabotageIsCaught(t *testing.T) {
 		{"they apply to valid commits", sabotage{version6: true}, "lost: "},
 		{"they apply to commits before a status", sabotage{version6: true}, "overtaken: "},
 		{"moves have no dates", sabotage{undated: true}, "a commit from an absence relayed"},
-		{"an export bears out the wrong commits", sabotage{wrongTraces: true}, "a commit from an absence relayed"},
-		{"it fails to bear out the right ones", sabotage{wrongTraces: true}, "lost: "},
+		{"the rules of version 7 apply to strays", sabotage{version7: true}, "a commit from an absence relayed"},
 		{"marks are not checked", sabotage{noChecks: true}, "incomplete"},
 		{"lists are not compared", sabotage{noSweeps: true}, "incomplete"},
 		{"held accounts stay held", sabotage{noRelease: true}, "has room for its held accounts"},
@@ -81,6 +80,9 @@ func (s sabotage) command(l *leader, c *state.Command) {
 	}
 	if s.version6 && c.Upgrade != 0 {
 		c.Upgrade = model.Version6
+	}
+	if s.version7 && c.Upgrade != 0 {
+		c.Upgrade = model.Version7
 	}
 	if s.undated && c.Identities != nil {
 		c.Identities.Since, c.Identities.WasAway = nil, nil

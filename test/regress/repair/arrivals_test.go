@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
 )
@@ -96,7 +95,8 @@ func TestADeletionJustAfterAnUnannouncedMoveIsToldThoughItsHostGoes(t *testing.T
 	testkit.OpenBug(t, "a withheld deletion", broken)
 }
 
-func TestTheExportTellsValidCommitsFromStraysBeforeABreak(t *testing.T) {
+// The export has the records of the valid ones, as it would have a stray's that the user wrote at both hosts.
+func TestASyncStandsInForValidCommitsAndStraysBeforeABreak(t *testing.T) {
 	for name, then := range map[string]func(account){
 		"a #sync": func(a account) { a.host.stream(a.SyncFrame) },
 		"a gap":   func(a account) { a.post(1) },
@@ -114,43 +114,13 @@ func TestTheExportTellsValidCommitsFromStraysBeforeABreak(t *testing.T) {
 				a.write()
 				then(a)
 			})
-			history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
-			require.Len(t, history.Of(a.DID, harness.Commit), 3)
+			f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+			a.require("commit identity sync")
 		})
 	}
 }
 
-func TestALaterEditCostsNoCommitBeforeABreak(t *testing.T) {
-	for name, record := range map[string][]byte{"a delete": nil, "an edit": atptest.Record("edited")} {
-		for _, announced := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", announced: ", announced), func(t *testing.T) {
-				f := newFollowed(t)
-				a := f.settled("returns")
-				f.restart(func() {
-					like := a.NewPosts(1)
-					f.host.stream(a.Commit(like...).Frame)
-					a.post(5)
-					f.move(a, f.other)
-					stray := a.Fork()
-					posts := stray.NewPosts(2)
-					f.host.stream(stray.Commit(posts[1]).Frame, stray.Commit(atptest.Write{Path: posts[1].Path}).Frame)
-					time.Sleep(time.Second)
-					if f.move(a, f.host); announced {
-						a.sendStatus("")
-					}
-					a.write()
-					a.post(1)
-					f.host.stream(a.Commit(atptest.Write{Path: like[0].Path, Record: record}).Frame)
-					a.post(1)
-				})
-				history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
-				require.Len(t, history.Of(a.DID, harness.Commit), 1+6+2)
-			})
-		}
-	}
-}
-
-func TestASlowClockCostsNoCommitBeforeAGapAfterAMove(t *testing.T) {
+func TestASyncStandsInForACommitBeforeAGapAfterAMove(t *testing.T) {
 	f := newFollowed(t)
 	a := f.settled("moves")
 	f.restart(func() {
@@ -161,8 +131,8 @@ func TestASlowClockCostsNoCommitBeforeAGapAfterAMove(t *testing.T) {
 		a.Post()
 		a.postAt(f.other)
 	})
-	history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
-	require.Len(t, history.Of(a.DID, harness.Commit), 2)
+	f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+	a.require("commit identity sync")
 }
 
 func TestCommitsBehindAGapOutlastARestartAndWhatWouldStrandThem(t *testing.T) {

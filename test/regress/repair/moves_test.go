@@ -114,7 +114,9 @@ func TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation(t *testing.T) {
 		a.post(5)
 		a.sendStatus("deactivated")
 	})
-	a.require("commit identity active identity" + commits(5) + "inactive:deactivated")
+	a.require("commit identity active identity inactive:deactivated")
+	a.sendStatus("")
+	a.require("commit identity active identity inactive:deactivated active" + commits(5))
 }
 
 // AC2. Until the account is active again, the relay gets the same in both.

@@ -27,7 +27,14 @@ func (a account) requireOnlyCommits(count int) {
 }
 
 func TestAStrayCommitStaysOutIfItsHostNamesNoHead(t *testing.T) {
-	for name, status := range map[string]int{"it answers": 0, "its calls fail": http.StatusBadGateway, "it has no calls": http.StatusNotFound} {
+	for name, c := range map[string]struct {
+		status int
+		story  string
+	}{
+		"it answers":      {0, "commit identity identity"},
+		"its calls fail":  {http.StatusBadGateway, "commit identity identity active:desynchronized"},
+		"it has no calls": {http.StatusNotFound, "commit identity active:desynchronized identity"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFollowed(t)
 			a := f.settled("returns")
@@ -36,14 +43,19 @@ func TestAStrayCommitStaysOutIfItsHostNamesNoHead(t *testing.T) {
 			a.require("commit identity")
 			f.host.stream(a.Fork().Post().Frame)
 			time.Sleep(time.Second)
-			for _, method := range []string{"getRepoStatus", "getLatestCommit", "listRepos", "getRepo", "getBlocks"} {
-				if status != 0 {
-					f.host.replace(method, answer(status, ""))
-				}
+			var methods []string
+			if c.status != 0 {
+				methods = []string{"getRepoStatus", "getLatestCommit", "listRepos", "getRepo", "getBlocks"}
+			}
+			for _, method := range methods {
+				f.host.replace(method, answer(c.status, ""))
 			}
 			f.move(a, f.host)
 			time.Sleep(150 * time.Second)
-			a.require("commit identity identity")
+			a.require(c.story)
+			for _, method := range methods {
+				f.host.replace(method, nil)
+			}
 			a.sendStatus("")
 			a.post(1)
 			a.requireOnlyCommits(2)

@@ -44,7 +44,7 @@ func TestAFastClockHidesNoStrayCommit(t *testing.T) {
 
 func TestCommitsFromBeforeADepartureOutlastTheReturn(t *testing.T) {
 	for name, then := range map[string]func(account){
-		"and a #sync":        func(a account) { a.write(); a.host.stream(a.SyncFrame) },
+		"and a #sync":        func(a account) { a.host.stream(a.SyncFrame) },
 		"and a deactivation": func(a account) { a.sendStatus("deactivated"); a.sendStatus("") },
 	} {
 		t.Run(name, func(t *testing.T) {

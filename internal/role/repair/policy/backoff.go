@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/backoff"
 )
@@ -13,6 +14,8 @@ const (
 	// An account is checked again within the first after a new cause, and within the second without one.
 	mostPauseAfterChange = time.Minute
 	mostPause            = time.Hour
+	// mostPauseInDoubt replaces the first while commits wait for their host's head.
+	mostPauseInDoubt = 2 * time.Second
 	// FailurePatience is how long checks may fail, in whatever way, before a signed head is enough. With the pause after it, that is under two minutes.
 	FailurePatience = 90 * time.Second
 )
@@ -46,15 +49,15 @@ type History struct {
 	FailingSince time.Time
 	NextTry      time.Time
 
+	rested                    time.Time // when the host has had its rest after a download
 	nextAfterChange, forgetAt time.Time
 	identity                  model.Identity
 	mark                      uint64
 	answer                    Answer
 	answered                  time.Time
 	changed                   bool
-	// searched says that this check has searched an export, and unrested is how long the last took to, if no rest has followed.
-	searched bool
-	unrested time.Duration
+	// doubtedFrom is as at the beginning of the last check.
+	doubtedFrom tid.TID
 	// The account has stood at a head since a moment, while its host had more.
 	behindAt    model.Head
 	behindSince time.Time
@@ -65,7 +68,12 @@ type History struct {
 
 // Due reports whether a marked account may be checked now.
 func (h *History) Due(a *model.Account, now time.Time) bool {
-	return !now.Before(h.NextTry) || (h.Changed(a) && !now.Before(h.nextAfterChange))
+	return !now.Before(h.NextTry) || h.Changed(a) && !now.Before(h.nextAfterChange) || h.hasNewDoubt(a) && !now.Before(h.rested)
+}
+
+// hasNewDoubt reports commits that wait for a head, and that no check has been about. Earlier trouble must not delay them.
+func (h *History) hasNewDoubt(a *model.Account) bool {
+	return inDoubt(a) && doubtedFrom(a) != h.doubtedFrom
 }
 
 // Begin starts a check, and a new spell if the account has been well for a while.
@@ -107,24 +115,17 @@ func (h *History) Exhausted(now time.Time) bool {
 // Changed reports a new cause for a check since the last.
 func (h *History) Changed(a *model.Account) bool { return a.Mark != h.mark || a.Identity != h.identity }
 
-// Searched notes a search of the export. Its rest is put off by one check, since the break that called for it has yet to be mended.
-func (h *History) Searched() { h.searched = true }
-
-// restAfter is the pause that a host gets for a check's download.
-func (h *History) restAfter(fetching time.Duration) time.Duration {
-	putOff := h.searched && h.unrested == 0
-	fetching, h.unrested, h.searched = fetching+h.unrested, 0, false
-	if putOff {
-		h.unrested = fetching
-		return 0
-	}
-	return 2 * fetching
-}
-
 // End closes a check that began from basis, and spent fetching on a download.
 func (h *History) End(basis *model.Account, problem string, fetching time.Duration, now time.Time) {
-	pause, rest := h.Again(now, mostPause), h.restAfter(fetching)
+	if h.hasNewDoubt(basis) {
+		h.Spell = Spell{}
+	}
+	h.doubtedFrom = doubtedFrom(basis)
+	pause, rest := h.Again(now, mostPause), 2*fetching
 	afterChange := min(pause, mostPauseAfterChange)
+	if inDoubt(basis) {
+		afterChange = min(afterChange, mostPauseInDoubt)
+	}
 	switch { // a check that has succeeded may have been only the first step
 	case problem != "":
 	case h.Problem != "":
@@ -133,7 +134,7 @@ func (h *History) End(basis *model.Account, problem string, fetching time.Durati
 		pause = afterChange
 	}
 	h.Problem, h.identity, h.mark = problem, basis.Identity, basis.Mark
-	h.NextTry = now.Add(max(pause, rest))
+	h.NextTry, h.rested = now.Add(max(pause, rest)), now.Add(rest)
 	for _, limit := range []time.Time{h.behindSince.Add(OverdueAfter), h.FailingSince.Add(FailurePatience)} {
 		if limit.After(now.Add(rest)) && limit.Before(h.NextTry) {
 			h.NextTry = limit

@@ -77,13 +77,18 @@ func TestAStepForwardAfterALongSpellIsFollowedAtOnce(t *testing.T) {
 	require.True(t, h.Due(account, now.Add(time.Minute)))
 }
 
-func TestASearchsRestIsPutOffOnlyOnce(t *testing.T) {
-	var history History
-	search := func(now time.Time) time.Duration {
-		history.Searched()
-		history.End(&model.Account{Mark: 1}, "", time.Minute, now)
-		return history.NextTry.Sub(now)
+func TestEarlierTroubleDelaysNoCheckOfACommitInDoubt(t *testing.T) {
+	var h History
+	account, now := model.Account{Mark: 1}, epoch
+	for range 20 {
+		now = h.NextTry
+		h.End(&account, "its new host has not activated it yet", 0, now)
 	}
-	require.Equal(t, leastPause, search(epoch))
-	require.Equal(t, 4*time.Minute, search(at(61)))
+	account.Mark, account.Returned, account.Parked, account.ParkedRev = 2, true, 1, head(7).Rev
+	require.True(t, h.Due(&account, now))
+	h.End(&account, "the host is down", 0, now)
+	require.False(t, h.Due(&account, now), "checks that fail are still paced")
+	require.True(t, h.Due(&account, now.Add(leastPause)))
+	account.Vouched, account.ParkedRev = head(7).Rev, head(8).Rev
+	require.True(t, h.Due(&account, now), "its next commit waits for the second head")
 }

@@ -75,6 +75,8 @@ const (
 	Wait
 	// AskAgain fills in Case.Again, once the answer is StatusStands old.
 	AskAgain
+	// MoveOn calls Case.MoveOn, since a head that has moved on is an answer too.
+	MoveOn
 	// Resync fetches the repository.
 	Resync
 	// Postpone drops the answer, and asks again after a pause.
@@ -113,7 +115,7 @@ func Judge(c *Case) Decision {
 	case c.Answer.Rev == 0:
 		return postpone("the host names no head for the account")
 	case inDoubt(&c.Current):
-		return c.judgeReturn()
+		return c.judgeArrival()
 	case c.Current.Parked > 0 && c.Current.ParkedRev > c.Current.Head.Rev:
 		return c.judgeGap() // signed commits outweigh any head that the host names
 	case c.Current.OwesSync && (c.hostIsAt(c.Current.Head) || c.Answer.Rev > c.Basis.Head.Rev):
@@ -295,30 +297,6 @@ func (c *Case) isBelow(answer Answer) bool {
 	return !answer.Status.Inactive && answer.Rev != 0 && answer.Rev < ours.Rev && answer.Commit != ours.Commit
 }
 
-func inDoubt(a *model.Account) bool {
-	return a.Returned && a.Parked > 0 && a.ParkedRev > max(a.Vouched, a.Head.Rev)
-}
-
-// judgeReturn lets the host say which of the parked commits are in the account's history.
-func (c *Case) judgeReturn() Decision {
-	named, a := c.Answer.Rev, &c.Current
-	switch datedAway := a.Left < named && named < a.Back; {
-	case (named > a.ParkedRev || a.Unplaced && a.Rereading) && c.Evidence < Stalled:
-		return waitForStream
-	case c.Unnamed: // a stray cannot vouch for itself, so an export decides
-		return c.judgeGap()
-	case datedAway && a.ParkedRev >= a.Back && !c.Exhausted:
-		return postpone("the host's head is from the account's absence, and older than commits that it has sent since")
-	case datedAway && !c.Exhausted: // a slow clock, or a cached answer from the absence
-		return c.onceItStands(model.Named)
-	case named > max(a.Vouched, a.Head.Rev):
-		return conclude(model.Named)
-	case !inDoubt(&c.Basis):
-		return overtaken
-	}
-	return c.onceItStands(model.Named)
-}
-
 // onceItStands concludes from an answer that is older than what the stream has brought, if the host keeps to it.
 func (c *Case) onceItStands(kind model.FindingKind) Decision {
 	switch {
@@ -334,7 +312,8 @@ func (c *Case) onceItStands(kind model.FindingKind) Decision {
 func (c *Case) Finding(kind model.FindingKind) model.Finding {
 	f := model.Finding{Kind: kind, Basis: c.Basis.Basis(), Status: c.status()}
 	if kind == model.Named || kind == model.Stalled {
-		f.Head.Rev, f.Head.Commit, f.Stands = c.Answer.Rev, c.Answer.Commit, c.Again != nil && *c.Again == c.Answer
+		f.Head.Rev, f.Head.Commit = c.Answer.Rev, c.Answer.Commit
+		f.Stands = c.Exhausted && c.Again != nil && *c.Again == c.Answer
 	}
 	return f
 }

@@ -49,6 +49,9 @@ func TestJudge(t *testing.T) {
 		repeated  tweak = func(c *Case) { c.Repeated = true }
 		stands    tweak = func(c *Case) { c.Again = &c.Answer }
 		returned        = both(func(a *model.Account) { a.Returned = true })
+		backAt9         = both(func(a *model.Account) { a.Back = head(9).Rev })
+		vouched         = both(func(a *model.Account) { a.Vouched = head(5).Rev })
+		againAt8  tweak = func(c *Case) { c.Again = new(hostAt(8)) }
 		badlySig  tweak = func(c *Case) { c.BadSigning = Signing{head(7).Commit, home.Key} }
 		later     tweak = func(c *Case) { c.Now = c.Now.Add(2 * time.Hour) }
 		park            = func(a *model.Account) { a.ParkedRev = head(7).Rev }
@@ -96,8 +99,12 @@ func TestJudge(t *testing.T) {
 		"returned, and at the parked commit":       {hostAt(7), []tweak{both(park), commits, returned}, conclude(model.Named)},
 		"returned, and at a commit of its absence": {hostAt(7), []tweak{both(park), commits, returned, both(func(a *model.Account) { a.Back = head(8).Rev })}, Decision{Action: AskAgain}},
 		"returned, and further on":                 {hostAt(8), []tweak{both(park), commits, returned, movedOn}, wait},
-		"returned, and without it":                 {hostAt(5), []tweak{both(park), commits, returned}, Decision{Action: AskAgain}},
-		"returned, and without it for good":        {hostAt(5), []tweak{both(park), commits, returned, stands}, conclude(model.Named)},
+		"returned, and without it":                 {hostAt(5), []tweak{both(park), commits, returned, stands}, postponed},
+		"returned, and long without it":            {hostAt(5), []tweak{both(park), commits, returned, exhausted}, Decision{Action: AskAgain}},
+		"returned, and without it for good":        {hostAt(5), []tweak{both(park), commits, returned, exhausted, stands}, conclude(model.Named)},
+		"returned, and its old head has moved on":  {hostAt(7), []tweak{both(park), commits, returned, backAt9, againAt8}, Decision{Action: MoveOn}},
+		"returned, and a head has counted":         {hostAt(7), []tweak{both(park), commits, returned, backAt9, vouched}, conclude(model.Named)},
+		"returned, and its stream is down":         {hostAt(8), []tweak{both(park), commits, returned, down}, conclude(model.Stalled)},
 		"another commit at our rev":                {Answer{Rev: head(5).Rev, Commit: head(4).Commit}, []tweak{repeated, caughtUp}, resync},
 		"rewound, and then at our rev":             {Answer{Rev: head(5).Rev, Commit: head(4).Commit}, []tweak{repeated, caughtUp, both(func(a *model.Account) { a.Rewound = true })}, resync},
 		"a badly signed one at our rev":            {Answer{Rev: head(5).Rev, Commit: head(7).Commit}, []tweak{repeated, caughtUp, badlySig}, rewound},

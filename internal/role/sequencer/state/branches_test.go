@@ -34,13 +34,6 @@ func TestADeadBranchDisownsNoCommitThatCameAfterIt(t *testing.T) {
 	}
 }
 
-func TestWithNoWordFromTheHostALaterCommitDisownsAnUndatedStray(t *testing.T) {
-	r := returnsAfterAnHour(t, false)
-	stray, valid, pause := r.commit(alice, minute(0), minute(30)), r.commit(alice, minute(0), minute(65)), r.statusAt("deactivated", minute(66))
-	r.submit(stray, valid, pause)
-	r.expect(label(valid), label(pause))
-}
-
 func TestAnExportDropsNoLaterForkThoughAllThatWasParkedHasGoneMeanwhile(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, 1))

@@ -64,7 +64,7 @@ func TestADebtFollowsItsAccountAndIsToldOnce(t *testing.T) {
 	assert.Equal(t, []model.HostID{hostB}, r.Indebted(node))
 	assert.Equal(t, [][]string{nil, {alice}}, [][]string{r.debtors(hostA), r.debtors(hostB)})
 
-	r.submit(from(hostB, r.statusAt("deactivated", minute(5))))
+	r.pauseForGood()
 	assert.Zero(t, r.DebtCount())
 }
 

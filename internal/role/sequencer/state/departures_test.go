@@ -174,30 +174,21 @@ func TestAReturnIsSeenThoughTheAccountWasNeverLookedUp(t *testing.T) {
 		},
 		"its log falls short": func(r *rig) { lookUp(r, a, model.UnknownPast(millis(10), millis(60))) },
 	} {
-		for _, judge := range []string{"the host's head", "a later commit"} {
-			t.Run(name+", by "+judge, func(t *testing.T) {
-				r := newRig(t)
-				r.now = minute(67).Time()
-				travel(r)
-				before, stray, after := r.commit(unknown, minute(0), minute(5)), r.commit(unknown, minute(5), minute(20)), r.commit(unknown, minute(5), minute(65))
-				r.submit(before, stray, after)
-				if judge == "a later commit" {
-					pause := r.statusAt("deactivated", minute(66))
-					pause.DID = unknown
-					r.submit(pause)
-				} else {
-					r.named(r.get(unknown), minute(65))
-				}
-				feed := r.feed()
-				require.NotContains(t, feed, label(stray))
-				require.Subset(t, feed, []string{label(before), label(after)})
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.now = minute(67).Time()
+			travel(r)
+			before, stray := r.commit(unknown, minute(0), minute(5)), r.commit(unknown, minute(5), minute(20))
+			after := r.commit(unknown, minute(5), minute(65))
+			r.submit(before, stray, after)
+			r.named(r.get(unknown), minute(65))
+			r.expect(label(before), label(after))
+		})
 	}
 }
 
 // The account has no home until its first commit is sought. That is no further move.
-func TestSeekingAFirstCommitKeepsTheDatesOfAnAbsence(t *testing.T) {
+func TestSeekingAFirstCommitKeepsTheDoubtOfAReturn(t *testing.T) {
 	for name, seek := range map[string]func(*rig){
 		"not sought":                func(*rig) {},
 		"by a former host's commit": func(r *rig) { r.submit(from(hostB, r.commit(alice, minute(0), minute(15)))) },
@@ -210,8 +201,8 @@ func TestSeekingAFirstCommitKeepsTheDatesOfAnAbsence(t *testing.T) {
 			r.now = minute(70).Time()
 			seek(r)
 			valid, stray := r.commit(alice, 0, minute(5)), r.commit(alice, minute(5), minute(20))
-			r.submit(valid, stray, r.commit(alice, minute(61), minute(62)))
-			r.named(r.get(alice), minute(62), valid)
+			r.submit(valid, stray, r.commit(alice, minute(5), minute(62)))
+			r.named(r.get(alice), minute(62))
 			feed := r.feed()
 			require.Contains(t, feed, label(valid))
 			require.NotContains(t, feed, label(stray))

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -96,7 +95,7 @@ func TestNoDateDropsACommitThatLeadsToTheHostsHead(t *testing.T) {
 		first, second := r.commit(alice, minute(0), date), r.commit(alice, date, minute(72))
 		r.submit(first, r.statusAt("deactivated", date), r.statusAt("takendown", minute(70)), r.statusAt("", minute(71)), second)
 		r.named(r.get(alice), minute(72))
-		r.expect(`alice status "takendown"`, `alice status ""`, label(first), label(second))
+		r.expect(`alice status ""`, label(first), label(second))
 	})
 }
 
@@ -109,40 +108,6 @@ func TestACommitThatComesAfterItsSuccessorWasNamedIsJudgedByTheHeadToo(t *testin
 		}
 		r.expect(label(first), label(second))
 	})
-}
-
-func TestWhatFollowsItsHostsActivationIsFromAfterTheMove(t *testing.T) {
-	for name, c := range map[string]struct {
-		at   tid.TID
-		sure bool
-	}{"after the move": {minute(60), true}, "by a clock that is 2 s fast": {minute(61) + 2_000_000<<10, true}, "before it": {minute(59), false}, "in the future": {minute(62), false}} {
-		t.Run(name, func(t *testing.T) {
-			eachArrival(t, func(t *testing.T, r *rig) {
-				early, active, next, pause := r.commit(alice, minute(0), minute(58)), r.statusAt("", c.at), r.commit(alice, minute(58), minute(62)), r.statusAt("deleted", minute(63))
-				if r.submit(early, active, next, pause); c.sure {
-					r.expect(label(active), label(early), label(next), label(pause))
-				} else {
-					r.expect(label(active))
-					require.Zero(t, r.get(alice).Settling)
-				}
-			})
-		})
-	}
-}
-
-func TestAnAnnouncedFirstMoveMakesNoCommitWait(t *testing.T) {
-	for _, dated := range []bool{true, false} {
-		r := newEmptyRigAt(t, model.NewestVersion)
-		r.beginAtB()
-		if r.now = minute(60).Time().Add(time.Second); dated {
-			r.hearOfMove(hostA, key1, 60)
-		} else {
-			r.resolve(alice, hostA, key1)
-		}
-		next := r.commit(alice, minute(0), minute(61))
-		r.submit(r.statusAt("", minute(60)), next)
-		require.Contains(t, r.feed(), label(next))
-	}
 }
 
 func TestARepeatedStatusOnlyHasTheHostAsked(t *testing.T) {
@@ -200,7 +165,9 @@ func TestAListedRevShowsAGapOnlyWhereTheStreamWasToBringIt(t *testing.T) {
 			}
 			r.must(Command{Listing: &control.Listing{Host: host, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: minute(c.listed)}}}}})
 			first := from(host, r.commit(alice, minute(c.since), minute(30)))
-			if r.submit(first); c.gap {
+			r.submit(first)
+			r.named(r.get(alice), minute(30))
+			if c.gap {
 				r.expect()
 			} else {
 				r.expect(label(first))
@@ -235,6 +202,7 @@ func TestASyncFollowsAFirstCommitThatDoesNotBuildOnTheTreeThatWasListed(t *testi
 			first := from(host, r.commit(alice, minute(c.since), minute(30)))
 			r.submitDisputed(first)
 			r.resolve(alice, host, key1)
+			r.named(r.get(alice), minute(30))
 			require.Contains(t, r.feed(), label(first))
 			require.Equal(t, !c.inStep, r.get(alice).OwesSync)
 		})
@@ -269,7 +237,7 @@ func TestASyncIsOwedForSuchAnImportThoughNoCommitFollows(t *testing.T) {
 		active, empty := r.statusAt("", minute(61)), r.sync(alice, minute(59))
 		r.submit(active, empty)
 		madeUp := model.Head{Rev: minute(62), Commit: r.get(alice).Head.Commit}
-		r.concludeBySearch(model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: madeUp})
+		r.conclude(model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: madeUp})
 		require.NotEqual(t, slices.Contains(r.feed(), label(empty)), r.get(alice).OwesSync, "one of the two must tell consumers of the break")
 	})
 }
@@ -284,8 +252,7 @@ func TestAWebAccountsFirstCommitWaitsForItsHostsHead(t *testing.T) {
 			first := r.commit(site, minute(0), minute(1))
 			r.submit(first, r.commit(site, since, minute(3)))
 			r.named(r.get(site), minute(3))
-			require.Equal(t, since != minute(0), slices.Contains(r.feed(), label(first)))
-			require.False(t, r.get(site).Returned)
+			require.Equal(t, since == minute(1), slices.Contains(r.feed(), label(first)))
 		})
 	}
 }
@@ -320,7 +287,7 @@ func TestAWithheldStatusOutlastsTheCommitsBeforeItAndACachedList(t *testing.T) {
 
 // Each time would read all of them, while the feed waits.
 func TestAHostsEventsHaveManyParkedCommitsJudgedOnlyOnceBetweenChecks(t *testing.T) {
-	r := awayForAnHour(t)
+	r := newRigAt(t, model.Version7).leaveForAnHour(true)
 	for i := range tid.TID(100) {
 		r.submitDisputed(r.commit(alice, minute(70)+i, minute(70)+i+1))
 	}
@@ -344,23 +311,6 @@ func TestAHeadIsKnownByItsCommitThoughAnImportHasMadeUpItsRev(t *testing.T) {
 	})
 }
 
-func TestCommitsAfterAnAnnouncedFirstMoveOutlastABreak(t *testing.T) {
-	for name, move := range map[string]func(*rig){
-		"its clock is a little slow":       func(r *rig) { r.hearOfMove(hostA, key1, 60) },
-		"it is undated, and heard of late": func(r *rig) { r.now = minute(90).Time(); r.resolve(alice, hostA, key1) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newEmptyRigAt(t, model.NewestVersion)
-			r.beginAtB()
-			move(r)
-			valid := r.commit(alice, minute(0), minute(61))
-			r.submit(r.statusAt("", minute(60)-500_000<<10), valid, r.sync(alice, minute(62)))
-			r.named(r.get(alice), minute(62))
-			require.Contains(t, r.feed(), label(valid))
-		})
-	}
-}
-
 func TestAFirstHeadVouchesForNothingThatWasParkedDuringItsCheck(t *testing.T) {
 	for _, streamed := range []bool{false, true} {
 		r := newRig(t)
@@ -374,32 +324,6 @@ func TestAFirstHeadVouchesForNothingThatWasParkedDuringItsCheck(t *testing.T) {
 		r.submit(stray)
 		r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: before.Basis(), Head: head(minute(0))}})
 		require.NotContains(t, r.feed(), label(stray))
-	}
-}
-
-// Both events are of minute 59, by a clock that is two minutes fast.
-func TestAFastClocksEarlyActivationVouchesForNoStray(t *testing.T) {
-	r := newEmptyRigAt(t, model.NewestVersion)
-	r.beginAtB()
-	r.hearOfMove(hostA, key1, 60)
-	r.now = minute(70).Time()
-	stray := r.commit(alice, minute(0), minute(61))
-	r.submit(r.statusAt("", minute(61)), stray)
-	feed := r.feed()
-	testkit.OpenBug(t, "an early activation", unless(!slices.Contains(feed, label(stray)), feed))
-}
-
-func TestAnUnknownPastCostsNoCommitFromAfterTheLastOperation(t *testing.T) {
-	for _, amended := range []int64{0, minute(1).Time().UnixMilli()} {
-		r := newEmptyRigAt(t, model.NewestVersion)
-		r.now = minute(4).Time()
-		change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}, Create: true}
-		r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Past: new(model.UnknownPast(0, amended))}})
-		valid, sync := r.commit(alice, minute(0), minute(2)), r.sync(alice, minute(3))
-		r.submit(valid, sync)
-		r.expect()
-		r.named(r.get(alice), minute(3))
-		r.expect(label(valid), label(sync))
 	}
 }
 
@@ -435,91 +359,6 @@ func TestAnActivationFromBeforeAShortAbsenceAnnouncesNoReturn(t *testing.T) {
 	require.NotContains(t, r.feed(), label(stray))
 }
 
-// Version 6 went by dates, and relayed the commit in each. In those that are open, a stray with a wrong clock would look the same.
-func TestAValidCommitGoesOutThoughNoHeadLeadsBackToIt(t *testing.T) {
-	returns := func(r *rig) { r.awayBetween(10, 60) }
-	undated := func(r *rig) {
-		r.moveTo(alice, hostNames[hostB])
-		r.now = minute(60).Time()
-		r.moveTo(alice, hostNames[hostA])
-	}
-	sync := func(r *rig, valid model.Claim) {
-		r.submit(r.sync(alice, minute(63)))
-		r.named(r.get(alice), minute(63), valid)
-	}
-	imported := func(r *rig, valid model.Claim) {
-		r.submit(r.statusAt("", minute(60)), r.sync(alice, minute(30)))
-		r.named(r.get(alice), minute(30), valid)
-	}
-	gap := func(r *rig, valid model.Claim) {
-		r.submit(r.commit(alice, minute(62), minute(63)))
-		r.named(r.get(alice), minute(63), valid)
-	}
-	traceless := func(r *rig, _ model.Claim) { gap(r, model.Claim{}) }
-	tracelessImport := func(r *rig, _ model.Claim) { imported(r, model.Claim{}) }
-	pause := func(r *rig, _ model.Claim) { r.submit(r.statusAt("deactivated", minute(70))) }
-	noHead := func(r *rig, _ model.Claim) {
-		r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: minute(63)}}})
-	}
-	for name, c := range map[string]struct {
-		travel func(*rig)
-		made   int
-		then   func(*rig, model.Claim)
-		open   bool
-	}{
-		"before a departure, and a #sync":                  {returns, 1, sync, false},
-		"before a departure, and a gap":                    {returns, 1, gap, false},
-		"before a departure, and an announced import":      {returns, 1, imported, false},
-		"before an announced import, with no trace":        {returns, 1, tracelessImport, true},
-		"after an unannounced return, and a #sync":         {returns, 61, sync, false},
-		"after a return that is heard of late":             {undated, 2, gap, false},
-		"before a gap, with no trace":                      {returns, 1, traceless, true},
-		"before a departure, and a lasting pause":          {returns, 1, pause, true},
-		"after an unannounced return, and a lasting pause": {returns, 61, pause, true},
-		"after an unannounced return, with no answer":      {returns, 61, noHead, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			play := func(version model.ClusterVersion) error {
-				r := newRigAt(t, version)
-				r.submit(r.commit(alice, 0, minute(0)))
-				c.travel(r)
-				valid := r.commit(alice, minute(0), minute(c.made))
-				r.submit(valid)
-				c.then(r, valid)
-				feed := r.feed()
-				return unless(slices.Contains(feed, label(valid)), feed)
-			}
-			if require.NoError(t, play(model.Version6)); c.open {
-				testkit.OpenBug(t, "a break after a move", play(model.NewestVersion))
-			} else {
-				require.NoError(t, play(model.NewestVersion))
-			}
-		})
-	}
-}
-
-func TestACommitInDoubtOutlastsANewKey(t *testing.T) {
-	r := newEmptyRigAt(t, model.NewestVersion)
-	r.beginAtB()
-	r.hearOfMove(hostA, key1, 60)
-	early := r.commit(alice, minute(0), minute(60)-1)
-	r.submit(early, r.statusAt("", minute(60)))
-	r.resolve(alice, hostA, key2)
-	feed := r.feed()
-	testkit.OpenBug(t, "a break after a move", unless(slices.Contains(feed, label(early)), feed))
-}
-
-// The #sync may be long in coming, as when another host has signed the head.
-func TestConsumersAreToldAtOnceOfCommitsThatAreDroppedBeforeABreak(t *testing.T) {
-	eachArrival(t, func(_ *testing.T, r *rig) {
-		r.submit(r.commit(alice, minute(0), minute(1)))
-		r.named(r.get(alice), minute(30))
-		r.expect(`alice own status "desynchronized"`)
-		r.resync(r.get(alice), minute(30))
-		r.expect(fmt.Sprint("alice own sync ", uint64(minute(30))), `alice own status ""`)
-	})
-}
-
 // That of a first try would look the same.
 func TestAPauseJustAfterAnUnannouncedMoveIsToldThoughItHasEnded(t *testing.T) {
 	r := awayForAnHour(t)
@@ -543,15 +382,11 @@ func TestAStrangerWhoCopiesAWebAccountsRevCausesNoSync(t *testing.T) {
 	testkit.OpenBug(t, "H4", unless(slices.Contains(feed, label(first)), feed))
 }
 
-func TestQuickMovesWhoseAnnouncementsWereAllReadCostNoCommit(t *testing.T) {
-	r := newRig(t)
-	r.submit(r.commit(alice, 0, minute(0)))
-	for i, host := range []model.HostID{hostB, hostA, hostB, hostA} {
-		r.hearOfMove(host, key1, 57+i)
-		r.submit(from(host, r.statusAt("", minute(57+i))))
-	}
-	r.now = minute(64).Time()
-	valid := r.commit(alice, minute(0), minute(61))
-	r.submit(valid, r.statusAt("takendown", minute(62)), r.statusAt("", minute(63)), r.statusAt("deleted", minute(64)))
-	require.Contains(t, r.feed(), label(valid))
+// Consumers fetch the account at its activation, and a later import brings it to the head that they had.
+func TestASyncIsOwedIfANewHostIsActivatedWithAnOlderTree(t *testing.T) {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.beginAtB()
+	r.hearOfMove(hostA, key1, 60)
+	r.submit(r.statusAt("", minute(60)), r.sync(alice, minute(-1)))
+	testkit.OpenBug(t, "t-record/03", unless(r.get(alice).OwesSync, r.feed()))
 }

@@ -246,7 +246,7 @@ func (r *rig) markedOn(host model.HostID) (dids []string) {
 func (r *rig) resync(basis model.Account, rev tid.TID) {
 	frame := model.Payload(nil).Append(event.NewSync(basis.DID, rev, []byte{0xa0}), start)
 	for more := true; more; {
-		more = r.concludeBySearch(model.Finding{Kind: model.Resynced, Basis: basis.Basis(), Head: head(rev), Frame: frame}).More > 0
+		more = r.conclude(model.Finding{Kind: model.Resynced, Basis: basis.Basis(), Head: head(rev), Frame: frame}).More > 0
 	}
 }
 

@@ -118,7 +118,7 @@ func TestAnActivationEndsTheTieHoweverItComes(t *testing.T) {
 		"undated and refused":       {at: tied(0), undated: true, refused: true, relayed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
+			r := newRigAt(t, model.Version7)
 			r.submit(r.commit(alice, 0, minute(0)))
 			r.hearOfMove(hostB, key2, 10)
 			if c.undated {
@@ -147,6 +147,7 @@ func TestAnActivationEndsTheTieHoweverItComes(t *testing.T) {
 			r.tickFor(2 * time.Minute)
 			r.submit(r.commit(alice, minute(61), minute(62)))
 			r.named(r.get(alice), minute(62))
+			r.resync(r.get(alice), minute(62))
 			require.Equal(t, c.relayed, slices.Contains(r.feed(), label(tie)))
 		})
 	}
@@ -159,5 +160,8 @@ func TestADisputedIdentityIsNoSignOfArrival(t *testing.T) {
 	b := r.batch(identity)
 	b.Disputed = []int{0}
 	r.must(Command{Batch: b})
-	require.Equal(t, tied(1000), r.get(alice).Back)
+	tie := r.commit(alice, minute(0), tied(400))
+	r.submit(tie, r.commit(alice, minute(61), minute(62)))
+	r.named(r.get(alice), minute(62))
+	require.NotContains(t, r.feed(), label(tie))
 }

@@ -162,6 +162,8 @@ func TestAListedAccountIsFollowedToItsNewHost(t *testing.T) {
 			r.limit(control.LimitHost, hostNames[hostB], 1)
 			r.resolve(bob, hostB, key1)
 			r.submit(from(hostB, r.commit(bob, 0, minute(5))))
+			r.named(r.get(bob), minute(5))
+			r.conclude(model.Finding{Kind: model.InStep, Basis: r.get(bob).Basis()})
 			if detour {
 				r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, Identity: model.Unusable, FromFeed: true}}}})
 			}

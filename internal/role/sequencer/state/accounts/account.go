@@ -22,7 +22,7 @@ type account struct {
 	Note   note
 	// Earlier has the hosts that the directory has named before, whether or not the account was read there.
 	Earlier model.Trail
-	// LeftKeys has the keys under which it left them.
+	// LeftKeys has the keys under which it left them. Only the rules of Version6 read it.
 	LeftKeys model.Trail
 	// Established says that it is too old to be one of a flood, so that no host's limit holds it after a move.
 	Established bool
@@ -155,7 +155,7 @@ func (a *account) export(did string) model.Account {
 		HostStatus: seen.Status, StatusUnknown: seen.StatusUnknown, Hint: seen.Hint, Shown: seen.Rev, ShownAt: unixOrZero(seen.ListedAt),
 		Refused: seen.Refused != 0, RefusedRev: seen.Refused, Rewound: seen.Course == rewound, Stalled: unixOrZero(seen.StalledAt),
 		TakenDown: a.Ban.TakenDown, WithHost: a.Ban.WithHost, DownWith: a.Ban.Hosts, Held: a.Place.Held, Miscounted: a.gone() != a.Place.Uncounted,
-		Moved: a.Move.Former != 0, Returned: a.Move.Returned, Vouched: a.Move.Vouched, Unplaced: a.Move.Unplaced,
+		Moved: a.Move.Former != 0, Returned: a.Move.Returned, Vouched: a.Move.Vouched, Unplaced: a.Move.Confirmed != 0,
 		Parked: a.Parked.Count, ParkedRev: a.Parked.Rev, Rereading: a.Parked.Mislaid.Reread > told.Head.Rev,
 		Trouble: a.Note.Text, TroubleAt: unixOrZero(a.Note.At),
 	}
@@ -165,8 +165,8 @@ func (a *account) export(did string) model.Account {
 	if seen.StatusUnknown {
 		exported.Told = told.Status
 	}
-	if a.Move.Returned && a.Move.Dated {
-		exported.Left, exported.Back = a.Move.Left, a.Move.back()
+	if a.Move.Returned {
+		exported.Back = a.Move.Since
 	}
 	if a.Move.Settling {
 		exported.Settling, exported.Undated = a.Move.Since.Time(), !a.Move.Dated && seen.Hint.Withheld()

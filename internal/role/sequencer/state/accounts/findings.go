@@ -22,7 +22,7 @@ func (m *Machine) Take(f *model.Finding) (_ model.Account, more int) {
 		case model.Stalled:
 			m.takeStall(a, f)
 		case model.Named:
-			m.takeHead(a, f)
+			m.takeNamed(a, f)
 		case model.Resynced:
 			more = m.resync(a, f)
 		}
@@ -65,19 +65,7 @@ func (m *Machine) takeInStep(a open, basis *model.Basis) {
 	}
 	if a.flows() && a.listable() {
 		a.Move.Settling = false
-		m.vouch(a, &model.Finding{Head: model.Head{Rev: max(a.Told.Head.Rev, a.Told.Listed.Rev)}})
-	}
-}
-
-// takeHead tells consumers at once if commits were dropped for a break that nothing parked can mend.
-func (m *Machine) takeHead(a open, f *model.Finding) {
-	parked, was := a.Parked.Count, a.Told.Head
-	undone := m.vouch(a, f)
-	if parked > 0 && a.Parked.Count == 0 && a.hasHead() && f.Head.Rev > was.Rev && f.Head.Commit != was.Commit && m.Reached(model.Version7) {
-		m.takeStall(a, f)
-	}
-	if m.release(a); undone {
-		m.breakChain(a)
+		m.vouchByStep(a)
 	}
 }
 
@@ -136,23 +124,6 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 		}
 	}
 	return max(more, 1)
-}
-
-// judgeForResync judges the commits that are in doubt, and reports whether the resync may go on.
-func (m *Machine) judgeForResync(a open, f *model.Finding) bool {
-	switch a.Move.Unplaced = false; {
-	case f.Frame != nil:
-		if a.doubts(f.Head.Rev) {
-			m.vouch(a, f)
-		}
-	case !m.Reached(model.Version7):
-		m.judgeByDate(a, 0)
-	default:
-		if m.vouchBySureCommit(a, f.Search, m.awaitsEvidence); a.doubts(a.Parked.Rev) && a.Parked.Rev >= a.Move.Since && !a.Move.Unplaced {
-			m.stall(a)
-		}
-	}
-	return !a.Move.Unplaced
 }
 
 // passOver takes a resync a step on when no parked commit can go out, and reports whether there may be more to do.

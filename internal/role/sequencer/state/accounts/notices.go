@@ -42,7 +42,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	case withholds && how.repeated:
 		m.withholdStatus(a, c, "the host sent a status from behind its later events")
 		return model.Noted
-	case withholds && (how.early && c.Status.Inactive || a.doubtsStatus(c)):
+	case withholds && (how.early && c.Status.Inactive || m.doubtsStatus(a, c)):
 		m.withholdForATime(a, c, fromElsewhere)
 		return model.Noted
 	case c.Kind == model.ClaimAccount:

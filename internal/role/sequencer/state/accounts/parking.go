@@ -39,6 +39,8 @@ type parkedCommit struct {
 	Number uint64 `cbor:",omitempty"`
 	// Fenced says that the directory named its host and key when it came, with no dispute. It needs Version7.
 	Fenced bool `cbor:",omitempty"`
+	// Led says that a head which its host has named since the move leads back to it. It needs Version8.
+	Led bool `cbor:",omitempty"`
 
 	// suffix ends its key: its place, and from Version6 on its rev and kind, so that no commit displaces another.
 	suffix []byte
@@ -90,7 +92,7 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 		twin := &parkedCommit{Claim: model.Claim{DID: a.did}, suffix: suffix}
 		if m.Check(m.Write.Get(twin.key(), ledger.Into(twin))); twin.Claim.Head.Rev == c.Head.Rev && twin.Claim.Kind == c.Kind {
 			m.unpark(a, twin)
-			p.Number = twin.Number
+			p.Number, p.Led = twin.Number, twin.Led && twin.Claim.Head == c.Head
 		}
 	}
 	if a.Parked.Count == 0 || place < a.Parked.From {

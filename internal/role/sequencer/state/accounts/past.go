@@ -25,28 +25,22 @@ func (a *account) noteImportedMove(was model.Identity) {
 // notePast follows the change that it came with.
 func (m *Machine) notePast(a open, past *model.Past) {
 	m.change(a).Untraced = false
-	a.Earlier, a.LeftKeys = past.Hosts.Then(a.Earlier), past.Keys.Then(a.LeftKeys)
-	left := revAtMilli(past.Left)
-	if a.Move.Former == 0 && len(past.Hosts) > 0 {
-		a.Move.FormerLeft = cmp.Or(left, 1)
-	}
-	if a.Identity.Exists() && past.Hosts.Has(a.Identity.Host) {
-		m.noteReturn(a, left)
+	a.Earlier = past.Hosts.Then(a.Earlier)
+	returns := a.Identity.Exists() && past.Hosts.Has(a.Identity.Host)
+	m.datePast(a, past, returns)
+	if returns {
+		m.noteReturn(a)
 		a.Move.Since, a.Move.Dated = revAt(m.At), false
-		if m.dateMove(a, past.Since); past.Unknown() && m.Reached(model.Version7) {
-			a.Move.suspectOnly()
+		m.dateMove(a, past.Since)
+		if past.Unknown() && m.Reached(model.Version7) {
+			if !a.Move.Dated { // nothing shows a move, so no answer can be from before one
+				a.Move.Since = 0
+			}
+			m.presumeActivation(a)
 		}
 		m.ask(a, "it has been at another host")
 	} else if len(past.Hosts) > 0 && m.Reached(model.Version7) {
 		a.Move.Since = cmp.Or(a.Move.Since, revAt(m.At))
 		m.dateMove(a, past.Since)
 	}
-}
-
-// suspectOnly is for a move that nothing shows. No host announces one that was not made, so only what is dated before the account's last operation is unsure.
-func (v *move) suspectOnly() {
-	if !v.Dated {
-		v.Since = 0
-	}
-	v.Activation = activation{At: v.Since}
 }

@@ -58,7 +58,7 @@ func (v *move) disownsByDate(c *model.Claim) bool {
 // judgeAtPause is for an account that has become inactive, since its host then names no head. A tie is left for it to settle afterwards.
 func (m *Machine) judgeAtPause(a open, date tid.TID) {
 	if v := &a.Move; a.doubts(a.Parked.Rev) && v.tied(a.Parked.Rev) && a.Parked.Count <= maxJudgedAgain {
-		m.dropStrays(a, m.followBack(a, word{head: model.Head{Rev: v.Left}}))
+		m.dropStrays7(a, m.followBack7(a, word{head: model.Head{Rev: v.Left}}))
 		v.Vouched = max(v.Vouched, v.Left)
 		return
 	}
@@ -68,7 +68,7 @@ func (m *Machine) judgeAtPause(a open, date tid.TID) {
 // judgeByDate is for when the parked commits can wait no longer for the host's word. Next is the date of the event that follows them, or 0.
 func (m *Machine) judgeByDate(a open, next tid.TID) {
 	if highest := a.Parked.Rev; a.doubts(highest) {
-		m.dropStrays(a, m.followBack(a, word{head: model.Head{Rev: highest + 1}}))
+		m.dropStrays7(a, m.followBack7(a, word{head: model.Head{Rev: highest + 1}}))
 		if highest = a.Parked.Rev; a.Move.datedAway(next) { // all were sent before the return, so a later rev shows nothing
 			highest = min(highest, next)
 		}

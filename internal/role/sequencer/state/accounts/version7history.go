@@ -6,12 +6,10 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/tid"
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
-// An account's history is followed back from a head through its parked commits, which shows the strays among them.
+// Before Version8, an account's history is followed back from a head through its parked commits, which shows the strays among them.
 // Behind a break it shows nothing. A commit there that may be from before the move is unplaced, until
 // the host's repository has been searched for what it wrote.
 
@@ -35,7 +33,7 @@ type history struct {
 	undone bool
 }
 
-func (m *Machine) followBack(a open, w word) history {
+func (m *Machine) followBack7(a open, w word) history {
 	h, v := history{word: w}, &a.Move
 	var parked []*parkedCommit
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { parked = append(parked, p); return true })
@@ -108,8 +106,8 @@ func (m *Machine) awaitsEvidence(a open, h *history) bool {
 	return a.Move.Unplaced
 }
 
-// dropStrays leaves the break's #sync to stand in for those that are unplaced.
-func (m *Machine) dropStrays(a open, h history) {
+// dropStrays7 leaves the break's #sync to stand in for those that are unplaced.
+func (m *Machine) dropStrays7(a open, h history) {
 	k, v := &m.change(a).Parked, &a.Move
 	k.Rev, k.Sync, v.Unplaced, v.Confirmed = 0, 0, false, 0
 	for _, p := range h.kept {
@@ -124,43 +122,4 @@ func (m *Machine) dropStrays(a open, h history) {
 	if k.Mislaid.Rev > h.head.Rev && k.Mislaid.Rev <= h.denied {
 		k.Mislaid = mislaid{}
 	}
-}
-
-// Unsure returns where an account's oldest parked commits are, for a search. It leaves out their stores.
-func (q Queries) Unsure(did string) (unsure control.UnsureCommits, err error) {
-	var a account
-	if err := cmp.Or(q.m.Read([]string{did}, func(_ int, row []byte) error { return a.decode(row) }), q.m.Flush()); err != nil {
-		return unsure, err
-	}
-	var doubted []*parkedCommit
-	err = ledger.EachRow(q.m.DB.Reader, parkedPrefix(did), nil, func(_ []byte, p *parkedCommit) bool {
-		if p.Claim.Kind == model.ClaimCommit && a.doubts(p.Claim.Head.Rev) {
-			doubted = append(doubted, p)
-		}
-		return true
-	})
-	leadsToHead := ancestry(doubted, a.Move.Confirmed)
-	for _, p := range doubted {
-		c := control.StoredCommit{Rev: p.Claim.Head.Rev, PrevData: p.Claim.PrevData, Root: p.Claim.Head.Root, Location: p.At.Location, Index: p.At.Index}
-		sure := c.Rev >= a.Move.keptFrom()
-		if !sure && len(unsure.Commits) < control.MaxPage {
-			unsure.Commits = append(unsure.Commits, c)
-		}
-		if (sure || leadsToHead[c.Rev]) && len(unsure.Confirmed) < control.MaxPage {
-			unsure.Confirmed = append(unsure.Confirmed, c)
-		}
-	}
-	unsure.Question = a.Seen.Question
-	return unsure, err
-}
-
-// ancestry follows a head back to the first break, through commits that are in their parked order.
-func ancestry(commits []*parkedCommit, head tid.TID) map[tid.TID]bool {
-	revs, child := map[tid.TID]bool{}, &model.Claim{Kind: model.ClaimCommit, Since: head}
-	for _, p := range slices.Backward(commits) {
-		if buildsOn(child, &p.Claim) {
-			child, revs[p.Claim.Head.Rev] = &p.Claim, true
-		}
-	}
-	return revs
 }

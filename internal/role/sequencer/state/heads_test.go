@@ -1,0 +1,263 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const ownPause = `alice own status "deactivated"`
+
+func ownSync(rev tid.TID) string { return fmt.Sprint("alice own sync ", uint64(rev)) }
+
+// pauseForGood has a check find the account inactive.
+func (r *rig) pauseForGood() {
+	paused := model.Status{Inactive: true, Reason: "deactivated"}
+	r.conclude(model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: paused})
+}
+
+// check is one at a host whose head is a rev, with the resync that follows if that leaves a gap.
+func (r *rig) check(rev tid.TID) {
+	r.conclude(model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: head(rev)})
+	if r.get(alice).Head.Rev < rev {
+		r.resync(r.get(alice), rev)
+	}
+}
+
+// afterEachSign gives the dates that a commit can bear, with and without an activation before it.
+func afterEachSign(t *testing.T, test func(*testing.T, *rig, tid.TID)) {
+	dates := map[string]tid.TID{"dated before the move": minute(1), "just after": minute(61), "an hour after": minute(120)}
+	for name, date := range dates {
+		for _, activated := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, activated: %v", name, activated), func(t *testing.T) {
+				eachArrival(t, func(t *testing.T, r *rig) {
+					r.now = minute(130).Time()
+					if activated {
+						r.submit(r.statusAt("", minute(60)))
+						r.feed()
+					}
+					test(t, r, date)
+				})
+			})
+		}
+	}
+}
+
+func TestNoDateOrActivationVouchesForAStray(t *testing.T) {
+	afterEachSign(t, func(_ *testing.T, r *rig, date tid.TID) {
+		valid := r.commit(alice, minute(0), minute(125))
+		r.submit(r.commit(alice, minute(0), date))
+		r.expect()
+		valid.HostSeq = r.hostSeq + 1
+		r.submit(valid)
+		r.check(minute(125))
+		r.expect(label(valid))
+	})
+}
+
+// A valid commit and a stray give the relay the same frames and answers in each of these, even if the export has its records.
+func TestASyncStandsInForACommitToWhichNoHeadLeadsBack(t *testing.T) {
+	for name, then := range map[string]func(r *rig, doubted model.Claim) (want []string){
+		"a gap": func(r *rig, _ model.Claim) []string {
+			next, last := r.commit(alice, minute(123), minute(124)), r.commit(alice, minute(124), minute(125))
+			r.submit(next, last)
+			return []string{label(next) + " as sync", label(last)}
+		},
+		"a #sync": func(r *rig, _ model.Claim) []string {
+			sync := r.sync(alice, minute(125))
+			r.submit(sync)
+			return []string{label(sync)}
+		},
+		"a #sync of the same tree": func(r *rig, doubted model.Claim) []string {
+			sync := r.sync(alice, minute(125))
+			sync.Head.Root = doubted.Head.Root
+			r.submit(sync)
+			return []string{label(sync)}
+		},
+		"an import": func(*rig, model.Claim) []string { return []string{ownSync(minute(125))} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterEachSign(t, func(t *testing.T, r *rig, date tid.TID) {
+				doubted := r.commit(alice, minute(0), date)
+				r.submit(doubted)
+				want := then(r, doubted)
+				r.check(minute(125))
+				r.expect(want...)
+				require.Equal(t, minute(125), r.get(alice).Head.Rev)
+				require.Zero(t, r.get(alice).Parked)
+			})
+		})
+	}
+}
+
+func TestACommitInDoubtWaitsBehindAPauseForTheNextHead(t *testing.T) {
+	threeQuickMoves := func(t *testing.T, test func(*testing.T, *rig, tid.TID)) {
+		r := newEmptyRigAt(t, model.NewestVersion)
+		r.beginAtB()
+		for i, host := range []model.HostID{hostA, hostB, hostA} {
+			r.hearOfMove(host, key1, 58+i)
+		}
+		r.tickFor(minute(1).Time().Sub(start))
+		r.submit(r.statusAt("", minute(60)))
+		r.feed()
+		test(t, r, minute(61))
+	}
+	for name, arrive := range map[string]func(*testing.T, func(*testing.T, *rig, tid.TID)){"": afterEachSign, "three moves": threeQuickMoves} {
+		for _, valid := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " valid: ", valid), func(t *testing.T) {
+				arrive(t, func(_ *testing.T, r *rig, date tid.TID) {
+					doubted := r.commit(alice, minute(0), date)
+					r.submit(doubted, r.statusAt("deactivated", minute(121)), r.statusAt("", minute(122)), r.sync(alice, date))
+					r.submit(r.statusAt("deactivated", minute(123)))
+					r.pauseForGood()
+					r.expect(`alice status ""`, ownPause)
+					r.submit(r.statusAt("", minute(124)))
+					if valid {
+						r.check(date)
+						r.expect(`alice status ""`, label(doubted))
+					} else {
+						r.check(minute(125))
+						r.expect(`alice status ""`, ownSync(minute(125)))
+					}
+				})
+			})
+		}
+	}
+}
+
+// An #identity waits for no host, and no commit under the old key may follow it.
+func TestASyncStandsInForACommitInDoubtAtANewKey(t *testing.T) {
+	afterEachSign(t, func(_ *testing.T, r *rig, date tid.TID) {
+		r.submit(r.commit(alice, minute(0), date))
+		r.resolve(alice, hostA, key2)
+		next := r.commit(alice, date, minute(125))
+		next.Key = key2
+		r.submit(next)
+		r.check(minute(125))
+		r.expect("alice own identity", label(next)+" as sync")
+	})
+}
+
+func TestTheDoubtEndsWithASecondHeadThatTheStreamHasBrought(t *testing.T) {
+	afterEachSign(t, func(t *testing.T, r *rig, date tid.TID) {
+		var commits []model.Claim
+		write := func() {
+			since := minute(0)
+			if n := len(commits); n > 0 {
+				since = commits[n-1].Head.Rev
+			}
+			commits = append(commits, r.commit(alice, since, max(date, since+1)))
+			r.submit(commits[len(commits)-1])
+		}
+		for i := range 2 {
+			write()
+			basis := r.get(alice)
+			write()
+			r.conclude(model.Finding{Kind: model.Named, Basis: basis.Basis(), Head: commits[2*i].Head})
+			if i == 0 {
+				r.expect(label(commits[0]))
+			}
+		}
+		write()
+		r.expect(label(commits[1]), label(commits[2]), label(commits[3]), label(commits[4]))
+		require.False(t, r.get(alice).Returned)
+	})
+}
+
+func TestASecondHeadLetsOutNoStrayThatAFastClockHasDatedAboveIt(t *testing.T) {
+	eachArrival(t, func(t *testing.T, r *rig) {
+		first := r.commit(alice, minute(0), minute(1))
+		r.submit(first)
+		r.check(minute(1))
+		basis := r.get(alice)
+		stray, second := r.commit(alice, minute(1), minute(64)), r.commit(alice, minute(1), minute(61))
+		r.submit(stray, second)
+		r.conclude(model.Finding{Kind: model.Named, Basis: basis.Basis(), Head: second.Head})
+		r.expect(label(first), label(second))
+		require.Zero(t, r.get(alice).Parked)
+	})
+}
+
+// The strays create a record and delete it, and so end at the tree on which the valid commit builds.
+func TestATreeIsNoLinkIfSeveralCommitsHaveIt(t *testing.T) {
+	eachArrival(t, func(_ *testing.T, r *rig) {
+		like, unlike := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2))
+		valid := r.commit(alice, minute(0), minute(61))
+		unlike.Head.Root, valid.Since = valid.PrevData, 0
+		r.submit(like, unlike, valid)
+		r.check(minute(61))
+		r.expect(label(valid) + " as sync")
+	})
+}
+
+func TestAHeadVouchesForNoOtherCommitOfItsRev(t *testing.T) {
+	eachArrival(t, func(_ *testing.T, r *rig) {
+		stray := r.commit(alice, minute(0), minute(1))
+		stray.Head.Commit = head(minute(2)).Commit
+		r.submit(stray)
+		r.check(minute(1))
+		r.expect(ownSync(minute(1)))
+	})
+}
+
+func TestNoCommitIsDroppedBeforeAGapThatTheStreamCloses(t *testing.T) {
+	eachArrival(t, func(_ *testing.T, r *rig) {
+		first, third := r.commit(alice, minute(0), minute(61)), r.commit(alice, minute(62), minute(63))
+		r.submit(first, third)
+		r.named(r.get(alice), minute(63))
+		second := r.commit(alice, minute(61), minute(62))
+		r.submit(second)
+		r.named(r.get(alice), minute(63))
+		r.expect(label(first), label(second), label(third))
+	})
+}
+
+func TestALaterBreakCostsNoCommitToWhichAHeadHasLed(t *testing.T) {
+	eachArrival(t, func(_ *testing.T, r *rig) {
+		led := r.commit(alice, minute(62), minute(63))
+		r.submit(r.commit(alice, minute(0), minute(1)), led)
+		r.named(r.get(alice), minute(63))
+		last := r.commit(alice, minute(64), minute(65))
+		r.submit(r.commit(alice, minute(1), minute(2)), last)
+		r.check(minute(65))
+		r.expect(label(led)+" as sync", label(last)+" as sync")
+	})
+}
+
+// Each step is taken at version 7 up to the upgrade.
+func TestAnUpgradeInTheMiddleOfAMoveLetsNoStrayOutAndLosesNoConfirmedCommit(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		for upgradeAt := range 6 {
+			t.Run(fmt.Sprint("returns: ", returns, ", before step ", upgradeAt), func(t *testing.T) {
+				r := newEmptyRigAt(t, model.Version7)
+				if returns {
+					r.resolve(alice, hostA, key1)
+				}
+				r.beginAtB()
+				r.check(minute(0))
+				r.hearOfMove(hostA, key1, 60)
+				r.tickFor(minute(1).Time().Sub(start))
+				r.feed()
+				stray, next := r.commit(alice, minute(0), minute(59)), r.commit(alice, minute(61), minute(62))
+				last := r.commit(alice, minute(62), minute(63))
+				for i, step := range []func(){
+					func() { r.submit(stray) },
+					func() { r.submit(next) },
+					func() { r.named(r.get(alice), minute(62)) },
+					func() { r.resync(r.get(alice), minute(62)) },
+					func() { r.submit(last); r.check(minute(63)) },
+				} {
+					if i == upgradeAt {
+						r.must(Command{Upgrade: model.Version8})
+					}
+					step()
+				}
+				r.expect(label(next)+" as sync", label(last))
+			})
+		}
+	}
+}
