@@ -21,7 +21,8 @@ import (
 type serveCommand struct {
 	node.Config `embed:""`
 
-	MaxDisk byteSize `placeholder:"SIZE" help:"Most that stored events may take, such as 500GB. By default, the whole disk."`
+	MaxDisk byteSize `placeholder:"SIZE" help:"Most that stored events and kept records may take, such as 500GB. By default, the whole disk."`
+	MaxKept byteSize `placeholder:"SIZE" help:"Room for one copy of the kept records. Beyond it, new ones are left out of backfills. By default, what the window leaves. Give every node the same."`
 	Memory  byteSize `placeholder:"SIZE" help:"Most memory that the node may take, such as 4GiB. Every cache and buffer is a share of it. Default: 80% of the machine or container."`
 
 	TLSCert           string   `group:"Public port" name:"tls-cert" type:"existingfile" and:"tls" placeholder:"FILE" help:"Serve TLS with this PEM certificate chain. A renewed file is picked up within a minute."`
@@ -69,7 +70,8 @@ func runNode(ctx context.Context, config node.Config) error {
 
 func (c *serveCommand) config(version Version) (config node.Config, err error) {
 	config = c.Config
-	config.Version, config.Log, config.MaxDisk = string(version), c.logger(), int64(c.MaxDisk)
+	config.Version, config.Log = string(version), c.logger()
+	config.MaxDisk, config.MaxKept = int64(c.MaxDisk), int64(c.MaxKept)
 	for _, p := range c.TrustedProxies {
 		config.TrustedProxies = append(config.TrustedProxies, p.Prefix)
 	}

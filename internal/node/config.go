@@ -59,6 +59,7 @@ type Config struct {
 	Version         string         `kong:"-"`
 	Roles           model.Roles    `kong:"-"`
 	MaxDisk         int64          `kong:"-"`
+	MaxKept         int64          `kong:"-"`
 	Log             *slog.Logger   `kong:"-"`
 	TLS             *tls.Config    `kong:"-"` // nil for plain HTTP
 	TrustedProxies  []netip.Prefix `kong:"-"`

@@ -131,19 +131,20 @@ func recordsSummary(c wire.Cluster) [][]string {
 	if r == nil {
 		return nil
 	}
-	names := func(patterns []string) string {
-		if slices.Contains(patterns, model.AllCollections) {
-			return "all collections"
-		}
-		return strings.Join(patterns, ", ")
+	taken := size(r.Bytes)
+	if r.Budget > 0 {
+		taken += " of " + size(r.Budget)
 	}
-	text := fmt.Sprintf("%s: %s rows in %s, %s events behind the feed", names(r.Kept), count(r.Rows), size(r.Bytes), count(r.Behind))
+	text := fmt.Sprintf("%s: %s rows in %s, %s events behind the feed", model.Patterns(r.Kept), count(r.Rows), taken, count(r.Behind))
+	if r.Unkept > 0 {
+		text += fmt.Sprintf("; %s accounts have records that were left out at the budget", count(r.Unkept))
+	}
 	if r.Owed > 0 || r.UnlistedHosts > 0 {
 		text += fmt.Sprintf("; they may lack %s accounts and %s hosts, which /xrpc/_backfill names", count(r.Owed), count(r.UnlistedHosts))
 	}
 	rows := [][]string{{"Records", text}}
 	if len(r.Importing) > 0 {
-		rows = append(rows, row("Importing", fmt.Sprintf("%s: %s of about %s accounts", names(r.Importing), count(r.Imported), count(c.Accounts))))
+		rows = append(rows, row("Importing", fmt.Sprintf("%s: %s of about %s accounts", model.Patterns(r.Importing), count(r.Imported), count(c.Accounts))))
 	}
 	return rows
 }

@@ -255,7 +255,8 @@ func (a archive) describe(c *web.Call) any {
 	kept, importing := state.Patterns()
 	answer := wire.Backfill{
 		Kept: append([]string{}, kept...), Importing: append([]string{}, importing...), Imported: state.Import.Accounts, Accounts: owed.Accounts,
-		Rows: state.Rows, Bytes: state.Size, Unfit: a.Unfit(c.Context(), state, kept), UnlistedHosts: state.Lacking.Hosts, Owed: state.Lacking.Accounts, OwedDIDs: append([]string{}, owed.DIDs...),
+		Rows: state.Rows, Bytes: state.Size, Unfit: a.Unfit(c.Context(), state, kept), UnlistedHosts: state.Lacking.Hosts,
+		Owed: state.Lacking.Accounts - state.Unkept, OwedDIDs: append([]string{}, owed.DIDs...), Budget: state.Room.Budget, Unkept: state.Unkept,
 	}
 	hosts := *web.Ask(c, control.ListUnlisted, model.HostID(c.Number("hostCursor", 0, 0, math.MaxInt32)))
 	if len(hosts) >= page.Limit {

@@ -10,8 +10,11 @@ type Backfill struct {
 	Accounts int64 `json:"accounts"`
 	Rows     int64 `json:"rows"`
 	Bytes    int64 `json:"bytes"`
-	Behind   int64 `json:"eventsBehind"`
-	Unfit    int64 `json:"unfitRecords"`
+	// Budget is the room for those bytes, or 0 if it has no limit. Unkept counts the accounts with records that it has left out.
+	Budget int64 `json:"budgetBytes"`
+	Unkept int64 `json:"unkept"`
+	Behind int64 `json:"eventsBehind"`
+	Unfit  int64 `json:"unfitRecords"`
 	// UnlistedHosts may have accounts that the relay does not know, so Owed lacks those. UnlistedHostnames is a page of them.
 	UnlistedHosts     int64    `json:"unlistedHosts"`
 	UnlistedHostnames []string `json:"unlistedHostnames"`
@@ -29,6 +32,8 @@ type Records struct {
 	Imported      int64    `json:"imported"`
 	Rows          int64    `json:"rows"`
 	Bytes         int64    `json:"bytes"`
+	Budget        int64    `json:"budgetBytes"`
+	Unkept        int64    `json:"unkept"`
 	Behind        int64    `json:"eventsBehind"`
 	Owed          int64    `json:"owed"`
 	UnlistedHosts int64    `json:"unlistedHosts"`

@@ -44,4 +44,6 @@ type Debtor struct {
 	Unproved bool `cbor:",omitempty"`
 	// Spared says that the older ones are, since it may have written in what the kept files have lost.
 	Spared bool `cbor:",omitempty"`
+	// Unkept says that some were left out at the budget, whether or not they are owed.
+	Unkept bool `cbor:",omitempty"`
 }

@@ -11,8 +11,8 @@ import (
 var (
 	// ErrKeepingMoved refuses a change that was based on an earlier state of the kept records.
 	ErrKeepingMoved = rpc.NewError("the kept records have changed meanwhile")
-	// ErrNoRoomToKeep means that the room which is left on the stores is the window's.
-	ErrNoRoomToKeep = rpc.NewError("too few stores are up and have a quarter of their room free, or the bucket is behind")
+	// ErrNoRoomToKeep refuses a file for now.
+	ErrNoRoomToKeep = rpc.NewError("the kept records have reached their budget, or the bucket is behind")
 )
 
 // Calls about kept records. Only the leader of a cluster at Version6 answers them.
@@ -74,10 +74,12 @@ type KeptList struct {
 	Due model.Seq
 	// Pauses are the seqs at which an account that became inactive had no row of a deleted record. There are none before Version7.
 	Pauses model.SeqRange `cbor:",omitzero"`
-	// Lacking is set only in a list for no seqs.
+	// Lacking and Room are set only in a list for no seqs.
 	Lacking model.Lack
+	Room    model.KeptRoom `cbor:",omitzero"`
 	// Rows and Size are those of all files, and OnStores is the size of those that are not in the archive.
 	Rows, Size, OnStores int64
+	DigestSize           int64 `cbor:",omitempty"`
 }
 
 // Undid reports whether a client that has come as far as a seq may have rows that the relay has lost.
@@ -125,6 +127,10 @@ type KeptChange struct {
 	Imported *Imported `cbor:",omitempty"`
 	// Owed are accounts whose records are to come through the log.
 	Owed []string `cbor:",omitempty"`
+	// Unkept are accounts with records that were left out at the budget. It needs Version8.
+	Unkept []string `cbor:",omitempty"`
+	// Refuse ends an import that Widens, and is the size of the files that did not fit. It needs Version8.
+	Refuse int64 `cbor:",omitempty"`
 	// Spared are accounts whose rows a gap has made spare. It needs Version7.
 	Spared []string `cbor:",omitempty"`
 	// Returned are active accounts that have written nothing in a gap, and whose rows a pause still hides. It needs Version7.
@@ -180,7 +186,7 @@ type ImportPage struct {
 	CaughtUp, Final bool
 	// Redactions is how many had been made before the accounts were read.
 	Redactions uint64
-	// Free is the stores' room for one copy.
+	// Free is what the stores and the budget have left for one copy.
 	Free int64 `cbor:",omitempty"`
 }
 

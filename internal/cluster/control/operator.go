@@ -192,8 +192,9 @@ type RecordsStatus struct {
 	Kept, Importing model.Patterns
 	Imported        int64 // accounts, in the last import
 	Rows, Bytes     int64
-	Behind          int64 // events that the files have yet to take in
-	Lacking         model.Lack
+	Budget, Unkept  int64
+	Behind          int64      // events that the files have yet to take in
+	Lacking         model.Lack // without the unkept
 }
 
 // NodeStatus is a member and what it holds.

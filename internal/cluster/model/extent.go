@@ -25,7 +25,7 @@ type Extent struct {
 	ReportsDue time.Duration
 	// Limit is the size at which the writer is to leave it, if that is below the usual one. Only the writer is told.
 	Limit uint32 `cbor:",omitempty"`
-	// Kept is set if it holds kept records, whose copies give way to the feed. Shed are the stores that have so given up theirs.
+	// Kept is set if it holds kept records. Shed are the stores that gave up their copies before Version8, and decide nothing.
 	Kept bool     `cbor:",omitempty"`
 	Shed []NodeID `cbor:",omitempty"`
 }

@@ -89,3 +89,22 @@ func (v *View) Pool(size func(*Node) (bytes int64, counts bool)) (pools []int64)
 	}
 	return pools
 }
+
+// Capacity is how many bytes fit on the members that have a size, if each byte needs all its copies.
+func (v *View) Capacity(size func(*Node) (bytes int64, counts bool)) int64 {
+	pools := v.Pool(size)
+	slices.Sort(pools)
+	var total int64
+	for _, bytes := range pools {
+		total += bytes
+	}
+	for copies := int64(min(len(pools), Copies)); copies > 0; copies-- {
+		largest := pools[len(pools)-1]
+		if largest <= total/copies {
+			return total / copies
+		}
+		// The largest holds one copy of everything, and still has room to spare.
+		pools, total = pools[:len(pools)-1], total-largest
+	}
+	return 0
+}

@@ -58,7 +58,7 @@ func (c *checker) check(ctx context.Context, state *control.KeptList) (more bool
 	}
 	c.due = time.Time{}
 	patterns, importing := state.Patterns()
-	if len(importing) > 0 {
+	if len(importing) > 0 || state.Room.IsShort() { // what it found could not be kept
 		return false, nil
 	}
 	page, err := control.CallOrGiveUp(ctx, c.Control, control.ListAccounts, &control.Page{After: state.Checked, Limit: records.MaxKeys})
@@ -118,7 +118,7 @@ func (c *checker) take(ctx context.Context, dids []string, patterns model.Patter
 	}
 	after, err := control.CallOrGiveUp(ctx, c.Control, control.Debts, request)
 	for i := 0; err == nil && i < len(dids); i++ {
-		if s := samples[dids[i]]; s != nil && !s.Owed() && s.Debtor.Debtor == after.Debtors[i].Debtor {
+		if s := samples[dids[i]]; s != nil && !s.Owed() && !after.Debtors[i].Unkept && s.Debtor.Debtor == after.Debtors[i].Debtor {
 			still = append(still, s)
 		}
 	}

@@ -10,6 +10,12 @@ import (
 	"driftwood.example/driftwood/internal/cluster/records"
 )
 
+// dropDigests gives their room to the records.
+func (t *tidier) dropDigests(ctx context.Context, state *control.KeptList, all *tiers) error {
+	digests := unplaced(slices.Concat(all[1:]...))
+	return t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Remove: digests[max(len(digests)-searchedFiles, 0):]})
+}
+
 // digestNext makes one that is due, if any is.
 func (t *tidier) digestNext(ctx context.Context, state *control.KeptList, all *tiers) (made bool, err error) {
 	_, importing := state.Patterns()
@@ -17,7 +23,11 @@ func (t *tidier) digestNext(ctx context.Context, state *control.KeptList, all *t
 	for tier := 1; tier <= model.TopTier; tier++ {
 		others := unplaced(all[tier])
 		digest, from, to := digests.Due(others, unplaced(all[tier-1]))
-		if from == to {
+		var most int64
+		for _, part := range all[tier-1][from:to] {
+			most += int64(part.Size)
+		}
+		if from == to || !state.Room.TakesDigest(min(most, int64(t.FileBytes))) {
 			continue
 		}
 		change := &control.KeptChange{Epoch: state.Epoch, Remove: slices.DeleteFunc(others, func(f model.KeptFile) bool { return f.After != digest.After })}

@@ -16,10 +16,19 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
+// leastStepBytes lets the files keep up with the log while their budget has next to nothing left.
+const leastStepBytes = 1 << 20
+
 var errFileFull = errors.New("the file is full")
 
+// follower keeps the rows of the log.
+type follower struct {
+	*Keeper
+	rationing *rationing
+}
+
 // follow makes a file of the events that none has yet. If some expire meanwhile, the sequencer has begun another epoch.
-func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool, err error) {
+func (k *follower) follow(ctx context.Context, state *control.KeptList) (more bool, err error) {
 	bounds := &state.Bounds
 	step := &control.Followed{SeqRange: model.SeqRange{After: state.Seq, Last: bounds.BeforeJumps(bounds.Head)}, Through: bounds.NextMicros - 1, Lacked: state.Lacking, Earlier: state.Lacked}
 	if step.Last <= step.After {
@@ -29,9 +38,18 @@ func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool
 		return false, err
 	}
 	draft := &model.Segment{After: step.After, Last: step.Last, Redactions: bounds.Redactions.Made}
-	rows, last, before := k.newLogRows(state), step.After, state.Through
+	var room model.KeptRoom
+	if k.Control.View().Reached(model.Version8) {
+		room = state.Room
+	}
+	k.rationing.beginStep(room)
+	limit := k.FileBytes
+	if !room.IsFull() { // so that a backlog stops at the budget
+		limit = uint32(min(int64(limit), max(room.Free(), leastStepBytes)))
+	}
+	rows, last, before := newLogRows(state, k.rationing), step.After, state.Through
 	err = k.Source.Walk(ctx, draft, model.SeqRange{}, func(ev segment.Event) error {
-		if more = rows.Full(k.FileBytes); more {
+		if more = rows.Full(limit) || len(k.rationing.unkept) >= stepUnkept; more {
 			step.Last, step.Through, step.Lacked = last, ev.Wall-1, step.Lacked.Or(state.Lacked)
 			return errFileFull
 		}
@@ -41,7 +59,7 @@ func (k *Keeper) follow(ctx context.Context, state *control.KeptList) (more bool
 		last = ev.Seq
 		return rows.add(ev)
 	})
-	change := &control.KeptChange{Epoch: state.Epoch, Followed: step, Owed: slices.Compact(rows.owed)}
+	change := &control.KeptChange{Epoch: state.Epoch, Followed: step, Owed: slices.Compact(rows.owed), Unkept: k.rationing.accounts()}
 	rows.unfit.note(change)
 	switch {
 	case len(draft.Lost) > 0:
@@ -70,18 +88,21 @@ func (k *Keeper) loseEvents(ctx context.Context, state *control.KeptList, lost m
 // logRows gathers what the second version of the records feed shows of events.
 type logRows struct {
 	records.Builder
-	sieve records.Sieve
-	unfit unfit
-	owed  []string
-	event jetstream.Event
-	frame []byte
-	proof proof
+	sieve     records.Sieve
+	unfit     unfit
+	owed      []string
+	event     jetstream.Event
+	frame     []byte
+	proof     proof
+	rationing *rationing
+	// takes is set if the event's records have room.
+	takes bool
 	// These are the event's, if it is a piece.
-	repeats, spares bool
+	ofEntry, repeats, spares bool
 }
 
-func (k *Keeper) newLogRows(state *control.KeptList) *logRows {
-	return &logRows{sieve: records.Sieve{Keeping: &state.Keeping}}
+func newLogRows(state *control.KeptList, r *rationing) *logRows {
+	return &logRows{sieve: records.Sieve{Keeping: &state.Keeping}, rationing: r}
 }
 
 func (l *logRows) add(ev segment.Event) error {
@@ -104,6 +125,7 @@ func (l *logRows) add(ev segment.Event) error {
 			l.AddLeaving(&r)
 		case l.event.Deletes():
 			l.AddEnd(&r)
+		case l.repeats && !l.takes: // the row that it repeats stays
 		case l.repeats:
 			l.AddDeath(&jetstream.Row{Seq: r.Seq, Kind: jetstream.UpdateRow, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey})
 		case r.Kind == jetstream.SyncRow:
@@ -111,9 +133,12 @@ func (l *logRows) add(ev segment.Event) error {
 		case r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || l.event.Deactivates():
 			l.AddDeath(&r)
 		}
-		if fits && r.HasRecord() && len(r.Payload) == 0 && l.event.Overflows() && !event.IsPiece(ev.Before) {
+		switch {
+		case r.HasRecord() && !l.takes:
+			l.rationing.leaveOut(string(r.DID), l.ofEntry)
+		case fits && r.HasRecord() && len(r.Payload) == 0 && l.event.Overflows() && !event.IsPiece(ev.Before):
 			l.owed = append(l.owed, string(r.DID))
-		} else if fits || r.HasRecord() {
+		case fits || r.HasRecord():
 			l.unfit.add(&l.Builder, r)
 		}
 	}
@@ -130,7 +155,9 @@ func (l *logRows) addSync(r *jetstream.Row) {
 
 // load leaves out a #sync of the whole feed: only an entry's opening means that records follow.
 func (l *logRows) load(ev segment.Event) (count int, err error) {
-	if l.repeats, l.spares = false, false; !event.IsPiece(ev.Before) {
+	l.takes = !l.rationing.room.IsFull()
+	l.ofEntry, l.repeats, l.spares = false, false, false
+	if !event.IsPiece(ev.Before) {
 		after, aside := event.CutAside(ev.Before, ev.After)
 		l.frame = append(event.AppendSeq(append(l.frame[:0], ev.Before...), ev.Seq), after...)
 		if count, err = l.event.Load(l.frame, aside, ev.Seq); count > 0 && l.event.Kind(count-1) == event.Sync {
@@ -142,13 +169,19 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	if err != nil || piece.Part == event.Owing {
 		return 0, err
 	}
-	if l.spares = piece.Spares; piece.Outdates {
+	l.spares = piece.Spares || piece.Part == event.Opening // the budget may yet cut the entry short
+	if piece.Outdates {
 		l.addSync(&jetstream.Row{Seq: ev.Wall, Kind: jetstream.SyncRow, DID: []byte(piece.DID)})
 	}
 	if piece.Doubts {
 		l.AddDoubt(piece.DID, ev.Wall)
 	}
-	if l.repeats = piece.Repeats; !l.repeats { // a seq has at most one death
+	var whole bool
+	l.takes, whole = l.rationing.takesPiece(piece)
+	l.repeats, l.ofEntry = piece.Repeats, !piece.Repeats
+	lacksRoom := !l.takes && slices.ContainsFunc(piece.Rows, func(row event.Row) bool { return l.sieve.Keeping.FirstScope(path.Dir(row.Path)) != nil })
+	// A seq has at most one death. An entry that is cut short never ends, so the rows from before it stay as spare ones.
+	if l.ofEntry && whole && !lacksRoom {
 		l.notePiece(piece, ev.Wall)
 	}
 	l.frame = piece.AppendFrame(l.frame[:0], ev.Seq, time.UnixMicro(ev.Wall))

@@ -45,12 +45,11 @@ type Keeper struct {
 	Server *Server
 
 	*library
-	lacksFiles    atomic.Bool
-	cramped       atomic.Bool // the log's next file waits for room
-	importCramped atomic.Bool // an import's does
-	metrics       *metrics
-	unreached     sync.Map // by store: when a file last failed to get there
-	doubted       sync.Map // the ids of the files in which a reader has met damage
+	lacksFiles  atomic.Bool
+	importWaits atomic.Int64 // the size of an import's files that wait for room
+	metrics     *metrics
+	unreached   sync.Map // by store: when a file last failed to get there
+	doubted     sync.Map // the ids of the files in which a reader has met damage
 }
 
 // job does one step, and reports whether the next is due at once.
@@ -65,7 +64,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	for k.await(ctx, true) {
 		term, end := context.WithCancel(ctx)
 		var jobs sync.WaitGroup
-		jobs.Go(func() { k.repeat(term, "following the log", k.follow) })
+		jobs.Go(func() { k.repeat(term, "following the log", (&follower{k, newRationing()}).follow) })
 		jobs.Go(func() { k.repeat(term, "importing", k.importAll) })
 		jobs.Go(func() { k.repeat(term, "merging", (&tidier{Keeper: k}).tidy) })
 		jobs.Go(func() { k.repeat(term, "checking", (&checker{Keeper: k}).check) })

@@ -41,7 +41,7 @@ func (o *owedAmong) read(ctx context.Context, leader *control.Client) error {
 			return err
 		}
 		for _, account := range reply.Debtors {
-			if account.Owed() {
+			if account.Owed() || account.Unkept {
 				o.owed[account.DID] = true
 			}
 			o.unknown = o.unknown || account.Head.Rev == 0

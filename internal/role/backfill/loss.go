@@ -211,7 +211,7 @@ func (t *tidier) paid(ctx context.Context, dids []string) (bool, error) {
 		return false, err
 	}
 	debts, err := control.CallOrGiveUp(ctx, t.Control, control.Debts, &control.DebtsRequest{DIDs: dids})
-	if err != nil || slices.ContainsFunc(debts.Debtors, func(d control.Debtor) bool { return d.Owed() }) {
+	if err != nil || slices.ContainsFunc(debts.Debtors, func(d control.Debtor) bool { return d.Owed() || d.Unkept }) {
 		return false, err
 	}
 	after, err := control.CallOrGiveUp(ctx, t.Control, control.Accounts, &dids)
@@ -235,7 +235,7 @@ func (t *tidier) remake(ctx context.Context, state *control.KeptList, f model.Ke
 	if !f.InWindow(&state.Keeping, state.Bounds.Trimmed) {
 		return errUntraced
 	}
-	rows, change := t.newLogRows(state), &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
+	rows, change := newLogRows(state, new(rationing)), &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
 	f.Clean = min(f.Clean, f.After)
 	if f.Redactions, err = t.replay(ctx, state, f.Events, rows.add); err != nil {
 		return err

@@ -14,9 +14,9 @@ const (
 
 // metrics has gauges that are 0 unless the node is the keeper.
 type metrics struct {
-	rows, bytes, behind prometheus.Gauge
-	lacking             *prometheus.GaugeVec
-	losses, checks      *prometheus.CounterVec
+	rows, bytes, budget, behind prometheus.Gauge
+	lacking                     *prometheus.GaugeVec
+	losses, checks              *prometheus.CounterVec
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -33,6 +33,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	return &metrics{
 		rows:    gauge("driftwood_kept_rows", "Rows in the files of kept records."),
 		bytes:   gauge("driftwood_kept_bytes", "The size of one copy of those files."),
+		budget:  gauge("driftwood_kept_budget_bytes", "The room for that, or 0 if it has no limit."),
 		behind:  gauge("driftwood_kept_events_behind", "Events of the feed that are in no such file yet."),
 		lacking: promauto.With(r).NewGaugeVec(prometheus.GaugeOpts{Name: "driftwood_kept_lacking", Help: "The accounts, hosts and records that a backfill may lack."}, []string{"of"}),
 		losses:  counter("driftwood_kept_lost_files_total", "Files of kept records that every store had lost, by what mended them.", "by", byWindow, byAccounts, byImport),
@@ -43,6 +44,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 func (m *metrics) show(state *control.KeptList) {
 	m.rows.Set(float64(state.Rows))
 	m.bytes.Set(float64(state.Size))
+	m.budget.Set(float64(state.Room.Budget))
 	m.behind.Set(float64(state.Bounds.Count(state.Seq, state.Bounds.Head)))
 	for of, count := range map[string]int64{"accounts": state.Lacking.Accounts, "hosts": state.Lacking.Hosts, "records": state.Unfit} {
 		m.lacking.WithLabelValues(of).Set(float64(count))

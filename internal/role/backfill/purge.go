@@ -42,11 +42,12 @@ func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files [
 	if !t.purgeBegan.IsZero() {
 		t.Log.Info("dead records have left the kept files", "took", time.Since(t.purgeBegan).Round(time.Millisecond), "rows", state.Rows)
 		t.purgeBegan = time.Time{}
+		t.forRoom.End(state.Room, time.Now())
 	}
 	many := t.Server.maxMemory / records.DeathBytes
 	through := records.PurgeThrough(&state.Keeping, files, many, records.SnapshotTime)
 	if through == 0 || mayImport {
-		return t.purgeForRoom(ctx, state, records.PurgeThrough(&state.Keeping, files, many, 0))
+		return t.makeRoom(ctx, state, files, many)
 	}
 	err := t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Purge: through})
 	if err == nil {
@@ -55,13 +56,23 @@ func (t *tidier) planPurge(ctx context.Context, state *control.KeptList, files [
 	return err
 }
 
-// purgeForRoom spares no snapshot, and so ends those under way. The files stand still while they lack room, so no other purge would come due.
-func (t *tidier) purgeForRoom(ctx context.Context, state *control.KeptList, through int64) error {
-	if through == 0 || !t.cramped.Load() && !t.importCramped.Load() || state.OnStores < state.Size {
+// makeRoom begins a purge while room is short. If none is due, a widening that does not fit is refused.
+func (t *tidier) makeRoom(ctx context.Context, state *control.KeptList, files []model.KeptFile, many int64) error {
+	waiting := t.importWaits.Load()
+	if state.Room.Takes(waiting) {
 		return nil
 	}
-	t.purgeBegan = time.Now()
-	return t.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Purge: through, Broken: true})
+	change := &control.KeptChange{Epoch: state.Epoch}
+	change.Purge, change.Broken = t.forRoom.Next(&state.Keeping, state.Room, files, many, time.Now())
+	switch {
+	case change.Purge != 0:
+		t.purgeBegan = time.Now()
+	case waiting > 0 && state.Widens:
+		change.Refuse = waiting
+	default:
+		return nil
+	}
+	return t.commit(ctx, change)
 }
 
 // renewAll gives each store the next file when it has ended one. A file or a store that fails holds up no other.

@@ -25,6 +25,7 @@ const (
 type tidier struct {
 	*Keeper
 	purgeBegan time.Time
+	forRoom    records.RoomPurges
 	gone       map[model.ExtentID]*loss
 	standIns   map[model.ExtentID]*standIn // nil for a file that is none
 }
@@ -44,13 +45,21 @@ func (t *tidier) tidy(ctx context.Context, before *control.KeptList) (more bool,
 	if err := t.watchLosses(ctx, state, &tiers); err != nil {
 		return false, err
 	}
+	state.Room = before.Room.Of(state.Size, state.DigestSize) // a purge may have ended since
+	if state.Room.DropsDigests() && len(t.gone) == 0 {        // a digest says whose rows a lost file had
+		return true, t.dropDigests(ctx, state, &tiers)
+	}
 	files, placed := unplaced(tiers[0]), slices.Concat(tiers[:]...)
 	more, failed = t.digestNext(ctx, state, &tiers)
 	mayImport := unknown != nil || len(state.Undone) > 0 && slices.ContainsFunc(placed, func(f control.PlacedFile) bool { return f.Unheld })
 	failed = errors.Join(failed, t.planPurge(ctx, state, files, mayImport))
 	for _, run := range slices.Backward(records.Merges(files, t.FileBytes)) {
+		if state.DividesImports(files[run[0]].Last, files[run[1]-1].Last) {
+			continue
+		}
 		if err := t.rewrite(ctx, state, placed[run[0]:run[1]], nil, t.seal); err != nil {
 			failed = err
+			continue // a purge may yet make the room for it
 		}
 		placed = slices.Delete(placed, run[0], run[1])
 	}

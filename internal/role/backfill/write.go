@@ -43,20 +43,23 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange, seal sealer) error {
 	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0, Follows: change.Followed != nil, Optional: f.Tier > 0}
 	draft.Archived = slices.ContainsFunc(change.Remove, func(old model.KeptFile) bool { return old.Archived })
+	unlisted := int64(f.Size)
 	for _, earlier := range change.Add {
 		draft.Along = append(draft.Along, earlier.ID)
+		unlisted += int64(earlier.Size)
 	}
 	imports := f.Imported() && f.Tier == 0 && !draft.Replaces
 	if imports {
-		defer k.importCramped.Store(false)
+		defer k.importWaits.Store(0)
 	}
 	for waited := time.Duration(0); ; waited += idlePause {
 		draft.Avoid = k.avoided()
 		issued, err := control.CallOrGiveUp(ctx, k.Control, control.BeginKept, draft)
-		if draft.Follows {
-			k.cramped.Store(errors.Is(err, control.ErrNoRoomToKeep))
-		} else if imports {
-			k.importCramped.Store(errors.Is(err, control.ErrNoRoomToKeep))
+		if imports && errors.Is(err, control.ErrNoRoomToKeep) {
+			k.importWaits.Store(unlisted)
+			if state, err := k.list(ctx, model.SeqRange{}); err == nil && state.Epoch != change.Epoch {
+				return control.ErrKeepingMoved
+			}
 		}
 		switch {
 		case err == nil:

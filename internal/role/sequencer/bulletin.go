@@ -44,7 +44,7 @@ func (o *leadership) keepBulletin() duty {
 		}
 		return nil
 	}), oneIn(3, func() error {
-		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keptRoom.warning()
+		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keptWarning()
 		next.archive.Warning = strings.Join(model.Without([]string{o.rulingsWarning(), next.archive.Warning}, ""), "; ")
 		return nil
 	}), func() error {

@@ -47,18 +47,25 @@ func (s *Service) handleDebtCalls() {
 }
 
 func (s *Service) debtors(dids []string) ([]control.Debtor, error) {
+	if len(dids) == 0 {
+		return nil, nil
+	}
+	unkept, err := s.state.AreUnkept(dids) // first, since that ends by becoming a debt
+	if err != nil {
+		return nil, err
+	}
 	debts, err := s.state.Debts(dids)
 	if err != nil {
 		return nil, err
 	}
 	accounts, err := s.state.Accounts(dids)
-	debtors, kept := make([]control.Debtor, len(accounts)), len(dids) > 0 && len(s.state.Kept(control.KeptQuery{}).Scopes) > 0
+	debtors, kept := make([]control.Debtor, len(accounts)), len(s.state.Kept(control.KeptQuery{}).Scopes) > 0
 	for i := range accounts {
 		a := &accounts[i]
 		basis := model.Standing{Head: a.Head, Listed: a.Listed}.Basis()
 		debtors[i] = control.Debtor{
 			DID: dids[i], Debtor: model.Debtor{Debt: debts[i], Head: basis}, Identity: a.Identity,
-			Rewound: a.Rewound, Unsettled: a.Rewound || a.OwesSync || a.Shown != 0 || a.Parked > 0, Kept: kept,
+			Rewound: a.Rewound, Unsettled: a.Rewound || a.OwesSync || a.Shown != 0 || a.Parked > 0, Kept: kept, Unkept: unkept[i],
 		}
 		if err == nil && kept && debts[i].Owed() {
 			debtors[i].Unproved, debtors[i].Spared, err = s.state.Doubts(dids[i])

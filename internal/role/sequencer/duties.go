@@ -41,7 +41,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []duty {
 		{tickInterval, []task{o.askLate()}},
 		// Kept records.
 		{tickInterval, []task{o.chooseScopes, oneIn(4, o.oweHeadless), o.closeImport()}}, // an import is open for longer than that
-		{watchInterval, []task{o.yieldKeptRoom()}},                                       // the feed stands meanwhile
+		{tickInterval, []task{o.refetchUnkept, o.restartSecondImport}},
 		// Each of these waits for the directory.
 		{historyInterval, []task{o.identities.readHistory}},
 		{historyInterval, []task{o.identities.checkContested}},

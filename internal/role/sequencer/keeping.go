@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -20,8 +19,6 @@ const (
 	// A first import takes in new accounts until sweeps find fewer than fewListed in listingPause.
 	// A new host has firstSweepTime to begin. Later accounts go through the log, which is only slower.
 	fewListed, listingPause, firstSweepTime = 20, 5 * time.Second, time.Minute
-	// Files that wait for the archive take one part in so many of the stores, which the window needs while the bucket is away.
-	waitingPart = 16
 )
 
 // recentHeads are the heads of the last control.KeptLag. It is safe for concurrent use.
@@ -60,6 +57,8 @@ func (s *Service) handleKeepingCalls() {
 		list := s.state.Kept(*query)
 		if query.Last == 0 && len(list.Scopes) > 0 { // and again, since Lacked may have grown meanwhile
 			list.Lacking = lacking.Or(model.Lack{Accounts: int64(s.state.DebtCount())})
+			list.Lacking.Accounts += list.Unkept
+			list.Room = o.keptRoom(list)
 		}
 		list.Due = list.Bounds.BeforeJumps(heads.oldest(list.Bounds.Head, asked))
 		return list, nil
@@ -97,37 +96,15 @@ func (o *leadership) keep(ctx context.Context, c storage.KeepCommand) (*state.Re
 	return o.commit(ctx, &state.Command{Keep: &c})
 }
 
-// beginKept leaves the last quarter of each store to the window.
 func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*model.Extent, error) {
-	stores, list := o.stores(), o.state.Kept(control.KeptQuery{})
-	room := plan.MeasureRoom(stores.View, o.contacts.Vitals)
-	mayWait := (room.Free + room.Stored) / waitingPart
-	if !d.Follows {
-		mayWait /= 2 // or else a purge or an import would hold up backfills
+	if err := o.admitKept(d); err != nil {
+		return nil, err
 	}
-	freesRoom := d.Replaces && !d.Archived
-	draining := d.Follows && o.upkeep.KeptFilesMove() // a new bucket takes long to get what the stores have
-	if !freesRoom && !draining && list.OnStores < list.Size && list.OnStores+o.state.KeptDrafted(d.Along) > mayWait {
-		return nil, control.ErrNoRoomToKeep
+	chosen := o.stores().NewExtent(0, d.Avoid, nil)
+	if len(chosen) == 0 {
+		return nil, control.ErrNoStores
 	}
-	view := *stores.View
-	view.Nodes, stores.View = slices.Clone(view.Nodes), &view
-	refusal := control.ErrNoStores
-	for i, n := range view.Nodes {
-		vitals := o.contacts.Vitals(n.ID)
-		view.Nodes[i].Full = n.Full || !d.Replaces && plan.Cramps(vitals, int64(d.Size))
-		if view.Nodes[i].Full && n.Takes(model.Store) && vitals.DiskTotal > 0 {
-			refusal = control.ErrNoRoomToKeep
-		}
-	}
-	chosen := stores.NewExtent(0, d.Avoid, nil)
-	if d.Avoid = nil; len(chosen) == 0 {
-		if errors.Is(refusal, control.ErrNoRoomToKeep) && !d.Replaces && !d.Optional {
-			o.keptRoom.refuse()
-		}
-		return nil, refusal
-	}
-	d.Optional = false
+	d.Avoid, d.Optional = nil, false
 	result, err := o.keep(ctx, storage.KeepCommand{Begin: d, Stores: chosen})
 	if err != nil {
 		return nil, err
@@ -153,7 +130,8 @@ func (o *leadership) sealKept(ctx context.Context, id *model.ExtentID) (*control
 func withRoom(list func(*string) (control.ImportPage, error)) func(*leadership, context.Context, *string) (*control.ImportPage, error) {
 	return func(o *leadership, _ context.Context, after *string) (*control.ImportPage, error) {
 		page, err := list(after)
-		page.Free = plan.MeasureRoom(o.state.Summary().View, o.contacts.Vitals).Free
+		onStores := plan.MeasureRoom(o.state.Summary().View, o.contacts.Vitals).Free
+		page.Free = min(onStores, max(o.keptRoom(o.state.Kept(control.KeptQuery{})).Free(), 1))
 		return &page, err
 	}
 }
@@ -187,7 +165,7 @@ func withHosts(accounts []model.Account) (dids []control.HostedDID) {
 	return dids
 }
 
-// chooseScopes keeps what any node asks for.
+// chooseScopes keeps what any node asks for, as far as it fits.
 func (o *leadership) chooseScopes() error {
 	summary, stored := o.state.Summary(), o.state.KeepWishes()
 	view, heard := summary.View, model.KeepWishes{}
@@ -196,11 +174,16 @@ func (o *leadership) chooseScopes() error {
 			heard[n.ID] = v.Keeps
 		}
 	}
-	if len(heard) == 0 {
+	if len(heard) == 0 || !o.knowsRoom() {
 		return nil
 	}
-	kept, _ := o.state.Kept(control.KeptQuery{}).Patterns()
+	list := o.state.Kept(control.KeptQuery{})
+	kept, _ := list.Patterns()
 	wanted, wishes := stored.Grant(kept, heard, len(heard) == len(view.Nodes) && len(summary.Awaited) == 0)
+	wanted, refused := o.keptRoom(list).Admit(&list.Keeping, wanted)
+	if earlier := o.keptRefusals.patterns.Swap(&refused); len(refused) > 0 && (earlier == nil || !slices.Equal(*earlier, refused)) {
+		o.Log.Warn("an import of records is refused, since it does not fit their budget", "collections", refused)
+	}
 	var command storage.KeepCommand
 	if !maps.Equal(wishes, stored) {
 		command.Wishes = wishes
@@ -218,41 +201,6 @@ func (o *leadership) chooseScopes() error {
 		}
 	}
 	return nil
-}
-
-// roomOfFeed counts the copies of kept records as free that would be shed while a store is away. Otherwise hosts would be delayed for their sake.
-func (o *leadership) roomOfFeed(view *model.View) plan.Room {
-	allBack := *view
-	allBack.Nodes = slices.Clone(view.Nodes)
-	for i, n := range view.Nodes {
-		allBack.Nodes[i].Down = n.Down && n.WrittenOff
-	}
-	room := plan.MeasureRoom(view, o.contacts.Vitals)
-	away := max(plan.MeasureRoom(&allBack, o.contacts.Vitals).Free-room.Free, 0)
-	spare := min(o.state.Kept(control.KeptQuery{}).OnStores, room.Stored, away)
-	return plan.Room{Free: room.Free + spare, Stored: room.Stored - spare}
-}
-
-// yieldKeptRoom does not let the feed stop for the sake of spare copies of kept records.
-func (o *leadership) yieldKeptRoom() task {
-	var yield plan.Yield
-	capacity := func(id model.NodeID) int64 { return o.contacts.Vitals(id).DiskTotal }
-	return func() (err error) {
-		view := o.state.Summary().View
-		if !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full && capacity(n.ID) > 0 }) {
-			return nil
-		}
-		if k := o.state.Kept(control.KeptQuery{}); k.HasSecondCopy() && plan.StoppedForRoom(view) {
-			o.Log.Warn("an import of kept records gives its room to the feed, and begins again")
-			patterns, _ := k.Patterns()
-			_, err = o.keep(o.ctx, storage.KeepCommand{Scopes: &patterns})
-		} else if shed := yield.Next(view, o.state.Catalog(), capacity, time.Now()); shed != nil {
-			store, _ := view.Node(shed.Store)
-			o.Log.Warn("a full store gives up copies of kept records, until it has room again", "store", store.Addr, "files", len(shed.Extents))
-			_, err = o.keep(o.ctx, storage.KeepCommand{Shed: shed})
-		}
-		return err
-	}
 }
 
 // closeImport decides when the first import has met the accounts that existed before it.

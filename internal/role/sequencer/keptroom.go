@@ -1,21 +1,151 @@
 package sequencer
 
 import (
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
-// refusalStands outlasts the keeper's pause between two tries.
-const refusalStands = 5 * time.Second
+const (
+	// refusalStands outlasts the keeper's pause between two tries.
+	refusalStands = 5 * time.Second
+	// Files that wait for the archive take one part in so many of the stores, which the window needs while the bucket is away.
+	waitingPart = 16
+)
 
-// keptRoom remembers that a kept file waits for room on the stores. It is safe for concurrent use.
-type keptRoom struct{ refused atomic.Pointer[time.Time] }
+// keptRefusals remembers what the budget has lately refused, for the warning. It is safe for concurrent use.
+type keptRefusals struct {
+	file     atomic.Pointer[time.Time]
+	patterns atomic.Pointer[model.Patterns]
+}
 
-func (k *keptRoom) refuse() { k.refused.Store(new(time.Now())) }
+// keptRoom gives how the files of a list stand to their budget.
+func (o *leadership) keptRoom(list *control.KeptList) model.KeptRoom {
+	summary, segments := o.state.Summary(), o.state.SumSegments()
+	d := plan.Division{Capacity: plan.Capacity(summary.View, o.contacts.Vitals), Age: o.windowAge(summary), Stay: o.retention()}
+	if summary.Bounds.Trimmed > 0 { // it has had its time to grow, though a quiet relay's may be empty now
+		d.Age = summary.Now
+	}
+	for _, n := range summary.View.Nodes {
+		d.Asked = max(d.Asked, o.contacts.Vitals(n.ID).MaxKept)
+	}
+	for kind := range o.state.Catalog().Kinds {
+		if !kind.Kept {
+			d.Events += kind.Bytes
+		}
+	}
+	if summary.Archive != 0 {
+		d.Stay = o.stay()
+		d.InBucket = list.OnStores == 0 || list.OnStores < list.Size // it may yet refuse them
+	}
+	d.Projected = summary.LiveRate.Takes(d.Stay, segments.Bytes, segments.Events)
+	room := d.KeptRoom()
+	if !summary.View.Reached(model.Version8) && d.Capacity > 0 && !d.InBucket { // nothing can be left out yet, so the files wait
+		room.Most = max(room.Most, d.Capacity*3/4-d.Events)
+		room.Budget = room.Most
+	}
+	return room.Of(list.Size, list.DigestSize).During(&list.Keeping)
+}
 
-func (k *keptRoom) warning() string {
-	if at := k.refused.Load(); at == nil || time.Since(*at) > refusalStands {
+// knowsRoom is false until a store has stated its size to this leader. Until then keptRoom may have no limit.
+func (o *leadership) knowsRoom() bool {
+	return plan.Capacity(o.state.Summary().View, o.contacts.Vitals) > 0
+}
+
+// windowAge is that of the oldest event, or 0 if there is none.
+func (o *leadership) windowAge(summary *state.Summary) time.Duration {
+	if summary.Bounds.BeforeJumps(summary.Bounds.Head) <= summary.Bounds.Trimmed {
+		return 0
+	}
+	return summary.Now - o.upkeep.Oldest()
+}
+
+// admitKept refuses a file that is to wait for the bucket, or for room.
+func (o *leadership) admitKept(d *control.KeptDraft) error {
+	list, view := o.state.Kept(control.KeptQuery{}), o.state.Summary().View
+	drafted, added := o.state.KeptDrafted(d.Along)
+	mayWait := plan.Capacity(view, o.contacts.Vitals) / waitingPart
+	if !d.Follows {
+		mayWait /= 2 // or else a purge or an import would hold up backfills
+	}
+	freesRoom := d.Replaces && !d.Archived
+	draining := d.Follows && o.upkeep.KeptFilesMove() // a new bucket takes long to get what the stores have
+	if !freesRoom && !draining && list.OnStores < list.Size && list.OnStores+drafted > mayWait {
+		return control.ErrNoRoomToKeep
+	}
+	// The keeper itself fits digests and the log's files to the room, and the deaths in those must be kept whatever they take.
+	room, imports := o.keptRoom(list), !d.Follows && !d.Replaces && !d.Optional
+	if imports && !room.Takes(added+int64(d.Size)) || d.Follows && !view.Reached(model.Version8) && room.IsFull() {
+		o.keptRefusals.file.Store(new(time.Now()))
+		return control.ErrNoRoomToKeep
+	}
+	return nil
+}
+
+// refetchUnkept has the accounts owe their records that were left out at the budget, once it has room. An import goes first.
+func (o *leadership) refetchUnkept() error {
+	list := o.state.Kept(control.KeptQuery{})
+	if _, importing := list.Patterns(); list.Unkept == 0 || len(importing) > 0 || !o.knowsRoom() {
+		return nil
+	}
+	count := o.keptRoom(list).Refetches(o.state.SumHosts().Accounts, int64(o.state.DebtCount()))
+	if count == 0 {
+		return nil
+	}
+	dids, err := o.state.ListUnkept(int(min(count, control.MaxPage)))
+	if err != nil {
+		return err
+	}
+	_, err = o.keep(o.ctx, storage.KeepCommand{Change: &control.KeptChange{Epoch: list.Epoch, Owed: dids}})
+	return err
+}
+
+// restartSecondImport frees the room of an unfinished second copy, if the feed has stopped for it.
+func (o *leadership) restartSecondImport() error {
+	list := o.state.Kept(control.KeptQuery{})
+	if !list.HasSecondCopy() || !plan.StoppedForRoom(o.state.Summary().View) {
+		return nil
+	}
+	o.Log.Warn("an import of kept records gives its room to the feed, and begins again")
+	patterns, _ := list.Patterns()
+	_, err := o.keep(o.ctx, storage.KeepCommand{Scopes: &patterns})
+	return err
+}
+
+// keptWarning says what the budget keeps out, or is about to.
+func (o *leadership) keptWarning() string {
+	list := o.state.Kept(control.KeptQuery{})
+	if len(list.Scopes) == 0 {
 		return ""
 	}
-	return "no more records are kept, and backfills get 503, because the last quarter of the stores is left to the feed: add room, or keep less"
+	room := o.keptRoom(list)
+	var effects []string
+	if at := o.keptRefusals.file.Load(); at != nil && time.Since(*at) < refusalStands {
+		effects = append(effects, "the import does not fit, so its backfills get 503")
+	}
+	if patterns := o.keptRefusals.patterns.Load(); patterns != nil && len(*patterns) > 0 {
+		effects = append(effects, "the import of "+patterns.String()+" is refused, since it does not fit")
+	}
+	switch {
+	case list.Unkept > 0 && !room.MayRefetch():
+		effects = append(effects, fmt.Sprintf("backfills lack new records of %d accounts until there is room to fetch those again", list.Unkept))
+	case room.IsFull():
+		effects = append(effects, "new ones are left out of backfills")
+	case room.IsShort():
+		effects = append(effects, "new ones will soon be left out of backfills")
+	}
+	if len(effects) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("kept records take %s of their budget of %s, and %s: raise --max-kept, add room or keep less",
+		humanize.Bytes(uint64(list.Size)), humanize.Bytes(uint64(room.Budget)), strings.Join(effects, ", and "))
 }

@@ -38,7 +38,7 @@ type leadership struct {
 	listing       sync.Mutex // held while a page of a host's list is on its way through the log
 	reports       hostReports
 	fetches       fetches
-	keptRoom      keptRoom
+	keptRefusals  keptRefusals
 	bulletin      atomic.Pointer[bulletin]
 	lookupProblem atomic.Pointer[string]
 	soleOutlet    atomic.Bool // no voter outside its zone reaches the directory

@@ -48,11 +48,9 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 		Bounds: o.upkeep.Offered(summary.Bounds), Hosts: map[control.HostStatus]int{}, Awaited: summary.Awaited,
 	}
 	status.DirectoryProblem, _ = o.fence.problem()
-	if summary.Bounds.BeforeJumps(summary.Bounds.Head) > summary.Bounds.Trimmed {
-		status.Kept = summary.Now - o.upkeep.Oldest()
-	}
+	status.Kept = o.windowAge(summary)
 	status.Window, status.LiveRate = o.upkeep.Status(), summary.LiveRate
-	status.Window.Problems = append(status.Window.Problems, model.Without([]string{retentionWarning(summary), o.rulingsWarning(), o.keptRoom.warning()}, "")...)
+	status.Window.Problems = append(status.Window.Problems, model.Without([]string{retentionWarning(summary), o.rulingsWarning(), o.keptWarning()}, "")...)
 	if recent := o.traffic.Load(); recent != nil {
 		status.Leaders, status.LiveRate = recent.leaders, recent.rate
 	}
@@ -100,6 +98,7 @@ func (o *leadership) recordsStatus(unlistedHosts int64) *control.RecordsStatus {
 	}
 	return &control.RecordsStatus{
 		Kept: kept, Importing: importing, Imported: list.Import.Accounts, Rows: list.Rows, Bytes: list.Size,
+		Budget: o.keptRoom(list).Budget, Unkept: list.Unkept,
 		Behind: list.Bounds.Count(list.Seq, list.Bounds.Head), Lacking: model.Lack{Hosts: unlistedHosts, Accounts: int64(o.state.DebtCount())},
 	}
 }

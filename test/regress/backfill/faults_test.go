@@ -186,11 +186,12 @@ func TestKeptRecordsLeaveTheFeedItsRoom(t *testing.T) {
 		if i%20 == 0 {
 			time.Sleep(promised)
 			if err := w.compare(w.nodes[0]); err != nil {
-				require.ErrorContains(t, err, "503")
+				require.ErrorContains(t, err, "the backfill has 0 records")
+				require.Positive(t, w.lacking().Accounts)
 			}
 		}
 	}
-	require.Contains(t, w.nodes[0].Output(), "no more records are kept")
+	require.Contains(t, w.nodes[0].Output(), "dead records have left")
 	w.awaitTruth()
 }
 

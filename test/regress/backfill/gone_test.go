@@ -318,15 +318,13 @@ func loseAnothersCommit(t *testing.T, kept string, afterwards func(*account)) er
 
 func TestAGapCostsNoAccountThatWritesOnlyAfterIt(t *testing.T) {
 	w := newWorld(t)
-	large := w.large(84)
-	alice := w.abandoned(func() { w.start(1, "--keep-records=all", "--retention=100s") })
-	w.restart("--keep-records=all", "--max-disk=64MB", "--retention=100s")
-	large.write(large.put(notes, 1))
+	alice := w.abandoned(func() { w.startWithBucket(1, "DRIFTWOOD_MAX_DISK=64MB", "DRIFTWOOD_RETENTION=100s") })
+	resume := w.stallKeeping()
 	time.Sleep(4 * time.Minute)
 	require.ErrorContains(t, w.compare(w.nodes[0]), "import")
 	alice.write(remove(notes, 2))
 	time.Sleep(promised)
-	w.restart("--keep-records=all", "--retention=100s")
+	resume()
 	w.requireFirstAnswer(notes)
 }
 

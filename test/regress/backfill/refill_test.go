@@ -46,7 +46,7 @@ func TestBackfillsGoOnWhileTheRecordsMoveToANewBucket(t *testing.T) {
 	for range 50 {
 		w.old(1, likes).longAgo(noisy(chance, notes, 0, 300_000), noisy(chance, notes, 1, 300_000), noisy(chance, notes, 2, 300_000))
 	}
-	flags := []string{"--keep-records=all", "--max-disk=160MB", "--memory=512MiB"}
+	flags := []string{"--keep-records=all", "--max-disk=160MB", "--max-kept=1GB", "--memory=512MiB"}
 	w.start(1, flags...)
 	w.requireFirstAnswer(likes)
 	w.bucket = fakebucket.Start(t)

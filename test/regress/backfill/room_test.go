@@ -3,8 +3,11 @@
 package backfill
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,14 +16,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
-func TestAStoresAbsenceBesideAFullOneCostsNeitherTheFeedNorAnImport(t *testing.T) {
+func TestAFullStoreBesideAnAbsentOneKeepsItsCopies(t *testing.T) {
 	for name, leavesFirst := range map[string]bool{"full, then absent": false, "absent, then full": true} {
 		t.Run(name, func(t *testing.T) {
 			w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
@@ -30,42 +35,48 @@ func TestAStoresAbsenceBesideAFullOneCostsNeitherTheFeedNorAnImport(t *testing.T
 			}
 			for _, disk := range []string{"4GB", "4GB", "64MB"} {
 				n := harness.NewNode(t, w.directory.URL)
-				w.nodes, n.Flags = append(w.nodes, n), []string{"--keep-records=" + notes, "--max-disk=" + disk, "--retention=10m"}
+				w.nodes, n.Flags = append(w.nodes, n), []string{"--keep-records=" + notes, "--max-disk=" + disk, "--max-kept=40MB", "--retention=10m"}
 			}
 			harness.Link(w.nodes...)
 			w.startCluster()
 			w.requireFirstAnswer(notes)
 			absent, small := w.nodes[1], w.nodes[2]
-			feed, sent := harness.Subscribe(t, w.nodes[0].URL, 0), 0
-			write := func() {
-				alice.write(noisy(chance, likes, 0, 300_000))
-				time.Sleep(2 * time.Second)
-				sent++
-				require.Equal(t, sent, len(feed.History().Of(alice.DID, harness.Commit)))
-				require.Less(t, sent, 200)
-			}
+			time.Sleep(time.Minute)
+			copies := keptFilesOf(t, small)
+			require.NotEmpty(t, copies)
+			feed, write := harness.Subscribe(t, w.nodes[0].URL, 0), w.smallHosts(40, chance)
 			if leavesFirst {
 				absent.CutPower(t)
 			}
-			for !strings.Contains(small.Output(), "the store is full") {
-				write()
+			sent := 0
+			for ; !strings.Contains(small.Output(), "the store is full"); sent++ {
+				write(1)
+				require.Less(t, sent, 200)
 			}
 			if !leavesFirst {
 				absent.CutPower(t)
 			}
-			for range 30 {
-				write()
-			}
+			write(30)
+			require.Subset(t, keptFilesOf(t, small), copies)
 			absent.Start(t)
 			harness.AwaitHealth(t, absent)
+			feed.Await(t, "every commit", func(h harness.History) bool {
+				return model.Count(h, func(e harness.Event) bool { return e.Type == harness.Commit }) == sent+30
+			})
 			w.requireSoon(notes)
 			require.Equal(t, []int{1}, w.exports())
-
-			// The copies come back with the room.
-			time.Sleep(15 * time.Minute)
-			require.Regexp(t, `(?m)^driftwood_store_stored_bytes 3\.\d+e\+07`, small.Metrics(t))
 		})
 	}
+}
+
+// keptFilesOf returns the paths of a store's files that have kept records.
+func keptFilesOf(t *testing.T, n *harness.Node) []string {
+	paths, err := filepath.Glob(filepath.Join(n.Data, "extents", "*"))
+	require.NoError(t, err)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		data, _ := os.ReadFile(path)
+		return len(data) < model.RecordHeader || !bytes.HasPrefix(data[model.RecordHeader:], []byte(records.Magic))
+	})
 }
 
 func TestStoresThatStayShortOfRoomKeepWhatHostsNoLongerGive(t *testing.T) {
@@ -116,21 +127,34 @@ func (w *world) large(count int) *account {
 	return a
 }
 
-func TestEventsThatExpireOnFullStoresCostOnlyTheAccountsThatWroteThem(t *testing.T) {
+// stallKeeping returns once the log's next file waits, since the bucket takes no kept records. It needs a small store.
+func (w *world) stallKeeping() (resume func()) {
+	w.bucket.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", func(r *http.Request) bool {
+		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, ".records")
+	}))
+	writer, chance := w.fresh(), rand.NewChaCha8([32]byte{})
+	for key := 0; w.status().Behind == 0; key++ {
+		require.Less(w.t, key, 20)
+		writer.write(noisy(chance, likes, key, 300_000))
+		time.Sleep(promised)
+	}
+	return func() { w.bucket.SetFault(nil) }
+}
+
+func TestEventsThatExpireUnkeptCostOnlyTheAccountsThatWroteThem(t *testing.T) {
 	w := newWorld(t)
 	paused, pausing, writing := w.old(3, notes), w.old(3, notes), w.old(3, notes)
-	w.large(84)
-	w.abandoned(func() { w.start(1, "--keep-records=all", "--retention=100s") })
+	w.abandoned(func() { w.startWithBucket(1, "DRIFTWOOD_MAX_DISK=64MB", "DRIFTWOOD_RETENTION=100s") })
 	w.locked(func() { paused.failing, pausing.failing, writing.failing = true, true, true })
 	paused.setStatus("deactivated")
 	time.Sleep(promised)
-	w.restart("--keep-records=all", "--max-disk=64MB", "--retention=100s")
+	resume := w.stallKeeping()
 	pausing.setStatus("deactivated")
 	writing.write(remove(notes, 0))
 	writing.hidden = true // nothing says which of its records are left
 	time.Sleep(4 * time.Minute)
 	require.ErrorContains(t, w.compare(w.nodes[0]), "503")
-	w.restart("--keep-records=all", "--retention=100s")
+	resume()
 	w.requireFirstAnswer()
 	paused.setStatus("")
 	pausing.setStatus("")
@@ -181,33 +205,51 @@ func TestStoresThatAreAwayEndNoDownload(t *testing.T) {
 	newApp().load(t, w.nodes[0], blocks)
 }
 
-func TestAGapIsMendedInTheRoomThatTheRecordsNeed(t *testing.T) {
+func TestEventsThatExpireAboveTheBudgetLeaveNoGap(t *testing.T) {
 	w := newWorld(t)
 	large := w.large(84)
 	w.start(1, "--keep-records=all", "--retention=20s")
 	w.requireFirstAnswer(notes)
+	imported := w.exports()
 	w.restart("--keep-records=all", "--max-disk=64MB", "--retention=20s")
 	large.write(large.put(notes, 1))
 	time.Sleep(time.Minute)
 	w.restart("--keep-records=all", "--max-disk=80MB", "--retention=20s")
 	time.Sleep(time.Minute)
-	unserved := w.compare(w.nodes[0], notes)
-	var health struct{ Message string }
-	require.NoError(t, harness.Call(t, w.nodes[0].URL, "", "_health", nil, &health))
-	require.Contains(t, health.Message, "backfills get 503")
-	status, _ := w.nodes[0].Try(t, "cluster", "status")
-	require.Contains(t, status, "backfills get 503")
+	w.requireShort(1, 1)
+	w.requireWarning("backfills lack new records of 1 accounts")
+	require.Equal(t, imported, w.exports())
 	w.restart("--keep-records=all", "--retention=20s")
-	w.requireFirstAnswer(notes)
-	require.NotContains(t, w.nodes[0].Do(t, "cluster", "status"), "backfills get 503")
-	testkit.OpenBug(t, "an import with no room", unserved)
+	w.requireWhole()
+	w.requireNoWarning()
+}
+
+// loseACommit loses the only file that has it, once the window no longer does. It needs a retention of seconds.
+func (a *account) loseACommit() {
+	w, relay := a.w, a.w.nodes[0]
+	a.write(remove(notes, 0))
+	time.Sleep(2 * time.Minute)
+	relay.Stop(w.t)
+	require.Len(w.t, w.take(func(d *records.Directory) bool { return d.Pages[0].Last > model.FirstLogRow && d.Pages[0].Rows == 1 }), 1)
+	relay.Start(w.t)
+	time.Sleep(2 * time.Minute)
+	_, _ = relay.Try(w.t, "cluster", "skip-lost", "--yes") // it fails if nothing waits for it
+}
+
+func TestAnImportAfterALossMayTakeTheBudgetTwice(t *testing.T) {
+	w := newWorld(t)
+	large := w.large(10)
+	w.abandoned(func() { w.start(1, "--keep-records=all", "--max-kept=8MB", "--retention=20s") })
+	large.loseACommit()
+	w.requireFirstAnswer()
+	require.Equal(t, 2, w.exports()[0])
+	w.requireNoWarning()
 }
 
 func TestASecondImportGivesItsRoomToTheFeed(t *testing.T) {
 	w := newWorld(t)
 	large, slow := w.large(84), w.old(1, notes)
 	w.abandoned(func() { w.start(1, "--keep-records=all", "--retention=20s") })
-	w.restart("--keep-records=all", "--max-disk=64MB", "--retention=20s")
 	var hangs atomic.Bool
 	hangs.Store(true)
 	w.on("getRepo", func(answer http.ResponseWriter, r *http.Request) {
@@ -218,9 +260,7 @@ func TestASecondImportGivesItsRoomToTheFeed(t *testing.T) {
 			_, _ = answer.Write(a.Export(0))
 		}
 	})
-	large.write(large.put(notes, 1))
-	time.Sleep(time.Minute)
-	w.restart("--keep-records=all", "--retention=20s")
+	large.loseACommit()
 	require.Eventually(t, func() bool { return w.status().Bytes > 90_000_000 }, time.Minute, time.Second)
 	relay := w.nodes[0]
 	relay.Stop(t)
@@ -235,22 +275,23 @@ func TestASecondImportGivesItsRoomToTheFeed(t *testing.T) {
 	w.requireFirstAnswer(notes)
 }
 
+// They take over three quarters of it. A limit below what is stored is TestAStoreThatKeptRecordsFillWaitsForRoomOrAnOrder.
 func TestKeptRecordsThatFillAStoreStopNoFeed(t *testing.T) {
 	w := newWorld(t)
 	w.large(118)
-	w.abandoned(w.keepAll)
-	relay := w.nodes[0]
-	relay.Stop(t)
-	relay.Flags = []string{"--max-disk=64MB"}
-	relay.Start(t)
-	time.Sleep(time.Minute)
-	testkit.OpenBug(t, "records that fill the stores", relay.Health(t.Context()))
+	alice := w.abandoned(w.keepAll)
+	w.restart("--max-disk=96MB")
+	feed := harness.Subscribe(t, w.nodes[0].URL, 0)
+	alice.write(remove(notes, 1), alice.put(notes, 8))
+	w.requireShort(1, 1)
+	require.Len(t, feed.History().Of(alice.DID, harness.Commit), 2)
+	w.requireWarning("backfills lack new records")
 }
 
 func TestDeadRecordsLeaveForAnImport(t *testing.T) {
 	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
 	alice := w.large(60)
-	flags := []string{"--max-disk=64MB", "--retention=8s"}
+	flags := []string{"--max-disk=64MB", "--max-kept=1GB", "--retention=8s"}
 	w.start(1, append(flags, "--keep-records="+notes)...)
 	w.requireFirstAnswer(notes)
 	for range 50 {

@@ -64,11 +64,9 @@ func TestAMissingFileHoldsBackNothingThatAnExportHas(t *testing.T) {
 
 func TestAnExportIsCompletedFromFilesThatLagBehindTheFeed(t *testing.T) {
 	w := newWorld(t)
-	w.large(84)
 	alice := w.old(1, notes)
-	w.keepAll()
-	w.requireFirstAnswer(notes)
-	w.restart("--keep-records=all", "--max-disk=64MB")
+	w.startWithBucket(1, "DRIFTWOOD_MAX_DISK=64MB")
+	resume := w.stallKeeping()
 	kept, unkept := alice.put(notes, 1), alice.put(notes, 2)
 	alice.write(kept)
 	alice.unseen(unkept)
@@ -77,7 +75,7 @@ func TestAnExportIsCompletedFromFilesThatLagBehindTheFeed(t *testing.T) {
 	alice.sync()
 	time.Sleep(2 * time.Minute)
 	require.ErrorContains(t, w.compare(w.nodes[0], notes), "behind the feed")
-	w.restart("--keep-records=all")
+	resume()
 	w.awaitTruth(notes)
 }
 

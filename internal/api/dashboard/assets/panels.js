@@ -40,6 +40,15 @@ function retention(cluster) {
   return ['Retention that fits', cluster.fitSeconds ? duration(cluster.fitSeconds) : 'unknown', kept, tooSmall(cluster) ? 'bad' : ''];
 }
 
+function keptRecords({ bytes: taken, budgetBytes, owed, unkept, importing }) {
+  const detail = [
+    budgetBytes ? `of ${bytes(budgetBytes)}` : 'with no limit',
+    importing?.length > 0 && 'importing',
+    owed + unkept > 0 && `${count(owed + unkept)} accounts lack some`,
+  ];
+  return ['Kept records', bytes(taken), detail.filter(Boolean).join('; '), unkept > 0 ? 'warn' : ''];
+}
+
 export function figures(cluster, activity) {
   const figure = (name, value, detail, tone = '') => el('div', 'figure', el('span', 'quiet', name), el('strong', tone, value), el('span', 'quiet', detail));
   const now = activity?.points.at(-1);
@@ -53,6 +62,7 @@ export function figures(cluster, activity) {
     figure('Consumers', count(sum(cluster.nodes.filter((n) => n.up).map((n) => n.consumers))), 'on all edges'),
     figure('Copies', count(cluster.copies), `${count(cluster.underReplicated)} of ${count(cluster.extents)} extents short`, cluster.underReplicated ? 'warn' : ''),
     figure(...retention(cluster)),
+    ...(cluster.records ? [figure(...keptRecords(cluster.records))] : []),
     ...(cluster.zones ?? []).map((zone) => figure(`Losing zone ${zone.name}`, zone.survivable ? 'survivable' : 'not survivable', (zone.risks ?? []).join('; '), zone.survivable ? '' : 'bad')),
   );
 }

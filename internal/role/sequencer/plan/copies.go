@@ -22,7 +22,7 @@ type Stores struct {
 	Spared model.NodeID
 	// Tight stores have no room for a further copy, though they may have some for new events.
 	Tight map[model.NodeID]bool
-	// Cramped stores are in their last quarter, which kept records and twins leave to the window. Slack is the bytes that each is short of that.
+	// Cramped stores are in their last quarter, which twins leave to the window. Slack is the bytes that each is short of that.
 	Cramped map[model.NodeID]bool
 	Slack   map[model.NodeID]int64
 	// Unwritable are the copies that each store cannot make.
@@ -176,9 +176,6 @@ func (s Stores) withoutCrampedTwin(ids []model.NodeID) []model.NodeID {
 // Only a copy that was checked for this purpose counts: Whole may name some that are gone, above all after a restore.
 func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
 	for _, e := range extents {
-		if slices.Contains(e.Shed, store) {
-			continue
-		}
 		doubtful := func(id model.NodeID) bool {
 			return !checked(id, e.ID) || !view.Serves(id) || !slices.Contains(e.Whole, id)
 		}

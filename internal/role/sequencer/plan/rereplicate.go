@@ -147,15 +147,12 @@ func (r *rereplication) owesItsSlack(id model.NodeID) bool {
 	return known && r.owed[id] > slack
 }
 
-// welcoming leaves out the cramped stores for a kept file. One that needs a copy may go to those that have not shed it.
-func (r *rereplication) welcoming(e *model.Extent, stores []*model.Node, needy bool) []*model.Node {
-	if len(r.Unwritable) > 0 {
-		stores = slices.DeleteFunc(slices.Clone(stores), func(n *model.Node) bool { return slices.Contains(r.Unwritable[n.ID], e.ID) })
-	}
-	if !e.Kept {
+// welcoming leaves out the stores that cannot write their copy of an extent.
+func (r *rereplication) welcoming(e *model.Extent, stores []*model.Node) []*model.Node {
+	if len(r.Unwritable) == 0 {
 		return stores
 	}
-	return slices.DeleteFunc(slices.Clone(stores), func(n *model.Node) bool { return r.Cramped[n.ID] && (!needy || slices.Contains(e.Shed, n.ID)) })
+	return slices.DeleteFunc(slices.Clone(stores), func(n *model.Node) bool { return slices.Contains(r.Unwritable[n.ID], e.ID) })
 }
 
 // better returns the stores that an extent should have, or nil if it has those, or there are too few.
@@ -187,7 +184,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 	if scarce && len(good) >= places { // its stores have yet to report it, and it can be spread after that
 		good = model.Disperse(nil, places, good)
 	} else {
-		good = model.Disperse(nil, places, good, r.welcoming(e, r.spare, len(good) < syncCopies))
+		good = model.Disperse(nil, places, good, r.welcoming(e, r.spare))
 	}
 	want := idsOf(slices.Concat(good, awaited, poor))
 	// Nor must a dead store's drain wait for another dead one.
@@ -201,7 +198,7 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 		want = (&model.Extent{Whole: want, Stores: unspent}).Holders()
 		// A tight store still takes a draft that frees room.
 		if len(want) < model.Copies {
-			want = idsOf(model.Disperse(r.members(want), model.Copies, r.welcoming(e, r.open, true)))
+			want = idsOf(model.Disperse(r.members(want), model.Copies, r.welcoming(e, r.open)))
 		}
 	}
 	if len(want) < syncCopies || model.SameItems(want, e.Stores) {

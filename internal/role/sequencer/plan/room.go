@@ -45,7 +45,5 @@ func (r Room) Worrying(share model.DiskShare, largest int64) bool {
 // Short reports whether little of the room is free.
 func (r Room) Short() bool { return r.Free < (r.Free+r.Stored)/shortRoom }
 
-// Cramps reports whether so many more bytes would leave a store less than a quarter of its room.
-func Cramps(v control.Vitals, bytes int64) bool { return bytes > slack(v) }
-
+// slack is what a store can take before its last quarter.
 func slack(v control.Vitals) int64 { return v.Room - (v.Room+v.Stored)/4 }

@@ -27,7 +27,7 @@ func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Sto
 		if roll.Standings[n.ID].Debt > liveness.DownAfter/12 {
 			stores.Late = append(stores.Late, n.ID)
 		}
-		if Cramps(c.Vitals, 0) {
+		if slack(c.Vitals) < 0 {
 			stores.Cramped[n.ID] = true
 		}
 		stores.Free[n.ID] = c.Vitals.DiskFree

@@ -23,18 +23,17 @@ type Kind struct {
 func Alone(e *model.Extent) Kind { return Kind{Extent: e, Count: 1, Bytes: int64(e.Length)} }
 
 type traits struct {
-	stores, shed [model.Copies]model.NodeID
-	kept         bool
+	stores [model.Copies]model.NodeID
+	kept   bool
 }
 
 // kindOf numbers the sets of stores from 1, and gives 0 for an extent that is a kind by itself.
 func (c *Catalog) kindOf(e *model.Extent) uint64 {
-	if !e.Sealed || e.Length == 0 || max(len(e.Stores), len(e.Shed)) > model.Copies || !model.SameItems(e.Stores, e.Whole) {
+	if !e.Sealed || e.Length == 0 || len(e.Stores) > model.Copies || !model.SameItems(e.Stores, e.Whole) {
 		return 0
 	}
 	set := traits{kept: e.Kept}
 	copy(set.stores[:], e.Stores)
-	copy(set.shed[:], e.Shed)
 	slices.Sort(set.stores[:])
 	if c.kinds[set] == 0 {
 		c.kinds[set] = uint64(len(c.kinds) + 1)

@@ -193,6 +193,7 @@ const (
 	ListedCopies Table = 'L'      // DID: the model.Head of its kept records, until the feed has one
 	Unproved     Table = 'X'      // DID: nothing, from a change that may have outdated its kept records until its entry opens
 	Spared       Table = 'Z'      // DID: nothing, from a gap in the kept files that it may have written in until its entry opens
+	Unkept       Table = 'N'      // DID: nothing, from when the budget leaves a record out until its records are owed
 	Debtors      Table = 'k'      // host id, DID: nothing
 	SetAside     Table = 'Y'      // host id, DID: model.SetAside
 	Evicted      Table = 'E'      // host's name, 0, DID: nothing

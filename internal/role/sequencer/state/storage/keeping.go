@@ -77,7 +77,7 @@ func (m *Machine) Keep(c *KeepCommand) (issued model.Extent, err error) {
 	}
 	switch {
 	case c.Scopes != nil:
-		m.setScopes(*c.Scopes, m.kept.Scopes, m.Reached(model.Version7))
+		m.changeScopes(*c.Scopes)
 	case c.Stop:
 		m.setScopes(nil, nil, false)
 	case c.Owing:
@@ -110,6 +110,7 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carrie
 	m.nextEpoch()
 	m.skipImported()
 	k.Scopes, k.Import = nil, model.ImportProgress{}
+	k.Widens, k.Refused = false, model.KeptRefusal{}
 	m.Write.Blind.DeleteRange(ledger.Imports.Key(), (ledger.Imports + 1).Key())
 	stay := 0
 	for _, pattern := range patterns {
@@ -140,6 +141,7 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carrie
 		}
 		k.Broken, k.Seq, k.Through, k.Owing, k.Unfit = k.Epoch, m.Totals.Head, now, false, 0
 		k.Marked = 0
+		m.forgetUnkept()
 	}
 	if len(k.Former) == 0 {
 		k.Gap, k.Intact = 0, 0
@@ -220,6 +222,7 @@ func (m *Machine) breakKept(added []model.KeptFile) {
 func (m *Machine) importAgain(carries bool) {
 	patterns, _ := m.kept.Patterns()
 	m.setScopes(patterns, nil, carries)
+	m.forgetUnkept()
 }
 
 // skipEvents gives up those that no file has yet. The rows stay, for the accounts that have not written since.
@@ -251,6 +254,10 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	}
 	m.swapKept(c)
 	m.setGivenUp(c.Found, false)
+	m.noteUnkept(c)
+	if c.Gap != 0 || len(k.Former) > 0 && len(c.Add) == 0 && slices.ContainsFunc(c.Remove, func(f model.KeptFile) bool { return f.Tier == 0 }) {
+		k.Widens = false // the former scopes may lack rows now
+	}
 	k.Lacked.Accounts += int64(len(c.Owed)) // their debts may be paid before the keeper has seen them
 	if c.Gap != 0 {
 		k.Gap = min(cmp.Or(k.Gap, c.Gap), c.Gap)
@@ -266,6 +273,8 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 		m.skipEvents()
 	case c.Lost, c.Again:
 		m.importAgain(c.Again)
+	case c.Refuse != 0 && k.Widens:
+		m.refuseWidening(c.Refuse)
 	case c.Purge != 0:
 		if c.Broken {
 			m.breakKept(nil)
@@ -290,6 +299,7 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 		for i := range k.Scopes {
 			k.Scopes[i].Whole = k.Scopes[i].Whole || c.Imported.Done
 		}
+		k.Widens = k.Widens && !c.Imported.Done
 		if c.Imported.Done && len(k.Former) > 0 {
 			m.endFormer()
 		}

@@ -58,21 +58,6 @@ func (m *Machine) expireKeptDrafts() (expired bool) {
 	return expired
 }
 
-// Shedding takes a store's copies of kept files.
-type Shedding struct {
-	Store   model.NodeID
-	Extents []model.ExtentID
-}
-
-func (m *Machine) shed(s *Shedding) {
-	for _, id := range s.Extents {
-		if e := m.extents[id]; e != nil && len(e.Whole) > 1 && slices.Contains(e.Whole, s.Store) {
-			e.Stores, e.Whole, e.Shed = model.Without(e.Holders(), s.Store), model.Without(e.Whole, s.Store), append(slices.Clip(e.Shed), s.Store)
-			m.changeExtent(e)
-		}
-	}
-}
-
 // keptTier has files by seq. No two overlap.
 type keptTier []model.KeptFile
 
@@ -183,6 +168,7 @@ func (q Queries) Kept(query control.KeptQuery) *control.KeptList {
 	m.Mu.RLock()
 	defer m.Mu.RUnlock()
 	list := &control.KeptList{Keeping: m.kept.Keeping, Bounds: m.Bounds(), History: m.Totals.History.ID, Rows: m.kept.rows, Size: m.kept.size, OnStores: m.kept.size - m.kept.archivedSize}
+	list.DigestSize = m.kept.digestSize
 	if list.Files = m.appendKept(nil, query); m.Reached(model.Version7) {
 		list.Pauses = model.SeqRange{After: list.Upgraded, Last: list.Through}
 	}
@@ -217,16 +203,19 @@ func (m *Machine) appendKept(files []control.PlacedFile, q control.KeptQuery) []
 	return files
 }
 
-// KeptDrafted is the size of the files that are not listed yet, but for some.
-func (q Queries) KeptDrafted(but []model.ExtentID) (size int64) {
+// KeptDrafted is the size of the files that are not listed yet, but for some. Added is that of all which replace none.
+func (q Queries) KeptDrafted(but []model.ExtentID) (size, added int64) {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
 	for _, d := range q.m.kept.Drafts {
 		if !slices.Contains(but, d.ID) {
 			size += int64(d.Size)
 		}
+		if !d.Replaces {
+			added += int64(d.Size)
+		}
 	}
-	return size
+	return size, added
 }
 
 // KeptDraftSettled reports that a draft has its copies, or never will.

@@ -10,8 +10,8 @@ import (
 
 // keptSums follow from the files. A change costs the same however many there are, since the feed's entries wait behind it.
 type keptSums struct {
-	rows, size, archivedSize int64
-	cleans, redactions       bag
+	rows, size, archivedSize, digestSize int64
+	cleans, redactions                   bag
 	// These have the ids by the Last of their objects.
 	onStores, inArchive *btreemap.BTreeMap[model.Seq, model.ExtentID]
 }
@@ -39,6 +39,8 @@ func (s *keptSums) count(f *model.KeptFile, sign int) {
 	}
 	if f.Tier == 0 {
 		s.rows += int64(sign) * int64(f.Rows-f.Deaths)
+	} else {
+		s.digestSize += bytes
 	}
 	s.cleans.add(f.Clean, sign)
 	s.redactions.add(int64(f.Redactions), sign)

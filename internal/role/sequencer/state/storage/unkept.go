@@ -1,0 +1,97 @@
+package storage
+
+import (
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// This file has what the budget for kept records has left out. All of it begins with Version8.
+
+// noteUnkept lists the accounts that a change has left records out of. One that owes its records anew leaves the list.
+func (m *Machine) noteUnkept(c *control.KeptChange) {
+	k := &m.kept
+	for _, did := range c.Owed {
+		if k.Unkept > 0 && m.isUnkept(did) {
+			m.Write.Visible.Delete(ledger.Unkept.ByName(did))
+			k.Unkept--
+			k.LostAccounts, k.LostThrough = k.LostAccounts+1, k.Through
+		}
+	}
+	for _, did := range c.Unkept {
+		if !m.isUnkept(did) {
+			m.Write.Visible.Set(ledger.Unkept.ByName(did), nil)
+			k.Unkept++
+		}
+	}
+}
+
+func (m *Machine) isUnkept(did string) (found bool) {
+	m.Check(m.Write.Get(ledger.Unkept.ByName(did), func([]byte) error { found = true; return nil }))
+	return found
+}
+
+// forgetUnkept comes when every account is to be imported again, or none is kept.
+func (m *Machine) forgetUnkept() {
+	if m.kept.Unkept > 0 {
+		m.Write.Visible.DeleteRange(ledger.Unkept.Key(), (ledger.Unkept + 1).Key())
+		m.kept.Unkept = 0
+	}
+}
+
+// changeScopes follows the operator's wish, and notes whether its import can be taken back.
+func (m *Machine) changeScopes(patterns model.Patterns) {
+	k := &m.kept
+	_, importing := k.Patterns()
+	sound := k.Widens || len(importing) == 0
+	m.setScopes(patterns, k.Scopes, m.Reached(model.Version7))
+	kept, importing := k.Patterns()
+	k.Widens = m.Reached(model.Version8) && sound && len(importing) > 0 && len(kept)+len(k.Former) > len(importing)
+}
+
+// refuseWidening goes back to the scopes that were whole. It takes the size of the files that the import could not add.
+func (m *Machine) refuseWidening(unwritten int64) {
+	k := &m.kept
+	_, refused := k.Patterns()
+	whole := slices.DeleteFunc(slices.Concat(k.Former, k.Scopes), func(s model.Scope) bool { return !s.Whole })
+	var patterns model.Patterns
+	for _, s := range whole {
+		patterns = append(patterns, s.Pattern)
+	}
+	before := k.size - k.digestSize
+	m.setScopes(patterns.Disjoint(), whole, true)
+	k.Narrowed = k.Epoch // the log's files have rows of the refused ones
+	// The next try needs a quarter more than this one came to, so that a budget which creeps up causes few.
+	reached := before - (k.size - k.digestSize) + unwritten
+	k.Refused = model.KeptRefusal{Patterns: refused, Need: reached + reached/4}
+}
+
+// ListUnkept returns the first of the accounts that lack records for the budget's sake.
+func (q Queries) ListUnkept(limit int) (dids []string, err error) {
+	if err := q.m.Flush(); err != nil {
+		return nil, err
+	}
+	err = q.m.DB.Scan(ledger.Unkept.Key(), nil, func(did, _ []byte) (bool, error) {
+		dids = append(dids, string(did))
+		return len(dids) < limit, nil
+	})
+	return dids, err
+}
+
+// AreUnkept answers in the order asked.
+func (q Queries) AreUnkept(dids []string) ([]bool, error) {
+	unkept := make([]bool, len(dids))
+	q.m.Mu.RLock()
+	none := q.m.kept.Unkept == 0
+	q.m.Mu.RUnlock()
+	if none {
+		return unkept, nil
+	}
+	err := q.m.Flush()
+	for i := 0; i < len(dids) && err == nil; i++ {
+		err = q.m.DB.Get(ledger.Unkept.ByName(dids[i]), func([]byte) error { unkept[i] = true; return nil })
+	}
+	return unkept, err
+}
