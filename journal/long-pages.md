@@ -13,6 +13,7 @@
 - A page that the relay has cut says nothing of where the feed ends, so it never ends a round trip, not even by reaching a ceiling. Without that rule, a read that broke just after the repeated first line looked like "no news", and would have let an old host through.
 - A feed that pages by time cannot be asked for the middle of a millisecond. The last millisecond of a cut page is dropped, and read again.
 - A broken read counts as a failure after its lines are taken. A first idea counted it as progress, but a server that always hangs at the end of its answers would then have kept the feed from its stand-in.
+- The first version let the import take a cut page for the feed's end. Its pages overlap where seqs have gaps, and one that was cut inside the overlap had nothing new: 6,000 of 20,000 operations were reported as all. A model-run check found it. Such a page is now an error, and the import goes on from its cursor.
 
 **Tests.** `page_test.go` has both kinds of paging. The case of the find holds.
 

@@ -62,16 +62,17 @@ type fakeFeed struct {
 	oneAtATime                 bool  // /export refuses a request while it serves another
 	dead                       int   // so many of the first connections get no more answers
 	// dated has a feed with seqs page by time too, as the reference does. That shows the unsequenced last operations as well.
-	dated         bool
-	unsequenced   time.Duration
-	seqless       bool          // with dated, it pages only by time
-	pageTrip      time.Duration // more, for a request for a whole page
-	dateTrip      time.Duration // more, for a request by time
-	gapAfter, gap int64         // so many seqs are left out after an operation
-	deaf          bool          // a feed with seqs has nothing after any time
-	dids          int64         // if set, operation n is for account n modulo this, and moves it to host n
-	filler        int           // the bytes by which each operation is longer
-	breakAfter    int           // if set, the connection breaks after so many bytes of a page
+	dated           bool
+	unsequenced     time.Duration
+	seqless         bool          // with dated, it pages only by time
+	pageTrip        time.Duration // more, for a request for a whole page
+	dateTrip        time.Duration // more, for a request by time
+	gapAfter, gap   int64         // so many seqs are left out after an operation
+	deaf            bool          // a feed with seqs has nothing after any time
+	dids            int64         // if set, operation n is for account n modulo this, and moves it to host n
+	filler          int           // the bytes by which each operation is longer
+	breaksPageAfter int64         // the next page after this seq breaks in its sixth line
+	breakAfter      int           // if set, the connection breaks after so many bytes of a page
 
 	conns, serving, polls, streams, lookups int
 	changed                                 *sync.Cond
@@ -191,6 +192,11 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/export":
 		page := f.page(r)
 		w.Header().Set("Content-Length", strconv.Itoa(len(page)))
+		f.change(func() {
+			if f.breaksPageAfter != 0 && r.FormValue("after") == fmt.Sprint(f.breaksPageAfter) {
+				page, f.breaksPageAfter = page[:5*len(f.line(f.ops))+50], 0
+			}
+		})
 		_, _ = io.WriteString(w, page[:min(len(page), cmp.Or(f.count(&f.breakAfter), len(page)))])
 	default:
 		f.serveStream(w, r)

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -54,6 +55,9 @@ func (x *exporter) importFrom(ctx context.Context, after position, emit func(Upd
 			return got.err
 		}
 		next, more := placeAfter(after, got.page)
+		if cut := cutBy(got.page); cut != nil && !more { // it has only what an earlier page had, and so shows no end
+			return fmt.Errorf("read /export after %s: %w", after, cut)
+		}
 		if followed := x.followed.Load(); followed != nil && next.minus(*followed) >= 0 { // a busy feed has no empty page
 			more = false
 		}
