@@ -60,13 +60,7 @@ func (h *host) reread(ctx context.Context, r *triage.Rereading) (held int64) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
 	var charged int64 // for the frame that is arriving
-	grow := func(begun []byte, size int) ([]byte, error) {
-		if !h.holder.TryTake(int64(size) - charged) {
-			return nil, errNoRoom
-		}
-		charged = int64(size)
-		return outbound.Allocate(begun, size)
-	}
+	grow := h.growSecond(&charged)
 	for ; !r.Done(); charged = 0 {
 		frame, err := conn.Receive(grow)
 		if err != nil && !errors.Is(err, outbound.ErrUnreadable) {

@@ -393,6 +393,38 @@ func TestANewAccountLosesNoCommitBelowTheCursor(t *testing.T) {
 	}
 }
 
+func TestAResetIsSeenThoughItsWholeOverlapIsErased(t *testing.T) {
+	w := newWorld(t)
+	w.known("other").post(7)
+	w.relay.AwaitCursor(t, w.host.URL, 8)
+	a := w.account("new")
+	w.restart(func() {
+		w.host.change(func() { w.host.log = nil })
+		a.post(2)
+		w.host.change(func() { w.host.log = append(w.host.log, make([]logged, 6)...) })
+		a.post(1)
+	})
+	a.require(commits(3))
+}
+
+func TestAStrictHostThatIsSlowToLetGoIsReadThoughItsOverlapHasExpired(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("author")
+	a.post(9)
+	w.relay.AwaitCursor(t, w.host.URL, 10)
+	w.restart(func() {
+		a.post(1)
+		w.host.replace("subscribeRepos", slowToLetGo(300*time.Millisecond, func(out http.ResponseWriter, r *http.Request) {
+			if cursor, _ := strconv.Atoi(r.FormValue("cursor")); cursor < 10 {
+				hangUpAfter(frame.Error("OutdatedCursor"))(out, r)
+			} else {
+				w.host.honest(out, r)
+			}
+		}, answer(http.StatusServiceUnavailable, "")))
+	})
+	a.require(commits(11))
+}
+
 func TestAHostThatIsSlowToBeginAReplayLosesNoCommit(t *testing.T) {
 	w := newWorld(t, "--sweep-interval", "2s")
 	a := w.known("author")

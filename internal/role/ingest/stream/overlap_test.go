@@ -22,13 +22,14 @@ type habits struct {
 	neverFuture, neverOutdated bool
 	startsAtCursor             bool
 	ignoresCursor              bool
-	replaysNothing             bool
+	replaysNothing, takesOne   bool
 	slowStart                  time.Duration
 	// cutsAt is a seq that it cannot replay. It fails on the whole page that has it.
 	cutsAt, page int64
 	// sendsOnlyLive cuts every connection that has anything to replay, and cutsAll any.
 	sendsOnlyLive, cutsAll bool
-	// goesBack loses the stream, or its end. Such a host erases no three seqs in a row, which no reader could be sure to notice.
+	// goesBack loses the stream, or its end. If it also takesOne connection, it erases no three seqs in a row,
+	// which would make it look like a host that replays nothing.
 	goesBack bool
 }
 
@@ -99,7 +100,7 @@ func (p *play) erase() {
 			holes++
 		}
 	}
-	if p.goesBack && (holes > 1 || seq == p.droppedEnd || seq <= 2) {
+	if p.goesBack && (p.takesOne && (holes > 1 || seq <= 2) || seq == p.droppedEnd) {
 		return
 	}
 	p.log = slices.DeleteFunc(p.log, func(w *written) bool { return w.Seq == seq })
@@ -199,6 +200,14 @@ func (p *play) take(w *written) {
 
 func (p *play) cannotReplay(w *written) bool { return p.cutsAt-p.page < w.Seq && w.Seq <= p.cutsAt }
 
+// oldest is the host's answer to cursor 0 on a second connection.
+func (p *play) oldest() *event.Event {
+	if p.replaysNothing || p.takesOne {
+		return nil
+	}
+	return &p.log[0].Event
+}
+
 func (p *play) deliver() {
 	for _, notice := range p.notices {
 		if p.tracker.Frame(notice, p.now) == Redial {
@@ -218,12 +227,16 @@ func (p *play) deliver() {
 			return
 		}
 		p.after = w.Seq
-		switch p.tracker.Frame(&w.Event, p.now) {
+		action := p.tracker.Frame(&w.Event, p.now)
+		if action == Ask {
+			action = p.tracker.Asked(&w.Event, p.oldest(), p.now)
+		}
+		switch action {
 		case Take:
 			p.take(w)
 		case Redial:
 			p.hangUp()
-		case Skip:
+		case Skip, Ask:
 		}
 		if !p.tracker.Resuming() {
 			p.waitingSince = p.now
@@ -260,7 +273,7 @@ func newPlay(t *testing.T, seed uint64) *play {
 	one := func(in int) bool { return random.IntN(in) == 0 }
 	p := &play{t: t, random: random, now: start, storesMarks: !one(4)}
 	p.habits = habits{neverFuture: one(2), neverOutdated: one(2), startsAtCursor: one(4), ignoresCursor: one(10), replaysNothing: one(8)}
-	p.goesBack = !p.replaysNothing && one(2)
+	p.goesBack, p.takesOne = !p.replaysNothing && one(2), one(3)
 	if !p.replaysNothing && one(4) {
 		p.slowStart = time.Duration(random.IntN(80)) * time.Second
 	}

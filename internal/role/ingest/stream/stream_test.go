@@ -41,8 +41,12 @@ func TestTracker(t *testing.T) {
 		silent struct{}
 		sure   struct{}
 		failed struct{ denied bool }
-		junk   Action
-		frame  struct {
+		asked  struct {
+			ev, answer *event.Event
+			want       Action
+		}
+		junk  Action
+		frame struct {
 			ev   *event.Event
 			want Action
 		}
@@ -60,8 +64,17 @@ func TestTracker(t *testing.T) {
 	}{
 		"resumes after the same event": {at10, []any{dial(7), frame{old(8), Skip}, frame{old(10), Skip}, frame{old(14), Take}, dial(9)}, 0, 14},
 		"host starts at the cursor":    {at10, []any{dial(7), frame{old(7), Skip}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
-		"it may replay nothing":        {at10, []any{dial(7), frame{old(12), Take}}, 0, 12},
-		"cursor's event is gone":       {at10, []any{dial(7), frame{old(9), Skip}, frame{old(12), Redial}, dial(0)}, 1, 0},
+		"it may replay nothing":        {at10, []any{dial(7), asked{old(12), nil, Take}}, 1, 12},
+		"it has nothing older":         {at10, []any{dial(7), asked{old(12), old(12), Take}}, 0, 12},
+		"it has something older":       {at10, []any{dial(7), asked{old(12), old(3), Redial}, dial(0)}, 1, 0},
+		"a shorter overlap after cuts hides no reset": {at10, []any{
+			dial(7), ended(false), dial(7), ended(false), dial(7), ended(false), dial(9), asked{fresh(11), fresh(1), Redial},
+			ended(true), dial(7), frame{fresh(11), Redial},
+		}, 1, 0},
+		"a narrower question outlasts a failed dial": {at10, []any{
+			dial(7), frame{expired, Redial}, ended(true), dial(9), failed{}, dial(9), known(0), ended(false), dial(7),
+		}, 0, 10},
+		"cursor's event is gone": {at10, []any{dial(7), frame{old(9), Skip}, frame{old(12), Redial}, dial(0)}, 1, 0},
 		"only that event was erased": {at10, []any{
 			dial(7), frame{old(10), Skip}, frame{old(11), Take}, dial(8), frame{old(9), Skip}, frame{old(10), Skip}, frame{old(12), Take},
 		}, 0, 12},
@@ -114,7 +127,7 @@ func TestTracker(t *testing.T) {
 		"first events are kept":         {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 0, 1},
 		"imported and busy":             {imported, []any{dial(model.Live), known(0), frame{old(70), Take}, dial(67)}, 0, 70},
 		"imported and quiet":            {imported, []any{dial(model.Live), known(0), replaced(0), frame{old(1), Take}}, 0, 1},
-		"imported, then a break":        {imported, []any{dial(model.Live), dial(model.Live), known(0), dial(0), frame{old(1), Take}}, 0, 1},
+		"imported, then a break":        {imported, []any{dial(model.Live), failed{}, dial(model.Live), known(0), dial(0), frame{old(1), Take}}, 0, 1},
 		"imported by the fifth release": {dialled, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 1, 1},
 		"dropped by the fifth release": {dropped, []any{
 			dial(model.Live), known(0), dial(model.Live), known(0), frame{old(6), Take}, dial(3),
@@ -124,17 +137,17 @@ func TestTracker(t *testing.T) {
 			dial(10), frame{expired, Redial}, dial(0), frame{expired, Redial}, ended(true),
 			dial(1), frame{old(2), Take},
 		}, 1, 2},
-		"outdated in midstream":   {at10, []any{dial(7), frame{old(11), Take}, frame{outdated, Skip}, frame{old(50), Take}}, 1, 50},
+		"outdated in midstream":   {at10, []any{dial(7), frame{old(10), Skip}, frame{old(11), Take}, frame{outdated, Skip}, frame{old(50), Take}}, 1, 50},
 		"a second poison frame":   {at10, []any{dial(7), junk(Redial), junk(Redial), junk(Redial), junk(Skip), wait(time.Minute), junk(Skip)}, 2, 10},
 		"host ignores the cursor": {at10, []any{dial(7), frame{old(1), Skip}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
 		"reset without an error":  {at10, []any{dial(7), frame{fresh(3), Redial}, dial(0)}, 1, 0},
-		"replay in midstream":     {at10, []any{dial(7), frame{old(11), Take}, frame{old(2), Take}, wait(time.Hour), frame{old(3), Take}}, 0, 11},
-		"seqs swapped":            {at10, []any{dial(7), frame{old(12), Take}, frame{fresh(11), Take}, wait(time.Hour), frame{fresh(13), Take}}, 0, 13},
+		"replay in midstream":     {at10, []any{dial(7), frame{old(10), Skip}, frame{old(11), Take}, frame{old(2), Take}, wait(time.Hour), frame{old(3), Take}}, 0, 11},
+		"seqs swapped":            {at10, []any{dial(7), frame{old(10), Skip}, frame{old(12), Take}, frame{fresh(11), Take}, wait(time.Hour), frame{fresh(13), Take}}, 0, 13},
 		"seqs fall for good": {at10, []any{
 			dial(7), frame{old(10), Skip}, frame{fresh(1), Take}, frame{fresh(2), Take}, wait(fallenFor), frame{fresh(3), Take}, frame{fresh(4), Take},
 		}, 1, 4},
 		"event without a seq": {at10, []any{dial(7), frame{fresh(0), Take}}, 0, 10},
-		"seq above 2^53":      {at10, []any{dial(7), frame{old(1<<60 + 1), Take}, dial(1<<60 - 2)}, 0, 1<<60 + 1},
+		"seq above 2^53":      {at10, []any{dial(7), frame{old(10), Skip}, frame{old(1<<60 + 1), Take}, dial(1<<60 - 2)}, 0, 1<<60 + 1},
 		"poison frame": {at10, []any{
 			dial(7), junk(Redial), dial(7), junk(Redial), dial(7), frame{old(10), Skip}, junk(Redial),
 			dial(7), frame{old(10), Skip}, junk(Skip), junk(Skip), frame{old(13), Take}, junk(Redial),
@@ -146,6 +159,9 @@ func TestTracker(t *testing.T) {
 				switch step := step.(type) {
 				case dial:
 					require.EqualValues(t, step, tracker.Dial(), "step %d", i)
+					if !isAny[known, failed](c.steps, i+1) {
+						tracker.Opened(0, now)
+					}
 				case known:
 					tracker.Opened(time.Duration(step), now)
 				case ended:
@@ -154,6 +170,9 @@ func TestTracker(t *testing.T) {
 					require.Equal(t, Plan{Doubt: Provisional, Cursor: int64(step)}, tracker.Plan(), "step %d", i)
 					tracker.Adopt(int64(step))
 					require.Equal(t, Sure, tracker.Plan().Doubt, "step %d", i)
+				case asked:
+					require.Equal(t, Ask, tracker.Frame(step.ev, now), "step %d", i)
+					require.Equal(t, step.want, tracker.Asked(step.ev, step.answer, now), "step %d", i)
 				case silent:
 					require.Equal(t, Unanswered, tracker.Plan().Doubt, "step %d", i)
 					tracker.Silent()
@@ -173,6 +192,16 @@ func TestTracker(t *testing.T) {
 			require.Equal(t, c.cursor, tracker.Position().Cursor)
 		})
 	}
+}
+
+// isAny reports whether there is a step at an index, of either type.
+func isAny[A, B any](steps []any, i int) bool {
+	if i >= len(steps) {
+		return false
+	}
+	_, a := steps[i].(A)
+	_, b := steps[i].(B)
+	return a || b
 }
 
 func TestBackoff(t *testing.T) {
