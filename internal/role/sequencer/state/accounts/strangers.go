@@ -69,6 +69,7 @@ func (a *account) rebuiltSince(c *model.Claim) bool {
 func (m *Machine) beginChain(a open, c *model.Claim) (broken bool) {
 	if told := &a.Told; !a.hasHead() {
 		broken, told.Unheard = told.Unheard != 0 && told.Unheard <= c.Since, 0
+		broken = broken || m.hosts.ByID(c.Host).MayNotHaveKept(c.Since)
 		if m.recent(c.Since) {
 			told.Unheard = c.Since
 		}

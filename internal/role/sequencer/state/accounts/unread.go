@@ -59,8 +59,11 @@ func (m *Machine) noteUnread(a open, c *model.Claim) {
 	if !m.isWanted(a, u) || c.HostSeq < u.At.Seq {
 		u.At = sightingOf(c)
 	}
-	if u.Rev = max(u.Rev, c.Head.Rev, c.Since); a.Resolved != 0 {
+	u.Rev = max(u.Rev, c.Head.Rev, c.Since)
+	if a.Resolved != 0 {
 		m.setUnread(a, u)
+	} else if m.recent(u.Rev) {
+		m.hosts.NoteUnkept(m.hosts.ByID(c.Host), u.Rev)
 	}
 }
 
