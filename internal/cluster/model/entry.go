@@ -68,6 +68,8 @@ type Debt struct {
 	Patched Patch `cbor:",omitempty"`
 	// Headless says that the only cause is that no head is known, without which kept records have nothing of the account.
 	Headless bool `cbor:",omitempty"`
+	// Delivered says that the log has had all the records of the account's head, and only the kept files may lack some. It needs Version8.
+	Delivered bool `cbor:",omitempty"`
 }
 
 // Owed is false for the zero Debt.

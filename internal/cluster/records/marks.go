@@ -41,6 +41,9 @@ func Pause(r *jetstream.Row) (changed bool) {
 	return changed
 }
 
+// Unpause undoes Pause.
+func Unpause(r *jetstream.Row) { r.Rev = bytes.TrimPrefix(r.Rev, pausedMark) }
+
 // Rev is that of a row, even one that is paused or spare.
 func Rev(r *jetstream.Row) []byte {
 	return bytes.TrimPrefix(bytes.TrimPrefix(r.Rev, pausedMark), spareMark)

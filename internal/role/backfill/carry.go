@@ -69,6 +69,9 @@ type heir struct {
 	rev     tid.TID // in the feed, until it is known to have written nothing in the gap
 	silence model.Silence
 	paused  bool
+	listed  tid.TID // the rev on its host's list, if the feed has none
+	// delivered is that of its debt.
+	delivered bool
 	// These are set once the sequencer is to hear of them.
 	spared, returned bool
 }
@@ -84,9 +87,14 @@ func (im *importer) inherit(h *heir, r *jetstream.Row) {
 		return
 	}
 	if !records.IsSpare(r) {
-		if r.Kind = jetstream.CreateRow; h.paused {
+		r.Kind = jetstream.CreateRow
+		switch {
+		case h.paused:
 			records.Pause(r)
-		} else if records.IsPaused(r) && h.rev == 0 && !h.returned { // its return's entry may have been in the gap
+		case !records.IsPaused(r) || h.rev != 0:
+		case h.delivered && (h.listed == 0 || h.listed.String() == string(records.Rev(r))):
+			records.Unpause(r) // its return's entry was in the gap, and was of the same head
+		case !h.returned:
 			h.returned, im.returned = true, append(im.returned, string(r.DID))
 		}
 	}
@@ -115,13 +123,32 @@ func (im *importer) heirs(ctx context.Context) (map[uint64]*heir, error) {
 			} else if len(accounts) > 0 && im.lacksFiles.Load() {
 				return nil, errors.New("a file is missing that may have records which no host gives")
 			}
-			for i := range accounts {
-				a := &accounts[i]
-				heirs[maphash.String(im.Server.seed, a.DID)] = &heir{rev: a.Head.Rev, silence: a.Silence, paused: a.Status().Inactive}
+			if err := im.addHeirs(ctx, heirs, accounts); err != nil {
+				return nil, err
 			}
 		}
 	}
 	return heirs, nil
+}
+
+func (im *importer) addHeirs(ctx context.Context, heirs map[uint64]*heir, accounts []model.Account) error {
+	var request control.DebtsRequest
+	for i := range accounts {
+		request.DIDs = append(request.DIDs, accounts[i].DID)
+	}
+	debts, err := control.CallOrGiveUp(ctx, im.Control, control.Debts, &request)
+	if err != nil {
+		return err
+	}
+	for i := range accounts {
+		a := &accounts[i]
+		h := &heir{rev: a.Head.Rev, silence: a.Silence, paused: a.Status().Inactive, delivered: debts.Debtors[i].Delivered}
+		if h.rev == 0 {
+			h.listed = a.Listed.Rev
+		}
+		heirs[maphash.String(im.Server.seed, a.DID)] = h
+	}
+	return nil
 }
 
 // nextDebtors moves the page on, and after the last to the beginning.

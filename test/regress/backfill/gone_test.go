@@ -23,7 +23,6 @@ import (
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // abandoned returns an account that has changed since the import, and whose host no longer gives its export.
@@ -285,8 +284,20 @@ func TestAGapCostsNoSilentAccountWhoseLastCommitLeftNoRow(t *testing.T) {
 	require.NoError(t, loseAnothersCommit(t, notes, func(*account) {}))
 }
 
-func TestAGapCostsNoAccountThatWritesBeforeItIsFound(t *testing.T) {
-	testkit.OpenBug(t, "an unproved silence", loseAnothersCommit(t, notes, func(a *account) { a.write(a.put(notes, 8)) }))
+// The two histories leave the same files, so the account's older records are withheld in both, and counted, until its host gives an export.
+func TestAnAccountThatMayHaveWrittenInALostFileLacksItsOlderRecords(t *testing.T) {
+	for name, writer := range map[string]int{"another has deleted one": 2, "it has deleted one": 0} {
+		t.Run(name, func(t *testing.T) {
+			var alice *account
+			_ = loseADelete(t, notes, writer, func(a *account) { alice = a; a.write(a.put(notes, 8)) })
+			w := alice.w
+			time.Sleep(20 * time.Minute)
+			w.requireShort(len(alice.records)-3, 1, notes) // but for two likes, and the record since
+			w.locked(func() { alice.failing = false })
+			time.Sleep(70 * time.Minute)
+			w.requireWhole(notes)
+		})
+	}
 }
 
 func TestTheRootProvesASilenceWhereAllIsKept(t *testing.T) {
@@ -296,12 +307,16 @@ func TestTheRootProvesASilenceWhereAllIsKept(t *testing.T) {
 }
 
 func loseAnothersCommit(t *testing.T, kept string, afterwards func(*account)) error {
+	return loseADelete(t, kept, 2, afterwards)
+}
+
+// loseADelete loses the file in which one of the accounts, of which the first gives no export, has deleted a record.
+func loseADelete(t *testing.T, kept string, writer int, afterwards func(*account)) error {
 	w := newWorld(t)
 	alice := w.abandoned(func() { w.start(1, "--keep-records="+kept, "--retention=20s") })
-	bob := w.accounts[2]
 	alice.write(alice.put(likes, 0), alice.put(likes, 1)) // only the file that is lost has one row
 	time.Sleep(promised)
-	bob.write(remove(notes, 0))
+	w.accounts[writer].write(remove(notes, 2))
 	time.Sleep(2 * time.Minute)
 	w.nodes[0].Stop(t)
 	require.Len(t, w.take(func(d *records.Directory) bool { return d.Pages[0].Last > model.FirstLogRow && d.Pages[0].Rows == 1 }), 1)
@@ -329,25 +344,54 @@ func TestAGapCostsNoAccountThatWritesOnlyAfterIt(t *testing.T) {
 }
 
 func TestAReturnInALostFileCostsASilentAccountNothing(t *testing.T) {
-	loseAReturn(t, "getRepo").awaitTruth(notes)
+	loseAReturn(t, func(*account) {}, "getRepo").awaitTruth(notes)
 }
+
+var everyMethod = []string{"getRepo", "getRepoStatus", "getLatestCommit", "listRepos", "subscribeRepos", "describeServer"}
 
 func TestAReturnInALostFileCostsNothingAtAHostThatIsDown(t *testing.T) {
-	w := loseAReturn(t, "getRepo", "getRepoStatus", "getLatestCommit", "listRepos", "subscribeRepos", "describeServer")
-	time.Sleep(10 * time.Minute)
-	lost := w.compare(w.nodes[0], notes)
-	require.EqualValues(t, 1, w.lacking(notes).Accounts)
-	testkit.OpenBug(t, "a return in a gap", lost)
+	for name, whilePaused := range map[string]func(*account){
+		"one that is only listed": func(*account) {},
+		"one that has written": func(a *account) {
+			a.setStatus("")
+			a.write(a.put(notes, 9), a.put(likes, 9))
+			time.Sleep(time.Minute)
+			a.setStatus("deactivated")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := loseAReturn(t, whilePaused, everyMethod...)
+			time.Sleep(10 * time.Minute)
+			require.NoError(t, w.compare(w.nodes[0], notes))
+			require.EqualValues(t, 1, w.lacking(notes).Accounts)
+		})
+	}
 }
 
-// loseAReturn loses the file in which an account became active again. Its host then hangs up on some methods.
-func loseAReturn(t *testing.T, failing ...string) *world {
+func TestAReturnWithFewerRecordsInALostFileBringsNoneBack(t *testing.T) {
+	for name, fails := range map[string]bool{"whose records came": false, "whose records are owed": true} {
+		t.Run(name, func(t *testing.T) {
+			w := loseAReturn(t, func(a *account) {
+				a.unseen(remove(notes, 0))
+				a.w.locked(func() { a.failing = fails })
+			}, everyMethod...)
+			time.Sleep(10 * time.Minute)
+			w.requireShort(4, 1, notes)
+		})
+	}
+}
+
+// loseAReturn loses the files from an account's last return on. Its host then hangs up on some methods.
+func loseAReturn(t *testing.T, whilePaused func(*account), failing ...string) *world {
 	w := newWorld(t)
 	alice := w.old(5, notes, likes)
 	w.start(1, "--keep-records="+notes, "--retention=20s")
 	w.requireFirstAnswer(notes)
 	alice.setStatus("deactivated")
 	time.Sleep(promised)
+	whilePaused(alice)
+	time.Sleep(promised)
+	returned := time.Now().UnixMicro()
 	alice.setStatus("")
 	time.Sleep(2 * time.Minute)
 	for _, method := range failing {
@@ -355,7 +399,7 @@ func loseAReturn(t *testing.T, failing ...string) *world {
 	}
 	w.nodes[0].Stop(t)
 	require.NotEmpty(t, w.take(func(d *records.Directory) bool {
-		return slices.ContainsFunc(d.Pages, func(p records.Page) bool { return p.Topic == "#sync" })
+		return slices.ContainsFunc(d.Pages, func(p records.Page) bool { return p.Last >= returned })
 	}))
 	w.nodes[0].Start(t)
 	time.Sleep(2 * time.Minute)

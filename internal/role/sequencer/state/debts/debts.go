@@ -117,9 +117,21 @@ func (m *Machine) FollowKept(c *control.KeptChange) {
 	}
 	for _, did := range c.Owed {
 		if standing := m.standing(did); standing.Active {
-			m.BeganLate(did, standing.Home)
+			m.oweToKept(did, standing.Home)
 		}
 	}
+}
+
+// oweToKept begins a debt for the sake of the kept files, and notes whether it has no other cause.
+func (m *Machine) oweToKept(did string, home model.HostID) {
+	if !m.Reached(model.Version8) {
+		m.BeganLate(did, home)
+		return
+	}
+	earlier := m.change(did, home, func(*row) {})
+	m.BeganLate(did, home)
+	delivered := (!earlier.Owed() || earlier.Delivered) && m.intact(did) && m.copied(did).Rev == 0
+	m.change(did, home, func(r *row) { r.Delivered = delivered })
 }
 
 // Judge gives a seq to a batch's piece, if it is due. A repeated batch only asks how the account stands.
