@@ -14,10 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/johannesboyne/gofakes3"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestARestoreUndoesNoRulingFromBeforeTheUpgrade(t *testing.T) {
@@ -36,17 +37,10 @@ func TestARestoreUndoesNoRulingFromBeforeTheUpgrade(t *testing.T) {
 	n.Do(t, "domains", "ban", "later.example.com")
 	n.Do(t, "accounts", "takedown", takenDown.DID)
 	restartAs(t, n, "")
-	require.Eventually(t, func() bool {
-		rulings, _ := os.ReadFile(filepath.Join(n.Data, "rulings"))
-		return bytes.Contains(rulings, []byte(takenDown.DID))
-	}, harness.Patience, 100*time.Millisecond)
+	awaitInFile(t, n, takenDown.DID)
 
 	n.Kill()
-	require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
-	_, err := harness.Run(t, nil, "restore", "--data", n.Data, backup)
-	require.NoError(t, err)
-	n.Start(t)
-	harness.AwaitHealth(t, n)
+	restoreInPlace(t, n, backup)
 	takedowns := n.Do(t, "accounts", "takedowns")
 	require.Contains(t, takedowns, takenDown.DID)
 	require.NotContains(t, takedowns, culprit.DID)
@@ -72,19 +66,18 @@ func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.
 	t.Parallel()
 	w := newWorld(t).withBucket()
 	n, backup := w.startOld(fifth, 1)[0], filepath.Join(t.TempDir(), "relay.backup")
-	pardoned := w.banned
+	restored := w.banned
 	n.Do(t, "backup", backup)
-	require.NoError(t, n.RequestCrawl(t.Context(), pardoned.host.Name))
-	w.post(pardoned)
-	n.AwaitCursor(t, pardoned.host.URL, 1)
-	n.Do(t, "accounts", "redact", pardoned.DID, "--yes", "--no-wait")
-	n.Do(t, "accounts", "restore", pardoned.DID)
+	require.NoError(t, n.RequestCrawl(t.Context(), restored.host.Name))
+	w.post(restored)
+	n.AwaitCursor(t, restored.host.URL, 1)
+	n.Do(t, "accounts", "redact", restored.DID, "--yes", "--no-wait")
+	n.Do(t, "accounts", "restore", restored.DID)
 	restartAs(t, n, sixth.program)
 	n.Stop(t)
-	copied := filepath.Join(t.TempDir(), "copy")
-	require.NoError(t, os.CopyFS(copied, os.DirFS(n.Data)))
+	copied := copyFolder(t, n)
 
-	n.Program = ""
+	n.Program = seventh.program
 	n.Start(t)
 	w.awaitInBucket("Restated")
 	n.Do(t, "domains", "ban", "upgraded.example.com")
@@ -97,7 +90,7 @@ func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.
 	n.Start(t)
 	harness.AwaitHealth(t, n)
 	require.Contains(t, n.Do(t, "domains", "list"), "upgraded.example.com")
-	require.NotContains(t, n.Do(t, "accounts", "takedowns"), pardoned.DID)
+	require.NotContains(t, n.Do(t, "accounts", "takedowns"), restored.DID)
 
 	n.Do(t, "domains", "ban", "back.example.com")
 	w.awaitInBucket("back.example.com")
@@ -114,7 +107,7 @@ func TestTheSixthReleaseMisreadsNoRulingOfAnUpgradeThatWasTurnedBack(t *testing.
 	n.Start(t)
 	harness.AwaitHealth(t, n)
 	require.Contains(t, n.Do(t, "domains", "list"), "back.example.com")
-	require.Contains(t, n.Do(t, "hosts", "list"), pardoned.host.Name)
+	require.Contains(t, n.Do(t, "hosts", "list"), restored.host.Name)
 }
 
 func TestWhatAnOldStateRestatesOverrulesNothingLater(t *testing.T) {
@@ -223,22 +216,254 @@ func TestDisksOfTheSixthReleaseTakeWhatWasDecidedUntilTheUpgrade(t *testing.T) {
 	}
 }
 
-func TestARestoreReadsNoHostThatTheSixthReleaseHadRemoved(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	n, removed, backup := w.startOld(sixth, 1)[0], w.banned.host, filepath.Join(t.TempDir(), "relay.backup")
-	n.Do(t, "hosts", "add", removed.Name)
-	n.Do(t, "backup", backup)
-	n.Do(t, "hosts", "remove", removed.Name)
-	restartAs(t, n, "")
-	n.Stop(t)
+// restoreInPlace takes a stopped lone node.
+func restoreInPlace(t *testing.T, n *harness.Node, backup string) {
 	require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
 	_, err := harness.Run(t, nil, "restore", "--data", n.Data, backup)
 	require.NoError(t, err)
+	n.Program = ""
 	n.Start(t)
 	harness.AwaitHealth(t, n)
-	if strings.Contains(n.Do(t, "hosts", "list"), removed.Name) {
-		err = errors.New("the removed host is read again")
+}
+
+// That release recorded no removal, and a host that was not restated may only have been next in turn.
+func TestARestoreFromBeforeVersion7DropsNoHostAndKeepsItsBans(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n, backup := w.startOld(sixth, 1)[0], filepath.Join(t.TempDir(), "relay.backup")
+	removed, banned, kept := w.steady[0], w.steady[1], w.steady[2]
+	n.Do(t, "hosts", "add", removed.host.Name, banned.host.Name, kept.host.Name)
+	n.Do(t, "backup", backup)
+	n.Do(t, "hosts", "remove", removed.host.Name)
+	n.Do(t, "hosts", "ban", banned.host.Name)
+	restartAs(t, n, "")
+	n.Stop(t)
+	restoreInPlace(t, n, backup)
+	w.post(banned, removed, kept)
+	feed := harness.Follow(t, n.URL, 0)
+	feed.AwaitHead(t, removed.DID, removed.Head.Commit.String())
+	require.Empty(t, feed.AwaitHead(t, kept.DID, kept.Head.Commit.String()).Of(banned.DID))
+	require.Contains(t, n.Do(t, "hosts", "list", "--status=banned"), banned.host.Name)
+
+	n.Do(t, "hosts", "remove", removed.host.Name)
+	n.Stop(t)
+	restoreInPlace(t, n, backup)
+	require.NotContains(t, n.Do(t, "hosts", "list"), removed.host.Name)
+}
+
+func copyFolder(t *testing.T, n *harness.Node) string {
+	copied := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(copied, os.DirFS(n.Data)))
+	return copied
+}
+
+func awaitInFile(t *testing.T, n *harness.Node, text string) {
+	require.Eventually(t, func() bool {
+		kept, _ := os.ReadFile(filepath.Join(n.Data, "rulings"))
+		return bytes.Contains(kept, []byte(text))
+	}, harness.Patience, 100*time.Millisecond)
+}
+
+func TestOldDisksWithoutABucketTakeWhatAStoreHasOfTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, upgraded := range map[string]string{"by the seventh release": seventh.program, "by this program": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			nodes, added, copies := w.startOld(sixth, 4), w.steady[1], map[*harness.Node]string{}
+			require.NoError(t, nodes[0].RequestCrawl(t.Context(), w.steady[0].host.Name))
+			w.post(w.steady[0])
+			harness.Follow(t, nodes[0].URL, 0).AwaitHead(t, w.steady[0].DID, w.steady[0].Head.Commit.String())
+			for _, n := range nodes {
+				n.Stop(t)
+				copies[n] = copyFolder(t, n)
+				n.Start(t)
+				harness.AwaitHealth(t, nodes...)
+			}
+			var voters []*harness.Node
+			var current *harness.Node
+			for _, member := range status(t, nodes[0]).Nodes {
+				n := nodes[slices.IndexFunc(nodes, func(n *harness.Node) bool { return n.ClusterAddr == member.Addr })]
+				if member.Voter {
+					voters = append(voters, n)
+				} else {
+					current = n
+				}
+			}
+			n := voters[0]
+			n.Do(t, "hosts", "add", added.host.Name)
+			n.Do(t, "crawl", "close")
+			w.post(added)
+			harness.Follow(t, n.URL, 0).AwaitHead(t, added.DID, added.Head.Commit.String())
+			for _, n := range nodes {
+				n.Kill()
+			}
+			for _, n := range nodes {
+				n.Program = upgraded
+				n.Start(t)
+			}
+			awaitInFile(t, current, added.host.Name)
+			for _, n := range nodes {
+				n.Kill()
+				n.Program = ""
+			}
+
+			for _, n := range voters {
+				putBack(t, n, copies[n])
+				n.Start(t)
+			}
+			current.Start(t)
+			harness.AwaitHealth(t, n)
+			harness.Await(t, func() error {
+				if !strings.Contains(n.Do(t, "hosts", "list"), added.host.Name) {
+					return errors.New("the added host is not read")
+				}
+				return nil
+			})
+			require.Contains(t, n.Do(t, "crawl", "status"), "closed")
+		})
 	}
-	testkit.OpenBug(t, "rulings that a restore misses", err)
+}
+
+// The old disk runs alone, and is upgraded first. Its file of rulings then stands for a store that rejoins.
+func TestAnUpgradeTakesNothingThatAnOlderDiskHasRestated(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n, author := w.startOld(sixth, 1)[0], w.steady[0]
+	n.Do(t, "hosts", "add", author.host.Name, w.steady[1].host.Name)
+	n.Do(t, "crawl", "close")
+	n.Stop(t)
+	older := copyFolder(t, n)
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	n.Do(t, "crawl", "open")
+	n.Do(t, "hosts", "remove", w.steady[1].host.Name)
+	w.post(author)
+	harness.Follow(t, n.URL, 0).AwaitHead(t, author.DID, author.Head.Commit.String())
+	n.Stop(t)
+	sound := copyFolder(t, n)
+
+	putBack(t, n, older)
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	restartAs(t, n, "")
+	n.Do(t, "domains", "ban", "offered.example.com")
+	awaitInFile(t, n, w.steady[1].host.Name)
+	n.Stop(t)
+	stale, err := os.ReadFile(filepath.Join(n.Data, "rulings"))
+	require.NoError(t, err)
+	putBack(t, n, sound)
+	require.NoError(t, os.WriteFile(filepath.Join(n.Data, "rulings"), stale, 0o600))
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	require.Eventually(t, func() bool { return strings.Contains(n.Do(t, "domains", "list"), "offered") }, harness.Patience, time.Second)
+	require.NotContains(t, n.Do(t, "crawl", "status"), "closed")
+	require.NotContains(t, n.Do(t, "hosts", "list"), w.steady[1].host.Name)
+}
+
+func TestABucketOfTheSeventhReleaseRestoresItsRulings(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t).withBucket()
+	n, backup, author := w.startOld(seventh, 1)[0], filepath.Join(t.TempDir(), "relay.backup"), w.steady[0]
+	n.Do(t, "hosts", "add", author.host.Name)
+	w.post(author)
+	w.seen = harness.Follow(t, n.URL, 0).AwaitHead(t, author.DID, author.Head.Commit.String())
+	w.awaitRewrite(n)
+	n.Do(t, "backup", backup)
+	n.Do(t, "domains", "ban", "common.example.com")
+	n.Do(t, "crawl", "close")
+	n.Stop(t)
+	n.Data = copyFolder(t, n)
+	n.Start(t)
+	harness.Await(t, func() error { return n.HealthIs(t.Context(), http.StatusOK, "was moved or copied") })
+	n.Do(t, "domains", "ban", "moved.example.com")
+	n.Kill()
+
+	require.NoError(t, os.RemoveAll(n.Data))
+	_, err := harness.Run(t, nil, "restore", "--data", n.Data, backup)
+	require.NoError(t, err)
+	n.Program = ""
+	n.Start(t)
+	harness.Await(t, func() error { return n.HealthIs(t.Context(), http.StatusServiceUnavailable, "(ban domain: 1)") })
+	listed := strings.Fields(strings.Split(n.Do(t, "cluster", "rulings"), "\n")[1])
+	n.Do(t, "cluster", "accept-rulings", listed[0], "--yes")
+	harness.AwaitHealth(t, n)
+	require.Subset(t, strings.Fields(n.Do(t, "domains", "list")), []string{"common.example.com", "moved.example.com"})
+	require.Contains(t, n.Do(t, "crawl", "status"), "closed")
+}
+
+// Only nodes with this program are up when the rulings are made, and only the bucket and a backup are left of them.
+func TestTheSeventhReleaseRestoresTheRulingsOfAnUpgradeThatWasNotFinished(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t).withBucket()
+	nodes, backup, author := w.startOld(seventh, 3), filepath.Join(t.TempDir(), "relay.backup"), w.steady[0]
+	n := nodes[0]
+	n.Do(t, "hosts", "add", author.host.Name)
+	w.post(author)
+	w.seen = harness.Follow(t, n.URL, 0).AwaitHead(t, author.DID, author.Head.Commit.String())
+	w.awaitRewrite(n)
+	n.Do(t, "backup", backup)
+	for _, n := range nodes[:2] {
+		restartAs(t, n, "")
+		harness.AwaitHealth(t, nodes...)
+	}
+	nodes[2].Stop(t)
+	harness.Await(t, func() error {
+		_, err := n.Try(t, "domains", "ban", "meanwhile.example.com")
+		return err
+	})
+	require.NotContains(t, n.Do(t, "crawl", "close"), "a restore would undo it")
+	for _, n := range nodes {
+		n.Kill()
+	}
+
+	old := harness.NewNode(t, w.directory.URL)
+	old.Env, old.Program = n.Env, seventh.program
+	output, err := exec.Command(seventh.program, "restore", "--data", old.Data, backup).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	old.Start(t)
+	harness.AwaitHealth(t, old)
+	require.Contains(t, old.Do(t, "domains", "list"), "meanwhile.example.com")
+	require.Contains(t, old.Do(t, "crawl", "status"), "closed")
+}
+
+func TestTheSeventhReleaseMissesNoRulingInSilenceAfterAnUpgradeIsTurnedBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t).withBucket()
+	n, author := w.startOld(seventh, 1)[0], w.steady[0]
+	n.Do(t, "hosts", "add", author.host.Name)
+	w.post(author)
+	w.seen = harness.Follow(t, n.URL, 0).AwaitHead(t, author.DID, author.Head.Commit.String())
+	w.awaitRewrite(n)
+	n.Stop(t)
+	copied := copyFolder(t, n)
+	n.Program = ""
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	n.Do(t, "domains", "ban", "upgraded.example.com")
+	n.Stop(t)
+
+	putBack(t, n, copied)
+	output, err := exec.Command(seventh.program, "restore", "--data", n.Data).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	n.Program = seventh.program
+	n.Start(t)
+	harness.Await(t, func() error {
+		return n.HealthIs(t.Context(), http.StatusServiceUnavailable, "may have later takedowns")
+	})
+	require.Contains(t, n.Output(), "run a newer driftwood")
+	list, err := w.bucket.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
+	require.NoError(t, err)
+	for _, object := range list.Contents {
+		if strings.HasSuffix(object.Key, "_rulings/all") || strings.HasSuffix(object.Key, "_rulings/0000000000000000") {
+			_, err = w.bucket.Backend.DeleteObject(fakebucket.Name, object.Key)
+			require.NoError(t, err)
+		}
+	}
+	harness.AwaitHealth(t, n)
+	require.NotContains(t, n.Do(t, "domains", "ban", "back.example.com"), "until the bucket takes it")
+
+	restartAs(t, n, "")
+	require.Eventually(t, func() bool { return strings.Contains(n.Do(t, "domains", "list"), "upgraded") }, harness.Patience, time.Second)
+	require.Contains(t, n.Do(t, "domains", "list"), "back.example.com")
 }

@@ -28,13 +28,15 @@ type Ruling struct {
 	Restated *RedactionName `cbor:",omitempty"`
 	Cursors  []int64        `cbor:",omitempty"` // from which each added host is read
 	Drop     *DroppedSpan   `cbor:",omitempty"`
-	// Withheld has, for the reversal of a takedown, what that had kept from the feed of some subjects.
+	// Withheld has, for the reversal of a takedown, what that had kept from the feed of some subjects. Only Version7 uses it.
 	Withheld []WithheldRevs `cbor:",omitempty"`
 	// AsOf is set if it only restates what a state had in force, with no ruling ever. It is the head at which that state
 	// moved to Version7. The stamp then says nothing of when it was decided, since an old disk restates what is long reversed.
 	AsOf *Seq `cbor:",omitempty"`
-	// Lifted is set only by NoteLifted, and is never stored.
-	Lifted []string `cbor:",omitempty"`
+	// Jumped goes with AsOf, and is the seqs that the state had passed over by then. It needs Version8.
+	Jumped []SeqRange `cbor:",omitempty"`
+	// Reversed is set only by NoteReversed, and is never stored.
+	Reversed []string `cbor:"Lifted,omitempty"`
 }
 
 // WithheldRevs are those that an account wrote while it was taken down.
@@ -192,9 +194,9 @@ func (r *Ruling) NeedsVersion7() bool {
 	return r.Kind.NeedsVersion7() || r.Restated != nil || r.AsOf != nil
 }
 
-// NoteLifted gives each takedown, among some rulings in order, the accounts that a later one restores.
+// NoteReversed gives each takedown, among some rulings in order, the accounts that a later one restores.
 // To apply both would leave those down, or without their kept records, until their host answers again, which it may never do.
-func NoteLifted(rulings []Ruling) {
+func NoteReversed(rulings []Ruling) {
 	reversals := map[string][]*Ruling{}
 	for i := range slices.Backward(rulings) {
 		r := &rulings[i]
@@ -203,7 +205,7 @@ func NoteLifted(rulings []Ruling) {
 			if r.Undo {
 				reversals[subject] = append(reversals[subject], r)
 			} else if r.Kind.IsTakedown() && slices.ContainsFunc(reversals[subject], reverses) {
-				r.Lifted = append(r.Lifted, subject)
+				r.Reversed = append(r.Reversed, subject)
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -68,12 +67,6 @@ func (o *leadership) awaitArchive() (newest sighting, err error) {
 	})
 	newest.skipped = newest.skipped && newest.ID == 0 // to pass over a later history is not to do without its rulings
 	return newest, err
-}
-
-// showsUpgrade reports whether some later rulings are from a move to Version7 that has followed a state.
-// Its disks are then old, though a rolling upgrade makes no jump that would show that.
-func showsUpgrade(later []model.Ruling, s *state.Summary) bool {
-	return slices.ContainsFunc(later, func(r model.Ruling) bool { return r.AsOf != nil && *r.AsOf >= s.Head })
 }
 
 func ownHistory(s *state.Summary) model.History {

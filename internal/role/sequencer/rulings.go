@@ -71,26 +71,12 @@ func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string
 	return new(""), nil
 }
 
-// restateRulings returns a task that has work once in a term. A store that is awaited may have reversals.
-func (o *leadership) restateRulings() task {
-	done := false
-	return func() error {
-		if summary := o.state.Summary(); done || len(summary.Awaited) > 0 {
-			return nil
-		}
-		rest, err := o.state.Unruled()
-		for len(rest) > 0 && err == nil {
-			page := model.FirstRulings(rest)
-			_, err = o.commit(o.ctx, &state.Command{Restate: page})
-			rest = rest[len(page):]
-		}
-		done = err == nil
-		return err
-	}
-}
-
 func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) (_ *control.None, err error) {
-	model.NoteLifted(*rulings)
+	summary := o.state.Summary()
+	for i := range *rulings {
+		fitRestatement(&(*rulings)[i], summary)
+	}
+	model.NoteReversed(*rulings)
 	for rest := *rulings; len(rest) > 0 && err == nil; {
 		page := model.FirstRulings(rest)
 		_, err = o.commit(ctx, &state.Command{Rulings: page})

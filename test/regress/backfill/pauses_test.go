@@ -129,7 +129,7 @@ func TestADeletionDuringATakedownFreesTheRecords(t *testing.T) {
 	require.Zero(t, alice.storedPayloads())
 }
 
-func TestANewImportKeepsTheRecordsOfAnAccountWhosePardonIsNotYetTold(t *testing.T) {
+func TestANewImportKeepsTheRecordsOfAnAccountWhoseReversalIsNotYetTold(t *testing.T) {
 	w := newWorld(t)
 	alice := w.abandoned(func() { w.start(1, "--keep-records="+notes) })
 	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
@@ -147,6 +147,6 @@ func TestANewImportKeepsTheRecordsOfAnAccountWhosePardonIsNotYetTold(t *testing.
 	for _, method := range answers {
 		w.on(method, nil)
 	}
-	harness.Subscribe(t, relay.URL, 0).Await(t, "the pardon", func(h harness.History) bool { return h.Of(alice.DID, harness.Account).Last().Active })
+	harness.Subscribe(t, relay.URL, 0).Await(t, "the reversal", func(h harness.History) bool { return h.Of(alice.DID, harness.Account).Last().Active })
 	w.requireSoon()
 }

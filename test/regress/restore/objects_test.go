@@ -27,7 +27,7 @@ func (w *world) rulingsObjects(server *fakebucket.Server) (keys []string) {
 	list, err := server.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
 	require.NoError(w.t, err)
 	for _, object := range list.Contents {
-		if strings.Contains(object.Key, "_rulings") {
+		if _, name, _ := strings.Cut(object.Key, "_rulings/"); strings.Contains(name, "-") {
 			keys = append(keys, object.Key)
 		}
 	}

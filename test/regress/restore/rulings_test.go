@@ -196,8 +196,8 @@ func TestARestoreTakesNoRulingFromAnotherClusterAtAFormerAddress(t *testing.T) {
 	require.Zero(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Window.Redactions)
 }
 
-// pardon ends the author's takedown, and returns the commits that it makes afterwards.
-func (w *world) pardon(n *harness.Node) harness.History {
+// reverseTakedown ends the author's takedown, and returns the commits that it makes afterwards.
+func (w *world) reverseTakedown(n *harness.Node) harness.History {
 	n.Do(w.t, "accounts", "restore", w.account.DID)
 	harness.Subscribe(w.t, n.URL, 0).Await(w.t, "the #sync", func(h harness.History) bool { return len(h.Of(w.account.DID, harness.Sync)) > 0 })
 	commits := w.flow(n).Of(w.account.DID, harness.Commit)
@@ -215,7 +215,7 @@ func TestARedactionThatIsAppliedAgainLeavesANewerBackupTheLaterPosts(t *testing.
 			older := w.backup()
 			n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 			w.with(rewrite).restart()
-			saved := w.pardon(n)
+			saved := w.reverseTakedown(n)
 			if rewrite == quickRewrite {
 				w.awaitFiles(allRewritten)
 			}
@@ -265,7 +265,7 @@ func TestARestoreRelaysNoRedactedCommitAgainThoughItsAccountWasRestored(t *testi
 			older := w.backup()
 			redacted := w.flow(n).Of(w.account.DID, harness.Commit)
 			n.Do(t, "accounts", "redact", w.account.DID, "--yes")
-			w.pardon(n)
+			w.reverseTakedown(n)
 
 			w.goBack(n, older)
 			w.start(n)

@@ -44,7 +44,7 @@ func (c *Command) Ruled() (rulings []model.Ruling) {
 func (m *Machine) draftRulings(c *Command) []model.Ruling {
 	rulings := c.Ruled()
 	for i := range rulings {
-		if r := &rulings[i]; r.Undo && r.Kind.IsTakedown() && m.ledger.Reached(model.Version7) {
+		if r := &rulings[i]; r.Undo && r.Kind.IsTakedown() {
 			for _, did := range r.Subjects {
 				if revs, some := m.accounts.Withheld(did); some {
 					r.Withheld = append(r.Withheld, model.WithheldRevs{DID: did, Revs: revs})
@@ -64,7 +64,8 @@ func (m *Machine) recordRulings(drafts []model.Ruling, failed bool) {
 			continue
 		}
 		for i := 0; i < len(r.Subjects) && r.Kind == model.RuledRedaction && m.ledger.Reached(model.Version6); i++ {
-			if r.Revs = append(r.Revs, m.accounts.Standing(r.Subjects[i]).Head.Rev); m.ledger.Reached(model.Version7) {
+			r.Revs = append(r.Revs, m.accounts.Standing(r.Subjects[i]).Head.Rev)
+			if m.ledger.Reached(model.Version7) {
 				r.Notices = append(r.Notices, m.accounts.Noticed(r.Subjects[i]))
 			}
 		}
@@ -135,17 +136,19 @@ func (m *Machine) storeRuling(r *model.Ruling) {
 func (m *Machine) recoverRulings(rulings []model.Ruling) {
 	for _, r := range rulings {
 		known, reversed := false, map[string]bool{}
-		lifted := slices.DeleteFunc(slices.Clone(r.Lifted), m.accounts.IsUnresolved) // those have nothing to lose, and no status to tell
-		for _, subject := range lifted {
+		// An account that was never looked up has nothing to lose, and no status to tell.
+		announced := slices.DeleteFunc(slices.Clone(r.Reversed), m.accounts.IsUnresolved)
+		for _, subject := range announced {
 			reversed[subject] = true
 		}
-		r.Lifted = nil
+		r.Reversed = nil
 		from := r.Stamp
 		if r.AsOf != nil {
 			from = model.RulingStamp{}
 		}
 		m.ledger.Check(ledger.EachRow(m.ledger.Write.Reader, ledger.Rulings.Key(), from.Key(), func(_ []byte, later *model.Ruling) bool {
-			if known = later.Stamp == r.Stamp; later.Reverses(&r) {
+			known = later.Stamp == r.Stamp
+			if later.Reverses(&r) {
 				for _, subject := range later.Subjects {
 					reversed[subject] = true
 				}
@@ -157,8 +160,8 @@ func (m *Machine) recoverRulings(rulings []model.Ruling) {
 		}
 		if !m.isOutdated(&r) {
 			m.applyRuling(&r, reversed)
-			for _, did := range lifted {
-				m.accounts.PardonAgain(did)
+			for _, did := range announced {
+				m.accounts.AnnounceReversal(did)
 			}
 		}
 		m.storeRuling(&r)
@@ -176,8 +179,8 @@ func (m *Machine) isOutdated(r *model.Ruling) bool {
 
 func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 	subjects := slices.DeleteFunc(slices.Clone(r.Subjects), func(subject string) bool { return reversed[subject] })
-	for i := 0; i < len(r.Withheld) && m.ledger.Reached(model.Version7); i++ {
-		m.accounts.WithholdAgain(r.Withheld[i].DID, r.Withheld[i].Revs)
+	for _, withheld := range r.Withheld {
+		m.accounts.WithholdAgain(withheld.DID, withheld.Revs)
 	}
 	switch r.Kind {
 	case model.RuledRedaction:

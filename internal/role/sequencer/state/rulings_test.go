@@ -76,6 +76,23 @@ func TestARedactedCommitThatIsDisputedAfterARestoreIsNotParked(t *testing.T) {
 	}
 }
 
+func TestAReversalNamesNoRevsAndThoseOfVersion7WithholdNothing(t *testing.T) {
+	for _, version := range []model.ClusterVersion{model.Version7, model.Version8} {
+		lost, restored := newRigAt(t, version), newRig(t)
+		lost.submit(lost.commit(alice, 0, 1))
+		lost.must(ruling(control.TakeDownAccount, alice, false))
+		require.Len(t, lost.submit(lost.commit(alice, 1, 2)), 1)
+		lost.must(ruling(control.TakeDownAccount, alice, true))
+		rulings := lost.rulings(t)
+		require.Equal(t, version == model.Version7, rulings[len(rulings)-1].Withheld != nil)
+		model.NoteReversed(rulings)
+		restored.must(Command{Rulings: rulings})
+		require.Empty(t, restored.submit(restored.commit(alice, 0, 1), restored.commit(alice, 1, 2)))
+	}
+}
+
+// The rest hold for the logs of Version7.
+
 func TestALiftedTakedownWithholdsTheSameRevsInAStateThatWentBack(t *testing.T) {
 	for name, rule := range map[string]func(undo bool) Command{
 		"by name": func(undo bool) Command { return ruling(control.TakeDownAccount, alice, undo) },
@@ -84,13 +101,13 @@ func TestALiftedTakedownWithholdsTheSameRevsInAStateThatWentBack(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			lost, restored := newRig(t), newRig(t)
+			lost, restored := newRigAt(t, model.Version7), newRigAt(t, model.Version7)
 			lost.submit(lost.commit(alice, 0, 1))
 			lost.must(rule(false))
 			lost.submit(lost.commit(alice, 1, 2), lost.commit(alice, 2, 3))
 			lost.must(rule(true))
 			rulings := lost.rulings(t)
-			model.NoteLifted(rulings)
+			model.NoteReversed(rulings)
 			restored.must(Command{Rulings: rulings})
 			refused := restored.submit(restored.commit(alice, 0, 1), restored.commit(alice, 1, 2), restored.commit(alice, 2, 3), restored.commit(alice, 3, 4))
 			require.Equal(t, []model.RefusedClaim{{Index: 1, Verdict: model.TakenDown}, {Index: 2, Verdict: model.TakenDown}}, refused)
@@ -101,7 +118,7 @@ func TestALiftedTakedownWithholdsTheSameRevsInAStateThatWentBack(t *testing.T) {
 }
 
 func TestAReversalWithholdsNothingThatNoTakedownHad(t *testing.T) {
-	r := newRig(t)
+	r := newRigAt(t, model.Version7)
 	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3))
 	r.must(ruling(control.TakeDownAccount, alice, true))
 	r.must(ruling(control.TakeDownAccount, alice, false))
@@ -113,7 +130,7 @@ func TestAReversalWithholdsNothingThatNoTakedownHad(t *testing.T) {
 }
 
 func TestAStrangersRevIsNotWithheld(t *testing.T) {
-	r := newRig(t)
+	r := newRigAt(t, model.Version7)
 	r.submit(r.commit(alice, 0, 1))
 	r.must(ruling(control.TakeDownAccount, alice, false))
 	r.submit(r.commit(alice, 1, 2), from(hostB, r.commit(alice, 2, 900)))
@@ -123,7 +140,7 @@ func TestAStrangersRevIsNotWithheld(t *testing.T) {
 }
 
 func TestNoRevIsWithheldAfterTheResyncThatStandsInForThem(t *testing.T) {
-	r := newRig(t)
+	r := newRigAt(t, model.Version7)
 	r.submit(r.commit(alice, 0, 1))
 	withheld := []model.WithheldRevs{{DID: alice, Revs: model.RevSpan{After: 1, Last: 900}}}
 	r.must(Command{Rulings: []model.Ruling{{Stamp: model.RulingStamp{Head: 9}, Kind: model.RuledTakedown, Undo: true, Subjects: []string{alice}, Withheld: withheld}}})

@@ -132,10 +132,7 @@ func (k *Keeper) exchange(ctx context.Context, held holdings, to target, taken [
 	case to.writes && to.version7:
 		err = k.replaceObjects(ctx, to.branch, own, held.unwritten(own, to))
 	case to.writes:
-		err = k.addObjects(ctx, held, to.branch, held.unwritten(own, to))
-		if err == nil {
-			err = k.Archive.NoteLastRuling(ctx, to.branch, kept.Last)
-		}
+		err = k.addObjects(ctx, held, to.branch, held.unwritten(own, to), kept.Last)
 	}
 	crowded := to.writes && !to.version7 && mergeable(slices.Collect(maps.Keys(held)), to.branch) != nil
 	return archived{target: to, set: kept, at: time.Now(), crowded: crowded}, err
@@ -174,7 +171,7 @@ func (k *Keeper) takeObjects(ctx context.Context, held holdings, listed []object
 	return nil
 }
 
-func (k *Keeper) addObjects(ctx context.Context, held holdings, branch uint64, rulings []model.Ruling) error {
+func (k *Keeper) addObjects(ctx context.Context, held holdings, branch uint64, rulings []model.Ruling, last model.RulingStamp) error {
 	for len(rulings) > 0 {
 		written, count, err := writeObject(ctx, k.Archive, branch, rulings, fullObject)
 		if err != nil {
@@ -183,7 +180,12 @@ func (k *Keeper) addObjects(ctx context.Context, held holdings, branch uint64, r
 		held.note(written, rulings[:count])
 		rulings = rulings[count:]
 	}
-	return nil
+	if branch == 0 {
+		if err := k.closeObjects(ctx, held); err != nil {
+			return err
+		}
+	}
+	return k.Archive.NoteLastRuling(ctx, branch, last)
 }
 
 // Save answers control.SaveRulings.

@@ -45,9 +45,15 @@ type contents struct {
 
 // readObject believes damage only if it is the same twice, and the bucket still shows its marker.
 func readObject(ctx context.Context, a *archive.Archive, o object) (contents, error) {
+	if isClosed(o) {
+		return contents{}, nil
+	}
 	data, err := a.ReadRulings(ctx, o)
 	if err != nil {
 		return contents{}, err
+	}
+	if o.IsMutable() && bytes.Equal(data, closed) { // since the listing, so its rulings are in objects which that may lack
+		return contents{}, archive.ErrGone
 	}
 	rulings, _, err := decode(data)
 	if o.Matches(data) && !errors.Is(err, errDamaged) {

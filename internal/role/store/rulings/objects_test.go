@@ -22,6 +22,9 @@ import (
 
 const folder = "0000000000000001/_rulings/"
 
+// fixed are the marker, and the two closed objects.
+const fixed = 3
+
 // memory is a bucket that can leave some changes unanswered, and carry them out at any later time.
 type memory struct {
 	archive.Bucket
@@ -50,7 +53,7 @@ func (m *memory) change(do func()) error {
 }
 
 func (m *memory) Put(_ context.Context, name string, data []byte) error {
-	if !strings.HasPrefix(name, folder) { // so that the objects are the marker, and those of rulings
+	if !strings.HasPrefix(name, folder) {
 		return nil
 	}
 	return m.change(func() { m.objects[name], m.sent = data, m.sent+len(data) })
@@ -178,9 +181,9 @@ func TestYearsOfRulingsCostFewObjectsAndFewReads(t *testing.T) {
 		require.NoError(t, err)
 	}
 	size := len(appendRulings(nil, made))
-	t.Logf("%d bytes are in %d objects, for %d bytes of uploads", size, len(m.objects)-1, m.sent)
+	t.Logf("%d bytes are in %d objects, for %d bytes of uploads", size, len(m.objects)-fixed, m.sent)
 	require.Greater(t, size, 4*fullObject)
-	require.LessOrEqual(t, len(m.objects)-1, mostSmall+size/fullObject)
+	require.LessOrEqual(t, len(m.objects)-fixed, mostSmall+size/fullObject)
 	require.Less(t, m.sent, 20*size)
 	require.Equal(t, made, s.restored(t, model.RulingStamp{}, 0))
 
@@ -225,7 +228,8 @@ func TestVersion8ReliesOnNoObjectThatCanBeWrittenOver(t *testing.T) {
 	require.Equal(t, rulings, s.restored(t, model.RulingStamp{}, 0))
 
 	require.NoError(t, newStore(t, m).save(t, common, nil))
-	m.objects[folder+"all"], m.objects[folder+"0000000000000000"] = header, header
+	require.Equal(t, closed, m.objects[folder+"all"])
+	m.objects[folder+"all"] = appendRulings(slices.Clone(header), rulings[:1])
 	require.Equal(t, rulings, s.restored(t, model.RulingStamp{}, 0))
 }
 
@@ -235,14 +239,14 @@ func TestADamagedObjectIsReportedAndNeverMerged(t *testing.T) {
 	for i := range uint64(mostSmall + 2) {
 		require.NoError(t, s.save(t, common, numbered(i+1)))
 	}
-	name := slices.Min(slices.Collect(maps.Keys(m.objects)))
+	name := slices.Sorted(maps.Keys(m.objects))[1]
 	m.objects[name] = m.objects[name][:len(m.objects[name])-1]
 	damaged := map[object]bool{}
 	for range 2 {
 		_, err := merge(t.Context(), s.Archive, 0, damaged)
 		require.NoError(t, err)
 	}
-	require.Len(t, m.objects, 3)
+	require.Len(t, m.objects, fixed+2)
 	page, err := readPage(t.Context(), s.Archive, model.RulingStamp{}, 0)
 	require.ErrorContains(t, err, name)
 	require.Len(t, page, mostSmall+1)

@@ -2,6 +2,8 @@ package rulings
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -21,4 +23,18 @@ func (k *Keeper) replaceObjects(ctx context.Context, branch uint64, own, unwritt
 		}
 	}
 	return nil
+}
+
+// closed stands in those two objects once the cluster has left Version7. An earlier program that is put back on the
+// archive then refuses to read its rulings, where it would miss the later ones in silence.
+var closed = append([]byte(magic), formatVersion+1)
+
+func isClosed(o object) bool { return o.IsMutable() && o.Size == int64(len(closed)) }
+
+// closeObjects follows an exchange that has put the common branch's rulings in objects which cannot be written over.
+func (k *Keeper) closeObjects(ctx context.Context, held holdings) error {
+	if model.Count(slices.Collect(maps.Keys(held)), isClosed) == 2 {
+		return nil
+	}
+	return errors.Join(k.Archive.ReplaceRulings(ctx, 0, false, closed), k.Archive.ReplaceRulings(ctx, 0, true, closed))
 }

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
@@ -53,9 +54,10 @@ func (m *Machine) AnnounceAgain(did string) {
 	}
 }
 
-// PardonAgain is for a takedown that a lost history has lifted. A consumer may have heard only of the takedown,
-// or also of a later deletion. So the account counts as out of step, and whatever its host then answers is told.
-func (m *Machine) PardonAgain(did string) {
+// AnnounceReversal is for a takedown that a lost history has made and reversed.
+// A consumer may have heard only of the takedown, or also of a later deletion.
+// So the account counts as out of step, and whatever its host then answers is told.
+func (m *Machine) AnnounceReversal(did string) {
 	if a := m.account(did); !a.status().Inactive && a.status() == a.Told.Status {
 		m.change(a).Told.Status, a.Seen.StatusUnknown = model.Desynchronized, true
 		m.ask(a, "its takedown was reversed")
@@ -69,4 +71,17 @@ func (m *Machine) RestoreAgain(did string) {
 		m.change(a).Seen.StatusUnknown, a.Ban.WithHost = a.Told.Status.Inactive, false
 		m.setBan(a, ban{})
 	}
+}
+
+// withholds reports a new rev that a lost history has redacted.
+func (t *told) withholds(rev tid.TID) bool {
+	return t.Redacted != 0 && rev <= t.Redacted || t.spans(rev)
+}
+
+// forgetWithheld follows a new head, below which every rev is a replay anyway.
+func (t *told) forgetWithheld() {
+	if t.Redacted <= t.Head.Rev {
+		t.Redacted = 0
+	}
+	t.forgetSpans()
 }

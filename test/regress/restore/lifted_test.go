@@ -3,14 +3,12 @@
 package restore
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // postUnrelayed returns the revs of some commits, once the node has read them.
@@ -35,7 +33,7 @@ func revsOf(h harness.History) (revs []string) {
 	return revs
 }
 
-func TestARestoreRelaysNothingThatWasWrittenDuringATakedown(t *testing.T) {
+func TestARestoreAfterALiftedTakedownLosesNoCommitAndBringsBackNoRedactedOne(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		takedowns                    int
@@ -56,15 +54,17 @@ func TestARestoreRelaysNothingThatWasWrittenDuringATakedown(t *testing.T) {
 				w.flow(n)
 			}
 			backup := w.backup()
-			var withheld []string
+			var meanwhile []string
 			for range c.takedowns {
 				if !c.unknown {
 					w.flow(n)
 				}
-				if n.Do(t, "accounts", "takedown", w.account.DID); c.during {
+				n.Do(t, "accounts", "takedown", w.account.DID)
+				if c.during {
 					backup = w.backup()
 				}
-				if withheld = append(withheld, w.postUnrelayed(n)...); c.redact {
+				meanwhile = append(meanwhile, w.postUnrelayed(n)...)
+				if c.redact {
 					n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 				}
 				n.Do(t, "accounts", "restore", w.account.DID)
@@ -80,33 +80,43 @@ func TestARestoreRelaysNothingThatWasWrittenDuringATakedown(t *testing.T) {
 			after := w.awaitHead(n)
 			require.NoError(t, after.Check())
 			commits, syncs := revsOf(after.Of(w.account.DID, harness.Commit)), revsOf(after.Of(w.account.DID, harness.Sync))
-			require.Subset(t, before, commits)
-			for _, rev := range withheld[:len(withheld)-1] { // the last may be the head
-				require.NotContains(t, syncs, rev, "the records feed would give its ops")
-			}
+			require.Subset(t, append(meanwhile, before...), commits)
 			require.Subset(t, append(commits, syncs...), before)
-			require.Len(t, syncs, c.takedowns)
+			require.LessOrEqual(t, len(syncs), c.takedowns)
 		})
 	}
 }
 
-func TestATakedownThatEndsBeforeItsHostIsReadAgainRelaysNothingThatItHadWithheld(t *testing.T) {
+func TestWhatWasWrittenDuringATakedownGoesOutOnlyOnceThatIsLifted(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1).found()
-	n := w.nodes[0]
-	w.flow(n)
-	backup := w.backup()
-	n.Do(t, "accounts", "takedown", w.account.DID)
-	withheld := w.postUnrelayed(n)
-	n.Do(t, "hosts", "ban", w.host.Name)
-	w.goBack(n, backup)
-	w.start(n)
-	harness.AwaitHealth(t, n)
-	n.Do(t, "accounts", "restore", w.account.DID)
-	n.Do(t, "hosts", "unban", w.host.Name)
-	var relayed error
-	if slices.Contains(revsOf(w.awaitHead(n).Of(w.account.DID, harness.Commit)), withheld[0]) {
-		relayed = errors.New("the withheld commits are relayed")
+	for name, readFirst := range map[string]bool{"after its host is read again": true, "before": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1).found()
+			n := w.nodes[0]
+			saved := w.flow(n).Of(w.account.DID, harness.Commit)
+			backup := w.backup()
+			n.Do(t, "accounts", "takedown", w.account.DID)
+			w.postUnrelayed(n)
+			n.Do(t, "hosts", "ban", w.host.Name)
+			w.goBack(n, backup)
+			w.start(n)
+			harness.AwaitHealth(t, n)
+			if readFirst {
+				n.Do(t, "hosts", "unban", w.host.Name)
+				w.postUnrelayed(n)
+			}
+			head := w.awaitStatus(n, func(wire.Cluster) bool { return true }).Head
+			standing := harness.Subscribe(t, n.URL, 0).Await(t, "the head", func(h harness.History) bool { return h.Last().Seq >= head })
+			require.Equal(t, saved, standing.Of(w.account.DID, harness.Commit))
+			require.Empty(t, standing.Of(w.account.DID, harness.Sync))
+			require.Equal(t, "takendown", standing.Last().Status)
+
+			n.Do(t, "accounts", "restore", w.account.DID)
+			if !readFirst {
+				n.Do(t, "hosts", "unban", w.host.Name)
+			}
+			require.NoError(t, w.awaitHead(n).Check())
+		})
 	}
-	testkit.OpenBug(t, "withheld commits", relayed)
 }

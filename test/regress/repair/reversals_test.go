@@ -12,8 +12,8 @@ import (
 	"driftwood.example/driftwood/test/harness"
 )
 
-// pardon is a relay that has taken down an account.
-type pardon struct {
+// reversal is a relay that has taken down an account.
+type reversal struct {
 	*harness.Node
 	t       *testing.T
 	host    *harness.Host
@@ -21,9 +21,9 @@ type pardon struct {
 	live    *harness.Feed
 }
 
-func newPardon(t *testing.T, read bool) *pardon {
+func newReversal(t *testing.T, read bool) *reversal {
 	directory := harness.NewDirectory(t)
-	p := &pardon{t: t, host: harness.NewHost(t), account: atptest.NewAccount("pardoned")}
+	p := &reversal{t: t, host: harness.NewHost(t), account: atptest.NewAccount("restored")}
 	directory.Publish(p.account.DID, p.account.Document(p.host.URL))
 	p.host.Send(t, p.account.Post().Frame(1), p.account.Export(0))
 	p.Node = harness.StartRelay(t, directory.URL, 1)[0]
@@ -33,7 +33,7 @@ func newPardon(t *testing.T, read bool) *pardon {
 		p.live.AwaitHead(t, p.account.DID, p.account.Head.Commit.String())
 	} else { // another host has it looked up
 		former := harness.NewHost(t)
-		former.Send(t, p.account.IdentityFrame(1, "pardoned.test"), nil)
+		former.Send(t, p.account.IdentityFrame(1, "restored.test"), nil)
 		p.Do(t, "hosts", "add", former.Name)
 		p.AwaitCursor(t, former.URL, 1)
 	}
@@ -42,9 +42,9 @@ func newPardon(t *testing.T, read bool) *pardon {
 	return p
 }
 
-func (p *pardon) restore() string { return p.Do(p.t, "accounts", "restore", p.account.DID) }
+func (p *reversal) restore() string { return p.Do(p.t, "accounts", "restore", p.account.DID) }
 
-func (p *pardon) requireTold(statuses ...string) {
+func (p *reversal) requireTold(statuses ...string) {
 	p.t.Helper()
 	time.Sleep(3 * time.Second)
 	history := p.live.Await(p.t, "the statuses", func(h harness.History) bool { return len(h.Of(p.account.DID, harness.Account)) >= len(statuses) })
@@ -60,7 +60,7 @@ func TestARestoredAccountThatNoHostHasShownGetsItsHostsStatus(t *testing.T) {
 	for name, status := range map[string]string{"active": "", "deactivated": "deactivated"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := newPardon(t, false)
+			p := newReversal(t, false)
 			if status != "" {
 				p.host.Send(t, p.account.AccountFrame(2, false, status), nil)
 			}
@@ -76,7 +76,7 @@ func TestARestoredAccountThatNoHostHasShownGetsItsHostsStatus(t *testing.T) {
 
 func TestASecondRestoreWaitsForNoHost(t *testing.T) {
 	t.Parallel()
-	p := newPardon(t, false)
+	p := newReversal(t, false)
 	p.Do(t, "crawl", "close")
 	p.restore()
 	require.NotContains(t, p.restore(), "until its host")
@@ -88,7 +88,7 @@ func TestARestoredAccountOfARemovedHostGetsItsLastKnownStatus(t *testing.T) {
 	for name, status := range map[string]string{"active": "", "deleted": "deleted"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := newPardon(t, true)
+			p := newReversal(t, true)
 			p.host.Send(t, p.account.AccountFrame(2, status == "", status), nil)
 			p.AwaitCursor(t, p.host.URL, 2)
 			p.Do(t, "hosts", "remove", p.host.Name)

@@ -32,7 +32,7 @@ func TestARestoreRelaysNoRedactedHandleAgain(t *testing.T) {
 	backup := w.backup()
 	w.rename(n, "erased.test")
 	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
-	w.pardon(n)
+	w.reverseTakedown(n)
 	w.rename(n, "harmless.test")
 	w.goBack(n, backup)
 	w.start(n)
@@ -155,7 +155,7 @@ func TestARestoreRepeatsNoTakedownThatWasLifted(t *testing.T) {
 			require.Equal(t, "desynchronized", shown.Status)
 
 			vouch(w, n)
-			told := harness.Subscribe(t, n.URL, 0).Await(t, "the pardon, for a consumer that heard only of the takedown", func(h harness.History) bool {
+			told := harness.Subscribe(t, n.URL, 0).Await(t, "the reversal, for a consumer that heard only of the takedown", func(h harness.History) bool {
 				return len(h.Of(w.account.DID, harness.Account)) > 0
 			})
 			require.True(t, told.Of(w.account.DID, harness.Account)[0].Active)
@@ -167,7 +167,7 @@ func TestARestoreRepeatsNoTakedownThatWasLifted(t *testing.T) {
 	}
 }
 
-func TestAReplayedPardonIsToldOnlyOnceTheHostHasAnswered(t *testing.T) {
+func TestAReplayedReversalIsToldOnlyOnceTheHostHasAnswered(t *testing.T) {
 	t.Parallel()
 	for name, deleted := range map[string]bool{"deleted": true, "quiet": false} {
 		for when, down := range map[string]bool{"before the takedown": false, "during it": true} {
@@ -197,7 +197,7 @@ func TestAReplayedPardonIsToldOnlyOnceTheHostHasAnswered(t *testing.T) {
 					harness.Subscribe(t, n.URL, 0).AwaitStatus(t, w.account.DID, "deleted")
 					return
 				}
-				harness.Subscribe(t, n.URL, 0).Await(t, "the pardon", func(h harness.History) bool {
+				harness.Subscribe(t, n.URL, 0).Await(t, "the reversal", func(h harness.History) bool {
 					return h.Of(w.account.DID, harness.Account).Last().Active
 				})
 			})
