@@ -3,7 +3,6 @@ package sequencer
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -37,7 +36,6 @@ type identities struct {
 	contested, unsure *secondLooks
 	unsureAsked       *rate.Limiter // anyone can ask about those
 	rechecks          rechecks
-	waitedInVain      atomic.Pointer[time.Time] // for the stores of parked commits
 
 	mu          sync.Mutex
 	unapplied   map[string]*directory.Change // the feed's last word, until the state has it
@@ -91,7 +89,6 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 		if (len(update.Changes) > 0 || update.WentBack) && ids.o.awaitClock(ids.o.ctx) != nil || room.Acquire(ids.o.ctx, weight) != nil {
 			return // the term is over, and the next leader starts from the stored cursor
 		}
-		ids.awaitParkedOf(update.Changes)
 		proposed := ids.absorb(&update)
 		await := func() {
 			defer room.Release(weight)

@@ -89,7 +89,6 @@ func (ids *identities) afterRemoval(did string, believed belief) *directory.Chan
 // restate makes a change the feed's last word, unless the directory has spoken since the belief was read.
 func (ids *identities) restate(change *directory.Change, replaced belief) error {
 	update := directory.Update{Changes: []directory.Change{*change}}
-	ids.awaitParkedOf(update.Changes)
 	ids.mu.Lock()
 	if believed, err := ids.believed(change.DID); err != nil || believed != replaced || ids.unapplied[change.DID] != nil {
 		ids.mu.Unlock()

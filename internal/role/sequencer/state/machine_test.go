@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -65,6 +66,7 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := newRig(t)
 		randomHistory(t, r)
+		r.tickFor(time.Minute) // which ends the wait of stranded commits
 		var at, since, rev tid.TID
 		var status string
 		for _, event := range r.feed() {

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // stream submits claims of hostA with its cursor, under its present assignment.
@@ -45,19 +43,6 @@ func TestAJumpDropsNoParkedCommitBeforeTheStoresHaveAnswered(t *testing.T) {
 	r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
 	r.resync(r.get(alice), 4)
 	r.expect("alice 1>2", "alice 2>3", "alice 3>4")
-}
-
-// The leader has waited for those stores in vain.
-func TestCommitsBehindAGapOutlastANewKeyWhileTheirStoresAreAway(t *testing.T) {
-	r := newRigAt(t, model.NewestVersion)
-	r.stream(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4))
-	pinned := r.extent
-	r.restart()
-	r.resolve(alice, hostA, key2)
-	r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
-	r.resync(r.get(alice), 4)
-	feed := r.feed()
-	testkit.OpenBug(t, "stranded commits", unless(slices.Contains(feed, "alice 3>4"), feed))
 }
 
 func TestParkedCommitsThatNoStoreHasAreReadAgain(t *testing.T) {

@@ -15,11 +15,13 @@ type account struct {
 	Told   told
 	Seen   seen
 	Parked parking
-	Unread []unread
-	Place  place
-	Ban    ban
-	Move   move
-	Note   note
+	// Stranded needs Version8.
+	Stranded stranding
+	Unread   []unread
+	Place    place
+	Ban      ban
+	Move     move
+	Note     note
 	// Earlier has the hosts that the directory has named before, whether or not the account was read there.
 	Earlier model.Trail
 	// LeftKeys has the keys under which it left them. Only the rules of Version6 read it.

@@ -11,7 +11,8 @@ import (
 func (m *Machine) Take(f *model.Finding) (_ model.Account, more int) {
 	a := m.account(f.Basis.DID)
 	sameStay := a.Identity == f.Basis.Identity && (f.Basis.Mark == 0 || f.Basis.Mark > a.Move.LastQuestion)
-	if a.Identity.Exists() && sameStay && !a.barred() && a.Place.Home != 0 {
+	mustWait := a.hasStranded() && f.Kind != model.StatusDiffers && f.Kind != model.Named // the rest go by the head that consumers have
+	if a.Identity.Exists() && sameStay && !mustWait && !a.barred() && a.Place.Home != 0 {
 		switch m.change(a).Move.JudgedMany = false; f.Kind {
 		case model.InStep:
 			m.takeInStep(a, &f.Basis)

@@ -50,6 +50,9 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	case a.Ban.TakenDown:
 		m.oweIdentity(a)
 		return model.TakenDown
+	case a.hasStranded():
+		m.oweIdentity(a)
+		return model.Noted
 	}
 	m.tellIdentity(a, at)
 	return model.Sequenced
@@ -69,6 +72,9 @@ func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sigh
 	}
 	if m.setStatus(a, c.Status, c.Time); a.Ban.TakenDown {
 		return model.TakenDown
+	}
+	if a.defers(c.Status) {
+		return model.Noted
 	}
 	m.passOn(a, c.Status, at)
 	m.resume(a)

@@ -43,7 +43,8 @@ type parkedCommit struct {
 	Led bool `cbor:",omitempty"`
 
 	// suffix ends its key: its place, and from Version6 on its rev and kind, so that no commit displaces another.
-	suffix []byte
+	suffix   []byte
+	stranded bool
 }
 
 // place is the commit's since, or the highest that a missing or impossible one can be.
@@ -51,7 +52,14 @@ func (p *parkedCommit) place() tid.TID { return tid.TID(binary.BigEndian.Uint64(
 
 func parkedPrefix(did string) []byte { return append(ledger.Parked.ByName(did), 0) }
 
-func (p *parkedCommit) key() []byte { return append(parkedPrefix(p.Claim.DID), p.suffix...) }
+func strandedPrefix(did string) []byte { return append(ledger.Parked.ByName(did), 1) }
+
+func (p *parkedCommit) key() []byte {
+	if p.stranded {
+		return append(strandedPrefix(p.Claim.DID), p.suffix...)
+	}
+	return append(parkedPrefix(p.Claim.DID), p.suffix...)
+}
 
 func placeOf(c *model.Claim) tid.TID {
 	if c.Kind == model.ClaimSync || c.LacksSince() || c.Since >= c.Head.Rev {
@@ -113,7 +121,7 @@ func (m *Machine) makeRoom(a open) {
 	}
 	switch oldest := m.firstParked(a); {
 	case oldest == nil:
-	case a.flows() && !a.outdated(oldest) && !a.doubts(oldest.Claim.Head.Rev) && m.readable(oldest):
+	case a.flows() && !a.hasStranded() && !a.outdated(oldest) && !a.doubts(oldest.Claim.Head.Rev) && m.readable(oldest):
 		m.take(a, oldest)
 		m.accept(a, &oldest.Claim, oldest.At)
 		m.release(a)
@@ -155,7 +163,18 @@ func (m *Machine) eachParked(a open, from tid.TID, visit func(*parkedCommit) boo
 }
 
 func (m *Machine) eachParkedRow(did string, from tid.TID, visit func(*parkedCommit) bool) {
-	m.Check(ledger.EachRow(m.Write.Reader, parkedPrefix(did), ledger.Number(uint64(from)), func(suffix []byte, p *parkedCommit) bool {
+	m.eachCommitRow(parkedPrefix(did), from, visit)
+}
+
+func (m *Machine) eachStrandedRow(did string, from tid.TID, visit func(*parkedCommit) bool) {
+	m.eachCommitRow(strandedPrefix(did), from, func(p *parkedCommit) bool {
+		p.stranded = true
+		return visit(p)
+	})
+}
+
+func (m *Machine) eachCommitRow(prefix []byte, from tid.TID, visit func(*parkedCommit) bool) {
+	m.Check(ledger.EachRow(m.Write.Reader, prefix, ledger.Number(uint64(from)), func(suffix []byte, p *parkedCommit) bool {
 		p.suffix = bytes.Clone(suffix)
 		return visit(p)
 	}))

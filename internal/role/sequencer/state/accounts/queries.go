@@ -30,19 +30,6 @@ func (q Queries) Accounts(dids []string) ([]model.Account, error) {
 	return accounts, err
 }
 
-// ExtentsOfParked lists the extents that hold an account's parked commits.
-func (q Queries) ExtentsOfParked(did string) ([]model.ExtentID, error) {
-	if err := q.m.Flush(); err != nil {
-		return nil, err
-	}
-	extents := map[model.ExtentID]bool{}
-	err := ledger.EachRow(q.m.DB.Reader, parkedPrefix(did), nil, func(_ []byte, p *parkedCommit) bool {
-		extents[p.At.Location.Extent] = true
-		return true
-	})
-	return slices.Collect(maps.Keys(extents)), err
-}
-
 // maxScanned bounds the work for one page when few accounts are of interest.
 const maxScanned = 20_000
 

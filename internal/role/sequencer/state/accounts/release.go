@@ -24,16 +24,20 @@ func (m *Machine) releaseOverGaps(a open) {
 		return
 	}
 	for p := m.nextParked(a); p != nil; p = m.nextParked(a) {
-		abandoned := p.place() < a.Told.Head.Rev && a.Seen.LastCommit.follows(&p.Claim) // a fork that the stream has left
-		if (!p.Fenced || abandoned) && !a.outdated(p) || m.releaseOne(a, a.Parked.Rev) == nil {
+		if (!p.Fenced || a.abandoned(p)) && !a.outdated(p) || m.releaseOne(a, a.Parked.Rev) == nil {
 			return
 		}
 	}
 }
 
+// abandoned reports a fork that the host's stream has left.
+func (a *account) abandoned(p *parkedCommit) bool {
+	return p.place() < a.Told.Head.Rev && a.Seen.LastCommit.follows(&p.Claim)
+}
+
 // releaseOne takes the first parked commit and returns it, unless it must wait. Up to a rev, a gap before it is no reason to.
 func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
-	if !a.flows() {
+	if !a.flows() || a.hasStranded() {
 		return nil
 	}
 	p := m.nextParked(a)

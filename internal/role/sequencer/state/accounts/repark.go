@@ -41,12 +41,16 @@ func (m *Machine) Repark(moves []Repark) error {
 }
 
 func (m *Machine) parkedAt(move *Repark) (found *parkedCommit) {
-	m.eachParkedRow(move.DID, move.Place, func(p *parkedCommit) bool {
+	visit := func(p *parkedCommit) bool {
 		if p.place() == move.Place && p.At == move.From {
 			found = p
 		}
 		return found == nil && p.place() == move.Place
-	})
+	}
+	m.eachParkedRow(move.DID, move.Place, visit)
+	if found == nil {
+		m.eachStrandedRow(move.DID, move.Place, visit)
+	}
 	return found
 }
 

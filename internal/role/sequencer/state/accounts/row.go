@@ -61,8 +61,9 @@ func (a *account) packRest(p *codec.Packer) {
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
 	redacted, withheld, travelled := told.Redacted != 0, len(told.Withheld) > 0, len(a.Earlier)+len(a.LeftKeys) > 0
 	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
+	stranded := a.hasStranded()
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt, &told.ListsImport, &dated, &withheld)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -97,6 +98,10 @@ func (a *account) packRest(p *codec.Packer) {
 	}
 	if parked {
 		a.Parked.pack(p)
+	}
+	if stranded {
+		codec.Number(p, &a.Stranded.Count)
+		codec.Number(p, &a.Stranded.Until)
 	}
 	if unread {
 		codec.Length(p, &a.Unread)

@@ -34,6 +34,9 @@ func (a *account) lacks() bool {
 // settle ends all work on an account, and draws the consequences of what has been recorded.
 func (m *Machine) settle(a open) {
 	m.tell(a)
+	if a.hasStranded() {
+		m.releaseStranded(a)
+	}
 	if a.Seen.Question == 0 && a.lacks() {
 		m.ask(a, "consumers lack something that its host has")
 	}
@@ -71,7 +74,7 @@ func (a *account) brokenInvariant() string {
 		return "went down with its host, and is not down"
 	case a.Ban.TakenDown && a.Resolved != 0 && !told.Status.Inactive:
 		return "is taken down, and consumers have it as active"
-	case a.Seen.Status.Inactive && a.known() && a.Resolved != 0 && !a.Place.Held && !told.Status.Inactive:
+	case a.Seen.Status.Inactive && a.known() && a.Resolved != 0 && !a.Place.Held && !told.Status.Inactive && !a.hasStranded():
 		return "is inactive at its host, and consumers have it as active"
 	case a.lacks() && a.Place.Home != 0 && !a.Place.Due:
 		return "is behind its host, and no check is due"

@@ -8,6 +8,9 @@ import (
 
 // setStatus takes the host's word on the account's status, from its stream or, with no date, from a check. The caller tells consumers.
 func (m *Machine) setStatus(a open, status model.Status, micros int64) {
+	if untold := a.status(); a.defers(untold) && status != a.Seen.Status { // or else consumers would never hear of it
+		m.announce(a, untold)
+	}
 	if status.Inactive && a.flows() {
 		m.releaseBeforePause(a, micros)
 	}
@@ -33,12 +36,18 @@ func (m *Machine) noteDeletion(a open) {
 }
 
 func (m *Machine) releaseBeforePause(a open, micros int64) {
+	if m.Reached(model.Version8) {
+		m.change(a).Parked.Mislaid.Reread = 0 // a second reading has come as far as the status
+	}
 	if m.Reached(model.Version7) {
 		m.releaseOverGaps(a)
 	} else {
 		m.judgeAtPause(a, revAt(time.UnixMicro(micros)))
 	}
 	m.release(a)
+	if next := m.nextParked(a); next != nil && !m.readable(next) {
+		m.strand(a)
+	}
 }
 
 // hearActivity takes a head that is about to be told as the host's word that the account is active.

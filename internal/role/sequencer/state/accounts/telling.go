@@ -64,10 +64,15 @@ func (m *Machine) sequenceOwn(ev *event.Event) {
 	m.storage.SequenceOwn(model.Payload(nil).Append(ev, m.At))
 }
 
-// accept relays a commit or a #sync. A commit that does not chain goes out as a #sync.
+// accept relays a commit or a #sync of the present host and key.
 func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	m.hearActivity(a)
 	m.payIdentity(a)
+	m.relay(a, c, at)
+}
+
+// relay has a commit that does not chain go out as a #sync.
+func (m *Machine) relay(a open, c *model.Claim, at storage.Spot) {
 	chains, listed, kind := m.chains(a, c), a.Told.Listed.Rev, event.Sync
 	a.Told.Broken = m.beginChain(a, c) || a.Told.Broken
 	switch {
@@ -146,7 +151,7 @@ func (s *seen) follow() { s.Course, s.StalledAt = following, 0 }
 // tell sends the relay's own #account, if consumers have another status.
 func (m *Machine) tell(a open) {
 	switch status := a.status(); {
-	case status == a.Told.Status:
+	case status == a.Told.Status, a.defers(status):
 	case a.Resolved == 0: // the DID may be mistyped
 	case a.Ban.TakenDown || a.Told.StatusSeq != 0:
 		m.announce(a, status)

@@ -14,6 +14,7 @@ const paidPerTick = 2048
 func (m *Machine) PayOwed() {
 	m.eachDue(ledger.Owed, m.payIdentity)
 	m.tellOfWithheld()
+	m.retryStranded()
 }
 
 func (m *Machine) schedule(timers ledger.Table, a open, due time.Duration) {

@@ -22,11 +22,3 @@ func (m *Machine) Readable(id model.ExtentID) bool {
 	// Only so many of them need have synced it.
 	return model.Count(e.Stores, serves) > max(0, len(e.Stores)-max(m.Totals.SyncCopies, 1))
 }
-
-// AwaitsStore reports an extent that cannot be read now, and that a store may still have.
-func (q Queries) AwaitsStore(id model.ExtentID) bool {
-	q.m.Mu.RLock()
-	defer q.m.Mu.RUnlock()
-	e := q.m.Row(id)
-	return e != nil && len(e.Holders()) > 0 && !q.m.Readable(id)
-}

@@ -1,0 +1,136 @@
+package accounts
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// Parked commits go out before a new host or key, and before an inactive status. They cannot while their stores are away,
+// or while the account is inactive because its activation was lost. The change then counts at once, and strands them:
+// for strandedPatience they stay ahead of its #identity, of its status and of the account's later commits.
+//
+// A stranded commit is a copy of a parked one, so the rules for those need not know of it. This needs Version8.
+
+// Logs are replayed by strandedPatience, so it must not change.
+const strandedPatience = time.Minute
+
+const awaitsStranded = "commits from before a change wait for their stores, or for the account to be active"
+
+// stranding sums up an account's stranded commits.
+type stranding struct {
+	Count uint32
+	Until time.Duration // log time
+}
+
+func (a *account) hasStranded() bool { return a.Stranded.Count > 0 }
+
+// defers reports a status that would keep the stranded commits from going out. An operator's takedown waits for none.
+func (a *account) defers(status model.Status) bool {
+	return a.hasStranded() && status.Inactive && !a.Told.Status.Inactive && !a.barred()
+}
+
+// strand follows releaseOverGaps, and comes before the change. It takes only commits that have passed the fence, and are not in doubt.
+func (m *Machine) strand(a open) {
+	pauseIsUntold := a.status().Inactive && !a.Told.Status.Inactive // they may be from that pause
+	gapMayClose := m.maySeekUnread(a) || a.unreadAt(a.Place.Home).TriedBelow > a.Told.Head.Rev
+	if !m.Reached(model.Version8) || a.barred() || pauseIsUntold || gapMayClose {
+		return
+	}
+	if a.hasStranded() {
+		first := &m.firstStranded(a).Claim
+		if first.Key != a.Identity.Key || first.Host != a.Place.Home { // these would have to follow the #identity
+			return
+		}
+	}
+	var commits []*parkedCommit
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
+		if a.outdated(p) || a.doubts(p.Claim.Head.Rev) {
+			return true
+		}
+		if p.Fenced {
+			commits = append(commits, p)
+		}
+		return p.Fenced
+	})
+	if len(commits) > 0 && !a.hasStranded() {
+		m.payIdentity(a) // of an earlier change, which they follow
+		m.change(a).Stranded.Until = m.Totals.Now + strandedPatience
+		m.schedule(ledger.Stranded, a, m.Totals.Now)
+	}
+	for _, p := range commits {
+		p.stranded = true
+		var twin parkedCommit
+		m.Check(m.Write.Get(p.key(), ledger.Into(&twin)))
+		if twin.Claim.DID == "" {
+			m.Write.Visible.Set(p.key(), codec.Marshal(p))
+			m.storage.Pin(p.At.Location.Extent, +1)
+			m.change(a).Stranded.Count++
+		}
+	}
+}
+
+func (m *Machine) firstStranded(a open) (first *parkedCommit) {
+	m.eachStrandedRow(a.did, 0, func(p *parkedCommit) bool { first = p; return false })
+	return first
+}
+
+// releaseStranded lets out the stranded commits as far as they can go, and then what has waited behind them.
+// When their time is up, it drops the rest.
+func (m *Machine) releaseStranded(a open) {
+	barred := a.barred() || a.Place.Home == 0
+	givesUp := barred || m.Totals.Now >= a.Stranded.Until
+	var done []*parkedCommit
+	m.eachStrandedRow(a.did, 0, func(p *parkedCommit) bool {
+		if !givesUp && (a.Told.Status.Inactive || !m.readable(p)) {
+			return false
+		}
+		done = append(done, p)
+		return true
+	})
+	mayGo := !barred && !a.Told.Status.Inactive
+	for _, p := range done {
+		m.Write.Visible.Delete(p.key())
+		m.storage.Pin(p.At.Location.Extent, -1)
+		m.change(a).Stranded.Count--
+		switch {
+		case !mayGo || p.Claim.Head.Rev <= a.Told.Head.Rev || a.abandoned(p):
+		case m.readable(p):
+			m.relayStranded(a, p)
+		case m.isParked(a, &p.Claim) && !a.outdated(p): // it can follow the pause, unless a later one passes over it
+			mayGo = false
+		}
+	}
+	if !a.hasStranded() {
+		m.endStranding(a)
+	}
+}
+
+// relayStranded keeps what the host has shown since, of which so old a commit says nothing.
+func (m *Machine) relayStranded(a open, p *parkedCommit) {
+	was := a.Seen
+	m.relay(a, &p.Claim, p.At)
+	a.Seen.Refused, a.Seen.HeadHidden = was.Refused, was.HeadHidden || was.Status.Inactive
+}
+
+func (m *Machine) endStranding(a open) {
+	m.change(a).Stranded = stranding{}
+	for p := m.firstParked(a); p != nil && p.Claim.Head.Rev <= a.Told.Head.Rev; p = m.firstParked(a) {
+		m.take(a, p)
+	}
+	m.payIdentity(a)
+	m.resume(a)
+	m.ask(a, "commits from before a change have held it up")
+}
+
+// retryStranded runs at each tick, since a store's return touches no account.
+func (m *Machine) retryStranded() {
+	m.eachDue(ledger.Stranded, func(a open) {
+		m.settle(a)
+		if a.hasStranded() {
+			m.schedule(ledger.Stranded, a, m.Totals.Now+1)
+		}
+	})
+}
