@@ -3,6 +3,7 @@
 package repair
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -53,4 +54,25 @@ func TestConsumersAreToldOfLowerRevsInANewStream(t *testing.T) {
 	time.Sleep(3 * time.Minute) // for the sweep that follows a reset
 	a.postWithCounterAt(w.host)
 	a.require("commit active:desynchronized")
+}
+
+func TestCallsThatTrailTheStreamAreNoRewind(t *testing.T) {
+	const trail = 25 * time.Second
+	w := newWorld(t)
+	a := w.known("busy")
+	var trailing sync.WaitGroup
+	for range 50 {
+		commit := a.Post()
+		w.host.stream(commit.Frame)
+		export := a.Export(0)
+		trailing.Go(func() {
+			time.Sleep(trail)
+			w.host.calls.Omit(t, commit.Frame(1), export)
+		})
+		time.Sleep(time.Second)
+	}
+	w.host.stream(a.statusFrame("deactivated"), a.statusFrame("")) // which has the account checked
+	trailing.Wait()
+	time.Sleep(time.Minute)
+	a.require(commits(51) + "inactive:deactivated active")
 }

@@ -285,10 +285,16 @@ func (c *Case) judgeRewind() Decision {
 		return waitForStream // which may bring a higher rev, or our head under a new signature
 	case maySignAgain && c.Again != nil && *c.Again == c.Answer:
 		return Decision{Action: Resync} // which shows whether that is our tree
-	case c.Again != nil && c.isBelow(c.Answer) && c.isBelow(*c.Again): // an account that keeps writing never gives one answer twice
+	case c.keepsWritingBelow():
 		return conclude(model.HostRewound)
 	}
 	return c.onceItStands(model.HostRewound)
+}
+
+// keepsWritingBelow reports an account that never gives one answer twice. Calls that trail the stream rise too,
+// but then no commit comes meanwhile to mark the account again.
+func (c *Case) keepsWritingBelow() bool {
+	return c.Again != nil && c.isBelow(c.Answer) && c.isBelow(*c.Again) && c.Current.Mark != c.Basis.Mark
 }
 
 // isBelow reports an answer that names an older head than ours.
