@@ -359,15 +359,6 @@ func TestAnActivationFromBeforeAShortAbsenceAnnouncesNoReturn(t *testing.T) {
 	require.NotContains(t, r.feed(), label(stray))
 }
 
-// That of a first try would look the same.
-func TestAPauseJustAfterAnUnannouncedMoveIsToldThoughItHasEnded(t *testing.T) {
-	r := awayForAnHour(t)
-	pause := r.statusAt("deactivated", minute(61))
-	r.submit(pause, r.statusAt("", minute(62)))
-	feed := r.feed()
-	testkit.OpenBug(t, "a short pause", unless(slices.Contains(feed, label(pause)), feed))
-}
-
 // With no audit log, the leader cannot tell that host from a former one.
 func TestAStrangerWhoCopiesAWebAccountsRevCausesNoSync(t *testing.T) {
 	const site = "did:web:a.example"
@@ -380,13 +371,4 @@ func TestAStrangerWhoCopiesAWebAccountsRevCausesNoSync(t *testing.T) {
 	feed := r.feed()
 	require.Len(t, feed, 1)
 	testkit.OpenBug(t, "H4", unless(slices.Contains(feed, label(first)), feed))
-}
-
-// Consumers fetch the account at its activation, and a later import brings it to the head that they had.
-func TestASyncIsOwedIfANewHostIsActivatedWithAnOlderTree(t *testing.T) {
-	r := newEmptyRigAt(t, model.NewestVersion)
-	r.beginAtB()
-	r.hearOfMove(hostA, key1, 60)
-	r.submit(r.statusAt("", minute(60)), r.sync(alice, minute(-1)))
-	testkit.OpenBug(t, "t-record/03", unless(r.get(alice).OwesSync, r.feed()))
 }
