@@ -12,13 +12,15 @@ const (
 	SiteGoneAfter = time.Minute
 )
 
-// isBehind reports an account that consumers have as active and in step, and whose host has answered with more.
+// isBehind reports an account that consumers have as active and in step, and whose host has answered with more than they may have.
 func (c *Case) isBehind() bool {
 	a := &c.Current
 	told, commit := a.Latest()
 	ahead := c.Answer.Rev > told && c.Answer.Commit != commit
 	paused := c.Answer.Status.Inactive && !Settling(a, c.Now)
-	return (ahead || paused) && told != 0 && a.Mark != 0 && a.Identity == c.Basis.Identity && !a.StatusUnknown && !a.Status().Inactive && a.Stalled.IsZero()
+	owed := a.OwesSync && !a.Rewound && c.hostIsAt(a.Head)
+	seemsInStep := told != 0 && !a.StatusUnknown && !a.Status().Inactive && a.Stalled.IsZero()
+	return (ahead || paused || owed) && seemsInStep && a.Mark != 0 && a.Identity == c.Basis.Identity
 }
 
 // UntilOverdue returns how soon consumers are to be told that an account is desynchronized, if they are.

@@ -96,9 +96,10 @@ func (m *Machine) takeRewind(a open, basis *model.Basis) {
 
 func (m *Machine) takeStall(a open, f *model.Finding) {
 	ahead, hidden := f.Head.Rev > a.Told.Head.Rev, f.Status.Inactive && m.Reached(model.Version7)
-	if seen := &a.Seen; (ahead || hidden) && a.flows() {
+	owesSync := a.Told.Broken && m.Reached(model.Version8)
+	if (ahead || hidden || owesSync) && a.flows() {
 		if ahead {
-			seen.show(f.Head.Rev)
+			a.Seen.show(f.Head.Rev)
 		}
 		m.stall(a)
 	}
