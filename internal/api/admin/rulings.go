@@ -16,15 +16,19 @@ func (a *api) questions(c *web.Call) any {
 	})}
 }
 
-// answer need not wait for the bucket, which has the rulings already.
+// answer does not wait for the stores before the relay serves, since a restore from its backup would ask again.
 func (a *api) answer(accept bool) func(*web.Call) any {
 	return func(c *web.Call) any {
 		name, valid := model.ParseBranchEnd(web.Body[wire.Answer](c).Name)
 		c.Require(valid, "give a name that driftwood cluster rulings shows")
+		reply, led := c.Control.LastReply()
 		if c.OK() {
 			c.Check(a.Operator.Answer(c.Context(), control.Answer{Name: name, Accept: accept}))
 		}
 		a.record(c, "the rulings "+name.String())
-		return done
+		if !accept || !led || reply.Starting != "" {
+			return done
+		}
+		return wire.Done{Success: done.Success, Saving: saving(c)}
 	}
 }

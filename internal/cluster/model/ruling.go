@@ -35,6 +35,8 @@ type Ruling struct {
 	AsOf *Seq `cbor:",omitempty"`
 	// Jumped goes with AsOf, and is the seqs that the state had passed over by then. It needs Version8.
 	Jumped []SeqRange `cbor:",omitempty"`
+	// Late are the rulings that a RuledLate repeats, in order.
+	Late []Ruling `cbor:",omitempty"`
 	// Reversed is set only by NoteReversed, and is never stored.
 	Reversed []string `cbor:"Lifted,omitempty"`
 }
@@ -102,6 +104,9 @@ const (
 	RuledHost
 	// RuledDrop takes a host's cursor away, or with Undo gives it the one at the end of the Drop.
 	RuledDrop
+	// RuledLate needs Version8, and repeats rulings that a state has taken after later ones. So a copy
+	// that has all rulings up to a stamp, or is asked for those after one, misses none that the state has taken.
+	RuledLate
 )
 
 // kindTraits are what the rules go by. A kind that is not listed has none.
@@ -228,6 +233,25 @@ func (s *RulingSet) Add(stamp RulingStamp) {
 	}
 }
 
+// Size is the count of its subjects, and of those that it repeats.
+func (r *Ruling) Size() int {
+	size := len(r.Subjects)
+	for i := range r.Late {
+		size += r.Late[i].Size()
+	}
+	return size
+}
+
+// WithRepeated returns some rulings and those that they repeat, in order and each once.
+func WithRepeated(rulings []Ruling) []Ruling {
+	all := slices.Clone(rulings)
+	for i := range rulings {
+		all = append(all, rulings[i].Late...)
+	}
+	slices.SortStableFunc(all, func(a, b Ruling) int { return a.Stamp.Compare(b.Stamp) })
+	return slices.CompactFunc(all, func(a, b Ruling) bool { return a.Stamp == b.Stamp })
+}
+
 // RulingPage is about how many subjects one call or command carries.
 const RulingPage = 5000
 
@@ -235,7 +259,7 @@ const RulingPage = 5000
 func FirstRulings(rulings []Ruling) []Ruling {
 	subjects := 0
 	for i := range rulings {
-		subjects += len(rulings[i].Subjects)
+		subjects += rulings[i].Size()
 		if subjects >= RulingPage {
 			return rulings[:i+1]
 		}
@@ -247,7 +271,7 @@ func FirstRulings(rulings []Ruling) []Ruling {
 func FillsPage(rulings []Ruling) bool {
 	subjects := 0
 	for i := range rulings {
-		subjects += len(rulings[i].Subjects)
+		subjects += rulings[i].Size()
 	}
 	return subjects >= RulingPage
 }

@@ -112,6 +112,7 @@ func (o *leadership) otherBranchesAt(ctx context.Context, addr string) (otherBra
 			}
 			branches[id] = append(branches[id], lacking...)
 		}
+		branches[id] = slices.DeleteFunc(model.WithRepeated(branches[id]), func(r model.Ruling) bool { return r.Kind == model.RuledLate })
 	}
 	return branches, nil
 }

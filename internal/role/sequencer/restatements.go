@@ -52,10 +52,7 @@ func showsUpgrade(later []model.Ruling, s *state.Summary) bool {
 // an archive record none, since they look like a power cut. So one that shows them to be old goes as a plain ruling.
 func fitRestatement(r *model.Ruling, s *state.Summary) {
 	if r.AsOf != nil && s.Setback.After != s.Version7Head && followsOldDisks(r, s) {
-		r.AsOf = nil
-	}
-	if r.AsOf == nil || !s.View.Reached(model.Version8) {
-		r.Jumped = nil
+		r.AsOf, r.Jumped = nil, nil
 	}
 }
 

@@ -71,18 +71,28 @@ func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string
 	return new(""), nil
 }
 
-func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) (_ *control.None, err error) {
+func (o *leadership) offerRulings(ctx context.Context, rulings *[]model.Ruling) (*control.None, error) {
+	return &control.None{}, o.applyRulings(ctx, *rulings, true)
+}
+
+// applyRulings must not repeat late ones during a start: the new stamp would hide the rest from a leader that takes over.
+func (o *leadership) applyRulings(ctx context.Context, rulings []model.Ruling, repeatLate bool) (err error) {
 	summary := o.state.Summary()
-	for i := range *rulings {
-		fitRestatement(&(*rulings)[i], summary)
+	version8 := summary.View.Reached(model.Version8)
+	rulings = model.WithRepeated(rulings)
+	for i := range rulings {
+		fitRestatement(&rulings[i], summary)
+		if !version8 { // old disks can meet later rulings, and a voter of Version7 stops at a field that it does not know
+			rulings[i].Late, rulings[i].Jumped = nil, nil
+		}
 	}
-	model.NoteReversed(*rulings)
-	for rest := *rulings; len(rest) > 0 && err == nil; {
-		page := model.FirstRulings(rest)
-		_, err = o.commit(ctx, &state.Command{Rulings: page})
-		rest = rest[len(page):]
+	model.NoteReversed(rulings)
+	for len(rulings) > 0 && err == nil {
+		page := model.FirstRulings(rulings)
+		_, err = o.commit(ctx, &state.Command{Rulings: page, RepeatLate: repeatLate && version8})
+		rulings = rulings[len(page):]
 	}
-	return &control.None{}, err
+	return err
 }
 
 var waitForRulings = hold.Wait{
@@ -110,8 +120,7 @@ func (o *leadership) recoverRulings() error {
 			later = append(later, kept.Rulings...)
 			archived, read = archived || kept.Unread, read || kept.WithArchive
 		}
-		slices.SortFunc(later, func(a, b model.Ruling) int { return a.Stamp.Compare(b.Stamp) })
-		later = slices.CompactFunc(later, func(a, b model.Ruling) bool { return a.Stamp == b.Stamp })
+		later = model.WithRepeated(later)
 		if archived && !read && !summary.Setback.Skipped {
 			return waitForRulings
 		}
@@ -141,8 +150,7 @@ func (o *leadership) applyLaterRulings(later []model.Ruling) error {
 	if len(later) > 0 {
 		o.Log.Info("applying the takedowns, bans and redactions that came after this state", "count", len(later))
 	}
-	_, err := o.offerRulings(o.ctx, &later)
-	return err
+	return o.applyRulings(o.ctx, later, false)
 }
 
 // silentKeepers are the addresses of the stores to wait for. No other's answer stands in for one, since that may come from an old folder.

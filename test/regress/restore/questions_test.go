@@ -179,3 +179,62 @@ func TestEachBranchGetsItsOwnAnswer(t *testing.T) {
 	require.Contains(t, n.Do(t, "domains", "list"), "second.example.com")
 	require.Error(t, w.lacksBan(n))
 }
+
+// The backup has the rejection, so a restore does not ask again. A ruling of the relay's own has a later stamp than the accepted ones.
+func TestRulingsThatAreAcceptedLateOutliveTheNode(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		ownRuling bool
+		lives     time.Duration
+	}{
+		"control": {false, time.Minute}, "lost at once": {false, 0},
+		"after its own ruling": {true, time.Minute}, "after its own ruling, and lost at once": {true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, saved, _ := movedAndLost(t)
+			n := w.nodes[0]
+			w.start(n)
+			question := w.awaitQuestion(n, http.StatusServiceUnavailable)
+			n.Do(t, "cluster", "reject-rulings", question, "--yes")
+			w.requireGoesOn(saved)
+			if c.ownRuling {
+				n.Do(t, "domains", "ban", "other.example.com")
+			}
+			backup := w.backup()
+			require.NotContains(t, n.Do(t, "cluster", "accept-rulings", question, "--yes"), "a restore would undo it")
+			require.NoError(t, w.lacksBan(n))
+			time.Sleep(c.lives)
+
+			w.lose(n, backup)
+			w.start(n)
+			n.AwaitEdge(t)
+			replay := harness.Subscribe(t, n.URL, 0).Await(t, "the saved seqs", func(h harness.History) bool { return len(h) >= len(saved) })
+			time.Sleep(time.Minute)
+			require.NoError(t, w.lacksBan(n), "a minute after the restore")
+			require.Empty(t, replay.Of(w.account.DID, harness.Commit), "the first replay has redacted commits")
+		})
+	}
+}
+
+func TestARulingThatAStoreHasBroughtLateAppliesBeforeTheNextRestoreServes(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	saved := w.with(slowRewrite).found().flow(head)
+	backup := w.backup()
+	w.rule(head)
+	w.goBack(head, backup)
+	w.startWithoutStores(head)
+	harness.Await(t, func() error {
+		_, err := head.Try(t, "domains", "ban", "other.example.com")
+		return err
+	})
+	backup = w.backup()
+	w.start(store)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Redactions == 1 })
+	time.Sleep(5 * time.Second)
+	w.goBack(head, backup)
+	w.start(store, head)
+	head.AwaitOutput(t, "msg=leading")
+	require.Regexp(t, "(?s)applying the takedowns.*leading", head.Output())
+	w.requireRuled(head, saved)
+}

@@ -62,6 +62,7 @@ type Command struct {
 	Contest      *model.Contest       `cbor:",omitempty"` // adds to it, or ends it if it is zero; needs Version6
 	Moved        model.NodeID         `cbor:",omitempty"` // it began this history on another folder; needs Version6
 	Rulings      []model.Ruling       `cbor:",omitempty"` // of a history that was lost; needs Version6
+	RepeatLate   bool                 `cbor:",omitempty"` // goes with Rulings, and makes a model.RuledLate if it takes one; needs Version8
 	Restate      []model.Ruling       `cbor:",omitempty"` // of what is in force; needs Version7
 	Setback      *Setback             `cbor:",omitempty"` // goes with FirstSeq, from Version6 on
 	Sought       *Setback             `cbor:",omitempty"` // its Rulings have all been given; needs Version6

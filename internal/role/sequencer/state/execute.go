@@ -93,7 +93,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Moved != 0:
 		m.storage.NoteMove(c.Moved)
 	case c.Rulings != nil:
-		m.recoverRulings(c.Rulings)
+		m.recoverRulings(c.Rulings, c.RepeatLate)
 	case c.Restate != nil:
 		m.restate(c.Restate)
 	case c.Sought != nil:

@@ -78,7 +78,7 @@ func (m *Machine) stampRuling(r model.Ruling) {
 	if r.NeedsVersion7() {
 		needs = model.Version7
 	}
-	if t := &m.ledger.Totals; len(r.Subjects) > 0 && m.ledger.Reached(needs) {
+	if t := &m.ledger.Totals; r.Size() > 0 && m.ledger.Reached(needs) {
 		r.Stamp = model.RulingStamp{Head: max(t.Head, t.Rulings.Last.Head), Number: max(t.Rulings.Count, t.Rulings.Last.Number) + 1}
 		for i := 0; i < len(r.Subjects) && r.TakesDown() && m.ledger.Reached(model.Version7); i++ {
 			if m.accounts.IsUnresolved(r.Subjects[i]) {
@@ -133,7 +133,8 @@ func (m *Machine) storeRuling(r *model.Ruling) {
 }
 
 // recoverRulings applies those that the state lacks. One that turns up late leaves out the subjects for which a later one has reversed it.
-func (m *Machine) recoverRulings(rulings []model.Ruling) {
+func (m *Machine) recoverRulings(rulings []model.Ruling, repeatLate bool) {
+	last, repeat := m.ledger.Totals.Rulings.Last, model.Ruling{Kind: model.RuledLate}
 	for _, r := range rulings {
 		known, reversed := false, map[string]bool{}
 		// An account that was never looked up has nothing to lose, and no status to tell.
@@ -165,7 +166,11 @@ func (m *Machine) recoverRulings(rulings []model.Ruling) {
 			}
 		}
 		m.storeRuling(&r)
+		if repeatLate && r.Kind != model.RuledLate && r.Stamp.Compare(last) < 0 {
+			repeat.Late = append(repeat.Late, r)
+		}
 	}
+	m.stampRuling(repeat)
 }
 
 // isOutdated reports a ruling that an earlier version may have reversed without a trace, before this state left it.
@@ -253,7 +258,7 @@ func (m *Machine) RulingsAfter(after model.RulingStamp) (page []model.Ruling, er
 	}
 	subjects := 0
 	err = ledger.EachRow(m.ledger.DB.Reader, ledger.Rulings.Key(), append(after.Key(), 0), func(_ []byte, r *model.Ruling) bool {
-		page, subjects = append(page, *r), subjects+len(r.Subjects)
+		page, subjects = append(page, *r), subjects+r.Size()
 		return subjects < model.RulingPage
 	})
 	return page, err
