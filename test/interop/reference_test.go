@@ -45,12 +45,17 @@ func startNodeWith(t *testing.T, env []string, script string, args ...string) *h
 
 // startNetwork takes variables for the servers.
 func startNetwork(t *testing.T, nodeCount int, env ...string) *network {
+	return startNetworkWith(t, nodeCount, nil, env...)
+}
+
+// startNetworkWith takes flags for the relay too.
+func startNetworkWith(t *testing.T, nodeCount int, flags []string, env ...string) *network {
 	port := func() string { return strings.TrimPrefix(harness.FreeAddress(t), "127.0.0.1:") }
 	directoryPort, hostPorts := port(), []string{port(), port()}
 	directoryURL := "http://localhost:" + directoryPort
 
 	// The hosts announce themselves to the first node, and the consumers read the last.
-	n := &network{directoryURL: directoryURL, nodes: harness.StartRelay(t, directoryURL, nodeCount)}
+	n := &network{directoryURL: directoryURL, nodes: harness.StartRelay(t, directoryURL, nodeCount, flags...)}
 	servers := startNodeWith(t, env, "servers.js", append([]string{t.TempDir(), n.nodes[0].URL, directoryPort}, hostPorts...)...)
 	servers.AwaitOutput(t, "servers are ready")
 	for i, hostPort := range hostPorts {
@@ -167,19 +172,29 @@ func (s *session) export() (car []byte) {
 
 // migrate moves the account as the reference client does, but leaves it active at its old host.
 func (s *session) migrate(to *host) *session {
+	moved := s.registerAt(to)
+	moved.call("com.atproto.repo.importRepo", s.export(), nil)
+	s.handOver(moved)
+	moved.activate()
+	return moved
+}
+
+// registerAt makes the account, empty and inactive, at another host.
+func (s *session) registerAt(to *host) *session {
 	var grant struct{ Token string }
 	s.call("com.atproto.server.getServiceAuth?aud=did:web:localhost&lxm=com.atproto.server.createAccount", nil, &grant)
 	moved := &session{network: s.network, t: s.t, host: to, name: s.name}
 	moved.register("Bearer "+grant.Token, object{"did": s.DID})
-	moved.call("com.atproto.repo.importRepo", s.export(), nil)
+	return moved
+}
 
+// handOver has the directory name the new host and its key.
+func (s *session) handOver(moved *session) {
 	var credentials, signed object
 	moved.call("com.atproto.identity.getRecommendedDidCredentials", nil, &credentials)
 	credentials["token"] = s.mailedToken("plc_operation")
 	s.call("com.atproto.identity.signPlcOperation", credentials, &signed)
 	moved.call("com.atproto.identity.submitPlcOperation", signed, nil)
-	moved.activate()
-	return moved
 }
 
 func (s *session) activate()   { s.call("com.atproto.server.activateAccount", []byte{}, nil) }
