@@ -3,7 +3,6 @@
 package repair
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // The relay finds the new host only through the move, and reads it from its beginning.
@@ -78,7 +76,7 @@ func TestACommitInDoubtOutlastsALossOfItsDocument(t *testing.T) {
 	a.requireOnlyCommits(3)
 }
 
-// Only the host could tell it from the deletion of a first try.
+// Only the host could tell it from the deletion of a first try, so consumers are not told to purge the account.
 func TestADeletionJustAfterAnUnannouncedMoveIsToldThoughItsHostGoes(t *testing.T) {
 	f := newFollowed(t)
 	a := f.settled("leaves for good")
@@ -87,12 +85,42 @@ func TestADeletionJustAfterAnUnannouncedMoveIsToldThoughItsHostGoes(t *testing.T
 	f.other.replace("getRepoStatus", answer(http.StatusBadGateway, ""))
 	f.other.stream(a.statusFrame("deleted"))
 	time.Sleep(3 * time.Minute)
-	a.require("commit identity active:desynchronized")
-	var broken error
-	if f.feed.History().Of(a.DID).Last().Status != "deleted" {
-		broken = errors.New("consumers have been told only that it is desynchronized")
+	a.require("commit identity inactive:")
+}
+
+func TestAnAccountThatWasHiddenGetsItsHostsStatusOnceThatAnswers(t *testing.T) {
+	for _, c := range []struct{ streamed, present, then string }{
+		{"deleted", "deleted", "inactive:deleted"},
+		{"deactivated", "deactivated", "inactive:deactivated"},
+		{"deleted", "", "active sync"}, // that of a first try
+	} {
+		t.Run(c.then, func(t *testing.T) {
+			f := newFollowed(t)
+			a := f.settled("is hidden")
+			f.move(a, f.other)
+			a.require("commit identity")
+			f.other.replace("getRepoStatus", answer(http.StatusBadGateway, ""))
+			f.other.calls.Omit(t, a.statusFrame(c.present)(1), nil)
+			f.other.stream(a.statusFrame(c.streamed))
+			a.awaitPatiently("commit identity inactive:")
+			f.other.replace("getRepoStatus", nil)
+			a.awaitPatiently("commit identity inactive: " + c.then)
+		})
 	}
-	testkit.OpenBug(t, "a withheld deletion", broken)
+}
+
+func TestAWithheldDeletionHidesNoAccountThatHasWrittenSince(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("tries twice")
+	f.move(a, f.other)
+	a.require("commit identity")
+	for _, method := range []string{"getRepoStatus", "getRepo"} {
+		f.other.replace(method, answer(http.StatusBadGateway, ""))
+	}
+	f.other.stream(a.statusFrame("deleted"))
+	a.postAt(f.other)
+	time.Sleep(3 * time.Minute)
+	a.require("commit identity active:desynchronized")
 }
 
 // The export has the records of the valid ones, as it would have a stray's that the user wrote at both hosts.

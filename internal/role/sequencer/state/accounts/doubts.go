@@ -91,12 +91,30 @@ func (m *Machine) withholdForATime(a open, c *model.Claim, why string) {
 	m.schedule(ledger.Withheld, a, due)
 }
 
-// tellOfWithheld calls those accounts desynchronized whose hosts have neither confirmed nor denied such a status in time.
+// tellOfWithheld takes the accounts whose hosts have neither confirmed nor denied such a status in time.
 func (m *Machine) tellOfWithheld() {
 	m.eachDue(ledger.Withheld, func(a open) {
-		if a.Seen.Hint.Withheld() && a.flows() && a.known() {
-			m.stall(m.change(a))
-			m.settle(a)
+		hint := a.Seen.Hint
+		if !hint.Withheld() || !a.flows() || !a.known() {
+			return
 		}
+		if m.Reached(model.Version8) && !m.maySeekUnread(a) && !m.wroteSinceNotice(a) {
+			m.setStatus(a, model.Absent, 0) // which has consumers hide the account, and not purge it
+			a.Seen.Hint = hint              // for when its host answers
+		} else {
+			m.stall(m.change(a))
+		}
+		m.settle(a)
 	})
+}
+
+// wroteSinceNotice reports a commit that follows the account's last #identity or #account in its host's stream.
+func (m *Machine) wroteSinceNotice(a open) bool {
+	notice, commit := a.Seen.LastNotice, a.Seen.LastCommit
+	wrote := commit.Host == notice.Host && commit.Epoch == notice.Epoch && commit.Seq > notice.Seq
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
+		wrote = wrote || notice.precedes(&p.Claim)
+		return !wrote
+	})
+	return wrote
 }
