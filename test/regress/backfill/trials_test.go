@@ -3,6 +3,7 @@
 package backfill
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -42,5 +43,11 @@ func TestATrialsRedactionCostsTheOriginalNoKeptRecord(t *testing.T) {
 	original.Do(t, "accounts", "redact", bob.DID, "--yes", "--no-wait")
 	harness.AwaitCluster(t, original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	w.locked(func() { bob.hidden, alice.failing = true, true })
-	w.restore(backup)
+	w.goBack(backup)
+	var list wire.Questions
+	require.NoError(t, json.Unmarshal([]byte(original.Do(t, "cluster", "rulings", "--json")), &list))
+	require.Len(t, list.Questions, 1)
+	original.Do(t, "cluster", "reject-rulings", list.Questions[0].Name, "--yes")
+	time.Sleep(3 * time.Minute)
+	w.requireFirstAnswer()
 }
