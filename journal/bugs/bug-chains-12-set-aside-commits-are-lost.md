@@ -37,3 +37,16 @@ The accounts' simulation found these, and a soak the last. Each has a story, a s
 The bound of 1,024 unknown accounts stays too. With a row for each, any host could add rows without end for made-up accounts. To hold the cursor instead would let a user with 1,025 dead `did:web`s stop a host for 72 hours. One place for the whole host was not tried: nothing would say whose commits lie there, so any new account could set the host back.
 
 **Not traced.** One soak lost two commits of a `did:web` behind a `#sync`. Its site was down for 28 s, in which its host answered `FutureCursor` once and the relay was killed twice.
+
+## The bounds stay, and end in a `#sync`
+
+[A model-run check](../histories-that-look-alike.md#chains12) found that one bound hid a silent miss. An account that the directory did not know, beyond its host's 1,024, had no row in which to note its refused commits. Once it was known, its next commit began the chain.
+
+From version 8 the host's row keeps the lowest and the highest rev of such commits. A first commit that builds on a rev between them goes out as a `#sync`. That needs no expiry, and a host can widen only its own span. A span of dates was rejected: it would also have caught accounts that last wrote before the flood.
+
+| Old test | Now | Reason |
+|---|---|---|
+| `TestAHostIsReadAgainHoweverFarBackThatIs` | `TestOnlyASmallHostIsReadAgainHoweverFarBackThatIs` | For a large host it demands one `#sync`, and that the cursor stays |
+| `TestAnAccountThatMovedToASilentHostIsFoundThoughItsCommitCannotBeSetAside` (V20) | `TestASweepFindsAMovedAccountWhoseCommitCouldNotBeSetAside` | The account is only late. The old test's host had no list, so it could not show the `#sync` |
+
+`TestAnAccountThatWasUnknownBeyondTheBoundBeginsWithASync` fails without the span.
