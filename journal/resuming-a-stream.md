@@ -46,12 +46,14 @@ If an account is deleted while its host is not connected, and it wrote the curso
 | With no glances, a silent host's refusals of a second connection were counted late, and a repair took over two minutes | `TestAHostThatTakesOneSubscriptionIsRepairedInTwoMinutes`. For a connection that has brought nothing they now count from its opening |
 | A first event beyond the cursor was taken from any host that had not replayed to this reader. That missed a reset whose overlap was erased, which a look-back had found | A model-run check, in 2 of 1,600 scripts. So one question on a second connection is left: `TestAResetIsSeenThoughItsWholeOverlapIsErased` |
 | The narrower cursor after `OutdatedCursor` was forgotten at a failed dial, so a strict host that is slow to let go was never read | The same check: `TestAStrictHostThatIsSlowToLetGoIsReadThoughItsOverlapHasExpired` |
+| After going back, repair gave a slow host only 30 s to begin the new stream | The same scripts. It now gets the 90 s of any replay |
 
 ## What is left
 
 - A host that takes one connection, has not replayed to this reader, and whose new stream lacks all three seqs, looks like one that replays nothing. Its event is taken, and its list is compared.
 - `#identity` and `#account` have no content but their account and status, so one can match by chance in another stream.
 - A host that goes back into a dropped backlog has the rest of it relayed, as before. Nothing says which of the events there are new.
+- A host that calls the overlap outdated, and then takes over 30 s to begin its replay, gets a `#sync`. That needed the cursor's own event to have expired, and now needs only the one three before.
 - A floor from before version 8, or from a restore, has no oldest event. A new stream below it shows only by its dates, up to five minutes late.
 
 ## Tests
@@ -60,7 +62,7 @@ If an account is deleted while its host is not connected, and it wrote the curso
 
 | Old test | Now | Reason |
 |---|---|---|
-| `TestALongRetryAfterLeavesNoLiveConnectionUnread` | `TestALongRetryAfterLetsNoEventExpireUnread` | It demanded a connection with no cursor, and the search now ends at one. The new one demands 150 of 150 commits. A model-run check found it stricter |
+| `TestALongRetryAfterLeavesNoLiveConnectionUnread` | `TestALongRetryAfterLetsNoEventExpireUnread` | It demanded a connection with no cursor, and the search now ends at one. The new one demands 150 of 150 commits. If that host also needs 300 ms to let go, its `Retry-After` outlasts its window, and a second test demands 138 |
 | `TestAGlanceHoldsItsCommitsAgainstTheirAccounts` | The seeded model | Glances are gone |
 | `TestASearchThatGetsNoAnswersIsFinishedBesideTheLiveConnection`, `TestASearchWithNoLiveConnectionEndsAtTheLowestCursorOfAQuietHost` | `TestTheOldestCursorIsFound` | It no longer accepts a live connection in place of the oldest cursor |
 | The rows of `TestTracker` | The same, with the overlap's cursors | "cursor's event was erased" became four rows. "host ignores the cursor" now skips its old events |

@@ -42,7 +42,7 @@ The bound of 1,024 unknown accounts stays too. With a row for each, any host cou
 
 [A model-run check](../histories-that-look-alike.md#chains12) found that one bound hid a silent miss. An account that the directory did not know, beyond its host's 1,024, had no row in which to note its refused commits. Once it was known, its next commit began the chain.
 
-From version 8 the host's row keeps the lowest and the highest rev of such commits. A first commit that builds on a rev between them goes out as a `#sync`. That needs no expiry, and a host can widen only its own span. A span of dates was rejected: it would also have caught accounts that last wrote before the flood.
+From version 8 the host's row keeps the lowest and the highest rev of such commits. A first commit that builds on a rev between them goes out as a `#sync`. Revs that are counters have their own span. That needs no expiry, and a host can widen only its own span. A span of dates was rejected: it would also have caught accounts that last wrote before the flood.
 
 | Old test | Now | Reason |
 |---|---|---|

@@ -22,6 +22,10 @@ func TestAnAccountThatWasUnknownBeyondTheBoundBeginsWithASync(t *testing.T) {
 			for i := range unknown {
 				w.host.stream(atptest.NewAccount(fmt.Sprint("unknown", i)).Post().Frame)
 			}
+			counts := atptest.NewAccount("counts")
+			counts.Now = func() time.Time { return time.Unix(1, 0) }
+			time.Sleep(time.Second)
+			w.host.stream(counts.Post().Frame)
 			time.Sleep(time.Minute)
 			a := account{atptest.NewAccount("late"), w}
 			a.post(2)

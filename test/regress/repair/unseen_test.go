@@ -340,8 +340,18 @@ func TestAHostThatRefusesCursorZeroIsReadThoughItAsksASecondSubscriptionToWait(t
 	t.Run("30 s", func(t *testing.T) { require.NoError(t, read(t, "30")) })
 }
 
-// The host refuses cursor 0, calls none future, takes one subscription, and keeps its events for 30 s.
 func TestALongRetryAfterLetsNoEventExpireUnread(t *testing.T) {
+	require.Equal(t, 150, readAShortWindow(t, 0))
+}
+
+// The host's first refusal costs its pause of 30 s, and with the search that is a little longer than it keeps an event.
+func TestAHostThatIsSlowToLetGoIsReadBeforeMuchOfItsWindowExpires(t *testing.T) {
+	require.GreaterOrEqual(t, readAShortWindow(t, 300*time.Millisecond), 138)
+}
+
+// readAShortWindow returns how many of 150 commits come from a host that refuses cursor 0, calls none future, takes one
+// subscription, and keeps its events for 30 s.
+func readAShortWindow(t *testing.T, letsGo time.Duration) int {
 	harness.NeedsSimulation(t)
 	const first, kept, count = 30_000, 30, 150
 	w := newRelay(t)
@@ -354,6 +364,7 @@ func TestALongRetryAfterLetsNoEventExpireUnread(t *testing.T) {
 			hangUpAfter(frame.Error("OutdatedCursor"))(out, r)
 		} else {
 			w.host.honest(out, r)
+			time.Sleep(letsGo)
 		}
 	})
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
@@ -367,7 +378,11 @@ func TestALongRetryAfterLetsNoEventExpireUnread(t *testing.T) {
 		expired.Store(first + int64(max(0, i-kept)))
 		time.Sleep(time.Second)
 	}
-	a.requireWithin(10*time.Second, commits(count))
+	time.Sleep(10 * time.Second)
+	history := w.feed.History()
+	require.NoError(t, history.Check())
+	require.Equal(t, a.Head.Commit.String(), history.Head(a.DID).CID)
+	return len(history.Of(a.DID, harness.Commit))
 }
 
 // A new account writes twice below the old cursor, and once above it.
@@ -426,21 +441,27 @@ func TestAStrictHostThatIsSlowToLetGoIsReadThoughItsOverlapHasExpired(t *testing
 }
 
 func TestAHostThatIsSlowToBeginAReplayLosesNoCommit(t *testing.T) {
-	w := newWorld(t, "--sweep-interval", "2s")
-	a := w.known("author")
-	a.post(9)
-	w.relay.AwaitCursor(t, w.host.URL, 10)
-	w.restart(func() {
-		a.post(3)
-		w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
-			var dial int
-			w.host.change(func() { dial, w.host.stalled = w.host.dials+1, w.host.dials+1 })
-			begin := time.AfterFunc(45*time.Second, func() { w.host.change(func() { w.host.stalled = dial - 1 }) })
-			defer begin.Stop()
-			w.host.honest(out, r)
+	for name, kept := range map[string]int{"in the same stream": 10, "in a new one": 0} {
+		t.Run(name, func(t *testing.T) {
+			harness.NeedsSimulation(t)
+			w := newWorld(t, "--sweep-interval", "2s")
+			a := w.known("author")
+			a.post(9)
+			w.relay.AwaitCursor(t, w.host.URL, 10)
+			w.restart(func() {
+				w.host.change(func() { w.host.log = w.host.log[:kept] })
+				a.post(3)
+				w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+					var dial int
+					w.host.change(func() { dial, w.host.stalled = w.host.dials+1, w.host.dials+1 })
+					begin := time.AfterFunc(45*time.Second, func() { w.host.change(func() { w.host.stalled = min(w.host.stalled, dial-1) }) })
+					defer begin.Stop()
+					w.host.honest(out, r)
+				})
+			})
+			require.NoError(t, a.misses(13, harness.Commit))
 		})
-	})
-	a.require(commits(13))
+	}
 }
 
 func TestAShortNewStreamIsSeenBelowADroppedBacklog(t *testing.T) {

@@ -8,13 +8,16 @@ import (
 )
 
 // This file gets past an event at which a host cuts every replay. The cursor passes it only once a later cursor has brought
-// the same event twice, with a cut in between. So a host that is down, or can send only live events for now, loses nothing.
+// the same event again and again, with a cut at its own each time in between. So a host loses nothing if it is down,
+// cuts connections at random, or can send only live events for now.
 
 const (
 	// After fewCuts, the event may lie in the overlap, and a shorter one costs nothing.
 	fewCuts = 3
 	// cutsPatience is how long the host may mend itself before anything is passed over.
 	cutsPatience = time.Minute
+	// Random cuts give so many confirmations in a row at most once in 65,000 searches.
+	confirmations = 8
 )
 
 // detour is a run of connections that the host has cut before they came any further.
@@ -23,9 +26,10 @@ type detour struct {
 	since time.Time
 	cuts  int
 
-	step   detourStep
-	search oldest     // for the lowest cursor that is not cut
-	first  model.Mark // the event that this has brought
+	step      detourStep
+	search    oldest     // for the lowest cursor that is not cut
+	first     model.Mark // the event that this has brought
+	confirmed int        // how often it has come again
 }
 
 // detourStep is what the next connection, or the present one, is for.
@@ -36,7 +40,8 @@ const (
 	shortOverlap
 	noOverlap
 	searching
-	onceMore // with no overlap, after the search
+	interlude // as usual, since the last question has taken long and the host may be well again
+	onceMore  // with no overlap, after the search
 	confirming
 )
 
@@ -76,6 +81,8 @@ func (t *Tracker) noteEnd(now time.Time) {
 		t.searchOn(oldest{asked: t.position.Cursor}.afterRefusal())
 	case d.step == searching:
 		t.searchOn(d.search.afterRefusal())
+	case d.step == interlude:
+		d.step, t.askOn = searching, true
 	case d.step == onceMore:
 		d.step, t.askOn = confirming, true
 	case d.step == confirming:
@@ -108,6 +115,14 @@ func (t *Tracker) beyondTheEnd() {
 	}
 }
 
+// silentOnDetour takes a question that has had no answer in the time of its Plan.
+func (t *Tracker) silentOnDetour() {
+	t.beyondTheEnd()
+	if t.detour.step == searching {
+		t.detour.step = interlude
+	}
+}
+
 // answerDetour takes a frame while onDetour.
 func (t *Tracker) answerDetour(ev *event.Event, now time.Time) Action {
 	d := &t.detour
@@ -123,14 +138,16 @@ func (t *Tracker) answerDetour(ev *event.Event, now time.Time) Action {
 	case d.step == searching && !d.search.settled():
 		t.searchOn(d.search.afterEvent(ev.Seq))
 	case d.step == searching:
-		d.step, d.first, t.askOn = onceMore, MarkOf(ev), true
-	case MarkOf(ev) == d.first:
+		d.step, d.first, d.confirmed, t.askOn = onceMore, MarkOf(ev), 0, true
+	case MarkOf(ev) != d.first:
+		d.step = asUsual
+	case d.confirmed < confirmations-1:
+		d.step, d.confirmed, t.askOn = onceMore, d.confirmed+1, true
+	default:
 		*d = detour{}
 		t.setPosition(model.StreamPosition{Epoch: t.position.Epoch + 1, Cursor: t.position.Cursor})
 		t.moveTo(ev, now)
 		return Take
-	default:
-		d.step = asUsual
 	}
 	t.answered = true
 	return Redial

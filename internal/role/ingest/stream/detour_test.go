@@ -54,13 +54,29 @@ func TestAnEventInTheOverlapThatCannotBeReplayedCostsAFewDials(t *testing.T) {
 	require.True(t, p.log[10].taken)
 }
 
+func TestAHostThatCutsConnectionsAtRandomLosesNothing(t *testing.T) {
+	for seed := range uint64(500) {
+		p := newPlayAt(t, seed, 10)
+		for range 20 {
+			p.write()
+		}
+		p.cutsShare = 1
+		p.read(60)
+		p.cutsShare = 0.85
+		p.read(600)
+		for _, w := range p.log {
+			p.check(w.taken, "an event is never taken", w)
+		}
+	}
+}
+
 func TestAHostThatCutsConnectionsForAWhileLosesNothing(t *testing.T) {
 	for seed := range uint64(500) {
 		p := newPlayAt(t, seed, int(seed%10))
 		p.write()
-		p.sendsOnlyLive, p.cutsAll = true, seed%3 == 0
+		p.sendsOnlyLive, p.cutsShare = true, float64(seed%2)
 		p.writeSlowly(60 + p.random.IntN(300))
-		p.sendsOnlyLive, p.cutsAll = false, false
+		p.sendsOnlyLive, p.cutsShare = false, 0
 		p.read(300)
 		for _, w := range p.log {
 			p.check(w.taken, "an event is never taken", w)

@@ -26,8 +26,9 @@ type habits struct {
 	slowStart                  time.Duration
 	// cutsAt is a seq that it cannot replay. It fails on the whole page that has it.
 	cutsAt, page int64
-	// sendsOnlyLive cuts every connection that has anything to replay, and cutsAll any.
-	sendsOnlyLive, cutsAll bool
+	// sendsOnlyLive cuts every connection that has anything to replay, and cutsShare is the part of all that it cuts at once.
+	sendsOnlyLive bool
+	cutsShare     float64
 	// goesBack loses the stream, or its end. If it also takesOne connection, it erases no three seqs in a row,
 	// which would make it look like a host that replays nothing.
 	goesBack bool
@@ -215,7 +216,7 @@ func (p *play) deliver() {
 		}
 	}
 	p.notices = nil
-	if p.cutsAll {
+	if p.now.Equal(p.begins) && p.cutsShare > 0 && p.random.Float64() < p.cutsShare {
 		p.hangUp()
 	}
 	for _, w := range p.log {
@@ -355,6 +356,16 @@ func TestAHostThatIsOnlySlowOrSilentKeepsItsCursor(t *testing.T) {
 			require.Zero(t, p.tracker.Position().Epoch)
 		})
 	}
+}
+
+func TestAnErasedOverlapLeadsNoFurtherBackThanADroppedBacklog(t *testing.T) {
+	floor := model.Floor{Recorded: true, End: MarkOf(old(5))}
+	at := model.StreamPosition{Epoch: 1, Cursor: 10, Digest: digest(old(10))}
+	tracker := NewTracker(&model.Host{Position: at, Dropped: 1, Landmarks: model.Landmarks{Marks: model.Marks{Floor: floor}}}, start)
+	tracker.Dial()
+	require.Equal(t, Skip, tracker.Frame(old(8), start))
+	require.Equal(t, Redial, tracker.Frame(old(11), start))
+	require.Equal(t, floor.End, tracker.Position().Mark())
 }
 
 func TestAResumedStreamCostsFewEvents(t *testing.T) {

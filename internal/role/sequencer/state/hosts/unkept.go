@@ -1,27 +1,42 @@
 package hosts
 
 import (
+	"cmp"
+
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // unkept spans the revs of a host's commits that were refused for accounts with no row, and were not set aside.
 // Anyone can make such accounts up, so this is all that is stored of them.
-type unkept struct{ Lowest, Highest tid.TID }
+// Counters have their own span, since one with both kinds would cover all of the past.
+type unkept struct{ Dated, Counted revSpan }
+
+// revSpan is empty while it is zero.
+type revSpan struct{ Lowest, Highest tid.TID }
+
+func (u *unkept) spanFor(rev tid.TID) *revSpan {
+	if model.IsCounter(rev) {
+		return &u.Counted
+	}
+	return &u.Dated
+}
 
 // NoteUnkept takes the rev of such a commit.
 func (m *Machine) NoteUnkept(h *Row, rev tid.TID) {
 	if !m.Reached(model.Version8) || h.MayNotHaveKept(rev) {
 		return
 	}
-	span := unkept{rev, rev}
-	if h.Unkept != nil {
-		span = unkept{min(h.Unkept.Lowest, rev), max(h.Unkept.Highest, rev)}
-	}
-	h.Unkept, m.dirty.settings[h] = &span, true
+	h.Unkept, m.dirty.settings[h] = new(orZero(h.Unkept)), true
+	span := h.Unkept.spanFor(rev)
+	span.Lowest, span.Highest = min(cmp.Or(span.Lowest, rev), rev), max(span.Highest, rev)
 }
 
 // MayNotHaveKept reports a rev that such a commit may have had.
 func (h *Row) MayNotHaveKept(rev tid.TID) bool {
-	return h.Unkept != nil && h.Unkept.Lowest <= rev && rev <= h.Unkept.Highest
+	if h.Unkept == nil || rev == 0 {
+		return false
+	}
+	span := h.Unkept.spanFor(rev)
+	return span.Lowest <= rev && rev <= span.Highest
 }
