@@ -1,3 +1,60 @@
 # Where the time goes
 
 **The question.** At the target's size, what does each phase of the main job take beside its limit, and are the machines busy, waiting, or held up by a few? The relay alone needs 72 cores, and five copies of 100 M accounts, so one machine cannot tell. The smallest cluster that can is the target's nine machines, with 29 of 4 cores for the simulator. One run is decided on beforehand, on whichever machines come.
+
+## The run
+
+ee316e5b ran `scenarios/machines/target-restart.yaml` once, under the mended simulator: 100 M accounts, 30,000 hosts under TLS, 10,000 consumers of the thin crowd, and frames of 5,581 bytes. It had `--plc-unlimited`, since the import needs that. The default adds up to 0.8 s to each event.
+The nine machines were virtual, with 8 cores (AMD EPYC, AVX-512 IFMA) and 32 GiB, 2 ms apart. Their traffic passes through a tunnel that uses their own cores. Bare TCP from all at once carried 211 to 638 MB/s each, and 4,490 in all. Their disks wrote 1.2 to 1.8 GB/s.
+`experiments/phases` sampled each machine every second, and each node was profiled for half of the time. The simulator's machines were at most 34% busy, and its generator was 11 ms late at p99.
+
+**The run failed P4 alone.** None of its 6.0 M events was lost or wrong.
+
+| | A backlog of 3.6 M commits | 20,000 commits/s, first 50 s | The same, with a zone cut off for 40 s | Catching up after the load |
+|---|---|---|---|---|
+| Took | 222 s, or 16,200/s | p50 0.25 to 0.95 s, and **p99 1.2 to 3.1 s** in each 5 s | p50 4 to 10 s, and **p99 56 to 71 s** | 70 s |
+| The limit | 49 s | About 20 ms | About 1 s, once | About 7 s |
+| Times the limit | 4.5 | 60 to 150, at p99 | 70 | 10 |
+| Half of the nodes were done, eight of nine, and the last | 220, 222, 223 s | | | 34, 58, 70 s, to within 6 s |
+| Computing | 26% | 30% | 33% | 26%, with the relay's sending |
+| Sending, with the kernel and the tunnel | 23% | 23% | 27% | 9% |
+| Waiting for a disk | 2% | 1% | 1% | 1% |
+| Withheld by the machines' hosts | 18% | 15% | 11% | 13% |
+| Idle | 31% | 31% | 27% | 50% |
+| From reading an event to its seq, mean | 443 ms | 150 to 320 ms | 370 to 820 ms | |
+| Of that, the directory; a store's sync | Under 1; 3 ms | 1; 3 ms | Under 1; 5 ms | |
+
+The shares are of all the nodes' core time, and in the cut of the six survivors'. The last column is the mean of the 97 s after the load.
+
+**How the limits are counted.**
+
+- A commit needs 16.6 KB to consumers, as measured, and one frame to each of eight other nodes, which is 61 KB. The links then allow 73,000 commits/s. The relay sent 66 KB, so it wastes few bytes, and used a quarter of the links. The sequencer's serial part allows 240,000/s, the cores 370,000 at a floor of 160 µs, and the disks 400,000.
+- An event's path has six round trips or crossings of 2 ms and two syncs of 3 ms.
+- A loss costs the 600 ms after which a silent node is given up, and a dial. Six nodes' links carry twice the load.
+- At the load's end the whole feed lacked 0.8 M events, which nine shards take in 7 s at 70 MB/s each.
+
+The import took 855 s. All hosts were connected after 59 s, but that is the simulator's pace of `requestCrawl`, and says nothing of a restart.
+
+## What it shows
+
+**The machines mostly waited, so the coordination has to change before the cost.** No phase had them over 60% busy, and no class of work waited for a core for over a tenth of the time on the three nodes that were looked at.
+
+- **The drain has no tail.** Seven nodes ended within 10 s, and the two that ended early had fewer of the large hosts. Each node's window stood at 4 to 5 MB, and 11 MB/s for 443 ms fills just that. So the intake waited for receipts. Where those 443 ms go was not traced: the directory and the syncs are under 1% of them.
+- **The collapse began 15 s before the fault.** From the load's start to the cut, seven of the nine nodes were demoted, for slow links or for not following the feed. Their hosts withheld up to 40% of the CPU time. Each demotion moved its consumers and hosts to the rest. At the cut three nodes had 7,000 hosts each and three had none, and the p99 was 36 s already. The run had 29,781 reconnects of consumers and 96,263 connections to hosts.
+- **The last ones were last because they had been given others' work.** Of six survivors, one was demoted and 25% busy, and four were 70 to 75% busy. They sequenced 17,400 commits/s, while the whole feed's consumers got about 7,000. The last 40 s were some thirty large consumers that replayed on four edges, with half of all cores idle.
+- The lead had moved just after the zone was chosen, so the cut spared the leader.
+
+| Stage | Share of the relay's CPU in the drain; at 20,000/s |
+|---|---|
+| Accounts' rows and Pebble, with the first sweep | 16; 23% |
+| Compressing: deflate and zstd | 12; 14% |
+| Writing to consumers | 11; 10% |
+| Between nodes | 10; 9% |
+| Segments | 10; 5% |
+| Scheduler and collector | 10; 8% |
+| Assembly and JSON | 9; 8% |
+| Verifying | 4; 4% |
+
+A commit cost 1,728 µs in the drain, and 1,902 under the load.
+
+**What stands in the way,** in order: demotions that answer load by moving it; a window of bytes that a slow receipt closes; and only then the cost of a commit, where 100 M accounts' rows are the largest part.

@@ -1,5 +1,5 @@
 # The main job in one run: 30,000 hosts return with ten minutes of backlog, and then write at the target's rate, under the thin crowd.
-# Cut the leader's zone off at 60 s of the load, for 40 s.
+# Cut a zone off at 70 s of the load, for 40 s.
 name: target-restart
 network: {hosts: 30000, accounts: 100000000, largest_host: 1000000, tls: true}
 load: {backlog: 3600000, backlog_span: 10m, rate: 20000, duration: 2m}
