@@ -33,6 +33,8 @@ var (
 	FindReader = rpc.Method[string, HostReader]{Name: "sequencer.FindReader", Lane: rpc.Bulk}
 	// ListOwed pages through all the accounts whose records are owed, by DID.
 	ListOwed = rpc.Method[Page, OwedPage]{Name: "sequencer.ListOwed", Lane: rpc.Bulk}
+	// ListUnkept is ListOwed for those with records that were left out at the budget. It needs Version8.
+	ListUnkept = rpc.Method[Page, OwedPage]{Name: "sequencer.ListUnkept", Lane: rpc.Bulk}
 	// ListUnlisted returns up to MaxPage of the hosts that a Lack counts, from behind one.
 	ListUnlisted = rpc.Method[model.HostID, []model.Host]{Name: "sequencer.ListUnlisted", Lane: rpc.Bulk}
 )

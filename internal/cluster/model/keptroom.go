@@ -14,6 +14,8 @@ const (
 type KeptRoom struct {
 	// No new record is kept beyond Budget. What takes the place of older rows may go on up to Most, since those leave only afterwards.
 	Budget, Most int64
+	// Stores is all that the window leaves, or 0 if that has no limit. Only an import after a loss goes so far.
+	Stores int64
 	// Records and Digests are the sizes of the files.
 	Records, Digests int64
 }
@@ -55,9 +57,17 @@ func (r KeptRoom) IsShort() bool { return !r.Takes(0) }
 // Takes reports whether so many more bytes leave the budget its spare part.
 func (r KeptRoom) Takes(bytes int64) bool { return bytes < r.below(r.Budget-r.Budget/sparePart) }
 
-// During returns the room while the kept records stand so. An import after a loss cannot be refused, and frees the former rows when it ends.
+// TakesImported is Takes for an import's files.
+func (r KeptRoom) TakesImported(k *Keeping, bytes int64) bool {
+	if k.ImportsAfterLoss() {
+		return r.Stores == 0 || bytes < r.below(r.Stores)
+	}
+	return r.Takes(bytes)
+}
+
+// During returns the room while the kept records stand so. An import after a loss has them twice, until it ends.
 func (r KeptRoom) During(k *Keeping) KeptRoom {
-	if len(k.Former) > 0 && !k.Widens {
+	if k.ImportsAfterLoss() {
 		r.Budget = r.Most
 	}
 	return r
@@ -117,7 +127,12 @@ func (r KeptRoom) Admit(k *Keeping, wanted Patterns) (admitted, refused Patterns
 		need = max(need, k.Refused.Need)
 	}
 	servesNone := len(kept) == len(importing) && len(k.Former) == 0
-	if len(refused) == 0 || len(admitted) == 0 || servesNone || r.Takes(need) {
+	switch {
+	case len(refused) == 0 || len(admitted) == 0 || servesNone:
+		return wanted, nil
+	case k.ImportsAfterLoss(): // it could not be taken back, so it is judged once that has ended
+		return admitted, nil
+	case r.Takes(need):
 		return wanted, nil
 	}
 	return admitted, refused

@@ -43,6 +43,11 @@ func TestOnlyAnImportAfterALossMayPassTheBudget(t *testing.T) {
 	require.True(t, r.During(&Keeping{}).IsFull())
 	require.True(t, r.During(&Keeping{Former: former, Widens: true}).IsFull())
 	require.False(t, r.During(&Keeping{Former: former}).IsFull())
+	require.True(t, r.TakesImported(&Keeping{Former: former}, 1000))
+	r.Stores = 300
+	require.True(t, r.TakesImported(&Keeping{Former: former}, 199))
+	require.False(t, r.TakesImported(&Keeping{Former: former}, 200))
+	require.False(t, r.TakesImported(&Keeping{Former: former, Widens: true}, 1))
 }
 
 func TestWhichPatternsTheRoomAdmits(t *testing.T) {
@@ -53,7 +58,7 @@ func TestWhichPatternsTheRoomAdmits(t *testing.T) {
 		}
 		return k
 	}
-	tried := whole(a)
+	tried, again := whole(a), Keeping{Scopes: []Scope{{Pattern: a}}, Former: whole(a).Scopes}
 	tried.Refused = KeptRefusal{Patterns: Patterns{b}, Need: 600}
 	for name, c := range map[string]struct {
 		keeping                   Keeping
@@ -74,6 +79,7 @@ func TestWhichPatternsTheRoomAdmits(t *testing.T) {
 		"a drop beside a refusal":         {whole(a, c), 700, Patterns{a, b}, Patterns{a}, Patterns{b}},
 		"one that has not fitted":         {tried, 100, Patterns{a, b}, Patterns{a}, Patterns{b}},
 		"the same once there is the room": {tried, 99, Patterns{a, b}, Patterns{a, b}, nil},
+		"during an import after a loss":   {again, 0, Patterns{"*"}, Patterns{a}, nil},
 		"another than that":               {tried, 100, Patterns{a, c}, Patterns{a, c}, nil},
 	} {
 		admitted, refused := KeptRoom{Budget: 800, Records: c.records}.Admit(&c.keeping, c.wanted)

@@ -11,14 +11,15 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
 // carry ends an import of what was kept before. For the accounts that still owe their records, it imports the former rows that
 // count, since their hosts may be gone for good. It fails while a file that may have such rows, or their deaths, cannot be read.
 // The rows of paused accounts come along for Recall, and those that a gap may have deleted as spare ones.
-func (im *importer) carry(ctx context.Context) error {
+func (im *importer) carry(ctx context.Context, afterLoss bool) error {
 	s := im.Server
-	heirs, err := im.heirs(ctx)
+	heirs, err := im.heirs(ctx, afterLoss)
 	if err != nil || len(heirs) == 0 {
 		return err
 	}
@@ -112,10 +113,18 @@ func (im *importer) spare(h *heir, r *jetstream.Row) {
 	}
 }
 
-// heirs are the accounts that owe their records or are paused, by their hashes. A pause ends a debt and a return begins one, so debts are listed before and after.
-func (im *importer) heirs(ctx context.Context) (map[uint64]*heir, error) {
+// accountPages gives a page of accounts. It moves the page on, and after the last to the beginning.
+type accountPages func(context.Context, *control.Page) ([]model.Account, error)
+
+// heirs are the accounts that owe their records, are paused or were passed over as unkept, by their hashes.
+// An account can go from one of those lists to another, so the first are read again at the end.
+func (im *importer) heirs(ctx context.Context, afterLoss bool) (map[uint64]*heir, error) {
 	heirs := map[uint64]*heir{}
-	for _, next := range []func(context.Context, *control.Page) ([]model.Account, error){im.nextDebtors, im.nextPaused, im.nextDebtors} {
+	lacking := []accountPages{im.listedBy(control.ListOwed)}
+	if afterLoss && im.Control.View().Reached(model.Version8) {
+		lacking = append(lacking, im.listedBy(control.ListUnkept))
+	}
+	for _, next := range slices.Concat(lacking, []accountPages{im.nextPaused}, lacking) {
 		for page, more := (control.Page{Limit: control.MaxPage}), true; more; more = page.After != "" {
 			accounts, err := next(ctx, &page)
 			if err != nil {
@@ -151,21 +160,22 @@ func (im *importer) addHeirs(ctx context.Context, heirs map[uint64]*heir, accoun
 	return nil
 }
 
-// nextDebtors moves the page on, and after the last to the beginning.
-func (im *importer) nextDebtors(ctx context.Context, page *control.Page) ([]model.Account, error) {
-	listed, err := control.CallOrGiveUp(ctx, im.Control, control.ListOwed, page)
-	if page.After = ""; err != nil || len(listed.DIDs) == 0 {
-		return nil, err
+func (im *importer) listedBy(method rpc.Method[control.Page, control.OwedPage]) accountPages {
+	return func(ctx context.Context, page *control.Page) ([]model.Account, error) {
+		listed, err := control.CallOrGiveUp(ctx, im.Control, method, page)
+		page.After = ""
+		if err != nil || len(listed.DIDs) == 0 {
+			return nil, err
+		}
+		page.After = listed.DIDs[len(listed.DIDs)-1]
+		accounts, err := control.CallOrGiveUp(ctx, im.Control, control.Accounts, &listed.DIDs)
+		if err != nil {
+			return nil, err
+		}
+		return *accounts, nil
 	}
-	page.After = listed.DIDs[len(listed.DIDs)-1]
-	accounts, err := control.CallOrGiveUp(ctx, im.Control, control.Accounts, &listed.DIDs)
-	if err != nil {
-		return nil, err
-	}
-	return *accounts, nil
 }
 
-// nextPaused is like nextDebtors.
 func (im *importer) nextPaused(ctx context.Context, page *control.Page) ([]model.Account, error) {
 	listed, err := control.CallOrGiveUp(ctx, im.Control, control.ListAccounts, page)
 	if err != nil {

@@ -59,7 +59,8 @@ func (k *follower) follow(ctx context.Context, state *control.KeptList) (more bo
 		last = ev.Seq
 		return rows.add(ev)
 	})
-	change := &control.KeptChange{Epoch: state.Epoch, Followed: step, Owed: slices.Compact(rows.owed), Unkept: k.rationing.accounts()}
+	change := &control.KeptChange{Epoch: state.Epoch, Followed: step, Owed: slices.Compact(rows.owed)}
+	k.rationing.note(change)
 	rows.unfit.note(change)
 	switch {
 	case len(draft.Lost) > 0:

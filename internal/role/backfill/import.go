@@ -84,7 +84,7 @@ func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more b
 		}
 		if err == nil && len(state.Former) > 0 {
 			im.awaitCommits(ctx)
-			if err = errors.Join(im.carry(ctx), ctx.Err()); err == nil {
+			if err = errors.Join(im.carry(ctx, state.ImportsAfterLoss()), ctx.Err()); err == nil {
 				im.endStep(ctx, true)
 			}
 		}

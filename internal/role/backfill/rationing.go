@@ -7,6 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -28,7 +29,7 @@ type entryState struct {
 type rationing struct {
 	room    model.KeptRoom
 	entries *lru.Cache[string, entryState]
-	unkept  map[string]bool
+	unkept  map[string]bool // with whether its entry was cut
 }
 
 func newRationing() *rationing {
@@ -55,11 +56,18 @@ func (r *rationing) takesPiece(p *event.Piece) (takes, whole bool) {
 
 // leaveOut notes that an account lacks a record, which may be one of its entry's.
 func (r *rationing) leaveOut(did string, ofEntry bool) {
-	r.unkept[did] = true
+	r.unkept[did] = r.unkept[did] || ofEntry
 	if ofEntry {
 		r.entries.Add(did, entryState{cut: true})
 	}
 }
 
-// accounts are those of the step that lack records.
-func (r *rationing) accounts() []string { return slices.Sorted(maps.Keys(r.unkept)) }
+// note adds the step's accounts to its change. The spare rows of a cut entry may yet make up the tree, if the host fails later.
+func (r *rationing) note(change *control.KeptChange) {
+	change.Unkept = slices.Sorted(maps.Keys(r.unkept))
+	for _, did := range change.Unkept {
+		if r.unkept[did] {
+			change.Spared = append(change.Spared, did)
+		}
+	}
+}

@@ -82,6 +82,10 @@ func (s *Service) handleKeepingCalls() {
 		owed.DIDs, err = s.state.AllDebtors(page)
 		return owed, err
 	})))
+	serve(s, control.ListUnkept, current(query(func(page *control.Page) (unkept control.OwedPage, err error) {
+		unkept.DIDs, err = s.state.ListUnkept(page)
+		return unkept, err
+	})))
 	serve(s, control.ListUnlisted, query(func(after *model.HostID) (page []model.Host, _ error) {
 		for h := range s.state.UnlistedHosts(*after) {
 			if page = append(page, h); len(page) == control.MaxPage {
@@ -144,7 +148,24 @@ func (s *Service) listImports(after *string) (control.ImportPage, error) {
 		page.Next, page.CaughtUp, page.Final = end, true, before.Owing
 	}
 	page.Accounts = withHosts(slices.DeleteFunc(listed.Accounts, func(a model.Account) bool { return a.Status().Inactive }))
+	if err == nil && before.ImportsAfterLoss() {
+		page.Accounts, err = s.withoutUnkept(page.Accounts)
+	}
 	return page, err
+}
+
+func (s *Service) withoutUnkept(accounts []control.HostedDID) (kept []control.HostedDID, _ error) {
+	var dids []string
+	for _, account := range accounts {
+		dids = append(dids, account.DID)
+	}
+	unkept, err := s.state.AreUnkept(dids)
+	for i, account := range accounts {
+		if !unkept[i] {
+			kept = append(kept, account)
+		}
+	}
+	return kept, err
 }
 
 func (s *Service) pendingImports(after *string) (control.ImportPage, error) {

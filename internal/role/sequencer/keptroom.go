@@ -51,7 +51,7 @@ func (o *leadership) keptRoom(list *control.KeptList) model.KeptRoom {
 	room := d.KeptRoom()
 	if !summary.View.Reached(model.Version8) && d.Capacity > 0 && !d.InBucket { // nothing can be left out yet, so the files wait
 		room.Most = max(room.Most, d.Capacity*3/4-d.Events)
-		room.Budget = room.Most
+		room.Budget, room.Stores = room.Most, max(room.Stores, room.Most)
 	}
 	return room.Of(list.Size, list.DigestSize).During(&list.Keeping)
 }
@@ -84,7 +84,8 @@ func (o *leadership) admitKept(d *control.KeptDraft) error {
 	}
 	// The keeper itself fits digests and the log's files to the room, and the deaths in those must be kept whatever they take.
 	room, imports := o.keptRoom(list), !d.Follows && !d.Replaces && !d.Optional
-	if imports && !room.Takes(added+int64(d.Size)) || d.Follows && !view.Reached(model.Version8) && room.IsFull() {
+	mustWait := d.Follows && !view.Reached(model.Version8) && room.IsFull()
+	if mustWait || imports && !room.TakesImported(&list.Keeping, added+int64(d.Size)) {
 		o.keptRefusals.file.Store(new(time.Now()))
 		return control.ErrNoRoomToKeep
 	}
@@ -101,7 +102,7 @@ func (o *leadership) refetchUnkept() error {
 	if count == 0 {
 		return nil
 	}
-	dids, err := o.state.ListUnkept(int(min(count, control.MaxPage)))
+	dids, err := o.state.ListUnkept(&control.Page{Limit: int(min(count, control.MaxPage))})
 	if err != nil {
 		return err
 	}

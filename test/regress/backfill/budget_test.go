@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
@@ -189,7 +191,7 @@ func TestAtTheBudgetNewRecordsAreLackingUntilThereIsRoom(t *testing.T) {
 			require.NoError(t, resumed.catchUp(t, w.nodes[0], consumer.Snapshot{}))
 			w.nodes[0].CutPower(t)
 			w.nodes[0].Start(t)
-			time.Sleep(30 * time.Minute)
+			time.Sleep(12 * time.Minute) // beyond the first check of accounts
 			w.requireShort(3, 2)
 			require.Equal(t, []int{1, 1, 1}, w.exports(), "nothing is fetched that could not be kept")
 
@@ -211,6 +213,7 @@ func TestRoomThatDeletesFreeBringsTheLackingRecords(t *testing.T) {
 	alice.write(alice.put(notes, 9))
 	w.requireShort(1, 1)
 	large.setStatus("deleted")
+	time.Sleep(2 * time.Minute) // the purge would end a download
 	w.requireWhole()
 	w.requireNoWarning()
 }
@@ -230,6 +233,24 @@ func TestAnEntryAtTheBudgetDestroysNoOlderRow(t *testing.T) {
 	require.Equal(t, 5, alice.storedRows())
 	w.restart()
 	w.requireWhole()
+}
+
+func TestAReturnAtTheBudgetCostsNothingIfTheHostThenFails(t *testing.T) {
+	w := newWorld(t)
+	w.large(1)
+	alice := w.old(5, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	alice.write(alice.put(notes, 9))
+	w.requireSoon()
+	w.restart("--max-kept=100kB")
+	alice.setStatus("deactivated")
+	alice.setStatus("")
+	time.Sleep(2 * time.Minute)
+	w.requireShort(6, 1)
+	w.locked(func() { alice.failing = true })
+	w.restart()
+	w.awaitTruth()
 }
 
 // The account takes most of the budget, so its old rows and its new ones do not fit in that together.
@@ -275,7 +296,7 @@ func TestAFirstImportThatDoesNotFitWaitsAndSaysSo(t *testing.T) {
 	w.large(20)
 	w.start(1, "--keep-records=all", "--max-kept=3MB")
 	w.requireWarning("the import does not fit")
-	require.ErrorContains(t, w.compare(w.nodes[0]), "503")
+	require.Regexp(t, "^503.*the import does not fit", w.compare(w.nodes[0]))
 	time.Sleep(20 * time.Minute)
 	require.Equal(t, []int{1}, w.exports())
 	w.restart()
@@ -299,6 +320,7 @@ func TestAWideningThatDoesNotFitIsRefusedAndTheOldRecordsAreServed(t *testing.T)
 			large, gone, alice := w.large(c.large), w.old(3, notes, likes), w.old(3, notes, likes)
 			w.start(1, "--keep-records="+c.old, "--max-kept=10MB")
 			w.requireFirstAnswer(c.old)
+			alice.write(alice.put(c.old, 9)) // a file of the log lets the imported ones before it merge
 			indexer := newApp()
 			require.NoError(t, indexer.catchUp(t, w.nodes[0], commitsOf(c.old)))
 			w.on("getRepo", func(answer http.ResponseWriter, r *http.Request) {
@@ -316,7 +338,7 @@ func TestAWideningThatDoesNotFitIsRefusedAndTheOldRecordsAreServed(t *testing.T)
 			for key := range 2 {
 				alice.write(remove(c.old, key), alice.put(c.old, 10+key))
 				w.requireSoon(c.old)
-				require.ErrorContains(t, w.compare(w.nodes[0], notes, likes), "CollectionNotKept")
+				require.Regexp(t, "CollectionNotKept.*does not fit", w.compare(w.nodes[0], notes, likes))
 				w.restart("--keep-records="+c.wider, "--max-kept=10MB")
 				time.Sleep(time.Minute)
 			}
@@ -349,4 +371,51 @@ func (a *account) storedRows() int {
 		})
 	}
 	return len(found)
+}
+
+// An import after a loss cannot be taken back, so no widening may be part of it.
+func TestAWideningThatDoesNotFitStaysOutOfAnImportAfterALoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		wider string
+		hangs bool
+	}{"one that was refused": {"all", false}, "one that is under way": {"all", true}, "a further collection": {notes + "," + likes, true}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			large, bob := w.large(50), w.old(3, notes)
+			w.abandoned(func() { w.start(1, "--keep-records="+notes, "--max-kept=10MB", "--retention=20s") })
+			var hangs atomic.Bool
+			hangs.Store(c.hangs)
+			w.on("getRepo", func(answer http.ResponseWriter, r *http.Request) {
+				a := w.byDID[r.FormValue("did")]
+				for a == large && hangs.Load() && wait.Sleep(r.Context(), time.Second) {
+				}
+				if !a.failing {
+					_, _ = answer.Write(a.Export(0))
+				}
+			})
+			w.restart("--keep-records="+c.wider, "--max-kept=10MB", "--retention=20s")
+			bob.loseACommit()
+			hangs.Store(false)
+			time.Sleep(10 * time.Minute)
+			require.NoError(t, w.compare(w.nodes[0], notes))
+		})
+	}
+}
+
+// The host has far more by then than the relay may keep.
+func TestARelayAtItsBudgetServesBackfillsAgainAfterALoss(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
+	large, busy := w.large(10), w.old(3, notes)
+	w.abandoned(func() { w.start(1, "--keep-records=all", "--retention=20s") })
+	w.restart("--max-kept=5MB", "--retention=20s")
+	for key := range 40 {
+		busy.write(noisy(chance, likes, key, 300_000))
+	}
+	time.Sleep(time.Minute)
+	large.loseACommit()
+	time.Sleep(5 * time.Minute)
+	w.requireShort(40, 2) // the abandoned account is owed too
+	require.Less(t, w.status().Bytes, int64(7e6))
+	w.restart("--retention=20s")
+	w.awaitTruth()
 }

@@ -236,7 +236,7 @@ func (a *account) loseACommit() {
 	_, _ = relay.Try(w.t, "cluster", "skip-lost", "--yes") // it fails if nothing waits for it
 }
 
-func TestAnImportAfterALossMayTakeTheBudgetTwice(t *testing.T) {
+func TestAnImportAfterALossMayPassTheBudget(t *testing.T) {
 	w := newWorld(t)
 	large := w.large(10)
 	w.abandoned(func() { w.start(1, "--keep-records=all", "--max-kept=8MB", "--retention=20s") })

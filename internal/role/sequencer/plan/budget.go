@@ -37,7 +37,8 @@ func (d Division) KeptRoom() model.KeptRoom {
 		budget = min(d.Asked, d.Capacity*7/8-d.Events)
 	}
 	budget = max(budget, 1)
-	return model.KeptRoom{Budget: budget, Most: max(budget, min(2*budget, d.Capacity*7/8-window))}
+	stores := max(budget, d.Capacity*7/8-window)
+	return model.KeptRoom{Budget: budget, Most: min(2*budget, stores), Stores: stores}
 }
 
 // Capacity is how many bytes the stores hold with all their copies, or 0 if none has stated its size.

@@ -27,7 +27,9 @@ func TestKeptRecordsGetWhatTheWindowLeaves(t *testing.T) {
 		"a bucket and the flag":      {Division{Asked: 5000, Capacity: 800, InBucket: true}, 5000, 10000},
 	} {
 		c.Stay = stay
-		require.Equal(t, model.KeptRoom{Budget: c.budget, Most: c.most}, c.KeptRoom(), name)
+		room := c.KeptRoom()
+		require.Equal(t, []int64{c.budget, c.most}, []int64{room.Budget, room.Most}, name)
+		require.True(t, c.InBucket && room.Stores == 0 || room.Most <= room.Stores && room.Stores+c.Events <= 701, name)
 	}
 }
 

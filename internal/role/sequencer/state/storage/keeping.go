@@ -110,7 +110,7 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carrie
 	m.nextEpoch()
 	m.skipImported()
 	k.Scopes, k.Import = nil, model.ImportProgress{}
-	k.Widens, k.Refused = false, model.KeptRefusal{}
+	k.Widens = false
 	m.Write.Blind.DeleteRange(ledger.Imports.Key(), (ledger.Imports + 1).Key())
 	stay := 0
 	for _, pattern := range patterns {
@@ -221,8 +221,10 @@ func (m *Machine) breakKept(added []model.KeptFile) {
 
 func (m *Machine) importAgain(carries bool) {
 	patterns, _ := m.kept.Patterns()
+	if m.kept.Widens { // that may not fit, and is begun anew afterwards
+		patterns, _ = m.kept.beforeWidening()
+	}
 	m.setScopes(patterns, nil, carries)
-	m.forgetUnkept()
 }
 
 // skipEvents gives up those that no file has yet. The rows stay, for the accounts that have not written since.
@@ -255,9 +257,6 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	m.swapKept(c)
 	m.setGivenUp(c.Found, false)
 	m.noteUnkept(c)
-	if c.Gap != 0 || len(k.Former) > 0 && len(c.Add) == 0 && slices.ContainsFunc(c.Remove, func(f model.KeptFile) bool { return f.Tier == 0 }) {
-		k.Widens = false // the former scopes may lack rows now
-	}
 	k.Lacked.Accounts += int64(len(c.Owed)) // their debts may be paid before the keeper has seen them
 	if c.Gap != 0 {
 		k.Gap = min(cmp.Or(k.Gap, c.Gap), c.Gap)
@@ -273,6 +272,8 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 		m.skipEvents()
 	case c.Lost, c.Again:
 		m.importAgain(c.Again)
+	case k.losesRows(c):
+		m.importAgain(true)
 	case c.Refuse != 0 && k.Widens:
 		m.refuseWidening(c.Refuse)
 	case c.Purge != 0:

@@ -33,7 +33,7 @@ func (m *Machine) isUnkept(did string) (found bool) {
 	return found
 }
 
-// forgetUnkept comes when every account is to be imported again, or none is kept.
+// forgetUnkept comes when no file is left.
 func (m *Machine) forgetUnkept() {
 	if m.kept.Unkept > 0 {
 		m.Write.Visible.DeleteRange(ledger.Unkept.Key(), (ledger.Unkept + 1).Key())
@@ -47,35 +47,49 @@ func (m *Machine) changeScopes(patterns model.Patterns) {
 	_, importing := k.Patterns()
 	sound := k.Widens || len(importing) == 0
 	m.setScopes(patterns, k.Scopes, m.Reached(model.Version7))
+	if patterns.CoverAll(k.Refused.Patterns) {
+		k.Refused = model.KeptRefusal{}
+	}
 	kept, importing := k.Patterns()
 	k.Widens = m.Reached(model.Version8) && sound && len(importing) > 0 && len(kept)+len(k.Former) > len(importing)
+}
+
+// beforeWidening returns the scopes that were whole when it began.
+func (k *keeping) beforeWidening() (patterns model.Patterns, whole []model.Scope) {
+	whole = slices.DeleteFunc(slices.Concat(k.Former, k.Scopes), func(s model.Scope) bool { return !s.Whole })
+	for _, s := range whole {
+		patterns = append(patterns, s.Pattern)
+	}
+	return patterns.Disjoint(), whole
+}
+
+// losesRows reports a change after which a widening could not go back to the former scopes.
+func (k *keeping) losesRows(c *control.KeptChange) bool {
+	removes := len(c.Add) == 0 && slices.ContainsFunc(c.Remove, func(f model.KeptFile) bool { return f.Tier == 0 })
+	return k.Widens && len(k.Former) > 0 && (c.Gap != 0 || removes)
 }
 
 // refuseWidening goes back to the scopes that were whole. It takes the size of the files that the import could not add.
 func (m *Machine) refuseWidening(unwritten int64) {
 	k := &m.kept
 	_, refused := k.Patterns()
-	whole := slices.DeleteFunc(slices.Concat(k.Former, k.Scopes), func(s model.Scope) bool { return !s.Whole })
-	var patterns model.Patterns
-	for _, s := range whole {
-		patterns = append(patterns, s.Pattern)
-	}
+	patterns, whole := k.beforeWidening()
 	before := k.size - k.digestSize
-	m.setScopes(patterns.Disjoint(), whole, true)
+	m.setScopes(patterns, whole, true)
 	k.Narrowed = k.Epoch // the log's files have rows of the refused ones
 	// The next try needs a quarter more than this one came to, so that a budget which creeps up causes few.
 	reached := before - (k.size - k.digestSize) + unwritten
 	k.Refused = model.KeptRefusal{Patterns: refused, Need: reached + reached/4}
 }
 
-// ListUnkept returns the first of the accounts that lack records for the budget's sake.
-func (q Queries) ListUnkept(limit int) (dids []string, err error) {
+// ListUnkept pages through the accounts that lack records for the budget's sake, by DID.
+func (q Queries) ListUnkept(page *control.Page) (dids []string, err error) {
 	if err := q.m.Flush(); err != nil {
 		return nil, err
 	}
-	err = q.m.DB.Scan(ledger.Unkept.Key(), nil, func(did, _ []byte) (bool, error) {
+	err = q.m.DB.Scan(ledger.Unkept.Key(), append([]byte(page.After), 0), func(did, _ []byte) (bool, error) {
 		dids = append(dids, string(did))
-		return len(dids) < limit, nil
+		return len(dids) < control.PageLimit(page.Limit), nil
 	})
 	return dids, err
 }
