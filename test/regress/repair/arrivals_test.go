@@ -241,3 +241,16 @@ func TestAGapAfterAMoveWaitsOnlyOnceForASlowExport(t *testing.T) {
 	time.Sleep(2 * time.Minute)
 	require.NotEmpty(t, f.feed.History().Of(a.DID, harness.Sync), "the gap is not mended after two minutes")
 }
+
+// The check cannot end, since the head has a former key's signature.
+func TestAWithheldPauseHidesNoAccountThatItsHostCallsActive(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("returns")
+	f.other.calls.Omit(t, a.Post().Frame(1), a.Export(0))
+	a.RotateKey()
+	f.move(a, f.other)
+	a.require("commit identity")
+	f.other.stream(a.statusFrame("deactivated"))
+	time.Sleep(5 * time.Minute)
+	a.require("commit identity active:desynchronized")
+}

@@ -101,6 +101,21 @@ var (
 // Judge decides what to do about a case. Nothing is announced or fetched while
 // the host's own stream may still explain the difference.
 func Judge(c *Case) Decision {
+	decision := c.judge()
+	mayLast := decision.Action == Wait || decision.Action == Resync || decision.Action == Postpone && decision != overtaken
+	deniesStatus := c.Basis.Hint.Withheld() && c.Current.Hint == c.Basis.Hint && !c.Unnamed && !c.Answer.Status.Inactive
+	// A withheld status hides the account unless its host answers in time. So that answer does not wait for the rest of the check.
+	switch {
+	case !mayLast || !deniesStatus || c.Current.HostStatus.Inactive:
+	case c.Again == nil:
+		return Decision{Action: AskAgain}
+	case !c.Again.Status.Inactive:
+		return conclude(model.StatusDiffers)
+	}
+	return decision
+}
+
+func (c *Case) judge() Decision {
 	switch {
 	case c.Current.Mark == 0 || c.Current.TakenDown || c.Current.Identity != c.Basis.Identity:
 		return overtaken

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,5 +62,19 @@ func TestAShortPauseIsToldOnceTheStreamHasPassedTheMove(t *testing.T) {
 		r.feed()
 		r.submit(r.statusAt("deactivated", minute(63)), r.statusAt("", minute(64)))
 		r.expect(`alice status "deactivated"`, `alice status ""`)
+	})
+}
+
+func TestEachWithheldStatusHasItsOwnTwoMinutes(t *testing.T) {
+	eachFreshArrival(t, func(t *testing.T, r *rig) {
+		r.submit(r.statusAt("deactivated", minute(61)), r.statusAt("", minute(62)))
+		r.tickFor(110 * time.Second)
+		r.submit(r.statusAt("deleted", minute(63)))
+		r.feed()
+		r.tickFor(110 * time.Second)
+		r.expect()
+		r.tickFor(10 * time.Second)
+		r.expect(`alice own status ""`)
+		require.Equal(t, model.Absent, r.get(alice).HostStatus)
 	})
 }

@@ -65,6 +65,8 @@ type seen struct {
 	// StatusUnknown says that the host has not been read for a time, so Status may keep the account inactive, but not call it active.
 	StatusUnknown bool
 	Hint          model.Hint
+	// HintDue is the log time at which consumers hear of a withheld status, until then. It needs Version8.
+	HintDue time.Duration
 	// HeadHidden says that the host has shown the account as inactive, and so with no head, since that was last compared.
 	HeadHidden bool
 	// Rev is the highest that it has shown and that is neither told nor parked, and Refused that of its last event, if that was refused.

@@ -89,11 +89,20 @@ func (m *Machine) withholdForATime(a open, c *model.Claim, why string) {
 		due += model.SettlingIn
 	}
 	m.schedule(ledger.Withheld, a, due)
+	if m.Reached(model.Version8) {
+		m.change(a).Seen.HintDue = due
+	}
 }
 
 // tellOfWithheld takes the accounts whose hosts have neither confirmed nor denied such a status in time.
 func (m *Machine) tellOfWithheld() {
 	m.eachDue(ledger.Withheld, func(a open) {
+		if a.Seen.HintDue > m.Totals.Now { // this timer is an earlier status's
+			return
+		}
+		if a.Seen.HintDue != 0 {
+			m.change(a).Seen.HintDue = 0
+		}
 		hint := a.Seen.Hint
 		if !hint.Withheld() || !a.flows() || !a.known() {
 			return

@@ -61,9 +61,11 @@ func (a *account) packRest(p *codec.Packer) {
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
 	redacted, withheld, travelled := told.Redacted != 0, len(told.Withheld) > 0, len(a.Earlier)+len(a.LeftKeys) > 0
 	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
-	stranded := a.hasStranded()
+	stranded, hintDue := a.hasStranded(), seen.HintDue != 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
-		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown, &redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds, &told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded)
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown,
+		&redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds,
+		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -98,6 +100,9 @@ func (a *account) packRest(p *codec.Packer) {
 	}
 	if parked {
 		a.Parked.pack(p)
+	}
+	if hintDue {
+		codec.Number(p, &seen.HintDue)
 	}
 	if stranded {
 		codec.Number(p, &a.Stranded.Count)
