@@ -169,3 +169,14 @@ func TestStrandedCommitsAreReparked(t *testing.T) {
 	require.Zero(t, r.storage.Row(r.extent).Pins)
 	require.Equal(t, 5, r.storage.Row(to).Pins)
 }
+
+func TestABreakAtTheNewHostTurnsNoStrandedCommitIntoASync(t *testing.T) {
+	r := behindALostActivation(t)
+	away := storesAway{r, r.extent}
+	r.restart()
+	r.resolve(alice, hostB, key1)
+	r.submit(from(hostB, r.status(alice, "")), from(hostB, r.commit(alice, 3, 5)), from(hostB, r.sync(alice, 7)))
+	r.named(r.get(alice), 7)
+	away.comeBack()
+	r.expect(`alice status ""`, "alice 1>2", "alice 2>3", "alice own identity", "alice sync 7")
+}

@@ -107,7 +107,7 @@ func (m *Machine) vouchByConfirmed(a open) {
 // vouch drops the commits to which a head does not lead back, and lifts the doubt from those to which it does.
 func (m *Machine) vouch(a open, l *lineage) {
 	if len(l.cutOff) > 0 {
-		m.change(a).Told.Broken = true
+		m.change(a).Told.Broken = a.Told.Broken || !a.hasStranded() // those come before the break, which then shows in the chain
 		l.strays, l.cutOff = append(l.strays, l.cutOff...), nil
 	}
 	m.dropStrays(a, l)
