@@ -4,12 +4,13 @@ package edge
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/atptest"
@@ -80,9 +81,12 @@ func TestAnEmptyCursorStartsLive(t *testing.T) {
 		time.Sleep(time.Second) // the stream finds its start after the handshake
 		a.send(a.Post())
 		require.NoError(t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
-		frame, err := ws.ReadFrame(input)
+		frame, err := wsutil.ReadServerBinary(struct {
+			io.Reader
+			io.Writer
+		}{input, conn})
 		require.NoError(t, err)
-		require.Contains(t, string(frame.Payload), a.Head.Rev.String(), query)
+		require.Contains(t, string(frame), a.Head.Rev.String(), query)
 	}
 }
 

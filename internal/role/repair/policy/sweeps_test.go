@@ -91,8 +91,8 @@ func TestAHostThatDoesNotRepeatOurLastEventIsSweptOnce(t *testing.T) {
 
 func TestANewReaderEachHourStillComesToEveryShare(t *testing.T) {
 	var starts []string
-	for hour := range time.Duration(shares) {
-		now := sweepStart.Add(hour * time.Hour)
+	for hour := range shares {
+		now := sweepStart.Add(time.Duration(hour) * time.Hour)
 		s := NewSweeps(model.Host{Swept: true}, time.Hour, now)
 		share, due := s.BeginShare(240_000, now)
 		require.True(t, due)
