@@ -129,7 +129,7 @@ func (a *Archive) lastRulingName(branch uint64) string {
 	return fmt.Sprintf("%s.ruled-%016x", a.folder(), branch)
 }
 
-// NoteLastRuling says how far a branch's objects go. A late upload can set that back, so it only stands in for a listing that fails.
+// NoteLastRuling says how far a branch's objects go. A late upload can set that back, so it only checks a listing, or stands in for one.
 func (a *Archive) NoteLastRuling(ctx context.Context, branch uint64, last model.RulingStamp) error {
 	text, _ := json.Marshal(last) // it has no field that can fail
 	return a.Bucket.Put(ctx, a.lastRulingName(branch), text)

@@ -141,6 +141,30 @@ func TestARestoreWaitsAtADamagedObjectOfLaterRulings(t *testing.T) {
 	require.Contains(t, n.Output(), keys[len(keys)-1]+": the rulings are damaged")
 }
 
+func TestARestoreWaitsWhileTheNewestObjectOfRulingsIsMissing(t *testing.T) {
+	t.Parallel()
+	w, server, _ := ruledInTheBucketAlone(t)
+	n, keys := w.nodes[0], w.rulingsObjects(server)
+	_, err := server.Backend.DeleteObject(fakebucket.Name, keys[len(keys)-1])
+	require.NoError(t, err)
+	w.start(n)
+	w.awaitWaiting(n, "later takedowns")
+	require.Contains(t, n.Output(), "put their objects back")
+}
+
+func TestAnOldDiskWaitsBesideABucketThatOnlyFailsToList(t *testing.T) {
+	w, n, server, saved := archivedWorld(t)
+	old := w.snapshot(n).Data
+	w.rule(n)
+	n.Kill()
+	n.Data = old
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool { return r.URL.Query().Has("list-type") }))
+	w.start(n)
+	w.awaitWaiting(n, "the archive cannot be read")
+	server.SetFault(nil)
+	w.requireRuled(n, saved)
+}
+
 func TestAStoreSavesAgainWhatTheBucketHasLost(t *testing.T) {
 	harness.NeedsSimulation(t)
 	w, n, server, _ := archivedWorld(t)

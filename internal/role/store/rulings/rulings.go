@@ -109,6 +109,9 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.Kep
 	ctx, cancel := context.WithTimeout(ctx, readTime)
 	defer cancel()
 	archived, err := readPage(ctx, k.Archive, r.After, 0, r.Branch)
+	if err == nil && len(own) == 0 && len(archived) == 0 {
+		err = k.checkEnd(ctx, r)
+	}
 	if err != nil {
 		k.Log.Warn("cannot read the takedowns, bans and redactions in the archive yet", "problem", err)
 	}
@@ -116,6 +119,16 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.Kep
 	reply.Unread = err != nil && !errors.Is(err, bucket.ErrNotFound) // a prefix with no marker may be new
 	reply.Failing = reply.Unread && k.mayHaveLater(ctx, r, err)
 	return reply, nil
+}
+
+// checkEnd fails if the archive has noted a later ruling than its objects end with, as in an unfinished copy of the prefix.
+func (k *Keeper) checkEnd(ctx context.Context, r *control.KeptRequest) error {
+	for _, branch := range slices.Compact([]uint64{0, r.Branch}) {
+		if last, err := k.Archive.LastRuling(ctx, branch); err == nil && last.Compare(r.After) > 0 {
+			return errors.New("the bucket has had later rulings than it lists under _rulings/: put their objects back")
+		}
+	}
+	return nil
 }
 
 // mayHaveLater lets a restart go on beside a bucket that only fails to list, or whose keys allow too little.
