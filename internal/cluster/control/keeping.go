@@ -145,9 +145,9 @@ type KeptChange struct {
 	Broken bool `cbor:",omitempty"`
 	// LostAccounts goes with Broken, and counts whose rows those were.
 	LostAccounts int64 `cbor:",omitempty"`
-	// Lost says that rows are gone whose accounts are not known. All is then imported again.
+	// Lost drops every file. Only logs from before Version7 have it.
 	Lost bool `cbor:",omitempty"`
-	// Again imports all again too, but keeps the rows until that ends. It needs Version7.
+	// Again imports all again, and keeps the rows until that ends. It needs Version7.
 	Again bool `cbor:",omitempty"`
 	// Gap is a seq after which the former scopes lack some of the log. It needs Version7.
 	Gap int64 `cbor:",omitempty"`

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -29,6 +28,8 @@ type loss struct {
 	// owing are its accounts that have yet to be fetched again, once they have been asked for.
 	owing []string
 	hole  *hole
+	// crowded is set if its seqs are too few for the rows of its hole.
+	crowded bool
 }
 
 // judge takes events that are missing too for gone, as long as the file is awaited, since nothing is then given up.
@@ -50,30 +51,14 @@ func (t *tidier) watchLosses(ctx context.Context, state *control.KeptList, all *
 		return nil
 	}
 	changed, err := t.mend(ctx, state, all, lost)
-	if errors.Is(err, errUntraced) {
-		err = t.importAgain(ctx, t.without(state, lost), len(lost))
-	} else if !changed {
-		return err
+	if changed {
+		return cmp.Or(err, control.ErrKeepingMoved)
 	}
-	return cmp.Or(err, control.ErrKeepingMoved)
-}
-
-// without is the change that gives up the files which nothing can stand for.
-func (t *tidier) without(state *control.KeptList, lost []*loss) *control.KeptChange {
-	change := &control.KeptChange{Epoch: state.Epoch, Again: true}
-	for _, l := range lost {
-		if l.awaited && (l.hole == nil || len(l.owing) > 0) {
-			continue
-		}
-		if change.Remove = append(change.Remove, l.KeptFile); l.Tier == 0 && !l.Imported() {
-			change.Gap = cmp.Or(change.Gap, l.After)
-		}
-	}
-	return change
+	return err
 }
 
 func (t *tidier) importAgain(ctx context.Context, change *control.KeptChange, files int) error {
-	t.Log.Error("files of kept records are lost, so all records are imported again", "files", files, "others_stay", change.Again)
+	t.Log.Error("files of kept records are lost, so all records are imported again", "files", files)
 	t.metrics.losses.WithLabelValues(byImport).Add(float64(files))
 	return t.commit(ctx, change)
 }
@@ -121,7 +106,11 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 	return lost, found
 }
 
-// mend first makes again what it can. The accounts of the rest then owe their records.
+// mend has three answers, and takes for each file the first that it can:
+//
+//  1. The file is written again, from the window or from another history's files. Nothing is lost.
+//  2. A digest or the window says whose rows it had. A hole takes its place, and those accounts owe their records.
+//  3. All is imported again, and an account whose host fails keeps the rows that the file cannot have ended.
 func (t *tidier) mend(ctx context.Context, state *control.KeptList, all *tiers, lost []*loss) (changed bool, err error) {
 	if changed, err = t.replace(ctx, state, lost); changed || err != nil {
 		return changed, err
@@ -136,12 +125,12 @@ func (t *tidier) mend(ctx context.Context, state *control.KeptList, all *tiers, 
 		switch err := t.traceOnce(ctx, state, l, digests); {
 		case err == nil:
 			holes = append(holes, l)
-		case errors.Is(err, errUntraced) && state.Needs(&l.KeptFile):
-			return true, t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, len(lost))
-		case errors.Is(err, errUntraced) && !l.awaited && len(state.Former) > 0:
-			change.Remove, change.Gap = append(change.Remove, l.KeptFile), cmp.Or(change.Gap, l.After)
-		case !errors.Is(err, errUntraced) || !l.awaited:
+		case !errors.Is(err, errUntraced):
 			return false, err
+		case state.Needs(&l.KeptFile):
+			return true, t.importAgain(ctx, &control.KeptChange{Epoch: state.Epoch, Again: true}, len(lost))
+		case !l.awaited: // the import that is under way has to do without it
+			change.Remove, change.Gap = append(change.Remove, l.KeptFile), cmp.Or(change.Gap, l.After)
 		}
 	}
 	if holes, err = t.dispensable(ctx, state, holes); err != nil {
@@ -173,51 +162,6 @@ func (t *tidier) replace(ctx context.Context, state *control.KeptList, lost []*l
 	return changed, nil
 }
 
-func (t *tidier) traceOnce(ctx context.Context, state *control.KeptList, l *loss, digests []control.PlacedFile) error {
-	if l.hole != nil {
-		return nil
-	}
-	keys, err := t.trace(ctx, state, l.KeptFile, digests)
-	if err == nil {
-		l.hole = &hole{keys: keys}
-	}
-	return l.judge(err)
-}
-
-// dispensable has the accounts of awaited files fetched again, and leaves those files out until that has been done for all.
-func (t *tidier) dispensable(ctx context.Context, state *control.KeptList, traced []*loss) ([]*loss, error) {
-	unasked := slices.DeleteFunc(slices.Clone(traced), func(l *loss) bool { return !l.awaited || l.hole.asked })
-	if _, err := t.owe(ctx, state, unasked, func(l *loss, a *model.Account) { l.owing = append(l.owing, a.DID) }); err != nil {
-		return nil, err
-	}
-	for _, l := range traced {
-		for paid := l.awaited; paid && len(l.owing) > 0; {
-			some := l.owing[:min(len(l.owing), control.MaxPage)]
-			var err error
-			if paid, err = t.paid(ctx, some); err != nil {
-				return nil, err
-			} else if paid {
-				l.owing = l.owing[len(some):]
-			}
-		}
-	}
-	return slices.DeleteFunc(traced, func(l *loss) bool { return l.awaited && len(l.owing) > 0 }), nil
-}
-
-// paid reports whether none of some accounts owes its records. A pause ends a debt too, so the statuses are read before and after.
-func (t *tidier) paid(ctx context.Context, dids []string) (bool, error) {
-	before, err := control.CallOrGiveUp(ctx, t.Control, control.Accounts, &dids)
-	if err != nil {
-		return false, err
-	}
-	debts, err := control.CallOrGiveUp(ctx, t.Control, control.Debts, &control.DebtsRequest{DIDs: dids})
-	if err != nil || slices.ContainsFunc(debts.Debtors, func(d control.Debtor) bool { return d.Owed() || d.Unkept }) {
-		return false, err
-	}
-	after, err := control.CallOrGiveUp(ctx, t.Control, control.Accounts, &dids)
-	return err == nil && slices.EqualFunc(*before, *after, func(was, is model.Account) bool { return was.StatusSeq == is.StatusSeq && !isPaused(&is) }), err
-}
-
 // replay visits events of the window, all or none, and returns how many redactions they are free of.
 func (t *tidier) replay(ctx context.Context, state *control.KeptList, events model.SeqRange, visit func(segment.Event) error) (redactions uint64, err error) {
 	if events.After < state.Bounds.Trimmed || events.After >= events.Last {
@@ -246,134 +190,4 @@ func (t *tidier) remake(ctx context.Context, state *control.KeptList, f model.Ke
 	t.Log.Warn("a file of kept records is lost, and is made again from the window", "extent", f.ID)
 	t.metrics.losses.WithLabelValues(byWindow).Inc()
 	return t.commit(ctx, change)
-}
-
-// trace returns at least the shard keys of a lost file.
-func (t *tidier) trace(ctx context.Context, state *control.KeptList, f model.KeptFile, digests []control.PlacedFile) (map[uint32]bool, error) {
-	keys := map[uint32]bool{}
-	for _, d := range digests {
-		if d.After > f.After || d.Last <= f.After || f.After >= f.Last {
-			continue
-		}
-		rosters, err := t.find(ctx, []control.PlacedFile{d}, func(p *records.Page) bool { return p.Topic == records.RostersTopic })
-		if err != nil {
-			return nil, err
-		}
-		if err := t.eachRowOf(ctx, rosters[0], func(r *jetstream.Row) {
-			if seqs, roster := records.Roster(r); seqs.After < f.Last && seqs.Last > f.After {
-				for key := range roster.All {
-					keys[key] = true
-				}
-			}
-		}); err != nil {
-			return nil, err
-		}
-		f.After, f.Events.After = d.Last, max(f.Events.After, d.Events.Last)
-	}
-	if f.After >= f.Last {
-		return keys, nil
-	}
-	_, err := t.replay(ctx, state, f.Events, func(ev segment.Event) error { keys[ev.ShardKey] = true; return nil })
-	return keys, err
-}
-
-// hole is what takes the place of a lost file.
-type hole struct {
-	model.KeptFile
-	keys  map[uint32]bool
-	asked bool            // its accounts have been made to owe their records
-	rows  []jetstream.Row // the last first
-	seq   int64           // of the next
-}
-
-// end withholds an account's earlier records, since the file may have had their deletes. It may also have had the account's end, its return or a change of its identity.
-func (h *hole) end(a *model.Account) {
-	r := jetstream.Row{Seq: h.seq, Micros: h.seq, Kind: jetstream.AccountRow, DID: []byte(a.DID)}
-	if status := a.Status(); status.Inactive || a.StatusSeq > h.Events.After && a.StatusSeq <= h.Events.Last {
-		r.Payload = jetstream.AccountBody(a.DID, !status.Inactive, status.Reason, max(a.StatusSeq, 1), time.UnixMicro(h.seq))
-	}
-	identity := jetstream.Row{Seq: h.seq - 1, Micros: h.seq - 1, Kind: jetstream.IdentityRow, DID: r.DID}
-	identity.Payload = jetstream.IdentityBody(a.DID, h.Events.Last, time.UnixMicro(h.seq))
-	h.rows, h.seq = append(h.rows, r, identity), h.seq-2
-}
-
-// owe visits the accounts of some files, and has them owe their records unless that was done. It goes through all, since only their shard keys are known.
-func (t *tidier) owe(ctx context.Context, state *control.KeptList, traced []*loss, visit func(*loss, *model.Account)) (accounts int, _ error) {
-	for page, more := (control.Page{Limit: control.MaxPage}), len(traced) > 0; more; more = page.After != "" {
-		listed, err := control.CallOrGiveUp(ctx, t.Control, control.ListAccounts, &page)
-		if err != nil {
-			return 0, err
-		}
-		debts := &control.KeptChange{Epoch: state.Epoch}
-		for i := range listed.Accounts {
-			a, met := &listed.Accounts[i], 0
-			key := model.ShardKey(a.DID)
-			for _, l := range traced {
-				if !l.hole.keys[key] {
-					continue
-				}
-				if met = 1; !l.hole.asked {
-					debts.Owed = append(debts.Owed, a.DID)
-				}
-				visit(l, a)
-			}
-			accounts += met
-		}
-		if page.After, debts.Owed = listed.Next, slices.Compact(debts.Owed); len(debts.Owed) > 0 {
-			if err := t.commit(ctx, debts); err != nil {
-				return 0, err
-			}
-		}
-	}
-	for _, l := range traced {
-		l.hole.asked = true
-	}
-	return accounts, nil
-}
-
-func (t *tidier) fill(ctx context.Context, state *control.KeptList, all *tiers, traced []*loss, change *control.KeptChange) error {
-	var holes []*hole
-	for _, l := range traced {
-		l.hole.KeptFile, l.hole.rows, l.hole.seq, holes = l.KeptFile, nil, l.Last, append(holes, l.hole)
-	}
-	owed, err := t.owe(ctx, state, traced, func(l *loss, a *model.Account) {
-		if !l.Imported() {
-			l.hole.end(a)
-		}
-	})
-	if err != nil {
-		return err
-	}
-	for _, f := range slices.Concat(all[:]...) {
-		if slices.ContainsFunc(holes, func(h *hole) bool { return f.After < h.Last && f.Last > h.After }) && !slices.Contains(change.Remove, f.KeptFile) {
-			change.Remove = append(change.Remove, f.KeptFile)
-		}
-	}
-	for _, h := range holes {
-		if err := t.writeHole(ctx, state, h, change); err != nil {
-			return err
-		}
-	}
-	t.Log.Error("files of kept records are lost, so their accounts are fetched again", "files", len(holes), "accounts", owed)
-	change.LostAccounts = int64(owed)
-	t.metrics.losses.WithLabelValues(byAccounts).Add(float64(len(holes)))
-	return nil
-}
-
-func (t *tidier) writeHole(ctx context.Context, state *control.KeptList, h *hole, change *control.KeptChange) error {
-	if h.seq < h.After {
-		return errUntraced
-	}
-	var rows records.Builder
-	for _, r := range slices.Backward(h.rows) {
-		if r.Kind == jetstream.AccountRow {
-			rows.AddEnd(&r)
-		}
-		if r.Payload != nil {
-			rows.Add(&r)
-		}
-	}
-	f := h.KeptFile
-	f.Clean, f.Redactions = f.After, state.Bounds.Redactions.Made
-	return t.write(ctx, &rows, f, change, t.seal)
 }
