@@ -180,3 +180,43 @@ func TestABreakAtTheNewHostTurnsNoStrandedCommitIntoASync(t *testing.T) {
 	away.comeBack()
 	r.expect(`alice status ""`, "alice 1>2", "alice 2>3", "alice own identity", "alice sync 7")
 }
+
+func TestAnIdentityFollowsStrandedCommitsThatBeginAChain(t *testing.T) {
+	r := newRig(t)
+	r.resolve(alice, hostB, key1)
+	r.resolve(alice, hostA, key1)
+	r.stream(r.commit(alice, 0, 1))
+	away := storesAway{r, r.extent}
+	r.restart()
+	r.named(r.get(alice), 1)
+	r.resolve(alice, hostA, key2)
+	away.comeBack()
+	r.expect("alice 0>1", "alice own identity")
+}
+
+// Such a status was withheld, or set aside, at the first reading.
+func TestAStatusInTheMiddleOfASecondReadingLetsNoLaterCommitPassAGap(t *testing.T) {
+	r := newRig(t)
+	first, pause, resume := r.commit(alice, 0, 1), r.status(alice, "deactivated"), r.status(alice, "")
+	unread, last := r.commit(alice, 1, 2), r.commit(alice, 2, 3)
+	r.stream(first)
+	refusal := pause
+	refusal.Kind, refusal.Status, refusal.Head.Rev = model.ClaimRefusal, model.Status{}, 2
+	b := r.batch(refusal)
+	b.Mislaid = []int{0}
+	r.must(Command{Batch: b})
+	r.stream(last)
+	r.resync(r.get(alice), 3)
+	require.True(t, r.get(alice).Rereading)
+	r.stream(pause, resume, unread)
+	r.expect("alice 0>1", label(pause), label(resume), "alice 1>2", "alice 2>3")
+}
+
+func TestAStatusAtTheEndOfASecondReadingFollowsItsCommits(t *testing.T) {
+	r := newStoresAway(t)
+	r.tickFor(10 * time.Second)
+	r.resync(r.get(alice), 4)
+	r.comeBack()
+	r.stream(r.status(alice, "deleted"))
+	r.expect("alice 2>3 as sync", "alice 3>4", `alice status "deleted"`)
+}

@@ -70,7 +70,11 @@ func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sigh
 	case c.Time != 0 && c.Time == last.Time && c.Status.Inactive != a.Seen.Status.Inactive:
 		m.ask(a, "the host sent a status that may be a replay of its last one")
 	}
-	if m.setStatus(a, c.Status, c.Time); a.Ban.TakenDown {
+	if c.Status.Inactive && a.flows() && m.Reached(model.Version8) && !m.wroteSinceNotice(a) {
+		m.change(a).Parked.Mislaid.Reread = 0 // a second reading has passed all that is parked
+	}
+	m.setStatus(a, c.Status, c.Time)
+	if a.Ban.TakenDown {
 		return model.TakenDown
 	}
 	if a.defers(c.Status) {

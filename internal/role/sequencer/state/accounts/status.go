@@ -36,9 +36,6 @@ func (m *Machine) noteDeletion(a open) {
 }
 
 func (m *Machine) releaseBeforePause(a open, micros int64) {
-	if m.Reached(model.Version8) {
-		m.change(a).Parked.Mislaid.Reread = 0 // a second reading has come as far as the status
-	}
 	if m.Reached(model.Version7) {
 		m.releaseOverGaps(a)
 	} else {
