@@ -16,8 +16,8 @@ var ruledActions = map[model.RulingKind]control.Action{
 	model.RuledDomainBan: control.BanDomain, model.RuledConsumerBan: control.BanConsumer, model.RuledCrawlClosed: control.CloseCrawl,
 }
 
-// Ruled returns the rulings that an operator's command makes, without their stamps.
-func (c *Command) Ruled() (rulings []model.Ruling) {
+// ruled returns the rulings that an operator's command makes, without their stamps.
+func (c *Command) ruled() (rulings []model.Ruling) {
 	switch {
 	case c.Redact != nil:
 		rulings = []model.Ruling{{Kind: model.RuledRedaction, Subjects: c.Redact.DIDs, Host: c.Redact.Host}}
@@ -42,7 +42,7 @@ func (c *Command) Ruled() (rulings []model.Ruling) {
 
 // draftRulings comes before a command, and returns its rulings with what it is about to overwrite.
 func (m *Machine) draftRulings(c *Command) []model.Ruling {
-	rulings := c.Ruled()
+	rulings := c.ruled()
 	for i := range rulings {
 		if r := &rulings[i]; r.Undo && r.Kind.IsTakedown() {
 			for _, did := range r.Subjects {

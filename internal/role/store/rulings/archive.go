@@ -156,7 +156,7 @@ func (k *Keeper) takeObjects(ctx context.Context, held holdings, listed []object
 	var rulings []model.Ruling
 	for i, o := range unread {
 		if found[i].damage != nil {
-			k.Log.Warn("an object of takedowns, bans and redactions is damaged, so what this store has is saved again", "problem", found[i].damage)
+			k.Log.Warn("an object of rulings is damaged, so what this store has is saved again", "problem", found[i].damage)
 		}
 		if slices.Contains(taken, o.Branch) {
 			rulings = append(rulings, found[i].rulings...)

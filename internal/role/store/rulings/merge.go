@@ -29,7 +29,8 @@ const (
 // mergeable picks the objects of a branch to merge next, or none. Each at least grows by half, so a ruling is copied
 // about twenty times at most. Among more than mostSmall there are always such, or the sizes would triple past fullObject.
 func mergeable(objects []object, branch uint64) []object {
-	small := slices.DeleteFunc(slices.Clone(objects), func(o object) bool { return o.Branch != branch || o.IsMutable() || o.Size >= fullObject })
+	stays := func(o object) bool { return o.Branch != branch || o.IsMutable() || o.Size >= fullObject }
+	small := slices.DeleteFunc(slices.Clone(objects), stays)
 	if len(small) <= mostSmall {
 		return nil
 	}

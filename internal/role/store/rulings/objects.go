@@ -96,8 +96,9 @@ func writeObject(ctx context.Context, a *archive.Archive, branch uint64, rulings
 // readPage returns the first rulings after a stamp that some branches have. It reads only the objects that can hold them,
 // so a start takes no longer for the years before its state. A damaged object is an error, and the page has the rest.
 func readPage(ctx context.Context, a *archive.Archive, after model.RulingStamp, branches ...uint64) (page []model.Ruling, _ error) {
+	needless := func(o object) bool { return !slices.Contains(branches, o.Branch) || o.Last.Compare(after) <= 0 }
 	err := withListing(ctx, a, func(objects []object) (damage error) {
-		objects = slices.DeleteFunc(objects, func(o object) bool { return !slices.Contains(branches, o.Branch) || o.Last.Compare(after) <= 0 })
+		objects = slices.DeleteFunc(objects, needless)
 		slices.SortFunc(objects, func(a, b object) int { return a.First.Compare(b.First) })
 		page = nil
 		for len(objects) > 0 && !endsBefore(page, objects[0].First) {
