@@ -67,6 +67,10 @@ func windowSummary(w wire.Window) [][]string {
 		const parked = "%s extents that hold only parked commits are on no live store; no replay needs them"
 		rows = append(rows, row("Parked", fmt.Sprintf(parked, count(w.ParkedUnavailable))))
 	}
+	if w.ReplacedFiles > 0 {
+		const replaced = "%s in %s files that a backup names; they are kept until it is one retention old"
+		rows = append(rows, row("Replaced", fmt.Sprintf(replaced, size(w.ReplacedBytes), count(w.ReplacedFiles))))
+	}
 	if w.UnknownFiles > 0 {
 		rows = append(rows, row("Unknown", fmt.Sprintf("%s in %s files that this state does not know, as after a restore; they are kept for one retention, or until their room is needed", size(w.UnknownBytes), count(w.UnknownFiles))))
 	}

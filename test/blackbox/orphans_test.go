@@ -49,6 +49,7 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 			lost := w.flow(n)
 			n.Env = append(n.Env, "DRIFTWOOD_REWRITE_AFTER=2s")
 			restart(t, n)
+			n.GiveWord(t)
 			n.Do(t, "accounts", "redact", culprit.DID, "--yes")
 			awaitWindow(t, n, settled)
 			redacted := requireRedacted(t, n, lost, culprit.DID, 3)[:len(saved)]
@@ -62,6 +63,7 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 			n.Start(t)
 			awaitWindow(t, n, func(c wire.Cluster) bool { return c.Window.UnknownFiles > 0 })
 			require.True(t, held(future))
+			n.GiveWord(t)
 			n.Do(t, "accounts", "redact", newcomer.DID, "--yes")
 			require.False(t, held(future))
 			restart(t, n)

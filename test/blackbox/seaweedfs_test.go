@@ -27,6 +27,7 @@ func TestArchiveInSeaweedFS(t *testing.T) {
 	restart(t, nodes...)
 	harness.RequireReplay(t, history, nodes...)
 
+	nodes[1].GiveWord(t)
 	require.Contains(t, nodes[1].Do(t, "accounts", "redact", culprit.DID, "--yes"), "erased")
 	requireRedacted(t, nodes[2], history, culprit.DID, 1)
 

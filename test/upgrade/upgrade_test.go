@@ -196,6 +196,7 @@ func rollUnderLoad(t *testing.T, bucket bool) {
 		n.Start(t)
 	}
 	w.flow(all...)
+	spare.GiveWord(t)
 	spare.Do(t, "accounts", "redact", w.steady[0].DID, "--yes") // which writes every release's segments again
 }
 

@@ -23,6 +23,9 @@ type Window struct {
 	// UnknownFiles were written by another history, such as the one that a restore went back from. Every copy counts.
 	UnknownFiles int   `json:"unknownFiles,omitempty"`
 	UnknownBytes int64 `json:"unknownBytes,omitempty"`
+	// ReplacedFiles are kept because a backup within the retention names them. Every copy counts.
+	ReplacedFiles int   `json:"replacedFiles,omitempty"`
+	ReplacedBytes int64 `json:"replacedBytes,omitempty"`
 	// Redactions have been made, and so many of them Erased. Erasing says what the next waits for.
 	Redactions uint64 `json:"redactions"`
 	Erased     uint64 `json:"erased"`

@@ -38,6 +38,8 @@ type Reissue struct {
 type UnknownSearch struct {
 	Files             []OrphanFile
 	Redactions, Prior uint64
+	// Named is set for files of kept records that this relay has replaced, and that a backup names.
+	Named bool `cbor:",omitempty"`
 }
 
 // UnknownSearched is the outcome of the last search.
@@ -47,4 +49,6 @@ type UnknownSearched struct {
 	Clean      []OrphanFile
 	Redactions uint64
 	Problem    string `cbor:",omitempty"`
+	// Rewritten are those of them that are clean only in that they are gone.
+	Rewritten []OrphanFile `cbor:",omitempty"`
 }

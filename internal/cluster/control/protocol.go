@@ -177,6 +177,8 @@ type StorePlan struct {
 	Urgent []model.ExtentID `cbor:",omitempty"`
 	// Inherit are files that the state does not know, to be fetched from a store that leaves. They need Version7.
 	Inherit []model.Extent `cbor:",omitempty"`
+	// Reserved is the size of the store's unlisted files whose room the feed cannot have.
+	Reserved int64 `cbor:",omitempty"`
 }
 
 // Calls of the edge role.

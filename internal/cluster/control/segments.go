@@ -82,8 +82,8 @@ type OrphanFile struct {
 	Damaged bool   `cbor:",omitempty"`
 }
 
-// UnknownFiles counts the files that are kept because another history wrote them, with all their copies.
-type UnknownFiles struct {
+// FileCount counts files with all their copies.
+type FileCount struct {
 	Files int
 	Bytes int64
 }
@@ -224,8 +224,9 @@ type WindowStatus struct {
 	// Problems are why stores could not do their last tasks.
 	Problems []string
 	// Lost spans the events at which rewriting has stopped, because no store has them.
-	Lost    model.SeqRange `cbor:",omitzero"`
-	Unknown UnknownFiles   `cbor:",omitzero"`
+	Lost model.SeqRange `cbor:",omitzero"`
+	// Unknown files are kept because another history wrote them, and Replaced ones because a backup names them.
+	Unknown, Replaced FileCount `cbor:",omitzero"`
 	// ParkedUnavailable counts the extents with no copy on a live store that hold only parked commits.
 	ParkedUnavailable int `cbor:",omitempty"`
 	// Erasing says what the erasure of redacted events waits for, if any is under way.

@@ -27,8 +27,9 @@ type Builder struct {
 	// These are set for a digest.
 	Tier    uint8
 	Omitted []string
-	// Labelled gives the file a Label.
+	// Labelled gives the file a Label, with that Origin.
 	Labelled bool
+	Origin   model.ExtentID
 
 	file    model.KeptFile
 	topics  map[string][]*draftPage
@@ -189,7 +190,7 @@ func (b *Builder) Number(after int64) {
 func (b *Builder) Finish(f *model.KeptFile) []byte {
 	d := Directory{Omitted: b.Omitted}
 	if b.Labelled {
-		d.Label = &Label{f.Clean}
+		d.Label = &Label{Clean: f.Clean, Origin: b.Origin}
 	}
 	var frames []*[]byte
 	var compressions errgroup.Group

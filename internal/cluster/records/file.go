@@ -15,6 +15,7 @@ import (
 	"sort"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Magic begins every kept file.
@@ -74,9 +75,11 @@ type Directory struct {
 	KeysSum uint32
 }
 
-// Label says what had been taken out of a file's rows when it was written, for a history that does not list the file. The field is a model.KeptFile's.
+// Label says what had been taken out of a file's rows when it was written, for a history that does not list the file.
 type Label struct {
-	Clean int64
+	Clean int64 // as in model.KeptFile
+	// Origin is set, from Version8 on, if this is what an erasure has left of that replaced file. It stands in for no other.
+	Origin model.ExtentID `cbor:",omitempty"`
 }
 
 // CheckKeys takes the end of the file.

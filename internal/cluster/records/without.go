@@ -1,12 +1,15 @@
 package records
 
 import (
+	"cmp"
+
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Without writes a file again if it has anything but the statuses of some accounts.
-func Without(file []byte, erased func(did string) bool) (_ []byte, changed bool, _ error) {
+// An origin that is not 0 goes into the label, unless that has one.
+func Without(file []byte, origin model.ExtentID, erased func(did string) bool) (_ []byte, changed bool, _ error) {
 	if err := Check(file); err != nil {
 		return nil, false, err
 	}
@@ -27,8 +30,9 @@ func Without(file []byte, erased func(did string) bool) (_ []byte, changed bool,
 		return nil, changed, nil
 	}
 	var f model.KeptFile
-	if b.Labelled = d.Label != nil; b.Labelled {
-		f.Clean = d.Label.Clean
+	b.Labelled, b.Origin = d.Label != nil || origin != 0, origin
+	if d.Label != nil {
+		f.Clean, b.Origin = d.Label.Clean, cmp.Or(d.Label.Origin, origin)
 	}
 	return b.Finish(&f), true, nil
 }

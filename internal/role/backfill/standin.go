@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sort"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -31,8 +32,9 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 			return err
 		}
 	}
+	change := &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
 	best, from, seqs := new(records.Builder), model.ExtentID(0), model.SeqRange{After: f.After, Last: f.Last}
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(t.standIns))) {
+	for _, id := range candidatesFor(f.ID, t.standIns) {
 		rows, err := t.rowsWithin(ctx, t.standIns[id], seqs, lastRow)
 		if err != nil {
 			return err
@@ -54,8 +56,12 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 		if best, err = t.rowsWithin(ctx, t.standIns[from], seqs, state.Clean); err != nil || best.Rows() == 0 {
 			return cmp.Or(err, errUntraced)
 		}
+		if missed, err := t.missedAPurge(ctx, f); err != nil {
+			return err
+		} else if missed { // not every death has a row to be made from
+			change.Gap = f.After
+		}
 	}
-	change := &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
 	if err := t.write(ctx, best, f, change, t.seal); err != nil {
 		return err
 	}
@@ -63,10 +69,57 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 	return t.commit(ctx, change)
 }
 
-// rowsWithin gives none for a file that is no stand-in, gone or damaged. Each delete, update and sync after clean gets its death back.
+// missedAPurge reports whether a lost file's deaths may apply to rows that are still listed, and that the lost history had purged.
+// That takes an earlier file which the lost history wrote again, and which has outlasted that, as on a store that was down.
+func (t *tidier) missedAPurge(ctx context.Context, lost model.KeptFile) (bool, error) {
+	if lost.Deaths == 0 {
+		return false, nil
+	}
+	listed, _, err := t.listAll(ctx, 0)
+	listed = slices.DeleteFunc(listed, func(f control.PlacedFile) bool { return f.Last > lost.After || t.gone[f.ID] != nil })
+	for id, s := range t.standIns {
+		if s == nil || s.Label == nil || s.origin() != 0 {
+			continue
+		}
+		seqs := s.seqs()
+		first := sort.Search(len(listed), func(i int) bool { return listed[i].Last > seqs.After })
+		for _, f := range listed[first:] {
+			if f.After >= seqs.Last {
+				break
+			}
+			if f.ID < id && f.Clean < s.Label.Clean {
+				return true, nil
+			}
+		}
+	}
+	return false, err
+}
+
+// candidatesFor lists the stand-ins that may have a file's rows, the newest first: what an erasure has left of that very file, or else the later files.
+func candidatesFor(file model.ExtentID, all map[model.ExtentID]*standIn) []model.ExtentID {
+	byOrigin := map[model.ExtentID][]model.ExtentID{}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(all))) {
+		if s := all[id]; s != nil {
+			byOrigin[s.origin()] = append(byOrigin[s.origin()], id)
+		}
+	}
+	if own := byOrigin[file]; len(own) > 0 {
+		return own
+	}
+	return byOrigin[0]
+}
+
+func (s *standIn) origin() model.ExtentID {
+	if s.Label == nil {
+		return 0
+	}
+	return s.Label.Origin
+}
+
+// rowsWithin gives none for a file that is gone or damaged. Each delete, update and sync after clean gets its death back.
 func (l *library) rowsWithin(ctx context.Context, s *standIn, seqs model.SeqRange, clean int64) (*records.Builder, error) {
 	rows := new(records.Builder)
-	if s == nil || len(s.Select(seqs, func(*records.Page) bool { return true })) == 0 {
+	if len(s.Select(seqs, func(*records.Page) bool { return true })) == 0 {
 		return rows, nil
 	}
 	file, err := l.readWhole(ctx, s)

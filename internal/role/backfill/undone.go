@@ -83,7 +83,7 @@ func (l *library) undoneFiles(ctx context.Context) (files []*standIn, listed []c
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(found))) {
 		s := found[id]
-		if s == nil || s.Label == nil || len(s.Pages) == 0 {
+		if s == nil || s.Label == nil || s.origin() != 0 || len(s.Pages) == 0 {
 			continue
 		}
 		seqs := s.seqs()

@@ -6,13 +6,15 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, control.None]) error {
 	return s.asLeader(ctx, func(ctx context.Context, o *leadership) error {
-		if err := o.term.Barrier(ctx); err != nil {
+		if err := o.noteBackup(ctx); err != nil {
 			return err
 		}
 		snapshot, err := o.state.Snapshot()
@@ -20,9 +22,21 @@ func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, contro
 			return err
 		}
 		defer snapshot.Close()
+		if err := o.noteBackup(ctx); err != nil { // for the files that were begun meanwhile
+			return err
+		}
 		_, err = snapshot.WriteTo(pipeWriter{ctx, caller})
 		return err
 	})
+}
+
+// noteBackup has the files that the state now lists kept for one retention. The state is current when it returns.
+func (o *leadership) noteBackup(ctx context.Context) error {
+	if !o.state.Summary().View.Reached(model.Version8) {
+		return o.term.Barrier(ctx)
+	}
+	_, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Backup: true}})
+	return err
 }
 
 // pipeWriter gives up when its context ends, since the next term cannot begin while a call of this one waits for a slow reader.

@@ -39,6 +39,11 @@ func (o *leadership) awaitJump(vouched bool) (least model.Seq, archived sighting
 // part of the log can have used unless most voters vouch for this one.
 func (o *leadership) resumeSeq(vouched bool, least model.Seq, archived sighting) error {
 	summary := o.state.Summary()
+	if hadArchive := archived.Seq != 0 || summary.Archive != 0; !vouched && hadArchive && summary.View.Reached(model.Version8) {
+		if _, err := o.commit(o.ctx, &state.Command{Segment: &state.SegmentChange{Unvouched: true}}); err != nil {
+			return err
+		}
+	}
 	jump := plan.Resume(summary, least, vouched, o.now())
 	if jump != nil {
 		jump.History = drawHistory(max(jump.FirstSeq, summary.History.Seq+1))

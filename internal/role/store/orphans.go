@@ -78,7 +78,7 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 			deletable = append(deletable, file.ID)
 		}
 	}
-	s.orphanBytes.Store(kept)
+	s.orphanBytes.Store(max(kept-s.placed.last.Reserved, 0))
 	s.offered, s.keepsOrphans = len(released) > 0, len(deletable) < len(released)
 	return deletable
 }

@@ -217,9 +217,7 @@ func (w *world) restore(backup string, collections ...string) {
 func (w *world) goBack(backup string) {
 	t, relay := w.t, w.nodes[0]
 	relay.Stop(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
-	_, err := harness.Run(t, nil, "restore", "--data", relay.Data, backup)
-	require.NoError(t, err)
+	w.putState(backup)
 	relay.Start(t)
 	time.Sleep(3 * time.Minute)
 }

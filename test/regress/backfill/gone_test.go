@@ -130,6 +130,10 @@ func TestFilesThatAreGivenUpStaySoThroughARestart(t *testing.T) {
 }
 
 func TestARestoreKeepsTheRecordsOfFilesThatWereWrittenAgainSinceTheBackup(t *testing.T) {
+	withAndWithoutItsFiles(t, restoreAfterARewrite)
+}
+
+func restoreAfterARewrite(t *testing.T, save saver) {
 	redact := func(w *world, a *account) {
 		w.nodes[0].Do(w.t, "accounts", "redact", a.DID, "--yes")
 		a.hidden = true
@@ -152,8 +156,7 @@ func TestARestoreKeepsTheRecordsOfFilesThatWereWrittenAgainSinceTheBackup(t *tes
 				w.abandoned(map[string]func(){"on the store": w.keepAll, "in the bucket": func() { w.startWithBucket(1) }}[place])
 				redact(w, w.accounts[2]) // so that unknown files are searched at once
 				time.Sleep(90 * time.Second)
-				backup := filepath.Join(t.TempDir(), "backup")
-				w.nodes[0].Do(t, "backup", backup)
+				backup := save(w)
 				rewrite(w, w.accounts[1])
 				time.Sleep(90 * time.Second)
 				w.restore(backup)
@@ -225,6 +228,10 @@ func TestAnUntracedFileOfTheLogCostsOnlyTheAccountsThatMayHaveWrittenInIt(t *tes
 }
 
 func TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive(t *testing.T) {
+	withAndWithoutItsFiles(t, restoreAfterAnImport)
+}
+
+func restoreAfterAnImport(t *testing.T, save saver) {
 	for name, later := range map[string]func(*world, *account){
 		"alone": func(*world, *account) {},
 		"and a purge": func(w *world, alice *account) {
@@ -239,28 +246,33 @@ func TestARestoreFromBeforeANewImportKeepsWhatHostsNoLongerGive(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			alice := w.abandoned(func() { w.start(1, "--keep-records="+notes) })
-			backup := filepath.Join(t.TempDir(), "backup")
-			w.nodes[0].Do(t, "backup", backup)
+			backup := save(w)
 			w.restart("--keep-records=all")
 			time.Sleep(time.Minute)
 			later(w, alice)
 			w.goBack(backup)
-			w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
+			if isCopiedState(backup) {
+				w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
+			}
 			w.requireFirstAnswer(notes)
 		})
 	}
 }
 
 func TestNoRedactedRecordIsTakenFromALostHistory(t *testing.T) {
+	withAndWithoutItsFiles(t, restoreAmidAnErasure)
+}
+
+func restoreAmidAnErasure(t *testing.T, save saver) {
 	w := newWorld(t)
 	alice, bob := w.old(3, notes), w.old(3, notes)
 	w.beginWithBucket(1, "DRIFTWOOD_KEEP_RECORDS="+notes)
 	w.requireFirstAnswer(notes)
 	w.requireMoved()
 	w.locked(func() { bob.failing = true })
-	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
-	relay.Do(t, "backup", backup)
+	relay, backup := w.nodes[0], save(w)
 	w.restart("--keep-records=all")
+	relay.GiveWord(t)
 	w.requireFirstAnswer(notes)
 	w.requireMoved()
 	// The erasure would otherwise take her out of the lost history's files before the import reads them.
@@ -274,6 +286,7 @@ func TestNoRedactedRecordIsTakenFromALostHistory(t *testing.T) {
 	require.NotZero(t, w.storedRecords(bob.DID))
 	require.Zero(t, w.storedRecords(alice.DID))
 	w.bucket.SetFault(nil)
+	relay.GiveWord(t)
 	harness.AwaitCluster(t, relay, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	for _, object := range w.keptObjects() {
 		w.eachRow(object, func(_ string, r *jetstream.Row) { require.False(t, string(r.DID) == alice.DID && r.HasRecord()) })

@@ -3,32 +3,26 @@
 package backfill
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestARestoreKeepsWhatOnlyTheLostHistoryHadPurged(t *testing.T) {
 	for name, failing := range map[string]bool{"from the host": false, "from that history's files": true} {
-		t.Run(name, func(t *testing.T) { restoreFromBeforeAPardon(t, failing) })
+		t.Run(name, func(t *testing.T) {
+			withAndWithoutItsFiles(t, func(t *testing.T, save saver) { restoreFromBeforeAReversal(t, save, failing) })
+		})
 	}
 }
 
-func restoreFromBeforeAPardon(t *testing.T, failing bool) {
+func restoreFromBeforeAReversal(t *testing.T, save saver, failing bool) {
 	w := newWorld(t)
 	alice, bob := w.old(4, notes), w.old(3, notes)
 	w.keepAll()
 	w.requireFirstAnswer()
 	bob.write(bob.put(notes, 0)) // so that the restored state is due for a purge too
 	time.Sleep(time.Minute)
-	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
-	relay.Do(t, "backup", backup)
+	relay, backup := w.nodes[0], save(w)
 	relay.Do(t, "accounts", "takedown", alice.DID)
 	relay.Do(t, "accounts", "restore", alice.DID)
 	if !failing {
@@ -40,48 +34,50 @@ func restoreFromBeforeAPardon(t *testing.T, failing bool) {
 }
 
 func TestAStandInThatLacksItsDeathsBringsBackNoDeletedRecord(t *testing.T) {
-	require.NoError(t, restoreBesideAnOldImport(t, func(a *account) { a.write(remove(notes, 0), a.put(notes, 1)) }))
+	withAndWithoutItsFiles(t, func(t *testing.T, save saver) {
+		restoreBesideAnOldImport(t, save, func(a *account) { a.write(remove(notes, 0), a.put(notes, 1)) })
+	})
 }
 
 func TestAStandInThatLacksItsDeathsBringsBackNoRecordThatAGapMayHaveDeleted(t *testing.T) {
-	testkit.OpenBug(t, "a purged gap", restoreBesideAnOldImport(t, func(a *account) {
-		a.write(a.put(notes, 1), remove(notes, 2))
-		a.unseen(remove(notes, 0))
-		a.w.locked(func() { a.failing, a.hidden = true, true })
-		a.sync()
-	}))
+	withAndWithoutItsFiles(t, func(t *testing.T, save saver) {
+		restoreBesideAnOldImport(t, save, func(a *account) {
+			a.write(a.put(notes, 1), remove(notes, 2))
+			a.unseen(remove(notes, 0))
+			a.w.locked(func() { a.failing, a.hidden = true, true })
+			a.sync()
+		})
+	})
 }
 
-func restoreBesideAnOldImport(t *testing.T, change func(*account)) error {
+func restoreBesideAnOldImport(t *testing.T, save saver, change func(*account)) {
 	w := newWorld(t)
 	alice, bob := w.old(5, notes), w.old(3, notes)
 	w.start(1, "--keep-records=all", "--retention=20s")
 	w.requireFirstAnswer()
 	change(alice)
 	time.Sleep(2 * time.Minute)
-	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
+	relay := w.nodes[0]
 	relay.Flags = []string{"--keep-records=all"} // so that stand-ins stay
 	putBack := w.takeImport()                    // as a store would have it that is down from now on
 	putBack()
 	w.requireFirstAnswer()
-	relay.Do(t, "backup", backup)
+	backup := save(w)
 	bob.purge()
 	bob.purge()
 	w.locked(func() { alice.failing = true })
 	relay.Stop(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
-	_, err := harness.Run(t, nil, "restore", "--data", relay.Data, backup)
-	require.NoError(t, err)
+	w.putState(backup)
 	putBack()
 	time.Sleep(3 * time.Minute)
-	harness.Await(t, func() error {
-		_, _, err := commitsOf().Plan(t.Context(), relay.URL)
-		return err
-	})
-	return w.compare(relay)
+	w.requireFirstAnswer()
 }
 
 func TestTheWrongBackupsMergedFilesStandInForNoneOfTheRightOnes(t *testing.T) {
+	withAndWithoutItsFiles(t, restoreTheWrongAndTheRight)
+}
+
+func restoreTheWrongAndTheRight(t *testing.T, save saver) {
 	w := newWorld(t)
 	alice, bob := w.old(1, notes), w.old(1, notes)
 	w.start(1, "--keep-records=all", "--retention=20s")
@@ -92,14 +88,13 @@ func TestTheWrongBackupsMergedFilesStandInForNoneOfTheRightOnes(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 	}
-	relay, wrong, right := w.nodes[0], filepath.Join(t.TempDir(), "wrong"), filepath.Join(t.TempDir(), "right")
 	bob.write(bob.put(notes, 0))
 	time.Sleep(promised)
-	relay.Do(t, "backup", wrong)
+	wrong := save(w)
 	alice.write(alice.put(notes, 1), alice.put(notes, 2))
 	time.Sleep(2 * time.Minute)
 	w.restart("--keep-records=all")
-	relay.Do(t, "backup", right)
+	right := save(w)
 	merge(20)
 	w.locked(func() { alice.failing = true })
 	w.goBack(wrong)
@@ -108,22 +103,23 @@ func TestTheWrongBackupsMergedFilesStandInForNoneOfTheRightOnes(t *testing.T) {
 }
 
 func TestFilesThatMergeAcrossARestoreHideNoRowOfTheLostHistory(t *testing.T) {
+	withAndWithoutItsFiles(t, mergeAcrossARestore)
+}
+
+func mergeAcrossARestore(t *testing.T, save saver) {
 	w := newWorld(t)
 	alice, bob := w.old(4, notes), w.old(3, notes)
 	w.keepAll()
 	w.requireFirstAnswer()
 	bob.write(bob.put(notes, 0))
 	time.Sleep(time.Minute)
-	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
-	relay.Do(t, "backup", backup)
+	relay, backup := w.nodes[0], save(w)
 	relay.Do(t, "accounts", "takedown", alice.DID)
 	relay.Do(t, "accounts", "restore", alice.DID)
 	bob.purge()
 	w.locked(func() { alice.failing = true })
 	relay.Stop(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(relay.Data, "sequencer")))
-	_, err := harness.Run(t, nil, "restore", "--data", relay.Data, backup)
-	require.NoError(t, err)
+	w.putState(backup)
 	relay.Start(t)
 	for range 120 {
 		bob.write(bob.put(notes, 0))

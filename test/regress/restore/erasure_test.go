@@ -85,12 +85,13 @@ func TestARedactionAfterARestoreLeavesWhatANewerBackupNeeds(t *testing.T) {
 			w.start(n)
 			w.awaitStatus(n, hasUnknown)
 			require.NotEmpty(t, w.holders(server, secret))
+			n.GiveWord(t)
 			n.Do(t, "accounts", "redact", c.DID, "--yes")
 			require.Empty(t, w.holders(server, secret))
 
 			w.goBack(n, newer)
 			w.start(n)
-			harness.AwaitHealth(t, n)
+			n.GiveWord(t)
 			w.awaitStatus(n, settled)
 			offence := slices.IndexFunc(saved, func(ev harness.Event) bool { return ev.DID == c.DID })
 			replay := w.flow(n)
@@ -124,6 +125,7 @@ func TestAnErasureFromABackupReachesACopysObjects(t *testing.T) {
 	require.NoError(t, w.restore(original, during))
 	w.start(original)
 	w.rejectAll(original) // the copy has added a host
+	original.GiveWord(t)
 	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	require.False(t, server.Holds(t, secret))
 }
@@ -192,6 +194,7 @@ func TestErasuresFromOneBackupGiveNoTwoFilesOneID(t *testing.T) {
 			between := w.backup()
 			for _, c := range culprits {
 				w.awaitStatus(n, hasUnknown)
+				n.GiveWord(t)
 				n.Do(t, "accounts", "redact", c.DID, "--yes")
 				w.goBack(n, between)
 				w.start(n)

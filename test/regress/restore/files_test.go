@@ -164,6 +164,7 @@ func TestAnErasureReachesUnknownFiles(t *testing.T) {
 	onStoresAndInABucket(t, func(w *world, held func() []string, settled func(wire.Cluster) bool) {
 		unknown := w.leaveUnknown(held, settled)
 		require.Contains(w.t, held(), unknown)
+		w.nodes[0].GiveWord(w.t)
 		w.nodes[0].Do(w.t, "accounts", "redact", w.account.DID, "--yes")
 		require.NotContains(w.t, held(), unknown)
 	})
@@ -216,6 +217,7 @@ func TestAnErasureInABackupLeavesTheLaterEventsFiles(t *testing.T) {
 		during := w.backup()
 		require.Zero(w.t, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Window.Erased)
 		w.with(quickRewrite).restart()
+		n.GiveWord(w.t)
 		w.awaitStatus(n, erased)
 		saved := w.flow(n)
 		w.awaitFiles(settled)
@@ -223,6 +225,7 @@ func TestAnErasureInABackupLeavesTheLaterEventsFiles(t *testing.T) {
 
 		w.goBack(n, during)
 		w.start(n)
+		n.GiveWord(w.t)
 		w.awaitStatus(n, erased)
 		require.Subset(w.t, held(), files)
 		w.goBack(n, newer)

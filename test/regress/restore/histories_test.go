@@ -56,6 +56,7 @@ func TestNoMixOfRestoresAndRedactionsLosesOrBringsBackAnEvent(t *testing.T) {
 			w.goBack(n, b.file)
 			w.start(w.nodes...)
 			harness.AwaitHealth(t, w.nodes...)
+			n.GiveWord(t)
 			replay := w.flow(n)
 			saved := b.saved.Of(w.account.DID, harness.Commit)
 			require.Equal(t, saved, replay.Of(w.account.DID, harness.Commit)[:len(saved)], "step %d", step)

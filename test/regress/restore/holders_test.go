@@ -101,7 +101,10 @@ func TestAStoreWithTheOnlyOrphansIsWaitedFor(t *testing.T) {
 	w.with(slowRewrite).found()
 	saved, backup := w.flow(head), w.backup()
 	w.with(quickRewrite).restart()
-	w.awaitStatus(head, func(c wire.Cluster) bool { return allRewritten(c) && len(w.files(store)) == c.Window.Segments })
+	w.awaitStatus(head, func(c wire.Cluster) bool {
+		harness.LoseReplaced(t, c, w.nodes...)
+		return allRewritten(c) && len(w.files(store)) == c.Window.Segments
+	})
 	orphans := w.files(store)
 	w.goBack(head, backup)
 	w.with(slowRewrite).start(store, head)
@@ -143,7 +146,10 @@ func TestAnErasureAfterARestoreReachesAStoreThatReturnsLate(t *testing.T) {
 	backup := w.backup()
 	w.flow(head)
 	// An extent that is yet to be deleted would be blanked in place, and stay.
-	w.awaitStatus(head, func(c wire.Cluster) bool { return allRewritten(c) && len(w.files(store)) == c.Window.Segments })
+	w.awaitStatus(head, func(c wire.Cluster) bool {
+		harness.LoseReplaced(t, c, store, prompt)
+		return allRewritten(c) && len(w.files(store)) == c.Window.Segments
+	})
 	files := w.files(store)
 	w.stop(prompt)
 	w.goBack(head, backup)

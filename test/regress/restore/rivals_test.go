@@ -207,7 +207,7 @@ func TestACopyOfAFolderDeletesNothingOfAStoppedOriginals(t *testing.T) {
 	require.NotContains(t, w.objects(server), needed)
 }
 
-func TestOneMovedFolderAndAPowerCutOfAllNeedNoAdoption(t *testing.T) {
+func TestOneMovedFolderAndAPowerCutOfAllAreNoContest(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, archiveEnv(fakebucket.Start(t))...).found()
 	n, moved := w.nodes[0], w.nodes[2]
@@ -223,10 +223,11 @@ func TestOneMovedFolderAndAPowerCutOfAllNeedNoAdoption(t *testing.T) {
 	}
 	w.start(w.nodes...)
 	harness.AwaitHealth(t, w.nodes...)
+	n.GiveWord(t)
 	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }
 
-func TestAFolderAtAnotherPathNeedsNoAdoption(t *testing.T) {
+func TestAFolderAtAnotherPathIsNoContest(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...).found()
 	n := w.nodes[0]
@@ -237,11 +238,11 @@ func TestAFolderAtAnotherPathNeedsNoAdoption(t *testing.T) {
 	require.NoError(t, os.Rename(n.Data, renamed))
 	n.Data = renamed
 	w.start(n)
-	harness.AwaitHealth(t, n)
+	n.GiveWord(t)
 	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }
 
-func TestOnlyMostVotersOnOtherFoldersNeedAnAdoption(t *testing.T) {
+func TestOnlyMostVotersOnOtherFoldersAreAContest(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, archiveEnv(fakebucket.Start(t))...).found()
 	n := w.nodes[0]
@@ -258,6 +259,7 @@ func TestOnlyMostVotersOnOtherFoldersNeedAnAdoption(t *testing.T) {
 		harness.AwaitHealth(t, w.nodes...)
 	}
 	startAfterMoving(w.nodes[2])
+	n.GiveWord(t)
 	n.Do(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes")
 	startAfterMoving(w.nodes[:2]...)
 	_, err := n.Try(t, "accounts", "redact", w.account.DID, "--yes")

@@ -3,9 +3,7 @@
 package restore
 
 import (
-	"errors"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // archivedWorld is a lone node whose events are all in its bucket.
@@ -115,12 +112,10 @@ func TestAnImageOfADiskDeletesNothingOfAStoppedOriginals(t *testing.T) {
 	w, image, server, _ := archivedWorld(t)
 	needed := w.objects(server)[0]
 	w.restart()
-	_, _ = image.Try(t, "accounts", "redact", w.account.DID, "--yes") // it is to fail
-	var err error
-	if !slices.Contains(w.objects(server), needed) {
-		err = errors.New("an object that the original needs is gone")
-	}
-	testkit.OpenBug(t, "K3", err)
+	_, err := image.Try(t, "accounts", "redact", w.account.DID, "--yes")
+	require.ErrorContains(t, err, asksForTheWord)
+	time.Sleep(time.Minute)
+	require.Contains(t, w.objects(server), needed)
 }
 
 func TestATrialsRedactionStandsInForNoObjectOfTheOriginals(t *testing.T) {
@@ -145,10 +140,12 @@ func TestATrialsRedactionStandsInForNoObjectOfTheOriginals(t *testing.T) {
 	if w.health(original, http.StatusOK, "adopt-archive") == nil {
 		w.adopt(original)
 	}
+	original.GiveWord(t)
 	backup = w.backup()
 	original.Do(t, "accounts", "redact", culprit.DID, "--yes")
 	w.goBack(original, backup)
 	w.start(original)
+	original.GiveWord(t)
 	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	require.Equal(t, saved, w.flow(original).Of(w.account.DID)[:len(saved)])
 }

@@ -192,10 +192,11 @@ func (w *world) files(n *harness.Node) []string {
 	return files
 }
 
-// awaitFiles waits until the stores have nothing but the segments that are not archived.
+// awaitFiles waits until the stores have nothing but the segments that are not archived. It deletes the extents that backups name.
 func (w *world) awaitFiles(settled func(wire.Cluster) bool) {
 	w.t.Helper()
 	w.awaitStatus(w.nodes[0], func(c wire.Cluster) bool {
+		harness.LoseReplaced(w.t, c, w.nodes...)
 		for _, n := range w.nodes {
 			if len(w.files(n)) != c.Window.Segments-c.Window.Archived {
 				return false

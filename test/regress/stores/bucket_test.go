@@ -197,7 +197,7 @@ func (w *world) requireOutstanding(server *fakebucket.Server, secret []byte, app
 func (w *world) crash(n *harness.Node) {
 	n.Kill()
 	n.Start(w.T)
-	harness.AwaitHealth(w.T, n)
+	n.GiveWord(w.T)
 }
 
 func TestAnErasureNamesAnUploadThatGotNoAnswerAndCannotBeStopped(t *testing.T) {

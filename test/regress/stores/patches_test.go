@@ -198,11 +198,13 @@ func TestAFaultInAPatchsUploadLosesNothingAndBringsNothingBack(t *testing.T) {
 				}
 				fault(s, <-uploader)
 				harness.AwaitHealth(t, w.nodes...)
+				w.first.GiveWord(t)
 				s.awaitErased(1)
 				require.False(t, server.Holds(t, s.guestSecret))
 				w.restart(w.first)
 				w.first.AwaitEdge(t)
 				require.True(t, slices.EqualFunc(saved, w.relayed().Of(w.author.DID, harness.Commit), sameFrame))
+				w.first.GiveWord(t)
 				w.erase()
 				apply()
 				require.False(t, server.Holds(t, s.authorSecret))

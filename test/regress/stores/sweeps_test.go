@@ -151,6 +151,7 @@ func TestWhatWasGivenUpInTheBucketHoldsUpNoErasure(t *testing.T) {
 			}
 			w.restart(n)
 			w.await(func(c wire.Cluster) bool { return c.Window.Missing == 3 })
+			n.GiveWord(t)
 			if redactsFirst {
 				n.Do(t, "accounts", "redact", culprit.DID, "--yes", "--no-wait")
 				w.await(hasProblem("cannot erase"))

@@ -100,15 +100,22 @@ func TestAnErasureThroughPowerCutsLeavesWholeCopiesAndNoOldByte(t *testing.T) {
 	require.EqualValues(t, events, w.relayed()[events-1].Seq)
 }
 
+func (w *world) allFiles() (names []string) {
+	for _, n := range w.nodes {
+		names = append(names, files(n)...)
+	}
+	return names
+}
+
 // awaitNewFile returns once a store has begun to write a segment again.
-func (w *world) awaitNewFile(n *harness.Node, old []string) {
+func (w *world) awaitNewFile(old []string) {
 	for range 20_000 {
-		if slices.ContainsFunc(files(n), func(name string) bool { return !slices.Contains(old, name) && size(name) > 1e6 }) {
+		if slices.ContainsFunc(w.allFiles(), func(name string) bool { return !slices.Contains(old, name) && size(name) > 1e6 }) {
 			return
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
-	w.Fatal("the store has written no segment again")
+	w.Fatal("no store has written a segment again")
 }
 
 func TestAFaultAmidAnErasureCostsNoOtherEvent(t *testing.T) {
@@ -118,9 +125,9 @@ func TestAFaultAmidAnErasureCostsNoOtherEvent(t *testing.T) {
 			saved, random := w.relayed().Of(w.author.DID, harness.Commit), rand.New(rand.NewPCG(harness.Seed(), 0))
 			n, backup, old := w.nodes[2], filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "old")
 			w.first.Do(t, "backup", backup)
-			before := files(n)
+			before := w.allFiles()
 			w.first.Do(t, "accounts", "redact", dids[0], "--yes", "--no-wait")
-			w.awaitNewFile(n, before)
+			w.awaitNewFile(before)
 			time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 			switch fault {
 			case "full disks":

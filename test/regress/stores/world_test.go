@@ -112,6 +112,7 @@ func (w *world) save(count, size int) harness.History {
 
 func (w *world) awaitSegments() {
 	w.await(func(c wire.Cluster) bool {
+		harness.LoseReplaced(w.T, c, w.nodes...)
 		segments := (c.Window.Bytes - c.Window.ArchivedBytes) * 11 / 10
 		// The status trails the disks.
 		return c.Window.Rewritten == c.Head && c.UnderReplicated == 0 && !slices.ContainsFunc(c.Nodes, func(n wire.Node) bool {

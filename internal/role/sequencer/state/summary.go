@@ -6,6 +6,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 // Summary is the state in brief, as of one entry. It is never modified, and
@@ -15,6 +16,7 @@ type Summary struct {
 	Bounds       control.Bounds
 	View         *model.View
 	Removed      []model.NodeID
+	Replaced     storage.Replaced
 	hostsVersion uint64
 	Unassigned   uint64 // rises when a host may need a reader
 	// Outdated is closed when there is a newer summary.
@@ -29,6 +31,7 @@ func (m *Machine) Summary() *Summary { return m.summary.Load() }
 func (m *Machine) publish() {
 	t, old := &m.ledger.Totals, m.Summary()
 	s := &Summary{Totals: *t, Bounds: m.ledger.Bounds(), Removed: m.ledger.Policy.Removed, Outdated: make(chan struct{})}
+	s.Replaced = m.storage.Replaced()
 	s.hostsVersion, s.Unassigned = m.hosts.Versions()
 	if old != nil && old.View.Version == t.ViewVersion {
 		s.View = old.View

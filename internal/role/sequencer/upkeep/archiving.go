@@ -175,10 +175,12 @@ func doubted(s State) (files []model.Segment) {
 }
 
 // revocable counts the erased redactions that a retired file's upload would undo, and says which that is.
-func revocable(s State) (count uint64, why string) {
-	erased := s.Summary().Bounds.Redactions.Erased
+// The upload of one that stays for a backup, and is free of them, would undo none.
+func revocable(s State, orphans *Orphans) (count uint64, why string) {
+	summary := s.Summary()
+	erased := summary.Bounds.Redactions.Erased
 	for u, segment := range retiredUploads(s) {
-		if u.Erased < min(segment.Redactions, erased-count) {
+		if u.Erased < min(segment.Redactions, erased-count) && !orphans.isClean(summary, 0, u.File, erased) {
 			count = erased - u.Erased
 			what, until := fmt.Sprintf("seqs %d to %d", segment.After+1, segment.Last), "once those seqs expire"
 			if model.IsKeptObject(segment.Last) {
@@ -329,7 +331,7 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	defer l.mu.Unlock()
 	contest := contestWarning(summary)
 	status.Branch, status.Inherited = summary.Contest.Branch, summary.Setback.Branch
-	status.Contested, status.Warning = contest != "", cmp.Or(status.Warning, l.shortfall().warning(), contest)
+	status.Contested, status.Warning = contest != "", cmp.Or(status.Warning, l.shortfall().warning(), contest, wordWarning(summary))
 	for _, n := range summary.View.Nodes {
 		if problem := l.problems[problemKey{n.ID, archiving}].Problem; problem != "" && !n.Down {
 			status.Warning = cmp.Or(status.Warning, "archiving fails, so the stores fill: "+problem)

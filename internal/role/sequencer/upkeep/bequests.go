@@ -8,7 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// A newer backup may need the unknown files of a store that drains or is lost. The catalog has no row
+// A backup may need the spared files of a store that drains or is lost. The catalog has no row
 // for them, so those that stay are told to fetch them, and then keep them as their own.
 
 // bequest is a file of which some stores have yet to take a copy.
@@ -42,7 +42,9 @@ func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
 		}
 	}
 	summary, twinned := l.State.Summary(), map[model.NodeID]map[model.ExtentID]bool{}
-	reissued := func(id model.ExtentID) bool { return uint64(summary.UnknownRange(id).Last-id) <= summary.Reissued }
+	reissued := func(id model.ExtentID) bool {
+		return summary.Replaced.File(id).Rewritten || uint64(summary.UnknownRange(id).Last-id) <= summary.Reissued
+	}
 	for i := 0; i < len(staying) && !from.Leaves(); i++ {
 		twinned[staying[i].ID] = withTwins(files, l.orphans.sparedOn(staying[i].ID), reissued)
 	}

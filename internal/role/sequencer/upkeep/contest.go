@@ -22,11 +22,25 @@ func contestWarning(s *state.Summary) string {
 	return ""
 }
 
-// couldRedactForRival reports a segment that must stay on the stores while the archive is contested. Another relay may have the
+// awaitsWord reports whether an erasure must leave the archive alone, since the relay may have started on an image of another's disk.
+func awaitsWord(s *state.Summary) bool {
+	return s.Replaced.Unvouched && s.Bounds.Redactions.Made > s.Bounds.Redactions.Erased
+}
+
+// wordWarning is "" unless awaitsWord is the only reason to ask an operator.
+func wordWarning(s *state.Summary) string {
+	if !awaitsWord(s) || s.Contest != (model.Contest{}) {
+		return ""
+	}
+	return "an erasure in the bucket waits for your word, since the relay has started anew, and cannot tell its disk from a copy: " +
+		"if no other relay needs this --archive, run driftwood cluster adopt-archive --yes"
+}
+
+// couldRedactForRival reports a segment that must stay on the stores while the archive may be shared. Another relay may have the
 // same seqs, and after a restore would read them from this object, with redactions that it was never given.
 func couldRedactForRival(s *state.Summary, segment *model.Segment) bool {
 	switch redactions := s.Bounds.Redactions; {
-	case s.Contest == model.Contest{}:
+	case s.Contest == model.Contest{} && (!awaitsWord(s) || model.IsKeptObject(segment.Last)):
 		return false
 	case model.IsKeptObject(segment.Last): // any may stand in, since a merge or a new import gives old records to new files
 		return redactions.Made > redactions.Erased
@@ -53,13 +67,16 @@ func (l *Leader) SeeMove(_ context.Context, node *model.NodeID) (_ *control.None
 	return &control.None{}, err
 }
 
-// Adopt begins a history that is later than any rival's. One that still runs contests that anew, and one that is stopped does not start.
+// Adopt takes an operator's word that no other relay needs the archive. After a contest it begins a history that
+// is later than any rival's. One that still runs contests that anew, and one that is stopped does not start.
 func (l *Leader) Adopt(draw func(*model.View, model.Seq) *model.History) error {
-	s := l.State.Summary()
-	if s.Contest == (model.Contest{}) {
+	s, word := l.State.Summary(), &state.Command{Contest: &model.Contest{}}
+	if s.Contest != (model.Contest{}) {
+		word.History = draw(s.View, max(s.History.Seq, s.Contest.Rival)+1)
+	} else if !s.Replaced.Unvouched {
 		return fmt.Errorf("%w: no other relay is known to need the archive, so there is nothing to adopt", control.ErrUnsafe)
 	}
-	_, err := l.Commit(&state.Command{Contest: &model.Contest{}, History: draw(s.View, max(s.History.Seq, s.Contest.Rival)+1)})
+	_, err := l.Commit(word)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.archiving.kept = ""

@@ -77,7 +77,7 @@ func (l *Leader) PlanStore(_ context.Context, r *control.StoreReport) (*control.
 	next, takenBack := l.plans.Answer(l.State, r)
 	l.reviewStandby()
 	workspace := l.Stores().Workspace
-	next.Inherit = l.inheritance(r.Node)
+	next.Inherit, next.Reserved = l.inheritance(r.Node), l.orphans.reserved(summary, r.Node)
 	for _, d := range summary.Drafts {
 		if l.urgent(summary, &d, workspace) {
 			next.Urgent = append(next.Urgent, d.ID)
@@ -153,7 +153,7 @@ func (s *StorePlans) judgeUnplaced(machine *state.Machine, r *control.StoreRepor
 	}
 	return keep, slices.DeleteFunc(extents, func(e model.Extent) bool {
 		_, kept := slices.BinarySearch(keep, e.ID)
-		return kept || slices.Contains(e.Shed, r.Node) // the feed cannot wait for the others to be read
+		return kept
 	}), takenBack
 }
 

@@ -158,7 +158,7 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 		return "waiting for the store " + summary.Awaited[0].Addr + " to return after the restore"
 	}
 	for _, n := range summary.View.Nodes {
-		suspect := func(id model.ExtentID) bool { return !orphans.isClean(n.ID, id, e.target.Made) }
+		suspect := func(id model.ExtentID) bool { return !orphans.isClean(summary, n.ID, id, e.target.Made) }
 		switch left, answered := e.undeleted[n.ID]; {
 		case !n.HasFiles() && vitals(n.ID).Stored == 0:
 		case !answered || slices.ContainsFunc(left, suspect):
@@ -166,6 +166,9 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 		case n.Roles.Has(model.Store) && archiving.mayBeUploading(n.ID, e.afterRequest):
 			return "waiting for the store " + n.Addr + " to end its upload"
 		}
+	}
+	if awaitsWord(summary) {
+		return "waiting for an operator's word to erase in the bucket"
 	}
 	if e.sweepAfter == nil {
 		e.sweepAfter, archiving.fullAfter = new(archiving.sweeps), archiving.sweeps

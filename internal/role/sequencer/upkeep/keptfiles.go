@@ -62,7 +62,7 @@ func (l *Leader) giveUpKept() (bool, error) {
 // ListStandIns answers control.ListStandIns.
 func (l *Leader) ListStandIns(context.Context, *control.None) (*[]control.StandIn, error) {
 	var files []control.StandIn
-	l.orphans.eachSpared(l.State.Summary().View, func(holder model.Node, file control.OrphanFile) {
+	l.orphans.eachUnknown(l.State.Summary(), func(holder model.Node, file control.OrphanFile) {
 		if holder.ID != 0 && !holder.Down || model.IsKeptObject(file.Last) {
 			files = append(files, control.StandIn{OrphanFile: file, Store: holder.ID})
 		}

@@ -189,9 +189,11 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	if warning != "" && len(status.Problems) == 0 {
 		status.Problems = []string{warning}
 	} else {
-		status.Problems = append(status.Problems, model.Without([]string{l.archiving.kept, short.warning(), contestWarning(summary)}, "")...)
+		warnings := []string{l.archiving.kept, short.warning(), contestWarning(summary), wordWarning(summary)}
+		status.Problems = append(status.Problems, model.Without(warnings, "")...)
 	}
-	status.Problems, status.Unknown = append(status.Problems, l.orphans.Unread(summary.View)...), l.orphans.Unknown(summary.View)
+	status.Problems = append(status.Problems, l.orphans.Unread(summary)...)
+	status.Unknown, status.Replaced = l.orphans.Count(summary)
 	for _, store := range summary.Awaited {
 		status.Problems = append(status.Problems, "the store "+store.Addr+" has yet to return since the restore: "+store.Advice())
 	}
@@ -207,12 +209,13 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	status.Problems, status.Lost = slices.Compact(status.Problems), cmp.Or(l.losses.stoppedAt(l.State, l.Now()), short.span())
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
 		status.Unerasable = l.archiving.kept
-	} else if contest := contestWarning(summary); contest != "" && l.erasure.hasOnlyArchivedLeft(l.State) {
+	} else if contest := contestWarning(summary); contest != "" && (awaitsWord(summary) || l.erasure.hasOnlyArchivedLeft(l.State)) {
 		status.Unerasable = contest
 	}
+	status.Unerasable = cmp.Or(wordWarning(summary), status.Unerasable)
 	status.Erasing = cmp.Or(l.erasure.waiting, l.unerasedEdge(l.erasure.target.Made))
 	var outstanding string
-	if status.Revocable, outstanding = revocable(l.State); status.Revocable > 0 && summary.Bounds.Redactions.Erased == summary.Bounds.Redactions.Made {
+	if status.Revocable, outstanding = revocable(l.State, &l.orphans); status.Revocable > 0 && summary.Bounds.Redactions.Erased == summary.Bounds.Redactions.Made {
 		status.Erasing, status.Unerasable = outstanding, outstanding
 	}
 	return status
@@ -226,7 +229,7 @@ func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, erro
 	if err := l.unheard(l.State.Summary()); err != nil {
 		return nil, err
 	}
-	if unread := l.orphans.Unread(view); len(unread) > 0 {
+	if unread := l.orphans.Unread(l.State.Summary()); len(unread) > 0 {
 		return nil, errors.New(unread[0])
 	}
 	if !l.plans.settled(view, l.awaited) || !l.archiving.listed(l.State) {

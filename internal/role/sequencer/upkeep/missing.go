@@ -199,7 +199,7 @@ func (l *Leader) noteListed(changed []model.Segment) (err error) {
 
 // forgo gives up all that the archive lacks.
 func (l *Leader) forgo(short *shortfall) (*model.SeqRange, error) {
-	if unread := l.orphans.Unread(l.State.Summary().View); len(unread) > 0 {
+	if unread := l.orphans.Unread(l.State.Summary()); len(unread) > 0 {
 		return nil, fmt.Errorf("%w: %s", control.ErrUnsafe, unread[0])
 	}
 	l.mu.Lock()

@@ -23,6 +23,7 @@ type Orphans struct {
 	kept   map[model.NodeID][]model.ExtentID // all of either kind, in rising order
 	clean  map[heldFile]uint64               // how many redactions each is known to be free of
 
+	rewrote bool                      // an erasure has written some of the archive's again since its offer
 	standby []model.Segment           // the archive's runs that are not read yet
 	listed  map[model.ExtentID]uint32 // the sizes of the archive's objects
 }
@@ -34,7 +35,7 @@ func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentI
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if offered.Store == 0 {
-		o.listed, o.standby = offered.Listing.Sizes, nil
+		o.listed, o.standby, o.rewrote = offered.Listing.Sizes, nil, false
 	}
 	var wanted []model.Segment
 	for _, run := range offered.Runs {
@@ -50,10 +51,8 @@ func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentI
 		keep = append(keep, run.ID)
 	}
 	slices.Sort(keep)
-	spared := spare(summary, offered, keep)
-	for _, file := range spared {
-		keep = append(keep, file.ID)
-	}
+	stay, spared := judge(summary, offered, keep)
+	keep = append(keep, stay...)
 	slices.Sort(keep)
 	if o.offers == nil {
 		o.offers, o.spared = map[model.NodeID][]model.Segment{}, map[model.NodeID][]control.OrphanFile{}

@@ -33,7 +33,8 @@ func keptSuccessor(s *state.Machine, object control.OrphanFile) model.Segment {
 // mayFetchBack reports whether a further archived segment may be written again: those that wait for upload take no more than a workspace.
 func (l *Leader) mayFetchBack() bool {
 	summary, sums := l.State.Summary(), l.State.SumSegments()
-	if summary.Contest != (model.Contest{}) { // the old object must stay, and another relay could take the new one for its own
+	// The old object must stay, and another relay could take the new one for its own.
+	if summary.Contest != (model.Contest{}) || awaitsWord(summary) {
 		return false
 	}
 	backlog := sums.Bytes - sums.ArchivedBytes

@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/deletion"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// Nothing says whose events an unknown file holds, or which redactions its writer knew. So an
-// erasure has each one searched, whoever wrote it, and only what the redactions cover is taken out.
+// A backup may need the rest of a spared file, and nothing says whose events that holds. So an erasure
+// has it searched, whoever wrote it, and only what the redactions cover is taken out.
 
 // heldFile is one holder's copy of a file. The archive is holder 0.
 type heldFile struct {
@@ -25,17 +26,23 @@ func held(holder model.NodeID, file control.OrphanFile) heldFile {
 	return heldFile{holder, file.ID, file.History, file.Size}
 }
 
-// mayBeNeeded reports a file that cannot be read now, or whose sound parts may complete another copy of the window's events.
-func mayBeNeeded(summary *state.Summary, file control.OrphanFile) bool {
-	return file.Problem != "" || file.Damaged && awaitsOrphans(&summary.Bounds, file.ID)
+// mayBeNeeded reports an unknown file that cannot be read now, or one whose sound parts may complete another copy of the window's events.
+func mayBeNeeded(summary *state.Summary, holder model.NodeID, file control.OrphanFile) bool {
+	return file.Problem != "" && namedFile(summary, holder, file).ID == 0 || mayHoldTheWindow(summary, file)
 }
 
-// isClean reports whether a store's file is kept as unknown, and is free of so many redactions.
-func (o *Orphans) isClean(store model.NodeID, id model.ExtentID, redactions uint64) bool {
+// freeOf is how many redactions a spared file is known to hold nothing of. It needs o.mu.
+func (o *Orphans) freeOf(summary *state.Summary, holder model.NodeID, file control.OrphanFile) uint64 {
+	return max(o.clean[held(holder, file)], namedFile(summary, holder, file).Redactions)
+}
+
+// isClean reports whether a holder's file is spared, and is free of so many redactions.
+func (o *Orphans) isClean(summary *state.Summary, holder model.NodeID, id model.ExtentID, redactions uint64) bool {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	i, found := slices.BinarySearchFunc(o.spared[store], id, func(file control.OrphanFile, id model.ExtentID) int { return cmp.Compare(file.ID, id) })
-	return found && o.clean[held(store, o.spared[store][i])] >= redactions
+	spared := o.spared[holder]
+	i, found := slices.BinarySearchFunc(spared, id, func(file control.OrphanFile, id model.ExtentID) int { return cmp.Compare(file.ID, id) })
+	return found && o.freeOf(summary, holder, spared[i]) >= redactions
 }
 
 // awaitSearch reports whether a store that serves has a file to search for so many redactions.
@@ -48,7 +55,9 @@ func (o *Orphans) awaitSearch(summary *state.Summary, redactions uint64) (due bo
 
 // isDue needs o.mu.
 func (o *Orphans) isDue(summary *state.Summary, holder model.NodeID, file control.OrphanFile, redactions uint64) bool {
-	return o.clean[held(holder, file)] < redactions && !mayBeNeeded(summary, file)
+	facts := factsOf(summary, holder, file)
+	facts.Redacted = o.freeOf(summary, holder, file) < redactions
+	return deletion.Judge(facts) == deletion.Search && !mayBeNeeded(summary, holder, file)
 }
 
 // next takes the outcome of a search, and returns the next for the files that are not yet free of so many redactions.
@@ -61,11 +70,23 @@ func (o *Orphans) next(summary *state.Summary, last *control.UnknownSearched, du
 	for _, file := range last.Clean {
 		o.clean[held(last.Store, file)] = last.Redactions
 	}
+	for _, file := range last.Rewritten { // a late upload or an old disk may bring it back as it was
+		delete(o.clean, held(last.Store, file))
+	}
+	if spared := o.spared[last.Store]; len(spared) > 0 && len(last.Rewritten) > 0 {
+		o.rewrote = o.rewrote || last.Store == 0
+		o.spared[last.Store] = slices.DeleteFunc(slices.Clone(spared), func(file control.OrphanFile) bool {
+			return slices.Contains(last.Rewritten, file)
+		})
+	}
 	search := &control.UnknownSearch{Redactions: summary.Bounds.Redactions.Made}
 	for _, file := range o.spared[last.Store] {
-		prior := summary.UnknownRange(file.ID).Redactions
-		if o.isDue(summary, last.Store, file, due) && (len(search.Files) == 0 || prior == search.Prior) {
-			search.Files, search.Prior = append(search.Files, file), prior
+		prior, named := summary.UnknownRange(file.ID).Redactions, namedFile(summary, last.Store, file)
+		if named.Kept {
+			prior = named.Redactions
+		}
+		if o.isDue(summary, last.Store, file, due) && (len(search.Files) == 0 || prior == search.Prior && named.Kept == search.Named) {
+			search.Files, search.Prior, search.Named = append(search.Files, file), prior, named.Kept
 		}
 	}
 	return search

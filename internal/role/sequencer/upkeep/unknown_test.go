@@ -30,8 +30,9 @@ func TestUnknownFilesGiveWayOldestFirstAndNeverTheWindowsOwn(t *testing.T) {
 		return orphans.Offer(s, offered)
 	}
 	require.Equal(t, []model.ExtentID{10, 11, 12, 13, 14, 15}, keeps(0))
-	require.Equal(t, control.UnknownFiles{Files: 5, Bytes: 500}, orphans.Unknown(s.summary.View))
-	require.Len(t, orphans.Unread(s.summary.View), 1)
+	unknown, _ := orphans.Count(&s.summary)
+	require.Equal(t, control.FileCount{Files: 5, Bytes: 500}, unknown)
+	require.Len(t, orphans.Unread(&s.summary), 1)
 	require.Equal(t, []model.ExtentID{10, 11, 12, 15}, keeps(101))
 	require.Equal(t, []model.ExtentID{10, 11, 12}, keeps(1<<30))
 
@@ -39,7 +40,7 @@ func TestUnknownFilesGiveWayOldestFirstAndNeverTheWindowsOwn(t *testing.T) {
 	require.Equal(t, []model.ExtentID{11}, keeps(1<<30))
 	s.summary.Unknown = nil
 	require.Empty(t, keeps(0))
-	require.Empty(t, orphans.Unread(s.summary.View))
+	require.Empty(t, orphans.Unread(&s.summary))
 }
 
 func TestWhatALaterHistoryHasLeftInTheArchiveExpires(t *testing.T) {
@@ -52,7 +53,8 @@ func TestWhatALaterHistoryHasLeftInTheArchiveExpires(t *testing.T) {
 	}
 	var orphans Orphans
 	require.Equal(t, []model.ExtentID{2001, 2002}, orphans.Offer(s, offered))
-	require.EqualValues(t, 2, orphans.Unknown(s.summary.View).Files)
+	unknown, _ := orphans.Count(&s.summary)
+	require.EqualValues(t, 2, unknown.Files)
 	require.False(t, orphans.overdue(&s.summary))
 	s.summary.Bounds.TrimmedMicros = 15
 	require.Equal(t, []model.ExtentID{2002}, orphans.Offer(s, offered))
@@ -77,5 +79,7 @@ func TestEveryUnknownFileIsSearchedForEachRedactionAndNoneIsGivenUp(t *testing.T
 	require.Equal(t, &control.UnknownSearch{Files: files[2:3], Redactions: 2, Prior: 2}, search, "a rival never had the prior ones")
 	require.Empty(t, orphans.next(&s.summary, &control.UnknownSearched{Clean: search.Files, Redactions: 2}, 2).Files)
 	require.True(t, orphans.unsettled(&s.summary, 2), "one cannot be read")
-	require.Equal(t, []bool{true, false, false}, []bool{orphans.isClean(0, 10, 2), orphans.isClean(0, 10, 3), orphans.isClean(0, 11, 2)})
+	require.True(t, orphans.isClean(&s.summary, 0, 10, 2))
+	require.False(t, orphans.isClean(&s.summary, 0, 10, 3))
+	require.False(t, orphans.isClean(&s.summary, 0, 11, 2))
 }

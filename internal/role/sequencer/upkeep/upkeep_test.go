@@ -244,12 +244,12 @@ func TestAnErasureIsRevocableUntilEveryDoubtfulUploadIsPlugged(t *testing.T) {
 	require.Equal(t, []model.Segment{{ID: old[1].ID, Last: old[1].Last}, {ID: old[2].ID, Last: old[2].Last}}, plugged)
 	w.apply(state.Command{Erased: 1})
 	for i := range plugged {
-		count, why := revocable(w)
+		count, why := revocable(w, new(Orphans))
 		require.EqualValues(t, 1, count)
 		require.Contains(t, why, fmt.Sprint("to ", plugged[i].Last))
 		change(state.SegmentChange{Settled: plugged[i : i+1]})
 	}
-	count, _ := revocable(w)
+	count, _ := revocable(w, new(Orphans))
 	require.Zero(t, count)
 }
 

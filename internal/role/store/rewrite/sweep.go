@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/deletion"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/archive"
@@ -48,7 +49,9 @@ func (r *Rewriter) deleteGarbage(ctx context.Context, sweep *control.Sweep, run 
 		return err
 	}
 	var keep []model.ExtentID
-	if sweep.Through == control.NoEnd { // any other meets only expired events
+	if sweep.Through != control.NoEnd { // the leader has asked only for what has expired
+		keep = unexpired(garbage, sweep.Expired)
+	} else {
 		if keep, err = r.offerOrphans(ctx, garbage, objects, sweep.Expired, &control.ArchiveListing{Store: r.Self, Run: run, Sweep: sweep.Number}); err != nil {
 			return err
 		}
@@ -86,6 +89,17 @@ func (r *Rewriter) deleteGarbage(ctx context.Context, sweep *control.Sweep, run 
 		err = fault
 	}
 	return err
+}
+
+// unexpired returns, in rising order, the objects that stay if nothing but their age is known.
+func unexpired(objects []model.Segment, expired model.Seq) (keep []model.ExtentID) {
+	for _, object := range objects {
+		if deletion.Judge(deletion.File{Expired: object.Last <= expired}) != deletion.Delete {
+			keep = append(keep, object.ID)
+		}
+	}
+	slices.Sort(keep)
+	return keep
 }
 
 // list counts a plug among the objects only for a sweep of what has expired.

@@ -10,14 +10,16 @@ import (
 )
 
 // redactKept is segment.Redacted for a file of kept records. Its rows have no seqs of the feed, so an account loses all of them.
-func redactKept(size uint32, read func(segment.Span) ([]byte, error), r segment.Redactor) (file []byte, changed bool, err error) {
+func redactKept(
+	size uint32, origin model.ExtentID, read func(segment.Span) ([]byte, error), r segment.Redactor,
+) (file []byte, changed bool, err error) {
 	if file, err = read(segment.Span{Length: min(size, records.PrefixSize)}); err != nil || records.HeadSize(file) == 0 {
 		return nil, false, cmp.Or(err, segment.ErrCorrupt)
 	}
 	if file, err = read(segment.Span{Length: size}); err != nil {
 		return nil, false, err
 	}
-	file, changed, err = records.Without(file, func(did string) bool {
+	file, changed, err = records.Without(file, origin, func(did string) bool {
 		key := model.ShardKey(did)
 		if !r.MayCover(key) {
 			return false

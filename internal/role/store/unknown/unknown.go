@@ -1,5 +1,5 @@
-// Package unknown erases redacted events from the files that the state does not know, on a store or in
-// the archive. It keeps all else in them, since a newer backup may need that. The leader says which to search.
+// Package unknown erases redacted events from the files that the state does not list, on a store or in
+// the archive. It keeps all else in them, since a backup may need that. The leader says which to search.
 package unknown
 
 import (
@@ -48,10 +48,17 @@ func (e Eraser) Erase(ctx context.Context, limit time.Duration) (failed error) {
 		}
 		outcome = &control.UnknownSearched{Store: e.Store, Redactions: search.Redactions}
 		for _, file := range search.Files {
-			if left, err := e.erase(ctx, file, r); err != nil {
+			left, err := e.erase(ctx, file, search.Named, r)
+			if err != nil {
 				failed = fmt.Errorf("file %d: %w", file.ID, err)
 				outcome.Problem = failed.Error()
-			} else if outcome.Clean = append(outcome.Clean, file, left); time.Now().After(until) {
+				continue
+			}
+			outcome.Clean = append(outcome.Clean, file, left)
+			if left.ID != file.ID {
+				outcome.Rewritten = append(outcome.Rewritten, file)
+			}
+			if time.Now().After(until) {
 				break
 			}
 		}
@@ -59,7 +66,7 @@ func (e Eraser) Erase(ctx context.Context, limit time.Duration) (failed error) {
 }
 
 // erase returns the file that is left in its place.
-func (e Eraser) erase(ctx context.Context, old control.OrphanFile, r segment.Redactor) (control.OrphanFile, error) {
+func (e Eraser) erase(ctx context.Context, old control.OrphanFile, named bool, r segment.Redactor) (control.OrphanFile, error) {
 	size := old.Size
 	if e.Store != 0 {
 		size = model.PagedSize(size)
@@ -67,7 +74,11 @@ func (e Eraser) erase(ctx context.Context, old control.OrphanFile, r segment.Red
 	read := func(span segment.Span) ([]byte, error) { return e.Holder.Read(ctx, old, span) }
 	file, changed, err := segment.Redacted(size, read, r)
 	if errors.Is(err, segment.ErrCorrupt) {
-		file, changed, err = redactKept(size, read, r)
+		var origin model.ExtentID
+		if named {
+			origin = old.ID
+		}
+		file, changed, err = redactKept(size, origin, read, r)
 	}
 	if errors.Is(err, segment.ErrCorrupt) {
 		return old, e.Holder.Blank(ctx, old, r)

@@ -225,6 +225,8 @@ const (
 	Chunks       Table = 's'      // last seq: Chunk
 	Takedowns    Table = 't'      // DID: nothing
 	Unshown      Table = 'U'      // last seq: a model.SeqRange of pieces
+	BackupsRow   Table = 'P'      // storage.Backups
+	Replaced     Table = 'B'      // extent id: storage.ReplacedFile
 	VersionRow   Table = 'v'      // model.ClusterVersion
 )
 

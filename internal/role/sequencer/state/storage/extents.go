@@ -121,6 +121,7 @@ func (m *Machine) TendExtents(t *Tick) {
 	for spent := range catalog.Expiring(0, m.spentThrough()) {
 		e := m.extents[spent.ID]
 		if e.Pins <= 0 || slices.Contains(t.LetGo, e.ID) || m.Totals.Now-e.Used >= t.Retention+parkTime || m.overridesPins(e, t.Retention) {
+			m.noteReplaced(ReplacedFile{ID: e.ID, Last: e.LastSeq, Redactions: m.Totals.Redactions.Erased}, false)
 			m.deleteExtent(e.ID)
 		}
 	}

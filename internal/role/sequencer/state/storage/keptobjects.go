@@ -62,7 +62,13 @@ func (m *Machine) changeKeptObject(s *model.Segment, change func()) {
 // retireKept takes a file that is still listed. It leaves its object to the next full sweep.
 func (m *Machine) retireKept(f model.KeptFile) {
 	s := m.keptObject(new(f.Object()))
-	if m.dropSegmentExtent(s); len(s.Uploads) > 0 { // any later redaction may cover some of its rows
+	file := ReplacedFile{ID: f.ID, History: s.History, Redactions: f.Redactions, Kept: true}
+	if !s.Archived {
+		file.OnStores = s.Size
+	}
+	m.noteReplaced(file, true)
+	m.dropSegmentExtent(s)
+	if len(s.Uploads) > 0 { // any later redaction may cover some of its rows
 		m.changeKeptObject(s, func() {
 			*s = model.Segment{Last: s.Last, LastTime: m.Totals.Now, Redactions: math.MaxUint64, Uploads: m.retireUploads(s)}
 		})

@@ -41,8 +41,10 @@ type SegmentChange struct {
 	Settled []model.Segment `cbor:",omitempty"`
 	// Listed are archived segments, by name, whose Gone has changed.
 	Listed []model.Segment `cbor:",omitempty"`
-	// Reissue is an unknown file that is to be written again. The result has the new id.
+	// Reissue is an unlisted file that an erasure is to write again. The result has the new id.
 	Reissue model.ExtentID `cbor:",omitempty"`
+	// Backup comes before the state is copied for one, and Unvouched before the jump of a start that nothing vouches for. They need Version8.
+	Backup, Unvouched bool `cbor:",omitempty"`
 }
 
 // The list of drafts is replaced, never edited, because summaries hand it out.
@@ -73,6 +75,12 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 	case c.Reissue != 0:
 		id, err := m.reissue(c.Reissue)
 		return model.Segment{ID: id}, err
+	case c.Backup:
+		m.noteBackup()
+		return model.Segment{}, nil
+	case c.Unvouched:
+		m.noteUnvouched()
+		return model.Segment{}, nil
 	case c.Uploading != nil:
 		return model.Segment{}, m.noteUploading(c.Uploading, c.Store)
 	}
@@ -158,6 +166,7 @@ func (m *Machine) tendDrafts() {
 			if m.removeDraft(d.ID); d.Archived {
 				m.deleteExtent(d.ID)
 			}
+			m.noteReplaced(ReplacedFile{ID: old.ID, History: old.History, Last: old.Last, Redactions: m.Totals.Redactions.Erased}, true)
 			m.dropSegmentExtent(old)
 			d.Uploads = m.retireUploads(old)
 			m.changeSegment(old, func() { *old = d.Segment })

@@ -30,6 +30,7 @@ type Machine struct {
 	entryEnds []model.Seq         // the last seqs of the newest entries
 	growing   model.OrderRecord
 	kept      keeping
+	replaced  replaced
 
 	catalogMu sync.Mutex
 	catalog   catalog.Catalog
@@ -73,6 +74,7 @@ func (m *Machine) Load() error {
 			return true
 		}),
 		m.loadKept(),
+		m.loadReplaced(),
 	)
 }
 

@@ -32,6 +32,9 @@ func (m *Machine) disown(ids ledger.UnknownIDs) {
 // keeps its name but for an id that no history reaches before that object has expired.
 func (m *Machine) reissue(id model.ExtentID) (model.ExtentID, error) {
 	const farAbove = 1 << 32
+	if file := m.replaced.File(id); file.Kept {
+		return m.reissueReplaced(file), nil
+	}
 	t := &m.Totals
 	if !t.IsUnknown(id) && id > min(t.LastExtent, model.ExtentID(t.History.Seq)) {
 		return id + farAbove, nil
@@ -43,10 +46,12 @@ func (m *Machine) reissue(id model.ExtentID) (model.ExtentID, error) {
 	return u.Last - model.ExtentID(t.Reissued), nil
 }
 
-// NoteContest adds to the contest of the archive. The zero value ends it.
+// NoteContest adds to the contest of the archive. The zero value is an operator's word that no other relay needs it.
 func (m *Machine) NoteContest(c model.Contest) {
 	if known := m.Totals.Contest; c != (model.Contest{}) {
 		c = model.Contest{Moved: c.Moved || known.Moved, Rival: max(c.Rival, known.Rival), Branch: known.Branch}
+	} else {
+		m.vouch()
 	}
 	m.Totals.Contest = c
 }
