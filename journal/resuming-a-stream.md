@@ -34,7 +34,7 @@ The search for the oldest cursor of a host that refuses 0 runs on the one connec
 
 ## What it costs
 
-A dial repeats 3 events where it repeated 1, and at most 33 at a busy host. They are parsed, and not verified or stored. A row grows by about 30 bytes, by the arithmetic. Nothing was timed. A quiet host that lets events expire without a notice gets one more dial for each connection, where it got one every ten minutes.
+A dial repeats 3 events where it repeated 1, and at most 33 at a busy host. They are parsed, and not verified or stored. A row grows by about 35 bytes, by the arithmetic. Nothing was timed. A quiet host that lets events expire without a notice gets one more dial for each connection, where it got one every ten minutes.
 
 If an account is deleted while its host is not connected, and it wrote the cursor's event and both marks, the host is read again from its oldest event. So it is at version 7, which stores no marks, for the cursor's event alone. `TestADeletionThatErasesTheOverlapRepeatsAndLosesNothing` shows on the reference PDS that consumers see nothing of it.
 
@@ -47,6 +47,7 @@ If an account is deleted while its host is not connected, and it wrote the curso
 | A first event beyond the cursor was taken from any host that had not replayed to this reader. That missed a reset whose overlap was erased, which a look-back had found | A model-run check, in 2 of 1,600 scripts. So one question on a second connection is left: `TestAResetIsSeenThoughItsWholeOverlapIsErased` |
 | The narrower cursor after `OutdatedCursor` was forgotten at a failed dial, so a strict host that is slow to let go was never read | The same check: `TestAStrictHostThatIsSlowToLetGoIsReadThoughItsOverlapHasExpired` |
 | After going back, repair gave a slow host only 30 s to begin the new stream | The same scripts. It now gets the 90 s of any replay |
+| A mark was written as an array, which is not omitted when it is zero. A drop at version 7 would have stopped the old voters | `TestThisTreeAppliesTheLastReleasesLogsAsThatDid` |
 
 ## What is left
 

@@ -2,9 +2,8 @@ package model
 
 // Mark is an event of a host's stream. The zero value is none.
 type Mark struct {
-	_      struct{} `cbor:",toarray"`
-	Seq    int64
-	Digest uint64 // as in StreamPosition
+	Seq    int64  `cbor:"1,keyasint,omitempty"`
+	Digest uint64 `cbor:"2,keyasint,omitempty"` // as in StreamPosition
 }
 
 // Mark is the event at the cursor.
