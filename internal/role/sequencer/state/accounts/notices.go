@@ -70,7 +70,7 @@ func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sigh
 	case c.Time != 0 && c.Time == last.Time && c.Status.Inactive != a.Seen.Status.Inactive:
 		m.ask(a, "the host sent a status that may be a replay of its last one")
 	}
-	if c.Status.Inactive && a.flows() && m.Reached(model.Version8) && !m.wroteSinceNotice(a) {
+	if c.Status.Inactive && a.flows() && m.Reached(model.Version8) && m.followsAllParked(a, c) {
 		m.change(a).Parked.Mislaid.Reread = 0 // a second reading has passed all that is parked
 	}
 	m.setStatus(a, c.Status, c.Time)
@@ -83,6 +83,16 @@ func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sigh
 	m.passOn(a, c.Status, at)
 	m.resume(a)
 	return model.Sequenced
+}
+
+// followsAllParked is false across a break in the host's stream, where seqs do not compare.
+func (m *Machine) followsAllParked(a open, c *model.Claim) bool {
+	follows := true
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
+		follows = sightingOf(c).follows(&p.Claim)
+		return follows
+	})
+	return follows
 }
 
 // mayBeOld reports a notice that was relayed before, or a status that a reset stream may
