@@ -9,7 +9,7 @@ let cursor = 0
 
 await new Firehose({
   service: relayUrl.replace(/^http/, 'ws'),
-  idResolver: new IdResolver({ plcUrl, fetch }), // its own fetch refuses loopback
+  idResolver: new IdResolver({ plcUrl, fetch, timeout: 60_000 }), // its own fetch refuses loopback, and its 3 s are too few on a busy machine
   unauthenticatedHandles: true,
   getCursor: () => cursor,
   handleEvent: ({ seq, event, uri, did }) => {
