@@ -110,6 +110,8 @@ type KeptDraft struct {
 	Follows bool `cbor:",omitempty"`
 	// Optional is set for a digest, for which nothing waits. The leader takes it out.
 	Optional bool `cbor:",omitempty"`
+	// Oldest is the first of the files that it replaces, unless it is needed for an erasure or a loss. The leader takes it out.
+	Oldest model.ExtentID `cbor:",omitempty"`
 	// Along are the earlier drafts of the same change, whose time begins anew.
 	Along []model.ExtentID
 	// Avoid are the stores that its writer has lately failed to reach. The leader takes it out.

@@ -14,7 +14,7 @@ const (
 type KeptRoom struct {
 	// No new record is kept beyond Budget. What takes the place of older rows may go on up to Most, since those leave only afterwards.
 	Budget, Most int64
-	// Stores is all that the window leaves, or 0 if that has no limit. Only an import after a loss goes so far.
+	// Stores is all that the window and the files for backups leave, or 0 if that has no limit.
 	Stores int64
 	// Records and Digests are the sizes of the files.
 	Records, Digests int64
@@ -63,6 +63,12 @@ func (r KeptRoom) TakesImported(k *Keeping, bytes int64) bool {
 		return r.Stores == 0 || bytes < r.below(r.Stores)
 	}
 	return r.Takes(bytes)
+}
+
+// TakesRewritten reports whether files of a size may be written again although a backup keeps the old ones.
+// That must not bring the records near their budget.
+func (r KeptRoom) TakesRewritten(bytes int64) bool {
+	return r.Stores == 0 || bytes <= r.Stores-min(r.Budget, r.Used()+2*r.Budget/sparePart)
 }
 
 // During returns the room while the kept records stand so. An import after a loss has them twice, until it ends.

@@ -50,6 +50,18 @@ func TestOnlyAnImportAfterALossMayPassTheBudget(t *testing.T) {
 	require.False(t, r.TakesImported(&Keeping{Former: former, Widens: true}, 1))
 }
 
+func TestFilesForBackupsNeverMakeTheBudgetShort(t *testing.T) {
+	for records := int64(0); records < 700; records += 10 {
+		r := KeptRoom{Budget: 800, Stores: 900, Records: records}
+		for r.TakesRewritten(10) {
+			r.Stores -= 10
+			r.Budget = min(r.Budget, r.Stores)
+		}
+		require.Less(t, r.Stores, int64(900), "some are written")
+		require.False(t, r.IsShort(), "%+v", r)
+	}
+}
+
 func TestWhichPatternsTheRoomAdmits(t *testing.T) {
 	const a, b, c = "com.example.a", "org.example.b", "net.example.c"
 	whole := func(patterns ...string) (k Keeping) {

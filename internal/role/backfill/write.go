@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -43,6 +44,10 @@ func (k *Keeper) write(ctx context.Context, b *records.Builder, f model.KeptFile
 func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFile, change *control.KeptChange, seal sealer) error {
 	draft := &control.KeptDraft{Size: f.Size, Redactions: f.Redactions, Replaces: len(change.Remove) > 0, Follows: change.Followed != nil, Optional: f.Tier > 0}
 	draft.Archived = slices.ContainsFunc(change.Remove, func(old model.KeptFile) bool { return old.Archived })
+	erases := slices.ContainsFunc(change.Remove, func(old model.KeptFile) bool { return old.Redactions < f.Redactions })
+	if draft.Replaces && !erases && !k.lacksFiles.Load() {
+		draft.Oldest = slices.MinFunc(change.Remove, func(a, b model.KeptFile) int { return cmp.Compare(a.ID, b.ID) }).ID
+	}
 	unlisted := int64(f.Size)
 	for _, earlier := range change.Add {
 		draft.Along = append(draft.Along, earlier.ID)

@@ -108,7 +108,7 @@ func (o *leadership) beginKept(ctx context.Context, d *control.KeptDraft) (*mode
 	if len(chosen) == 0 {
 		return nil, control.ErrNoStores
 	}
-	d.Avoid, d.Optional = nil, false
+	d.Avoid, d.Optional, d.Oldest = nil, false, 0
 	result, err := o.keep(ctx, storage.KeepCommand{Begin: d, Stores: chosen})
 	if err != nil {
 		return nil, err

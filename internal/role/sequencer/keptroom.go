@@ -32,6 +32,7 @@ type keptRefusals struct {
 func (o *leadership) keptRoom(list *control.KeptList) model.KeptRoom {
 	summary, segments := o.state.Summary(), o.state.SumSegments()
 	d := plan.Division{Capacity: plan.Capacity(summary.View, o.contacts.Vitals), Age: o.windowAge(summary), Stay: o.retention()}
+	d.Replaced = summary.Replaced.KeptOnStores
 	if summary.Bounds.Trimmed > 0 { // it has had its time to grow, though a quiet relay's may be empty now
 		d.Age = summary.Now
 	}
@@ -84,6 +85,9 @@ func (o *leadership) admitKept(d *control.KeptDraft) error {
 	}
 	// The keeper itself fits digests and the log's files to the room, and the deaths in those must be kept whatever they take.
 	room, imports := o.keptRoom(list), !d.Follows && !d.Replaces && !d.Optional
+	if d.Oldest != 0 && o.state.Summary().Replaced.Newest.Names(d.Oldest) && !room.TakesRewritten(drafted+int64(d.Size)) {
+		return control.ErrNoRoomToKeep
+	}
 	mustWait := d.Follows && !view.Reached(model.Version8) && room.IsFull()
 	if mustWait || imports && !room.TakesImported(&list.Keeping, added+int64(d.Size)) {
 		o.keptRefusals.file.Store(new(time.Now()))

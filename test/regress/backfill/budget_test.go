@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -418,4 +420,27 @@ func TestARelayAtItsBudgetServesBackfillsAgainAfterALoss(t *testing.T) {
 	require.Less(t, w.status().Bytes, int64(7e6))
 	w.restart("--retention=20s")
 	w.awaitTruth()
+}
+
+// Each purge would leave all the records behind once more, for the backup before it.
+func TestFilesThatStayForBackupsLeaveTheFeedAndNewRecordsTheirRoom(t *testing.T) {
+	w := newWorld(t)
+	large, alice := w.large(40), w.old(3, notes)
+	w.start(1, "--keep-records=all", "--max-disk=80MB", "--max-kept=40MB", "--memory=512MiB", "--retention=24h")
+	w.requireFirstAnswer()
+	for round := range 5 {
+		w.nodes[0].Do(t, "backup", filepath.Join(t.TempDir(), "backup"))
+		for key := round; key < 40; key += 10 {
+			large.write(remove(likes, key))
+		}
+		time.Sleep(promised)
+		harness.Leap(t, 65*time.Minute, 65*time.Minute, w.nodes...)
+		alice.write(alice.put(notes, round))
+		time.Sleep(3 * time.Minute)
+		alice.write(alice.put(notes, round))
+		w.requireSoon()
+		status := harness.AwaitCluster(t, w.nodes[0], func(wire.Cluster) bool { return true })
+		require.Less(t, status.Nodes[0].Stored, int64(60e6), "the window keeps an eighth of the room")
+	}
+	w.nodes[0].Do(t, "accounts", "redact", large.DID, "--yes")
 }

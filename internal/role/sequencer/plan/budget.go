@@ -18,6 +18,8 @@ type Division struct {
 	// Projected is what the window takes once it spans its Stay at the live rate. Age is how long it has had to grow.
 	Projected int64
 	Age, Stay time.Duration
+	// Replaced is the size of the kept files that stay on the stores only for backups.
+	Replaced int64
 	// InBucket says that the kept files leave the stores.
 	InBucket bool
 }
@@ -36,8 +38,8 @@ func (d Division) KeptRoom() model.KeptRoom {
 	if d.Asked > 0 {
 		budget = min(d.Asked, d.Capacity*7/8-d.Events)
 	}
-	budget = max(budget, 1)
-	stores := max(budget, d.Capacity*7/8-window)
+	stores := max(max(budget, d.Capacity*7/8-window)-d.Replaced, 1)
+	budget = min(max(budget, 1), stores)
 	return model.KeptRoom{Budget: budget, Most: min(2*budget, stores), Stores: stores}
 }
 

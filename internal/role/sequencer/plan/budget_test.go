@@ -23,6 +23,8 @@ func TestKeptRecordsGetWhatTheWindowLeaves(t *testing.T) {
 		"one that leaves nothing":    {Division{Capacity: 800, Events: 700, Age: stay}, 1, 1},
 		"the flag":                   {Division{Asked: 500, Capacity: 800, Projected: 700}, 500, 500},
 		"a flag that the disks deny": {Division{Asked: 5000, Capacity: 800, Events: 100}, 600, 600},
+		"a few files for backups":    {Division{Capacity: 800, Events: 300, Age: stay, Replaced: 50}, 300, 350},
+		"many":                       {Division{Capacity: 800, Events: 300, Age: stay, Replaced: 150}, 250, 250},
 		"a bucket":                   {Division{Capacity: 800, Events: 700, InBucket: true}, 0, 0},
 		"a bucket and the flag":      {Division{Asked: 5000, Capacity: 800, InBucket: true}, 5000, 10000},
 	} {
