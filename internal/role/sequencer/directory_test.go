@@ -32,7 +32,7 @@ type fakeDirectory struct {
 	// A whole page after holdAfter waits until held is closed.
 	holdAfter string
 	held      chan struct{}
-	// beforeAnswer runs once a lookup has read its document.
+	// beforeAnswer runs once a lookup has read its document or audit log.
 	beforeAnswer func()
 	lookups      int
 	audits       bool // it serves audit logs
@@ -105,7 +105,7 @@ func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case d.audits && strings.HasSuffix(r.URL.Path, "/log/audit"):
 			did := strings.Split(r.URL.Path, "/")[1]
 			lines := slices.DeleteFunc(slices.Clone(d.feed[:cmp.Or(d.auditsFrom, len(d.feed))]), func(line string) bool { return !strings.Contains(line, did) })
-			body = []byte("[" + strings.Join(lines, ",") + "]")
+			body, wait = []byte("["+strings.Join(lines, ",")+"]"), d.beforeAnswer
 		case document == nil:
 			status = http.StatusNotFound
 		default:

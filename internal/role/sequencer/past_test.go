@@ -79,23 +79,37 @@ func TestWithNoFeedTheAuditLogDatesAReturn(t *testing.T) {
 func TestAnOperationDuringAFirstLookupLeavesNoPastUnknown(t *testing.T) {
 	r, renamed := newRigWith(t, Config{}, func(d *fakeDirectory) { d.audits = true }), atptest.NewAccount("renamed")
 	r.directory.publish(renamed, oldHost)
-	r.readFeed()
-	held := make(chan struct{})
-	r.directory.do(func() { r.directory.holdAfter, r.directory.held = strconv.Itoa(len(r.directory.feed)), held })
 	r.directory.publish(renamed, oldHost)
+	r.readFeed()
+	asked, answer := make(chan struct{}), make(chan struct{})
+	r.directory.do(func() {
+		r.directory.beforeAnswer = sync.OnceFunc(func() {
+			close(asked)
+			<-answer
+		})
+	})
 	var lookup sync.WaitGroup
 	lookup.Go(func() { call(r, control.Lookup, renamed.DID) })
-	r.eventually(func() bool { return r.isLookingUp(renamed.DID) })
-	close(held)
+	<-asked
+	r.directory.publish(renamed, oldHost)
+	r.readFeed()
+	close(answer)
 	lookup.Wait()
 	require.False(t, r.account(renamed).Returned)
 }
 
-func (r *rig) isLookingUp(did string) bool {
-	ids := r.leadership.Load().identities
-	ids.mu.Lock()
-	defer ids.mu.Unlock()
-	return ids.lookups[did] != nil
+func TestAnOperationThatTheFeedBringsAfterAFirstLookupLeavesNoPastUnknown(t *testing.T) {
+	r, moved := newRigWith(t, Config{}, func(d *fakeDirectory) { d.audits = true }), atptest.NewAccount("moved")
+	r.directory.publish(moved, oldHost)
+	r.readFeed()
+	held := make(chan struct{})
+	r.directory.do(func() { r.directory.holdAfter, r.directory.held = strconv.Itoa(len(r.directory.feed)), held })
+	r.directory.publish(moved, newHost)
+	require.Equal(t, oldHost, call(r, control.Lookup, moved.DID).Host)
+	close(held)
+	r.readFeed()
+	r.eventually(func() bool { return r.account(moved).Identity.Host == newHost })
+	require.False(t, r.account(moved).Returned)
 }
 
 // A download that outlives its host's reader has no ingest to wait for.
