@@ -57,6 +57,8 @@ If an account is deleted while its host is not connected, and it wrote the curso
 - A host that calls the overlap outdated, and then takes over 30 s to begin its replay, gets a `#sync`. That needed the cursor's own event to have expired, and now needs only the one three before.
 - A floor from before version 8, or from a restore, has no oldest event. A new stream below it shows only by its dates, up to five minutes late.
 
+`TestAResetIsSeenThoughItsWholeOverlapIsErased` and `TestAResetIsSeenThoughItHasTheSameNoticeAtTheCursor` expect the first two to fail, as "an unseen new stream".
+
 ## Tests
 
 `TestAStreamIsResumedWithNoEventMissedOrOvertaken` plays 5,000 seeded hosts that send no `FutureCursor` or `OutdatedCursor`, ignore the cursor, replay nothing, start slowly, erase events and go back, with and without stored marks. It demands that no event is missed or overtaken, and that no dropped one is taken. The five rows' tests no longer expect a bug.

@@ -38,15 +38,21 @@ The bound of 1,024 unknown accounts stays too. With a row for each, any host cou
 
 **Not traced.** One soak lost two commits of a `did:web` behind a `#sync`. Its site was down for 28 s, in which its host answered `FutureCursor` once and the relay was killed twice.
 
-## The bounds stay, and end in a `#sync`
+## Beyond the bound, the host's row stands in
 
 [A model-run check](../histories-that-look-alike.md#chains12) found that one bound hid a silent miss. An account that the directory did not know, beyond its host's 1,024, had no row in which to note its refused commits. Once it was known, its next commit began the chain.
 
-From version 8 the host's row keeps the lowest and the highest rev of such commits. A first commit that builds on a rev between them goes out as a `#sync`. Revs that are counters have their own span. That needs no expiry, and a host can widen only its own span. A span of dates was rejected: it would also have caught accounts that last wrote before the flood.
+From version 8 the host's row keeps the lowest and the highest rev of such commits, and the seq of the first. An account whose chain would begin behind a rev between them has its host read again from there, once, within the usual reach. If the commits do not come, a `#sync` begins its chain. That needs no expiry, and a host can widen only its own span. Revs that are counters have their own. A span of dates was rejected: it would also have caught accounts that last wrote before the flood.
 
-| Old test | Now | Reason |
-|---|---|---|
-| `TestAHostIsReadAgainHoweverFarBackThatIs` | `TestOnlyASmallHostIsReadAgainHoweverFarBackThatIs` | For a large host it demands one `#sync`, and that the cursor stays |
-| `TestAnAccountThatMovedToASilentHostIsFoundThoughItsCommitCannotBeSetAside` (V20) | `TestASweepFindsAMovedAccountWhoseCommitCouldNotBeSetAside` | The account is only late. The old test's host had no list, so it could not show the `#sync` |
+`TestAnAccountThatWasUnknownBeyondTheBoundIsReadAgain` has an account that writes again, one that a sweep finds, and one whose commits have expired.
 
-`TestAnAccountThatWasUnknownBeyondTheBoundBeginsWithASync` fails without the span.
+**Open: a large host is not set back by over 100,000 seqs.** These were weighed, and neither was built.
+
+| Option | Why not |
+|---|---|
+| A rate in place of the bound, such as once an hour | All of the host's accounts wait while it is read again, and one user can bring that about |
+| Hand the commit to a second connection, as an event that is set aside | The account's row has only its first seq, so that would read up to the cursor. It does nothing for a host that refuses a second connection, which is the usual way here |
+
+`TestAHostIsReadAgainHoweverFarBackThatIs` is now `TestOnlyASmallHostIsReadAgainHoweverFarBackThatIs`. For a large host it demands one `#sync` and that the cursor stays, beside the row that is expected to fail.
+
+**Open: V20.** An account that moved to a silent host waits for a sweep if its commit could not be set aside. `TestASweepFindsAMovedAccountWhoseCommitCouldNotBeSetAside` demands the `#sync` by then. Neither of these was built: room of its own for accounts that the directory knows only moves the bound, and a stored list of all such accounts, asked at one a second, is slower than a sweep once a stranger has filled it.

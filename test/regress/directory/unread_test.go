@@ -5,6 +5,7 @@ package directory
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // foundWithNoAuditLog has a host send the first commit of an account that lives at a silent one, and reports whether a #sync follows.
@@ -98,4 +101,17 @@ func TestAnUnprovenCommitOutlastsItsLeader(t *testing.T) {
 		}
 		arrive()
 	}))
+}
+
+func TestAnAccountThatMovedToASilentHostIsFoundThoughItsCommitCannotBeSetAside(t *testing.T) {
+	w := newWorld(t, 1)
+	for i := range triage.AsidePerHost {
+		w.post(atptest.NewAccount(fmt.Sprint("unknown", i)), w.other)
+	}
+	time.Sleep(time.Minute)
+	var missed error
+	if !w.finds(func(_ *world, arrive func()) { arrive() }) {
+		missed = errors.New("it has no #sync before a sweep")
+	}
+	testkit.OpenBug(t, "V20", missed)
 }

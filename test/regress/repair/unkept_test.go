@@ -14,10 +14,20 @@ import (
 	"driftwood.example/driftwood/test/harness"
 )
 
-func TestAnAccountThatWasUnknownBeyondTheBoundBeginsWithASync(t *testing.T) {
-	for unknown, story := range map[int]string{0: commits(3), triage.AsidePerHost: "sync"} {
-		t.Run(fmt.Sprint(unknown, " others"), func(t *testing.T) {
-			w := newWorld(t)
+func TestAnAccountThatWasUnknownBeyondTheBoundIsReadAgain(t *testing.T) {
+	const unknown = triage.AsidePerHost
+	for name, c := range map[string]struct {
+		expires bool
+		later   int
+		story   string
+	}{
+		"it writes again":          {later: 1, story: commits(3)},
+		"a sweep finds it":         {story: commits(2)},
+		"its commits have expired": {expires: true, later: 1, story: "sync"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			harness.NeedsSimulation(t)
+			w := newWorld(t, "--sweep-interval=3m")
 			w.known("mark")
 			for i := range unknown {
 				w.host.stream(atptest.NewAccount(fmt.Sprint("unknown", i)).Post().Frame)
@@ -31,9 +41,12 @@ func TestAnAccountThatWasUnknownBeyondTheBoundBeginsWithASync(t *testing.T) {
 			a.post(2)
 			time.Sleep(time.Minute)
 			w.directory.Publish(a.DID, a.Document(w.host.URL))
-			time.Sleep(10 * time.Second)
-			a.post(1)
-			a.require(story)
+			if c.expires {
+				w.host.change(func() { w.host.expired = len(w.host.log) })
+			}
+			a.post(c.later)
+			time.Sleep(5 * time.Minute)
+			a.require(c.story)
 
 			earlier := w.account("wrote before the flood")
 			earlier.Now = func() time.Time { return time.Now().Add(-time.Hour) }

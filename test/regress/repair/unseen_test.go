@@ -409,9 +409,34 @@ func TestANewAccountLosesNoCommitBelowTheCursor(t *testing.T) {
 }
 
 func TestAResetIsSeenThoughItsWholeOverlapIsErased(t *testing.T) {
+	t.Run("any number of subscriptions", func(t *testing.T) { newWorld(t).resetBehindAHole().require(commits(3)) })
+	t.Run("one subscription", func(t *testing.T) {
+		testkit.OpenBug(t, "an unseen new stream", newRelayWithOneSubscription(t).resetBehindAHole().misses(3, harness.Commit))
+	})
+}
+
+func TestAResetIsSeenThoughItHasTheSameNoticeAtTheCursor(t *testing.T) {
 	w := newWorld(t)
-	w.known("other").post(7)
+	old, a := w.known("old"), w.account("new")
+	for range 7 {
+		w.host.stream(old.statusFrame(""))
+	}
 	w.relay.AwaitCursor(t, w.host.URL, 8)
+	w.restart(func() {
+		w.host.change(func() { w.host.log = nil })
+		a.post(1)
+		for range 7 {
+			w.host.stream(old.statusFrame(""))
+		}
+		a.post(1)
+	})
+	testkit.OpenBug(t, "an unseen new stream", a.misses(2, harness.Commit))
+}
+
+// resetBehindAHole returns a new account with two commits before the overlap, which is erased, and one after it.
+func (w *world) resetBehindAHole() account {
+	w.known("other").post(7)
+	w.relay.AwaitCursor(w.t, w.host.URL, 8)
 	a := w.account("new")
 	w.restart(func() {
 		w.host.change(func() { w.host.log = nil })
@@ -419,7 +444,7 @@ func TestAResetIsSeenThoughItsWholeOverlapIsErased(t *testing.T) {
 		w.host.change(func() { w.host.log = append(w.host.log, make([]logged, 6)...) })
 		a.post(1)
 	})
-	a.require(commits(3))
+	return a
 }
 
 func TestAStrictHostThatIsSlowToLetGoIsReadThoughItsOverlapHasExpired(t *testing.T) {

@@ -115,6 +115,7 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 	if !a.flows() || !m.judgeForResync(a, f) {
 		return 0
 	}
+	m.recallUnkept(a, f.Head.Rev)
 	for steps := 0; steps < ReleaseStep && more < stepBytes; steps++ {
 		if m.readAgain(a) {
 			return 0

@@ -63,7 +63,26 @@ func (m *Machine) noteUnread(a open, c *model.Claim) {
 	if a.Resolved != 0 {
 		m.setUnread(a, u)
 	} else if m.recent(u.Rev) {
-		m.hosts.NoteUnkept(m.hosts.ByID(c.Host), u.Rev)
+		m.noteUnkept(c, u.Rev)
+	}
+}
+
+// noteUnkept has the host's row stand in for an account that has none.
+func (m *Machine) noteUnkept(c *model.Claim, rev tid.TID) {
+	h := m.hosts.ByID(c.Host)
+	first := h.FirstUnkept()
+	if c.HostSeq < first.Cursor || !m.canGoBack(h, first.Epoch, first.Cursor) {
+		first = model.StreamPosition{Epoch: c.Epoch, Cursor: c.HostSeq}
+	}
+	m.hosts.NoteUnkept(h, rev, first)
+}
+
+// recallUnkept comes before an account's chain begins behind a rev. If that may be such a commit's, the host is read again, once.
+func (m *Machine) recallUnkept(a open, rev tid.TID) {
+	h := m.hosts.ByID(a.Place.Home)
+	if h != nil && !a.hasHead() && h.MayNotHaveKept(rev) && a.unreadAt(h.ID) == (unread{}) {
+		first := h.FirstUnkept()
+		m.setUnread(a, unread{At: sighting{Host: h.ID, Epoch: first.Epoch, Seq: first.Cursor}, Rev: rev})
 	}
 }
 

@@ -10,7 +10,11 @@ import (
 // unkept spans the revs of a host's commits that were refused for accounts with no row, and were not set aside.
 // Anyone can make such accounts up, so this is all that is stored of them.
 // Counters have their own span, since one with both kinds would cover all of the past.
-type unkept struct{ Dated, Counted revSpan }
+type unkept struct {
+	Dated, Counted revSpan
+	// From is where the stream has the first of them that can be read again.
+	From model.StreamPosition
+}
 
 // revSpan is empty while it is zero.
 type revSpan struct{ Lowest, Highest tid.TID }
@@ -22,12 +26,16 @@ func (u *unkept) spanFor(rev tid.TID) *revSpan {
 	return &u.Dated
 }
 
-// NoteUnkept takes the rev of such a commit.
-func (m *Machine) NoteUnkept(h *Row, rev tid.TID) {
-	if !m.Reached(model.Version8) || h.MayNotHaveKept(rev) {
+// FirstUnkept is zero for a host that has had no such commit.
+func (h *Row) FirstUnkept() model.StreamPosition { return orZero(h.Unkept).From }
+
+// NoteUnkept takes the rev of such a commit, and the new FirstUnkept.
+func (m *Machine) NoteUnkept(h *Row, rev tid.TID, first model.StreamPosition) {
+	if !m.Reached(model.Version8) {
 		return
 	}
 	h.Unkept, m.dirty.settings[h] = new(orZero(h.Unkept)), true
+	h.Unkept.From = first
 	span := h.Unkept.spanFor(rev)
 	span.Lowest, span.Highest = min(cmp.Or(span.Lowest, rev), rev), max(span.Highest, rev)
 }
