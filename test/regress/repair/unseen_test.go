@@ -418,10 +418,7 @@ func TestAResetIsSeenThoughItsWholeOverlapIsErased(t *testing.T) {
 func TestAResetIsSeenThoughItHasTheSameNoticeAtTheCursor(t *testing.T) {
 	w := newWorld(t)
 	old, a := w.known("old"), w.account("new")
-	for range 7 {
-		w.host.stream(old.statusFrame(""))
-	}
-	w.relay.AwaitCursor(t, w.host.URL, 8)
+	w.fillTheOverlap(func() { w.host.stream(old.statusFrame("")) })
 	w.restart(func() {
 		w.host.change(func() { w.host.log = nil })
 		a.post(1)
@@ -433,10 +430,18 @@ func TestAResetIsSeenThoughItHasTheSameNoticeAtTheCursor(t *testing.T) {
 	testkit.OpenBug(t, "an unseen new stream", a.misses(2, harness.Commit))
 }
 
+// fillTheOverlap has the seqs 2 to 8 sent, each in a batch of its own, so that no mark lies before the overlap.
+func (w *world) fillTheOverlap(send func()) {
+	for seq := int64(2); seq <= 8; seq++ {
+		send()
+		w.relay.AwaitCursor(w.t, w.host.URL, seq)
+	}
+}
+
 // resetBehindAHole returns a new account with two commits before the overlap, which is erased, and one after it.
 func (w *world) resetBehindAHole() account {
-	w.known("other").post(7)
-	w.relay.AwaitCursor(w.t, w.host.URL, 8)
+	other := w.known("other")
+	w.fillTheOverlap(func() { other.post(1) })
 	a := w.account("new")
 	w.restart(func() {
 		w.host.change(func() { w.host.log = nil })
