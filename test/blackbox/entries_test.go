@@ -109,15 +109,15 @@ func TestRecordsFollowEachSync(t *testing.T) {
 		k = backup
 		k.sync(t)
 	})
+	step("a deactivation and a return", 1, func() {
+		k.setStatus(t, "deactivated")
+		k.setStatus(t, "")
+	})
 	step("a move, with a commit that neither host sends", 1, func() {
 		k.commit(atptest.Write{Path: k.paths()[1], Record: atptest.Record("changed")})
 		k.host = w.authors[3].host
 		w.directory.Publish(k.DID, k.Document(k.host.URL))
 		k.sync(t)
-	})
-	step("a deactivation and a return", 1, func() {
-		k.setStatus(t, "deactivated")
-		k.setStatus(t, "")
 	})
 	step("an empty repository", 1, func() {
 		var deletes []atptest.Write

@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -31,7 +32,10 @@ func serve(t *testing.T, handler http.Handler) (url string) {
 
 // Directory serves DID documents. It has no feed of changes, so the relay learns of one only by asking.
 type Directory struct {
-	URL       string
+	URL string
+	// NoLogs has it serve no audit log. Otherwise it serves that of an account which has had only one document.
+	NoLogs    atomic.Bool
+	logs      sync.Map
 	documents sync.Map
 	failures  sync.Map
 }
@@ -40,11 +44,17 @@ type Directory struct {
 func NewDirectory(t *testing.T) *Directory {
 	d := new(Directory)
 	d.URL = serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		did := strings.TrimPrefix(r.URL.Path, "/")
-		if end, fails := d.failures.Load(did); fails && time.Now().Before(end.(time.Time)) {
+		did, audit := strings.CutSuffix(strings.TrimPrefix(r.URL.Path, "/"), "/log/audit")
+		answers := &d.documents
+		if audit {
+			answers = &d.logs
+		}
+		if audit && d.NoLogs.Load() {
+			http.NotFound(w, r)
+		} else if end, fails := d.failures.Load(did); fails && time.Now().Before(end.(time.Time)) {
 			http.Error(w, "not now", http.StatusInternalServerError)
-		} else if document, ok := d.documents.Load(did); ok {
-			_, _ = w.Write(document.([]byte))
+		} else if answer, ok := answers.Load(did); ok {
+			_, _ = w.Write(answer.([]byte))
 		} else {
 			http.NotFound(w, r)
 		}
@@ -56,7 +66,19 @@ func NewDirectory(t *testing.T) *Directory {
 func (d *Directory) FailUntil(did string, end time.Time) { d.failures.Store(did, end) }
 
 // Publish serves a document from now on.
-func (d *Directory) Publish(did string, document []byte) { d.documents.Store(did, document) }
+func (d *Directory) Publish(did string, document []byte) {
+	var parsed struct {
+		VerificationMethod []struct{ PublicKeyMultibase string }
+		Service            []struct{ ServiceEndpoint string }
+	}
+	d.logs.Delete(did)
+	_, amends := d.documents.Swap(did, document)
+	if amends || json.Unmarshal(document, &parsed) != nil || len(parsed.VerificationMethod) != 1 || len(parsed.Service) != 1 {
+		return
+	}
+	d.logs.Store(did, fmt.Appendf(nil, `[{"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":"did:key:%s","service":%q}}]`,
+		did, time.Now().Format(time.RFC3339Nano), parsed.VerificationMethod[0].PublicKeyMultibase, parsed.Service[0].ServiceEndpoint))
+}
 
 // Host streams the frames that it is given, and answers for each account as they leave it. It is safe for concurrent use.
 type Host struct {
@@ -67,6 +89,7 @@ type Host struct {
 
 	mu      sync.Mutex
 	sent    History
+	sentOf  map[string]History // by account
 	exports map[string][]byte
 	streams socket.Wakers
 }
@@ -80,7 +103,7 @@ func NewHost(t *testing.T) *Host {
 
 func newHost() *Host {
 	mux := http.NewServeMux()
-	h := &Host{mux: mux, exports: map[string][]byte{}}
+	h := &Host{mux: mux, sentOf: map[string]History{}, exports: map[string][]byte{}}
 	mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", h.subscribe)
 	mux.HandleFunc("/xrpc/com.atproto.server.describeServer", func(w http.ResponseWriter, _ *http.Request) {
 		reply(w, http.StatusOK, object{"did": "did:web:localhost", "availableUserDomains": []string{".test"}})
@@ -101,7 +124,7 @@ func (h *Host) Send(t *testing.T, frame, export []byte) Event {
 	require.NoError(t, err)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.sent = append(h.sent, e)
+	h.sent, h.sentOf[e.DID] = append(h.sent, e), append(h.sentOf[e.DID], e)
 	if export != nil {
 		h.exports[e.DID] = export
 	}
@@ -148,7 +171,7 @@ func (h *Host) answerForAccount(w http.ResponseWriter, r *http.Request) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	did, method := r.FormValue("did"), strings.TrimPrefix(r.PathValue("method"), "com.atproto.sync.")
-	head, status := h.sent.Of(did, Commit, Sync).Last(), h.sent.Of(did, Account).Last().Status
+	head, status := h.sentOf[did].Of(did, Commit, Sync).Last(), h.sentOf[did].Of(did, Account).Last().Status
 	switch {
 	case head.Seq == 0 || status == "deleted":
 		reply(w, http.StatusBadRequest, object{"error": "RepoNotFound"})

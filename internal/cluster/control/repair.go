@@ -47,6 +47,8 @@ var Dispute = rpc.Method[[]string, DisputeReply]{Name: "sequencer.Dispute", Lane
 // DisputeReply lists the accounts whose audit logs are still to be read. Until then a stranger's refusal would be believed.
 type DisputeReply struct {
 	Unaudited []string `cbor:",omitempty"`
+	// JustChanged lists those that the change feed has lately amended, so that the other host may be their former one.
+	JustChanged []string `cbor:",omitempty"`
 }
 
 // FewAccounts is the most for which a call of PackedAccounts waits for the next beat, in place of a round of the log of its own.

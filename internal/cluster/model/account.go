@@ -208,7 +208,7 @@ const (
 	// out, each run of them starting with a #sync, or else a #sync of that head.
 	Resynced
 	_ // used up to Version5
-	// Named: the host of an account that has Returned is at Head.Rev. The parked commits that lead there go out. The mark stays.
+	// Named: the host of an account that has Returned is at Head.Rev. The parked commits that lead there go out. The mark stays unless that leaves it InStep.
 	Named
 	// Stalled: the host is at Head.Rev, and its stream neither brings that nor shows it lost. Consumers are told. The mark stays.
 	Stalled

@@ -29,6 +29,8 @@ type History struct {
 	KeysUntil map[sig.Key]int64
 	// Withheld says that the directory gave the document, and failed to give a log that it may have.
 	Withheld bool
+	// Lacking says that the directory keeps no log.
+	Lacking bool
 }
 
 // Names reports whether a host has ever been the account's.

@@ -25,7 +25,7 @@ func (c *Client) Trace(ctx context.Context, did string) (identity model.Identity
 func (c *Client) fetchTraced(ctx context.Context, s *server, did string) (model.Identity, History, error) {
 	if !s.logs.worthAsking(time.Now()) {
 		identity, err := c.fetch(ctx, s, did)
-		return identity, History{}, err
+		return identity, History{Lacking: true}, err
 	}
 	history, err := c.getHistory(ctx, s.url, did)
 	refusal := outbound.Refusal(err)
@@ -43,7 +43,7 @@ func (c *Client) fetchTraced(ctx context.Context, s *server, did string) (model.
 	if identity.Exists() && !withheld {
 		s.logs.lacked()
 	}
-	return identity, History{Withheld: withheld}, err
+	return identity, History{Withheld: withheld, Lacking: !withheld}, err
 }
 
 const (

@@ -187,7 +187,7 @@ func (l *loop) query(ctx context.Context, query *triage.Query) {
 	if len(query.Disputed) > 0 {
 		query.Unaudited = query.Disputed
 		if reply, err := control.Call(ctx, l.config.Control, control.Dispute, &query.Disputed); err == nil { // or else the next query repeats it
-			query.Unaudited = reply.Unaudited
+			query.Unaudited, query.JustChanged = reply.Unaudited, reply.JustChanged
 		}
 	}
 	for {

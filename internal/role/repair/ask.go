@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -27,8 +29,20 @@ var errNoAnswer = errors.New("the host refuses every call about the account")
 
 // call makes a small request within the limits of the host and the node.
 func (h *host) call(ctx context.Context, try attempt, request func(context.Context) error) error {
-	return h.calls.pass(ctx, try, func() error {
-		return holding(ctx, h.callSlots, func() error {
+	return h.callBy(ctx, h.calls.slots, h.callSlots, try, request)
+}
+
+// callForHead has more room when a crowd has moved in, since each of its accounts waits for such a call.
+func (j *job) callForHead(ctx context.Context, try attempt, request func(context.Context) error) error {
+	if j.arriving && j.calls.isFull() {
+		return j.callBy(ctx, j.arrivalCalls, j.arrivalSlots, try, request)
+	}
+	return j.call(ctx, try, request)
+}
+
+func (h *host) callBy(ctx context.Context, ofHost, ofNode *semaphore.Weighted, try attempt, request func(context.Context) error) error {
+	return h.calls.passBy(ctx, ofHost, try, func() error {
+		return holding(ctx, ofNode, func() error {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
 			return request(ctx)

@@ -38,10 +38,23 @@ func newGate(slots int64) *gate { return &gate{slots: semaphore.NewWeighted(slot
 
 // pass makes a request once the host has room for it and wants it.
 func (g *gate) pass(ctx context.Context, try attempt, request func() error) error {
+	return g.passBy(ctx, g.slots, try, request)
+}
+
+func (g *gate) isFull() bool {
+	if !g.slots.TryAcquire(1) {
+		return true
+	}
+	g.slots.Release(1)
+	return false
+}
+
+// passBy is pass with other slots than the gate's own.
+func (g *gate) passBy(ctx context.Context, slots *semaphore.Weighted, try attempt, request func() error) error {
 	if err := g.await(ctx, try); err != nil {
 		return err
 	}
-	return holding(ctx, g.slots, func() error {
+	return holding(ctx, slots, func() error {
 		if err := g.await(ctx, firstTry); err != nil {
 			return err
 		}

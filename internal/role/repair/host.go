@@ -18,9 +18,11 @@ import (
 // Limits for one host.
 const (
 	ownJobs     = 8 // it may always have
-	hostJobs    = 256
+	hostJobs    = 1024
 	hostCalls   = 8
 	hostFetches = 4
+	// hostArrivalCalls more are for accounts that have moved in.
+	hostArrivalCalls = 128
 	// hostLargeFetches of those may have a large slot or wait for one, which can take hours. hostLargeLine more wait to be one of them.
 	hostLargeFetches = 2
 	hostLargeLine    = 32
@@ -40,6 +42,7 @@ type host struct {
 	ctx            context.Context
 	end            context.CancelFunc
 	calls, fetches *gate
+	arrivalCalls   *semaphore.Weighted
 	largeTurns     *semaphore.Weighted
 	largeLine      *semaphore.Weighted
 	imports        *semaphore.Weighted
@@ -72,7 +75,8 @@ func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
-		largeLine: semaphore.NewWeighted(hostLargeLine), imports: semaphore.NewWeighted(hostImports),
+		arrivalCalls: semaphore.NewWeighted(hostArrivalCalls),
+		largeLine:    semaphore.NewWeighted(hostLargeLine), imports: semaphore.NewWeighted(hostImports),
 		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{}, suspended: map[string]*job{},
 		recording: semaphore.NewWeighted(1), partial: state.Partial,
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
@@ -133,7 +137,7 @@ func (h *host) startChecks() (started bool) {
 			account := &(*page)[i]
 			after = account.DID
 			if h.due(account) {
-				if !h.start(account.DID) {
+				if !h.start(account) {
 					return started
 				}
 				started = true
@@ -175,7 +179,8 @@ func (h *host) historyOf(did string) policy.History {
 }
 
 // start waits for room among the host's jobs. It fails if the node has none to spare.
-func (h *host) start(did string) bool {
+func (h *host) start(account *model.Account) bool {
+	did := account.DID
 	if h.room.Acquire(h.ctx, 1) != nil {
 		return false
 	}
@@ -191,6 +196,7 @@ func (h *host) start(did string) bool {
 	if j == nil {
 		j = newJob(h, did)
 	}
+	j.arriving = account.Returned || !account.Settling.IsZero()
 	h.jobs[did] = j
 	h.metrics.jobs.Inc()
 	h.tasks.Go(func() {

@@ -33,6 +33,8 @@ var outcomes = map[model.FindingKind]string{
 type job struct {
 	*host
 	did string
+	// arriving says that the account has just moved in, or that its commits wait for a head.
+	arriving bool
 	// outliveHost keeps the job going if its host moves to another node.
 	outliveHost func() bool
 	past        policy.History
@@ -107,7 +109,7 @@ func (j *job) hear(ctx context.Context) error {
 	began := time.Now()
 	waiting, passed, done := j.impatient(ctx, j.calls)
 	defer done()
-	err := j.call(waiting, j.attempt(), func(ctx context.Context) error {
+	err := j.callForHead(waiting, j.attempt(), func(ctx context.Context) error {
 		passed()
 		return j.question(ctx, j.ask)
 	})
@@ -236,7 +238,7 @@ func (j *job) askAgain(ctx context.Context) error {
 		}
 		wait.Sleep(ctx, left)
 	}
-	return j.call(ctx, firstTry, func(ctx context.Context) error {
+	return j.callForHead(ctx, firstTry, func(ctx context.Context) error {
 		again, err := j.ask(ctx, &j.facts.Basis)
 		j.facts.Again = &again
 		return err
@@ -262,7 +264,7 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	case model.Stalled:
 		applied = !account.Stalled.IsZero()
 	case model.Named:
-		applied = !account.Returned || account.Vouched != j.facts.Basis.Vouched || account.ParkedRev != finding.Basis.ParkedRev || account.Unplaced
+		applied = applied || !account.Returned || account.Vouched != j.facts.Basis.Vouched || account.ParkedRev != finding.Basis.ParkedRev || account.Unplaced
 	case model.Resynced:
 		applied = account.Head.Rev >= finding.Head.Rev || account.Head != finding.Basis.Head
 	}

@@ -37,6 +37,7 @@ import (
 const (
 	nodeJobs         = 4096 // beyond those that each host may always have
 	nodeCalls        = 256
+	nodeArrivalCalls = 1024
 	nodeFetches      = 64
 	nodeLargeFetches = 2
 	leaderCalls      = 8                                     // of sweeps; each rests for four fifths of its time
@@ -94,8 +95,8 @@ type Repairer struct {
 	end     context.CancelFunc
 	tasks   sync.WaitGroup
 
-	jobSlots, callSlots, fetchSlots, largeSlots, walkSlots, learnerSlots *semaphore.Weighted
-	importSlots, largeImport, importMemory                               *semaphore.Weighted
+	jobSlots, callSlots, arrivalSlots, fetchSlots, largeSlots, walkSlots, learnerSlots *semaphore.Weighted
+	importSlots, largeImport, importMemory                                             *semaphore.Weighted
 
 	suspendedSlots *semaphore.Weighted
 
@@ -125,7 +126,8 @@ func New(config Config) *Repairer {
 	r := &Repairer{
 		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
 		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
-		fetchSlots: semaphore.NewWeighted(nodeFetches), importSlots: semaphore.NewWeighted(nodeImports), largeImport: semaphore.NewWeighted(1),
+		arrivalSlots: semaphore.NewWeighted(nodeArrivalCalls),
+		fetchSlots:   semaphore.NewWeighted(nodeFetches), importSlots: semaphore.NewWeighted(nodeImports), largeImport: semaphore.NewWeighted(1),
 		importMemory: semaphore.NewWeighted(share / 8),
 		largeSlots:   semaphore.NewWeighted(min(nodeLargeFetches, share/largeMemory)), walkSlots: semaphore.NewWeighted(share / walkMemory),
 		learnerSlots: semaphore.NewWeighted(nodeLearners), suspendedSlots: semaphore.NewWeighted(nodeSuspended),

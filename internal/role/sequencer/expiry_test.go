@@ -31,6 +31,9 @@ func TestCommitsAfterAGapAreRelayedBeforeTheirRoomIsTaken(t *testing.T) {
 	for _, rev := range []tid.TID{2, 4, 5} {
 		<-r.sendClaim(model.Claim{Kind: model.ClaimCommit, Key: account().Identity.Key, Since: rev - 1, PrevData: head(rev - 1).Root, Head: head(rev)})
 	}
+	for _, named := range []tid.TID{2, 5} { // the directory has no audit log
+		call(r, control.Conclude, model.Finding{Kind: model.Named, Basis: account().Basis(), Head: head(named)})
+	}
 	require.EqualValues(t, 2, account().Parked)
 	call(r, control.BeginSession, r.Self.ID)
 

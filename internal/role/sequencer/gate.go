@@ -118,14 +118,19 @@ func (g *gate) problem() (problem string, halted bool) {
 }
 
 func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.DisputeReply, error) {
-	unaudited := o.identities.disputeHistory(*dids)
+	reply := &control.DisputeReply{Unaudited: o.identities.disputeHistory(*dids)}
+	for _, did := range *dids {
+		if word, err := o.state.RecentChange(did); err == nil && word != nil && !word.Genesis {
+			reply.JustChanged = append(reply.JustChanged, did)
+		}
+	}
 	g, now := o.fence, time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, did := range *dids {
 		g.fence.Dispute(did, now)
 	}
-	return &control.DisputeReply{Unaudited: unaudited}, nil
+	return reply, nil
 }
 
 func onlyGainsReaders(old, newer *model.View) bool {

@@ -48,10 +48,11 @@ func (ids *identities) disputeHistory(dids []string) (unaudited []string) {
 	return unaudited
 }
 
-// keepHistory spares an account that has moved the line for a log which its first lookup has just read. It needs the mutex.
+// keepHistory spares an account that has moved the line for a log which its first lookup has just read, or found lacking.
+// It needs the mutex.
 func (ids *identities) keepHistory(did string, history *directory.History, present model.Identity, amended int64) {
 	moved := slices.ContainsFunc(history.All, func(was model.Identity) bool { return was.Host != present.Host })
-	if moved && history.EndsWith(present, amended) && history.AmendedAfter(ids.o.now().Add(-model.ReplayWindow)) {
+	if history.Lacking || moved && history.EndsWith(present, amended) && history.AmendedAfter(ids.o.now().Add(-model.ReplayWindow)) {
 		ids.histories.Add(did, &audit{History: *history, answered: true})
 	}
 }

@@ -123,7 +123,7 @@ func TestFirstCommitsThatAMoveOvertookGiveASyncThoughTheirReaderRestarts(t *test
 			for range c.strays {
 				last = w.post(left, w.other)
 			}
-			w.requireCommits(a.DID, w.post(a, w.home))
+			w.awaitHead(a, w.post(a, w.home))
 			if w.nodes[0].AwaitCursor(t, w.other.URL, last.Seq); c.restarts {
 				w.nodes[0].Kill()
 				w.nodes[0].Start(t)

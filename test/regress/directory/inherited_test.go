@@ -69,7 +69,7 @@ func TestCommitsThatAMoveOvertookGiveASyncThoughTheFirstIsDaysOld(t *testing.T) 
 			withEitherReader(t, func(w *world, handOver func(*harness.Host)) {
 				a := w.moveAfterAnOldCommit()
 				if w.post(a, w.other); chainBegun {
-					w.requireCommits(a.DID, w.post(a, w.home))
+					w.awaitHead(a, w.post(a, w.home))
 				}
 				if handOver(w.other); !chainBegun {
 					time.Sleep(time.Minute)
@@ -86,15 +86,17 @@ func TestAFormerHostsCommitsGiveASyncThoughAuditLogsKeepFailing(t *testing.T) {
 		w.auditsFail.Store(true)
 		a := w.moveAfterAnOldCommit()
 		w.post(a, w.other)
-		w.requireCommits(a.DID, w.post(a, w.home))
+		w.awaitHead(a, w.post(a, w.home))
 		handOver(w.other)
 		harness.Follow(w.t, w.nodes[0].URL, 0).Await(w.t, "a #sync", func(got harness.History) bool { return len(got.Of(a.DID, harness.Sync)) > 0 })
 	})
 }
 
-func TestAnOldCommitAndAStrayThatWereSetAsideCauseNoSync(t *testing.T) {
+func TestAStrayThatWasSetAsideCausesNoSync(t *testing.T) {
 	withEitherReader(t, func(w *world, handOver func(*harness.Host)) {
-		a := w.moveAfterAnOldCommit()
+		a := atptest.NewAccount("moved")
+		w.publish(a, w.other)
+		w.publish(a, w.home)
 		w.post(a.Fork(), w.other)
 		handOver(w.other)
 		time.Sleep(time.Minute)

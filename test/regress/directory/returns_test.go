@@ -3,7 +3,6 @@
 package directory
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // AC5. The relay has never heard of the account until its host sends a commit from its absence.
@@ -74,30 +72,45 @@ func TestAStrayCommitIsRefusedThoughNothingRecordsTheAbsence(t *testing.T) {
 	a := atptest.NewAccount("returned long ago")
 	w := newWorld(t, 1, a)
 	w.noAudits.Store(true)
-	stray := w.home.Send(t, a.Fork().Post().Frame(w.home.Sent().Last().Seq+1), nil)
-	valid := w.post(a, w.home)
-	var broken error
-	if got := harness.Follow(t, w.nodes[0].URL, 0).AwaitHead(t, a.DID, valid.Head.CID).Of(a.DID); got[0].Head == stray.Head {
-		broken = errors.New("a commit that its host had dropped began the account's chain")
-	}
-	testkit.OpenBug(t, "AC5", broken)
+	w.home.Send(t, a.Fork().Post().Frame(w.home.Sent().Last().Seq+1), nil)
+	w.requireCommits(a.DID, w.post(a, w.home))
 }
 
-// known/06. The commit reaches the relay first, and then waits for a poll that brings the new key.
-func TestACommitFromJustBeforeANewKeyGoesOut(t *testing.T) {
-	a := atptest.NewAccount("rotates")
-	w := newWorld(t, 1, a)
-	w.requireCommits(a.DID, w.post(a, w.home))
-	w.down.Store(true)
-	w.post(a, w.home)
-	time.Sleep(300 * time.Millisecond)
-	a.RotateKey()
-	w.publish(a, w.home)
-	w.down.Store(false)
-	last := w.post(a, w.home)
-	var broken error
-	if got := harness.Follow(t, w.nodes[0].URL, 0).AwaitHead(t, a.DID, last.Head.CID); len(got.Of(a.DID, harness.Commit)) < 3 {
-		broken = errors.New("a #sync stood in for it")
+// The commit reaches the relay first, and then waits for a poll that brings the change.
+// One that the old host or key signed just after the change would give the relay the same bytes.
+func TestASyncStandsInForACommitFromJustBeforeANewIdentity(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*world, *atptest.Account) *harness.Host
+		want   []string
+	}{
+		"a new key": {
+			func(w *world, a *atptest.Account) *harness.Host { a.RotateKey(); w.publish(a, w.home); return w.home },
+			[]string{harness.Commit, harness.Identity, harness.Sync},
+		},
+		"a move": {
+			func(w *world, a *atptest.Account) *harness.Host { w.publish(a, w.other); return w.other },
+			[]string{harness.Commit, harness.Identity, harness.Sync},
+		},
+		"no change": {
+			func(w *world, _ *atptest.Account) *harness.Host { return w.home },
+			[]string{harness.Commit, harness.Commit, harness.Commit},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := atptest.NewAccount("changes")
+			w := newWorld(t, 1, a)
+			w.requireCommits(a.DID, w.post(a, w.home))
+			w.down.Store(true)
+			w.post(a, w.home)
+			time.Sleep(300 * time.Millisecond)
+			host := c.change(w, a)
+			w.down.Store(false)
+			last := w.post(a, host)
+			var got []string
+			for _, e := range harness.Follow(t, w.nodes[0].URL, 0).AwaitHead(t, a.DID, last.Head.CID).Of(a.DID) {
+				got = append(got, e.Type)
+			}
+			require.Equal(t, c.want, got)
+		})
 	}
-	testkit.OpenBug(t, "known/06", broken)
 }

@@ -159,3 +159,8 @@ func (w *world) requireCommits(did string, want ...harness.Event) {
 		require.Equal(w.t, want[i].Content, got[i].Content)
 	}
 }
+
+func (w *world) awaitHead(a *atptest.Account, last harness.Event) {
+	w.t.Helper()
+	harness.Follow(w.t, w.nodes[0].URL, 0).AwaitHead(w.t, a.DID, last.Head.CID)
+}

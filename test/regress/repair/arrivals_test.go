@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -144,6 +145,33 @@ func TestASyncStandsInForValidCommitsAndStraysBeforeABreak(t *testing.T) {
 			})
 			f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
 			a.require("commit identity sync")
+		})
+	}
+}
+
+// The strays create a record and delete it, and so end at the tree of the commit before them.
+func TestTheCommitsAfterABreakGoOutAndThoseBeforeItDoNot(t *testing.T) {
+	for _, announced := range []bool{false, true} {
+		t.Run(fmt.Sprint("announced: ", announced), func(t *testing.T) {
+			f := newFollowed(t)
+			a := f.settled("returns")
+			f.restart(func() {
+				a.post(6)
+				f.move(a, f.other)
+				stray := a.Fork()
+				post := stray.NewPosts(2)[1]
+				f.host.stream(stray.Commit(post).Frame, stray.Commit(atptest.Write{Path: post.Path}).Frame)
+				time.Sleep(time.Second)
+				f.move(a, f.host)
+				if announced {
+					a.sendStatus("")
+				}
+				a.write()
+				a.post(3)
+			})
+			history := f.feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+			require.Len(t, history.Of(a.DID, harness.Sync), 1)
+			require.Len(t, history.Of(a.DID, harness.Commit), 1+2)
 		})
 	}
 }

@@ -40,8 +40,10 @@ func TestAForgeryCausesNoSyncOfAnOldHeadWithACounter(t *testing.T) {
 	w.host.stream(forger.Post().Frame)
 
 	checked, outcome := regexp.MustCompile(`checks_total\{outcome="(\w+)"\} [1-9]`), ""
+	// A head has confirmed the first commit of the world's own account.
+	firstCommit := regexp.MustCompile(`outcome="returned"`)
 	harness.Await(t, func() error {
-		found := checked.FindStringSubmatch(w.relay.Metrics(t))
+		found := checked.FindStringSubmatch(firstCommit.ReplaceAllString(w.relay.Metrics(t), ""))
 		if found == nil {
 			return errors.New("no account has been checked")
 		}

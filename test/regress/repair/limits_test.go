@@ -59,6 +59,7 @@ func TestACommitWhoseOpLacksPrevBecomesASync(t *testing.T) {
 		w.host.stream(commit.Frame)
 	}
 	write("first", true)
+	a.require("commit")
 	write("second", false)
 	a.require("commit sync")
 }

@@ -32,6 +32,7 @@ type followed struct {
 func newFollowed(t *testing.T, flags ...string) *followed {
 	t.Parallel()
 	f := &followed{world: &world{t: t, directory: harness.NewDirectory(t), host: newHost(t), flags: flags}, other: newHost(t)}
+	f.directory.NoLogs.Store(true)
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)
 	f.relay = harness.StartRelay(t, server.URL, 1, flags...)[0]

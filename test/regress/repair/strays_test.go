@@ -185,3 +185,13 @@ func TestWhatAFormerHostSaidDuringAnAbsenceDoesNotGoOut(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstCommitsGoOutThoughTheHostHasNoCallsIfNothingShowsAMove(t *testing.T) {
+	w := newWorld(t)
+	for _, method := range []string{"getRepoStatus", "getLatestCommit", "listRepos", "getRepo", "getBlocks"} {
+		w.host.replace(method, answer(http.StatusNotFound, ""))
+	}
+	a := w.account("new")
+	a.post(2)
+	a.requireOnlyCommits(2)
+}

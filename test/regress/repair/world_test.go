@@ -166,6 +166,7 @@ type world struct {
 func newRelay(t *testing.T, flags ...string) *world {
 	t.Parallel()
 	w := &world{t: t, directory: harness.NewDirectory(t), host: newHost(t), flags: flags}
+	w.directory.NoLogs.Store(true)
 	w.relay = harness.StartRelay(t, w.directory.URL, 1, flags...)[0]
 	w.feed = harness.Subscribe(t, w.relay.URL, 0)
 	return w

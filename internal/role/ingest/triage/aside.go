@@ -332,10 +332,16 @@ func (c *Core) giveUp(a *aside, now time.Time) {
 
 // claimRefusal tells the sequencer of the events that are gone.
 func (c *Core) claimRefusal(a *aside, why error, now time.Time) {
-	gone := &a.gone
-	a.source.reader.Refused(gone.DID, Label(why), Describe(why))
-	c.batcher.add(&Item{
-		Source: a.source, Event: &event.Event{Kind: event.Commit, DID: gone.DID, Seq: gone.From, Rev: gone.Rev}, Err: refusedRun{why, gone.LastRev},
-		Position: model.StreamPosition{Epoch: gone.Epoch, Cursor: gone.From}, Read: now, buffered: true, mislaid: !a.failing.IsZero(),
-	}, now)
+	a.source.reader.Refused(a.gone.DID, Label(why), Describe(why))
+	refusal := refusalOf(a.source, &a.gone, why, now)
+	refusal.mislaid = !a.failing.IsZero()
+	c.batcher.add(refusal, now)
+}
+
+// refusalOf is an item that stands for a run of events.
+func refusalOf(s *Source, run *model.SetAside, why error, now time.Time) *Item {
+	return &Item{
+		Source: s, Event: &event.Event{Kind: event.Commit, DID: run.DID, Seq: run.From, Rev: run.Rev}, Err: refusedRun{why, run.LastRev},
+		Position: model.StreamPosition{Epoch: run.Epoch, Cursor: run.From}, Read: now, buffered: true,
+	}
 }

@@ -2,6 +2,7 @@ package triage
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,6 +49,7 @@ type stall struct {
 	looking    bool      // a lookup is queued or running
 	audited    bool      // as an aside's
 	denied     bool      // the last answer left events in doubt
+	foretold   bool      // the sequencer has been told of the commits that wait
 }
 
 func (s *stall) settled() bool { return !s.looking && s.owed.IsZero() }
@@ -65,9 +67,11 @@ type Query struct {
 	Disputed []string
 	// Unaudited is for the caller to set, to those of Disputed whose audit logs the sequencer has yet to read.
 	Unaudited []string
-	lines     []*line
-	began     time.Time
-	serial    uint64
+	// JustChanged is for the caller to set too, to those of Disputed that the directory has lately changed.
+	JustChanged []string
+	lines       []*line
+	began       time.Time
+	serial      uint64
 	// redactions had been made by then.
 	redactions uint64
 }
@@ -162,7 +166,11 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 		l.querying = false
 		if l.stall != nil {
 			l.stall.queried, l.stall.followed = q.began, answer[i].Fresh > 0 && !c.cache.bypassed
-			if l.stall.audited = audited[l.did]; c.feedDecides(l, now) {
+			l.stall.audited = audited[l.did]
+			if l.stall.audited && slices.Contains(q.JustChanged, l.did) {
+				c.foretell(l, now)
+			}
+			if c.feedDecides(l, now) {
 				c.deny(l, q.began, now)
 			}
 			c.pursue(l, now)
@@ -318,8 +326,9 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	if l.elsewhere() {
 		c.cache.noteDenied(l.did, l.source.name, now.Add(denialMemory))
 	}
+	firstDenial := l.elsewhere() && !st.denied
 	c.deny(l, lookup.began, now)
-	if l.unchecked > 0 {
+	if l.unchecked > 0 || firstDenial { // see foretell
 		c.query(l)
 	}
 }

@@ -182,6 +182,22 @@ func TestASecondHeadLetsOutNoStrayThatAFastClockHasDatedAboveIt(t *testing.T) {
 	})
 }
 
+func TestAStrayThatANewStreamRepeatsStaysOutAfterTheDoubtHasEnded(t *testing.T) {
+	eachArrival(t, func(t *testing.T, r *rig) {
+		stray := r.commit(alice, minute(0), minute(64))
+		r.submit(stray, r.commit(alice, minute(0), minute(61)))
+		r.check(minute(61))
+		r.submit(r.commit(alice, minute(61), minute(62)))
+		r.check(minute(62))
+		require.False(t, r.get(alice).Returned)
+		r.feed()
+		stray.Epoch++
+		r.submit(stray)
+		r.resolve(alice, hostA, key2)
+		r.expect()
+	})
+}
+
 // The strays create a record and delete it, and so end at the tree on which the valid commit builds.
 func TestATreeIsNoLinkIfSeveralCommitsHaveIt(t *testing.T) {
 	eachArrival(t, func(_ *testing.T, r *rig) {

@@ -80,7 +80,7 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 				continue
 			}
 			require.Contains(t, []string{"", `""`}, status, "%s while inactive", event)
-			require.Greater(t, rev, at)
+			require.True(t, rev > at || rev == at && strings.HasPrefix(event, "alice own sync"), "%s after rev %d", event, at)
 			at = rev
 		}
 		require.Equal(t, at, r.get(alice).Head.Rev)

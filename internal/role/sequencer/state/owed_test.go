@@ -72,7 +72,7 @@ func TestAChainThatBeginsBehindARefusedCommitGetsASync(t *testing.T) {
 		"the commit before":                 {since, since, true},
 		"an earlier one":                    {rev(time.Hour), since, true},
 		"a stranger's later one":            {first, since, false},
-		"one that is too old to be news":    {old, since, false},
+		"an old one, under a new identity":  {old, since, true},
 		"a stranger's, for a quiet account": {since, old, false},
 	} {
 		for _, refusalFirst := range []bool{true, false} {
@@ -97,6 +97,15 @@ func TestAChainThatBeginsBehindARefusedCommitGetsASync(t *testing.T) {
 			require.Equal(t, want, r.feed(), name)
 		}
 	}
+}
+
+func TestAnOldRefusedCommitIsNoNewsUnderAnOldIdentity(t *testing.T) {
+	r := newRig(t)
+	r.now = minute(120).Time()
+	refusal, first := from(hostB, r.claim(model.ClaimRefusal, alice)), r.commit(alice, minute(119), minute(120))
+	refusal.Head.Rev = minute(-100 * 60)
+	r.submit(refusal, first)
+	r.expect(label(first))
 }
 
 func TestAFirstCommitThatIsParkedAndThenOvertakenByAMoveIsToldOf(t *testing.T) {

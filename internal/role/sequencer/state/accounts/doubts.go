@@ -43,10 +43,29 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 	case rev <= a.Told.Head.Rev:
 	case rev <= max(v.Vouched, v.Confirmed) && !m.isParked(a, c): // a head was followed back without it
 		m.change(a).Move.doubtAll()
-	case a.arriving() && !v.Returned:
+	case v.Returned && a.needsNoSecondHead(rev):
+		m.change(a).Move.Returned = false
+	case v.Returned:
+	case a.arriving(), rev <= v.Denied.Rev && (c.Kind == model.ClaimSync || !m.chains(a, c)): // a new stream may repeat a stray
 		m.change(a).Move.doubtAll()
 	}
 	return true
+}
+
+// needsNoSecondHead reports an account that nothing shows to have moved, whose first commits a head has confirmed,
+// and which writes again after its lookup. Its second commit would otherwise wait too, as would every such account's.
+func (a *account) needsNoSecondHead(rev tid.TID) bool {
+	return !a.hasMoved() && a.Move.Named && !a.doubts(a.Parked.Rev) && rev >= revAt(time.Unix(a.Resolved, 0))
+}
+
+// forgetDenied comes before a second reading, in which valid commits may lie among the strays. All are then judged anew.
+func (m *Machine) forgetDenied(a open) {
+	switch v := &a.Move; {
+	case m.Reached(model.Version8):
+		v.Denied = model.Relayed{Rev: v.Denied.Rev}
+	case v.Denied.Rev != 0:
+		v.Denied, v.Returned, v.Vouched, v.Named = model.Relayed{}, true, 0, false
+	}
 }
 
 // doubtAll forgets the heads that the host has named.

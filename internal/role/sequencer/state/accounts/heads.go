@@ -34,6 +34,7 @@ func namedBy(f *model.Finding) namedHead {
 // takeNamed judges the commits in doubt by a head, and lets out those that then chain.
 func (m *Machine) takeNamed(a open, f *model.Finding) {
 	var undone bool
+	refused := a.Seen.Refused != 0 // the answer may be older than that commit
 	switch {
 	case !m.Reached(model.Version8):
 		undone = m.takeNamed7(a, f)
@@ -43,6 +44,9 @@ func (m *Machine) takeNamed(a open, f *model.Finding) {
 	m.release(a)
 	if undone {
 		m.breakChain(a)
+	}
+	if a.Told.Head.Commit == f.Head.Commit && a.hasHead() && !refused && m.Reached(model.Version8) {
+		m.takeInStep(a, &f.Basis)
 	}
 }
 
@@ -54,8 +58,10 @@ func (m *Machine) judgeByHead(a open, f *model.Finding) (undone bool) {
 	if l.overtaken {
 		return false
 	}
-	isSync := func(p *parkedCommit) bool { return p.Claim.Kind == model.ClaimSync }
-	undone = a.Seen.LastNotice.Host == a.Place.Home && slices.ContainsFunc(l.strays, isSync) && len(l.cutOff) == 0 && !l.endsAtSync()
+	announced := func(p *parkedCommit) bool {
+		return p.Claim.Kind == model.ClaimSync && a.Seen.LastNotice.precedes(&p.Claim)
+	}
+	undone = slices.ContainsFunc(l.strays, announced) && len(l.cutOff) == 0 && !l.endsAtSync()
 	if len(l.cutOff) > 0 && (m.readAgain(a) || m.awaitsReading(a) || !l.endsAtSync()) {
 		m.dropStrays(a, &l)
 		v.Confirmed = l.signed
@@ -83,7 +89,11 @@ func (m *Machine) judgeForResync(a open, f *model.Finding) bool {
 			return false
 		}
 		m.vouch(a, &l)
-	case f.Head.Commit.IsZero() && a.doubts(a.Parked.Rev) && a.Told.Head == f.Basis.Head && m.nextParked(a) == nil: // the host names no head
+	case !f.Head.Commit.IsZero() || !a.doubts(a.Parked.Rev):
+	case !a.hasMoved(): // the host names no head, and nothing shows a move, so its stream's last must do
+		l := m.followBack(a, namedHead{Head: model.Head{Rev: a.Parked.Rev}, question: math.MaxUint64})
+		m.vouch(a, &l)
+	case a.Told.Head == f.Basis.Head && m.nextParked(a) == nil:
 		m.stall(a)
 	}
 	return true
@@ -107,7 +117,9 @@ func (m *Machine) vouchByConfirmed(a open) {
 // vouch drops the commits to which a head does not lead back, and lifts the doubt from those to which it does.
 func (m *Machine) vouch(a open, l *lineage) {
 	if len(l.cutOff) > 0 {
-		m.change(a).Told.Broken = a.Told.Broken || !a.hasStranded() // those come before the break, which then shows in the chain
+		// Broken would make a #sync of an earlier commit that is yet to go out, so it is only for a break that the chain does not show.
+		shows := a.hasStranded() || a.hasHead() && (l.oldest == nil || !m.chains(a, &l.oldest.Claim))
+		m.change(a).Told.Broken = a.Told.Broken || !shows
 		l.strays, l.cutOff = append(l.strays, l.cutOff...), nil
 	}
 	m.dropStrays(a, l)
@@ -122,7 +134,7 @@ func (m *Machine) dropStrays(a open, l *lineage) {
 	k, v := &m.change(a).Parked, &a.Move
 	for _, p := range l.strays {
 		m.unpark(a, p)
-		if c := &p.Claim; c.Head.Rev > v.Denied.Rev {
+		if c := &p.Claim; c.Head.Rev >= v.Denied.Rev {
 			v.Denied = model.Relayed{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Rev: c.Head.Rev}
 		}
 	}

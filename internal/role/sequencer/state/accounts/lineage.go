@@ -108,10 +108,10 @@ func (l *lineage) base(a *account, bearers map[cid.CID]int) tid.TID {
 	switch c := &l.oldest.Claim; {
 	case c.Kind == model.ClaimCommit && !c.LacksSince():
 		return c.Since
-	case c.Kind == model.ClaimCommit && c.PrevData == a.Told.Head.Root && bearers[c.PrevData] == 1:
+	case c.LacksSince() && c.PrevData == a.Told.Head.Root && bearers[c.PrevData] == 1:
 		return a.Told.Head.Rev
 	default:
-		return c.Head.Rev
+		return c.Head.Rev - 1
 	}
 }
 

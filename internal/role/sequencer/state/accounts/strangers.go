@@ -42,7 +42,14 @@ func (m *Machine) seekFirstCommit(a open) {
 // mayBeFormerHosts reports whether to believe the rev of a commit that was refused, unverified, from a host that the directory does not name.
 // Once the chain has begun, the refusal must cover the very commit that it builds on, and the identity so new that a move may have come between them.
 func (m *Machine) mayBeFormerHosts(a open, c *model.Claim) bool {
-	return !a.hasHead() || c.Refuses(a.Told.Unheard) && m.At.Sub(time.Unix(a.Resolved, 0)) < time.Hour
+	return !a.hasHead() || c.Refuses(a.Told.Unheard) && m.hasNewIdentity(a)
+}
+
+func (m *Machine) hasNewIdentity(a open) bool { return m.At.Sub(time.Unix(a.Resolved, 0)) < time.Hour }
+
+// mayBeUnheard reports a rev that consumers could expect. Under a new identity any is, since its host's clock may be wrong.
+func (m *Machine) mayBeUnheard(a open, rev tid.TID) bool {
+	return m.recent(rev) || rev != 0 && m.hasNewIdentity(a) && m.Reached(model.Version8)
 }
 
 // noteUnheard takes a commit that was refused or parked. If the account's chain begins behind it, there is no break to
@@ -50,7 +57,7 @@ func (m *Machine) mayBeFormerHosts(a open, c *model.Claim) bool {
 // Any host can send such a commit, so it only counts where the first commit's own since bears it out.
 func (m *Machine) noteUnheard(a open, rev tid.TID) {
 	switch unheard := a.Told.Unheard; {
-	case a.Resolved == 0 || !m.recent(rev):
+	case a.Resolved == 0 || !m.mayBeUnheard(a, rev):
 	case !a.hasHead() && (unheard == 0 || rev < unheard):
 		m.change(a).Told.Unheard = rev
 	case a.hasHead() && rev <= unheard:
@@ -68,9 +75,13 @@ func (a *account) rebuiltSince(c *model.Claim) bool {
 // beginChain reports whether a claim is the account's first, and builds on a commit that was refused.
 func (m *Machine) beginChain(a open, c *model.Claim) (broken bool) {
 	if told := &a.Told; !a.hasHead() {
-		broken, told.Unheard = told.Unheard != 0 && told.Unheard <= c.Since, 0
+		parent := c.Since
+		if c.LacksSince() && m.Reached(model.Version8) {
+			parent = c.Head.Rev - 1
+		}
+		broken, told.Unheard = told.Unheard != 0 && told.Unheard <= parent, 0
 		broken = broken || m.hosts.ByID(c.Host).MayNotHaveKept(c.Since)
-		if m.recent(c.Since) {
+		if m.mayBeUnheard(a, c.Since) {
 			told.Unheard = c.Since
 		}
 	}

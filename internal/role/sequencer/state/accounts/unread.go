@@ -116,9 +116,7 @@ func (m *Machine) seekUnread(a open) bool {
 	at := a.unreadAt(a.Place.Home).At
 	m.setUnread(a, unread{At: sighting{Host: at.Host}, TriedBelow: a.Told.Head.Rev + 1})
 	a.Parked.Mislaid.Reread = max(a.Parked.Mislaid.Reread, a.Parked.Rev)
-	if v := &a.Move; v.Denied.Rev != 0 { // it would cover the valid ones among the strays, so all are judged anew
-		v.Denied, v.Returned, v.Vouched, v.Named = model.Relayed{}, true, 0, false
-	}
+	m.forgetDenied(a)
 	m.hosts.GoBackFor(m.hosts.ByID(at.Host), at.Seq, 0)
 	return true
 }
