@@ -54,7 +54,11 @@ func (im *importer) carry(ctx context.Context, afterLoss bool) error {
 	}
 	if err := scan(im.scope.Since, func(r *jetstream.Row) {
 		h := heirOf(r)
-		if h != nil && r.HasRecord() && state.Gap != 0 && h.rev != 0 && r.Seq <= state.Intact {
+		if h == nil || !r.HasRecord() {
+			return
+		}
+		wroteInAGap := state.Gap != 0 && h.rev != 0 && r.Seq <= state.Intact
+		if wroteInAGap || afterLoss && h.mayLackADeath(&state.Keeping) {
 			im.spare(h, r)
 		} else {
 			im.inherit(h, r)
@@ -71,10 +75,16 @@ type heir struct {
 	silence model.Silence
 	paused  bool
 	listed  tid.TID // the rev on its host's list, if the feed has none
-	// delivered is that of its debt.
-	delivered bool
+	// These are those of its debt.
+	delivered, missed bool
 	// These are set once the sequencer is to hear of them.
 	spared, returned bool
+}
+
+// mayLackADeath reports an account whose tree may have changed unseen since the last purge, and whose records have not come since.
+// The death that says so has no row, so a file that was taken from a later, purged history lacks it.
+func (h *heir) mayLackADeath(k *model.Keeping) bool {
+	return !h.delivered && (h.missed || h.silence.Since > k.Clean)
 }
 
 // isPaused reports an inactive account that may return to the records that it had here.
@@ -151,7 +161,8 @@ func (im *importer) addHeirs(ctx context.Context, heirs map[uint64]*heir, accoun
 	}
 	for i := range accounts {
 		a := &accounts[i]
-		h := &heir{rev: a.Head.Rev, silence: a.Silence, paused: a.Status().Inactive, delivered: debts.Debtors[i].Delivered}
+		h := &heir{rev: a.Head.Rev, silence: a.Silence, paused: a.Status().Inactive}
+		h.delivered, h.missed = debts.Debtors[i].Delivered, debts.Debtors[i].Missed
 		if h.rev == 0 {
 			h.listed = a.Listed.Rev
 		}

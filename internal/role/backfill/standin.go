@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sort"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -56,43 +55,12 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 		if best, err = t.rowsWithin(ctx, t.standIns[from], seqs, state.Clean); err != nil || best.Rows() == 0 {
 			return cmp.Or(err, errUntraced)
 		}
-		if missed, err := t.missedAPurge(ctx, f); err != nil {
-			return err
-		} else if missed { // not every death has a row to be made from
-			change.Gap = f.After
-		}
 	}
 	if err := t.write(ctx, best, f, change, t.seal); err != nil {
 		return err
 	}
 	t.Log.Info("a file of kept records is taken over from before the restore", "extent", f.ID, "from", from)
 	return t.commit(ctx, change)
-}
-
-// missedAPurge reports whether a lost file's deaths may apply to rows that are still listed, and that the lost history had purged.
-// That takes an earlier file which the lost history wrote again, and which has outlasted that, as on a store that was down.
-func (t *tidier) missedAPurge(ctx context.Context, lost model.KeptFile) (bool, error) {
-	if lost.Deaths == 0 {
-		return false, nil
-	}
-	listed, _, err := t.listAll(ctx, 0)
-	listed = slices.DeleteFunc(listed, func(f control.PlacedFile) bool { return f.Last > lost.After || t.gone[f.ID] != nil })
-	for id, s := range t.standIns {
-		if s == nil || s.Label == nil || s.origin() != 0 {
-			continue
-		}
-		seqs := s.seqs()
-		first := sort.Search(len(listed), func(i int) bool { return listed[i].Last > seqs.After })
-		for _, f := range listed[first:] {
-			if f.After >= seqs.Last {
-				break
-			}
-			if f.ID < id && f.Clean < s.Label.Clean {
-				return true, nil
-			}
-		}
-	}
-	return false, err
 }
 
 // candidatesFor lists the stand-ins that may have a file's rows, the newest first: what an erasure has left of that very file, or else the later files.

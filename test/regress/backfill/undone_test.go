@@ -5,6 +5,11 @@ package backfill
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/records"
 )
 
 func TestARestoreKeepsWhatOnlyTheLostHistoryHadPurged(t *testing.T) {
@@ -50,6 +55,53 @@ func TestAStandInThatLacksItsDeathsBringsBackNoRecordThatAGapMayHaveDeleted(t *t
 	})
 }
 
+// The account pays its debt after the backup, so the purge leaves nothing of the import's file, nor any sign that it has had one.
+func TestAFileThatAPurgeHasEmptiedBringsBackNoRecordThatAGapMayHaveDeleted(t *testing.T) {
+	for name, pauses := range map[string]bool{"of an active account": false, "of one that was inactive at the backup": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			alice := w.old(1, notes)
+			w.start(1, "--keep-records=all", "--retention=20s")
+			w.requireFirstAnswer()
+			bob := w.fresh()
+			bob.write(bob.put(notes, 0))
+			alice.unseen(remove(notes, 0))
+			w.locked(func() { alice.failing = true })
+			alice.sync()
+			time.Sleep(promised)
+			if pauses {
+				alice.setStatus("deactivated")
+			}
+			for i := range 20 { // so that the gap's death lies in a file that keeps some rows
+				bob.write(bob.put(likes, i))
+				time.Sleep(2 * time.Second)
+			}
+			time.Sleep(2 * time.Minute)
+			relay := w.nodes[0]
+			relay.Flags = []string{"--keep-records=all"}
+			putBack := w.takeImport() // as a store would have it that is down from now on
+			putBack()
+			saved := w.copyState()
+
+			w.locked(func() { alice.failing = false })
+			if pauses {
+				alice.setStatus("")
+			}
+			bob.purge()
+			bob.purge()
+			relay.Stop(t)
+			require.Empty(t, len(w.take(func(d *records.Directory) bool {
+				return d.Pages[0].Last < model.FirstLogRow && d.Pages[0].Topic != records.RostersTopic
+			})))
+			w.locked(func() { alice.failing, alice.hidden = true, true })
+			w.putState(saved)
+			putBack()
+			time.Sleep(5 * time.Minute)
+			w.requireFirstAnswer()
+		})
+	}
+}
+
 func restoreBesideAnOldImport(t *testing.T, save saver, change func(*account)) {
 	w := newWorld(t)
 	alice, bob := w.old(5, notes), w.old(3, notes)
@@ -70,6 +122,9 @@ func restoreBesideAnOldImport(t *testing.T, save saver, change func(*account)) {
 	w.putState(backup)
 	putBack()
 	time.Sleep(3 * time.Minute)
+	if isCopiedState(backup) { // a gap's death may have had a file to itself, of which the purge has left nothing
+		_, _ = relay.Try(t, "cluster", "skip-lost", "--yes")
+	}
 	w.requireFirstAnswer()
 }
 
