@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
-	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // ErrNoPatch means that a file is to be written from its events: it has no guide, its notices would not be rare, they
@@ -20,10 +19,15 @@ const littlePadding, paddingShare = 64 << 10, 8
 // Patch turns a file into one with the events that a redactor leaves. Each block keeps its place, so the others keep their bytes.
 type Patch struct {
 	*Index // of the new file
-	Edits  model.Edits
 
+	edits   []edit
 	blocks  []patchedBlock
 	padding int
+}
+
+type edit struct {
+	offset uint32
+	data   []byte
 }
 
 type patchedBlock struct{ records, proofs []byte }
@@ -90,7 +94,7 @@ func NewPatch(size uint32, read func(Span) ([]byte, error), r Redactor, changed 
 	if run(func() { own, err = guide.patch(notices) }); err != nil {
 		return nil, err
 	}
-	p.Edits = append(p.Edits, model.Edit{Offset: x.Locator.Offset, Data: codec.AppendChecksum(locator, 0)})
+	p.edits = append(p.edits, edit{x.Locator.Offset, codec.AppendChecksum(locator, 0)})
 	return p, p.replaceGuides(own, carry())
 }
 
@@ -104,7 +108,7 @@ func (p *Patch) replace(old Block, w *Writer, entries []byte) error {
 		binary.LittleEndian.PutUint32(entries[i*entrySize:], old.Records.Offset+start)
 	}
 	b := patchedBlock{w.encoder.records.data, w.proofs}
-	p.Edits = append(p.Edits, model.Edit{Offset: old.Records.Offset, Data: b.records}, model.Edit{Offset: old.Proofs.Offset, Data: b.proofs})
+	p.edits = append(p.edits, edit{old.Records.Offset, b.records}, edit{old.Proofs.Offset, b.proofs})
 	p.blocks, p.padding, w.starts = append(p.blocks, b), p.padding+padding, nil
 	return nil
 }
@@ -122,9 +126,16 @@ func (p *Patch) replaceGuides(own, carried *GuideDraft) (err error) {
 	first = codec.AppendChecksum(append(first[:len(first)-crc32.Size], make([]byte, spare)...), int(p.Own.HeadSize))
 	p.Own.Size = uint32(len(first))
 	index := p.encode()
-	p.Edits = append(p.Edits, model.Edit{Data: index}, model.Edit{Offset: start, Data: append(first, second...)})
+	p.edits = append(p.edits, edit{0, index}, edit{start, append(first, second...)})
 	p.Index, err = ParseIndex(index)
 	return err
+}
+
+// Apply takes the old file in a buffer of the new one's size.
+func (p *Patch) Apply(file []byte) {
+	for _, e := range p.edits {
+		copy(file[e.offset:], e.data)
+	}
 }
 
 // Walk visits the events of the blocks that the patch replaces, as they come out of its edits.

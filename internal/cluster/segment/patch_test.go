@@ -38,7 +38,7 @@ func patch(file []byte, key uint32) ([]byte, error) {
 		return nil, err
 	}
 	edited := slices.Concat(file, make([]byte, int(p.Size)-len(file)))
-	p.Edits.Apply(edited, 0)
+	p.Apply(edited)
 	return edited, Check(edited)
 }
 

@@ -31,7 +31,7 @@ func (r *Rewriter) patch(ctx context.Context, task *control.Task, upload uploade
 	}
 	defer func() { _ = memory.Release(file) }() // it fails only for memory that was not reserved
 	if err = r.readWhole(ctx, old, task.Stores[old.ID], file); err == nil {
-		p.Edits.Apply(file, 0)
+		p.Apply(file)
 		work.Do(work.Upkeep, func() { err = segment.Check(file) })
 	}
 	if err != nil {
