@@ -8,7 +8,7 @@ A backup lists files, and the running relay went on deleting them. A restore the
 
 A file goes if it has expired, or is replaced and no backup within the retention names it, or is erased on an operator's word. `cluster/deletion` is that and nothing else. Every offer of a store or of the bucket, every search and every sweep of expired objects asks it. The lease, a missing successor and a prefix that looks old can still keep a file that the rule lets go.
 
-- **A backup is a command.** The newest one names every listed file with a lower id, and outlasts all earlier ones, so the state needs only its time and last id. It is noted before the copy and after it, for files that were begun between. A backup therefore needs a log that takes entries.
+- **A backup is a command.** The newest one names every listed file with a lower id, and outlasts all earlier ones, so the state needs only its time and last id. It is noted before the copy and after it, for files that were begun between. If the log takes no entry for 10 s, the backup is given all the same, with a warning.
 - **A row for each replaced file** says which backup names it. The files stay where they are, as spared ones, and so share the searches and bequests of unknown files.
 - **A start that nothing vouches for is a backup to the bucket**, since the disk's original may list the same objects. It also sets `Unvouched`. While that is set and an erasure is due, nothing but expiry deletes in the bucket. `adopt-archive` clears both. Whatever comes to vouch for a restart need only make `rollCall` true, and a backup that the leader saves itself need only call `noteBackup`.
 
@@ -30,13 +30,23 @@ Found by reading:
 - What an erasure leaves of an older backup's file has the highest id, and rows whose deaths are gone. It could have stood in for a newer backup's file. Its label now names its origin, and it stands in for nothing else. The relay's own replaced files stand in for none.
 - The leader counted a file as clean once it had been written again. A late upload or an old disk could bring the old bytes back for a retention. It now forgets that file.
 
+Found by a model-run check: a backup of a relay with a full disk hung on its own entry. And backups with a purge after each kept 34 MB beside 10 MB of records, which left an erasure no room, until the budget counted them.
+
 Found by `TestABackupAndTheBucketBringKeptRecordsBackWithNoExport`: the sweep that rewrote an object did not plug its doubted upload, so the command failed. Such a sweep now counts as unfinished.
 
 ## What could not be deleted
 
 The estimate was 400 lines less. **`standin.go` and `undone.go` stay**, since nothing has kept the files of a backup that ee316e5b took, of one older than the retention, or of an old disk. Without them those restores lose the records of hosts that fail. The rule added about 450 lines.
 
-The purged gap still showed on that path. To treat every purged stand-in as a gap would hide the records of each failing host that had written, after any such restore. So it is a gap only if a file is still listed that the lost history had purged (`missedAPurge`). **One case is left, by reading:** such a restore, a store that missed the purge, and a file of which that purge left no row at all. No later file then shows that it was purged.
+## The purged gap, where no file was kept
+
+It still showed on that path. The death that stands for a gap has no row, so a purged stand-in cannot give it back.
+
+| Tried | Outcome |
+|---|---|
+| Every purged stand-in is a gap | Not built. It hides the records of each failing host that has written, after any such restore |
+| A gap only if a listed file overlaps a purged stand-in | It passed the old test. But a purge that empties a file leaves no stand-in: `TestAFileThatAPurgeHasEmptied...` then served a deleted record |
+| **Go by the account, and not by the files** | Chosen, in 8 lines for 35. An import after a loss makes spare the rows of an account that already lacked records or was inactive, and whose tree may have changed since the last purge. They come back if they make up its signed tree |
 
 An image still deletes replaced objects one retention after its start. By then its original's events have expired, and its kept records restore as from an old backup.
 
@@ -45,7 +55,7 @@ An image still deletes replaced objects one retention after its start. By then i
 | Changed | Now | Why |
 |---|---|---|
 | `TestAnImageOfADiskDeletesNothingOfAStoppedOriginals`, an open bug | The same steps pass, and it also waits a minute. `TestAnImageErasesNothingInTheBucketWithoutAnOperatorsWord` goes on to the word, and `TestAnImageDeletesNoKeptFileThatItsOriginalLists` needs no redaction | The word is a second command |
-| `TestAStandInThatLacksItsDeaths...`, and six more tests of stand-ins | Each runs from a backup, and from a copied state whose files are gone | A backup no longer reaches that code |
+| `TestAStandInThatLacksItsDeaths...`, and six more tests of stand-ins | Each runs from a backup, and from a copied state whose files are gone. The two of that name then run `skip-lost`, as the manual says: in 3 seeds of 16 the gap's death had a file to itself | A backup no longer reaches that code |
 | The waits for rewriting in `regress/restore` and `regress/stores` | They delete the extents that stay for a backup (`harness.LoseReplaced`) | So the tests of orphans stage what they did |
 | Tests that erase in a bucket after a restart | They call `GiveWord`, which fails on a contest | |
 | Three tests named `...NeedNoAdoption`, `...NeedsNoAdoption` and `...NeedAnAdoption` | `...AreNoContest`, `...IsNoContest`, `...AreAContest` | They still demand no contest, but give the word |

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 )
 
@@ -24,12 +25,15 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	file, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
 	// The state's version, not the program's: until the cluster's rises, the old program can be put back.
 	file.Comment = fmt.Sprintf(backupComment, max(n.control.View().ClusterVersion, n.dir.Record().Format), n.cluster())
-	for {
+	for first := true; ; first = false {
 		part, err := leader.Recv()
 		if errors.Is(err, io.EOF) {
 			return file.Close()
 		} else if err != nil {
 			return err
+		}
+		if first && len(*part) == 0 {
+			file.Name = wire.FilesNotKept
 		}
 		if _, err := file.Write(*part); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
@@ -27,7 +28,7 @@ func (*backupCommand) Help() string {
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	if c.File == "-" {
-		err := c.get(ctx, "/admin/backup", nil, download(func(body io.Reader) error { return copyBackup(c.out, body) }))
+		err := c.get(ctx, "/admin/backup", nil, download(func(body io.Reader) error { return c.copyBackup(c.out, body) }))
 		if err != nil {
 			return fmt.Errorf("the output is not a whole backup: %w", err)
 		}
@@ -45,15 +46,18 @@ func (c *backupCommand) save(ctx context.Context) error {
 		return err
 	}
 	return c.get(ctx, "/admin/backup", nil, download(func(body io.Reader) error {
-		return volume.Replace(path, func(saved io.Writer) error { return copyBackup(saved, body) })
+		return volume.Replace(path, func(saved io.Writer) error { return c.copyBackup(saved, body) })
 	}))
 }
 
 // copyBackup fails unless the backup has its end and its sum.
-func copyBackup(to io.Writer, from io.Reader) error {
+func (c *backupCommand) copyBackup(to io.Writer, from io.Reader) error {
 	file, err := gzip.NewReader(io.TeeReader(from, to))
 	if err != nil {
 		return err
+	}
+	if file.Name == wire.FilesNotKept {
+		c.warn("the relay may delete files that this backup names, since its voters' disks are full or it is being upgraded: take another later")
 	}
 	_, err = io.Copy(io.Discard, file)
 	return err

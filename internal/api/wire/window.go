@@ -41,3 +41,6 @@ type Seqs struct {
 }
 
 func (s Seqs) String() string { return fmt.Sprintf("seqs %d to %d", s.After+1, s.Last) }
+
+// FilesNotKept is the name in the gzip header of a backup that the relay could not note, so that it may delete the files which that lists.
+const FilesNotKept = "files-not-kept"

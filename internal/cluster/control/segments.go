@@ -182,7 +182,7 @@ type Sightings struct {
 	Seqs    []model.Seq
 }
 
-// SendState gives the leader's whole state, in parts, for a backup.
+// SendState gives the leader's whole state, in parts, for a backup. The first is empty if the relay will not keep the files that this lists.
 var SendState = rpc.Stream[None, []byte]{Name: "sequencer.SendState", Lane: rpc.Bulk}
 
 // Calls that concern lost events.

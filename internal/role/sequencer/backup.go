@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -12,9 +13,13 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
+// noteTime is ample for an entry to be committed, unless the voters' disks are full.
+const noteTime = 10 * time.Second
+
 func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, control.None]) error {
 	return s.asLeader(ctx, func(ctx context.Context, o *leadership) error {
-		if err := o.noteBackup(ctx); err != nil {
+		noted := o.noteBackup(ctx)
+		if err := o.term.Barrier(ctx); err != nil {
 			return err
 		}
 		snapshot, err := o.state.Snapshot()
@@ -22,21 +27,26 @@ func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, contro
 			return err
 		}
 		defer snapshot.Close()
-		if err := o.noteBackup(ctx); err != nil { // for the files that were begun meanwhile
-			return err
+		out := pipeWriter{ctx, caller}
+		if !noted || !o.noteBackup(ctx) { // again, for the files that were begun meanwhile
+			if _, err := out.Write([]byte{}); err != nil {
+				return err
+			}
 		}
-		_, err = snapshot.WriteTo(pipeWriter{ctx, caller})
+		_, err = snapshot.WriteTo(out)
 		return err
 	})
 }
 
-// noteBackup has the files that the state now lists kept for one retention. The state is current when it returns.
-func (o *leadership) noteBackup(ctx context.Context) error {
+// noteBackup reports whether the files that the state now lists will be kept for one retention.
+func (o *leadership) noteBackup(ctx context.Context) bool {
 	if !o.state.Summary().View.Reached(model.Version8) {
-		return o.term.Barrier(ctx)
+		return false
 	}
+	ctx, cancel := context.WithTimeout(ctx, noteTime)
+	defer cancel()
 	_, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Backup: true}})
-	return err
+	return err == nil
 }
 
 // pipeWriter gives up when its context ends, since the next term cannot begin while a call of this one waits for a slow reader.

@@ -14,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/kernel"
 )
 
 // saver returns what goBack takes.
@@ -175,4 +176,21 @@ func TestAnImageDeletesNoKeptFileThatItsOriginalLists(t *testing.T) {
 	time.Sleep(time.Minute)
 	require.NotSubset(t, held(), slices.Collect(maps.Keys(listed)))
 	w.requireSoon()
+}
+
+func TestARelayWhoseDiskIsFullGivesABackupAndSaysThatItsFilesMayGo(t *testing.T) {
+	const warning = "may delete files that this backup names"
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	relay, backup := w.nodes[0], filepath.Join(t.TempDir(), "backup")
+	require.NotContains(t, relay.Do(t, "backup", backup), warning)
+	relay.Machine(t).SetDisk(kernel.Disk{Full: true})
+	alice.write(alice.put(notes, 1))
+	time.Sleep(time.Minute)
+	require.Contains(t, relay.Do(t, "backup", backup), warning)
+	relay.Machine(t).SetDisk(kernel.Disk{})
+	harness.AwaitHealth(t, relay)
+	w.restore(backup)
 }
