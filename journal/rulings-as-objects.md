@@ -17,7 +17,9 @@
 | Objects for fixed ranges of stamps | Stamps are not dense, and a late ruling changes a range that was closed |
 | **Batches, named by a digest of their bytes, and merged** | Chosen |
 
-A store writes what the bucket lacks as one object: at once if a command waits, and otherwise every 5 s. Above 16 objects of under 1 MiB it merges some, of like sizes. In `TestYearsOfRulingsCostFewObjectsAndFewReads`, 1,500 commands with 5.2 MB of rulings ended in 8 objects, for 22.7 MB of uploads. A state that was current read none of them.
+A store writes what the bucket lacks as one object: at once if a command waits for it, and otherwise after 5 s. Above 16 objects of under 1 MiB it merges some, of like sizes. In `TestYearsOfRulingsCostFewObjectsAndFewReads`, 1,500 commands with 5.2 MB of rulings ended in 8 objects, for 22.7 MB of uploads. A state that was current read none of them.
+
+**One store writes.** At first every store uploaded each command's object, under the same name. The fake bucket did not mind, but SeaweedFS makes the second upload of a name wait for 2 s: on three nodes, 80 of 200 bans were done after 90 s. Now the leader asks the stores in turn, a second apart, and the others find the object 5 s later. All 200 then took 23 s, left 19 objects in the bucket, and were restored. Each is one run, on a loaded machine and a bucket with versioning.
 
 **Why a merge needs no lease.** A name begins with the last stamp and the count, so an object sorts after any whose rulings it has, with more. A part is deleted only if it sorts before the merged object. So deletes form no cycle, however late they land. A listing that comes too late for a part has the merged object ahead of it. The first draft deleted every part but the merged name. Two programs that encode one set differently would then have deleted each other's.
 

@@ -21,6 +21,8 @@ import (
 const (
 	// rulingsPoll is how long a store's call waits for a new ruling.
 	rulingsPoll = 2 * time.Second
+	// saveTurn is how long a store may take to archive a ruling before the next tries too.
+	saveTurn = time.Second
 	// recoveryTime is for one node to read its archive.
 	recoveryTime = 15 * time.Second
 )
@@ -36,26 +38,49 @@ func (o *leadership) listRulings(ctx context.Context, r *control.RulingsRequest)
 	return reply, err
 }
 
-// awaitRulings asks every store that is up, so that a restore which meets any of them has the ruling without the bucket.
-func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string, error) {
-	ctx, cancel := context.WithTimeout(ctx, control.SaveTime+time.Second)
-	defer cancel()
-	summary := o.state.Summary()
-	request := &control.SaveRequest{Last: summary.Rulings.Last, Archived: summary.Archive != 0, Branch: summary.Contest.Branch}
-	replies := make([]*control.SaveReply, len(summary.View.Nodes))
+// saveRulings has every store that is up write them down, so that a restore which meets any of them needs no bucket.
+// The stores are asked in turn to put them in the archive, since servers are slow to take one name from several at once.
+// Below Version8 all are asked and awaited, or a slow one could yet write an older object over another's.
+func (o *leadership) saveRulings(ctx context.Context, summary *state.Summary) (replies []*control.SaveReply) {
+	request := control.SaveRequest{Last: summary.Rulings.Last, Archived: summary.Archive != 0, Branch: summary.Contest.Branch}
+	inTurn := summary.View.Reached(model.Version8)
+	unarchived, noteArchived := context.WithCancel(ctx)
+	defer noteArchived()
+	replies = make([]*control.SaveReply, len(summary.View.Nodes))
 	var calls sync.WaitGroup
 	for i, n := range summary.View.Nodes {
-		if n.Serves() {
-			calls.Go(func() {
-				if reply, err := control.SaveRulings.Call(ctx, o.Net, n.Addr, request); err == nil {
-					replies[i] = reply
-				}
-			})
+		if !n.Serves() {
+			continue
+		}
+		turn, endTurn := context.WithTimeout(unarchived, saveTurn)
+		calls.Go(func() {
+			defer endTurn()
+			reply, err := control.SaveRulings.Call(unarchived, o.Net, n.Addr, &request)
+			if err != nil && unarchived.Err() != nil {
+				reply, err = control.SaveRulings.Call(ctx, o.Net, n.Addr, &control.SaveRequest{Last: request.Last})
+			}
+			if err != nil {
+				return
+			}
+			replies[i] = reply
+			if reply.Archived && inTurn {
+				noteArchived()
+			}
+		})
+		if inTurn && request.Archived {
+			<-turn.Done()
 		}
 	}
 	calls.Wait()
+	return model.Without(replies, nil)
+}
+
+func (o *leadership) awaitRulings(ctx context.Context, _ *control.None) (*string, error) {
+	ctx, cancel := context.WithTimeout(ctx, control.SaveTime+3*saveTurn)
+	defer cancel()
+	summary := o.state.Summary()
+	replies := o.saveRulings(ctx, summary)
 	const undone = "the change is in force, but a restore would undo it "
-	replies = model.Without(replies, nil)
 	var all control.SaveReply
 	for _, reply := range replies {
 		all.Archived, all.Problem = all.Archived || reply.Archived, cmp.Or(all.Problem, reply.Problem)

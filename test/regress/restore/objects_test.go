@@ -102,6 +102,27 @@ func TestManyRulingsLeaveFewObjectsOfWhichARestartReadsNoneBeforeItLeads(t *test
 	})
 }
 
+// SeaweedFS makes the second of two uploads to one name wait for two seconds.
+func TestOneStoreOfThreeUploadsACommandsRuling(t *testing.T) {
+	harness.NeedsSimulation(t)
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 3, archiveEnv(server)...).found()
+	w.flow(w.nodes[0])
+	time.Sleep(30 * time.Second)
+	var writes atomic.Int32
+	server.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
+		if writesRulings(r) {
+			writes.Add(1)
+			time.Sleep(200 * time.Millisecond)
+		}
+		return false
+	})
+	require.NotContains(t, w.nodes[0].Do(t, "domains", "ban", "banned.example.com"), "a restore would undo it")
+	time.Sleep(30 * time.Second)
+	require.EqualValues(t, 1, writes.Load())
+}
+
 func TestStrangersCrawlsShareTheirObjects(t *testing.T) {
 	harness.NeedsSimulation(t)
 	w, n, server, _ := archivedWorld(t)

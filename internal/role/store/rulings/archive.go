@@ -18,6 +18,7 @@ import (
 
 const (
 	// batchTime gathers the rulings for which no command waits, such as strangers' crawls, into one object.
+	// It also lets a store find that another has written a command's.
 	batchTime = 5 * time.Second
 	// relistInterval replaces an object that has vanished, and rereadInterval one that is damaged.
 	relistInterval, rereadInterval = 10 * time.Minute, 24 * time.Hour
@@ -82,12 +83,16 @@ func (k *Keeper) followArchive() step {
 	var held holdings
 	var heldFor target
 	var heldSince time.Time
+	var upToDate time.Time // when the file last had nothing new
 	return func(ctx context.Context) (time.Duration, error) {
 		reply, led := k.Control.LastReply()
 		to := target{branch: reply.Archive.Branch, version7: !k.Control.View().Reached(model.Version8)}
 		to.writes = led && (to.branch != 0 && k.Archive.Access().ID != 0 || to.branch == 0 && k.Archive.Lease.IsHeld())
 		last := k.lastArchived()
-		if !k.isDue(last, to) {
+		if _, kept := k.File.All(); kept == last.set {
+			upToDate = time.Now()
+		}
+		if !k.isDue(last, to, upToDate) {
 			return idlePoll, nil
 		}
 		if to != heldFor || to.version7 || time.Since(heldSince) >= rereadInterval {
@@ -99,7 +104,9 @@ func (k *Keeper) followArchive() step {
 		}
 		began := time.Now()
 		next, err := k.exchange(ctx, held, to, taken)
-		if err != nil {
+		if err == nil {
+			upToDate = time.Now()
+		} else {
 			next = last
 			next.failure, next.failing = err, cmp.Or(last.failing, began)
 		}
@@ -108,7 +115,7 @@ func (k *Keeper) followArchive() step {
 	}
 }
 
-func (k *Keeper) isDue(last archived, to target) bool {
+func (k *Keeper) isDue(last archived, to target, upToDate time.Time) bool {
 	_, kept := k.File.All()
 	switch {
 	case !to.writes && !k.Archive.Lease.IsOutOfReach():
@@ -116,7 +123,7 @@ func (k *Keeper) isDue(last archived, to target) bool {
 	case to != last.target:
 		return true
 	case kept != last.set:
-		return k.waiting.Load() > 0 || time.Since(last.at) >= batchTime
+		return k.waiting.Load() > 0 || time.Since(upToDate) >= batchTime
 	}
 	return time.Since(last.at) >= relistInterval
 }
@@ -184,6 +191,9 @@ func (k *Keeper) addObjects(ctx context.Context, held holdings, branch uint64, r
 		if err := k.closeObjects(ctx, held); err != nil {
 			return err
 		}
+	}
+	if noted, err := k.Archive.LastRuling(ctx, branch); err == nil && noted == last {
+		return nil
 	}
 	return k.Archive.NoteLastRuling(ctx, branch, last)
 }
