@@ -32,6 +32,8 @@ Kept records cannot be replaced once their hosts are gone, and they borrowed the
 
 **Digests** can double a small relay's files. They are made from the records, so beyond a 16th of the budget they only borrow room.
 
+**Files that stay for a backup** lie beside the budget. Counted in it, they would let one routine purge after a backup put a half-full relay at its budget for a retention. They lower it only where the stores are short, and a purge or merge of such a file waits unless the records keep a quarter of their budget to grow in, and an erasure has room for a copy. Without that, five backups with a purge after each left 65 MB on a store of 80. Health says when those files hold something up. An erasure is never refused, so a backup before each of many can still fill the stores.
+
 ## Wrong guesses
 
 - That the age of the oldest event says whether a window has grown. A quiet relay's window is often empty, and its budget would have fallen to a quarter each time.

@@ -35,3 +35,7 @@ Its pair was that the account came back with its records, or with fewer. The sam
 The cause was not the host's silence about its head, as the earlier entry had it. The import carried the rows as paused ones, which only an entry could show again, and no entry is sent while a host's stream is down. A debt now says whether the log has had all the records of the head, and the import then carries the rows as live ones. `TestAReturnInALostFileCostsNothingAtAHostThatIsDown` is a plain test. `TestAReturnWithFewerRecordsInALostFileBringsNoneBack` served a deleted record when every debt was taken so.
 
 If the entry's `sync` survives and only its rows are lost, the older rows are spare ones, and the account counts in `lacking` as under the rule above. That was read, and not run.
+
+## A flaky test
+
+`TestAStandInThatLacksItsDeathsBringsBackNoRecordThatAGapMayHaveDeleted` got 503 in 3 of 30 runs of ee316e5b. In the failing runs that were traced, the missing file had one row, a death. A purge leaves nothing of such a file, so no stand-in has it, and the relay rightly waits for an operator. The test now gives `skip-lost` where the state's files are gone, and demands the same records.

@@ -24,8 +24,13 @@ const (
 
 // keptRefusals remembers what the budget has lately refused, for the warning. It is safe for concurrent use.
 type keptRefusals struct {
-	file     atomic.Pointer[time.Time]
-	patterns atomic.Pointer[model.Patterns]
+	file, rewrite atomic.Pointer[time.Time]
+	patterns      atomic.Pointer[model.Patterns]
+}
+
+func isRecent(refusal *atomic.Pointer[time.Time]) bool {
+	at := refusal.Load()
+	return at != nil && time.Since(*at) < refusalStands
 }
 
 // keptRoom gives how the files of a list stand to their budget.
@@ -85,7 +90,9 @@ func (o *leadership) admitKept(d *control.KeptDraft) error {
 	}
 	// The keeper itself fits digests and the log's files to the room, and the deaths in those must be kept whatever they take.
 	room, imports := o.keptRoom(list), !d.Follows && !d.Replaces && !d.Optional
-	if d.Oldest != 0 && o.state.Summary().Replaced.Newest.Names(d.Oldest) && !room.TakesRewritten(drafted+int64(d.Size)) {
+	backedUp := d.Oldest != 0 && o.state.Summary().Replaced.Newest.Names(d.Oldest)
+	if backedUp && !room.TakesRewritten(drafted+2*int64(d.Size)) { // an erasure must still be able to write a copy of it
+		o.keptRefusals.rewrite.Store(new(time.Now()))
 		return control.ErrNoRoomToKeep
 	}
 	mustWait := d.Follows && !view.Reached(model.Version8) && room.IsFull()
@@ -134,7 +141,7 @@ func (o *leadership) keptWarning() string {
 	}
 	room := o.keptRoom(list)
 	var effects []string
-	if at := o.keptRefusals.file.Load(); at != nil && time.Since(*at) < refusalStands {
+	if isRecent(&o.keptRefusals.file) {
 		effects = append(effects, "the import does not fit, so its backfills get 503")
 	}
 	if patterns := o.keptRefusals.patterns.Load(); patterns != nil && len(*patterns) > 0 {
@@ -147,6 +154,11 @@ func (o *leadership) keptWarning() string {
 		effects = append(effects, "new ones are left out of backfills")
 	case room.IsShort():
 		effects = append(effects, "new ones will soon be left out of backfills")
+	}
+	replaced := o.state.Summary().Replaced.KeptOnStores
+	crowded := room.Stores != 0 && room.Budget == room.Stores && replaced > room.Budget/2
+	if crowded || replaced > 0 && isRecent(&o.keptRefusals.rewrite) {
+		effects = append(effects, humanize.Bytes(uint64(replaced))+" more stay until their backups are a retention old, which can hold up purges and erasures")
 	}
 	if len(effects) == 0 {
 		return ""

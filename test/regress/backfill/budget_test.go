@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -429,7 +428,7 @@ func TestFilesThatStayForBackupsLeaveTheFeedAndNewRecordsTheirRoom(t *testing.T)
 	w.start(1, "--keep-records=all", "--max-disk=80MB", "--max-kept=40MB", "--memory=512MiB", "--retention=24h")
 	w.requireFirstAnswer()
 	for round := range 5 {
-		w.nodes[0].Do(t, "backup", filepath.Join(t.TempDir(), "backup"))
+		w.backup()
 		for key := round; key < 40; key += 10 {
 			large.write(remove(likes, key))
 		}
@@ -443,4 +442,21 @@ func TestFilesThatStayForBackupsLeaveTheFeedAndNewRecordsTheirRoom(t *testing.T)
 		require.Less(t, status.Nodes[0].Stored, int64(60e6), "the window keeps an eighth of the room")
 	}
 	w.nodes[0].Do(t, "accounts", "redact", large.DID, "--yes")
+}
+
+func TestTheFilesOfBackupsLeaveRoomForAnErasure(t *testing.T) {
+	w := newWorld(t)
+	large, writer, culprit := w.large(20), w.old(1, notes), w.old(2, likes)
+	w.start(1, "--keep-records=all", "--max-disk=64MB", "--max-kept=14MB", "--retention=24h")
+	w.requireFirstAnswer()
+	for round := range 4 {
+		w.backup()
+		large.write(remove(likes, round))
+		time.Sleep(time.Minute)
+		harness.Leap(t, 130*time.Minute, 65*time.Minute, w.nodes...)
+		writer.write(writer.put(notes, 0))
+		time.Sleep(time.Minute)
+	}
+	w.requireWarning("more stay until their backups are a retention old")
+	w.nodes[0].Do(t, "accounts", "redact", culprit.DID, "--yes")
 }
