@@ -46,6 +46,8 @@ From version 8 the host's row keeps the lowest and the highest rev of such commi
 
 `TestAnAccountThatWasUnknownBeyondTheBoundIsReadAgain` has an account that writes again, one that a sweep finds, and one whose commits have expired.
 
+**Cost.** Each such account sets its host back once, as one with a row always has. A model-run check saw 28 and 31 readings for 30 accounts. No rest between them is enforced.
+
 **Open: a large host is not set back by over 100,000 seqs.** These were weighed, and neither was built.
 
 | Option | Why not |
