@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,17 +130,38 @@ func TestACommitInDoubtWaitsBehindAPauseForTheNextHead(t *testing.T) {
 	}
 }
 
-// An #identity waits for no host, and no commit under the old key may follow it.
-func TestASyncStandsInForACommitInDoubtAtANewKey(t *testing.T) {
-	afterEachSign(t, func(_ *testing.T, r *rig, date tid.TID) {
-		r.submit(r.commit(alice, minute(0), date))
-		r.resolve(alice, hostA, key2)
-		next := r.commit(alice, date, minute(125))
-		next.Key = key2
-		r.submit(next)
-		r.check(minute(125))
-		r.expect("alice own identity", label(next)+" as sync")
-	})
+func TestACommitInDoubtAtAFurtherChangeWaitsForThePresentHostsHead(t *testing.T) {
+	for _, to := range []model.HostID{hostA, hostB} {
+		for _, answer := range []string{"at it", "beyond it", "beside it", "none"} {
+			t.Run(fmt.Sprintf("to host %d, whose head is %s", to, answer), func(t *testing.T) {
+				eachArrival(t, func(t *testing.T, r *rig) {
+					doubted := r.commit(alice, minute(0), minute(61))
+					r.submit(doubted)
+					r.resolve(alice, to, key2)
+					post := func(since tid.TID) model.Claim {
+						next := from(to, r.commit(alice, since, minute(62)))
+						next.Key = key2
+						r.submit(next)
+						r.expect()
+						r.check(minute(62))
+						return next
+					}
+					switch answer {
+					case "at it":
+						r.named(r.get(alice), minute(61))
+						r.expect(label(doubted), "alice own identity")
+					case "beyond it":
+						r.expect(label(doubted), "alice own identity", label(post(minute(61))))
+					case "beside it":
+						r.expect("alice own identity", label(post(minute(0))))
+					default:
+						r.tickFor(2 * time.Minute)
+						r.expect("alice own identity")
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestTheDoubtEndsWithASecondHeadThatTheStreamHasBrought(t *testing.T) {
@@ -192,7 +214,7 @@ func TestAStrayThatANewStreamRepeatsStaysOutAfterTheDoubtHasEnded(t *testing.T) 
 		require.False(t, r.get(alice).Returned)
 		r.feed()
 		stray.Epoch++
-		r.submit(stray)
+		r.submit(r.statusAt("deleted", minute(61)), stray)
 		r.resolve(alice, hostA, key2)
 		r.expect()
 	})

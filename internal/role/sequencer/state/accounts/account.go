@@ -169,7 +169,11 @@ func (a *account) export(did string) model.Account {
 	if seen.StatusUnknown {
 		exported.Told = told.Status
 	}
-	if a.Move.Returned {
+	if a.Stranded.Doubted != 0 { // they wait for a head as parked ones do
+		exported.Returned, exported.Vouched = true, min(a.Move.Vouched, a.Stranded.Doubted-1)
+		exported.Parked, exported.ParkedRev = a.Parked.Count+a.Stranded.Count, max(a.Parked.Rev, a.Stranded.Doubted)
+	}
+	if exported.Returned {
 		exported.Back = a.Move.Since
 	}
 	if a.Move.Settling {

@@ -76,8 +76,9 @@ func (m *Machine) doubtsStatus(a open, c *model.Claim) bool {
 	if !m.Reached(model.Version8) {
 		return a.doubtsStatus7(c)
 	}
-	datedBefore := c.Time != 0 && revAt(time.UnixMicro(max(c.Time, 0))) < a.Move.Since
-	return c.Status.Inactive && (a.hasMoved() && a.arriving() || datedBefore)
+	date := revAt(time.UnixMicro(max(c.Time, 0)))
+	mayBeReplay := c.Time != 0 && date < max(a.Move.Since, a.Told.Head.Rev) || a.Seen.LastCommit.follows(c)
+	return c.Status.Inactive && a.hasMoved() && (a.arriving() || mayBeReplay)
 }
 
 // withholdStatus has the host asked in place of an #account. The host's calls cannot tell a deletion from an account that it lacks, so the status is kept as a hint.

@@ -35,6 +35,9 @@ func namedBy(f *model.Finding) namedHead {
 func (m *Machine) takeNamed(a open, f *model.Finding) {
 	var undone bool
 	refused := a.Seen.Refused != 0 // the answer may be older than that commit
+	if a.Stranded.Doubted != 0 {
+		m.judgeStranded(a, namedBy(f))
+	}
 	switch {
 	case !m.Reached(model.Version8):
 		undone = m.takeNamed7(a, f)

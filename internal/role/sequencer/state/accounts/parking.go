@@ -39,6 +39,8 @@ type parkedCommit struct {
 	Number uint64 `cbor:",omitempty"`
 	// Fenced says that the directory named its host and key when it came, with no dispute. It needs Version7.
 	Fenced bool `cbor:",omitempty"`
+	// Doubted says that it was stranded while it waited for a head.
+	Doubted bool `cbor:",omitempty"`
 	// Led says that a head which its host has named since the move leads back to it. It needs Version8.
 	Led bool `cbor:",omitempty"`
 

@@ -107,6 +107,7 @@ func (a *account) packRest(p *codec.Packer) {
 	if stranded {
 		codec.Number(p, &a.Stranded.Count)
 		codec.Number(p, &a.Stranded.Until)
+		codec.Number(p, &a.Stranded.Doubted)
 	}
 	if unread {
 		codec.Length(p, &a.Unread)

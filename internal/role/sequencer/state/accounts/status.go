@@ -43,7 +43,7 @@ func (m *Machine) releaseBeforePause(a open, micros int64) {
 	}
 	m.release(a)
 	if next := m.nextParked(a); next != nil && !m.readable(next) {
-		m.strand(a)
+		m.strand(a, false)
 	}
 }
 

@@ -3,26 +3,29 @@ package accounts
 import (
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
 // Parked commits go out before a new host or key, and before an inactive status. They cannot while their stores are away,
-// or while the account is inactive because its activation was lost. The change then counts at once, and strands them:
-// for strandedPatience they stay ahead of its #identity, of its status and of the account's later commits.
+// while they are in doubt, or while the account is inactive because its activation was lost. The change then counts at once,
+// and strands them: for strandedPatience they stay ahead of its #identity, of its status and of the account's later commits.
 //
 // A stranded commit is a copy of a parked one, so the rules for those need not know of it. This needs Version8.
 
 // Logs are replayed by strandedPatience, so it must not change.
 const strandedPatience = time.Minute
 
-const awaitsStranded = "commits from before a change wait for their stores, or for the account to be active"
+const awaitsStranded = "commits from before a change wait for their stores, for a head, or for the account to be active"
 
 // stranding sums up an account's stranded commits.
 type stranding struct {
 	Count uint32
 	Until time.Duration // log time
+	// Doubted is the highest rev among those that wait for the present host's head.
+	Doubted tid.TID
 }
 
 func (a *account) hasStranded() bool { return a.Stranded.Count > 0 }
@@ -32,8 +35,9 @@ func (a *account) defers(status model.Status) bool {
 	return a.hasStranded() && status.Inactive && !a.Told.Status.Inactive && !a.barred()
 }
 
-// strand follows releaseOverGaps, and comes before the change. It takes only commits that have passed the fence, and are not in doubt.
-func (m *Machine) strand(a open) {
+// strand follows releaseOverGaps, and comes before the change. It takes only commits that have passed the fence.
+// Those in doubt need a head, which a new host or key may yet bring, and an inactive status cannot.
+func (m *Machine) strand(a open, withDoubted bool) {
 	pauseIsUntold := a.status().Inactive && !a.Told.Status.Inactive // they may be from that pause
 	gapMayClose := m.maySeekUnread(a) || a.unreadAt(a.Place.Home).TriedBelow > a.Told.Head.Rev
 	if !m.Reached(model.Version8) || a.barred() || pauseIsUntold || gapMayClose {
@@ -47,7 +51,8 @@ func (m *Machine) strand(a open) {
 	}
 	var commits []*parkedCommit
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
-		if a.outdated(p) || a.doubts(p.Claim.Head.Rev) {
+		p.Doubted = a.doubts(p.Claim.Head.Rev)
+		if a.outdated(p) || p.Doubted && !withDoubted {
 			return true
 		}
 		if p.Fenced {
@@ -68,6 +73,9 @@ func (m *Machine) strand(a open) {
 			m.Write.Visible.Set(p.key(), codec.Marshal(p))
 			m.storage.Pin(p.At.Location.Extent, +1)
 			m.change(a).Stranded.Count++
+			if p.Doubted {
+				a.Stranded.Doubted = max(a.Stranded.Doubted, p.Claim.Head.Rev)
+			}
 		}
 	}
 }
@@ -84,7 +92,7 @@ func (m *Machine) releaseStranded(a open) {
 	givesUp := barred || m.Totals.Now >= a.Stranded.Until
 	var done []*parkedCommit
 	m.eachStrandedRow(a.did, 0, func(p *parkedCommit) bool {
-		if !givesUp && (a.Told.Status.Inactive || !m.readable(p)) {
+		if !givesUp && (p.Doubted || a.Told.Status.Inactive || !m.readable(p)) {
 			return false
 		}
 		done = append(done, p)
@@ -92,17 +100,44 @@ func (m *Machine) releaseStranded(a open) {
 	})
 	mayGo := !barred && !a.Told.Status.Inactive
 	for _, p := range done {
-		m.Write.Visible.Delete(p.key())
-		m.storage.Pin(p.At.Location.Extent, -1)
-		m.change(a).Stranded.Count--
+		m.unstrand(a, p)
 		switch {
-		case !mayGo || p.Claim.Head.Rev <= a.Told.Head.Rev || a.abandoned(p):
+		case !mayGo || p.Doubted || p.Claim.Head.Rev <= a.Told.Head.Rev || a.abandoned(p):
 		case m.readable(p):
 			m.relayStranded(a, p)
 		case m.isParked(a, &p.Claim) && !a.outdated(p): // it can follow the pause, unless a later one passes over it
 			mayGo = false
 		}
 	}
+	if !a.hasStranded() {
+		m.endStranding(a)
+	}
+}
+
+func (m *Machine) unstrand(a open, p *parkedCommit) {
+	m.Write.Visible.Delete(p.key())
+	m.storage.Pin(p.At.Location.Extent, -1)
+	m.change(a).Stranded.Count--
+}
+
+// judgeStranded lifts the doubt from the stranded commits to which the present host's head leads back, and drops the others that have it.
+func (m *Machine) judgeStranded(a open, named namedHead) {
+	var commits []*parkedCommit
+	collect := func(p *parkedCommit) bool { commits = append(commits, p); return true }
+	m.eachParked(a, a.Parked.From, collect)
+	m.eachStrandedRow(a.did, 0, collect)
+	for _, p := range lineageOf(a.account, commits, named).led {
+		if p.stranded && p.Doubted {
+			p.Doubted = false
+			m.Write.Visible.Set(p.key(), codec.Marshal(p))
+		}
+	}
+	for _, p := range commits {
+		if p.Doubted {
+			m.unstrand(a, p)
+		}
+	}
+	m.change(a).Stranded.Doubted = 0
 	if !a.hasStranded() {
 		m.endStranding(a)
 	}
