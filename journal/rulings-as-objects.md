@@ -49,6 +49,13 @@ The commands also work while the relay serves. So a start that skipped the bucke
 
 **Its check found a loss.** A start asks for the rulings after its last stamp, and a command waits for the last. Rulings that were accepted after a no had older stamps. They were confirmed unsaved, and the next restore served before it had them. A store that returns late had the same effect already. To read all rulings at each restore would not have mended old disks. Now a state that takes rulings out of order repeats them in a `RuledLate` with a new stamp. It does not during a start, where that stamp would hide the remaining pages from the next leader.
 
+**Left: an image of a whole disk.** A later check redacted on one while its original was stopped. The image looks like a restart, so it wrote to branch 0, and the original took the redaction once an operator had told it to go on. ee316e5b does the same. An old disk of a relay that restarted and redacted sees the same bucket, and must take it. Two cures were weighed, and neither was built:
+
+- A relay could keep to a branch of its own from each such start until `adopt-archive`. Then every restore of a lone node would ask, and each restart would leave a branch.
+- A state that is told to go on could ask about branch 0 too. A no would have to outlive restores and the stores' offers, and a restore from a backup would still take the redaction.
+
+The wait that the operator skips now says that the other's redactions may apply, and so does the manual.
+
 ## Old disks without a bucket
 
 [The second form](bugs/bug-rulings-that-a-restore-misses.md#left-open) of "rulings that a restore misses". The leader now takes a store's restatement if it was made between where this state stopped and where it started again. The leader decides that, and not the state, so it also holds while a member that is down keeps the cluster at version 7.

@@ -27,7 +27,7 @@ var (
 	}
 	waitForOperator = hold.Wait{
 		For:    "the archive names a later history, so the relay has run since on a copy or a backup of this state: stop this node, and delete its sequencer/",
-		SkipIf: "this is the one to go on, and the other is stopped for good",
+		SkipIf: "this is the one to go on, the other is stopped for good, and its takedowns, bans and redactions may apply here",
 	}
 )
 

@@ -339,6 +339,7 @@ func TestAnOldDiskThatIsChosenToGoOnWaitsForTheBucketsRulings(t *testing.T) {
 	require.NoError(t, os.CopyFS(n.Data, os.DirFS(old)))
 	w.start(n)
 	w.awaitWaiting(n, "later history")
+	w.awaitWaiting(n, "redactions may apply here")
 	mended := time.Now().Add(15 * time.Second)
 	server.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", func(r *http.Request) bool {
 		return readsRulings(r) && time.Now().Before(mended)
