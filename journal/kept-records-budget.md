@@ -39,6 +39,7 @@ Kept records cannot be replaced once their hosts are gone, and they borrowed the
 - That the age of the oldest event says whether a window has grown. A quiet relay's window is often empty, and its budget would have fallen to a quarter each time.
 - That the old import's files and the new one's are apart. They were merged, so taking an import back deleted old rows: 2 of 8 records were left. The seventh release removes the same files when an import begins again. No merge now spans an unfinished import's first seq.
 - That a merge which fails holds up nothing. Its files were left out of the purge that would have made its room, and the purge never ended.
+- That an entry finds the room for which it was called. A busy account filled the budget before the export came, and the entry then hid 100 records to add one. For 15 minutes after accounts have been called for, every entry counts as begun with room.
 - That twice the budget is enough for an import after a loss. A model-run check found that it fetched all that the hosts have, so any relay at its budget answered 503 for good. It now passes over the unkept accounts, and only the stores limit it. The same check found that a refused widening could join that import, where nothing could take it back.
 
 ## What is left
@@ -48,6 +49,8 @@ Kept records cannot be replaced once their hosts are gone, and they borrowed the
 - A record that is updated at the budget, and an account that is resynced there, are missing from backfills until there is room. Both count in `lacking`.
 - The accounts that were left out reach live apps behind a `sync`, at the pace of entries. No run had more than a few.
 - Whether an entry began with room is in the keeper's memory. If the keeper changes in the middle of one that was cut, just as room returns, its spare rows can go before the account has been fetched again.
+
+`finds/kept`'s `FullStore`, which is not among the listed cases, gave two answers that differed from the host in one run of five. They had as many records as the host, as when a whole commit is late. In a simulated copy the host was delayed for room in that way, and no answer was short without `lacking`. The real run's log was not kept, so that cause is inferred. The seventh release answers 503 at those moments.
 
 ## Replaced tests
 

@@ -42,7 +42,7 @@ func (k *follower) follow(ctx context.Context, state *control.KeptList) (more bo
 	if k.Control.View().Reached(model.Version8) {
 		room = state.Room
 	}
-	k.rationing.beginStep(room)
+	k.rationing.beginStep(room, &state.Keeping)
 	limit := k.FileBytes
 	if !room.IsFull() { // so that a backlog stops at the budget
 		limit = uint32(min(int64(limit), max(room.Free(), leastStepBytes)))

@@ -16,20 +16,24 @@ const (
 	rememberedEntries = 1 << 14
 	// A step of the log ends at about stepUnkept accounts, which one entry of Raft names.
 	stepUnkept = 4096
+	// refetchTime is how long the entries that the room has called for may take to open.
+	refetchTime = fetchTime
 )
 
 // entryState is how the records of an account's latest entry have fared.
 type entryState struct {
-	hadRoom bool // at its opening
+	hadRoom bool // at its opening, or when it was called for
 	cut     bool // one was left out
 }
 
 // rationing decides which records of the log are left out at the budget. Their deaths are kept all the same.
 // The zero value keeps all. It is not safe for concurrent use.
 type rationing struct {
-	room    model.KeptRoom
-	entries *lru.Cache[string, entryState]
-	unkept  map[string]bool // with whether its entry was cut
+	room model.KeptRoom
+	// refetches is set while accounts have lately been made to owe their records for the files' sake.
+	refetches bool
+	entries   *lru.Cache[string, entryState]
+	unkept    map[string]bool // with whether its entry was cut
 }
 
 func newRationing() *rationing {
@@ -38,7 +42,10 @@ func newRationing() *rationing {
 }
 
 // beginStep takes the room for the next file.
-func (r *rationing) beginStep(room model.KeptRoom) { r.room, r.unkept = room, map[string]bool{} }
+func (r *rationing) beginStep(room model.KeptRoom, k *model.Keeping) {
+	r.room, r.unkept = room, map[string]bool{}
+	r.refetches = k.Through-k.LostThrough < refetchTime.Microseconds()
+}
 
 // takesPiece is called once for each. An entry's opening hides the account's older rows, so one that began with room goes on
 // beyond the budget. It also reports whether no record of the entry has been left out before.
@@ -48,7 +55,7 @@ func (r *rationing) takesPiece(p *event.Piece) (takes, whole bool) {
 	}
 	entry, known := r.entries.Get(p.DID)
 	if !known || p.Part == event.Opening {
-		entry = entryState{hadRoom: !r.room.IsFull()}
+		entry = entryState{hadRoom: !r.room.IsFull() || r.refetches}
 		r.entries.Add(p.DID, entry)
 	}
 	return entry.hadRoom && !entry.cut && !r.room.IsExhausted(), !entry.cut

@@ -254,6 +254,24 @@ func TestAReturnAtTheBudgetCostsNothingIfTheHostThenFails(t *testing.T) {
 	w.awaitTruth()
 }
 
+func TestAnAccountThatIsFetchedAgainKeepsItsRecordsIfTheBudgetFillsMeanwhile(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
+	filler, alice := w.large(2), w.old(5, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	w.restart("--max-kept=1MB")
+	alice.write(alice.put(notes, 9))
+	w.requireShort(1, 1)
+	w.slowest = 20 * time.Second
+	w.restart("--max-kept=2MB")
+	for key := range 2 {
+		filler.write(noisy(chance, likes, 10+key, 300_000))
+	}
+	time.Sleep(time.Minute)
+	w.requireWarning("left out of backfills")
+	require.NoError(t, w.compare(w.nodes[0], notes))
+}
+
 // The account takes most of the budget, so its old rows and its new ones do not fit in that together.
 func TestALargeAccountIsFetchedAgainInTheRoomThatItNeedsOnce(t *testing.T) {
 	w := newWorld(t)
