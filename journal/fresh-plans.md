@@ -33,6 +33,6 @@ The leader now compares states: every four seconds it gives a debt to each marke
 
 - **An early seq.** A cursor among imported rows is taken while collections have only been added, since all later rows follow it.
 - **soak/03.** A saved cursor of a listing that a restore has undone begins again, as a plan's does.
-- **public/06.** An account that only its host's list names has its status asked for before its export is taken, in the import and in the log. That is for a host's first 100 accounts and one in 20 later, and for all once an answer has differed. To ask for each would halve the import at a host that limits its calls. So a large host whose list is wrong for only a few accounts can still have those backfilled.
+- **public/06.** An account that only its host's list names has its status asked for before its export is taken, in the import and in the log. A host is spared that once its list has called any account inactive, as a large one's soon does. To ask for each would halve the import at a host that limits its calls. A first version asked about a host's first 100 accounts and one in 20 later, which left a wrong answer for the rest.
 
 The tests are in `test/regress/backfill/fresh_test.go`.

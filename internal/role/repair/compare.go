@@ -78,6 +78,9 @@ func (c *comparison) awaitStream() error {
 
 func (c *comparison) comparePage(p *page) bool {
 	c.askAboutArrivals(p.entries)
+	if slices.ContainsFunc(p.entries, func(e entry) bool { return e.listed.Status.Inactive }) {
+		c.locked(func() { c.listsStatuses = true })
+	}
 	var quiet []entry
 	var elsewhere []string
 	now, clusterNow := time.Now(), c.config.Control.Now()

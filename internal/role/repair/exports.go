@@ -175,7 +175,7 @@ func (h *host) seekHead(ctx context.Context, did string) error {
 // listExport may give a list that lacks some records.
 func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List, error) {
 	if relayed.Root.IsZero() {
-		if err := j.spotCheck(ctx, j.did); err != nil {
+		if err := j.confirmListed(ctx, j.did); err != nil {
 			return nil, err
 		}
 	}

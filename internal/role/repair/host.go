@@ -58,7 +58,8 @@ type host struct {
 	state                        model.Host
 	checking, sweeping, learning bool
 	sweeps                       policy.Sweeps
-	spotChecks                   policy.SpotChecks
+	// listsStatuses is set once its list has called any account inactive.
+	listsStatuses bool
 	// strangers is how many unknown entries of its list the next learning passes over, since the last gave up behind them.
 	strangers   int
 	recordSweep func() error // see leaveToLearner

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,7 +142,9 @@ func TestAnAccountThatOnlyItsHostsListCallsActiveIsNotBackfilled(t *testing.T) {
 	for _, afterImport := range []bool{false, true} {
 		t.Run(fmt.Sprint("after the import: ", afterImport), func(t *testing.T) {
 			w := newWorld(t)
-			w.old(2, notes)
+			for range 120 {
+				w.old(1, notes)
+			}
 			if afterImport {
 				w.start(1, "--keep-records=all", "--sweep-interval=1m")
 				w.requireFirstAnswer()
@@ -156,12 +159,26 @@ func TestAnAccountThatOnlyItsHostsListCallsActiveIsNotBackfilled(t *testing.T) {
 				w.start(1, "--keep-records=all", "--sweep-interval=1m")
 				w.requireFirstAnswer()
 			}
-			for range 40 {
+			for range 20 {
 				w.requireSoon()
 			}
 			require.Zero(t, w.lacking())
 		})
 	}
+}
+
+func TestAHostWhoseListHasStatusesIsAskedForNoneByTheImport(t *testing.T) {
+	w := newWorld(t)
+	w.old(1, notes).unseenStatus("deactivated")
+	w.old(1, notes)
+	var calls atomic.Int32
+	w.on("getRepoStatus", func(answer http.ResponseWriter, _ *http.Request) {
+		calls.Add(1)
+		answer.WriteHeader(http.StatusNotImplemented)
+	})
+	w.start(1, "--keep-records=all")
+	w.requireFirstAnswer()
+	require.Zero(t, calls.Load())
 }
 
 // An account whose head is signed with a key that the directory no longer names is under check until it writes.

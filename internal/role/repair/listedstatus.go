@@ -11,12 +11,12 @@ import (
 
 var errListedWrongly = errors.New("its host lists it as active, and calls it inactive when asked")
 
-// spotCheck fails for an account that is known only from its host's list, if the host calls it inactive. Some hosts list and
-// export an account in any state. A call that fails says nothing, since the export may still work.
-func (h *host) spotCheck(ctx context.Context, did string) error {
-	var due bool
-	h.locked(func() { due = h.spotChecks.Next() })
-	if !due {
+// confirmListed fails for an account that is known only from its host's list, if the host calls it inactive. Some hosts list
+// every account as active, and export it in any state. A call that fails says nothing, since the export may still work.
+func (h *host) confirmListed(ctx context.Context, did string) error {
+	var listsStatuses bool
+	h.locked(func() { listsStatuses = h.listsStatuses })
+	if listsStatuses { // which spares a large host a call for each account
 		return nil
 	}
 	var repo outbound.Repo
@@ -28,7 +28,6 @@ func (h *host) spotCheck(ctx context.Context, did string) error {
 	if !refusedAsInactive && !repo.Status.Plain().Inactive {
 		return nil
 	}
-	h.locked(h.spotChecks.Contradicted)
 	_, err = control.Call(ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: []string{did}, Reason: errListedWrongly.Error()})
 	return cmp.Or(err, errListedWrongly)
 }
