@@ -32,6 +32,7 @@ The leader now compares states: every four seconds it gives a debt to each marke
 ## Smaller ones
 
 - **An early seq.** A cursor among imported rows is taken while collections have only been added, since all later rows follow it.
+- **A first second.** Until the leader had heard a node's `--keep-records`, that node answered 501, and said that it ran without the flag. It now waits.
 - **soak/03.** A saved cursor of a listing that a restore has undone begins again, as a plan's does.
 - **public/06.** An account that only its host's list names has its status asked for before its export is taken, in the import and in the log. A host is spared that once its list has called any account inactive, as a large one's soon does. To ask for each would halve the import at a host that limits its calls. A first version asked about a host's first 100 accounts and one in 20 later, which left a wrong answer for the rest.
 

@@ -20,7 +20,10 @@ func (n *Node) newKeeper() *backfill.Keeper {
 }
 
 func (n *Node) newBackfillServer() *backfill.Server {
-	return backfill.NewServer(n.control, n.net, assemble.New(n.control, extent.NewReader(n.net, n.control), n.archive), n.dir.Path(""), memory.Shares().Total/32, n.metrics)
+	files := assemble.New(n.control, extent.NewReader(n.net, n.control), n.archive)
+	server := backfill.NewServer(n.control, n.net, files, n.dir.Path(""), memory.Shares().Total/32, n.metrics)
+	server.AsksToKeep = len(n.KeepRecords.Patterns()) > 0
+	return server
 }
 
 // recall is an entries.Recall.

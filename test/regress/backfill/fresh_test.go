@@ -82,6 +82,18 @@ func TestAPlanJustAfterASyncHasTheNewRecordsOrSaysThatItLacksThem(t *testing.T) 
 	}
 }
 
+func TestARelayThatHasJustBegunToKeepRecordsDoesNotDenyIt(t *testing.T) {
+	w := newWorld(t)
+	n := harness.NewNode(t, w.directory.URL)
+	w.nodes = []*harness.Node{n}
+	n.Start(t, "--keep-records=all")
+	for range 200 {
+		_, err := w.plan("", jetstream.PlanRequest{})
+		require.NotContains(t, fmt.Sprint(err), "keeps no records")
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 func TestAPlanRefusesAFilterThatItDoesNotSupport(t *testing.T) {
 	w := newWorld(t)
 	w.old(1, notes)
