@@ -84,14 +84,16 @@ func TestAPlanJustAfterASyncHasTheNewRecordsOrSaysThatItLacksThem(t *testing.T) 
 
 func TestARelayThatHasJustBegunToKeepRecordsDoesNotDenyIt(t *testing.T) {
 	w := newWorld(t)
-	n := harness.NewNode(t, w.directory.URL)
-	w.nodes = []*harness.Node{n}
-	n.Start(t, "--keep-records=all")
-	for range 200 {
+	w.old(1, notes)
+	w.start(3)
+	w.nodes[0].Stop(t)
+	w.nodes[0].Start(t, "--keep-records=all")
+	for range 300 {
 		_, err := w.plan("", jetstream.PlanRequest{})
 		require.NotContains(t, fmt.Sprint(err), "keeps no records")
 		time.Sleep(10 * time.Millisecond)
 	}
+	w.requireFirstAnswer()
 }
 
 func TestAPlanRefusesAFilterThatItDoesNotSupport(t *testing.T) {
