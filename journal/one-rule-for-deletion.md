@@ -46,11 +46,19 @@ It still showed on that path. The death that stands for a gap has no row, so a p
 |---|---|
 | Every purged stand-in is a gap | Not built. It hides the records of each failing host that has written, after any such restore |
 | A gap only if a listed file overlaps a purged stand-in | It passed the old test. But a purge that empties a file leaves no stand-in: `TestAFileThatAPurgeHasEmptied...` then served a deleted record |
-| **Go by the account, and not by the files** | Chosen, in 8 lines for 35. An import after a loss makes spare the rows of an account that already lacked records or was inactive, and whose tree may have changed since the last purge. They come back if they make up its signed tree |
+| Go by the account, in every import after a loss | It makes spare the rows of an account that already lacked records or was inactive, and whose tree may have changed since the last purge. A model-run check found that it hid all 5 records of such an account with no restore at all: after an upgrade amid a widening, and after the loss of another's file |
+| **The same, only once a purged stand-in was taken** | Chosen. The state notes that in `LacksDeaths` until the import ends. The rows come back if they make up the account's signed tree |
 
 An image still deletes replaced objects one retention after its start. By then its original's events have expired, and its kept records restore as from an old backup.
 
+## What is left
+
+- **An image's redaction still reaches its original,** as a ruling, once an operator tells that to go on. No object is deleted without the word, but the original's replays hide the events for good. [Two cures](rulings-as-objects.md) were weighed. `TestAnImagesRedactionWithoutTheWord...` shows it.
+- A backup before each of many redactions leaves the touched kept files behind each time. On a tight store the fourth erasure waited for room, and health says why. To let those files go would end the wait at the cost of what a backup names.
+
 ## Tests
+
+Two cases of the earlier finds restart a lone node and then redact in a bucket, so they now stop at the word: ops/11 `ErasureHangsAfterSkipLost` and store/05 `ErasureAfterBucketLossWasGivenUp`. A copy of each with `adopt-archive` before the redaction holds.
 
 | Changed | Now | Why |
 |---|---|---|

@@ -153,6 +153,8 @@ type KeptChange struct {
 	Again bool `cbor:",omitempty"`
 	// Gap is a seq after which the former scopes lack some of the log. It needs Version7.
 	Gap int64 `cbor:",omitempty"`
+	// LacksDeaths is as in model.Keeping.
+	LacksDeaths bool `cbor:",omitempty"`
 	// Found are files that were given up, and have been read since.
 	Found []model.ExtentID `cbor:",omitempty"`
 }

@@ -58,7 +58,7 @@ func (im *importer) carry(ctx context.Context, afterLoss bool) error {
 			return
 		}
 		wroteInAGap := state.Gap != 0 && h.rev != 0 && r.Seq <= state.Intact
-		if wroteInAGap || afterLoss && h.mayLackADeath(&state.Keeping) {
+		if wroteInAGap || h.mayLackADeath(&state.Keeping) {
 			im.spare(h, r)
 		} else {
 			im.inherit(h, r)
@@ -84,7 +84,7 @@ type heir struct {
 // mayLackADeath reports an account whose tree may have changed unseen since the last purge, and whose records have not come since.
 // The death that says so has no row, so a file that was taken from a later, purged history lacks it.
 func (h *heir) mayLackADeath(k *model.Keeping) bool {
-	return !h.delivered && (h.missed || h.silence.Since > k.Clean)
+	return k.LacksDeaths && !h.delivered && (h.missed || h.silence.Since > k.Clean)
 }
 
 // isPaused reports an inactive account that may return to the records that it had here.

@@ -55,6 +55,9 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 		if best, err = t.rowsWithin(ctx, t.standIns[from], seqs, state.Clean); err != nil || best.Rows() == 0 {
 			return cmp.Or(err, errUntraced)
 		}
+		label := t.standIns[from].Label
+		purged := f.Deaths > 0 && (label == nil || label.Clean > state.Clean)
+		change.LacksDeaths = purged && t.Control.View().Reached(model.Version8)
 	}
 	if err := t.write(ctx, best, f, change, t.seal); err != nil {
 		return err

@@ -183,3 +183,32 @@ func mergeAcrossARestore(t *testing.T, save saver) {
 	time.Sleep(time.Minute)
 	w.requireFirstAnswer()
 }
+
+// Only a file that was taken from a purged history can lack the death of a gap.
+func TestALossHidesNoRecordOfAPausedAccountThatWroteNothingInIt(t *testing.T) {
+	w := newWorld(t)
+	bob, sleeper := w.old(3, notes), w.old(3, notes, likes)
+	w.abandoned(func() { w.start(1, "--keep-records="+notes, "--retention=20s") })
+	sleeper.write(sleeper.put(notes, 7), sleeper.put(notes, 8))
+	sleeper.setStatus("deactivated")
+	for key := range 12 { // so that the small files are merged
+		bob.write(bob.put(notes, 10+key), bob.put(notes, 30+key))
+		time.Sleep(2 * time.Second)
+	}
+	time.Sleep(time.Minute)
+	relay, lost := w.nodes[0], time.Now().UnixMicro()
+	bob.write(remove(notes, 0))
+	time.Sleep(2 * time.Minute)
+	relay.Stop(t)
+	require.Len(t, w.take(func(d *records.Directory) bool { return d.Pages[0].Last >= lost && d.Pages[0].Rows == 1 }), 1)
+	relay.Start(t)
+	for range 4 {
+		time.Sleep(2 * time.Minute)
+		_, _ = relay.Try(t, "cluster", "skip-lost", "--yes") // it fails once nothing is lost
+	}
+	require.Contains(t, relay.Output(), "imported again")
+	w.locked(func() { sleeper.failing = true })
+	sleeper.setStatus("")
+	time.Sleep(5 * time.Minute)
+	require.NoError(t, w.compare(relay, notes))
+}

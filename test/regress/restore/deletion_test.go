@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 const asksForTheWord = "waits for your word"
@@ -117,6 +119,7 @@ func TestAnImageErasesNothingInTheBucketWithoutAnOperatorsWord(t *testing.T) {
 				time.Sleep(40 * time.Second) // in which the lease would allow a deletion
 				status := w.awaitStatus(image, allArchived)
 				require.Zero(t, status.Window.Erased)
+				require.Contains(t, status.Window.Erasing, asksForTheWord)
 				require.Subset(t, w.objects(server), needed)
 			}
 
@@ -152,4 +155,32 @@ func TestObjectsExpireWhileAnErasureWaitsForTheWord(t *testing.T) {
 	w.restart()
 	n.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
 	w.awaitStatus(n, func(wire.Cluster) bool { return !slices.Contains(w.objects(server), old) })
+}
+
+// The original's own folder stands in for the image, and is then given its earlier contents back.
+func TestAnImagesRedactionWithoutTheWordChangesNoEventOfItsOriginals(t *testing.T) {
+	w, n, _, saved := archivedWorld(t)
+	w.stop(n)
+	original := w.copyOf(n.Data)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	_, err := n.Try(t, "accounts", "redact", w.account.DID, "--yes")
+	require.ErrorContains(t, err, asksForTheWord)
+	time.Sleep(10 * time.Second)
+	w.stop(n)
+	for _, part := range []string{"sequencer", "extents"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, part)))
+		require.NoError(t, os.CopyFS(filepath.Join(n.Data, part), os.DirFS(filepath.Join(original, part))))
+	}
+	record, err := os.ReadFile(filepath.Join(original, "node.json"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(n.Data, "node.json"), record, 0o600))
+	w.startAfterACopy(n)
+	time.Sleep(time.Minute)
+	replay := harness.Subscribe(t, n.URL, 0).Await(t, "the saved seqs", func(h harness.History) bool { return len(h) >= len(saved) })
+	var changed error
+	if left := replay.Of(w.account.DID, harness.Commit); len(left) < len(saved.Of(w.account.DID, harness.Commit)) {
+		changed = fmt.Errorf("the original replays only %d of the account's commits", len(left))
+	}
+	testkit.OpenBug(t, "an image's redaction", changed)
 }

@@ -213,7 +213,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 		status.Unerasable = contest
 	}
 	status.Unerasable = cmp.Or(wordWarning(summary), status.Unerasable)
-	status.Erasing = cmp.Or(l.erasure.waiting, l.unerasedEdge(l.erasure.target.Made))
+	status.Erasing = cmp.Or(wordWarning(summary), l.erasure.waiting, l.unerasedEdge(l.erasure.target.Made))
 	var outstanding string
 	if status.Revocable, outstanding = revocable(l.State, &l.orphans); status.Revocable > 0 && summary.Bounds.Redactions.Erased == summary.Bounds.Redactions.Made {
 		status.Erasing, status.Unerasable = outstanding, outstanding

@@ -144,7 +144,7 @@ func (m *Machine) setScopes(patterns model.Patterns, sound []model.Scope, carrie
 		m.forgetUnkept()
 	}
 	if len(k.Former) == 0 {
-		k.Gap, k.Intact = 0, 0
+		k.Gap, k.Intact, k.LacksDeaths = 0, 0, false
 	}
 }
 
@@ -241,7 +241,7 @@ func (m *Machine) skipEvents() {
 func (m *Machine) endFormer() {
 	k := &m.kept
 	m.nextEpoch()
-	k.Former, k.Gap, k.Intact, k.Narrowed = nil, 0, 0, k.Epoch
+	k.Former, k.Gap, k.Intact, k.LacksDeaths, k.Narrowed = nil, 0, 0, false, k.Epoch
 	for _, f := range slices.Backward(slices.Concat(k.tiers[:]...)) {
 		if !k.Needs(&f) {
 			m.removeKept(f)
@@ -258,6 +258,7 @@ func (m *Machine) changeKept(c *control.KeptChange) error {
 	m.setGivenUp(c.Found, false)
 	m.noteUnkept(c)
 	k.Lacked.Accounts += int64(len(c.Owed)) // their debts may be paid before the keeper has seen them
+	k.LacksDeaths = k.LacksDeaths || c.LacksDeaths && len(k.Former) > 0
 	if c.Gap != 0 {
 		k.Gap = min(cmp.Or(k.Gap, c.Gap), c.Gap)
 		for _, f := range c.Remove {
