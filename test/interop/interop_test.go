@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -131,7 +132,11 @@ func deletion(s *session) []harness.Content {
 func migration(s *session) []harness.Content {
 	before := faultless(s)
 	moved := s.migrate(s.hosts[1])
-	moved.post("moved")
+	for _, key := range []string{"moved", "second"} { // each waits for a head
+		post, posted := moved.post(key), time.Now()
+		s.feed.AwaitHead(s.t, s.DID, post)
+		s.t.Logf("the post %q after the move took %v", key, time.Since(posted))
+	}
 	moved.settle()
 	s.post("stray")
 	s.deactivate()

@@ -79,6 +79,8 @@ type Account struct {
 	Returned bool    `cbor:",omitempty"`
 	Vouched  tid.TID `cbor:",omitempty"`
 	Back     tid.TID `cbor:",omitempty"`
+	// Unrecorded is set with Returned if nothing shows a move, and only the lack of a record allows one.
+	Unrecorded bool `cbor:",omitempty"`
 	// Unplaced is set while a gap lies between some of those commits and the head that its host has named.
 	Unplaced bool `cbor:",omitempty"`
 	// Moved is set if it has had another host, and Settling is when, until the new one has shown it as active.

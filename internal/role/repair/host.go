@@ -126,30 +126,33 @@ func (h *host) checkMarked() {
 	}
 }
 
-// startChecks starts a job for each account that is due, and reports whether there was any.
-func (h *host) startChecks() (started bool) {
+// startChecks starts a job for each account that is due, and reports whether the next round should follow soon.
+func (h *host) startChecks() (busy bool) {
 	for after, began := "", time.Now(); ; {
 		page, err := control.Call(h.ctx, h.config.Control, control.Marked, &control.AccountsOfHost{Host: h.id, After: after, Limit: markedPage})
 		if err != nil {
 			h.log.Debug("cannot list marked accounts", "host", h.name, "error", err)
-			return started
+			return busy
 		}
+		pause := tick
 		for i := range *page {
 			account := &(*page)[i]
 			after = account.DID
 			if h.due(account) {
 				if !h.start(account) {
-					return started
+					return busy
 				}
-				started = true
+				busy, pause = true, 0
+			} else if account.Returned && account.Parked > 0 && h.job(account.DID) != nil { // its commits wait for its next step
+				busy = true
 			}
 		}
 		if len(*page) < markedPage {
 			h.locked(func() { h.dropSuspended(func(j *job) bool { return j.marked.Before(began) }) })
-			return started
+			return busy
 		}
-		if !wait.Sleep(h.ctx, tick) || !h.reachable() {
-			return started
+		if !wait.Sleep(h.ctx, pause) || !h.reachable() {
+			return busy
 		}
 	}
 }

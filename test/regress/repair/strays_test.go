@@ -187,11 +187,12 @@ func TestWhatAFormerHostSaidDuringAnAbsenceDoesNotGoOut(t *testing.T) {
 }
 
 func TestFirstCommitsGoOutThoughTheHostHasNoCallsIfNothingShowsAMove(t *testing.T) {
+	harness.NeedsSimulation(t)
 	w := newWorld(t)
 	for _, method := range []string{"getRepoStatus", "getLatestCommit", "listRepos", "getRepo", "getBlocks"} {
 		w.host.replace(method, answer(http.StatusNotFound, ""))
 	}
 	a := w.account("new")
 	a.post(2)
-	a.requireOnlyCommits(2)
+	a.requireWithin(2*time.Second, commits(2))
 }

@@ -170,12 +170,12 @@ func (c *Core) addGone(a *aside, place model.SetAside, now time.Time) {
 }
 
 // refuseForNow refuses a doubted item, and has it read again if the directory changes its answer.
-// A notice from another's host is not, since it would be stale by then, but for an activation, whose date still counts.
+// A notice from another's host is not, since it would be stale by then.
 // Any host can copy a rev, so until the sequencer has the audit log, that is left to a second refusal.
 func (c *Core) refuseForNow(it *Item, now time.Time) {
 	place := it.place()
 	place.Refused = !place.Foreign || place.Rev == 0 || it.line.stall.audited
-	if !place.Refused || it.Err == nil && (it.signed() || it.datedActivation() || !place.Foreign) {
+	if !place.Refused || it.Err == nil && (it.signed() || !place.Foreign) {
 		// Joined to events that are due, one that has just been read again would be so for ever.
 		a := c.asideFor(it, place.DID, place.From)
 		// At a second refusal, later commits may have been verified already, and so go ahead of it.

@@ -319,59 +319,6 @@ func TestAnswersThatCrossLetNoEventPassThoseThatWereSetAside(t *testing.T) {
 	}
 }
 
-// The sequencer needs its date, and its place among the commits, to tell them from those of the absence.
-func TestAnActivationThatCameBeforeAReturnWasKnownIsReportedInItsPlace(t *testing.T) {
-	for name, stage := range map[string]func(w *world, h *testHost, send func()){
-		"behind a stray, at a new reader": func(w *world, h *testHost, send func()) {
-			w.know(alice, w.host("new.example"), key1)
-			h.commitAt(alice, 1)
-			send()
-			w.pass(time.Second)
-			h.handOver()
-		},
-		"refused by ingest": func(w *world, _ *testHost, send func()) {
-			w.know(alice, w.host("new.example"), key1)
-			send()
-		},
-		"refused by the sequencer": func(w *world, _ *testHost, send func()) {
-			w.verdict = model.WrongHost
-			send()
-			w.settle()
-			w.verdict = ""
-			w.know(alice, w.host("new.example"), key1)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, h := twoAccounts()
-			date := w.now
-			stage(w, h, func() {
-				for _, active := range []bool{false, true} {
-					status := event.NewAccount(alice, active, "")
-					status.Time = date
-					h.send(status, nil)
-				}
-				h.commitAt(alice, 2)
-			})
-			signs := func() (seqs []int64) {
-				for _, claim := range w.claims {
-					if claim.Kind == model.ClaimRefusal && claim.Time == date.UnixMicro() {
-						seqs = append(seqs, claim.HostSeq)
-					}
-				}
-				return seqs
-			}
-			w.pass(2 * patience)
-			require.Empty(t, signs(), "it would pass the strays that are set aside")
-			w.know(alice, h, key1)
-			w.pass(longestProbe)
-			require.Equal(t, []int64{h.seq - 1}, signs())
-			claims := w.take()
-			require.Equal(t, []string{fmt.Sprint("!", h.seq-1), fmt.Sprint(h.seq)}, claims[len(claims)-2:])
-			w.requireIdle(t, h)
-		})
-	}
-}
-
 // Repair waits for what the sequencer has as set aside.
 func TestAnOvertakenCommitThatNobodyIsToReadAgainLeavesNoRecord(t *testing.T) {
 	for name, stage := range map[string]func(*world, *testHost) (meanwhile func()){

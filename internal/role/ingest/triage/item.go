@@ -133,11 +133,6 @@ func (it *Item) signed() bool {
 	return it.Event.Kind == event.Commit || it.Event.Kind == event.Sync
 }
 
-// datedActivation reports an event by which a former host can show that it had taken an account back before its next commit.
-func (it *Item) datedActivation() bool {
-	return it.Event.Kind == event.Account && it.Event.Active && !it.Event.Time.IsZero()
-}
-
 var claimKinds = [...]model.ClaimKind{
 	event.Commit:   model.ClaimCommit,
 	event.Sync:     model.ClaimSync,
@@ -157,9 +152,6 @@ func (it *Item) Claim() model.Claim {
 		claim.Kind, claim.Reason, claim.Head.Rev = model.ClaimRefusal, Describe(it.Err), ev.Rev
 		if run, several := errors.AsType[refusedRun](it.Err); several {
 			claim.Since = run.last
-		}
-		if errors.Is(it.Err, errWasElsewhere) && it.datedActivation() {
-			claim.Time = ev.Time.UnixMicro()
 		}
 	case it.signed():
 		claim.Key, claim.Since, claim.PrevData = it.key, ev.Since, ev.PrevData

@@ -25,6 +25,8 @@ func (c *Case) judgeArrival() Decision {
 	// A host's calls can trail, and so show a stray that it has dropped. They no longer do once a head has counted.
 	mayBeCached := named < a.Back && a.Vouched == 0 && !c.Exhausted
 	switch {
+	case c.Unnamed && a.Unrecorded && !a.Unplaced && !c.Exhausted && named >= doubtedFrom(a): // it lacks the calls, so no wait would help
+		return conclude(model.Named)
 	case a.Unplaced, c.Unnamed: // a stray cannot vouch for itself, so with no head an export gives one
 		return c.judgeGap()
 	case unstreamed && c.Evidence >= Stalled:

@@ -109,10 +109,10 @@ func TestAfterAMoveOnlyTheNewHostCounts(t *testing.T) {
 	refused := r.submit(r.commit(alice, 1, 2), r.status(alice, "deactivated"), from(hostB, r.commit(alice, 1, 2)))
 	require.Equal(t, []model.RefusedClaim{{Index: 0, Verdict: model.WrongHost}, {Index: 1, Verdict: model.WrongHost}}, refused)
 	r.resync(basis, 8)
+	require.Equal(t, []string{alice}, r.markedOn(hostB))
 	r.named(r.get(alice), 2)
 	r.expect("alice 0>1", "alice own identity", "alice 1>2") // and not the old host's parked commit
 	require.Empty(t, r.markedOn(hostA))
-	require.Equal(t, []string{alice}, r.markedOn(hostB))
 }
 
 func TestReplacedKeyCountsNeitherForNewNorForParkedCommits(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 const ownPause = `alice own status "deactivated"`
@@ -264,6 +265,41 @@ func TestALaterBreakCostsNoCommitToWhichAHeadHasLed(t *testing.T) {
 		r.check(minute(65))
 		r.expect(label(led)+" as sync", label(last)+" as sync")
 	})
+}
+
+// The account has left and come back before its first lookup, and its host's stream is late.
+func TestAStrayStaysOutThoughNothingRecordsTheAbsence(t *testing.T) {
+	for name, c := range map[string]struct {
+		dated        int // the lookup is of minute 10, and the stray is read at minute 12
+		noHead, open bool
+	}{
+		"by a right clock":                             {dated: 5},
+		"by a fast clock":                              {dated: 14},
+		"by one that is no faster than it is late":     {dated: 11, open: true},
+		"at a host that names no head for two minutes": {dated: 5, noHead: true, open: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmptyRigAt(t, model.NewestVersion)
+			r.now = minute(10).Time()
+			change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}, Create: true}
+			r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Unlogged: true}})
+			valid := r.commit(alice, minute(0), minute(1))
+			r.submit(valid)
+			r.expect()
+			r.check(minute(1))
+			r.now = minute(12).Time()
+			stray := r.commit(alice, minute(1), minute(c.dated))
+			r.submit(stray)
+			if c.noHead {
+				r.conclude(model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: stray.Head.Rev}})
+			}
+			if feed := r.feed(); c.open {
+				testkit.OpenBug(t, "an unrecorded absence", unless(len(feed) == 1, feed))
+			} else {
+				require.Equal(t, []string{label(valid)}, feed)
+			}
+		})
+	}
 }
 
 // Each step is taken at version 7 up to the upgrade.

@@ -174,7 +174,7 @@ func (a *account) export(did string) model.Account {
 		exported.Parked, exported.ParkedRev = a.Parked.Count+a.Stranded.Count, max(a.Parked.Rev, a.Stranded.Doubted)
 	}
 	if exported.Returned {
-		exported.Back = a.Move.Since
+		exported.Back, exported.Unrecorded = a.Move.Since, !a.hasMoved()
 	}
 	if a.Move.Settling {
 		exported.Settling, exported.Undated = a.Move.Since.Time(), !a.Move.Dated && seen.Hint.Withheld()

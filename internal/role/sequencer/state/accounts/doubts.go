@@ -43,7 +43,7 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 	case rev <= a.Told.Head.Rev:
 	case rev <= max(v.Vouched, v.Confirmed) && !m.isParked(a, c): // a head was followed back without it
 		m.change(a).Move.doubtAll()
-	case v.Returned && a.needsNoSecondHead(rev):
+	case v.Returned && m.needsNoSecondHead(a, rev):
 		m.change(a).Move.Returned = false
 	case v.Returned:
 	case a.arriving(), rev <= v.Denied.Rev && (c.Kind == model.ClaimSync || !m.chains(a, c)): // a new stream may repeat a stray
@@ -52,10 +52,11 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 	return true
 }
 
-// needsNoSecondHead reports an account that nothing shows to have moved, whose first commits a head has confirmed,
-// and which writes again after its lookup. Its second commit would otherwise wait too, as would every such account's.
-func (a *account) needsNoSecondHead(rev tid.TID) bool {
-	return !a.hasMoved() && a.Move.Named && !a.doubts(a.Parked.Rev) && rev >= revAt(time.Unix(a.Resolved, 0))
+// needsNoSecondHead reports an account that nothing shows to have moved, whose first commits a head has confirmed, and whose
+// next is dated between its lookup and now. Otherwise the second commit of every such account would wait too.
+func (m *Machine) needsNoSecondHead(a open, rev tid.TID) bool {
+	timely := rev >= revAt(time.Unix(a.Resolved, 0)) && rev <= revAt(m.At.Add(model.StreamLag))
+	return !a.hasMoved() && a.Move.Named && !a.doubts(a.Parked.Rev) && timely
 }
 
 // forgetDenied comes before a second reading, in which valid commits may lie among the strays. All are then judged anew.

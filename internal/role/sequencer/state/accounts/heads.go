@@ -48,7 +48,8 @@ func (m *Machine) takeNamed(a open, f *model.Finding) {
 	if undone {
 		m.breakChain(a)
 	}
-	if a.Told.Head.Commit == f.Head.Commit && a.hasHead() && !refused && m.Reached(model.Version8) {
+	reached := a.Told.Head.Commit == f.Head.Commit || f.Head.Commit.IsZero() && a.Told.Head.Rev == f.Head.Rev
+	if reached && a.hasHead() && !refused && m.Reached(model.Version8) {
 		m.takeInStep(a, &f.Basis)
 	}
 }
