@@ -41,9 +41,7 @@ func (o *leadership) keptRoom(list *control.KeptList) model.KeptRoom {
 	if summary.Bounds.Trimmed > 0 { // it has had its time to grow, though a quiet relay's may be empty now
 		d.Age = summary.Now
 	}
-	for _, n := range summary.View.Nodes {
-		d.Asked = max(d.Asked, o.contacts.Vitals(n.ID).MaxKept)
-	}
+	d.Asked = o.maxKept()
 	for kind := range o.state.Catalog().Kinds {
 		if !kind.Kept {
 			d.Events += kind.Bytes
@@ -60,6 +58,14 @@ func (o *leadership) keptRoom(list *control.KeptList) model.KeptRoom {
 		room.Budget, room.Stores = room.Most, max(room.Stores, room.Most)
 	}
 	return room.Of(list.Size, list.DigestSize).During(&list.Keeping)
+}
+
+// maxKept is the largest that any member has been given, or 0.
+func (o *leadership) maxKept() (asked int64) {
+	for _, n := range o.state.Summary().View.Nodes {
+		asked = max(asked, o.contacts.Vitals(n.ID).MaxKept)
+	}
+	return asked
 }
 
 // knowsRoom is false until a store has stated its size to this leader. Until then keptRoom may have no limit.
@@ -163,6 +169,11 @@ func (o *leadership) keptWarning() string {
 	if len(effects) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("kept records take %s of their budget of %s, and %s: raise --max-kept, add room or keep less",
-		humanize.Bytes(uint64(list.Size)), humanize.Bytes(uint64(room.Budget)), strings.Join(effects, ", and "))
+	budget, advice := humanize.Bytes(uint64(room.Budget)), "raise --max-kept, add room or keep less"
+	if o.maxKept() == 0 {
+		budget += fmt.Sprintf(" (what the stores have beside a window of %s)", o.retention())
+		advice = "give --max-kept, lower --retention, add room or keep less"
+	}
+	return fmt.Sprintf("kept records take %s of their budget of %s, and %s: %s",
+		humanize.Bytes(uint64(list.Size)), budget, strings.Join(effects, ", and "), advice)
 }

@@ -36,7 +36,7 @@ func TestAnImportLeavesANewRelayTheRoomOfItsWindow(t *testing.T) {
 	w.start(1, "--keep-records="+notes, "--max-disk=256MB", "--retention=20m", "--memory=512MiB") // so the files are small
 	time.Sleep(time.Minute)
 	require.Greater(t, w.status().Bytes, int64(30e6))
-	w.requireWarning("the import does not fit")
+	w.requireWarning("beside a window of 20m0s), and the import does not fit")
 	feed := harness.Subscribe(t, w.nodes[0].URL, 0)
 	for sent := 1; sent <= 300; sent++ {
 		writer.write(noisy(chance, likes, 0, 300_000))
