@@ -32,6 +32,8 @@ Found by reading:
 
 Found by a model-run check: a backup of a relay with a full disk hung on its own entry. And backups with a purge after each kept 34 MB beside 10 MB of records, which left an erasure no room, until the budget counted them.
 
+The same check found that unknown files expired while the relay waited for `skip-lost`, though they had the only copy of a dead host's records. The leader now renews them while a kept file is missing, and through the import after a loss.
+
 Found by `TestABackupAndTheBucketBringKeptRecordsBackWithNoExport`: the sweep that rewrote an object did not plug its doubted upload, so the command failed. Such a sweep now counts as unfinished.
 
 ## What could not be deleted

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/kernel"
@@ -71,7 +72,7 @@ func (w *world) withLeaver(start func()) {
 	w.old(3, notes)
 	w.old(3, notes)
 	start()
-	w.requireFirstAnswer()
+	w.requireFirstAnswer(notes)
 	leaver.write(remove(notes, 0), leaver.put(notes, 1), leaver.put(notes, 7))
 	time.Sleep(promised)
 	w.locked(func() { leaver.failing = true })
@@ -193,4 +194,37 @@ func TestARelayWhoseDiskIsFullGivesABackupAndSaysThatItsFilesMayGo(t *testing.T)
 	relay.Machine(t).SetDisk(kernel.Disk{})
 	harness.AwaitHealth(t, relay)
 	w.restore(backup)
+}
+
+// After a new import, the lost history's files have the only copy of what hosts no longer give.
+func TestUnknownFilesOutlastTheRetentionWhileMissingOnesAreAwaited(t *testing.T) {
+	for _, place := range []string{"on the store", "in the bucket"} {
+		t.Run(place, func(t *testing.T) {
+			w, flags := newWorld(t), []string{"--keep-records=" + notes, "--retention=10m"}
+			w.withLeaver(func() {
+				if place == "on the store" {
+					w.start(1, flags...)
+					return
+				}
+				w.beginWithBucket(1, "DRIFTWOOD_KEEP_RECORDS="+notes, "DRIFTWOOD_RETENTION=10m")
+			})
+			time.Sleep(2 * time.Minute)
+			saved := w.copyState()
+			w.restart("--keep-records=all", "--retention=10m")
+			w.nodes[0].GiveWord(t)
+			time.Sleep(3 * time.Minute)
+			w.restart(w.nodes[0].Flags...) // a start sweeps the bucket
+			time.Sleep(time.Minute)
+			w.nodes[0].Flags = flags
+			w.goBack(saved)
+			time.Sleep(25 * time.Minute)
+			if w.bucket == nil { // the names of objects show that they were replaced, so nobody is asked
+				w.nodes[0].Do(t, "cluster", "skip-lost", "--yes")
+			}
+			time.Sleep(3 * time.Minute)
+			w.requireFirstAnswer(notes)
+			time.Sleep(11 * time.Minute)
+			harness.AwaitCluster(t, w.nodes[0], func(c wire.Cluster) bool { return c.Window.UnknownFiles == 0 })
+		})
+	}
 }

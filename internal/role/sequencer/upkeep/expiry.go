@@ -65,7 +65,7 @@ func (l *Leader) Free() error {
 		_, failed := l.Commit(&state.Command{SealOrder: &state.Chunk{}})
 		err = errors.Join(err, failed)
 	}
-	return err
+	return errors.Join(err, l.renewUnknown(summary))
 }
 
 // Unpark frees the extents that parked commits have kept for too long. Each account that can be relayed

@@ -83,3 +83,22 @@ func (l *Leader) needsStandIns() bool {
 		seqs.After = files[len(files)-1].Last
 	}
 }
+
+// renewUnknown keeps the unknown files from expiring while they may have the only copy of some kept records:
+// while a listed file is missing, and until the import that follows has read them.
+func (l *Leader) renewUnknown(summary *state.Summary) error {
+	retention := l.Retention()
+	halfGone := len(summary.Unknown) > 0 && summary.Now-summary.Unknown[0].Since > retention/2
+	if !halfGone || summary.Now < time.Duration(l.nextRenewal.Load()) || !summary.View.Reached(model.Version8) {
+		return nil
+	}
+	l.nextRenewal.Store(int64(summary.Now + retention/10))
+	l.mu.Lock()
+	lacksObjects := len(l.shortfall().kept) > 0
+	l.mu.Unlock()
+	if !lacksObjects && !l.State.Kept(control.KeptQuery{}).ImportsAfterLoss() && !l.needsStandIns() {
+		return nil
+	}
+	_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{RenewUnknown: true}})
+	return err
+}

@@ -48,6 +48,7 @@ type Leader struct {
 	unknownCopied atomic.Pointer[model.View] // the last in which no unknown file was short of copies
 	hurry         atomic.Bool
 	nextForRoom   atomic.Int64             // the log time before which nothing more expires early
+	nextRenewal   atomic.Int64             // the log time before which the unknown files are not looked at again
 	oldest        atomic.Int64             // the log time of the oldest event
 	expired       atomic.Pointer[logPoint] // after the last event that is older than the retention
 

@@ -45,6 +45,8 @@ type SegmentChange struct {
 	Reissue model.ExtentID `cbor:",omitempty"`
 	// Backup comes before the state is copied for one, and Unvouched before the jump of a start that nothing vouches for. They need Version8.
 	Backup, Unvouched bool `cbor:",omitempty"`
+	// RenewUnknown keeps the unknown files for one retention from now. It needs Version8.
+	RenewUnknown bool `cbor:",omitempty"`
 }
 
 // The list of drafts is replaced, never edited, because summaries hand it out.
@@ -77,6 +79,9 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 		return model.Segment{ID: id}, err
 	case c.Backup:
 		m.noteBackup()
+		return model.Segment{}, nil
+	case c.RenewUnknown:
+		m.renewUnknown()
 		return model.Segment{}, nil
 	case c.Unvouched:
 		m.noteUnvouched()

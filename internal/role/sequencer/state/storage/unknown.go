@@ -94,6 +94,13 @@ func (m *Machine) DisownAtRestore(open []model.ExtentID) {
 	m.disown(ledger.UnknownIDs{After: m.Totals.LastExtent, Last: m.Totals.LastExtent})
 }
 
+func (m *Machine) renewUnknown() {
+	m.Totals.Unknown = slices.Clone(m.Totals.Unknown)
+	for i := range m.Totals.Unknown {
+		m.Totals.Unknown[i].Since = m.Totals.Now
+	}
+}
+
 // expireUnknown lets go of the files whose events would have expired in any history.
 func (m *Machine) expireUnknown(retention time.Duration) {
 	t := &m.Totals
