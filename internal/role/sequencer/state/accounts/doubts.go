@@ -41,8 +41,10 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 	case !m.Reached(model.Version8):
 		m.raiseDoubt7(a, c)
 	case rev <= a.Told.Head.Rev:
-	case rev <= max(v.Vouched, v.Confirmed) && !m.isParked(a, c): // a head was followed back without it
+	case rev <= v.Vouched && !m.isParked(a, c): // a head was followed back without it
 		m.change(a).Move.doubtAll()
+	case rev <= v.Confirmed && !m.isParked(a, c): // it may close the gap before that head, and is in doubt as it is
+		m.change(a).Move.Confirmed = 0
 	case v.Returned && m.needsNoSecondHead(a, rev):
 		m.change(a).Move.Returned = false
 	case v.Returned:
@@ -77,9 +79,21 @@ func (m *Machine) doubtsStatus(a open, c *model.Claim) bool {
 	if !m.Reached(model.Version8) {
 		return a.doubtsStatus7(c)
 	}
-	date := revAt(time.UnixMicro(max(c.Time, 0)))
-	mayBeReplay := c.Time != 0 && date < max(a.Move.Since, a.Told.Head.Rev) || a.Seen.LastCommit.follows(c)
-	return c.Status.Inactive && a.hasMoved() && (a.arriving() || mayBeReplay)
+	if !c.Status.Inactive || !a.hasMoved() {
+		return false
+	}
+	datedEarlier := c.Time != 0 && revAt(time.UnixMicro(max(c.Time, 0))) < max(a.Move.Since, a.Move.Vouched, a.Told.Head.Rev)
+	return a.arriving() || datedEarlier || m.precedesCommit(a, c)
+}
+
+// precedesCommit reports an event that stands before a relayed or parked commit in its host's stream, as in a second reading.
+func (m *Machine) precedesCommit(a open, c *model.Claim) bool {
+	precedes := a.Seen.LastCommit.follows(c)
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
+		precedes = precedes || sightingOf(c).precedes(&p.Claim)
+		return !precedes
+	})
+	return precedes
 }
 
 // withholdStatus has the host asked in place of an #account. The host's calls cannot tell a deletion from an account that it lacks, so the status is kept as a hint.
