@@ -15,9 +15,9 @@ A model-run check read each change to rulings, kept records, deletion and backfi
 | 7 | Each erasure that follows a backup leaves its files behind once more. On a store of 64 MB with 11 MB of records, the fourth waited for room | The rule for deletion | **Open.** Health now names the room that backups take |
 | 8 | A redaction on an image of a disk reaches the original through the bucket, unasked, though its command failed. The original replayed none of the account's 5 saved commits | It is the rest of K3, whose test ends before the original starts | **Open**, and stated in the manual |
 | 9 | An upgrade from ee316e5b amid a widening hid all 5 records of an account whose host was gone. So did a lost file, for a paused account that had written nothing in it | The fix for a purged gap | Fixed. The case of the upgrade needs the old program, and has no test in the tree |
-| 10 | After a restore from a backup that is older than the retention and from before a widening, only unknown files have the records of hosts that are gone. They expire while the relay waits for `skip-lost` | Not traced | **Open.** It took a retention of 60 s and the command after 3 minutes, in 5 seeds of 24. Five such runs kept the records with an hour's retention |
+| 10 | After a restore from a backup that is older than the retention and from before a widening, only unknown files had the records of hosts that are gone. They expired while the relay waited for `skip-lost` | Not traced | Fixed. It took a retention of 60 s and the command after 3 minutes, in 5 seeds of 24 |
 
-Finds 1 to 9 were staged after reading, and find 10 came from random runs. Each fix was checked by its find's test. Only the first case of find 9 was also run on ee316e5b, which kept the records.
+Finds 1 to 9 were staged after reading, and find 10 came from random runs. Each fix was checked by a test or the seeds of its find. Only the first case of find 9 was also run on ee316e5b, which kept the records.
 
 ## What held
 
@@ -26,7 +26,7 @@ Finds 1 to 9 were staged after reading, and find 10 came from random runs. Each 
 | Plans as new as the feed | A plan is whole or says what it lacks, with and without `dids`: after a gap, a pause, a takedown, a first commit and repeated records |
 | Rulings | A backup by the real ee316e5b, then an upgrade, a move, a redaction and the loss of the node: the restore asks before it serves. So did three nodes from a backup, a voter's folder and old disks, and with a leader that died |
 | One store uploads a ruling | 32 bans from four callers, with uploads that were slow or failed and a paused node, and then the loss of all three disks. In 24 seeds, every ban that had no warning was restored |
-| The budget | 88 seeds of budgets, widenings, pauses, gaps, power cuts and restores. Seven ended early, at the lost records of a host that was gone: one passes since the rule for deletion, and six are like find 10. Until then no plan was short without `lacking`, and none had a false record. A widening that is taken back, a pause or a takedown at the budget with no export, and a redaction while the first import waits |
+| The budget | 88 seeds of budgets, widenings, pauses, gaps, power cuts and restores. Seven ended early, at the lost records of a host that was gone: one passes since the rule for deletion, and six since the fix for find 10. Until then no plan was short without `lacking`, and none had a false record. A widening that is taken back, a pause or a takedown at the budget with no export, and a redaction while the first import waits |
 | A lost file with an account's return | Eight variants |
 | Files that backups name | 21 seeds of backups, purges, widenings, redactions, lost nodes and restores, on one and three nodes, with and without a bucket. A further one waited, since the script did not remove its lost stores. 100 backups on a disk of 24 MB did not delay the feed |
 | Erasure of those files | 13 seeds with a store that drained, was lost, lost its power, or was slow or full. No erased row came back, and each restore was whole |
