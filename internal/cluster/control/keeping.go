@@ -11,8 +11,8 @@ import (
 var (
 	// ErrKeepingMoved refuses a change that was based on an earlier state of the kept records.
 	ErrKeepingMoved = rpc.NewError("the kept records have changed meanwhile")
-	// ErrNoRoomToKeep refuses a file for now.
-	ErrNoRoomToKeep = rpc.NewError("the kept records have reached their budget, or the bucket is behind")
+	// ErrNoRoomToKeep refuses a file for now. The seventh release knows it by this text, which is not for people.
+	ErrNoRoomToKeep = rpc.NewError("too few stores are up and have a quarter of their room free, or the bucket is behind")
 )
 
 // Calls about kept records. Only the leader of a cluster at Version6 answers them.

@@ -80,7 +80,7 @@ func (k *Keeper) writeFinished(ctx context.Context, file []byte, f model.KeptFil
 		case !errors.Is(err, control.ErrNoRoomToKeep) && !errors.Is(err, control.ErrNoStores), draft.Replaces && waited >= roundTime || f.Tier > 0 || !wait.Sleep(ctx, idlePause):
 			return err
 		case !draft.Replaces && waited%time.Hour == 10*time.Second:
-			k.Log.Warn("no more records are kept, and backfills are refused", "problem", err)
+			k.Log.Warn("a file of kept records waits for stores, room or the bucket, so backfills are refused: cluster status says why")
 		}
 	}
 }
