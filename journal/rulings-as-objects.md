@@ -31,7 +31,7 @@ A branch holds only what branch 0 lacks, so a trial that rules nothing leaves on
 
 **Limits.** A missing object that is not the newest goes unnoticed at a restore. A living store writes it again within ten minutes, and a damaged one within a day. An old disk misses rulings at its start if the listing fails and a late upload has set the note back.
 
-**Versions.** Below version 8 the two old objects are kept up, split as before: ee316e5b rewrites each from its own idea of the split, and would drop a ruling that lay in the other. The first plan left them alone afterwards. An upgrade test then showed an old program, put back on the bucket, missing a later ban in silence. Now they are replaced by a header of format 2, so it waits and says why.
+**Versions.** Below version 8 the two old objects are kept up, split as before: ee316e5b rewrites each from its own idea of the split, and would drop a ruling that lay in the other. The first plan left them alone afterwards. An upgrade test then showed an old program, put back on the bucket, missing a later ban in silence. Now they are replaced by a header of format 2, so it waits and says why. Until then a start that gets no listing reads them by name, since they have no note.
 
 ## Asking about other branches
 

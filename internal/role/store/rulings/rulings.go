@@ -4,6 +4,7 @@
 package rulings
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -109,6 +110,11 @@ func (k *Keeper) Kept(ctx context.Context, r *control.KeptRequest) (*control.Kep
 	ctx, cancel := context.WithTimeout(ctx, readTime)
 	defer cancel()
 	archived, err := readPage(ctx, k.Archive, r.After, 0, r.Branch)
+	if errors.Is(err, errNoListing) {
+		var unread error
+		archived, unread = readUnlisted(ctx, k.Archive, r.After, r.Branch)
+		err = cmp.Or(unread, err)
+	}
 	if err == nil && len(own) == 0 && len(archived) == 0 {
 		err = k.checkEnd(ctx, r)
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
 // replaceObjects keeps up the layout of Version7, to which a node can go back until the cluster has left it.
@@ -23,6 +25,21 @@ func (k *Keeper) replaceObjects(ctx context.Context, branch uint64, own, unwritt
 		}
 	}
 	return nil
+}
+
+// readUnlisted is readPage for the objects of Version7, which need no listing. No note says how far those go.
+func readUnlisted(ctx context.Context, a *archive.Archive, after model.RulingStamp, branch uint64) (page []model.Ruling, _ error) {
+	for _, id := range slices.Compact([]uint64{0, branch}) {
+		for _, o := range archive.MutableRulings(id) {
+			found, err := readObject(ctx, a, o)
+			absent := errors.Is(err, archive.ErrGone) || errors.Is(err, bucket.ErrDenied) // keys that may not list are not told which
+			if err != nil && !absent {
+				return nil, err
+			}
+			page = model.FirstRulings(union(page, lacking(page, following(found.rulings, after))))
+		}
+	}
+	return page, nil
 }
 
 // closed stands in those two objects once the cluster has left Version7. An earlier program that is put back on the
