@@ -53,7 +53,7 @@ All on virtual time, with 20 ms round trips to the host and the directory, and `
 | 5,000, with 128 more calls at once and 1,024 jobs for the host | 2.6 s | 16.5 s |
 | The same, with no pause between pages of marks that start checks | 1.7 s | 13.9 s |
 
-Within the public limit a commit waits for one poll of the directory, and its host's answer for another. The first row is then 2.5 and 12.6 s, and the last 4.9 and 17.1 s. A first post ten minutes after a move took up to 2.3 s. So the aims of 15 s and 2 s are missed there, and the tests allow for the two polls. An answer could do without its poll, since the commits have passed the fence. That was not tried.
+Within the public limit a commit waited for one poll of the directory, and its host's answer for another. The first row was then 2.5 and 12.6 s, and the last 4.9 and 17.1 s. A first post ten minutes after a move took up to 2.3 s. A random test lost a commit whose answer was still waiting when the account moved back, 2.08 s later. A head lets out only commits that have passed the fence, so it now waits for no poll. That gives 1.0 and 11.8 s, 2.2 and 13.7 s, and 1.9 s.
 
 With calls of 50 ms, a model-run check had half of 5,000 wait over 45 s at 8 calls at once. With the second row's change 4,534 flowed within 15 s, and all within 25 s. The extra calls have slots of their own, so hosts that hang delay no ordinary check. A head that leaves the account in step ends its check, which saves one.
 

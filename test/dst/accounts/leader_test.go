@@ -211,7 +211,9 @@ func (l *leader) conclude(f model.Finding) (account model.Account) {
 	w := l.world
 	l.serve(func() {
 		asked, term := w.now, l.term
-		l.passFence()
+		if f.Kind != model.Named || w.account(f.Basis.DID).disputedUntil > 0 {
+			l.passFence()
+		}
 		if a := w.account(f.Basis.DID); a.disputedUntil > 0 && f.Basis.Parked > 0 {
 			_, _ = l.lookUp(a.did) // an answer releases what a dispute has parked
 		}

@@ -4,7 +4,6 @@ package directory
 
 import (
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -17,14 +16,6 @@ import (
 
 // flowsAgain is how long a moved account's commit may wait at a sound host.
 const flowsAgain = 15 * time.Second
-
-// forTheDirectory is what the public limit adds. A commit waits for one poll, and its host's answer for another.
-func forTheDirectory() time.Duration {
-	if os.Getenv("TEST_PLC_UNLIMITED") == "false" {
-		return 2 * 1500 * time.Millisecond
-	}
-	return 0
-}
 
 // newMovers returns accounts whose first commits have been relayed from the home host. Their revs are dated so long ago.
 func (w *world) newMovers(feed *harness.Feed, count int, slow time.Duration) []*atptest.Account {
@@ -86,7 +77,7 @@ func TestMovedAccountsThatKeepWritingFlowAgainSoon(t *testing.T) {
 			for _, a := range movers {
 				w.publish(a, w.other)
 			}
-			require.Less(t, w.longestWait(feed, movers, c.rounds, c.pause), flowsAgain+forTheDirectory())
+			require.Less(t, w.longestWait(feed, movers, c.rounds, c.pause), flowsAgain)
 		})
 	}
 }
@@ -102,6 +93,6 @@ func TestAFirstPostLongAfterAMoveWaitsForOneCheck(t *testing.T) {
 	}
 	time.Sleep(10 * time.Minute)
 	for i := range movers {
-		require.Less(t, w.longestWait(feed, movers[i:i+1], 3, 2700*time.Millisecond), 2*time.Second+forTheDirectory())
+		require.Less(t, w.longestWait(feed, movers[i:i+1], 3, 2700*time.Millisecond), 2*time.Second)
 	}
 }
