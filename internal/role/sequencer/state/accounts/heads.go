@@ -122,7 +122,7 @@ func (m *Machine) vouchByConfirmed(a open) {
 func (m *Machine) vouch(a open, l *lineage) {
 	if len(l.cutOff) > 0 {
 		// Broken would make a #sync of an earlier commit that is yet to go out, so it is only for a break that the chain does not show.
-		shows := a.hasStranded() || a.hasHead() && (l.oldest == nil || !m.chains(a, &l.oldest.Claim))
+		shows := a.hasStranded() || l.endsAtSync() || a.hasHead() && (l.oldest == nil || !m.chains(a, &l.oldest.Claim))
 		m.change(a).Told.Broken = a.Told.Broken || !shows
 		l.strays, l.cutOff = append(l.strays, l.cutOff...), nil
 	}

@@ -49,3 +49,20 @@ func TestACommitThatClosesAGapDoesNotBeginTheDoubtAgain(t *testing.T) {
 		r.expect(label(next), label(imported))
 	})
 }
+
+// A head has led back to the first commit, which waits for its store. The second is cut off by the host's #sync.
+func TestABreakThatItsHostAnnouncesCostsNoEarlierCommit(t *testing.T) {
+	eachArrival(t, func(t *testing.T, r *rig) {
+		first := r.commit(alice, minute(0), minute(61))
+		r.submit(first)
+		away := storesAway{r, r.extent}
+		r.restart()
+		r.named(r.get(alice), minute(61))
+		cutOff, imported := r.commit(alice, minute(61), minute(62)), r.sync(alice, minute(63))
+		r.submit(cutOff, imported)
+		r.named(r.get(alice), minute(63))
+		away.comeBack()
+		r.check(minute(63))
+		r.expect(label(first), label(imported))
+	})
+}
