@@ -37,6 +37,7 @@ Kept records cannot be replaced once their hosts are gone, and they borrowed the
 ## Wrong guesses
 
 - That the age of the oldest event says whether a window has grown. A quiet relay's window is often empty, and its budget would have fallen to a quarter each time.
+- That a window which would not fit should leave the records nothing. Three nodes with 30 GB free and 300 commits a second had a budget of one byte while their disks were nearly empty, and `scenarios/faults/backfill.yaml` passed or failed by the size of the disk. The default is now at least a sixteenth of the stores.
 - That the old import's files and the new one's are apart. They were merged, so taking an import back deleted old rows: 2 of 8 records were left. The seventh release removes the same files when an import begins again. No merge now spans an unfinished import's first seq.
 - That a merge which fails holds up nothing. Its files were left out of the purge that would have made its room, and the purge never ended.
 - That an entry finds the room for which it was called. A busy account filled the budget before the export came, and the entry then hid 100 records to add one. For 15 minutes after accounts have been called for, every entry counts as begun with room.

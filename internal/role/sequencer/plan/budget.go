@@ -28,6 +28,7 @@ type Division struct {
 //
 // By default they get what the window leaves, less a quarter of the stores that lets hosts write in bursts. A window that has
 // yet to span its stay has not shown its size, since hosts are still being added. It is promised half of the stores for the time to come.
+// The records always get a sixteenth while the stores have it, since a surge makes any window look too large.
 func (d Division) KeptRoom() model.KeptRoom {
 	if d.InBucket || d.Capacity == 0 {
 		return model.KeptRoom{Budget: d.Asked, Most: 2 * d.Asked}
@@ -35,9 +36,7 @@ func (d Division) KeptRoom() model.KeptRoom {
 	window := max(d.Events, d.Projected)
 	ungrown := 1 - min(d.Age.Seconds()/d.Stay.Seconds(), 1)
 	budget := d.Capacity*3/4 - max(window, d.Events+int64(ungrown*float64(d.Capacity/2)))
-	if d.Asked > 0 {
-		budget = min(d.Asked, d.Capacity*7/8-d.Events)
-	}
+	budget = min(cmp.Or(d.Asked, max(budget, d.Capacity/16)), d.Capacity*7/8-d.Events)
 	stores := max(max(budget, d.Capacity*7/8-window)-d.Replaced, 1)
 	budget = min(max(budget, 1), stores)
 	return model.KeptRoom{Budget: budget, Most: min(2*budget, stores), Stores: stores}
