@@ -33,7 +33,7 @@ func serve(t *testing.T, handler http.Handler) (url string) {
 // Directory serves DID documents. It has no feed of changes, so the relay learns of one only by asking.
 type Directory struct {
 	URL string
-	// NoLogs has it serve no audit log. Otherwise it serves that of an account which has had only one document.
+	// NoLogs has it serve no audit log. Otherwise it serves that of an account which has had only one document, with a Multikey.
 	NoLogs    atomic.Bool
 	logs      sync.Map
 	documents sync.Map
@@ -68,12 +68,15 @@ func (d *Directory) FailUntil(did string, end time.Time) { d.failures.Store(did,
 // Publish serves a document from now on.
 func (d *Directory) Publish(did string, document []byte) {
 	var parsed struct {
-		VerificationMethod []struct{ PublicKeyMultibase string }
+		VerificationMethod []struct{ Type, PublicKeyMultibase string }
 		Service            []struct{ ServiceEndpoint string }
 	}
 	d.logs.Delete(did)
 	_, amends := d.documents.Swap(did, document)
 	if amends || json.Unmarshal(document, &parsed) != nil || len(parsed.VerificationMethod) != 1 || len(parsed.Service) != 1 {
+		return
+	}
+	if parsed.VerificationMethod[0].Type != "Multikey" { // a key in the older form is no did:key
 		return
 	}
 	d.logs.Store(did, fmt.Appendf(nil, `[{"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":"did:key:%s","service":%q}}]`,
