@@ -1,6 +1,6 @@
 # A date raises a doubt, and never settles one
 
-[Later work](bugs/bug-a-break-after-a-move.md) has won back most of what this rule cost, and mended the seeds that are named here.
+From version 8 on, [only heads count](only-heads-count.md). [Later work](bugs/bug-a-break-after-a-move.md) has won back most of what this rule cost, and mended the seeds that are named here.
 
 ## The problem
 

@@ -75,11 +75,11 @@ The rules of versions 6 and 7 are in `version6.go`, `version7moves.go` and `vers
 
 Its excuses `traceless` and `unsearched` copied the search. One excuse replaces them, from what happened: the commit was read before consumers had a commit that its host wrote after they had got another from there, no answer that reached the log was linked to it, and a break follows it. No stray is excused. Hosts now activate a first try, are read late, and keep their keys. The rules of version 7 let a stray out there, which `TestSabotageIsCaught` demands.
 
-It has no directory without audit logs, and no `did:web`. In 3,500 new seeds no stray went out. Thirteen of them failed for a valid commit that was lost, late or made a `#sync`. Those that were read join a second reading or a tombstone with further faults. One was a commit in flight at a departure, whose old excuse is back. The others stay, with no excuse: 100224, 100343, 100886, 101702, 101740, 101840, 101846, 101934, 101935, 200439, 201046 and 201204, as the simulation then was.
+It has no directory without audit logs, and no `did:web`. In 4,000 new seeds no stray went out. Fifteen of them failed for a valid commit that was lost, late or made a `#sync`. Those that were read join a second reading or a tombstone with further faults. One was a commit in flight at a departure, whose old excuse is back. The others stay, with no excuse: 100224, 100343, 100886, 101702, 101740, 101840, 101846, 101934, 101935, 200439, 201046, 201204, 300342 and 300356, as the simulation then was.
 
-## Cases that changed
+## Cases that changed for a time
 
-`feeds update-after-restart` takes its cursor before a first commit has been confirmed, since its directory has no audit logs. `feeds json-delay` showed 18 s at a host with no calls, whose first commit waited for its stream to catch up. It now goes out once the calls are refused.
+`feeds json-delay` showed 18 s at a host with no calls, whose first commit waited for its stream to catch up. `feeds update-after-restart` took its cursor during that wait. Such a commit now goes out once the calls are refused, and both hold. The cases of chains/04 showed while a `did:web` needed two heads, and hold again.
 
 ## What is left
 
