@@ -38,7 +38,7 @@ Found by `TestABackupAndTheBucketBringKeptRecordsBackWithNoExport`: the sweep th
 
 ## What could not be deleted
 
-The estimate was 400 lines less. **`standin.go` and `undone.go` stay**, since nothing has kept the files of a backup that ee316e5b took, of one older than the retention, or of an old disk. Without them those restores lose the records of hosts that fail. The rule added about 450 lines.
+The estimate was 400 lines less. **`standin.go` and `undone.go` stay**, since nothing has kept the files of a backup that ee316e5b took, of one older than the retention, or of an old disk. Without them those restores lose the records of hosts that fail. Outside tests, the rule and its mends added 830 lines and deleted 244.
 
 ## The purged gap, where no file was kept
 

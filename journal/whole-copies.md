@@ -24,7 +24,7 @@ A whole copy costs three times the touched segments in writes, whatever their si
 **The wrong guess** was that this factor is the gain. Since the fix for unchecked pages, each store read all of an amended copy anyway. So both ways pass once over every copy, and the whole one adds a write of it.
 By arithmetic, an account in every segment of a 4.5 TB window costs 13.5 TB of writes: six hours on three stores at 200 MB/s each. The manual has always said "minutes or hours", replays hide the events at once, and in a bucket the objects were always written whole. That is not too slow. It was not timed on real disks.
 
-The patch itself stays: the writer still decodes only the blocks that change.
+The patch itself stays: the writer still decodes only the blocks that change. Outside tests, 387 lines were added and 752 deleted.
 
 ## Old folders
 
