@@ -57,10 +57,14 @@ func (m *Machine) AnnounceAgain(did string) {
 // AnnounceReversal is for a takedown that a lost history has made and reversed.
 // A consumer may have heard only of the takedown, or also of a later deletion.
 // So the account counts as out of step, and whatever its host then answers is told.
+// Its records are owed as at any return, since the lost history's backfills left out the old ones.
 func (m *Machine) AnnounceReversal(did string) {
 	if a := m.account(did); !a.status().Inactive && a.status() == a.Told.Status {
 		m.change(a).Told.Status, a.Seen.StatusUnknown = model.Desynchronized, true
 		m.ask(a, "its takedown was reversed")
+		if a.listable() && m.Observer != nil && m.Reached(model.Version8) {
+			m.Observer.BeganLate(did, a.Place.Home)
+		}
 		m.settle(a)
 	}
 }

@@ -33,7 +33,7 @@ type Telling struct {
 // Observer follows what consumers are told. It must not keep the Telling.
 type Observer interface {
 	Told(*Telling)
-	// BeganLate follows an account's first commit, if that builds on one which its host's stream should have brought.
+	// BeganLate says that consumers may lack an account's records, as when its first commit builds on one that never came.
 	BeganLate(did string, home model.HostID)
 	// Arrived says that listRepos shows a head whose records no event has brought: its first, or again another.
 	Arrived(did string, home model.HostID, again bool)
