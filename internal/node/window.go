@@ -24,7 +24,6 @@ func (n *Node) openArchive() error {
 		return fmt.Errorf("--archive: %w", err)
 	}
 	n.archive = &archive.Archive{Reads: n.bucketReads, Bucket: b, Cluster: n.cluster, State: archiveState{n}, Unreadable: n.reportUnreadable}
-	stampCall.Handle(n.net, n.answerStamp)
 	if n.Roles.Has(model.Store) {
 		n.archive.Lease = &archive.Lease{Own: n.ownLease, Contests: n.leaseContests, Expiry: n.expiry}
 	}

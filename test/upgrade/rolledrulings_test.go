@@ -39,13 +39,11 @@ func banSteadily(t *testing.T, nodes []*harness.Node) (stop func() []string) {
 			}
 		}
 	})
-	stop = func() []string {
+	return func() []string {
 		stopped.Store(true)
 		banning.Wait()
 		return confirmed
 	}
-	t.Cleanup(func() { stop() })
-	return stop
 }
 
 // backUpArchived returns a backup whose events are all in the bucket.
@@ -65,6 +63,7 @@ func TestTheBucketHasEveryBanThatWasConfirmedDuringARollingUpgrade(t *testing.T)
 	w := newWorld(t).withBucket()
 	nodes := w.startOld(seventh, 3)
 	backup, stop := w.backUpArchived(nodes[0]), banSteadily(t, nodes)
+	defer stop()
 	var own []string // so that no stage is without a ban
 	for i, n := range nodes {
 		restartAs(t, n, "")
