@@ -16,8 +16,9 @@ A model-run check read each change to rulings, kept records, deletion and backfi
 | 8 | A redaction on an image of a disk reaches the original through the bucket, unasked, though its command failed. The original replayed none of the account's 5 saved commits | It is the rest of K3, whose test ends before the original starts | **Open**, and stated in the manual |
 | 9 | An upgrade from ee316e5b amid a widening hid all 5 records of an account whose host was gone. So did a lost file, for a paused account that had written nothing in it | The fix for a purged gap | Fixed. The case of the upgrade needs the old program, and has no test in the tree |
 | 10 | After a restore from a backup that is older than the retention and from before a widening, only unknown files had the records of hosts that are gone. They expired while the relay waited for `skip-lost` | Not traced | Fixed. It took a retention of 60 s and the command after 3 minutes, in 5 seeds of 24 |
+| 11 | [A backfill that resumes across a restore](bugs/bug-a-resumed-backfill-after-a-restore.md) had 3 of 7 records, with no error and no `lacking`. In the lost history an account had paused and returned, and its host no longer replays those events | Not traced | **Open** |
 
-Finds 1 to 9 were staged after reading, and find 10 came from random runs. Each fix was checked by a test or the seeds of its find. Only the first case of find 9 was also run on ee316e5b, which kept the records.
+Finds 1 to 9 and 11 were staged after reading, and find 10 came from random runs. Each fix was checked by a test or the seeds of its find. Only the first case of find 9 was also run on ee316e5b, which kept the records.
 
 ## What held
 
@@ -33,11 +34,12 @@ Finds 1 to 9 were staged after reading, and find 10 came from random runs. Each 
 | Images | One that was taken amid an upload, and then idled or purged, deleted nothing that its original needed. The feed and backfills went on while an erasure waited for the word |
 | Version 7 and the step to 8 | Three real processes, with and without a bucket, went from ee316e5b to this program and partly back, with a redaction and a ban at each step. They were then restored from a backup of version 7 |
 | A trial of this program | It was restored from a backup of the real ee316e5b, on the same bucket, and redacted. The original went on with all its events, was upgraded, and asked about the trial's rulings |
+| A backfill that resumes across a restore | It ended whole after a lifted takedown, also with two restores or a host that then fails, and after a pause, a `#sync`, a gap and a dropped backlog that the host replays. After a redaction its cursor was refused. So was a made-up one after a host's takedown, which had left the app no row |
 
 The successors of the replaced tests of rulings and of K3 were read, and demand as much as those did. Those of the amended copies and of the stand-ins were not compared step by step.
 
 ## Not staged
 
 - The deletion of version 6, the count of parked extents, and a truncated listing with no token were only read.
-- So were a hole with too few seqs, restatements from version 6, and folders with amended copies.
+- So were the sixteenth as the least budget, rulings of version 7 in a bucket with no listing, a hole with too few seqs, restatements from version 6, and folders with amended copies.
 - No real bucket was used, and no store was larger than 64 MB where room mattered.
