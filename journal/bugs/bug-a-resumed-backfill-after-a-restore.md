@@ -12,4 +12,6 @@ The app had 1 of the account's 5 records, with no `sync` and no `lacking`.
 
 **Fix.** From version 8 on, that announcement owes the account's records. `TestABackfillThatResumesAcrossARestoreGetsAnAccountWhoseTakedownWasLifted` failed without it.
 
-**Not tried:** the same staging with other causes of an entry in the lost history, such as a pause or a gap at the host. Hosts replay those events to the restored relay, so the entry should come again.
+**Left.** A second check tried the other causes of an entry in the lost history. A pause, a `#sync`, a gap and a dropped backlog end whole, since the host replays them. A pause that the host no longer replays does not: the app had 3 of 7 records. The fix also needs a backup of version 8.
+
+The cause of the whole kind is that a cursor is only a time, and does not say as of when its plan left out dead rows. To refuse every cursor from before a restore would close it, at the price of a whole backfill for each app that is not at the head. To carry the plan's tip in the request would close it only for the project's own client. Neither is built.

@@ -135,6 +135,13 @@ func (h *Host) Send(t *testing.T, frame, export []byte) Event {
 	return e
 }
 
+// ForgetAllBut has the stream keep only its newest events.
+func (h *Host) ForgetAllBut(newest int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.sent = h.sent[len(h.sent)-newest:]
+}
+
 // Sent returns the host's whole stream.
 func (h *Host) Sent() History {
 	h.mu.Lock()
