@@ -190,3 +190,12 @@ func TestSuspect(t *testing.T) {
 		require.Equal(t, test.want, Suspect(&test.account, test.listed, host), name)
 	}
 }
+
+// The deletion has taken the activation out of the host's stream.
+func TestADeletionAfterAnUndatedMoveAwaitsNoActivation(t *testing.T) {
+	for answer, action := range map[model.Status]Action{model.Absent: Wait, {Inactive: true, Reason: "deactivated"}: Postpone} {
+		now := time.Unix(1_800_000_000, 0)
+		a := model.Account{Mark: 1, StatusSeq: 1, Settling: now, Undated: true, Hint: model.Hint{Status: model.Deleted}}
+		require.Equal(t, action, Judge(&Case{Basis: a, Current: a, Answer: Answer{Status: answer}, Now: now}).Action)
+	}
+}
