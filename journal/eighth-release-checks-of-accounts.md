@@ -18,10 +18,10 @@ They ran on virtual time with and without `--plc-unlimited`, with no audit log a
 |---|---|---|
 | Scripts of moves with a stray on the feed, of 960 | 70 | 0 |
 | Scripts of streams with a commit missed in silence, of 1,600 | 11 | 1 |
-| The same with a `#sync` in a commit's place | 103 | 79 |
+| The same with a `#sync` in a commit's place | 103 | 19 |
 | Scripts with a false `deleted` after an unannounced return, of 64 | 9 | 0 |
 
-Most of those `#sync`s are at hosts that take 40 s to begin a replay. Strays still go out while a cluster is at version 7.
+Strays still go out while a cluster is at version 7. With no change feed they also do after a round trip between two lookups, which is a stated limit: 3 scripts showed that, each with a crash or a restore of the relay.
 
 ## Finds
 
@@ -51,6 +51,8 @@ Most of those `#sync`s are at hosts that take 40 s to begin a replay. Strays sti
 ## What held
 
 Stranded commits showed no fault. Neither did 4,000 new accounts that moved during their first lookups, nor audit logs that a cache kept stale for 30 minutes while they were read again. On the reference PDS no commit was lost, and no stray went out.
+
+A head that waits for no poll of the directory let no late commit out. 6,000 accounts moved again or changed keys during their checks, and the former host or key wrote just afterwards. A directory that goes back, and `--directory-outage=flow`, were only read for that change.
 
 Of 44 earlier cases of accounts, chains and streams, on real processes, 43 hold. The other is known/06, whose `#sync` is now the rule.
 
