@@ -39,3 +39,7 @@ Of the cases of older bugs, 167 of 176 held at ba6465f9. Six fail with ee316e5b 
 ## Size
 
 The aim was to replace and delete. The relay, without its tests and simulator, grew instead: by about 7,650 lines, less 3,800 deleted. Every area grew. The rules of versions 6 and 7 stay, since their logs must replay, so a replaced rule for accounts mostly moved to another file.
+
+## The tests that are gone
+
+A model-run check went through all 65, by reading. Seventeen have a successor, 15 tested a mechanism that is deleted, and 31 demanded an outcome that has changed by design. One had been dropped by mistake, and is back. The last, `TestConsumersAreToldAtOnceOfCommitsThatAreDroppedBeforeABreak`, no longer passes: such commits are now dropped only at the resync, and `desynchronized` came after 117.5 s, inside the promised two minutes. Tests that kept their names and changed were not compared.
