@@ -15,17 +15,17 @@ The difference is inside the range of either. Three earlier pairs at c33a1643 sa
 
 ## The cases of earlier finds
 
-At c33a1643, 154 of 166 held, among them all from the public network and the soak.
+At 5387c411, 157 of 166 held, among them all from the public network and the soak.
 
 | Case | Why it did not hold |
 |---|---|
-| chains/04, twice | It held after the later work on [heads](only-heads-count.md) |
-| known/01 | No verdict. Backfills got 501 in the first second of keeping records, which is fixed |
 | feeds/04 | Open, and in the README |
 | known/06 | [No relay can decide it](histories-that-look-alike.md) |
 | raft/06, user/06, user/07 | They follow recipes that the manual has since corrected |
 | ops/05, ops/09 | They meet a deliberate wait and a deliberate refusal, as with ee316e5b |
 | ops/11, store/05 | An erasure now [asks for the operator's word](one-rule-for-deletion.md). They hold with `adopt-archive` added |
+
+An earlier run, at c33a1643, also failed chains/04, for the new check of [heads](only-heads-count.md), and known/01, since backfills got 501 in the first second of keeping records. Both are fixed.
 
 Of the cases of older bugs, 167 of 176 held at ba6465f9. Six fail with ee316e5b too: K21, two of a first seq that falls, the eighth caveat, a takedown before a move, and half an upgrade that is taken back. K46 failed on loaded cores. Two of the records feed were late, since a first commit waited for the head of a host that has no calls. Both [hold again](only-heads-count.md).
 
