@@ -1,6 +1,6 @@
 # Three nodes and a small network, to watch. It runs until Ctrl-C, or for four hours.
 name: demo
-network: {hosts: 200, accounts: 20000, replay_memory: 128MB, replay_disk: 0}
+network: {hosts: 200, accounts: 20000, directory_ops: 5, directory_round_trip: 100ms, replay_memory: 128MB, replay_disk: 0}
 load: {rate: 500, duration: 4h}
 relay:
   nodes: [{count: 3}]

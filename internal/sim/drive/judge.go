@@ -99,6 +99,7 @@ func (r *run) describe(in check.Input, consumers []*consumer.Record) *report.Rep
 		LagP99: check.Latency(stats.LagP99), LagMax: check.Latency(stats.LagMax),
 		Network: report.Network{
 			Connections: stats.Connections, Exports: stats.Exports, ExportBytes: stats.ExportBytes, Lookups: stats.Lookups, RepeatLookups: stats.Repeats,
+			MostPolls: stats.MostPolls, MostLookups: stats.MostLookups,
 			Exporters: report.GroupExports(in.Ledger, in.Start),
 		},
 	}

@@ -150,6 +150,8 @@ type Stats struct {
 	Described int64
 	// OverLimit counts the requests for /export that its limit turned away.
 	OverLimit int64
+	// MostPolls is the most that it served to one address in five minutes, and MostLookups the most lookups in ten seconds.
+	MostPolls, MostLookups int64
 	// LagP99 and LagMax say how long after its scheduled moment the generator had an event ready to send.
 	LagP99, LagMax time.Duration
 }
@@ -168,6 +170,8 @@ func (s *Stats) Add(o Stats) {
 	s.Lookups += o.Lookups
 	s.Described += o.Described
 	s.OverLimit += o.OverLimit
+	s.MostPolls += o.MostPolls
+	s.MostLookups += o.MostLookups
 	s.Repeats += o.Repeats
 	s.LagP99 = max(s.LagP99, o.LagP99)
 	s.LagMax = max(s.LagMax, o.LagMax)

@@ -41,6 +41,8 @@ type Network struct {
 	ExportBytes   int64 `json:"export_bytes"`
 	Lookups       int64 `json:"lookups"`
 	RepeatLookups int64 `json:"repeat_lookups"`
+	MostPolls     int64 `json:"most_polls_in_5m"`
+	MostLookups   int64 `json:"most_lookups_in_10s"`
 
 	Exporters []Exporters `json:"exports_by_kind"`
 }

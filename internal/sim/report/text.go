@@ -19,6 +19,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	line("events: %d delivered, %d commits, %d of them untimed, %d resyncs, %d verified by indigo", r.Events, r.Commits, r.Untimed, r.Resyncs, r.Verified)
 	n, c := r.Network, r.Consumers
 	line("network: %d host connections, %d exports of %.0f MB, %d lookups, %d repeated", n.Connections, n.Exports, megabytes(n.ExportBytes), n.Lookups, n.RepeatLookups)
+	line("directory: at most %d requests for /export in five minutes, and %d lookups in ten seconds", n.MostPolls, n.MostLookups)
 	for _, group := range n.Exporters {
 		line("exports: %v", group)
 	}

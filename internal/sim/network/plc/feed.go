@@ -24,11 +24,15 @@ const (
 // genesisTime is the createdAt of the first operation. Each later account's is a millisecond on.
 var genesisTime = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// page returns up to count entries after a seq, and the seq of the last one looked at.
-func (d *Directory) page(after uint64, count int) (lines [][]byte, last uint64) {
+// published returns the changes that a poll shows, and those that a stream does.
+func (d *Directory) published() (polled, streamed []change) {
 	d.mu.Lock()
-	changes := d.changes
-	d.mu.Unlock()
+	defer d.mu.Unlock()
+	return d.changes, d.changes[:d.streamed]
+}
+
+// page returns up to count entries after a seq, and the seq of the last one looked at.
+func (d *Directory) page(changes []change, after uint64, count int) (lines [][]byte, last uint64) {
 	type entry struct {
 		change
 		seq uint64
@@ -86,7 +90,8 @@ func (d *Directory) export(w http.ResponseWriter, r *http.Request) {
 	var lines [][]byte
 	after := r.URL.Query().Get("after")
 	if seq, err := strconv.ParseUint(after, 10, 63); err == nil {
-		lines, _ = d.page(seq, min(count, maxPage))
+		changes, _ := d.published()
+		lines, _ = d.page(changes, seq, min(count, maxPage))
 	} else if date, err := time.Parse(time.RFC3339, after); err == nil {
 		lines = d.pageByDate(date, min(count, maxPage))
 	} else {
@@ -127,7 +132,8 @@ func (d *Directory) stream(w http.ResponseWriter, r *http.Request) {
 			return socket.Continue
 		}
 		var lines [][]byte
-		lines, cursor = d.page(cursor, maxPage)
+		_, changes := d.published()
+		lines, cursor = d.page(changes, cursor, maxPage)
 		for _, line := range lines {
 			batch.Add(ws.OpText, line)
 		}

@@ -3,6 +3,7 @@ package plc
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,7 +33,7 @@ func TestExportAllowsFiveHundredRequestsInFiveMinutes(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		refused := get(d, "/export?after=0")
-		require.Equal(t, []any{http.StatusTooManyRequests, "241", int64(1)}, []any{refused.Code, refused.Header().Get("Retry-After"), d.OverLimit()})
+		require.Equal(t, []any{http.StatusTooManyRequests, "241", int64(1)}, []any{refused.Code, refused.Header().Get("Retry-After"), d.Demand().OverLimit})
 		time.Sleep(4 * time.Minute)
 		require.Equal(t, http.StatusOK, get(d, "/export?after=0").Code)
 	})
@@ -48,5 +49,33 @@ func TestLookupsShowAChangeBeforeTheFeedDoes(t *testing.T) {
 		require.Empty(t, get(d, "/export?after=0").Body.String())
 		time.Sleep(mostDelay)
 		require.Contains(t, get(d, "/export?after=0").Body.String(), "plc_tombstone")
+	})
+}
+
+func TestAFarDirectoryAnswersAsOfHalfItsRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = time.Second
+		d := empty(Habits{RoundTrip: roundTrip})
+		early, late := record.PLCDID(1, 1), record.PLCDID(1, 2)
+		time.AfterFunc(roundTrip/4, func() { assert.NoError(t, d.Publish(t.Context(), Identity{DID: early})) })
+		time.AfterFunc(roundTrip*3/4, func() { assert.NoError(t, d.Publish(t.Context(), Identity{DID: late})) })
+		began := time.Now()
+		page := get(d, "/export?after=0").Body.String()
+		require.Equal(t, roundTrip, time.Since(began))
+		require.Contains(t, page, early)
+		require.NotContains(t, page, late)
+	})
+}
+
+func TestOthersRegisterAtTheirRateAndTheDemandIsCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := empty(Habits{})
+		require.NoError(t, d.RegisterOthers(t.Context(), 5, "", time.Now().Add(100*time.Second)))
+		require.InDelta(t, 500, strings.Count(get(d, "/export?after=0&count=1000").Body.String(), "\n"), 75)
+		for range 30 {
+			get(d, "/"+record.PLCDID(0, 0))
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, Demand{Exports: 1, Lookups: 10}, d.Demand())
 	})
 }
