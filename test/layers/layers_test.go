@@ -25,17 +25,31 @@ var (
 	simulator = []string{"cmd/driftsim", "internal/sim"}
 )
 
-// table gives the row of each folder in the page's table with that heading.
-func table(t *testing.T, heading string) map[string]int {
+// rowsOf gives the cells of the page's table with that heading.
+func rowsOf(t *testing.T, heading string) (rows [][]string) {
 	page, err := fs.ReadFile(root, "docs/architecture.md")
 	require.NoError(t, err)
 	_, text, found := strings.Cut(string(page), "| "+heading+" |")
 	require.True(t, found, heading)
 	text, _, _ = strings.Cut(text, "\n\n")
+	for _, line := range strings.Split(text, "\n")[2:] {
+		rows = append(rows, strings.Split(line, "|")[1:])
+	}
+	return rows
+}
+
+func namesIn(cell string) (names []string) {
+	for _, match := range quoted.FindAllStringSubmatch(cell, -1) {
+		names = append(names, match[1])
+	}
+	return names
+}
+
+// table gives the row of each folder in the page's table with that heading.
+func table(t *testing.T, heading string) map[string]int {
 	rows := map[string]int{}
-	for row, line := range strings.Split(text, "\n")[2:] {
-		for _, match := range quoted.FindAllStringSubmatch(strings.Split(line, "|")[1], -1) {
-			folder := match[1]
+	for row, cells := range rowsOf(t, heading) {
+		for _, folder := range namesIn(cells[0]) {
 			if _, err := fs.Stat(root, folder); err != nil {
 				folder = "internal/" + folder
 			}
@@ -100,4 +114,29 @@ func TestImportsFollowTheArchitecturePage(t *testing.T) {
 	require.NoError(t, fs.WalkDir(root, "cmd", check))
 	require.NoError(t, fs.WalkDir(root, "internal", check))
 	require.Positive(t, imports)
+}
+
+func TestALeadersJobImportsOnlyTheJobsThatThePageLists(t *testing.T) {
+	const sequencer = "internal/role/sequencer/"
+	mayImport := map[string][]string{}
+	for _, cells := range rowsOf(t, "Leader's job") {
+		job := namesIn(cells[0])[0]
+		require.DirExists(t, "../../"+sequencer+job)
+		mayImport[job] = namesIn(cells[2])
+	}
+	require.NoError(t, fs.WalkDir(root, path.Clean(sequencer), func(file string, _ fs.DirEntry, err error) error {
+		from, _, nested := strings.Cut(strings.TrimPrefix(file, sequencer), "/")
+		if err != nil || !nested || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") {
+			return err
+		}
+		eachImport(t, file, func(name string) {
+			to, _, _ := strings.Cut(strings.TrimPrefix(name, sequencer), "/")
+			if _, isJob := mayImport[to]; isJob && to != from {
+				assert.Contains(t, mayImport[from], to, "%s imports another job", file)
+			} else if to == "leading" {
+				assert.Contains(t, mayImport, from, "%s takes a term, and the page does not list it as a job", file)
+			}
+		})
+		return nil
+	}))
 }

@@ -26,7 +26,7 @@ func TestAHostThatIsMovedToIsAddedOnceItAnswers(t *testing.T) {
 	}})
 	require.Equal(t, model.Sequenced, <-r.send())
 	moved := state.IdentityChange{DID: alice.DID, Identity: model.Identity{Host: newHost, Key: alice.Key}}
-	_, err := r.leadership.Load().commit(t.Context(), &state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{moved}}})
+	_, err := r.leadership.Load().Commit(t.Context(), &state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{moved}}})
 	require.NoError(t, err)
 	r.eventually(func() bool { return asked.Load() > 0 })
 	_, err = try(r, control.GetHost, newHost)
@@ -37,19 +37,6 @@ func TestAHostThatIsMovedToIsAddedOnceItAnswers(t *testing.T) {
 		host, err := try(r, control.GetHost, newHost)
 		return err == nil && host.Node != 0 && host.Accounts == 1
 	})
-}
-
-func TestOnlyAHostWithNothingToLoseIsDead(t *testing.T) {
-	now := time.Now()
-	long := now.Add(-deadHostLife - time.Minute)
-	offline := model.HostReport{Host: 1, Since: long}
-	require.True(t, isDead(model.Host{Added: long}, offline, now))
-	for _, h := range []model.Host{{Added: now}, {Accounts: 1}, {Banned: true}, {Claimed: model.StreamPosition{Cursor: 1}}, {OwnLimits: model.Limits{Accounts: 5}}} {
-		require.False(t, isDead(h, offline, now), h)
-	}
-	for _, report := range []model.HostReport{{}, {Host: 1, Since: now}, {Host: 1, Since: long, Connected: true}} {
-		require.False(t, isDead(model.Host{Added: long}, report, now), report)
-	}
 }
 
 func TestAHostsUseOfTheDiskOutlastsARestart(t *testing.T) {

@@ -17,12 +17,12 @@ import (
 const noteTime = 10 * time.Second
 
 func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, control.None]) error {
-	return s.asLeader(ctx, func(ctx context.Context, o *leadership) error {
+	return s.mainDesk().run(ctx, func(ctx context.Context, o *leadership) error {
 		noted := o.noteBackup(ctx)
-		if err := o.term.Barrier(ctx); err != nil {
+		if err := o.Raft.Barrier(ctx); err != nil {
 			return err
 		}
-		snapshot, err := o.state.Snapshot()
+		snapshot, err := o.State.Snapshot()
 		if err != nil {
 			return err
 		}
@@ -40,12 +40,12 @@ func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, contro
 
 // noteBackup reports whether the files that the state now lists will be kept for one retention.
 func (o *leadership) noteBackup(ctx context.Context) bool {
-	if !o.state.Summary().View.Reached(model.Version8) {
+	if !o.State.Summary().View.Reached(model.Version8) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, noteTime)
 	defer cancel()
-	_, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Backup: true}})
+	_, err := o.Commit(ctx, &state.Command{Segment: &state.SegmentChange{Backup: true}})
 	return err == nil
 }
 

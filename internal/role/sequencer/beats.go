@@ -87,14 +87,14 @@ func (b *beats) propose() {
 	if len(g.batches) == 1 {
 		command = &state.Command{Batch: g.batches[0]}
 	}
-	entry := b.o.propose(command)
+	entry := b.o.Propose(command)
 	b.last = g.proposed
-	b.depart(entry.raft)
+	b.depart(entry.Entry)
 	b.o.metrics.beats.Inc()
 	go func() {
 		defer close(g.done)
 		var result *state.Result
-		if result, g.err = entry.wait(b.o.ctx); g.err != nil {
+		if result, g.err = entry.Wait(b.o.Ctx); g.err != nil {
 			return
 		}
 		if g.results = result.Batches; command.Batch != nil {
@@ -119,7 +119,7 @@ func (b *beats) slowed() bool {
 }
 
 func (o *leadership) crowded() bool {
-	return beat.Crowded(o.state.Summary().View.Taking(model.Ingest), machine.Cores())
+	return beat.Crowded(o.State.Summary().View.Taking(model.Ingest), machine.Cores())
 }
 
 // receipt waits until the batch has been applied.

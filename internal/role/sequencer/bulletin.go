@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/leading"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 )
 
@@ -31,36 +32,36 @@ func (b *bulletin) tell(reply *control.HeartbeatReply) {
 }
 
 // keepBulletin publishes the first, and returns the duty that renews it. That commits nothing, so it never waits.
-func (o *leadership) keepBulletin() duty {
+func (o *leadership) keepBulletin() leading.Duty {
 	began, wasUnreadable := time.Now(), false
 	next := bulletin{archive: o.upkeep.ArchiveStatus()}
 	o.bulletin.Store(new(next))
-	return duty{control.HeartbeatInterval, []task{oneIn(10, func() error {
+	return leading.Every(control.HeartbeatInterval, leading.OneIn(10, func() error {
 		// An extent that has just moved counts as unreadable until its stores report it, so that must show twice in a row.
 		unreadable := o.someUnreadable()
 		next.unreadable, wasUnreadable = unreadable && wasUnreadable, unreadable
 		if time.Since(began) >= reportsWithin {
-			next.noHosts, next.offlineHosts = o.readsNoHost()
+			next.noHosts, next.offlineHosts = o.hosts.ReadsNoHost()
 		}
 		return nil
-	}), oneIn(3, func() error {
-		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keptWarning()
-		next.archive.Warning = strings.Join(model.Without([]string{o.rulingsWarning(), next.archive.Warning}, ""), "; ")
+	}), leading.OneIn(3, func() error {
+		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keeping.Warning()
+		next.archive.Warning = strings.Join(model.Without([]string{o.start.Warning(), next.archive.Warning}, ""), "; ")
 		return nil
 	}), func() error {
-		roll, view := o.roll(), o.state.Summary().View
+		roll, view := o.Roll(), o.State.Summary().View
 		next.witnesses, next.unstored = roll.Witnesses(), roll.Unstored(view)
 		readers := view.Taking(model.Ingest)
-		next.votersFull, next.noReader = !o.mostVotersHaveRoom(), readers == 0 && time.Since(began) >= reportsWithin && (next.offlineHosts || !next.noHosts)
+		next.votersFull, next.noReader = !o.MostVotersHaveRoom(), readers == 0 && time.Since(began) >= reportsWithin && (next.offlineHosts || !next.noHosts)
 		next.noneStored = len(next.unstored) > 0 && (len(next.unstored) == readers || roll.Stranded) // a reader with no events has none that wait
 		o.bulletin.Store(new(next))
 		return nil
-	}}}
+	})
 }
 
 // someUnreadable reports whether the stores that are away have the only copies of something.
 func (o *leadership) someUnreadable() bool {
-	summary := o.state.Summary()
+	summary := o.State.Summary()
 	return slices.ContainsFunc(summary.View.Nodes, func(n model.Node) bool { return n.HasFiles() && (n.Down || n.Failing) }) &&
-		plan.TakeCensus(summary.View, o.state.Catalog(), summary.Bounds.Spent(), summary.Now).Unavailable > 0
+		plan.TakeCensus(summary.View, o.State.Catalog(), summary.Bounds.Spent(), summary.Now).Unavailable > 0
 }

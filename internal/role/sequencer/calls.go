@@ -2,174 +2,176 @@ package sequencer
 
 import (
 	"context"
-	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/crawling"
+	"driftwood.example/driftwood/internal/role/sequencer/identities"
+	"driftwood.example/driftwood/internal/role/sequencer/keeping"
+	"driftwood.example/driftwood/internal/role/sequencer/members"
+	"driftwood.example/driftwood/internal/role/sequencer/moderation"
+	"driftwood.example/driftwood/internal/role/sequencer/starting"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+	"driftwood.example/driftwood/internal/role/sequencer/timekeeper"
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
-	"driftwood.example/driftwood/internal/system/wait"
 )
 
 func (s *Service) handleCalls() {
-	control.Submit.Handle(s.Net, func(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model.Batch]) error {
-		return s.asLeader(ctx, func(ctx context.Context, o *leadership) error { return o.submit(ctx, pipe) })
-	})
-	probeDirectory.Handle(s.Net, s.probeDirectory)
-	probeLookups.Handle(s.Net, s.probeLookups)
-	tellTime.Handle(s.Net, s.tellTime)
-
-	serve(s, control.BeginSession, (*leadership).beginSession)
-	serve(s, control.CheckTime, (*leadership).checkTime)
-	serve(s, control.Assignments, (*leadership).assignments)
-	serve(s, control.ReportHosts, (*leadership).reportHosts)
-	serve(s, control.Identities, (*leadership).storedIdentities)
-	serve(s, control.Lookup, (*leadership).lookup)
-	serve(s, control.Dispute, (*leadership).dispute)
-
-	serve(s, control.Accounts, current((*leadership).describeAccounts))
-	serve(s, control.Marked, query(s.state.Marked))
-	serve(s, control.PackedAccounts, (*leadership).sweptAccounts)
-	serve(s, control.HostedDIDs, query(s.state.HostedDIDs))
-	serve(s, control.Hosted, query(s.state.Hosted))
-	serve(s, control.Conclude, (*leadership).conclude)
-	serve(s, control.Unsure, query(func(*string) (model.Search, error) { return *model.FruitlessSearch(), nil }))
-	serve(s, control.Fetching, (*leadership).fetching)
-	serve(s, control.NoteListed, (*leadership).noteListed)
-	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
-	serve(s, control.Compared, (*leadership).noteCompared)
-
-	s.handleDebtCalls()
+	s.handleOrderingCalls()
+	s.handleReplayCalls()
+	s.handleAccountCalls()
+	s.handleHostCalls()
+	s.handleOperatorCalls()
+	s.handleWindowCalls()
 	s.handleKeepingCalls()
-	s.handleTaskCalls()
-	control.HandleOrder(s.Net, whileLeading(s, &s.replayer, (*leadership).readOrder))
-	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
-	serveCommand(s, control.NoteQuiet, func(spans *[]model.QuietSpan) *state.Command { return &state.Command{Quiet: *spans} })
-	serveCommand(s, control.NoteVisits, func(spans *[]model.QuietSpan) *state.Command {
+}
+
+func (s *Service) handleOrderingCalls() {
+	d := s.mainDesk()
+	control.Submit.Handle(s.Net, func(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model.Batch]) error {
+		return d.run(ctx, func(ctx context.Context, o *leadership) error { return o.submit(ctx, pipe) })
+	})
+	serve(d, control.BeginSession, (*leadership).beginSession)
+	serveCommand(d, control.NoteQuiet, func(spans *[]model.QuietSpan) *state.Command { return &state.Command{Quiet: *spans} })
+	serveCommand(d, control.NoteVisits, func(spans *[]model.QuietSpan) *state.Command {
 		return &state.Command{Quiet: s.state.Quiet.Fitting(*spans)}
 	})
-	serve(s, control.QuietThrough, current(query(func(asked *model.QuietSpan) (model.Seq, error) {
+	s.outside().Handle(s.Net)
+	serve(leadersDesk(s, func(o *leadership) *timekeeper.Leader { return o.clock }), control.CheckTime, (*timekeeper.Leader).CheckTime)
+}
+
+// handleReplayCalls has those that an edge needs.
+func (s *Service) handleReplayCalls() {
+	d := s.replaysDesk()
+	control.HandleOrder(s.Net, handler(d, (*replays).readOrder))
+	serve(d.current(), control.ConfirmBounds, (*replays).confirmBounds)
+	serveQuery(d.current(), control.QuietThrough, func(asked *model.QuietSpan) (model.Seq, error) {
 		return s.state.Quiet.Through(asked.Filter, asked.From), nil
-	})))
-
-	serve(s, control.Admissible, query(func(name *string) (control.None, error) { return control.None{}, s.state.Admissible(*name) }))
-	serve(s, control.CrawlHosts, (*leadership).crawl)
-	serve(s, control.ImportSettings, (*leadership).importSettings)
-	serve(s, control.TakeDownHost, (*leadership).takeDownHost)
-	serve(s, control.DropThrough, (*leadership).dropThrough)
-	serve(s, control.GetHost, current((*leadership).getHost))
-	serve(s, control.ListHosts, current((*leadership).listHosts))
-	serve(s, control.ListAccounts, current(query(s.state.ListAccounts)))
-	serve(s, control.ListTakedowns, current(query(s.state.Takedowns)))
-	serve(s, control.GetPolicy, current(query(func(*control.None) (control.Policy, error) { return s.state.Policy(), nil })))
-	serve(s, control.GetStatus, (*leadership).status)
-	serve(s, control.Drain, (*leadership).drain)
-	serve(s, control.Remove, (*leadership).remove)
-	serve(s, control.Moderate, (*leadership).moderate)
-}
-
-func (o *leadership) beginSession(ctx context.Context, node *model.NodeID) (*model.Session, error) {
-	if err := o.awaitClock(ctx); err != nil {
-		return nil, err
-	}
-	// Until the first voters are seated, a seq would rest on one disk.
-	err := o.await(ctx, func(s *state.Summary) bool {
-		n, member := s.View.Node(*node)
-		return s.Formed && member && !n.Down
 	})
-	if err != nil {
-		return nil, err
-	}
-	result, err := o.commit(ctx, &state.Command{BeginSession: node})
-	if err != nil {
-		return nil, err
-	}
-	return &result.Session, nil
+	serveQuery(d, control.ListRedactions, func(after *uint64) ([]model.Redaction, error) { return s.state.Redactions(*after) })
+	serve(d.current(), control.Accounts, func(r *replays, ctx context.Context, dids *[]string) (*[]model.Account, error) {
+		return r.accounts(ctx, dids)
+	})
+	serve(d, control.ListSegments, func(r *replays, ctx context.Context, request *model.Seq) (*control.SegmentList, error) {
+		return r.upkeep.ListSegments(ctx, request)
+	})
 }
 
-// dormantPause spreads the dormant hosts over the seconds after a failover.
-const dormantPause = 50 * time.Millisecond
+func (s *Service) handleAccountCalls() {
+	ids := leadersDesk(s, func(o *leadership) *identities.Leader { return o.identities })
+	serve(ids, control.Identities, (*identities.Leader).Stored)
+	serve(ids, control.Lookup, (*identities.Leader).Lookup)
+	serve(ids, control.Dispute, (*identities.Leader).Dispute)
+	identities.HandleProbes(s.Net, s.Directory)
 
-func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if r.Since != 0 && r.Page != 0 {
-		wait.Sleep(ctx, dormantPause)
-	}
-	for {
-		seen := o.state.Summary()
-		reply, err := o.state.Assignments(r)
-		if err != nil || r.Since == 0 || len(reply.Hosts)+len(reply.Gone) > 0 {
-			return reply, err
-		}
-		select {
-		case <-seen.HostsOutdated:
-		case <-ctx.Done():
-			return reply, nil
-		}
-	}
+	d := s.mainDesk()
+	serveQuery(d, control.Marked, s.state.Marked)
+	serve(d, control.PackedAccounts, (*leadership).sweptAccounts)
+	serveQuery(d, control.HostedDIDs, s.state.HostedDIDs)
+	serveQuery(d, control.Hosted, s.state.Hosted)
+	serve(d, control.Conclude, (*leadership).conclude)
+	serveQuery(d, control.Unsure, func(*string) (model.Search, error) { return *model.FruitlessSearch(), nil })
+	serve(d, control.NoteListed, (*leadership).noteListed)
+	serveCommand(d, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
+	serve(d, control.Compared, (*leadership).noteCompared)
+	serveQuery(d, control.UnreadStrays, func(did *string) (control.Doubts, error) { return s.state.Strays(*did), nil })
+	serveQuery(d.current(), control.ListAccounts, s.state.ListAccounts)
 }
 
-func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
-	if err := o.confirm(ctx, f); err != nil {
-		return nil, err
-	}
-	result, err := o.commit(ctx, &state.Command{Finding: f})
-	for err == nil && result.More > 0 { // also if the caller hangs up
-		wait.Sleep(o.ctx, o.pressure.pauseAfter(result.More))
-		result, err = o.commit(o.ctx, &state.Command{Finding: f})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &result.Account, nil
+func (s *Service) handleHostCalls() {
+	d := leadersDesk(s, func(o *leadership) *crawling.Leader { return o.hosts })
+	serve(d, control.Assignments, (*crawling.Leader).Assignments)
+	serve(d, control.ReportHosts, (*crawling.Leader).ReportHosts)
+	serve(d, control.Fetching, (*crawling.Leader).Fetching)
+	serveQuery(d, control.Admissible, func(name *string) (control.None, error) { return control.None{}, s.state.Admissible(*name) })
+	serve(d, control.CrawlHosts, (*crawling.Leader).Crawl)
+	serve(d, control.ImportSettings, (*crawling.Leader).ImportSettings)
+	serve(d.current(), control.GetHost, (*crawling.Leader).GetHost)
+	serve(d.current(), control.ListHosts, (*crawling.Leader).ListHosts)
 }
 
-func (o *leadership) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
-	bounds := o.upkeep.Offered(o.state.Summary().Bounds)
-	unshown, err := o.state.UnshownAt(bounds.Trimmed)
-	bounds.Unshown, bounds.Provisional = unshown, o.onlyReplays
-	return &bounds, err
+func (s *Service) handleOperatorCalls() {
+	serve(s.mainDesk(), control.GetStatus, (*leadership).status)
+	nodes := leadersDesk(s, func(o *leadership) *members.Leader { return o.members })
+	serve(nodes, control.Drain, (*members.Leader).Drain)
+	serve(nodes, control.Remove, (*members.Leader).Remove)
+
+	d := leadersDesk(s, func(o *leadership) *moderation.Leader { return o.moderation })
+	serve(d, control.Moderate, (*moderation.Leader).Moderate)
+	serve(d, control.TakeDownHost, (*moderation.Leader).TakeDownHost)
+	serve(d, control.DropThrough, (*moderation.Leader).DropThrough)
+	serve(d, control.Redact, (*moderation.Leader).Redact)
+	serveQuery(d.current(), control.ListTakedowns, s.state.Takedowns)
+	serveQuery(d.current(), control.GetPolicy, func(*control.None) (control.Policy, error) { return s.state.Policy(), nil })
+	serve(d, control.ListRulings, (*moderation.Leader).ListRulings)
+	serve(d.current(), control.AwaitRulings, (*moderation.Leader).AwaitRulings)
+	serve(d, control.OfferRulings, (*moderation.Leader).OfferRulings)
+	serve(s.questionsDesk().current(), control.ListQuestions, (*starting.Leader).ListQuestions)
+	serve(s.questionsDesk().current(), control.AnswerQuestion, (*starting.Leader).AnswerQuestion)
 }
 
-// ofUpkeep answers a call with a method of the leader's Upkeep.
-func ofUpkeep[Q, A any](method func(*upkeep.Leader, context.Context, *Q) (*A, error)) func(*leadership, context.Context, *Q) (*A, error) {
-	return func(o *leadership, ctx context.Context, request *Q) (*A, error) {
-		return method(o.upkeep, ctx, request)
-	}
-}
-
-func (s *Service) handleTaskCalls() {
-	serve(s, control.OpenExtent, ofUpkeep((*upkeep.Leader).OpenExtent))
+func (s *Service) handleWindowCalls() {
+	d := leadersDesk(s, func(o *leadership) *upkeep.Leader { return o.upkeep })
+	serve(d, control.OpenExtent, (*upkeep.Leader).OpenExtent)
 	// The store deletes what the plan leaves out, so a deposed leader must not answer.
-	serve(s, control.PlanStore, current(ofUpkeep((*upkeep.Leader).PlanStore)))
-	serve(s, control.NextRewrite, ofUpkeep((*upkeep.Leader).NextRewrite))
-	serve(s, control.ListSegments, ofUpkeep((*upkeep.Leader).ListSegments))
-	serve(s, control.NextErasure, ofUpkeep((*upkeep.Leader).NextErasure))
-	serve(s, control.NextArchiving, ofUpkeep((*upkeep.Leader).NextArchiving))
-	serve(s, control.BeginUpload, ofUpkeep((*upkeep.Leader).BeginUpload))
-	serve(s, control.FinishTask, ofUpkeep((*upkeep.Leader).FinishTask))
-	serve(s, control.OfferOrphans, current(ofUpkeep((*upkeep.Leader).OfferOrphans)))
-	serve(s, control.Garbage, current(query(func(objects *[]model.Segment) ([]model.Segment, error) { return s.state.Garbage(*objects), nil })))
-	serve(s, control.ArchiveWitnesses, ofUpkeep((*upkeep.Leader).ArchiveWitnesses))
-	serve(s, control.SeeLease, current(ofUpkeep((*upkeep.Leader).SeeLease)))
-	serve(s, control.SeeMove, ofUpkeep((*upkeep.Leader).SeeMove))
-	serve(s, control.AdoptArchive, func(o *leadership, _ context.Context, none *control.None) (*control.None, error) {
-		return none, o.upkeep.Adopt(func(_ *model.View, first model.Seq) *model.History { return drawHistory(first) })
+	serve(d.current(), control.PlanStore, (*upkeep.Leader).PlanStore)
+	serve(d, control.NextRewrite, (*upkeep.Leader).NextRewrite)
+	serve(d, control.NextErasure, (*upkeep.Leader).NextErasure)
+	serve(d, control.NextArchiving, (*upkeep.Leader).NextArchiving)
+	serve(d, control.BeginUpload, (*upkeep.Leader).BeginUpload)
+	serve(d, control.FinishTask, (*upkeep.Leader).FinishTask)
+	serve(d.current(), control.OfferOrphans, (*upkeep.Leader).OfferOrphans)
+	serveQuery(d.current(), control.Garbage, func(objects *[]model.Segment) ([]model.Segment, error) { return s.state.Garbage(*objects), nil })
+	serve(d, control.ArchiveWitnesses, (*upkeep.Leader).ArchiveWitnesses)
+	serve(d.current(), control.SeeLease, (*upkeep.Leader).SeeLease)
+	serve(d, control.SeeMove, (*upkeep.Leader).SeeMove)
+	serve(d, control.AdoptArchive, func(l *upkeep.Leader, _ context.Context, none *control.None) (*control.None, error) {
+		return none, l.Adopt(func(_ *model.View, first model.Seq) *model.History { return starting.DrawHistory(first) })
 	})
-	serve(s, control.AbsentFromArchive, current(ofUpkeep((*upkeep.Leader).AbsentFromArchive)))
-	serve(s, control.UnreadableInArchive, ofUpkeep((*upkeep.Leader).UnreadableInArchive))
-	serve(s, control.NextUnknown, ofUpkeep((*upkeep.Leader).NextUnknown))
-	serve(s, control.ReissueUnknown, ofUpkeep((*upkeep.Leader).ReissueUnknown))
-	serve(s, control.ListRulings, (*leadership).listRulings)
-	serve(s, control.AwaitRulings, current((*leadership).awaitRulings))
-	serve(s, control.OfferRulings, (*leadership).offerRulings)
-	serve(s, control.ListQuestions, current((*leadership).listQuestions))
-	serve(s, control.AnswerQuestion, current((*leadership).answerQuestion))
-	serve(s, control.FilesKnown, current(ofUpkeep((*upkeep.Leader).FilesKnown)))
-	serve(s, control.GiveUp, ofUpkeep((*upkeep.Leader).GiveUp))
-	serve(s, control.Redact, (*leadership).redact)
-	serve(s, control.UnreadStrays, query(func(did *string) (control.Doubts, error) { return s.state.Strays(*did), nil }))
-	serve(s, control.ListRedactions, query(func(after *uint64) ([]model.Redaction, error) { return s.state.Redactions(*after) }))
+	serve(d.current(), control.AbsentFromArchive, (*upkeep.Leader).AbsentFromArchive)
+	serve(d, control.UnreadableInArchive, (*upkeep.Leader).UnreadableInArchive)
+	serve(d, control.NextUnknown, (*upkeep.Leader).NextUnknown)
+	serve(d, control.ReissueUnknown, (*upkeep.Leader).ReissueUnknown)
+	serve(d.current(), control.FilesKnown, (*upkeep.Leader).FilesKnown)
+	serve(d, control.GiveUp, (*upkeep.Leader).GiveUp)
+	serve(d, control.MissKept, (*upkeep.Leader).MissKept)
+	serve(d, control.ListStandIns, (*upkeep.Leader).ListStandIns)
+}
+
+func (s *Service) handleKeepingCalls() {
+	d := leadersDesk(s, func(o *leadership) *keeping.Leader { return o.keeping })
+	serve(d, control.ListKept, (*keeping.Leader).List)
+	serve(d, control.Debts, (*keeping.Leader).Debts)
+	serve(d, control.Debtors, (*keeping.Leader).Debtors)
+	serve(d, control.BeginKept, (*keeping.Leader).Begin)
+	serve(d, control.SealKept, (*keeping.Leader).Seal)
+	serveCommand(s.mainDesk(), control.ChangeKept, func(c *control.KeptChange) *state.Command {
+		return &state.Command{Keep: &storage.KeepCommand{Change: c}}
+	})
+	serve(d.current(), control.ListImports, (*keeping.Leader).ListImports)
+	serve(d.current(), control.PendingImports, (*keeping.Leader).PendingImports)
+	serveQuery(d, control.FindReader, func(did *string) (control.HostReader, error) {
+		accounts, err := s.state.Accounts([]string{*did})
+		host, _ := s.state.Host(accounts[0].Identity.Host)
+		return control.HostReader{Host: host.ID, Node: host.Node}, err
+	})
+	serveQuery(d.current(), control.ListOwed, func(page *control.Page) (owed control.OwedPage, err error) {
+		owed.Accounts = s.state.SumHosts().Accounts
+		owed.DIDs, err = s.state.AllDebtors(page)
+		return owed, err
+	})
+	serveQuery(d.current(), control.ListUnkept, func(page *control.Page) (unkept control.OwedPage, err error) {
+		unkept.DIDs, err = s.state.ListUnkept(page)
+		return unkept, err
+	})
+	serveQuery(d, control.ListUnlisted, func(after *model.HostID) (page []model.Host, _ error) {
+		for h := range s.state.UnlistedHosts(*after) {
+			if page = append(page, h); len(page) == control.MaxPage {
+				break
+			}
+		}
+		return page, nil
+	})
 }

@@ -49,7 +49,7 @@ func hostsWith(truth func() time.Time, tells *atomic.Bool) Config {
 func TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride(t *testing.T) {
 	r := newRig(t, Config{})
 	ahead := plan.Resume(r.state.Summary(), 0, false, time.Now().Add(3*time.Second))
-	_, err := r.leadership.Load().commit(t.Context(), ahead)
+	_, err := r.leadership.Load().Commit(t.Context(), ahead)
 	require.NoError(t, err)
 	r.restart()
 	require.Greater(t, r.head(), ahead.FirstSeq-1)
@@ -59,7 +59,7 @@ func TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride(t *testing.T) {
 func TestOnlyAnOperatorLetsTheSeqRunAheadOfTheTime(t *testing.T) {
 	r := newRig(t, Config{})
 	ahead := plan.Resume(r.state.Summary(), 0, false, time.Now().Add(time.Hour))
-	_, err := r.leadership.Load().commit(t.Context(), ahead)
+	_, err := r.leadership.Load().Commit(t.Context(), ahead)
 	require.NoError(t, err)
 	r.restart()
 	r.awaitHold("the seq is ahead of the time until")
@@ -111,7 +111,7 @@ func TestTheDirectoryAloneSetsNoTime(t *testing.T) {
 	r.directory.do(func() { r.directory.date = func() time.Time { return time.Now().Add(time.Hour) } })
 	for _, tell := range []bool{false, true} {
 		hostsTell.Store(tell)
-		r.leadership.Load().proveTime(time.Now())
+		r.leadership.Load().clock.Prove(time.Now())
 		r.Control.CheckTimeFor(t.Context(), time.Now().Add(45*time.Minute))
 		require.WithinDuration(t, time.Now(), r.Control.Now(), time.Minute)
 	}
@@ -125,7 +125,7 @@ func TestAClockCountsAloneOnlyWhereNobodyHasEverToldTheTime(t *testing.T) {
 	r.requireDatedAt(time.Now)
 
 	r.directory.do(func() { r.directory.date = time.Now })
-	r.leadership.Load().proveTime(time.Now())
+	r.leadership.Load().clock.Prove(time.Now())
 	r.eventually(func() bool { return r.state.Summary().Clocks.Micros != 0 })
 	r.directory.do(func() { r.directory.date = dateless })
 	r.restart()

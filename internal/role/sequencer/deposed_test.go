@@ -13,11 +13,11 @@ import (
 // A reader takes the answer to FilesKnown as proof that the order it has read is the present one.
 func TestALeaderThatHasYetToLearnOfItsEndVouchesForNoLoss(t *testing.T) {
 	r := newRig(t, Config{})
-	over := r.leadership.Load().term
+	over := r.leadership.Load().Raft
 	r.restart()
 	r.head()
 	present := r.leadership.Load()
-	deposed := &leadership{Service: r.Service, ctx: t.Context(), term: over, upkeep: present.upkeep, fence: present.fence}
+	deposed := &leadership{Term: r.newTerm(t.Context(), over), upkeep: present.upkeep, identities: present.identities, clock: present.clock}
 	deposed.bulletin.Store(new(bulletin))
 	r.leadership.Store(deposed)
 
@@ -34,11 +34,15 @@ func TestTheStateIsNotClosedUnderALookupWhoseCallerHasGone(t *testing.T) {
 	defer close(answer)
 	r.directory.cache(bob, oldHost)
 	r.directory.do(func() { r.directory.beforeAnswer = func() { leave(); <-answer } })
-	_, err := o.lookup(ctx, &bob.DID)
+	_, err := o.identities.Lookup(ctx, &bob.DID)
 	require.ErrorIs(t, err, context.Canceled)
-	held := !o.calls.TryLock()
-	if !held {
-		o.calls.Unlock()
+	ended := make(chan struct{})
+	go func() { o.AwaitCalls(); close(ended) }()
+	// Calls are refused only while AwaitCalls waits for one.
+	r.eventually(func() bool { return o.Serve(t.Context(), func(context.Context) error { return nil }) != nil })
+	select {
+	case <-ended:
+		t.Fatal("the term could end under the lookup")
+	default:
 	}
-	require.True(t, held)
 }

@@ -87,7 +87,7 @@ func TestLookupDoesNotUndoAChangeThatOvertookIt(t *testing.T) {
 	r.directory.do(func() {
 		r.directory.beforeAnswer = sync.OnceFunc(func() {
 			r.directory.publish(bob, newHost)
-			_ = r.leadership.Load().fence.pass(t.Context(), time.Now())
+			_ = r.leadership.Load().identities.Gate.Pass(t.Context(), time.Now())
 		})
 	})
 	require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)
@@ -104,12 +104,4 @@ func TestCachedLookupDoesNotUndoAMoveUnderAnyLeader(t *testing.T) {
 		require.Equal(t, newHost, r.hostOfAlice())
 		r.restart()
 	}
-}
-
-// G37.
-func TestALeaderTakesOverFromOneThatGaveNoTime(t *testing.T) {
-	now, flowing := time.Now(), control.HeartbeatReply{Unfollowed: true, DirectoryProblem: "it hangs"}
-	require.True(t, takesOver(flowing, now.Add(-time.Second), now))
-	require.False(t, takesOver(flowing, now.Add(-time.Hour), now))
-	require.False(t, takesOver(control.HeartbeatReply{}, time.Time{}, now), "it has heard no leader")
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +12,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -27,8 +27,12 @@ func (d *fakeDirectory) moveBehindACache() {
 // readFeed returns once all that the directory has published is applied.
 func (r *rig) readFeed() {
 	r.head()
-	require.NoError(r.t, r.leadership.Load().fence.pass(r.t.Context(), time.Now()))
+	require.NoError(r.t, r.leadership.Load().identities.Gate.Pass(r.t.Context(), time.Now()))
 	r.age(0)
+}
+
+func (r *rig) awaitOutage() {
+	r.eventually(func() bool { return strings.Contains(r.beatReply().DirectoryProblem, "503") })
 }
 
 func (r *rig) requireBobAt(host string) {
@@ -89,7 +93,7 @@ func TestLookupThatContradictsTheFeedInItsOutageIsNoAnswer(t *testing.T) {
 	r.readFeed()
 	r.requireBobAt(newHost)
 	r.directory.do(func() { r.directory.feedDown = true })
-	r.eventually(func() bool { return read(r.leadership.Load().fence, (*fence.Fence).InOutage) })
+	r.awaitOutage()
 	_, err := try(r, control.Lookup, bob.DID)
 	require.ErrorIs(t, err, control.ErrDirectoryUnavailable)
 	r.directory.cache(bob, newHost)
@@ -217,7 +221,7 @@ func TestAChangeThatALookupShowsFirstIsAnnouncedOnce(t *testing.T) {
 			require.Equal(t, model.Sequenced, <-r.send())
 			r.age(2 * time.Hour)
 			r.directory.do(func() { r.directory.feedDown = true })
-			r.eventually(func() bool { return read(r.leadership.Load().fence, (*fence.Fence).InOutage) })
+			r.awaitOutage()
 			r.directory.publish(alice, newHost)
 			require.Equal(t, newHost, call(r, control.Lookup, alice.DID).Host)
 			require.True(t, r.account(alice).OwesIdentity)
@@ -241,12 +245,12 @@ func TestUnderFlowALookupShowsAMoveWhileTheFeedIsAway(t *testing.T) {
 	r.readFeed()
 	r.requireBobAt(oldHost)
 	r.directory.do(func() { r.directory.feedDown = true })
-	r.eventually(func() bool { return read(r.leadership.Load().fence, (*fence.Fence).InOutage) })
+	r.awaitOutage()
 	r.directory.publish(bob, newHost)
 	_, err := try(r, control.Lookup, bob.DID)
 	require.ErrorIs(t, err, control.ErrDirectoryUnavailable, "a cache may still have an older answer")
 
-	r.backdate(bob.DID, 2*usualCaching)
+	r.backdate(bob.DID, 2*time.Minute)
 	for range 2 {
 		require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)
 	}
@@ -261,8 +265,8 @@ func TestTheFeedsReturnUndoesAStaleAnswerThatFlowed(t *testing.T) {
 			r.readFeed()
 			r.requireBobAt(newHost)
 			r.directory.do(func() { r.directory.feedDown = true })
-			r.eventually(func() bool { return read(r.leadership.Load().fence, (*fence.Fence).InOutage) })
-			r.backdate(bob.DID, 2*usualCaching)
+			r.awaitOutage()
+			r.backdate(bob.DID, 2*time.Minute)
 			require.Equal(t, oldHost, call(r, control.Lookup, bob.DID).Host)
 			meanwhile(r)
 			r.directory.do(func() { r.directory.feedDown = false })
@@ -276,5 +280,5 @@ func (r *rig) backdate(did string, age time.Duration) {
 	stored, err := r.state.Accounts([]string{did})
 	require.NoError(r.t, err)
 	earlier := &state.Command{At: time.Now().Add(-age), Identities: &state.Identities{Changes: []state.IdentityChange{{DID: did, Identity: stored[0].Identity}}}}
-	require.NoError(r.t, r.leadership.Load().term.Propose(earlier.Encode(), earlier).Wait(r.t.Context()))
+	require.NoError(r.t, r.leadership.Load().Raft.Propose(earlier.Encode(), earlier).Wait(r.t.Context()))
 }

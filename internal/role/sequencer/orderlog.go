@@ -8,11 +8,10 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/leading"
 )
 
 const (
@@ -20,25 +19,8 @@ const (
 	chunkTimeout = 10 * time.Second
 )
 
-// readOrder keeps a hole in the order from passing for a jump.
-func (o *leadership) readOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
-	if r.Wait > 0 && o.state.Summary().Bounds.Head <= r.After {
-		waiting, cancel := context.WithTimeout(ctx, r.Wait)
-		_ = o.await(waiting, func(s *state.Summary) bool { return s.Bounds.Head > r.After }) // an empty reply says that it timed out
-		cancel()
-	}
-	reply, err := o.upkeep.ReadOrder(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	if n := len(reply.Records); n > 0 {
-		reply.Cuts = o.state.EntryEnds(r.After, reply.Records[n-1].Last())
-	}
-	return reply, reply.Check(r.After)
-}
-
-func (o *leadership) chunkReader() func(context.Context, model.Location) ([]model.OrderRecord, error) {
-	reader := extent.NewReader(o.Net, o.Control)
+func chunkReader(term *leading.Term) func(context.Context, model.Location) ([]model.OrderRecord, error) {
+	reader := extent.NewReader(term.Net, term.Control)
 	chunks, _ := lru.New[model.Location, []model.OrderRecord](cachedChunks) // fails only for a size below 1
 	return func(ctx context.Context, at model.Location) ([]model.OrderRecord, error) {
 		records, ok := chunks.Get(at)
@@ -47,7 +29,7 @@ func (o *leadership) chunkReader() func(context.Context, model.Location) ([]mode
 		}
 		ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 		defer cancel()
-		payloads, err := reader.Read(ctx, o.state.StoresOf(at.Extent), []model.Location{at}, rpc.Live)
+		payloads, err := reader.Read(ctx, term.State.StoresOf(at.Extent), []model.Location{at}, rpc.Live)
 		if err == nil {
 			err = codec.Unmarshal(payloads[0], &records)
 		}

@@ -11,22 +11,21 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/leading"
 )
 
 const recordsTimeout = 20 * time.Second
 
 // records implements upkeep.Records.
 type records struct {
-	*leadership
+	*leading.Term
 	reader *extent.Reader
 }
 
-func (o *leadership) records() records { return records{o, extent.NewUpkeepReader(o.Net, o.Control)} }
-
 func (r records) Read(at model.Location) (model.Payload, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, recordsTimeout)
+	ctx, cancel := context.WithTimeout(r.Ctx, recordsTimeout)
 	defer cancel()
-	payloads, err := r.reader.Read(ctx, r.state.StoresOf(at.Extent), []model.Location{at}, rpc.Bulk)
+	payloads, err := r.reader.Read(ctx, r.State.StoresOf(at.Extent), []model.Location{at}, rpc.Bulk)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +35,7 @@ func (r records) Read(at model.Location) (model.Payload, error) {
 func (r records) Write(e model.Extent, payloads []model.Payload) (locations []model.Location, err error) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, cancel := context.WithTimeout(r.ctx, recordsTimeout)
+	ctx, cancel := context.WithTimeout(r.Ctx, recordsTimeout)
 	defer cancel()
 	var issued atomic.Bool
 	writer := extent.NewWriter(r.Net, r.Control, func(context.Context, []model.NodeID) (model.Extent, error) {

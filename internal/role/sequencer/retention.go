@@ -4,24 +4,25 @@ import (
 	"fmt"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/leading"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
-// retention is the state's. A voter's longer one counts also before the state has heard of it.
-func (o *leadership) retention() time.Duration {
-	summary := o.state.Summary()
-	return max(o.Self.Retention, summary.Retention.Kept, votersRetention(summary.View))
-}
-
-func votersRetention(view *model.View) (longest time.Duration) {
-	for _, n := range view.Nodes {
-		if n.Voter {
-			longest = max(longest, n.Retention)
-		}
+// keepTime advances log time by this process's monotonic clock, so that no
+// change of the wall clock can age the log.
+func (o *leadership) keepTime() leading.Task {
+	last := time.Now()
+	return func() error {
+		elapsed := time.Since(last)
+		last = last.Add(elapsed)
+		// A record made during a longer gap would look older than it is.
+		tick := &state.Command{Tick: &state.Tick{Elapsed: min(elapsed, upkeep.MaxTick), Retention: o.Retention()}, Clocks: o.clock.Record()}
+		tick.Undated = !o.MayDate()
+		_, err := o.Commit(o.Ctx, tick)
+		return err
 	}
-	return longest
 }
 
 func retentionWarning(summary *state.Summary) string {
@@ -34,10 +35,10 @@ func retentionWarning(summary *state.Summary) string {
 }
 
 // watchRetention logs each change of that warning.
-func (o *leadership) watchRetention() func() error {
+func (o *leadership) watchRetention() leading.Task {
 	var logged string
 	return func() error {
-		warning := retentionWarning(o.state.Summary())
+		warning := retentionWarning(o.State.Summary())
 		if warning != logged && warning != "" {
 			o.Log.Warn(warning)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/beat"
 	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/role/sequencer/leading"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -18,7 +19,7 @@ type ride struct {
 	left     chan struct{}
 
 	// These are set before it has left.
-	proposals []proposal
+	proposals []leading.Proposal
 	entry     *consensus.Proposal // nil if no beat came
 }
 
@@ -55,7 +56,7 @@ func (b *beats) depart(entry *consensus.Proposal) {
 	}
 	r.overdue.Stop()
 	for _, command := range r.commands {
-		r.proposals = append(r.proposals, b.o.propose(command))
+		r.proposals = append(r.proposals, b.o.Propose(command))
 	}
 	b.ride, r.entry = nil, entry
 	close(r.left)
@@ -65,12 +66,12 @@ func (b *beats) depart(entry *consensus.Proposal) {
 func (o *leadership) commitWithBeat(ctx context.Context, c *state.Command) (*state.Result, error) {
 	r, place := o.beats.board(c)
 	if r == nil {
-		return o.commit(ctx, c)
+		return o.Commit(ctx, c)
 	}
 	if _, err := wait.Receive(ctx, r.left); err != nil {
 		return nil, err
 	}
-	return r.proposals[place].wait(ctx)
+	return r.proposals[place].Wait(ctx)
 }
 
 // barrierWithBeat proves what Term.Barrier does, by the commit of an entry that is proposed after the call.
@@ -83,5 +84,5 @@ func (o *leadership) barrierWithBeat(ctx context.Context) error {
 			return r.entry.Wait(ctx)
 		}
 	}
-	return o.term.Barrier(ctx)
+	return o.Raft.Barrier(ctx)
 }

@@ -14,18 +14,17 @@ import (
 
 // expectingABeat returns a leader of the term whose rides wait so long.
 func (r *rig) expectingABeat(term *consensus.Term, within time.Duration) *leadership {
-	o := &leadership{Service: r.Service, ctx: r.t.Context(), term: term}
-	o.identities = newIdentities(o)
+	o := &leadership{Term: r.newTerm(r.t.Context(), term), metrics: r.metrics, identities: r.leadership.Load().identities}
 	o.beats = &beats{o: o, last: time.Now().Add(within)}
 	return o
 }
 
 func TestASmallSweepIsAnsweredOnlyOnceTheNextBeatHasCommitted(t *testing.T) {
 	r := newRig(t, Config{})
-	over := r.leadership.Load().term
+	over := r.leadership.Load().Raft
 	r.restart()
 	r.head()
-	for term, want := range map[*consensus.Term]error{over: consensus.ErrTermOver, r.leadership.Load().term: nil} {
+	for term, want := range map[*consensus.Term]error{over: consensus.ErrTermOver, r.leadership.Load().Raft: nil} {
 		o, answered := r.expectingABeat(term, time.Hour), make(chan error, 1)
 		go func() {
 			_, err := o.sweptAccounts(t.Context(), &[]string{alice.DID})
@@ -45,10 +44,10 @@ func TestASmallSweepIsAnsweredOnlyOnceTheNextBeatHasCommitted(t *testing.T) {
 func TestARideLeavesByItselfIfNoBeatComes(t *testing.T) {
 	const soon = 100 * time.Millisecond
 	r := newRig(t, Config{})
-	over := r.leadership.Load().term
+	over := r.leadership.Load().Raft
 	r.restart()
 	host := call(r, control.GetHost, oldHost).Host
-	present := r.leadership.Load().term
+	present := r.leadership.Load().Raft
 
 	require.ErrorIs(t, r.expectingABeat(over, soon).barrierWithBeat(t.Context()), consensus.ErrTermOver)
 	require.NoError(t, r.expectingABeat(present, soon).barrierWithBeat(t.Context()))

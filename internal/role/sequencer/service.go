@@ -1,10 +1,7 @@
-// Package sequencer is the role that orders events. It keeps a replica of the
-// state and, while it leads, answers the calls of package control and runs the
-// cluster.
+// Package sequencer is the role that orders events. It keeps a replica of the state and, while it leads, answers the calls of package control.
 //
-// A batch goes through submit.go: it waits at the fence, is committed by consensus,
-// and is judged by package state on every replica. All else that the leader does is a
-// periodic task, listed in duties.go, whose decisions are in liveness, successor, plan and upkeep.
+// A batch goes through submit.go: it waits at the fence, is committed by consensus, and is judged by package state on every replica.
+// Each other job of a leader is a package that gets a leading.Term. leadership.go joins them, and calls.go says which answers what.
 package sequencer
 
 import (
@@ -30,7 +27,10 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/liveness"
+	"driftwood.example/driftwood/internal/role/sequencer/members"
+	"driftwood.example/driftwood/internal/role/sequencer/starting"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/timekeeper"
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/memory"
@@ -99,10 +99,10 @@ type Service struct {
 	contacts   *liveness.Monitor
 	metrics    *metrics
 	short      atomic.Bool
-	listed     atomic.Int64 // accounts that sweeps have told this process of
 	leadership atomic.Pointer[leadership]
-	replayer   atomic.Pointer[leadership] // stands in for it in replayUntil
-	asking     atomic.Pointer[leadership] // is one that waits for an operator's answer before it leads
+	// These stand in for it while an elected voter waits.
+	onlyReplays atomic.Pointer[replays]
+	asking      atomic.Pointer[starting.Leader]
 }
 
 // Open opens the replica in cfg.Dir and starts to answer calls.
@@ -135,6 +135,10 @@ func Open(cfg Config) (*Service, error) {
 	return s, nil
 }
 
+func (s *Service) outside() timekeeper.Outside {
+	return timekeeper.Outside{State: s.state, Directory: s.Directory, DateOfHost: s.DateOfHost}
+}
+
 func logFolder(dir string) string   { return filepath.Join(dir, "log") }
 func stateFolder(dir string) string { return filepath.Join(dir, "state") }
 
@@ -144,7 +148,7 @@ func (s *Service) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.state.Interrupt)
 	group.Go(func() error { return s.raft.Run(ctx) })
 	group.Go(func() error { return s.watchReserve(ctx) })
-	group.Go(func() error { return s.judgeNodes(ctx) })
+	group.Go(func() error { return members.Judge(ctx, s.Self.ID, s.state, s.raft, s.contacts) })
 	group.Go(func() error {
 		for {
 			term, err := s.raft.Lead(ctx)
@@ -160,7 +164,7 @@ func (s *Service) Run(ctx context.Context) error {
 // HandOver passes leadership to another voter, if this node has it.
 func (s *Service) HandOver(ctx context.Context) error {
 	if o := s.leadership.Load(); o != nil {
-		return o.term.HandOver(ctx, "this node is stopping")
+		return o.Raft.HandOver(ctx, "this node is stopping")
 	}
 	return nil
 }
@@ -170,7 +174,7 @@ func (s *Service) Waiting() string { return s.raft.Status().Waiting }
 
 // Measure fills in the figures of the sequencer role.
 func (s *Service) Measure(vitals *control.Vitals) {
-	vitals.Short, vitals.Stuck, vitals.Hears = s.Short(), s.Stuck(), s.roll().CountAlive()
+	vitals.Short, vitals.Stuck, vitals.Hears = s.Short(), s.Stuck(), s.contacts.Roll(time.Now()).CountAlive()
 }
 
 // Stuck says why this sequencer does none of its work, or "".
@@ -191,20 +195,31 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	if !beatReply.Removed {
 		s.contacts.Record(beat, time.Now())
 	}
-	if o != nil && o.ctx.Err() == nil {
-		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
+	if o != nil && o.Ctx.Err() == nil {
+		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.Raft.Number(), true, summary.Bounds
 		status := s.raft.Status()
 		beatReply.Unbacked, beatReply.Seats = status.Unbacked, status.Seats
 		o.pressure.tell(&beatReply)
 		beatReply.Formed, beatReply.History = summary.Formed, summary.History
-		o.tellClock(&beatReply)
+		o.clock.Tell(&beatReply)
 		o.bulletin.Load().tell(&beatReply)
-		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
-		beatReply.Lifetime, beatReply.RetentionWarning = upkeep.Lifetime(o.retention()), retentionWarning(summary)
+		beatReply.DirectoryProblem, beatReply.Halted = o.identities.DirectoryProblem()
+		beatReply.Lifetime, beatReply.RetentionWarning = upkeep.Lifetime(o.Retention()), retentionWarning(summary)
 		beatReply.Watermark = summary.Watermark()
-		beatReply.Unfollowed, beatReply.Paced = !o.fence.current(), o.fence.paced()
+		beatReply.Unfollowed, beatReply.Paced = !o.identities.Gate.Current(), o.identities.Gate.Paced()
 	} else {
 		s.tellOfReplays(beat, summary, &beatReply)
 	}
 	return beatReply
+}
+
+// signs tells Raft of refusals too, so that a leader that has died is not taken for a busy one.
+type signs struct {
+	*liveness.Monitor
+	raft *consensus.Node
+}
+
+func (s signs) Refused(addr string, now time.Time) {
+	s.Monitor.Refused(addr, now)
+	s.raft.Refused(addr)
 }

@@ -45,14 +45,14 @@ func (r *rig) sealOrder(count int) {
 		at, err := writer.Append(codec.Marshal(records)).Wait(ctx)
 		cancel()
 		require.NoError(r.t, err)
-		_, err = r.leadership.Load().commit(r.t.Context(), &state.Command{SealOrder: &state.Chunk{Last: last.Last(), Time: last.Time, Location: at}})
+		_, err = r.leadership.Load().Commit(r.t.Context(), &state.Command{SealOrder: &state.Chunk{Last: last.Last(), Time: last.Time, Location: at}})
 		sealed = err == nil
 	}
 }
 
 func (r *rig) age(by time.Duration) {
 	r.head()
-	_, err := r.leadership.Load().commit(r.t.Context(), &state.Command{Tick: &state.Tick{Elapsed: by}})
+	_, err := r.leadership.Load().Commit(r.t.Context(), &state.Command{Tick: &state.Tick{Elapsed: by}})
 	require.NoError(r.t, err)
 }
 
@@ -118,7 +118,7 @@ func TestExtentThatLacksAStoreGetsOneThoughNoStoreHasChanged(t *testing.T) {
 	// Under a view without its store, the extent stays misplaced whatever the leader does meanwhile.
 	elsewhere := plan.Stores{View: &model.View{Nodes: []model.Node{{ID: 3, Roles: model.Store}}}}
 	watch.Done(elsewhere, r.state.Catalog())
-	_, err := o.commit(t.Context(), &state.Command{Place: []state.Placement{{Extent: id, Stores: []model.NodeID{2}}}})
+	_, err := o.Commit(t.Context(), &state.Command{Place: []state.Placement{{Extent: id, Stores: []model.NodeID{2}}}})
 	require.NoError(t, err)
 	require.True(t, watch.Due(elsewhere, r.state.Catalog()))
 	r.eventually(func() bool { return slices.Equal(r.state.StoresOf(id), []model.NodeID{r.Self.ID}) })
@@ -146,7 +146,7 @@ func TestOnAShortDiskTheStateStopsGrowingAndEventsStillExpire(t *testing.T) {
 	r := newRig(t, Config{})
 	require.Equal(t, model.Sequenced, <-r.send())
 	r.short.Store(true)
-	r.eventually(func() bool { return !r.leadership.Load().mostVotersHaveRoom() })
+	r.eventually(func() bool { return !r.leadership.Load().MostVotersHaveRoom() })
 	verdict := r.send()
 	r.age(2 * time.Hour)
 	r.awaitTrimmed(1)

@@ -53,7 +53,7 @@ func TestADropNeverTakesAHostsReaderBack(t *testing.T) {
 func TestANewLeaderKnowsTheLiveRate(t *testing.T) {
 	r, rate := newRig(t, Config{}), control.LiveRate{Events: 120, Bytes: 6e5}
 	r.eventually(func() bool { return r.state.Summary().View.Reached(model.NewestVersion) })
-	_, err := r.leadership.Load().commit(t.Context(), &state.Command{Hosts: &state.HostChanges{Rate: &rate}})
+	_, err := r.leadership.Load().Commit(t.Context(), &state.Command{Hosts: &state.HostChanges{Rate: &rate}})
 	require.NoError(t, err)
 	r.restart()
 	r.eventually(func() bool { return call(r, control.GetStatus, control.None{}).LiveRate == rate })

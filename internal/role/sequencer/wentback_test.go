@@ -93,17 +93,18 @@ func TestOnlyAFormerHostsRefusedCommitCanCauseASync(t *testing.T) {
 			r.directory.publish(bob, newHost)
 			r.readFeed()
 			r.requireBobAt(newHost)
-			ids, host := r.leadership.Load().identities, call(r, control.GetHost, oldHost).Host
+			host := call(r, control.GetHost, oldHost).Host
 			var former []int
 			believed := func() bool {
-				claims := model.Claims{{Kind: model.ClaimRefusal, DID: bob.DID, Host: host.ID, Head: model.Head{Rev: tid.TID(7)}}}
-				former = ids.clearStrangers(claims)
-				return claims[0].Head.Rev != 0
+				batch := model.Batch{Claims: model.Claims{{Kind: model.ClaimRefusal, DID: bob.DID, Host: host.ID, Head: model.Head{Rev: tid.TID(7)}}}}
+				require.NoError(t, r.leadership.Load().identities.Screen(&batch, time.Now(), 0))
+				former = batch.Former
+				return batch.Claims[0].Head.Rev != 0
 			}
-			require.Equal(t, c.former, len(ids.history(bob.DID).All) > 0, "the first lookup keeps the log of an account that has moved")
-			ids.mu.Lock()
-			ids.histories.Purge() // as under a new leader
-			ids.mu.Unlock()
+			require.True(t, believed())
+			require.Equal(t, c.former, len(former) == 1, "the first lookup keeps the log of an account that has moved")
+			r.restart()
+			r.readFeed()
 			require.True(t, believed(), "nothing speaks against it yet")
 			unaudited := func() []string { return call(r, control.Dispute, []string{bob.DID, "did:web:example.com"}).Unaudited }
 			require.Equal(t, []string{bob.DID}, unaudited())

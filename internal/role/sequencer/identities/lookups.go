@@ -1,0 +1,249 @@
+package identities
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/role/sequencer/fence"
+	"driftwood.example/driftwood/internal/role/sequencer/leading"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// usableOnce is a freshness that has run out before the next event comes.
+const usableOnce = time.Nanosecond
+
+const usualCaching = time.Minute
+
+// lookup is one request to the directory.
+type lookup struct {
+	began    time.Time
+	changed  *model.Word // what the change feed has said since then
+	identity model.Identity
+	// A first lookup reads the history, and holds it against the time at which the feed has last amended the account.
+	first   bool
+	history directory.History
+	amended int64
+}
+
+// past is nil if the row has nothing to learn.
+func (l *lookup) past(stored *model.Account, identity model.Identity) *model.Past {
+	if !l.first {
+		return nil
+	}
+	l.history.Withheld = l.history.Withheld || stored.Untraced
+	if past := l.history.Past(identity, l.amended); len(past.Hosts) > 0 || stored.Untraced {
+		return &past
+	}
+	return nil
+}
+
+// Lookup has one request at a time for an account. Those who ask while it runs share the next one, so that each answer is newer than its question.
+func (ids *Leader) Lookup(ctx context.Context, did *string) (*model.Identity, error) {
+	if err := ids.AwaitRoom(ctx); err != nil {
+		return nil, err
+	}
+	for asked := time.Now(); ; {
+		answer, err := wait.Receive(ctx, ids.requests.DoChan(*did, func() (any, error) {
+			l := &lookup{began: time.Now()}
+			// It may outlast its callers, and the state must not be closed under it.
+			return l, ids.Serve(ids.Ctx, func(context.Context) (err error) {
+				l.identity, err = ids.resolve(*did, l)
+				return err
+			})
+		}))
+		if err != nil {
+			return nil, err
+		}
+		if l := answer.Val.(*lookup); !l.began.Before(asked) {
+			return &l.identity, answer.Err
+		}
+	}
+}
+
+// resolve stores the answer, unless it is unusable: that may pass, and says nothing against what is stored.
+func (ids *Leader) resolve(did string, l *lookup) (model.Identity, error) {
+	ids.mu.Lock()
+	ids.lookups[did] = l
+	ids.mu.Unlock()
+	identity, fromFeed, err := ids.ask(did, l)
+	for tries := 1; err == nil && tries < auditTries && ids.outrunByFeed(l); tries++ {
+		identity, fromFeed, err = ids.ask(did, l)
+	}
+	if err == nil {
+		err = ids.AwaitClock(ids.Ctx)
+	}
+	stored, readErr := ids.State.Accounts([]string{did})
+
+	ids.mu.Lock()
+	delete(ids.lookups, did)
+	ids.noteSite(did, err)
+	if l.changed != nil {
+		identity, l.amended, fromFeed, err = l.changed.Identity, l.changed.Amended, true, nil
+	}
+	if err == nil && l.first {
+		ids.keepAuditLog(did, &l.history, identity, l.amended)
+	}
+	var proposed *leading.Proposal
+	var replaces bool
+	if err == nil && readErr == nil && ids.worthStoring(&stored[0], identity) {
+		was := stored[0].Identity
+		if replaces = !fromFeed && was.Exists() && was != identity; replaces || !fromFeed && l.history.AmendedAfter(ids.Now().Add(-time.Hour)) {
+			ids.foreseen.Add(did, foreseen{identity, time.Now(), was, l.history.Last(foreseenOperations)})
+		}
+		proposed = new(ids.Propose(&state.Command{Identities: &state.Identities{
+			Changes: []state.IdentityChange{{DID: did, Identity: identity, Create: true}},
+			Since:   ids.dateOfMove(l, &stored[0], identity), Past: l.past(&stored[0], identity), Established: ids.established(l),
+			Unlogged: l.first && l.history.Lacking && ids.State.Summary().View.Reached(model.Version8),
+		}}))
+	}
+	ids.mu.Unlock()
+
+	if err != nil {
+		return identity, fmt.Errorf("%w: %s", control.ErrDirectoryUnavailable, err.Error())
+	}
+	ids.Gate.lookedUp(did)
+	if proposed == nil {
+		return identity, readErr
+	}
+	_, err = proposed.Wait(ids.Ctx)
+	if replaces && ids.FlowInOutage {
+		ids.noteOverruled(did)
+	}
+	return identity, err
+}
+
+// outrunByFeed reports a first lookup during which the feed has brought an operation that its audit log lacks. That would leave the account's past unknown.
+func (ids *Leader) outrunByFeed(l *lookup) bool {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	return l.first && l.changed != nil && l.changed.Amended != l.amended && !slices.Contains(l.history.At, l.changed.Amended)
+}
+
+// showsMove reports an answer that names a new host for an account with an audit log.
+func (ids *Leader) showsMove(stored *model.Account, answer model.Identity) bool {
+	return answer.Exists() && stored.Identity.Exists() && answer.Host != stored.Identity.Host && directory.IsPLC(stored.DID)
+}
+
+// dateOfMove is as state.Identities.Since. A cached log may end at an earlier stay with the same host, so it must be newer than what is stored.
+func (ids *Leader) dateOfMove(l *lookup, stored *model.Account, answer model.Identity) []int64 {
+	if past := l.history.Past(answer, 0); ids.showsMove(stored, answer) && past.Since >= stored.Resolved.UnixMilli() && past.Hosts.Has(stored.Identity.Host) {
+		return []int64{past.Since}
+	}
+	return nil
+}
+
+func (ids *Leader) established(l *lookup) bool {
+	return l.first && len(l.history.At) > 0 && ids.Now().Sub(time.UnixMilli(l.history.At[0])) >= model.EstablishedAfter
+}
+
+// ask lets the change feed's recent word outrank a lookup, which a cache may answer.
+func (ids *Leader) ask(did string, l *lookup) (_ model.Identity, fromFeed bool, _ error) {
+	changed, err := ids.recentChange(did)
+	stored, readErr := ids.State.Accounts([]string{did})
+	if err := cmp.Or(err, readErr); err != nil {
+		return model.Identity{}, false, err
+	}
+	l.first = (stored[0].Resolved.IsZero() || stored[0].Untraced)
+	if changed != nil {
+		l.amended = changed.Amended
+	}
+	if changed != nil && ids.Gate.Current() {
+		if l.first && !changed.Genesis && changed.Identity.Exists() {
+			if _, err := ids.request(did, l); err != nil {
+				return model.Identity{}, false, err
+			}
+		} else if !changed.Genesis {
+			ids.contested.add(did, time.Now())
+		}
+		// A newer change will find the new row, and events pass the fence themselves. A wait here would hold one of the host's few lookups.
+		if l.first && changed.Identity.Exists() {
+			return changed.Identity, true, nil
+		}
+		return changed.Identity, true, ids.Gate.Pass(ids.Ctx, l.began) // which brings any newer change
+	}
+	identity, err := ids.request(did, l)
+	if err == nil && changed == nil {
+		identity, err = ids.checkAnswer(did, l, identity)
+	}
+	if err == nil && ids.showsMove(&stored[0], identity) && len(l.history.All) == 0 && ids.Gate.trust(did) == fence.LookUp {
+		l.history, _ = ids.Directory.History(ids.Ctx, did) // without it the move has no date
+	}
+	fromFeed = changed != nil && identity == changed.Identity
+	if err == nil && changed != nil && !fromFeed && !ids.flowsOn(did, identity) {
+		err = errors.New("its answer differs from its last change, and its change feed cannot tell which is newer")
+	}
+	return identity, fromFeed, err
+}
+
+func (ids *Leader) request(did string, l *lookup) (identity model.Identity, err error) {
+	ids.LookupsMade.Inc()
+	if !l.first {
+		return ids.Directory.Resolve(ids.Ctx, did)
+	}
+	identity, l.history, err = ids.Directory.Trace(ids.Ctx, did)
+	return identity, err
+}
+
+// flowsOn reports whether an answer counts against the feed's word while the feed is away. An operator who has given
+// up P3 for such times has it so once most caches have expired.
+func (ids *Leader) flowsOn(did string, answer model.Identity) bool {
+	if !ids.FlowInOutage {
+		return false
+	}
+	stored, err := ids.State.Accounts([]string{did})
+	return err == nil && stored[0].Identity.Exists() && (stored[0].Identity == answer || ids.Now().Sub(stored[0].Resolved) > usualCaching)
+}
+
+// worthStoring counts a confirmation too, if commits may be parked for want of one, or if it ends a doubt.
+func (ids *Leader) worthStoring(stored *model.Account, answer model.Identity) bool {
+	now, totals := ids.Now(), ids.State.Summary()
+	endsDoubt := totals.InDoubt(stored.Resolved) && !totals.InDoubt(now)
+	confirms := answer.Exists() && (stored.Parked > 0 || stored.Untraced || endsDoubt || freshness(stored, now) < model.IdentityLifetime/2)
+	return answer != model.Unusable && (stored.Identity != answer || confirms)
+}
+
+// freshness is how much longer a followed identity may be used. One dated in the future
+// was stored under a wrong clock, and is looked up again.
+func freshness(a *model.Account, now time.Time) time.Duration {
+	age := now.Sub(a.Resolved)
+	if !a.Identity.Exists() || age < -time.Minute {
+		return 0
+	}
+	return model.IdentityLifetime - age
+}
+
+// Stored answers control.Identities.
+func (ids *Leader) Stored(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
+	accounts, err := ids.State.Accounts(*dids)
+	lookupsFail, now := ids.Directory.LookupsFail(), ids.Now()
+	doubted := make([]bool, len(accounts))
+	for i := range accounts {
+		doubted[i] = ids.doubted(&accounts[i])
+	}
+	stored := read(ids.Gate, func(f *fence.Fence) []control.StoredIdentity {
+		identities := make([]control.StoredIdentity, len(accounts))
+		for i := range accounts {
+			a := &accounts[i]
+			identities[i] = control.StoredIdentity{Identity: a.Identity, Relayed: a.Relayed}
+			switch trust := f.Trust(a.DID); {
+			case a.TakenDown:
+				identities[i].Fresh = control.NotStored
+			case trust == fence.LookUp || !a.Identity.Exists() || a.Untraced || doubted[i] && !f.Flowing():
+			case trust == fence.Followed && freshness(a, now) > 0:
+				identities[i].Fresh = freshness(a, now)
+			case lookupsFail || f.InOutage():
+				identities[i].Fresh = usableOnce
+			}
+		}
+		return identities
+	})
+	return &stored, err
+}

@@ -1,0 +1,53 @@
+package leading
+
+import (
+	"errors"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// WatchInterval is for what the feed may be waiting on, and TickInterval for the rest.
+	WatchInterval = 25 * time.Millisecond
+	TickInterval  = time.Second
+)
+
+// Task is one look at something. If it fails, the next tries again.
+type Task = func() error
+
+// Duty is the tasks of one subject. They run in turn on one goroutine, so each must be quick but for its commit.
+type Duty struct {
+	Interval time.Duration
+	Tasks    []Task
+}
+
+// Every returns the duty to do some tasks at an interval.
+func Every(interval time.Duration, tasks ...Task) Duty { return Duty{interval, tasks} }
+
+// OneIn does a task at the first turn of every n.
+func OneIn(n int, do Task) Task {
+	turn := -1
+	return func() error {
+		if turn++; turn%n != 0 {
+			return nil
+		}
+		return do()
+	}
+}
+
+// Perform repeats a duty until the term ends.
+func (t *Term) Perform(duty Duty) {
+	for t.Ctx.Err() == nil {
+		next := time.After(wait.UntilTick(duty.Interval))
+		for _, do := range duty.Tasks {
+			if err := do(); t.Ctx.Err() != nil {
+				return
+			} else if err != nil && !errors.Is(err, control.ErrNotLeader) {
+				t.Log.Warn("a task of the leader failed", "problem", err)
+			}
+		}
+		_, _ = wait.Receive(t.Ctx, next)
+	}
+}

@@ -1,0 +1,266 @@
+package starting
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/leading"
+	"driftwood.example/driftwood/internal/role/sequencer/moderation"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/hold"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// A relay that was moved and then lost, and a copy on which someone tried a redaction, leave the same branch in the archive.
+// Only an operator knows which it was, so a state that has gone back asks about each branch's rulings that it lacks.
+
+const (
+	// shownSubjects is how many of each action a question lists.
+	shownSubjects = 1000
+	// branchesRetry is how often a leader that was started without the archive tries it again.
+	branchesRetry = 10 * time.Second
+)
+
+// question is some rulings of another branch that the state lacks, in order. It has at least one.
+type question struct {
+	branch   uint64
+	rulings  []model.Ruling
+	rejected bool
+}
+
+func (q question) describe() control.Question {
+	name := model.BranchEnd{Branch: q.branch, Last: q.rulings[len(q.rulings)-1].Stamp}
+	described := control.Question{Name: name, Rejected: q.rejected, Counts: map[string]int{}}
+	for i := range q.rulings {
+		action := q.rulings[i].Action()
+		for _, subject := range q.rulings[i].Subjects {
+			described.Counts[action]++
+			if described.Counts[action] <= shownSubjects {
+				described.Rulings = append(described.Rulings, control.RuledSubject{Action: action, Subject: subject})
+			}
+		}
+	}
+	return described
+}
+
+// text names no subject, since health is public.
+func (q question) text() string {
+	described := q.describe()
+	var counts []string
+	for _, action := range slices.Sorted(maps.Keys(described.Counts)) {
+		counts = append(counts, fmt.Sprintf("%s: %d", action, described.Counts[action]))
+	}
+	return fmt.Sprintf("the bucket has rulings of a moved relay, a copy or a trial, which this state lacks (%s): "+
+		"list them with driftwood cluster rulings, and then run driftwood cluster accept-rulings %[2]s --yes "+
+		"or driftwood cluster reject-rulings %[2]s --yes, on this node", strings.Join(counts, ", "), described.Name)
+}
+
+// splitAfter returns those of some sorted rulings up to a stamp, and the rest.
+func splitAfter(rulings []model.Ruling, stamp model.RulingStamp) (through, rest []model.Ruling) {
+	count := model.Count(rulings, func(r model.Ruling) bool { return r.Stamp.Compare(stamp) <= 0 })
+	return rulings[:count], rulings[count:]
+}
+
+// otherBranches are the rulings of each that the state lacked when they were read.
+type otherBranches map[uint64][]model.Ruling
+
+// readOtherBranches asks the nodes that may read the archive, until one can.
+func (l *Leader) readOtherBranches(ctx context.Context) (otherBranches, error) {
+	var failures error
+	for _, addr := range l.windowReaders() {
+		branches, err := l.otherBranchesAt(ctx, addr)
+		if err == nil {
+			return branches, nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", addr, err))
+	}
+	return nil, fmt.Errorf("no node can read the rulings in the bucket: %w", failures)
+}
+
+func (l *Leader) otherBranchesAt(ctx context.Context, addr string) (otherBranches, error) {
+	ids, err := callInTime(ctx, l.Net, control.ArchivedBranches, addr, &l.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	branches, summary := otherBranches{}, l.State.Summary()
+	for _, id := range *ids {
+		if id == 0 || id == summary.Contest.Branch || id == summary.Setback.Branch { // those apply unasked
+			continue
+		}
+		request := &control.KeptRequest{Cluster: l.Cluster, Branch: id}
+		for {
+			page, err := callInTime(ctx, l.Net, control.BranchRulings, addr, request)
+			if err != nil {
+				return nil, err
+			}
+			if len(*page) == 0 {
+				break
+			}
+			request.After = (*page)[len(*page)-1].Stamp
+			lacking, err := l.State.LackedRulings(*page)
+			if err != nil {
+				return nil, err
+			}
+			branches[id] = append(branches[id], lacking...)
+		}
+		branches[id] = slices.DeleteFunc(model.WithRepeated(branches[id]), func(r model.Ruling) bool { return r.Kind == model.RuledLate })
+	}
+	return branches, nil
+}
+
+func callInTime[Q, A any](ctx context.Context, net *rpc.Network, method rpc.Method[Q, A], addr string, request *Q) (*A, error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTime)
+	defer cancel()
+	return method.Call(ctx, net, addr, request)
+}
+
+// questions puts the latest first, since a branch has the rulings of those from which it went on.
+func (l *Leader) questions(branches otherBranches) (questions []question, _ error) {
+	for _, id := range slices.Sorted(maps.Keys(branches)) {
+		lacking, err := l.State.LackedRulings(branches[id])
+		if err != nil {
+			return nil, err
+		}
+		lastRejected, err := l.State.LastRejected(id)
+		if err != nil {
+			return nil, err
+		}
+		rejected, open := splitAfter(lacking, lastRejected)
+		questions = append(questions, question{id, open, false}, question{id, rejected, true})
+	}
+	questions = slices.DeleteFunc(questions, func(q question) bool { return len(q.rulings) == 0 })
+	last := func(q question) model.RulingStamp { return q.rulings[len(q.rulings)-1].Stamp }
+	slices.SortStableFunc(questions, func(a, b question) int { return last(b).Compare(last(a)) })
+	return questions, nil
+}
+
+func (l *Leader) readQuestions(ctx context.Context) ([]question, error) {
+	switch summary := l.State.Summary(); {
+	case !summary.View.Reached(model.Version8):
+		return nil, fmt.Errorf("%w: upgrade every node first", control.ErrUnsafe)
+	case summary.Archive == 0 && !summary.Setback.Archived:
+		return nil, nil
+	}
+	branches, err := l.readOtherBranches(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l.questions(branches)
+}
+
+// ListQuestions answers control.ListQuestions.
+func (l *Leader) ListQuestions(ctx context.Context, _ *control.None) (*[]control.Question, error) {
+	questions, err := l.readQuestions(ctx)
+	described := make([]control.Question, len(questions))
+	for i, q := range questions {
+		described[i] = q.describe()
+	}
+	return &described, err
+}
+
+// AnswerQuestion answers control.AnswerQuestion.
+func (l *Leader) AnswerQuestion(ctx context.Context, answer *control.Answer) (*control.None, error) {
+	questions, err := l.readQuestions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, q := range questions {
+		shown, _ := splitAfter(q.rulings, answer.Name.Last)
+		switch {
+		case q.branch != answer.Name.Branch || len(shown) == 0 || shown[len(shown)-1].Stamp != answer.Name.Last:
+		case answer.Accept:
+			return &control.None{}, moderation.ApplyRulings(ctx, l.Term, shown, true)
+		case q.rejected:
+			return &control.None{}, nil
+		default:
+			_, err = l.Commit(ctx, &state.Command{Reject: &answer.Name})
+			return &control.None{}, err
+		}
+	}
+	return nil, fmt.Errorf("%w: this relay lacks no rulings by that name: see driftwood cluster rulings", control.ErrNotFound)
+}
+
+// inquiry is one term's asking about the branches that there were at its first look. Another relay may go on adding to its own.
+type inquiry struct {
+	*Leader
+	branches otherBranches // nil until they have been read
+}
+
+func (l *Leader) mustAsk() bool {
+	s := l.State.Summary()
+	return s.View.Reached(model.Version8) && s.Setback.Archived && s.Answered != s.Setback.Seq
+}
+
+// next returns the text of the next question. If there is none, it records that this setback needs no more.
+func (n *inquiry) next(ctx context.Context) (text string, err error) {
+	if n.branches == nil {
+		n.branches, err = n.readOtherBranches(ctx)
+		if err != nil {
+			return "", err
+		}
+	}
+	questions, err := n.questions(n.branches)
+	if err != nil {
+		return "", err
+	}
+	if i := slices.IndexFunc(questions, func(q question) bool { return !q.rejected }); i >= 0 {
+		return questions[i].text(), nil
+	}
+	_, err = n.Commit(ctx, &state.Command{Answered: n.State.Summary().Setback.Seq})
+	return "", err
+}
+
+// awaitAnswers comes before a state that has gone back serves. No skip stands in for an answer.
+func (l *Leader) awaitAnswers() error {
+	if !l.mustAsk() {
+		return nil
+	}
+	l.Asking.Store(l)
+	defer l.AwaitCalls()
+	defer l.Asking.Store(nil)
+	asking := &inquiry{Leader: l}
+	_, err := l.Holds.Until(l.Ctx, func(ctx context.Context) hold.Wait {
+		if l.Holds.Shown() != nil {
+			wait.Sleep(ctx, archiveRetry)
+		}
+		text, err := asking.next(ctx)
+		if err != nil {
+			return hold.Wait{For: "the rulings of moved relays and copies cannot be read: " + err.Error(), SkipIf: waitForRulings.SkipIf}
+		}
+		return hold.Wait{For: text}
+	})
+	return err
+}
+
+// AskLate returns a task for a state that has begun to serve with no answer: without its archive, or below Version8.
+func (l *Leader) AskLate() leading.Task {
+	asking := &inquiry{Leader: l}
+	var failed time.Time
+	return func() error {
+		if !l.mustAsk() || time.Since(failed) < branchesRetry {
+			return nil
+		}
+		text, err := asking.next(l.Ctx)
+		if err != nil {
+			text, failed = "rulings of a moved relay may be undone, since "+err.Error(), time.Now()
+		}
+		l.question.Store(&text)
+		return nil
+	}
+}
+
+// Warning is "" unless a leader that serves has a question.
+func (l *Leader) Warning() string {
+	if text := l.question.Load(); text != nil {
+		return *text
+	}
+	return ""
+}

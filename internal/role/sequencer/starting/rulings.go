@@ -1,0 +1,163 @@
+package starting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/moderation"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/hold"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// recoveryTime is for one node to read its archive.
+const recoveryTime = 15 * time.Second
+
+var waitForRulings = hold.Wait{
+	For:    "the archive cannot be read, and may have later takedowns, bans or redactions: give the stores their --archive, or see their logs for why",
+	SkipIf: "none was made after this state, or they may stay undone until the archive can be read",
+}
+
+// recoverRulings applies, before a state that has gone back serves, the later rulings that any node or the archive
+// has kept. Those of a node that it need not wait for are applied once that has joined.
+func (l *Leader) recoverRulings() error {
+	summary := l.State.Summary()
+	if summary.RulingsSought == summary.Setback {
+		return nil
+	}
+	var later []model.Ruling
+	var read bool // the archive
+	if _, err := l.Holds.Until(l.Ctx, func(ctx context.Context) hold.Wait {
+		if l.Holds.Shown() != nil {
+			wait.Sleep(ctx, archiveRetry)
+		}
+		archived := summary.Setback.Archived
+		answers := l.askForRulings(summary)
+		read = false
+		for _, kept := range answers {
+			later = append(later, kept.Rulings...)
+			archived, read = archived || kept.Unread, read || kept.WithArchive
+		}
+		later = model.WithRepeated(later)
+		if archived && !read && !summary.Setback.Skipped {
+			return waitForRulings
+		}
+		if addrs := l.silentKeepers(summary, answers); len(addrs) > 0 && !read {
+			return hold.Wait{
+				For:    "a store does not answer, and may have later takedowns, bans or redactions: start " + strings.Join(addrs, ", "),
+				SkipIf: "each of those is lost for good, or they may stay undone until it returns",
+			}
+		}
+		return hold.Wait{}
+	}); err != nil {
+		return err
+	}
+	if err := l.applyLaterRulings(later); err != nil {
+		return err
+	}
+	if read {
+		if err := l.awaitAnswers(); err != nil {
+			return err
+		}
+	}
+	_, err := l.Commit(l.Ctx, &state.Command{Sought: &summary.Setback})
+	return err
+}
+
+func (l *Leader) applyLaterRulings(later []model.Ruling) error {
+	if len(later) > 0 {
+		l.Log.Info("applying the takedowns, bans and redactions that came after this state", "count", len(later))
+	}
+	return moderation.ApplyRulings(l.Ctx, l.Term, later, false)
+}
+
+// silentKeepers are the addresses of the stores to wait for. No other's answer stands in for one, since that may come from an old folder.
+// One that an operator has just called lost is not waited for again.
+func (l *Leader) silentKeepers(summary *state.Summary, answers map[string]keptRulings) (addrs []string) {
+	all := slices.Collect(maps.Values(answers))
+	for _, store := range summary.Awaited {
+		moved := slices.ContainsFunc(all, func(kept keptRulings) bool { return kept.Node == store.ID && kept.failure == nil })
+		silent := !moved && errors.Is(answers[store.Addr].failure, rpc.ErrUnreachable)
+		if silent && !hadLeft(summary, answers, store.ID) && !slices.Contains(l.LostPeers, store.Addr) {
+			addrs = append(addrs, store.Addr)
+		}
+	}
+	return addrs
+}
+
+// hadLeft reports whether a node has seen the cluster without a store, and with one that came after this state.
+func hadLeft(summary *state.Summary, answers map[string]keptRulings, store model.NodeID) bool {
+	later := func(id model.NodeID) bool { return !summary.Awaited.Has(id) && !summary.WasRemoved(id) }
+	for _, kept := range answers {
+		if slices.ContainsFunc(kept.Stores, later) && !slices.Contains(kept.Stores, store) {
+			return true
+		}
+	}
+	return false
+}
+
+// keptRulings is as much as a node has answered.
+type keptRulings struct {
+	control.KeptReply
+	failure error
+}
+
+// askForRulings asks every node that the leader knows of, and returns the answers by address.
+func (l *Leader) askForRulings(summary *state.Summary) map[string]keptRulings {
+	addrs := append([]string{l.Self.Addr}, l.Peers...)
+	for _, n := range summary.View.Nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	for _, store := range summary.Awaited {
+		addrs = append(addrs, store.Addr)
+	}
+	for _, c := range l.Roll().Contacts {
+		addrs = append(addrs, c.Node.Addr)
+	}
+	slices.Sort(addrs)
+	addrs = slices.Compact(addrs)
+	kept := make([]keptRulings, len(addrs))
+	var calls sync.WaitGroup
+	for i, addr := range addrs {
+		calls.Go(func() { kept[i] = l.rulingsAt(l.Ctx, addr, summary.Setback.Branch, summary.Rulings.Last) })
+	}
+	calls.Wait()
+	answers := map[string]keptRulings{}
+	for i, addr := range addrs {
+		answers[addr] = kept[i]
+	}
+	return answers
+}
+
+func (l *Leader) rulingsAt(ctx context.Context, addr string, branch uint64, after model.RulingStamp) (kept keptRulings) {
+	for kept.WithArchive = true; ; after = kept.Rulings[len(kept.Rulings)-1].Stamp {
+		ctx, cancel := context.WithTimeoutCause(ctx, recoveryTime, rpc.ErrUnreachable)
+		page, err := control.KeptRulings.Call(ctx, l.Net, addr, &control.KeptRequest{Cluster: l.Cluster, Branch: branch, After: after})
+		if err != nil {
+			kept.failure = cmp.Or(context.Cause(ctx), err)
+		} else {
+			kept.Node, kept.Stores = page.Node, page.Stores
+		}
+		cancel()
+		kept.Unread, kept.Failing = kept.Unread || err == nil && page.Unread, kept.Failing || err == nil && page.Failing
+		if kept.WithArchive = kept.WithArchive && err == nil && page.WithArchive; err != nil || len(page.Rulings) == 0 {
+			return kept
+		}
+		kept.Rulings = append(kept.Rulings, page.Rulings...)
+	}
+}
+
+// showsUpgrade reports whether some later rulings are from a move to Version7 that has followed a state.
+// Its disks are then old, though a rolling upgrade makes no jump that would show that.
+func showsUpgrade(later []model.Ruling, s *state.Summary) bool {
+	return slices.ContainsFunc(later, func(r model.Ruling) bool { return r.AsOf != nil && *r.AsOf >= s.Head })
+}

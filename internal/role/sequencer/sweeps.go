@@ -1,0 +1,56 @@
+package sequencer
+
+import (
+	"context"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// sweptAccounts answers with all that was committed before the call.
+func (o *leadership) sweptAccounts(ctx context.Context, dids *[]string) (*model.Accounts, error) {
+	barrier := o.Raft.Barrier
+	if len(*dids) <= control.FewAccounts {
+		barrier = o.barrierWithBeat
+	}
+	if err := barrier(ctx); err != nil {
+		return nil, err
+	}
+	accounts, err := o.State.Accounts(*dids)
+	o.identities.NoteUnsure(accounts)
+	return new(model.Accounts(accounts)), err
+}
+
+func (o *leadership) noteCompared(ctx context.Context, comparison *control.Comparison) (*control.None, error) {
+	_, err := o.commitWithBeat(ctx, &state.Command{Compared: comparison})
+	return &control.None{}, err
+}
+
+// noteListed takes one page at a time, however many nodes sweep, so that a live batch waits behind one at most.
+func (o *leadership) noteListed(ctx context.Context, listing *control.Listing) (*control.None, error) {
+	o.listed.Add(int64(len(listing.Accounts)))
+	o.listing.Lock()
+	defer o.listing.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	_, err := o.Commit(ctx, &state.Command{Listing: listing})
+	return &control.None{}, err
+}
+
+func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
+	if err := o.identities.Confirm(ctx, f); err != nil {
+		return nil, err
+	}
+	result, err := o.Commit(ctx, &state.Command{Finding: f})
+	for err == nil && result.More > 0 { // also if the caller hangs up
+		wait.Sleep(o.Ctx, o.pressure.pauseAfter(result.More))
+		result, err = o.Commit(o.Ctx, &state.Command{Finding: f})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &result.Account, nil
+}
