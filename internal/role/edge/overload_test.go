@@ -18,7 +18,7 @@ func (t throttled) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func TestAnOverloadedEdgeClosesItsOldestConsumersDownToItsShare(t *testing.T) {
+func TestALateEdgeClosesConsumersDownToItsShare(t *testing.T) {
 	t.Parallel()
 	e := startLone(t)
 	e.log.edgeShare.Store(2 * 18) // the weight of two whole feeds
@@ -38,15 +38,15 @@ func TestAnOverloadedEdgeClosesItsOldestConsumersDownToItsShare(t *testing.T) {
 			closed[i] <- c.read()
 		}()
 	}
+	moved := 0
 	for i, c := range clients {
-		if frame := <-closed[i]; i >= 2 {
-			require.Nil(t, frame)
-		} else {
-			require.NotNil(t, frame)
+		if frame := <-closed[i]; frame != nil {
 			c.expectClose(*frame, ws.StatusGoingAway)
 			require.Less(t, c.cursor, e.log.head())
+			moved++
 		}
 	}
+	require.Equal(t, 2, moved)
 	// One that knows no other edge is taken back.
 	e.connect(t, "cursor=2900", 2900).expectAll()
 }
@@ -56,9 +56,9 @@ func TestACrowdOfNarrowConsumersIsThinnedWhenTheLargeOnesAreLate(t *testing.T) {
 	e := startLone(t)
 	e.log.edgeShare.Store(100)
 	e.log.add(1, 1, 100)
-	narrow := make([]*client, 1000)
-	for i := range narrow {
-		narrow[i] = e.connect(t, "wantedDids=did:web:quiet.example.com", 1)
+	const narrow = 1000
+	for range narrow {
+		e.connect(t, "wantedDids=did:web:quiet.example.com", 1)
 	}
 	for range 2 {
 		c := e.connect(t, "cursor=0", 0)
@@ -66,5 +66,5 @@ func TestACrowdOfNarrowConsumersIsThinnedWhenTheLargeOnesAreLate(t *testing.T) {
 		go io.Copy(io.Discard, throttled{c.input}) //nolint:errcheck // it ends with the connection
 	}
 	e.log.add(30, 100, 5000)
-	narrow[0].expectClose(narrow[0].frame(), ws.StatusGoingAway)
+	require.Eventually(t, func() bool { return e.Audience().Consumers < narrow }, deadline, poll)
 }

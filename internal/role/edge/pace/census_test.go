@@ -12,19 +12,21 @@ func TestAConsumerThatLosesGroundFallsBehindThoughItNeverReachedTheHead(t *testi
 	start := time.Now()
 	returned.Writing(start, start)
 	returned.Wrote(start, start, 0)
-	standingAt := func(lag time.Duration) bool {
-		return new(Census).Count(&returned, 1, time.Hour-lag, time.Hour, start.Add(time.Minute))
+	standingAt := func(lag time.Duration) time.Duration {
+		var all Census
+		all.Count(&returned, 1, time.Hour-lag, time.Hour, start.Add(time.Minute))
+		return all.Slip()
 	}
-	require.False(t, standingAt(5*time.Second))
-	require.False(t, standingAt(2*time.Second))
-	require.True(t, standingAt(3*time.Second))
+	require.Zero(t, standingAt(5*time.Second))
+	require.Zero(t, standingAt(2*time.Second))
+	require.Equal(t, time.Second, standingAt(3*time.Second))
 }
 
-func TestAReplayNearTheHeadIsLiveButIsNotShed(t *testing.T) {
+func TestAReplayNearTheHeadIsLive(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
 	var all Census
-	require.False(t, all.Count(&Timing{inHistory: true, owedSince: now.Add(-time.Second)}, 1, time.Hour, time.Hour, now))
+	all.Count(&Timing{inHistory: true, owedSince: now.Add(-time.Second)}, 1, time.Hour, time.Hour, now)
 	require.Equal(t, []int{1, 1}, []int{all.Live, all.Late})
 }
 
@@ -110,56 +112,4 @@ func TestSlowClientsCountOnlyIfSeveralTakeATenthOfTheBytes(t *testing.T) {
 	require.Zero(t, slip(18))
 	require.Zero(t, slip(1, 1, 1))
 	require.Equal(t, time.Second, slip(18, 12))
-}
-
-func TestAFewLargeConsumersShowAnOverloadButOneDoesNot(t *testing.T) {
-	t.Parallel()
-	now := time.Now()
-	var all Census
-	for range 60 {
-		all.Count(&Timing{wasLive: true, bytes: 1000}, 1, time.Hour, time.Hour, now)
-	}
-	for range 3000 { // narrow ones
-		all.Count(&Timing{wasLive: true, bytes: 1}, 1, time.Hour, time.Hour, now)
-	}
-	for _, overloaded := range []bool{false, true} {
-		large := slipping(now, 3*time.Second)
-		large.Sent(20_000, now)
-		all.Count(large, 20, time.Hour-time.Second, time.Hour, now)
-		require.Equal(t, overloaded, all.Overloaded())
-	}
-}
-
-func TestPoorLinksBesideALargerPromptConsumerBlameNoCrowd(t *testing.T) {
-	now := time.Now()
-	var all Census
-	for range 2 {
-		poor := slipping(now, 3*time.Second)
-		poor.Sent(20_000, now)
-		all.Count(poor, 20, time.Hour-time.Second, time.Hour, now)
-	}
-	all.Count(&Timing{wasLive: true, bytes: 10_000}, 1, time.Hour, time.Hour, now)
-	require.Equal(t, all.Weight, all.Crowding())
-	all.Count(&Timing{wasLive: true, bytes: 30_000}, 20, time.Hour, time.Hour, now)
-	require.True(t, all.Overloaded())
-	require.Zero(t, all.Crowding())
-
-	waitsForTheEdge := &Timing{wasLive: true, bestLag: 1, delay: time.Second, left: now.Add(-time.Second)}
-	all.Count(waitsForTheEdge, 1, time.Hour-time.Second, time.Hour, now)
-	require.Equal(t, all.Weight, all.Crowding())
-}
-
-func TestAConsumerThatHasJustMovedIsNotSentOnWhileItGains(t *testing.T) {
-	for speed, sentOn := range map[float64]bool{1.3: false, 0.5: true} {
-		var timing Timing
-		named := false
-		for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += 100 * time.Millisecond {
-			now, head := time.Unix(1e6, 0).Add(elapsed), time.Hour+elapsed
-			at := time.Hour - 1500*time.Millisecond + time.Duration(speed*float64(elapsed))
-			timing.Writing(now, now.Add(at-head))
-			timing.Wrote(now, now.Add(at-head), 0)
-			named = new(Census).Count(&timing, 1, at.Truncate(time.Second), head.Truncate(time.Second), now) || named
-		}
-		require.Equal(t, sentOn, named, speed)
-	}
 }

@@ -40,32 +40,3 @@ func TestLag(t *testing.T) {
 		require.Equal(t, [2]int64{step.behind, step.stuck}, [2]int64{int64(behind.Seconds()), int64(stuck.Seconds())}, "at %d", step.at)
 	}
 }
-
-func TestSheddingNeedsALastingOverloadAndMoreThanAShare(t *testing.T) {
-	var s Shedder
-	start := time.Unix(1000, 0)
-	sheds := func(at time.Duration, overloaded bool, consumers, share int) bool {
-		shed, _ := s.Observe(start.Add(at), overloaded, consumers, share)
-		return shed
-	}
-	require.False(t, sheds(0, true, 10, 5))
-	require.False(t, sheds(900*time.Millisecond, false, 10, 5))
-	require.False(t, sheds(time.Second, true, 10, 5), "the notice starts again")
-	require.False(t, sheds(2*time.Second, true, 5, 5))
-	require.False(t, sheds(2*time.Second, true, 10, 0))
-	shed, before := s.Observe(start.Add(4*time.Second), true, 10, 5)
-	require.True(t, shed)
-	require.Equal(t, start.Add(2*time.Second), before, "a herd that brought the overload on may go, but not one who just came back")
-}
-
-func TestAConsumerThatKnowsOneEdgeIsClosedEverMoreSeldom(t *testing.T) {
-	var s Shedder
-	start, closed := time.Unix(1000, 0), 0
-	for now, since := start, start.Add(-time.Hour); now.Before(start.Add(time.Hour)); now = now.Add(100 * time.Millisecond) {
-		overloaded := now.Sub(since) > 2*time.Second // it takes so long to fall behind again
-		if shed, before := s.Observe(now, overloaded, 10, 5); shed && since.Before(before) {
-			since, closed = now, closed+1
-		}
-	}
-	require.InDelta(t, 11, closed, 2)
-}

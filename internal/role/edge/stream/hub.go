@@ -135,8 +135,8 @@ func (h *Hub) streaming() []*Consumer {
 	return slices.Collect(maps.Keys(h.consumers))
 }
 
-// Census takes the log time of the head. It enforces bans, sums the consumers up, and lists those that are strained, the heaviest and oldest first.
-func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strained []*Consumer) {
+// Census takes the log time of the head. It enforces bans, and sums the consumers up.
+func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census) {
 	consumers, busy := h.streaming(), [writeSizes]int64{}
 	h.enforceBans(consumers)
 	for _, c := range consumers {
@@ -148,13 +148,10 @@ func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strain
 			c.seat.Rouse()
 		}
 		_, at := c.reached()
-		if all.Count(&c.timing, c.weight(), at, head, now) {
-			strained = append(strained, c)
-		}
+		all.Count(&c.timing, c.weight(), at, head, now)
 	}
 	for size, count := range busy {
 		h.busy[size].Store(count)
 	}
-	slices.SortFunc(strained, func(a, b *Consumer) int { return cmp.Or(b.weight()-a.weight(), cmp.Compare(a.id, b.id)) })
-	return all, strained
+	return all
 }
