@@ -49,3 +49,7 @@ The tests on a whole lone sequencer stay in its package, and reach the jobs thro
 | `TestTheStateIsNotClosedUnderALookupWhoseCallerHasGone` | Waits for the term's calls, where it tried their lock. It fails if the lookup does not count as a call |
 | `TestOnlyAFormerHostsRefusedCommitCanCauseASync` | Restarts the leader, where it emptied a cache, and sees a kept audit log by its effect on a batch |
 | Those that wait for an outage of the change feed | Wait for the problem in a heartbeat's reply, where they asked the fence |
+
+## The six helpers for retrying
+
+The same review asked for one. Read side by side, they share only a loop around `wait.Sleep`, and their pauses already come from `system/backoff`. Two give up after a time, on different errors, and one of those first tries twice with no pause. One waits for its host to be reachable. The other three never end: they pace a worker, each by what its step returns. A helper that took those rules as functions would leave each caller as long as it is, so none was written.
