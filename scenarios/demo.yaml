@@ -5,6 +5,7 @@ load: {rate: 500, duration: 4h}
 relay:
   nodes: [{count: 3}]
   retention: 2m
+  revive_after: 30s
   flags: [--keep-records=app.bsky.feed.post]
 consumers: [{name: live, count: 3}]
 expect: {settle: 5s}

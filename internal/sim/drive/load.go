@@ -189,16 +189,18 @@ func (r *run) load(ctx context.Context) error {
 	return errors.Join(err, faults.Wait())
 }
 
+func (r *run) noteStrike(s launch.Strike) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.strikes = append(r.strikes, s)
+}
+
 func (r *run) runFaults(ctx context.Context) error {
 	if r.cluster == nil {
 		return nil
 	}
 	began := func(s launch.Strike) { r.say("%5.1fs  fault: %s", s.From.Sub(r.start).Seconds(), s.What) }
-	err := r.cluster.RunFaults(ctx, r.Scenario, r.start, began, func(s launch.Strike) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.strikes = append(r.strikes, s)
-	})
+	err := r.cluster.RunFaults(ctx, r.Scenario, r.start, began, r.noteStrike)
 	if errors.Is(err, launch.ErrNoRecovery) {
 		r.findings.Add(check.Recovery, "%v", err)
 		return nil

@@ -146,7 +146,10 @@ func (r *run) startRelay(ctx context.Context) error {
 	r.say("relay: launching %d nodes, with logs in %s", len(r.Scenario.Relay.EachNode()), r.Logs)
 	cluster, err := launch.Start(ctx, launch.Options{
 		Binary: r.RelayBinary, FirstBinary: r.FirstBinary, Scenario: r.Scenario, Directory: r.directoryURL(), Data: r.Data, Logs: r.Logs,
-		Password: r.Password, Died: r.abort,
+		Password: r.Password, Died: r.abort, Reviving: func(s launch.Strike) {
+			r.say("%s", s.What)
+			r.noteStrike(s)
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("launch the relay (logs in %s): %w", r.Logs, err)
@@ -158,7 +161,7 @@ func (r *run) startRelay(ctx context.Context) error {
 			r.Edges = append(r.Edges, node.URL)
 		}
 		if i < shownNodes {
-			r.say("dashboard: %s/admin/  user admin, password %s", node.URL, cluster.Password)
+			r.say("dashboard: %s/admin/  user admin, password %s  (process %d)", node.URL, cluster.Password, node.Pid)
 		}
 	}
 	return nil

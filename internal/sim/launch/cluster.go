@@ -48,6 +48,8 @@ type Options struct {
 	Password string
 	// Died is called when a node ends by itself.
 	Died func(error)
+	// Reviving is called in its place once the relay has started, if the scenario has such a node started again.
+	Reviving func(Strike)
 }
 
 // Cluster is a running relay of one node or more.
@@ -71,6 +73,7 @@ type Cluster struct {
 	commands   []Strike
 	spared     chan struct{}
 	spareOnce  sync.Once
+	running    atomic.Bool // from the end of Start until Close
 }
 
 // Start launches the nodes, and returns when all are serving.
@@ -80,7 +83,32 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 		c.Close()
 		return nil, err
 	}
+	c.running.Store(true)
 	return c, nil
+}
+
+// onDeath gives what is done when a node ends, and no fault is the cause.
+func (c *Cluster) onDeath(ctx context.Context, n *node, opts Options) func(error) {
+	return func(cause error) {
+		pause, now := opts.Scenario.Relay.ReviveAfter, time.Now()
+		if pause == 0 || !c.running.Load() {
+			opts.Died(cause)
+			return
+		}
+		how, _, _ := strings.Cut(cause.Error(), ";")
+		opts.Reviving(Strike{What: fmt.Sprintf("%s, and starts again in %s", how, pause), From: now, To: now.Add(pause)})
+		go func() {
+			c.comes(ctx, now.Add(pause)) // or at once, when the run comes to its verdict
+			n.busy.Lock()
+			defer n.busy.Unlock()
+			if !c.running.Load() {
+				return
+			}
+			if err := n.start(); err != nil {
+				opts.Died(err)
+			}
+		}()
+	}
 }
 
 func (c *Cluster) start(ctx context.Context, opts Options) error {
@@ -111,7 +139,7 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 		}
 	}
 	for _, n := range c.nodes {
-		n.command = c.commandOf(n, opts)
+		n.command, n.died = c.commandOf(n, opts), c.onDeath(ctx, n, opts)
 		n.env = slices.Concat(env, assignments(opts.Scenario.Relay.Env), assignments(n.group.Env))
 		n.command[0] = cmp.Or(opts.FirstBinary, opts.Binary)
 		if opts.Scenario.Relay.LateLabels {
@@ -143,7 +171,7 @@ func (c *Cluster) layOut(opts Options) error {
 		name := fmt.Sprint("relay", i)
 		n := &node{
 			Node: admin.Node{URL: certs.URL(public, opts.Scenario.Network.TLS), Password: c.Password}, name: name, group: group, public: public,
-			listen: cluster, advertise: cluster, cpus: group.CPUs, died: opts.Died,
+			listen: cluster, advertise: cluster, cpus: group.CPUs,
 			data: filepath.Join(opts.Data, name), log: filepath.Join(opts.Logs, name+".log"),
 		}
 		if slices.Contains(opts.Scenario.PossibleFaults(), scenario.SlowDisk) {
@@ -242,6 +270,7 @@ func (c *Cluster) withRole(role string) []*node {
 type Member struct {
 	admin.Node
 	Edge bool
+	Pid  int // of its present process, or 0 if others run it
 	// Measure returns what its process has used.
 	Measure func(context.Context) (admin.Usage, error)
 }
@@ -250,15 +279,18 @@ type Member struct {
 func (c *Cluster) Members() []Member {
 	var members []Member
 	for _, n := range c.nodes {
-		members = append(members, Member{Node: n.Node, Edge: n.group.Has("edge"), Measure: func(context.Context) (admin.Usage, error) { return n.usage() }})
+		members = append(members, Member{Node: n.Node, Edge: n.group.Has("edge"), Pid: n.pid(), Measure: func(context.Context) (admin.Usage, error) { return n.usage() }})
 	}
 	return members
 }
 
 // Close kills the nodes. No fault may be under way.
 func (c *Cluster) Close() {
+	c.running.Store(false)
 	for _, n := range c.nodes {
+		n.busy.Lock()
 		n.kill()
+		n.busy.Unlock()
 	}
 	for _, listener := range c.listeners {
 		listener.Close()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -154,4 +155,22 @@ func TestANodeThatExitsIsReportedWithItsLog(t *testing.T) {
 	_, err := launch.Start(ctx, opts)
 	assert.ErrorContains(t, err, "relay0 ended unexpectedly (exit status 2)")
 	assert.ErrorContains(t, err, "no-such-flag")
+}
+
+func TestTheDemoOutlivesANodeThatIsKilled(t *testing.T) {
+	demo, err := os.ReadFile("../../../scenarios/demo.yaml")
+	require.NoError(t, err)
+	require.Positive(t, options(t, string(demo)).Scenario.Relay.ReviveAfter)
+
+	opts, told := options(t, "relay: {nodes: [{count: 3}], revive_after: 1h}"), make(chan launch.Strike, 1)
+	opts.Reviving = func(s launch.Strike) { told <- s }
+	cluster, err := launch.Start(t.Context(), opts)
+	require.NoError(t, err)
+	defer cluster.Close()
+	victim := cluster.Members()[1]
+	require.NoError(t, syscall.Kill(victim.Pid, syscall.SIGKILL))
+	assert.Equal(t, "relay1 ended unexpectedly (signal: killed), and starts again in 1h0m0s", (<-told).What)
+	require.NoError(t, cluster.Members()[0].Health(t.Context()))
+	cluster.Spare()
+	require.Eventually(t, func() bool { return victim.Health(t.Context()) == nil }, time.Minute, 10*time.Millisecond)
 }

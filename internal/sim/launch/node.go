@@ -67,6 +67,13 @@ func (n *node) terminate() error {
 	return nil
 }
 
+func (n *node) pid() int {
+	if child := n.child.Load(); child != nil {
+		return child.Pid()
+	}
+	return 0
+}
+
 func (n *node) proc() (procfs.Proc, error) {
 	child := n.child.Load()
 	if child == nil {

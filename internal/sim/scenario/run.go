@@ -33,6 +33,8 @@ type Relay struct {
 	Bucket bool `yaml:"bucket"`
 	// LateLabels tells a node its zone only from its first restart on.
 	LateLabels bool `yaml:"late_labels"`
+	// ReviveAfter, if set, lets others end a node. The run goes on, and starts it again after so long.
+	ReviveAfter time.Duration `yaml:"revive_after"`
 }
 
 // NodeGroup is Count relay processes with the same settings.
