@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/fakebucket"
@@ -68,4 +69,33 @@ func TestDashboardReportsOnlyWhatItHasDone(t *testing.T) {
 	r.Do(t, "domains", "unban", "spam.test")
 	p.submit()
 	p.await("#notice", "no such ban")
+}
+
+func TestDashboardNamesTheConsumerThatItDisconnects(t *testing.T) {
+	r := startSmallRelay(t)
+	harness.Subscribe(t, r.URL, 0)
+	harness.Subscribe(t, r.URL, 0)
+	p := openDashboard(t, r.Node)
+	p.await("#consumers", "#1, connected", "#2, connected")
+	p.click(`#consumers [data-action=disconnect][data-id="2"]`)
+	p.await("#action[open]", "It is #2, connected")
+	p.submit()
+	p.await("#notice", "Disconnected the consumer at 127.0.0.1, #2")
+	r.AwaitOutput(t, `msg="a consumer left" id=2`)
+}
+
+func TestDashboardEvensOutAFeedThatMovesInSteps(t *testing.T) {
+	p := openDashboard(t, startSmallRelay(t).Node)
+	p.do(chromedp.Evaluate[chromedp.Void](`void import('./assets/panels.js').then(({ evenRates }) => {
+		const points = [400, 600, 400, 600, 500, 400].map((rate, i) => ({ time: 2 * i, rate }));
+		document.body.append('rates ' + evenRates({ points }).points.slice(-2).map((point) => point.rate));
+	})`))
+	p.await("body", "rates 500,500")
+}
+
+func TestDashboardSaysThatItsNodeIsPaused(t *testing.T) {
+	r := startSmallRelay(t)
+	p := openDashboard(t, r.Node)
+	defer r.Pause()()
+	p.await("#health.bad", "not answering")
 }

@@ -210,7 +210,7 @@ func TestDashboardNamesSilentNodesAndTheAgeOfItsFigures(t *testing.T) {
 	nodes[1].Kill()
 	nodes[2].Kill()
 	requireSilent := func() {
-		p.await("#problems", "no leader", "heard from none for", "(2 of 3 nodes)")
+		p.await("#problems", "no leader", "heard from no leader for", "the feed has stopped", "(2 of 3 nodes)")
 		p.await("#nodes", nodes[0].ClusterAddr+"\tanswers", nodes[1].ClusterAddr+"\tsilent", nodes[2].ClusterAddr+"\tsilent")
 	}
 	requireSilent()

@@ -93,7 +93,7 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 			"If the host's stream has left it out, the account is resynced at its next commit, or after the next sweep if the host's list shows it."}
 	case e.Debt.Owed() && !e.Debt.Headless:
 		return verdict{flowing, "The account's commits flow, but apps and backfills are still owed its records. " + host.state,
-			"They follow once its host gives a whole export that verifies. The log of the node that reads the host says why that has failed."}
+			"They follow once its host gives a whole export that verifies. If that takes long, the log of the node that reads the host says why."}
 	case a.Head.Rev == 0:
 		return verdict{flowing, "No commit of the account has been relayed yet. " + host.state, "Its first valid commit starts its chain."}
 	}

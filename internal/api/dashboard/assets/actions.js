@@ -2,7 +2,7 @@
 // `present` says what holds for a subject now. An action that is `final` cannot be undone, so its subject must be typed again.
 
 import { get, post, request, sentence } from './api.js';
-import { count, limit } from './format.js';
+import { compact, count, limit } from './format.js';
 
 // told puts a change's answer in words. One with a `warning` is to stay in sight.
 function told(outcome, { caveat, notInForce, droppedThrough, redaction, unsaved }, remark) {
@@ -56,13 +56,16 @@ async function presentLimits(subject) {
     return say(rule?.repo_limit, rule?.per_second);
   }
   const host = (await get('hosts', { search: name })).hosts.find(({ hostname }) => hostname === name);
-  return host && say(host.accountLimit ?? 0, host.rateLimit ?? 0);
+  if (!host) return '';
+  const { seconds, events } = (await get('cluster')).leaders;
+  const sent = events.hosts.find((leader) => leader.host === name);
+  return say(host.accountLimit ?? 0, host.rateLimit ?? 0) + (sent ? ` It has lately sent ${compact(sent.count / seconds)} a second.` : '');
 }
 
 async function disconnect({ subject, node, id }) {
   const { consumers, silent } = await post('consumers/disconnect', { address: subject, node, id: Number(id) });
   if (silent.length) throw new Error(`No answer from ${silent.join(', ')}.`);
-  return told(consumers ? `Disconnected the consumer at ${subject}` : `The consumer at ${subject} had left already`, {});
+  return told(consumers ? `Disconnected the consumer at ${subject}, #${id} on ${node}` : `The consumer at ${subject} had left already`, {});
 }
 
 const onAnyAccount = (outcome, path) => async ({ subject }) => {

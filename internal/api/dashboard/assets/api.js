@@ -9,7 +9,7 @@ export const sentence = (text) => text[0].toUpperCase() + text.slice(1) + (/[.?]
 
 export async function request(path, query = {}, options = {}) {
   const url = new URL(`${path}?${new URLSearchParams(query)}`, base);
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(answerTime[options.method ?? 'GET']) }).catch(() => {
+  const response = await fetch(url, { signal: AbortSignal.timeout(answerTime[options.method ?? 'GET']), ...options }).catch(() => {
     const unsure = options.method === 'POST' ? ' The change may have been made all the same.' : '';
     throw new Error(`This node does not answer. Check that it runs, or open the dashboard on another.${unsure}`);
   });

@@ -67,7 +67,7 @@ export function ask(given, done) {
   const present = Object.assign(el('p', 'quiet'), { id: 'action-present' });
   byId('action-body').replaceChildren(
     el('h2', '', action.title),
-    el('p', '', action.effect, action.final ? el('strong', 'bad', ' This cannot be undone.') : ''),
+    el('p', '', action.effect, given.which ? ` ${given.which}` : '', action.final ? el('strong', 'bad', ' This cannot be undone.') : ''),
     field('subject', action.subject, given.subject),
     action.present ? present : '',
     ...Object.entries(action.fields ?? {}).map(([name, label]) => field(name, label)),

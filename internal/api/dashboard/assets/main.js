@@ -11,17 +11,19 @@ import * as panels from './panels.js';
 const [often, seldom] = [2000, 10_000];
 const [shown, redactionsShown] = [100, 20];
 const noticeTime = 10_000;
+// Health waits for no other node, so a short silence tells.
+const [healthEvery, healthTime] = [1000, 2000];
 
 const sources = [];
 let [healthProblems, clusterProblems, reachProblems] = [[], [], []];
-let recent;
+let [recent, unwell] = [];
 
 const age = (source) => (source.at ? `as of ${duration(Math.round((Date.now() - source.at) / 1000))} ago` : 'no figures');
 
 function showProblems() {
   const failures = new Set(sources.filter((s) => s.failure && s.parts.length).map((s) => s.failure));
   const old = cluster.failure && (cluster.at ? `The dimmed figures are ${age(cluster)}.` : 'There are no figures for the cluster until then.');
-  const problems = [...failures, ...(cluster.failure ? reachProblems : clusterProblems), old, ...healthProblems];
+  const problems = [...failures, ...reachProblems, ...(cluster.failure ? [] : clusterProblems), old, ...healthProblems];
   draw('problems', ...problems.filter(Boolean).map((text) => el('p', '', text)));
   for (const source of sources) {
     for (const part of source.parts) {
@@ -54,8 +56,9 @@ function poll(ids, every, load, show) {
 
 // Only the public answer has the version, and only the operator's keeps the names in a warning.
 poll([], seldom, () => request('../xrpc/_health'), ({ body }) => { byId('version').textContent = body.version ?? ''; });
-poll([], often, () => request('cluster/health').catch(() => ({ body: {} })), ({ ok, status, body }) => {
-  const [text, tone] = [401, 403, 429].includes(status) ? ['password refused', 'bad'] : !ok ? ['not serving', 'bad'] : body.message ? ['serving, with a warning', 'warn'] : ['serving', 'good'];
+poll([], healthEvery, () => request('cluster/health', {}, { signal: AbortSignal.timeout(healthTime) }).catch(() => ({ body: {} })), ({ ok, status, body }) => {
+  unwell = status === 503;
+  const [text, tone] = !status ? ['not answering', 'bad'] : [401, 403, 429].includes(status) ? ['password refused', 'bad'] : !ok ? ['not serving', 'bad'] : body.message ? ['serving, with a warning', 'warn'] : ['serving', 'good'];
   Object.assign(byId('health'), { textContent: text, className: `badge ${tone}` });
   healthProblems = body.message ? [`This node: ${body.message}.`] : [];
 });
@@ -71,16 +74,16 @@ const cluster = poll(['figures', 'leading-newAccounts', 'leading-events', 'leadi
 });
 
 // Without a leader, this node asks the others itself.
-poll(['nodes'], often, () => (cluster.failure ? get('cluster/reach') : null), (answer) => {
+poll(['nodes'], often, () => (cluster.failure || unwell ? get('cluster/reach') : null), (answer) => {
   reachProblems = answer ? panels.reachProblems(answer) : [];
   if (answer && cluster.failure) panels.reach(answer);
 });
 
 const period = () => Number(filter('period'));
 const activity = poll(['rate', 'latency', 'refusals'], often, () => get('activity', { seconds: period() }), (answer) => {
-  recent = answer;
+  recent = panels.evenRates(answer);
   if (lastCluster) panels.figures(lastCluster, recent);
-  panels.activity(answer, period());
+  panels.activity(recent, period());
 });
 
 async function loadHosts() {

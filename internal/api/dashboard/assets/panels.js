@@ -28,8 +28,10 @@ export function clusterProblems(cluster) {
 }
 
 export function reachProblems({ nodes: members, silent, leaderlessSeconds }) {
+  const voters = members.filter((n) => n.voter);
   return [
-    leaderlessSeconds > 0 && `It has heard from none for ${duration(Math.ceil(leaderlessSeconds))}.`,
+    leaderlessSeconds > 0 && `This node has heard from no leader for ${duration(Math.ceil(leaderlessSeconds))}.`,
+    voters.length > 0 && 2 * voters.filter((n) => n.up).length <= voters.length && 'Too few voters answer it. Unless only this node is cut off, the feed has stopped.',
     silent.length > 0 && `Silent: ${silent.join(', ')} (${silent.length} of ${members.length} nodes).`,
   ];
 }
@@ -102,9 +104,22 @@ export function leaders(all) {
     table(`leading-${kind}`, all[kind].hosts, 'None.', [
       ['Host', (l) => explainLink(l.host), 'name'],
       ['Count', (l) => format(l.count), 'number'],
+      ...(kind === 'events' ? [['A second', (l) => compact(l.count / all.seconds), 'number']] : []),
       ['Share', (l) => `${count((100 * l.count) / all[kind].total)}%`, 'number'],
     ]);
   }
+}
+
+// The feed moves in steps of up to a second, so the rate of one short sample is off by a fifth.
+const rateSeconds = 10;
+
+// evenRates gives each point the mean rate of the time before it.
+export function evenRates(recent) {
+  const mean = ({ time }) => {
+    const rates = recent.points.filter((p) => time - rateSeconds < p.time && p.time <= time).map((p) => p.rate);
+    return sum(rates) / rates.length;
+  };
+  return { ...recent, points: recent.points.map((point) => ({ ...point, rate: mean(point) })) };
 }
 
 export function activity(recent, seconds) {
@@ -126,13 +141,15 @@ export function activity(recent, seconds) {
 export function consumers(gathered) {
   const { connected, behind } = gathered;
   note('consumers-note', gathered, 'furthest behind first', connected ? `${count(behind)} of ${count(connected)} behind` : '');
+  const name = (c) => `#${c.id}, connected ${relative(c.connected_at)}`;
   const manage = (c) => [
-    c.refused ? '' : button('Disconnect', { action: 'disconnect', subject: c.remote_addr, node: c.node, id: c.id }),
+    c.refused ? '' : button('Disconnect', { action: 'disconnect', subject: c.remote_addr, node: c.node, id: c.id, which: `It is ${name(c)}, with the client “${c.user_agent}”, on ${c.node}.` }),
     button('Ban', { action: 'banConsumer', subject: c.remote_addr }),
   ];
   table('consumers', gathered.items, connected ? 'No consumer matches.' : 'Nobody is reading the feed.', [
     ['Lag', (c) => (c.refused ? badge('refused', 'bad') : c.lag_seconds < 1 ? badge('live', 'good') : badge(duration(c.lag_seconds), 'warn'))],
     ['Address', (c) => [c.remote_addr, c.problem ? el('div', 'why quiet', c.problem) : ''], 'name'],
+    ['Connection', name, 'wide'],
     ['Client', (c) => [c.user_agent, c.shard && `shard ${c.shard}`].filter(Boolean).join('; '), 'rest wide'],
     ['Feed', (c) => c.form ?? '', 'wide'],
     ['Node', (c) => c.node, 'wide'],
