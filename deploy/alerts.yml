@@ -28,6 +28,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not serve. Its /xrpc/_health says why."
 
+      - alert: DriftwoodReplaysFail
+        # The wait is longer than the range, so one failure does not fire.
+        expr: sum by (job) (increase(driftwood_edge_disconnects_total{reason="Unreadable"}[2m])) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Replays fail, because edges cannot read the history. Check the bucket and the stores with driftwood cluster status.
+
+      - alert: DriftwoodCertificateExpires
+        # Health warns long before.
+        expr: driftwood_certificate_left_seconds < 12 * 3600
+        labels: {severity: page}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has under 12 hours left. Renew the file of --tls-cert."
+
       - alert: DriftwoodHealthWarning
         expr: max by (job) (driftwood_health_warning) == 1
         for: 2m

@@ -16,10 +16,12 @@ import (
 var build string
 
 func main() {
+	hangUps := make(chan os.Signal, 1)
 	if slices.Contains(os.Args, "serve") {
 		machine.SlackenTimers()
+		signal.Notify(hangUps, syscall.SIGHUP)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	cli.Run(ctx, cli.VersionOf(build), os.Args[1:])
+	cli.Run(ctx, cli.VersionOf(build), os.Args[1:], hangUps)
 }

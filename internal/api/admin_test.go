@@ -18,7 +18,7 @@ import (
 
 func TestNothingUnderAdminIsPublic(t *testing.T) {
 	for _, path := range []string{"/", "/assets/main.js", "/metrics", "/debug/pprof/heap", "/consumers/list", "/cluster", "/cluster/init", "/unknown"} {
-		on, off := newRig(t), newRig(t, func(c *api.Config) { c.AdminPassword = "" })
+		on, off := newRig(t), newRig(t, func(c *api.Config) { c.Credentials.Set("", "") })
 		for _, wrong := range []option{
 			func(*http.Request) {},
 			func(r *http.Request) { r.SetBasicAuth("admin", "") },
@@ -50,7 +50,7 @@ func TestGuessingLocksOutOnlyTheGuesser(t *testing.T) {
 
 func TestClusterTokenOpensOnlyTheClusterRoutes(t *testing.T) {
 	const secret = "a secret of enough length"
-	r := newRig(t, func(c *api.Config) { c.AdminPassword, c.ClusterSecret = "", secret })
+	r := newRig(t, func(c *api.Config) { c.Credentials.Set("", secret) })
 	token := header("Authorization", "Bearer "+wire.ClusterToken(secret))
 	requireJSON(t, `{"success":"true"}`, r.post("/admin/cluster/init", "", token))
 	require.Equal(t, "nothing to skip", requireError(t, 409, "Refused", r.post("/admin/cluster/skip-recovery", "", token)))

@@ -58,7 +58,7 @@ func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	running.Go(func() { client.Run(t.Context()) })
 	t.Cleanup(running.Wait)
 	config := api.Config{Net: network, Config: admin.Config{
-		Operator: operator{}, AdminPassword: password,
+		Operator: operator{}, Credentials: new(admin.Credentials).Set(password, ""),
 		Backend: web.Backend{Control: client, Outbound: outbound.New(outbound.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
 			return nil, errors.New("no route to 10.1.2.3")
 		}})},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"driftwood.example/driftwood/internal/api/admin"
 	"driftwood.example/driftwood/internal/api/port"
@@ -39,6 +40,7 @@ type Server struct {
 	mux     *http.ServeMux
 	survey  *survey.Survey
 	metrics http.Handler
+	proxy   atomic.Pointer[untrustedProxy] // the last that was seen
 }
 
 // New returns a Server, and registers its calls between nodes.
@@ -89,6 +91,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
+	s.noticeProxy(r)
 	s.mux.ServeHTTP(w, r)
 }
 

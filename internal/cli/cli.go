@@ -4,9 +4,11 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
@@ -44,8 +46,11 @@ func (versionCommand) Run(version Version) error {
 // valueless matches what kong says of a flag that ends the line, or that another flag follows.
 var valueless = regexp.MustCompile(`^(--[\w-]+): expected \w+ value but got "(EOL|--)`)
 
+// HangUps has each SIGHUP.
+type HangUps <-chan os.Signal
+
 // Run carries out a command line. If that fails, it prints why and ends the process.
-func Run(ctx context.Context, version Version, args []string) {
+func Run(ctx context.Context, version Version, args []string, hangUps HangUps) {
 	switch {
 	case len(args) == 0:
 		args = []string{"--help"}
@@ -59,7 +64,7 @@ func Run(ctx context.Context, version Version, args []string) {
 		kong.Description("A relay for the AT Protocol: it reads hosts, verifies every commit, and serves one sequenced feed."),
 		kong.DefaultEnvars("DRIFTWOOD"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(version),
+		kong.Bind(version, hangUps),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)
 	command, err := parser.Parse(args)
@@ -68,4 +73,20 @@ func Run(ctx context.Context, version Version, args []string) {
 	}
 	parser.FatalIfErrorf(err)
 	command.FatalIfErrorf(command.Run())
+}
+
+// strayVariables names those that look like settings, and that no command reads.
+func strayVariables(app *kong.Application, environment []string) (strays []string) {
+	known := []string{"DRIFTWOOD_ADMIN_PASSWORD", "DRIFTWOOD_OLD_ADMIN_PASSWORD", "DRIFTWOOD_CLUSTER_SECRET", "DRIFTWOOD_PREVIOUS_CLUSTER_SECRET"}
+	for _, command := range app.Leaves(false) {
+		for _, flag := range slices.Concat(command.AllFlags(false)...) {
+			known = append(known, flag.Envs...)
+		}
+	}
+	for _, assignment := range environment {
+		if name, _, _ := strings.Cut(assignment, "="); strings.HasPrefix(name, "DRIFTWOOD_") && !slices.Contains(known, name) {
+			strays = append(strays, name)
+		}
+	}
+	return strays
 }

@@ -10,10 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
+	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node"
-	"driftwood.example/driftwood/internal/system/secret"
 	"driftwood.example/driftwood/internal/system/spill"
 )
 
@@ -41,11 +42,14 @@ type serveCommand struct {
 	output spill.Writer
 }
 
-func (c *serveCommand) Run(ctx context.Context, version Version) error {
+func (c *serveCommand) Run(ctx context.Context, app *kong.Context, version Version, hangUps HangUps) error {
 	defer c.output.Flush()
 	config, err := c.config(version)
 	if err != nil {
 		return err
+	}
+	for _, name := range strayVariables(app.Model, os.Environ()) {
+		config.Log.Warn("a variable is ignored, since no flag has its name: check its spelling", "variable", name)
 	}
 	if err := tuneRuntime(c.Memory, c.EdgeCache); err != nil {
 		return err
@@ -53,19 +57,28 @@ func (c *serveCommand) Run(ctx context.Context, version Version) error {
 	if c.ClusterListen != "" { // a lone node's events meet one collector, and have time to spare
 		go spaceCollections(ctx)
 	}
-	if err = runNode(ctx, config); errors.As(err, new(node.MisnumberedError)) && ctx.Err() == nil {
+	if err = c.runNode(ctx, &config, hangUps); errors.As(err, new(node.MisnumberedError)) && ctx.Err() == nil {
 		config.Log.Warn("starting again, since this folder had forgotten the node's last process")
-		return runNode(ctx, config)
+		return c.runNode(ctx, &config, hangUps)
 	}
 	return err
 }
 
-func runNode(ctx context.Context, config node.Config) error {
-	n, err := node.Open(config)
+func (c *serveCommand) runNode(ctx context.Context, config *node.Config, hangUps HangUps) error {
+	n, err := node.Open(*config)
 	if err != nil {
 		return err
 	}
-	return n.Run(ctx)
+	ended := make(chan error)
+	go func() { ended <- n.Run(ctx) }()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-hangUps:
+			c.reload(n, config)
+		}
+	}
 }
 
 func (c *serveCommand) config(version Version) (config node.Config, err error) {
@@ -90,15 +103,15 @@ func (c *serveCommand) config(version Version) (config node.Config, err error) {
 	if config.Roles, err = model.ParseRoles(c.Roles); err != nil {
 		return config, fmt.Errorf("--roles: %w", err)
 	}
-	if config.AdminPassword, err = secret.Read("DRIFTWOOD_ADMIN_PASSWORD", c.AdminPasswordFile); err != nil {
-		return config, err
-	}
 	if c.TLSCert != "" {
-		if config.TLS, err = followCertificate(c.TLSCert, c.TLSKey, config.Log); err != nil {
-			return config, err
+		if config.Certificate, err = port.FollowCertificate(c.TLSCert, c.TLSKey, config.Log); err != nil {
+			return config, fmt.Errorf("--tls-cert and --tls-key must name a PEM certificate and its key: %w", err)
 		}
 	}
-	err = c.addCluster(&config)
+	if err := c.addCluster(&config); err != nil {
+		return config, err
+	}
+	config.Secrets, err = c.readSecrets(config.Log)
 	return config, err
 }
 
@@ -130,19 +143,7 @@ func (c *serveCommand) addCluster(config *node.Config) (err error) {
 	if len(config.Join) == 0 {
 		return errors.New("--cluster-listen needs --join ADDR,ADDR,ADDR: the cluster addresses of the first sequencers")
 	}
-	previous, err := secret.Read("DRIFTWOOD_PREVIOUS_CLUSTER_SECRET", c.PreviousClusterSecretFile)
-	if err != nil {
-		return err
-	}
-	if previous != "" {
-		config.PreviousSecrets = []string{previous}
-		config.Log.Warn("the previous cluster secret is still accepted: drop it once every node has the new one")
-	}
-	config.ClusterSecret, err = secret.Read("DRIFTWOOD_CLUSTER_SECRET", c.ClusterSecretFile)
-	if err == nil && len(config.ClusterSecret) < rpc.MinSecretLength {
-		err = fmt.Errorf("a cluster needs a secret of %d characters or more: set DRIFTWOOD_CLUSTER_SECRET to the same value on every node, such as the output of `openssl rand -hex 32`", rpc.MinSecretLength)
-	}
-	return err
+	return nil
 }
 
 func (c *serveCommand) logger() *slog.Logger {

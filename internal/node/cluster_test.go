@@ -14,7 +14,7 @@ import (
 func open(t *testing.T) *Node {
 	n, err := Open(Config{
 		Data: t.TempDir(), Roles: model.Sequencer, Log: slog.New(slog.DiscardHandler), Listen: "127.0.0.1:0",
-		ClusterListen: "127.0.0.1:0", ClusterSecret: "a secret for the tests", DirectoryURLs: []string{"http://127.0.0.1:1"},
+		ClusterListen: "127.0.0.1:0", Secrets: Secrets{ClusterSecret: "a secret for the tests"}, DirectoryURLs: []string{"http://127.0.0.1:1"},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, n.close()) })

@@ -150,5 +150,9 @@ func (n *Node) conditions() (c conditions) {
 	if n.ingest != nil {
 		c.say(caveat, n.ingest.Warning())
 	}
+	if n.Certificate != nil {
+		c.say(caveat, n.Certificate.Warning())
+	}
+	c.say(caveat, n.api.Warning())
 	return c
 }

@@ -4,11 +4,11 @@ package node
 
 import (
 	"cmp"
-	"crypto/tls"
 	"log/slog"
 	"net/netip"
 	"time"
 
+	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -56,16 +56,14 @@ type Config struct {
 	Zone          model.Zone    `group:"Cluster" placeholder:"NAME" help:"The zone that this machine is in. Copies and votes are spread over the zones, so that any one of three can be lost."`
 	RepairAfter   time.Duration `group:"Cluster" default:"30s" help:"How long a node may be down before others take over its copies and its vote."`
 
-	Version         string         `kong:"-"`
-	Roles           model.Roles    `kong:"-"`
-	MaxDisk         int64          `kong:"-"`
-	MaxKept         int64          `kong:"-"`
-	Log             *slog.Logger   `kong:"-"`
-	TLS             *tls.Config    `kong:"-"` // nil for plain HTTP
-	TrustedProxies  []netip.Prefix `kong:"-"`
-	AdminPassword   string         `kong:"-"`
-	ClusterSecret   string         `kong:"-"`
-	PreviousSecrets []string       `kong:"-"` // one, while the secret is being rotated
+	Version        string            `kong:"-"`
+	Roles          model.Roles       `kong:"-"`
+	MaxDisk        int64             `kong:"-"`
+	MaxKept        int64             `kong:"-"`
+	Log            *slog.Logger      `kong:"-"`
+	Certificate    *port.Certificate `kong:"-"` // nil for plain HTTP
+	TrustedProxies []netip.Prefix    `kong:"-"`
+	Secrets        Secrets           `kong:"-"`
 }
 
 // extentAge is how long an extent is written to. It is released only after that, once its events are rewritten.

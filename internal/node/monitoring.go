@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/system/congestion"
@@ -27,6 +30,16 @@ func (n *Node) linger() {
 		n.Log.Info("not ready, and stopping soon", "linger", n.Linger)
 		time.Sleep(n.Linger)
 	}
+}
+
+func (n *Node) watchCertificate() {
+	opts := prometheus.GaugeOpts{Name: "driftwood_certificate_left_seconds", Help: "The time until --tls-cert expires; infinite without one."}
+	n.metrics.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 {
+		if n.Certificate == nil {
+			return math.Inf(1)
+		}
+		return n.Certificate.Left().Seconds()
+	}))
 }
 
 func (n *Node) listenForMetrics() (err error) {

@@ -150,6 +150,6 @@ func (n *Node) handOver() {
 }
 
 func (n *Node) serveHTTP(ctx context.Context) error {
-	server, listener := port.New(n.public, port.Config{Handler: n.api, TLS: n.TLS, Requests: files.Shares().Requests, Consumers: n.consumerSlots, Log: n.Log})
+	server, listener := port.New(n.public, port.Config{Handler: n.api, TLS: n.Certificate.TLS(), Requests: files.Shares().Requests, Consumers: n.consumerSlots, Log: n.Log})
 	return serveUntil(ctx, server, listener)
 }

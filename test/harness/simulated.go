@@ -136,7 +136,7 @@ func runCopy(t *testing.T, env ...string) (string, error) {
 var simulatedEnv = []string{"GOMAXPROCS=1", "GOMEMLIMIT=off", "GOGC=100"}
 
 func startSimulated(machine *kernel.Machine, env, args []string, output io.Writer) *kernel.Process {
-	return machine.Start(append(environment(env), simulatedEnv...), output, func(ctx context.Context) { cli.Run(ctx, cli.VersionOf(""), args) })
+	return machine.Start(append(environment(env), simulatedEnv...), output, func(ctx context.Context) { cli.Run(ctx, cli.VersionOf(""), args, nil) })
 }
 
 func runSimulated(t *testing.T, env, args []string) (string, error) {

@@ -3,6 +3,7 @@
 package interop
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/johannesboyne/gofakes3"
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +32,7 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // watched is a relay that Prometheus scrapes, with one host that writes steadily.
@@ -169,6 +172,35 @@ var faults = map[string]func(*watched){
 		w.start(100)
 		w.fires(func() { bucket.SetFault(fakebucket.Refuse(http.StatusForbidden, "AccessDenied")) }, "WindowUpkeepFails")
 		w.fires(func() { w.silent.Store(true) }, "FeedStalled")
+	},
+	"replays": func(w *watched) {
+		n, bucket := w.nodeWithBucket()
+		w.start(100)
+		w.await(w.T, fmt.Sprintf(`driftwood_cluster_segments_archived{job=%q} > 2`, w.job))
+		var replaying sync.WaitGroup
+		w.Cleanup(replaying.Wait)
+		w.fires(func() {
+			n.Stop(w.T)
+			require.NoError(w, os.RemoveAll(filepath.Join(n.Data, "extents")))
+			bucket.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, ".segment") }))
+			n.Start(w.T)
+			replaying.Go(func() {
+				for wait.Sleep(w.Context(), time.Second) {
+					if conn, _, _, err := ws.Dial(w.Context(), "ws://"+n.Listen+"/xrpc/com.atproto.sync.subscribeRepos?cursor=0"); err == nil {
+						context.AfterFunc(w.Context(), func() { conn.Close() })
+					}
+				}
+			})
+		}, "ReplaysFail")
+	},
+	"certificate": func(w *watched) {
+		n, file := w.node(), filepath.Join(w.TempDir(), "pair.pem")
+		w.start(100)
+		w.fires(func() {
+			testkit.WriteCertificate(w.T, file, time.Hour, time.Hour)
+			n.Stop(w.T)
+			n.Start(w.T, "--tls-cert", file, "--tls-key", file)
+		}, "CertificateExpires")
 	},
 	"lost-object": func(w *watched) {
 		n, bucket := w.nodeWithBucket()

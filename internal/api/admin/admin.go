@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
-	"sync"
+	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +20,7 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 // ErrClusterExists makes a request to create the cluster succeed, with a caveat.
@@ -50,7 +51,7 @@ type Config struct {
 	Metrics  prometheus.Gatherer
 	Log      *slog.Logger
 
-	AdminPassword, ClusterSecret string
+	Credentials *Credentials
 }
 
 type api struct {
@@ -125,24 +126,21 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) (metrics htt
 	routes.Handle("GET /admin/debug/pprof/", http.StripPrefix("/admin", http.HandlerFunc(pprof.Index)))
 	routes.Handle("GET /admin/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	routes.Handle("GET /admin/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
-	token := sync.OnceValue(func() string {
-		if a.ClusterSecret == "" {
-			return ""
-		}
-		return wire.ClusterToken(a.ClusterSecret)
-	})
-	mux.Handle("/admin/", a.guard(routes, nil))
-	mux.Handle("/admin/cluster", a.guard(routes, token))
-	mux.Handle("/admin/cluster/", a.guard(routes, token))
+	mux.Handle("/admin/", a.guard(routes, false))
+	mux.Handle("/admin/cluster", a.guard(routes, true))
+	mux.Handle("/admin/cluster/", a.guard(routes, true))
 	return metrics
 }
 
 // done is the answer of a route that has nothing to report but success.
 var done = wire.Done{Success: "true"}
 
-// record leaves a trail of what operators changed.
-func (a *api) record(c *web.Call, subject string) {
+// record leaves a trail of what operators changed. It goes straight to the handler, so that no --log-level hides it.
+func (a *api) record(c *web.Call, subject string, details ...any) {
 	if c.OK() {
-		a.Log.Info("an operator made a change", "request", c.URL.RequestURI(), "subject", subject, "from", c.RemoteAddr)
+		line := slog.NewRecord(time.Now(), slog.LevelInfo, "an operator made a change", 0)
+		line.Add("request", c.URL.RequestURI(), "subject", subject, "from", admit.ClientAddress(c.Request, a.TrustedProxies))
+		line.Add(details...)
+		_ = a.Log.Handler().Handle(c.Context(), line) // the log counts the lines that it drops
 	}
 }

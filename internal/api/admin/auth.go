@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,6 +19,25 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 )
+
+// Credentials are what opens the admin API. They may be set again while it serves.
+type Credentials struct{ inUse atomic.Pointer[credentials] }
+
+type credentials struct {
+	password string
+	token    func() string // it is slow to derive, and empty on a lone node
+}
+
+// Set returns c.
+func (c *Credentials) Set(password, clusterSecret string) *Credentials {
+	c.inUse.Store(&credentials{password, sync.OnceValue(func() string {
+		if clusterSecret == "" {
+			return ""
+		}
+		return wire.ClusterToken(clusterSecret)
+	})})
+	return c
+}
 
 // An address gets this many wrong passwords, and then one for each guessEvery.
 const (
@@ -62,8 +83,8 @@ func (a *api) charge(r *http.Request, wrong bool) error {
 	return nil
 }
 
-// guard lets through the admin password, or the cluster token if one is given.
-func (a *api) guard(next http.Handler, token func() string) http.Handler {
+// guard lets through the admin password, and the cluster token if it is told to.
+func (a *api) guard(next http.Handler, takesToken bool) http.Handler {
 	// A browser repeats Basic credentials by itself, whichever site made the request.
 	crossSite := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -76,10 +97,10 @@ func (a *api) guard(next http.Handler, token func() string) http.Handler {
 			refuse(w, r, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
 			return
 		}
-		triedToken := hasBearer && token != nil
-		right := user == "admin" && matches(password, a.AdminPassword) || triedToken && matches(bearer, token())
+		own, triedToken := a.Credentials.inUse.Load(), hasBearer && takesToken
+		right := user == "admin" && matches(password, own.password) || triedToken && matches(bearer, own.token())
 		// A token where none opens anything guesses at nothing. The commands send theirs before the password.
-		guess := triedToken && token() != "" || !hasBearer && r.Header.Get("Authorization") != ""
+		guess := triedToken && own.token() != "" || !hasBearer && r.Header.Get("Authorization") != ""
 		switch err := a.charge(r, guess && !right); {
 		case err != nil:
 			refuse(w, r, err)
@@ -87,7 +108,7 @@ func (a *api) guard(next http.Handler, token func() string) http.Handler {
 			defer port.Spare(r)()
 			next.ServeHTTP(w, r)
 		default:
-			refuse(w, r, a.turnAway(w, triedToken))
+			refuse(w, r, own.turnAway(w, triedToken))
 		}
 	})
 }
@@ -101,11 +122,11 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	web.Fail(w, err)
 }
 
-func (a *api) turnAway(w http.ResponseWriter, triedToken bool) error {
+func (c *credentials) turnAway(w http.ResponseWriter, triedToken bool) error {
 	switch {
 	case triedToken:
 		return web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's")
-	case a.AdminPassword == "":
+	case c.password == "":
 		return web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set")
 	default:
 		w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -25,7 +26,7 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 			answer.DroppedThrough = placeBeforeUnban(c, decision.Subject)
 		}
 		web.Ask(c, control.Moderate, decision)
-		a.record(c, decision.Subject)
+		a.record(c, cmp.Or(decision.Subject, "*"), limitsOf(decision)...)
 		if decision.Action != control.LimitHost && decision.Action != control.LimitDomain {
 			answer.Saving = saving(c)
 		}
@@ -34,6 +35,16 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 		}
 		return answer
 	}
+}
+
+func limitsOf(decision control.Moderation) (details []any) {
+	if decision.Accounts != nil {
+		details = append(details, "accounts", shownLimit(*decision.Accounts))
+	}
+	if decision.EventsPerSecond != nil {
+		details = append(details, "rate", *decision.EventsPerSecond)
+	}
+	return details
 }
 
 func readTakedown(c *web.Call) control.Moderation {

@@ -58,7 +58,7 @@ func (n *Network) over(ctx context.Context, to route, call func(*carrier) error)
 
 // carrierTo waits only for a route's first dial. Once that has failed, calls fail at once until a later one succeeds.
 func (n *Network) carrierTo(ctx context.Context, to route) (*carrier, error) {
-	if n.tls == nil || n.open.Err() != nil {
+	if n.keys.Load() == nil || n.open.Err() != nil {
 		return nil, errors.New("this node has no open cluster port")
 	}
 	n.mu.Lock()
@@ -113,9 +113,10 @@ func (n *Network) connect(addr string) (*carrier, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := n.handshake(ctx, raw, tls.Client)
+	keys := n.keys.Load()
+	conn, err := keys.handshake(ctx, raw, tls.Client)
 	if err != nil {
 		return nil, err
 	}
-	return &carrier{frame(conn, callerPatience, nil), n.self}, nil
+	return &carrier{keys.bind(frame(conn, callerPatience, nil)), n.self}, nil
 }

@@ -44,18 +44,19 @@ func (n *Network) accept(listener net.Listener) {
 		go func() {
 			ctx, cancel := context.WithTimeout(n.open, handshakeTimeout)
 			defer cancel()
-			conn, err := n.handshake(ctx, raw, tls.Server)
+			keys := n.keys.Load()
+			conn, err := keys.handshake(ctx, raw, tls.Server)
 			if place.Leave(); err == nil {
-				n.serveFramed(conn)
+				keys.bind(n.serveFramed(conn))
 			}
 		}()
 	}
 }
 
 // handshake closes the connection if it fails.
-func (n *Network) handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (gatheredConn, error) {
+func (k *keys) handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (gatheredConn, error) {
 	below := &gather.Conn{TCPConn: raw.(*net.TCPConn)}
-	secure := side(below, n.tls)
+	secure := side(below, k.tls)
 	err := secure.HandshakeContext(ctx)
 	if err == nil && secure.ConnectionState().NegotiatedProtocol != mux.Protocol {
 		err = ErrOldProgram

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/pbkdf2"
 	"crypto/rand"
@@ -9,6 +10,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+
+	"driftwood.example/driftwood/internal/cluster/rpc/mux"
 )
 
 // MinSecretLength is the fewest characters in a cluster secret.
@@ -16,6 +19,25 @@ const MinSecretLength = 16
 
 // stretchRounds slows the guessing of a weak secret from the public key.
 const stretchRounds = 100_000
+
+// keys are those of the secrets that are in use, until they are retired.
+type keys struct {
+	tls    *tls.Config
+	inUse  context.Context
+	retire context.CancelFunc
+}
+
+func newKeys(config *tls.Config) *keys {
+	inUse, retire := context.WithCancel(context.Background())
+	return &keys{config, inUse, retire}
+}
+
+// bind ends a connection once the keys that it was made with are retired.
+func (k *keys) bind(conn *mux.Conn) *mux.Conn {
+	stop := context.AfterFunc(k.inUse, func() { conn.Close() })
+	context.AfterFunc(conn.Context(), func() { stop() })
+	return conn
+}
 
 // tlsConfig derives a key pair from each secret: the current one and, during a
 // rotation, the previous one. A node proves that it holds the current key, in a
@@ -42,6 +64,7 @@ func tlsConfig(secrets ...string) (*tls.Config, error) {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: keys[0]}},
+		NextProtos:             []string{mux.Protocol, oldProtocol},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // VerifyConnection pins the keys instead

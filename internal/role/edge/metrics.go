@@ -26,7 +26,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts(opts(name, help)) }
 	gauge := func(name, help string) prometheus.GaugeOpts { return prometheus.GaugeOpts(opts(name, help)) }
-	return &metrics{
+	m := &metrics{
 		Metrics: stream.Metrics{
 			Events:       with.NewCounter(counter("sent_events_total", "Events sent to consumers.")),
 			Bytes:        with.NewCounter(counter("sent_bytes_total", "Bytes sent to consumers.")),
@@ -44,6 +44,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		asked:     with.NewCounterVec(counter("asked_blocks_total", "Blocks that another edge was asked to compress."), []string{"outcome"}),
 		renders:   with.NewCounterVec(counter("rendered_events_total", "Events turned into JSON or compressed. Consumers share the work."), []string{"form"}),
 	}
+	m.Disconnects.WithLabelValues(stream.Unreadable) // an alert sees the first only as a rise from 0
+	return m
 }
 
 func (m *metrics) rendered(form render.Form, events int) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -38,16 +39,19 @@ func (e *streamError) Error() string { return e.name + ": " + e.message }
 // These errors have close codes of their own.
 const invalidMessage, messageTooLarge = "InvalidMessage", "MessageTooLarge"
 
-const updateTooSlow = "UpdateTooSlow"
+const updateTooSlow, consumerTooSlow = "UpdateTooSlow", "ConsumerTooSlow"
 
 var closeCodes = map[string]ws.StatusCode{invalidMessage: ws.StatusInvalidFramePayloadData, messageTooLarge: ws.StatusMessageTooBig}
 
 func tooSlow(format string, args ...any) error {
-	return &streamError{"ConsumerTooSlow", fmt.Sprintf(format, args...)}
+	return &streamError{consumerTooSlow, fmt.Sprintf(format, args...)}
 }
 
 // errUnreadable wraps a failure to read the log, which another node may not have.
 var errUnreadable = errors.New("this node cannot read the log")
+
+// Unreadable is the reason under which that is counted.
+const Unreadable = "Unreadable"
 
 var errUnsettled = errors.New("the relay has restarted, and cannot yet tell whether it has lost the events at this cursor: try again with the same one")
 
@@ -94,6 +98,7 @@ func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds, atOnce 
 	case err == nil:
 		return nil
 	case !refused:
+		c.hub.Metrics.Disconnects.WithLabelValues(Unreadable).Inc()
 		return admit.Unavailable(errUnreadable)
 	case named.name == "OutdatedCursor":
 		return &admit.Refusal{Status: http.StatusBadRequest, Name: "CursorTooOld", Message: named.message}
@@ -170,7 +175,7 @@ func (a *attendance) close(cause error) {
 	a.quit()
 	reason := a.dismiss(a.ctx, a.shift, cause)
 	a.hub.Metrics.Disconnects.WithLabelValues(reason).Inc()
-	a.hub.Log.Debug("a consumer left", "address", a.address, "cursor", a.position.Load(), "reason", reason, "error", cause)
+	a.hub.Log.Log(a.ctx, levelOf(reason), "a consumer left", "id", a.id, "address", a.address, "client", a.userAgent, "cursor", a.position.Load(), "reason", reason, "error", cause)
 	select {
 	case <-a.peerGone:
 	case <-time.After(socket.AbandonAfter): // closed sooner, the socket would answer a ping with a reset, which drops the error
@@ -184,6 +189,14 @@ func (a *attendance) close(cause error) {
 	_ = a.setFilter(new(filter.Filter)) // there is always room for less
 	a.end(nil)
 	a.done()
+}
+
+// levelOf leaves a trace of each consumer that the relay has cut off.
+func levelOf(reason string) slog.Level {
+	if reason == errDisconnected.name || reason == consumerTooSlow {
+		return slog.LevelInfo
+	}
+	return slog.LevelDebug
 }
 
 // dismiss tells the consumer why its stream ended, if it can still be told, and
@@ -204,7 +217,7 @@ func (c *Consumer) dismiss(stream, shift context.Context, cause error) (reason s
 	case errors.Is(cause, errUnreadable):
 		c.hub.Log.Warn("a consumer was closed", "cursor", c.position.Load(), "error", cause)
 		_ = c.socket.SendClose(ws.StatusInternalServerError, errUnreadable.Error())
-		return "Unreadable"
+		return Unreadable
 	}
 	c.socket.Abort()
 	return "Left"
