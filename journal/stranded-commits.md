@@ -21,6 +21,18 @@ The change counts at once. The copies go out as soon as consumers have the accou
 
 Only a commit that passed the fence undisputed is copied, and one in doubt still needs a head. A tombstone and an operator's takedown wait for none. Until a cluster is at version 8 there is neither the old wait nor this, and a `#sync` stands in.
 
+## A commit that the move has cut off is a link
+
+`TestThreeNodesWithinThePublicLimit` failed in 4 of 66 runs of its one seed. An account moves, writes once, and moves back 2 s later, just after a second commit. The first is stranded while the answer of its host waits for the directory. The second is still on its way, and is refused. The present host builds on the second, so its head led back to nothing, and the first was dropped although it had passed the fence.
+
+| Option | Outcome |
+|---|---|
+| Let a head's answer skip the fence | Tried before. It only narrows the race, and is how the test came to fail rarely |
+| Let the former host's late answer vouch | Not built. A host that has lost the account mostly names no head, and the rule is that the present host's counts |
+| **Keep the refused commit's claim among the stranded ones, as a link** | Built. It never goes out. Its host could have vouched for the earlier commits while it had the account, so a forged link gains it nothing |
+
+With the link it failed in none of 96 runs. A commit that its reader refuses itself, having heard of the move, is not verified and is no link.
+
 ## What the seeds found
 
 `TestStrandingAmongAllFaults` adds restarts with absent stores, and such changes, to the accounts' simulation. It has one new excuse, for an account that has waited a minute while the stores were away. `TestEveryStrandedCommitGoesOut` has none.

@@ -165,6 +165,37 @@ func TestACommitInDoubtAtAFurtherChangeWaitsForThePresentHostsHead(t *testing.T)
 	}
 }
 
+// The former host's last commit was on its way at the move, so only that commit joins the present head to the one in doubt.
+func TestAHeadLeadsBackThroughACommitThatTheMoveHasCutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		cutOffSince, nextSince int
+		led                    bool
+	}{
+		"it builds on the one in doubt": {cutOffSince: 61, nextSince: 62, led: true},
+		"it passes that one over":       {cutOffSince: 0, nextSince: 62},
+		"the head does not build on it": {cutOffSince: 61, nextSince: 63},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachArrival(t, func(t *testing.T, r *rig) {
+				doubted := r.commit(alice, minute(0), minute(61))
+				r.submit(doubted)
+				r.resolve(alice, hostB, key2)
+				cutOff, next := r.commit(alice, minute(c.cutOffSince), minute(62)), from(hostB, r.commit(alice, minute(c.nextSince), minute(64)))
+				next.Key = key2
+				r.submit(cutOff, next)
+				r.expect()
+				r.check(minute(64))
+				if c.led {
+					r.expect(label(doubted), "alice own identity", label(next)+" as sync")
+				} else {
+					r.expect("alice own identity", label(next)+" as sync")
+				}
+				require.Zero(t, r.get(alice).Parked)
+			})
+		})
+	}
+}
+
 func TestTheDoubtEndsWithASecondHeadThatTheStreamHasBrought(t *testing.T) {
 	afterEachSign(t, func(t *testing.T, r *rig, date tid.TID) {
 		var commits []model.Claim

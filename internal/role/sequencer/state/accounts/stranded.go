@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 // Parked commits go out before a new host or key, and before an inactive status. They cannot while their stores are away,
@@ -66,17 +67,33 @@ func (m *Machine) strand(a open, withDoubted bool) {
 		m.schedule(ledger.Stranded, a, m.Totals.Now)
 	}
 	for _, p := range commits {
-		p.stranded = true
-		var twin parkedCommit
-		m.Check(m.Write.Get(p.key(), ledger.Into(&twin)))
-		if twin.Claim.DID == "" {
-			m.Write.Visible.Set(p.key(), codec.Marshal(p))
-			m.storage.Pin(p.At.Location.Extent, +1)
-			m.change(a).Stranded.Count++
-			if p.Doubted {
-				a.Stranded.Doubted = max(a.Stranded.Doubted, p.Claim.Head.Rev)
-			}
+		if m.addStranded(a, p) && p.Doubted {
+			a.Stranded.Doubted = max(a.Stranded.Doubted, p.Claim.Head.Rev)
 		}
+	}
+}
+
+func (m *Machine) addStranded(a open, p *parkedCommit) (isNew bool) {
+	p.stranded = true
+	var twin parkedCommit
+	m.Check(m.Write.Get(p.key(), ledger.Into(&twin)))
+	if twin.Claim.DID != "" {
+		return false
+	}
+	m.Write.Visible.Set(p.key(), codec.Marshal(p))
+	m.storage.Pin(p.At.Location.Extent, +1)
+	m.change(a).Stranded.Count++
+	return true
+}
+
+// keepAsLink takes a commit that the change has cut off. It never goes out, but the present host's head may lead back
+// to the stranded commits only through it. Their host could have vouched for them itself, so the link gives it no new power.
+func (m *Machine) keepAsLink(a open, c *model.Claim, at storage.Spot) {
+	if a.Stranded.Doubted == 0 || c.Head.Rev <= a.Stranded.Doubted || a.Stranded.Count >= model.MaxParked {
+		return
+	}
+	if first := &m.firstStranded(a).Claim; first.Host == c.Host && first.Key == c.Key {
+		m.addStranded(a, &parkedCommit{Claim: *c, At: at, Doubted: true, suffix: suffixOf(c)})
 	}
 }
 
@@ -127,7 +144,7 @@ func (m *Machine) judgeStranded(a open, named namedHead) {
 	m.eachParked(a, a.Parked.From, collect)
 	m.eachStrandedRow(a.did, 0, collect)
 	for _, p := range lineageOf(a.account, commits, named).led {
-		if p.stranded && p.Doubted {
+		if p.stranded && p.Doubted && p.Fenced {
 			p.Doubted = false
 			m.Write.Visible.Set(p.key(), codec.Marshal(p))
 		}
