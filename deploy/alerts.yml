@@ -28,6 +28,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not serve. Its /xrpc/_health says why."
 
+      - alert: DriftwoodHostsCutOff
+        expr: max by (job) (driftwood_cluster_accounts_cut_off / driftwood_cluster_accounts) >= 0.25
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The hosts of {{ $value | humanizePercentage }} of the accounts are offline or throttled. driftwood hosts list says why."
+
       - alert: DriftwoodReplaysFail
         # The wait is longer than the range, so one failure does not fire.
         expr: sum by (job) (increase(driftwood_edge_disconnects_total{reason="Unreadable"}[2m])) > 0

@@ -37,5 +37,5 @@ func (s *Server) Warning() string {
 	if proxy == nil || time.Since(proxy.seen) > proxyMemory {
 		return ""
 	}
-	return fmt.Sprintf("%s sends X-Forwarded-For, which is not believed, so no ban or limit by address holds for its clients: if it is your proxy, add it to --trusted-proxies", proxy.address)
+	return fmt.Sprintf("%s sends X-Forwarded-For, which is not believed, so no ban or limit by address holds for its clients: add it to --trusted-proxies only if it is an HTTP proxy of yours that sets that header", proxy.address)
 }

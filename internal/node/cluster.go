@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -242,6 +243,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	}
 	if service := n.sequencer.Load(); service != nil {
 		service.Measure(&beat.Vitals)
+		beat.Vitals.Laxity = n.laxity()
 	}
 	beat.Vitals.Progress = n.probes.Progress()
 	if n.ingest != nil {
@@ -286,4 +288,15 @@ func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.
 		beatReply.View = nil
 	}
 	return &beatReply, nil
+}
+
+func (c *Config) laxity() string {
+	var flags []string
+	if c.DirectoryLag > 0 {
+		flags = append(flags, "--directory-lag="+c.DirectoryLag.String())
+	}
+	if c.DirectoryOutage == "flow" {
+		flags = append(flags, "--directory-outage=flow")
+	}
+	return strings.Join(flags, " ")
 }

@@ -146,6 +146,9 @@ func (n *Node) conditions() (c conditions) {
 	c.when(reply.OfflineHosts, stalled, "no host is connected, so no event comes in")
 	c.say(caveat, reply.KeptWarning)
 	c.say(caveat, reply.DiskWarning)
+	for _, warning := range reply.Warnings {
+		c.say(caveat, warning)
+	}
 	c.when(reply.NoHosts, caveat, wire.NoHostsYet)
 	if n.ingest != nil {
 		c.say(caveat, n.ingest.Warning())

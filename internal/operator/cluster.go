@@ -184,7 +184,15 @@ func summary(c wire.Cluster) [][]string {
 		retention += fmt.Sprintf("; the disks have room for %s without the bucket", span(c.BufferSeconds))
 	}
 	hosts := wire.List(slices.Sorted(maps.Keys(c.Hosts)), func(status string) string { return count(c.Hosts[status]) + " " + status })
-	halts := wire.List(c.Halts, func(report string) []string { return []string{"Halted", report} })
+	troubles := wire.List(c.Halts, func(report string) []string { return row("Halted", report) })
+	for _, warning := range c.Warnings {
+		troubles = append(troubles, row("Warning", warning))
+	}
+	for _, n := range c.Nodes {
+		if n.Laxity != "" {
+			troubles = append(troubles, row("Old hosts", "can be relayed while "+n.Addr+" leads, since it has "+n.Laxity))
+		}
+	}
 	return append([][]string{
 		{"Leader", fmt.Sprintf("%s, term %d", c.Leader, c.Term)},
 		{"Version", clusterVersion(c)},
@@ -194,5 +202,5 @@ func summary(c wire.Cluster) [][]string {
 		{"Hosts", cmp.Or(strings.Join(hosts, ", "), "none: add one with `driftwood hosts add HOST`")},
 		{"Accounts", fmt.Sprintf("%s, of which %s await a check and %s are held over a limit", count(c.Accounts), count(c.Marked), count(c.Held))},
 		{"Directory", cmp.Or(c.DirectoryProblem, "followed")},
-	}, halts...)
+	}, troubles...)
 }

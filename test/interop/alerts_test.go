@@ -193,6 +193,11 @@ var faults = map[string]func(*watched){
 			})
 		}, "ReplaysFail")
 	},
+	"hosts": func(w *watched) {
+		n := w.node()
+		w.start(100)
+		w.fires(func() { n.Do(w.T, "hosts", "limit", w.host.Name, "--rate", "0.01") }, "HostsCutOff")
+	},
 	"certificate": func(w *watched) {
 		n, file := w.node(), filepath.Join(w.TempDir(), "pair.pem")
 		w.start(100)

@@ -60,6 +60,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("cluster_accounts", "Accounts on all hosts.", float64(c.Accounts), nil)
 	gauge("cluster_accounts_marked", "Accounts that await a check against their host.", float64(c.Marked), nil)
 	gauge("cluster_accounts_held", "Accounts that are over their host's limit.", float64(c.Held), nil)
+	gauge("cluster_accounts_cut_off", "Accounts whose hosts are offline or throttled.", float64(c.CutOff), nil)
 	for name, ranking := range map[string]wire.Ranking{"new_accounts": c.Leaders.NewAccounts, "events": c.Leaders.Events, "bytes": c.Leaders.Bytes} {
 		for _, leader := range ranking.Hosts {
 			gauge("cluster_host_"+name, "In the last five minutes, for the ten hosts that have the most.", float64(leader.Count), prometheus.Labels{"host": leader.Host})

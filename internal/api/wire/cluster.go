@@ -32,10 +32,12 @@ type Cluster struct {
 	Accounts         int64          `json:"accounts"`
 	Marked           int64          `json:"marked"`
 	Held             int64          `json:"held"`
+	CutOff           int64          `json:"cutOff"` // accounts whose hosts are offline or throttled
 	Leaders          Leaders        `json:"leaders"`
 	DirectoryProblem string         `json:"directoryProblem,omitempty"`
 	// Halts are why no event can get a seq just now.
-	Halts []string `json:"halts,omitempty"`
+	Halts    []string `json:"halts,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Zone says whether the cluster would survive the loss of a zone now, and if not why.
@@ -68,12 +70,14 @@ type Node struct {
 	Version int    `json:"version"`
 	// Conditions holds any of: down, stopping, draining, disk full, disk failing, bad clock, lagging, and "degraded: " with a cause.
 	Conditions []string `json:"conditions"`
-	Hosts      int      `json:"hosts"`
-	Extents    int      `json:"extents"`
-	Consumers  int      `json:"consumers"`
-	Stored     int64    `json:"stored"`
-	DiskFree   int64    `json:"diskFree"`
-	DiskTotal  int64    `json:"diskTotal"`
+	// Laxity is the flags with which it would let an old host be relayed, as leader.
+	Laxity    string `json:"laxity,omitempty"`
+	Hosts     int    `json:"hosts"`
+	Extents   int    `json:"extents"`
+	Consumers int    `json:"consumers"`
+	Stored    int64  `json:"stored"`
+	DiskFree  int64  `json:"diskFree"`
+	DiskTotal int64  `json:"diskTotal"`
 }
 
 // NodeChange names a node by its id or its cluster address.

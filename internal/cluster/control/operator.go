@@ -182,6 +182,7 @@ type ClusterStatus struct {
 	Leaders                               Leaders
 	LiveRate                              LiveRate
 	Accounts, Marked, Held                int64
+	CutOff                                int64 `cbor:",omitempty"` // accounts whose hosts are offline or throttled
 	Window                                WindowStatus
 	DirectoryProblem                      string
 	Records                               *RecordsStatus `cbor:",omitempty"` // nil while none are kept

@@ -19,6 +19,7 @@ type bulletin struct {
 	noHosts, offlineHosts, unreadable bool
 	votersFull, noReader, noneStored  bool
 	keptWarning                       string
+	warnings                          []string
 	witnesses                         []string
 	unstored                          []model.NodeID
 	archive                           model.ArchiveStatus
@@ -27,7 +28,7 @@ type bulletin struct {
 func (b *bulletin) tell(reply *control.HeartbeatReply) {
 	reply.NoHosts, reply.OfflineHosts, reply.Unreadable = b.noHosts, b.offlineHosts, b.unreadable
 	reply.VotersFull, reply.NoReader, reply.NoneStored = b.votersFull, b.noReader, b.noneStored
-	reply.KeptWarning = b.keptWarning
+	reply.KeptWarning, reply.Warnings = b.keptWarning, b.warnings
 	reply.Witnesses, reply.Unstored, reply.Archive = b.witnesses, b.unstored, b.archive
 }
 
@@ -36,6 +37,7 @@ func (o *leadership) keepBulletin() leading.Duty {
 	began, wasUnreadable := time.Now(), false
 	next := bulletin{archive: o.upkeep.ArchiveStatus()}
 	o.bulletin.Store(new(next))
+	cutOffWarning := o.hosts.WatchCutOff()
 	return leading.Every(control.HeartbeatInterval, leading.OneIn(10, func() error {
 		// An extent that has just moved counts as unreadable until its stores report it, so that must show twice in a row.
 		unreadable := o.someUnreadable()
@@ -43,6 +45,9 @@ func (o *leadership) keepBulletin() leading.Duty {
 		if time.Since(began) >= reportsWithin {
 			next.noHosts, next.offlineHosts = o.hosts.ReadsNoHost()
 		}
+		return nil
+	}), leading.OneIn(100, func() error {
+		next.warnings = model.Without([]string{cutOffWarning(), o.laxityWarning()}, "")
 		return nil
 	}), leading.OneIn(3, func() error {
 		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keeping.Warning()
@@ -64,4 +69,18 @@ func (o *leadership) someUnreadable() bool {
 	summary := o.State.Summary()
 	return slices.ContainsFunc(summary.View.Nodes, func(n model.Node) bool { return n.HasFiles() && (n.Down || n.Failing) }) &&
 		plan.TakeCensus(summary.View, o.State.Catalog(), summary.Bounds.Spent(), summary.Now).Unavailable > 0
+}
+
+// laxityWarning is set while P3 depends on which sequencer leads. Those of an earlier release do not tell.
+func (o *leadership) laxityWarning() string {
+	laxities := map[string]bool{}
+	for _, n := range o.State.Summary().View.Nodes {
+		if vitals := o.Contacts.Vitals(n.ID); n.Roles.Has(model.Sequencer) && !n.Down && vitals.Version >= model.Version8 {
+			laxities[vitals.Laxity] = true
+		}
+	}
+	if len(laxities) < 2 {
+		return ""
+	}
+	return "the sequencers differ in --directory-lag or --directory-outage, so an election changes whether an old host can be relayed: give all the same"
 }

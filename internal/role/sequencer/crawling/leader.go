@@ -55,6 +55,7 @@ func (l *Leader) Count(status *control.ClusterStatus, known int) {
 	if recent := l.traffic.Load(); recent != nil {
 		status.Leaders, status.LiveRate = recent.leaders, recent.rate
 	}
+	status.CutOff, _ = l.CutOff()
 	dormant := known
 	for h := range l.State.HostsInTurn(0) {
 		status.Hosts[l.reports.status(&h)]++

@@ -30,7 +30,7 @@ func (l *Leader) ReportHosts(_ context.Context, reports *[]model.HostReport) (*c
 }
 
 func (l *Leader) describe(h model.Host) control.HostInfo {
-	info := control.HostInfo{Host: h, Status: l.reports.status(&h), Report: l.reports.get(&h)}
+	info := control.HostInfo{Host: h, Status: l.reports.status(&h), Report: l.reports.shown(&h)}
 	info.Report.Connected = info.Report.Connected && !h.Banned
 	return info
 }

@@ -1,6 +1,7 @@
 package crawling
 
 import (
+	"cmp"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ type hostReports struct {
 // keptReport takes a quarter of the room if all that it says is why a host is offline, as most do.
 type keptReport struct {
 	name, problem   string
+	formerProblem   string // the last reader's, while a new one has yet to connect or fail
 	since, nextDial time.Time
 	whole           *model.HostReport
 	connected       bool // as in whole, which a walk of all hosts is spared
@@ -42,8 +44,11 @@ func (k *keptReport) report(id model.HostID) model.HostReport {
 }
 
 func (k *keptReport) set(report model.HostReport) {
-	spare := k.whole
+	last, spare := *k, k.whole
 	*k = keptReport{name: report.Name, problem: report.Problem, since: report.Since, nextDial: report.NextDial, connected: report.Connected}
+	if last.name == k.name && !last.connected && !k.connected && k.problem == "" {
+		k.formerProblem = cmp.Or(last.problem, last.formerProblem)
+	}
 	if k.report(report.Host) == report {
 		return
 	}
@@ -122,6 +127,17 @@ func (r *hostReports) get(h *model.Host) (report model.HostReport) {
 	defer r.mu.RUnlock()
 	if kept := r.find(h); kept != nil {
 		report = kept.report(h.ID)
+	}
+	return report
+}
+
+// shown is get for operators, who still want to know why a host was offline at its last reader.
+func (r *hostReports) shown(h *model.Host) (report model.HostReport) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if kept := r.find(h); kept != nil {
+		report = kept.report(h.ID)
+		report.Problem = cmp.Or(report.Problem, kept.formerProblem)
 	}
 	return report
 }
