@@ -61,9 +61,10 @@ regress:
 coverage:
 	@test/coverage $(REGRESS)
 
-# From the earlier releases, which it builds from git history, to this tree.
+# From the earlier releases, which it builds from git history, to this tree. UPGRADE may choose tests, with -run or -skip.
+UPGRADE ?=
 upgrade:
-	go test -tags upgrade -count=1 -timeout 30m ./test/upgrade
+	go test -tags upgrade -count=1 -timeout 30m ./test/upgrade $(UPGRADE)
 
 # Twice, since a build tag swaps files in and out. The second pass needs libsecp256k1-dev.
 lint:
