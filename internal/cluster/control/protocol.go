@@ -46,7 +46,15 @@ var (
 	Identities = rpc.Method[[]string, []StoredIdentity]{Name: "sequencer.Identities", Lane: rpc.Live}
 	// Lookup asks the directory about a DID, after the call began, and returns once the answer is stored.
 	Lookup = rpc.Method[string, model.Identity]{Name: "sequencer.Lookup", Lane: rpc.Live}
+	// SpareLookup returns when the cluster's budget has room for a lookup that no event waits for. It needs Version8.
+	SpareLookup = rpc.Method[Spare, None]{Name: "sequencer.SpareLookup", Lane: rpc.Bulk}
 )
+
+// Spare is a lookup that no event waits for.
+type Spare struct {
+	// Own is set if the caller asks the directory itself, and not by way of Lookup.
+	Own bool `cbor:",omitempty"`
+}
 
 // ExtentRequest asks for an extent, if possible on stores other than Avoid.
 type ExtentRequest struct {

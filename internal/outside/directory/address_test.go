@@ -10,7 +10,7 @@ import (
 
 func TestAPasswordInTheURLIsNotLogged(t *testing.T) {
 	var log strings.Builder
-	x := newExporter(nil, "https://relay:hunter2@plc.test", false)
+	x := newExporter(nil, "https://relay:hunter2@plc.test", &Config{})
 	slog.New(slog.NewTextHandler(&log, nil)).Warn("trouble", "url", x.url+"/export")
 	require.Contains(t, log.String(), "@plc.test/export")
 	require.NotContains(t, log.String(), "hunter2")

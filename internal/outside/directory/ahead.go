@@ -117,7 +117,7 @@ func (f *follower) opsBetweenPages() float64 {
 	if f.source.spares(2) {
 		return f.source.flow.opsIn(f.poll.slowest)
 	}
-	return f.source.flow.opsIn(max(f.poll.slowest, requestCost))
+	return f.source.flow.opsIn(max(f.poll.slowest, f.source.scaled(requestCost)))
 }
 
 // busy reports that a ceiling should take fewer requests than reading on. After a page, the next alone may do.

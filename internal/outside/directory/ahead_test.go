@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // underLoad publishes operations at random moments while a busy relay asks for round trips, of which none may
@@ -47,11 +45,18 @@ func reference(roundTrip time.Duration) *fakeFeed {
 	return &fakeFeed{roundTrip: roundTrip, dated: true, unsequenced: 40 * time.Millisecond, clock: time.Hour}
 }
 
-func TestABusyDirectoryHoldsEventsForUnderTwoSecondsWithinItsLimit(t *testing.T) {
+// wary is the cursor of a reader that trusts no page for an hour.
+func wary(client *Client) string {
+	return cursor{Directory: client.exporters[0].id, Wary: time.Now().Add(time.Hour).UnixMilli()}.encode()
+}
+
+func TestABusyDirectoryWhosePagesAreNotTrustedHoldsEventsForUnderTwoSecondsWithinItsLimit(t *testing.T) {
 	for _, perSecond := range []float64{1, 3, 10, 50, 200} {
 		bubble(t, fmt.Sprint(perSecond), func(t *testing.T) {
 			feed := reference(100 * time.Millisecond)
-			waited, requests := follow(t, start(t, feed), "").underLoad(t, feed, perSecond, 5*time.Minute, nil)
+			client := start(t, feed)
+			waited, requests := follow(t, client, wary(client)).underLoad(t, feed, perSecond, 5*time.Minute, nil)
+			t.Log(waited, requests)
 			require.Less(t, waited, 2*time.Second)
 			require.Less(t, requests, 500)
 		})
@@ -62,19 +67,13 @@ func TestAFarOrUndatedDirectoryHoldsEventsForUnderTwoSecondsWithinItsLimit(t *te
 	for name, c := range map[string]struct {
 		feed      *fakeFeed
 		perSecond float64
-		longest   time.Duration
 	}{
-		"far":      {reference(250 * time.Millisecond), 3, 3 * time.Second},
-		"no dates": {&fakeFeed{roundTrip: 100 * time.Millisecond}, 10, 8 * time.Second},
+		"far":      {reference(250 * time.Millisecond), 3},
+		"no dates": {&fakeFeed{roundTrip: 100 * time.Millisecond}, 10},
 	} {
 		bubble(t, name, func(t *testing.T) {
 			waited, _ := follow(t, start(t, c.feed), "").underLoad(t, c.feed, c.perSecond, 5*time.Minute, nil)
-			require.Less(t, waited, c.longest)
-			var late error
-			if waited >= 2*time.Second {
-				late = fmt.Errorf("the p99 of the wait is %v", waited)
-			}
-			testkit.OpenBug(t, "busy-directory", late)
+			require.Less(t, waited, 2*time.Second)
 		})
 	}
 }
@@ -94,7 +93,7 @@ func TestNoClockAndNoLengthOfAPageEndsABusyDirectorysRoundTrip(t *testing.T) {
 		bubble(t, name, func(t *testing.T) {
 			feed := &fakeFeed{roundTrip: 50 * time.Millisecond, dated: true}
 			client := start(t, feed)
-			client.exporters[0].unlimited = true
+			client.exporters[0].unlimited.Store(true)
 			waited, _ := follow(t, client, "").underLoad(t, feed, 50, time.Minute, func(random *rand.Rand) {
 				habit(feed, random)
 				feed.pageCap = 2 + random.Int64N(20)
@@ -148,7 +147,7 @@ func TestNoLateOperationOfAFeedWithoutSeqsIsPassedInTheMidstOfARoundTrip(t *test
 			bubble(t, fmt.Sprint(perSecond, ", unlimited ", unlimited), func(t *testing.T) {
 				feed := &fakeFeed{roundTrip: 100 * time.Millisecond, dated: true, seqless: true}
 				client := start(t, feed)
-				client.exporters[0].unlimited = unlimited
+				client.exporters[0].unlimited.Store(unlimited)
 				waited, _ := follow(t, client, "").underLoad(t, feed, perSecond, time.Minute, func(random *rand.Rand) {
 					feed.clock = -time.Duration(random.IntN(2)*random.IntN(900)) * time.Millisecond
 				})

@@ -48,6 +48,8 @@ type cursor struct {
 	Floor  int64    `json:"floor,omitempty"` // the time after which a late operation is still looked for
 	// Rested is when, in Unix milliseconds by our clock, the burst of requests is whole again. The next reader may have the same address.
 	Rested int64 `json:"rested,omitempty"`
+	// Wary is until when, by the same clock, no single page ends a round trip, since the directory has cut one short.
+	Wary int64 `json:"wary,omitempty"`
 }
 
 func (c cursor) encode() string {

@@ -10,16 +10,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/outside/directory/room"
 )
 
+// A long page counts only where there are seqs and a limit. TestAShrinkingPage… has that case.
 func TestNoLengthOfAPageEndsARoundTrip(t *testing.T) {
 	for name, c := range map[string]struct {
-		perMilli int64
-		lengths  []int64
-	}{"seqs": {0, []int64{100, 10, 5, 2}}, "by time": {1, []int64{100, 10}}} {
+		perMilli, first int64
+		unlimited       bool
+		lengths         []int64
+	}{
+		"seqs, and no long page": {first: room.Least - 1, lengths: []int64{50, 10, 5, 2}},
+		"seqs, and no limit":     {unlimited: true, lengths: []int64{100, 10, 5, 2}},
+		"by time":                {perMilli: 1, lengths: []int64{100, 10}},
+	} {
 		bubble(t, name, func(t *testing.T) {
-			feed := &fakeFeed{ops: 400, perMilli: c.perMilli, stretch: 60_000}
-			r := follow(t, start(t, feed), "")
+			feed := &fakeFeed{ops: 400, perMilli: c.perMilli, stretch: 60_000, pageCap: c.first}
+			r := follow(t, startWith(t, Config{Unlimited: c.unlimited}, "directory", feed), "")
 			r.requireOps(t, 1, 400)
 			for _, length := range c.lengths {
 				feed.change(func() { feed.pageCap, feed.ops = length, feed.ops+3*length })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -12,24 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"driftwood.example/driftwood/internal/outside/directory/room"
 	"driftwood.example/driftwood/internal/outside/outbound"
-	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
 	pageSize    = 1000
 	pageTimeout = 30 * time.Second
-
-	// The public directory allows 500 requests for /export in five minutes. These make at most 495.
-	exportBurst = 45
-	exportRate  = 1.5 // a second
-	requestCost = 100 * time.Second / (100 * exportRate)
-
-	// So many are left to a new leader in any case, and may follow the last cursor that is stored.
-	failoverRequests, uncountedRequests = 3, 1
 )
 
 // exporter is a server of the change feed. All of a process's requests to it share its limit.
@@ -38,65 +27,15 @@ type exporter struct {
 	url    secretURL
 	id     uint32
 
-	budget    *rate.Limiter
-	pause     pause
-	unlimited bool
-	refused   atomic.Bool              // it has shown that it has a limit
-	importing atomic.Int32             // requests that wait for a spare turn
-	followed  atomic.Pointer[position] // how far a follower has read, as of its last round trip
+	*limit
+	pause    pause
+	followed atomic.Pointer[position] // how far a follower has read, as of its last round trip
+	old      atomic.Pointer[room.Old] // the last page of the import, until the follower takes it
+	streamed atomic.Int64             // the last seq on the stream, or 0
 }
 
-func newExporter(c *Client, address string, unlimited bool) *exporter {
-	return &exporter{client: c, url: secretURL(address), id: crc32.ChecksumIEEE([]byte(address)), budget: rate.NewLimiter(exportRate, exportBurst), unlimited: unlimited}
-}
-
-// limited reports whether requests must stay within the public directory's limit. Only the operator can say that there is none.
-func (x *exporter) limited() bool { return !x.unlimited || x.refused.Load() }
-
-// awaitTurn returns when a request is within the limit.
-func (x *exporter) awaitTurn(ctx context.Context) error {
-	if err := x.pause.admit(); err != nil || !x.limited() {
-		return err
-	}
-	return x.budget.Wait(ctx)
-}
-
-// spares reports whether so many requests could be made at once.
-func (x *exporter) spares(requests float64) bool {
-	return !x.limited() || x.budget.Tokens() >= requests
-}
-
-// untilTurn is how long a request would have to wait.
-func (x *exporter) untilTurn() time.Duration {
-	if x.spares(1) {
-		return 0
-	}
-	return time.Duration((1 - x.budget.Tokens()) * float64(requestCost))
-}
-
-// rested is as cursor.Rested.
-func (x *exporter) rested() int64 {
-	if !x.limited() {
-		return 0
-	}
-	return time.Now().Add(time.Duration((exportBurst - x.budget.Tokens() + uncountedRequests) * float64(requestCost))).UnixMilli()
-}
-
-// inherit takes over what an earlier reader has spent of the burst, but for the few requests that a failover needs.
-func (x *exporter) inherit(rested int64) {
-	left := max(failoverRequests, exportBurst-float64(time.Until(time.UnixMilli(rested)))/float64(requestCost))
-	if spent := int(math.Ceil(x.budget.Tokens() - left)); spent > 0 {
-		x.budget.AllowN(time.Now(), spent)
-	}
-}
-
-// awaitSpareTurn leaves nearly all of the burst alone, since the next leader may share our address and has a burst of its own.
-func (x *exporter) awaitSpareTurn(ctx context.Context) error {
-	x.importing.Add(1)
-	defer x.importing.Add(-1)
-	for !x.spares(exportBurst-2) && wait.Sleep(ctx, pollGap/4) {
-	}
-	return x.awaitTurn(ctx)
+func newExporter(c *Client, address string, config *Config) *exporter {
+	return &exporter{client: c, url: secretURL(address), id: crc32.ChecksumIEEE([]byte(address)), limit: newLimit(config.ExportRate, config.Unlimited)}
 }
 
 func (x *exporter) probe(ctx context.Context) error {
@@ -114,7 +53,12 @@ func isAbsent(err error) bool {
 
 // page reads up to count entries, though older directories ignore the count. Await a turn first.
 func (x *exporter) page(ctx context.Context, class work.Class, after position, count int) ([]entry, error) {
-	return x.pageThrough(ctx, x.client.trusted, class, after, count)
+	asked := time.Now()
+	page, err := x.pageThrough(ctx, x.client.trusted, class, after, count)
+	if err == nil && class == work.Upkeep {
+		x.noteOld(page, count, asked)
+	}
+	return page, err
 }
 
 func (x *exporter) pageThrough(ctx context.Context, via *outbound.Client, class work.Class, after position, count int) ([]entry, error) {
@@ -123,8 +67,9 @@ func (x *exporter) pageThrough(ctx context.Context, via *outbound.Client, class 
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
 	body, err := via.Download(ctx, string(x.url)+"/export?"+query.Encode())
 	x.pause.record(err)
-	if outbound.Refusal(err).Status == http.StatusTooManyRequests {
-		x.refused.Store(true)
+	if outbound.Refusal(err).Status == http.StatusTooManyRequests && x.refused() {
+		x.client.log.Warn("the directory has refused a request for its rate, so the relay polls less often for a while: "+
+			"if another relay has this address, give each a share with --plc-export-rate", "url", x.url, "per_second", x.most())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read /export: %w", err)

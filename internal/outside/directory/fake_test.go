@@ -19,7 +19,9 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/outside/directory/room"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/atptest"
@@ -73,7 +75,13 @@ type fakeFeed struct {
 	filler          int           // the bytes by which each operation is longer
 	breaksPageAfter int64         // the next page after this seq breaks in its sixth line
 	breakAfter      int           // if set, the connection breaks after so many bytes of a page
+	fillsFrom       int64         // the first operation that has the filler
+	probesFail      bool
+	limits          bool // it serves 500 requests for /export in any five minutes
+	lookupLimit     *rate.Limiter
 
+	served                                  []time.Time
+	refusals                                int
 	conns, serving, polls, streams, lookups int
 	changed                                 *sync.Cond
 }
@@ -118,7 +126,7 @@ func (f *fakeFeed) line(n int64) string {
 	if made, ok := f.made[n]; ok {
 		at = made
 	}
-	if f.filler > 0 {
+	if f.filler > 0 && n >= f.fillsFrom {
 		position += fmt.Sprintf(`,"filler":"%s"`, strings.Repeat("x", f.filler))
 	}
 	layout := time.RFC3339Nano
@@ -165,6 +173,16 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			if f.oneAtATime && f.serving > 0 {
 				status, delay = http.StatusServiceUnavailable, 0
 			}
+			if f.probesFail && r.FormValue("count") == strconv.Itoa(room.Least) {
+				status = http.StatusBadGateway
+			}
+			f.served = slices.DeleteFunc(f.served, func(at time.Time) bool { return time.Since(at) >= 5*time.Minute })
+			if f.limits && len(f.served) >= 500 {
+				status, f.refusals = http.StatusTooManyRequests, f.refusals+1
+				w.Header().Set("Retry-After", fmt.Sprint(1+int(time.Until(f.served[0].Add(5*time.Minute)).Seconds())))
+			} else if f.limits {
+				f.served = append(f.served, time.Now())
+			}
 			f.serving++
 			if f.failingAfter != 0 && r.FormValue("after") == fmt.Sprint(f.failingAfter) {
 				status, f.failingAfter = http.StatusBadGateway, 0
@@ -181,6 +199,9 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		default:
 			f.lookups++
 			status = cmp.Or(f.status, http.StatusNotFound)
+			if f.lookupLimit != nil && !f.lookupLimit.Allow() {
+				status, f.refusals = http.StatusTooManyRequests, f.refusals+1
+			}
 		}
 	})
 	if wait.Sleep(r.Context(), delay); r.URL.Path == "/export" {
@@ -276,6 +297,9 @@ func (f *fakeFeed) serveStream(w http.ResponseWriter, r *http.Request) {
 	}()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if r.FormValue("cursor") == "" {
+		cursor = f.ops * f.spacing
+	}
 	for sent := cursor / f.spacing; !ended && cmp.Or(f.status, f.streamStatus) == 0; f.changed.Wait() {
 		if sent > f.ops {
 			closeWith(conn, "FutureCursor")
@@ -324,9 +348,16 @@ func start(t *testing.T, feeds ...*fakeFeed) *Client {
 }
 
 func startAs(t *testing.T, name string, feeds ...*fakeFeed) *Client {
-	config, listeners := Config{Log: slog.New(slog.DiscardHandler)}, map[string]*pipes{}
+	return startWith(t, Config{}, name, feeds...)
+}
+
+func startWith(t *testing.T, config Config, name string, feeds ...*fakeFeed) *Client {
+	config.Log = slog.New(slog.DiscardHandler)
+	listeners := map[string]*pipes{}
 	for i, f := range feeds {
-		f.spacing, f.pageCap, f.changed = max(f.spacing, 1), cmp.Or(f.pageCap, pageSize), sync.NewCond(&f.mu)
+		if f.changed == nil {
+			f.spacing, f.pageCap, f.changed = max(f.spacing, 1), cmp.Or(f.pageCap, pageSize), sync.NewCond(&f.mu)
+		}
 		l, server, addr := &pipes{conns: make(chan net.Conn)}, &http.Server{Handler: f, ConnContext: f.numberConn}, fmt.Sprintf("%s%d.test:80", name, i)
 		l.ctx, l.close = context.WithCancel(t.Context())
 		go server.Serve(l) //nolint:errcheck // it ends with the test

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// heartbeat is the time between round trips that nobody asks for.
-	heartbeat = time.Second
+	// heartbeat is the time between round trips that nobody asks for. Within a limit it doubles with each, up to idleGap.
+	heartbeat, idleGap = time.Second, time.Minute
 	// maxBacklog is how many accounts' changes are gathered before they are emitted.
 	maxBacklog = 250_000
 )
@@ -53,6 +53,7 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 		if x.id == saved.Directory {
 			s.resume(saved, saved.Millis)
 			x.inherit(saved.Rested)
+			s.room.Inherit(time.UnixMilli(saved.Wary), time.Now())
 			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.position != position{}
 		} else if saved.Millis != 0 {
 			s.seekTo = saved.Millis - rewind.Milliseconds()
@@ -99,7 +100,7 @@ func (f *follower) send(ctx context.Context, event func(now time.Time)) {
 
 func (f *follower) tell() {
 	status := f.status
-	status.Paced = f.source.limited() && !status.Absent
+	status.Paced, status.Wary = f.source.limited() && !status.Absent, f.source.room.Wary(time.Now())
 	if status != f.reported {
 		f.reported = status
 		f.report(status)
@@ -182,6 +183,9 @@ func (f *follower) flush() {
 	s.forget()
 	next := s.cursor()
 	next.Rested = s.rested()
+	if s.room.Wary(began) {
+		next.Wary = s.room.WaryUntil().UnixMilli()
+	}
 	f.emit(Update{Changes: changesOf(entries), Cursor: next.encode()})
 
 	s.settled, s.unsaved, f.newest, f.backlog, f.status.Proven = s.cursor(), false, s.newest, map[string]entry{}, true
@@ -200,6 +204,9 @@ func changesOf(entries []entry) (changes []Change) {
 // use turns to another source. What the last one brought and was not emitted may be out of date, and is dropped.
 func (f *follower) use(next *source) {
 	f.poll.cancel()
+	if stop := f.source.witness.stop; stop != nil {
+		stop()
+	}
 	f.source.resume(f.source.settled, f.newest)
 	clear(f.backlog)
 	if next.at == (position{}) && f.newest != 0 {

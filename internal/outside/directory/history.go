@@ -56,6 +56,9 @@ func (h *History) Last(operations int) History {
 
 // History reads the audit log of a did:plc. An error means that there was no answer.
 func (c *Client) History(ctx context.Context, did string) (history History, failure error) {
+	if err := c.awaitLookup(ctx); err != nil {
+		return History{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	for _, r := range c.resolvers {
@@ -79,7 +82,7 @@ func (c *Client) History(ctx context.Context, did string) (history History, fail
 func hasNoLog(err error) bool { return namesNobody(err) || isAbsent(err) }
 
 func (c *Client) getHistory(ctx context.Context, directory, did string) (History, error) {
-	body, err := c.trusted.Get(ctx, directory+"/"+url.PathEscape(did)+"/log/audit", maxAuditLog)
+	body, err := c.get(ctx, directory, "/"+url.PathEscape(did)+"/log/audit", maxAuditLog)
 	if err != nil {
 		return History{}, err
 	}

@@ -19,7 +19,7 @@ func (c *Client) LastChange(ctx context.Context, did string, moment time.Time) (
 		return nil, errors.New("the change feed has yet to be read")
 	}
 	read := func(after position, count int) ([]entry, error) {
-		if !x.spares(exportBurst * 3 / 4) {
+		if !x.keeps(ampleShare) {
 			wait.Sleep(ctx, scantGap)
 		}
 		if err := x.awaitTurn(ctx); err != nil {

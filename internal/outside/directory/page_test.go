@@ -79,7 +79,7 @@ func TestAnImportDoesNotEndAtAPageThatBreaksWithinAnOverlap(t *testing.T) {
 		bubble(t, name, func(t *testing.T) {
 			feed := &fakeFeed{ops: 20_000, gapAfter: 5500, gap: 40}
 			client := start(t, feed)
-			client.exporters[0].unlimited = true
+			client.exporters[0].unlimited.Store(true)
 			if breaks {
 				feed.breaksPageAfter = 6000
 			}

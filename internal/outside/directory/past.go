@@ -38,6 +38,7 @@ func (c *Client) fetchTraced(ctx context.Context, s *server, did string) (model.
 	case refusal.Status == http.StatusTooManyRequests, refusal.RetryAfter > 0:
 		return model.Unusable, History{}, err
 	}
+	c.ChargeLookup()
 	withheld := err != nil && !hasNoLog(err)
 	identity, err := c.fetch(ctx, s, did)
 	if identity.Exists() && !withheld {

@@ -37,7 +37,7 @@ func TestStalledStreamHidesNothing(t *testing.T) {
 		bubble(t, fmt.Sprint("unlimited ", unlimited), func(t *testing.T) {
 			feed := &fakeFeed{stream: true}
 			client := start(t, feed)
-			client.exporters[0].unlimited = unlimited
+			client.exporters[0].unlimited.Store(unlimited)
 			r := follow(t, client, "")
 			r.busy(feed, 100*time.Millisecond, 10*time.Second)
 			feed.change(func() { feed.stalled = true })
@@ -126,7 +126,7 @@ func TestOnlyTheOperatorCanLiftTheLimitOnPolls(t *testing.T) {
 		bubble(t, fmt.Sprint("unlimited ", unlimited), func(t *testing.T) {
 			feed := &fakeFeed{ops: 1}
 			client := start(t, feed)
-			client.exporters[0].unlimited = unlimited
+			client.exporters[0].unlimited.Store(unlimited)
 			r := follow(t, client, "")
 			if r.sync(t); unlimited {
 				require.LessOrEqual(t, r.keepWanting(10*time.Second), 3*fastPollGap)

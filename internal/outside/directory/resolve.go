@@ -50,6 +50,11 @@ func (c *Client) resolve(ctx context.Context, did string, fetch fetcher) (model.
 	if err != nil {
 		return model.Unusable, nil
 	}
+	if IsPLC(did) {
+		if err := c.awaitLookup(ctx); err != nil {
+			return model.Unusable, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	identity := model.Unusable
@@ -104,7 +109,7 @@ func askEach(ctx context.Context, servers []*server, did string, fetch fetcher) 
 }
 
 func (c *Client) fetch(ctx context.Context, s *server, did string) (model.Identity, error) {
-	body, err := c.trusted.Get(ctx, s.url+"/"+url.PathEscape(did), maxDocument)
+	body, err := c.get(ctx, s.url, "/"+url.PathEscape(did), maxDocument)
 	switch refusal := outbound.Refusal(err); {
 	case err == nil:
 		return c.readDocument(did, body)

@@ -125,7 +125,7 @@ func TestReadingBackTakesFewRequestsWherePagesAreShort(t *testing.T) {
 		bubble(t, fmt.Sprint("unlimited ", unlimited), func(t *testing.T) {
 			feed := &fakeFeed{ops: 600, perMilli: 1, stretch: 60_000, pageCap: leastPageLimit, roundTrip: 60 * time.Millisecond}
 			client := start(t, feed)
-			client.exporters[0].unlimited = unlimited
+			client.exporters[0].unlimited.Store(unlimited)
 			r := follow(t, client, "")
 			r.sync(t)
 			r.keepWanting(hurryFor)

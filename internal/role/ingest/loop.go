@@ -47,6 +47,7 @@ type loop struct {
 	groups, queries, lookups, rereadings int // in flight
 	helpers                              sync.WaitGroup
 	cleared                              atomic.Uint64 // the core's, for heartbeats
+	overdue                              atomic.Bool   // likewise, for health
 }
 
 func newLoop(in *Ingest, moving, fenced, buffered int64) *loop {
@@ -91,6 +92,7 @@ func (l *loop) run(ctx context.Context) error {
 			l.core.SetRedactions(beatReply.Bounds.Redactions.Made, time.Now())
 			l.cleared.Store(l.core.Cleared())
 			l.core.Tick(time.Now())
+			l.overdue.Store(l.core.Overdue(time.Now()))
 			l.core.SetPace(l.config.Control.View().Taking(model.Ingest), beatReply.Paced)
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
 		case <-due.C:

@@ -213,7 +213,7 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List,
 // Such a key may have been stolen, so it counts only for a rev of its own time, that the present host names, while the feed has no head.
 func (j *job) signedFormerly(ctx context.Context, repo *export.Repo) bool {
 	head, _ := repo.Head()
-	if j.config.History == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.lookupRate.Wait(ctx) != nil {
+	if j.config.History == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.awaitSpareLookup(ctx, control.Spare{Own: true}) != nil {
 		return false
 	}
 	history, _ := j.config.History(ctx, j.did) // without it, the export is tried again

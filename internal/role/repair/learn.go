@@ -190,7 +190,7 @@ func (h *host) lookUpAll(ctx context.Context, dids []string) (confirmed int, una
 
 // awaitDirectory waits for a turn to look up an account that no event waits for.
 func (h *host) awaitDirectory(ctx context.Context) bool {
-	for h.lookupRate.Wait(ctx) == nil {
+	for h.awaitSpareLookup(ctx, control.Spare{}) == nil {
 		if beatReply, _ := h.config.Control.LastReply(); beatReply.DirectoryProblem == "" {
 			return true
 		}

@@ -42,6 +42,7 @@ const (
 	nodeLargeFetches = 2
 	leaderCalls      = 8                                     // of sweeps; each rests for four fifths of its time
 	smallLeaderCalls = control.MaxPage / control.FewAccounts // likewise; together they ask for one page
+	nodeSpareCalls   = 32                                    // wait at the leader for a turn to look an account up
 	nodeLearners     = 1024
 	histories        = 1 << 16
 
@@ -102,6 +103,7 @@ type Repairer struct {
 
 	sweepRoom, learnRoom *places.Places
 
+	spareCalls                                      *semaphore.Weighted
 	sweepStarts, probeStarts, lookupRate, largeRate *rate.Limiter
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
 	leader, leaderForFew *wait.Sparing
@@ -131,6 +133,7 @@ func New(config Config) *Repairer {
 		importMemory: semaphore.NewWeighted(share / 8),
 		largeSlots:   semaphore.NewWeighted(min(nodeLargeFetches, share/largeMemory)), walkSlots: semaphore.NewWeighted(share / walkMemory),
 		learnerSlots: semaphore.NewWeighted(nodeLearners), suspendedSlots: semaphore.NewWeighted(nodeSuspended),
+		spareCalls:  semaphore.NewWeighted(nodeSpareCalls),
 		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(min(machine.Cores(), leaderCalls)),
 		leaderForFew: wait.NewSparing(smallLeaderCalls),
@@ -249,6 +252,22 @@ func (r *Repairer) account(ctx context.Context, did string) (model.Account, erro
 		return model.Account{}, err
 	}
 	return (*accounts)[0], nil
+}
+
+// awaitSpareLookup waits for this node's turn, and then for the cluster's, to ask the directory what no event waits for.
+func (r *Repairer) awaitSpareLookup(ctx context.Context, lookup control.Spare) error {
+	if err := r.lookupRate.Wait(ctx); err != nil || !r.config.Control.View().Reached(model.Version8) {
+		return err
+	}
+	if err := r.spareCalls.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.spareCalls.Release(1)
+	for {
+		if _, err := control.Call(ctx, r.config.Control, control.SpareLookup, &lookup); err == nil || !wait.Sleep(ctx, tick) {
+			return err
+		}
+	}
 }
 
 // lookUp has the sequencer resolve a DID again.

@@ -152,6 +152,7 @@ func (w *world) serveControl(network *rpc.Network) {
 	}
 	handle(w, network, control.HostedDIDs, hosted)
 	handle(w, network, control.Hosted, func(q control.AccountsOfHost) []model.Account { return read(hosted(q)) })
+	handle(w, network, control.SpareLookup, func(control.Spare) control.None { return control.None{} })
 	handle(w, network, control.Lookup, func(did string) model.Identity {
 		w.accounts[did].Identity = model.Identity{Host: w.host.Name, Key: w.repos[did].Key}
 		w.accounts[did].Resolved = time.Now()

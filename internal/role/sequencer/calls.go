@@ -63,6 +63,7 @@ func (s *Service) handleAccountCalls() {
 	ids := leadersDesk(s, func(o *leadership) *identities.Leader { return o.identities })
 	serve(ids, control.Identities, (*identities.Leader).Stored)
 	serve(ids, control.Lookup, (*identities.Leader).Lookup)
+	serve(ids, control.SpareLookup, (*identities.Leader).SpareLookup)
 	serve(ids, control.Dispute, (*identities.Leader).Dispute)
 	identities.HandleProbes(s.Net, s.Directory)
 

@@ -3,6 +3,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -27,7 +28,8 @@ type directory struct {
 	url            string
 	began          time.Time
 	trails         atomic.Int64 // how long the feed takes to show an operation
-	polls          atomic.Int64
+	polls, lookups atomic.Int64
+	pageLength     atomic.Int64 // if set, pages end there
 	down, noAudits atomic.Bool
 	auditsFail     atomic.Bool
 
@@ -77,13 +79,17 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.URL.Path == "/export" {
 		d.polls.Add(1)
-		for after, _ := strconv.Atoi(r.FormValue("after")); after < len(d.ops) && time.Since(d.ops[after].at) >= time.Duration(d.trails.Load()); after++ {
+		after, _ := strconv.Atoi(r.FormValue("after"))
+		count, _ := strconv.ParseInt(r.FormValue("count"), 10, 64)
+		for left := min(count, cmp.Or(d.pageLength.Load(), count)); left > 0 && after < len(d.ops) && time.Since(d.ops[after].at) >= time.Duration(d.trails.Load()); after++ {
 			if !d.ops[after].removed {
 				fmt.Fprintln(w, d.ops[after].line(after+1))
+				left--
 			}
 		}
 		return
 	}
+	d.lookups.Add(1)
 	did, audit := strings.CutSuffix(r.URL.Path[1:], "/log/audit")
 	var document []byte
 	var log []string

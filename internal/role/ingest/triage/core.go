@@ -22,6 +22,7 @@ type Core struct {
 
 	stalled fifo[*Source]
 	buffer  buffer
+	overdue time.Time // when an event was last seen to have waited OverdueAfter
 	claimed claimed
 	batcher batcher
 	gate    gate

@@ -18,6 +18,9 @@ const stallCost = 512
 // ordinary lookup, or an ordinary lag of the directory, is over by then.
 const grace = 2 * time.Second
 
+// OverdueAfter is the wait for a lookup that health warns of. It goes on for overdueMemory after the last, so that it does not flap.
+const OverdueAfter, overdueMemory = 10 * time.Second, 15 * time.Second
+
 // buffer accounts for the events that wait for the directory. They leave their
 // reader's window, so that the host's other accounts flow on.
 type buffer struct {
@@ -109,6 +112,15 @@ func (c *Core) resume(l *line) {
 // Waiting is the number of bytes that wait for the directory.
 func (c *Core) Waiting() int { return c.buffer.waiting }
 
+// Overdue reports that an event has lately waited OverdueAfter for the directory's answer.
+func (c *Core) Overdue(now time.Time) bool { return now.Sub(c.overdue) < overdueMemory }
+
+// overdue leaves out a did:web, whose site is no directory, and events against which the directory has answered.
+func (l *line) overdue(now time.Time) bool {
+	return l.unchecked > 0 && !isWeb(l.did) && now.Sub(l.stall.since) >= OverdueAfter && now.Sub(l.stall.answered) >= OverdueAfter &&
+		slices.ContainsFunc(l.items, func(it *Item) bool { return it.stage == unchecked && now.Sub(it.Read) >= OverdueAfter })
+}
+
 // Tick repeats the questions that are due, and makes room in the waiting buffer.
 func (c *Core) Tick(now time.Time) {
 	c.tendAside(now)
@@ -140,6 +152,9 @@ func (c *Core) visit(l *line, now time.Time) {
 		delete(c.lines, lineKey{l.source, l.did})
 		c.resume(l)
 		return
+	}
+	if l.overdue(now) {
+		c.overdue = now
 	}
 	// The sequencer may have heard better, or may now let a stored identity serve without the directory.
 	if st := l.stall; l.unsure() > 0 && retryDue(cmp.Or(st.lastDoubt, st.since), st.queried, now) {

@@ -126,6 +126,9 @@ func (f *Fence) Current() bool { return f.feed.Proven && !f.outage && !f.feed.Ca
 // Paced reports whether events wait for polls that are far apart.
 func (f *Fence) Paced() bool { return f.feed.Paced }
 
+// Wary reports that the directory has lately cut a page short.
+func (f *Fence) Wary() bool { return f.feed.Wary }
+
 // Trust is how far an account's stored identity may be used.
 type Trust uint8
 

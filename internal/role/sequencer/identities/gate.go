@@ -15,6 +15,8 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
+const restAfter = 10 * time.Second
+
 // Gate gives the fence its clock and its feed, and holds callers until it admits them.
 type Gate struct {
 	ids  *Leader
@@ -23,6 +25,8 @@ type Gate struct {
 	mu      sync.Mutex
 	fence   *fence.Fence
 	changed chan struct{}
+	// expected is when something last came to pass the fence.
+	expected time.Time
 }
 
 func newGate(ids *Leader) *Gate {
@@ -63,6 +67,9 @@ func (g *Gate) update(change func()) {
 
 // Expect begins the round trip for something that arrived at a moment, and in part a span before it.
 func (g *Gate) Expect(arrived time.Time, span time.Duration) {
+	g.mu.Lock()
+	g.expected = time.Now()
+	g.mu.Unlock()
 	g.feed.WantFor(g.fence.Needs(arrived), arrived.Add(-span))
 }
 
@@ -106,6 +113,14 @@ func (g *Gate) lookedUp(did string) {
 	defer g.mu.Unlock()
 	g.fence.LookedUp(did)
 }
+
+// rests reports that nothing has come for so long that paced polls ahead of it would be wasted.
+func (g *Gate) rests(now time.Time) bool {
+	return read(g, func(f *fence.Fence) bool { return f.Paced() && now.Sub(g.expected) > restAfter })
+}
+
+// Wary reports that the directory has lately cut a page short, so that round trips take longer.
+func (g *Gate) Wary() bool { return read(g, (*fence.Fence).Wary) }
 
 // Current reports whether stored identities keep up with the directory.
 func (g *Gate) Current() bool { return read(g, (*fence.Fence).Current) }
@@ -156,7 +171,7 @@ func (g *Gate) Run() {
 			}
 			view = newer
 		}
-		if lag := g.ids.DirectoryLag; lag > 0 {
+		if lag := g.ids.DirectoryLag; lag > 0 && !g.rests(now) {
 			g.feed.Want(now.Add(-lag / 2)) // so that batches seldom have to wait
 		}
 	}

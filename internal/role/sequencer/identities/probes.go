@@ -35,15 +35,29 @@ func (ids *Leader) checkOutlets() error {
 	reaches := func(n model.Node) bool {
 		ctx, cancel := context.WithTimeout(ids.Ctx, probeTimeout)
 		defer cancel()
-		_, err := probeDirectory.Call(ctx, ids.Net, n.Addr, &control.None{})
-		if err == nil && ids.looksAllUp() {
-			_, err = probeLookups.Call(ctx, ids.Net, n.Addr, &control.None{})
+		// A lookup is far less scarce than a poll, and shows as much if one server has both.
+		if !ids.Directory.HasFeedServers() {
+			return ids.answersLookups(ctx, n)
 		}
-		return err == nil
+		return ids.answersPolls(ctx, n) && (!ids.looksAllUp() || ids.answersLookups(ctx, n))
 	}
 	// Each has a second try, since the first may have gone to a new connection.
 	ids.soleOutlet.Store(len(others) > 0 && !ids.FlowInOutage && !slices.ContainsFunc(slices.Concat(others, others), reaches))
 	return nil
+}
+
+// answersPolls has another voter poll the directory, within the leader's budget.
+func (ids *Leader) answersPolls(ctx context.Context, n model.Node) bool {
+	ids.Directory.ChargeProbe()
+	_, err := probeDirectory.Call(ctx, ids.Net, n.Addr, &control.None{})
+	return err == nil
+}
+
+// answersLookups does the same for a lookup.
+func (ids *Leader) answersLookups(ctx context.Context, n model.Node) bool {
+	ids.Directory.ChargeLookup()
+	_, err := probeLookups.Call(ctx, ids.Net, n.Addr, &control.None{})
+	return err == nil
 }
 
 // SoleOutlet reports that no voter outside the leader's zone reaches the directory.
@@ -51,21 +65,17 @@ func (ids *Leader) SoleOutlet() bool { return ids.soleOutlet.Load() }
 
 // Needs are what a leader gives way for, if another voter has them.
 func (ids *Leader) Needs() []successor.Need {
-	answers := func(ctx context.Context, n model.Node, probe rpc.Method[control.None, control.None]) bool {
-		_, err := probe.Call(ctx, ids.Net, n.Addr, &control.None{})
-		return err == nil
-	}
 	return []successor.Need{{
 		// A directory that is merely slow or busy would be so for the next leader too.
 		Why: "another voter reaches the directory", Every: leading.WatchInterval, Again: 5 * time.Second,
 		Lacks: func() bool { return read(ids.Gate, (*fence.Fence).CutOff) },
 		Has: func(ctx context.Context, n model.Node) bool {
-			return answers(ctx, n, probeDirectory) && wait.Sleep(ctx, lastChance)
+			return ids.answersPolls(ctx, n) && wait.Sleep(ctx, lastChance)
 		},
 	}, {
 		Why: "another voter gets answers to its lookups", Every: 2 * time.Second, Lasts: 3 * time.Second,
 		Lacks: ids.lookupsFail,
-		Has:   func(ctx context.Context, n model.Node) bool { return answers(ctx, n, probeLookups) },
+		Has:   ids.answersLookups,
 	}}
 }
 

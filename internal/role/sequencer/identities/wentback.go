@@ -59,6 +59,9 @@ func (ids *Leader) NoteUnsure(accounts []model.Account) {
 func (ids *Leader) lookUpUnsure() error {
 	var lookups sync.WaitGroup
 	for _, did := range ids.unsure.take(unsureTogether, time.Now()) {
+		if ids.Directory.AwaitSpareLookup(ids.Ctx) != nil {
+			break
+		}
 		lookups.Go(func() { _, _ = ids.Lookup(ids.Ctx, &did) }) // or else at the next sweep
 	}
 	lookups.Wait()
