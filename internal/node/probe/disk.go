@@ -16,6 +16,8 @@ const (
 	// The probe appends, as the log and the extents do: a sync in place costs a disk far less.
 	appendSize  = 512
 	maxFileSize = 8 << 20
+	// A disk is slow once no sync has been a quickSync for provedSlow.
+	quickSync, provedSlow = 40 * time.Millisecond, 1500 * time.Millisecond
 )
 
 func (p *Probes) probeDisk(ctx context.Context, path string, watch *stopwatch) {
@@ -41,6 +43,7 @@ func (p *Probes) fill(ctx context.Context, path string, watch *stopwatch) (err e
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	quick := time.Now() // when a sync last was
 	for size := 0; size < maxFileSize && ctx.Err() == nil; size += appendSize {
 		began := time.Now()
 		watch.start()
@@ -49,15 +52,18 @@ func (p *Probes) fill(ctx context.Context, path string, watch *stopwatch) (err e
 			return err
 		}
 		watch.stop(time.Since(began))
-		wait.Sleep(ctx, p.diskGap()-time.Since(began))
+		if time.Since(began) < quickSync {
+			quick = time.Now()
+		}
+		wait.Sleep(ctx, diskGap(time.Since(quick))-time.Since(began))
 	}
 	return nil
 }
 
-// diskGap spares a demoted node's disk, on which probes could take half the syncs that its votes wait for.
-func (p *Probes) diskGap() time.Duration {
-	if self, _ := p.config.Control.View().Node(p.config.Self.ID); self.Degraded != "" {
-		return time.Second
+// diskGap spares a disk that has long been slow, on which probes could take half the syncs that events wait for.
+func diskGap(slowFor time.Duration) time.Duration {
+	if slowFor > provedSlow {
+		return provedSlow
 	}
 	return diskInterval
 }

@@ -75,6 +75,24 @@ type peerProbe struct {
 	stop context.CancelFunc
 	trip stopwatch
 	best atomic.Int64 // a time.Duration; 0 until there has been a round trip
+
+	// The mutex of the probes guards the count of the connection's reads, and when that last rose.
+	reads uint64
+	heard time.Time
+}
+
+// delay allows for one more round trip than the best, which is what it takes to mend a lost packet.
+func (l *peerProbe) delay() time.Duration {
+	return max(0, l.trip.read()-2*time.Duration(l.best.Load()))
+}
+
+// quiet is how long the connection has brought nothing.
+func (l *peerProbe) quiet(reads uint64) time.Duration {
+	if reads > l.reads {
+		l.heard = time.Now()
+	}
+	l.reads = reads
+	return time.Since(l.heard)
 }
 
 func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {

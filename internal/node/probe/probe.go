@@ -72,9 +72,16 @@ func (p *Probes) Run(ctx context.Context) error {
 func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	progress := control.Progress{Uptime: time.Since(p.started), Disk: max(p.disk.read(), p.mounted.read()), Stall: p.stalls.read(time.Now()), Leader: p.leader}
+	progress := control.Progress{Uptime: time.Since(p.started), Disk: max(p.disk.read(), p.mounted.read()), Stall: p.stalls.read(time.Now()), Lost: p.stalls.lost, Leader: p.leader}
 	for id, l := range p.links {
-		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: max(0, l.trip.read()-time.Duration(l.best.Load()))})
+		delay := l.delay()
+		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: delay})
+		if best := time.Duration(l.best.Load()); best > 0 {
+			progress.Distances = append(progress.Distances, control.LinkDelay{Peer: id, Delay: best})
+		}
+		if quiet := l.quiet(p.config.Net.Reads(l.addr, echo.Lane)); delay > linkInterval && quiet < delay/2 {
+			progress.Queued = append(progress.Queued, id)
+		}
 	}
 	return progress
 }

@@ -1,9 +1,15 @@
 package probe
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // starvedFor is how long after a long stall the connections' queues, and the peers' reports, still show it.
 const starvedFor = time.Second
+
+// lostMemory is about how long the time that a process has lost counts.
+const lostMemory = 500 * time.Millisecond
 
 // stalls estimates what a probe loses each time that it waits for a core, from a turn that is due at every coreInterval.
 type stalls struct {
@@ -12,6 +18,7 @@ type stalls struct {
 	// A stall beyond coreInterval lets events pile up, so that a probe waits behind them for many turns.
 	excess  time.Duration
 	starved time.Time
+	lost    time.Duration
 }
 
 func (s *stalls) noteTurn(now time.Time) {
@@ -19,6 +26,7 @@ func (s *stalls) noteTurn(now time.Time) {
 	if late-coreInterval >= s.recentExcess(now) {
 		s.excess, s.starved = late-coreInterval, now
 	}
+	s.lost = time.Duration(float64(s.lost)*math.Exp(-now.Sub(s.woke).Seconds()/lostMemory.Seconds())) + min(max(late, 0), lostMemory)
 	s.woke, s.fading = now, max(s.fading, late)*4/5
 }
 

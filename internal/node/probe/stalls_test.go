@@ -21,3 +21,18 @@ func TestOnlyALongStallExcusesLateProbesForASecond(t *testing.T) {
 	require.Greater(t, after(220*time.Millisecond, 500*time.Millisecond), 300*time.Millisecond)
 	require.Less(t, after(0, 600*time.Millisecond), 4*time.Millisecond)
 }
+
+func TestOnlyAProcessThatRunsInFitsGoesOnLosingTime(t *testing.T) {
+	now := time.Unix(1e6, 0)
+	s := stalls{woke: now}
+	lostAfter := func(turns int, gap time.Duration) time.Duration {
+		for range turns {
+			now = now.Add(gap)
+			s.noteTurn(now)
+		}
+		return s.lost
+	}
+	require.Greater(t, lostAfter(2, 250*time.Millisecond), lostMemory/2)
+	lostAfter(1, time.Minute)
+	require.Less(t, lostAfter(8, coreInterval), lostMemory/2)
+}

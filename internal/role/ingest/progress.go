@@ -18,8 +18,6 @@ import (
 
 const (
 	intakeLooks = 10
-	// carryingLasts is how long a batch speaks for the present.
-	carryingLasts = 300 * time.Millisecond
 	// unstoredAfter outlasts the demotion of a node whose hosts another could carry.
 	unstoredAfter = 5 * time.Second
 	// leastPause between two looks shows that this process has not been running.
@@ -46,17 +44,6 @@ type gauges struct {
 	// The last look, and the last that ended a pause of this process.
 	looked, woke time.Time
 	lacked       time.Time // the last moment at which too few stores were up
-	// The last batch that was stored, and what its events had taken.
-	stored   time.Time
-	carrying time.Duration
-}
-
-func (g *gauges) carried(took time.Duration, now time.Time) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if took > 0 {
-		g.stored, g.carrying = now, took
-	}
 }
 
 // awakeFor cuts a wait that ends now down to the time since this process was last paused, which says nothing of a host.
@@ -87,9 +74,6 @@ func (in *Ingest) Measure(progress *control.Progress) {
 	defer g.mu.Unlock()
 	progress.Outside, progress.Intake, progress.Sockets = g.reach.Wait(time.Now()), g.intake, in.config.Sockets.Size()
 	progress.Cores = machine.Cores()
-	if time.Since(g.stored) < carryingLasts {
-		progress.Carrying = g.carrying
-	}
 	if host := g.heard.Load(); host != nil && g.lively > 0 {
 		progress.Heard = *host
 	}

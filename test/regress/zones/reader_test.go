@@ -3,7 +3,6 @@
 package zones
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,10 +17,9 @@ import (
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/harness/load"
 	"driftwood.example/driftwood/test/kernel"
-	"driftwood.example/driftwood/test/testkit"
 )
 
-// crowd gives a node so many idle consumers that links which are under a second late do not demote it.
+// crowd gives a node so many idle consumers that links which are under a second late do not cost it them.
 func (s site) crowd(n *harness.Node) {
 	for range 520 {
 		conn, _, _, err := ws.Dial(s.Context(), "ws://"+n.Listen+"/xrpc/com.atproto.sync.subscribeRepos?wantedDids=did:web:quiet.example.com")
@@ -42,7 +40,7 @@ func (s site) hostsOf(n *harness.Node) int {
 
 // Computing takes no time here, so a way to the stores that grows narrower stands in for a lack of cores.
 func TestACrowdedReaderThatFallsBehindGivesUpHostsAndKeepsItsConsumers(t *testing.T) {
-	const shedding = "gives up hosts"
+	const shedding = "is demoted"
 	load.Run(t, `
 network: {hosts: 60, accounts: 600, largest_host: 15}
 load: {rate: 90, duration: 45s, frame_bytes: 5000, zipf: 0.1}
@@ -68,11 +66,11 @@ expect: {worst_p99: 2s}
 		assert.Less(t, s.hostsOf(victim), before)
 		assert.Positive(t, s.logged(shedding))
 		assert.Equal(t, s.logged(shedding), s.logged(shedding+`" addr=`+victim.ClusterAddr), "the others have room")
-		assert.Zero(t, s.logged("is demoted"))
+		assert.Zero(t, s.logged("closing all consumers"))
 	})
 }
 
-// V41 is open. Together their links carry the load, and neither does alone.
+// Together their links carry the load, and neither does alone.
 func TestHostsDoNotGoBackAndForthBetweenReadersWithNoRoom(t *testing.T) {
 	var demotions int
 	result := load.Run(t, `
@@ -100,9 +98,5 @@ expect: {worst_p99: 2m, p99: 2m}
 		narrow(0, readers...)
 		demotions = s.logged("is demoted")
 	})
-	var broken error
-	if demotions > 1 {
-		broken = fmt.Errorf("one fault of 3 s has cost %d demotions, and a p99 of %v", demotions, result.All.WorstP99)
-	}
-	testkit.OpenBug(t, "V41", broken)
+	assert.LessOrEqual(t, demotions, 1, "one fault of 3 s has cost a p99 of %v", result.All.WorstP99)
 }

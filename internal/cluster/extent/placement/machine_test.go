@@ -232,3 +232,24 @@ func TestAnIdleWriterLeavesADrainedStoreThatTheLeaderKnewOfFirst(t *testing.T) {
 		require.NotContains(t, e.Stores, model.NodeID(3), "extent %d stays open", e.ID)
 	}
 }
+
+func TestASlowStoreIsKeptWhileNoQuickerOneExists(t *testing.T) {
+	for _, demoted := range []bool{false, true} {
+		w := settled(t, 3)
+		w.stores[0].latency, w.stores[1].latency = 500*time.Millisecond, 900*time.Millisecond
+		if demoted { // and out of use, until the other is demoted too
+			w.node(0).Degraded = "slow"
+			w.node(0).Relieved = model.Store
+			w.stores[1].latency = 0
+			w.run(5*time.Second, batch)
+			w.stores[1].latency, w.node(0).Relieved = 900*time.Millisecond, 0
+		}
+		w.cuts = 0
+		for range 20 {
+			w.run(step, batch)
+			w.run(time.Second, 0)
+		}
+		require.Less(t, w.worst, time.Second, demoted)
+		require.Zero(t, w.cuts, demoted)
+	}
+}

@@ -138,8 +138,7 @@ func (m *Machine[T]) cutSlowStores(now time.Time) {
 	})
 }
 
-// cutStalledStores gives up on the stores that hold up the first record, if
-// there are enough others to turn to.
+// cutStalledStores gives up on the stores that hold up the first record, if there are enough quicker ones to turn to.
 func (m *Machine[T]) cutStalledStores(now time.Time) {
 	if m.patience > minPatience && now.Sub(m.calmSince) > calmSpell+m.patience {
 		m.patience, m.calmSince = m.patience/2, now
@@ -148,19 +147,24 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 		return
 	}
 	first := m.queue[0]
-	var stalled []model.NodeID
-	timedOut := false
+	var stalled, awaited []model.NodeID
+	timedOut, hopeless := false, false
 	for _, c := range first.extent.copies {
 		if c.dropped || c.synced >= first.end() {
 			continue
 		}
 		node, _ := m.view.Node(c.peer.id)
-		silent := min(now.Sub(first.placedAt), now.Sub(c.peer.heard)) > m.patience
-		if judged := node.Down || node.Relieved.Has(model.Store); silent || judged {
+		silence := min(now.Sub(first.placedAt), now.Sub(c.peer.heard))
+		if judged := node.Down || node.Relieved.Has(model.Store); silence > m.patience || judged {
 			stalled, timedOut = append(stalled, c.peer.id), timedOut || !judged
 		}
+		awaited, hopeless = append(awaited, c.peer.id), hopeless || node.Down || silence > max(m.patience, maxDebtAge)
 	}
-	if len(stalled) == 0 || !m.view.Durable(func(n *model.Node) bool { return m.isGood(n) && !slices.Contains(stalled, n.ID) }) {
+	// A new extent costs a commit and more syncs, so a store that still answers is not left for one that is slow too.
+	better := func(n *model.Node) bool {
+		return m.isGood(n) && !slices.Contains(stalled, n.ID) && (hopeless || !slices.Contains(awaited, n.ID) && n.Degraded == "")
+	}
+	if len(stalled) == 0 || !m.view.Durable(better) {
 		return
 	}
 	for _, id := range stalled {

@@ -29,6 +29,7 @@ type world struct {
 	ignoreZones bool
 	asked       *[]model.NodeID
 	issued      []model.Extent
+	cuts        int
 	sent        map[place]int // to the tag
 
 	appended  []appended
@@ -116,6 +117,7 @@ func (w *world) step() {
 	view := w.view
 	w.machine.SetView(&view)
 	out := w.machine.Step(w.now)
+	w.cuts += len(out.Cuts)
 	for _, cut := range out.Cuts {
 		require.True(w.t, w.stores[cut.Store-1].linked)
 		w.stores[cut.Store-1].linked = false

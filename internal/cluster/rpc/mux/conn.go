@@ -48,7 +48,7 @@ type Conn struct {
 	socket Socket
 	open   context.Context
 	end    context.CancelFunc
-	heard  atomic.Bool
+	reads  atomic.Uint64
 
 	// Whoever has put the token in turn may use out.
 	turn chan struct{}
@@ -79,6 +79,9 @@ func New(socket Socket, patience time.Duration, serve func(*Call)) *Conn {
 // Context ends with the connection.
 func (c *Conn) Context() context.Context { return c.open }
 
+// Reads rises whenever something comes from the peer.
+func (c *Conn) Reads() uint64 { return c.reads.Load() }
+
 // Close ends the connection and its calls.
 func (c *Conn) Close() { c.fail(net.ErrClosed) }
 
@@ -94,11 +97,11 @@ func (c *Conn) fail(cause error) {
 }
 
 func (c *Conn) watch(patience time.Duration) error {
-	var opened uint64
-	for used := time.Now(); wait.Sleep(c.open, pingAfter); c.heard.Store(false) {
-		if !c.heard.Load() {
+	var opened, reads uint64
+	for used := time.Now(); wait.Sleep(c.open, pingAfter); reads = c.Reads() {
+		if c.Reads() == reads {
 			go c.tell(header{kind: kindPing}, nil)
-			if wait.Sleep(c.open, patience) && !c.heard.Load() {
+			if wait.Sleep(c.open, patience) && c.Reads() == reads {
 				return errSilent
 			}
 		}

@@ -44,17 +44,6 @@ func (b *Batch) Admitted(now time.Time) (mean time.Time, known bool) {
 	return now.Add(-sum / max(count, 1)), count > 0
 }
 
-// Carrying is how long the node has taken over the mean item so far, or 0 if all waited for the directory.
-func (b *Batch) Carrying(now time.Time) time.Duration {
-	var sum, count time.Duration
-	for _, it := range b.Items {
-		if !it.buffered {
-			sum, count = sum+it.Queued+now.Sub(it.Admitted), count+1
-		}
-	}
-	return sum / max(count, 1)
-}
-
 // Repeated is as in model.Batch.
 func (b *Batch) Repeated() []int {
 	return b.indexes(func(it *Item) bool {

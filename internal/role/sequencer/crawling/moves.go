@@ -46,10 +46,6 @@ func (m *Moves) Begin(summary *state.Summary) {
 	for _, move := range moves {
 		m.pending[move.Host] = move.Node
 	}
-	for id, hosts := range m.mover.Shed() {
-		n, _ := summary.View.Node(id)
-		m.Log.Warn("a node reads far more slowly than its peers, and gives up hosts", "addr", n.Addr, "hosts", hosts, "carrying", m.Contacts.Vitals(id).Progress.Carrying)
-	}
 	if len(moves) > 0 {
 		m.last = m.Propose(&state.Command{Assign: moves})
 	}

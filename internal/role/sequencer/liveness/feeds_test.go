@@ -47,13 +47,12 @@ func TestFeedsThatLoadHoldsBackMoveLittleOrNothing(t *testing.T) {
 		nodes         int
 		starved, lost ids
 	}{
-		{2, ids{2}, nil}, {3, ids{2}, ids{2}}, {3, ids{2, 3}, nil}, {4, ids{1, 2, 3, 4}, nil}, {5, ids{2, 3}, ids{2}},
-		{6, ids{2, 3}, ids{2, 3}}, {9, ids{2, 3, 4}, ids{2, 3, 4}}, {9, ids{2, 3, 4, 5, 6}, nil},
+		{2, ids{2}, nil}, {3, ids{2}, ids{2}}, {3, ids{2, 3}, nil}, {4, ids{1, 2, 3, 4}, nil}, {5, ids{2, 3}, ids{2, 3}}, {5, ids{2, 3, 4}, nil},
+		{6, ids{2, 3}, ids{2, 3}}, {9, ids{2, 3, 4}, ids{2, 3, 4}}, {9, ids{2, 3, 4, 5}, nil}, {9, ids{2, 3, 4, 5, 6}, nil},
 	} {
 		c := newCourt(load.nodes, 1)
+		c.run(time.Minute)
 		c.starve(load.starved...)
-		c.run(2 * loadFloor)
-		require.Zero(t, c.demotions, "%v", load)
 		c.run(time.Minute)
 		require.Equal(t, load.lost, c.demoted(), "%v", load)
 		require.Equal(t, len(load.lost), c.demotions, "%v", load)
@@ -64,11 +63,6 @@ func TestFeedsThatLoadHoldsBackMoveLittleOrNothing(t *testing.T) {
 	}
 	c.run(time.Minute)
 	require.Zero(t, c.demotions, "a drain goes as fast as the slowest edge")
-	for victim := range model.NodeID(3) {
-		c.starve(9 - victim)
-		c.run(1500 * ms)
-	}
-	require.Equal(t, ids{8, 9}, c.demoted(), "each has passed its load on to the next")
 }
 
 func TestNoLoadExcusesAFeedForEver(t *testing.T) {
@@ -85,7 +79,7 @@ func TestNoLoadExcusesAFeedForEver(t *testing.T) {
 			starved(id, contact)
 			add(&contact.Vitals)
 		}
-		require.Greater(t, c.until(t, 2*surgeFloor+time.Second, 4), 2*loadFloor, name)
+		require.Greater(t, c.until(t, 2*surgeFloor+time.Second, 4), 2*crowdsPatience, name)
 	}
 }
 
@@ -141,7 +135,7 @@ func TestACrowdExcusesOnlyAnEdgeIfOthersHaveRoomForTheRest(t *testing.T) {
 	for _, crowded := range []ids{{2}, {2, 3}, {2, 3, 4}} {
 		c := newCourt(6, 1)
 		c.slowLinks(2, 400*ms)
-		c.afflict(2, func(p *control.Progress) { p.Stall = 250 * ms })
+		c.afflict(2, func(p *control.Progress) { p.Stall, p.Lost = 250*ms, 300*ms })
 		c.crowd(crowded...)
 		c.run(time.Second)
 		relieved := c.view.Nodes[1].Relieved
@@ -178,14 +172,13 @@ func (c *court) keepsConsumers(id model.NodeID) error {
 	return nil
 }
 
-// V39 is open for a starved survivor of a zone's loss. Its crowd needs over half a second to move.
+// Its crowd needs over half a second to move.
 func TestACrowdLeavesAStarvedEdgeInTime(t *testing.T) {
 	c := newCourt(6, 1)
 	c.starve(2)
 	c.crowd(2, 3, 4)
 	c.run(2 * 1400 * ms)
-	testkit.OpenBug(t, "V39", c.keepsConsumers(2))
-	c.until(t, time.Second, 2)
+	require.NoError(t, c.keepsConsumers(2))
 }
 
 // V44 is open, since a stranger can make consumers late.
@@ -198,20 +191,15 @@ func TestAnEdgeThatIsLateOnlyForItsConsumersGivesThemUp(t *testing.T) {
 	testkit.OpenBug(t, "V44", c.keepsConsumers(9))
 }
 
-// C3 is open for the leader, which judges itself, and cannot count the time in which it did not run.
+// The leader judges itself, in the moments in which it runs.
 func TestACrowdedLeaderThatRunsInFitsGivesWayPromptly(t *testing.T) {
 	c := newCourt(6, 1)
 	c.slowLinks(1, 200*ms)
-	c.afflict(1, func(p *control.Progress) { p.Stall = 400 * ms })
+	c.afflict(1, func(p *control.Progress) { p.Stall, p.Lost = 400*ms, 350*ms })
 	c.crowd(1)
 	for range 5 {
 		c.now = c.now.Add(200 * ms)
 		c.step()
 	}
-	var broken error
-	if c.view.Nodes[0].Takes(model.Sequencer) {
-		broken = errors.New("it still leads after 1.5 s")
-	}
-	testkit.OpenBug(t, "C3", broken)
-	c.until(t, time.Second, 1)
+	require.False(t, c.view.Nodes[0].Takes(model.Sequencer))
 }

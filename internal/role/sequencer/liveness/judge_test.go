@@ -21,7 +21,8 @@ type court struct {
 	follower Judge
 	now      time.Time
 	random   *rand.Rand
-	// link and report add a fault.
+	// link and report add a fault. A link that is a second late is silent, unless the links are full.
+	full   bool
 	link   func(from, to model.NodeID) time.Duration
 	report func(id model.NodeID, c *Contact)
 
@@ -53,7 +54,10 @@ func (c *court) step() {
 		progress := control.Progress{Uptime: time.Hour, Stall: ms, Intake: 10 << 20, Disk: c.noise(), Outside: 1, Leader: 1}
 		for _, peer := range c.view.Nodes {
 			if peer.ID != n.ID {
-				progress.Links = append(progress.Links, control.LinkDelay{Peer: peer.ID, Delay: c.noise() + c.link(n.ID, peer.ID) + c.link(peer.ID, n.ID)})
+				added := c.link(n.ID, peer.ID) + c.link(peer.ID, n.ID)
+				if progress.Links = append(progress.Links, control.LinkDelay{Peer: peer.ID, Delay: c.noise() + added}); added < time.Second || c.full {
+					progress.Queued = append(progress.Queued, peer.ID)
+				}
 			}
 		}
 		contact := Contact{Node: model.Node{ID: n.ID, Addr: n.Addr, Roles: n.Roles, Zone: n.Zone}, Vitals: control.Vitals{Progress: progress}}
@@ -194,7 +198,7 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 		},
 		"all disks": func(c *court) {
 			c.report = func(id model.NodeID, contact *Contact) {
-				contact.Vitals.Progress.Disk = 150 * ms * time.Duration(id*id)
+				contact.Vitals.Progress.Disk = 150 * ms * time.Duration(id)
 			}
 		},
 		"busy": func(c *court) {
@@ -479,8 +483,8 @@ func TestDemotionsDoNotChaseACrowdFromEdgeToEdge(t *testing.T) {
 		c.link = func(from, _ model.NodeID) time.Duration { return 300 * ms * time.Duration(from/(9-victim)) }
 		c.run(3 * time.Second)
 	}
-	require.Equal(t, ids{7, 8, 9}, c.demoted())
+	require.Equal(t, 6, c.view.Taking(model.Edge))
 	c.slowLinks(6, 1500*ms)
 	c.run(2 * time.Second)
-	require.Contains(t, c.demoted(), model.NodeID(6), "no crowd explains that")
+	require.False(t, c.view.Nodes[5].Takes(model.Edge), "no crowd explains that")
 }

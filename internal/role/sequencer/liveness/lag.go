@@ -16,10 +16,13 @@ const (
 	severe = 250 * time.Millisecond
 	// A node that reads more than heavyIntake bytes a second builds queues in sound links and disks, so the floor is then severe.
 	heavyIntake = 24 << 20
-	// fullLinkFloor is for an edge whose consumers may fill its link.
-	fullLinkFloor = time.Second
-	// A largeCrowd can use up a link's packets, however few bytes it wants.
-	largeCrowd = 500
+	// feedFloor is what a sound feed may take beyond a probe. A drain goes as fast as the slowest edge, which may lag by surgeFloor.
+	feedFloor, surgeFloor = 150 * time.Millisecond, 2500 * time.Millisecond
+	// A largeCrowd can use up a link's packets, however few bytes it wants. It stays with its edge through a wait of
+	// up to crowdsPatience, since it would take that wait along to the next.
+	largeCrowd, crowdsPatience = 500, time.Second
+	// A sync that takes stalledSync is not slow but stopped.
+	stalledSync = time.Second
 	// stallsInAProbe is how often a probe waits for a core at each end.
 	stallsInAProbe = 2
 )
@@ -59,6 +62,8 @@ type lateness struct {
 	wait  time.Duration
 	// roles are those that this cause hampers, or a lesser one.
 	roles model.Roles
+	// stopped is set if no work gets done at all, which no load explains.
+	stopped bool
 }
 
 // reports is what the nodes that can be judged have lately said.
@@ -66,30 +71,48 @@ type reports struct {
 	progress         map[model.NodeID]control.Progress
 	late             map[model.NodeID]lateness
 	demoted, crowded map[model.NodeID]bool
-	// dispensable are the crowded stores whose work others have room for.
-	dispensable map[model.NodeID]bool
 }
 
 // findLate finds the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 // It also reports whether late links leave every reader too few stores.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) (_ reports, stranded bool) {
-	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}, nil}, probeFloor
+	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
 	throng := throng(view, contacts)
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
 			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && n.Degraded != slowFeed && (hampered(n.Degraded).Has(model.Edge) || !n.Takes(model.Edge))
-			r.crowded[n.ID] = c.Vitals.MayFillLink() || c.Vitals.Consumers > throng
+			if c.Vitals.MayFillLink() || c.Vitals.Consumers > throng {
+				r.crowded[n.ID] = true
+			}
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}
 		}
 	}
-	r.dispensable = r.dispensableStores(view)
 	stranded = r.compareLinks(view, floor, standings)
-	r.compare(view, SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
-	r.compare(view, noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
-	r.compareFeeds(view, contacts, floor)
+	r.compare(view, SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor, stalledSync)
+	r.compare(view, noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe, 0)
+	r.compareFeeds(view, contacts, floor, standings)
+	// A crowd takes a starved node's last time. Its probes are excused, and if it leads, its own feed is never behind.
+	for id := range r.crowded {
+		if lost := r.progress[id].Lost; lost > severe {
+			r.blame(id, slowCrowd, min(lost, crowdsPatience), false)
+		}
+	}
 	return r, stranded
+}
+
+// throng is the number of consumers that make a crowd: a third more than an edge would have if none were away.
+func throng(view *model.View, contacts map[model.NodeID]Contact) int {
+	consumers, edges := 0, 0
+	for _, n := range view.Nodes {
+		if c := contacts[n.ID]; n.Roles.Has(model.Edge) && !view.Far(n) {
+			if edges++; c.alive() {
+				consumers += c.Vitals.Consumers
+			}
+		}
+	}
+	return max(largeCrowd, 4*consumers/max(3*edges, 1))
 }
 
 // own takes from a probe's time what a node's busy cores have added.
@@ -97,42 +120,82 @@ func (r reports) own(wait time.Duration, id model.NodeID) time.Duration {
 	return max(0, wait-stallsInAProbe*r.progress[id].Stall)
 }
 
-func (r reports) blame(id model.NodeID, cause string, wait time.Duration) {
-	late := r.late[id]
-	if late.roles |= hampered(cause); wait > late.wait {
-		late.cause, late.wait = cause, wait
+func (r reports) blame(id model.NodeID, cause string, wait time.Duration, stopped bool) {
+	if r.crowded[id] && !stopped && wait <= crowdsPatience && (cause == slowCrowd || hampered(cause).Has(model.Edge)) {
+		if len(r.crowded) > third(len(r.progress)) {
+			return // the others have no room for its work
+		}
+		cause = slowCrowd
 	}
-	r.late[id] = late
+	late := r.late[id]
+	if late.cause == "" || wait > late.wait && cause != slowFeed { // which is only a symptom
+		late.cause = cause
+	}
+	r.late[id] = lateness{late.cause, max(late.wait, wait), late.roles | hampered(cause), late.stopped || stopped}
 }
 
 // isLate asks more of a demoted node, which has no work, or a fault that shows only under load would pass.
+// Nor does it keep up just because its peers have become as slow.
 func isLate(wait, usual, floor time.Duration, demoted bool) bool {
 	if demoted {
-		return wait > probeFloor+usual
+		return wait > probeFloor+min(usual, severe)
 	}
 	return usual < severe && wait > floor+peerFactor*usual
 }
 
-// usual is the median among the nodes that have measured a wait.
-func (r reports) usual(gauge func(control.Progress) time.Duration) time.Duration {
+// usual is what the quickest third of the nodes that have measured a wait take, so that a second fault hides no first.
+func (r reports) usual(gauge func(model.NodeID) time.Duration) time.Duration {
 	var waits []time.Duration
-	for _, p := range r.progress {
-		if wait := gauge(p); wait > 0 {
+	for id := range r.progress {
+		if wait := gauge(id); wait > 0 {
 			waits = append(waits, wait)
 		}
 	}
 	if slices.Sort(waits); len(waits) == 0 {
 		return 0
 	}
-	return waits[(len(waits)-1)/2]
+	return waits[(len(waits)-1)/3]
 }
 
 // compare blames the nodes that wait much longer than is usual.
-func (r reports) compare(view *model.View, cause string, gauge func(control.Progress) time.Duration, floor time.Duration) {
-	usual := r.usual(gauge)
+func (r reports) compare(view *model.View, cause string, gauge func(control.Progress) time.Duration, floor, stoppedAt time.Duration) {
+	usual := r.usual(func(id model.NodeID) time.Duration { return gauge(r.progress[id]) })
 	for _, n := range view.Nodes {
 		if wait := r.own(gauge(r.progress[n.ID]), n.ID); wait > 0 && isLate(wait, usual, floor, r.demoted[n.ID] || n.Degraded == cause) {
-			r.blame(n.ID, cause, wait)
+			r.blame(n.ID, cause, wait, wait >= stoppedAt)
 		}
 	}
+}
+
+// compareFeeds blames the edges that fall behind the feed which their peers follow. A machine that is short
+// of cores has its probes excused, and only this shows it. One that is just back has the feed to catch up with.
+func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contact, floor time.Duration, standings map[model.NodeID]Standing) {
+	lag := func(id model.NodeID) time.Duration { return contacts[id].Vitals.Behind }
+	floor += feedFloor
+	switch edges := model.Count(view.Nodes, func(n model.Node) bool { return !n.Down && lag(n.ID) > 0 }); {
+	case edges < 3:
+		return
+	case surges(contacts):
+		floor = surgeFloor
+	case edges == 3: // each of the others would get half as many consumers again
+		floor = LostAfter
+	}
+	// Its consumers must also have something to gain.
+	floor = max(floor+peerFactor*r.usual(lag), r.usual(func(id model.NodeID) time.Duration { return contacts[id].Vitals.Delay }))
+	for _, n := range view.Nodes {
+		if _, judged := r.progress[n.ID]; judged && standings[n.ID].Heard > settleTime && lag(n.ID) > floor {
+			r.blame(n.ID, slowFeed, lag(n.ID), false)
+		}
+	}
+}
+
+// surges reports whether a third of the bytes are read by nodes with a backlog or a flood.
+func surges(contacts map[model.NodeID]Contact) bool {
+	intake := map[bool]float64{}
+	for _, c := range contacts {
+		if c.alive() {
+			intake[c.Vitals.Surging] += c.Vitals.Progress.Intake
+		}
+	}
+	return 2*intake[true] > intake[false]
 }

@@ -103,12 +103,16 @@ func culprits(view *model.View, late, all links, standings map[model.NodeID]Stan
 // with the most debt, whose links then count against nobody else. One late link alone says nothing of either end,
 // unless a node can then get none of its work done, for want of the leader or of stores.
 func (r reports) compareLinks(view *model.View, floor time.Duration, standings map[model.NodeID]Standing) (allStranded bool) {
-	all := links{}
+	all, silent := links{}, links{}
 	for id, p := range r.progress {
 		for _, link := range p.Links {
 			if _, judged := r.progress[link.Peer]; judged {
 				all.note(id, link.Peer, link.Delay)
 				all.note(link.Peer, id, link.Delay)
+			}
+			if delay := r.own(r.own(link.Delay, id), link.Peer); delay >= DownAfter/2 && !slices.Contains(p.Queued, link.Peer) {
+				silent.note(id, link.Peer, delay)
+				silent.note(link.Peer, id, delay)
 			}
 		}
 	}
@@ -123,7 +127,10 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 			}
 		}
 	}
-	r.compareCrowds(all, floor)
+	// A node has stopped if most of the links that are held against it are silent.
+	blame := func(id model.NodeID, cause string, delay time.Duration, peers ...model.NodeID) {
+		r.blame(id, cause, delay, 2*model.Count(peers, func(peer model.NodeID) bool { return silent[id][peer] > 0 }) > len(peers))
+	}
 	for len(late) > 0 {
 		worst := culprits(view, late, all, standings)
 		if worst == nil {
@@ -132,7 +139,7 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 		delay := late.charge(worst)
 		for _, id := range worst {
 			if len(late[id]) > 0 {
-				r.blameLinks(id, delay)
+				blame(id, slowLinks, delay, slices.Collect(maps.Keys(late[id]))...)
 			}
 			delete(late, id)
 		}
@@ -143,17 +150,17 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 	for id, peers := range late {
 		// A leader that is nearly as late for most others explains it, though its own stalls may excuse those links.
 		if leader := r.progress[id].Leader; r.spoils(peers[leader], leader) && (len(all[leader]) == 1 || all[id][leader] > peerFactor*all.charge([]model.NodeID{leader})) {
-			r.blameLinks(id, peers[leader])
+			blame(id, slowLinks, peers[leader], leader)
 		}
 	}
-	if r.compareWriters(view, all, late) {
+	if r.compareWriters(view, all, late, blame) {
 		return true // a demoted store may be the one that they reach
 	}
 	for id, peers := range late {
 		for peer, delay := range peers {
-			// While a link that would carry its events is late, it would only be demoted again.
-			if n, _ := view.Node(peer); r.demoted[id] && (n.Roles.Has(model.Store) || peer == r.progress[id].Leader) {
-				r.blameLinks(id, delay)
+			// While a link that would carry its events is silent, it would only be demoted again.
+			if n, _ := view.Node(peer); r.demoted[id] && silent[id][peer] > 0 && (n.Roles.Has(model.Store) || peer == r.progress[id].Leader) {
+				blame(id, slowLinks, delay, peer)
 			}
 		}
 	}
@@ -162,11 +169,11 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 
 // spoils reports whether a link to a peer is too late to carry the feed.
 func (r reports) spoils(delay time.Duration, peer model.NodeID) bool {
-	return delay > severe && !r.crowded[peer] || delay > fullLinkFloor
+	return delay > severe && !r.crowded[peer] || delay > crowdsPatience
 }
 
 // compareWriters blames the readers of hosts whose late links leave them too few stores, if another has enough.
-func (r reports) compareWriters(view *model.View, all, late links) (allStranded bool) {
+func (r reports) compareWriters(view *model.View, all, late links, blame func(model.NodeID, string, time.Duration, ...model.NodeID)) (allStranded bool) {
 	stranded, others, need := map[model.NodeID]time.Duration{}, false, view.Need()
 	for _, writer := range view.Nodes {
 		if !writer.Takes(model.Ingest) {
@@ -189,17 +196,9 @@ func (r reports) compareWriters(view *model.View, all, late links) (allStranded 
 		}
 	}
 	for id, delay := range stranded {
-		if others && r.spoils(delay, id) {
-			r.blame(id, noStores, delay)
+		if others {
+			blame(id, noStores, delay, slices.Collect(maps.Keys(late[id]))...)
 		}
 	}
 	return len(stranded) > 0 && !others
-}
-
-func (r reports) blameLinks(id model.NodeID, delay time.Duration) {
-	if !r.crowded[id] || delay > fullLinkFloor {
-		r.blame(id, slowLinks, delay)
-	} else if r.dispensable[id] {
-		r.blame(id, slowCrowd, delay)
-	}
 }

@@ -1,6 +1,6 @@
 // Package liveness says whether each node is alive and keeps up. There are two kinds of evidence: what a node
 // sends to the voters (heartbeats.go), and how promptly it answers its peers' probes (lag.go, links.go).
-// A Monitor takes both. Its verdicts go into the view, and all else is read from its Roll.
+// Load may cause no verdict, and budget.go tells it from a fault. A Monitor takes it all. Its verdicts go into the view, and all else is read from its Roll.
 //
 // It does no I/O and reads no clock. Only Raft keeps a timer of its own, since it must work with no leader.
 package liveness

@@ -29,6 +29,9 @@ func (m *Monitor) Verdicts(view *model.View, voters []model.NodeID, now time.Tim
 	return verdicts(view, contacts, unheard, voters, &m.judge)
 }
 
+// UnderLoad reports that so many nodes have lately been slow that none is demoted for it.
+func (m *Monitor) UnderLoad() bool { return m.judge.UnderLoad() }
+
 // Roll returns what is known now.
 func (m *Monitor) Roll(now time.Time) Roll {
 	contacts, unheard := m.All(now)

@@ -21,5 +21,6 @@ type Leader struct {
 	Census func() []control.NodeStatus
 
 	// changing orders the changes that rewrite a node's whole entry.
-	changing sync.Mutex
+	changing  sync.Mutex
+	underLoad bool // as last logged; guarded by changing
 }

@@ -35,6 +35,7 @@ func Judge(ctx context.Context, id model.NodeID, machine *state.Machine, raft *c
 func (l *Leader) WatchNodes(moveHosts func(*state.Summary)) error {
 	l.changing.Lock()
 	defer l.changing.Unlock()
+	l.logLoad()
 	foreseen := l.State.Summary()
 	view, proposed := foreseen.View, map[model.NodeID]bool{}
 	var last leading.Proposal
@@ -66,6 +67,13 @@ func (l *Leader) verdicts(view *model.View) []model.Node {
 		voters = append(voters, v.ID)
 	}
 	return l.Contacts.Verdicts(view, voters, time.Now())
+}
+
+func (l *Leader) logLoad() {
+	was := l.underLoad
+	if l.underLoad = l.Contacts.UnderLoad(); l.underLoad && !was {
+		l.Log.Warn("over a third of the nodes have been slow, so that is taken for load, and demotes none")
+	}
 }
 
 func (l *Leader) logChange(view *model.View, n model.Node) {

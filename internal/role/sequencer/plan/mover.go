@@ -76,11 +76,7 @@ type Mover struct {
 	nextRound time.Time
 	allowed   map[model.NodeID]int // how many hosts each node that is away has had to give up
 	retrials  retrials
-	shed      map[model.NodeID]int
 }
-
-// Shed is how many hosts the last call of Next took from each overloaded reader.
-func (m *Mover) Shed() map[model.NodeID]int { return m.shed }
 
 // Next returns the moves to make. Call it many times a second, and not while its last moves are on their way.
 // It walks the hosts only if there may be something to do.
@@ -104,7 +100,7 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 			}
 		}
 	}
-	m.planned, m.allowed, m.shed = *c.Summary, allowed, nil
+	m.planned, m.allowed = *c.Summary, allowed
 	if !due {
 		return nil
 	}
@@ -122,9 +118,7 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 			return h.Reach != Failing && !h.awaitsSilence() && !slices.Contains(m.retrials.hosts[h.ID].bars(now), to)
 		}
 		p.weighLeading()
-		if m.shed = p.shed(); len(m.shed) == 0 {
-			p.even()
-		}
+		p.even()
 	}
 	return p.moves
 }

@@ -355,30 +355,6 @@ func TestALostNodesHostsPassOverAFewReadersThatAreFailingToo(t *testing.T) {
 	}
 }
 
-func TestAnOverloadedReaderGivesUpTrafficAndIsGivenNoOrphans(t *testing.T) {
-	y := newYard(9, 9000)
-	y.run(10 * time.Second)
-	hosts, before := y.holds(2)
-	y.Standings[2] = liveness.Standing{Overloaded: true}
-	require.Less(t, y.run(2*round), 2*slowMoves)
-	_, after := y.holds(2)
-	require.InDelta(t, before*4/9, after, before/20)
-
-	y.setDown(1, liveness.Contact{Gone: true})
-	y.run(ms)
-	require.Less(t, y.count(2), hosts)
-}
-
-func TestAHostThatOverloadsItsReaderByItselfIsNotPassedAround(t *testing.T) {
-	y := newYard(3, 300)
-	y.hosts[0].Cost = 2_000_000 * model.EventCost
-	y.run(10 * time.Second)
-	reader := y.hosts[0].Node
-	y.Standings[reader] = liveness.Standing{Overloaded: true}
-	y.run(time.Minute)
-	require.Equal(t, reader, y.hosts[0].Node)
-}
-
 func TestSurvivorsWithManyCoresDialALostZonesHostsSooner(t *testing.T) {
 	y := newYard(9, 30_000)
 	for id := range y.Contacts {

@@ -16,23 +16,20 @@ const (
 	roundsToMoveAll = 20
 	// Leading costs about as much as reading one part in leadersPart of the traffic, and every event waits for it.
 	leadersPart = 8
-	// An overloaded reader gives up one part in overloadPart of its traffic in a round.
-	overloadPart = 3
 )
 
 // reader is a node that takes hosts.
 type reader struct {
-	id         model.NodeID
-	weight     float64
-	sockets    int
-	leads      bool
-	shaky      bool // it is overloaded or on its way to a verdict, and most are not
-	overloaded bool
-	hosts      []HostLoad // those that it had at first
-	cost       int64
-	leading    int64 // what leading costs it
-	count      int   // of its hosts, after the moves so far
-	given      int   // of those, the ones that it has yet to dial
+	id      model.NodeID
+	weight  float64
+	sockets int
+	leads   bool
+	shaky   bool       // it is on its way to a verdict, and most are not
+	hosts   []HostLoad // those that it had at first
+	cost    int64
+	leading int64 // what leading costs it
+	count   int   // of its hosts, after the moves so far
+	given   int   // of those, the ones that it has yet to dial
 }
 
 // weighed is what an amount comes to on this reader. With no weight, even nothing is too much.
@@ -66,12 +63,12 @@ func newPlacement(c Cluster) (p placement) {
 			if vitals.Throttle != 0 {
 				p.throttled, weight = true, 0
 			}
-			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, overloaded: c.Standings[n.ID].Overloaded, leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
+			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
 		}
 	}
 	mostSound := 2*model.Count(p.readers, func(r *reader) bool { return c.Sound(r.id) }) > len(p.readers)
 	for _, r := range p.readers {
-		r.shaky = r.overloaded || mostSound && !c.Sound(r.id)
+		r.shaky = mostSound && !c.Sound(r.id)
 	}
 	return p
 }
@@ -150,31 +147,6 @@ func (p *placement) weighLeading() {
 			r.leading = leading
 		}
 	}
-}
-
-// shed takes busy hosts from the overloaded readers, and counts them. One that is most of a reader's traffic stays, since it would overload the next.
-func (p *placement) shed() map[model.NodeID]int {
-	taken := map[model.NodeID]int{}
-	takers := slices.DeleteFunc(slices.Clone(p.readers), func(r *reader) bool { return r.shaky || r.weight == 0 })
-	for _, from := range p.readers {
-		if !from.overloaded || len(takers) == 0 {
-			continue
-		}
-		keep := from.cost - from.cost/overloadPart
-		slices.SortFunc(from.hosts, worthiestFirst)
-		for _, h := range from.hosts {
-			if h.Cost < quietCost || from.cost-h.Cost < keep || taken[from.id] == slowMoves {
-				continue
-			}
-			to := slices.MinFunc(takers, func(a, b *reader) int { return cmp.Compare(a.weighed(a.burden()), b.weighed(b.burden())) })
-			if to.free() > 0 && p.suits(h, to.id) {
-				from.cost, from.count = from.cost-h.Cost, from.count-1
-				p.give(h, to)
-				taken[from.id]++
-			}
-		}
-	}
-	return taken
 }
 
 // even makes one round of slow moves: of busy hosts, which even out the traffic in the fewest moves,
