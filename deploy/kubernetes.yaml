@@ -82,6 +82,10 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: memory, mountPath: /dev/shm}
+      volumes:
+        - name: memory # it outlasts the container, so that a restart goes on as after a pause
+          emptyDir: {medium: Memory, sizeLimit: 32Mi}
   volumeClaimTemplates:
     - metadata:
         name: data

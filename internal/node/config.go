@@ -15,6 +15,7 @@ import (
 // Config is a node's settings, already checked. The tags make them the flags of serve.
 type Config struct {
 	Data          string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
+	RuntimeDir    string        `type:"path" placeholder:"DIR" help:"A folder on a tmpfs that outlasts the process. A small file there lets a restart go on as after a pause. Default: /dev/shm."`
 	Listen        string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
 	MetricsListen string        `placeholder:"ADDR" help:"A private address for /metrics, /livez and /readyz, which needs no password."`
 	Linger        time.Duration `default:"5s" help:"How long the node goes on serving after SIGTERM, with /readyz at 503. Only if /readyz was asked in the last minute."`

@@ -20,6 +20,7 @@ const askPatience = 250 * time.Millisecond
 const emptyTheCopy = "runs on a copy of this data folder: empty this one, and it can join as a new node"
 
 // incarnate numbers this process, unless the last that the folder knows still runs. Two would replace each other at each start.
+// With a memo it keeps that one's number, so that the peers refuse it if a copy has run since.
 func (n *Node) incarnate(ctx context.Context) error {
 	last := n.dir.Record().Process
 	if last.Addr != "" && last.Addr != n.self.Addr && n.ClusterListen != "" && n.entrance.own.Kind != founding.Restored {
@@ -28,7 +29,13 @@ func (n *Node) incarnate(ctx context.Context) error {
 			return fmt.Errorf("the node at %s %s", g.Node.Addr, emptyTheCopy)
 		}
 	}
-	last.Count = max(last.Count, n.countKnownToPeers(ctx))
+	known := n.countKnownToPeers(ctx)
+	n.last.resumed = n.last.resumed && known <= last.Count && last.Addr == n.self.Addr && n.entrance.own.Kind == founding.Follower
+	if n.last.resumed {
+		n.process = last
+		return nil
+	}
+	last.Count = max(last.Count, known)
 	n.process = incarnation.Next(last, n.self.Addr, time.Now())
 	n.note(func(r *datadir.Record) { r.Process = n.process })
 	return nil
@@ -52,14 +59,14 @@ func (n *Node) countKnownToPeers(ctx context.Context) (count uint64) {
 }
 
 // MisnumberedError ends a node that has followed no leader, and was taken for older than the last process at its own
-// address, as one with an old disk and a slow clock is. Opened again, it has a higher number.
+// address, as one with an old disk and a slow clock is. So is one with a memo from before a copy ran. Opened again, it has a higher number.
 type MisnumberedError struct{ error }
 
 // leaveTo is for a process that has been replaced. If the later one has ended, the next start follows that.
 func (n *Node) leaveTo(later incarnation.Process) error {
 	n.note(func(r *datadir.Record) { r.Process = later })
 	err := fmt.Errorf("a later process has started as this node, at %s. If that has stopped, start this one again. If not, it %s", later.Addr, emptyTheCopy)
-	if beatReply, _ := n.control.LastReply(); later.Addr == n.self.Addr && !beatReply.Leading {
+	if beatReply, _ := n.control.LastReply(); (later.Addr == n.self.Addr || n.last.resumed) && !beatReply.Leading {
 		return MisnumberedError{err}
 	}
 	return err
@@ -89,7 +96,14 @@ func (n register) Hear(from model.NodeID, sender incarnation.Process) (later *in
 }
 
 func (n *Node) openRegister() error {
-	n.peers = incarnation.NewRegister(n.dir.Record().Peers, func() { n.note(n.copyPeers) })
+	if err := n.findMemo(); err != nil {
+		return err
+	}
+	book := n.dir.Record().Peers
+	if n.last.resumed {
+		book = n.last.Peers
+	}
+	n.peers = incarnation.NewRegister(book, func() { n.note(n.copyPeers) }, n.rememberPeers)
 	return nil
 }
 

@@ -25,6 +25,7 @@ type nemesis struct {
 	slowApplies  float64 // their share
 	slowSpells   []spell // when they were
 	backups      map[model.NodeID]disks
+	former       map[model.NodeID]machine
 	// amnesiac has an old disk, and has not yet got back entry owed.
 	amnesiac *server
 	owed     uint64
@@ -53,7 +54,7 @@ func (w *world) members(ids []model.NodeID) (members []consensus.Member) {
 }
 
 func (n *nemesis) begin(w *world, voters int) {
-	n.world, n.backups = w, map[model.NodeID]disks{}
+	n.world, n.backups, n.former = w, map[model.NodeID]disks{}, map[model.NodeID]machine{}
 	w.network.cutUntil = map[[2]model.NodeID]time.Duration{}
 	n.plan = &wish{fewest: 1}
 	for _, s := range w.servers[:voters] {
@@ -102,6 +103,9 @@ var faults = []fault{
 	{"old disk", (*nemesis).rollBack},
 	{"old disk in a partition", (*nemesis).rollBackApart},
 	{"empty disk", (*nemesis).destroy},
+	{"kill of all", (*nemesis).killAll},
+	{"copy on another machine", (*nemesis).moveToCopy},
+	{"return to the former machine", (*nemesis).moveBack},
 	{"new address", (*nemesis).move},
 	{"new voters", (*nemesis).changeVoters},
 	{"hand-over", (*nemesis).handOver},
@@ -140,7 +144,7 @@ func (n *nemesis) spell() time.Duration {
 
 func (n *nemesis) until() time.Duration { return n.world.now + n.spell() }
 
-func (n *nemesis) arm(s *server) { s.restartDelay, s.keepsUnsynced = n.spell(), n.world.chance(0.3) }
+func (n *nemesis) arm(s *server) { s.restartDelay, s.keepsUnsynced = n.spell(), n.world.chance(0.5) }
 
 // crash comes between two disk operations if it can.
 func (n *nemesis) crash(s *server) bool {

@@ -44,8 +44,12 @@ func TestSabotageIsCaught(t *testing.T) {
 
 // sabotage breaks the product from outside. The zero value breaks nothing.
 type sabotage struct {
-	logSkipsSync, storeSkipsSync              bool
-	skipRecovery, neverJump, sparesForget     bool
+	logSkipsSync, storeSkipsSync          bool
+	skipRecovery, neverJump, sparesForget bool
+	// These are mistakes with memos.
+	anyDiskMatches, memoComesLate, memoOnDisk bool
+	bothProofs, resumesAsNew, forgetsNumbers  bool
+
 	hostsStay, nobodyIsLost                   bool
 	disksSeemWell, stallsCount                bool
 	noBudget, unboundedWork, throttleStopsAll bool

@@ -56,8 +56,11 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 	q := &sequencer{process: s.process, server: s, machine: machine, seeds: w.nemesis.joinList()}
 	s.sequencer = q
 	q.Replica, err = consensus.OpenReplica(consensus.Config{
-		Config: core.Config{Self: s.Member, Seeds: q.seeds, LastVoters: s.lastVoters, Seed: w.rand.Uint64(), Retention: retention, Log: w.log},
-		FS:     s.faulty(w.sabotage.logDisk(s.disks.log)), Dir: logDir, SegmentBytes: segmentBytes,
+		Config: core.Config{
+			Self: s.Member, Seeds: q.seeds, LastVoters: s.lastVoters, LastMemo: s.lastMemo(), KeepsMemo: true,
+			Seed: w.rand.Uint64(), Retention: retention, Log: w.log,
+		},
+		FS: s.faulty(w.sabotage.logDisk(s.disks.log)), Dir: logDir, SegmentBytes: segmentBytes,
 		Machine: w.sabotage.machine(machine), Bootstrap: bootstrap, ForceAlone: s.forceAlone,
 	})
 	must(err)
@@ -80,6 +83,10 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 func (q *sequencer) settle() {
 	q.resume()
 	out := q.Core.Output()
+	if out.Memo != nil {
+		q.server.keepMemo(*out.Memo)
+	}
+	number, numbers := q.server.memory.number, q.server.memory.numbers
 	q.world.oracle.checkLeader(q)
 	for _, e := range out.Send {
 		if e.Lost != 0 && !q.server.rolledBack && !q.world.sabotage.logSkipsSync {
@@ -94,7 +101,7 @@ func (q *sequencer) settle() {
 				q.world.oracle.tally["entries from the disk"]++
 			}
 			e.Raft = filled
-			q.sendTo(to, func() { to.sequencer.Core.Receive(e) })
+			q.sendTo(to, func() { to.receive(e, number, numbers) })
 		}
 	}
 	q.writes = append(q.writes, out.Write...)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/testkit"
 )
 
@@ -35,6 +36,7 @@ type server struct {
 	largestWrite         int // to its log, in bytes of entries
 	rolledBack, broken   bool
 	forceAlone           bool
+	memory               memory
 
 	process   *process
 	sequencer *sequencer
@@ -46,12 +48,15 @@ type server struct {
 type disks struct {
 	log, state, store *vfs.MemFS
 	lastVoters        []consensus.Member
+	// number and numbers are the incarnations in node.json: this node's, and the latest of each other.
+	number  uint64
+	numbers map[model.NodeID]uint64
 }
 
 func (w *world) newServer(addr string) *server {
 	return &server{
 		Member: consensus.Member{ID: w.newID(), Addr: addr}, world: w, process: &process{world: w, dead: true},
-		disks: disks{vfs.NewCrashableMem(), vfs.NewCrashableMem(), vfs.NewCrashableMem(), nil},
+		disks: disks{vfs.NewCrashableMem(), vfs.NewCrashableMem(), vfs.NewCrashableMem(), nil, 0, nil},
 	}
 }
 
@@ -71,6 +76,7 @@ func (s *server) start(bootstrap bool) {
 	s.world.tracef("%d starts at %s", s.ID, s.Addr)
 	s.fuse, s.fullUntil = 0, 0
 	s.process = &process{world: s.world, node: s.ID, settle: func() { s.sequencer.settle() }}
+	s.incarnate()
 	s.sequencer = startSequencer(s, bootstrap)
 	s.store = startStore(s)
 }
@@ -92,8 +98,11 @@ func (s *server) crash() {
 	after := s.image()
 	if s.keepsUnsynced {
 		after.log, after.store = s.disks.log, s.disks.store
-		s.part()
+		if s.world.chance(0.5) {
+			s.part()
+		}
 	} else {
+		s.losePower()
 		testkit.Tear(after.log, s.disks.log, logDir, s.world.rand)
 		testkit.Tear(after.store, s.disks.store, storeDir, s.world.rand)
 	}
@@ -107,10 +116,15 @@ func (s *server) part() {
 	if s.sequencer == nil || s.sequencer.Replica == nil {
 		return // it was still starting
 	}
-	for _, e := range s.sequencer.Core.Part() {
+	last := s.sequencer.Core.Part()
+	if !s.world.sabotage.bothProofs {
+		s.keepMemo(s.sequencer.Core.Memo())
+	}
+	number := s.memory.number
+	for _, e := range last {
 		if to := s.world.serverAt(e.To.Addr); to != nil {
 			s.world.oracle.tally["parting"]++
-			s.process.sendTo(to, func() { to.sequencer.Core.Receive(e) })
+			s.process.sendTo(to, func() { to.receive(e, number, nil) })
 		}
 	}
 }
@@ -119,7 +133,7 @@ func (s *server) image() disks { return s.disks.clone() }
 
 func (d disks) clone() disks {
 	var synced vfs.CrashCloneCfg
-	return disks{d.log.CrashClone(synced), d.state.CrashClone(synced), d.store.CrashClone(synced), d.lastVoters}
+	return disks{d.log.CrashClone(synced), d.state.CrashClone(synced), d.store.CrashClone(synced), d.lastVoters, d.number, d.numbers}
 }
 
 // powerCut is the panic that stops a server in the middle of its work.

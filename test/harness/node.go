@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,25 +37,46 @@ type Node struct {
 	Flags []string
 	// Program, if set, is the path of another build, which the node and the commands run.
 	Program string
+	// KeepsMemory lets the memo of one process reach the next. Otherwise each start follows a reboot, which is the harder case for most tests.
+	KeepsMemory bool
 
 	machine *kernel.Machine // nil unless it is simulated
+	memory  string          // its --runtime-dir
 }
 
 // NewNode prepares a lone node with an empty folder. It does not start it. The node polls its directory without a limit, unless Env or TEST_PLC_UNLIMITED says otherwise.
 func NewNode(t *testing.T, directoryURL string) *Node {
 	t.Helper()
 	listen := FreeAddress(t)
+	memory := newMemory(t)
 	var machine *kernel.Machine
 	if Simulated() {
 		machine = world.NewMachine("node " + listen)
+		machine.Memory = memory
 	}
 	unlimited := "DRIFTWOOD_PLC_UNLIMITED=" + cmp.Or(os.Getenv("TEST_PLC_UNLIMITED"), "true")
 	return &Node{
-		machine: machine,
-		Node:    admin.Node{URL: "http://" + listen, Password: adminPassword},
-		Data:    filepath.Join(t.TempDir(), "data"), Directory: directoryURL, Listen: listen, ClusterAddr: FreeAddress(t),
+		machine: machine, memory: memory, KeepsMemory: os.Getenv("TEST_KEEPS_MEMORY") == "true",
+		Node: admin.Node{URL: "http://" + listen, Password: adminPassword},
+		Data: filepath.Join(t.TempDir(), "data"), Directory: directoryURL, Listen: listen, ClusterAddr: FreeAddress(t),
 		Env: []string{"DRIFTWOOD_ADMIN_PASSWORD=" + adminPassword, "DRIFTWOOD_CLUSTER_SECRET=" + strings.Repeat("secret", 8), unlimited},
 	}
+}
+
+func newMemory(t *testing.T) string {
+	if Simulated() {
+		return t.TempDir()
+	}
+	dir, err := os.MkdirTemp("/dev/shm", "harness-")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+// Reboot empties the memory of a node's machine, while the node is down. Nothing then vouches for its disk.
+func (n *Node) Reboot(t *testing.T) {
+	t.Helper()
+	require.NoError(t, errors.Join(os.RemoveAll(n.memory), os.Mkdir(n.memory, 0o700)))
 }
 
 // ServeArgs returns the node's command line. A flag in extra overrides the node's own.
@@ -76,11 +98,15 @@ func (n *Node) Start(t *testing.T, extra ...string) {
 // Launch is Start without the wait.
 func (n *Node) Launch(t *testing.T, extra ...string) {
 	t.Helper()
+	if !n.KeepsMemory {
+		n.Reboot(t)
+	}
+	env := append([]string{"DRIFTWOOD_RUNTIME_DIR=" + n.memory}, n.Env...)
 	if Simulated() && n.Program == "" {
 		Tell("node %s starts, at %s %v", n.Listen, n.ClusterAddr, extra)
-		n.Process = startOnMachine(t, n.machine, n.Env, n.ServeArgs(extra...))
+		n.Process = startOnMachine(t, n.machine, env, n.ServeArgs(extra...))
 	} else {
-		n.Process = StartProcess(t, "node "+n.Listen, command(context.Background(), t, n.Program, n.Env, n.ServeArgs(extra...)))
+		n.Process = StartProcess(t, "node "+n.Listen, command(context.Background(), t, n.Program, env, n.ServeArgs(extra...)))
 	}
 }
 

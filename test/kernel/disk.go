@@ -71,17 +71,22 @@ func (p *Process) answerForDisk(c *call) (uintptr, syscall.Errno) {
 		}
 	case unix.SYS_STATFS:
 		result, errno := c.pass()
-		if usage := (*unix.Statfs_t)(c.pointer(1)); p.machine.diskNow().Full {
+		if usage := (*unix.Statfs_t)(c.pointer(1)); p.machine.inMemory(c.text(0)) {
+			usage.Type = unix.TMPFS_MAGIC
+		} else if p.machine.diskNow().Full {
 			usage.Bfree, usage.Bavail = 0, 0
 		}
 		return result, errno
 	case unix.SYS_CHDIR:
 		os.Exit(CannotSimulate) // all processes share one working folder, and one user
 	case unix.SYS_OPENAT:
-		return p.unsynced.open(c)
+		return p.open(c)
 	case unix.SYS_CLOSE:
 		p.unsynced.forget(fd)
 	case unix.SYS_MKDIRAT, unix.SYS_UNLINKAT:
+		if p.machine.inMemory(c.path(0)) {
+			break
+		}
 		return p.unsynced.rename(c, "", c.path(0))
 	case unix.SYS_LINKAT:
 		return p.unsynced.rename(c, "", c.path(2))
@@ -91,8 +96,32 @@ func (p *Process) answerForDisk(c *call) (uintptr, syscall.Errno) {
 	return c.pass()
 }
 
+func (m *Machine) inMemory(path string) bool {
+	return m.Memory != "" && (path == m.Memory || filepath.Dir(path) == m.Memory)
+}
+
+func (m *Machine) loseMemory() {
+	if m.Memory != "" {
+		must(errors.Join(os.RemoveAll(m.Memory), os.Mkdir(m.Memory, 0o700)))
+	}
+}
+
+func (p *Process) open(c *call) (uintptr, syscall.Errno) {
+	if !p.machine.inMemory(c.path(0)) {
+		return p.unsynced.open(c)
+	}
+	fd, errno := c.pass()
+	if errno == 0 {
+		p.unsynced.noteOpen(int(fd), inMemory)
+	}
+	return fd, errno
+}
+
 func (p *Process) write(c *call, offset int64) (uintptr, syscall.Errno) {
 	fd, size := int(c.args[0]), int64(c.size())
+	if p.unsynced.mediumOf(fd) == inMemory {
+		return c.pass()
+	}
 	if p.machine.diskNow().Full && offset+size > statOf(fd).Size {
 		return 0, unix.ENOSPC
 	}

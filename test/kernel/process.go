@@ -10,7 +10,10 @@ import (
 
 // Machine has a clock, a disk and links to other machines. It outlasts its processes.
 type Machine struct {
-	Name       string
+	Name string
+	// Memory, if set, is a folder that passes for a tmpfs. It never fills, and a power cut empties it.
+	Memory string
+
 	k          *Kernel
 	clockError atomic.Int64
 
@@ -126,6 +129,7 @@ func (p *Process) end(code int, story string, power bool) {
 		}
 		if power {
 			p.unsynced.lose(k.random)
+			p.machine.loseMemory()
 		}
 		p.unsynced.release()
 		p.code = code

@@ -19,12 +19,20 @@ const sectorBytes = 512
 // names reach the disk in order, as in a journal: a folder's sync saves its own, and all that came before them.
 type unsynced struct {
 	mu       sync.Mutex
-	opened   map[int]bool
+	opened   map[int]medium
 	contents map[uint64]*changedFile // by inode
 	names    []changedName
 	count    int    // of all changes, which numbers them
 	attic    string // keeps the files that have lost their names
 }
+
+// medium is where an open file lies.
+type medium uint8
+
+const (
+	onDisk medium = iota
+	inMemory
+)
 
 type changedFile struct {
 	file    *os.File
@@ -47,7 +55,7 @@ type changedName struct {
 }
 
 func newUnsynced() *unsynced {
-	return &unsynced{opened: map[int]bool{}, contents: map[uint64]*changedFile{}}
+	return &unsynced{opened: map[int]medium{}, contents: map[uint64]*changedFile{}}
 }
 
 // must is for steps that fail only if the real disk does, or the simulation is wrong.
@@ -72,10 +80,20 @@ func (u *unsynced) open(c *call) (fd uintptr, errno syscall.Errno) {
 		u.noteChange(int(fd), 0, size)
 		must(unix.Ftruncate(int(fd), 0))
 	}
+	u.noteOpen(int(fd), onDisk)
+	return fd, 0
+}
+
+func (u *unsynced) noteOpen(fd int, m medium) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.opened[int(fd)] = true
-	return fd, 0
+	u.opened[fd] = m
+}
+
+func (u *unsynced) mediumOf(fd int) medium {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.opened[fd]
 }
 
 func (u *unsynced) forget(fd int) {

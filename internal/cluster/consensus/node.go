@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type (
 	Status = core.Status
 	// Seats are the voters, and the entry that made them so.
 	Seats = core.Membership
+	// Memo is what a run leaves in its machine's memory, to vouch for its disk.
+	Memo = core.Memo
 )
 
 var (
@@ -60,6 +63,8 @@ type Config struct {
 	// Process is this one. Register, if set, is given each sender of the same group.
 	Process  incarnation.Process
 	Register Register
+	// KeepMemo, if set, stores a memo where only the next run on this machine finds it.
+	KeepMemo func(Memo)
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.
 	Bootstrap bool
@@ -84,6 +89,7 @@ type Node struct {
 	links    *links
 	process  incarnation.Process
 	register Register
+	keepMemo func(Memo) // nil if there is no place for one
 	stopped  chan struct{}
 	status   atomic.Pointer[Status]
 	// cramped is when a snapshot last found no room, unless one has since.
@@ -114,6 +120,8 @@ func Open(config Config) (*Node, error) {
 	if config.Register != nil {
 		config.Cluster, config.LeftGroups, config.Unstored = config.Register.Cluster, config.Register.LeftGroups, config.Register.Unstored
 	}
+	// A container that is stopped in good order is mostly being replaced, and its memory goes with it.
+	config.KeepsMemo = config.KeepMemo != nil && os.Getpid() != 1
 	replica, err := OpenReplica(config)
 	if err != nil {
 		return nil, err
@@ -123,6 +131,7 @@ func Open(config Config) (*Node, error) {
 		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}
+	n.keepMemo = config.KeepMemo
 	n.snapshots.sending, n.snapshots.turn = map[model.NodeID]context.CancelFunc{}, make(chan struct{}, 1)
 	n.arrivals.lapTime, n.arrivals.inquired = cmp.Or(config.LapTime, defaultLapTime), time.Now()
 	n.status.Store(new(n.core.Status()))
@@ -187,6 +196,9 @@ func (n *Node) loop(ctx context.Context) {
 }
 
 func (n *Node) dispatch(out core.Output) {
+	if out.Memo != nil && n.keepMemo != nil {
+		n.keepMemo(*out.Memo)
+	}
 	n.writes.Put(out.Write...)
 	if slices.ContainsFunc(out.Apply, func(task core.Task) bool { return task.Restore != 0 }) {
 		n.snapshots.cancel() // they hold the old state

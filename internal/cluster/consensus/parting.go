@@ -16,7 +16,11 @@ var partingCall = rpc.Method[core.Envelope, struct{}]{Name: "consensus.Parting"}
 func (n *Node) part() {
 	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
 	defer cancel()
-	for _, e := range n.core.Part() {
+	last := n.core.Part()
+	if n.keepMemo != nil {
+		n.keepMemo(n.core.Memo())
+	}
+	for _, e := range last {
 		_, _ = partingCall.Call(ctx, n.net, e.To.Addr, &e) // without it, the next run waits for more voters
 	}
 }

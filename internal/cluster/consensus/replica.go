@@ -34,6 +34,7 @@ func OpenReplica(config Config) (*Replica, error) {
 	first := !config.ForceAlone && config.Bootstrap && stored.Last().Index == 0
 	founding := config.ForceAlone || first
 	if founding {
+		config.LastMemo = Memo{}
 		if stored, err = r.found(config, stored); err != nil {
 			return nil, errors.Join(err, r.Log.Close())
 		}

@@ -62,7 +62,8 @@ func (b Book) next(group uint64) Book {
 
 // Register is a sequencer's knowledge of the other nodes. It is safe for concurrent use.
 type Register struct {
-	save func()
+	save     func()
+	remember func(Book)
 
 	mu    sync.Mutex
 	book  Book
@@ -70,8 +71,9 @@ type Register struct {
 }
 
 // NewRegister goes on from a stored book. Save must store what Book gives, and may be called concurrently.
-func NewRegister(stored Book, save func()) *Register {
-	return &Register{book: stored, save: save, saved: map[model.NodeID]chan struct{}{}}
+// Remember is given each book with a new process before anyone acts on that, and must not wait.
+func NewRegister(stored Book, save func(), remember func(Book)) *Register {
+	return &Register{book: stored, save: save, remember: remember, saved: map[model.NodeID]chan struct{}{}}
 }
 
 // Hear takes a message's sender, and returns the process that has replaced it, if one has. Otherwise it
@@ -93,6 +95,7 @@ func (r *Register) Hear(group uint64, node model.NodeID, sender Process) (later 
 		maps.Copy(latest, r.book.Latest)
 		done := make(chan struct{})
 		latest[node], r.book.Latest, r.saved[node] = sender, latest, done
+		r.remember(r.book)
 		end := sync.OnceFunc(func() { close(done) })
 		giveUp := time.AfterFunc(savePatience, end)
 		go func() { r.save(); giveUp.Stop(); end() }()

@@ -27,7 +27,7 @@ func (p *peer) restart() *peer {
 	if p.disk != nil {
 		require.NoError(p.t, json.Unmarshal(p.disk, &stored))
 	}
-	p.Register = NewRegister(stored, func() { p.disk, _ = json.Marshal(p.Book()) })
+	p.Register = NewRegister(stored, func() { p.disk, _ = json.Marshal(p.Book()) }, func(Book) {})
 	return p
 }
 
@@ -81,7 +81,7 @@ func TestAnAnswerWaitsForTheDiskUnlessThatHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hangs, began := make(chan struct{}), time.Now()
 		defer close(hangs)
-		p := peer{Register: NewRegister(Book{}, func() { <-hangs })}
+		p := peer{Register: NewRegister(Book{}, func() { <-hangs }, func(Book) {})}
 		require.True(t, p.hears(Next(Process{}, "a", noon)))
 		require.Equal(t, savePatience, time.Since(began))
 	})

@@ -46,7 +46,8 @@ type leadership struct {
 	pressure     pressure
 }
 
-func (s *Service) lead(ctx context.Context, elected *consensus.Term) {
+// lead returns once the term is over, or must begin again.
+func (s *Service) lead(ctx context.Context, elected *consensus.Term) (again bool) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(elected.Context(), end)()
@@ -57,7 +58,7 @@ func (s *Service) lead(ctx context.Context, elected *consensus.Term) {
 	if o.start.Resume(vouched) != nil {
 		end()
 		tasks.Wait()
-		return
+		return false
 	}
 	s.addServingJobs(o)
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
@@ -70,10 +71,15 @@ func (s *Service) lead(ctx context.Context, elected *consensus.Term) {
 	for _, duty := range duties {
 		tasks.Go(func() { o.Perform(duty) })
 	}
+	again = o.start.WatchArchive()
+	if again {
+		end()
+	}
 	tasks.Wait()
 	s.leadership.Store(nil)
 	o.AwaitCalls()
 	s.Log.Info("no longer leading", "term", elected.Number())
+	return again
 }
 
 func (s *Service) newTerm(ctx context.Context, elected *consensus.Term) *leading.Term {

@@ -52,7 +52,9 @@ type Config struct {
 	// LostPeers are the addresses that an operator has had this restored node start without.
 	LostPeers []string
 
-	// Process and Register are as in consensus.Config.
+	// These four are as in consensus.Config.
+	LastMemo consensus.Memo
+	KeepMemo func(consensus.Memo)
 	Process  incarnation.Process
 	Register consensus.Register
 
@@ -118,11 +120,12 @@ func Open(cfg Config) (*Service, error) {
 	raft, err := consensus.Open(consensus.Config{
 		Config: core.Config{
 			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, NewSeeds: cfg.NewPeers, LastVoters: cfg.LastVoters, Log: cfg.Log,
+			LastMemo:  cfg.LastMemo,
 			Retired:   func(id model.NodeID) bool { return retired(machine.Summary(), id) },
 			Retention: core.DefaultRetention.Within(int(memory.Shares().Log)),
 		},
 		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS, Process: cfg.Process, Register: cfg.Register,
-		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: disband.Encode(),
+		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: disband.Encode(), KeepMemo: cfg.KeepMemo,
 	})
 	if err != nil {
 		return nil, errors.Join(err, machine.Close())
@@ -155,7 +158,9 @@ func (s *Service) Run(ctx context.Context) error {
 			if err != nil {
 				return nil // raft.Run tells why
 			}
-			s.lead(ctx, term)
+			for again := true; again; {
+				again = s.lead(ctx, term)
+			}
 		}
 	})
 	return errors.Join(group.Wait(), s.state.Close())

@@ -62,6 +62,7 @@ type Cluster struct {
 	links     links
 	listeners []net.Listener
 	redacts   bool
+	memory    string // the nodes' --runtime-dir, if they have one of their own
 	tlsFlags  []string
 	bucket    *bucket // nil unless the scenario has one
 	// lastErased is the id that the last node to lose its disk had, until it is seen to be no voter.
@@ -117,6 +118,9 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 	}
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTWOOD_") })
 	env = append(env, "DRIFTWOOD_ADMIN_PASSWORD="+c.Password, "DRIFTWOOD_CLUSTER_SECRET="+rand.Text())
+	if dir, err := os.MkdirTemp("/dev/shm", "driftsim-"); err == nil { // so that no run leaves files there
+		c.memory, env = dir, append(env, "DRIFTWOOD_RUNTIME_DIR="+dir)
+	}
 	if opts.Scenario.Network.TLS {
 		files, err := certs.Write(opts.Data, "localhost")
 		if err != nil {
@@ -298,4 +302,5 @@ func (c *Cluster) Close() {
 	if c.bucket != nil {
 		c.bucket.Close()
 	}
+	os.RemoveAll(c.memory)
 }

@@ -114,6 +114,7 @@ func layOut(t *testing.T, s *scenario.Scenario) *World {
 	var join []string
 	for _, group := range s.Relay.EachNode() {
 		n := harness.NewNode(t, "http://"+l.Directory)
+		n.KeepsMemory = true
 		n.Env = append(n.Env, "DRIFTWOOD_PLC_UNLIMITED=false") // the scenario's flags decide, as they do for its directory
 		n.Env, n.Flags = slices.Concat(n.Env, env), slices.Concat(s.Relay.Flags, group.Flags)
 		for _, settings := range []map[string]string{s.Relay.Env, group.Env} {

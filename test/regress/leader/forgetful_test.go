@@ -16,6 +16,22 @@ import (
 
 // core/15.
 func TestAVoterThatCouldNotStoreALaterProcessIsToldOfIt(t *testing.T) {
+	forgetALaterProcess(t, func(w *world, forgetful, twin, _ *node) {
+		resume := twin.Pause()
+		stopInGoodOrder(t, forgetful)
+		resume()
+	})
+}
+
+func TestAVoterThatCouldNotStoreALaterProcessHasItInItsMemo(t *testing.T) {
+	forgetALaterProcess(t, func(w *world, forgetful, _, leader *node) {
+		forgetful.Kill()
+		forgetful.KeepsMemory = true
+		w.cut(forgetful.addr, leader.addr)
+	})
+}
+
+func forgetALaterProcess(t *testing.T, end func(w *world, forgetful, twin, leader *node)) {
 	harness.NeedsSimulation(t)
 	w := newWorld(t, alike(3))
 	leader, followers := w.leader()
@@ -32,10 +48,10 @@ func TestAVoterThatCouldNotStoreALaterProcessIsToldOfIt(t *testing.T) {
 	time.Sleep(3 * time.Second)
 
 	w.cut(twin.addr, forgetful.addr, original.addr)
-	forgetful.Stop(t)
+	end(w, forgetful, twin, leader)
 	require.NoError(t, os.RemoveAll(draft))
 	w.start(forgetful)
-	w.awaitHealth(forgetful)
+	forgetful.AwaitOutput(t, "the sequencer has recovered")
 	w.cut(leader.addr, forgetful.addr, original.addr)
 	resume()
 	original.AwaitEnd(t)

@@ -4,7 +4,9 @@ package leader
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,13 +73,51 @@ func TestNodesDropTheViewOfALostLog(t *testing.T) {
 	w.awaitHealth(w.nodes...)
 }
 
+func (w *world) keepingMemory() *world {
+	for _, n := range w.nodes {
+		n.KeepsMemory = true
+	}
+	return w
+}
+
 // oneOfThreeIsDead returns the two others.
 func oneOfThreeIsDead(t *testing.T) (*world, []*node) {
-	w := newWorld(t, alike(3))
+	w := newWorld(t, alike(3)).keepingMemory()
 	w.addAuthors(2)
 	w.nodes[2].Kill()
 	w.requireFlow(w.nodes[0])
 	return w, w.nodes[:2]
+}
+
+// stopInGoodOrder has the node leave a parting, and its machine reboot.
+func stopInGoodOrder(t *testing.T, n *node) {
+	time.Sleep(3 * time.Second) // for a dead voter to count as absent
+	n.Stop(t)
+	n.Reboot(t)
+}
+
+func TestAVoterRebootsWhileAnotherIsDead(t *testing.T) {
+	w, alive := oneOfThreeIsDead(t)
+	for _, n := range alive {
+		stopInGoodOrder(t, n)
+		w.start(n)
+		w.awaitHealth(alive...)
+		w.requireFlow(n)
+	}
+}
+
+func TestAVoterRebootsWhileTwoOfFiveAreDead(t *testing.T) {
+	w := newWorld(t, alike(5))
+	w.addAuthors(1)
+	alive := w.nodes[:3]
+	for _, n := range w.nodes[3:] {
+		w.requireFlow(alive[0])
+		n.Kill()
+	}
+	stopInGoodOrder(t, alive[0])
+	w.start(alive[0])
+	w.awaitHealth(alive...)
+	w.requireFlow(alive[0])
 }
 
 // S10.
@@ -93,7 +133,7 @@ func TestAVoterRestartsWhileAnotherIsDead(t *testing.T) {
 
 // Q14.
 func TestAVoterRestartsWhileTwoOfFiveAreDead(t *testing.T) {
-	w := newWorld(t, alike(5))
+	w := newWorld(t, alike(5)).keepingMemory()
 	w.addAuthors(1)
 	alive := w.nodes[:3]
 	for _, n := range w.nodes[3:] {
@@ -109,10 +149,67 @@ func TestAVoterRestartsWhileTwoOfFiveAreDead(t *testing.T) {
 	w.requireFlow(alive[0])
 }
 
-// S10 is open for a crash, after which nothing can prove a disk current.
+// S10.
 func TestAVoterCrashesWhileAnotherIsDead(t *testing.T) {
 	w, alive := oneOfThreeIsDead(t)
+	for _, crashed := range [][]*node{alive[:1], alive[1:], alive} {
+		for _, n := range crashed {
+			n.Kill()
+		}
+		w.start(crashed...)
+		w.awaitHealth(alive...)
+		history := w.requireFlow(alive[0])
+		require.EqualValues(t, len(history), history.Last().Seq-history[0].Seq+1, "the seq has jumped")
+	}
+}
+
+func TestTheTwoVotersThatAreLeftStopTogether(t *testing.T) {
+	w, alive := oneOfThreeIsDead(t)
+	time.Sleep(3 * time.Second) // the first leaves a parting, which ends with the second
+	for _, n := range alive {
+		n.Stop(t)
+	}
+	w.start(alive...)
+	w.awaitHealth(alive...)
+	w.requireFlow(alive[0])
+}
+
+func TestAnyTwoOfThreeVotersGoOnAfterAllWereStopped(t *testing.T) {
+	for absent := range 3 {
+		t.Run(fmt.Sprint(absent), func(t *testing.T) {
+			w := newWorld(t, alike(3)).keepingMemory()
+			w.addAuthors(1)
+			w.requireFlow(w.nodes[0])
+			for _, n := range w.nodes {
+				n.Stop(t)
+			}
+			others := slices.Delete(slices.Clone(w.nodes), absent, absent+1)
+			w.start(others...)
+			w.awaitHealth(others...)
+			w.requireFlow(others[0])
+		})
+	}
+}
+
+// K31.
+func TestAnOnlyVoterRestartsBesideASilentAddress(t *testing.T) {
+	w := newWorld(t, []string{allRoles, "edge"}).keepingMemory()
+	w.addAuthors(1)
+	voter := w.nodes[0]
+	w.requireFlow(voter)
+	w.nodes[1].Kill()
+	voter.Kill()
+	voter.Join = append(slices.Clone(voter.Join), harness.FreeAddress(t))
+	w.start(voter)
+	w.awaitHealth(voter)
+	w.requireFlow(voter)
+}
+
+// S10 is open for a machine that reboots with no warning, after which nothing can prove a disk current.
+func TestAVoterLosesPowerWhileAnotherIsDead(t *testing.T) {
+	w, alive := oneOfThreeIsDead(t)
 	alive[1].Kill()
+	alive[1].Reboot(t)
 	w.start(alive[1])
 	alive[1].AwaitOutput(t, "waits for an answer from")
 	testkit.OpenBug(t, "S10", alive[1].Health(t.Context()))

@@ -98,7 +98,7 @@ func (w *world) connect(n *harness.Node) error {
 	return err
 }
 
-// known/09 is open for a relay whose bucket, which may have later redactions, does not answer.
+// known/09 is open after a reboot, for a relay whose bucket, which may have later redactions, does not answer.
 func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
 	harness.NeedsSimulation(t)
 	server := fakebucket.Start(t)

@@ -59,6 +59,9 @@ type Config struct {
 	LeftGroups func() []uint64
 	// Unstored, if set, reports whether this node's disk lacks another's latest process. It must not block.
 	Unstored func(model.NodeID) bool
+	// LastMemo is that of the node's last run, or zero. KeepsMemo is set if this run's is likely to outlast a stop in good order.
+	LastMemo  Memo
+	KeepsMemo bool
 	// Seed must differ from run to run.
 	Seed      uint64
 	Retention Retention
@@ -99,6 +102,14 @@ type Core struct {
 	keepers    []keeper // the last to be heard first
 	keepings   map[model.NodeID]keeping
 	applying   applying
+
+	written written
+	// resumes is set while the last run's memo excuses this one from recovery.
+	resumes bool
+	// owedKeeper has been left a parting, and has answered no probe since.
+	owedKeeper model.NodeID
+	// wholeUntil is how long every voter counts as present.
+	wholeUntil int
 }
 
 // write is a change on its way to the disk, with the messages that wait for it.
@@ -112,11 +123,9 @@ type write struct {
 // New starts from a durable log, and a state machine that has applied its
 // entries up to an index. If that is before the base, the first task restores the snapshot.
 func New(config Config, stored Stored, applied uint64) (*Core, error) {
-	stored.State.Commit = stored.Committed(applied)
 	c := &Core{
 		Config:   config,
 		rand:     rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
-		state:    stored.State,
 		last:     stored.Last(),
 		history:  historyOf(stored),
 		applied:  applied,
@@ -125,7 +134,9 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 		disk:     Disk{Room: AmpleRoom},
 		forks:    forks{suspects: map[string]int{}, dissenters: map[model.NodeID]dissenter{}},
 	}
-	c.witness.note(c.last)
+	c.resume(stored)
+	stored.State.Commit = stored.Committed(applied)
+	c.state = stored.State
 	c.compaction = compaction{durable: applied, followers: map[model.NodeID]follower{}}
 	if c.installing = applied < stored.Base.Index; c.installing {
 		applied, c.out.Apply = stored.Base.Index, []Task{{Restore: stored.Base.Index}}
@@ -177,7 +188,7 @@ func (c *Core) Output() Output {
 		c.advance()
 	}
 	out := c.out
-	c.out = Output{}
+	c.out, out.Memo = Output{}, c.changedMemo()
 	return out
 }
 
@@ -243,6 +254,10 @@ func (c *Core) Written(n int) {
 			c.out.Apply = append(c.out.Apply, Task{Restore: w.Base.Index})
 		}
 		c.log.append(w.Entries)
+		c.written.held.note(c.log.last())
+		if w.State != nil {
+			c.written.state = *w.State
+		}
 		for _, m := range w.responses {
 			c.send(m)
 		}

@@ -34,8 +34,12 @@ type bench struct {
 
 // start begins in term 2, with a log that ends at entry 2 of that term.
 func start(t *testing.T, m Membership, seeds ...string) *bench {
+	return startWith(t, Config{Self: member(1), Seeds: seeds, Seed: 5, Retention: DefaultRetention, Log: slog.New(slog.DiscardHandler)}, m)
+}
+
+func startWith(t *testing.T, config Config, m Membership) *bench {
 	core, err := New(
-		Config{Self: member(1), Seeds: seeds, Seed: 5, Retention: DefaultRetention, Log: slog.New(slog.DiscardHandler)},
+		config,
 		Stored{State: State{Term: 2, Commit: 1}, Base: Base{Position{1, 1}, m}, Entries: []*pb.Entry{{Term: new(uint64(2)), Index: new(uint64(2))}}},
 		1,
 	)

@@ -50,6 +50,7 @@ func (c *Core) TrustDisk() {
 		c.leap()
 	}
 	c.forks.trusted, c.forks.grown = true, Membership{}
+	c.disownMemo()
 	c.SkipRecovery()
 }
 
@@ -140,6 +141,7 @@ func (c *Core) LearnOf(m Membership) {
 		return
 	}
 	c.forks.grown = m
+	c.disownMemo()
 	if c.recovered() {
 		c.Log.Error("giving up the lead: the cluster has had other voters since this disk's time", "voters", m.Voters)
 		c.raiseTerm(c.highestTerm() + 1)

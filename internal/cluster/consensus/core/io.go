@@ -73,6 +73,8 @@ type Envelope struct {
 	Base      uint64   `cbor:",omitempty"`
 	// Settled goes with a heartbeat too: a follower that has Confirmed lacks nothing that the leader counts on it for.
 	Settled bool `cbor:",omitempty"`
+	// Whole goes with a heartbeat too, while the leader hears every voter.
+	Whole bool `cbor:",omitempty"`
 	// Testimony goes with an acknowledgement of entries.
 	Testimony Testimony `cbor:",omitzero"`
 	// Committed goes with a pre-vote or its answer: the entry of the sender's membership.
@@ -113,8 +115,10 @@ type Proposal struct {
 	Done func(error)
 }
 
-// Output is what the caller must do. Nothing in it waits for anything else in it.
+// Output is what the caller must do. Only Memo comes before anything else in it.
 type Output struct {
+	// Memo, if set, must first replace the last one in the machine's memory.
+	Memo *Memo
 	// Send may be lost, repeated or reordered. Its hollow entries must first be filled.
 	Send []Envelope
 	// Write goes to the log in order. Report with Written.

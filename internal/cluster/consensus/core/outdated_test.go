@@ -62,7 +62,7 @@ func TestAWitnessThatWasCutOffLetsNoOldOnlyVoterLead(t *testing.T) {
 	require.True(t, b.grants(3, 8, Position{7, 90}))
 }
 
-// It has heard just the same as in the test above.
+// It has heard just the same as in the test above, and has no memo, as after a reboot.
 func TestAnOnlyVoterStartsBesideAnUnusedAddress(t *testing.T) {
 	b := besideASilentSeed(t)
 	var broken error

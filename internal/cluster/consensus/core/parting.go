@@ -8,12 +8,17 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Nothing on a disk can prove it current, since a copy has the same. So a voter that stops in good order
+// A Memo does not outlast a reboot. So a voter that stops in good order while another is absent
 // leaves its last state in the memory of some others. Each gives it to the next run that asks, and to no later one.
 //
 // They are so many that no run can take part without asking one of them, unless it was told to skip
 // recovery, and no more. A run that is given the parting by all of them is thus the very next, and if its log
 // is as current as the parting says, it has forgotten nothing and need not wait for the other voters.
+//
+// A run that goes on by a memo must ask a keeper too, or that could give the parting to an old disk. That is why no parting is left while all are up.
+
+// absentTicks is how long a voter must be silent to count as absent. To stop all in turn takes less, and so leaves no parting.
+const absentTicks = 100
 
 // tokenTicks is how often voters that exchange no heartbeats offer each other a token.
 const tokenTicks = 5
@@ -70,17 +75,33 @@ func (c *Core) noteToken(e Envelope) {
 	}
 }
 
-// Part returns the last messages of a run, if it has any. The core must not be used afterwards.
+func (c *Core) hearsEveryVoter() bool {
+	return !slices.ContainsFunc(c.membership.Voters, func(m Member) bool { return m.ID != c.Self.ID && !c.reachable(m.ID) })
+}
+
+func (c *Core) noteWhole(whole bool) {
+	if whole {
+		c.wholeUntil = c.now + absentTicks
+	}
+}
+
+// Part returns the last messages of a run, if it has any. The caller must keep the Memo before it sends them, and use the core no more.
 func (c *Core) Part() (last []Envelope) {
+	if c.KeepsMemo && c.now < c.wholeUntil {
+		return nil
+	}
 	m := c.history.newest()
 	for _, k := range c.keepers {
-		if has(m.Voters, k.id) && len(last) < keepersAmong(m) {
+		if has(m.Voters, k.id) && c.reachable(k.id) && len(last) < keepersAmong(m) {
 			parting := &Parting{Run: c.Seed, Term: c.raft.BasicStatus().GetTerm(), Last: c.log.last(), Membership: m.Position, Token: k.token}
 			last = append(last, Envelope{From: c.Self, To: c.locate(k.id), Group: m.Group, Parting: parting})
 		}
 	}
 	if !c.recovered() || !has(m.Voters, c.Self.ID) || len(last) < keepersAmong(m) {
 		return nil
+	}
+	if len(last) > 0 {
+		c.owedKeeper = last[0].To.ID
 	}
 	return last
 }

@@ -50,6 +50,7 @@ func (c *Core) Receive(e Envelope) {
 		c.leadersBase = max(c.leadersBase, e.Base)
 		c.receiveRaft(e.Raft)
 		c.takeTestimony(e)
+		c.noteWhole(e.Whole)
 		c.noteToken(e)
 		c.learnCommit(e.From.ID, e.Committed)
 	default:
@@ -128,6 +129,8 @@ func (c *Core) send(m *pb.Message) {
 		}
 		m.Commit = new(min(m.GetCommit(), e.Confirmed.Index))
 		e.Settled = c.leadership.settledAt != 0 && e.Confirmed.Index >= c.leadership.settledAt
+		e.Whole = c.hearsEveryVoter()
+		c.noteWhole(e.Whole)
 		c.post(e)
 	case c.nextEntryTells(m):
 	default:

@@ -60,7 +60,7 @@ type Answer struct {
 // other voters of the most current log that anyone shows it. If some stay
 // silent, a quorum without itself will do, once that quorum has moved to a term
 // in which the silent ones can no longer use its forgotten votes and confirmations.
-// A Parting that proves its disk current will do as well.
+// A Memo or a Parting that proves its disk current will do as well.
 //
 // Then it follows. It votes only in later terms than it heard of, for logs as
 // current as the best voter's, and does not stand until its own log is one.
@@ -111,7 +111,7 @@ func (c *Core) SkipRecovery() {
 	if c.recovery.phase == listening {
 		c.follow()
 	}
-	c.recovery.phase, c.recovery.floor = recovered, Position{}
+	c.recovery.phase, c.recovery.floor, c.owedKeeper = recovered, Position{}, 0
 }
 
 func (c *Core) recovered() bool { return c.recovery.phase == recovered }
@@ -254,6 +254,9 @@ func (c *Core) takeAnswer(from Member, answer Answer) {
 		c.recovery.group = newest.Group
 	}
 	c.recovery.answers[from.ID] = answer
+	if from.ID == c.owedKeeper {
+		c.owedKeeper = 0
+	}
 	c.reviewRecovery()
 }
 
@@ -263,6 +266,9 @@ func (c *Core) noteSeed(answer Answer) {
 	seeds[answer.Probe.Via] = true
 	delete(c.recovery.rivals, answer.Probe.Via)
 	for _, voter := range without(answer.Voters, c.Self.ID) {
+		if c.alone() {
+			c.disownMemo()
+		}
 		if _, known := seeds[voter.Addr]; !known {
 			seeds[voter.Addr], c.recovery.named[voter.Addr] = false, voter.ID
 		}
@@ -283,6 +289,7 @@ func (c *Core) bestAnswer() Answer {
 }
 
 func (c *Core) reviewRecovery() {
+	c.reviewMemo()
 	r := &c.recovery
 	if r.phase == listening && c.heardEnough() {
 		if c.alone() && history(c.bestAnswer().Memberships).newest().soleVoter(c.Self.ID) {
@@ -305,7 +312,7 @@ func (c *Core) reviewRecovery() {
 		}
 	}
 	if c.log.last().Compare(r.floor) >= 0 && c.last.Compare(r.floor) >= 0 {
-		r.phase, r.answers = recovered, nil
+		r.phase, r.answers, c.owedKeeper = recovered, nil, 0
 	}
 }
 

@@ -17,31 +17,36 @@ import (
 type Testimony struct {
 	// Sure is set once the process has held all that a settled leader counted on it for.
 	Sure bool `cbor:",omitempty"`
+	// Remembered is set in its place while only the Memo of an earlier run says so.
+	Remembered bool `cbor:",omitempty"`
 	// Held is the most current entry of an earlier term that it has ever had.
 	Held Position `cbor:",omitzero"`
 }
 
 // witness is a process's memory of its log, which no old disk can take back.
 type witness struct {
-	sure bool
-	// newest is the most current entry that it has had, and before is that of the terms before newest's.
-	newest, before Position
+	sure, remembered bool
+	holdings
 }
 
-func (w *witness) note(last Position) {
-	if last.Term > w.newest.Term {
-		w.before = w.newest
+// holdings are the most current entry that a log has had, and that of the terms before that one's.
+type holdings struct{ newest, before Position }
+
+func (h *holdings) note(last Position) {
+	if last.Term > h.newest.Term {
+		h.before = h.newest
 	}
-	if last.Compare(w.newest) > 0 {
-		w.newest = last
+	if last.Compare(h.newest) > 0 {
+		h.newest = last
 	}
 }
 
 func (w *witness) testify(term uint64) Testimony {
+	said := Testimony{Sure: w.sure, Remembered: w.remembered && !w.sure, Held: w.before}
 	if w.newest.Term < term {
-		return Testimony{w.sure, w.newest}
+		said.Held = w.newest
 	}
-	return Testimony{w.sure, w.before}
+	return said
 }
 
 // BeginsTheLog says that this process has made the group's first entry, so that there is no past to forget.
@@ -52,7 +57,12 @@ type Roll struct {
 	Voters int
 	// Vouches has those that have acknowledged the leader's first entry, and whether each vouches for its log.
 	Vouches map[model.NodeID]bool
+	// Running is how many of those that vouch need no Memo for it.
+	Running int
 }
+
+// Unbroken reports whether most voters vouch without a Memo. Otherwise the whole group may have been stopped for a while.
+func (r Roll) Unbroken() bool { return r.Running > r.Voters/2 }
 
 // Vouched reports whether the leader has every entry that was ever committed.
 func (r Roll) Vouched() bool {
@@ -72,7 +82,10 @@ func (c *Core) Roll(term uint64) (Roll, error) {
 	roll := Roll{Voters: len(c.membership.Voters), Vouches: map[model.NodeID]bool{}}
 	for _, voter := range c.membership.Voters {
 		if said := o.testimonies[voter.ID]; progress[voter.ID].Match > o.electedWith.Index {
-			roll.Vouches[voter.ID] = said.Sure && said.Held.Compare(o.electedWith) <= 0
+			roll.Vouches[voter.ID] = (said.Sure || said.Remembered) && said.Held.Compare(o.electedWith) <= 0
+			if roll.Vouches[voter.ID] && said.Sure {
+				roll.Running++
+			}
 		}
 	}
 	return roll, nil

@@ -35,10 +35,10 @@ func TestWhoVouchesForALeadersLog(t *testing.T) {
 		said    Testimony
 		vouches bool
 	}{
-		"a sure voter":                           {3, Testimony{true, Position{2, 2}}, true},
-		"one that has just started":              {3, Testimony{false, Position{2, 2}}, false},
-		"one that has had what the leader lacks": {3, Testimony{true, Position{2, 9}}, false},
-		"one that lacks the first entry":         {2, Testimony{true, Position{2, 2}}, false},
+		"a sure voter":                           {3, Testimony{Sure: true, Held: Position{2, 2}}, true},
+		"one that has just started":              {3, Testimony{Sure: false, Held: Position{2, 2}}, false},
+		"one that has had what the leader lacks": {3, Testimony{Sure: true, Held: Position{2, 9}}, false},
+		"one that lacks the first entry":         {2, Testimony{Sure: true, Held: Position{2, 2}}, false},
 	} {
 		b := elect(t, voters(1, 2, 3))
 		b.BeginsTheLog()
@@ -75,6 +75,6 @@ func TestAFollowerIsSureOnceItHoldsWhatASettledLeaderCountsOn(t *testing.T) {
 		follower.hear(2, e)
 		return follower.hear(2, message(pb.MsgApp, 2, 3, Position{2, 2}))[0].Testimony
 	}
-	require.Equal(t, Testimony{false, Position{2, 2}}, told(Position{3, 7}), "its disk is old")
-	require.Equal(t, Testimony{true, Position{2, 2}}, told(Position{2, 2}))
+	require.Equal(t, Testimony{Sure: false, Held: Position{2, 2}}, told(Position{3, 7}), "its disk is old")
+	require.Equal(t, Testimony{Sure: true, Held: Position{2, 2}}, told(Position{2, 2}))
 }

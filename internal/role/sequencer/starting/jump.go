@@ -66,8 +66,12 @@ func (l *Leader) resumeSeq(vouched bool, least model.Seq, archived sighting) err
 			return err
 		}
 		l.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", jump.FirstSeq, "disks_may_be_old", !vouched)
+	} else if err := l.outdateCopies(); err != nil {
+		return err
 	}
-	l.Raft.Settle()
+	if !l.archiveUnread { // or else a later leader would not look either
+		l.Raft.Settle()
+	}
 	if err := l.NameHistory(); err != nil {
 		return err
 	}
@@ -117,7 +121,8 @@ func (l *Leader) NameHistory() (err error) {
 	return err
 }
 
-// RollCall reports whether most voters vouch for this leader's log. If not, it waits to hear most members, of which one may know the archive.
+// RollCall reports whether most voters vouch for this leader's log. Unless they
+// have run all along, it first waits to hear most members, of which one may know the archive.
 func (l *Leader) RollCall() (vouched bool) {
 	began := time.Now()
 	l.Contacts.BeginTerm(l.State.Summary().View, began)
@@ -127,8 +132,9 @@ func (l *Leader) RollCall() (vouched bool) {
 		if err != nil {
 			return false
 		}
-		if roll.Decided() && (roll.Vouched() || l.Roll().CountAlive() > members/2) || time.Since(began) > rollCallTime || !wait.Sleep(l.Ctx, rollCallPoll) {
-			return roll.Vouched()
+		if roll.Decided() && (roll.Unbroken() || l.Roll().CountAlive() > members/2) || time.Since(began) > rollCallTime || !wait.Sleep(l.Ctx, rollCallPoll) {
+			l.paused = roll.Vouched() && !roll.Unbroken() && l.wasPaused()
+			return roll.Unbroken() || l.paused
 		}
 	}
 }

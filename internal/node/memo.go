@@ -1,0 +1,75 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/incarnation"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/node/memo"
+)
+
+const defaultRuntimeDir = "/dev/shm"
+
+// lastRun is what the machine's memory has of this folder's last process.
+type lastRun struct {
+	file *memo.File // nil if there is no place for a memo
+	memo.Contents
+	// resumed is set while this process goes on as that one.
+	resumed bool
+}
+
+func (n *Node) memoOwner(process incarnation.Process) memo.Owner {
+	place := n.dir.Place()
+	return memo.Owner{Cluster: n.cluster(), Node: n.dir.Record().Node, Folder: fmt.Sprint(place.ByPath, place.Born), Process: process}
+}
+
+// findMemo goes on without one if only the default folder is unfit.
+func (n *Node) findMemo() error {
+	if !n.Roles.Has(model.Sequencer) {
+		return nil
+	}
+	file, err := memo.Open(cmp.Or(n.RuntimeDir, defaultRuntimeDir), n.Log)
+	switch {
+	case err != nil && n.RuntimeDir != "":
+		return fmt.Errorf("--runtime-dir: %w", err)
+	case err != nil:
+		n.Log.Warn("each restart will count as a reboot, and may wait for other voters or the bucket: give --runtime-dir a folder on a tmpfs", "problem", err)
+		return nil
+	}
+	n.last.file = file
+	n.last.Contents, n.last.resumed = file.Find(n.memoOwner(n.dir.Record().Process))
+	return nil
+}
+
+// beginMemo returns the last run's memo of the log, and where this run's goes.
+func (n *Node) beginMemo(found bool) (last consensus.Memo, keep func(consensus.Memo)) {
+	file := n.last.file
+	if file == nil {
+		return last, nil
+	}
+	if found {
+		file.ForgetCluster(n.cluster())
+	}
+	if err := file.Begin(n.memoOwner(n.process), n.peers.Book()); err != nil {
+		n.Log.Warn("cannot keep a memo, so the next start counts as one after a reboot", "problem", err)
+		return last, nil
+	}
+	if n.last.resumed {
+		last = n.last.Log
+	}
+	return last, file.KeepLog
+}
+
+func (n *Node) rememberPeers(peers incarnation.Book) {
+	if n.last.file != nil {
+		n.last.file.KeepPeers(peers)
+	}
+}
+
+func (l *lastRun) close() {
+	if l.file != nil {
+		l.file.Close()
+	}
+}
