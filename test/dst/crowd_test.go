@@ -11,6 +11,7 @@ import (
 	atproto "driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/window"
 	"driftwood.example/driftwood/internal/role/ingest/flow"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 )
@@ -126,7 +127,7 @@ func (in *ingest) serveCrowd() {
 		})
 	})
 	in.every(flow.PressureInterval, func() {
-		s.queue.Hear(flow.Pressure{Following: model.Following{Accounts: w.crowd.accounts[crowdSize-1]}, Nodes: len(w.readers)}, w.clock())
+		s.queue.Hear(flow.Pressure{Report: window.Report{Following: model.Following{Accounts: w.crowd.accounts[crowdSize-1]}, Senders: len(w.readers)}}, w.clock())
 	})
 	in.every(time.Second/2, func() {
 		for _, k := range s.readable {

@@ -350,24 +350,9 @@ func TestACopyHoldsNothingForCreatesAfterItsSync(t *testing.T) {
 	assert.Zero(t, c.Size())
 }
 
-func TestTheRateFollowsTheConsumers(t *testing.T) {
-	// Pieces are sent for a minute, to consumers that take so many bytes a second.
-	rate := func(consumers int, capacity float64, free int64, senders int) float64 {
-		const cost = 16 << 10
-		var pace Pace
-		var queue time.Duration
-		sent := 0.0
-		for at := time.Duration(0); at < time.Minute; sent += cost {
-			pause := pace.After(cost, model.Following{Consumers: consumers, Delay: queue}, false, free, senders, time.Unix(1e9, 0).Add(at))
-			at, queue = at+pause, max(queue+time.Duration(cost/capacity*float64(time.Second))-pause, 0)
-			require.True(t, queue < 250*time.Millisecond || capacity < leastRate, queue)
-		}
-		return sent / 60
-	}
-	assert.InEpsilon(t, 1e6, rate(300, 1e6, 0, 1), 0.05)
-	assert.Greater(t, rate(10_000, 1e9, 0, 1), 5e6, "narrow ones take little")
-	assert.InEpsilon(t, mostRate/3, rate(1, 1e9, 0, 3), 0.01)
-	assert.InEpsilon(t, 1e5, rate(300, 1e6, 6e6, 1), 0.01, "the stores are nearly full")
-	assert.InEpsilon(t, leastRate, rate(10_000, 1e3, 0, 1), 0.05)
-	assert.Less(t, rate(0, 1e9, 0, 1)/messageBytes*model.OpSpacing, 2e5, "the rows of a second take a fifth of its microseconds at most")
+func TestTheRateIsBounded(t *testing.T) {
+	rate := func(free int64, senders int) float64 { return 1e6 / Pause(1e6, free, senders).Seconds() }
+	assert.InEpsilon(t, mostRate/3, rate(0, 3), 0.01)
+	assert.InEpsilon(t, 1e5, rate(6e6, 1), 0.01, "the stores are nearly full")
+	assert.Less(t, rate(0, 1)/messageBytes*model.OpSpacing, 2e5, "the rows of a second take a fifth of its microseconds at most")
 }

@@ -234,8 +234,8 @@ func TestLimitDelaysAndDropsNothing(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(began), 450*time.Millisecond)
 }
 
-func (c *cluster) awaitBudget(most float64) {
-	c.await("the budget is cut", func() bool {
+func (c *cluster) awaitBacklogRate(most float64) {
+	c.await("the rate of backlogs is cut", func() bool {
 		budget := testutil.ToFloat64(c.ingest.metrics.budget)
 		return budget > 0 && budget <= most
 	})
@@ -246,7 +246,7 @@ func TestABacklogWaitsForConsumersAndLiveEventsDoNot(t *testing.T) {
 	requireABacklogWaits(t, newCluster(t))
 }
 
-func TestABacklogDoesNotSlipPastItsBudgetDuringALookup(t *testing.T) {
+func TestABacklogDoesNotSlipPastTheWindowDuringALookup(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.locked(func() { c.lookupTakes = 300 * time.Millisecond })
@@ -255,11 +255,11 @@ func TestABacklogDoesNotSlipPastItsBudgetDuringALookup(t *testing.T) {
 
 func requireABacklogWaits(t *testing.T, c *cluster) {
 	c.locked(func() { c.following = model.Following{Consumers: 1000, Delay: time.Minute} })
-	c.await("the node has heard of them", func() bool { // its budget is low also before it has heard any leader
+	c.await("the node has heard of them", func() bool { // its window is shut also before it has heard any leader
 		beatReply, _ := c.ingest.config.Control.LastReply()
 		return beatReply.Following == c.following
 	})
-	c.awaitBudget(2e6)
+	c.awaitBacklogRate(2e6)
 	behind, live := c.newPDS(), c.newPDS()
 	a, sent := behind.account("alice"), time.Now().Add(-1000*time.Hour)
 	a.Now = func() time.Time { return sent }
@@ -277,7 +277,7 @@ func requireABacklogWaits(t *testing.T, c *cluster) {
 	live.awaitCursor(0, 200)
 	progress, _ := c.ingest.Progress(behind.id)
 	require.Less(t, progress.Read, int64(10), "the backlog stays with its host")
-	// One frame comes at the host's own pace, one out of the saved budget, one on credit, and one waits.
+	// Frames may come on credit, and one waits.
 	const unpaid, paidEachSecond = 4, 1e6 / 900_000
 	require.LessOrEqual(t, float64(progress.Read), unpaid+paidEachSecond*time.Since(began).Seconds())
 

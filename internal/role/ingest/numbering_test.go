@@ -13,7 +13,7 @@ func TestWhatIsSetAsideNamesItsReceiptsInTheSessionsNumbers(t *testing.T) {
 	for name, shift := range map[string]func(*testing.T, *cluster, *pds){
 		"after pieces": func(t *testing.T, c *cluster, p *pds) {
 			for range 20 {
-				_, err := c.ingest.SendPiece(t.Context(), p.id, func() (*model.Piece, model.Payload) { return new(model.Piece), nil })
+				_, err := c.ingest.SendPiece(t.Context(), p.id, func() (*model.Piece, model.Payload, int) { return new(model.Piece), nil, 0 })
 				require.NoError(t, err)
 			}
 		},

@@ -8,9 +8,13 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/flow"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // This file lets the pieces of repository entries into the line of batches. Each is a batch of its own.
+
+// pieceRetry spaces the looks at a window that has no room.
+const pieceRetry = 5 * time.Millisecond
 
 var errNotRead = errors.New("this node no longer reads the host")
 
@@ -21,18 +25,26 @@ type piece struct {
 }
 
 // SendPiece stores a piece at the host's charge, submits it, and returns how its account then stood. The piece is cut in its turn:
-// after the commits that Config.Passing has heard of, and before all others. From then on ctx is ignored, so the piece never outlasts the call.
-// Cut may give nothing, and the result is then zero.
-func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*model.Piece, model.Payload)) (model.Debtor, error) {
+// once the window has room, after the commits that Config.Passing has heard of, and before all others. From then on ctx is ignored, so the piece never outlasts the call.
+// Cut also gives the bytes that it brings to a consumer. It may give nothing, and the result is then zero.
+func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*model.Piece, model.Payload, int)) (model.Debtor, error) {
 	h := in.reading(id)
 	if h == nil {
 		return model.Debtor{}, errNotRead
 	}
+	for !h.pipeline.loop.queue.admitsPiece() {
+		if !wait.Sleep(ctx, pieceRetry) {
+			return model.Debtor{}, ctx.Err()
+		}
+	}
 	wasCut := make(chan struct{})
 	charged := func() (*model.Piece, model.Payload) {
 		defer close(wasCut)
-		claim, payload := cut()
-		h.locked(func(*flow.Queue) { h.lane.Store(len(payload)) })
+		claim, payload, cost := cut()
+		h.locked(func(q *flow.Queue) {
+			h.lane.Store(len(payload))
+			q.PassPiece(cost)
+		})
 		return claim, payload
 	}
 	p := &piece{charged, make(chan model.Debtor, 1)}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/window"
 	"driftwood.example/driftwood/internal/role/ingest/flow"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -88,6 +89,12 @@ func (q *queue) confirmed(batch *triage.Batch, submitted int, fenced time.Durati
 	}
 }
 
+func (q *queue) admitsPiece() bool {
+	q.Lock()
+	defer q.Unlock()
+	return q.AdmitsPiece(time.Now())
+}
+
 // followPressure tells the queue what the leader says of the consumers and the stores.
 func (s *pipeline) followPressure(ctx context.Context) error {
 	for q := s.loop.queue; ; {
@@ -95,15 +102,15 @@ func (s *pipeline) followPressure(ctx context.Context) error {
 		view := s.config.Control.View()
 		self, _ := view.Node(s.config.Self)
 		pressure := flow.Pressure{
-			Following: beatReply.Following, Disk: beatReply.DiskShare, Retention: self.Retention,
-			Paced: beatReply.Paced, Nodes: view.Taking(model.Ingest), Unstarted: beatReply.Leading && beatReply.Bounds.Head == 0,
+			Report: window.Report{Following: beatReply.Following, Age: time.Since(s.config.Control.LastHeard()), Senders: view.Taking(model.Ingest), Paced: beatReply.Paced},
+			Disk:   beatReply.DiskShare, Retention: self.Retention, Unstarted: beatReply.Leading && beatReply.Bounds.Head == 0,
 		}
 		q.Lock()
 		q.Hear(pressure, time.Now())
-		window, budget := q.Limits()
+		flight, backlogs := q.Limits()
 		q.Unlock()
-		s.metrics.window.Set(float64(window))
-		s.metrics.budget.Set(budget)
+		s.metrics.window.Set(float64(flight))
+		s.metrics.budget.Set(backlogs)
 		s.metrics.buffered.Set(float64(s.holding.Used()))
 		if !wait.Tick(ctx, flow.PressureInterval) {
 			return ctx.Err()

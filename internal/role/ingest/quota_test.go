@@ -13,7 +13,7 @@ func TestOnlyHostsOverTheDiskLimitAreDelayed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.locked(func() { c.diskFree = 6_000_000 })
-	c.awaitBudget(6_000_000 / 30)
+	c.awaitBacklogRate(6_000_000 / 30)
 	large, earlier, small := c.newPDS(), c.newPDS(), c.newPDS()
 	a := large.account("alice")
 	large.assign()

@@ -6,7 +6,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
-	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // sweptAccounts answers with all that was committed before the call.
@@ -46,7 +45,7 @@ func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Acc
 	}
 	result, err := o.Commit(ctx, &state.Command{Finding: f})
 	for err == nil && result.More > 0 { // also if the caller hangs up
-		wait.Sleep(o.Ctx, o.pressure.pauseAfter(result.More))
+		o.pressure.awaitWindow(o.Ctx, result.More)
 		result, err = o.Commit(o.Ctx, &state.Command{Finding: f})
 	}
 	if err != nil {

@@ -7,109 +7,168 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAConsumerThatLosesGroundFallsBehindThoughItNeverReachedTheHead(t *testing.T) {
-	var returned Timing
-	start := time.Now()
-	returned.Writing(start, start)
-	returned.Wrote(start, start, 0)
-	standingAt := func(lag time.Duration) time.Duration {
-		var all Census
-		all.Count(&returned, 1, time.Hour-lag, time.Hour, start.Add(time.Minute))
-		return all.Slip()
-	}
-	require.Zero(t, standingAt(5*time.Second))
-	require.Zero(t, standingAt(2*time.Second))
-	require.Equal(t, time.Second, standingAt(3*time.Second))
+const (
+	period = 100 * time.Millisecond
+	wide   = 1 << 20 // bytes in a period
+)
+
+// client is a consumer that passes the feed at a speed, of which the feed's own is 1.
+type client struct {
+	Timing
+	speed   float64
+	behind  time.Duration
+	bytes   int
+	blocked bool // its writes wait for its socket, and otherwise for the edge
+	onLink  bool
+	history bool
 }
 
-func TestAReplayNearTheHeadIsLive(t *testing.T) {
-	t.Parallel()
-	now := time.Now()
-	var all Census
-	all.Count(&Timing{inHistory: true, owedSince: now.Add(-time.Second)}, 1, time.Hour, time.Hour, now)
-	require.Equal(t, []int{1, 1}, []int{all.Live, all.Late})
+func prompt(bytes int) *client  { return &client{speed: 10, bytes: bytes} }
+func starved(bytes int) *client { return &client{speed: 0.5, bytes: bytes} }
+func slow(bytes int) *client    { return &client{speed: 0.5, bytes: bytes, blocked: true} }
+func onFullLink() *client       { return &client{speed: 0.5, bytes: wide, blocked: true, onLink: true} }
+func replay(behind time.Duration, speed float64) *client {
+	return &client{speed: speed, behind: behind, bytes: wide, history: true}
 }
 
-func TestTheDelayIsTheMedianConsumers(t *testing.T) {
-	t.Parallel()
-	now := time.Now()
-	prompt := func() *Timing { return &Timing{wasLive: true, delay: time.Millisecond} }
-	late := func() *Timing { return &Timing{wasLive: true, owedSince: now.Add(-time.Second)} }
-	stalled := &Timing{wasLive: true, owedSince: now.Add(-5 * time.Second), busySince: now.Add(-5 * time.Second)}
-	replaying := &Timing{inHistory: true, owedSince: now.Add(-time.Second), lag: time.Hour}
-	hopeless := func() *Timing { return &Timing{wasLive: true, delay: time.Minute, slip: time.Minute} }
-	idle := &Timing{wasLive: true}
-	gaining := &Timing{inHistory: true, lag: time.Hour, bestLag: time.Hour, bytes: 1000}
-	for want, consumers := range map[time.Duration][]*Timing{
-		0:                    {gaining, gaining, late()},
-		2 * time.Millisecond: {{wasLive: true, delay: 2 * time.Millisecond}, hopeless(), hopeless()},
-		time.Minute:          {hopeless(), idle, idle},
-		time.Millisecond:     {prompt(), prompt(), stalled, stalled, replaying},
-		time.Hour:            {prompt(), replaying, replaying},
-		time.Second:          {prompt(), late(), late()},
-	} {
-		var all Census
-		for _, c := range consumers {
-			all.Count(c, 1, 0, 0, now)
+// after returns the census once the clients have read for a time.
+func after(length time.Duration, clients ...*client) (all *Census) {
+	start := time.Unix(1e9, 0)
+	for _, c := range clients {
+		if c.behind == 0 {
+			c.AtHead()
+			new(Census).Count(&c.Timing, Place{}, start)
 		}
-		require.Equal(t, want, all.Delay())
+	}
+	for elapsed := period; elapsed <= length; elapsed += period {
+		all = new(Census)
+		for _, c := range clients {
+			c.read(start.Add(elapsed))
+			head := time.Hour + elapsed
+			place := Place{Weight: 1, At: (head - c.behind).Truncate(logStep), Head: head.Truncate(logStep), Unsent: min(c.behind, notLiveAfter), OnLink: func() bool { return c.onLink }}
+			all.Count(&c.Timing, place, start.Add(elapsed))
+		}
+	}
+	return all
+}
+
+func (c *client) read(now time.Time) {
+	passed := time.Duration(c.speed * float64(period))
+	c.behind = max(c.behind+period-passed, 0)
+	var seen time.Time
+	if !c.history {
+		seen = now.Add(-c.behind)
+	}
+	c.Writing(now, seen)
+	c.Sent(c.bytes, now)
+	c.Wrote(now, seen, 0)
+	if c.blocked {
+		c.Slipped(period, passed)
+	}
+	if c.behind == 0 {
+		c.AtHead()
 	}
 }
 
-// slipping returns a consumer that left the head three seconds ago, is now one behind, and has waited so long for its socket.
-func slipping(now time.Time, waited time.Duration) *Timing {
-	t := new(Timing)
-	t.AtHead()
-	new(Census).Count(t, 1, time.Hour, time.Hour, now)
-	t.Writing(now.Add(-3*time.Second), now.Add(-3*time.Second))
-	t.Writing(now, now.Add(-time.Second))
-	t.Slipped(waited, 2*time.Second)
-	t.Wrote(now, now.Add(-time.Second), 0)
-	return t
-}
-
-func TestOnlyAConsumerThatWaitsForTheEdgeIsStarved(t *testing.T) {
-	t.Parallel()
-	now := time.Now()
-	for waited, want := range map[time.Duration]time.Duration{300 * time.Millisecond: time.Second, 2800 * time.Millisecond: 0} {
-		var all Census
-		all.Count(slipping(now, waited), 1, time.Hour-time.Second, time.Hour, now)
-		require.InDelta(t, want, all.Slip(), 1)
+func TestAnyConsumerThatWaitsForTheEdgeCountsHoweverLateItIs(t *testing.T) {
+	for _, length := range []time.Duration{2 * time.Second, time.Minute} {
+		all := after(length, prompt(wide), prompt(wide), starved(100))
+		require.Equal(t, length/2, all.Worst())
+		require.Zero(t, all.Delay())
+		require.Equal(t, length/2, after(length, prompt(wide), starved(100), starved(100)).Delay())
 	}
 }
 
-func TestAReplayThatGainsHasLostNothing(t *testing.T) {
-	t.Parallel()
-	now := time.Now()
-	replay := new(Timing)
-	replay.Writing(now.Add(-time.Second), time.Time{})
-	replay.Wrote(now, time.Time{}, 0)
-	var all Census
-	new(Census).Count(replay, 1, time.Hour-20*time.Second, time.Hour, now)
-	all.Count(replay, 1, time.Hour-10*time.Second, time.Hour, now)
-	require.Equal(t, 1, all.Live)
-	require.Zero(t, all.Slip())
+func TestNoCrowdOfSlowClientsIsTheEdgesFault(t *testing.T) {
+	clients := []*client{prompt(wide / 18)}
+	for range 100 {
+		clients = append(clients, slow(wide))
+	}
+	all := after(2*time.Second, clients...)
+	require.Zero(t, all.Delay())
+	require.Zero(t, all.Worst())
+	require.Less(t, all.Least(), time.Millisecond)
+	require.Equal(t, time.Second, all.Slip())
 }
 
-func TestSlowClientsCountOnlyIfSeveralTakeATenthOfTheBytes(t *testing.T) {
-	t.Parallel()
-	now := time.Now()
-	slip := func(weights ...int) time.Duration {
-		var all Census
+func TestAFullLinkIsLateForAllOfSeveralWideConsumers(t *testing.T) {
+	require.Equal(t, time.Second, after(2*time.Second, onFullLink(), onFullLink(), prompt(wide/18)).Worst())
+	require.Zero(t, after(2*time.Second, onFullLink(), onFullLink(), prompt(wide)).Worst(), "their own links are poor")
+	require.Zero(t, after(2*time.Second, onFullLink(), prompt(wide/18)).Worst(), "its own link may be poor")
+	require.Equal(t, time.Second, after(2*time.Second, slow(wide), prompt(10)).Least(), "a trickle fits the buffers")
+}
+
+func TestAConsumerThatComesLateCountsOnlyIfItFailsToGain(t *testing.T) {
+	require.Zero(t, after(2*time.Second, replay(3*time.Second, 1.6)).Worst())
+	require.InDelta(t, time.Second, after(2*time.Second, replay(3*time.Second, 1)).Worst(), float64(period))
+	lazy := replay(3*time.Second, 1)
+	lazy.blocked = true
+	require.Zero(t, after(2*time.Second, lazy).Worst())
+}
+
+func TestAReplayIsInNoQueue(t *testing.T) {
+	for _, behind := range []time.Duration{10 * time.Second, 50 * time.Minute} {
+		all := after(4*time.Second, replay(behind, 0.5))
+		require.Equal(t, []int{0, 1}, []int{all.Reading(), all.Laggards})
+		require.Equal(t, behind < notLiveAfter, all.Live == 1)
+	}
+}
+
+func TestAStalledConsumerCountsForNothingAlsoOnceItReadsAgain(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	var stalled Timing
+	stalled.AtHead()
+	stalled.Writing(now, now)
+	began := now
+	count := func() (all Census) {
+		now = now.Add(period)
+		all.Count(&stalled, Place{}, now)
+		return all
+	}
+	for range 100 {
+		all := count()
+		require.Zero(t, all.Worst())
+		require.Equal(t, now.Sub(began) > stalledAfter, all.Stalled == 1)
+	}
+	stalled.Wrote(now, began, 0)
+	stalled.Slipped(now.Sub(began), 0)
+	for range 100 {
+		all := count()
+		require.Zero(t, all.Worst())
+	}
+}
+
+func TestSlowClientsSlipOnlyIfSeveralTakeATenthOfTheBytes(t *testing.T) {
+	slip := func(length time.Duration, weights ...int) time.Duration {
+		var clients []*client
 		for _, weight := range weights {
-			slow := slipping(now, 3*time.Second)
-			slow.Sent(1000*weight, now)
-			all.Count(slow, 1, time.Hour-time.Second, time.Hour, now)
+			clients = append(clients, slow(1000*weight))
 		}
 		for range 30 {
-			all.Count(&Timing{wasLive: true, bytes: 1000}, 1, time.Hour, time.Hour, now)
+			clients = append(clients, prompt(1000))
 		}
-		for range 2000 { // that want nothing
-			all.Count(&Timing{wasLive: true}, 1, time.Hour, time.Hour, now)
+		for range 200 {
+			clients = append(clients, prompt(0))
 		}
-		return all.Slip()
+		return after(length, clients...).Slip()
 	}
-	require.Zero(t, slip(18))
-	require.Zero(t, slip(1, 1, 1))
-	require.Equal(t, time.Second, slip(18, 12))
+	require.Zero(t, slip(2*time.Second, 18))
+	require.Zero(t, slip(2*time.Second, 1, 1, 1))
+	require.Equal(t, time.Second, slip(2*time.Second, 18, 12))
+	require.Zero(t, slip(12*time.Second, 18, 12), "they cannot follow at all")
+}
+
+func TestHeadsTellHowLongAnEventHasBeenThere(t *testing.T) {
+	var h Heads
+	start := time.Unix(1e9, 0)
+	for second := range int64(100) {
+		h.Note(100+10*second, start.Add(time.Duration(second)*time.Second))
+	}
+	now := start.Add(100 * time.Second)
+	require.Zero(t, h.Unsent(1090, now))
+	require.Equal(t, time.Second, h.Unsent(1089, now))
+	require.Equal(t, 2*time.Second, h.Unsent(1079, now))
+	require.InDelta(t, notLiveAfter, h.Unsent(1, now), float64(2*time.Second))
+	h.Note(0, now)
+	require.Zero(t, h.Unsent(1, now), "the feed is idle")
 }

@@ -18,8 +18,8 @@ func TestPongsShowHowLongWrittenEventsWait(t *testing.T) {
 	}
 	delay := func() time.Duration {
 		var all Census
-		all.Count(&c, 1, 0, 0, now)
-		return all.Delay()
+		all.Count(&c, Place{}, now)
+		return all.readers[0].delay
 	}
 	first := ping()
 	after(150)

@@ -74,6 +74,7 @@ type Hub struct {
 	rejections      *rejections
 	matchers        map[render.Form]*match.Matcher
 	halt            atomic.Pointer[string]
+	heads           pace.Heads // only the census uses it
 	lastID          atomic.Uint64
 	count           atomic.Int64
 	busy            [writeSizes]atomic.Int64 // consumers, by their last write at the head between the last two censuses
@@ -135,10 +136,11 @@ func (h *Hub) streaming() []*Consumer {
 	return slices.Collect(maps.Keys(h.consumers))
 }
 
-// Census takes the log time of the head. It enforces bans, and sums the consumers up.
-func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census) {
+// Census takes the feed's status. It enforces bans, and sums the consumers up.
+func (h *Hub) Census(now time.Time, status feed.Status) (all pace.Census) {
 	consumers, busy := h.streaming(), [writeSizes]int64{}
 	h.enforceBans(consumers)
+	h.heads.Note(status.Last, now)
 	for _, c := range consumers {
 		if c.busy.Load() != noWrite {
 			busy[c.busy.Swap(noWrite)]++
@@ -147,8 +149,12 @@ func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census) {
 			c.roused = now
 			c.seat.Rouse()
 		}
-		_, at := c.reached()
-		all.Count(&c.timing, c.weight(), at, head, now)
+		position, at := c.reached()
+		onLink := func() bool {
+			limit := c.socket.Bottleneck(now)
+			return limit == socket.Network || limit == socket.SendBuffer
+		}
+		all.Count(&c.timing, pace.Place{Weight: c.weight(), At: at, Head: status.Time, Unsent: h.heads.Unsent(position, now), OnLink: onLink}, now)
 	}
 	for size, count := range busy {
 		h.busy[size].Store(count)

@@ -13,6 +13,7 @@ import (
 const prompt = 250 * time.Millisecond
 
 func TestNothingWaitsWhileThereIsRoom(t *testing.T) {
+	t.Parallel()
 	for _, consumers := range []int{0, 40, 300} {
 		seeded(t, func(w *world, _ []*host) {
 			w.consumers = consumers
@@ -28,6 +29,7 @@ func TestNothingWaitsWhileThereIsRoom(t *testing.T) {
 }
 
 func TestAFloodDelaysOnlyItself(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		size         int
 		relay, links float64
@@ -61,6 +63,7 @@ func TestAFloodDelaysOnlyItself(t *testing.T) {
 }
 
 func TestAFloodStopsAsSoonForAFewConsumersAsForAll(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.consumers, w.links, w.minority = 100, 60*megabyte, true
 		w.run(2 * time.Second)
@@ -72,6 +75,7 @@ func TestAFloodStopsAsSoonForAFewConsumersAsForAll(t *testing.T) {
 }
 
 func TestAHostGetsAllThatIsFreeWhateverTheCrowd(t *testing.T) {
+	t.Parallel()
 	for _, consumers := range []int{3, 300, 10_000} {
 		seeded(t, func(w *world, _ []*host) {
 			w.consumers = consumers
@@ -84,6 +88,7 @@ func TestAHostGetsAllThatIsFreeWhateverTheCrowd(t *testing.T) {
 }
 
 func TestTheBacklogOfAHostWithMostAccountsIsNoFlood(t *testing.T) {
+	t.Parallel()
 	for accounts, fast := range map[int64]bool{20_000: true, 20: false} {
 		seeded(t, func(w *world, _ []*host) {
 			w.run(2 * time.Second)
@@ -96,6 +101,7 @@ func TestTheBacklogOfAHostWithMostAccountsIsNoFlood(t *testing.T) {
 }
 
 func TestAFloodDoesNotInheritTheRateOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.consumers = 30
 		cheap := w.add(1, 1500, 100_000)[0]
@@ -110,6 +116,7 @@ func TestAFloodDoesNotInheritTheRateOfAnEarlierOne(t *testing.T) {
 }
 
 func TestLiveHostsGoFirstWhenThoseBehindCannotEvenKeepTheirPace(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.relay = 25 * megabyte
 		behind(time.Minute, w.add(300, 12, usualSize))
@@ -120,6 +127,7 @@ func TestLiveHostsGoFirstWhenThoseBehindCannotEvenKeepTheirPace(t *testing.T) {
 }
 
 func TestASurgeThatFitsDelaysNobody(t *testing.T) {
+	t.Parallel()
 	for consumers, c := range map[int]struct{ rate, times float64 }{300: {500, 8}, 10_000: {1000, 5}, 2000: {2000, 3}} {
 		seeded(t, func(w *world, _ []*host) {
 			w.consumers, w.accounts = consumers, 2000
@@ -136,6 +144,7 @@ func TestASurgeThatFitsDelaysNobody(t *testing.T) {
 }
 
 func TestOverloadKeepsTheRateAndSparesSmallHosts(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.relay = 40 * megabyte
 		large := w.add(30, 300, usualSize)
@@ -153,6 +162,7 @@ func TestOverloadKeepsTheRateAndSparesSmallHosts(t *testing.T) {
 }
 
 func TestAHostWithMoreAccountsGetsMore(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.relay = 30 * megabyte
 		pair := w.add(2, 10_000, usualSize)
@@ -164,6 +174,7 @@ func TestAHostWithMoreAccountsGetsMore(t *testing.T) {
 }
 
 func TestTheBacklogOfAPauseIsReadAtOnce(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.consumers, w.links = 300, 100*megabyte
 		w.run(3 * time.Second)
@@ -175,6 +186,7 @@ func TestTheBacklogOfAPauseIsReadAtOnce(t *testing.T) {
 }
 
 func TestConsumersThatAreLateByThemselvesLeaveNoCutBehind(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers = 40
 		w.run(3 * time.Second)
@@ -187,6 +199,7 @@ func TestConsumersThatAreLateByThemselvesLeaveNoCutBehind(t *testing.T) {
 }
 
 func TestALongWayToTheReceiptIsNoQueue(t *testing.T) {
+	t.Parallel()
 	for _, way := range [][2]time.Duration{{400 * time.Millisecond, 0}, {20 * time.Millisecond, 700 * time.Millisecond}} {
 		seeded(t, func(w *world, _ []*host) {
 			w.run(time.Second)
@@ -200,19 +213,18 @@ func TestALongWayToTheReceiptIsNoQueue(t *testing.T) {
 }
 
 func TestAQuorumThatBecomesSlowAddsOnlyItsOwnDelay(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.add(20, 97, usualSize)
 		w.run(5 * time.Second)
 		w.quorum = 500 * time.Millisecond
 		w.run(4 * time.Second)
 		require.Less(t, w.p99(healthy), w.quorum+100*time.Millisecond)
-		w.links = 15 * megabyte
-		w.run(5 * time.Second)
-		require.Zero(t, w.queue.window.slack, "but not at the consumers' cost")
 	})
 }
 
 func TestOneLateEdgeDoesNotLetASlowQuorumBoundTheRate(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.add(20, 97, usualSize)
 		w.run(5 * time.Second)
@@ -223,6 +235,7 @@ func TestOneLateEdgeDoesNotLetASlowQuorumBoundTheRate(t *testing.T) {
 }
 
 func TestPacedPollsDelayNoEventByMoreThanOneFromTheFirstSecond(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.paced, w.fence = true, 800*time.Millisecond
 		w.add(40, 100, usualSize)
@@ -234,6 +247,7 @@ func TestPacedPollsDelayNoEventByMoreThanOneFromTheFirstSecond(t *testing.T) {
 }
 
 func TestTheBurstsOfPacedPollsDoNotPassForSlowConsumers(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.paced, w.fence, w.links = true, 800*time.Millisecond, 60*megabyte
 		w.queue.Hear(Pressure{Unstarted: true}, w.now)
@@ -246,6 +260,7 @@ func TestTheBurstsOfPacedPollsDoNotPassForSlowConsumers(t *testing.T) {
 }
 
 func TestUnderPacedPollsABacklogFillsTheConsumersLinksAndDelaysNoOtherHostForLong(t *testing.T) {
+	t.Parallel()
 	for _, links := range []float64{35, 50} {
 		seeded(t, func(w *world, healthy []*host) {
 			w.paced, w.fence, w.links, w.consumers = true, 800*time.Millisecond, links*megabyte, 300
@@ -260,6 +275,7 @@ func TestUnderPacedPollsABacklogFillsTheConsumersLinksAndDelaysNoOtherHostForLon
 }
 
 func TestUnderPacedPollsABacklogGoesAsFastAsTheRelayAndItsMemoryAllow(t *testing.T) {
+	t.Parallel()
 	for room, want := range map[int]float64{fenced: 380 * megabyte, 128 << 20: 140 * megabyte} {
 		seeded(t, func(w *world, healthy []*host) {
 			w.paced, w.fence, w.queue = true, 800*time.Millisecond, NewQueue(memory, room, w.now)
@@ -273,6 +289,7 @@ func TestUnderPacedPollsABacklogGoesAsFastAsTheRelayAndItsMemoryAllow(t *testing
 }
 
 func TestUnderPacedPollsANewBacklogDoesNotBuryALoneConsumer(t *testing.T) {
+	t.Parallel()
 	for _, links := range []float64{60, 125, 250} {
 		seeded(t, func(w *world, healthy []*host) {
 			w.paced, w.fence, w.links = true, 800*time.Millisecond, links*megabyte
@@ -288,6 +305,7 @@ func TestUnderPacedPollsANewBacklogDoesNotBuryALoneConsumer(t *testing.T) {
 }
 
 func TestUnderPacedPollsASmallHostsBacklogSoonHasTheRelaysRate(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.paced, w.fence = true, 800*time.Millisecond
 		w.run(3 * time.Second)
@@ -299,6 +317,7 @@ func TestUnderPacedPollsASmallHostsBacklogSoonHasTheRelaysRate(t *testing.T) {
 }
 
 func TestUnderPacedPollsOneHostDoesNotBuryALoneConsumer(t *testing.T) {
+	t.Parallel()
 	for _, links := range []float64{40, 60, 125, 200, 250} {
 		seeded(t, func(w *world, healthy []*host) {
 			w.paced, w.fence, w.links = true, 800*time.Millisecond, links*megabyte
@@ -313,17 +332,19 @@ func TestUnderPacedPollsOneHostDoesNotBuryALoneConsumer(t *testing.T) {
 }
 
 func TestAnOutageOfPacedPollsDoesNotFillTheRoomForThem(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.paced, w.fence, w.links, w.consumers = true, 800*time.Millisecond, 80*megabyte, 300
 		behind(time.Hour, w.add(60, 5, 10*usualSize))
 		w.run(20 * time.Second)
 		w.fence = time.Hour
 		w.run(10 * time.Second)
-		require.Less(t, float64(w.queue.window.used), 2*w.links)
+		require.Less(t, float64(w.queue.flight.used), 2*w.links)
 	})
 }
 
 func TestABacklogGoesAsFastAsTheRelayAndConsumersAllow(t *testing.T) {
+	t.Parallel()
 	for _, limits := range [][2]float64{{50, 1000}, {400, 50}} {
 		seeded(t, func(w *world, healthy []*host) {
 			w.relay, w.links, w.consumers = limits[0]*megabyte, limits[1]*megabyte, 300
@@ -338,6 +359,7 @@ func TestABacklogGoesAsFastAsTheRelayAndConsumersAllow(t *testing.T) {
 }
 
 func TestABusyLiveHostIsNotDelayedByManyThatCatchUp(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.relay = 50 * megabyte
 		behind(time.Hour, w.add(300, 3, usualSize))
@@ -349,11 +371,12 @@ func TestABusyLiveHostIsNotDelayedByManyThatCatchUp(t *testing.T) {
 }
 
 func TestAfterARestartTheBacklogWaitsForTheCrowdToReturn(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.consumers = 0
 		late := behind(time.Hour, w.add(30, 1, usualSize))
 		w.run(crowdsReturn)
-		require.Less(t, sent(late), 2*crowdFloor*crowdsReturn.Seconds())
+		require.Less(t, sent(late), 2*trickle*crowdsReturn.Seconds())
 		require.Less(t, w.p99(healthy), 50*time.Millisecond)
 		w.run(200 * time.Millisecond)
 		w.run(time.Second)
@@ -362,6 +385,7 @@ func TestAfterARestartTheBacklogWaitsForTheCrowdToReturn(t *testing.T) {
 }
 
 func TestTheEndOfAnOutageLetsLittleOutAtOnce(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers = 300
 		behind(time.Minute, w.add(60, 10, usualSize)) // this widens the window
@@ -380,6 +404,7 @@ func TestTheEndOfAnOutageLetsLittleOutAtOnce(t *testing.T) {
 }
 
 func TestTheBudgetComesBackQuicklyBesideMuchLiveTraffic(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers, w.links = 1000, 25*megabyte
 		late := behind(time.Hour, w.add(30, 100, usualSize))
@@ -391,19 +416,22 @@ func TestTheBudgetComesBackQuicklyBesideMuchLiveTraffic(t *testing.T) {
 	})
 }
 
-func TestSlowConsumersMakeNoHostFallBehind(t *testing.T) {
+func TestAShutWindowCostsLiveHostsNothingAndOthersOnlySoMuchGround(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.consumers, w.links = 1000, 1000
 		late := behind(time.Hour, w.add(20, 100, usualSize))
 		healthy[0].clock, healthy[1].clock = -time.Hour, time.Hour
 		w.run(5 * time.Second)
+		require.Less(t, sent(late)/5, 0.5*20*100*usualSize)
+		w.run(mostLost)
 		w.run(20 * time.Second)
 		for _, h := range healthy {
 			require.Less(t, w.now.Sub(h.next), 50*time.Millisecond)
 			require.Less(t, len(h.items), 3)
 		}
 		for _, h := range late {
-			require.Less(t, w.now.Sub(h.next), time.Hour)
+			require.Less(t, w.now.Sub(h.next), time.Hour+mostLost)
 		}
 		require.Less(t, sent(late)/20, 1.2*20*100*usualSize)
 		require.Equal(t, []model.Throttle{model.ThrottleConsumers}, throttles(late))
@@ -411,6 +439,7 @@ func TestSlowConsumersMakeNoHostFallBehind(t *testing.T) {
 }
 
 func TestLargeHostsOfABusyNetworkKeepTheirPaceAndMakeUpAPauseWithNoBudget(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers, w.links, w.accounts = 10_000, 1000, 100_000_000
 		large := w.add(90, 300, usualSize)
@@ -428,6 +457,7 @@ func TestLargeHostsOfABusyNetworkKeepTheirPaceAndMakeUpAPauseWithNoBudget(t *tes
 }
 
 func TestAFloodDoesNotRaiseItsOwnPace(t *testing.T) {
+	t.Parallel()
 	for _, accounts := range []int64{1, 30, 600} {
 		seeded(t, func(w *world, _ []*host) {
 			w.consumers, w.links, w.accounts = 10_000, 1000, 1000
@@ -435,19 +465,20 @@ func TestAFloodDoesNotRaiseItsOwnPace(t *testing.T) {
 			flood[0].Configure(model.Host{Accounts: accounts})
 			w.run(15 * time.Second)
 			w.run(5 * time.Second)
-			require.Less(t, sent(flood)/5, 1.1*(crowdFloor+ownRate*(1+leastShared*float64(accounts)/1000)))
+			require.Less(t, sent(flood)/5, 1.1*(trickle+assuredRate*(1+leastShared*float64(accounts)/1000)))
 		})
 	}
 }
 
 func TestAScarceBudgetIsSharedAndAHostThatWasOnceBehindNeedsNone(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers, w.links = 1000, 1000
 		late := behind(time.Hour, w.add(100, 0.2, usualSize))
 		w.run(5 * time.Second)
 		small := w.add(10, 1, usualSize)
 		for _, h := range small {
-			h.lag = time.Minute
+			h.behind, h.lastLag, h.leastLag = true, time.Minute, time.Minute
 		}
 		w.run(10 * time.Second)
 		for _, h := range late {
@@ -458,17 +489,19 @@ func TestAScarceBudgetIsSharedAndAHostThatWasOnceBehindNeedsNone(t *testing.T) {
 }
 
 func TestAScarceBudgetIsSharedByBytesWhateverTheFramesSize(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers, w.links = 1000, 1000
 		late := behind(time.Hour, w.add(1, 1, usualSize))
 		w.add(1, 100, megabyte)
 		w.run(5 * time.Second)
 		w.run(20 * time.Second)
-		require.Greater(t, sent(late)/20, 0.4*crowdFloor)
+		require.Greater(t, sent(late)/20, 0.4*trickle)
 	})
 }
 
 func TestABacklogSlowsBeforeTheStoresFill(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		w.free, w.freeing = 2000*megabyte, 40*megabyte
 		late := behind(time.Hour, w.add(100, 2, 10*usualSize))
@@ -480,19 +513,21 @@ func TestABacklogSlowsBeforeTheStoresFill(t *testing.T) {
 }
 
 func TestFloodsLeaveRoomOnASmallDisk(t *testing.T) {
+	t.Parallel()
 	for count, left := range map[int]int64{1: 220, 10: 50} {
 		seeded(t, func(w *world, healthy []*host) {
 			w.free, w.freeing = 300*megabyte, 11*megabyte
 			floods := w.add(count, 300, megabyte)
 			w.run(15 * time.Second)
 			require.Greater(t, w.leastFree, left*megabyte)
-			require.Contains(t, throttles(floods), model.ThrottleQuota)
+			require.Contains(t, throttles(floods), map[int]model.Throttle{1: model.ThrottleQuota, 10: model.ThrottleRoom}[count])
 			require.Empty(t, throttles(healthy))
 		})
 	}
 }
 
 func TestAHostsOwnLimitsStopOnlyIt(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		limited, paused := healthy[0], healthy[1]
 		limited.Configure(model.Host{Limits: model.Limits{EventsPerSecond: 10}})
@@ -512,6 +547,7 @@ func TestAHostsOwnLimitsStopOnlyIt(t *testing.T) {
 }
 
 func TestAClearedLaneKeepsNothingEvenWhileTheRelayStands(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		large := w.add(1, 100, megabyte)[0]
 		w.stalledUntil = w.now.Add(time.Second)
@@ -530,6 +566,7 @@ func TestAClearedLaneKeepsNothingEvenWhileTheRelayStands(t *testing.T) {
 }
 
 func TestACrowdThatWantsLittleDoesNotHoldBackAHost(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers = 300
 		large := w.add(1, 100, 50_000)
@@ -540,6 +577,7 @@ func TestACrowdThatWantsLittleDoesNotHoldBackAHost(t *testing.T) {
 }
 
 func TestAWaitForAHostsOwnLimitIsNotTheRelays(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, healthy []*host) {
 		healthy[0].Configure(model.Host{Limits: model.Limits{EventsPerSecond: 10}})
 		w.run(3 * time.Second)

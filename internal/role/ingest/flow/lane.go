@@ -4,18 +4,25 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/window"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 )
 
 const (
-	// ownRate is the most bytes a second of a host's own pace that are assured, for each unit of its weight.
-	ownRate = 1 << 20
-	// A turn holds so many times more of its new events, or hundreds of hosts that catch up would crowd out a busy live one.
-	ownPriority = 16
-	// maxSlip is the lost ground that a host may make up at once. It covers a pause or an election.
-	maxSlip = 2 * time.Second
-	// After a loss of so much it makes up none. It is late in any case, and all hosts together would bury the consumers.
-	outage = 5 * time.Second
+	// assuredRate is the bytes a second of live events that no consumer can cut, for each unit of a host's weight.
+	assuredRate = 1 << 20
+	// A turn holds so many times more of those, or hundreds of hosts that catch up would crowd out a busy live one.
+	assuredPriority = 16
+	// A surge is up to accountRate for each account, which is more than the reference PDS lets one write.
+	// It is at most leastSurge, or what would be a flood if that is more.
+	accountRate, leastSurge = 8 << 10, 16 << 20
+	// A flood is what a host sends beyond floodFactor times its assured rate, and beyond its accounts' part of the window.
+	// Nor does one begin below loneFlood, divided among the consumers.
+	floodFactor, loneFlood = 4, 1e7
+	// That part is reckoned among at least leastNetwork accounts, since anyone has a large part of a few.
+	leastNetwork = 10_000
+	// A host may be so far ahead of the rate of a surge, and of that at which a flood begins.
+	surgeBurst, floodBurst = 100 * time.Millisecond, 750 * time.Millisecond
 	// decayInterval is long enough for a small host's use of the disk to change by whole bytes.
 	decayInterval = 5 * time.Second
 	// A host counts as throttled once it has waited so long since its last report.
@@ -30,18 +37,14 @@ type Lane struct {
 	room   chan struct{} // set while its reader waits
 	// served is its place in the queue's virtual time, in bytes for each unit of weight.
 	served int64
-	owed   float64 // bytes by which it has overdrawn the budget
+	debt   window.Debt
 
-	// lag is the age at which its events are due, so that it stays as far behind as it is.
-	lag      time.Duration
-	regained time.Duration // when that was last lowered
-	// returned says that it came with a backlog, and has not caught up.
-	returned bool
-	// These are token buckets, kept as the moment when each is full again.
-	ownFull, limitFull time.Duration
-	flood              flood
-	// Of its leeway, so much time was used up when it wrote the last item that was looked at.
-	leewayUsed, written time.Duration
+	timeliness
+	rates             rates
+	assured, ordinary bucket
+	surge             bucket        // goes by the host's clock, so one that writes far more than it allows gets little of it
+	written           time.Duration // when it wrote the last item that was looked at
+	limitFull         time.Duration
 
 	accounts int64
 	interval time.Duration // between events, if the operator set a rate
@@ -73,10 +76,6 @@ func (l *Lane) forbidden(p *Pressure, now time.Time, clock time.Duration) model.
 	return 0
 }
 
-func (p *Pressure) lifetimes() model.Lifetimes {
-	return model.Lifetimes{Kept: p.Retention, Recent: p.Disk.Recent}
-}
-
 func (l *Lane) diskUse(p *Pressure, now time.Time) model.DiskUse {
 	if now.Sub(l.disk.At) >= decayInterval {
 		l.disk = l.disk.Later(now, p.lifetimes())
@@ -84,55 +83,47 @@ func (l *Lane) diskUse(p *Pressure, now time.Time) model.DiskUse {
 	return l.disk
 }
 
-// age is how old the first item is by its host's clock.
-func (l *Lane) age(now time.Time) time.Duration {
-	if ev := l.items[0].Event; ev != nil && !ev.Time.IsZero() {
-		const century = 100 * 365 * 24 * time.Hour // keeps sums from overflowing
-		return min(max(now.Sub(ev.Time), -century), century)
-	}
-	return l.lag
+// rates are a host's, in bytes a second.
+type rates struct{ assured, surge, ordinary float64 }
+
+// setRates takes the host's weight, and the rate at which the window lets backlogs in.
+func (l *Lane) setRates(weight, backlogs float64, p *Pressure) {
+	assured := assuredRate * weight
+	surge := min(accountRate*float64(l.accounts), max(leastSurge, (floodFactor-1)*assured))
+	part := backlogs * min(l.share(p), float64(l.accounts)/leastNetwork)
+	l.rates = rates{assured, surge, max(floodFactor*assured, part, loneFlood/float64(max(p.Consumers, 1)))}
 }
 
-// pace is what lets an item go on.
-type pace int
-
-const (
-	// assured is the host's own pace, up to a rate that no consumer can cut.
-	assured pace = iota
-	// inLeeway is its own pace beyond that rate.
-	inLeeway
-	// budgeted is catching up or flooding.
-	budgeted
-)
-
-// pace classes the first item, given the host's leeway in bytes a second. One whose clock is wrong is never starved.
-func (l *Lane) pace(leeway, regain float64, now time.Time, clock time.Duration) pace {
-	age := l.age(now)
-	if age-l.lag > outage {
-		l.lag, l.returned = age, true
-	}
-	if age < l.lag {
-		l.lag, l.regained = l.lag-time.Duration(regain*float64(min(clock-l.regained, budgetBurst))), clock
-	}
-	if l.lag = max(l.lag, age-maxSlip); age.Abs() < maxSlip {
-		l.lag, l.returned = min(l.lag, age), false // it has caught up
-	}
-	// Leeway goes by the host's clock. It is to keep a host on time, and one that writes far more would be late with it too.
-	l.leewayUsed = min(max(l.leewayUsed-(clock-age-l.written), 0), budgetBurst)
+// classify says whether the first item is bulk, and of which class.
+func (l *Lane) classify(now time.Time, clock time.Duration) (_ window.Class, bulk bool) {
+	age := age(l.items[0].Event, now)
+	lag := l.lag(age)
 	l.written = clock - age
+	l.surge = min(l.surge, bucket(l.written+2*surgeBurst)) // the host's clock may go back
+	hasAssured := l.assured.has(l.slip(), clock)
 	switch {
-	case age < l.lag:
-		return budgeted
-	case l.ownFull-clock < maxSlip:
-		return assured
-	case float64(l.items[0].Cost) < (budgetBurst-l.leewayUsed).Seconds()*leeway:
-		return inLeeway
+	case hasAssured && l.due(lag):
+		return 0, false
+	case (!l.returned || l.due(lag)) && (hasAssured || l.surge.has(surgeBurst, l.written) && float64(l.items[0].Cost) < l.rates.surge*surgeBurst.Seconds()):
+		return window.Surge, true
+	case l.ordinary.has(floodBurst, clock):
+		return window.Backlog, true
 	}
-	return budgeted
+	return window.Flood, true
 }
 
-func atOwnRate(cost int, weight float64) time.Duration {
-	return time.Duration(float64(cost) * float64(time.Second) / (ownRate * weight))
+// charge counts bytes against the host's rates, and reports whether they are within the assured one.
+func (l *Lane) charge(bytes int, class window.Class, clock time.Duration) (assured bool) {
+	switch {
+	case l.assured.has(l.slip(), clock):
+		l.assured.take(bytes, l.rates.assured, clock)
+		return true
+	case class == window.Surge:
+		l.surge.take(bytes, l.rates.surge, l.written)
+	case class == window.Backlog:
+		l.ordinary.take(bytes, l.rates.ordinary, clock)
+	}
+	return false
 }
 
 func (l *Lane) stop(cause model.Throttle, now time.Time) {
@@ -151,25 +142,14 @@ func (l *Lane) wait(now time.Time) time.Duration {
 	return l.waited + now.Sub(l.waiting)
 }
 
-// pop takes the first item, and charges the host for it.
-func (l *Lane) pop(at pace, weight float64, now time.Time, clock time.Duration) *triage.Item {
-	it, extra := l.items[0], at == budgeted
-	switch at {
-	case assured:
-		l.ownFull = max(l.ownFull, clock) + atOwnRate(it.Cost, weight)
-	case inLeeway:
-		l.leewayUsed += atOwnRate(it.Cost, leewayOf(l, weight)/ownRate)
-	case budgeted:
-		l.lag = min(l.lag, l.age(now))
-	}
-	if !extra && !l.returned {
-		weight *= ownPriority
-	}
+// pop takes the first item, and counts it against the host's turn.
+func (l *Lane) pop(weight float64, now time.Time, clock time.Duration) *triage.Item {
+	it := l.items[0]
 	l.limitFull = max(l.limitFull, clock) + l.interval
 	l.served += int64(float64(it.Cost+frameCost) / weight)
 	l.bytes, l.pending = l.bytes-it.Cost, l.pending+it.Cost
 	l.items[0], l.items = nil, l.items[1:]
-	it.Extra, it.Admitted, it.Queued = extra, now, min(now.Sub(it.Read), now.Sub(l.barred))
+	it.Admitted, it.Queued = now, min(now.Sub(it.Read), now.Sub(l.barred))
 	it.Limited = !l.waiting.IsZero() && !l.throttle.Shared()
 	return it
 }

@@ -10,6 +10,7 @@ import (
 )
 
 func TestABacklogIsASurgeAndABusyNetworkIsNot(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers, w.accounts = 300, 100_000_000
 		for _, h := range w.add(10, 300, usualSize) {
@@ -39,6 +40,7 @@ func (w *world) oneOfNine(healthy []*host) *host {
 }
 
 func TestALargeHostOfANewRelayKeepsUpThoughSomeEdgeIsAlwaysLate(t *testing.T) {
+	t.Parallel()
 	for _, fence := range []time.Duration{0, 800 * time.Millisecond} {
 		seeded(t, func(w *world, healthy []*host) {
 			large, seen := w.oneOfNine(healthy), int64(0)
@@ -54,6 +56,7 @@ func TestALargeHostOfANewRelayKeepsUpThoughSomeEdgeIsAlwaysLate(t *testing.T) {
 }
 
 func TestAfterAStallHostsHaveTheWholeWindow(t *testing.T) {
+	t.Parallel()
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers, w.accounts, w.trip = 10_000, 3_000_000, 100*time.Millisecond
 		large := w.add(1, 1300, usualSize)[0]
@@ -62,25 +65,30 @@ func TestAfterAStallHostsHaveTheWholeWindow(t *testing.T) {
 		w.stalledUntil = w.now.Add(800 * time.Millisecond)
 		for range 400 {
 			w.run(step)
-			require.False(t, w.queue.window.probing)
+			require.False(t, w.queue.flight.probing)
 		}
 		require.Less(t, w.now.Sub(large.next), 50*time.Millisecond)
 	})
 }
 
 func TestALateHostRegainsGroundThoughOneEdgeStaysFarBehind(t *testing.T) {
-	for _, lag := range []time.Duration{4 * time.Second, 9 * time.Second} {
+	t.Parallel()
+	for lag, within := range map[time.Duration]time.Duration{4 * time.Second: prompt, 9 * time.Second: 9*time.Second + mostLost + prompt} {
 		seeded(t, func(w *world, healthy []*host) {
 			large := w.oneOfNine(healthy)
 			w.minority, w.links, w.accounts = true, megabyte, 3_000_000
 			behind(lag, []*host{large})[0].Configure(model.Host{Accounts: 200_000})
 			w.run(3 * lag)
+			require.Less(t, w.now.Sub(large.next), within)
+			w.links, w.linksBusy = 1000*megabyte, w.now // the leader has given that edge up
+			w.run(lag)
 			require.Less(t, w.now.Sub(large.next), prompt)
 		})
 	}
 }
 
 func TestASurgeThatMostConsumersCannotFollowWaitsAtItsHosts(t *testing.T) {
+	t.Parallel()
 	for paced, worst := range map[bool]time.Duration{false: 1200 * time.Millisecond, true: 1500 * time.Millisecond} {
 		for _, count := range []int{1, 5, 20} {
 			seeded(t, func(w *world, healthy []*host) {
@@ -96,9 +104,9 @@ func TestASurgeThatMostConsumersCannotFollowWaitsAtItsHosts(t *testing.T) {
 				for _, h := range large {
 					h.rate *= 8
 				}
-				for range 3 {
+				for round := range 3 {
 					w.run(8 * time.Second)
-					require.Less(t, w.p99(healthy), worst, count)
+					require.Less(t, w.p99(healthy), worst, "%d hosts, round %d", count, round)
 					require.Greater(t, sent(w.order)/8, 0.8*w.links, count)
 				}
 			})
@@ -106,7 +114,8 @@ func TestASurgeThatMostConsumersCannotFollowWaitsAtItsHosts(t *testing.T) {
 	}
 }
 
-func TestAFloodFromAHostWithManyAccountsHasNoUseOfItsLeeway(t *testing.T) {
+func TestAFloodFromAHostWithManyAccountsIsNoSurge(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{28_000, megabyte} {
 		seeded(t, func(w *world, healthy []*host) {
 			w.consumers, w.accounts, w.links = 300, 3_000_000, 24*megabyte

@@ -11,6 +11,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/window"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 )
 
@@ -20,6 +21,8 @@ const (
 	megabyte  = 1_000_000
 	memory    = 48 << 20
 	fenced    = 512 << 20
+	// trickle is the bytes a second of backlogs that pass a shut window.
+	trickle = 1e6
 	// hearing is how late a node learns of its consumers and stores.
 	hearing = 300 * time.Millisecond
 )
@@ -138,8 +141,8 @@ func (w *world) report() {
 		following.Few = following.Delay - slip
 	}
 	w.pressures = append(w.pressures, Pressure{
-		Following: following,
-		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: max(w.nodes, 1), Paced: w.paced,
+		Report: window.Report{Following: following, Senders: max(w.nodes, 1), Paced: w.paced},
+		Disk:   model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour,
 	})
 	w.queue.Hear(w.pressures[max(len(w.pressures)-int(hearing/PressureInterval), 0)], w.now)
 	if len(w.pressures)%int(time.Second/PressureInterval) > 0 {
@@ -175,8 +178,8 @@ func (w *world) admit() {
 		}
 		before, items = len(items), w.queue.Take(items, w.now)
 	}
-	if used := w.queue.window.used; used > memory+megabyte && (!w.paced || used > memory+w.queue.polls.most+megabyte) {
-		require.FailNow(w.t, "the window is overdrawn", "%d bytes", used)
+	if used := w.queue.flight.used; used > memory+megabyte && (!w.paced || used > memory+w.queue.fenced+megabyte) {
+		require.FailNow(w.t, "the flight is overdrawn", "%d bytes", used)
 	}
 	for _, it := range items {
 		w.relayBusy = later(w.relayBusy, w.now).Add(seconds(float64(it.Cost) / w.relay))

@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/window"
 )
 
 // ItemOverhead is the memory that an item takes beyond its frame.
@@ -29,9 +30,10 @@ type Item struct {
 	Position model.StreamPosition
 	Read     time.Time
 	Cost     int // in bytes
-	// Admitted is when it left the queue of hosts, and Extra says that it was paid for out of the budget.
+	// Admitted is when it left the queue of hosts. Bulk says that it had to pass the window then, as its Class.
 	Admitted time.Time
-	Extra    bool
+	Bulk     bool
+	Class    window.Class
 	// Limited says that it waited there for a limit on its own host, and not for the relay.
 	Limited bool
 	// Queued is how long it waited there for this node alone.
@@ -205,6 +207,5 @@ func Describe(err error) string {
 	return text[:min(len(text), maxDescription)]
 }
 
-// Prepaid reports that the budget stays charged for an item while it waits for the directory.
-// Given back, it would let a whole backlog in during one lookup.
-func (it *Item) Prepaid() bool { return it.Extra && it.buffered }
+// Waits reports whether the item waits for the directory, or has.
+func (it *Item) Waits() bool { return it.buffered }

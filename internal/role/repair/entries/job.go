@@ -260,16 +260,17 @@ func (j *job) sendPiece(ctx context.Context, w *watched, records Rows) (piece *m
 	}
 	beatReply, _ := j.Control.LastReply()
 	j.sent.Store(true)
-	now, err := j.line.SendPiece(ctx, j.host, func() (*model.Piece, model.Payload) {
+	now, err := j.line.SendPiece(ctx, j.host, func() (*model.Piece, model.Payload, int) {
 		var stored *event.Piece
 		if w.use(func(c *entry.Copy) { piece, stored = c.Cut() }) != nil {
-			return nil, nil
+			return nil, nil, 0
 		}
 		j.rows.Add(float64(piece.Rows))
-		passTurn(j.pacer.pace.After(entry.Cost(stored), beatReply.Following, beatReply.Paced, beatReply.DiskShare.Free, 1+int(j.others.Load()), time.Now()))
+		cost := entry.Cost(stored)
+		passTurn(entry.Pause(cost, beatReply.DiskShare.Free, 1+int(j.others.Load())))
 		payload := model.Payload(nil).AppendPiece(stored)
 		j.stored += int64(len(payload))
-		return piece, payload
+		return piece, payload, cost
 	})
 	if err == nil && piece == nil {
 		err = errOutgrown

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"driftwood.example/driftwood/internal/cluster/entry"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -24,7 +23,6 @@ func newTurn() *turn { return &turn{line: semaphore.NewWeighted(1)} }
 // the hosts that want it, however many accounts they have and however large their pieces are.
 type pacer struct {
 	node  *turn
-	pace  entry.Pace   // belongs to whoever has the node's turn
 	hosts atomic.Int64 // that wait
 }
 

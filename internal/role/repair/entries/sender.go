@@ -44,7 +44,7 @@ type Line interface {
 	Progress(model.HostID) (model.StreamProgress, bool)
 	HasSpareRoom(model.HostID) bool
 	// SendPiece calls cut at most once, in step with the calls of Passing, and not after it has returned.
-	SendPiece(ctx context.Context, id model.HostID, cut func() (*model.Piece, model.Payload)) (model.Debtor, error)
+	SendPiece(ctx context.Context, id model.HostID, cut func() (_ *model.Piece, _ model.Payload, cost int)) (model.Debtor, error)
 }
 
 // Rows gives records in the order of their paths, and then io.EOF.

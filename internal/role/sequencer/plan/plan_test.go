@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
@@ -142,49 +141,6 @@ func TestAMemberThatMovesToTheAddressOfOneThatIsDownReplacesNone(t *testing.T) {
 	view = cluster(3, 3)
 	view.Nodes[0].Addr, view.Nodes[2].Down = view.Nodes[2].Addr, true
 	require.Len(t, Voters(view, nil), 3)
-}
-
-func TestTheAudiencesDelayIsThatOfItsMedianConsumer(t *testing.T) {
-	quick, slow := control.Audience{Consumers: 12, Reading: 10, Delay: 1}, control.Audience{Consumers: 10, Reading: 10, Delay: 9}
-	require.Equal(t, control.Audience{Consumers: 22, Reading: 20, Delay: 1}, audienceOf(slow, control.Audience{}, quick))
-	require.EqualValues(t, 9, audienceOf(slow, quick, slow).Delay)
-	require.Zero(t, audienceOf(control.Audience{Consumers: 3, Delay: 9}).Delay, "stalled consumers hold nothing back")
-}
-
-func TestADrainWaitsForThoseWhoSlipOnAnyEdge(t *testing.T) {
-	prompt, slipping := control.Audience{Reading: 100}, control.Audience{Reading: 3, Slip: 1270 * time.Millisecond}
-	require.Equal(t, time.Second, audienceOf(prompt, slipping, prompt).Delay)
-}
-
-func TestAFewSwampedEdgesDoNotStopADrain(t *testing.T) {
-	prompt, swamped := control.Audience{Reading: 100}, control.Audience{Reading: 100, Slip: 4270 * time.Millisecond}
-	require.Zero(t, audienceOf(prompt, swamped, prompt).Delay)
-	require.Equal(t, 4*time.Second, audienceOf(prompt, swamped, control.Audience{}).Delay, "half of those that serve anyone")
-	swamped.Delay = 1270 * time.Millisecond
-	require.Equal(t, time.Second, audienceOf(prompt, swamped, prompt).Delay, "its other consumers still count")
-}
-
-func TestOneLateEdgeIsNotTheDelayOfMostConsumers(t *testing.T) {
-	prompt, late := control.Audience{Reading: 100, Delay: 30 * time.Millisecond}, control.Audience{Reading: 100, Delay: time.Second, Slip: 1270 * time.Millisecond}
-	one, two := audienceOf(prompt, late, prompt), audienceOf(prompt, late, late)
-	require.Equal(t, []time.Duration{time.Second, 970 * time.Millisecond}, []time.Duration{one.Delay, one.Few})
-	require.Equal(t, []time.Duration{time.Second, 0}, []time.Duration{two.Delay, two.Few})
-}
-
-func audienceOf(audiences ...control.Audience) control.Audience {
-	var edges []control.Vitals
-	for _, audience := range audiences {
-		edges = append(edges, control.Vitals{Audience: audience})
-	}
-	return Audience(edges)
-}
-
-func TestADrainSlowsForAQueueInABusyEdgesLink(t *testing.T) {
-	edge := control.Vitals{Progress: control.Progress{Links: []control.LinkDelay{{Delay: time.Second}, {Delay: 200 * time.Millisecond}}}}
-	require.Zero(t, Audience([]control.Vitals{edge}).Delay, "an idle link that is slow is a fault")
-	edge.Output = 2 * heavyOutput
-	require.Equal(t, 200*time.Millisecond, Audience([]control.Vitals{edge}).Delay)
-	require.Equal(t, 200*time.Millisecond, Audience([]control.Vitals{edge}).Few, "a starved machine looks the same, so live hosts do not wait for it")
 }
 
 func TestAnExtentStaysUnavailableWhileItsNewCopiesAreOnlyPlanned(t *testing.T) {

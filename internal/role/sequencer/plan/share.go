@@ -36,11 +36,14 @@ func evenShare(edges []control.Audience) int {
 	var worst time.Duration
 	for _, edge := range edges {
 		if edge.Weight > even {
-			worst = max(worst, edge.Delay, edge.Slip)
+			worst = max(worst, lateness(edge))
 		}
 	}
 	if worst == 0 {
 		return even
 	}
-	return mean(func(edge control.Audience) bool { return edge.Weight > even || 2*max(edge.Delay, edge.Slip) <= worst })
+	return mean(func(edge control.Audience) bool { return edge.Weight > even || 2*lateness(edge) <= worst })
 }
+
+// lateness leaves out slow clients, unless the edge has no others.
+func lateness(edge control.Audience) time.Duration { return max(edge.Delay, edge.Worst, edge.Least) }

@@ -230,6 +230,6 @@ func TestAFarEdgesConsumersHoldNothingBack(t *testing.T) {
 		}
 		return control.Vitals{Audience: control.Audience{Consumers: 1, Reading: 1, Weight: 1, Delay: 1}}
 	}
-	require.Equal(t, control.Audience{Consumers: 3, Reading: 3, Weight: 3, Delay: 1}, NearAudience(view, vitals))
+	require.Equal(t, model.Following{Consumers: 3, Fanout: 1, Delay: 1, Slip: 1}, new(Audience).Sum(view, vitals, time.Time{}))
 	require.Equal(t, 1, EdgeShare(view, vitals))
 }
