@@ -169,3 +169,19 @@ func TestOnlyABusyClusterWithTimeToSpareOrACrowdedLeaderSlowsTheBeat(t *testing.
 		require.Equal(t, step.slow, got > Interval, "step %d", i)
 	}
 }
+
+func TestTheBeatIsCalmOnlyWhileFewEventsWaitForPolls(t *testing.T) {
+	tempo, now := Tempo{Polled: true}, time.Now()
+	require.Equal(t, Interval, tempo.Count(1, 0, false, now), "a backlog may be on its way")
+	for i, step := range []struct {
+		rate         int
+		polled, calm bool
+	}{{400, true, true}, {1400, true, true}, {50_000, true, false}, {1400, true, false}, {0, true, true}, {400, false, false}} {
+		var got time.Duration
+		for range 4 {
+			now, tempo.Polled = now.Add(7*Calm), step.polled
+			got = tempo.Count(step.rate*735/1000, 500*ms, false, now)
+		}
+		require.Equal(t, step.calm, got == Calm, "step %d", i)
+	}
+}

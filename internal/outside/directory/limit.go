@@ -150,3 +150,6 @@ func (c *Client) ChargeProbe() {
 		x.charge()
 	}
 }
+
+// PollsRarely reports that the rate for /export is no higher than the default.
+func (c *Client) PollsRarely() bool { return c.exporters[0].most() <= exportRate }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"driftwood.example/driftwood/internal/cluster/beat"
 	"driftwood.example/driftwood/internal/outside/directory/room"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/backoff"
@@ -18,7 +19,7 @@ import (
 const (
 	// roomyGap takes the place of pollGap while one request makes a round trip. Every tenth poll then has a probe
 	// beside it, which makes 449 requests in five minutes.
-	roomyGap                = 735 * time.Millisecond
+	roomyGap                = 7 * beat.Calm
 	probeGap, leastProbeGap = 7 * time.Second, 2 * time.Second
 	// probeDepth is how many times its length a probe begins behind our place, since seqs have gaps.
 	probeDepth = 4

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/beat"
 )
 
 // public is like the public directory, at a distance.
@@ -136,5 +138,22 @@ func TestAStreamThatHasStalledIsOpenedAgain(t *testing.T) {
 		feed.change(func() { feed.halfOpen = true })
 		r.busy(feed, time.Second, 2*streamPatience)
 		require.Equal(t, 2, feed.count(&feed.streams))
+	})
+}
+
+func TestPollsBeginJustAfterACalmBeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 400, roundTrip: 100 * time.Millisecond}
+		r, _ := trusting(t, feed, 0)
+		first := time.Now().Add(-time.Hour - 37*time.Millisecond)
+		r.SetBeat(first, beat.Calm)
+		r.keepWanting(2 * roomyGap)
+		for range 20 {
+			before, _ := r.state()
+			r.busy(feed, roomyGap, roomyGap)
+			status, _ := r.state()
+			require.Less(t, status.Covered.Sub(first)%beat.Calm, 10*time.Millisecond)
+			require.Contains(t, []time.Duration{roomyGap, 2 * roomyGap}, status.Covered.Sub(before.Covered))
+		}
 	})
 }

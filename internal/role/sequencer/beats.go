@@ -105,17 +105,19 @@ func (b *beats) propose() {
 
 // pace takes the events of a batch that has been applied, and when the newest was read. It returns the time between beats.
 func (b *beats) pace(events int, read time.Time) time.Duration {
-	crowded := b.o.crowded()
+	crowded, polled := b.o.crowded(), b.o.identities.Gate.Polled()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.tempo.Polled = polled
 	b.roll.Interval = b.tempo.Count(events, time.Since(read), crowded, time.Now())
+	b.o.identities.Gate.SetBeat(b.first, b.roll.Interval)
 	return b.roll.Interval
 }
 
 func (b *beats) slowed() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.roll.Interval > beat.Interval
+	return b.roll.Interval == 2*beat.Interval
 }
 
 func (o *leadership) crowded() bool {

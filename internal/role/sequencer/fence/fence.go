@@ -126,6 +126,9 @@ func (f *Fence) Current() bool { return f.feed.Proven && !f.outage && !f.feed.Ca
 // Paced reports whether events wait for polls that are far apart.
 func (f *Fence) Paced() bool { return f.feed.Paced }
 
+// Polled reports that every batch waits for such a poll.
+func (f *Fence) Polled() bool { return f.feed.Paced && f.policy.Lag == 0 && !f.Flowing() }
+
 // Wary reports that the directory has lately cut a page short.
 func (f *Fence) Wary() bool { return f.feed.Wary }
 

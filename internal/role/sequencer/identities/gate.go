@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/beat"
@@ -21,6 +22,7 @@ const restAfter = 10 * time.Second
 type Gate struct {
 	ids  *Leader
 	feed *directory.Feed
+	calm atomic.Bool
 
 	mu      sync.Mutex
 	fence   *fence.Fence
@@ -117,6 +119,22 @@ func (g *Gate) lookedUp(did string) {
 // rests reports that nothing has come for so long that paced polls ahead of it would be wasted.
 func (g *Gate) rests(now time.Time) bool {
 	return read(g, func(f *fence.Fence) bool { return f.Paced() && now.Sub(g.expected) > restAfter })
+}
+
+// Polled reports that every batch waits for a poll, and that those are as far apart as the public directory demands.
+func (g *Gate) Polled() bool { return read(g, (*fence.Fence).Polled) && g.ids.Directory.PollsRarely() }
+
+// SetBeat has polls begin just after a beat, so that no event waits for its batch and then for a whole poll.
+func (g *Gate) SetBeat(first time.Time, interval time.Duration) {
+	g.calm.Store(interval == beat.Calm)
+	g.feed.SetBeat(first, interval)
+}
+
+// shareSync has the answers of lookups go into the log together while the beat is calm.
+func (g *Gate) shareSync() {
+	if g.calm.Load() {
+		wait.Tick(g.ids.Ctx, fence.TickInterval)
+	}
 }
 
 // Wary reports that the directory has lately cut a page short, so that round trips take longer.

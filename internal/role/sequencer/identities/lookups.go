@@ -78,6 +78,7 @@ func (ids *Leader) resolve(did string, l *lookup) (model.Identity, error) {
 		identity, fromFeed, err = ids.ask(did, l)
 	}
 	if err == nil {
+		ids.Gate.shareSync()
 		err = ids.AwaitClock(ids.Ctx)
 	}
 	stored, readErr := ids.State.Accounts([]string{did})
