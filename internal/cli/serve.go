@@ -97,6 +97,10 @@ func (c *serveCommand) config(version Version) (config node.Config, err error) {
 		return config, errors.New("--rewrite-after must lie between 1s and 10m")
 	case c.FirstSeq < 0:
 		return config, errors.New("--first-seq must lie between 1 and the microseconds since 2026 began")
+	case !isRate(c.ExportRate, 0.2, 50):
+		return config, errors.New("--plc-export-rate must lie between 0.2 and 50 requests a second; for no limit, give --plc-unlimited")
+	case !isRate(c.LookupRate, 1, 1e6):
+		return config, errors.New("--plc-lookup-rate must lie between 1 and 1000000 lookups a second")
 	case min(c.DirectoryLag, c.RepairAfter) < 0 || min(c.MaxConsumers, c.MaxPerAddress) < 0:
 		return config, errors.New("--directory-lag, --repair-after, --max-consumers and --max-per-address cannot be negative")
 	}
@@ -156,3 +160,6 @@ func (c *serveCommand) logger() *slog.Logger {
 	c.output.Dropped = func(lines int) { log.Error("lines were dropped, since the log was not read in time", "lines", lines) }
 	return log
 }
+
+// isRate takes 0 for the default.
+func isRate(rate, least, most float64) bool { return rate == 0 || least <= rate && rate <= most }

@@ -152,6 +152,7 @@ func (n *Node) conditions() (c conditions) {
 	c.when(reply.NoHosts, caveat, wire.NoHostsYet)
 	if n.ingest != nil {
 		c.say(caveat, n.ingest.Warning())
+		c.say(caveat, n.ingest.DirectoryWarning())
 	}
 	if n.Certificate != nil {
 		c.say(caveat, n.Certificate.Warning())

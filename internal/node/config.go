@@ -31,9 +31,12 @@ type Config struct {
 	FeedURLs      []string `group:"Directory and hosts" name:"plc-feed-url" placeholder:"URL" help:"Follow the change feed here, and use --plc-url only for lookups. Any further ones stand in for it, in order."`
 	// On, the import reads 92,000 operations a second or more, not one page. The public directory forbids
 	// that, so it is for your own servers only (journal/directory-limits.md, directory-feed.md).
-	UnlimitedFeed bool `group:"Directory and hosts" name:"plc-unlimited" help:"The change feed's servers are your own, and allow more than 500 requests in 5 minutes."`
-	// With the directory 100 ms away, 1s took the median from about 165 ms to 8, but a host that an account has
-	// just left gets through. Set it if the directory is over 35 ms away and latency matters more (journal/directory-feed.md).
+	UnlimitedFeed bool    `group:"Directory and hosts" name:"plc-unlimited" help:"The change feed's servers are your own, and allow more than 500 requests in 5 minutes."`
+	ExportRate    float64 `group:"Directory and hosts" name:"plc-export-rate" placeholder:"N" help:"The most requests a second that the cluster makes for /export. The default is 1.55, which is one address's share of the public directory. Events wait for about 1.15/N seconds."`
+	// No limit on lookups is published, and a replica with no feed needs one for each event. Set it if yours has one (journal/directory-budget.md).
+	LookupRate float64 `group:"Directory and hosts" name:"plc-lookup-rate" placeholder:"N" help:"The most lookups a second that the cluster makes at the directory. Events go before sweeps. By default only sweeps are limited, to 200 with the others."`
+	// With the directory 100 ms away, 1s takes the p99 from 0.85 s to milliseconds, but a host that an account has
+	// just left gets through. Set it if latency matters more (journal/one-poll.md).
 	DirectoryLag time.Duration `group:"Directory and hosts" placeholder:"D" help:"Accept a round trip to the directory that is up to D old. By default each batch waits for a new one."`
 	// Flow spares the feed an outage's wait, at that same risk. Choose it where a halt is worse (journal/directory-limits.md).
 	DirectoryOutage string `group:"Directory and hosts" enum:"hold,flow" default:"hold" help:"While the directory is unreachable: hold makes the feed wait; flow relays known accounts, and so may relay an old host."`

@@ -47,7 +47,7 @@ func (o *leadership) keepBulletin() leading.Duty {
 		}
 		return nil
 	}), leading.OneIn(100, func() error {
-		next.warnings = model.Without([]string{cutOffWarning(), o.laxityWarning()}, "")
+		next.warnings = model.Without([]string{cutOffWarning(), o.laxityWarning(), o.identities.Gate.Warning()}, "")
 		return nil
 	}), leading.OneIn(3, func() error {
 		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keeping.Warning()

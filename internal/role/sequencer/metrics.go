@@ -28,6 +28,12 @@ func newMetrics(s *Service) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "driftwood_sequencer_records_owed", Help: "Accounts whose records are yet to follow a sync."}, func() float64 {
 		return float64(s.state.DebtCount())
 	})
+	limits := prometheus.NewDesc("driftwood_directory_limit", "The most requests a second that this node would make as leader. A 429 halves it.", []string{"kind"}, nil)
+	s.Metrics.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		export, lookups := s.Directory.Rates()
+		out <- prometheus.MustNewConstMetric(limits, prometheus.GaugeValue, export, "export")
+		out <- prometheus.MustNewConstMetric(limits, prometheus.GaugeValue, lookups, "lookups")
+	}))
 	return &metrics{
 		fenceWait: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "driftwood_fence_wait_seconds", Help: "How long batches waited for a round trip to the directory.",

@@ -4,6 +4,7 @@ package directory
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -71,6 +72,7 @@ func TestAnAccountThatMovedBehindAShrinkingPageIsResyncedAndTheNextIsNotMissed(t
 				w.post(writer, w.home)
 			}
 			require.Contains(t, n.Output(), "has begun to cut its pages short")
+			harness.Await(t, func() error { return n.HealthIs(t.Context(), http.StatusOK, "has cut a page short") })
 
 			w.register("second burst", 20)
 			w.publish(next, w.other)

@@ -137,8 +137,13 @@ func (g *Gate) shareSync() {
 	}
 }
 
-// Wary reports that the directory has lately cut a page short, so that round trips take longer.
-func (g *Gate) Wary() bool { return read(g, (*fence.Fence).Wary) }
+// Warning says why events wait longer for their polls than they should, or is empty.
+func (g *Gate) Warning() string {
+	if read(g, (*fence.Fence).Wary) {
+		return "the directory has cut a page short within the last hour, so an old host may have been relayed for some seconds, and events wait longer"
+	}
+	return ""
+}
 
 // Current reports whether stored identities keep up with the directory.
 func (g *Gate) Current() bool { return read(g, (*fence.Fence).Current) }
