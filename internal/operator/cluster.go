@@ -184,13 +184,16 @@ func summary(c wire.Cluster) [][]string {
 		retention += fmt.Sprintf("; the disks have room for %s without the bucket", span(c.BufferSeconds))
 	}
 	hosts := wire.List(slices.Sorted(maps.Keys(c.Hosts)), func(status string) string { return count(c.Hosts[status]) + " " + status })
-	troubles := wire.List(c.Halts, func(report string) []string { return row("Halted", report) })
+	notes := wire.List(c.Halts, func(report string) []string { return row("Halted", report) })
+	if c.Import != nil {
+		notes = append(notes, row("Identities", importProgress(c.Import)))
+	}
 	for _, warning := range c.Warnings {
-		troubles = append(troubles, row("Warning", warning))
+		notes = append(notes, row("Warning", warning))
 	}
 	for _, n := range c.Nodes {
 		if n.Laxity != "" {
-			troubles = append(troubles, row("Old hosts", "can be relayed while "+n.Addr+" leads, since it has "+n.Laxity))
+			notes = append(notes, row("Old hosts", "can be relayed while "+n.Addr+" leads, since it has "+n.Laxity))
 		}
 	}
 	return append([][]string{
@@ -202,5 +205,5 @@ func summary(c wire.Cluster) [][]string {
 		{"Hosts", cmp.Or(strings.Join(hosts, ", "), "none: add one with `driftwood hosts add HOST`")},
 		{"Accounts", fmt.Sprintf("%s, of which %s await a check and %s are held over a limit", count(c.Accounts), count(c.Marked), count(c.Held))},
 		{"Directory", cmp.Or(c.DirectoryProblem, "followed")},
-	}, troubles...)
+	}, notes...)
 }

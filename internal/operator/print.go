@@ -121,6 +121,11 @@ func (m *meter) update(format string, args ...any) {
 	}
 }
 
+func bar(share float64) string {
+	const width = 30
+	return fmt.Sprintf("[%-*s] %3.0f%%", width, strings.Repeat("#", int(min(share, 1)*width)), 100*share)
+}
+
 // clear comes before any other output.
 func (m *meter) clear() {
 	if m.inPlace && m.text != "" {

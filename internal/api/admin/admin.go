@@ -90,6 +90,10 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) (metrics htt
 		"GET /admin/repairs":       a.repairs,
 		"GET /admin/activity":      a.activity,
 
+		"POST /admin/identities/export": exportIdentities,
+		"POST /admin/identities/begin":  a.beginImport,
+		"POST /admin/identities/load":   loadIdentities,
+
 		"GET /admin/hosts/limits":          listLimits,
 		"POST /admin/hosts/takedown":       a.takeDownHost(false),
 		"POST /admin/hosts/restore":        a.takeDownHost(true),

@@ -146,10 +146,15 @@ func (c *Call) AwaitLeader() bool {
 
 // Ask calls the leader, and gives up with a 503 if there is none. The answer is never nil.
 func Ask[Q, A any](c *Call, method rpc.Method[Q, A], request Q) *A {
+	return AskWithin(c, leaderWait, method, request)
+}
+
+// AskWithin is Ask for a call that takes long.
+func AskWithin[Q, A any](c *Call, patience time.Duration, method rpc.Method[Q, A], request Q) *A {
 	if !c.OK() {
 		return new(A)
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), leaderWait)
+	ctx, cancel := context.WithTimeout(c.Context(), patience)
 	defer cancel()
 	reply, err := control.Call(ctx, c.Control, method, &request)
 	if err != nil && ctx.Err() != nil {

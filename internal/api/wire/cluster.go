@@ -1,5 +1,7 @@
 package wire
 
+import "driftwood.example/driftwood/internal/cluster/control"
+
 // Cluster is the leader's picture of the cluster.
 type Cluster struct {
 	Leader     string `json:"leader"` // a cluster address
@@ -28,13 +30,14 @@ type Cluster struct {
 
 	Records *Records `json:"records,omitempty"` // only while some are kept
 
-	Hosts            map[string]int `json:"hosts"` // by status
-	Accounts         int64          `json:"accounts"`
-	Marked           int64          `json:"marked"`
-	Held             int64          `json:"held"`
-	CutOff           int64          `json:"cutOff"` // accounts whose hosts are offline or throttled
-	Leaders          Leaders        `json:"leaders"`
-	DirectoryProblem string         `json:"directoryProblem,omitempty"`
+	Hosts            map[string]int        `json:"hosts"` // by status
+	Accounts         int64                 `json:"accounts"`
+	Marked           int64                 `json:"marked"`
+	Held             int64                 `json:"held"`
+	CutOff           int64                 `json:"cutOff"` // accounts whose hosts are offline or throttled
+	Leaders          Leaders               `json:"leaders"`
+	DirectoryProblem string                `json:"directoryProblem,omitempty"`
+	Import           *control.ImportStatus `json:"import,omitempty"` // of the directory's identities
 	// Halts are why no event can get a seq just now.
 	Halts    []string `json:"halts,omitempty"`
 	Warnings []string `json:"warnings,omitempty"`

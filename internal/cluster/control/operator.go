@@ -185,6 +185,7 @@ type ClusterStatus struct {
 	CutOff                                int64 `cbor:",omitempty"` // accounts whose hosts are offline or throttled
 	Window                                WindowStatus
 	DirectoryProblem                      string
+	Import                                *ImportStatus  `cbor:",omitempty"` // nil unless there is one, or has been
 	Records                               *RecordsStatus `cbor:",omitempty"` // nil while none are kept
 }
 

@@ -28,10 +28,11 @@ type exporter struct {
 	id     uint32
 
 	*limit
-	pause    pause
-	followed atomic.Pointer[position] // how far a follower has read, as of its last round trip
-	old      atomic.Pointer[room.Old] // the last page of the import, until the follower takes it
-	streamed atomic.Int64             // the last seq on the stream, or 0
+	pause     pause
+	followed  atomic.Pointer[position] // how far a follower has read, as of its last round trip
+	following atomic.Bool              // and no follower has gone on elsewhere since
+	old       atomic.Pointer[room.Old] // the last page of the import, until the follower takes it
+	streamed  atomic.Int64             // the last seq on the stream, or 0
 }
 
 func newExporter(c *Client, address string, config *Config) *exporter {

@@ -274,6 +274,9 @@ func (f *fakeFeed) pageByDate(after time.Time, count int64) string {
 	return strings.Join(lines, "\n")
 }
 
+// replayedOps stand for the week that the reference replays.
+const replayedOps = 100_000
+
 func (f *fakeFeed) serveStream(w http.ResponseWriter, r *http.Request) {
 	cursor, _ := strconv.ParseInt(r.FormValue("cursor"), 10, 64)
 	conn, _, _, err := ws.UpgradeHTTP(r, w)
@@ -299,6 +302,10 @@ func (f *fakeFeed) serveStream(w http.ResponseWriter, r *http.Request) {
 	defer f.mu.Unlock()
 	if r.FormValue("cursor") == "" {
 		cursor = f.ops * f.spacing
+	}
+	if cursor/f.spacing < f.ops-replayedOps {
+		closeWith(conn, "OutdatedCursor")
+		return
 	}
 	for sent := cursor / f.spacing; !ended && cmp.Or(f.status, f.streamStatus) == 0; f.changed.Wait() {
 		if sent > f.ops {

@@ -49,6 +49,7 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 	f.early = rate.NewLimiter(rate.Every(earlyEvery), earlyBurst)
 	for _, x := range c.exporters {
 		s := &source{exporter: x}
+		x.following.Store(false) // other leaders may have read further since
 		s.resume(cursor{}, 0)
 		if x.id == saved.Directory {
 			s.resume(saved, saved.Millis)
@@ -113,6 +114,7 @@ func (f *follower) cover(began time.Time) {
 	f.feed.served(began)
 	if at := f.source.at; at != (position{}) {
 		f.source.followed.Store(&at)
+		f.source.following.Store(true)
 	}
 	if f.status.Problem != "" && f.source.failures == 0 {
 		f.client.log.Info("reading the directory's changes again", "url", f.source.url)
@@ -203,6 +205,7 @@ func changesOf(entries []entry) (changes []Change) {
 
 // use turns to another source. What the last one brought and was not emitted may be out of date, and is dropped.
 func (f *follower) use(next *source) {
+	f.source.following.Store(false)
 	f.poll.cancel()
 	if stop := f.source.witness.stop; stop != nil {
 		stop()

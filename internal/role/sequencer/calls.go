@@ -64,6 +64,9 @@ func (s *Service) handleAccountCalls() {
 	serve(ids, control.Identities, (*identities.Leader).Stored)
 	serve(ids, control.Lookup, (*identities.Leader).Lookup)
 	serve(ids, control.SpareLookup, (*identities.Leader).SpareLookup)
+	serve(ids, control.ExportIdentities, (*identities.Leader).ExportIdentities)
+	serve(ids, control.BeginImport, (*identities.Leader).BeginImport)
+	serve(ids, control.LoadIdentities, (*identities.Leader).LoadIdentities)
 	serve(ids, control.Dispute, (*identities.Leader).Dispute)
 	identities.HandleProbes(s.Net, s.Directory)
 

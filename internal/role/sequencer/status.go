@@ -45,6 +45,7 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 		Bounds: o.upkeep.Offered(summary.Bounds), Hosts: map[control.HostStatus]int{}, Awaited: summary.Awaited,
 	}
 	status.DirectoryProblem, _ = o.identities.Gate.Problem()
+	status.Import = o.identities.ImportStatus()
 	status.Kept = o.upkeep.Age(summary)
 	status.Window, status.LiveRate = o.upkeep.Status(), summary.LiveRate
 	status.Window.Problems = append(status.Window.Problems, model.Without([]string{retentionWarning(summary), o.start.Warning(), o.keeping.Warning()}, "")...)

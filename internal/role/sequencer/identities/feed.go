@@ -88,6 +88,7 @@ func (ids *Leader) isOutdated(c directory.Change) bool {
 func (ids *Leader) absorbLocked(update directory.Update) leading.Proposal {
 	if update.WentBack {
 		clear(ids.unapplied)
+		ids.giveUpFileLocked("the directory has gone back, and may have lost what the file says")
 	}
 	changes := make([]state.IdentityChange, len(update.Changes))
 	var repeats, wasAway []int
@@ -102,7 +103,7 @@ func (ids *Leader) absorbLocked(update directory.Update) leading.Proposal {
 		if l := ids.lookups[c.DID]; l != nil {
 			l.changed = c.Word()
 		}
-		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.MirrorDirectory, FromFeed: true}
+		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.keepsEveryChangeLocked(), FromFeed: true}
 		if ids.wasForeseen(c) || c.MayRepeat {
 			repeats = append(repeats, i)
 		}

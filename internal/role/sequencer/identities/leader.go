@@ -47,6 +47,7 @@ type Leader struct {
 	soleOutlet        atomic.Bool
 
 	mu          sync.Mutex
+	mirror      mirror
 	unapplied   map[string]*directory.Change // the feed's last word, until the state has it
 	lookups     map[string]*lookup           // those that are running
 	foreseen    *simplelru.LRU[string, foreseen]
@@ -67,6 +68,7 @@ func Start(term *leading.Term, config Config) *Leader {
 	ids.unsureAsked = rate.NewLimiter(rate.Every(auditInterval/unsureTogether), 10*unsureTogether)
 	ids.rechecks.pace = rate.NewLimiter(rate.Every(recheckGap), 1)
 	ids.silentSites, _ = simplelru.NewLRU[string, time.Time](mostSilentSites, nil)
+	ids.mirror = newMirror(term.State.Summary())
 	ids.Gate = newGate(ids)
 	return ids
 }

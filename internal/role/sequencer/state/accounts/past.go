@@ -11,7 +11,7 @@ import (
 
 // lacksPast reports a row that has not followed the account's operations up to now.
 func (m *Machine) lacksPast(a open) bool {
-	return a.Resolved == 0 || a.Resolved == imported && m.Totals.Import.Done == 0
+	return a.Resolved == 0 || m.Totals.Import.Hides(a.Resolved)
 }
 
 // noteImportedMove keeps only the trail, since the import has no dates.

@@ -162,6 +162,25 @@ type Draft struct {
 type Import struct {
 	Cursor string `cbor:",omitempty"`
 	Done   int64  `cbor:",omitempty"` // Unix seconds
+	// Round rises with each file of identities, and when one is given up. Only the last round's rows are ever shown,
+	// since nothing brings the others up to date. It needs Version8.
+	Round int64 `cbor:",omitempty"`
+	// Loading is set while a file's rows arrive. The feed is read from Cursor only after them.
+	Loading bool `cbor:",omitempty"`
+}
+
+// UnderWay reports whether it has begun and not ended.
+func (i Import) UnderWay() bool { return i.Cursor != "" && i.Done == 0 }
+
+// Stamp stands in a row for the time of an identity that only the import has stated.
+func (i Import) Stamp() int64 { return 1 + i.Round }
+
+// Stamped reports whether a row's time is the Stamp of any round.
+func (i Import) Stamped(resolved int64) bool { return 0 < resolved && resolved <= i.Stamp() }
+
+// Hides reports a Stamp whose identity may be years old.
+func (i Import) Hides(resolved int64) bool {
+	return i.Stamped(resolved) && (i.Done == 0 || resolved != i.Stamp())
 }
 
 // InParallel divides n items into at most so many runs, each of at least grain.

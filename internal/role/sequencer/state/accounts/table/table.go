@@ -270,7 +270,7 @@ func (t *Table) share(n int, pack func(i int, dst []byte) (did string, row []byt
 func (t *Table) add(record []byte) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.importing = t.Totals.Import.Cursor != "" && t.Totals.Import.Done == 0
+	t.importing = t.Totals.Import.UnderWay()
 	if t.journaled = t.Reached(model.Version6); t.journaled {
 		t.Write.Blind.Set(ledger.Journal.ByNumber(uint64(t.layout.ring.head)), record)
 	} else {
