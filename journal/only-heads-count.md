@@ -55,6 +55,10 @@ All on virtual time, with 20 ms round trips to the host and the directory, and `
 
 Within the public limit a commit waited for one poll of the directory, and its host's answer for another. The first row was then 2.5 and 12.6 s, and the last 4.9 and 17.1 s. A first post ten minutes after a move took up to 2.3 s. A random test lost a commit whose answer was still waiting when the account moved back, 2.08 s later. A head lets out only commits that have passed the fence, so it now waits for no poll. That gives 1.0 and 11.8 s, 2.2 and 13.7 s, and 1.9 s.
 
+Once one poll ended a round trip, the head's poll was put back on trial, since without it a commit can get its seq up to one poll after a further move. A first post then took at most 1.6 s. But 5,000 accounts with old dates took 16.7 to 17.2 s, because each check keeps its job while it waits. With 2,048 jobs for the host they took 14.5 to 15.6 s (four runs each). So it stays out: such a commit has passed the fence before that move, like a stranded one, which may come a minute after it.
+
+The 1.9 s of a first post were luck. A host that has marks is looked at only every 3 s, and the post took up to 3 s at other phases of that timer. The first commit in doubt now reminds the host's reader, and the test meets every phase.
+
 With calls of 50 ms, a model-run check had half of 5,000 wait over 45 s at 8 calls at once. With the second row's change 4,534 flowed within 15 s, and all within 25 s. The extra calls have slots of their own, so hosts that hang delay no ordinary check. A head that leaves the account in step ends its check, which saves one.
 
 On the reference PDS and a loaded machine, the first post after a plain move took 0.5 and 0.8 s, and the second 0.2 s.

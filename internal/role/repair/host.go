@@ -47,6 +47,7 @@ type host struct {
 	largeLine      *semaphore.Weighted
 	imports        *semaphore.Weighted
 	room           *semaphore.Weighted // for jobs
+	reminded       chan struct{}       // ends the rest between two looks at its marks
 
 	asleep  *model.Host  // set while it has no reader; guarded by Repairer.mu
 	unswept policy.Spell // of sweeps that gave up; it belongs to the one that runs
@@ -79,7 +80,7 @@ func newHost(r *Repairer, state model.Host) *host {
 		arrivalCalls: semaphore.NewWeighted(hostArrivalCalls),
 		largeLine:    semaphore.NewWeighted(hostLargeLine), imports: semaphore.NewWeighted(hostImports),
 		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{}, suspended: map[string]*job{},
-		recording: semaphore.NewWeighted(1), partial: state.Partial,
+		recording: semaphore.NewWeighted(1), partial: state.Partial, reminded: make(chan struct{}, 1),
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
 	h.catchUp.Recall(state.Landmarks.Silent)
@@ -95,6 +96,8 @@ func (h *host) update(state model.Host) {
 	if state.Marked > 0 && !h.checking {
 		h.checking = true
 		h.tasks.Go(h.checkMarked)
+	} else if state.Marked > 0 {
+		wait.Signal(h.reminded)
 	}
 }
 
@@ -116,7 +119,7 @@ func (h *host) checkMarked() {
 		if h.reachable() && h.startChecks() {
 			fruitless = policy.Spell{}
 		}
-		alive := wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest))
+		alive := h.rest(fruitless.Again(time.Now(), mostRest))
 		h.locked(func() {
 			marked = alive && h.state.Marked > 0
 			if h.checking = marked; !marked {
@@ -124,6 +127,16 @@ func (h *host) checkMarked() {
 			}
 		})
 	}
+}
+
+// rest ends early at news of the host, but lasts for a tick at least.
+func (h *host) rest(pause time.Duration) (alive bool) {
+	resting, end := context.WithTimeout(h.ctx, pause)
+	defer end()
+	if wait.Sleep(resting, tick) {
+		_, _ = wait.Receive(resting, h.reminded) // or the pause is over
+	}
+	return h.ctx.Err() == nil
 }
 
 // startChecks starts a job for each account that is due, and reports whether the next round should follow soon.

@@ -93,6 +93,7 @@ func TestAFirstPostLongAfterAMoveWaitsForOneCheck(t *testing.T) {
 	}
 	time.Sleep(10 * time.Minute)
 	for i := range movers {
+		time.Sleep(time.Duration(i) * 310 * time.Millisecond) // so that the posts meet every phase of the relay's timers
 		require.Less(t, w.longestWait(feed, movers[i:i+1], 3, 2700*time.Millisecond), 2*time.Second)
 	}
 }

@@ -105,6 +105,9 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 			p.Number, p.Led = twin.Number, twin.Led && twin.Claim.Head == c.Head
 		}
 	}
+	if a.Parked.Count == 0 && a.doubts(c.Head.Rev) { // it waits for nothing but a check
+		m.hosts.Remind(m.hosts.ByID(a.Place.Home))
+	}
 	if a.Parked.Count == 0 || place < a.Parked.From {
 		a.Parked.From = place
 	}
