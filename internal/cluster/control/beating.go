@@ -30,8 +30,8 @@ func (c *Client) Run(ctx context.Context) {
 		beat.Unled = !last.Leading || last.Starting != ""
 		addrs, pause := c.targets()
 		for _, addr := range addrs {
-			// A heartbeat waits for no other, but a slow voter is spared the extra ones of a search.
-			if since, waiting := unanswered.Load(addr); waiting && beat.Clock.Sub(since.(time.Time)) < HeartbeatInterval {
+			// A heartbeat waits for no other, but a slow voter is spared the extra ones of a search. One that is only distant keeps answering.
+			if since, waiting := unanswered.Load(addr); waiting && beat.Clock.Sub(since.(time.Time)) < HeartbeatInterval && !c.justAnswered(addr) {
 				continue
 			}
 			unanswered.Store(addr, beat.Clock)
@@ -48,6 +48,12 @@ func (c *Client) Run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (c *Client) justAnswered(addr string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.answered[addr]) < HeartbeatInterval+searchInterval
 }
 
 // targets returns whom to call, and how long to wait before calling again.

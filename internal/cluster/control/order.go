@@ -12,8 +12,9 @@ import (
 // pushOrder answers one request of ReadOrder, and then those that would follow it.
 var pushOrder = rpc.Stream[OrderRequest, OrderReply]{Name: "sequencer.PushOrder", Lane: rpc.Live}
 
-// pushedReplies end a stream, so that few can grow old on their way to a reader that has fallen behind.
-const pushedReplies = 64
+// Only pushedReplies are on their way at once, so that few can grow old before a reader that has fallen behind. It asks
+// for a renewal whenever it has taken as many, since a new stream would cost a distant one a round trip.
+const pushedReplies, renewal = 64, 32
 
 // HandleOrder serves ReadOrder, and the calls of an OrderFeed.
 func HandleOrder(net *rpc.Network, read func(context.Context, *OrderRequest) (*OrderReply, error)) {
@@ -24,7 +25,13 @@ func HandleOrder(net *rpc.Network, read func(context.Context, *OrderRequest) (*O
 			return err
 		}
 		request := *first
-		for range pushedReplies {
+		for left := pushedReplies; left > 0 || request.Renews; left-- {
+			if left == 0 {
+				if _, err := pipe.Recv(); err != nil {
+					return err
+				}
+				left = renewal
+			}
 			reply, err := read(ctx, &request)
 			if err != nil {
 				return err
@@ -54,6 +61,7 @@ type OrderFeed struct {
 	pipe   *rpc.Pipe[OrderRequest, OrderReply]
 	end    context.CancelFunc
 	after  model.Seq // of the request that the pipe answers next
+	taken  int       // from the pipe
 }
 
 // NewOrderFeed returns a feed, which holds a stream until the context of its reads ends.
@@ -75,6 +83,7 @@ func (f *OrderFeed) receive(ctx context.Context, request OrderRequest) (reply *O
 	if f.pipe == nil || f.after != request.After {
 		f.end()
 		ctx, f.end = context.WithCancel(ctx)
+		f.taken, request.Renews = 0, true
 		if f.pipe, err = Open(ctx, f.client, pushOrder); err == nil {
 			err = f.pipe.Send(&request)
 		}
@@ -85,6 +94,9 @@ func (f *OrderFeed) receive(ctx context.Context, request OrderRequest) (reply *O
 	if err != nil {
 		f.pipe = nil
 		return nil, err
+	}
+	if f.taken++; f.taken%renewal == 0 {
+		_ = f.pipe.Send(&request) // the next Recv tells of any error
 	}
 	f.client.noteReply(reply)
 	f.after, _ = reply.next(request.After)

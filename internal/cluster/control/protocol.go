@@ -203,6 +203,8 @@ type OrderRequest struct {
 	After model.Seq
 	Limit int // records; at most 4,096 are returned
 	Wait  time.Duration
+	// Renews is set by an OrderFeed that asks for more replies before they run out.
+	Renews bool `cbor:",omitempty"`
 }
 
 // OrderReply has no records if After is below Bounds.Trimmed. Otherwise a reply

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/rpc/mux"
+	"driftwood.example/driftwood/internal/system/congestion"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/places"
@@ -63,6 +64,8 @@ func (k *keys) handshake(ctx context.Context, raw net.Conn, side func(net.Conn, 
 	}
 	if err != nil {
 		raw.Close()
+	} else {
+		congestion.SuitPeer(below.TCPConn)
 	}
 	return gatheredConn{secure, below}, err
 }

@@ -21,9 +21,10 @@ const (
 	// The rest stay in the core, where hosts take turns.
 	groupsPerVerifier = 4
 	// A call costs the leader more than the DIDs in it, so small queries go one at a time.
-	maxQueries = 8
-	largeQuery = 64
-	maxLookups = 1024
+	maxQueries     = 8
+	largeQuery     = 64
+	maxNearQueries = 2
+	maxLookups     = 1024
 	// batchesBuffer is the room between the stages that a batch passes.
 	batchesBuffer = 256
 )
@@ -44,10 +45,10 @@ type loop struct {
 	beat   time.Time // the next
 	piling bool      // arrivals wait for it
 
-	groups, queries, lookups, rereadings int // in flight
-	helpers                              sync.WaitGroup
-	cleared                              atomic.Uint64 // the core's, for heartbeats
-	overdue                              atomic.Bool   // likewise, for health
+	groups, queries, nearQueries, lookups, rereadings int // in flight
+	helpers                                           sync.WaitGroup
+	cleared                                           atomic.Uint64 // the core's, for heartbeats
+	overdue                                           atomic.Bool   // likewise, for health
 }
 
 func newLoop(in *Ingest, moving, fenced, buffered int64) *loop {
@@ -93,6 +94,7 @@ func (l *loop) run(ctx context.Context) error {
 			l.cleared.Store(l.core.Cleared())
 			l.core.Tick(time.Now())
 			l.overdue.Store(l.core.Overdue(time.Now()))
+			l.core.SetNearVoter(l.config.Control.NearVoter(l.config.Self) != "")
 			l.core.SetPace(l.config.Control.View().Taking(model.Ingest), beatReply.Paced)
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
 		case <-due.C:
@@ -173,6 +175,13 @@ func (l *loop) startQuestions(ctx context.Context, now time.Time) {
 		}
 		l.helpers.Go(func() { l.query(ctx, query) })
 	}
+	for ; l.nearQueries < maxNearQueries; l.nearQueries++ {
+		query := l.core.NextNearQuery(now)
+		if query == nil {
+			break
+		}
+		l.helpers.Go(func() { l.queryNearby(ctx, query) })
+	}
 	for it := l.core.NextIncomplete(); it != nil; it = l.core.NextIncomplete() {
 		l.helpers.Go(func() { l.complete(ctx, it) })
 	}
@@ -205,6 +214,14 @@ func (l *loop) query(ctx context.Context, query *triage.Query) {
 			return
 		}
 	}
+}
+
+func (l *loop) queryNearby(ctx context.Context, query *triage.Query) {
+	answer := l.config.Control.AskNearVoter(ctx, l.config.Self, &control.NearQuery{DIDs: query.DIDs, Redactions: query.Redactions, Watermark: query.Watermark})
+	wait.Send(ctx, l.actions, func(now time.Time) {
+		l.nearQueries--
+		l.core.Stored(query, answer, now)
+	})
 }
 
 func (l *loop) lookUp(ctx context.Context, lookup *triage.Lookup) {

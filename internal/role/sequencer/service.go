@@ -26,6 +26,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/role/sequencer/identities"
 	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/members"
 	"driftwood.example/driftwood/internal/role/sequencer/starting"
@@ -134,6 +135,7 @@ func Open(cfg Config) (*Service, error) {
 	s.metrics = newMetrics(s)
 	s.handleCalls()
 	control.SendState.Handle(s.Net, s.sendState)
+	identities.HandleNearQueries(s.Net, machine, s.Control.Now)
 	cfg.Net.Report(signs{s.contacts, raft})
 	return s, nil
 }

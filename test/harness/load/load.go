@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/scenario"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/kernel"
 )
 
 const (
@@ -140,10 +141,23 @@ func layOut(t *testing.T, s *scenario.Scenario) *World {
 	return l
 }
 
+// MendLinks gives the links between zones the scenario's round trips.
+func (l *World) MendLinks(t *testing.T) {
+	groups := l.Scenario.Relay.EachNode()
+	for i, a := range groups {
+		for k, b := range groups[:i] {
+			if trip := max(a.RoundTrip, b.RoundTrip); trip > 0 && a.Zone != b.Zone {
+				harness.SetLinks(t, kernel.Link{Delay: trip / 2}, harness.Addresses(l.Nodes[i]), harness.Addresses(l.Nodes[k]))
+			}
+		}
+	}
+}
+
 func (l *World) found(t *testing.T) {
 	for _, n := range l.Nodes {
 		n.Start(t)
 	}
+	l.MendLinks(t)
 	if first := slices.IndexFunc(l.Nodes, func(n *harness.Node) bool { return slices.Contains(n.Join, n.ClusterAddr) }); first >= 0 {
 		harness.Await(t, func() error { _, err := l.Nodes[first].Try(t, "cluster", "init"); return err })
 	}

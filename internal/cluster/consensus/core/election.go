@@ -24,6 +24,8 @@ type election struct {
 	contested  uint64 // the last term in which a voter refused it, so that the vote may be split
 	restUntil  int    // the node gave its leadership away, and does not want it back
 	demoted    bool
+	turns      []model.NodeID
+	trip       int // the round trip to the farthest voter
 	waryUntil  int
 	pledged    int    // until when it takes nothing from the leader of ledTerm
 	stood      int    // when it last asked for votes
@@ -36,17 +38,31 @@ type election struct {
 // that stand at the same moment split the vote.
 func (c *Core) restartTimer(least int) {
 	others := without(c.membership.Voters, c.election.lastLeader)
+	if len(c.election.turns) == len(c.membership.Voters) {
+		slices.SortStableFunc(others, func(a, b Member) int {
+			return slices.Index(c.election.turns, a.ID) - slices.Index(c.election.turns, b.ID)
+		})
+	}
 	turn := slices.IndexFunc(others, func(m Member) bool { return m.ID == c.Self.ID })
 	if turn < 0 || c.now < c.election.restUntil || c.applyStall() >= stallTicks {
 		turn = len(others)
 	} else if c.election.demoted {
 		turn += len(others) + 1
 	}
-	c.election.campaignAt = c.now + least + turn*turnTicks<<c.election.failures + c.rand.IntN(2)
+	c.election.campaignAt = c.now + least + turn*(turnTicks+c.election.trip/2)<<c.election.failures + c.rand.IntN(2)
+}
+
+// SetTurns gives the order in which the voters stand, and the longest round trip between them. Both only change
+// how soon there is a leader.
+func (c *Core) SetTurns(order []model.NodeID, trip time.Duration) {
+	c.election.turns, c.election.trip = order, min(int(trip/TickInterval), waryTicks)
 }
 
 // SetDemoted has the node stand after all others, since it would hand over as soon as it had won.
 func (c *Core) SetDemoted(demoted bool) { c.election.demoted = demoted }
+
+// NoteLost reports that the leader before this one is still silent. So no load held it up, and the next silence needs no more patience.
+func (c *Core) NoteLost() { c.election.waryUntil = 0 }
 
 // silence is how long ago this node last heard another lead.
 func (c *Core) silence() int { return c.now - (c.election.leaseEnds - leaseTicks) }
@@ -61,7 +77,13 @@ func (c *Core) patience() int {
 
 // pledge follows a pre-vote that this node has asked for or granted. A late message of the leader would now renew its
 // lease or lengthen its log, so that the vote itself failed, having deposed the leader.
-func (c *Core) pledge() { c.election.pledged = c.now + pledgeTicks }
+// Nor does the node stand itself before the request for its vote can have come.
+func (c *Core) pledge() {
+	o := &c.election
+	if o.pledged = c.now + pledgeTicks + o.trip; o.trip > 0 {
+		o.campaignAt = max(o.campaignAt, o.pledged)
+	}
+}
 
 // breaksPledge reports whether m is such a message.
 func (c *Core) breaksPledge(m *pb.Message) bool {
@@ -79,7 +101,7 @@ func (c *Core) noteActivity(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
-		if c.election.lastLeader != 0 && c.silence() >= hiccupTicks {
+		if c.election.lastLeader != 0 && c.silence() >= hiccupTicks+c.election.trip { // a lost packet costs a round trip
 			c.election.waryUntil = c.now + forgetTicks
 		}
 		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
@@ -87,7 +109,7 @@ func (c *Core) noteActivity(m *pb.Message) {
 		c.restartTimer(c.patience())
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {
-			c.restartTimer(electionTicks)
+			c.restartTimer(electionTicks + c.election.trip)
 		} else if status.GetVote() == raft.None && status.Lead == raft.None { // its own log is longer, and the leader is deposed
 			c.restartTimer(turnTicks)
 		}
@@ -157,7 +179,7 @@ func (c *Core) tickElection() {
 			o.complained = o.leaseEnds
 			c.Log.Info("standing for election: the leader is silent", "leader", o.lastLeader, "for", time.Duration(c.silence())*TickInterval)
 		}
-		c.restartTimer(electionTicks)
+		c.restartTimer(electionTicks + c.election.trip)
 		check(c.raft.Campaign())
 	}
 }

@@ -144,7 +144,7 @@ func (c *Core) untilBatch(now time.Time) time.Duration {
 	switch b.advance(now); {
 	case b.spent:
 		return b.next.Sub(now)
-	case c.handedOut+c.checks.items+c.queries.len() == 0:
+	case c.handedOut+c.checks.items+c.queries.len()+c.nearQueries.len() == 0:
 		return 0
 	}
 	return b.gap()/2 - min(now.Sub(b.since), now.Sub(b.openedAt))

@@ -27,6 +27,9 @@ type Core struct {
 	batcher batcher
 	gate    gate
 
+	nearVoter   bool
+	nearQueries fifo[*line]
+
 	watermark   int64
 	watermarked time.Time // when that was heard
 

@@ -72,8 +72,10 @@ type Query struct {
 	lines       []*line
 	began       time.Time
 	serial      uint64
-	// redactions had been made by then.
-	redactions uint64
+	near        bool
+	// Redactions had been made by then, and Watermark was the sequencer's.
+	Redactions uint64
+	Watermark  int64
 }
 
 func (q *Query) audited() map[string]bool {
@@ -88,10 +90,14 @@ func (q *Query) audited() map[string]bool {
 }
 
 func (c *Core) query(l *line) {
-	if !l.querying {
-		l.querying = true
+	switch {
+	case l.querying:
+	case c.nearVoter && l.identity == identity{} && len(l.items) > 0 && c.routine(l):
+		c.nearQueries.push(l)
+	default:
 		c.queries.push(l)
 	}
+	l.querying = true
 }
 
 // SetFollowed says whether stored identities keep up with the directory. While they
@@ -115,15 +121,17 @@ func (l *line) elsewhere() bool {
 func (c *Core) Unasked() int { return c.queries.len() }
 
 // NextQuery returns a query whose answer goes to Stored, or nil.
-func (c *Core) NextQuery(now time.Time) *Query {
-	n := min(c.queries.len(), queryLimit)
+func (c *Core) NextQuery(now time.Time) *Query { return c.nextQuery(&c.queries, now) }
+
+func (c *Core) nextQuery(from *fifo[*line], now time.Time) *Query {
+	n := min(from.len(), queryLimit)
 	if n == 0 {
 		return nil
 	}
 	c.handedOut++
-	q := &Query{DIDs: make([]string, n), lines: make([]*line, n), began: now, serial: c.serial, redactions: c.cache.redactions}
+	q := &Query{DIDs: make([]string, n), lines: make([]*line, n), began: now, serial: c.serial, Redactions: c.cache.redactions, Watermark: c.watermark}
 	for i := range n {
-		q.lines[i] = c.queries.pop()
+		q.lines[i] = from.pop()
 		q.DIDs[i] = q.lines[i].did
 		if a := q.lines[i].gone(); q.lines[i].elsewhere() || a != nil && a.gone.Foreign && !a.gone.Refused && !a.due {
 			q.Disputed = append(q.Disputed, q.DIDs[i])
@@ -137,6 +145,10 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 	c.handedOut--
 	audited := q.audited()
 	for i, l := range q.lines {
+		if q.near && !c.settles(l, &answer[i]) {
+			c.queries.push(l)
+			continue
+		}
 		if a := l.gone(); a != nil {
 			a.audited = audited[l.did]
 		}
@@ -148,12 +160,12 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 		takenDown := answer[i].Fresh == control.NotStored
 		if l.unsure() == 0 {
 			l.querying = false
-			c.noteStanding(l, takenDown, q.redactions)
+			c.noteStanding(l, takenDown, q.Redactions)
 			c.advance(l, now)
 			continue
 		}
 		c.skipRelayed(l, answer[i].Relayed)
-		c.noteStanding(l, takenDown, q.redactions)
+		c.noteStanding(l, takenDown, q.Redactions)
 		switch stored := answer[i]; {
 		case l.unsure() == 0:
 		case stored.Fresh > 0:

@@ -42,7 +42,7 @@ func (m *Moves) loads(yield func(plan.HostLoad) bool) {
 
 // Begin does not wait for the moves that are due.
 func (m *Moves) Begin(summary *state.Summary) {
-	moves := m.mover.Next(time.Now(), plan.Cluster{Summary: summary, Roll: m.Roll()}, m.loads)
+	moves := m.mover.Next(time.Now(), plan.Cluster{Summary: summary, Roll: m.Roll(), Leader: m.Self.ID}, m.loads)
 	for _, move := range moves {
 		m.pending[move.Host] = move.Node
 	}

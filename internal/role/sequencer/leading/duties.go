@@ -37,8 +37,12 @@ func OneIn(n int, do Task) Task {
 	}
 }
 
-// Perform repeats a duty until the term ends.
+// Perform repeats a duty until the term ends. The first second is the feed's, which has hosts to dial and consumers
+// to greet then. So a duty that can wait a second between turns waits for its first too.
 func (t *Term) Perform(duty Duty) {
+	if duty.Interval >= TickInterval {
+		wait.Sleep(t.Ctx, TickInterval)
+	}
 	for t.Ctx.Err() == nil {
 		next := time.After(wait.UntilTick(duty.Interval))
 		for _, do := range duty.Tasks {

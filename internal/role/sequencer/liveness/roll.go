@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -85,6 +86,17 @@ func (r Roll) Unanswered(id, caller model.NodeID) time.Duration {
 		}
 	}
 	return 0
+}
+
+// SameRegion is the most that a round trip between the zones of one region takes.
+const SameRegion = 25 * time.Millisecond
+
+// Distant reports whether one node has found another's zone to be in another region.
+func (r Roll) Distant(view *model.View, from model.NodeID, n model.Node) bool {
+	return slices.ContainsFunc(r.Contacts[from].Vitals.Progress.Distances, func(to control.LinkDelay) bool {
+		peer, _ := view.Node(to.Peer)
+		return to.Delay > SameRegion && peer.SharesZone(&n)
+	})
 }
 
 // Unstored returns the readers of hosts whose events wait for stores that are up and have room.

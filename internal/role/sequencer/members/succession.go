@@ -16,7 +16,7 @@ import (
 func (l *Leader) WatchNeeds(tasks *sync.WaitGroup, others []successor.Need) {
 	leader := successor.Leader{ID: l.Self.ID, View: func() *model.View { return l.State.Summary().View }, Roll: l.Roll, HandOver: l.Raft.HandOver}
 	anyVoter := func(context.Context, model.Node) bool { return true }
-	own := []successor.Need{leader.Hearing(), {
+	own := []successor.Need{leader.Hearing(), leader.Nearness(others), {
 		Why: "this node is demoted", Every: leading.WatchInterval,
 		Lacks: func() bool {
 			cause := l.demotion()

@@ -15,6 +15,7 @@ import (
 
 // Judge runs on every sequencer. It is apart from WatchNodes, which waits for commits that a degraded leader is slow to make.
 func Judge(ctx context.Context, id model.NodeID, machine *state.Machine, raft *consensus.Node, contacts *liveness.Monitor) error {
+	var ballot ballot
 	for demoted := false; wait.Tick(ctx, leading.WatchInterval); {
 		view := machine.Summary().View
 		self, _ := view.Node(id)
@@ -26,6 +27,9 @@ func Judge(ctx context.Context, id model.NodeID, machine *state.Machine, raft *c
 			raft.SetDemoted(demoted)
 		}
 		contacts.Observe(view, time.Now())
+		if self.Voter {
+			ballot.prepare(view, contacts, raft)
+		}
 	}
 	return nil
 }

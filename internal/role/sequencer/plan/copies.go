@@ -69,7 +69,17 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 		cost[id] = math.Inf(1)
 	}
 	stores := s.roomiest()
-	slices.SortStableFunc(stores, func(a, b *model.Node) int { return cmp.Compare(cost[a.ID], cost[b.ID]) })
+	// With two zones left, two copies lie in the writer's, so that an event still crosses to the other once.
+	own, _ := s.View.Node(writer)
+	crossings := func(n *model.Node) int {
+		if n.Zone != "" && n.Zone == own.Zone && !slices.Contains(s.Shaky, n.ID) && !slices.Contains(s.Late, n.ID) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(stores, func(a, b *model.Node) int {
+		return cmp.Or(crossings(a)-crossings(b), cmp.Compare(cost[a.ID], cost[b.ID]))
+	})
 	liked := slices.DeleteFunc(slices.Clone(stores), model.Among(avoid))
 	chosen := model.Disperse(nil, model.Copies, liked)
 	if !s.View.Durable(model.Among(idsOf(chosen))) {

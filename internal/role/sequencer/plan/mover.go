@@ -67,6 +67,7 @@ const (
 type Cluster struct {
 	*state.Summary
 	liveness.Roll
+	Leader model.NodeID
 }
 
 // Mover decides, for one term, which node reads each host. A host stays with its node, even one that is down,

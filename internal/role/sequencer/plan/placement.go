@@ -16,6 +16,8 @@ const (
 	roundsToMoveAll = 20
 	// Leading costs about as much as reading one part in leadersPart of the traffic, and every event waits for it.
 	leadersPart = 8
+	// A reader near the leader dials nearFirst of a lost node's hosts before a distant one dials any. That takes less than the round trips which it saves.
+	nearFirst = 200
 )
 
 // reader is a node that takes hosts.
@@ -24,6 +26,7 @@ type reader struct {
 	weight  float64
 	sockets int
 	leads   bool
+	distant bool       // from the leader
 	shaky   bool       // it is on its way to a verdict, and most are not
 	hosts   []HostLoad // those that it had at first
 	cost    int64
@@ -47,6 +50,14 @@ func (r *reader) fitness() int {
 	return min(r.free(), 1)
 }
 
+// turn is lower for the reader that is next to dial a host.
+func (r *reader) turn(h HostLoad) int {
+	if r.distant && h.Node != 0 {
+		return r.given + nearFirst
+	}
+	return r.given
+}
+
 // placement is one pass of a Mover over the hosts.
 type placement struct {
 	readers   []*reader
@@ -63,7 +74,7 @@ func newPlacement(c Cluster) (p placement) {
 			if vitals.Throttle != 0 {
 				p.throttled, weight = true, 0
 			}
-			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
+			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, distant: c.Distant(c.View, c.Leader, n), leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
 		}
 	}
 	mostSound := 2*model.Count(p.readers, func(r *reader) bool { return c.Sound(r.id) }) > len(p.readers)
@@ -130,7 +141,7 @@ func (p *placement) deal(hosts []HostLoad) {
 		p.give(h, slices.MinFunc(p.readers, func(a, b *reader) int {
 			return cmp.Or(
 				cmp.Compare(b.fitness(), a.fitness()),
-				cmp.Compare(a.given, b.given),
+				cmp.Compare(a.turn(h), b.turn(h)),
 				cmp.Compare(a.cost+int64(a.count), b.cost+int64(b.count)),
 			)
 		}))

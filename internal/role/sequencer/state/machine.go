@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,9 @@ type Machine struct {
 	storageQueries
 	Quiet   *quiet.Machine
 	summary atomic.Pointer[Summary]
+	// closing is held while the files are replaced or closed, and guards closed.
+	closing sync.RWMutex
+	closed  bool
 
 	ledger     *ledger.Ledger
 	accounts   *accounts.Machine
@@ -120,8 +124,23 @@ func (m *Machine) load() error {
 
 // Close makes the state durable and releases it.
 func (m *Machine) Close() error {
+	m.closing.Lock()
+	defer m.closing.Unlock()
+	m.closed = true
 	m.accounts.Stop()
 	return errors.Join(m.flush(), m.accounts.Close(), m.ledger.DB.Close())
+}
+
+// WhileOpen makes queries on a node that need not lead, and whose state a snapshot may thus replace at any time.
+func (m *Machine) WhileOpen(query func() error) error {
+	if !m.closing.TryRLock() {
+		return os.ErrClosed
+	}
+	defer m.closing.RUnlock()
+	if m.closed {
+		return os.ErrClosed
+	}
+	return query()
 }
 
 // Interrupt precedes Close. An Apply that has to wait for room then gives context.Canceled, and changes nothing.

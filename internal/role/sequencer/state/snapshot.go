@@ -45,7 +45,10 @@ func (m *Machine) Restore(r io.Reader) error {
 	return m.replace(func() error { return m.ledger.DB.Restore(r) })
 }
 
-func (m *Machine) replace(store func() error) error {
+func (m *Machine) replace(store func() error) (err error) {
+	m.closing.Lock()
+	defer m.closing.Unlock()
+	defer func() { m.closed = err != nil }()
 	if err := m.flush(); err != nil {
 		return err
 	}
