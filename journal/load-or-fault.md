@@ -10,8 +10,9 @@ The judge had an excuse for each load that had once fooled it: crowds, full link
 
 No probe tells a slow machine from a busy one. Taking its work away does: a busy one is then quick.
 
-- A node that is overdue for slowness is a *suspect*. If it is still late 2 s after its demotion it is *faulty*, and leaves the count as one that is down does.
-- At most a third of the working nodes may be suspects, of all and of each role, since a cluster is sized to lose a third. More within a minute are *load*: the suspects get their work back at once, and nobody is demoted for slowness for a minute.
+- A node that is overdue for slowness is demoted *on trial*. If it is still late 2 s later it is *faulty*, and leaves the count as one that is down does.
+- At most a third of the working nodes are tried in a minute, of all and of each role, since a cluster is sized to lose a third. One zone may be up to half.
+- If more are late at once, that is *load*. Those on trial get their work back, and are excused for a minute. The others are excused until they have caught up.
 - Work that has stopped needs no budget, as silence needs none. A late link has stopped if its connection brings nothing at all, and otherwise only has a queue.
 - For 2 s after a node is lost, no survivor is demoted for slowness.
 - A wait is compared with the quickest third of the nodes, and a demoted node must be within 290 ms whatever its peers take.
@@ -20,8 +21,11 @@ No probe tells a slow machine from a busy one. Taking its work away does: a busy
 | Option | Outcome |
 |---|---|
 | The machines' idle time as the measure of room | Not built. A process's own time misses what a host withholds, and the machine's is always 100% where it is shared |
-| A suspect is remembered for 10 s | One node after another could then be demoted for ever, each 7 s. It is a minute |
-| A minute, with one suspect in three nodes | A narrow link looks sound when idle, so any second fault in that minute would pass for load. Two in a row are allowed |
+| A trial is remembered for 10 s | One node after another could then be demoted for ever, each 7 s. It is a minute |
+| A minute, with one trial in three nodes | A narrow link looks sound when idle, so any second fault in that minute would pass for load. Two in a row are allowed |
+| Load bars every trial for a minute | Landed, and a model-run check broke it. Two disks that were slow for 2 s let a leader with narrow links keep the lead 15 s later: 22 s, from 0.95. So only the nodes that were late are excused |
+| A third, whatever the zones, and any lateness counts | A narrow zone of two nodes in four cost 20 s, from 0.6. In six nodes its fault made other feeds late, which cleared it after 0.3 s. Late feeds now count only beside each other, and nothing is load while a trial is under 2 s old |
+| A link has stopped if no answer comes | A large batch on a narrow link has none for seconds. Its receiver now sends a pong each 100 ms meanwhile |
 | Any lateness of a demoted node proves it faulty | In the model a fourth node of nine went, since its links to busy peers were late. It now takes a full debt, and a link counts against the idle end only if it is silent |
 | Keep taking hosts from slow readers | Deleted. [Its gain was never shown](target.md#with-slow-readers-relieved), and with two slow disks it took hosts from the one sound node. A reader that throttles still gives up busy hosts, in the slow rounds |
 

@@ -19,7 +19,7 @@ type NearQuery struct {
 	DIDs       []string
 	Redactions uint64
 	Watermark  int64
-	Head model.Seq // AskNearVoter sets it
+	Head       model.Seq // AskNearVoter sets it
 }
 
 // nearPatience is about what the leader would have taken.

@@ -19,6 +19,8 @@ import (
 const (
 	// pingAfter is the silence after which the peer must show that it is there.
 	pingAfter = 5 * time.Second
+	// While a long message comes in, its sender hears of that each reassureAfter. So it can tell a narrow link from a dead one.
+	reassureAfter = 100 * time.Millisecond
 	// idleAfter is how long the dialling end keeps a connection that has no calls.
 	idleAfter = time.Minute
 	// idleWorkers keep their stacks from call to call.
@@ -49,6 +51,8 @@ type Conn struct {
 	open   context.Context
 	end    context.CancelFunc
 	reads  atomic.Uint64
+	// reassured belongs to the goroutine that reads.
+	reassured time.Time
 
 	// Whoever has put the token in turn may use out.
 	turn chan struct{}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func TestLoadDemotesAtMostAThirdOfTheNodesInAMinute(t *testing.T) {
 	}
 }
 
-func TestASuspectReturnsAtOnceIfItsWorkMakesAnotherLate(t *testing.T) {
+func TestANodeOnTrialReturnsIfItsWorkMakesAnotherLate(t *testing.T) {
 	c := newCourt(3, 1)
 	c.run(time.Minute)
 	c.link = func(from, _ model.NodeID) time.Duration {
@@ -52,8 +53,8 @@ func TestASuspectReturnsAtOnceIfItsWorkMakesAnotherLate(t *testing.T) {
 		return 0
 	}
 	c.until(t, time.Second, 1)
-	c.until(t, 1500*ms)
-	c.run(loadMemory - time.Second)
+	c.until(t, proofTime+500*ms)
+	c.run(loadMemory - 3*time.Second)
 	require.Equal(t, 1, c.demotions)
 	require.True(t, c.judge.UnderLoad())
 	require.Less(t, c.judge.Standings()[1].Debt, DownAfter/2, "nor do writers avoid it")
@@ -84,5 +85,44 @@ func TestASecondSlowDiskClearsNoFirst(t *testing.T) {
 	c.run(time.Minute)
 	require.Equal(t, ids{1, 2}, c.demoted())
 	require.Equal(t, 2, c.demotions)
-	require.Equal(t, 3, c.view.Taking(model.Store), "each batch needs one of them")
+	stores := func() ids {
+		return listed(slices.DeleteFunc(slices.Clone(c.view.Nodes), func(n model.Node) bool { return !n.Takes(model.Store) }))
+	}
+	require.Equal(t, ids{2, 3}, stores(), "each batch needs one of them, and nothing is gained by a change")
+
+	c.report = func(id model.NodeID, contact *Contact) {
+		contact.Vitals.Progress.Disk += map[model.NodeID]time.Duration{1: 200 * ms, 2: time.Minute}[id]
+	}
+	c.step()
+	require.Contains(t, stores(), model.NodeID(1), "a slow disk is better than a stalled one")
+}
+
+func TestAMomentOfLoadExcusesNoLaterFault(t *testing.T) {
+	c := newCourt(3, 1)
+	c.report = func(id model.NodeID, contact *Contact) {
+		contact.Vitals.Progress.Disk += 300 * ms * time.Duration(id/2)
+	}
+	c.run(2 * time.Second)
+	require.True(t, c.judge.UnderLoad())
+	c.heal()
+	c.run(10 * time.Second)
+	c.slowLinks(2, 400*ms)
+	c.until(t, time.Second, 2)
+}
+
+func TestASlowZoneIsWithinTheBudgetThoughItMakesOtherFeedsLate(t *testing.T) {
+	c := newCourt(7, 1)
+	for i := range c.view.Nodes {
+		c.view.Nodes[i].Zone = model.Zone("abc"[i%3 : i%3+1])
+	}
+	c.starve()
+	c.run(time.Minute)
+	c.starve(2, 3)
+	c.link = func(from, to model.NodeID) time.Duration {
+		if from%3 == 1 && to%3 != 1 {
+			return 400 * ms
+		}
+		return 0
+	}
+	c.until(t, time.Second, 1, 4, 7)
 }

@@ -32,7 +32,7 @@ func verdicts(view *model.View, contacts map[model.NodeID]Contact, unheard time.
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
-			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, n.BadClock && fewBad
+			n.Draining, n.Degraded, n.Relieved, n.BadClock = old.Draining, old.Degraded, old.Relieved, n.BadClock && fewBad
 			n.Succeeds = cmp.Or(old.Succeeds, n.Succeeds)
 			n.FormerStore = !n.Roles.Has(model.Store) && c.Vitals.Stored > 0
 		} else if heard || unheard > DownAfter || slices.ContainsFunc(all, func(c Contact) bool { return c.Node.Addr == old.Addr }) {

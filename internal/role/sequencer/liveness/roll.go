@@ -30,7 +30,7 @@ func (m *Monitor) Verdicts(view *model.View, voters []model.NodeID, now time.Tim
 	return verdicts(view, contacts, unheard, voters, &m.judge)
 }
 
-// UnderLoad reports that so many nodes have lately been slow that none is demoted for it.
+// UnderLoad reports that some nodes keep their work though they are slow, since too many are.
 func (m *Monitor) UnderLoad() bool { return m.judge.UnderLoad() }
 
 // Roll returns what is known now.

@@ -19,14 +19,14 @@ func (l *Leader) WatchNeeds(tasks *sync.WaitGroup, others []successor.Need) {
 	own := []successor.Need{leader.Hearing(), leader.Nearness(others), {
 		Why: "this node is demoted", Every: leading.WatchInterval,
 		Lacks: func() bool {
-			cause := l.demotion()
-			return cause != "" && (cause != liveness.SlowDisk || l.mostVotersAreSound())
+			self := l.asJudged()
+			return self.Relieved.Has(model.Sequencer) && (self.Degraded != liveness.SlowDisk || l.quorumIsQuicker(self))
 		},
 		Has: anyVoter,
 	}, {
 		// An election would wait for slow disks, as every commit would after it. So the hosts move first.
 		Why: "this node has long been demoted", Every: VoterInterval, Lasts: 10 * time.Second,
-		Lacks: func() bool { return l.demotion() != "" },
+		Lacks: func() bool { return l.asJudged().Relieved.Has(model.Sequencer) },
 		Has:   anyVoter,
 	}}
 	for _, need := range append(own, others...) {
@@ -34,9 +34,9 @@ func (l *Leader) WatchNeeds(tasks *sync.WaitGroup, others []successor.Need) {
 	}
 }
 
-// demotion is why this node is not to lead, or "". It does not wait for the verdict to be
-// committed, which a degraded leader is slow to do. Its successor comes to the same.
-func (l *Leader) demotion() string {
+// asJudged does not wait for the verdict on this node to be committed, which a degraded
+// leader is slow to do. Its successor comes to the same.
+func (l *Leader) asJudged() model.Node {
 	view := l.State.Summary().View
 	self, _ := view.Node(l.Self.ID)
 	for _, n := range l.verdicts(view) {
@@ -44,13 +44,14 @@ func (l *Leader) demotion() string {
 			self = n
 		}
 	}
-	if !self.Relieved.Has(model.Sequencer) {
-		return ""
-	}
-	return self.Degraded
+	return self
 }
 
-func (l *Leader) mostVotersAreSound() bool {
-	roll, voters := l.Roll(), l.Voters()
-	return model.Count(voters, func(m consensus.Member) bool { return roll.Sound(m.ID) }) > len(voters)/2
+// quorumIsQuicker reports whether most voters' disks are sound, or have only the log while this node's must store too.
+func (l *Leader) quorumIsQuicker(self model.Node) bool {
+	view, roll, voters := l.State.Summary().View, l.Roll(), l.Voters()
+	return model.Count(voters, func(m consensus.Member) bool {
+		n, _ := view.Node(m.ID)
+		return roll.Sound(m.ID) || self.Takes(model.Store) && n.Relieved.Has(model.Store) && !n.Down && roll.Contacts[m.ID].Vitals.Progress.Disk < liveness.DownAfter/2
+	}) > len(voters)/2
 }

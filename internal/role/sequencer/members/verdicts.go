@@ -76,7 +76,7 @@ func (l *Leader) verdicts(view *model.View) []model.Node {
 func (l *Leader) logLoad() {
 	was := l.underLoad
 	if l.underLoad = l.Contacts.UnderLoad(); l.underLoad && !was {
-		l.Log.Warn("over a third of the nodes have been slow, so that is taken for load, and demotes none")
+		l.Log.Warn("over a third of the nodes are slow, which is taken for load: they keep their work")
 	}
 }
 
