@@ -3,7 +3,6 @@ package port
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net/netip"
 	"sync"
@@ -41,15 +40,14 @@ type conn struct {
 }
 
 // greet makes a TLS handshake wait its turn at the cores. Thousands at once would otherwise hold up the feed and the heartbeats.
-func greet(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c := hello.Conn.(*conn)
+func (c *conn) greet() error {
 	c.setQueued(true)
 	turn, entered := work.EnterUnless(work.Greet, c.hungUp)
 	if c.setQueued(false); !entered {
-		return nil, errHungUp
+		return errHungUp
 	}
 	c.turn.Store(&turn)
-	return nil, nil
+	return nil
 }
 
 var errHungUp = errors.New("the client has hung up")

@@ -2,6 +2,7 @@ package consumer
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsflate"
 
-	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
@@ -34,8 +34,8 @@ func (s Spec) readHeader(data []byte) (frame.Header, error) {
 }
 
 // dial opens the spec's feed at an edge. The connection closes when ctx ends.
-func dial(ctx context.Context, edge string, spec Spec, cursor int64, patience time.Duration) (*socket, error) {
-	dialer := ws.Dialer{Timeout: patience, TLSConfig: certs.Client()}
+func dial(ctx context.Context, edge string, spec Spec, cursor int64, patience time.Duration, secure *tls.Config) (*socket, error) {
+	dialer := ws.Dialer{Timeout: patience, TLSConfig: secure}
 	if spec.Compress == scenario.Deflate {
 		dialer.Extensions = []httphead.Option{wsflate.Parameters{}.Option()}
 	}

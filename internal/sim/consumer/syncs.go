@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
@@ -22,7 +23,7 @@ func LinesOfSync(ctx context.Context, urls []string, seq int64) (lines []frame.L
 func linesAt(ctx context.Context, edge string, seq int64) (lines []frame.Line, err error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	s, err := dial(ctx, edge, Spec{ConsumerGroup: scenario.ConsumerGroup{Records: true}}, seq, longPatience)
+	s, err := dial(ctx, edge, Spec{ConsumerGroup: scenario.ConsumerGroup{Records: true}}, seq, longPatience, certs.Client())
 	if err != nil {
 		return nil, err
 	}

@@ -125,6 +125,8 @@ type ConsumerGroup struct {
 	// Away is how long they then stay off. Such a group is timed only by itself, and LiveWithin limits its catching up.
 	Away       time.Duration `yaml:"away"`
 	LiveWithin time.Duration `yaml:"live_within"`
+	// ResumesTLS has each keep its TLS session, and offer that to its next edge.
+	ResumesTLS bool `yaml:"resumes_tls"`
 	// Patience is the silence after which they give up an edge. They ping after a third of it.
 	Patience time.Duration `yaml:"patience"`
 	// WorstP99 limits every 10 s of this group alone.
