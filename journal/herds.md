@@ -79,3 +79,22 @@ The failed runs had 260 MB more in their feed. The greedy host had overrun its o
 | End the step at a commit from a batch of over 512 KB, and pause by that size and the consumers (chosen) | It changes what a command does, so it is version 4 |
 
 Small commits that were parked in a drain's large batches go out slowly too, about seven a second under 300 consumers. A release that a late commit or a new identity sets off is still made at once.
+
+## One rule
+
+At ee316e5b the rule above hardly fired. With 624 of weight against a share of 303, a fifth of the bytes had lost ground in 9 censuses of 34, and it had to hold for 300 ms without a gap.
+Lost ground was measured in log time, which moves in whole seconds. After one restart an edge kept 159 of 194 consumers for a minute.
+
+Now an edge that is 100 ms late, and a tenth above its share, gives up its surplus at a rate that would clear it in a second. Time late counts up and time prompt counts down, so a gap forgives only its own length.
+That is quicker than what proved unstable above. The [window](load-control.md) is why it is safe: those who move are well under a second behind, and find their events in the next edge's memory.
+
+| Who goes | Outcome |
+|---|---|
+| The heaviest that are strained, and some of the lightest | The old rule. It needed three measures of strain, and left the edges with different mixes, so every error in a weight counted |
+| Drawn at random (chosen) | In the model, 200 herds on rings of two to six edges were within a tenth of even after 15 s, and nobody came round again |
+| Refusing newcomers | Not built. It would lock out a consumer that knows one edge |
+
+**The first version took any consumer's delay for the edge's.** A model-run check showed that two slow strangers then had twelve prompt consumers closed about 30 times in 96 s.
+An edge is now late only if a consumer waits for it or its link, or if even its quickest wide consumer is late.
+
+A quiet consumer's cursor is up to 10 s old, so it came to its next edge as a replay. It is now told its progress just before the close.

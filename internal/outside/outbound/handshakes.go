@@ -9,7 +9,7 @@ import (
 )
 
 // newDials lets a few at a time queue for the cores. On a busy node a turn comes only every few milliseconds.
-const newDials = 16
+const newDials = 64
 
 type urgent struct{}
 
@@ -25,8 +25,9 @@ func (c *Client) admitDial(ctx context.Context) error {
 	if err := c.dials.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer c.dials.Release(1)
-	work.Enter(work.Dial).Leave()
+	turn := work.Enter(work.Dial)
+	c.dials.Release(1) // before Leave, which may wait for the scheduler while the line runs dry
+	turn.Leave()
 	return nil
 }
 

@@ -34,6 +34,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/stream"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -83,8 +84,11 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	fs:             vfs.Default,
-	Tuning:         stream.Tuning{Patience: pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute}, Quiet: 10 * time.Second, Ping: 20 * time.Second, RepeatDelay: time.Second},
+	fs: vfs.Default,
+	Tuning: stream.Tuning{
+		Patience: pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute}, Quiet: 10 * time.Second, Ping: 20 * time.Second, RepeatDelay: time.Second,
+		CoreWaits: func() time.Duration { return work.Waited(work.Send) },
+	},
 	sourcePatience: tree.Patience,
 	linger:         5 * time.Second,
 	haltNotice:     2 * time.Second,

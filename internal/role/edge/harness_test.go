@@ -76,6 +76,7 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	s := setup{Config: Config{Self: id, Net: network, Control: client, Log: slog.New(slog.DiscardHandler)}, tuning: defaultTuning}
 	disk := &testDisk{FS: vfs.Default}
 	s.fs, s.Dir, s.DiskBytes = disk, tb.TempDir(), 1<<30
+	s.CoreWaits = func() time.Duration { return 0 } // the tests of a process share its cores
 	for _, f := range adjust {
 		f(&s)
 	}

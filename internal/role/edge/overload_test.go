@@ -7,6 +7,10 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/stream"
 )
 
 // throttled is a link that carries about 2 MB/s.
@@ -56,9 +60,9 @@ func TestACrowdOfNarrowConsumersIsThinnedWhenTheLargeOnesAreLate(t *testing.T) {
 	e := startLone(t)
 	e.log.edgeShare.Store(100)
 	e.log.add(1, 1, 100)
-	const narrow = 1000
-	for range narrow {
-		e.connect(t, "wantedDids=did:web:quiet.example.com", 1)
+	narrow := make([]*client, 1000)
+	for i := range narrow {
+		narrow[i] = e.connect(t, "wantedDids=did:web:quiet.example.com", 1)
 	}
 	for range 2 {
 		c := e.connect(t, "cursor=0", 0)
@@ -66,5 +70,36 @@ func TestACrowdOfNarrowConsumersIsThinnedWhenTheLargeOnesAreLate(t *testing.T) {
 		go io.Copy(io.Discard, throttled{c.input}) //nolint:errcheck // it ends with the connection
 	}
 	e.log.add(30, 100, 5000)
-	require.Eventually(t, func() bool { return e.Audience().Consumers < narrow }, deadline, poll)
+	require.Eventually(t, func() bool { return e.Audience().Consumers < len(narrow) }, deadline, poll)
+
+	stayed := map[uint64]bool{}
+	for _, c := range e.Consumers() {
+		stayed[c.ID] = true
+	}
+	for i, c := range narrow {
+		if !stayed[uint64(i+1)] {
+			frame := c.frame()
+			for frame.Header.OpCode != ws.OpClose { // its progress, or a ping
+				frame = c.frame()
+			}
+			c.expectClose(frame, ws.StatusGoingAway)
+		}
+	}
+}
+
+func TestAQuietConsumerThatIsSentAwayIsFirstToldHowFarItHasCome(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, func(s *setup) { s.Quiet = time.Hour })
+	const query = "?wantedDids=did:web:quiet.test"
+	records, frames := w.listen(t, "/subscribe"+query, ""), w.listen(t, "/"+query, "")
+	w.emit(t, w.commit(w.accounts[0], 2, 100), w.commit(w.accounts[1], 1, 100))
+	require.Eventually(t, func() bool {
+		return model.Count(w.Consumers(), func(c stream.Description) bool { return c.Cursor == 2 }) == 2
+	}, deadline, poll)
+	w.setHealth(errStopping, true)
+	last := records.record()
+	require.Equal(t, []any{"progress", model.Seq(2)}, []any{last.Kind, last.Cursor})
+	require.Equal(t, event.ProgressFrame(2), frames.message())
+	records.expectClose(records.frame(), ws.StatusGoingAway)
+	frames.expectClose(frames.frame(), ws.StatusGoingAway)
 }

@@ -16,9 +16,11 @@ import (
 type Class uint8
 
 const (
-	// Live brings a sequenced event to the consumers at the head. It never waits, or they would fall behind
-	// while more was read. There are few such jobs, since consumers share them.
+	// Live makes the blocks that live consumers wait for. It never waits. There are few such jobs, since consumers share them.
 	Live Class = iota
+	// Send writes to live consumers. There are thousands of such jobs, which would starve all others if they never waited.
+	// A write that has waited carries more, so most of what they give up costs them no ground.
+	Send
 	// Verify checks a new event.
 	Verify
 	// Dial is a handshake with a host.
@@ -38,7 +40,14 @@ const (
 )
 
 // weights divide the time among the classes that wait, so that none starves.
-var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 32, Greet: 32, Admit: 32, Rejoin: 8, Upkeep: 4, Replay: 1}
+var weights = [classes]time.Duration{Live: 32, Send: 64, Verify: 32, Dial: 32, Greet: 32, Admit: 32, Rejoin: 8, Upkeep: 4, Replay: 1}
+
+// rushWeights are for the jobs that come in a burst when a node is lost, while the events of those who wait grow old.
+// A class has them until it has had all cores for rushLength, and under a flood for one part in rushShare of the time.
+// Any more for Dial only moves the delay to all other hosts (journal/turns-for-writes.md).
+var rushWeights = [classes]time.Duration{Dial: 112, Greet: 192, Admit: 192, Rejoin: 64}
+
+const rushLength, rushShare = 2 * time.Second, 10
 
 var process = &gate{cores: machine.Cores()}
 
@@ -56,6 +65,9 @@ func Enter(class Class) Slot { return process.enter(class) }
 func EnterUnless(class Class, needless func() bool) (_ Slot, entered bool) {
 	return process.enterUnless(class, needless)
 }
+
+// Waited is the time during which any job of a class has waited, ever.
+func Waited(class Class) time.Duration { return process.waitedFor(class) }
 
 // Slot is the right to compute.
 type Slot struct {
@@ -109,6 +121,7 @@ type gate struct {
 	total   int
 	waiting [classes][]chan struct{}
 	used    [classes]time.Duration
+	rested  [classes]time.Time // when a class will have its whole rush again
 	// These only add up: the time in slots, and that for which any job of a class has waited.
 	held, waited [classes]time.Duration
 	since        [classes]time.Time
@@ -155,6 +168,12 @@ func (g *gate) join(class Class) (turn chan struct{}) {
 	return turn
 }
 
+func (g *gate) waitedFor(class Class) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.waited[class]
+}
+
 // quit leaves the line, unless the turn has come.
 func (g *gate) quit(class Class, turn chan struct{}) bool {
 	g.mu.Lock()
@@ -198,7 +217,7 @@ func (g *gate) leave(class Class, took time.Duration) (full bool) {
 	full = class != Live && g.total >= g.cores
 	g.busy[class]--
 	g.total--
-	g.used[class] += took / weights[class]
+	g.used[class] += took / g.weight(class, took)
 	g.held[class] += took
 	next := classes
 	for c := range classes {
@@ -213,6 +232,20 @@ func (g *gate) leave(class Class, took time.Duration) (full bool) {
 		g.admit(next)
 	}
 	return full
+}
+
+// weight is that at which a job's time counts.
+func (g *gate) weight(class Class, took time.Duration) time.Duration {
+	if rushWeights[class] == 0 {
+		return weights[class]
+	}
+	now := time.Now()
+	spent := max(g.rested[class].Sub(now), 0) + took*rushShare/time.Duration(g.cores)
+	if spent > rushLength*rushShare {
+		return weights[class]
+	}
+	g.rested[class] = now.Add(spent)
+	return rushWeights[class]
 }
 
 func (g *gate) takeTurn(class Class) (turn chan struct{}) {

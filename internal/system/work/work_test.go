@@ -1,6 +1,7 @@
 package work
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,6 +34,32 @@ func TestTimeIsSharedByWeightWhateverTheJobsLength(t *testing.T) {
 	got := crowd(100_000, map[Class]time.Duration{Verify: 100 * time.Microsecond, Upkeep: 3 * time.Millisecond, Replay: time.Millisecond})
 	require.InEpsilon(t, 32, float64(got[Verify])/float64(got[Replay]), 0.05)
 	require.InEpsilon(t, 4, float64(got[Upkeep])/float64(got[Replay]), 0.05)
+}
+
+func TestHandshakesRushAheadOfWritesOnlyInABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{cores: 1}
+		running := g.enter(Send).class
+		g.since[Send] = time.Now()
+		shareOfGreet := func(length time.Duration) float64 {
+			var greeted time.Duration
+			for range length / time.Millisecond {
+				g.waiting[Send], g.waiting[Greet] = []chan struct{}{make(chan struct{})}, []chan struct{}{make(chan struct{})}
+				time.Sleep(time.Millisecond)
+				g.leave(running, time.Millisecond)
+				if running = Class(slices.Index(g.busy[:], 1)); running == Greet {
+					greeted += time.Millisecond
+				}
+			}
+			return float64(greeted) / float64(length)
+		}
+		require.InDelta(t, 0.75, shareOfGreet(2*time.Second), 0.02)
+		shareOfGreet(2 * time.Second)
+		require.InDelta(t, 0.39, shareOfGreet(10*time.Second), 0.02, "a flood")
+		time.Sleep(rushLength * rushShare)
+		require.InDelta(t, 0.75, shareOfGreet(2*time.Second), 0.02)
+		require.Positive(t, g.waitedFor(Send))
+	})
 }
 
 func TestOneCoreIsKeptForLiveWork(t *testing.T) {

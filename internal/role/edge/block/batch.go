@@ -118,7 +118,7 @@ func (b *Batch) Class() work.Class {
 	if b.Seen.IsZero() {
 		return HistoryClass(b.whole.Micros)
 	}
-	return work.Live
+	return work.Send
 }
 
 // Bytes is the size of its messages.

@@ -112,7 +112,7 @@ func (r *Reader) readAhead(want render.Want, b *block.Block, head model.Seq) {
 		return
 	}
 	a.walking = true
-	walker := search{Cache: r.Cache, Needs: r.Needs, ctx: r.ctx, reader: r.reader, sent: want.Form, early: true}
+	walker := search{Cache: r.Cache, Needs: r.Needs, ctx: r.ctx, reader: r.reader, sent: want.Form, live: want.Live, early: true}
 	r.jobs.Go(func() {
 		pieces := walker.walk(want, head, room)
 		a.mu.Lock()

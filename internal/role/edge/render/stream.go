@@ -55,6 +55,8 @@ type Want struct {
 	Wait bool
 	// InTurn says that the caller has a slot at the cores, and so may not even wait for a rendering.
 	InTurn bool
+	// Live says that a live consumer waits for it, though it may have become history meanwhile.
+	Live bool
 }
 
 // Unwanted looks at shard keys alone.

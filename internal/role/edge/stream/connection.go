@@ -209,9 +209,11 @@ func (c *Consumer) dismiss(stream, shift context.Context, cause error) (reason s
 		_ = c.socket.SendClose(cmp.Or(closeCodes[named.name], ws.StatusPolicyViolation), named.name)
 		return named.name
 	case shift.Err() != nil:
+		c.reportLastProgress()
 		_ = c.socket.SendClose(ws.StatusGoingAway, context.Cause(shift).Error())
 		return "GoingAway"
 	case errors.Is(context.Cause(stream), errCrowded):
+		c.reportLastProgress()
 		_ = c.socket.SendClose(ws.StatusGoingAway, errCrowded.Error())
 		return "Crowded"
 	case errors.Is(cause, errUnreadable):

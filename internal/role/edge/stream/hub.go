@@ -61,6 +61,8 @@ type Tuning struct {
 	Ping time.Duration
 	// RepeatDelay is how much longer each repeat of a refused cursor waits for its error.
 	RepeatDelay time.Duration
+	// CoreWaits is how long writes to live consumers have ever waited for the cores.
+	CoreWaits func() time.Duration
 }
 
 // Hub knows the consumers whose start is known. It is safe for concurrent use.
@@ -77,6 +79,7 @@ type Hub struct {
 	heads           pace.Heads // only the census uses it
 	lastID          atomic.Uint64
 	count           atomic.Int64
+	takers          takers
 	busy            [writeSizes]atomic.Int64 // consumers, by their last write at the head between the last two censuses
 
 	mu        sync.Mutex
@@ -89,6 +92,7 @@ func NewHub(config Config) *Hub {
 	h := &Hub{
 		Config: config, filters: semaphore.NewWeighted(config.Bytes / 10 * 9), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
 		inbox:      socket.NewInbox(config.Bytes / 3),
+		takers:     takers{byForm: map[render.Form]int{}},
 		rejections: newRejections(), consumers: map[*Consumer]bool{}, matchers: map[render.Form]*match.Matcher{},
 	}
 	for _, form := range []render.Form{{}, {Records: true}, {Records: true, V2: true}} {

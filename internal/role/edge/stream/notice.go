@@ -50,6 +50,13 @@ func (c *Consumer) reportProgress() error {
 	return c.sendProgress(c.micros)
 }
 
+// reportLastProgress lets a quiet consumer that is sent away resume at the head, and not among the last seconds of history.
+func (c *Consumer) reportLastProgress() {
+	if c.reader != nil && c.reportsProgress() && c.mark() > c.told {
+		_ = c.sendProgress(c.micros) // the close frame fails too
+	}
+}
+
 // reportStart gives a cursor to a consumer that starts live. If it were cut off without one, it would start live again.
 func (c *Consumer) reportStart(bounds control.Bounds) error {
 	future := c.Cursor.Kind == admit.FromTime && c.Cursor.Value > bounds.NextMicros

@@ -7,7 +7,6 @@ import (
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/filter"
-	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/internal/system/work"
@@ -16,7 +15,7 @@ import (
 // input says how the consumer's own messages are read.
 func (c *Consumer) input() socket.Input {
 	input := socket.Input{
-		Pong: c.timing.Pong, Deflate: c.Form.Compression == render.Deflate || c.Form.Compression == render.DeflateEach,
+		Pong: c.timing.Pong, Deflate: c.Form.Compression.Deflates(),
 		Inbox: c.hub.inbox, Client: admit.AddressGroup(c.address),
 	}
 	if !c.Form.Records {

@@ -12,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 	"driftwood.example/driftwood/internal/system/work"
@@ -20,9 +21,13 @@ import (
 // write sends the batch, or as many whole messages of it as the socket has room for. It reports whether that was all,
 // and waits only to end the message in which the socket stopped.
 func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
+	turn := work.Enter(c.class())
 	if c.claimSocket() {
-		return c.conclude(ctx, c.offer(c.batch.Class()))
+		w := c.offer()
+		turn.Leave()
+		return c.conclude(ctx, w)
 	}
+	turn.Leave()
 	c.timing.Writing(time.Now(), c.batch.Seen)
 	c.batch.Reset(c.place) // to be filled again
 	c.socket.AwaitFree()
@@ -32,7 +37,7 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 
 // writeInTurn is write for one who has the socket and a turn at the cores. It returns what remains to be done outside that, if anything.
 func (c *Consumer) writeInTurn() (finish func(context.Context) error) {
-	w := c.offer(work.Live)
+	w := c.offer()
 	if !c.hasGone(&w) {
 		left := w
 		return func(ctx context.Context) error {
@@ -48,16 +53,16 @@ func (c *Consumer) writeInTurn() (finish func(context.Context) error) {
 
 // hurry fills its turns with writes, until it would have to wait. With a turn for each,
 // a wide consumer would get a tenth of the others' time, and lose ground.
-func (c *Consumer) hurry(ctx context.Context) error {
+func (c *Consumer) hurry(ctx context.Context, class work.Class) error {
 	var finish func(context.Context) error
-	turn := work.Enter(work.Rejoin)
+	turn := work.Enter(class)
 	for full := true; full && finish == nil && ctx.Err() == nil; {
 		turn = turn.Renew()
 		err := c.messages.Fill(&c.batch, func(want render.Want) (*block.Block, error) {
-			want.Wait, want.InTurn = false, true
+			want.Wait, want.InTurn, want.Live = false, true, c.live
 			return c.reader.Get(want)
 		})
-		if err != nil || c.batch.Bytes() == 0 || c.batch.Class() != work.Rejoin || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
+		if err != nil || c.batch.Bytes() == 0 || c.class() != class || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
 			c.batch.Reset(c.place) // the next step meets the cause
 			break
 		}
@@ -89,14 +94,14 @@ func (c *Consumer) count(w *begun) (ping bool) {
 	return w.ping
 }
 
-// offer needs the socket, and does not wait for the peer. Conclude must follow.
-func (c *Consumer) offer(class work.Class) begun {
+// offer needs the socket and a turn at the cores, and does not wait for the peer. Conclude must follow.
+func (c *Consumer) offer() begun {
 	c.timing.Writing(time.Now(), c.batch.Seen)
 	buffers, w := c.batch.Buffers(), begun{pins: c.batch.Pins, pause: c.pause()}
 	if w.pins > 0 && !c.hub.pinned.TryAcquire(w.pins) { // a frame that is begun must be ended, so its bytes are secured first
 		buffers, w.pins = c.batch.SmallBuffers(), 0
 	}
-	w.taken, w.err = c.socket.Offer(buffers, class)
+	w.taken, w.err = c.socket.Offer(buffers)
 	return w
 }
 
@@ -142,8 +147,12 @@ func (c *Consumer) conclude(ctx context.Context, w begun) (whole bool, err error
 	c.timing.Wrote(time.Now(), seen, w.pause)
 	if seen.IsZero() {
 		c.hub.Metrics.HistoryBytes.Add(float64(progress.Bytes))
+	} else {
+		c.live = true
 	}
-	return whole, c.advance(progress, waits)
+	err = c.advance(progress, waits)
+	c.considerRelief(waits.Total)
+	return whole, err
 }
 
 // claimSocket takes the socket, if the batch can go out at once. It cannot if a newer filter
@@ -172,6 +181,7 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 		passed := progress.Time - time.Duration(c.logTime.Swap(int64(progress.Time)))
 		slip = c.timing.Slipped(waits.Total, passed)
 	}
+	c.live = c.live && slip < pace.LateAfter
 	switch patience := c.hub.Patience; {
 	case waits.Longest > patience.Stall:
 		return tooSlow("the connection had no room for more for %s; read faster", waits.Longest.Round(time.Second))
