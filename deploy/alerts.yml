@@ -156,6 +156,13 @@ groups:
         annotations:
           summary: A node's clock disagrees with the proved time, so it reads no hosts.
 
+      - alert: DriftwoodBackupOld
+        expr: max by (job) (driftwood_cluster_backup_age_seconds) > 3 * max by (job) (driftwood_cluster_backup_interval_seconds > 0)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The newest backup in the bucket is {{ $value | humanizeDuration }} old. A store's log says why, unless driftwood cluster status asks for adopt-archive.
+
       - alert: DriftwoodHostMintsAccounts
         expr: max by (job, host) (driftwood_cluster_host_new_accounts) >= 1000
         labels: {severity: warning}

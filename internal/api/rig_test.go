@@ -24,6 +24,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/hold"
 )
 
 const (
@@ -41,7 +42,11 @@ type operator struct{}
 
 func (operator) InitCluster(context.Context) error       { return nil }
 func (operator) Backup(context.Context, io.Writer) error { return errors.New("no state") }
-func (operator) SkipRecovery() error                     { return errors.New("nothing to skip") }
+func (operator) Wait() hold.Wait                         { return hold.Wait{} }
+
+func (operator) SkipRecovery(string) (hold.Wait, error) {
+	return hold.Wait{}, errors.New("nothing to skip")
+}
 
 func (operator) Questions(context.Context) ([]control.Question, error) { return nil, nil }
 func (operator) Answer(context.Context, control.Answer) error          { return control.ErrNotFound }

@@ -91,6 +91,8 @@ func (c *serveCommand) config(version Version) (config node.Config, err error) {
 	switch {
 	case c.SweepInterval != 0 && c.SweepInterval < time.Second:
 		return config, errors.New("--sweep-interval must be 0, or at least 1s")
+	case c.BackupEvery != 0 && c.BackupEvery < time.Second:
+		return config, errors.New("--backup-every must be 0, or at least 1s")
 	case c.Retention < time.Second:
 		return config, errors.New("--retention must be at least 1s")
 	case c.RewriteAfter < time.Second || c.RewriteAfter > 10*time.Minute:

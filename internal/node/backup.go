@@ -6,19 +6,30 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // A backup is the sequencer's state in gzip, for its checksum and its marked end. This is its comment.
 const backupComment = "driftwood backup, format %d, of cluster %d"
 
+// saveTime bounds how long a slow bucket can make the leader keep an old state.
+const saveTime = time.Hour
+
 // Backup writes the leader's state as of one entry, which includes all that was committed before the call.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
+	return n.writeBackup(ctx, w, control.SendState)
+}
+
+func (n *Node) writeBackup(ctx context.Context, w io.Writer, from control.StateStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	leader, err := control.Open(ctx, n.control, control.SendState)
+	leader, err := control.Open(ctx, n.control, from)
 	if err != nil {
 		return err
 	}
@@ -39,4 +50,50 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 			return err
 		}
 	}
+}
+
+// saveBackups is a store's share of the backups in the bucket. Only stores need keys that can write there.
+func (n *Node) saveBackups(ctx context.Context) error {
+	for wait.Sleep(ctx, 2*control.HeartbeatInterval) {
+		if reply, led := n.control.LastReply(); !led || !reply.Archive.BackupDue || !n.archive.Lease.IsHeld() {
+			continue
+		}
+		saved, err := control.CallOrGiveUp(ctx, n.control, control.BeginBackup, &control.None{})
+		if err != nil { // another store is saving it
+			continue
+		}
+		if err := n.saveBackup(ctx, saved); err != nil && ctx.Err() == nil {
+			n.Log.Warn("cannot save a backup in the bucket", "problem", err)
+			wait.Sleep(ctx, time.Second) // so that another store is first next time
+		}
+	}
+	return nil
+}
+
+func (n *Node) saveBackup(ctx context.Context, saved *model.SavedBackup) error {
+	ctx, cancel := context.WithTimeout(ctx, saveTime)
+	defer cancel()
+	at := time.UnixMicro(saved.Micros)
+	upload := n.archive.NewBackup(ctx, at)
+	if err := n.writeBackup(ctx, upload, control.SendStateForBucket); err != nil {
+		return err
+	}
+	if err := upload.Flush(); err != nil {
+		return err
+	}
+	_, err := control.Call(ctx, n.control, control.AwaitArchived, &control.None{})
+	if err != nil {
+		return err
+	}
+	if saved.Bytes, err = upload.Finish(); err != nil {
+		return err
+	}
+	if _, err := control.Call(ctx, n.control, control.FinishBackup, saved); err != nil {
+		return err
+	}
+	n.Log.Info("saved a backup in the bucket", "of", at.UTC(), "bytes", saved.Bytes)
+	if err := n.archive.PruneBackups(ctx, at, n.expiry().Lifetime); err != nil && !errors.Is(err, archive.ErrNotAlone) {
+		n.Log.Warn("cannot delete old backups in the bucket", "problem", err)
+	}
+	return nil
 }

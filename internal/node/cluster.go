@@ -211,17 +211,28 @@ func (n *Node) InitCluster(ctx context.Context) error {
 	return n.enter(datadir.NewID(), founders)
 }
 
-// SkipRecovery ends the wait that this node's health shows.
-func (n *Node) SkipRecovery() error {
-	if err := n.holds.Skip(); !errors.Is(err, hold.ErrNoWait) {
-		return err
+// Wait is the one that this node's health shows, or zero.
+func (n *Node) Wait() hold.Wait {
+	if shown, waits := errors.AsType[hold.Wait](n.holds.Shown()); waits {
+		return shown
 	}
-	service := n.sequencer.Load()
-	if service == nil || service.Waiting() == "" {
-		return errors.New("this node is not a voter that waits for others")
+	return n.waitForVoters()
+}
+
+// SkipRecovery ends that wait, unless it has another name than one that is given.
+func (n *Node) SkipRecovery(name string) (hold.Wait, error) {
+	if ended, err := n.holds.Skip(name); !errors.Is(err, hold.ErrNoWait) {
+		return ended, err
 	}
-	service.SkipRecovery()
-	return nil
+	voters := n.waitForVoters()
+	if voters == (hold.Wait{}) {
+		return voters, errors.New("this node is not a voter that waits for others")
+	}
+	if err := voters.Refuses(name); err != nil {
+		return hold.Wait{}, err
+	}
+	n.sequencer.Load().SkipRecovery()
+	return voters, nil
 }
 
 func (n *Node) heartbeat() control.Heartbeat {

@@ -21,6 +21,7 @@ type Config struct {
 	Linger        time.Duration `default:"5s" help:"How long the node goes on serving after SIGTERM, with /readyz at 503. Only if /readyz was asked in the last minute."`
 	Retention     time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
 	ArchiveURL    string        `name:"archive" placeholder:"s3://BUCKET/PREFIX" help:"Keep the window in this bucket, and only its last minutes on the stores. Keys and endpoint come from the usual AWS variables. Give every store and edge the same."`
+	BackupEvery   time.Duration `default:"1h" help:"With --archive, how often a backup is saved in the bucket, for restore --latest. With 0, none is. Give every sequencer the same."`
 	RewriteAfter  time.Duration `default:"30s" help:"The most time that a compressed segment spans, and so about how old events are when they are rewritten."`
 	FirstSeq      int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 	// On, new apps get every existing record from the relay. It is off since it fetches every repository from its host, and

@@ -51,15 +51,24 @@ func (n *Node) whoDissents() string {
 	return "the log of " + strings.Join(service.Dissenters(), ", ") + " contradicts this node's: if that lasts, stop the side that is not to go on, and delete its sequencer/"
 }
 
+func (n *Node) waitForVoters() hold.Wait {
+	service := n.sequencer.Load()
+	if service == nil || service.Waiting() == "" {
+		return hold.Wait{}
+	}
+	return hold.Wait{
+		Name:   "voters",
+		For:    "no leader: this voter has restarted, and waits for " + service.Waiting(),
+		SkipIf: "an awaited node's data is lost for good, for which an empty folder cannot answer, and no voter runs on an old copy of its disk",
+	}
+}
+
 func (n *Node) whyNoLeader() error {
 	if err := n.whyNotStarted(); err != nil {
 		return err
 	}
-	if service := n.sequencer.Load(); service != nil && service.Waiting() != "" {
-		return hold.Wait{
-			For:    "no leader: this voter has restarted, and waits for " + service.Waiting(),
-			SkipIf: "an awaited node's data is lost for good, for which an empty folder cannot answer, and no voter runs on an old copy of its disk",
-		}
+	if w := n.waitForVoters(); w != (hold.Wait{}) {
+		return w
 	}
 	return errors.New("no leader can be reached: most voters must be up, and each one's /xrpc/_health says what it waits for")
 }

@@ -8,26 +8,42 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/role/sequencer"
 )
 
 var errRemovedFolder = errors.New("its node was removed from the cluster, and cannot lead it: restore on another node, or give a backup to an empty or new folder")
 
+// Restored describes the state that is to go on. At is zero if it is not known.
+type Restored struct {
+	Head model.Seq
+	At   time.Time
+}
+
 // Restore marks a stopped node's state to found the cluster anew at its next start: the state in a backup or,
 // if that is nil, its own. That must be a voter's, unless formerVoter is set. A restore that fails changes no state.
-func Restore(path string, backup *os.File, formerVoter bool) (err error) {
+func Restore(path string, backup io.Reader, formerVoter bool) (_ Restored, err error) {
 	if backup == nil && !datadir.Exists(path) {
-		return errors.New("it is not a driftwood data folder")
+		return Restored{}, errors.New("it is not a driftwood data folder")
 	}
 	dir, err := datadir.Open(path)
 	if err != nil {
-		return err
+		return Restored{}, err
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
+	if err := mark(dir, backup, formerVoter); err != nil {
+		return Restored{}, err
+	}
+	contents, err := sequencer.Inspect(dir.Path(datadir.SequencerFolder), dir.Record().Node)
+	return Restored{Head: contents.Head, At: contents.Time}, err
+}
+
+func mark(dir *datadir.Dir, backup io.Reader, formerVoter bool) error {
 	stamp, err := dir.Stamp()
 	switch {
 	case err != nil:
@@ -76,6 +92,8 @@ func load(dir *datadir.Dir, stamp datadir.Stamp, backup io.Reader) error {
 	}
 	folder := dir.Path(datadir.SequencerFolder)
 	switch {
+	case errors.Is(err, archive.ErrBackupUnread):
+		return err
 	case err != nil:
 		return errors.New("the file was not written by driftwood backup")
 	case format > model.NewestVersion:

@@ -111,6 +111,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	}
 	if n.archive != nil && n.store != nil {
 		core.start(func(ctx context.Context) error { n.archive.KeepLease(ctx); return nil })
+		intake.start(n.saveBackups)
 	}
 	if n.store != nil {
 		core.start(n.store.Run)

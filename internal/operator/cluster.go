@@ -26,6 +26,9 @@ type clusterCommands struct {
 	SkipRecovery skipRecovery  `cmd:"" help:"End the wait that a starting node's health shows."`
 	AdoptArchive adoptArchive  `cmd:"" help:"Say that no other relay needs the bucket, so that this one deletes there again."`
 
+	FinishRestore finishRestore `cmd:"" help:"Give up what a restore has lost, and take the bucket, once the nodes have started."`
+	AdmitCursors  admitCursors  `cmd:"" help:"Let consumers whose cursors a restore has lost go on, after a notice."`
+
 	Rulings       listRulings   `cmd:"" help:"List the takedowns, bans and other rulings of moved relays, copies and trials that this relay lacks."`
 	AcceptRulings acceptRulings `cmd:"" help:"Apply some of those rulings."`
 	RejectRulings rejectRulings `cmd:"" help:"Go on without some of those rulings."`
@@ -79,20 +82,6 @@ func (c *clusterInit) Run(ctx context.Context) error {
 		}
 	}
 	return c.done("created", "the cluster")
-}
-
-type skipRecovery struct {
-	clusterConnection
-	confirmation
-}
-
-func (*skipRecovery) Help() string {
-	return "The health of the node at --url says what it waits for, and what you must know to be so. A wait for other voters may be " +
-		"ended only if the node still has the disk that it stopped with. If you are wrong, events that consumers have seen can be lost."
-}
-
-func (c *skipRecovery) Run(ctx context.Context) error {
-	return c.change(ctx, "/admin/cluster/skip-recovery", nil, "skipped recovery on", c.URL)
 }
 
 type clusterStatus struct{ clusterConnection }

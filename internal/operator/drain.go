@@ -20,12 +20,13 @@ const (
 type nodeCommand struct {
 	clusterConnection
 	Node string `arg:"" help:"The node's id or cluster address, as 'cluster status' shows them."`
+	Yes  bool   `env:"-" help:"Confirm that a single store may be left, whose disk then has the only copy of each event."`
 }
 
 // setDraining also replaces an address in c.Node with the node's id.
 func (c *nodeCommand) setDraining(ctx context.Context, undo bool) error {
 	var changed wire.NodeChange
-	err := c.post(ctx, "/admin/cluster/drain", wire.NodeChange{Node: c.Node, Undo: undo}, &changed)
+	err := c.post(ctx, "/admin/cluster/drain", wire.NodeChange{Node: c.Node, Undo: undo, OneCopy: c.Yes}, &changed)
 	c.Node = changed.Node
 	return err
 }
@@ -123,8 +124,12 @@ func (c *clusterRemove) Run(ctx context.Context) error {
 		return err
 	}
 	c.warn("empty the removed node's data folder, if it still has one")
-	if cluster, err := c.status(ctx); err == nil && len(slices.DeleteFunc(cluster.Nodes, func(n wire.Node) bool { return !n.Voter })) == 2 {
-		c.warn("two voters are left, and the feed stops if either does: start a third")
+	cluster, _ := c.status(ctx) // without it there is no advice
+	switch len(slices.DeleteFunc(cluster.Nodes, func(n wire.Node) bool { return !n.Voter })) {
+	case 2:
+		c.warn("two voters are left, and the feed stops if either does: start a third, or remove one more")
+	case 1:
+		c.warn("one voter is left: take the removed nodes out of its --join, or it waits for them after a reboot")
 	}
 	return c.done("removed", c.Node)
 }

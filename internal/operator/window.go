@@ -60,6 +60,12 @@ func windowSummary(w wire.Window) [][]string {
 	if w.Archived > 0 {
 		rows = append(rows, row("Archive", fmt.Sprintf("%s in %s segments; %s more wait on the stores", size(w.ArchivedBytes), count(w.Archived), count(w.Segments-w.Archived))))
 	}
+	switch b := w.Backups; {
+	case b.Bytes > 0:
+		rows = append(rows, row("Backup", fmt.Sprintf("the newest in the bucket is %s old, and has %s; one is saved every %s", span(b.AgeSeconds), size(b.Bytes), span(b.EverySeconds))))
+	case b.EverySeconds > 0:
+		rows = append(rows, row("Backup", "none is in the bucket yet; one is saved every "+span(b.EverySeconds)))
+	}
 	if w.Missing > 0 {
 		rows = append(rows, row("Missing", fmt.Sprintf("%s segments, with %s events, are not in the bucket", count(w.Missing), count(w.MissingEvents))))
 	}

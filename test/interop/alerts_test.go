@@ -173,6 +173,14 @@ var faults = map[string]func(*watched){
 		w.fires(func() { bucket.SetFault(fakebucket.Refuse(http.StatusForbidden, "AccessDenied")) }, "WindowUpkeepFails")
 		w.fires(func() { w.silent.Store(true) }, "FeedStalled")
 	},
+	"backups": func(w *watched) {
+		n, bucket := w.nodeWithBucket()
+		n.Env = append(n.Env, "DRIFTWOOD_BACKUP_EVERY=5s")
+		w.start(100)
+		w.fires(func() {
+			bucket.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/_backups/") }))
+		}, "BackupOld")
+	},
 	"replays": func(w *watched) {
 		n, bucket := w.nodeWithBucket()
 		w.start(100)

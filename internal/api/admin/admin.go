@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/system/hold"
 )
 
 // ErrClusterExists makes a request to create the cluster succeed, with a caveat.
@@ -30,8 +31,9 @@ var ErrClusterExists = errors.New("the cluster exists already, so nothing was ch
 type Operator interface {
 	// InitCluster creates the cluster from the nodes that this one was told to join, or gives ErrClusterExists.
 	InitCluster(context.Context) error
-	// SkipRecovery lets a restarted voter vote without hearing from a dead one.
-	SkipRecovery() error
+	// Wait is what keeps this node from starting. SkipRecovery ends that, if it has the name or that is "".
+	Wait() hold.Wait
+	SkipRecovery(name string) (hold.Wait, error)
 	// Questions and Answer also work while this node is elected, and waits for an answer before it leads.
 	Questions(context.Context) ([]control.Question, error)
 	Answer(context.Context, control.Answer) error
@@ -69,6 +71,8 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) (metrics htt
 		"GET /admin/cluster":                cluster,
 		"GET /admin/cluster/health":         a.health,
 		"GET /admin/cluster/reach":          a.reach,
+		"GET /admin/cluster/wait":           func(*web.Call) any { return wire.Wait(a.Operator.Wait()) },
+		"POST /admin/cluster/admit-cursors": a.admitCursors,
 		"POST /admin/cluster/init":          a.initCluster,
 		"POST /admin/cluster/skip-recovery": a.skipRecovery,
 		"POST /admin/cluster/adopt-archive": a.adoptArchive,

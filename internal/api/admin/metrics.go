@@ -57,6 +57,8 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("cluster_unrewritten_seconds", "The age of the oldest event that is in no segment.", c.Window.WaitingSeconds, nil)
 	gauge("cluster_window_problems", "Failing tasks of rewriting, archiving or erasing.", float64(len(c.Window.Problems)), nil)
 	gauge("cluster_redactions_unerased", "Redactions whose bytes are still being erased.", float64(c.Window.Redactions-c.Window.Erased), nil)
+	gauge("cluster_backup_interval_seconds", "How often a backup is saved in the bucket; 0 if never.", c.Window.Backups.EverySeconds, nil)
+	gauge("cluster_backup_age_seconds", "The age of the newest, or how long the relay has run without one.", c.Window.Backups.AgeSeconds, nil)
 	gauge("cluster_accounts", "Accounts on all hosts.", float64(c.Accounts), nil)
 	gauge("cluster_accounts_marked", "Accounts that await a check against their host.", float64(c.Marked), nil)
 	gauge("cluster_accounts_held", "Accounts that are over their host's limit.", float64(c.Held), nil)

@@ -53,6 +53,7 @@ func describeWindow(s *control.ClusterStatus) wire.Window {
 	return wire.Window{
 		Rewritten: s.Bounds.PastJumps(s.Bounds.Rewritten), Segments: w.Segments, Events: w.Events - w.MissingEvents, Missing: w.Missing, MissingEvents: w.MissingEvents, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
 		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems, Lost: wire.Seqs(w.Lost), UnknownFiles: w.Unknown.Files, UnknownBytes: w.Unknown.Bytes,
+		Backups: wire.Backups{EverySeconds: w.Backups.Every.Seconds(), AgeSeconds: w.Backups.Age.Seconds(), Bytes: w.Backups.Bytes}, AwaitsAdoption: w.AwaitsAdoption,
 		ParkedUnavailable: w.ParkedUnavailable, ReplacedFiles: w.Replaced.Files, ReplacedBytes: w.Replaced.Bytes,
 		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased - min(w.Revocable, s.Bounds.Redactions.Erased), Erasing: w.Erasing, Unerasable: w.Unerasable,
 	}

@@ -87,4 +87,27 @@ type Node struct {
 type NodeChange struct {
 	Node string `json:"node"`
 	Undo bool   `json:"undo,omitempty"`
+	// OneCopy lets a drain leave a single store.
+	OneCopy bool `json:"oneCopy,omitempty"`
+}
+
+// Wait is what keeps a node from starting. It can be ended only if it has a SkipIf, which an operator must know to be so.
+type Wait struct {
+	Name   string `json:"name,omitempty"`
+	For    string `json:"for,omitempty"`
+	SkipIf string `json:"skipIf,omitempty"`
+}
+
+// Skipped names the wait that was ended.
+type Skipped struct {
+	Success string `json:"success"`
+	Wait
+}
+
+// Backups are those that the relay saves in its bucket.
+type Backups struct {
+	EverySeconds float64 `json:"everySeconds"`
+	// AgeSeconds is that of the newest or, if Bytes is 0, how long the relay has run without one.
+	AgeSeconds float64 `json:"ageSeconds"`
+	Bytes      int64   `json:"bytes"`
 }

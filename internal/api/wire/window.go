@@ -13,6 +13,9 @@ type Window struct {
 	// WaitingSeconds is the age of the oldest event that is in no segment yet.
 	WaitingSeconds float64  `json:"waitingSeconds"`
 	Problems       []string `json:"problems,omitempty"`
+	Backups        Backups  `json:"backups,omitzero"`
+	// AwaitsAdoption is set while the relay cannot know that no other needs its bucket.
+	AwaitsAdoption bool `json:"awaitsAdoption,omitempty"`
 	// Lost spans the events at which rewriting has stopped, because no store has them, or else those that the archive lacks.
 	Lost Seqs `json:"lost,omitzero"`
 	// Missing counts the segments that the archive lacks. Events leaves theirs out.

@@ -160,6 +160,8 @@ type Policy struct {
 type NodeChange struct {
 	Node model.NodeID
 	Undo bool
+	// OneCopy lets a drain leave a single store.
+	OneCopy bool `cbor:",omitempty"`
 }
 
 // ClusterStatus is the leader's picture of the cluster.

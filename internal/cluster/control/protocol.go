@@ -235,6 +235,7 @@ type Bounds struct {
 	// Jumps lists, in order, every hole in the seqs above Unrecorded. Older ones date from version 1, or were too many.
 	Jumps      []model.Jump `cbor:",omitempty"`
 	Restored   model.Seq    `cbor:",omitempty"` // the head at the last restore
+	Admitted   model.Seq    `cbor:",omitempty"` // an operator lets the cursors in the jumps up to here go on
 	Unrecorded model.Seq    `cbor:",omitempty"`
 	Dating     model.Dating `cbor:"Untimed,omitzero"`
 	// NextMicros is above the time of every op, and no later op has a lower one. A leader before Version6 gives none.

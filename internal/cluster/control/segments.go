@@ -182,9 +182,6 @@ type Sightings struct {
 	Seqs    []model.Seq
 }
 
-// SendState gives the leader's whole state, in parts, for a backup. The first is empty if the relay will not keep the files that this lists.
-var SendState = rpc.Stream[None, []byte]{Name: "sequencer.SendState", Lane: rpc.Bulk}
-
 // Calls that concern lost events.
 var (
 	// FilesKnown fails until the stores and the archive have told this leader what they hold. Before that, nothing counts as lost.
@@ -226,7 +223,10 @@ type WindowStatus struct {
 	// Lost spans the events at which rewriting has stopped, because no store has them.
 	Lost model.SeqRange `cbor:",omitzero"`
 	// Unknown files are kept because another history wrote them, and Replaced ones because a backup names them.
-	Unknown, Replaced FileCount `cbor:",omitzero"`
+	Unknown, Replaced FileCount    `cbor:",omitzero"`
+	Backups           BackupStatus `cbor:",omitzero"`
+	// AwaitsAdoption is set while AdoptArchive has something to do.
+	AwaitsAdoption bool `cbor:",omitempty"`
 	// ParkedUnavailable counts the extents with no copy on a live store that hold only parked commits.
 	ParkedUnavailable int `cbor:",omitempty"`
 	// Erasing says what the erasure of redacted events waits for, if any is under way.

@@ -6,6 +6,16 @@ const LeastTimeCursor = 1e15
 // EmptyLogTime stands for the NextMicros of a log with no event. It is before any, and is still a time for a client that goes back from it.
 const EmptyLogTime = 1.1e15
 
+// AdmitsTime reports whether a time lies in a jump whose cursors an operator has admitted.
+func (b *Bounds) AdmitsTime(micros int64) bool {
+	for _, j := range b.Jumps {
+		if j.Next <= b.Admitted && micros > j.FromMicros && micros < j.UntilMicros {
+			return true
+		}
+	}
+	return false
+}
+
 // Undoing reports whether the relay has gone back past a time, so that a consumer with that cursor may have
 // events which this log lacks. Onward is the time from which it misses none of this log's.
 func (b *Bounds) Undoing(micros int64) (onward int64, undone bool) {

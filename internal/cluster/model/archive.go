@@ -33,6 +33,8 @@ type ArchiveStatus struct {
 	Contested bool `cbor:",omitempty"`
 	// Branch is the Contest's, and Inherited that of the state from which the relay last went on after a loss.
 	Branch, Inherited uint64 `cbor:",omitempty"`
+	// BackupDue asks a store to save one in the bucket.
+	BackupDue bool `cbor:",omitempty"`
 	// Paused keeps all segments on the stores.
 	Paused  bool   `cbor:"Held,omitempty"`
 	Warning string `cbor:",omitempty"`

@@ -95,6 +95,7 @@ func decideRestored(self Peer, peers []Peer) (Step, hold.Wait) {
 		return Wait, hold.Wait{For: fmt.Sprintf("this node was restored, and waits for %s, which was restored too, to set its state aside", rivals)}
 	case silent != "":
 		return Wait, hold.Wait{
+			Name:   hold.LostNodes,
 			For:    fmt.Sprintf("this node was restored, and waits to hear from %s that it has no state: start it with this program", silent),
 			SkipIf: "that node is lost for good",
 		}

@@ -5,6 +5,7 @@
 //	PREFIX/CLUSTER/.lifetime                 for how long any history keeps an event, at most
 //	PREFIX/CLUSTER/.ruled-BRANCH             the stamp of a branch's last ruling
 //	PREFIX/CLUSTER/.stamp-NODE               by which other nodes see that they look at the same place as a store
+//	PREFIX/CLUSTER/_backups/TIME.partN       a backup that the relay has saved, which is whole once TIME.json is there
 //	PREFIX/CLUSTER/_rulings/BRANCH-...       some takedowns, bans, redactions and decisions on hosts: see RulingsObject
 //	PREFIX/CLUSTER/LAST-ID-HISTORY.segment   in the order of their seqs; an empty one is a plug
 //	PREFIX/CLUSTER/LAST-ID-HISTORY.records   a file of kept records, behind all of those
@@ -185,14 +186,14 @@ func (a *Archive) names(through model.Seq, splits []model.Seq) bucket.Names {
 }
 
 // Purge removes what a bucket with versioning keeps of the deleted segments up to a seq, if unused picks them.
-// Without an end it also removes what is kept of the merged objects of rulings.
+// Without an end it also removes what is kept of the merged objects of rulings, and of old backups.
 func (a *Archive) Purge(ctx context.Context, through model.Seq, splits []model.Seq, unused func([]model.Segment) ([]model.Segment, error)) error {
 	return a.Bucket.Purge(ctx, a.names(through, splits), func(names []string) (retired []string, err error) {
 		var deleted []model.Segment
 		for _, name := range names {
 			if s, ours := a.parse(name); ours {
 				deleted = append(deleted, s)
-			} else if strings.HasPrefix(name, a.rulingsFolder()) { // it was merged into another
+			} else if strings.HasPrefix(name, a.rulingsFolder()) || strings.HasPrefix(name, a.backupsFolder()) {
 				retired = append(retired, name)
 			}
 		}

@@ -1,51 +1,142 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/leading"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// noteTime is ample for an entry to be committed, unless the voters' disks are full.
-const noteTime = 10 * time.Second
+const (
+	// noteTime is ample for an entry to be committed, unless the voters' disks are full.
+	noteTime = 10 * time.Second
+	// backupRetry is the longest pause after a store has fallen silent amid a backup.
+	backupRetry = time.Minute
+)
 
-func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, control.None]) error {
-	return s.mainDesk().run(ctx, func(ctx context.Context, o *leadership) error {
-		noted := o.noteBackup(ctx)
-		if err := o.Raft.Barrier(ctx); err != nil {
-			return err
-		}
-		snapshot, err := o.State.Snapshot()
-		if err != nil {
-			return err
-		}
-		defer snapshot.Close()
-		out := pipeWriter{ctx, caller}
-		if !noted || !o.noteBackup(ctx) { // again, for the files that were begun meanwhile
-			if _, err := out.Write([]byte{}); err != nil {
-				return err
-			}
-		}
-		_, err = snapshot.WriteTo(out)
-		return err
-	})
+// backups gives out copies of the state, and has one store at a time save one in the bucket.
+type backups struct {
+	*leading.Term
+	every, rewriteAfter time.Duration
+
+	mu        sync.Mutex
+	calls     int       // of the store that is saving one
+	idleUntil time.Time // that store may be between two calls
 }
 
-// noteBackup reports whether the files that the state now lists will be kept for one retention.
-func (o *leadership) noteBackup(ctx context.Context) bool {
-	if !o.State.Summary().View.Reached(model.Version8) {
+func (s *Service) handleBackupCalls() {
+	d := leadersDesk(s, func(o *leadership) *backups { return o.backups })
+	control.SendState.Handle(s.Net, s.stateSender(false))
+	control.SendStateForBucket.Handle(s.Net, s.stateSender(true))
+	serve(d, control.BeginBackup, (*backups).begin)
+	serve(d, control.AwaitArchived, (*backups).awaitArchived)
+	serve(d, control.FinishBackup, (*backups).finish)
+}
+
+func (s *Service) stateSender(forBucket bool) func(context.Context, *rpc.Pipe[[]byte, control.None]) error {
+	return func(ctx context.Context, caller *rpc.Pipe[[]byte, control.None]) error {
+		return s.mainDesk().run(ctx, func(ctx context.Context, o *leadership) error { return o.backups.sendState(ctx, caller, forBucket) })
+	}
+}
+
+func (b *backups) due() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.isDue()
+}
+
+func (b *backups) isDue() bool {
+	return b.calls == 0 && time.Now().After(b.idleUntil) && b.MayDate() && plan.BackupDue(b.State.Summary(), b.every, b.Now())
+}
+
+func (b *backups) begin(context.Context, *control.None) (*model.SavedBackup, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.isDue() {
+		return nil, control.ErrTaskOver
+	}
+	b.idleUntil = time.Now().Add(min(b.every, backupRetry))
+	return &model.SavedBackup{Micros: b.Now().UnixMicro(), Erased: b.State.Summary().Bounds.Redactions.Erased}, nil
+}
+
+// occupy keeps other stores from beginning one until a while after the call has ended.
+func (b *backups) occupy() (end func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.calls++
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.calls, b.idleUntil = b.calls-1, time.Now().Add(min(b.every, backupRetry))
+	}
+}
+
+// awaitArchived lets the newest backup restore from the bucket alone. If events are stuck on the stores, one that lacks them is better than none.
+func (b *backups) awaitArchived(ctx context.Context, none *control.None) (*control.None, error) {
+	defer b.occupy()()
+	head := b.State.Summary().Head
+	archived := func() bool {
+		bounds := b.State.Summary().Bounds
+		for oldest := range b.State.SegmentsOf(storage.OnStores, 0) {
+			return oldest.After >= bounds.BeforeJumps(head)
+		}
+		return bounds.PastJumps(bounds.Spent()) >= head
+	}
+	for until := time.Now().Add(2*cmp.Or(b.rewriteAfter, time.Minute) + time.Minute); !archived() && time.Now().Before(until); {
+		if !wait.Sleep(ctx, leading.TickInterval/4) {
+			return nil, ctx.Err()
+		}
+	}
+	return none, nil
+}
+
+func (b *backups) finish(ctx context.Context, saved *model.SavedBackup) (*control.None, error) {
+	_, err := b.Commit(ctx, &state.Command{Segment: &state.SegmentChange{Saved: saved}})
+	return &control.None{}, err
+}
+
+func (b *backups) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, control.None], forBucket bool) error {
+	if forBucket {
+		defer b.occupy()()
+	}
+	noted := b.note(ctx, forBucket)
+	if err := b.Raft.Barrier(ctx); err != nil {
+		return err
+	}
+	snapshot, err := b.State.Snapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	out := pipeWriter{ctx, caller}
+	if !noted || !b.note(ctx, forBucket) { // again, for the files that were begun meanwhile
+		if _, err := out.Write([]byte{}); err != nil {
+			return err
+		}
+	}
+	_, err = snapshot.WriteTo(out)
+	return err
+}
+
+// note reports whether the files that the state now lists will be kept for one retention.
+func (b *backups) note(ctx context.Context, forBucket bool) bool {
+	if !b.State.Summary().View.Reached(model.Version8) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, noteTime)
 	defer cancel()
-	_, err := o.Commit(ctx, &state.Command{Segment: &state.SegmentChange{Backup: true}})
+	_, err := b.Commit(ctx, &state.Command{Segment: &state.SegmentChange{Backup: !forBucket, BackupInBucket: forBucket}})
 	return err == nil
 }
 

@@ -12,7 +12,7 @@ func TestABackupThatNobodyReadsEndsWithTheTerm(t *testing.T) {
 	r := newRig(t, Config{})
 	stuck := make(chan struct{})
 	go func() {
-		_ = r.sendState(t.Context(), &rpc.Pipe[[]byte, control.None]{Send: func(*[]byte) error {
+		_ = r.stateSender(false)(t.Context(), &rpc.Pipe[[]byte, control.None]{Send: func(*[]byte) error {
 			stuck <- struct{}{}
 			<-t.Context().Done()
 			return t.Context().Err()

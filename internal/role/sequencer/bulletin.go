@@ -51,6 +51,7 @@ func (o *leadership) keepBulletin() leading.Duty {
 		return nil
 	}), leading.OneIn(3, func() error {
 		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keeping.Warning()
+		next.archive.BackupDue = o.backups.due()
 		next.archive.Warning = strings.Join(model.Without([]string{o.start.Warning(), next.archive.Warning}, ""), "; ")
 		return nil
 	}), func() error {

@@ -26,6 +26,7 @@ func (s *Service) handleCalls() {
 	s.handleOperatorCalls()
 	s.handleWindowCalls()
 	s.handleKeepingCalls()
+	s.handleBackupCalls()
 }
 
 func (s *Service) handleOrderingCalls() {
@@ -98,6 +99,9 @@ func (s *Service) handleHostCalls() {
 
 func (s *Service) handleOperatorCalls() {
 	serve(s.mainDesk(), control.GetStatus, (*leadership).status)
+	serve(s.mainDesk(), control.AdmitCursors, func(o *leadership, ctx context.Context, none *control.None) (*control.None, error) {
+		return none, o.start.AdmitCursors(ctx)
+	})
 	nodes := leadersDesk(s, func(o *leadership) *members.Leader { return o.members })
 	serve(nodes, control.Drain, (*members.Leader).Drain)
 	serve(nodes, control.Remove, (*members.Leader).Remove)

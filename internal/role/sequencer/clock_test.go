@@ -63,7 +63,8 @@ func TestOnlyAnOperatorLetsTheSeqRunAheadOfTheTime(t *testing.T) {
 	require.NoError(t, err)
 	r.restart()
 	r.awaitHold("the seq is ahead of the time until")
-	require.NoError(t, r.Holds.Skip())
+	_, err = r.Holds.Skip("seq-ahead")
+	require.NoError(t, err)
 	require.Greater(t, r.head(), ahead.FirstSeq)
 }
 
@@ -95,7 +96,7 @@ func TestAHostOrAnOperatorBearsOutTheClockWhileTheDirectoryIsAway(t *testing.T) 
 	var hostsTell atomic.Bool
 	r := newRig(t, hostsWith(time.Now, &hostsTell))
 	r.directory.do(func() { r.directory.cut = true })
-	for _, bearOut := range []func(){func() { require.NoError(t, r.Holds.Skip()) }, func() { hostsTell.Store(true) }} {
+	for _, bearOut := range []func(){func() { _, err := r.Holds.Skip(""); require.NoError(t, err) }, func() { hostsTell.Store(true) }} {
 		r.restart()
 		r.awaitHold("the time is not proved")
 		bearOut()

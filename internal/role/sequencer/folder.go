@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,9 @@ type Contents struct {
 	Votes   bool   // its log names the node as a voter
 	Members []model.Node
 	Removed bool // its state says so of the node
+	// Head and Time are those of its state, which may be a little behind its log. Time is zero if it was never proved.
+	Head model.Seq
+	Time time.Time
 }
 
 // Inspect changes no state, and makes none.
@@ -44,7 +48,12 @@ func Inspect(dir string, self model.NodeID) (c Contents, err error) {
 		return c, err
 	}
 	summary := machine.Summary()
-	return Contents{Entries: stored.Committed(machine.Applied()), Votes: stored.Votes(self), Members: summary.View.Nodes, Removed: summary.WasRemoved(self)}, machine.Close()
+	c = Contents{Entries: stored.Committed(machine.Applied()), Votes: stored.Votes(self), Members: summary.View.Nodes, Removed: summary.WasRemoved(self)}
+	c.Head = summary.Head
+	if summary.Clocks.Micros != 0 {
+		c.Time = time.UnixMicro(summary.Clocks.Micros)
+	}
+	return c, machine.Close()
 }
 
 // Exists reports whether dir has a log or a state, which may be empty.

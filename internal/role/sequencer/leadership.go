@@ -36,6 +36,7 @@ type leadership struct {
 	upkeep     *upkeep.Leader
 	keeping    *keeping.Leader
 	replays    *replays
+	backups    *backups
 
 	beats        *beats
 	metrics      *metrics
@@ -117,6 +118,7 @@ func (s *Service) addServingJobs(o *leadership) {
 	o.upkeep.Stores = o.stores
 	o.keeping = &keeping.Leader{Term: o.Term, Upkeep: o.upkeep, Stay: o.stay, Listed: &o.listed}
 	o.replays = &replays{Term: o.Term, upkeep: o.upkeep, accounts: o.identities.DescribeAccounts}
+	o.backups = &backups{Term: o.Term, every: s.BackupEvery, rewriteAfter: s.RewriteAfter}
 	o.beats = &beats{o: o, first: time.Now()}
 }
 

@@ -89,6 +89,8 @@ type Config struct {
 	RepairAfter time.Duration
 	// RewriteAfter is how old events are when they are rewritten into segments; 0 means the default.
 	RewriteAfter time.Duration
+	// BackupEvery is how often a backup is saved in the bucket, or 0 for never.
+	BackupEvery time.Duration
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
@@ -134,7 +136,6 @@ func Open(cfg Config) (*Service, error) {
 	s := &Service{Config: cfg, state: machine, raft: raft, contacts: liveness.NewMonitor(time.Now())}
 	s.metrics = newMetrics(s)
 	s.handleCalls()
-	control.SendState.Handle(s.Net, s.sendState)
 	identities.HandleNearQueries(s.Net, machine, s.Control.Now)
 	cfg.Net.Report(signs{s.contacts, raft})
 	return s, nil

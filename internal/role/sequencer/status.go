@@ -48,6 +48,8 @@ func (o *leadership) countStatus(behind []model.NodeID) *control.ClusterStatus {
 	status.Import = o.identities.ImportStatus()
 	status.Kept = o.upkeep.Age(summary)
 	status.Window, status.LiveRate = o.upkeep.Status(), summary.LiveRate
+	status.Window.Backups = plan.Backups(summary, o.backups.every, o.Now())
+	status.Window.AwaitsAdoption = summary.Contest != (model.Contest{}) || summary.Replaced.Unvouched
 	status.Window.Problems = append(status.Window.Problems, model.Without([]string{retentionWarning(summary), o.start.Warning(), o.keeping.Warning()}, "")...)
 	hosts := o.State.SumHosts()
 	status.Accounts, status.Marked, status.Held = hosts.Accounts, hosts.Marked, hosts.Held

@@ -4,6 +4,7 @@ package hold
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -14,8 +15,13 @@ import (
 // interval is the pause between two looks.
 const interval = 100 * time.Millisecond
 
+// These waits are for machines that a restore may have lost.
+const LostNodes, LostStores = "lost-nodes", "lost-stores"
+
 // Wait is what keeps a node from its next step. The zero value is nothing.
 type Wait struct {
+	// Name is how an operator names it, so as to end no other. Each that has a SkipIf has one.
+	Name string
 	// For says what is awaited, and how to bring it about.
 	For string
 	// SkipIf is what an operator must know to be so, to end the wait. Without it nobody can.
@@ -26,7 +32,7 @@ func (w Wait) Error() string {
 	if w.SkipIf == "" {
 		return w.For
 	}
-	return w.For + "; or, if " + w.SkipIf + ", run driftwood cluster skip-recovery --yes on this node"
+	return w.For + "; or, if " + w.SkipIf + ", run driftwood cluster skip-recovery " + w.Name + " --yes on this node"
 }
 
 // Board shows a node's present wait. It is safe for concurrent use, by one caller of Until at a time.
@@ -79,17 +85,27 @@ func (b *Board) Shown() error {
 // ErrNoWait is Skip's answer while nothing is shown.
 var ErrNoWait = errors.New("this node waits for nothing that can be skipped")
 
-// Skip ends the wait that is shown, and no other. If that cannot be skipped, it is the error.
-func (b *Board) Skip() error {
+// Refuses says why an operator cannot end the wait by a name, or by none if that is "".
+func (w Wait) Refuses(name string) error {
+	switch {
+	case w == Wait{}:
+		return ErrNoWait
+	case w.SkipIf == "":
+		return w
+	case name != "" && name != w.Name:
+		return fmt.Errorf("this node's wait is not %.40q, but this: %w", name, w)
+	}
+	return nil
+}
+
+// Skip ends the wait that is shown, and no other, unless that Refuses the name.
+func (b *Board) Skip(name string) (ended Wait, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	switch {
-	case b.shown == Wait{}:
-		return ErrNoWait
-	case b.shown.SkipIf == "":
-		return b.shown
+	if err := b.shown.Refuses(name); err != nil {
+		return Wait{}, err
 	}
 	b.skipped = b.shown
-	b.Log.Warn("an operator has ended a wait", "for", b.shown.For)
-	return nil
+	b.Log.Warn("an operator has ended a wait", "name", b.shown.Name, "for", b.shown.For)
+	return b.shown, nil
 }

@@ -3,6 +3,7 @@
 package backfill
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -138,6 +139,42 @@ func TestAnErasureReachesTheFilesOfEveryBackupAndLeavesTheirOtherRecords(t *test
 				w.restore(backups[which])
 				require.Zero(w.t, w.heldRecords(culprit))
 			})
+		})
+	}
+}
+
+// The leaver's host gives no export, so its records can come only from the files that the backup names.
+func TestABackupThatTheRelaySavedKeepsItsRecordsAndLosesThoseThatAreErased(t *testing.T) {
+	for _, redacts := range []bool{false, true} {
+		t.Run(fmt.Sprint("redacts=", redacts), func(t *testing.T) {
+			w := newWorld(t)
+			w.withLeaver(func() { w.startWithBucket(1, "DRIFTWOOD_BACKUP_EVERY=1m") })
+			relay, culprit := w.nodes[0], w.accounts[1]
+			time.Sleep(3 * time.Minute)
+			before := time.Now().UTC().Format(time.RFC3339)
+			w.accounts[2].purge()
+			w.restart() // a start sweeps the bucket
+			relay.GiveWord(t)
+			time.Sleep(2 * time.Minute)
+			if redacts {
+				relay.Do(t, "accounts", "redact", culprit.DID, "--yes")
+				culprit.hidden = true
+				require.Zero(t, w.heldRecords(culprit))
+			}
+
+			relay.Kill()
+			require.NoError(t, os.RemoveAll(relay.Data))
+			_, err := harness.Run(t, relay.Env, "restore", "--latest", "--before", before, "--data", relay.Data)
+			require.NoError(t, err)
+			relay.Start(t)
+			relay.Do(t, "cluster", "finish-restore", "--yes")
+			time.Sleep(3 * time.Minute)
+			w.requireFirstAnswer()
+			if redacts {
+				require.Zero(t, w.heldRecords(culprit))
+			} else {
+				require.NotContains(t, relay.Output(), "imported again")
+			}
 		})
 	}
 }

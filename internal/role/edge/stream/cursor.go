@@ -45,11 +45,15 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	if stranded && jump.After == 0 && c.hub.ContinueExpired {
 		stranded, expired = false, true
 	}
+	if stranded && jump.Next <= bounds.Admitted { // noteDoubt tells it
+		stranded, after = false, bounds.Onward(jump)
+		expired = after < bounds.Trimmed
+	}
 	onward, undone := c.undoing(bounds)
 	switch {
 	case err != nil:
 		return err
-	case undone && !c.hub.ContinueExpired:
+	case undone && !c.hub.ContinueExpired && !bounds.AdmitsTime(c.Cursor.Value):
 		return &streamError{"OutdatedCursor", fmt.Sprintf("this relay has gone back to before the time %d, and lost what it had sent since; go on from the time %d", c.Cursor.Value, onward)}
 	case stranded:
 		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d; go on from cursor %d", c.Cursor.Value, jump.After, jump.Next, bounds.Onward(jump))}

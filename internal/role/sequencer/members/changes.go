@@ -39,12 +39,18 @@ func (l *Leader) Drain(ctx context.Context, change *control.NodeChange) (*contro
 		return nil, fmt.Errorf("node %s: %w", change.Node, control.ErrNotFound)
 	}
 	n.Draining, n.WrittenOff = !change.Undo, !change.Undo && n.Down
-	if n.Draining {
-		if reason := plan.Indispensable(view, n); reason != "" {
+	command := &state.Command{SetNodes: []model.Node{n}}
+	if reason := plan.Indispensable(view, n); n.Draining && reason != "" {
+		switch {
+		case !view.Reached(model.Version8) || !plan.LeavesOneStore(view, n):
 			return nil, fmt.Errorf("%w: without %s %s; add a node first", control.ErrUnsafe, n.Addr, reason)
+		case !change.OneCopy:
+			const advice = "add a node first or, to keep one copy of each event, which is then lost with that disk, add --yes"
+			return nil, fmt.Errorf("%w: without %s %s; %s", control.ErrUnsafe, n.Addr, reason, advice)
 		}
+		command.OneCopy = true
 	}
-	_, err := l.Commit(ctx, &state.Command{SetNodes: []model.Node{n}})
+	_, err := l.Commit(ctx, command)
 	return &control.None{}, err
 }
 

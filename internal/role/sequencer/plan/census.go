@@ -69,6 +69,12 @@ func CountCopies(view *model.View, kinds iter.Seq[catalog.Kind], now time.Durati
 	return census
 }
 
+// LeavesOneStore reports whether a node could go if one copy of each event were enough, and all other stores but one are leaving too.
+func LeavesOneStore(view *model.View, leaving model.Node) bool {
+	staying := model.Count(view.Nodes, func(n model.Node) bool { return n.ID != leaving.ID && n.Roles.Has(model.Store) && !n.Draining })
+	return staying == 1 && Indispensable(&model.View{SyncCopies: 1, Nodes: view.Nodes}, leaving) == ""
+}
+
 // Indispensable says what the cluster would lack without a node, or "".
 func Indispensable(view *model.View, leaving model.Node) string {
 	if Superseded(view, leaving) {

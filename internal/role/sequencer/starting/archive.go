@@ -22,10 +22,12 @@ const archiveTimeout, archiveRetry = 5 * time.Second, 500 * time.Millisecond
 
 var (
 	waitForArchive = hold.Wait{
+		Name:   "bucket",
 		For:    "the archive cannot be read, and may show that this state is out of date: see the log for why",
 		SkipIf: "the relay has not run since on another copy of this state, and any takedowns, bans or redactions that this state lacks may stay undone until the archive can be read",
 	}
 	waitForOperator = hold.Wait{
+		Name:   "later-history",
 		For:    "the archive names a later history, so the relay has run since on a copy or a backup of this state: stop this node, and delete its sequencer/",
 		SkipIf: "this is the one to go on, the other is stopped for good, and its takedowns, bans and redactions may apply here",
 	}

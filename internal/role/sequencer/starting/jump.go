@@ -3,11 +3,13 @@ package starting
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -100,11 +102,25 @@ func (l *Leader) leastSeq(vouched bool) (least model.Seq, archived sighting, err
 			return hold.Wait{}
 		}
 		return hold.Wait{
+			Name:   "seq-ahead",
 			For:    "the seq is ahead of the time until " + due.UTC().Format(time.DateTime) + " UTC, and a jump must pass it: correct the clocks, or wait",
 			SkipIf: "the time is right, and you will take a new backup and give up all earlier ones",
 		}
 	})
 	return least, archived, err
+}
+
+// AdmitCursors answers control.AdmitCursors.
+func (l *Leader) AdmitCursors(ctx context.Context) error {
+	s := l.State.Summary()
+	switch {
+	case !s.View.Reached(model.Version8):
+		return fmt.Errorf("%w: upgrade every node first", control.ErrUnsafe)
+	case len(s.Jumps) == 0:
+		return fmt.Errorf("%w: the seq has never jumped, so no cursor is refused for that", control.ErrUnsafe)
+	}
+	_, err := l.Commit(ctx, &state.Command{AdmitCursors: s.Jumps[len(s.Jumps)-1].Next})
+	return err
 }
 
 // DrawHistory names a history that begins at a seq.

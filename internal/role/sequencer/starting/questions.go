@@ -233,7 +233,7 @@ func (l *Leader) awaitAnswers() error {
 		}
 		text, err := asking.next(ctx)
 		if err != nil {
-			return hold.Wait{For: "the rulings of moved relays and copies cannot be read: " + err.Error(), SkipIf: waitForRulings.SkipIf}
+			return hold.Wait{Name: waitForRulings.Name, For: "the rulings of moved relays and copies cannot be read: " + err.Error(), SkipIf: waitForRulings.SkipIf}
 		}
 		return hold.Wait{For: text}
 	})

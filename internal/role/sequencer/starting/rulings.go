@@ -23,6 +23,7 @@ import (
 const recoveryTime = 15 * time.Second
 
 var waitForRulings = hold.Wait{
+	Name:   "rulings",
 	For:    "the archive cannot be read, and may have later takedowns, bans or redactions: give the stores their --archive, or see their logs for why",
 	SkipIf: "none was made after this state, or they may stay undone until the archive can be read",
 }
@@ -53,6 +54,7 @@ func (l *Leader) recoverRulings() error {
 		}
 		if addrs := l.silentKeepers(summary, answers); len(addrs) > 0 && !read {
 			return hold.Wait{
+				Name:   hold.LostStores,
 				For:    "a store does not answer, and may have later takedowns, bans or redactions: start " + strings.Join(addrs, ", "),
 				SkipIf: "each of those is lost for good, or they may stay undone until it returns",
 			}

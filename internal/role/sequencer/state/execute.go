@@ -54,6 +54,9 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Assign != nil:
 		m.hosts.Assign(c.Assign)
 	case c.SetNodes != nil:
+		if c.OneCopy {
+			m.ledger.Totals.SyncCopies = 1
+		}
 		m.members.SetNodes(c.SetNodes)
 	case c.RemoveNode != nil:
 		m.members.Remove(c.RemoveNode)
@@ -102,6 +105,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.rejectRulings(*c.Reject)
 	case c.Answered != 0:
 		m.ledger.Totals.Answered = c.Answered
+	case c.AdmitCursors != 0:
+		m.ledger.Totals.Admitted = max(m.ledger.Totals.Admitted, c.AdmitCursors)
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:

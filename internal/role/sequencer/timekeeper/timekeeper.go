@@ -35,6 +35,7 @@ const (
 )
 
 var waitForTime = hold.Wait{
+	Name:   "time",
 	For:    "the time is not proved, since no two of a voter's clock, the directory and the hosts agree: set the clocks, or mend the network",
 	SkipIf: "this node's clock is right",
 }

@@ -53,7 +53,7 @@ func (l *Ledger) Reached(version model.ClusterVersion) bool { return l.ClusterVe
 func (l *Ledger) Upgraded() bool { return l.ClusterVersion() >= model.Version2 }
 
 func (l *Ledger) Bounds() control.Bounds {
-	return control.Bounds{Trimmed: l.Totals.Trimmed, Head: l.Totals.Head, Jumps: l.Totals.Jumps, Restored: l.Totals.RestoredHead, Unrecorded: l.Totals.UpgradedAfter, NextMicros: l.Totals.NextMicros, Dating: l.Totals.Dating, TrimmedMicros: l.Totals.TrimmedMicros, Rewritten: l.Totals.Rewritten, Redactions: l.Totals.Redactions}
+	return control.Bounds{Trimmed: l.Totals.Trimmed, Head: l.Totals.Head, Jumps: l.Totals.Jumps, Restored: l.Totals.RestoredHead, Admitted: l.Totals.Admitted, Unrecorded: l.Totals.UpgradedAfter, NextMicros: l.Totals.NextMicros, Dating: l.Totals.Dating, TrimmedMicros: l.Totals.TrimmedMicros, Rewritten: l.Totals.Rewritten, Redactions: l.Totals.Redactions}
 }
 
 // Totals is the state that changes with nearly every entry. Summaries hand copies out, so no item of its lists is edited.
@@ -105,6 +105,7 @@ type Totals struct {
 	Setback         Setback              `cbor:",omitzero"`  // the last; zero before Version6
 	RulingsSought   Setback              `cbor:",omitzero"`  // the last whose lost rulings have been asked for
 	Answered        model.Seq            `cbor:",omitempty"` // the Seq of the last that has asked about other branches; 0 before Version8
+	Admitted        model.Seq            `cbor:",omitempty"` // Bounds.Admitted; 0 before Version8
 	Unshown         model.SeqRange       `cbor:",omitzero"`  // the newest run of pieces
 	Moved           Moves                `cbor:",omitzero"`
 	Reissued        uint64               `cbor:",omitempty"` // how many unknown files have been given new ids

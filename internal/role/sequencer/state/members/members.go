@@ -97,7 +97,7 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 	if m.Reached(model.Version5) {
 		m.writeOffReplaced(joined)
 	}
-	// Only the removal of a node lowers this.
+	// Only an operator lowers this.
 	m.Totals.SyncCopies = max(m.Totals.SyncCopies, m.possibleSyncCopies())
 	m.Totals.ViewVersion = m.Totals.Applied
 	m.ReviewRetention(0)
@@ -133,11 +133,11 @@ func (m *Machine) writeOffReplaced(joined []model.Node) {
 	}
 }
 
-// possibleSyncCopies counts a store and its successor as one.
+// possibleSyncCopies counts a store and its successor as one. A store that drains brings back no second copy that was given up.
 func (m *Machine) possibleSyncCopies() int {
-	stores := 0
+	stores, shrinks := 0, m.Reached(model.Version8) && m.Totals.SyncCopies == 1
 	for _, n := range m.nodes {
-		if n.Roles.Has(model.Store) && !n.Replaced {
+		if n.Roles.Has(model.Store) && !n.Replaced && (!shrinks || !n.Draining) {
 			stores++
 		}
 	}

@@ -28,6 +28,10 @@ func (b Backup) Names(id model.ExtentID) bool { return id <= b.LastExtent }
 // Backups are the copies of the state whose files must stay. They need Version8.
 type Backups struct {
 	Newest Backup `cbor:",omitzero"`
+	// InBucket is the newest that the relay has begun to save itself. It is for a restore from the bucket alone, so the stores keep nothing for it.
+	InBucket Backup `cbor:",omitzero"`
+	// Saved is the newest of those that is whole.
+	Saved model.SavedBackup `cbor:",omitzero"`
 	// Start is the last that nothing vouched for, if the relay had a bucket. Its disk may be an image, whose original shares only the bucket.
 	Start Backup `cbor:",omitzero"`
 	// Unvouched is set from such a start until an operator says that no other relay needs the bucket.
@@ -38,8 +42,8 @@ type Backups struct {
 type ReplacedFile struct {
 	ID      model.ExtentID
 	History uint64 `cbor:",omitempty"` // in the name of its object
-	// Backup and Start are the At of those that name it, or 0.
-	Backup, Start time.Duration `cbor:",omitempty"`
+	// Backup, InBucket and Start are the At of those that name it, or 0.
+	Backup, InBucket, Start time.Duration `cbor:",omitempty"`
 	// Last is the seq of its newest event, if it has any.
 	Last model.Seq `cbor:",omitempty"`
 	// Redactions are those that it is free of.
@@ -98,7 +102,7 @@ func (m *Machine) loadReplaced() error {
 	)
 }
 
-func (f *ReplacedFile) isNamed() bool { return f.Backup != 0 || f.Start != 0 }
+func (f *ReplacedFile) isNamed() bool { return f.Backup != 0 || f.InBucket != 0 || f.Start != 0 }
 
 func (f *ReplacedFile) room() int64 {
 	if f.Backup == 0 {
@@ -120,7 +124,9 @@ func (r *replaced) set(file ReplacedFile) {
 }
 
 func (r *replaced) noteAge(file ReplacedFile) {
-	r.oldest = min(r.oldest, cmp.Or(file.Backup, file.Start), cmp.Or(file.Start, file.Backup))
+	for _, at := range []time.Duration{file.Backup, file.InBucket, file.Start} {
+		r.oldest = min(r.oldest, cmp.Or(at, r.oldest))
+	}
 }
 
 func (m *Machine) storeReplaced(file ReplacedFile) {
@@ -133,7 +139,9 @@ func (m *Machine) storeReplaced(file ReplacedFile) {
 	}
 }
 
-func (m *Machine) storeBackups(backups Backups) {
+func (m *Machine) changeBackups(change func(*Backups)) {
+	backups := m.replaced.Backups
+	change(&backups)
 	if backups != m.replaced.Backups {
 		m.replaced.Backups = backups
 		m.Write.Blind.Set(ledger.BackupsRow.Key(), codec.Marshal(&backups))
@@ -144,26 +152,19 @@ func (m *Machine) backupOfNow() Backup {
 	return Backup{At: max(m.Totals.Now, 1), LastExtent: m.Totals.LastExtent}
 }
 
-func (m *Machine) noteBackup() {
-	backups := m.replaced.Backups
-	backups.Newest = m.backupOfNow()
-	m.storeBackups(backups)
-}
-
-func (m *Machine) noteUnvouched() {
-	m.storeBackups(Backups{Newest: m.replaced.Newest, Start: m.backupOfNow(), Unvouched: true})
-}
-
 // vouch takes an operator's word that no other relay needs the bucket.
 func (m *Machine) vouch() {
-	m.storeBackups(Backups{Newest: m.replaced.Newest})
+	m.changeBackups(func(b *Backups) { b.Start, b.Unvouched = Backup{}, false })
 	m.forgetBackups(0, math.MaxInt64)
 }
 
-// noteReplaced comes with each file that leaves the lists before it has expired. One that never goes to the bucket needs no Start.
+// noteReplaced comes with each file that leaves the lists before it has expired. One that never goes to the bucket is kept only for an operator's backup.
 func (m *Machine) noteReplaced(file ReplacedFile, mayBeInBucket bool) {
 	if m.replaced.Newest.Names(file.ID) {
 		file.Backup = m.replaced.Newest.At
+	}
+	if mayBeInBucket && m.replaced.InBucket.Names(file.ID) {
+		file.InBucket = m.replaced.InBucket.At
 	}
 	if mayBeInBucket && m.replaced.Start.Names(file.ID) {
 		file.Start = m.replaced.Start.At
@@ -183,14 +184,14 @@ func (m *Machine) reissueReplaced(file ReplacedFile) model.ExtentID {
 
 // expireBackups forgets those that are older than the retention.
 func (m *Machine) expireBackups(retention time.Duration) {
-	cutoff, backups := m.Totals.Now-retention, m.replaced.Backups
-	if backups.Newest.At < cutoff {
-		backups.Newest = Backup{}
-	}
-	if backups.Start.At < cutoff {
-		backups.Start = Backup{}
-	}
-	m.storeBackups(backups)
+	cutoff := m.Totals.Now - retention
+	m.changeBackups(func(b *Backups) {
+		for _, backup := range []*Backup{&b.Newest, &b.InBucket, &b.Start} {
+			if backup.At < cutoff {
+				*backup = Backup{}
+			}
+		}
+	})
 	if m.replaced.oldest < cutoff {
 		m.forgetBackups(cutoff, cutoff)
 	}
@@ -203,6 +204,9 @@ func (m *Machine) forgetBackups(backupsBefore, startsBefore time.Duration) {
 		file := before
 		if file.Backup < backupsBefore {
 			file.Backup = 0
+		}
+		if file.InBucket < backupsBefore {
+			file.InBucket = 0
 		}
 		if file.Start < startsBefore {
 			file.Start = 0

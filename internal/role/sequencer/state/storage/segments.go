@@ -45,6 +45,9 @@ type SegmentChange struct {
 	Reissue model.ExtentID `cbor:",omitempty"`
 	// Backup comes before the state is copied for one, and Unvouched before the jump of a start that nothing vouches for. They need Version8.
 	Backup, Unvouched bool `cbor:",omitempty"`
+	// BackupInBucket is Backup for one that the relay saves itself, and Saved follows once that is whole. They need Version8.
+	BackupInBucket bool               `cbor:",omitempty"`
+	Saved          *model.SavedBackup `cbor:",omitempty"`
 	// RenewUnknown keeps the unknown files for one retention from now. It needs Version8.
 	RenewUnknown bool `cbor:",omitempty"`
 }
@@ -78,13 +81,19 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 		id, err := m.reissue(c.Reissue)
 		return model.Segment{ID: id}, err
 	case c.Backup:
-		m.noteBackup()
+		m.changeBackups(func(b *Backups) { b.Newest = m.backupOfNow() })
+		return model.Segment{}, nil
+	case c.BackupInBucket:
+		m.changeBackups(func(b *Backups) { b.InBucket = m.backupOfNow() })
+		return model.Segment{}, nil
+	case c.Saved != nil:
+		m.changeBackups(func(b *Backups) { b.Saved = *c.Saved })
 		return model.Segment{}, nil
 	case c.RenewUnknown:
 		m.renewUnknown()
 		return model.Segment{}, nil
 	case c.Unvouched:
-		m.noteUnvouched()
+		m.changeBackups(func(b *Backups) { b.Start, b.Unvouched = m.backupOfNow(), true })
 		return model.Segment{}, nil
 	case c.Uploading != nil:
 		return model.Segment{}, m.noteUploading(c.Uploading, c.Store)
