@@ -12,7 +12,8 @@ The leader says when one is due, and the first store that asks saves it (`sequen
 |---|---|
 | The leader uploads | The manual lets a sequencer have no keys, or keys that only get |
 | Note it as an operator's backup is noted | Each keeps the last minute's extents on every store for a retention: by arithmetic 144 GB a store, hourly at 6,000 commits a second. Named kept files would also [hold up erasures](one-rule-for-deletion.md#what-is-left) there. So the state has a third mark, which only the bucket honours |
-| Write the manifest at once | The newest backup would list events that only the stores have, with the hosts' cursors past them. After a loss of all machines those are gone for good, where an older backup reads them again. So it waits until the bucket has them, for at most twice `--rewrite-after` and a minute |
+| Write the manifest at once | The newest backup would list events that only the stores have, with the hosts' cursors past them. After a loss of all machines those are gone for good, where an older backup reads them again. So it waits until the bucket has them |
+| Wait for those only twice `--rewrite-after` and a minute | The first version. A model-run check held up the segments for longer, and the restore gave up commits that the backup before would have read again. Only a relay's first backup still does so |
 | Let a trial or a moved copy save too | `--latest` would restore the trial. None is saved without the lease |
 | Make an erasure wait for a new backup, and delete the older | The state has no record: only rows, and notices that the relay wrote itself. The erasure already reaches the files that it names. It only brings the next backup forward, since that restores with no new import |
 | Thin out old ones | Not built. It would save most of 72 copies of the state |

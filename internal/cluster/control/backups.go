@@ -19,7 +19,7 @@ var (
 	BeginBackup = rpc.Method[None, model.SavedBackup]{Name: "sequencer.BeginBackup"}
 	// SendStateForBucket has only the bucket keep the files that the backup names, so that the stores never fill with them.
 	SendStateForBucket = StateStream{Name: "sequencer.SendStateForBucket", Lane: rpc.Bulk}
-	// AwaitArchived returns once the bucket has every event that has a seq now, or has had ample time.
+	// AwaitArchived returns once the bucket has every event that has a seq now. For the first backup it waits only a while.
 	AwaitArchived = rpc.Method[None, None]{Name: "sequencer.AwaitArchived"}
 	FinishBackup  = rpc.Method[model.SavedBackup, None]{Name: "sequencer.FinishBackup"}
 )

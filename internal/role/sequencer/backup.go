@@ -82,7 +82,8 @@ func (b *backups) occupy() (end func()) {
 	}
 }
 
-// awaitArchived lets the newest backup restore from the bucket alone. If events are stuck on the stores, one that lacks them is better than none.
+// awaitArchived lets the newest backup restore from the bucket alone. A backup has the hosts' cursors past its events,
+// so if those are stuck on the stores an older one loses less. Only the first is better than none.
 func (b *backups) awaitArchived(ctx context.Context, none *control.None) (*control.None, error) {
 	defer b.occupy()()
 	head := b.State.Summary().Head
@@ -93,7 +94,8 @@ func (b *backups) awaitArchived(ctx context.Context, none *control.None) (*contr
 		}
 		return bounds.PastJumps(bounds.Spent()) >= head
 	}
-	for until := time.Now().Add(2*cmp.Or(b.rewriteAfter, time.Minute) + time.Minute); !archived() && time.Now().Before(until); {
+	first, until := b.State.Summary().Replaced.Saved.Micros == 0, time.Now().Add(2*cmp.Or(b.rewriteAfter, time.Minute)+time.Minute)
+	for !archived() && (!first || time.Now().Before(until)) {
 		if !wait.Sleep(ctx, leading.TickInterval/4) {
 			return nil, ctx.Err()
 		}

@@ -298,3 +298,24 @@ func TestAClusterShrinksToOneNodeAndGrowsAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupDoesNotCountWhileItsEventsAreStuckOnTheStores(t *testing.T) {
+	w, server := backingUp(t, 1)
+	w.flow(w.nodes[0])
+	w.awaitBackup()
+	server.SetFault(fakebucket.RefuseIf(http.StatusServiceUnavailable, "SlowDown", func(r *http.Request) bool {
+		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, ".segment")
+	}))
+	w.flow(w.nodes[0])
+	time.Sleep(2 * time.Minute)
+	w.loseEveryMachine()
+	server.SetFault(nil)
+
+	n := w.nodes[0]
+	_, err := w.restoreLatest(n)
+	require.NoError(t, err)
+	w.start(n)
+	require.NotContains(t, n.Do(t, "cluster", "finish-restore", "--yes"), "gave up the lost events")
+	relayed := w.flow(n).Of(w.account.DID, harness.Commit)
+	require.Len(t, relayed, len(w.host.Sent()))
+}

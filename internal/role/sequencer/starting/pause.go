@@ -41,7 +41,7 @@ func (l *Leader) wasPaused() bool {
 // Its seq is above the ids of all files so far, and below that of any jump that was made meanwhile.
 func (l *Leader) outdateCopies() error {
 	s := l.State.Summary()
-	if !l.paused || s.Archive == 0 {
+	if !l.paused {
 		return nil
 	}
 	_, err := l.Commit(l.Ctx, &state.Command{History: DrawHistory(max(s.History.Seq, s.Head, model.Seq(s.LastExtent)) + 1)})
