@@ -78,6 +78,23 @@ func TestAFarOrUndatedDirectoryHoldsEventsForUnderTwoSecondsWithinItsLimit(t *te
 	}
 }
 
+func TestAFarOrUndatedDirectoryWhosePagesAreNotTrustedHoldsEventsForSeconds(t *testing.T) {
+	for name, c := range map[string]struct {
+		feed      *fakeFeed
+		perSecond float64
+		longest   time.Duration
+	}{
+		"far":      {reference(250 * time.Millisecond), 3, 3 * time.Second},
+		"no dates": {&fakeFeed{roundTrip: 100 * time.Millisecond}, 10, 8 * time.Second},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			client := start(t, c.feed)
+			waited, _ := follow(t, client, wary(client)).underLoad(t, c.feed, c.perSecond, 5*time.Minute, nil)
+			require.Less(t, waited, c.longest)
+		})
+	}
+}
+
 func TestNoClockAndNoLengthOfAPageEndsABusyDirectorysRoundTrip(t *testing.T) {
 	upTo := func(random *rand.Rand, most time.Duration) time.Duration {
 		return time.Duration(random.Int64N(int64(most)))

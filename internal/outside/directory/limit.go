@@ -66,11 +66,12 @@ func (l *limit) most() float64 {
 
 // refused takes a 429, and reports whether that has lowered the rate.
 func (l *limit) refused() bool {
-	if l.unlimited.Swap(false) {
-		return true
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.unlimited.Swap(false) {
+		l.rate.Impose(time.Now())
+		return true
+	}
 	l.spendDownTo(lowShare * l.burst())
 	return l.rate.Refused(l.rate.Most, time.Now())
 }

@@ -144,3 +144,21 @@ func TestLookupsSettleNearALimitThatShowsOnlyInRefusals(t *testing.T) {
 		require.Greater(t, askAtOnce(t, client, 100, false, time.Second), 800)
 	})
 }
+
+func TestTheStreamWakesAnIdleRelayOnlyForItsOwnAccounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 5, stream: true}
+		r := follow(t, start(t, feed), "")
+		r.WakeFor(func(did string) bool { return did == "did:plc:7" })
+		time.Sleep(10 * time.Minute)
+		r.sync(t)
+		time.Sleep(20 * time.Second)
+		for _, emitted := range []int{5, 7} {
+			feed.publish(0)
+			time.Sleep(time.Second)
+			r.mu.Lock()
+			require.Len(t, r.changes, emitted)
+			r.mu.Unlock()
+		}
+	})
+}

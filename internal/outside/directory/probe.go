@@ -48,10 +48,11 @@ func (f *follower) expectsRoom(now time.Time) bool {
 // probeRoom asks for an old page beside a poll, if one is due. No event waits for it.
 func (f *follower) probeRoom(ctx context.Context, now time.Time) {
 	s := f.source
-	if s.room.Gap = max(s.scaled(probeGap), leastProbeGap); !s.mayTrustPages() || s.at.Seq < room.Least {
+	if s.room.Gap = max(s.scaled(probeGap), leastProbeGap); !s.mayTrustPages() || s.at.Seq < room.Least || !f.wanted() {
 		return
 	}
-	count := s.room.Probe(s.news(), now)
+	// A page that was too long has cost a second request, for which the next waits, and is then longer still.
+	count := s.room.Probe(max(s.news(), s.flow.opsIn(now.Sub(s.flow.read))), now)
 	if count == 0 {
 		return
 	}
@@ -98,16 +99,37 @@ func (x *exporter) noteOld(page []entry, count int, asked time.Time) {
 	}
 }
 
-// servedOld needs no list of the accounts that moved meanwhile: their changes come with the next pages, and each has its new host asked for its head.
 func (f *follower) servedOld(s *source, old room.Old) {
 	if s.room.Served(old) {
-		s.unsaved = true
-		f.client.log.Warn("the directory has begun to cut its pages short, so an old host may have been relayed for some seconds; "+
-			"accounts that moved are checked at their new hosts, and events wait longer for an hour", "url", s.url, "entries", old.Entries)
+		f.turnWary(s)
 	}
 }
 
-// witness is the state of a source's stream, which can only speak against a page.
+// judgePage reports whether a page that has been taken ends a round trip. Its last entries are its news.
+func (f *follower) judgePage(page []entry, news int) bool {
+	s, p := f.source, &f.poll
+	if !s.mayTrustPages() {
+		return false
+	}
+	judged := room.Page{Entries: len(page), Whole: cutBy(page) == nil, Last: s.at.Seq, Streamed: p.streamed, Asked: p.began, Took: p.took}
+	if news > 0 && page[len(page)-news].millis != 0 && page[len(page)-1].millis != 0 {
+		judged.Oldest, judged.Newest = time.UnixMilli(page[len(page)-news].millis), time.UnixMilli(page[len(page)-1].millis)
+	}
+	verdict := s.room.Judge(judged)
+	if verdict == room.Broken {
+		f.turnWary(s)
+	}
+	return verdict == room.Ends
+}
+
+// turnWary needs no list of the accounts that moved meanwhile: their changes come with the next pages, and each has its new host asked for its head.
+func (f *follower) turnWary(s *source) {
+	s.unsaved = true
+	f.client.log.Warn("the directory has begun to cut its pages short, so an old host may have been relayed for some seconds; "+
+		"accounts that moved are checked at their new hosts, and events wait longer for an hour", "url", s.url)
+}
+
+// witness is the state of a source's stream, which can only speak against a page, or bring a poll forward.
 type witness struct {
 	stop     context.CancelFunc // nil unless it is open, or opening
 	failures int
@@ -116,7 +138,7 @@ type witness struct {
 	level time.Time
 }
 
-// tendWitness keeps the stream open while pages are trusted.
+// tendWitness keeps the stream open where polls are scarce.
 func (f *follower) tendWitness(ctx context.Context, now time.Time) {
 	s, w := f.source, &f.source.witness
 	switch {
@@ -124,12 +146,12 @@ func (f *follower) tendWitness(ctx context.Context, now time.Time) {
 		w.level = now
 	case w.stop != nil && now.Sub(w.level) > streamPatience && s.flow.opsIn(streamPatience) > 1:
 		w.stop()
-	case w.stop == nil && !now.Before(w.retryAt) && s.onePollWillDo(now) && s.spares(2):
+	case w.stop == nil && !now.Before(w.retryAt) && s.mayTrustPages() && s.spares(2):
 		streaming, stop := context.WithCancel(ctx)
 		w.stop, w.level = stop, now
 		go func() {
 			defer stop()
-			s.listen(streaming)
+			s.listen(streaming, f.feed)
 			f.send(ctx, func(ended time.Time) {
 				if ended.Sub(now) > 2*streamPatience {
 					w.failures = 0
@@ -142,7 +164,7 @@ func (f *follower) tendWitness(ctx context.Context, now time.Time) {
 }
 
 // listen notes the stream's last seq until it ends.
-func (x *exporter) listen(ctx context.Context) {
+func (x *exporter) listen(ctx context.Context, feed *Feed) {
 	defer x.streamed.Store(0)
 	if x.awaitTurn(ctx) != nil {
 		return
@@ -157,9 +179,13 @@ func (x *exporter) listen(ctx context.Context) {
 		if err != nil && !errors.Is(err, outbound.ErrUnreadable) {
 			return
 		}
-		var operation struct{ Seq int64 }
+		var operation struct {
+			Seq int64
+			DID string
+		}
 		if err == nil && kind != ws.OpPong && decode(message, &operation) == nil && operation.Seq > 0 {
 			x.streamed.Store(operation.Seq)
+			feed.heardOf(operation.DID)
 		}
 	}
 }

@@ -49,3 +49,6 @@ func (r *Rate) Refused(made float64, now time.Time) bool {
 	r.refused = now
 	return true
 }
+
+// Impose takes a 429 that came while the rate was not kept to. Keeping to it then stands for halving it.
+func (r *Rate) Impose(now time.Time) { r.halved, r.recovery, r.refused = r.Most, r.Recovery, now }

@@ -1,8 +1,8 @@
 // Package room decides whether one page of the change feed ends a round trip.
 //
 // A page that was cut looks just like the feed's end. So the relay assumes one thing: a directory that has just served a long page
-// does not cut the next one short. A probe, which is a request for old entries, tests that again and again, and the stream is a
-// second witness. Where the assumption does not apply, a round trip needs an answer with no news (journal/one-poll.md).
+// does not cut the next one short. A probe, which is a request for old entries, tests that again and again. The stream is a
+// second witness, and where that is silent the next page's dates are. Where the assumption does not apply, a round trip needs an answer with no news (journal/one-poll.md).
 //
 // It does no I/O and reads no clock. Nothing here is safe for concurrent use.
 package room
@@ -19,6 +19,8 @@ const (
 	retries = 2
 	// Wariness is how long no page counts after the directory has cut one short.
 	Wariness = time.Hour
+	// publishing is well over the time from an operation's date until a page shows it.
+	publishing = 300 * time.Millisecond
 	// idleProbes is how many are left out after one that has shown no room.
 	idleProbes = 8
 )
@@ -28,14 +30,15 @@ type Room struct {
 	// Gap is the time between probes.
 	Gap time.Duration
 
-	entries int       // of the last old page
-	shown   time.Time // when that was asked for
-	lost    int       // probes in a row
-	wanted  int       // by the last probe
-	probed  time.Time
-	// contradicted is when the stream last spoke against a page.
-	contradicted time.Time
-	waryUntil    time.Time
+	entries   int       // of the last old page
+	shown     time.Time // when that was asked for
+	lost      int       // probes in a row
+	wanted    int       // by the last probe
+	probed    time.Time
+	waryUntil time.Time
+
+	trusted Page // the last page, if it ended a round trip by the assumption
+	clock   clock
 }
 
 // Old is the answer to a request for entries that lie behind our place.
@@ -54,6 +57,9 @@ type Page struct {
 	// Last is its last seq, and Streamed the last that the stream had shown before the page was asked for.
 	Last, Streamed int64
 	Asked          time.Time
+	Took           time.Duration
+	// Oldest and Newest are the dates of its news by the directory's clock, or zero.
+	Oldest, Newest time.Time
 }
 
 // Probe returns how many old entries to ask for now, or 0. A poll is expected to bring so much news.
@@ -94,7 +100,7 @@ func (r *Room) Served(old Old) (shrunk bool) {
 		return false
 	}
 	// An empty page says that the feed has gone back, and nothing of lengths.
-	shrunk = old.Short && old.Entries > 0 && old.Entries < r.entries && r.entries >= Least
+	shrunk = old.Short && old.Entries > 0 && old.Entries < r.entries && r.entries >= Least && !r.Wary(old.Asked)
 	if shrunk {
 		r.waryUntil = old.Asked.Add(Wariness)
 	}
@@ -104,21 +110,46 @@ func (r *Room) Served(old Old) (shrunk bool) {
 
 // Holds reports whether a page of so many entries that is asked for at a moment cannot have been cut.
 func (r *Room) Holds(entries int, asked time.Time) bool {
-	fresh := asked.Sub(r.shown) < r.Life() && r.shown.After(r.contradicted)
-	return fresh && r.entries >= Least && 2*entries <= r.entries && !r.Wary(asked)
+	return asked.Sub(r.shown) < r.Life() && r.entries >= Least && 2*entries <= r.entries && !r.Wary(asked)
 }
 
-// Ends reports whether a page has all that was published before it was asked for.
-// If the stream knows better, no page does until the next probe.
-func (r *Room) Ends(page Page) bool {
-	if !page.Whole || !r.Holds(page.Entries, page.Asked) {
+// Verdict is what a page says.
+type Verdict uint8
+
+const (
+	// Unproven leaves it to the proof that needs no assumption.
+	Unproven Verdict = iota
+	// Ends means that it has all that was published before it was asked for.
+	Ends
+	// Broken means that it or the last one was cut short, against the assumption.
+	Broken
+)
+
+// Judge takes each page of a poll, in order.
+func (r *Room) Judge(page Page) Verdict {
+	missed := r.showsMissed(page)
+	r.trusted = Page{}
+	trusts := page.Whole && page.Entries > 1 && r.Holds(page.Entries, page.Asked)
+	switch {
+	case missed, trusts && page.Last < page.Streamed:
+		r.waryUntil = page.Asked.Add(Wariness)
+		return Broken
+	case trusts:
+		r.trusted = page
+		r.clock.note(page)
+		return Ends
+	}
+	return Unproven
+}
+
+// showsMissed reports news that is older than the last page. A directory can also be slow to publish, which a stream that works would show.
+func (r *Room) showsMissed(page Page) bool {
+	last := r.trusted
+	if last.Asked.IsZero() || page.Oldest.IsZero() || page.Streamed > last.Last {
 		return false
 	}
-	if page.Last < page.Streamed {
-		r.contradicted = page.Asked
-		return false
-	}
-	return true
+	made, known := r.clock.ours(page.Oldest)
+	return known && last.Asked.Sub(made) > publishing
 }
 
 // Wary reports whether the directory has lately cut a page short.

@@ -2,6 +2,7 @@ package room
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,7 +86,11 @@ func TestAPageIsWronglyTrustedOnlyJustAfterPagesShrankUnseenByTheStream(t *testi
 			w.change(shrinks)
 			w.probe()
 			page := w.poll()
-			if !w.Ends(page) {
+			verdict := w.Judge(page)
+			if verdict == Broken {
+				w.shrunk = w.now
+			}
+			if verdict != Ends {
 				continue
 			}
 			trusted++
@@ -105,7 +110,7 @@ func TestAPageIsWronglyTrustedOnlyJustAfterPagesShrankUnseenByTheStream(t *testi
 			require.True(t, shrinks, "seed %d", seed)
 		}
 	}
-	require.Greater(t, trusted, 100_000)
+	require.Greater(t, trusted, 50_000)
 	require.Positive(t, wrong, "the model reaches the assumption")
 	require.Greater(t, shown, 100)
 }
@@ -133,4 +138,45 @@ func TestAnEarlierReadersClockCannotMakeARoomWaryForLong(t *testing.T) {
 	r.Inherit(now.AddDate(1, 0, 0), now)
 	require.True(t, r.Wary(now.Add(Wariness-1)))
 	require.False(t, r.Wary(now.Add(Wariness)))
+}
+
+// The directory's clock is anywhere, a date is wrong now and then, and there is no stream.
+func TestDatesShowACutThatNoProbeDoesAndNothingElse(t *testing.T) {
+	const poll, roundTrip, length = 735 * time.Millisecond, 100 * time.Millisecond, 5
+	for seed := range uint64(200) {
+		random, r, now := rand.New(rand.NewPCG(seed, 0)), Room{Gap: gap}, time.Unix(1e9, 0)
+		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+		ahead, cutsFrom := upTo(2*time.Hour)-time.Hour, 100+random.IntN(100)
+		var unread []time.Time
+		var wrong int
+		for i, verdict := 0, Ends; verdict != Broken; i++ {
+			r.Served(Old{Entries: Least, Asked: now})
+			made := make([]time.Time, random.IntN(8))
+			for j := range made { // each was published up to 100 ms after its date
+				made[j] = now.Add(ahead + roundTrip/2 - upTo(poll) - upTo(100*time.Millisecond))
+			}
+			if i >= cutsFrom && i%3 == 0 {
+				made = append(made, slices.Repeat([]time.Time{now.Add(ahead - upTo(poll))}, 12)...)
+			}
+			slices.SortFunc(made, time.Time.Compare)
+			if unread = append(unread, made...); i%50 == 0 && len(made) > 1 {
+				unread[len(unread)-1] = now.Add(24 * time.Hour)
+			}
+			news := unread
+			if i >= cutsFrom {
+				news = unread[:min(len(unread), length-1)]
+			}
+			unread = unread[len(news):]
+			page := Page{Entries: 1 + len(news), Whole: true, Asked: now, Took: roundTrip}
+			if len(news) > 0 {
+				page.Oldest, page.Newest = news[0], news[len(news)-1]
+			}
+			if verdict = r.Judge(page); verdict == Ends && len(unread) > 0 {
+				wrong++
+			}
+			require.False(t, verdict == Broken && wrong == 0, "seed %d", seed)
+			require.Less(t, wrong, 6, "seed %d", seed)
+			now = now.Add(poll)
+		}
+	}
 }

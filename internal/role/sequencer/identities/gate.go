@@ -38,7 +38,18 @@ func newGate(ids *Leader) *Gate {
 	g.feed = ids.follow(func(status directory.Status) {
 		g.update(func() { g.fence.Observe(status, time.Now()) })
 	})
+	g.feed.WakeFor(ids.isRelayed)
 	return g
+}
+
+// isRelayed reports an account that consumers have heard of.
+func (ids *Leader) isRelayed(did string) (relayed bool) {
+	_ = ids.Serve(ids.Ctx, func(context.Context) error { // it fails as the term ends
+		accounts, err := ids.State.Accounts([]string{did})
+		relayed = err == nil && (accounts[0].Head.Rev != 0 || accounts[0].StatusSeq != 0)
+		return err
+	})
+	return relayed
 }
 
 // takesOver reports whether the last leader kept up with the directory until a moment ago.
