@@ -14,7 +14,7 @@ import (
 
 const (
 	// heartbeat is the time between round trips that nobody asks for. Within a limit it doubles with each, up to idleGap.
-	heartbeat, idleGap = time.Second, time.Minute
+	heartbeat, idleGap = time.Second, 100 * time.Second
 	// maxBacklog is how many accounts' changes are gathered before they are emitted.
 	maxBacklog = 250_000
 )

@@ -63,7 +63,10 @@ func TestARelayWithNothingToOrderMakesNextToNoRequests(t *testing.T) {
 		t.Log(first, later)
 		require.Less(t, first, 45)
 		require.Less(t, later, 20)
-		require.True(t, r.passes(roomyGap), "an event waits no longer for that")
+		for i := range 12 {
+			idle(2*time.Minute + time.Duration(i)*1400*time.Millisecond)
+			require.True(t, r.passes(roomyGap+2*feed.roundTrip+time.Millisecond), "an event waits for two pages at most")
+		}
 	})
 }
 

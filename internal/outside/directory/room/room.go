@@ -89,9 +89,12 @@ func (r *Room) Lost() {
 	}
 }
 
-// Renews reports that a probe is due, and should show room as the last has.
+// Renews reports that a probe is about to show room: one has just been made, or one is due and the last has shown some.
 func (r *Room) Renews(now time.Time) bool {
-	return r.entries >= Least && now.Sub(r.probed) >= r.Gap && now.Sub(r.shown) >= r.Gap && !r.Wary(now)
+	const answering = time.Second
+	underWay := r.probed.After(r.shown) && now.Sub(r.probed) < answering
+	due := r.entries >= Least && now.Sub(r.probed) >= r.Gap && now.Sub(r.shown) >= r.Gap
+	return (underWay || due) && !r.Wary(now)
 }
 
 // Served takes an old page, and reports whether that breaks the assumption.
