@@ -15,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/node"
+	"driftwood.example/driftwood/internal/outside/hostname"
 	"driftwood.example/driftwood/internal/system/spill"
 )
 
@@ -108,6 +109,11 @@ func (c *serveCommand) config(version Version) (config node.Config, err error) {
 	}
 	if config.Roles, err = model.ParseRoles(c.Roles); err != nil {
 		return config, fmt.Errorf("--roles: %w", err)
+	}
+	if c.HostsFrom != "" {
+		if config.HostsFrom, err = hostname.RelayURL(c.HostsFrom); err != nil {
+			return config, fmt.Errorf("--hosts-from: %w", err)
+		}
 	}
 	if c.TLSCert != "" {
 		if config.Certificate, err = port.FollowCertificate(c.TLSCert, c.TLSKey, config.Log); err != nil {

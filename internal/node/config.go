@@ -44,6 +44,7 @@ type Config struct {
 	// It spares the lookups of new accounts, once 23% of the leader's time, but the public directory takes over
 	// a day to import. Turn it on to carry the whole network (journal/small-machines.md, directory-limits.md).
 	DirectoryMirror bool          `group:"Directory and hosts" help:"Store every identity in the directory. They are imported in the background."`
+	HostsFrom       string        `group:"Directory and hosts" placeholder:"URL" help:"Keep adding the hosts that this relay lists, such as https://relay.example.com. Each is checked as for requestCrawl, and none that was removed or banned comes back."`
 	SweepInterval   time.Duration `group:"Directory and hosts" default:"1h" help:"How often each host's list of accounts is compared with ours, to find what its stream left out. With 0, that is done only at first and after its stream resets."`
 	AllowPrivate    bool          `name:"allow-private-hosts" group:"Directory and hosts" help:"Accept NAME:PORT hosts on private addresses, over plain HTTP. For tests."`
 	PrivateTLS      bool          `group:"Directory and hosts" name:"private-hosts-tls" help:"With --allow-private-hosts, reach NAME:PORT hosts over TLS."`

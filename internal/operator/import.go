@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/outside/hostname"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/secret"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -191,7 +192,7 @@ func (c *hostsImport) read(ctx context.Context) (found wire.Import, withSettings
 
 func (c *hostsImport) readRelay(ctx context.Context) (found wire.Import, withSettings bool, err error) {
 	relay := oldRelay{http: c.http, meter: c.meter}
-	if relay.url, err = relayURL(c.Source); err != nil {
+	if relay.url, err = hostname.RelayURL(c.Source); err != nil {
 		return found, false, err
 	}
 	if relay.password, err = secret.Read(oldPasswordVariable, c.OldAdminPasswordFile); err != nil {

@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/outside/hostname"
 	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
@@ -25,14 +24,6 @@ type oldRelay struct {
 	http          *http.Client
 	url, password string
 	meter         *meter
-}
-
-// relayURL never sends a password in the clear to a public name.
-func relayURL(text string) (string, error) {
-	text, _, _ = strings.Cut(strings.TrimSpace(text), "/xrpc/")
-	name, err := hostname.Normalize(text, true)
-	scheme, _, _ := strings.Cut(strings.ToLower(text), ":")
-	return hostname.URL(name, scheme == "https" || scheme == "wss"), err
 }
 
 // listedHost is an entry of listHosts or of the reference relay's /admin/pds/list.

@@ -121,3 +121,11 @@ func Under(host, domain string) bool {
 	}
 	return host == domain || strings.HasSuffix(host, "."+domain)
 }
+
+// RelayURL reads another relay's address as people type it. A public name always gets TLS, since a password may be sent there.
+func RelayURL(text string) (string, error) {
+	text, _, _ = strings.Cut(strings.TrimSpace(text), "/xrpc/")
+	name, err := Normalize(text, true)
+	scheme, _, _ := strings.Cut(strings.ToLower(text), ":")
+	return URL(name, scheme == "https" || scheme == "wss"), err
+}

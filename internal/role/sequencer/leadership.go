@@ -108,7 +108,7 @@ func (s *Service) addServingJobs(o *leadership) {
 		LatestCommit: s.LatestCommit, LookupsMade: s.metrics.lookups,
 	})
 	o.hosts = crawling.New(o.Term, crawling.Config{
-		DescribeHost: s.DescribeHost, AllowPrivate: s.AllowPrivate, NoteTraffic: o.pressure.noteTraffic,
+		DescribeHost: s.DescribeHost, ListOthersHosts: s.ListOthersHosts, AllowPrivate: s.AllowPrivate, NoteTraffic: o.pressure.noteTraffic,
 		Halted: func() bool { _, halted := o.identities.Gate.Problem(); return halted },
 	})
 	o.moderation = &moderation.Leader{Term: o.Term, Lookup: o.identities.Lookup}

@@ -26,6 +26,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/sequencer/identities"
 	"driftwood.example/driftwood/internal/role/sequencer/liveness"
 	"driftwood.example/driftwood/internal/role/sequencer/members"
@@ -78,6 +79,8 @@ type Config struct {
 	FlowInOutage bool
 	// MirrorDirectory stores every identity in the directory, not only those in use.
 	MirrorDirectory bool
+	// ListOthersHosts, if set, reads a page of the relay whose hosts are to be added.
+	ListOthersHosts func(ctx context.Context, cursor string) ([]outbound.ListedHost, string, error)
 	// DescribeHost checks that a host which an account has moved to answers as one. AllowPrivate lifts the limit on how many are added.
 	DescribeHost func(ctx context.Context, host string) error
 	AllowPrivate bool

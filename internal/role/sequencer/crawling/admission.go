@@ -47,12 +47,16 @@ type attempt struct {
 	next    time.Time
 }
 
+func (l *Leader) newHostLimit() *rate.Limiter {
+	if l.AllowPrivate {
+		return rate.NewLimiter(rate.Inf, 0)
+	}
+	return rate.NewLimiter(control.NewHostRate, control.NewHostBurst)
+}
+
 // admitHosts returns a task, whose checks are added to calls.
 func (l *Leader) admitHosts(calls *sync.WaitGroup) func() error {
-	a := &admitter{Leader: l, newHosts: rate.NewLimiter(control.NewHostRate, control.NewHostBurst), running: make(chan struct{}, max(files.Shares().Calls/4, 1))}
-	if l.AllowPrivate {
-		a.newHosts.SetLimit(rate.Inf)
-	}
+	a := &admitter{Leader: l, newHosts: l.newHostLimit(), running: make(chan struct{}, max(files.Shares().Calls/4, 1))}
 	return func() error {
 		candidates := l.State.Candidates()
 		slices.SortFunc(candidates, func(a, b model.Host) int { return b.Added.Compare(a.Added) })

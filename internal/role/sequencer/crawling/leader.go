@@ -10,6 +10,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/sequencer/leading"
 	"driftwood.example/driftwood/internal/role/sequencer/traffic"
 )
@@ -19,6 +20,8 @@ type Config struct {
 	// DescribeHost and AllowPrivate are as in sequencer.Config.
 	DescribeHost func(ctx context.Context, host string) error
 	AllowPrivate bool
+	// ListOthersHosts is as in sequencer.Config.
+	ListOthersHosts func(ctx context.Context, cursor string) ([]outbound.ListedHost, string, error)
 	// Halted reports whether the feed waits for the directory.
 	Halted func() bool
 	// NoteTraffic is told what the hosts have sent since its last call.
@@ -43,6 +46,7 @@ func New(term *leading.Term, config Config) *Leader {
 func (l *Leader) Duties(calls *sync.WaitGroup, afterTraffic leading.Task) []leading.Duty {
 	return []leading.Duty{
 		leading.Every(admitInterval, l.admitHosts(calls), l.mendHomes()),
+		leading.Every(listPause, l.addListedHosts()),
 		leading.Every(leading.TickInterval, l.watchTraffic(), afterTraffic, l.reviewHosts(), leading.OneIn(2, l.storeLags), leading.OneIn(60, l.expireDeadHosts()), l.reviewDormancy()),
 	}
 }
