@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
@@ -15,7 +16,6 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -114,58 +114,54 @@ func (c *identitiesImport) Run(ctx context.Context) error {
 	if err != nil || !info.Mode().IsRegular() {
 		return errors.Join(err, fmt.Errorf("%s is not a regular file, and it has to be read twice", c.File))
 	}
-	read := func(doing string, take func(page []byte) error) (model.FeedMark, error) {
-		from, shown := io.NewSectionReader(file, 0, info.Size()), time.Time{}
-		return readIdentities(from, func(page []byte) error {
-			if done, _ := from.Seek(0, io.SeekCurrent); time.Since(shown) > pollEvery { // which cannot fail
-				shown = time.Now()
-				c.meter.update("%s  %s", bar(float64(done)/float64(info.Size())), doing)
-			}
-			return cmp.Or(ctx.Err(), take(page))
-		})
-	}
-	mark, err := read("checking the file", func([]byte) error { return nil })
-	var part control.LoadedIdentities
+	mark, pages, err := checkIdentities(file, func(at int64) error {
+		c.meter.update("%s  checking the file", bar(float64(at)/float64(info.Size())))
+		return ctx.Err()
+	})
+	var begun control.LoadedIdentities
 	if err == nil {
 		c.meter.update("finding the file's place in the change feed")
-		err = c.postAndWait(ctx, "/admin/identities/begin", mark, &part)
+		err = c.postAndWait(ctx, "/admin/identities/begin", mark, &begun)
 	}
 	if err != nil {
 		return fmt.Errorf("%s was not imported: %w", c.File, err)
 	}
-	err = c.load(ctx, part.Round, func(take func([]byte) error) error {
-		if again, err := read("loading", take); err != nil || again == mark {
-			return err
-		}
-		return errors.New("the file has changed")
-	})
-	if err != nil {
+	if err := c.load(ctx, begun.Round, file, pages); err != nil {
 		return fmt.Errorf("none of the identities in %s will count, so import it again: %w", c.File, err)
 	}
 	return c.awaitImport(ctx)
 }
 
-// load ends the round only if the whole file has been stored.
-func (c *identitiesImport) load(ctx context.Context, round int64, eachPage func(take func([]byte) error) error) error {
-	send := func(ctx context.Context, part control.LoadedIdentities) error {
-		return c.postAndWait(ctx, "/admin/identities/load", part, new(wire.Done))
-	}
+// load mixes the pages. In the order of their DIDs, all would fall into the last range of the relay's table, which is written back as a whole.
+func (c *identitiesImport) load(ctx context.Context, round int64, file io.ReaderAt, pages []checkedPage) error {
+	rand.Shuffle(len(pages), func(i, j int) { pages[i], pages[j] = pages[j], pages[i] })
 	sending, sendingCtx := errgroup.WithContext(ctx)
 	sending.SetLimit(partsInFlight)
-	var pages [][]byte
-	var bytes int
-	readErr := eachPage(func(page []byte) error {
-		if pages, bytes = append(pages, page), bytes+len(page); bytes >= partBytes {
-			part := control.LoadedIdentities{Round: round, Pages: pages}
-			sending.Go(func() error { return send(sendingCtx, part) })
-			pages, bytes = nil, 0
+	for left := pages; len(left) > 0 && sendingCtx.Err() == nil; {
+		c.meter.update("%s  loading", bar(1-float64(len(left))/float64(len(pages))))
+		count := 0
+		for bytes := uint32(0); count < len(left) && bytes < partBytes; count++ {
+			bytes += left[count].length
 		}
-		return sendingCtx.Err()
-	})
-	if err := cmp.Or(sending.Wait(), readErr); err != nil {
+		some := left[:count]
+		sending.Go(func() error { return c.loadPart(sendingCtx, control.LoadedIdentities{Round: round}, file, some) })
+		left = left[count:]
+	}
+	if err := cmp.Or(sending.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	return send(ctx, control.LoadedIdentities{Round: round, Pages: pages, Last: true})
+	return c.loadPart(ctx, control.LoadedIdentities{Round: round, Last: true}, file, nil)
+}
+
+func (c *identitiesImport) loadPart(ctx context.Context, part control.LoadedIdentities, file io.ReaderAt, pages []checkedPage) error {
+	for _, p := range pages {
+		page, err := p.read(file)
+		if err != nil {
+			return err
+		}
+		part.Pages = append(part.Pages, page)
+	}
+	return c.postAndWait(ctx, "/admin/identities/load", part, new(wire.Done))
 }
 
 func (c *identitiesImport) awaitImport(ctx context.Context) error {

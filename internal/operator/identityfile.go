@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"strings"
 
@@ -19,7 +20,7 @@ import (
 const identitiesName, identitiesFormat = "driftwood identities, format ", "1\n"
 
 // maxFrame has room for a page whose hosts all differ, and have the longest names.
-const maxFrame = 350 << 10
+const lengthBytes, maxFrame = 4, 350 << 10
 
 var errDamaged = errors.New("it is cut short or damaged")
 
@@ -45,34 +46,52 @@ func writeIdentities(to io.Writer, mark *model.FeedMark, pages func(write func(p
 	return err
 }
 
-// readIdentities gives take each page. Only its end shows whether they were sound.
-func readIdentities(from io.Reader, take func(page []byte) error) (mark model.FeedMark, err error) {
+// checkedPage is where a file that was whole had a page.
+type checkedPage struct {
+	at          int64
+	length, sum uint32
+}
+
+func (p checkedPage) read(file io.ReaderAt) ([]byte, error) {
+	page := make([]byte, p.length)
+	if _, err := file.ReadAt(page, p.at); err != nil {
+		return nil, err
+	} else if crc32.ChecksumIEEE(page) != p.sum {
+		return nil, errors.New("the file has changed since it was checked")
+	}
+	return page, nil
+}
+
+// checkIdentities reads a whole file. It tells progress how far it has come, and stops at an error from that.
+func checkIdentities(from io.Reader, progress func(at int64) error) (mark model.FeedMark, pages []checkedPage, err error) {
 	in, sum := bufio.NewReaderSize(from, 1<<20), sha256.New()
 	line, _ := in.ReadSlice('\n') // with an error it is not whole
 	if format, named := strings.CutPrefix(string(line), identitiesName); !named {
-		return mark, errors.New("it is not from driftwood identities export")
+		return mark, nil, errors.New("it is not from driftwood identities export")
 	} else if format != identitiesFormat {
-		return mark, fmt.Errorf("it has format %.8q, which this program cannot read: use a newer driftwood", strings.TrimSpace(format))
+		return mark, nil, fmt.Errorf("it has format %.8q, which this program cannot read: use a newer driftwood", strings.TrimSpace(format))
 	}
 	sum.Write(line)
-	frame, err := readFrame(io.TeeReader(in, sum))
+	at, summed := int64(len(line)), io.TeeReader(in, sum)
+	frame, err := readFrame(summed)
 	if err == nil && json.Unmarshal(frame, &mark) != nil {
-		return mark, errDamaged
+		return mark, nil, errDamaged
 	}
 	for err == nil {
-		if frame, err = readFrame(io.TeeReader(in, sum)); len(frame) == 0 {
+		at += lengthBytes + int64(len(frame))
+		if frame, err = readFrame(summed); len(frame) == 0 {
 			break
 		}
-		err = take(frame)
+		pages, err = append(pages, checkedPage{at + lengthBytes, uint32(len(frame)), crc32.ChecksumIEEE(frame)}), progress(at)
 	}
 	if err != nil {
-		return mark, err
+		return mark, nil, err
 	}
 	end, err := io.ReadAll(io.LimitReader(in, sha256.Size+1))
 	if err == nil && !bytes.Equal(end, sum.Sum(nil)) {
-		return mark, errDamaged
+		return mark, nil, errDamaged
 	}
-	return mark, err
+	return mark, pages, err
 }
 
 func readFrame(from io.Reader) ([]byte, error) {

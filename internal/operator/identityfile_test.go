@@ -20,14 +20,23 @@ func TestAFileOfIdentitiesIsReadOnlyIfWhole(t *testing.T) {
 		return nil
 	}))
 	whole := file.Bytes()
-	var taken [][]byte
+	goOn := func(int64) error { return nil }
+	got, checked, err := checkIdentities(bytes.NewReader(whole), goOn)
+	require.NoError(t, err)
+	require.Equal(t, mark, got)
+	require.Len(t, checked, len(pages))
+	for i, p := range checked {
+		page, err := p.read(bytes.NewReader(whole))
+		require.NoError(t, err)
+		require.Equal(t, pages[i], page)
+	}
+	_, err = checked[2].read(bytes.NewReader(bytes.Replace(whole, []byte("last"), []byte("lost"), 1)))
+	require.ErrorContains(t, err, "has changed")
+
 	read := func(data []byte) error {
-		got, err := readIdentities(bytes.NewReader(data), func(page []byte) error { taken = append(taken, page); return nil })
-		require.True(t, err != nil || got == mark)
+		_, _, err := checkIdentities(bytes.NewReader(data), goOn)
 		return err
 	}
-	require.NoError(t, read(whole))
-	require.Equal(t, pages, taken)
 	require.ErrorIs(t, read(slices.Concat(whole, []byte{0})), errDamaged)
 	require.ErrorContains(t, read(bytes.Replace(whole, []byte("format 1"), []byte("format 2"), 1)), "use a newer driftwood")
 	require.ErrorContains(t, read([]byte("\x1f\x8b a backup")), "not from driftwood identities export")

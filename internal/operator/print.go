@@ -112,10 +112,10 @@ func newMeter(out io.Writer) *meter {
 
 func (m *meter) update(format string, args ...any) {
 	text := outbound.Printable(fmt.Sprintf(format, args...))
-	if m.inPlace {
+	if m.inPlace && text != m.text {
 		m.text = text
 		fmt.Fprint(m.out, "\r\x1b[K", text)
-	} else if text != m.text && time.Since(m.at) >= time.Second {
+	} else if !m.inPlace && text != m.text && time.Since(m.at) >= time.Second {
 		m.text, m.at = text, time.Now()
 		fmt.Fprintln(m.out, text)
 	}
