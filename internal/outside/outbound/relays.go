@@ -12,10 +12,7 @@ import (
 const maxHostPage = 1 << 20
 
 // ListedHost is an entry of another relay's listHosts. Nothing in it is checked.
-type ListedHost struct {
-	Hostname, Status string
-	AccountCount     int64
-}
+type ListedHost struct{ Hostname, Status string }
 
 // ListHosts reads a page of the hosts of the relay at a URL. The next cursor is empty after the last.
 func (c *Client) ListHosts(ctx context.Context, relay, cursor string) (hosts []ListedHost, next string, err error) {

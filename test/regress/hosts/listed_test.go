@@ -65,12 +65,9 @@ func TestHostsFromAnotherRelayUndoNoRemovalOrBan(t *testing.T) {
 	require.Regexp(t, banned.Name+" +banned", list)
 }
 
-func TestListedHostsAreCheckedAndALargeOnesBacklogIsLeft(t *testing.T) {
+func TestOnlyListedHostsThatAnswerAreAdded(t *testing.T) {
 	harness.NeedsSimulation(t)
-	directory, large, small := harness.NewDirectory(t), harness.NewHost(t), harness.NewHost(t)
-	writer := atptest.NewAccount("writer")
-	directory.Publish(writer.DID, writer.Document(large.URL))
-	large.Send(t, writer.Post().Frame(1), writer.Export(0))
+	directory, first, second := harness.NewDirectory(t), harness.NewHost(t), harness.NewHost(t)
 	var mended atomic.Bool
 	var other *httptest.Server
 	other = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -79,9 +76,9 @@ func TestListedHostsAreCheckedAndALargeOnesBacklogIsLeft(t *testing.T) {
 			fmt.Fprint(w, "<html>")
 		case r.FormValue("cursor") == "":
 			noHost := strings.Replace(other.URL, "http://127.0.0.1", "localhost", 1)
-			fmt.Fprintf(w, `{"cursor":"2","hosts":[{"hostname":"no name"},{"hostname":%q},{"hostname":%q,"accountCount":500000}]}`, noHost, large.Name)
+			fmt.Fprintf(w, `{"cursor":"2","hosts":[{"hostname":"no name"},{"hostname":%q},{"hostname":%q}]}`, noHost, first.Name)
 		default:
-			fmt.Fprintf(w, `{"cursor":"2","hosts":[{"hostname":%q}]}`, small.Name)
+			fmt.Fprintf(w, `{"cursor":"2","hosts":[{"hostname":%q}]}`, second.Name)
 		}
 	}))
 	t.Cleanup(other.Close)
@@ -90,7 +87,6 @@ func TestListedHostsAreCheckedAndALargeOnesBacklogIsLeft(t *testing.T) {
 	mended.Store(true)
 	time.Sleep(nextList)
 	require.Equal(t, 2, strings.Count(relay.Do(t, "hosts", "list"), "localhost:"))
-	relay.AwaitCursor(t, small.URL, 0)
-	next := large.Send(t, writer.Post().Frame(2), writer.Export(0))
-	require.Len(t, harness.Follow(t, relay.URL, 0).AwaitHead(t, writer.DID, next.Head.CID).Of(writer.DID, harness.Commit), 1)
+	relay.AwaitCursor(t, first.URL, 0)
+	relay.AwaitCursor(t, second.URL, 0)
 }

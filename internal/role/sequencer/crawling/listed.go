@@ -18,8 +18,6 @@ const (
 	// The other relay's list is read after each listPause, and gets listTime for a page. Of an endless one, mostListPages are read.
 	listPause, listTime, mostListPages = 5 * time.Minute, 30 * time.Second, 1000
 	listedTogether                     = 8
-	// A host with more accounts than this is not new, and its backlog is days of events that nobody has asked for.
-	mostAccountsOfNewHost = 1000
 )
 
 // lister adds the hosts that another relay lists, as if each had asked to be crawled.
@@ -59,7 +57,7 @@ func (a *lister) readList() error {
 			name, err := hostname.Normalize(h.Hostname, a.AllowPrivate)
 			status := control.HostStatus(h.Status)
 			if err == nil && status != control.HostBanned && status != control.HostOffline && a.wants(name) && a.dials.Wait(a.Ctx) == nil {
-				checks.Go(func() error { return a.add(name, h.AccountCount) })
+				checks.Go(func() error { return a.add(name) })
 			}
 		}
 		cursor = next
@@ -67,17 +65,14 @@ func (a *lister) readList() error {
 	return nil
 }
 
-func (a *lister) add(name string, accounts int64) error {
+// add reads a busy host from its next event, as an import of a list does: its backlog is days of events that nobody has asked for.
+func (a *lister) add(name string) error {
 	ctx, cancel := context.WithTimeout(a.Ctx, describeTime)
 	defer cancel()
 	if err := a.DescribeHost(ctx, name); err != nil || !a.wants(name) { // an operator may have acted meanwhile
 		return err
 	}
-	crawl := control.Crawl{Names: []string{name}}
-	if accounts > mostAccountsOfNewHost {
-		crawl.Cursor = model.Live
-	}
-	_, err := a.Crawl(a.Ctx, &crawl)
+	_, err := a.Crawl(a.Ctx, &control.Crawl{Names: []string{name}, Cursor: model.Live})
 	return err
 }
 
