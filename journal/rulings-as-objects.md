@@ -56,6 +56,10 @@ The commands also work while the relay serves. So a start that skipped the bucke
 
 The wait that the operator skips now says that the other's redactions may apply, and so does the manual.
 
+**Mended since, for redactions.** Only a redaction destroys anything, and its erasure already waits for the word. So the first cure now holds just while one does: `Summary.RulingsBranch`. A relay that redacts nothing leaves no branch, and a restore asks only if its backup is from before that start. To refuse the redaction until the word would have been less code, but an urgent one would then hide nothing.
+
+Stores learn their branch by heartbeat and their rulings by another call, so a store could have written the redaction to branch 0 first. It now takes no ruling that is marked `Apart` until it has a branch, and checks the branch again after it has read its file. The test that was expected to fail had also left the image's `rulings` file in the original's folder. Three set-ups that reboot, redact and restore now give the word first, and `TestARestoreUndoesNoRedactionThatAwaitedTheWord` has the case without it.
+
 ## Old disks without a bucket
 
 [The second form](bugs/bug-rulings-that-a-restore-misses.md#left-open) of "rulings that a restore misses". The leader now takes a store's restatement if it was made between where this state stopped and where it started again. The leader decides that, and not the state, so it also holds while a member that is down keeps the cluster at version 7.

@@ -103,4 +103,6 @@ type RulingsRequest struct {
 type Rulings struct {
 	Page []model.Ruling
 	All  model.RulingSet
+	// Apart says that these must stay out of the archive's branch 0. It needs Version8.
+	Apart bool `cbor:",omitempty"`
 }

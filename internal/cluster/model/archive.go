@@ -31,7 +31,7 @@ type ArchiveStatus struct {
 	Readable bool `cbor:",omitempty"`
 	// Contested is set while the state records a Contest.
 	Contested bool `cbor:",omitempty"`
-	// Branch is the Contest's, and Inherited that of the state from which the relay last went on after a loss.
+	// Branch is where new rulings go, and Inherited that of the state from which the relay last went on after a loss.
 	Branch, Inherited uint64 `cbor:",omitempty"`
 	// BackupDue asks a store to save one in the bucket.
 	BackupDue bool `cbor:",omitempty"`

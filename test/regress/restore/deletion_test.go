@@ -18,7 +18,6 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 const asksForTheWord = "waits for your word"
@@ -172,15 +171,50 @@ func TestAnImagesRedactionWithoutTheWordChangesNoEventOfItsOriginals(t *testing.
 		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, part)))
 		require.NoError(t, os.CopyFS(filepath.Join(n.Data, part), os.DirFS(filepath.Join(original, part))))
 	}
-	record, err := os.ReadFile(filepath.Join(original, "node.json"))
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(n.Data, "node.json"), record, 0o600))
+	for _, name := range []string{"node.json", "rulings"} {
+		contents, err := os.ReadFile(filepath.Join(original, name))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(n.Data, name), contents, 0o600))
+	}
 	w.startAfterACopy(n)
 	time.Sleep(time.Minute)
 	replay := harness.Subscribe(t, n.URL, 0).Await(t, "the saved seqs", func(h harness.History) bool { return len(h) >= len(saved) })
-	var changed error
-	if left := replay.Of(w.account.DID, harness.Commit); len(left) < len(saved.Of(w.account.DID, harness.Commit)) {
-		changed = fmt.Errorf("the original replays only %d of the account's commits", len(left))
+	require.Equal(t, saved, replay[:len(saved)])
+}
+
+// The relay is no image, and is lost before it is given the word.
+func TestARestoreUndoesNoRedactionThatAwaitedTheWord(t *testing.T) {
+	t.Parallel()
+	for name, asks := range map[string]bool{"from a backup before the reboot": true, "from one after it": false} {
+		t.Run(name, func(t *testing.T) {
+			w, n, _, saved := archivedWorld(t)
+			backup := w.backup()
+			w.restart()
+			if !asks {
+				backup = w.backup()
+			}
+			w.rule(n)
+			w.lose(n, backup)
+			w.start(n)
+			if asks {
+				n.Do(t, "cluster", "accept-rulings", w.awaitQuestion(n, http.StatusServiceUnavailable), "--yes")
+			}
+			w.requireRuled(n, saved)
+		})
 	}
-	testkit.OpenBug(t, "an image's redaction", changed)
+}
+
+func TestAnOldDiskUndoesNoRedactionThatAwaitedTheWord(t *testing.T) {
+	w, n, _, saved := archivedWorld(t)
+	w.restart()
+	time.Sleep(5 * time.Second)
+	resume := n.Pause()
+	old := w.copyOf(n.Data)
+	resume()
+	w.rule(n)
+	n.Kill()
+	require.NoError(t, os.RemoveAll(n.Data))
+	require.NoError(t, os.CopyFS(n.Data, os.DirFS(old)))
+	w.start(n)
+	w.requireRuled(n, saved)
 }

@@ -90,6 +90,7 @@ func ruledInTheBucketAlone(t *testing.T) (*world, *fakebucket.Server, harness.Hi
 	w.awaitFiles(allArchived)
 	backup := w.backup()
 	w.with(slowRewrite).restart()
+	n.GiveWord(t)
 	w.rule(n)
 	awaitBanIn(t, server)
 	n.Kill()
@@ -168,6 +169,7 @@ func TestARestoreUndoesNoRulingInABucketThatOnlyANewStoreReads(t *testing.T) {
 	w.awaitStatus(head, allArchived)
 	backup := w.backup()
 	w.with(slowRewrite).restart()
+	head.GiveWord(t)
 	w.rule(head)
 	awaitBanIn(t, server)
 	for _, n := range w.nodes {
@@ -332,6 +334,7 @@ func TestAnOldDiskThatIsChosenToGoOnWaitsForTheBucketsRulings(t *testing.T) {
 	old := w.copyOf(n.Data)
 	w.with(slowRewrite).start(n)
 	w.flow(n)
+	n.GiveWord(t)
 	w.rule(n)
 	awaitBanIn(t, server)
 	n.Kill()

@@ -29,6 +29,7 @@ func (l *Leader) ListRulings(ctx context.Context, r *control.RulingsRequest) (re
 	if reply = (&control.Rulings{All: l.State.Summary().Rulings}); reply.All != r.Kept {
 		reply.Page, err = l.State.RulingsAfter(r.After)
 	}
+	reply.Apart = l.State.Summary().AwaitsWord()
 	return reply, err
 }
 
@@ -36,7 +37,7 @@ func (l *Leader) ListRulings(ctx context.Context, r *control.RulingsRequest) (re
 // The stores are asked in turn to put them in the archive, since servers are slow to take one name from several at once.
 // Below Version8 all are asked and awaited, or a slow one could yet write an older object over another's.
 func (l *Leader) saveRulings(ctx context.Context, summary *state.Summary) (replies []*control.SaveReply) {
-	request := control.SaveRequest{Last: summary.Rulings.Last, Archived: summary.Archive != 0, Branch: summary.Contest.Branch}
+	request := control.SaveRequest{Last: summary.Rulings.Last, Archived: summary.Archive != 0, Branch: summary.RulingsBranch()}
 	inTurn := summary.View.Reached(model.Version8)
 	unarchived, noteArchived := context.WithCancel(ctx)
 	defer noteArchived()

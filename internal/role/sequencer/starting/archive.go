@@ -113,7 +113,7 @@ func (l *Leader) archivedRulings(ctx context.Context, s *state.Summary) (partial
 		return partial
 	}
 	for _, addr := range l.windowReaders() {
-		kept := l.rulingsAt(ctx, addr, s.Contest.Branch, s.Rulings.Last)
+		kept := l.rulingsAt(ctx, addr, s.LaterBranch(), s.Rulings.Last)
 		if kept.WithArchive {
 			return kept.KeptReply
 		} else if kept.Unread && !partial.Failing {

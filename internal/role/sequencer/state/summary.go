@@ -55,3 +55,25 @@ func (m *Machine) publish() {
 
 // WasRemoved reports whether an operator has removed the node for good.
 func (s *Summary) WasRemoved(id model.NodeID) bool { return slices.Contains(s.Removed, id) }
+
+// AwaitsWord reports whether an erasure must leave the archive alone, since the relay may have started on an image of another's disk.
+func (s *Summary) AwaitsWord() bool {
+	return s.Replaced.Unvouched && s.Bounds.Redactions.Made > s.Bounds.Redactions.Erased
+}
+
+// RulingsBranch is where the archive gets this relay's rulings. A redaction cannot be undone, so one that awaits
+// the word stays out of branch 0, which an image's original would apply unasked.
+func (s *Summary) RulingsBranch() uint64 {
+	if s.AwaitsWord() {
+		return s.LaterBranch()
+	}
+	return s.Contest.Branch
+}
+
+// LaterBranch is the one beside branch 0 in which this history may have put rulings since this state, or 0.
+func (s *Summary) LaterBranch() uint64 {
+	if s.Contest.Branch == 0 && s.Replaced.Unvouched {
+		return s.History.ID
+	}
+	return s.Contest.Branch
+}

@@ -330,7 +330,7 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	contest := contestWarning(summary)
-	status.Branch, status.Inherited = summary.Contest.Branch, summary.Setback.Branch
+	status.Branch, status.Inherited = summary.RulingsBranch(), summary.Setback.Branch
 	status.Contested, status.Warning = contest != "", cmp.Or(status.Warning, l.shortfall().warning(), contest, wordWarning(summary))
 	for _, n := range summary.View.Nodes {
 		if problem := l.problems[problemKey{n.ID, archiving}].Problem; problem != "" && !n.Down {

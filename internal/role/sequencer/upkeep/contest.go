@@ -22,14 +22,9 @@ func contestWarning(s *state.Summary) string {
 	return ""
 }
 
-// awaitsWord reports whether an erasure must leave the archive alone, since the relay may have started on an image of another's disk.
-func awaitsWord(s *state.Summary) bool {
-	return s.Replaced.Unvouched && s.Bounds.Redactions.Made > s.Bounds.Redactions.Erased
-}
-
-// wordWarning is "" unless awaitsWord is the only reason to ask an operator.
+// wordWarning is "" unless Summary.AwaitsWord is the only reason to ask an operator.
 func wordWarning(s *state.Summary) string {
-	if !awaitsWord(s) || s.Contest != (model.Contest{}) {
+	if !s.AwaitsWord() || s.Contest != (model.Contest{}) {
 		return ""
 	}
 	return "an erasure in the bucket waits for your word, since the relay has started anew, and cannot tell its disk from a copy: " +
@@ -40,7 +35,7 @@ func wordWarning(s *state.Summary) string {
 // same seqs, and after a restore would read them from this object, with redactions that it was never given.
 func couldRedactForRival(s *state.Summary, segment *model.Segment) bool {
 	switch redactions := s.Bounds.Redactions; {
-	case s.Contest == model.Contest{} && (!awaitsWord(s) || model.IsKeptObject(segment.Last)):
+	case s.Contest == model.Contest{} && (!s.AwaitsWord() || model.IsKeptObject(segment.Last)):
 		return false
 	case model.IsKeptObject(segment.Last): // any may stand in, since a merge or a new import gives old records to new files
 		return redactions.Made > redactions.Erased

@@ -167,7 +167,7 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 			return "waiting for the store " + n.Addr + " to end its upload"
 		}
 	}
-	if awaitsWord(summary) {
+	if summary.AwaitsWord() {
 		return "waiting for an operator's word to erase in the bucket"
 	}
 	if e.sweepAfter == nil {

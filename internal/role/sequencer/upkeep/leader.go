@@ -210,7 +210,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	status.Problems, status.Lost = slices.Compact(status.Problems), cmp.Or(l.losses.stoppedAt(l.State, l.Now()), short.span())
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
 		status.Unerasable = l.archiving.kept
-	} else if contest := contestWarning(summary); contest != "" && (awaitsWord(summary) || l.erasure.hasOnlyArchivedLeft(l.State)) {
+	} else if contest := contestWarning(summary); contest != "" && (summary.AwaitsWord() || l.erasure.hasOnlyArchivedLeft(l.State)) {
 		status.Unerasable = contest
 	}
 	status.Unerasable = cmp.Or(wordWarning(summary), status.Unerasable)

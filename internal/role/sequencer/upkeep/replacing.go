@@ -34,7 +34,7 @@ func keptSuccessor(s *state.Machine, object control.OrphanFile) model.Segment {
 func (l *Leader) mayFetchBack() bool {
 	summary, sums := l.State.Summary(), l.State.SumSegments()
 	// The old object must stay, and another relay could take the new one for its own.
-	if summary.Contest != (model.Contest{}) || awaitsWord(summary) {
+	if summary.Contest != (model.Contest{}) || summary.AwaitsWord() {
 		return false
 	}
 	backlog := sums.Bytes - sums.ArchivedBytes

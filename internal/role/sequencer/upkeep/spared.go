@@ -16,7 +16,7 @@ import (
 
 // factsOf leaves out what only an offer shows: whether the window is read from the file, and whether its room is wanted.
 func factsOf(summary *state.Summary, holder model.NodeID, file control.OrphanFile) deletion.File {
-	facts := deletion.File{Replaced: !mayHoldTheWindow(summary, file), AwaitsWord: holder == 0 && awaitsWord(summary)}
+	facts := deletion.File{Replaced: !mayHoldTheWindow(summary, file), AwaitsWord: holder == 0 && summary.AwaitsWord()}
 	last := file.Last
 	switch named := namedFile(summary, holder, file); {
 	case named.Kept:

@@ -103,7 +103,7 @@ func (k *Keeper) followArchive() step {
 			taken = append(taken, 0, reply.Archive.Inherited)
 		}
 		began := time.Now()
-		next, err := k.exchange(ctx, held, to, taken)
+		next, err := k.exchange(ctx, held, to, taken, k.branch)
 		if err == nil {
 			upToDate = time.Now()
 		} else {
@@ -129,12 +129,13 @@ func (k *Keeper) isDue(last archived, to target, upToDate time.Time) bool {
 }
 
 // exchange gives the file what some branches have, and the target what the file has.
-func (k *Keeper) exchange(ctx context.Context, held holdings, to target, taken []uint64) (archived, error) {
+func (k *Keeper) exchange(ctx context.Context, held holdings, to target, taken []uint64, present func() (branch uint64)) (archived, error) {
 	err := withListing(ctx, k.Archive, func(objects []object) error { return k.takeObjects(ctx, held, objects, taken) })
 	if err != nil {
 		return archived{}, err
 	}
 	own, kept := k.File.All()
+	to.writes = to.writes && present() == to.branch // or the file may by now have rulings that are not for it
 	switch {
 	case to.writes && to.version7:
 		err = k.replaceObjects(ctx, to.branch, own, held.unwritten(own, to))

@@ -100,7 +100,7 @@ func newStore(t *testing.T, m *memory) store {
 
 func (s store) save(t *testing.T, to target, rulings []model.Ruling) error {
 	require.NoError(t, s.File.Add(rulings))
-	_, err := s.exchange(t.Context(), s.held, to, []uint64{to.branch})
+	_, err := s.exchange(t.Context(), s.held, to, []uint64{to.branch}, func() uint64 { return to.branch })
 	return err
 }
 

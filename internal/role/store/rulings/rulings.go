@@ -71,7 +71,7 @@ func (k *Keeper) repeat(ctx context.Context, step step) {
 
 func (k *Keeper) followState(ctx context.Context) (time.Duration, error) {
 	own, kept := k.File.All()
-	reply, err := control.Call(ctx, k.Control, control.ListRulings, &control.RulingsRequest{After: kept.Last, Kept: kept})
+	reply, err := k.listRulings(ctx, &control.RulingsRequest{After: kept.Last, Kept: kept})
 	if err != nil {
 		return 0, err
 	} else if len(reply.Page) > 0 || reply.All == kept {
@@ -80,7 +80,7 @@ func (k *Keeper) followState(ctx context.Context) (time.Duration, error) {
 	// They differ further back, as after a restore.
 	var theirs []model.Ruling
 	for request := (&control.RulingsRequest{Kept: kept}); ; request.After = theirs[len(theirs)-1].Stamp {
-		if reply, err = control.Call(ctx, k.Control, control.ListRulings, request); err != nil {
+		if reply, err = k.listRulings(ctx, request); err != nil {
 			return 0, err
 		} else if theirs = append(theirs, reply.Page...); len(reply.Page) == 0 {
 			break
@@ -92,6 +92,24 @@ func (k *Keeper) followState(ctx context.Context) (time.Duration, error) {
 		rest = rest[len(page):]
 	}
 	return 0, errors.Join(err, k.File.Add(theirs))
+}
+
+// listRulings returns none that must stay out of branch 0 while this node would still put them there.
+func (k *Keeper) listRulings(ctx context.Context, request *control.RulingsRequest) (*control.Rulings, error) {
+	for {
+		reply, err := control.Call(ctx, k.Control, control.ListRulings, request)
+		if err != nil || !reply.Apart || k.branch() != 0 {
+			return reply, err
+		}
+		if !wait.Sleep(ctx, savePoll) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (k *Keeper) branch() uint64 {
+	reply, _ := k.Control.LastReply()
+	return reply.Archive.Branch
 }
 
 var errOtherCluster = errors.New("this node is not of that cluster")
