@@ -44,7 +44,7 @@ func (l ledger) last() *step {
 func (l *ledger) add(t totals, trip time.Duration, r Report, now time.Time) {
 	s := step{now, t, trip, l.last().marks}
 	for c := range Classes {
-		s.marks[c].delay = rules[c].delay(r.Following) + max(r.Age-hearing, 0)
+		s.marks[c].delay = rules[c].delay(r.Following) + min(max(r.Age-hearing, 0), remembered)
 	}
 	*l = append(l.from(now.Add(-remembered)), s)
 }

@@ -151,7 +151,7 @@ func (w *Window) reckon(c Class, r Report, queue, elapsed time.Duration) float64
 	g, rule, burst, now := &w.gates[c], rules[c], Gathering(r.Paced), w.ledger.last().at
 	measured := w.ledger.rate(c, span+burst)
 	if queue > max(rule.depth/2, burst*9/10) {
-		if g.queued = now; now.Sub(w.bulk) < standsAfter+2*burst {
+		if g.queued = now; queue > rule.depth && now.Sub(w.bulk) < standsAfter+2*burst {
 			g.overfilled = now
 		}
 		g.rate = measured + (g.rate-measured)*halved(elapsed, queuedMemory)

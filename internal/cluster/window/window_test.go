@@ -17,6 +17,7 @@ import (
 
 // crowd is several nodes whose hosts have no end of bytes, before consumers that are one queue.
 type crowd struct {
+	class            Class
 	nodes, consumers int
 	capacity, live   float64 // bytes a second
 	hearing          time.Duration
@@ -39,7 +40,7 @@ func between(random *rand.Rand, low, high float64) float64 {
 }
 
 func drawCrowd(random *rand.Rand) crowd {
-	c := crowd{nodes: 1 + random.IntN(9), consumers: int(between(random, 20, 10_000)), hearing: seconds(between(random, 0.1, 0.35))}
+	c := crowd{class: Backlog, nodes: 1 + random.IntN(9), consumers: int(between(random, 20, 10_000)), hearing: seconds(between(random, 0.1, 0.35))}
 	c.capacity = between(random, 40, 500) * megabyte
 	c.live = c.capacity * between(random, 0.05, 0.45)
 	return c
@@ -68,8 +69,8 @@ func (c crowd) run(random *rand.Rand) (used float64, worst time.Duration) {
 			w.Enter(live)
 			w.Sequenced(live)
 			sent += float64(live)
-			for w.Refill(now); at > 2*time.Second && w.Admits(Backlog, &debts[i]); sent += float64(frame) {
-				w.Pass(Backlog, frame, &debts[i])
+			for w.Refill(now); at > 2*time.Second && w.Admits(c.class, &debts[i]); sent += float64(frame) {
+				w.Pass(c.class, frame, &debts[i])
 			}
 		}
 		entered = append(entered, sent)
@@ -103,13 +104,14 @@ func TestTheWindowsFillWhatAnyCrowdCanTakeAndKeepItsQueueShort(t *testing.T) {
 		vary  func(*crowd)
 		worst time.Duration
 	}{
-		"plain":      {func(*crowd) {}, 300 * ms},
-		"jitter":     {func(c *crowd) { c.jitter = 120 * ms }, 300 * ms},
-		"hiccups":    {func(c *crowd) { c.hiccups = 2 * time.Second }, 300 * ms},
-		"far away":   {func(c *crowd) { c.standing = 150 * ms }, 300 * ms},
-		"changes":    {func(c *crowd) { c.changes = 7 * time.Second }, 400 * ms},
-		"busy edges": {func(c *crowd) { c.busy = 150 * ms }, 400 * ms},
-		"a minority": {func(c *crowd) { c.minority = true }, 1200 * ms},
+		"plain":           {func(*crowd) {}, 300 * ms},
+		"jitter":          {func(c *crowd) { c.jitter = 120 * ms }, 300 * ms},
+		"hiccups":         {func(c *crowd) { c.hiccups = 2 * time.Second }, 300 * ms},
+		"far away":        {func(c *crowd) { c.standing = 150 * ms }, 300 * ms},
+		"shallow changes": {func(c *crowd) { c.class, c.changes = Released, 7*time.Second }, 300 * ms},
+		"changes":         {func(c *crowd) { c.changes = 7 * time.Second }, 400 * ms},
+		"busy edges":      {func(c *crowd) { c.busy = 150 * ms }, 400 * ms},
+		"a minority":      {func(c *crowd) { c.minority = true }, 1200 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -248,4 +250,12 @@ func TestBytesThatNobodyWantsEarnAFloodNoRate(t *testing.T) {
 		buried = fmt.Errorf("the consumers fell %v behind", worst)
 	}
 	testkit.OpenBug(t, "V37", buried)
+}
+
+func TestAWindowOpensThoughItBeganWithNoLeaderEverHeard(t *testing.T) {
+	s := newSender(Backlog, 50*megabyte, 300)
+	s.Hear(Report{Age: s.now.Sub(time.Time{}), Paced: true}, s.now)
+	s.run(10 * time.Second)
+	rate, _ := s.run(5 * time.Second)
+	require.Greater(t, rate, 0.95*s.capacity)
 }

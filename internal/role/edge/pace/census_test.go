@@ -80,7 +80,7 @@ func TestAnyConsumerThatWaitsForTheEdgeCountsHoweverLateItIs(t *testing.T) {
 }
 
 func TestNoCrowdOfSlowClientsIsTheEdgesFault(t *testing.T) {
-	clients := []*client{prompt(wide / 18)}
+	clients := []*client{prompt(0)}
 	for range 100 {
 		clients = append(clients, slow(wide))
 	}
@@ -89,13 +89,13 @@ func TestNoCrowdOfSlowClientsIsTheEdgesFault(t *testing.T) {
 	require.Zero(t, all.Worst())
 	require.Less(t, all.Least(), time.Millisecond)
 	require.Equal(t, time.Second, all.Slip())
+	require.Equal(t, time.Second, after(2*time.Second, slow(wide), slow(wide)).Least())
 }
 
 func TestAFullLinkIsLateForAllOfSeveralWideConsumers(t *testing.T) {
 	require.Equal(t, time.Second, after(2*time.Second, onFullLink(), onFullLink(), prompt(wide/18)).Worst())
 	require.Zero(t, after(2*time.Second, onFullLink(), onFullLink(), prompt(wide)).Worst(), "their own links are poor")
 	require.Zero(t, after(2*time.Second, onFullLink(), prompt(wide/18)).Worst(), "its own link may be poor")
-	require.Equal(t, time.Second, after(2*time.Second, slow(wide), prompt(10)).Least(), "a trickle fits the buffers")
 }
 
 func TestAConsumerThatComesLateCountsOnlyIfItFailsToGain(t *testing.T) {

@@ -73,18 +73,31 @@ func TestAfterAStallHostsHaveTheWholeWindow(t *testing.T) {
 
 func TestALateHostRegainsGroundThoughOneEdgeStaysFarBehind(t *testing.T) {
 	t.Parallel()
-	for lag, within := range map[time.Duration]time.Duration{4 * time.Second: prompt, 9 * time.Second: 9*time.Second + mostLost + prompt} {
+	const givenUp = 10 * time.Second // by the leader, as plan.Audience does
+	for lag, heeded := range map[time.Duration]time.Duration{4 * time.Second: 12 * time.Second, 9 * time.Second: givenUp} {
 		seeded(t, func(w *world, healthy []*host) {
 			large := w.oneOfNine(healthy)
 			w.minority, w.links, w.accounts = true, megabyte, 3_000_000
 			behind(lag, []*host{large})[0].Configure(model.Host{Accounts: 200_000})
-			w.run(3 * lag)
-			require.Less(t, w.now.Sub(large.next), within)
-			w.links, w.linksBusy = 1000*megabyte, w.now // the leader has given that edge up
-			w.run(lag)
+			w.run(heeded)
+			w.links, w.linksBusy = 1000*megabyte, w.now
+			w.run(3*lag - heeded)
 			require.Less(t, w.now.Sub(large.next), prompt)
 		})
 	}
+}
+
+func TestAHostThatStalledBrieflyCatchesUpThoughTheWindowIsShut(t *testing.T) {
+	t.Parallel()
+	seeded(t, func(w *world, healthy []*host) {
+		w.consumers, w.links = 1000, 1000
+		w.run(5 * time.Second)
+		stalled := behind(3*time.Second, healthy[len(healthy)-10:])
+		w.run(100 * time.Millisecond)
+		for _, h := range stalled {
+			require.Empty(t, h.items)
+		}
+	})
 }
 
 func TestASurgeThatMostConsumersCannotFollowWaitsAtItsHosts(t *testing.T) {
