@@ -117,9 +117,19 @@ func startServed(t *testing.T, forms int) *world {
 	return w
 }
 
+// awaitFiled asks for every seq, since blocks that are made ahead of a reader are filed in any order.
 func (w *world) awaitFiled(t *testing.T, forms ...render.Form) {
 	for _, form := range forms {
-		require.Eventually(t, func() bool { return w.files.Find(form, w.log.head()-1) != nil }, deadline, poll)
+		require.Eventually(t, func() bool {
+			for after := model.Seq(0); after < w.log.head(); {
+				page := w.files.Find(form, after)
+				if page == nil {
+					return false
+				}
+				after = page.Range().Last
+			}
+			return true
+		}, deadline, poll)
 	}
 	w.forget(t)
 }
