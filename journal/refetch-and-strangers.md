@@ -26,7 +26,7 @@ These are all the runs, and fewer than the three each that a comparison needs.
 
 It follows the stolen share in both relays, and these runs show no regression. The 349 ms of `expired-cursor` fell in the first 10 s, and its strangers begin at 15 s.
 
-## Memory, which is not fixed
+## Memory
 
 The growth is the relay's, and f0d6f423 has it too: 340 MB, against 422, 381 and 294 MB. So few runs cannot tell whether it has become somewhat larger.
 
@@ -35,5 +35,25 @@ The growth is the relay's, and f0d6f423 has it too: 340 MB, against 422, 381 and
 - **A step of about 200 MB at 35 to 50 s**, in both relays, while the heap before a collection went only from about 550 to 560-640 MB. That fits the first rewriting, whose file is built [outside the heap](window.md#the-memory-of-rewriting). This is inferred: that mapping was not measured.
 - **A slow rise of the live heap**, which the collector doubles. Between 18 and 85 s it was 61 MB: 31 under `lanes.(*Curve).verify`, 16 in the store's aligned buffers and 14 in triage's cache.
 
-So the baseline, before 20 s, seems to be taken before the node is warm. The scenario was left as it is.
+So the baseline, before 20 s, seems to be taken before the node is warm.
 Not tried: writing a segment's file out as it is built. It is now verified whole before it is kept, so that is no small change.
+
+### What grows
+
+With a repository of 1 MB the node still grew from 660 to 1,000 MB. That run had its mappings read every 5 s, and heap profiles at 17 and 85 s, on a shared machine.
+
+| | MB | Its bound |
+|---|---:|---|
+| The file of a segment, outside the heap, from the first rewriting on | 82 | One segment |
+| Tables of busy keys, for the vector code | 34 | 46 MB |
+| Ingest's cache of identities | 14 | 64 MB |
+| Rewriting's zstd encoders and read buffers | 24 | One for each core |
+| Garbage: the collector lets the heap double | 85 | The live heap |
+| Heap that is free, and not yet returned | 40 | |
+| Changed accounts and the database, outside the heap | 20 | Their shares of `--memory` |
+
+So nothing leaks, and none of it is the export's. The test was wrong: it took its baseline at 20 s, before the first rewriting at 35 to 45 s.
+Its gap now begins at 60 s, and it allows 128 MB in place of 256. With the 2 GB repository the node then grew from 935 to 1,019 MB, in one run. The relay was not changed.
+
+A collector's target of 50% would save about 150 MB of the whole, by arithmetic, and a third of that of the growth. It would also double the collections, so it was not tried.
+`refetch-crowd` begins its gap at 40 s, within that step, and was not run again.
