@@ -86,7 +86,7 @@ At ee316e5b the rule above hardly fired. With 624 of weight against a share of 3
 Lost ground was measured in log time, which moves in whole seconds. After one restart an edge kept 159 of 194 consumers for a minute.
 
 Now an edge that is 100 ms late, and a tenth above its share, gives up its surplus at a rate that would clear it in a second. Time late counts up and time prompt counts down, so a gap forgives only its own length.
-That is quicker than what proved unstable above. The [window](load-control.md) is why it is safe: those who move are well under a second behind, and find their events in the next edge's memory.
+That is quicker than what proved unstable above. The window on backlogs is why it is safe: those who move are well under a second behind, and find their events in the next edge's memory.
 
 | Who goes | Outcome |
 |---|---|
