@@ -61,3 +61,7 @@ func cutOffTheLeadersRegion(s site) {
 func TestTheLeadersRegionMayBeLost(t *testing.T) {
 	runRegions(t, unlimited, 15*time.Second, 1800*time.Millisecond, cutOffTheLeadersRegion)
 }
+
+func TestTheLeadersRegionMayBeLostBetweenPacedPolls(t *testing.T) {
+	runRegions(t, "", 15*time.Second, 2*time.Second, cutOffTheLeadersRegion)
+}

@@ -85,9 +85,17 @@ func (c *Core) pledge() {
 	}
 }
 
-// breaksPledge reports whether m is such a message.
+// breaksPledge reports whether m is such a message, or a later rival's request that has crossed this node's own. Both would then get to split the vote.
 func (c *Core) breaksPledge(m *pb.Message) bool {
-	return c.now < c.election.pledged && (m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat) && m.GetTerm() == c.election.ledTerm
+	switch o := &c.election; {
+	case c.now >= o.pledged:
+		return false
+	case m.GetType() == pb.MsgPreVote:
+		return o.trip > 0 && c.raft.BasicStatus().RaftState == raft.StatePreCandidate && c.last.Compare(Position{m.GetLogTerm(), m.GetIndex()}) >= 0 &&
+			slices.Index(o.turns, c.Self.ID) < slices.Index(o.turns, model.NodeID(m.GetFrom()))
+	default:
+		return (m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat) && m.GetTerm() == o.ledTerm
+	}
 }
 
 // noteActivity restarts the timer if m came from the leader or won this node's vote.
@@ -101,7 +109,8 @@ func (c *Core) noteActivity(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
-		if c.election.lastLeader != 0 && c.silence() >= hiccupTicks+c.election.trip { // a lost packet costs a round trip
+		// A lost packet costs a round trip, and no load explains a silence of stuckTicks.
+		if c.election.lastLeader != 0 && c.silence() >= hiccupTicks+c.election.trip && c.silence() < stuckTicks {
 			c.election.waryUntil = c.now + forgetTicks
 		}
 		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
@@ -117,7 +126,19 @@ func (c *Core) noteActivity(m *pb.Message) {
 		if status.RaftState == raft.StateCandidate && m.GetReject() && c.election.contested != m.GetTerm() {
 			c.election.contested = m.GetTerm()
 			c.restartTimer(electionTicks << c.election.failures) // rivals stand again in their turns
+		} else if status.RaftState == raft.StateLeader && c.leadership.term != m.GetTerm() && c.election.trip > 0 {
+			c.sendUncommitted(m.GetTerm(), status.GetCommit())
 		}
+	}
+}
+
+// sendUncommitted has a new leader begin with all that it does not know to be committed. A more distant voter lacks the last
+// entries, and to learn that would take a round trip. A refusal, which this feigns, only makes Raft send more.
+func (c *Core) sendUncommitted(term, commit uint64) {
+	for _, voter := range without(c.membership.Voters, c.Self.ID) {
+		c.step(&pb.Message{
+			Type: pb.MsgAppResp.Enum(), From: new(uint64(voter.ID)), Term: new(term), Index: new(c.last.Index), Reject: new(true), RejectHint: new(commit),
+		})
 	}
 }
 
