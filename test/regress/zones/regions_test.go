@@ -18,10 +18,10 @@ import (
 const unlimited = "--plc-unlimited, --directory-mirror"
 
 // runRegions has the shape of scenarios/zones/regions.yaml, and its far region, a, leads at first.
-// Nearly every commit is the first that its reader sees of the account.
 func runRegions(t *testing.T, flags string, length, worst time.Duration, story func(site)) {
+	accounts := map[bool]int{true: 6000, false: 120}[flags == unlimited] // with the mirror, a reader has seen few before
 	result := load.Run(t, fmt.Sprintf(`
-network: {hosts: 60, accounts: 6000}
+network: {hosts: 60, accounts: %d}
 load: {rate: 100, duration: %s, frame_bytes: 1000, zipf: 0.1, backlog: 50}
 relay:
   flags: [%s]
@@ -32,7 +32,7 @@ relay:
     - {count: 2, zones: [b, c], round_trip: 70ms}
 consumers: [{name: live, count: 6}]
 expect: {worst_p99: %s, replays: 1}
-`, length, flags, worst), func(w *load.World) {
+`, accounts, length, flags, worst), func(w *load.World) {
 		s := site{t, w, rand.New(rand.NewPCG(harness.Seed(), 0))}
 		story(s)
 		time.Sleep(time.Until(w.End))

@@ -203,3 +203,14 @@ func TestACrowdedLeaderThatRunsInFitsGivesWayPromptly(t *testing.T) {
 	}
 	require.False(t, c.view.Nodes[0].Takes(model.Sequencer))
 }
+
+func TestANodeThatRunsInFitsIsDemotedInASurgeToo(t *testing.T) {
+	c := newCourt(9, 1)
+	c.report = func(id model.NodeID, contact *Contact) {
+		if contact.Vitals.Surging = true; id == 4 {
+			contact.Vitals.Progress.Stall, contact.Vitals.Progress.Lost = 400*ms, 350*ms
+		}
+	}
+	c.until(t, DownAfter, 4)
+	require.Equal(t, model.AllRoles, c.view.Nodes[3].Relieved)
+}

@@ -32,6 +32,7 @@ const (
 	SlowDisk  = "its disk syncs slowly"
 	slowLinks = "its links to other nodes are slow"
 	slowFeed  = "it cannot follow the feed as its peers do"
+	starved   = "it waits for a core most of the time"
 	noOutside = "it cannot reach the hosts"
 	noStores  = "it reaches too few stores"
 	slowCrowd = "beside its consumers it is too slow for other work"
@@ -93,10 +94,10 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 	r.compare(view, SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor, stalledSync)
 	r.compare(view, noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe, 0)
 	r.compareFeeds(view, contacts, floor, standings)
-	// A crowd takes a starved node's last time. Its probes are excused, and if it leads, its own feed is never behind.
-	for id := range r.crowded {
-		if lost := r.progress[id].Lost; lost > severe {
-			r.blame(id, slowCrowd, min(lost, crowdsPatience), false)
+	// A starved node's probes are excused, and if it leads, its own feed is never behind. Only a backlog may take all of a node's time.
+	for id, p := range r.progress {
+		if p.Lost > severe && (floor == probeFloor || r.crowded[id]) {
+			r.blame(id, starved, p.Lost, false)
 		}
 	}
 	return r, stranded
@@ -121,7 +122,7 @@ func (r reports) own(wait time.Duration, id model.NodeID) time.Duration {
 }
 
 func (r reports) blame(id model.NodeID, cause string, wait time.Duration, stopped bool) {
-	if r.crowded[id] && !stopped && wait <= crowdsPatience && (cause == slowCrowd || hampered(cause).Has(model.Edge)) {
+	if r.crowded[id] && !stopped && wait <= crowdsPatience && hampered(cause).Has(model.Edge) {
 		if len(r.crowded) > third(len(r.progress)) {
 			return // the others have no room for its work
 		}
@@ -167,8 +168,7 @@ func (r reports) compare(view *model.View, cause string, gauge func(control.Prog
 	}
 }
 
-// compareFeeds blames the edges that fall behind the feed which their peers follow. A machine that is short
-// of cores has its probes excused, and only this shows it. One that is just back has the feed to catch up with.
+// compareFeeds blames the edges that fall behind the feed which their peers follow. One that is just back has the feed to catch up with.
 func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contact, floor time.Duration, standings map[model.NodeID]Standing) {
 	lag := func(id model.NodeID) time.Duration { return contacts[id].Vitals.Behind }
 	floor += feedFloor
