@@ -218,3 +218,46 @@ func TestAnOldDiskUndoesNoRedactionThatAwaitedTheWord(t *testing.T) {
 	w.start(n)
 	w.requireRuled(n, saved)
 }
+
+// The redaction's branch is named after a history of which the bucket may not have heard.
+func TestAnOldDiskUndoesNoRedactionFromJustAfterAStart(t *testing.T) {
+	t.Parallel()
+	for name, keepsMemory := range map[string]bool{"a pause": true, "a reboot": false} {
+		t.Run(name, func(t *testing.T) {
+			w, n, _, saved := archivedWorld(t)
+			w.restart()
+			time.Sleep(5 * time.Second)
+			w.stop(n)
+			putBack := w.image(n)
+			n.KeepsMemory = keepsMemory
+			w.start(n)
+			harness.AwaitHealth(t, n)
+			require.NotContains(t, n.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait"), "undo")
+			n.Do(t, "domains", "ban", "banned.example.com")
+			n.Kill()
+			putBack()
+			w.start(n)
+			w.awaitWaiting(n, "names a later history")
+			n.Do(t, "cluster", "skip-recovery", "--yes")
+			n.Do(t, "cluster", "accept-rulings", w.awaitQuestion(n, http.StatusServiceUnavailable), "--yes")
+			w.requireRuled(n, saved)
+		})
+	}
+}
+
+func TestTheLatestBackupBringsNoRedactionThatAwaitedTheWord(t *testing.T) {
+	w, _ := backingUp(t, 1)
+	image := w.nodes[0]
+	w.flow(image)
+	w.awaitBackup()
+	w.restart()
+	_, err := image.Try(t, "accounts", "redact", w.account.DID, "--yes")
+	require.ErrorContains(t, err, asksForTheWord)
+	time.Sleep(2 * time.Minute)
+	w.loseEveryMachine()
+	n := w.nodes[0]
+	_, err = w.restoreLatest(n)
+	require.NoError(t, err)
+	w.start(n)
+	w.awaitQuestion(n, http.StatusServiceUnavailable)
+}

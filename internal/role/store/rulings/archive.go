@@ -87,7 +87,9 @@ func (k *Keeper) followArchive() step {
 	return func(ctx context.Context) (time.Duration, error) {
 		reply, led := k.Control.LastReply()
 		to := target{branch: reply.Archive.Branch, version7: !k.Control.View().Reached(model.Version8)}
-		to.writes = led && (to.branch != 0 && k.Archive.Access().ID != 0 || to.branch == 0 && k.Archive.Lease.IsHeld())
+		// Without a contest the lease comes first, since only that tells an old disk of this history and its branch.
+		contests := to.branch != 0 && reply.Archive.Contested
+		to.writes = led && (contests && k.Archive.Access().ID != 0 || !contests && k.Archive.Lease.IsHeld())
 		last := k.lastArchived()
 		if _, kept := k.File.All(); kept == last.set {
 			upToDate = time.Now()
