@@ -35,6 +35,10 @@ The first version kept its history too. With memos in all the old tests, two the
 
 So a run leaves a parting only if a voter has been absent for 2 s, or if the process is a container's first. Its memo then names the keeper, and counts once that has answered. **That gives one case up:** a machine that reboots in good order while all are up, and finds on its return that one other has failed, now waits for that one. Before, it went on if the one that was left had its parting.
 
+## What it gains and costs
+
+One run each, on a shared machine: three nodes at 500 commits a second, one away for 28 s, and each other killed for 1 s. The worst p99 was 3.4 s. The seventh release stood still until the third returned, at 24 s. Outside tests, 642 lines came and 39 went.
+
 ## What it does not cover
 
 - A lone node with no bucket that runs on another machine, and within 10 minutes on the first again, makes no jump there. No seq is used twice, but the later ones are lower.

@@ -29,6 +29,8 @@ The leader says when one is due, and the first store that asks saves it (`sequen
 
 A drain was refused if it left fewer than two stores, and only a removal lowered that need. With `--yes` the drain now lowers it first. The same entry marks the store as draining, and that then no longer counts, so undoing the drain brings the second copy back.
 
+Outside tests, all this added 1,089 lines and deleted 136. What a backup costs the live feed was not measured on a quiet machine.
+
 ## Tests
 
 `regress/restore/latest_test.go` takes each procedure as the manual has it, and `TestABackupThatTheRelaySaved...` (regress/backfill) has kept records and an erasure.
