@@ -26,9 +26,6 @@ func (p *padding) Attachments() []*[]byte { return []*[]byte{&p.Bytes} }
 const (
 	// reach is how many neighbours a node probes on each side, so that five nodes probe every link.
 	reach = 2
-	// A round trip is measured against the best of the last one to two periods. So a distant
-	// node is not a slow one, and a route that has grown longer for good is accepted in the end.
-	bestPeriod  = 30 * time.Minute
 	echoTimeout = 2 * time.Second
 )
 
@@ -119,16 +116,11 @@ func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
 }
 
 func (p *Probes) probeLink(ctx context.Context, l *peerProbe) {
-	const unknown = time.Hour
-	bests, since := [2]time.Duration{unknown, unknown}, time.Now()
+	var way distance
 	for ctx.Err() == nil {
 		l.trip.start()
 		took, retried := p.roundTrip(ctx, l)
-		if time.Since(since) > bestPeriod {
-			bests, since = [2]time.Duration{bests[1], unknown}, time.Now()
-		}
-		bests[1] = min(bests[1], took)
-		l.best.Store(int64(min(bests[0], bests[1])))
+		l.best.Store(int64(way.note(took, time.Now())))
 		if retried {
 			took = 0 // the outage is over, and was reported while it lasted
 		}

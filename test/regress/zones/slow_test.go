@@ -53,8 +53,8 @@ func TestANarrowZoneOfHalfTheNodesIsNotTakenForLoad(t *testing.T) {
 	runSlow(t, 4, 22*time.Second, func(s site) { s.narrow("a") })
 }
 
-func TestANarrowZoneOfAThirdOfTheNodesIsNotTakenForLoad(t *testing.T) {
-	runSlow(t, 6, 22*time.Second, func(s site) { s.narrow("a") })
+func TestANarrowZoneOfThreeNodesInSevenIsNotTakenForLoad(t *testing.T) {
+	runSlow(t, 7, 22*time.Second, func(s site) { s.narrow("a") })
 }
 
 func TestAMomentOfSlowDisksExcusesNoLaterFault(t *testing.T) {
