@@ -25,7 +25,7 @@ func (p *padding) Attachments() []*[]byte { return []*[]byte{&p.Bytes} }
 
 const (
 	// reach is how many neighbours a node probes on each side, so that five nodes probe every link.
-	reach = 2
+	reach       = 2
 	echoTimeout = 2 * time.Second
 )
 
