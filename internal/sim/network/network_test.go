@@ -195,6 +195,22 @@ load: {backlog: 4, backlog_span: 4h, other_events: 0}`, network.Options{})
 	}
 }
 
+func TestAnOverlapThatHasExpiredSpoilsNoRun(t *testing.T) {
+	t.Parallel()
+	n := start(t, `
+network: {hosts: 1, accounts: 5, repo_records: 5, replay_memory: 16MiB, replay_disk: 0}
+load: {backlog: 60, ops: 1, record_bytes: 500KB, other_events: 0, rate: 0, duration: 10ms}`, network.Options{})
+	host := n.Hosts()[0]
+	all := subscribe(t, host, 1)
+	require.Equal(t, "OutdatedCursor", all.next(t).Name)
+	oldest := all.next(t).Seq
+	before := n.Stats().Outdated
+	assert.Equal(t, "OutdatedCursor", subscribe(t, host, oldest-4).next(t).Name)
+	assert.Equal(t, before, n.Stats().Outdated)
+	assert.Equal(t, "OutdatedCursor", subscribe(t, host, oldest-5).next(t).Name)
+	assert.Equal(t, before+1, n.Stats().Outdated)
+}
+
 func TestCursors(t *testing.T) {
 	t.Parallel()
 	n := start(t, `

@@ -9,9 +9,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -255,4 +257,24 @@ func TestNoOldHostIsRelayedAfterAnImportAmidMovesAndACrash(t *testing.T) {
 			w.requireOnlyAt(a, w.home, w.other)
 		}
 	}
+}
+
+func TestTheStatusForetellsTheEndOfAnImport(t *testing.T) {
+	harness.NeedsSimulation(t)
+	const operations = 60_000
+	a, host, first := atptest.NewAccount("any"), harness.NewHost(t), time.Now().AddDate(-1, 0, 0)
+	feed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		after, notASeq := strconv.Atoi(r.FormValue("after"))
+		count, _ := strconv.Atoi(r.FormValue("count"))
+		for seq := after + 1; notASeq == nil && seq <= min(after+count, operations); seq++ {
+			fmt.Fprintln(w, operation{Account: a, host: host, at: first.Add(time.Duration(seq) * time.Second)}.line(seq))
+		}
+	}))
+	t.Cleanup(feed.Close)
+	relay := harness.StartRelay(t, feed.URL, 1, "--directory-mirror", "--plc-export-rate=1.55")[0]
+	type status struct{ Import control.ImportStatus }
+	half := harness.AwaitCluster(t, relay, func(s status) bool { return 0 < s.Import.Left && s.Import.Left <= operations/2 })
+	require.Regexp(t, `Identities +imported through .*,000 operations left; it ends about \d+ seconds from now`, relay.Do(t, "cluster", "status"))
+	harness.AwaitCluster(t, relay, func(s status) bool { return s.Import.Done })
+	require.WithinDuration(t, half.Import.Ends, time.Now(), 5*time.Second)
 }

@@ -138,8 +138,9 @@ func (s *subscriber) seek(cursor uint64) {
 	case cursor >= h.nextSeq():
 		s.greeting, s.refused = frame.Error("FutureCursor"), true
 	case cursor+1 < h.expiredBelow:
-		// A subscriber that only asks for its own last event again has missed nothing.
-		if !h.hasOwnWindow() && (cursor+2 < h.expiredBelow || h.sentBelow < h.expiredBelow) {
+		// A subscriber that only asks for its own last few events again has missed nothing.
+		const overlap = 3
+		if !h.hasOwnWindow() && (cursor+1+overlap < h.expiredBelow || h.sentBelow < h.expiredBelow) {
 			h.shared.Outdated.Add(1)
 		}
 		fallthrough
