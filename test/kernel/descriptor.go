@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"math"
 	"syscall"
 	"time"
 	"unsafe"
@@ -42,9 +41,9 @@ func (k *Kernel) open(p *Process, s *socket) uintptr {
 	if s != nil {
 		s.file = d
 	}
-	k.lastFile++
-	k.files[k.lastFile] = d
-	return k.lastFile
+	fd := firstFile + k.opened.Add(1)
+	k.files[fd] = d
+	return fd
 }
 
 func (k *Kernel) close(fd uintptr, d *descriptor) {
@@ -54,8 +53,10 @@ func (k *Kernel) close(fd uintptr, d *descriptor) {
 	}
 }
 
-// Simulates is for the overlay.
-func (*Process) Simulates(fd uintptr) bool { return firstFile <= fd && fd < math.MaxInt32 }
+// Simulates is for the overlay. Only numbers that have been given out count, since a call's first argument may be a low address.
+func (p *Process) Simulates(fd uintptr) bool {
+	return firstFile < fd && fd <= firstFile+p.machine.k.opened.Load()
+}
 
 func (p *Process) answerForNetwork(c *call) (uintptr, syscall.Errno) {
 	k := p.machine.k

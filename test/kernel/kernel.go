@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing/synctest"
 	"time"
 
@@ -36,15 +37,15 @@ var firstDay = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Kernel is all the machines and what lies between them. It is safe for concurrent use.
 type Kernel struct {
-	story io.Writer
-	still sync.Mutex // held by the one who waits for all to be still
+	story  io.Writer
+	still  sync.Mutex     // held by the one who waits for all to be still
+	opened atomic.Uintptr // descriptors, ever
 
 	mu        sync.Mutex
 	random    *rand.Rand
 	alarms    alarms
 	alarmSet  chan struct{}
 	files     map[uintptr]*descriptor
-	lastFile  uintptr
 	lastPort  uint16
 	listeners map[netip.AddrPort]*socket
 	owners    map[uint16]*Machine // who last listened on each port
@@ -59,7 +60,7 @@ func Run(seed uint64, story io.Writer, main func(*Kernel)) {
 		time.Sleep(time.Until(firstDay))
 		k := &Kernel{
 			story: story, random: rand.New(rand.NewPCG(seed, 0)), alarmSet: make(chan struct{}, 1),
-			files: map[uintptr]*descriptor{}, lastFile: firstFile, lastPort: firstPort,
+			files: map[uintptr]*descriptor{}, lastPort: firstPort,
 			listeners: map[netip.AddrPort]*socket{}, owners: map[uint16]*Machine{}, links: map[[2]*Machine]Link{}, held: map[*socket]bool{},
 		}
 		go k.ringAlarms()

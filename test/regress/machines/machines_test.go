@@ -15,10 +15,12 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/test/harness"
@@ -34,6 +36,18 @@ func start(m *kernel.Machine, program func()) *kernel.Process {
 	p := m.Start(nil, io.Discard, func(ctx context.Context) { program(); <-ctx.Done() })
 	time.Sleep(time.Second)
 	return p
+}
+
+// Go begins its heap at a random address, which now and then is as low as a simulated descriptor's number.
+func TestAPathAtALowAddressIsNoDescriptor(t *testing.T) {
+	harness.NeedsSimulation(t)
+	const low, size = 1 << 30, 4096
+	page, err := unix.MmapPtr(-1, 0, unsafe.Add(nil, low), size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	*(*byte)(page) = '/'
+	var usage unix.Statfs_t
+	_, _, errno := syscall.Syscall(unix.SYS_STATFS, uintptr(page), uintptr(unsafe.Pointer(&usage)), 0)
+	require.Zero(t, errno)
 }
 
 func TestAPowerCutLosesOnlyWhatIsNotSynced(t *testing.T) {
