@@ -176,6 +176,8 @@ func (l *Leader) expiredThrough(through logPoint, cutoff time.Duration, dating m
 
 // Offered returns the bounds within which a new stream may start.
 func (l *Leader) Offered(kept control.Bounds) control.Bounds {
+	// Until its first Free, a new leader would offer what the last one has refused.
+	l.firstOffer.Do(func() { _, _ = l.expire(l.State.Summary()) }) // Free meets the error too
 	if expired := l.expired.Load(); expired != nil && expired.seq > kept.Trimmed {
 		kept.Trimmed, kept.TrimmedMicros = min(expired.seq, kept.Head), expired.micros
 	}

@@ -51,6 +51,7 @@ type Leader struct {
 	nextRenewal   atomic.Int64             // the log time before which the unknown files are not looked at again
 	oldest        atomic.Int64             // the log time of the oldest event
 	expired       atomic.Pointer[logPoint] // after the last event that is older than the retention
+	firstOffer    sync.Once
 
 	writing   sync.Mutex                   // held while the leader has an extent open
 	goneSince map[model.ExtentID]time.Time // guarded by writing
