@@ -56,7 +56,7 @@ The commands also work while the relay serves. So a start that skipped the bucke
 
 The wait that the operator skips now says that the other's redactions may apply, and so does the manual.
 
-**Mended since, for redactions.** Only a redaction destroys anything, and its erasure already waits for the word. So the first cure now holds just while one does: `Summary.RulingsBranch`. A relay that redacts nothing leaves no branch, and a restore asks only if its backup is from before that start. To refuse the redaction until the word would have been less code, but an urgent one would then hide nothing.
+**Mended since, for redactions.** Only a redaction destroys anything, and its erasure already waits for the word. So the first cure now holds from a redaction that is made after such a start until the word: `Backups.Apart`. A first version went by any erasure that waited, and an upgrade test then had a restore ask about a plain ban. A relay that redacts nothing leaves no branch, and a restore asks only if its backup is from before that start. To refuse the redaction until the word would have been less code, but an urgent one would then hide nothing.
 
 Stores learn their branch by heartbeat and their rulings by another call, so a store could have written the redaction to branch 0 first. It now takes no ruling that is marked `Apart` until it has a branch, and checks the branch again after it has read its file. A model-run check then put back a disk from before the start, just after a redaction: the bucket had the new branch and not yet its history, so nothing asked. That branch now waits for the lease, as branch 0 does. The test that was expected to fail had also left the image's `rulings` file in the original's folder. Three set-ups that reboot, redact and restore now give the word first, and `TestARestoreUndoesNoRedactionThatAwaitedTheWord` has the case without it.
 

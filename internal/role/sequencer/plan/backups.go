@@ -27,7 +27,7 @@ func Backups(s *state.Summary, every time.Duration, now time.Time) control.Backu
 func BackupDue(s *state.Summary, every time.Duration, now time.Time) bool {
 	status, saved := Backups(s, every, now), s.Replaced.Saved
 	switch {
-	case status.Every == 0 || s.Contest != (model.Contest{}) || s.AwaitsWord():
+	case status.Every == 0 || s.Contest != (model.Contest{}) || s.Replaced.Apart:
 		return false
 	case saved.Micros == 0 || saved.Erased < s.Bounds.Redactions.Erased:
 		return status.Age >= min(every, earlyBackup)

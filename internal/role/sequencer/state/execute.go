@@ -84,6 +84,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Segment, r.Err = m.storage.ChangeSegment(c.Segment)
 	case c.Redact != nil:
 		m.storage.Redact(*c.Redact)
+		m.storage.NoteNewRedaction()
 		m.rules.Redact(c.Redact.DIDs) // so the notices come after the events that it covers
 	case c.Erased != 0:
 		m.ledger.Totals.Redactions.Erased = max(m.ledger.Totals.Redactions.Erased, c.Erased)

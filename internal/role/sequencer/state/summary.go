@@ -61,10 +61,9 @@ func (s *Summary) AwaitsWord() bool {
 	return s.Replaced.Unvouched && s.Bounds.Redactions.Made > s.Bounds.Redactions.Erased
 }
 
-// RulingsBranch is where the archive gets this relay's rulings. A redaction cannot be undone, so one that awaits
-// the word stays out of branch 0, which an image's original would apply unasked.
+// RulingsBranch is where the archive gets this relay's rulings.
 func (s *Summary) RulingsBranch() uint64 {
-	if s.AwaitsWord() {
+	if s.Replaced.Apart {
 		return s.LaterBranch()
 	}
 	return s.Contest.Branch

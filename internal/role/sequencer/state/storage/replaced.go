@@ -36,6 +36,9 @@ type Backups struct {
 	Start Backup `cbor:",omitzero"`
 	// Unvouched is set from such a start until an operator says that no other relay needs the bucket.
 	Unvouched bool `cbor:",omitempty"`
+	// Apart is set once an operator has redacted meanwhile. That cannot be undone, so the rulings then stay out of
+	// the bucket's branch 0, which an image's original would apply unasked.
+	Apart bool `cbor:",omitempty"`
 }
 
 // ReplacedFile is one that the state no longer lists, and that a backup names.
@@ -152,9 +155,14 @@ func (m *Machine) backupOfNow() Backup {
 	return Backup{At: max(m.Totals.Now, 1), LastExtent: m.Totals.LastExtent}
 }
 
+// NoteNewRedaction takes one that an operator has made on this relay.
+func (m *Machine) NoteNewRedaction() {
+	m.changeBackups(func(b *Backups) { b.Apart = b.Unvouched })
+}
+
 // vouch takes an operator's word that no other relay needs the bucket.
 func (m *Machine) vouch() {
-	m.changeBackups(func(b *Backups) { b.Start, b.Unvouched = Backup{}, false })
+	m.changeBackups(func(b *Backups) { b.Start, b.Unvouched, b.Apart = Backup{}, false, false })
 	m.forgetBackups(0, math.MaxInt64)
 }
 
