@@ -92,6 +92,13 @@ func TestNoCrowdOfSlowClientsIsTheEdgesFault(t *testing.T) {
 	require.Equal(t, time.Second, after(2*time.Second, slow(wide), slow(wide)).Least())
 }
 
+func TestSlowClientsGetNoPromptOneMoved(t *testing.T) {
+	require.Less(t, after(2*time.Second, slow(wide), slow(wide), prompt(wide)).Lateness(), lateEdge)
+	require.Less(t, after(2*time.Second, onFullLink(), onFullLink(), prompt(wide)).Lateness(), lateEdge, "their own links are poor")
+	require.Equal(t, time.Second, after(2*time.Second, starved(100), prompt(wide)).Lateness(), "one waits for the edge")
+	require.Equal(t, time.Second, after(2*time.Second, slow(wide), slow(wide), prompt(10)).Lateness(), "a trickle fits the buffers")
+}
+
 func TestAFullLinkIsLateForAllOfSeveralWideConsumers(t *testing.T) {
 	require.Equal(t, time.Second, after(2*time.Second, onFullLink(), onFullLink(), prompt(wide/18)).Worst())
 	require.Zero(t, after(2*time.Second, onFullLink(), onFullLink(), prompt(wide)).Worst(), "their own links are poor")
