@@ -52,8 +52,8 @@ With a repository of 1 MB the node still grew from 660 to 1,000 MB. That run had
 | Heap that is free, and not yet returned | 40 | |
 | Changed accounts and the database, outside the heap | 20 | Their shares of `--memory` |
 
-So nothing leaks, and none of it is the export's. The test was wrong: it took its baseline at 20 s, before the first rewriting at 35 to 45 s.
-Its gap now begins at 60 s, and it allows 128 MB in place of 256. With the 2 GB repository the node then grew from 935 to 1,019 MB, in one run. The relay was not changed.
+That is about 300 of the 340 MB. So nothing was seen to leak, and none of it is the export's. The test was wrong: it took its baseline at 20 s, before the first rewriting at 35 to 45 s.
+Its gap now begins at 60 s, and it allows 128 MB in place of 256, and 1,300 MB in all. With the 2 GB repository the node then grew from 935 to 1,019 MB, in one run. The relay was not changed.
 
 A collector's target of 50% would save about 150 MB of the whole, by arithmetic, and a third of that of the growth. It would also double the collections, so it was not tried.
 `refetch-crowd` begins its gap at 40 s, within that step, and was not run again.

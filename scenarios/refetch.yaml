@@ -7,4 +7,4 @@ relay:
   flags: [--directory-mirror, --plc-unlimited]
 misbehaviour:
   - {kind: huge_repo, size: 2GB, rate: 2, at: 60s, for: 60s}
-expect: {worst_p99: 250ms, settle: 3m, resyncs: 1, memory_growth: 128MB}
+expect: {worst_p99: 250ms, settle: 3m, resyncs: 1, memory: 1300MB, memory_growth: 128MB}
