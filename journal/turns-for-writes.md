@@ -10,7 +10,7 @@ At ee316e5b a write to a live consumer never waited for the cores. Three failure
 
 ## The design
 
-1. Writes are a class of their own, `Send`, with twice the weight of `Verify`. Only the making of shared blocks never waits.
+1. Writes are a class of their own, `Send`, with twice the weight of `Verify`. Small ones are another, `Courier`, with half of that. Only the making of shared blocks never waits.
 2. A consumer that has had the live feed keeps those two classes, however far it falls behind. It loses them once it has slipped by 0.5 s through its own socket.
 3. `Dial`, `Greet`, `Admit` and `Rejoin` *rush*: each has a higher weight until it has had all cores for 2 s. That comes back in 20 s, so a flood gains little.
 4. Cores are *short* once writes have stood in line for nine tenths of 250 ms. For the next 5 s a deflated form is sent plain, if under 17 consumers' worth of it is taken and the consumer seldom waits for its socket. A link that then fills is left alone for a minute.
@@ -62,6 +62,20 @@ A host's cursor would remember longer, and might order the public network's aban
 | Either, and narrow consumers resume their TLS sessions | 1.3, 1.5 s | 4.4, 2.4 s |
 
 The worst class was the quietest, whose cursors are up to 10 s old. So `Rejoin` rushes too.
+
+## Oldest events first
+
+Equal turns put a whole overload on the widest consumers. By arithmetic, 15 s at 1.25 times an edge's cores makes them 6.8 s late, where serving the oldest events first would make everyone 3.8 s late.
+So the line was sorted by the age of each write's events, with a head start of at most 1.2 s, which keeps the others within P4. This is `edge-overload` at 7,000 commits/s, on a shared machine, in the order of the runs:
+
+| | Edges' CPU, s/GB | The whole feed | Deflated | Records |
+|---|---|---|---|---|
+| Equal turns (chosen) | 1.56 | 2.3 s | 2.3 s | 0.3 to 0.4 s |
+| Oldest first | 1.61 | 2.6 s | **16.8 s** | 1.5 to 5.2 s |
+| Equal turns | 1.79 | 9.8 s | 9.9 s | 0.9 to 1.0 s |
+| Oldest first | 1.56 | 2.6 s | 2.6 s | 1.3 to 1.4 s |
+
+At the same speed of the machine it gained nothing, and anyone who can fill an edge would delay all its consumers. The 16.8 s was probably a consumer that had moved, which got no head start.
 
 ## Session tickets
 

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,7 +74,7 @@ func TestAConsumerThatTheEdgeLetsFallBehindStaysAsUrgent(t *testing.T) {
 	e.log.add(1, 1, 100)
 	c.expectAll()
 
-	lesser := lesserWork(t)
+	lesser := workOf(t, "rejoin", "replay")
 	// A round stays live if the consumer has taken up all its blocks before it waits.
 	for end := time.Now().Add(deadline); testutil.ToFloat64(e.metrics.HistoryBytes) == 0; {
 		require.True(t, time.Now().Before(end))
@@ -88,17 +89,28 @@ func TestAConsumerThatTheEdgeLetsFallBehindStaysAsUrgent(t *testing.T) {
 		}()
 		c.expectAll()
 	}
-	require.Equal(t, lesser, lesserWork(t))
+	require.Equal(t, lesser, workOf(t, "rejoin", "replay"))
 }
 
-// lesserWork is the time that the process has given to consumers that are not live.
-func lesserWork(t *testing.T) (seconds float64) {
+// It is not parallel, since it reads the process's own counts.
+func TestSmallWritesDoNotQueueWithWideConsumers(t *testing.T) {
+	e := startLone(t)
+	c, before := e.connect(t, "", 0), workOf(t, "courier")
+	for end := time.Now().Add(deadline); workOf(t, "courier") == before; time.Sleep(poll) { // until it has left its writes to the couriers
+		require.True(t, time.Now().Before(end))
+		e.log.add(1, 1, 100)
+		c.expectAll()
+	}
+}
+
+// workOf is the time that the process has given to some classes.
+func workOf(t *testing.T, classes ...string) (seconds float64) {
 	registry := prometheus.NewRegistry()
 	work.Register(registry)
 	families, err := registry.Gather()
 	require.NoError(t, err)
 	for _, metric := range families[0].GetMetric() { // driftwood_work_seconds_total
-		if class := metric.GetLabel()[0].GetValue(); class == "rejoin" || class == "replay" {
+		if slices.Contains(classes, metric.GetLabel()[0].GetValue()) {
 			seconds += metric.GetCounter().GetValue()
 		}
 	}

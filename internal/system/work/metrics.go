@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-var names = [classes]string{Live: "live", Send: "send", Verify: "verify", Dial: "dial", Greet: "greet", Admit: "admit", Rejoin: "rejoin", Upkeep: "upkeep", Replay: "replay"}
+var names = [classes]string{Live: "live", Send: "send", Courier: "courier", Verify: "verify", Dial: "dial", Greet: "greet", Admit: "admit", Rejoin: "rejoin", Upkeep: "upkeep", Replay: "replay"}
 
 // Register adds the gate's metrics.
 func Register(metrics prometheus.Registerer) {

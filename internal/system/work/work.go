@@ -21,6 +21,8 @@ const (
 	// Send writes to live consumers. There are thousands of such jobs, which would starve all others if they never waited.
 	// A write that has waited carries more, so most of what they give up costs them no ground.
 	Send
+	// Courier makes the small writes. In Send's line, one courier's thousands of consumers would have the turns of a single wide one.
+	Courier
 	// Verify checks a new event.
 	Verify
 	// Dial is a handshake with a host.
@@ -40,7 +42,7 @@ const (
 )
 
 // weights divide the time among the classes that wait, so that none starves.
-var weights = [classes]time.Duration{Live: 32, Send: 64, Verify: 32, Dial: 32, Greet: 32, Admit: 32, Rejoin: 8, Upkeep: 4, Replay: 1}
+var weights = [classes]time.Duration{Live: 32, Send: 64, Courier: 32, Verify: 32, Dial: 32, Greet: 32, Admit: 32, Rejoin: 8, Upkeep: 4, Replay: 1}
 
 // rushWeights are for the jobs that come in a burst when a node is lost, while the events of those who wait grow old.
 // A class has them until it has had all cores for rushLength, and under a flood for one part in rushShare of the time.

@@ -54,7 +54,7 @@ func (m *Matcher) takeDue() []visit {
 
 // deliver keeps each seat for a pause after its write. So the next carries more, and one who seldom gets anything never waits for it.
 func (m *Matcher) deliver(visits []visit) {
-	turn := work.Enter(work.Send)
+	turn := work.Enter(work.Courier)
 	defer func() { turn.Leave() }()
 	pausing := visits[:0]
 	var memo render.Memo
