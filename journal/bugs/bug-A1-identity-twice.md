@@ -8,6 +8,6 @@
 
 **Fix.** The leader remembers a change that a lookup has found, until the feed shows it or is a minute past it. That operation is no news, unless the feed has brought another of the account's with it.
 
-**Cost.** None. An election between the two still repeats the event, as it does those of the last second.
+**Cost.** None. A new leader finds such changes among those of the last five minutes, by comparing their rows with the feed's last word. It did not at first, and random faults under a limit on requests showed the repeat in 6 of 10 runs of one seed.
 
 **Tests.** `TestAChangeThatALookupShowsFirstIsAnnouncedOnce`. The scenario passes.

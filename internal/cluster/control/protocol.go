@@ -46,9 +46,18 @@ var (
 	Identities = rpc.Method[[]string, []StoredIdentity]{Name: "sequencer.Identities", Lane: rpc.Live}
 	// Lookup asks the directory about a DID, after the call began, and returns once the answer is stored.
 	Lookup = rpc.Method[string, model.Identity]{Name: "sequencer.Lookup", Lane: rpc.Live}
+	// LookupFor is Lookup for a host's event. Where lookups must wait, hosts take turns. It needs Version8.
+	LookupFor = rpc.Method[Wanted, model.Identity]{Name: "sequencer.LookupFor", Lane: rpc.Live}
 	// SpareLookup returns when the cluster's budget has room for a lookup that no event waits for. It needs Version8.
 	SpareLookup = rpc.Method[Spare, None]{Name: "sequencer.SpareLookup", Lane: rpc.Bulk}
 )
+
+// Wanted is a lookup that a host's event waits for.
+type Wanted struct {
+	_    struct{} `cbor:",toarray"`
+	DID  string
+	Host model.HostID
+}
 
 // Spare is a lookup that no event waits for.
 type Spare struct {

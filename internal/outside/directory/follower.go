@@ -118,7 +118,7 @@ func (f *follower) cover(began time.Time) {
 	}
 	if f.status.Problem != "" && f.source.failures == 0 {
 		f.client.log.Info("reading the directory's changes again", "url", f.source.url)
-		f.status.Problem = ""
+		f.status.Problem, f.status.Spared = "", false
 	}
 	f.status.Unanswered, f.status.CatchingUp = time.Time{}, false
 	if began.After(f.status.Covered) {

@@ -8,22 +8,52 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory/budget"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// lookupTurns has lookups wait for the budget, in the order in which they came. It is safe for concurrent use.
+// lookupTurns has lookups wait for the budget, in turn among their askers. It is safe for concurrent use.
 type lookupTurns struct {
 	line, spareLine *semaphore.Weighted
 
 	mu     sync.Mutex
 	budget *budget.Lookups
 	warned time.Time
+	askers map[any]*asker
+}
+
+// asker has one lookup in the line at a time, and the others behind it.
+type asker struct {
+	line    *semaphore.Weighted
+	waiting int
+}
+
+type askerKey struct{}
+
+// AskedBy marks lookups that wait behind each other for the budget, and take turns with those of other askers.
+func AskedBy(ctx context.Context, host model.HostID) context.Context {
+	return context.WithValue(ctx, askerKey{}, host)
+}
+
+// count adds to an asker's waiting lookups.
+func (t *lookupTurns) count(key any, lookups int) *asker {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	a := t.askers[key]
+	if a == nil {
+		a = &asker{line: semaphore.NewWeighted(1)}
+		t.askers[key] = a
+	}
+	if a.waiting += lookups; a.waiting == 0 {
+		delete(t.askers, key)
+	}
+	return a
 }
 
 func newLookupTurns(most float64) *lookupTurns {
-	return &lookupTurns{line: semaphore.NewWeighted(1), spareLine: semaphore.NewWeighted(1), budget: budget.NewLookups(most)}
+	return &lookupTurns{line: semaphore.NewWeighted(1), spareLine: semaphore.NewWeighted(1), budget: budget.NewLookups(most), askers: map[any]*asker{}}
 }
 
 func (t *lookupTurns) await(ctx context.Context, line *semaphore.Weighted, try func(time.Time) time.Duration) error {
@@ -43,6 +73,13 @@ func (t *lookupTurns) await(ctx context.Context, line *semaphore.Weighted, try f
 
 // awaitLookup returns when a lookup is within the budget. That wait is no part of the lookup's time.
 func (c *Client) awaitLookup(ctx context.Context) error {
+	key := ctx.Value(askerKey{})
+	own := c.turns.count(key, 1).line
+	defer c.turns.count(key, -1)
+	if err := own.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer own.Release(1)
 	return c.turns.await(ctx, c.turns.line, c.turns.budget.Take)
 }
 

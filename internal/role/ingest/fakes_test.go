@@ -130,9 +130,9 @@ func (c *cluster) serve(network *rpc.Network) {
 	answer(c, network, control.Identities, func(dids []string) []control.StoredIdentity {
 		return slices.Repeat([]control.StoredIdentity{{Relayed: c.relayed}}, len(dids))
 	})
-	control.Lookup.Handle(network, func(ctx context.Context, did *string) (found *model.Identity, _ error) {
+	control.LookupFor.Handle(network, func(ctx context.Context, wanted *control.Wanted) (found *model.Identity, _ error) {
 		var takes time.Duration
-		c.locked(func() { found, takes = new(c.directory[*did]), c.lookupTakes })
+		c.locked(func() { found, takes = new(c.directory[wanted.DID]), c.lookupTakes })
 		wait.Sleep(ctx, takes)
 		return found, nil
 	})

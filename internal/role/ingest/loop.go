@@ -227,7 +227,7 @@ func (l *loop) queryNearby(ctx context.Context, query *triage.Query) {
 func (l *loop) lookUp(ctx context.Context, lookup *triage.Lookup) {
 	var id model.Identity
 	outcome := "unanswered"
-	answer, err := control.Call(ctx, l.config.Control, control.Lookup, &lookup.DID)
+	answer, err := l.askLeader(ctx, lookup)
 	if err == nil {
 		id, outcome = *answer, "answered"
 	}
@@ -236,6 +236,13 @@ func (l *loop) lookUp(ctx context.Context, lookup *triage.Lookup) {
 		l.lookups--
 		l.core.LookedUp(lookup, id, err, now)
 	})
+}
+
+func (l *loop) askLeader(ctx context.Context, lookup *triage.Lookup) (*model.Identity, error) {
+	if !l.config.Control.View().Reached(model.Version8) {
+		return control.Call(ctx, l.config.Control, control.Lookup, &lookup.DID)
+	}
+	return control.Call(ctx, l.config.Control, control.LookupFor, &control.Wanted{DID: lookup.DID, Host: lookup.Host})
 }
 
 // startBatches returns how soon another batch is due, or 0 if none is.

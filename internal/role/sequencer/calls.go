@@ -64,6 +64,7 @@ func (s *Service) handleAccountCalls() {
 	ids := leadersDesk(s, func(o *leadership) *identities.Leader { return o.identities })
 	serve(ids, control.Identities, (*identities.Leader).Stored)
 	serve(ids, control.Lookup, (*identities.Leader).Lookup)
+	serve(ids, control.LookupFor, (*identities.Leader).LookupFor)
 	serve(ids, control.SpareLookup, (*identities.Leader).SpareLookup)
 	serve(ids, control.ExportIdentities, (*identities.Leader).ExportIdentities)
 	serve(ids, control.BeginImport, (*identities.Leader).BeginImport)

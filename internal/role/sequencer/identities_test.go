@@ -215,8 +215,12 @@ func TestImportRunsBesideTheFeedAndReplacesNothingNewer(t *testing.T) {
 }
 
 func TestAChangeThatALookupShowsFirstIsAnnouncedOnce(t *testing.T) {
-	for name, laterOps := range map[string]int{"alone": 0, "with a new handle behind it": 1} {
+	for name, c := range map[string]struct {
+		laterOps int
+		elects   bool
+	}{"alone": {}, "with a new handle behind it": {laterOps: 1}, "by two leaders": {elects: true}, "by two leaders, with a new handle": {1, true}} {
 		t.Run(name, func(t *testing.T) {
+			laterOps := c.laterOps
 			r := newRig(t, Config{})
 			require.Equal(t, model.Sequenced, <-r.send())
 			r.age(2 * time.Hour)
@@ -226,14 +230,17 @@ func TestAChangeThatALookupShowsFirstIsAnnouncedOnce(t *testing.T) {
 			require.Equal(t, newHost, call(r, control.Lookup, alice.DID).Host)
 			require.True(t, r.account(alice).OwesIdentity)
 			r.age(time.Minute)
-			told := r.state.Summary().Bounds.Head
+			if c.elects {
+				r.restart()
+			}
+			told := len(r.orderLog())
 			for range laterOps {
 				r.directory.publish(alice, newHost)
 			}
 			r.directory.do(func() { r.directory.feedDown = false })
 			r.readFeed()
 			r.age(time.Minute)
-			require.EqualValues(t, laterOps, r.state.Summary().Bounds.Head-told)
+			require.Len(t, r.orderLog(), told+laterOps)
 		})
 	}
 }

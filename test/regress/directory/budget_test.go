@@ -3,6 +3,7 @@
 package directory
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/harness/load"
 )
@@ -47,4 +49,27 @@ expect: {p99: 0s, replays: 0, settle: 2m}
 		require.Error(t, n.HealthIs(t.Context(), http.StatusOK, warning))
 		harness.AwaitHealth(t, n)
 	})
+}
+
+func TestOneHostsNewAccountsDoNotHoldUpAnothersWhileLookupsWait(t *testing.T) {
+	harness.NeedsSimulation(t)
+	const perHost = 300
+	accounts := make([]*atptest.Account, perHost)
+	for i := range accounts {
+		accounts[i] = atptest.NewAccount(fmt.Sprint("elder", i))
+	}
+	w, lone := newWorld(t, 1, accounts...), atptest.NewAccount("lone")
+	w.nodes[0].Stop(t)
+	w.nodes[0].Start(t, "--plc-lookup-rate=10")
+	w.publish(lone.Fork(), w.other)
+	w.publish(lone, w.other) // so its audit log is read
+	time.Sleep(5 * time.Second)
+	for _, a := range accounts {
+		w.post(a, w.home)
+	}
+	time.Sleep(2 * time.Second)
+	began := time.Now()
+	w.awaitHead(lone, w.post(lone, w.other))
+	require.Less(t, time.Since(began), 2*time.Second)
+	require.Less(t, w.lookups.Load(), int64(perHost/2), "the others still wait")
 }

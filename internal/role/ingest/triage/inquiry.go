@@ -261,6 +261,7 @@ func (c *Core) enrol(s *Source, now time.Time) {
 // Lookup asks the directory about a DID.
 type Lookup struct {
 	DID    string
+	Host   model.HostID
 	line   *line
 	began  time.Time
 	serial uint64
@@ -280,7 +281,7 @@ func (c *Core) NextLookup(now time.Time) *Lookup {
 			s.running++
 			s.failures.add(failureCost, now)
 			c.enrol(s, now)
-			return &Lookup{DID: l.did, line: l, began: now, serial: c.serial}
+			return &Lookup{DID: l.did, Host: s.ID, line: l, began: now, serial: c.serial}
 		}
 		l.stall.looking = false
 		c.advance(l, now)

@@ -90,8 +90,8 @@ func (f *Fence) silence(now time.Time) time.Duration {
 	return min(now.Sub(f.feed.Unanswered), now.Sub(f.awake))
 }
 
-// CutOff reports a silence that is worth asking the other voters about.
-func (f *Fence) CutOff() bool { return f.silence(f.ticked) >= CutOffAfter }
+// CutOff reports a silence that is worth asking the other voters about. A pause that the directory asks for is not to be dodged.
+func (f *Fence) CutOff() bool { return !f.feed.Spared && f.silence(f.ticked) >= CutOffAfter }
 
 // InOutage reports whether the feed has stopped answering.
 func (f *Fence) InOutage() bool { return f.outage }

@@ -143,3 +143,15 @@ func TestOnlyARestartedRelayStopsFlowingForTheDirectorysBacklog(t *testing.T) {
 		require.Equal(t, takesOver, r.Admits(r.now))
 	}
 }
+
+func TestAPauseThatTheDirectoryAsksForSendsTheLeadNowhere(t *testing.T) {
+	for _, spared := range []bool{false, true} {
+		f, began := New(Policy{}), time.Unix(1e9, 0)
+		f.Observe(directory.Status{Unanswered: began, Problem: "refused", Spared: spared}, began)
+		for now := began; now.Sub(began) <= 2*OutageAfter; now = now.Add(TickInterval) {
+			f.Tick(now)
+		}
+		require.True(t, f.InOutage())
+		require.Equal(t, !spared, f.CutOff())
+	}
+}

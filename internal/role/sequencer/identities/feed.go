@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/leading"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// A change that a lookup has found is expected from the feed, which may trail, for feedTrails.
 	feedTrails   = time.Minute
 	mostForeseen = 1 << 16
+	// A new leader looks for those among so many changes of the last minutes.
+	mostInherited, inheritedFor = 2048, 5 * time.Minute
 	// So much of the audit log is kept with each.
 	foreseenOperations = 8
 )
@@ -40,6 +43,25 @@ func (f *foreseen) follows(c *directory.Change) bool {
 	return !visits && c.Identity != f.identity && i >= 0 && f.history.All[i] == c.Identity && slices.Contains(f.history.All[i:], f.identity)
 }
 
+// inheritForeseen finds the changes that an earlier leader's lookups have shown, and the feed has not. One that it misses is announced twice.
+func (ids *Leader) inheritForeseen() {
+	now := ids.State.Summary().Now
+	last := accounts.Amendment{At: max(now-inheritedFor, 0)}
+	for range mostInherited {
+		next, err := ids.State.AmendmentAfter(last)
+		if err != nil || next == nil {
+			return
+		}
+		last = *next
+		word, err := ids.State.RecentChange(last.DID)
+		stored, readErr := ids.State.Accounts([]string{last.DID})
+		if err == nil && readErr == nil && (word == nil || word.Identity != stored[0].Identity) {
+			// What it has replaced is not recorded. Without the audit log it only matters that there was something.
+			ids.foreseen.Add(last.DID, foreseen{identity: stored[0].Identity, was: stored[0].Identity, at: time.Now().Add(last.At - now)})
+		}
+	}
+}
+
 func (ids *Leader) follow(report func(directory.Status)) *directory.Feed {
 	cursor := ids.State.Summary().DirectoryCursor
 	if cursor == "" {
@@ -47,6 +69,7 @@ func (ids *Leader) follow(report func(directory.Status)) *directory.Feed {
 		cursor = directory.Before(ids.Now())
 		ids.absorb(&directory.Update{Cursor: cursor})
 	}
+	ids.inheritForeseen()
 	room := semaphore.NewWeighted(changesInFlight)
 	return ids.Directory.Follow(ids.Ctx, cursor, func(update directory.Update) {
 		weight := int64(min(entryWeight+len(update.Changes), changesInFlight))

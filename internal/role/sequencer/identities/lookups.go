@@ -25,7 +25,8 @@ const usualCaching = time.Minute
 // lookup is one request to the directory.
 type lookup struct {
 	began    time.Time
-	changed  *model.Word // what the change feed has said since then
+	asker    model.HostID // whose event waits for it, or 0
+	changed  *model.Word  // what the change feed has said since then
 	identity model.Identity
 	// A first lookup reads the history, and holds it against the time at which the feed has last amended the account.
 	first   bool
@@ -45,17 +46,22 @@ func (l *lookup) past(stored *model.Account, identity model.Identity) *model.Pas
 	return nil
 }
 
-// Lookup has one request at a time for an account. Those who ask while it runs share the next one, so that each answer is newer than its question.
+// Lookup answers control.Lookup.
 func (ids *Leader) Lookup(ctx context.Context, did *string) (*model.Identity, error) {
+	return ids.LookupFor(ctx, &control.Wanted{DID: *did})
+}
+
+// LookupFor has one request at a time for an account. Those who ask while it runs share the next one, so that each answer is newer than its question.
+func (ids *Leader) LookupFor(ctx context.Context, wanted *control.Wanted) (*model.Identity, error) {
 	if err := ids.AwaitRoom(ctx); err != nil {
 		return nil, err
 	}
 	for asked := time.Now(); ; {
-		answer, err := wait.Receive(ctx, ids.requests.DoChan(*did, func() (any, error) {
-			l := &lookup{began: time.Now()}
+		answer, err := wait.Receive(ctx, ids.requests.DoChan(wanted.DID, func() (any, error) {
+			l := &lookup{began: time.Now(), asker: wanted.Host}
 			// It may outlast its callers, and the state must not be closed under it.
 			return l, ids.Serve(ids.Ctx, func(context.Context) (err error) {
-				l.identity, err = ids.resolve(*did, l)
+				l.identity, err = ids.resolve(wanted.DID, l)
 				return err
 			})
 		}))
@@ -187,9 +193,9 @@ func (ids *Leader) ask(did string, l *lookup) (_ model.Identity, fromFeed bool, 
 func (ids *Leader) request(did string, l *lookup) (identity model.Identity, err error) {
 	ids.LookupsMade.Inc()
 	if !l.first {
-		return ids.Directory.Resolve(ids.Ctx, did)
+		return ids.Directory.Resolve(directory.AskedBy(ids.Ctx, l.asker), did)
 	}
-	identity, l.history, err = ids.Directory.Trace(ids.Ctx, did)
+	identity, l.history, err = ids.Directory.Trace(directory.AskedBy(ids.Ctx, l.asker), did)
 	return identity, err
 }
 
