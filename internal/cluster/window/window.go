@@ -119,10 +119,13 @@ func (w *Window) Trip(took time.Duration) {
 
 // Hear takes the newest report, about once in each Interval.
 func (w *Window) Hear(r Report, now time.Time) {
-	elapsed, burst := min(now.Sub(w.ledger.last().at), remembered), Gathering(r.Paced)
+	elapsed := min(now.Sub(w.ledger.last().at), remembered)
 	w.ledger.add(w.totals, w.trip, r, now)
 	w.trip = 0
-	way := hearing + max(w.ledger.longestTrip(span+2*burst), burst)
+	// Paced polls may come sooner, and a window that was sized for their usual gap would then be all queue.
+	gap := Gathering(r.Paced)
+	trip := cmp.Or(w.ledger.longestTrip(span+2*gap), gap)
+	way, burst := hearing+trip, min(trip+trip/4, gap)
 	// A rate that a few consumers have carried says little of a crowd.
 	thinned := min(float64(w.fanout)/float64(r.fanout()), 1)
 	w.fanout = r.fanout()
@@ -133,7 +136,7 @@ func (w *Window) Hear(r Report, now time.Time) {
 		}
 		w.ledger.acknowledge(c, delay, way)
 		g.rate *= thinned
-		rate, depth := w.reckon(c, r, max(delay-g.standing, 0), elapsed), g.standing+rule.depthAfter(burst)
+		rate, depth := w.reckon(c, r, max(delay-g.standing, 0), burst, elapsed), g.standing+rule.depthAfter(burst)
 
 		g.size = rate*(way+depth).Seconds() + leastRate/r.senders()*rule.depth.Seconds()
 		g.pace = g.size/(way+delay).Seconds() - w.ledger.assured()
@@ -147,8 +150,8 @@ func (w *Window) Hear(r Report, now time.Time) {
 
 // reckon returns the bytes a second that the consumers of a class can be expected to take. That is
 // what they have lately acknowledged, and a guess beyond it while they have no queue.
-func (w *Window) reckon(c Class, r Report, queue, elapsed time.Duration) float64 {
-	g, rule, burst, now := &w.gates[c], rules[c], Gathering(r.Paced), w.ledger.last().at
+func (w *Window) reckon(c Class, r Report, queue, burst, elapsed time.Duration) float64 {
+	g, rule, now := &w.gates[c], rules[c], w.ledger.last().at
 	measured := w.ledger.rate(c, span+burst)
 	if queue > max(rule.depth/2, burst*9/10) {
 		if g.queued = now; queue > rule.depth && now.Sub(w.bulk) < standsAfter+2*burst {
@@ -165,7 +168,11 @@ func (w *Window) reckon(c Class, r Report, queue, elapsed time.Duration) float64
 		return max(g.rate, trust*r.guess(max(r.Consumers, leastCrowd)))
 	}
 	g.rate = max(measured, g.rate*halved(elapsed, calmMemory))
-	return g.rate + trust*r.guess(r.fanout())*max(1-2*float64(queue)/float64(rule.depthAfter(burst)), 0)
+	fanout := r.fanout()
+	if r.Paced { // the answer takes four times as long
+		fanout *= 4
+	}
+	return g.rate + trust*r.guess(fanout)*max(1-2*float64(queue)/float64(rule.depthAfter(burst)), 0)
 }
 
 // acknowledge reckons that the consumers read on between two reports.

@@ -49,9 +49,21 @@ expect: {worst_p99: 2s, caught_up_p99: 2s}
 	return last
 }
 
-// The crowd's edge has a narrow link to the feed. A drain that ignored it would leave the hosts that have caught up seconds late.
+const crowd = "{name: whole, count: 2}, {name: records, records: true}, {name: narrow, count: 400, records: true, dids: 1, unknown_dids: true}"
+
+// The edge can take the feed at three times the live rate. A drain that ignored that would leave the hosts that have caught up seconds late.
+func TestADrainGoesNoFasterThanTheCrowdsEdge(t *testing.T) {
+	d := drain(t, unlimited, "{roles: [ingest, store, sequencer]}, {roles: [edge]}", crowd, func(w *load.World) {
+		core, edge := w.Nodes[0], w.Nodes[1]
+		harness.SetOneWay(t, kernel.Link{BytesPerSecond: 3 * liveBytes}, []string{core.Listen}, []string{edge.Listen})
+		core.Start(t)
+		edge.Start(t)
+	})
+	require.Less(t, d.Commits, 5*owed/2)
+}
+
+// herd brings an edge with a narrow link back five seconds before the other, so that it gets all consumers.
 func herd(t *testing.T, flag string) {
-	const crowd = "{name: whole, count: 2}, {name: records, records: true}, {name: narrow, count: 400, records: true, dids: 1, unknown_dids: true}"
 	d := drain(t, flag, "{roles: [ingest, store, sequencer]}, {count: 2, roles: [edge]}", crowd, func(w *load.World) {
 		core, first := w.Nodes[0], w.Nodes[1]
 		harness.SetOneWay(t, kernel.Link{BytesPerSecond: 2 * liveBytes}, []string{core.Listen}, []string{first.Listen})
@@ -70,7 +82,7 @@ func TestADrainKeepsAHerdOnOneEdgeLiveUnderPacedPolls(t *testing.T) { herd(t, pa
 func slowClients(t *testing.T, flag string) {
 	consumers := fmt.Sprintf("{name: whole}, {name: slow, count: 3, read_rate: %d}", liveBytes*11/10)
 	d := drain(t, flag, "{}", consumers, func(w *load.World) { w.Nodes[0].Start(t) })
-	require.Less(t, d.Commits, 3*owed/2)
+	require.Less(t, d.Commits, 4*owed/3)
 }
 
 func TestSlowClientsDoNotStretchADrain(t *testing.T)                { slowClients(t, unlimited) }
