@@ -153,11 +153,11 @@ func (o *leadership) duties(calls *sync.WaitGroup) []leading.Duty {
 		leading.Every(pressureInterval, o.measurePressure),
 		// The window. The last two wait for stores.
 		leading.Every(leading.TickInterval, o.keepTime(), o.watchRetention()),
-		leading.Every(leading.TickInterval, o.upkeep.PlaceCopies, o.upkeep.WatchErasure),
-		leading.Every(leading.TickInterval, o.upkeep.Free),
-		leading.Every(leading.TickInterval, o.upkeep.Unpark),
+		leading.Every(leading.TickInterval, o.upkeep.PlaceCopies, o.upkeep.WatchErasure).Later(),
+		leading.Every(leading.TickInterval, o.upkeep.Free).Later(),
+		leading.Every(leading.TickInterval, o.upkeep.Unpark).Later(),
 		// Rulings.
-		leading.Every(leading.TickInterval, o.moderation.RestateRulings()),
+		leading.Every(leading.TickInterval, o.moderation.RestateRulings()).Later(),
 		leading.Every(leading.TickInterval, o.start.AskLate()),
 	})
 }

@@ -46,8 +46,8 @@ func New(term *leading.Term, config Config) *Leader {
 func (l *Leader) Duties(calls *sync.WaitGroup, afterTraffic leading.Task) []leading.Duty {
 	return []leading.Duty{
 		leading.Every(admitInterval, l.admitHosts(calls), l.mendHomes()),
-		leading.Every(listPause, l.addListedHosts()),
-		leading.Every(leading.TickInterval, l.watchTraffic(), afterTraffic, l.reviewHosts(), leading.OneIn(2, l.storeLags), leading.OneIn(60, l.expireDeadHosts()), l.reviewDormancy()),
+		leading.Every(listPause, l.addListedHosts()).Later(),
+		leading.Every(leading.TickInterval, l.watchTraffic(), afterTraffic, l.reviewHosts(), leading.OneIn(2, l.storeLags), leading.OneIn(60, l.expireDeadHosts()), l.reviewDormancy()).Later(),
 	}
 }
 

@@ -21,10 +21,19 @@ type Task = func() error
 type Duty struct {
 	Interval time.Duration
 	Tasks    []Task
+	// waits says that its first turn comes a second into the term.
+	waits bool
 }
 
 // Every returns the duty to do some tasks at an interval.
-func Every(interval time.Duration, tasks ...Task) Duty { return Duty{interval, tasks} }
+func Every(interval time.Duration, tasks ...Task) Duty { return Duty{Interval: interval, Tasks: tasks} }
+
+// Later leaves a term's first second to the feed, which has hosts to dial and consumers to greet then.
+// It is for work that grows with the state, and on which no answer depends.
+func (d Duty) Later() Duty {
+	d.waits = true
+	return d
+}
 
 // OneIn does a task at the first turn of every n.
 func OneIn(n int, do Task) Task {
@@ -37,10 +46,9 @@ func OneIn(n int, do Task) Task {
 	}
 }
 
-// Perform repeats a duty until the term ends. The first second is the feed's, which has hosts to dial and consumers
-// to greet then. So a duty that can wait a second between turns waits for its first too.
+// Perform repeats a duty until the term ends.
 func (t *Term) Perform(duty Duty) {
-	if duty.Interval >= TickInterval {
+	if duty.waits {
 		wait.Sleep(t.Ctx, TickInterval)
 	}
 	for t.Ctx.Err() == nil {
