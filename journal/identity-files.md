@@ -46,8 +46,29 @@ One node with 12 GiB, on ten cores of a busy machine, with its folder in memory.
 
 I had expected sorted rows to be the table's best case. They all fall into its last range, whose changes are then written back in one piece, and are sorted again for each part of an export.
 
+With 100 M, in 5.5 GB, the node had 13 GiB and the lowest priority on 32 cores whose load was 80 to 130. Its folder was in memory again, and the mark was at the feed's end. One run:
+
+| Import, with the check of the file | The node's CPU-s; peak memory; bytes written; folder | Export |
+|---:|---:|---:|
+| 465 s | 1,048; 2.9 GB; 43 GB; 7.2 GB | 349 s, of all 100 M |
+
+The mirror's import of as many took 2,350 CPU-s, from a directory with no limit. Not measured: a quiet machine, a real disk, three voters, and an import beside live events.
+
+## The first day
+
+`scenarios/directory/first-day.yaml` has 46 M accounts on 6,600 hosts, frames of 5.6 KB, and a directory that is 100 ms away. Each ran once on a busy machine, and was clean.
+
+| Commits/s; `--plc-lookup-rate`; length | Most lookups in 10 s | Most requests for `/export` in 5 minutes | p99; worst 10 s | Cores |
+|---|---:|---:|---|---:|
+| 350; 500; 100 s | 3,679 | 181 | 1.12 s; 1.22 s | 1.7 |
+| 100; 150; 310 s, at the lowest priority | 1,536 | 471 | 1.24 s; 1.72 s | 2.4 |
+
+Those are many cores for so few commits. I did not profile them, and suspect the first sweeps.
+
 ## What is left
 
 - A file does not say whether its directory has audit logs. At one without, an account that had been away and back before the exporter first saw it is taken to have no past.
 - No test stages the race of step 4. It is argued.
 - A mirror's progress is lost when a file begins, even if that file is then given up.
+
+The files, the stream and the status add about 960 lines to the relay.
