@@ -98,3 +98,5 @@ That is quicker than what proved unstable above. The window on backlogs is why i
 An edge is now late only if a consumer waits for it or its link, or if even its quickest wide consumer is late.
 
 A quiet consumer's cursor is up to 10 s old, so it came to its next edge as a replay. It is now told its progress just before the close.
+
+Outside tests, this rule added 77 lines and deleted 85.

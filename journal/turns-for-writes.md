@@ -98,3 +98,15 @@ zlib 1.2.13 inflated 60,000 mangled frames to the same bytes. The tests and a fu
 
 - **History is still compressed by each edge that needs it,** once, when the form was never live there and cores are not short. Its blocks have other bounds on each edge, and a maker would have to fetch them too.
 - zstd has no plain form, and its consumers are not relieved.
+- `edge-overload` and `loss-at-peak` miss their goals, for the reasons below.
+
+## Rooflines
+
+**`edge-overload`** gives each edge 100 µs for an event of the surge. On the machine above an edge took about 175, for 104 KB that it sends. Served in the best order, the surge's last event is then 11 s late, and 4 s would need 127 µs.
+A profile on a shared machine had 37% in TLS and the kernel's writes, 19% in compressing records, 14% in taking in the feed and history, and 9% in JSON and picking. So even with no compression it would not reach 127 µs there.
+
+**`loss-at-peak`** has a [floor of 2.2 s](slow-survivors.md#on-one-machine) for the last host, with the feed stopped. The best weight gave 2.9 s. The rest of a survivor's first seconds is spread thinly: on the new leader a collection took 14%, and the leader's own jobs and state 15%.
+
+## Lines
+
+Outside tests, the turns and the plain messages added 283 lines and deleted 59, `linkflate` 376 and 5, and the tickets 89 and 7.
