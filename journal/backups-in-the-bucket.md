@@ -19,6 +19,8 @@ The leader says when one is due, and the first store that asks saves it (`sequen
 | Thin out old ones | Not built. It would save most of 72 copies of the state |
 | Take up the events that the bucket has past the backup | Not built. They are relayed again from the hosts. To keep their seqs, the state's heads and cursors would have to be rebuilt from segments, which do not have the hosts' seqs of refused events |
 
+A kept file that was replaced after the last listing of the bucket outlived its backup by up to an hour, until the next. `TestTheFilesOfABackupGoOnceItIsOlderThanTheRetention` had passed only while a start's listing came after the drop. The end of such a file's last backup now asks for a listing.
+
 ## The restore
 
 `cluster finish-restore` is a client of the four commands that followed a start, and adds no rule to the relay. It ends only the two waits for lost machines, by name, and stops at any other. It adopts the bucket once, since a rival that still runs would contest it again each time. A flag on `restore` was weighed. But the losses are known only once the nodes have started, and the operator should see them first.

@@ -41,6 +41,7 @@ type Archiving struct {
 
 	sweeps, lastFull uint64 // the numbers of the last sweep that began, and of the last full one that ended
 	fullAfter        uint64 // a full sweep with a higher number is wanted
+	keptReleased     uint64 // as the state had it when a sweep was last wanted for that
 	sweptThrough     model.Seq
 	sweptAt, fullAt  time.Time
 	relistedAt       time.Time // when a reader last caused one
@@ -240,8 +241,9 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 		}
 	}
 	l.mu.Lock()
-	if l.orphans.overdue(l.State.Summary()) {
-		l.archiving.fullAfter = l.archiving.sweeps
+	// No listing may have shown a file since it was replaced, and then it is not among the orphans.
+	if s := l.State.Summary(); l.orphans.overdue(s) || s.Replaced.KeptReleased != l.archiving.keptReleased {
+		l.archiving.fullAfter, l.archiving.keptReleased = l.archiving.sweeps, s.Replaced.KeptReleased
 	}
 	task := l.archiving.Next(l.State, r, l.shortfall().behind[r.Node], l.Span(), l.Now())
 	l.mu.Unlock()

@@ -63,6 +63,8 @@ type Replaced struct {
 	Backups
 	// KeptOnStores is the size of one copy of those that have kept records, and are on the stores.
 	KeptOnStores int64
+	// KeptReleased changes whenever the last backup of such a file, wherever it is, expires. It is this process's own count.
+	KeptReleased uint64
 
 	files *btreemap.BTreeMap[model.ExtentID, ReplacedFile]
 }
@@ -119,6 +121,9 @@ func (r *replaced) set(file ReplacedFile) {
 	r.KeptOnStores += file.room() - before.room()
 	r.published = nil
 	if !file.isNamed() {
+		if before.Kept {
+			r.KeptReleased++
+		}
 		r.files.Delete(file.ID)
 		return
 	}
