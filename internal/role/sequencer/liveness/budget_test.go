@@ -89,6 +89,7 @@ func TestASecondSlowDiskClearsNoFirst(t *testing.T) {
 		return listed(slices.DeleteFunc(slices.Clone(c.view.Nodes), func(n model.Node) bool { return !n.Takes(model.Store) }))
 	}
 	require.Equal(t, ids{2, 3}, stores(), "each batch needs one of them, and nothing is gained by a change")
+	require.True(t, c.view.Nodes[1].Takes(model.Ingest))
 
 	c.report = func(id model.NodeID, contact *Contact) {
 		contact.Vitals.Progress.Disk += map[model.NodeID]time.Duration{1: 200 * ms, 2: time.Minute}[id]
