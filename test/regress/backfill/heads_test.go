@@ -13,8 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func (w *world) lists(entries string) {
@@ -155,4 +157,24 @@ func TestAppsGetTheLostFirstRecordsOfANewAccountThatASweepMeetsFirst(t *testing.
 	time.Sleep(30 * time.Second)
 	alice.write(alice.put(notes, 5))
 	w.requireMirrored(alice)
+}
+
+func TestAnAccountThatWasListedWithNoRevBeforeRecordsWereKeptIsBackfilled(t *testing.T) {
+	w := newWorld(t)
+	alice, bob := w.old(3, notes), w.old(1, notes)
+	w.lists(fmt.Sprintf(`{"did": %q, "head": %q, "rev": "", "active": true}, {"did": %q, "head": %q, "rev": %q, "active": true}`,
+		alice.DID, alice.Head.Commit, bob.DID, bob.Head.Commit, bob.Head.Rev))
+	w.start(1)
+	time.Sleep(promised)
+	w.restart("--keep-records=all")
+	time.Sleep(2 * time.Minute)
+	indexer := newApp()
+	require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{}))
+	var short error
+	if got, want := len(indexer.records()), len(w.truth()); got != want && w.lacking().Accounts == 0 {
+		short = fmt.Errorf("the app has %d of %d records, and was told of no lack", got, want)
+	}
+	testkit.OpenBug(t, "a list with no revs", short)
+	time.Sleep(time.Hour)
+	w.awaitTruth()
 }

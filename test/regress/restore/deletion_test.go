@@ -261,3 +261,18 @@ func TestTheLatestBackupBringsNoRedactionThatAwaitedTheWord(t *testing.T) {
 	w.start(n)
 	w.awaitQuestion(n, http.StatusServiceUnavailable)
 }
+
+func TestAnImageThatGoesBackToItsOwnBackupKeepsItsRedactionApart(t *testing.T) {
+	w, n, _, _ := archivedWorld(t)
+	originals := w.backup()
+	w.restart()
+	images := w.backup()
+	w.rule(n)
+	w.goBack(n, images)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	time.Sleep(30 * time.Second)
+	w.lose(n, originals)
+	w.start(n)
+	w.awaitQuestion(n, http.StatusServiceUnavailable)
+}

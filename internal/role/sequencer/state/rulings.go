@@ -229,6 +229,7 @@ func (m *Machine) redactAgain(r *model.Ruling, reversed map[string]bool) {
 		copy(redaction.Notices, r.Notices)
 	}
 	m.storage.Redact(redaction)
+	m.storage.NoteNewRedaction() // it may be from this relay's own branch
 	for i, noticed := range redaction.Notices {
 		m.accounts.NoticeAgain(r.Subjects[i], noticed)
 	}

@@ -36,7 +36,7 @@ type Backups struct {
 	Start Backup `cbor:",omitzero"`
 	// Unvouched is set from such a start until an operator says that no other relay needs the bucket.
 	Unvouched bool `cbor:",omitempty"`
-	// Apart is set once an operator has redacted meanwhile. That cannot be undone, so the rulings then stay out of
+	// Apart is set once a redaction is applied meanwhile. That cannot be undone, so the rulings then stay out of
 	// the bucket's branch 0, which an image's original would apply unasked.
 	Apart bool `cbor:",omitempty"`
 }
@@ -160,7 +160,7 @@ func (m *Machine) backupOfNow() Backup {
 	return Backup{At: max(m.Totals.Now, 1), LastExtent: m.Totals.LastExtent}
 }
 
-// NoteNewRedaction takes one that an operator has made on this relay.
+// NoteNewRedaction takes one that the state did not have at its start.
 func (m *Machine) NoteNewRedaction() {
 	m.changeBackups(func(b *Backups) { b.Apart = b.Unvouched })
 }
