@@ -36,7 +36,7 @@ The p99 of an event's wait, in seconds, over ten minutes of virtual time with on
 | 250 ms | 1.3 | 1.8 | **2.4** | **2.3** | **2.1** | 1.9 | 1.9 | 1.9 |
 | 100 ms, no dates | 1.0 | 1.4 | 1.7 | **2.7** | **4.1** | **3.6** | **2.2** | 1.8 |
 
-Around five a second, a second page often has news, and a ceiling is often not yet passed. That stays open as busy-directory. Still taken on trust: a page has room for two entries, and the server that answers a look ahead does not trail the one that answers pages.
+Around five a second, a second page often has news, and a ceiling is often not yet passed. That was busy-directory, until this proof became the fallback of [one poll](one-poll.md). Still taken on trust: a page has room for two entries, and the server that answers a look ahead does not trail the one that answers pages.
 
 ## What its checks found
 
