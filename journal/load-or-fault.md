@@ -32,3 +32,26 @@ No probe tells a slow machine from a busy one. Taking its work away does: a busy
 In the judge's model (`budget_test.go`) each node's speed wanders between 0.6 and 1, and the load is 0.65 to 0.8 of the top speed. With 3, 6 and 9 nodes, five minutes cost 1 to 4 demotions, and never over a third at once.
 
 The expected failures of V39 (a crowd on a starved edge), V41 (hosts back and forth) and C3 (a starved leader) pass. V44 stays: an edge that is late only for its consumers looks like load, and a stranger can make it so.
+
+Three unit tests of overloaded readers went with the shedding of hosts: one of the judge and two of the mover. The test of a crowded reader on whole nodes keeps its 2 s, and now expects a demotion that leaves the consumers.
+
+A starved machine was shown only by its feed, which a surge excuses. Its test then took 0.7 to 5.8 s. A node now reports how much of the last half second it has not run, and six seeds took 0.4 to 0.7 s.
+
+## Two slow disks of three
+
+`scenarios/slow-disks.yaml`: 1,500 commits/s, and syncs of 100 ms that are served one at a time. So each file that is being synced adds 100 ms to every other's turn.
+
+| | Worst-10-s p99 |
+|---|---|
+| ee316e5b, on a quiet machine | 11.4, 7.0, 6.8 s |
+| Both are demoted, and the leader waits 10 s to hand over. Shared machine, before the new window | 9.1 s |
+| The first stays out of use, so that its disk has only the log, and the lead moves at once. Quiet machine, in turn with the first row | 4.6, 4.8, 3.8 s |
+| And the second keeps its hosts, since they would wait for its disk anywhere. One run on a shared machine | **1.6 s** |
+
+On virtual time at 50 commits/s the third row took 1.4 to 1.9 s, which hid what moving a thousand hosts to one core costs. The goal of 1 s is missed: the remaining slow store syncs two extents and its log in turn, and the steady p99 was 1.3 s.
+
+## What is left
+
+- None of this has run on nine machines.
+- A model-run check saw 3 to 5 s in some seeds when a zone of three nodes in seven had narrow links. It was not traced.
+- The rule has as many lines as the excuses had: the package went from 1,039 to 1,096, and the mover lost its shedding.
