@@ -99,4 +99,7 @@ An edge is now late only if a consumer waits for it or its link, or if even its 
 
 A quiet consumer's cursor is up to 10 s old, so it came to its next edge as a replay. It is now told its progress just before the close.
 
-Outside tests, this rule added 77 lines and deleted 85.
+After the loss of a region, an edge shed its newcomers 1.2 s after the election, and each paid two more round trips to a far leader. The worst 10 s were 2.6 to 3.0 s, against 2.0 to 2.3 s at ee316e5b.
+That cause is inferred from one log. Now nobody is closed for 3 s after an election. The regions were not run again with that.
+
+Outside tests, this rule added 90 lines and deleted 85.

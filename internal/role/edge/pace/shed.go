@@ -11,6 +11,8 @@ const (
 	shedCalm = 10 * time.Second
 	// Consumers go at a rate that would clear the surplus in shedSpan. All at once they would swamp the next edge.
 	shedSpan = time.Second
+	// Nobody goes for shedRespite after an election. The events of its pause are old already, and a move would add to that.
+	shedRespite = 3 * time.Second
 )
 
 // Shedder decides which consumers an edge sends elsewhere: one that is late, and over a tenth above its share, gives up its surplus.
@@ -19,6 +21,16 @@ type Shedder struct {
 	looked          time.Time
 	overdue         time.Duration // the time for which the edge has been late, less that for which it has been prompt
 	began, lastLate time.Time     // of the overload
+	term            uint64
+	elected         time.Time
+}
+
+// NoteTerm takes the term of the last leader that the edge has heard, or 0.
+func (s *Shedder) NoteTerm(now time.Time, term uint64) {
+	if s.term != 0 && term > s.term {
+		s.elected = now
+	}
+	s.term = max(s.term, term)
 }
 
 // Observe takes how late the edge is, the weight of its consumers, and its share of the cluster's, or 0 if that is unknown.
@@ -33,7 +45,7 @@ func (s *Shedder) Observe(now time.Time, late time.Duration, weight, share int) 
 		s.began = now
 	}
 	s.lastLate, s.overdue = now, min(s.overdue+elapsed, 2*shedNotice)
-	if s.overdue < shedNotice || share == 0 || 10*weight <= 11*share {
+	if s.overdue < shedNotice || share == 0 || 10*weight <= 11*share || now.Sub(s.elected) < shedRespite {
 		return Quota{}
 	}
 	surplus := weight - share

@@ -34,6 +34,23 @@ func TestSheddingNeedsALastingDelayAndMoreThanAShare(t *testing.T) {
 	require.Empty(t, ticksThatShed("LLLLLLLL", 20, 0), "it is the only edge")
 }
 
+func TestNobodyIsMovedJustAfterAnElection(t *testing.T) {
+	var s Shedder
+	now := epoch
+	shedsAfter := func(length time.Duration, term uint64) (sheds bool) {
+		for range length / tick {
+			now = now.Add(tick)
+			s.NoteTerm(now, term)
+			quota := s.Observe(now, time.Second, 20, 10)
+			sheds = quota.Open()
+		}
+		return sheds
+	}
+	require.True(t, shedsAfter(time.Second, 7), "the edge has only just started")
+	require.False(t, shedsAfter(shedRespite, 8))
+	require.True(t, shedsAfter(tick, 8))
+}
+
 func TestAConsumerThatKnowsOneEdgeIsClosedEverMoreSeldom(t *testing.T) {
 	var s Shedder
 	closed := 0
