@@ -25,7 +25,7 @@ A prototype of one window took the lag to 0.7 s, but two slow clients stretched 
 | A host that has lost 10 s to the window keeps its pace | Otherwise an edge that cannot carry the live rate makes hosts' events expire unread | Regaining without an acknowledgement, which buries a relay with little headroom |
 | A host whose events keep one age while it is read freely is live, whatever that age | A wrong clock is no backlog | |
 
-Deleted: the budget, leeway, regaining, the room for polls, the cut of the flight's slack, the rule for swamped edges, and the governors of floods, entries and parked commits.
+Deleted: the budget, leeway, regaining, the room for polls, the cut of the flight's slack, the rule for swamped edges, and the governors of floods, entries and parked commits. Without tests, the files of this change gained about 1,070 lines and lost 960.
 
 ## In the model
 
@@ -41,6 +41,22 @@ Deleted: the budget, leeway, regaining, the room for polls, the cut of the fligh
 The last column is the price of a window: its queue grows by the factor by which the capacity falls. The governor had 290 ms there, at a target of 90, and the window has 242 at a depth of 100.
 
 Tried and dropped: a cap on each step of 1.3 or 1.5 times, which only slowed the rise; a pace that ignores the delay, with 69% under busy edges; and a guess that adds to a flood's rate, with which a second flood delayed others by 0.8 s.
+
+## Runs
+
+Three runs each, alternating with ee316e5b, at c515da23 on a quiet machine of 32 cores. Three scenarios ran at once on separate cores, with frames of about 5.5 KB. The machine's host withheld 280 to 450 core-seconds in the first two old runs and the first new one. The new program also has the edges' spreading of herds, so the herd's gain is not the window's alone.
+
+| | ee316e5b | New |
+|---|---|---|
+| `outage-herd`: consumers' lag at p99 | 41.8, 46.3, 6.3 s | 0.53, 0.52, 0.51 s |
+| Until its hosts have caught up | 66.5, 54.9, 54.5 s | 49.9, 43.9, 45.6 s |
+| `slow-clients`: until they have | 16.9, 14.9, 14.6 s | 6.2, 5.0, 4.8 s |
+| `floods`: worst-10-s p99 | 178, 104, 102 ms | 77, 75, 81 ms |
+| `bench` on 12 cores in all: commits/s | 53,900, 72,900, 78,600 | 63,100, 85,700, 82,800 |
+
+In single runs `fairness` had 23 ms, and `surge` 106 ms at 55185680. `target` gave no verdict, since the simulator lost its worker. `bad-day`, `soak` and `strangers` were not run.
+
+**`outage-paced` failed its one run:** hosts that had caught up had 2.04 s, and the consumers' lag was 1.1 s, in a drain of 17.8 s. In an earlier run ee316e5b had 1.2 s, 0.54 s and 17.4 s. The latest consumer's delay was discounted by 270 ms on top of a poll's burst. Under paced polls it no longer is, and that change has not been run on real processes.
 
 ## What went wrong on the way
 

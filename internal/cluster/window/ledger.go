@@ -43,6 +43,9 @@ func (l ledger) last() *step {
 // add takes a report. While none comes, the consumers are known to have no more than the last one said.
 func (l *ledger) add(t totals, trip time.Duration, r Report, now time.Time) {
 	s := step{now, t, trip, l.last().marks}
+	if r.Paced { // the wait for a poll leaves no time to spare for the latest consumer
+		r.Following = r.Latest()
+	}
 	for c := range Classes {
 		s.marks[c].delay = rules[c].delay(r.Following) + min(max(r.Age-hearing, 0), remembered)
 	}

@@ -259,3 +259,16 @@ func TestAWindowOpensThoughItBeganWithNoLeaderEverHeard(t *testing.T) {
 	rate, _ := s.run(5 * time.Second)
 	require.Greater(t, rate, 0.95*s.capacity)
 }
+
+func TestUnderPacedPollsTheLatestConsumersDelayIsNotDiscounted(t *testing.T) {
+	size := func(f model.Following) int {
+		s := newSender(Backlog, 1e9, 0)
+		s.report = func(time.Duration) Report { return Report{Following: f, Paced: true} }
+		s.run(5 * time.Second)
+		return s.Size(Backlog)
+	}
+	for _, delay := range []time.Duration{200 * ms, 800 * ms} {
+		few := model.Slipping(delay)
+		require.Equal(t, size(model.Following{Consumers: 30, Delay: delay}), size(model.Following{Consumers: 30, Delay: few, Few: few}), delay)
+	}
+}
