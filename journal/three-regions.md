@@ -60,4 +60,4 @@ Later healthy spans by default had up to 1.18 s. With no fault, one run of 25 s 
 
 ## A new leader's first second
 
-Every duty that runs once a second or less often now waits a second before its first turn. `restateRulings` had taken 0.17 s of it. The gain was not measured. After a kill of all five nodes with 100,000 accounts, the first event came after 2.6 s on a shared machine: about 1.3 s to open and recover, 0.4 to elect, and the rest to dial. The 9 s of the bad day were not traced.
+The duties that grow with the state now wait a second before their first turn. At first every duty with such an interval did. A new leader then offered expired events, and a host's first sweep came before the collections to keep were chosen. `restateRulings` had taken 0.17 s of it. The gain was not measured. After a kill of all five nodes with 100,000 accounts, the first event came after 2.6 s on a shared machine: about 1.3 s to open and recover, 0.4 to elect, and the rest to dial. The 9 s of the bad day were not traced.
