@@ -100,6 +100,24 @@ zlib 1.2.13 inflated 60,000 mangled frames to the same bytes. The tests and a fu
 - zstd has no plain form, and its consumers are not relieved.
 - `edge-overload` and `loss-at-peak` miss their goals, for the reasons below.
 
+## Beside ee316e5b, on starved cores
+
+The two programs ran in turn, three times, under TLS with frames of about 5.6 KB. The three scenarios shared 32 virtual cores, which waited for their host for a sixth of the time that they ran, or more. The new program has [the window](one-window.md) too. Figures are worst-10-s p99s in seconds, and every run missed 2 s.
+
+| | ee316e5b | c9d68b7a |
+|---|---|---|
+| `edge-overload`, worst class | 65.1, 36.9, 38.9 | 21.2, 23.7, 20.4 |
+| Its worst class of records | 58.6, 30.1, 38.9 | 1.1, 1.0, 1.2 |
+| Its plain whole feed | 51.2, 2.5, 2.7 | **20.8, 23.7, 20.3** |
+| Live again within 5 s of the surge | No | No |
+| `lost-zone`, all consumers | 22.6, 4.4, 3.7 | 1.0, 1.6, 1.8 |
+| Its worst class (the quietest) | 22.6, 8.7, 4.3 | 2.7, 2.9, 2.6 |
+| Its reconnects (1,111 are the lost edge's) | 1,113, 1,111, 1,112 | **2,102, 2,560, 3,058** |
+| `loss-at-peak`, shortened: small hosts | 10.0, 6.5, 10.4 | 7.3, 6.7, 5.2 |
+| The same: all hosts | 2.2, 2.0, 4.6 | **5.2, 12.2, 3.9** |
+
+The rows in bold are worse than before. The plain feed now shares an overload from which it was spared. The further reconnects were not traced. For all hosts, the suspects are the rush of dials and the window, and they were not told apart.
+
 ## Rooflines
 
 **`edge-overload`** gives each edge 100 µs for an event of the surge. On the machine above an edge took about 175, for 104 KB that it sends. Served in the best order, the surge's last event is then 11 s late, and 4 s would need 127 µs.
