@@ -73,3 +73,9 @@ In single runs `fairness` had 23 ms, and `surge` 106 ms at 55185680. `target` ga
 - Behind a proxy the kernel cannot tell a full link. Beside a prompt narrow consumer, a backlog then ignores it. Two strangers on truly narrow links count as a full one, if the edge has no prompt wide consumer.
 - A flood can still earn a rate with bytes that nobody wants (V37).
 - Only a resync's parked commits pass the window. The others are a matter of order, so [H3](bugs/bug-H3-strangers-delay-everyone.md) stays open.
+
+## The last runs
+
+One run of each, in turn, on 18 cores of an otherwise almost idle machine. `outage-paced` **still fails** at 65d91deb: hosts that had caught up had 2.05 s, the consumers' lag was 1.1 s, and the drain took 26.6 s. ee316e5b failed too, for a lag of 2.3 s, but those hosts had 1.4 s and its drain took 39.1 s. So with default flags the window is the place to work next.
+
+The case of H3 in which one host's large commits meet 61 consumers had 2.1 s, and 1.7 s at 188339d2. The cause was not traced.
