@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -25,6 +28,9 @@ type Client struct {
 	net       *rpc.Network
 	heartbeat func() Heartbeat
 	seeds     []string
+
+	grants         atomic.Pointer[fetchedGrants]
+	fetchingGrants *semaphore.Weighted
 
 	mu         sync.Mutex
 	view       *model.View
@@ -53,7 +59,10 @@ type leader struct {
 // NewClient returns a client that finds the cluster through the seed addresses.
 // Heartbeat describes this node; the client fills in Clock, Node.BadClock and ViewVersion.
 func NewClient(net *rpc.Network, seeds []string, heartbeat func() Heartbeat) *Client {
-	return &Client{net: net, seeds: seeds, heartbeat: heartbeat, view: &model.View{}, answered: map[string]time.Time{}, changed: make(chan struct{})}
+	return &Client{
+		net: net, seeds: seeds, heartbeat: heartbeat, view: &model.View{}, answered: map[string]time.Time{}, changed: make(chan struct{}),
+		fetchingGrants: semaphore.NewWeighted(1),
+	}
 }
 
 // View returns the newest known membership.

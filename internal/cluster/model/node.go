@@ -112,6 +112,7 @@ type View struct {
 	BannedConsumers []netip.Prefix `cbor:",omitempty"`
 	Removed         []NodeID       `cbor:",omitempty"` // for good, by an operator
 	Awaited         AwaitedStores  `cbor:",omitempty"`
+	Grants          RulingSet      `cbor:",omitzero"` // the rulings that have made them
 }
 
 // AwaitedStore was forgotten by a restore, and has not returned. It is no member, and may have any file from before.

@@ -11,7 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
-// Ruling is a takedown, a ban, a redaction or a decision to read a host, or the reversal of one. The stores and
+// Ruling is a takedown, a ban, a redaction, a grant or a decision to read a host, or the reversal of one. The stores and
 // the archive keep copies, so that a state which has gone back learns of those that came later.
 type Ruling struct {
 	Stamp    RulingStamp
@@ -37,6 +37,8 @@ type Ruling struct {
 	Jumped []SeqRange `cbor:",omitempty"`
 	// Late are the rulings that a RuledLate repeats, in order.
 	Late []Ruling `cbor:",omitempty"`
+	// Grant is all that a RuledGrant leaves under its name.
+	Grant *Grant `cbor:",omitempty"`
 	// Reversed is set only by NoteReversed, and is never stored.
 	Reversed []string `cbor:"Lifted,omitempty"`
 }
@@ -107,6 +109,8 @@ const (
 	// RuledLate needs Version8, and repeats rulings that a state has taken after later ones. So a copy
 	// that has all rulings up to a stamp, or is asked for those after one, misses none that the state has taken.
 	RuledLate
+	// RuledGrant needs Version8.
+	RuledGrant
 )
 
 // kindTraits are what the rules go by. A kind that is not listed has none.
@@ -131,6 +135,7 @@ var rulingKinds = map[RulingKind]kindTraits{
 	RuledCrawlClosed:  {needsVersion7: true, does: "close crawl", undoes: "open crawl"},
 	RuledHost:         {needsVersion7: true, does: "add host", undoes: "remove host"},
 	RuledDrop:         {needsVersion7: true, does: "drop backlog of host", undoes: "end dropped backlog of host"},
+	RuledGrant:        {does: "grant", undoes: "revoke"},
 }
 
 // IsTakedown reports a kind that hides accounts until it is reversed, and erases nothing.

@@ -51,6 +51,7 @@ func (s *Service) handleReplayCalls() {
 	serveQuery(d.current(), control.QuietThrough, func(asked *model.QuietSpan) (model.Seq, error) {
 		return s.state.Quiet.Through(asked.Filter, asked.From), nil
 	})
+	serveQuery(d.current(), control.ListGrants, func(*control.None) (control.GrantList, error) { return s.state.Grants.List(), nil })
 	serveQuery(d, control.ListRedactions, func(after *uint64) ([]model.Redaction, error) { return s.state.Redactions(*after) })
 	serve(d.current(), control.Accounts, func(r *replays, ctx context.Context, dids *[]string) (*[]model.Account, error) {
 		return r.accounts(ctx, dids)
@@ -111,6 +112,8 @@ func (s *Service) handleOperatorCalls() {
 	serve(d, control.Moderate, (*moderation.Leader).Moderate)
 	serve(d, control.TakeDownHost, (*moderation.Leader).TakeDownHost)
 	serve(d, control.DropThrough, (*moderation.Leader).DropThrough)
+	serve(d, control.SetGrant, (*moderation.Leader).SetGrant)
+	serve(d, control.RevokeGrant, (*moderation.Leader).RevokeGrant)
 	serve(d, control.Redact, (*moderation.Leader).Redact)
 	serveQuery(d.current(), control.ListTakedowns, s.state.Takedowns)
 	serveQuery(d.current(), control.GetPolicy, func(*control.None) (control.Policy, error) { return s.state.Policy(), nil })

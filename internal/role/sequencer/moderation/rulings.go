@@ -3,6 +3,7 @@ package moderation
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,14 +95,19 @@ func (l *Leader) AwaitRulings(ctx context.Context, _ *control.None) (*string, er
 
 // OfferRulings answers control.OfferRulings.
 func (l *Leader) OfferRulings(ctx context.Context, rulings *[]model.Ruling) (*control.None, error) {
-	return &control.None{}, ApplyRulings(ctx, l.Term, *rulings, true)
+	upgraded := l.State.Summary().View.Reached(model.Version8)
+	err := ApplyRulings(ctx, l.Term, *rulings, true)
+	if err == nil && !upgraded && slices.ContainsFunc(*rulings, isOfGrant) {
+		return nil, errGrantsTooNew // so the store pauses before it offers them again
+	}
+	return &control.None{}, err
 }
 
 // ApplyRulings commits rulings that were kept elsewhere. It must not repeat late ones during a start: the new stamp would hide the rest from a leader that takes over.
 func ApplyRulings(ctx context.Context, term *leading.Term, rulings []model.Ruling, repeatLate bool) (err error) {
 	summary := term.State.Summary()
 	version8 := summary.View.Reached(model.Version8)
-	rulings = model.WithRepeated(rulings)
+	rulings = slices.DeleteFunc(model.WithRepeated(rulings), func(r model.Ruling) bool { return !version8 && isOfGrant(r) })
 	for i := range rulings {
 		fitRestatement(&rulings[i], summary)
 		if !version8 { // old disks can meet later rulings, and a voter of Version7 stops at a field that it does not know

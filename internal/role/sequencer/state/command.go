@@ -70,6 +70,7 @@ type Command struct {
 	Answered     model.Seq            `cbor:",omitempty"` // no question is left of the Setback to this seq; needs Version8
 	AdmitCursors model.Seq            `cbor:",omitempty"` // those in the jumps up to this seq may go on; needs Version8
 	OneCopy      bool                 `cbor:",omitempty"` // goes with SetNodes that drain the last store but one; needs Version8
+	Grant        *model.Grant         `cbor:",omitempty"` // needs Version8
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of

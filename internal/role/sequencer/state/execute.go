@@ -108,6 +108,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.ledger.Totals.Answered = c.Answered
 	case c.AdmitCursors != 0:
 		m.ledger.Totals.Admitted = max(m.ledger.Totals.Admitted, c.AdmitCursors)
+	case c.Grant != nil:
+		r.Err = m.grant(c.Grant)
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:

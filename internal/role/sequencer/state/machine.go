@@ -25,6 +25,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/aside"
 	"driftwood.example/driftwood/internal/role/sequencer/state/debts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/grants"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 	"driftwood.example/driftwood/internal/role/sequencer/state/members"
@@ -50,6 +51,7 @@ type Machine struct {
 	hostQueries
 	storageQueries
 	Quiet   *quiet.Machine
+	Grants  *grants.Machine
 	summary atomic.Pointer[Summary]
 	// closing is held while the files are replaced or closed, and guards closed.
 	closing sync.RWMutex
@@ -83,7 +85,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.storage, m.storageQueries = storage.New(m.ledger)
 	m.members = members.New(m.ledger, m.storage)
 	m.storage.Node, m.storage.Members = m.members.Node, m.members.All
-	m.Quiet = quiet.New(m.ledger)
+	m.Quiet, m.Grants = quiet.New(m.ledger), grants.New(m.ledger)
 	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
 	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, m.accounts.Standing)
 	m.accounts.Observer = m.debts
@@ -114,7 +116,7 @@ func (m *Machine) load() error {
 	err := errors.Join(
 		l.DB.Get(ledger.TotalsRow.Key(), ledger.Into(&l.Totals)),
 		l.DB.Get(ledger.PolicyRow.Key(), ledger.Into(&l.Policy)),
-		m.members.Load(), m.storage.Load(), m.hosts.Load(), m.aside.Load(), m.debts.Load(), m.Quiet.Load(),
+		m.members.Load(), m.storage.Load(), m.hosts.Load(), m.aside.Load(), m.debts.Load(), m.Quiet.Load(), m.Grants.Load(),
 	)
 	if err == nil {
 		m.publish()

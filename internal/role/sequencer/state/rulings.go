@@ -129,7 +129,17 @@ func rulingKey(stamp model.RulingStamp) []byte { return append(ledger.Rulings.Ke
 
 func (m *Machine) storeRuling(r *model.Ruling) {
 	m.ledger.Write.Visible.Set(rulingKey(r.Stamp), codec.Marshal(r))
-	m.ledger.Totals.Rulings.Add(r.Stamp)
+	if m.ledger.Totals.Rulings.Add(r.Stamp); r.Grant != nil {
+		m.Grants.Take(r)
+	}
+}
+
+func (m *Machine) grant(change *model.Grant) error {
+	r, err := m.Grants.Draft(*change)
+	if err == nil {
+		m.stampRuling(r)
+	}
+	return err
 }
 
 // recoverRulings applies those that the state lacks. One that turns up late leaves out the subjects for which a later one has reversed it.
@@ -188,6 +198,7 @@ func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 		m.accounts.WithholdAgain(withheld.DID, withheld.Revs)
 	}
 	switch r.Kind {
+	case model.RuledGrant: // it takes effect as it is stored
 	case model.RuledRedaction:
 		m.redactAgain(r, reversed)
 	case model.RuledHost, model.RuledDrop:

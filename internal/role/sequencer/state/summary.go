@@ -36,7 +36,7 @@ func (m *Machine) publish() {
 	if old != nil && old.View.Version == t.ViewVersion {
 		s.View = old.View
 	} else {
-		s.View = &model.View{Version: t.ViewVersion, Nodes: m.members.All(), SyncCopies: t.SyncCopies, ClusterVersion: m.ledger.ClusterVersion(), BannedConsumers: m.ledger.Policy.BannedConsumers, Removed: s.Removed, Awaited: t.Awaited}
+		s.View = &model.View{Version: t.ViewVersion, Nodes: m.members.All(), SyncCopies: t.SyncCopies, ClusterVersion: m.ledger.ClusterVersion(), BannedConsumers: m.ledger.Policy.BannedConsumers, Removed: s.Removed, Awaited: t.Awaited, Grants: t.Grants}
 	}
 	if old != nil && old.View == s.View && old.hostsVersion == s.hostsVersion {
 		s.HostsOutdated = old.HostsOutdated

@@ -101,6 +101,7 @@ type Totals struct {
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	LiveRate        control.LiveRate     `cbor:",omitzero"`  // as a leader last measured it; zero before Version6
 	Rulings         model.RulingSet      `cbor:",omitzero"`  // zero before Version6
+	Grants          model.RulingSet      `cbor:",omitzero"`  // those of the Rulings that change one
 	Version7Head    model.Seq            `cbor:",omitempty"` // Head at the move to that version
 	Setback         Setback              `cbor:",omitzero"`  // the last; zero before Version6
 	RulingsSought   Setback              `cbor:",omitzero"`  // the last whose lost rulings have been asked for
@@ -247,6 +248,7 @@ const (
 	Unshown      Table = 'U'      // last seq: a model.SeqRange of pieces
 	BackupsRow   Table = 'P'      // storage.Backups
 	Replaced     Table = 'B'      // extent id: storage.ReplacedFile
+	Grants       Table = 'y'      // kind and name: model.Grant
 	VersionRow   Table = 'v'      // model.ClusterVersion
 )
 
