@@ -49,6 +49,7 @@ type Config struct {
 	Net     *rpc.Network
 	Control *control.Client
 	Archive *archive.Archive // nil if there is none
+	Origin  Origin           // nil but on a follower
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 
@@ -68,6 +69,15 @@ type Config struct {
 	ContinueExpired bool
 	// AlwaysDeflate compresses for every client that offers it, and not only for those whose link needs it.
 	AlwaysDeflate bool
+}
+
+// Origin is what a follower has in place of the stores and the archive.
+type Origin interface {
+	cache.Origin
+	// Halt says why no new event comes, or "".
+	Halt() string
+	// CutOff reports that the live feed does not reach the follower.
+	CutOff() bool
 }
 
 // tuning holds the values that tests cannot wait for or fill.
@@ -140,11 +150,11 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 		Demand: demand, Self: config.Self, Net: config.Net, View: config.Control.View, Leader: config.Control.Leader, Patience: tuning.sourcePatience, Asked: e.metrics.asked,
 	}
 	e.cache = cache.New(cache.Config{
-		Assembler: assembler, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered, Borrow: borrower.Borrow,
+		Assembler: assembler, Origin: config.Origin, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered, Borrow: borrower.Borrow,
 	})
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
-		Self: config.Self, Net: config.Net, Assembler: assembler, Cache: e.cache, Log: config.Log,
+		Self: config.Self, Net: config.Net, Control: config.Control, Source: cmp.Or[assemble.Source](config.Origin, assembler), Cache: e.cache, Log: config.Log,
 		Forms: demand, Races: e.metrics.races, Patience: tuning.sourcePatience, Linger: tuning.linger,
 	})
 	e.streams = stream.NewHub(stream.Config{

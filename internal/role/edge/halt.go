@@ -7,8 +7,13 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
+func (e *Edge) cutOffFromOrigin() bool { return e.config.Origin != nil && e.config.Origin.CutOff() }
+
 // haltCause says why no event can get a seq, or "".
-func haltCause(beatReply *control.HeartbeatReply, recent bool, view *model.View) string {
+func (e *Edge) haltCause(beatReply *control.HeartbeatReply, recent bool, view *model.View) string {
+	if e.config.Origin != nil {
+		return e.config.Origin.Halt()
+	}
 	if !recent {
 		return "this node has no leader"
 	}

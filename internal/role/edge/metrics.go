@@ -37,7 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusals:  with.NewCounterVec(counter("refusals_total", "Requests refused before the upgrade."), []string{"error"}),
 		consumers: with.NewGaugeVec(gauge("consumers", "Consumers by state. A late one is also live, and may be replaying."), []string{"state"}),
 		source:    with.NewGaugeVec(gauge("feed_source", "1 for where the live feed comes from; all 0 while nobody reads it."), []string{"source"}),
-		children:  with.NewGauge(gauge("children", "Edges that follow this one.")),
+		children:  with.NewGauge(gauge("children", "Edges and followers that take the live feed from this one.")),
 		behind:    with.NewGauge(gauge("feed_lag_seconds", "How long the edge has lacked an event that it knows of.")),
 		delay:     with.NewGauge(gauge("live_delay_seconds", "From learning of an event to writing it, beyond the pause between writes.")),
 		cached:    with.NewGaugeVec(gauge("cache_bytes", "Size of the events that are held ready to send."), []string{"place"}),

@@ -14,7 +14,7 @@ import (
 )
 
 // Plan says how to build the block of the events above After, up to Last. It has
-// either Records, or a Segment and one of its blocks. They may reach beyond those ends.
+// Records, or a Segment and one of its blocks, which may reach beyond those ends. On a follower it has neither.
 type Plan struct {
 	After, Last model.Seq
 	Records     []model.OrderRecord
@@ -31,7 +31,7 @@ type Plan struct {
 func (p Plan) Size(selection model.Selection) int64 {
 	const recordsShare = 0.3 // a little above that of real frames
 	share := selection.Cover.Share()
-	if p.Segment != nil && selection.Detail == model.WithoutProofs {
+	if p.Records == nil && selection.Detail == model.WithoutProofs {
 		share *= recordsShare
 	}
 	return int64(share * float64(p.Bytes))

@@ -3,6 +3,7 @@
 package cache
 
 import (
+	"cmp"
 	"container/list"
 	"log/slog"
 	"runtime"
@@ -36,7 +37,8 @@ const (
 // Config is what a cache needs.
 type Config struct {
 	Assembler *assemble.Assembler
-	Bytes     int64 // of memory
+	Origin    Origin // nil but on a follower
+	Bytes     int64  // of memory
 	Files     *kept.Files
 	DiskRate  rate.Limit // bytes a second that keeping and erasing may take
 	Log       *slog.Logger
@@ -99,15 +101,16 @@ func (e *entry) Range() model.SeqRange { return e.seqs }
 
 // New returns an empty cache. Call Tend regularly, and Keep beside that.
 func New(config Config) *Cache {
+	stores := config.Assembler.WithoutArchive()
 	c := &Cache{
 		config: config, shelves: map[render.Form]*block.Shelf[*entry]{}, disk: semaphore.NewWeighted(pageReads),
-		stores: newSource(config.Assembler.WithoutArchive(), config.Bytes), archive: newSource(config.Assembler, config.Bytes),
+		stores: newSource(cmp.Or[assemble.Source](config.Origin, stores), config.Bytes), archive: newSource(cmp.Or[assemble.Source](config.Origin, config.Assembler), config.Bytes),
 		turns:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
 	c.heard.Store(c.newRedactions(model.Redactions{}))
 	c.replays = narrow.New(narrow.Config{
-		Stores: c.stores.assembler, Archive: c.archive.assembler, Bytes: config.Bytes / 2, Rendered: config.Rendered,
+		Stores: stores, Archive: config.Assembler, Bytes: config.Bytes / 2, Rendered: config.Rendered,
 		Redactions: func() model.Redactions { return c.heard.Load().Redactions },
 	})
 	c.Tend(time.Now(), 0)
@@ -150,7 +153,7 @@ func (c *Cache) Append(b *block.Block) {
 	c.mu.Lock()
 	c.put(e)
 	c.mu.Unlock()
-	c.finish(e, b, nil, false)
+	c.finish(e, b, nil, c.config.Origin != nil)
 }
 
 func newEntry(form render.Form, after, last model.Seq, selection model.Selection) *entry {
@@ -247,8 +250,8 @@ func (c *Cache) finish(e *entry, b *block.Block, err error, file bool) {
 	}
 }
 
-// finishShort returns an entry for a block that ends sooner than was claimed. Those who wait for the claim look again.
-func (c *Cache) finishShort(claimed *entry, b *block.Block) *entry {
+// finishElsewhere returns an entry for a block that ends elsewhere than was claimed. Those who wait for the claim look again.
+func (c *Cache) finishElsewhere(claimed *entry, b *block.Block) *entry {
 	e := newEntry(claimed.form, b.After, b.Last, claimed.selection)
 	c.mu.Lock()
 	c.put(e)
