@@ -354,3 +354,17 @@ Three tests were replaced with the rule that only a host which has replayed is h
 | The test of a reset over one busy subscription erases one event, not two | Weaker in its staging. The code no longer looks at the hole |
 | The same at a host that has not replayed is expected to fail again | Weaker, and listed as t-core/10 |
 | `TestAGapEndsNoSubscriptionOfAHostThatReplaysNothing` demands exactly two dials | Stricter. It had lost its watch of 150 s, which is back |
+
+## The window, shedding and overloaded readers
+
+A model that had not written the changes compared each test that went with them to its successor.
+
+| Test | Finding |
+|---|---|
+| The second half of `TestAQuorumThatBecomesSlow...` | It had none. It read a field, and the rule behind that spared the consumers nothing: their queue was 6.5 s after 15 s with it, and without. `TestTheSlackForASlowQuorum...` demands what it stood for |
+| `TestAHostThatOverloadsItsReaderByItself...` | It had none, though a reader that throttles still gives up hosts. It is back, and fails if a move may swap two readers' ranks |
+| `TestAnOverloadedReaderGivesUp...`, `TestOnlyAReaderThatStaysFarSlower...` | The verdict is gone. A stall and a slowness of all are in `TestNoHealthyNodeIsDemoted` and `budget_test.go`, and orphans in `TestALostNodesHostsPassOver...`. A reader that only throttles is given orphans, as it was |
+| `TestTheRoomForAPoll...` | `TestPacedPollsDelayNoEvent...` and `TestAnOutageOfPacedPolls...` have its two halves |
+| `TestAFloodFromAHostWithManyAccounts...`, `TestABacklogDoesNotSlip...`, `TestABusyDirectory...` | Renamed, with the same limits |
+| `TestTheBudgetsFill...` | Weaker in one case: after a fall in capacity a backlog's queue may be 400 ms, for 300 |
+| `TestALateHostRegainsGround...` | Weaker: the late edge now stops counting after 10 or 12 s. At a lag of 4 s that is the whole run, as before. At 9 s the host may wait for that |

@@ -214,6 +214,16 @@ func TestAReaderThatThrottlesIsGivenNoHosts(t *testing.T) {
 	require.Greater(t, share, 0.27)
 }
 
+func TestAHostThatOverloadsItsReaderByItselfIsNotPassedAround(t *testing.T) {
+	y := newYard(3, 300)
+	y.hosts[0].Cost = 2_000_000 * model.EventCost
+	y.run(10 * time.Second)
+	reader := y.hosts[0].Node
+	y.Contacts[reader] = liveness.Contact{Vitals: control.Vitals{Throttle: model.ThrottleBusy}}
+	y.run(time.Minute)
+	require.Equal(t, reader, y.hosts[0].Node)
+}
+
 func TestConnectionsStayEvenBesideAHostThatFillsANode(t *testing.T) {
 	y := newYard(3, 30_000)
 	for i := range y.hosts {
