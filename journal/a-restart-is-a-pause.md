@@ -35,6 +35,8 @@ The first version kept its history too. With memos in all the old tests, two the
 
 So a run leaves a parting only if a voter has been absent for 2 s, or if the process is a container's first. Its memo then names the keeper, and counts once that has answered. **That gives one case up:** a machine that reboots in good order while all are up, and finds on its return that one other has failed, now waits for that one. Before, it went on if the one that was left had its parting.
 
+No rule can have both. A keeper cannot tell a third voter that has failed from one that has gone on with the memo's run behind a partition. So the run must know which kind of stop it is. It now also leaves a parting if its memo has been deleted, and the systemd unit deletes that while `systemctl is-system-running` says `stopping`. That gives the case back, as far as 0.7 had it: the keeper must be the one that is left. A wrong guess costs only a wait. `/run/nologin` and `/run/systemd/shutdown` would need no unit, but are made by other units, in no order with this one. The line was checked against systemd's manual and source, and by `systemd-analyze verify`, but no machine was shut down with it.
+
 ## What it gains and costs
 
 One run each, on a shared machine: three nodes at 500 commits a second, one away for 28 s, and each other killed for 1 s. The worst p99 was 3.4 s. The seventh release stood still until the third returned, at 24 s. Outside tests, 642 lines came and 39 went.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"os"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/incarnation"
@@ -67,6 +68,9 @@ func (n *Node) rememberPeers(peers incarnation.Book) {
 		n.last.file.KeepPeers(peers)
 	}
 }
+
+// memoLasts is false for a container's first process. One that is stopped in good order is mostly being replaced, and its memory goes with it.
+func (l *lastRun) memoLasts() bool { return l.file != nil && l.file.Exists() && os.Getpid() != 1 }
 
 func (l *lastRun) close() {
 	if l.file != nil {

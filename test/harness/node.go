@@ -73,7 +73,7 @@ func newMemory(t *testing.T) string {
 	return dir
 }
 
-// Reboot empties the memory of a node's machine, while the node is down. Nothing then vouches for its disk.
+// Reboot empties the memory of a node's machine. Nothing then vouches for its disk. If the node runs, that announces a reboot, as the systemd unit does.
 func (n *Node) Reboot(t *testing.T) {
 	t.Helper()
 	require.NoError(t, errors.Join(os.RemoveAll(n.memory), os.Mkdir(n.memory, 0o700)))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,8 +119,6 @@ func Open(config Config) (*Node, error) {
 	if config.Register != nil {
 		config.Cluster, config.LeftGroups, config.Unstored = config.Register.Cluster, config.Register.LeftGroups, config.Register.Unstored
 	}
-	// A container that is stopped in good order is mostly being replaced, and its memory goes with it.
-	config.KeepsMemo = config.KeepMemo != nil && os.Getpid() != 1
 	replica, err := OpenReplica(config)
 	if err != nil {
 		return nil, err

@@ -182,6 +182,14 @@ func (f *File) write(offset int64, value any) {
 	f.log.Warn("cannot keep the memo, so the next start counts as one after a reboot", "problem", err)
 }
 
+// Exists reports whether the next process could find the memo. A service manager deletes it to announce a reboot.
+func (f *File) Exists() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var stat unix.Stat_t
+	return f.active && unix.Fstat(int(f.file.Fd()), &stat) == nil && stat.Nlink > 0
+}
+
 // Close leaves the memo to the next process.
 func (f *File) Close() {
 	f.mu.Lock()

@@ -54,11 +54,12 @@ type Config struct {
 	// LostPeers are the addresses that an operator has had this restored node start without.
 	LostPeers []string
 
-	// These four are as in consensus.Config.
-	LastMemo consensus.Memo
-	KeepMemo func(consensus.Memo)
-	Process  incarnation.Process
-	Register consensus.Register
+	// These five are as in consensus.Config.
+	LastMemo  consensus.Memo
+	KeepMemo  func(consensus.Memo)
+	MemoLasts func() bool
+	Process   incarnation.Process
+	Register  consensus.Register
 
 	// Founders are the first members, given to the node that creates the cluster.
 	Founders []model.Node
@@ -126,7 +127,7 @@ func Open(cfg Config) (*Service, error) {
 	raft, err := consensus.Open(consensus.Config{
 		Config: core.Config{
 			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, NewSeeds: cfg.NewPeers, LastVoters: cfg.LastVoters, Log: cfg.Log,
-			LastMemo:  cfg.LastMemo,
+			LastMemo: cfg.LastMemo, MemoLasts: cfg.MemoLasts,
 			Retired:   func(id model.NodeID) bool { return retired(machine.Summary(), id) },
 			Retention: core.DefaultRetention.Within(int(memory.Shares().Log)),
 		},

@@ -106,6 +106,22 @@ func TestAVoterRebootsWhileAnotherIsDead(t *testing.T) {
 	}
 }
 
+// S10. The leader has the parting, so it is another follower that fails.
+func TestAFollowerFailsDuringAnothersAnnouncedReboot(t *testing.T) {
+	w := newWorld(t, alike(3)).keepingMemory()
+	w.addAuthors(2)
+	w.requireFlow(w.nodes[0])
+	time.Sleep(5 * time.Second)
+	leader, followers := w.leader()
+	followers[0].Reboot(t)
+	followers[0].Stop(t)
+	w.requireFlow(leader)
+	followers[1].Kill()
+	w.start(followers[0])
+	w.awaitHealth(leader, followers[0])
+	w.requireFlow(followers[0])
+}
+
 func TestAVoterRebootsWhileTwoOfFiveAreDead(t *testing.T) {
 	w := newWorld(t, alike(5))
 	w.addAuthors(1)

@@ -59,9 +59,10 @@ type Config struct {
 	LeftGroups func() []uint64
 	// Unstored, if set, reports whether this node's disk lacks another's latest process. It must not block.
 	Unstored func(model.NodeID) bool
-	// LastMemo is that of the node's last run, or zero. KeepsMemo is set if this run's is likely to outlast a stop in good order.
-	LastMemo  Memo
-	KeepsMemo bool
+	// LastMemo is that of the node's last run, or zero.
+	LastMemo Memo
+	// MemoLasts, if set, is asked as the run ends in good order whether the next is likely to find its memo.
+	MemoLasts func() bool
 	// Seed must differ from run to run.
 	Seed      uint64
 	Retention Retention

@@ -12,7 +12,7 @@ import (
 var current = Memo{Group: testGroup, State: State{Term: 2, Commit: 1}, Last: Position{2, 2}, Recovered: true, Sure: true, Newest: Position{2, 2}}
 
 func restart(t *testing.T, memo Memo, m Membership, seeds ...string) *bench {
-	return startWith(t, Config{Self: member(1), Seeds: seeds, LastMemo: memo, KeepsMemo: true, Seed: 5, Retention: DefaultRetention, Log: slog.New(slog.DiscardHandler)}, m)
+	return startWith(t, Config{Self: member(1), Seeds: seeds, LastMemo: memo, MemoLasts: func() bool { return true }, Seed: 5, Retention: DefaultRetention, Log: slog.New(slog.DiscardHandler)}, m)
 }
 
 func TestAMemoSparesTheWaitOnlyForADiskThatHasAllOfIt(t *testing.T) {

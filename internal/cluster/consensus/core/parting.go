@@ -8,14 +8,14 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// A Memo does not outlast a reboot. So a voter that stops in good order while another is absent
+// A Memo does not outlast a reboot. So a voter that stops in good order while another is absent, or its memo is lost,
 // leaves its last state in the memory of some others. Each gives it to the next run that asks, and to no later one.
 //
 // They are so many that no run can take part without asking one of them, unless it was told to skip
 // recovery, and no more. A run that is given the parting by all of them is thus the very next, and if its log
 // is as current as the parting says, it has forgotten nothing and need not wait for the other voters.
 //
-// A run that goes on by a memo must ask a keeper too, or that could give the parting to an old disk. That is why no parting is left while all are up.
+// A run that goes on by a memo must ask a keeper too, or that could give the parting to an old disk. That is why a memo that lasts gets no parting while all are up.
 
 // absentTicks is how long a voter must be silent to count as absent. To stop all in turn takes less, and so leaves no parting.
 const absentTicks = 100
@@ -87,7 +87,7 @@ func (c *Core) noteWhole(whole bool) {
 
 // Part returns the last messages of a run, if it has any. The caller must keep the Memo before it sends them, and use the core no more.
 func (c *Core) Part() (last []Envelope) {
-	if c.KeepsMemo && c.now < c.wholeUntil {
+	if c.MemoLasts != nil && c.MemoLasts() && c.now < c.wholeUntil {
 		return nil
 	}
 	m := c.history.newest()
