@@ -16,7 +16,6 @@ import (
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func (w *world) lists(entries string) {
@@ -170,11 +169,16 @@ func TestAnAccountThatWasListedWithNoRevBeforeRecordsWereKeptIsBackfilled(t *tes
 	time.Sleep(2 * time.Minute)
 	indexer := newApp()
 	require.NoError(t, indexer.catchUp(t, w.nodes[0], consumer.Snapshot{}))
-	var short error
-	if got, want := len(indexer.records()), len(w.truth()); got != want && w.lacking().Accounts == 0 {
-		short = fmt.Errorf("the app has %d of %d records, and was told of no lack", got, want)
-	}
-	testkit.OpenBug(t, "a list with no revs", short)
-	time.Sleep(time.Hour)
+	require.Equal(t, w.truth(), indexer.records())
+	require.Zero(t, w.lacking().Accounts)
+}
+
+func TestTheOnlyAccountIsBackfilledThoughItWasListedWithNoRevBeforeRecordsWereKept(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.lists(fmt.Sprintf(`{"did": %q, "head": %q, "rev": "", "active": true}`, alice.DID, alice.Head.Commit))
+	w.start(1)
+	time.Sleep(promised)
+	w.restart("--keep-records=all")
 	w.awaitTruth()
 }

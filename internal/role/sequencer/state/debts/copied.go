@@ -196,42 +196,6 @@ func (m *Machine) took(p *model.Piece, s model.Standing) {
 	}
 }
 
-// Headless implements accounts.Observer.
-func (m *Machine) Headless(did string, host model.HostID, active bool) {
-	if active {
-		m.lackHead(did, host)
-		return
-	}
-	m.change(did, m.standing(did).Home, func(r *row) {
-		if r.Headless && r.Home == host {
-			r.Debt = entry.Debt{}
-		}
-	})
-}
-
-// lackHead counts an account that no import can find, until the node that reads its host has asked for its head.
-func (m *Machine) lackHead(did string, home model.HostID) {
-	if !m.keepsRecords() || home == 0 {
-		return
-	}
-	m.change(did, home, func(r *row) {
-		if !r.Owed() {
-			r.Debt = entry.Debt{Debt: model.Debt{Cause: max(m.Totals.Head, 1), Headless: true}, Moved: m.Totals.Now, Noticed: true}
-		}
-	})
-}
-
-func (m *Machine) gainHead(did string, home model.HostID) {
-	if len(m.counts) == 0 {
-		return
-	}
-	m.change(did, home, func(r *row) {
-		if r.Headless {
-			r.Debt = entry.Debt{}
-		}
-	})
-}
-
 // NoteIncomplete comes before a batch is judged. A commit that lacks a record may be parked, so its debt begins here.
 func (m *Machine) NoteIncomplete(b *model.Batch) {
 	for _, i := range b.Incomplete {

@@ -5,6 +5,7 @@ package debts
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -36,6 +37,8 @@ type Machine struct {
 	longMoved map[model.HostID]time.Duration
 	// copiedKeys counts the rows of ledger.Copied by shard key, which spares other accounts' commits a read.
 	copiedKeys map[uint32]int32
+	// deferred counts the rows of ledger.Headless.
+	deferred int
 }
 
 // row is a debt, and its places in the two indexes.
@@ -54,7 +57,7 @@ func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, standing func(d
 // Load counts each host's debts.
 func (m *Machine) Load() error {
 	m.counts, m.longMoved = map[model.HostID]int{}, map[model.HostID]time.Duration{}
-	if err := m.loadCopied(); err != nil {
+	if err := errors.Join(m.loadCopied(), m.loadDeferred()); err != nil {
 		return err
 	}
 	return m.DB.Scan(ledger.Debtors.Key(), nil, func(key, _ []byte) (bool, error) {
@@ -153,7 +156,9 @@ func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 
 // Review tells consumers of the debts that stand still.
 func (m *Machine) Review() {
-	if m.outdate(); len(m.counts) == 0 {
+	m.outdate()
+	m.oweDeferred()
+	if len(m.counts) == 0 {
 		return
 	}
 	var due []string
@@ -168,6 +173,7 @@ func (m *Machine) Review() {
 	for _, did := range due {
 		m.change(did, m.standing(did).Home, func(r *row) {
 			if r.Headless && !m.keepsRecords() {
+				m.deferHeadless(did, r.Home)
 				r.Debt = entry.Debt{}
 			} else if r.Debt.Review(m.Totals.Now) {
 				m.sequence(&event.Piece{Part: event.Owing, DID: did})

@@ -215,6 +215,7 @@ const (
 	Unproved     Table = 'X'      // DID: nothing, from a change that may have outdated its kept records until its entry opens
 	Spared       Table = 'Z'      // DID: nothing, from a gap in the kept files that it may have written in until its entry opens
 	Unkept       Table = 'N'      // DID: nothing, from when the budget leaves a record out until its records are owed
+	Headless     Table = 'V'      // DID: the model.HostID that has it with no known head, until records are kept
 	Debtors      Table = 'k'      // host id, DID: nothing
 	SetAside     Table = 'Y'      // host id, DID: model.SetAside
 	Evicted      Table = 'E'      // host's name, 0, DID: nothing
