@@ -58,3 +58,7 @@ The import took 855 s. All hosts were connected after 59 s, but that is the simu
 A commit cost 1,728 µs in the drain, and 1,902 under the load.
 
 **What stands in the way,** in order: demotions that answer load by moving it; a window of bytes that a slow receipt closes; and only then the cost of a commit, where 100 M accounts' rows are the largest part.
+
+## With the window
+
+**The question.** The window and the budget for moves have replaced the two things that stood in the way. On the same nine machines, does the drain still wait for receipts, and does a lost zone still end in a collapse? One run of the same scenario, at 3821b9cb, is decided on beforehand.

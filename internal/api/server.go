@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"driftwood.example/driftwood/internal/api/admin"
@@ -26,6 +27,8 @@ import (
 type Config struct {
 	admin.Config
 	Version string
+	// AdminApart leaves /admin to the handler that Administration gives.
+	AdminApart bool
 	// Readiness tells why consumers would do better on another node or, with feed, on another relay.
 	Readiness func(feed bool) error
 	Net       *rpc.Network
@@ -36,11 +39,13 @@ type Config struct {
 
 // Server is an http.Handler. It may serve before the cluster exists.
 type Server struct {
-	config  Config
-	mux     *http.ServeMux
-	survey  *survey.Survey
-	metrics http.Handler
-	proxy   atomic.Pointer[untrustedProxy] // the last that was seen
+	config Config
+	mux    *http.ServeMux
+	survey *survey.Survey
+	admin  admin.Mounted
+	proxy  atomic.Pointer[untrustedProxy] // the last that was seen
+
+	adminPort *http.ServeMux // nil unless AdminApart
 }
 
 // New returns a Server, and registers its calls between nodes.
@@ -55,14 +60,18 @@ func New(config Config) *Server {
 	s.mux.Handle("/xrpc/"+jetstream.Method, port.Feed(s.feed((*edge.Edge).ServeRecordsV2)))
 	public.Mount(s.mux, config.Backend, config.Backfill)
 	s.mountProbes(s.mux)
-	s.metrics = admin.Mount(s.mux, config.Config, s.survey)
+	if config.AdminApart {
+		s.admin = admin.Mount(s.mountAdminPort(), config.Config, s.survey)
+	} else {
+		s.admin = admin.Mount(s.mux, config.Config, s.survey)
+	}
 	return s
 }
 
 // Monitoring serves the metrics and the probes, with no password.
 func (s *Server) Monitoring() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", s.metrics)
+	mux.Handle("GET /metrics", s.admin.Metrics)
 	s.mountProbes(mux)
 	return mux
 }
@@ -79,10 +88,17 @@ func (s *Server) mountProbes(mux *http.ServeMux) {
 	})
 }
 
-// Run samples the node for the dashboard until ctx ends.
-func (s *Server) Run(ctx context.Context) error { return s.survey.Run(ctx) }
+// Run samples the node for the dashboard, and completes the audit, until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	storing.Go(func() { s.admin.Run(ctx) })
+	return s.survey.Run(ctx)
+}
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.serve(s.mux, w, r) }
+
+func (s *Server) serve(routes *http.ServeMux, w http.ResponseWriter, r *http.Request) {
 	// Other relays look for this word, so that relays never feed each other in a loop.
 	w.Header().Set("Server", "driftwood/"+s.config.Version+" (atproto-relay)")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -92,7 +108,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.noticeProxy(r)
-	s.mux.ServeHTTP(w, r)
+	routes.ServeHTTP(w, r)
 }
 
 func (s *Server) welcome(w http.ResponseWriter, _ *http.Request) {

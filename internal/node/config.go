@@ -17,6 +17,7 @@ type Config struct {
 	Data          string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
 	RuntimeDir    string        `type:"path" placeholder:"DIR" help:"A folder on a tmpfs that outlasts the process. A small file there lets a restart go on as after a pause. Default: /dev/shm."`
 	Listen        string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
+	AdminListen   string        `placeholder:"ADDR" help:"A private address for the admin API and the dashboard, which then leave --listen."`
 	MetricsListen string        `placeholder:"ADDR" help:"A private address for /metrics, /livez and /readyz, which needs no password."`
 	Linger        time.Duration `default:"5s" help:"How long the node goes on serving after SIGTERM, with /readyz at 503. Only if /readyz was asked in the last minute."`
 	Retention     time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`

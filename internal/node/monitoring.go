@@ -56,7 +56,7 @@ func (n *Node) serveMetrics(ctx context.Context) error {
 	if n.monitoring == nil {
 		return nil
 	}
-	server, listener := port.NewForRequests(n.monitoring, n.api.Monitoring(), metricsConnections, n.Log)
+	server, listener := port.NewForRequests(n.monitoring, n.api.Monitoring(), nil, metricsConnections, n.Log)
 	return serveUntil(ctx, server, listener)
 }
 

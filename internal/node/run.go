@@ -58,6 +58,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// Stages stop in this order: each needs the ones after it.
 	front, intake, core := newStage(fail), newStage(fail), newStage(fail)
 	front.start(n.serveHTTP)
+	front.start(n.serveOperators)
 	core.start(n.serveMetrics)
 	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr, "signatures", sig.Backend())
 	if err := n.refuseOldCluster(ctx); err != nil {

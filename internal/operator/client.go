@@ -48,7 +48,7 @@ func dialPatiently(ctx context.Context, network, address string) (net.Conn, erro
 
 // target is the flags of every command.
 type target struct {
-	URL  string `default:"http://127.0.0.1:2470" help:"The public address of any node, or for tail of an edge."`
+	URL  string `default:"http://127.0.0.1:2470" help:"The address of any node: its --admin-listen, if it has one. For tail, the public address of an edge."`
 	JSON bool   `env:"-" help:"Print JSON."`
 
 	out   io.Writer
@@ -80,7 +80,9 @@ func (t *target) AfterRun() error {
 // connection is the flags of a command that uses the admin API.
 type connection struct {
 	target
-	AdminPasswordFile string `type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD."`
+	AdminPasswordFile string `type:"existingfile" placeholder:"FILE" help:"Read the admin password, or your token, here, not from DRIFTWOOD_ADMIN_PASSWORD."`
+
+	Reason string `env:"-" placeholder:"TEXT" help:"Why you make a change, for the audit."`
 
 	token string // for the cluster's routes
 }
@@ -112,6 +114,11 @@ func (c *connection) call(ctx context.Context, method, path string, body, answer
 	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, &content)
 	if err != nil {
 		return err
+	}
+	if c.Reason != "" && method == http.MethodPost {
+		query := request.URL.Query()
+		query.Set("reason", c.Reason)
+		request.URL.RawQuery = query.Encode()
 	}
 	request.Header.Set("Content-Type", "application/json")
 	if c.token != "" {

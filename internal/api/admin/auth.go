@@ -98,7 +98,10 @@ func (a *api) guard(next http.Handler, takesToken bool) http.Handler {
 			return
 		}
 		own, triedToken := a.Credentials.inUse.Load(), hasBearer && takesToken
-		right := user == "admin" && matches(password, own.password) || triedToken && matches(bearer, own.token())
+		who, right := byPassword, user == "admin" && matches(password, own.password)
+		if triedToken {
+			who, right = byClusterSecret, matches(bearer, own.token())
+		}
 		// A token where none opens anything guesses at nothing. The commands send theirs before the password.
 		guess := triedToken && own.token() != "" || !hasBearer && r.Header.Get("Authorization") != ""
 		switch err := a.charge(r, guess && !right); {
@@ -106,7 +109,7 @@ func (a *api) guard(next http.Handler, takesToken bool) http.Handler {
 			refuse(w, r, err)
 		case right:
 			defer port.Spare(r)()
-			next.ServeHTTP(w, r)
+			next.ServeHTTP(w, withActor(r, who))
 		default:
 			refuse(w, r, own.turnAway(w, triedToken))
 		}

@@ -34,8 +34,8 @@ func (a *api) dropBacklog(c *web.Call) any {
 	} else {
 		through = givenEnd(c, host)
 	}
-	drop(c, host, through, c.Query("through") == "")
 	a.record(c, fmt.Sprintf("%s through %d", name, through.Cursor))
+	drop(c, host, through, c.Query("through") == "")
 	answer := done
 	answer.DroppedThrough, answer.Saving = &through.Cursor, saving(c)
 	return answer

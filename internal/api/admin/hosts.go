@@ -41,8 +41,8 @@ func (a *api) addHost(c *web.Call) any {
 	if c.Query("check") == "true" {
 		answer.Caveat = checkHost(c, host)
 	}
-	web.Ask(c, control.CrawlHosts, control.Crawl{Names: []string{host}, ByOperator: true})
 	a.record(c, host)
+	web.Ask(c, control.CrawlHosts, control.Crawl{Names: []string{host}, ByOperator: true})
 	answer.Saving = saving(c)
 	return answer
 }

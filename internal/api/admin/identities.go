@@ -19,8 +19,8 @@ func (a *api) beginImport(c *web.Call) any {
 	mark := web.Body[model.FeedMark](c)
 	c.Require(mark.Millis > 0 && mark.DID != "", "the body must be a file's mark")
 	web.Ask(c, control.ConfirmBounds, control.None{}) // so that having no leader is a quick error
-	round := web.AskWithin(c, locateTime, control.BeginImport, mark)
 	a.record(c, "identities as of "+time.UnixMilli(mark.Millis).UTC().Format(time.RFC3339))
+	round := web.AskWithin(c, locateTime, control.BeginImport, mark)
 	return control.LoadedIdentities{Round: *round}
 }
 

@@ -25,6 +25,7 @@ func (a *api) importHosts(c *web.Call) any {
 		BannedDomains: valid(c, body.BannedDomains, domain, &invalid),
 		Takedowns:     valid(c, body.Takedowns, (*web.Call).DID, &invalid),
 	}
+	a.record(c, fmt.Sprintf("%d hosts, %d domain bans and %d takedowns", len(settings.Hosts), len(settings.BannedDomains), len(settings.Takedowns)))
 	settings.Takedowns = takeDownWithHosts(c, settings.Takedowns, body.DownWith)
 	imported := web.Ask(c, control.ImportSettings, settings)
 	takenDown := slices.DeleteFunc(body.Hosts, func(host wire.ImportedHost) bool { return !host.TakenDown })
@@ -35,7 +36,6 @@ func (a *api) importHosts(c *web.Call) any {
 			}
 		}
 	}
-	a.record(c, fmt.Sprintf("%d hosts, %d domain bans and %d takedowns", len(settings.Hosts), len(settings.BannedDomains), len(settings.Takedowns)))
 	return wire.Imported{Saving: saving(c), Added: imported.Added, Skipped: len(settings.Hosts) - imported.Added, Invalid: invalid}
 }
 

@@ -16,6 +16,7 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 	return func(c *web.Call) any {
 		decision := read(c)
 		decision.Undo = decision.Undo || undo
+		a.record(c, cmp.Or(decision.Subject, "*"), limitsOf(decision)...)
 		answer := done
 		if undo {
 			answer.NotInForce = notInForce(c, decision)
@@ -26,7 +27,6 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 			answer.DroppedThrough = placeBeforeUnban(c, decision.Subject)
 		}
 		web.Ask(c, control.Moderate, decision)
-		a.record(c, cmp.Or(decision.Subject, "*"), limitsOf(decision)...)
 		if decision.Action != control.LimitHost && decision.Action != control.LimitDomain {
 			answer.Saving = saving(c)
 		}
@@ -69,14 +69,12 @@ func (a *api) takeDownHost(undo bool) func(*web.Call) any {
 	return func(c *web.Call) any {
 		body := web.Body[wire.AccountsChange](c)
 		host := c.Hostname(body.Host)
+		a.record(c, host)
 		var answer wire.AccountsChanged
 		if undo && body.Cursor == "" {
 			answer.DroppedThrough = placeBeforeUnban(c, host)
 		}
 		page := web.Ask(c, control.TakeDownHost, control.HostTakedown{Host: host, After: body.Cursor, Undo: undo})
-		if body.Cursor == "" {
-			a.record(c, host)
-		}
 		if page.Next == "" {
 			answer.Saving = saving(c)
 		}

@@ -18,8 +18,8 @@ func (a *api) redact(c *web.Call) any {
 	} else {
 		body.Host = c.Hostname(body.Host)
 	}
-	page := web.Ask(c, control.Redact, control.RedactRequest{DID: body.DID, Host: body.Host, After: body.Cursor})
 	a.record(c, cmp.Or(body.DID, body.Host))
+	page := web.Ask(c, control.Redact, control.RedactRequest{DID: body.DID, Host: body.Host, After: body.Cursor})
 	answer := wire.AccountsChanged{Redaction: page.Number, Accounts: page.Accounts, Cursor: page.Next}
 	if page.Next == "" {
 		answer.Saving = saving(c)
@@ -37,14 +37,14 @@ func redactions(c *web.Call) any {
 }
 
 func (a *api) skipLost(c *web.Call) any {
-	lost := web.Ask(c, control.GiveUp, control.None{})
 	a.record(c, "the lost events")
+	lost := web.Ask(c, control.GiveUp, control.None{})
 	return wire.Seqs(*lost)
 }
 
 func (a *api) adoptArchive(c *web.Call) any {
-	web.Ask(c, control.AdoptArchive, control.None{})
 	a.record(c, "the archive")
+	web.Ask(c, control.AdoptArchive, control.None{})
 	return saving(c)
 }
 

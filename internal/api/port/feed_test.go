@@ -66,7 +66,7 @@ func TestRequestsThatAreBeingAnsweredKeepTheirPlaces(t *testing.T) {
 	require.NoError(t, err)
 	var arrived sync.WaitGroup
 	arrived.Add(24)
-	server, listener := NewForRequests(inner, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Done(); arrived.Wait() }), 32, slog.New(slog.DiscardHandler))
+	server, listener := NewForRequests(inner, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Done(); arrived.Wait() }), nil, 32, slog.New(slog.DiscardHandler))
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	var scrapes []net.Conn
@@ -81,7 +81,7 @@ func TestRequestsThatAreBeingAnsweredKeepTheirPlaces(t *testing.T) {
 func TestSilentConnectionsOfOneAddressGiveWayAtOnce(t *testing.T) {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server, listener := NewForRequests(inner, http.NotFoundHandler(), 4, slog.New(slog.DiscardHandler))
+	server, listener := NewForRequests(inner, http.NotFoundHandler(), nil, 4, slog.New(slog.DiscardHandler))
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	slowProbe, dialer := send(t, inner.Addr().String(), ""), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}

@@ -14,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -40,6 +41,8 @@ type Backend struct {
 type Call struct {
 	*http.Request
 	Backend
+	// Act, once an operator's route has set it, goes with each call to the leader.
+	Act *model.Act
 	err error
 }
 
@@ -156,10 +159,17 @@ func AskWithin[Q, A any](c *Call, patience time.Duration, method rpc.Method[Q, A
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), patience)
 	defer cancel()
-	reply, err := control.Call(ctx, c.Control, method, &request)
+	reply, err := callLeader(ctx, c, method, request)
 	if err != nil && ctx.Err() != nil {
 		err = ErrNoLeader
 	}
 	c.err = err
 	return cmp.Or(reply, new(A))
+}
+
+func callLeader[Q, A any](ctx context.Context, c *Call, method rpc.Method[Q, A], request Q) (*A, error) {
+	if c.Act != nil && c.Control.View().Reached(model.Version8) {
+		return control.Call(ctx, c.Control, control.AsAct(method), &control.Acted[Q]{Act: *c.Act, Request: request})
+	}
+	return control.Call(ctx, c.Control, method, &request)
 }

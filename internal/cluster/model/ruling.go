@@ -39,6 +39,8 @@ type Ruling struct {
 	Late []Ruling `cbor:",omitempty"`
 	// Grant is all that a RuledGrant leaves under its name.
 	Grant *Grant `cbor:",omitempty"`
+	// Act is all that a RuledAct has.
+	Act *Act `cbor:",omitempty"`
 	// Reversed is set only by NoteReversed, and is never stored.
 	Reversed []string `cbor:"Lifted,omitempty"`
 }
@@ -111,6 +113,8 @@ const (
 	RuledLate
 	// RuledGrant needs Version8.
 	RuledGrant
+	// RuledAct needs Version8, and carries a row of the audit through a restore. It decides nothing.
+	RuledAct
 )
 
 // kindTraits are what the rules go by. A kind that is not listed has none.
@@ -241,6 +245,9 @@ func (s *RulingSet) Add(stamp RulingStamp) {
 // Size is the count of its subjects, and of those that it repeats.
 func (r *Ruling) Size() int {
 	size := len(r.Subjects)
+	if r.Act != nil {
+		size += actSize
+	}
 	for i := range r.Late {
 		size += r.Late[i].Size()
 	}

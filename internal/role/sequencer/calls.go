@@ -117,6 +117,8 @@ func (s *Service) handleOperatorCalls() {
 	serve(d, control.Redact, (*moderation.Leader).Redact)
 	serveQuery(d.current(), control.ListTakedowns, s.state.Takedowns)
 	serveQuery(d.current(), control.GetPolicy, func(*control.None) (control.Policy, error) { return s.state.Policy(), nil })
+	serve(d, control.RecordAct, (*moderation.Leader).RecordAct)
+	serveQuery(d.current(), control.ListActs, s.state.Acts)
 	serve(d, control.ListRulings, (*moderation.Leader).ListRulings)
 	serve(d.current(), control.AwaitRulings, (*moderation.Leader).AwaitRulings)
 	serve(d, control.OfferRulings, (*moderation.Leader).OfferRulings)

@@ -92,7 +92,11 @@ func handler[P, Q, A any](d desk[P], answer func(P, context.Context, *Q) (*A, er
 }
 
 func serve[P, Q, A any](d desk[P], method rpc.Method[Q, A], answer func(P, context.Context, *Q) (*A, error)) {
-	method.Handle(d.net, handler(d, answer))
+	handle := handler(d, answer)
+	method.Handle(d.net, handle)
+	control.AsAct(method).Handle(d.net, func(ctx context.Context, r *control.Acted[Q]) (*A, error) {
+		return handle(leading.WithAct(ctx, &r.Act), &r.Request)
+	})
 }
 
 // serveQuery answers a method from the state alone.

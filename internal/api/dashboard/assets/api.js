@@ -26,4 +26,8 @@ async function call(path, query, options) {
 }
 
 export const get = (path, query) => call(path, query);
-export const post = (path, body, query) => call(path, query, { method: 'POST', body: JSON.stringify(body) });
+
+// One form is open at a time, and its reason goes with each request that it makes.
+let reason = '';
+export const giveReason = (text) => { reason = text; };
+export const post = (path, body, query) => call(path, { ...query, ...(reason && { reason }) }, { method: 'POST', body: JSON.stringify(body) });

@@ -1,7 +1,7 @@
 // The explanation of an account or host, and the form of an action.
 
 import { actions } from './actions.js';
-import { get } from './api.js';
+import { get, giveReason } from './api.js';
 import { badge, button, byId, el } from './dom.js';
 
 // show starts at the top, wherever the focus has gone.
@@ -71,6 +71,7 @@ export function ask(given, done) {
     field('subject', action.subject, given.subject),
     action.present ? present : '',
     ...Object.entries(action.fields ?? {}).map(([name, label]) => field(name, label)),
+    field('reason', 'Reason, for the audit (optional)'),
     action.final ? field('again', 'Type it again to confirm') : '',
   );
   Object.assign(submit, { textContent: action.title, className: action.final ? 'danger' : '' });
@@ -88,6 +89,7 @@ export function ask(given, done) {
     setBusy(true);
     try {
       check(action, values);
+      giveReason(values.reason);
       done(await action.run(values, (text) => say(text, 'quiet')));
       dialog.close();
       byId('explanation').close();

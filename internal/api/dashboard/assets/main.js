@@ -106,7 +106,13 @@ poll(['limits'], seldom, () => get('hosts/limits', { limit: shown }), (rules) =>
 poll(['bans'], seldom, () => Promise.all([get('subs/listDomainBans'), get('consumers/bans')]), ([d, c]) => moderation.bans(d.banned_domains, c.addresses));
 const takedowns = poll(['takedowns'], seldom, () => get('repo/takedowns', { limit: shown, cursor: filter('after') }), (page) => moderation.takedowns(page, filter('after')));
 const redactions = poll(['redactions'], seldom, loadRedactions, (list) => moderation.redactions(list, lastCluster?.window ?? {}));
+const audit = poll(['audit'], seldom, () => get('audit', { limit: shown, subject: filter('acted') }), (page) => moderation.audit(page, filter('acted')));
+poll([], seldom, () => get('whoami'), ({ name, role }) => {
+  byId('operator').textContent = name === role ? '' : `${name} (${role})`;
+  document.body.dataset.role = role;
+});
 
+onFilter(['acted'], audit.refresh);
 onFilter(['period'], activity.refresh);
 onFilter(['search', 'status', 'refused'], hosts.refresh);
 onFilter(['consumer'], consumers.refresh);

@@ -1,5 +1,6 @@
 // Each function draws one list of what operators have decided.
 
+import { sentence } from './api.js';
 import { button, byId, explainLink, table } from './dom.js';
 import { count, limit, relative } from './format.js';
 
@@ -39,5 +40,18 @@ export function bans(domains, consumers) {
     ['Name', ([name]) => name, 'name'],
     ['Kind', ([, kind]) => kind],
     ['', ([subject, , action]) => button('Unban', { action, subject }), 'number'],
+  ]);
+}
+
+export function audit({ acts, cursor, caveat }, search) {
+  byId('audit-note').textContent = cursor ? 'the newest: “driftwood audit” lists all' : '';
+  const details = (act) => Object.entries(act.details ?? {}).map(([name, value]) => ` ${name}=${value}`).join('');
+  table('audit', acts, caveat ? sentence(caveat) : search ? 'No such change was found.' : 'No operator has changed anything.', [
+    ['When', (act) => relative(act.at)],
+    ['Who', (act) => act.actor],
+    ['From', (act) => act.from, 'wide'],
+    ['Request', (act) => act.request.replace('/admin/', '').split('?')[0]],
+    ['Subject', (act) => act.subject + details(act), 'name'],
+    ['Reason', (act) => act.reason ?? '', 'name wide'],
   ]);
 }

@@ -71,6 +71,7 @@ func (t *Term) Commit(ctx context.Context, c *state.Command) (*state.Result, err
 	if c.RemoveNode != nil {
 		defer t.Contacts.Forget(c.RemoveNode.ID)
 	}
+	t.attachAct(ctx, c)
 	return t.Propose(c).Wait(ctx)
 }
 

@@ -25,4 +25,6 @@ func (l *Leader) RevokeGrant(ctx context.Context, name *model.GrantName) (*contr
 	return l.SetGrant(ctx, &model.Grant{GrantName: *name, Revoked: true})
 }
 
-func isOfGrant(r model.Ruling) bool { return r.Kind == model.RuledGrant }
+func needsVersion8(r model.Ruling) bool {
+	return r.Kind == model.RuledGrant || r.Kind == model.RuledAct
+}

@@ -97,7 +97,7 @@ func (l *Leader) AwaitRulings(ctx context.Context, _ *control.None) (*string, er
 func (l *Leader) OfferRulings(ctx context.Context, rulings *[]model.Ruling) (*control.None, error) {
 	upgraded := l.State.Summary().View.Reached(model.Version8)
 	err := ApplyRulings(ctx, l.Term, *rulings, true)
-	if err == nil && !upgraded && slices.ContainsFunc(*rulings, isOfGrant) {
+	if err == nil && !upgraded && slices.ContainsFunc(*rulings, needsVersion8) {
 		return nil, errGrantsTooNew // so the store pauses before it offers them again
 	}
 	return &control.None{}, err
@@ -107,7 +107,7 @@ func (l *Leader) OfferRulings(ctx context.Context, rulings *[]model.Ruling) (*co
 func ApplyRulings(ctx context.Context, term *leading.Term, rulings []model.Ruling, repeatLate bool) (err error) {
 	summary := term.State.Summary()
 	version8 := summary.View.Reached(model.Version8)
-	rulings = slices.DeleteFunc(model.WithRepeated(rulings), func(r model.Ruling) bool { return !version8 && isOfGrant(r) })
+	rulings = slices.DeleteFunc(model.WithRepeated(rulings), func(r model.Ruling) bool { return !version8 && needsVersion8(r) })
 	for i := range rulings {
 		fitRestatement(&rulings[i], summary)
 		if !version8 { // old disks can meet later rulings, and a voter of Version7 stops at a field that it does not know

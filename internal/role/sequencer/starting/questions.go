@@ -36,6 +36,11 @@ type question struct {
 	rejected bool
 }
 
+// decidesNothing spares the operator a question about rows of the audit alone, which every trial leaves.
+func (q question) decidesNothing() bool {
+	return !slices.ContainsFunc(q.rulings, func(r model.Ruling) bool { return r.Kind != model.RuledAct })
+}
+
 func (q question) describe() control.Question {
 	name := model.BranchEnd{Branch: q.branch, Last: q.rulings[len(q.rulings)-1].Stamp}
 	described := control.Question{Name: name, Rejected: q.rejected, Counts: map[string]int{}}
@@ -136,7 +141,7 @@ func (l *Leader) questions(branches otherBranches) (questions []question, _ erro
 		rejected, open := splitAfter(lacking, lastRejected)
 		questions = append(questions, question{id, open, false}, question{id, rejected, true})
 	}
-	questions = slices.DeleteFunc(questions, func(q question) bool { return len(q.rulings) == 0 })
+	questions = slices.DeleteFunc(questions, question.decidesNothing)
 	last := func(q question) model.RulingStamp { return q.rulings[len(q.rulings)-1].Stamp }
 	slices.SortStableFunc(questions, func(a, b question) int { return last(b).Compare(last(a)) })
 	return questions, nil

@@ -71,6 +71,7 @@ type Command struct {
 	AdmitCursors model.Seq            `cbor:",omitempty"` // those in the jumps up to this seq may go on; needs Version8
 	OneCopy      bool                 `cbor:",omitempty"` // goes with SetNodes that drain the last store but one; needs Version8
 	Grant        *model.Grant         `cbor:",omitempty"` // needs Version8
+	Act          *model.Act           `cbor:",omitempty"` // alone, or with the operator's change that it names; needs Version8
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of

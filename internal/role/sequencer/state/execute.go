@@ -127,6 +127,9 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Err = m.moderate(c.Moderate)
 	}
 	m.recordRulings(rulings, r.Err != nil)
+	if c.Act != nil && r.Err == nil {
+		m.recordAct(c.Act)
+	}
 	m.storage.NameBranch()
 	return r
 }

@@ -199,6 +199,8 @@ func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 	}
 	switch r.Kind {
 	case model.RuledGrant: // it takes effect as it is stored
+	case model.RuledAct:
+		m.storeAct(r.Act)
 	case model.RuledRedaction:
 		m.redactAgain(r, reversed)
 	case model.RuledHost, model.RuledDrop:

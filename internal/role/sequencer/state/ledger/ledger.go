@@ -242,6 +242,7 @@ const (
 	Redactions   Table = 'r'      // number: model.Redaction
 	Rulings      Table = 'R'      // stamp: model.Ruling
 	Rejected     Table = 'x'      // branch: the model.RulingStamp up to which an operator has rejected its rulings
+	Acts         Table = 'T'      // time, newest first: model.Act
 	Segments     Table = 'w'      // last seq: model.Segment
 	Notices      Table = 'u'      // DID: the times of its earlier notices
 	Chunks       Table = 's'      // last seq: Chunk
