@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -54,6 +55,11 @@ func (operator) Answer(context.Context, control.Answer) error          { return 
 func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	network := rpc.NewLone()
 	view := &model.View{Version: 1, ClusterVersion: model.NewestVersion, Nodes: []model.Node{{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}}}
+	view.Grants.Count = 1
+	control.ListGrants.Handle(network, func(context.Context, *control.None) (*control.GrantList, error) {
+		return &control.GrantList{Version: view.Grants, Grants: slices.Clone(grants)}, nil
+	})
+	control.RecordAct.Handle(network, func(context.Context, *model.Act) (*control.None, error) { return new(control.None), nil })
 	control.Beat.Handle(network, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
 		return &control.HeartbeatReply{Term: 1, Leading: true, View: view}, nil
 	})
@@ -80,6 +86,10 @@ func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 func lead[Q, A any](r *rig, method rpc.Method[Q, A], answer func(Q) (A, error)) {
 	method.Handle(r.net, func(_ context.Context, request *Q) (*A, error) {
 		reply, err := answer(*request)
+		return &reply, err
+	})
+	control.AsAct(method).Handle(r.net, func(_ context.Context, acted *control.Acted[Q]) (*A, error) {
+		reply, err := answer(acted.Request)
 		return &reply, err
 	})
 }

@@ -15,6 +15,7 @@ type Commands struct {
 	Consumers  consumerCommands `cmd:"" help:"List, disconnect and ban the feed's consumers."`
 	Resyncs    resyncsCommand   `cmd:"" help:"List the accounts that are being checked or resynced."`
 	Explain    explainCommand   `cmd:"" help:"Tell why an account or host is or is not coming through."`
+	Tokens     tokenCommands    `cmd:"" help:"Give operators tokens of their own, each with a role."`
 	Audit      auditCommand     `cmd:"" help:"List the changes that operators have made, newest first."`
 	Backup     backupCommand    `cmd:"" help:"Save all that only the relay has, while it runs."`
 	Identities identityCommands `cmd:"" help:"Carry the directory's identities from one relay to another."`

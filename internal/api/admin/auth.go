@@ -83,57 +83,73 @@ func (a *api) charge(r *http.Request, wrong bool) error {
 	return nil
 }
 
-// guard lets through the admin password, and the cluster token if it is told to.
-func (a *api) guard(next http.Handler, takesToken bool) http.Handler {
+// guard lets through the admin password, an operator's token, and the cluster's token if it is told to.
+func (a *api) guard(next http.Handler, takesClusterToken bool) http.Handler {
 	// A browser repeats Basic credentials by itself, whichever site made the request.
 	crossSite := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
-		user, password, _ := r.BasicAuth()
-		bearer, hasBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 		if crossSite.Check(r) != nil {
 			refuse(w, r, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
 			return
 		}
-		own, triedToken := a.Credentials.inUse.Load(), hasBearer && takesToken
-		who, right := byPassword, user == "admin" && matches(password, own.password)
-		if triedToken {
-			who, right = byClusterSecret, matches(bearer, own.token())
-		}
-		// A token where none opens anything guesses at nothing. The commands send theirs before the password.
-		guess := triedToken && own.token() != "" || !hasBearer && r.Header.Get("Authorization") != ""
-		switch err := a.charge(r, guess && !right); {
-		case err != nil:
+		who, err := a.identify(r, takesClusterToken)
+		if err != nil {
 			refuse(w, r, err)
-		case right:
-			defer port.Spare(r)()
-			next.ServeHTTP(w, withActor(r, who))
-		default:
-			refuse(w, r, own.turnAway(w, triedToken))
+			return
 		}
+		defer port.Spare(r)()
+		next.ServeHTTP(w, withActor(r, who))
 	})
+}
+
+func (a *api) identify(r *http.Request, takesClusterToken bool) (actor, error) {
+	user, password, _ := r.BasicAuth()
+	bearer, hasBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	own, offered := a.Credentials.inUse.Load(), password
+	if hasBearer {
+		offered = bearer
+	}
+	// Nobody can guess a token, so one that has lapsed locks nobody out.
+	if tokenShape.MatchString(offered) && own.password != "" && !matches(password, own.password) {
+		return a.holderOf(r.Context(), offered)
+	}
+	triedClusterToken := hasBearer && takesClusterToken && !tokenShape.MatchString(offered)
+	who, right := byPassword, user == "admin" && matches(password, own.password)
+	if triedClusterToken {
+		who, right = byClusterSecret, matches(bearer, own.token())
+	}
+	// The cluster's token guesses at nothing where it opens nothing. The commands send theirs before the password.
+	guess := triedClusterToken && own.token() != "" || !hasBearer && r.Header.Get("Authorization") != ""
+	if err := a.charge(r, guess && !right); err != nil || right {
+		return who, err
+	}
+	return actor{}, own.turnAway(triedClusterToken)
 }
 
 // refuse answers in words where a person has opened the page.
 func refuse(w http.ResponseWriter, r *http.Request, err error) {
-	if refusal, ok := errors.AsType[*wire.Error](err); ok && strings.Contains(r.Header.Get("Accept"), "text/html") {
+	refusal, known := errors.AsType[*wire.Error](err)
+	if known && refusal.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)
+	}
+	if known && strings.Contains(r.Header.Get("Accept"), "text/html") {
 		http.Error(w, "driftwood: "+refusal.Message+".", refusal.Status)
 		return
 	}
 	web.Fail(w, err)
 }
 
-func (c *credentials) turnAway(w http.ResponseWriter, triedToken bool) error {
+func (c *credentials) turnAway(triedClusterToken bool) error {
 	switch {
-	case triedToken:
+	case triedClusterToken:
 		return web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's")
 	case c.password == "":
 		return web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set")
 	default:
-		w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)
-		return web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD")
+		return web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD, or your token")
 	}
 }
 

@@ -63,6 +63,10 @@ func (a *api) routes() map[model.OperatorRole]map[string]func(*web.Call) any {
 			"POST /admin/identities/export": exportIdentities,
 		},
 		model.Admin: {
+			"GET /admin/tokens":         a.listTokens,
+			"POST /admin/tokens/add":    a.addToken,
+			"POST /admin/tokens/revoke": a.revokeToken,
+
 			"GET /admin/debug/pprof/":        plain(http.StripPrefix("/admin", http.HandlerFunc(pprof.Index))),
 			"GET /admin/debug/pprof/profile": plain(http.HandlerFunc(pprof.Profile)),
 			"GET /admin/debug/pprof/trace":   plain(http.HandlerFunc(pprof.Trace)),

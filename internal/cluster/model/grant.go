@@ -25,6 +25,10 @@ type Grant struct {
 	Plan string `cbor:",omitempty"`
 	// Follows is set for a key that allows following, and nothing else.
 	Follows bool `cbor:",omitempty"`
+
+	// Role and Expires are a token's. It may never expire.
+	Role    OperatorRole `cbor:",omitempty"`
+	Expires time.Time    `cbor:",omitzero"`
 }
 
 // GrantName tells a grant from all others.
