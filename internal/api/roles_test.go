@@ -30,7 +30,7 @@ func makeGrants() (list []model.Grant, secrets map[string]string) {
 		list = append(list, g)
 	}
 	for _, role := range model.OperatorRoles {
-		add(model.TokenGrant, "a "+string(role), model.Grant{Role: role})
+		add(model.TokenGrant, "role "+string(role), model.Grant{Role: role})
 	}
 	add(model.TokenGrant, "revoked", model.Grant{Role: model.Admin, Revoked: true})
 	add(model.TokenGrant, "expired", model.Grant{Role: model.Admin, Expires: time.Unix(1, 0)})
@@ -63,7 +63,7 @@ func TestEveryRouteOpensToItsRolesAndToNothingElse(t *testing.T) {
 	routes := regexp.MustCompile(`"(GET|POST) (/admin/[^"]*)"`).FindAllStringSubmatch(string(source), -1)
 	require.Greater(t, len(routes), 55)
 	r := newRig(t)
-	requireJSON(t, `{"name": "a viewer", "role": "viewer"}`, r.get("/admin/whoami", bearing("a viewer"))) // so the node has its grants
+	requireJSON(t, `{"name": "role viewer", "role": "viewer"}`, r.get("/admin/whoami", bearing("role viewer"))) // so the node has its grants
 	ended, end := context.WithCancel(t.Context())
 	end()
 	for _, route := range routes {
@@ -72,7 +72,7 @@ func TestEveryRouteOpensToItsRolesAndToNothingElse(t *testing.T) {
 			return r.do(method, path, "", credentials, func(q *http.Request) { *q = *q.WithContext(ended) }).Code // so no route waits for its leader
 		}
 		for _, role := range []string{"viewer", "moderator", "backup", "admin"} {
-			got := status(bearing("a " + role))
+			got := status(bearing("role " + role))
 			assert.NotEqual(t, http.StatusUnauthorized, got, "%s: %s", role, route[0])
 			assert.Equal(t, mayUse(role, method, path), got != http.StatusForbidden, "%s: %s", role, route[0])
 		}
@@ -94,13 +94,13 @@ func TestATokenWorksAsAPasswordAndLocksNobodyOut(t *testing.T) {
 			r.get("/admin/whoami", func(q *http.Request) { q.SetBasicAuth("admin", "a guess") })
 		}
 		require.Equal(t, 429, r.get("/admin/whoami", asAdmin).Code)
-		requireJSON(t, `{"name": "a backup", "role": "backup"}`, r.get("/admin/whoami", func(q *http.Request) { q.SetBasicAuth("anyone", secrets["a backup"]) }))
+		requireJSON(t, `{"name": "role backup", "role": "backup"}`, r.get("/admin/whoami", func(q *http.Request) { q.SetBasicAuth("anyone", secrets["role backup"]) }))
 	})
 }
 
 func TestNoTokenOpensANodeWithoutAPassword(t *testing.T) {
 	r := newRig(t, func(c *api.Config) { c.Credentials.Set("", "a secret of enough length") })
 	for _, path := range []string{"/admin/whoami", "/admin/cluster/health"} {
-		requireError(t, 403, "AdminDisabled", r.get(path, bearing("a admin")))
+		requireError(t, 403, "AdminDisabled", r.get(path, bearing("role admin")))
 	}
 }
