@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -60,7 +59,7 @@ func describeLeaders(l control.Leaders) wire.Leaders {
 		return wire.Ranking{Hosts: wire.List(leaders, func(l control.Leader) wire.Leader { return wire.Leader(l) }), Total: total}
 	}
 	return wire.Leaders{
-		Seconds:     cmp.Or(l.Span, control.TrafficWindow).Seconds(),
+		Seconds:     l.Span.Seconds(),
 		NewAccounts: rank(l.NewAccounts, l.Total.NewAccounts), Events: rank(l.Events, l.Total.Events), Bytes: rank(l.Bytes, l.Total.Bytes),
 	}
 }
