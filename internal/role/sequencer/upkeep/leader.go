@@ -208,7 +208,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	}
 	status.Problems = append(status.Problems, l.missedKept.problems(l.Now())...)
 	slices.Sort(status.Problems)
-	status.Problems, status.Lost = slices.Compact(status.Problems), cmp.Or(l.losses.stoppedAt(l.State, l.Now()), short.span())
+	status.Problems, status.Lost = slices.Compact(status.Problems), cmp.Or(l.stoppedAt(), short.span())
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
 		status.Unerasable = l.archiving.kept
 	} else if contest := contestWarning(summary); contest != "" && (summary.AwaitsWord() || l.erasure.hasOnlyArchivedLeft(l.State)) {

@@ -59,14 +59,42 @@ func (l *losses) stands(s State, lost *loss, now time.Time) bool {
 		lost.segment == segmentAfter(s, lost.After).ID && (lost.segment == 0 || now.Sub(lost.last) < recentLoss)
 }
 
-// stoppedAt is the loss that the operator is asked about. Rewriting comes first, since the feed depends on it.
-func (l *losses) stoppedAt(s State, now time.Time) model.SeqRange {
-	for _, lost := range []*loss{&l.inExtents, &l.inSegment} {
-		if l.stands(s, lost, now) {
-			return lost.SeqRange
+// stoppedAt is the loss that the operator is asked about. Rewriting comes first, since the feed depends on it. A store finds
+// only where a run ends, so this goes back to where it begins: it must not matter which worker has met it first. It needs mu.
+func (l *Leader) stoppedAt() model.SeqRange {
+	var inSegment model.SeqRange
+	if l.losses.stands(l.State, &l.losses.inSegment, l.Now()) {
+		inSegment = l.losses.inSegment.SeqRange
+	}
+	lost := inSegment
+	if l.losses.stands(l.State, &l.losses.inExtents, l.Now()) {
+		lost = l.losses.inExtents.SeqRange
+	}
+	for trimmed := l.State.Summary().Bounds.Trimmed; lost.After > trimmed; {
+		before := segmentAfter(l.State, lost.After-1)
+		switch {
+		case before.Last != lost.After || before.Archived: // what the archive lacks is a shortfall
+			return lost
+		case inSegment.After < lost.After && lost.After <= inSegment.Last:
+			lost.After = max(before.After, inSegment.After)
+		case l.isNowhere(&before):
+			lost.After = max(before.After, trimmed)
+		default:
+			return lost
 		}
 	}
-	return model.SeqRange{}
+	return lost
+}
+
+// isNowhere reports that no store, object or orphan has any of a segment that is not archived.
+func (l *Leader) isNowhere(s *model.Segment) bool {
+	e, _ := l.State.Extent(s.ID)
+	orphan, _ := l.orphans.Find(l.State, s.After)
+	return len(e.Holders()) == 0 && l.archiveLacks(s.ID) && orphan == nil && l.orphans.nextStart(s.After) >= s.Last
+}
+
+func (l *Leader) archiveLacks(id model.ExtentID) bool {
+	return l.State.Summary().Archive == 0 || l.orphans.unlisted(id)
 }
 
 // segmentAfter is the segment that holds the first event above after, or the zero value.
@@ -80,7 +108,7 @@ func segmentAfter(s State, after model.Seq) model.Segment {
 // GiveUp answers control.GiveUp.
 func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error) {
 	l.mu.Lock()
-	lost, short := l.losses.stoppedAt(l.State, l.Now()), l.shortfall()
+	lost, short := l.stoppedAt(), l.shortfall()
 	l.mu.Unlock()
 	if kept, err := l.giveUpKept(); err != nil {
 		return nil, err
@@ -113,7 +141,7 @@ func (l *Leader) maySkipDamage(d *state.Draft, stores plan.Stores) bool {
 // unheld adds to some ids a segment that neither a store nor the archive has turned out to have, as after a restore.
 func (l *Leader) unheld(ids map[model.ExtentID]bool) map[model.ExtentID]bool {
 	for e := range l.State.Catalog().PlacedOn(0) {
-		if l.State.Summary().Archive != 0 && !l.orphans.unlisted(e.ID) {
+		if !l.archiveLacks(e.ID) {
 			continue
 		}
 		if _, err := l.FilesKnown(context.Background(), nil); err == nil {
