@@ -16,13 +16,13 @@ func (w *bitWriter) put(c code) {
 	w.n, w.held, w.used = w.n+int(used/8), held>>(used&56), used%8
 }
 
-func (w *bitWriter) match(length, distance int) {
+func (w *bitWriter) match(t *Table, length, distance int) {
 	symbol, extra := distanceSymbol(distance)
-	w.put(lengthCodes[length].then(distanceCodes[symbol].then(extra)))
+	w.put(t.lengths[length].then(t.distances[symbol].then(extra)))
 }
 
 // literals writes four at a time, which fit a word since no code is longer than longestCode.
-func (w *bitWriter) literals(text []byte) {
+func (w *bitWriter) literals(byteCodes *[256]uint64, text []byte) {
 	out, n, held, used := w.out, w.n, w.held, uint64(w.used)
 	for ; len(text) >= 4; text = text[4:] {
 		a, b, c, d := byteCodes[text[0]], byteCodes[text[1]], byteCodes[text[2]], byteCodes[text[3]]
