@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 	"time"
@@ -14,9 +15,19 @@ type decoder struct {
 	records           streamReader
 	proofs            treeReader
 	withProofs, trees bool
-	frame             frame
+	frames            frames
 	event             Event
+	pending           []pendingEvent
 }
+
+// pendingEvent waits for the hashes of its frame.
+type pendingEvent struct {
+	Event
+	start, slot, end int // in the frames' data
+}
+
+// pendingBytes of frames fill the lanes, and stay in the processor's cache.
+const pendingBytes = 128 << 10
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
@@ -26,7 +37,7 @@ func Decode(records, proofs []byte, cover model.Cover, visit func(Event) error) 
 	return Block{}.Decode(records, proofs, func(ev *Event) bool { return cover.Has(ev.ShardKey) }, visit)
 }
 
-// Decode is Decode for a block of a segment. Wanted, which may be nil, sees each event before it has its frame.
+// Decode is Decode for a block of a segment. Wanted, which may be nil, sees each event before it has its frame, and some way ahead of the visits.
 func (b Block) Decode(records, proofs []byte, wanted func(*Event) bool, visit func(Event) error) (err error) {
 	if b.paged { // damage must show before the first visit
 		if _, err = cutChecksum(records); err != nil {
@@ -54,6 +65,7 @@ func decode(records, proofs []byte, paged bool, wanted func(*Event) bool, visit 
 		}
 		err = d.part(part, wanted, visit)
 	}
+	err = cmp.Or(d.flush(visit), err) // the events before a fault are sound
 	if err == nil && len(d.proofs.text) > 0 {
 		return ErrCorrupt
 	}
@@ -67,33 +79,56 @@ func (d *decoder) part(records []byte, wanted func(*Event) bool, visit func(Even
 	ev := &d.event
 	for *ev = (Event{}); len(d.records.text) > 0; {
 		slot := d.read(ev)
-		if d.records.failed || d.proofs.failed {
+		if d.records.failed || d.proofs.failed || !d.frames.lastIsClosed() {
+			d.frames.dropLast()
 			return ErrCorrupt
 		}
 		if wanted != nil && !wanted(ev) {
+			d.frames.dropLast()
 			continue
 		}
-		if !d.frame.fill() {
-			return ErrCorrupt
+		d.pending = append(d.pending, pendingEvent{*ev, d.frames.last.data, slot, len(d.frames.data)})
+		if len(d.frames.data) < pendingBytes {
+			continue
 		}
-		ev.Before, ev.After = d.frame.data[:slot:slot], d.frame.data[slot:]
-		if err := visit(*ev); err != nil {
+		if err := d.flush(visit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// read moves ev on to the next event, and returns where the seq belongs in its frame.
+func (d *decoder) flush(visit func(Event) error) error {
+	defer d.forget()
+	if !d.frames.fill() {
+		return ErrCorrupt
+	}
+	for i := range d.pending {
+		p := &d.pending[i]
+		ev := p.Event
+		ev.Before, ev.After = d.frames.data[p.start:p.slot:p.slot], d.frames.data[p.slot:p.end:p.end]
+		if err := visit(ev); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *decoder) forget() {
+	d.frames.reset()
+	d.pending = d.pending[:0]
+}
+
+// read moves ev on to the next event, and returns where the seq belongs in the frames' data.
 func (d *decoder) read(ev *Event) (slot int) {
-	r, f := &d.records, &d.frame
+	r, f := &d.records, &d.frames
 	ev.Seq += r.signed()
 	ev.Time += time.Duration(r.signed())
 	ev.Wall += r.signed()
 	if key := r.take(4); key != nil {
 		ev.ShardKey = binary.LittleEndian.Uint32(key)
 	}
-	f.reset()
+	f.begin()
 	kept := r.number() - 1
 	r.piece(f, r.number())
 	slot = len(f.data)
@@ -106,7 +141,7 @@ func (d *decoder) read(ev *Event) (slot int) {
 }
 
 func (d *decoder) readCAR(kept int) {
-	r, f := &d.records, &d.frame
+	r, f := &d.records, &d.frames
 	size, proofs := r.number(), 0
 	if d.withProofs {
 		proofs = d.proofs.number()
@@ -136,7 +171,7 @@ func (d *decoder) readProofs(first int) (next int) {
 		return first
 	}
 	next = first + d.proofs.number()
-	if next > len(d.frame.blocks) {
+	if next > len(d.frames.lastBlocks()) {
 		d.proofs.fail()
 		return first
 	}
@@ -144,24 +179,23 @@ func (d *decoder) readProofs(first int) (next int) {
 		r, size := &d.proofs.streamReader, d.proofs.number()
 		switch {
 		case !d.trees:
-			readBlock(r, &d.frame, number, size, r.piece)
+			readBlock(r, &d.frames, number, size, r.piece)
 		case size&1 == 0:
-			readBlock(r, &d.frame, number, size>>1, r.piece)
+			readBlock(r, &d.frames, number, size>>1, r.piece)
 		default:
-			readBlock(r, &d.frame, number, size>>1, d.proofs.node)
+			readBlock(r, &d.frames, number, size>>1, d.proofs.node)
 		}
 	}
 	return next
 }
 
-func readBlock(r *streamReader, f *frame, number, size int, readData func(*frame, int)) {
+func readBlock(r *streamReader, f *frames, number, size int, readData func(*frames, int)) {
 	if size == 0 {
 		r.piece(f, r.number())
 		return
 	}
 	f.data = append(car.AppendSectionHead(f.data, size), make([]byte, digestSize)...)
-	b := frameBlock{start: len(f.data), firstHole: len(f.holes), state: unhashed}
+	start, firstHole := len(f.data), len(f.holes)
 	readData(f, size)
-	b.end, b.endHole = len(f.data), len(f.holes)
-	f.blocks[number] = b
+	f.endBlock(number, start, firstHole)
 }

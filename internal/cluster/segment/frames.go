@@ -3,77 +3,110 @@ package segment
 import (
 	"slices"
 
-	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/hashes"
 )
 
-// frame is a frame being decoded. The hashes of its own blocks are holes until fill.
-type frame struct {
+// frames are being decoded, one after another. The hashes of their own blocks are holes until fill.
+//
+// A tree's nodes wait for each other's hashes, so it takes many frames to keep the processor's lanes busy.
+type frames struct {
 	data   []byte
 	holes  []hole
-	blocks []frameBlock // by number
+	blocks []frameBlock
+	last   frameStart
+
+	batch  hashes.Batch
+	queued []int // the blocks in the batch
 }
 
-type hole struct{ at, block int }
+// frameStart is where a frame's parts begin.
+type frameStart struct{ data, holes, blocks int }
+
+// A hole names blocks by their index. Lists name holes by their index plus one, and end with 0.
+type hole struct {
+	at, block int
+	within    int // the block that it lies in, or outside
+	next      int // for the same block
+}
+
+const outside = -1
 
 type frameBlock struct {
-	start, end         int // in data; its hash stands just before
-	firstHole, endHole int
-	state              hashState
+	start, end int  // in data; its hash stands just before
+	named      bool // its hash is to be computed
+	open       int  // the holes in it
+	wanted     int  // the list of those for its hash
 }
 
-type hashState uint8
+func (f *frames) reset() {
+	f.last = frameStart{}
+	f.dropLast()
+}
 
-const (
-	noHash hashState = iota // its link was stored as it is
-	unhashed
-	hashing
-	hashed
-)
+func (f *frames) begin() { f.last = frameStart{len(f.data), len(f.holes), len(f.blocks)} }
 
-func (f *frame) reset() { f.data, f.holes, f.blocks = f.data[:0], f.holes[:0], f.blocks[:0] }
+func (f *frames) dropLast() {
+	f.data, f.holes, f.blocks = f.data[:f.last.data], f.holes[:f.last.holes], f.blocks[:f.last.blocks]
+}
 
-func (f *frame) addBlocks(count int) {
+// lastBlocks returns those of the last frame, by number.
+func (f *frames) lastBlocks() []frameBlock { return f.blocks[f.last.blocks:] }
+
+func (f *frames) addBlocks(count int) {
 	f.blocks = slices.Grow(f.blocks, count)[:len(f.blocks)+count]
 	clear(f.blocks[len(f.blocks)-count:])
 }
 
-func (f *frame) addHole(block int) {
-	f.holes = append(f.holes, hole{at: len(f.data), block: block})
+func (f *frames) addHole(number int) {
+	f.holes = append(f.holes, hole{at: len(f.data), block: f.last.blocks + number, within: outside})
 	f.data = append(f.data, make([]byte, digestSize)...)
 }
 
-// fill computes the hash of every block, and copies it to each link to that block.
-func (f *frame) fill() bool {
-	for number := range f.blocks {
-		if f.blocks[number].state == unhashed && !f.hash(number) {
-			return false
-		}
+// endBlock takes a block whose data has just been appended, and the first of its holes.
+func (f *frames) endBlock(number, start, firstHole int) {
+	f.lastBlocks()[number] = frameBlock{start: start, end: len(f.data), named: true, open: len(f.holes) - firstHole}
+	for i := firstHole; i < len(f.holes); i++ {
+		f.holes[i].within = f.last.blocks + number
 	}
-	return f.fillHoles(f.holes)
 }
 
-func (f *frame) fillHoles(holes []hole) bool {
-	for _, h := range holes {
-		if h.block >= len(f.blocks) || !f.hash(h.block) {
-			return false
-		}
-		start := f.blocks[h.block].start
-		copy(f.data[h.at:], f.data[start-digestSize:start])
-	}
-	return true
+// lastIsClosed reports whether each hole of the last frame is for one of its named blocks.
+func (f *frames) lastIsClosed() bool {
+	return !slices.ContainsFunc(f.holes[f.last.holes:], func(h hole) bool { return h.block >= len(f.blocks) || !f.blocks[h.block].named })
 }
 
-// hash hashes a block after those that it links to. Real hashes cannot form a cycle.
-func (f *frame) hash(number int) bool {
-	b := &f.blocks[number]
-	if b.state != unhashed {
-		return b.state == hashed
+// fill hashes each block once it has no hole, and copies the hash to each link to it. It fails on a cycle, which real hashes cannot form.
+func (f *frames) fill() bool {
+	for i := range f.holes {
+		h := &f.holes[i]
+		h.next, f.blocks[h.block].wanted = f.blocks[h.block].wanted, i+1
 	}
-	b.state = hashing
-	if !f.fillHoles(f.holes[b.firstHole:b.endHole]) {
-		return false
+	f.queued = f.queued[:0]
+	queue := func(index int) {
+		b := &f.blocks[index]
+		f.batch.Add(f.data[b.start:b.end])
+		f.queued = append(f.queued, index)
 	}
-	*(*cid.CID)(f.data[b.start-digestSize:]) = cid.Sum(f.data[b.start:b.end])
-	b.state = hashed
-	return true
+	named := 0
+	for index := range f.blocks {
+		if b := &f.blocks[index]; b.named {
+			if named++; b.open == 0 {
+				queue(index)
+			}
+		}
+	}
+	f.batch.Chain(func(number int, sum *hashes.Sum) {
+		b := &f.blocks[f.queued[number]]
+		*(*hashes.Sum)(f.data[b.start-digestSize:]) = *sum
+		for next := b.wanted; next > 0; next = f.holes[next-1].next {
+			h := &f.holes[next-1]
+			if *(*hashes.Sum)(f.data[h.at:]) = *sum; h.within == outside {
+				continue
+			}
+			if f.blocks[h.within].open--; f.blocks[h.within].open == 0 {
+				queue(h.within)
+			}
+		}
+	})
+	return len(f.queued) == named
 }

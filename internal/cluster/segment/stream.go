@@ -167,7 +167,7 @@ func (r *streamReader) take(size int) (taken []byte) {
 }
 
 // piece appends a piece, whose size has been read, to a frame.
-func (r *streamReader) piece(f *frame, size int) {
+func (r *streamReader) piece(f *frames, size int) {
 	end := len(f.data) + size
 	for len(f.data) < end && !r.failed {
 		f.data = append(f.data, r.take(r.number())...)
@@ -180,7 +180,7 @@ func (r *streamReader) piece(f *frame, size int) {
 	}
 }
 
-func (r *streamReader) link(f *frame) {
+func (r *streamReader) link(f *frames) {
 	f.data = append(f.data, cbor.CIDHead...)
 	var end int
 	switch kind := r.number(); kind {

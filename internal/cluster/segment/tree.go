@@ -126,7 +126,7 @@ func (r *treeReader) openTrees(part []byte) error {
 }
 
 // node appends a node, whose size has been read, to a frame.
-func (r *treeReader) node(f *frame, size int) {
+func (r *treeReader) node(f *frames, size int) {
 	until, count := len(f.data)+size, r.number()
 	f.data = appendHead(append(f.data, nodeStart...), arrayHead, byte(count>>1))
 	for range count >> 1 {
@@ -154,7 +154,7 @@ func (r *treeReader) node(f *frame, size int) {
 	}
 }
 
-func (r *treeReader) child(f *frame, withChild int) {
+func (r *treeReader) child(f *frames, withChild int) {
 	if withChild&1 == 0 {
 		f.data = append(f.data, cbor.Null...)
 	} else {

@@ -20,9 +20,9 @@ func FuzzNode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, block []byte) {
 		nonsense := treeReader{streamReader{text: block, hashes: block}, block}
-		nonsense.node(new(frame), len(block))
+		nonsense.node(new(frames), len(block))
 
-		w, read := new(treeWriter), new(frame)
+		w, read := new(treeWriter), new(frames)
 		if !w.load(block) {
 			return
 		}

@@ -42,30 +42,18 @@ func (a *Assembler) ReadSegment(ctx context.Context, s *model.Segment, stores []
 	return data, inSegment(s, err)
 }
 
-// ReadScattered returns spans of a segment's file, in one request. They may come damaged. The bucket also sends what lies between them.
-func (a *Assembler) ReadScattered(ctx context.Context, s *model.Segment, stores []model.NodeID, spans []segment.Span) (parts [][]byte, err error) {
-	var ranges [][2]uint32
-	var size uint32
-	starts := make([]uint32, len(spans)) // in the answer
+// ReadScattered returns spans of a segment that is on the stores, in one request. They may come damaged.
+func (a *Assembler) ReadScattered(ctx context.Context, id model.ExtentID, stores []model.NodeID, spans []segment.Span) (parts [][]byte, err error) {
+	ranges, size := make([][2]uint32, len(spans)), 0
 	for i, span := range spans {
-		if n := len(ranges) - 1; n < 0 || span.Offset < ranges[n][0] || span.Offset > ranges[n][0]+ranges[n][1] && !s.Archived {
-			ranges = append(ranges, [2]uint32{span.Offset, 0})
-		}
-		last := &ranges[len(ranges)-1]
-		length := max(last[1], span.End()-last[0])
-		starts[i], size, last[1] = size-last[1]+span.Offset-last[0], size-last[1]+length, length
+		ranges[i], size = [2]uint32{span.Offset, span.Length}, size+int(span.Length)
 	}
-	var data []byte
-	if s.Archived {
-		data, err = a.ReadSegment(ctx, s, nil, ranges[0][0], ranges[0][1])
-	} else {
-		data, err = a.stores.ReadUnchecked(ctx, stores, s.ID, ranges)
-	}
-	if err != nil || len(data) != int(size) { // only a damaged locator gives spans out of order
+	data, err := a.stores.ReadUnchecked(ctx, stores, id, ranges)
+	if err != nil || len(data) != size {
 		return nil, cmp.Or(err, segment.ErrCorrupt)
 	}
-	for i, span := range spans {
-		parts = append(parts, data[starts[i]:][:span.Length])
+	for _, span := range spans {
+		parts, data = append(parts, data[:span.Length]), data[span.Length:]
 	}
 	return parts, nil
 }

@@ -2,7 +2,6 @@ package narrow
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"sync"
 
@@ -15,8 +14,6 @@ import (
 const (
 	// A hit counts for so many bytes of a round, and a byte of copies for copyCost. Proofs can only be read by the block.
 	hitCost, provedHitCost, copyCost = 1 << 10, 32 << 10, 4
-	// One read passes over up to readGap that is not wanted, since another request would cost more, and ends at maxRead.
-	readGap, maxRead = 32 << 10, 256 << 10
 	// eventSize is what an event takes besides its frame, here and as a message.
 	eventSize = 256
 )
@@ -38,9 +35,11 @@ func (s search) gather(l *leg) (_ []*segment.Event, last model.Seq, err error) {
 	var reads errgroup.Group
 	reads.Go(func() error { return g.fromCopies(l.copies) })
 	reads.Go(func() error { return g.fromSegments(hits) })
-	err = reads.Wait()
+	if err = reads.Wait(); err != nil {
+		return nil, 0, err
+	}
 	events, last := g.events.trim()
-	return events, last, err
+	return events, last, nil
 }
 
 // reach guesses where a round's bytes run out.
@@ -80,41 +79,18 @@ func runs[T any](list []T, joins func(run []T, next *T) bool) (all [][]T) {
 	return all
 }
 
-// isNear reports whether a read from the first span to the last should go on to the next.
-func isNear(first, last, next segment.Span) bool {
-	return next.Offset >= last.Offset && next.Offset <= last.End()+readGap && next.End()-first.Offset <= maxRead
-}
-
 func (g gathering) fromCopies(copies []copyPage) error {
-	due := func(p copyPage) bool { return p.After < g.events.last.Load() }
-	var pages []copyPage
+	wanted := func(seq model.Seq) bool { return seq > g.after && seq <= g.events.last.Load() }
+	use := func(pages, _ []byte) error {
+		return g.collect(func(visit func(segment.Event) error) error { return segment.DecodePages(pages, wanted, visit) })
+	}
+	var errands []errand
 	for _, page := range copies {
-		if due(page) {
-			pages = append(pages, page)
+		if page.After < g.events.last.Load() {
+			errands = append(errands, errand{part: page.part, span: page.Span, after: page.After, use: use})
 		}
 	}
-	slices.SortFunc(pages, func(a, b copyPage) int {
-		return cmp.Or(cmp.Compare(a.part.Last, b.part.Last), cmp.Compare(a.Offset, b.Offset))
-	})
-	return inParallel(g.parallel(), runs(pages, func(run []copyPage, next *copyPage) bool {
-		return next.part == run[0].part && isNear(run[0].Span, run[len(run)-1].Span, next.Span)
-	}), func(_ int, pages []copyPage) error {
-		if !slices.ContainsFunc(pages, due) {
-			return nil
-		}
-		start := pages[0].Offset
-		wanted := func(seq model.Seq) bool { return seq > g.after && seq <= g.events.last.Load() }
-		return g.read(pages[0].part, func(data [][]byte) (err error) {
-			for _, p := range pages {
-				if err == nil && due(p) {
-					err = g.collect(func(visit func(segment.Event) error) error {
-						return segment.DecodePages(p.In(data[0], start), wanted, visit)
-					})
-				}
-			}
-			return err
-		}, segment.Span{Offset: start, Length: pages[len(pages)-1].End() - start})
-	})
+	return g.run(errands, &g.events.last)
 }
 
 // tray is where a page's events wait until their size is known, so that they take two allocations in all.

@@ -1,16 +1,11 @@
 package narrow
 
 import (
-	"context"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
-	"driftwood.example/driftwood/internal/system/work"
 )
-
-// A store is asked for at most maxScattered places at once, each of at most maxPages. A bucket sends what lies between them, up to readGap.
-const maxScattered, maxPages = 128, 16 << 10
 
 // hit is a mark that a round is looking for.
 type hit struct {
@@ -55,7 +50,15 @@ func (g gathering) byLocators(hits []hit) error {
 
 func (g gathering) decodePages(same []hit, pages []byte) {
 	_ = g.collect(func(visit func(segment.Event) error) error { // a fault only leaves hits to the next way
-		return segment.DecodePages(pages, func(seq model.Seq) bool { return len(same) > 0 && same[0].seq == seq }, func(ev segment.Event) error {
+		unseen := same
+		isNext := func(seq model.Seq) bool {
+			if len(unseen) == 0 || unseen[0].seq != seq {
+				return false
+			}
+			unseen = unseen[1:]
+			return true
+		}
+		return segment.DecodePages(pages, isNext, func(ev segment.Event) error {
 			err := visit(ev)
 			same[0].found, same = err == nil, same[1:]
 			return err
@@ -65,74 +68,49 @@ func (g gathering) decodePages(same []hit, pages []byte) {
 
 // readSpans empties the hits' spans, and passes the bytes of each that it can read to use, with the hits that share it.
 func (g gathering) readSpans(hits []hit, use func(same []hit, data []byte)) error {
-	alike := runs(hits, func(run []hit, next *hit) bool { return next.row == run[0].row && next.span == run[0].span })
-	alike = slices.DeleteFunc(alike, func(same []hit) bool { return same[0].span.Length == 0 })
-	return inParallel(g.parallel(), runs(alike, func(run [][]hit, same *[]hit) bool {
-		first, last, next := &run[0][0], &run[len(run)-1][0], &(*same)[0]
-		if first.row.Archived {
-			return next.row == first.row && isNear(first.span, last.span, next.span)
+	var errands []errand
+	for _, same := range runs(hits, func(run []hit, next *hit) bool { return next.row == run[0].row && next.span == run[0].span }) {
+		if first := same[0]; first.span.Length > 0 && first.span.Length <= maxScattered*maxPages {
+			errands = append(errands, errand{part: part{row: first.row}, span: first.span, guess: true, after: first.seq - 1, use: func(data, _ []byte) error {
+				use(same, data)
+				return nil
+			}})
 		}
-		return next.row == first.row && len(run) < maxScattered && next.span.Length <= maxPages
-	}), func(_ int, run [][]hit) error {
-		r, spans, size := run[0][0].row, make([]segment.Span, len(run)), int64(0)
-		for i, same := range run {
-			spans[i], size = same[0].span, size+int64(same[0].span.Length)
-			for j := range same {
-				same[j].span = segment.Span{}
-			}
+		for i := range same {
+			same[i].span = segment.Span{}
 		}
-		if run[0][0].seq > g.events.last.Load() || size > maxScattered*maxPages {
-			return nil
-		}
-		return g.inRoom(part{row: r}, size, func(ctx context.Context, from *source) error {
-			parts, _ := from.ReadScattered(ctx, &r.Segment, r.Stores, spans) // the read of the block meets any fault
-			work.Do(work.Replay, func() {
-				for i, data := range parts {
-					use(run[i], data)
-				}
-			})
-			return ctx.Err()
-		})
-	})
+	}
+	return g.run(errands, &g.events.last)
 }
 
 func (g gathering) fromBlocks(hits []hit) error {
-	type wantedBlock struct {
-		segment.Block
-		hits []hit
-	}
 	bySegment := runs(hits, func(run []hit, next *hit) bool { return next.row == run[0].row })
-	blocks := make([][]wantedBlock, len(bySegment))
-	err := inParallel(g.parallel(), bySegment, func(i int, hits []hit) error {
-		r := hits[0].row
-		return g.inRoom(part{row: r}, 0, func(ctx context.Context, from *source) error {
-			index, err := from.Index(ctx, &r.Segment, r.Stores)
-			for err == nil && len(hits) > 0 {
-				b := index.Blocks[index.FindSeq(hits[0].seq)]
-				count, _ := slices.BinarySearchFunc(hits, b.Last+1, hit.compare)
-				blocks[i], hits = append(blocks[i], wantedBlock{b, hits[:count]}), hits[count:]
-			}
-			return err
-		})
+	errands := make([][]errand, len(bySegment))
+	err := inParallel(indexReads, bySegment, func(i int, hits []hit) error {
+		index, err := g.index(hits[0].row)
+		for err == nil && len(hits) > 0 {
+			b := index.Blocks[index.FindSeq(hits[0].seq)]
+			count, _ := slices.BinarySearchFunc(hits, b.Last+1, hit.compare)
+			errands[i], hits = append(errands[i], g.blockErrand(b, hits[:count])), hits[count:]
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	return inParallel(g.parallel(), slices.Concat(blocks...), func(_ int, b wantedBlock) error {
-		if b.First > g.events.last.Load() {
-			return nil
-		}
-		spans := []segment.Span{b.Records}
-		if g.selection.Detail == model.WithProofs {
-			spans = append(spans, b.Proofs)
-		}
-		isHit := func(ev *segment.Event) bool {
-			_, found := slices.BinarySearchFunc(b.hits, ev.Seq, hit.compare)
-			return found
-		}
-		return g.read(part{row: b.hits[0].row}, func(data [][]byte) error {
-			data = append(data, nil)
-			return g.collect(func(visit func(segment.Event) error) error { return b.Decode(data[0], data[1], isHit, visit) })
-		}, spans...)
-	})
+	return g.run(slices.Concat(errands...), &g.events.last)
+}
+
+func (g gathering) blockErrand(b segment.Block, hits []hit) errand {
+	isHit := func(ev *segment.Event) bool {
+		_, found := slices.BinarySearchFunc(hits, ev.Seq, hit.compare)
+		return found
+	}
+	e := errand{part: part{row: hits[0].row}, span: b.Records, after: b.First - 1, use: func(records, proofs []byte) error {
+		return g.collect(func(visit func(segment.Event) error) error { return b.Decode(records, proofs, isHit, visit) })
+	}}
+	if g.selection.Detail == model.WithProofs {
+		e.proofs = b.Proofs
+	}
+	return e
 }

@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/postings"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -128,14 +129,20 @@ func (s search) findTopics(l *leg, g guides, lookups map[lookup][][]uint32) erro
 }
 
 func (s search) ask(stretches []stretch) ([]finding, error) {
+	parts := make([]part, len(stretches))
+	for i, at := range stretches {
+		parts[i] = at.part
+	}
+	heads, err := s.heads(parts)
+	if err != nil {
+		return nil, err
+	}
 	found := make([]finding, len(stretches))
-	return found, inParallel(s.parallel(), stretches, func(i int, at stretch) error {
-		g, err := s.guide(at.part)
-		if err != nil {
-			return err
-		}
+	slot := work.Enter(work.Replay)
+	defer func() { slot.Leave() }()
+	for i, at := range stretches {
 		f := finding{stretch: at}
-		for _, t := range g.Topics {
+		for _, t := range heads[i].Topics {
 			if !s.wantsTopic(t.Name) {
 				continue
 			}
@@ -144,17 +151,13 @@ func (s search) ask(stretches []stretch) ([]finding, error) {
 				f.listed = append(f.listed, model.ShardKey(t.Name))
 			}
 		}
-		found[i] = f
-		return nil
-	})
+		found[i], slot = f, slot.Renew()
+	}
+	return found, nil
 }
 
 // lookUp gives the leg its hits, and ends it sooner if they are too many.
 func (s search) lookUp(l *leg, lookups map[lookup][][]uint32) error {
-	type read struct {
-		lookup
-		pages postings.Table
-	}
 	keysOf := func(at lookup) []uint32 {
 		if len(lookups[at]) == 1 {
 			return lookups[at][0]
@@ -166,36 +169,37 @@ func (s search) lookUp(l *leg, lookups map[lookup][][]uint32) error {
 	tables := slices.SortedFunc(maps.Keys(lookups), func(a, b lookup) int {
 		return cmp.Or(cmp.Compare(a.after(), b.after()), cmp.Compare(a.part.Last, b.part.Last), cmp.Compare(a.table, b.table))
 	})
-	reads := make([][]read, len(tables))
-	err := inParallel(s.parallel(), tables, func(i int, at lookup) error {
-		g, err := s.guide(at.part)
-		if err != nil {
-			return err
-		}
-		for _, pages := range [...]postings.Table{accountsTable: g.Accounts, wideTable: g.Wide, mentionsTable: g.Mentions}[at.table].Find(keysOf(at)) {
-			reads[i] = append(reads[i], read{at, pages})
-		}
-		return nil
-	})
+	parts := make([]part, len(tables))
+	for i, at := range tables {
+		parts[i] = at.part
+	}
+	heads, err := s.heads(parts)
 	if err != nil {
 		return err
 	}
 	hits := newEarliest(l.Last, s.size/2, func(m mark) (model.Seq, int64) { return m.seq, markSize })
-	err = inParallel(s.parallel(), slices.Concat(reads...), func(_ int, r read) error {
-		if r.after() >= hits.last.Load() {
-			return nil
+	var errands []errand
+	slot, after := work.Enter(work.Replay), l.After
+	for i, at := range tables {
+		g := heads[i]
+		for _, pages := range [...]postings.Table{accountsTable: g.Accounts, wideTable: g.Wide, mentionsTable: g.Mentions}[at.table].Find(keysOf(at)) {
+			errands = append(errands, errand{part: at.part, span: segment.SpanOf(pages), after: at.after(), use: func(data, _ []byte) error {
+				var marks []mark
+				defer func() { hits.add(marks) }()
+				return pages.Search(data, keysOf(at), func(p postings.Posting) {
+					if p.At > after {
+						marks = append(marks, mark{p.At, segment.Hint(p.Note)})
+					}
+				})
+			}})
 		}
-		return s.read(r.part, func(data [][]byte) error {
-			var marks []mark
-			defer func() { hits.add(marks) }()
-			return r.pages.Search(data[0], keysOf(r.lookup), func(p postings.Posting) {
-				if p.At > l.After {
-					marks = append(marks, mark{p.At, segment.Hint(p.Note)})
-				}
-			})
-		}, segment.SpanOf(r.pages))
-	})
+		slot = slot.Renew()
+	}
+	slot.Leave()
+	if err := s.run(errands, &hits.last); err != nil {
+		return err
+	}
 	l.hits, l.Last = hits.trim()
 	l.hits = slices.Clone(l.hits)
-	return err
+	return nil
 }

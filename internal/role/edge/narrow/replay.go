@@ -57,10 +57,12 @@ type Replays struct {
 
 // New returns them with nothing read. Call Tend regularly.
 func New(config Config) *Replays {
+	list := &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1), failures: map[place]failure{}}
+	turns, bucketRoom := config.Bytes/4, min(config.Bytes/4, int64(config.Archive.BucketReads())*leastBucketRead)
 	return &Replays{
-		config: config, catalog: &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1), failures: map[place]failure{}},
-		stores:  newSource(config.Stores, 8, min(config.Bytes/8, 8<<20), leastStoreRead, nil),
-		archive: newSource(config.Archive, min(8+config.Bytes>>21, 64), min(config.Bytes/4, int64(config.Archive.BucketReads())*leastBucketRead), leastBucketRead, newPace(config.Archive.Detours)),
+		config: config, catalog: list,
+		stores:  newSource(config.Stores, list, turns, min(config.Bytes/8, 8<<20), leastStoreRead, nil),
+		archive: newSource(config.Archive, list, turns, bucketRoom, leastBucketRead, newPace(config.Archive.Detours)),
 		own:     newShelf[model.ExtentID, *segment.Guide](config.Bytes / 8), carried: newShelf[model.ExtentID, *segment.Guide](config.Bytes / 4),
 		held: newShelf[*Replay, *round](config.Bytes / 2),
 	}
@@ -108,9 +110,9 @@ func (r *Replay) Get(want render.Want) (_ *block.Block, scan bool) {
 	if b := last.find(want); b != nil || !want.Wait {
 		return b, b == nil && last == nil
 	}
-	next := r.next(want, last)
+	r.held.remove(r)
+	next := r.next(want, last.spent())
 	if next == nil {
-		r.held.remove(r)
 		return nil, true
 	}
 	r.held.put(r, next)
@@ -139,12 +141,12 @@ func (r *Replay) next(want render.Want, last *round) *round {
 	r.scanUntil = first.Last
 	r.making.Add(1)
 	defer r.making.Add(-1)
+	r.resize(last != nil)
 	turns := r.sourceOf(first).turns
-	if !first.guided() || turns.Acquire(r.ctx, 1) != nil {
+	if !first.guided() || turns.Acquire(r.ctx, r.size) != nil {
 		return nil
 	}
-	defer turns.Release(1)
-	r.resize(last != nil)
+	defer turns.Release(r.size)
 	for try := 0; try < tries && r.ctx.Err() == nil; try++ {
 		s, err := r.search()
 		if err != nil {

@@ -35,6 +35,16 @@ func (r *round) Size() int64 {
 	return size
 }
 
+// spent lets go of the blocks, which a crowd would keep while it waits for its turns.
+func (r *round) spent() *round {
+	if r == nil {
+		return nil
+	}
+	rest := *r
+	rest.blocks = nil
+	return &rest
+}
+
 func (r *round) find(want render.Want) *block.Block {
 	if r == nil || r.form != want.Form {
 		return nil
