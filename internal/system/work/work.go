@@ -6,6 +6,7 @@ package work
 import (
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -61,7 +62,10 @@ func Do(class Class, job func()) {
 }
 
 // Enter waits for a slot, for a job that cannot be one function.
-func Enter(class Class) Slot { return process.enter(class) }
+func Enter(class Class) Slot { return process.enter(class, 0) }
+
+// EnterAt is Enter for a job with a rank. Of a class's jobs the lowest rank goes first, and among equals the first to come.
+func EnterAt(class Class, rank int64) Slot { return process.enter(class, rank) }
 
 // EnterUnless is Enter for a job that may become needless, which it asks now and then, and when its turn has come.
 func EnterUnless(class Class, needless func() bool) (_ Slot, entered bool) {
@@ -75,6 +79,7 @@ func Waited(class Class) time.Duration { return process.waitedFor(class) }
 type Slot struct {
 	gate  *gate
 	class Class
+	rank  int64
 	since time.Time
 	bytes int // that Spend has counted since it last read the clock
 }
@@ -93,14 +98,20 @@ func (s Slot) Renew() Slot {
 		return s
 	}
 	s.Leave()
-	return s.gate.enter(s.class)
+	return s.gate.enter(s.class, s.rank)
+}
+
+// RenewAt is Renew for a job whose rank has changed.
+func (s Slot) RenewAt(rank int64) Slot {
+	s.rank = rank
+	return s.Renew()
 }
 
 // Aside gives the slot up while a job waits for something else.
 func (s *Slot) Aside(waits func()) {
 	s.Leave()
 	waits()
-	*s = s.gate.enter(s.class)
+	*s = s.gate.enter(s.class, s.rank)
 }
 
 // Spend is Renew before a step of so many bytes, for steps that may take hardly longer than reading the clock.
@@ -121,7 +132,7 @@ type gate struct {
 	mu      sync.Mutex
 	busy    [classes]int
 	total   int
-	waiting [classes][]chan struct{}
+	waiting [classes][]waiter
 	used    [classes]time.Duration
 	rested  [classes]time.Time // when a class will have its whole rush again
 	// These only add up: the time in slots, and that for which any job of a class has waited.
@@ -129,16 +140,21 @@ type gate struct {
 	since        [classes]time.Time
 }
 
-func (g *gate) enter(class Class) Slot {
-	if turn := g.join(class); turn != nil {
+type waiter struct {
+	rank int64
+	turn chan struct{}
+}
+
+func (g *gate) enter(class Class, rank int64) Slot {
+	if turn := g.join(class, rank); turn != nil {
 		<-turn
 	}
-	return Slot{gate: g, class: class, since: time.Now()}
+	return Slot{gate: g, class: class, rank: rank, since: time.Now()}
 }
 
 func (g *gate) enterUnless(class Class, needless func() bool) (Slot, bool) {
 	const askEvery = 500 * time.Millisecond
-	for turn := g.join(class); turn != nil; {
+	for turn := g.join(class, 0); turn != nil; {
 		select {
 		case <-turn:
 			turn = nil
@@ -156,7 +172,7 @@ func (g *gate) enterUnless(class Class, needless func() bool) (Slot, bool) {
 }
 
 // join returns nil if the job has its slot at once, and otherwise a channel that is closed when it has.
-func (g *gate) join(class Class) (turn chan struct{}) {
+func (g *gate) join(class Class, rank int64) (turn chan struct{}) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.hasRoom(class) {
@@ -164,7 +180,9 @@ func (g *gate) join(class Class) (turn chan struct{}) {
 		return nil
 	}
 	turn = make(chan struct{})
-	if g.waiting[class] = append(g.waiting[class], turn); len(g.waiting[class]) == 1 {
+	line := g.waiting[class]
+	at := sort.Search(len(line), func(i int) bool { return line[i].rank > rank })
+	if g.waiting[class] = slices.Insert(line, at, waiter{rank, turn}); len(line) == 0 {
 		g.since[class] = time.Now()
 	}
 	return turn
@@ -180,7 +198,7 @@ func (g *gate) waitedFor(class Class) time.Duration {
 func (g *gate) quit(class Class, turn chan struct{}) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	at := slices.Index(g.waiting[class], turn)
+	at := slices.IndexFunc(g.waiting[class], func(w waiter) bool { return w.turn == turn })
 	if at >= 0 {
 		g.waiting[class] = slices.Delete(g.waiting[class], at, at+1)
 	}
@@ -252,9 +270,9 @@ func (g *gate) weight(class Class, took time.Duration) time.Duration {
 
 func (g *gate) takeTurn(class Class) (turn chan struct{}) {
 	if line := g.waiting[class]; class == Greet {
-		turn, g.waiting[class] = line[len(line)-1], line[:len(line)-1]
+		turn, g.waiting[class] = line[len(line)-1].turn, line[:len(line)-1]
 	} else {
-		turn, g.waiting[class] = line[0], line[1:]
+		turn, g.waiting[class] = line[0].turn, line[1:]
 	}
 	return turn
 }

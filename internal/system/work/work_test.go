@@ -9,15 +9,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // crowd keeps the classes waiting for one core, and returns the time that each gets of it.
 func crowd(turns int, jobs map[Class]time.Duration) (got [classes]time.Duration) {
 	g := &gate{cores: 1}
-	running := g.enter(Replay).class
+	running := g.enter(Replay, 0).class
 	for range turns {
 		for class := range jobs {
-			g.waiting[class] = []chan struct{}{make(chan struct{})}
+			g.waiting[class] = []waiter{{turn: make(chan struct{})}}
 		}
 		got[running] += jobs[running]
 		g.leave(running, jobs[running])
@@ -39,12 +41,12 @@ func TestTimeIsSharedByWeightWhateverTheJobsLength(t *testing.T) {
 func TestHandshakesRushAheadOfWritesOnlyInABurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gate{cores: 1}
-		running := g.enter(Send).class
+		running := g.enter(Send, 0).class
 		g.since[Send] = time.Now()
 		shareOfGreet := func(length time.Duration) float64 {
 			var greeted time.Duration
 			for range length / time.Millisecond {
-				g.waiting[Send], g.waiting[Greet] = []chan struct{}{make(chan struct{})}, []chan struct{}{make(chan struct{})}
+				g.waiting[Send], g.waiting[Greet] = []waiter{{turn: make(chan struct{})}}, []waiter{{turn: make(chan struct{})}}
 				time.Sleep(time.Millisecond)
 				g.leave(running, time.Millisecond)
 				if running = Class(slices.Index(g.busy[:], 1)); running == Greet {
@@ -64,11 +66,11 @@ func TestHandshakesRushAheadOfWritesOnlyInABurst(t *testing.T) {
 
 func TestOneCoreIsKeptForLiveWork(t *testing.T) {
 	g := &gate{cores: 3}
-	g.enter(Replay)
-	g.enter(Upkeep)
+	g.enter(Replay, 0)
+	g.enter(Upkeep, 0)
 	require.False(t, g.hasRoom(Upkeep))
 	require.True(t, g.hasRoom(Dial))
-	g.enter(Verify)
+	g.enter(Verify, 0)
 	require.False(t, g.hasRoom(Verify))
 	require.True(t, g.hasRoom(Live))
 }
@@ -77,7 +79,7 @@ func TestOnlyASmallMachineGivesEveryCoreToACrowdThatRejoins(t *testing.T) {
 	for cores, want := range map[int]int{1: 1, 2: 2, 3: 3, 4: 3, 8: 7} {
 		g := &gate{cores: cores}
 		for g.hasRoom(Rejoin) {
-			g.enter(Rejoin)
+			g.enter(Rejoin, 0)
 		}
 		require.Equal(t, want, g.total)
 	}
@@ -90,7 +92,7 @@ func TestEveryJobRunsAndNoMoreAtOnceThanThereAreCores(t *testing.T) {
 	var jobs sync.WaitGroup
 	for i := range 400 {
 		jobs.Go(func() {
-			defer g.enter(Verify + Class(i)%(classes-Verify)).Leave()
+			defer g.enter(Verify+Class(i)%(classes-Verify), 0).Leave()
 			if running.Add(1) > 2 {
 				crowded.Store(true)
 			}
@@ -107,7 +109,7 @@ func TestEveryJobRunsAndNoMoreAtOnceThanThereAreCores(t *testing.T) {
 func TestTheNewestClientGoesFirstAndANeedlessJobLeavesTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gate{cores: 1}
-		first := g.enter(Verify)
+		first := g.enter(Verify, 0)
 		var served []int
 		for i := range 4 {
 			go func() {
@@ -126,4 +128,17 @@ func TestTheNewestClientGoesFirstAndANeedlessJobLeavesTheLine(t *testing.T) {
 		require.Equal(t, []int{3, 1, 0}, served)
 		require.Zero(t, g.total)
 	})
+}
+
+func TestTheLowestRankGoesFirstAndEqualsInTheOrderInWhichTheyCame(t *testing.T) {
+	g := &gate{cores: 1}
+	g.enter(Send, 0)
+	var turns []chan struct{}
+	for _, rank := range []int64{7, 3, 9, 3, 1} {
+		turns = append(turns, g.join(Send, rank))
+	}
+	for _, next := range []int{4, 1, 3, 0, 2} {
+		g.leave(Send, time.Millisecond)
+		require.True(t, wait.Closed(turns[next]), next)
+	}
 }
