@@ -137,10 +137,13 @@ func (x *exporter) awaitTurn(ctx context.Context) error {
 }
 
 // awaitSpareTurn leaves nearly all of the burst alone, since events go first.
-func (x *exporter) awaitSpareTurn(ctx context.Context) error {
+func (x *exporter) awaitSpareTurn(ctx context.Context) error { return x.awaitTurnAt(ctx, x.burst()-2) }
+
+// awaitTurnAt takes a turn once so many requests could be made at once.
+func (x *exporter) awaitTurnAt(ctx context.Context, requests float64) error {
 	x.importing.Add(1)
 	defer x.importing.Add(-1)
-	for !x.spares(x.burst()-2) && wait.Sleep(ctx, x.scaled(pollGap/4)) {
+	for !x.spares(requests) && wait.Sleep(ctx, x.scaled(pollGap/4)) {
 	}
 	return x.awaitTurn(ctx)
 }

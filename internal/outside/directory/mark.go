@@ -25,7 +25,11 @@ func (c *Client) Mark(ctx context.Context, text string) (model.FeedMark, error) 
 	if x == nil || saved.Millis == 0 {
 		return model.FeedMark{}, errors.New("the relay has yet to read a dated operation of this directory")
 	}
-	page, err := x.spareReader(ctx)(saved.plus(-1), pageSize)
+	// It is one request, and the whole burst can take minutes to come back.
+	if err := x.awaitTurnAt(ctx, lowShare*x.burst()+1); err != nil {
+		return model.FeedMark{}, err
+	}
+	page, err := x.page(ctx, work.Upkeep, saved.plus(-1), pageSize)
 	if i := slices.IndexFunc(page, func(e entry) bool { return e.millis == saved.Millis && (saved.byTime() || e.seq == saved.Seq) }); i >= 0 {
 		return page[i].mark(), nil
 	} else if err != nil {

@@ -259,6 +259,22 @@ func TestNoOldHostIsRelayedAfterAnImportAmidMovesAndACrash(t *testing.T) {
 	}
 }
 
+// The rate is the one that two relays at one address are given.
+func TestABusyRelayThatHasJustStartedExportsItsIdentities(t *testing.T) {
+	w := newRoomyWorld(t, "--plc-export-rate=0.75")
+	writer := w.register("writer", 1)[0]
+	exported := make(chan error, 1)
+	time.AfterFunc(30*time.Second, func() {
+		_, err := w.nodes[0].Try(t, "identities", "export", filepath.Join(t.TempDir(), "identities"))
+		exported <- err
+	})
+	for len(exported) == 0 {
+		w.post(writer, w.home)
+		time.Sleep(200 * time.Millisecond)
+	}
+	require.NoError(t, <-exported)
+}
+
 func TestTheStatusForetellsTheEndOfAnImport(t *testing.T) {
 	harness.NeedsSimulation(t)
 	const operations = 60_000
