@@ -7,8 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/cluster/access"
 )
 
 // proxyMemory is long, since consumers connect once and then stay.
@@ -21,9 +20,9 @@ type untrustedProxy struct {
 
 // noticeProxy heeds only private peers, so that no stranger can raise a warning with a header.
 func (s *Server) noticeProxy(r *http.Request) {
-	peer := admit.ClientAddress(r, nil)
+	peer := access.ClientAddress(r, nil)
 	trusted := slices.ContainsFunc(s.config.TrustedProxies, func(p netip.Prefix) bool { return p.Contains(peer) })
-	if trusted || !web.IsLocal(peer) || r.Header.Get("X-Forwarded-For") == "" {
+	if trusted || !access.IsLocal(peer) || r.Header.Get("X-Forwarded-For") == "" {
 		return
 	}
 	if s.proxy.Swap(&untrustedProxy{peer, time.Now()}) == nil {

@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/api/admin"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -80,6 +81,8 @@ func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	for _, change := range changes {
 		change(&config)
 	}
+	config.Gate = access.NewGate(access.Config{Control: client, TrustedProxies: config.TrustedProxies})
+	running.Go(func() { _ = config.Gate.Run(t.Context()) })
 	return &rig{api.New(config), network}
 }
 

@@ -51,7 +51,7 @@ type Server struct {
 // New returns a Server, and registers its calls between nodes.
 func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux()}
-	s.survey = survey.New(survey.Config{Net: config.Net, Control: config.Control, Edge: config.Edge, Repair: config.Repair, Metrics: config.Metrics})
+	s.survey = survey.New(survey.Config{Net: config.Net, Control: config.Control, Gate: config.Gate, Edge: config.Edge, Repair: config.Repair, Metrics: config.Metrics})
 	s.mux.HandleFunc("GET /{$}", s.welcome)
 	s.mux.HandleFunc("GET /_health", s.health)
 	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))

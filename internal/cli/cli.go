@@ -77,7 +77,7 @@ func Run(ctx context.Context, version Version, args []string, hangUps HangUps) {
 
 // strayVariables names those that look like settings, and that no command reads.
 func strayVariables(app *kong.Application, environment []string) (strays []string) {
-	known := []string{"DRIFTWOOD_ADMIN_PASSWORD", "DRIFTWOOD_OLD_ADMIN_PASSWORD", "DRIFTWOOD_CLUSTER_SECRET", "DRIFTWOOD_PREVIOUS_CLUSTER_SECRET"}
+	known := []string{"DRIFTWOOD_ADMIN_PASSWORD", "DRIFTWOOD_OLD_ADMIN_PASSWORD", "DRIFTWOOD_CLUSTER_SECRET", "DRIFTWOOD_PREVIOUS_CLUSTER_SECRET", "DRIFTWOOD_KEY"}
 	for _, command := range app.Leaves(false) {
 		for _, flag := range slices.Concat(command.AllFlags(false)...) {
 			known = append(known, flag.Envs...)

@@ -107,6 +107,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	core.start(n.recordView)
 	core.start(n.recordPlace)
 	front.start(n.api.Run)
+	intake.start(n.gate.Run) // its last report follows the consumers' last bytes
 	if n.archive != nil && n.Roles.ReadsWindow() {
 		core.start(func(ctx context.Context) error { n.archive.Watch(ctx, n.store != nil); return nil })
 	}

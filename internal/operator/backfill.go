@@ -31,7 +31,7 @@ import (
 const outageTime, parallelBlocks = time.Minute, 8
 
 type backfillCommand struct {
-	target
+	reader
 	Collections []string `arg:"" name:"collection" help:"An NSID, or a prefix such as app.bsky.graph.*."`
 	Follow      bool     `env:"-" short:"f" help:"Go on with the live feed."`
 	Cursor      int64    `env:"-" placeholder:"SEQ" help:"Print only what has changed after this seq."`
@@ -86,6 +86,9 @@ func (c *backfillCommand) Run(ctx context.Context) error {
 func (c *backfillCommand) xrpc(ctx context.Context, verb, method string, body []byte, answer any) error {
 	request, err := http.NewRequestWithContext(ctx, verb, c.URL+"/xrpc/"+method, bytes.NewReader(body))
 	if err != nil {
+		return err
+	}
+	if request.Header, err = c.header("backfill"); err != nil {
 		return err
 	}
 	return c.send(request, answer)

@@ -77,6 +77,21 @@ func (t *target) AfterRun() error {
 	return nil
 }
 
+// reader is the flags of a command that reads the relay as a consumer does.
+type reader struct {
+	target
+	KeyFile string `type:"existingfile" placeholder:"FILE" help:"Read a consumer's key here, not from DRIFTWOOD_KEY."`
+}
+
+func (r *reader) header(command string) (http.Header, error) {
+	key, err := secret.Read("DRIFTWOOD_KEY", r.KeyFile)
+	header := http.Header{"User-Agent": {"driftwood " + command}}
+	if key != "" {
+		header.Set("Authorization", "Bearer "+key)
+	}
+	return header, err
+}
+
 // connection is the flags of a command that uses the admin API.
 type connection struct {
 	target

@@ -13,6 +13,9 @@ type Commands struct {
 	Accounts   accountCommands  `cmd:"" help:"Take accounts down, and restore them."`
 	Crawl      crawlCommands    `cmd:"" help:"Open or close requestCrawl to new hosts."`
 	Consumers  consumerCommands `cmd:"" help:"List, disconnect and ban the feed's consumers."`
+	Plans      planCommands     `cmd:"" help:"Set what consumers may use."`
+	Keys       keyCommands      `cmd:"" help:"Give consumers keys, and revoke them."`
+	Usage      usageCommand     `cmd:"" help:"Show what each key has cost."`
 	Resyncs    resyncsCommand   `cmd:"" help:"List the accounts that are being checked or resynced."`
 	Explain    explainCommand   `cmd:"" help:"Tell why an account or host is or is not coming through."`
 	Tokens     tokenCommands    `cmd:"" help:"Give operators tokens of their own, each with a role."`

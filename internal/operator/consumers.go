@@ -12,22 +12,22 @@ import (
 )
 
 type consumerCommands struct {
-	List       consumersList       `cmd:"" default:"withargs" help:"List the feed's consumers on all nodes, with their lag."`
+	List       consumersList       `cmd:"" default:"withargs" help:"List the consumers and downloads on all nodes, with their lag."`
 	Disconnect consumersDisconnect `cmd:"" help:"Close the connections from some addresses, on every node. They may come back."`
-	Ban        someAddresses       `cmd:"" route:"/admin/consumers/ban" field:"address" done:"banned" help:"Refuse the feeds and backfills to some addresses, on every node."`
+	Ban        someAddresses       `cmd:"" route:"/admin/consumers/ban" field:"address" done:"banned" help:"Refuse the feeds, backfills and queries to some addresses, on every node."`
 	Unban      someAddresses       `cmd:"" route:"/admin/consumers/unban" field:"address" done:"unbanned" help:"Lift bans."`
 	Bans       nameList            `cmd:"" route:"/admin/consumers/bans" field:"addresses" help:"List the banned addresses."`
 }
 
 type consumersList struct {
 	connection
-	Search string `env:"-" placeholder:"TEXT" help:"Only consumers with this in their address, client, node or form."`
+	Search string `env:"-" placeholder:"TEXT" help:"Only consumers with this in their address, key, client, node or form."`
 }
 
 func (c *consumersList) Run(ctx context.Context) error {
-	heading := row("ADDRESS", "NODE", "CONNECTED", "CURSOR", "BEHIND", "LAG", "SENT", "SHARD", "FORM", "CLIENT", "PROBLEM")
+	heading := row("ADDRESS", "KEY", "NODE", "CONNECTED", "CURSOR", "BEHIND", "LAG", "SENT", "SHARD", "FORM", "CLIENT", "PROBLEM")
 	return showGathered(ctx, &c.connection, "/admin/consumers", url.Values{"search": {c.Search}}, "no consumers", heading, func(r wire.Consumer) []string {
-		return row(r.Address, r.Node, when(r.ConnectedAt), fmt.Sprint(r.Cursor), count(r.LagEvents), span(r.LagSeconds), size(r.Bytes), r.Shard, r.Form, r.UserAgent, r.Problem)
+		return row(r.Address, r.Key, r.Node, when(r.ConnectedAt), fmt.Sprint(r.Cursor), count(r.LagEvents), span(r.LagSeconds), size(r.Bytes), r.Shard, r.Form, r.UserAgent, r.Problem)
 	})
 }
 

@@ -27,7 +27,7 @@ import (
 const opsShown = 3
 
 type tailCommand struct {
-	target
+	reader
 	Cursor  *uint64  `env:"-" placeholder:"SEQ" help:"Start after this seq, or with 0 at the oldest event. By default, start now."`
 	DID     []string `env:"-" name:"did" help:"Only this account's events. May be repeated."`
 	Subject []string `env:"-" placeholder:"DID" help:"Only creates and updates whose record refers to this account. May be repeated."`
@@ -65,26 +65,30 @@ func (c *tailCommand) subscribe(ctx context.Context) (net.Conn, io.ReadWriter, e
 	return c.dial(ctx, "tail", address)
 }
 
-func (t *target) dial(ctx context.Context, command, method string) (net.Conn, io.ReadWriter, error) {
+func (r *reader) dial(ctx context.Context, command, method string) (net.Conn, io.ReadWriter, error) {
+	header, err := r.header(command)
+	if err != nil {
+		return nil, nil, err
+	}
 	var refused error
 	watched := new(watchedConn)
 	conn, early, _, err := ws.Dialer{
-		Timeout: t.http.Timeout,
+		Timeout: r.http.Timeout,
 		NetDial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := dialPatiently(ctx, network, address)
 			watched.Conn = conn
 			return watched, err
 		},
-		Header: ws.HandshakeHeaderHTTP{"User-Agent": {"driftwood " + command}},
+		Header: ws.HandshakeHeaderHTTP(header),
 		OnStatusError: func(_ int, _ []byte, answer io.Reader) {
 			if response, err := http.ReadResponse(bufio.NewReader(answer), nil); err == nil {
 				defer response.Body.Close()
-				refused = t.refusal(response)
+				refused = r.refusal(response)
 			}
 		},
-	}.Dial(ctx, "ws"+strings.TrimPrefix(t.URL, "http")+"/xrpc/"+method)
+	}.Dial(ctx, "ws"+strings.TrimPrefix(r.URL, "http")+"/xrpc/"+method)
 	if err != nil {
-		return nil, nil, cmp.Or(refused, t.unreachable(ctx, err))
+		return nil, nil, cmp.Or(refused, r.unreachable(ctx, err))
 	}
 	if watched.silence = feedSilence; early == nil { // otherwise it holds the first frames, and then reads on from conn
 		early = bufio.NewReader(conn)

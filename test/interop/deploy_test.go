@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -53,15 +54,22 @@ func TestNginxPublishesTheFeedAndNothingOfTheAdmins(t *testing.T) {
 	require.NoError(t, err)
 	writeFile(t, filepath.Join(dir, "fullchain.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw})))
 	writeFile(t, filepath.Join(dir, "privkey.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
-	site := strings.NewReplacer("127.0.0.1:2470", r.Listen, "listen 443", "listen "+listen, "/etc/ssl/relay", dir).Replace(deployed(t, "nginx.conf"))
+	site := strings.NewReplacer("127.0.0.1:2470", r.Listen, "listen 443", "listen "+listen, "/etc/ssl/relay", dir, "/var/log/nginx", dir).Replace(deployed(t, "nginx.conf"))
 	config := writeFile(t, filepath.Join(dir, "nginx.conf"), "daemon off; master_process off; pid pid; events {} http { access_log off;\n"+site+"}")
 	harness.StartProcess(t, "nginx", exec.Command("nginx", "-p", dir, "-c", config, "-e", "stderr"))
 
 	client := issuer.Client()
 	awaitStatus(t, client, "https://"+listen+"/xrpc/_health", http.StatusOK)
-	conn, _, _, err := ws.Dialer{TLSConfig: client.Transport.(*http.Transport).TLSClientConfig}.Dial(t.Context(), "wss://"+listen+"/xrpc/com.atproto.sync.subscribeRepos")
+	conn, _, _, err := ws.Dialer{TLSConfig: client.Transport.(*http.Transport).TLSClientConfig}.Dial(t.Context(), "wss://"+listen+"/xrpc/com.atproto.sync.subscribeRepos?key=secret")
 	require.NoError(t, err)
 	require.NoError(t, conn.Close())
+	harness.Await(t, func() error {
+		logged, _ := os.ReadFile(filepath.Join(dir, "access.log")) // it may not be there yet
+		if require.NotContains(t, string(logged), "secret"); !strings.Contains(string(logged), "subscribeRepos") {
+			return fmt.Errorf("the log has only %q", logged)
+		}
+		return nil
+	})
 	direct, err := status(t, client, r.URL+"/admin/metrics", r.Password)
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, direct)

@@ -13,9 +13,9 @@ import (
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -32,7 +32,7 @@ const (
 func (a *api) record(c *web.Call, subject string, details ...any) {
 	c.Act = &model.Act{
 		ActID: model.ActID{Micros: a.Control.Now().UnixMicro(), Random: rand.Uint64()},
-		Actor: actorOf(c).name, From: admit.ClientAddress(c.Request, a.TrustedProxies).String(),
+		Actor: actorOf(c).name, From: access.ClientAddress(c.Request, a.TrustedProxies).String(),
 		Request: withoutReason(c.URL), Subject: subject, Reason: c.Query("reason"),
 		Details: wire.List(details, func(detail any) string { return fmt.Sprint(detail) }),
 	}

@@ -17,7 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/cluster/access"
 )
 
 // Credentials are what opens the admin API. They may be set again while it serves.
@@ -62,7 +62,7 @@ func forwarded(r *http.Request) bool {
 
 // charge counts a try if it is a wrong guess. An error refuses it even if it is right, or the answer would tell.
 func (a *api) charge(r *http.Request, wrong bool) error {
-	client, turn := admit.ClientAddress(r, a.TrustedProxies), a.turns.others
+	client, turn := access.ClientAddress(r, a.TrustedProxies), a.turns.others
 	local := client.IsLoopback() && (!forwarded(r) || slices.ContainsFunc(a.TrustedProxies, func(p netip.Prefix) bool { return p.Contains(client) }))
 	if local {
 		turn = a.turns.loopback
@@ -71,7 +71,7 @@ func (a *api) charge(r *http.Request, wrong bool) error {
 		return errLockedOut
 	}
 	defer turn.Release(1)
-	switch group := admit.AddressGroup(client); {
+	switch group := access.AddressGroup(client); {
 	case local && wrong:
 		time.Sleep(loopbackPause)
 	case local:

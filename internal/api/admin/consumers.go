@@ -7,8 +7,8 @@ import (
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 func (a *api) consumers(c *web.Call) any {
@@ -23,7 +23,7 @@ func (a *api) everyConsumer(c *web.Call) any {
 func addressRange(c *web.Call, text string) netip.Prefix {
 	text = strings.TrimSpace(text)
 	if address, err := netip.ParseAddr(strings.Trim(text, "[]")); err == nil {
-		return admit.AddressGroup(address.Unmap().WithZone("")).Masked()
+		return access.AddressGroup(address.Unmap().WithZone("")).Masked()
 	}
 	addresses, err := netip.ParsePrefix(text)
 	c.Require(err == nil, "%.80q is not an IP address, or a range such as 192.0.2.0/24", text)

@@ -33,6 +33,9 @@ func (a *api) routes() map[model.OperatorRole]map[string]func(*web.Call) any {
 			"GET /admin/explain":             a.explain,
 			"GET /admin/hosts":               listHosts,
 			"GET /admin/hosts/limits":        listLimits,
+			"GET /admin/keys":                listKeys,
+			"GET /admin/plans":               listPlans,
+			"GET /admin/usage":               listUsage,
 			"GET /admin/pds/list":            everyHost,
 			"GET /admin/repairs":             a.repairs,
 			"GET /admin/repo/redactions":     redactions,
@@ -63,9 +66,14 @@ func (a *api) routes() map[model.OperatorRole]map[string]func(*web.Call) any {
 			"POST /admin/identities/export": exportIdentities,
 		},
 		model.Admin: {
+			"POST /admin/keys/add":     a.addKey,
+			"POST /admin/keys/revoke":  a.revoke(model.KeyGrant),
+			"POST /admin/plans/remove": a.revoke(model.PlanGrant),
+			"POST /admin/plans/set":    a.setPlan,
+
 			"GET /admin/tokens":         a.listTokens,
 			"POST /admin/tokens/add":    a.addToken,
-			"POST /admin/tokens/revoke": a.revokeToken,
+			"POST /admin/tokens/revoke": a.revoke(model.TokenGrant),
 
 			"GET /admin/debug/pprof/":        plain(http.StripPrefix("/admin", http.HandlerFunc(pprof.Index))),
 			"GET /admin/debug/pprof/profile": plain(http.HandlerFunc(pprof.Profile)),

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/api/web"
@@ -64,24 +63,11 @@ func (a *api) addToken(c *web.Call) any {
 		expires = grant.Expires.Format(time.RFC3339)
 	}
 	a.record(c, grant.String(), "role", role, "expires", expires)
-	web.Ask(c, control.SetGrant, grant)
-	return wire.AddedToken{Operator: wire.Operator{Name: body.Name, Role: body.Role, Expires: grant.Expires}, Token: secret, Saving: saving(c)}
-}
-
-func (a *api) revokeToken(c *web.Call) any {
-	name := model.GrantName{Kind: model.TokenGrant, Name: strings.TrimSpace(web.Body[struct{ Name string }](c).Name)}
-	c.Require(tokenName.MatchString(name.Name), "give the name of a token, as driftwood tokens list shows it")
-	a.record(c, name.String())
-	web.Ask(c, control.RevokeGrant, name)
-	return wire.Done{Success: done.Success, Saving: saving(c)}
+	return wire.AddedToken{Operator: wire.Operator{Name: body.Name, Role: body.Role, Expires: grant.Expires}, Token: secret, Saving: changeGrant(c, control.SetGrant, grant)}
 }
 
 func (a *api) listTokens(c *web.Call) any {
-	if c.AwaitLeader() && !c.Control.View().Reached(model.Version8) {
-		return []wire.Token{}
-	}
-	list := web.Ask(c, control.ListGrants, control.None{})
-	return wire.List(model.NewGrants(list.Version, list.Grants).Of(model.TokenGrant), func(g model.Grant) wire.Token {
+	return wire.List(currentGrants(c).Of(model.TokenGrant), func(g model.Grant) wire.Token {
 		token := wire.Token{Operator: wire.Operator{Name: g.Name, Role: string(g.Role), Expires: g.Expires}, Added: g.Added, State: "valid"}
 		if g.Revoked {
 			token.State = "revoked"

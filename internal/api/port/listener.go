@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	admission "driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/places"
@@ -33,7 +33,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: gather.Conn{TCPConn: accepted.(*net.TCPConn)}, listener: l}
-	c.client = admission.AddressGroup(c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
+	c.client = access.AddressGroup(c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
 	for !l.enter(c) {
 		time.Sleep(time.Millisecond)
 	}

@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
@@ -53,11 +54,11 @@ func mountBackfill(mux *http.ServeMux, backend web.Backend, server *backfill.Ser
 	a := archive{server, places.New(int(memory.Shares().Total/32), stallTime), places.New(int(min(memory.Shares().Total, mostSpooled)), stallTime)}
 	plans, blocks, segments := newGate(min(32, memory.Shares().Total/32/planMemory), 200, 512), newGate(0, 0, 1024), newGate(0, 0, 64)
 	mount := func(verb, method string, handler http.Handler) {
-		mux.Handle("/xrpc/"+jetstream.Namespace+method, AnyOrigin(verb, unlessBanned(backend, handler)))
+		mux.Handle("/xrpc/"+jetstream.Namespace+method, AnyOrigin(verb, backend.Gate.Guard(access.Backfill, handler)))
 	}
-	mount(http.MethodPost, "planSnapshot", plans.guard(backend, a.planSnapshot))
-	mount(http.MethodGet, "getBlock", blocks.admit(backend, backend.Handle(a.getBlock)))
-	mount(http.MethodGet, "getSegment", segments.admit(backend, backend.Handle(a.getSegment)))
+	mount(http.MethodPost, "planSnapshot", plans.paced(backend, a.planSnapshot))
+	mount(http.MethodGet, "getBlock", blocks.bounded(backend.Handle(a.getBlock)))
+	mount(http.MethodGet, "getSegment", segments.bounded(backend.Handle(a.getSegment)))
 	mux.Handle(prefix+"listReposByCollection", AnyOrigin(http.MethodGet, apart(backend, a.rescans, a.listReposByCollection)))
 }
 

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/outside/outbound"
-	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 const (
@@ -37,7 +37,7 @@ type limit struct {
 }
 
 func (l limit) allow(client netip.Addr) bool {
-	return l.perAddress.Allow(admit.AddressGroup(client)) && l.overall.Allow()
+	return l.perAddress.Allow(access.AddressGroup(client)) && l.overall.Allow()
 }
 
 func newDesk() *desk {
@@ -51,8 +51,8 @@ func newDesk() *desk {
 
 // requestCrawl has a known host redialled, and adds a new one if it answers as a host of accounts.
 func (d *desk) requestCrawl(c *web.Call) any {
-	client := admit.ClientAddress(c.Request, c.TrustedProxies)
-	limited := !c.AllowPrivate || !web.IsLocal(client)
+	client := access.ClientAddress(c.Request, c.TrustedProxies)
+	limited := !c.AllowPrivate || !access.IsLocal(client)
 	if limited && !d.requests.allow(client) {
 		return web.TooMany("requests to crawl")
 	}

@@ -11,96 +11,90 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/cluster/access"
 )
 
 const (
 	maxWait = 5 * time.Second
-	// addressShare keeps one public address from filling a gate's queue, or its slots.
+	// addressShare keeps one stranger's address from filling a gate's queue, or its slots.
 	addressShare = 8
 )
 
-// gate bounds what strangers' reads of one kind can cost the leader, which also orders the feed.
+// gate bounds what admitted reads of one kind can cost the leader, which also orders the feed.
 type gate struct {
+	slots   int64
 	working *semaphore.Weighted
 	pace    *rate.Limiter
 	room    int // requests that wait, work, or are being answered
-	inside  *admit.Roster
 
 	mu     sync.Mutex
-	share  int64 // of the working, for one public address
+	inside int
 	shares map[netip.Prefix]*share
 }
 
+// share is what one stranger has of a gate.
 type share struct {
-	*semaphore.Weighted
-	users int
+	working *semaphore.Weighted
+	inside  int
 }
 
-func newGate(working int64, perSecond, room int) *gate {
+func newGate(slots int64, perSecond, room int) *gate {
 	return &gate{
-		working: semaphore.NewWeighted(working), pace: rate.NewLimiter(rate.Limit(perSecond), perSecond),
-		room: room, inside: admit.NewRoster(room, 0), share: max(working/addressShare, 1), shares: map[netip.Prefix]*share{},
+		slots: slots, working: semaphore.NewWeighted(slots), pace: rate.NewLimiter(rate.Limit(perSecond), perSecond),
+		room: room, shares: map[netip.Prefix]*share{},
 	}
 }
 
-// enter waits until a client may work.
-func (g *gate) enter(ctx context.Context, client netip.Addr) (leave func(), err error) {
-	own, done := g.shareOf(admit.AddressGroup(client))
-	cost := int64(1)
-	if web.IsLocal(client) {
-		cost = 0
+// strangerOf is zero for those whom the operator knows, by a key or a private address. They have one share, which is the whole.
+func strangerOf(r *http.Request) netip.Prefix {
+	if pass := access.PassOf(r.Context()); pass.Key == "" && !access.IsLocal(pass.Address) {
+		return access.AddressGroup(pass.Address)
 	}
-	if err := own.Acquire(ctx, cost); err != nil {
-		done()
+	return netip.Prefix{}
+}
+
+// enter returns a nil share if there is no room.
+func (g *gate) enter(stranger netip.Prefix) (own *share, leave func()) {
+	parts := 1
+	if stranger.IsValid() {
+		parts = addressShare
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if own = g.shares[stranger]; own == nil {
+		own = &share{working: semaphore.NewWeighted(max(g.slots/int64(parts), 1))}
+	}
+	if g.inside >= g.room || own.inside >= g.room/parts {
+		return nil, nil
+	}
+	g.shares[stranger], g.inside, own.inside = own, g.inside+1, own.inside+1
+	return own, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.inside, own.inside = g.inside-1, own.inside-1; own.inside == 0 {
+			delete(g.shares, stranger)
+		}
+	}
+}
+
+// await waits until one who is inside may work.
+func (g *gate) await(ctx context.Context, own *share) (done func(), err error) {
+	if err := own.working.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	if err = g.pace.Wait(ctx); err == nil {
 		err = g.working.Acquire(ctx, 1)
 	}
-	giveBack := func() { own.Release(cost); done() }
 	if err != nil {
-		giveBack()
+		own.working.Release(1)
 		return nil, err
 	}
-	return func() { g.working.Release(1); giveBack() }, nil
+	return func() { g.working.Release(1); own.working.Release(1) }, nil
 }
 
-func (g *gate) shareOf(group netip.Prefix) (own *share, done func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if own = g.shares[group]; own == nil {
-		own = &share{Weighted: semaphore.NewWeighted(g.share)}
-		g.shares[group] = own
-	}
-	own.users++
-	return own, func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		if own.users--; own.users == 0 {
-			delete(g.shares, group)
-		}
-	}
-}
-
+// guard admits a query, and paces it.
 func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler {
-	paced := backend.Handle(func(c *web.Call) any {
-		if !c.AwaitLeader() { // before it takes a slot that others wait for
-			return web.ErrNoLeader
-		}
-		ctx, cancel := context.WithTimeout(c.Context(), maxWait)
-		defer cancel()
-		leave, err := g.enter(ctx, admit.ClientAddress(c.Request, backend.TrustedProxies))
-		if err != nil {
-			if _, led := c.Control.LastReply(); !led {
-				return web.ErrNoLeader
-			}
-			return web.TooMany("requests")
-		}
-		defer leave()
-		return read(c)
-	})
-	return g.admit(backend, paced)
+	return backend.Gate.Guard(access.Query, g.paced(backend, read))
 }
 
 // apart guards a read whose slow requests have slots of their own, so that the others never wait behind them.
@@ -109,29 +103,41 @@ func apart(backend web.Backend, isSlow func(*http.Request) bool, read func(*web.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { gates[isSlow(r)].ServeHTTP(w, r) })
 }
 
-// admit bounds only how many requests are inside.
-func (g *gate) admit(backend web.Backend, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		client, share := admit.ClientAddress(r, backend.TrustedProxies), g.room/addressShare
-		if web.IsLocal(client) {
-			share = g.room
-		}
-		if g.inside.EnterUpTo(client, share) != nil {
-			web.Fail(w, web.TooMany("requests at once"))
-			return
-		}
-		defer g.inside.Leave(client)
-		next.ServeHTTP(w, r)
+// paced is for a request that has a pass.
+func (g *gate) paced(backend web.Backend, read func(*web.Call) any) http.Handler {
+	return g.within(func(own *share) http.Handler {
+		return backend.Handle(func(c *web.Call) any {
+			if !c.AwaitLeader() { // before it takes a slot that others wait for
+				return web.ErrNoLeader
+			}
+			ctx, cancel := context.WithTimeout(c.Context(), maxWait)
+			defer cancel()
+			done, err := g.await(ctx, own)
+			if err != nil {
+				if _, led := c.Control.LastReply(); !led {
+					return web.ErrNoLeader
+				}
+				return web.TooMany("requests")
+			}
+			defer done()
+			return read(c)
+		})
 	})
 }
 
-// unlessBanned refuses an address that is banned from the feeds.
-func unlessBanned(backend web.Backend, next http.Handler) http.Handler {
+// bounded is like paced, but limits only how many requests are inside.
+func (g *gate) bounded(next http.Handler) http.Handler {
+	return g.within(func(*share) http.Handler { return next })
+}
+
+func (g *gate) within(next func(*share) http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if admit.Banned(backend.Control.View(), admit.ClientAddress(r, backend.TrustedProxies)) {
-			admit.RefusedAsBanned.Write(w)
+		own, leave := g.enter(strangerOf(r))
+		if own == nil {
+			web.Fail(w, web.TooMany("requests at once"))
 			return
 		}
-		next.ServeHTTP(w, r)
+		defer leave()
+		next(own).ServeHTTP(w, r)
 	})
 }

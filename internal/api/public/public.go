@@ -1,4 +1,4 @@
-// Package public serves the sync API's queries, which need no authentication.
+// Package public serves the sync API's queries and backfills, to those whom package access admits.
 package public
 
 import (
@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/role/backfill"
 )
 
@@ -26,7 +27,7 @@ func Mount(mux *http.ServeMux, backend web.Backend, kept *backfill.Server) {
 		mux.Handle(prefix+method, AnyOrigin(http.MethodGet, handler))
 	}
 	mux.Handle(prefix+"requestCrawl", AnyOrigin(http.MethodPost, backend.Handle(newDesk().requestCrawl)))
-	mux.Handle("/xrpc/"+jetstream.Namespace+"getZstdDictionary", AnyOrigin(http.MethodGet, http.HandlerFunc(getZstdDictionary)))
+	mux.Handle("/xrpc/"+jetstream.Namespace+"getZstdDictionary", AnyOrigin(http.MethodGet, backend.Gate.Guard(access.Static, http.HandlerFunc(getZstdDictionary))))
 	mux.Handle("/xrpc/_backfill", AnyOrigin(http.MethodGet, lists.guard(backend, archive{Server: kept}.describe)))
 	mountBackfill(mux, backend, kept)
 	mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, r *http.Request) {
@@ -54,7 +55,7 @@ func AnyOrigin(method string, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		case r.Method == http.MethodOptions:
 			w.Header().Set("Access-Control-Allow-Methods", method)
-			w.Header().Set("Access-Control-Allow-Headers", "*")
+			w.Header().Set("Access-Control-Allow-Headers", "*, Authorization") // the star does not cover that one
 			w.Header().Set("Access-Control-Max-Age", "86400")
 			w.WriteHeader(http.StatusNoContent)
 		default:

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -48,6 +49,7 @@ type account struct {
 type Config struct {
 	Net     *rpc.Network
 	Control *control.Client
+	Gate    *access.Gate
 	Edge    *edge.Edge
 	Repair  *repair.Repairer
 	Metrics prometheus.Gatherer
@@ -65,12 +67,10 @@ func New(config Config) *Survey {
 	s := &Survey{config: config}
 	s.led.Store(new(time.Now()))
 	askHistory.Handle(config.Net, func(_ context.Context, p *period) (*[]span, error) { return new(s.history.spans(*p)), nil })
-	if config.Edge != nil {
-		askConsumers.Handle(config.Net, s.ownConsumers)
-		askDisconnect.Handle(config.Net, func(_ context.Context, d *disconnection) (*int, error) {
-			return new(config.Edge.Disconnect(d.Addresses, d.ID)), nil
-		})
-	}
+	askConsumers.Handle(config.Net, s.ownConsumers)
+	askDisconnect.Handle(config.Net, func(_ context.Context, d *disconnection) (*int, error) {
+		return new(config.Gate.Disconnect(d.Addresses, d.ID)), nil
+	})
 	if config.Repair != nil {
 		askRepairs.Handle(config.Net, s.ownRepairs)
 		askRepair.Handle(config.Net, s.ownRepair)
@@ -78,9 +78,9 @@ func New(config Config) *Survey {
 	return s
 }
 
-// Consumers lists up to limit of the consumers whose address, client, node or form holds a text, those furthest behind first.
+// Consumers lists up to limit of the consumers whose address, key, client, node or form holds a text, those furthest behind first.
 func (s *Survey) Consumers(ctx context.Context, search string, limit int) (list wire.Consumers) {
-	parts, silent := askAll(ctx, s, working(model.Edge), askConsumers, math.MaxInt32)
+	parts, silent := askAll(ctx, s, working(s.serving()), askConsumers, math.MaxInt32)
 	matching, search := []wire.Consumer{}, strings.ToLower(strings.TrimSpace(search))
 	for _, part := range parts {
 		for _, c := range part.Items {
@@ -90,7 +90,7 @@ func (s *Survey) Consumers(ctx context.Context, search string, limit int) (list 
 			if c.LagSeconds >= wire.BehindAfter {
 				list.Behind++
 			}
-			if strings.Contains(strings.ToLower(c.Address+" "+c.UserAgent+" "+c.Node+" "+c.Form), search) {
+			if strings.Contains(strings.ToLower(c.Address+" "+c.Key+" "+c.UserAgent+" "+c.Node+" "+c.Form), search) {
 				matching = append(matching, c)
 			}
 		}
@@ -100,10 +100,18 @@ func (s *Survey) Consumers(ctx context.Context, search string, limit int) (list 
 	return list
 }
 
-// Disconnect closes the consumers at some addresses on every edge, or one of them on one node.
+// serving is the roles of the nodes that can list consumers. Any node serves backfills, but an earlier program does not list those.
+func (s *Survey) serving() model.Roles {
+	if s.config.Control.View().Reached(model.Version8) {
+		return model.AllRoles
+	}
+	return model.Edge
+}
+
+// Disconnect closes the consumers at some addresses on every node, or one of them on one node.
 func (s *Survey) Disconnect(ctx context.Context, addresses netip.Prefix, node string, id uint64) (done wire.Disconnected) {
 	chosen := func(n model.Node) (wanted, up bool) {
-		return n.Roles.Has(model.Edge) && (node == "" || node == n.Addr), true
+		return n.Roles.Has(s.serving()) && (node == "" || node == n.Addr), true
 	}
 	counts, silent := askAll(ctx, s, chosen, askDisconnect, disconnection{addresses, id})
 	for _, count := range counts {
@@ -217,9 +225,20 @@ func soonestDue(a, b wire.Repair) int {
 
 func (s *Survey) ownConsumers(_ context.Context, limit *int) (*wire.Gathered[wire.Consumer], error) {
 	var consumers []wire.Consumer
+	for _, p := range s.config.Gate.Passes() {
+		if p.Use != access.Feed {
+			consumers = append(consumers, wire.Consumer{
+				ID: p.ID, Address: p.Address.String(), Key: p.Key, UserAgent: validText(p.UserAgent), ConnectedAt: p.Since.UTC(),
+				Node: s.config.Net.Addr(), Bytes: p.Bytes(), Form: string(p.Use),
+			})
+		}
+	}
+	if s.config.Edge == nil {
+		return first(consumers, *limit, furthestBehind), nil
+	}
 	for _, c := range s.config.Edge.Consumers() {
 		consumers = append(consumers, wire.Consumer{
-			ID: c.ID, Address: c.Address.String(), UserAgent: validText(c.UserAgent), Events: c.Events, ConnectedAt: c.Since.UTC(),
+			ID: c.ID, Address: c.Address.String(), Key: c.Key, UserAgent: validText(c.UserAgent), Events: c.Events, ConnectedAt: c.Since.UTC(),
 			Node: s.config.Net.Addr(), Shard: c.Shard, Cursor: c.Cursor, Bytes: c.Bytes, LagEvents: c.LagEvents, LagSeconds: c.LagTime.Seconds(),
 			Form: c.Form, WantedDIDs: c.WantedDIDs, WantedCollections: c.WantedCollections, WantedSubjects: c.WantedSubjects,
 			Problem: c.Problem, Refused: c.Refused,

@@ -2,7 +2,6 @@ package web
 
 import (
 	"cmp"
-	"net/netip"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
@@ -37,6 +36,3 @@ func (b *Buckets[K]) Spent(key K) bool {
 	bucket, known := b.byKey.Get(key)
 	return known && bucket.Tokens() < 1
 }
-
-// IsLocal reports whether an address is on the operator's own network, and so may be a proxy or a test.
-func IsLocal(addr netip.Addr) bool { return addr.IsLoopback() || addr.IsPrivate() }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -31,6 +32,7 @@ const (
 // Backend is what every part of the API works with.
 type Backend struct {
 	Control        *control.Client
+	Gate           *access.Gate
 	Outbound       *outbound.Client
 	AllowPrivate   bool
 	TrustedProxies []netip.Prefix

@@ -9,7 +9,7 @@ type Gathered[T any] struct {
 	Silent []string `json:"silent"` // nodes that did not answer, and whose items are missing
 }
 
-// Consumer is a reader of the feed. The first five fields are the reference relay's.
+// Consumer is a reader of the feed, or a request that is being answered. The first five fields are the reference relay's.
 type Consumer struct {
 	ID          uint64    `json:"id"` // unique within its node
 	Address     string    `json:"remote_addr"`
@@ -18,13 +18,14 @@ type Consumer struct {
 	ConnectedAt time.Time `json:"connected_at"`
 
 	Node       string  `json:"node"`
+	Key        string  `json:"key,omitempty"` // its name
 	Shard      string  `json:"shard,omitempty"`
 	Cursor     int64   `json:"cursor"`
 	Bytes      int64   `json:"bytes"`
 	LagEvents  int64   `json:"lag_events"`
 	LagSeconds float64 `json:"lag_seconds"`
 
-	// Form is "frames" or "records", and then any compression, as in "records+deflate".
+	// Form is "frames" or "records", and then any compression, as in "records+deflate". A request has "backfill", "query", "follow" or "static".
 	Form              string `json:"form,omitempty"`
 	WantedDIDs        int    `json:"wanted_dids,omitempty"`
 	WantedCollections int    `json:"wanted_collections,omitempty"`

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"context"
 	"errors"
 	"time"
@@ -21,6 +22,9 @@ var (
 	RevokeGrant = rpc.Method[model.GrantName, None]{Name: "sequencer.RevokeGrant"}
 	ListGrants  = rpc.Method[None, GrantList]{Name: "sequencer.ListGrants", Lane: rpc.Bulk}
 )
+
+// ErrGrantsTooNew is the answer below Version8.
+var ErrGrantsTooNew = fmt.Errorf("%w: plans, keys and tokens need this release on all nodes: upgrade every node first", ErrUnsafe)
 
 // GrantList is all grants, in no order.
 type GrantList struct {
@@ -55,6 +59,9 @@ func (c *Client) Grants(ctx context.Context) (*model.Grants, error) {
 	}
 	return had.Grants, nil
 }
+
+// LastGrants returns the newest that the node has had. It may be called only once Grants has succeeded.
+func (c *Client) LastGrants() *model.Grants { return c.grants.Load().Grants }
 
 func (f *fetchedGrants) serve(view *model.View) bool {
 	return f != nil && (f.named == view.Grants || f.Version == view.Grants)

@@ -35,6 +35,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/work"
 )
@@ -193,6 +194,9 @@ func (b *Bucket) put(ctx context.Context, name string, data, sum []byte, ifNoneM
 
 // Get reads length bytes from an offset, or fewer where the object ends first.
 func (b *Bucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := access.ChargeBucket(ctx); err != nil {
+		return nil, err
+	}
 	ctx, cancel := withDeadline(ctx, length)
 	defer cancel()
 	key, tries := b.prefix+name, retry.DefaultMaxAttempts

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -43,21 +43,17 @@ const (
 	diskRate, sharedDiskRate = 400 << 20, 48 << 20
 )
 
-// Config describes an edge. Self, Net and Control are required.
+// Config describes an edge. Self, Net, Control and Gate are required.
 type Config struct {
 	Self    model.NodeID
 	Net     *rpc.Network
 	Control *control.Client
+	Gate    *access.Gate
 	Archive *archive.Archive // nil if there is none
 	Origin  Origin           // nil but on a follower
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 
-	// MaxConsumers is by default as many as the memory allows.
-	MaxConsumers int
-	// MaxPerAddress is by default 64 for a public address, with no limit for a private one.
-	MaxPerAddress  int
-	TrustedProxies []netip.Prefix
 	// CacheBytes is the memory for events, 384 MiB by default.
 	CacheBytes int64
 	// Dir is where renderings are kept, within DiskBytes and a share of the room there.
@@ -114,7 +110,6 @@ type Edge struct {
 	files     *kept.Files
 	cache     *cache.Cache
 	streams   *stream.Hub
-	roster    *admit.Roster
 	confirmer admit.Confirmer
 	children  atomic.Int64
 	vitals    atomic.Pointer[control.Audience]
@@ -138,7 +133,7 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	assembler := assemble.New(config.Control, stores, config.Archive)
 	e := &Edge{
 		config: config, tuning: tuning, metrics: newMetrics(config.Metrics), problem: errStarting,
-		roster: admit.NewRoster(config.MaxConsumers, config.MaxPerAddress), confirmer: admit.Confirmer{Control: config.Control},
+		confirmer: admit.Confirmer{Control: config.Control},
 	}
 	limit := rate.Limit(diskRate)
 	if config.SharesDisk {

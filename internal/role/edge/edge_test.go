@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/stream"
 )
 
@@ -72,38 +71,6 @@ func TestConnectionLimits(t *testing.T) {
 		}, deadline, poll)
 		status, _ = e.refused(t, http.MethodGet, "", true)
 		require.Equal(t, want, status)
-	}
-}
-
-func TestDefaultLimitsSparePrivateAddresses(t *testing.T) {
-	t.Parallel()
-	for address, want := range map[string]int{"127.0.0.1": 2000, "10.1.2.3": 2000, "fd00::1": 2000, "203.0.113.9": 64, "2001:db8::1": 64} {
-		e, admitted := startLone(t), 0
-		for addr := netip.MustParseAddr(address); admitted < 2000 && e.roster.Enter(addr) == nil; admitted++ {
-			if addr.Is6() {
-				addr = addr.Next() // one subscriber has the whole /64
-			}
-		}
-		require.Equal(t, want, admitted, address)
-	}
-}
-
-func TestClientAddress(t *testing.T) {
-	t.Parallel()
-	trusted := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}
-	for _, c := range []struct {
-		peer, want string
-		forwarded  []string
-	}{
-		{"203.0.113.9:1", "203.0.113.9", []string{"198.51.100.1"}},
-		{"10.0.0.1:1", "10.0.0.1", nil},
-		{"10.0.0.1:1", "198.51.100.1", []string{"192.0.2.1, 198.51.100.1"}},
-		{"10.0.0.1:1", "198.51.100.1", []string{"192.0.2.1", "198.51.100.1:4711,10.0.0.2"}},
-		{"[::ffff:10.0.0.1]:1", "2001:db8::1", []string{"[2001:db8::1]:80"}},
-		{"10.0.0.1:1", "10.0.0.1", []string{"192.0.2.1, unknown"}},
-	} {
-		request := &http.Request{RemoteAddr: c.peer, Header: http.Header{"X-Forwarded-For": c.forwarded}}
-		require.Equal(t, c.want, admit.ClientAddress(request, trusted).String(), "%+v", c)
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -49,7 +50,8 @@ type testEdge struct {
 type setup struct {
 	Config
 	tuning
-	secure bool
+	secure                      bool
+	MaxConsumers, MaxPerAddress int
 }
 
 // gathering accepts connections as a node's port does.
@@ -80,6 +82,7 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	for _, f := range adjust {
 		f(&s)
 	}
+	s.Gate = access.NewGate(access.Config{Control: client, MaxConsumers: s.MaxConsumers, MaxPerAddress: s.MaxPerAddress})
 	e := &testEdge{log: log, disk: disk, stores: &fakeStores{log: log}}
 	e.Edge = newEdge(s.Config, e.stores, s.tuning)
 	listener, err := congestion.Listen("127.0.0.1:0")
@@ -94,6 +97,7 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { client.Run(ctx) })
+	tasks.Go(func() { _ = s.Gate.Run(ctx) })
 	tasks.Go(func() { _ = e.Run(ctx) })
 	e.stop = func() { cancel(); tasks.Wait() }
 	tb.Cleanup(func() { e.stop(); e.server.Close() })

@@ -2,7 +2,7 @@ package edge
 
 import (
 	"context"
-	"net/netip"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -13,11 +13,8 @@ import (
 
 // Consumers lists the connected consumers, and those that keep coming back with
 // a cursor that is refused, oldest first.
-func (e *Edge) Consumers() []stream.Description { return e.streams.Describe(e.newest) }
-
-// Disconnect closes the consumers at some addresses or, unless id is 0, just that one of them. It returns their number.
-func (e *Edge) Disconnect(addresses netip.Prefix, id uint64) int {
-	return e.streams.Disconnect(addresses, id)
+func (e *Edge) Consumers() []stream.Description {
+	return slices.DeleteFunc(e.streams.Describe(e.newest), func(d stream.Description) bool { return d.Refused && e.config.Gate.IsBanned(d.Address) })
 }
 
 // Newest is the seq of the last event that the edge has taken from the live feed.

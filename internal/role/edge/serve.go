@@ -3,6 +3,7 @@ package edge
 import (
 	"net/http"
 
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/system/work"
@@ -41,30 +42,27 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked admit.Request)
 		return admit.Unavailable(err)
 	}
 	defer e.serving.Done()
-	address := admit.ClientAddress(r, e.config.TrustedProxies)
-	if admit.Banned(e.config.Control.View(), address) {
-		return admit.RefusedAsBanned
-	}
-	if refused := e.roster.Enter(address); refused != nil {
+	pass, refused := e.config.Gate.Admit(shift, r, access.Feed)
+	if refused != nil {
 		return refused
 	}
 	// This comes before the upgrade, so that a consumer with no cursor gets every
 	// event that is sequenced after it has connected.
 	bounds, err := e.confirmer.Confirm(shift)
 	if err != nil {
-		e.roster.Leave(address)
+		pass.Leave()
 		e.config.Log.Debug("the log's bounds were not confirmed", "error", err)
 		return admit.Unavailable(errNoLeader)
 	}
 	e.cache.NoteRedactions(bounds.Redactions)
-	c, refused := e.streams.Open(w, r, asked, address, *bounds)
+	c, refused := e.streams.Open(w, r, asked, pass, *bounds)
 	if c == nil {
-		e.roster.Leave(address)
+		pass.Leave()
 		return refused
 	}
 	e.serving.Add(1)
 	go c.Attend(shift, *bounds, func() {
-		e.roster.Leave(address)
+		pass.Leave()
 		e.serving.Done()
 	})
 	return nil

@@ -69,7 +69,7 @@ func TestAConsumerThatOwesItsHelloIsListedAndCanBeClosed(t *testing.T) {
 	w := startWorld(t)
 	l := w.listen(t, "/subscribe?requireHello=true", "")
 	require.Eventually(t, func() bool { return len(w.Consumers()) == 1 }, deadline, poll)
-	require.Equal(t, 1, w.Disconnect(netip.MustParsePrefix("127.0.0.1/32"), 0))
+	require.Equal(t, 1, w.config.Gate.Disconnect(netip.MustParsePrefix("127.0.0.1/32"), 0))
 	l.expectFailure("Disconnected", ws.StatusPolicyViolation)
 }
 

@@ -6,6 +6,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/billing"
 	"driftwood.example/driftwood/internal/role/sequencer/crawling"
 	"driftwood.example/driftwood/internal/role/sequencer/identities"
 	"driftwood.example/driftwood/internal/role/sequencer/keeping"
@@ -27,6 +28,13 @@ func (s *Service) handleCalls() {
 	s.handleWindowCalls()
 	s.handleKeepingCalls()
 	s.handleBackupCalls()
+	s.handleBillingCalls()
+}
+
+func (s *Service) handleBillingCalls() {
+	d := leadersDesk(s, func(o *leadership) *billing.Leader { return o.billing })
+	serve(d, control.ReportUsage, (*billing.Leader).Report)
+	serve(d, control.GetUsage, (*billing.Leader).Usage)
 }
 
 func (s *Service) handleOrderingCalls() {

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/billing"
 	"driftwood.example/driftwood/internal/role/sequencer/crawling"
 	"driftwood.example/driftwood/internal/role/sequencer/identities"
 	"driftwood.example/driftwood/internal/role/sequencer/keeping"
@@ -35,6 +36,7 @@ type leadership struct {
 	moderation *moderation.Leader
 	upkeep     *upkeep.Leader
 	keeping    *keeping.Leader
+	billing    *billing.Leader
 	replays    *replays
 	backups    *backups
 
@@ -117,6 +119,7 @@ func (s *Service) addServingJobs(o *leadership) {
 	o.upkeep.Conclude = func(f *model.Finding) error { _, err := o.conclude(o.Ctx, f); return err }
 	o.upkeep.Stores = o.stores
 	o.keeping = &keeping.Leader{Term: o.Term, Upkeep: o.upkeep, Stay: o.stay, Listed: &o.listed}
+	o.billing = billing.New(o.Term)
 	o.replays = &replays{Term: o.Term, upkeep: o.upkeep, accounts: o.identities.DescribeAccounts}
 	o.backups = &backups{Term: o.Term, every: s.BackupEvery, rewriteAfter: s.RewriteAfter}
 	o.beats = &beats{o: o, first: time.Now()}
@@ -156,6 +159,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []leading.Duty {
 		leading.Every(leading.TickInterval, o.upkeep.PlaceCopies, o.upkeep.WatchErasure).Later(),
 		leading.Every(leading.TickInterval, o.upkeep.Free).Later(),
 		leading.Every(leading.TickInterval, o.upkeep.Unpark).Later(),
+		o.billing.Duty(),
 		// Rulings.
 		leading.Every(leading.TickInterval, o.moderation.RestateRulings()).Later(),
 		leading.Every(leading.TickInterval, o.start.AskLate()),

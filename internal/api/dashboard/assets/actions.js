@@ -97,6 +97,7 @@ export const actions = {
   restore: { title: 'Restore account', subject: account, effect: 'It is resynced if it missed commits. Redacted events do not come back.', run: once('Restored', inBody('repo/reverseTakedown', 'did')) },
   redact: { title: 'Redact account', subject: account, final: true, effect: `It is taken down. Its events ${erased}`, run: onAnyAccount('Redacted', 'repo/redact') },
   disconnect: { title: 'Disconnect consumer', subject: address, effect: 'This one connection is closed. The consumer may come back.', run: disconnect },
-  banConsumer: { title: 'Ban consumer', subject: address, effect: "Every node refuses it the feeds and backfills. A proxy's address stands for all consumers behind it.", run: once('Banned', inBody('consumers/ban', 'address')) },
+  banConsumer: { title: 'Ban consumer', subject: address, effect: "Every node refuses it the feeds, backfills and queries. A proxy's address stands for all consumers behind it.", run: once('Banned', inBody('consumers/ban', 'address')) },
+  revokeKey: { title: 'Revoke key', subject: 'Key', final: true, effect: 'Every node refuses it, and closes its connections.', run: once('Revoked', inBody('keys/revoke', 'name')) },
   unbanConsumer: { title: 'Unban consumer', subject: address, effect: 'It may connect again.', run: once('Unbanned', inBody('consumers/unban', 'address')) },
 };

@@ -5,6 +5,7 @@ import { ask, explain } from './dialogs.js';
 import { byId, draw, el } from './dom.js';
 import { filter, onFilter, setFilters } from './filters.js';
 import { duration } from './format.js';
+import * as access from './keys.js';
 import * as moderation from './moderation.js';
 import * as panels from './panels.js';
 
@@ -113,6 +114,11 @@ poll([], seldom, () => get('whoami'), ({ name, role }) => {
 });
 
 onFilter(['acted'], audit.refresh);
+const usage = poll(['usage'], seldom, () => get('usage', { days: 7, limit: shown, search: filter('key') }), (rows) => access.usage(rows, shown));
+const keys = poll(['keys'], seldom, () => get('keys', { limit: shown, search: filter('key') }), (list) => access.keys(list, shown));
+poll(['plans'], seldom, () => get('plans'), access.plans);
+
+onFilter(['key'], () => [usage, keys].forEach((source) => source.refresh()));
 onFilter(['period'], activity.refresh);
 onFilter(['search', 'status', 'refused'], hosts.refresh);
 onFilter(['consumer'], consumers.refresh);

@@ -150,7 +150,7 @@ export function consumers(gathered) {
     ['Lag', (c) => (c.refused ? badge('refused', 'bad') : c.lag_seconds < 1 ? badge('live', 'good') : badge(duration(c.lag_seconds), 'warn'))],
     ['Address', (c) => [c.remote_addr, c.problem ? el('div', 'why quiet', c.problem) : ''], 'name'],
     ['Connection', name, 'wide'],
-    ['Client', (c) => [c.user_agent, c.shard && `shard ${c.shard}`].filter(Boolean).join('; '), 'rest wide'],
+    ['Client', (c) => [c.key && `key ${c.key}`, c.user_agent, c.shard && `shard ${c.shard}`].filter(Boolean).join('; '), 'rest wide'],
     ['Feed', (c) => c.form ?? '', 'wide'],
     ['Node', (c) => c.node, 'wide'],
     ['Events behind', (c) => count(c.lag_events), 'number wide'],

@@ -1,4 +1,4 @@
-// Package admit decides who may have a stream, and reads what they ask for.
+// Package admit reads what a consumer asks for. Package access decides whether it may have that.
 package admit
 
 import (
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/filter"
@@ -67,7 +68,7 @@ type Request struct {
 // Parse reads a request for a feed.
 func Parse(r *http.Request, form render.Form) (Request, *Refusal) {
 	if r.Method != http.MethodGet {
-		return Request{}, &Refusal{http.StatusMethodNotAllowed, "InvalidRequest", "the feed takes only GET"}
+		return Request{}, access.Refuse(http.StatusMethodNotAllowed, "InvalidRequest", "the feed takes only GET")
 	}
 	parsed := Request{Subscription: Subscription{Form: form}}
 	query, err := parseQuery(r.URL.RawQuery)
@@ -78,7 +79,7 @@ func Parse(r *http.Request, form render.Form) (Request, *Refusal) {
 	case err != nil:
 		return parsed, Invalid("%v", err)
 	case query.Has("zstdDictionary") && query.Get("zstdDictionary") != strconv.Itoa(jetstream.DictionaryID):
-		return parsed, &Refusal{http.StatusBadRequest, "UnknownZstdDictionary", fmt.Sprint("this relay's dictionary has the id ", jetstream.DictionaryID)}
+		return parsed, access.Refuse(http.StatusBadRequest, "UnknownZstdDictionary", "this relay's dictionary has the id %d", jetstream.DictionaryID)
 	}
 	return parsed, nil
 }

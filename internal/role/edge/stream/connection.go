@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/netip"
 	"strings"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/filter"
@@ -23,10 +23,10 @@ import (
 )
 
 const (
-	maxUserAgent   = 200
 	upgradeTimeout = 10 * time.Second
 	// evictionGrace is how long it has once the edge stops serving.
 	evictionGrace = 500 * time.Millisecond
+	quotaGrace    = 5 * time.Second
 	// demotionGrace is shorter, since on a bad link the close frame waits behind all that is unsent.
 	demotionGrace = 150 * time.Millisecond
 )
@@ -56,18 +56,19 @@ const Unreadable = "Unreadable"
 var errUnsettled = errors.New("the relay has restarted, and cannot yet tell whether it has lost the events at this cursor: try again with the same one")
 
 // Open upgrades a request. It returns no consumer if that is refused, or has been answered already.
-func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, address netip.Addr, bounds control.Bounds) (*Consumer, *admit.Refusal) {
-	agent := r.UserAgent()
+func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, pass *access.Pass, bounds control.Bounds) (*Consumer, *admit.Refusal) {
+	ctx, cancel := context.WithCancel(pass.Context())
+	defer cancel()
+	defer context.AfterFunc(r.Context(), cancel)()
 	c := &Consumer{
-		hub: h, Subscription: asked.Subscription, id: h.lastID.Add(1), since: time.Now(), address: address,
-		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")),
-		updated:   make(chan struct{}, 1), roused: time.Now(),
+		hub: h, Subscription: asked.Subscription, pass: pass, quota: quota{liveFrom: h.liveFrom(bounds)},
+		updated: make(chan struct{}, 1), roused: time.Now(),
 		seat: h.matchers[render.Form{Records: asked.Form.Records, V2: asked.Form.V2}].Seat(asked.Shard),
 	}
 	c.options.Store(asked.Filter)
 	// Browsers hide why an upgrade was refused, so clients ask again with a plain GET.
 	plain := !strings.EqualFold(r.Header.Get("Upgrade"), "websocket")
-	switch refused := c.tryCursor(r.Context(), bounds, plain); {
+	switch refused := cmp.Or(c.tryCursor(ctx, bounds, plain), pass.Refusal()); {
 	case refused != nil:
 		return nil, refused
 	case plain:
@@ -82,12 +83,10 @@ func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, 
 func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds, atOnce bool) *admit.Refusal {
 	if bounds.Provisional && pastHead(c.Cursor, bounds) {
 		return admit.Unavailable(errUnsettled)
-	} else if !c.Form.V2 {
-		return nil
+	} else if refused := c.checkReach(ctx, bounds); refused != nil || !c.Form.V2 {
+		return refused
 	}
-	trial := Consumer{hub: c.hub, Subscription: c.Subscription, id: c.id, since: c.since, address: c.address, userAgent: c.userAgent, seat: c.seat}
-	trial.messages = render.Stream{Form: c.Form, Filter: c.options.Load()}
-	trial.show()
+	trial := c.trial()
 	start := trial.start
 	if atOnce {
 		start = trial.seek
@@ -97,13 +96,23 @@ func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds, atOnce 
 	switch {
 	case err == nil:
 		return nil
+	case ctx.Err() != nil:
+		return cmp.Or(c.pass.Refusal(), admit.Unavailable(context.Cause(ctx)))
 	case !refused:
 		c.hub.Metrics.Disconnects.WithLabelValues(Unreadable).Inc()
 		return admit.Unavailable(errUnreadable)
 	case named.name == "OutdatedCursor":
-		return &admit.Refusal{Status: http.StatusBadRequest, Name: "CursorTooOld", Message: named.message}
+		return access.Refuse(http.StatusBadRequest, "CursorTooOld", "%s", named.message)
 	}
 	return admit.Invalid("%s", named.message)
+}
+
+// trial returns a copy that has no socket, on which to try the cursor.
+func (c *Consumer) trial() *Consumer {
+	trial := &Consumer{hub: c.hub, Subscription: c.Subscription, pass: c.pass, seat: c.seat}
+	trial.messages = render.Stream{Form: c.Form, Filter: c.options.Load()}
+	trial.show()
+	return trial
 }
 
 // upgrade reports whether the consumer has a socket. If not, the request has been answered.
@@ -131,14 +140,14 @@ type attendance struct {
 	stopEviction                   func() bool
 }
 
-// Attend runs the connection, which may go on after it has returned. It calls done once that has ended.
+// Attend runs the connection, which may go on after it has returned. It calls done once that has ended. The pass's context must come from shift.
 func (c *Consumer) Attend(shift context.Context, bounds control.Bounds, done func()) {
 	a := &attendance{Consumer: c, shift: shift, peerGone: make(chan struct{}), done: done}
-	a.ctx, c.end = context.WithCancelCause(shift)
+	a.ctx, c.end = context.WithCancelCause(c.pass.Context())
 	if err := c.setFilter(c.options.Swap(new(filter.Filter))); err != nil {
 		c.end(err)
 	}
-	a.stopEviction, a.stopPings = context.AfterFunc(shift, a.evict), c.socket.KeepAlive(c.hub.Ping)
+	a.stopEviction, a.stopPings = context.AfterFunc(c.pass.Context(), a.evict), c.socket.KeepAlive(c.hub.Ping)
 	var listening context.Context
 	listening, a.stopListening = context.WithCancel(context.Background())
 	go func() {
@@ -154,10 +163,16 @@ func (c *Consumer) Attend(shift context.Context, bounds control.Bounds, done fun
 	}
 }
 
+// evict soon closes the connection too, since a consumer that has stopped reading would never get its error.
 func (a *attendance) evict() {
-	if errors.Is(context.Cause(a.shift), ErrDemoted) {
+	switch refusal := a.pass.Refusal(); {
+	case refusal != nil && refusal.Name == access.QuotaExceeded: // its cursor is worth a longer wait
+		time.AfterFunc(quotaGrace, a.socket.Reset)
+	case refusal != nil:
+		time.AfterFunc(evictionGrace, a.socket.Reset)
+	case errors.Is(context.Cause(a.shift), ErrDemoted):
 		time.AfterFunc(demotionGrace, a.socket.Reset)
-	} else {
+	default:
 		time.AfterFunc(evictionGrace, a.socket.Abort)
 	}
 }
@@ -175,7 +190,7 @@ func (a *attendance) close(cause error) {
 	a.quit()
 	reason := a.dismiss(a.ctx, a.shift, cause)
 	a.hub.Metrics.Disconnects.WithLabelValues(reason).Inc()
-	a.hub.Log.Log(a.ctx, levelOf(reason), "a consumer left", "id", a.id, "address", a.address, "client", a.userAgent, "cursor", a.position.Load(), "reason", reason, "error", cause)
+	a.hub.Log.Log(a.ctx, levelOf(reason), "a consumer left", "id", a.pass.ID, "address", a.pass.Address, "client", a.pass.UserAgent, "cursor", a.position.Load(), "reason", reason, "error", cause)
 	select {
 	case <-a.peerGone:
 	case <-time.After(socket.AbandonAfter): // closed sooner, the socket would answer a ping with a reset, which drops the error
@@ -193,7 +208,7 @@ func (a *attendance) close(cause error) {
 
 // levelOf leaves a trace of each consumer that the relay has cut off.
 func levelOf(reason string) slog.Level {
-	if reason == errDisconnected.name || reason == consumerTooSlow {
+	if reason == access.Disconnected || reason == access.QuotaExceeded || reason == consumerTooSlow {
 		return slog.LevelInfo
 	}
 	return slog.LevelDebug
@@ -202,9 +217,8 @@ func levelOf(reason string) slog.Level {
 // dismiss tells the consumer why its stream ended, if it can still be told, and
 // returns the reason. The code is never 1000, which stops common clients for good.
 func (c *Consumer) dismiss(stream, shift context.Context, cause error) (reason string) {
-	var named *streamError
-	switch {
-	case errors.As(cause, &named) || errors.As(context.Cause(stream), &named):
+	switch named := cmp.Or(c.named(cause), c.named(context.Cause(stream))); {
+	case named != nil:
 		_ = c.notify(event.Error, named.name, named.message)
 		_ = c.socket.SendClose(cmp.Or(closeCodes[named.name], ws.StatusPolicyViolation), named.name)
 		return named.name

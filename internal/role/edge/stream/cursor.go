@@ -26,7 +26,7 @@ func (c *Consumer) start(ctx context.Context, bounds control.Bounds) error {
 		repeats := c.hub.rejections.record(c.describe(), c.Cursor, refused.name, time.Now())
 		if repeats == 1 {
 			c.hub.rejections.warnings.Do(func() {
-				c.hub.Log.Warn("a consumer keeps coming back with a cursor that is refused", "address", c.address, "client", c.userAgent, "error", err)
+				c.hub.Log.Warn("a consumer keeps coming back with a cursor that is refused", "address", c.pass.Address, "client", c.pass.UserAgent, "error", err)
 			})
 		}
 		wait.Sleep(ctx, time.Duration(min(repeats, maxRepeatDelays))*c.hub.RepeatDelay)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
@@ -18,6 +17,7 @@ import (
 type Description struct {
 	ID        uint64 // unique within one run of this edge
 	Address   netip.Addr
+	Key       string // its name
 	UserAgent string // as the consumer stated it
 	Since     time.Time
 	Shard     string    // "i/n", or empty for the whole feed
@@ -37,8 +37,7 @@ type Description struct {
 
 // Describe lists the consumers and the repeated refusals, oldest first. Newest gives the head and its log time.
 func (h *Hub) Describe(newest func() (model.Seq, time.Duration)) []Description {
-	consumers, view := h.streaming(), h.Control.View()
-	list := slices.DeleteFunc(h.rejections.list(time.Now()), func(d Description) bool { return admit.Banned(view, d.Address) })
+	consumers, list := h.streaming(), h.rejections.list(time.Now())
 	if len(consumers)+len(list) == 0 {
 		return nil
 	}
@@ -53,6 +52,9 @@ func (h *Hub) Describe(newest func() (model.Seq, time.Duration)) []Description {
 		}
 		if limit := c.socket.Bottleneck(time.Now()); max(entry.LagTime, entry.Blocked) > pace.LateAfter {
 			entry.Problem = bottlenecks[limit]
+		}
+		if c.quota.isSlowed(time.Now()) {
+			entry.Problem = "limited by its plan's rate"
 		}
 		list = append(list, entry)
 	}
@@ -80,8 +82,8 @@ func (c *Consumer) describe() Description {
 	shown := c.shown.Load()
 	cursor, _ := c.reached()
 	return Description{
-		ID: c.id, Address: c.address, UserAgent: c.userAgent, Since: c.since, Shard: c.Shard.String(),
-		Cursor: cursor, Events: c.events.Load(), Bytes: c.bytes.Load(),
+		ID: c.pass.ID, Address: c.pass.Address, Key: c.pass.Key, UserAgent: c.pass.UserAgent, Since: c.pass.Since, Shard: c.Shard.String(),
+		Cursor: cursor, Events: c.events.Load(), Bytes: c.pass.Bytes(),
 		Form: shown.form.String(), WantedDIDs: shown.filter.DIDs(), WantedCollections: shown.filter.Collections(), WantedSubjects: shown.filter.Subjects().Len(),
 	}
 }

@@ -77,7 +77,6 @@ type Hub struct {
 	matchers        map[render.Form]*match.Matcher
 	halt            atomic.Pointer[string]
 	heads           pace.Heads // only the census uses it
-	lastID          atomic.Uint64
 	count           atomic.Int64
 	takers          takers
 	busy            [writeSizes]atomic.Int64 // consumers, by their last write at the head between the last two censuses
@@ -120,7 +119,6 @@ func (h *Hub) pause(after writeSize) time.Duration {
 func (h *Hub) Count() int { return int(h.count.Load()) }
 
 func (h *Hub) add(c *Consumer) {
-	h.enforceBans([]*Consumer{c}) // one may have come while it sought its start
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.consumers[c] = true
@@ -140,10 +138,9 @@ func (h *Hub) streaming() []*Consumer {
 	return slices.Collect(maps.Keys(h.consumers))
 }
 
-// Census takes the feed's status. It enforces bans, and sums the consumers up.
+// Census takes the feed's status. It sums the consumers up.
 func (h *Hub) Census(now time.Time, status feed.Status) (all pace.Census) {
 	consumers, busy := h.streaming(), [writeSizes]int64{}
-	h.enforceBans(consumers)
 	h.heads.Note(status.Last, now)
 	for _, c := range consumers {
 		if c.busy.Load() != noWrite {
@@ -152,6 +149,10 @@ func (h *Hub) Census(now time.Time, status feed.Status) (all pace.Census) {
 		if now.Sub(c.roused) >= h.Quiet { // to report its progress
 			c.roused = now
 			c.seat.Rouse()
+		}
+		if c.quota.isSlowed(now) { // or it could hold the window shut
+			all.Laggards++
+			continue
 		}
 		position, at := c.reached()
 		onLink := func() bool {

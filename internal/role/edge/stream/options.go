@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
-	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -16,7 +16,7 @@ import (
 func (c *Consumer) input() socket.Input {
 	input := socket.Input{
 		Pong: c.timing.Pong, Deflate: c.Form.Compression.Deflates(),
-		Inbox: c.hub.inbox, Client: admit.AddressGroup(c.address),
+		Inbox: c.hub.inbox, Client: access.AddressGroup(c.pass.Address),
 	}
 	if !c.Form.Records {
 		return input

@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
@@ -50,7 +51,7 @@ func newRejections() *rejections {
 func (r *rejections) record(consumer Description, asked admit.Cursor, name string, now time.Time) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	key := rejected{admit.AddressGroup(consumer.Address), asked}
+	key := rejected{access.AddressGroup(consumer.Address), asked}
 	entry, _ := r.recent.Get(key)
 	entry.repeats++
 	if now.Sub(entry.last) > rejectionMemory {

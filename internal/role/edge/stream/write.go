@@ -156,9 +156,9 @@ func (c *Consumer) conclude(ctx context.Context, w begun) (whole bool, err error
 }
 
 // claimSocket takes the socket, if the batch can go out at once. It cannot if a newer filter
-// has begun to arrive while it was filled, or a control frame is waiting for the peer.
+// has begun to arrive while it was filled, its plan's rate is spent, or a control frame is waiting for the peer.
 func (c *Consumer) claimSocket() bool {
-	return c.filterStands() && c.socket.TryClaim()
+	return c.filterStands() && !c.quota.isOverRate() && c.socket.TryClaim()
 }
 
 // advance records a write, and judges the consumer's speed.
@@ -171,10 +171,12 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	if progress.Events > 0 {
 		c.told, c.toldAt, c.heft = c.mark(), time.Now(), max(progress.Bytes, c.heft*3/4)
 		c.events.Add(int64(progress.Events))
-		c.bytes.Add(int64(progress.Bytes))
 		c.hub.Sent.Add(int64(progress.Bytes))
 		c.hub.Metrics.Events.Add(float64(progress.Events))
 		c.hub.Metrics.Bytes.Add(float64(progress.Bytes))
+		if err := c.charge(progress); err != nil {
+			return err
+		}
 	}
 	var slip time.Duration
 	if progress.Time > 0 {

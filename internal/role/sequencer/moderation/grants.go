@@ -2,19 +2,16 @@ package moderation
 
 import (
 	"context"
-	"fmt"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-var errGrantsTooNew = fmt.Errorf("%w: plans, keys and tokens need this release on all nodes: upgrade every node first", control.ErrUnsafe)
-
 // SetGrant answers control.SetGrant.
 func (l *Leader) SetGrant(ctx context.Context, g *model.Grant) (*control.None, error) {
 	if !l.State.Summary().View.Reached(model.Version8) {
-		return nil, errGrantsTooNew
+		return nil, control.ErrGrantsTooNew
 	}
 	_, err := l.Commit(ctx, &state.Command{Grant: g})
 	return &control.None{}, err

@@ -98,7 +98,7 @@ func (l *Leader) OfferRulings(ctx context.Context, rulings *[]model.Ruling) (*co
 	upgraded := l.State.Summary().View.Reached(model.Version8)
 	err := ApplyRulings(ctx, l.Term, *rulings, true)
 	if err == nil && !upgraded && slices.ContainsFunc(*rulings, needsVersion8) {
-		return nil, errGrantsTooNew // so the store pauses before it offers them again
+		return nil, control.ErrGrantsTooNew // so the store pauses before it offers them again
 	}
 	return &control.None{}, err
 }

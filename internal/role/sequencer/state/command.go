@@ -72,6 +72,7 @@ type Command struct {
 	OneCopy      bool                 `cbor:",omitempty"` // goes with SetNodes that drain the last store but one; needs Version8
 	Grant        *model.Grant         `cbor:",omitempty"` // needs Version8
 	Act          *model.Act           `cbor:",omitempty"` // alone, or with the operator's change that it names; needs Version8
+	Usage        *UsagePage           `cbor:",omitempty"` // needs Version8
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of

@@ -110,6 +110,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.ledger.Totals.Admitted = max(m.ledger.Totals.Admitted, c.AdmitCursors)
 	case c.Grant != nil:
 		r.Err = m.grant(c.Grant)
+	case c.Usage != nil:
+		m.saveUsage(c.Usage)
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:

@@ -251,6 +251,7 @@ const (
 	BackupsRow   Table = 'P'      // storage.Backups
 	Replaced     Table = 'B'      // extent id: storage.ReplacedFile
 	Grants       Table = 'y'      // kind and name: model.Grant
+	Usage        Table = 'z'      // day, in a ring: the day, and its access.Page
 	VersionRow   Table = 'v'      // model.ClusterVersion
 )
 

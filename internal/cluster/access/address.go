@@ -1,4 +1,4 @@
-package admit
+package access
 
 import (
 	"net/http"
@@ -39,3 +39,6 @@ func parseAddress(text string) (netip.Addr, bool) {
 func AddressGroup(addr netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(addr, min(addr.BitLen(), 64)).Masked()
 }
+
+// IsLocal reports whether an address is on the operator's own network, and so may be a proxy or a test.
+func IsLocal(addr netip.Addr) bool { return addr.IsLoopback() || addr.IsPrivate() }

@@ -1,0 +1,112 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Use is a kind of route.
+type Use string
+
+// The uses. Only a Feed counts as a connection.
+const (
+	Feed     Use = "feed"
+	Backfill Use = "backfill"
+	Query    Use = "query"
+	// Follow is for a follower's key alone, and such a key is good for nothing else.
+	Follow Use = "follow"
+	// Static is what clients fetch without their key, so a private relay serves it too.
+	Static Use = "static"
+)
+
+// Pass is one admitted request. It is safe for concurrent use.
+type Pass struct {
+	ID  uint64 // unique within one run of this node
+	Use Use
+	// Key is the name of its key, or "".
+	Key       string
+	Address   netip.Addr
+	UserAgent string
+	Since     time.Time
+
+	gate    *Gate
+	account *account
+	hash    string // of its key
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	bytes   atomic.Int64
+}
+
+type passKey struct{}
+
+// PassOf returns the pass whose context this is or comes from, or nil.
+func PassOf(ctx context.Context) *Pass {
+	p, _ := ctx.Value(passKey{}).(*Pass)
+	return p
+}
+
+// Context ends with a *Refusal as its cause if the gate ends the pass.
+func (p *Pass) Context() context.Context { return p.ctx }
+
+// Refusal is why the gate has ended the pass, or nil.
+func (p *Pass) Refusal() *Refusal {
+	refusal, _ := errors.AsType[*Refusal](context.Cause(p.ctx))
+	return refusal
+}
+
+// Bytes is how many have been charged to it.
+func (p *Pass) Bytes() int64 { return p.bytes.Load() }
+
+// Charge counts bytes that have been sent. It returns the time before which a feed may send no more, which is zero without a rate.
+func (p *Pass) Charge(cost model.Cost, bytes int) (paidAt time.Time) {
+	p.bytes.Add(int64(bytes))
+	p.gate.metrics.used[cost].Add(float64(bytes))
+	return p.account.charge(cost, int64(bytes), time.Now)
+}
+
+// Pace returns what Charge would, and the bytes a second that its plan allows.
+func (p *Pass) Pace() (paidAt time.Time, rate int64) {
+	s := p.account.state()
+	return s.paidAt, s.rate
+}
+
+// Reach is how far back a replay may begin, if that is limited.
+func (p *Pass) Reach() (_ time.Duration, limited bool) {
+	seconds := p.account.state().replay
+	return time.Duration(seconds) * time.Second, seconds < endless
+}
+
+// CheckHistory returns nil while the payer has some of today's left.
+func (p *Pass) CheckHistory() *Refusal {
+	if s := p.account.state(); s.spent.History() >= s.history {
+		return spentForToday("%s has had its plan's %d bytes of history", p.account.payer, s.history)
+	}
+	return nil
+}
+
+// ChargeBucket comes before each read of the bucket, and charges it to the pass in ctx, if any. Beyond a quota it ends that pass.
+// The error is then the context's, so that nobody who shares the read takes it for a fault of the bucket.
+func ChargeBucket(ctx context.Context) error {
+	p := PassOf(ctx)
+	if p == nil || ctx.Err() != nil {
+		return nil
+	}
+	switch s := p.account.state(); {
+	case s.spent[model.BucketRequests] >= s.bucketRequests:
+		p.end(spentForToday("%s has had its plan's %d requests to the bucket", p.account.payer, s.bucketRequests))
+	case p.Key == "" && p.gate.anonymous.state().spent[model.BucketRequests] >= s.totalBucketRequests:
+		p.end(spentForToday("consumers without a key have had their %d requests to the bucket", s.totalBucketRequests))
+	default:
+		p.gate.metrics.used[model.BucketRequests].Inc()
+		if p.account.charge(model.BucketRequests, 1, time.Now); p.Key == "" {
+			p.gate.anonymous.charge(model.BucketRequests, 1, time.Now)
+		}
+		return nil
+	}
+	return context.Canceled
+}
