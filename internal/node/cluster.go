@@ -248,7 +248,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 		beat.Vitals.Stored = n.formerStore.Usage().Stored
 	}
 	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.Keeps = n.Version, model.NewestVersion, n.KeepRecords
-	beat.Vitals.MaxKept = n.MaxKept
+	beat.Vitals.MaxKept, beat.Vitals.Unerased = n.MaxKept, n.backfill.Unerased()
 	if n.Roles.ReadsWindow() {
 		beat.Vitals.Archive = n.archive.Access()
 	}

@@ -106,6 +106,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	core.start(n.watchLog)
 	core.start(n.recordView)
 	core.start(n.recordPlace)
+	core.start(n.backfill.Run)
 	front.start(n.api.Run)
 	intake.start(n.gate.Run) // its last report follows the consumers' last bytes
 	if n.archive != nil && n.Roles.ReadsWindow() {

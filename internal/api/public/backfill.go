@@ -59,6 +59,7 @@ func mountBackfill(mux *http.ServeMux, backend web.Backend, server *backfill.Ser
 	mount(http.MethodPost, "planSnapshot", plans.paced(backend, a.planSnapshot))
 	mount(http.MethodGet, "getBlock", blocks.bounded(backend.Handle(a.getBlock)))
 	mount(http.MethodGet, "getSegment", segments.bounded(backend.Handle(a.getSegment)))
+	a.mountRecords(mux, backend)
 	mux.Handle(prefix+"listReposByCollection", AnyOrigin(http.MethodGet, apart(backend, a.rescans, a.listReposByCollection)))
 }
 
@@ -94,9 +95,11 @@ func selectionOf(r *jetstream.PlanRequest) (s records.Selection, err error) {
 			s.Others = append(s.Others, "#"+kind)
 		}
 	}
-	if len(r.DIDs) <= records.MaxKeys {
-		s.Keys = wire.List(r.DIDs, model.ShardKey)
-		slices.Sort(s.Keys)
+	if r.Shard != "" {
+		s.Shard, err = model.ParseShard(r.Shard)
+	}
+	if err != nil {
+		return s, web.Invalid("%v", err)
 	}
 	return s, nil
 }
@@ -137,7 +140,7 @@ func (a archive) getBlock(c *web.Call) any {
 	case index >= name.Blocks():
 		return web.Errorf(http.StatusNotFound, "BlockNotFound", "the segment has %d blocks", name.Blocks())
 	}
-	return a.download(blockPatience, func(keep keepFunc) error {
+	return a.download(binaryType, blockPatience, func(keep keepFunc) error {
 		return a.Block(c.Context(), name, index, func(frame []byte) { keep(frame, xxhash.Sum64(frame)) })
 	})
 }
@@ -147,13 +150,15 @@ func (a archive) getSegment(c *web.Call) any {
 	if name == nil {
 		return errNoSegment
 	}
-	return a.download(segmentPatience, func(keep keepFunc) error { return a.Segment(c.Context(), name, keep) })
+	return a.download(binaryType, segmentPatience, func(keep keepFunc) error { return a.Segment(c.Context(), name, keep) })
 }
+
+const binaryType, jsonType = "application/octet-stream", "application/json; charset=utf-8"
 
 type keepFunc = func(data []byte, checksum uint64)
 
 // download takes the memory for sending before that for making is given back, so that no bytes wait outside both.
-func (a archive) download(patience time.Duration, produce func(keepFunc) error) http.HandlerFunc {
+func (a archive) download(contentType string, patience time.Duration, produce func(keepFunc) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		endBy := func(deadline time.Time) { _ = http.NewResponseController(w).SetWriteDeadline(deadline) } // as in web.Send
 		var body *io.SectionReader
@@ -181,7 +186,7 @@ func (a archive) download(patience time.Duration, produce func(keepFunc) error) 
 		defer place.Leave()
 		defer file.Close()
 		endBy(time.Now().Add(downloadTime + time.Duration(body.Size()/leastRate)*time.Second))
-		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Content-Type", contentType)
 		w.Header().Set("Cache-Control", "no-store") // a delete or a redaction changes it
 		http.ServeContent(w, r, "", time.Time{}, struct {
 			io.Reader

@@ -23,6 +23,7 @@ func Mount(mux *http.ServeMux, backend web.Backend, kept *backfill.Server) {
 		"getRepoStatus":   lookups.guard(backend, getRepoStatus),
 		"getLatestCommit": lookups.guard(backend, getLatestCommit),
 		"getRepo":         lookups.guard(backend, getRepo),
+		"getRecord":       lookups.guard(backend, getProof),
 	} {
 		mux.Handle(prefix+method, AnyOrigin(http.MethodGet, handler))
 	}

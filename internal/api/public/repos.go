@@ -69,17 +69,27 @@ func getLatestCommit(c *web.Call) any {
 }
 
 func getRepo(c *web.Call) any {
-	account := activeAccount(c)
-	if !account.Identity.Exists() {
-		return repoNotFound("the account's DID document names no host")
-	}
-	query := url.Values{"did": {account.DID}}
+	account, query := activeAccount(c), url.Values{}
 	if since := c.Query("since"); since != "" {
 		_, err := tid.Parse(since)
 		c.Require(err == nil, "since: %v", err)
 		query.Set("since", since)
 	}
-	return http.RedirectHandler(c.Outbound.HostURL(account.Identity.Host)+prefix+"getRepo?"+query.Encode(), http.StatusFound)
+	return toHost(c, account, "getRepo", query)
+}
+
+// getProof is com.atproto.sync.getRecord. The relay keeps no trees, so only the host can prove a record.
+func getProof(c *web.Call) any {
+	query := url.Values{"collection": {collectionOf(c)}, "rkey": {keyOf(c)}}
+	return toHost(c, activeAccount(c), "getRecord", query)
+}
+
+func toHost(c *web.Call, account *model.Account, method string, query url.Values) any {
+	if !account.Identity.Exists() {
+		return repoNotFound("the account's DID document names no host")
+	}
+	query.Set("did", account.DID)
+	return http.RedirectHandler(c.Outbound.HostURL(account.Identity.Host)+prefix+method+"?"+query.Encode(), http.StatusFound)
 }
 
 func repoNotFound(why string) error {
@@ -88,23 +98,28 @@ func repoNotFound(why string) error {
 
 func knownAccount(c *web.Call) *model.Account {
 	account := c.Account(c.Query("did"))
-	// An identity alone is only the directory's word, and the host may have deleted the account long ago.
-	if rev, _ := account.Latest(); rev == 0 && account.StatusSeq == 0 && !account.TakenDown && !account.Held {
-		c.Check(repoNotFound("this relay does not know the account"))
-	}
+	c.Check(unserved(account.IsKnown(), model.Status{}))
+	return account
+}
+
+func activeAccount(c *web.Call) *model.Account {
+	account := knownAccount(c)
+	c.Check(unserved(true, account.Status()))
 	return account
 }
 
 var inactiveErrors = map[string]string{"takendown": "RepoTakendown", "suspended": "RepoSuspended"}
 
-func activeAccount(c *web.Call) *model.Account {
-	account := knownAccount(c)
-	switch status := account.Status(); {
+// unserved is nil for an account that is known and active.
+func unserved(known bool, status model.Status) error {
+	switch {
+	case !known:
+		return repoNotFound("this relay does not know the account")
 	case status.Inactive && status.Reason == "deleted":
-		c.Check(repoNotFound("the account is deleted"))
+		return repoNotFound("the account is deleted")
 	case status.Inactive: // statuses are an open set, and the lexicons' errors are not
 		name := cmp.Or(inactiveErrors[status.Reason], "RepoDeactivated")
-		c.Check(web.Errorf(http.StatusForbidden, name, "the account is %s", cmp.Or(status.Reason, "inactive")))
+		return web.Errorf(http.StatusForbidden, name, "the account is %s", cmp.Or(status.Reason, "inactive"))
 	}
-	return account
+	return nil
 }

@@ -11,6 +11,7 @@ type PlanRequest struct {
 	Kinds       []string `json:"kinds,omitempty"`
 	DIDs        []string `json:"dids,omitempty"`
 	Collections []string `json:"collections,omitempty"`
+	Shard       string   `json:"shard,omitempty"` // this relay's addition
 	AfterSeq    int64    `json:"afterSeq,omitempty"`
 	BeforeSeq   *int64   `json:"beforeSeq,omitempty"`
 }
@@ -93,7 +94,7 @@ func Segment(frames [][]byte, yield func()) (file []byte, checksum uint64, err e
 		}
 		b := indexedBlock{Offset: uint64(len(file)), Length: uint32(len(frame)), Bytes: 4}
 		for r := range rows {
-			b.Rows, b.Bytes = b.Rows+1, b.Bytes+uint32(fixedRowBytes+len(r.Collection)+len(r.DID)+len(r.Rkey)+len(r.Rev)+len(r.Payload))
+			b.Rows, b.Bytes = b.Rows+1, b.Bytes+uint32(r.Size())
 			b.Bounds.add(r)
 			header.Bounds.add(r)
 			dids[string(r.DID)] = true

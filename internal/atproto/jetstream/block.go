@@ -43,6 +43,21 @@ type Row struct {
 // HasRecord reports whether the payload is a record.
 func (r *Row) HasRecord() bool { return r.Kind <= UpdateRow }
 
+// Size is what the row takes in a block, before compression.
+func (r *Row) Size() int {
+	return fixedRowBytes + len(r.Collection) + len(r.DID) + len(r.Rkey) + len(r.Rev) + len(r.Payload)
+}
+
+// Clone shares no memory with the row.
+func (r *Row) Clone() Row {
+	clone, room := *r, make([]byte, 0, r.Size()-fixedRowBytes)
+	for _, text := range [texts]*[]byte{&clone.Collection, &clone.DID, &clone.Rkey, &clone.Rev, &clone.Payload} {
+		room = append(room, *text...)
+		*text, room = slices.Clip(room), room[len(room):]
+	}
+	return clone
+}
+
 // Fits reports whether the format can hold the row. The protocol allows longer paths.
 func (r *Row) Fits() bool {
 	return max(len(r.Collection), len(r.Rkey), len(r.Rev)) <= math.MaxUint8 && len(r.DID) <= math.MaxUint16
@@ -124,6 +139,23 @@ func ReadBlock(frame []byte) (iter.Seq[*Row], error) {
 		return nil, errors.Join(ErrBadBlock, err)
 	}
 	return readColumns(data, false)
+}
+
+// SkimBlock is ReadBlock for a caller that keeps few rows. The texts of each are good only until it returns.
+func SkimBlock(frame []byte, visit func(*Row)) (err error) {
+	space := frameSpaces.Get().(*frameSpace)
+	defer frameSpaces.Put(space)
+	if space.plain, err = blockDecoder.DecodeAll(frame, space.plain[:0]); err != nil {
+		return errors.Join(ErrBadBlock, err)
+	}
+	rows, err := readColumns(space.plain, false)
+	if err != nil {
+		return err
+	}
+	for r := range rows {
+		visit(r)
+	}
+	return nil
 }
 
 // ReadCutBlock is ReadBlock for a frame in which the lengths of some keys were cut to one byte. No row's key can be trusted.

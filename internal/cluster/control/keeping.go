@@ -47,6 +47,24 @@ var (
 	ListStandIns = rpc.Method[None, []StandIn]{Name: "sequencer.ListStandIns", Lane: rpc.Bulk}
 )
 
+// KeptStandings says, for lookups, how some accounts and the kept records stand. It needs Version8.
+var KeptStandings = rpc.Method[[]string, StandingsReply]{Name: "sequencer.KeptStandings", Lane: rpc.Bulk}
+
+// StandingsReply has the accounts in the order asked. State, which has no files, is from before they were read, and Head from after.
+type StandingsReply struct {
+	State    *KeptList
+	Accounts []KeptStanding
+	Head     model.Seq
+}
+
+// KeptStanding says whether an account's kept records may be served.
+type KeptStanding struct {
+	Known  bool         `cbor:"1,keyasint,omitempty"`
+	Status model.Status `cbor:"2,keyasint,omitzero"`
+	// Owed is set if some are owed, or were left out at the budget.
+	Owed bool `cbor:"3,keyasint,omitempty"`
+}
+
 // StandIn is one copy of a file that another history has written. Its Store is 0 if that is in the archive.
 type StandIn struct {
 	OrphanFile

@@ -259,3 +259,9 @@ func (a *Account) Latest() (tid.TID, cid.CID) {
 	}
 	return a.Head.Rev, a.Head.Commit
 }
+
+// IsKnown is false if the relay has only an identity. That is the directory's word, and the host may have deleted the account long ago.
+func (a *Account) IsKnown() bool {
+	rev, _ := a.Latest()
+	return rev != 0 || a.StatusSeq != 0 || a.TakenDown || a.Held
+}

@@ -17,9 +17,11 @@ import (
 
 const (
 	// fullRows and one more event fit in a block, so any range of one file does.
-	fullRows            = jetstream.MaxBlockRows - 1024
-	pageRows, pageBytes = 4096, 1 << 20
-	maxTopics           = 1024 // and twice as many in each higher tier
+	fullRows = jetstream.MaxBlockRows - 1024
+	// A lookup decodes a whole page for one row. Deaths and digests are only ever read in bulk, and so have larger ones.
+	pageBytes, bulkPageBytes = 32 << 10, 1 << 20
+	pageRows                 = 4096
+	maxTopics                = 1024 // and twice as many in each higher tier
 )
 
 // Builder makes one file. The zero value is empty.
@@ -40,12 +42,13 @@ type Builder struct {
 type draftPage struct {
 	jetstream.Block
 	first, last int64
+	fullBytes   int
 }
 
 // largePages have been full. They are for the topics that have filled one, since most fill none.
 var largePages = sync.Pool{New: func() any { return new(draftPage) }}
 
-func (p *draftPage) full() bool { return p.Rows == pageRows || p.Bytes >= pageBytes }
+func (p *draftPage) full() bool { return p.Rows == pageRows || p.Bytes >= p.fullBytes }
 
 func (p *draftPage) finish() []byte {
 	defer work.Enter(work.Upkeep).Leave()
@@ -57,7 +60,15 @@ func (p *draftPage) finish() []byte {
 	return frame
 }
 
-var kindTopics = map[jetstream.RowKind][]byte{jetstream.IdentityRow: []byte("#identity"), jetstream.AccountRow: []byte("#account"), jetstream.SyncRow: []byte("#sync")}
+var kindTopics = map[jetstream.RowKind][]byte{jetstream.IdentityRow: []byte("#identity"), jetstream.AccountRow: []byte(AccountTopic), jetstream.SyncRow: []byte(SyncTopic)}
+
+// TopicOf is a row's collection, or else the topic of its kind. It must not be modified.
+func TopicOf(r *jetstream.Row) []byte {
+	if len(r.Collection) == 0 {
+		return kindTopics[r.Kind]
+	}
+	return r.Collection
+}
 
 // Add copies a row, which must fit.
 func (b *Builder) Add(r *jetstream.Row) {
@@ -142,7 +153,10 @@ func (b *Builder) add(topic []byte, r *jetstream.Row) {
 		if n > 0 {
 			p = largePages.Get().(*draftPage)
 		}
-		p.first, p.last, pages = r.Seq, r.Seq, append(pages, p)
+		p.first, p.last, p.fullBytes, pages = r.Seq, r.Seq, pageBytes, append(pages, p)
+		if b.Tier > 0 || string(topic) == DeathsTopic {
+			p.fullBytes = bulkPageBytes
+		}
 		b.topics[string(topic)] = pages
 	}
 	p := pages[len(pages)-1]

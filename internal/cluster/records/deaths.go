@@ -96,6 +96,8 @@ type DeathSearch struct {
 
 	// Pauses are the seqs within which it ends no record that an account became inactive, unless that was for good.
 	Pauses model.SeqRange
+	// Until, unless it is 0, is the seq after which no death withdraws a record.
+	Until int64
 }
 
 // Search returns one that is good until deaths are added.
@@ -128,7 +130,7 @@ func (s *DeathSearch) withdraws(subject sorted.Item, after int64, pauses model.S
 	if next > pauses.After && next <= pauses.Last {
 		next = min(s.next(subject, withdrawn, pauses.Last), s.next(subject, ended, after))
 	}
-	return next < math.MaxInt64
+	return next < math.MaxInt64 && (s.Until == 0 || next <= s.Until)
 }
 
 func (s *DeathSearch) ends(subject sorted.Item, after, asOf int64, pauses model.SeqRange) bool {

@@ -3,7 +3,7 @@
 //
 //	"DWKPT" | version | the size of the head, and its checksum | directory, in CBOR | pages | the shard keys of its accounts, sorted
 //
-// A page is a block of Jetstream's archive with the rows of one topic, so most are served as they lie.
+// A page is a block of Jetstream's archive with the rows of one topic.
 package records
 
 import (
@@ -33,6 +33,8 @@ const (
 	MarksTopic = "?"
 	// PausedTopic has the records of inactive accounts whose deaths are gone. No backfill has them, but their hosts may never give them again.
 	PausedTopic = "~"
+	// AccountTopic and SyncTopic are those of two kinds.
+	AccountTopic, SyncTopic = "#account", "#sync"
 	// mixedTopic has the collections that a file has no more topics for.
 	mixedTopic = "*"
 )
@@ -73,6 +75,8 @@ type Directory struct {
 	// Keys is the offset of the shard keys.
 	Keys    uint32 `cbor:"-"`
 	KeysSum uint32
+
+	memory int64
 }
 
 // Label says what had been taken out of a file's rows when it was written, for a history that does not list the file.
@@ -115,7 +119,7 @@ func Check(file []byte) error {
 }
 
 // Memory is about how much it takes.
-func (d *Directory) Memory() int64 { return 96 * int64(1+len(d.Pages)+len(d.Omitted)) }
+func (d *Directory) Memory() int64 { return d.memory }
 
 // ParseDirectory takes at least the head of a file of some size.
 func ParseDirectory(head []byte, size uint32) (*Directory, error) {
@@ -131,8 +135,16 @@ func ParseDirectory(head []byte, size uint32) (*Directory, error) {
 	if end < int64(directoryAt) || end > int64(len(head)) || checkSum(head[directoryAt:end], sum) != nil || codec.Unmarshal(head[directoryAt:end], d) != nil {
 		return nil, ErrDamaged
 	}
+	const pageMemory, topicMemory = 56, 96
+	d.memory = int64(pageMemory*len(d.Pages) + topicMemory*(1+len(d.Omitted)))
 	for i := range d.Pages {
-		d.Pages[i].Offset, end = uint32(end), end+int64(d.Pages[i].Length)
+		p := &d.Pages[i]
+		p.Offset, end = uint32(end), end+int64(p.Length)
+		if i > 0 && p.Topic == d.Pages[i-1].Topic {
+			p.Topic = d.Pages[i-1].Topic // so that they share its bytes
+		} else {
+			d.memory += topicMemory
+		}
 	}
 	if d.Keys = uint32(end); end > int64(size) || (size-d.Keys)%4 != 0 {
 		return nil, ErrDamaged

@@ -10,7 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// A name has at most so many blocks, collections and accounts. A plan for more accounts has all, since clients filter again.
+// A name has at most so many blocks, collections and shard keys.
 const maxBlocks, MaxCollections, MaxKeys = 32, 100, 256
 
 // Selection is the rows that a plan is for.
@@ -20,6 +20,9 @@ type Selection struct {
 	Collections model.Patterns
 	Others      []string
 	Keys        []uint32 // sorted shard keys; none for all accounts
+	// Shard and Spans narrow it further, if they are set. Nodes before Version8 serve no name with either.
+	Shard model.Shard `cbor:"-"`
+	Spans Spans       `cbor:"-"`
 	// Marks takes those of the collections, in place of all else. No client can ask for them.
 	Marks bool `cbor:"-"`
 	// Paused adds the collections' rows of PausedTopic.
@@ -50,6 +53,9 @@ func (s *Selection) Wants(p *Page, r *jetstream.Row) bool {
 		if _, found := slices.BinarySearch(s.Keys, model.ShardKey(string(r.DID))); !found {
 			return false
 		}
+	}
+	if s.Shard.Of > 1 && !s.Shard.Has(model.ShardKey(string(r.DID))) {
+		return false
 	}
 	return p.Topic != mixedTopic && p.Topic != MarksTopic && p.Topic != PausedTopic || s.Collections.Cover(string(r.Collection))
 }
@@ -88,19 +94,49 @@ type Name struct {
 	Pauses model.SeqRange `cbor:"-"`
 }
 
-const namePrefix, nameSuffix = "v1-", ".jss"
+const namePrefix, narrowPrefix, nameSuffix = "v1-", "v2-", ".jss"
+
+// narrowName is how a name with a shard or spans is written.
+type narrowName struct {
+	_     struct{} `cbor:",toarray"`
+	Name  *Name
+	Shard [2]uint32
+	Spans []byte
+}
 
 func (n *Name) String() string {
+	if s := &n.Selection; s.Shard.Of > 1 || len(s.Spans) > 0 {
+		narrow := narrowName{Name: n, Shard: [2]uint32{s.Shard.Index, s.Shard.Of}, Spans: s.Spans.pack()}
+		return narrowPrefix + base64.RawURLEncoding.EncodeToString(codec.Marshal(&narrow)) + nameSuffix
+	}
 	return namePrefix + base64.RawURLEncoding.EncodeToString(codec.Marshal(n)) + nameSuffix
+}
+
+func decodeName(text string) *Name {
+	text, ends := strings.CutSuffix(text, nameSuffix)
+	if !ends || len(text) < len(namePrefix) {
+		return nil
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(text[len(namePrefix):])
+	var narrow narrowName
+	switch {
+	case err != nil:
+	case strings.HasPrefix(text, namePrefix) && codec.Unmarshal(encoded, &narrow.Name) == nil:
+		return narrow.Name
+	case strings.HasPrefix(text, narrowPrefix) && codec.Unmarshal(encoded, &narrow) == nil && narrow.Name != nil:
+		s := &narrow.Name.Selection
+		s.Shard, s.Spans = model.Shard{Index: narrow.Shard[0], Of: narrow.Shard[1]}, unpackSpans(narrow.Spans)
+		if isShard := s.Shard.Of > 1 && len(narrow.Spans) == 0; isShard || len(s.Spans) > 0 && narrow.Name.Blocks() == 1 {
+			return narrow.Name
+		}
+	}
+	return nil
 }
 
 // ParseName returns nil for one that no plan can have given.
 func ParseName(text string) *Name {
-	text, begins := strings.CutPrefix(text, namePrefix)
-	text, ends := strings.CutSuffix(text, nameSuffix)
-	encoded, err := base64.RawURLEncoding.DecodeString(text)
-	n := new(Name)
-	if !begins || !ends || err != nil || codec.Unmarshal(encoded, n) != nil || n.Blocks() < 1 || n.Blocks() > maxBlocks || !slices.IsSorted(n.Cuts) {
+	n := decodeName(text)
+	if n == nil || n.Blocks() < 1 || n.Blocks() > maxBlocks || !slices.IsSorted(n.Cuts) {
 		return nil
 	}
 	if s := &n.Selection; len(s.Collections) > MaxCollections || len(s.Others) > len(kindTopics) || len(s.Keys) > MaxKeys || n.Cuts[n.Blocks()] > n.Tip || n.Tier > model.TopTier {

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A block ends with the page that takes it past blockBytes, times the topics that are interleaved, up to maxInterleaved.
-	// So a full page is a block by itself, and few blocks share a page.
-	blockBytes, maxInterleaved = 256 << 10, 16
+	// A block ends with the page that takes it past blockBytes for each topic that is interleaved, from leastInterleaved to maxInterleaved.
+	// So few blocks share a page.
+	blockBytes, leastInterleaved, maxInterleaved = 256 << 10, 4, 16
 	// NameBytes is the size at which a name ends.
 	NameBytes = 32 << 20
 )
@@ -46,10 +46,10 @@ func (c *Cutter) Add(pages []Page, archived bool) {
 		c.skipTo(first - 1)
 	}
 	slices.SortFunc(pages, func(a, b Page) int { return cmp.Compare(a.Last, b.Last) })
-	full := uint32(blockBytes)
+	full := uint32(blockBytes * leastInterleaved)
 	for i := 1; i < len(pages); i++ {
 		if pages[i].First <= pages[i-1].Last {
-			full = blockBytes * uint32(min(len(topics), maxInterleaved))
+			full = blockBytes * uint32(min(max(len(topics), leastInterleaved), maxInterleaved))
 		}
 	}
 	if archived {

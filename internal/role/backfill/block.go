@@ -18,17 +18,18 @@ const maxLists = 8
 
 // Block gives keep one of a name's, with the rows that count now. Its memory is the server's until keep returns.
 func (s *Server) Block(ctx context.Context, name *records.Name, index int, keep func(frame []byte)) error {
-	return s.withBlock(ctx, name, index, func(rows []jetstream.Row, frame []byte) {
-		if frame == nil {
-			frame = frameOf(rows)
-		}
+	return s.withBlock(ctx, name, index, func(rows []jetstream.Row) {
+		frame := frameOf(rows)
 		s.sent.Add(float64(len(rows)))
 		keep(frame)
 	})
 }
 
-func (s *Server) withBlock(ctx context.Context, name *records.Name, index int, use func(rows []jetstream.Row, page []byte)) error {
+func (s *Server) withBlock(ctx context.Context, name *records.Name, index int, use func([]jetstream.Row)) error {
 	return persist(ctx, func() (err error) {
+		if len(name.Selection.Spans) > 0 {
+			return s.withSpansBlock(ctx, name, use)
+		}
 		var list *control.KeptList
 		var all, some []excerpt
 		for seqs, lists := name.Block(index), 0; lists == 0 || seqs.After < seqs.Last; lists++ {
@@ -86,8 +87,8 @@ func (s *Server) Segment(ctx context.Context, name *records.Name, keep func(file
 
 func bySeq(a, b jetstream.Row) int { return cmp.Compare(a.Seq, b.Seq) }
 
-// withRows calls use with the wanted rows of some excerpts, in order, and with a page if that has just those.
-func (s *Server) withRows(ctx context.Context, name *records.Name, list *control.KeptList, excerpts []excerpt, use func(rows []jetstream.Row, page []byte)) error {
+// withRows calls use with the wanted rows of some excerpts, in order.
+func (s *Server) withRows(ctx context.Context, name *records.Name, list *control.KeptList, excerpts []excerpt, use func([]jetstream.Row)) error {
 	const blocksPerCore = 4
 	const copies = 4 // of a row's bytes, on its way from a page to a block
 	count, bytes := sizeOf(excerpts...)
@@ -113,7 +114,6 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 	defer s.memory.Release(memory)
 	err = inParallel(excerpts, func(e *excerpt) error { return s.load(ctx, e) })
 	rows, since := make([]jetstream.Row, 0, min(count, jetstream.MaxBlockRows)), name.Selection.Since(&list.Keeping)
-	altered := false
 	for _, e := range excerpts {
 		for i := 0; i < len(e.pages) && err == nil; i++ {
 			err = eachRow(e.frames[i], func(r *jetstream.Row) {
@@ -122,8 +122,8 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 				}
 				if sieve.Keeps(&e.file.KeptFile, r) {
 					rows = append(rows, *r)
-				} else if takedown, needed := sieve.Takedown(&e.file.KeptFile, r); needed && r.Seq > since && name.Selection.WantsTopic("#account") {
-					rows, altered = append(rows, takedown), true
+				} else if takedown, needed := sieve.Takedown(&e.file.KeptFile, r); needed && r.Seq > since && name.Selection.WantsTopic(records.AccountTopic) {
+					rows = append(rows, takedown)
 				}
 			})
 			if len(rows) > jetstream.MaxBlockRows {
@@ -137,12 +137,8 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 	if err != nil {
 		return err
 	}
-	if !altered && len(excerpts) == 1 && len(excerpts[0].pages) == 1 && len(rows) == int(count) && slices.IsSortedFunc(rows, bySeq) {
-		use(rows, excerpts[0].frames[0])
-	} else {
-		work.Do(work.Replay, func() { slices.SortFunc(rows, bySeq) })
-		use(rows, nil)
-	}
+	work.Do(work.Replay, func() { slices.SortFunc(rows, bySeq) })
+	use(rows)
 	return nil
 }
 

@@ -92,9 +92,8 @@ func (c *checker) take(ctx context.Context, dids []string, patterns model.Patter
 	samples, name := map[string]*sample{}, &records.Name{Selection: records.Selection{Collections: patterns}}
 	for i, did := range dids {
 		samples[did] = &sample{before.Debtors[i], map[string]cid.CID{}}
-		name.Selection.Keys = append(name.Selection.Keys, model.ShardKey(did))
 	}
-	slices.Sort(name.Selection.Keys)
+	name.Selection.Keys = shardKeys(dids)
 	wait.Sleep(ctx, control.KeptLag+idlePause)
 	state, err := c.Server.fresh(ctx, &name.Selection, 0)
 	if err != nil {

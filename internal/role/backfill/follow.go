@@ -159,8 +159,8 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	l.takes = !l.rationing.room.IsFull()
 	l.ofEntry, l.repeats, l.spares = false, false, false
 	if !event.IsPiece(ev.Before) {
-		after, aside := event.CutAside(ev.Before, ev.After)
-		l.frame = append(event.AppendSeq(append(l.frame[:0], ev.Before...), ev.Seq), after...)
+		var aside []byte
+		l.frame, aside = appendFrame(l.frame[:0], ev)
 		if count, err = l.event.Load(l.frame, aside, ev.Seq); count > 0 && l.event.Kind(count-1) == event.Sync {
 			count--
 		}

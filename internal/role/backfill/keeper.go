@@ -19,7 +19,11 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-const idlePause = time.Second
+// A job that has nothing to do rests idlePause. The log's next file is written after hurriedPause already, if a request waits for it.
+const idlePause, hurriedPause = time.Second, 100 * time.Millisecond
+
+// hurryKeeper says that a request by account waits for the log's next file. It needs Version8.
+var hurryKeeper = rpc.Method[control.None, control.None]{Name: "backfill.Hurry", Lane: rpc.Bulk}
 
 var failurePauses = backoff.Doubling{First: idlePause / 4, Most: 4 * time.Second}
 
@@ -61,13 +65,18 @@ func (k *Keeper) Run(ctx context.Context) error {
 	doubtFile.Handle(k.Net, k.noteDoubt)
 	renewFile.Handle(k.Net, k.newRenewer().renew)
 	putFile.Handle(k.Net, k.receive)
+	hurried := make(chan struct{}, 1)
+	hurryKeeper.Handle(k.Net, func(_ context.Context, none *control.None) (*control.None, error) {
+		wait.Signal(hurried)
+		return none, nil
+	})
 	for k.await(ctx, true) {
 		term, end := context.WithCancel(ctx)
 		var jobs sync.WaitGroup
-		jobs.Go(func() { k.repeat(term, "following the log", (&follower{k, newRationing()}).follow) })
-		jobs.Go(func() { k.repeat(term, "importing", k.importAll) })
-		jobs.Go(func() { k.repeat(term, "merging", (&tidier{Keeper: k}).tidy) })
-		jobs.Go(func() { k.repeat(term, "checking", (&checker{Keeper: k}).check) })
+		jobs.Go(func() { k.repeat(term, "following the log", (&follower{k, newRationing()}).follow, hurried) })
+		jobs.Go(func() { k.repeat(term, "importing", k.importAll, nil) })
+		jobs.Go(func() { k.repeat(term, "merging", (&tidier{Keeper: k}).tidy, nil) })
+		jobs.Go(func() { k.repeat(term, "checking", (&checker{Keeper: k}).check, nil) })
 		k.await(ctx, false)
 		end()
 		jobs.Wait()
@@ -88,7 +97,7 @@ func (k *Keeper) await(ctx context.Context, turn bool) bool {
 	return false
 }
 
-func (k *Keeper) repeat(ctx context.Context, name string, step job) {
+func (k *Keeper) repeat(ctx context.Context, name string, step job, hurried <-chan struct{}) {
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		var more bool
@@ -107,8 +116,18 @@ func (k *Keeper) repeat(ctx context.Context, name string, step job) {
 		case more:
 			pause = 0
 		default:
-			pause = idlePause
+			pause = 0
+			rest(ctx, hurriedPause, hurried)
 		}
+	}
+}
+
+// rest lasts for idlePause, or until there is a signal and the least has passed.
+func rest(ctx context.Context, least time.Duration, signal <-chan struct{}) {
+	ctx, cancel := context.WithTimeout(ctx, idlePause)
+	defer cancel()
+	if wait.Sleep(ctx, least) {
+		_, _ = wait.Receive(ctx, signal)
 	}
 }
 

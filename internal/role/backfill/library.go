@@ -1,4 +1,4 @@
-// Package backfill keeps every record of some collections, and serves them as Jetstream's archive does.
+// Package backfill keeps every record of some collections. It serves them as Jetstream's archive does, and looks them up by account.
 //
 // One store is the Keeper. It imports the repositories that exist, follows the log, and merges and erases the files
 // that come of both. Each of its steps is one change that the sequencer applies only to the state that it was based on,
@@ -119,6 +119,9 @@ type excerpt struct {
 }
 
 func inParallel(excerpts []excerpt, step func(*excerpt) error) error {
+	if len(excerpts) == 1 {
+		return step(&excerpts[0])
+	}
 	var steps errgroup.Group
 	steps.SetLimit(parallelReads)
 	for i := range excerpts {
@@ -216,6 +219,12 @@ func eachRow(frame []byte, visit func(*jetstream.Row)) error {
 		visit(r)
 	}
 	return nil
+}
+
+// skim is eachRow for a caller that copies what it keeps.
+func skim(frame []byte, visit func(*jetstream.Row)) error {
+	defer work.Enter(work.Replay).Leave()
+	return jetstream.SkimBlock(frame, visit)
 }
 
 // redactions has the accounts of those above after, up to made. It is never modified.

@@ -21,6 +21,7 @@ type Snapshot struct {
 	Collections []string `json:"collections,omitempty"`
 	Kinds       []string `json:"kinds,omitempty"`
 	DIDs        []string `json:"dids,omitempty"`
+	Shard       string   `json:"shard,omitempty"`
 	AfterSeq    int64    `json:"afterSeq,omitempty"`
 	BeforeSeq   int64    `json:"beforeSeq,omitempty"`
 }

@@ -101,13 +101,15 @@ func TestAPlanRefusesAFilterThatItDoesNotSupport(t *testing.T) {
 	w.old(1, notes)
 	w.start(1, "--keep-records=all")
 	w.requireFirstAnswer()
-	for field, value := range map[string]any{"shard": "0/4", "subjects": []string{w.accounts[0].DID}, "wantedDids": []string{w.accounts[0].DID}} {
+	for field, value := range map[string]any{"limit": 4, "subjects": []string{w.accounts[0].DID}, "wantedDids": []string{w.accounts[0].DID}} {
 		_, err := w.plan("", map[string]any{field: value})
 		require.ErrorContains(t, err, "does not support")
 		require.ErrorContains(t, err, field)
 	}
 	_, err := w.plan("?shard=0/4", jetstream.PlanRequest{})
 	require.ErrorContains(t, err, "none in the URL")
+	_, err = w.plan("", jetstream.PlanRequest{Shard: "4/4"})
+	require.ErrorContains(t, err, "shard must be i/n")
 }
 
 func TestAHostWhoseExportsHangHoldsUpNoBackfillForAMinute(t *testing.T) {

@@ -236,11 +236,14 @@ func (l *Leader) WatchErasure() error {
 	return err
 }
 
-// unerasedEdge says which edge may still have renderings of what the first so many redactions cover, or "".
+// unerasedEdge says which node may still have renderings or an index of what the first so many redactions cover, or "".
 func (l *Leader) unerasedEdge(redactions uint64) string {
 	for _, n := range l.State.Summary().View.Nodes {
 		if n.Roles.Has(model.Edge) && l.Vitals(n.ID).EdgeErased < redactions {
 			return "waiting for the edge " + n.Addr + " to erase its renderings"
+		}
+		if first := l.Vitals(n.ID).Unerased; first != 0 && first <= redactions {
+			return "waiting for the node " + n.Addr + " to erase from its index of kept records"
 		}
 	}
 	return ""

@@ -1,0 +1,142 @@
+package public
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"github.com/cespare/xxhash/v2"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/role/backfill"
+	"driftwood.example/driftwood/internal/system/memory"
+	"driftwood.example/driftwood/internal/system/work"
+)
+
+const (
+	// listMemory is about the most that a page of records takes.
+	listMemory = 4 * memory.MiB
+	// An answer of over smallAnswer is sent as a block is, since a slow reader could hold its memory.
+	smallAnswer = 64 << 10
+)
+
+// mountRecords lets many work at once, since most of a lookup is the wait for a call to the leader that all share.
+func (a archive) mountRecords(mux *http.ServeMux, backend web.Backend) {
+	atOnce := min(memory.Shares().Total/32/listMemory, 128)
+	records, lists := newGate(8*atOnce, 100_000, 1024), newGate(atOnce, 10_000, int(8*atOnce))
+	mux.Handle("/xrpc/com.atproto.repo.getRecord", AnyOrigin(http.MethodGet, records.guard(backend, a.getRecord)))
+	mux.Handle("/xrpc/com.atproto.repo.listRecords", AnyOrigin(http.MethodGet, lists.guard(backend, a.listRecords)))
+}
+
+func repoOf(c *web.Call) string {
+	repo := c.Query("repo")
+	if !strings.HasPrefix(repo, "did:") {
+		_, err := syntax.ParseHandle(repo)
+		c.Require(err != nil, "repo must be a DID, since this relay does not resolve handles: %.80q is a handle", repo)
+	}
+	return c.DID(repo)
+}
+
+func collectionOf(c *web.Call) string {
+	collection := c.Query("collection")
+	c.Require(event.ValidPath([]byte(collection+"/key")), "collection must be an NSID, such as app.bsky.feed.post")
+	return collection
+}
+
+func keyOf(c *web.Call) string {
+	key := c.Query("rkey")
+	c.Require(event.ValidPath([]byte("a.b.c/"+key)), "rkey must be a record's key")
+	return key
+}
+
+func lookupRefusal(err error) error {
+	if account, refused := errors.AsType[backfill.UnservedError](err); refused {
+		return unserved(account.Known, account.Status)
+	}
+	switch {
+	case errors.Is(err, backfill.ErrOwed):
+		return web.Errorf(http.StatusServiceUnavailable, "RecordsOwed", "%v", err)
+	case errors.Is(err, backfill.ErrUnfit):
+		return web.Errorf(http.StatusBadRequest, "RecordNotKept", "%v", err)
+	}
+	return refusal(err)
+}
+
+func (a archive) getRecord(c *web.Call) any {
+	did, collection, key, wanted := repoOf(c), collectionOf(c), keyOf(c), c.Query("cid")
+	if wanted != "" {
+		_, err := syntax.ParseCID(wanted)
+		c.Require(err == nil, "cid must be a CID")
+	}
+	if !c.OK() {
+		return nil
+	}
+	value, err := a.Get(c.Context(), did, collection, key)
+	if err != nil {
+		return lookupRefusal(err)
+	} else if value == nil || wanted != "" && wanted != cid.Sum(value).String() {
+		return web.Errorf(http.StatusBadRequest, "RecordNotFound", "Could not locate record: at://%s/%s/%s", did, collection, key)
+	}
+	defer work.Enter(work.Replay).Leave()
+	return a.encoded(appendRecord(nil, did, collection, backfill.Record{Key: key, Value: value}))
+}
+
+func (a archive) listRecords(c *web.Call) any {
+	asked := backfill.Listing{DID: repoOf(c), Collection: collectionOf(c), Cursor: c.Query("cursor"), Limit: c.Number("limit", 50, 1, 100)}
+	reverse := c.Query("reverse")
+	asked.Descending = reverse != "true"
+	if c.Require(reverse == "" || reverse == "true" || reverse == "false", "reverse must be true or false"); !c.OK() {
+		return nil
+	}
+	found, err := a.List(c.Context(), asked)
+	if err != nil {
+		return lookupRefusal(err)
+	}
+	turn := work.Enter(work.Replay)
+	defer func() { turn.Leave() }()
+	answer := []byte(`{"records":[`)
+	for i, record := range found {
+		if turn = turn.Spend(len(record.Value)); i > 0 {
+			answer = append(answer, ',')
+		}
+		answer = appendRecord(answer, asked.DID, asked.Collection, record)
+	}
+	if answer = append(answer, ']'); len(found) > 0 { // even on the last page, as the reference PDS does
+		answer = append(answer, `,"cursor":"`+found[len(found)-1].Key+`"`...)
+	}
+	return a.encoded(append(answer, '}'))
+}
+
+// appendRecord takes texts that are valid, and so need no escapes. It gives a record with no JSON form as the feeds do.
+func appendRecord(dst []byte, did, collection string, r backfill.Record) []byte {
+	dst = append(dst, `{"uri":"at://`+did+"/"+collection+"/"+r.Key+`","cid":"`+cid.Sum(r.Value).String()+`","value":`...)
+	withValue, err := cbor.AppendJSON(dst, r.Value, event.MaxSwelling*len(r.Value)+event.SpareJSONBytes)
+	if err == nil {
+		return append(withValue, '}')
+	}
+	note, _ := json.Marshal(err.Error()) // a text always has a form
+	return append(append(append(dst, `{},"note":`...), note...), '}')
+}
+
+// encoded is an answer that is JSON already.
+func (a archive) encoded(answer []byte) http.HandlerFunc {
+	if len(answer) > smallAnswer {
+		return a.download(jsonType, blockPatience, func(keep keepFunc) error {
+			keep(answer, xxhash.Sum64(answer))
+			answer = nil // it may have gone to the disk
+			return nil
+		})
+	}
+	return func(w http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadTime)) // as in web.Send
+		w.Header().Set("Content-Type", jsonType)
+		w.Header().Set("Cache-Control", "no-store")
+		_, _ = w.Write(answer) // a client that has gone needs nothing
+	}
+}

@@ -1,0 +1,58 @@
+# Records by account
+
+It follows [kept records at scale](kept-records-at-scale.md). **[x]** marks arithmetic.
+
+## The problem
+
+A plan for 257 DIDs gave the whole collection, and one for 150 read a page of every file: 5 s at 2.3 M posts. Nothing could look a record up. The goal is 20,000 `getRecord` a second on 8 cores beside 6,000 commits, which leaves about 200 µs for each [x], and no answer older than the feed.
+
+That is three problems: to find the row, to decode only that row, and to cover the second in which no file has it yet.
+
+## Finding the row
+
+An imported account lies in a few runs of adjacent rows. Rows of the log lie in the order of time, so an account's last 100 posts are in 100 places.
+
+| Option | Verdict |
+|---|---|
+| A second copy, sorted by account | One read for any list, but 100% more room against a limit of 15%, and a second thing to purge and erase |
+| Sort each file by account | A file of the log has 35 s of it at 6,000 a second, so an account still has one row in each. A backfill could no longer cut a file by seqs |
+| Index rows in the digests, which would make one kind of index | A digest spans seqs, and must fit in memory. For the log, the first tier is 50 MB and the second 700 [x]. So 200 M rows are 60 indexes to search, each a request to the bucket, or a tree four reads deep. Not flat |
+| Shared index files, divided by account | Flat, and made once for the cluster. But files are listed, named in the bucket, spared for backups, mended and erased by their seqs, and each of those rules would need a second case. A lookup would take two reads over the network, one after the other |
+| A local index that points at offsets | Every merge and purge would have to be indexed again before a lookup could go on |
+| **A local index that points at seqs** | Chosen. It adds nothing to Raft or the bucket, needs no new format, and works on the files of every release |
+
+A seq outlasts every merge, purge and erasure, and the index only has to name a superset: the row is read, and the same sieve as a backfill's says whether it counts. So the index decides nothing about deaths, pauses or spare rows.
+
+**The price:** each node that is asked reads all files once, and holds the index on its own disk. For 25 billion records that is 2.6 TB and hours [x]. A node could copy the runs from another, since they are immutable. That is not built. **The digests stay,** for rare collections and for the rosters of lost files. An index by account can do neither.
+
+It is a small log-structured merge of its own, in `backfill/index`. Pebble lost for the reasons that it [did for deaths](deaths-on-disk.md), and since it ends the process when it cannot write its manifest. An entry for an import names a stretch of up to one page, with its lowest and highest key. One for the log names one row.
+
+It has keys and collections, so an erasure waits for it. Of a redacted account it keeps the seqs of deletes and syncs, where the files have takedowns in their place.
+
+## Decoding one row
+
+A page was 1 MB, which takes over a millisecond to decode. It is now 32 KB. That is no new format, since a directory could always list any pages. A full page is no longer sent as it lies, so whole backfills compress every row again.
+
+To keep that, a page could be one zstd frame of independent parts. But a row's fields lie in 14 columns, so a lookup would decode most of them. Several frames in a row are not safe either, since a client need only read the first.
+
+## The last second
+
+| Option | Verdict |
+|---|---|
+| Wait for the keeper's next file, as plans do | Half a second for every lookup |
+| Wait only if the account has written since | The leader does not know when an account's last piece came. And an app that looks up what it has just seen always waits |
+| **Each node reads the log from the files' end on** | Chosen. Plain creates, updates and deletes are laid over the files. At any other event of the account the lookup waits for the files, so nothing but the keeper has to know what a sync means |
+
+A node asks the leader once a millisecond at most, behind a barrier, for all lookups that wait. The answer has the head, and whether each account is active and owes records. The order makes it right:
+
+1. The node takes its view of the files, and then asks. So if the keeper has left a row out at the budget, the answer says so.
+2. The leader reads the head, the accounts, and the head again. Changes up to the first are shown. An entry that ends before the second makes the lookup wait, since its debt may have been seen as paid.
+3. Deaths count only up to the view's end, and a file only if no purge or redaction has passed the answer.
+
+A plan with `dids` waits only if one of them has written. It then asks the keeper to write within 100 ms. [Fresh plans](fresh-plans.md) refused that since a stranger could cause files without pause. The bound is now ten a second.
+
+## Plans
+
+A name lists the seqs of its rows, about 6 bytes for each span, so a node needs no index to serve it. Names that list accounts lost: they need the index on every node, and 10,000 accounts are a URL of 100 KB. Several names of 256 accounts each would put rows out of the order of their seqs.
+
+A shard of fewer than 16 has rows in most pages of the log, so it is a filter on the ordinary plan.
