@@ -31,6 +31,8 @@ const (
 	storyVariable                         = "HARNESS_STORY"
 	// seedVariable is also for people: it gives the first seed, and each repeat by -count takes the next.
 	seedVariable = "SEED"
+	// orderVariable gives the same faults another order of goroutines. Without it, the seed decides that too.
+	orderVariable = "ORDER"
 	// profileVariable names a file. The flag -cpuprofile would profile only the process that starts the others.
 	profileVariable = "CPUPROFILE"
 )
@@ -42,9 +44,13 @@ var world *kernel.Kernel
 func Simulated() bool { return world != nil }
 
 // Seed is what the simulation's chances are drawn from.
-func Seed() uint64 {
-	seed, _ := strconv.ParseUint(os.Getenv(seedVariable), 10, 64)
-	return cmp.Or(seed, 1)
+func Seed() uint64 { return cmp.Or(numberIn(seedVariable), 1) }
+
+func orderOf(seed uint64) uint64 { return cmp.Or(numberIn(orderVariable), seed) }
+
+func numberIn(variable string) uint64 {
+	number, _ := strconv.ParseUint(os.Getenv(variable), 10, 64)
+	return number
 }
 
 // NeedsReal makes test/simulate run the whole test with real processes, sockets and time. Call it first, and say why.
@@ -69,9 +75,10 @@ func simulate(m *testing.M) {
 	if profile, err := os.Create(os.Getenv(profileVariable)); err == nil {
 		_ = pprof.StartCPUProfile(profile) // none is running
 	}
-	kernel.Run(Seed(), story, func(k *kernel.Kernel) {
+	kernel.Run(Seed(), orderOf(Seed()), story, func(k *kernel.Kernel) {
 		world = k
 		code := m.Run()
+		fmt.Printf("course %016x\n", kernel.Course())
 		pprof.StopCPUProfile()
 		os.Exit(code)
 	})
@@ -93,8 +100,7 @@ func isolate(m *testing.M) {
 
 func runIsolated(t *testing.T, seed uint64) {
 	story := filepath.Join(t.TempDir(), "story")
-	// One thread wastes no time on waking others. Go's resolver, unlike the system's, asks through the simulated network.
-	output, err := runCopy(t, modeVariable+"="+simulatedMode, storyVariable+"="+story, fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GODEBUG=netdns=go")
+	output, err := runCopy(t, append([]string{modeVariable + "=" + simulatedMode, storyVariable + "=" + story, fmt.Sprint(seedVariable, "=", seed)}, kernel.Variables...)...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == kernel.CannotSimulate {
 		program, failed := build()
 		require.NoError(t, failed)

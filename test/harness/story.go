@@ -53,6 +53,6 @@ func retell(t *testing.T, path string, seed uint64) string {
 	if err := os.WriteFile(kept, told, 0o644); err != nil {
 		kept = err.Error()
 	}
-	return fmt.Sprintf("\nthe story:\n%swith all the logs: %s\nto try it again: %s=%d test/simulate PACKAGE -run '^%s$'",
-		strings.Join(shown, "\n"), kept, seedVariable, seed, t.Name())
+	return fmt.Sprintf("\nthe story:\n%swith all the logs: %s\nto repeat it: %s=%d %s=%d test/simulate PACKAGE -run '^%s$'",
+		strings.Join(shown, "\n"), kept, seedVariable, seed, orderVariable, orderOf(seed), t.Name())
 }

@@ -84,6 +84,8 @@ func (p *Process) answer(c *call) (uintptr, syscall.Errno) {
 	switch fd := c.args[0]; {
 	case c.trap == unix.SYS_SOCKET, c.trap == unix.SYS_EPOLL_CREATE1, p.Simulates(fd):
 		return p.answerForNetwork(c)
+	case c.answerForSize():
+		return 0, 0
 	case p.first:
 		return c.pass()
 	case c.trap == unix.SYS_WRITE && (fd == 1 || fd == 2):
@@ -91,4 +93,19 @@ func (p *Process) answer(c *call) (uintptr, syscall.Errno) {
 		return uintptr(n), 0
 	}
 	return p.answerForDisk(c)
+}
+
+// answerForSize gives every machine the same size, whatever the real one has or is doing.
+func (c *call) answerForSize() (answered bool) {
+	switch {
+	case c.trap == unix.SYS_GETRUSAGE: // computing takes no time
+		*(*unix.Rusage)(c.pointer(1)) = unix.Rusage{}
+	case c.trap == unix.SYS_SYSINFO:
+		*(*unix.Sysinfo_t)(c.pointer(0)) = unix.Sysinfo_t{Totalram: 128 << 30, Unit: 1}
+	case c.trap == unix.SYS_PRLIMIT64 && c.args[1] == unix.RLIMIT_NOFILE && c.args[2] == 0:
+		*(*unix.Rlimit)(c.pointer(3)) = unix.Rlimit{Cur: 20_000, Max: 20_000}
+	default:
+		return false
+	}
+	return true
 }

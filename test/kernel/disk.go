@@ -69,13 +69,10 @@ func (p *Process) answerForDisk(c *call) (uintptr, syscall.Errno) {
 		if c.args[1] == unix.F_SETFL {
 			c.args[2] &^= unix.O_DIRECT // it would wait for the real disk
 		}
-	case unix.SYS_STATFS:
+	case unix.SYS_STATFS, unix.SYS_FSTATFS:
 		result, errno := c.pass()
-		if usage := (*unix.Statfs_t)(c.pointer(1)); p.machine.inMemory(c.text(0)) {
-			usage.Type = unix.TMPFS_MAGIC
-		} else if p.machine.diskNow().Full {
-			usage.Bfree, usage.Bavail = 0, 0
-		}
+		usage := p.machine.usage(c.trap == unix.SYS_STATFS && p.machine.inMemory(c.text(0)))
+		*(*unix.Statfs_t)(c.pointer(1)) = usage
 		return result, errno
 	case unix.SYS_CHDIR:
 		os.Exit(CannotSimulate) // all processes share one working folder, and one user
@@ -96,6 +93,17 @@ func (p *Process) answerForDisk(c *call) (uintptr, syscall.Errno) {
 	return c.pass()
 }
 
+// usage says that 64 GiB of 256 are free, whatever the real disk has.
+func (m *Machine) usage(inMemory bool) unix.Statfs_t {
+	usage := unix.Statfs_t{Type: unix.EXT4_SUPER_MAGIC, Bsize: 4096, Frsize: 4096, Blocks: 64 << 20, Bfree: 16 << 20, Bavail: 16 << 20}
+	if inMemory {
+		usage.Type = unix.TMPFS_MAGIC
+	} else if m.diskNow().Full {
+		usage.Bfree, usage.Bavail = 0, 0
+	}
+	return usage
+}
+
 func (m *Machine) inMemory(path string) bool {
 	return m.Memory != "" && (path == m.Memory || filepath.Dir(path) == m.Memory)
 }
@@ -107,6 +115,9 @@ func (m *Machine) loseMemory() {
 }
 
 func (p *Process) open(c *call) (uintptr, syscall.Errno) {
+	if c.path(0) == "/proc/self/mountinfo" { // which leads to a container's limits
+		return 0, unix.ENOENT
+	}
 	if !p.machine.inMemory(c.path(0)) {
 		return p.unsynced.open(c)
 	}

@@ -3,7 +3,7 @@
 // are not yet synced, and gives each its own clock, variables and output. The programs are not changed for it.
 //
 // It needs the standard library that overlay/prepare.sh makes. It does not simulate the cores, memory, UDP,
-// IPv6, or TCP's own timeouts. Computing takes no time, and a seed does not fix the order of goroutines.
+// IPv6, or TCP's own timeouts. Computing takes no time. The same program and seeds give the same run.
 package kernel
 
 import (
@@ -25,10 +25,18 @@ var (
 	runInBubble func(func())
 	enter       func(*Process) (former *Process)
 	stackBounds func() (low, top uintptr)
+	beginTurns  func(seed uint64)
+	chances     func() uint64
 )
 
 // Available reports whether this program was built with the overlay.
 func Available() bool { return runInBubble != nil }
+
+// Variables are for the start of a program that calls Run. Go's resolver, unlike the system's, asks through the simulated network.
+var Variables = []string{"KERNEL_SIMULATES=1", "GOMAXPROCS=1", "GODEBUG=netdns=go"}
+
+// Course is a number that stands for all the chances that were drawn so far, such as which goroutine ran next.
+func Course() uint64 { return chances() }
 
 // CannotSimulate is the exit code of a test that needs real processes.
 const CannotSimulate = 77
@@ -54,8 +62,10 @@ type Kernel struct {
 }
 
 // Run calls main as the first process, which must end by os.Exit. Each start, end and fault is told to story.
-func Run(seed uint64, story io.Writer, main func(*Kernel)) {
+// The seed decides what links and power cuts do, and order the turns of goroutines and the programs' own random numbers.
+func Run(seed, order uint64, story io.Writer, main func(*Kernel)) {
 	vfs.Default = lockingFS{vfs.Default}
+	beginTurns(order)
 	runInBubble(func() {
 		time.Sleep(time.Until(firstDay))
 		k := &Kernel{

@@ -193,8 +193,9 @@ func (u *unsynced) lose(random *rand.Rand) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	all := random.IntN(2) == 0
-	for _, inode := range slices.Sorted(maps.Keys(u.contents)) {
-		u.contents[inode].undo(random, all)
+	byFirstChange := func(a, b *changedFile) int { return a.changes[0].number - b.changes[0].number }
+	for _, file := range slices.SortedFunc(maps.Values(u.contents), byFirstChange) {
+		file.undo(random, all)
 	}
 	saved := 0
 	if !all {
