@@ -92,19 +92,16 @@ func (s Slot) Leave() {
 	}
 }
 
-// Renew lets others have a turn, if the slot has been held for its millisecond.
+// IsOver reports whether the slot has been held for its millisecond.
+func (s Slot) IsOver() bool { return time.Since(s.since) >= time.Millisecond }
+
+// Renew lets others have a turn, if this one is over.
 func (s Slot) Renew() Slot {
-	if time.Since(s.since) < time.Millisecond {
+	if !s.IsOver() {
 		return s
 	}
 	s.Leave()
 	return s.gate.enter(s.class, s.rank)
-}
-
-// RenewAt is Renew for a job whose rank has changed.
-func (s Slot) RenewAt(rank int64) Slot {
-	s.rank = rank
-	return s.Renew()
 }
 
 // Aside gives the slot up while a job waits for something else.

@@ -78,6 +78,7 @@ type Hub struct {
 	halt            atomic.Pointer[string]
 	heads           pace.Heads // only the census uses it
 	count           atomic.Int64
+	served          atomic.Int64 // the rank of the last write to a live consumer
 	takers          takers
 	busy            [writeSizes]atomic.Int64 // consumers, by their last write at the head between the last two censuses
 

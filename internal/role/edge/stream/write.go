@@ -21,7 +21,7 @@ import (
 // write sends the batch, or as many whole messages of it as the socket has room for. It reports whether that was all,
 // and waits only to end the message in which the socket stopped.
 func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
-	turn := work.EnterAt(c.class(), c.rank())
+	turn := c.enter(c.class())
 	if c.claimSocket() {
 		w := c.offer()
 		turn.Leave()
@@ -55,9 +55,12 @@ func (c *Consumer) writeInTurn() (finish func(context.Context) error) {
 // a wide consumer would get a tenth of the others' time, and lose ground.
 func (c *Consumer) hurry(ctx context.Context, class work.Class) error {
 	var finish func(context.Context) error
-	turn := work.EnterAt(class, c.rank())
+	turn := c.enter(class)
 	for full := true; full && finish == nil && ctx.Err() == nil; {
-		turn = turn.RenewAt(c.rank())
+		if turn.IsOver() {
+			turn.Leave()
+			turn = c.enter(class)
+		}
 		err := c.messages.Fill(&c.batch, func(want render.Want) (*block.Block, error) {
 			want.Wait, want.InTurn, want.Live = false, true, c.live
 			return c.reader.Get(want)
