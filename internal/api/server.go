@@ -46,25 +46,34 @@ type Server struct {
 	proxy  atomic.Pointer[untrustedProxy] // the last that was seen
 
 	adminPort *http.ServeMux // nil unless AdminApart
+	following sync.Map       // the room for calls of each follower's key
 }
 
 // New returns a Server, and registers its calls between nodes.
 func New(config Config) *Server {
-	s := &Server{config: config, mux: http.NewServeMux()}
+	s, queries := newServer(config), http.NewServeMux()
 	s.survey = survey.New(survey.Config{Net: config.Net, Control: config.Control, Gate: config.Gate, Edge: config.Edge, Repair: config.Repair, Metrics: config.Metrics})
+	public.Mount(queries, config.Backend, config.Backfill)
+	s.mux.Handle("/xrpc/", queries)
+	s.mountFollowing(queries)
+	if config.AdminApart {
+		s.admin = admin.Mount(s.mountAdminPort(), config.Config, s.survey)
+	} else {
+		s.admin = admin.Mount(s.mux, config.Config, s.survey)
+	}
+	return s
+}
+
+// newServer has the feeds and the probes.
+func newServer(config Config) *Server {
+	s := &Server{config: config, mux: http.NewServeMux()}
 	s.mux.HandleFunc("GET /{$}", s.welcome)
 	s.mux.HandleFunc("GET /_health", s.health)
 	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))
 	s.mux.Handle("/xrpc/com.atproto.sync.subscribeRepos", port.Feed(s.feed((*edge.Edge).ServeHTTP)))
 	s.mux.Handle("/subscribe", port.Feed(s.feed((*edge.Edge).ServeRecords)))
 	s.mux.Handle("/xrpc/"+jetstream.Method, port.Feed(s.feed((*edge.Edge).ServeRecordsV2)))
-	public.Mount(s.mux, config.Backend, config.Backfill)
 	s.mountProbes(s.mux)
-	if config.AdminApart {
-		s.admin = admin.Mount(s.mountAdminPort(), config.Config, s.survey)
-	} else {
-		s.admin = admin.Mount(s.mux, config.Config, s.survey)
-	}
 	return s
 }
 

@@ -33,6 +33,9 @@ type serveCommand struct {
 	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: an eighth of --memory, up to 384MiB."`
 	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, only the cluster commands work, with the cluster secret."`
 
+	Follow        string `group:"Follower" required:"" xor:"source" placeholder:"URL" help:"Be an edge outside the cluster, which reads the relay or the follower at this public address."`
+	FollowKeyFile string `group:"Follower" type:"existingfile" placeholder:"FILE" help:"Read its key here. The origin makes one with keys add NAME --follow."`
+
 	Roles                     string `group:"Cluster" default:"ingest,store,sequencer,edge" help:"What this node does."`
 	ClusterSecretFile         string `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Read the cluster secret here, not from DRIFTWOOD_CLUSTER_SECRET."`
 	PreviousClusterSecretFile string `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"While rotating the secret, read the old one here, not from DRIFTWOOD_PREVIOUS_CLUSTER_SECRET."`
@@ -55,7 +58,9 @@ func (c *serveCommand) Run(ctx context.Context, app *kong.Context, version Versi
 	if err := tuneRuntime(c.Memory, c.EdgeCache); err != nil {
 		return err
 	}
-	if c.ClusterListen != "" { // a lone node's events meet one collector, and have time to spare
+	if c.Follow != "" {
+		return c.runFollower(ctx, app, config, hangUps)
+	} else if c.ClusterListen != "" { // a lone node's events meet one collector, and have time to spare
 		go spaceCollections(ctx)
 	}
 	if err = c.runNode(ctx, &config, hangUps); errors.As(err, new(node.MisnumberedError)) && ctx.Err() == nil {
@@ -70,14 +75,18 @@ func (c *serveCommand) runNode(ctx context.Context, config *node.Config, hangUps
 	if err != nil {
 		return err
 	}
+	return runWithReloads(ctx, n.Run, hangUps, func() { c.reload(n, config) })
+}
+
+func runWithReloads(ctx context.Context, run func(context.Context) error, hangUps HangUps, reload func()) error {
 	ended := make(chan error)
-	go func() { ended <- n.Run(ctx) }()
+	go func() { ended <- run(ctx) }()
 	for {
 		select {
 		case err := <-ended:
 			return err
 		case <-hangUps:
-			c.reload(n, config)
+			reload()
 		}
 	}
 }
@@ -90,6 +99,10 @@ func (c *serveCommand) config(version Version) (config node.Config, err error) {
 		config.TrustedProxies = append(config.TrustedProxies, p.Prefix)
 	}
 	switch {
+	case (c.Follow == "") != (c.FollowKeyFile == ""):
+		return config, errors.New("--follow and --follow-key-file need each other")
+	case c.Follow != "" && c.ClusterListen != "":
+		return config, errors.New("a follower is outside the cluster: give --follow or --cluster-listen, not both")
 	case c.SweepInterval != 0 && c.SweepInterval < time.Second:
 		return config, errors.New("--sweep-interval must be 0, or at least 1s")
 	case c.BackupEvery != 0 && c.BackupEvery < time.Second:

@@ -57,12 +57,23 @@ func (c conditions) first(effects ...effect) error {
 	return nil
 }
 
-// Health returns an error while the node cannot do its work, and a warning while it does so with a caveat.
-func (n *Node) Health() (warning string, err error) {
-	c := n.conditions()
+func (c conditions) health() (warning string, err error) {
 	if err = c.first(unfit, broken); err == nil && len(c) > 0 {
 		warning = c[0].why.Error()
 	}
+	return warning, err
+}
+
+func (c conditions) readiness(feed bool) error {
+	if err := c.first(unfit); err != nil || !feed {
+		return err
+	}
+	return c.first(stalled)
+}
+
+// Health returns an error while the node cannot do its work, and a warning while it does so with a caveat.
+func (n *Node) Health() (warning string, err error) {
+	warning, err = n.conditions().health()
 	// No other condition may hide this one, since it is the only notice before events are deleted.
 	switch reply, _ := n.control.LastReply(); {
 	case reply.RetentionWarning == "":
@@ -77,11 +88,7 @@ func (n *Node) Health() (warning string, err error) {
 // Readiness returns why consumers would do better on another node or, with feed, on another relay.
 func (n *Node) Readiness(feed bool) error {
 	n.lastProbed.Store(new(time.Now()))
-	c := n.conditions()
-	if err := c.first(unfit); err != nil || !feed {
-		return err
-	}
-	return c.first(stalled)
+	return n.conditions().readiness(feed)
 }
 
 func (n *Node) conditions() (c conditions) {

@@ -29,7 +29,7 @@ type Config struct {
 	// takes about 80 bytes a record on three stores. Turn it on if your consumers are apps (journal/kept-records.md).
 	KeepRecords model.KeepWish `placeholder:"all|none|NSID,..." help:"Fetch and keep every record of these collections, for backfills. Prefixes such as app.bsky.graph.* count. Only none drops what is kept."`
 
-	DirectoryURLs []string `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
+	DirectoryURLs []string `group:"Directory and hosts" name:"plc-url" required:"" xor:"source" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
 	FeedURLs      []string `group:"Directory and hosts" name:"plc-feed-url" placeholder:"URL" help:"Follow the change feed here, and use --plc-url only for lookups. Any further ones stand in for it, in order."`
 	// On, the import reads 92,000 operations a second or more, not one page. The public directory forbids
 	// that, so it is for your own servers only (journal/directory-limits.md, directory-feed.md).

@@ -8,10 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -57,9 +55,9 @@ func (n *Node) Run(ctx context.Context) error {
 
 	// Stages stop in this order: each needs the ones after it.
 	front, intake, core := newStage(fail), newStage(fail), newStage(fail)
-	front.start(n.serveHTTP)
+	front.start(n.servePublic(n.api))
 	front.start(n.serveOperators)
-	core.start(n.serveMetrics)
+	core.start(n.serveMetrics(n.api.Monitoring()))
 	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr, "signatures", sig.Backend())
 	if err := n.refuseOldCluster(ctx); err != nil {
 		fail(err)
@@ -151,9 +149,4 @@ func (n *Node) handOver() {
 			n.Log.Warn("stopping as leader", "problem", err)
 		}
 	}
-}
-
-func (n *Node) serveHTTP(ctx context.Context) error {
-	server, listener := port.New(n.public, port.Config{Handler: n.api, TLS: n.Certificate.TLS(), Requests: files.Shares().Requests, Consumers: n.consumerSlots, Log: n.Log})
-	return serveUntil(ctx, server, listener)
 }

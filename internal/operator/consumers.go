@@ -16,6 +16,7 @@ type consumerCommands struct {
 	Disconnect consumersDisconnect `cmd:"" help:"Close the connections from some addresses, on every node. They may come back."`
 	Ban        someAddresses       `cmd:"" route:"/admin/consumers/ban" field:"address" done:"banned" help:"Refuse the feeds, backfills and queries to some addresses, on every node."`
 	Unban      someAddresses       `cmd:"" route:"/admin/consumers/unban" field:"address" done:"unbanned" help:"Lift bans."`
+	Followers  consumersFollowers  `cmd:"" help:"List the followers that may hold copies, and how many redactions each has confirmed."`
 	Bans       nameList            `cmd:"" route:"/admin/consumers/bans" field:"addresses" help:"List the banned addresses."`
 }
 

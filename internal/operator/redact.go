@@ -59,6 +59,7 @@ func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.
 		}
 		last = total.Redaction
 	}
+	defer c.nameUnconfirmed(ctx, last)
 	if f.NoWait {
 		return nil
 	}

@@ -31,6 +31,8 @@ type Node struct {
 	Listen, ClusterAddr string
 	// Join is empty for a node that runs alone.
 	Join []string
+	// Follows is the URL of a follower's origin.
+	Follows string
 	// Env is for the node and for commands aimed at it. A later entry overrides an earlier one.
 	Env []string
 	// Flags are for each start.
@@ -82,7 +84,9 @@ func (n *Node) Reboot(t *testing.T) {
 // ServeArgs returns the node's command line. A flag in extra overrides the node's own.
 func (n *Node) ServeArgs(extra ...string) []string {
 	args := []string{"serve", "--data", n.Data, "--listen", n.Listen, "--plc-url", n.Directory, "--allow-private-hosts"}
-	if len(n.Join) > 0 {
+	if n.Follows != "" {
+		args = []string{"serve", "--data", n.Data, "--listen", n.Listen, "--follow", n.Follows, "--follow-key-file", n.KeyFile()}
+	} else if len(n.Join) > 0 {
 		args = append(args, "--cluster-listen", n.ClusterAddr, "--join", strings.Join(n.Join, ","))
 	}
 	return slices.Concat(args, n.Flags, extra)

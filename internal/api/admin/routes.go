@@ -29,6 +29,7 @@ func (a *api) routes() map[model.OperatorRole]map[string]func(*web.Call) any {
 			"GET /admin/cluster/wait":        func(*web.Call) any { return wire.Wait(a.Operator.Wait()) },
 			"GET /admin/consumers":           a.consumers,
 			"GET /admin/consumers/bans":      consumerBans,
+			"GET /admin/consumers/followers": listFollowers,
 			"GET /admin/consumers/list":      a.everyConsumer,
 			"GET /admin/explain":             a.explain,
 			"GET /admin/hosts":               listHosts,

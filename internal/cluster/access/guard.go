@@ -43,6 +43,9 @@ func (g *Gate) Guard(use Use, next http.Handler) http.Handler {
 	})
 }
 
+// ChargeAsLive is for an admitted request whose answer is part of the live feed. No quota of history ends that.
+func ChargeAsLive(r *http.Request) { r.Context().Value(meterKey{}).(*meter).cost = model.LiveBytes }
+
 // unblockAtEnd frees a write whose client has stopped reading. The writer may not be used once stop has returned.
 func unblockAtEnd(p *Pass, w http.ResponseWriter) (stop func()) {
 	done := make(chan struct{})
@@ -94,7 +97,7 @@ func (m *meter) Write(data []byte) (int, error) {
 		return 0, m.refusal
 	}
 	refusal := m.pass.Refusal()
-	if m.pass.Bytes() > 0 && m.pass.Use != Static {
+	if m.pass.Bytes() > 0 && m.pass.Use != Static && m.cost != model.LiveBytes {
 		refusal = cmp.Or(refusal, m.pass.CheckHistory())
 	}
 	if refusal != nil {

@@ -1,9 +1,9 @@
 package control
 
 import (
-	"fmt"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"

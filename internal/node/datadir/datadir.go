@@ -29,7 +29,6 @@ import (
 const (
 	recordName = "node.json"
 	lockName   = "lock"
-	draftName  = recordName + volume.DraftSuffix
 )
 
 // SequencerFolder holds the sequencer's log and state.
@@ -93,17 +92,9 @@ func Exists(path string) bool {
 
 // Open claims the folder at path, and makes it a new node's if it is empty or missing.
 func Open(path string) (*Dir, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, fmt.Errorf("cannot create the data folder: %w; choose another with --data", err)
-	}
-	if err := refuseForeign(path); err != nil {
+	lock, err := claim(path, recordName)
+	if err != nil {
 		return nil, err
-	}
-	lock, err := vfs.Default.Lock(filepath.Join(path, lockName))
-	if errors.As(err, new(*fs.PathError)) {
-		return nil, fmt.Errorf("cannot write to the data folder: %w; change its owner, or choose another with --data", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("another driftwood is using %s: stop it, or choose another folder with --data", path)
 	}
 	d := &Dir{path: path, lock: lock}
 	if err := d.read(); err != nil {
@@ -112,16 +103,37 @@ func Open(path string) (*Dir, error) {
 	return d, nil
 }
 
-func refuseForeign(path string) error {
-	if Exists(path) {
-		return nil
+// claim locks a folder that has such a record, or nothing.
+func claim(path, record string) (io.Closer, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot create the data folder: %w; choose another with --data", err)
+	}
+	if err := refuseForeign(path, record); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(path, lockName))
+	if errors.As(err, new(*fs.PathError)) {
+		return nil, fmt.Errorf("cannot write to the data folder: %w; change its owner, or choose another with --data", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("another driftwood is using %s: stop it, or choose another folder with --data", path)
+	}
+	return lock, nil
+}
+
+func refuseForeign(path, record string) error {
+	for name, owner := range map[string]string{recordName: "node", followerName: "follower"} {
+		if _, err := os.Stat(filepath.Join(path, name)); err == nil && name == record {
+			return nil
+		} else if err == nil {
+			return fmt.Errorf("%s is a %s's folder: give --data an empty or new one", path, owner)
+		}
 	}
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
 		name := entry.Name()
-		ownDisk := name == SequencerFolder && refuseForeign(filepath.Join(path, name)) == nil
-		if !ownDisk && !strings.HasPrefix(name, ".") && !slices.Contains([]string{lockName, draftName, "lost+found"}, name) {
-			return fmt.Errorf("%s holds %q but no %s, so it is not a driftwood data folder: give --data an empty or new folder", path, name, recordName)
+		ownDisk := name == SequencerFolder && refuseForeign(filepath.Join(path, name), record) == nil
+		if !ownDisk && !strings.HasPrefix(name, ".") && !slices.Contains([]string{lockName, record + volume.DraftSuffix, "lost+found"}, name) {
+			return fmt.Errorf("%s holds %q but no %s, so it is not a driftwood data folder: give --data an empty or new folder", path, name, record)
 		}
 	}
 	return err

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 func TestRecordOutlivesACrashInItsNextSave(t *testing.T) {
@@ -17,7 +19,7 @@ func TestRecordOutlivesACrashInItsNextSave(t *testing.T) {
 	_, err = Open(path)
 	require.ErrorContains(t, err, "another driftwood is using")
 	require.NoError(t, first.Close())
-	require.NoError(t, os.WriteFile(first.Path(draftName), []byte(`{"form`), 0o600))
+	require.NoError(t, os.WriteFile(first.Path(recordName+volume.DraftSuffix), []byte(`{"form`), 0o600))
 
 	second, err := Open(path)
 	require.NoError(t, err)

@@ -56,6 +56,8 @@ func (s *Service) handleReplayCalls() {
 	d := s.replaysDesk()
 	control.HandleOrder(s.Net, handler(d, (*replays).readOrder))
 	serve(d.current(), control.ConfirmBounds, (*replays).confirmBounds)
+	serve(d.current(), control.RenewFollowers, (*replays).renewFollowers)
+	serve(d.current(), control.ListFollowers, (*replays).listFollowers)
 	serveQuery(d.current(), control.QuietThrough, func(asked *model.QuietSpan) (model.Seq, error) {
 		return s.state.Quiet.Through(asked.Filter, asked.From), nil
 	})

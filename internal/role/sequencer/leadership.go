@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/followers"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/billing"
 	"driftwood.example/driftwood/internal/role/sequencer/crawling"
@@ -120,7 +121,7 @@ func (s *Service) addServingJobs(o *leadership) {
 	o.upkeep.Stores = o.stores
 	o.keeping = &keeping.Leader{Term: o.Term, Upkeep: o.upkeep, Stay: o.stay, Listed: &o.listed}
 	o.billing = billing.New(o.Term)
-	o.replays = &replays{Term: o.Term, upkeep: o.upkeep, accounts: o.identities.DescribeAccounts}
+	o.replays = &replays{Term: o.Term, upkeep: o.upkeep, accounts: o.identities.DescribeAccounts, followers: followers.NewRegister(time.Now())}
 	o.backups = &backups{Term: o.Term, every: s.BackupEvery, rewriteAfter: s.RewriteAfter}
 	o.beats = &beats{o: o, first: time.Now()}
 }

@@ -2,8 +2,10 @@ package sequencer
 
 import (
 	"context"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/followers"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/leading"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -15,6 +17,7 @@ type replays struct {
 	*leading.Term
 	upkeep      *upkeep.Leader
 	accounts    func(context.Context, *[]string) (*[]model.Account, error)
+	followers   *followers.Register
 	provisional bool // the jump is yet to come
 }
 
@@ -23,6 +26,17 @@ func (p *replays) confirmBounds(context.Context, *control.None) (*control.Bounds
 	unshown, err := p.State.UnshownAt(bounds.Trimmed)
 	bounds.Unshown, bounds.Provisional = unshown, p.provisional
 	return &bounds, err
+}
+
+func (p *replays) renewFollowers(ctx context.Context, heard *[]control.Follower) (*control.Bounds, error) {
+	if err := p.followers.Note(time.Now(), *heard); err != nil {
+		return nil, err
+	}
+	return p.confirmBounds(ctx, nil)
+}
+
+func (p *replays) listFollowers(context.Context, *control.None) (*control.FollowerList, error) {
+	return new(p.followers.List(time.Now())), nil
 }
 
 // readOrder keeps a hole in the order from passing for a jump.
@@ -51,7 +65,7 @@ func (s *Service) serveOnlyReplays(term *leading.Term) {
 		accounts, err := s.state.Accounts(*dids)
 		return &accounts, err
 	}
-	s.onlyReplays.Store(&replays{Term: term, upkeep: s.newUpkeep(term), accounts: stored, provisional: true})
+	s.onlyReplays.Store(&replays{Term: term, upkeep: s.newUpkeep(term), accounts: stored, followers: followers.NewRegister(time.Now()), provisional: true})
 	<-term.Ctx.Done()
 	s.onlyReplays.Store(nil)
 	term.AwaitCalls()

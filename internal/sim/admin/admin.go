@@ -97,6 +97,16 @@ func (n Node) SkipRecovery(ctx context.Context) error {
 	return err
 }
 
+// AddFollowersKey returns the secret of a new key that allows following.
+func (n Node) AddFollowersKey(ctx context.Context, name string) (string, error) {
+	answer, err := n.call(ctx, crawlTimeout, http.MethodPost, "/admin/keys/add", fmt.Appendf(nil, `{"name": %q, "follow": true}`, name))
+	var added struct{ Key string }
+	if err == nil {
+		err = json.Unmarshal(answer, &added)
+	}
+	return added.Key, err
+}
+
 // Redact takes an account down, and its events out of the log.
 func (n Node) Redact(ctx context.Context, did string) error { return n.moderate(ctx, "redact", did) }
 

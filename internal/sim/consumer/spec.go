@@ -21,6 +21,8 @@ type Spec struct {
 	Shard frame.Shard
 	// Edge picks the URL to try first, modulo their number.
 	Edge int
+	// Followers is how many of the URLs, the last, are followers'.
+	Followers int
 	// Witness consumers keep every event's fields. Together they hold the history that all others are compared with.
 	Witness bool
 	// RecordsWitness is the one consumer that parses and keeps every message of the records feed.
@@ -43,7 +45,7 @@ func Plan(s *scenario.Scenario) []Spec {
 	for g, group := range groups {
 		count, shards := max(1, group.Count), max(1, group.Shards)
 		for i := range count {
-			spec := Spec{ConsumerGroup: group, Edge: len(specs), Witness: g == witnesses && i < shards, Expected: s.Load.Commits() / shards}
+			spec := Spec{ConsumerGroup: group, Edge: len(specs), Followers: len(s.Relay.Followers), Witness: g == witnesses && i < shards, Expected: s.Load.Commits() / shards}
 			spec.RecordsWitness, spec.Number, spec.Accounts, spec.Seed, spec.LoadSeed = g == recordsWitness && i == 0, i, s.Network.Accounts, s.Seed, s.LoadSeed()
 			spec.Group = cmp.Or(group.Name, fmt.Sprint("group", g))
 			spec.Name = fmt.Sprintf("%s-%d", spec.Group, i)

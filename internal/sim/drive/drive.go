@@ -26,7 +26,8 @@ type Options struct {
 	RelayBinary string
 	// FirstBinary, if set, is what each node runs until it is first restarted.
 	FirstBinary string
-	// Edges are the URLs that consumers read. OtherNodes are only measured. Password is that relay's admin password.
+	// Edges are the URLs that consumers read, with those of the scenario's followers last.
+	// OtherNodes are only measured. Password is that relay's admin password.
 	Edges, OtherNodes []string
 	Password          string
 	// Parts and Consumers hold NAME:PORT of workers that already run. Without them, that work is done on this machine.
@@ -88,7 +89,7 @@ type run struct {
 
 // Run carries out a scenario. An error means that there is no verdict; a relay that breaks its promises gives a report.
 func Run(ctx context.Context, opts Options) (*report.Report, error) {
-	if opts.RelayBinary == "" && len(opts.Scenario.PossibleFaults()) > 0 {
+	if opts.RelayBinary == "" && opts.Scenario.HasFaults() {
 		return nil, errors.New("the scenario has faults, which need a relay that driftsim launches; pass --relay-bin, or --no-faults")
 	}
 	ctx, abort := context.WithCancelCause(ctx)

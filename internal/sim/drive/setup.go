@@ -3,6 +3,7 @@ package drive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -164,14 +165,19 @@ func (r *run) startRelay(ctx context.Context) error {
 			r.say("dashboard: %s/admin/  user admin, password %s  (process %d)", node.URL, cluster.Password, node.Pid)
 		}
 	}
+	r.Edges = append(r.Edges, cluster.Followers()...)
 	return nil
 }
 
 func (r *run) reachRelay(ctx context.Context) error {
 	r.say("relay: waiting for %s, which must use --plc-url %s", r.Edges[0], r.directoryURL())
-	for i, url := range slices.Concat(r.Edges, r.OtherNodes) {
+	edges := len(r.Edges) - len(r.Scenario.Relay.Followers)
+	if edges < 1 {
+		return errors.New("the scenario has followers: list their URLs after those of the edges")
+	}
+	for i, url := range slices.Concat(r.Edges[:edges], r.OtherNodes) {
 		node := admin.Node{URL: url, Password: r.Password}
-		r.nodes = append(r.nodes, launch.Member{Node: node, Edge: i < len(r.Edges), Measure: node.Usage})
+		r.nodes = append(r.nodes, launch.Member{Node: node, Edge: i < edges, Measure: node.Usage})
 	}
 	return r.awaitHealth(ctx)
 }

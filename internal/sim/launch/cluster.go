@@ -59,6 +59,7 @@ type Cluster struct {
 	Pinned bool
 
 	nodes     []*node
+	followers []*node
 	links     links
 	listeners []net.Listener
 	redacts   bool
@@ -136,7 +137,7 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 		env = append(env, c.bucket.env()...)
 	}
 	var rest []int
-	rest, c.Pinned = shareCPUs(c.nodes, opts.Scenario.Relay.Cores(), allowedCPUs())
+	rest, c.Pinned = shareCPUs(slices.Concat(c.nodes, c.followers), opts.Scenario.Relay.Cores(), allowedCPUs())
 	if c.Pinned {
 		if err := pinSelf(rest); err != nil {
 			return err
@@ -159,7 +160,10 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 			return err
 		}
 	}
-	return c.awaitHealth(ctx, startLimit)
+	if err := c.awaitHealth(ctx, startLimit); err != nil {
+		return err
+	}
+	return c.startFollowers(ctx, opts, env)
 }
 
 func (c *Cluster) layOut(opts Options) error {
@@ -194,7 +198,7 @@ func (c *Cluster) layOut(opts Options) error {
 	for i, listener := range c.listeners {
 		go c.links.serve(listener, c.nodes[i])
 	}
-	return nil
+	return c.layOutFollowers(opts, &port)
 }
 
 // freeAddress returns a loopback address on the first free port after *port, and moves *port there.
@@ -291,7 +295,7 @@ func (c *Cluster) Members() []Member {
 // Close kills the nodes. No fault may be under way.
 func (c *Cluster) Close() {
 	c.running.Store(false)
-	for _, n := range c.nodes {
+	for _, n := range slices.Concat(c.followers, c.nodes) {
 		n.busy.Lock()
 		n.kill()
 		n.busy.Unlock()

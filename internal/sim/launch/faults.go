@@ -51,6 +51,9 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 			defer n.child.Load().Pause()()
 			return wait()
 		case scenario.EmptyDisk:
+			if fault.Followers != nil {
+				return inTurn(kill, n.eraseDisk, wait, start)
+			}
 			return inTurn(kill, func() error { return s.noteErased(n) }, n.eraseDisk, wait, start)
 		case scenario.OldDisk:
 			old := &oldDisk{data: n.data, apart: s.redacts}

@@ -82,8 +82,8 @@ func (l *links) join(caller net.Conn, to *node) {
 	opened := time.Now()
 	from := sync.OnceValue(func() *node { return l.callerOf(caller, opened) })
 	go from() // or every link would stand still for it as the first cut began
-	go l.carry(callee, caller, func() (_, _ *node) { return from(), to })
-	l.carry(caller, callee, func() (_, _ *node) { return to, from() })
+	go l.carry(callee, caller, l.zoned, func() (_, _ *node) { return from(), to })
+	l.carry(caller, callee, l.zoned, func() (_, _ *node) { return to, from() })
 }
 
 type packet struct {
@@ -94,7 +94,7 @@ type packet struct {
 }
 
 // carry waits for a connection's ends only when they matter, since finding them takes a read of all the nodes' open files.
-func (l *links) carry(to, from net.Conn, ends func() (from, to *node)) {
+func (l *links) carry(to, from net.Conn, zoned bool, ends func() (from, to *node)) {
 	packets, window := make(chan packet, longWay), make(chan struct{}, inFlight)
 	defer close(packets)
 	go func() {
@@ -115,7 +115,7 @@ func (l *links) carry(to, from net.Conn, ends func() (from, to *node)) {
 		cuts := l.cuts
 		l.mu.Unlock()
 		p := packet{bytes.Clone(buffer[:n]), time.Now(), true}
-		if l.zoned || len(cuts) > 0 {
+		if zoned || len(cuts) > 0 {
 			sender, receiver := ends()
 			l.route(&p, sender, receiver, cuts)
 		}

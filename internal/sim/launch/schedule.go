@@ -39,7 +39,7 @@ type Strike struct {
 // RunFaults carries out the scenario's faults, with time zero at start, and returns once the relay has recovered from the last.
 // It calls began and ended for each, from any goroutine.
 func (c *Cluster) RunFaults(ctx context.Context, s *scenario.Scenario, start time.Time, began, ended func(Strike)) error {
-	if len(s.PossibleFaults()) == 0 {
+	if !s.HasFaults() {
 		return nil
 	}
 	group, striking := errgroup.WithContext(ctx)
@@ -69,8 +69,11 @@ func (c *Cluster) RunFaults(ctx context.Context, s *scenario.Scenario, start tim
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := c.awaitRecovery(ctx, true); err != nil || c.lastZone == "" {
+	if err := c.awaitRecovery(ctx, true); err != nil {
 		return err
+	}
+	if err := eachNode(c.followers, func(n *node) error { return n.awaitFollowing(ctx) }); err != nil || c.lastZone == "" {
+		return blameRelay(err)
 	}
 	return c.awaitSurvivable(ctx, s.Relay.Zones()...)
 }
@@ -179,7 +182,7 @@ func (s striker) strike(ctx context.Context, fault scenario.Fault) error {
 	if fault.Zone != "" {
 		s.zoneTurn.Lock()
 		defer s.zoneTurn.Unlock()
-	} else if fault.Kind.Destroys() {
+	} else if fault.Kind.Destroys() && fault.Followers == nil {
 		if err := s.awaitRecovery(ctx, true); err != nil {
 			return err
 		}
@@ -200,7 +203,8 @@ func (s striker) strike(ctx context.Context, fault scenario.Fault) error {
 		}
 	}
 	who := strings.Join(names, ",")
-	if len(victims) == len(s.nodes) {
+	whole := len(victims) == len(s.nodes) && fault.Followers == nil
+	if whole {
 		who = scenario.AllNodes
 	} else if fault.Zone != "" {
 		who = "zone " + victims[0].group.Zone
@@ -209,7 +213,7 @@ func (s striker) strike(ctx context.Context, fault scenario.Fault) error {
 		who += " (leader)"
 	}
 	stops := fault.Kind == scenario.Kill || fault.Kind == scenario.Stop || fault.Kind == scenario.Pause || fault.Kind == scenario.FullDisk
-	strike := Strike{What: string(fault.Kind) + " " + who, From: time.Now(), Outage: stops && len(victims) == len(s.nodes)}
+	strike := Strike{What: string(fault.Kind) + " " + who, From: time.Now(), Outage: stops && whole}
 	s.began(strike)
 	err = s.inflict(ctx, fault, victims)
 	strike.To = time.Now()
@@ -221,8 +225,13 @@ func (s striker) strike(ctx context.Context, fault scenario.Fault) error {
 }
 
 // victims returns nodes in the cluster's order, which is the order in which they are locked.
-func (s striker) victims(ctx context.Context, fault scenario.Fault) ([]*node, error) {
-	if fault.Zone != "" {
+func (s striker) victims(ctx context.Context, fault scenario.Fault) (victims []*node, _ error) {
+	for _, number := range fault.Followers {
+		victims = append(victims, s.followers[number])
+	}
+	if victims != nil {
+		return victims, nil
+	} else if fault.Zone != "" {
 		return s.zone(ctx, fault.Zone)
 	}
 	if number, err := strconv.Atoi(fault.Target); err == nil {
@@ -232,7 +241,7 @@ func (s striker) victims(ctx context.Context, fault scenario.Fault) ([]*node, er
 	switch {
 	case fault.Target == scenario.AllNodes || fault.Kind == scenario.RollingRestart || len(s.nodes) == 1:
 		return s.nodes, nil
-	case fault.Target == scenario.Leader || fault.Target == scenario.Follower:
+	case fault.Target == scenario.Leader || fault.Target == scenario.NotLeader:
 		leader, err := s.leader(ctx)
 		if err != nil {
 			return nil, err

@@ -55,10 +55,10 @@ func (k FaultKind) Destroys() bool { return k == OldDisk || k == EmptyDisk || k 
 
 // Targets of a fault, besides a node's number and a role.
 const (
-	Leader   = "leader"
-	Follower = "follower"
-	AnyNode  = "any"
-	AllNodes = "all"
+	Leader    = "leader"
+	NotLeader = "follower" // in Raft's sense: another sequencer than the leader
+	AnyNode   = "any"
+	AllNodes  = "all"
 )
 
 // AnotherZone, as a fault's zone, is any with a store but the last that was struck.
@@ -73,6 +73,8 @@ type Fault struct {
 	For    time.Duration `yaml:"for"`
 	// Zone takes the place of Target: a zone's name, leader or another. All its nodes are struck at once.
 	Zone string `yaml:"zone"`
+	// Followers takes the place of Target too: the numbers of some in relay.followers.
+	Followers []int `yaml:"followers"`
 	// By is how far a clock jumps, which may be negative, or how much a round trip grows.
 	By time.Duration `yaml:"by"`
 	// Rate is the bytes a second that a narrow link carries each way. Zero means 100 Mbit/s.
@@ -110,11 +112,16 @@ func (r RandomFaults) Drawable() []FaultKind {
 	return r.Kinds
 }
 
-// PossibleFaults returns the kinds of fault that the run can meet.
+// HasFaults reports whether anything is struck.
+func (r Run) HasFaults() bool { return len(r.Faults)+len(r.RandomFaults.Drawable()) > 0 }
+
+// PossibleFaults returns the kinds of fault that the cluster can meet.
 func (r Run) PossibleFaults() []FaultKind {
 	kinds := slices.Clone(r.RandomFaults.Drawable())
 	for _, fault := range r.Faults {
-		kinds = append(kinds, fault.Kind)
+		if fault.Followers == nil {
+			kinds = append(kinds, fault.Kind)
+		}
 	}
 	return kinds
 }
@@ -164,7 +171,7 @@ func (f Fault) validate(name string, nodes int, length time.Duration) error {
 	if number, err := strconv.Atoi(f.Target); err == nil {
 		errs = append(errs, within(name+"target", number, 0, nodes-1))
 	} else if f.Target != "" {
-		errs = append(errs, oneOf(name+"target", f.Target, append([]string{Leader, Follower, AnyNode, AllNodes}, Roles...)))
+		errs = append(errs, oneOf(name+"target", f.Target, append([]string{Leader, NotLeader, AnyNode, AllNodes}, Roles...)))
 	}
 	if f.Target == AllNodes && f.Kind.Destroys() {
 		errs = append(errs, fmt.Errorf("%skind %s on all nodes would destroy every copy", name, f.Kind))

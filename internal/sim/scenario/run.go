@@ -26,6 +26,7 @@ type Run struct {
 // Relay says how to launch the relay. For one that already runs, only Retention counts.
 type Relay struct {
 	Nodes     []NodeGroup       `yaml:"nodes"`
+	Followers []Follower        `yaml:"followers"`
 	Retention time.Duration     `yaml:"retention"`
 	Flags     []string          `yaml:"flags"`
 	Env       map[string]string `yaml:"env"`
@@ -88,6 +89,9 @@ func (r Relay) Cores() (cores int) {
 	for _, node := range r.EachNode() {
 		cores += node.Cores
 	}
+	for _, follower := range r.Followers {
+		cores += follower.Cores
+	}
 	return cores
 }
 
@@ -109,6 +113,8 @@ type ConsumerGroup struct {
 	Shards int `yaml:"shards"`
 	// Apart gives the group a process of its own. On several machines all such groups share the last, whose link can be slowed.
 	Apart bool `yaml:"apart"`
+	// On keeps them to the cluster's edges, or to the followers.
+	On string `yaml:"on"`
 	// Join is when the consumers connect, from the start of the load.
 	Join time.Duration `yaml:"join"`
 	// Cursor is where they start. Behind starts them at the event of that long before Join, and Spread spaces them evenly up to it.
@@ -199,7 +205,7 @@ func (s *Scenario) validateRun() error {
 	for i, group := range s.Consumers {
 		errs = append(errs, group.validate(fmt.Sprintf("consumers[%d].", i)))
 	}
-	errs = append(errs, s.validateFeeds(), s.Machines.validate())
+	errs = append(errs, s.validateFeeds(), s.validateFollowers(), s.Machines.validate())
 	if err := s.Relay.validate(); err != nil {
 		return errors.Join(append(errs, err)...)
 	}

@@ -30,8 +30,9 @@ const (
 
 // World is a relay among the simulator's hosts and consumers.
 type World struct {
-	Scenario *scenario.Scenario
-	Nodes    []*harness.Node
+	Scenario  *scenario.Scenario
+	Nodes     []*harness.Node
+	Followers []*harness.Node
 	// Directory and Hosts are addresses, for Cut and its like.
 	Directory string
 	Hosts     []string
@@ -67,6 +68,10 @@ func Run(t *testing.T, yaml string, story func(*World)) *report.Report {
 		} else {
 			options.OtherNodes = append(options.OtherNodes, l.Nodes[i].URL)
 		}
+	}
+
+	for _, f := range l.Followers {
+		options.Edges = append(options.Edges, f.URL)
 	}
 
 	began, told, judged := make(chan struct{}), make(chan struct{}), make(chan struct{})
@@ -138,7 +143,19 @@ func layOut(t *testing.T, s *scenario.Scenario) *World {
 			n.Join = join
 		}
 	}
+	for _, f := range s.Relay.Followers {
+		l.Followers = append(l.Followers, harness.NewFollower(t, l.parentOf(f)))
+		l.Followers[len(l.Followers)-1].Flags = f.Flags
+	}
 	return l
+}
+
+// parentOf is the first edge for a follower of the cluster.
+func (l *World) parentOf(f scenario.Follower) *harness.Node {
+	if f.Behind != nil {
+		return l.Followers[*f.Behind]
+	}
+	return l.Nodes[slices.IndexFunc(l.Scenario.Relay.EachNode(), func(g scenario.NodeGroup) bool { return g.Has("edge") })]
 }
 
 // MendLinks gives the links between zones the scenario's round trips.
@@ -160,6 +177,12 @@ func (l *World) found(t *testing.T) {
 	l.MendLinks(t)
 	if first := slices.IndexFunc(l.Nodes, func(n *harness.Node) bool { return slices.Contains(n.Join, n.ClusterAddr) }); first >= 0 {
 		harness.Await(t, func() error { _, err := l.Nodes[first].Try(t, "cluster", "init"); return err })
+	}
+	for i, f := range l.Scenario.Relay.Followers {
+		harness.AwaitHealth(t, l.Nodes...)
+		l.Followers[i].GetKey(t, l.Nodes[0], fmt.Sprint("follower", i))
+		l.Followers[i].Start(t)
+		harness.SetLinks(t, kernel.Link{Delay: f.RoundTrip / 2}, harness.Addresses(l.Followers[i]), harness.Addresses(l.parentOf(f)))
 	}
 }
 

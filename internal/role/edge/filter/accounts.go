@@ -21,6 +21,13 @@ func Split(sum [sha256.Size]byte) (key uint32, _ Fingerprint) {
 	return binary.BigEndian.Uint32(sum[:]), Fingerprint(binary.BigEndian.Uint64(sum[4:]))
 }
 
+// Account is a DID's Hash.
+type Account struct {
+	_           struct{} `cbor:",toarray"`
+	Key         uint32
+	Fingerprint Fingerprint
+}
+
 // Accounts is a set of DIDs. Each is kept as its shard key, which a block shows without being read, and its
 // fingerprint. That takes 12 bytes, where the text would take 48. The zero value is empty.
 type Accounts struct {
@@ -38,24 +45,25 @@ func newAccounts(dids []string, noun string) (set Accounts, _ error) {
 	if len(dids) > MaxDIDs {
 		return set, fmt.Errorf("the filter has %d %s, over the limit of %d", len(dids), noun, MaxDIDs)
 	}
-	type account struct {
-		key         uint32
-		fingerprint Fingerprint
-	}
-	accounts := make([]account, len(dids))
+	accounts := make([]Account, len(dids))
 	for i, did := range dids {
 		if _, err := syntax.ParseDID(did); err != nil {
 			return set, fmt.Errorf("the filter takes one DID in each entry of its %s, but has %.100q", noun, did)
 		}
-		accounts[i].key, accounts[i].fingerprint = Hash([]byte(did))
+		accounts[i].Key, accounts[i].Fingerprint = Hash([]byte(did))
 	}
-	slices.SortFunc(accounts, func(a, b account) int { return cmp.Compare(a.key, b.key) })
-	set = Accounts{make([]uint32, len(dids)), make([]Fingerprint, len(dids)), make([]uint64, len(dids)/4+leastSieve)}
+	return setOf(accounts), nil
+}
+
+// setOf sorts its list.
+func setOf(accounts []Account) Accounts {
+	slices.SortFunc(accounts, func(a, b Account) int { return cmp.Compare(a.Key, b.Key) })
+	set := Accounts{make([]uint32, len(accounts)), make([]Fingerprint, len(accounts)), make([]uint64, len(accounts)/4+leastSieve)}
 	for i, a := range accounts {
-		set.keys[i], set.fingerprints[i] = a.key, a.fingerprint
-		set.sieve[set.sieveWord(a.key)] |= sieveBits(a.key)
+		set.keys[i], set.fingerprints[i] = a.Key, a.Fingerprint
+		set.sieve[set.sieveWord(a.Key)] |= sieveBits(a.Key)
 	}
-	return set, nil
+	return set
 }
 
 func (a *Accounts) sieveWord(key uint32) uint64 { return uint64(key) * uint64(len(a.sieve)) >> 32 }

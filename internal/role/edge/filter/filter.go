@@ -132,6 +132,11 @@ func (f *Filter) WantsAll() bool {
 	return f.DIDs() == 0 && f.subjects.Len() == 0 && f.Collections() == 0 && f.maxSize == 0 && f.kinds == nil
 }
 
+// Narrow reports whether the segments' guides know what the filter asks.
+func (f *Filter) Narrow() bool {
+	return f.DIDs() > 0 || f.subjects.Len() > 0 || f.Collections() > 0 || f.NamesKinds()
+}
+
 // MayWantKey reports false if no wanted account has the shard key.
 func (f *Filter) MayWantKey(key uint32) bool { return f.DIDs() == 0 || f.authors.HasKey(key) }
 

@@ -7,14 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/filter"
-	"driftwood.example/driftwood/internal/role/edge/render"
 )
-
-// isNarrow reports whether guides know what the filter asks.
-func isNarrow(want render.Want) bool {
-	f := want.Filter
-	return f.DIDs() > 0 || want.Form.Records && (f.Subjects().Len() > 0 || f.Collections() > 0 || f.NamesKinds())
-}
 
 // search is what a round asks of the guides. It goes by the filter's accounts if that names any, else by its subjects, and else by its collections.
 type search struct {

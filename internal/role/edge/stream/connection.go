@@ -53,7 +53,7 @@ var errUnreadable = errors.New("this node cannot read the log")
 // Unreadable is the reason under which that is counted.
 const Unreadable = "Unreadable"
 
-var errUnsettled = errors.New("the relay has restarted, and cannot yet tell whether it has lost the events at this cursor: try again with the same one")
+var errUnsettled = errors.New("the relay has restarted or is out of reach, so this node cannot yet tell whether it has the events at this cursor: try again with the same one")
 
 // Open upgrades a request. It returns no consumer if that is refused, or has been answered already.
 func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, pass *access.Pass, bounds control.Bounds) (*Consumer, *admit.Refusal) {

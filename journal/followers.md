@@ -1,0 +1,51 @@
+# Followers
+
+A second site needed the cluster secret, with which it could ban consumers and take a backup. A *follower* is an edge outside the cluster that reads its *origin's* public port with a key. In the code the word has this meaning alone, but for Raft's own term inside `cluster/consensus`.
+
+## What an edge needs
+
+Four things, by a reading of its calls: its standing (bounds, bans, halts, a history's id); confirmed bounds for each new consumer; the live feed; and history, with the search by time.
+
+| Option | Why not, or why |
+|---|---|
+| Read `subscribeRepos`, as rainbow does | It has no event times, no asides and no pieces, so the records feeds would differ. It tells of no redaction |
+| Let a key open some calls between nodes | The order log and the extents hold what no consumer may see: refused events, and redacted ones until they are erased. Every change between nodes would become a public one |
+| The `rpc` package over a WebSocket, with its own handlers | Least code for the calls, but it puts the cluster's framing before strangers, and one admission could not charge each read |
+| A second implementation of the feeds | Each filter, cursor rule and notice twice |
+| **Seven calls over HTTP, behind the edge's two seams** | Chosen |
+
+The seams are these. `assemble.Source` gives blocks, from the stores or from the origin. And the edge keeps its ordinary `control.Client`, whose leader is a deputy in the same process that answers from the origin's last word. So cursors, filters, compression, the cache, its files and the admission have no second version, and the edge asks in five places whether it is on a follower.
+
+## One word
+
+A first design pushed the standing on the live stream. Then a paused follower would wake to an old word and take it for new, a chain would need each word's age, and two followers behind one balancer could keep each other fresh for ever.
+
+Instead the follower asks four times a second, and at each new consumer. A word is `ConfirmBounds` at the leader, which a follower in between must pass on. So a word is always younger than its request, the lease of five minutes runs from that request, and a loop only times out.
+
+With no word within a second, a consumer is judged by the last bounds, marked provisional. The edge already puts off a cursor beyond such bounds with a 503, so there is no false `FutureCursor`.
+
+## One rule for all that goes back
+
+A restore, older disks and a new relay at the same address all begin another `model.History`. Each can renumber the redactions, so even copies below the jump may be wrong. Telling the harmless jumps from the others would save one reconnect, after a reboot of all voters. So on any change of history, at the end of the lease and when its key is refused, the follower *starts over*: it closes its consumers, and drops the edge with all its copies. Every read names the history, so a balancer cannot join two.
+
+## Copies and redactions
+
+Recent history is the edge's files of renderings, which now take frames too. They have no names, so nothing outlasts the process, and a follower that was down through a redaction has nothing to erase. The price is that a restart empties them. Files that last would need an index, a check at each start and a lease that a wrong clock cannot stretch.
+
+The origin's erasure waits for no follower. An edge voids every block from before an *erased* redaction, which would empty a follower's disk each time. So the deputy says that none since its first word is erased, and the edge goes on telling blocks apart by account.
+
+The leader notes each follower before it confirms its word, in memory. A new leader cannot know those that were cut off before its term, so for five minutes `redact` also names each follower's key that it has not heard of. A row in the state would be exact for shared keys too, but a restore loses it, and a read-only key would then write to the log.
+
+## History
+
+| Question | Choice |
+|---|---|
+| Who divides it | The follower, at multiples of 512 seqs, so it reads ahead with no round trip for a plan. The origin may end an answer elsewhere: at 8 MB, at a loss, or past a hole |
+| A narrow filter | Its hashes go to the origin, whose guides pick the events. A scan would move days of the whole feed for ten accounts |
+| A time cursor | A mark for each 100 ms of the live feed answers it locally, so a returning crowd costs the origin nothing, and is served during a cut |
+| A long cut | Over 65,536 events behind, the live feed goes on at the head, and the gap is history. One stream that caught up would keep new consumers waiting for minutes |
+| Quiet filters | The follower asks for the origin's spans, and adds none: a forged one would make the origin skip events in silence |
+
+## Keys
+
+The origin's bans, plans and hashes of keys hold on a follower, so it is no way round a private relay. It counts quotas by itself, and all that it fetches is charged to its own key. To pass a consumer's key on would make quotas exact, but strangers would then share the follower's address, or the origin would have to believe the follower about theirs.
