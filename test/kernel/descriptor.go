@@ -29,6 +29,7 @@ type descriptor struct {
 	closing     bool
 	socket      *socket
 	events      []unix.EpollEvent
+	bell        *descriptor // an epoll that watches this one
 }
 
 type waiter struct {
@@ -48,7 +49,7 @@ func (k *Kernel) open(p *Process, s *socket) uintptr {
 
 func (k *Kernel) close(fd uintptr, d *descriptor) {
 	delete(k.files, fd)
-	if d.socket != nil {
+	if d.socket != nil && d.socket.file == d {
 		d.socket.close()
 	}
 }
@@ -75,6 +76,8 @@ func (p *Process) answerForNetwork(c *call) (uintptr, syscall.Errno) {
 	case c.trap == unix.SYS_CLOSE:
 		k.close(c.args[0], d)
 		return 0, 0
+	case c.trap == unix.SYS_FCNTL && c.args[1] == unix.F_DUPFD_CLOEXEC && d.socket != nil: // the copy takes the socket over
+		return k.open(p, d.socket), 0
 	case c.trap == unix.SYS_FCNTL:
 		return unix.O_RDWR | unix.O_NONBLOCK, 0
 	case d.socket != nil:
@@ -89,15 +92,23 @@ func (p *Process) answerForNetwork(c *call) (uintptr, syscall.Errno) {
 	return 0, unix.EINVAL
 }
 
-// watch knows one use of epoll: to hear, once, that a socket is readable.
+// watch knows two uses of epoll: to hear, once, that a socket is readable, and to be woken by another epoll or not.
 func (k *Kernel) watch(epoll, watched *descriptor, event unix.EpollEvent) syscall.Errno {
+	if watched != nil && watched.socket == nil {
+		if watched.bell = nil; event.Events != 0 {
+			watched.bell = epoll
+		}
+		return 0
+	}
 	if watched == nil || event.Events&(unix.EPOLLONESHOT|unix.EPOLLOUT) != unix.EPOLLONESHOT {
 		return unix.EINVAL
 	}
 	s := watched.socket
 	s.onReadable = func() {
 		epoll.events = append(epoll.events, event)
-		signal(epoll.read.wake)
+		if epoll.bell != nil {
+			signal(epoll.bell.read.wake)
+		}
 	}
 	if len(s.inbox) > 0 || s.heardEnd || s.failure != 0 {
 		s.wake()

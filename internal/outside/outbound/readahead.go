@@ -34,6 +34,8 @@ var readAheads = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
 // holds a buffer only while that has unread bytes, and none while it waits.
 type readAheadConn struct {
 	net.Conn
+	// out is Conn, until the socket is taken from the runtime.
+	out         output
 	slots       *semaphore.Weighted
 	quiet, busy *idle.Watcher
 	raw         syscall.RawConn // nil if Conn is not a socket
@@ -50,13 +52,31 @@ type readAheadConn struct {
 	emptied bool
 }
 
+type output interface {
+	io.WriteCloser
+	SetWriteDeadline(time.Time) error
+}
+
 func (client *Client) readAhead(conn net.Conn) *readAheadConn {
-	c := &readAheadConn{Conn: conn, slots: client.readAheads, quiet: &client.Quiet, busy: &client.busy, born: time.Now()}
+	c := &readAheadConn{Conn: conn, out: conn, slots: client.readAheads, quiet: &client.Quiet, busy: &client.busy, born: time.Now()}
 	if socket, ok := conn.(syscall.Conn); ok {
 		c.raw, _ = socket.SyscallConn() // fails only if closed, which Read then reports
 	}
 	return c
 }
+
+// leaveRuntime spares a thread its wake-up for each frame that is left to wait. Nothing else may use the connection meanwhile.
+// If no descriptor is free for that, it goes on as it is.
+func (c *readAheadConn) leaveRuntime() {
+	if conn, ok := c.Conn.(*net.TCPConn); ok {
+		if socket, err := c.busy.Adopt(conn); err == nil {
+			c.out, c.raw = socket, socket.Raw()
+		}
+	}
+}
+
+func (c *readAheadConn) Write(p []byte) (int, error)         { return c.out.Write(p) }
+func (c *readAheadConn) SetWriteDeadline(by time.Time) error { return c.out.SetWriteDeadline(by) }
 
 func (c *readAheadConn) Read(p []byte) (n int, err error) {
 	c.mu.Lock()
@@ -64,7 +84,8 @@ func (c *readAheadConn) Read(p []byte) (n int, err error) {
 	switch {
 	case len(c.unread) > 0:
 		n = c.take(p)
-	case c.raw == nil || len(p) == 0:
+	case len(p) == 0:
+	case c.raw == nil:
 		n, err = c.Conn.Read(p)
 	case c.hasty && c.emptied && c.run < busyRun:
 		c.emptied, err = false, ErrIdle
@@ -166,7 +187,7 @@ func (c *readAheadConn) woken() {
 }
 
 func (c *readAheadConn) Close() error {
-	err := c.Conn.Close() // ends a waiting Read, which frees the lock
+	err := c.out.Close() // ends a waiting Read, which frees the lock
 	if wake := c.wake.Swap(nil); wake != nil {
 		go (*wake)()
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,7 +74,7 @@ func TestFramesThatGiveNoMessageAreReadSlowly(t *testing.T) {
 					sent.Add(int64(len(frame.Payload)))
 				}
 			})
-			_ = stream.wire.Conn.(*net.TCPConn).SetReadBuffer(64 << 10)
+			_ = stream.wire.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 64<<10) })
 			time.AfterFunc(time.Second, func() { stream.Close() })
 			for _, err := stream.Receive(Allocate); errors.Is(err, ErrUnreadable); {
 				_, err = stream.Receive(Allocate)

@@ -30,6 +30,7 @@ func (c *Client) Subscribe(ctx context.Context, host string, cursor int64) (*Str
 	if err != nil {
 		return nil, err
 	}
+	socket.wire.leaveRuntime()
 	return &Stream{Socket: socket}, nil
 }
 

@@ -15,7 +15,8 @@ import (
 type Watcher struct {
 	opened sync.Once
 	err    error
-	epoll  int
+	// The runtime polls only the bell, which watches epoll. So a held watcher, whose bell is muted, wakes no thread.
+	epoll, bell int
 
 	mu sync.Mutex
 	// A closed socket's entry stays until its descriptor is used again.
@@ -29,21 +30,28 @@ func (w *Watcher) ready() error {
 	return w.err
 }
 
-func (w *Watcher) open() error {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err == nil {
-		err = unix.SetNonblock(epoll, true) // so that the runtime polls it, and it takes no thread
+func (w *Watcher) open() (err error) {
+	if w.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
 	}
+	if w.bell, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
+	}
+	polled := unix.SetNonblock(w.bell, true) // so that it takes no thread
+	if err := errors.Join(polled, w.setBell(unix.EPOLL_CTL_ADD, unix.EPOLLIN)); err != nil {
+		return err
+	}
+	raw, err := os.NewFile(uintptr(w.bell), "epoll").SyscallConn()
 	if err != nil {
 		return err
 	}
-	raw, err := os.NewFile(uintptr(epoll), "epoll").SyscallConn()
-	if err != nil {
-		return err
-	}
-	w.epoll, w.wake = epoll, map[int32]func(){}
+	w.wake = map[int32]func(){}
 	go w.run(raw)
 	return nil
+}
+
+func (w *Watcher) setBell(operation int, events uint32) error {
+	return unix.EpollCtl(w.bell, operation, w.epoll, &unix.EpollEvent{Events: events})
 }
 
 // Notify calls wake in a goroutine once the socket is readable, or gives it to Take. It may do so too early.
@@ -81,7 +89,7 @@ func (w *Watcher) held() <-chan struct{} {
 	return w.released
 }
 
-func (w *Watcher) run(epoll syscall.RawConn) {
+func (w *Watcher) run(bell syscall.RawConn) {
 	var released <-chan struct{}
 	dispatch := func(uintptr) (done bool) {
 		if released = w.held(); released == nil {
@@ -91,8 +99,10 @@ func (w *Watcher) run(epoll syscall.RawConn) {
 		}
 		return released != nil
 	}
-	for epoll.Read(dispatch) == nil {
+	for bell.Read(dispatch) == nil {
+		_ = w.setBell(unix.EPOLL_CTL_MOD, 0) // changing an entry that exists cannot fail
 		<-released
+		_ = w.setBell(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
 	}
 }
 
