@@ -9,7 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// NearIdentities is Identities for any voter, so that a reader in another region than the leader need not call across.
+// NearIdentities is Identities for any voter, so that a reader need not call another node, or across regions.
 // Its answers serve as a cache's do: each may be a little old, and the sequencer checks host and key again.
 // One that is not Fresh says only that the leader must be asked. It needs Version8.
 var NearIdentities = rpc.Method[NearQuery, []StoredIdentity]{Name: "sequencer.NearIdentities", Lane: rpc.Live}
@@ -25,16 +25,17 @@ type NearQuery struct {
 // nearPatience is about what the leader would have taken.
 const nearPatience = 100 * time.Millisecond
 
-// NearVoter returns the address of a sound voter in a node's zone, itself if possible. It is "" if there is none, or the leader is there.
+// NearVoter returns the address of a sound voter that is nearer to a node than the leader is: itself, or else one in its zone. It is "" if there is none.
 func (c *Client) NearVoter(id model.NodeID) string {
 	view := c.View()
 	self, _ := view.Node(id)
 	leader, known := view.Node(c.Leader())
-	if !known || self.Zone == "" || leader.Zone == self.Zone || !view.Reached(model.Version8) {
+	if !known || leader.ID == id || !view.Reached(model.Version8) {
 		return ""
 	}
+	far := self.Zone != "" && leader.Zone != self.Zone
 	voters := slices.DeleteFunc(append([]model.Node{self}, view.Nodes...), func(n model.Node) bool {
-		return !n.Voter || n.Zone != self.Zone || n.Down || n.Resting || n.Degraded != ""
+		return !n.Voter || n.ID != id && (!far || n.Zone != self.Zone) || n.Down || n.Resting || n.Degraded != ""
 	})
 	if len(voters) == 0 {
 		return ""
