@@ -111,7 +111,7 @@ func (n *Node) copyPeers(r *datadir.Record) { r.Peers = n.peers.Book() }
 
 // storePeers makes up for a write that has failed, and been logged. A voter's start may wait for it, with no leader.
 func (n *Node) storePeers(ctx context.Context) error {
-	for wait.Sleep(ctx, time.Second) {
+	for wait.Lull(ctx, time.Second) {
 		_ = n.dir.Update(n.copyPeers)
 	}
 	return nil

@@ -44,6 +44,8 @@ var (
 // heldUpAfter is a pause after which the other voters are about to elect another leader.
 const heldUpAfter = 200 * time.Millisecond
 
+const loneTicks = 5
+
 // Register is an incarnation.Register, for this node's group.
 type Register interface {
 	Hear(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{})
@@ -165,16 +167,17 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 func (n *Node) loop(ctx context.Context) {
-	ticker := time.NewTicker(core.TickInterval)
+	ticker, ticks := time.NewTimer(core.TickInterval), 1
 	defer ticker.Stop()
 	for ran := time.Now(); ; {
 		n.dispatch(n.core.Output())
-		ticked := false
+		due := 0
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			ticked = true
+			due, ticks = ticks, n.ticksTogether()
+			ticker.Reset(wait.UntilTick(time.Duration(ticks) * core.TickInterval))
 		case <-n.events.Ready:
 		case <-n.proposals.Ready:
 		}
@@ -186,10 +189,18 @@ func (n *Node) loop(ctx context.Context) {
 			event()
 		}
 		n.propose(n.proposals.Take())
-		if ticked {
+		for range due {
 			n.core.Tick()
 		}
 	}
+}
+
+// ticksTogether is how many share a wake-up. A leader that has never had a peer keeps time for nobody.
+func (n *Node) ticksTogether() int {
+	if n.term != nil && len(n.links.open) == 0 {
+		return loneTicks
+	}
+	return 1
 }
 
 func (n *Node) dispatch(out core.Output) {

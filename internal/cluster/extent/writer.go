@@ -121,7 +121,7 @@ func (w *Writer) Run(ctx context.Context) error {
 		case <-w.events.Ready:
 		case <-changed:
 		case <-tick.C:
-			tick.Reset(wait.UntilTick(writerTick))
+			tick.Reset(wait.UntilTick(w.cluster.View().Vigil(writerTick)))
 		case <-ctx.Done():
 		}
 	}

@@ -96,6 +96,16 @@ func (n Node) Takes(role Roles) bool {
 	return (n.Roles &^ n.Relieved).Has(role) && !n.Down && !n.Resting && !n.Draining && (role != Ingest || !n.BadClock) && (role != Store || !n.Failing)
 }
 
+// Vigil is how often a job looks for trouble that another node could mend, given how often it does in a cluster.
+// A lone node has none to turn to, and such looks would be most of what it does while idle.
+func (v *View) Vigil(interval time.Duration) time.Duration {
+	const alone = 200 * time.Millisecond
+	if len(v.Nodes) == 1 && v.Nodes[0].Voter {
+		return max(interval, alone)
+	}
+	return interval
+}
+
 // Serves reports whether the copies on the node can be counted on. One that has given up the role only hands its copies over.
 func (n Node) Serves() bool { return n.Roles.Has(Store) && !n.Down && !n.Failing }
 

@@ -33,7 +33,7 @@ func (p *Probes) probeDisk(ctx context.Context, path string, watch *stopwatch) {
 // fill times appends to a new file until it has reached its size.
 func (p *Probes) fill(ctx context.Context, path string, watch *stopwatch) (err error) {
 	for len(p.config.Control.View().Nodes) < 2 {
-		if !wait.Sleep(ctx, diskInterval) {
+		if !wait.Lull(ctx, diskInterval) {
 			return nil
 		}
 	}

@@ -178,7 +178,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	for {
 		w.check(time.Now())
 		select {
-		case <-time.After(wait.UntilTick(healthInterval)):
+		case <-time.After(wait.UntilTick(w.interval())):
 		case <-ctx.Done():
 			e.setHealth(errStopping, true)
 			e.serving.Wait()

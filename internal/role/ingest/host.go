@@ -34,6 +34,7 @@ type host struct {
 	crawled chan struct{}
 
 	reported model.HostReport // owned by makeRounds
+	visit    uint64           // the round in which it is due; guarded by the visits
 }
 
 func newHost(s *pipeline, assigned *model.Host, from *past, stop context.CancelFunc) *host {

@@ -73,7 +73,7 @@ func (l *loop) run(ctx context.Context) error {
 	for range runtime.GOMAXPROCS(0) {
 		l.helpers.Go(l.verify)
 	}
-	ticker := time.NewTicker(triage.TickInterval)
+	ticker := time.NewTimer(triage.TickInterval)
 	defer ticker.Stop()
 	due := time.NewTimer(0)
 	defer due.Stop()
@@ -87,6 +87,7 @@ func (l *loop) run(ctx context.Context) error {
 		case apply := <-l.actions:
 			apply(time.Now())
 		case <-ticker.C:
+			ticker.Reset(wait.UntilTick(triage.TickInterval))
 			beatReply, _ := l.config.Control.LastReply()
 			l.core.SetFollowed(!beatReply.Unfollowed)
 			l.core.SetWatermark(beatReply.Watermark, time.Now())

@@ -27,6 +27,7 @@ type pipeline struct {
 	paces      [stream.Standings]*pace
 	readers    sync.WaitGroup
 	standstill standstill
+	visits     visits
 	// seconds bounds the connections that are opened beside a host's own.
 	seconds *semaphore.Weighted
 	// redactions is how many had been made at its first session, or nil before that.

@@ -98,7 +98,7 @@ func (in *Ingest) watchOutside(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	// A ticker would make up for a stall with two looks at once.
-	for looked := time.Now(); wait.Sleep(ctx, stream.LookInterval); looked = time.Now() {
+	for looked := time.Now(); wait.Lull(ctx, stream.LookInterval); looked = time.Now() {
 		if in.gauges.look(time.Since(looked)) {
 			probes.Go(func() { in.probeOutside(ctx) })
 		}

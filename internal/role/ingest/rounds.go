@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -16,16 +17,55 @@ const (
 	sleepersReported = 4096
 )
 
-// makeRounds visits every reader in turn, so that an idle one has no timer. It finds the
+// visits says which hosts each of the next rounds is to visit. Most are silent, and need only a ping now and then.
+// The zero value is ready, and safe for concurrent use.
+type visits struct {
+	mu    sync.Mutex
+	round uint64
+	due   [16][]*host // by round, in a ring
+}
+
+// plan has the host visited in the first round after a rest, unless an earlier one is planned.
+func (v *visits) plan(h *host, rest time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	round := v.round + uint64(min(max(int(rest/reportInterval)+1, 1), len(v.due)-1))
+	if h.visit <= v.round || round < h.visit {
+		due := &v.due[round%uint64(len(v.due))]
+		h.visit, *due = round, append(*due, h)
+	}
+}
+
+// next begins a round, and returns its hosts. With all, no host's turn is left for later.
+func (v *visits) next(all bool) (hosts []*host) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.round++
+	for round := v.round; round == v.round || all && round < v.round+uint64(len(v.due)); round++ {
+		due := &v.due[round%uint64(len(v.due))]
+		for _, h := range *due {
+			if h.visit == round {
+				h.visit, hosts = 0, append(hosts, h)
+			}
+		}
+		*due = nil
+	}
+	return hosts
+}
+
+// makeRounds visits the readers in turn, so that an idle one has no timer. It finds the
 // connections that are half open, tells the leader what changed, and tells a new leader everything.
 func (s *pipeline) makeRounds(ctx context.Context) error {
 	var informed uint64 // the term whose leader has every report
-	for wait.Sleep(ctx, reportInterval) {
+	for wait.Lull(ctx, reportInterval) {
 		beatReply, _ := s.config.Control.LastReply()
 		var reports []model.HostReport
 		now := time.Now()
 		s.endTurns(now)
-		for h := range s.eachHost {
+		for _, h := range s.visits.next(beatReply.Term != informed) {
+			if s.host(h.id) != h {
+				continue
+			}
 			if conn := h.status.probe(now); conn != nil {
 				// The write may block. If it fails, no pong comes, and a later probe sees that.
 				s.readers.Go(func() { _ = conn.Ping(nil) })
@@ -34,6 +74,7 @@ func (s *pipeline) makeRounds(ctx context.Context) error {
 			if report := h.nextReport(now); report != h.reported || report.Sent != (model.Traffic{}) || beatReply.Term != informed {
 				reports, h.reported = append(reports, report), report
 			}
+			s.visits.plan(h, h.status.rest(&h.reported, func() { s.visits.plan(h, 0) }, now))
 		}
 		reports, informed = s.reportSleepers(reports, beatReply.Term != informed), beatReply.Term
 		if len(reports) == 0 {

@@ -161,6 +161,7 @@ func (s *pipeline) wake(z *sleeper, from *past, r *reader, stop context.CancelFu
 	r.dropped = at.Dropped
 	r.startAt(from.tracker, from.settled, from.claimed, at.SetAside)
 	s.hosts.Store(at.ID, r.host)
+	s.visits.plan(r.host, 0)
 	s.sleepers.Delete(at.ID)
 	s.config.Watcher.Watch(*at)
 	s.readers.Add(1)

@@ -25,7 +25,7 @@ func (s *Store) followPlans(ctx context.Context) {
 		if err := s.FollowPlan(ctx, recount); err != nil && ctx.Err() == nil {
 			s.Log.Warn("the store cannot follow its plan", "error", err)
 		}
-		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(s.placed.unsettled))*planTimePerExtent)) {
+		if !wait.Lull(ctx, max(minPlanInterval, time.Duration(len(s.placed.unsettled))*planTimePerExtent)) {
 			return
 		}
 	}

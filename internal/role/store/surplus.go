@@ -54,7 +54,7 @@ func (s *surplus) note(e model.Extent) {
 
 func (s *Store) checkSurplus(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: time.Minute}
-	for wait.Sleep(ctx, minPlanInterval) {
+	for wait.Lull(ctx, minPlanInterval) {
 		if err := s.CheckSurplus(ctx); err != nil && ctx.Err() == nil {
 			complaints.Do(func() { s.Log.Warn("a spare copy is kept, because another cannot be read", "error", err) })
 		}

@@ -11,6 +11,17 @@ var firstTick = time.Now()
 // shorter. Jobs whose intervals are multiples of 25 ms thus share their wake-ups, each of which costs more than such a job does.
 func Tick(ctx context.Context, interval time.Duration) bool { return Sleep(ctx, UntilTick(interval)) }
 
+// Lull is Sleep for the pause of a job that has found nothing to do. It ends at the nearest tenth of a second
+// since the process began, which shares the wake-up. A shorter pause is left as it is.
+func Lull(ctx context.Context, pause time.Duration) bool {
+	const grain = 100 * time.Millisecond
+	if pause < grain {
+		return Sleep(ctx, pause)
+	}
+	now := time.Since(firstTick)
+	return Sleep(ctx, (now+pause).Round(grain)-now)
+}
+
 // UntilTick is how long Tick would wait.
 func UntilTick(interval time.Duration) time.Duration {
 	return interval - (time.Since(firstTick)%interval+interval)%interval // a test's clock can be before the first

@@ -48,10 +48,7 @@ func (l *Liveness) Opened() { l.pinged = time.Time{} }
 // Check says whether to send a ping now, or why to close the connection.
 func (l *Liveness) Check(signs Signs, now time.Time) (ping bool, dead error) {
 	l.answers = l.answers || signs.Ponged
-	allowed, silence := activeSilence, now.Sub(signs.Heard)
-	if l.pinged.After(signs.LastEvent) || signs.LastEvent.IsZero() {
-		allowed = quietSilence + l.Spread
-	}
+	allowed, silence := l.allowed(signs), now.Sub(signs.Heard)
 	switch unanswered := l.pinged.After(signs.Heard); {
 	case unanswered && (l.answers || signs.Resumable && !l.deaf) && now.Sub(l.pinged) > pongTimeout:
 		l.answers, l.deaf = false, true // its software may have changed
@@ -63,6 +60,21 @@ func (l *Liveness) Check(signs Signs, now time.Time) (ping bool, dead error) {
 		return true, nil
 	}
 	return false, nil
+}
+
+func (l *Liveness) allowed(signs Signs) time.Duration {
+	if l.pinged.After(signs.LastEvent) || signs.LastEvent.IsZero() {
+		return quietSilence + l.Spread
+	}
+	return activeSilence
+}
+
+// Due follows a Check, and returns the moment up to which more of them would ask for nothing, unless an event comes.
+func (l *Liveness) Due(signs Signs) time.Time {
+	if l.pinged.After(signs.Heard) {
+		return l.pinged.Add(pongTimeout)
+	}
+	return signs.Heard.Add(l.allowed(signs))
 }
 
 // Late reports whether an event read now is backlog, after a wait on the socket.

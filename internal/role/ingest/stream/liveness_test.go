@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -77,4 +78,27 @@ func TestAConnectionThatDiesBeforeItsFirstPongIsCutOnce(t *testing.T) {
 	}
 	require.Equal(t, ErrNoPong, check(10*time.Second))
 	require.NoError(t, check(9*time.Minute), "it may be a host that answers none")
+}
+
+func TestNoCheckAsksForAnythingBeforeItIsDue(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		l, now := Liveness{Spread: time.Duration(random.IntN(5)) * time.Second}, time.Now()
+		signs, due := Signs{Heard: now, Resumable: random.IntN(2) == 0}, time.Time{}
+		for dead := error(nil); dead == nil; {
+			var ping bool
+			if now = now.Add(time.Second); random.IntN(30) == 0 {
+				signs.Heard, signs.LastEvent, due = now, now, time.Time{}
+			}
+			ping, dead = l.Check(signs, now)
+			require.True(t, now.After(due) || !ping && dead == nil)
+			if now.After(due) {
+				due = l.Due(signs)
+			}
+			if ping && random.IntN(5) > 0 {
+				signs.Heard, signs.Ponged = now.Add(time.Millisecond), true
+			}
+			signs.Begun = true
+		}
+	}
 }

@@ -154,7 +154,7 @@ func New(config Config) *Sender {
 // Run works until ctx ends, and returns nil once all work has stopped.
 func (s *Sender) Run(ctx context.Context, line Line, fetch Fetch) error {
 	s.line, s.fetch = line, fetch
-	for wait.Sleep(ctx, pollInterval) {
+	for wait.Lull(ctx, pollInterval) {
 		s.poll(ctx)
 	}
 	s.tasks.Wait()

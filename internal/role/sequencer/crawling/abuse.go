@@ -2,6 +2,7 @@ package crawling
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -73,12 +74,10 @@ func (l *Leader) watchTraffic() leading.Task {
 }
 
 func (l *Leader) hostsWaitForRoom() bool {
-	for h := range l.State.HostsInTurn(0) {
-		if cause := l.reports.get(&h).Throttle; h.Node != 0 && (cause == model.ThrottleQuota || cause == model.ThrottleRoom) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(l.reports.waitingForRoom(), func(name string) bool {
+		h, found := l.State.Host(name)
+		return found && h.Node != 0 && waitsForRoom(l.reports.get(&h).Throttle)
+	})
 }
 
 // reviewHosts releases held accounts for which there is room, and stores refusals. Each turn takes a page of both at most.

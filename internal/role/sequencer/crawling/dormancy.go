@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/leading"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/system/memory"
@@ -43,10 +44,10 @@ func (l *Leader) reviewDormancy() leading.Task {
 		view, now, kept := l.State.Summary().View, time.Now(), l.Retention()
 		change := hosts.Dormancy{End: l.reports.takeWoken()}
 		for h := range inTurn {
-			switch report := l.reports.get(&h); {
-			case h.Dormant && report.Connected:
+			switch connected := l.reports.reach(&h) == plan.Connected; {
+			case h.Dormant && connected:
 				change.End = append(change.End, h.ID)
-			case !h.Dormant && len(change.Begin) < dormantTogether && isDormant(&h, &report, now) &&
+			case !h.Dormant && !connected && len(change.Begin) < dormantTogether && isDormant(&h, new(l.reports.get(&h)), now) &&
 				h.DiskUse.Later(now, model.Lifetimes{Kept: kept}).Bytes < dormantBytes:
 				if reader, _ := view.Node(h.Node); reader.Takes(model.Ingest) {
 					change.Begin = append(change.Begin, h.ID)

@@ -39,7 +39,7 @@ type Leader struct {
 
 // New starts nothing. The caller runs the Duties and the Moves.
 func New(term *leading.Term, config Config) *Leader {
-	return &Leader{Term: term, Config: config, fetches: newFetches(), reports: hostReports{sent: traffic.ByHost{}, refusedAt: map[model.HostID]map[string]time.Time{}}}
+	return &Leader{Term: term, Config: config, fetches: newFetches(), reports: hostReports{sent: traffic.ByHost{}, roomless: map[model.HostID]bool{}, refusedAt: map[model.HostID]map[string]time.Time{}}}
 }
 
 // Duties lists what the job does unasked. Calls that they start are added to calls, and afterTraffic follows each NoteTraffic.

@@ -24,6 +24,7 @@ type hostReports struct {
 	sent      traffic.ByHost
 	reused    []model.HostID
 	woken     []model.HostID                        // dormant hosts that have connected, since takeWoken
+	roomless  map[model.HostID]bool                 // those whose last report says that they wait for room
 	refusedAt map[model.HostID]map[string]time.Time // the last time of each sort of refusal
 }
 
@@ -105,6 +106,9 @@ func (r *hostReports) put(reports []model.HostReport) {
 		}
 		r.byID[id].set(report)
 		r.sent.Add(id, report.Sent, +1)
+		if delete(r.roomless, id); waitsForRoom(report.Throttle) {
+			r.roomless[id] = true
+		}
 		for label := range strings.FieldsSeq(report.RefusedFor) {
 			if r.refusedAt[id] == nil {
 				r.refusedAt[id] = map[string]time.Time{}
@@ -112,6 +116,19 @@ func (r *hostReports) put(reports []model.HostReport) {
 			r.refusedAt[id][label] = time.Now()
 		}
 	}
+}
+
+func waitsForRoom(cause model.Throttle) bool {
+	return cause == model.ThrottleQuota || cause == model.ThrottleRoom
+}
+
+func (r *hostReports) waitingForRoom() (names []string) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for id := range r.roomless {
+		names = append(names, r.byID[id].name)
+	}
+	return names
 }
 
 // find goes by the name too, since a removed host's id is used again. It needs the mutex.

@@ -46,13 +46,20 @@ func OneIn(n int, do Task) Task {
 	}
 }
 
+func (t *Term) interval(duty Duty) time.Duration {
+	if duty.Interval != WatchInterval {
+		return duty.Interval
+	}
+	return t.State.Summary().View.Vigil(WatchInterval)
+}
+
 // Perform repeats a duty until the term ends.
 func (t *Term) Perform(duty Duty) {
 	if duty.waits {
 		wait.Sleep(t.Ctx, TickInterval)
 	}
 	for t.Ctx.Err() == nil {
-		next := time.After(wait.UntilTick(duty.Interval))
+		next := time.After(wait.UntilTick(t.interval(duty)))
 		for _, do := range duty.Tasks {
 			if err := do(); t.Ctx.Err() != nil {
 				return

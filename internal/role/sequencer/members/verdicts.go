@@ -16,7 +16,7 @@ import (
 // Judge runs on every sequencer. It is apart from WatchNodes, which waits for commits that a degraded leader is slow to make.
 func Judge(ctx context.Context, id model.NodeID, machine *state.Machine, raft *consensus.Node, contacts *liveness.Monitor) error {
 	var ballot ballot
-	for demoted := false; wait.Tick(ctx, leading.WatchInterval); {
+	for demoted := false; wait.Tick(ctx, machine.Summary().View.Vigil(leading.WatchInterval)); {
 		view := machine.Summary().View
 		self, _ := view.Node(id)
 		if !self.Voter && raft.Status().Leader != id {

@@ -23,9 +23,11 @@ const (
 
 // ListRulings answers control.ListRulings.
 func (l *Leader) ListRulings(ctx context.Context, r *control.RulingsRequest) (reply *control.Rulings, err error) {
-	// Each entry outdates the summary, so it is cheaper to look now and then.
-	for began := time.Now(); l.State.Summary().Rulings == r.Kept && time.Since(began) < rulingsPoll && wait.Tick(ctx, leading.WatchInterval); {
-		continue
+	poll, cancel := context.WithTimeout(ctx, rulingsPoll)
+	defer cancel()
+	// Each entry outdates the summary, so while many come it is cheaper to look now and then.
+	for seen := l.State.Summary(); seen.Rulings == r.Kept && wait.Tick(poll, leading.WatchInterval); seen = l.State.Summary() {
+		_ = l.Await(poll, func(s *state.Summary) bool { return s != seen }) // the next Tick tells of the end
 	}
 	if reply = (&control.Rulings{All: l.State.Summary().Rulings}); reply.All != r.Kept {
 		reply.Page, err = l.State.RulingsAfter(r.After)

@@ -113,7 +113,7 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 		return nil
 	}
 	p.deal(p.sort(hosts, budgets))
-	if newRound && len(p.moves) == 0 {
+	if newRound && len(p.moves) == 0 && len(c.View.Nodes) > 1 {
 		m.retrials.retry(&p, hosts, now)
 		p.suits = func(h HostLoad, to model.NodeID) bool {
 			return h.Reach != Failing && !h.awaitsSilence() && !slices.Contains(m.retrials.hosts[h.ID].bars(now), to)

@@ -41,7 +41,7 @@ type Leader struct {
 
 // Watch applies the rule to a need until ctx ends.
 func (l Leader) Watch(ctx context.Context, need Need) {
-	for content := time.Now(); wait.Sleep(ctx, need.Every); {
+	for content := time.Now(); wait.Tick(ctx, l.View().Vigil(need.Every)); {
 		if !need.Lacks() {
 			content = time.Now()
 		} else if time.Since(content) >= need.Lasts {
