@@ -21,7 +21,7 @@ import (
 	"driftwood.example/driftwood/test/kernel"
 )
 
-const adminPassword = "the admin's password"
+const adminPassword, memoryFolder = "the admin's password", "/dev/shm"
 
 // Node is one relay process and its folder, through any number of restarts. Its fields may be changed while it is down.
 type Node struct {
@@ -69,7 +69,7 @@ func newMemory(t *testing.T) string {
 	if Simulated() {
 		return t.TempDir()
 	}
-	dir, err := os.MkdirTemp("/dev/shm", "harness-")
+	dir, err := os.MkdirTemp(memoryFolder, "harness-")
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	return dir

@@ -118,8 +118,9 @@ func runIsolated(t *testing.T, seed uint64) {
 func runCopy(t *testing.T, env ...string) (string, error) {
 	_, subtests, _ := strings.Cut(flag.Lookup("test.run").Value.String(), "/")
 	args := []string{"-test.v", "-test.run=^" + t.Name() + "$/" + subtests}
+	files := t.TempDir()
 	if env[0] == modeVariable+"="+simulatedMode {
-		args = append(args, "-test.parallel=1")
+		args, files = append(args, "-test.parallel=1"), cmp.Or(roomInMemory(t), files)
 	}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") || f.Name == "test.gocoverdir" || f.Name == "test.short" {
@@ -133,9 +134,20 @@ func runCopy(t *testing.T, env ...string) (string, error) {
 		defer cancel()
 	}
 	cmd := exec.CommandContext(ctx, os.Args[0], args...)
-	cmd.Env, cmd.SysProcAttr = append(append(os.Environ(), "TMPDIR="+t.TempDir()), env...), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Env, cmd.SysProcAttr = append(append(os.Environ(), "TMPDIR="+files), env...), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := cmd.CombinedOutput()
 	return string(output), errors.Join(err, ctx.Err())
+}
+
+// roomInMemory returns a folder there, or "" if memory is small. A simulation syncs nothing, but its gigabytes
+// would hold up the syncs of any real process on the same disk.
+func roomInMemory(t *testing.T) string {
+	const ample = 32 << 30
+	var usage syscall.Statfs_t
+	if syscall.Statfs(memoryFolder, &usage) != nil || usage.Bavail*uint64(usage.Bsize) < ample {
+		return ""
+	}
+	return newMemory(t)
 }
 
 // simulatedEnv keeps a node from tuning the runtime, which it shares with the others.
