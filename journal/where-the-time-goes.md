@@ -62,3 +62,22 @@ A commit cost 1,728 µs in the drain, and 1,902 under the load.
 ## With the window
 
 **The question.** The window and the budget for moves have replaced the two things that stood in the way. On the same nine machines, does the drain still wait for receipts, and does a lost zone still end in a collapse? One run of the same scenario, at 3821b9cb, is decided on beforehand.
+
+The machines were of the same kind. This time their hosts withheld 18 to 50% of the CPU time from four of them in the drain, and 32 to 45% from four under the load. The import took 1,427 s. **The run failed P4 alone**: none of its 6.0 M events was lost or wrong. Its generator was 526 ms late at p99, since the simulator's machines were starved too. So figures under a second are blurred.
+
+| | A backlog of 3.6 M commits | 20,000 commits/s, first 65 s | The same, with a zone cut off for 40 s |
+|---|---|---|---|
+| Took | 315 s, or 11,400/s | p50 0.15 to 0.57 s, and p99 0.65 to 3.4 s in each 5 s | p50 0.5 to 3.0 s, and **p99 9 to 49 s** |
+| The first run | 222 s | p99 1.2 to 3.1 s | p50 4 to 10 s, and p99 56 to 71 s |
+| The limit, as above | 49 s | About 20 ms | About 1 s, once |
+| Consumers behind the first, p99 | 0.6 s | 0.2 to 3.0 s | 2.8 s, and then 0.4 to 0.6 s |
+| Busy: the relay; the kernel and the tunnel beside it | 35; 14% | 37; 15% | 53; 22%, on the three that did the work |
+| Waiting for a disk | 2% | 2% | 2% |
+| Withheld | 17% | 18% | 2% there, and 8 to 61% on the other three |
+| Idle | 32% | 29% | 20% there, and 19 to 75% on the others |
+| From reading an event to its seq, mean | 441 ms | 286 ms | 300 to 660 ms |
+| A commit's cost | 2,388 µs | 1,321 µs, with the cut | |
+
+- **There was no collapse of the consumers, but the loss still took half of the machines' work away.** Three of the six survivors were starved and demoted, and did nothing for the feed. The other three sequenced 18,600 commits/s, at 71 to 79% busy. So the large hosts fell behind, while the median stayed at 0.55 s. Demotion is all or nothing, where a machine with half its cores could do half a share. The run had 48,276 reconnects of consumers.
+- **The drain is slower than before, and a third of the cores idle in it.** Each node's bytes in flight stood at their floor of 4 MB, and its budget at 6 to 12 MB/s. The leader applied entries for 15% of one core. Whether the starved edges held the window, or the receipts did, was not traced.
+- **The first sweep costs each voter about three cores.** It notes 100 M listed accounts while the drain runs. A voter with no hosts and no consumers spent 23% of its time in Pebble's compactions and 25% in reading and writing rows, and wrote 64 MB/s. All five voters pay that, and a starved one is then demoted for it.
