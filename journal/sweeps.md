@@ -47,6 +47,18 @@ One node with 8 threads on a busy machine, 50 equal hosts, a mirrored directory 
 The machine's own load varied threefold between those runs, so what the sweep adds to the p99 is not known, and it may be 50 ms or more. `leaderCalls` trades one for the other.
 It was not run at full traffic or on several nodes. A node still begins only 25 sweeps a second, and accounts that the directory must be asked about still go at 200.
 
+## First sweeps give way to the feed
+
+On [nine machines](where-the-time-goes.md#with-the-window), the first sweep of 100 M accounts took three of each voter's eight cores, through a drain and at 20,000 commits/s. A node's sweeps rested only while that node's own hosts waited for it, which says nothing of the voters.
+
+| Option | Verdict |
+|---|---|
+| A fixed limit | One that suits the target's peak would make an idle relay's first backfill five times as late |
+| Go by the voters' idle time | A node cannot read that in a container, and a starved machine shows idle time too |
+| **The two rates, multiplied, have a limit** | Built. It needs no threshold, and changes nothing below 2,000 events a second |
+
+This saves no work. It moves a cost that is paid once out of the hours in which the cores are needed.
+
 ## Details that left the manual
 
 A stream can leave events out without a sign. So a *sweep* compares each host's `listRepos` with the relay's heads: at first, after the stream resets, and every `--sweep-interval`. It also finds accounts that never write, at 200 a second on each node. Once such an account is in `listRepos`, consumers are told of its gaps, statuses and identity as for any other. If a page is refused, or fails for 30 s (2 hours for a rate limit), the host is asked about each account that the relay has there, at 150 a minute, until that page works again.
