@@ -43,7 +43,7 @@ type leadership struct {
 
 	beats        *beats
 	metrics      *metrics
-	listing      sync.Mutex   // held while a page of a host's list is on its way through the log
+	listing      sync.Mutex // held while a page of a host's list is on its way through the log
 	listingPace  listingPace
 	listed       atomic.Int64 // accounts that sweeps have told of
 	bulletin     atomic.Pointer[bulletin]
