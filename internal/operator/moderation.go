@@ -117,7 +117,7 @@ type someAccounts struct {
 // warnOfStrangers points out the DIDs that may be mistyped.
 func (c *someAccounts) warnOfStrangers(ctx context.Context) {
 	for _, did := range c.DIDs {
-		if isNamed(c.get(ctx, "/xrpc/com.atproto.sync.getRepoStatus", url.Values{"did": {did}}, new(any)), "RepoNotFound") {
+		if isNamed(c.get(ctx, "/admin/repo/status", url.Values{"did": {did}}, new(any)), "RepoNotFound") {
 			c.warn("this relay has never seen %s: check its spelling", did)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http/pprof"
 
 	"driftwood.example/driftwood/internal/api/dashboard"
+	"driftwood.example/driftwood/internal/api/public"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -40,6 +41,7 @@ func (a *api) routes() map[model.OperatorRole]map[string]func(*web.Call) any {
 			"GET /admin/pds/list":            everyHost,
 			"GET /admin/repairs":             a.repairs,
 			"GET /admin/repo/redactions":     redactions,
+			"GET /admin/repo/status":         public.RepoStatus,
 			"GET /admin/repo/takedowns":      takedowns,
 			"GET /admin/subs/getEnabled":     crawling,
 			"GET /admin/subs/listDomainBans": domainBans,

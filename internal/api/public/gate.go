@@ -16,8 +16,8 @@ import (
 
 const (
 	maxWait = 5 * time.Second
-	// addressShare keeps one stranger's address from filling a gate's queue, or its slots.
-	addressShare = 8
+	// One stranger's address, or one key, has at most such a part of a gate's queue and of its slots.
+	addressShare, keyShare = 8, 2
 )
 
 // gate bounds what admitted reads of one kind can cost the leader, which also orders the feed.
@@ -29,10 +29,10 @@ type gate struct {
 
 	mu     sync.Mutex
 	inside int
-	shares map[netip.Prefix]*share
+	shares map[client]*share
 }
 
-// share is what one stranger has of a gate.
+// share is what one client has of a gate.
 type share struct {
 	working *semaphore.Weighted
 	inside  int
@@ -41,38 +41,51 @@ type share struct {
 func newGate(slots int64, perSecond, room int) *gate {
 	return &gate{
 		slots: slots, working: semaphore.NewWeighted(slots), pace: rate.NewLimiter(rate.Limit(perSecond), perSecond),
-		room: room, shares: map[netip.Prefix]*share{},
+		room: room, shares: map[client]*share{},
 	}
 }
 
-// strangerOf is zero for those whom the operator knows, by a key or a private address. They have one share, which is the whole.
-func strangerOf(r *http.Request) netip.Prefix {
-	if pass := access.PassOf(r.Context()); pass.Key == "" && !access.IsLocal(pass.Address) {
-		return access.AddressGroup(pass.Address)
+// client is a key or a stranger's address. Private addresses without a key are the zero one, whose share is the whole.
+type client struct {
+	key     string
+	address netip.Prefix
+}
+
+func clientOf(r *http.Request) client {
+	pass := access.PassOf(r.Context())
+	if pass.Key == "" && !access.IsLocal(pass.Address) {
+		return client{address: access.AddressGroup(pass.Address)}
 	}
-	return netip.Prefix{}
+	return client{key: pass.Key}
+}
+
+func (c client) parts() int {
+	switch {
+	case c.key != "":
+		return keyShare
+	case c.address.IsValid():
+		return addressShare
+	}
+	return 1
 }
 
 // enter returns a nil share if there is no room.
-func (g *gate) enter(stranger netip.Prefix) (own *share, leave func()) {
-	parts := 1
-	if stranger.IsValid() {
-		parts = addressShare
-	}
+func (g *gate) enter(c client) (own *share, leave func()) {
+	parts := c.parts()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if own = g.shares[stranger]; own == nil {
+	if own = g.shares[c]; own == nil {
 		own = &share{working: semaphore.NewWeighted(max(g.slots/int64(parts), 1))}
 	}
 	if g.inside >= g.room || own.inside >= g.room/parts {
 		return nil, nil
 	}
-	g.shares[stranger], g.inside, own.inside = own, g.inside+1, own.inside+1
+	g.shares[c], g.inside, own.inside = own, g.inside+1, own.inside+1
 	return own, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		if g.inside, own.inside = g.inside-1, own.inside-1; own.inside == 0 {
-			delete(g.shares, stranger)
+			delete(g.shares, c)
 		}
 	}
 }
@@ -132,7 +145,7 @@ func (g *gate) bounded(next http.Handler) http.Handler {
 
 func (g *gate) within(next func(*share) http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		own, leave := g.enter(strangerOf(r))
+		own, leave := g.enter(clientOf(r))
 		if own == nil {
 			web.Fail(w, web.TooMany("requests at once"))
 			return

@@ -20,7 +20,7 @@ func Mount(mux *http.ServeMux, backend web.Backend, kept *backfill.Server) {
 		"listHosts":       lists.guard(backend, listHosts),
 		"listRepos":       lists.guard(backend, listRepos),
 		"getHostStatus":   lookups.guard(backend, getHostStatus),
-		"getRepoStatus":   lookups.guard(backend, getRepoStatus),
+		"getRepoStatus":   lookups.guard(backend, RepoStatus),
 		"getLatestCommit": lookups.guard(backend, getLatestCommit),
 		"getRepo":         lookups.guard(backend, getRepo),
 		"getRecord":       lookups.guard(backend, getProof),

@@ -51,7 +51,8 @@ func listRepos(c *web.Call) any {
 	return list
 }
 
-func getRepoStatus(c *web.Call) any {
+// RepoStatus answers getRepoStatus. Operators ask it too, without a key.
+func RepoStatus(c *web.Call) any {
 	account := knownAccount(c)
 	answer := describeRepo(account)
 	if rev, _ := account.Latest(); answer.Active && rev != 0 {

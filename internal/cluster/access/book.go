@@ -70,8 +70,10 @@ func (b *Book) Take(r *control.UsageReport, view *model.View, now time.Time) *co
 	}
 	for i, asked := range r.Asked {
 		own.byPayer[asked.Payer], reply.Standings[i].Usage = asked.Count, b.usageOf(asked.Payer)
-		for _, other := range b.nodes {
-			reply.Standings[i].Elsewhere += other.byPayer[asked.Payer]
+		for id, other := range b.nodes {
+			if reply.Standings[i].Elsewhere += other.byPayer[asked.Payer]; id < r.Node {
+				reply.Standings[i].Ahead += other.byPayer[asked.Payer]
+			}
 		}
 	}
 	own.reported, b.nodes[r.Node], reply.Anonymous = now, own, b.page.Usage[model.Anonymous]

@@ -113,21 +113,50 @@ func (g *Gate) follow(ctx context.Context) *model.Grants {
 	return newest.grants
 }
 
-// judgeAll leaves a payer its oldest connections.
 func (g *Gate) judgeAll() {
-	kept := map[*account]int64{}
-	for _, id := range slices.Sorted(maps.Keys(g.passes)) {
-		p := g.passes[id]
+	excess := map[*account]int64{}
+	for _, p := range g.passes {
 		q, refusal := g.rules.judge(p)
 		if refusal != nil {
 			p.end(refusal)
-			continue
+		} else if p.account.setQuotas(q); p.account.connections > q.connections {
+			excess[p.account] = p.account.connections - q.connections
 		}
-		if p.account.setQuotas(q); p.Use != Feed {
-			continue
+	}
+	g.endNewest(excess)
+}
+
+// trim ends the connections that two reports in a row have shown to be too many, as after an election. One may be on its way to a refusal.
+func (g *Gate) trim(accounts []*account, standings []control.Standing) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	excess := map[*account]int64{}
+	for i, a := range accounts {
+		before := a.excess
+		if a.excess = a.connections + standings[i].Ahead - a.state().connections; min(before, a.excess) > 0 {
+			excess[a] = min(before, a.excess)
 		}
-		if kept[p.account]++; kept[p.account] > q.connections {
-			p.end(tooManyConnections(p.account.payer, q.connections))
+	}
+	g.endNewest(excess)
+}
+
+// endNewest counts those too that have been ended, and have yet to leave.
+func (g *Gate) endNewest(counts map[*account]int64) {
+	if len(counts) == 0 {
+		return
+	}
+	var open []*Pass
+	for _, p := range g.passes {
+		if p.Use == Feed && p.ctx.Err() != nil {
+			counts[p.account]--
+		} else if p.Use == Feed {
+			open = append(open, p)
+		}
+	}
+	slices.SortFunc(open, func(a, b *Pass) int { return cmp.Compare(b.ID, a.ID) })
+	for _, p := range open {
+		if counts[p.account]--; counts[p.account] >= 0 {
+			p.end(tooManyConnections(p.account.payer, p.account.state().connections))
 		}
 	}
 }

@@ -210,6 +210,32 @@ func TestAPlansConnectionsAreCountedOverAllNodes(t *testing.T) {
 	})
 }
 
+func TestConnectionsThatANewLeaderLetsInBeyondAQuotaAreEnded(t *testing.T) {
+	onRelay(t, 2, func(r *relay) {
+		secret := r.key("acme", model.Quotas{Connections: quota(1)})
+		first := r.admit(0, Feed, stranger, secret)
+		r.change(func() { r.book = NewBook(r.saved) })
+		second := r.admit(1, Feed, stranger, secret)
+		time.Sleep(3 * reportInterval)
+		require.Nil(t, first.Refusal())
+		require.Equal(t, QuotaExceeded, second.Refusal().Name)
+	})
+}
+
+func TestASharedReadIsChargedToTheFirstWhoCanPay(t *testing.T) {
+	onRelay(t, 1, func(r *relay) {
+		poor := r.admit(0, Feed, stranger, r.key("poor", model.Quotas{BucketRequests: quota(1)}))
+		rich := r.admit(0, Feed, stranger, r.key("rich", model.Quotas{BucketRequests: quota(2)}))
+		read := Shared(poor.Context(), rich.Context())
+		for range 3 {
+			require.NoError(t, ChargeBucket(read))
+		}
+		require.NotNil(t, poor.Refusal())
+		require.Nil(t, rich.Refusal())
+		require.ErrorIs(t, ChargeBucket(read), context.Canceled)
+	})
+}
+
 func TestHistoryIsSpentOnEveryNodeUntilMidnight(t *testing.T) {
 	onRelay(t, 2, func(r *relay) {
 		secret := r.key("acme", model.Quotas{History: quota(1000)})

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -89,24 +90,40 @@ func (p *Pass) CheckHistory() *Refusal {
 	return nil
 }
 
+type sharersKey struct{}
+
+// Shared returns a context for work that several want, and that the end of none of them stops. Its reads are charged to the first that can pay.
+func Shared(sharers ...context.Context) context.Context {
+	return context.WithValue(context.Background(), sharersKey{}, sharers)
+}
+
 // ChargeBucket comes before each read of the bucket, and charges it to the pass in ctx, if any. Beyond a quota it ends that pass.
-// The error is then the context's, so that nobody who shares the read takes it for a fault of the bucket.
+// The error is then the context's, so that nobody who waits for the read takes it for a fault of the bucket.
 func ChargeBucket(ctx context.Context) error {
-	p := PassOf(ctx)
-	if p == nil || ctx.Err() != nil {
-		return nil
+	sharers, shared := ctx.Value(sharersKey{}).([]context.Context)
+	if !shared {
+		sharers = []context.Context{ctx}
 	}
+	for _, sharer := range sharers {
+		if p := PassOf(sharer); p == nil || sharer.Err() == nil && p.chargeBucket() {
+			return nil
+		}
+	}
+	return cmp.Or(ctx.Err(), context.Canceled)
+}
+
+func (p *Pass) chargeBucket() (paid bool) {
 	switch s := p.account.state(); {
 	case s.spent[model.BucketRequests] >= s.bucketRequests:
 		p.end(spentForToday("%s has had its plan's %d requests to the bucket", p.account.payer, s.bucketRequests))
+		return false
 	case p.Key == "" && p.gate.anonymous.state().spent[model.BucketRequests] >= s.totalBucketRequests:
 		p.end(spentForToday("consumers without a key have had their %d requests to the bucket", s.totalBucketRequests))
-	default:
-		p.gate.metrics.used[model.BucketRequests].Inc()
-		if p.account.charge(model.BucketRequests, 1, time.Now); p.Key == "" {
-			p.gate.anonymous.charge(model.BucketRequests, 1, time.Now)
-		}
-		return nil
+		return false
 	}
-	return context.Canceled
+	p.gate.metrics.used[model.BucketRequests].Inc()
+	if p.account.charge(model.BucketRequests, 1, time.Now); p.Key == "" {
+		p.gate.anonymous.charge(model.BucketRequests, 1, time.Now)
+	}
+	return true
 }

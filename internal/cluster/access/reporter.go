@@ -68,6 +68,9 @@ func (r *reporter) report(ctx context.Context, report control.UsageReport) {
 	for i, a := range asked {
 		a.note(reply.Day, reply.Standings[i], now)
 	}
+	if report.Whole {
+		r.gate.trim(asked, reply.Standings)
+	}
 	r.gate.anonymous.note(reply.Day, control.Standing{Usage: reply.Anonymous}, now)
 }
 

@@ -56,9 +56,9 @@ type UsageReply struct {
 	Anonymous model.Usage
 }
 
-// Standing is what a payer has used today, and how many connections it has at other nodes.
+// Standing is what a payer has used today, and how many connections it has at other nodes. Those Ahead are at nodes with lower ids.
 type Standing struct {
-	_         struct{} `cbor:",toarray"`
-	Usage     model.Usage
-	Elsewhere int64
+	_                struct{} `cbor:",toarray"`
+	Usage            model.Usage
+	Elsewhere, Ahead int64
 }

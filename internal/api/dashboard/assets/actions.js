@@ -69,7 +69,7 @@ async function disconnect({ subject, node, id }) {
 }
 
 const onAnyAccount = (outcome, path) => async ({ subject }) => {
-  const unseen = await request('../xrpc/com.atproto.sync.getRepoStatus', { did: subject }).then(({ body }) => body.error === 'RepoNotFound', () => false);
+  const unseen = await request('repo/status', { did: subject }).then(({ body }) => body.error === 'RepoNotFound', () => false);
   return told(`${outcome} ${subject}`, await post(path, { did: subject }), unseen && 'This relay has not seen it: check its spelling.');
 };
 

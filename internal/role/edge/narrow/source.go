@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/system/work"
@@ -124,9 +125,13 @@ func (s *source) goesOn() bool {
 
 // answer reads for a request, and passes each errand its bytes in a slot.
 func (s *source) answer(r request) {
-	first, parent := r.errands[0], context.Background()
-	if !slices.ContainsFunc(r.errands, func(e *errand) bool { return e.list != first.list }) {
-		parent = first.list.ctx
+	var sharers []context.Context
+	for _, e := range r.errands {
+		sharers = append(sharers, e.list.ctx)
+	}
+	parent := sharers[0]
+	if sharers = slices.Compact(sharers); len(sharers) > 1 {
+		parent = access.Shared(sharers...)
 	}
 	ctx, cancel := context.WithTimeout(parent, readTimeout)
 	defer cancel()
