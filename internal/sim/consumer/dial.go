@@ -74,6 +74,9 @@ func address(edge string, spec Spec, cursor int64) string {
 	if cursor >= 0 {
 		query.Set("cursor", strconv.FormatInt(cursor, 10))
 	}
+	if spec.Key != "" {
+		query.Set("key", spec.Key)
+	}
 	if spec.Shard.Of > 1 {
 		query.Set("shard", fmt.Sprintf("%d/%d", spec.Shard.Index, spec.Shard.Of))
 	}

@@ -19,6 +19,7 @@ type Spec struct {
 	// Group is a name that only its group has.
 	Group string
 	Shard frame.Shard
+	Key   string // its secret, if it has one
 	// Edge picks the URL to try first, modulo their number.
 	Edge int
 	// Followers is how many of the URLs, the last, are followers'.

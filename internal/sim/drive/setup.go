@@ -208,7 +208,11 @@ func (r *run) startConsumers(ctx context.Context) error {
 		shared = shared[:max(1, len(shared)-1)]
 	}
 	loads, apart := make([]int, len(r.consumers)), map[string][]consumer.Spec{}
-	for _, spec := range consumer.Plan(r.Scenario) {
+	specs := consumer.Plan(r.Scenario)
+	if err := r.addKeys(ctx, specs); err != nil {
+		return err
+	}
+	for _, spec := range specs {
 		i := slices.Index(loads, slices.Min(loads[:len(shared)]))
 		if spec.Apart && len(r.Consumers) == 0 {
 			apart[spec.Group] = append(apart[spec.Group], spec)

@@ -133,6 +133,8 @@ type ConsumerGroup struct {
 	LiveWithin time.Duration `yaml:"live_within"`
 	// ResumesTLS has each keep its TLS session, and offer that to its next edge.
 	ResumesTLS bool `yaml:"resumes_tls"`
+	// Keys gives each a key of its own, on a plan that sets every quota, and so high that none is reached.
+	Keys bool `yaml:"keys"`
 	// Patience is the silence after which they give up an edge. They ping after a third of it.
 	Patience time.Duration `yaml:"patience"`
 	// WorstP99 limits every 10 s of this group alone.
