@@ -71,7 +71,7 @@ func describeHost(h control.HostInfo, view *model.View) wire.Host {
 	host := wire.Host{
 		Hostname: h.Name, Status: string(h.Status), Added: h.Added.UTC(), Node: reader.Addr, Seq: max(h.Position.Cursor, 0),
 		Accounts: h.Accounts, Marked: h.Marked, Held: h.Held, Stored: h.Report.Stored, AccountLimit: shownLimit(h.Limits.Accounts), RateLimit: h.Limits.EventsPerSecond,
-		Behind: h.Report.Behind, LastEvent: h.Report.LastEvent.UTC(),
+		StrangerUnder: h.Domain, Behind: h.Report.Behind, LastEvent: h.Report.LastEvent.UTC(),
 		LastRefusal: wire.Refusal{At: refusal.At.UTC(), DID: refusal.DID, Reason: refusal.Reason},
 	}
 	if h.Status == control.HostThrottled {

@@ -129,6 +129,8 @@ func relief(host string, cause model.Throttle) string {
 	switch cause {
 	case model.ThrottleRate:
 		return " To lift the limit, run `driftwood hosts limit " + host + " --rate 0`."
+	case model.ThrottleDomain, model.ThrottleStranger:
+		return " If you trust it, run `driftwood hosts add " + host + "`."
 	case model.ThrottleQuota, model.ThrottleRoom:
 		return " Add room or stores, or lower --retention. A host may fill a fifth of the free room in a burst, and `driftwood hosts list` shows what each has stored."
 	}

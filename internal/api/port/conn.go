@@ -35,6 +35,7 @@ type conn struct {
 	queued   bool // for that turn, which is not its fault
 	asking   bool // its request has been read, and not yet answered
 	received int
+	grew     time.Time          // when it proved to be large
 	room     *places.Place      // among the large requests
 	giveUp   context.CancelFunc // ends its wait for that
 }
@@ -137,10 +138,11 @@ func (c *conn) charge(bytes int) error {
 	}
 	ctx, giveUp := context.WithTimeout(context.Background(), headerTimeout)
 	defer giveUp()
-	c.giveUp = giveUp
-	l.mu.Unlock()
 	began := time.Now()
-	room, err := l.large.TakeFor(ctx, c.client, func() { c.TCPConn.Close() })
+	c.giveUp, c.grew = giveUp, began
+	spent := l.lingered(c.client, 0)
+	l.mu.Unlock()
+	room, err := l.large.TakeAfter(ctx, c.client, spent, func() { c.TCPConn.Close() })
 	l.mu.Lock()
 	if c.room = room; c.left.Load() {
 		c.endRequest()

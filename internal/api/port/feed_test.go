@@ -14,7 +14,6 @@ import (
 
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/wait"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAPlainRequestForAFeedLearnsThatNoSocketIsFree(t *testing.T) {
@@ -32,11 +31,15 @@ func TestAPlainRequestForAFeedLearnsThatNoSocketIsFree(t *testing.T) {
 // besideSlowRequests serves a port at which so many addresses keep 200 long requests under way.
 func besideSlowRequests(t *testing.T, addresses int) (addr, long string) {
 	addr, part := serve(t, 300), strings.Repeat("x", 10<<10)
+	var begun sync.WaitGroup
+	begun.Add(200)
 	for i := range 200 {
 		go func() {
+			began := sync.OnceFunc(begun.Done)
 			for dialer := (net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+i%addresses))}}); wait.Sleep(t.Context(), 10*time.Millisecond); {
 				if slow, err := dialer.Dial("tcp", addr); err == nil {
 					for _, err = fmt.Fprint(slow, "GET /?x=", part); err == nil && wait.Sleep(t.Context(), 250*time.Millisecond); {
+						began()
 						_, err = fmt.Fprint(slow, part)
 					}
 					slow.Close()
@@ -44,6 +47,7 @@ func besideSlowRequests(t *testing.T, addresses int) (addr, long string) {
 			}
 		}()
 	}
+	begun.Wait()
 	time.Sleep(time.Second)
 	return addr, "Long: " + part + "\r\n\r\n"
 }
@@ -57,8 +61,9 @@ func TestOneAddressWithSlowLongRequestsKeepsNoOtherOut(t *testing.T) {
 
 func TestManyAddressesWithSlowLongRequestsKeepNoOtherOut(t *testing.T) {
 	addr, long := besideSlowRequests(t, 200)
-	_, err := send(t, addr, long).Read(make([]byte, 1))
-	testkit.OpenBug(t, "feeds/04", err)
+	for range 3 {
+		requireLine(t, send(t, addr, long), "200")
+	}
 }
 
 func TestRequestsThatAreBeingAnsweredKeepTheirPlaces(t *testing.T) {

@@ -2,11 +2,14 @@ package port
 
 import (
 	"container/list"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"driftwood.example/driftwood/internal/cluster/access"
 	"driftwood.example/driftwood/internal/system/files"
@@ -24,7 +27,24 @@ type listener struct {
 	mu       sync.Mutex
 	requests list.List // of *conn, oldest first
 	// loans has a timer for each borrowed slot, oldest first. One that runs out costs the oldest request its place, so no host waits longer.
-	loans []*time.Timer
+	loans     []*time.Timer
+	lingerers *simplelru.LRU[netip.Prefix, lingering]
+}
+
+// lingering is how long a client's large requests have lately taken. That counts for half after lingerMemory.
+type lingering struct {
+	spent time.Duration
+	at    time.Time
+}
+
+const lingerMemory, mostLingerers = time.Minute, 1 << 14
+
+// lingered adds to that, and returns it. It needs the lock.
+func (l *listener) lingered(client netip.Prefix, more time.Duration) time.Duration {
+	last, _ := l.lingerers.Peek(client)
+	spent := more + time.Duration(float64(last.spent)*math.Exp2(-float64(time.Since(last.at))/float64(lingerMemory)))
+	l.lingerers.Add(client, lingering{spent, time.Now()})
+	return spent
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -131,6 +151,7 @@ func (l *listener) leave(c *conn) {
 func (c *conn) endRequest() {
 	if c.giveUp != nil {
 		c.giveUp()
+		c.listener.lingered(c.client, time.Since(c.grew))
 	}
 	if c.room != nil {
 		c.room.Leave()

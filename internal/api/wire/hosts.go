@@ -14,8 +14,10 @@ type Host struct {
 	Held     int64     `json:"held"`   // accounts over the limit
 	Stored   int64     `json:"stored"` // about how many bytes its events take
 
-	AccountLimit int64   `json:"accountLimit,omitempty"`
-	RateLimit    float64 `json:"rateLimit,omitempty"`
+	// StrangerUnder is the domain whose limits it shares, if no operator has added it.
+	StrangerUnder string  `json:"strangerUnder,omitempty"`
+	AccountLimit  int64   `json:"accountLimit,omitempty"`
+	RateLimit     float64 `json:"rateLimit,omitempty"`
 
 	Behind      bool      `json:"behind,omitempty"`
 	LastEvent   time.Time `json:"lastEvent,omitzero"`

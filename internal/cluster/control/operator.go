@@ -63,7 +63,11 @@ type Crawl struct {
 	Names      []string
 	Cursor     int64
 	ByOperator bool
+	Listed     bool `cbor:",omitempty"` // by --hosts-from; it needs Version8
 }
+
+// Vouches reports that the hosts are no strangers.
+func (c *Crawl) Vouches() bool { return c.ByOperator || c.Listed }
 
 // Crawled counts the hosts that were new. Banned ones are left out: a request
 // for one host alone then fails, and a longer one does not.

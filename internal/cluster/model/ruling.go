@@ -25,9 +25,10 @@ type Ruling struct {
 	// Ahead are the indexes of the accounts that had never been looked up, and so were not announced.
 	Ahead []int `cbor:",omitempty"`
 	// Restated is set for a redaction that was made before there were rulings. It takes nobody down: their takedowns are restated too.
-	Restated *RedactionName `cbor:",omitempty"`
-	Cursors  []int64        `cbor:",omitempty"` // from which each added host is read
-	Drop     *DroppedSpan   `cbor:",omitempty"`
+	Restated  *RedactionName `cbor:",omitempty"`
+	Cursors   []int64        `cbor:",omitempty"` // from which each added host is read
+	Strangers bool           `cbor:",omitempty"` // no operator has added those; it needs Version8
+	Drop      *DroppedSpan   `cbor:",omitempty"`
 	// Withheld has, for the reversal of a takedown, what that had kept from the feed of some subjects. Only Version7 uses it.
 	Withheld []WithheldRevs `cbor:",omitempty"`
 	// AsOf is set if it only restates what a state had in force, with no ruling ever. It is the head at which that state

@@ -13,6 +13,8 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"golang.org/x/net/idna"
+
+	"golang.org/x/net/publicsuffix"
 )
 
 // maxText leaves room for the longest DNS name in any script, with a scheme and a port.
@@ -120,6 +122,18 @@ func Under(host, domain string) bool {
 		host, _, _ = strings.Cut(host, ":")
 	}
 	return host == domain || strings.HasSuffix(host, "."+domain)
+}
+
+// Domain is the registered domain of a normalised host, under which its owner can make any number of names.
+// Where there is none, as for an address, it is the host without its port.
+func Domain(host string) string {
+	if name, _, err := net.SplitHostPort(host); err == nil {
+		host = name
+	}
+	if domain, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil {
+		return domain
+	}
+	return host
 }
 
 // RelayURL reads another relay's address as people type it. A public name always gets TLS, since a password may be sent there.

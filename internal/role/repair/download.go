@@ -8,11 +8,8 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/atproto/tid"
-	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
@@ -21,8 +18,6 @@ const (
 	// slots. That bounds the disk and memory in use.
 	smallExport, smallNodes = 32 << 20, 50_000
 	maxExport               = 32 << 30
-	// A host can make gaps at will. Beyond one largest export, its large ones, and likewise its small ones, wait for so many bytes a second: for it, and for each of its accounts.
-	hostLargeRate, accountLargeRate = 1 << 20, 128
 	// exportStep is about as much as is hashed in a millisecond.
 	exportStep   = 256 << 10
 	exportHeader = 100
@@ -54,7 +49,8 @@ func (j *job) inTurn(ctx context.Context, try attempt, fetch func() error) error
 			return err
 		}
 	}
-	for !j.past.Large && !j.importing && j.debt(j.smallBytes()) > 0 && wait.Sleep(ctx, tick) {
+	if !j.past.Large && !j.importing {
+		j.awaitTotal(ctx, j.smallTotal(), HostOverTotal, tick)
 	}
 	return j.fetches.pass(ctx, try, func() error {
 		if err := j.lane.Acquire(ctx, 1); err != nil {
@@ -69,13 +65,20 @@ func (j *job) inTurn(ctx context.Context, try attempt, fetch func() error) error
 
 // awaitLargeTurn ends the job if the line is long, since a job that waits keeps the host's other accounts from being checked.
 func (j *job) awaitLargeTurn(ctx context.Context) error {
+	if !j.importing { // with no turn, so that the host's other accounts do not wait for this one
+		j.awaitTotal(ctx, accountTotal(j.did), AccountOverTotal, mostRest)
+	}
 	if !j.largeLine.TryAcquire(1) {
 		return errLargeWaits
 	}
 	defer j.largeLine.Release(1)
 	err := j.largeTurns.Acquire(ctx, 1)
 	j.lane, j.hasTurn = j.largeSlots, err == nil
-	for j.hasTurn && j.largeDebt() > 0 && wait.Sleep(ctx, mostRest) {
+	if j.hasTurn {
+		j.awaitTotal(ctx, j.largeTotal(), HostOverTotal, mostRest)
+	}
+	if ctx.Err() == nil && !j.importing && j.totals.isOver(ctx, accountTotal(j.did)) { // another fetch of it has gone first
+		return errLargeWaits
 	}
 	return ctx.Err()
 }
@@ -163,33 +166,16 @@ func (m *meter) admit(n int) error {
 			return errLargeWaits
 		}
 	case j.lane == j.largeSlots:
-		j.largeBytes().ReserveN(time.Now(), n) // the next download waits for it, since one that is cut would be wasted
+		j.totals.charge(j.largeTotal(), int64(n))
+		j.totals.charge(accountTotal(j.did), int64(n))
 	case j.large:
-		if j.hasTurn = j.largeTurns.TryAcquire(1); !j.hasTurn || j.largeDebt() > 0 || !j.largeSlots.TryAcquire(1) {
+		if j.hasTurn = j.largeTurns.TryAcquire(1); !j.hasTurn || j.totals.isOver(j.life, j.largeTotal()) || j.totals.isOver(j.life, accountTotal(j.did)) || !j.largeSlots.TryAcquire(1) {
 			return errLargeWaits
 		}
 		j.lane.Release(1)
 		j.lane = j.largeSlots
 	default:
-		j.smallBytes().ReserveN(time.Now(), n)
+		j.totals.charge(j.smallTotal(), int64(n))
 	}
 	return nil
-}
-
-// largeBytes and smallBytes are the host's totals for such exports. The node keeps them, since the host may leave and come back.
-func (h *host) largeBytes() *rate.Limiter { return h.total(h.name) }
-func (h *host) smallBytes() *rate.Limiter { return h.total("small " + h.name) }
-
-func (h *host) total(key string) *rate.Limiter {
-	fresh := rate.NewLimiter(hostLargeRate, maxExport)
-	known, _, _ := h.largeTotals.PeekOrAdd(key, fresh)
-	return cmp.Or(known, fresh)
-}
-
-func (h *host) largeDebt() time.Duration { return h.debt(h.largeBytes()) }
-
-// debt is how long the host's next export must wait for a total.
-func (h *host) debt(total *rate.Limiter) time.Duration {
-	total.SetLimit(rate.Limit(hostLargeRate + accountLargeRate*h.accounts()))
-	return time.Duration(max(0, -total.Tokens()) / float64(total.Limit()) * float64(time.Second))
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"net/http"
 	"testing"
@@ -13,6 +14,9 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 )
 
+// leastRate is the bytes a second by which any total is paid off.
+const leastRate = 1 << 20
+
 func noNodes() int { return 0 }
 
 func TestAHostsLargeExportsWaitBeyondItsTotal(t *testing.T) {
@@ -20,7 +24,7 @@ func TestAHostsLargeExportsWaitBeyondItsTotal(t *testing.T) {
 		r := New(Config{})
 		// Each fetch has a new reader, as when the host has been at another node meanwhile.
 		fetch := func(state model.Host, bytes int) (waited time.Duration) {
-			j, began := newJob(newHost(r, state), ""), time.Now()
+			j, began := newJob(newHost(r, state), rand.Text()), time.Now()
 			j.update(state)
 			require.NoError(t, j.awaitLargeTurn(t.Context()))
 			require.NoError(t, (&meter{job: j, nodes: noNodes, credit: time.Second}).admit(bytes), "one that has begun is not cut")
@@ -36,7 +40,7 @@ func TestAHostsLargeExportsWaitBeyondItsTotal(t *testing.T) {
 		require.False(t, small.job.givesUpOnExport(err, time.Now().Add(-time.Hour)), "a wait is no reason to go by the signed head")
 
 		require.Zero(t, fetch(large, maxExport*3/4)+fetch(large, maxExport*3/4))
-		require.InEpsilon(t, maxExport/2/hostLargeRate, fetch(greedy, 1).Seconds(), 0.01)
+		require.InEpsilon(t, maxExport/2/leastRate, fetch(greedy, 1).Seconds(), 0.01)
 		require.Zero(t, fetch(large, maxExport), "its accounts have earned it a whole total meanwhile")
 	})
 }

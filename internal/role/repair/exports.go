@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -73,7 +72,7 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if debtor.Head.Rev == 0 {
 		return nil, cmp.Or(h.seekHead(ctx, debtor.DID), errors.New("its head was not known"))
 	}
-	for h.largeDebt() > 0 && wait.Sleep(ctx, mostRest) {
+	for r.totals.isOver(ctx, h.largeTotal()) && wait.Sleep(ctx, mostRest) {
 	}
 	var list *export.List
 	fetch := func(large bool) error {
@@ -81,7 +80,7 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 		j.past.Large, j.facts.Current.Identity = j.past.Large || large, debtor.Identity
 		return j.inTurn(ctx, attempt(failedBefore), func() error {
 			if list, err = j.listExport(ctx, debtor.Head); j.lane != j.largeSlots {
-				j.largeBytes().ReserveN(time.Now(), int(j.fetched.Load()))
+				r.totals.charge(h.largeTotal(), j.fetched.Load())
 			}
 			return err
 		})

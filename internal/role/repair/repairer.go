@@ -81,6 +81,8 @@ type Config struct {
 	History func(ctx context.Context, did string) (directory.History, error)
 	// Salvage, if set, offers the records that the relay has kept of an account.
 	Salvage func(ctx context.Context, did string, offer func(record []byte)) error
+	// Share, if set, makes the totals of exports those of the cluster.
+	Share Share
 	// Entries, if set, is offered the exports that resyncs verify.
 	Entries *entries.Sender
 	Log     *slog.Logger
@@ -108,7 +110,7 @@ type Repairer struct {
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
 	leader, leaderForFew *wait.Sparing
 	histories            *lru.Cache[hosted, policy.History]
-	largeTotals          *lru.Cache[string, *rate.Limiter]
+	totals               *totals
 
 	mu      sync.Mutex // taken before a host's
 	hosts   map[model.HostID]*host
@@ -142,7 +144,7 @@ func New(config Config) *Repairer {
 		probes: agenda.New[*resting](), probeStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond),
 	}
 	r.histories, _ = lru.New[hosted, policy.History](histories) // fails only for a size below 1
-	r.largeTotals, _ = lru.New[string, *rate.Limiter](histories)
+	r.totals = newTotals(config.Share)
 	r.life, r.end = context.WithCancel(context.Background())
 	return r
 }
@@ -150,6 +152,7 @@ func New(config Config) *Repairer {
 // Run works until ctx ends, and returns nil once all work has stopped.
 func (r *Repairer) Run(ctx context.Context) error {
 	r.tasks.Go(func() { r.probeResting(ctx) })
+	r.tasks.Go(func() { r.totals.run(ctx) })
 	for rest, number := sweepScanGap, 0; wait.Sleep(ctx, rest); number++ {
 		rest = sweepScanGap - r.scan(ctx, number)
 	}

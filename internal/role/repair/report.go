@@ -18,11 +18,13 @@ const maxListed = 1000
 type Stage string
 
 const (
-	Asking    Stage = "asking the host"
-	Waiting   Stage = "waiting for the host's stream to catch up"
-	Queued    Stage = "waiting to fetch the repository"
-	Fetching  Stage = "fetching the repository"
-	Postponed Stage = "waiting to try again"
+	Asking           Stage = "asking the host"
+	Waiting          Stage = "waiting for the host's stream to catch up"
+	Queued           Stage = "waiting to fetch the repository"
+	AccountOverTotal Stage = "waiting, since the account's exports have been too large"
+	HostOverTotal    Stage = "waiting, since the exports of its host or domain have been too many"
+	Fetching         Stage = "fetching the repository"
+	Postponed        Stage = "waiting to try again"
 )
 
 // Job describes the repair of one account.

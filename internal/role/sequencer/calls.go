@@ -101,6 +101,7 @@ func (s *Service) handleHostCalls() {
 	d := leadersDesk(s, func(o *leadership) *crawling.Leader { return o.hosts })
 	serve(d, control.Assignments, (*crawling.Leader).Assignments)
 	serve(d, control.ReportHosts, (*crawling.Leader).ReportHosts)
+	serve(d, control.ShareExports, (*crawling.Leader).ShareExports)
 	serve(d, control.Fetching, (*crawling.Leader).Fetching)
 	serveQuery(d, control.Admissible, func(name *string) (control.None, error) { return control.None{}, s.state.Admissible(*name) })
 	serve(d, control.CrawlHosts, (*crawling.Leader).Crawl)

@@ -1,18 +1,18 @@
 package places
 
 import (
-	"net/netip"
+	"cmp"
 	"slices"
 )
 
-// line decides who is next: the client that holds least, and of equals the one that was served longest ago.
+// line decides who is next: the client that holds least. Of equals, it is the one that has been about for least long, and then the one that was served longest ago.
 type line struct {
-	held    map[netip.Prefix]int
-	waiting map[netip.Prefix][]*Place // each client's, in order of arrival
-	turns   []netip.Prefix
+	held    map[Client]int
+	waiting map[Client][]*Place // each client's, in order of arrival
+	turns   []Client
 }
 
-func (l *line) hold(client netip.Prefix, count int) {
+func (l *line) hold(client Client, count int) {
 	if l.held[client] += count; l.held[client] == 0 {
 		delete(l.held, client)
 	}
@@ -44,10 +44,11 @@ func without[T comparable](all []T, one T) []T {
 // next is nil if nobody waits.
 func (l *line) next() (first *Place) {
 	for _, client := range l.turns {
-		if first == nil || l.held[client] < l.held[first.client] {
-			first = l.waiting[client][0]
+		h := l.waiting[client][0]
+		if first == nil || cmp.Or(cmp.Compare(l.held[client], l.held[first.client]), first.about.Compare(h.about)) < 0 {
+			first = h
 		}
-		if l.held[client] == 0 {
+		if l.held[client] == 0 && h.about.IsZero() {
 			break
 		}
 	}

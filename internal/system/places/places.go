@@ -9,17 +9,21 @@ import (
 	"container/list"
 	"context"
 	"io"
-	"net/netip"
 	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
+// Client names who takes a place, such as a range of addresses or a domain. It must be comparable.
+type Client any
+
 // Places is safe for concurrent use.
 type Places struct {
 	count int
 	grace time.Duration
+	// longest is set where holders need not move.
+	longest time.Duration
 
 	mu      sync.Mutex
 	free    int
@@ -32,10 +36,11 @@ type Places struct {
 // Place is what one holder has taken.
 type Place struct {
 	places *Places
-	client netip.Prefix
+	client Client
 	count  int
 	evict  func()
 	called chan struct{} // while it waits
+	about  time.Time     // since when its client counts as being here, or zero
 	// The lock of places guards these.
 	taken, since time.Time
 	inLine       *list.Element
@@ -90,7 +95,22 @@ func (h *Place) Moved(bytes int) {
 // New returns so many places, and at least one.
 func New(count int, grace time.Duration) *Places {
 	count = max(count, 1)
-	return &Places{count: count, grace: grace, free: count, leaving: map[*Place]time.Time{}, line: line{held: map[netip.Prefix]int{}, waiting: map[netip.Prefix][]*Place{}}}
+	return &Places{count: count, grace: grace, free: count, leaving: map[*Place]time.Time{}, line: line{held: map[Client]int{}, waiting: map[Client][]*Place{}}}
+}
+
+// NewLasting is New for long work, which need not move. A holder gives way after its grace only to a client that holds less, and after longest to one that holds nothing.
+func NewLasting(count int, grace, longest time.Duration) *Places {
+	p := New(count, grace)
+	p.longest = longest
+	return p
+}
+
+// IsWanted reports whether a client that holds nothing is waiting.
+func (p *Places) IsWanted() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next := p.line.next()
+	return next != nil && p.line.held[next.client] == 0
 }
 
 // Take waits in turn for a place, until ctx ends. Evict must not block, and must lead to a call of
@@ -100,18 +120,25 @@ func (p *Places) Take(ctx context.Context, evict func()) (*Place, error) {
 }
 
 // TakeFor is Take on behalf of a client. All who name none count as one.
-func (p *Places) TakeFor(ctx context.Context, client netip.Prefix, evict func()) (*Place, error) {
+func (p *Places) TakeFor(ctx context.Context, client Client, evict func()) (*Place, error) {
 	return p.take(ctx, p.newPlace(client, 1, evict))
+}
+
+// TakeAfter is TakeFor a client that has lately spent so long in line or in a place. Those who come once then go before any number who keep coming.
+func (p *Places) TakeAfter(ctx context.Context, client Client, spent time.Duration, evict func()) (*Place, error) {
+	h := p.newPlace(client, 1, evict)
+	h.about = time.Now().Add(-spent)
+	return p.take(ctx, h)
 }
 
 // TakeMany is Take for so many places at once, or for all that there are.
 func (p *Places) TakeMany(ctx context.Context, count int, evict func()) (*Place, error) {
-	return p.take(ctx, p.newPlace(netip.Prefix{}, count, evict))
+	return p.take(ctx, p.newPlace(nil, count, evict))
 }
 
 // TryTakeMany returns nil where TakeMany would wait.
 func (p *Places) TryTakeMany(count int, evict func()) *Place {
-	h := p.newPlace(netip.Prefix{}, count, evict)
+	h := p.newPlace(nil, count, evict)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.line.next() != nil || p.free < h.count {
@@ -121,7 +148,7 @@ func (p *Places) TryTakeMany(count int, evict func()) *Place {
 	return h
 }
 
-func (p *Places) newPlace(client netip.Prefix, count int, evict func()) *Place {
+func (p *Places) newPlace(client Client, count int, evict func()) *Place {
 	return &Place{places: p, client: client, count: min(count, p.count), evict: evict, called: make(chan struct{}, 1), unread: progress}
 }
 
@@ -170,6 +197,22 @@ func (p *Places) dismiss(h *Place) {
 	}
 }
 
+// Moving does not keep a place for a client that has been about for so many graces, if another has come since.
+const overstayed = 5
+
+// timeLeft is how long a holder may stay though another waits.
+func (p *Places) timeLeft(h, waiter *Place) time.Duration {
+	switch {
+	case p.line.outranks(waiter, h), waiter.client != h.client && waiter.about.Sub(h.about) > p.grace/2 && time.Since(h.about) > overstayed*p.grace:
+		return p.grace - time.Since(h.taken)
+	case p.longest == 0:
+		return p.grace - time.Since(h.since)
+	case p.line.held[waiter.client] == 0:
+		return p.longest - time.Since(h.taken)
+	}
+	return p.grace
+}
+
 // makeRoom evicts as many as a waiter needs of those whose grace is over. It returns how long to wait before the next try.
 func (p *Places) makeRoom(waiter *Place) (pause time.Duration) {
 	lacking := waiter.count - p.free
@@ -182,11 +225,7 @@ func (p *Places) makeRoom(waiter *Place) (pause time.Duration) {
 	for at := p.holders.Front(); at != nil && lacking > 0; {
 		h := at.Value.(*Place)
 		at = at.Next()
-		since := h.since
-		if p.line.outranks(waiter, h) {
-			since = h.taken
-		}
-		if left := p.grace - time.Since(since); left > 0 {
+		if left := p.timeLeft(h, waiter); left > 0 {
 			pause = min(pause, left)
 			continue
 		}

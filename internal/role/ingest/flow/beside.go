@@ -10,7 +10,7 @@ import (
 // so far may anything but its events be stored for it, so that those never wait on that account.
 func (q *Queue) HasSpareRoom(l *Lane, now time.Time) bool {
 	p := &q.pressure
-	return l.diskUse(p, now).Charge(p.lifetimes())+int64(l.pending) <= p.Disk.LimitFor(l.disk)/2
+	return l.diskUse(p, now).Charge(p.lifetimes())+int64(l.pending) <= min(p.Disk.LimitFor(l.disk), p.domainLimit(l))/2
 }
 
 // Store charges the host for bytes on the stores.

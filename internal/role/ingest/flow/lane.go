@@ -46,6 +46,8 @@ type Lane struct {
 	written           time.Duration // when it wrote the last item that was looked at
 	limitFull         time.Duration
 
+	domain   string    // set for a stranger
+	counted  time.Time // the period in which that has counted it
 	accounts int64
 	interval time.Duration // between events, if the operator set a rate
 	paused   bool
@@ -65,13 +67,15 @@ func (l *Lane) share(p *Pressure) float64 {
 
 // forbidden returns what keeps the host from sending anything, however much room there is.
 func (l *Lane) forbidden(p *Pressure, now time.Time, clock time.Duration) model.Throttle {
-	switch {
+	switch charge := l.diskUse(p, now).Charge(p.lifetimes()) + int64(l.pending); {
 	case l.paused:
 		return model.ThrottleDirectory
 	case l.interval > 0 && l.limitFull-clock > max(time.Second-l.interval, 0):
 		return model.ThrottleRate
-	case l.diskUse(p, now).Charge(p.lifetimes())+int64(l.pending) > p.Disk.LimitFor(l.disk):
+	case charge > p.Disk.LimitFor(l.disk):
 		return model.ThrottleQuota
+	case charge > p.domainLimit(l):
+		return model.ThrottleDomain
 	}
 	return 0
 }
@@ -86,12 +90,12 @@ func (l *Lane) diskUse(p *Pressure, now time.Time) model.DiskUse {
 // rates are a host's, in bytes a second.
 type rates struct{ assured, surge, ordinary float64 }
 
-// setRates takes the host's weight, and the rate at which the window lets backlogs in.
-func (l *Lane) setRates(weight, backlogs float64, p *Pressure) {
+// setRates takes the host's weight, its part of a host's own rates, and the rate at which the window lets backlogs in.
+func (l *Lane) setRates(weight, own, backlogs float64, p *Pressure) {
 	assured := assuredRate * weight
 	surge := min(accountRate*float64(l.accounts), max(leastSurge, (floodFactor-1)*assured))
 	part := backlogs * min(l.share(p), float64(l.accounts)/leastNetwork)
-	l.rates = rates{assured, surge, max(floodFactor*assured, part, loneFlood/float64(max(p.Consumers, 1)))}
+	l.rates = rates{assured, surge, max(floodFactor*assured, part, own*loneFlood/float64(max(p.Consumers, 1)))}
 }
 
 // classify says whether the first item is bulk, and of which class.
@@ -167,7 +171,7 @@ func (l *Lane) Configure(host model.Host) {
 	if interval != l.interval {
 		l.interval, l.limitFull = interval, 0
 	}
-	l.accounts = max(host.Accounts, 0)
+	l.accounts, l.domain = max(host.Accounts, 0), host.Domain
 }
 
 // Clear drops the items that wait, once the reader has stopped and will begin again before them.

@@ -12,9 +12,10 @@ import (
 // Pressure is what a node hears of the cluster beyond its receipts. Its Senders are the nodes that read hosts.
 type Pressure struct {
 	window.Report
-	Disk      model.DiskShare
-	Retention time.Duration
-	Unstarted bool // the feed has no event yet, so no crowd is on its way back
+	Disk         model.DiskShare
+	DomainLimits map[string]int64
+	Retention    time.Duration
+	Unstarted    bool // the feed has no event yet, so no crowd is on its way back
 }
 
 const (
@@ -29,6 +30,14 @@ const (
 // room is the bytes a second at which this node would use up its part of the stores' free room in roomHorizon.
 func (p *Pressure) room() float64 {
 	return cmp.Or(float64(p.Disk.Free)/roomHorizon.Seconds()/float64(max(p.Senders, 1)), math.Inf(1))
+}
+
+// domainLimit is the highest charge that its domain leaves a host.
+func (p *Pressure) domainLimit(l *Lane) int64 {
+	if limit, near := p.DomainLimits[l.domain]; near {
+		return limit
+	}
+	return math.MaxInt64
 }
 
 func (p *Pressure) lifetimes() model.Lifetimes {

@@ -21,8 +21,9 @@ type weights struct {
 	sending, peak float64 // the network's bytes a second
 }
 
-func (w *weights) of(l *Lane, p *Pressure) float64 {
-	return 1 + max(leastShared, headroom*w.peak/assuredRate)*l.share(p)
+// of takes the host's part of the 1.
+func (w *weights) of(l *Lane, own float64, p *Pressure) float64 {
+	return own + max(leastShared, headroom*w.peak/assuredRate)*l.share(p)
 }
 
 // sent takes bytes that went on at a host's assured rate.

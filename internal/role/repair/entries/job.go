@@ -242,7 +242,7 @@ func (j *job) pay(ctx context.Context, w *watched, records *Records, debtor *con
 
 func (j *job) sendPiece(ctx context.Context, w *watched, records Rows) (piece *model.Piece, _ model.Debtor, err error) {
 	for !j.line.HasSpareRoom(j.host) && wait.Sleep(ctx, rereads.Most) {
-		if j.places.wanted() { // the room may take a retention to return
+		if j.places.IsWanted() { // the room may take a retention to return
 			return nil, model.Debtor{}, errGaveWay
 		}
 	}

@@ -2,65 +2,29 @@ package entries
 
 import (
 	"context"
-	"sync/atomic"
+	"time"
 
-	"golang.org/x/sync/semaphore"
+	"driftwood.example/driftwood/internal/system/places"
 )
 
-// A job holds two files for as long as its entry takes, which can be hours.
-const firstJobs, furtherJobs, hostJobs = 192, 64, 8
+const (
+	// A job holds two files for as long as its entry takes, which can be hours.
+	nodeJobs, hostJobs = 256, 8
+	// One that gives way begins again later. It does so after jobGrace for an owner of hosts that has fewer, and after longestJob for one that has none.
+	jobGrace, longestJob = time.Minute, 30 * time.Minute
+)
 
-// places bound a node's jobs. Most go one to a host, so that a few hosts with long entries keep no other waiting.
-type places struct {
-	first   *semaphore.Weighted
-	further chan struct{}
-	waiting atomic.Int64 // hosts, for a first place
-}
+func newPlaces() *places.Places { return places.NewLasting(nodeJobs, jobGrace, longestJob) }
 
-func newPlaces() *places {
-	return &places{first: semaphore.NewWeighted(firstJobs), further: make(chan struct{}, furtherJobs)}
-}
-
-func (p *places) wanted() bool { return p.waiting.Load() > 0 }
-
-// hostPlaces is one host's way to them.
-type hostPlaces struct {
-	node     *places
-	all      *semaphore.Weighted
-	hasFirst chan struct{}
-}
-
-func (p *places) forHost() *hostPlaces {
-	return &hostPlaces{node: p, all: semaphore.NewWeighted(hostJobs), hasFirst: make(chan struct{}, 1)}
-}
-
-func (h *hostPlaces) take(ctx context.Context) (leave func(), err error) {
-	if err := h.all.Acquire(ctx, 1); err != nil {
+// takePlace calls giveWay if the job is to end for another's sake.
+func (s *Sender) takePlace(h *host, giveWay context.CancelFunc) (leave func(), err error) {
+	if err := h.jobs.Acquire(h.ctx, 1); err != nil {
 		return nil, err
 	}
-	leaveNode, err := h.takeOfNode(ctx)
+	place, err := s.places.TakeFor(h.ctx, s.Owner(h.id), giveWay)
 	if err != nil {
-		h.all.Release(1)
+		h.jobs.Release(1)
 		return nil, err
 	}
-	return func() { leaveNode(); h.all.Release(1) }, nil
-}
-
-func (h *hostPlaces) takeOfNode(ctx context.Context) (leave func(), err error) {
-	select {
-	case h.node.further <- struct{}{}:
-		return func() { <-h.node.further }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case h.hasFirst <- struct{}{}:
-	}
-	if !h.node.first.TryAcquire(1) {
-		h.node.waiting.Add(1)
-		defer h.node.waiting.Add(-1)
-		if err := h.node.first.Acquire(ctx, 1); err != nil {
-			<-h.hasFirst
-			return nil, err
-		}
-	}
-	return func() { h.node.first.Release(1); <-h.hasFirst }, nil
+	return func() { place.Leave(); h.jobs.Release(1) }, nil
 }

@@ -26,6 +26,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/backoff"
+	"driftwood.example/driftwood/internal/system/places"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -88,8 +89,10 @@ type Config struct {
 	Self    model.NodeID
 	Control *control.Client
 	// Memory bounds the commits that are held for all copies.
-	Memory  int64
-	Recall  Recall
+	Memory int64
+	Recall Recall
+	// Owner names whose turn a host's entries take.
+	Owner   func(model.HostID) string
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // may be nil
 }
@@ -104,7 +107,7 @@ type Sender struct {
 	sent      atomic.Bool  // a piece, since the last poll
 	others    atomic.Int64 // nodes that are sending
 	inFlight  *semaphore.Weighted
-	places    *places
+	places    *places.Places
 	histories *lru.Cache[hosted, history]
 	tasks     sync.WaitGroup
 	attempts  *prometheus.CounterVec
@@ -126,11 +129,11 @@ type hosted struct {
 
 // host is one that has debtors.
 type host struct {
-	id     model.HostID
-	ctx    context.Context
-	end    context.CancelFunc
-	places *hostPlaces
-	turn   *turn
+	id   model.HostID
+	ctx  context.Context
+	end  context.CancelFunc
+	jobs *semaphore.Weighted
+	turn *turn
 }
 
 // New returns a Sender that is to be run.
@@ -192,7 +195,7 @@ func (s *Sender) poll(ctx context.Context) {
 	gone := maps.Clone(s.hosts)
 	for _, id := range reply.Hosts {
 		if delete(gone, id); s.hosts[id] == nil {
-			h := &host{id: id, places: s.places.forHost(), turn: newTurn()}
+			h := &host{id: id, jobs: semaphore.NewWeighted(hostJobs), turn: newTurn()}
 			h.ctx, h.end = context.WithCancel(ctx)
 			s.hosts[id] = h
 			s.tasks.Go(func() { s.serve(h) })
@@ -257,11 +260,12 @@ func (s *Sender) due(h *host, debtor *control.Debtor) bool {
 
 // start waits for a place.
 func (s *Sender) start(h *host, did string) bool {
-	leave, err := h.places.take(h.ctx)
+	ctx, end := context.WithCancel(h.ctx)
+	leave, err := s.takePlace(h, end)
 	if err != nil {
+		end()
 		return false
 	}
-	ctx, end := context.WithCancel(h.ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	j := &job{Sender: s, hosted: hosted{h.id, did}, turn: h.turn, end: end, cleared: s.redactions}

@@ -34,6 +34,7 @@ type Leader struct {
 	Config
 	reports hostReports
 	fetches fetches
+	exports exportDebts
 	traffic atomic.Pointer[recentTraffic]
 }
 
@@ -46,6 +47,7 @@ func New(term *leading.Term, config Config) *Leader {
 func (l *Leader) Duties(calls *sync.WaitGroup, afterTraffic leading.Task) []leading.Duty {
 	return []leading.Duty{
 		leading.Every(admitInterval, l.admitHosts(calls), l.mendHomes()),
+		leading.Every(2*leading.TickInterval, l.saveExports),
 		leading.Every(listPause, l.addListedHosts()).Later(),
 		leading.Every(leading.TickInterval, l.watchTraffic(), afterTraffic, l.reviewHosts(), leading.OneIn(2, l.storeLags), leading.OneIn(60, l.expireDeadHosts()), l.reviewDormancy()).Later(),
 	}

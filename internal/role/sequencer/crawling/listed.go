@@ -20,7 +20,7 @@ const (
 	listedTogether                     = 8
 )
 
-// lister adds the hosts that another relay lists, as if each had asked to be crawled.
+// lister adds the hosts that another relay lists, as if each had asked to be crawled. They are no strangers.
 type lister struct {
 	*Leader
 	dials *rate.Limiter
@@ -56,7 +56,9 @@ func (a *lister) readList() error {
 		for _, h := range hosts {
 			name, err := hostname.Normalize(h.Hostname, a.AllowPrivate)
 			status := control.HostStatus(h.Status)
-			if err == nil && status != control.HostBanned && status != control.HostOffline && a.wants(name) && a.dials.Wait(a.Ctx) == nil {
+			if known, _ := a.State.Host(name); err == nil && status != control.HostBanned && known.Domain != "" {
+				checks.Go(func() error { return a.crawl(name) })
+			} else if err == nil && status != control.HostBanned && status != control.HostOffline && a.wants(name) && a.dials.Wait(a.Ctx) == nil {
 				checks.Go(func() error { return a.add(name) })
 			}
 		}
@@ -72,7 +74,11 @@ func (a *lister) add(name string) error {
 	if err := a.DescribeHost(ctx, name); err != nil || !a.wants(name) { // an operator may have acted meanwhile
 		return err
 	}
-	_, err := a.Crawl(a.Ctx, &control.Crawl{Names: []string{name}, Cursor: model.Live})
+	return a.crawl(name)
+}
+
+func (a *lister) crawl(name string) error {
+	_, err := a.Crawl(a.Ctx, &control.Crawl{Names: []string{name}, Cursor: model.Live, Listed: a.State.Summary().View.Reached(model.Version8)})
 	return err
 }
 

@@ -113,7 +113,7 @@ func ApplyRulings(ctx context.Context, term *leading.Term, rulings []model.Rulin
 	for i := range rulings {
 		fitRestatement(&rulings[i], summary)
 		if !version8 { // old disks can meet later rulings, and a voter of Version7 stops at a field that it does not know
-			rulings[i].Late, rulings[i].Jumped = nil, nil
+			rulings[i].Late, rulings[i].Jumped, rulings[i].Strangers = nil, nil, false
 		}
 	}
 	model.NoteReversed(rulings)

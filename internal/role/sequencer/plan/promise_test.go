@@ -18,6 +18,11 @@ func fill(wants []float64, onDisk float64) (written []float64, leastFree float64
 
 // fillWithLatecomers has only the first so many hosts write in the first window.
 func fillWithLatecomers(wants []float64, early int, onDisk float64) (written []float64, leastFree float64) {
+	return fillByDomain(wants, early, onDisk, func(int) Stranger { return Stranger{} })
+}
+
+// fillByDomain has those hosts be strangers that are given a domain.
+func fillByDomain(wants []float64, early int, onDisk float64, describe func(host int) Stranger) (written []float64, leastFree float64) {
 	const disk, stay, steps = 1e12, 72 * time.Hour, 1000
 	uses, written, leastFree := make([]model.DiskUse, len(wants)), make([]float64, len(wants)), 1
 	var kept [steps]float64
@@ -28,14 +33,27 @@ func fillWithLatecomers(wants []float64, early int, onDisk float64) (written []f
 		room, now := Room{Free: int64(disk - stored), Stored: int64(stored)}, time.Unix(0, 0).Add(time.Duration(step)*(stay/steps))
 		share := model.NewDiskShare(room.Free, stay)
 		share.Promise = room.Promise(uses, steady.Rate(), time.Duration(min(step, steps))*(stay/steps), stay)
+		lifetimes := model.Lifetimes{Kept: stay, Recent: share.Recent}
+		var strangers []Stranger
+		var accounts int64
+		for i, use := range uses {
+			if s := describe(i); s.Domain != "" {
+				s.Use = use.Later(now, lifetimes)
+				strangers, accounts = append(strangers, s), accounts+s.Accounts
+			}
+		}
+		limits := DomainLimits(strangers, accounts, share, lifetimes)
 		var small float64
 		for i, want := range wants {
 			if i >= early && step < steps {
 				break
 			}
-			lifetimes := model.Lifetimes{Kept: stay, Recent: share.Recent}
 			use := uses[i].Later(now, lifetimes)
-			bytes := min(want*disk/steps/onDisk, float64(max(share.LimitFor(use)-use.Charge(lifetimes), 0)), (disk-stored)/onDisk)
+			limit := share.LimitFor(use)
+			if ofDomain, near := limits[describe(i).Domain]; near {
+				limit = min(limit, ofDomain)
+			}
+			bytes := min(want*disk/steps/onDisk, float64(max(limit-use.Charge(lifetimes), 0)), (disk-stored)/onDisk)
 			if use.Bytes <= share.Promise.Large {
 				small += bytes
 			}

@@ -154,7 +154,7 @@ func (m *Machine) restate(rulings []model.Ruling) {
 }
 
 func (m *Machine) stillInForce(r model.Ruling) model.Ruling {
-	left := model.Ruling{Kind: r.Kind, Host: r.Host, AsOf: r.AsOf, Jumped: r.Jumped}
+	left := model.Ruling{Kind: r.Kind, Host: r.Host, AsOf: r.AsOf, Jumped: r.Jumped, Strangers: r.Strangers}
 	for i, subject := range r.Subjects {
 		if !m.isInForce(verdict{r.Kind, r.Host, subject}) {
 			continue

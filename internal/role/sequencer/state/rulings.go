@@ -96,7 +96,7 @@ const mostRulings = 5 * hosts.MaxOpenHosts
 func (m *Machine) hostRulings(c *Command) []model.Ruling {
 	r := model.Ruling{Kind: model.RuledHost}
 	add := func(name string, cursor int64) {
-		if !m.hosts.Standing(name).Added { // by the time of a restore, a live cursor would pass over what was relayed
+		if was := m.hosts.Standing(name); !was.Added || was.Stranger && !r.Strangers { // by the time of a restore, a live cursor would pass over what was relayed
 			r.Subjects, r.Cursors = append(r.Subjects, name), append(r.Cursors, max(cursor, 0))
 		}
 	}
@@ -105,6 +105,7 @@ func (m *Machine) hostRulings(c *Command) []model.Ruling {
 	}
 	switch {
 	case c.Crawl != nil && (c.Crawl.ByOperator || m.ledger.Totals.Rulings.Count < mostRulings):
+		r.Strangers = !c.Crawl.Vouches() && m.ledger.Reached(model.Version8)
 		for _, name := range c.Crawl.Names {
 			add(name, c.Crawl.Cursor)
 		}
@@ -256,7 +257,9 @@ func (m *Machine) ruleHostAgain(r *model.Ruling, i int) {
 	case r.Kind == model.RuledHost && r.Undo:
 		m.hosts.RemoveAgain(name, span)
 	case r.Kind == model.RuledHost:
+		was := m.hosts.Standing(name)
 		m.hosts.Import([]control.ImportedHost{{Name: name, Cursor: r.Cursors[i]}})
+		m.hosts.SetStranger(name, r.Strangers && (was.Stranger || !was.Added))
 		m.accounts.Rehome([]string{name})
 	case r.Undo:
 		m.hosts.DropAgain(name, span)

@@ -200,13 +200,19 @@ func (m *Machine) Crawl(c *control.Crawl) (added int, refusal error) {
 		}
 		if err := m.admissible(name, c.ByOperator); err != nil {
 			refusal = cmp.Or(refusal, err)
-		} else if h := m.admittedHost(name); h == nil {
+			continue
+		}
+		h := m.admittedHost(name)
+		if h == nil {
 			m.enrol(name, c.Cursor, admitted)
 			added++
 		} else if c.Cursor != model.Live { // a list that is imported again is no sign that its hosts are back
 			h.Crawls++
 			m.setDormant(h, false)
 			m.changeHost(h)
+		}
+		if h == nil || c.Vouches() {
+			m.SetStranger(name, !c.Vouches())
 		}
 	}
 	return added, refusal

@@ -12,6 +12,7 @@ import (
 
 // Standing is what rulings have made of a host.
 type Standing struct {
+	Stranger      bool
 	Added, Banned bool
 	// Cursorless is set from its takedown until its backlog is given an end.
 	Cursorless bool
@@ -29,7 +30,7 @@ func (m *Machine) Standing(name string) Standing {
 	if h == nil {
 		return Standing{}
 	}
-	s := Standing{Added: !h.AddedByBan && !slices.ContainsFunc(m.Policy.Drops, removalOf(name)), Banned: h.Banned, Cursorless: h.Banned && h.Position.Dropped(), Read: h.Position}
+	s := Standing{Added: !h.AddedByBan && !slices.ContainsFunc(m.Policy.Drops, removalOf(name)), Stranger: h.Stranger, Banned: h.Banned, Cursorless: h.Banned && h.Position.Dropped(), Read: h.Position}
 	if h.Claimed.Epoch == h.Position.Epoch && h.Claimed.Cursor > h.Position.Cursor {
 		s.Read = h.Claimed
 	}

@@ -252,6 +252,7 @@ const (
 	Replaced     Table = 'B'      // extent id: storage.ReplacedFile
 	Grants       Table = 'y'      // kind and name: model.Grant
 	Usage        Table = 'z'      // day, in a ring: the day, and its access.Page
+	ExportsRow   Table = '$'      // the large model.ExportDebts, by their totals' names
 	VersionRow   Table = 'v'      // model.ClusterVersion
 )
 
