@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -157,4 +158,39 @@ func TestADownloadIsListedAndEndsAtABanOrADisconnect(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.True(t, strings.HasPrefix(w.do("consumers"), "no consumers"))
 	}
+}
+
+func TestTheReadsThatNarrowReplaysShareAreChargedToo(t *testing.T) {
+	harness.NeedsSimulation(t)
+	bucket := fakebucket.Start(t)
+	w := newWorld(t, 1, append(fakebucket.Env(bucket.URL), "DRIFTWOOD_ARCHIVE=s3://"+fakebucket.Name+"/relay", "DRIFTWOOD_REWRITE_AFTER=1s")...)
+	n, key := w.nodes[0], w.do("keys", "add", "acme")
+	for range 20 {
+		w.write(4)
+		time.Sleep(3 * time.Second)
+	}
+	harness.AwaitCluster(t, n, func(c wire.Cluster) bool { return c.Window.Rewritten == c.Head && c.Window.Archived == c.Window.Segments })
+	harness.Leap(t, 15*time.Minute, 5*time.Minute, n) // only old segments are read by their guides
+	n.Stop(t)
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	time.Sleep(40 * time.Second)
+	var reads atomic.Int64
+	bucket.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, ".segment") {
+			reads.Add(1)
+			time.Sleep(20 * time.Millisecond)
+		}
+		return false
+	})
+	var replays []*stream
+	for range 8 {
+		replays = append(replays, w.subscribe(n, "cursor=0&key="+key+"&wantedDids="+w.account.DID))
+	}
+	for _, s := range replays {
+		s.awaitHead(w.account)
+	}
+	time.Sleep(5 * time.Second)
+	require.Positive(t, reads.Load())
+	require.Equal(t, reads.Load(), w.usage(n, "acme").BucketRequests)
 }
