@@ -9,15 +9,12 @@ import (
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
-
-	"driftwood.example/driftwood/internal/cluster/codec/planned"
 )
 
 var (
 	encoder       = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode())
 	decoder       = newDecoder(cbor.ExtraDecErrorNone)
 	strictDecoder = newDecoder(cbor.ExtraDecErrorUnknownField)
-	messages      = planned.Codec{Encoder: encoder, Decoder: decoder}
 )
 
 func newDecoder(refuse cbor.ExtraDecErrorCond) cbor.DecMode {
@@ -38,12 +35,6 @@ func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 
 // UnmarshalStrict is Unmarshal, but refuses a field that v has no place for.
 func UnmarshalStrict(data []byte, v any) error { return strictDecoder.Unmarshal(data, v) }
-
-// AppendMessage is Marshal of a pointer, for what goes between nodes.
-func AppendMessage(dst []byte, message any) []byte { return must(messages.Append(dst, message)) }
-
-// UnmarshalMessage is Unmarshal into a zero value, likewise.
-func UnmarshalMessage(data []byte, message any) error { return messages.Unmarshal(data, message) }
 
 func must[T any](v T, err error) T {
 	if err != nil {

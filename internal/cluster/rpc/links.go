@@ -2,13 +2,13 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/rpc/mux"
-	"driftwood.example/driftwood/internal/cluster/rpc/sealed"
 	"driftwood.example/driftwood/internal/system/backoff"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -114,9 +114,9 @@ func (n *Network) connect(addr string) (*carrier, error) {
 		return nil, err
 	}
 	keys := n.keys.Load()
-	conn, err := keys.handshake(ctx, raw, sealed.Client, callerPatience)
+	conn, err := keys.handshake(ctx, raw, tls.Client)
 	if err != nil {
 		return nil, err
 	}
-	return &carrier{keys.bind(mux.New(conn, callerPatience, nil)), n.self}, nil
+	return &carrier{keys.bind(frame(conn, callerPatience, nil)), n.self}, nil
 }

@@ -2,16 +2,15 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"driftwood.example/driftwood/internal/cluster/rpc/mux"
-	"driftwood.example/driftwood/internal/cluster/rpc/sealed"
 	"driftwood.example/driftwood/internal/system/congestion"
 	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/gather"
 	"driftwood.example/driftwood/internal/system/places"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -47,7 +46,7 @@ func (n *Network) accept(listener net.Listener) {
 			ctx, cancel := context.WithTimeout(n.open, handshakeTimeout)
 			defer cancel()
 			keys := n.keys.Load()
-			conn, err := keys.handshake(ctx, raw, sealed.Server, serverPatience)
+			conn, err := keys.handshake(ctx, raw, tls.Server)
 			if place.Leave(); err == nil {
 				keys.bind(n.serveFramed(conn))
 			}
@@ -56,21 +55,17 @@ func (n *Network) accept(listener net.Listener) {
 }
 
 // handshake closes the connection if it fails.
-func (k *keys) handshake(ctx context.Context, raw net.Conn, side sealed.Side, patience time.Duration) (*sealed.Conn, error) {
-	socket := raw.(*net.TCPConn)
-	conn, protocol, err := side.Handshake(ctx, socket, k.tls)
-	if err == nil && protocol != mux.Protocol {
+func (k *keys) handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (gatheredConn, error) {
+	below := &gather.Conn{TCPConn: raw.(*net.TCPConn)}
+	secure := side(below, k.tls)
+	err := secure.HandshakeContext(ctx)
+	if err == nil && secure.ConnectionState().NegotiatedProtocol != mux.Protocol {
 		err = ErrOldProgram
 	}
 	if err != nil {
-		socket.Close()
-		return nil, err
+		raw.Close()
+	} else {
+		congestion.SuitPeer(below.TCPConn)
 	}
-	congestion.SuitPeer(socket)
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // it fails only once closed
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
-		})
-	}
-	return conn, nil
+	return gatheredConn{secure, below}, err
 }

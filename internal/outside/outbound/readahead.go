@@ -66,13 +66,16 @@ func (client *Client) readAhead(conn net.Conn) *readAheadConn {
 }
 
 // leaveRuntime spares a thread its wake-up for each frame that is left to wait. Nothing else may use the connection meanwhile.
-// If no descriptor is free for that, it goes on as it is.
-func (c *readAheadConn) leaveRuntime() {
-	if conn, ok := c.Conn.(*net.TCPConn); ok {
-		if socket, err := c.busy.Adopt(conn); err == nil {
-			c.out, c.raw = socket, socket.Raw()
-		}
+func (c *readAheadConn) leaveRuntime() error {
+	conn, ok := c.Conn.(*net.TCPConn)
+	if !ok { // Config.Dial has given no socket
+		return nil
 	}
+	socket, err := c.busy.Adopt(conn)
+	if err == nil {
+		c.out, c.raw = socket, socket.Raw()
+	}
+	return err
 }
 
 func (c *readAheadConn) Write(p []byte) (int, error)         { return c.out.Write(p) }

@@ -30,7 +30,10 @@ func (c *Client) Subscribe(ctx context.Context, host string, cursor int64) (*Str
 	if err != nil {
 		return nil, err
 	}
-	socket.wire.leaveRuntime()
+	if err := socket.wire.leaveRuntime(); err != nil {
+		socket.Close()
+		return nil, err
+	}
 	return &Stream{Socket: socket}, nil
 }
 

@@ -4,6 +4,7 @@
 package mux
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -24,6 +25,8 @@ const (
 	idleAfter = time.Minute
 	// idleWorkers keep their stacks from call to call.
 	idleWorkers = 8
+	// recordSize is that of TLS.
+	recordSize = 16 << 10
 )
 
 var (
@@ -32,9 +35,11 @@ var (
 	errSilent = errors.New("the peer does not answer pings")
 )
 
-// Socket is a connection that keeps what is written, without waiting or failing, and then sends it all.
+// Socket is a connection that can keep what is written, and then send it all.
 type Socket interface {
 	io.ReadWriteCloser
+	// Hold makes Write keep its bytes, and so never wait.
+	Hold()
 	// TrySend sends what it can without waiting, and reports whether that was all. If not, Send must follow.
 	TrySend() bool
 	Send() error
@@ -49,9 +54,9 @@ type Conn struct {
 	// reassured belongs to the goroutine that reads.
 	reassured time.Time
 
-	// Whoever has put the token in turn may write to the socket, and use head.
+	// Whoever has put the token in turn may use out.
 	turn chan struct{}
-	head [headerSize]byte
+	out  *bufio.Writer
 
 	serve   func(*Call)
 	waiting chan *Call // for idle workers
@@ -66,7 +71,7 @@ type Conn struct {
 // Patience is how long the answer to a ping may take.
 func New(socket Socket, patience time.Duration, serve func(*Call)) *Conn {
 	c := &Conn{
-		socket: socket, turn: make(chan struct{}, 1),
+		socket: socket, turn: make(chan struct{}, 1), out: bufio.NewWriterSize(socket, recordSize),
 		serve: serve, waiting: make(chan *Call), calls: map[uint64]*Call{},
 	}
 	c.open, c.end = context.WithCancel(context.Background())
@@ -118,10 +123,10 @@ func (c *Conn) watch(patience time.Duration) error {
 
 // put adds a frame whose body is the next h.length bytes of parts. It needs the turn.
 func (c *Conn) put(h header, parts [][]byte) (rest [][]byte) {
-	_, _ = c.socket.Write(h.appendTo(c.head[:0]))
+	_, _ = c.out.Write(h.appendTo(c.out.AvailableBuffer())) // Flush tells of any error
 	for left := int(h.length); left > 0; {
 		n := min(left, len(parts[0]))
-		_, _ = c.socket.Write(parts[0][:n])
+		_, _ = c.out.Write(parts[0][:n])
 		if left, parts[0] = left-n, parts[0][n:]; len(parts[0]) == 0 {
 			parts = parts[1:]
 		}
@@ -131,12 +136,13 @@ func (c *Conn) put(h header, parts [][]byte) (rest [][]byte) {
 
 // flush gives up the turn once the kernel has the frames. It does not wait for that.
 func (c *Conn) flush() {
-	if c.socket.TrySend() {
+	err := c.out.Flush()
+	if err == nil && c.socket.TrySend() {
 		<-c.turn
 		return
 	}
 	go func() {
-		if err := c.socket.Send(); err != nil {
+		if err = errors.Join(err, c.socket.Send()); err != nil {
 			c.fail(err)
 		}
 		<-c.turn
@@ -146,6 +152,7 @@ func (c *Conn) flush() {
 // tell sends a frame that is no part of a message, unless the connection ends first.
 func (c *Conn) tell(h header, body []byte) {
 	if wait.Send(c.open, c.turn, struct{}{}) {
+		c.socket.Hold()
 		h.length = uint32(min(len(body), maxBody))
 		c.put(h, [][]byte{body})
 		c.flush()

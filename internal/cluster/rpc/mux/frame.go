@@ -5,7 +5,7 @@ import (
 	"errors"
 	"math"
 
-	"driftwood.example/driftwood/internal/cluster/rpc/sealed"
+	"driftwood.example/driftwood/internal/system/gather"
 )
 
 // Protocol names this format in the TLS handshake. Another format needs another name.
@@ -15,7 +15,7 @@ const (
 	// MaxMessage is the most bytes in a message.
 	MaxMessage = math.MaxInt32
 	// maxBody is the most in a frame. Other calls have their turn between the frames of a longer message.
-	maxBody = sealed.Together - 1<<10
+	maxBody = gather.Size - 1<<10
 	// window is how many bytes of a call may be unread before its sender waits. A message counts messageCost more.
 	window, messageCost = 16 << 20, 256
 )

@@ -24,6 +24,7 @@ type pipeEnd struct {
 }
 
 func (p *pipeEnd) Write(b []byte) (int, error) { return p.held.Write(b) }
+func (p *pipeEnd) Hold()                       {}
 func (p *pipeEnd) TrySend() bool               { return false }
 
 func (p *pipeEnd) Send() error {
