@@ -3,6 +3,7 @@ package postings
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -42,6 +43,30 @@ func (r *Reader) Next() bool {
 	return r.Err == nil
 }
 
+// skipBelow passes over the postings of the lower keys that follow in the page, and decodes only those keys. It leaves the last few, and any damage, to Next.
+func (r *Reader) skipBelow(key uint32) {
+	const word, lastBytes = 8, 0x8080808080808080
+	page, at := r.page, r.Key
+	for len(page) >= 3*word {
+		head := binary.LittleEndian.Uint64(page)
+		width := bits.TrailingZeros64(^head&lastBytes)/8 + 1
+		head &= 1<<(8*width) - 1
+		step := head&0x7f | head>>1&(0x7f<<7) | head>>2&(0x7f<<14) | head>>3&(0x7f<<21) | head>>4&(0x7f<<28)
+		if width > binary.MaxVarintLen32 || uint64(at)+step >= uint64(key) {
+			break
+		}
+		ends := ^binary.LittleEndian.Uint64(page[width:]) & lastBytes
+		if r.notes {
+			ends &= ends - 1
+		}
+		if ends == 0 {
+			break
+		}
+		page, at = page[width+bits.TrailingZeros64(ends)/8+1:], at+uint32(step)
+	}
+	r.page, r.Key = page, at
+}
+
 func (r *Reader) open() {
 	length := min(int(r.pages[0].Length), len(r.data))
 	r.page, _ = codec.CutChecksum(r.data[:length]) // a damaged one has no base
@@ -72,6 +97,8 @@ func (t Table) Search(data []byte, keys []uint32, visit func(Posting)) error {
 			}
 			if len(rest) > 0 && rest[0] == r.Key {
 				visit(r.Posting)
+			} else if len(rest) > 0 {
+				r.skipBelow(rest[0])
 			}
 		}
 		if r.Err != nil {

@@ -9,7 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-// A Delivery takes a sleeping consumer as far as a seq, and returns where it is then. It must not wait for the
+// A Delivery takes a sleeping consumer towards a seq, and returns where it is then. It must not wait for the
 // consumer's peer. If it cannot do that, or the consumer needs its own goroutine from now on, it reports false, and the consumer is woken.
 //
 // A few couriers make all deliveries, in the order in which they fell due. To wake thousands of goroutines for a small write each would

@@ -35,3 +35,9 @@ type Patience struct {
 	Stall time.Duration // for which it may take no bytes
 	Slip  time.Duration // by which it may fall back from its best lag
 }
+
+// Heft takes a write, and how long after the last it came. It is the most bytes that the consumer has lately had in one pause.
+// A wide one has small writes too. And a narrow one's grow while it is late, when a crowd can least afford to count as wide.
+func Heft(before, bytes int, gap time.Duration) int {
+	return max(int(time.Duration(bytes)*maxPause/max(gap, maxPause)), before*3/4)
+}

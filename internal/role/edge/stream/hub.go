@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/cache"
@@ -143,11 +144,15 @@ func (h *Hub) streaming() []*Consumer {
 func (h *Hub) Census(now time.Time, status feed.Status) (all pace.Census) {
 	consumers, busy := h.streaming(), [writeSizes]int64{}
 	h.heads.Note(status.Last, now)
-	for _, c := range consumers {
+	for i, c := range consumers {
+		prefetch.Value(consumers[min(i+4, len(consumers)-1)])
+		prefetch.Value(consumers[min(i+2, len(consumers)-1)].seat)
 		if c.busy.Load() != noWrite {
 			busy[c.busy.Swap(noWrite)]++
 		}
-		if now.Sub(c.roused) >= h.Quiet { // to report its progress
+		if events := c.events.Load(); events > c.counted {
+			c.counted, c.roused = events, now
+		} else if now.Sub(c.roused) >= h.Quiet { // to report its progress
 			c.roused = now
 			c.seat.Rouse()
 		}

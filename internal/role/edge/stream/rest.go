@@ -78,14 +78,17 @@ func (c *Consumer) deliver(until model.Seq, memo *render.Memo, turn *work.Slot) 
 		}
 		return b, err
 	}, until, memo)
-	if err != nil || c.batch.End().Through < until || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
+	whole := c.batch.End().Through >= until
+	if err != nil || !whole && !c.batch.Full || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
 		c.batch.Reset(c.place)
 		return 0, false
 	}
 	if c.unfinished = c.writeInTurn(); c.unfinished != nil {
 		return 0, false
 	}
-	c.timing.AtHead()
+	if whole {
+		c.timing.AtHead()
+	}
 	c.busy.Store(c.writeSize())
 	return c.place.Through, c.writeSize() != large
 }

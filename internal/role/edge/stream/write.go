@@ -172,7 +172,8 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	c.moveTo(progress.Place)
 	c.micros = max(c.micros, progress.Micros)
 	if progress.Events > 0 {
-		c.told, c.toldAt, c.heft = c.mark(), time.Now(), max(progress.Bytes, c.heft*3/4)
+		now := time.Now()
+		c.told, c.toldAt, c.heft = c.mark(), now, pace.Heft(c.heft, progress.Bytes, now.Sub(c.toldAt))
 		c.events.Add(int64(progress.Events))
 		c.hub.Sent.Add(int64(progress.Bytes))
 		c.hub.Metrics.Events.Add(float64(progress.Events))
