@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // crowd is several nodes whose hosts have no end of bytes, before consumers that are one queue.
@@ -235,10 +236,21 @@ func TestOnlyFloodsWaitForSlowClientsAndOnlySurgesPassOverALateEdge(t *testing.T
 	}
 }
 
-func TestAFloodThatBeginsAmongACrowdDoesNotBuryIt(t *testing.T) {
-	s := newSender(Flood, 10*megabyte, 300)
-	_, worst := s.run(30 * time.Second)
-	require.Less(t, worst, 2*time.Second)
+// Package flow keeps a stranger's flood from that.
+func TestBytesThatNobodyWantsEarnAFloodNoRate(t *testing.T) {
+	worstDelay := func(unwantedFor time.Duration) time.Duration {
+		s := newSender(Flood, 500*megabyte, 300)
+		s.run(unwantedFor)
+		s.capacity = 10 * megabyte
+		_, worst := s.run(30 * time.Second)
+		return worst
+	}
+	require.Less(t, worstDelay(0), 2*time.Second)
+	var buried error
+	if worst := worstDelay(30 * time.Second); worst >= 2*time.Second {
+		buried = fmt.Errorf("the consumers fell %v behind", worst)
+	}
+	testkit.OpenBug(t, "V37", buried)
 }
 
 func TestAWindowOpensThoughItBeganWithNoLeaderEverHeard(t *testing.T) {
