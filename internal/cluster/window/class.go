@@ -37,8 +37,11 @@ type rule struct {
 
 // depthAfter is the depth where events are gathered for a time. That takes much of what they may wait.
 func (r rule) depthAfter(gathering time.Duration) time.Duration {
-	return max(r.depth, gathering+r.depth/4)
+	return max(r.depth, readingTime(gathering)+r.depth/4)
 }
+
+// readingTime is how long the consumers may take over what was gathered for a time.
+func readingTime(gathering time.Duration) time.Duration { return gathering * 9 / 10 }
 
 const leastCrowd = 10
 

@@ -58,6 +58,9 @@ func (l ledger) from(moment time.Time) ledger {
 	return l[max(i-1, 0):]
 }
 
+// until ends with the last step before a moment.
+func (l ledger) until(moment time.Time) ledger { return l[:len(l)-len(l.from(moment))+min(len(l), 1)] }
+
 func (l ledger) longestTrip(within time.Duration) time.Duration {
 	return l.longest(within, func(s *step) time.Duration { return s.trip })
 }

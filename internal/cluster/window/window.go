@@ -33,7 +33,7 @@ const (
 	// A rate that was acknowledged counts for half after calmMemory, or after queuedMemory while the window is full.
 	calmMemory, queuedMemory = 10 * time.Second, 1500 * ms
 	// Nothing can measure a rate that has not been tried. The edges are taken to send untried bytes a second, or untriedBurst at once.
-	untried, untriedBurst = 3e8, 20e6
+	untried, untriedBurst = 3e8, 28e6
 	// After a queue that guess counts for next to nothing, and then for twice as much in each trustDoubles, until trustReturns.
 	trustDoubles, trustReturns = 500 * ms, 4 * time.Second
 	// Consumers that take a burst quickly count as up to mostLeap times as quick as its rate.
@@ -139,7 +139,9 @@ func (w *Window) Hear(r Report, now time.Time) {
 		rate, depth := w.reckon(c, r, max(delay-g.standing, 0), burst, elapsed), g.standing+rule.depthAfter(burst)
 
 		g.size = rate*(way+depth).Seconds() + leastRate/r.senders()*rule.depth.Seconds()
-		g.pace = g.size/(way+delay).Seconds() - w.ledger.assured()
+		// A burst that is read early has raised the rate already, so the time that it leaves must not raise the pace again.
+		lasts := max(delay, min(3*delay, readingTime(burst)))
+		g.pace = g.size/(way+lasts).Seconds() - w.ledger.assured()
 		g.trickle = max(rule.trickle, rule.loneTrickle/float64(max(r.Consumers, 1)))
 		if r.Shut && c != Surge {
 			g.size, g.trickle = 0, rule.trickle
@@ -153,7 +155,7 @@ func (w *Window) Hear(r Report, now time.Time) {
 func (w *Window) reckon(c Class, r Report, queue, burst, elapsed time.Duration) float64 {
 	g, rule, now := &w.gates[c], rules[c], w.ledger.last().at
 	measured := w.ledger.rate(c, span+burst)
-	if queue > max(rule.depth/2, burst*9/10) {
+	if queue > max(rule.depth/2, burst*4/5) {
 		if g.queued = now; queue > rule.depth && now.Sub(w.bulk) < standsAfter+2*burst {
 			g.overfilled = now
 		}
@@ -161,8 +163,7 @@ func (w *Window) reckon(c Class, r Report, queue, burst, elapsed time.Duration) 
 		return g.rate
 	}
 	trust := halved(max(trustReturns-now.Sub(g.overfilled), 0), trustDoubles)
-	leap := min(max(float64(burst)/float64(w.ledger.longestDelay(c, 2*burst)+unseenDelay), 1), mostLeap)
-	measured *= 1 + (leap-1)*trust
+	measured *= 1 + (w.leap(c, burst)-1)*trust
 	if rule.stranger {
 		g.rate = max(measured, g.rate*halved(elapsed, span))
 		return max(g.rate, trust*r.guess(max(r.Consumers, leastCrowd)))
@@ -173,6 +174,13 @@ func (w *Window) reckon(c Class, r Report, queue, burst, elapsed time.Duration) 
 		fanout *= 4
 	}
 	return g.rate + trust*r.guess(fanout)*max(1-2*float64(queue)/float64(rule.depthAfter(burst)), 0)
+}
+
+// leap is how many times their last bursts the consumers could read. Those were smaller if the polls have only just moved apart.
+func (w *Window) leap(c Class, burst time.Duration) float64 {
+	earlier := w.ledger.until(w.ledger.last().at.Add(-hearing - burst)).longestTrip(2 * burst)
+	gathered := min(burst, cmp.Or(earlier+earlier/4, burst))
+	return min(max(float64(gathered)/float64(w.ledger.longestDelay(c, 2*burst)+unseenDelay), 1), mostLeap)
 }
 
 // acknowledge reckons that the consumers read on between two reports.
