@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -72,7 +73,7 @@ func (p *Probes) Run(ctx context.Context) error {
 func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	progress := control.Progress{Uptime: time.Since(p.started), Disk: max(p.disk.read(), p.mounted.read()), Stall: p.stalls.read(time.Now()), Lost: p.stalls.lost, Leader: p.leader}
+	progress := control.Progress{Uptime: time.Since(p.started), Disk: max(p.disk.read(), p.mounted.read()), Stall: p.stalls.read(time.Now()), Lost: p.stalls.lost, Leader: p.leader, Cores: machine.Cores()}
 	for id, l := range p.links {
 		delay := l.delay()
 		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: delay})

@@ -12,7 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
-	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -73,7 +72,6 @@ func (in *Ingest) Measure(progress *control.Progress) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	progress.Outside, progress.Intake, progress.Sockets = g.reach.Wait(time.Now()), g.intake, in.config.Sockets.Size()
-	progress.Cores = machine.Cores()
 	if host := g.heard.Load(); host != nil && g.lively > 0 {
 		progress.Heard = *host
 	}

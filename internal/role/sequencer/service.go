@@ -211,7 +211,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.Raft.Number(), true, summary.Bounds
 		status := s.raft.Status()
 		beatReply.Unbacked, beatReply.Seats = status.Unbacked, status.Seats
-		o.pressure.tell(&beatReply)
+		o.pressure.tell(beat.Node.ID, &beatReply)
 		beatReply.Formed, beatReply.History = summary.Formed, summary.History
 		o.clock.Tell(&beatReply)
 		o.bulletin.Load().tell(&beatReply)

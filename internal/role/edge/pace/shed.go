@@ -3,10 +3,12 @@ package pace
 import "time"
 
 const (
-	// An edge is late at lateEdge. A drain is held only at a longer delay, so it cannot hide that one edge has a crowd.
+	// An edge is late beyond lateEdge. A drain is held only at a longer delay, so it cannot hide that one edge has a crowd.
 	lateEdge = 100 * time.Millisecond
-	// It must have been late for shedNotice longer than it has been prompt, so that a hiccup moves nobody.
-	shedNotice = 300 * time.Millisecond
+	// A move costs a handshake and a replay, so the lateness must first add up to a second of moveCost. Then a hiccup moves nobody.
+	moveCost = 400 * time.Millisecond
+	// One stall is a hiccup too, so a look counts for at most longestLook, and for a delay of mostLate.
+	longestLook, mostLate = 150 * time.Millisecond, 1100 * time.Millisecond
 	// Its overload is over once it has been prompt for shedCalm.
 	shedCalm = 10 * time.Second
 	// Consumers go at a rate that would clear the surplus in shedSpan. All at once they would swamp the next edge.
@@ -19,7 +21,7 @@ const (
 // The zero value is ready.
 type Shedder struct {
 	looked          time.Time
-	overdue         time.Duration // the time for which the edge has been late, less that for which it has been prompt
+	harm            time.Duration // the delay beyond lateEdge, summed by the second
 	began, lastLate time.Time     // of the overload
 	term            uint64
 	elected         time.Time
@@ -35,17 +37,16 @@ func (s *Shedder) NoteTerm(now time.Time, term uint64) {
 
 // Observe takes how late the edge is, the weight of its consumers, and its share of the cluster's, or 0 if that is unknown.
 func (s *Shedder) Observe(now time.Time, late time.Duration, weight, share int) Quota {
-	elapsed := min(now.Sub(s.looked), shedNotice/2) // one stall of the edge is a hiccup too
-	s.looked = now
+	elapsed := min(now.Sub(s.looked), longestLook)
+	s.looked, s.harm = now, min(max(s.harm+(min(late, mostLate)-lateEdge)*elapsed/time.Second, 0), moveCost*5/4)
 	if late < lateEdge {
-		s.overdue = max(s.overdue-elapsed, 0)
 		return Quota{}
 	}
 	if now.Sub(s.lastLate) > shedCalm {
 		s.began = now
 	}
-	s.lastLate, s.overdue = now, min(s.overdue+elapsed, 2*shedNotice)
-	if s.overdue < shedNotice || share == 0 || 10*weight <= 11*share || now.Sub(s.elected) < shedRespite {
+	s.lastLate = now
+	if s.harm < moveCost || share == 0 || 10*weight <= 11*share || now.Sub(s.elected) < shedRespite {
 		return Quota{}
 	}
 	surplus := weight - share

@@ -13,25 +13,28 @@ const tick = 100 * time.Millisecond
 
 var epoch = time.Unix(1e6, 0)
 
-// ticksThatShed takes one character for each tick: L where the edge is late.
-func ticksThatShed(pattern string, weight, share int) (ticks []int) {
+// firstShed returns when an edge first gives a consumer up, or 0. Its delays come round again, one for each tick.
+func firstShed(weight, share int, delays ...time.Duration) time.Duration {
 	var s Shedder
-	s.Observe(epoch.Add(-tick), 0, weight, share)
-	for i, state := range pattern {
-		late := map[rune]time.Duration{'L': lateEdge}[state]
-		if quota := s.Observe(epoch.Add(time.Duration(i)*tick), late, weight, share); quota.Take(1, epoch.Add(-time.Hour)) {
-			ticks = append(ticks, i)
+	s.Observe(epoch, 0, weight, share)
+	for at := tick; at < time.Minute; at += tick {
+		if quota := s.Observe(epoch.Add(at), delays[int(at/tick-1)%len(delays)], weight, share); quota.Take(1, epoch.Add(-time.Hour)) {
+			return at
 		}
 	}
-	return ticks
+	return 0
 }
 
 func TestSheddingNeedsALastingDelayAndMoreThanAShare(t *testing.T) {
-	require.Equal(t, []int{2, 3}, ticksThatShed("LLLL..", 20, 10))
-	require.Equal(t, []int{4, 6, 7}, ticksThatShed("LL.LL.LL", 20, 10), "a gap does not start the notice again")
-	require.Empty(t, ticksThatShed("LL..LL..L.L.L.L", 20, 10), "hiccups")
-	require.Empty(t, ticksThatShed("LLLLLLLL", 11, 10), "it has about its share")
-	require.Empty(t, ticksThatShed("LLLLLLLL", 20, 0), "it is the only edge")
+	const ms = time.Millisecond
+	for delay, want := range map[time.Duration]time.Duration{time.Minute: 400 * ms, 500 * ms: time.Second, 150 * ms: 8 * time.Second, lateEdge: 0} {
+		require.Equal(t, want, firstShed(20, 10, delay), delay)
+	}
+	require.Equal(t, 1700*ms, firstShed(20, 10, 500*ms, 500*ms, 0), "a gap does not start the notice again")
+	require.Zero(t, firstShed(20, 10, 200*ms, 300*ms, 0, 0, 0), "bursts that are soon read")
+	require.Zero(t, firstShed(20, 10, append(make([]time.Duration, 30), time.Second, time.Second)...), "hiccups")
+	require.Zero(t, firstShed(11, 10, time.Second), "it has about its share")
+	require.Zero(t, firstShed(20, 0, time.Second), "it is the only edge")
 }
 
 func TestNobodyIsMovedJustAfterAnElection(t *testing.T) {

@@ -1,48 +1,65 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// EdgeShare is the weight beyond which a late edge sends consumers away, or 0 for a lone one.
-func EdgeShare(view *model.View, vitals func(model.NodeID) control.Vitals) int {
-	var edges []control.Audience
+// EdgeShares has the weight beyond which each late edge sends consumers away. A lone one has none.
+func EdgeShares(view *model.View, vitals func(model.NodeID) control.Vitals) map[model.NodeID]int {
+	var edges []sharer
 	for _, n := range view.Nodes {
 		if n.Takes(model.Edge) && !view.Far(n) {
-			edges = append(edges, vitals(n.ID).Audience)
+			v := vitals(n.ID)
+			edges = append(edges, sharer{n.ID, v.Weight, v.Progress.Cores, lateness(v.Audience)})
 		}
 	}
-	return evenShare(edges)
+	return evenShares(edges)
 }
 
-// evenShare has the crowded edges share only with those that are twice as quick. A move costs a handshake and a replay, and a late edge would pass it on.
-func evenShare(edges []control.Audience) int {
+type sharer struct {
+	id            model.NodeID
+	weight, cores int
+	late          time.Duration
+}
+
+// evenShares divides the weight by cores, since a drain goes at the pace of the edge that has the most for each.
+// The crowded edges share only with those that are twice as quick. A move costs a handshake and a replay, and a late edge would pass it on.
+func evenShares(edges []sharer) map[model.NodeID]int {
 	if len(edges) < 2 {
-		return 0
+		return nil
 	}
-	mean := func(counts func(control.Audience) bool) int {
-		weight, count := 0, 0
-		for _, edge := range edges {
-			if counts(edge) {
-				weight, count = weight+edge.Weight, count+1
-			}
+	if slices.ContainsFunc(edges, func(e sharer) bool { return e.cores == 0 }) { // a program before Version8
+		for i := range edges {
+			edges[i].cores = 1
 		}
-		return (weight + count - 1) / count
 	}
-	even := mean(func(control.Audience) bool { return true })
+	even := divide(edges, edges)
 	var worst time.Duration
-	for _, edge := range edges {
-		if edge.Weight > even {
-			worst = max(worst, lateness(edge))
+	for _, e := range edges {
+		if e.weight > even[e.id] {
+			worst = max(worst, e.late)
 		}
 	}
 	if worst == 0 {
 		return even
 	}
-	return mean(func(edge control.Audience) bool { return edge.Weight > even || 2*lateness(edge) <= worst })
+	return divide(slices.DeleteFunc(slices.Clone(edges), func(e sharer) bool { return e.weight <= even[e.id] && 2*e.late > worst }), edges)
+}
+
+// divide gives every edge the weight for each core that the sharing ones have between them.
+func divide(sharing, all []sharer) map[model.NodeID]int {
+	weight, cores, shares := 0, 0, make(map[model.NodeID]int, len(all))
+	for _, e := range sharing {
+		weight, cores = weight+e.weight, cores+e.cores
+	}
+	for _, e := range all {
+		shares[e.id] = (weight*e.cores + cores - 1) / cores
+	}
+	return shares
 }
 
 // lateness leaves out slow clients, unless the edge has no others.
