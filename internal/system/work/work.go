@@ -52,6 +52,9 @@ var rushWeights = [classes]time.Duration{Dial: 112, Greet: 192, Admit: 192, Rejo
 
 const rushLength, rushShare = 2 * time.Second, 10
 
+// curbLength outlasts the gap between two batches of a busy node.
+const curbLength = 200 * time.Millisecond
+
 var process = &gate{cores: machine.Cores()}
 
 // Do runs a job in a slot. It should take about a millisecond, and must not
@@ -74,6 +77,9 @@ func EnterUnless(class Class, needless func() bool) (_ Slot, entered bool) {
 
 // Waited is the time during which any job of a class has waited, ever.
 func Waited(class Class) time.Duration { return process.waitedFor(class) }
+
+// CurbDials suspends their rush for a moment, since live events have waited long. On slow cores its weight leaves those too little.
+func CurbDials() { process.curb(Dial) }
 
 // Slot is the right to compute.
 type Slot struct {
@@ -132,6 +138,7 @@ type gate struct {
 	waiting [classes][]waiter
 	used    [classes]time.Duration
 	rested  [classes]time.Time // when a class will have its whole rush again
+	curbed  [classes]time.Time // until when it has none
 	// These only add up: the time in slots, and that for which any job of a class has waited.
 	held, waited [classes]time.Duration
 	since        [classes]time.Time
@@ -251,6 +258,12 @@ func (g *gate) leave(class Class, took time.Duration) (full bool) {
 	return full
 }
 
+func (g *gate) curb(class Class) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.curbed[class] = time.Now().Add(curbLength)
+}
+
 // weight is that at which a job's time counts.
 func (g *gate) weight(class Class, took time.Duration) time.Duration {
 	if rushWeights[class] == 0 {
@@ -258,7 +271,7 @@ func (g *gate) weight(class Class, took time.Duration) time.Duration {
 	}
 	now := time.Now()
 	spent := max(g.rested[class].Sub(now), 0) + took*rushShare/time.Duration(g.cores)
-	if spent > rushLength*rushShare {
+	if spent > rushLength*rushShare || now.Before(g.curbed[class]) {
 		return weights[class]
 	}
 	g.rested[class] = now.Add(spent)

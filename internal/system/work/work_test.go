@@ -64,6 +64,18 @@ func TestHandshakesRushAheadOfWritesOnlyInABurst(t *testing.T) {
 	})
 }
 
+func TestLateLiveEventsSuspendTheRushOfDials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{cores: 1}
+		require.Equal(t, rushWeights[Dial], g.weight(Dial, time.Millisecond))
+		g.curb(Dial)
+		require.Equal(t, weights[Dial], g.weight(Dial, time.Millisecond))
+		require.Equal(t, rushWeights[Greet], g.weight(Greet, time.Millisecond))
+		time.Sleep(curbLength)
+		require.Equal(t, rushWeights[Dial], g.weight(Dial, time.Millisecond))
+	})
+}
+
 func TestOneCoreIsKeptForLiveWork(t *testing.T) {
 	g := &gate{cores: 3}
 	g.enter(Replay, 0)

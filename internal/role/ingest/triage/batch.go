@@ -44,6 +44,16 @@ func (b *Batch) Admitted(now time.Time) (mean time.Time, known bool) {
 	return now.Add(-sum / max(count, 1)), count > 0
 }
 
+// LiveWait is the longest that one of its live events has waited for this node.
+func (b *Batch) LiveWait(now time.Time) (longest time.Duration) {
+	for _, it := range b.Items {
+		if !it.buffered && !it.Bulk {
+			longest = max(longest, it.Queued+now.Sub(it.Admitted))
+		}
+	}
+	return longest
+}
+
 // Repeated is as in model.Batch.
 func (b *Batch) Repeated() []int {
 	return b.indexes(func(it *Item) bool {
