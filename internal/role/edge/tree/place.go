@@ -34,7 +34,7 @@ type Place struct {
 // PlaceOf lays each zone's edges out level by level, in the order of their ids, but voters last, since every event
 // waits for their cores. So the tree carries no byte between zones, and a far edge feeds no near one. Those without a
 // zone make one tree. Every first choice comes before its child, so edges whose views differ form
-// no cycle, unless they differ on who votes. Then, or if two roots turn to each other, both lag and move on.
+// no cycle, unless they differ on who votes. Then, or if two roots turn to each other, both get nothing and go back.
 //
 // Share is the part of the feed that the edge's readers need. An edge near the
 // top that needs little assembles it itself, or the roots' links would have to

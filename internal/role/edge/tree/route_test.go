@@ -90,3 +90,14 @@ func TestAnEdgeWhoseOwnLinkIsSlowRacesSeldom(t *testing.T) {
 	require.Equal(t, []Source{"a"}, out.sources)
 	require.Less(t, out.doubling, 7*time.Second)
 }
+
+func TestARootThatGetsNothingFromAPeerGoesBackToStoresThatAreSlowToBegin(t *testing.T) {
+	route, now := Route{Patience: Patience}, time.Unix(1000, 0)
+	route.Move(Place{Sources: []Source{Stores, "peer"}}, now)
+	route.Fail(Stores, now)
+	for range time.Second / tick {
+		now = now.Add(tick)
+		route.Observe(now, time.Second, func(source Source) Stream { return Stream{Heard: now, Sent: 7, Alive: source != Stores} })
+	}
+	require.Equal(t, Stores, route.Source())
+}
