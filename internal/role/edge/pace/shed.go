@@ -38,7 +38,8 @@ func (s *Shedder) NoteTerm(now time.Time, term uint64) {
 // Observe takes how late the edge is, the weight of its consumers, and its share of the cluster's, or 0 if that is unknown.
 func (s *Shedder) Observe(now time.Time, late time.Duration, weight, share int) Quota {
 	elapsed := min(now.Sub(s.looked), longestLook)
-	s.looked, s.harm = now, min(max(s.harm+(min(late, mostLate)-lateEdge)*elapsed/time.Second, 0), moveCost*5/4)
+	added := time.Duration(float64(min(late, mostLate)-lateEdge) * elapsed.Seconds())
+	s.looked, s.harm = now, min(max(s.harm+added, 0), moveCost*5/4)
 	if late < lateEdge {
 		return Quota{}
 	}
