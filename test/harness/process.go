@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// These ports lie below the system's and the simulator's, so one stays free while its node is down.
-	firstPort, portCount = 10000, 10000
+	// These ports lie below the system's and the simulator's, so one stays free while its node is down. Browsers refuse 10080.
+	firstPort, portCount = 10100, 9900
 	shownLogBytes        = 6000
 )
 
