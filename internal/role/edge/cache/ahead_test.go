@@ -34,7 +34,10 @@ func TestLateReadersHaveSeveralBlocksCompressedAtOnce(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					c, _ := newCache(t)
 					c.turns = semaphore.NewWeighted(4)
-					c.config.Borrow = func(source *block.Block, _ render.Form) *block.Block { time.Sleep(compressTime); return new(*source) }
+					c.config.Borrow = func(source *block.Block, _ render.Form) (*block.Block, uint32) {
+						time.Sleep(compressTime)
+						return new(*source), 0
+					}
 					stock(t, c, place, blocks)
 					var readers sync.WaitGroup
 					start := time.Now()
@@ -83,11 +86,11 @@ func TestACrowdThatIsBehindDoesNotWakeForEachBlockAsItIsMade(t *testing.T) {
 		c, _ := newCache(t)
 		core := make(chan bool, 1)
 		c.turns = semaphore.NewWeighted(1)
-		c.config.Borrow = func(source *block.Block, _ render.Form) *block.Block {
+		c.config.Borrow = func(source *block.Block, _ render.Form) (*block.Block, uint32) {
 			core <- true
 			time.Sleep(compressTime)
 			<-core
-			return new(*source)
+			return new(*source), 0
 		}
 		stock(t, c, "memory", blocks)
 		time.Sleep(time.Second)

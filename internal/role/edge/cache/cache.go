@@ -43,8 +43,8 @@ type Config struct {
 	DiskRate  rate.Limit // bytes a second that keeping and erasing may take
 	Log       *slog.Logger
 	Rendered  func(form render.Form, events int)
-	// Borrow returns the source in a form if another edge has made that, and otherwise nil.
-	Borrow func(source *block.Block, form render.Form) *block.Block
+	// Borrow returns the source in a form if another edge has made that, and otherwise nil. It also gives the SourceSum.
+	Borrow func(source *block.Block, form render.Form) (*block.Block, uint32)
 }
 
 // Cache is safe for concurrent use.

@@ -84,17 +84,19 @@ type begun struct {
 	err   error
 	pins  int64
 	pause time.Duration // that came before it
-	// Once it is counted, it is known whether a ping is to follow it.
-	counted, ping bool
-	number        byte
+	// Once it is counted, ping is what has yet to be sent of one that follows it.
+	counted bool
+	ping    []byte
 }
 
-func (c *Consumer) count(w *begun) (ping bool) {
-	if !w.counted {
-		w.counted = true
-		w.number, w.ping = c.timing.Sent(w.taken, time.Now())
+func (c *Consumer) count(w *begun) {
+	if w.counted {
+		return
 	}
-	return w.ping
+	w.counted = true
+	if number, due := c.timing.Sent(w.taken, time.Now()); due {
+		w.ping = ws.MustCompileFrame(ws.NewPingFrame([]byte{number}))
+	}
 }
 
 // offer needs the socket and a turn at the cores, and does not wait for the peer. Conclude must follow.
@@ -110,7 +112,13 @@ func (c *Consumer) offer() begun {
 
 // hasGone reports whether conclude will not wait.
 func (c *Consumer) hasGone(w *begun) bool {
-	return w.err == nil && w.taken == c.batch.Bytes() && c.socket.TryFlush() && !c.count(w)
+	if w.err != nil || w.taken != c.batch.Bytes() || !c.socket.TryFlush() {
+		return false
+	}
+	if c.count(w); len(w.ping) > 0 {
+		w.ping = c.socket.OfferMore(w.ping)
+	}
+	return len(w.ping) == 0 && c.socket.TryFlush()
 }
 
 // conclude ends a write, and gives the socket back.
@@ -139,8 +147,8 @@ func (c *Consumer) conclude(ctx context.Context, w begun) (whole bool, err error
 	} else {
 		err = c.finish(tail.Data)
 	}
-	if c.count(&w) && err == nil {
-		err = c.socket.Write(ws.MustCompileFrame(ws.NewPingFrame([]byte{w.number})))
+	if c.count(&w); len(w.ping) > 0 && err == nil {
+		err = c.socket.Write(w.ping)
 	}
 	waits := c.socket.TakeWaits()
 	c.socket.Unlock()
