@@ -25,7 +25,8 @@ build() {
 	go build -o bin/ ./cmd/driftwood ./experiments/window &&
 		overlaid bin/window-thin ./experiments/window \
 			internal/cluster/segment/lister.go 's|16 << 10, 16$|16 << 10, 1|' internal/cluster/segment/merge.go 's|mergedCopiesShare = .*|mergedCopiesShare = 1|' &&
-		overlaid bin/driftwood-apart ./cmd/driftwood internal/role/edge/narrow/hits.go 's|return next.row == run.0..row && next.span == run.0..span|return false|; s|return next.row == first.row && isNear(|return false \&\& isNear(|' &&
+		overlaid bin/driftwood-apart ./cmd/driftwood internal/role/edge/narrow/hits.go 's|return next.row == run.0..row && next.span == run.0..span|return false|' \
+			internal/role/edge/narrow/errands.go 's|readGap, maxRead = .*|readGap, maxRead = 0, 0|' &&
 		overlaid bin/window-tiny ./experiments/window experiments/window/traffic.go 's|24_700, 98$|24_700, 4|' &&
 		overlaid bin/seeder ./cmd/driftwood \
 			internal/role/sequencer/upkeep/cut.go "$codec; s|^\tcut.Hurry = .*|&; ${row/AFTER/cut.Segment.Last} { made.Contents, made.FirstTime, made.LastTime = model.Contents{}, 0, 0; return l.begin(state.Draft{Segment: made, Writer: r.Node}) }|" \

@@ -34,9 +34,17 @@ func (h *history) measureCatchUps() (all []CatchUp) {
 
 func (h *history) measureCatchUp(r *consumer.Record) CatchUp {
 	c := CatchUp{Name: r.Spec.Name, FirstEvent: Latency(time.Duration(r.FirstAt-r.Dialled) * time.Microsecond)}
-	first, level := h.indexAfter(r.First-1), false
-	h.eachArrival(r, func(_, last int, arrived int64) {
-		if level {
+	first, level, before := h.indexAfter(r.First-1), false, int64(0)
+	var wanted []int32
+	if r.Spec.Filtered() {
+		wanted = h.wantedAfter(r.Spec.Filter(), r.First-1)
+	}
+	h.eachArrival(r, func(from, last int, arrived int64) {
+		// A narrow consumer may get nothing for long after it has caught up. It had, if its next event was not yet a second old.
+		if next, _ := slices.BinarySearch(wanted, int32(from)); !level && before > 0 && next < len(wanted) && before-h.events[wanted[next]].arrived < caughtUpWithin {
+			level, c.Reached = true, before <= h.events[len(h.events)-1].arrived
+		}
+		if before = arrived; level {
 			return
 		}
 		c.Seconds, c.Events = float64(max(1000, arrived+r.Clock-r.Dialled))/1e6, last-first+1

@@ -234,6 +234,23 @@ func TestACatchUpEndsWithinASecondOfTheHead(t *testing.T) {
 	assert.Equal(t, []check.CatchUp{{FirstEvent: check.Latency(333333 * time.Microsecond), Seconds: 10, Events: 30, Rate: 3, Reached: true}}, m.CatchUps)
 }
 
+func TestANarrowConsumerHasCaughtUpThoughItsNextEventComesMuchLater(t *testing.T) {
+	const joins, next = 20, 35
+	w := newWorld(t)
+	for i := joins; i < next; i++ {
+		w.feed[i].did = record.PLCDID(w.scenario.Seed, 1)
+	}
+	late := consumer.NewRecord(consumer.Spec{ConsumerGroup: scenario.ConsumerGroup{Join: joins * time.Second, Cursor: new(int64), DIDs: 1}, Accounts: 1, Seed: w.scenario.Seed})
+	late.Dialled = start + joins*1e6
+	for i, data := range w.frames() {
+		if i < joins || i >= next {
+			_, _ = late.Add(data, max(late.Dialled+2e6, promptly(i)))
+		}
+	}
+	_, m := w.judge(late)
+	assert.Equal(t, []check.CatchUp{{FirstEvent: check.Latency(2 * time.Second), Seconds: 2, Events: joins, Rate: joins / 2, Reached: true}}, m.CatchUps)
+}
+
 func TestTheSyncBehindAGapMustBringItsCommitsRecords(t *testing.T) {
 	const at = 2
 	for name, c := range map[string]struct {
