@@ -7,6 +7,14 @@ import (
 
 var firstTick = time.Now()
 
+// age is the time since the process began. A test's clock can be before that, and must not take its ticks from the real one.
+func age() time.Duration {
+	if since := time.Since(firstTick); since >= 0 {
+		return since
+	}
+	return time.Duration(time.Now().UnixNano())
+}
+
 // Tick is Sleep for a job that repeats. It ends at the next multiple of the interval since the process began, so the first wait can be
 // shorter. Jobs whose intervals are multiples of 25 ms thus share their wake-ups, each of which costs more than such a job does.
 func Tick(ctx context.Context, interval time.Duration) bool { return Sleep(ctx, UntilTick(interval)) }
@@ -18,11 +26,9 @@ func Lull(ctx context.Context, pause time.Duration) bool {
 	if pause < grain {
 		return Sleep(ctx, pause)
 	}
-	now := time.Since(firstTick)
+	now := age()
 	return Sleep(ctx, (now+pause).Round(grain)-now)
 }
 
 // UntilTick is how long Tick would wait.
-func UntilTick(interval time.Duration) time.Duration {
-	return interval - (time.Since(firstTick)%interval+interval)%interval // a test's clock can be before the first
-}
+func UntilTick(interval time.Duration) time.Duration { return interval - age()%interval }
