@@ -24,6 +24,8 @@ Instead the follower asks four times a second, and at each new consumer. A word 
 
 With no word within a second, a consumer is judged by the last bounds, marked provisional. The edge already puts off a cursor beyond such bounds with a 503, so there is no false `FutureCursor`.
 
+A model-run check then put the followers behind the balancer that they followed. The words timed out as planned, but the live streams made a loop whose signs of life hid that, and kept-alive connections led back into it for good. Now a sign of life counts only beside a word, a 503 drops the idle connections, and a follower refuses another of its own URL with 421, which the caller tries again at once. A first fix also ended a stream that stood below the word's head. The test of that passed without it, since a stuck edge ends its followers' streams already.
+
 ## One rule for all that goes back
 
 A restore, older disks and a new relay at the same address all begin another `model.History`. Each can renumber the redactions, so even copies below the jump may be wrong. Telling the harmless jumps from the others would save one reconnect, after a reboot of all voters. So on any change of history, at the end of the lease and when its key is refused, the follower *starts over*: it closes its consumers, and drops the edge with all its copies. Every read names the history, so a balancer cannot join two.

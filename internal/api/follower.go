@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -9,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/api/public"
 	"driftwood.example/driftwood/internal/api/web"
@@ -31,7 +32,8 @@ const (
 func NewFollower(config Config, link *origin.Link) *Server {
 	s := newServer(config)
 	s.admin.Metrics = promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{})
-	queries := s.passOn(link)
+	s.follows = link.URL
+	queries := public.Bounded(maxPassed, s.passOn(link))
 	s.mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, r *http.Request) { s.admitting(r.URL.Path, queries).ServeHTTP(w, r) })
 	s.mountFollowing(queries)
 	s.mux.HandleFunc("/admin/", func(w http.ResponseWriter, _ *http.Request) {
@@ -40,11 +42,21 @@ func NewFollower(config Config, link *origin.Link) *Server {
 	return s
 }
 
+// isMisdirected answers a call from a follower of this one's own origin.
+func (s *Server) isMisdirected(w http.ResponseWriter, r *http.Request) bool {
+	if s.follows == "" || r.Header.Get(follow.FollowsHeader) != s.follows {
+		return false
+	}
+	w.Header().Set("Connection", "close")
+	web.Fail(w, web.Errorf(http.StatusMisdirectedRequest, "Misdirected", "that address has led to another of its followers, and not to the origin"))
+	return true
+}
+
 // admitting puts a method behind the admission that it has at the origin.
 func (s *Server) admitting(path string, next http.Handler) http.Handler {
 	switch name, archived := strings.CutPrefix(path, "/xrpc/"+jetstream.Namespace); {
 	case path == crawlPath:
-		return public.AnyOrigin(http.MethodPost, next)
+		return public.AnyOrigin(http.MethodPost, s.config.Gate.Guard(access.Static, next))
 	case name == "planSnapshot":
 		return public.AnyOrigin(http.MethodPost, s.config.Gate.Guard(access.Backfill, next))
 	case name == "getZstdDictionary":
@@ -58,18 +70,18 @@ func (s *Server) admitting(path string, next http.Handler) http.Handler {
 // passOn asks in the follower's name. The origin sees nothing of the consumer, whose key in particular stays here.
 func (s *Server) passOn(link *origin.Link) http.Handler {
 	target, _ := url.Parse(link.URL) // it has been checked
-	passing := semaphore.NewWeighted(maxPassed)
 	proxy := &httputil.ReverseProxy{
-		Transport: link.Transport(), ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		Transport: link, ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL, r.Out.Host = &url.URL{Scheme: target.Scheme, Host: target.Host, Path: r.In.URL.Path, RawQuery: r.In.URL.RawQuery}, ""
 			r.Out.Header = http.Header{}
+			if r.Out.Body == nil {
+				r.Out.GetBody = nil
+			}
 			for _, name := range []string{"Accept", "Content-Type", "Range", "If-Range", "If-None-Match"} {
 				r.Out.Header[name] = r.In.Header[name]
 			}
-			if r.In.URL.Path == crawlPath {
-				r.Out.URL.RawQuery = "" // no admission has taken a key out of it
-			} else {
+			if r.In.URL.Path != crawlPath {
 				r.Out.URL.Path = follow.Prefix + r.In.URL.Path
 				link.Sign(r.Out)
 			}
@@ -89,11 +101,14 @@ func (s *Server) passOn(link *origin.Link) http.Handler {
 			http.NotFound(w, r)
 			return
 		}
-		if !passing.TryAcquire(1) {
-			web.Fail(w, web.TooMany("requests at once"))
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxFollowRequest)) // so that a slow client holds nothing at the origin
+		if err != nil {
+			web.Fail(w, web.Invalid("the request's body is over 1 MiB, or did not come"))
 			return
 		}
-		defer passing.Release(1)
+		r = r.Clone(r.Context())
+		r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+		r.Body, r.ContentLength, r.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
 		proxy.ServeHTTP(patientWriter{w}, r)
 	})
 }

@@ -46,6 +46,7 @@ type Server struct {
 	proxy  atomic.Pointer[untrustedProxy] // the last that was seen
 
 	adminPort *http.ServeMux // nil unless AdminApart
+	follows   string         // the URL of a follower's origin
 	following sync.Map       // the room for calls of each follower's key
 }
 
@@ -116,8 +117,9 @@ func (s *Server) serve(routes *http.ServeMux, w http.ResponseWriter, r *http.Req
 		http.NotFound(w, r)
 		return
 	}
-	s.noticeProxy(r)
-	routes.ServeHTTP(w, r)
+	if s.noticeProxy(r); !s.isMisdirected(w, r) {
+		routes.ServeHTTP(w, r)
+	}
 }
 
 func (s *Server) welcome(w http.ResponseWriter, _ *http.Request) {

@@ -138,6 +138,9 @@ func (g *gate) paced(backend web.Backend, read func(*web.Call) any) http.Handler
 	})
 }
 
+// Bounded lets so many requests that have a pass inside at once, and gives each client its share of that.
+func Bounded(room int, next http.Handler) http.Handler { return newGate(0, 0, room).bounded(next) }
+
 // bounded is like paced, but limits only how many requests are inside.
 func (g *gate) bounded(next http.Handler) http.Handler {
 	return g.within(func(*share) http.Handler { return next })

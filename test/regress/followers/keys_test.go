@@ -3,6 +3,8 @@
 package followers
 
 import (
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -83,6 +85,36 @@ func TestBansAndDailyQuotasHoldOnAFollower(t *testing.T) {
 	f.AwaitOutput(t, "seq has jumped")
 	harness.AwaitHealth(t, f)
 	requireAnswer(t, f.URL+listRepos+"?key="+key, http.StatusTooManyRequests, "QuotaExceeded")
+}
+
+func TestOneAddressCannotTakeAllTheRequestsThatAFollowerPassesOn(t *testing.T) {
+	w := newWorld(t, 1)
+	f := w.follow(w.origin, "partner", "--trusted-proxies", "127.0.0.1/32")
+	for range 200 {
+		conn, err := net.Dial("tcp", f.Listen)
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		_, err = io.WriteString(conn, "POST /xrpc/network.bsky.jetstream.planSnapshot HTTP/1.1\r\nHost: x\r\nX-Forwarded-For: 203.0.113.9\r\nContent-Length: 100\r\n\r\n{")
+		require.NoError(t, err)
+	}
+	time.Sleep(time.Second)
+	requireAnswer(t, f.URL+listRepos, http.StatusOK, "repos")
+}
+
+func TestAFollowerWithAFastClockDoesNotTakeLiveEventsForHistory(t *testing.T) {
+	w := newWorld(t, 1)
+	w.post(1)
+	w.origin.Do(t, "plans", "set", "anonymous", "--history", "0")
+	f := harness.NewFollower(t, w.origin)
+	f.Machine(t).SetClock(time.Hour)
+	f.GetKey(t, w.origin, "partner")
+	f.Start(t)
+	harness.AwaitHealth(t, f)
+	live := w.tap(f, records, "")
+	for _, text := range []string{"the first", "the second"} {
+		w.write(w.alice, "test.often.post", text, 0)
+		live.await(text)
+	}
 }
 
 func TestAFollowersKeyAllowsFollowingAndNothingElse(t *testing.T) {

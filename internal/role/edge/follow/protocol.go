@@ -22,6 +22,9 @@ const (
 	Prefix = Root + Version
 	// UnsupportedVersion is the error that any other version gets.
 	UnsupportedVersion = "UnsupportedVersion"
+	// FollowsHeader has the URL that the caller follows. Another follower of that URL answers 421: a balancer has
+	// both it and the origin, and followers that read each other could make a loop.
+	FollowsHeader = "Driftwood-Follows"
 	// MediaType is that of requests and answers.
 	MediaType = "application/cbor-seq"
 	// SignOfLife is the longest pause in the live feed.
@@ -61,6 +64,7 @@ type Report struct {
 type Word struct {
 	History model.History
 	Bounds  control.Bounds
+	Time    time.Time `cbor:",omitzero"` // the cluster's, if it knows that
 	// Halt says why no event gets a seq, if that is so.
 	Halt   string          `cbor:",omitempty"`
 	Bans   []netip.Prefix  `cbor:",omitempty"`

@@ -44,7 +44,7 @@ func newSample() sample {
 		Word{history, control.Bounds{
 			Trimmed: 1, Head: 2, TrimmedMicros: 3, Unshown: 4, Provisional: true, Rewritten: 5, Redactions: model.Redactions{Made: 6, Erased: 7, Through: 8},
 			Jumps: jumps, Restored: 9, Admitted: 10, Unrecorded: 11, Dating: model.Dating{Gaps: jumps}, NextMicros: 12,
-		}, "a halt", []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, model.RulingSet{Count: 1}},
+		}, time.Unix(1, 0).UTC(), "a halt", []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, model.RulingSet{Count: 1}},
 		Span{history, 1, 2, model.Selection{Cover: model.Cover{{Index: 1, Of: 2}}, Detail: model.WithoutProofs}, &filter.Portable{
 			Authors: accounts, Subjects: accounts, Collections: []string{"a.*"}, Kinds: []string{"commit"},
 		}},

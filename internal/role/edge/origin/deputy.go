@@ -42,7 +42,9 @@ func (o *Origin) beat(context.Context, *control.Heartbeat) (*control.HeartbeatRe
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return &control.HeartbeatReply{Term: 1, Leading: true, Formed: true, View: o.view, Bounds: s.word.Bounds, History: s.word.History, Time: time.Now()}, nil
+	return &control.HeartbeatReply{
+		Term: 1, Leading: true, Formed: true, View: o.view, Bounds: s.word.Bounds, History: s.word.History, Time: s.word.Time.Add(time.Since(s.answered)),
+	}, nil
 }
 
 // confirm returns the bounds of a word that was asked for after it was called.

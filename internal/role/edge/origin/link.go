@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -19,6 +20,8 @@ import (
 const (
 	// idleConnections carry a replay's reads ahead, which would otherwise each pay for a handshake.
 	idleConnections = 64
+	// misdirections in a row make a call fail.
+	misdirections = 32
 	// A call ends once nothing has come for so long. A read of history may wait for a bucket, and the others for an election.
 	readPatience, patience = 20 * time.Second, 3 * time.Second
 )
@@ -38,8 +41,21 @@ func NewLink(url, key, userAgent string) *Link {
 	}}
 }
 
-// Transport sends a request as it is.
-func (l *Link) Transport() http.RoundTripper { return l.transport }
+// RoundTrip tries again where a balancer has led to another of its followers. A request with a body needs GetBody.
+func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(follow.FollowsHeader, l.URL)
+	for try := 1; ; try++ {
+		answer, err := l.transport.RoundTrip(r)
+		if err != nil || answer.StatusCode != http.StatusMisdirectedRequest || try == misdirections {
+			return answer, err
+		}
+		answer.Body.Close()
+		if r = r.Clone(r.Context()); r.GetBody != nil {
+			r.Body, _ = r.GetBody() // it is in memory
+		}
+	}
+}
 
 // Sign makes a request the follower's.
 func (l *Link) Sign(r *http.Request) {
@@ -65,7 +81,8 @@ func (r *Refusal) ofKey() bool {
 
 // lasts reports one that no later try is likely to change.
 func (r *Refusal) lasts() bool {
-	return r.Status == http.StatusNotImplemented || r.Status < 500 && r.Status != http.StatusTooManyRequests && r.Status != http.StatusRequestTimeout
+	passing := []int{http.StatusTooManyRequests, http.StatusRequestTimeout, http.StatusMisdirectedRequest}
+	return r.Status == http.StatusNotImplemented || r.Status < 500 && !slices.Contains(passing, r.Status)
 }
 
 // Advice says what to do about one that lasts.
@@ -122,11 +139,14 @@ func (l *Link) post(ctx context.Context, name string, body []byte) (io.ReadClose
 	l.Sign(request)
 	request.Header.Set("Content-Type", follow.MediaType)
 	request.Header["Idempotency-Key"] = nil // so it is sent again if its idle connection had been closed
-	answer, err := l.transport.RoundTrip(request)
+	answer, err := l.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	} else if answer.StatusCode == http.StatusOK && answer.Header.Get("Content-Type") == follow.MediaType {
 		return answer.Body, nil
+	}
+	if answer.StatusCode >= 500 {
+		defer l.transport.CloseIdleConnections() // a balancer may lead the next one to a better node
 	}
 	defer answer.Body.Close()
 	refusal := &Refusal{Status: answer.StatusCode}

@@ -26,7 +26,7 @@ type standing struct {
 	asked, answered time.Time
 	// before is how many redactions preceded the first word, and so every copy.
 	before uint64
-	// fed is when the live feed last sent something, and reached how far it has come.
+	// fed is when the live feed last showed that it works, and reached how far it has come.
 	fed     time.Time
 	reached model.Seq
 }
@@ -34,7 +34,7 @@ type standing struct {
 // take returns ErrJumped for a word that does not continue the last. Known is the head when it was asked for.
 func (s *standing) take(word *follow.Word, known model.Seq, asked, now time.Time) error {
 	if s.word == nil {
-		s.before, s.fed = word.Bounds.Redactions.Made, now
+		s.before, s.fed, s.reached = word.Bounds.Redactions.Made, now, word.Bounds.Head
 	} else if err := s.check(now); err != nil {
 		return err
 	} else if last := s.word; word.History != last.History || jumpEnd(word) > jumpEnd(last) ||
@@ -53,6 +53,13 @@ func jumpEnd(word *follow.Word) model.Seq {
 		return jumps[len(jumps)-1].Next
 	}
 	return 0
+}
+
+// feed notes how far the live feed has come. A mere sign of life counts only beside a word, since followers in a loop would give each other those for ever.
+func (s *standing) feed(reached model.Seq, now time.Time) {
+	if reached > s.reached || !s.lacksWord(now) {
+		s.fed, s.reached = now, max(s.reached, reached)
+	}
 }
 
 // check returns ErrLapsed once the lease is over.
