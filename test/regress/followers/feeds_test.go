@@ -141,6 +141,9 @@ func TestAFollowerPassesTheOtherMethodsOn(t *testing.T) {
 	w.origin.Do(t, "backfill", "test.often.post") // which waits for the import
 	want := w.origin.Do(t, "backfill", "test.often.post")
 	require.Contains(t, want, "of alice")
+	listRecords := "/xrpc/com.atproto.repo.listRecords?collection=test.often.post&repo=" + w.alice.DID
+	status, body := get(t, w.origin.URL+listRecords)
+	requireAnswer(t, f.URL+listRecords, status, body)
 	require.Equal(t, strings.ReplaceAll(want, w.origin.URL, f.URL), f.Do(t, "backfill", "test.often.post"))
 
 	added := harness.NewHost(t)

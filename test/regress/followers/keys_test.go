@@ -120,7 +120,12 @@ func TestAFollowerWithAFastClockDoesNotTakeLiveEventsForHistory(t *testing.T) {
 func TestAFollowersKeyAllowsFollowingAndNothingElse(t *testing.T) {
 	w := newWorld(t, 1)
 	follower, consumer := w.addKey("partner", "--follow"), w.addKey("acme")
+	w.origin.Do(t, "tokens", "add", "olivia", "--role", "admin")
 	for _, n := range []*harness.Node{w.origin, w.follow(w.origin, "first")} {
+		_, grants := call(t, http.MethodPost, n.URL+follow.Prefix+"/grants", follower, codec.Marshal(control.None{}))
+		require.Contains(t, grants, "acme")
+		require.NotContains(t, grants, "olivia")
+		require.NotContains(t, grants, consumer)
 		status := func(method, path, key string, request any) int {
 			status, _ := call(t, method, n.URL+path, key, codec.Marshal(request))
 			return status

@@ -57,6 +57,28 @@ func TestAConsumerThatConnectsJustAfterARedactionDoesNotGetItsEvents(t *testing.
 	require.NotContains(t, strings.Join(w.tap(f, whole, "cursor=0").settled(), ""), "of alice")
 }
 
+func TestANarrowReplayOnAFollowerShowsARedactionThatIsNotYetErased(t *testing.T) {
+	w := newWorld(t, 1, "--rewrite-after=1s")
+	w.post(20)
+	time.Sleep(70 * time.Second)
+	f := w.follow(w.origin, "partner")
+	targets := map[string]string{whole: "wantedDids=" + w.alice.DID, records: "wantedCollections=test.often.post"}
+	for path, filter := range targets {
+		require.Len(t, w.tap(f, path, "cursor=0&%s", filter).settled(), 20)
+	}
+	require.NoError(t, w.origin.Redact(t.Context(), w.alice.DID))
+	var taps [][2]*tap
+	for path, filter := range targets {
+		taps = append(taps, [2]*tap{w.tap(f, path, "cursor=0&%s", filter), w.tap(w.origin, path, "cursor=0&%s", filter)})
+	}
+	for _, pair := range taps {
+		got := pair[0].settled()
+		require.Equal(t, pair[1].settled(), got)
+		require.Len(t, got, 21)
+		require.NotContains(t, strings.Join(got, ""), "of alice")
+	}
+}
+
 func TestRedactNamesTheFollowersThatAreCutOffAndTheyApplyItOnReturning(t *testing.T) {
 	w := newWorld(t, 1, "--rewrite-after=1s")
 	first, near := w.follow(w.origin, "first"), w.follow(w.origin, "near")
