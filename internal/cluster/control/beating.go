@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -36,6 +37,7 @@ func (c *Client) Run(ctx context.Context) {
 			}
 			unanswered.Store(addr, beat.Clock)
 			calls.Go(func() {
+				memory.GrowStack()
 				defer unanswered.CompareAndDelete(addr, beat.Clock)
 				attempt, cancel := context.WithTimeout(ctx, beatTimeout)
 				defer cancel()

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -159,7 +160,11 @@ func callOnce[Q, A any](ctx context.Context, net *rpc.Network, method rpc.Method
 	var reply *A
 	var err error
 	done := make(chan struct{})
-	go func() { defer close(done); reply, err = method.Call(ctx, net, addr, request) }()
+	go func() {
+		defer close(done)
+		memory.GrowStack()
+		reply, err = method.Call(ctx, net, addr, request)
+	}()
 	if _, ended := wait.Receive(ctx, done); ended == nil {
 		return reply, err
 	}

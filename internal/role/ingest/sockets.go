@@ -1,6 +1,10 @@
 package ingest
 
-import "time"
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/system/memory"
+)
 
 // readingTime is how long a beat waits for its hosts to be read one after another.
 const readingTime = 4 * time.Millisecond
@@ -19,6 +23,7 @@ func (l *loop) readQuietHosts() {
 	close(readers)
 	go func() {
 		defer close(done)
+		memory.GrowStack()
 		for read := range readers {
 			read()
 		}

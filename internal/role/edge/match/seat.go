@@ -6,6 +6,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -55,6 +56,7 @@ func (s *Seat) Sleep(feed Feed, wanted *filter.Filter, through model.Seq, delive
 func (s *Seat) Park(feed Feed, wanted *filter.Filter, through model.Seq, delivery Delivery, resume func()) {
 	s.settle(feed, wanted, through, delivery)
 	s.parked.Store(new(func() {
+		memory.GrowStack()
 		s.await()
 		resume()
 	}))
