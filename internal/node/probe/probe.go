@@ -89,10 +89,12 @@ func (p *Probes) Progress() control.Progress {
 
 // probeCores times a turn through the scheduler's queue. A stall fades, but outlasts the probes that it held up.
 func (p *Probes) probeCores(ctx context.Context) {
-	for wait.Tick(ctx, coreInterval) {
+	for interval := coreInterval; wait.Tick(ctx, interval); {
 		runtime.Gosched()
+		interval = p.config.Control.View().Vigil(coreInterval)
 		p.mu.Lock()
 		p.stalls.noteTurn(time.Now())
+		p.stalls.woke = p.stalls.woke.Add(interval - coreInterval) // a longer rest is no stall
 		p.mu.Unlock()
 	}
 }

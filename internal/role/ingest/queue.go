@@ -97,6 +97,7 @@ func (q *queue) admitsPiece() bool {
 
 // followPressure tells the queue what the leader says of the consumers and the stores.
 func (s *pipeline) followPressure(ctx context.Context) error {
+	var pulse window.Pulse
 	for q := s.loop.queue; ; {
 		beatReply, _ := s.config.Control.LastReply()
 		view := s.config.Control.View()
@@ -112,7 +113,7 @@ func (s *pipeline) followPressure(ctx context.Context) error {
 		s.metrics.window.Set(float64(flight))
 		s.metrics.budget.Set(backlogs)
 		s.metrics.buffered.Set(float64(s.holding.Used()))
-		if !wait.Tick(ctx, flow.PressureInterval) {
+		if !wait.Tick(ctx, pulse.Next(beatReply.Bounds.Head, time.Now())) {
 			return ctx.Err()
 		}
 	}

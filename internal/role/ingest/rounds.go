@@ -23,6 +23,8 @@ type visits struct {
 	mu    sync.Mutex
 	round uint64
 	due   [16][]*host // by round, in a ring
+	// resting is set for the hosts whose last plan has left out a round. Ids are dense.
+	resting []bool
 }
 
 // plan has the host visited in the first round after a rest, unless an earlier one is planned.
@@ -34,6 +36,19 @@ func (v *visits) plan(h *host, rest time.Duration) {
 		due := &v.due[round%uint64(len(v.due))]
 		h.visit, *due = round, append(*due, h)
 	}
+	v.resting = append(v.resting, make([]bool, max(int(h.id)+1-len(v.resting), 0))...)
+	v.resting[h.id] = h.visit > v.round+1
+}
+
+// IsSilent reports a connection that has had nothing to report in the last round, nor since.
+func (in *Ingest) IsSilent(id model.HostID) bool {
+	s := in.current.Load()
+	if s == nil {
+		return false
+	}
+	s.visits.mu.Lock()
+	defer s.visits.mu.Unlock()
+	return int(id) < len(s.visits.resting) && s.visits.resting[id]
 }
 
 // next begins a round, and returns its hosts. With all, no host's turn is left for later.

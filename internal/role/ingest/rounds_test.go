@@ -53,7 +53,7 @@ func TestASilentHostIsPassedOverUntilItStirs(t *testing.T) {
 		return 0
 	}
 	var planned uint64
-	c.await("the rounds pass the host over", func() bool { planned = restsUntil(); return planned > 0 })
+	c.await("the rounds pass the host over", func() bool { planned = restsUntil(); return planned > 0 && c.ingest.IsSilent(p.id) })
 	p.post(a, 1)
 	p.awaitCursor(0, 1)
 	require.NotEqual(t, planned, restsUntil())

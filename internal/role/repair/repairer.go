@@ -173,7 +173,7 @@ func (r *Repairer) scan(ctx context.Context, number int) (paused time.Duration) 
 				break
 			}
 		}
-		if h.wasConnected && sitsOut(h.id, number, len(hosts)) {
+		if h.wasConnected && (sitsOut(h.id, number, len(hosts)) || sitsOutIfSilent(h.id, number, len(hosts)) && r.config.Streams().IsSilent(h.id)) {
 			continue
 		}
 		progress, ok := r.config.Streams().Progress(h.id)

@@ -11,3 +11,9 @@ const scannedTogether, mostTurns = 2000, 4
 func sitsOut(id model.HostID, scan, hosts int) bool {
 	return (int(id)+scan)%min(1+hosts/scannedTogether, mostTurns) != 0
 }
+
+// sitsOutIfSilent is sitsOut for a host with no news, which takes turns on a smaller node too. Each of those is a turn by sitsOut too.
+func sitsOutIfSilent(id model.HostID, scan, hosts int) bool {
+	turns := min(1+hosts/scannedTogether, mostTurns)
+	return hosts > leastScanned && (int(id)+scan)%(mostTurns/turns*turns) != 0
+}

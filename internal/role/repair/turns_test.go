@@ -28,10 +28,26 @@ func TestEveryConnectedHostHasItsTurn(t *testing.T) {
 	}
 }
 
+func TestEverySilentHostHasItsTurn(t *testing.T) {
+	for hosts := 1; hosts < 10_000; hosts += 100 {
+		for id, away := model.HostID(hosts), 0; id < model.HostID(hosts)+30; id++ {
+			if away++; !sitsOut(id, 0, hosts) && !sitsOutIfSilent(id, 0, hosts) { // a later id stands for a later scan
+				away = 0
+			}
+			require.Less(t, away, mostTurns, "of %d hosts", hosts)
+		}
+	}
+}
+
 // outdated are streams on which each host calls our cursor outdated, at its own moment. Ingest soon replaces that connection, and the sign goes with it.
 type outdated struct {
 	Streams
 	began time.Time
+}
+
+func (o outdated) IsSilent(id model.HostID) bool {
+	p, _ := o.Progress(id)
+	return !p.Outdated
 }
 
 func (o outdated) Progress(id model.HostID) (p model.StreamProgress, ok bool) {

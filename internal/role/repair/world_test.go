@@ -246,6 +246,8 @@ func (w *world) Redial(model.HostID, time.Time) bool {
 	return true
 }
 
+func (w *world) IsSilent(model.HostID) bool { return false }
+
 func (w *world) AwaitJudged(context.Context, model.HostID, string, model.StreamPosition) (judged bool) {
 	w.do(func() { judged = w.othersWait || w.progress.Settled >= w.progress.Read })
 	return judged

@@ -141,7 +141,7 @@ func (s *Service) handleWindowCalls() {
 	d := leadersDesk(s, func(o *leadership) *upkeep.Leader { return o.upkeep })
 	serve(d, control.OpenExtent, (*upkeep.Leader).OpenExtent)
 	// The store deletes what the plan leaves out, so a deposed leader must not answer.
-	serve(d.current(), control.PlanStore, (*upkeep.Leader).PlanStore)
+	serve(d.currentByBeat(), control.PlanStore, (*upkeep.Leader).PlanStore)
 	serve(d, control.NextRewrite, (*upkeep.Leader).NextRewrite)
 	serve(d, control.NextErasure, (*upkeep.Leader).NextErasure)
 	serve(d, control.NextArchiving, (*upkeep.Leader).NextArchiving)

@@ -15,7 +15,7 @@ type desk[P any] struct {
 	net *rpc.Network
 	// find gives a nil term if this node may not answer now.
 	find    func() (*leading.Term, P)
-	barrier bool
+	barrier func(*leading.Term, context.Context) error
 }
 
 // leadersDesk is open while this node leads.
@@ -61,7 +61,13 @@ func (s *Service) questionsDesk() desk[*starting.Leader] {
 // current makes an answer reflect all that was committed before the call. A leader that
 // was paused or cut off may not know yet that it has been replaced.
 func (d desk[P]) current() desk[P] {
-	d.barrier = true
+	d.barrier = func(t *leading.Term, ctx context.Context) error { return t.Raft.Barrier(ctx) }
+	return d
+}
+
+// currentByBeat is current for a leader's desk and a call that nodes repeat in no hurry.
+func (d desk[P]) currentByBeat() desk[P] {
+	d.barrier = func(t *leading.Term, ctx context.Context) error { return t.BarrierWithBeat(ctx) }
 	return d
 }
 
@@ -72,8 +78,8 @@ func (d desk[P]) run(ctx context.Context, call func(context.Context, P) error) e
 		return control.ErrNotLeader
 	}
 	return term.Serve(ctx, func(ctx context.Context) error {
-		if d.barrier {
-			if err := term.Raft.Barrier(ctx); err != nil {
+		if d.barrier != nil {
+			if err := d.barrier(term, ctx); err != nil {
 				return err
 			}
 		}

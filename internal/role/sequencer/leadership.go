@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/followers"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/window"
 	"driftwood.example/driftwood/internal/role/sequencer/billing"
 	"driftwood.example/driftwood/internal/role/sequencer/crawling"
 	"driftwood.example/driftwood/internal/role/sequencer/identities"
@@ -125,6 +126,7 @@ func (s *Service) addServingJobs(o *leadership) {
 	o.replays = &replays{Term: o.Term, upkeep: o.upkeep, accounts: o.identities.DescribeAccounts, followers: followers.NewRegister(time.Now())}
 	o.backups = &backups{Term: o.Term, every: s.BackupEvery, rewriteAfter: s.RewriteAfter}
 	o.beats = &beats{o: o, first: time.Now()}
+	o.BarrierWithBeat = o.barrierWithBeat
 }
 
 // newUpkeep gives one that can change nothing.
@@ -148,14 +150,14 @@ func (o *leadership) stores() plan.Stores {
 
 // duties lists all that a leader does unasked. Calls that they start are added to calls.
 func (o *leadership) duties(calls *sync.WaitGroup) []leading.Duty {
-	moves := o.hosts.NewMoves()
+	moves, pulse := o.hosts.NewMoves(), new(window.Pulse)
 	return slices.Concat(o.identities.Duties(calls), o.hosts.Duties(calls, o.recordDiskUse), o.keeping.Duties(), []leading.Duty{
 		// The nodes, and who does what.
-		leading.Every(leading.WatchInterval, func() error { return o.members.WatchNodes(moves.Begin) }, moves.Settle),
+		o.Watch(func() error { return o.members.WatchNodes(moves.Begin) }, moves.Settle),
 		leading.Every(members.VoterInterval, o.members.SeatVoters(), o.members.Upgrade, o.start.NameHistory),
 		// What the nodes are told.
 		o.keepBulletin(),
-		leading.Every(pressureInterval, o.measurePressure),
+		{Interval: func() time.Duration { return pulse.Next(o.State.Summary().Head, time.Now()) }, Tasks: []leading.Task{o.measurePressure}},
 		// The window. The last two wait for stores.
 		leading.Every(leading.TickInterval, o.keepTime(), o.watchRetention()),
 		leading.Every(leading.TickInterval, o.upkeep.PlaceCopies, o.upkeep.WatchErasure).Later(),

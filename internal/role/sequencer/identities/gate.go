@@ -193,10 +193,18 @@ func onlyGainsReaders(old, newer *model.View) bool {
 	})
 }
 
+// tickInterval is longer while a lone node has nothing to order.
+func (g *Gate) tickInterval(view *model.View) time.Duration {
+	if g.rests(time.Now()) {
+		return view.Vigil(fence.TickInterval)
+	}
+	return fence.TickInterval
+}
+
 // Run keeps the fence's time until the term ends.
 func (g *Gate) Run() {
 	view := g.ids.State.Summary().View
-	for wait.Tick(g.ids.Ctx, fence.TickInterval) {
+	for wait.Tick(g.ids.Ctx, g.tickInterval(view)) {
 		now := time.Now()
 		g.update(func() { g.fence.Tick(now) })
 		if newer := g.ids.State.Summary().View; newer.Version != view.Version {

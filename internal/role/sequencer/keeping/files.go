@@ -35,8 +35,11 @@ func (r *recentHeads) oldest(head model.Seq, now time.Time) model.Seq {
 
 // List answers control.ListKept.
 func (l *Leader) List(ctx context.Context, query *control.KeptQuery) (*control.KeptList, error) {
-	asked := time.Now()
-	if err := l.Raft.Barrier(ctx); err != nil {
+	asked, barrier := time.Now(), l.Raft.Barrier
+	if len(l.State.Kept(control.KeptQuery{}).Scopes) == 0 { // every store keeps asking whether that has changed
+		barrier = l.BarrierWithBeat
+	}
+	if err := barrier(ctx); err != nil {
 		return nil, err
 	}
 	var lacking model.Lack // which is counted before the head is read, since what mends it lies before that

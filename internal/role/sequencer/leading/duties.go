@@ -19,14 +19,21 @@ type Task = func() error
 
 // Duty is the tasks of one subject. They run in turn on one goroutine, so each must be quick but for its commit.
 type Duty struct {
-	Interval time.Duration
+	Interval func() time.Duration
 	Tasks    []Task
 	// waits says that its first turn comes a second into the term.
 	waits bool
 }
 
 // Every returns the duty to do some tasks at an interval.
-func Every(interval time.Duration, tasks ...Task) Duty { return Duty{Interval: interval, Tasks: tasks} }
+func Every(interval time.Duration, tasks ...Task) Duty {
+	return Duty{Interval: func() time.Duration { return interval }, Tasks: tasks}
+}
+
+// Watch returns the duty to do some tasks each WatchInterval, or less often on a lone node.
+func (t *Term) Watch(tasks ...Task) Duty {
+	return Duty{Interval: func() time.Duration { return t.State.Summary().View.Vigil(WatchInterval) }, Tasks: tasks}
+}
 
 // Later leaves a term's first second to the feed, which has hosts to dial and consumers to greet then.
 // It is for work that grows with the state, and on which no answer depends.
@@ -46,20 +53,13 @@ func OneIn(n int, do Task) Task {
 	}
 }
 
-func (t *Term) interval(duty Duty) time.Duration {
-	if duty.Interval != WatchInterval {
-		return duty.Interval
-	}
-	return t.State.Summary().View.Vigil(WatchInterval)
-}
-
 // Perform repeats a duty until the term ends.
 func (t *Term) Perform(duty Duty) {
 	if duty.waits {
 		wait.Sleep(t.Ctx, TickInterval)
 	}
 	for t.Ctx.Err() == nil {
-		next := time.After(wait.UntilTick(t.interval(duty)))
+		next := time.After(wait.UntilTick(duty.Interval()))
 		for _, do := range duty.Tasks {
 			if err := do(); t.Ctx.Err() != nil {
 				return

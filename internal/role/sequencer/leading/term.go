@@ -37,6 +37,9 @@ type Term struct {
 	Clock clock.Clock
 	Dated chan struct{}
 
+	// BarrierWithBeat is Raft's Barrier for a call that is in no hurry. It costs no message while there are beats.
+	BarrierWithBeat func(context.Context) error
+
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex
 }

@@ -71,7 +71,7 @@ func (l *Leader) Start(tasks *sync.WaitGroup, vouched bool) {
 		if !l.MayDate() && !l.findTime() {
 			return
 		}
-		l.Perform(leading.Every(leading.WatchInterval, func() error {
+		l.Perform(l.Watch(func() error {
 			if l.Clock.Leapt(time.Now()) {
 				l.Prove(time.Now().Add(-proveAfterLeap))
 			}
