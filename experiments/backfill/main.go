@@ -25,7 +25,7 @@ import (
 const parallelBlocks, timedBlocks, sampledRows = 8, 12_000, 1_000_000
 
 func main() {
-	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = 256
+	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost, http.DefaultTransport.(*http.Transport).MaxIdleConns = 1024, 0
 	relay, node := os.Args[1], process(os.Args[2])
 	for _, collection := range os.Args[3:] {
 		if collection == "import" {
@@ -37,6 +37,12 @@ func main() {
 		} else if collection == "members" {
 			timeMembers(relay, "org.example.rare.entry")
 			timeMembers(relay, "app.bsky.feed.post")
+			continue
+		} else if collection == "lookups" {
+			timeLookups(relay, node)
+			continue
+		} else if collection == "plans" {
+			timePlans(relay, activeAccounts(relay), 150, 3, false)
 			continue
 		} else if collection == "crowd" {
 			crowd(relay)

@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
-# Usage: run.sh MILLIONS_OF_RECORDS [beside | purge | bucket]. See README.md.
+# Usage: run.sh MILLIONS_OF_RECORDS [beside | purge | bucket | lookups]. See README.md.
 set -u
 tools=${TOOLS:-bin} program=${RELAY:-bin/driftwood} relay=http://127.0.0.1:2470 accounts=$(($1 * 1600))
 work=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work"' EXIT
 export DRIFTWOOD_ADMIN_PASSWORD=only-for-this-run DRIFTWOOD_CLUSTER_SECRET=only-for-this-run
 taskset -pc "${OTHER_CPUS:-8-31}" $$ >/dev/null
-load='{rate: 20, duration: 1h}' kept=all
+load='{rate: 20, duration: 1h}' kept=all large=
 [ "${2:-}" = beside ] && load='{rate: 1000, duration: 55s}' kept=app.bsky.feed.post
+[ "${2:-}" = lookups ] && load="{rate: ${RATE:-6000}, duration: 1h}" large='misbehaviour: [{kind: huge_repo, records: 1400000, size: 280MB, at: 5s, for: 1s}]'
 [ "${2:-}" = purge ] && export DRIFTWOOD_REWRITE_AFTER=2s # so that a redaction waits for the kept files alone
 cat >"$work/scenario.yaml" <<END
 name: import
@@ -16,6 +17,7 @@ load: $load
 relay: {flags: [--plc-unlimited]}
 consumers: [{name: live, count: 1}]
 expect: {during_import: true}
+$large
 END
 flags=(--plc-url http://127.0.0.1:4000 --plc-unlimited --directory-mirror --allow-private-hosts --join 127.0.0.1:2480)
 if [ "${2:-}" = bucket ]; then
@@ -67,8 +69,20 @@ elif [ "${2:-}" = bucket ]; then
 	for asked in org.example.rare.entry all members; do
 		curl -so /dev/null $AWS_ENDPOINT_URL/counts && measure $asked && curl -s $AWS_ENDPOINT_URL/counts
 	done
+elif [ "${2:-}" = lookups ]; then
+	await 120 grep -qs 'starting the load' "$work/simulator" && began=$(date +%s)
+	measure import
+	measure lookups | tee "$work/steps" | grep -v '^@'
+	kill -INT $simulator && wait $simulator
+	# Each step gets the median and the highest of the live p99s of its seconds.
+	awk -v began=$began 'NR == FNR { if ($2 == "sent") p99[$1 + 0] = $11 * ($12 == "s" ? 1000 : 1); next }
+		/^@/ { split(substr($1, 2), span, "-"); n = 0; $1 = ""
+			for (s = span[1] - began + 1; s <= span[2] - began + 1; s++) if (s in p99) { for (i = n++; i && own[i - 1] > p99[s]; i--) own[i] = own[i - 1]; own[i] = p99[s] }
+			printf "%s; live %.0f, %.0f ms\n", substr($0, 2), own[int(n / 2)], own[n - 1] }' "$work/simulator" "$work/steps"
+	curl -su admin:$DRIFTWOOD_ADMIN_PASSWORD $relay/admin/metrics | grep -E '^driftwood_kept_(index_)?bytes' | xargs
+	grep -E '^(checker|generator lag|mean frame)' "$work/simulator" | xargs
 elif [ $kept = all ]; then
-	measure import org.example.rare.entry all
+	measure import org.example.rare.entry all plans
 else
 	sleep 33 # the load begins after about 3 s
 	"$program" serve "${flags[@]}" --data "$work/edge" --listen 127.0.0.1:2471 --cluster-listen 127.0.0.1:2481 --roles edge --keep-records "${ADDED:-app.bsky.feed.like}" >/dev/null 2>&1 &
@@ -78,4 +92,4 @@ else
 	grep -E '^ *(seconds|[0-9]+-[0-9]+) |^checker|^generator' "$work/simulator"
 fi
 grep VmHWM /proc/$node/status
-grep -e WARN -e ERROR "$work/log" | tail -2 | cut -c1-200
+grep -e WARN -e ERROR "$work/log" | grep -v "read /export" | tail -2 | cut -c1-200

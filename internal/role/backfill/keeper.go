@@ -30,6 +30,7 @@ var failurePauses = backoff.Doubling{First: idlePause / 4, Most: 4 * time.Second
 // Source reads the sequenced log, as rewrite.Source does.
 type Source interface {
 	Files
+	ReadScattered(ctx context.Context, id model.ExtentID, stores []model.NodeID, spans []segment.Span) ([][]byte, error)
 	Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error
 }
 

@@ -16,10 +16,14 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
+	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
 // A file is looked up again after placeTime, since it may have moved to the bucket. All are once there are mostPlaces, most of which are then merged.
 const placeTime, mostPlaces = time.Minute, 1 << 18
+
+// exactPages are few enough for the bytes around them to matter.
+const exactPages = 4
 
 // places remembers which file has some seqs, so that reading a few rows asks the leader nothing. It is safe for concurrent use.
 //
@@ -218,7 +222,7 @@ func (s *Server) rowsOf(ctx context.Context, read *spanRead, e excerpt) (rows []
 	if sieve.Redacted, err = s.redacted(ctx, read.state, e.file.Redactions); err != nil {
 		return nil, 0, err
 	}
-	err = s.misplaced(e.file, s.load(ctx, &e))
+	err = s.misplaced(e.file, s.loadExactly(ctx, &e))
 	for i := 0; i < len(e.frames) && err == nil && size <= read.mostBytes; i++ {
 		page := &e.pages[i]
 		spans := read.spans.Within(model.SeqRange{After: page.First - 1, Last: page.Last})
@@ -237,6 +241,26 @@ func (s *Server) rowsOf(ctx context.Context, read *spanRead, e excerpt) (rows []
 		})
 	}
 	return rows, size, err
+}
+
+// loadExactly is load without the bytes around the pages, by which a store would tell damage. After any failure it is left to load.
+func (s *Server) loadExactly(ctx context.Context, e *excerpt) error {
+	spans := make([]segment.Span, len(e.pages))
+	for i, p := range e.pages {
+		spans[i] = segment.Span{Offset: p.Offset, Length: p.Length}
+	}
+	if e.file.Archived || len(spans) > exactPages {
+		return s.load(ctx, e)
+	}
+	frames, err := s.source.ReadScattered(ctx, e.file.ID, e.file.Stores, spans)
+	for i := 0; i < len(frames) && err == nil; i++ {
+		err = e.pages[i].Check(frames[i])
+	}
+	if err != nil {
+		return s.load(ctx, e)
+	}
+	e.frames = frames
+	return nil
 }
 
 // withSpansBlock is withBlock for a name that has spans.

@@ -17,7 +17,7 @@ import (
 
 // A run is its blocks, its footer, and the size of that in eight bytes. Each but the last ends with its checksum.
 // A block has for each entry how much of the path before it repeats, the rest, the step from that one's seq, and its size and kind.
-const blockBytes = 4 << 10
+const blockBytes = 2 << 10
 
 // ErrDamaged means that the index has to be made again.
 var ErrDamaged = errors.New("the index of kept records is damaged")
@@ -29,6 +29,8 @@ type footer struct {
 	Seqs model.SeqRange
 	// Redactions is how many it was free of when it was written.
 	Redactions uint64
+	// OnlyStretches spares a search for anything else.
+	OnlyStretches bool
 	// These have each block's first account, and its end.
 	Firsts []Account
 	Ends   []int64
@@ -136,6 +138,7 @@ type writer struct {
 }
 
 func (w *writer) add(e *entry) {
+	isFirst := len(w.Firsts) == 0
 	if len(w.block) == 0 {
 		w.Firsts, w.path, w.seq = append(w.Firsts, e.account()), w.path[:0], 0
 	}
@@ -148,6 +151,7 @@ func (w *writer) add(e *entry) {
 	if e.kind == stretch {
 		b = appendText(binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.rows)), uint64(e.lastSeq-e.seq)), e.highestKey)
 	}
+	w.OnlyStretches = e.kind == stretch && (w.OnlyStretches || isFirst)
 	w.block, w.path, w.seq = b, append(w.path[:shared], e.path[shared:]...), e.seq
 	if len(w.block) >= blockBytes {
 		w.endBlock()
@@ -235,7 +239,10 @@ func (c *cursor) nextInBlock() bool {
 }
 
 func (c *cursor) number() int64 {
-	n, width := binary.Uvarint(c.rest)
+	n, width := uint64(c.rest[0]), 1
+	if n >= 0x80 {
+		n, width = binary.Uvarint(c.rest)
+	}
 	c.rest = c.rest[width:]
 	return int64(n)
 }

@@ -105,9 +105,11 @@ func (s Snapshot) Find(q Query) (Found, error) {
 	defer idleSearches.Put(f)
 	f.Query, f.singles, f.stretches, f.err = q, map[string]Single{}, f.stretches[:0], nil
 	for r := range s.runs {
-		f.open(r)
-		if seriesOf(r.Seqs) == importedSeries {
+		if f.open(r); seriesOf(r.Seqs) == importedSeries {
 			f.addStretches()
+		}
+		if r.OnlyStretches {
+			continue
 		}
 		f.prefix = appendPath(f.prefix[:0], q.Account, q.Collection, singles)
 		if q.Descending {
