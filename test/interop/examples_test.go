@@ -21,7 +21,11 @@ import (
 
 // example saves the first program under a heading of the consumers' page, and returns its path.
 func example(t *testing.T, heading, fileName string, replacements ...string) string {
-	page, err := os.ReadFile("../../docs/consuming.md")
+	return exampleIn(t, "consuming.md", heading, fileName, replacements...)
+}
+
+func exampleIn(t *testing.T, pageName, heading, fileName string, replacements ...string) string {
+	page, err := os.ReadFile("../../docs/" + pageName)
 	require.NoError(t, err)
 	match := regexp.MustCompile("(?s)# " + heading + "\n.*?```\\w+\n(.*?)```").FindSubmatch(page)
 	require.NotNil(t, match, "no program under %q", heading)

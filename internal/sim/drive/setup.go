@@ -165,6 +165,7 @@ func (r *run) startRelay(ctx context.Context) error {
 			r.say("dashboard: %s/admin/  user admin, password %s  (process %d)", node.URL, cluster.Password, node.Pid)
 		}
 	}
+	r.say("directory: %s", r.directoryURL())
 	r.Edges = append(r.Edges, cluster.Followers()...)
 	return nil
 }
