@@ -34,6 +34,18 @@ func (a archive) mountRecords(mux *http.ServeMux, backend web.Backend) {
 	mux.Handle("/xrpc/com.atproto.repo.listRecords", AnyOrigin(http.MethodGet, lists.guard(backend, a.listRecords)))
 }
 
+type record struct {
+	URI   string          `json:"uri"`
+	CID   string          `json:"cid"`
+	Value json.RawMessage `json:"value"`
+	Note  string          `json:"note,omitempty"`
+}
+
+type recordList struct {
+	Records []record `json:"records"`
+	Cursor  string   `json:"cursor,omitempty"`
+}
+
 func repoOf(c *web.Call) string {
 	repo := c.Query("repo")
 	if !strings.HasPrefix(repo, "did:") {
@@ -84,7 +96,7 @@ func (a archive) getRecord(c *web.Call) any {
 		return web.Errorf(http.StatusBadRequest, "RecordNotFound", "Could not locate record: at://%s/%s/%s", did, collection, key)
 	}
 	defer work.Enter(work.Replay).Leave()
-	return a.encoded(appendRecord(nil, did, collection, backfill.Record{Key: key, Value: value}))
+	return a.encoded(describeRecord(did, collection, backfill.Record{Key: key, Value: value}))
 }
 
 func (a archive) listRecords(c *web.Call) any {
@@ -100,32 +112,31 @@ func (a archive) listRecords(c *web.Call) any {
 	}
 	turn := work.Enter(work.Replay)
 	defer func() { turn.Leave() }()
-	answer := []byte(`{"records":[`)
-	for i, record := range found {
-		if turn = turn.Spend(len(record.Value)); i > 0 {
-			answer = append(answer, ',')
-		}
-		answer = appendRecord(answer, asked.DID, asked.Collection, record)
+	list := recordList{Records: make([]record, len(found))}
+	for i, r := range found {
+		turn = turn.Spend(len(r.Value))
+		list.Records[i], list.Cursor = describeRecord(asked.DID, asked.Collection, r), r.Key // even on the last page, as the reference PDS does
 	}
-	if answer = append(answer, ']'); len(found) > 0 { // even on the last page, as the reference PDS does
-		answer = append(answer, `,"cursor":"`+found[len(found)-1].Key+`"`...)
-	}
-	return a.encoded(append(answer, '}'))
+	return a.encoded(list)
 }
 
-// appendRecord takes texts that are valid, and so need no escapes. It gives a record with no JSON form as the feeds do.
-func appendRecord(dst []byte, did, collection string, r backfill.Record) []byte {
-	dst = append(dst, `{"uri":"at://`+did+"/"+collection+"/"+r.Key+`","cid":"`+cid.Sum(r.Value).String()+`","value":`...)
-	withValue, err := cbor.AppendJSON(dst, r.Value, event.MaxSwelling*len(r.Value)+event.SpareJSONBytes)
-	if err == nil {
-		return append(withValue, '}')
+// describeRecord gives one with no JSON form as the feeds do.
+func describeRecord(did, collection string, r backfill.Record) record {
+	described := record{URI: "at://" + did + "/" + collection + "/" + r.Key, CID: cid.Sum(r.Value).String()}
+	var err error
+	described.Value, err = cbor.AppendJSON(make([]byte, 0, 2*len(r.Value)), r.Value, event.MaxSwelling*len(r.Value)+event.SpareJSONBytes)
+	if err != nil {
+		described.Value, described.Note = []byte("{}"), err.Error()
 	}
-	note, _ := json.Marshal(err.Error()) // a text always has a form
-	return append(append(append(dst, `{},"note":`...), note...), '}')
+	return described
 }
 
-// encoded is an answer that is JSON already.
-func (a archive) encoded(answer []byte) http.HandlerFunc {
+// encoded does the work of an answer while its caller has a core.
+func (a archive) encoded(value any) any {
+	answer, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
 	if len(answer) > smallAnswer {
 		return a.download(jsonType, blockPatience, func(keep keepFunc) error {
 			keep(answer, xxhash.Sum64(answer))
@@ -133,10 +144,10 @@ func (a archive) encoded(answer []byte) http.HandlerFunc {
 			return nil
 		})
 	}
-	return func(w http.ResponseWriter, _ *http.Request) {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadTime)) // as in web.Send
 		w.Header().Set("Content-Type", jsonType)
 		w.Header().Set("Cache-Control", "no-store")
 		_, _ = w.Write(answer) // a client that has gone needs nothing
-	}
+	})
 }
