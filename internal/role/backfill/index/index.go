@@ -111,7 +111,7 @@ func Open(dir string, runBytes int64) (*Index, error) {
 		if r.Seqs.After == x.now.end(seriesOf(r.Seqs)) {
 			x.Add(r)
 		} else {
-			err = errors.Join(err, r.remove())
+			err = errors.Join(err, r.remove(0))
 		}
 	}
 	if err != nil {
@@ -139,8 +139,6 @@ func (x *Index) Add(r *Run) {
 // Close must follow the end of every merge. It leaves the files.
 func (x *Index) Close() {
 	for r := range x.Snapshot().runs {
-		if r.file != nil {
-			_ = r.file.Close() // it was only read
-		}
+		r.close()
 	}
 }

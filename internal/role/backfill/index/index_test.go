@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -266,23 +268,33 @@ func TestARedactionLeavesOnlyTheSeqsOfAnAccountsStatuses(t *testing.T) {
 	w.requireAnswers()
 }
 
-func TestDamageAndMergesFailASearchAndNeverShortenIt(t *testing.T) {
+func searchAll(s Snapshot) error {
+	_, _, err := s.Spans(Within(model.Shard{Of: 1}), func(string) bool { return true }, model.SeqRange{Last: 2 * model.FirstLogRow}, 1<<20)
+	return err
+}
+
+func TestASnapshotOutlastsAMergeForSomeTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 3)
+		w.grow(20)
+		earlier := w.Snapshot()
+		w.grow(40)
+		w.settle()
+		require.NoError(t, searchAll(earlier))
+		time.Sleep(2 * snapshotTime)
+		require.ErrorIs(t, searchAll(earlier), ErrOutdated)
+		require.NoError(t, searchAll(w.Snapshot()))
+	})
+}
+
+func TestDamageFailsASearchAndNeverShortensIt(t *testing.T) {
 	w := newWorld(t, 3)
 	w.grow(20)
-	search := func(s Snapshot) error {
-		_, _, err := s.Spans(Within(model.Shard{Of: 1}), func(string) bool { return true }, model.SeqRange{Last: 2 * model.FirstLogRow}, 1<<20)
-		return err
-	}
-	earlier := w.Snapshot()
-	require.NoError(t, search(earlier))
-	w.grow(40)
-	w.settle()
-	require.ErrorIs(t, search(earlier), ErrOutdated)
 	for path, data := range w.files() {
 		data[len(data)/2] ^= 1
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
-	require.ErrorIs(t, search(w.Snapshot()), ErrDamaged)
+	require.ErrorIs(t, searchAll(w.Snapshot()), ErrDamaged)
 }
 
 func TestAPageOfAMillionRecordsNamesAboutAsManyRows(t *testing.T) {

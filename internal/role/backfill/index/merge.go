@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,9 @@ import (
 
 // A run is merged with all after it once it is less than spacing times their size. More means fewer to search, and more merging.
 const spacing = 2
+
+// snapshotTime is how long a snapshot outlasts a merge.
+const snapshotTime = 10 * time.Second
 
 // Redactions are the accounts of those up to a number, each with its last. They must reach down to the index's own Redactions.
 type Redactions struct {
@@ -92,7 +96,7 @@ func (m *Merge) Run(ctx context.Context) error {
 	merged, err := m.result(ctx)
 	for _, r := range m.sources {
 		if merged != nil && merged != r { // before the index says that their accounts are gone
-			err = errors.Join(err, r.remove())
+			err = errors.Join(err, r.remove(snapshotTime))
 		}
 	}
 	x.mu.Lock()

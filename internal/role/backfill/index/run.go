@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -22,7 +23,7 @@ const blockBytes = 2 << 10
 // ErrDamaged means that the index has to be made again.
 var ErrDamaged = errors.New("the index of kept records is damaged")
 
-// ErrOutdated means that a snapshot's runs have been merged since. The next one will do.
+// ErrOutdated means that a snapshot's runs were merged some time ago. The next one will do.
 var ErrOutdated = errors.New("the index of kept records has changed meanwhile")
 
 type footer struct {
@@ -118,12 +119,19 @@ func readFooter(file *os.File) (f footer, _ error) {
 	return f, nil
 }
 
-// remove lets whoever still reads the run fail with ErrOutdated.
-func (r *Run) remove() error {
+// remove lets the snapshots that have the run read it for some time more. They then fail with ErrOutdated.
+func (r *Run) remove(grace time.Duration) error {
 	if r.file == nil {
 		return nil
 	}
-	return errors.Join(r.file.Close(), os.Remove(r.path))
+	time.AfterFunc(grace, r.close)
+	return os.Remove(r.path)
+}
+
+func (r *Run) close() {
+	if r.file != nil {
+		_ = r.file.Close() // it was only read
+	}
 }
 
 // writer takes entries in order, and keeps its first error.
