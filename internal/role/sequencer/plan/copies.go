@@ -18,6 +18,8 @@ type Stores struct {
 	Room map[model.NodeID]int64 // the part of Free that new events may take
 	// Shaky stores are on their way to being down or demoted, and Late ones have just begun to lag.
 	Shaky, Late []model.NodeID
+	// Silent ones are down, though the view may not say so yet. A new leader is asked for extents before it does.
+	Silent []model.NodeID
 	// Spared is a leader whose cores are better kept from the syncs of other writers.
 	Spared model.NodeID
 	// Tight stores have no room for a further copy, though they may have some for new events.
@@ -80,7 +82,7 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 	slices.SortStableFunc(stores, func(a, b *model.Node) int {
 		return cmp.Or(crossings(a)-crossings(b), cmp.Compare(cost[a.ID], cost[b.ID]))
 	})
-	liked := slices.DeleteFunc(slices.Clone(stores), model.Among(avoid))
+	liked := slices.DeleteFunc(slices.Clone(stores), model.Among(slices.Concat(avoid, s.Silent)))
 	chosen := model.Disperse(nil, model.Copies, liked)
 	if !s.View.Durable(model.Among(idsOf(chosen))) {
 		chosen = chosen[:min(len(chosen), model.Copies-1)]

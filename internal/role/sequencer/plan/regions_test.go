@@ -34,3 +34,8 @@ func TestWithTwoZonesLeftAnEventStillCrossesOnce(t *testing.T) {
 		require.Contains(t, zonesOf(stores.View, stores.NewExtent(writer+1, nil, nil)), own+own)
 	}
 }
+
+func TestANewLeaderGivesNoExtentToALostZoneThatTheViewStillHas(t *testing.T) {
+	view, roll := zoned("abcabc", 5), liveness.Roll{Contacts: map[model.NodeID]liveness.Contact{3: {Gone: true}, 6: {Silence: 700 * ms}}}
+	require.NotContains(t, zonesOf(view, NewStores(view, roll, time.Minute).NewExtent(1, nil, nil)), "c")
+}

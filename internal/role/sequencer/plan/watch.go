@@ -24,6 +24,9 @@ func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Sto
 		if !roll.Sound(n.ID) {
 			stores.Shaky = append(stores.Shaky, n.ID)
 		}
+		if c.Gone || roll.Silence(n.ID) > liveness.DownAfter {
+			stores.Silent = append(stores.Silent, n.ID)
+		}
 		if roll.Standings[n.ID].Debt > liveness.DownAfter/12 {
 			stores.Late = append(stores.Late, n.ID)
 		}
