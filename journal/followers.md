@@ -1,6 +1,6 @@
 # Followers
 
-A second site needed the cluster secret, with which it could ban consumers and take a backup. A *follower* is an edge outside the cluster that reads its *origin's* public port with a key. In the code the word has this meaning alone, but for Raft's own term inside `cluster/consensus`.
+A second site needed the cluster secret, with which it could ban consumers and take a backup. A *follower* is an edge outside the cluster that reads its *origin's* public port with a key. The directory's and the backfill's types of that name became `feedReader` and `logReader`. Raft's own term stays where voters are meant, and so does the scenarios' `target: follower`, which existing files use.
 
 ## What an edge needs
 

@@ -30,7 +30,7 @@ func (n *Node) incarnate(ctx context.Context) error {
 		}
 	}
 	known := n.countKnownToPeers(ctx)
-	n.last.resumed = n.last.resumed && known <= last.Count && last.Addr == n.self.Addr && n.entrance.own.Kind == founding.Follower
+	n.last.resumed = n.last.resumed && known <= last.Count && last.Addr == n.self.Addr && n.entrance.own.Kind == founding.Voteless
 	if n.last.resumed {
 		n.process = last
 		return nil

@@ -46,7 +46,7 @@ func (n *Node) lookAtState() error {
 		n.entrance.own.Kind = founding.Unusable
 		return nil
 	case !restored && !outdated && !stamp.Used.IsZero() && sequencer.Exists(folder): // the usual start, which need not read the log twice
-		n.entrance.own.Kind = founding.Follower
+		n.entrance.own.Kind = founding.Voteless
 		return nil
 	}
 	contents, err := sequencer.Inspect(folder, record.Node)
@@ -63,7 +63,7 @@ func (n *Node) lookAtState() error {
 	case outdated:
 		n.entrance.own.Kind = founding.Outdated
 	default: // if it is damaged, opening it says what to do
-		n.entrance.own.Kind = founding.Follower
+		n.entrance.own.Kind = founding.Voteless
 	}
 	return nil
 }
@@ -91,7 +91,7 @@ func (n *Node) standing(restoredCaller string) (own founding.Standing, restored 
 	case led || service != nil && service.Votes():
 		own.Kind = founding.Current
 	case service != nil && !service.Empty():
-		own.Kind = founding.Follower
+		own.Kind = founding.Voteless
 	default:
 		own = e.own
 	}

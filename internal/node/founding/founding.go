@@ -25,8 +25,8 @@ const (
 	Outdated
 	// Unusable is another cluster's state, or one whose restore was cut short.
 	Unusable
-	// Follower is a state that is not known to have a vote.
-	Follower
+	// Voteless is a state that is not known to have a vote.
+	Voteless
 	// Current is a state with a vote and nothing known against it, or any node that follows a leader.
 	Current
 )
@@ -79,7 +79,7 @@ func Decide(self Peer, peers []Peer) (Step, hold.Wait) {
 
 // decideRestored lets a state found a group only once it is the only one left. Of two that were restored, the one that is behind yields.
 func decideRestored(self Peer, peers []Peer) (Step, hold.Wait) {
-	kept := addrsOf(peers, func(p Peer) bool { return p.Kind == Outdated || p.Kind == Follower || p.Kind == Current })
+	kept := addrsOf(peers, func(p Peer) bool { return p.Kind == Outdated || p.Kind == Voteless || p.Kind == Current })
 	ahead := addrsOf(peers, func(p Peer) bool {
 		return p.Kind == Restored && cmp.Or(cmp.Compare(p.Entries, self.Entries), cmp.Compare(p.ID, self.ID)) > 0
 	})

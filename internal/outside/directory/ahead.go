@@ -19,7 +19,7 @@ const leastDatePatience = 400 * time.Millisecond
 func (s *source) reach() position { return position{Seq: s.at.Seq, Millis: s.newest} }
 
 // lookAhead asks for what lies beyond a ceiling, if that is the best next request. A date is far easier to guess than a seq.
-func (f *follower) lookAhead(ctx context.Context, now time.Time) (asked bool) {
+func (f *feedReader) lookAhead(ctx context.Context, now time.Time) (asked bool) {
 	s, c := f.source, &f.poll.chase
 	if s.at == (position{}) || s.flow.read.IsZero() {
 		return false
@@ -62,7 +62,7 @@ func (f *follower) lookAhead(ctx context.Context, now time.Time) (asked bool) {
 }
 
 // failedAhead holds it against no feed with seqs that it takes no dates, or is slow with them.
-func (f *follower) failedAhead(ahead position, err error, now time.Time) {
+func (f *feedReader) failedAhead(ahead position, err error, now time.Time) {
 	switch s := f.source; {
 	case !ahead.byTime() || s.at.byTime():
 		f.failed(err, now)
@@ -79,14 +79,14 @@ func (f *follower) failedAhead(ahead position, err error, now time.Time) {
 }
 
 // triedDates takes the answer to a date just before that of a known operation.
-func (f *follower) triedDates(after position, page []entry, now time.Time) {
+func (f *feedReader) triedDates(after position, page []entry, now time.Time) {
 	d := &f.source.dates
 	if d.served = len(page) > 0 && page[0].millis >= after.Millis; !d.served {
 		d.fail(now)
 	}
 }
 
-func (f *follower) lookedAhead(ahead position, page []entry, now time.Time) {
+func (f *feedReader) lookedAhead(ahead position, page []entry, now time.Time) {
 	c, d := &f.poll.chase, &f.source.dates
 	c.looked(ceiling{ahead, f.poll.began}, len(page) > 0)
 	switch {
@@ -100,7 +100,7 @@ func (f *follower) lookedAhead(ahead position, page []entry, now time.Time) {
 
 // dwell is how long after the last request the feed should have reached its ceiling.
 // A page that fell short is followed at once if the next may well have no news.
-func (f *follower) dwell() time.Duration {
+func (f *feedReader) dwell() time.Duration {
 	s, p, last := f.source, &f.poll, f.poll.chase.last()
 	if last.asked.IsZero() || p.chase.weight > 0 && (p.chase.inBacklog() || f.opsBetweenPages() < 1) {
 		return 0
@@ -113,7 +113,7 @@ func (f *follower) dwell() time.Duration {
 }
 
 // opsBetweenPages is how much news to expect in a page that follows another as soon as it can.
-func (f *follower) opsBetweenPages() float64 {
+func (f *feedReader) opsBetweenPages() float64 {
 	if f.source.spares(2) {
 		return f.source.flow.opsIn(f.poll.slowest)
 	}
@@ -121,7 +121,7 @@ func (f *follower) opsBetweenPages() float64 {
 }
 
 // busy reports that a ceiling should take fewer requests than reading on. After a page, the next alone may do.
-func (f *follower) busy(now time.Time) bool {
+func (f *feedReader) busy(now time.Time) bool {
 	s, between := f.source, f.opsBetweenPages()
 	if f.poll.chase.weight > 0 {
 		return between > 2*busyOps

@@ -29,9 +29,9 @@ type exporter struct {
 
 	*limit
 	pause     pause
-	followed  atomic.Pointer[position] // how far a follower has read, as of its last round trip
-	following atomic.Bool              // and no follower has gone on elsewhere since
-	old       atomic.Pointer[room.Old] // the last page of the import, until the follower takes it
+	followed  atomic.Pointer[position] // how far a feedReader has read, as of its last round trip
+	following atomic.Bool              // and no feedReader has gone on elsewhere since
+	old       atomic.Pointer[room.Old] // the last page of the import, until the feedReader takes it
 	streamed  atomic.Int64             // the last seq on the stream, or 0
 }
 

@@ -95,7 +95,7 @@ type entry struct {
 	millis    int64 // 0 if it is unreadable, which only a feed with seqs can do without
 	cid       string
 	nullified bool  // a later entry overrules it
-	order     int   // among the entries that a follower has taken
+	order     int   // among the entries that a feedReader has taken
 	cutBy     error // set on the last entry of a page that the relay did not read to its end
 }
 

@@ -18,7 +18,7 @@ import (
 const pagesPerCore, mostPages = 2, 32
 
 // Import reads the whole feed, or what follows an earlier Import's cursor, with the requests that
-// following it leaves spare. It returns nil at the feed's end, or at the follower's place. After an error, call it again.
+// following it leaves spare. It returns nil at the feed's end, or at the feedReader's place. After an error, call it again.
 func (c *Client) Import(ctx context.Context, text string, emit func(Update) error) (err error) {
 	saved := decodeImportCursor(text)
 	if x := c.exporterOf(saved.cursor); x != nil {

@@ -18,7 +18,7 @@ func (e entry) mark() model.FeedMark {
 	return model.FeedMark{Seq: e.seq, Millis: e.millis, DID: e.DID, CID: e.cid}
 }
 
-// Mark names the operation at a follower's cursor.
+// Mark names the operation at a feedReader's cursor.
 func (c *Client) Mark(ctx context.Context, text string) (model.FeedMark, error) {
 	saved := decodeCursor(text)
 	x := c.exporterOf(saved)

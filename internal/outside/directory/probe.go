@@ -41,12 +41,12 @@ func (s *source) onePollWillDo(now time.Time) bool {
 }
 
 // expectsRoom reports that a page is the best next request, as it is for the first event after a rest.
-func (f *follower) expectsRoom(now time.Time) bool {
+func (f *feedReader) expectsRoom(now time.Time) bool {
 	return f.source.onePollWillDo(now) || f.wanted() && f.source.room.Renews(now)
 }
 
 // probeRoom asks for an old page beside a poll, if one is due. No event waits for it.
-func (f *follower) probeRoom(ctx context.Context, now time.Time) {
+func (f *feedReader) probeRoom(ctx context.Context, now time.Time) {
 	s := f.source
 	if s.room.Gap = max(s.scaled(probeGap), leastProbeGap); !s.mayTrustPages() || s.at.Seq < room.Least || !f.wanted() {
 		return
@@ -99,14 +99,14 @@ func (x *exporter) noteOld(page []entry, count int, asked time.Time) {
 	}
 }
 
-func (f *follower) servedOld(s *source, old room.Old) {
+func (f *feedReader) servedOld(s *source, old room.Old) {
 	if s.room.Served(old) {
 		f.turnWary(s)
 	}
 }
 
 // judgePage reports whether a page that has been taken ends a round trip. Its last entries are its news.
-func (f *follower) judgePage(page []entry, news int) bool {
+func (f *feedReader) judgePage(page []entry, news int) bool {
 	s, p := f.source, &f.poll
 	if !s.mayTrustPages() {
 		return false
@@ -123,7 +123,7 @@ func (f *follower) judgePage(page []entry, news int) bool {
 }
 
 // turnWary needs no list of the accounts that moved meanwhile: their changes come with the next pages, and each has its new host asked for its head.
-func (f *follower) turnWary(s *source) {
+func (f *feedReader) turnWary(s *source) {
 	s.unsaved = true
 	f.client.log.Warn("the directory has begun to cut its pages short, so an old host may have been relayed for some seconds; "+
 		"accounts that moved are checked at their new hosts, and events wait longer for an hour", "url", s.url)
@@ -139,7 +139,7 @@ type witness struct {
 }
 
 // tendWitness keeps the stream open where polls are scarce.
-func (f *follower) tendWitness(ctx context.Context, now time.Time) {
+func (f *feedReader) tendWitness(ctx context.Context, now time.Time) {
 	s, w := f.source, &f.source.witness
 	switch {
 	case w.stop != nil && s.streamed.Load() >= s.at.Seq:

@@ -10,7 +10,7 @@ import (
 
 // askIfRestored spares a quiet directory that has lost our place the wait for its next operation. If
 // its stream calls that place future, it has said so itself, and is no replica that trails.
-func (f *follower) askIfRestored(ctx context.Context, lost position) {
+func (f *feedReader) askIfRestored(ctx context.Context, lost position) {
 	s, newest := f.source, f.newest
 	go func() {
 		if s.callsFuture(ctx, lost) {

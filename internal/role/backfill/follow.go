@@ -21,14 +21,14 @@ const leastStepBytes = 1 << 20
 
 var errFileFull = errors.New("the file is full")
 
-// follower keeps the rows of the log.
-type follower struct {
+// logReader keeps the rows of the log.
+type logReader struct {
 	*Keeper
 	rationing *rationing
 }
 
 // follow makes a file of the events that none has yet. If some expire meanwhile, the sequencer has begun another epoch.
-func (k *follower) follow(ctx context.Context, state *control.KeptList) (more bool, err error) {
+func (k *logReader) follow(ctx context.Context, state *control.KeptList) (more bool, err error) {
 	bounds := &state.Bounds
 	step := &control.Followed{SeqRange: model.SeqRange{After: state.Seq, Last: bounds.BeforeJumps(bounds.Head)}, Through: bounds.NextMicros - 1, Lacked: state.Lacking, Earlier: state.Lacked}
 	if step.Last <= step.After {

@@ -19,9 +19,9 @@ const (
 	maxBacklog = 250_000
 )
 
-// follower is the one goroutine that decides what to ask of the feed. Requests run
+// feedReader is the one goroutine that decides what to ask of the feed. Requests run
 // beside it and come back as events.
-type follower struct {
+type feedReader struct {
 	client *Client
 	feed   *Feed
 	emit   func(Update)
@@ -44,8 +44,8 @@ type follower struct {
 	early *rate.Limiter // of polls that a late event brings forward
 }
 
-func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report func(Status)) *follower {
-	f := &follower{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}, overruled: map[string]entry{}}
+func newFeedReader(c *Client, feed *Feed, saved cursor, emit func(Update), report func(Status)) *feedReader {
+	f := &feedReader{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}, overruled: map[string]entry{}}
 	f.early = rate.NewLimiter(rate.Every(earlyEvery), earlyBurst)
 	for _, x := range c.exporters {
 		s := &source{exporter: x}
@@ -69,7 +69,7 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 	return f
 }
 
-func (f *follower) run(ctx context.Context) {
+func (f *feedReader) run(ctx context.Context) {
 	defer f.client.trusted.CloseIdle()
 	timer := time.NewTimer(0)
 	for {
@@ -90,8 +90,8 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
-// send has the follower's goroutine run an event, unless ctx has ended by then.
-func (f *follower) send(ctx context.Context, event func(now time.Time)) {
+// send has the feedReader's goroutine run an event, unless ctx has ended by then.
+func (f *feedReader) send(ctx context.Context, event func(now time.Time)) {
 	wait.Send(ctx, f.events, func(now time.Time) {
 		if ctx.Err() == nil {
 			event(now)
@@ -99,7 +99,7 @@ func (f *follower) send(ctx context.Context, event func(now time.Time)) {
 	})
 }
 
-func (f *follower) tell() {
+func (f *feedReader) tell() {
 	status := f.status
 	status.Paced, status.Wary = f.source.limited() && !status.Absent, f.source.room.Wary(time.Now())
 	if status != f.reported {
@@ -109,7 +109,7 @@ func (f *follower) tell() {
 }
 
 // cover ends a round trip. What it brought goes first.
-func (f *follower) cover(began time.Time) {
+func (f *feedReader) cover(began time.Time) {
 	f.flush()
 	f.feed.served(began)
 	if at := f.source.at; at != (position{}) {
@@ -127,7 +127,7 @@ func (f *follower) cover(began time.Time) {
 }
 
 // take adds an entry to the backlog, if it is new.
-func (f *follower) take(e entry) (isNew bool) {
+func (f *feedReader) take(e entry) (isNew bool) {
 	if !f.source.advance(&e) {
 		return false
 	}
@@ -161,10 +161,10 @@ func (e *entry) follow(earlier *entry) {
 	}
 }
 
-func (f *follower) trailing() bool { return f.source.newest < f.newest }
+func (f *feedReader) trailing() bool { return f.source.newest < f.newest }
 
 // flush emits the backlog.
-func (f *follower) flush() {
+func (f *feedReader) flush() {
 	s := f.source
 	if s.at == s.settled.position && !s.unsaved && len(f.backlog) == 0 {
 		return
@@ -204,7 +204,7 @@ func changesOf(entries []entry) (changes []Change) {
 }
 
 // use turns to another source. What the last one brought and was not emitted may be out of date, and is dropped.
-func (f *follower) use(next *source) {
+func (f *feedReader) use(next *source) {
 	f.source.following.Store(false)
 	f.poll.cancel()
 	if stop := f.source.witness.stop; stop != nil {
