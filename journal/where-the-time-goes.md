@@ -81,3 +81,7 @@ The machines were of the same kind. This time their hosts withheld 18 to 50% of 
 - **There was no collapse of the consumers, but the loss still took half of the machines' work away.** Three of the six survivors were starved and demoted, and did nothing for the feed. The other three sequenced 18,600 commits/s, at 71 to 79% busy. So the large hosts fell behind, while the median stayed at 0.55 s. Demotion is all or nothing, where a machine with half its cores could do half a share. The run had 48,276 reconnects of consumers.
 - **The drain is slower than before, and a third of the cores idle in it.** Each node's bytes in flight stood at their floor of 4 MB, and its budget at 6 to 12 MB/s. The leader applied entries for 15% of one core. Whether the starved edges held the window, or the receipts did, was not traced.
 - **The first sweep costs each voter about three cores.** It notes 100 M listed accounts while the drain runs. A voter with no hosts and no consumers spent 23% of its time in Pebble's compactions and 25% in reading and writing rows, and wrote 64 MB/s. All five voters pay that, and a starved one is then demoted for it.
+
+## With shares by cores, and first sweeps that give way
+
+**The question.** Since that run, first sweeps give way to the feed, the bytes in flight shrink only for a queue that stands, and consumers are shared by cores. Does the drain now use the idle third, and does the target hold through the loss of a zone? Decided on beforehand: one import, then `target-restart` once, and `target-thin` until it fails or has passed three times.
