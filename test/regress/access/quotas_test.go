@@ -169,7 +169,9 @@ func TestTheReadsThatNarrowReplaysShareAreChargedToo(t *testing.T) {
 		w.write(4)
 		time.Sleep(3 * time.Second)
 	}
-	harness.AwaitCluster(t, n, func(c wire.Cluster) bool { return c.Window.Rewritten == c.Head && c.Window.Archived == c.Window.Segments })
+	harness.AwaitCluster(t, n, func(c wire.Cluster) bool {
+		return c.Window.Rewritten == c.Head && c.Window.Archived == c.Window.Segments
+	})
 	harness.Leap(t, 15*time.Minute, 5*time.Minute, n) // only old segments are read by their guides
 	n.Stop(t)
 	n.Start(t)
