@@ -66,12 +66,16 @@ func findLink(data []byte) int {
 	return len(data)
 }
 
+func (w *streamWriter) slotOf(digest *cid.CID) *uint32 {
+	return &w.recent[int(binary.LittleEndian.Uint16(digest[:]))%len(w.recent)]
+}
+
 func (w *streamWriter) link(digest *cid.CID, blocks *blockNumbers) {
 	if number, found := blocks.find(digest); found {
 		w.number(linkBlock + number)
 		return
 	}
-	slot := &w.recent[int(binary.LittleEndian.Uint16(digest[:]))%len(w.recent)]
+	slot := w.slotOf(digest)
 	if end := int(*slot>>8) * digestSize; byte(*slot) == digest[2] && end > w.floor && end <= len(w.hashes) && *(*cid.CID)(w.hashes[end-digestSize:]) == *digest {
 		w.number(linkRepeated)
 		w.number((len(w.hashes) - end) / digestSize)

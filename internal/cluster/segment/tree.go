@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 )
 
 // Most of a proof's text is the frame around each entry of a tree's nodes, and keys that end in a timestamp. A compressor is at
@@ -62,6 +63,11 @@ func (w *treeWriter) load(block []byte) bool {
 		e.right = s.NullableCID()
 		s.Expect(valueKey)
 		e.value = s.NullableCID()
+		for _, link := range [...]*cid.CID{e.right, e.value} {
+			if link != nil { // the compressors push the slots out of the processor's cache
+				prefetch.Value(w.slotOf(link))
+			}
+		}
 		w.entries, usual = append(w.entries, e), e.value != nil && max(e.shared, len(e.suffix)) <= math.MaxUint8
 	}
 	s.Expect(leftKey)
