@@ -53,6 +53,26 @@ func TestASearchFindsWhatAScanDoes(t *testing.T) {
 	}
 }
 
+func TestASearchPassesOverPostingsOfEveryWidthWithTheirNotes(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	var all []Posting
+	for key := uint32(1); key < 1<<31; key += random.Uint32N(1 << random.IntN(24)) {
+		all = append(all, Posting{Key: key, At: int64(len(all))<<random.IntN(40) + 1, Note: random.Uint32() >> random.IntN(32)})
+	}
+	slices.SortFunc(all, Compare)
+	all = slices.CompactFunc(all, func(a, b Posting) bool { return Compare(a, b) == 0 })
+	w := Writer{Notes: true}
+	w.Add(slices.Clone(all))
+	table, data := w.Finish()
+	for _, wanted := range all {
+		var found []Posting
+		for _, part := range table.Find([]uint32{wanted.Key}) {
+			require.NoError(t, part.Search(bytesOf(part, data), []uint32{wanted.Key}, func(p Posting) { found = append(found, p) }))
+		}
+		require.Equal(t, slices.DeleteFunc(slices.Clone(all), func(p Posting) bool { return p.Key != wanted.Key }), found)
+	}
+}
+
 func TestAMergeOfSlicesHasAllTheirPostings(t *testing.T) {
 	const first, last = 7 << 20, 2000 << 20
 	random, within := rand.New(rand.NewPCG(3, 4)), func(p Posting) bool { return p.Key >= first && p.Key <= last }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -100,6 +101,38 @@ func TestSmallWritesDoNotQueueWithWideConsumers(t *testing.T) {
 		require.True(t, time.Now().Before(end))
 		e.log.add(1, 1, 100)
 		c.expectAll()
+	}
+}
+
+// It is not parallel, since it takes every core.
+func TestANarrowConsumerThatIsLateStaysWithTheCouriers(t *testing.T) {
+	const blocks = 1100 // more than one batch takes, and more bytes than a small write has
+	e := startLone(t)
+	c := e.connect(t, "", 0)
+	// A round may fail for other reasons, as when its blocks leave memory on a slow machine.
+	for end, stayed := time.Now().Add(4*deadline), false; !stayed; {
+		require.True(t, time.Now().Before(end))
+		for before := workOf(t, "courier"); workOf(t, "courier") == before; time.Sleep(poll) {
+			e.log.add(1, 1, 1)
+			c.expectAll()
+		}
+		before := workOf(t, "send")
+		func() {
+			for range machine.Cores() {
+				defer work.Enter(work.Live).Leave()
+			}
+			for range blocks {
+				for e.log.add(1, 1, 1); e.Newest() < e.log.head(); runtime.Gosched() { // so that each is a block
+					require.True(t, time.Now().Before(end))
+				}
+			}
+			time.Sleep(500 * time.Millisecond)
+		}()
+		c.expectAll()
+		e.log.add(1, 1, 1)
+		c.expectAll()
+		time.Sleep(10 * poll) // for a goroutine's turn to be counted
+		stayed = workOf(t, "send") == before
 	}
 }
 

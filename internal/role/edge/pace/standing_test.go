@@ -47,6 +47,12 @@ func serve(writers []*writer, ticks int, time model.Seq, rate func(tick int) mod
 	}
 }
 
+func TestHeftGoesByTheBytesInOnePause(t *testing.T) {
+	require.Equal(t, 4000, Heft(0, 100_000, 25*maxPause), "a narrow consumer that is late")
+	require.Equal(t, 100_000, Heft(0, 100_000, 0))
+	require.Equal(t, 75_000, Heft(100_000, 500, maxPause), "a wide consumer's small write")
+}
+
 func TestAShortageMakesWideAndNarrowConsumersEquallyLate(t *testing.T) {
 	writers := []*writer{{cost: 10}, {cost: 10}}
 	for range 20 {
