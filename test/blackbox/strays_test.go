@@ -62,7 +62,10 @@ func TestAWrongKeyStaysTheReasonThroughATakedown(t *testing.T) {
 	host.Send(t, account.Post().Frame(2), nil)
 	n.Do(t, "hosts", "add", host.Name)
 	awaitCommand(t, n, "not relayed: refused an event", "explain", account.DID)
-	n.Do(t, "accounts", "takedown", account.DID)
-	n.Do(t, "accounts", "restore", account.DID)
-	require.Regexp(t, "not relayed: .*bad signature", n.Do(t, "explain", account.DID))
+	for _, lasts := range []time.Duration{0, 3 * time.Second} { // the reader asks about the refused event every second
+		n.Do(t, "accounts", "takedown", account.DID)
+		time.Sleep(lasts)
+		n.Do(t, "accounts", "restore", account.DID)
+		require.Regexp(t, "not relayed: .*bad signature", n.Do(t, "explain", account.DID))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -273,6 +274,9 @@ func (c *Core) probe(a *aside) { c.query(&line{source: a.source, did: a.gone.DID
 func (c *Core) probed(l *line, stored *control.StoredIdentity, q *Query, now time.Time) {
 	switch a, s := l.gone(), l.source; {
 	case a == nil:
+	case stored.Fresh == control.NotStored && !a.due && a.gone.BadKey != sig.Key{}: // the wrong key stays the reason
+		c.refuseGone(a, verify.ErrSignature, now)
+		c.clearGone(a)
 	case stored.Fresh == control.NotStored:
 		c.giveUp(a, now)
 	case stored.Fresh > 0:
