@@ -153,6 +153,7 @@ func (w *world) forget(t *testing.T) {
 	memory, _ := w.cache.Tend(time.Now().Add(time.Hour), 0)
 	require.Zero(t, memory)
 	w.cache.Tend(time.Now(), 0)
+	runtime.GC() // a page that was read stays until then
 }
 
 func (w *world) replayAll(t *testing.T) {
