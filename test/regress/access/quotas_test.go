@@ -88,6 +88,7 @@ func TestARateSlowsItsConsumerAndNobodyElse(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	require.Contains(t, w.do("consumers"), "limited by its plan's rate")
+	require.Contains(t, n.Metrics(t), `driftwood_edge_consumers{state="live"} 0`, "their delays acknowledge nothing")
 	var total int64
 	for _, s := range slowed {
 		s.await("half", func() bool { return len(s.events) >= 100 })
