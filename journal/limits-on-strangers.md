@@ -30,12 +30,14 @@ The totals are the leader's. A node counts by itself, tells the leader each seco
 
 An account's large exports have a total too, at any host, since anyone can have an account on a trusted one. It waits before it takes one of its host's two turns, and as a job, so that its parked commits still get the signed head when they crowd.
 
-The allowance is 3 GiB. With 4, the bad day's four fetches of 2 GB would all have gone ahead. So its limit of 7 GB is met by **putting the later fetches off**, not by making them needless: an entry that a restart interrupts still begins again.
+The allowance is 3 GiB. With 4, the bad day's four fetches of 2 GB would all have gone ahead. With 3, the sum works out at under 7 GB. That is by **putting the later fetches off**, not by making them needless: an entry that a restart interrupts still begins again.
 
 ## Places (V34, feeds/04)
 
 `entries/places.go` had its own two semaphores. It now uses `system/places`, by domain. A job gives way after a minute to an owner that has fewer, and after 30 minutes to one that has none. A plain grace would have evicted every long honest entry during any mass resync.
 
 For slow large requests, a pool charged by the byte, and tiers of sizes, both had honest crowds cut while they wait. So the line goes by how long a client has lately been about: one that has just come is first, and a holder that has been about for 5 s gives way to it. An attacker with ever new addresses, or at the consumer's own, still gets in the way.
+
+The relay gained 733 lines and lost 172.
 
 **Not done.** The pacer of entries and the public queues keep their own fair shares: one divides time, and the other refuses. E1 is as it was, since nothing here bounds the sum of all inputs' memory.

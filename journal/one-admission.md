@@ -54,4 +54,13 @@ It found the cursors of `QuotaExceeded` right on all feeds, and no harm to bysta
 
 ## Cost
 
-COST
+`crowds/narrow` against `crowds/keys`, in turn, for 30 s each on a quiet machine of 32 cores: 10,000 consumers, 6,000 commits/s, a mean frame of 5,560 bytes. Each key's plan sets every quota.
+
+| | CPU of the relay, µs a commit | Worst-10-s p99, ms |
+|---|---|---|
+| Without keys | 821, 771, 758 | 76, 71, 71 |
+| With keys | 794, 740, 799 | 77, 71, 73 |
+
+The medians differ by +3.0% and the means by −0.8%, so the runs' spread hides the cost. `BenchmarkAReportOfTenThousandKeys` has the charging and reporting alone: 72 to 103 ms for each 2 s on a loaded machine, or about 1% of the 4.6 cores that the relay used. Both sides pass the gate, so its cost against the code before it was not measured. Two runs without keys and one with missed the scenario's 100 ms in the opening drain; of those shown, the worst was 125 ms.
+
+The relay gained 2,753 lines and lost 449.

@@ -368,3 +368,13 @@ A model that had not written the changes compared each test that went with them 
 | `TestAFloodFromAHostWithManyAccounts...`, `TestABacklogDoesNotSlip...`, `TestABusyDirectory...` | Renamed, with the same limits |
 | `TestTheBudgetsFill...` | Weaker in one case: after a fall in capacity a backlog's queue may be 400 ms, for 300 |
 | `TestALateHostRegainsGround...` | Weaker: the late edge now stops counting after 10 or 12 s. At a lag of 4 s that is the whole run, as before. At 9 s the host may wait for that |
+
+## The admission, and limits on strangers
+
+A model that had not written the changes was asked to compare these with their successors.
+
+| Test | Finding |
+|---|---|
+| `TestAHostsSmallExportsWaitBeyondTheirTotal`, its open half (K47); `TestManyAddressesWithSlowLongRequests...` (feeds/04) | As strict |
+| `TestBytesThatNobodyWantsEarnAFloodNoRate` (V37) | Its successor covers only strangers, so it is back |
+| `TestLongEntriesOfManyHosts...` (V34); `TestDefaultLimitsSparePrivateAddresses`, now in `cluster/access`; `TestOneAddressLeavesOthersTheirSlots` | Rewritten for the new calls. No verdict was given |

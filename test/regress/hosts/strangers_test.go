@@ -47,15 +47,19 @@ func TestAStrangersHostsShareTheDiskUntilAnOperatorAddsThem(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 	}
 	n.AwaitCursor(t, hosts[0].URL, commits)
-	harness.Await(t, func() error {
-		if why := n.Do(t, "explain", hosts[1].Name); !strings.Contains(why, "under its domain") || !strings.Contains(why, "hosts add "+hosts[1].Name) {
-			return errors.New(why)
-		}
-		return nil
-	})
+	// At times the stores' room holds a host back too, and only the last cause is shown.
+	awaitDomain := func(h *harness.Host) {
+		harness.Await(t, func() error {
+			if why := n.Do(t, "explain", h.Name); !strings.Contains(why, "under its domain") || !strings.Contains(why, "hosts add "+h.Name) {
+				return errors.New(why)
+			}
+			return nil
+		})
+	}
+	awaitDomain(hosts[1])
 	n.Do(t, "hosts", "add", hosts[1].Name)
 	n.AwaitCursor(t, hosts[1].URL, commits)
-	require.Contains(t, n.Do(t, "explain", hosts[2].Name), "under its domain")
+	awaitDomain(hosts[2])
 
 	// They are only delayed.
 	time.Sleep(3 * time.Minute)
