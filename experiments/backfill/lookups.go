@@ -108,10 +108,12 @@ func report(began time.Time, format string, args ...any) {
 }
 
 func timeLookups(relay string, node process) {
-	for status := (wire.Backfill{Owed: 1}); status.Owed > 0; time.Sleep(time.Second) { // the largest account has a gap, and so comes through the log
+	dids := activeAccounts(relay)
+	for status, waited := (wire.Backfill{Owed: 1}), 0; status.Owed > 0 && waited < 120; waited++ { // the largest account has a gap, and so comes through the log
+		time.Sleep(time.Second)
 		check(call(relay, "_backfill?limit=1", &status))
 	}
-	dids, large := activeAccounts(relay), largestAccount(relay)
+	large := largestAccount(relay)
 	dids = slices.DeleteFunc(dids, func(did string) bool { return did == large })
 	began := time.Now()
 	time.Sleep(5 * time.Second)

@@ -8,7 +8,8 @@ export DRIFTWOOD_ADMIN_PASSWORD=only-for-this-run DRIFTWOOD_CLUSTER_SECRET=only-
 taskset -pc "${OTHER_CPUS:-8-31}" $$ >/dev/null
 load='{rate: 20, duration: 1h}' kept=all large=
 [ "${2:-}" = beside ] && load='{rate: 1000, duration: 55s}' kept=app.bsky.feed.post
-[ "${2:-}" = lookups ] && load="{rate: ${RATE:-6000}, duration: 1h}" large='misbehaviour: [{kind: huge_repo, records: 1400000, size: 280MB, at: 5s, for: 1s}]'
+[ "${2:-}" = lookups ] && load="{rate: ${RATE:-6000}, duration: 1h}"
+[ "${2:-}" = lookups ] && [ -z "${NO_LARGE:-}" ] && large='misbehaviour: [{kind: huge_repo, records: 1400000, size: 280MB, at: 5s, for: 1s}]'
 [ "${2:-}" = purge ] && export DRIFTWOOD_REWRITE_AFTER=2s # so that a redaction waits for the kept files alone
 cat >"$work/scenario.yaml" <<END
 name: import

@@ -77,6 +77,8 @@ type Directory struct {
 	KeysSum uint32
 
 	memory int64
+	// overlaps is set unless each topic's pages follow one another in their seqs.
+	overlaps bool
 }
 
 // Label says what had been taken out of a file's rows when it was written, for a history that does not list the file.
@@ -142,6 +144,7 @@ func ParseDirectory(head []byte, size uint32) (*Directory, error) {
 		p.Offset, end = uint32(end), end+int64(p.Length)
 		if i > 0 && p.Topic == d.Pages[i-1].Topic {
 			p.Topic = d.Pages[i-1].Topic // so that they share its bytes
+			d.overlaps = d.overlaps || p.First <= d.Pages[i-1].Last
 		} else {
 			d.memory += topicMemory
 		}

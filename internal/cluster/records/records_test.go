@@ -164,6 +164,8 @@ func FuzzParseDirectory(f *testing.F) {
 
 func FuzzParseName(f *testing.F) {
 	f.Add((&Name{Selection: Selection{Collections: model.Patterns{"a.*"}, Keys: []uint32{7}}, Tip: 9, Cuts: []int64{0, 4, 9}}).String())
+	f.Add((&Name{Selection: Selection{Shard: model.Shard{Index: 1, Of: 4}}, Tip: 9, Cuts: []int64{0, 9}}).String())
+	f.Add((&Name{Selection: Selection{Spans: Spans{{Topic: "a.b.c", SeqRange: model.SeqRange{After: 2, Last: 4}}}}, Tip: 9, Cuts: []int64{2, 4}}).String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if name := ParseName(text); name != nil {
 			require.Equal(t, name, ParseName(name.String()))

@@ -138,17 +138,21 @@ func (d *Directory) Holding(spans Spans, statuses, unerased bool) (pages []Page)
 	}
 	take := func(among []Page, has func(Span) bool) {
 		for _, p := range among {
-			if p.Last > spans[0].After && p.First <= spans[len(spans)-1].Last && slices.ContainsFunc(spans.Within(model.SeqRange{After: p.First - 1, Last: p.Last}), has) {
+			if slices.ContainsFunc(spans.Within(model.SeqRange{After: p.First - 1, Last: p.Last}), has) {
 				pages = append(pages, p)
 			}
 		}
 	}
 	for _, topic := range topics {
 		among := d.ofTopic(topic)
+		if len(among) == 0 {
+			among = d.ofTopic(mixedTopic)
+		}
 		if statuses && unerased && topic == AccountTopic {
 			among = d.Pages
-		} else if len(among) == 0 {
-			among = d.ofTopic(mixedTopic)
+		} else if !d.overlaps {
+			among = among[sort.Search(len(among), func(i int) bool { return among[i].Last > spans[0].After }):]
+			among = among[:sort.Search(len(among), func(i int) bool { return among[i].First > spans[len(spans)-1].Last })]
 		}
 		take(among, func(s Span) bool { return s.Topic == topic })
 	}

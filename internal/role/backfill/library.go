@@ -160,17 +160,20 @@ func (l *library) load(ctx context.Context, e *excerpt) error {
 		for ; run < len(rest) && rest[run].Offset == rest[0].Offset+length; run++ {
 			length += rest[run].Length
 		}
-		if _, err := l.read(ctx, e.file, rest[0].Offset, length, func(data []byte) (err error) {
-			for _, p := range rest[:run] {
-				e.frames, err, data = append(e.frames, data[:p.Length]), cmp.Or(err, p.Check(data[:p.Length])), data[p.Length:]
-			}
-			return err
-		}); err != nil {
+		if _, err := l.read(ctx, e.file, rest[0].Offset, length, func(data []byte) error { return e.take(rest[:run], data) }); err != nil {
 			return err
 		}
 		rest = rest[run:]
 	}
 	return nil
+}
+
+// take adds the frames of adjacent pages, and checks them.
+func (e *excerpt) take(pages []records.Page, data []byte) (err error) {
+	for _, p := range pages {
+		e.frames, err, data = append(e.frames, data[:p.Length]), cmp.Or(err, p.Check(data[:p.Length])), data[p.Length:]
+	}
+	return err
 }
 
 // walk visits all that some pages have within some seqs, dead or not. It holds one file's pages at a time.

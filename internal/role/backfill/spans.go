@@ -245,21 +245,15 @@ func (s *Server) rowsOf(ctx context.Context, read *spanRead, e excerpt) (rows []
 
 // loadExactly is load without the bytes around the pages, by which a store would tell damage. After any failure it is left to load.
 func (s *Server) loadExactly(ctx context.Context, e *excerpt) error {
-	spans := make([]segment.Span, len(e.pages))
-	for i, p := range e.pages {
-		spans[i] = segment.Span{Offset: p.Offset, Length: p.Length}
-	}
-	if e.file.Archived || len(spans) > exactPages {
+	if e.file.Archived || len(e.pages) > exactPages {
 		return s.load(ctx, e)
 	}
-	frames, err := s.source.ReadScattered(ctx, e.file.ID, e.file.Stores, spans)
-	for i := 0; i < len(frames) && err == nil; i++ {
-		err = e.pages[i].Check(frames[i])
-	}
-	if err != nil {
+	first, last := e.pages[0], e.pages[len(e.pages)-1]
+	read, err := s.source.ReadScattered(ctx, e.file.ID, e.file.Stores, []segment.Span{{Offset: first.Offset, Length: last.Offset + last.Length - first.Offset}})
+	if err != nil || e.take(e.pages, read[0]) != nil {
+		e.frames = nil
 		return s.load(ctx, e)
 	}
-	e.frames = frames
 	return nil
 }
 

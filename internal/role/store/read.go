@@ -14,6 +14,9 @@ import (
 // live sync must wait.
 const bulkReads = 2
 
+// A lookup reads one range of some KB. So many of those add as little to that queue, and wait behind no replay.
+const smallReads, smallBytes = 16, 64 << 10
+
 func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
 	if payloads, length := s.recent.find(request); length > 0 && s.accept(request.Store) == nil {
 		s.metrics.read.WithLabelValues("live").Add(float64(length))
@@ -26,10 +29,14 @@ func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) 
 	if request.Upkeep { // it queues apart, or dozens of replays would leave it almost nothing
 		return inUpkeepTurn(ctx, s, request.Extent, request.Offset, func() (*extent.ReadReply, error) { return s.read(request, disk.Uncached, "bulk") })
 	}
-	if err := s.historyTurns.Acquire(ctx, 1); err != nil {
+	turns := s.historyTurns
+	if len(request.Ranges) == 1 && request.Limit <= smallBytes {
+		turns = s.smallTurns
+	}
+	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.historyTurns.Release(1)
+	defer turns.Release(1)
 	return s.read(request, disk.Once, "bulk")
 }
 

@@ -51,26 +51,26 @@ type Config struct {
 // Store is one node's store. It is safe for concurrent use.
 type Store struct {
 	Config
-	disk                      *disk.Disk
-	recent                    *recent
-	tails                     tails
-	peers                     Peers
-	historyTurns, upkeepTurns *semaphore.Weighted
-	workQueue                 *workQueue
-	placed                    placed
-	whole                     []model.Extent // as of the last recount; used only by FollowPlan, as are the orphans
-	orphans                   orphans
-	arriving                  map[model.ExtentID]int // for how many more plans a file may still be being put back
-	offered                   bool                   // the leader may have a list of them
-	keepsOrphans              bool
-	orphanBytes               atomic.Int64
-	losses                    losses
-	hangs                     hangs
-	salvages                  salvages
-	surplus                   surplus
-	metrics                   *metrics
-	stopped                   chan struct{}
-	troubled                  atomic.Pointer[time.Time] // when the first probe since the last good one began
+	disk                                  *disk.Disk
+	recent                                *recent
+	tails                                 tails
+	peers                                 Peers
+	historyTurns, upkeepTurns, smallTurns *semaphore.Weighted
+	workQueue                             *workQueue
+	placed                                placed
+	whole                                 []model.Extent // as of the last recount; used only by FollowPlan, as are the orphans
+	orphans                               orphans
+	arriving                              map[model.ExtentID]int // for how many more plans a file may still be being put back
+	offered                               bool                   // the leader may have a list of them
+	keepsOrphans                          bool
+	orphanBytes                           atomic.Int64
+	losses                                losses
+	hangs                                 hangs
+	salvages                              salvages
+	surplus                               surplus
+	metrics                               *metrics
+	stopped                               chan struct{}
+	troubled                              atomic.Pointer[time.Time] // when the first probe since the last good one began
 }
 
 // Peers reads other stores' copies. An *extent.Reader is one.
@@ -98,6 +98,7 @@ func New(d *disk.Disk, peers Peers, config Config) *Store {
 		recent:       newRecent(),
 		peers:        peers,
 		historyTurns: semaphore.NewWeighted(bulkReads),
+		smallTurns:   semaphore.NewWeighted(smallReads),
 		upkeepTurns:  semaphore.NewWeighted(bulkReads),
 		workQueue:    newWorkQueue(),
 		stopped:      make(chan struct{}),
