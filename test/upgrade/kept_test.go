@@ -65,6 +65,11 @@ func newDoubtful(t *testing.T, kept string, others ...atptest.Write) *doubtful {
 	n.Program, n.Flags = "", nil
 	n.Start(t)
 	requireUpgraded(t, n.Node)
+	var page struct{ Records []struct{ URI string } }
+	harness.Await(t, func() error { // in the sixth release's files
+		return harness.Call(t, n.URL, "", "com.atproto.repo.listRecords?collection="+postCollection+"&repo="+n.same, nil, &page)
+	})
+	require.Len(t, page.Records, 3)
 	n.failing.Store(true)
 	host.Omit(t, same.Commit().Frame(1), same.Export(0))
 	host.Omit(t, changed.Commit(atptest.Write{Path: posts[0].Path}).Frame(1), changed.Export(0))

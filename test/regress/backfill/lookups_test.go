@@ -411,3 +411,79 @@ func TestLookupsStayTrueThroughAPurgeAndARestore(t *testing.T) {
 	w.restore(backup)
 	alice.requireLookups()
 }
+
+// requireTrueOrRefused lists an account's notes for some time. Each answer must be the host's, and it counts the refusals.
+func (a *account) requireTrueOrRefused(length, pause time.Duration) (refusals int) {
+	a.w.t.Helper()
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(pause) {
+		page, err := a.page(a.w.nodes[0], notes, "&limit=100")
+		if err != nil {
+			require.ErrorContains(a.w.t, err, "answered 503")
+			refusals++
+		} else {
+			require.Equal(a.w.t, a.recordsIn(notes), page.addTo(map[string]uint64{}))
+		}
+	}
+	return refusals
+}
+
+func TestNoListIsShortOfWhatAGapOrTheBudgetHasLeftOut(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
+	alice, filler := w.old(3, notes), w.old(1, notes)
+	w.start(1, "--keep-records=all", "--max-kept=2MB")
+	w.requireFirstAnswer()
+	feed := harness.Follow(t, w.nodes[0].URL, 0)
+	for i := range 4 {
+		alice.write(alice.put(notes, 10+i))
+		feed.AwaitHead(t, alice.DID, alice.Head.Commit.String())
+		alice.requireLookups()
+		alice.unseen(remove(notes, 10+i), alice.put(notes, 20+i))
+		alice.write(alice.put(notes, 30+i))
+		feed.AwaitHead(t, alice.DID, alice.Head.Commit.String())
+		alice.requireTrueOrRefused(3*time.Second, 20*time.Millisecond)
+	}
+	alice.requireLookups()
+	for key := range 8 {
+		filler.write(noisy(chance, likes, key, 300_000))
+		time.Sleep(2 * time.Second)
+	}
+	alice.write(alice.put(notes, 40))
+	feed.AwaitHead(t, alice.DID, alice.Head.Commit.String())
+	require.Positive(t, alice.requireTrueOrRefused(3*time.Second, 5*time.Millisecond))
+	alice.requireRefused("RecordsOwed")
+}
+
+func TestNoListIsShortOfWhatALostFileHad(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	alice.write(remove(notes, 0), alice.put(notes, 5))
+	time.Sleep(promised)
+	alice.requireLookups()
+	w.lose(imported)
+	require.Positive(t, alice.requireTrueOrRefused(2*time.Minute, 250*time.Millisecond))
+	alice.requireLookups()
+}
+
+func TestAPlanForAnAccountThatEndsBeforeItsRedactionHasATakedownForItsDelete(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(3, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	relay, asked, first, second := w.nodes[0], consumer.Snapshot{DIDs: []string{alice.DID}}, newApp(), newApp()
+	require.NoError(t, first.catchUp(t, relay, asked))
+	require.NoError(t, second.catchUp(t, relay, asked))
+	alice.write(remove(notes, 0))
+	time.Sleep(promised)
+	asked.AfterSeq = first.tip
+	planned, tip, err := asked.Plan(t.Context(), relay.URL)
+	require.NoError(t, err)
+	relay.Do(t, "accounts", "redact", alice.DID, "--yes")
+
+	first.load(t, relay, planned)
+	require.Empty(t, first.records())
+	asked.BeforeSeq = tip
+	require.NoError(t, second.catchUp(t, relay, asked))
+	require.Empty(t, second.records())
+}
