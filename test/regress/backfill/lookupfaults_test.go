@@ -172,3 +172,25 @@ func TestNoLookupIsOlderThanTheFeedThroughKillsAndPartitions(t *testing.T) {
 		}
 	}
 }
+
+// A leader that wakes does not know at once that it has been replaced.
+func TestANodeThatWasPausedGivesNoOldAnswer(t *testing.T) {
+	w := newWorld(t)
+	alice := w.old(1, notes)
+	w.start(3, "--keep-records=all")
+	w.requireFirstAnswer()
+	for turn := range 2 * len(w.nodes) {
+		n := w.nodes[turn%3]
+		harness.Await(t, func() error { return alice.compareLookups(n, notes, 100) })
+		feed := harness.Follow(t, w.nodes[(turn+1)%3].URL, 0)
+		resume := n.Pause()
+		alice.write(alice.put(notes, turn+1))
+		feed.AwaitHead(t, alice.DID, alice.Head.Commit.String())
+		harness.Cut(t, n.ClusterAddr, w.nodes[(turn+1)%3].ClusterAddr, w.nodes[(turn+2)%3].ClusterAddr)
+		time.AfterFunc(100*time.Millisecond, resume)
+		_, err := alice.get(n, remove(notes, turn+1).Path)
+		require.ErrorContains(t, err, "answered 503")
+		harness.Mend(t)
+		harness.AwaitHealth(t, w.nodes...)
+	}
+}
