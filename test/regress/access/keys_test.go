@@ -43,6 +43,10 @@ func TestEveryRouteHasTheSameAdmission(t *testing.T) {
 		syncAPI + "listHosts?": 200, syncAPI + "listRepos?": 200, syncAPI + "listReposByCollection?collection=a.b.c": 200, "/xrpc/_backfill?": 200,
 		syncAPI + "getHostStatus?hostname=" + w.host.Name: 200, syncAPI + "getRepoStatus" + did: 200, syncAPI + "getLatestCommit" + did: 200, syncAPI + "getRepo" + did: 200,
 	}
+	repo := "?repo=" + w.account.DID + "&collection=a.b.c"
+	routes["/xrpc/com.atproto.repo.listRecords"+repo] = 200
+	routes["/xrpc/com.atproto.repo.getRecord"+repo+"&rkey=absent"] = 400
+	routes[syncAPI+"getRecord?did=none"] = 400
 	// A want of 0 is the route's own answer.
 	requireAll := func(key string, want int) {
 		t.Helper()
