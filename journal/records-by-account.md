@@ -56,3 +56,39 @@ A plan with `dids` waits only if one of them has written. It then asks the keepe
 A name lists the seqs of its rows, about 6 bytes for each span, so a node needs no index to serve it. Names that list accounts lost: they need the index on every node, and 10,000 accounts are a URL of 100 KB. Several names of 256 accounts each would put rows out of the order of their seqs.
 
 A shard of fewer than 16 has rows in most pages of the log, so it is a filter on the ordinary plan.
+
+## What the smaller pages cost
+
+By `experiments/backfill/run.sh 20` on a quiet machine of 32 cores, 8 of them for one node with 8 GiB, alternately with ee316e5b. The new program ran three times too, but the first run's output was cut off.
+
+| 20.9 M records | ee316e5b, three runs | Now, two runs |
+|---|---|---|
+| Import, records a second | 813,000 to 892,000 | 770,000 and 880,000 |
+| Its CPU for a record | 6.4, 6.4 and 7.3 µs | 7.9 and 8.6 |
+| A record on disk | 105.9 bytes | 115.4 |
+| Everything to one client, rows a second | 2.9 to 3.7 M | **1.7 and 1.8 M** |
+| The node's CPU for each of those | 1.1 to 1.4 µs | **3.1 and 3.3** |
+| Posts of 150 accounts, with no load | 0.42 to 0.47 s, in about 990 blocks | 0.04 s in 3 blocks. The first plan took 3.3 and 3.7 s, to make the index |
+
+The whole backfill is the real loss. Pages of 16 KB would halve a lookup's decoding, and take the files past the 15% [x]. Only 32 KB was built.
+
+## Wrong guesses
+
+- **That a failed search of a merged run costs one retry.** The view was renewed only with the next file, so lookups failed for up to a second after each merge on disk: a p99 of 1,066 ms at 2,000 a second, and of 2.1 s at 20,000. The times lay at the sums of the retries' pauses, which gave it away. A merged run now stays open for 10 s.
+- **That a store's two turns for history would do.** A turn is held while its next holder waits for a core. Small reads now have 16 of their own. On a shared machine the median was 429 ms at 7,000 a second before, and 36 ms at 9,000 after, in one run each.
+- That a plan for 150 accounts would seldom wait. At 2,000 commits a second among 8,000 accounts it always did: 0.88 s, and 0.08 to 0.12 s once it hurried the keeper.
+
+## The sign-up
+
+The manual had said to widen the filter, and then to backfill. With a lookup of 2 ms that has a gap, since an `options_update` may still be on its way. The recipe connects again at its cursor instead.
+
+## The demo
+
+It now has 500 accounts with records of real shapes. A backfill's first line comes after 16 s, where it took 53. **The goal was 10.** Listing takes 4 s, the import waits 5 s more for accounts, and its steps, the command and the plan each wait up to a second or two. Ending that wait once every host is listed would send a network through the log if its hosts were added a second apart.
+
+## Tests
+
+Each of these, taken out alone, failed a test: the refusal of owed accounts, the wait at an event that is no plain commit, the changes laid over the files, the leader's barrier, the index's erasure, and its takedowns for deletes. Kills and partitions did not show the barrier. A paused leader does.
+Once, lookups and a plan by `dids` were added to every comparison of a backfill with its hosts in `test/regress/backfill`. That run timed out with about 25 tests left. It found no wrong answer: lookups differed only by `RecordsOwed`, and by pages that end early at large records.
+
+The change adds about 3,000 lines to the relay, and deletes about 100.
