@@ -193,9 +193,9 @@ func onlyGainsReaders(old, newer *model.View) bool {
 	})
 }
 
-// tickInterval is longer while a lone node has nothing to order.
+// tickInterval is longer on a lone node, unless its ticks ask for polls.
 func (g *Gate) tickInterval(view *model.View) time.Duration {
-	if g.rests(time.Now()) {
+	if g.ids.DirectoryLag == 0 || g.rests(time.Now()) {
 		return view.Vigil(fence.TickInterval)
 	}
 	return fence.TickInterval
