@@ -75,7 +75,7 @@ The scenarios ran side by side and shared one disk, and the drains wrote to memo
 **Only the drain's ratio meets its goal, and the old program's median meets it too.** This machine is slower than that of the goals. As shares of the old medians, three nodes take 0.72 and the small end 0.60, which would do. Nine take 0.81 and an idle node 0.56, which would not.
 The drains are no faster. One node's looked slower, so the two programs were also run side by side: 16,100 against 15,100 commits/s, and 14,400 against 14,100.
 
-Five of the six clusters' runs failed the checker on latency, for either program, and on nothing else. Where that was repeated with the new one, some consumers were up to 3.7 s behind the first during the backlog with which the scenario begins.
+Five of the six clusters' runs failed the checker on latency, for either program, and on nothing else. Where that was repeated with the new one, some consumers were up to 3.7 s behind the first during the backlog with which the scenario begins. That has no `backlog_span`, so it counts as live events within the hosts' assured rates, which wait for no window.
 
 ## What is left
 
