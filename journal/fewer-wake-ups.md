@@ -31,7 +31,7 @@ Nine nodes sent 6,800 messages a second and 60 to 78 KB a commit. On the shared 
 |---|---|
 | Hosts' sockets leave the runtime's poller (`system/idle`), which woke a thread for each frame that then waited for its beat | Two clusters of three side by side at 3,200/s, with and without: 633 against 654 µs, 579 against 591, and 539 against 564 with fewer page faults. Switches a commit changed by −0.36, +0.10 and −0.48. One node's drain took 140 against 146 µs, and 149 against 152 |
 | A voter asks its own replica for identities | On nine nodes those messages fell from 357 to 175 a second, and on three there are none. It also takes a round trip from such a batch |
-| The stores' polls take a beat's commit as their proof | Raft's messages beside entries fell from 857 to 695 a second on nine nodes. The guess had been 250 |
+| The stores' polls take a beat's commit as their proof | Raft's messages beside entries fell from 857 to 695 a second on nine nodes. The guess had been 250. Of the rest, 200 are heartbeats, 200 the tokens for partings, and 300 were not traced |
 | Ingest's rounds visit a silent host only when its ping is due | An idle node with 2,000 hosts: from 5.1 ms a second to 1.1 |
 | A lone node looks for trouble each 200 ms (`View.Vigil`), and idle pauses share a wake-up | With the two changes for hosts above: from 1,204 to 582 switches a second, and the scheduler from 32 ms a second to 17 |
 | The leader's rounds of hosts fetch fewer reports, and a lone leader evens out nothing | From 4.8 ms a second to about 1.4 |
@@ -85,3 +85,5 @@ No stage of nine nodes is within twice its floor, and none is full.
 - Each reader of hosts costs about ten messages and three syncs in each beat, however few its events. Three readers in place of nine would save about 75 µs by arithmetic, but load may not move work.
 - An edge with a consumer of deflated frames takes them twice, plain and deflated.
 - An idle node's profile has the scheduler at a quarter, the leader's rounds of all hosts and repair's at a sixth, and pings at a tenth without their wake-ups. The rest is the collector, the scrub and Pebble. With 30,000 hosts, those rounds are 3 to 5% of a busy leader.
+
+The relay gained 543 lines and lost 108.
