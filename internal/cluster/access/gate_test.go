@@ -145,9 +145,9 @@ func quota(n int64) *int64 { return &n }
 func TestDefaultLimitsSparePrivateAddressesAndKeys(t *testing.T) {
 	onRelay(t, 1, func(r *relay) {
 		secret := r.key("acme", model.Quotas{})
-		for address, want := range map[string]int{"127.0.0.1": 500, "10.1.2.3": 500, "fd00::1": 500, "203.0.113.9": 64, "2001:db8::1": 64} {
+		for address, want := range map[string]int{"127.0.0.1": 2000, "10.1.2.3": 2000, "fd00::1": 2000, "203.0.113.9": 64, "2001:db8::1": 64} {
 			admitted := 0
-			for addr := netip.MustParseAddr(address); admitted < 500; admitted++ {
+			for addr := netip.MustParseAddr(address); admitted < 2000; admitted++ {
 				if _, refusal := r.try(0, Feed, addr.String(), ""); refusal != nil {
 					break
 				} else if addr.Is6() {
