@@ -51,3 +51,31 @@ The leader notes each follower before it confirms its word, in memory. A new lea
 ## Keys
 
 The origin's bans, plans and hashes of keys hold on a follower, so it is no way round a private relay. It counts quotas by itself, and all that it fetches is charged to its own key. To pass a consumer's key on would make quotas exact, but strangers would then share the follower's address, or the origin would have to believe the follower about theirs.
+
+## What it costs
+
+`scenarios/follower.yaml` cut to 25 s, on a machine of 32 virtual cores (AMD EPYC): 6,000 commits/s of 5.6 KB, no TLS, and a follower of 4 cores, 80 ms away, with 300 mixed consumers. The goal was a p99 within 30 ms of the origin's and the one-way delay. Two consumers at the origin give its p99 in the same run.
+
+| Commit | Follower's p99 | Origin's | Beyond that and 40 ms | Generator late at p99 | Cores waited for the host |
+|---|---|---|---|---|---|
+| fce854d4 | 261 ms | 116 to 128 | **93 to 105** | 42 ms | 9 s |
+| | 322 | 162 to 315 | up to **119** | 40 | 14 |
+| | 97 | 29 to 33 | 24 to 28 | 5 | 11 |
+| d906d7f2 | 102 | 32 to 34 | 28 to 30 | 7 | 1 |
+| | **2,650**, which failed P4 | 1,613 to 2,906 | | 1,042 | 229 |
+| | 92 | 28 to 29 | 24 | 4 | 6 |
+
+So it met the goal in the three runs whose generator was on time, and narrowly. The other three stalled in their first 10 s, with the generator and the origin; that was not traced. An edge of 4 cores inside the cluster gave the same consumers 43, 47 and 75 ms, so most of the 24 to 30 ms is the pause between writes to a crowd. The follower took 1.4 to 1.6 cores and 0.9 GB, and that edge 1.3 to 1.4 cores.
+
+The origin's cost, from four lone relays side by side with one consumer of the whole feed each, in µs a commit:
+
+| And also | Run 1 | Run 2 | Run 3 | Bytes, for each of the feed |
+|---|---|---|---|---|
+| Nobody | 260 | 198 | 186 | |
+| A plain consumer | 265 | 199 | 186 | 1 |
+| A deflated one | 307 | 236 | 224 | |
+| A follower | 331 | 255 | 242 | 0.54 |
+
+A follower thus costs half a plain consumer's bytes, and one and a half times a first deflated consumer's CPU. That is mostly packing, 37 µs an event, which further followers of that node share. Plain blocks would save it, but bytes are the bill that followers are for.
+
+**With default flags the goal is missed.** Events then come in bursts of about 4,000, and the follower's whole feed was 82 and 98 ms beyond, in the two calm runs (d906d7f2, one consumer of each kind). One core takes 150 ms to pack a burst, so d906d7f2 packed and unpacked on several. That lost: in three pairs on a shared machine, with 4 cores at the origin and 3 at the follower, it was 197, 126 and 133 ms beyond, and the plain loop 69, 69 and 53. The likely cause is that the first block of a burst then competes with the later ones. It is deleted, and the plain loop was not run again on the quiet machine with those flags.

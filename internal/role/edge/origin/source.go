@@ -39,36 +39,27 @@ func (o *Origin) Follow(ctx context.Context, after model.Seq, _ model.Cover, del
 	if err != nil {
 		return err
 	}
-	span := follow.Span{History: s.word.History, After: after}
-	take := func(update *assemble.Update) error {
-		for _, b := range update.Blocks {
-			o.times.note(b)
-			after = b.Last
-		}
-		after = max(after, update.From)
-		o.mu.Lock()
-		o.standing.feed(after, time.Now())
-		o.mu.Unlock()
-		return deliver(update)
-	}
-	return assemble.InOrder(ctx, take, func(ctx context.Context, start func(assemble.Build)) error {
-		return cmp.Or(each(ctx, o.Link, follow.Live, span, patience, func(part *follow.Part) error {
-			seen := time.Now()
-			start(func() (*assemble.Update, error) { return unpack(part, seen) })
-			return nil
-		}), errEnded)
-	})
+	return cmp.Or(each(ctx, o.Link, follow.Live, follow.Span{History: s.word.History, After: after}, patience, func(part *follow.Part) error {
+		return o.takeLive(part, deliver)
+	}), errEnded)
 }
 
-func unpack(part *follow.Part, seen time.Time) (*assemble.Update, error) {
-	if part.Head == nil {
-		return &assemble.Update{From: part.From}, nil
+func (o *Origin) takeLive(part *follow.Part, deliver func(*assemble.Update) error) error {
+	update, reached, seen := &assemble.Update{From: part.From}, part.From, time.Now()
+	if part.Head != nil {
+		packed := block.Packed{Head: *part.Head, Records: part.Records, Proofs: part.Proofs}
+		b, err := packed.Unpack()
+		if err != nil {
+			return err
+		}
+		b.Seen, b.Packed = seen, func() (block.Packed, error) { return packed, nil }
+		update.Blocks, reached = []*block.Block{b}, b.Last
+		o.times.note(b)
 	}
-	defer work.Enter(work.Live).Leave()
-	packed := block.Packed{Head: *part.Head, Records: part.Records, Proofs: part.Proofs}
-	b, err := packed.Unpack()
-	b.Seen, b.Packed = seen, func() (block.Packed, error) { return packed, nil }
-	return &assemble.Update{Blocks: []*block.Block{b}}, err
+	o.mu.Lock()
+	o.standing.feed(reached, seen)
+	o.mu.Unlock()
+	return deliver(update)
 }
 
 // Plans asks the origin nothing.
