@@ -2,6 +2,8 @@
 
 A second site needed the cluster secret, with which it could ban consumers and take a backup. A *follower* is an edge outside the cluster that reads its *origin's* public port with a key. The directory's and the backfill's types of that name became `feedReader` and `logReader`. Raft's own term stays where voters are meant, and so does the scenarios' `target: follower`, which existing files use.
 
+It adds about 2,100 lines to the relay, and replaces none.
+
 ## What an edge needs
 
 Four things, by a reading of its calls: its standing (bounds, bans, halts, a history's id); confirmed bounds for each new consumer; the live feed; and history, with the search by time.
