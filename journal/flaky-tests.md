@@ -1,7 +1,7 @@
 # Tests that fail now and then
 
 ## The problem
-Two full runs of `.ci/run` each failed in one test, on code that had passed the same run before. One was a simulation, and one ran real processes. With some 700 simulations and 80 tests on real processes, a rate of one in a thousand for each fails every second run.
+Two full runs of `.ci/run` each failed in one test, on code that had passed the same run before. One was a simulation, and one ran real processes. With some 900 simulations, a rate of one in a thousand for each would fail more than every second run.
 
 ## A loss that depended on who reported it
 `TestARestoreWithoutAnyEventsHasOneLoss` restores a backup whose segment (seqs 1 to 4) and later extents are all gone. Two workers of a store meet that loss: erasing at the segment, and rewriting at the extents. Each reports from where it stands to the end of the run, and the leader preferred rewriting's report. In the failed run the status showed the whole run, rewriting reported a moment later, and `skip-lost` gave up only the extents.
@@ -30,3 +30,23 @@ A seed fixed only the faults. `TestThreeNodesWithinThePublicLimit` [failed 4 of 
 Making the collector itself repeat was considered first, and not tried: one more allocation, as from a longer path, would move every address after it.
 
 **What it costs.** One run of CI now tries one order for each test and commit, and running it again tries no other. Hunting takes `-count` or `ORDER`. No goroutine is interrupted between two waits, so the simulations no longer meet a race that needs that; the tests on real processes do. An edge's page that was read once stays in memory, so only unit tests and real processes read one twice. It hides no failure: a commit whose order meets a bug fails every time.
+
+**Does it repeat?** 270 tests (`random`, `blackbox`, `backfill`) ran twice, side by side on a loaded machine, once on a disk and once in memory. Of the 262 that are simulated, 261 drew the same chances to the end. The other keeps a map by the paths of its temporary folder, and differs only in its last assertion. Another processor, which batches signatures differently, was not tried. `TestTheSeedDecidesEveryRace` guards the mechanism.
+
+Simulations now keep their files in `/dev/shm` where that is large. `regress/edge` alone wrote 530 MB to the disk whose syncs the fault scenarios time.
+
+## Tests on real time
+These were found by repeating compiled tests on a machine whose load was two to six times its cores.
+
+| Test | Failed | Cause | Fix |
+|---|---|---|---|
+| `TestCallsResumeAfterARestart` | 3 of 36 | A connection was listed only after it had begun to serve, so `Close` could miss it | It is listed under the lock. With a sleep in that gap the test failed 10 of 10, and now none |
+| `TestWhoIsHandedTheLead` | 8 of 100 | `wait.Tick` took its phase from the real start of the process, also on a test's clock | Such a clock has its own phase. 0 of 300 |
+| `TestAWrongKeyStaysTheReasonThroughATakedown` | 2 of 22 | A probe that fell into the takedown gave the commit up as `not_replayed`, which replaced the reason. Any takedown of over a second did that | The reason stays. The test now also holds the takedown for 3 s, and failed 3 of 3 without the fix |
+| `TestADamagedFileCostsOnlyTime` | 6 of 27; always with `GOGC=off` | The test's pages stayed in memory until a collection, so nothing read the damage | The test collects |
+| Any test of the dashboard | Once | The harness gave out port 10080, which browsers refuse | Ports begin at 10100 |
+
+## Left as they are
+- **`TestAFloodGetsItsShareAndRedactionFreesAFullDisk`**, with three real nodes, failed twice while another job took the cores, with 3.6 and 5.0 MB stored for a limit of 3. Pauses of up to 0.3 s never caused it on virtual time (80 seeds). One pause of up to 1.2 s during the flood failed 22 of 100 seeds, each with a pause of 0.48 s or more, and gave those same sizes. The host then seems to move before the leader has recorded its use of the disk, so its next reader grants the share again. Wrong guesses were a rebalancing just after the start (0 of 100) and hurried rewriting, which only follows. A fix would have the batches carry the charge.
+- **`faults/zones`** once had a worst 10 s of 2.46 s for a limit of 2, and `faults/failover` 1.88 s in the same seconds, while several whole builds used the disk. Their other runs had 1.0 to 1.4 s, of which the paced fence is 0.85.
+- `TestAnEmptyEdgeHasWhatACrowdThatComesOverHasMissed` failed once at the lowest priority, and in none of 180 runs after. A spare feed that is a second behind starts again, which would explain it.
