@@ -79,3 +79,5 @@ In single runs `fairness` had 23 ms, and `surge` 106 ms at 55185680. `target` ga
 One run of each, in turn, on 18 cores of an otherwise almost idle machine. `outage-paced` **still fails** at 65d91deb: hosts that had caught up had 2.05 s, the consumers' lag was 1.1 s, and the drain took 26.6 s. ee316e5b failed too, for a lag of 2.3 s, but those hosts had 1.4 s and its drain took 39.1 s. So with default flags the window is the place to work next.
 
 The case of H3 in which one host's large commits meet 61 consumers had 2.1 s, and 1.7 s at 188339d2. The cause was not traced.
+
+[Drains and losses on starved machines](starved-drains.md) has the causes of these misses.
