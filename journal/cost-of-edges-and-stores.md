@@ -14,7 +14,6 @@ These are from a busy machine (Intel, AVX-512), so shares count for more than ti
 | The same, each alone | 6.5, 7.6, 6.5; 363 | 5.0, 4.3, 4.9; 359 |
 | A segment's hashes are computed in lanes: µs to read an event with its proof | 13.8, 12.8, 12.3 | 11.0, 9.9, 9.8 |
 | The writer fetches a node's slots ahead: its links' time over that of the hashes in the same profile | 2.2 | 1.5 |
-| Only plain records of the live feed are filed: share of three nodes' CPU, on two machines | 2.5% | 0.6% |
 | A block that edges share is summed once, not twice | 0.8% | Half, by arithmetic |
 
 A ping now goes out in its write's own turn, where it cost a parked consumer a goroutine. A write that cannot wait no longer tells the scheduler. Neither was timed.
@@ -25,11 +24,28 @@ Testing a slot's word before its distance spares a branch that no processor can 
 **Lanes.** A tree's nodes wait for each other's hashes, so the decoder now takes 128 KB of frames at once. Its first version dropped those on meeting a page that was cut short. Hints end inside a page on purpose, so each hit then cost three reads in place of one, which a test counts.
 Skipping the hashes when a new segment is read back would save more. They are what proves that it can replace its extents, so they stay.
 
-**Filing.** [An earlier release](parked-consumers.md) filed every form, since deflating for a laggard was dear. Now a laggard's own blocks are filed, and the first one pays 3 µs for a record. Plain records are still filed always: a crowd that returns after 10 s would otherwise fetch ten times their bytes from the stores.
+## Filing only for laggards lost
+
+Filing only the plain records of the live feed took the cost of filing from 2.5% of three nodes' CPU to 0.6%, in profiles on two machines. A laggard's compressed form was then made when it came, which the cheaper deflate seemed to allow.
+
+`scenarios/crowds/forty-late.yaml` has forty consumers join up to 80 s behind, beside 260 live ones at 6,000 commits/s. Three runs each in turn, on 18 cores of a quiet machine of 32 (AMD EPYC), with data in memory. All were clean.
+
+| | ee316e5b, which files every form | 79d1045a, which does not |
+|---|---|---|
+| The live p99 of the 5 s before, ms | 70, 43, 43 | 46, 43, 43 |
+| Of the worst 5 s after | 162, 71, 54 | 103, 114, 126 |
+| The slowest laggard of deflated records, s | 14.9, 12.0, 10.8 | 14.5, 14.3, 14.5 |
+| Of the deflated whole feed | 33.7, 29.3, 27.6 | 31.2, 29.9, 30.6 |
+| The largest node's rise, MB | 24, 77, 4 | 564, 751, 703 |
+
+The host withheld 29 core-seconds from the first old run. **So every form is filed again,** as [before](parked-consumers.md): laggards must not slow the live consumers, and that is worth 2% of the CPU. It is one condition in `cache/reader.go`.
+The programs differ in more than that, and the scenario was not run after the change back. Filing a form only while it has a laggard would not help the first to come.
+
+**Laggards six hours behind were not run.** They would be beyond the files on most disks, and so probably nearer the second column, which misses the goal of 20 ms more.
 
 ## What is left
 
-In a profile after the first three changes, as shares of three nodes' CPU:
+In a profile after the changes to deflate and the hashes, as shares of three nodes' CPU:
 
 | | Share | Why it stays |
 |---|---:|---|
@@ -41,3 +57,7 @@ In a profile after the first three changes, as shares of three nodes' CPU:
 | JSON, on each edge | 1.9% | |
 
 Fewer writes would need a longer pause than one beat, which every consumer would feel.
+
+## Lines
+
+With [the order of writes](oldest-first.md) and [shared reads](shared-reads.md), about 970 lines were added outside tests, and 460 deleted.

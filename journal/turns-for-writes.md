@@ -65,6 +65,8 @@ The worst class was the quietest, whose cursors are up to 10 s old. So `Rejoin` 
 
 ## Oldest events first
 
+[A later design](oldest-first.md) took this up again, and is the one in use.
+
 Equal turns put a whole overload on the widest consumers. By arithmetic, 15 s at 1.25 times an edge's cores makes them 6.8 s late, where serving the oldest events first would make everyone 3.8 s late.
 So the line was sorted by the age of each write's events, with a head start of at most 1.2 s, which keeps the others within P4. This is `edge-overload` at 7,000 commits/s, on a shared machine, in the order of the runs:
 

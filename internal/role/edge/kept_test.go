@@ -89,20 +89,14 @@ var keptForms = [][2]string{{"", ""}, {"", offerDeflate}, {"&compress=true", ""}
 
 var recordForms = []render.Form{{Records: true}, {Records: true, Compression: render.Deflate}, {Records: true, Compression: render.Zstd}}
 
-// startKept is startServed after one replay of each form.
-func startKept(t *testing.T) *world {
-	w := startServed(t)
-	w.replayAll(t)
-	w.awaitFiled(t, recordForms...)
-	return w
-}
+func startKept(t *testing.T) *world { return startServed(t, len(keptForms)) }
 
-// startServed returns an edge whose 60 batches have been served live in each form, and are now only in its files.
+// startServed returns an edge whose 60 batches have been served live in the first so many forms, and are now only in its files.
 // Batch 30 has the one commit of accounts[5], and batch 50 one of accounts[4] that has no record.
-func startServed(t *testing.T) *world {
+func startServed(t *testing.T, forms int) *world {
 	w := startWorld(t, withTLS)
 	var live []*listener
-	for _, form := range keptForms {
+	for _, form := range keptForms[:forms] {
 		live = append(live, w.listen(t, "/subscribe?"+form[0], form[1]))
 	}
 	for i := range 60 {
@@ -119,7 +113,7 @@ func startServed(t *testing.T) *world {
 			l.expect(w.records(t, before), nil)
 		}
 	}
-	w.awaitFiled(t, recordForms[0])
+	w.awaitFiled(t, recordForms[:forms]...)
 	return w
 }
 
@@ -165,7 +159,7 @@ func (w *world) replayAll(t *testing.T) {
 	w.listen(t, "/subscribe?cursor=0&wantedCollections=test.feed.like", "").expect(w.records(t, 0), func(r record) bool { return r.Commit.Collection == "test.feed.like" })
 }
 
-func TestASecondReplayIsOnlyCopied(t *testing.T) {
+func TestAReplayOfWhatWasLiveIsOnlyCopied(t *testing.T) {
 	t.Parallel()
 	w := startKept(t)
 	rendered, reads := w.work()
@@ -177,12 +171,9 @@ func TestASecondReplayIsOnlyCopied(t *testing.T) {
 	require.Empty(t, names, "nothing is left behind by a crash")
 }
 
-func TestACompressedFormIsFiledOnlyForALaggardAndMadeFromTheFiledRecords(t *testing.T) {
+func TestAFormThatWasNotLiveIsMadeOnceFromTheFiledRecords(t *testing.T) {
 	t.Parallel()
-	w := startServed(t)
-	for _, form := range recordForms[1:] {
-		require.Nil(t, w.files.Find(form, 0))
-	}
+	w := startServed(t, 1)
 	records := w.metrics.renders.WithLabelValues("records")
 	plain, reads := testutil.ToFloat64(records), w.stores.reads.Load()
 	w.replayAll(t)
@@ -209,27 +200,25 @@ func TestReadersOfAPageShareItUntilNoneLooksAtIt(t *testing.T) {
 	require.Nil(t, w.files.Reading(page))
 }
 
-// startDeflated returns an edge that has filed one deflated frame for a laggard, and that frame.
-func startDeflated(t *testing.T) (*world, []byte) {
-	w := startWorld(t)
-	w.emit(t, w.commit(w.accounts[0], 1, 1000))
-	sent := w.listen(t, "/?cursor=0", offerDeflate).message()
-	w.awaitFiled(t, render.Form{Compression: render.Deflate})
-	return w, sent
-}
-
-func TestFramesThatWereDeflatedForALaggardAreKept(t *testing.T) {
+func TestFramesThatWereDeflatedLiveAreKept(t *testing.T) {
 	t.Parallel()
-	w, sent := startDeflated(t)
+	w := startWorld(t)
+	live := w.listen(t, "/", offerDeflate)
+	w.emit(t, w.commit(w.accounts[0], 1, 1000))
+	sent := live.message()
+	w.awaitFiled(t, render.Form{Compression: render.Deflate})
 	reads := w.stores.reads.Load()
 	require.Equal(t, sent, w.listen(t, "/?cursor=0", offerDeflate).message())
 	require.Equal(t, reads, w.stores.reads.Load())
 }
 
-func TestARedactionErasesDeflatedFrames(t *testing.T) {
+func TestARedactionErasesFramesThatWereDeflatedLive(t *testing.T) {
 	t.Parallel()
-	w, _ := startDeflated(t)
-	form := render.Form{Compression: render.Deflate}
+	w, form := startWorld(t), render.Form{Compression: render.Deflate}
+	live := w.listen(t, "/", offerDeflate)
+	w.emit(t, w.commit(w.accounts[0], 1, 1000))
+	live.message()
+	w.awaitFiled(t, form)
 	filed := string(w.read(t, w.files.Find(form, 0)).Block(form, 0).Data)
 	require.True(t, w.disk.holds(filed))
 	w.log.redact(w.accounts[0].DID)
