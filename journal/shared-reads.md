@@ -20,7 +20,7 @@ A lone replay reads as before. The longer the line, the more a crowd shares. Rou
 A request that serves several rounds does not end when one hangs up. A waiting replay also lets go of its last round's blocks, which 3,000 had kept outside any bound.
 A search of the index now passes over other keys' postings without decoding them. It had 9.5% of the edge in one profile, and 3.6% in a later one over a longer stretch.
 
-**A wrong turn.** The line first kept a request's least room while it asked for the rest. Behind another waiter for that room it never got it, which hung the test with the smallest memory in most runs.
+**A wrong turn.** The line first kept a request's least room while it asked for the rest. Behind another waiter for that room it never got it, which often hung the test with the smallest memory.
 
 ## Runs
 
