@@ -35,3 +35,15 @@ They are still behind when the hosts have caught up and the limit applies again.
 
 **The network's total is not what made whole feeds fall behind.** A slow link between two given machines may be. With no relay, eight machines of 4 cores sent 4.4 GB/s over plain TCP, 450 to 700 MB/s to each of eight readers. At 1.2 GB/s, streams paced like the crowd's, 33 MB/s among them, were at most 178 ms late (one run of 15 s each).
 The crowd takes about 2 GB/s. But in the overloaded relay the network's tunnels took about a core of each four, and the relay got 2.2.
+
+## With the window
+
+One unchanged run of 3821b9cb on 32 cores, with a little other work beside it. Nothing was lost in 3.29 M events, and the generator was 9 ms late at p99. It failed.
+
+| | 3821b9cb | ee316e5b, in an earlier run |
+|---|---|---|
+| Worst 10 s of every class | **2.7 to 3.2 s**, ten seconds after the leader lost its disk | 0.65 to 0.83 s, and **11.3 s** for the deflated whole feed |
+| The drain after the kill of all | 6,900 commits/s, and 173 s | 10,800, and 103 s |
+| Consumers behind the first in a drain, p99 | **3.2 s** for some of the deflated whole feed | |
+| Hosts that had caught up | **2.1 s**, and 1.5 s | **2.1 s** |
+| Exports | 47 GB for two greedy accounts, and **7.7 GB** for the rest | 30 GB for those two |

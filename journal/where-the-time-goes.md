@@ -68,6 +68,7 @@ The machines were of the same kind. This time their hosts withheld 18 to 50% of 
 | | A backlog of 3.6 M commits | 20,000 commits/s, first 65 s | The same, with a zone cut off for 40 s |
 |---|---|---|---|
 | Took | 315 s, or 11,400/s | p50 0.15 to 0.57 s, and p99 0.65 to 3.4 s in each 5 s | p50 0.5 to 3.0 s, and **p99 9 to 49 s** |
+| Half of the nodes were done, eight of nine, and the last | 309, 338, 338 s | | 21, 27, 28 s after the load |
 | The first run | 222 s | p99 1.2 to 3.1 s | p50 4 to 10 s, and p99 56 to 71 s |
 | The limit, as above | 49 s | About 20 ms | About 1 s, once |
 | Consumers behind the first, p99 | 0.6 s | 0.2 to 3.0 s | 2.8 s, and then 0.4 to 0.6 s |
@@ -85,3 +86,23 @@ The machines were of the same kind. This time their hosts withheld 18 to 50% of 
 ## With shares by cores, and first sweeps that give way
 
 **The question.** Since that run, first sweeps give way to the feed, the bytes in flight shrink only for a queue that stands, and consumers are shared by cores. Does the drain now use the idle third, and does the target hold through the loss of a zone? Decided on beforehand: one import, then `target-restart` once, and `target-thin` until it fails or has passed three times.
+
+The program was 2a32bb2e. The import took about 12 minutes. Three machines were starved, by 17 to 32% in the drain, where the last run had four at 18 to 50%. **So the two runs are not a comparison of programs alone.** Each zone was cut off, and not destroyed. The voters' disks also held a copy of the import, and ended 90 to 97% full. **Both runs failed P4 alone,** and lost none of 6.0 and 3.6 M events.
+
+| `target-restart` | A backlog of 3.6 M commits | 20,000 commits/s, first 80 s | The same, with the leader's zone cut off for 40 s |
+|---|---|---|---|
+| Took | 217 s, or 19,700/s once the hosts were connected | p50 0.09 to 0.59 s, and p99 0.34 to 1.9 s in each 5 s | p50 0.5 to 1.2 s, and **a worst 10 s of 4.5 s** |
+| The limit, as above | 49 s | About 20 ms | About 1 s, once |
+| Half of the nodes were done, eight of nine, and the last | 209, 218, 221 s | | All were live within 35 s of the cut |
+| Busy: the relay; the kernel and the tunnel beside it | 29; 16% | 30; 18% | 38; 21%, on the six survivors |
+| Waiting for a disk | 1% | 1% | 2% |
+| Withheld | 10% | 9% | 6% |
+| Idle | 44% | 42% | 33% |
+| From reading an event to its seq, on each node that read much | 175 to 510 ms | 70 to 190 ms | 210 to 495 ms |
+| A commit's cost | 1,325 µs | 1,072 µs, with the cut | |
+
+Its generator was 323 ms late at p99. `target-thin`, whose generator was 12 ms late, had a p99 of 0.36 to 0.66 s in each 5 s before the cut, and a median of 0.1 s. Its worst 10 s were **2.8 s**, and 1.5 s for small hosts. A commit cost 1,050 µs. It was not repeated, since it had failed.
+
+- **The loss is now a matter of 15 s, and of the large hosts.** In `target-thin` the six survivors shared the work almost evenly and stayed half idle. The hosts that had moved took three steps of 5 s to work off what they had written meanwhile. That backlog goes through the window as bulk, so the window's pace after a loss is what misses the 2 s.
+- **The drain still leaves 44% of the cores idle,** at 4 to 7 MB in flight for each node. The last were last by 12 s, so it has no tail. One starved node was demoted six times, and read almost nothing. What holds the window was again not traced, and is the first thing to do.
+- **The healthy p99 is three times the goal of 150 ms.** Most of it lies between the first consumer and the others, whose p99 is 0.27 to 0.56 s behind.
