@@ -379,4 +379,3 @@ A model that had not written the changes was asked to compare these with their s
 | `TestBytesThatNobodyWantsEarnAFloodNoRate` (V37) | Its successor covers only strangers, so it is back |
 | `TestLongEntriesOfManyHosts...` (V34); `TestDefaultLimitsSparePrivateAddresses`, now in `cluster/access`; `TestOneAddressLeavesOthersTheirSlots` | Rewritten for the new calls, and as strict. A private address was tried with only 500 connections, and has its 2,000 again |
 | `TestSheddingNeedsALastingDelay...` | The rule has changed on purpose: the notice goes by the delay. Every other case is still there |
-| Four tests of filed forms, in `edge/kept_test.go` | Weaker on purpose: a compressed form is filed at its first replay, not while it is live. Its erasure is demanded as before |
