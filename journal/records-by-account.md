@@ -89,6 +89,6 @@ It now has 500 accounts with records of real shapes. A backfill's first line com
 ## Tests
 
 Each of these, taken out alone, failed a test: the refusal of owed accounts, the wait at an event that is no plain commit, the changes laid over the files, the leader's barrier, the index's erasure, and its takedowns for deletes. Kills and partitions did not show the barrier. A paused leader does.
-Once, lookups and a plan by `dids` were added to every comparison of a backfill with its hosts in `test/regress/backfill`. That run timed out with about 25 tests left. It found no wrong answer: lookups differed only by `RecordsOwed`, and by pages that end early at large records.
+Once, lookups and a plan by `dids` were added to every comparison of a backfill with its hosts in `test/regress/backfill`. Three long tests did not end in its time. It found no wrong answer: lookups differed only by `RecordsOwed` and by pages that end early at large records, and one plan by an account that it counted as lacking.
 
 The change adds about 3,000 lines to the relay, and deletes about 100.
