@@ -21,6 +21,7 @@ expect: {during_import: true}
 $large
 END
 flags=(--plc-url http://127.0.0.1:4000 --plc-unlimited --directory-mirror --allow-private-hosts --join 127.0.0.1:2480)
+[ "${2:-}" = lookups ] && flags+=(--max-kept $(($1 * 200 + 4000))MB) # the default would leave the disk to three days of that load
 if [ "${2:-}" = bucket ]; then
 	mkdir "$work/bucket" && flags+=(--archive s3://kept/relay)
 	export AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b AWS_EC2_METADATA_DISABLED=true
