@@ -57,6 +57,25 @@ A name lists the seqs of its rows, about 6 bytes for each span, so a node needs 
 
 A shard of fewer than 16 has rows in most pages of the log, so it is a filter on the ordinary plan.
 
+## Figures
+
+By `experiments/backfill/run.sh MILLIONS lookups` on a quiet machine of 32 cores: one node with 8 cores and 8 GiB, beside 6,000 commits a second of 3.3 KB. Each is **one run**, with 5 s for a step. Requests are sent on a schedule, and timed from when they were due. The files were in the page cache, and about 98% of the rows were imported. `getRecord` is checked against `listRecords`, and plans against it for one account each.
+
+| | Goal | 21 M records |
+|---|---|---|
+| `getRecord`, 2,000 a second: p50, p99 | 10 ms | 2.0, 5.8 ms |
+| At 20,000 a second; the node's cores | 10 ms | 5.8, **95 ms**; 7.3 |
+| `listRecords` of 100, 300 a second: p99 | 20 ms | 8.2 ms |
+| Posts of 150 accounts, 20 times: median, worst | 0.3 s | 0.06, 0.11 s |
+| Of 10,000; bytes over the answer's | 10 s; 1.5 | 1.7 s; 1.01 |
+| The index, of the files | 15% | 1.1% |
+| The first lookup, which makes it | | 4.2 s |
+| Live p99 of the worst second: at rest; at 20,000; in the plans for 10,000 | 20 ms more | 21; **62**; **65** ms |
+
+- All 20,000 a second were answered, but at 260 µs each the node had next to no core left. The generator was up to 46 ms late in that step. A quarter of a lookup is decoding its page, and the rest is spread thin over HTTP, the store's call and the index.
+- An account with a million likes that had come through the log was listed at a p99 of 15 ms, on a shared machine with 3.5 M records. Such rows took 14 to 20 bytes each in the index, so a relay that has only those is near the 15%, and beyond it with the larger files.
+- From a bucket a `getRecord` is one request, which a test counts. It was not timed.
+
 ## What the smaller pages cost
 
 By `experiments/backfill/run.sh 20` on a quiet machine of 32 cores, 8 of them for one node with 8 GiB, alternately with ee316e5b. The new program ran three times too, but the first run's output was cut off.
