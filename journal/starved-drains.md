@@ -40,7 +40,19 @@ The first two rules, the shares by cores and the wait before a move were not mea
 
 ## Runs
 
-**No comparison on a quiet machine was made.** These had 10 cores of a Xeon on which other work competed, with frames of 5.6 KB and data in memory. The programs ran in turn, and each figure is one run. The new one has the cuts in CPU of the same day too.
+**No comparison on a quiet machine was had.** ee316e5b and dd01af7c ran in turn, three times, on an EPYC of 32 cores that ran nothing else. But its host withheld 244 to 728 core-seconds in each run, beside about 1,200 that were used: 675, 244 and 263 in the old runs, and 728, 377 and 465 in the new. Three shortened scenarios ran side by side on 10 or 11 cores each, with frames of 5.6 KB and data in memory. Figures are worst-10-s p99s in seconds.
+
+| | ee316e5b | dd01af7c | Must |
+|---|---|---|---|
+| `outage-paced`: hosts that had caught up | No verdict within the script's 100 s | **2.29**, 1.27, 1.36 | 2 |
+| Its consumers' lag at p99; its drain | | 1.69, 0.46, 0.52; 43, 28, 32 | |
+| `loss-at-peak`: all hosts | 21.9, 3.5, 5.7 | **15.6, 2.8, 7.3** | 2.5 |
+| Its small hosts | 17.4, 9.1, 10.9 | **15.6, 7.4, 10.2** | 2.5 |
+| `regions-default` | 6.2, 2.1, 2.4 | **2.6, 2.4, 2.3** | 1.8 |
+
+In the paced run that failed, the generator itself was 1.6 s late at p99. In the regions, the first loss passed 2 s too, in a span of 5 s of every run of both programs.
+
+Earlier runs had 10 cores of a Xeon on which other work competed, with frames of 5.6 KB and data in memory. The programs ran in turn, and each figure is one run. The new one has the cuts in CPU of the same day too.
 
 | | ee316e5b | 3821b9cb | New |
 |---|---|---|---|
@@ -75,4 +87,5 @@ Before these changes, single runs on a quiet EPYC of 32 cores gave 1.80 s for ea
 - **The model's queue after a fall in capacity stays at 368 ms,** where the governor had 290. It is the standing queue, 196 ms, and half of the time that a report takes. A standing queue of 120 ms would meet 300, and is below the 150 ms that busy edges add with no queue. That is arithmetic, and was not run.
 - **Slow nodes keep their work beyond the budget of trials.** On nine machines even the demotions within it took half of the survivors away, so it was not widened. A starved node has all its share or none.
 - **[H3](bugs/bug-H3-strangers-delay-everyone.md) was not tried again.** Every way to put a filled gap's commits through the window lets a move or a new key overtake them.
+- On nine machines with these changes, two survivors of a zone's cut took 500 to 750 ms from reading to a seq for 10 s, with flights of 4 to 9 MB. Whether the flight or their cores held them was not traced.
 - The bad day's worst 10 s, 2.98 s, were a stall of all eight stores at once. They shared one disk with 55 GB of exports.
