@@ -42,11 +42,25 @@ These were found by repeating compiled tests on a machine whose load was two to 
 |---|---|---|---|
 | `TestCallsResumeAfterARestart` | 3 of 36 | A connection was listed only after it had begun to serve, so `Close` could miss it | It is listed under the lock. With a sleep in that gap the test failed 10 of 10, and now none |
 | `TestWhoIsHandedTheLead` | 8 of 100 | `wait.Tick` took its phase from the real start of the process, also on a test's clock | Such a clock has its own phase. 0 of 300 |
-| `TestAWrongKeyStaysTheReasonThroughATakedown` | 2 of 22 | A probe that fell into the takedown gave the commit up as `not_replayed`, which replaced the reason. Any takedown of over a second did that | The reason stays. The test now also holds the takedown for 3 s, and failed 3 of 3 without the fix |
-| `TestADamagedFileCostsOnlyTime` | 6 of 27; always with `GOGC=off` | The test's pages stayed in memory until a collection, so nothing read the damage | The test collects |
+| `TestAWrongKeyStaysTheReasonThroughATakedown` | 3 of 23 | A probe that fell into the takedown gave the commit up as `not_replayed`, which replaced the reason. Any takedown of over a second did that | The reason stays. The test now also holds the takedown for 3 s, and failed 3 of 3 without the fix |
+| `TestADamagedFileCostsOnlyTime` | 7 of 29; always with `GOGC=off` | The test's pages stayed in memory until a collection, so nothing read the damage | The test collects |
 | Any test of the dashboard | Once | The harness gave out port 10080, which browsers refuse | Ports begin at 10100 |
 
 ## Left as they are
 - **`TestAFloodGetsItsShareAndRedactionFreesAFullDisk`**, with three real nodes, failed twice while another job took the cores, with 3.6 and 5.0 MB stored for a limit of 3. Pauses of up to 0.3 s never caused it on virtual time (80 seeds). One pause of up to 1.2 s during the flood failed 22 of 100 seeds, each with a pause of 0.48 s or more, and gave those same sizes. The host then seems to move before the leader has recorded its use of the disk, so its next reader grants the share again. Wrong guesses were a rebalancing just after the start (0 of 100) and hurried rewriting, which only follows. A fix would have the batches carry the charge.
 - **`faults/zones`** once had a worst 10 s of 2.46 s for a limit of 2, and `faults/failover` 1.88 s in the same seconds, while several whole builds used the disk. Their other runs had 1.0 to 1.4 s, of which the paced fence is 0.85.
 - `TestAnEmptyEdgeHasWhatACrowdThatComesOverHasMissed` failed once at the lowest priority, and in none of 180 runs after. A spare feed that is a second behind starts again, which would explain it.
+- `TestRecordsFollowEachSync` saw one `#sync` too many once, with real processes. Its leader had been held up for 1.9 s and was demoted in the middle of an entry, and a new reader sends an entry again.
+
+## The runs
+All were on a shared machine, on commits between 3821b9cb and 71e2bbd7.
+
+| Check | Runs | Failed | Of those, on 71e2bbd7, which has every fix |
+|---|---|---|---|
+| `blackbox` on real processes | 27 | 5 | 1 of 4: `TestRecordsFollowEachSync` |
+| A package of unit tests; the quick ones ran most | 26,421 | 18 | 0 of 4,686, with 8 of `role/edge` |
+| A fault scenario; each ran at least once | 22 | 1 | Not run |
+| `make interop` | 2 | 0 | 0 of 1 |
+| A part of `make upgrade` | 4 | 0 | 0 of 1 |
+
+Every simulation passed with seed 1 when the turns came in. At 34145908, `access`, `followers` and `homes` passed eight seeds, and the new tests of `backfill`, `hosts` and `restore` four. No simulation was repeated with `TEST_PLC_UNLIMITED=false`.
