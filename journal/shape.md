@@ -46,3 +46,7 @@ Every node sends each voter ten heartbeats a second, and the leader replies with
 - **An empty disk is a new node.** Ids are random and live in the data folder, so recovery has only old disks to think about. The old
   node is not removed on sight: a failed mount looks just like a new disk.
 - **Two nodes seat two voters.** One voter would be more available, but its disk would hold the only copy of the order.
+
+## Lines after keys, followers and lookups
+
+The relay, without tests or the simulator, went from 121,098 lines at 3821b9cb to 131,237. Keys and plans added 2,753 and deleted 449, the limits on strangers 733 and 172, and followers about 2,100. The work on edges added about 970 and deleted 460, and that between nodes 543 and 108. The rest is mostly lookups and named operators. So apart from the features it did not shrink.
