@@ -61,19 +61,22 @@ A shard of fewer than 16 has rows in most pages of the log, so it is a filter on
 
 By `experiments/backfill/run.sh MILLIONS lookups` on a quiet machine of 32 cores: one node with 8 cores and 8 GiB, beside 6,000 commits a second of 3.3 KB. Each is **one run**, with 5 s for a step. Requests are sent on a schedule, and timed from when they were due. The files were in the page cache, and about 98% of the rows were imported. `getRecord` is checked against `listRecords`, and plans against it for one account each.
 
-| | Goal | 21 M records |
-|---|---|---|
-| `getRecord`, 2,000 a second: p50, p99 | 10 ms | 2.0, 5.8 ms |
-| At 20,000 a second; the node's cores | 10 ms | 5.8, **95 ms**; 7.3 |
-| `listRecords` of 100, 300 a second: p99 | 20 ms | 8.2 ms |
-| Posts of 150 accounts, 20 times: median, worst | 0.3 s | 0.06, 0.11 s |
-| Of 10,000; bytes over the answer's | 10 s; 1.5 | 1.7 s; 1.01 |
-| The index, of the files | 15% | 1.1% |
-| The first lookup, which makes it | | 4.2 s |
-| Live p99 of the worst second: at rest; at 20,000; in the plans for 10,000 | 20 ms more | 21; **62**; **65** ms |
+| | Goal | 21 M records | 210 M |
+|---|---|---|---|
+| `getRecord`, 2,000 a second: p50, p99 | 10 ms | 2.0, 5.8 ms | 2.0, 6.9 ms |
+| At 20,000 a second; the node's cores | 10 ms | 5.8, **95 ms**; 7.3 | 4.2, **78 ms**; 7.1 |
+| `listRecords` of 100, 300 a second: p99 | 20 ms | 8.2 ms | 7.4 ms |
+| Of an account with a million likes, which came through the log | 20 ms | Not run | 8.9 ms |
+| Posts of 150 accounts, 20 times: median, worst | 0.3 s | 0.06, 0.11 s | 0.06, 0.10 s |
+| Of 10,000, the worse of two; bytes over the answer's | 10 s; 1.5 | 1.7 s; 1.01 | 1.8 s; 1.01 |
+| The index, of the files | 15% | 1.1% | 1.0% |
+| The first lookup, which makes it | | 4.2 s | 56 s |
+| Live p99 of the worst second: at rest; at 20,000; in the plans for 10,000 | 20 ms more | 21; **62**; **65** ms | 24; **70**; **59** ms |
 
 - All 20,000 a second were answered, but at 260 µs each the node had next to no core left. The generator was up to 46 ms late in that step. A quarter of a lookup is decoding its page, and the rest is spread thin over HTTP, the store's call and the index.
-- An account with a million likes that had come through the log was listed at a p99 of 15 ms, on a shared machine with 3.5 M records. Such rows took 14 to 20 bytes each in the index, so a relay that has only those is near the 15%, and beyond it with the larger files.
+- Making the index raised the worst second's live p99 to 32 and 47 ms.
+- A row of the log takes up to about 20 bytes in the index, so a relay that has only those is near the 15% [x], and beyond it with the larger files.
+- A first try at 200 M stopped at 42 M, about the default budget beside that load. The script now gives `--max-kept`.
 - From a bucket a `getRecord` is one request, which a test counts. It was not timed.
 
 ## What the smaller pages cost
