@@ -64,3 +64,7 @@ All were on a shared machine, on commits between 3821b9cb and 71e2bbd7.
 | A part of `make upgrade` | 4 | 0 | 0 of 1 |
 
 Every simulation passed with seed 1 when the turns came in. At 34145908, `access`, `followers` and `homes` passed eight seeds, and the new tests of `backfill`, `hosts` and `restore` four. No simulation was repeated with `TEST_PLC_UNLIMITED=false`.
+
+## A fake host that wrote under its lock
+
+`TestAnExportOfManyTinyNodesIsALargeOne` hung in one full run. Its fake host sent a large export while it held the test's one lock. The download had begun to take its host's lock, for the totals of exports, and a sweep held that while it asked the test for the stream's progress. The real stream's progress waits for no network, so the cycle was the test's own. The fake host now writes outside its lock.

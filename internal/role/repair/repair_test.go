@@ -328,10 +328,8 @@ func TestADownloadOutlivesItsHostsMove(t *testing.T) {
 	w := newWorld(t)
 	repo, _ := w.add("large", 1)
 	moved := make(chan struct{})
-	w.methods["getRepo"] = func(out http.ResponseWriter, _ *http.Request) {
-		export := repo.Export(0)
-		w.mu.Unlock()
-		defer w.mu.Lock()
+	export := repo.Export(0)
+	w.streamExport = func(out http.ResponseWriter, _ *http.Request) {
 		_, _ = out.Write(export[:200])
 		_ = http.NewResponseController(out).Flush()
 		_, _ = wait.Receive(t.Context(), moved)

@@ -28,6 +28,9 @@ import (
 // world is a real Repairer between one scripted host and a sequencer that only
 // records. Its fields are used within do.
 type world struct {
+	// streamExport, if it is set before the host is watched, answers getRepo in parts, and holds no lock.
+	streamExport http.HandlerFunc
+
 	t        *testing.T
 	repairer *Repairer
 	host     model.Host
@@ -192,8 +195,14 @@ func (w *world) serveControl(network *rpc.Network) {
 	})
 }
 
-func (w *world) ServeHTTP(out http.ResponseWriter, r *http.Request) {
-	method := strings.TrimPrefix(r.URL.Path, "/xrpc/com.atproto.sync.")
+// ServeHTTP sends its answer outside the lock. The repairer may ask the world for something before it reads on.
+func (w *world) ServeHTTP(client http.ResponseWriter, r *http.Request) {
+	method, out := strings.TrimPrefix(r.URL.Path, "/xrpc/com.atproto.sync."), httptest.NewRecorder()
+	if method == "getRepo" && w.streamExport != nil {
+		w.do(func() { w.calls[method]++ })
+		w.streamExport(client, r)
+		return
+	}
 	w.do(func() {
 		w.calls[method]++
 		if replaced := w.methods[method]; replaced != nil {
@@ -202,6 +211,9 @@ func (w *world) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 			w.answer(out, r)
 		}
 	})
+	maps.Copy(client.Header(), out.Header())
+	client.WriteHeader(out.Code)
+	_, _ = out.Body.WriteTo(client)
 }
 
 func (w *world) answer(out http.ResponseWriter, r *http.Request) {
