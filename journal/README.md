@@ -1,7 +1,7 @@
 # The journal
 
 Each entry has a decision's problem, the options with their numbers, and what failed. It is true of the day it was written: the [manual](../README.md#documentation) describes the relay as it is.
-[bugs/](bugs/) has a note on each bug, by its id. In an id such as `t-core/10`, the first part names the model-run check that found it, and `f-` marks a check of fixes.
+[bugs/](bugs/README.md) has a note on each bug.
 
 Read these first: [job-and-target](job-and-target.md), [whole-frame-log](whole-frame-log.md), [consensus](consensus.md), [seq-jumps](seq-jumps.md), [a-restart-is-a-pause](a-restart-is-a-pause.md), [account-state](account-state.md), [only-heads-count](only-heads-count.md), [histories-that-look-alike](histories-that-look-alike.md), [one-rule-for-deletion](one-rule-for-deletion.md), [one-window](one-window.md), [load-or-fault](load-or-fault.md) and [version-8](version-8.md).
 

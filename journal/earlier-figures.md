@@ -2,6 +2,32 @@
 
 The manual had these until the relay had been timed again. [Final runs](final-runs.md) has the commits and the noise.
 
+## Release 0.7
+
+Commit ee316e5b, with `--plc-unlimited` and TLS unless a row says otherwise. Figures in bold break the promise of 2 s.
+
+[Nine machines of 8 cores](target.md) in three zones, with 100 M accounts, 30,000 hosts, 10,000 consumers and 6,000 commits/s, had a usual p99 of 120 to 170 ms, and 1.0 s through the loss of the leader's zone. [An hour's backlog](target.md#an-hours-backlog) under 300 large consumers filled the links, and took 19 minutes, or 24 with the whole feeds in shards. Neither of those two runs could be checked to its end.
+
+On one machine of 32 cores, with the nodes pinned:
+
+| Load | Figure | |
+|---|---|---|
+| [`make bench`](seventh-release-runs.md): one node of 8 cores, no TLS | Commits/s. vlRelay has published 95,000 | 98,900, 100,500, 91,400 |
+| [`make bench-full`](one-node-drain.md): 15 M accounts, no AVX-512 | Commits/s | 53,800 |
+| [Three nodes of 6 cores](release-figures.md), 28,000 hosts, 6,000 commits/s, 300 consumers. The third run lacked a third of its CPU time | CPU a commit; worst p99 | 824, 753, 1,005 µs; 90, 88, 614 ms |
+| Nine of 2 cores | The same | 1,358, 1,516, 1,345 µs; 182, 202, 162 ms |
+| [Eighteen of 1 core](cost-of-a-commit.md), with 4,000 hosts | The same | 1,638 µs; 682 ms |
+| [Three nodes with the directory's default limit](seventh-release-runs.md), 2,000 hosts, no TLS | The same | 793, 793, 851 µs; 877, 858, 870 ms |
+| [`scenarios/target.yaml`](seventh-release-runs.md), which loses a zone | Worst p99 | **5.6, 2.3,** 1.3, **2.1 s** |
+| [One of three nodes of 2 cores is killed](slow-survivors.md) at 6,000 commits/s. On starved machines, all were up to 16 s late | Worst p99; that of small hosts | 0.7, 0.7, 0.8 s; **3.8, 3.2, 3.0 s** |
+| [`scenarios/soak.yaml`](fault-tests.md): an hour with 227 faults that overlap, beside other work | The same | **18 s; 22 s** |
+| [10,000 narrow consumers](healthy-tail.md) on an edge of 4 cores | Worst p99 of the worst class | 92, 70, 147 ms |
+| [They all return](parked-consumers.md) after 20 s | Until all are live | 8.5, 9.6 s |
+| [A replay of 72 hours](small-pages.md), thinned to fit, from a store or a bucket | One rare collection; 100 accounts | 7 or 16 s; 1 or 5 s |
+| [Forty laggards](cold-edges.md) | What they add to the live p99 | Up to 70 ms |
+
+One consumer's replay under TLS from an edge's files, in one run of `go test ./internal/role/edge -run '^$' -bench FromFiles -benchtime 300000x`, took 6.6 µs of CPU an event for the deflated whole feed, 1.5 for records, 0.63 for deflated records and 0.69 with zstd.
+
 ## Clusters and crowds
 
 One otherwise idle machine of 32 cores for each row, with the nodes pinned. Nothing was lost. The first three rows were run alternately with the fifth release.

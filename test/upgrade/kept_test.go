@@ -131,7 +131,7 @@ func TestASyncOfTheSameTreeHidesNoneOfTheSixthReleasesList(t *testing.T) {
 	if got[n.same] < 3 {
 		hidden = fmt.Errorf("a backfill has %d of 3 records", got[n.same])
 	}
-	testkit.OpenBug(t, "a tree with no root", hidden)
+	testkit.OpenBug(t, "records from 0.6", hidden)
 }
 
 func TestWhatASyncHasHiddenStaysSoThroughANewImport(t *testing.T) {

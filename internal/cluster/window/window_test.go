@@ -250,7 +250,7 @@ func TestBytesThatNobodyWantsEarnAFloodNoRate(t *testing.T) {
 	if worst := worstDelay(30 * time.Second); worst >= 2*time.Second {
 		buried = fmt.Errorf("the consumers fell %v behind", worst)
 	}
-	testkit.OpenBug(t, "V37", buried)
+	testkit.OpenBug(t, "flood that changes", buried)
 }
 
 func TestAWindowOpensThoughItBeganWithNoLeaderEverHeard(t *testing.T) {

@@ -21,5 +21,5 @@ func TestACommitOutlastsATombstoneThatIsUndone(t *testing.T) {
 		}
 		lost = errors.Join(lost, err)
 	}
-	testkit.OpenBug(t, "a needless #sync", lost)
+	testkit.OpenBug(t, "needless sync", lost)
 }

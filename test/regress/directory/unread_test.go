@@ -113,5 +113,5 @@ func TestAnAccountThatMovedToASilentHostIsFoundThoughItsCommitCannotBeSetAside(t
 	if !w.finds(func(_ *world, arrive func()) { arrive() }) {
 		missed = errors.New("it has no #sync before a sweep")
 	}
-	testkit.OpenBug(t, "V20", missed)
+	testkit.OpenBug(t, "move to a silent host", missed)
 }

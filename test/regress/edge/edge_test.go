@@ -172,5 +172,5 @@ func TestOthersGoOnWhileParkedCommitsAreReleased(t *testing.T) {
 	if released.Last().Seq-released[0].Seq < parked {
 		lump = errors.New("no other event came between them")
 	}
-	testkit.OpenBug(t, "H3", lump)
+	testkit.OpenBug(t, "burst of large commits", lump)
 }

@@ -221,12 +221,12 @@ func TestAnOnlyVoterRestartsBesideASilentAddress(t *testing.T) {
 	w.requireFlow(voter)
 }
 
-// S10 is open for a machine that reboots with no warning, after which nothing can prove a disk current.
+// The bug is open for a machine that reboots with no warning, after which nothing can prove a disk current.
 func TestAVoterLosesPowerWhileAnotherIsDead(t *testing.T) {
 	w, alive := oneOfThreeIsDead(t)
 	alive[1].Kill()
 	alive[1].Reboot(t)
 	w.start(alive[1])
 	alive[1].AwaitOutput(t, "waits for an answer from")
-	testkit.OpenBug(t, "S10", alive[1].Health(t.Context()))
+	testkit.OpenBug(t, "reboot beside a dead voter", alive[1].Health(t.Context()))
 }

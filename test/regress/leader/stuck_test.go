@@ -198,7 +198,7 @@ func TestALeaderWhoseLookupsFailGivesWay(t *testing.T) {
 	w.requireFlow(leader)
 }
 
-// S4 is open for five nodes that split three to two, after the two have long been without a third store, and have stored an event alone.
+// The bug is open for five nodes that split three to two, after the two have long been without a third store, and have stored an event alone.
 func TestTheLargerSideOfASplitGoesOn(t *testing.T) {
 	const writer = "ingest,store,sequencer"
 	w := newWorld(t, []string{"sequencer", "store,sequencer", "sequencer", writer, writer, "ingest,store,edge"})
@@ -223,7 +223,7 @@ func TestTheLargerSideOfASplitGoesOn(t *testing.T) {
 			break
 		}
 	}
-	testkit.OpenBug(t, "S4", broken)
+	testkit.OpenBug(t, "five-node split", broken)
 	w.mend()
 	w.requireFlow(late)
 }

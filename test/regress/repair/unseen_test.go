@@ -55,7 +55,7 @@ func TestAResetWithNoEventAtTheCursorIsSeenOverOneSubscription(t *testing.T) {
 func TestAPauseInAnOldBacklogPutsNoSyncOff(t *testing.T) {
 	a := newWorld(t, "--sweep-interval", "10s").seemingLate()
 	a.write()
-	testkit.OpenBug(t, "chains/06", a.misses(1, harness.Sync))
+	testkit.OpenBug(t, "pause in an old backlog", a.misses(1, harness.Sync))
 }
 
 func TestAHostThatRefusesCursorZeroIsReadThoughItCallsNoCursorFuture(t *testing.T) {
@@ -411,7 +411,7 @@ func TestANewAccountLosesNoCommitBelowTheCursor(t *testing.T) {
 func TestAResetIsSeenThoughItsWholeOverlapIsErased(t *testing.T) {
 	t.Run("any number of subscriptions", func(t *testing.T) { newWorld(t).resetBehindAHole().require(commits(3)) })
 	t.Run("one subscription", func(t *testing.T) {
-		testkit.OpenBug(t, "an unseen new stream", newRelayWithOneSubscription(t).resetBehindAHole().misses(3, harness.Commit))
+		testkit.OpenBug(t, "unseen stream reset", newRelayWithOneSubscription(t).resetBehindAHole().misses(3, harness.Commit))
 	})
 }
 
@@ -427,7 +427,7 @@ func TestAResetIsSeenThoughItHasTheSameNoticeAtTheCursor(t *testing.T) {
 		}
 		a.post(1)
 	})
-	testkit.OpenBug(t, "an unseen new stream", a.misses(2, harness.Commit))
+	testkit.OpenBug(t, "unseen stream reset", a.misses(2, harness.Commit))
 }
 
 // fillTheOverlap has the seqs 2 to 8 sent, each in a batch of its own, so that no mark lies before the overlap.

@@ -98,7 +98,7 @@ func (w *world) connect(n *harness.Node) error {
 	return err
 }
 
-// known/09 is open after a reboot, for a relay whose bucket, which may have later redactions, does not answer.
+// The bug is open after a reboot, for a relay whose bucket, which may have later redactions, does not answer.
 func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
 	harness.NeedsSimulation(t)
 	server := fakebucket.Start(t)
@@ -110,7 +110,7 @@ func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
 	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
 	w.start(n)
 	time.Sleep(time.Minute)
-	testkit.OpenBug(t, "known/09", w.connect(n))
+	testkit.OpenBug(t, "start without the bucket", w.connect(n))
 	server.SetFault(nil)
 	w.requireGoesOn(saved)
 }

@@ -57,7 +57,7 @@ func TestASpareEdgeThatWasPausedFetchesNoBacklog(t *testing.T) {
 	})
 }
 
-// V43 is open, since a spare takes the whole feed.
+// The bug is open, since a spare takes the whole feed.
 func TestAnUnusedEdgeOnNarrowLinksIsNotDemoted(t *testing.T) {
 	var broken error
 	runSpare(t, func(s site, spare *harness.Node, narrow func(int)) {
@@ -67,10 +67,10 @@ func TestAnUnusedEdgeOnNarrowLinksIsNotDemoted(t *testing.T) {
 			broken = errors.New("it has filled its links for nobody, and is demoted")
 		}
 	})
-	testkit.OpenBug(t, "V43", broken)
+	testkit.OpenBug(t, "unused edge", broken)
 }
 
-// V42 is open: an edge is ready while it has yet to fetch what a consumer that moves to it has missed.
+// The bug is open: an edge is ready while it has yet to fetch what a consumer that moves to it has missed.
 func TestAnEdgeThatHasJustStartedServesAConsumerThatMovesAsAWarmOneDoes(t *testing.T) {
 	const prompt = 700 * time.Millisecond // what a failover leaves of the 2 s
 	var broken error
@@ -91,5 +91,5 @@ func TestAnEdgeThatHasJustStartedServesAConsumerThatMovesAsAWarmOneDoes(t *testi
 			broken = fmt.Errorf("it took %v", cold)
 		}
 	})
-	testkit.OpenBug(t, "V42", broken)
+	testkit.OpenBug(t, "cold edge", broken)
 }

@@ -185,7 +185,7 @@ func TestSurvivorsSendConsumersOnlyToThoseThatAreQuicker(t *testing.T) {
 	})
 }
 
-// V65 is open for consumers that try every edge of a zone without power, since each costs them a timeout.
+// The bug is open for consumers that try every edge of a zone without power, since each costs them a timeout.
 func TestConsumersThatTryEveryEdgeOfALostZoneAreOnTime(t *testing.T) {
 	result := load.Run(t, `
 network: {hosts: 30, accounts: 300}
@@ -208,5 +208,5 @@ expect: {worst_p99: 20s, p99: 20s}
 	if worst := time.Duration(result.All.WorstP99); worst > 2*time.Second {
 		broken = fmt.Errorf("the p99 is %v", worst)
 	}
-	testkit.OpenBug(t, "V65", broken)
+	testkit.OpenBug(t, "retries in a dead zone", broken)
 }

@@ -70,7 +70,7 @@ func TestAnOnlyVoterStartsBesideAnUnusedAddress(t *testing.T) {
 		require.Equal(t, "an answer from addr3", b.Status().Waiting)
 		broken = errors.New("it waits for an address that no node has")
 	}
-	testkit.OpenBug(t, "K31", broken)
+	testkit.OpenBug(t, "silent join address", broken)
 }
 
 // G11. Two that forget could recover from each other, a third and the earlier process.

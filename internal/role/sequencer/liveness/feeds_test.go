@@ -181,14 +181,14 @@ func TestACrowdLeavesAStarvedEdgeInTime(t *testing.T) {
 	require.NoError(t, c.keepsConsumers(2))
 }
 
-// V44 is open, since a stranger can make consumers late.
+// The bug is open, since a stranger can make consumers late.
 func TestAnEdgeThatIsLateOnlyForItsConsumersGivesThemUp(t *testing.T) {
 	c := newCourt(9, 1)
 	c.report = func(id model.NodeID, contact *Contact) {
 		contact.Vitals.Audience = control.Audience{Consumers: 30, Reading: 30, Behind: ms, Delay: 20 * time.Second * time.Duration(id/9)}
 	}
 	c.run(time.Minute)
-	testkit.OpenBug(t, "V44", c.keepsConsumers(9))
+	testkit.OpenBug(t, "starved edge", c.keepsConsumers(9))
 }
 
 // The leader judges itself, in the moments in which it runs.

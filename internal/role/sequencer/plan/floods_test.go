@@ -34,7 +34,7 @@ func TestManySmallFloodsLeaveTheOthersTheirRoom(t *testing.T) {
 	if least := slices.Min(written[:honestHosts]); least < 0.99 {
 		starved = fmt.Errorf("an honest host could write %.2f of its events", least)
 	}
-	testkit.OpenBug(t, "H2", starved)
+	testkit.OpenBug(t, "many small floods", starved)
 }
 
 // In a first window the whole domain waits at times, for the room that is promised to others.

@@ -370,5 +370,5 @@ func TestAStrangerWhoCopiesAWebAccountsRevCausesNoSync(t *testing.T) {
 	r.named(r.get(site), minute(1))
 	feed := r.feed()
 	require.Len(t, feed, 1)
-	testkit.OpenBug(t, "H4", unless(slices.Contains(feed, label(first)), feed))
+	testkit.OpenBug(t, "copied rev", unless(slices.Contains(feed, label(first)), feed))
 }

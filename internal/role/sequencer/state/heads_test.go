@@ -325,7 +325,7 @@ func TestAStrayStaysOutThoughNothingRecordsTheAbsence(t *testing.T) {
 				r.conclude(model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: stray.Head.Rev}})
 			}
 			if feed := r.feed(); c.open {
-				testkit.OpenBug(t, "an unrecorded absence", unless(len(feed) == 1, feed))
+				testkit.OpenBug(t, "unrecorded move", unless(len(feed) == 1, feed))
 			} else {
 				require.Equal(t, []string{label(valid)}, feed)
 			}

@@ -47,5 +47,5 @@ func TestNoMoreAccountsWriteThanAHostsLimitAllows(t *testing.T) {
 	r.limit(control.LimitDomain, "", 1)
 	r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: 1, Commit: head(1).Commit}}}}})
 	r.submit(r.commit(bob, 0, 1), r.commit(alice, 1, 2))
-	testkit.OpenBug(t, "account limits", unless(r.get(alice).Head.Rev == 0 || r.get(bob).Head.Rev == 0, r.feed()))
+	testkit.OpenBug(t, "doubled account limit", unless(r.get(alice).Head.Rev == 0 || r.get(bob).Head.Rev == 0, r.feed()))
 }

@@ -59,7 +59,7 @@ func TestNoSyncStandsInForACommitThatCouldHaveGoneOut(t *testing.T) {
 			r.tickFor(time.Minute)
 			feed := r.feed()
 			require.GreaterOrEqual(t, r.get(alice).Head.Rev, valid.Head.Rev)
-			testkit.OpenBug(t, "a needless #sync", unless(slices.Contains(feed, label(valid)), feed))
+			testkit.OpenBug(t, "needless sync", unless(slices.Contains(feed, label(valid)), feed))
 		})
 	}
 }
@@ -71,5 +71,5 @@ func TestCommitsBehindAGapAndADeadBranchGoOutBeforeADeletion(t *testing.T) {
 	r.stream(r.status(alice, "deleted"))
 	feed := r.feed()
 	require.Contains(t, feed, `alice status "deleted"`)
-	testkit.OpenBug(t, "behind a dead branch", unless(slices.Contains(feed, "alice 12>14"), feed))
+	testkit.OpenBug(t, "deletion after a rollback", unless(slices.Contains(feed, "alice 12>14"), feed))
 }

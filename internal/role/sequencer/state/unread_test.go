@@ -117,7 +117,7 @@ func TestOnlyASmallHostIsReadAgainHoweverFarBackThatIs(t *testing.T) {
 		if resynced(t, 1000).get(alice).Head.Rev != 1 {
 			passedOver = errors.New("a #sync has passed over the commit")
 		}
-		testkit.OpenBug(t, "chains/12", passedOver)
+		testkit.OpenBug(t, "late confirmation", passedOver)
 	})
 }
 

@@ -1,0 +1,38 @@
+# Bugs
+
+Each note says how a bug showed, its cause, the fix and what that cost. A note is named by the bug's id. In an id such as `t-core/10`, the first part names the model-run check that found it, and `f-` marks a check of fixes.
+
+The README's [known issues](../../README.md#known-issues) have plain names. The journal, and comments in older tests, use these ids for them:
+
+| Name in the README | Id in the journal | Read |
+|---|---|---|
+| unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
+| late confirmation | chains/12 | [note](bug-chains-12-set-aside-commits-are-lost.md) |
+| needless sync | a needless #sync | [eighth-release-seeds](../eighth-release-seeds.md) |
+| deletion after a rollback | behind a dead branch | [note](bug-a-break-after-a-move.md) |
+| backfill across a restore | a resumed backfill | [note](bug-a-resumed-backfill-after-a-restore.md) |
+| unrecorded move | an unrecorded absence, AC5 | [note](bug-AC5-absence-with-no-record.md), [only-heads-count](../only-heads-count.md) |
+| reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |
+| five-node split | S4 | [note](bug-S4-partial-faults.md) |
+| silent join address | K31 | [a-restart-is-a-pause](../a-restart-is-a-pause.md) |
+| start without the bucket | known/09 | [note](bug-known-09-no-replay-before-the-time.md) |
+| move to a silent host | V20 | [note](bug-V20-moved-accounts-off-the-feed.md) |
+| no room to import again | no room for a new import | [kept-records-budget](../kept-records-budget.md) |
+| erasure behind backups | an erasure behind backups | [eighth-release-checks-of-storage](../eighth-release-checks-of-storage.md) |
+| busy export | V34 | [pacing-large-exports](../pacing-large-exports.md) |
+| pause in an old backlog | chains/06 | [note](bug-chains-06-pause-in-a-backlog.md) |
+| records from 0.6 | a tree with no root | [note](bug-backfill-03-deleted-while-owed.md) |
+| burst of large commits | H3 | [note](bug-H3-strangers-delay-everyone.md) |
+| many small floods | H2 | [note](bug-H2-lasting-flood.md) |
+| flood that changes | V37 | [limits-on-strangers](../limits-on-strangers.md) |
+| dropped backlog returns | a dropped backlog | [eighth-release-checks-of-accounts](../eighth-release-checks-of-accounts.md#seen-and-left) |
+| doubled account limit | account limits, t-ops/01 | [note](bug-t-ops-01-silent-accounts-fill-the-limit.md) |
+| slow requests | feeds/04 | [note](bug-feeds-04-one-client-keeps-out-long-filters.md) |
+| copied rev | H4 | [note](bug-H4-escapes-from-limits.md) |
+| many attacks at once | E1 | [note](bug-E1-inputs-that-swell.md) |
+| starved edge, cold edge, unused edge | V44, V42, V43 | [note](bug-V40-work-moves-where-there-is-no-room.md) |
+| retries in a dead zone | V65 | [note](bug-C3-crowded-store.md) |
+| leftover snapshot | V49 | [fault-tests](../fault-tests.md) |
+| Seen, and not explained | V50, V52, V54, V55 to V58 | [proved-time](../proved-time.md), [kept-records-review](../kept-records-review.md), [release-figures](../release-figures.md), [starved-machines](../starved-machines.md), [flaky-tests](../flaky-tests.md), [note](bug-web-commits-after-a-reset.md) |
+
+V38, V39, V45, V46 and K73 are [missed goals](../../docs/performance.md#missed-goals): too few cores after a loss, 20,000 commits/s, faults that overlap, a drain under a crowd, and laggards.
