@@ -46,8 +46,20 @@ These were found by repeating compiled tests on a machine whose load was two to 
 | `TestADamagedFileCostsOnlyTime` | 7 of 29; always with `GOGC=off` | The test's pages stayed in memory until a collection, so nothing read the damage | The test collects |
 | Any test of the dashboard | Once | The harness gave out port 10080, which browsers refuse | Ports begin at 10100 |
 
+## A flood that got its share twice
+`TestAFloodGetsItsShareAndRedactionFreesAFullDisk`, with three real nodes, failed twice while another job took the cores, with 3.6 and 5.0 MB stored for a limit of 3. Pauses of up to 0.3 s never caused it on virtual time (80 seeds). A pause of the host's reader for 1.2 s, within 1.5 s of the flood, did in 15 of 30 seeds. Wrong guesses were a rebalancing just after the start (0 of 100) and hurried rewriting, which only follows.
+
+A reader reported a host's use of the disk once a second, and the leader stored the reports once a second. The cursor had long been committed by then, so the next reader went on from it with the share unspent.
+
+| Option | Outcome |
+|---|---|
+| The state adds up the sizes of claims | Not built. Old bytes must decay, by lifetimes that only the leader knows, and the sizes are whole KiB |
+| The leader adds them up in memory | Not built. A stalled reader is often the leader |
+| **A batch carries its reader's estimate**, itself included, whenever that has grown by a 16th and 256 KiB | Chosen. The charge and the cursor change in one entry. 0 of 80 seeds failed, half of them with syncs of 20 ms |
+
+`TestAFloodGetsNoSecondShareWhenItsReaderStalls` failed 10 of 10 seeds without it, and none of 30 with it. Frames that a reader has stored, and that come too late for a seq, are charged to nobody. The flight bounds them, and rewriting drops them. The reports stay, since a cluster at version 7 has only those.
+
 ## Left as they are
-- **`TestAFloodGetsItsShareAndRedactionFreesAFullDisk`**, with three real nodes, failed twice while another job took the cores, with 3.6 and 5.0 MB stored for a limit of 3. Pauses of up to 0.3 s never caused it on virtual time (80 seeds). One pause of up to 1.2 s during the flood failed 22 of 100 seeds, each with a pause of 0.48 s or more, and gave those same sizes. The host then seems to move before the leader has recorded its use of the disk, so its next reader grants the share again. Wrong guesses were a rebalancing just after the start (0 of 100) and hurried rewriting, which only follows. A fix would have the batches carry the charge.
 - **`faults/zones`** once had a worst 10 s of 2.46 s for a limit of 2, and `faults/failover` 1.88 s in the same seconds, while several whole builds used the disk. Their other runs had 1.0 to 1.4 s, of which the paced fence is 0.85.
 - `TestAnEmptyEdgeHasWhatACrowdThatComesOverHasMissed` failed once at the lowest priority, and in none of 180 runs after. A spare feed that is a second behind starts again, which would explain it.
 - `TestRecordsFollowEachSync` saw one `#sync` too many once, with real processes. Its leader had been held up for 1.9 s and was demoted in the middle of an entry, and a new reader sends an entry again.

@@ -2,13 +2,16 @@ package blackbox
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
@@ -60,4 +63,33 @@ func TestAFloodGetsItsShareAndRedactionFreesAFullDisk(t *testing.T) {
 		require.Len(t, after.Of(culprit.DID, harness.Account), len(before.Of(culprit.DID))+1)
 		require.Empty(t, after.Of(culprit.DID, harness.Commit))
 	})
+}
+
+func TestAFloodGetsNoSecondShareWhenItsReaderStalls(t *testing.T) {
+	harness.NeedsSimulation(t)
+	t.Parallel()
+	const disk = 10_000_000
+	w := newWorld(t)
+	nodes := w.startRelayWith(3, fmt.Sprint("DRIFTWOOD_MAX_DISK=", disk))
+	w.flow(nodes...)
+	culprit := w.authors[0]
+	w.authors = w.authors[1:]
+	reader := readerOf(t, culprit.host, nodes)
+	other := model.Without(nodes, reader)[0]
+	feed := harness.Subscribe(t, other.URL, 0)
+	culprit.flood(t, disk/200_000)
+	feed.Await(t, "most of the share", func(h harness.History) bool { return len(h.Of(culprit.DID)) > disk/5/200_000 })
+	resume := reader.Pause()
+	time.Sleep(2 * time.Second)
+	resume()
+	time.Sleep(5 * time.Second)
+	require.NotSame(t, reader, readerOf(t, culprit.host, nodes))
+	w.flow(nodes...)
+	require.InDelta(t, disk/5, awaitWindow(t, other, func(wire.Cluster) bool { return true }).Nodes[0].Stored, disk/10)
+}
+
+func readerOf(t *testing.T, host *harness.Host, nodes []*harness.Node) *harness.Node {
+	var found []wire.Host
+	require.NoError(t, json.Unmarshal([]byte(nodes[0].Do(t, "hosts", "list", "--search", host.Name, "--json")), &found))
+	return nodes[slices.IndexFunc(nodes, func(n *harness.Node) bool { return n.ClusterAddr == found[0].Node })]
 }

@@ -58,6 +58,17 @@ type Batch struct {
 	Piece Piece `cbor:",omitzero"`
 	// Sizes has the KiB of each claim's event, rounded up. It needs Version6.
 	Sizes []uint16 `cbor:",omitempty"`
+	// Charges has the hosts whose use of the disk has grown much, this batch included. It needs Version8.
+	Charges []HostCharge `cbor:",omitempty"`
+}
+
+// HostCharge is a host's DiskUse by its reader's estimate. It is committed with the cursor, so that no later reader
+// goes on from there with the host's share unspent.
+type HostCharge struct {
+	_             struct{} `cbor:",toarray"`
+	Host          HostID
+	Assignment    uint32
+	Bytes, Recent int64
 }
 
 // HostProgress moves a host's cursor, after the claims of the same batch.

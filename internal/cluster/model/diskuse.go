@@ -41,6 +41,12 @@ func decay(bytes int64, age, lifetime time.Duration) int64 {
 // DiffersMuch reports whether a change between two estimates is worth passing on.
 func DiffersMuch(a, b int64) bool { return max(a, b)-min(a, b) > max(a/16, 256<<10) }
 
+// Outgrows reports whether an estimate is worth recording in the place of another, for the same moment.
+func (u DiskUse) Outgrows(recorded DiskUse) bool {
+	grew := func(from, to int64) bool { return to > from && DiffersMuch(from, to) }
+	return grew(recorded.Bytes, u.Bytes) || grew(recorded.Recent, u.Recent)
+}
+
 // DiskShare is how much of the stores' room each host may take. It always applies, so that
 // a flood is stopped where it is read, with no word from the leader.
 type DiskShare struct {

@@ -40,7 +40,7 @@ type host struct {
 func newHost(s *pipeline, assigned *model.Host, from *past, stop context.CancelFunc) *host {
 	h := &host{
 		pipeline: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, at: assigned,
-		lane: flow.NewLane(from.use), crawled: make(chan struct{}, 1),
+		lane: flow.NewLane(from.use, assigned.DiskUse), crawled: make(chan struct{}, 1),
 	}
 	h.holder = s.holding.NewHolder(func() {
 		h.completing.abandon() // first, so that it reaches no commit of the next reading

@@ -20,6 +20,7 @@ var errNotRead = errors.New("this node no longer reads the host")
 
 // piece is one that waits for its turn, or for its receipt.
 type piece struct {
+	host   *host
 	cut    func() (*model.Piece, model.Payload)
 	judged chan model.Debtor
 }
@@ -47,7 +48,7 @@ func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*m
 		})
 		return claim, payload
 	}
-	p := &piece{charged, make(chan model.Debtor, 1)}
+	p := &piece{h, charged, make(chan model.Debtor, 1)}
 	select {
 	case h.pipeline.loop.pieces <- p:
 		<-wasCut
@@ -80,7 +81,8 @@ func (s *submitter) next(ctx context.Context) (*submission, error) {
 			return s.pack(batch), nil
 		case p := <-s.loop.pieces:
 			if claim, payload := p.cut(); claim != nil {
-				return &submission{batch: new(triage.Batch), payload: payload, message: model.Batch{Node: s.config.Self, Piece: *claim}, judged: p.judged}, nil
+				message := model.Batch{Node: s.config.Self, Piece: *claim, Charges: s.charges(nil, p.host)}
+				return &submission{batch: new(triage.Batch), payload: payload, message: message, judged: p.judged}, nil
 			}
 			p.judged <- model.Debtor{}
 		case <-ctx.Done():

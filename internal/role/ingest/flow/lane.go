@@ -52,7 +52,9 @@ type Lane struct {
 	interval time.Duration // between events, if the operator set a rate
 	paused   bool
 	disk     model.DiskUse
-	pending  int // bytes that may yet reach the disk
+	recorded model.DiskUse // what the sequencer has of that, or will have
+	pending  int           // bytes that may yet reach the disk
+	packed   int64         // those of them that are in a batch
 
 	throttle model.Throttle // the last cause
 	waiting  time.Time      // since when, if it waits now
@@ -82,7 +84,7 @@ func (l *Lane) forbidden(p *Pressure, now time.Time, clock time.Duration) model.
 
 func (l *Lane) diskUse(p *Pressure, now time.Time) model.DiskUse {
 	if now.Sub(l.disk.At) >= decayInterval {
-		l.disk = l.disk.Later(now, p.lifetimes())
+		l.disk, l.recorded = l.disk.Later(now, p.lifetimes()), l.recorded.Later(now, p.lifetimes())
 	}
 	return l.disk
 }
@@ -158,8 +160,8 @@ func (l *Lane) pop(weight float64, now time.Time, clock time.Duration) *triage.I
 	return it
 }
 
-// NewLane returns the lane of a host that has used so much of the disk.
-func NewLane(use model.DiskUse) Lane { return Lane{disk: use} }
+// NewLane returns the lane of a host that has used so much of the disk, of which the sequencer has recorded at least so much.
+func NewLane(use, recorded model.DiskUse) Lane { return Lane{disk: use, recorded: recorded} }
 
 // Configure takes the host's size, and the operator's limit.
 func (l *Lane) Configure(host model.Host) {

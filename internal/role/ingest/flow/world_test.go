@@ -90,7 +90,7 @@ func seeded(t *testing.T, test func(w *world, healthy []*host)) {
 
 func (w *world) add(count int, rate float64, size int) (added []*host) {
 	for range count {
-		h := &host{Lane: NewLane(model.DiskUse{}), rate: rate, size: size, next: w.now}
+		h := &host{Lane: NewLane(model.DiskUse{}, model.DiskUse{}), rate: rate, size: size, next: w.now}
 		w.write(h)
 		w.hosts[&h.source], w.order, added = h, append(w.order, h), append(added, h)
 	}

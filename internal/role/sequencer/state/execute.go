@@ -142,6 +142,7 @@ func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 	isNext, err := m.members.TakeBatch(b)
 	if r.Receipt.Number, r.Err = b.Number, err; isNext {
 		m.debts.NoteIncomplete(b)
+		m.hosts.NoteCharges(b)
 		r.Receipt.Refused = m.rules.Judge(m.hosts.VoidDropped(b))
 		m.hosts.ReachDrops(b.Claims)
 		m.aside.Note(b, r.Receipt.Refused)

@@ -76,7 +76,7 @@ func (m *Machine) NoteLags(lags []HostLag) {
 func (m *Machine) Note(stored []HostStored, refused []HostRefused) {
 	for _, s := range stored {
 		if h := m.ByID(s.Host); h != nil {
-			h.DiskUse, m.dirty.settings[h] = &model.DiskUse{Bytes: s.Bytes, Recent: s.Recent, At: m.At.UTC()}, true
+			m.setDiskUse(h, s.Bytes, s.Recent)
 		}
 	}
 	for _, r := range refused {
@@ -84,6 +84,19 @@ func (m *Machine) Note(stored []HostStored, refused []HostRefused) {
 			h.Refused, m.dirty.settings[h] = new(r.Refusal), true
 		}
 	}
+}
+
+// NoteCharges stores what a batch says of the disk that its hosts have used.
+func (m *Machine) NoteCharges(b *model.Batch) {
+	for _, c := range b.Charges {
+		if h := m.Assigned(b.Node, c.Host, c.Assignment); h != nil {
+			m.setDiskUse(h, c.Bytes, c.Recent)
+		}
+	}
+}
+
+func (m *Machine) setDiskUse(h *Row, bytes, recent int64) {
+	h.DiskUse, m.dirty.settings[h] = &model.DiskUse{Bytes: bytes, Recent: recent, At: m.At.UTC()}, true
 }
 
 // Expire forgets a host, unless it is in use.
