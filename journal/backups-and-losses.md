@@ -62,7 +62,7 @@ Delete the `sequencer/` of a lost node that turns up, [before it starts](../docs
 
 - An account that was being repaired at the moment of the backup can stand still for two minutes, and get a `#sync` in place of the commits that waited.
 - Later takedowns, bans and redactions are applied again, from the copies in the stores' folders and in the bucket. Those of a store that is down apply once it returns. Later limits are undone.
-- Earlier events replay if a store or the bucket still has them, in whatever file. Any that are gone [wait for `skip-lost`](../docs/history.md#lost-events).
+- Earlier events replay if a store or the bucket still has them, in whatever file. Any that are gone [wait for `skip-lost`](../docs/storage.md#lost-events).
 
 After a restore, the stores or the bucket hold files that the state does not know. `cluster status` shows them as `Unknown`. They are kept for one retention, so that you can still restore a newer backup.
 

@@ -24,7 +24,7 @@ On one machine of 32 cores, with the nodes pinned:
 | [10,000 narrow consumers](healthy-tail.md) on an edge of 4 cores | Worst p99 of the worst class | 92, 70, 147 ms |
 | [They all return](parked-consumers.md) after 20 s | Until all are live | 8.5, 9.6 s |
 | [A replay of 72 hours](small-pages.md), thinned to fit, from a store or a bucket | One rare collection; 100 accounts | 7 or 16 s; 1 or 5 s |
-| [Forty laggards](cold-edges.md) | What they add to the live p99 | Up to 70 ms |
+| [Forty laggards](parked-consumers.md#the-goals), up to 45 s behind | What they add to the live p99 | 4, 8 and 11 ms |
 
 One consumer's replay under TLS from an edge's files, in one run of `go test ./internal/role/edge -run '^$' -bench FromFiles -benchtime 300000x`, took 6.6 µs of CPU an event for the deflated whole feed, 1.5 for records, 0.63 for deflated records and 0.69 with zstd.
 

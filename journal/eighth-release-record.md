@@ -33,7 +33,7 @@ The app ended with 1 of 5 records at 08a51607 and at ee316e5b. With no takedown,
 | P5 | An expired cursor or a slow consumer gets an explicit end, and nothing is skipped | The same |
 | Head | Every account ends at its host's head and status | [Promises](../docs/promises.md#completeness) |
 | All | Every valid commit goes out, but for the listed causes. A sound account gets no `#sync` | The same |
-| Rulings | A takedown outlives a restore, and nothing goes out while it stands. A replay has no redacted event | [Promises](../docs/promises.md), [recovery](../docs/recovery.md#after-going-back) |
+| Rulings | A takedown outlives a restore, and nothing goes out while it stands. A replay has no redacted event | [Promises](../docs/promises.md), [recovery](../docs/backups.md#after-a-restore) |
 | JSON | Both JSON feeds have the same events. A filter gives exactly its part. Version 2 gives a true copy | [Consuming](../docs/consuming.md) |
 | Backfill | A backfill and then the feed give every record, and no dead one. It resumes at any line. A plan is as new as the feed. What the budget leaves out counts in `lacking`, and comes later | The same |
 | Recovery | A restart, pause, cut, power cut, or old or empty disk needs no operator. Nodes upgrade one at a time | [Recovery](../docs/recovery.md) |
@@ -103,7 +103,7 @@ Where a flag came many times, only a few were read.
 | m1, m2, d2, r1, r3, r4, u2, x1 | A copy or backfill was wrong for a time | The time spanned a restore or restarts, or the plan had `lacking`. In d2 an account's 1,500 records took 23 s to follow their `sync` |
 | m1, m2, d3, r1 | A list cursor missed a return | Probably a `#sync` hid a record, so the account had never left. In m1 its records were still owed |
 | r1, r4 | A wrong copy | The same account in both. In r1 it was taken down, unannounced, 5 s after the start, and never had an event |
-| r3 | 14 commits of a lifted takedown went out after a restore | This release [allows that](../docs/recovery.md#after-going-back) |
+| r3 | 14 commits of a lifted takedown went out after a restore | This release [allows that](../docs/backups.md#after-a-restore) |
 | s1 | Two slow readers got no error message | They got close 1001 with a reason. Seven got `ConsumerTooSlow`, and none skipped an event |
 | u1, u3 | A stale plan | That node ran ee316e5b at the time |
 | u1 | A node died | The rig's shell sent SIGHUP to a paused node |

@@ -85,7 +85,7 @@ With four rules taken out at once, their four tests failed: the debt of a late a
 - It also counts the `records` that the archive's format cannot hold, such as those with a key of over 255 bytes.
 - A download of over an hour may lack records that were updated meanwhile, until you go on live.
 
-`--keep-records all`, or a list such as `com.example.note,app.bsky.graph.*`, makes the relay serve [backfills](../docs/consuming.md#backfill). It fetches and verifies each repository once, two at a time from each host, and then follows its own log. With a list it skips the accounts for which `describeRepo` shows no such collection. `/xrpc/_backfill` shows the progress, which a restart keeps.
+`--keep-records all`, or a list such as `com.example.note,app.bsky.graph.*`, makes the relay serve [backfills](../docs/records.md#backfill). It fetches and verifies each repository once, two at a time from each host, and then follows its own log. With a list it skips the accounts for which `describeRepo` shows no such collection. `/xrpc/_backfill` shows the progress, which a restart keeps.
 
 - The cluster keeps what any node asks for, and a node without the flag changes nothing. To stop, give `none`. Widening a collection to a prefix, or to `all`, imports it again.
 - The files lie on the stores, with the window's copies, zones, daily check and redaction, and never in the bucket. Allow 110 bytes a record for each copy.

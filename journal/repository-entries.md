@@ -104,7 +104,7 @@ As many hosts with long entries that do move, or that wait for their allowance o
 - Filters and shards apply as to any message. With `kinds`, take both `sync` and `commit`; `RecordsOwed` counts as `sync`.
 - The pace is 300 MB a second divided among the consumers of records, at most 8, and less while they are late. Nodes that send share it equally, as do each one's hosts. A host's records also wait while it has used half its [share of the disk](../docs/abuse.md).
 - A repository may have 32 GiB, and needs that much free disk on the node that reads its host.
-- Do not ignore an `#info` named `OutdatedCursor`. A relay that has [gone back](../docs/recovery.md#after-going-back) does not know what it sent you since, so fetch again the accounts that you last heard of.
+- Do not ignore an `#info` named `OutdatedCursor`. A relay that has [gone back](../docs/backups.md#after-a-restore) does not know what it sent you since, so fetch again the accounts that you last heard of.
 - A `#sync` from before the cluster's upgrade to version 6 replays as `RecordsOwed`, and no records follow. Fetch that account yourself.
 
 ## With 300 consumers

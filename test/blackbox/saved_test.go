@@ -25,7 +25,7 @@ func saveBackup(t *testing.T, n *harness.Node) string {
 	return file
 }
 
-// restoreSteps follows "Restoring a cluster" in docs/recovery.md, with a backup or without.
+// restoreSteps follows "Restoring" in docs/backups.md, with a backup or without.
 func restoreSteps(t *testing.T, nodes []*harness.Node, backup ...string) {
 	for i, n := range nodes {
 		n.Kill()

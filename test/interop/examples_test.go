@@ -19,11 +19,7 @@ import (
 	"driftwood.example/driftwood/test/harness"
 )
 
-// example saves the first program under a heading of the consumers' page, and returns its path.
-func example(t *testing.T, heading, fileName string, replacements ...string) string {
-	return exampleIn(t, "consuming.md", heading, fileName, replacements...)
-}
-
+// exampleIn saves the first program under a heading of one of the manual's pages, and returns its path.
 func exampleIn(t *testing.T, pageName, heading, fileName string, replacements ...string) string {
 	page, err := os.ReadFile("../../docs/" + pageName)
 	require.NoError(t, err)
@@ -50,7 +46,7 @@ func TestTheShortExampleResumesAfterARestart(t *testing.T) {
 	relay := harness.StartRelay(t, directory.URL, 1)[0]
 	require.NoError(t, relay.RequestCrawl(t.Context(), host.Name))
 
-	posts := startNode(t, example(t, "New posts", "posts.mjs", "127.0.0.1:2470", relay.Listen))
+	posts := startNode(t, exampleIn(t, "consuming.md", "New posts", "posts.mjs", "127.0.0.1:2470", relay.Listen))
 	awaitConsumers(t, relay, "records")
 
 	var texts string
@@ -109,7 +105,7 @@ func TestTheBackfillExampleKeepsATrueCopyOfManyAccounts(t *testing.T) {
 		awaitRelayed(quiet[i], quiet[i].post("only"))
 	}
 	front := startBalancer(t, relay)
-	copier := startNode(t, example(t, "Copying from the hosts", "copy.mjs",
+	copier := startNode(t, exampleIn(t, "records.md", "Copying from the hosts", "copy.mjs",
 		"127.0.0.1:2470", strings.TrimPrefix(front.URL, "http://"), "app.bsky.feed.post", "test.driftwood.note", "limit=1000", "limit=5"))
 	awaitCopyOf := func(s *session, keys ...string) {
 		t.Helper()
