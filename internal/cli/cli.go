@@ -75,8 +75,8 @@ func Run(ctx context.Context, version Version, args []string, hangUps HangUps) {
 	command.FatalIfErrorf(command.Run())
 }
 
-// strayVariables names those that look like settings, and that no command reads.
-func strayVariables(app *kong.Application, environment []string) (strays []string) {
+// unknownVariables names those that look like settings, and that no command reads.
+func unknownVariables(app *kong.Application, environment []string) (unknown []string) {
 	known := []string{"DRIFTWOOD_ADMIN_PASSWORD", "DRIFTWOOD_OLD_ADMIN_PASSWORD", "DRIFTWOOD_CLUSTER_SECRET", "DRIFTWOOD_PREVIOUS_CLUSTER_SECRET", "DRIFTWOOD_KEY"}
 	for _, command := range app.Leaves(false) {
 		for _, flag := range slices.Concat(command.AllFlags(false)...) {
@@ -85,8 +85,8 @@ func strayVariables(app *kong.Application, environment []string) (strays []strin
 	}
 	for _, assignment := range environment {
 		if name, _, _ := strings.Cut(assignment, "="); strings.HasPrefix(name, "DRIFTWOOD_") && !slices.Contains(known, name) {
-			strays = append(strays, name)
+			unknown = append(unknown, name)
 		}
 	}
-	return strays
+	return unknown
 }

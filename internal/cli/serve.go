@@ -52,7 +52,7 @@ func (c *serveCommand) Run(ctx context.Context, app *kong.Context, version Versi
 	if err != nil {
 		return err
 	}
-	for _, name := range strayVariables(app.Model, os.Environ()) {
+	for _, name := range unknownVariables(app.Model, os.Environ()) {
 		config.Log.Warn("a variable is ignored, since no flag has its name: check its spelling", "variable", name)
 	}
 	if err := tuneRuntime(c.Memory, c.EdgeCache); err != nil {

@@ -30,7 +30,7 @@ func (a *api) explain(c *web.Call) any {
 	if e.Host != nil {
 		e.Accounts = *web.Ask(c, control.Hosted, control.AccountsOfHost{Host: e.Host.ID, Limit: control.MaxPage})
 		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID})
-		e.Strays = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID, Strays: true})
+		e.Foreign = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID, Foreign: true})
 	} else if did, problem := a.accountOfHandle(c, e.HostName); problem == nil {
 		return a.explainAccount(c, did)
 	}
@@ -88,7 +88,7 @@ func (a *api) explainAccount(c *web.Call, did string) any {
 	if c.OK() {
 		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{DID: account.DID})
 	}
-	e.Doubts.Add(*web.Ask(c, control.UnreadStrays, account.DID))
+	e.Doubts.Add(*web.Ask(c, control.UnreadForeign, account.DID))
 	if answer := explain.Account(account, e); !answer.Flowing || !c.OK() {
 		return answer
 	}

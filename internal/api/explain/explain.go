@@ -24,8 +24,8 @@ type Evidence struct {
 	Accounts []model.Account
 	// Doubts are those that ingest has now of the account in question, or else of the host's accounts.
 	Doubts control.Doubts
-	// Strays are the host's commits of other hosts' accounts.
-	Strays control.Doubts
+	// Foreign counts the host's commits of other hosts' accounts.
+	Foreign control.Doubts
 	// Redacted is when the account was last redacted, if ever. It is only looked up for one that is taken down.
 	Redacted time.Time
 	// Debt is the account's.

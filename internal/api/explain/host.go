@@ -43,7 +43,7 @@ func Host(e Evidence) wire.Explanation {
 			v.grade, v.next = stopped, "They wait for half a minute in case the directory is behind, and are then refused."
 		}
 	}
-	if s := e.Strays; s.Accounts > 0 {
+	if s := e.Foreign; s.Accounts > 0 {
 		v.state += fmt.Sprintf(" It has sent commits of %s accounts for which the directory names another host, such as %s, and those are not relayed.", humanize.Comma(s.Accounts), s.Newest.DID)
 		if v.grade == flowing && e.Host.Accounts == 0 {
 			v.grade, v.next = stopped, "No account that the relay knows names it. A host's events count only under the name that its accounts' DID documents give."

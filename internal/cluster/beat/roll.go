@@ -25,8 +25,8 @@ type Roll struct {
 
 	promised map[model.NodeID]promise
 	// These are when the entry had a batch, when it had those of most nodes, and when it had one of a node that keeps no beat.
-	first, most, stray time.Time
-	last               time.Time // when the one before it was proposed
+	first, most, unpromised time.Time
+	last                    time.Time // when the one before it was proposed
 }
 
 type promise struct {
@@ -35,7 +35,7 @@ type promise struct {
 	expected, fresh bool
 	// An empty batch waits for no store, so it says nothing of when the others are due.
 	empty bool
-	// overtaken is set if its batch was about due when a stray one could wait no longer. It then has the same hurry.
+	// overtaken is set if its batch was about due when an unpromised one could wait no longer. It then has the same hurry.
 	overtaken bool
 }
 
@@ -50,7 +50,7 @@ func (r *Roll) Add(node model.NodeID, steady, empty bool, now time.Time) {
 	}
 	last, known := r.promised[node]
 	if !known || last.overtaken {
-		r.stray = cmp.Or(r.stray, now)
+		r.unpromised = cmp.Or(r.unpromised, now)
 	}
 	if r.promised[node] = (promise{made: now, expected: last.expected, fresh: true, empty: empty}); !steady {
 		delete(r.promised, node)
@@ -84,7 +84,7 @@ func (r *Roll) Due() time.Time {
 			due = due.Add(r.scaled(grace))
 		}
 	}
-	if latest := r.strayDue(); !r.stray.IsZero() && latest.Before(due) {
+	if latest := r.unpromisedDue(); !r.unpromised.IsZero() && latest.Before(due) {
 		due = latest
 	}
 	if earliest := r.last.Add(leastGap); due.Before(earliest) {
@@ -93,14 +93,14 @@ func (r *Roll) Due() time.Time {
 	return due
 }
 
-// strayDue lets a batch that was not promised wait only for a beat that is about to come.
-func (r *Roll) strayDue() time.Time {
+// unpromisedDue lets a batch that was not promised wait only for a beat that is about to come.
+func (r *Roll) unpromisedDue() time.Time {
 	for _, p := range r.promised {
-		if p.expected && !p.fresh && r.stray.Sub(p.made) > r.scaled(Interval/2) {
-			return r.stray.Add(r.scaled(grace))
+		if p.expected && !p.fresh && r.unpromised.Sub(p.made) > r.scaled(Interval/2) {
+			return r.unpromised.Add(r.scaled(grace))
 		}
 	}
-	return r.stray
+	return r.unpromised
 }
 
 func (r *Roll) awaitsAny() bool {
@@ -115,7 +115,7 @@ func (r *Roll) awaitsAny() bool {
 
 // Proposed begins the next entry.
 func (r *Roll) Proposed(now time.Time) {
-	betweenBeats := r.most.IsZero() && !r.stray.IsZero()
+	betweenBeats := r.most.IsZero() && !r.unpromised.IsZero()
 	for node, p := range r.promised {
 		spared := p.expected && betweenBeats
 		r.promised[node] = promise{made: p.made, expected: p.fresh || spared, overtaken: spared && now.Sub(p.made) > r.scaled(Interval/2)}

@@ -8,15 +8,15 @@ import (
 // AskDoubts asks an ingest node which commits it holds back now, because their accounts' identities speak against them.
 var AskDoubts = rpc.Method[DoubtQuery, Doubts]{Name: "ingest.Doubts", Lane: rpc.Bulk}
 
-// UnreadStrays gives an account's Doubts at the hosts that have no reader to ask, as after a ban. It needs Version7.
-var UnreadStrays = rpc.Method[string, Doubts]{Name: "sequencer.UnreadStrays", Lane: rpc.Bulk}
+// UnreadForeign gives an account's Doubts at the hosts that have no reader to ask, as after a ban. It needs Version7.
+var UnreadForeign = rpc.Method[string, Doubts]{Name: "sequencer.UnreadStrays", Lane: rpc.Bulk}
 
 // DoubtQuery names an account, whichever hosts speak for it, or else a host.
 type DoubtQuery struct {
 	DID  string
 	Host model.HostID
-	// Strays asks for a host's commits of other hosts' accounts, in place of those of its own.
-	Strays bool `cbor:",omitempty"`
+	// Foreign asks for a host's commits of other hosts' accounts, in place of those of its own.
+	Foreign bool `cbor:"Strays,omitempty"`
 }
 
 // Doubts counts the accounts that have such a commit, and gives the one with the highest rev.

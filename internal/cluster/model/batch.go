@@ -189,5 +189,5 @@ func (v Verdict) Reason() string {
 	}[v], strings.ReplaceAll(string(v), "_", " "))
 }
 
-// IsStray reports an event of another host's account, which says nothing of the sender's own.
-func (r Refusal) IsStray() bool { return r.Reason == WrongHostReason }
+// IsForeign reports an event of another host's account, which says nothing of the sender's own.
+func (r Refusal) IsForeign() bool { return r.Reason == WrongHostReason }

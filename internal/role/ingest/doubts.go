@@ -20,7 +20,7 @@ func (in *Ingest) doubts(ctx context.Context, query *control.DoubtQuery) (*contr
 	wait.Send(ctx, l.actions, func(time.Time) {
 		found := new(control.Doubts)
 		l.core.EachDoubt(func(from *triage.Source, doubt model.Refusal) {
-			if doubt.DID == query.DID || query.DID == "" && from.ID == query.Host && doubt.IsStray() == query.Strays {
+			if doubt.DID == query.DID || query.DID == "" && from.ID == query.Host && doubt.IsForeign() == query.Foreign {
 				found.Add(control.Doubts{Accounts: 1, Newest: doubt, From: from.Reader().(*host).name})
 			}
 		})

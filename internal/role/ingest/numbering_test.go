@@ -45,7 +45,7 @@ func TestWhatIsSetAsideNamesItsReceiptsInTheSessionsNumbers(t *testing.T) {
 				}
 			})
 			p.post(stranger, 1)
-			c.await("the stray is set aside", func() bool { return aside != nil })
+			c.await("the foreign commit is set aside", func() bool { return aside != nil })
 			require.GreaterOrEqual(t, aside.Unreceipted, receipted)
 			require.LessOrEqual(t, aside.Unreceipted, aside.Number)
 		})

@@ -108,7 +108,7 @@ func TestEventIsRefusedAfterThirtySecondsOfDenial(t *testing.T) {
 	require.Zero(t, w.core.Waiting())
 }
 
-func TestAStrayEventCostsFewLookups(t *testing.T) {
+func TestAForeignEventCostsFewLookups(t *testing.T) {
 	w, _ := twoAccounts()
 	stranger := w.host("other.example")
 	stranger.commit(alice, key1)

@@ -19,7 +19,7 @@ func (m *Machine) Mend(page *Mending) {
 	for _, did := range page.DIDs {
 		a := m.account(did)
 		m.nameTakedown(a)
-		if m.astray(a.account) {
+		if m.misfiled(a.account) {
 			m.followMove(a)
 		}
 		m.settle(a)
@@ -27,7 +27,7 @@ func (m *Machine) Mend(page *Mending) {
 	m.Totals.HomesMended = m.Totals.HomesMended || page.Last
 }
 
-func (m *Machine) astray(a *account) bool {
+func (m *Machine) misfiled(a *account) bool {
 	return a.Place.Home != 0 && m.hosts.ByID(a.Place.Home).Name != a.Identity.Host
 }
 
@@ -55,7 +55,7 @@ func (q Queries) Unmended(after string) (page Mending, next string, err error) {
 	next, err = q.scan(after, func(did string, a *account) bool {
 		q.m.Mu.RLock()
 		defer q.m.Mu.RUnlock()
-		if q.m.astray(a) || a.Ban.unnamed() {
+		if q.m.misfiled(a) || a.Ban.unnamed() {
 			page.DIDs = append(page.DIDs, did)
 		}
 		return len(page.DIDs) < control.MaxPage

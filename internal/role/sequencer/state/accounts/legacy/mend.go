@@ -45,13 +45,13 @@ func (m *Machine) Mend(dids []string) {
 	for _, did := range dids {
 		a := m.account(did)
 		m.nameTakedown(a)
-		if m.astray(a.Row) {
+		if m.misfiled(a.Row) {
 			m.followMove(a)
 		}
 	}
 }
 
-func (m *Machine) astray(a *Row) bool {
+func (m *Machine) misfiled(a *Row) bool {
 	return a.Home != 0 && m.hosts.ByID(a.Home).Name != a.Identity.Host
 }
 

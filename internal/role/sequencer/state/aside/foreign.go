@@ -7,8 +7,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Strays are an account's commits at hosts that were not its own, and that no node reads now.
-func (m *Machine) Strays(did string) (found control.Doubts) {
+// Foreign gives an account's commits at hosts that were not its own, and that no node reads now.
+func (m *Machine) Foreign(did string) (found control.Doubts) {
 	for id, rows := range m.byHost {
 		r := rows[did]
 		if !r.Foreign || r.LastRev == 0 {

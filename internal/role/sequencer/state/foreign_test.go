@@ -10,7 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func TestAStrayKeepsTheDateOfItsArrival(t *testing.T) {
+func TestAForeignCommitKeepsTheDateOfItsArrival(t *testing.T) {
 	r := newRig(t)
 	record := func(refused bool) {
 		b := r.batch(r.claim(model.ClaimIdentity, bob))
@@ -22,5 +22,5 @@ func TestAStrayKeepsTheDateOfItsArrival(t *testing.T) {
 	r.now = arrived.Add(time.Minute)
 	record(true)
 	r.must(Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: hostNames[hostA]}})
-	require.WithinDuration(t, arrived, r.Strays(alice).Newest.At, time.Millisecond)
+	require.WithinDuration(t, arrived, r.Foreign(alice).Newest.At, time.Millisecond)
 }

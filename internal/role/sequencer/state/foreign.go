@@ -2,9 +2,9 @@ package state
 
 import "driftwood.example/driftwood/internal/cluster/control"
 
-// Strays answers control.UnreadStrays.
-func (m *Machine) Strays(did string) control.Doubts {
+// Foreign answers control.UnreadForeign.
+func (m *Machine) Foreign(did string) control.Doubts {
 	m.ledger.Mu.RLock()
 	defer m.ledger.Mu.RUnlock()
-	return m.aside.Strays(did)
+	return m.aside.Foreign(did)
 }
