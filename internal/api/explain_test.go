@@ -26,7 +26,7 @@ func TestExplainTakesAHandleForItsAccount(t *testing.T) {
 	lead(r, control.Debts, func(control.DebtsRequest) (control.DebtsReply, error) {
 		return control.DebtsReply{Debtors: make([]control.Debtor, 1)}, nil
 	})
-	lead(r, control.UnreadForeign, func(string) (control.Doubts, error) { return control.Doubts{}, nil })
+	lead(r, control.UnreadForeign, func(string) (control.Mismatches, error) { return control.Mismatches{}, nil })
 	lead(r, control.GetPolicy, func(control.None) (control.Policy, error) { return control.Policy{}, nil })
 	lead(r, control.Accounts, func(dids []string) ([]model.Account, error) { return []model.Account{{DID: dids[0]}}, nil })
 	lead(r, control.Hosted, func(control.AccountsOfHost) ([]model.Account, error) { return nil, nil })

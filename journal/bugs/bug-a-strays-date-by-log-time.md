@@ -6,4 +6,4 @@
 
 **Fix.** The row keeps the date of the entry that first recorded its last rev.
 
-**Test.** `TestAStrayKeepsTheDateOfItsArrival`.
+**Test.** `TestAForeignCommitKeepsTheDateOfItsArrival`.

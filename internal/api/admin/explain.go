@@ -29,8 +29,8 @@ func (a *api) explain(c *web.Call) any {
 	e := evidence(c, c.Hostname(subject))
 	if e.Host != nil {
 		e.Accounts = *web.Ask(c, control.Hosted, control.AccountsOfHost{Host: e.Host.ID, Limit: control.MaxPage})
-		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID})
-		e.Foreign = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID, Foreign: true})
+		e.Mismatches = a.survey.Mismatches(c.Context(), control.MismatchQuery{Host: e.Host.ID})
+		e.Foreign = a.survey.Mismatches(c.Context(), control.MismatchQuery{Host: e.Host.ID, Foreign: true})
 	} else if did, problem := a.accountOfHandle(c, e.HostName); problem == nil {
 		return a.explainAccount(c, did)
 	}
@@ -86,9 +86,9 @@ func (a *api) explainAccount(c *web.Call, did string) any {
 		e.Redacted = lastRedacted(c, account.DID)
 	}
 	if c.OK() {
-		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{DID: account.DID})
+		e.Mismatches = a.survey.Mismatches(c.Context(), control.MismatchQuery{DID: account.DID})
 	}
-	e.Doubts.Add(*web.Ask(c, control.UnreadForeign, account.DID))
+	e.Mismatches.Add(*web.Ask(c, control.UnreadForeign, account.DID))
 	if answer := explain.Account(account, e); !answer.Flowing || !c.OK() {
 		return answer
 	}

@@ -53,17 +53,17 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return e.judgeHomeless(a)
 	case a.Held:
 		return verdict{stopped, "The account is held, because it turned up when " + a.Identity.Host + " had its limit of accounts.", liftLimit(a.Identity.Host)}
-	case e.doubts(a) && e.Doubts.From != a.Identity.Host:
-		return verdict{stopped, "The account's last commit is not relayed: it came from " + e.Doubts.From + ", and the directory names " + a.Identity.Host + ".",
-			"Commits from " + e.Doubts.From + " are refused until the account's DID document names it."}
+	case e.lastMismatches(a) && e.Mismatches.From != a.Identity.Host:
+		return verdict{stopped, "The account's last commit is not relayed: it came from " + e.Mismatches.From + ", and the directory names " + a.Identity.Host + ".",
+			"Commits from " + e.Mismatches.From + " are refused until the account's DID document names it."}
 	case host.grade == stopped:
 		return verdict{stopped, "The account waits for its host. " + host.state, host.next}
 	case a.Refused && strings.HasSuffix(a.Trouble, "is taken down"):
 		return verdict{delayed, "The account wrote while it was taken down.", e.nextCheck()}
 	case a.Refused:
 		return verdict{stopped, "The account's last event was not relayed: " + a.Trouble + ".", e.afterRefusal(a)}
-	case e.doubts(a) || e.waitsInDoubt(a):
-		return verdict{stopped, "The account's last commit is not relayed: " + cmp.Or(e.Doubts.Newest, e.Host.Report.LastDoubt).Reason + ".",
+	case e.lastMismatches(a) || e.reportsMismatch(a):
+		return verdict{stopped, "The account's last commit is not relayed: " + cmp.Or(e.Mismatches.Newest, e.Host.Report.LastMismatch).Reason + ".",
 			"It waits for half a minute in case the directory is behind, and is then refused."}
 	case a.StatusUnknown:
 		return verdict{stopped, "The account has been let back in, and is not announced until its host has given its status.",
@@ -100,8 +100,8 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 	return verdict{flowing, "The account is in step. " + host.state, host.next}
 }
 
-// doubtLasts is a little longer than ingest waits for the directory to change its answer.
-const doubtLasts = 45 * time.Second
+// mismatchLasts is a little longer than ingest waits for the directory to change its answer.
+const mismatchLasts = 45 * time.Second
 
 // onItsWay is how long a commit may take to arrive.
 const onItsWay = 5 * time.Second
@@ -111,20 +111,20 @@ func (e Evidence) lacksCommit(a *model.Account) bool {
 	return rev != 0 && e.HostRev > rev && e.Now.Sub(e.HostRev.Time()) > onItsWay
 }
 
-// doubts reports whether the account's last commit is held back. Anyone can write a rev, so one that is ahead counts as of its arrival.
-func (e Evidence) doubts(a *model.Account) bool {
-	return isLast(e.Doubts.Newest, a)
+// lastMismatches reports whether the account's last commit is held back. Anyone can write a rev, so one that is ahead counts as of its arrival.
+func (e Evidence) lastMismatches(a *model.Account) bool {
+	return isLast(e.Mismatches.Newest, a)
 }
 
-func isLast(doubt model.Refusal, a *model.Account) bool {
+func isLast(mismatch model.Refusal, a *model.Account) bool {
 	known := max(a.Head.Rev, a.ParkedRev)
-	return doubt.Rev > known && (doubt.At.IsZero() || !known.Time().After(doubt.At))
+	return mismatch.Rev > known && (mismatch.At.IsZero() || !known.Time().After(mismatch.At))
 }
 
-// waitsInDoubt goes by the host's report, which names only one account. It serves where the host's reader cannot be asked.
-func (e Evidence) waitsInDoubt(a *model.Account) bool {
-	doubt := e.Host.Report.LastDoubt
-	return doubt.DID == a.DID && isLast(doubt, a) && e.Now.Sub(doubt.At) < doubtLasts
+// reportsMismatch goes by the host's report, which names only one account. It serves where the host's reader cannot be asked.
+func (e Evidence) reportsMismatch(a *model.Account) bool {
+	mismatch := e.Host.Report.LastMismatch
+	return mismatch.DID == a.DID && isLast(mismatch, a) && e.Now.Sub(mismatch.At) < mismatchLasts
 }
 
 func (e Evidence) afterRefusal(a *model.Account) string {

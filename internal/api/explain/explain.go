@@ -22,10 +22,10 @@ type Evidence struct {
 	Repair   *wire.Repair      // of the account in question, if any
 	// Accounts is the first page of the host's, with which a takedown of the host begins. It is only fetched to explain the host.
 	Accounts []model.Account
-	// Doubts are those that ingest has now of the account in question, or else of the host's accounts.
-	Doubts control.Doubts
+	// Mismatches are those that ingest has now of the account in question, or else of the host's accounts.
+	Mismatches control.Mismatches
 	// Foreign counts the host's commits of other hosts' accounts.
-	Foreign control.Doubts
+	Foreign control.Mismatches
 	// Redacted is when the account was last redacted, if ever. It is only looked up for one that is taken down.
 	Redacted time.Time
 	// Debt is the account's.

@@ -47,11 +47,11 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 		{false, "account is deactivated", func(w *world) { w.HostStatus = model.Status{Inactive: true, Reason: "deactivated"} }},
 		{false, "not relayed: refused an event: bad signature", func(w *world) { w.Refused, w.Trouble = true, "refused an event: bad signature" }},
 		{false, "not relayed: bad signature", func(w *world) {
-			w.Host.Report.LastDoubt = model.Refusal{At: now, DID: w.DID, Reason: "bad signature", Rev: 2}
+			w.Host.Report.LastMismatch = model.Refusal{At: now, DID: w.DID, Reason: "bad signature", Rev: 2}
 		}},
-		{true, "in step", func(w *world) { w.Host.Report.LastDoubt = model.Refusal{At: now, DID: w.DID, Rev: 1} }},
+		{true, "in step", func(w *world) { w.Host.Report.LastMismatch = model.Refusal{At: now, DID: w.DID, Rev: 1} }},
 		{false, "came from other.test, and the directory names " + name, func(w *world) {
-			w.Doubts = control.Doubts{Accounts: 1, Newest: model.Refusal{Rev: 2}, From: "other.test"}
+			w.Mismatches = control.Mismatches{Accounts: 1, Newest: model.Refusal{Rev: 2}, From: "other.test"}
 		}},
 		{false, "too few stores", func(w *world) {
 			w.View = &model.View{SyncCopies: 1, Nodes: []model.Node{{Roles: model.AllRoles, Full: true}}}

@@ -37,7 +37,7 @@ func Host(e Evidence) wire.Explanation {
 	v := e.judgeHost()
 	if v.grade != stopped && e.refusesAll() {
 		v = e.judgeRefusals()
-	} else if d := e.Doubts; v.grade == flowing && d.Accounts > 0 {
+	} else if d := e.Mismatches; v.grade == flowing && d.Accounts > 0 {
 		v.state += fmt.Sprintf(" The commits of %s of its accounts are not relayed, such as those of %s: %s.", humanize.Comma(d.Accounts), d.Newest.DID, d.Newest.Reason)
 		if 2*d.Accounts >= e.Host.Accounts {
 			v.grade, v.next = stopped, "They wait for half a minute in case the directory is behind, and are then refused."

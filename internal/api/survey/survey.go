@@ -157,9 +157,9 @@ func (s *Survey) Repair(ctx context.Context, host model.Host, did string) *wire.
 	return nil
 }
 
-// Doubts asks every ingest node, since any host may speak for an account.
-func (s *Survey) Doubts(ctx context.Context, query control.DoubtQuery) (all control.Doubts) {
-	parts, _ := askAll(ctx, s, working(model.Ingest), control.AskDoubts, query) // the host's report stands in for a silent one
+// Mismatches asks every ingest node, since any host may speak for an account.
+func (s *Survey) Mismatches(ctx context.Context, query control.MismatchQuery) (all control.Mismatches) {
+	parts, _ := askAll(ctx, s, working(model.Ingest), control.AskMismatches, query) // the host's report stands in for a silent one
 	for _, part := range parts {
 		all.Add(part)
 	}

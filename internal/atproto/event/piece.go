@@ -46,8 +46,8 @@ type Piece struct {
 	Rows   []Row // at most MaxOps
 	// Outdates says that the account's tree has changed in ways that no event shows. Only kept records heed it.
 	Outdates bool
-	// Doubts says that it may have.
-	Doubts bool
+	// Unproved says that it may have.
+	Unproved bool
 	// Spares goes with Outdates or an Opening, and says that the kept rows may be needed until an entry has ended.
 	Spares bool
 	// Repeats says that no sync has opened the entry, so its rows take the place of any that are kept.
@@ -66,7 +66,7 @@ func IsPiece(before []byte) bool { return string(before) == PieceMark }
 
 // Append appends what follows the seq in a stored piece. It is a map, to which a later release may add fields.
 func (p *Piece) Append(dst []byte) []byte {
-	dst = cbor.AppendMap(dst, 4+countIf(len(p.Rows) > 0)+countIf(len(p.Commit) > 0)+countIf(p.Doubts)+countIf(p.Spares)+countIf(p.Repeats)+countIf(p.Outdates))
+	dst = cbor.AppendMap(dst, 4+countIf(len(p.Rows) > 0)+countIf(len(p.Commit) > 0)+countIf(p.Unproved)+countIf(p.Spares)+countIf(p.Repeats)+countIf(p.Outdates))
 	dst = cbor.AppendInt(cbor.AppendText(dst, "v"), pieceVersion)
 	dst = appendRev(appendText(dst, "did", p.DID), "rev", p.Rev)
 	dst = cbor.AppendInt(cbor.AppendText(dst, "part"), int64(p.Part))
@@ -85,7 +85,7 @@ func (p *Piece) Append(dst []byte) []byte {
 	if len(p.Commit) > 0 {
 		dst = cbor.AppendBytes(cbor.AppendText(dst, "commit"), p.Commit)
 	}
-	if p.Doubts {
+	if p.Unproved {
 		dst = cbor.AppendBool(cbor.AppendText(dst, "doubts"), true)
 	}
 	if p.Spares {
@@ -123,7 +123,7 @@ func ParsePiece(stored []byte) (*Piece, error) {
 	p := &Piece{Part: PiecePart(part), DID: string(did)}
 	p.Rev, _ = tid.Parse(rev)
 	p.Commit, _ = fields["commit"].Bytes()
-	p.Doubts, _ = fields["doubts"].Bool()
+	p.Unproved, _ = fields["doubts"].Bool()
 	p.Spares, _ = fields["spares"].Bool()
 	p.Repeats, _ = fields["repeats"].Bool()
 	p.Outdates, _ = fields["outdates"].Bool()

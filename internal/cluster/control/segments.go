@@ -140,8 +140,9 @@ type Sweep struct {
 	Expired model.Seq `cbor:",omitempty"`
 	// Splits are the last seqs of some segments, at even steps, from which the archive can be listed side by side.
 	Splits []model.Seq `cbor:",omitempty"`
-	// Doubted are the retired segments, by name, of which an upload may still arrive. Plugged are those that a plug now stops.
-	Doubted, Plugged []model.Segment `cbor:",omitempty"`
+	// Unsettled are the retired segments, by name, of which an upload may still arrive. Plugged are those that a plug now stops.
+	Unsettled []model.Segment `cbor:"Doubted,omitempty"`
+	Plugged   []model.Segment `cbor:",omitempty"`
 	// Unfinished is set if some must be looked at again.
 	Unfinished bool
 	// Kept says why garbage, or its old versions, could not be removed.
@@ -162,9 +163,9 @@ type Outcome struct {
 	// Abandoned is a draft that the store could not write.
 	Abandoned model.ExtentID
 	// Uploaded is in the Archive, with the same bytes. After BeginUpload it is the draft, which no store has.
-	Uploaded *model.Segment
-	Archive  uint64
-	Doubted  bool `cbor:",omitempty"` // an earlier try at it may still arrive
+	Uploaded  *model.Segment
+	Archive   uint64
+	Unsettled bool `cbor:"Doubted,omitempty"` // an earlier try at it may still arrive
 	// Settled is an upload that has failed, and of which no try can still arrive.
 	Settled *model.Segment `cbor:",omitempty"`
 	// Gone is an upload with NoCopy that is nowhere.

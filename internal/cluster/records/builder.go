@@ -98,12 +98,12 @@ func (b *Builder) AddEnd(r *jetstream.Row) { b.addDeath(r, true) }
 // AddSparing is AddDeath for a sync that leaves the earlier rows as spare ones.
 func (b *Builder) AddSparing(r *jetstream.Row) { b.addDeath(r, true) }
 
-// AddDoubt notes that an account may have deleted records of a head whose root is not known. Those become spare.
-func (b *Builder) AddDoubt(did string, seq int64) {
-	b.AddDeath(&jetstream.Row{Seq: seq, Kind: doubtRow, DID: []byte(did)})
+// AddUnproved notes that an account may have deleted records of a head whose root is not known. Those become spare.
+func (b *Builder) AddUnproved(did string, seq int64) {
+	b.AddDeath(&jetstream.Row{Seq: seq, Kind: unprovedRow, DID: []byte(did)})
 }
 
-const doubtRow = jetstream.IdentityRow
+const unprovedRow = jetstream.IdentityRow
 
 // CopyDeath takes a row of DeathsTopic.
 func (b *Builder) CopyDeath(r *jetstream.Row) { b.addDeath(r, isLast(r)) }

@@ -25,7 +25,7 @@ const (
 	brought   // an entry has a record in the collection
 	completed // an entry has ended
 	ended     // an account is withdrawn, and not only paused
-	doubted   // see Builder.AddDoubt
+	unproved  // see Builder.AddUnproved
 	cleared   // a sync spares no row
 	// These two have their seqs inverted, so that the newest comes first.
 	synced
@@ -68,8 +68,8 @@ func (d *Deaths) AppendItems(items []sorted.Item, r *jetstream.Row) []sorted.Ite
 			items = append(items, mark(subject, cleared, r.Seq))
 		}
 		return append(items, mark(subject, replaced, r.Seq), mark(subject, synced, math.MaxInt64-r.Seq))
-	case doubtRow:
-		return append(items, mark(subject, doubted, r.Seq))
+	case unprovedRow:
+		return append(items, mark(subject, unproved, r.Seq))
 	case jetstream.UpdateRow:
 		return append(items, mark(subject, replaced, r.Seq))
 	case jetstream.AccountRow:

@@ -54,16 +54,16 @@ func (s *Sieve) Counts(r *jetstream.Row) bool {
 }
 
 func (s *Sieve) died(r *jetstream.Row) bool {
-	return s.Deaths.end(r, s.born(r), s.AsOf) || s.doubted(r) <= s.AsOf
+	return s.Deaths.end(r, s.born(r), s.AsOf) || s.unprovedAt(r) <= s.AsOf
 }
 
 // born is the seq after which deaths apply to a row in scope. An import is newer than all that came before its scope began.
 func (s *Sieve) born(r *jetstream.Row) int64 { return max(r.Seq, s.scope.Since) }
 
-// doubted gives the seq of the first doubt that hides a row, or math.MaxInt64.
-func (s *Sieve) doubted(r *jetstream.Row) int64 {
+// unprovedAt gives the seq of the first unproved death that hides a row, or math.MaxInt64.
+func (s *Sieve) unprovedAt(r *jetstream.Row) int64 {
 	if rooted := r.Seq > max(model.FirstLogRow, s.Keeping.Upgraded); rooted || !s.Deaths.open(r.DID) { // the sequencer knows the tree that it is of
 		return math.MaxInt64
 	}
-	return s.Deaths.next(s.Deaths.account, doubted, s.born(r))
+	return s.Deaths.next(s.Deaths.account, unproved, s.born(r))
 }

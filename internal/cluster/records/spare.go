@@ -11,7 +11,7 @@ import (
 // A spare row may have been deleted unseen, and may be the last copy of a record that was not. No backfill has it.
 // It comes back only where a signed tree names it, and leaves once an entry has brought the account's records.
 
-// spareMark before a rev stands for the sync or the doubt that outdated the row.
+// spareMark before a rev stands for the sync or the unproved death that outdated the row.
 var spareMark = []byte("^")
 
 // IsSpare takes a row of a file.
@@ -40,7 +40,7 @@ func (s *Sieve) Spares(r *jetstream.Row) bool {
 	if d.withdraws(d.account, after, d.Pauses) || d.ends(d.deaths.path(d.account, r), after, s.AsOf, model.SeqRange{}) || d.next(d.account, cleared, after) <= s.AsOf {
 		return false
 	}
-	if outdated := min(d.next(d.account, replaced, after), s.doubted(r)); outdated <= s.AsOf {
+	if outdated := min(d.next(d.account, replaced, after), s.unprovedAt(r)); outdated <= s.AsOf {
 		after = outdated
 	} else if !IsSpare(r) {
 		return false

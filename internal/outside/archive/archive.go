@@ -86,12 +86,12 @@ func (a *Archive) Read(ctx context.Context, s *model.Segment, offset, length uin
 	if !isAbsence(err) && !errors.Is(err, bucket.ErrDenied) { // as some servers answer for a missing object
 		return data, err
 	}
-	doubt := a.State.Absent(ctx, s)
-	if doubt == nil {
-		doubt = a.Answers(ctx)
+	outage := a.State.Absent(ctx, s)
+	if outage == nil {
+		outage = a.Answers(ctx)
 	}
-	if doubt != nil {
-		return nil, fmt.Errorf("%s, but %w: %s", err.Error(), ErrUnconfirmed, doubt.Error())
+	if outage != nil {
+		return nil, fmt.Errorf("%s, but %w: %s", err.Error(), ErrUnconfirmed, outage.Error())
 	}
 	return nil, fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), bucket.ErrNotFound)
 }

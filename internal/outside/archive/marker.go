@@ -22,8 +22,8 @@ const (
 	retryInterval = 500 * time.Millisecond
 	leaderPoll    = 20 * time.Millisecond
 	watchTimeout  = 10 * time.Second
-	// doubt is longer than the other nodes take to notice an outage that they share.
-	doubt = watchInterval + watchTimeout + time.Second
+	// sharedOutage is longer than the other nodes take to notice an outage that they share.
+	sharedOutage = watchInterval + watchTimeout + time.Second
 )
 
 type marker struct {
@@ -72,7 +72,7 @@ func (a *Archive) Watch(ctx context.Context, writes bool) {
 		if err == nil {
 			worked = time.Now()
 		} else {
-			found = model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt}
+			found = model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > sharedOutage}
 		}
 		a.access.Store(&found)
 	}

@@ -24,7 +24,7 @@ var errOtherBytes = errors.New("it came back with other bytes than were written"
 // Upload returns once the bucket is known to have the same bytes. Since reading is dear, it reads
 // only their end back from a bucket that has shown that it checks them itself. That proves who answered.
 // It reports whether a try may still arrive.
-func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) (doubted bool, err error) {
+func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) (unsettled bool, err error) {
 	conditional, err := a.isConditional(ctx)
 	if err != nil {
 		return false, err

@@ -62,7 +62,7 @@ const (
 type Bucket struct {
 	client       *s3.Client
 	name, prefix string
-	doubt        *doubt
+	tries        *tries
 	direct       *direct
 }
 
@@ -96,14 +96,14 @@ func Open(ctx context.Context, address string) (*Bucket, error) {
 		return nil, fmt.Errorf("reading the AWS settings: %w", err)
 	}
 	// A server of one's own seldom has a DNS name for each bucket.
-	writes := &doubt{HTTPClient: settings.HTTPClient}
+	writes := &tries{HTTPClient: settings.HTTPClient}
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.HTTPClient = writes
 		o.UsePathStyle, o.APIOptions = o.BaseEndpoint != nil, append(o.APIOptions, omitExtras)
 	})
 	signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 	reads := &direct{client: settings.HTTPClient, credentials: settings.Credentials, region: settings.Region, signer: signer}
-	return &Bucket{client: client, doubt: writes, direct: reads, name: u.Host, prefix: strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
+	return &Bucket{client: client, tries: writes, direct: reads, name: u.Host, prefix: strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
 }
 
 // omitExtras leaves out what no server needs and Google's refuses: a signed Accept-Encoding, and the parameter x-id.

@@ -13,8 +13,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// doubtFile has the keeper read all of a file. The stores find damage themselves, but in a bucket only a reader does.
-var doubtFile = rpc.Method[model.ExtentID, control.None]{Name: "backfill.DoubtFile", Lane: rpc.Bulk}
+// suspectFile has the keeper read all of a file. The stores find damage themselves, but in a bucket only a reader does.
+var suspectFile = rpc.Method[model.ExtentID, control.None]{Name: "backfill.DoubtFile", Lane: rpc.Bulk}
 
 // ErrUnreadable wraps the words of a store or the bucket, which are not for clients.
 var ErrUnreadable = errors.New("this node cannot read some of the kept records now")
@@ -47,12 +47,12 @@ func (l *library) inFile(ctx context.Context, f *control.PlacedFile, err error) 
 	if errors.Is(err, records.ErrDamaged) {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		_, _ = doubtFile.Call(ctx, l.net, keeperOf(l.control.View()).Addr, &f.ID) // or else the next reader does
+		_, _ = suspectFile.Call(ctx, l.net, keeperOf(l.control.View()).Addr, &f.ID) // or else the next reader does
 	}
 	return fmt.Errorf("%w: file %d: %w", ErrUnreadable, f.ID, err)
 }
 
-func (k *Keeper) noteDoubt(_ context.Context, id *model.ExtentID) (*control.None, error) {
-	k.doubted.Store(*id, true)
+func (k *Keeper) noteSuspect(_ context.Context, id *model.ExtentID) (*control.None, error) {
+	k.suspect.Store(*id, true)
 	return &control.None{}, nil
 }

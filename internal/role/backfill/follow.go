@@ -174,8 +174,8 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 	if piece.Outdates {
 		l.addSync(&jetstream.Row{Seq: ev.Wall, Kind: jetstream.SyncRow, DID: []byte(piece.DID)})
 	}
-	if piece.Doubts {
-		l.AddDoubt(piece.DID, ev.Wall)
+	if piece.Unproved {
+		l.AddUnproved(piece.DID, ev.Wall)
 	}
 	var whole bool
 	l.takes, whole = l.rationing.takesPiece(piece)

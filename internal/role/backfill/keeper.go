@@ -54,7 +54,7 @@ type Keeper struct {
 	importWaits atomic.Int64 // the size of an import's files that wait for room
 	metrics     *metrics
 	unreached   sync.Map // by store: when a file last failed to get there
-	doubted     sync.Map // the ids of the files in which a reader has met damage
+	suspect     sync.Map // the ids of the files in which a reader has met damage
 }
 
 // job does one step, and reports whether the next is due at once.
@@ -63,7 +63,7 @@ type job func(ctx context.Context, state *control.KeptList) (more bool, err erro
 // Run works until ctx ends.
 func (k *Keeper) Run(ctx context.Context) error {
 	k.library, k.metrics = newLibrary(k.Control, k.Net, k.Source, int64(k.FileBytes/4)), newMetrics(k.Metrics)
-	doubtFile.Handle(k.Net, k.noteDoubt)
+	suspectFile.Handle(k.Net, k.noteSuspect)
 	renewFile.Handle(k.Net, k.newRenewer().renew)
 	putFile.Handle(k.Net, k.receive)
 	hurried := make(chan struct{}, 1)

@@ -73,7 +73,7 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 	var missed []model.ExtentID
 	for _, f := range files {
 		l := earlier[f.ID]
-		if _, doubted := t.doubted.LoadAndDelete(f.ID); !f.Unheld && !f.GivenUp && !doubted && l == nil {
+		if _, suspect := t.suspect.LoadAndDelete(f.ID); !f.Unheld && !f.GivenUp && !suspect && l == nil {
 			continue
 		}
 		_, unread := t.read(ctx, &f, 0, f.Size, records.Check)

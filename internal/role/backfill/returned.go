@@ -53,12 +53,12 @@ func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, 
 			return nil, err
 		}
 	}
-	for part, doubtful := range synced {
+	for part, candidates := range synced {
 		returned, err := s.returned(ctx, part)
 		if err != nil {
 			return nil, err
 		}
-		for _, r := range doubtful {
+		for _, r := range candidates {
 			if _, found := slices.BinarySearch(returned, maphash.Bytes(s.seed, r.Rkey)); !found {
 				r.Seq = 0
 			}

@@ -62,7 +62,7 @@ func TestDeadHostsAreDialledSlowlyAndDelayNoOthers(t *testing.T) {
 		cursor      int64
 		hosts, most int
 	}{
-		"imported":    {model.Live, 6000, seconds*doubtedDials + (seconds+3)*deadDials},
+		"imported":    {model.Live, 6000, seconds*unprovenDials + (seconds+3)*deadDials},
 		"once worked": {7, 2000, 2000 + (seconds+1)*deadDials},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,7 +119,7 @@ func TestAnOfflineHostTakesNoGoroutineAndUnderAKilobyte(t *testing.T) {
 		r := newRefusals(t, 1<<20)
 		before, goroutines := heap(), runtime.NumGoroutine()
 		r.assign(t, "dead", hosts, model.Host{Added: time.Now(), Position: model.StreamPosition{Cursor: model.Live}})
-		time.Sleep(hosts / doubtedDials * time.Second)
+		time.Sleep(hosts / unprovenDials * time.Second)
 		require.Greater(t, int(r.dead.Load()), hosts)
 		require.Less(t, runtime.NumGoroutine(), goroutines+100)
 		require.Less(t, (heap()-before)/hosts, 1000)

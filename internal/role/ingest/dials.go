@@ -13,7 +13,7 @@ import (
 )
 
 // These are dials a second: for a node, and the others for each core.
-const trustedDials, doubtedDials, deadDials = 10_000, 1000, 50
+const trustedDials, unprovenDials, deadDials = 10_000, 1000, 50
 
 // busyLoad is about an event a second. Such a host that moves during a takeover must not wait behind thousands of quiet ones.
 const busyLoad = 40
@@ -38,10 +38,10 @@ func newPaces(cores int) [stream.Standings]*pace {
 	of := func(limit, burst int) *pace {
 		return &pace{make(chan struct{}, 1), rate.NewLimiter(rate.Limit(limit), burst), agenda.New[*sleeper](), agenda.New[*sleeper]()}
 	}
-	doubted, dead := doubtedDials*cores, deadDials*cores
+	unproven, dead := unprovenDials*cores, deadDials*cores
 	return [...]*pace{
 		stream.Trusted:  of(trustedDials, trustedDials/5),
-		stream.Imported: of(doubted, dead), stream.Failing: of(doubted, dead), stream.Lapsed: of(dead, dead), stream.Dead: of(dead, dead),
+		stream.Imported: of(unproven, dead), stream.Failing: of(unproven, dead), stream.Lapsed: of(dead, dead), stream.Dead: of(dead, dead),
 	}
 }
 

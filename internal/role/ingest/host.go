@@ -102,8 +102,8 @@ func (h *host) Pause(paused bool) { h.locked(func(*flow.Queue) { h.lane.Pause(pa
 
 func (h *host) Settled(position model.StreamPosition) { h.status.settle(position) }
 
-func (h *host) Doubted(doubt model.Refusal) {
-	h.status.change(func(r *model.HostReport) { r.LastDoubt = doubt })
+func (h *host) Mismatched(mismatch model.Refusal) {
+	h.status.change(func(r *model.HostReport) { r.LastMismatch = mismatch })
 }
 
 func (h *host) Accepted() { h.status.change(func(r *model.HostReport) { r.RefusedInARow = 0 }) }

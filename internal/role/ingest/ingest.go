@@ -90,7 +90,7 @@ func New(config Config) *Ingest {
 		config: config, metrics: newMetrics(config.Metrics), newcomers: newcomers{first: semaphore.NewWeighted(1)},
 		problems: rate.NewLimiter(1, 20), refusals: rate.NewLimiter(0.2, 20),
 	}
-	control.AskDoubts.Handle(config.Net, in.doubts)
+	control.AskMismatches.Handle(config.Net, in.mismatches)
 	return in
 }
 

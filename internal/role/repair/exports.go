@@ -142,7 +142,7 @@ func (h *host) names(ctx context.Context, did string, commit cid.CID) bool {
 	return named == commit
 }
 
-// standsStill reports whether the host names the head that we have or, if it names none, nothing has put that in doubt.
+// standsStill reports whether the host names the head that we have or, if it names none, nothing has spoken against it.
 func (h *host) standsStill(ctx context.Context, did string) bool {
 	rev, commit := h.latest(ctx, did)
 	account, err := h.account(ctx, did)

@@ -53,7 +53,7 @@ func (o outdated) IsSilent(id model.HostID) bool {
 func (o outdated) Progress(id model.HostID) (p model.StreamProgress, ok bool) {
 	p.Opened = o.began.Add(10*time.Second + time.Duration(id)*time.Millisecond)
 	age := time.Since(p.Opened)
-	p.Connected, p.Read, p.Outdated = true, 10, age >= 0 && age < stream.DoubtAfter
+	p.Connected, p.Read, p.Outdated = true, 10, age >= 0 && age < stream.ProvisionalSilence
 	p.Echoes = p.Outdated
 	return p, true
 }

@@ -93,7 +93,7 @@ func (s *Service) handleAccountCalls() {
 	serve(d, control.NoteListed, (*leadership).noteListed)
 	serveCommand(d, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serve(d, control.Compared, (*leadership).noteCompared)
-	serveQuery(d, control.UnreadForeign, func(did *string) (control.Doubts, error) { return s.state.Foreign(*did), nil })
+	serveQuery(d, control.UnreadForeign, func(did *string) (control.Mismatches, error) { return s.state.Foreign(*did), nil })
 	serveQuery(d.current(), control.ListAccounts, s.state.ListAccounts)
 }
 

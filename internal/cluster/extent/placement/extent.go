@@ -124,7 +124,7 @@ func (m *Machine[T]) orderSpare(now time.Time) {
 		return
 	}
 	m.supply.asking, m.supply.goodThen = true, m.goodStores()
-	m.out.Issue, m.out.Avoid = true, m.doubted()
+	m.out.Issue, m.out.Avoid = true, m.suspects()
 	for _, p := range m.peers {
 		if p.shunned() {
 			m.out.Avoid = append(m.out.Avoid, p.id)

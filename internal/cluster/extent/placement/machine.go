@@ -17,12 +17,12 @@ import (
 //   - An extent's confirmed records are contiguous from offset 0.
 //   - No offset is used twice, so all copies of an extent agree where they overlap.
 type Machine[T any] struct {
-	maxAge time.Duration
-	view   *model.View
-	peers  peers
-	supply supply
-	third  third
-	doubt  doubt
+	maxAge  time.Duration
+	view    *model.View
+	peers   peers
+	supply  supply
+	third   third
+	suspect suspectZone
 
 	queue    []record[T]    // unconfirmed, in order
 	placed   int            // how many of queue have a place
@@ -113,8 +113,8 @@ func (m *Machine[T]) Failed(store model.NodeID, now time.Time) { m.peers.get(sto
 
 // Step acts on the events so far. Call it after them, and every few tens of milliseconds.
 func (m *Machine[T]) Step(now time.Time) Output[T] {
-	if m.out = (Output[T]{}); now.After(m.doubt.until) {
-		m.doubt = doubt{}
+	if m.out = (Output[T]{}); now.After(m.suspect.until) {
+		m.suspect = suspectZone{}
 	}
 	m.confirm(now)
 	m.cutSlowStores(now)
@@ -218,7 +218,7 @@ func (m *Machine[T]) abandonIfHopeless() {
 
 // isGood reports whether a new extent should use a store.
 func (m *Machine[T]) isGood(n *model.Node) bool {
-	return n.Takes(model.Store) && !n.Full && !m.peers.shunned(n.ID) && !m.doubt.covers(n)
+	return n.Takes(model.Store) && !n.Full && !m.peers.shunned(n.ID) && !m.suspect.covers(n)
 }
 
 type goodStore struct {
@@ -248,7 +248,7 @@ func (m *Machine[T]) reachable(e *extent) []*peer {
 		return stores
 	}
 	for _, p := range m.peers {
-		if p.state == linked && slices.Contains(e.Stores, p.id) && !m.doubts(p.id) {
+		if p.state == linked && slices.Contains(e.Stores, p.id) && !m.isSuspect(p.id) {
 			stores = append(stores, p)
 		}
 	}

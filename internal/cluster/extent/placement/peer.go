@@ -174,7 +174,7 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 	}
 	if timedOut {
 		m.patience, m.calmSince = 2*m.patience, now
-		m.doubtZoneOf(stalled[0], now)
+		m.suspectZoneOf(stalled[0], now)
 	}
 }
 

@@ -105,8 +105,8 @@ func (a *Assembler) try(ctx context.Context, after model.Seq) (plan Plan, err er
 		}
 	}
 	if errors.Is(err, segment.ErrCorrupt) && a.archive != nil { // the bytes may be a gateway's, and not the object's
-		if doubt := a.archive.Answers(ctx); doubt != nil {
-			return plan, doubt
+		if outage := a.archive.Answers(ctx); outage != nil {
+			return plan, outage
 		}
 	}
 	return plan, err

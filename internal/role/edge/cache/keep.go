@@ -34,7 +34,7 @@ func (c *Cache) Keep(ctx context.Context) {
 		moved := c.erase(ctx, heard.Made)
 		for form, pages := range c.unfiled() {
 			for _, blocks := range pages {
-				if !slices.ContainsFunc(blocks, heard.doubted) {
+				if !slices.ContainsFunc(blocks, heard.mayVoid) {
 					n, err := files.Write(form, blocks, heard.Made)
 					moved += n
 					c.warn(err)

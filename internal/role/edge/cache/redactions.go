@@ -30,8 +30,8 @@ func (c *Cache) NoteRedactions(r model.Redactions) {
 // Erased is how many redactions have left nothing in the files.
 func (c *Cache) Erased() uint64 { return c.erased.Load() }
 
-// doubted reports whether a block is void, or the leader would have to be asked.
-func (r *redactions) doubted(b *block.Block) bool {
+// mayVoid reports whether a block is void, or the leader would have to be asked.
+func (r *redactions) mayVoid(b *block.Block) bool {
 	voids := r.voids.Load()
 	return b.Redactions < r.Made && (voids == nil || (*voids)(b))
 }
@@ -46,5 +46,5 @@ func (c *Cache) void(ctx context.Context, b *block.Block) (bool, error) {
 		}
 		r.voids.Store(&voids)
 	}
-	return r.doubted(b), nil
+	return r.mayVoid(b), nil
 }

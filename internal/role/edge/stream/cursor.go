@@ -45,7 +45,7 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	if stranded && jump.After == 0 && c.hub.ContinueExpired {
 		stranded, expired = false, true
 	}
-	if stranded && jump.Next <= bounds.Admitted { // noteDoubt tells it
+	if stranded && jump.Next <= bounds.Admitted { // warnIfUndone tells it
 		stranded, after = false, bounds.Onward(jump)
 		expired = after < bounds.Trimmed
 	}
@@ -66,7 +66,7 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 		if c.Cursor.Kind == admit.FromTime && c.Form.Records && c.Cursor.Value <= bounds.NextMicros {
 			c.quietFrom.Store(c.Cursor.Value)
 		}
-		return c.noteDoubt(bounds)
+		return c.warnIfUndone(bounds)
 	case c.Cursor.Kind != admit.FromOldest && !c.hub.ContinueExpired:
 		rewound, err := c.rewoundBeforeQuiet(ctx, bounds)
 		if err != nil {
@@ -115,20 +115,20 @@ func timeBefore(cursor admit.Cursor, bounds control.Bounds) int64 {
 	return max(micros, control.LeastTimeCursor)
 }
 
-// noteDoubt tells a consumer if the relay cannot know whether its cursor came from events that a jump has undone.
-func (c *Consumer) noteDoubt(bounds control.Bounds) error {
-	var doubtful bool
+// warnIfUndone tells a consumer if the relay cannot know whether its cursor came from events that a jump has undone.
+func (c *Consumer) warnIfUndone(bounds control.Bounds) error {
+	var mayBeUndone bool
 	at := c.Cursor.Value
 	switch c.Cursor.Kind {
 	case admit.FromTime:
 		_, undone := c.undoing(bounds)
-		doubtful = undone || slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return j.StrandsTime(at) })
+		mayBeUndone = undone || slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return j.StrandsTime(at) })
 	case admit.AfterSeq, admit.FromSeq:
-		_, doubtful = bounds.Stranding(at)
+		_, mayBeUndone = bounds.Stranding(at)
 	default:
 		return nil
 	}
-	if !doubtful && (len(bounds.Jumps) < model.MaxJumps || c.position.Load() >= bounds.Unrecorded) {
+	if !mayBeUndone && (len(bounds.Jumps) < model.MaxJumps || c.position.Load() >= bounds.Unrecorded) {
 		return nil
 	}
 	return c.notify(event.Info, "OutdatedCursor", fmt.Sprintf("at cursor %d this relay may have been down, or had events that it has lost; going on with the next that it has", at))

@@ -22,8 +22,8 @@ const (
 	sweepInterval = 50 * time.Millisecond
 	// A proven holder leaves free so many times what it holds, up to an eighth of the pool. Others leave a quarter.
 	headroom = 8
-	// doubt is how many times the bytes of an unproven holder count in a sweep.
-	doubt = 16
+	// unprovenWeight is how many times the bytes of an unproven holder count in a sweep.
+	unprovenWeight = 16
 )
 
 // Pool is safe for concurrent use.
@@ -133,7 +133,7 @@ func (p *Pool) sweep(holders []*Holder) {
 		if bytes := min(h.least.Load(), h.bytes.Load()); bytes > 0 {
 			weight := bytes
 			if !h.proven.Load() {
-				weight *= doubt
+				weight *= unprovenWeight
 			}
 			lasting, excess = append(lasting, holding{h, bytes, weight, h.lastTake.Load()}), excess+bytes
 		}

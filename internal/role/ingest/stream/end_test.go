@@ -142,7 +142,7 @@ func TestOnlyANewCommitUnderAnOldSeqShowsRenumbering(t *testing.T) {
 
 	tracker.Dial()
 	tracker.Frame(made(10, 30), start)
-	require.Equal(t, Sure, tracker.Plan().Doubt)
+	require.Equal(t, Sure, tracker.Plan().Certainty)
 	require.False(t, shows(made(9, 29)))
 	require.True(t, shows(made(1, 31)))
 }

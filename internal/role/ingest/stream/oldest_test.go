@@ -29,7 +29,7 @@ func (h *strictHost) read(t *testing.T, tracker *Tracker) int64 {
 		case cursor > h.newest && !h.neverFuture:
 			answer = future
 		case cursor != model.Live && cursor < h.newest:
-		case plan.Doubt == Sure:
+		case plan.Certainty == Sure:
 			return cursor
 		default:
 			cursor = tracker.Dial()
@@ -75,12 +75,12 @@ func TestAResetIsSeenAfterTheCursorWasSetBack(t *testing.T) {
 		tracker := NewTracker(&model.Host{Position: model.StreamPosition{Cursor: 9}, Landmarks: landmarks}, start)
 		require.EqualValues(t, 6, tracker.Dial())
 		require.Equal(t, Skip, tracker.Frame(old(9), start))
-		require.Equal(t, Unanswered, tracker.Plan().Doubt)
+		require.Equal(t, Unanswered, tracker.Plan().Certainty)
 		return tracker
 	}
 	same, reset, other := setBack(), setBack(), fresh(10)
 	require.Equal(t, Take, same.Frame(old(10), start))
-	require.Equal(t, Sure, same.Plan().Doubt)
+	require.Equal(t, Sure, same.Plan().Certainty)
 	other.Rev++
 	require.Equal(t, Redial, reset.Frame(other, start))
 	require.Equal(t, model.StreamPosition{Epoch: 1}, reset.Position())

@@ -256,10 +256,10 @@ func (p *play) read(seconds int) {
 		}
 		switch plan, silence := p.tracker.Plan(), p.now.Sub(p.waitingSince); {
 		case !p.connected:
-		case plan.Doubt == Unanswered && silence >= plan.Patience:
+		case plan.Certainty == Unanswered && silence >= plan.Patience:
 			p.tracker.Silent()
 			p.connected = false
-		case plan.Doubt == Provisional && silence >= DoubtAfter && !p.now.Before(p.begins.Add(DoubtAfter)):
+		case plan.Certainty == Provisional && silence >= ProvisionalSilence && !p.now.Before(p.begins.Add(ProvisionalSilence)):
 			p.tracker.Adopt(plan.Cursor)
 			p.open(plan.Cursor)
 		}

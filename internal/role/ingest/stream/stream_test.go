@@ -167,17 +167,17 @@ func TestTracker(t *testing.T) {
 				case ended:
 					require.EqualValues(t, step, tracker.Ended(now), "step %d", i)
 				case replaced:
-					require.Equal(t, Plan{Doubt: Provisional, Cursor: int64(step)}, tracker.Plan(), "step %d", i)
+					require.Equal(t, Plan{Certainty: Provisional, Cursor: int64(step)}, tracker.Plan(), "step %d", i)
 					tracker.Adopt(int64(step))
-					require.Equal(t, Sure, tracker.Plan().Doubt, "step %d", i)
+					require.Equal(t, Sure, tracker.Plan().Certainty, "step %d", i)
 				case asked:
 					require.Equal(t, Ask, tracker.Frame(step.ev, now), "step %d", i)
 					require.Equal(t, step.want, tracker.Asked(step.ev, step.answer, now), "step %d", i)
 				case silent:
-					require.Equal(t, Unanswered, tracker.Plan().Doubt, "step %d", i)
+					require.Equal(t, Unanswered, tracker.Plan().Certainty, "step %d", i)
 					tracker.Silent()
 				case sure:
-					require.Equal(t, Sure, tracker.Plan().Doubt, "step %d", i)
+					require.Equal(t, Sure, tracker.Plan().Certainty, "step %d", i)
 				case failed:
 					tracker.Failed(step.denied)
 				case wait:

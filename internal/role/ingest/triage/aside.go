@@ -88,10 +88,10 @@ func (c *Core) asideFor(it *Item, did string, seq int64) *aside {
 func (it *Item) place() model.SetAside {
 	ev := it.Event
 	place := model.SetAside{DID: ev.DID, Epoch: it.Position.Epoch, From: ev.Seq, Through: ev.Seq, Rev: ev.Rev, LastRev: ev.Rev}
-	if it.stage == doubted && errors.Is(it.doubt, verify.ErrSignature) {
+	if it.stage == mismatched && errors.Is(it.mismatch, verify.ErrSignature) {
 		place.BadKey = it.badKey
 	}
-	place.Foreign = it.stage == doubted && errors.Is(it.doubt, errWrongHost)
+	place.Foreign = it.stage == mismatched && errors.Is(it.mismatch, errWrongHost)
 	if it.needsNoDocument() && !place.Foreign {
 		place.Ends = ev.Seq
 	}
@@ -170,7 +170,7 @@ func (c *Core) addGone(a *aside, place model.SetAside, now time.Time) {
 	c.batcher.record(a)
 }
 
-// refuseForNow refuses a doubted item, and has it read again if the directory changes its answer.
+// refuseForNow refuses a mismatched item, and has it read again if the directory changes its answer.
 // A notice from another's host is not, since it would be stale by then.
 // Any host can copy a rev, so until the sequencer has the audit log, that is left to a second refusal.
 func (c *Core) refuseForNow(it *Item, now time.Time) {
@@ -180,14 +180,14 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 		// Joined to events that are due, one that has just been read again would be so for ever.
 		a := c.asideFor(it, place.DID, place.From)
 		// At a second refusal, later commits may have been verified already, and so go ahead of it.
-		it.mislaid = it.signed() && (a == nil || it.again && !errors.Is(it.doubt, verify.ErrSignature))
+		it.mislaid = it.signed() && (a == nil || it.again && !errors.Is(it.mismatch, verify.ErrSignature))
 		if a != nil && (!it.again || !a.due) {
 			if c.addGone(a, place, now); !place.Refused {
 				it.Event.Rev = 0
 			}
 		}
 	}
-	it.refuse(it.doubt)
+	it.refuse(it.mismatch)
 }
 
 // changedMeanwhile sets aside an event that was on its way to the sequencer when its account's identity changed.

@@ -14,7 +14,7 @@ func (c *Core) foretell(l *line, now time.Time) {
 	}
 	run := model.SetAside{DID: l.did}
 	for _, it := range l.items {
-		if it.stage == doubted && it.signed() {
+		if it.stage == mismatched && it.signed() {
 			run.Extend(it.place(), l.source.oldest)
 		}
 	}

@@ -171,7 +171,7 @@ func (h *history) checkEnd() {
 	}
 	for _, host := range h.active {
 		require.Equal(h.t, host.seq, host.settled.Cursor)
-		require.Zero(h.t, host.source.doubted)
+		require.Zero(h.t, host.source.mismatched)
 	}
 	for _, host := range h.hosts {
 		require.Zero(h.t, host.owed)

@@ -36,8 +36,8 @@ const (
 
 // stall is a line's business with the directory.
 type stall struct {
-	since     time.Time
-	lastDoubt time.Time
+	since        time.Time
+	lastMismatch time.Time
 	// owed asks for a lookup that begins after this moment, though no event waits for it.
 	owed time.Time
 
@@ -48,7 +48,7 @@ type stall struct {
 	followed   bool      // the change feed keeps the stored identity current
 	looking    bool      // a lookup is queued or running
 	audited    bool      // as an aside's
-	denied     bool      // the last answer left events in doubt
+	denied     bool      // the last answer left events mismatched
 	foretold   bool      // the sequencer has been told of the commits that wait
 }
 
@@ -112,9 +112,9 @@ func (c *Core) SetWatermark(watermark int64, now time.Time) {
 	}
 }
 
-// elsewhere reports whether events are in doubt because the account's identity names another host.
+// elsewhere reports whether events are mismatched because the account's identity names another host.
 func (l *line) elsewhere() bool {
-	return l.doubted > 0 && l.identity != identity{} && l.identity.host != l.source.name
+	return l.mismatched > 0 && l.identity != identity{} && l.identity.host != l.source.name
 }
 
 // Unasked counts the DIDs that wait for a query.
@@ -216,7 +216,7 @@ func (c *Core) lookupDue(l *line, now time.Time) bool {
 		return false
 	case l.unchecked > 0 && st.unanswered.IsZero():
 		return true
-	case st.followed && st.denied && !st.lastDoubt.After(st.answered):
+	case st.followed && st.denied && !st.lastMismatch.After(st.answered):
 		return now.Sub(st.looked) >= patience/3
 	}
 	return retryDue(st.since, st.looked, now)
@@ -323,7 +323,7 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 		case !it.stage.needsIdentity():
 		case !it.Read.After(lookup.began):
 			c.judge(it, now)
-		case it.stage == doubted && l.identity != before:
+		case it.stage == mismatched && l.identity != before:
 			it.enter(unchecked)
 			l.unchecked++
 		}
@@ -346,12 +346,12 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	}
 }
 
-// deny counts an answer against the doubted events that arrived before it was asked for.
+// deny counts an answer against the mismatched events that arrived before it was asked for.
 func (c *Core) deny(l *line, asked, now time.Time) {
-	l.stall.answered, l.stall.denied = asked, l.doubted > 0
+	l.stall.answered, l.stall.denied = asked, l.mismatched > 0
 	for _, it := range l.items {
 		switch {
-		case it.stage != doubted || it.Read.After(asked):
+		case it.stage != mismatched || it.Read.After(asked):
 		case it.hasHadItsPatience():
 			c.refuseForNow(it, now)
 		case it.deniedAt.IsZero():
@@ -369,12 +369,12 @@ func (c *Core) deny(l *line, asked, now time.Time) {
 // hasHadItsPatience reports a commit that has been read again, and fails with the present key. It can be set aside anew for
 // a later key, so a second wait would only hold back its account's later events.
 func (it *Item) hasHadItsPatience() bool {
-	return it.again && errors.Is(it.doubt, verify.ErrSignature) && it.line.gone() == nil
+	return it.again && errors.Is(it.mismatch, verify.ErrSignature) && it.line.gone() == nil
 }
 
 // endsWithItsDocument reports the last word on a did:web whose host served its document. The sequencer takes it only from the last host named.
 func (it *Item) endsWithItsDocument() bool {
-	return errors.Is(it.doubt, errUnknownDID) && it.needsNoDocument()
+	return errors.Is(it.mismatch, errUnknownDID) && it.needsNoDocument()
 }
 
 // needsNoDocument reports a did:web's inactive status, unless that is to wait behind the events that are set aside.

@@ -58,7 +58,7 @@ type Item struct {
 	again     bool  // it was set aside, and has been read again
 	early     bool  // the directory named another host for longer than it ever lags
 	mislaid   bool  // it is refused, and may not be read again in its turn
-	doubt     error // why the account's identity speaks against the event
+	mismatch  error // why the account's identity speaks against the event
 	badKey    sig.Key
 	deniedAt  time.Time // when the directory first answered against it
 
@@ -70,13 +70,13 @@ type Item struct {
 type stage uint8
 
 const (
-	unchecked stage = iota // no identity is known yet
-	doubted                // the known identity speaks against it
+	unchecked  stage = iota // no identity is known yet
+	mismatched              // the known identity speaks against it
 	verifying
 	ready // to be claimed, or refused if Err is set
 )
 
-func (s stage) needsIdentity() bool { return s == unchecked || s == doubted }
+func (s stage) needsIdentity() bool { return s == unchecked || s == mismatched }
 
 // Hash spares the core some work, if it is called before Arrive, from any goroutine.
 func (it *Item) Hash() {

@@ -18,9 +18,9 @@ type line struct {
 	items  []*Item
 	usual  [1]*Item // spares most lines an allocation
 
-	identity           identity
-	unchecked, doubted int  // items at those stages
-	querying           bool // its stored identity has been asked for
+	identity              identity
+	unchecked, mismatched int  // items at those stages
+	querying              bool // its stored identity has been asked for
 
 	// The account was not taken down after so many redactions, and was when the item with this serial had arrived.
 	cleared, barredThrough uint64
@@ -72,19 +72,19 @@ func (it *Item) enter(next stage) {
 	switch it.stage {
 	case unchecked:
 		it.line.unchecked--
-	case doubted:
-		it.line.doubted--
-		it.Source.doubted -= it.Cost
+	case mismatched:
+		it.line.mismatched--
+		it.Source.mismatched -= it.Cost
 	}
 	it.stage = next
-	if next == doubted {
-		it.line.doubted++
-		it.Source.doubted += it.Cost
+	if next == mismatched {
+		it.line.mismatched++
+		it.Source.mismatched += it.Cost
 	}
 }
 
 // unsure counts the items that need an identity.
-func (l *line) unsure() int { return l.unchecked + l.doubted }
+func (l *line) unsure() int { return l.unchecked + l.mismatched }
 
 // learn judges a line's waiting items by a newer identity.
 func (c *Core) learn(l *line, id identity, now time.Time) {
@@ -119,15 +119,15 @@ func (c *Core) judge(it *Item, now time.Time) {
 }
 
 func (c *Core) distrust(it *Item, why error, now time.Time) {
-	it.doubt = why
-	if it.stage == doubted {
+	it.mismatch = why
+	if it.stage == mismatched {
 		return
 	}
-	it.enter(doubted)
+	it.enter(mismatched)
 	if it.signed() {
-		it.Source.reader.Doubted(model.Refusal{At: now, DID: it.line.did, Reason: Describe(why), Rev: it.Event.Rev})
+		it.Source.reader.Mismatched(model.Refusal{At: now, DID: it.line.did, Reason: Describe(why), Rev: it.Event.Rev})
 	}
-	c.suspend(it.line, now).lastDoubt = now
+	c.suspend(it.line, now).lastMismatch = now
 	// The sequencer follows the directory's feed, so it often knows better already.
 	c.query(it.line)
 }
@@ -166,7 +166,7 @@ func (it *Item) refuse(why error) {
 // answers, has named no other since. The item is then no sign of a new key, and waiting would only block that commit.
 func (it *Item) disproved() bool {
 	l := it.line
-	return it.stage == doubted && it.serial < l.provenSerial && it.badKey == l.provenKey &&
+	return it.stage == mismatched && it.serial < l.provenSerial && it.badKey == l.provenKey &&
 		(!it.Read.After(l.stall.answered) || !l.stall.unanswered.IsZero())
 }
 

@@ -24,8 +24,8 @@ type Reader interface {
 	Refused(did, label, reason string)
 	// Accepted reports an event that the sequencer has not refused.
 	Accepted()
-	// Doubted reports a commit that begins to wait, because its account's identity speaks against it.
-	Doubted(model.Refusal)
+	// Mismatched reports a commit that begins to wait, because its account's identity speaks against it.
+	Mismatched(model.Refusal)
 }
 
 // Source is a host under one assignment.
@@ -43,11 +43,11 @@ type Source struct {
 
 	checks fifo[*Item]
 
-	buffered int // bytes in the waiting buffer
-	doubted  int // bytes of events that the known identity speaks against
-	paused   bool
-	stalling bool        // it is in the rota of Tick
-	stalls   fifo[*line] // in the order in which Tick visits them; some have resumed
+	buffered   int // bytes in the waiting buffer
+	mismatched int // bytes of events that the known identity speaks against
+	paused     bool
+	stalling   bool        // it is in the rota of Tick
+	stalls     fifo[*line] // in the order in which Tick visits them; some have resumed
 
 	lookups, retries fifo[*line]
 	looking          bool // it is in the rota for lookups

@@ -157,7 +157,7 @@ func (c *Core) visit(l *line, now time.Time) {
 		c.overdue = now
 	}
 	// The sequencer may have heard better, or may now let a stored identity serve without the directory.
-	if st := l.stall; l.unsure() > 0 && retryDue(cmp.Or(st.lastDoubt, st.since), st.queried, now) {
+	if st := l.stall; l.unsure() > 0 && retryDue(cmp.Or(st.lastMismatch, st.since), st.queried, now) {
 		c.query(l)
 	}
 	c.shed(l, now)
@@ -166,16 +166,16 @@ func (c *Core) visit(l *line, now time.Time) {
 	c.advance(l, now)
 }
 
-// shed refuses doubted events early once they fill half of their host's share, so
+// shed refuses mismatched events early once they fill half of their host's share, so
 // that they do not pause its other accounts. A buffer that is full of anything
 // else, as at a cold start, is no reason to refuse.
 func (c *Core) shed(l *line, now time.Time) {
 	s, st := l.source, l.stall
-	if l.doubted == 0 || s.doubted <= c.buffer.hostShare()/2 {
+	if l.mismatched == 0 || s.mismatched <= c.buffer.hostShare()/2 {
 		return
 	}
 	for _, it := range l.items {
-		if it.stage != doubted || !s.paused && now.Sub(it.Read) < grace {
+		if it.stage != mismatched || !s.paused && now.Sub(it.Read) < grace {
 			continue
 		}
 		switch {
@@ -194,7 +194,7 @@ func (c *Core) shed(l *line, now time.Time) {
 func (c *Core) setAside(l *line, now time.Time) {
 	st, gone := l.stall, l.gone()
 	blocked, unanswered := gone != nil && gone.due, l.unsure() > 0 && !st.unanswered.IsZero()
-	if !blocked && !unanswered && (!st.denied || l.doubted == 0) {
+	if !blocked && !unanswered && (!st.denied || l.mismatched == 0) {
 		return
 	}
 	c.passOver(l)

@@ -66,7 +66,7 @@ func (h *testHost) Recycle(*[]byte)                {}
 func (h *testHost) Pause(paused bool)              { h.paused = paused }
 func (h *testHost) Settled(p model.StreamPosition) { h.settled = p }
 func (h *testHost) Accepted()                      {}
-func (h *testHost) Doubted(model.Refusal)          {}
+func (h *testHost) Mismatched(model.Refusal)       {}
 func (h *testHost) Refused(_, label, _ string)     { h.refused[label]++ }
 
 func newWorld() *world {

@@ -25,10 +25,10 @@ type Sweeps struct {
 	interval time.Duration // 0 for no regular sweeps
 	phase    uint64
 
-	next, doubted, emptySince time.Time
-	confirm                   time.Time // when a list is to be read again, to see whether it stands
-	unechoed                  int64     // the last cursor that has caused a sweep
-	opened                    time.Time // the connection that did
+	next, suspected, emptySince time.Time
+	confirm                     time.Time // when a list is to be read again, to see whether it stands
+	unechoed                    int64     // the last cursor that has caused a sweep
+	opened                      time.Time // the connection that did
 
 	nextShare time.Time
 	askedUpTo string // a DID
@@ -74,14 +74,14 @@ func (s *Sweeps) Due(now time.Time) bool {
 // Confirm has the list read again once it has had time to stand, for a host that gives a status nowhere else.
 func (s *Sweeps) Confirm(now time.Time) { s.confirm = cmp.Or(s.confirm, now.Add(model.ListStands)) }
 
-// Ended plans the next sweep. While the host is in doubt that comes early, after ever longer pauses.
+// Ended plans the next sweep. While the host is suspect that comes early, after ever longer pauses.
 func (s *Sweeps) Ended(began, now time.Time) {
 	if s.next = s.turnAfter(now); !began.Before(s.confirm) {
 		s.confirm = time.Time{}
 	}
-	pause := max(leastFollowUp, now.Sub(s.doubted)/4, 4*now.Sub(began))
-	if s.doubted.IsZero() || pause >= cmp.Or(s.interval, mostPause) {
-		s.doubted = time.Time{}
+	pause := max(leastFollowUp, now.Sub(s.suspected)/4, 4*now.Sub(began))
+	if s.suspected.IsZero() || pause >= cmp.Or(s.interval, mostPause) {
+		s.suspected = time.Time{}
 	} else {
 		s.notAfter(now.Add(pause))
 	}
@@ -94,11 +94,11 @@ func (s *Sweeps) notAfter(moment time.Time) {
 }
 
 // Unfinished says that a sweep had to leave something undecided.
-func (s *Sweeps) Unfinished(now time.Time) { s.doubted = cmp.Or(s.doubted, now) }
+func (s *Sweeps) Unfinished(now time.Time) { s.suspected = cmp.Or(s.suspected, now) }
 
 // Lost says that an account was announced as gone although the stream never said so. It may well come back.
 func (s *Sweeps) Lost(now time.Time) {
-	s.doubted = now
+	s.suspected = now
 	s.notAfter(now.Add(leastFollowUp))
 }
 
@@ -109,7 +109,7 @@ func (s *Sweeps) Believes(empty bool, now time.Time) bool {
 		return true
 	}
 	if s.emptySince.IsZero() {
-		s.emptySince, s.doubted = now, now
+		s.emptySince, s.suspected = now, now
 	}
 	return now.Sub(s.emptySince) >= min(emptyPatience, cmp.Or(s.interval, emptyPatience))
 }

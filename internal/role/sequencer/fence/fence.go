@@ -172,9 +172,9 @@ func (f *Fence) LookedUp(did string) {
 	}
 }
 
-// Doubts reports whether an admitted event was already on its way when its account was disputed,
+// Disputes reports whether an admitted event was already on its way when its account was disputed,
 // so that nothing vouches for its host.
-func (f *Fence) Doubts(did string, arrived time.Time) bool {
+func (f *Fence) Disputes(did string, arrived time.Time) bool {
 	d, disputed := f.disputes[did]
 	return disputed && !d.lookedUp && f.Flowing() && !f.feed.Covered.After(f.Needs(arrived))
 }

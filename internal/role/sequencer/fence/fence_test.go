@@ -101,9 +101,9 @@ func TestADisputedAccountWaitsForLookupsInAnOutage(t *testing.T) {
 	require.Equal(t, Followed, r.Trust(alice))
 	r.fail(time.Hour)
 	require.Equal(t, []Trust{LookUp, Followed}, []Trust{r.Trust(alice), r.Trust(bob)})
-	require.Equal(t, []bool{true, false}, []bool{r.Doubts(alice, r.now), r.Doubts(bob, r.now)})
+	require.Equal(t, []bool{true, false}, []bool{r.Disputes(alice, r.now), r.Disputes(bob, r.now)})
 	r.LookedUp(alice)
-	require.False(t, r.Doubts(alice, r.now))
+	require.False(t, r.Disputes(alice, r.now))
 	require.Equal(t, LookUp, r.Trust(alice))
 
 	r.trip(0)

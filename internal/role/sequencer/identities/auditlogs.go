@@ -122,7 +122,7 @@ func (ids *Leader) checkAnswer(did string, l *lookup, answer model.Identity) (mo
 	}
 	stored := &accounts[0]
 	if answer == model.Unusable || answer == stored.Identity || !directory.IsPLC(did) || !ids.Gate.Current() ||
-		stored.Resolved.IsZero() || ids.Now().Sub(stored.Resolved) > model.IdentityLifetime || ids.doubted(stored) {
+		stored.Resolved.IsZero() || ids.Now().Sub(stored.Resolved) > model.IdentityLifetime || ids.distrusted(stored) {
 		return answer, nil
 	}
 	switch history, err := ids.Directory.History(ids.Ctx, did); {

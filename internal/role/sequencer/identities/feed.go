@@ -83,7 +83,7 @@ func (ids *Leader) follow(report func(directory.Status)) *directory.Feed {
 			ids.applied(update)
 		}
 		if update.WentBack {
-			await() // no batch passes the fence before the state has the doubt
+			await() // no batch passes the fence before the state has the distrust
 		} else {
 			go await()
 		}

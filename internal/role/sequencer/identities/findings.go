@@ -27,16 +27,16 @@ func (ids *Leader) Confirm(ctx context.Context, f *model.Finding) error {
 	if ids.passesSetAside(f, &stored[0]) {
 		return errors.New("the account has commits that are set aside, and are yet to be read again")
 	}
-	doubted := ids.doubted(&stored[0]) && !read(ids.Gate, (*fence.Fence).Flowing)
-	if ids.Gate.trust(f.Basis.DID) != fence.LookUp && !doubted {
-		if (ids.FlowInOutage || ids.State.Summary().InDoubt(stored[0].Resolved)) && f.Basis.Parked > 0 && ids.Gate.Current() {
+	distrusted := ids.distrusted(&stored[0]) && !read(ids.Gate, (*fence.Fence).Flowing)
+	if ids.Gate.trust(f.Basis.DID) != fence.LookUp && !distrusted {
+		if (ids.FlowInOutage || ids.State.Summary().Distrusts(stored[0].Resolved)) && f.Basis.Parked > 0 && ids.Gate.Current() {
 			_, _ = ids.Lookup(ctx, &f.Basis.DID) // an answer releases commits that a dispute has parked
 		}
 		return nil
 	}
 	identity, err := ids.Lookup(ctx, &f.Basis.DID)
 	// A document often vanishes with its account, and the last host named may still say so.
-	if err == nil && *identity == model.Unusable && (f.Kind == model.Resynced || f.Kind == model.Named || doubted) {
+	if err == nil && *identity == model.Unusable && (f.Kind == model.Resynced || f.Kind == model.Named || distrusted) {
 		return errors.New("the account's DID document names no host and key")
 	}
 	if f.Kind == model.StatusDiffers && ids.isHeldBack(f) {

@@ -109,7 +109,7 @@ func (g *Gate) Pass(ctx context.Context, arrived time.Time) error {
 func (g *Gate) disputed(claims model.Claims, arrived time.Time) []int {
 	return read(g, func(f *fence.Fence) (indexes []int) {
 		for i := 0; f.Flowing() && i < len(claims); i++ {
-			if claims[i].Kind != model.ClaimRefusal && f.Doubts(claims[i].DID, arrived) {
+			if claims[i].Kind != model.ClaimRefusal && f.Disputes(claims[i].DID, arrived) {
 				indexes = append(indexes, i)
 			}
 		}

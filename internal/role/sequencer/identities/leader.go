@@ -92,5 +92,5 @@ func (ids *Leader) Duties(calls *sync.WaitGroup) []leading.Duty {
 func (ids *Leader) Screen(batch *model.Batch, arrived time.Time, watermark int64) error {
 	batch.Disputed = ids.Gate.disputed(batch.Claims, arrived)
 	batch.Former = ids.clearStrangers(batch.Claims)
-	return ids.disputeDoubted(batch, watermark)
+	return ids.disputeDistrusted(batch, watermark)
 }

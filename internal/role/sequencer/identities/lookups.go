@@ -209,11 +209,11 @@ func (ids *Leader) flowsOn(did string, answer model.Identity) bool {
 	return err == nil && stored[0].Identity.Exists() && (stored[0].Identity == answer || ids.Now().Sub(stored[0].Resolved) > usualCaching)
 }
 
-// worthStoring counts a confirmation too, if commits may be parked for want of one, or if it ends a doubt.
+// worthStoring counts a confirmation too, if commits may be parked for want of one, or if it ends the distrust.
 func (ids *Leader) worthStoring(stored *model.Account, answer model.Identity) bool {
 	now, totals := ids.Now(), ids.State.Summary()
-	endsDoubt := totals.InDoubt(stored.Resolved) && !totals.InDoubt(now)
-	confirms := answer.Exists() && (stored.Parked > 0 || stored.Untraced || endsDoubt || freshness(stored, now) < model.IdentityLifetime/2)
+	endsDistrust := totals.Distrusts(stored.Resolved) && !totals.Distrusts(now)
+	confirms := answer.Exists() && (stored.Parked > 0 || stored.Untraced || endsDistrust || freshness(stored, now) < model.IdentityLifetime/2)
 	return answer != model.Unusable && (stored.Identity != answer || confirms)
 }
 
@@ -231,9 +231,9 @@ func freshness(a *model.Account, now time.Time) time.Duration {
 func (ids *Leader) Stored(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
 	accounts, err := ids.State.Accounts(*dids)
 	lookupsFail, now := ids.Directory.LookupsFail(), ids.Now()
-	doubted := make([]bool, len(accounts))
+	distrusted := make([]bool, len(accounts))
 	for i := range accounts {
-		doubted[i] = ids.doubted(&accounts[i])
+		distrusted[i] = ids.distrusted(&accounts[i])
 	}
 	stored := read(ids.Gate, func(f *fence.Fence) []control.StoredIdentity {
 		identities := make([]control.StoredIdentity, len(accounts))
@@ -243,7 +243,7 @@ func (ids *Leader) Stored(_ context.Context, dids *[]string) (*[]control.StoredI
 			switch trust := f.Trust(a.DID); {
 			case a.TakenDown:
 				identities[i].Fresh = control.NotStored
-			case trust == fence.LookUp || !a.Identity.Exists() || a.Untraced || doubted[i] && !f.Flowing():
+			case trust == fence.LookUp || !a.Identity.Exists() || a.Untraced || distrusted[i] && !f.Flowing():
 			case trust == fence.Followed && freshness(a, now) > 0:
 				identities[i].Fresh = freshness(a, now)
 			case lookupsFail || f.InOutage():

@@ -24,7 +24,7 @@ func HandleNearQueries(net *rpc.Network, machine *state.Machine, now func() time
 			}
 			accounts, err := machine.Accounts(query.DIDs)
 			for i := range accounts {
-				if a := &accounts[i]; directory.IsPLC(a.DID) && !a.TakenDown && !a.Untraced && !summary.InDoubt(a.Resolved) {
+				if a := &accounts[i]; directory.IsPLC(a.DID) && !a.TakenDown && !a.Untraced && !summary.Distrusts(a.Resolved) {
 					answer[i] = control.StoredIdentity{Identity: a.Identity, Fresh: max(freshness(a, now), 0)}
 				}
 			}

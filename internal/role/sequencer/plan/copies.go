@@ -188,11 +188,11 @@ func (s Stores) withoutCrampedTwin(ids []model.NodeID) []model.NodeID {
 // Only a copy that was checked for this purpose counts: Whole may name some that are gone, above all after a restore.
 func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
 	for _, e := range extents {
-		doubtful := func(id model.NodeID) bool {
+		suspect := func(id model.NodeID) bool {
 			return !checked(id, e.ID) || !view.Serves(id) || !slices.Contains(e.Whole, id)
 		}
 		scarce := model.Count(e.Whole, view.Serves) < max(view.SyncCopies, 1)
-		if scarce || slices.ContainsFunc(e.Stores, doubtful) {
+		if scarce || slices.ContainsFunc(e.Stores, suspect) {
 			keep = append(keep, e.ID)
 		}
 		if scarce && e.Sealed && !e.PlacedOn(store) {

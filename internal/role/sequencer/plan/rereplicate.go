@@ -211,10 +211,10 @@ func (r *rereplication) better(e *model.Extent) []model.NodeID {
 func (r *rereplication) withoutCostlyTwin(e *model.Extent, want []model.NodeID) []model.NodeID {
 	for _, id := range want {
 		costly := r.nodes[id].Full || r.Cramped[id] && !slices.Contains(e.Whole, id) && (!e.PlacedOn(id) || r.Tight[id])
-		doubtful := func(other model.NodeID) bool {
+		suspect := func(other model.NodeID) bool {
 			return other != id && (!r.nodes[other].Serves() || e.PlacedOn(id) && !slices.Contains(e.Whole, other))
 		}
-		if costly && r.nodes[id].Serves() && !slices.ContainsFunc(want, doubtful) && r.isTwin(id, want) {
+		if costly && r.nodes[id].Serves() && !slices.ContainsFunc(want, suspect) && r.isTwin(id, want) {
 			return model.Without(want, id)
 		}
 	}

@@ -41,7 +41,7 @@ type Command struct {
 	Awaited      []model.Node         `cbor:",omitempty"` // goes with Disband: stores that the state may not know
 	NoteVoters   bool                 `cbor:",omitempty"` // goes with Disband, at any version
 	Tick         *Tick                `cbor:",omitempty"`
-	Undated      bool                 `cbor:",omitempty"` // goes with Tick, from Version5 on: At is in doubt, so it makes no event
+	Undated      bool                 `cbor:",omitempty"` // goes with Tick, from Version5 on: At is not proved, so it makes no event
 	Clocks       *model.ClockRecord   `cbor:",omitempty"` // alone or with Tick, from Version5 on
 	Repark       []Repark             `cbor:",omitempty"` // needs Version5
 	SealOrder    *Chunk               `cbor:",omitempty"`

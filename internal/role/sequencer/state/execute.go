@@ -36,7 +36,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Extent, r.Err = m.members.OpenExtent(c.OpenExtent)
 	case c.identities() != nil:
 		m.rules.InstallIdentities(c.identities())
-		m.ledger.DateDoubt()
+		m.ledger.DateDistrust()
 	case c.Suspect != nil:
 		m.rules.Suspect(c.Suspect)
 	case c.Conclude != nil && !m.ledger.Reached(model.Version6):
@@ -75,7 +75,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.ledger.Totals.Strides = cmp.Or(c.Strides, m.ledger.Totals.Strides)
 		if m.storage.Jump(c.FirstSeq) && m.ledger.Upgraded() {
 			m.members.EndSessions() // an open one may have gone on in a part of the log that is lost
-			m.storage.DoubtPinned()
+			m.storage.RecheckPinned()
 		}
 	case c.Upgrade != 0:
 		m.ledger.Totals.Retention.Kept = max(m.ledger.Totals.Retention.Kept, c.Retention)
@@ -170,7 +170,7 @@ func (m *Machine) tick(t *Tick, undated bool) {
 		m.rules.PayOwed()
 		m.accounts.RehomeMore()
 		m.debts.Review()
-		m.ledger.DateDoubt()
+		m.ledger.DateDistrust()
 	}
 	m.aside.Expire(m.ledger.Totals.Now - t.Elapsed)
 	m.hosts.ReachDrops(nil)

@@ -114,12 +114,12 @@ func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period ti
 		a.fullAt, a.fullAfter, a.fullPause = now, a.sweeps, min(cmp.Or(2*a.fullPause, fullSweepInterval), fullSweepInterval)
 	}
 	own, sweep := a.listings[node], &control.Sweep{Number: a.sweeps + 1, Through: control.NoEnd, Expired: s.Summary().Bounds.Trimmed}
-	doubts := slices.ContainsFunc(own.missing, func(was model.Segment) bool {
+	suspects := slices.ContainsFunc(own.missing, func(was model.Segment) bool {
 		now := s.Object(&was) // another store may have found it since
 		return now.ID == was.ID && now.Gone == 0
 	})
 	switch trimmed := sweep.Expired; {
-	case !own.compared || doubts && now.Sub(own.at) >= period:
+	case !own.compared || suspects && now.Sub(own.at) >= period:
 	case behind, a.unfinished && now.Sub(a.sweptAt) < period:
 		return nil
 	case a.lastFull <= a.fullAfter, a.superseded && now.Sub(a.sweptAt) >= period:
@@ -132,7 +132,7 @@ func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period ti
 		return nil
 	}
 	if a.sweeps, a.sweptAt = sweep.Number, now; sweep.Through == control.NoEnd {
-		own.during, own.sweep, own.at, sweep.Doubted = map[model.ExtentID]uint32{}, sweep.Number, now, doubted(s)
+		own.during, own.sweep, own.at, sweep.Unsettled = map[model.ExtentID]uint32{}, sweep.Number, now, unsettledUploads(s)
 		sweep.Splits, a.superseded = s.EveryLast(splitSegments), false
 	}
 	return sweep
@@ -155,7 +155,7 @@ func (a *Archiving) uploaded(s *model.Segment, view *model.View) {
 // retiredUploads yields the uploads that may still bring back a file, with the segment that has replaced it.
 func retiredUploads(s State) iter.Seq2[model.Upload, model.Segment] {
 	return func(yield func(model.Upload, model.Segment) bool) {
-		for _, segment := range slices.AppendSeq(s.KeptUploads(), s.SegmentsOf(storage.Doubted, 0)) {
+		for _, segment := range slices.AppendSeq(s.KeptUploads(), s.SegmentsOf(storage.Unsettled, 0)) {
 			for _, u := range segment.Uploads {
 				if u.File != segment.ID && !yield(u, segment) {
 					return
@@ -165,7 +165,7 @@ func retiredUploads(s State) iter.Seq2[model.Upload, model.Segment] {
 	}
 }
 
-func doubted(s State) (files []model.Segment) {
+func unsettledUploads(s State) (files []model.Segment) {
 	seen := map[model.ExtentID]bool{}
 	for u, segment := range retiredUploads(s) {
 		if !seen[u.File] {

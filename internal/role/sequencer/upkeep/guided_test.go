@@ -144,7 +144,7 @@ func TestADraftsObjectIsGarbageOnlyOnceTheDraftIsGivenUp(t *testing.T) {
 	change(state.SegmentChange{Uploaded: &second, Store: storeIDs[0], Archive: w.Summary().Archive})
 
 	require.Equal(t, []model.Segment{old, first}, w.Garbage([]model.Segment{old, first, second}))
-	require.Equal(t, []model.Segment{first.Name()}, doubted(w))
+	require.Equal(t, []model.Segment{first.Name()}, unsettledUploads(w))
 	now := segmentAfter(w, 0)
 	_, onStores := w.Extent(now.ID)
 	require.True(t, now.Archived && now.Size == 7 && !onStores && len(w.Summary().Drafts) == 0)

@@ -106,7 +106,7 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 	switch {
 	case outcome.Uploaded != nil:
 		l.noteUploaded(outcome.Uploaded)
-		if !outcome.Doubted {
+		if !outcome.Unsettled {
 			change.Store = outcome.Node
 		}
 	case outcome.Settled != nil:

@@ -26,7 +26,7 @@ type listing struct {
 	compared bool
 	at       time.Time // when its last full sweep began
 	missing  []model.Segment
-	doubted  map[model.ExtentID]bool // missing since its first
+	suspect  map[model.ExtentID]bool // missing since its first
 	newest   model.ExtentID          // of the archived segments
 	// keepsRedacted is set if it has left an object from before the last redaction, because that awaits its successor.
 	keepsRedacted bool
@@ -34,13 +34,13 @@ type listing struct {
 
 // compare takes the sizes of the objects, and returns the segments whose Gone must change.
 func (c *listing) compare(s State, sizes map[model.ExtentID]uint32, needless func(*model.Segment) bool) (changed []model.Segment) {
-	earlier := c.doubted
-	c.missing, c.doubted = nil, map[model.ExtentID]bool{}
+	earlier := c.suspect
+	c.missing, c.suspect = nil, map[model.ExtentID]bool{}
 	look := func(segment model.Segment) {
 		found := segment.Name()
 		if sizes[segment.ID] != segment.Size {
 			c.missing, found.Gone = append(c.missing, segment), segment.Gone
-			if c.doubted[segment.ID] = (!c.compared || earlier[segment.ID]) && !needless(&segment); !c.doubted[segment.ID] {
+			if c.suspect[segment.ID] = (!c.compared || earlier[segment.ID]) && !needless(&segment); !c.suspect[segment.ID] {
 				found.Gone = max(found.Gone, model.Vanished)
 			}
 		}
@@ -80,7 +80,7 @@ func needlessKept(s State, unused []control.OrphanFile) func(*model.Segment) boo
 type shortfall struct {
 	at       time.Time
 	segments []model.Segment // by seq, without those that were given up
-	doubted  int
+	suspect  int
 	kept     []model.Segment // the objects of kept files that wait for an operator
 	// behind are the stores that lack the newest one. Theirs may be an old copy of the prefix, so they change nothing there.
 	behind map[model.NodeID]bool
@@ -110,7 +110,7 @@ func (l *Leader) shortfall() *shortfall {
 				l.short.kept = append(l.short.kept, missing[last])
 			}
 		} else if l.short.segments = append(l.short.segments, missing[last]); missing[last].Gone == 0 {
-			l.short.doubted++
+			l.short.suspect++
 		}
 	}
 	return l.short
@@ -134,7 +134,7 @@ func (s *shortfall) warning() string {
 	switch {
 	case slices.Contains(slices.Collect(maps.Values(s.behind)), true):
 		return fmt.Sprintf("the bucket lacks %d segments and the newest, like an old copy of the archive, so their replays fail and nothing there is changed: %s", len(s.segments)-1, missingAdvice)
-	case s.doubted > 0:
+	case s.suspect > 0:
 		return fmt.Sprintf("the bucket lacks %d segments, so their replays fail: %s", len(s.segments), missingAdvice)
 	case len(s.segments) > 0:
 		return fmt.Sprintf("the bucket has lost %d segments, and consumers are told to skip them: put the objects back, or run driftwood cluster skip-lost --yes", len(s.segments))

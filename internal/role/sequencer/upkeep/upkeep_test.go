@@ -232,7 +232,7 @@ func TestAnErasureIsRevocableUntilEveryDoubtfulUploadIsPlugged(t *testing.T) {
 				erasure.Reported(store, 1, nil, nil)
 				archiving.noteRequest(store, erasing)
 				if sweep := archiving.Next(w, &control.TaskRequest{Node: store, Archive: archiveID}, false, time.Hour, time.Unix(1.8e9, 0)).Sweep; sweep != nil {
-					plugged, archiving.listings[store].compared = sweep.Doubted, true
+					plugged, archiving.listings[store].compared = sweep.Unsettled, true
 					archiving.Swept(sweep)
 				}
 			}

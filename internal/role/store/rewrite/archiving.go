@@ -16,7 +16,7 @@ import (
 )
 
 // upload reports whether a try may still arrive.
-func (r *Rewriter) upload(ctx context.Context, task *control.Task) (doubted bool, err error) {
+func (r *Rewriter) upload(ctx context.Context, task *control.Task) (unsettled bool, err error) {
 	if task.Newest != nil {
 		if _, err := r.Archive.Read(ctx, task.Newest, task.Newest.Size-1, 1); err != nil {
 			return false, fmt.Errorf("looking for the newest archived segment: %w", err)
@@ -46,24 +46,24 @@ func (r *Rewriter) uploadDraft(ctx context.Context, request *control.TaskRequest
 	if request.Archive == 0 || r.samePlace(ctx, true) != nil {
 		return false
 	}
-	var doubted bool
+	var unsettled bool
 	_, err := control.CallOrGiveUp(ctx, r.Control, control.BeginUpload, &control.DraftUpload{TaskRequest: *request, Draft: draft.Name()})
 	if err == nil {
-		doubted, err = r.Archive.Upload(bucket.WithPermit(ctx, r.permit(draft)), draft, file)
+		unsettled, err = r.Archive.Upload(bucket.WithPermit(ctx, r.permit(draft)), draft, file)
 	}
 	if err != nil {
 		r.Log.Debug("a patched segment goes to the stores first", "extent", draft.ID, "cause", err)
-		r.settle(ctx, draft, doubted)
+		r.settle(ctx, draft, unsettled)
 		return false
 	}
-	outcome.Uploaded, outcome.Doubted = draft, doubted
+	outcome.Uploaded, outcome.Unsettled = draft, unsettled
 	return true
 }
 
 // settle takes an upload that has failed.
-func (r *Rewriter) settle(ctx context.Context, s *model.Segment, doubted bool) {
-	if !doubted {
-		_, _ = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, &control.Outcome{Node: r.Self, Settled: s}) // or else it stays in doubt
+func (r *Rewriter) settle(ctx context.Context, s *model.Segment, unsettled bool) {
+	if !unsettled {
+		_, _ = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, &control.Outcome{Node: r.Self, Settled: s}) // or else it stays unsettled
 	}
 }
 

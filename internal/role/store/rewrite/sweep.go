@@ -159,9 +159,9 @@ func (r *Rewriter) deleteAll(ctx context.Context, garbage []model.Segment) (bool
 	return held.Load(), err
 }
 
-// plug stops the late uploads of the doubted segments that are retired, unless their objects are kept.
+// plug stops the late uploads of the unsettled segments that are retired, unless their objects are kept.
 func (r *Rewriter) plug(ctx context.Context, sweep *control.Sweep, plugs, kept []model.ExtentID) error {
-	retired, err := r.unused(ctx, slices.DeleteFunc(slices.Clone(sweep.Doubted), func(s model.Segment) bool { return slices.Contains(kept, s.ID) }))
+	retired, err := r.unused(ctx, slices.DeleteFunc(slices.Clone(sweep.Unsettled), func(s model.Segment) bool { return slices.Contains(kept, s.ID) }))
 	for i := 0; i < len(retired) && err == nil; i++ {
 		stopped := slices.Contains(plugs, retired[i].ID)
 		if !stopped {

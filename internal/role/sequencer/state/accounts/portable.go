@@ -26,7 +26,7 @@ func (q Queries) Portable(after string, moment time.Time, visit func(did string,
 		}
 		shown := model.Account{DID: string(key), Identity: a.Identity, Resolved: unixOrZero(a.Resolved)}
 		date(&shown, totals.Import)
-		known := shown.Identity.Exists() && shown.Resolved.Before(moment) && !totals.InDoubt(shown.Resolved)
+		known := shown.Identity.Exists() && shown.Resolved.Before(moment) && !totals.Distrusts(shown.Resolved)
 		if hasPast := a.Untraced || len(a.Earlier) > 0 || a.Move != (move{}); known && !hasPast && strings.HasPrefix(shown.DID, rowfile.PLC) {
 			visit(shown.DID, shown.Identity)
 		}

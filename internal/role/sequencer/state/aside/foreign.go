@@ -8,18 +8,18 @@ import (
 )
 
 // Foreign gives an account's commits at hosts that were not its own, and that no node reads now.
-func (m *Machine) Foreign(did string) (found control.Doubts) {
+func (m *Machine) Foreign(did string) (found control.Mismatches) {
 	for id, rows := range m.byHost {
 		r := rows[did]
 		if !r.Foreign || r.LastRev == 0 {
 			continue
 		}
 		if h := m.hosts.ByID(id); h == nil || h.Name != r.Name || h.Node == 0 {
-			doubt := model.Refusal{DID: did, Rev: r.LastRev, Reason: "the directory named another host when it came"}
+			mismatch := model.Refusal{DID: did, Rev: r.LastRev, Reason: "the directory named another host when it came"}
 			if r.Arrived != 0 {
-				doubt.At = time.UnixMicro(r.Arrived)
+				mismatch.At = time.UnixMicro(r.Arrived)
 			}
-			found.Add(control.Doubts{Accounts: 1, Newest: doubt, From: r.Name})
+			found.Add(control.Mismatches{Accounts: 1, Newest: mismatch, From: r.Name})
 		}
 	}
 	return found

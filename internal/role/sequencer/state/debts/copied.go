@@ -136,7 +136,7 @@ func (m *Machine) followOther(t *accounts.Telling, told *entry.Told) {
 }
 
 // These are rows of ledger.Outdated. That of a changed tree is empty.
-var onlyDoubted, deleted = []byte{1}, []byte{2}
+var onlyUnproved, deleted = []byte{1}, []byte{2}
 
 // noteOutdated has the rows made spare. Unless the tree is known to have changed, they may yet prove to be its records.
 func (m *Machine) noteOutdated(did string, copied model.Head) {
@@ -145,7 +145,7 @@ func (m *Machine) noteOutdated(did string, copied model.Head) {
 	} else if m.keepsRecords() {
 		m.Write.Visible.Set(ledger.Unproved.ByName(did), nil)
 		if !m.has(ledger.Outdated, did) {
-			m.Write.Visible.Set(ledger.Outdated.ByName(did), onlyDoubted)
+			m.Write.Visible.Set(ledger.Outdated.ByName(did), onlyUnproved)
 		}
 	}
 }
@@ -171,8 +171,8 @@ func (m *Machine) has(table ledger.Table, did string) (found bool) {
 func (m *Machine) outdate() {
 	var pieces []*event.Piece
 	m.Check(m.Write.Scan(ledger.Outdated.Key(), nil, func(did, row []byte) (bool, error) {
-		doubts := bytes.Equal(row, onlyDoubted)
-		pieces = append(pieces, &event.Piece{Part: event.Rows, DID: string(did), Outdates: !doubts, Doubts: doubts, Spares: len(row) == 0})
+		unproved := bytes.Equal(row, onlyUnproved)
+		pieces = append(pieces, &event.Piece{Part: event.Rows, DID: string(did), Outdates: !unproved, Unproved: unproved, Spares: len(row) == 0})
 		return len(pieces) < reviewsPerTick, nil
 	}))
 	for _, p := range pieces {

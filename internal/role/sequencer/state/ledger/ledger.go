@@ -69,10 +69,10 @@ type Totals struct {
 	LastExtent      model.ExtentID
 	OrderExtents    []model.ExtentID // open, for sealing order records
 	DirectoryCursor string
-	// DirectoryKept is the Unix time after which the directory may have lost changes, until it is among Doubts.
-	DirectoryKept int64   `cbor:",omitempty"`
-	Doubts        []Doubt `cbor:",omitempty"` // by time
-	Import        Import  `cbor:",omitzero"`
+	// DirectoryKept is the Unix time after which the directory may have lost changes, until it is among Distrusted.
+	DirectoryKept int64      `cbor:",omitempty"`
+	Distrusted    []Distrust `cbor:"Doubts,omitempty"` // by time
+	Import        Import     `cbor:",omitzero"`
 	ViewVersion   uint64
 	SyncCopies    int
 	Formed        bool

@@ -102,10 +102,10 @@ func (m *Machine) ForgetStore(id model.NodeID) {
 
 // dropSurplus lets other copies go once every store that should have one does, and can serve it.
 func (m *Machine) dropSurplus(e *Row) {
-	doubtful := func(id model.NodeID) bool {
+	suspect := func(id model.NodeID) bool {
 		return !slices.Contains(e.Whole, id) || (m.Node(id) != nil && !m.serves(id))
 	}
-	if len(e.Whole) > len(e.Stores) && len(e.Stores) > 0 && !slices.ContainsFunc(e.Stores, doubtful) {
+	if len(e.Whole) > len(e.Stores) && len(e.Stores) > 0 && !slices.ContainsFunc(e.Stores, suspect) {
 		e.Whole = e.Stores
 		m.changeExtent(e)
 	}

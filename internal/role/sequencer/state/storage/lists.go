@@ -16,8 +16,8 @@ type SegmentList int
 const (
 	OnStores SegmentList = iota
 	InArchive
-	// Doubted are those that have replaced a file of which an upload may still arrive.
-	Doubted
+	// Unsettled are those that have replaced a file of which an upload may still arrive.
+	Unsettled
 	// Carriers have a guide to earlier segments.
 	Carriers
 	// Unladen should have one, which could not be made.
@@ -31,7 +31,7 @@ func (l SegmentList) has(s *model.Segment) bool {
 		return !s.Archived
 	case InArchive:
 		return s.Archived
-	case Doubted:
+	case Unsettled:
 		return slices.ContainsFunc(s.Uploads, func(u model.Upload) bool { return u.File != s.ID })
 	case Unladen:
 		return s.Carried != nil && !s.Carried.Place.Exists()

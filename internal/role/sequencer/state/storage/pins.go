@@ -27,18 +27,18 @@ func (m *Machine) Pin(id model.ExtentID, delta int) {
 	}
 }
 
-// DoubtPinned has the stores show again that they hold the parked commits. A lost part of
+// RecheckPinned has the stores show again that they hold the parked commits. A lost part of
 // the log may have deleted them, and one that is released without its bytes stops the feed.
-func (m *Machine) DoubtPinned() {
+func (m *Machine) RecheckPinned() {
 	for _, e := range m.extents {
 		if e.Pins > 0 {
-			e.Stores, e.Whole, e.Doubted, e.ReportsDue = e.Holders(), nil, true, m.Totals.Now+reportTime
+			e.Stores, e.Whole, e.Recheck, e.ReportsDue = e.Holders(), nil, true, m.Totals.Now+reportTime
 			m.changeExtent(e)
 		}
 	}
 }
 
-func (e *Row) Unconfirmed() bool { return e != nil && e.Doubted && len(e.Whole) == 0 }
+func (e *Row) Unconfirmed() bool { return e != nil && e.Recheck && len(e.Whole) == 0 }
 
 // Missing reports an extent that is gone, or that no store has confirmed in good time.
 func (m *Machine) Missing(id model.ExtentID) bool {

@@ -42,7 +42,7 @@ type Queries struct{ m *Machine }
 // Row is an extent as it is stored.
 type Row struct {
 	model.Extent
-	Doubted bool          `cbor:",omitempty"` // it held parked commits when the seq jumped
+	Recheck bool          `cbor:"Doubted,omitempty"` // it held parked commits when the seq jumped
 	LastSeq model.Seq     // the newest event stored in it, or described by it
 	Used    time.Duration // log time of its newest use
 	Pins    int           // parked commits stored in it

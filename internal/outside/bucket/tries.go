@@ -16,8 +16,8 @@ import (
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-// doubt sees each try of each request, refuses answers that are not the bucket's, and notes the writes whose outcome is not known.
-type doubt struct {
+// tries sees each try of each request, refuses answers that are not the bucket's, and notes the writes whose outcome is not known.
+type tries struct {
 	aws.HTTPClient
 	unanswered atomic.Uint64
 }
@@ -26,7 +26,7 @@ type doubt struct {
 var errPage = errors.New("the answer is not the bucket's")
 
 // Do leaves the bytes of objects, read or written, for the caller to check.
-func (d *doubt) Do(request *http.Request) (*http.Response, error) {
+func (d *tries) Do(request *http.Request) (*http.Response, error) {
 	answer, err := d.send(request)
 	if err != nil || answer.StatusCode != http.StatusOK || request.Method == http.MethodPut || request.Header.Get("Range") != "" {
 		return answer, err
@@ -84,7 +84,7 @@ func rootOf(body []byte) string {
 	}
 }
 
-func (d *doubt) send(request *http.Request) (*http.Response, error) {
+func (d *tries) send(request *http.Request) (*http.Response, error) {
 	if request.Method != http.MethodPut || strings.HasSuffix(request.URL.Path, Probe) {
 		return d.HTTPClient.Do(request)
 	}
@@ -104,7 +104,7 @@ func (d *doubt) send(request *http.Request) (*http.Response, error) {
 }
 
 // Unanswered counts the writes that were sent whole and got no answer. Each may be applied at any later time.
-func (b *Bucket) Unanswered() uint64 { return b.doubt.unanswered.Load() }
+func (b *Bucket) Unanswered() uint64 { return b.tries.unanswered.Load() }
 
 type permitKey struct{}
 
