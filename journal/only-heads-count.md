@@ -73,7 +73,7 @@ Not built: a `#sync` for every first commit after a move. It would cost each acc
 
 ## Old logs, and the upgrade
 
-The rules of versions 6 and 7 are in `version6.go`, `version7moves.go` and `version7history.go`. An account's row has the same layout, and needs no conversion: one whose last relayed commit is from another host is in doubt at its next. While the cluster is at version 7, repair sends a search that has found nothing, which gives the same safe outcome.
+The rules of versions 6 and 7 are in `version6.go`, `version7moves.go` and `version7lineage.go`. An account's row has the same layout, and needs no conversion: one whose last relayed commit is from another host is in doubt at its next. While the cluster is at version 7, repair sends a search that has found nothing, which gives the same safe outcome.
 
 ## The accounts' simulation
 

@@ -20,7 +20,7 @@ const (
 func (s *Survey) Run(ctx context.Context) error {
 	for wait.Sleep(ctx, time.Until(time.Now().Truncate(sampleEvery).Add(sampleEvery))) {
 		beatReply, recent := s.config.Control.LastReply()
-		s.history.add(s.sample(), beatReply.Bounds)
+		s.timeline.add(s.sample(), beatReply.Bounds)
 		if recent {
 			s.led.Store(new(time.Now()))
 		}

@@ -31,7 +31,7 @@ var (
 	askConsumers  = rpc.Method[int, wire.Gathered[wire.Consumer]]{Name: "survey.Consumers", Lane: rpc.Bulk}
 	askRepairs    = rpc.Method[int, wire.Gathered[wire.Repair]]{Name: "survey.Repairs", Lane: rpc.Bulk}
 	askRepair     = rpc.Method[account, []wire.Repair]{Name: "survey.Repair", Lane: rpc.Bulk}
-	askHistory    = rpc.Method[period, []span]{Name: "survey.History", Lane: rpc.Bulk}
+	askTimeline   = rpc.Method[period, []span]{Name: "survey.History", Lane: rpc.Bulk}
 	askDisconnect = rpc.Method[disconnection, int]{Name: "survey.Disconnect"}
 )
 
@@ -57,16 +57,16 @@ type Config struct {
 
 // Survey answers for this node, and asks the others. It is safe for concurrent use.
 type Survey struct {
-	config  Config
-	history history
-	led     atomic.Pointer[time.Time] // when a leader was last heard, or the node started
+	config   Config
+	timeline timeline
+	led      atomic.Pointer[time.Time] // when a leader was last heard, or the node started
 }
 
 // New returns a Survey that answers other nodes at once.
 func New(config Config) *Survey {
 	s := &Survey{config: config}
 	s.led.Store(new(time.Now()))
-	askHistory.Handle(config.Net, func(_ context.Context, p *period) (*[]span, error) { return new(s.history.spans(*p)), nil })
+	askTimeline.Handle(config.Net, func(_ context.Context, p *period) (*[]span, error) { return new(s.timeline.spans(*p)), nil })
 	askConsumers.Handle(config.Net, s.ownConsumers)
 	askDisconnect.Handle(config.Net, func(_ context.Context, d *disconnection) (*int, error) {
 		return new(config.Gate.Disconnect(d.Addresses, d.ID)), nil
@@ -123,7 +123,7 @@ func (s *Survey) Disconnect(ctx context.Context, addresses netip.Prefix, node st
 
 // Silent names the members that do not answer this node now, whatever the last leader thought of them.
 func (s *Survey) Silent(ctx context.Context) []string {
-	_, silent := askAll(ctx, s, func(model.Node) (wanted, up bool) { return true, true }, askHistory, period{From: math.MaxInt64, Step: 1})
+	_, silent := askAll(ctx, s, func(model.Node) (wanted, up bool) { return true, true }, askTimeline, period{From: math.MaxInt64, Step: 1})
 	return silent
 }
 
@@ -169,7 +169,7 @@ func (s *Survey) Mismatches(ctx context.Context, query control.MismatchQuery) (a
 // Activity describes the last window of time, up to MaxWindow.
 func (s *Survey) Activity(ctx context.Context, window time.Duration) wire.Activity {
 	p := periodEnding(time.Now(), window)
-	parts, silent := askAll(ctx, s, working(model.AllRoles), askHistory, p)
+	parts, silent := askAll(ctx, s, working(model.AllRoles), askTimeline, p)
 	activity := merge(parts)
 	activity.StepSeconds, activity.Silent, activity.CountedSince = p.Step, silent, p.lastStart(parts, time.Now())
 	return activity

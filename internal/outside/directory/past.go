@@ -14,29 +14,29 @@ import (
 
 // Trace is Resolve by way of the audit log, which costs the same one request and also tells where the account has been.
 // Where there is no log to be had, the document answers.
-func (c *Client) Trace(ctx context.Context, did string) (identity model.Identity, history History, err error) {
+func (c *Client) Trace(ctx context.Context, did string) (identity model.Identity, log AuditLog, err error) {
 	identity, err = c.resolve(ctx, did, func(ctx context.Context, s *server, did string) (identity model.Identity, err error) {
-		identity, history, err = c.fetchTraced(ctx, s, did)
+		identity, log, err = c.fetchTraced(ctx, s, did)
 		return identity, err
 	})
-	return identity, history, err
+	return identity, log, err
 }
 
-func (c *Client) fetchTraced(ctx context.Context, s *server, did string) (model.Identity, History, error) {
+func (c *Client) fetchTraced(ctx context.Context, s *server, did string) (model.Identity, AuditLog, error) {
 	if !s.logs.worthAsking(time.Now()) {
 		identity, err := c.fetch(ctx, s, did)
-		return identity, History{Lacking: true}, err
+		return identity, AuditLog{Lacking: true}, err
 	}
-	history, err := c.getHistory(ctx, s.url, did)
+	log, err := c.getAuditLog(ctx, s.url, did)
 	refusal := outbound.Refusal(err)
 	switch {
-	case len(history.All) > 0:
+	case len(log.All) > 0:
 		s.logs.served()
-		return history.Present, history, nil
+		return log.Present, log, nil
 	case refusal.Status == http.StatusNotFound && strings.HasPrefix(refusal.Message, unknownMessage):
-		return model.Unusable, History{}, nil
+		return model.Unusable, AuditLog{}, nil
 	case refusal.Status == http.StatusTooManyRequests, refusal.RetryAfter > 0:
-		return model.Unusable, History{}, err
+		return model.Unusable, AuditLog{}, err
 	}
 	c.ChargeLookup()
 	withheld := err != nil && !hasNoLog(err)
@@ -44,7 +44,7 @@ func (c *Client) fetchTraced(ctx context.Context, s *server, did string) (model.
 	if identity.Exists() && !withheld {
 		s.logs.lacked()
 	}
-	return identity, History{Withheld: withheld, Lacking: !withheld}, err
+	return identity, AuditLog{Withheld: withheld, Lacking: !withheld}, err
 }
 
 const (
@@ -85,7 +85,7 @@ func (r *logRecord) lacked() {
 
 // Past tells where an account has been before it had an identity. Amended, if not 0, is the Unix milliseconds of the operation that
 // gave it that. Where the log falls short, as a cached one may, the account may have been anywhere.
-func (h *History) Past(present model.Identity, amended int64) model.Past {
+func (h *AuditLog) Past(present model.Identity, amended int64) model.Past {
 	n := len(h.All)
 	for n > 0 && h.All[n-1] != present && h.At[n-1] > amended { // the log can also be ahead of the feed
 		n--

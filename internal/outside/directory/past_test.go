@@ -45,7 +45,7 @@ func TestPast(t *testing.T) {
 		{"a", 70, anywhere, 10, 70},
 		{"abc", 70, anywhere, 20, 70},
 	} {
-		var h History
+		var h AuditLog
 		for i, letter := range c.log {
 			h.All, h.At = append(h.All, identity(letter)), append(h.At, int64(10*(i+1)))
 		}
@@ -84,9 +84,9 @@ func TestATraceCostsOneRequestAndSaysIfTheLogWasWithheld(t *testing.T) {
 			fmt.Fprint(w, c.body)
 		}))
 		for range traces {
-			identity, history, err := client.Trace(t.Context(), a.DID)
+			identity, log, err := client.Trace(t.Context(), a.DID)
 			require.NoError(t, err, name)
-			require.Equal(t, []any{c.exists, c.length, c.withheld}, []any{identity.Host == "2.example", len(history.All), history.Withheld}, name)
+			require.Equal(t, []any{c.exists, c.length, c.withheld}, []any{identity.Host == "2.example", len(log.All), log.Withheld}, name)
 		}
 		require.InDelta(t, c.requests, requests.Load(), 2, name) // a slow run may ask again for a log
 	}

@@ -60,7 +60,7 @@ func TestAnExportOfManyTinyNodesIsALargeOne(t *testing.T) {
 	w.repairer.Watch(w.host)
 	w.await(func() bool {
 		require.Empty(t, w.findings, "it was verified in the lane for small ones")
-		past, _ := w.repairer.histories.Peek(hosted{w.host.ID, repo.DID})
+		past, _ := w.repairer.attempts.Peek(hosted{w.host.ID, repo.DID})
 		return past.Large
 	})
 	w.repairer.largeSlots.Release(nodeLargeFetches)

@@ -212,11 +212,11 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List,
 // Such a key may have been stolen, so it counts only for a rev of its own time, that the present host names, while the feed has no head.
 func (j *job) signedFormerly(ctx context.Context, repo *export.Repo) bool {
 	head, _ := repo.Head()
-	if j.config.History == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.awaitSpareLookup(ctx, control.Spare{Own: true}) != nil {
+	if j.config.AuditLog == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.awaitSpareLookup(ctx, control.Spare{Own: true}) != nil {
 		return false
 	}
-	history, _ := j.config.History(ctx, j.did) // without it, the export is tried again
-	for key, until := range history.KeysUntil {
+	auditLog, _ := j.config.AuditLog(ctx, j.did) // without it, the export is tried again
+	for key, until := range auditLog.KeysUntil {
 		if head.Rev.Time().UnixMilli() <= until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
 			return true
 		}

@@ -172,12 +172,12 @@ func (h *host) startChecks() (busy bool) {
 
 func (h *host) due(account *model.Account) bool {
 	var running, suspended *job
-	h.locked(func() { running, suspended = h.jobs[account.DID], h.suspended[account.DID] }) // read first: a job stores its history before it ends
+	h.locked(func() { running, suspended = h.jobs[account.DID], h.suspended[account.DID] }) // read first: a job stores its attempts before it ends
 	if suspended != nil {
 		suspended.marked = time.Now()
 		return suspended.canGoOn(account)
 	}
-	past := h.historyOf(account.DID)
+	past := h.attemptsOf(account.DID)
 	if !past.Changed(account) && policy.AwaitsStream(account, h.config.Control.Now()) && !h.connected() {
 		return false
 	}
@@ -190,8 +190,8 @@ func (h *host) job(did string) *job {
 	return cmp.Or(h.jobs[did], h.suspended[did])
 }
 
-func (h *host) historyOf(did string) policy.History {
-	past, _ := h.histories.Peek(hosted{h.id, did})
+func (h *host) attemptsOf(did string) policy.Attempts {
+	past, _ := h.attempts.Peek(hosted{h.id, did})
 	return past
 }
 

@@ -37,7 +37,7 @@ type job struct {
 	arriving bool
 	// outliveHost keeps the job going if its host moves to another node.
 	outliveHost func() bool
-	past        policy.History
+	past        policy.Attempts
 	facts       policy.Case
 	// These outlast a suspension: when the host answered, the wait for its stream, and when the account was last seen marked.
 	asked     time.Time
@@ -56,7 +56,7 @@ type job struct {
 }
 
 func newJob(h *host, did string) *job {
-	j := &job{host: h, did: did, lane: h.fetchSlots, past: h.historyOf(did), facts: policy.Case{HostAdded: h.added}}
+	j := &job{host: h, did: did, lane: h.fetchSlots, past: h.attemptsOf(did), facts: policy.Case{HostAdded: h.added}}
 	j.stage.Store(Asking)
 	return j
 }
@@ -80,7 +80,7 @@ func (j *job) run() (suspended bool) {
 		j.log.Debug("an account stays marked", "did", j.did, "host", j.name, "reason", problem)
 	}
 	j.past.End(&j.facts.Basis, problem, j.fetching, time.Now())
-	j.histories.Add(hosted{j.id, j.did}, j.past)
+	j.attempts.Add(hosted{j.id, j.did}, j.past)
 	return false
 }
 

@@ -365,7 +365,7 @@ func TestLargeExportsThatWaitLeaveRoomForSmallOnes(t *testing.T) {
 	require.True(t, w.repairer.largeSlots.TryAcquire(nodeLargeFetches))
 	for i := range hostFetches {
 		large, _ := w.add(fmt.Sprint("large", i), 1)
-		w.repairer.histories.Add(hosted{w.host.ID, large.DID}, policy.History{Large: true})
+		w.repairer.attempts.Add(hosted{w.host.ID, large.DID}, policy.Attempts{Large: true})
 	}
 	w.repairer.Watch(w.host)
 	require.Eventually(t, func() bool {
@@ -491,7 +491,7 @@ func TestParkedCommitsGoOutOnceEveryCallHasLongFailed(t *testing.T) {
 	for _, method := range []string{"getRepoStatus", "getLatestCommit", "listRepos", "getRepo", "getBlocks"} {
 		w.methods[method] = func(out http.ResponseWriter, _ *http.Request) { fmt.Fprint(out, "<html>") }
 	}
-	w.repairer.histories.Add(hosted{w.host.ID, repo.DID}, policy.History{Problem: "a page", FailingSince: time.Now().Add(-policy.FailurePatience)})
+	w.repairer.attempts.Add(hosted{w.host.ID, repo.DID}, policy.Attempts{Problem: "a page", FailingSince: time.Now().Add(-policy.FailurePatience)})
 	w.repairer.Watch(w.host)
 	w.await(func() bool { return len(w.findings) > 0 })
 	require.Equal(t, model.Finding{Kind: model.Resynced, Basis: w.findings[0].Basis, Head: model.Head{Rev: repo.Head.Rev}}, w.findings[0])

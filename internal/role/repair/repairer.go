@@ -44,7 +44,7 @@ const (
 	smallLeaderCalls = control.MaxPage / control.FewAccounts // likewise; together they ask for one page
 	nodeSpareCalls   = 32                                    // wait at the leader for a turn to look an account up
 	nodeLearners     = 1024
-	histories        = 1 << 16
+	remembered       = 1 << 16
 
 	// These are the most memory that a large export takes, and the walk of a small one's tree.
 	largeMemory, walkMemory = 128 << 20, 16 << 20
@@ -77,8 +77,8 @@ type Config struct {
 	Streams func() Streams
 	// Busy, if set, reports that hosts are waiting for the node to have time.
 	Busy func() bool
-	// History, if set, reads an account's audit log.
-	History func(ctx context.Context, did string) (directory.History, error)
+	// AuditLog, if set, reads an account's audit log.
+	AuditLog func(ctx context.Context, did string) (directory.AuditLog, error)
 	// Salvage, if set, offers the records that the relay has kept of an account.
 	Salvage func(ctx context.Context, did string, offer func(record []byte)) error
 	// Share, if set, makes the totals of exports those of the cluster.
@@ -109,7 +109,7 @@ type Repairer struct {
 	sweepStarts, probeStarts, lookupRate, largeRate *rate.Limiter
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
 	leader, leaderForFew *wait.Sparing
-	histories            *lru.Cache[hosted, policy.History]
+	attempts             *lru.Cache[hosted, policy.Attempts]
 	totals               *totals
 
 	mu      sync.Mutex // taken before a host's
@@ -143,7 +143,7 @@ func New(config Config) *Repairer {
 		hosts: map[model.HostID]*host{}, resting: map[model.HostID]*resting{},
 		probes: agenda.New[*resting](), probeStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond),
 	}
-	r.histories, _ = lru.New[hosted, policy.History](histories) // fails only for a size below 1
+	r.attempts, _ = lru.New[hosted, policy.Attempts](remembered) // fails only for a size below 1
 	r.totals = newTotals(config.Share)
 	r.life, r.end = context.WithCancel(context.Background())
 	return r

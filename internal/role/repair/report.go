@@ -49,7 +49,7 @@ func (r *Repairer) Jobs() []Job {
 	}
 	slices.SortFunc(jobs, func(a, b Job) int { return strings.Compare(a.DID, b.DID) })
 	limit := len(jobs) + maxListed
-	for _, key := range slices.Backward(r.histories.Keys()) {
+	for _, key := range slices.Backward(r.attempts.Keys()) {
 		if job, ok := r.Job(key.host, key.did); ok && job.Stage == Postponed && len(jobs) < limit {
 			jobs = append(jobs, job)
 		}
@@ -66,14 +66,14 @@ func (r *Repairer) Job(id model.HostID, did string) (Job, bool) {
 	if j := h.job(did); j != nil {
 		return j.describe(), true
 	}
-	past := h.historyOf(did)
+	past := h.attemptsOf(did)
 	job := Job{DID: did, Host: h.name, Stage: Postponed, Attempts: past.Repeats, LastError: past.Problem, NextTry: past.NextTry}
 	// One that is long overdue lost its mark some other way, or its host is down.
 	return job, past.Problem != "" && time.Since(past.NextTry) <= time.Minute
 }
 
 func (j *job) describe() Job {
-	past := j.historyOf(j.did)
+	past := j.attemptsOf(j.did)
 	return Job{DID: j.did, Host: j.name, Stage: j.stage.Load().(Stage), Fetched: j.fetched.Load(), Attempts: past.Repeats, LastError: past.Problem}
 }
 

@@ -61,7 +61,7 @@ type knownDebt struct {
 }
 
 func newTotals(share Share) *totals {
-	known, _ := simplelru.NewLRU[string, knownDebt](histories, nil) // fails only for a size below 1
+	known, _ := simplelru.NewLRU[string, knownDebt](remembered, nil) // fails only for a size below 1
 	return &totals{share: share, charged: make(chan struct{}, 1), known: known, unshared: map[string]control.ExportCharge{}}
 }
 

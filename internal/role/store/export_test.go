@@ -1,4 +1,4 @@
 package store
 
 // BlockHistory takes every turn for history, as a crowd of replays would.
-func (s *Store) BlockHistory() bool { return s.historyTurns.TryAcquire(bulkReads) }
+func (s *Store) BlockHistory() bool { return s.replayTurns.TryAcquire(bulkReads) }

@@ -29,7 +29,7 @@ func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) 
 	if request.Upkeep { // it queues apart, or dozens of replays would leave it almost nothing
 		return inUpkeepTurn(ctx, s, request.Extent, request.Offset, func() (*extent.ReadReply, error) { return s.read(request, disk.Uncached, "bulk") })
 	}
-	turns := s.historyTurns
+	turns := s.replayTurns
 	if len(request.Ranges) == 1 && request.Limit <= smallBytes {
 		turns = s.smallTurns
 	}

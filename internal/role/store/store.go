@@ -51,26 +51,26 @@ type Config struct {
 // Store is one node's store. It is safe for concurrent use.
 type Store struct {
 	Config
-	disk                                  *disk.Disk
-	recent                                *recent
-	tails                                 tails
-	peers                                 Peers
-	historyTurns, upkeepTurns, smallTurns *semaphore.Weighted
-	workQueue                             *workQueue
-	placed                                placed
-	whole                                 []model.Extent // as of the last recount; used only by FollowPlan, as are the orphans
-	orphans                               orphans
-	arriving                              map[model.ExtentID]int // for how many more plans a file may still be being put back
-	offered                               bool                   // the leader may have a list of them
-	keepsOrphans                          bool
-	orphanBytes                           atomic.Int64
-	losses                                losses
-	hangs                                 hangs
-	salvages                              salvages
-	surplus                               surplus
-	metrics                               *metrics
-	stopped                               chan struct{}
-	troubled                              atomic.Pointer[time.Time] // when the first probe since the last good one began
+	disk                                 *disk.Disk
+	recent                               *recent
+	tails                                tails
+	peers                                Peers
+	replayTurns, upkeepTurns, smallTurns *semaphore.Weighted
+	workQueue                            *workQueue
+	placed                               placed
+	whole                                []model.Extent // as of the last recount; used only by FollowPlan, as are the orphans
+	orphans                              orphans
+	arriving                             map[model.ExtentID]int // for how many more plans a file may still be being put back
+	offered                              bool                   // the leader may have a list of them
+	keepsOrphans                         bool
+	orphanBytes                          atomic.Int64
+	losses                               losses
+	hangs                                hangs
+	salvages                             salvages
+	surplus                              surplus
+	metrics                              *metrics
+	stopped                              chan struct{}
+	troubled                             atomic.Pointer[time.Time] // when the first probe since the last good one began
 }
 
 // Peers reads other stores' copies. An *extent.Reader is one.
@@ -93,15 +93,15 @@ func Open(config Config) (*Store, error) {
 func New(d *disk.Disk, peers Peers, config Config) *Store {
 	config.Log, config.FailAfter = cmp.Or(config.Log, slog.Default()), cmp.Or(config.FailAfter, defaultFailAfter)
 	s := &Store{
-		Config:       config,
-		disk:         d,
-		recent:       newRecent(),
-		peers:        peers,
-		historyTurns: semaphore.NewWeighted(bulkReads),
-		smallTurns:   semaphore.NewWeighted(smallReads),
-		upkeepTurns:  semaphore.NewWeighted(bulkReads),
-		workQueue:    newWorkQueue(),
-		stopped:      make(chan struct{}),
+		Config:      config,
+		disk:        d,
+		recent:      newRecent(),
+		peers:       peers,
+		replayTurns: semaphore.NewWeighted(bulkReads),
+		smallTurns:  semaphore.NewWeighted(smallReads),
+		upkeepTurns: semaphore.NewWeighted(bulkReads),
+		workQueue:   newWorkQueue(),
+		stopped:     make(chan struct{}),
 	}
 	d.ReadBack = s.readBack
 	s.metrics = newMetrics(config.Metrics, s)

@@ -32,7 +32,7 @@ type repairer struct {
 	record    model.Host
 	catchUp   policy.CatchUp
 	sweeps    policy.Sweeps
-	histories map[string]policy.History
+	histories map[string]policy.Attempts
 	running   map[string]bool
 	learning  bool
 }
@@ -40,7 +40,7 @@ type repairer struct {
 func newRepairer(ctx context.Context, r *reader, assigned model.Host) *repairer {
 	p := &repairer{
 		reader: r, ctx: ctx, record: assigned, sweeps: policy.NewSweeps(assigned, r.sweepInterval, r.clock()),
-		histories: map[string]policy.History{}, running: map[string]bool{},
+		histories: map[string]policy.Attempts{}, running: map[string]bool{},
 	}
 	r.every(ctx, 5*repairTick, p.startChecks)
 	r.every(ctx, time.Second, p.sweepIfDue)
@@ -127,7 +127,7 @@ func (p *repairer) read(did string) (a model.Account) {
 type job struct {
 	*repairer
 	did      string
-	past     policy.History
+	past     policy.Attempts
 	facts    policy.Case
 	fetching time.Duration
 }

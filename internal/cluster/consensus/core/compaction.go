@@ -110,7 +110,7 @@ func (c *Core) compact(index uint64) {
 		return
 	}
 	base := c.baseAt(index)
-	c.history = c.history.since(index)
+	c.memberships = c.memberships.since(index)
 	c.log.compact(index)
 	c.queue(write{Change: Change{Base: &base, Sync: true}})
 }
@@ -139,7 +139,7 @@ func (c *Core) neededByFollowers() uint64 {
 }
 
 func (c *Core) baseAt(index uint64) Base {
-	return Base{Position: c.log.position(index), Membership: c.history.since(index)[0]}
+	return Base{Position: c.log.position(index), Membership: c.memberships.since(index)[0]}
 }
 
 func (c *Core) askForSnapshot(to model.NodeID) {

@@ -79,9 +79,9 @@ type Core struct {
 	out  Output
 
 	// These include what is still on its way to the disk.
-	state   State
-	last    Position
-	history history
+	state       State
+	last        Position
+	memberships memberships
 
 	writes      []write
 	lastWritten int        // when one last finished
@@ -125,15 +125,15 @@ type write struct {
 // entries up to an index. If that is before the base, the first task restores the snapshot.
 func New(config Config, stored Stored, applied uint64) (*Core, error) {
 	c := &Core{
-		Config:   config,
-		rand:     rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
-		last:     stored.Last(),
-		history:  historyOf(stored),
-		applied:  applied,
-		peers:    map[model.NodeID]peer{},
-		keepings: map[model.NodeID]keeping{},
-		disk:     Disk{Room: AmpleRoom},
-		forks:    forks{suspects: map[string]int{}, dissenters: map[model.NodeID]dissenter{}},
+		Config:      config,
+		rand:        rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
+		last:        stored.Last(),
+		memberships: membershipsOf(stored),
+		applied:     applied,
+		peers:       map[model.NodeID]peer{},
+		keepings:    map[model.NodeID]keeping{},
+		disk:        Disk{Room: AmpleRoom},
+		forks:       forks{suspects: map[string]int{}, dissenters: map[model.NodeID]dissenter{}},
 	}
 	c.resume(stored)
 	stored.State.Commit = stored.Committed(applied)
@@ -142,7 +142,7 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 	if c.installing = applied < stored.Base.Index; c.installing {
 		applied, c.out.Apply = stored.Base.Index, []Task{{Restore: stored.Base.Index}}
 	}
-	c.membership = c.history.since(applied)[0]
+	c.membership = c.memberships.since(applied)[0]
 	c.log = newStorage(stored, c.membership)
 	var err error
 	c.raft, err = raft.NewRawNode(&raft.Config{
@@ -224,11 +224,11 @@ func (c *Core) store(m *pb.Message, sync bool) {
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		base := baseOf(snapshot)
 		w.Base, w.Reset, w.Sync = &base, true, true
-		c.last, c.membership, c.history = base.Position, base.Membership, history{base.Membership}
+		c.last, c.membership, c.memberships = base.Position, base.Membership, memberships{base.Membership}
 		c.installing, c.unapplied = true, 0
 	}
 	if n := len(w.Entries); n > 0 {
-		c.last, c.history = positionOf(w.Entries[n-1]), c.history.extend(w.Entries)
+		c.last, c.memberships = positionOf(w.Entries[n-1]), c.memberships.extend(w.Entries)
 		c.unapplied += sizeOf(w.Entries)
 	}
 	c.witness.note(c.last)
@@ -317,10 +317,10 @@ func (c *Core) step(m *pb.Message) {
 func (c *Core) Status() Status {
 	status, waiting := c.raft.BasicStatus(), c.waitingFor()
 	return Status{
-		Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters),
+		Group: c.memberships.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters),
 		Waiting: waiting, Stuck: c.stuckAt(waiting), Unbacked: c.unbacked(),
 		Seats:      Membership{Group: c.membership.Group, Position: c.membership.Position, Voters: c.membership.Voters},
-		Dissenters: c.dissenterAddrs(), SupersededBy: c.supersededBy(), history: c.history, trusted: c.forks.trusted, self: c.Self.ID, retired: c.Retired,
+		Dissenters: c.dissenterAddrs(), SupersededBy: c.supersededBy(), memberships: c.memberships, trusted: c.forks.trusted, self: c.Self.ID, retired: c.Retired,
 	}
 }
 

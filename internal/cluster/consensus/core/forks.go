@@ -55,7 +55,7 @@ func (c *Core) TrustDisk() {
 }
 
 func (c *Core) alone() bool {
-	return c.membership.soleVoter(c.Self.ID) && c.history.newest().soleVoter(c.Self.ID)
+	return c.membership.soleVoter(c.Self.ID) && c.memberships.newest().soleVoter(c.Self.ID)
 }
 
 func (c *Core) past() Past {
@@ -67,7 +67,7 @@ func (c *Core) past() Past {
 	default:
 		last = max(last, min(c.state.Commit, c.durableIndex()))
 	}
-	return Past{Last: c.log.position(last), Membership: c.history.since(max(last, c.state.Commit))[0].Position}
+	return Past{Last: c.log.position(last), Membership: c.memberships.since(max(last, c.state.Commit))[0].Position}
 }
 
 // contradicts reports whether no single log can have both another node's past and this one's.
@@ -77,7 +77,7 @@ func (c *Core) contradicts(other Past) bool {
 		return false
 	}
 	if shared := max(other.Membership.Index, min(theirs.Index, own.Index)); shared <= own.Index {
-		if inForce, known := c.history.inForceAt(shared); known && inForce != other.Membership {
+		if inForce, known := c.memberships.inForceAt(shared); known && inForce != other.Membership {
 			return true
 		}
 	}
@@ -173,7 +173,7 @@ func (c *Core) dissenterAddrs() (addrs []string) {
 }
 
 // outgrown reports whether this log names an only voter, and is known to be wrong in that.
-func (c *Core) outgrown() bool { return c.alone() && c.history.rivalledBy(c.forks.grown) }
+func (c *Core) outgrown() bool { return c.alone() && c.memberships.rivalledBy(c.forks.grown) }
 
 // supersededBy returns the voters for whose log this one is to be given up, if it is.
 func (c *Core) supersededBy() []Member {
@@ -190,7 +190,7 @@ func (c *Core) supersededBy() []Member {
 			return others
 		}
 	}
-	voters := c.history.newest().Voters
+	voters := c.memberships.newest().Voters
 	leads := func(id model.NodeID) bool { return f.dissenters[id].led }
 	if !has(voters, c.Self.ID) && !has(c.membership.Voters, c.Self.ID) && isQuorum(voters, leads) {
 		return voters

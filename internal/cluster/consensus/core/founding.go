@@ -13,14 +13,14 @@ func (s Stored) Committed(applied uint64) uint64 { return max(s.State.Commit, s.
 
 // Votes reports whether a node is a voter in any membership that may be the last committed one.
 func (s Stored) Votes(id model.NodeID) bool {
-	return slices.ContainsFunc(historyOf(s).since(s.State.Commit), func(m Membership) bool { return has(m.Voters, id) })
+	return slices.ContainsFunc(membershipsOf(s).since(s.State.Commit), func(m Membership) bool { return has(m.Voters, id) })
 }
 
 // Certain returns the entries after applied that a new group may keep. Lost voters may have
 // committed others in place of the rest, and acted on them. An only member's disk alone commits.
 func (s Stored) Certain(applied uint64, self Member) []*pb.Entry {
 	last := s.Committed(applied)
-	if m := historyOf(s).newest(); m.soleVoter(self.ID) && len(m.Learners) == 0 && m.Index <= last {
+	if m := membershipsOf(s).newest(); m.soleVoter(self.ID) && len(m.Learners) == 0 && m.Index <= last {
 		last = s.Last().Index
 	}
 	if last <= applied {

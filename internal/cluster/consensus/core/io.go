@@ -150,16 +150,16 @@ type Status struct {
 	// SupersededBy is set if the node must give up its log and state, and start empty among these voters.
 	SupersededBy []Member
 
-	history history
-	trusted bool
-	self    model.NodeID
-	retired func(model.NodeID) bool
+	memberships memberships
+	trusted     bool
+	self        model.NodeID
+	retired     func(model.NodeID) bool
 }
 
 // Disputes reports whether one who has followed some Seats must not follow this log.
 // If they have a voter that this has retired, and lack this node, it is they that stem from an old disk.
 func (s Status) Disputes(seats Membership) bool {
-	return !s.trusted && s.history.rivalledBy(seats) && (s.retired == nil || has(seats.Voters, s.self) || count(seats.Voters, s.retired) == 0)
+	return !s.trusted && s.memberships.rivalledBy(seats) && (s.retired == nil || has(seats.Voters, s.self) || count(seats.Voters, s.retired) == 0)
 }
 
 // Merge joins consecutive runs of entries, so that a machine that has fallen

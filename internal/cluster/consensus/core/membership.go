@@ -98,13 +98,13 @@ func membershipIn(e *pb.Entry) (m Membership, ok bool) {
 	return m, true
 }
 
-// history is every membership of a log, from the one at its base.
-type history []Membership
+// memberships are all those of a log, from the one at its base.
+type memberships []Membership
 
-func historyOf(s Stored) history { return history{s.Base.Membership}.extend(s.Entries) }
+func membershipsOf(s Stored) memberships { return memberships{s.Base.Membership}.extend(s.Entries) }
 
 // extend follows a change to the log's entries.
-func (h history) extend(entries []*pb.Entry) history {
+func (h memberships) extend(entries []*pb.Entry) memberships {
 	if len(entries) > 0 {
 		h = h[:h.find(entries[0].GetIndex()-1)+1]
 	}
@@ -116,7 +116,7 @@ func (h history) extend(entries []*pb.Entry) history {
 	return h
 }
 
-func (h history) find(index uint64) int {
+func (h memberships) find(index uint64) int {
 	i := len(h) - 1
 	for i > 0 && h[i].Index > index {
 		i--
@@ -125,9 +125,9 @@ func (h history) find(index uint64) int {
 }
 
 // since begins with the membership in force at index.
-func (h history) since(index uint64) history { return h[h.find(index):] }
+func (h memberships) since(index uint64) memberships { return h[h.find(index):] }
 
-func (h history) newest() Membership { return h[len(h)-1] }
+func (h memberships) newest() Membership { return h[len(h)-1] }
 
 // lineage is the Earlier of the membership that follows m.
 func (m Membership) lineage() []Position {
@@ -135,7 +135,7 @@ func (m Membership) lineage() []Position {
 }
 
 // inForceAt returns the entry of the membership at an index, unless that is too long ago.
-func (h history) inForceAt(index uint64) (_ Position, known bool) {
+func (h memberships) inForceAt(index uint64) (_ Position, known bool) {
 	m := h.since(index)[0]
 	if m.Index <= index {
 		return m.Position, true
@@ -149,7 +149,7 @@ func (h history) inForceAt(index uint64) (_ Position, known bool) {
 }
 
 // rivalledBy reports whether m is a membership of this group that the log lacks, and whose voters the log's own cannot outvote.
-func (h history) rivalledBy(m Membership) bool {
+func (h memberships) rivalledBy(m Membership) bool {
 	own := h.newest()
 	inForce, known := h.inForceAt(m.Index)
 	return m.Group == own.Group && known && inForce != m.Position &&

@@ -30,7 +30,7 @@ type Memo struct {
 // heldBy reports whether a disk has all that the memo names. A write may have followed the memo.
 func (m Memo) heldBy(s Stored) bool {
 	voted := s.State.Term > m.State.Term || s.State.Term == m.State.Term && slices.Contains([]uint64{0, s.State.Vote}, m.State.Vote)
-	return m.Group != 0 && m.Group == historyOf(s).newest().Group && voted && s.State.Commit >= m.State.Commit && s.includes(m.Last)
+	return m.Group != 0 && m.Group == membershipsOf(s).newest().Group && voted && s.State.Commit >= m.State.Commit && s.includes(m.Last)
 }
 
 func (s Stored) includes(at Position) bool {
@@ -65,7 +65,7 @@ func (c *Core) resume(stored Stored) {
 // Memo describes the run as it is now.
 func (c *Core) Memo() Memo {
 	return Memo{
-		Group: c.history.newest().Group, State: c.written.state, Last: c.log.last(),
+		Group: c.memberships.newest().Group, State: c.written.state, Last: c.log.last(),
 		Recovered: c.recovered() || c.resumes, Keeper: c.owedKeeper,
 		Sure: c.witness.sure || c.witness.remembered, Newest: c.written.held.newest, Before: c.written.held.before,
 	}
@@ -92,7 +92,7 @@ func (c *Core) reviewMemo() {
 	if c.alone() {
 		patience = callTicks
 	}
-	switch newest := history(best.Memberships).newest(); {
+	switch newest := memberships(best.Memberships).newest(); {
 	case len(c.rivalsOf(best)) > 0 || len(c.forks.dissenters) > 0 || c.alone() && !newest.soleVoter(c.Self.ID):
 		c.disownMemo()
 	case !c.resumes || c.owedKeeper != 0 || c.now < patience:

@@ -90,7 +90,7 @@ func (c *Core) Part() (last []Envelope) {
 	if c.MemoLasts != nil && c.MemoLasts() && c.now < c.wholeUntil {
 		return nil
 	}
-	m := c.history.newest()
+	m := c.memberships.newest()
 	for _, k := range c.keepers {
 		if has(m.Voters, k.id) && c.reachable(k.id) && len(last) < keepersAmong(m) {
 			parting := &Parting{Run: c.Seed, Term: c.raft.BasicStatus().GetTerm(), Last: c.log.last(), Membership: m.Position, Token: k.token}

@@ -59,7 +59,7 @@ func (c *Core) Receive(e Envelope) {
 }
 
 func (c *Core) foreign(group uint64) bool {
-	own := cmp.Or(c.history.newest().Group, c.recovery.group)
+	own := cmp.Or(c.memberships.newest().Group, c.recovery.group)
 	return group != 0 && own != 0 && group != own
 }
 
@@ -162,7 +162,7 @@ func (c *Core) durableIndex() uint64 {
 
 func (c *Core) post(e Envelope) {
 	if e.To.Addr != "" {
-		e.From, e.Group, e.Fit, e.Past = c.Self, c.history.newest().Group, c.fit(), c.past()
+		e.From, e.Group, e.Fit, e.Past = c.Self, c.memberships.newest().Group, c.fit(), c.past()
 		c.out.Send = append(c.out.Send, e)
 	}
 }
@@ -178,7 +178,7 @@ func (c *Core) locate(id model.NodeID) Member {
 }
 
 func (c *Core) listed(id model.NodeID) Member {
-	for _, membership := range slices.Backward(c.history) {
+	for _, membership := range slices.Backward(c.memberships) {
 		for _, m := range membership.all() {
 			if m.ID == id {
 				return m

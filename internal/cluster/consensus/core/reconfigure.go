@@ -22,7 +22,7 @@ func (c *Core) Reconfigure(term uint64, want []Member) (done bool, err error) {
 	if !c.leads(term) {
 		return false, ErrTermOver
 	}
-	if c.history.newest().Index > c.applied || c.raft.BasicStatus().LeadTransferee != raft.None {
+	if c.memberships.newest().Index > c.applied || c.raft.BasicStatus().LeadTransferee != raft.None {
 		return false, nil
 	}
 	m := c.membership
@@ -91,7 +91,7 @@ func (c *Core) nextMembership(want []Member) (Membership, bool) {
 // would commit it before a quorum of the rest has the log. Entries could then be
 // left with one voter, and with a node that can never lead.
 func (c *Core) fromLeaver(m *pb.Message) bool {
-	coming := c.history.since(c.membership.Index)
+	coming := c.memberships.since(c.membership.Index)
 	if m.GetType() != pb.MsgAppResp || m.GetReject() || len(coming) < 2 || m.GetIndex() < coming[1].Index {
 		return false
 	}

@@ -169,7 +169,7 @@ func (c *Core) probe() {
 }
 
 func (c *Core) ownAnswer() Answer {
-	answer := Answer{Term: c.state.Term, Last: c.last, Memberships: c.history.since(c.state.Commit)}
+	answer := Answer{Term: c.state.Term, Last: c.last, Memberships: c.memberships.since(c.state.Commit)}
 	if c.LeftGroups != nil {
 		answer.Left = c.LeftGroups()
 	}
@@ -182,7 +182,7 @@ func (c *Core) answerTo(probe Probe) Answer {
 	if c.LastVoters != nil {
 		answer.Voters = c.LastVoters()
 	}
-	for _, m := range c.history.newest().all() {
+	for _, m := range c.memberships.newest().all() {
 		answer.Addrs[m.ID] = c.locate(m.ID).Addr
 	}
 	return answer
@@ -247,7 +247,7 @@ func (c *Core) takeAnswer(from Member, answer Answer) {
 		return // it was delayed, and would lower the floor to before what the silent ones could still commit
 	}
 	if c.last.Index == 0 && c.recovery.group == 0 {
-		newest := history(answer.Memberships).newest()
+		newest := memberships(answer.Memberships).newest()
 		if !has(newest.all(), c.Self.ID) && !has(answer.Memberships[0].all(), c.Self.ID) {
 			return
 		}
@@ -292,7 +292,7 @@ func (c *Core) reviewRecovery() {
 	c.reviewMemo()
 	r := &c.recovery
 	if r.phase == listening && c.heardEnough() {
-		if c.alone() && history(c.bestAnswer().Memberships).newest().soleVoter(c.Self.ID) {
+		if c.alone() && memberships(c.bestAnswer().Memberships).newest().soleVoter(c.Self.ID) {
 			c.leap()
 		}
 		c.follow()
@@ -366,7 +366,7 @@ func (c *Core) heardEnough() bool {
 			if len(c.silentSeeds()) > 0 || count(m.Learners, heard) < len(m.Learners) {
 				return false
 			}
-			if len(c.Seeds) > 0 && c.now < callTicks || history(best.Memberships).rivalledBy(c.forks.grown) {
+			if len(c.Seeds) > 0 && c.now < callTicks || memberships(best.Memberships).rivalledBy(c.forks.grown) {
 				return false
 			}
 		case len(c.forgetful(m)) > 0:
@@ -408,7 +408,7 @@ func (c *Core) forgetful(m Membership) []Member {
 // If this node could help to revive the log, so does a successor, and any at one of the NewSeeds.
 // One whose own group was left for this one shows nothing. It counts as silent.
 func (c *Core) rivalsOf(log Answer) (addrs []string) {
-	newest := history(log.Memberships).newest()
+	newest := memberships(log.Memberships).newest()
 	left := slices.Clone(c.ownAnswer().Left)
 	for _, answer := range c.recovery.answers {
 		left = append(left, answer.Left...)
@@ -457,7 +457,7 @@ func (c *Core) waitingFor() string {
 		return ""
 	}
 	if c.recovery.phase == following {
-		if !has(history(best.Memberships).newest().all(), c.Self.ID) {
+		if !has(memberships(best.Memberships).newest().all(), c.Self.ID) {
 			return ""
 		}
 		return fmt.Sprintf("a leader to send the log up to entry %d, which %s has", c.recovery.floor.Index, c.locate(c.recovery.holder))

@@ -116,7 +116,7 @@ func (b *Batch) End() Place { return b.whole.Place }
 // Class is how urgent it is to fill and write.
 func (b *Batch) Class() work.Class {
 	if b.Seen.IsZero() {
-		return HistoryClass(b.whole.Micros)
+		return ReplayClass(b.whole.Micros)
 	}
 	return work.Send
 }

@@ -77,13 +77,13 @@ func (b *Block) Class() work.Class {
 	if !b.Seen.IsZero() {
 		return work.Live
 	} else if last := len(b.Events) - 1; last >= 0 {
-		return HistoryClass(b.Events[last].Micros)
+		return ReplayClass(b.Events[last].Micros)
 	}
-	return HistoryClass(b.LastMicros)
+	return ReplayClass(b.LastMicros)
 }
 
-// HistoryClass is how urgent work is on events of that time which did not come with the live feed.
-func HistoryClass(micros int64) work.Class {
+// ReplayClass is how urgent work is on events of that time which did not come with the live feed.
+func ReplayClass(micros int64) work.Class {
 	const recent = 30 * time.Second
 	if time.Since(time.UnixMicro(micros)).Abs() < recent {
 		return work.Rejoin

@@ -25,7 +25,7 @@ import (
 
 const (
 	// The newest events are in the files, or easily read again, by the time that they have lain unused for keepLive.
-	keepLive, keepHistory = 4 * time.Second, 20 * time.Second
+	keepLive, keepReplayed = 4 * time.Second, 20 * time.Second
 	// leastLive still lets a small page be filed.
 	leastLive = pageAge + time.Second
 	// maxPassed bytes serve a replay that follows close behind another.
@@ -129,7 +129,7 @@ func (c *Cache) Tend(now time.Time, trimmed model.Seq) (memory, files int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.now = now
-	for q, keep := range map[*queue]time.Duration{&c.live: c.liveFor(), &c.wanted: keepHistory, &c.passed: keepLive} {
+	for q, keep := range map[*queue]time.Duration{&c.live: c.liveFor(), &c.wanted: keepReplayed, &c.passed: keepLive} {
 		for q.Len() > 0 && now.Sub(q.oldest().used) > keep {
 			c.drop(q.oldest())
 		}

@@ -37,8 +37,8 @@ var (
 	errAheadOfIt = errors.New("the host's export has commits that its stream has not brought")
 )
 
-// history is the node's fetches of one account for its latest cause.
-type history struct {
+// attempts are the node's fetches of one account for its latest cause.
+type attempts struct {
 	cause   model.Seq
 	fetches int
 	ended   time.Time
@@ -53,7 +53,7 @@ type history struct {
 	spree      entry.Spree
 }
 
-func (h history) due(cause model.Seq, now time.Time) bool {
+func (h attempts) due(cause model.Seq, now time.Time) bool {
 	if cause != h.cause {
 		h.fetches = 0
 	}
@@ -76,9 +76,9 @@ func (j *job) run(ctx context.Context) {
 	if err != nil || !debtor.Owed() {
 		return
 	}
-	past, _ := j.histories.Peek(j.hosted)
+	past, _ := j.past.Peek(j.hosted)
 	if past.cause != debtor.Cause {
-		past = history{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew, downloaded: past.downloaded, spree: past.spree}
+		past = attempts{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew, downloaded: past.downloaded, spree: past.spree}
 	}
 	if o := j.takeOffer(j.did); o != nil {
 		past.outgrew, err = o.copy.while(ctx, func(ctx context.Context) error {
@@ -95,11 +95,11 @@ func (j *job) run(ctx context.Context) {
 	}
 	past.spree.Note(j.stored, time.Now())
 	j.report(ctx, err)
-	j.histories.Add(j.hosted, past)
+	j.past.Add(j.hosted, past)
 }
 
 // fetchAndPay fetches nothing for a copy that cannot last. If one has outgrown the memory, another must first live for twice as long with no download.
-func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past *history) (outgrew time.Duration, err error) {
+func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past *attempts) (outgrew time.Duration, err error) {
 	if debtor.Head.Rev == 0 && past.fetches < patientFetches {
 		return 0, errOutdated
 	}
@@ -130,7 +130,7 @@ func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past *his
 }
 
 // obtain gives a whole export or, once that keeps failing, a patch that consumers have not had.
-func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *history) (*Records, error) {
+func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *attempts) (*Records, error) {
 	records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
 	if err == nil && records.Patch == 0 {
 		return records, nil

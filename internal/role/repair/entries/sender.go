@@ -32,7 +32,7 @@ import (
 
 const (
 	piecesInFlight = 8
-	histories      = 1 << 16
+	remembered     = 1 << 16
 	debtorsPage    = 256
 	pollInterval   = 200 * time.Millisecond
 )
@@ -100,19 +100,19 @@ type Config struct {
 // Sender is safe for concurrent use.
 type Sender struct {
 	Config
-	line      Line
-	fetch     Fetch
-	copies    copies
-	pacer     pacer
-	sent      atomic.Bool  // a piece, since the last poll
-	others    atomic.Int64 // nodes that are sending
-	inFlight  *semaphore.Weighted
-	places    *places.Places
-	histories *lru.Cache[hosted, history]
-	tasks     sync.WaitGroup
-	attempts  *prometheus.CounterVec
-	rows      prometheus.Counter
-	problems  rate.Sometimes // bounds the lines that hosts can cause in the log
+	line     Line
+	fetch    Fetch
+	copies   copies
+	pacer    pacer
+	sent     atomic.Bool  // a piece, since the last poll
+	others   atomic.Int64 // nodes that are sending
+	inFlight *semaphore.Weighted
+	places   *places.Places
+	past     *lru.Cache[hosted, attempts]
+	tasks    sync.WaitGroup
+	attempts *prometheus.CounterVec
+	rows     prometheus.Counter
+	problems rate.Sometimes // bounds the lines that hosts can cause in the log
 
 	mu         sync.Mutex
 	hosts      map[model.HostID]*host
@@ -150,7 +150,7 @@ func New(config Config) *Sender {
 	for _, outcome := range []string{sent, overtaken, failed} {
 		s.attempts.WithLabelValues(outcome)
 	}
-	s.histories, _ = lru.New[hosted, history](histories) // fails only for a size below 1
+	s.past, _ = lru.New[hosted, attempts](remembered) // fails only for a size below 1
 	return s
 }
 
@@ -254,7 +254,7 @@ func (s *Sender) startJobs(h *host) (started bool) {
 func (s *Sender) due(h *host, debtor *control.Debtor) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	past, _ := s.histories.Peek(hosted{h.id, debtor.DID})
+	past, _ := s.past.Peek(hosted{h.id, debtor.DID})
 	return (debtor.Head.Rev != 0 || debtor.Kept) && s.jobs[debtor.DID] == nil && !past.spree.Rests(time.Now()) && (s.offers[debtor.DID] != nil || !s.copies.has(debtor.DID) && past.due(debtor.Cause, time.Now()))
 }
 

@@ -36,9 +36,9 @@ func (s *Spell) Again(now time.Time, most time.Duration) time.Duration {
 	return min(max(leastPause, now.Sub(s.began)/4), backoff.Doubling{First: leastPause, Most: most}.After(s.Repeats))
 }
 
-// History paces the checks of one account. Checks that succeed count too, since
+// Attempts paces the checks of one account. Checks that succeed count too, since
 // an account can need a resync after every commit. The zero value is none.
-type History struct {
+type Attempts struct {
 	Spell
 	// Problem is why the last check left the account marked, or "".
 	Problem            string
@@ -67,24 +67,24 @@ type History struct {
 }
 
 // Due reports whether a marked account may be checked now.
-func (h *History) Due(a *model.Account, now time.Time) bool {
+func (h *Attempts) Due(a *model.Account, now time.Time) bool {
 	return !now.Before(h.NextTry) || h.Changed(a) && !now.Before(h.nextAfterChange) || h.hasNewDoubt(a) && !now.Before(h.rested)
 }
 
 // hasNewDoubt reports commits that wait for a head, and that no check has been about. Earlier trouble must not delay them.
-func (h *History) hasNewDoubt(a *model.Account) bool {
+func (h *Attempts) hasNewDoubt(a *model.Account) bool {
 	return inDoubt(a) && doubtedFrom(a) != h.doubtedFrom
 }
 
 // Begin starts a check, and a new spell if the account has been well for a while.
-func (h *History) Begin(now time.Time) {
+func (h *Attempts) Begin(now time.Time) {
 	if h.Problem == "" && now.After(h.forgetAt) {
 		h.Spell = Spell{}
 	}
 }
 
 // Heard notes a case's answer, and adds to the case what earlier checks found.
-func (h *History) Heard(c *Case, now time.Time) {
+func (h *Attempts) Heard(c *Case, now time.Time) {
 	h.changed = h.changed || (h.answer.Rev != 0 && c.Answer.Rev != h.answer.Rev)
 	if c.Answer != h.answer || h.answered.IsZero() {
 		h.answer, h.answered = c.Answer, now
@@ -105,18 +105,20 @@ func (h *History) Heard(c *Case, now time.Time) {
 }
 
 // Failed notes an attempt, begun at a moment, in which the host gave nothing of use.
-func (h *History) Failed(began time.Time) { h.FailingSince = cmp.Or(h.FailingSince, began) }
+func (h *Attempts) Failed(began time.Time) { h.FailingSince = cmp.Or(h.FailingSince, began) }
 
 // Exhausted reports whether that has gone on for FailurePatience.
-func (h *History) Exhausted(now time.Time) bool {
+func (h *Attempts) Exhausted(now time.Time) bool {
 	return !h.FailingSince.IsZero() && now.Sub(h.FailingSince) >= FailurePatience
 }
 
 // Changed reports a new cause for a check since the last.
-func (h *History) Changed(a *model.Account) bool { return a.Mark != h.mark || a.Identity != h.identity }
+func (h *Attempts) Changed(a *model.Account) bool {
+	return a.Mark != h.mark || a.Identity != h.identity
+}
 
 // End closes a check that began from basis, and spent fetching on a download.
-func (h *History) End(basis *model.Account, problem string, fetching time.Duration, now time.Time) {
+func (h *Attempts) End(basis *model.Account, problem string, fetching time.Duration, now time.Time) {
 	if h.hasNewDoubt(basis) {
 		h.Spell = Spell{}
 	}

@@ -11,7 +11,7 @@ import (
 
 // checksIn counts the checks of an account that is tried whenever it is due.
 func checksIn(span time.Duration, problem string, newMarks bool) (checks int, longestGap time.Duration) {
-	var history History
+	var history Attempts
 	account, last := model.Account{Mark: 1}, epoch
 	for now := epoch; now.Sub(epoch) < span; now = now.Add(250 * time.Millisecond) {
 		if newMarks {
@@ -40,7 +40,7 @@ func TestBackoff(t *testing.T) {
 }
 
 func TestHistoryRemembersAnswers(t *testing.T) {
-	var history History
+	var history Attempts
 	hear := func(n int, seconds float64) [2]bool {
 		c := Case{Answer: hostAt(n)}
 		history.Heard(&c, at(seconds))
@@ -54,7 +54,7 @@ func TestHistoryRemembersAnswers(t *testing.T) {
 }
 
 func TestSpellEndsAndLongFetchesRest(t *testing.T) {
-	history, account := History{Spell: Spell{began: at(-3600), Repeats: 50}}, model.Account{Mark: 1}
+	history, account := Attempts{Spell: Spell{began: at(-3600), Repeats: 50}}, model.Account{Mark: 1}
 	history.End(&account, "", 5*time.Minute, epoch)
 	account.Mark++
 	require.False(t, history.Due(&account, at(599)))
@@ -64,7 +64,7 @@ func TestSpellEndsAndLongFetchesRest(t *testing.T) {
 }
 
 func TestAStepForwardAfterALongSpellIsFollowedAtOnce(t *testing.T) {
-	var h History
+	var h Attempts
 	account, now := &model.Account{Mark: 1}, time.Now()
 	for range 50 {
 		h.End(account, "no head", 0, now)
@@ -78,7 +78,7 @@ func TestAStepForwardAfterALongSpellIsFollowedAtOnce(t *testing.T) {
 }
 
 func TestEarlierTroubleDelaysNoCheckOfACommitInDoubt(t *testing.T) {
-	var h History
+	var h Attempts
 	account, now := model.Account{Mark: 1}, epoch
 	for range 20 {
 		now = h.NextTry

@@ -25,7 +25,7 @@ func (c *Case) isBehind() bool {
 
 // UntilOverdue returns how soon consumers are to be told that an account is desynchronized, if they are.
 // It also goes by when a sweep saw the difference, which outlasts the host's reader.
-func (h *History) UntilOverdue(c *Case, now time.Time) (left time.Duration, behind bool) {
+func (h *Attempts) UntilOverdue(c *Case, now time.Time) (left time.Duration, behind bool) {
 	if !c.isBehind() || h.behindSince.IsZero() || c.Current.Head != h.behindAt {
 		return 0, false
 	}
@@ -37,7 +37,7 @@ func (h *History) UntilOverdue(c *Case, now time.Time) (left time.Duration, behi
 }
 
 // Overdue reports that this time has come.
-func (h *History) Overdue(c *Case, now time.Time) bool {
+func (h *Attempts) Overdue(c *Case, now time.Time) bool {
 	left, behind := h.UntilOverdue(c, now)
 	return behind && left <= 0
 }

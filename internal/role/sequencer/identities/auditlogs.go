@@ -23,7 +23,7 @@ const (
 
 // audit is an account's audit log, as far as the directory has given it.
 type audit struct {
-	directory.History
+	directory.AuditLog
 	queued, answered bool
 	failures         int
 }
@@ -50,10 +50,10 @@ func (ids *Leader) requestAuditLogs(dids []string) (unaudited []string) {
 
 // keepAuditLog spares an account that has moved the line for a log which its first lookup has just read, or found lacking.
 // It needs the mutex.
-func (ids *Leader) keepAuditLog(did string, history *directory.History, present model.Identity, amended int64) {
-	moved := slices.ContainsFunc(history.All, func(was model.Identity) bool { return was.Host != present.Host })
-	if history.Lacking || moved && history.EndsWith(present, amended) && history.AmendedAfter(ids.Now().Add(-model.ReplayWindow)) {
-		ids.auditLogs.Add(did, &audit{History: *history, answered: true})
+func (ids *Leader) keepAuditLog(did string, audited *directory.AuditLog, present model.Identity, amended int64) {
+	moved := slices.ContainsFunc(audited.All, func(was model.Identity) bool { return was.Host != present.Host })
+	if audited.Lacking || moved && audited.EndsWith(present, amended) && audited.AmendedAfter(ids.Now().Add(-model.ReplayWindow)) {
+		ids.auditLogs.Add(did, &audit{AuditLog: *audited, answered: true})
 	}
 }
 
@@ -70,25 +70,25 @@ func (ids *Leader) readAuditLog() error {
 	if !wanted {
 		return nil
 	}
-	history, unanswered := ids.Directory.History(ids.Ctx, did)
+	audited, unanswered := ids.Directory.AuditLog(ids.Ctx, did)
 	outage, _ := ids.DirectoryProblem()
 	failed := unanswered != nil && outage == ""
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	if into.History, into.queued, into.answered = history, false, unanswered == nil; failed { // the next dispute asks again
+	if into.AuditLog, into.queued, into.answered = audited, false, unanswered == nil; failed { // the next dispute asks again
 		into.failures++
 	}
 	return nil
 }
 
 // auditLog is empty unless it has been read.
-func (ids *Leader) auditLog(did string) directory.History {
+func (ids *Leader) auditLog(did string) directory.AuditLog {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
 	if known, ok := ids.auditLogs.Get(did); ok {
-		return known.History
+		return known.AuditLog
 	}
-	return directory.History{}
+	return directory.AuditLog{}
 }
 
 // clearStrangers takes the revs out of each refusal from a host that the account has never had, and lists those from one that it has.
@@ -98,12 +98,12 @@ func (ids *Leader) clearStrangers(claims model.Claims) (former []int) {
 		if c.Kind != model.ClaimRefusal || c.Head.Rev == 0 {
 			continue
 		}
-		switch history := ids.auditLog(c.DID); {
-		case len(history.All) == 0:
-		case history.Names(ids.State.HostName(c.Host)):
+		switch audited := ids.auditLog(c.DID); {
+		case len(audited.All) == 0:
+		case audited.Names(ids.State.HostName(c.Host)):
 			former = append(former, i)
 		case ids.Gate.Current():
-			if stored, err := ids.State.Accounts([]string{c.DID}); err == nil && stored[0].Identity == history.Present {
+			if stored, err := ids.State.Accounts([]string{c.DID}); err == nil && stored[0].Identity == audited.Present {
 				c.Head.Rev, c.Since = 0, 0
 			}
 		}
@@ -125,14 +125,14 @@ func (ids *Leader) checkAnswer(did string, l *lookup, answer model.Identity) (mo
 		stored.Resolved.IsZero() || ids.Now().Sub(stored.Resolved) > model.IdentityLifetime || ids.distrusted(stored) {
 		return answer, nil
 	}
-	switch history, err := ids.Directory.History(ids.Ctx, did); {
-	case err != nil || len(history.All) == 0:
+	switch audited, err := ids.Directory.AuditLog(ids.Ctx, did); {
+	case err != nil || len(audited.All) == 0:
 		return answer, err
-	case !slices.Contains(history.All, stored.Identity):
+	case !slices.Contains(audited.All, stored.Identity):
 		ids.contested.add(did, time.Now())
 		return answer, errStaleAnswer
 	default:
-		l.history = history
-		return history.Present, nil
+		l.audited = audited
+		return audited.Present, nil
 	}
 }

@@ -31,16 +31,16 @@ const (
 type foreseen struct {
 	identity model.Identity
 	at       time.Time
-	// was is what it has replaced, if anything, and history the audit log that led to it.
+	// was is what it has replaced, if anything, and audited the audit log that led to it.
 	was     model.Identity
-	history directory.History
+	audited directory.AuditLog
 }
 
 // follows reports a change of the feed's that the audit log has before this one, and that the account's row has nothing to learn from.
 func (f *foreseen) follows(c *directory.Change) bool {
 	visits := f.was.Exists() && (c.WasAway || c.Identity.Host != f.was.Host && c.Identity.Host != f.identity.Host)
-	i := slices.Index(f.history.At, max(c.Amended, c.Since))
-	return !visits && c.Identity != f.identity && i >= 0 && f.history.All[i] == c.Identity && slices.Contains(f.history.All[i:], f.identity)
+	i := slices.Index(f.audited.At, max(c.Amended, c.Since))
+	return !visits && c.Identity != f.identity && i >= 0 && f.audited.All[i] == c.Identity && slices.Contains(f.audited.All[i:], f.identity)
 }
 
 // inheritForeseen finds the changes that an earlier leader's lookups have shown, and the feed has not. One that it misses is announced twice.

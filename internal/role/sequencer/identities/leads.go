@@ -178,7 +178,7 @@ func (ids *Leader) followLead(sender, did string) error {
 	if len(ids.requestAuditLogs([]string{did})) > 0 {
 		return errUnaudited
 	}
-	if history := ids.auditLog(did); history.Present == stored[0].Identity && !history.Names(sender) {
+	if audited := ids.auditLog(did); audited.Present == stored[0].Identity && !audited.Names(sender) {
 		return nil
 	}
 	host := stored[0].Identity.Host

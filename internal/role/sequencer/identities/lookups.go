@@ -28,9 +28,9 @@ type lookup struct {
 	asker    model.HostID // whose event waits for it, or 0
 	changed  *model.Word  // what the change feed has said since then
 	identity model.Identity
-	// A first lookup reads the history, and holds it against the time at which the feed has last amended the account.
+	// A first lookup reads the audit log, and holds it against the time at which the feed has last amended the account.
 	first   bool
-	history directory.History
+	audited directory.AuditLog
 	amended int64
 }
 
@@ -39,8 +39,8 @@ func (l *lookup) past(stored *model.Account, identity model.Identity) *model.Pas
 	if !l.first {
 		return nil
 	}
-	l.history.Withheld = l.history.Withheld || stored.Untraced
-	if past := l.history.Past(identity, l.amended); len(past.Hosts) > 0 || stored.Untraced {
+	l.audited.Withheld = l.audited.Withheld || stored.Untraced
+	if past := l.audited.Past(identity, l.amended); len(past.Hosts) > 0 || stored.Untraced {
 		return &past
 	}
 	return nil
@@ -96,19 +96,19 @@ func (ids *Leader) resolve(did string, l *lookup) (model.Identity, error) {
 		identity, l.amended, fromFeed, err = l.changed.Identity, l.changed.Amended, true, nil
 	}
 	if err == nil && l.first {
-		ids.keepAuditLog(did, &l.history, identity, l.amended)
+		ids.keepAuditLog(did, &l.audited, identity, l.amended)
 	}
 	var proposed *leading.Proposal
 	var replaces bool
 	if err == nil && readErr == nil && ids.worthStoring(&stored[0], identity) {
 		was := stored[0].Identity
-		if replaces = !fromFeed && was.Exists() && was != identity; replaces || !fromFeed && l.history.AmendedAfter(ids.Now().Add(-time.Hour)) {
-			ids.foreseen.Add(did, foreseen{identity, time.Now(), was, l.history.Last(foreseenOperations)})
+		if replaces = !fromFeed && was.Exists() && was != identity; replaces || !fromFeed && l.audited.AmendedAfter(ids.Now().Add(-time.Hour)) {
+			ids.foreseen.Add(did, foreseen{identity, time.Now(), was, l.audited.Last(foreseenOperations)})
 		}
 		proposed = new(ids.Propose(&state.Command{Identities: &state.Identities{
 			Changes: []state.IdentityChange{{DID: did, Identity: identity, Create: true}},
 			Since:   ids.dateOfMove(l, &stored[0], identity), Past: l.past(&stored[0], identity), Established: ids.established(l),
-			Unlogged: l.first && l.history.Lacking && ids.State.Summary().View.Reached(model.Version8),
+			Unlogged: l.first && l.audited.Lacking && ids.State.Summary().View.Reached(model.Version8),
 		}}))
 	}
 	ids.mu.Unlock()
@@ -131,7 +131,7 @@ func (ids *Leader) resolve(did string, l *lookup) (model.Identity, error) {
 func (ids *Leader) outrunByFeed(l *lookup) bool {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	return l.first && l.changed != nil && l.changed.Amended != l.amended && !slices.Contains(l.history.At, l.changed.Amended)
+	return l.first && l.changed != nil && l.changed.Amended != l.amended && !slices.Contains(l.audited.At, l.changed.Amended)
 }
 
 // showsMove reports an answer that names a new host for an account with an audit log.
@@ -141,14 +141,14 @@ func (ids *Leader) showsMove(stored *model.Account, answer model.Identity) bool 
 
 // dateOfMove is as state.Identities.Since. A cached log may end at an earlier stay with the same host, so it must be newer than what is stored.
 func (ids *Leader) dateOfMove(l *lookup, stored *model.Account, answer model.Identity) []int64 {
-	if past := l.history.Past(answer, 0); ids.showsMove(stored, answer) && past.Since >= stored.Resolved.UnixMilli() && past.Hosts.Has(stored.Identity.Host) {
+	if past := l.audited.Past(answer, 0); ids.showsMove(stored, answer) && past.Since >= stored.Resolved.UnixMilli() && past.Hosts.Has(stored.Identity.Host) {
 		return []int64{past.Since}
 	}
 	return nil
 }
 
 func (ids *Leader) established(l *lookup) bool {
-	return l.first && len(l.history.At) > 0 && ids.Now().Sub(time.UnixMilli(l.history.At[0])) >= model.EstablishedAfter
+	return l.first && len(l.audited.At) > 0 && ids.Now().Sub(time.UnixMilli(l.audited.At[0])) >= model.EstablishedAfter
 }
 
 // ask lets the change feed's recent word outrank a lookup, which a cache may answer.
@@ -180,8 +180,8 @@ func (ids *Leader) ask(did string, l *lookup) (_ model.Identity, fromFeed bool, 
 	if err == nil && changed == nil {
 		identity, err = ids.checkAnswer(did, l, identity)
 	}
-	if err == nil && ids.showsMove(&stored[0], identity) && len(l.history.All) == 0 && ids.Gate.trust(did) == fence.LookUp {
-		l.history, _ = ids.Directory.History(ids.Ctx, did) // without it the move has no date
+	if err == nil && ids.showsMove(&stored[0], identity) && len(l.audited.All) == 0 && ids.Gate.trust(did) == fence.LookUp {
+		l.audited, _ = ids.Directory.AuditLog(ids.Ctx, did) // without it the move has no date
 	}
 	fromFeed = changed != nil && identity == changed.Identity
 	if err == nil && changed != nil && !fromFeed && !ids.flowsOn(did, identity) {
@@ -195,7 +195,7 @@ func (ids *Leader) request(did string, l *lookup) (identity model.Identity, err 
 	if !l.first {
 		return ids.Directory.Resolve(directory.AskedBy(ids.Ctx, l.asker), did)
 	}
-	identity, l.history, err = ids.Directory.Trace(directory.AskedBy(ids.Ctx, l.asker), did)
+	identity, l.audited, err = ids.Directory.Trace(directory.AskedBy(ids.Ctx, l.asker), did)
 	return identity, err
 }
 

@@ -67,18 +67,18 @@ func (ids *Leader) checkStanding(did string) error {
 
 // afterRemoval returns what the directory has in place of a belief, or nil unless it has shown that to be gone.
 func (ids *Leader) afterRemoval(did string, believed belief) *directory.Change {
-	history, err := ids.Directory.History(ids.Ctx, did)
-	if err != nil || len(history.All) == 0 || history.Present == believed.identity {
+	audited, err := ids.Directory.AuditLog(ids.Ctx, did)
+	if err != nil || len(audited.All) == 0 || audited.Present == believed.identity {
 		return nil
 	}
 	last, err := ids.Directory.LastChange(ids.Ctx, did, believed.stated)
 	switch {
 	case err != nil:
 		return nil
-	case last == nil && len(history.All) == 1:
-		return &directory.Change{DID: did, Identity: history.Present}
+	case last == nil && len(audited.All) == 1:
+		return &directory.Change{DID: did, Identity: audited.Present}
 	case last == nil:
-		return &directory.Change{DID: did, Identity: history.Present, Amended: max(history.At[len(history.At)-1], 1)}
+		return &directory.Change{DID: did, Identity: audited.Present, Amended: max(audited.At[len(audited.At)-1], 1)}
 	case last.Identity == believed.identity:
 		ids.contested.restUntil(did, time.Now().Add(standingRest))
 		return nil

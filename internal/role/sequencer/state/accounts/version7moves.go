@@ -10,7 +10,7 @@ import (
 )
 
 // Before Version8, a date, an activation or a search of the export could vouch for what a host sent after a move.
-// The rules in this file and in version7history.go serve only logs of Version6 and Version7.
+// The rules in this file and in version7lineage.go serve only logs of Version6 and Version7.
 
 // datedMove is the part of a move that only those rules read.
 type datedMove struct {
@@ -236,7 +236,7 @@ const maxJudgedAgain = 64
 
 // vouchBySureCommit is for when the parked commits can wait no longer for the host's word. One from after the move does as well as a head.
 // With none, and no head that was Confirmed, they stay in doubt.
-func (m *Machine) vouchBySureCommit(a open, search *model.Search, waits func(open, *history) bool) {
+func (m *Machine) vouchBySureCommit(a open, search *model.Search, waits func(open, *lineage7) bool) {
 	head := a.Parked.Rev
 	if head < a.Move.keptFrom() {
 		head = a.Move.Confirmed
@@ -245,7 +245,7 @@ func (m *Machine) vouchBySureCommit(a open, search *model.Search, waits func(ope
 }
 
 // vouchBy judges the parked commits by a head. The doubt ends only if the highest of them is sure.
-func (m *Machine) vouchBy(a open, head tid.TID, search *model.Search, waits func(open, *history) bool) {
+func (m *Machine) vouchBy(a open, head tid.TID, search *model.Search, waits func(open, *lineage7) bool) {
 	v := &a.Move
 	if !a.doubts(head) || v.JudgedMany {
 		return
@@ -291,9 +291,9 @@ func (m *Machine) judgeWithoutHead7(a open) {
 	case !m.Reached(model.Version7):
 		m.judgeByDate(a, 0)
 	case m.syncNamesHead(a): // it drops no commit that a search may yet place
-		m.vouchBy(a, a.Parked.Sync, nil, func(_ open, h *history) bool { return h.unplaced != 0 })
+		m.vouchBy(a, a.Parked.Sync, nil, func(_ open, h *lineage7) bool { return h.unplaced != 0 })
 	default:
-		m.vouchBySureCommit(a, nil, func(a open, h *history) bool { return h.unplaced != 0 && m.awaitsReading(a) })
+		m.vouchBySureCommit(a, nil, func(a open, h *lineage7) bool { return h.unplaced != 0 && m.awaitsReading(a) })
 	}
 }
 

@@ -55,13 +55,13 @@ type span struct {
 	Refusals map[string]int64
 }
 
-// history keeps the samples of the last MaxWindow.
-type history struct {
+// timeline keeps the samples of the last MaxWindow.
+type timeline struct {
 	mu      sync.Mutex
 	samples []sample
 }
 
-func (h *history) add(s sample, bounds control.Bounds) {
+func (h *timeline) add(s sample, bounds control.Bounds) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s.head = bounds.Head
@@ -73,7 +73,7 @@ func (h *history) add(s sample, bounds control.Bounds) {
 }
 
 // spans compares the first sample of each step with that of the step before.
-func (h *history) spans(p period) (spans []span) {
+func (h *timeline) spans(p period) (spans []span) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var last sample

@@ -16,8 +16,8 @@ import (
 var bounds = []float64{0.01, 0.1, math.Inf(1)}
 
 // steady is a node that has watched 50 events a second go by, and has counted perSample in each sample.
-func steady(start time.Time, samples int, perSample ...float64) *history {
-	h := new(history)
+func steady(start time.Time, samples int, perSample ...float64) *timeline {
+	h := new(timeline)
 	for i := range samples {
 		h.add(sample{
 			at: start.Add(time.Duration(i) * sampleEvery), refusals: map[string]int64{"signature": int64(i)},
@@ -53,7 +53,7 @@ func TestLongWindowHasFewPointsAndBoundedMemory(t *testing.T) {
 }
 
 func TestNeitherTheFirstSightOfTheHeadNorAJumpIsABurst(t *testing.T) {
-	h, jumps := new(history), []model.Jump{{After: 1e9 + 110, Next: 3e13}}
+	h, jumps := new(timeline), []model.Jump{{After: 1e9 + 110, Next: 3e13}}
 	for i, bounds := range []control.Bounds{{}, {Head: 1e9}, {Head: 1e9 + 100}, {Head: 3e13 + 9, Jumps: jumps}, {Head: 3e13 + 15, Jumps: jumps}} {
 		h.add(sample{at: time.Unix(int64(2*i), 0)}, bounds)
 	}

@@ -28,16 +28,16 @@ func TestHistory(t *testing.T) {
 			http.NotFound(w, r)
 		}
 	}))
-	history, err := client.History(t.Context(), "did:plc:0")
+	log, err := client.AuditLog(t.Context(), "did:plc:0")
 	require.NoError(t, err)
-	require.Equal(t, model.Identity{Host: "2.example", Key: testKey}, history.Present)
-	require.Equal(t, []bool{true, true, false}, []bool{history.Names("1.example"), history.Names("3.example"), history.Names("4.example")})
+	require.Equal(t, model.Identity{Host: "2.example", Key: testKey}, log.Present)
+	require.Equal(t, []bool{true, true, false}, []bool{log.Names("1.example"), log.Names("3.example"), log.Names("4.example")})
 
-	history, err = client.History(t.Context(), "did:plc:unknown")
+	log, err = client.AuditLog(t.Context(), "did:plc:unknown")
 	require.NoError(t, err)
-	require.Zero(t, history)
+	require.Zero(t, log)
 	for _, did := range []string{"did:plc:other", "did:plc:busy"} {
-		_, err = client.History(t.Context(), did)
+		_, err = client.AuditLog(t.Context(), did)
 		require.Error(t, err, did)
 	}
 }
@@ -48,8 +48,8 @@ func FuzzHistory(f *testing.F) {
 	f.Add(auditLog())
 	f.Add(`{"id":"did:plc:0"}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		if history, err := client.readHistory("did:plc:0", []byte(body)); err == nil && history.Present != model.Unusable {
-			require.Contains(t, history.All, history.Present)
+		if log, err := client.readAuditLog("did:plc:0", []byte(body)); err == nil && log.Present != model.Unusable {
+			require.Contains(t, log.All, log.Present)
 		}
 	})
 }

@@ -22,8 +22,8 @@ type word struct {
 	search   *model.Search
 }
 
-// history sorts an account's parked commits, highest first.
-type history struct {
+// lineage7 sorts an account's parked commits, highest first.
+type lineage7 struct {
 	word
 	kept, strays []*parkedCommit
 	// streamed says that the head is itself parked, and unplaced is the newest question that an unplaced stray has raised.
@@ -33,8 +33,8 @@ type history struct {
 	undone bool
 }
 
-func (m *Machine) followBack7(a open, w word) history {
-	h, v := history{word: w}, &a.Move
+func (m *Machine) followBack7(a open, w word) lineage7 {
+	h, v := lineage7{word: w}, &a.Move
 	var parked []*parkedCommit
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { parked = append(parked, p); return true })
 	roots := map[cid.CID]bool{a.Told.Head.Root: true}
@@ -97,7 +97,7 @@ func buildsOn(child, parent *model.Claim) bool {
 }
 
 // awaitsEvidence reports unplaced commits that a second reading or a search may yet place, and calls for that.
-func (m *Machine) awaitsEvidence(a open, h *history) bool {
+func (m *Machine) awaitsEvidence(a open, h *lineage7) bool {
 	searched := h.search != nil && h.search.Question >= h.unplaced
 	m.change(a).Move.Unplaced = h.unplaced != 0 && (m.readAgain(a) || !searched)
 	if a.Move.Unplaced {
@@ -107,7 +107,7 @@ func (m *Machine) awaitsEvidence(a open, h *history) bool {
 }
 
 // dropStrays7 leaves the break's #sync to stand in for those that are unplaced.
-func (m *Machine) dropStrays7(a open, h history) {
+func (m *Machine) dropStrays7(a open, h lineage7) {
 	k, v := &m.change(a).Parked, &a.Move
 	k.Rev, k.Sync, v.Unplaced, v.Confirmed = 0, 0, false, 0
 	for _, p := range h.kept {
