@@ -40,8 +40,8 @@ type greeting struct {
 	Node     model.Node
 	Cluster  uint64 // 0 for none yet
 	Version  model.ClusterVersion
-	FirstSeq model.Seq `cbor:",omitempty"` // its flag
-	Standing founding.Standing
+	FirstSeq model.Seq           `cbor:",omitempty"` // its flag
+	Holding  founding.Holding    `cbor:"Standing"`
 	Latest   incarnation.Process `cbor:",omitzero"` // of the caller
 	// Restored are the addresses of the restored nodes that it knows of, Seen is its highest seq, and Stores are those of its record. Only such a node is told them.
 	Restored []string           `cbor:",omitempty"`
@@ -87,7 +87,7 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
 	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq, Latest: register{n}.Latest(caller.Caller)}
 	var restored []string
-	if g.Standing, restored = n.standing(caller.Restored); caller.Restored != "" {
+	if g.Holding, restored = n.holding(caller.Restored); caller.Restored != "" {
 		g.Restored, g.Seen, g.Stores = restored, n.highestSeen(), n.dir.Record().Stores
 	}
 	return g, n.admit(caller.Version)

@@ -31,7 +31,7 @@ func (n *Node) refuseOldCluster(ctx context.Context) error {
 // Its folder is still fit for either.
 func (n *Node) refuseOldPeers(greetings []greeting) error {
 	movedOn := n.dir.Record().Format >= model.OldestServed ||
-		slices.ContainsFunc(greetings, func(g greeting) bool { return g.Node.ID != n.self.ID && g.Standing.Kind == founding.Current })
+		slices.ContainsFunc(greetings, func(g greeting) bool { return g.Node.ID != n.self.ID && g.Holding.Kind == founding.Current })
 	for _, g := range greetings {
 		switch {
 		case !errors.Is(g.err, rpc.ErrOldProgram):

@@ -117,7 +117,7 @@ func (p *planner) moveHosts(cluster plan.Cluster) {
 	}
 	for id, c := range cluster.Contacts {
 		if c.Gone = w.sabotage.noBudget; c.Vitals.Throttle != 0 && w.sabotage.throttleStopsAll {
-			clear(cluster.Standings)
+			clear(cluster.Ratings)
 		}
 		cluster.Contacts[id] = c
 	}

@@ -32,8 +32,8 @@ func BenchmarkAReportOfTenThousandKeys(b *testing.B) {
 		g.reporter.sheets, g.reporter.taken = nil, reply.Taken
 		now := time.Now()
 		for i, a := range asked {
-			a.note(reply.Day, reply.Standings[i], now)
+			a.note(reply.Day, reply.Payers[i], now)
 		}
-		g.trim(asked, reply.Standings)
+		g.trim(asked, reply.Payers)
 	}
 }

@@ -56,7 +56,7 @@ func NewBook(last Page) *Book {
 func (b *Book) Take(r *control.UsageReport, view *model.View, now time.Time) *control.UsageReply {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	reply := &control.UsageReply{Day: b.page.Day, Taken: b.takeSheets(r), Standings: make([]control.Standing, len(r.Asked))}
+	reply := &control.UsageReply{Day: b.page.Day, Taken: b.takeSheets(r), Payers: make([]control.PayerUsage, len(r.Asked))}
 	if saved := b.saved[r.Node]; saved.Process == r.Process {
 		reply.Saved = saved.Number
 	}
@@ -69,10 +69,10 @@ func (b *Book) Take(r *control.UsageReport, view *model.View, now time.Time) *co
 		own = &connections{byPayer: make(map[string]int64, len(r.Asked))}
 	}
 	for i, asked := range r.Asked {
-		own.byPayer[asked.Payer], reply.Standings[i].Usage = asked.Count, b.usageOf(asked.Payer)
+		own.byPayer[asked.Payer], reply.Payers[i].Usage = asked.Count, b.usageOf(asked.Payer)
 		for id, other := range b.nodes {
-			if reply.Standings[i].Elsewhere += other.byPayer[asked.Payer]; id < r.Node {
-				reply.Standings[i].Ahead += other.byPayer[asked.Payer]
+			if reply.Payers[i].Elsewhere += other.byPayer[asked.Payer]; id < r.Node {
+				reply.Payers[i].Ahead += other.byPayer[asked.Payer]
 			}
 		}
 	}

@@ -59,7 +59,7 @@ type Gate struct {
 	// The ids of other requests begin far above those of feeds, which an operator reads.
 	lastFeed, lastRequest uint64
 	connections           int
-	asked                 []*account    // those whose standing is wanted soon
+	asked                 []*account    // those whose usage is wanted soon
 	answered              chan struct{} // closed once that has been asked for
 	asking                chan struct{}
 }
@@ -127,13 +127,13 @@ func (g *Gate) judgeAll() {
 }
 
 // trim ends the connections that two reports in a row have shown to be too many, as after an election. One may be on its way to a refusal.
-func (g *Gate) trim(accounts []*account, standings []control.Standing) {
+func (g *Gate) trim(accounts []*account, payers []control.PayerUsage) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	excess := map[*account]int64{}
 	for i, a := range accounts {
 		before := a.excess
-		if a.excess = a.connections + standings[i].Ahead - a.state().connections; min(before, a.excess) > 0 {
+		if a.excess = a.connections + payers[i].Ahead - a.state().connections; min(before, a.excess) > 0 {
 			excess[a] = min(before, a.excess)
 		}
 	}
@@ -223,7 +223,7 @@ func (g *Gate) admit(ctx context.Context, r *http.Request, use Use) (*Pass, *Ref
 	if _, led := g.config.Control.LastReply(); led && answered != nil {
 		_, _ = wait.Receive(waiting, answered) // without it, the node goes by what it knows
 	}
-	if refusal := p.checkStanding(connections); refusal != nil {
+	if refusal := p.checkUsage(connections); refusal != nil {
 		p.Leave()
 		return nil, refusal
 	}
@@ -257,7 +257,7 @@ func (g *Gate) enter(p *Pass) (connections int64, answered <-chan struct{}, _ *R
 	a.passes++
 	p.ID, p.account, g.accounts[payer] = g.nextID(p.Use), a, a
 	g.passes[p.ID] = p
-	if q.granted && q.span() && !a.state().standing || p.Use == Feed && q.connections < endless {
+	if q.granted && q.span() && !a.state().counted || p.Use == Feed && q.connections < endless {
 		answered = g.ask(a)
 	}
 	return a.connections, answered, nil
@@ -288,8 +288,8 @@ func (g *Gate) checkRoom(p *Pass, a *account, q quotas) *Refusal {
 	return nil
 }
 
-// checkStanding leaves a feed's history to its stream, which knows whether it needs any.
-func (p *Pass) checkStanding(connections int64) *Refusal {
+// checkUsage leaves a feed's history to its stream, which knows whether it needs any.
+func (p *Pass) checkUsage(connections int64) *Refusal {
 	if p.Use == Backfill || p.Use == Query {
 		return p.CheckHistory()
 	} else if s := p.account.state(); p.Use == Feed && connections+s.elsewhere > s.connections {

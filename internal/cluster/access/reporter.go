@@ -14,7 +14,7 @@ import (
 
 const (
 	reportInterval = 2 * time.Second
-	// reportTime is less than a request can wait for a standing.
+	// reportTime is less than a request can wait for its usage.
 	reportTime = time.Second
 )
 
@@ -61,17 +61,17 @@ func (r *reporter) report(ctx context.Context, report control.UsageReport) {
 	if err == nil && reply.Taken < r.last { // it is a new leader
 		reply, err = r.send(ctx, &report)
 	}
-	if err != nil || reply.Taken < r.last || len(reply.Standings) != len(asked) {
+	if err != nil || reply.Taken < r.last || len(reply.Payers) != len(asked) {
 		return
 	}
 	now := time.Now()
 	for i, a := range asked {
-		a.note(reply.Day, reply.Standings[i], now)
+		a.note(reply.Day, reply.Payers[i], now)
 	}
 	if report.Whole {
-		r.gate.trim(asked, reply.Standings)
+		r.gate.trim(asked, reply.Payers)
 	}
-	r.gate.anonymous.note(reply.Day, control.Standing{Usage: reply.Anonymous}, now)
+	r.gate.anonymous.note(reply.Day, control.PayerUsage{Usage: reply.Anonymous}, now)
 }
 
 func (r *reporter) send(ctx context.Context, report *control.UsageReport) (*control.UsageReply, error) {
@@ -103,7 +103,7 @@ func (r *reporter) gather(report *control.UsageReport) (asked []*account, answer
 	return asked, answered
 }
 
-// sweep forgets the idle accounts, and returns those whose standing matters. It makes a sheet only if the leader has the last, so none pile up.
+// sweep forgets the idle accounts, and returns those whose usage matters. It makes a sheet only if the leader has the last, so none pile up.
 func (r *reporter) sweep(now time.Time) (spanning []*account) {
 	g, makesSheet := r.gate, r.taken == r.last
 	var lines []control.UsageLine

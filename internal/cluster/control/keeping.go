@@ -47,18 +47,18 @@ var (
 	ListStandIns = rpc.Method[None, []StandIn]{Name: "sequencer.ListStandIns", Lane: rpc.Bulk}
 )
 
-// KeptStandings says, for lookups, how some accounts and the kept records stand. It needs Version8.
-var KeptStandings = rpc.Method[[]string, StandingsReply]{Name: "sequencer.KeptStandings", Lane: rpc.Bulk}
+// KeptStatuses says, for lookups, how some accounts and the kept records stand. It needs Version8.
+var KeptStatuses = rpc.Method[[]string, KeptStatusesReply]{Name: "sequencer.KeptStandings", Lane: rpc.Bulk}
 
-// StandingsReply has the accounts in the order asked. State, which has no files, is from before they were read, and Head from after.
-type StandingsReply struct {
+// KeptStatusesReply has the accounts in the order asked. State, which has no files, is from before they were read, and Head from after.
+type KeptStatusesReply struct {
 	State    *KeptList
-	Accounts []KeptStanding
+	Accounts []KeptStatus
 	Head     model.Seq
 }
 
-// KeptStanding says whether an account's kept records may be served.
-type KeptStanding struct {
+// KeptStatus says whether an account's kept records may be served.
+type KeptStatus struct {
 	Known  bool         `cbor:"1,keyasint,omitempty"`
 	Status model.Status `cbor:"2,keyasint,omitzero"`
 	// Owed is set if some are owed, or were left out at the budget.

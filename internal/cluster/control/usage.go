@@ -19,7 +19,7 @@ type UsageReport struct {
 	// Sheets rise by one. The node keeps each until it is saved, and still has those from Oldest on.
 	Sheets []UsageSheet
 	Oldest uint64
-	// Asked are the payers whose Standing it wants. If it is Whole, no other has a connection that counts.
+	// Asked are the payers whose PayerUsage it wants. If it is Whole, no other has a connection that counts.
 	Asked []Connections
 	Whole bool
 	// Last asks for a save, since the node is stopping.
@@ -46,18 +46,18 @@ type Connections struct {
 	Count int64
 }
 
-// UsageReply has a Standing for each that was asked.
+// UsageReply has a PayerUsage for each that was asked.
 type UsageReply struct {
 	// Taken and Saved are numbers of the node's sheets.
 	Taken, Saved uint64
 	Day          model.Day
-	Standings    []Standing
+	Payers       []PayerUsage `cbor:"Standings"`
 	// Anonymous is that of all addresses together.
 	Anonymous model.Usage
 }
 
-// Standing is what a payer has used today, and how many connections it has at other nodes. Those Ahead are at nodes with lower ids.
-type Standing struct {
+// PayerUsage is what a payer has used today, and how many connections it has at other nodes. Those Ahead are at nodes with lower ids.
+type PayerUsage struct {
 	_                struct{} `cbor:",toarray"`
 	Usage            model.Usage
 	Elsewhere, Ahead int64

@@ -6,8 +6,8 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 )
 
-// Standing is an account as consumers know it, and the host that speaks for it.
-type Standing struct {
+// Told is an account as consumers know it, and the host that speaks for it.
+type Told struct {
 	Home   HostID
 	Head   Head
 	Listed Listed
@@ -16,7 +16,7 @@ type Standing struct {
 
 // Basis is the head of which a piece must be true. Until the feed has one, it is only the rev that listRepos
 // shows: the account's first commit builds on that, or else a #sync follows.
-func (s Standing) Basis() Head { return cmp.Or(s.Head, Head{Rev: s.Listed.Rev}) }
+func (s Told) Basis() Head { return cmp.Or(s.Head, Head{Rev: s.Listed.Rev}) }
 
 // Piece asks for a seq for one part of a repository entry. Index 0 is the entry's sync, and the others have its records.
 type Piece struct {
@@ -75,7 +75,7 @@ type Debt struct {
 // Owed is false for the zero Debt.
 func (d Debt) Owed() bool { return d.Cause != 0 }
 
-// Debtor is an account's debt, and the Basis of its Standing.
+// Debtor is an account's debt, and the Basis of what was Told.
 type Debtor struct {
 	Debt
 	Head Head

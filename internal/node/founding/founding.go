@@ -31,8 +31,8 @@ const (
 	Current
 )
 
-// Standing is a node's account of its state.
-type Standing struct {
+// Holding is a node's account of its state.
+type Holding struct {
 	Kind Kind
 	// Entries is how many a Restored state has committed.
 	Entries uint64 `cbor:",omitempty"`
@@ -42,7 +42,7 @@ type Standing struct {
 type Peer struct {
 	ID   model.NodeID // 0 if it did not answer
 	Addr string
-	Standing
+	Holding
 }
 
 // Step is what a node does next.

@@ -15,7 +15,7 @@ func TestAtMostOneFoundsAndOnlyOnceNoOtherHasAState(t *testing.T) {
 	for mix := range kinds * kinds * kinds * 2 {
 		var nodes []Peer
 		for i, kind := range []int{mix % kinds, mix / kinds % kinds, mix / kinds / kinds % kinds} {
-			nodes = append(nodes, Peer{ID: model.NodeID(i + 1), Addr: fmt.Sprint("node", i), Standing: Standing{Kind: Kind(kind)}})
+			nodes = append(nodes, Peer{ID: model.NodeID(i + 1), Addr: fmt.Sprint("node", i), Holding: Holding{Kind: Kind(kind)}})
 		}
 		nodes[0].Entries = uint64(mix / kinds / kinds / kinds)
 		restored, yielding := 0, 0

@@ -28,7 +28,7 @@ var (
 )
 
 // UnservedError refuses an account that is inactive, or that the relay does not know.
-type UnservedError struct{ control.KeptStanding }
+type UnservedError struct{ control.KeptStatus }
 
 func (UnservedError) Error() string { return "the account is not active" }
 
@@ -109,9 +109,9 @@ func (s *Server) look(ctx context.Context, did, collection string, read func(con
 			return err
 		}
 		switch {
-		case !m.standing.Known || m.standing.Status.Inactive:
-			return UnservedError{m.standing}
-		case m.standing.Owed:
+		case !m.status.Known || m.status.Status.Inactive:
+			return UnservedError{m.status}
+		case m.status.Owed:
 			return ErrOwed
 		}
 		if due := m.due(func(c *change) bool { return c.opaque }); due > 0 || m.view == nil || m.err != nil {

@@ -24,17 +24,17 @@ var errNoMoment = errors.New("no answer from the cluster's leader: /xrpc/_health
 
 // moment is how things stood at some time after a request began. So it is no older than what any consumer had by then.
 type moment struct {
-	state    *control.KeptList
-	standing control.KeptStanding // of the request's account, if it has one
-	// view is nil unless one fits the state. It is from before the standing, so that shows whatever its files lack.
+	state  *control.KeptList
+	status control.KeptStatus // of the request's account, if it has one
+	// view is nil unless one fits the state. It is from before the status, so that shows whatever its files lack.
 	view *view
-	// changes follow the view, by the request's accounts in turn. Those above the state's head say only whether the standing may have changed.
+	// changes follow the view, by the request's accounts in turn. Those above the state's head say only whether the status may have changed.
 	changes [][]change
 	err     error // why they are not all
 }
 
 type momentRequest struct {
-	// The standing is read of did, and the changes of dids.
+	// The status is read of did, and the changes of dids.
 	did    string
 	dids   []string
 	answer chan moment
@@ -87,7 +87,7 @@ func (s *Server) round(ctx context.Context, recent *tail, requests []*momentRequ
 	}
 	var shared moment
 	v := s.indexer.status.Load().view
-	reply, err := control.Call(ctx, s.control, control.KeptStandings, &dids)
+	reply, err := control.Call(ctx, s.control, control.KeptStatuses, &dids)
 	if err == nil {
 		shared.state = reply.State
 	}
@@ -100,7 +100,7 @@ func (s *Server) round(ctx context.Context, recent *tail, requests []*momentRequ
 	for _, r := range requests {
 		m := shared
 		if r.did != "" && err == nil {
-			m.standing, reply.Accounts = reply.Accounts[0], reply.Accounts[1:]
+			m.status, reply.Accounts = reply.Accounts[0], reply.Accounts[1:]
 		}
 		for _, did := range r.dids {
 			if changes := recent.byDID[did]; len(changes) > 0 {

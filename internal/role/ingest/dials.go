@@ -21,7 +21,7 @@ const busyLoad = 40
 // socketLine is how many sleepers of one line may wait for a socket. The rest stay in the line, with no goroutine.
 const socketLine = 2048
 
-// pace is the dials of one standing. Only the first has reserved its moment, so a host that moves away leaves no wait behind.
+// pace is the dials of one prospect. Only the first has reserved its moment, so a host that moves away leaves no wait behind.
 type pace struct {
 	first   chan struct{}
 	limiter *rate.Limiter
@@ -32,9 +32,9 @@ type pace struct {
 // line has sleepers by the time of their next dial.
 type line = agenda.Agenda[*sleeper]
 
-// newPaces spaces the dials of each standing apart, so that no host waits for a worse one. Those that may well
+// newPaces spaces the dials of each prospect apart, so that no host waits for a worse one. Those that may well
 // answer go about as fast as the cores make handshakes, and the dead take a few per cent however many they are.
-func newPaces(cores int) [stream.Standings]*pace {
+func newPaces(cores int) [stream.Prospects]*pace {
 	of := func(limit, burst int) *pace {
 		return &pace{make(chan struct{}, 1), rate.NewLimiter(rate.Limit(limit), burst), agenda.New[*sleeper](), agenda.New[*sleeper]()}
 	}

@@ -24,7 +24,7 @@ type pipeline struct {
 
 	loop       *loop
 	holding    *holding.Pool
-	paces      [stream.Standings]*pace
+	paces      [stream.Prospects]*pace
 	readers    sync.WaitGroup
 	standstill standstill
 	visits     visits

@@ -87,7 +87,7 @@ func (s *pipeline) lineUp(z *sleeper, pause time.Duration) {
 		z.backoff.Forgive()
 		z.crawled, pause = false, 0
 	}
-	p := s.paces[z.backoff.Standing()]
+	p := s.paces[z.backoff.Prospect()]
 	if z.line = p.newcomers; z.backoff.Worked() {
 		z.line = p.worked
 	}

@@ -64,7 +64,7 @@ func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest, 
 	case !h.isHome(&account):
 		return nil, errors.New("the account has moved")
 	}
-	basis := model.Standing{Head: account.Head, Listed: account.Listed}.Basis()
+	basis := model.Told{Head: account.Head, Listed: account.Listed}.Basis()
 	fetch := func(large bool) error {
 		j := newJob(h, account.DID)
 		j.past.Large, j.facts.Current.Identity, j.importing = large, account.Identity, true

@@ -169,7 +169,7 @@ func (s *Service) handleKeepingCalls() {
 	d := leadersDesk(s, func(o *leadership) *keeping.Leader { return o.keeping })
 	serve(d, control.ListKept, (*keeping.Leader).List)
 	serve(d, control.Debts, (*keeping.Leader).Debts)
-	serve(d.current(), control.KeptStandings, (*keeping.Leader).Standings)
+	serve(d.current(), control.KeptStatuses, (*keeping.Leader).KeptStatuses)
 	serve(d, control.Debtors, (*keeping.Leader).Debtors)
 	serve(d, control.BeginKept, (*keeping.Leader).Begin)
 	serve(d, control.SealKept, (*keeping.Leader).Seal)

@@ -50,12 +50,12 @@ type Origin struct {
 	warnings        rate.Sometimes
 	times           times
 
-	mu       sync.Mutex
-	standing standing
-	view     *model.View
-	grants   *control.GrantList
-	failure  error // of the last round
-	next     *round
+	mu        sync.Mutex
+	knowledge knowledge
+	view      *model.View
+	grants    *control.GrantList
+	failure   error // of the last round
+	next      *round
 }
 
 // round is a request for a word. It has its outcome once done is closed.
@@ -139,8 +139,8 @@ func (o *Origin) renew(ctx context.Context) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if err := o.standing.take(word, before.head(), asked, time.Now()); err != nil {
-		o.standing.word, o.standing.answered = nil, time.Time{}
+	if err := o.knowledge.take(word, before.head(), asked, time.Now()); err != nil {
+		o.knowledge.word, o.knowledge.answered = nil, time.Time{}
 		return err
 	}
 	if o.view.Version == 0 || grants != o.grants || !slices.Equal(word.Bans, o.view.BannedConsumers) {
@@ -150,14 +150,14 @@ func (o *Origin) renew(ctx context.Context) error {
 	return nil
 }
 
-func (o *Origin) now() standing {
+func (o *Origin) now() knowledge {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.standing
+	return o.knowledge
 }
 
-// held returns the standing, unless no word holds.
-func (o *Origin) held() (standing, error) {
+// held returns what is known, unless no word holds.
+func (o *Origin) held() (knowledge, error) {
 	s := o.now()
 	if s.word == nil {
 		return s, errNoWord
@@ -170,9 +170,9 @@ func (o *Origin) Problem() error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch now := time.Now(); {
-	case o.standing.lacksWord(now):
+	case o.knowledge.lacksWord(now):
 		return cmp.Or(o.failure, errSilent)
-	case o.standing.lacksFeed(now):
+	case o.knowledge.lacksFeed(now):
 		return errNoFeed
 	}
 	return nil

@@ -57,7 +57,7 @@ func (o *Origin) takeLive(part *follow.Part, deliver func(*assemble.Update) erro
 		o.times.note(b)
 	}
 	o.mu.Lock()
-	o.standing.feed(reached, seen)
+	o.knowledge.feed(reached, seen)
 	o.mu.Unlock()
 	return deliver(update)
 }

@@ -22,16 +22,16 @@ const (
 	importedFor = time.Minute
 )
 
-// Standing is how likely a host is to answer its next dial.
-type Standing int
+// Prospect is how likely a host is to answer its next dial.
+type Prospect int
 
 const (
-	Trusted  Standing = iota // it has not failed, or has only just
+	Trusted  Prospect = iota // it has not failed, or has only just
 	Imported                 // it comes from a list, and has yet to be dialled
 	Failing                  // it worked a moment ago
 	Lapsed                   // it worked once
 	Dead                     // it has never worked
-	Standings
+	Prospects
 )
 
 // Backoff spaces the attempts to reach a host. The zero value is ready to use.
@@ -87,8 +87,8 @@ func (b *Backoff) Next(last Attempt, jitter float64) time.Duration {
 	return max(last.RetryAfter, backoff.Jitter(b.wait, jitter))
 }
 
-// Standing judges the host by its attempts so far.
-func (b *Backoff) Standing() Standing {
+// Prospect judges the host by its attempts so far.
+func (b *Backoff) Prospect() Prospect {
 	switch {
 	case b.wait == 0 && b.imported:
 		return Imported

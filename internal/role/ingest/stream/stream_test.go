@@ -207,18 +207,18 @@ func isAny[A, B any](steps []any, i int) bool {
 func TestBackoff(t *testing.T) {
 	var b Backoff
 	require.Less(t, b.Next(Attempt{}, 0.99), 100*time.Millisecond)
-	require.Equal(t, Dead, b.Standing(), "it has never worked")
+	require.Equal(t, Dead, b.Prospect(), "it has never worked")
 	b.Next(Attempt{Advanced: true}, 0)
 	b.Next(Attempt{}, 0)
-	require.Equal(t, Trusted, b.Standing())
+	require.Equal(t, Trusted, b.Prospect())
 	for range 4 {
 		b.Next(Attempt{}, 0)
 	}
-	require.Equal(t, Failing, b.Standing())
+	require.Equal(t, Failing, b.Prospect())
 	for range 1000 {
 		require.Less(t, b.Next(Attempt{}, 0.99), time.Minute)
 	}
-	require.Equal(t, Lapsed, b.Standing())
+	require.Equal(t, Lapsed, b.Prospect())
 	require.Greater(t, b.Next(Attempt{Lasted: time.Second}, 0), 30*time.Second, "opening and closing is no recovery")
 	require.Less(t, b.Next(Attempt{}, 0), b.Next(Attempt{}, 0.9))
 	require.Equal(t, time.Hour, b.Next(Attempt{RetryAfter: time.Hour}, 0))
@@ -230,7 +230,7 @@ func TestOnlyAnImportWaitsForItsFirstDial(t *testing.T) {
 	live, read := model.StreamPosition{Cursor: model.Live}, model.StreamPosition{Cursor: 7}
 	for name, c := range map[string]struct {
 		host         model.Host
-		first, later Standing
+		first, later Prospect
 	}{
 		"just imported":     {model.Host{Added: start, Position: live}, Imported, Dead},
 		"imported long ago": {model.Host{Added: start.Add(-time.Hour), Position: live}, Trusted, Dead},
@@ -239,11 +239,11 @@ func TestOnlyAnImportWaitsForItsFirstDial(t *testing.T) {
 		"busy":              {model.Host{Position: read, Load: 1}, Trusted, Trusted},
 	} {
 		b := NewBackoff(c.host, start)
-		require.Equal(t, c.first, b.Standing(), name)
+		require.Equal(t, c.first, b.Prospect(), name)
 		b.Next(Attempt{}, 0)
-		require.Equal(t, c.later, b.Standing(), name)
+		require.Equal(t, c.later, b.Prospect(), name)
 		b.Forgive()
-		require.Equal(t, Trusted, b.Standing(), name)
+		require.Equal(t, Trusted, b.Prospect(), name)
 	}
 }
 

@@ -160,12 +160,12 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 		takenDown := answer[i].Fresh == control.NotStored
 		if l.unsure() == 0 {
 			l.querying = false
-			c.noteStanding(l, takenDown, q.Redactions)
+			c.noteTakedown(l, takenDown, q.Redactions)
 			c.advance(l, now)
 			continue
 		}
 		c.skipRelayed(l, answer[i].Relayed)
-		c.noteStanding(l, takenDown, q.Redactions)
+		c.noteTakedown(l, takenDown, q.Redactions)
 		switch stored := answer[i]; {
 		case l.unsure() == 0:
 		case stored.Fresh > 0:

@@ -32,8 +32,8 @@ func (c *Core) SetRedactions(made uint64, now time.Time) {
 // Cleared is how many redactions cover nothing that is still to be stored.
 func (c *Core) Cleared() uint64 { return c.gate.cleared }
 
-// noteStanding takes the sequencer's word on whether a line's account is taken down.
-func (c *Core) noteStanding(l *line, takenDown bool, redactions uint64) {
+// noteTakedown takes the sequencer's word on whether a line's account is taken down.
+func (c *Core) noteTakedown(l *line, takenDown bool, redactions uint64) {
 	if !takenDown {
 		l.cleared = max(l.cleared, redactions)
 		return

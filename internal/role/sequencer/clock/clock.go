@@ -56,12 +56,12 @@ func (v Voices) Disputed(now time.Time) bool {
 	return proof.IsZero() || proof.Within > Sharp
 }
 
-// Standing is how far a time can be trusted.
-type Standing uint8
+// Trust is how far a time can be trusted.
+type Trust uint8
 
 const (
 	// Unknown is the wall clock with nothing to bear it out. It dates no event, and makes no jump.
-	Unknown Standing = iota
+	Unknown Trust = iota
 	// Assumed is the wall clock where nobody outside ever tells the time.
 	Assumed
 	// Proved is borne out by the outside, or by an operator.
@@ -70,10 +70,10 @@ const (
 
 // Clock is the cluster's time in one leader's term. The zero value is ready, and safe for concurrent use.
 type Clock struct {
-	mu       sync.Mutex
-	running  model.Reading
-	standing Standing
-	ahead    time.Duration // the wall clock's lead at the last proof
+	mu      sync.Mutex
+	running model.Reading
+	trust   Trust
+	ahead   time.Duration // the wall clock's lead at the last proof
 }
 
 // Take steps to a proof, unless the time in use is one that it allows.
@@ -83,36 +83,36 @@ func (c *Clock) Take(proof Proof, now time.Time) {
 	if proof.IsZero() {
 		return
 	}
-	if c.standing != Proved || c.running.On(now).Sub(proof.On(now)).Abs() > proof.Within {
+	if c.trust != Proved || c.running.On(now).Sub(proof.On(now)).Abs() > proof.Within {
 		c.running = proof.Reading
 	}
-	c.standing, c.ahead = Proved, c.lead(now)
+	c.trust, c.ahead = Proved, c.lead(now)
 }
 
 // Assume goes by the wall clock, if no time is known.
 func (c *Clock) Assume(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.standing == Unknown {
-		c.running, c.standing = model.Read(now, now), Assumed
+	if c.trust == Unknown {
+		c.running, c.trust = model.Read(now, now), Assumed
 	}
 }
 
 // Now has no monotonic reading.
-func (c *Clock) Now(now time.Time) (time.Time, Standing) {
+func (c *Clock) Now(now time.Time) (time.Time, Trust) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.standing == Unknown {
+	if c.trust == Unknown {
 		return now.Round(0), Unknown
 	}
-	return c.running.On(now), c.standing
+	return c.running.On(now), c.trust
 }
 
 // Leapt reports whether the wall clock has moved against the time since the last proof, as it does when a machine wakes.
 func (c *Clock) Leapt(now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.standing != Unknown && (c.lead(now)-c.ahead).Abs() > Sharp
+	return c.trust != Unknown && (c.lead(now)-c.ahead).Abs() > Sharp
 }
 
 func (c *Clock) lead(now time.Time) time.Duration { return now.Round(0).Sub(c.running.On(now)) }

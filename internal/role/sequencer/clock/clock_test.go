@@ -71,11 +71,11 @@ func TestOneWrongVoiceNeverMovesTheTime(t *testing.T) {
 
 func TestTheTimeRunsOnAndStepsOnlyByAProof(t *testing.T) {
 	var clock Clock
-	shows := func(at time.Time, want time.Time, standing Standing) {
+	shows := func(at time.Time, want time.Time, trust Trust) {
 		t.Helper()
 		got, gotStanding := clock.Now(at)
 		require.Equal(t, want, got)
-		require.Equal(t, standing, gotStanding)
+		require.Equal(t, trust, gotStanding)
 	}
 	clock.Take(voices(0, time.Hour).Prove(truth), truth)
 	shows(truth, truth, Unknown)

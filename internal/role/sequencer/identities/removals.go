@@ -42,7 +42,7 @@ func (ids *Leader) believed(did string) (belief, error) {
 // checkContested gives a turn that no contested account needs to one that has changed lately, since both its hosts may be silent.
 func (ids *Leader) checkContested() error {
 	if dids := ids.contested.take(1, time.Now()); len(dids) > 0 {
-		return ids.checkStanding(dids[0])
+		return ids.checkStillLogged(dids[0])
 	}
 	if !ids.Gate.Current() || !ids.rechecks.pace.Allow() {
 		return nil
@@ -51,10 +51,10 @@ func (ids *Leader) checkContested() error {
 	if did == "" {
 		return err
 	}
-	return ids.checkStanding(did)
+	return ids.checkStillLogged(did)
 }
 
-func (ids *Leader) checkStanding(did string) error {
+func (ids *Leader) checkStillLogged(did string) error {
 	believed, err := ids.believed(did)
 	if err != nil || believed.stated.IsZero() || !ids.Gate.Current() {
 		return err

@@ -149,9 +149,9 @@ func TestALaggingNodeIsDemotedUntilItKeepsUp(t *testing.T) {
 
 			c.heal()
 			require.Greater(t, c.until(t, time.Minute), 3*time.Second, name)
-			require.Less(t, c.judge.Standings()[victim].Weight, 0.1, "its hosts come back slowly")
+			require.Less(t, c.judge.Ratings()[victim].Weight, 0.1, "its hosts come back slowly")
 			c.run(2 * time.Minute)
-			require.Equal(t, 1.0, c.judge.Standings()[victim].Weight)
+			require.Equal(t, 1.0, c.judge.Ratings()[victim].Weight)
 			require.Equal(t, 1, c.demotions, name)
 		}
 	}
@@ -236,7 +236,7 @@ func TestANodeThatFailsOnlyUnderLoadIsTriedEverMoreSeldom(t *testing.T) {
 	for range 3000 {
 		c.step()
 		if c.demotions > 1 {
-			require.Less(t, c.judge.Standings()[3].Weight, 0.11, "it gets few hosts meanwhile")
+			require.Less(t, c.judge.Ratings()[3].Weight, 0.11, "it gets few hosts meanwhile")
 		}
 	}
 	require.InDelta(t, 6, c.demotions, 1)
@@ -318,7 +318,7 @@ func TestAnEarlierDemotionBuysAnIdleLeaderNoTime(t *testing.T) {
 	c.until(t, 20*time.Second)
 	c.slowLinks(1, time.Second)
 	c.run(500 * ms)
-	require.Equal(t, c.judge.Standings(), c.follower.Standings(), "a successor would convict it late")
+	require.Equal(t, c.judge.Ratings(), c.follower.Ratings(), "a successor would convict it late")
 }
 
 func TestADemotionThatHasEndedBuysAnIdleFollowerNoTime(t *testing.T) {

@@ -76,7 +76,7 @@ type reports struct {
 
 // findLate finds the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 // It also reports whether late links leave every reader too few stores.
-func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) (_ reports, stranded bool) {
+func findLate(view *model.View, contacts map[model.NodeID]Contact, ratings map[model.NodeID]Rating) (_ reports, stranded bool) {
 	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
 	throng := throng(view, contacts)
 	for _, n := range view.Nodes {
@@ -90,10 +90,10 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 			}
 		}
 	}
-	stranded = r.compareLinks(view, floor, standings)
+	stranded = r.compareLinks(view, floor, ratings)
 	r.compare(view, SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor, stalledSync)
 	r.compare(view, noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe, 0)
-	r.compareFeeds(view, contacts, floor, standings)
+	r.compareFeeds(view, contacts, floor, ratings)
 	// A starved node's probes are excused, and if it leads, its own feed is never behind. Only a backlog may take all of a node's time.
 	for id, p := range r.progress {
 		if p.Lost > severe && (floor == probeFloor || r.crowded[id]) {
@@ -169,7 +169,7 @@ func (r reports) compare(view *model.View, cause string, gauge func(control.Prog
 }
 
 // compareFeeds blames the edges that fall behind the feed which their peers follow. One that is just back has the feed to catch up with.
-func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contact, floor time.Duration, standings map[model.NodeID]Standing) {
+func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contact, floor time.Duration, ratings map[model.NodeID]Rating) {
 	lag := func(id model.NodeID) time.Duration { return contacts[id].Vitals.Behind }
 	floor += feedFloor
 	switch edges := model.Count(view.Nodes, func(n model.Node) bool { return !n.Down && lag(n.ID) > 0 }); {
@@ -183,7 +183,7 @@ func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contac
 	// Its consumers must also have something to gain.
 	floor = max(floor+peerFactor*r.usual(lag), r.usual(func(id model.NodeID) time.Duration { return contacts[id].Vitals.Delay }))
 	for _, n := range view.Nodes {
-		if _, judged := r.progress[n.ID]; judged && standings[n.ID].Heard > settleTime && lag(n.ID) > floor {
+		if _, judged := r.progress[n.ID]; judged && ratings[n.ID].Heard > settleTime && lag(n.ID) > floor {
 			r.blame(n.ID, slowFeed, lag(n.ID), false)
 		}
 	}

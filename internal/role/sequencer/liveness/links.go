@@ -67,7 +67,7 @@ func (s suspect) compare(other suspect) int { return cmp.Compare(s.late*other.al
 
 // culprits returns the node that best explains the late links, or the nodes of a zone that does so better, or none.
 // Judged one by one, a slow zone's nodes would hide behind their quick links to each other.
-func culprits(view *model.View, late, all links, standings map[model.NodeID]Standing) []model.NodeID {
+func culprits(view *model.View, late, all links, ratings map[model.NodeID]Rating) []model.NodeID {
 	var worst suspect
 	plausible := func(s suspect) bool { return s.late >= 2 && 2*s.late >= s.all }
 	for _, id := range slices.Sorted(maps.Keys(late)) {
@@ -78,7 +78,7 @@ func culprits(view *model.View, late, all links, standings map[model.NodeID]Stan
 		if n, _ := view.Node(id); n.Degraded == slowLinks { // so that one chance delay does not shift the blame
 			s.late = min(s.late+1, s.all)
 		}
-		if worst.nodes == nil || cmp.Or(s.compare(worst), cmp.Compare(standings[id].Debt, standings[worst.nodes[0]].Debt)) >= 0 {
+		if worst.nodes == nil || cmp.Or(s.compare(worst), cmp.Compare(ratings[id].Debt, ratings[worst.nodes[0]].Debt)) >= 0 {
 			worst = s
 		}
 	}
@@ -102,7 +102,7 @@ func culprits(view *model.View, late, all links, standings map[model.NodeID]Stan
 // compareLinks blames few nodes for many late links: first those with the largest share of them, or else
 // with the most debt, whose links then count against nobody else. One late link alone says nothing of either end,
 // unless a node can then get none of its work done, for want of the leader or of stores.
-func (r reports) compareLinks(view *model.View, floor time.Duration, standings map[model.NodeID]Standing) (allStranded bool) {
+func (r reports) compareLinks(view *model.View, floor time.Duration, ratings map[model.NodeID]Rating) (allStranded bool) {
 	all, silent := links{}, links{}
 	for id, p := range r.progress {
 		for _, link := range p.Links {
@@ -132,7 +132,7 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 		r.blame(id, cause, delay, 2*model.Count(peers, func(peer model.NodeID) bool { return silent[id][peer] > 0 }) > len(peers))
 	}
 	for len(late) > 0 {
-		worst := culprits(view, late, all, standings)
+		worst := culprits(view, late, all, ratings)
 		if worst == nil {
 			break
 		}

@@ -45,7 +45,7 @@ func TestASlowZoneIsDemotedAndNoOtherNode(t *testing.T) {
 		}
 		c.until(t, 1100*ms, slow...)
 		for _, n := range c.view.Nodes { // the leader hands over by this, before the verdicts are in the view
-			require.Equal(t, n.Zone != "c", Roll{Standings: c.judge.Standings()}.Sound(n.ID))
+			require.Equal(t, n.Zone != "c", Roll{Ratings: c.judge.Ratings()}.Sound(n.ID))
 		}
 		c.run(10 * time.Second)
 		require.Equal(t, slow, c.demoted(), "%s", zones)

@@ -36,14 +36,14 @@ func (m *Monitor) UnderLoad() bool { return m.judge.UnderLoad() }
 // Roll returns what is known now.
 func (m *Monitor) Roll(now time.Time) Roll {
 	contacts, unheard := m.All(now)
-	return Roll{contacts, unheard, m.judge.Standings(), m.judge.Stranded()}
+	return Roll{contacts, unheard, m.judge.Ratings(), m.judge.Stranded()}
 }
 
 // Roll is what is known of the nodes at one moment.
 type Roll struct {
-	Contacts  map[model.NodeID]Contact
-	Unheard   time.Duration // the silence of a node with no contact
-	Standings map[model.NodeID]Standing
+	Contacts map[model.NodeID]Contact
+	Unheard  time.Duration // the silence of a node with no contact
+	Ratings  map[model.NodeID]Rating
 	// Stranded is set if no reader of hosts reaches enough of the stores that are up.
 	Stranded bool
 }
@@ -72,7 +72,7 @@ func (r Roll) Trouble(id model.NodeID) time.Duration {
 	if r.Contacts[id].Gone {
 		return LostAfter
 	}
-	return min(max(r.Silence(id), r.Standings[id].Debt), LostAfter)
+	return min(max(r.Silence(id), r.Ratings[id].Debt), LostAfter)
 }
 
 // Sound reports whether a node is not even halfway to a verdict.
@@ -82,7 +82,7 @@ func (r Roll) Sound(id model.NodeID) bool { return r.Trouble(id) < DownAfter/2 }
 func (r Roll) Unanswered(id, caller model.NodeID) time.Duration {
 	for _, link := range r.Contacts[caller].Vitals.Progress.Links {
 		if link.Peer == id {
-			return min(link.Delay, r.Standings[id].Heard)
+			return min(link.Delay, r.Ratings[id].Heard)
 		}
 	}
 	return 0

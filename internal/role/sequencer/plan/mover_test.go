@@ -25,9 +25,9 @@ type yard struct {
 // newYard places hosts whose sizes fall with the cube of their rank, as on the real network.
 func newYard(nodes, hosts int) *yard {
 	y := &yard{now: time.Unix(1e6, 0), hosts: make([]HostLoad, hosts)}
-	y.Cluster = Cluster{Summary: &state.Summary{View: cluster(nodes, 0)}, Roll: liveness.Roll{Contacts: map[model.NodeID]liveness.Contact{}, Standings: map[model.NodeID]liveness.Standing{}}}
+	y.Cluster = Cluster{Summary: &state.Summary{View: cluster(nodes, 0)}, Roll: liveness.Roll{Contacts: map[model.NodeID]liveness.Contact{}, Ratings: map[model.NodeID]liveness.Rating{}}}
 	for _, n := range y.View.Nodes {
-		y.Standings[n.ID], y.Contacts[n.ID] = liveness.Standing{Weight: 1}, liveness.Contact{}
+		y.Ratings[n.ID], y.Contacts[n.ID] = liveness.Rating{Weight: 1}, liveness.Contact{}
 	}
 	for i, rank := range rand.New(rand.NewPCG(1, 2)).Perm(hosts) {
 		accounts := max(1, min(27_000, 3_400_000_000/int64((rank+1)*(rank+1)*(rank+1))))
@@ -90,9 +90,9 @@ func TestAPauseMovesFewHostsButNearlyAllTheTraffic(t *testing.T) {
 	require.Less(t, first+y.run(600*ms), 500)
 
 	y.setDown(1, liveness.Contact{})
-	y.Standings[1] = liveness.Standing{Weight: 0}
+	y.Ratings[1] = liveness.Rating{Weight: 0}
 	require.Zero(t, y.run(5*time.Second), "it keeps the rest, and has yet to earn more")
-	y.Standings[1] = liveness.Standing{Weight: 1}
+	y.Ratings[1] = liveness.Rating{Weight: 1}
 	require.Less(t, y.run(20*time.Second), 50)
 	_, after := y.holds(1)
 	require.InDelta(t, before, after, 0.06)
@@ -108,7 +108,7 @@ func TestALostNodesHostsAllMoveInTime(t *testing.T) {
 		"gone":     {func(y *yard) { y.setDown(1, liveness.Contact{Silence: 250 * ms, Gone: true}) }, ms},
 		"stopping": {func(y *yard) { y.change(1, func(n *model.Node) { n.Resting = true }) }, ms},
 		"late": {func(y *yard) {
-			y.Standings[1] = liveness.Standing{Debt: liveness.LostAfter}
+			y.Ratings[1] = liveness.Rating{Debt: liveness.LostAfter}
 			y.change(1, func(n *model.Node) { n.Degraded, n.Relieved = "late", model.AllRoles })
 		}, ms},
 	} {
@@ -123,7 +123,7 @@ func TestALostNodesHostsAllMoveInTime(t *testing.T) {
 func TestANodeThatWasLateForAMomentKeepsItsQuietHosts(t *testing.T) {
 	y := newYard(3, 9000)
 	y.run(time.Second)
-	y.Standings[1] = liveness.Standing{Debt: liveness.DownAfter}
+	y.Ratings[1] = liveness.Rating{Debt: liveness.DownAfter}
 	y.change(1, func(n *model.Node) { n.Degraded, n.Relieved = "late", model.AllRoles })
 	require.Equal(t, 2*movesPerStep, y.run(time.Minute))
 }
@@ -253,7 +253,7 @@ func TestNoHostWaitsForASocketWhileAnotherReaderHasOne(t *testing.T) {
 		for i := range y.hosts {
 			y.hosts[i].Node, y.hosts[i].Cost = c.on, 1
 		}
-		y.Standings[2] = liveness.Standing{Weight: c.weight}
+		y.Ratings[2] = liveness.Rating{Weight: c.weight}
 		y.run(ms)
 		require.Equal(t, c.want, [2]int{y.count(1), y.count(2)}, name)
 		require.Zero(t, y.run(time.Minute), name)
@@ -357,7 +357,7 @@ func TestALostNodesHostsPassOverAFewReadersThatAreFailingToo(t *testing.T) {
 		y := newYard(nodes, 900)
 		y.run(time.Second)
 		before := y.count(2)
-		y.Standings[2] = liveness.Standing{Weight: 1, Debt: liveness.DownAfter / 2}
+		y.Ratings[2] = liveness.Rating{Weight: 1, Debt: liveness.DownAfter / 2}
 		y.setDown(1, liveness.Contact{Gone: true})
 		y.run(ms)
 		require.Zero(t, y.count(1))

@@ -70,7 +70,7 @@ type placement struct {
 func newPlacement(c Cluster) (p placement) {
 	for _, n := range c.View.Nodes {
 		if n.Takes(model.Ingest) {
-			vitals, weight := c.Contacts[n.ID].Vitals, c.Standings[n.ID].Weight
+			vitals, weight := c.Contacts[n.ID].Vitals, c.Ratings[n.ID].Weight
 			if vitals.Throttle != 0 {
 				p.throttled, weight = true, 0
 			}

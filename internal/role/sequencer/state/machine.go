@@ -87,7 +87,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.storage.Node, m.storage.Members = m.members.Node, m.members.All
 	m.Quiet, m.Grants = quiet.New(m.ledger), grants.New(m.ledger)
 	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
-	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, m.accounts.Standing)
+	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, m.accounts.Told)
 	m.accounts.Observer = m.debts
 	m.frozen = m.accounts.Frozen()
 	if err := m.load(); err != nil {

@@ -119,7 +119,7 @@ func (m *Machine) unruledHosts(s *restatement) {
 	}
 	for _, h := range slices.Collect(m.Hosts(0)) { // which holds the lock while it yields
 		for _, kind := range []model.RulingKind{model.RuledHost, model.RuledHostBan, model.RuledDrop} {
-			if m.HostStanding(h.Name).Shows(kind) {
+			if m.HostRuled(h.Name).Shows(kind) {
 				s.need(kind, "", h.Name)
 			}
 		}
@@ -178,6 +178,6 @@ func (m *Machine) isInForce(v verdict) bool {
 	case model.RuledCrawlClosed:
 		return policy.CrawlClosed
 	default:
-		return m.hosts.Standing(v.subject).Shows(v.kind)
+		return m.hosts.Ruled(v.subject).Shows(v.kind)
 	}
 }

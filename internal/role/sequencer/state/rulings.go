@@ -64,7 +64,7 @@ func (m *Machine) recordRulings(drafts []model.Ruling, failed bool) {
 			continue
 		}
 		for i := 0; i < len(r.Subjects) && r.Kind == model.RuledRedaction && m.ledger.Reached(model.Version6); i++ {
-			r.Revs = append(r.Revs, m.accounts.Standing(r.Subjects[i]).Head.Rev)
+			r.Revs = append(r.Revs, m.accounts.Told(r.Subjects[i]).Head.Rev)
 			if m.ledger.Reached(model.Version7) {
 				r.Notices = append(r.Notices, m.accounts.Noticed(r.Subjects[i]))
 			}
@@ -96,12 +96,12 @@ const mostRulings = 5 * hosts.MaxOpenHosts
 func (m *Machine) hostRulings(c *Command) []model.Ruling {
 	r := model.Ruling{Kind: model.RuledHost}
 	add := func(name string, cursor int64) {
-		if was := m.hosts.Standing(name); !was.Added || was.Stranger && !r.Strangers { // by the time of a restore, a live cursor would pass over what was relayed
+		if was := m.hosts.Ruled(name); !was.Added || was.Stranger && !r.Strangers { // by the time of a restore, a live cursor would pass over what was relayed
 			r.Subjects, r.Cursors = append(r.Subjects, name), append(r.Cursors, max(cursor, 0))
 		}
 	}
 	unread := func(name string) *model.DroppedSpan {
-		return &model.DroppedSpan{From: m.hosts.Standing(name).Read, Through: model.Endless, Micros: c.At.UnixMicro()}
+		return &model.DroppedSpan{From: m.hosts.Ruled(name).Read, Through: model.Endless, Micros: c.At.UnixMicro()}
 	}
 	switch {
 	case c.Crawl != nil && (c.Crawl.ByOperator || m.ledger.Totals.Rulings.Count < mostRulings):
@@ -257,7 +257,7 @@ func (m *Machine) ruleHostAgain(r *model.Ruling, i int) {
 	case r.Kind == model.RuledHost && r.Undo:
 		m.hosts.RemoveAgain(name, span)
 	case r.Kind == model.RuledHost:
-		was := m.hosts.Standing(name)
+		was := m.hosts.Ruled(name)
 		m.hosts.Import([]control.ImportedHost{{Name: name, Cursor: r.Cursors[i]}})
 		m.hosts.SetStranger(name, r.Strangers && (was.Stranger || !was.Added))
 		m.accounts.Rehome([]string{name})

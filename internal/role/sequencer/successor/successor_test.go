@@ -35,9 +35,9 @@ func TestWhoIsHandedTheLead(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			began, roll := time.Now(), liveness.Roll{Standings: map[model.NodeID]liveness.Standing{}}
+			began, roll := time.Now(), liveness.Roll{Ratings: map[model.NodeID]liveness.Rating{}}
 			for _, id := range c.late {
-				roll.Standings[id] = liveness.Standing{Debt: liveness.DownAfter / 2}
+				roll.Ratings[id] = liveness.Rating{Debt: liveness.DownAfter / 2}
 			}
 			var heirs ids
 			Leader{
@@ -75,9 +75,9 @@ func TestALeaderGivesWayToAVoterThatHearsTheWorkers(t *testing.T) {
 
 func TestAmongLateVotersADemotedOneIsNotHandedTheLead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		view, late := views.Zoned("abc", 3), liveness.Standing{Debt: liveness.DownAfter / 2}
+		view, late := views.Zoned("abc", 3), liveness.Rating{Debt: liveness.DownAfter / 2}
 		view.Nodes[1].Degraded, view.Nodes[1].Relieved = liveness.SlowDisk, model.AllRoles
-		roll := liveness.Roll{Standings: map[model.NodeID]liveness.Standing{2: late, 3: late}}
+		roll := liveness.Roll{Ratings: map[model.NodeID]liveness.Rating{2: late, 3: late}}
 		var heirs ids
 		Leader{
 			ID: 1, View: func() *model.View { return view }, Roll: func() liveness.Roll { return roll },

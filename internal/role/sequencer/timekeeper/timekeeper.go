@@ -94,7 +94,7 @@ func ownIfSharp(told model.Reading) model.Reading {
 func (l *Leader) findTime() bool {
 	skipped, err := l.Holds.Until(l.Ctx, func(context.Context) hold.Wait {
 		l.Prove(time.Now())
-		if _, standing := l.Clock.Now(time.Now()); standing == clock.Unknown {
+		if _, trust := l.Clock.Now(time.Now()); trust == clock.Unknown {
 			return waitForTime
 		}
 		return hold.Wait{}
@@ -229,14 +229,14 @@ func (l *Leader) CheckTime(ctx context.Context, _ *control.None) (*control.Heart
 
 // Tell puts the time in a reply, if it is known.
 func (l *Leader) Tell(reply *control.HeartbeatReply) {
-	if now, standing := l.Clock.Now(time.Now()); standing != clock.Unknown {
-		reply.Time, reply.TimeProved = now.UTC(), standing == clock.Proved
+	if now, trust := l.Clock.Now(time.Now()); trust != clock.Unknown {
+		reply.Time, reply.TimeProved = now.UTC(), trust == clock.Proved
 	}
 }
 
 // Record is nil unless the time is proved.
 func (l *Leader) Record() *model.ClockRecord {
-	if now, standing := l.Clock.Now(time.Now()); standing == clock.Proved {
+	if now, trust := l.Clock.Now(time.Now()); trust == clock.Proved {
 		return &model.ClockRecord{Micros: now.UnixMicro()}
 	}
 	return nil

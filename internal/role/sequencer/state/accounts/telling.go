@@ -43,10 +43,10 @@ type Observer interface {
 	DeletedUntold(did string)
 }
 
-// Standing is what consumers were last told of an account.
-func (m *Machine) Standing(did string) model.Standing {
+// Told is what consumers were last told of an account.
+func (m *Machine) Told(did string) model.Told {
 	a := m.account(did)
-	return model.Standing{Home: a.Place.Home, Head: a.Told.Head, Listed: a.Told.Listed, Active: !a.Told.Status.Inactive}
+	return model.Told{Home: a.Place.Home, Head: a.Told.Head, Listed: a.Told.Listed, Active: !a.Told.Status.Inactive}
 }
 
 // observe comes after an event has its seq, and before the account shows it.

@@ -32,7 +32,7 @@ func (a *account) unreadAt(host model.HostID) unread {
 
 // setUnread lets no stranger displace a place at a host that the account has had.
 func (m *Machine) setUnread(a open, u unread) {
-	standing := func(u unread) int {
+	rank := func(u unread) int {
 		switch h := m.hosts.ByID(u.At.Host); {
 		case u.At.Host == a.Place.Home:
 			return 0
@@ -42,7 +42,7 @@ func (m *Machine) setUnread(a open, u unread) {
 		return 2
 	}
 	all := slices.Insert(slices.DeleteFunc(m.change(a).Unread, func(old unread) bool { return old.At.Host == u.At.Host }), 0, u)
-	slices.SortStableFunc(all, func(u, v unread) int { return standing(u) - standing(v) })
+	slices.SortStableFunc(all, func(u, v unread) int { return rank(u) - rank(v) })
 	a.Unread = all[:min(len(all), unreadHosts)]
 }
 

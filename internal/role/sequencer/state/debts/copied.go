@@ -112,7 +112,7 @@ func (m *Machine) holdImported(step *control.Imported) {
 		m.Write.Visible.Set(ledger.ListedCopies.ByName(imported.DID), codec.Marshal(&imported.Head))
 	}
 	for _, imported := range step.Ahead {
-		if s := m.standing(imported.DID); s.Active {
+		if s := m.told(imported.DID); s.Active {
 			m.hold(imported.DID, s.Home, imported.Head, entry.Compare(imported.Head, cmp.Or(s.Head, listedHead(s.Listed)), nil))
 		}
 	}
@@ -182,7 +182,7 @@ func (m *Machine) outdate() {
 }
 
 // took follows a piece that has got its seq.
-func (m *Machine) took(p *model.Piece, s model.Standing) {
+func (m *Machine) took(p *model.Piece, s model.Told) {
 	if p.Index == 0 && !p.Patch.OnlyAdds() {
 		if s.Head.Rev == 0 && m.keepsRecords() {
 			m.Write.Visible.Set(ledger.ListedCopies.ByName(p.DID), codec.Marshal(cmp.Or(p.Of, &p.Basis)))
@@ -199,7 +199,7 @@ func (m *Machine) took(p *model.Piece, s model.Standing) {
 // NoteIncomplete comes before a batch is judged. A commit that lacks a record may be parked, so its debt begins here.
 func (m *Machine) NoteIncomplete(b *model.Batch) {
 	for _, i := range b.Incomplete {
-		if c, s := &b.Claims[i], m.standing(b.Claims[i].DID); s.Active && cmp.Or(s.Home, c.Host) == c.Host && c.Head.Rev > s.Head.Rev {
+		if c, s := &b.Claims[i], m.told(b.Claims[i].DID); s.Active && cmp.Or(s.Home, c.Host) == c.Host && c.Head.Rev > s.Head.Rev {
 			m.BeganLate(c.DID, c.Host)
 		}
 	}

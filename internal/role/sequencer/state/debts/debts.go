@@ -29,10 +29,10 @@ const (
 // Machine holds the debts. Its caller holds the ledger's lock.
 type Machine struct {
 	*ledger.Ledger
-	hosts    *hosts.Machine
-	storage  *storage.Machine
-	standing func(did string) model.Standing
-	counts   map[model.HostID]int
+	hosts   *hosts.Machine
+	storage *storage.Machine
+	told    func(did string) model.Told
+	counts  map[model.HostID]int
 	// longMoved is when an indebted host last had a piece of a long entry. It is not stored, so it must decide nothing in the state.
 	longMoved map[model.HostID]time.Duration
 	// copiedKeys counts the rows of ledger.Copied by shard key, which spares other accounts' commits a read.
@@ -49,8 +49,8 @@ type row struct {
 }
 
 // New returns a machine that is to be loaded.
-func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, standing func(did string) model.Standing) (*Machine, Queries) {
-	m := &Machine{Ledger: l, hosts: h, storage: s, standing: standing}
+func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, told func(did string) model.Told) (*Machine, Queries) {
+	m := &Machine{Ledger: l, hosts: h, storage: s, told: told}
 	return m, Queries{m}
 }
 
@@ -116,11 +116,11 @@ func (m *Machine) FollowKept(c *control.KeptChange) {
 		m.Write.Visible.Set(ledger.Spared.ByName(did), nil)
 	}
 	for _, did := range c.Returned {
-		m.change(did, m.standing(did).Home, func(r *row) { r.Returned = r.Owed() && m.intact(did) })
+		m.change(did, m.told(did).Home, func(r *row) { r.Returned = r.Owed() && m.intact(did) })
 	}
 	for _, did := range c.Owed {
-		if standing := m.standing(did); standing.Active {
-			m.oweToKept(did, standing.Home)
+		if told := m.told(did); told.Active {
+			m.oweToKept(did, told.Home)
 		}
 	}
 }
@@ -139,19 +139,19 @@ func (m *Machine) oweToKept(did string, home model.HostID) {
 
 // Judge gives a seq to a batch's piece, if it is due. A repeated batch only asks how the account stands.
 func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
-	standing := m.standing(b.Piece.DID)
-	debt := m.change(b.Piece.DID, standing.Home, func(r *row) {
-		if !repeated && r.Take(&b.Piece, standing.Basis(), m.Totals.Now) {
+	told := m.told(b.Piece.DID)
+	debt := m.change(b.Piece.DID, told.Home, func(r *row) {
+		if !repeated && r.Take(&b.Piece, told.Basis(), m.Totals.Now) {
 			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
 			if m.storage.Unshown(); m.Reached(model.Version7) {
-				m.took(&b.Piece, standing)
+				m.took(&b.Piece, told)
 			}
 			if r.Next > longPieces {
-				m.longMoved[standing.Home] = m.Totals.Now
+				m.longMoved[told.Home] = m.Totals.Now
 			}
 		}
 	})
-	return &model.Debtor{Debt: debt, Head: standing.Basis()}
+	return &model.Debtor{Debt: debt, Head: told.Basis()}
 }
 
 // Review tells consumers of the debts that stand still.
@@ -171,7 +171,7 @@ func (m *Machine) Review() {
 		return isDue && len(due) < reviewsPerTick, nil
 	}))
 	for _, did := range due {
-		m.change(did, m.standing(did).Home, func(r *row) {
+		m.change(did, m.told(did).Home, func(r *row) {
 			if r.Headless && !m.keepsRecords() {
 				m.deferHeadless(did, r.Home)
 				r.Debt = entry.Debt{}

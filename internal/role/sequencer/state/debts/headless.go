@@ -23,7 +23,7 @@ func (m *Machine) Headless(did string, host model.HostID, active bool) {
 		if m.deferredAt(did) == host {
 			m.dropDeferred(did)
 		}
-		m.change(did, m.standing(did).Home, func(r *row) {
+		m.change(did, m.told(did).Home, func(r *row) {
 			if r.Headless && r.Home == host {
 				r.Debt = entry.Debt{}
 			}
@@ -95,8 +95,8 @@ func (m *Machine) oweDeferred() {
 		return len(dids) < reviewsPerTick, nil
 	}))
 	for _, did := range dids {
-		if standing := m.standing(did); standing.Active && standing.Basis().Rev == 0 {
-			m.lackHead(did, cmp.Or(standing.Home, m.deferredAt(did)))
+		if told := m.told(did); told.Active && told.Basis().Rev == 0 {
+			m.lackHead(did, cmp.Or(told.Home, m.deferredAt(did)))
 		}
 		m.dropDeferred(did)
 	}

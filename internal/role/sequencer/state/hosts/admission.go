@@ -128,7 +128,7 @@ func (m *Machine) admittedHost(name string) *Row {
 	return nil
 }
 
-// enrol gives a name a row, or a new standing to the row that it has.
+// enrol gives a name a row, or new terms to the row that it has.
 func (m *Machine) enrol(name string, cursor int64, as admission) *Row {
 	h := m.byName[name]
 	switch {

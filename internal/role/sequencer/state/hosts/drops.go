@@ -10,8 +10,8 @@ import (
 
 // The policy's lists are replaced, never edited, because queries hand them out.
 
-// Standing is what rulings have made of a host.
-type Standing struct {
+// Ruled is what rulings have made of a host.
+type Ruled struct {
 	Stranger      bool
 	Added, Banned bool
 	// Cursorless is set from its takedown until its backlog is given an end.
@@ -20,28 +20,28 @@ type Standing struct {
 }
 
 // Shows reports whether a ruling of some kind is in force.
-func (s Standing) Shows(kind model.RulingKind) bool {
+func (s Ruled) Shows(kind model.RulingKind) bool {
 	return kind == model.RuledHost && s.Added || kind == model.RuledHostBan && s.Banned || kind == model.RuledDrop && s.Cursorless
 }
 
-// Standing is zero for a name that is no host of this relay.
-func (m *Machine) Standing(name string) Standing {
+// Ruled is zero for a name that is no host of this relay.
+func (m *Machine) Ruled(name string) Ruled {
 	h := m.admittedHost(name)
 	if h == nil {
-		return Standing{}
+		return Ruled{}
 	}
-	s := Standing{Added: !h.AddedByBan && !slices.ContainsFunc(m.Policy.Drops, removalOf(name)), Stranger: h.Stranger, Banned: h.Banned, Cursorless: h.Banned && h.Position.Dropped(), Read: h.Position}
+	s := Ruled{Added: !h.AddedByBan && !slices.ContainsFunc(m.Policy.Drops, removalOf(name)), Stranger: h.Stranger, Banned: h.Banned, Cursorless: h.Banned && h.Position.Dropped(), Read: h.Position}
 	if h.Claimed.Epoch == h.Position.Epoch && h.Claimed.Cursor > h.Position.Cursor {
 		s.Read = h.Claimed
 	}
 	return s
 }
 
-// HostStanding is Machine.Standing.
-func (q Queries) HostStanding(name string) Standing {
+// HostRuled is Machine.Ruled.
+func (q Queries) HostRuled(name string) Ruled {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
-	return q.m.Standing(name)
+	return q.m.Ruled(name)
 }
 
 // Drop is DropThrough, and notes whether a takedown has more to drop.
@@ -62,7 +62,7 @@ func (m *Machine) endTakedownsDrop(name string, end model.DroppedSpan) bool {
 	}
 	if !end.SoFar {
 		m.EndDropping(name)
-	} else if m.Standing(name).Cursorless {
+	} else if m.Ruled(name).Cursorless {
 		m.goOnDropping(name)
 	}
 	return i >= 0

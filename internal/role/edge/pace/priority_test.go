@@ -12,7 +12,7 @@ import (
 
 // writer costs so much for each event, and writes up to a turn's worth at once.
 type writer struct {
-	Standing
+	Priority
 	cost, position, rank, worst model.Seq
 	live, waiting               bool
 }

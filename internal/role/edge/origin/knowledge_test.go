@@ -35,7 +35,7 @@ func TestOnlyAWordThatContinuesTheLastIsTaken(t *testing.T) {
 		"fewer events":              {func(w *follow.Word) { w.Bounds.Head-- }, ErrJumped},
 		"fewer redactions":          {func(w *follow.Word) { w.Bounds.Redactions.Made-- }, ErrJumped},
 	} {
-		var s standing
+		var s knowledge
 		require.NoError(t, s.take(aWord(), 0, began, began))
 		next := aWord()
 		c.change(next)
@@ -45,7 +45,7 @@ func TestOnlyAWordThatContinuesTheLastIsTaken(t *testing.T) {
 }
 
 func TestTheLeaseRunsFromTheRequestAndNoLateWordRenewsIt(t *testing.T) {
-	var s standing
+	var s knowledge
 	end := began.Add(control.FollowerLease)
 	require.NoError(t, s.check(end), "there is nothing to drop")
 	require.NoError(t, s.take(aWord(), 0, began, began.Add(time.Minute)))

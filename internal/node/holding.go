@@ -24,7 +24,7 @@ const stampInterval = time.Minute
 // entrance is where a node waits until it may start its sequencer.
 type entrance struct {
 	sync.Mutex
-	own      founding.Standing
+	own      founding.Holding
 	restored map[string]bool // the addresses of nodes that have said so, here or to a peer
 	former   []string        // the members' addresses that the folder knows, which may be long gone
 	lost     []string        // the silent ones that an operator has had it go on without
@@ -32,7 +32,7 @@ type entrance struct {
 
 // lookAtState compares the sequencer's folder with the rest of the data folder.
 func (n *Node) lookAtState() error {
-	n.entrance.own, n.entrance.restored = founding.Standing{Kind: founding.Nothing}, map[string]bool{}
+	n.entrance.own, n.entrance.restored = founding.Holding{Kind: founding.Nothing}, map[string]bool{}
 	if !n.Roles.Has(model.Sequencer) {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (n *Node) lookAtState() error {
 	case err == nil && contents.Entries == 0: // no mark may outlive its state
 		return n.unstamp()
 	case restored:
-		n.entrance.own = founding.Standing{Kind: founding.Restored, Entries: contents.Entries}
+		n.entrance.own = founding.Holding{Kind: founding.Restored, Entries: contents.Entries}
 	case outdated:
 		n.entrance.own.Kind = founding.Outdated
 	default: // if it is damaged, opening it says what to do
@@ -76,9 +76,9 @@ func (n *Node) unstamp() error {
 	return n.dir.Update(func(r *datadir.Record) { r.ForceAlone, r.Followed = false, consensus.Seats{} })
 }
 
-// standing is what the node tells its peers. It notes the caller's address, if that was restored, and returns all such.
+// holding is what the node tells its peers. It notes the caller's address, if that was restored, and returns all such.
 // So one that is in nobody's --join is found all the same, by its rivals too.
-func (n *Node) standing(restoredCaller string) (own founding.Standing, restored []string) {
+func (n *Node) holding(restoredCaller string) (own founding.Holding, restored []string) {
 	e := &n.entrance
 	e.Lock()
 	defer e.Unlock()
@@ -100,8 +100,8 @@ func (n *Node) standing(restoredCaller string) (own founding.Standing, restored 
 
 // awaitEntrance returns once the node may start its roles, and whether its sequencer is to found a group.
 func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
-	own, _ := n.standing("")
-	self := founding.Peer{ID: n.self.ID, Addr: n.self.Addr, Standing: own}
+	own, _ := n.holding("")
+	self := founding.Peer{ID: n.self.ID, Addr: n.self.Addr, Holding: own}
 	step, why := founding.Decide(self, nil)
 	if step == founding.Start {
 		return false, nil
@@ -145,7 +145,7 @@ func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Pe
 	}
 	seen, stores = n.highestSeen(), n.dir.Record().Stores
 	for asked := map[string]bool{n.self.Addr: true}; ; {
-		_, named := n.standing("")
+		_, named := n.holding("")
 		awaited := slices.Concat(n.Join, named, voters)
 		addrs := slices.DeleteFunc(slices.Concat(awaited, former), func(addr string) bool {
 			defer func() { asked[addr] = true }()
@@ -158,12 +158,12 @@ func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Pe
 			if g.Node.ID == n.self.ID || g.Cluster != 0 && g.Cluster != n.cluster() || g.failed() && !slices.Contains(awaited, addrs[i]) {
 				continue
 			}
-			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen)
+			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Holding: g.Holding}), max(seen, g.Seen)
 			for _, store := range g.Stores {
 				stores = append(model.Without(stores, store), store)
 			}
 			for _, addr := range g.Restored {
-				n.standing(addr)
+				n.holding(addr)
 			}
 		}
 	}
@@ -192,7 +192,7 @@ func (n *Node) yield(reason string) error {
 	}
 	n.entrance.Lock()
 	defer n.entrance.Unlock()
-	n.entrance.own = founding.Standing{Kind: founding.Nothing}
+	n.entrance.own = founding.Holding{Kind: founding.Nothing}
 	return nil
 }
 

@@ -19,8 +19,8 @@ var (
 	ErrLapsed = fmt.Errorf("the origin has given no word for %.0f minutes", control.FollowerLease.Minutes())
 )
 
-// standing is what a follower knows of its origin, within one history. It does no I/O and reads no clock.
-type standing struct {
+// knowledge is what a follower knows of its origin, within one history. It does no I/O and reads no clock.
+type knowledge struct {
 	word *follow.Word // nil before the first
 	// The lease runs from when the last word was asked for, so that one which lay unread renews nothing.
 	asked, answered time.Time
@@ -32,7 +32,7 @@ type standing struct {
 }
 
 // take returns ErrJumped for a word that does not continue the last. Known is the head when it was asked for.
-func (s *standing) take(word *follow.Word, known model.Seq, asked, now time.Time) error {
+func (s *knowledge) take(word *follow.Word, known model.Seq, asked, now time.Time) error {
 	if s.word == nil {
 		s.before, s.fed, s.reached = word.Bounds.Redactions.Made, now, word.Bounds.Head
 	} else if err := s.check(now); err != nil {
@@ -56,26 +56,26 @@ func jumpEnd(word *follow.Word) model.Seq {
 }
 
 // feed notes how far the live feed has come. A mere sign of life counts only beside a word, since followers in a loop would give each other those for ever.
-func (s *standing) feed(reached model.Seq, now time.Time) {
+func (s *knowledge) feed(reached model.Seq, now time.Time) {
 	if reached > s.reached || !s.lacksWord(now) {
 		s.fed, s.reached = now, max(s.reached, reached)
 	}
 }
 
 // check returns ErrLapsed once the lease is over.
-func (s *standing) check(now time.Time) error {
+func (s *knowledge) check(now time.Time) error {
 	if s.word != nil && now.Sub(s.asked) >= control.FollowerLease {
 		return ErrLapsed
 	}
 	return nil
 }
 
-func (s *standing) head() model.Seq {
+func (s *knowledge) head() model.Seq {
 	if s.word == nil {
 		return 0
 	}
 	return max(s.word.Bounds.Head, s.reached)
 }
 
-func (s *standing) lacksWord(now time.Time) bool { return now.Sub(s.answered) > cutOffAfter }
-func (s *standing) lacksFeed(now time.Time) bool { return now.Sub(s.fed) > cutOffAfter }
+func (s *knowledge) lacksWord(now time.Time) bool { return now.Sub(s.answered) > cutOffAfter }
+func (s *knowledge) lacksFeed(now time.Time) bool { return now.Sub(s.fed) > cutOffAfter }
