@@ -8,7 +8,7 @@ import (
 )
 
 // ShareExports adds what a node has fetched to the cluster's totals, and returns each. It needs Version8.
-var ShareExports = rpc.Method[[]ExportCharge, []model.ExportDebt]{Name: "sequencer.ShareExports"}
+var ShareExports = rpc.Method[[]ExportCharge, []model.ExportTally]{Name: "sequencer.ShareExports"}
 
 // ExportCharge is the bytes of one total that the leader has not heard of.
 type ExportCharge struct {
@@ -20,13 +20,13 @@ type ExportCharge struct {
 }
 
 // ShareExports returns nothing below Version8.
-func (c *Client) ShareExports(ctx context.Context, charges []ExportCharge) ([]model.ExportDebt, error) {
+func (c *Client) ShareExports(ctx context.Context, charges []ExportCharge) ([]model.ExportTally, error) {
 	if !c.View().Reached(model.Version8) {
 		return nil, nil
 	}
-	debts, err := Call(ctx, c, ShareExports, &charges)
+	tallies, err := Call(ctx, c, ShareExports, &charges)
 	if err != nil {
 		return nil, err
 	}
-	return *debts, nil
+	return *tallies, nil
 }

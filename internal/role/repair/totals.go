@@ -43,7 +43,7 @@ func (h *host) total(kind string) (t total) {
 func accountTotal(did string) total { return total{control.ExportCharge{Total: did}, accountAllowance} }
 
 // Share is control.ShareExports.
-type Share func(context.Context, []control.ExportCharge) ([]model.ExportDebt, error)
+type Share func(context.Context, []control.ExportCharge) ([]model.ExportTally, error)
 
 // totals are what the node knows of the cluster's. While the leader does not answer, it counts alone. It is safe for concurrent use.
 type totals struct {
@@ -51,17 +51,17 @@ type totals struct {
 	charged chan struct{}
 
 	mu       sync.Mutex
-	known    *simplelru.LRU[string, knownDebt]
+	known    *simplelru.LRU[string, knownTally]
 	unshared map[string]control.ExportCharge
 }
 
-type knownDebt struct {
-	model.ExportDebt
+type knownTally struct {
+	model.ExportTally
 	shared time.Time
 }
 
 func newTotals(share Share) *totals {
-	known, _ := simplelru.NewLRU[string, knownDebt](remembered, nil) // fails only for a size below 1
+	known, _ := simplelru.NewLRU[string, knownTally](remembered, nil) // fails only for a size below 1
 	return &totals{share: share, charged: make(chan struct{}, 1), known: known, unshared: map[string]control.ExportCharge{}}
 }
 
@@ -79,10 +79,10 @@ func (all *totals) charge(t total, bytes int64) {
 }
 
 // now needs the lock.
-func (all *totals) now(t total) knownDebt {
+func (all *totals) now(t total) knownTally {
 	known, _ := all.known.Get(t.Total)
 	known.Accounts = max(known.Accounts, t.Accounts)
-	known.ExportDebt = known.Plus(0, time.Now())
+	known.ExportTally = known.Plus(0, time.Now())
 	return known
 }
 
@@ -94,7 +94,7 @@ func (all *totals) isOver(ctx context.Context, t total) bool {
 	return all.look(t).Over(t.allowance) > 0
 }
 
-func (all *totals) look(t total) knownDebt {
+func (all *totals) look(t total) knownTally {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return all.now(t)
@@ -118,13 +118,13 @@ func (all *totals) run(ctx context.Context) {
 func (all *totals) send(ctx context.Context, charges []control.ExportCharge) {
 	ctx, cancel := context.WithTimeout(ctx, shareTime)
 	defer cancel()
-	debts, _ := all.share(ctx, charges)
+	tallies, _ := all.share(ctx, charges)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for i, charge := range charges {
 		known := all.now(total{ExportCharge: charge})
-		if known.shared = time.Now(); i < len(debts) {
-			known.Bytes, known.Accounts = max(known.Bytes, debts[i].Bytes+all.unshared[charge.Total].Bytes), debts[i].Accounts
+		if known.shared = time.Now(); i < len(tallies) {
+			known.Bytes, known.Accounts = max(known.Bytes, tallies[i].Bytes+all.unshared[charge.Total].Bytes), tallies[i].Accounts
 		}
 		all.known.Add(charge.Total, known)
 	}

@@ -36,15 +36,15 @@ func TestAHostsSmallExportsWaitBeyondTheirTotal(t *testing.T) {
 // startNodes returns a source of nodes that share a leader's totals.
 func startNodes(t *testing.T) func() *Repairer {
 	var mu sync.Mutex
-	known := map[string]model.ExportDebt{}
-	share := func(_ context.Context, charges []control.ExportCharge) (debts []model.ExportDebt, _ error) {
+	known := map[string]model.ExportTally{}
+	share := func(_ context.Context, charges []control.ExportCharge) (tallies []model.ExportTally, _ error) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, charge := range charges {
 			known[charge.Total] = known[charge.Total].Plus(charge.Bytes, time.Now())
-			debts = append(debts, known[charge.Total])
+			tallies = append(tallies, known[charge.Total])
 		}
-		return debts, nil
+		return tallies, nil
 	}
 	return func() *Repairer {
 		r := New(Config{Share: share})

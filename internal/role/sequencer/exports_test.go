@@ -16,7 +16,7 @@ func TestATotalOfExportsOutlivesItsLeader(t *testing.T) {
 		call(r, control.ShareExports, []control.ExportCharge{{Total: "greedy", Bytes: fetched / 2}})
 	}
 	r.eventually(func() bool {
-		saved, err := r.state.ExportDebts()
+		saved, err := r.state.ExportTallies()
 		return err == nil && saved["greedy"].Bytes > fetched/2
 	})
 	r.restart()

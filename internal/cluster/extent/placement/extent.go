@@ -59,7 +59,7 @@ func (m *Machine[T]) possibleHolders(e *extent, end uint32) model.Spread {
 func (e *extent) chargeLaggards(end, length uint32, now time.Time) {
 	for _, c := range e.copies {
 		if c.synced < end && !c.dropped {
-			c.peer.owe(debt{c, end, length, now})
+			c.peer.owe(unsynced{c, end, length, now})
 		}
 	}
 }

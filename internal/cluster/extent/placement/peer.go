@@ -10,8 +10,8 @@ import (
 
 const (
 	// A store may be this far behind the confirmed records before it is dropped.
-	maxDebtBytes = 64 << 20
-	maxDebtAge   = 2 * time.Second
+	maxUnsyncedBytes = 64 << 20
+	maxUnsyncedAge   = 2 * time.Second
 
 	// Patience doubles whenever it runs out, so that a cluster that is slow all
 	// over is waited for, and halves after each calm spell.
@@ -41,10 +41,10 @@ type peer struct {
 	addr  string
 	state linkState
 
-	copies    []*replica // begun on this link, and not known to be finished
-	debts     []debt
-	debtBytes int
-	heard     time.Time
+	copies        []*replica // begun on this link, and not known to be finished
+	unsynced      []unsynced
+	unsyncedBytes int
+	heard         time.Time
 
 	failed     time.Time
 	penalty    time.Duration
@@ -52,8 +52,8 @@ type peer struct {
 	wait       time.Duration // from failed to the next dial
 }
 
-// debt is a confirmed record that the store has not synced yet.
-type debt struct {
+// unsynced is a confirmed record that the store has not synced yet.
+type unsynced struct {
 	copy        *replica
 	end, length uint32
 	since       time.Time
@@ -67,9 +67,9 @@ func (p *peer) begin(e *extent) *replica {
 	return c
 }
 
-func (p *peer) owe(d debt) {
-	p.debts = append(p.debts, d)
-	p.debtBytes += int(d.length)
+func (p *peer) owe(d unsynced) {
+	p.unsynced = append(p.unsynced, d)
+	p.unsyncedBytes += int(d.length)
 }
 
 func (p *peer) synced(id model.ExtentID, end uint32, now time.Time) {
@@ -79,9 +79,9 @@ func (p *peer) synced(id model.ExtentID, end uint32, now time.Time) {
 	}
 	p.copies = p.copies[i:] // a link finishes one extent before the next
 	p.copies[0].synced, p.heard = end, now
-	for len(p.debts) > 0 && p.debts[0].copy.synced >= p.debts[0].end {
-		p.debtBytes -= int(p.debts[0].length)
-		p.debts = p.debts[1:]
+	for len(p.unsynced) > 0 && p.unsynced[0].copy.synced >= p.unsynced[0].end {
+		p.unsyncedBytes -= int(p.unsynced[0].length)
+		p.unsynced = p.unsynced[1:]
 	}
 }
 
@@ -98,7 +98,7 @@ func (p *peer) fail(now time.Time) {
 		c.dropped = true
 	}
 	p.state, p.failed = waiting, now
-	p.copies, p.debts, p.debtBytes = nil, nil, 0
+	p.copies, p.unsynced, p.unsyncedBytes = nil, nil, 0
 }
 
 // peers is a slice, so that the machine's output has a fixed order.
@@ -131,7 +131,7 @@ func (m *Machine[T]) cutSlowStores(now time.Time) {
 		switch {
 		case !member || node.Addr != p.addr:
 			m.cut(p, "it has left its address", now)
-		case p.debtBytes > maxDebtBytes || len(p.debts) > 0 && now.Sub(p.debts[0].since) > maxDebtAge:
+		case p.unsyncedBytes > maxUnsyncedBytes || len(p.unsynced) > 0 && now.Sub(p.unsynced[0].since) > maxUnsyncedAge:
 			m.cut(p, "it lags behind the other stores", now)
 		}
 		return !member
@@ -158,7 +158,7 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 		if judged := node.Down || node.Relieved.Has(model.Store); silence > m.patience || judged {
 			stalled, timedOut = append(stalled, c.peer.id), timedOut || !judged
 		}
-		awaited, hopeless = append(awaited, c.peer.id), hopeless || node.Down || silence > max(m.patience, maxDebtAge)
+		awaited, hopeless = append(awaited, c.peer.id), hopeless || node.Down || silence > max(m.patience, maxUnsyncedAge)
 	}
 	// A new extent costs a commit and more syncs, so a store that still answers is not left for one that is slow too.
 	better := func(n *model.Node) bool {

@@ -37,7 +37,7 @@ func after(length time.Duration, clients ...*client) (all *Census) {
 	for _, c := range clients {
 		if c.behind == 0 {
 			c.AtHead()
-			new(Census).Count(&c.Timing, Place{}, start)
+			new(Census).Count(&c.Timing, Progress{}, start)
 		}
 	}
 	for elapsed := period; elapsed <= length; elapsed += period {
@@ -45,7 +45,7 @@ func after(length time.Duration, clients ...*client) (all *Census) {
 		for _, c := range clients {
 			c.read(start.Add(elapsed))
 			head := time.Hour + elapsed
-			place := Place{Weight: 1, At: (head - c.behind).Truncate(logStep), Head: head.Truncate(logStep), Unsent: min(c.behind, notLiveAfter), OnLink: func() bool { return c.onLink }}
+			place := Progress{Weight: 1, At: (head - c.behind).Truncate(logStep), Head: head.Truncate(logStep), Unsent: min(c.behind, notLiveAfter), OnLink: func() bool { return c.onLink }}
 			all.Count(&c.Timing, place, start.Add(elapsed))
 		}
 	}
@@ -129,7 +129,7 @@ func TestAStalledConsumerCountsForNothingAlsoOnceItReadsAgain(t *testing.T) {
 	began := now
 	count := func() (all Census) {
 		now = now.Add(period)
-		all.Count(&stalled, Place{}, now)
+		all.Count(&stalled, Progress{}, now)
 		return all
 	}
 	for range 100 {

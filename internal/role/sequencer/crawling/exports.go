@@ -13,53 +13,53 @@ import (
 )
 
 const (
-	// A smaller debt is left to be forgotten with the term. It is a twelfth of the least allowance.
-	leastSavedDebt = 256 << 20
-	mostDebts      = 1 << 16
-	censusLasts    = 10 * time.Second
+	// A smaller tally is left to be forgotten with the term. It is a twelfth of the least allowance.
+	leastSavedTally = 256 << 20
+	mostTallies     = 1 << 16
+	censusLasts     = 10 * time.Second
 )
 
-// exportDebts are the cluster's totals of exports, so that neither a move nor a restart begins them again.
-type exportDebts struct {
+// exportTallies are the cluster's totals of exports, so that neither a move nor a restart begins them again.
+type exportTallies struct {
 	mu      sync.Mutex
-	byTotal *simplelru.LRU[string, model.ExportDebt] // nil until it has been read
-	grown   bool                                     // one that is to be saved
+	byTotal *simplelru.LRU[string, model.ExportTally] // nil until it has been read
+	grown   bool                                      // one that is to be saved
 	// accounts are those of each domain of strangers, as they were counted.
 	accounts map[string]int64
 	counted  time.Time
 }
 
 // ShareExports answers control.ShareExports.
-func (l *Leader) ShareExports(_ context.Context, charges *[]control.ExportCharge) (*[]model.ExportDebt, error) {
+func (l *Leader) ShareExports(_ context.Context, charges *[]control.ExportCharge) (*[]model.ExportTally, error) {
 	e := &l.exports
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if err := l.readExports(); err != nil {
 		return nil, err
 	}
-	debts, now := make([]model.ExportDebt, len(*charges)), l.Now()
+	tallies, now := make([]model.ExportTally, len(*charges)), l.Now()
 	for i, charge := range *charges {
-		debt, _ := e.byTotal.Get(charge.Total)
-		debt.Accounts = max(charge.Accounts, l.accountsUnder(charge.Domain))
-		if debts[i] = debt.Plus(charge.Bytes, now); charge.Bytes > 0 {
-			e.byTotal.Add(charge.Total, debts[i])
-			e.grown = e.grown || debts[i].Bytes >= leastSavedDebt
+		tally, _ := e.byTotal.Get(charge.Total)
+		tally.Accounts = max(charge.Accounts, l.accountsUnder(charge.Domain))
+		if tallies[i] = tally.Plus(charge.Bytes, now); charge.Bytes > 0 {
+			e.byTotal.Add(charge.Total, tallies[i])
+			e.grown = e.grown || tallies[i].Bytes >= leastSavedTally
 		}
 	}
-	return &debts, nil
+	return &tallies, nil
 }
 
 func (l *Leader) readExports() error {
 	if l.exports.byTotal != nil {
 		return nil
 	}
-	saved, err := l.State.ExportDebts()
+	saved, err := l.State.ExportTallies()
 	if err != nil {
 		return err
 	}
-	l.exports.byTotal, _ = simplelru.NewLRU[string, model.ExportDebt](mostDebts, nil) // fails only for a size below 1
-	for total, debt := range saved {
-		l.exports.byTotal.Add(total, debt)
+	l.exports.byTotal, _ = simplelru.NewLRU[string, model.ExportTally](mostTallies, nil) // fails only for a size below 1
+	for total, tally := range saved {
+		l.exports.byTotal.Add(total, tally)
 	}
 	return nil
 }
@@ -78,25 +78,25 @@ func (l *Leader) accountsUnder(domain string) int64 {
 }
 
 func (l *Leader) saveExports() error {
-	debts := l.exports.takeLarge(l.Now())
-	if len(debts) == 0 {
+	tallies := l.exports.takeLarge(l.Now())
+	if len(tallies) == 0 {
 		return nil
 	}
-	_, err := l.Commit(l.Ctx, &state.Command{ExportDebts: debts})
+	_, err := l.Commit(l.Ctx, &state.Command{ExportTallies: tallies})
 	return err
 }
 
 // takeLarge returns none unless one has grown since its last call.
-func (e *exportDebts) takeLarge(now time.Time) map[string]model.ExportDebt {
+func (e *exportTallies) takeLarge(now time.Time) map[string]model.ExportTally {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !e.grown {
 		return nil
 	}
-	large := map[string]model.ExportDebt{}
+	large := map[string]model.ExportTally{}
 	for _, total := range e.byTotal.Keys() {
-		if debt, _ := e.byTotal.Peek(total); debt.Plus(0, now).Bytes >= leastSavedDebt {
-			large[total] = debt
+		if tally, _ := e.byTotal.Peek(total); tally.Plus(0, now).Bytes >= leastSavedTally {
+			large[total] = tally
 		}
 	}
 	e.grown = false

@@ -34,7 +34,7 @@ type Leader struct {
 	Config
 	reports hostReports
 	fetches fetches
-	exports exportDebts
+	exports exportTallies
 	traffic atomic.Pointer[recentTraffic]
 }
 

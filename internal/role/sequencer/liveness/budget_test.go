@@ -57,7 +57,7 @@ func TestANodeOnTrialReturnsIfItsWorkMakesAnotherLate(t *testing.T) {
 	c.run(loadMemory - 3*time.Second)
 	require.Equal(t, 1, c.demotions)
 	require.True(t, c.judge.UnderLoad())
-	require.Less(t, c.judge.Ratings()[1].Debt, DownAfter/2, "nor do writers avoid it")
+	require.Less(t, c.judge.Ratings()[1].Lateness, DownAfter/2, "nor do writers avoid it")
 
 	c.slowLinks(3, time.Second)
 	c.until(t, time.Second, 3) // a link that is silent is no load

@@ -78,7 +78,7 @@ func culprits(view *model.View, late, all links, ratings map[model.NodeID]Rating
 		if n, _ := view.Node(id); n.Degraded == slowLinks { // so that one chance delay does not shift the blame
 			s.late = min(s.late+1, s.all)
 		}
-		if worst.nodes == nil || cmp.Or(s.compare(worst), cmp.Compare(ratings[id].Debt, ratings[worst.nodes[0]].Debt)) >= 0 {
+		if worst.nodes == nil || cmp.Or(s.compare(worst), cmp.Compare(ratings[id].Lateness, ratings[worst.nodes[0]].Lateness)) >= 0 {
 			worst = s
 		}
 	}
@@ -100,7 +100,7 @@ func culprits(view *model.View, late, all links, ratings map[model.NodeID]Rating
 }
 
 // compareLinks blames few nodes for many late links: first those with the largest share of them, or else
-// with the most debt, whose links then count against nobody else. One late link alone says nothing of either end,
+// with the most lateness, whose links then count against nobody else. One late link alone says nothing of either end,
 // unless a node can then get none of its work done, for want of the leader or of stores.
 func (r reports) compareLinks(view *model.View, floor time.Duration, ratings map[model.NodeID]Rating) (allStranded bool) {
 	all, silent := links{}, links{}

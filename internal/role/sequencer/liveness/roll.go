@@ -72,7 +72,7 @@ func (r Roll) Trouble(id model.NodeID) time.Duration {
 	if r.Contacts[id].Gone {
 		return LostAfter
 	}
-	return min(max(r.Silence(id), r.Ratings[id].Debt), LostAfter)
+	return min(max(r.Silence(id), r.Ratings[id].Lateness), LostAfter)
 }
 
 // Sound reports whether a node is not even halfway to a verdict.

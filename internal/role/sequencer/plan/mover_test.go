@@ -108,7 +108,7 @@ func TestALostNodesHostsAllMoveInTime(t *testing.T) {
 		"gone":     {func(y *yard) { y.setDown(1, liveness.Contact{Silence: 250 * ms, Gone: true}) }, ms},
 		"stopping": {func(y *yard) { y.change(1, func(n *model.Node) { n.Resting = true }) }, ms},
 		"late": {func(y *yard) {
-			y.Ratings[1] = liveness.Rating{Debt: liveness.LostAfter}
+			y.Ratings[1] = liveness.Rating{Lateness: liveness.LostAfter}
 			y.change(1, func(n *model.Node) { n.Degraded, n.Relieved = "late", model.AllRoles })
 		}, ms},
 	} {
@@ -123,7 +123,7 @@ func TestALostNodesHostsAllMoveInTime(t *testing.T) {
 func TestANodeThatWasLateForAMomentKeepsItsQuietHosts(t *testing.T) {
 	y := newYard(3, 9000)
 	y.run(time.Second)
-	y.Ratings[1] = liveness.Rating{Debt: liveness.DownAfter}
+	y.Ratings[1] = liveness.Rating{Lateness: liveness.DownAfter}
 	y.change(1, func(n *model.Node) { n.Degraded, n.Relieved = "late", model.AllRoles })
 	require.Equal(t, 2*movesPerStep, y.run(time.Minute))
 }
@@ -357,7 +357,7 @@ func TestALostNodesHostsPassOverAFewReadersThatAreFailingToo(t *testing.T) {
 		y := newYard(nodes, 900)
 		y.run(time.Second)
 		before := y.count(2)
-		y.Ratings[2] = liveness.Rating{Weight: 1, Debt: liveness.DownAfter / 2}
+		y.Ratings[2] = liveness.Rating{Weight: 1, Lateness: liveness.DownAfter / 2}
 		y.setDown(1, liveness.Contact{Gone: true})
 		y.run(ms)
 		require.Zero(t, y.count(1))

@@ -27,7 +27,7 @@ func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Sto
 		if c.Gone || roll.Silence(n.ID) > liveness.DownAfter {
 			stores.Silent = append(stores.Silent, n.ID)
 		}
-		if roll.Ratings[n.ID].Debt > liveness.DownAfter/12 {
+		if roll.Ratings[n.ID].Lateness > liveness.DownAfter/12 {
 			stores.Late = append(stores.Late, n.ID)
 		}
 		if slack(c.Vitals) < 0 {

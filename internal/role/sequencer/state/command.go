@@ -79,7 +79,7 @@ type Command struct {
 	Retention    time.Duration        `cbor:",omitempty"` // goes with Upgrade to Version5: the longest that the leader has seen
 	Gaps         []model.Jump         `cbor:",omitempty"` // goes with Upgrade: what Machine.Gaps gave
 
-	ExportDebts map[string]model.ExportDebt `cbor:",omitempty"` // all that are saved; needs Version8
+	ExportTallies map[string]model.ExportTally `cbor:"ExportDebts,omitempty"` // all that are saved; needs Version8
 
 	// Result is set when the command is applied.
 	Result Result `cbor:"-"`

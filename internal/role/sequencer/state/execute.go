@@ -112,8 +112,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Err = m.grant(c.Grant)
 	case c.Usage != nil:
 		m.saveUsage(c.Usage)
-	case c.ExportDebts != nil:
-		m.ledger.Write.Blind.Set(ledger.ExportsRow.Key(), codec.Marshal(c.ExportDebts))
+	case c.ExportTallies != nil:
+		m.ledger.Write.Blind.Set(ledger.ExportsRow.Key(), codec.Marshal(c.ExportTallies))
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:

@@ -37,7 +37,7 @@ func TestWhoIsHandedTheLead(t *testing.T) {
 			defer cancel()
 			began, roll := time.Now(), liveness.Roll{Ratings: map[model.NodeID]liveness.Rating{}}
 			for _, id := range c.late {
-				roll.Ratings[id] = liveness.Rating{Debt: liveness.DownAfter / 2}
+				roll.Ratings[id] = liveness.Rating{Lateness: liveness.DownAfter / 2}
 			}
 			var heirs ids
 			Leader{
@@ -75,7 +75,7 @@ func TestALeaderGivesWayToAVoterThatHearsTheWorkers(t *testing.T) {
 
 func TestAmongLateVotersADemotedOneIsNotHandedTheLead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		view, late := views.Zoned("abc", 3), liveness.Rating{Debt: liveness.DownAfter / 2}
+		view, late := views.Zoned("abc", 3), liveness.Rating{Lateness: liveness.DownAfter / 2}
 		view.Nodes[1].Degraded, view.Nodes[1].Relieved = liveness.SlowDisk, model.AllRoles
 		roll := liveness.Roll{Ratings: map[model.NodeID]liveness.Rating{2: late, 3: late}}
 		var heirs ids

@@ -252,7 +252,7 @@ const (
 	Replaced     Table = 'B'      // extent id: storage.ReplacedFile
 	Grants       Table = 'y'      // kind and name: model.Grant
 	Usage        Table = 'z'      // day, in a ring: the day, and its access.Page
-	ExportsRow   Table = '$'      // the large model.ExportDebts, by their totals' names
+	ExportsRow   Table = '$'      // each large model.ExportTally, by its total's name
 	VersionRow   Table = 'v'      // model.ClusterVersion
 )
 
