@@ -22,8 +22,8 @@ type lastRun struct {
 }
 
 func (n *Node) memoOwner(process incarnation.Process) memo.Owner {
-	place := n.dir.Place()
-	return memo.Owner{Cluster: n.cluster(), Node: n.dir.Record().Node, Folder: fmt.Sprint(place.ByPath, place.Born), Process: process}
+	here := n.dir.Fingerprint()
+	return memo.Owner{Cluster: n.cluster(), Node: n.dir.Record().Node, Folder: fmt.Sprint(here.ByPath, here.Born), Process: process}
 }
 
 // findMemo goes on without one if only the default folder is unfit.

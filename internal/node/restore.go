@@ -111,7 +111,7 @@ func load(dir *datadir.Dir, stamp datadir.Stamp, backup io.Reader) error {
 			return errRemovedFolder
 		}
 		err := dir.Update(func(r *datadir.Record) {
-			r.Cluster, r.Format, r.Founders, r.Place = cluster, max(r.Format, format), nil, r.Place.Unsettled()
+			r.Cluster, r.Format, r.Founders, r.Fingerprint = cluster, max(r.Format, format), nil, r.Fingerprint.Unsettled()
 		})
 		if err != nil {
 			return err

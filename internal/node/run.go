@@ -103,7 +103,7 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	core.start(n.watchPeers)
 	core.start(n.watchLog)
 	core.start(n.recordView)
-	core.start(n.recordPlace)
+	core.start(n.recordFingerprint)
 	core.start(n.backfill.Run)
 	front.start(n.api.Run)
 	intake.start(n.gate.Run) // its last report follows the consumers' last bytes

@@ -62,7 +62,7 @@ func (c *identitiesExport) Run(ctx context.Context) error {
 
 func (c *identitiesExport) write(ctx context.Context, to io.Writer) (saved int64, err error) {
 	var part control.ExportedIdentities
-	if err := c.postAndWait(ctx, "/admin/identities/export", control.ExportPlace{}, &part); err != nil {
+	if err := c.postAndWait(ctx, "/admin/identities/export", control.ExportCursor{}, &part); err != nil {
 		return 0, err
 	}
 	err = writeIdentities(to, part.Mark, func(write func([]byte)) error {

@@ -12,7 +12,7 @@ import (
 const partTime, locateTime = time.Minute, 15 * time.Minute
 
 func exportIdentities(c *web.Call) any {
-	return web.AskWithin(c, partTime, control.ExportIdentities, web.Body[control.ExportPlace](c))
+	return web.AskWithin(c, partTime, control.ExportIdentities, web.Body[control.ExportCursor](c))
 }
 
 func (a *api) beginImport(c *web.Call) any {

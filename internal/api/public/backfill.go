@@ -223,16 +223,16 @@ type memberList struct {
 	Lacking jetstream.Lacking `json:"lacking,omitzero"`
 }
 
-func parsePlace(cursor string) (backfill.Place, error) {
+func parseMembersCursor(cursor string) (backfill.MembersCursor, error) {
 	seqText, listingText, _ := strings.Cut(cursor, "-")
 	seq, badSeq := strconv.ParseUint(cmp.Or(seqText, "0"), 10, 63)
 	listing, badListing := strconv.ParseUint(cmp.Or(listingText, "0"), 10, 32)
-	return backfill.Place{Seq: int64(seq), Listing: uint32(listing)}, errors.Join(badSeq, badListing)
+	return backfill.MembersCursor{Seq: int64(seq), Listing: uint32(listing)}, errors.Join(badSeq, badListing)
 }
 
 func (a archive) rescans(r *http.Request) bool {
 	query := r.URL.Query()
-	place, err := parsePlace(query.Get("cursor"))
+	place, err := parseMembersCursor(query.Get("cursor"))
 	return err == nil && place.Seq > 0 && a.Rescans(query.Get("collection"), place)
 }
 
@@ -240,7 +240,7 @@ func (a archive) listReposByCollection(c *web.Call) any {
 	collection, limit := c.Query("collection"), c.Number("limit", 500, 1, 2000)
 	_, err := syntax.ParseNSID(collection)
 	c.Require(err == nil, "collection must be an NSID, such as app.bsky.feed.post")
-	place, err := parsePlace(c.Query("cursor"))
+	place, err := parseMembersCursor(c.Query("cursor"))
 	if c.Require(err == nil, "cursor must be the one that the last page gave"); !c.OK() {
 		return nil
 	}

@@ -15,13 +15,13 @@ var ErrNoRoom = errors.New("the disk has no room for the export's records")
 // roomStep is how many bytes are written between two looks at the disk's room.
 const roomStep = 1 << 20
 
-// place says where a block's data is: its offset, above 24 bits of length.
-type place uint64
+// blockSpan says where a block's data is: its offset, above 24 bits of length.
+type blockSpan uint64
 
 const lengthBits = 24
 
-func (p place) offset() int64 { return int64(p >> lengthBits) }
-func (p place) length() int   { return int(p & (1<<lengthBits - 1)) }
+func (p blockSpan) offset() int64 { return int64(p >> lengthBits) }
+func (p blockSpan) length() int   { return int(p & (1<<lengthBits - 1)) }
 
 // pairSize is that of a fingerprint and a number.
 const pairSize = fingerprintSize + 8
@@ -46,7 +46,7 @@ func (p *pairs) each(partition int, visit func(fingerprint, number uint64)) erro
 // blockStore keeps the data of every block. Its failure frees its files, and does not keep the export from being verified.
 type blockStore struct {
 	data    *scratch
-	places  pairs
+	spans   pairs
 	start   int64 // of the block that is being written
 	hasRoom func() bool
 	looked  int64
@@ -55,7 +55,7 @@ type blockStore struct {
 
 // Keep has the records kept for List, for as long as the disk has room. Call it before Add.
 func (r *Repo) Keep(hasRoom func() bool) {
-	r.kept = &blockStore{data: r.newScratch(), places: pairs{spill{file: r.present.file}, r.present.seed}, hasRoom: hasRoom}
+	r.kept = &blockStore{data: r.newScratch(), spans: pairs{spill{file: r.present.file}, r.present.seed}, hasRoom: hasRoom}
 }
 
 // Write takes part of a block, and never fails.
@@ -73,7 +73,7 @@ func (s *blockStore) Write(data []byte) (int, error) {
 
 func (s *blockStore) add(block car.Block) {
 	if _, _ = s.Write(block.Data); s.failure == nil {
-		s.fail(s.places.add(block.Link, uint64(s.start<<lengthBits|(s.data.size-s.start))))
+		s.fail(s.spans.add(block.Link, uint64(s.start<<lengthBits|(s.data.size-s.start))))
 		s.start = s.data.size
 	}
 }

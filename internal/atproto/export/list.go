@@ -20,15 +20,15 @@ import (
 // A listed row is its record's place, the lengths of its path and its link, and those two.
 const rowHeader = 8 + 4 + 4
 
-func parseRowHeader(header []byte) (at place, pathSize, namesSize int) {
+func parseRowHeader(header []byte) (at blockSpan, pathSize, namesSize int) {
 	pathSize = int(binary.LittleEndian.Uint32(header[8:]))
-	return place(binary.LittleEndian.Uint64(header)), pathSize, pathSize + int(binary.LittleEndian.Uint32(header[12:]))
+	return blockSpan(binary.LittleEndian.Uint64(header)), pathSize, pathSize + int(binary.LittleEndian.Uint32(header[12:]))
 }
 
 var errShared = fmt.Errorf("%w: too many paths share its records", ErrTooLarge)
 
 // nowhere is the place of a record that the export lacks.
-const nowhere place = math.MaxUint64
+const nowhere blockSpan = math.MaxUint64
 
 // LargeRecord is the size above which a List keeps no buffer for one, since many lists wait at once.
 const LargeRecord = 64 << 10
@@ -65,7 +65,7 @@ func (r *Repo) List() (_ *List, err error) {
 		err = l.list(root, mst.RootPosition, 0)
 	}
 	if err == nil {
-		err = l.join(&r.kept.places)
+		err = l.join(&r.kept.spans)
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.rows.close())
@@ -106,18 +106,18 @@ func (l *lister) add(path []byte, link cid.Link) error {
 	return cmp.Or(l.wanted.add(link, uint64(l.rows.size)), l.rows.append(l.row))
 }
 
-func (l *lister) join(places *pairs) error {
+func (l *lister) join(spans *pairs) error {
 	known := map[uint64]uint64{}
 	for partition := range partitions {
 		if l.wanted.isEmpty(partition) {
 			continue
 		}
 		clear(known)
-		err := places.each(partition, func(fingerprint, at uint64) { known[fingerprint] = at })
+		err := spans.each(partition, func(fingerprint, at uint64) { known[fingerprint] = at })
 		unread := l.wanted.each(partition, func(fingerprint, row uint64) {
 			if err = cmp.Or(err, l.step()); err == nil {
 				at, found := known[fingerprint]
-				if l.room -= int64(place(at).length()); !found {
+				if l.room -= int64(blockSpan(at).length()); !found {
 					at, l.missingRecords = uint64(nowhere), l.missingRecords+1
 				}
 				err = l.rows.overwrite(binary.LittleEndian.AppendUint64(l.row[:0], at), int64(row))
@@ -145,7 +145,7 @@ func (l *List) Next() (event.Row, error) {
 // NextIsLarge reports whether the next record may be a LargeRecord.
 func (l *List) NextIsLarge() bool {
 	header, err := l.unread.Peek(rowHeader)
-	return err == nil && place(binary.LittleEndian.Uint64(header)).length() > LargeRecord
+	return err == nil && blockSpan(binary.LittleEndian.Uint64(header)).length() > LargeRecord
 }
 
 // Lend is Next, with bytes that are valid until the next call.

@@ -9,14 +9,14 @@ import (
 
 // These carry identities from one relay to another. Each may be repeated, also at the next leader.
 var (
-	ExportIdentities = rpc.Method[ExportPlace, ExportedIdentities]{Name: "sequencer.ExportIdentities", Lane: rpc.Bulk}
+	ExportIdentities = rpc.Method[ExportCursor, ExportedIdentities]{Name: "sequencer.ExportIdentities", Lane: rpc.Bulk}
 	// BeginImport gives the round that the file's pages must name.
 	BeginImport    = rpc.Method[model.FeedMark, int64]{Name: "sequencer.BeginImport", Lane: rpc.Bulk}
 	LoadIdentities = rpc.Method[LoadedIdentities, None]{Name: "sequencer.LoadIdentities", Lane: rpc.Bulk}
 )
 
-// ExportPlace is how far an export has come. The zero value begins one.
-type ExportPlace struct {
+// ExportCursor is how far an export has come. The zero value begins one.
+type ExportCursor struct {
 	// Moment is the Unix time as of which it shows the directory.
 	Moment int64  `json:"moment"`
 	After  string `json:"after"`
@@ -27,7 +27,7 @@ type ExportedIdentities struct {
 	Mark  *model.FeedMark `json:"mark,omitempty"`
 	Pages [][]byte        `json:"pages"`
 	Count int64           `json:"count"`
-	Next  *ExportPlace    `json:"next,omitempty"`
+	Next  *ExportCursor   `json:"next,omitempty"`
 }
 
 // LoadedIdentities is some of a file's pages. Last must follow the answers to all the others.

@@ -5,13 +5,13 @@ import (
 	"sort"
 )
 
-// GuidePlace is where a guide lies in a segment's file. It is zero if there is none. As an array it would be encoded even then.
-type GuidePlace struct {
+// GuideSpan is where a guide lies in a segment's file. It is zero if there is none. As an array it would be encoded even then.
+type GuideSpan struct {
 	Offset, HeadSize, Size uint32
 }
 
 // Exists reports whether the file has the guide.
-func (p GuidePlace) Exists() bool { return p.Size > 0 }
+func (p GuideSpan) Exists() bool { return p.Size > 0 }
 
 // Carried describes the guide to a run of earlier segments that a segment's file carries.
 type Carried struct {
@@ -20,7 +20,7 @@ type Carried struct {
 	WideAfter Seq
 	Slice     KeySlice
 	// Place is zero if the guide could not be made.
-	Place GuidePlace
+	Place GuideSpan
 }
 
 // KeySlice is one of KeySlices equal ranges of shard keys.

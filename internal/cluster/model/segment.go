@@ -67,8 +67,8 @@ type Contents struct {
 	// Lost lists the events that no store had, and that were given up. A reader that reaches them fails.
 	Lost []SeqRange `cbor:",omitempty"`
 	// Guide is the one to its own events. A draft's Carried says what to make. Both need Version6.
-	Guide   GuidePlace `cbor:",omitzero"`
-	Carried *Carried   `cbor:",omitempty"`
+	Guide   GuideSpan `cbor:",omitzero"`
+	Carried *Carried  `cbor:",omitempty"`
 }
 
 // SeqRange is the seqs above After, up to Last.

@@ -56,10 +56,10 @@ func (g *Guide) pack(p *codec.Packer, body uint32) {
 }
 
 // HeadOf is the span that ParseGuide takes.
-func HeadOf(place model.GuidePlace) Span { return Span{place.Offset, place.HeadSize} }
+func HeadOf(place model.GuideSpan) Span { return Span{place.Offset, place.HeadSize} }
 
 // ParseGuide reads the head of the guide at a place.
-func ParseGuide(head []byte, place model.GuidePlace) (*Guide, error) {
+func ParseGuide(head []byte, place model.GuideSpan) (*Guide, error) {
 	packed, err := cutChecksum(head)
 	if err != nil {
 		return nil, err
@@ -108,9 +108,9 @@ func (d *GuideDraft) topic(name string) *topicDraft {
 }
 
 // appendTo appends the head, the copies by topic, the tables, and a checksum of it all. It uses the draft up.
-func (d *GuideDraft) appendTo(file []byte) ([]byte, model.GuidePlace) {
+func (d *GuideDraft) appendTo(file []byte) ([]byte, model.GuideSpan) {
 	if d == nil {
-		return file, model.GuidePlace{}
+		return file, model.GuideSpan{}
 	}
 	g, start := &d.head, len(file)
 	var body [][]byte
@@ -131,5 +131,5 @@ func (d *GuideDraft) appendTo(file []byte) ([]byte, model.GuidePlace) {
 		file = append(file, part...)
 	}
 	file = codec.AppendChecksum(file, start+headSize)
-	return file, model.GuidePlace{Offset: uint32(start), HeadSize: uint32(headSize), Size: uint32(len(file) - start)}
+	return file, model.GuideSpan{Offset: uint32(start), HeadSize: uint32(headSize), Size: uint32(len(file) - start)}
 }

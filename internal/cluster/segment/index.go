@@ -48,7 +48,7 @@ type Index struct {
 	Keys, Locator Span
 	Size          uint32 // of the whole segment
 	// Own is the guide to its events, and Carried one to earlier segments.
-	Own, Carried model.GuidePlace
+	Own, Carried model.GuideSpan
 
 	version uint8
 }
@@ -137,7 +137,7 @@ func (x *Index) layOut() {
 		x.Blocks[i].Proofs.Offset = x.Size
 		x.Size = x.Blocks[i].Proofs.End()
 	}
-	for _, guide := range []*model.GuidePlace{&x.Own, &x.Carried} {
+	for _, guide := range []*model.GuideSpan{&x.Own, &x.Carried} {
 		if guide.Exists() {
 			guide.Offset, x.Size = x.Size, x.Size+guide.Size
 		}
@@ -203,7 +203,7 @@ func parseWhole(file []byte) (*Index, error) {
 	if _, err = cutChecksum(x.Keys.In(file, 0)); err == nil && x.Locator.Length > 0 {
 		_, err = cutChecksum(x.Locator.In(file, 0))
 	}
-	for _, guide := range []model.GuidePlace{x.Own, x.Carried} {
+	for _, guide := range []model.GuideSpan{x.Own, x.Carried} {
 		if guide.Exists() && err == nil {
 			_, err = ReadWholeGuide(guide, func(span Span) ([]byte, error) { return span.In(file, 0), nil })
 		}

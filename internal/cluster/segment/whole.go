@@ -14,7 +14,7 @@ type WholeGuide struct {
 }
 
 // ReadWholeGuide tests all of the guide's checksums.
-func ReadWholeGuide(place model.GuidePlace, read func(Span) ([]byte, error)) (WholeGuide, error) {
+func ReadWholeGuide(place model.GuideSpan, read func(Span) ([]byte, error)) (WholeGuide, error) {
 	if place.HeadSize >= place.Size {
 		return WholeGuide{}, ErrCorrupt
 	}
@@ -38,7 +38,7 @@ func (g WholeGuide) Lists(wanted func(shardKey uint32) bool) bool {
 }
 
 // Lists is WholeGuide.Lists for a guide that has yet to be read.
-func Lists(place model.GuidePlace, wanted func(shardKey uint32) bool, read func(Span) ([]byte, error)) (bool, error) {
+func Lists(place model.GuideSpan, wanted func(shardKey uint32) bool, read func(Span) ([]byte, error)) (bool, error) {
 	accounts, err := ReadAccounts(place, 0, math.MaxUint32, read)
 	return err == nil && mayList(accounts, wanted), err
 }
@@ -53,7 +53,7 @@ func mayList(r *postings.Reader, wanted func(uint32) bool) bool {
 }
 
 // ReadAccounts reads at least the accounts from one shard key to another from the guide at a place.
-func ReadAccounts(place model.GuidePlace, first, last uint32, read func(Span) ([]byte, error)) (*postings.Reader, error) {
+func ReadAccounts(place model.GuideSpan, first, last uint32, read func(Span) ([]byte, error)) (*postings.Reader, error) {
 	if !place.Exists() {
 		return nil, ErrCorrupt
 	}

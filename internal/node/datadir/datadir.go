@@ -66,9 +66,9 @@ type Record struct {
 	Used time.Time `json:"used,omitzero"`
 	// Jumped is the highest seq that the node has seen its cluster jump to.
 	Jumped model.Seq `json:"jumped,omitempty"`
-	// Place is where the folder lay when it last followed a leader, and PlaceHistory is the id of that one's history.
-	Place        Place  `json:"place,omitzero"`
-	PlaceHistory uint64 `json:"placeHistory,string,omitempty"`
+	// Fingerprint is where the folder lay when it last followed a leader, and FingerprintHistory is the id of that one's history.
+	Fingerprint        Fingerprint `json:"place,omitzero"`
+	FingerprintHistory uint64      `json:"placeHistory,string,omitempty"`
 	// FirstSeq is the highest --first-seq of the founders, or above every seq of which the last restore found a trace.
 	FirstSeq model.Seq `json:"firstSeq,omitempty"`
 	// ForceAlone is the Stamp.Restore of programs before Version5.

@@ -23,8 +23,8 @@ const (
 	maxListings = 256
 )
 
-// Place is where a listing of members goes on. Listing tells the pages before it from all others, and is 0 at the beginning and at the end.
-type Place struct {
+// MembersCursor is where a listing of members goes on. Listing tells the pages before it from all others, and is 0 at the beginning and at the end.
+type MembersCursor struct {
 	Seq     int64
 	Listing uint32
 }
@@ -32,7 +32,7 @@ type Place struct {
 // MemberPage is one of a listing.
 type MemberPage struct {
 	DIDs    []string
-	Next    Place
+	Next    MembersCursor
 	Lacking jetstream.Lacking
 }
 
@@ -56,7 +56,7 @@ type listings struct {
 func newListings(memory int64) *listings { return &listings{most: int(memory / memberBytes)} }
 
 // take gives a new one, unless one rests at or before a place, and the files still have every death since its tip.
-func (ls *listings) take(collection string, k *model.Keeping, at Place) *listing {
+func (ls *listings) take(collection string, k *model.Keeping, at MembersCursor) *listing {
 	epoch := k.Scope(collection).Epoch
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
@@ -73,7 +73,7 @@ func (ls *listings) take(collection string, k *model.Keeping, at Place) *listing
 }
 
 // Rescans reports whether Members is likely to read all rows before a place again, since no listing rests there.
-func (s *Server) Rescans(collection string, at Place) bool {
+func (s *Server) Rescans(collection string, at MembersCursor) bool {
 	s.listings.mu.Lock()
 	defer s.listings.mu.Unlock()
 	return !slices.ContainsFunc(s.listings.resting, func(l *listing) bool {
@@ -95,7 +95,7 @@ func (ls *listings) put(l *listing) {
 // Members returns up to limit accounts that have a record in a collection, in the order in which they joined it.
 // A node that does not have the listing reads the earlier rows again, and keeps how far it has come if the client leaves.
 // A place from before the collection was imported again, or that a restore has undone, only brings repeats.
-func (s *Server) Members(ctx context.Context, collection string, at Place, limit int) (*MemberPage, error) {
+func (s *Server) Members(ctx context.Context, collection string, at MembersCursor, limit int) (*MemberPage, error) {
 	name := &records.Name{Selection: records.Selection{Collections: model.Patterns{collection}}, Joins: true}
 	var lag time.Duration
 	if at.Seq > 0 { // the first page has waited for the feed, and a later one must not cost a second each
@@ -107,7 +107,7 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 	}
 	name.Epoch, name.Tip = state.Epoch, state.Through
 	if !state.Scope(collection).Resumes(at.Seq) || state.Undid(at.Seq) {
-		at = Place{}
+		at = MembersCursor{}
 	}
 	l := s.listings.take(collection, &state.Keeping, at)
 	defer s.listings.put(l)
@@ -125,13 +125,13 @@ func (s *Server) Members(ctx context.Context, collection string, at Place, limit
 	}
 	l.through = at.Seq
 	var dids []string
-	var next Place
+	var next MembersCursor
 	began, page := time.Now(), map[string]int64{}
 	err = s.scanToNow(ctx, name, max(at.Seq, l.barren), func(r *jetstream.Row) bool {
 		_, given := l.given[maphash.Bytes(s.seed, r.DID)]
 		switch isNew := !given && page[string(r.DID)] == 0; {
 		case isNew && len(dids) == limit, !isNew && len(dids) > 0 && time.Since(began) > pageTime:
-			next = Place{at.Seq, rand.Uint32() | 1}
+			next = MembersCursor{at.Seq, rand.Uint32() | 1}
 		case isNew:
 			dids, at.Seq, page[string(r.DID)] = append(dids, string(r.DID)), r.Seq, r.Seq
 		case len(dids) == 0:

@@ -19,31 +19,31 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
-// A file is looked up again after placeTime, since it may have moved to the bucket. All are once there are mostPlaces, most of which are then merged.
-const placeTime, mostPlaces = time.Minute, 1 << 18
+// A file is looked up again after knownFileLife, since it may have moved to the bucket. All are once there are mostKnownFiles, most of which are then merged.
+const knownFileLife, mostKnownFiles = time.Minute, 1 << 18
 
 // exactPages are few enough for the bytes around them to matter.
 const exactPages = 4
 
-// places remembers which file has some seqs, so that reading a few rows asks the leader nothing. It is safe for concurrent use.
+// fileIndex remembers which file has some seqs, so that reading a few rows asks the leader nothing. It is safe for concurrent use.
 //
 // A file that has been replaced serves as long as it can be read, and has no row whose death is gone.
-type places struct {
+type fileIndex struct {
 	listing *semaphore.Weighted
 
 	mu             sync.RWMutex
 	history, epoch uint64
-	byLast         *btreemap.BTreeMap[int64, place]
+	byLast         *btreemap.BTreeMap[int64, knownFile]
 }
 
-type place struct {
+type knownFile struct {
 	*control.PlacedFile
 	listed time.Time
 }
 
-func newPlaces() *places {
+func newFileIndex() *fileIndex {
 	const degree = 32
-	return &places{listing: semaphore.NewWeighted(1), byLast: btreemap.New[int64, place](degree, cmp.Compare)}
+	return &fileIndex{listing: semaphore.NewWeighted(1), byLast: btreemap.New[int64, knownFile](degree, cmp.Compare)}
 }
 
 // mayStandIn reports whether a file has lost no row since a state, and has none that the state's deaths do not cover.
@@ -55,28 +55,28 @@ func mayStandIn(f *control.PlacedFile, state *control.KeptList) bool {
 func lastRowOf(state *control.KeptList) int64 { return max(state.Bounds.NextMicros-1, state.Through) }
 
 // at returns nil unless it knows the file of the seq that follows one.
-func (p *places) at(state *control.KeptList, after int64) *control.PlacedFile {
+func (p *fileIndex) at(state *control.KeptList, after int64) *control.PlacedFile {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	f, found := p.above(after)
-	if !found || p.history != state.History || p.epoch != state.Epoch || f.After > after || time.Since(f.listed) > placeTime || !mayStandIn(f.PlacedFile, state) {
+	if !found || p.history != state.History || p.epoch != state.Epoch || f.After > after || time.Since(f.listed) > knownFileLife || !mayStandIn(f.PlacedFile, state) {
 		return nil
 	}
 	return f.PlacedFile
 }
 
-func (p *places) above(seq int64) (first place, found bool) {
-	p.byLast.AscendFunc(btreemap.GT(seq), btreemap.Max[int64](), func(_ int64, f place) bool {
+func (p *fileIndex) above(seq int64) (first knownFile, found bool) {
+	p.byLast.AscendFunc(btreemap.GT(seq), btreemap.Max[int64](), func(_ int64, f knownFile) bool {
 		first, found = f, true
 		return false
 	})
 	return first, found
 }
 
-func (p *places) learn(list *control.KeptList) {
+func (p *fileIndex) learn(list *control.KeptList) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.history != list.History || p.epoch != list.Epoch || p.byLast.Len() > mostPlaces {
+	if p.history != list.History || p.epoch != list.Epoch || p.byLast.Len() > mostKnownFiles {
 		p.byLast.Clear(false)
 		p.history, p.epoch = list.History, list.Epoch
 	}
@@ -85,11 +85,11 @@ func (p *places) learn(list *control.KeptList) {
 		for old, found := p.above(f.After); found && old.After < f.Last; old, found = p.above(f.After) {
 			p.byLast.Delete(old.Last)
 		}
-		p.byLast.ReplaceOrInsert(f.Last, place{&f, now})
+		p.byLast.ReplaceOrInsert(f.Last, knownFile{&f, now})
 	}
 }
 
-func (p *places) forget(f *control.PlacedFile) {
+func (p *fileIndex) forget(f *control.PlacedFile) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if _, known, found := p.byLast.Get(f.Last); found && known.ID == f.ID {
@@ -99,21 +99,21 @@ func (p *places) forget(f *control.PlacedFile) {
 
 // fileAbove returns the first file with seqs above one, or nil.
 func (s *Server) fileAbove(ctx context.Context, state *control.KeptList, after int64) (*control.PlacedFile, error) {
-	if f := s.places.at(state, after); f != nil {
+	if f := s.fileIndex.at(state, after); f != nil {
 		return f, nil
 	}
-	if err := s.places.listing.Acquire(ctx, 1); err != nil {
+	if err := s.fileIndex.listing.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.places.listing.Release(1)
-	if f := s.places.at(state, after); f != nil {
+	defer s.fileIndex.listing.Release(1)
+	if f := s.fileIndex.at(state, after); f != nil {
 		return f, nil
 	}
 	list, err := s.list(ctx, model.SeqRange{After: after, Last: control.NoEnd})
 	if err != nil {
 		return nil, err
 	}
-	s.places.learn(list)
+	s.fileIndex.learn(list)
 	// A file that has lost all its rows is no longer listed, so the list itself must be as free of changes as a file.
 	purged := max(list.Purging, list.Purged) > max(lastRowOf(state), state.Purged)
 	if list.History != state.History || list.Epoch != state.Epoch || list.Bounds.Redactions.Made != state.Bounds.Redactions.Made || purged {
@@ -211,7 +211,7 @@ func (s *Server) locate(ctx context.Context, read *spanRead) (reads []excerpt, _
 // misplaced takes the failure to read a file, most often one that has been merged.
 func (s *Server) misplaced(f *control.PlacedFile, err error) error {
 	if errors.Is(err, ErrUnreadable) {
-		s.places.forget(f)
+		s.fileIndex.forget(f)
 	}
 	return err
 }

@@ -16,36 +16,36 @@ const recentAge = time.Second
 // no copy. It is safe for concurrent use.
 type recent struct {
 	mu          sync.Mutex
-	payloads    map[recordPlace][]byte
+	payloads    map[recordKey][]byte
 	arrivals    []arrival // oldest first
 	size, limit int
 }
 
-type recordPlace struct {
+type recordKey struct {
 	extent model.ExtentID
 	offset uint32
 }
 
 type arrival struct {
-	place recordPlace
-	size  int
-	at    time.Time
+	key  recordKey
+	size int
+	at   time.Time
 }
 
 func newRecent() *recent {
-	return &recent{payloads: map[recordPlace][]byte{}, limit: int(min(memory.Shares().Store/2, 64*memory.MiB))}
+	return &recent{payloads: map[recordKey][]byte{}, limit: int(min(memory.Shares().Store/2, 64*memory.MiB))}
 }
 
 // add keeps a payload that has passed its checksum, and forgets the oldest ones.
 func (r *recent) add(at model.Location, payload []byte, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	place := recordPlace{at.Extent, at.Offset}
-	r.payloads[place] = payload
-	r.arrivals = append(r.arrivals, arrival{place, cap(payload), now})
+	key := recordKey{at.Extent, at.Offset}
+	r.payloads[key] = payload
+	r.arrivals = append(r.arrivals, arrival{key, cap(payload), now})
 	r.size += cap(payload)
 	for len(r.arrivals) > 0 && (r.size > r.limit || now.Sub(r.arrivals[0].at) > recentAge) {
-		delete(r.payloads, r.arrivals[0].place)
+		delete(r.payloads, r.arrivals[0].key)
 		r.size -= r.arrivals[0].size
 		r.arrivals = r.arrivals[1:]
 	}
@@ -56,7 +56,7 @@ func (r *recent) find(request *extent.ReadRequest) (payloads [][]byte, length ui
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for length < min(request.Limit, extent.ReadSize) {
-		payload, ok := r.payloads[recordPlace{request.Extent, request.Offset + length}]
+		payload, ok := r.payloads[recordKey{request.Extent, request.Offset + length}]
 		if !ok {
 			break
 		}

@@ -92,7 +92,7 @@ func ask[Answer any](t *testing.T, n *harness.Node, route string, body any) (ans
 // exportedParts is export for a test that stops a load halfway.
 func (w *world) exportedParts() (first, rows control.ExportedIdentities) {
 	mirror := w.startMirror()
-	first, err := ask[control.ExportedIdentities](w.t, mirror, "export", control.ExportPlace{})
+	first, err := ask[control.ExportedIdentities](w.t, mirror, "export", control.ExportCursor{})
 	require.NoError(w.t, err)
 	rows, err = ask[control.ExportedIdentities](w.t, mirror, "export", first.Next)
 	require.NoError(w.t, err)

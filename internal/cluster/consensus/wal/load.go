@@ -196,7 +196,7 @@ func (l *Log) replay(stored *core.Stored, number uint64, c contents, applied uin
 	for i, b := range c.Bodies {
 		for _, change := range b.Changes {
 			change.applyTo(stored, func(e entry) *pb.Entry { return c.raft(e, applied) })
-			l.places.note(change, position{number, c.Offsets[i]})
+			l.entries.note(change, position{number, c.Offsets[i]})
 			noteEntries(l.segments, change)
 		}
 	}

@@ -42,7 +42,7 @@ type Log struct {
 
 	state   core.State
 	base    core.Base
-	places  places
+	entries entryIndex
 	outline contents // of the last segment
 }
 
@@ -123,7 +123,7 @@ func (l *Log) neededAfter(changes []change) []segment {
 func (l *Log) note(changes []change, at position, needed []segment) {
 	for _, c := range changes {
 		noteEntries(needed, c)
-		l.places.note(c, at)
+		l.entries.note(c, at)
 		if c.State != nil {
 			l.state = *c.State
 		}

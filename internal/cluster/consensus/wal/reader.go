@@ -15,22 +15,22 @@ import (
 
 var errDropped = errors.New("the log no longer has the entry")
 
-// places says which record has an entry. It is safe for concurrent use.
-type places struct {
+// entryIndex says which record has an entry. It is safe for concurrent use.
+type entryIndex struct {
 	mu  sync.Mutex
-	all []place // each counts up to the next one's first
+	all []indexed // each counts up to the next one's first
 }
 
-type place struct {
+type indexed struct {
 	first uint64
 	position
 }
 
-func (p *places) after(index uint64) int {
+func (p *entryIndex) after(index uint64) int {
 	return sort.Search(len(p.all), func(i int) bool { return p.all[i].first > index })
 }
 
-func (p *places) note(c change, at position) {
+func (p *entryIndex) note(c change, at position) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.Reset {
@@ -40,11 +40,11 @@ func (p *places) note(c change, at position) {
 	}
 	if len(c.Entries) > 0 {
 		first := c.Entries[0].Index
-		p.all = append(p.all[:p.after(first-1)], place{first, at})
+		p.all = append(p.all[:p.after(first-1)], indexed{first, at})
 	}
 }
 
-func (p *places) find(index uint64) (at position, found bool) {
+func (p *entryIndex) find(index uint64) (at position, found bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if i := p.after(index); i > 0 {
@@ -62,7 +62,7 @@ func (l *Log) Fill(entries []*pb.Entry) ([]*pb.Entry, error) {
 		if !core.IsHollow(e) {
 			continue
 		}
-		at, found := l.places.find(e.GetIndex())
+		at, found := l.entries.find(e.GetIndex())
 		if !found {
 			return nil, errDropped
 		}

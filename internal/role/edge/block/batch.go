@@ -45,8 +45,8 @@ type Position struct {
 	Part    int // the messages of the next seq that lie before it, where a seq has several
 }
 
-// Place is what a consumer has, once all before it has been written.
-type Place struct {
+// Bookmark is what a consumer has, once all before it has been written.
+type Bookmark struct {
 	Position
 	// The last message that it was sent ends at this offset of the block with this ID.
 	blockID uint64
@@ -55,14 +55,14 @@ type Place struct {
 
 // CanInflate reports whether a consumer has all that its next message in a block may refer to. Every
 // message that is taken from such a block must pass this, or directly follow one that did.
-func (p Place) CanInflate(b *Block) bool {
+func (p Bookmark) CanInflate(b *Block) bool {
 	next := b.offset(b.indexOf(p.Position))
 	return next == 0 || p.blockID == b.ID && p.offset == next
 }
 
 // Progress is how far a write takes a consumer.
 type Progress struct {
-	Place
+	Bookmark
 	// These are of the last message sent or passed over; 0 if none was.
 	Time   time.Duration
 	Micros int64
@@ -89,10 +89,10 @@ func (p *Progress) sent(block *Block, i int) {
 }
 
 // Reset lets go of every block, and begins a batch at a place.
-func (b *Batch) Reset(at Place) {
+func (b *Batch) Reset(at Bookmark) {
 	clear(b.runs)
 	clear(b.buffers)
-	*b = Batch{Limit: b.Limit, whole: Progress{Place: at}, runs: b.runs[:0], buffers: b.buffers[:0]}
+	*b = Batch{Limit: b.Limit, whole: Progress{Bookmark: at}, runs: b.runs[:0], buffers: b.buffers[:0]}
 }
 
 // Shrink frees what writes of many runs have left behind. The batch must be empty.
@@ -111,7 +111,7 @@ func (b *Batch) Copy(other *Batch) {
 }
 
 // End is where the batch ends. It holds only for what is added to this batch: Cut tells how far a write came.
-func (b *Batch) End() Place { return b.whole.Place }
+func (b *Batch) End() Bookmark { return b.whole.Bookmark }
 
 // Class is how urgent it is to fill and write.
 func (b *Batch) Class() work.Class {

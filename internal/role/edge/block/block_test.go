@@ -49,7 +49,7 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 			}
 		}
 		for position < last {
-			batch.Reset(Place{Position: Position{Through: position}})
+			batch.Reset(Bookmark{Position: Position{Through: position}})
 			for _, b := range blocks {
 				next := func(i int) int {
 					for i < len(b.Events) && b.Events[i].ShardKey%of != index {
@@ -76,7 +76,7 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 func TestARedactionWithinACommitSkipsNoOtherEvent(t *testing.T) {
 	redacted := &Block{After: 4, Last: 7, Data: []byte("567"), Events: []Event{{Seq: 5, End: 1}, {Seq: 6, End: 2}, {Seq: 7, End: 3}}}
 	batch := Batch{Limit: 100}
-	batch.Reset(Place{Position: Position{Through: 4, Part: 2}}) // seq 5 had three records
+	batch.Reset(Bookmark{Position: Position{Through: 4, Part: 2}}) // seq 5 had three records
 	batch.Add(redacted, func(i int) int { return i })
 	require.Equal(t, "67", string(slices.Concat(batch.Buffers()...)))
 }

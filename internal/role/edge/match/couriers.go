@@ -14,7 +14,7 @@ import (
 //
 // A few couriers make all deliveries, in the order in which they fell due. To wake thousands of goroutines for a small write each would
 // put the feed itself behind them all, at every step and every lock.
-type Delivery func(until model.Seq, memo *render.Memo, turn *work.Slot) (through model.Seq, sleepsOn bool)
+type Delivery func(until model.Seq, lastPick *render.LastPick, turn *work.Slot) (through model.Seq, sleepsOn bool)
 
 // A courier takes so many seats at a time.
 const handful = 16
@@ -57,15 +57,15 @@ func (m *Matcher) deliver(visits []visit) {
 	turn := work.Enter(work.Courier)
 	defer func() { turn.Leave() }()
 	pausing := visits[:0]
-	var memo render.Memo
+	var lastPick render.LastPick
 	var last *group
 	for _, v := range visits {
 		if v.group != last {
 			last = v.group
-			memo.Forget()
+			lastPick.Forget()
 		}
 		var sleepsOn bool
-		if v.through, sleepsOn = v.delivery(v.group.clearFrom.Load(), &memo, &turn); sleepsOn {
+		if v.through, sleepsOn = v.delivery(v.group.clearFrom.Load(), &lastPick, &turn); sleepsOn {
 			pausing = append(pausing, v)
 		} else {
 			v.Rouse()

@@ -272,7 +272,7 @@ func TestCouriersServeEachSleeperAloneAndInOrder(t *testing.T) {
 			defer s.Leave()
 			var at model.Seq // the race detector guards it
 			owed := func(until model.Seq) bool { return slices.ContainsFunc(rows[at/2:max(at, until)/2], s.wants) }
-			moveTo := func(until model.Seq, _ *render.Memo, _ *work.Slot) (model.Seq, bool) {
+			moveTo := func(until model.Seq, _ *render.LastPick, _ *work.Slot) (model.Seq, bool) {
 				assert.False(t, owed(s.Passed().Through), "it has slept through a message")
 				at = max(at, s.Passed().Through, until)
 				return at, at%7 > 0 && owed(2*model.Seq(len(rows)))

@@ -59,11 +59,11 @@ type catalog struct {
 	known   atomic.Pointer[snapshot]
 
 	mu       sync.Mutex
-	failures map[place]failure
+	failures map[partHome]failure
 }
 
-// place is where a part was looked for.
-type place struct {
+// partHome is where a part was looked for.
+type partHome struct {
 	file              model.ExtentID
 	archived, carried bool
 }
@@ -77,7 +77,7 @@ type failure struct {
 func (c *catalog) noteFailure(p part) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if at := (place{p.ID, p.Archived, p.carried}); !p.outdated.Swap(true) {
+	if at := (partHome{p.ID, p.Archived, p.carried}); !p.outdated.Swap(true) {
 		c.failures[at] = failure{time.Now(), time.Since(c.failures[at].at) < rowLife}
 	}
 }
@@ -85,12 +85,12 @@ func (c *catalog) noteFailure(p part) {
 func (c *catalog) rowsOf(page *control.SegmentList) rows {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.failures, func(_ place, f failure) bool { return time.Since(f.at) > rowLife })
+	maps.DeleteFunc(c.failures, func(_ partHome, f failure) bool { return time.Since(f.at) > rowLife })
 	listed, fresh := &listing{page.Bounds, time.Now()}, make(rows, len(page.Segments))
 	for i, s := range page.Segments {
 		fresh[i] = &row{
 			ListedSegment: s, listing: listed,
-			unreadable: c.failures[place{s.ID, s.Archived, false}].again, carriedUnreadable: c.failures[place{s.ID, s.Archived, true}].again,
+			unreadable: c.failures[partHome{s.ID, s.Archived, false}].again, carriedUnreadable: c.failures[partHome{s.ID, s.Archived, true}].again,
 		}
 	}
 	return fresh

@@ -57,7 +57,7 @@ type Replays struct {
 
 // New returns them with nothing read. Call Tend regularly.
 func New(config Config) *Replays {
-	list := &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1), failures: map[place]failure{}}
+	list := &catalog{leader: config.Stores.Control, loading: semaphore.NewWeighted(1), failures: map[partHome]failure{}}
 	turns, bucketRoom := config.Bytes/4, min(config.Bytes/4, int64(config.Archive.BucketReads())*leastBucketRead)
 	return &Replays{
 		config: config, catalog: list,

@@ -168,7 +168,7 @@ func (w *world) stream(form render.Form, options jetstream.Options) *render.Stre
 func (w *world) sent(s *render.Stream, after model.Seq, limit int, blocks render.Blocks) (sent string, progress block.Progress) {
 	batch, text := block.Batch{Limit: limit}, []byte{}
 	for progress.Through = after; progress.Through < w.Bounds().Head; {
-		batch.Reset(progress.Place)
+		batch.Reset(progress.Bookmark)
 		require.NoError(w.t, s.Fill(&batch, func(want render.Want) (*block.Block, error) {
 			if want.After >= w.Bounds().Head {
 				return nil, nil

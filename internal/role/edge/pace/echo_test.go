@@ -18,7 +18,7 @@ func TestPongsShowHowLongWrittenEventsWait(t *testing.T) {
 	}
 	delay := func() time.Duration {
 		var all Census
-		all.Count(&c, Place{}, now)
+		all.Count(&c, Progress{}, now)
 		return all.readers[0].delay
 	}
 	first := ping()

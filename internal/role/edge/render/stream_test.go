@@ -58,7 +58,7 @@ func TestDeflatedMessagesInflateRightWhicheverBlocksAreAtHand(t *testing.T) {
 		var at block.Progress
 		cursor := random.Int64N(head / 4)
 		for at.Through = cursor; at.Through < head; {
-			batch.Reset(at.Place)
+			batch.Reset(at.Bookmark)
 			require.NoError(t, stream.Fill(&batch, blocks))
 			offered := slices.Concat(batch.Buffers()...)
 			taken := random.IntN(len(offered)/4 + 1)

@@ -180,7 +180,7 @@ func (a *attendance) evict() {
 // proceed takes the outcome of the last step.
 func (a *attendance) proceed(err error) {
 	if err = a.stream(a.ctx, err); errors.Is(err, errParks) {
-		a.seat.Park(a.reader, a.messages.Filter, a.place.Through, a.deliver, func() { a.proceed(a.rise(a.ctx)) })
+		a.seat.Park(a.reader, a.messages.Filter, a.bookmark.Through, a.deliver, func() { a.proceed(a.rise(a.ctx)) })
 	} else {
 		a.close(err)
 	}

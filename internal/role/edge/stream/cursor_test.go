@@ -11,7 +11,7 @@ import (
 
 func TestALossWithinACommitSkipsNoRecordOfTheNext(t *testing.T) {
 	c := Consumer{hub: NewHub(Config{ContinueExpired: true})}
-	c.moveTo(block.Place{Position: block.Position{Through: 4, Part: 2}})
+	c.moveTo(block.Bookmark{Position: block.Position{Through: 4, Part: 2}})
 	require.NoError(t, c.passLost(model.LostError{SeqRange: model.SeqRange{After: 4, Last: 9}}))
-	require.Equal(t, block.Position{Through: 9}, c.place.Position)
+	require.Equal(t, block.Position{Through: 9}, c.bookmark.Position)
 }

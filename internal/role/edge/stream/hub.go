@@ -165,7 +165,7 @@ func (h *Hub) Census(now time.Time, status feed.Status) (all pace.Census) {
 			limit := c.socket.Bottleneck(now)
 			return limit == socket.Network || limit == socket.SendBuffer
 		}
-		all.Count(&c.timing, pace.Place{Weight: c.weight(), At: at, Head: status.Time, Unsent: h.heads.Unsent(position, now), OnLink: onLink}, now)
+		all.Count(&c.timing, pace.Progress{Weight: c.weight(), At: at, Head: status.Time, Unsent: h.heads.Unsent(position, now), OnLink: onLink}, now)
 	}
 	for size, count := range busy {
 		h.busy[size].Store(count)

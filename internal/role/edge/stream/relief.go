@@ -52,7 +52,7 @@ func (c *Consumer) considerRelief(waited time.Duration) {
 	}
 	deflated := c.messages
 	deflated.Form = c.Form
-	present := taking{form: deflated.Current(), perMille: 1000, through: c.place.Through, events: c.events.Load()}
+	present := taking{form: deflated.Current(), perMille: 1000, through: c.bookmark.Through, events: c.events.Load()}
 	if passed := present.through - c.taking.through; !deflated.WantsAll() && passed > 0 {
 		present.perMille = int(min(1000*(present.events-c.taking.events)/passed, 1000))
 	}

@@ -43,7 +43,7 @@ func (c *Consumer) rest(ctx context.Context) error {
 		c.batch.Shrink()
 		return errParks
 	}
-	c.seat.Sleep(c.reader, c.messages.Filter, c.place.Through, nil)
+	c.seat.Sleep(c.reader, c.messages.Filter, c.bookmark.Through, nil)
 	return c.rise(ctx)
 }
 
@@ -59,17 +59,17 @@ func (c *Consumer) rise(ctx context.Context) error {
 }
 
 func (c *Consumer) skipSlept() {
-	if passed := c.seat.Passed(); passed.Through > c.place.Through {
+	if passed := c.seat.Passed(); passed.Through > c.bookmark.Through {
 		c.micros = max(c.micros, passed.Micros)
 		c.logTime.Store(max(c.logTime.Load(), int64(passed.Time)))
-		c.moveTo(block.Place{Position: block.Position{Through: passed.Through}})
+		c.moveTo(block.Bookmark{Position: block.Position{Through: passed.Through}})
 	}
 }
 
 // deliver is a match.Delivery: as much of a step as needs no waiting.
-func (c *Consumer) deliver(until model.Seq, memo *render.Memo, turn *work.Slot) (_ model.Seq, sleepsOn bool) {
+func (c *Consumer) deliver(until model.Seq, lastPick *render.LastPick, turn *work.Slot) (_ model.Seq, sleepsOn bool) {
 	c.skipSlept()
-	c.batch.Reset(c.place)
+	c.batch.Reset(c.bookmark)
 	err := c.messages.FillUntil(&c.batch, func(want render.Want) (b *block.Block, err error) {
 		want.InTurn = true
 		if b, err = c.reader.Get(want); b == nil && err == nil { // it may be on its way from another edge
@@ -77,10 +77,10 @@ func (c *Consumer) deliver(until model.Seq, memo *render.Memo, turn *work.Slot) 
 			turn.Aside(func() { b, err = c.reader.Get(want) })
 		}
 		return b, err
-	}, until, memo)
+	}, until, lastPick)
 	whole := c.batch.End().Through >= until
-	if err != nil || !whole && !c.batch.Full || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
-		c.batch.Reset(c.place)
+	if err != nil || !whole && !c.batch.Full || c.bookmark.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
+		c.batch.Reset(c.bookmark)
 		return 0, false
 	}
 	if c.unfinished = c.writeInTurn(); c.unfinished != nil {
@@ -90,7 +90,7 @@ func (c *Consumer) deliver(until model.Seq, memo *render.Memo, turn *work.Slot) 
 		c.timing.AtHead()
 	}
 	c.busy.Store(c.writeSize())
-	return c.place.Through, c.writeSize() != large
+	return c.bookmark.Through, c.writeSize() != large
 }
 
 // reached returns the last seq that has been sent or passed over, and its log time. Any goroutine may call it.

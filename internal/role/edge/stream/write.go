@@ -29,7 +29,7 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	}
 	turn.Leave()
 	c.timing.Writing(time.Now(), c.batch.Seen)
-	c.batch.Reset(c.place) // to be filled again
+	c.batch.Reset(c.bookmark) // to be filled again
 	c.socket.AwaitFree()
 	c.timing.Wrote(time.Now(), time.Time{}, 0)
 	return false, nil
@@ -65,8 +65,8 @@ func (c *Consumer) hurry(ctx context.Context, class work.Class) error {
 			want.Wait, want.InTurn, want.Live = false, true, c.live
 			return c.reader.Get(want)
 		})
-		if err != nil || c.batch.Bytes() == 0 || c.class() != class || c.place.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
-			c.batch.Reset(c.place) // the next step meets the cause
+		if err != nil || c.batch.Bytes() == 0 || c.class() != class || c.bookmark.Through < c.hub.Trimmed.Load() || !c.claimSocket() {
+			c.batch.Reset(c.bookmark) // the next step meets the cause
 			break
 		}
 		full = c.batch.Full
@@ -138,7 +138,7 @@ func (c *Consumer) conclude(ctx context.Context, w begun) (whole bool, err error
 	seen := c.batch.Seen
 	progress, tail := c.batch.Cut(n)
 	whole = len(tail.Data) == 0
-	c.batch.Reset(progress.Place)
+	c.batch.Reset(progress.Bookmark)
 	if len(tail.Data) <= block.LargeMessage {
 		unpin()
 	}
@@ -177,7 +177,7 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	if progress.Events > 0 && c.Form.Records {
 		c.quietFrom.Store(progress.Resume)
 	}
-	c.moveTo(progress.Place)
+	c.moveTo(progress.Bookmark)
 	c.micros = max(c.micros, progress.Micros)
 	if progress.Events > 0 {
 		now := time.Now()

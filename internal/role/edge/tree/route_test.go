@@ -24,7 +24,7 @@ type outcome struct {
 
 func play(length time.Duration, lag func(at time.Duration, source Source) time.Duration) outcome {
 	route, start := Route{Patience: Patience}, time.Unix(1000, 0)
-	route.Move(Place{Depth: 1, Sources: []Source{"a", "b", "c"}}, start)
+	route.Move(Upstream{Depth: 1, Sources: []Source{"a", "b", "c"}}, start)
 	out, streams, ring := outcome{sources: []Source{"a"}}, map[Source]Stream{}, model.Seq(0)
 	for at := time.Duration(0); at < length; at += tick {
 		now, open := start.Add(at), map[Source]Stream{}
@@ -93,7 +93,7 @@ func TestAnEdgeWhoseOwnLinkIsSlowRacesSeldom(t *testing.T) {
 
 func TestARootThatGetsNothingFromAPeerGoesBackToStoresThatAreSlowToBegin(t *testing.T) {
 	route, now := Route{Patience: Patience}, time.Unix(1000, 0)
-	route.Move(Place{Sources: []Source{Stores, "peer"}}, now)
+	route.Move(Upstream{Sources: []Source{Stores, "peer"}}, now)
 	route.Fail(Stores, now)
 	for range time.Second / tick {
 		now = now.Add(tick)

@@ -22,14 +22,14 @@ func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
 	for count, depth := range map[int]int{1: 0, 3: 0, 5: 1, 12: 1, 13: 2, 200: 4, 2000: 6} {
 		view, children, deepest := edges(count), map[Source]int{}, 0
 		for _, n := range view.Nodes {
-			place := PlaceOf(n.ID, view, 1)
-			children[place.Sources[0]]++
-			deepest = max(deepest, place.Depth)
-			require.Equal(t, place.Depth <= 1, slices.Contains(place.Sources, Stores))
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(place.Sources))), len(place.Sources))
-			for _, source := range place.Sources {
+			upstream := UpstreamOf(n.ID, view, 1)
+			children[upstream.Sources[0]]++
+			deepest = max(deepest, upstream.Depth)
+			require.Equal(t, upstream.Depth <= 1, slices.Contains(upstream.Sources, Stores))
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(upstream.Sources))), len(upstream.Sources))
+			for _, source := range upstream.Sources {
 				id, _ := strconv.Atoi(string(source))
-				require.True(t, model.NodeID(id) < n.ID || place.Depth == 0 && model.NodeID(id) != n.ID && id <= Roots)
+				require.True(t, model.NodeID(id) < n.ID || upstream.Depth == 0 && model.NodeID(id) != n.ID && id <= Roots)
 			}
 		}
 		require.Equal(t, depth, deepest)
@@ -43,10 +43,10 @@ func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
 func TestOnlyWorkingEdgesAreParents(t *testing.T) {
 	view := edges(8)
 	view.Nodes[0].Down, view.Nodes[1].Resting, view.Nodes[2].Roles = true, true, model.Store
-	require.Equal(t, []Source{Stores, "4", "5"}, PlaceOf(6, view, 1).Sources)
-	require.Equal(t, []Source{"4", "5", "6", Stores}, PlaceOf(7, view, 1).Sources)
+	require.Equal(t, []Source{Stores, "4", "5"}, UpstreamOf(6, view, 1).Sources)
+	require.Equal(t, []Source{"4", "5", "6", Stores}, UpstreamOf(7, view, 1).Sources)
 	view.Nodes[7].Down = true
-	require.Equal(t, []Source{Stores, "4", "5"}, PlaceOf(7, view, 1).Sources, "an only child assembles")
+	require.Equal(t, []Source{Stores, "4", "5"}, UpstreamOf(7, view, 1).Sources, "an only child assembles")
 }
 
 func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
@@ -54,7 +54,7 @@ func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
 	for share, want := range map[float64]int{1: 3, 0.75: 3, 0.5: 12, 0.25: 39, 0.001: 39} {
 		assembling := 0
 		for _, n := range view.Nodes {
-			if PlaceOf(n.ID, view, share).Sources[0] == Stores {
+			if UpstreamOf(n.ID, view, share).Sources[0] == Stores {
 				assembling++
 			}
 		}
@@ -63,7 +63,7 @@ func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
 }
 
 func TestARootWithAShardDoesNotRaceTheOthers(t *testing.T) {
-	require.Equal(t, []Source{Stores}, PlaceOf(1, edges(6), 0.5).Sources)
+	require.Equal(t, []Source{Stores}, UpstreamOf(1, edges(6), 0.5).Sources)
 }
 
 func TestNoEdgeFollowsOneOfAnotherZone(t *testing.T) {
@@ -73,9 +73,9 @@ func TestNoEdgeFollowsOneOfAnotherZone(t *testing.T) {
 	}
 	followers := 0
 	for _, n := range view.Nodes {
-		place := PlaceOf(n.ID, view, 1)
-		followers += min(place.Depth, 1)
-		for _, source := range model.Without(place.Sources, Stores) {
+		upstream := UpstreamOf(n.ID, view, 1)
+		followers += min(upstream.Depth, 1)
+		for _, source := range model.Without(upstream.Sources, Stores) {
 			i, err := strconv.Atoi(string(source))
 			require.NoError(t, err)
 			require.Equal(t, n.Zone, view.Nodes[i-1].Zone)
@@ -91,7 +91,7 @@ func TestVotersAreLeavesWhileThereAreOtherEdges(t *testing.T) {
 	}
 	roots := []Source{Source(view.Nodes[5].Addr), Source(view.Nodes[6].Addr), Source(view.Nodes[7].Addr)}
 	for _, n := range view.Nodes {
-		if first := PlaceOf(n.ID, view, 1).Sources[0]; n.ID >= 6 && n.ID <= 8 {
+		if first := UpstreamOf(n.ID, view, 1).Sources[0]; n.ID >= 6 && n.ID <= 8 {
 			require.Equal(t, Stores, first)
 		} else {
 			require.Contains(t, roots, first)

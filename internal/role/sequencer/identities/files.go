@@ -31,7 +31,7 @@ func refuse(format string, args ...any) error {
 var errUnfollowed = refuse("the relay does not follow the directory's change feed just now, and a file of identities needs that")
 
 // ExportIdentities answers control.ExportIdentities.
-func (ids *Leader) ExportIdentities(ctx context.Context, place *control.ExportPlace) (*control.ExportedIdentities, error) {
+func (ids *Leader) ExportIdentities(ctx context.Context, place *control.ExportCursor) (*control.ExportedIdentities, error) {
 	if place.Moment == 0 {
 		return ids.beginExport(ctx)
 	} else if !ids.Gate.Current() {
@@ -47,7 +47,7 @@ func (ids *Leader) ExportIdentities(ctx context.Context, place *control.ExportPl
 		part.Pages = append(part.Pages, page)
 	}
 	if next != "" {
-		part.Next = &control.ExportPlace{Moment: place.Moment, After: next}
+		part.Next = &control.ExportCursor{Moment: place.Moment, After: next}
 	}
 	return part, err
 }
@@ -71,7 +71,7 @@ func (ids *Leader) beginExport(ctx context.Context) (*control.ExportedIdentities
 	if err != nil {
 		return nil, refuse("the place in the change feed cannot be named: %s", err)
 	}
-	return &control.ExportedIdentities{Mark: &mark, Next: &control.ExportPlace{Moment: moment.Unix()}}, nil
+	return &control.ExportedIdentities{Mark: &mark, Next: &control.ExportCursor{Moment: moment.Unix()}}, nil
 }
 
 // BeginImport answers control.BeginImport. It changes nothing unless the directory has the mark.

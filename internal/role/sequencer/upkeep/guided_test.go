@@ -44,7 +44,7 @@ func TestOnlyWhatNoGuideClearsIsSearched(t *testing.T) {
 	w := filledWindow(t, 42, false)
 	for n := model.Seq(10); n <= 40; n += 10 {
 		s := segmentAfter(w, n*segmentEvents)
-		s.Carried = &model.Carried{SeqRange: model.SeqRange{After: (n - 10) * segmentEvents, Last: n * segmentEvents}, Place: model.GuidePlace{HeadSize: 1, Size: 2}}
+		s.Carried = &model.Carried{SeqRange: model.SeqRange{After: (n - 10) * segmentEvents, Last: n * segmentEvents}, Place: model.GuideSpan{HeadSize: 1, Size: 2}}
 		w.rewrite(s, 2, 3)
 	}
 	erasure := w.beginErasure()

@@ -41,11 +41,11 @@ type Replica struct {
 	cid   uint64
 }
 
-type place struct{ host, account uint32 }
+type home struct{ host, account uint32 }
 
 type shard struct {
 	mu       sync.Mutex
-	replicas map[place]*Replica
+	replicas map[home]*Replica
 	events   []record.Event
 }
 
@@ -81,7 +81,7 @@ func NewStore(s *scenario.Scenario, plan *layout.Plan, names []string, part int,
 		}
 	}
 	for i := range store.shards {
-		store.shards[i].replicas = map[place]*Replica{}
+		store.shards[i].replicas = map[home]*Replica{}
 	}
 	store.templates = newTemplates(s)
 	return store
@@ -127,10 +127,10 @@ func (s *Store) Edit(host, account uint32, change func(*Session)) {
 	shard := &s.shards[account%Shards]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	r := shard.replicas[place{host, account}]
+	r := shard.replicas[home{host, account}]
 	if r == nil {
 		r = new(s.Fresh(host, account))
-		shard.replicas[place{host, account}] = r
+		shard.replicas[home{host, account}] = r
 		if s.Plan.Home(account) != host {
 			s.mu.Lock()
 			s.guests[host] = append(s.guests[host], account)
@@ -144,7 +144,7 @@ func (s *Store) snapshot(host, account uint32) (pds.Account, bool) {
 	shard := &s.shards[account%Shards]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	if r, ok := shard.replicas[place{host, account}]; ok {
+	if r, ok := shard.replicas[home{host, account}]; ok {
 		return pds.Account{Repo: r.Repo, Status: r.Status, SpellsActive: r.SpellsActive, Cached: r.Cached, Export: r.Export}, true
 	}
 	if int(account) >= s.Plan.Accounts() || s.Plan.Home(account) != host || s.Plan.Unborn(account) {

@@ -18,7 +18,7 @@ type account struct {
 	// Stranded needs Version8.
 	Stranded stranding
 	Unread   []unread
-	Place    place
+	Place    filing
 	Ban      ban
 	Move     move
 	Note     note
@@ -98,8 +98,8 @@ type sighting struct {
 	Time  int64
 }
 
-// place says how the account is counted and indexed.
-type place struct {
+// filing says how the account is counted and indexed.
+type filing struct {
 	Home      model.HostID // 0 until the host that the directory names has spoken for it
 	Held      bool         // it turned up while Home had its limit of accounts
 	Uncounted bool         // it is gone, and left out of Home's count

@@ -65,7 +65,7 @@ func (f Frozen) Mend(page *Mending) {
 func converted(old *legacy.Row) account {
 	a := account{
 		Identity: old.Identity, Resolved: old.Resolved,
-		Place: place{Home: old.Home, Held: old.Held, Uncounted: old.Uncounted, Due: old.Mark != 0},
+		Place: filing{Home: old.Home, Held: old.Held, Uncounted: old.Uncounted, Due: old.Mark != 0},
 		Ban:   ban{TakenDown: old.TakenDown, WithHost: old.WithHost, Hosts: old.DownWith},
 		Told: told{
 			Head: old.Head, Listed: old.Listed, Status: old.Announced, StatusSeq: old.StatusSeq, Paused: old.Paused,

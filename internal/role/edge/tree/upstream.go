@@ -25,13 +25,13 @@ type Source string
 // Stores, as a source, means that the edge assembles the feed itself.
 const Stores Source = ""
 
-// Place is an edge's position in the tree.
-type Place struct {
+// Upstream is an edge's position in the tree.
+type Upstream struct {
 	Depth   int      // 0 for an edge that assembles
 	Sources []Source // best first; never empty
 }
 
-// PlaceOf lays each zone's edges out level by level, in the order of their ids, but voters last, since every event
+// UpstreamOf lays each zone's edges out level by level, in the order of their ids, but voters last, since every event
 // waits for their cores. So the tree carries no byte between zones, and a far edge feeds no near one. Those without a
 // zone make one tree. Every first choice comes before its child, so edges whose views differ form
 // no cycle, unless they differ on who votes. Then, or if two roots turn to each other, both get nothing and go back.
@@ -39,7 +39,7 @@ type Place struct {
 // Share is the part of the feed that the edge's readers need. An edge near the
 // top that needs little assembles it itself, or the roots' links would have to
 // carry all the shards of those below them.
-func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
+func UpstreamOf(self model.NodeID, view *model.View, share float64) Upstream {
 	var before, after []Source
 	own, _ := view.Node(self)
 	edges := 0
@@ -64,10 +64,10 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
 		// A root with a part of the feed does not race the others: each would have to fetch that part too.
 		if depth > 0 || share <= mayAssemble[1] {
-			return Place{Sources: []Source{Stores}}
+			return Upstream{Sources: []Source{Stores}}
 		}
 		roots := slices.Concat(after, before)
-		return Place{Sources: append([]Source{Stores}, roots[:min(len(roots), Roots-1)]...)}
+		return Upstream{Sources: append([]Source{Stores}, roots[:min(len(roots), Roots-1)]...)}
 	}
 	// Neighbours in a level descend from different roots, so a root's trouble
 	// never reaches all three choices. Siblings scatter when their parent fails.
@@ -83,7 +83,7 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 		// Deeper edges never turn to the stores: trouble there would bring them all.
 		sources = append(sources, Stores)
 	}
-	return Place{Depth: depth, Sources: sources}
+	return Upstream{Depth: depth, Sources: sources}
 }
 
 func votersLast(nodes []model.Node) []model.Node {

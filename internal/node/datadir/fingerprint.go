@@ -13,9 +13,9 @@ import (
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
-// Place has digests of the machine and the inode, as far as they are known, with the path and with the device. Containers all have
+// Fingerprint has digests of the machine and the inode, as far as they are known, with the path and with the device. Containers all have
 // the same path and no machine id, and the root of each volume has the same inode. But a copy of a file is born later. Only an image of the whole disk keeps that.
-type Place struct {
+type Fingerprint struct {
 	ByPath   string `json:"byPath"`
 	ByDevice string `json:"byDevice"`
 	// Born is when the file birthName was made, in Unix nanoseconds, if the file system says.
@@ -28,21 +28,21 @@ type Place struct {
 const birthName = ".born"
 
 // Unsettled is the place to record when the state is replaced. Its contest must not go with it.
-func (p Place) Unsettled() Place {
+func (p Fingerprint) Unsettled() Fingerprint {
 	if p.Contested {
-		return Place{Contested: true}
+		return Fingerprint{Contested: true}
 	}
 	return p
 }
 
 // MovedFrom is false if only the path has changed, as with a new mount point, or only the device, as with a reboot.
-func (p Place) MovedFrom(was Place) bool {
+func (p Fingerprint) MovedFrom(was Fingerprint) bool {
 	copied := p.Born != 0 && was.Born != 0 && p.Born != was.Born
-	return copied || was != Place{} && p.ByPath != was.ByPath && p.ByDevice != was.ByDevice
+	return copied || was != Fingerprint{} && p.ByPath != was.ByPath && p.ByDevice != was.ByDevice
 }
 
-// Place says where the folder lies.
-func (d *Dir) Place() Place {
+// Fingerprint says where the folder lies.
+func (d *Dir) Fingerprint() Fingerprint {
 	machine, _ := os.ReadFile("/etc/machine-id")
 	path, _ := filepath.Abs(d.path)
 	var stat syscall.Stat_t
@@ -52,7 +52,7 @@ func (d *Dir) Place() Place {
 	digest := func(where any) string {
 		return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendln(machine, where, stat.Ino)))
 	}
-	return Place{ByPath: digest(path), ByDevice: digest(stat.Dev), Born: d.born()}
+	return Fingerprint{ByPath: digest(path), ByDevice: digest(stat.Dev), Born: d.born()}
 }
 
 func (d *Dir) born() int64 {

@@ -5,32 +5,32 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
-// Memo is the last batch that was picked for one filter and shard, which serves the next consumer who is at the same place.
+// LastPick is the last batch that was picked for one filter and shard, which serves the next consumer who is at the same place.
 // It holds blocks, and hears of no redaction, so it must last only a moment. The zero value is empty.
-type Memo struct {
-	key   memoKey
+type LastPick struct {
+	key   pickKey
 	batch block.Batch
 }
 
-type memoKey struct {
+type pickKey struct {
 	form  Form
 	start Start
-	from  block.Place
+	from  block.Bookmark
 	limit int
 }
 
 // Forget empties it, for another filter or shard.
-func (m *Memo) Forget() { m.key = memoKey{} }
+func (m *LastPick) Forget() { m.key = pickKey{} }
 
 // FillUntil is Fill with no I/O, which stops with the block that has a seq.
-func (s *Stream) FillUntil(batch *block.Batch, blocks Blocks, until model.Seq, memo *Memo) error {
-	key := memoKey{form: s.Form, from: batch.End(), limit: batch.Limit}
+func (s *Stream) FillUntil(batch *block.Batch, blocks Blocks, until model.Seq, last *LastPick) error {
+	key := pickKey{form: s.Form, from: batch.End(), limit: batch.Limit}
 	if key.from.Through < s.Start.Head {
 		key.start = s.Start
 	}
 	// A large message may have to be read again, by the reader that found it.
-	if key == memo.key && memo.batch.End().Through >= until && memo.batch.Pins == 0 {
-		batch.Copy(&memo.batch)
+	if key == last.key && last.batch.End().Through >= until && last.batch.Pins == 0 {
+		batch.Copy(&last.batch)
 		return nil
 	}
 	err := s.Fill(batch, func(want Want) (*block.Block, error) {
@@ -39,7 +39,7 @@ func (s *Stream) FillUntil(batch *block.Batch, blocks Blocks, until model.Seq, m
 		}
 		return blocks(want)
 	})
-	memo.key = key
-	memo.batch.Copy(batch)
+	last.key = key
+	last.batch.Copy(batch)
 	return err
 }
