@@ -52,7 +52,7 @@ type Source struct {
 	lookups, retries fifo[*line]
 	looking          bool // it is in the rota for lookups
 	running          int
-	failures, probes backlog
+	failures, probes leakyBucket
 
 	asides    map[string]*aside
 	inherited []model.SetAside // until it is adopted, and once it is dropped
@@ -107,12 +107,12 @@ func (l *ledger) finished() model.StreamPosition {
 	return l.first.before
 }
 
-// backlog is a leaky bucket that can be paid back, kept as the moment when it is empty.
-type backlog struct{ clear time.Time }
+// leakyBucket can be paid back, and is kept as the moment when it is empty.
+type leakyBucket struct{ clear time.Time }
 
-func (d *backlog) owed(now time.Time) time.Duration { return max(0, d.clear.Sub(now)) }
+func (d *leakyBucket) owed(now time.Time) time.Duration { return max(0, d.clear.Sub(now)) }
 
-func (d *backlog) add(cost time.Duration, now time.Time) { d.clear = now.Add(d.owed(now) + cost) }
+func (d *leakyBucket) add(cost time.Duration, now time.Time) { d.clear = now.Add(d.owed(now) + cost) }
 
 // fifo is a queue that keeps no large array once it is empty.
 type fifo[T any] struct{ values []T }
