@@ -90,3 +90,57 @@ Facts that left the manual:
 - Health is 503 once events have waited 5 s for stores that are up, or a voter's disk has stalled for 5 s. It warns of a clock that is over a minute off, and before a host has used its share of the disk.
 - An edge with only a slow disk keeps the consumers that it has. When memory is short, the hosts that use the most are disconnected.
 - Extents become segments within about a minute. A longer retention applies at once.
+
+## Rewritten for a newcomer
+
+Four cuts had left sentences that only their writer could read, such as "a start that is no pause waits for the bucket". The limits of the promises lay on four pages, and known issues had four styles of id. So this pass changed the order and the words, and cut less.
+
+| Change | Why |
+|---|---|
+| The promises keep their main limits, and `docs/limits.md` has the rare ones | The page went from 2,080 words to about 1,000, and a reader who needs every case has one place to look |
+| Backups, kept records and followers have their own pages. `identities.md` went into `accounts.md` and `directory.md` | A page had two or three topics, under a title that named one |
+| A start is *warm* or *cold*, where it was "a pause" or "no pause". A *trial* is a *rehearsal*. *Window* means only the retention window | Each had another meaning nearby |
+| The feeds, a backfill and `cluster status` show real output | No page had shown a message |
+| Every figure is in `docs/performance.md`, and those of 0.7 in [earlier-figures](earlier-figures.md) | Six pages had some, and the README's headline was of 0.7 |
+
+Plain sentences are longer, so the whole manual shrank by only a twentieth. Rewriting the changelog's old upgrade steps would have saved more, but each is still needed by someone who upgrades across it.
+
+**Checks.** A script listed each old sentence whose words no new line had, and each was read: ten facts were put back. A model-run walk on loopback took the demo, the three feeds, a lookup, one node grown to three, a replacement at the same address and at another, a plan, a follower, a backup, and a restore with a lost store. It did not take the steps for Docker, systemd, Kubernetes or indigo.
+
+**One known issue was stale.** "Forty laggards raise the live p99 by up to 70 ms" had been [traced to the simulator](parked-consumers.md#wrong-guesses). What stays open is that laggards six hours behind were never run.
+
+### Mechanisms that left the manual
+
+Nobody can set these, or act on them.
+
+The load window:
+
+| Bulk | Waits for | Queue |
+|---|---|---|
+| A surge: live events beyond the assured rate | Most edges | 350 ms |
+| A backlog: events over 5 s old | Every edge that has consumers | 200 ms, or 470 for the latest consumer |
+| Repository entries; parked commits after a resync | Every edge | 60; 100 ms |
+| A flood: over four times the assured rate | Slow clients too | 40 ms |
+
+An edge that gains nothing in 10 s of waiting is passed over. The window starts by assuming that the edges can send 300 MB/s in all. Without `--plc-unlimited`, events come in bursts, which consumers have about 0.75 s to read. A late edge begins to shed consumers after a second at a delay of 500 ms, or after eight at 150 ms, and one of the whole feed counts as 18 of records.
+
+A page of the directory counts as the end if one of at least twice its length, and of 100 entries, came within 10 s. Three things show a cut:
+
+| Witness | Shows a cut when |
+|---|---|
+| A *probe*: a request for old entries, beside every tenth poll | It comes back shorter than the last |
+| `/export/stream` | A page lacks an operation that the stream had shown before it was asked for. That page ends nothing |
+| The next page, where the stream is silent | It has an operation that is dated over 0.3 s before the last poll, by a guess of the directory's clock |
+
+With no long page, the p99 within the public limit was 1.2 s at one operation a second, 2.0 to 2.4 s at five, and 1.6 s at fifty. A 429 halves the rate of polls down to 0.39 a second, and that of lookups down to 1.
+
+The relay dials a host three seqs before its cursor:
+
+| The host | The relay |
+|---|---|
+| Has another event there, or none, or says `FutureCursor` | Goes back to the last event that is the same, or to the host's oldest, and sweeps. Consumers get nothing twice |
+| Is silent for 15 s | Keeps its cursor, and asks from the host's oldest event |
+| Refuses cursor 0 | Searches for the lowest that it takes |
+| Cuts every replay at the same event for a minute | Goes on from the lowest later cursor that replays, and sweeps. If that event is the host's newest, it waits for another |
+
+A host that never answers pings may be silent for 90 s, or for ten minutes before its first event. A sweep asks for the heads of up to 25 accounts that have just moved in, and of a 24th of all, at least 25. Sweeps learn at most 66,000 silent accounts a second beside 6,000 events, and 20,000 beside 20,000.
