@@ -248,7 +248,7 @@ func (c *backfillCommand) printMessage(text []byte) error {
 	if err := json.Unmarshal(text, &message); err != nil {
 		return fmt.Errorf("a message of the feed is malformed: %w", err)
 	}
-	if message.Error+message.Payload.Name == "OutdatedCursor" {
+	if name := message.Error + message.Payload.Name; name == "OutdatedCursor" || name == "Restored" {
 		c.warn("%s", message.Message+message.Payload.Message)
 		return errSkipped
 	}

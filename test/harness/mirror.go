@@ -69,10 +69,27 @@ func NewMirror(t *testing.T, query string, nodes ...*Node) *Mirror {
 	m := new(Mirror)
 	go func() {
 		for i := 0; wait.Sleep(t.Context(), time.Duration(min(i, 1))*100*time.Millisecond); i++ {
-			m.follow(t.Context(), nodes[i%len(nodes)].URL+"/xrpc/network.bsky.jetstream.subscribeEvents?"+query)
+			m.follow(t.Context(), secondVersion(nodes[i%len(nodes)], query))
 		}
 	}()
 	return m
+}
+
+func secondVersion(n *Node, query string) string {
+	return n.URL + "/xrpc/network.bsky.jetstream.subscribeEvents?" + query
+}
+
+// FirstMessage returns that of a new connection, even if it is a notice.
+func FirstMessage(t *testing.T, query string, n *Node) Message {
+	t.Helper()
+	conn, err := dial(t.Context(), secondVersion(n, query))
+	require.NoError(t, err)
+	defer conn.Close()
+	text, err := wsutil.ReadServerText(conn)
+	require.NoError(t, err)
+	var envelope struct{ Payload Message }
+	require.NoError(t, json.Unmarshal(text, &envelope))
+	return envelope.Payload
 }
 
 // Messages returns those so far, without the notices that name no account.

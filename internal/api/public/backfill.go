@@ -224,10 +224,19 @@ type memberList struct {
 }
 
 func parseMembersCursor(cursor string) (backfill.MembersCursor, error) {
-	seqText, listingText, _ := strings.Cut(cursor, "-")
+	seqText, rest, _ := strings.Cut(cursor, "-")
+	listingText, restoredText, _ := strings.Cut(rest, "-")
 	seq, badSeq := strconv.ParseUint(cmp.Or(seqText, "0"), 10, 63)
 	listing, badListing := strconv.ParseUint(cmp.Or(listingText, "0"), 10, 32)
-	return backfill.MembersCursor{Seq: int64(seq), Listing: uint32(listing)}, errors.Join(badSeq, badListing)
+	restored, badRestored := strconv.ParseUint(cmp.Or(restoredText, "0"), 10, 63)
+	return backfill.MembersCursor{Seq: int64(seq), Listing: uint32(listing), Restored: int64(restored)}, errors.Join(badSeq, badListing, badRestored)
+}
+
+func formatMembersCursor(p backfill.MembersCursor) string {
+	if p.Restored == 0 {
+		return fmt.Sprint(p.Seq, "-", p.Listing)
+	}
+	return fmt.Sprint(p.Seq, "-", p.Listing, "-", p.Restored)
 }
 
 func (a archive) rescans(r *http.Request) bool {
@@ -250,7 +259,7 @@ func (a archive) listReposByCollection(c *web.Call) any {
 	}
 	answer := memberList{Repos: wire.List(page.DIDs, func(did string) member { return member{did} }), Lacking: page.Lacking}
 	if next := page.Next; next.Listing != 0 {
-		answer.Cursor = fmt.Sprint(next.Seq, "-", next.Listing)
+		answer.Cursor = formatMembersCursor(next)
 	}
 	return answer
 }

@@ -1,5 +1,11 @@
 package control
 
+import (
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
 // LeastTimeCursor divides the records feed's cursors into seqs and times.
 const LeastTimeCursor = 1e15
 
@@ -14,6 +20,11 @@ func (b *Bounds) AdmitsTime(micros int64) bool {
 		}
 	}
 	return false
+}
+
+// GoesBackAfter reports whether the relay has gone back to a backup since a time, as far as the window shows.
+func (b *Bounds) GoesBackAfter(micros int64) bool {
+	return slices.ContainsFunc(b.Jumps, func(j model.Jump) bool { return j.Back && micros < j.UntilMicros })
 }
 
 // Undoing reports whether the relay has gone back past a time, so that a consumer with that cursor may have

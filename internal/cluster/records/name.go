@@ -82,6 +82,8 @@ type Name struct {
 	Tier uint8
 	// Block i has the seqs above Cuts[i], up to Cuts[i+1].
 	Cuts []int64
+	// OfClient says that its plan may be another history's.
+	OfClient bool `cbor:"-"`
 	// Joins adds the dead creates and the stubs of the accounts that are still in their collections. No client can ask for them.
 	Joins bool `cbor:"-"`
 	// Former reads the former scopes while their import is under way.

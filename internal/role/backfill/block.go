@@ -18,7 +18,9 @@ const maxLists = 8
 
 // Block gives keep one of a name's, with the rows that count now. Its memory is the server's until keep returns.
 func (s *Server) Block(ctx context.Context, name *records.Name, index int, keep func(frame []byte)) error {
-	return s.withBlock(ctx, name, index, func(rows []jetstream.Row) {
+	asked := *name
+	asked.OfClient = true
+	return s.withBlock(ctx, &asked, index, func(rows []jetstream.Row) {
 		frame := frameOf(rows)
 		s.sent.Add(float64(len(rows)))
 		keep(frame)

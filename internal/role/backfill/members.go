@@ -27,6 +27,8 @@ const (
 type MembersCursor struct {
 	Seq     int64
 	Listing uint32
+	// Restored is as model.Keeping had it for those pages. It needs Version8.
+	Restored int64
 }
 
 // MemberPage is one of a listing.
@@ -94,7 +96,7 @@ func (ls *listings) put(l *listing) {
 
 // Members returns up to limit accounts that have a record in a collection, in the order in which they joined it.
 // A node that does not have the listing reads the earlier rows again, and keeps how far it has come if the client leaves.
-// A place from before the collection was imported again, or that a restore has undone, only brings repeats.
+// A cursor from before the collection was imported again, or from before a restore, only brings repeats.
 func (s *Server) Members(ctx context.Context, collection string, at MembersCursor, limit int) (*MemberPage, error) {
 	name := &records.Name{Selection: records.Selection{Collections: model.Patterns{collection}}, Joins: true}
 	var lag time.Duration
@@ -106,7 +108,8 @@ func (s *Server) Members(ctx context.Context, collection string, at MembersCurso
 		return nil, err
 	}
 	name.Epoch, name.Tip = state.Epoch, state.Through
-	if !state.Scope(collection).Resumes(at.Seq) || state.Undid(at.Seq) {
+	restored := s.restored(state)
+	if !state.Scope(collection).Resumes(at.Seq) || state.Undid(at.Seq) || at.Restored != restored {
 		at = MembersCursor{}
 	}
 	l := s.listings.take(collection, &state.Keeping, at)
@@ -131,7 +134,7 @@ func (s *Server) Members(ctx context.Context, collection string, at MembersCurso
 		_, given := l.given[maphash.Bytes(s.seed, r.DID)]
 		switch isNew := !given && page[string(r.DID)] == 0; {
 		case isNew && len(dids) == limit, !isNew && len(dids) > 0 && time.Since(began) > pageTime:
-			next = MembersCursor{at.Seq, rand.Uint32() | 1}
+			next = MembersCursor{at.Seq, rand.Uint32() | 1, restored}
 		case isNew:
 			dids, at.Seq, page[string(r.DID)] = append(dids, string(r.DID)), r.Seq, r.Seq
 		case len(dids) == 0:

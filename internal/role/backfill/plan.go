@@ -41,10 +41,12 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	state, v, err := s.stateToPlan(ctx, &selection, seqs.After, dids)
 	if err != nil {
 		return nil, err
-	} else if seqs.After > max(state.Bounds.NextMicros, s.control.Now().Add(clockSlack).UnixMicro()) {
+	}
+	restored := s.restored(state)
+	if seqs.After > max(state.Bounds.NextMicros, s.control.Now().Add(clockSlack).UnixMicro()) {
 		return nil, ErrFuture
-	} else if state.Undid(seqs.After) {
-		return nil, ErrTooOld
+	} else if state.Undid(seqs.After) || spansRestore(state, seqs, restored) {
+		return nil, errRestored
 	} else if err := s.checkRoom(ctx, state); err != nil {
 		return nil, err
 	}
@@ -62,10 +64,46 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 		name.Tip = min(name.Tip, v.state.Through)
 		plan, err = s.cutByIndex(ctx, v, name, dids, seqs.After, mayEnd)
 	}
-	if err == nil {
-		plan.Lacking = s.lacking(ctx, &name, state, owed)
+	if err != nil {
+		return nil, err
 	}
-	return plan, err
+	plan.Lacking = s.lacking(ctx, &name, state, owed)
+	plan.raiseTip(restored)
+	return plan, nil
+}
+
+// restored is 0 before Version8, since only that dates all later events after it.
+func (s *Server) restored(state *control.KeptList) int64 {
+	if !s.control.View().Reached(model.Version8) {
+		return 0
+	}
+	return state.Restored()
+}
+
+// lastTip is the highest that a plan can have had.
+func lastTip(state *control.KeptList) int64 { return max(state.Through, state.Restored()) }
+
+// spansRestore reports a request for a copy that may have been begun before the last restore.
+// A cursor from before then is taken only for a later page, which names the tip of the first.
+func spansRestore(state *control.KeptList, seqs model.SeqRange, restored int64) bool {
+	if seqs.Last <= lastTip(state) {
+		return seqs.Last < restored
+	}
+	return seqs.After != 0 && seqs.After < restored
+}
+
+// raiseTip lets the tip show that a plan is from after a restore, although no row has followed that.
+func (p *Plan) raiseTip(restored int64) {
+	if p.Tip >= restored {
+		return
+	}
+	if p.Through == p.Tip {
+		p.Through = restored
+	}
+	p.Tip = restored
+	for i := range p.Names {
+		p.Names[i].Tip = restored
+	}
 }
 
 // stateToPlan also gives a view, if the plan is to be made from the index. That has every event of the plan that had a seq at the call.

@@ -261,7 +261,7 @@ func (s *Server) loadExactly(ctx context.Context, e *excerpt) error {
 func (s *Server) withSpansBlock(ctx context.Context, name *records.Name, use func([]jetstream.Row)) error {
 	state, err := s.query(ctx, control.KeptQuery{SeqRange: model.SeqRange{After: control.NoEnd, Last: control.NoEnd}})
 	if err == nil {
-		err = admitName(state, name)
+		err = s.admitName(state, name)
 	}
 	if err != nil {
 		return err

@@ -90,7 +90,7 @@ func onTheStoreAndInTheBucket(t *testing.T, test func(w *world, start func())) {
 	})
 }
 
-func TestARestoreFromBeforeAPurgeNeedsNoImportAndEndsNoCursor(t *testing.T) {
+func TestARestoreFromBeforeAPurgeNeedsNoImport(t *testing.T) {
 	onTheStoreAndInTheBucket(t, func(w *world, start func()) {
 		w.withLeaver(start)
 		time.Sleep(90 * time.Second)
@@ -101,7 +101,7 @@ func TestARestoreFromBeforeAPurgeNeedsNoImportAndEndsNoCursor(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.restore(backup)
 		require.NotContains(w.t, w.nodes[0].Output(), "imported again")
-		require.NoError(w.t, indexer.catchUp(w.t, w.nodes[0], commitsOf()))
+		require.ErrorContains(w.t, indexer.catchUp(w.t, w.nodes[0], commitsOf()), "gone back to a backup")
 	})
 }
 

@@ -214,8 +214,7 @@ func TestABackupAndTheBucketBringKeptRecordsBackWithNoExport(t *testing.T) {
 	time.Sleep(5 * time.Minute)
 	w.requireSoon()
 	require.Equal(t, []int{1, 1}, w.exports())
-	require.NoError(t, indexer.catchUp(t, relay, consumer.Snapshot{}))
-	require.Equal(t, w.truth(), indexer.records())
+	require.ErrorContains(t, indexer.catchUp(t, relay, consumer.Snapshot{}), "gone back to a backup")
 
 	relay.Do(t, "cluster", "adopt-archive", "--yes")
 	relay.Do(t, "accounts", "redact", bob.DID, "--yes")

@@ -129,9 +129,17 @@ func (c *Consumer) warnIfUndone(bounds control.Bounds) error {
 		return nil
 	}
 	if !mayBeUndone && (len(bounds.Jumps) < model.MaxJumps || c.position.Load() >= bounds.Unrecorded) {
-		return nil
+		return c.warnOfRestore(bounds)
 	}
 	return c.notify(event.Info, "OutdatedCursor", fmt.Sprintf("at cursor %d this relay may have been down, or had events that it has lost; going on with the next that it has", at))
+}
+
+// warnOfRestore warns an app that may be going on from a backfill: see model.Keeping.Restored. Its replay is whole, so it is not refused.
+func (c *Consumer) warnOfRestore(bounds control.Bounds) error {
+	if !c.Form.V2 || c.Cursor.Kind != admit.FromTime || !bounds.GoesBackAfter(c.Cursor.Value) {
+		return nil
+	}
+	return c.notify(event.Info, "Restored", fmt.Sprintf("this relay has gone back to a backup since cursor %d: if that continues a backfill, your copy may lack records, so begin it again", c.Cursor.Value))
 }
 
 // locate returns the seq after which the cursor starts, and whether any event since has expired.
