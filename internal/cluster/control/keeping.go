@@ -90,7 +90,7 @@ type KeptList struct {
 	Files   []PlacedFile
 	Bounds  Bounds
 	History uint64
-	// Due is the seq that the files must have reached for a backfill to begin now.
+	// Due is the seq that the files must have reached for a backfill to begin now. Only nodes of Version7 read it.
 	Due model.Seq
 	// Pauses are the seqs at which an account that became inactive had no row of a deleted record. There are none before Version7.
 	Pauses model.SeqRange `cbor:",omitzero"`

@@ -137,9 +137,6 @@ func (f *Filter) Narrow() bool {
 	return f.DIDs() > 0 || f.subjects.Len() > 0 || f.Collections() > 0 || f.NamesKinds()
 }
 
-// MayWantKey reports false if no wanted account has the shard key.
-func (f *Filter) MayWantKey(key uint32) bool { return f.DIDs() == 0 || f.authors.HasKey(key) }
-
 // Interest is what a topic decides about a message. Its author and its size may still rule it out.
 type Interest uint8
 

@@ -32,7 +32,7 @@ func TestAccountsWithOneShardKeyAreToldApart(t *testing.T) {
 	f, err := New(jetstream.Options{WantedDIDs: []string{wanted}})
 	require.NoError(t, err)
 	require.True(t, f.Authors().Has(Hash([]byte(wanted))))
-	require.True(t, f.MayWantKey(model.ShardKey(other)))
+	require.True(t, f.Authors().HasKey(model.ShardKey(other)))
 	require.False(t, f.Authors().Has(Hash([]byte(other))))
 }
 
@@ -46,7 +46,7 @@ func TestTheSieveKeepsEveryWantedKeyAndNoOther(t *testing.T) {
 		f, err := New(jetstream.Options{WantedDIDs: wanted})
 		require.NoError(t, err)
 		for _, did := range dids {
-			require.Equal(t, slices.Contains(wanted, did), f.MayWantKey(model.ShardKey(did)))
+			require.Equal(t, slices.Contains(wanted, did), f.Authors().HasKey(model.ShardKey(did)))
 		}
 	})
 }

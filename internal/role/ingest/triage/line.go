@@ -29,9 +29,8 @@ type line struct {
 	provenSerial uint64
 	provenKey    sig.Key
 
-	stall    *stall // set while the line has business with the directory
-	listed   bool   // it is in its source's stalls
-	buffered int    // bytes in the waiting buffer
+	stall  *stall // set while the line has business with the directory
+	listed bool   // it is in its source's stalls
 }
 
 func (c *Core) line(s *Source, did string) *line {

@@ -52,7 +52,6 @@ func (b *buffer) charge(l *line, bytes int) {
 	if s.buffered == 0 {
 		b.hosts++
 	}
-	l.buffered += bytes
 	s.buffered += bytes
 	b.waiting += bytes
 	s.reader.Hold(bytes)

@@ -262,10 +262,6 @@ func (t Table) ByName(name string) []byte { return append(t.Key(), name...) }
 
 func (t Table) ByNumber(n uint64) []byte { return append(t.Key(), Number(n)...) }
 
-func (t Table) AppendName(dst []byte, name string) []byte {
-	return append(append(dst, byte(t)), name...)
-}
-
 func (t Table) ByHost(host model.HostID, did string) []byte {
 	return append(t.ByNumber(uint64(host)), did...)
 }
