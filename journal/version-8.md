@@ -4,7 +4,7 @@ The seventh release is ee316e5b. A rolling upgrade starts only from there, and t
 
 ## The rule
 
-1. While the ledger's version is below 8, a command does exactly what it did in ee316e5b, bugs included, and stores the same bytes. Code in `sequencer/state` asks `Reached(model.Version8)` at the one place where a rule differs. An old rule that only old logs need goes to a file named for its last version, such as `version7.go`, and stays out of the way of today's rules.
+1. While the ledger's version is below 8, a command does exactly what it did in ee316e5b, bugs included, and stores the same bytes. Code in `sequencer/state` asks `Reached(model.Version8)` at the one place where a rule differs. An old rule that only old logs need goes to its package's `earlier.go`, or for accounts to a file named for its last version, and stays out of the way of today's rules.
 2. A new command, or a new field of a command or a stored row, is omitted when empty and is set only at version 8. An old voter stops at a field that it does not know. A struct that is written as an array must be behind a pointer to be omitted.
 3. A new call between nodes, or a new layout of a file or object, is used only once the view shows version 8. Until then a node can go back to ee316e5b.
 4. What the old rules left wrong is mended at the step to 8 if that is cheap, and otherwise by the leader in pages afterwards.

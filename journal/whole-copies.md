@@ -32,7 +32,7 @@ The patch itself stays: the writer still decodes only the blocks that change. Ou
 |---|---|
 | Convert every inherited file at the start | A whole window can be in such files, so the start could take hours |
 | Keep reading through amendments | That keeps the locks and the removal of bases, which are most of the code |
-| **Write the few amendments out at the start, and use inherited files as they are** | Chosen: `disk/version7.go`. It needs room for the segments that an erasure was replacing at the stop, and says so if there is none |
+| **Write the few amendments out at the start, and use inherited files as they are** | Chosen: `disk/earlier.go`. It needs room for the segments that an erasure was replacing at the stop, and says so if there is none |
 
 `testdata/amended.zip` has all 25 folders that ee316e5b passes through in three orders of amending and removing.
 

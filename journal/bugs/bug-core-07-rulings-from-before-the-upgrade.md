@@ -4,7 +4,7 @@
 
 **Cause.** Version 6 made rulings only of later commands.
 
-**Fix.** Once in a term, the leader compares what is in force with the rulings, and restates what has none (`state/restate.go`). That also mends clusters which are at version 6 already, and records their hosts. The state checks each subject again, since an operator may have reversed it meanwhile. A restated redaction keeps its number and its seq, so a backup that has it skips it. It takes nobody down, since its account may have been restored.
+**Fix.** Once in a term, the leader compares what is in force with the rulings, and restates what has none (`state/earlier.go`). That also mends clusters which are at version 6 already, and records their hosts. The state checks each subject again, since an operator may have reversed it meanwhile. A restated redaction keeps its number and its seq, so a backup that has it skips it. It takes nobody down, since its account may have been restored.
 
 **The first version** asked for each host's standing inside the loop over the hosts, and so took the read lock twice. An entry in between hung the new leader for good. Two guards of earlier fixes met that (`TestTheSearchForWhatLacksARulingRunsBesideEntries`).
 

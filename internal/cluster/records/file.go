@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"sort"
 
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -170,4 +171,22 @@ func (k Keys) Has(key uint32) bool {
 func (k Keys) All(yield func(uint32) bool) {
 	for i := 0; i < len(k)/4 && yield(k.at(i)); i++ {
 	}
+}
+
+// EachRow visits those of a page of a whole file, and mends that if need be.
+func EachRow(file []byte, p *Page, visit func(*jetstream.Row)) error {
+	frame := file[p.Offset:][:p.Length]
+	rows, err := jetstream.ReadBlock(frame)
+	if err != nil && p.Topic == DeathsTopic {
+		if frame, err = MendDeaths(file, frame); err == nil {
+			rows, err = jetstream.ReadBlock(frame)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for r := range rows {
+		visit(r)
+	}
+	return nil
 }

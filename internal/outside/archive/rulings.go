@@ -22,8 +22,6 @@ const (
 	rulingsTimeout = 2 * time.Minute
 	// rulingsLayout is an object's branch, last stamp, count, first stamp and digest.
 	rulingsLayout = "%016x-%016x-%016x-%016x-%016x-%016x-%s"
-	// sixthRulings is the name under which the sixth release kept all of them.
-	sixthRulings = "all"
 )
 
 // ErrGone means that the bucket no longer gives an object of rulings that it has listed.
@@ -40,9 +38,6 @@ type RulingsObject struct {
 	First, Last model.RulingStamp
 	digest      string
 }
-
-// IsMutable reports an object from before Version8. Its name gives only its branch, and a late upload can write over it.
-func (o RulingsObject) IsMutable() bool { return o.digest == "" }
 
 // Matches reports whether some bytes can be the object's.
 func (o RulingsObject) Matches(data []byte) bool { return o.IsMutable() || o.digest == digestOf(data) }
@@ -143,25 +138,4 @@ func (a *Archive) LastRuling(ctx context.Context, branch uint64) (last model.Rul
 	}
 	err = json.Unmarshal(text, &last)
 	return last, err
-}
-
-// MutableRulings names the objects that a branch may have from before Version8, for a reader with no listing.
-func MutableRulings(branch uint64) []RulingsObject {
-	objects := []RulingsObject{{Name: mutableName(branch), Branch: branch}}
-	if branch == 0 {
-		objects = append(objects, RulingsObject{Name: sixthRulings})
-	}
-	return objects
-}
-
-func mutableName(branch uint64) string { return fmt.Sprintf("%016x", branch) }
-
-// ReplaceRulings is for a cluster below Version8, and writes over a branch's one object.
-// Branch 0 has a second, for the rulings that the sixth release knew.
-func (a *Archive) ReplaceRulings(ctx context.Context, branch uint64, sixth bool, data []byte) error {
-	name := mutableName(branch)
-	if sixth {
-		name = sixthRulings
-	}
-	return a.Bucket.Put(ctx, a.rulingsFolder()+name, data)
 }

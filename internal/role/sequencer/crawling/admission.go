@@ -143,21 +143,3 @@ func (l *Leader) expire(hosts []model.Host) error {
 	_, err := l.Commit(l.Ctx, &state.Command{Hosts: &changes})
 	return err
 }
-
-// mendHomes goes once through the accounts of a state that began before Version5.
-func (l *Leader) mendHomes() leading.Task {
-	after := ""
-	return func() error {
-		if summary := l.State.Summary(); summary.HomesMended {
-			return nil
-		}
-		page, next, err := l.State.Unmended(after)
-		if err == nil && (page.Last || len(page.DIDs) > 0) {
-			_, err = l.Commit(l.Ctx, &state.Command{Hosts: &state.HostChanges{Mend: &page}})
-		}
-		if err == nil {
-			after = next
-		}
-		return err
-	}
-}

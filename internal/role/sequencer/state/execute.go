@@ -243,37 +243,6 @@ func (m *Machine) importSettings(c *control.Import) (added int) {
 	return m.hosts.Import(c.Hosts)
 }
 
-func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
-	if to <= m.ledger.ClusterVersion() {
-		return
-	}
-	if !m.ledger.Upgraded() {
-		m.storage.DateUntimed(gaps, m.members.All())
-		m.ledger.Totals.Jumps, m.ledger.Totals.UpgradedAfter = jumps, m.ledger.Totals.Head
-	}
-	from := m.ledger.ClusterVersion()
-	m.ledger.Totals.ClusterVersion, m.ledger.Totals.ViewVersion = to, m.ledger.Totals.Applied
-	if from < model.Version5 && to >= model.Version5 {
-		m.frozen.Recount()
-	}
-	if from < model.Version6 && to >= model.Version6 {
-		m.accounts.BeginArrivals()
-	}
-	if from < model.Version6 && to >= model.Version6 {
-		m.storage.SpaceOps()
-	}
-	if from < model.Version7 && to >= model.Version7 {
-		m.storage.UpgradeKept()
-		m.hosts.PresumeDrops()
-		m.ledger.Totals.Version7Head = m.ledger.Totals.Head
-	}
-	if from < model.Version8 && to >= model.Version8 {
-		m.hosts.PresumeFloors()
-	}
-	m.members.ReviewRetention(0)
-	m.storeFormat()
-}
-
 func (m *Machine) storeFormat() {
 	m.ledger.Write.Blind.Set(ledger.VersionRow.Key(), codec.Marshal(m.ledger.ClusterVersion()))
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -184,15 +185,6 @@ func (m *Machine) recoverRulings(rulings []model.Ruling, repeatLate bool) {
 	m.stampRuling(repeat)
 }
 
-// isOutdated reports a ruling that an earlier version may have reversed without a trace, before this state left it.
-func (m *Machine) isOutdated(r *model.Ruling) bool {
-	t := &m.ledger.Totals
-	if r.AsOf != nil { // it is only for a state that has gone back to before it
-		return t.Setback.After != t.Version7Head || *r.AsOf < t.Version7Head
-	}
-	return r.Kind.NeedsVersion7() && r.Stamp.Head < t.Version7Head // of an upgrade that was turned back
-}
-
 func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 	subjects := slices.DeleteFunc(slices.Clone(r.Subjects), func(subject string) bool { return reversed[subject] })
 	for _, withheld := range r.Withheld {
@@ -310,4 +302,39 @@ func (m *Machine) LastRejected(branch uint64) (last model.RulingStamp, err error
 	}
 	err = m.ledger.DB.Get(ledger.Rejected.ByNumber(branch), ledger.Into(&last))
 	return last, err
+}
+
+// verdict is what one ruling says of one subject.
+type verdict struct {
+	kind          model.RulingKind
+	host, subject string
+}
+
+func (m *Machine) stillInForce(r model.Ruling) model.Ruling {
+	left := model.Ruling{Kind: r.Kind, Host: r.Host, AsOf: r.AsOf, Jumped: r.Jumped, Strangers: r.Strangers}
+	for i, subject := range r.Subjects {
+		if !m.isInForce(verdict{r.Kind, r.Host, subject}) {
+			continue
+		}
+		if left.Subjects = append(left.Subjects, subject); r.Cursors != nil {
+			left.Cursors = append(left.Cursors, r.Cursors[i])
+		}
+	}
+	return left
+}
+
+func (m *Machine) isInForce(v verdict) bool {
+	switch policy := &m.ledger.Policy; v.kind {
+	case model.RuledTakedown, model.RuledHostTakedown:
+		down, hosts := m.accounts.IsTakenDown(v.subject)
+		return down && len(hosts) == 0 && v.host == "" || slices.Contains(hosts, v.host)
+	case model.RuledDomainBan:
+		return slices.Contains(policy.BannedDomains, v.subject)
+	case model.RuledConsumerBan:
+		return slices.ContainsFunc(policy.BannedConsumers, func(p netip.Prefix) bool { return p.String() == v.subject })
+	case model.RuledCrawlClosed:
+		return policy.CrawlClosed
+	default:
+		return m.hosts.Ruled(v.subject).Shows(v.kind)
+	}
 }

@@ -13,21 +13,7 @@ import (
 // listRepos has the accounts in order of arrival, so that one which is added comes after every cursor that was given before.
 // Those from before Version6 have no number. They come first, by DID, which is also their cursor.
 
-// BeginArrivals comes with the move to Version6. The store must be up to date.
-// A new relay may have millions of identities by then, which no reader of its list should wait for.
-func (m *Machine) BeginArrivals() {
-	m.Check(m.DB.Scan(ledger.Homes.Key(), nil, func(_, _ []byte) (bool, error) {
-		m.Totals.Unnumbered = true
-		return false, nil
-	}))
-	_, err := m.scan("", func(_ string, a *account) bool {
-		m.Totals.Unnumbered = m.Totals.Unnumbered || a.listable()
-		return !m.Totals.Unnumbered
-	})
-	m.Check(err)
-}
-
-// unnumbered, as place.Arrival, is an account that listRepos had before Version6.
+// unnumbered, as filing.Arrival, is an account that listRepos had before Version6.
 const unnumbered = 1
 
 func (m *Machine) number(a open) {

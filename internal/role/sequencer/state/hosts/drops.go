@@ -85,14 +85,5 @@ func (m *Machine) EndDropping(name string) {
 	}
 }
 
-// PresumeDrops is for the step to Version7. No drop was recorded before, so any host's epoch may have begun at one.
-func (m *Machine) PresumeDrops() {
-	for _, h := range m.hosts {
-		if h.Position.Epoch > 0 {
-			h.Dropped, m.dirty.settings[h] = h.Position.Epoch, true
-		}
-	}
-}
-
 // orNil gives an empty list as it is loaded.
 func orNil[T any](list []T) []T { return append([]T(nil), list...) }

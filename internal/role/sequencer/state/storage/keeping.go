@@ -175,14 +175,6 @@ func (m *Machine) skipImported() {
 	m.kept.Imported = max(m.kept.Imported, min(row, most))
 }
 
-// UpgradeKept comes with the move to Version7.
-func (m *Machine) UpgradeKept() {
-	if len(m.kept.Scopes) > 0 {
-		m.kept.Upgraded = m.Totals.NextMicros - 1
-		m.storeKept()
-	}
-}
-
 // jumpKept remembers what a jump has undone for longer than the window does, since the cursors of backfills outlast that.
 func (m *Machine) jumpKept(j model.Jump) {
 	k := &m.kept

@@ -12,10 +12,6 @@ import (
 // room is wanted they keep it only for parkGrace, in which a gap may close by itself.
 const parkTime, parkGrace = time.Hour, 5 * time.Second
 
-// pinGrace is how long parked commits keep an extent that may hold redacted events, before
-// Version5. After that their accounts are resynced instead. From Version5 on the leader moves them.
-const pinGrace = time.Minute
-
 // confirmTime is how long after a jump the stores have to show that. A resync then goes on without the commits.
 const confirmTime = 2 * time.Minute
 
@@ -49,11 +45,6 @@ func (m *Machine) Missing(id model.ExtentID) bool {
 func (m *Machine) AwaitsStores() bool {
 	jumps := m.Totals.Jumps
 	return len(jumps) > 0 && m.At.Sub(time.UnixMicro(jumps[len(jumps)-1].UntilMicros)) < confirmTime
-}
-
-// overridesPins reports whether an extent must go for a redaction's sake.
-func (m *Machine) overridesPins(e *Row, retention time.Duration) bool {
-	return !m.Reached(model.Version5) && e.ID <= m.Totals.RedactedExtents && m.Totals.Now-m.Totals.RedactedAt >= min(pinGrace, retention)
 }
 
 // Pinned returns, in rising order, the sealed extents up to an id that hold parked commits.

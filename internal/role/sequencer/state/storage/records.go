@@ -47,39 +47,6 @@ func (q Queries) EntryEnds(after, before model.Seq) []model.Seq {
 	return slices.Clip(q.m.entryEnds[from:max(from, to)])
 }
 
-// Gaps finds where the seq has jumped among the kept events, which the first release did not
-// record. The stores may not be up yet, so in a chunk it finds only the middle of a long jump.
-func (q Queries) Gaps() (gaps []model.Jump, err error) {
-	const page, chunkEvents = 4096, 1 << 24 // far more than a chunk has
-	skip := func(after, next model.Seq) {
-		if next > after+1 {
-			gaps = append(gaps, model.Jump{After: after, Next: next})
-		}
-	}
-	for after := model.Seq(0); ; {
-		bounds, records, chunk, err := q.Order(after, page)
-		switch {
-		case err != nil:
-			return nil, err
-		case chunk != nil:
-			skip(after+chunkEvents, chunk.Last-chunkEvents)
-			after = chunk.Last
-		case after < bounds.Trimmed:
-			after = bounds.Trimmed
-		case len(records) == 0:
-			skip(after, bounds.Head+1)
-			return gaps, nil
-		}
-		for i := range records {
-			skip(after, records[i].First)
-			after = records[i].Last()
-		}
-		if len(records) > 0 && after >= bounds.Head {
-			return gaps, nil
-		}
-	}
-}
-
 func storedOrder(r kv.Reader, after model.Seq, limit int) (records []model.OrderRecord, chunk *Chunk, err error) {
 	var t ledger.Totals
 	switch err = r.Get(ledger.TotalsRow.Key(), ledger.Into(&t)); {

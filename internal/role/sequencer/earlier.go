@@ -19,6 +19,7 @@ const (
 	chunkTimeout = 10 * time.Second
 )
 
+// chunkReader reads the order records that a leader before Version3 moved to the stores.
 func chunkReader(term *leading.Term) func(context.Context, model.Location) ([]model.OrderRecord, error) {
 	reader := extent.NewReader(term.Net, term.Control)
 	chunks, _ := lru.New[model.Location, []model.OrderRecord](cachedChunks) // fails only for a size below 1

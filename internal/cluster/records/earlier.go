@@ -2,6 +2,8 @@ package records
 
 import "driftwood.example/driftwood/internal/atproto/jetstream"
 
+// This file has what only the data of earlier releases needs.
+
 // MendDeaths returns a page of deaths as it should have been written, given its whole file.
 //
 // The sixth release cut the length of a piece's collection to one byte, after which none of the page's keys can be told apart.
@@ -42,22 +44,4 @@ func MendDeaths(file, frame []byte) ([]byte, error) {
 		mended.Add(r)
 	}
 	return mended.Frame(), nil
-}
-
-// EachRow visits those of a page of a whole file, and mends that if need be.
-func EachRow(file []byte, p *Page, visit func(*jetstream.Row)) error {
-	frame := file[p.Offset:][:p.Length]
-	rows, err := jetstream.ReadBlock(frame)
-	if err != nil && p.Topic == DeathsTopic {
-		if frame, err = MendDeaths(file, frame); err == nil {
-			rows, err = jetstream.ReadBlock(frame)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	for r := range rows {
-		visit(r)
-	}
-	return nil
 }

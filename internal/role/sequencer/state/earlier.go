@@ -1,7 +1,6 @@
 package state
 
 import (
-	"net/netip"
 	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -9,13 +8,39 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Earlier versions made fewer kinds of ruling, or none. What they have left in force is restated, since a backup may be older still.
+// This file has what only the data of earlier releases needs.
 
-// verdict is what one ruling says of one subject.
-type verdict struct {
-	kind          model.RulingKind
-	host, subject string
+// upgrade moves the state to a later version, by each step that it passes.
+func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
+	if to <= m.ledger.ClusterVersion() {
+		return
+	}
+	if !m.ledger.Upgraded() {
+		m.storage.DateUntimed(gaps, m.members.All())
+		m.ledger.Totals.Jumps, m.ledger.Totals.UpgradedAfter = jumps, m.ledger.Totals.Head
+	}
+	from := m.ledger.ClusterVersion()
+	m.ledger.Totals.ClusterVersion, m.ledger.Totals.ViewVersion = to, m.ledger.Totals.Applied
+	if from < model.Version5 && to >= model.Version5 {
+		m.frozen.Recount()
+	}
+	if from < model.Version6 && to >= model.Version6 {
+		m.accounts.BeginArrivals()
+		m.storage.SpaceOps()
+	}
+	if from < model.Version7 && to >= model.Version7 {
+		m.storage.UpgradeKept()
+		m.hosts.PresumeDrops()
+		m.ledger.Totals.Version7Head = m.ledger.Totals.Head
+	}
+	if from < model.Version8 && to >= model.Version8 {
+		m.hosts.PresumeFloors()
+	}
+	m.members.ReviewRetention(0)
+	m.storeFormat()
 }
+
+// Earlier versions made fewer kinds of ruling, or none. What they have left in force is restated, since a backup may be older still.
 
 // restatement gathers the rulings that a state lacks.
 type restatement struct {
@@ -153,31 +178,11 @@ func (m *Machine) restate(rulings []model.Ruling) {
 	}
 }
 
-func (m *Machine) stillInForce(r model.Ruling) model.Ruling {
-	left := model.Ruling{Kind: r.Kind, Host: r.Host, AsOf: r.AsOf, Jumped: r.Jumped, Strangers: r.Strangers}
-	for i, subject := range r.Subjects {
-		if !m.isInForce(verdict{r.Kind, r.Host, subject}) {
-			continue
-		}
-		if left.Subjects = append(left.Subjects, subject); r.Cursors != nil {
-			left.Cursors = append(left.Cursors, r.Cursors[i])
-		}
+// isOutdated reports a ruling that an earlier version may have reversed without a trace, before this state left it.
+func (m *Machine) isOutdated(r *model.Ruling) bool {
+	t := &m.ledger.Totals
+	if r.AsOf != nil { // it is only for a state that has gone back to before it
+		return t.Setback.After != t.Version7Head || *r.AsOf < t.Version7Head
 	}
-	return left
-}
-
-func (m *Machine) isInForce(v verdict) bool {
-	switch policy := &m.ledger.Policy; v.kind {
-	case model.RuledTakedown, model.RuledHostTakedown:
-		down, hosts := m.accounts.IsTakenDown(v.subject)
-		return down && len(hosts) == 0 && v.host == "" || slices.Contains(hosts, v.host)
-	case model.RuledDomainBan:
-		return slices.Contains(policy.BannedDomains, v.subject)
-	case model.RuledConsumerBan:
-		return slices.ContainsFunc(policy.BannedConsumers, func(p netip.Prefix) bool { return p.String() == v.subject })
-	case model.RuledCrawlClosed:
-		return policy.CrawlClosed
-	default:
-		return m.hosts.Ruled(v.subject).Shows(v.kind)
-	}
+	return r.Kind.NeedsVersion7() && r.Stamp.Head < t.Version7Head // of an upgrade that was turned back
 }
