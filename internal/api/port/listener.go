@@ -24,8 +24,8 @@ type listener struct {
 	lender *files.Slots
 	large  *places.Places
 
-	mu       sync.Mutex
-	requests list.List // of *conn, oldest first
+	mu       sync.Mutex // taken before a connection's timing
+	requests list.List  // of *conn, oldest first
 	// loans has a timer for each borrowed slot, oldest first. One that runs out costs the oldest request its place, so no host waits longer.
 	loans     []*time.Timer
 	lingerers *simplelru.LRU[netip.Prefix, lingering]

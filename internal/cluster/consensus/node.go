@@ -106,7 +106,7 @@ type Node struct {
 	term       *Term
 	loggedTerm uint64
 
-	// restoring keeps Restore apart from Sync and from open snapshots.
+	// restoring keeps Restore apart from Sync and from open snapshots. It is taken before the log's and the machine's locks.
 	restoring sync.RWMutex
 	snapshots snapshots
 	arrivals  arrivals

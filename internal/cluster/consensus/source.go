@@ -41,7 +41,7 @@ var (
 	errParcelGone = rpc.NewError("the snapshot's files are gone")
 )
 
-// outbox guards the parcels that a node has packed, one for each member.
+// outbox guards the parcels that a node has packed, one for each member. Its lock is taken before the node's restoring.
 type outbox struct {
 	sync.Mutex
 	asked sync.Map // a parcel's folder to the last time

@@ -22,7 +22,7 @@ const tailRest = 2 * time.Second
 type tails struct {
 	limit int // on the bytes that nobody has asked for
 
-	mu       sync.Mutex
+	mu       sync.Mutex // taken before the ranking's
 	byExtent map[model.ExtentID]*tail
 	unasked  int
 }

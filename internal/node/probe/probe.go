@@ -37,7 +37,7 @@ type Probes struct {
 	started       time.Time
 	disk, mounted stopwatch
 
-	mu     sync.Mutex
+	mu     sync.Mutex // taken before a stopwatch's
 	links  map[model.NodeID]*peerProbe
 	leader model.NodeID
 	stalls stalls

@@ -18,6 +18,7 @@ import (
 type pipeline struct {
 	*Ingest
 	// changing orders the changes to the hosts, and what the Watcher hears of them. Finding one needs no lock.
+	// Locks are taken in this order: changing, the queue's or repair's, a host's status, and that of the gauges or the visits.
 	changing        sync.Mutex
 	hosts, sleepers sync.Map // *host and *sleeper by model.HostID
 	unreported      []*sleeper

@@ -17,7 +17,7 @@ const lossPatience = 3 * time.Second
 
 // losses knows whether files are gone from the store that no other can replace.
 type losses struct {
-	mu       sync.Mutex
+	mu       sync.Mutex // taken before that of the hangs
 	reviewed bool
 	since    map[model.ExtentID]time.Time
 	certain  int

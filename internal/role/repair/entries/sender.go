@@ -114,7 +114,7 @@ type Sender struct {
 	rows     prometheus.Counter
 	problems rate.Sometimes // bounds the lines that hosts can cause in the log
 
-	mu         sync.Mutex
+	mu         sync.Mutex // taken before that of the copies
 	hosts      map[model.HostID]*host
 	jobs       map[string]*job
 	offers     map[string]*offer

@@ -53,7 +53,7 @@ type Machine struct {
 	Quiet   *quiet.Machine
 	Grants  *grants.Machine
 	summary atomic.Pointer[Summary]
-	// closing is held while the files are replaced or closed, and guards closed.
+	// closing is held while the files are replaced or closed, and guards closed. It is taken before the ledger's Mu.
 	closing sync.RWMutex
 	closed  bool
 

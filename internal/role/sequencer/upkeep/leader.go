@@ -60,7 +60,7 @@ type Leader struct {
 	carrying  Carrying                     // guarded by drafting, as is the rota
 	rota      rota
 
-	mu        sync.Mutex
+	mu        sync.Mutex // taken after writing or drafting, and before that of the orphans
 	erasure   Erasure
 	archiving Archiving
 	problems  map[problemKey]control.TaskRequest // the last ones

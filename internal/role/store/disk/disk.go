@@ -64,7 +64,7 @@ type Disk struct {
 
 	ballasting sync.Mutex // held while the ballast changes, or the disk is measured
 
-	mu      sync.Mutex // never held during I/O
+	mu      sync.Mutex // never held during I/O, and taken after probing, ballasting and an Appender's locks
 	entries map[model.ExtentID]*entry
 	touched map[model.ExtentID]bool // begun or found damaged since Touched was last called
 	space   space

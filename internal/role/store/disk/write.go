@@ -129,7 +129,7 @@ type Appender struct {
 	taken   uint32
 	queued  *wait.Queue[[2][]byte]
 	writing sync.Mutex
-	// open is held shared while the file is in use, since Remove closes it.
+	// open is held shared while the file is in use, since Remove closes it. It is taken after writing.
 	open   sync.RWMutex
 	closed bool
 }

@@ -19,7 +19,7 @@ type Ledger struct {
 	// Flush brings the store up to date, for those who read it directly. It takes Mu.
 	Flush func() error
 
-	// Mu guards the rest, and all that the parts keep in memory.
+	// Mu guards the rest, and all that the parts keep in memory. It is taken before a part's own locks, but after the table's writing.
 	Mu            sync.RWMutex
 	Totals        Totals
 	Policy        Policy
