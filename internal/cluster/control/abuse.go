@@ -10,7 +10,7 @@ import (
 // TakeDownHost bans a host, takes its cursor away, and takes a page of its accounts down.
 var TakeDownHost = rpc.Method[HostTakedown, TakenDown]{Name: "sequencer.TakeDownHost"}
 
-// DropThrough passes over a host's events up to a seq. It needs Version6.
+// DropThrough passes over a host's events up to a seq.
 var DropThrough = rpc.Method[Drop, None]{Name: "sequencer.DropThrough"}
 
 // Drop names the last event of a backlog. From is the host's position when the search for that began.

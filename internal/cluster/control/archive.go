@@ -5,7 +5,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// Calls that concern the archive. They need Version6.
+// Calls that concern the archive.
 var (
 	// SeeLease records a lease that contests the cluster's history, and reports whether it does.
 	SeeLease = rpc.Method[model.Lease, bool]{Name: "sequencer.SeeLease"}
@@ -17,10 +17,10 @@ var (
 	AbsentFromArchive = rpc.Method[model.Segment, None]{Name: "sequencer.AbsentFromArchive", Lane: rpc.Bulk}
 )
 
-// UnreadableInArchive names a segment that the bucket has, and fails to give. It needs Version7.
+// UnreadableInArchive names a segment that the bucket has, and fails to give.
 var UnreadableInArchive = rpc.Method[model.Segment, None]{Name: "sequencer.UnreadableInArchive", Lane: rpc.Bulk}
 
-// Calls with which redacted events are erased from the files that the state does not know. They need Version6.
+// Calls with which redacted events are erased from the files that the state does not know.
 var (
 	// NextUnknown hands out some files to search.
 	NextUnknown = rpc.Method[UnknownSearched, UnknownSearch]{Name: "sequencer.NextUnknown", Lane: rpc.Bulk}

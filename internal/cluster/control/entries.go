@@ -5,7 +5,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// Calls that send repository entries. They need Version6.
+// Calls that send repository entries.
 var (
 	// Debts says where a node has records to send, and how some accounts stand.
 	Debts = rpc.Method[DebtsRequest, DebtsReply]{Name: "sequencer.Debts", Lane: rpc.Bulk}

@@ -15,7 +15,7 @@ var (
 	ErrNoRoomToKeep = rpc.NewError("too few stores are up and have a quarter of their room free, or the bucket is behind")
 )
 
-// Calls about kept records. Only the leader of a cluster at Version6 answers them.
+// Calls about kept records.
 var (
 	// ListKept returns the files that have seqs in a range, and how the kept records stand.
 	ListKept = rpc.Method[KeptQuery, KeptList]{Name: "sequencer.ListKept", Lane: rpc.Bulk}
@@ -39,7 +39,7 @@ var (
 	ListUnlisted = rpc.Method[model.HostID, []model.Host]{Name: "sequencer.ListUnlisted", Lane: rpc.Bulk}
 )
 
-// Calls about kept files that cannot be read. A leader of the sixth release does not answer them.
+// Calls about kept files that cannot be read.
 var (
 	// MissKept names those that the keeper waits for, and returns those of them that an operator has given up.
 	MissKept = rpc.Method[[]model.ExtentID, []model.ExtentID]{Name: "sequencer.MissKept", Lane: rpc.Bulk}

@@ -8,7 +8,7 @@ import (
 // AskMismatches asks an ingest node which commits it holds back now, because their accounts' identities speak against them.
 var AskMismatches = rpc.Method[MismatchQuery, Mismatches]{Name: "ingest.Doubts", Lane: rpc.Bulk}
 
-// UnreadForeign gives an account's Mismatches at the hosts that have no reader to ask, as after a ban. It needs Version7.
+// UnreadForeign gives an account's Mismatches at the hosts that have no reader to ask, as after a ban.
 var UnreadForeign = rpc.Method[string, Mismatches]{Name: "sequencer.UnreadStrays", Lane: rpc.Bulk}
 
 // MismatchQuery names an account, whichever hosts speak for it, or else a host.

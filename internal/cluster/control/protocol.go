@@ -117,7 +117,7 @@ var (
 	Marked = rpc.Method[AccountsOfHost, []model.Account]{Name: "sequencer.Marked", Lane: rpc.Bulk}
 	// Hosted pages through all the accounts that a host has spoken for, by DID.
 	Hosted = rpc.Method[AccountsOfHost, []model.Account]{Name: "sequencer.Hosted", Lane: rpc.Bulk}
-	// PackedAccounts and HostedDIDs are Accounts and Hosted for sweeps. They need Version6.
+	// PackedAccounts and HostedDIDs are Accounts and Hosted for sweeps.
 	PackedAccounts = rpc.Method[[]string, model.Accounts]{Name: "sequencer.PackedAccounts", Lane: rpc.Bulk}
 	HostedDIDs     = rpc.Method[AccountsOfHost, []string]{Name: "sequencer.HostedDIDs", Lane: rpc.Bulk}
 	// Suspect marks those of the accounts that are on the host.

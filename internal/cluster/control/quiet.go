@@ -5,7 +5,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// Both need Version6.
 var (
 	// NoteQuiet records what an edge's consumers have passed over.
 	NoteQuiet = rpc.Method[[]model.QuietSpan, None]{Name: "sequencer.NoteQuiet"}
@@ -13,5 +12,5 @@ var (
 	QuietThrough = rpc.Method[model.QuietSpan, model.Seq]{Name: "sequencer.QuietThrough"}
 )
 
-// NoteVisits is NoteQuiet for consumers that have left. It needs Version7.
+// NoteVisits is NoteQuiet for consumers that have left.
 var NoteVisits = rpc.Method[[]model.QuietSpan, None]{Name: "sequencer.NoteVisits"}

@@ -7,7 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// Calls that keep the copies of the rulings. They need Version6.
+// Calls that keep the copies of the rulings.
 var (
 	// ListRulings returns a page of the state's. It waits a while for one if the caller has them all.
 	ListRulings = rpc.Method[RulingsRequest, Rulings]{Name: "sequencer.ListRulings", Lane: rpc.Bulk}
@@ -17,7 +17,7 @@ var (
 	KeptRulings = rpc.Method[KeptRequest, KeptReply]{Name: "node.KeptRulings", Lane: rpc.Bulk}
 )
 
-// Calls with which a command saves its rulings. They need Version7.
+// Calls with which a command saves its rulings.
 var (
 	// AwaitRulings returns "" once a restore would undo none of them, or else says why it would.
 	AwaitRulings = rpc.Method[None, string]{Name: "sequencer.AwaitRulings"}

@@ -24,7 +24,7 @@ var (
 	NextErasure = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextErasure", Lane: rpc.Bulk}
 	// NextArchiving hands out an upload, or a sweep of the archive.
 	NextArchiving = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextArchiving", Lane: rpc.Bulk}
-	// BeginUpload lets a store put a patched segment straight into the archive, or gives ErrTaskOver. It needs Version6.
+	// BeginUpload lets a store put a patched segment straight into the archive, or gives ErrTaskOver.
 	BeginUpload = rpc.Method[DraftUpload, None]{Name: "sequencer.BeginUpload", Lane: rpc.Bulk}
 	// FinishTask takes a task's outcome.
 	FinishTask = rpc.Method[Outcome, None]{Name: "sequencer.FinishTask", Lane: rpc.Bulk}
@@ -36,7 +36,7 @@ var (
 	OfferOrphans = rpc.Method[Orphans, []model.ExtentID]{Name: "sequencer.OfferOrphans", Lane: rpc.Bulk}
 )
 
-// ListSegments lists up to MaxPage segments with events above a seq. It ends before one for which an orphan stands in. It needs Version6.
+// ListSegments lists up to MaxPage segments with events above a seq. It ends before one for which an orphan stands in.
 var ListSegments = rpc.Method[model.Seq, SegmentList]{Name: "sequencer.ListSegments", Lane: rpc.Bulk}
 
 // SegmentList has segments that follow each other, and the bounds that went with them.

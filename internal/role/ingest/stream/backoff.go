@@ -34,6 +34,9 @@ const (
 	Prospects
 )
 
+// IsBleak reports a host that has not worked lately.
+func (p Prospect) IsBleak() bool { return p == Lapsed || p == Dead }
+
 // Backoff spaces the attempts to reach a host. The zero value is ready to use.
 type Backoff struct {
 	wait     time.Duration

@@ -186,3 +186,12 @@ func (m *Machine) isOutdated(r *model.Ruling) bool {
 	}
 	return r.Kind.NeedsVersion7() && r.Stamp.Head < t.Version7Head // of an upgrade that was turned back
 }
+
+// knownToVersion1 is false for an action that the first release ignored.
+func knownToVersion1(action control.Action) bool {
+	switch action {
+	case control.TakeDownAccount, control.BanHost, control.BanDomain, control.LimitHost, control.CloseCrawl:
+		return true
+	}
+	return false
+}

@@ -205,7 +205,7 @@ func (m *Machine) changeHosts(changes *HostChanges) {
 }
 
 func (m *Machine) moderate(mod *control.Moderation) error {
-	if mod.Action >= control.RemoveHost && !m.ledger.Upgraded() { // those date from Version2
+	if !m.ledger.Upgraded() && !knownToVersion1(mod.Action) {
 		return nil
 	}
 	switch mod.Action {
