@@ -117,7 +117,8 @@ func (s *Server) serve(routes *http.ServeMux, w http.ResponseWriter, r *http.Req
 		http.NotFound(w, r)
 		return
 	}
-	if s.noticeProxy(r); !s.isMisdirected(w, r) {
+	s.noticeProxy(r)
+	if !s.isMisdirected(w, r) {
 		routes.ServeHTTP(w, r)
 	}
 }

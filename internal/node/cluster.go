@@ -85,7 +85,8 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
 	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq, Latest: register{n}.Latest(caller.Caller)}
 	var restored []string
-	if g.Holding, restored = n.holding(caller.Restored); caller.Restored != "" {
+	g.Holding, restored = n.holding(caller.Restored)
+	if caller.Restored != "" {
 		g.Restored, g.Seen, g.Stores = restored, n.highestSeen(), n.dir.Record().Stores
 	}
 	return g, n.admit(caller.Version)

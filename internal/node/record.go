@@ -37,7 +37,8 @@ func (n *Node) recordView(ctx context.Context) error {
 			if self, member := view.Node(n.self.ID); member {
 				r.Fresh, r.Succeeds = false, cmp.Or(self.Succeeds, r.Succeeds)
 			}
-			if r.Format = max(r.Format, view.ClusterVersion); voters != nil {
+			r.Format = max(r.Format, view.ClusterVersion)
+			if voters != nil {
 				r.Voters = voters
 			}
 			r.Stores, r.Join, r.Peers = stores, n.Join, n.peers.Book()

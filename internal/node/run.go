@@ -72,7 +72,8 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 
 	<-ctx.Done()
-	if n.leaving.Store(true); failed.Err() == nil {
+	n.leaving.Store(true)
+	if failed.Err() == nil {
 		n.linger()
 	}
 	n.resting.Store(true)

@@ -208,7 +208,8 @@ func describeRow(r *jetstream.Row) recordLine {
 	if r.Kind == jetstream.AccountRow {
 		line.Account = text
 	} else if r.HasRecord() {
-		if line.CID, line.Record = cid.Sum(r.Payload).String(), text; err != nil {
+		line.CID, line.Record = cid.Sum(r.Payload).String(), text
+		if err != nil {
 			line.Record, line.Note = []byte("{}"), err.Error()
 		}
 	}
@@ -253,7 +254,8 @@ func (c *backfillCommand) printMessage(text []byte) error {
 		return errSkipped
 	}
 	line, kind := message.Payload.recordLine, strings.TrimPrefix(message.Payload.Type, jetstream.Method+"#")
-	if c.Cursor = max(c.Cursor, line.Seq); kind != "commit" {
+	c.Cursor = max(c.Cursor, line.Seq)
+	if kind != "commit" {
 		line.Operation = kind
 	}
 	if notice := message.Message + message.Payload.Message; notice != "" {

@@ -90,7 +90,8 @@ func (r *reader) dial(ctx context.Context, command, method string) (net.Conn, io
 	if err != nil {
 		return nil, nil, cmp.Or(refused, r.unreachable(ctx, err))
 	}
-	if watched.silence = feedSilence; early == nil { // otherwise it holds the first frames, and then reads on from conn
+	watched.silence = feedSilence
+	if early == nil { // otherwise it holds the first frames, and then reads on from conn
 		early = bufio.NewReader(conn)
 	}
 	return conn, struct {

@@ -107,7 +107,8 @@ func lastRedacted(c *web.Call, did string) (at time.Time) {
 			return at
 		}
 		for _, made := range page {
-			if after = made.Number; slices.Contains(made.DIDs, did) {
+			after = made.Number
+			if slices.Contains(made.DIDs, did) {
 				at = made.At
 			}
 		}

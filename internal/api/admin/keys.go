@@ -51,7 +51,8 @@ func changeGrant[Q any](c *web.Call, method rpc.Method[Q, control.None], change 
 	if !hasGrants(c) {
 		c.Check(control.ErrGrantsTooNew)
 	}
-	if web.Ask(c, method, change); c.OK() {
+	web.Ask(c, method, change)
+	if c.OK() {
 		wait.Sleep(c.Context(), control.HeartbeatInterval*3/2)
 	}
 	return saving(c)

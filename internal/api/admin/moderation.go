@@ -78,7 +78,8 @@ func (a *api) takeDownHost(undo bool) func(*web.Call) any {
 		if page.Next == "" {
 			answer.Saving = saving(c)
 		}
-		if answer.Accounts, answer.Cursor = page.Accounts, page.Next; undo && page.Next == "" {
+		answer.Accounts, answer.Cursor = page.Accounts, page.Next
+		if undo && page.Next == "" {
 			answer.Caveat = caveat(c, control.Moderation{Action: control.BanHost, Subject: host})
 		}
 		return answer

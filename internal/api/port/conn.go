@@ -44,7 +44,8 @@ type conn struct {
 func (c *conn) greet() error {
 	c.setQueued(true)
 	turn, entered := work.EnterUnless(work.Greet, c.hungUp)
-	if c.setQueued(false); !entered {
+	c.setQueued(false)
+	if !entered {
 		return errHungUp
 	}
 	c.turn.Store(&turn)
@@ -144,11 +145,13 @@ func (c *conn) charge(bytes int) error {
 	l.mu.Unlock()
 	room, err := l.large.TakeAfter(ctx, c.client, spent, func() { c.TCPConn.Close() })
 	l.mu.Lock()
-	if c.room = room; c.left.Load() {
+	c.room = room
+	if c.left.Load() {
 		c.endRequest()
 		return nil // it has been closed, or spared
 	}
-	if c.excuse(time.Since(began)); err != nil {
+	c.excuse(time.Since(began))
+	if err != nil {
 		c.TCPConn.Close() // or the server would call the part that it has read a bad request
 	}
 	return err

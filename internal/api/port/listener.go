@@ -83,7 +83,8 @@ func (l *listener) evictFromLargestHolder() {
 	held, most := map[netip.Prefix]int{}, 2
 	for at := l.requests.Back(); at != nil; at = at.Prev() {
 		if c := at.Value.(*conn); !c.asking {
-			if held[c.client]++; held[c.client] >= most {
+			held[c.client]++
+			if held[c.client] >= most {
 				oldest, most = c, held[c.client]
 			}
 		}

@@ -110,7 +110,8 @@ func (a archive) planSnapshot(c *web.Call) any {
 	seqs := model.SeqRange{After: request.AfterSeq, Last: *cmp.Or(request.BeforeSeq, new(control.NoEnd))}
 	selection, err := selectionOf(&request)
 	c.Check(err)
-	if c.Require(seqs.After >= 0 && seqs.Last > seqs.After, "afterSeq must be at least 0, and beforeSeq above it"); !c.OK() {
+	c.Require(seqs.After >= 0 && seqs.Last > seqs.After, "afterSeq must be at least 0, and beforeSeq above it")
+	if !c.OK() {
 		return nil
 	}
 	plan, err := a.Plan(c.Context(), selection, seqs, request.DIDs...)
@@ -250,7 +251,8 @@ func (a archive) listReposByCollection(c *web.Call) any {
 	_, err := syntax.ParseNSID(collection)
 	c.Require(err == nil, "collection must be an NSID, such as app.bsky.feed.post")
 	place, err := parseMembersCursor(c.Query("cursor"))
-	if c.Require(err == nil, "cursor must be the one that the last page gave"); !c.OK() {
+	c.Require(err == nil, "cursor must be the one that the last page gave")
+	if !c.OK() {
 		return nil
 	}
 	page, err := a.Members(c.Context(), collection, place, limit)

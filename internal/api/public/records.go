@@ -103,7 +103,8 @@ func (a archive) listRecords(c *web.Call) any {
 	asked := backfill.Listing{DID: repoOf(c), Collection: collectionOf(c), Cursor: c.Query("cursor"), Limit: c.Number("limit", 50, 1, 100)}
 	reverse := c.Query("reverse")
 	asked.Descending = reverse != "true"
-	if c.Require(reverse == "" || reverse == "true" || reverse == "false", "reverse must be true or false"); !c.OK() {
+	c.Require(reverse == "" || reverse == "true" || reverse == "false", "reverse must be true or false")
+	if !c.OK() {
 		return nil
 	}
 	found, err := a.List(c.Context(), asked)

@@ -95,7 +95,8 @@ func (s *Scanner) Value() Value {
 		return nil
 	}
 	value, _, err := Cut(s.block[s.next:])
-	if s.next += len(value); err != nil {
+	s.next += len(value)
+	if err != nil {
 		s.Fail()
 	}
 	return value

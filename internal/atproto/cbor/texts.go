@@ -8,7 +8,8 @@ func Texts(b []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for rest := b; ; {
 			major, length, size := head(rest)
-			if rest = rest[size:]; size == 0 {
+			rest = rest[size:]
+			if size == 0 {
 				return
 			}
 			if major != majorText && major != majorBytes {

@@ -58,11 +58,13 @@ func scanOps(s *cbor.Scanner, ops []Op) []Op {
 		if hasPrev {
 			s.Expect("\xa4")
 		}
-		if s.Expect("\x63cid"); !s.Accept(cbor.Null) {
+		s.Expect("\x63cid")
+		if !s.Accept(cbor.Null) {
 			op.CID = s.Link()
 		}
 		s.Expect("\x64path")
-		if op.Path = s.Text(); hasPrev {
+		op.Path = s.Text()
+		if hasPrev {
 			s.Expect("\x64prev")
 			op.Prev = s.Link()
 		}
@@ -79,7 +81,8 @@ func scanToBlocks(s *cbor.Scanner) (did, time []byte) {
 	did = s.Text()
 	s.Expect("\x64time")
 	time = s.Text()
-	if s.Expect("\x65blobs\x80\x65since"); !s.Accept(cbor.Null) {
+	s.Expect("\x65blobs\x80\x65since")
+	if !s.Accept(cbor.Null) {
 		s.Text()
 	}
 	s.Expect("\x66blocks")

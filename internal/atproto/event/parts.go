@@ -28,7 +28,8 @@ type Parts struct {
 // after its seq. It reports false for any frame but a #commit.
 func (p *Parts) Load(before, after []byte) (isCommit bool) {
 	s := cbor.NewScanner(before)
-	if p.kept, p.Blocks, p.Ops = p.kept[:0], p.Blocks[:0], scanOps(&s, p.Ops[:0]); s.Failed() {
+	p.kept, p.Blocks, p.Ops = p.kept[:0], p.Blocks[:0], scanOps(&s, p.Ops[:0])
+	if s.Failed() {
 		return false
 	}
 	for i := range p.Ops {

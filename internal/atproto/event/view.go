@@ -31,7 +31,8 @@ func (v *View) loadCommit(frame []byte) (isCommit bool) {
 	*v = View{Kind: Commit, Ops: scanOps(&s, v.Ops[:0])}
 	s.Expect("\x63rev")
 	v.Rev = s.Text()
-	if s.Expect("\x63seq"); s.Failed() {
+	s.Expect("\x63seq")
+	if s.Failed() {
 		return false
 	}
 	_, after, _ := cbor.Cut(frame[s.Offset():]) // nothing is left after a fault
@@ -61,7 +62,8 @@ func (v *View) loadNotice(frame []byte) (isNotice bool) {
 	s.Expect("\x63seq")
 	s.Value()
 	s.Expect("\x64time")
-	if v.Time = s.Text(); v.Kind == Account {
+	v.Time = s.Text()
+	if v.Kind == Account {
 		if v.Active = s.Accept("\x66active\xf5"); !v.Active {
 			s.Expect("\x66active\xf4")
 		}

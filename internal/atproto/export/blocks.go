@@ -61,7 +61,8 @@ func (r *Repo) Keep(hasRoom func() bool) {
 // Write takes part of a block, and never fails.
 func (s *blockStore) Write(data []byte) (int, error) {
 	if s.failure == nil && s.data.size-s.looked >= roomStep {
-		if s.looked = s.data.size; !s.hasRoom() {
+		s.looked = s.data.size
+		if !s.hasRoom() {
 			s.fail(ErrNoRoom)
 		}
 	}
@@ -72,7 +73,8 @@ func (s *blockStore) Write(data []byte) (int, error) {
 }
 
 func (s *blockStore) add(block car.Block) {
-	if _, _ = s.Write(block.Data); s.failure == nil {
+	_, _ = s.Write(block.Data)
+	if s.failure == nil {
 		s.fail(s.spans.add(block.Link, uint64(s.start<<lengthBits|(s.data.size-s.start))))
 		s.start = s.data.size
 	}

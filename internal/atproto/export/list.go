@@ -117,7 +117,8 @@ func (l *lister) join(spans *pairs) error {
 		unread := l.wanted.each(partition, func(fingerprint, row uint64) {
 			if err = cmp.Or(err, l.step()); err == nil {
 				at, found := known[fingerprint]
-				if l.room -= int64(blockSpan(at).length()); !found {
+				l.room -= int64(blockSpan(at).length())
+				if !found {
 					at, l.missingRecords = uint64(nowhere), l.missingRecords+1
 				}
 				err = l.rows.overwrite(binary.LittleEndian.AppendUint64(l.row[:0], at), int64(row))

@@ -92,7 +92,8 @@ func (r *Repo) newScratch() *scratch { return &scratch{dir: r.dir, spare: r.spar
 // WriteBack waits for the disk once a few megabytes have gathered. Left to itself, the kernel writes gigabytes
 // at once, and every sync on that disk waits for them. It may be called by the reader that Add was given.
 func (r *Repo) WriteBack() {
-	if r.nodes.file.writeBack(); r.kept != nil {
+	r.nodes.file.writeBack()
+	if r.kept != nil {
 		r.kept.data.writeBack()
 	}
 }
@@ -108,7 +109,8 @@ func (r *Repo) Add(in io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("reading the export's header: %w", err)
 	}
-	if r.proved, r.treeProved = false, false; r.kept != nil {
+	r.proved, r.treeProved = false, false
+	if r.kept != nil {
 		reader.Unheld = r.kept
 		r.kept.start = r.kept.data.size // an earlier reply may have ended within a block
 	}
@@ -191,7 +193,8 @@ func (r *Repo) Verify(did string, key sig.Key, verifier *verify.Verifier, now ti
 		return verify.Head{}, nil, err
 	}
 	err := r.prove(r.commit.Head.Root)
-	if r.treeProved = err == nil || errors.Is(err, ErrRecordsMissing); err != nil {
+	r.treeProved = err == nil || errors.Is(err, ErrRecordsMissing)
+	if err != nil {
 		return verify.Head{}, nil, err
 	}
 	r.proved = true

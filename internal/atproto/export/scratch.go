@@ -119,7 +119,8 @@ func (s *scratch) ReadAt(b []byte, offset int64) (int, error) {
 
 func (s *scratch) close() error {
 	s.dropTail()
-	if s.failure = os.ErrClosed; s.file == nil {
+	s.failure = os.ErrClosed
+	if s.file == nil {
 		return nil
 	}
 	return s.file.Close()

@@ -129,7 +129,8 @@ func (e *Event) appendRecord(dst []byte, i int) ([]byte, error) {
 	}
 	start, limit := len(dst), event.MaxSwelling*len(record)+e.spare
 	dst, err = cbor.AppendJSON(dst, record, limit)
-	if e.spare = min(e.spare, limit-(len(dst)-start)); errors.Is(err, cbor.ErrTooLong) {
+	e.spare = min(e.spare, limit-(len(dst)-start))
+	if errors.Is(err, cbor.ErrTooLong) {
 		e.spare = 0
 	}
 	return dst, err

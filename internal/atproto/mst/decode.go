@@ -99,7 +99,8 @@ func (m *memory) parse(n *node) error {
 		if !cbor.BeginsWithCID(block[at:]) {
 			s := cbor.NewScanner(block[at:])
 			size = len(s.Link())
-			if width = s.Offset(); s.Failed() {
+			width = s.Offset()
+			if s.Failed() {
 				return errEncoding
 			}
 		}

@@ -65,13 +65,15 @@ func (b *Book) Take(r *control.UsageReport, view *model.View, now time.Time) *co
 		return node.Down || now.Sub(c.reported) > connectionsLast
 	})
 	own := b.nodes[r.Node]
-	if delete(b.nodes, r.Node); own == nil || r.Whole {
+	delete(b.nodes, r.Node)
+	if own == nil || r.Whole {
 		own = &connections{byPayer: make(map[string]int64, len(r.Asked))}
 	}
 	for i, asked := range r.Asked {
 		own.byPayer[asked.Payer], reply.Payers[i].Usage = asked.Count, b.usageOf(asked.Payer)
 		for id, other := range b.nodes {
-			if reply.Payers[i].Elsewhere += other.byPayer[asked.Payer]; id < r.Node {
+			reply.Payers[i].Elsewhere += other.byPayer[asked.Payer]
+			if id < r.Node {
 				reply.Payers[i].Ahead += other.byPayer[asked.Payer]
 			}
 		}
@@ -92,7 +94,8 @@ func (b *Book) takeSheets(r *control.UsageReport) uint64 {
 		}
 		for _, line := range sheet.Lines {
 			name := billed(line.Payer)
-			if b.page.Usage[name] = b.page.Usage[name].Plus(line.Usage); name != line.Payer {
+			b.page.Usage[name] = b.page.Usage[name].Plus(line.Usage)
+			if name != line.Payer {
 				b.addresses.Add(line.Payer, b.usageOf(line.Payer).Plus(line.Usage))
 			}
 		}
@@ -133,7 +136,8 @@ func (b *Book) Day() model.Day {
 func (b *Book) Save(today model.Day, save func(Page) error) error {
 	b.mu.Lock()
 	page, changed := b.copyPage(), b.changed
-	if b.changed = false; today != page.Day {
+	b.changed = false
+	if today != page.Day {
 		b.page.Day, b.page.Usage = today, map[string]model.Usage{}
 		b.addresses.Purge()
 	}

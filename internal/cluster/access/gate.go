@@ -315,7 +315,8 @@ func (p *Pass) Leave() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.passes, p.ID)
-	if a.passes, a.left = a.passes-1, time.Now(); p.Use != Feed {
+	a.passes, a.left = a.passes-1, time.Now()
+	if p.Use != Feed {
 		return
 	}
 	a.connections--

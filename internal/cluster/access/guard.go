@@ -34,7 +34,8 @@ func (g *Gate) Guard(use Use, next http.Handler) http.Handler {
 		r = r.WithContext(context.WithValue(p.ctx, meterKey{}, m))
 		r.URL = new(*r.URL)
 		_, r.URL.RawQuery = cutKey(r.URL.RawQuery)
-		if next.ServeHTTP(m, r); p.Refusal() != nil {
+		next.ServeHTTP(m, r)
+		if p.Refusal() != nil {
 			m.WriteHeader(http.StatusOK) // a handler that was cancelled may have written nothing
 		}
 		if m.cut {
@@ -93,7 +94,8 @@ func (m *meter) WriteHeader(status int) {
 
 // Write lets the first through whatever the quota, since that was looked at when the request came.
 func (m *meter) Write(data []byte) (int, error) {
-	if m.WriteHeader(http.StatusOK); m.refusal != nil {
+	m.WriteHeader(http.StatusOK)
+	if m.refusal != nil {
 		return 0, m.refusal
 	}
 	refusal := m.pass.Refusal()

@@ -122,7 +122,8 @@ func (p *Pass) chargeBucket() (paid bool) {
 		return false
 	}
 	p.gate.metrics.used[model.BucketRequests].Inc()
-	if p.account.charge(model.BucketRequests, 1, time.Now); p.Key == "" {
+	p.account.charge(model.BucketRequests, 1, time.Now)
+	if p.Key == "" {
 		p.gate.anonymous.charge(model.BucketRequests, 1, time.Now)
 	}
 	return true

@@ -128,7 +128,8 @@ func (r *reporter) sweep(now time.Time) (spanning []*account) {
 		lines = appendUsed(lines, payer, used)
 	}
 	clear(r.forgotten)
-	if g.anonymous.takeUnreported(); len(lines) > 0 {
+	g.anonymous.takeUnreported()
+	if len(lines) > 0 {
 		r.last++
 		r.sheets = append(r.sheets, control.UsageSheet{Number: r.last, Lines: lines})
 	}

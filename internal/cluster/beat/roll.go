@@ -52,7 +52,8 @@ func (r *Roll) Add(node model.NodeID, steady, empty bool, now time.Time) {
 	if !known || last.overtaken {
 		r.unpromised = cmp.Or(r.unpromised, now)
 	}
-	if r.promised[node] = (promise{made: now, expected: last.expected, fresh: true, empty: empty}); !steady {
+	r.promised[node] = (promise{made: now, expected: last.expected, fresh: true, empty: empty})
+	if !steady {
 		delete(r.promised, node)
 	}
 	r.AddExtra(now)
@@ -71,7 +72,8 @@ func (r *Roll) AddExtra(now time.Time) {
 			come++
 		}
 	}
-	if r.first = cmp.Or(r.first, now); absent == 0 || come > absent {
+	r.first = cmp.Or(r.first, now)
+	if absent == 0 || come > absent {
 		r.most = cmp.Or(r.most, now)
 	}
 }
@@ -80,7 +82,8 @@ func (r *Roll) AddExtra(now time.Time) {
 func (r *Roll) Due() time.Time {
 	due := r.first.Add(r.scaled(longestWait))
 	if !r.most.IsZero() {
-		if due = r.most; r.awaitsAny() {
+		due = r.most
+		if r.awaitsAny() {
 			due = due.Add(r.scaled(grace))
 		}
 	}

@@ -203,7 +203,8 @@ func (n *Node) expireArrival(ctx context.Context, patience time.Duration) {
 
 // stop lets no more begin.
 func (all *arrivals) stop() {
-	if all.Lock(); all.current != nil {
+	all.Lock()
+	if all.current != nil {
 		<-all.current.done
 	}
 }

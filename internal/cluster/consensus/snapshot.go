@@ -109,7 +109,8 @@ func (n *Node) sendSnapshot(ctx context.Context, to Member) error {
 		var answer *progress
 		brief, cancel := context.WithTimeout(ctx, snapshotPatience)
 		answer, err = inquiryCall.Call(brief, n.net, to.Addr, next)
-		if cancel(); err != nil || answer.Done {
+		cancel()
+		if err != nil || answer.Done {
 			break
 		}
 		next, err = n.followUp(ctx, to, answer)

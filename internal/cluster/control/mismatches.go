@@ -28,7 +28,8 @@ type Mismatches struct {
 
 // Add counts more of them.
 func (d *Mismatches) Add(more Mismatches) {
-	if d.Accounts += more.Accounts; more.Newest.Rev > d.Newest.Rev {
+	d.Accounts += more.Accounts
+	if more.Newest.Rev > d.Newest.Rev {
 		d.Newest, d.From = more.Newest, more.From
 	}
 }

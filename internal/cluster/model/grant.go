@@ -69,7 +69,8 @@ func NewGrants(version RulingSet, list []Grant) *Grants {
 	all := &Grants{version, make(map[GrantName]*Grant, len(list)), make(map[[sha256.Size]byte]*Grant, len(list)), map[GrantKind]int{}}
 	for i := range list {
 		g := &list[i]
-		if all.byName[g.GrantName] = g; len(g.Hash) == sha256.Size {
+		all.byName[g.GrantName] = g
+		if len(g.Hash) == sha256.Size {
 			all.byHash[[sha256.Size]byte(g.Hash)] = g
 		}
 		if !g.Revoked && !g.Follows {

@@ -86,7 +86,8 @@ func (as *Accounts) UnmarshalBinary(data []byte) (err error) {
 	codec.Length(&p, as)
 	for i := 0; i < len(*as) && err == nil; i++ {
 		var unusual string
-		if p.Text(&unusual); unusual != "" {
+		p.Text(&unusual)
+		if unusual != "" {
 			err = codec.Unmarshal([]byte(unusual), &(*as)[i])
 		}
 		(*as)[i].packUsual(&p)

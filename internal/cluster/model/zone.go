@@ -41,7 +41,8 @@ func (v *View) Spread(match func(*Node) bool) (s Spread) {
 	var zones [Copies]*Node
 	for i := 0; i < len(v.Nodes) && s.Zones < Copies; i++ {
 		if n := &v.Nodes[i]; match(n) {
-			if s.Stores = min(s.Stores+1, Copies); !slices.ContainsFunc(zones[:s.Zones], n.SharesZone) {
+			s.Stores = min(s.Stores+1, Copies)
+			if !slices.ContainsFunc(zones[:s.Zones], n.SharesZone) {
 				zones[s.Zones], s.Zones = n, s.Zones+1
 			}
 		}

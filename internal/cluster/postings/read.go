@@ -37,7 +37,8 @@ func (r *Reader) Next() bool {
 	if step := r.number(); step > 0 {
 		r.Key, r.At = r.Key+uint32(step), r.base
 	}
-	if r.At, r.Note = r.At+r.number(), 0; r.notes {
+	r.At, r.Note = r.At+r.number(), 0
+	if r.notes {
 		r.Note = uint32(r.number())
 	}
 	return r.Err == nil

@@ -31,7 +31,8 @@ func (w *Writer) Add(list []Posting) {
 	for _, p := range slices.Compact(w.sorted(list)) {
 		if len(w.data) == w.start {
 			w.table, w.last = append(w.table, Page{First: p.Key, Offset: uint32(w.start)}), Posting{Key: p.Key, At: w.Base}
-			if w.data = binary.AppendUvarint(w.data, uint64(w.Base)<<1); w.Notes {
+			w.data = binary.AppendUvarint(w.data, uint64(w.Base)<<1)
+			if w.Notes {
 				w.data[w.start] |= 1
 			}
 		}
@@ -42,7 +43,8 @@ func (w *Writer) Add(list []Posting) {
 		if w.Notes {
 			w.data = binary.AppendUvarint(w.data, uint64(p.Note))
 		}
-		if w.last = p; len(w.data)-w.start >= pageBytes {
+		w.last = p
+		if len(w.data)-w.start >= pageBytes {
 			w.endPage()
 		}
 	}

@@ -115,7 +115,8 @@ func isLast(death *jetstream.Row) bool { return len(death.Rev) > 0 }
 
 func (b *Builder) addDeath(r *jetstream.Row, last bool) {
 	death := jetstream.Row{Seq: r.Seq, Kind: r.Kind, DID: r.DID, Collection: r.Collection, Rkey: r.Rkey}
-	if b.file.Deaths++; last {
+	b.file.Deaths++
+	if last {
 		death.Rev = lastMark
 	}
 	b.add([]byte(DeathsTopic), &death)

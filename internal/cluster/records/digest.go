@@ -48,7 +48,8 @@ func (d Digests) Due(tier, below []model.KeptFile) (digest model.KeptFile, from,
 			if last {
 				break
 			}
-			if begin, covered = tier[next].Last, tier[next].Last; tier[next].Parts < fan {
+			begin, covered = tier[next].Last, tier[next].Last
+			if tier[next].Parts < fan {
 				begin = tier[next].After
 			}
 		}
@@ -78,7 +79,8 @@ func (d Digests) span(below []model.KeptFile, seqs model.SeqRange) (digest model
 		if f.Parts > fan/2 || f.Tier == 0 && (f.Rows > fullRows/4 || f.Bytes > d.FullBytes/4) {
 			digest.Parts++
 		}
-		if digest.Tier, digest.Last, digest.Events = f.Tier+1, min(f.Last, seqs.Last), f.Events; f.Last > seqs.Last {
+		digest.Tier, digest.Last, digest.Events = f.Tier+1, min(f.Last, seqs.Last), f.Events
+		if f.Last > seqs.Last {
 			digest.Events.Last = f.Events.After
 		}
 	}

@@ -38,7 +38,8 @@ func MendDeaths(file, frame []byte) ([]byte, error) {
 	}
 	var mended jetstream.Block
 	for r := range deaths {
-		if r.Rkey = []byte(paths[r.Seq].key); r.Kind == pieceRow {
+		r.Rkey = []byte(paths[r.Seq].key)
+		if r.Kind == pieceRow {
 			r.Rkey = []byte(paths[r.Seq].collection)
 		}
 		mended.Add(r)

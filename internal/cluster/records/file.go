@@ -150,7 +150,8 @@ func ParseDirectory(head []byte, size uint32) (*Directory, error) {
 			d.memory += topicMemory
 		}
 	}
-	if d.Keys = uint32(end); end > int64(size) || (size-d.Keys)%4 != 0 {
+	d.Keys = uint32(end)
+	if end > int64(size) || (size-d.Keys)%4 != 0 {
 		return nil, ErrDamaged
 	}
 	return d, nil

@@ -42,7 +42,8 @@ func (s *DeathSearch) stayed(stub *jetstream.Row, after int64) bool {
 	}
 	for sync := cmp.Or(stub.Micros, s.next(s.account, replaced, after)); sync < math.MaxInt64; {
 		next := s.next(s.account, replaced, sync)
-		if stub.Micros = sync; s.next(collection, brought, sync) < next {
+		stub.Micros = sync
+		if s.next(collection, brought, sync) < next {
 			stub.Micros = 0
 		} else if s.next(s.account, completed, sync) < next {
 			return false

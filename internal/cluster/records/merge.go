@@ -58,7 +58,8 @@ func PurgeThrough(k *model.Keeping, files []model.KeptFile, many int64, spared t
 	}
 	var rows, deaths int64
 	for _, f := range files {
-		if rows += int64(f.Rows); f.Last > k.Clean {
+		rows += int64(f.Rows)
+		if f.Last > k.Clean {
 			deaths += int64(f.Deaths)
 		}
 		if deaths > 2*many {

@@ -55,7 +55,8 @@ func CutSpans(spans Spans) (names []Spans) {
 			names, name, bytes, topicBytes = append(names, name), nil, 0, 0
 			clear(topics)
 		}
-		if bytes += span.Bytes; !topics[span.Topic] {
+		bytes += span.Bytes
+		if !topics[span.Topic] {
 			topics[span.Topic], topicBytes = true, topicBytes+len(span.Topic)
 		}
 		if last := len(name) - 1; last >= 0 && name[last].Topic == span.Topic && name[last].Last+gapBefore(span) >= span.After {
@@ -86,7 +87,8 @@ func (s *Spans) fields(p *codec.Packer) {
 	for i := range *s {
 		span := &(*s)[i]
 		number, gap, length := int64(slices.Index(topics, span.Topic)+1), span.After-last, span.Last-span.After
-		if codec.Number(p, &number); number <= 0 || number > int64(len(topics)) {
+		codec.Number(p, &number)
+		if number <= 0 || number > int64(len(topics)) {
 			p.Text(&span.Topic)
 			topics = append(topics, span.Topic)
 		} else {

@@ -47,7 +47,8 @@ func (n *Network) accept(listener net.Listener) {
 			defer cancel()
 			keys := n.keys.Load()
 			conn, err := keys.handshake(ctx, raw, tls.Server)
-			if place.Leave(); err == nil {
+			place.Leave()
+			if err == nil {
 				keys.bind(n.serveFramed(conn))
 			}
 		}()

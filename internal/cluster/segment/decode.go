@@ -60,7 +60,8 @@ func decode(records, proofs []byte, paged bool, wanted func(*Event) bool, visit 
 	}
 	for more := true; more && err == nil; more = len(records) > 0 {
 		part := records
-		if records = nil; paged {
+		records = nil
+		if paged {
 			part, records = cutPage(part)
 		}
 		err = d.part(part, wanted, visit)

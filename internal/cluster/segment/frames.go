@@ -90,7 +90,8 @@ func (f *frames) fill() bool {
 	named := 0
 	for index := range f.blocks {
 		if b := &f.blocks[index]; b.named {
-			if named++; b.open == 0 {
+			named++
+			if b.open == 0 {
 				queue(index)
 			}
 		}
@@ -100,7 +101,8 @@ func (f *frames) fill() bool {
 		*(*hashes.Sum)(f.data[b.start-digestSize:]) = *sum
 		for next := b.wanted; next > 0; next = f.holes[next-1].next {
 			h := &f.holes[next-1]
-			if *(*hashes.Sum)(f.data[h.at:]) = *sum; h.within == outside {
+			*(*hashes.Sum)(f.data[h.at:]) = *sum
+			if h.within == outside {
 				continue
 			}
 			if f.blocks[h.within].open--; f.blocks[h.within].open == 0 {

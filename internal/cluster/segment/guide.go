@@ -65,7 +65,8 @@ func ParseGuide(head []byte, place model.GuideSpan) (*Guide, error) {
 		return nil, err
 	}
 	g, p := new(Guide), codec.Unpacking(packed)
-	if g.pack(&p, HeadOf(place).End()); p.End() != nil {
+	g.pack(&p, HeadOf(place).End())
+	if p.End() != nil {
 		return nil, ErrCorrupt
 	}
 	return g, nil

@@ -125,7 +125,8 @@ func (x *Index) layOut() {
 	for _, b := range x.Blocks {
 		x.Keys.Length += keySize * b.Count
 	}
-	if x.Locator.Offset = x.Keys.End(); x.version > unguidedVersion {
+	x.Locator.Offset = x.Keys.End()
+	if x.version > unguidedVersion {
 		x.Locator.Length = locatorSize((x.Keys.Length - crc32.Size) / keySize)
 	}
 	x.Size = x.Locator.End()

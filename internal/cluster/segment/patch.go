@@ -91,7 +91,8 @@ func NewPatch(size uint32, read func(Span) ([]byte, error), r Redactor, changed 
 		return nil, ErrNoPatch
 	}
 	var own *GuideDraft
-	if run(func() { own, err = guide.patch(notices) }); err != nil {
+	run(func() { own, err = guide.patch(notices) })
+	if err != nil {
 		return nil, err
 	}
 	p.edits = append(p.edits, edit{x.Locator.Offset, codec.AppendChecksum(locator, 0)})

@@ -24,7 +24,8 @@ func (g WholeGuide) patch(notices []Event) (*GuideDraft, error) {
 	d.head.recordBytes = g.recordBytes
 	var a about
 	for _, ev := range notices {
-		if a.load(&ev); len(a.subjects) > 0 || len(a.topics) > 1 {
+		a.load(&ev)
+		if len(a.subjects) > 0 || len(a.topics) > 1 {
 			return nil, ErrNoPatch
 		}
 		for _, name := range a.topics {

@@ -155,7 +155,8 @@ func (r *treeReader) node(f *frames, size int) {
 		r.link(f)
 	}
 	f.data = append(f.data, leftKey...)
-	if r.child(f, count); len(f.data) != until {
+	r.child(f, count)
+	if len(f.data) != until {
 		r.fail()
 	}
 }

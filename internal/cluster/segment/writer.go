@@ -42,7 +42,8 @@ func (w *Writer) Add(ev Event) {
 	if len(w.keys) == 0 {
 		w.start()
 	}
-	if w.add(ev); w.open.FrameBytes >= blockBytes {
+	w.add(ev)
+	if w.open.FrameBytes >= blockBytes {
 		w.endBlock(nil)
 	}
 }

@@ -179,7 +179,8 @@ func (d *Dir) Update(change func(*Record)) error {
 		return fs.ErrClosed
 	}
 	next := *d.Record()
-	if change(&next); reflect.DeepEqual(&next, d.Record()) {
+	change(&next)
+	if reflect.DeepEqual(&next, d.Record()) {
 		return nil
 	}
 	err := saveJSON(d.Path(recordName), &next)

@@ -25,7 +25,8 @@ func (d *distance) note(trip time.Duration, now time.Time) time.Duration {
 	if min(d.before, d.latest) > shortestRoute && trip <= longestRoute {
 		period = routePeriod
 	}
-	if trip = max(trip, 1); d.since.IsZero() || now.Sub(d.since) > period {
+	trip = max(trip, 1)
+	if d.since.IsZero() || now.Sub(d.since) > period {
 		d.before, d.latest, d.since = cmp.Or(d.latest, trip), trip, now
 	}
 	d.latest = min(d.latest, trip)

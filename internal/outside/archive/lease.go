@@ -111,10 +111,12 @@ func (l *Lease) heldFor(looks int) bool {
 func (l *Lease) note(held model.History, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.fault, l.failures = err, l.failures+1; err != nil {
+	l.fault, l.failures = err, l.failures+1
+	if err != nil {
 		return
 	}
-	if l.failures, l.rest = 0, l.rest+1; held != l.held || held.ID == 0 {
+	l.failures, l.rest = 0, l.rest+1
+	if held != l.held || held.ID == 0 {
 		l.rest = 0
 	}
 	l.held, l.looked = held, time.Now()

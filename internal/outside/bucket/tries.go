@@ -39,7 +39,8 @@ func (d *tries) Do(request *http.Request) (*http.Response, error) {
 	if !strings.HasSuffix(name, "Result") && name != "VersioningConfiguration" && (request.Method != http.MethodDelete || len(body) > 0) {
 		return nil, errPage
 	}
-	if answer.Body = io.NopCloser(bytes.NewReader(body)); len(body) > longAnswer {
+	answer.Body = io.NopCloser(bytes.NewReader(body))
+	if len(body) > longAnswer {
 		answer.Body = &inSlot{Reader: answer.Body}
 	}
 	return answer, nil

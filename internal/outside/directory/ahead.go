@@ -48,10 +48,12 @@ func (f *feedReader) lookAhead(ctx context.Context, now time.Time) (asked bool) 
 	go func() {
 		page, err := read(ahead, count)
 		f.send(ctx, func(now time.Time) {
-			if f.poll.cancel(); !f.poll.more {
+			f.poll.cancel()
+			if !f.poll.more {
 				f.poll.more, f.poll.next = true, position{}
 			}
-			if c.begun = true; err != nil {
+			c.begun = true
+			if err != nil {
 				f.failedAhead(ahead, err, now)
 			} else {
 				answered(ahead, page, now)

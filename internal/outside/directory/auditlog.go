@@ -110,7 +110,8 @@ func (c *Client) readAuditLog(did string, body []byte) (log AuditLog, err error)
 		if err != nil || e.DID != did {
 			return AuditLog{}, fmt.Errorf("%.80q is not an operation of the account's", line)
 		}
-		if log.All, log.At = append(log.All, e.Identity), append(log.At, e.millis); !e.nullified {
+		log.All, log.At = append(log.All, e.Identity), append(log.At, e.millis)
+		if !e.nullified {
 			log.noteReplaced(e.Identity.Key, e.millis)
 			log.Present = e.Identity
 		}

@@ -70,7 +70,8 @@ type chase struct {
 
 // page takes one with news.
 func (c *chase) page(seemsFull bool) {
-	if c.weight++; !seemsFull {
+	c.weight++
+	if !seemsFull {
 		c.weight += shortPageWeight - 1
 	}
 	c.pages, c.begun, c.full, c.missesInRow = c.pages+1, true, seemsFull, 0
@@ -78,7 +79,8 @@ func (c *chase) page(seemsFull bool) {
 
 // looked takes the outcome of a look ahead.
 func (c *chase) looked(at ceiling, outrun bool) {
-	if c.begun, c.weight = true, 0; outrun {
+	c.begun, c.weight = true, 0
+	if outrun {
 		c.misses, c.missesInRow = c.misses+1, c.missesInRow+1
 	} else {
 		c.ceilings = append(c.ceilings, at)

@@ -37,7 +37,8 @@ type flow struct {
 
 func (f *flow) note(ops int, seqs int64, asked time.Time) {
 	last := f.read
-	if f.read = asked; last.IsZero() {
+	f.read = asked
+	if last.IsZero() {
 		return
 	}
 	seconds, expected := asked.Sub(last).Seconds(), f.opsIn(asked.Sub(last))

@@ -67,7 +67,8 @@ func (d *document) key() sig.Key {
 func (c *Client) identity(endpoint string, key sig.Key) model.Identity {
 	host, known := c.endpoints.Peek(endpoint)
 	if !known {
-		if host = c.hostOf(endpoint); len(endpoint) <= usualEndpointBytes {
+		host = c.hostOf(endpoint)
+		if len(endpoint) <= usualEndpointBytes {
 			c.endpoints.Add(endpoint, host)
 		}
 	}

@@ -104,7 +104,8 @@ func (m *importer) run(ctx context.Context) error {
 			})
 		}
 		got := <-ahead[0]
-		if ahead = ahead[1:]; got.err != nil {
+		ahead = ahead[1:]
+		if got.err != nil {
 			return got.err
 		}
 		more, err := m.take(got.page)

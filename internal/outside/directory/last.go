@@ -36,7 +36,8 @@ func (c *Client) LastChange(ctx context.Context, did string, moment time.Time) (
 			break
 		}
 		for _, e := range page {
-			if reached = e.position(); e.DID == did && !e.nullified {
+			reached = e.position()
+			if e.DID == did && !e.nullified {
 				last = &e.Change
 			}
 		}

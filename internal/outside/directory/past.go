@@ -104,7 +104,8 @@ func (h *AuditLog) Past(present model.Identity, amended int64) model.Past {
 			continue
 		}
 		if next.Host != last.Host {
-			if past.Since = h.At[i]; last.Exists() {
+			past.Since = h.At[i]
+			if last.Exists() {
 				past.Hosts, past.Keys = past.Hosts.With(last.Host), past.Keys.With(string(last.Key[:]))
 				past.Left = cmp.Or(past.Left, past.Since)
 			}

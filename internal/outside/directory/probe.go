@@ -48,7 +48,8 @@ func (f *feedReader) expectsRoom(now time.Time) bool {
 // probeRoom asks for an old page beside a poll, if one is due. No event waits for it.
 func (f *feedReader) probeRoom(ctx context.Context, now time.Time) {
 	s := f.source
-	if s.room.Gap = max(s.scaled(probeGap), leastProbeGap); !s.mayTrustPages() || s.at.Seq < room.Least || !f.wanted() {
+	s.room.Gap = max(s.scaled(probeGap), leastProbeGap)
+	if !s.mayTrustPages() || s.at.Seq < room.Least || !f.wanted() {
 		return
 	}
 	// A page that was too long has cost a second request, for which the next waits, and is then longer still.

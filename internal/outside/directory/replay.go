@@ -39,7 +39,8 @@ func (m *importer) replay(ctx context.Context) (more bool, err error) {
 	for {
 		overdue.Reset(replayPatience)
 		page := m.streamed(socket, pageSize)
-		if overdue.Stop(); len(page) == 0 || page[0].seq <= m.after.Seq {
+		overdue.Stop()
+		if len(page) == 0 || page[0].seq <= m.after.Seq {
 			return true, nil
 		}
 		if more, err = m.take(page); err != nil || !more || len(page) < pageSize {

@@ -44,7 +44,8 @@ func (c *Client) Glance(ctx context.Context, host string, cursor int64, look Loo
 		if !seen {
 			over.Reset(look.Then)
 		}
-		if seen = true; !see(ev) {
+		seen = true
+		if !see(ev) {
 			return nil
 		}
 	}

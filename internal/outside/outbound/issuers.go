@@ -33,7 +33,8 @@ func (s *issuers) verify(sent []*x509.Certificate, name string, now time.Time) e
 		s.mu.Lock()
 		known := s.known[string(sent[1].Raw)]
 		s.mu.Unlock()
-		if options.Roots = known.alone; now.After(known.from) && now.Before(known.until) {
+		options.Roots = known.alone
+		if now.After(known.from) && now.Before(known.until) {
 			if _, err := leaf.Verify(options); err == nil {
 				return nil
 			}

@@ -145,7 +145,8 @@ func (c *readAheadConn) poll(fd int, p []byte) (int, error) {
 // readSocket never waits, so the scheduler is not told. It would give the core away during any large read.
 func (c *readAheadConn) readSocket(fd int, p []byte) (int, error) {
 	count, _, errno := syscall.RawSyscall(syscall.SYS_READ, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
-	if c.emptied = false; errno != 0 {
+	c.emptied = false
+	if errno != 0 {
 		return 0, errno
 	}
 	n := int(count)

@@ -81,7 +81,8 @@ func (s *Server) Segment(ctx context.Context, name *records.Name, keep func(file
 	}
 	turn := work.Enter(work.Replay)
 	file, checksum, err := jetstream.Segment(frames, func() { turn = turn.Renew() })
-	if turn.Leave(); err == nil {
+	turn.Leave()
+	if err == nil {
 		keep(file, checksum)
 	}
 	return err

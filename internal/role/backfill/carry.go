@@ -118,7 +118,8 @@ func (im *importer) spare(h *heir, r *jetstream.Row) {
 		return
 	}
 	records.Spare(r, nil)
-	if im.inherit(h, r); !h.spared {
+	im.inherit(h, r)
+	if !h.spared {
 		h.spared, im.spared = true, append(im.spared, string(r.DID))
 	}
 }

@@ -61,7 +61,8 @@ func (d *deaths) search(ctx context.Context, use func(*records.DeathSearch)) err
 		defer d.diskTurns.Release(1)
 	}
 	search := d.Search()
-	if use(search); search.Err() != nil {
+	use(search)
+	if search.Err() != nil {
 		d.unreadable.Store(true)
 	}
 	return withoutPath(search.Err())

@@ -100,7 +100,8 @@ func (f *fetcher) serve(ctx context.Context, l *line) {
 			f.Log.Debug("an account was not imported", "did", left.did, "error", err)
 			wait.Send(ctx, f.arrived, &arrival{did: left.did, taken: make(chan struct{})})
 		}
-		if pause = failurePauses.Next(pause); err == nil || errors.Is(err, control.ErrHostFailed) {
+		pause = failurePauses.Next(pause)
+		if err == nil || errors.Is(err, control.ErrHostFailed) {
 			pause = 0
 		}
 	}
@@ -208,7 +209,8 @@ func (a *arrival) each(micros int64, visit func(*jetstream.Row) bool) (whole boo
 		row.Rev = []byte(part.Rev.String())
 		for path, record := range part.Records.All {
 			row.Collection, row.Rkey, _ = bytes.Cut(path, []byte("/"))
-			if row.Payload = record; !visit(&row) {
+			row.Payload = record
+			if !visit(&row) {
 				return false
 			}
 		}

@@ -32,7 +32,8 @@ func (k *logReader) follow(ctx context.Context, state *control.KeptList) (more b
 	bounds := &state.Bounds
 	step := &control.Followed{SeqRange: model.SeqRange{After: state.Seq, Last: bounds.BeforeJumps(bounds.Head)}, Through: bounds.NextMicros - 1, Lacked: state.Lacking, Earlier: state.Lacked}
 	if step.Last <= step.After {
-		if step.Last, step.Through = step.After, state.Through; step.Lacked != state.Lacked {
+		step.Last, step.Through = step.After, state.Through
+		if step.Lacked != state.Lacked {
 			err = k.commit(ctx, &control.KeptChange{Epoch: state.Epoch, Followed: step})
 		}
 		return false, err

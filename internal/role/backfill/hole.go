@@ -123,7 +123,8 @@ func (t *tidier) owe(ctx context.Context, state *control.KeptList, traced []*los
 				if !l.hole.keys[key] {
 					continue
 				}
-				if met = 1; !l.hole.asked {
+				met = 1
+				if !l.hole.asked {
 					debts.Owed = append(debts.Owed, a.DID)
 				}
 				visit(l, a)

@@ -91,7 +91,8 @@ func (k *Keeper) importAll(ctx context.Context, state *control.KeptList) (more b
 		return errors.Join(err, ctx.Err())
 	})
 	err = stages.Wait()
-	if im.tasks.Wait(); err != nil {
+	im.tasks.Wait()
+	if err != nil {
 		return false, err
 	}
 	k.Log.Info("the import of records is complete", "collections", im.patterns, "accounts", im.step.Accounts)
@@ -122,7 +123,8 @@ func (im *importer) beginPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if im.step.Cursor, im.final = page.Next, page.Final; page.CaughtUp {
+	im.step.Cursor, im.final = page.Next, page.Final
+	if page.CaughtUp {
 		im.nextPage = time.Now().Add(idlePause)
 	}
 	im.begin(ctx, page)
@@ -159,7 +161,8 @@ func (im *importer) take(ctx context.Context, a *arrival) {
 	delete(im.pending, a.did)
 	im.touched[a.did] = true
 	var uncharged int64
-	if im.step.Accounts++; a.part != nil {
+	im.step.Accounts++
+	if a.part != nil {
 		im.redactions, uncharged = min(im.redactions, a.redactions), min(cmp.Or(a.part.Exported, usualExport), usualExport)
 	}
 	whole := a.each(im.Control.Now().UnixMicro(), func(r *jetstream.Row) bool {
@@ -182,7 +185,8 @@ func (im *importer) take(ctx context.Context, a *arrival) {
 }
 
 func (im *importer) addRow(ctx context.Context, r *jetstream.Row) {
-	if im.unfit.add(im.rows, *r); im.rows.Full(im.FileBytes) {
+	im.unfit.add(im.rows, *r)
+	if im.rows.Full(im.FileBytes) {
 		im.endFile(ctx)
 	}
 }

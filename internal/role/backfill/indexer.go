@@ -174,7 +174,8 @@ func (x *indexer) step(ctx context.Context) (*view, error) {
 	}
 	now := x.open.Snapshot()
 	size, inMemory := now.Size()
-	if x.indexBytes.Set(float64(size)); inMemory > x.maxMemory/4 {
+	x.indexBytes.Set(float64(size))
+	if inMemory > x.maxMemory/4 {
 		return nil, errors.Join(errors.New("this node's disk does not take its index of the kept records"), *x.failure.Load())
 	}
 	nextImported, err := x.extend(ctx, model.SeqRange{After: now.Imported(), Last: model.FirstLogRow - 1})
@@ -264,7 +265,8 @@ func (x *indexer) merge(ctx context.Context, state *control.KeptList) error {
 		}
 		run := func() {
 			err := withoutPath(x.note(m.Run(x.merging)))
-			if x.failure.Store(&err); err != nil && m.Erases && x.merging.Err() == nil {
+			x.failure.Store(&err)
+			if err != nil && m.Erases && x.merging.Err() == nil {
 				x.spoilt.Store(true)
 			}
 		}

@@ -111,7 +111,8 @@ func (k *Keeper) repeat(ctx context.Context, name string, step job, hurried <-ch
 		k.metrics.show(state)
 		switch more, err = step(ctx, state); {
 		case err != nil:
-			if pause = failurePauses.Next(pause); ctx.Err() == nil && !errors.Is(err, control.ErrKeepingMoved) {
+			pause = failurePauses.Next(pause)
+			if ctx.Err() == nil && !errors.Is(err, control.ErrKeepingMoved) {
 				complaints.Do(func() { k.Log.Warn("keeping records: "+name+" failed, and will be tried again", "problem", err) })
 			}
 		case more:

@@ -56,7 +56,8 @@ func (s *Server) Get(ctx context.Context, did, collection, key string) (value []
 	err := s.look(ctx, did, collection, func(ctx context.Context, l *lookup) error {
 		l.query.Keys = index.Only(string(path.Rkey))
 		found, err := l.first(ctx, 1)
-		if value = nil; len(found) > 0 {
+		value = nil
+		if len(found) > 0 {
 			value = found[0].Value
 		}
 		return err
@@ -202,7 +203,8 @@ func (l *lookup) newest(ctx context.Context, named index.Found, spans records.Sp
 			if c.event > l.state.Bounds.Head || string(c.Collection) != l.query.Collection || !named.Keys.Has(string(c.Rkey)) {
 				continue
 			}
-			if newest[string(c.Rkey)] = &c.Row; c.Kind == jetstream.DeleteRow {
+			newest[string(c.Rkey)] = &c.Row
+			if c.Kind == jetstream.DeleteRow {
 				delete(newest, string(c.Rkey))
 			}
 		}

@@ -90,7 +90,8 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 		if l.KeptFile, l.awaited = f.KeptFile, !f.Archived && !f.GivenUp && errors.Is(unread, extent.ErrGone); l.awaited && f.Tier == 0 {
 			missed = append(missed, f.ID)
 		}
-		if t.gone[f.ID] = l; time.Since(l.since) >= lossTime {
+		t.gone[f.ID] = l
+		if time.Since(l.since) >= lossTime {
 			lost = append(lost, l)
 		}
 	}
@@ -100,7 +101,8 @@ func (t *tidier) findLost(ctx context.Context, files []control.PlacedFile) (lost
 			t.gone[(*givenUp)[i]].awaited = false
 		}
 	}
-	if t.lacksFiles.Store(len(t.gone) > 0); len(lost) < len(t.gone) {
+	t.lacksFiles.Store(len(t.gone) > 0)
+	if len(lost) < len(t.gone) {
 		return nil, found
 	}
 	return lost, found
@@ -155,7 +157,8 @@ func (t *tidier) replace(ctx context.Context, state *control.KeptList, lost []*l
 		if errors.Is(err, errUntraced) {
 			err = t.adopt(ctx, state, l.KeptFile)
 		}
-		if changed = changed || err == nil; err != nil && !errors.Is(err, errUntraced) {
+		changed = changed || err == nil
+		if err != nil && !errors.Is(err, errUntraced) {
 			return changed, err
 		}
 	}

@@ -119,7 +119,8 @@ func (s *Server) Members(ctx context.Context, collection string, at MembersCurso
 	}
 	note := func(did []byte, seq int64) {
 		key := maphash.Bytes(s.seed, did)
-		if l.through = seq; len(l.given) < s.listings.most || l.given[key] != 0 {
+		l.through = seq
+		if len(l.given) < s.listings.most || l.given[key] != 0 {
 			l.given[key] = seq
 		}
 	}

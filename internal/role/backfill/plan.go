@@ -110,7 +110,8 @@ func (p *Plan) raiseTip(restored int64) {
 func (s *Server) stateToPlan(ctx context.Context, selection *records.Selection, cursor int64, dids []string) (state *control.KeptList, v *view, err error) {
 	isNarrow := len(dids) > 0 || selection.Shard.Of >= narrowShards
 	if !s.control.View().Reached(model.Version8) {
-		if isNarrow = false; selection.Shard.Of > 1 {
+		isNarrow = false
+		if selection.Shard.Of > 1 {
 			return nil, nil, errEarlyVersion
 		} else if len(dids) <= records.MaxKeys { // a plan for more has all accounts, since clients filter again
 			selection.Keys = shardKeys(dids)

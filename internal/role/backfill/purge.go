@@ -87,7 +87,8 @@ func (t *tidier) renewAll(ctx context.Context, state control.KeptList, files []c
 		go t.cancelWhenDown(ctx, store.ID, cancel)
 		for i := taken.Add(1); int(i) <= len(files) && time.Since(began) < roundTime; i = taken.Add(1) {
 			if _, err := renewFile.Call(ctx, t.Net, store.Addr, &renewal{state, files[i-1]}); err != nil {
-				if failed = err; errors.Is(err, control.ErrKeepingMoved) || !wait.Sleep(ctx, idlePause) {
+				failed = err
+				if errors.Is(err, control.ErrKeepingMoved) || !wait.Sleep(ctx, idlePause) {
 					break
 				}
 			}

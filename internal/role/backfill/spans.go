@@ -189,7 +189,8 @@ func (s *Server) locate(ctx context.Context, read *spanRead) (reads []excerpt, _
 		}
 		own := *f // which stands for no seq that an earlier one has had, although it may be merged of that one
 		own.Share = model.SeqRange{After: max(f.After, later.After), Last: f.Last}
-		if later.After = f.Last; len(spans.Within(own.Share)) > 0 {
+		later.After = f.Last
+		if len(spans.Within(own.Share)) > 0 {
 			files = append(files, excerpt{file: &own})
 		}
 	}
@@ -230,7 +231,8 @@ func (s *Server) rowsOf(ctx context.Context, read *spanRead, e excerpt) (rows []
 			if !spans.Have(r.Seq) || !e.shares(r) {
 				return
 			}
-			if size += int64(r.Size()); !read.wants(page, r) {
+			size += int64(r.Size())
+			if !read.wants(page, r) {
 				return
 			}
 			if sieve.Keeps(&e.file.KeptFile, r) {

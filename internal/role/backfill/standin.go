@@ -27,7 +27,8 @@ type standIn struct {
 func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.KeptFile) error {
 	if t.standIns == nil { // once for each spell of losses
 		found, err := t.findStandIns(ctx)
-		if t.standIns = found; err != nil {
+		t.standIns = found
+		if err != nil {
 			return err
 		}
 	}

@@ -74,7 +74,8 @@ func (t *tail) dropThrough(seq model.Seq) {
 			return
 		}
 		t.bytes -= int64(changes[0].Size() + changeBytes)
-		if t.byDID[did] = changes[1:]; len(changes) == 1 {
+		t.byDID[did] = changes[1:]
+		if len(changes) == 1 {
 			delete(t.byDID, did)
 		}
 	}

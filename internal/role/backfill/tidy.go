@@ -170,7 +170,8 @@ func (k *Keeper) rewrite(ctx context.Context, state *control.KeptList, files []c
 		}
 		merged.Last, merged.Events.Last, merged.Clean, change.Remove = f.Last, f.Events.Last, min(merged.Clean, f.Clean), append(change.Remove, f.KeptFile)
 	}
-	if merged.Clean = max(merged.Clean, sieve.AsOf); len(files) == 1 && !changed && rows.Rows() == int64(merged.Rows) {
+	merged.Clean = max(merged.Clean, sieve.AsOf)
+	if len(files) == 1 && !changed && rows.Rows() == int64(merged.Rows) {
 		change.Add = []model.KeptFile{merged}
 	} else if err := k.write(ctx, &rows, merged, change, seal); err != nil {
 		return err

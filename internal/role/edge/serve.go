@@ -25,7 +25,8 @@ func (e *Edge) ServeRecordsV2(w http.ResponseWriter, r *http.Request) {
 func (e *Edge) serve(w http.ResponseWriter, r *http.Request, form render.Form) {
 	turn := work.Enter(work.Admit)
 	asked, refused := admit.Parse(r, form)
-	if turn.Leave(); refused == nil {
+	turn.Leave()
+	if refused == nil {
 		refused = e.open(w, r, asked)
 	}
 	if refused != nil {

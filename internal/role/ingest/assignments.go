@@ -129,7 +129,8 @@ func (s *pipeline) remove(id model.HostID) {
 		h.stop()
 	} else if z := s.sleeper(id); z != nil {
 		s.sleepers.Delete(id)
-		if z.line.Remove(z.ticket); z.endDial != nil {
+		z.line.Remove(z.ticket)
+		if z.endDial != nil {
 			z.endDial()
 		}
 	} else {

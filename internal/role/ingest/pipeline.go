@@ -86,7 +86,8 @@ func (s *pipeline) keepSessions(ctx context.Context) error {
 			group, open := errgroup.WithContext(ctx)
 			group.Go(func() error { return submitter.run(open, request.Session) })
 			group.Go(func() error { return s.followAssignments(ctx, open, request) })
-			if err = group.Wait(); ctx.Err() == nil {
+			err = group.Wait()
+			if ctx.Err() == nil {
 				s.config.Log.Warn("ingest is beginning a new session", "cause", err)
 			}
 		} else {

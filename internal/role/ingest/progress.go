@@ -113,7 +113,8 @@ func (g *gauges) look(elapsed time.Duration) (probe bool) {
 	g.looked = now
 	g.intake += (float64(g.bytes.Swap(0))/elapsed.Seconds() - g.intake) / intakeLooks
 	frames := g.frames.Swap(0)
-	if g.lively = max(0, g.lively-1); frames > 0 {
+	g.lively = max(0, g.lively-1)
+	if frames > 0 {
 		g.lively = heardLooks
 	}
 	return g.reach.Look(now, frames)

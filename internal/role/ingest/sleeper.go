@@ -88,7 +88,8 @@ func (s *pipeline) lineUp(z *sleeper, pause time.Duration) {
 		z.crawled, pause = false, 0
 	}
 	p := s.paces[z.backoff.Prospect()]
-	if z.line = p.newcomers; z.backoff.Worked() {
+	z.line = p.newcomers
+	if z.backoff.Worked() {
 		z.line = p.worked
 	}
 	z.ticket = z.line.Add(z, pause)
@@ -126,7 +127,8 @@ func (s *pipeline) dialSleeper(ctx context.Context, z *sleeper, served func()) {
 		stop()
 	}
 	err := s.takeSocket(assigned, worked, func() { s.ifAsleep(z, func() { s.noteFailure(z, errTurnOver, 0) }) })
-	if served(); err != nil {
+	served()
+	if err != nil {
 		stop()
 		return
 	}
@@ -146,7 +148,8 @@ func (s *pipeline) dialSleeper(ctx context.Context, z *sleeper, served func()) {
 	from.tracker.Failed(isDenial(err))
 	s.ifAsleep(z, func() {
 		pause := z.backoff.Next(stream.Attempt{RetryAfter: outbound.RetryAfter(err)}, rand.Float64())
-		if z.endDial = nil; ctx.Err() == nil {
+		z.endDial = nil
+		if ctx.Err() == nil {
 			s.noteFailure(z, err, pause)
 			s.lineUp(z, pause)
 		}
@@ -200,13 +203,15 @@ func (s *pipeline) layDown(z *sleeper, at model.Host, pause time.Duration) {
 // describe takes what the sequencer says of a sleeper. Where its stream goes on was settled when it fell asleep, with nothing set aside.
 func (s *pipeline) describe(z *sleeper, at model.Host) {
 	last := z.at.Load()
-	if at.SetAside = nil; last != nil {
+	at.SetAside = nil
+	if last != nil {
 		at.Position = last.Position
 	}
 	z.at.Store(&at)
 	s.config.Watcher.Rest(&at)
 	if last != nil && last.Crawls != at.Crawls {
-		if z.crawled = true; z.line.Remove(z.ticket) {
+		z.crawled = true
+		if z.line.Remove(z.ticket) {
 			s.lineUp(z, 0)
 		}
 	}

@@ -76,7 +76,8 @@ func (in *Ingest) takeSocket(ctx context.Context, worked bool, waiting func()) e
 	if err := ctx.Err(); err != nil || sockets.TryTake() {
 		return err
 	}
-	if waiting(); worked {
+	waiting()
+	if worked {
 		return sockets.Take(ctx)
 	}
 	return in.newcomers.take(ctx, sockets)

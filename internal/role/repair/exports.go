@@ -79,7 +79,8 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 		j := newJob(h, debtor.DID)
 		j.past.Large, j.facts.Current.Identity = j.past.Large || large, debtor.Identity
 		return j.inTurn(ctx, attempt(failedBefore), func() error {
-			if list, err = j.listExport(ctx, debtor.Head); j.lane != j.largeSlots {
+			list, err = j.listExport(ctx, debtor.Head)
+			if j.lane != j.largeSlots {
 				r.totals.charge(h.largeTotal(), j.fetched.Load())
 			}
 			return err

@@ -92,7 +92,8 @@ func (g *gate) isFailing() bool {
 func (g *gate) note(err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.unanswered = isHostTrouble(err) || errors.Is(err, context.DeadlineExceeded); !isHostTrouble(err) {
+	g.unanswered = isHostTrouble(err) || errors.Is(err, context.DeadlineExceeded)
+	if !isHostTrouble(err) {
 		g.failing = policy.Spell{}
 		return
 	}

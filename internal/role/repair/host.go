@@ -122,7 +122,8 @@ func (h *host) checkMarked() {
 		alive := h.rest(fruitless.Again(time.Now(), mostRest))
 		h.locked(func() {
 			marked = alive && h.state.Marked > 0
-			if h.checking = marked; !marked {
+			h.checking = marked
+			if !marked {
 				h.dropSuspended(func(*job) bool { return true })
 			}
 		})
@@ -224,7 +225,8 @@ func (h *host) start(account *model.Account) bool {
 		h.room.Release(1)
 		h.metrics.jobs.Dec()
 		h.locked(func() {
-			if delete(h.jobs, did); suspended {
+			delete(h.jobs, did)
+			if suspended {
 				h.keepSuspended(j)
 			}
 		})

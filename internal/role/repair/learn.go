@@ -60,7 +60,8 @@ func (h *host) learn(cursor string) {
 		})
 		skipped := min(max(0, skip-passed), len(unknown))
 		failed := func() { lapsed = cmp.Or(lapsed, new(p.cursor)) }
-		if passed += skipped; skipped > 0 && skipsLapses {
+		passed += skipped
+		if skipped > 0 && skipsLapses {
 			failed()
 		}
 		for some := range slices.Chunk(unknown[skipped:], learnedTogether) {
@@ -154,7 +155,8 @@ func (h *host) learnSome(entries []entry, spare, unknown *int, failed func()) er
 		return err
 	}
 	left := len(didsOf(entries, isResolved))
-	if *unknown += left; left == len(entries) {
+	*unknown += left
+	if left == len(entries) {
 		return nil
 	}
 	return h.noteListed(entries)

@@ -17,7 +17,8 @@ func (c *comparison) noteDeparted(a *model.Account) {
 	if !a.Moved {
 		return
 	}
-	if c.departures++; len(c.departed) < mostDeparted {
+	c.departures++
+	if len(c.departed) < mostDeparted {
 		c.departed = append(c.departed, a.DID)
 	} else if i := rand.IntN(c.departures); i < mostDeparted {
 		c.departed[i] = a.DID
@@ -33,11 +34,13 @@ func (h *host) lookUpWeb(ctx context.Context) error {
 		}
 		var dids []string
 		for _, a := range *accounts {
-			if request.After = a.DID; !a.TakenDown && !a.Held {
+			request.After = a.DID
+			if !a.TakenDown && !a.Held {
 				dids = append(dids, a.DID)
 			}
 		}
-		if h.lookUpAll(ctx, dids); len(*accounts) < request.Limit {
+		h.lookUpAll(ctx, dids)
+		if len(*accounts) < request.Limit {
 			return nil
 		}
 	}

@@ -169,7 +169,8 @@ func (r *Repairer) scan(ctx context.Context, number int) (paused time.Duration) 
 	part := max(leastScanned, len(hosts)/int(sweepScanGap/tick)+1)
 	for i, h := range hosts {
 		if i > 0 && i%part == 0 {
-			if paused += tick; !wait.Sleep(ctx, tick) {
+			paused += tick
+			if !wait.Sleep(ctx, tick) {
 				break
 			}
 		}
@@ -177,7 +178,8 @@ func (r *Repairer) scan(ctx context.Context, number int) (paused time.Duration) 
 			continue
 		}
 		progress, ok := r.config.Streams().Progress(h.id)
-		if h.wasConnected = progress.Connected; ok && h.ctx.Err() == nil {
+		h.wasConnected = progress.Connected
+		if ok && h.ctx.Err() == nil {
 			h.probeIfDown(time.Now())
 			h.sweepIfDue(progress, time.Now())
 			if !progress.Connected {

@@ -52,7 +52,8 @@ func (h *host) takeSuspended(did string) *job {
 
 // keepSuspended leaves a job to the round of the marks, unless that is over. The caller holds the lock.
 func (h *host) keepSuspended(j *job) {
-	if h.suspended[j.did], j.marked = j, time.Now(); !h.checking {
+	h.suspended[j.did], j.marked = j, time.Now()
+	if !h.checking {
 		h.takeSuspended(j.did)
 	}
 }

@@ -154,7 +154,8 @@ func (h *pass) eachPage(cursor string, visit func(*page) bool) (whole bool, fail
 		}
 		h.leave()
 		listed := len(repos)
-		if repos, empty = nil, empty+1; listed > 0 {
+		repos, empty = nil, empty+1
+		if listed > 0 {
 			empty = 0
 		}
 		if cursor = next; cursor == "" || empty == maxEmptyPages {

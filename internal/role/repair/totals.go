@@ -34,7 +34,8 @@ func (h *host) smallTotal() total { return h.total("small ") }
 
 func (h *host) total(kind string) (t total) {
 	h.locked(func() { t.Domain, t.Accounts = h.state.Domain, max(h.state.Accounts, 0) })
-	if t.Total, t.allowance = kind+h.name, hostAllowance; t.Domain != "" {
+	t.Total, t.allowance = kind+h.name, hostAllowance
+	if t.Domain != "" {
 		t.Total = kind + "*." + t.Domain
 	}
 	return t
@@ -123,7 +124,8 @@ func (all *totals) send(ctx context.Context, charges []control.ExportCharge) {
 	defer all.mu.Unlock()
 	for i, charge := range charges {
 		known := all.now(total{ExportCharge: charge})
-		if known.shared = time.Now(); i < len(tallies) {
+		known.shared = time.Now()
+		if i < len(tallies) {
 			known.Bytes, known.Accounts = max(known.Bytes, tallies[i].Bytes+all.unshared[charge.Total].Bytes), tallies[i].Accounts
 		}
 		all.known.Add(charge.Total, known)
@@ -135,7 +137,8 @@ func (j *job) awaitTotal(ctx context.Context, t total, stage Stage, pause time.D
 	before := j.stage.Load()
 	defer j.stage.Store(before)
 	for j.totals.isOver(ctx, t) {
-		if j.stage.Store(stage); !wait.Sleep(ctx, pause) {
+		j.stage.Store(stage)
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 	}

@@ -102,7 +102,8 @@ func (c *comparison) askAbout(accounts []model.Account, note func(error)) (answe
 			}
 			return err
 		})
-		if note(err); err == nil {
+		note(err)
+		if err == nil {
 			answered = append(answered, entry{answer, a})
 		}
 	}

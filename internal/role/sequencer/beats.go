@@ -55,7 +55,8 @@ func (b *beats) add(batch *model.Batch) seat {
 	} else {
 		b.roll.Add(batch.Node, batch.Steady, len(batch.Claims) == 0, now)
 	}
-	if batch.Steady = false; b.open == nil {
+	batch.Steady = false
+	if b.open == nil {
 		b.open = &gathering{done: make(chan struct{})}
 	}
 	g := b.open
@@ -79,7 +80,8 @@ func (b *beats) add(batch *model.Batch) seat {
 
 func (b *beats) propose() {
 	g := b.open
-	if b.open, g.proposed = nil, time.Now(); g.timer != nil {
+	b.open, g.proposed = nil, time.Now()
+	if g.timer != nil {
 		g.timer.Stop()
 	}
 	b.roll.Proposed(g.proposed)
@@ -97,7 +99,8 @@ func (b *beats) propose() {
 		if result, g.err = entry.Wait(b.o.Ctx); g.err != nil {
 			return
 		}
-		if g.results = result.Batches; command.Batch != nil {
+		g.results = result.Batches
+		if command.Batch != nil {
 			g.results = []state.Result{*result}
 		}
 	}()

@@ -109,7 +109,8 @@ func (s *Store) HighestID() (highest model.ExtentID) {
 // inheriting returns the files that are not to be offered, since they have yet to arrive whole.
 func (s *Store) inheriting(files []model.Extent) (partial []model.ExtentID) {
 	for _, e := range files {
-		if delete(s.orphans, e.ID); s.disk.CopiesOf(slices.Values([]model.ExtentID{e.ID}))[e.ID].Sound < e.Length {
+		delete(s.orphans, e.ID)
+		if s.disk.CopiesOf(slices.Values([]model.ExtentID{e.ID}))[e.ID].Sound < e.Length {
 			partial = append(partial, e.ID)
 		}
 	}

@@ -24,7 +24,8 @@ func SlackenTimers() {
 	if cores > fewCores || isSlack() || !isRunning(program) {
 		return
 	}
-	if _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); isSlack() { // a real-time thread's stays 0
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	if isSlack() { // a real-time thread's stays 0
 		_ = unix.Exec(program, os.Args, os.Environ())
 	}
 }

@@ -28,7 +28,8 @@ func (l *line) join(h *Place) {
 // leave sends a client that has been served to the back.
 func (l *line) leave(h *Place, served bool) {
 	rest := without(l.waiting[h.client], h)
-	if l.waiting[h.client] = rest; len(rest) == 0 {
+	l.waiting[h.client] = rest
+	if len(rest) == 0 {
 		delete(l.waiting, h.client)
 		l.turns = without(l.turns, h.client)
 	} else if served {

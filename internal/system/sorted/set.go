@@ -42,7 +42,8 @@ func (s *Set) Add(items []Item) error {
 	last, stay := &run{count: len(items), items: items}, len(s.runs)
 	for ; stay > 0 && s.runs[stay-1].count <= spacing*last.count; stay-- {
 		merged, err := s.merge(s.runs[stay-1], last)
-		if last.close(); err != nil {
+		last.close()
+		if err != nil {
 			return err
 		}
 		last = merged

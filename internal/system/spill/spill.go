@@ -41,7 +41,8 @@ func (w *Writer) put(line []byte) (drained <-chan struct{}) {
 		w.dropped++
 		return nil
 	}
-	if w.lines, w.bytes = append(w.lines, slices.Clone(line)), w.bytes+len(line); w.drained != nil {
+	w.lines, w.bytes = append(w.lines, slices.Clone(line)), w.bytes+len(line)
+	if w.drained != nil {
 		return nil
 	}
 	w.drained = make(chan struct{})
@@ -64,7 +65,8 @@ func (w *Writer) take() (lines [][]byte, dropped int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	lines, dropped = w.lines, w.dropped
-	if w.lines, w.bytes, w.dropped = nil, 0, 0; len(lines) == 0 {
+	w.lines, w.bytes, w.dropped = nil, 0, 0
+	if len(lines) == 0 {
 		close(w.drained)
 		w.drained = nil
 	}

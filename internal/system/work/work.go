@@ -186,7 +186,8 @@ func (g *gate) join(class Class, rank int64) (turn chan struct{}) {
 	turn = make(chan struct{})
 	line := g.waiting[class]
 	at := sort.Search(len(line), func(i int) bool { return line[i].rank > rank })
-	if g.waiting[class] = slices.Insert(line, at, waiter{rank, turn}); len(line) == 0 {
+	g.waiting[class] = slices.Insert(line, at, waiter{rank, turn})
+	if len(line) == 0 {
 		g.since[class] = time.Now()
 	}
 	return turn

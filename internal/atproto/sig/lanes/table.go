@@ -45,7 +45,8 @@ func (p *pass) store() {
 		for i := range p.table {
 			c.Table.multiples[i] = affine{laneOf(&p.table[i][0], lane), laneOf(&p.table[i][1], lane)}
 		}
-		if c.Table.key, c.Table.curve = *c.Key, p.id; p.special[lane] {
+		c.Table.key, c.Table.curve = *c.Key, p.id
+		if p.special[lane] {
 			c.Table.curve = 0
 		}
 	}

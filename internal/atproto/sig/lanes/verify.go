@@ -75,10 +75,12 @@ func (c *Curve) verify(checks []Check) {
 	all, bare := make([]*Check, 0, mostTogether), make([]*Check, 0, mostTogether)
 	for i := range checks {
 		check := &checks[i]
-		if all = append(all, check); c.owns(check.Table, check.Key) {
+		all = append(all, check)
+		if c.owns(check.Table, check.Key) {
 			continue
 		}
-		if check.Table = &memory.unkept[len(bare)]; check.Keep {
+		check.Table = &memory.unkept[len(bare)]
+		if check.Keep {
 			check.Table = new(Table)
 		}
 		bare = append(bare, check)

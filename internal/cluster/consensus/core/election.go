@@ -80,7 +80,8 @@ func (c *Core) patience() int {
 // Nor does the node stand itself before the request for its vote can have come.
 func (c *Core) pledge() {
 	o := &c.election
-	if o.pledged = c.now + pledgeTicks + o.trip; o.trip > 0 {
+	o.pledged = c.now + pledgeTicks + o.trip
+	if o.trip > 0 {
 		o.campaignAt = max(o.campaignAt, o.pledged)
 	}
 }
@@ -175,7 +176,8 @@ func (c *Core) tickElection() {
 	status := c.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader {
 		heir := c.bestOfTheSilent()
-		if c.tickLeader(status.GetTerm()); c.raft.BasicStatus().RaftState != raft.StateLeader {
+		c.tickLeader(status.GetTerm())
+		if c.raft.BasicStatus().RaftState != raft.StateLeader {
 			c.Log.Warn("giving up the lead: most voters do not answer")
 			if heir != 0 { // if the way to it is only slow, it is spared the wait for a silence
 				c.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID)), To: new(uint64(heir)), Term: new(status.GetTerm())})

@@ -234,7 +234,8 @@ func (c *Core) reviewRecovery() {
 		if lowest, known := r.lowest[id]; known && lowest.Compare(at) < 0 {
 			at = lowest
 		}
-		if r.lowest[id] = at; at.Compare(r.floor) > 0 {
+		r.lowest[id] = at
+		if at.Compare(r.floor) > 0 {
 			r.floor, r.holder = at, id
 		}
 	}

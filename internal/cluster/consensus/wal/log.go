@@ -97,7 +97,8 @@ func (l *Log) Write(changes []core.Change) error {
 		return l.Write(changes)
 	}
 	written, err := l.end.write(l.file, at, record, sync)
-	if l.mayLeave = err == nil; err != nil {
+	l.mayLeave = err == nil
+	if err != nil {
 		return err
 	}
 	l.end, l.length = written, l.length+len(record)

@@ -27,7 +27,8 @@ func (c *contents) note(b body, offset, end int) {
 	for i := range b.Changes {
 		entries := slices.Clone(b.Changes[i].Entries)
 		for j, e := range entries {
-			if c.Highest = max(c.Highest, e.Index); e.mayBeHollow() {
+			c.Highest = max(c.Highest, e.Index)
+			if e.mayBeHollow() {
 				entries[j].Data = binary.AppendUvarint(nil, uint64(len(e.Data)))
 			}
 		}

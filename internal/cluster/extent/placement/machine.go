@@ -113,7 +113,8 @@ func (m *Machine[T]) Failed(store model.NodeID, now time.Time) { m.peers.get(sto
 
 // Step acts on the events so far. Call it after them, and every few tens of milliseconds.
 func (m *Machine[T]) Step(now time.Time) Output[T] {
-	if m.out = (Output[T]{}); now.After(m.suspect.until) {
+	m.out = (Output[T]{})
+	if now.After(m.suspect.until) {
 		m.suspect = suspectZone{}
 	}
 	m.confirm(now)

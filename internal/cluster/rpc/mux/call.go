@@ -100,7 +100,8 @@ func (call *Call) takeTurn() error {
 	if call.ctx.Err() != nil || !wait.Send(call.ctx, c.turn, struct{}{}) {
 		return call.ctx.Err()
 	}
-	if c.socket.Hold(); !call.begun {
+	c.socket.Hold()
+	if !call.begun {
 		h := header{kind: kindOpen, call: call.id, length: uint32(len(call.Name))}
 		if deadline, has := call.ctx.Deadline(); has {
 			h.number = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, MaxMessage))

@@ -59,7 +59,8 @@ func (s Snapshot) runs(yield func(*Run) bool) {
 // Size is that of all runs, and of those in memory.
 func (s Snapshot) Size() (all, inMemory int64) {
 	for r := range s.runs {
-		if all += r.size(); r.file == nil {
+		all += r.size()
+		if r.file == nil {
 			inMemory += r.size()
 		}
 	}

@@ -241,7 +241,8 @@ type readAhead struct {
 func (r *readAhead) ReadAt(data []byte, offset int64) (n int, err error) {
 	if len(r.rest) < len(data) {
 		r.slot.Aside(func() { n, err = r.file.ReadAt(r.room[:], offset) })
-		if r.rest = r.room[:n]; n < len(data) {
+		r.rest = r.room[:n]
+		if n < len(data) {
 			return 0, err
 		}
 	}

@@ -184,7 +184,8 @@ func (w *writer) writeFooter() {
 }
 
 func (w *writer) write(data []byte) {
-	if w.size += int64(len(data)); w.err == nil {
+	w.size += int64(len(data))
+	if w.err == nil {
 		_, w.err = w.out.Write(data)
 	}
 }

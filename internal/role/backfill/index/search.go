@@ -105,7 +105,8 @@ func (s Snapshot) Find(q Query) (Found, error) {
 	defer idleSearches.Put(f)
 	f.Query, f.singles, f.stretches, f.err = q, map[string]Single{}, f.stretches[:0], nil
 	for r := range s.runs {
-		if f.open(r); seriesOf(r.Seqs) == importedSeries {
+		f.open(r)
+		if seriesOf(r.Seqs) == importedSeries {
 			f.addStretches()
 		}
 		if r.OnlyStretches {

@@ -286,7 +286,8 @@ func (c *Cache) enqueue(e *entry, to *queue) {
 		e.queue.size -= e.block.Size()
 		e.queue.asides -= e.block.AsideBytes
 	}
-	if e.queue, e.used = to, c.now; to != nil {
+	e.queue, e.used = to, c.now
+	if to != nil {
 		e.place = to.PushBack(e)
 		to.size += e.block.Size()
 		to.asides += e.block.AsideBytes

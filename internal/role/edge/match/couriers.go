@@ -46,7 +46,8 @@ func (m *Matcher) takeDue() []visit {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	visits := m.due[:min(handful, len(m.due))]
-	if m.due = m.due[len(visits):]; len(visits) == 0 {
+	m.due = m.due[len(visits):]
+	if len(visits) == 0 {
 		m.due, m.couriers = nil, m.couriers-1
 	}
 	return visits

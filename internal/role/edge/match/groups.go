@@ -75,7 +75,8 @@ func (m *Matcher) leave(g *group) {
 		return
 	}
 	m.authorless -= 1 - min(g.wanted.Filter.DIDs(), 1)
-	if delete(m.groups, g.id); len(m.groups) == 0 {
+	delete(m.groups, g.id)
+	if len(m.groups) == 0 {
 		m.stop()
 		m.index = nil
 		return

@@ -46,7 +46,8 @@ func (l lists[K, V]) set(key K, item V, present bool) {
 	}
 	last := len(list) - 1
 	list[slices.Index(list, item)] = list[last]
-	if l[key] = slices.Delete(list, last, last+1); last == 0 {
+	l[key] = slices.Delete(list, last, last+1)
+	if last == 0 {
 		delete(l, key)
 	} else if last < cap(list)/4 {
 		l[key] = slices.Clone(l[key])
@@ -87,7 +88,8 @@ func (x *index) set(g *group, terms []filter.Term, present bool) {
 	if x.byShard[of] == nil {
 		x.byShard[of] = lists[uint32, *group]{}
 	}
-	if x.byShard[of].set(g.wanted.Shard.Index, g, present); len(x.byShard[of]) == 0 {
+	x.byShard[of].set(g.wanted.Shard.Index, g, present)
+	if len(x.byShard[of]) == 0 {
 		delete(x.byShard, of)
 	}
 }

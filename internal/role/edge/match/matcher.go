@@ -155,7 +155,8 @@ func (m *Matcher) advance(ctx context.Context, next *Mark, b *block.Block, taker
 	before := m.mark.Load()
 	for _, g := range takers {
 		for _, s := range g.sleepers {
-			if s.passed.Store(before); s.delivery != nil {
+			s.passed.Store(before)
+			if s.delivery != nil {
 				m.dispatch(s)
 			} else {
 				woken = append(woken, s)

@@ -49,7 +49,8 @@ func newTempo(cores int) tempo {
 // note takes a read. It reports whether the pace may have changed.
 func (t *tempo) note(now time.Time, measure func() gauges) bool {
 	elapsed := now.Sub(t.stepAt)
-	if t.reads++; elapsed < paceStep {
+	t.reads++
+	if elapsed < paceStep {
 		return false
 	}
 	found := measure()

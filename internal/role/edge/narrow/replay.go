@@ -99,7 +99,8 @@ func (r *Replay) Get(want render.Want) (_ *block.Block, scan bool) {
 	if want.Filter == nil {
 		return nil, true
 	} else if want.Filter != r.filter {
-		if r.filter, r.scanUntil = want.Filter, 0; !want.Filter.Narrow() {
+		r.filter, r.scanUntil = want.Filter, 0
+		if !want.Filter.Narrow() {
 			r.scanUntil = math.MaxInt64
 		}
 	}

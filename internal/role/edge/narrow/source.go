@@ -89,7 +89,8 @@ func (r *Replay) run(errands []errand, last *atomic.Int64) error {
 func (s *source) post(list *errandList) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.line.add(list); !s.serving {
+	s.line.add(list)
+	if !s.serving {
 		s.serving = true
 		go s.serve()
 	}
@@ -149,7 +150,8 @@ func (s *source) answer(r request) {
 			spans, parts = spans[1:], parts[1:]
 		}
 		var err error
-		if slot = slot.Renew(); e.isDue() {
+		slot = slot.Renew()
+		if e.isDue() {
 			err = e.use(e.span.In(parts[0], spans[0].Offset), proofs)
 		}
 		s.settle(context.Background(), e, err)

@@ -122,12 +122,14 @@ func join(head block.Block, parts []*follow.Part, class work.Class) (*block.Bloc
 	f, after := block.NewFramer(), head.After
 	for _, part := range parts {
 		err := segment.Decode(part.Records, part.Proofs, head.Cover, func(ev segment.Event) error {
-			if slot = slot.Spend(len(ev.Before) + len(ev.After)); ev.Seq <= after {
+			slot = slot.Spend(len(ev.Before) + len(ev.After))
+			if ev.Seq <= after {
 				return nil
 			}
 			return f.AddFrame(ev)
 		})
-		if after = part.Head.Last; err != nil {
+		after = part.Head.Last
+		if err != nil {
 			return nil, err
 		}
 	}

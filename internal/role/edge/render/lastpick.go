@@ -34,7 +34,8 @@ func (s *Stream) FillUntil(batch *block.Batch, blocks Blocks, until model.Seq, l
 		return nil
 	}
 	err := s.Fill(batch, func(want Want) (*block.Block, error) {
-		if want.Wait = false; want.After >= until {
+		want.Wait = false
+		if want.After >= until {
 			return nil, nil
 		}
 		return blocks(want)

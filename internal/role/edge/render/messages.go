@@ -22,7 +22,8 @@ type messages struct {
 
 // load returns how many messages the event has. An event without a frame is a piece, which is in its aside.
 func (m *messages) load(ev block.Event, frame, aside []byte, sixth model.SpacedFrom) (count int, err error) {
-	if m.owed = -1; frame == nil {
+	m.owed = -1
+	if frame == nil {
 		return m.loadPiece(ev, aside)
 	}
 	count, err = m.Load(frame, aside, ev.Seq)

@@ -75,7 +75,8 @@ func (r *rota) judge(t turn, outcome string, took time.Duration, now time.Time) 
 	}
 	r.usual += (took - r.usual) / 16
 	a := r.absent[t]
-	if a.late++; outcome == granted {
+	a.late++
+	if outcome == granted {
 		a.late, a.length = 0, a.length/2 // by degrees, or a maker that is mostly late would be asked again at once
 	} else if (outcome == declined || a.late >= lateTooOften) && !now.Before(a.until) { // calls that fail together count as one
 		a.length = absences.Next(a.length)

@@ -39,7 +39,8 @@ func (c *Consumer) rest(ctx context.Context) error {
 	if err := c.reportHalt(true); err != nil {
 		return err
 	}
-	if c.timing.AtHead(); c.writeSize() != large {
+	c.timing.AtHead()
+	if c.writeSize() != large {
 		c.batch.Shrink()
 		return errParks
 	}

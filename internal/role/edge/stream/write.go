@@ -72,7 +72,8 @@ func (c *Consumer) hurry(ctx context.Context, class work.Class) error {
 		full = c.batch.Full
 		finish = c.writeInTurn()
 	}
-	if turn.Leave(); finish != nil {
+	turn.Leave()
+	if finish != nil {
 		return finish(ctx)
 	}
 	return nil
@@ -115,7 +116,8 @@ func (c *Consumer) hasGone(w *begun) bool {
 	if w.err != nil || w.taken != c.batch.Bytes() || !c.socket.TryFlush() {
 		return false
 	}
-	if c.count(w); len(w.ping) > 0 {
+	c.count(w)
+	if len(w.ping) > 0 {
 		w.ping = c.socket.OfferMore(w.ping)
 	}
 	return len(w.ping) == 0 && c.socket.TryFlush()
@@ -147,7 +149,8 @@ func (c *Consumer) conclude(ctx context.Context, w begun) (whole bool, err error
 	} else {
 		err = c.finish(tail.Data)
 	}
-	if c.count(&w); len(w.ping) > 0 && err == nil {
+	c.count(&w)
+	if len(w.ping) > 0 && err == nil {
 		err = c.socket.Write(w.ping)
 	}
 	waits := c.socket.TakeWaits()

@@ -47,7 +47,8 @@ func UpstreamOf(self model.NodeID, view *model.View, share float64) Upstream {
 		if !n.Takes(model.Edge) || n.Zone != own.Zone {
 			continue
 		}
-		if edges++; n.Voter == own.Voter && n.ID < self || own.Voter && !n.Voter {
+		edges++
+		if n.Voter == own.Voter && n.ID < self || own.Voter && !n.Voter {
 			before = append(before, Source(n.Addr))
 		} else if n.ID != self && len(before)+len(after) < Roots-1 {
 			after = append(after, Source(n.Addr))

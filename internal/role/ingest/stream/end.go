@@ -50,7 +50,8 @@ func (e *End) Next() (cursor int64, more bool) {
 	if _, found := e.Found(); found || e.asked == model.Live {
 		return 0, false
 	}
-	if e.silences++; e.answered {
+	e.silences++
+	if e.answered {
 		e.silences = 0
 	}
 	switch reached := e.reached; {

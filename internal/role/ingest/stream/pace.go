@@ -50,7 +50,8 @@ func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.
 	if !news {
 		return
 	}
-	if p.Advanced = now; !dated {
+	p.Advanced = now
+	if !dated {
 		// A rev in the future may be one account's fault, and must not keep the stream from ever catching up.
 		if !made.IsZero() && !ev.Time.IsZero() && !p.misdates && ev.Time.Sub(now) <= p.Slow+model.StreamLag {
 			p.Clock = ev.Time

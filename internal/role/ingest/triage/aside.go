@@ -164,7 +164,8 @@ func (c *Core) unkeep(it *Item) {
 
 func (c *Core) addGone(a *aside, place model.SetAside, now time.Time) {
 	a.gone.Extend(place, a.source.oldest)
-	if a.since = now; !a.due {
+	a.since = now
+	if !a.due {
 		a.next, a.answered = now.Add(shortestProbe), 0
 	}
 	c.batcher.record(a)
@@ -182,7 +183,8 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 		// At a second refusal, later commits may have been verified already, and so go ahead of it.
 		it.mislaid = it.signed() && (a == nil || it.again && !errors.Is(it.mismatch, verify.ErrSignature))
 		if a != nil && (!it.again || !a.due) {
-			if c.addGone(a, place, now); !place.Refused {
+			c.addGone(a, place, now)
+			if !place.Refused {
 				it.Event.Rev = 0
 			}
 		}

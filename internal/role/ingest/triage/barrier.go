@@ -21,7 +21,8 @@ func (c *Core) Passed(b *Barrier) bool {
 		b.began = c.serial
 	}
 	if a := b.Source.asides[b.DID]; a != nil && !a.gone.Empty() && (a.due || a.answered < b.began) {
-		if b.batched = false; !a.due && !a.awaited {
+		b.batched = false
+		if !a.due && !a.awaited {
 			a.awaited = true
 			c.probe(a)
 		}

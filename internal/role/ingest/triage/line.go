@@ -48,7 +48,8 @@ func (c *Core) join(it *Item, now time.Time) {
 	if l.stall != nil && l.unsure() > 0 || len(l.items) > 0 && l.items[len(l.items)-1].buffered {
 		c.buffer.hold(it)
 	}
-	if l.items = append(l.items, it); cap(l.items) > len(l.usual) {
+	l.items = append(l.items, it)
+	if cap(l.items) > len(l.usual) {
 		clear(l.usual[:])
 	}
 	l.unchecked++

@@ -111,7 +111,8 @@ func (r *Rereading) Done() bool { return r.reached >= r.through || r.bytes >= re
 // Reread takes back a reading, however far it came.
 func (c *Core) Reread(r *Rereading, now time.Time) {
 	s := r.Source
-	if s.rereading = false; s.dropped {
+	s.rereading = false
+	if s.dropped {
 		return
 	}
 	found := map[string][]*Item{}
@@ -148,7 +149,8 @@ func (a *aside) isAmong(items []*Item) bool {
 
 // takeEnd takes back only the status that needs no document.
 func (c *Core) takeEnd(a *aside, items []*Item, now time.Time) {
-	if a.gone.Ends, a.ending = 0, false; a.gone.From == a.gone.Through {
+	a.gone.Ends, a.ending = 0, false
+	if a.gone.From == a.gone.Through {
 		c.clearGone(a)
 	}
 	c.putInLine(a, items, now)
@@ -157,7 +159,8 @@ func (c *Core) takeEnd(a *aside, items []*Item, now time.Time) {
 // takeBack takes back the events up to a seq.
 func (c *Core) takeBack(a *aside, items []*Item, reached int64, now time.Time) {
 	gone := &a.gone
-	if a.failing = (time.Time{}); !a.isAmong(items) {
+	a.failing = (time.Time{})
+	if !a.isAmong(items) {
 		c.claimRefusal(a, errNotReplayed, now)
 	}
 	if gone.From, gone.Rev = reached+1, 0; gone.From > gone.Through {

@@ -64,7 +64,8 @@ func (r *rhythm) advance(now time.Time) {
 
 // noteBatch reports whether the batch promises another.
 func (r *rhythm) noteBatch(hasEvents bool) (steady bool) {
-	if r.spent = true; hasEvents {
+	r.spent = true
+	if hasEvents {
 		r.lately |= 1
 	}
 	r.promised = bits.OnesCount16(r.lately) >= steadyBeats && r.shared && !r.paced

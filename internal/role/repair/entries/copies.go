@@ -86,7 +86,8 @@ func (w *watched) while(ctx context.Context, work func(context.Context) error) (
 	defer cancel()
 	defer context.AfterFunc(w.life, cancel)()
 	err = work(ctx)
-	if w.close(); err != nil && w.outgrew > 0 {
+	w.close()
+	if err != nil && w.outgrew > 0 {
 		return w.outgrew, errOutgrown
 	}
 	return 0, err

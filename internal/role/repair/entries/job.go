@@ -83,7 +83,8 @@ func (j *job) run(ctx context.Context) {
 	if o := j.takeOffer(j.did); o != nil {
 		past.outgrew, err = o.copy.while(ctx, func(ctx context.Context) error {
 			list, err := o.Records(ctx)
-			if _ = o.Close(); err != nil { // its files have no names
+			_ = o.Close()
+			if err != nil { // its files have no names
 				return err
 			}
 			return j.pay(ctx, o.copy, Exported(list), debtor)
@@ -160,7 +161,8 @@ func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *attempts
 		return nil, err
 	}
 	records, unread := j.recall(ctx, debtor.Head, roots)
-	if past.keptNone = records == nil && (unread == nil || errors.Is(err, errPatched)); records == nil {
+	past.keptNone = records == nil && (unread == nil || errors.Is(err, errPatched))
+	if records == nil {
 		return nil, errors.Join(err, unread)
 	}
 	return records, nil

@@ -194,7 +194,8 @@ func (s *Sender) poll(ctx context.Context) {
 	}
 	gone := maps.Clone(s.hosts)
 	for _, id := range reply.Hosts {
-		if delete(gone, id); s.hosts[id] == nil {
+		delete(gone, id)
+		if s.hosts[id] == nil {
 			h := &host{id: id, jobs: semaphore.NewWeighted(hostJobs), turn: newTurn()}
 			h.ctx, h.end = context.WithCancel(ctx)
 			s.hosts[id] = h

@@ -124,7 +124,8 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 	if !p.Clock.Equal(c.progress.Clock) {
 		c.waitedAtCommit = c.waited
 	}
-	if c.downSince = cmp.Or(c.downSince, now); p.Connected {
+	c.downSince = cmp.Or(c.downSince, now)
+	if p.Connected {
 		c.downSince = time.Time{}
 	}
 	c.progress, c.now = p, now

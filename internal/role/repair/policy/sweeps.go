@@ -76,7 +76,8 @@ func (s *Sweeps) Confirm(now time.Time) { s.confirm = cmp.Or(s.confirm, now.Add(
 
 // Ended plans the next sweep. While the host is suspect that comes early, after ever longer pauses.
 func (s *Sweeps) Ended(began, now time.Time) {
-	if s.next = s.turnAfter(now); !began.Before(s.confirm) {
+	s.next = s.turnAfter(now)
+	if !began.Before(s.confirm) {
 		s.confirm = time.Time{}
 	}
 	pause := max(leastFollowUp, now.Sub(s.suspected)/4, 4*now.Sub(began))

@@ -41,7 +41,8 @@ func (l *Leader) ShareExports(_ context.Context, charges *[]control.ExportCharge
 	for i, charge := range *charges {
 		tally, _ := e.byTotal.Get(charge.Total)
 		tally.Accounts = max(charge.Accounts, l.accountsUnder(charge.Domain))
-		if tallies[i] = tally.Plus(charge.Bytes, now); charge.Bytes > 0 {
+		tallies[i] = tally.Plus(charge.Bytes, now)
+		if charge.Bytes > 0 {
 			e.byTotal.Add(charge.Total, tallies[i])
 			e.grown = e.grown || tallies[i].Bytes >= leastSavedTally
 		}

@@ -50,7 +50,8 @@ func (a *lister) readList() error {
 	for page, cursor := 0, ""; page == 0 || cursor != "" && page < mostListPages; page++ {
 		ctx, cancel := context.WithTimeout(a.Ctx, listTime)
 		hosts, next, err := a.ListOthersHosts(ctx, cursor)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 		for _, h := range hosts {
@@ -101,7 +102,8 @@ func (a *lister) wants(name string) bool {
 }
 
 func (a *lister) note(r *model.Ruling) {
-	if a.read = r.Stamp; r.Kind != model.RuledHost {
+	a.read = r.Stamp
+	if r.Kind != model.RuledHost {
 		return
 	}
 	for _, name := range r.Subjects {

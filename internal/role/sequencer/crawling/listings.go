@@ -21,7 +21,8 @@ func (l *Leader) ReportHosts(_ context.Context, reports *[]model.HostReport) (*c
 			continue
 		}
 		report.Name = name // which shares its memory
-		if current = append(current, report); dormant && report.Connected {
+		current = append(current, report)
+		if dormant && report.Connected {
 			l.reports.noteWoken(report.Host)
 		}
 	}

@@ -53,7 +53,8 @@ func (k *keptReport) set(report model.HostReport) {
 	if k.report(report.Host) == report {
 		return
 	}
-	if k.whole = spare; spare == nil {
+	k.whole = spare
+	if spare == nil {
 		k.whole = new(model.HostReport)
 	}
 	*k.whole = report
@@ -106,7 +107,8 @@ func (r *hostReports) put(reports []model.HostReport) {
 		}
 		r.byID[id].set(report)
 		r.sent.Add(id, report.Sent, +1)
-		if delete(r.roomless, id); waitsForRoom(report.Throttle) {
+		delete(r.roomless, id)
+		if waitsForRoom(report.Throttle) {
 			r.roomless[id] = true
 		}
 		for label := range strings.FieldsSeq(report.RefusedFor) {

@@ -75,7 +75,8 @@ func (ids *Leader) readAuditLog() error {
 	failed := unanswered != nil && outage == ""
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	if into.AuditLog, into.queued, into.answered = audited, false, unanswered == nil; failed { // the next dispute asks again
+	into.AuditLog, into.queued, into.answered = audited, false, unanswered == nil
+	if failed { // the next dispute asks again
 		into.failures++
 	}
 	return nil

@@ -130,7 +130,8 @@ func (l *Leader) closeImport() leading.Task {
 			if h.Added.Sub(began) >= firstSweepTime {
 				continue
 			}
-			if accounts += h.Accounts; !h.Swept && l.Now().Sub(h.Added).Abs() < firstSweepTime {
+			accounts += h.Accounts
+			if !h.Swept && l.Now().Sub(h.Added).Abs() < firstSweepTime {
 				since = time.Now()
 			}
 		}

@@ -179,7 +179,8 @@ func (t *tables) add(key, value []byte) error {
 
 func (t *tables) end() error {
 	table := t.open
-	if t.open, t.bytes = nil, 0; table == nil {
+	t.open, t.bytes = nil, 0
+	if table == nil {
 		return nil
 	}
 	return table.Close()

@@ -133,7 +133,8 @@ func (m *manifest) Sync() error {
 		if failed {
 			_, err = m.WriteAt(slices.Clone(m.unsynced), m.synced) // a write may change its argument
 		}
-		if failed = true; err != nil {
+		failed = true
+		if err != nil {
 			return err
 		}
 		return m.File.Sync()

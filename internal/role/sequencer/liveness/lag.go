@@ -108,7 +108,8 @@ func throng(view *model.View, contacts map[model.NodeID]Contact) int {
 	consumers, edges := 0, 0
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; n.Roles.Has(model.Edge) && !view.Far(n) {
-			if edges++; c.alive() {
+			edges++
+			if c.alive() {
 				consumers += c.Vitals.Consumers
 			}
 		}
@@ -152,7 +153,8 @@ func (r reports) usual(gauge func(model.NodeID) time.Duration) time.Duration {
 			waits = append(waits, wait)
 		}
 	}
-	if slices.Sort(waits); len(waits) == 0 {
+	slices.Sort(waits)
+	if len(waits) == 0 {
 		return 0
 	}
 	return waits[(len(waits)-1)/3]

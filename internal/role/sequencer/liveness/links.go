@@ -36,7 +36,8 @@ func (l links) charge(culprits []model.NodeID) time.Duration {
 	for _, id := range culprits {
 		delays = slices.AppendSeq(delays, maps.Values(l[id]))
 	}
-	if slices.Sort(delays); len(culprits) > 1 {
+	slices.Sort(delays)
+	if len(culprits) > 1 {
 		return delays[len(delays)-1]
 	}
 	return delays[(len(delays)-1)/2]
@@ -85,7 +86,8 @@ func culprits(view *model.View, late, all links, ratings map[model.NodeID]Rating
 	zones, votes := map[model.Zone][]model.NodeID{}, map[model.Zone]int{}
 	for _, n := range view.Nodes {
 		if n.Zone != "" && all[n.ID] != nil {
-			if zones[n.Zone] = append(zones[n.Zone], n.ID); n.Voter {
+			zones[n.Zone] = append(zones[n.Zone], n.ID)
+			if n.Voter {
 				votes[n.Zone]++
 			}
 		}

@@ -26,7 +26,8 @@ func (b *ballot) prepare(view *model.View, contacts *liveness.Monitor, raft *con
 	if leader == 0 || now.Sub(b.prepared) < ballotInterval {
 		return
 	}
-	if b.prepared = now; leader != b.leader {
+	b.prepared = now
+	if leader != b.leader {
 		b.leader, b.former = leader, b.leader
 	}
 	roll := contacts.Roll(now)

@@ -51,7 +51,8 @@ func stridesOf(s *state.Summary, now time.Time) (strides int64) {
 	}
 	logged := s.NextMicros
 	for _, j := range s.Bounds.Jumps {
-		if logged = max(logged, j.UntilMicros); j.UntilMicros != 0 {
+		logged = max(logged, j.UntilMicros)
+		if j.UntilMicros != 0 {
 			strides = max(strides, stridesAbove(j.Next-1, max(j.FromMicros, j.UntilMicros)))
 		}
 	}

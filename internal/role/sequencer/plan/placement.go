@@ -127,7 +127,8 @@ func (p *placement) sort(hosts iter.Seq[HostLoad], budgets map[model.NodeID]int)
 }
 
 func (p *placement) give(h HostLoad, to *reader) {
-	if to.given++; !h.Dormant {
+	to.given++
+	if !h.Dormant {
 		to.cost, to.count = to.cost+h.Cost, to.count+1
 	}
 	p.moves = append(p.moves, state.Assignment{Host: h.ID, Node: to.id})

@@ -26,7 +26,8 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 	safety := map[*model.Extent]int{}
 	for i := range extents {
 		e := &extents[i]
-		if r.owe(e, e.Stores, +1); r.better(e) != nil {
+		r.owe(e, e.Stores, +1)
+		if r.better(e) != nil {
 			wanting, safety[e] = append(wanting, e), r.safety(e)
 		}
 	}
@@ -67,7 +68,8 @@ func (s Stores) Candidates(c catalog.Catalog) (extents []model.Extent, more bool
 				more = true
 				break
 			}
-			if extents, room = append(extents, *e), room-int64(e.Length)-fileCost; want == nil {
+			extents, room = append(extents, *e), room-int64(e.Length)-fileCost
+			if want == nil {
 				break
 			}
 		}
@@ -94,7 +96,8 @@ func newRereplication(s Stores) *rereplication {
 	twoLeft := s.View.Need().Zones > 1 && s.View.Spread((*model.Node).Serves).Zones < model.Copies
 	for i := range s.View.Nodes {
 		n := &s.View.Nodes[i]
-		if r.nodes[n.ID] = n; n.Zone != "" && !n.Serves() && !n.Leaves() && !n.WrittenOff {
+		r.nodes[n.ID] = n
+		if n.Zone != "" && !n.Serves() && !n.Leaves() && !n.WrittenOff {
 			down[n.Zone]++
 			r.away[n.Zone] = (down[n.Zone] > 1 || twoLeft) && !slices.ContainsFunc(r.spare, n.SharesZone)
 		}

@@ -40,7 +40,8 @@ func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Sto
 			spares = append(spares, c.Vitals.Spare)
 		}
 	}
-	if slices.Sort(spares); len(spares) > 0 {
+	slices.Sort(spares)
+	if len(spares) > 0 {
 		stores.Spare = spares[max(len(spares)-max(view.SyncCopies, 1), 0)]
 	}
 	return stores

@@ -61,7 +61,8 @@ func (l *Leader) awaitArchive() (newest sighting, err error) {
 			return waitForOperator
 		case newest.Seq != 0: // an old disk of the archive's own history looks like a restart
 			kept := l.archivedRulings(l.Ctx, s)
-			if newest.later = kept.Rulings; kept.Failing {
+			newest.later = kept.Rulings
+			if kept.Failing {
 				return waitForArchive
 			}
 		}

@@ -151,7 +151,8 @@ func (l *Leader) rulingsAt(ctx context.Context, addr string, branch uint64, afte
 		}
 		cancel()
 		kept.Unread, kept.Failing = kept.Unread || err == nil && page.Unread, kept.Failing || err == nil && page.Failing
-		if kept.WithArchive = kept.WithArchive && err == nil && page.WithArchive; err != nil || len(page.Rulings) == 0 {
+		kept.WithArchive = kept.WithArchive && err == nil && page.WithArchive
+		if err != nil || len(page.Rulings) == 0 {
 			return kept
 		}
 		kept.Rulings = append(kept.Rulings, page.Rulings...)

@@ -81,7 +81,8 @@ func (s *restatement) need(kind model.RulingKind, host, subject string) {
 		s.lacking = append(s.lacking, model.Ruling{Kind: kind, Host: host, AsOf: asOf})
 	}
 	r := &s.lacking[len(s.lacking)-1]
-	if r.Subjects = append(r.Subjects, subject); kind == model.RuledHost {
+	r.Subjects = append(r.Subjects, subject)
+	if kind == model.RuledHost {
 		r.Cursors = append(r.Cursors, 0)
 	}
 }

@@ -140,7 +140,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 
 func (m *Machine) takeBatch(b *model.Batch) (r Result) {
 	isNext, err := m.members.TakeBatch(b)
-	if r.Receipt.Number, r.Err = b.Number, err; isNext {
+	r.Receipt.Number, r.Err = b.Number, err
+	if isNext {
 		m.debts.NoteIncomplete(b)
 		m.hosts.NoteCharges(b)
 		r.Receipt.Refused = m.rules.Judge(m.hosts.VoidDropped(b))

@@ -93,7 +93,8 @@ func (m *Machine) redactAgain(r *model.Ruling, reversed map[string]bool) {
 	redaction := model.Redaction{Host: r.Host, DIDs: r.Subjects, Ruled: r.Stamp.Head, Revs: r.Revs}
 	if r.Restated != nil {
 		var own model.Redaction
-		if m.ledger.Check(m.ledger.Write.Get(ledger.Redactions.ByNumber(r.Restated.Number), ledger.Into(&own))); own.Number != 0 && own.Revs == nil && own.Through == r.Restated.Through {
+		m.ledger.Check(m.ledger.Write.Get(ledger.Redactions.ByNumber(r.Restated.Number), ledger.Into(&own)))
+		if own.Number != 0 && own.Revs == nil && own.Through == r.Restated.Through {
 			return
 		}
 		redaction.Ruled = r.Restated.Through

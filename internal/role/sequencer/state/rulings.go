@@ -130,7 +130,8 @@ func rulingKey(stamp model.RulingStamp) []byte { return append(ledger.Rulings.Ke
 
 func (m *Machine) storeRuling(r *model.Ruling) {
 	m.ledger.Write.Visible.Set(rulingKey(r.Stamp), codec.Marshal(r))
-	if m.ledger.Totals.Rulings.Add(r.Stamp); r.Grant != nil {
+	m.ledger.Totals.Rulings.Add(r.Stamp)
+	if r.Grant != nil {
 		m.Grants.Take(r)
 	}
 }
@@ -168,7 +169,8 @@ func (m *Machine) stillInForce(r model.Ruling) model.Ruling {
 		if !m.isInForce(verdict{r.Kind, r.Host, subject}) {
 			continue
 		}
-		if left.Subjects = append(left.Subjects, subject); r.Cursors != nil {
+		left.Subjects = append(left.Subjects, subject)
+		if r.Cursors != nil {
 			left.Cursors = append(left.Cursors, r.Cursors[i])
 		}
 	}

@@ -64,7 +64,8 @@ func Turns(view *model.View, roll liveness.Roll, leader model.NodeID) (order []m
 			continue
 		}
 		trip, _ := toQuorum(view, roll, n.ID)
-		if rank[n.ID] = trip.Round(2 * grain); n.Down || n.SharesZone(&led) {
+		rank[n.ID] = trip.Round(2 * grain)
+		if n.Down || n.SharesZone(&led) {
 			rank[n.ID] = time.Hour
 		}
 		order, longest = append(order, n.ID), slices.Max(append(toVoters(view, roll, n.ID), longest))

@@ -63,14 +63,16 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 		own = &listing{run: r.Run}
 		a.listings[r.Node] = own
 	}
-	if own.given, own.during = r.Archives, nil; r.Archive == 0 {
+	own.given, own.during = r.Archives, nil
+	if r.Archive == 0 {
 		return task
 	}
 	// They take turns, so that a bucket which refuses the one still gets the other.
 	if behind || !a.uploadNext {
 		task.Sweep = a.nextSweep(s, r.Node, behind, period, now)
 	}
-	if a.uploadNext = task.Sweep != nil; a.uploadNext || behind {
+	a.uploadNext = task.Sweep != nil
+	if a.uploadNext || behind {
 		return task
 	}
 	for i, due := range []iter.Seq[model.Segment]{
@@ -82,7 +84,8 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, behind bool, period ti
 			noCopy := !slices.ContainsFunc(e.Whole, summary.View.Serves)
 			if (!noCopy || !a.gone[segment.ID]) && (noCopy || !couldRedactForRival(summary, &segment)) && a.leases.take(segment.ID, r.Node, now) {
 				a.handedOut[i/2] = segment.Last
-				if task = (control.Task{Upload: new(segment), NoCopy: noCopy}); !own.compared {
+				task = (control.Task{Upload: new(segment), NoCopy: noCopy})
+				if !own.compared {
 					task.Newest = newestArchived(s)
 				}
 				return task
@@ -127,7 +130,8 @@ func (a *Archiving) nextSweep(s State, node model.NodeID, behind bool, period ti
 	if !a.leases.take(sweeping, node, now) {
 		return nil
 	}
-	if a.sweeps, a.sweptAt = sweep.Number, now; sweep.Through == control.NoEnd {
+	a.sweeps, a.sweptAt = sweep.Number, now
+	if sweep.Through == control.NoEnd {
 		own.during, own.sweep, own.at, sweep.Unsettled = map[model.ExtentID]uint32{}, sweep.Number, now, unsettledUploads(s)
 		sweep.Splits, a.superseded = s.EveryLast(splitSegments), false
 	}

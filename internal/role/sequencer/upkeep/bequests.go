@@ -136,7 +136,8 @@ func (l *Leader) lackedBy(heir model.NodeID) (files []model.Extent) {
 		}
 		for _, b := range l.shortOfCopies(n) {
 			named := func(e model.Extent) bool { return e.ID == b.ID || e.Length == b.Length && !n.Leaves() } // it may be a twin
-			if short = true; slices.Contains(b.heirs, heir) && len(files) < maxPlacements && !slices.ContainsFunc(files, named) {
+			short = true
+			if slices.Contains(b.heirs, heir) && len(files) < maxPlacements && !slices.ContainsFunc(files, named) {
 				files = append(files, b.Extent)
 			}
 		}

@@ -129,7 +129,8 @@ func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*co
 	}
 	empty := true
 	for e := range catalog.PlacedOn(r.Node) {
-		if empty = false; next.Changes {
+		empty = false
+		if next.Changes {
 			break
 		}
 		next.Extents = append(next.Extents, *e)

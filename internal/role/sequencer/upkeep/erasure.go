@@ -48,7 +48,8 @@ func (e *Erasure) suspects(s State, after model.Seq) iter.Seq2[model.Segment, bo
 			case segment.After >= e.target.Through:
 				return
 			case segment.Redactions < e.target.Made && (matches || !searched):
-				if clean = false; !yield(segment, searched) {
+				clean = false
+				if !yield(segment, searched) {
 					return
 				}
 			case clean && replacing(drafts, segment.ID): // its next file may carry what this one does not

@@ -29,7 +29,8 @@ func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *mode
 	room := e.target.Made > 0 && e.hasRoomToReplace(s)
 	for _, again := range []bool{false, true} {
 		if again {
-			if e.handedOut = 0; room {
+			e.handedOut = 0
+			if room {
 				e.laps[node] = lap{later: true}
 			}
 		}

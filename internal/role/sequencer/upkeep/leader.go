@@ -150,7 +150,8 @@ func (l *Leader) finishSearch(outcome *control.Outcome) error {
 	l.erasure.Consulted(l.State, outcome.Redactions, outcome.Sightings)
 	if sweep != nil {
 		sweep.Unfinished = sweep.Unfinished || sweep.Through == control.NoEnd && l.orphans.unsettled(summary, l.erasure.due(summary))
-		if sweep.Kept = cmp.Or(contestWarning(summary), sweep.Kept); l.shortfall().behind[outcome.Node] {
+		sweep.Kept = cmp.Or(contestWarning(summary), sweep.Kept)
+		if l.shortfall().behind[outcome.Node] {
 			sweep.Kept = l.shortfall().warning()
 		}
 		if own := l.archiving.listings[outcome.Node]; l.erasure.sweepAfter != nil && own != nil {
@@ -217,7 +218,8 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	status.Unerasable = cmp.Or(wordWarning(summary), status.Unerasable)
 	status.Erasing = cmp.Or(wordWarning(summary), l.erasure.waiting, l.unerasedEdge(l.erasure.target.Made))
 	var outstanding string
-	if status.Revocable, outstanding = revocable(l.State, &l.orphans); status.Revocable > 0 && summary.Bounds.Redactions.Erased == summary.Bounds.Redactions.Made {
+	status.Revocable, outstanding = revocable(l.State, &l.orphans)
+	if status.Revocable > 0 && summary.Bounds.Redactions.Erased == summary.Bounds.Redactions.Made {
 		status.Erasing, status.Unerasable = outstanding, outstanding
 	}
 	return status

@@ -161,7 +161,8 @@ func (l *Leader) offerListing(offered *control.Orphans) (keep []model.ExtentID, 
 	found.Sizes, c.during = c.during, nil
 	changed := c.compare(l.State, found.Sizes, needlessKept(l.State, offered.Files))
 	keep, l.short = l.orphans.Offer(l.State, offered), nil
-	if l.reviewStandby(); l.shortfall().behind[found.Store] {
+	l.reviewStandby()
+	if l.shortfall().behind[found.Store] {
 		keep = fileIDs(offered.Files)
 	}
 	awaiting := fileIDs(slices.DeleteFunc(slices.Clone(offered.Files), func(file control.OrphanFile) bool {

@@ -112,7 +112,8 @@ func (o *Orphans) Find(s State, after model.Seq) (best *model.Segment, stores []
 			switch {
 			case run.After > after || run.Last <= after || run.ID <= own:
 			case best == nil || isBetter(&run, best):
-				if best, stores = &run, nil; holder != 0 {
+				best, stores = &run, nil
+				if holder != 0 {
 					stores = []model.NodeID{holder}
 				}
 			case run.ID == best.ID && run.Size == best.Size && holder != 0: // a store that was down may have another file under a reissued id

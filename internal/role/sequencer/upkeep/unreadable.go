@@ -28,10 +28,12 @@ func (l *Leader) UnreadableInArchive(_ context.Context, name *model.Segment) (*c
 	}
 	maps.DeleteFunc(l.losses.unreadable, func(_ model.ExtentID, f failing) bool { return now.Sub(f.last) >= recentLoss })
 	f, known := l.losses.unreadable[s.ID]
-	if f.last = now; !known {
+	f.last = now
+	if !known {
 		f.first = now
 	}
-	if l.losses.unreadable[s.ID] = f; now.Sub(f.first) >= unreadableTime {
+	l.losses.unreadable[s.ID] = f
+	if now.Sub(f.first) >= unreadableTime {
 		l.losses.note(l.State, &control.TaskRequest{Lost: model.SeqRange{After: s.After, Last: s.Last}}, archiving, now)
 	}
 	return &control.None{}, nil

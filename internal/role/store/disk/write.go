@@ -37,7 +37,8 @@ func (d *Disk) openOutput(e *entry) (*output, error) {
 	o := &output{disk: d, entry: e}
 	d.addWriters(e, 1)
 	var err error
-	if o.file, err = d.files.openToWrite(e.id); err != nil {
+	o.file, err = d.files.openToWrite(e.id)
+	if err != nil {
 		d.addWriters(e, -1)
 		return nil, o.poison(err)
 	}

@@ -32,7 +32,8 @@ func (r *Rewriter) upload(ctx context.Context, task *control.Task) (unsettled bo
 	if model.IsKeptObject(s.Last) {
 		check = records.Check
 	}
-	if work.Do(work.Upkeep, func() { err = check(file) }); err != nil {
+	work.Do(work.Upkeep, func() { err = check(file) })
+	if err != nil {
 		return false, fmt.Errorf("segment %d: %w", s.ID, err)
 	}
 	if err := r.samePlace(ctx, true); err != nil {

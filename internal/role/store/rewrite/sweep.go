@@ -179,7 +179,8 @@ func (r *Rewriter) offerOrphans(ctx context.Context, objects, all []model.Segmen
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(sweepRequests)
 	for i := range objects {
-		if files[i] = fileOf(&objects[i]); objects[i].Last <= expired {
+		files[i] = fileOf(&objects[i])
+		if objects[i].Last <= expired {
 			continue
 		}
 		reads.Go(func() (err error) {
@@ -219,7 +220,8 @@ func objectOf(file control.OrphanFile) *model.Segment {
 const describeTries = 3
 
 func (r *Rewriter) describe(ctx context.Context, object *model.Segment) (runs []model.Segment, file control.OrphanFile, err error) {
-	if file = fileOf(object); model.IsKeptObject(object.Last) { // no event can be read from it, so an erasure deletes it
+	file = fileOf(object)
+	if model.IsKeptObject(object.Last) { // no event can be read from it, so an erasure deletes it
 		file.Damaged = true
 		return nil, file, nil
 	}

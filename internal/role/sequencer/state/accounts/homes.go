@@ -74,7 +74,8 @@ func (m *Machine) recount(a open) {
 	if a.gone() == a.Place.Uncounted {
 		return
 	}
-	if m.change(a).Place.Uncounted = a.gone(); a.gone() {
+	m.change(a).Place.Uncounted = a.gone()
+	if a.gone() {
 		m.hosts.CountAccounts(m.hosts.ByID(a.Place.Home), -1)
 	} else {
 		m.hosts.CountAccounts(m.hosts.ByID(a.Place.Home), +1)
@@ -100,7 +101,8 @@ func (m *Machine) setSilent(a open, silent bool) {
 	if a.Place.Silent == silent {
 		return
 	}
-	if m.change(a).Place.Silent = silent; silent {
+	m.change(a).Place.Silent = silent
+	if silent {
 		m.hosts.CountSilent(m.hosts.ByID(a.Place.Home), +1)
 	} else {
 		m.hosts.CountSilent(m.hosts.ByID(a.Place.Home), -1)
@@ -112,7 +114,8 @@ func (m *Machine) admitWriter(a open, h *hosts.Row) {
 	if !a.Place.Held || !h.FullForSilence() {
 		return
 	}
-	if m.setHeld(a, false); a.Seen.Question != 0 { // otherwise none of its events has been dropped
+	m.setHeld(a, false)
+	if a.Seen.Question != 0 { // otherwise none of its events has been dropped
 		m.letThrough(a)
 	}
 	m.tell(a)

@@ -65,7 +65,8 @@ func packDID(p *codec.Packer, did *string) {
 		n, err := plcSpelling.Decode(hash[:], []byte(digits))
 		isHash = err == nil && n == plcBytes
 	}
-	if p.Flags(&isHash); !isHash {
+	p.Flags(&isHash)
+	if !isHash {
 		p.Text(did)
 	} else if p.Fixed(hash[:]); *did == "" {
 		*did = rowfile.PLC + plcSpelling.EncodeToString(hash[:])

@@ -69,7 +69,8 @@ func (m *Machine) RedactAgain(did string, rev tid.TID, restored bool) {
 		m.change(a).Told.Redacted = rev
 	}
 	was := a.Ban
-	if m.Redact([]string{did}); restored {
+	m.Redact([]string{did})
+	if restored {
 		m.setBan(m.account(did), was)
 	}
 }

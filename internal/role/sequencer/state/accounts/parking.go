@@ -26,7 +26,8 @@ type parking struct {
 }
 
 func (k *parking) include(c *model.Claim) {
-	if k.Rev = max(k.Rev, c.Head.Rev); c.Kind == model.ClaimSync {
+	k.Rev = max(k.Rev, c.Head.Rev)
+	if c.Kind == model.ClaimSync {
 		k.Sync = max(k.Sync, c.Head.Rev)
 	}
 }
@@ -82,7 +83,8 @@ func (m *Machine) isParked(a open, c *model.Claim) bool {
 
 func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	m.noteUnheard(a, c.Head.Rev) // it may never be released
-	if m.change(a); c.Kind == model.ClaimCommit && a.Seen.Status.Inactive {
+	m.change(a)
+	if c.Kind == model.ClaimCommit && a.Seen.Status.Inactive {
 		a.Seen.Hint = hintOfActivity(a.Seen.Status)
 	}
 	if a.Move.Settling && m.Reached(model.Version7) { // a commit from after the move shows the account as active there
@@ -100,7 +102,8 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	p.Number = m.Totals.LastMark + 1
 	for _, suffix := range [][]byte{p.suffix, byPlace} { // a commit that is read again replaces its row
 		twin := &parkedCommit{Claim: model.Claim{DID: a.did}, suffix: suffix}
-		if m.Check(m.Write.Get(twin.key(), ledger.Into(twin))); twin.Claim.Head.Rev == c.Head.Rev && twin.Claim.Kind == c.Kind {
+		m.Check(m.Write.Get(twin.key(), ledger.Into(twin)))
+		if twin.Claim.Head.Rev == c.Head.Rev && twin.Claim.Kind == c.Kind {
 			m.unpark(a, twin)
 			p.Number, p.Led = twin.Number, twin.Led && twin.Claim.Head == c.Head
 		}

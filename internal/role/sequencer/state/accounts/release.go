@@ -20,7 +20,8 @@ func (m *Machine) release(a open) {
 // releaseOverGaps comes before an event after which the account's parked commits could not go out: an inactive status, or a new host or key.
 // They were sent before it, so they wait no longer for a gap to close.
 func (m *Machine) releaseOverGaps(a open) {
-	if m.judgeWithoutHead(a); m.awaitsReading(a) {
+	m.judgeWithoutHead(a)
+	if m.awaitsReading(a) {
 		return
 	}
 	for p := m.nextParked(a); p != nil; p = m.nextParked(a) {

@@ -188,7 +188,8 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Denied.Seq)
 	codec.Number(p, &v.Denied.Rev)
 	activated, fromVersion7 := v.Activation != activation{}, v.Activation.Seq != 0 || v.Confirmed != 0 || v.Hops != 0
-	if p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany, &v.Unplaced, &fromVersion7); activated {
+	p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany, &v.Unplaced, &fromVersion7)
+	if activated {
 		codec.Number(p, &v.Activation.At)
 		codec.Number(p, &v.Activation.From)
 	}
@@ -201,7 +202,8 @@ func (v *move) pack(p *codec.Packer) {
 
 func (b *ban) pack(p *codec.Packer) {
 	withheld := b.Withheld != 0
-	if p.Flags(&b.TakenDown, &b.WithHost, &withheld); withheld {
+	p.Flags(&b.TakenDown, &b.WithHost, &withheld)
+	if withheld {
 		codec.Number(p, &b.Withheld)
 	}
 	codec.Length(p, &b.Hosts)

@@ -12,7 +12,8 @@ const maxNote = 200
 
 // note leaves the reason for a refusal in place, for as long as that is the host's last commit.
 func (m *Machine) note(a open, text string) {
-	if m.change(a); a.Seen.Refused == 0 {
+	m.change(a)
+	if a.Seen.Refused == 0 {
 		a.Note = note{strings.ToValidUTF8(text[:min(len(text), maxNote)], ""), m.At.Unix()}
 	}
 }

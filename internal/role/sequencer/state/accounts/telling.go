@@ -98,7 +98,8 @@ func (m *Machine) relay(a open, c *model.Claim, at storage.Spot) {
 	} else if !a.listable() && m.Observer != nil && !m.Reached(model.Version7) { // from then on the Telling says enough
 		m.Observer.Arrived(a.did, a.Place.Home, false)
 	}
-	if m.setHead(a, kind, c.Head, c, at); kind == event.Commit && m.Reached(model.Version7) {
+	m.setHead(a, kind, c.Head, c, at)
+	if kind == event.Commit && m.Reached(model.Version7) {
 		m.compareWithList(a, c, listed)
 	}
 	a.Told.ListsImport = false

@@ -69,11 +69,14 @@ func (m *Machine) judgeAtPause(a open, date tid.TID) {
 func (m *Machine) judgeByDate(a open, next tid.TID) {
 	if highest := a.Parked.Rev; a.doubts(highest) {
 		m.dropStrays7(a, m.followBack7(a, word{head: model.Head{Rev: highest + 1}}))
-		if highest = a.Parked.Rev; a.Move.datedAway(next) { // all were sent before the return, so a later rev shows nothing
+		highest = a.Parked.Rev
+		if a.Move.datedAway(next) { // all were sent before the return, so a later rev shows nothing
 			highest = min(highest, next)
 		}
-		if a.Move.Vouched = max(a.Move.Vouched, highest); a.Parked.Count > maxJudgedAgain {
-			if a.Move.Returned = false; a.Move.Dated {
+		a.Move.Vouched = max(a.Move.Vouched, highest)
+		if a.Parked.Count > maxJudgedAgain {
+			a.Move.Returned = false
+			if a.Move.Dated {
 				a.Move.Vouched = max(a.Move.Vouched, a.Move.back()) // so dates decide for what is still to come
 			}
 		}

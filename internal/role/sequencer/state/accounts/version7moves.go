@@ -307,7 +307,8 @@ func (m *Machine) judgeForResync7(a open, f *model.Finding) bool {
 	case !m.Reached(model.Version7):
 		m.judgeByDate(a, 0)
 	default:
-		if m.vouchBySureCommit(a, f.Search, m.awaitsEvidence); a.doubts(a.Parked.Rev) && a.Parked.Rev >= a.Move.Since && !a.Move.Unplaced {
+		m.vouchBySureCommit(a, f.Search, m.awaitsEvidence)
+		if a.doubts(a.Parked.Rev) && a.Parked.Rev >= a.Move.Since && !a.Move.Unplaced {
 			m.stall(a)
 		}
 	}

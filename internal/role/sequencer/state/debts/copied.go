@@ -90,7 +90,8 @@ func (m *Machine) hold(did string, home model.HostID, copied model.Head, fit ent
 	if fit != entry.Leads {
 		copied = model.Head{}
 	}
-	if m.setCopied(did, copied); fit == entry.Misses {
+	m.setCopied(did, copied)
+	if fit == entry.Misses {
 		m.owe(did, home, true)
 	}
 }

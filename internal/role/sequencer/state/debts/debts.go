@@ -143,7 +143,8 @@ func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 	debt := m.change(b.Piece.DID, told.Home, func(r *row) {
 		if !repeated && r.Take(&b.Piece, told.Basis(), m.Totals.Now) {
 			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
-			if m.storage.Unshown(); m.Reached(model.Version7) {
+			m.storage.Unshown()
+			if m.Reached(model.Version7) {
 				m.took(&b.Piece, told)
 			}
 			if r.Next > longPieces {

@@ -169,7 +169,8 @@ func (m *Machine) Disband(stores []model.Node) {
 	var open []model.ExtentID
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
 		n := m.nodes[id]
-		if open = append(open, n.Open...); n.HasFiles() && !n.WrittenOff {
+		open = append(open, n.Open...)
+		if n.HasFiles() && !n.WrittenOff {
 			stores = append(stores, model.Node{ID: id, Addr: n.Addr})
 		}
 		m.Remove(&RemoveNode{ID: id})

@@ -224,7 +224,8 @@ func (m *Machine) skipEvents() {
 	k := &m.kept
 	k.Gap = cmp.Or(k.Gap, k.Through)
 	m.importAgain(true)
-	if k.Seq, k.Through = m.Totals.Head, k.Scopes[0].Since; len(k.Former) > 0 {
+	k.Seq, k.Through = m.Totals.Head, k.Scopes[0].Since
+	if len(k.Former) > 0 {
 		k.Intact = k.Through
 	}
 }

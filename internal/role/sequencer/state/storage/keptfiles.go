@@ -169,7 +169,8 @@ func (q Queries) Kept(query control.KeptQuery) *control.KeptList {
 	defer m.Mu.RUnlock()
 	list := &control.KeptList{Keeping: m.kept.Keeping, Bounds: m.Bounds(), History: m.Totals.History.ID, Rows: m.kept.rows, Size: m.kept.size, OnStores: m.kept.size - m.kept.archivedSize}
 	list.DigestSize = m.kept.digestSize
-	if list.Files = m.appendKept(nil, query); m.Reached(model.Version7) {
+	list.Files = m.appendKept(nil, query)
+	if m.Reached(model.Version7) {
 		list.Pauses = model.SeqRange{After: list.Upgraded, Last: list.Through}
 	}
 	return list
@@ -194,7 +195,8 @@ func (m *Machine) appendKept(files []control.PlacedFile, q control.KeptQuery) []
 		} else if placed.Unheld && q.Tier > 0 && !q.Only {
 			continue
 		}
-		if fillTo(share.After); len(files) == control.MaxKeptListed {
+		fillTo(share.After)
+		if len(files) == control.MaxKeptListed {
 			return files
 		}
 		files, q.After = append(files, placed), share.Last

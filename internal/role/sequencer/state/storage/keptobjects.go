@@ -47,7 +47,8 @@ func (m *Machine) changeKeptObject(s *model.Segment, change func()) {
 	if len(s.Uploads) > 0 {
 		m.kept.Uploading = slices.DeleteFunc(m.kept.Uploading, func(other model.Segment) bool { return other.Uploads[0].File == s.Uploads[0].File })
 	}
-	if change(); len(s.Uploads) > 0 {
+	change()
+	if len(s.Uploads) > 0 {
 		m.kept.Uploading = append(m.kept.Uploading, *s)
 	}
 	if f := m.keptFile(s); f != nil {

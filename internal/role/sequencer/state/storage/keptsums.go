@@ -34,7 +34,8 @@ func (s *keptSums) objectsOf(archived bool) *btreemap.BTreeMap[model.Seq, model.
 // count adds a file or, with -1, takes it out.
 func (s *keptSums) count(f *model.KeptFile, sign int) {
 	bytes := int64(sign) * int64(f.Size)
-	if s.size += bytes; f.Archived {
+	s.size += bytes
+	if f.Archived {
 		s.archivedSize += bytes
 	}
 	if f.Tier == 0 {

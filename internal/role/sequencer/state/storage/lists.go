@@ -62,7 +62,8 @@ func newSegmentIndex() (x segmentIndex) {
 // count adds a segment or, with -1, takes it out.
 func (x *segmentIndex) count(s *model.Segment, sign int) {
 	bytes := int64(sign) * int64(s.Size)
-	if x.Segments, x.Bytes = x.Segments+sign, x.Bytes+bytes; s.Archived {
+	x.Segments, x.Bytes = x.Segments+sign, x.Bytes+bytes
+	if s.Archived {
 		x.Archived, x.ArchivedBytes = x.Archived+sign, x.ArchivedBytes+bytes
 	}
 	if s.Gone != model.Forgone {

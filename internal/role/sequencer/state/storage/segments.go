@@ -107,7 +107,8 @@ func (m *Machine) giveUp(lost model.SeqRange) {
 	for rest := m.segmentsAbove(lost.After); len(rest) > 0 && rest[0].After < lost.Last; rest = rest[1:] {
 		s := &rest[0]
 		m.changeSegment(s, func() {
-			if s.SkipsLost = true; m.Reached(model.Version7) {
+			s.SkipsLost = true
+			if m.Reached(model.Version7) {
 				earlier := cmp.Or(s.GivenUp, lost)
 				s.GivenUp = model.SeqRange{After: min(earlier.After, lost.After), Last: min(max(earlier.Last, lost.Last), s.Last)}
 			}
@@ -177,7 +178,8 @@ func (m *Machine) tendDrafts() {
 			m.abandonDraft(d.ID)
 		case !d.Archived && !m.copied(e):
 		case old != nil:
-			if m.removeDraft(d.ID); d.Archived {
+			m.removeDraft(d.ID)
+			if d.Archived {
 				m.deleteExtent(d.ID)
 			}
 			m.noteReplaced(ReplacedFile{ID: old.ID, History: old.History, Last: old.Last, Redactions: m.Totals.Redactions.Erased}, true)

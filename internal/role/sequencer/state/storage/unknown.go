@@ -71,7 +71,8 @@ func (m *Machine) NoteMove(id model.NodeID) {
 
 // NoteSetback comes with the history that follows it.
 func (m *Machine) NoteSetback(s ledger.Setback) {
-	if m.Totals.Setback = s; s.Elsewhere {
+	m.Totals.Setback = s
+	if s.Elsewhere {
 		m.part()
 	}
 }

@@ -42,7 +42,8 @@ func (t *Table) openRanges(store kv.Reader) (ranges []*keyRange, err error) {
 func (t *Table) open(stored []storedRange, end []byte) (ranges []*keyRange, err error) {
 	for i, s := range stored {
 		k := &keyRange{storedRange: s, end: end, bytes: s.File.Bytes()}
-		if ranges = append(ranges, k); i+1 < len(stored) {
+		ranges = append(ranges, k)
+		if i+1 < len(stored) {
 			k.end = stored[i+1].Start
 		}
 		if s.File == (rowfile.Ref{}) {

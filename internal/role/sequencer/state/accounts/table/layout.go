@@ -84,7 +84,8 @@ func (k *keyRange) scan(store kv.Reader, from []byte, changes []change, visit ro
 
 // inStore returns the bounds of the range's keys there.
 func (k *keyRange) inStore() (start, end []byte) {
-	if start = ledger.Accounts.ByName(string(k.Start)); k.end == nil {
+	start = ledger.Accounts.ByName(string(k.Start))
+	if k.end == nil {
 		return start, (ledger.Accounts + 1).Key()
 	}
 	return start, ledger.Accounts.ByName(string(k.end))

@@ -41,7 +41,8 @@ func (o *Opened[Row]) open(dids []string, slots []slot[Row]) error {
 		}
 	}
 	return o.Table.read(distinct, o.Table.recall, func(i int, packed []byte) error {
-		if slots[i] = (slot[Row]{did: distinct[i]}); packed == nil {
+		slots[i] = (slot[Row]{did: distinct[i]})
+		if packed == nil {
 			return nil
 		}
 		return o.Decode(&slots[i].row, packed)

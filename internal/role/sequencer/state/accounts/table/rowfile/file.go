@@ -100,7 +100,8 @@ func Open(source io.ReaderAt, ref Ref) (*File, error) {
 		return nil, err
 	}
 	p := codec.Unpacking(body)
-	if f.pack(&p); p.End() != nil || len(f.places) != len(f.ends) || !slices.IsSorted(f.ends) || f.start(len(f.ends)) != ref.Index {
+	f.pack(&p)
+	if p.End() != nil || len(f.places) != len(f.ends) || !slices.IsSorted(f.ends) || f.start(len(f.ends)) != ref.Index {
 		return nil, f.damaged(ref.Index)
 	}
 	return f, nil
@@ -164,7 +165,8 @@ func (r *Reader) whole(f *File) []byte {
 func (f *File) blocksFor(key []byte) (from, to int) {
 	place := Place(key)
 	from, shared := slices.BinarySearch(f.places, place)
-	if to = from; shared {
+	to = from
+	if shared {
 		to, _ = slices.BinarySearch(f.places, place+1)
 	}
 	return max(from-1, 0), to
@@ -263,7 +265,8 @@ func Check(name string, contents io.Reader) error {
 		if len(head) == 0 && errors.Is(err, io.EOF) {
 			return nil
 		}
-		if block.Reset(); err == nil {
+		block.Reset()
+		if err == nil {
 			_, err = io.CopyN(block, r, int64(pagesFor(int(binary.LittleEndian.Uint32(head[4:])))*pageBytes))
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
