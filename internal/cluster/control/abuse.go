@@ -49,7 +49,7 @@ const TrafficWindow, RefusalMemory = 5 * time.Minute, time.Hour
 type Leaders struct {
 	NewAccounts, Events, Bytes []Leader
 	Total                      model.Traffic
-	// Span is the time that they cover, which is less than the window under a new leader. One of Version4 gives none.
+	// Span is the time that they cover, which is less than the window under a new leader.
 	Span time.Duration `cbor:",omitempty"`
 }
 

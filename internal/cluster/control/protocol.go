@@ -247,6 +247,6 @@ type Bounds struct {
 	Admitted   model.Seq    `cbor:",omitempty"` // an operator lets the cursors in the jumps up to here go on
 	Unrecorded model.Seq    `cbor:",omitempty"`
 	Dating     model.Dating `cbor:"Untimed,omitzero"`
-	// NextMicros is above the time of every op, and no later op has a lower one. A leader before Version6 gives none.
+	// NextMicros is above the time of every op, and no later op has a lower one.
 	NextMicros int64 `cbor:",omitempty"`
 }

@@ -15,7 +15,7 @@ import (
 // echo shares its connection with the events, and so waits wherever they do.
 var echo = rpc.Method[padding, padding]{Name: "node.Echo", Lane: rpc.Live}
 
-// padding is empty, but a node of Version2 sends and expects an attachment.
+// padding is empty, but every release so far sends and expects an attachment.
 type padding struct {
 	Bytes []byte `cbor:"-"`
 }

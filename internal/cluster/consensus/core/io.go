@@ -63,7 +63,7 @@ type Envelope struct {
 	Group uint64
 	// Fit is set if the sender has recovered, and its disk and state machine keep up.
 	Fit bool
-	// Past is zero from a program before Version7. Forked is set if the sender has found the receiver's to contradict it.
+	// Forked is set if the sender has found the receiver's Past to contradict its own.
 	Past   Past `cbor:",omitzero"`
 	Forked bool `cbor:",omitempty"`
 

@@ -2,7 +2,6 @@ package keeping
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -10,28 +9,6 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
-
-// recentHeads are the heads of the last control.KeptLag. It is safe for concurrent use.
-type recentHeads struct {
-	mu    sync.Mutex
-	heads []datedHead
-}
-
-type datedHead struct {
-	at   time.Time
-	head model.Seq
-}
-
-// oldest takes the present head.
-func (r *recentHeads) oldest(head model.Seq, now time.Time) model.Seq {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.heads = append(r.heads, datedHead{now, head})
-	for now.Sub(r.heads[0].at) > control.KeptLag {
-		r.heads = r.heads[1:]
-	}
-	return r.heads[0].head
-}
 
 // List answers control.ListKept.
 func (l *Leader) List(ctx context.Context, query *control.KeptQuery) (*control.KeptList, error) {

@@ -45,7 +45,6 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 }
 
 // BeginUpload answers control.BeginUpload. Only a process that has found the archive whole may, while its own uploads work.
-// That takes a sweep, so no voter from before Version6 meets the command.
 func (l *Leader) BeginUpload(_ context.Context, r *control.DraftUpload) (*control.None, error) {
 	l.mu.Lock()
 	own := l.archiving.listings[r.Node]
