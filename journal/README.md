@@ -3,7 +3,24 @@
 Each entry has a decision's problem, the options with their numbers, and what failed. It is true of the day it was written: the [manual](../README.md#documentation) describes the relay as it is.
 [bugs/](bugs/README.md) has a note on each bug.
 
-Read these first: [job-and-target](job-and-target.md), [whole-frame-log](whole-frame-log.md), [consensus](consensus.md), [seq-jumps](seq-jumps.md), [a-restart-is-a-pause](a-restart-is-a-pause.md), [account-state](account-state.md), [only-heads-count](only-heads-count.md), [histories-that-look-alike](histories-that-look-alike.md), [one-rule-for-deletion](one-rule-for-deletion.md), [one-window](one-window.md), [load-or-fault](load-or-fault.md) and [version-8](version-8.md).
+## Read these first
+
+| Entry | Why |
+|---|---|
+| [job-and-target](job-and-target.md) | What the relay is for, and the load that it is built for |
+| [whole-frame-log](whole-frame-log.md) | Raft orders short claims, and not whole frames |
+| [consensus](consensus.md) | What surrounds etcd's Raft |
+| [seq-jumps](seq-jumps.md) | How no seq is used twice after a disk goes back |
+| [a-restart-is-a-pause](a-restart-is-a-pause.md) | When a start need not wait |
+| [account-state](account-state.md) | Where the accounts' heads are kept |
+| [only-heads-count](only-heads-count.md) | Which commits go out after a move |
+| [histories-that-look-alike](histories-that-look-alike.md) | What no relay can decide, and the order of harms |
+| [one-rule-for-deletion](one-rule-for-deletion.md) | When a file may go |
+| [one-window](one-window.md) | How consumers set the pace of hosts that catch up |
+| [load-or-fault](load-or-fault.md) | When work moves off a slow node |
+| [version-8](version-8.md) | How a stored format changes |
+
+## All entries
 
 | Area | Entries |
 |---|---|

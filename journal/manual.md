@@ -103,11 +103,11 @@ Four cuts had left sentences that only their writer could read, such as "a start
 | The feeds, a backfill and `cluster status` show real output | No page had shown a message |
 | Every figure is in `docs/performance.md`, and those of 0.7 in [earlier-figures](earlier-figures.md) | Six pages had some, and the README's headline was of 0.7 |
 
-Plain sentences are longer, so the whole manual shrank by only a twentieth. Rewriting the changelog's old upgrade steps would have saved more, but each is still needed by someone who upgrades across it.
+Plain sentences and examples are longer, so the README, the changelog and `docs/` shrank only from 32,000 words to about 30,700, without the sample programs. The changelog keeps each old upgrade step, but lists one that a later release has replaced only under that release.
 
-**Checks.** A script listed each old sentence whose words no new line had, and each was read: ten facts were put back. A model-run walk on loopback took the demo, the three feeds, a lookup, one node grown to three, a replacement at the same address and at another, a plan, a follower, a backup, and a restore with a lost store. It did not take the steps for Docker, systemd, Kubernetes or indigo.
+**Checks.** A script listed each old sentence whose words no new line had, and each was read: ten facts were put back. A model-run walk on loopback took the demo, the three feeds, a lookup, one node grown to three, a replacement at the same address and at another, a plan, a follower, a backup, and a restore with a lost store. A second took three zones with SeaweedFS, a redaction, and `restore --latest` on empty folders. Neither took the steps for Docker, systemd, Kubernetes or indigo.
 
-**One known issue was stale.** "Forty laggards raise the live p99 by up to 70 ms" had been [traced to the simulator](parked-consumers.md#wrong-guesses). What stays open is that laggards six hours behind were never run.
+**Known issues.** Each test that is expected to fail was run, but for that of release 0.6's records, and each still showed its bug. The rows with no test were compared only with the journal. One was stale: "forty laggards raise the live p99 by up to 70 ms" had been [traced to the simulator](parked-consumers.md#wrong-guesses). What stays open is that laggards six hours behind were never run.
 
 ### Mechanisms that left the manual
 
