@@ -91,7 +91,7 @@ So judging in windows was **not built**. Its excuses look up to minutes ahead, a
 ## What is left
 
 - `bad-day` has not been run since [its greedy accounts' fetches were bounded](pacing-large-exports.md#exports-that-nothing-could-use). A run needs about 800 s and 90 GB of memory with the relay's data in memory.
-- A snapshot's files outlive a kill just after its install, until the node has run for some minutes. In the soak that kept 3.4 GB.
+- A snapshot's files outlived a kill just after its install, until the node had run for some minutes. In the soak that kept 3.4 GB. A start now removes those of a snapshot that its state has reached.
 - On full cores, handshakes should give way to consumers that are in but behind. And an edge whose own process stalls still takes the leader's silence for a cut, and closes its consumers.
 - A check's 45 s on a new connection, and a count of silence that outlasts its reader.
 - After an outage of the directory the governors have forgotten their rate. One late edge of eight held all at the floor for 8 s.

@@ -15,6 +15,8 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/consensus/parcel"
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 // leaveBehind commits a megabyte or two while a follower is down.
@@ -97,6 +99,22 @@ func TestATransferResumesAfterAPowerCut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStartRemovesASnapshotThatWasInstalledJustBeforeACrash(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, core.Retention{SyncEvery: 1})
+	m := g[0]
+	g.commit("item")
+	m.shutDown()
+	incoming := func() parcel.Parcel {
+		return parcel.Parcel{Folder: volume.Folder{FS: m.disk.fs, Dir: "/raft/incoming"}}
+	}
+	require.NoError(t, incoming().Expect(&parcel.Manifest{Format: 1, Base: core.Base{Position: core.Position{Index: m.machine.Applied()}}}))
+	m.start(consensus.Config{})
+	left, err := incoming().Manifest()
+	require.NoError(t, err)
+	require.Nil(t, left)
 }
 
 func TestMembersFetchALargeStateInTurn(t *testing.T) {

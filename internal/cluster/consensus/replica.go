@@ -79,7 +79,7 @@ func (r *Replica) load(config Config) (stored core.Stored, err error) {
 	case applied > stored.Last().Index && !config.ForceAlone:
 		return stored, fmt.Errorf("%w: it ends at entry %d, but the state includes entry %d", wal.ErrDamaged, stored.Last().Index, applied)
 	case applied >= stored.Base.Index:
-		return stored, r.Inbox.Clear()
+		return stored, r.clearSpent(applied)
 	case config.ForceAlone:
 		return stored, r.restore(stored.Base.Index)
 	}
@@ -108,6 +108,14 @@ func (r *Replica) restore(index uint64) error {
 		return fmt.Errorf("the snapshot for entry %d restored entry %d", index, applied)
 	}
 	return r.ClearReceived()
+}
+
+// clearSpent removes what a crash has left of a snapshot that the state has reached. The files of a later one stay, so that its transfer resumes.
+func (r *Replica) clearSpent(applied uint64) error {
+	if manifest, _ := r.Incoming().Manifest(); manifest != nil && manifest.Base.Index <= applied { // an unreadable one expires
+		return r.ClearReceived()
+	}
+	return r.Inbox.Clear()
 }
 
 // ClearReceived removes a snapshot that has come, or has begun to, in either form.
