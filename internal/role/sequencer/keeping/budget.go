@@ -152,9 +152,11 @@ func (l *Leader) Warning() string {
 	case room.IsShort():
 		effects = append(effects, "new ones will soon be left out of backfills")
 	}
-	replaced := l.State.Summary().Replaced.KeptOnStores
+	summary := l.State.Summary()
+	replaced, redactions := summary.Replaced.KeptOnStores, summary.Bounds.Redactions
 	crowded := room.Stores != 0 && room.Budget == room.Stores && replaced > room.Budget/2
-	if crowded || replaced > 0 && isRecent(&l.refusals.rewrite) {
+	mayNotErase := redactions.Erased < redactions.Made && !room.TakesRewritten(room.Records)
+	if crowded || replaced > 0 && (mayNotErase || isRecent(&l.refusals.rewrite)) {
 		effects = append(effects, humanize.Bytes(uint64(replaced))+" more stay until their backups are a retention old, which can hold up purges and erasures")
 	}
 	if len(effects) == 0 {
