@@ -40,16 +40,25 @@ func (e *testEdge) awaitFeed(t *testing.T, running bool) {
 
 func TestAnEmptyEdgeHasWhatACrowdThatComesOverHasMissed(t *testing.T) {
 	t.Parallel()
-	e := startOneOfTwo(t)
+	e := startLone(t, lingering(time.Hour)) // after a stall of that long, it would begin again at the head
+	e.log.join(model.Node{ID: 2, Addr: "elsewhere", Roles: model.Edge})
 	e.log.consumers.Store(standbyCrowd)
 	e.awaitFeed(t, true)
 	e.log.add(3, 5, 100)
 	require.Eventually(t, func() bool { return e.Newest() == 15 }, deadline, poll)
 	reads := e.stores.reads.Load()
-	c := e.connect(t, "cursor=3", 3)
-	c.expectAll()
+	e.connect(t, "cursor=3", 3).expectAll()
 	require.Equal(t, reads, e.stores.reads.Load())
+}
 
+func TestAnEdgeThatHasServedStandsByOnlyWhileThereIsACrowd(t *testing.T) {
+	t.Parallel()
+	e := startOneOfTwo(t)
+	e.log.consumers.Store(standbyCrowd)
+	e.awaitFeed(t, true)
+	c := e.connect(t, "", 0)
+	e.log.add(3, 5, 100)
+	c.expectAll()
 	c.conn.Close()
 	e.log.consumers.Store(standbyCrowd - 1)
 	e.awaitFeed(t, false)
