@@ -25,6 +25,17 @@ At 5387c411, 157 of 166 held, among them all from the public network and the soa
 | ops/05, ops/09 | They meet a deliberate wait and a deliberate refusal, as with ee316e5b |
 | ops/11, store/05 | An erasure now [asks for the operator's word](one-rule-for-deletion.md). They hold with `adopt-archive` added |
 
+Those that no longer reach their end are tests of the project's own:
+
+| Case | Test |
+|---|---|
+| ops/05 | `TestANewerBackupOutlivesTheReplacementOfEveryNode` |
+| ops/09 | `TestAFolderThatAnEarlierReleaseOnlyCreatedReplacesALostNode`, which writes that release's `node.json` itself |
+| ops/11 | `TestSegmentsThatExpiredSinceABackupAndWereGivenUpHoldUpNoErasure` |
+| store/05 | `TestWhatWasGivenUpInTheBucketHoldsUpNoErasure` |
+| user/06 | `TestTheFailoverRecipeFindsWhatTheFirstRelayOwed` |
+| user/07 | `TestTheFailoverRecipeCompletesAnAccountWhoseRecordsWereCutShort` |
+
 An earlier run, at c33a1643, also failed chains/04, for the new check of [heads](only-heads-count.md), and known/01, since backfills got 501 in the first second of keeping records. Both are fixed.
 
 Of the cases of older bugs, 167 of 176 held at ba6465f9. Six fail with ee316e5b too: K21, two of a first seq that falls, the eighth caveat, a takedown before a move, and half an upgrade that is taken back. K46 failed on loaded cores. Two of the records feed were late, since a first commit waited for the head of a host that has no calls. Both [hold again](only-heads-count.md).

@@ -50,12 +50,43 @@ func TestTheFailoverRecipeFindsWhatTheFirstRelayOwed(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, []string{behind.DID, hidden.DID}, fetched, "on the whole feed")
-	copied := map[string]bool{}
-	for line := range strings.Lines(second.Do(t, "backfill", "app.bsky.feed.post")) {
+	require.Len(t, backfilled(t, second, "app.bsky.feed.post", behind.DID), posts, "on the records feeds")
+}
+
+// user/07. The second relay has no cause to send the rest.
+func TestTheFailoverRecipeCompletesAnAccountWhoseRecordsWereCutShort(t *testing.T) {
+	harness.NeedsSimulation(t)
+	const records = 200
+	w := newWorld(t)
+	second := harness.StartRelay(t, w.directory.URL, 1, "--keep-records", "all")[0]
+	a := w.author()
+	second.Do(t, "hosts", "add", a.host.Name)
+	for range records - 1 {
+		a.send(a.commit(40_000))
+	}
+	a.host.Send(t, a.commit(40_000).Frame(a.seq()+1), a.Export(0))
+	app := harness.NewMirror(t, "", w.relay)
+	second.AwaitCursor(t, a.host.URL, records)
+	w.relay.AwaitCursor(t, a.host.URL, records)
+	w.relay.Do(t, "accounts", "takedown", a.DID)
+	w.relay.Do(t, "accounts", "restore", a.DID)
+	require.Eventually(t, func() bool { return len(app.Messages().Of(a.DID, "commit")) > records }, harness.Patience, time.Millisecond)
+	w.relay.Kill()
+	time.Sleep(10 * time.Second)
+	had, err := app.Messages().Copy(a.DID)
+	require.NoError(t, err)
+	require.Less(t, len(had), records)
+	require.Len(t, backfilled(t, second, "a.b.c", a.DID), records)
+}
+
+// backfilled returns the keys of an account's records in a new backfill of a collection.
+func backfilled(t *testing.T, n *harness.Node, collection, did string) map[string]bool {
+	keys := map[string]bool{}
+	for line := range strings.Lines(n.Do(t, "backfill", collection)) {
 		var m harness.Message
-		if json.Unmarshal([]byte(line), &m) == nil && m.DID == behind.DID && m.Operation == "create" {
-			copied[m.Rkey] = true
+		if json.Unmarshal([]byte(line), &m) == nil && m.DID == did && m.Operation == "create" {
+			keys[m.Rkey] = true
 		}
 	}
-	require.Len(t, copied, posts, "on the records feeds")
+	return keys
 }

@@ -17,6 +17,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/kernel"
 )
@@ -161,6 +162,7 @@ func TestAFolderThatAnEarlierReleaseOnlyCreatedReplacesALostNode(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(n.Data, "node.json"), []byte(`{"format": 1, "node": "77", "cluster": "0", "clustered": true}`), 0o600))
 	w.start(n)
 	w.requireReplaced(3)
+	n.Do(t, "accounts", "redact", atptest.NewAccount("culprit").DID, "--yes") // which would wait for the lost store
 }
 
 // raft/06.

@@ -112,3 +112,36 @@ func TestUnknownFilesAreCopiedAgainWhileAnErasureWaits(t *testing.T) {
 	w.start(edge)
 	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 }
+
+// ops/05.
+func TestANewerBackupOutlivesTheReplacementOfEveryNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3).found()
+	w.flow(w.nodes[0])
+	w.awaitStatus(w.nodes[0], allRewritten)
+	older := w.backup()
+	saved := w.flow(w.nodes[0])
+	w.awaitStatus(w.nodes[0], allRewritten)
+	newer := w.backup()
+	restore := func(backup string) {
+		w.goBack(w.nodes[0], backup)
+		w.start(w.nodes...)
+		w.nodes[0].Do(t, "cluster", "finish-restore", "--yes")
+		w.awaitStatus(w.nodes[0], voters(3))
+	}
+	restore(older)
+	w.awaitStatus(w.nodes[0], hasUnknown)
+	for range 3 {
+		leaving, fresh := w.nodes[0], harness.NewNode(t, w.directory.URL)
+		fresh.Env, fresh.Join = leaving.Env, leaving.Join
+		fresh.Start(t)
+		harness.AwaitHealth(t, fresh)
+		fresh.Do(t, "cluster", "remove", leaving.ClusterAddr)
+		leaving.AwaitEnd(t)
+		w.nodes = append(w.nodes[1:], fresh)
+		harness.Link(w.nodes...)
+		w.awaitStatus(fresh, voters(3))
+	}
+	restore(newer)
+	w.requireGoesOn(saved)
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -239,4 +240,28 @@ func TestAnErasureLeavesTheOtherEventsOfAnUnknownBatch(t *testing.T) {
 		require.Equal(t, saved, replay.Of(w.account.DID, harness.Commit)[:len(saved)])
 		require.Empty(t, replay.Of(neighbour.DID, harness.Commit))
 	})
+}
+
+// ops/11.
+func TestSegmentsThatExpiredSinceABackupAndWereGivenUpHoldUpNoErasure(t *testing.T) {
+	harness.NeedsSimulation(t)
+	t.Parallel()
+	w := newWorld(t, 1, append(archiveEnv(fakebucket.Start(t)), "DRIFTWOOD_RETENTION=20s")...).found()
+	n := w.nodes[0]
+	postFor := func(seconds int) {
+		for range seconds {
+			w.post()
+			time.Sleep(time.Second)
+		}
+	}
+	postFor(33)
+	backup := w.backup()
+	postFor(12)
+	w.goBack(n, backup)
+	w.with("DRIFTWOOD_RETENTION=72h").start(n)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Missing > 0 })
+	n.Do(t, "cluster", "finish-restore", "--yes")
+	time.Sleep(time.Minute)
+	require.Zero(t, w.awaitStatus(n, allRewritten).Window.Lost)
+	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }
