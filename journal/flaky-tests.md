@@ -59,10 +59,17 @@ A reader reported a host's use of the disk once a second, and the leader stored 
 
 `TestAFloodGetsNoSecondShareWhenItsReaderStalls` failed 10 of 10 seeds without it, and none of 30 with it. Frames that a reader has stored, and that come too late for a seq, are charged to nobody. The flight bounds them, and rewriting drops them. The reports stay, since a cluster at version 7 has only those.
 
+## Three tests that took a stall for a fault
+Load alone had shown each of these once in hundreds of runs. Stopping the test's whole process group at random, for up to 0.3 s, showed two of them within minutes. The third was staged on virtual time.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestAnEmptyEdgeHasWhatACrowdThatComesOverHasMissed`, 3 of 150 with such stops | A spare edge that was paused for its linger time begins again at the head, by design. That is 5 s, and the test had set 0.1 s. The earlier guess, a feed that is a second behind, was wrong | It lingers for an hour: 0 of 150. Its last step, which needs the short time, is a test of its own |
+| `TestRestoringAHostReachesTheAccountsThatLeftIt`, on real processes; 0 of 210 seeds on virtual time | It demanded that the explanation of a host nowhere says "taken down". That rightly names its last refusal, of an account that is taken down, once the reader's report has come. The test passed only by being quicker | It waits for that line, and forbids the words everywhere else |
+| `TestRecordsFollowEachSync` | The extra `sync` was on the JSON feed, where an entry that is cut short begins again, as the manual says. A pause of the reader for 1.9 s in a random step gave one in 21 of 60 seeds, and never two. The whole feed had its five `#sync`s in all 60 | On real processes it counts the entries and exports only until a node is demoted or down. On virtual time it always does. It now also counts the `#sync`s, and `TestAnEntryWhoseSenderStallsBeginsAgainOnceAndCausesNoResync` stages the stall |
+
 ## Left as they are
 - **`faults/zones`** once had a worst 10 s of 2.46 s for a limit of 2, and `faults/failover` 1.88 s in the same seconds, while several whole builds used the disk. Their other runs had 1.0 to 1.4 s, of which the paced fence is 0.85.
-- `TestAnEmptyEdgeHasWhatACrowdThatComesOverHasMissed` failed once at the lowest priority, and in none of 180 runs after. A spare feed that is a second behind starts again, which would explain it.
-- `TestRecordsFollowEachSync` saw one `#sync` too many once, with real processes. Its leader had been held up for 1.9 s and was demoted in the middle of an entry, and a new reader sends an entry again.
 
 ## The runs
 All were on a shared machine, on commits between 3821b9cb and 71e2bbd7.
@@ -80,3 +87,13 @@ Every simulation passed with seed 1 when the turns came in. At 34145908, `access
 ## A fake host that wrote under its lock
 
 `TestAnExportOfManyTinyNodesIsALargeOne` hung in one full run. Its fake host sent a large export while it held the test's one lock. The download had begun to take its host's lock, for the totals of exports, and a sweep held that while it asked the test for the stream's progress. The real stream's progress waits for no network, so the cycle was the test's own. The fake host now writes outside its lock.
+
+## Tests for the bugs that had none
+
+Eight known issues got a test that is expected to fail. Each has a control: a step without the trigger, or with the README's remedy, that must pass. The exception is the one of many moves, whose control is the test beside it.
+
+- Staging an erasure behind backups showed that health was silent if the budget for kept records was well below the stores' room. On a store of 40 MB the second erasure waited, and health was ok. It now also warns while an erasure is unfinished and the stores have no room for a copy of the records.
+- A deletion after a move is late only if no check has yet seen the account active at its new host.
+- A stray delays `desynchronized` from 121 to 225 s, if the export fails too. With an export, the `#sync` comes after 123 s in place of 45.
+- The post that waited 100 s after a round trip did not show in 16 stagings, with and without an announcement, and with pauses of 18 and 50 s. It has no test.
+- All hostile inputs at once have never been seen to exceed the memory, so no test can be expected to fail.

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/kernel"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // flowsAgain is how long a moved account's commit may wait at a sound host.
@@ -96,4 +97,22 @@ func TestAFirstPostLongAfterAMoveWaitsForOneCheck(t *testing.T) {
 		time.Sleep(time.Duration(i) * 310 * time.Millisecond) // so that the posts meet every phase of the relay's timers
 		require.Less(t, w.longestWait(feed, movers[i:i+1], 3, 2700*time.Millisecond), 2*time.Second)
 	}
+}
+
+// The relay asks a host for so many heads at once, however slow its answers are. 5,000 accounts and calls of 50 ms take 25 s.
+func TestManyAccountsThatMoveToADistantHostFlowAgainSoon(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, 1)
+	w.nodes[0].Do(t, "hosts", "limit", "default", "--accounts", "0", "--rate", "0")
+	harness.SetLinks(t, kernel.Link{Delay: 150 * time.Millisecond}, harness.Addresses(w.nodes...), []string{w.other.URL})
+	feed := harness.Follow(t, w.nodes[0].URL, 0)
+	movers := w.newMovers(feed, 2000, time.Hour)
+	for _, a := range movers {
+		w.publish(a, w.other)
+	}
+	var late error
+	if longest := w.longestWait(feed, movers, 2, 6*time.Second); longest >= flowsAgain {
+		late = fmt.Errorf("a commit has waited %v", longest)
+	}
+	testkit.OpenBug(t, "many moves to a slow host", late)
 }

@@ -4,15 +4,20 @@ package edge
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // ask sends a path as it is, and leaves the connection open.
@@ -43,4 +48,38 @@ func TestAPathThatDecodesToAnotherReachesNoGuard(t *testing.T) {
 	for _, path := range []string{"/admin/..%2fx", "/admin/..#x", "/admin/%2e%2e/x", "/admin/a%2F..%2F.%2E", "/admin/cluster%2f..%2f..%2fx"} {
 		require.Equal(t, http.StatusNotFound, ask(t, w.relay.Listen, path), path)
 	}
+}
+
+func TestSlowRequestsFromItsOwnAddressKeepNoLongURLOut(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t)
+	part := strings.Repeat("x", 10<<10)
+	connects := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		conn, _, _, err := ws.Dial(ctx, "ws://"+w.relay.Listen+"/subscribe?x="+part)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	require.NoError(t, connects())
+	for range 200 {
+		go func() {
+			for wait.Sleep(t.Context(), 10*time.Millisecond) {
+				if slow, err := net.Dial("tcp", w.relay.Listen); err == nil {
+					for _, err = fmt.Fprint(slow, "GET /?x=", part); err == nil && wait.Sleep(t.Context(), 250*time.Millisecond); {
+						_, err = fmt.Fprint(slow, part)
+					}
+					slow.Close()
+				}
+			}
+		}()
+	}
+	time.Sleep(2 * time.Second)
+	var keptOut error
+	for try := 0; try < 5 && keptOut == nil; try++ {
+		keptOut = connects()
+	}
+	testkit.OpenBug(t, "slow requests", keptOut)
 }

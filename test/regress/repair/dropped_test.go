@@ -4,6 +4,7 @@ package repair
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // flood returns an account that has written 20 commits during a ban of its host, whose newest seq is then 21.
@@ -276,4 +278,23 @@ func TestAHostThatDoesNotShowItsEndCanBeRestored(t *testing.T) {
 			require.Equal(t, c.subscribe != nil, len(w.feed.History().Of(spam.DID, harness.Commit)) == 3)
 		})
 	}
+}
+
+func TestAHostThatGoesBackToWithinADroppedBacklogBringsNoneOfItBack(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, "--sweep-interval", "0")
+	w.known("first")
+	w.relay.Do(t, "hosts", "ban", w.host.Name)
+	w.host.awaitHangUp(t)
+	spam := w.account("spam")
+	for range 20 {
+		w.host.stream(func(seq int64) []byte { return spam.IdentityFrame(seq, fmt.Sprint("spam", seq, ".test")) })
+	}
+	w.mustDrop("21")
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	w.known("lost")
+	require.Empty(t, w.feed.History().Of(spam.DID))
+	w.host.change(func() { w.host.cut, w.host.log = w.host.dials, w.host.log[:15] })
+	w.known("later")
+	testkit.OpenBug(t, "dropped backlog returns", spam.misses(0, harness.Identity))
 }

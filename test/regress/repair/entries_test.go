@@ -16,6 +16,7 @@ import (
 
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // returns has an account deactivate and come back, so that it owes its records.
@@ -156,6 +157,7 @@ func TestAnAccountThatOutwritesItsExportIsFetchedAgainOnlyOnceItHasSlowedDown(t 
 		a.host.stream(commit.Frame)
 		time.Sleep(500 * time.Millisecond)
 	}
+	testkit.OpenBug(t, "busy export", a.hasRecords(mirror.Messages(), 2))
 	require.EqualValues(t, 1, begun.Load())
 	require.Zero(t, whole.Load())
 	time.Sleep(time.Minute)
