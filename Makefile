@@ -2,7 +2,7 @@ FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 LONG_TESTS := ./test/blackbox ./test/dst/...
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build shifted demo test bench bench-full bench-segments bench-tune faults strangers regress coverage interop upgrade lint release dist
+.PHONY: build shifted demo test bench bench-full bench-segments bench-tune faults strangers regress record coverage interop upgrade lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
@@ -56,6 +56,11 @@ interop:
 REGRESS ?= $(LONG_TESTS) ./test/regress/...
 regress:
 	test/simulate -count=1 -timeout 30m $(REGRESS)
+
+# A record of real processes under load and faults, judged against the promises. RECORD takes its flags, such as -from PROGRAM.
+RECORD ?=
+record:
+	go test -tags regress -count=1 -timeout 1h -v ./test/regress/record -run Long -rate 1000 $(RECORD)
 
 # The share of the relay's statements that those simulations run. It fails under the goal.
 coverage:
