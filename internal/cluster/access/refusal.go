@@ -41,7 +41,7 @@ var (
 const Disconnected = "Disconnected"
 
 func tooManyConnections(payer string, most int64) *Refusal {
-	return Refuse(http.StatusTooManyRequests, QuotaExceeded, "%s has its plan's %d connections", payer, most)
+	return Refuse(http.StatusTooManyRequests, QuotaExceeded, "%s already has as many connections as its plan allows (%d)", payer, most)
 }
 
 func spentForToday(format string, args ...any) *Refusal {
