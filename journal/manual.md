@@ -109,6 +109,24 @@ Plain sentences and examples are longer, so the README, the changelog and `docs/
 
 **Known issues.** Each test that is expected to fail was run, but for that of release 0.6's records, and each still showed its bug. The rows with no test were compared only with the journal. One was stale: "forty laggards raise the live p99 by up to 70 ms" had been [traced to the simulator](parked-consumers.md#wrong-guesses). What stays open is that laggards six hours behind were never run.
 
+### A model-run trial
+
+A model that had not seen the project worked from the README and `docs/` alone, on loopback, and opened the source only to look for three decisions. It did not run `make test`.
+
+These worked at the first try: the demo, growing one node to three, replacing a killed leader, a backup and a restore, and a key with quotas. So did a consumer written from "A sign-up". After its node's kill it had the same 251 posts of its account as the demo's relay, and after the restore and `admit-cursors` the same 557.
+
+| Stumble | Change |
+|---|---|
+| No page of `docs/` said how to give one's own relay simulated hosts, so it used the demo's, at the second try for lack of `--allow-private-hosts`. Three minutes in, the directory's limit stopped both relays for 107 s, during which the trial's was restored. One host's replay ran out, and 80 accounts got a `#sync` | `simulator.md` has the commands, which were then run, and the README links to them |
+| Growing to three took the seq from five digits to fourteen, with no warning | The step says so |
+| The simulated hosts have no `listRecords`, which "Copying from the hosts" needs | The page says so |
+| The samples reconnect to one address, and an account's records were listed only as "a new user's" | Reworded |
+| `plans list` shows no limit on anonymous connections, where the manual says 64 | The page names the flag |
+| "acme has its plan's 1 connections" | Reworded |
+| The map had no row for a former host's commit, and "from before a move" led to another rule. For a slow consumer it named first a file that only declares the limits' type. For a segment it had the rule, but neither expiry nor the deletion. Each took two or three searches | The rows name the functions |
+
+**Left:** when a plan refuses `tail --cursor 0`, the error advises `fromTime`, which `tail` lacks. A halt's "retry after 1m25s" does not count down. `cluster status` shows a dead node's last count of consumers, and a term that grows by hundreds of millions at a restart. `hosts list` shows `STORED` as 0 B for small hosts that have sent events.
+
 ### Mechanisms that left the manual
 
 Nobody can set these, or act on them.
