@@ -243,7 +243,7 @@ func TestAVoterWithNoRoomForItsSnapshotRestartsAndVotes(t *testing.T) {
 	behind.start(consensus.Config{})
 	for _, m := range others { // each needs its answer to recover
 		m.stop()
-		m.start(consensus.Config{Config: core.Config{Seeds: []string{behind.Addr}}})
+		m.start(consensus.Config{Config: core.Config{Seeds: g.except(m).addrs()}}) // all have moved, and no leader here puts that in the log
 		require.Eventually(t, func() bool { return m.node.Status().Leader != 0 && m.node.Status().Waiting == "" }, patience, poll)
 	}
 	others.commit("meanwhile")
