@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/consensus/wal"
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 // appendUnsent gives a stopped member an entry that no other has.
@@ -29,7 +30,8 @@ func (m *member) appendUnsent(item string) {
 func (m *member) restoreAndCrash() {
 	replica, err := consensus.OpenReplica(consensus.Config{
 		Config: core.Config{Self: m.Member, Seed: 5, Log: slog.New(slog.DiscardHandler)},
-		FS:     m.disk.fs, Dir: "/raft", SegmentBytes: wal.DefaultSegmentBytes, Machine: &list{state: m.disk.state}, ForceAlone: true,
+		FS:     m.disk.fs, Dir: "/raft", SegmentBytes: wal.DefaultSegmentBytes, ForceAlone: true,
+		Machine: &list{state: m.disk.state, folder: volume.Folder{FS: m.disk.fs, Dir: "/raft"}},
 	})
 	require.NoError(m.t, err)
 	m.disk = m.image()
