@@ -18,7 +18,7 @@ func (c crowd) runPaced(random *rand.Rand, wander float64) (used float64, worst 
 	const tick, rise, length, quickPolls, unseen = Interval / 5, 10 * time.Second, time.Minute, 5 * time.Second, 100 * ms
 	type burst struct{ at, read time.Duration }
 	frame := int(c.capacity / 2000)
-	start, windows, debts, gathered := time.Unix(1e9, 0), make([]Window, c.nodes), make([]Debt, c.nodes), make([]int, c.nodes)
+	start, windows, overdrafts, gathered := time.Unix(1e9, 0), make([]Window, c.nodes), make([]Overdraft, c.nodes), make([]int, c.nodes)
 	reports := make([]time.Duration, c.hearing/tick)
 	var unread []burst
 	var polled, read time.Duration
@@ -35,9 +35,9 @@ func (c crowd) runPaced(random *rand.Rand, wander float64) (used float64, worst 
 			}
 			entering := int(c.live / float64(c.nodes) * tick.Seconds() * between(random, 0.8, 1.25))
 			w.Enter(entering)
-			for w.Refill(now); at > 2*time.Second && w.Admits(c.class, &debts[i]); entering += frame {
+			for w.Refill(now); at > 2*time.Second && w.Admits(c.class, &overdrafts[i]); entering += frame {
 				w.Enter(frame)
-				w.Spend(c.class, frame, &debts[i])
+				w.Spend(c.class, frame, &overdrafts[i])
 			}
 			if gathered[i] += entering; at-polled >= gap {
 				w.Sequenced(gathered[i])

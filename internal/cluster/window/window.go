@@ -219,38 +219,38 @@ func (w *Window) Refill(now time.Time) {
 	w.refilled = now
 }
 
-// Debt is the bytes by which a source has overdrawn the window. It pays them off alone, so that others need not wait for its large frame.
-type Debt float64
+// Overdraft is the bytes by which a source has overdrawn the window. It pays them off alone, so that others need not wait for its large frame.
+type Overdraft float64
 
-// Admits pays off as much of a debt as it can, and reports whether the class has room left.
-func (w *Window) Admits(c Class, debt *Debt) bool {
+// Admits pays off as much of an overdraft as it can, and reports whether the class has room left.
+func (w *Window) Admits(c Class, overdraft *Overdraft) bool {
 	g := &w.gates[c]
-	paid := min(float64(*debt), max(g.left, 0))
-	*debt, g.left = *debt-Debt(paid), g.left-paid
+	paid := min(float64(*overdraft), max(g.left, 0))
+	*overdraft, g.left = *overdraft-Overdraft(paid), g.left-paid
 	return g.left > 0
 }
 
 // Spend charges a source for bytes of a class that have entered, and reports whether the class has room left.
-func (w *Window) Spend(c Class, bytes int, debt *Debt) bool {
-	*debt, w.spent = *debt+Debt(bytes), w.spent+float64(bytes)
+func (w *Window) Spend(c Class, bytes int, overdraft *Overdraft) bool {
+	*overdraft, w.spent = *overdraft+Overdraft(bytes), w.spent+float64(bytes)
 	if w.room(Backlog) > 0 {
 		w.bulk = w.refilled
 	}
-	return w.Admits(c, debt)
+	return w.Admits(c, overdraft)
 }
 
 // Refund takes back what Spend has charged, for bytes that came to nothing.
-func (w *Window) Refund(c Class, bytes int, debt *Debt) {
+func (w *Window) Refund(c Class, bytes int, overdraft *Overdraft) {
 	w.spent -= float64(bytes)
-	forgiven := min(*debt, Debt(bytes))
-	*debt, w.gates[c].left = *debt-forgiven, w.gates[c].left+float64(Debt(bytes)-forgiven)
+	forgiven := min(*overdraft, Overdraft(bytes))
+	*overdraft, w.gates[c].left = *overdraft-forgiven, w.gates[c].left+float64(Overdraft(bytes)-forgiven)
 }
 
 // Pass is Enter, Sequenced and Spend, for bytes that get their seqs at once.
-func (w *Window) Pass(c Class, bytes int, debt *Debt) {
+func (w *Window) Pass(c Class, bytes int, overdraft *Overdraft) {
 	w.Enter(bytes)
 	w.Sequenced(bytes)
-	w.Spend(c, bytes, debt)
+	w.Spend(c, bytes, overdraft)
 }
 
 func halved(elapsed, halfLife time.Duration) float64 {

@@ -50,7 +50,7 @@ func drawCrowd(random *rand.Rand) crowd {
 func (c crowd) run(random *rand.Rand) (used float64, worst time.Duration) {
 	const tick, rise, length = Interval / 5, 10 * time.Second, time.Minute
 	frame := int(c.capacity / 500)
-	start, windows, debts := time.Unix(1e9, 0), make([]Window, c.nodes), make([]Debt, c.nodes)
+	start, windows, overdrafts := time.Unix(1e9, 0), make([]Window, c.nodes), make([]Overdraft, c.nodes)
 	reports := make([]time.Duration, c.hearing/tick)
 	var entered []float64 // by each tick
 	var sent, arrived, offered, taken, busy float64
@@ -69,8 +69,8 @@ func (c crowd) run(random *rand.Rand) (used float64, worst time.Duration) {
 			w.Enter(live)
 			w.Sequenced(live)
 			sent += float64(live)
-			for w.Refill(now); at > 2*time.Second && w.Admits(c.class, &debts[i]); sent += float64(frame) {
-				w.Pass(c.class, frame, &debts[i])
+			for w.Refill(now); at > 2*time.Second && w.Admits(c.class, &overdrafts[i]); sent += float64(frame) {
+				w.Pass(c.class, frame, &overdrafts[i])
 			}
 		}
 		entered = append(entered, sent)
@@ -137,13 +137,13 @@ func TestTheWindowsFillWhatAnyCrowdCanTakeAndKeepItsQueueShort(t *testing.T) {
 // sender has no end of bytes of one class, before consumers that are one queue.
 type sender struct {
 	Window
-	class    Class
-	capacity float64
-	report   func(queue time.Duration) Report
-	debt     Debt
-	now      time.Time
-	busy     time.Time
-	queues   []time.Duration
+	class     Class
+	capacity  float64
+	report    func(queue time.Duration) Report
+	overdraft Overdraft
+	now       time.Time
+	busy      time.Time
+	queues    []time.Duration
 }
 
 func newSender(class Class, capacity float64, consumers int) *sender {
@@ -164,8 +164,8 @@ func (s *sender) run(length time.Duration) (rate float64, worst time.Duration) {
 		if s.now.UnixNano()%int64(Interval) == 0 {
 			s.Hear(s.report(s.queues[0]), s.now)
 		}
-		for s.Refill(s.now); s.Admits(s.class, &s.debt); rate += lump / length.Seconds() {
-			s.Pass(s.class, lump, &s.debt)
+		for s.Refill(s.now); s.Admits(s.class, &s.overdraft); rate += lump / length.Seconds() {
+			s.Pass(s.class, lump, &s.overdraft)
 			s.busy = s.busy.Add(seconds(lump / s.capacity))
 		}
 	}

@@ -36,8 +36,8 @@ type Lane struct {
 	listed bool
 	room   chan struct{} // set while its reader waits
 	// served is its place in the queue's virtual time, in bytes for each unit of weight.
-	served int64
-	debt   window.Debt
+	served    int64
+	overdraft window.Overdraft
 
 	timeliness
 	rates             rates
