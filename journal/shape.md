@@ -47,6 +47,57 @@ Every node sends each voter ten heartbeats a second, and the leader replies with
   node is not removed on sight: a failed mount looks just like a new disk.
 - **Two nodes seat two voters.** One voter would be more available, but its disk would hold the only copy of the order.
 
-## Lines after keys, followers and lookups
+## One word for one idea
 
-The relay, without tests or the simulator, went from 121,098 lines at 3821b9cb to 131,237. Keys and plans added 2,753 and deleted 449, the limits on strangers 733 and 172, and followers about 2,100. The work on edges added about 970 and deleted 460, and that between nodes 543 and 108. The rest is mostly lookups and named operators. So apart from the features it did not shrink.
+| Word | Now means only | Its other meanings became |
+|---|---|---|
+| Doubt | A commit that may be a stray | Mismatch, distrust, unsettled, unproved, suspect, recheck, certainty |
+| Stray | A commit that a host wrote while the account was elsewhere | Foreign, unpromised |
+| `History` | The log's life between two jumps | `AuditLog`, `Attempts`, `memberships`, `timeline` |
+| `Place` | One of a limited number | A span, a cursor, a bookmark, a fingerprint, an upstream and others |
+| Debt | Records that consumers are owed | Lateness, a tally, an overdraft, unsynced, a leaky bucket |
+| Memo | A voter's note in the machine's memory | `LastPick` |
+| `Standing` | Nothing. It was ten types | `Told`, `Rating`, `Prospect`, `Holding`, `Ruled`, `Trust` and others |
+
+CBOR takes its keys from Go's field names, so nine renamed fields keep their old keys by tags. The renames went by the type checker, which listed each exported field that they touched. *History* still also means the events before the live feed, since a flag, a metric and the plans use it so. Many variables are still called `place`.
+
+## What could be deleted
+
+Almost nothing, by any tool:
+
+| Search | Found |
+|---|---|
+| `deadcode` from the two programs | One function, which assembly calls |
+| Names that only tests use, and fields that nothing reads or sets | Three methods and a counter, now gone. The rest are keys of maps, decoded input, fields that old logs hold, or what the simulations need |
+| Runs of five lines that stand twice, outside imports and declarations | 60 pairs, of which 57 are alike only in shape. The other three are one loop of seven lines |
+| The six loops that retry | [They stay](leaders-jobs.md#the-six-helpers-for-retrying), as does [the direct read](whole-copies.md#the-direct-read-of-a-bucket-stays), and [four answers](lost-kept-files.md) to a lost kept file |
+
+What only earlier releases need is about 3,400 lines in files of its own, beside the gates in today's rules. Most of it could go only if old logs were refused.
+
+Of 714 conditions that did something before their test, 325 were unfolded: nearly all whose test does not read what was done. That added as many lines. The order of locks came from a static pass over the call graph, which found no two that are taken in both orders. It leaves out calls with over three possible targets.
+
+## Lines by issue
+
+From ee316e5b to cbac7748 the relay grew from 111,075 lines of Go to 131,865.
+
+| Issue | Commits | Added | Deleted | Net |
+|---|---:|---:|---:|---:|
+| 62, lost data and wrong answers | 74 | 7,627 | 3,041 | +4,586 |
+| 63, one window | 23 | 2,477 | 1,730 | +747 |
+| 64, the real directory and the first day | 16 | 2,951 | 472 | +2,479 |
+| 65, restarts, regions and restores | 17 | 2,882 | 409 | +2,473 |
+| 66, cost and scale | 15 | 2,544 | 1,496 | +1,048 |
+| 67, keys, operators and followers | 12 | 7,075 | 1,124 | +5,951 |
+| 68, records by account | 5 | 3,138 | 180 | +2,958 |
+| 69, shape | 22 | 7,486 | 6,938 | +548 |
+| All | 184 | 36,180 | 15,390 | +20,790 |
+
+**The goal was missed.** Without 67 and 68, which are wholly new features, the relay grew by 11,881 lines. Without 64 and 65 too, it grew by 6,929. Even the work on shape added lines: the leader's packages 548 and the unfolded conditions 325, while amended copies took away 365 and the peers of version 6 took 92.
+
+The counts are those of this command. The two totals above also have the 477 lines of `cmd/driftsim`, as earlier counts did.
+
+```sh
+git log --numstat -M ee316e5b..cbac7748 -- 'internal/*.go' 'cmd/*.go' ':!*_test.go' ':!internal/sim' ':!cmd/driftsim'
+```
+
+Commits name no issue, so a model gave each one whole to an issue, by its subject and its date. The last row is exact, and the others are estimates: a commit that serves two issues counts for one. Comments and blank lines count, and a line that is moved or renamed counts as both deleted and added.
