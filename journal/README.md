@@ -36,4 +36,4 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 | Cost | [cost-of-edges-and-stores](cost-of-edges-and-stores.md), [where-the-time-goes](where-the-time-goes.md), [roofline](roofline.md), [one-beat](one-beat.md), [one-node-drain](one-node-drain.md), [cost-of-a-commit](cost-of-a-commit.md), [cost-by-parts](cost-by-parts.md), [rides](rides.md), [fewer-wake-ups](fewer-wake-ups.md), [healthy-tail](healthy-tail.md), [ordinary-rate](ordinary-rate.md), [hot-path](hot-path.md), [single-machine](single-machine.md), [small-machines](small-machines.md), [full-load](full-load.md) |
 | Operating | [followers](followers.md), [named-operators](named-operators.md), [outages-that-page](outages-that-page.md), [honest-commands](honest-commands.md), [deployment](deployment.md), [explain](explain.md), [api-errors](api-errors.md) |
 | Testing | [judging-every-consumer](judging-every-consumer.md), [simulator](simulator.md), [realistic-simulator](realistic-simulator.md), [checker](checker.md), [checker-and-resyncs](checker-and-resyncs.md), [true-copy](true-copy.md), [simulated-accounts](simulated-accounts.md), [whole-nodes](whole-nodes.md), [flaky-tests](flaky-tests.md), [independent-check](independent-check.md), [replaced-tests](replaced-tests.md), [known-bugs-verdicts](known-bugs-verdicts.md), [attempts-K26-K54-K76](attempts-K26-K54-K76.md), [last-review](last-review.md) |
-| Runs | [eighth-release-runs](eighth-release-runs.md), [eighth-release-seeds](eighth-release-seeds.md), [eighth-release-record](eighth-release-record.md), [eighth-release-checks-of-accounts](eighth-release-checks-of-accounts.md), [eighth-release-checks-of-storage](eighth-release-checks-of-storage.md), [eighth-release-checks-of-the-upgrade](eighth-release-checks-of-the-upgrade.md), [seventh-release-checks](seventh-release-checks.md), [seventh-release-runs](seventh-release-runs.md), [first-release-runs](first-release-runs.md), [second-release-runs](second-release-runs.md), [third-release-runs](third-release-runs.md), [final-runs](final-runs.md), [earlier-figures](earlier-figures.md), [last-round-runs](last-round-runs.md), [crowds](crowds.md), [separate-machines](separate-machines.md), [bad-day](bad-day.md), [soak-and-bad-day](soak-and-bad-day.md), [target](target.md), [fault-tests](fault-tests.md), [release-figures](release-figures.md), [refetch-and-strangers](refetch-and-strangers.md) |
+| Runs | [eighth-release-last-checks](eighth-release-last-checks.md), [eighth-release-runs](eighth-release-runs.md), [eighth-release-seeds](eighth-release-seeds.md), [eighth-release-record](eighth-release-record.md), [eighth-release-checks-of-accounts](eighth-release-checks-of-accounts.md), [eighth-release-checks-of-storage](eighth-release-checks-of-storage.md), [eighth-release-checks-of-the-upgrade](eighth-release-checks-of-the-upgrade.md), [seventh-release-checks](seventh-release-checks.md), [seventh-release-runs](seventh-release-runs.md), [first-release-runs](first-release-runs.md), [second-release-runs](second-release-runs.md), [third-release-runs](third-release-runs.md), [final-runs](final-runs.md), [earlier-figures](earlier-figures.md), [last-round-runs](last-round-runs.md), [crowds](crowds.md), [separate-machines](separate-machines.md), [bad-day](bad-day.md), [soak-and-bad-day](soak-and-bad-day.md), [target](target.md), [fault-tests](fault-tests.md), [release-figures](release-figures.md), [refetch-and-strangers](refetch-and-strangers.md) |

@@ -1,0 +1,45 @@
+# The last checks before release 0.8
+
+A model-run check that had written none of it read the last changes of behaviour, and staged what they seemed to overlook. It also compared the promises and the tests with those of ee316e5b, and tried the newest features. Runs were in virtual time unless real processes are named. A find had to repeat, and to pass without its trigger.
+
+## Finds
+
+| Change | What happened | Outcome |
+|---|---|---|
+| [Backfills across a restore](bugs/bug-a-resumed-backfill-after-a-restore.md) | A quiet relay's tip was raised to the time of the restore. With a clock that was 4 to 50 s fast then, and no host to correct it, later events were dated below that tip. A new app lacked 1 to 8 of 11 records, with no error. The first staging passed, since its host's date had corrected the clock | Fixed: events are dated after the restore |
+| Commits behind a dead branch | A late commit of the dead branch made the live one look abandoned, and four valid commits became a `#sync` at a pause (seed 32007506 of `test/dst/accounts`) | OUTCOME |
+| An older rule of resyncs | With no answer from the host, the release of the parked commits ended the account's check, though a takedown had dropped a later one (seed 31007035). The real program was then behind for three minutes, until it fetched the account's records, which that simulation does not model | Fixed |
+| The accounts' oracle | Its new excuse, for a new host's older tree, read the relay's own state | It now goes by what the consumer got |
+
+## What held
+
+| Subject | Staged |
+|---|---|
+| Lookups and plans by account | 54 seeds of 30 steps, 12 of them on three nodes, about half beside a follower, and about a third with a bucket. The steps were gaps, pauses, `#sync`, failing exports, takedowns, redactions, power cuts, a deleted index, changed collections and lost kept files, and on one node restores and leaps of two hours. Readers asked throughout. No answer was older than the feed, short without saying so, or of an account that was taken down. In 42 seeds all faults were then mended, and every lookup came back |
+| Lookups after an upgrade | Eight runs of the real ee316e5b with 40 accounts, some with a lost file, a widening, or a restore of its backup. No answer was wrong, and all came back in the end. Until then about two in three were refusals, so this shows less than its size suggests. No test had covered it: `TestLookupsGiveWhatTheLastReleaseKept` now does |
+| A private relay through a restore | Real processes: one node and three, with a bucket and without, from a backup of version 7 and of 8. Requests with no key and with a revoked one came every 10 ms during the start, and none was answered. The keys, the token and the audit were back |
+| Commits behind a gap and a dead branch, before a pause or a deletion | 180 random stories. Before the change 61 ended short of the host's last commit, and after it none. In 18 a dead branch that sorts above went out last, and in 16 before: the relay gets the same input when the lower commit is only late |
+| Renames | The CBOR and JSON keys of every struct, and the names of the calls between nodes, were compared by a script. Only structs that stay within a process differ |
+
+These were only read, and nothing was found: a host's charge for the disk in its batches, the removal of a spent snapshot, the warning of backups before an erasure, and the code of followers and of the admission. Roles got no new staging.
+
+## Promises and limits since ee316e5b
+
+No promise has vanished. Four weakenings were known: P4 on slow nodes, the ten minutes of a warm start under P1, and [two tests of the window](replaced-tests.md#the-window-shedding-and-overloaded-readers). These are the others:
+
+| What | Verdict |
+|---|---|
+| `scenarios/refetch.yaml` begins its gap at 60 s, and allows 128 MB of growth and 1,300 MB in all | It is the better test of the fetch. But the relay did not change: from the old baseline it grows by about 360 MB, where 256 were allowed |
+| A moved account's 15 s hold only at a host that answers within 20 ms | The rest is a known issue, with a test |
+| After a restore, no earlier cursor goes on with a backfill. Nor does that of a later first backfill that was cut, unless it comes with its tip | The price of the fix above. Two tests are reversed for it |
+| `TestRecordsFollowEachSync` waives two counts on real processes once a node was demoted | The waiver was off in three runs of three, and never applies in virtual time |
+| The list of missed goals had lost the directories that are far or take no date, whose pages are not trusted | Its test still allows 3 and 8 s |
+
+## Second readings
+
+| Subject | Verdict |
+|---|---|
+| The tests of `edge/pace/shed.go` | Each rule has a case with an exact time or count. That a replay near the head is not shed went with the old rule, on purpose |
+| `sequencer/listingpace.go` | No fault. Its pause lies within the repairer's turn for calls to the leader, so on a first day it also delays that node's other sweeps. That was read, and not measured |
+| `TestDefaultLimitsSparePrivateAddressesAndKeys` | Stricter: the same five counts, and keys |
+| The two tests of `linkflate` | As strict for frames, at 101% of the library's size, and they now cover records. Frames have 1,000 mangled messages in place of 2,000, and the longest context is 75 messages in place of all 150. The test of the window still passes the cut of the history |
