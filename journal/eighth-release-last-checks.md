@@ -7,9 +7,11 @@ A model-run check that had written none of it read the last changes of behaviour
 | Change | What happened | Outcome |
 |---|---|---|
 | [Backfills across a restore](bugs/bug-a-resumed-backfill-after-a-restore.md) | A quiet relay's tip was raised to the time of the restore. With a clock that was 4 to 50 s fast then, and no host to correct it, later events were dated below that tip. A new app lacked 1 to 8 of 11 records, with no error. The first staging passed, since its host's date had corrected the clock | Fixed: events are dated after the restore |
-| Commits behind a dead branch | A late commit of the dead branch made the live one look abandoned, and four valid commits became a `#sync` at a pause (seed 32007506 of `test/dst/accounts`) | OUTCOME |
+| Commits behind a dead branch | A late commit of the dead branch made the live one look abandoned, and four valid commits became a `#sync` at a pause (seed 32007506 of `test/dst/accounts`) | Fixed before it landed: a branch lives if the last commit of the stream builds on it |
 | An older rule of resyncs | With no answer from the host, the release of the parked commits ended the account's check, though a takedown had dropped a later one (seed 31007035). The real program was then behind for three minutes, until it fetched the account's records, which that simulation does not model | Fixed |
 | The accounts' oracle | Its new excuse, for a new host's older tree, read the relay's own state | It now goes by what the consumer got |
+
+Three sets of new seeds of `test/dst/accounts` were run as those changes grew: 3 of 5,000 failed, then 6 of 7,000, and 6 of 7,000 on the last form. Those last six fail without the changes too (33002503, 33004539, 33006253, 33007478, 33009315 and 33009645). In each, a valid commit is passed over, which is the known issue *needless sync*. Two of them have no move.
 
 ## What held
 
@@ -21,7 +23,7 @@ A model-run check that had written none of it read the last changes of behaviour
 | Commits behind a gap and a dead branch, before a pause or a deletion | 180 random stories. Before the change 61 ended short of the host's last commit, and after it none. In 18 a dead branch that sorts above went out last, and in 16 before: the relay gets the same input when the lower commit is only late |
 | Renames | The CBOR and JSON keys of every struct, and the names of the calls between nodes, were compared by a script. Only structs that stay within a process differ |
 
-These were only read, and nothing was found: a host's charge for the disk in its batches, the removal of a spent snapshot, the warning of backups before an erasure, and the code of followers and of the admission. Roles got no new staging.
+These were only read, and nothing was found: a host's charge for the disk in its batches, the removal of a spent snapshot, the warning of backups before an erasure, the bound on reads that an edge repeats, and the code of followers and of the admission. Roles got no new staging.
 
 ## Promises and limits since ee316e5b
 
