@@ -58,6 +58,6 @@ The failures that do come from it are round trips whose first commits are read a
 | Let parked commits out ahead of stranded ones | The feed would go from the present host to a former one and back |
 | Drop a dead branch before a status | Only an export shows which branch is dead. The commits are still parked if the account comes back |
 
-They are the open bugs "a needless #sync" and "behind a dead branch", in `state/needless_test.go` and `test/dst/accounts/open_test.go`.
+They were the open bugs "a needless #sync" and "behind a dead branch". [All but the first row were closed later](bugs/bug-needless-syncs-and-dead-branches.md).
 
 **A wrong guess** was that 1278 and the stranding test's seed 38 had one cause. In 1278 the doubt had already ended.

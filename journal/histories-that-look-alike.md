@@ -19,6 +19,7 @@ It asked three things. Does any input that the relay has, or could cheaply ask f
 | a return in a gap | Refuted |
 | rulings that a restore misses, first form | The given pair fails, and another stands |
 | withheld commits | No pair. It is a policy |
+| an older tree | Stands, by a later check |
 
 ## What a relay can ask
 
@@ -184,3 +185,23 @@ A restatement is committed in pages, and none is marked as the last.
 There is no pair: the relay could ask the host for its head when a takedown is lifted, and withhold all up to there. But the `#sync` that follows sends consumers to the same records, but for any that were deleted meanwhile. And the same commits go out with no restore, if their host was not read during the takedown. So withholding them protects next to nothing, and is no longer promised.
 
 **Its test must demand** that nothing of the account goes out while the takedown stands, through a restore too, and that its chain is whole afterwards. A commit that was redacted never comes back, nor does the backlog that a host's takedown dropped.
+
+## An older tree
+
+This was the last form of "a needless #sync". Consumers have r1, which the account wrote at host B, and it then returns to A.
+
+| One history | The other |
+|---|---|
+| A sent a `#sync` of r0 in an earlier stay, and its stream is late. At the return it imports r1 with no event, and writes r2 | After the return, A activates the account with its stale r0, by a slow clock. Apps fetch that. It then imports r1 with no event, and writes r2 |
+
+| Attempt | Why it fails |
+|---|---|
+| The `#sync`'s date | A wrong clock gives both the same |
+| Ask A for its head | The import can come before any question, and no call gives an earlier head |
+| Relay r2 as a commit, and then a `#sync` | The apps of the second history must fetch the account either way, so the `#sync` stays |
+
+A model-run check could not refute it, also for a `#sync` that was sent before the directory named A.
+
+**Least harm:** yes, a `#sync` against a copy that is wrong in silence.
+
+**Its test must demand** that r2 goes out as a `#sync`, the next commit as a commit, and both as commits if no older tree was announced: `TestASyncFollowsAnOlderTreeWhicheverStayItIsOf`.

@@ -59,6 +59,15 @@ If an account is deleted while its host is not connected, and it wrote the curso
 
 `TestAResetIsSeenThoughItsWholeOverlapIsErased` and `TestAResetIsSeenThoughItHasTheSameNoticeAtTheCursor` expect the first two to fail, as "an unseen new stream".
 
+### A later attempt at those two
+
+**A commit among the marks.** In the seeded model, half the events were made one and the same `#identity`. A commit was then missed or overtaken at 170 of 5,000 hosts. A prototype kept the last commit as a further mark, dialled from there within 100,000 seqs, and took any later commit in the overlap as proof of a new stream. That left 41, although the model stored that mark perfectly, which the state cannot: it sees claims, and those run ahead of the cursor. In the one that was read, a drop and a reset had come before. It would also add a stored field, and make a quiet host call more cursors outdated. It narrows the bug and does not close it, so it was taken out.
+
+| Not built | Why |
+|---|---|
+| Put a notice's time into its digest | A host that dates its replays anew would be read again at each dial, and its notices relayed twice |
+| Store that a host has replayed, so that its next reader may hang up | A host that has never been dialled twice stays. There only a hang-up tells the two apart, and it loses the live events of a host that replays nothing |
+
 ## Tests
 
 `TestAStreamIsResumedWithNoEventMissedOrOvertaken` plays 5,000 seeded hosts that send no `FutureCursor` or `OutdatedCursor`, ignore the cursor, replay nothing, start slowly, erase events and go back, with and without stored marks. It demands that no event is missed or overtaken, and that no dropped one is taken. The five rows' tests no longer expect a bug.

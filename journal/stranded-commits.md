@@ -19,6 +19,8 @@ An account's parked commits must go out before its new host, its new key or an i
 
 The change counts at once. The copies go out as soon as consumers have the account as active and a store has the bytes, for a minute. Until then the `#identity`, an inactive status and later commits wait. The originals fare as they always did, so when the minute is over nothing needs undoing: before a pause they are still parked, and after a move a return still reads them again.
 
+A pause also strands the commits [behind a dead branch](bugs/bug-needless-syncs-and-dead-branches.md).
+
 Only a commit that passed the fence undisputed is copied, and one in doubt still needs a head. A tombstone and an operator's takedown wait for none. Until a cluster is at version 8 there is neither the old wait nor this, and a `#sync` stands in.
 
 ## A commit that the move has cut off is a link

@@ -8,8 +8,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 |---|---|---|
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
 | late confirmation | chains/12 | [note](bug-chains-12-set-aside-commits-are-lost.md) |
-| needless sync | a needless #sync | [eighth-release-seeds](../eighth-release-seeds.md) |
-| deletion after a rollback | behind a dead branch | [note](bug-a-break-after-a-move.md) |
+| needless sync | a needless #sync | [note](bug-needless-syncs-and-dead-branches.md) |
 | unrecorded move | an unrecorded absence, AC5 | [note](bug-AC5-absence-with-no-record.md), [only-heads-count](../only-heads-count.md) |
 | reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |
 | five-node split | S4 | [note](bug-S4-partial-faults.md) |

@@ -58,3 +58,12 @@ From version 8 the host's row keeps the lowest and the highest rev of such commi
 `TestAHostIsReadAgainHoweverFarBackThatIs` is now `TestOnlyASmallHostIsReadAgainHoweverFarBackThatIs`. For a large host it demands one `#sync` and that the cursor stays, beside the row that is expected to fail.
 
 **Open: V20.** An account that moved to a silent host waits for a sweep if its commit could not be set aside. `TestASweepFindsAMovedAccountWhoseCommitCouldNotBeSetAside` demands the `#sync` by then. Neither of these was built: room of its own for accounts that the directory knows only moves the bound, and a stored list of all such accounts, asked at one a second, is slower than a sweep once a stranger has filled it.
+
+## Two more ways to read a large host again
+
+Both were worked out against the code, and not built.
+
+| Option | Why not |
+|---|---|
+| At a host that takes one connection, lend that to the reading for a second at a time | It helps only if the host begins a far replay within that second, and each loan costs live events at a host that replays nothing |
+| Beyond the 1,024, turn the account's place into a run up to the cursor, for a second connection | Each such account would restart the host's reader and read its whole window. A new relay can meet very many on its first day |

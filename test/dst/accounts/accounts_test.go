@@ -59,7 +59,7 @@ func TestASeedRepeatsExactly(t *testing.T) {
 // A change to the simulation can reshuffle these, so each has a staged test too.
 func TestTheSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{38, 52, 148, 509, 1521, 1681, 1810, 2018, 2189, 2534, 2693, 2854, 3318, 3900, 5816, 7306, 7835, 7867, 8013069, 7002873, 7012135, 12007064, 13009404, 14031156, 15000871, 16000337, 16014658, 16025388, 16065860, 16078778, 16086575} {
+	for _, seed := range []uint64{38, 52, 148, 509, 736, 1521, 1681, 1810, 1977, 2018, 2189, 2534, 2693, 2854, 3318, 3900, 5816, 6476, 6827, 7306, 7835, 7867, 13787, 14860, 15573, 8013069, 7002873, 7012135, 12007064, 13009404, 14031156, 15000871, 16000337, 16014658, 16025388, 16065860, 16078778, 16086575, 31005300, 31007035, 32007506} {
 		_, err := simulate(seed, sabotage{}, io.Discard)
 		require.NoError(t, err)
 	}

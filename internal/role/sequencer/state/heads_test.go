@@ -366,3 +366,14 @@ func TestAnUpgradeInTheMiddleOfAMoveLetsNoStrayOutAndLosesNoConfirmedCommit(t *t
 		}
 	}
 }
+
+// One page of the directory has the round trip and the tombstone.
+func TestAnUndoneTombstoneHidesNoRoundTrip(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, minute(0)))
+	stray := r.commit(alice, minute(0), minute(1))
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, FromFeed: true}}, WasAway: []int{0}}})
+	r.resolve(alice, hostA, key1)
+	r.submit(stray, r.statusAt("deactivated", minute(2)))
+	require.Equal(t, []string{`alice own status "deleted"`, `alice own status ""`}, r.feed()[1:])
+}

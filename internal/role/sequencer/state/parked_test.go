@@ -253,3 +253,17 @@ func TestAnExportFromBeforeARewindDropsNoCommitFromAfterIt(t *testing.T) {
 	r.resync(r.get(alice), 6)
 	require.Contains(t, r.feed(), "alice 3>5 as sync")
 }
+
+// Its host's calls have failed, so the parked commits go out with no word of its head.
+func TestAResyncWithNoExportForgetsNoLaterCommit(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3))
+	r.moderate(control.TakeDownAccount, alice, false)
+	r.submit(r.commit(alice, 3, 4))
+	r.moderate(control.TakeDownAccount, alice, true)
+	for more := true; more; {
+		more = r.conclude(model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: 3}}).More > 0
+	}
+	require.Contains(t, r.feed(), "alice 2>3 as sync")
+	require.Equal(t, []string{alice}, r.markedOn(hostA))
+}

@@ -136,3 +136,15 @@ func TestNoHostIsReadAgainAcrossADropFromBeforeTheUpgrade(t *testing.T) {
 	h, _ = r.Host(hostNames[hostA])
 	require.EqualValues(t, 70, h.Position.Cursor)
 }
+
+// The account's later events were dropped, and its host has since shown it as inactive, and so with no head.
+func TestACommitThatIsReadAgainDoesNotShowItsAccountAsInStep(t *testing.T) {
+	r := newRig(t)
+	setAside := r.commit(alice, 0, 1)
+	r.stream(r.claim(model.ClaimRefusal, alice))
+	r.conclude(model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()})
+	require.Empty(t, r.markedOn(hostA))
+	r.submit(setAside)
+	r.expect("alice 0>1")
+	require.Equal(t, []string{alice}, r.markedOn(hostA))
+}

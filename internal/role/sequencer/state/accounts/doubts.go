@@ -41,6 +41,7 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 	case !m.Reached(model.Version8):
 		m.raiseDoubt7(a, c)
 	case rev <= a.Told.Head.Rev:
+	case rev <= max(v.Vouched, v.Confirmed) && m.isLateLink(a, c):
 	case rev <= v.Vouched && !m.isParked(a, c): // a head was followed back without it
 		m.change(a).Move.doubtAll()
 	case rev <= v.Confirmed && !m.isParked(a, c): // it may close the gap before that head, and is in doubt as it is
@@ -52,6 +53,17 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 		m.change(a).Move.doubtAll()
 	}
 	return true
+}
+
+// isLateLink reports a commit that its host has sent after one which builds on it, and to which a head has led.
+// That head leads back to it too. One from earlier in the stream may come with strays, in a second reading.
+func (m *Machine) isLateLink(a open, c *model.Claim) (linked bool) {
+	m.eachParked(a, c.Head.Rev, func(p *parkedCommit) bool {
+		child := &p.Claim
+		linked = p.Led && child.Since == c.Head.Rev && child.PrevData == c.Head.Root && sightingOf(child).precedes(c)
+		return !linked && p.place() == c.Head.Rev
+	})
+	return linked
 }
 
 // needsNoSecondHead reports an account that nothing shows to have moved, whose first commits a head has confirmed, and whose

@@ -154,7 +154,9 @@ func (m *Machine) passOver(a open, f *model.Finding) bool {
 		return true
 	}
 	reached := head == f.Head || head != f.Basis.Head && head.Rev >= f.Head.Rev
-	if reached && f.Basis.Mark != 0 && f.Basis.Mark == a.Seen.Question && a.Parked.Rev == 0 {
+	// With no frame, the head may be only the last that was parked, and the host may have shown a later one.
+	isPartial := f.Frame == nil && a.Seen.Rev > head.Rev && m.Reached(model.Version8)
+	if reached && !isPartial && f.Basis.Mark != 0 && f.Basis.Mark == a.Seen.Question && a.Parked.Rev == 0 {
 		m.answer(a)
 	}
 	return false

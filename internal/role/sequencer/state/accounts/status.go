@@ -42,7 +42,7 @@ func (m *Machine) releaseBeforePause(a open, micros int64) {
 		m.judgeAtPause(a, revAt(time.UnixMicro(micros)))
 	}
 	m.release(a)
-	if next := m.nextParked(a); next != nil && !m.readable(next) {
+	if next := m.nextParked(a); next != nil && (!m.readable(next) || a.abandoned(next)) {
 		m.strand(a, false)
 	}
 }

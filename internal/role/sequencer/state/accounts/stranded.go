@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -11,8 +12,9 @@ import (
 )
 
 // Parked commits go out before a new host or key, and before an inactive status. They cannot while their stores are away,
-// while they are in doubt, or while the account is inactive because its activation was lost. The change then counts at once,
-// and strands them: for strandedPatience they stay ahead of its #identity, of its status and of the account's later commits.
+// while they are in doubt or behind a dead branch, or while the account is inactive because its activation was lost.
+// The change then counts at once, and strands them: for strandedPatience they stay ahead of its #identity, of its status and
+// of the account's later commits.
 //
 // A stranded commit is a copy of a parked one, so the rules for those need not know of it. This needs Version8.
 
@@ -116,11 +118,16 @@ func (m *Machine) releaseStranded(a open) {
 		return true
 	})
 	mayGo := !barred && !a.Told.Status.Inactive
+	var forked bool
+	living := a.builtOnLast(done)
 	for _, p := range done {
 		m.unstrand(a, p)
-		switch {
-		case !mayGo || p.Doubted || p.Claim.Head.Rev <= a.Told.Head.Rev || a.abandoned(p):
+		switch c := &p.Claim; {
+		case !mayGo || p.Doubted || c.Head.Rev <= a.Told.Head.Rev:
+		case !living[c.Head.Rev] && (a.abandoned(p) || forked && a.isLeftBehind(c)): // a dead branch, and the rest of it
+			forked = true
 		case m.readable(p):
+			m.closeGapBefore(a, p)
 			m.relayStranded(a, p)
 		case m.isParked(a, &p.Claim) && !a.outdated(p): // it can follow the pause, unless a later one passes over it
 			mayGo = false
@@ -129,6 +136,29 @@ func (m *Machine) releaseStranded(a open) {
 	if !a.hasStranded() {
 		m.endStranding(a)
 	}
+}
+
+// isLeftBehind reports a commit that its host sent before the last relayed one, and that does not build on that.
+func (a *account) isLeftBehind(c *model.Claim) bool {
+	return a.Seen.LastCommit.follows(c) && c.Since != a.Told.Head.Rev
+}
+
+// builtOnLast returns the revs of the commits on which the one that came last in its stream builds. The host has not left those.
+// The commits are in the order of their places.
+func (a *account) builtOnLast(commits []*parkedCommit) map[tid.TID]bool {
+	var last *model.Claim
+	for _, p := range commits {
+		if c := &p.Claim; !a.Seen.LastCommit.follows(c) && (last == nil || sightingOf(last).precedes(c)) {
+			last = c
+		}
+	}
+	revs := map[tid.TID]bool{}
+	for _, p := range slices.Backward(commits) {
+		if c := &p.Claim; c == last || revs[c.Head.Rev] {
+			revs[c.Since] = true
+		}
+	}
+	return revs
 }
 
 func (m *Machine) unstrand(a open, p *parkedCommit) {
@@ -144,10 +174,15 @@ func (m *Machine) judgeStranded(a open, named namedHead) {
 	m.eachParked(a, a.Parked.From, collect)
 	m.eachStrandedRow(a.did, 0, collect)
 	for _, p := range lineageOf(a.account, commits, named).led {
-		if p.stranded && p.Doubted && p.Fenced {
+		switch {
+		case !p.stranded:
+			p.Led = true // the parked ones alone may not show that
+		case p.Doubted && p.Fenced:
 			p.Doubted = false
-			m.Write.Visible.Set(p.key(), codec.Marshal(p))
+		default:
+			continue
 		}
+		m.Write.Visible.Set(p.key(), codec.Marshal(p))
 	}
 	for _, p := range commits {
 		if p.Doubted {
@@ -158,6 +193,37 @@ func (m *Machine) judgeStranded(a open, named namedHead) {
 	if !a.hasStranded() {
 		m.endStranding(a)
 	}
+}
+
+// closeGapBefore lets out the parked commits that a stranded one would pass over. They are from the account's earlier stay
+// at its present host, and were read only after its return.
+func (m *Machine) closeGapBefore(a open, stranded *parkedCommit) {
+	if stranded.Claim.Host == a.Place.Home {
+		return
+	}
+	was := a.Told.Head
+	for p := m.nextParked(a); p != nil && p.Claim.Head.Rev <= stranded.place(); p = m.nextParked(a) {
+		if a.outdated(p) {
+			m.take(a, p)
+			continue
+		} else if !p.Led || !p.Fenced || !m.readable(p) {
+			break
+		}
+		if a.hasHead() && a.Seen.LastCommit.Host != a.Place.Home {
+			m.tellIdentityAgain(a)
+		}
+		m.take(a, p)
+		m.relayStranded(a, p)
+	}
+	if a.Told.Head != was {
+		m.tellIdentityAgain(a)
+	}
+}
+
+// tellIdentityAgain stands between the commits of two hosts. The one for the present identity is still to come.
+func (m *Machine) tellIdentityAgain(a open) {
+	m.tellIdentity(a, storage.Spot{})
+	m.oweIdentity(a)
 }
 
 // relayStranded keeps what the host has shown since, of which so old a commit says nothing.

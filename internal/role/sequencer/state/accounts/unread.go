@@ -5,13 +5,14 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 )
 
 // unreadHosts bounds a row, since any host can send an account's commits.
 const unreadHosts = 4
 
 // unread is an account's first commit at one host that waited for the directory, and that ingest had no room to set aside
-// or no second connection to read. Or it was parked when the account left.
+// or no second connection to read. Or it was parked when the account left, or a later claim has overtaken it.
 type unread struct {
 	At sighting // it has only the host once that has been set back
 	// Rev is the highest of all such commits.
@@ -64,6 +65,15 @@ func (m *Machine) noteUnread(a open, c *model.Claim) {
 		m.setUnread(a, u)
 	} else if m.recent(u.Rev) {
 		m.noteUnkept(c, u.Rev)
+	}
+}
+
+// noteOvertaking has a claim wait for earlier commits that were refused, since the directory has changed back.
+// Ingest will read those again, but may have let the claim go before it knew.
+func (m *Machine) noteOvertaking(a open, h *hosts.Row, c *model.Claim) {
+	run := m.VerifiedAside(h, a.did, a.Identity.Key)
+	if run.LastRev > max(a.Told.Head.Rev, a.Parked.Rev) && c.Kind != model.ClaimRefusal && c.Epoch == run.Epoch && c.HostSeq > run.Through {
+		m.noteUnread(a, &model.Claim{DID: a.did, Host: h.ID, Epoch: run.Epoch, HostSeq: run.From, Head: model.Head{Rev: run.LastRev}})
 	}
 }
 

@@ -33,6 +33,13 @@ type row struct {
 	Arrived int64 `cbor:",omitempty"`
 	// Overtaken is the last batch whose refused claims were added, until ingest has shown that it knows of them.
 	Overtaken *batchID `cbor:",omitempty"`
+	// Verified are the commits among those claims, until they have been read again. It needs Version8.
+	Verified *verified `cbor:",omitempty"`
+}
+
+type verified struct {
+	Run model.SetAside
+	Key sig.Key
 }
 
 type batchID struct {
@@ -92,14 +99,33 @@ func (m *Machine) Note(b *model.Batch, refused []model.RefusedClaim) {
 		c := &b.Claims[refusal.Index]
 		if place := refusal.Overtaken(c); !place.Empty() {
 			m.extend(m.hosts.ByID(c.Host), place, &batchID{b.Session, b.Number})
+			m.noteVerified(m.hosts.ByID(c.Host), c, place)
 		}
 	}
+}
+
+func (m *Machine) noteVerified(h *hosts.Row, c *model.Claim, place model.SetAside) {
+	if c.Kind != model.ClaimCommit || !m.Reached(model.Version8) {
+		return
+	}
+	r, run := m.byHost[h.ID][c.DID], m.Verified(h, c.DID, c.Key)
+	run.Add(place)
+	r.Verified = &verified{run, c.Key}
+	m.store(h.ID, r)
 }
 
 // isAhead reports a row with claims whose refusal ingest had not heard of when it closed a batch.
 func (m *Machine) isAhead(h *hosts.Row, did string, b *model.Batch) bool {
 	last := m.byHost[h.ID][did].Overtaken
 	return last != nil && last.Session == b.Session && b.Unreceipted != 0 && last.Number >= b.Unreceipted
+}
+
+// Verified returns the part of an account's run that the sequencer has refused although it was signed with a key.
+func (m *Machine) Verified(h *hosts.Row, did string, key sig.Key) model.SetAside {
+	if r := m.byHost[h.ID][did]; r.Verified != nil && r.Verified.Key == key && r.Name == h.Name {
+		return r.Verified.Run
+	}
+	return model.SetAside{}
 }
 
 func (m *Machine) extend(h *hosts.Row, more model.SetAside, overtaken *batchID) {
@@ -140,8 +166,15 @@ func (m *Machine) put(h *hosts.Row, run model.SetAside, overtaken *batchID) {
 	} else if m.Reached(model.Version7) {
 		r.Arrived = m.At.UnixMicro()
 	}
-	m.index(h.ID, r)
-	m.Write.Blind.Set(ledger.SetAside.ByHost(h.ID, r.DID), codec.Marshal(&r))
+	if was := m.byHost[h.ID][run.DID]; was.Verified != nil && was.Name == h.Name && run.From <= was.Verified.Run.Through {
+		r.Verified = was.Verified
+	}
+	m.store(h.ID, r)
+}
+
+func (m *Machine) store(host model.HostID, r row) {
+	m.index(host, r)
+	m.Write.Blind.Set(ledger.SetAside.ByHost(host, r.DID), codec.Marshal(&r))
 }
 
 func (m *Machine) remove(host model.HostID, did string) {
