@@ -15,9 +15,9 @@ shifted:
 demo: build
 	@exec $(SIMULATE) scenarios/demo.yaml
 
-# All but the long tests, which `make regress` runs. Many wait, so four run at a time, whatever the cores.
+# All but the long tests, which `make regress` runs. Many wait, so at least four packages run at a time, and four tests of each.
 test:
-	@go test -parallel 4 $(filter-out $(shell go list $(LONG_TESTS)),$(shell go list ./...))
+	@go test -p $$(($$(nproc) > 4 ? $$(nproc) : 4)) -parallel 4 $(filter-out $(shell go list $(LONG_TESTS)),$(shell go list ./...))
 
 # The fixed benchmark. Its figures come last.
 bench: build

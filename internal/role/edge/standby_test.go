@@ -121,7 +121,9 @@ func TestAnEdgeThatNoCrowdWouldComeToDoesNotStandBy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := startSpare(t, lingering(c.linger))
+			heard := w.config.Control.View().Version
 			w.log.changeFirstNode(c.change)
+			require.Eventually(t, func() bool { return w.config.Control.View().Version > heard }, deadline, poll) // a stall, too, stops the feed
 			w.awaitFeed(t, false)
 			require.Never(t, func() bool { return w.feed.Check(time.Now()).Running }, 3*balanceInterval, poll)
 		})
