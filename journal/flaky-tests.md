@@ -68,8 +68,19 @@ Load alone had shown each of these once in hundreds of runs. Stopping the test's
 | `TestRestoringAHostReachesTheAccountsThatLeftIt`, on real processes; 0 of 210 seeds on virtual time | It demanded that the explanation of a host nowhere says "taken down". That rightly names its last refusal, of an account that is taken down, once the reader's report has come. The test passed only by being quicker | It waits for that line, and forbids the words everywhere else |
 | `TestRecordsFollowEachSync` | The extra `sync` was on the JSON feed, where an entry that is cut short begins again, as the manual says. A pause of the reader for 1.9 s in a random step gave one in 21 of 60 seeds, and never two. The whole feed had its five `#sync`s in all 60 | On real processes it counts the entries and exports only until a node is demoted or down. On virtual time it always does. It now also counts the `#sync`s, and `TestAnEntryWhoseSenderStallsBeginsAgainOnceAndCausesNoResync` stages the stall |
 
+Whole runs of the unit tests, with such stops or at the lowest priority, then showed three more. Each failed once.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestAnEdgeThatNoCrowdWouldComeToDoesNotStandBy` | By reading: a stall stopped the feed before the edge had heard of its drain, so the feed began again | It first waits for the new view |
+| `TestAVoterWithNoRoomForItsSnapshotRestartsAndVotes`; 1 of 480 with random pauses before its restarts | Two voters restart at new addresses, and were told only the third's. If that one had the parting, the second recovered without ever meeting the first. A relay's leader puts new addresses in the log, and this test has none that does | Each is told both addresses |
+| `TestRestoredGroupGrowsAgain`; in none of 360 runs after | By reading: it stopped the leader before the others had heard that the third seat was committed. They were still a group of two, one of them dead | Every test's change of voters ends only once each has heard of it. The relay has that window too, of about one heartbeat, and then waits for its leader to return |
+
+## `make test` on two cores
+It took 384 s, and 512 CPU-seconds, of which about 125 are linking and `go vet`. Go runs as many packages at a time as there are cores, and those of the edge, the operator and repair mostly wait, for a minute or more each. With four at a time it took 246 and 251 s, and 458 and 470 CPU-seconds. The build cache was warm, and the machine was loaded.
+
 ## Left as they are
-- **`faults/zones`** once had a worst 10 s of 2.46 s for a limit of 2, and `faults/failover` 1.88 s in the same seconds, while several whole builds used the disk. Their other runs had 1.0 to 1.4 s, of which the paced fence is 0.85.
+- **`faults/zones`** once had a worst 10 s of 2.46 s for a limit of 2, and `faults/failover` 1.88 s in the same seconds, while several whole builds used the disk. Their other runs had 1.0 to 1.4 s, of which the paced fence is 0.85. At the lowest priority, with a load of two to five times the cores, `zones` later had 1.1, 1.3, 1.6 and 2.1 s. The last came between two faults, while the generator itself was up to 0.2 s late, so the cores were short. No cause in the relay was found.
 
 ## The runs
 All were on a shared machine, on commits between 3821b9cb and 71e2bbd7.

@@ -325,7 +325,8 @@ func (g group) reconfigure(voters ...*member) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(poll) {
 		_, term := g.leader()
 		done, err := term.Reconfigure(context.Background(), want)
-		if done {
+		// Until a voter has heard that the change is committed, it cannot go on without the leader.
+		if done && !slices.ContainsFunc(voters, func(m *member) bool { return len(m.node.Status().Voters) != len(voters) }) {
 			return
 		}
 		require.True(g[0].t, time.Now().Before(deadline), "the group did not change: %v", err)
