@@ -9,6 +9,7 @@ A model-run check that had written none of it read the last changes of behaviour
 | [Backfills across a restore](bugs/bug-a-resumed-backfill-after-a-restore.md) | A quiet relay's tip was raised to the time of the restore. With a clock that was 4 to 50 s fast then, and no host to correct it, later events were dated below that tip. A new app lacked 1 to 8 of 11 records, with no error. The first staging passed, since its host's date had corrected the clock | Fixed: events are dated after the restore |
 | Commits behind a dead branch | A late commit of the dead branch made the live one look abandoned, and four valid commits became a `#sync` at a pause (seed 32007506 of `test/dst/accounts`) | Fixed before it landed: a branch lives if the last commit of the stream builds on it |
 | An older rule of resyncs | With no answer from the host, the release of the parked commits ended the account's check, though a takedown had dropped a later one (seed 31007035). The real program was then behind for three minutes, until it fetched the account's records, which that simulation does not model | Fixed |
+| The manual | It said that `finish-restore` also gives up missing files of kept records. It only warns of them, so a later `redact` waited, and named `skip-lost` | The manual now says so |
 | The accounts' oracle | Its new excuse, for a new host's older tree, read the relay's own state | It now goes by what the consumer got |
 
 Three sets of new seeds of `test/dst/accounts` were run as those changes grew: 3 of 5,000 failed, then 6 of 7,000, and 6 of 7,000 on the last form. Those last six fail without the changes too (33002503, 33004539, 33006253, 33007478, 33009315 and 33009645). In each, a valid commit is passed over, which is the known issue *needless sync*. Two of them have no move.
@@ -18,6 +19,7 @@ Three sets of new seeds of `test/dst/accounts` were run as those changes grew: 3
 | Subject | Staged |
 |---|---|
 | Lookups and plans by account | 54 seeds of 30 steps, 12 of them on three nodes, about half beside a follower, and about a third with a bucket. The steps were gaps, pauses, `#sync`, failing exports, takedowns, redactions, power cuts, a deleted index, changed collections and lost kept files, and on one node restores and leaps of two hours. Readers asked throughout. No answer was older than the feed, short without saying so, or of an account that was taken down. In 42 seeds all faults were then mended, and every lookup came back |
+| Backfills that are cut and resumed, with the fix above | 120 more such seeds on one node. After each step an app began, by collection or by account, and half of them were cut at a random row. 116 seeds reached their end, where 1,173 apps had been refused nothing, and each had exactly the hosts' records. One seed met the `redact` above, and three a fault of the staging |
 | Lookups after an upgrade | Eight runs of the real ee316e5b with 40 accounts, some with a lost file, a widening, or a restore of its backup. No answer was wrong, and all came back in the end. Until then about two in three were refusals, so this shows less than its size suggests. No test had covered it: `TestLookupsGiveWhatTheLastReleaseKept` now does |
 | A private relay through a restore | Real processes: one node and three, with a bucket and without, from a backup of version 7 and of 8. Requests with no key and with a revoked one came every 10 ms during the start, and none was answered. The keys, the token and the audit were back |
 | Commits behind a gap and a dead branch, before a pause or a deletion | 180 random stories. Before the change 61 ended short of the host's last commit, and after it none. In 18 a dead branch that sorts above went out last, and in 16 before: the relay gets the same input when the lower commit is only late |
