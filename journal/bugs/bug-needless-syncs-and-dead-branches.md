@@ -40,12 +40,15 @@ Each was there before, and has a staged test that failed without its fix.
 
 The first row's gain is no fix. The oracle has a new excuse for [the pair](../histories-that-look-alike.md#an-older-tree): a host that consumers' last commit is not from has announced an older tree. Any change also reshuffles the runs that it touches, so some seeds pass by luck, and these seeds guided the fixes.
 
+A model-run check then ran 7,000 fresh seeds. Six failed, each as it does without these fixes.
+
 ## What is left
 
 | Seeds | What happens |
 |---|---|
 | 8214, 11400, 18254, 19704 | A host in doubt announces a tree and leaves it, which breaks the chain on purpose. The excuse does not cover that. 19704 was not read to the end |
 | 3870, 16949, 32002656 | Round trips in a row, or one with a dispute. Not traced to the end, and still the open bug "needless sync" |
+| 33007478, 33009315 | No move. One has a dispute, a replay under new seqs and an import, and in the other a deletion overtakes a first commit that still waits. They belong to that bug too |
 | 17040 | Commits behind a lost activation, a tombstone, and a dropped backlog that forbids their second reading |
 | 13663 | The old host wrote a higher rev while the directory still named it |
-| 751, 1867, 2401, 2522 and 2581 of `TestStrandingAmongAllFaults`, 1 to 3,000 | They failed before too. In the first two, commits stay parked at a deletion while the host's calls fail |
+| 751, 1867, 2522 and 2581 of `TestStrandingAmongAllFaults`, 1 to 3,000 | They failed before too. In the first two, commits stay parked at a deletion while the host's calls fail |
