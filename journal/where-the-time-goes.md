@@ -104,5 +104,5 @@ The program was 2a32bb2e. The import took about 12 minutes. Three machines were 
 Its generator was 323 ms late at p99. `target-thin`, whose generator was 12 ms late, had a p99 of 0.36 to 0.66 s in each 5 s before the cut, and a median of 0.1 s. Its worst 10 s were **2.8 s**, and 1.5 s for small hosts. A commit cost 1,050 µs. It was not repeated, since it had failed.
 
 - **The loss is now a matter of 15 s, and of the large hosts.** In `target-thin` the six survivors shared the work almost evenly and stayed half idle. The hosts that had moved took three steps of 5 s to work off what they had written meanwhile. That backlog goes through the window as bulk, so the window's pace after a loss is what misses the 2 s.
-- **The drain still leaves 44% of the cores idle,** at 4 to 7 MB in flight for each node. The last were last by 12 s, so it has no tail. One starved node was demoted six times, and read almost nothing. What holds the window was again not traced, and is the first thing to do.
+- **The drain still leaves 44% of the cores idle,** at 4 to 7 MB in flight for each node. The last were last by 12 s, so it has no tail. One starved node was demoted six times, and read almost nothing. What holds the window was [traced later](what-holds-a-drain.md), on one machine.
 - **The healthy p99 is three times the goal of 150 ms.** Most of it lies between the first consumer and the others, whose p99 is 0.27 to 0.56 s behind.
