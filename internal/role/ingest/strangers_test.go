@@ -82,6 +82,17 @@ func TestAnEvictedHostLosesNothing(t *testing.T) {
 	require.Equal(t, []int{0, 0}, p.dials())
 }
 
+// awaitTurn makes rounds as they would be so much later, until the host is dialled. After a stall, the one that gave way can take its socket back once.
+func (p *pds) awaitTurn(later time.Duration) {
+	for round := 0; len(p.dials()) == 0; round++ {
+		require.Less(p.cluster.t, round, 3)
+		p.cluster.ingest.current.Load().endTurns(time.Now().Add(later))
+		for end := time.Now().Add(5 * time.Second); len(p.dials()) == 0 && time.Now().Before(end); {
+			time.Sleep(newcomerPoll)
+		}
+	}
+}
+
 func TestQuietHostsTakeTurnsAtTooFewSockets(t *testing.T) {
 	t.Parallel()
 	c := newClusterWith(t, 2)
@@ -96,7 +107,7 @@ func TestQuietHostsTakeTurnsAtTooFewSockets(t *testing.T) {
 	c.await("the operator is told", func() bool { return strings.HasPrefix(c.ingest.Warning(), "1 hosts wait") })
 	require.Empty(t, waiting.dials())
 
-	c.ingest.current.Load().endTurns(time.Now().Add(2 * quietTurn))
+	waiting.awaitTurn(2 * quietTurn)
 	waiting.awaitCursor(0, 1)
 	progress, _ := c.ingest.Progress(working.id)
 	require.True(t, progress.Connected)
@@ -114,14 +125,13 @@ func TestAHostThatDeliversKeepsItsSocketFromOneThatHasNeverAnswered(t *testing.T
 	newcomer.assign()
 	c.await("the newcomer waits", func() bool { return c.ingest.Warning() != "" })
 
-	pipeline := c.ingest.current.Load()
-	pipeline.endTurns(time.Now().Add(2 * quietTurn))
+	c.ingest.current.Load().endTurns(time.Now().Add(2 * quietTurn))
 	working.post(alice, 1)
 	working.awaitCursor(0, 2)
 	require.Len(t, working.dials(), 1)
 	require.Empty(t, newcomer.dials())
 
-	pipeline.endTurns(time.Now().Add(2 * idleTurn))
+	newcomer.awaitTurn(2 * idleTurn)
 	newcomer.awaitCursor(0, 1)
 }
 
