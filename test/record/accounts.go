@@ -87,7 +87,7 @@ func (a *account) checkHead(e, last, identity Event) {
 		a.find(Genuine, "%v is %+v, and was %+v", e, e.Content, w.Content)
 	case e.Rev < last.Rev, e.Kind == Commit && last.CID != "" && (e.Since != last.Rev || e.PrevRoot != last.Root):
 		a.find(Chain, "%v follows %v", e, last)
-	case e.Kind == Sync && e.CID == last.CID && !a.sentSync(e.CID) && !a.wasTakenDown(e.At):
+	case e.Kind == Sync && e.CID == last.CID && !a.sentSync(e.CID) && !a.wasTakenDown(e.At) && !a.isAtABrokenStart(w):
 		a.find(NeededSync, "%v repeats %v", e, last)
 	}
 	if last.CID != "" && w.Era > a.Writes[a.commits[last.CID]].Era && identity.At < a.Changes[w.Era-1].At {
@@ -137,27 +137,36 @@ func (a *account) checkStatus(e Event, statuses []Event) []Event {
 
 // checkMissing asks for the cause of each event that a host streamed and the feed lacks.
 func (a *account) checkMissing() {
+	var excusable []int
 	notices := slices.DeleteFunc(slices.Clone(a.got), Event.hasHead)
+	came := func(w Write) bool {
+		if w.hasHead() {
+			return a.heads[w.CID].Kind == w.Kind
+		}
+		k := slices.IndexFunc(notices, func(e Event) bool { return e.At >= w.At && reflect.DeepEqual(e.Content, w.Content) })
+		if k >= 0 {
+			notices = slices.Delete(notices, k, k+1)
+		}
+		return k >= 0
+	}
 	for i, w := range a.Writes {
-		if w.Fate != Streamed {
+		switch {
+		case w.Fate != Streamed:
 			a.Counts["writes "+string(w.Fate)]++
-			continue
-		}
-		promise, came := EveryCommit, a.heads[w.CID].Kind == w.Kind
-		if !w.hasHead() {
-			k := slices.IndexFunc(notices, func(e Event) bool { return e.At >= w.At && reflect.DeepEqual(e.Content, w.Content) })
-			if promise, came = EveryNotice, k >= 0; came {
-				notices = slices.Delete(notices, k, k+1)
-			}
-		}
-		switch cause := a.cause(i); {
-		case came && cause != "":
-			a.Counts["came, though it had a cause not to"]++
-		case came:
-		case cause == "":
-			a.find(promise, "%v of host %d, whose later commits came from %v on", w.Event, w.Host, a.passes.after(w))
+		case a.cause(i) != "":
+			excusable = append(excusable, i) // for later, or it could take the notice of its like
+		case came(w):
+		case w.hasHead():
+			a.find(EveryCommit, "%v of host %d, whose later commits came from %v on", w.Event, w.Host, a.passes.after(w))
 		default:
-			a.Counts["missing #"+w.Kind+": "+string(cause)]++
+			a.find(EveryNotice, "%v of host %d", w.Event, w.Host)
+		}
+	}
+	for _, i := range excusable {
+		if came(a.Writes[i]) {
+			a.Counts["came, though it had a cause not to"]++
+		} else {
+			a.Counts["missing #"+a.Writes[i].Kind+": "+string(a.cause(i))]++
 		}
 	}
 }

@@ -12,14 +12,20 @@ type cause string
 
 const (
 	inFlight    cause = "in flight at a move or a new key"
+	overtaken   cause = "waiting for a lookup at a move or a new key"
+	replaced    cause = "the relay announced the change itself"
 	takenDown   cause = "taken down"
 	afterGap    cause = "the first after a gap"
 	brokenStart cause = "its chain began without an earlier commit"
 	unconfirmed cause = "after a move, and a break came before the host's head"
 )
 
-// headTime is the longest that P4 gives a sound host's head after a move.
-const headTime = 15 * time.Second
+const (
+	// lookupTime is how long other accounts' commits may overtake one that waits for a lookup, and so for one more poll. It is P4's limit.
+	lookupTime = 2 * time.Second
+	// headTime is the longest that P4 gives a sound host's head after a move.
+	headTime = 15 * time.Second
+)
 
 // cause looks only at the truth and at when consumers had what, and never at what the relay says of itself.
 func (a *account) cause(i int) cause {
@@ -33,6 +39,9 @@ func (a *account) cause(i int) cause {
 	if w.Kind == Commit && a.isAtABrokenStart(w) {
 		return brokenStart
 	}
+	if w.Kind == Identity && a.isToldByTheRelay(i) {
+		return replaced
+	}
 	if w.Kind != Identity && a.isUnconfirmed(i) {
 		return unconfirmed
 	}
@@ -45,15 +54,37 @@ func (a *account) refusal(w Write) cause {
 	for _, c := range a.Changes[w.Era:] {
 		if passed >= c.At && (c.Moved || w.hasHead()) {
 			return inFlight
+		} else if a.runningFor(lookupTime, passed) >= c.At && w.hasHead() && !a.hadReached(w, c.At) {
+			return overtaken
 		}
 	}
 	for _, t := range a.Takedowns {
-		overtaken := slices.ContainsFunc(a.got, func(e Event) bool { return w.hasHead() && e.Rev >= w.Rev && a.received(e) < t.Impose.From })
-		if w.At <= t.Lift.To && (passed >= t.Impose.From || w.hasHead() && !overtaken) {
+		if w.At <= t.Lift.To && (passed >= t.Impose.From || w.hasHead() && !a.hadReached(w, t.Impose.From)) {
 			return takenDown
 		}
 	}
 	return ""
+}
+
+// hadReached reports whether the feed had taken the account to a write's rev, or beyond, before some time.
+func (a *account) hadReached(w Write, before Time) bool {
+	return slices.ContainsFunc(a.got, func(e Event) bool { return e.Rev >= w.Rev && a.received(e) < before })
+}
+
+// runningFor is when the relay had run for some time after a moment, with no outage.
+func (j *judge) runningFor(length time.Duration, after Time) Time {
+	for _, outage := range j.Outages {
+		if outage.From <= after+length {
+			after = max(after, outage.To)
+		}
+	}
+	return after + length
+}
+
+// isToldByTheRelay is for the #identity of a change, which may come from the host or from the relay. The relay's has no handle.
+func (a *account) isToldByTheRelay(i int) bool {
+	w := a.Writes[i]
+	return i > 0 && a.Writes[i-1].Era < w.Era && slices.ContainsFunc(a.got, func(e Event) bool { return e.Kind == Identity && e.Handle == "" && e.At >= w.At })
 }
 
 // followsGap does not count a gap before the account's first commit on a stream, which starts its chain.
@@ -91,7 +122,7 @@ func (a *account) isUnconfirmed(i int) bool {
 	if moved < 0 {
 		return false
 	}
-	until := min(a.secondHead(moved+1), a.passes.after(w)+headTime)
+	until := min(a.runningFor(headTime, a.passes.after(w)), a.secondHead(moved+1))
 	return slices.ContainsFunc(a.Writes[i:], func(later Write) bool {
 		breaks := later.Fate == Omitted || later.Era > w.Era || later.Kind == Status && (!later.Active || w.Kind == Status)
 		return later.isOwn() && later.At <= until && breaks
@@ -138,7 +169,7 @@ func (j *judge) findPasses(h history) passes {
 	return p
 }
 
-// after is when a consumer first had a commit that an event's host sent after it. By then the event was no longer in flight.
+// after is when a consumer first had a commit that an event's host sent after it. By then the relay had read the event.
 func (p passes) after(w Write) Time {
 	events := p[w.Host]
 	if i := sort.Search(len(events), func(i int) bool { return events[i].Seq > w.Seq }); i < len(events) {

@@ -8,7 +8,7 @@ import "time"
 type Time = time.Duration
 
 // Never is later than any time of a run.
-const Never Time = 1 << 62
+const Never Time = 1 << 61
 
 // The kinds of event, by their names on the JSON feeds.
 const (
@@ -27,7 +27,7 @@ type Record struct {
 	Streams  []Stream
 	Lookups  []Lookup
 	Restores []Restore
-	// Outages are the times at which most nodes were down, or hosts were catching up after that.
+	// Outages are the times at which most nodes were down, or hosts were catching up after that. A restore's begins at its backup.
 	Outages []Span
 	// Listed is each account's entry in listRepos at the end, or nil before that.
 	Listed map[string]Event

@@ -45,6 +45,9 @@ func (j *judge) checkStream(s Stream) {
 	if s.Form == Version1 {
 		j.checkVersion1(s, rowsOf(h, s.Prefix), whole)
 	}
+	if !slices.ContainsFunc(j.Streams, func(other Stream) bool { return other.Name == s.Name && other.History == len(j.Restores) }) {
+		j.find(ReadersEnd, "", "%s has had nothing since the restore", s.Name)
+	}
 	rows, events := map[string][]Row{}, h.byAccount()
 	for _, row := range s.Rows {
 		rows[row.DID] = append(rows[row.DID], row)
@@ -86,36 +89,48 @@ func (j *judge) checkVersion2(s Stream, did string, rows, want []Row) {
 		syncs[row.Rev] = syncs[row.Rev] || row.Kind == Sync
 	}
 	want = slices.DeleteFunc(want, func(row Row) bool { return row.Kind == Sync }) // these come with the records
-	records, written, restated := copyOf{}, map[string]bool{}, false
-	var lacked []Op // changed by the feed while the copy lacked them, since the last restated record
+
+	// Nothing marks the last restated record, and one that the feed changes first is left out. So a record counts as
+	// lacked only if an older one has been restated, and none follows.
+	a, written, synced, oldest := j.Accounts[did], map[string]bool{}, false, Never
+	var lacked []Row
 	for _, row := range rows {
 		if len(want) > 0 {
 			row.Seq = want[0].Seq
 		}
 		switch {
 		case len(want) > 0 && row == want[0]:
-			if want = want[1:]; row.Kind == Commit && row.Action != "create" && records[row.Path] == "" && restated {
-				lacked = append(lacked, row.Op)
+			if want = want[1:]; row.Kind == Commit && row.Action != "create" && !written[row.Path] && oldest < Never && a.WroteAt(row) >= oldest {
+				lacked = append(lacked, row)
 			}
 		case row.Kind == Sync:
-			records, written, restated, lacked = copyOf{}, map[string]bool{}, false, nil
+			written, lacked, synced, oldest = map[string]bool{}, nil, true, Never
 		case row.Action == "create" && !written[row.Path]:
-			restated, lacked = true, nil
-		case row.Kind == Commit && syncs[row.Rev]:
-		default:
+			if lacked = nil; synced {
+				oldest = min(oldest, a.WroteAt(row))
+			}
+		case row.Kind != Commit || !syncs[row.Rev]:
 			j.find(SameRecords, did, "%s has %+v, where the feed goes on with %+v", s.Name, row, want[:min(1, len(want))])
 			return
 		}
-		if row.Kind == Commit {
-			records.apply("", row.Op)
-			written[row.Path] = true
-		}
+		written[row.Path] = true
 	}
 	if len(want) > 0 {
 		j.find(SameRecords, did, "%s lacks %+v", s.Name, want[0])
-	} else if len(lacked) > 0 {
+	} else if _, status := end(a.own()); len(lacked) > 0 && status.Active { // an inactive account's can stay owed
 		j.find(TrueCopy, did, "%s restated the account without the record of %+v", s.Name, lacked[0])
 	}
+}
+
+// WroteAt is when the account wrote the record that a row creates, or the one that it updates or deletes.
+func (a *Account) WroteAt(row Row) (at Time) {
+	for _, w := range a.Writes {
+		earlier := w.Rev < row.Rev || w.Rev == row.Rev && row.Action == "create"
+		if earlier && w.isOwn() && slices.ContainsFunc(w.Ops, func(op Op) bool { return op.Path == row.Path }) {
+			at = w.At
+		}
+	}
+	return at
 }
 
 func (j *judge) checkRowsAreTrue(s Stream, did string, rows []Row) {
@@ -169,18 +184,26 @@ func (j *judge) checkLookup(l Lookup) {
 			j.find(FreshLookups, l.Seen.DID, "%s gave %v %q after %v", l.URL, l.Records, l.Status, l.Seen)
 		}
 	}
-	records, status, reached := copyOf{}, "", false
-	for _, e := range a.own() {
+	own := a.own()
+	isSeen := func(e Event) bool {
+		return e.At <= l.Seen.At && e.Kind == l.Seen.Kind && e.CID == l.Seen.CID && e.Status == l.Seen.Status
+	}
+	reached := !slices.ContainsFunc(own, isSeen) // as for a status of the relay's own
+	records, status, lastTrue := copyOf{}, "", "what was never true"
+	for _, e := range own {
 		if e.At > l.Answered {
 			break
 		}
 		if records.apply(l.Prefix, e.Ops...); e.Kind == Status {
 			status = e.Status
 		}
-		reached = reached || l.Seen.Status == "takendown" || e.Kind == l.Seen.Kind && e.CID == l.Seen.CID && e.Status == l.Seen.Status
-		if reached && status == l.Status && (status != "" || maps.Equal(records, l.Records)) {
-			return
+		reached = reached || isSeen(e)
+		if status == l.Status && (status != "" || maps.Equal(records, l.Records)) {
+			if reached {
+				return
+			}
+			lastTrue = "as of " + e.String()
 		}
 	}
-	j.find(FreshLookups, l.Seen.DID, "%s gave %v %q for %s at %v, after %v", l.URL, l.Records, l.Status, l.Prefix, l.Answered, l.Seen)
+	j.find(FreshLookups, l.Seen.DID, "after %v, %s answered at %v for %s, %s: %q %v", l.Seen, l.URL, l.Answered, l.Prefix, lastTrue, l.Status, l.Records)
 }

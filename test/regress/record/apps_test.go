@@ -13,6 +13,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/pace"
@@ -66,36 +67,38 @@ func checkedCID(path, claimed, text string) string {
 
 // stream starts a consumer of records. Once a restore has it refused, it begins anew.
 func (r *run) stream(s record.Stream, query string, nodes ...*harness.Node) {
-	var index int
+	var index, history int
 	var cursor int64
 	begin := func() {
-		r.note(func() {
-			s.History, index, cursor = len(r.Restores), len(r.Streams), 0
-			r.Streams = append(r.Streams, s)
-		})
+		s.History, index, cursor = len(r.Restores), len(r.Streams), 0
+		r.Streams = append(r.Streams, s)
 	}
 	refused := func(text string) {
-		if strings.Contains(text, "CursorTooOld") || strings.Contains(text, "OutdatedCursor") {
-			r.note(func() {
-				if s.History == len(r.Restores) {
-					r.t.Errorf("%s was refused with no restore: %s", s.Name, text)
-				}
-			})
-			begin()
-		}
-	}
-	begin()
-	r.consume(nodes, func(n *harness.Node, silence time.Duration) {
-		refused(r.listen(fmt.Sprint(n.URL, query, "&cursor=", cursor), "", silence, func() {}, func(text []byte) {
-			var m message
-			if err := json.Unmarshal(text, &m); err != nil {
-				r.t.Errorf("%s got %.200q: %v", s.Name, text, err)
+		r.note(func() {
+			if strings.Contains(text, "CursorTooOld") || strings.Contains(text, "OutdatedCursor") {
+				assert.Less(r.t, r.Streams[index].History, len(r.Restores), "%s was refused with no restore: %s", s.Name, text)
+				begin()
 			}
+		})
+	}
+	r.note(begin)
+	r.consume(nodes, func(n *harness.Node, silence time.Duration) {
+		opened := func() {
+			if n.Follows == "" { // a follower may not yet know of a restore
+				r.note(func() { history = len(r.Restores) })
+			}
+		}
+		refused(r.listen(fmt.Sprint(n.URL, query, "&cursor=", cursor), "", silence, opened, func(text []byte) {
+			var m message
+			assert.NoError(r.t, json.Unmarshal(text, &m), s.Name)
 			if m = *cmp.Or(m.Payload, &m); m.Error != nil {
 				refused(string(text))
 			} else if row := m.row(); row.DID != "" && row.Kind != "info" {
 				cursor = max(m.Seq, m.TimeUS) + 1
-				r.note(func() { r.Streams[index].Rows = append(r.Streams[index].Rows, row) })
+				r.note(func() {
+					got := &r.Streams[index]
+					got.Rows, got.History = append(got.Rows, row), max(got.History, history)
+				})
 			}
 		}))
 	})
@@ -146,7 +149,7 @@ func (r *run) offerForLookup(e record.Event) {
 
 // lookUp starts clients that ask one node about what the feed has just shown.
 func (r *run) lookUp(n *harness.Node) {
-	for _, kind := range []string{record.Commit, record.Status} {
+	for _, kind := range []string{record.Commit, record.Commit, record.Commit, record.Commit, record.Status} {
 		random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
 		r.clients.Go(func() {
 			for pace.Sleep(r.recording, time.Duration(random.Int64N(int64(20*time.Millisecond)))) == nil {

@@ -30,7 +30,7 @@ var faults = map[string]func(r *run, victim *harness.Node){
 	"empty": func(r *run, n *harness.Node) { r.restart(n, func() { r.wipe(n) }) },
 	"old":   (*run).oldDisk,
 	"all": func(r *run, _ *harness.Node) {
-		r.outage(func() {})
+		r.outage(r.now(), func() {})
 	},
 	"follower": func(r *run, _ *harness.Node) { r.restart(r.follower, func() {}) },
 	"takedown": func(r *run, _ *harness.Node) { defer r.takeDown()(); r.linger() },
@@ -115,8 +115,7 @@ func (r *run) oldDisk(n *harness.Node) {
 }
 
 // outage ends every node, and starts them all again.
-func (r *run) outage(meanwhile func(), afterwards ...string) {
-	from := r.now()
+func (r *run) outage(from record.Time, meanwhile func(), afterwards ...string) {
 	for _, n := range r.nodes {
 		r.crash(n)
 	}
@@ -163,13 +162,13 @@ var restoredSeq = regexp.MustCompile(`at seq (\d+)`)
 func (r *run) restore(*harness.Node) {
 	backup := filepath.Join(r.t.TempDir(), "backup")
 	revoke := r.readUntilRevoked()
-	r.operate("backup", backup)
+	saved := r.timed("backup", backup)
 	lift := r.takeDown()
 	time.Sleep(2 * time.Second)
 	revoke()
 	time.Sleep(2 * time.Second)
 	r.linger()
-	r.outage(func() {
+	r.outage(saved.From, func() {
 		for _, n := range r.nodes {
 			require.NoError(r.t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
 		}

@@ -92,8 +92,9 @@ var plants = []struct {
 	}},
 	{"a dropped create after a sync", record.TrueCopy, func(p planter) {
 		p.dropCreate(record.Version2, func(rows []record.Row, i int) bool {
-			follows := i > 1 && rows[i-2].Kind == record.Sync && rows[i-2].DID == rows[i].DID && rows[i-1].Rev == rows[i].Rev
-			return follows && !hasSync(rows[i:], rows[i].DID) && p.Listed[rows[i].DID].Active
+			row, a := rows[i], p.Accounts[rows[i].DID]
+			follows := i > 0 && rows[i-1].Action == "create" && rows[i-1].DID == row.DID && rows[i-1].Rev == row.Rev
+			return follows && a.WroteAt(rows[i-1]) < a.WroteAt(row) && isRestated(a, row) && hasSync(rows[:i], row.DID) && !hasSync(rows[i:], row.DID) && p.Listed[row.DID].Active
 		})
 	}},
 	{"a dropped create in a backfill", record.TrueCopy, func(p planter) {
@@ -223,6 +224,10 @@ func (p planter) dropCreate(form record.Form, fits func(rows []record.Row, i int
 		return row.Action == "create" && fits(*rows, i) && !slices.ContainsFunc((*rows)[i:], func(r record.Row) bool { return r.Kind == record.Sync && r.Rev == row.Rev && r.DID == row.DID })
 	})
 	*rows = slices.Delete(*rows, i, i+1)
+}
+
+func isRestated(a *record.Account, row record.Row) bool {
+	return !slices.ContainsFunc(a.Writes, func(w record.Write) bool { return w.Rev == row.Rev && slices.Contains(w.Ops, row.Op) })
 }
 
 func hasSync(rows []record.Row, did string) bool {
