@@ -74,7 +74,7 @@ Whole runs of the unit tests, with such stops or at the lowest priority, then sh
 |---|---|---|
 | `TestAnEdgeThatNoCrowdWouldComeToDoesNotStandBy` | By reading: a stall stopped the feed before the edge had heard of its drain, so the feed began again | It first waits for the new view |
 | `TestAVoterWithNoRoomForItsSnapshotRestartsAndVotes`; 1 of 480 with random pauses before its restarts | Two voters restart at new addresses, and were told only the third's. If that one had the parting, the second recovered without ever meeting the first. A relay's leader puts new addresses in the log, and this test has none that does | Each is told both addresses |
-| `TestAHostThatDeliversKeepsItsSocket…`, and with it `TestQuietHostsTakeTurnsAtTooFewSockets`; 21 of 104 with a stop every 15 ms | The host that gives way dials again after about 40 ms, and the one that waits looks every 10 ms. After a stall either may win. A node ends that turn again 30 s later, but the tests made only one | They make up to three: 0 of 180 |
+| `TestAHostThatDeliversKeepsItsSocket…`, and with it `TestQuietHostsTakeTurnsAtTooFewSockets`; 21 of 104 with a stop every 15 ms | The host that gives way dials again after about 40 ms, and the one that waits looks every 10 ms. After a stall either may win. A node ends that turn again 30 s later, but the tests made only one | They make another only if the first host has its socket back: 0 of 180 |
 | `TestRestoredGroupGrowsAgain`; in none of 360 runs after | By reading: it stopped the leader before the others had heard that the third seat was committed. They were still a group of two, one of them dead | Every test's change of voters ends only once each has heard of it. The relay has that window too, of about one heartbeat, and then waits for its leader to return |
 
 ## `make test` on two cores

@@ -82,14 +82,18 @@ func TestAnEvictedHostLosesNothing(t *testing.T) {
 	require.Equal(t, []int{0, 0}, p.dials())
 }
 
-// awaitTurn makes rounds as they would be so much later, until the host is dialled. After a stall, the one that gave way can take its socket back once.
-func (p *pds) awaitTurn(later time.Duration) {
-	for round := 0; len(p.dials()) == 0; round++ {
-		require.Less(p.cluster.t, round, 3)
-		p.cluster.ingest.current.Load().endTurns(time.Now().Add(later))
-		for end := time.Now().Add(5 * time.Second); len(p.dials()) == 0 && time.Now().Before(end); {
-			time.Sleep(newcomerPoll)
-		}
+// awaitTurnAfter makes a round as it would be so much later, which must end the holder's turn.
+// After a stall the holder can take its socket back, and only then does another round follow.
+func (p *pds) awaitTurnAfter(holder *pds, later time.Duration) {
+	c := p.cluster
+	for round := 1; len(p.dials()) == 0; round++ {
+		require.LessOrEqual(c.t, round, 10)
+		c.ingest.current.Load().endTurns(time.Now().Add(later))
+		c.await("the turn ends", func() bool {
+			isBack := len(holder.dials()) > round
+			progress, _ := c.ingest.Progress(holder.id)
+			return len(p.dials()) > 0 || isBack && progress.Connected
+		})
 	}
 }
 
@@ -107,7 +111,7 @@ func TestQuietHostsTakeTurnsAtTooFewSockets(t *testing.T) {
 	c.await("the operator is told", func() bool { return strings.HasPrefix(c.ingest.Warning(), "1 hosts wait") })
 	require.Empty(t, waiting.dials())
 
-	waiting.awaitTurn(2 * quietTurn)
+	waiting.awaitTurnAfter(quiet, 2*quietTurn)
 	waiting.awaitCursor(0, 1)
 	progress, _ := c.ingest.Progress(working.id)
 	require.True(t, progress.Connected)
@@ -131,7 +135,7 @@ func TestAHostThatDeliversKeepsItsSocketFromOneThatHasNeverAnswered(t *testing.T
 	require.Len(t, working.dials(), 1)
 	require.Empty(t, newcomer.dials())
 
-	newcomer.awaitTurn(2 * idleTurn)
+	newcomer.awaitTurnAfter(working, 2*idleTurn)
 	newcomer.awaitCursor(0, 1)
 }
 
