@@ -105,7 +105,7 @@ func TestTheBackfillExampleKeepsATrueCopyOfManyAccounts(t *testing.T) {
 		awaitRelayed(quiet[i], quiet[i].post("only"))
 	}
 	front := startBalancer(t, relay)
-	copier := startNode(t, exampleIn(t, "records.md", "Copying from the hosts", "copy.mjs",
+	copier := startNode(t, exampleIn(t, "consuming.md", "Copying from the hosts", "copy.mjs",
 		"127.0.0.1:2470", strings.TrimPrefix(front.URL, "http://"), "app.bsky.feed.post", "test.driftwood.note", "limit=1000", "limit=5"))
 	awaitCopyOf := func(s *session, keys ...string) {
 		t.Helper()
