@@ -106,3 +106,7 @@ Its generator was 323 ms late at p99. `target-thin`, whose generator was 12 ms l
 - **The loss is now a matter of 15 s, and of the large hosts.** In `target-thin` the six survivors shared the work almost evenly and stayed half idle. The hosts that had moved took three steps of 5 s to work off what they had written meanwhile. That backlog goes through the window as bulk, so the window's pace after a loss is what misses the 2 s.
 - **The drain still leaves 44% of the cores idle,** at 4 to 7 MB in flight for each node. The last were last by 12 s, so it has no tail. One starved node was demoted six times, and read almost nothing. What holds the window was [traced later](what-holds-a-drain.md), on one machine.
 - **The healthy p99 is three times the goal of 150 ms.** Most of it lies between the first consumer and the others, whose p99 is 0.27 to 0.56 s behind.
+
+## What holds the survivors
+
+**The question.** That the moved hosts wait for the window was inferred, and one machine does not repeat it. There six nodes with the target's load on each survivor were live again 2.5 s after the loss, and no byte waited as bulk. So where do the 15 s go with 100 M accounts and real links, and does the release keep 2 s? Decided on beforehand: one import; runs of `target-thin` with a trace, to find and try a remedy; and then, with the release's program, `target-thin` three times and `target-restart` once. Every run is reported.
