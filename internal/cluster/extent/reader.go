@@ -28,6 +28,7 @@ type Reader struct {
 	net     *rpc.Network
 	cluster Cluster
 	ranking *ranking
+	repeats repeats
 	tails   tails
 	upkeep  bool
 }
@@ -147,20 +148,22 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 		summary := fmt.Errorf("none of the stores %v gave extent %d at offset %d", stores, request.Extent, request.Offset)
 		return errors.Join(summary, errors.Join(failures...), last)
 	}
-	for waiting := 0; waiting > 0 || len(untried) > 0; {
+	var last route
+	var lastAsked time.Time
+	for waiting, late := 0, false; waiting > 0 || len(untried) > 0; {
 		var asked route
-		if len(untried) > 0 {
+		if len(untried) > 0 && (!late || lane == rpc.Bulk || r.repeats.allows(last.store.ID, int(request.Limit), lastAsked, time.Now())) {
 			asked, untried = untried[0], untried[1:]
-			waiting++
+			waiting, last, lastAsked = waiting+1, asked, time.Now()
 			go func() { answers <- r.ask(ctx, asked, request, lane) }()
 		}
 		patience := r.ranking.patience(lane, request.Limit)
-		if len(untried) > 0 && untried[0].store.Zone != asked.store.Zone {
+		if len(untried) > 0 && untried[0].store.Zone != last.store.Zone {
 			patience = max(patience, minCrossingPatience)
 		}
 		select {
 		case a := <-answers:
-			waiting--
+			waiting, late = waiting-1, false
 			if a.err == nil && !accept(*a.reply) {
 				a.err = ErrCorrupt
 			}
@@ -168,6 +171,9 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 				r.ranking.judge(a, lane, time.Now())
 			}
 			if a.err == nil {
+				if lane != rpc.Bulk {
+					r.repeats.answered(a.store.ID, int(request.Limit), time.Now())
+				}
 				return nil
 			}
 			if a.via == "" { // the store's own answer is the one to report
@@ -180,7 +186,7 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 				}
 			}
 		case <-time.After(patience):
-			if asked != (route{}) {
+			if late = true; asked != (route{}) {
 				r.ranking.shun(asked.store.ID, time.Now())
 			}
 		case <-ctx.Done():

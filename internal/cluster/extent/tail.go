@@ -45,6 +45,7 @@ func (r *Reader) ReadRecent(ctx context.Context, stores map[model.ExtentID][]mod
 		if t := r.tailOf(at.Extent, view, stores[at.Extent]); t != nil {
 			if payload := r.await(ctx, t, at, began); isAt(payload, at) {
 				payloads[at] = payload
+				r.repeats.answered(t.store.ID, len(payload), began)
 			}
 		}
 	}
@@ -59,14 +60,14 @@ func (r *Reader) tailOf(id model.ExtentID, view *model.View, stores []model.Node
 		return t
 	}
 	store, found := r.ranking.nearest(view, stores, time.Now())
-	if !found {
+	if !found || !r.repeats.hasSpare() {
 		return nil
 	}
 	ctx, end := context.WithCancel(context.Background())
 	t := &tail{store: store, end: end, grown: make(chan struct{})}
 	r.tails.byExtent[id] = t
 	go func() {
-		defer r.tails.retire(id, t)
+		defer r.tails.retire(id, t, r.repeats.wasted)
 		pipe, err := TailCall.Open(ctx, r.net, store.Addr)
 		if err != nil || pipe.Send(&ReadRequest{Store: store.ID, Extent: id}) != nil {
 			return
@@ -137,8 +138,8 @@ func (all *tails) pass(t *tail, count int) {
 	}
 }
 
-// retire leaves the records to be taken during the rest.
-func (all *tails) retire(id model.ExtentID, t *tail) {
+// retire leaves the records to be taken during the rest, and then tells wasted the bytes of those that were not.
+func (all *tails) retire(id model.ExtentID, t *tail, wasted func(bytes int)) {
 	t.end()
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -147,7 +148,9 @@ func (all *tails) retire(id model.ExtentID, t *tail) {
 	time.AfterFunc(tailRest, func() {
 		all.mu.Lock()
 		defer all.mu.Unlock()
+		before := all.unasked
 		all.pass(t, len(t.records))
+		wasted(before - all.unasked)
 		delete(all.byExtent, id)
 	})
 }

@@ -35,7 +35,7 @@ func TestATailHoldsLittleAndIsGivenUpWhenLate(t *testing.T) {
 		require.True(t, ended)
 
 		require.Equal(t, []bool{true, true, false}, []bool{add(51), add(52), add(53)})
-		r.tails.retire(0, followed)
+		r.tails.retire(0, followed, r.repeats.wasted)
 		time.Sleep(tailRest)
 		synctest.Wait()
 		require.Empty(t, r.tails.byExtent)
