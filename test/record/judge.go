@@ -33,6 +33,7 @@ const (
 	SameRecords  Promise = "Records: the JSON feeds have the feed's events"
 	TrueCopy     Promise = "Records: a copy has what the hosts have"
 	FreshLookups Promise = "Records: a lookup is true, and no older than the feed"
+	WholePages   Promise = "Records: a page of listRecords is as of one moment"
 )
 
 // Finding is a broken promise. DID is empty unless it is about an account.

@@ -188,8 +188,10 @@ func (j *judge) checkLookup(l Lookup) {
 	isSeen := func(e Event) bool {
 		return e.At <= l.Seen.At && e.Kind == l.Seen.Kind && e.CID == l.Seen.CID && e.Status == l.Seen.Status
 	}
-	reached := !slices.ContainsFunc(own, isSeen) // as for a status of the relay's own
-	records, status, lastTrue := copyOf{}, "", "what was never true"
+	// An activation can come ahead of earlier commits, and the relay has statuses of its own.
+	reached := l.Seen.Active && l.Status == "" || !slices.ContainsFunc(own, isSeen)
+	records, status := copyOf{}, ""
+	var untrue map[string]bool // the paths that have been wrong at every moment since
 	for _, e := range own {
 		if e.At > l.Answered {
 			break
@@ -197,13 +199,25 @@ func (j *judge) checkLookup(l Lookup) {
 		if records.apply(l.Prefix, e.Ops...); e.Kind == Status {
 			status = e.Status
 		}
-		reached = reached || isSeen(e)
-		if status == l.Status && (status != "" || maps.Equal(records, l.Records)) {
-			if reached {
-				return
+		if reached = reached || isSeen(e); !reached || status != l.Status {
+			continue
+		}
+		wrong := slices.Concat(records.without(l.Records), copyOf(l.Records).without(records))
+		if status != "" || len(wrong) == 0 {
+			return
+		}
+		earlier := untrue
+		untrue = map[string]bool{}
+		for _, path := range wrong {
+			if earlier == nil || earlier[path] {
+				untrue[path] = true
 			}
-			lastTrue = "as of " + e.String()
 		}
 	}
-	j.find(FreshLookups, l.Seen.DID, "after %v, %s answered at %v for %s, %s: %q %v", l.Seen, l.URL, l.Answered, l.Prefix, lastTrue, l.Status, l.Records)
+	promise := FreshLookups
+	if untrue != nil && len(untrue) == 0 {
+		promise = WholePages
+	}
+	j.find(promise, l.Seen.DID, "after %v, %s answered at %v for %s with %q %v, and was never right about %v",
+		l.Seen, l.URL, l.Answered, l.Prefix, l.Status, slices.Sorted(maps.Keys(l.Records)), slices.Sorted(maps.Keys(untrue)))
 }

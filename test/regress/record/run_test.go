@@ -249,8 +249,8 @@ func (r *run) settle(endRecording func()) {
 	for deadline := r.now() + settling; r.recording.Err() == nil; {
 		time.Sleep(10 * time.Second)
 		r.note(func() {
-			open := slices.DeleteFunc(record.Judge(&r.Record).Findings, func(f record.Finding) bool { return f.Promise == record.Prompt })
-			if len(open) == 0 || r.now() > deadline {
+			mayPass := func(f record.Finding) bool { return f.Promise != record.Prompt && f.Promise != record.WholePages }
+			if !slices.ContainsFunc(record.Judge(&r.Record).Findings, mayPass) || r.now() > deadline {
 				endRecording()
 			}
 		})
