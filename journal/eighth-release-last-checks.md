@@ -19,13 +19,14 @@ Three sets of new seeds of `test/dst/accounts` were run as those changes grew: 3
 | Subject | Staged |
 |---|---|
 | Lookups and plans by account | 54 seeds of 30 steps, 12 of them on three nodes, about half beside a follower, and about a third with a bucket. The steps were gaps, pauses, `#sync`, failing exports, takedowns, redactions, power cuts, a deleted index, changed collections and lost kept files, and on one node restores and leaps of two hours. Readers asked throughout. No answer was older than the feed, short without saying so, or of an account that was taken down. In 42 seeds all faults were then mended, and every lookup came back |
-| Backfills that are cut and resumed, with the fix above | 120 more such seeds on one node. After each step an app began, by collection or by account, and half of them were cut at a random row. 116 seeds reached their end, where 1,173 apps had been refused nothing, and each had exactly the hosts' records. One seed met the `redact` above, and three a fault of the staging |
+| Backfills that are cut and resumed, with the fix above | 120 more such seeds on one node. After each step an app began, by collection or by account, and half of them were cut at a random row. 116 seeds reached their end, where each of the 1,173 apps that had not been refused had exactly the hosts' records. One seed met the `redact` above, and three a fault of the staging |
 | Lookups after an upgrade | Eight runs of the real ee316e5b with 40 accounts, some with a lost file, a widening, or a restore of its backup. No answer was wrong, and all came back in the end. Until then about two in three were refusals, so this shows less than its size suggests. No test had covered it: `TestLookupsGiveWhatTheLastReleaseKept` now does |
 | A private relay through a restore | Real processes: one node and three, with a bucket and without, from a backup of version 7 and of 8. Requests with no key and with a revoked one came every 10 ms during the start, and none was answered. The keys, the token and the audit were back |
 | Commits behind a gap and a dead branch, before a pause or a deletion | 180 random stories. Before the change 61 ended short of the host's last commit, and after it none. In 18 a dead branch that sorts above went out last, and in 16 before: the relay gets the same input when the lower commit is only late |
+| The bound on reads that an edge repeats | An edge behind links of 1 MB/s got 24 MB, and a node was then paused. In six seeds it had every commit after 5.6 to 5.8 s, and 5.5 to 5.8 s without the bound. That is mostly the rest after its demotion, and nothing shows that the bound was reached, so this shows little |
 | Renames | The CBOR and JSON keys of every struct, and the names of the calls between nodes, were compared by a script. Only structs that stay within a process differ |
 
-These were only read, and nothing was found: a host's charge for the disk in its batches, the removal of a spent snapshot, the warning of backups before an erasure, the bound on reads that an edge repeats, and the code of followers and of the admission. Roles got no new staging.
+These were only read, and nothing was found: a host's charge for the disk in its batches, the removal of a spent snapshot, the warning of backups before an erasure, and the code of followers and of the admission. Roles got no new staging.
 
 ## Promises and limits since ee316e5b
 
@@ -47,3 +48,4 @@ No promise has vanished. Four weakenings were known: P4 on slow nodes, the ten m
 | `sequencer/listingpace.go` | No fault. Its pause lies within the repairer's turn for calls to the leader, so on a first day it also delays that node's other sweeps. That was read, and not measured |
 | `TestDefaultLimitsSparePrivateAddressesAndKeys` | Stricter: the same five counts, and keys |
 | The two tests of `linkflate` | As strict for frames, at 101% of the library's size, and they now cover records. Frames have 1,000 mangled messages in place of 2,000, and the longest context is 75 messages in place of all 150. The test of the window still passes the cut of the history |
+| The tests that were changed to outlast a stall | As strict. One form allowed any three rounds of turns at the sockets, and now allows another only if the holder has taken its socket back |
