@@ -38,7 +38,7 @@ No promise has vanished. Four weakenings were known: P4 on slow nodes, the ten m
 | A moved account's 15 s hold only at a host that answers within 20 ms | The rest is a known issue, with a test |
 | After a restore, no earlier cursor goes on with a backfill. Nor does that of a later first backfill that was cut, unless it comes with its tip | The price of the fix above. Two tests are reversed for it |
 | `TestRecordsFollowEachSync` waives two counts on real processes once a node was demoted | The waiver was off in three runs of three, and never applies in virtual time |
-| The list of missed goals had lost the directories that are far or take no date, whose pages are not trusted | Its test still allows 3 and 8 s |
+| The list of missed goals had lost the directories that are far or take no date, whose pages are not trusted | The row is back. Its test allows 3 and 8 s |
 
 ## Second readings
 
