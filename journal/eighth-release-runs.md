@@ -54,3 +54,56 @@ The aim was to replace and delete. The relay, without its tests and simulator, g
 ## The tests that are gone
 
 A model-run check went through all 65, by reading. Seventeen have a successor, 15 tested a mechanism that is deleted, and 31 demanded an outcome that has changed by design. One had been dropped by mistake, and is back. The last, `TestConsumersAreToldAtOnceOfCommitsThatAreDroppedBeforeABreak`, no longer passes: such commits are now dropped only at the resync, and `desynchronized` came after 117.5 s, inside the promised two minutes. Tests that kept their names and changed were not compared.
+
+## On the final code
+
+Each comparison ran the two programs in turn, the older first, three times each, on an AMD EPYC machine of 32 cores that ran nothing else. Both were built by `make build`. A new machine's first run is slow until its memory has been touched, so 48 GB were written to `/dev/shm` and deleted, and no run was discarded as a warm-up. Cells give the runs in order. *Withheld* is the share of the CPU time asked for that the host did not give: steal time over busy time in `/proc/stat`.
+
+### Against the first working version
+
+`make bench`, each with its own simulator, with no AVX-512 IFMA. The mean frame was 5.0 to 5.1 KB, the generator's p99 lag at most 3.5 ms, and the checker clean every time.
+
+| | 7fa25fb4 | 0a4d7890 |
+|---|---|---|
+| Withheld | 0.1, 0.0, 17% | 0.1, 0.1, 19% |
+| Drain, commits/s | 64,598, 64,296, 50,109 | 85,857, 87,426, 63,498 |
+| The same without its first and last tenth | 68,314, 67,188, 53,936 | 92,752, 94,127, 70,130 |
+| CPU a commit in the drain | 117, 119, 139 µs | 90, 90, 115 µs |
+| CPU a commit at 6,000/s | 269, 258, 314 µs | 167, 164, 203 µs |
+| p50 at 6,000/s | 6.1, 5.9, 8.1 ms | 12.1, 12.2, 13.2 ms |
+| Worst p99 | 11.4, 10.1, 31.4 ms | 19.2, 19.1, 22.2 ms |
+| Peak memory | 1,495, 1,495, 1,547 MB | 1,489, 1,478, 1,526 MB |
+
+By medians it drains 38% faster, and takes 38% less CPU at 6,000/s. Its p50 is twice as long.
+
+### Against release 0.7
+
+The new simulator drove both, on another such machine. `bench` ran alone. The other three ran side by side on one disk: `cost/three-mixed` on 8 cores, through `experiments/cost/measure.py --stretch 50:70:4000`, `directory/failover` on 20, and `directory/steady` on 4, shortened from 310 s to 90. The host withheld at most 0.9% during `bench`, and 0.2% during the others.
+
+| Scenario, mean frame | Figure | ee316e5b | 0a4d7890 |
+|---|---|---|---|
+| `bench`, 5.0 KB | Drain, commits/s | 90,543, 82,623, 86,119 | 76,327, 82,650, 82,190 |
+| | The same without its first and last tenth | 110,642, 97,321, 100,620 | 83,116, 91,489, 87,695 |
+| | CPU a commit in the drain | 77, 87, 84 µs | 101, 92, 96 µs |
+| | CPU a commit at 6,000/s | 166, 182, 174 µs | 184, 160, 157 µs |
+| | Worst p99 | 18.6, 18.8, 20.2 ms | 19.8, 18.8, 18.6 ms |
+| | Peak memory | 1,435, 1,410, 1,437 MB | 1,448, 1,431, 1,444 MB |
+| | Checker | Clean | Clean |
+| `three-mixed`, 5.6 KB | CPU a commit, from 50 to 70 s | 543, 517, 515 µs | 458, 497, 477 µs |
+| | Context switches a commit | 3.09, 3.05, 3.03 | 2.34, 2.42, 2.45 |
+| | Worst p99 | 202, 227, 129 ms | 162, 288, 206 ms |
+| | Peak memory | 1,912, 2,131, 1,947 MB | 2,141, 1,976, 1,546 MB |
+| | Checker | Clean, **failed** (2.36 s), clean | Clean, **failed** (2.27 s), **failed** (2.04 s) |
+| `failover`, 5.6 KB | p99 | 2.47, 2.24, 2.37 s | 0.97, 0.90, 0.97 s |
+| | Worst p99 | 3.19, 2.39, 2.53 s | 1.06, 1.04, 1.08 s |
+| | That of small hosts | 2.60, 2.34, 3.76 s | 1.34, 0.99, 1.32 s |
+| | CPU a commit | 397, 385, 388 µs | 334, 342, 350 µs |
+| | Checker | **Failed** on latency, all three | Clean |
+| `steady`, 5.5 to 5.7 KB | p50 | 0.92, 0.95, 0.97 s | 0.49, 0.48, 0.49 s |
+| | p99 | 1.96, 2.01, 2.07 s | 0.85, 0.84, 0.84 s |
+| | Worst p99 | 2.12, 2.23, 2.20 s | 0.96, 0.91, 0.95 s |
+| | Checker | **Failed** on latency, all three | Clean |
+
+**One node drains more slowly than 0.7.** By medians it is 13% slower in the middle of the drain, where the ranges do not overlap, and 5% slower over all of it. It takes 14% more CPU a commit there. The cause was not traced.
+
+`three-mixed` failed only in its opening backlog, where a consumer was behind the first by the p99 in brackets. The generator's p99 lag was 19 to 31 ms in that scenario, whose simulator shares the 8 cores, and under 4 ms in the others. No run lost an event or gave a wrong one.
