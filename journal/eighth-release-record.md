@@ -1,10 +1,146 @@
 # A record under load and faults before release 0.8
 
+A model-run check, which wrote none of the relay, recorded what hosts sent and what clients got while nodes failed. Earlier checks each built a rig and left it outside the repository. The best of them missed a dropped `#identity` and some dropped creates, and had 167 accounts with missing commits and no named cause. [This one](../test/README.md#the-record) stays: `test/regress/record` records, and `test/record` judges. [The earlier record](#the-earlier-record) of this release is at the end.
+
+**In four runs of the final code, with 2.4 million events, no seq was lost or changed, no chain broke, nothing forged or foreign went out, no reader was skipped, no lookup was stale, and each missing event had a named cause.** Two of them ran at 6,000 commits/s. The one of those that began with a rolling upgrade missed P4, with a p99 of 2.19 s. An earlier run found one wrong answer, which is still open.
+
+## The find: a page of two moments
+
+In p1, 2 of 3,749 lookups matched no moment of their account. The finding's text was cut short, so it did not say why.
+
+The wrong guesses were a cache in the follower, which had given both answers, and a deposed leader. The code has neither, and 33,706 lookups in three more runs at that rate were all right. Both answers fitted the catch-up after a restore. So simulations slowed that with narrow links from the hosts, and then 3 of 8 seeds had such answers.
+
+The cause needs no restore. An import fetches an account at its host's head, and the feed then brings commits from before that head. A page has the records of both: with `k0` and `k2` imported, and an older commit that created `k1`, it lists all three, which the account never had at once. `TestAPageIsOfOneMomentWhileTheFeedIsBehindTheImport` stages that on one node, and the page is right if the import is not ahead.
+
+The judge then learned to tell such a page from a stale one. In eight more seeds, all 33 wrong pages were of this kind: each record by itself was true at some moment since the event that had been seen. That the two of p1 were so too is a guess. It is the known issue *page of two moments*, and a run reports it without failing. A fix would refuse lookups until the feed has reached the import's rev, and was not tried.
+
+## What is recorded
+
+| Part | What it does |
+|---|---|
+| The relay | Three nodes and a follower. The only flags are addresses, `--allow-private-hosts` and `--keep-records all`, so there is no `--plc-unlimited` |
+| Faults, in a random order | A kill, a stop, a pause, a cut, an empty disk and an old disk, each of the leader or a random node. A kill of all, and of the follower. A takedown. A restore, with a takedown and a revoked key after its backup. In simulation, half the kills are power cuts |
+| The upgrade | From ee316e5b under load, one node at a time, with a kill, a cut, and one node back and forward again |
+| Accounts | Their activity follows a Zipf curve. Half of them omit, swap, forge, send a `#sync`, rename, pause, are deleted, change keys and move. A former host goes on sending. Two hosts go down before each fault |
+| Readers of the whole feed | One on each node and on the follower, one that roams, one that stops reading for 40 s, one slowed by a rate, one that uses up three keys' history, one whose key is revoked, and a last replay on each |
+| Other clients | Both JSON feeds, a backfill that is resumed, another at the end, `listRepos`, and lookups on every node just after an event has arrived |
+
+The rig has hosts of its own, on the harness's nodes and `atptest`'s accounts. `harness.Host` answers from its stream, so it cannot omit a commit, and it scans all its frames for each write.
+
+## The promises
+
+| Promise | The check | On the final code |
+|---|---|---|
+| P1 | Every reader gets the same bytes at a seq. Seqs rise, also past a restore. A kept cursor is served | Held |
+| P2 | Commits chain, and are what their hosts sent, down to ops and blocks | Held |
+| P3 | Nothing comes from a former host. Statuses are true and in order. A move or a new key has an `#identity` before its first commit | Held |
+| P4 | The p99 of sound accounts, from when a commit was due to its first receipt on any node. It leaves out a kill of all and a restore, and 10 s after each | 1.11, 1.35 and 1.69 s. **2.19 s in f3** |
+| P5 | Each connection gets exactly the events after its cursor, also on a follower. A cursor that a restore lost is refused | Held |
+| Quotas | A rate slows and never thins. The cursor of `QuotaExceeded` skips nothing. A revoked key gets nothing new after 1 s, also past a restore | Held |
+| Completeness | Accounts end at their hosts' heads and statuses. Each missing event, and each `#sync`, has a cause. Nothing goes out during a takedown, also past a restore | Held |
+| JSON feeds | They have the feed's events, a filter gives exactly its part, and the second version gives a true copy | Held |
+| Backfills | A fresh one and a resumed one end with the hosts' records | Held |
+| Lookups | An answer was true at some moment between the event that was seen and its own arrival | Held in 47,431 answers. **A page can mix two moments**, as above |
+| Recovery | No fault but the restore needs an operator, and the upgrade needs no stop | Held |
+
+Another 32,934 lookups, or 41%, failed with `RecordsOwed` or `Unavailable`, which the promise allows.
+
+### The causes
+
+`test/record/causes.go` has them all. Each is decided from what hosts did and from when consumers had what, and never from the relay's logs or status.
+
+| A missing event was | f1 | f2 | f3 | f4 |
+|---|---|---|---|---|
+| In flight at a move or a new key: no later commit of its host had reached a consumer | 147 | 272 | 411 | 610 |
+| Overtaken by such a commit under 2 s before the change, as while it waits for a lookup | 0 | 0 | 4 | 48 |
+| The first commit after a gap, for which the `#sync` stands | 229 | 247 | 324 | 855 |
+| Not yet out at a takedown, or written during one | 35 | 54 | 69 | 16 |
+| At the start of a chain that began without an earlier commit | 0 | 6 | 0 | 2 |
+| Written after a move, with a break before its host's head had vouched for it | 0 | 0 | 0 | 0 |
+| A host's `#identity` for a change that the relay announced itself | 0 | 0 | 0 | 0 |
+| **Without a cause** | 0 | 0 | 0 | 0 |
+
+The causes are narrow: of the 2.4 million events that came, 413 had one and so could have been lost unnoticed.
+
+In four places the judge allows what the manual does not say in so many words:
+
+- At a chain's start, the `#sync` that "follows" takes the place of the next valid commit.
+- The relay's own `#identity`, which has no handle, can replace the host's in under 5 s. That was seen where commits from before the change were waiting.
+- An `#identity` that a host sent while the account was elsewhere can go out once the account has returned. That was seen once, in a simulation.
+- The second version does not restate an account that its host had when it was added. A copy needs a backfill for those records.
+
+## The runs
+
+All were on one machine of 32 virtual cores, beside other work, with load averages of 50 to 160. The final runs shared 14 cores with other tests, and had their data on a disk. So the latencies are no measure of the relay. Rates are frames sent a second, and in the final runs the load was at most 0.5 s behind its schedule. Frames were smaller than the public network's 5 KB, to fit the disk and the cores.
+
+| Run | Code | Faults | Rate | Frame | Frames sent | p99 | Verdict |
+|---|---|---|---|---|---|---|---|
+| f1 | Final | The upgrade, then all | 2,011 | 1.6 KB | 294,040 | 1.69 s | Held |
+| f2 | Final | All | 6,010 | 1.6 KB | 771,916 | 1.11 s | Held |
+| f3 | Final | The upgrade, then all | 6,011 | 1.6 KB | 1,035,891 | 2.19 s | **P4 missed**, by up to 4.2 s. The rest held. Not traced, and not repeated |
+| f4 | Final | All, with dense troubles | 1,552 | 4.4 KB | 155,708 | 1.35 s | Held |
+| a1 | e44f9df3 | All | 511 | 2.9 KB | 52,897 | 1.42 s | Failed: 2 commits with no cause |
+| a2 to a4 | b1fb69c3 | 3 restores, a kill of all | 528 | 1.4 KB | 151,661 | | **No verdict**: the rig did not begin a refused backfill anew |
+| a5 to a7 | b1fb69c3 | The same | 528 | 1.4 KB | 235,735 | 1.46 to 1.64 s | All failed: 12 events with no cause, 43 short restatements |
+| u1 | 13201d18 | The upgrade, then all | 614 | 2.1 KB | 82,067 | 1.77 s | Failed: 3 commits and a `#sync` with no cause |
+| a8 | 13201d18 | 2 restores, 6 others | 527 | 1.4 KB | 54,430 | 0.93 s | Held |
+| p1 | 13201d18 | All | 6,012 | 2.1 KB | 1,075,637 | 4.29 s | **Failed: the find**, and P4. The JSON feeds were not judged to their end |
+| b11 to b13 | 13201d18 | 3 restores, a kill | 794 | 1.2 KB | 271,488 | 0.92 to 1.20 s | Two held. One had 3 commits with no cause |
+| p2 | 4e834425 | A restore, 5 others | 5,979 | 1.6 KB | 511,829 | 1.12 s | Failed: 3 short restatements |
+| p3 | 4e834425 | A restore, 4 others | 6,010 | 2.2 KB | 450,777 | 1.24 s | Held |
+| p4 | 32fa9356 | All | 4,578 | 2.1 KB | 985,428 | 57 s | Failed: it lost most of its cores midway, and the load fell 59 s behind. One last replay had not ended after 3 minutes, which was not traced. One short restatement |
+
+The final code is that of 92fc0983. To repeat f2: `SEED=22 make record RECORD='-rate 6000 -accounts 20000 -hosts 100 -record-bytes 300 -trouble-one-in 300'`. The seed fixes the order of the faults, and not their timing.
+
+### What the failed runs changed in the judge
+
+The judge began stricter than the promises. Each change below followed a reading of accounts' stories: about 20, and not all. The failed runs were not judged again, since only their findings were kept. The final runs all had the same judge.
+
+| Finding | What the stories showed | The change |
+|---|---|---|
+| A commit was missing at a move, though later ones of its host had come | A host's order is not kept across accounts. In b11, 871 commits of sound accounts came up to 0.85 s after later ones, and in a8 none. For a new account that is its lookup. For the three known accounts, each just after a restore, a lookup is a guess | A cause of its own, bounded by P4's 2 s |
+| Commits were missing before a takedown | They were parked behind a gap when it came | That cause covers what had not yet gone out |
+| A commit or a `#sync` had no cause at a chain's start | The first commit was refused, or swapped with the second | The cause at a chain's start |
+| A commit was missing after a move and a restore | The restore had prolonged the wait for the host's head | Waits do not count an outage |
+| A short restatement: the feed changed a record that had not come since the `sync` | Records come in instalments, the newest first, and under load seconds apart. A busy account had changed the rest by then. Every final copy that was read was right | A record is lacked only once an older one has come |
+| A status was missing, or a lookup was stale | The judge had matched a status with an earlier or later one of the same name | Corrected |
+
+With narrow links, one simulation had 10 more commits without a cause. Their account had moved, and changed its key while the stream was still 35 s short of its head. The judge knows no slow links, and was not changed for that.
+
+## Is the judge blind?
+
+The short run in CI plants 36 kinds of fault in its own record, each five times, and requires each to be found under its own promise. They include a dropped commit, `#identity`, `#account` and create, a changed seq, a thinned feed, a skip at a follower and a stale lookup. Seeds 1 to 20 passed twice, before and after the last change of the code, in 35 to 88 s each on shared cores.
+
+Planting in a record does not test the recording. So four faults were also planted in the relay, one at a time:
+
+| Fault in the relay | The short run found |
+|---|---|
+| Lookups leave out the last 20 events | 1,053 stale lookups |
+| `QuotaExceeded` names a cursor 3 too high | 3 skips |
+| The relay sends no `#identity` of its own | 21 unannounced changes |
+| A restatement leaves out a tenth of the records | 32 wrong copies and 53 wrong lookups |
+
+One blind spot is known. A create that is dropped from a restatement goes unseen if the account is restated again or ends inactive, or if it was the oldest record and the feed later changes it. A page of two moments has no planted fault.
+
+## Not judged
+
+- The brief's scale: 30,000 hosts, 15 M accounts, 300 consumers, a 2 GB repository, and 40 readers six hours behind. Runs had up to 100 hosts and 20,000 accounts of at most 12 records, and their load lasted up to 260 s.
+- An expired cursor, and that a slow consumer's end is explicit. `ConsumerTooSlow` was seen, and such readers skipped nothing.
+- P4 in the worst 10 s, or for a consumer that must first notice that its edge is silent.
+- Zones, a lone node, a bucket, two faults at once, power cuts on real disks, wrong clocks, and full or damaged disks.
+- Hosts that reset, rewind, lag or lose their backlog, `did:web`, tombstones, and a directory that is down, far away or enforces its limit.
+- Redaction, bans, limits on hosts, the budget for kept records and `lacking`, and the quotas on connections, replays and the bucket. Keys on a follower.
+- Compression, shards, filters other than one collection, times as cursors, and whether a backfill in mid-run is as new as the feed.
+
+## The earlier record
+
+This is of the code up to 18bdc42b. Its names for runs are its own.
+
 A model-run check, which wrote none of the release's changes, recorded what hosts sent and what consumers got while nodes failed. Each node was the unchanged program, as a process in a network of its own. The 48 hosts, the directory and the consumers were a rig's, which is not in this repository. Up to five runs shared four cores, so rates were low and no latency was judged.
 
 **No run showed a lost or changed seq, a broken chain, a forged or foreign commit, a false status, a silent skip, an account short of its head, or a takedown that a restore had lost.** One backfill ended wrong, and one default stopped the keeping of records. Valid commits were missing behind a `#sync` or an inactive status, and after moves more of them than with ee316e5b.
 
-## Finds
+### Finds
 
 | | What happened | In ee316e5b | Outcome |
 |---|---|---|---|
@@ -22,7 +158,7 @@ The app ended with 1 of 5 records at 08a51607 and at ee316e5b. With no takedown,
 
 **Find 2** showed in m1, d1 and k1. A window of 72 hours at 300 commits a second did not fit the disks, so it left nothing. `lacking` counted the accounts, so no answer was wrong. The first guess was a file lost with an old disk, since m1 and d1 both had one. But k1 had no fault. The rig had also read a `lacking` over 999 as 0.
 
-## The promises
+### The promises
 
 | Name | Promise | Source |
 |---|---|---|
@@ -38,7 +174,7 @@ The app ended with 1 of 5 records at 08a51607 and at ee316e5b. With no takedown,
 | Backfill | A backfill and then the feed give every record, and no dead one. It resumes at any line. A plan is as new as the feed. What the budget leaves out counts in `lacking`, and comes later | The same |
 | Recovery | A restart, pause, cut, power cut, or old or empty disk needs no operator. Nodes upgrade one at a time | [Recovery](../docs/recovery.md) |
 
-## The runs
+### The runs
 
 All had three nodes, and all but s1 kept records. Hosts flap, stall, lag, reset, erase and go back to a backup. Accounts skip, swap, forge, rewind, pause, change keys and move. Each run's load lasted 60 to 240 s.
 
@@ -69,7 +205,7 @@ All had three nodes, and all but s1 kept records. Hosts flap, stall, lag, reset,
 
 "Held" is the verdict after reading. The rig's own verdict was a failure in every run that had a flag.
 
-### Missing commits after moves
+#### Missing commits after moves
 
 The runs had the same seed and load: some 3,800 moves or steps of one, and 4,700 stray commits. The busiest accounts move every few seconds. Timing and the machine's load differed.
 
@@ -93,7 +229,7 @@ About 30 accounts' stories were read, of over 600. Each was one of these:
 - Its new host's revs were below the feed's.
 - In u3, while the cluster was still at version 7, a move or a new key dropped commits behind a lost activation. ee316e5b does that too.
 
-### What else was flagged
+#### What else was flagged
 
 Where a flag came many times, only a few were read.
 
@@ -108,7 +244,7 @@ Where a flag came many times, only a few were read.
 | u1, u3 | A stale plan | That node ran ee316e5b at the time |
 | u1 | A node died | The rig's shell sent SIGHUP to a paused node |
 
-## The checker
+### The checker
 
 It was the one used on ee316e5b, with these added:
 
@@ -119,7 +255,7 @@ It was the one used on ee316e5b, with these added:
 
 Each run planted about 20 faults in its own record. In r3 a dropped commit and a needless `#sync` were missed, probably since the excuses for a restore covered the chosen commit. So "All" is weak in runs with restores. In k1 a backfill that lacked an account was missed, and in one run of ee316e5b a dropped create.
 
-## Not judged
+### Not judged
 
 - P4, and the brief's scale: 30,000 hosts, 6,000 commits a second, a 2 GB repository, and 40 readers six hours behind.
 - Zones, a lone node under load, wrong clocks, full disks and damaged or lost files.
