@@ -62,7 +62,7 @@ Another 32,934 lookups, or 41%, failed with `RecordsOwed` or `Unavailable`, whic
 
 The causes are narrow: of the 2.4 million events that came, 413 had one and so could have been lost unnoticed.
 
-In four places the judge allows what the manual does not say in so many words:
+In four places the judge allows what the manual did not say in so many words, and [now does](#a-second-model-run-reading):
 
 - At a chain's start, the `#sync` that "follows" takes the place of the next valid commit.
 - The relay's own `#identity`, which has no handle, can replace the host's in under 5 s. That was seen where commits from before the change were waiting.
@@ -106,6 +106,31 @@ The judge began stricter than the promises. Each change below followed a reading
 | A status was missing, or a lookup was stale | The judge had matched a status with an earlier or later one of the same name | Corrected |
 
 With narrow links, one simulation had 10 more commits without a cause. Their account had moved, and changed its key while the stream was still 35 s short of its head. The judge knows no slow links, and was not changed for that.
+
+### A second model-run reading
+
+It set each excuse beside the manual and the relay's code, here and at ee316e5b. It ran nothing, and changed neither the judge nor a promise. It found no broken promise, but **four excuses are wider than the manual**:
+
+| Excuse | Why it is too wide | What it could hide |
+|---|---|---|
+| A break before a new host's head | [The manual](../docs/accounts.md#after-a-move) allows it for a gap, a `#sync` and a short pause's status. The judge also excuses commits before a further move, a new key or a pause, which the manual says go out | *needless sync*, or the loss of stranded commits. No final run used it |
+| Overtaken before a move or a new key | [The manual](../docs/limits.md#p2-exact-chains) allows it for a commit that waits for the directory. The judge asks for no such wait, so it also covers parked commits, which must go out. Its 2 s stretch over outages | A valid commit behind a `#sync`. It excused 52 in f3 and f4, which are not shown to have waited |
+| A lookup after an `#account` that says active (92fc0983) | Any earlier active moment passes, even one before commits that consumers had | A stale answer after a reactivation. Lookups after commits are still strict |
+| A page of two moments (92fc0983) | Every mixed page counts as the known issue, with or without an import | Another cause of mixed pages |
+
+The first two cannot hide a silent loss, since chains and final heads are still checked. The rest hold:
+
+| Excuse | Verdict | In ee316e5b |
+|---|---|---|
+| In flight at a move or a new key; the first commit after a gap | Allowed by [P2 and P3's limits](../docs/limits.md), and by [Gaps and moves](../docs/accounts.md#when-a-chain-breaks) | |
+| Taken down, also for commits that had not yet gone out | Allowed: a takedown [relays no more commits](../docs/abuse.md). The judge does not ask for the `#identity` that is then owed | |
+| A `#sync` at a chain's start takes the next commit's place | By design, and now in the manual, for swapped commits too. `relay` in `accounts/telling.go` does it [so that nothing is fetched](what-consumers-are-owed.md#one-rule) | The same |
+| The relay's `#identity` replaces the host's | By design, and now in the manual. `judgeNotice` keeps it behind [stranded commits](stranded-commits.md), and only the unsigned handle is lost. The judge does not check that any were stranded. No final run used it | It came early too, but replaced the host's only in a takedown |
+| An `#identity` from an absence goes out after the return | Within P3, since the directory names that host by then, and now in the manual. `judgeNotice` doubts only statuses. No entry was found that gives a reason | The same |
+| The second version does not restate accounts that a host had when it was added | By design, and now in the manual: `Arrived` in `state/debts`, and [its reason](bugs/bug-known-01-head-of-the-copy.md) | The same |
+| A record is lacked only once an older one has come | The first check was wrong: a piece [leaves out what a commit has since written](repository-entries.md), as the manual now says. Final copies are still compared exactly. Nothing checks that late records get `RecordsOwed` | Not compared |
+
+Since 26ff34d2 a restore's outage begins at its backup, so P4 also leaves out the seconds of ordinary running between the two.
 
 ## Is the judge blind?
 
