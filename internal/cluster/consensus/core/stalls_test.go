@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // runStuck plays a leader whose log is written while its state machine finishes nothing, and returns what it sends.
@@ -138,4 +140,35 @@ func TestOneLearnerUnseatsOneSilentVoterWhoseLogIsKept(t *testing.T) {
 	require.Equal(t, base, b.log.baseIndex())
 	_, wanted = b.Describe(member(7), sent)
 	require.False(t, wanted, "it has left the group")
+}
+
+// Raft does not stand while a change of the group waits to be applied, as it may for seconds on a voter that has been away.
+func TestAVoterThatSaysItIsFitStandsWhenItIsHandedTheLead(t *testing.T) {
+	stands := func(last *pb.Entry) error {
+		b := start(t, voters(1, 2, 3))
+		b.SkipRecovery()
+		b.follow(2, 3, 5)
+		missed := message(pb.MsgApp, 2, 3, Position{2, 2})
+		last.Term, last.Index = new(uint64(3)), new(uint64(3))
+		missed.Raft.Entries, missed.Raft.Commit = []*pb.Entry{last}, last.Index
+		var sent []Envelope
+		for _, e := range []Envelope{missed, message(pb.MsgTimeoutNow, 2, 3, Position{})} {
+			e.From, e.To, e.Group = member(2), b.Self, testGroup
+			b.Receive(e)
+			for range 3 { // its state has yet to come to the entry
+				out := b.Output()
+				b.Written(len(out.Write))
+				sent = append(sent, out.Send...)
+			}
+		}
+		require.True(t, includes(sent, pb.MsgAppResp))
+		if sent[len(sent)-1].Fit && !includes(sent, pb.MsgVote) {
+			return errors.New("it is chosen as the heir, and does not stand")
+		}
+		return nil
+	}
+	require.NoError(t, stands(&pb.Entry{Data: []byte("a")}))
+	changed := voters(1, 2, 3)
+	changed.Learners = []Member{member(4)}
+	testkit.OpenBug(t, "heir that is behind", stands(changed.entry()))
 }
