@@ -119,7 +119,9 @@ func (r *ranking) judge(a answer, lane rpc.Lane, now time.Time) {
 	default:
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		delete(r.shunned, a.store.ID) // it beat any hedge
+		if lane == rpc.Bulk || a.took < maxLivePatience { // a later answer may have had no hedge to beat
+			delete(r.shunned, a.store.ID)
+		}
 		if lane != rpc.Bulk {
 			r.usual += (min(a.took, maxLivePatience) - r.usual) / 16
 		}

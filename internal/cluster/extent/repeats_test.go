@@ -21,6 +21,8 @@ type farEnd struct {
 	*Reader
 	at            model.Location
 	carried, hung atomic.Int64 // answers; a store that gives none
+	// nearTakes, if set, gives the first store a link of its own, on which an answer takes so long.
+	nearTakes time.Duration
 }
 
 func newFarEnd(perAnswer time.Duration) *farEnd {
@@ -30,14 +32,15 @@ func newFarEnd(perAnswer time.Duration) *farEnd {
 	}
 	f := &farEnd{Reader: NewReader(net, fixedView{view}), at: model.Location{Extent: 1, Length: HeaderSize + uint32(len(payload)), Checksum: Checksum(payload)}}
 	var mu sync.Mutex
-	var free time.Time
+	free := map[bool]time.Time{}
 	LiveRead.Handle(net, func(ctx context.Context, request *ReadRequest) (*ReadReply, error) {
 		takes := time.Hour
 		if int64(request.Store) != f.hung.Load() {
 			f.carried.Add(1)
 			mu.Lock()
-			takes = max(time.Until(free), 0) + perAnswer
-			free = time.Now().Add(takes)
+			apart := request.Store == 1 && f.nearTakes > 0
+			takes = max(time.Until(free[apart]), 0) + map[bool]time.Duration{false: perAnswer, true: f.nearTakes}[apart]
+			free[apart] = time.Now().Add(takes)
 			mu.Unlock()
 		}
 		wait.Sleep(ctx, takes)
@@ -79,5 +82,31 @@ func TestAReadLeavesASilentStoreThoughNoRepeatsAreLeft(t *testing.T) {
 		f.read(t, 12, 3)
 		require.GreaterOrEqual(t, time.Since(began), silentAfter)
 		require.Less(t, time.Since(began), 2*silentAfter)
+	})
+}
+
+// The store of the reader's own zone gives three fifths of the feed, and never falls silent.
+func TestReadsLeaveANearStoreThatIsALittleTooSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const records, gap = 3000, 3 * time.Millisecond
+		f, began := newFarEnd(time.Millisecond), time.Now()
+		for i := range f.cluster.View().Nodes {
+			f.cluster.View().Nodes[i].Zone = model.Zone("abc"[i : i+1])
+		}
+		f.nearTakes = 5 * time.Millisecond
+		reads := make(chan chan struct{}, 128)
+		go func() {
+			defer close(reads)
+			for i := range time.Duration(records) {
+				time.Sleep(time.Until(began.Add(i * gap)))
+				done := make(chan struct{})
+				reads <- done
+				go func() { f.read(t, 1, 1); close(done) }()
+			}
+		}()
+		for done := range reads {
+			<-done
+		}
+		require.Less(t, time.Since(began), records*gap+time.Second)
 	})
 }
