@@ -61,3 +61,27 @@ In that `loss-at-peak` the worst commits all came in one second, as the dials en
 - In an overload, own paces can still bury one edge. Its consumers then count as replays, which get the least of the cores.
 - The hour's backlog on 30,000 hosts was not run.
 - A demoted node that wins an election hands over at once, even while a voter is cut off. Once, on starved cores, the heir failed, which cost 0.65 s.
+
+## Reads that fill their own link
+
+**The guess** was that moved hosts work off their backlog as bulk. One machine showed otherwise. Six nodes of 4 cores, with the target's load on each survivor, lost a zone at a worst-10-s p99 of 1.04 and 1.24 s, and no byte waited for the window. A second's backlog is within a host's assured burst. So no rule for that was built.
+
+**The cause** that [nine machines](where-the-time-goes.md#what-holds-the-survivors) showed first was at the edge. A live read goes to a second store after at most 250 ms. An edge that is behind has 32 MB under way, which takes longer than that on its own link. It then asks for everything two or three times, and stays behind.
+
+**The rule.** A twentieth of the bytes may be fetched twice, and 8 MB at once. Beyond that a read is repeated only if its store has answered nothing for 250 ms, and nothing is sent ahead. In the model a full link carries under 1.1 times the bytes, where it carried 3.0.
+
+A patience that follows the reads' usual time was weighed. Records that are sent ahead do not feed that mean, so it would be stale just when a store is lost.
+
+These ran in turn on 32 cores that ran nothing else, with frames of 5.6 KB. Figures are worst-10-s p99s in seconds.
+
+| | 6b7cb91f | With the rule |
+|---|---|---|
+| `full-link`, no TLS | 9.9, 9.5, 9.8, and growing when the load ended | **2.1, 2.6, 2.6**, and live again 8 to 11 s after the stall |
+| `target.yaml`, cut to 25 s: all | **35**, 1.08, 1.73 | **3.3**, 1.62, 1.21 |
+| Its worst class | **35**, 1.91, 1.98 | **3.6, 2.5**, 1.86 |
+
+`full-link` still misses 2 s. The runs of `target.yaml` show no gain and no sure loss: the host withheld 134 to 515 core-seconds beside 930 to 1,550 that were used. It is not clean three times of three, and was not run whole. Two traced runs of 45 s without the rule had 1.25 s each, and 2.06 and 1.75 for the worst class.
+
+**The rule had a fault,** which only the nine machines' samples led to. Any answer cleared a store's name, since it had beaten its hedge. With no repeats left there is no hedge, so an edge stayed with a store of its own zone that gave three fifths of the feed. In a model of 18 s it fell 6.5 s behind, and 0.25 s without the rule. An answer that takes over 250 ms now clears nothing, which gives 0.42 s. The figures above, and those of the nine machines, are from before that. On a busy machine, at 4,000 commits/s, `full-link` then had 2.6 and 2.6 s against 9.4 and 7.7.
+
+**`loss-at-peak` is unchanged.** One shortened run had 1.24 s, and 4.4 s for small hosts. The survivors' cores were full for 6 s, of which dials had about a third. In another run's profile the new leader spent 0.48 s on restating rulings, which waits only a second and so falls into that rush. That was left.

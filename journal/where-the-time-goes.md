@@ -110,3 +110,57 @@ Its generator was 323 ms late at p99. `target-thin`, whose generator was 12 ms l
 ## What holds the survivors
 
 **The question.** That the moved hosts wait for the window was inferred, and one machine does not repeat it. There six nodes with the target's load on each survivor were live again 2.5 s after the loss, and no byte waited as bulk. So where do the 15 s go with 100 M accounts and real links, and does the release keep 2 s? Decided on beforehand: one import; runs of `target-thin` with a trace, to find and try a remedy; and then, with the release's program, `target-thin` three times and `target-restart` once. Every run is reported.
+
+**The target is missed by far: 40, 77 and 49 s, and 30 s in `target-restart`.** All failed P4 alone, and no event was lost or wrong. The program was 55c621fe. One run of 6b7cb91f was added afterwards, and collapsed on the same machines too.
+
+The machines were of the same kind as before, with AVX-512, and were not chosen. The import took 9.5 minutes. Their hosts withheld 14 to 21% of all nine's CPU time in the first half hour, up to 70% of one's, and 6 to 15% in these runs. Which machines were starved changed from minute to minute. The voters' disks ended 88% full in the first run.
+In `target-thin` the leader's zone, with two voters, was cut off at 59 to 68 s and killed 10 s later. It started again a minute after the cut. Figures are p99s, in seconds.
+
+| `target-thin` | Most withheld from single machines, before and in the cut | Each 5 s before the cut | In the cut | Worst 10 s, all after the return: all, small hosts, worst class | Demotions | The generator's lag |
+|---|---|---|---|---|---|---|
+| 55c621fe | One, 22 to 35% | 0.21 to 0.58, and 1.8 in the first | 0.43 to **2.1** | **40, 23, 50** | 15 | 0.01 |
+| 55c621fe | Two, 35 to 42% | 0.34 to 1.6 | Up to **76** | **77, 19, 84** | 14 | 1.8 |
+| 55c621fe | One, 13 to 27% | 0.44 to **11** | **10 to 28** | **49, 47, 75** | 22 | 0.64 |
+| 6b7cb91f | One, 30 to 48% | 0.21 to 1.4 | 0.43 to **2.2** | **34, 32, 55** | 21 | 0.22 |
+
+| `target-restart` | A backlog of 3.6 M commits | 20,000 commits/s, first 65 s | The same, with the leader's zone cut off for 40 s |
+|---|---|---|---|
+| Took | 249 s, or 14,500/s | p50 0.09 to 0.11 s, and p99 0.19 to 0.55 s in each 5 s | p50 0.13 to 3.8 s, and **a worst 10 s of 30 s** |
+| The limit, as above | 49 s | About 20 ms | About 1 s, once |
+| Times the limit | 5.1 | 9 to 28, at p99 | 30 |
+| Half of the nodes were done, eight of nine, and the last | 243, 247, 247 s | | Three of six edges stayed at the head. The others were up to 4, 13 and 25 s behind |
+| Computing: the relay, with its own system calls | 31% | 35% | 42%, on the six survivors |
+| Sending: the kernel and the tunnel beside it | 17% | 20% | 19% |
+| Waiting for a disk | 2% | 2% | 2% |
+| Withheld; from the worst machine | 12; 36% | 6; 10% | 9; 36% |
+| Idle | 38% | 37% | 28% |
+| A node's link, in; out | 92; 110 MB/s | 123; 147 MB/s | 136; 160 MB/s |
+| From reading an event to its seq, mean | 479 ms | 58 ms | 383 ms |
+| A commit's cost | 1,562 µs | 1,375 µs, with the cut | |
+
+The drain has no tail. In the cut the last were two edges of one zone that were not starved. They got the feed at half of its speed, and kept their consumers. [A fault of 55c621fe](after-a-loss.md#reads-that-fill-their-own-link) may have begun it. The hour's backlog was not run.
+
+**Idle cores are no spare room here.** All of a machine's traffic passes one thread, which was 66 to 84% busy on those that were not starved. Every edge takes the whole feed, 85 MB/s, to send 37, so three quarters of what a node sends goes to other nodes. A machine that lacked a quarter of its time carried about what the healthy load needs, and no more.
+
+Seven traced runs had no cut, and were stopped after 45 to 180 s. Each figure is the worst p99 of a second, among those looked at in the first 45 s. The machines differ more than the programs do.
+
+| Program | Seconds |
+|---|---|
+| Before any change (e44f9df3) | 32, 8, 20 |
+| Repeated reads are bounded | 7 |
+| And an edge that is 1.3 s behind, while most follow, is demoted with no trial | 24 |
+| That, and an edge that gets anything from the stores races no other | 20 |
+| Bounded reads, and the flight's slack covers every stage | 15 |
+
+Only the first change was kept. The last also fails two of the flow's tests, since small hosts then wait 0.8 s in an overload. The traces show these steps of a collapse:
+
+1. **A late edge filled its own link,** by asking for 20 to 50 MB/s that it had asked for already. That is now [bounded](after-a-loss.md#reads-that-fill-their-own-link).
+2. **The flight holds the hosts, and not the window.** With five voters a record waits for all three stores. One slow store makes that 200 to 500 ms, and 4 MB then carry less than a node's live 17 to 25 MB/s. So the cause that the last section gave for its 2.8 s is probably wrong.
+3. **A host that is 5 s behind then loses 10 s more.** It is bulk, and one late edge shuts the window. The 10 s begin anew when it moves.
+4. **A fourth slow node makes all of them load.** They get their work back, and edges stayed 13 to 20 s behind with their consumers. The rule that demoted those only had them go and come back every 10 s.
+5. **Upkeep and history take 20 to 110 MB/s of a link** whose edge is seconds behind. Their reads yield cores to the feed, but no bytes.
+6. **The zone's return was worse than its loss** in the two runs that had borne the loss. Within 11 s the first of them demoted five nodes, while two voters caught up and an 8 GB snapshot was sent.
+
+In that run the demoted leader then handed over twelve times in 8 s, to a voter that had just returned and never stood. Raft does not stand while a change of the group waits to be applied, yet the voter says that it is fit. That is staged as **heir that is behind**, and that it was the cause there is inferred. Adding `c.memberships.newest().Index <= c.applied` to `Core.fit` mends the staged case, and the other tests of `cluster/consensus` pass with it. Nothing else was run with it.
+
+**What stands in the way** is the whole feed to every edge. One whose consumers want a shard and the records needs about a third of those bytes, but a selection has one detail for its whole cover.
