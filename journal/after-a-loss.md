@@ -82,6 +82,6 @@ These ran in turn on 32 cores that ran nothing else, with frames of 5.6 KB. Figu
 
 `full-link` still misses 2 s. The runs of `target.yaml` show no gain and no sure loss: the host withheld 134 to 515 core-seconds beside 930 to 1,550 that were used. It is not clean three times of three, and was not run whole. Two traced runs of 45 s without the rule had 1.25 s each, and 2.06 and 1.75 for the worst class.
 
-**The rule had a fault,** which only the nine machines' samples led to. Any answer cleared a store's name, since it had beaten its hedge. With no repeats left there is no hedge, so an edge stayed with a store of its own zone that gave three fifths of the feed. In a model of 18 s it fell 6.5 s behind, and 0.25 s without the rule. An answer that takes over 250 ms now clears nothing, which gives 0.42 s. The figures above, and those of the nine machines, are from before that. On a busy machine, at 4,000 commits/s, `full-link` then had 2.6 and 2.6 s against 9.4 and 7.7.
+**The rule had a fault,** which only the nine machines' samples led to. Any answer cleared a store's name, since it had beaten its hedge. With no repeats left there is no hedge, so an edge stayed with a store of its own zone that gave three fifths of the feed. In a model of 18 s it fell 6.5 s behind, and 0.25 s without the rule. An answer that takes over 250 ms now clears nothing, which gives 0.42 s. The figures above are from before that, and this fix was not run on the nine machines. On a busy machine `full-link` then had 2.6 s, and at 4,000 commits/s 2.6 and 2.6 against 9.4 and 7.7.
 
 **`loss-at-peak` is unchanged.** One shortened run had 1.24 s, and 4.4 s for small hosts. The survivors' cores were full for 6 s, of which dials had about a third. In another run's profile the new leader spent 0.48 s on restating rulings, which waits only a second and so falls into that rush. That was left.

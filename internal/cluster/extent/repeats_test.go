@@ -97,8 +97,8 @@ func TestReadsLeaveANearStoreThatIsALittleTooSlow(t *testing.T) {
 		reads := make(chan chan struct{}, 128)
 		go func() {
 			defer close(reads)
-			for i := range time.Duration(records) {
-				time.Sleep(time.Until(began.Add(i * gap)))
+			for i := range records {
+				time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
 				done := make(chan struct{})
 				reads <- done
 				go func() { f.read(t, 1, 1); close(done) }()
