@@ -49,3 +49,29 @@ No promise has vanished. Four weakenings were known: P4 on slow nodes, the ten m
 | `TestDefaultLimitsSparePrivateAddressesAndKeys` | Stricter: the same five counts, and keys |
 | The two tests of `linkflate` | As strict for frames, at 101% of the library's size, and they now cover records. Frames have 1,000 mangled messages in place of 2,000, and the longest context is 75 messages in place of all 150. The test of the window still passes the cut of the history |
 | The tests that were changed to outlast a stall | As strict. One form allowed any three rounds of turns at the sockets, and now allows another only if the holder has taken its socket back |
+
+## The cases of earlier finds
+
+All ran on 1e3364c2, on a machine with a load average of about 100. Those that had held before and did not now were run again on the code of 55c621fe. The fixes between those two commits did not get the other cases.
+
+| | Held at first | After the second run | Did not hold, as before |
+|---|---|---|---|
+| Finds | 154 of 166 | 159 | feeds/04, known/06, ops/05, ops/09, ops/11, user/06, user/07 |
+| Older bugs | 165 of 176 | 169 | K21, K46, two of a first seq that falls, the eighth caveat, a takedown before a move, half an upgrade that is taken back |
+
+- Four cases had lacked the reference servers' modules, by a mistake in setting them up.
+- Three run the manual's sample that copies from the hosts, which had moved to another page. It is back.
+- `ALostZoneFillsTheOthers` did not reach its end, and `drain-leader` had two nodes declared down in its sixth try. Both held the second time. That the load caused both is a guess.
+
+## Strangers
+
+The thirteen scenarios ran on the code of 55c621fe, three at a time on four cores each, beside the soak and on its disk. Eight were clean. Five failed on latency alone, with a worst p99 of 261 to 416 ms against a limit of 250. Run one at a time on 14 cores, three of those were clean, at 30 to 42 ms.
+
+The other two failed again, at 410 and 563 ms. So they ran in turn with ee316e5b, side by side on seven cores each:
+
+| Worst p99, ms | ee316e5b | Now |
+|---|---|---|
+| `hang-ups` | **2,074**, **630**, 234 | **1,222**, **302**, 232 |
+| `invented-hosts` | **2,125**, **1,638**, 198 | **582**, 211, 185 |
+
+Both programs got quicker with each pair, so the machine decided more than they did. No run was on a quiet machine.
