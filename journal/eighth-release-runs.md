@@ -1,6 +1,6 @@
 # Runs before release 0.8
 
-These follow the fixes for lost data and wrong answers. No work on speed had landed. [Where the time goes](where-the-time-goes.md) has the run on separate machines.
+The last section is [on the final code](#on-the-final-code). The others follow the fixes for lost data and wrong answers, when no work on speed had landed. [Where the time goes](where-the-time-goes.md) has the run on separate machines.
 
 ## Did the fixes cost speed?
 
@@ -107,3 +107,48 @@ The new simulator drove both, on another such machine. `bench` ran alone. The ot
 **One node drains more slowly than 0.7.** By medians it is 13% slower in the middle of the drain, where the ranges do not overlap, and 5% slower over all of it. It takes 14% more CPU a commit there. The cause was not traced.
 
 `three-mixed` failed only in its opening backlog, where a consumer was behind the first by the p99 in brackets. The generator's p99 lag was 19 to 31 ms in that scenario, whose simulator shares the 8 cores, and under 4 ms in the others. No run lost an event or gave a wrong one.
+
+### The large scenarios
+
+`restart-storm` and `target` ran unchanged, one after the other, with the new simulator and no AVX-512 IFMA. The mean frame was 5.6 KB, and the generator's p99 lag at most 5.6 ms.
+
+| Scenario | Figure | ee316e5b | 4e82cc1c |
+|---|---|---|---|
+| `restart-storm` | Withheld | 10.6, 0.4, 0.5% | 0.1, 0.5, 0.4% |
+| | Opening backlog: caught up | 6.4, 6.6, 6.3 s | 7.5, 7.3, 7.2 s |
+| | After the restart: all hosts connected | 2.7, 2.2, 2.8 s | 2.8, 2.7, 2.3 s |
+| | Caught up | 11.0, 20.0, 11.9 s | 10.7, 10.1, 11.2 s |
+| | That drain, commits/s | 71,490, 40,419, 67,867 | 77,564, 80,728, 74,488 |
+| | Worst p99 of hosts that had caught up | 0.97, 0.95, 0.97 s | 0.97, 0.97, 0.98 s |
+| | Worst p99 otherwise | 838, 105, 79 ms | 75, 122, 227 ms |
+| | CPU a commit | 358, 344, 350 µs | 338, 343, 337 µs |
+| | Peak memory | 2,647, 2,462, 2,310 MB | 2,484, 2,592, 2,426 MB |
+| | Checker | Clean | Clean |
+| `target` | Withheld | 15.0, 0.4, 0.6% | 3.5, 0.1, 0.2% |
+| | Opening backlog: caught up | 6.0, 6.4, 6.9 s | 8.1, 7.3, 7.4 s |
+| | p99 | 1.57, 0.88, 0.47 s | 0.73, 0.78, 0.55 s |
+| | Worst p99 | 2.79, 2.06, 1.29 s | 1.25, 1.17, 1.39 s |
+| | That of small hosts | 2.98, 2.20, 1.09 s | 1.46, 1.41, 1.64 s |
+| | That of the worst class | 3.38, 2.57, 1.98 s | 1.65, 1.34, 1.82 s |
+| | CPU a commit | 2,060, 1,877, 1,932 µs | 1,843, 1,712, 1,751 µs |
+| | Peak memory | 2,480, 2,558, 2,536 MB | 2,484, 2,466, 2,629 MB |
+| | Checker | **Failed** on latency twice, then clean | Clean |
+
+A new cluster takes about a second longer than 0.7 over its opening backlog, in both scenarios. That was not traced.
+
+Two peaks of `restart-storm` are over its limit of 2,500 MB, in clean runs. The checker takes its readings before the closing replay, and the printed peak includes that replay.
+
+`refetch` and `migrations` ran unchanged at c2d94048, side by side on 16 cores each and one disk. **0.7 was not run**, for lack of time, so these are no comparison. The host withheld 1.0, 1.9 and 0.4%.
+
+| | `refetch` | `migrations` |
+|---|---|---|
+| Mean frame | 5.6 KB | 5.3 KB |
+| The generator's p99 lag | 3.1, 3.5, 3.1 ms | 10.6, 11.1, 10.6 ms |
+| p99 | 24, 26, 25 ms | 0.89, 0.90, 0.88 s |
+| Worst p99 | 28, 32, 31 ms | 0.92, 0.93, 0.90 s |
+| That of small hosts | 27, 33, 30 ms | The same |
+| Untimed commits | 2,123 of 782,123 | About 25,400 of 385,400 |
+| Resyncs | 1 each | 9,413, 9,448, 9,384 |
+| CPU a commit | 265, 287, 268 µs | 1,197, 1,269, 1,209 µs |
+| Peak memory | 1,170, 1,200, 1,264 MB | 2,704, 3,469, 2,854 MB |
+| Checker | Clean | Clean |
