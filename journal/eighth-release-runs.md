@@ -152,3 +152,17 @@ Two peaks of `restart-storm` are over its limit of 2,500 MB, in clean runs. The 
 | CPU a commit | 265, 287, 268 µs | 1,197, 1,269, 1,209 µs |
 | Peak memory | 1,170, 1,200, 1,264 MB | 2,704, 3,469, 2,854 MB |
 | Checker | Clean | Clean |
+
+### The soak
+
+One unchanged run of the code of 55c621fe, which began with a rolling upgrade from ee316e5b. It had 18 of the machine's 32 cores. Tests kept the others full, and shared its disk. The hosts' replay window was in memory. The mean frame was 5.6 KB, and the generator's p99 lag 8.7 ms.
+
+**The checker found nothing lost or wrong in 21.7 M events and 227 faults, but calls the run invalid.** In 4,485 of 3.5 M connections the relay asked a host for events that had left its replay window, beyond the three that the simulator allows for. Whether the window is too small for this release, or the relay asks from further back than it needs, was not traced. Two events or heads were still owed when the load ended, and came within the five minutes allowed.
+
+| | Now | 0.7, in [an earlier run](earlier-figures.md#release-07) |
+|---|---|---|
+| p50; p99 | 96 ms; **4.0 s** | |
+| Worst p99; that of small hosts | **12.5 s; 17.4 s** | 18 s; 22 s |
+| CPU a commit; peak memory | 1,015 µs; 5.3 GB | |
+
+The p99 of all hosts was over 2 s in 15 of the 60 minutes. Those spans were not traced one by one. The worst minute had a partition of one node, and two kills and a full disk of another. Small hosts were 3 to 6 s late in most minutes with a kill, a pause or a partition.
