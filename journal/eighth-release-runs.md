@@ -165,4 +165,4 @@ One unchanged run of the code of 55c621fe, which began with a rolling upgrade fr
 | Worst p99; that of small hosts | **12.5 s; 17.4 s** | 18 s; 22 s |
 | CPU a commit; peak memory | 1,015 µs; 5.3 GB | |
 
-The p99 of all hosts was over 2 s in 15 of the 60 minutes. Those spans were not traced one by one. The worst minute had a partition of one node, and two kills and a full disk of another. Small hosts were 3 to 6 s late in most minutes with a kill, a pause or a partition.
+The p99 of all hosts was over 2 s in 16 of the 60 minutes. Those spans were not traced one by one. The worst minute had a partition of one node, and two kills and a full disk of another. Small hosts were 3 to 6 s late in most minutes with a kill, a pause or a partition.
