@@ -166,3 +166,19 @@ One unchanged run of the code of 55c621fe, which began with a rolling upgrade fr
 | CPU a commit; peak memory | 1,015 µs; 5.3 GB | |
 
 The p99 of all hosts was over 2 s in 16 of the 60 minutes. Those spans were not traced one by one. The worst minute had a partition of one node, and two kills and a full disk of another. Small hosts were 3 to 6 s late in most minutes with a kill, a pause or a partition.
+
+### The bad day
+
+One unchanged run of c2d94048 on 32 cores, on a machine whose memory had been in use for hours. Other work ended during its import. **The checker was clean,** in 3.29 M events. The mean frame was 5.6 KB, and the generator's p99 lag 4.6 ms.
+
+| | c2d94048 | [3821b9cb](bad-day.md#with-the-window) | ee316e5b, in an earlier run |
+|---|---|---|---|
+| Worst 10 s of each class | 1.0 to 1.3 s | 2.7 to 3.2 s | 0.65 to 11.3 s |
+| The drain after the kill of all | 12,000 commits/s, and 74 s | 6,900, and 173 s | 10,800, and 103 s |
+| Consumers behind the first meanwhile | A p99 of 0.54 s, and at most 3.5 s | 3.2 s for some | |
+| Hosts that had caught up | 0.97 and 1.0 s | 2.1 and 1.5 s | 2.1 s |
+| Exports: for two greedy accounts; for the rest | 24 GB; 4.5 GB | 47; 7.7 GB | 30 GB for those two |
+
+The goals of 1 s and of 15,000 commits/s are missed. The three runs are no comparison, and [untouched memory](what-holds-a-drain.md#a-machines-first-run-is-a-third-slower) may have slowed the earlier two.
+
+Two tries with 6b7cb91f have no verdict. In the first, a restarted node found its port taken, since the range of outgoing ports had been set too wide. The second shared the machine with a load average of 80 and a disk that was nearly full. It fell over four minutes behind, and was stopped.
