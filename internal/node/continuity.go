@@ -19,7 +19,7 @@ var errStartAgain = errors.New("start it again")
 
 var errUpgradeAtOnce = errors.New("stop every node, and then start each with this program")
 
-// refuseOldCluster asks the peers before a folder of a release before the seventh is changed, or takes part in an election.
+// refuseOldCluster asks the peers before a folder of a release before the eighth is changed, or takes part in an election.
 func (n *Node) refuseOldCluster(ctx context.Context) error {
 	if n.cluster() == 0 || n.dir.Record().Format >= model.OldestServed {
 		return nil
@@ -27,7 +27,7 @@ func (n *Node) refuseOldCluster(ctx context.Context) error {
 	return n.refuseOldPeers(n.greetPeers(ctx))
 }
 
-// refuseOldPeers stops a node that would be the first of its cluster to leave a release before the seventh, while that runs.
+// refuseOldPeers stops a node that would be the first of its cluster to leave a release before the eighth, while that runs.
 // Its folder is still fit for either.
 func (n *Node) refuseOldPeers(greetings []greeting) error {
 	movedOn := n.dir.Record().Format >= model.OldestServed ||

@@ -32,7 +32,7 @@ func TestThisTreeAppliesTheLastReleasesLogsAsThatDid(t *testing.T) {
 		mv record.go.txt internal/role/sequencer/state/record.go
 		sed -i 's/^func (m \*Machine) Apply(/func (m *Machine) applyUnrecorded(/' internal/role/sequencer/state/machine.go
 		RECORDED=$3 $5 || true # only their logs matter`
-	record := exec.Command("sh", "-c", script, "sh", seventh.commit, old, logs, programs, *recorded)
+	record := exec.Command("sh", "-c", script, "sh", eighth.commit, old, logs, programs, *recorded)
 	record.Dir = testkit.Root()
 	output, err := record.CombinedOutput()
 	require.NoError(t, err, "%s", output)

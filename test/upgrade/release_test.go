@@ -36,16 +36,17 @@ type release struct {
 
 var (
 	// The first release seals order records once it has 32 for each second of retention.
-	first  = &release{commit: "33520e3", version: 1, flags: []string{"--retention=2m"}}
-	second = &release{commit: "a2066bc", version: 2}
-	third  = &release{commit: "fc6871e", version: 3}
-	fourth = &release{commit: "afaf386", version: 4}
-	fifth  = &release{commit: "83d8e9e", version: 5}
-	sixth  = &release{commit: "1879d136", version: 6}
-	// The seventh is the last, and the only one beside which this program runs.
+	first   = &release{commit: "33520e3", version: 1, flags: []string{"--retention=2m"}}
+	second  = &release{commit: "a2066bc", version: 2}
+	third   = &release{commit: "fc6871e", version: 3}
+	fourth  = &release{commit: "afaf386", version: 4}
+	fifth   = &release{commit: "83d8e9e", version: 5}
+	sixth   = &release{commit: "1879d136", version: 6}
 	seventh = &release{commit: "ee316e5b", version: 7}
+	// The eighth is the last, and the only one beside which this program runs.
+	eighth = &release{commit: "04992419", version: 8}
 
-	releases = []*release{first, second, third, fourth, fifth, sixth, seventh}
+	releases = []*release{first, second, third, fourth, fifth, sixth, seventh, eighth}
 )
 
 func TestMain(m *testing.M) {

@@ -20,7 +20,8 @@ func TestLoneNode(t *testing.T) {
 	t.Parallel()
 	for name, past := range map[string][]*release{
 		"format 1": {first}, "format 2": {second}, "format 3": {third}, "format 4": {fourth}, "format 5": {fifth},
-		"format 7": {seventh}, "format 7 that was 1": {first, seventh}, "format 7 that was 6": {sixth, seventh}, "format 7 in a bucket": {seventh},
+		"format 8": {eighth}, "format 8 that was 1": {first, eighth}, "format 8 that was 7": {seventh, eighth}, "format 8 in a bucket": {eighth},
+		"format 7": {seventh}, "format 7 that was 6": {sixth, seventh}, "format 7 in a bucket": {seventh},
 		"format 6": {sixth}, "format 6 that was 1": {first, sixth}, "format 6 that was 5": {fifth, sixth}, "format 6 in a bucket": {sixth},
 		"format 2 that was 1": {first, second}, "format 4 that was 1": {first, fourth}, "format 5 that was 1": {first, fifth},
 		"format 2 in a bucket": {second}, "format 3 in a bucket": {third}, "format 4 in a bucket": {fourth}, "format 5 in a bucket": {fifth},
@@ -74,7 +75,7 @@ func TestAClusterWithAllNodesStopped(t *testing.T) {
 		t.Run(old.commit, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
-			if old == fourth || old == fifth {
+			if old == fourth || old == fifth || old == seventh {
 				w.withBucket()
 			}
 			all := w.startOld(old, 4)
@@ -82,8 +83,8 @@ func TestAClusterWithAllNodesStopped(t *testing.T) {
 			voters, spare := bySeat(t, all)
 			stopLoad := w.load()
 			w.stopFilled(voters[0], old)
-			if old != seventh {
-				requireRefusal(t, voters[0], "runs a release before the seventh")
+			if old != eighth {
+				requireRefusal(t, voters[0], "runs a release before the eighth")
 			}
 			voters[0].Start(t, old.flags...)
 			w.moderate(voters[1], "old")
@@ -121,7 +122,7 @@ func TestAClusterOfTheLastReleaseRollsUnderLoadWithABucket(t *testing.T) {
 
 func rollUnderLoad(t *testing.T, bucket bool) {
 	t.Parallel()
-	w, old := newWorld(t), seventh
+	w, old := newWorld(t), eighth
 	if bucket {
 		w.withBucket()
 	}
@@ -202,7 +203,7 @@ func rollUnderLoad(t *testing.T, bucket bool) {
 
 func TestABackupOfAnEarlierReleaseRestoresWithItsBucket(t *testing.T) {
 	t.Parallel()
-	for _, old := range []*release{third, fourth, fifth, sixth, seventh} {
+	for _, old := range []*release{third, fourth, fifth, sixth, seventh, eighth} {
 		t.Run(old.commit, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t).withBucket()
@@ -224,15 +225,15 @@ func TestABackupOfAnEarlierReleaseRestoresWithItsBucket(t *testing.T) {
 func TestAClusterThatTheLastReleaseHasHalfUpgraded(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	all := w.startOld(sixth, 4)
-	w.fill(sixth, all...)
+	all := w.startOld(seventh, 4)
+	w.fill(seventh, all...)
 	voters, spare := bySeat(t, all)
 	for _, n := range voters {
-		restartAs(t, n, seventh.program)
+		restartAs(t, n, eighth.program)
 	}
 	voters[0].Stop(t)
 	w.flow(voters[1:]...)
-	requireRefusal(t, voters[0], "still at version 6")
+	requireRefusal(t, voters[0], "still at version 7")
 	voters[0].Start(t)
 	w.flow(all...)
 	w.upgradeAllAtOnce(voters, spare)

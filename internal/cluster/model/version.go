@@ -21,11 +21,13 @@ const (
 	Version7 ClusterVersion = 7
 	// Version8 is the eighth release. Below it, a committed command does exactly what the seventh did.
 	Version8 ClusterVersion = 8
+	// Version9 is the ninth release. Below it, a committed command does exactly what the eighth did.
+	Version9 ClusterVersion = 9
 	// OldestServed is the lowest at which this program serves, or runs beside another. It applies the logs of all
 	// earlier ones, and a leader moves their data here before anything else.
-	OldestServed = Version7
+	OldestServed = Version8
 	// NewestVersion is the highest that this program can apply.
-	NewestVersion = Version8
+	NewestVersion = Version9
 )
 
 // Reached reports whether the cluster is known to be at a version or later, so that every member runs a program that knows it.

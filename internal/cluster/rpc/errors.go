@@ -26,7 +26,7 @@ func NewError(text string) error {
 var ErrUnreachable = NewError("node unreachable")
 
 // ErrOldProgram comes with ErrUnreachable, of a node that has proved the secret.
-var ErrOldProgram = errors.New("it runs a release before the seventh, beside which this program cannot run")
+var ErrOldProgram = errors.New("it runs a release before the eighth, beside which this program cannot run")
 
 // remoteError is a handler's error as the caller sees it.
 type remoteError struct {
