@@ -35,9 +35,6 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		if err := c.get(ctx, "/admin/audit", query, &page); err != nil {
 			return err
 		}
-		if page.Caveat != "" {
-			return errors.New(page.Caveat)
-		}
 		acts, more = append(acts, page.Acts...), page.Cursor != ""
 		query.Set("cursor", page.Cursor)
 		c.meter.update("listed %s changes", count(len(acts)))

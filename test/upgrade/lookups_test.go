@@ -15,7 +15,7 @@ import (
 )
 
 // The last release had no lookups, so its files have no index.
-func TestLookupsGiveWhatTheLastReleaseKept(t *testing.T) {
+func TestLookupsGiveWhatTheSeventhReleaseKept(t *testing.T) {
 	t.Parallel()
 	directory, host := harness.NewDirectory(t), harness.NewLister(t)
 	writer, banned := atptest.NewAccount("writer"), atptest.NewAccount("banned")

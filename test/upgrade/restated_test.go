@@ -393,10 +393,10 @@ func TestABucketOfTheSeventhReleaseRestoresItsRulings(t *testing.T) {
 }
 
 // Only nodes with this program are up when the rulings are made, and only the bucket and a backup are left of them.
-func TestTheSeventhReleaseRestoresTheRulingsOfAnUpgradeThatWasNotFinished(t *testing.T) {
+func TestTheLastReleaseRestoresTheRulingsOfAnUpgradeThatWasNotFinished(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t).withBucket()
-	nodes, backup, author := w.startOld(seventh, 3), filepath.Join(t.TempDir(), "relay.backup"), w.steady[0]
+	nodes, backup, author := w.startOld(eighth, 3), filepath.Join(t.TempDir(), "relay.backup"), w.steady[0]
 	n := nodes[0]
 	n.Do(t, "hosts", "add", author.host.Name)
 	w.post(author)
@@ -418,8 +418,8 @@ func TestTheSeventhReleaseRestoresTheRulingsOfAnUpgradeThatWasNotFinished(t *tes
 	}
 
 	old := harness.NewNode(t, w.directory.URL)
-	old.Env, old.Program = n.Env, seventh.program
-	output, err := exec.Command(seventh.program, "restore", "--data", old.Data, backup).CombinedOutput()
+	old.Env, old.Program = n.Env, eighth.program
+	output, err := exec.Command(eighth.program, "restore", "--data", old.Data, backup).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	old.Start(t)
 	harness.AwaitHealth(t, old)

@@ -57,11 +57,10 @@ func (w *world) backUpArchived(n *harness.Node) string {
 	return backup
 }
 
-// The bucket's layout changes at the step to Version8, while commands wait for it.
 func TestTheBucketHasEveryBanThatWasConfirmedDuringARollingUpgrade(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t).withBucket()
-	nodes := w.startOld(seventh, 3)
+	nodes := w.startOld(eighth, 3)
 	backup, stop := w.backUpArchived(nodes[0]), banSteadily(t, nodes)
 	defer stop()
 	var own []string // so that no stage is without a ban
@@ -90,7 +89,7 @@ func TestTheBucketHasEveryBanThatWasConfirmedDuringARollingUpgrade(t *testing.T)
 	require.Subset(t, strings.Fields(restored.Do(t, "domains", "list")), append(confirmed, own...))
 }
 
-func TestAnUpgradeAsksAboutTheRulingsThatTheLastReleasesRestoreHasMissed(t *testing.T) {
+func TestAnUpgradeAsksAboutTheRulingsThatTheSeventhReleasesRestoreHasMissed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t).withBucket()
 	n := w.startOld(seventh, 1)[0]
@@ -117,7 +116,7 @@ func TestAnUpgradeAsksAboutTheRulingsThatTheLastReleasesRestoreHasMissed(t *test
 	require.Subset(t, strings.Fields(n.Do(t, "domains", "list")), []string{"moved.example.com", "restored.example.com", "adopted.example.com"})
 }
 
-func TestAnOldDiskTakesTheLastReleasesRulingsFromABucketThatRefusesToList(t *testing.T) {
+func TestAnOldDiskTakesTheSeventhReleasesRulingsFromABucketThatRefusesToList(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t).withBucket()
 	n := w.startOld(seventh, 1)[0]

@@ -84,9 +84,6 @@ func (a *api) tryToStore(ctx context.Context, act *model.Act) (settled bool) {
 	if reply, led := a.Control.LastReply(); !led || reply.Starting != "" {
 		return false
 	}
-	if !a.Control.View().Reached(model.Version8) {
-		return true
-	}
 	_, err := control.CallOrGiveUp(ctx, a.Control, control.RecordAct, act)
 	return err == nil
 }
@@ -111,9 +108,6 @@ func audit(c *web.Call) any {
 	if text := c.Query("cursor"); text != "" {
 		_, err := fmt.Sscanf(text, cursorLayout, &query.Before.Micros, &query.Before.Random)
 		c.Require(err == nil && query.Before.Micros > 0, "cursor must be that of an earlier page")
-	}
-	if c.AwaitLeader() && !c.Control.View().Reached(model.Version8) {
-		return wire.Audit{Acts: []wire.Act{}, Caveat: "the audit begins once every node is upgraded: until then each node logs its own changes"}
 	}
 	page := web.Ask(c, control.ListActs, query)
 	answer := wire.Audit{Acts: wire.List(page.Acts, describeAct)}

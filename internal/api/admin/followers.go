@@ -12,9 +12,6 @@ import (
 // listFollowers includes the keys whose followers a new leader may not know, since they were cut off before it took office.
 func listFollowers(c *web.Call) any {
 	answer := wire.Followers{Followers: []wire.Follower{}}
-	if c.AwaitLeader() && !c.Control.View().Reached(model.Version8) {
-		return answer
-	}
 	list, heard := web.Ask(c, control.ListFollowers, control.None{}), map[string]bool{}
 	for _, f := range list.Followers {
 		heard[f.Keys[len(f.Keys)-1]] = true

@@ -29,28 +29,14 @@ func grantName(c *web.Call, kind model.GrantKind, name string) model.GrantName {
 	return model.GrantName{Kind: kind, Name: name}
 }
 
-// hasGrants reports whether the leader knows of them, which one of an earlier release does not.
-func hasGrants(c *web.Call) bool {
-	if c.OK() && !c.AwaitLeader() {
-		c.Check(web.ErrNoLeader)
-	}
-	return c.Control.View().Reached(model.Version8)
-}
-
 // currentGrants includes every change that has been confirmed.
 func currentGrants(c *web.Call) *model.Grants {
-	if !hasGrants(c) {
-		return model.NewGrants(model.RulingSet{}, nil)
-	}
 	list := web.Ask(c, control.ListGrants, control.None{})
 	return model.NewGrants(list.Version, list.Grants)
 }
 
 // changeGrant returns once the nodes have had a heartbeat, so that a script can go on to use a key.
 func changeGrant[Q any](c *web.Call, method rpc.Method[Q, control.None], change Q) wire.Saving {
-	if !hasGrants(c) {
-		c.Check(control.ErrGrantsTooNew)
-	}
 	web.Ask(c, method, change)
 	if c.OK() {
 		wait.Sleep(c.Context(), control.HeartbeatInterval*3/2)
@@ -132,8 +118,8 @@ func listKeys(c *web.Call) any {
 func listUsage(c *web.Call) any {
 	ago, search := c.Number("ago", 0, 0, model.UsageDays-1), c.Query("search")
 	days, limit := c.Number("days", 1, 1, model.UsageDays-ago), listLimit(c)
-	if !hasGrants(c) {
-		return []wire.Usage{}
+	if c.OK() && !c.AwaitLeader() {
+		c.Check(web.ErrNoLeader)
 	}
 	beatReply, _ := c.Control.LastReply()
 	today, all := model.DayOf(cmp.Or(beatReply.Time, time.Now())), []wire.Usage{}

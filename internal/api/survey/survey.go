@@ -80,7 +80,7 @@ func New(config Config) *Survey {
 
 // Consumers lists up to limit of the consumers whose address, key, client, node or form holds a text, those furthest behind first.
 func (s *Survey) Consumers(ctx context.Context, search string, limit int) (list wire.Consumers) {
-	parts, silent := askAll(ctx, s, working(s.serving()), askConsumers, math.MaxInt32)
+	parts, silent := askAll(ctx, s, working(model.AllRoles), askConsumers, math.MaxInt32)
 	matching, search := []wire.Consumer{}, strings.ToLower(strings.TrimSpace(search))
 	for _, part := range parts {
 		for _, c := range part.Items {
@@ -100,18 +100,10 @@ func (s *Survey) Consumers(ctx context.Context, search string, limit int) (list 
 	return list
 }
 
-// serving is the roles of the nodes that can list consumers. Any node serves backfills, but an earlier program does not list those.
-func (s *Survey) serving() model.Roles {
-	if s.config.Control.View().Reached(model.Version8) {
-		return model.AllRoles
-	}
-	return model.Edge
-}
-
 // Disconnect closes the consumers at some addresses on every node, or one of them on one node.
 func (s *Survey) Disconnect(ctx context.Context, addresses netip.Prefix, node string, id uint64) (done wire.Disconnected) {
 	chosen := func(n model.Node) (wanted, up bool) {
-		return n.Roles.Has(s.serving()) && (node == "" || node == n.Addr), true
+		return node == "" || node == n.Addr, true
 	}
 	counts, silent := askAll(ctx, s, chosen, askDisconnect, disconnection{addresses, id})
 	for _, count := range counts {

@@ -170,7 +170,7 @@ func AskWithin[Q, A any](c *Call, patience time.Duration, method rpc.Method[Q, A
 }
 
 func callLeader[Q, A any](ctx context.Context, c *Call, method rpc.Method[Q, A], request Q) (*A, error) {
-	if c.Act != nil && c.Control.View().Reached(model.Version8) {
+	if c.Act != nil {
 		return control.Call(ctx, c.Control, control.AsAct(method), &control.Acted[Q]{Act: *c.Act, Request: request})
 	}
 	return control.Call(ctx, c.Control, method, &request)

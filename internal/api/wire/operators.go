@@ -51,5 +51,4 @@ type Act struct {
 type Audit struct {
 	Acts   []Act  `json:"acts"`
 	Cursor string `json:"cursor,omitempty"`
-	Caveat string `json:"caveat,omitempty"`
 }

@@ -52,7 +52,7 @@ func (r *reporter) report(ctx context.Context, report control.UsageReport) {
 	leader := r.gate.config.Control
 	asked, answered := r.gather(&report)
 	defer close(answered)
-	if _, led := leader.LastReply(); !led || len(asked)+len(r.sheets) == 0 || !leader.View().Reached(model.Version8) {
+	if _, led := leader.LastReply(); !led || len(asked)+len(r.sheets) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTime)

@@ -19,9 +19,9 @@ type Drop struct {
 	From    model.StreamPosition
 	Through int64
 	Digest  uint64
-	// SoFar is as in model.DroppedSpan. It needs Version7.
+	// SoFar is as in model.DroppedSpan.
 	SoFar bool `cbor:",omitempty"`
-	// Oldest is as in model.Floor. It needs Version8.
+	// Oldest is as in model.Floor.
 	Oldest model.Mark `cbor:",omitzero"`
 }
 
@@ -29,7 +29,7 @@ type Drop struct {
 type HostTakedown struct {
 	Host, After string
 	Undo        bool
-	// DIDs, if set, went down with the host at another relay, and are all that changes. It needs Version7.
+	// DIDs, if set, went down with the host at another relay, and are all that changes.
 	DIDs []string `cbor:",omitempty"`
 }
 

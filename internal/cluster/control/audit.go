@@ -5,7 +5,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// The calls of the audit need Version8.
 var (
 	// RecordAct stores an act, unless a command has brought it already.
 	RecordAct = rpc.Method[model.Act, None]{Name: "sequencer.RecordAct"}

@@ -13,7 +13,7 @@ type StateStream = rpc.Stream[None, []byte]
 // SendState is for an operator's backup.
 var SendState = StateStream{Name: "sequencer.SendState", Lane: rpc.Bulk}
 
-// A store that sees ArchiveStatus.BackupDue makes these calls in turn. They need Version8.
+// A store that sees ArchiveStatus.BackupDue makes these calls in turn.
 var (
 	// BeginBackup gives ErrTaskOver unless the caller is to save one.
 	BeginBackup = rpc.Method[None, model.SavedBackup]{Name: "sequencer.BeginBackup"}
@@ -32,5 +32,5 @@ type BackupStatus struct {
 	Bytes int64
 }
 
-// AdmitCursors lets the cursors that lie in the jumps so far go on. It needs Version8.
+// AdmitCursors lets the cursors that lie in the jumps so far go on.
 var AdmitCursors = rpc.Method[None, None]{Name: "sequencer.AdmitCursors"}

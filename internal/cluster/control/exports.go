@@ -7,7 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// ShareExports adds what a node has fetched to the cluster's totals, and returns each. It needs Version8.
+// ShareExports adds what a node has fetched to the cluster's totals, and returns each.
 var ShareExports = rpc.Method[[]ExportCharge, []model.ExportTally]{Name: "sequencer.ShareExports"}
 
 // ExportCharge is the bytes of one total that the leader has not heard of.
@@ -19,11 +19,8 @@ type ExportCharge struct {
 	Accounts int64  `cbor:",omitempty"`
 }
 
-// ShareExports returns nothing below Version8.
+// ShareExports makes the call of that name.
 func (c *Client) ShareExports(ctx context.Context, charges []ExportCharge) ([]model.ExportTally, error) {
-	if !c.View().Reached(model.Version8) {
-		return nil, nil
-	}
 	tallies, err := Call(ctx, c, ShareExports, &charges)
 	if err != nil {
 		return nil, err

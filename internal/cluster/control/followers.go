@@ -9,7 +9,7 @@ import (
 // FollowerLease is how long a follower serves its copies after it has asked for the origin's last word.
 const FollowerLease = 5 * time.Minute
 
-// Calls about followers. They need Version8, as a follower's key does.
+// Calls about followers.
 var (
 	// RenewFollowers notes some followers, and then is ConfirmBounds. So any later redaction finds them noted.
 	RenewFollowers = rpc.Method[[]Follower, Bounds]{Name: "sequencer.RenewFollowers"}

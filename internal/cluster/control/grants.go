@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -14,7 +13,7 @@ import (
 // MaxGrants bounds the list that every node fetches at each change.
 const MaxGrants = 50_000
 
-// Calls about plans, keys and tokens. They need Version8.
+// Calls about plans, keys and tokens.
 var (
 	// SetGrant adds a grant, or changes the quotas that it gives of a plan.
 	SetGrant = rpc.Method[model.Grant, None]{Name: "sequencer.SetGrant"}
@@ -22,9 +21,6 @@ var (
 	RevokeGrant = rpc.Method[model.GrantName, None]{Name: "sequencer.RevokeGrant"}
 	ListGrants  = rpc.Method[None, GrantList]{Name: "sequencer.ListGrants", Lane: rpc.Bulk}
 )
-
-// ErrGrantsTooNew is the answer below Version8.
-var ErrGrantsTooNew = fmt.Errorf("%w: plans, keys and tokens need this release on all nodes: upgrade every node first", ErrUnsafe)
 
 // GrantList is all grants, in no order.
 type GrantList struct {

@@ -33,7 +33,7 @@ var (
 	FindReader = rpc.Method[string, HostReader]{Name: "sequencer.FindReader", Lane: rpc.Bulk}
 	// ListOwed pages through all the accounts whose records are owed, by DID.
 	ListOwed = rpc.Method[Page, OwedPage]{Name: "sequencer.ListOwed", Lane: rpc.Bulk}
-	// ListUnkept is ListOwed for those with records that were left out at the budget. It needs Version8.
+	// ListUnkept is ListOwed for those with records that were left out at the budget.
 	ListUnkept = rpc.Method[Page, OwedPage]{Name: "sequencer.ListUnkept", Lane: rpc.Bulk}
 	// ListUnlisted returns up to MaxPage of the hosts that a Lack counts, from behind one.
 	ListUnlisted = rpc.Method[model.HostID, []model.Host]{Name: "sequencer.ListUnlisted", Lane: rpc.Bulk}
@@ -47,7 +47,7 @@ var (
 	ListStandIns = rpc.Method[None, []StandIn]{Name: "sequencer.ListStandIns", Lane: rpc.Bulk}
 )
 
-// KeptStatuses says, for lookups, how some accounts and the kept records stand. It needs Version8.
+// KeptStatuses says, for lookups, how some accounts and the kept records stand.
 var KeptStatuses = rpc.Method[[]string, KeptStatusesReply]{Name: "sequencer.KeptStandings", Lane: rpc.Bulk}
 
 // KeptStatusesReply has the accounts in the order asked. State, which has no files, is from before they were read, and Head from after.
@@ -90,8 +90,6 @@ type KeptList struct {
 	Files   []PlacedFile
 	Bounds  Bounds
 	History uint64
-	// Due is the seq that the files must have reached for a backfill to begin now. Only nodes of Version7 read it.
-	Due model.Seq
 	// Pauses are the seqs at which an account that became inactive had no row of a deleted record. There are none before Version7.
 	Pauses model.SeqRange `cbor:",omitzero"`
 	// Lacking and Room are set only in a list for no seqs.
@@ -143,21 +141,21 @@ type KeptChange struct {
 	Add    []model.KeptFile `cbor:",omitempty"`
 	Remove []model.KeptFile `cbor:",omitempty"`
 	Unfit  int64            `cbor:",omitempty"`
-	Marked int64            `cbor:",omitempty"` // needs Version7
+	Marked int64            `cbor:",omitempty"`
 
 	Followed *Followed `cbor:",omitempty"`
 	Imported *Imported `cbor:",omitempty"`
 	// Owed are accounts whose records are to come through the log.
 	Owed []string `cbor:",omitempty"`
-	// Unkept are accounts with records that were left out at the budget. It needs Version8.
+	// Unkept are accounts with records that were left out at the budget.
 	Unkept []string `cbor:",omitempty"`
-	// Refuse ends an import that Widens, and is the size of the files that did not fit. It needs Version8.
+	// Refuse ends an import that Widens, and is the size of the files that did not fit.
 	Refuse int64 `cbor:",omitempty"`
-	// Spared are accounts whose rows a gap has made spare. It needs Version7.
+	// Spared are accounts whose rows a gap has made spare.
 	Spared []string `cbor:",omitempty"`
-	// Returned are active accounts that have written nothing in a gap, and whose rows a pause still hides. It needs Version7.
+	// Returned are active accounts that have written nothing in a gap, and whose rows a pause still hides.
 	Returned []string `cbor:",omitempty"`
-	// Purge begins one, up to that time. With Broken, which then needs Version7, it ends the backfills under way.
+	// Purge begins one, up to that time. With Broken, it ends the backfills under way.
 	Purge int64 `cbor:",omitempty"`
 	// Checked moves the background check on.
 	Checked *string `cbor:",omitempty"`
@@ -167,9 +165,9 @@ type KeptChange struct {
 	LostAccounts int64 `cbor:",omitempty"`
 	// Lost drops every file. Only logs from before Version7 have it.
 	Lost bool `cbor:",omitempty"`
-	// Again imports all again, and keeps the rows until that ends. It needs Version7.
+	// Again imports all again, and keeps the rows until that ends.
 	Again bool `cbor:",omitempty"`
-	// Gap is a seq after which the former scopes lack some of the log. It needs Version7.
+	// Gap is a seq after which the former scopes lack some of the log.
 	Gap int64 `cbor:",omitempty"`
 	// LacksDeaths is as in model.Keeping.
 	LacksDeaths bool `cbor:",omitempty"`
@@ -192,7 +190,7 @@ type Imported struct {
 	// An account is pending from when it is Begun until it is Ended.
 	Begun, Ended []string
 	Done         bool
-	// Ahead are the exports that were not of their accounts' heads, and Listed those of heads that the feed does not have. They need Version7.
+	// Ahead are the exports that were not of their accounts' heads, and Listed those of heads that the feed does not have.
 	Ahead, Listed []ImportedHead `cbor:",omitempty"`
 }
 

@@ -11,7 +11,7 @@ import (
 
 // NearIdentities is Identities for any voter, so that a reader need not call another node, or across regions.
 // Its answers serve as a cache's do: each may be a little old, and the sequencer checks host and key again.
-// One that is not Fresh says only that the leader must be asked. It needs Version8.
+// One that is not Fresh says only that the leader must be asked.
 var NearIdentities = rpc.Method[NearQuery, []StoredIdentity]{Name: "sequencer.NearIdentities", Lane: rpc.Live}
 
 // NearQuery has what the reader has heard of the events that empty its cache. A voter that lacks one gives no identity.
@@ -30,7 +30,7 @@ func (c *Client) NearVoter(id model.NodeID) string {
 	view := c.View()
 	self, _ := view.Node(id)
 	leader, known := view.Node(c.Leader())
-	if !known || leader.ID == id || !view.Reached(model.Version8) {
+	if !known || leader.ID == id {
 		return ""
 	}
 	far := self.Zone != "" && leader.Zone != self.Zone

@@ -63,7 +63,7 @@ type Crawl struct {
 	Names      []string
 	Cursor     int64
 	ByOperator bool
-	Listed     bool `cbor:",omitempty"` // by --hosts-from; it needs Version8
+	Listed     bool `cbor:",omitempty"` // by --hosts-from
 }
 
 // Vouches reports that the hosts are no strangers.

@@ -46,9 +46,9 @@ var (
 	Identities = rpc.Method[[]string, []StoredIdentity]{Name: "sequencer.Identities", Lane: rpc.Live}
 	// Lookup asks the directory about a DID, after the call began, and returns once the answer is stored.
 	Lookup = rpc.Method[string, model.Identity]{Name: "sequencer.Lookup", Lane: rpc.Live}
-	// LookupFor is Lookup for a host's event. Where lookups must wait, hosts take turns. It needs Version8.
+	// LookupFor is Lookup for a host's event. Where lookups must wait, hosts take turns.
 	LookupFor = rpc.Method[Wanted, model.Identity]{Name: "sequencer.LookupFor", Lane: rpc.Live}
-	// SpareLookup returns when the cluster's budget has room for a lookup that no event waits for. It needs Version8.
+	// SpareLookup returns when the cluster's budget has room for a lookup that no event waits for.
 	SpareLookup = rpc.Method[Spare, None]{Name: "sequencer.SpareLookup", Lane: rpc.Bulk}
 )
 
@@ -77,7 +77,7 @@ type AssignmentsRequest struct {
 	Node    model.NodeID
 	Session model.Session
 	Since   uint64
-	// Page, if set, leaves out the dormant hosts that have not changed, but for a page of ids from this one on. It needs Version6.
+	// Page, if set, leaves out the dormant hosts that have not changed, but for a page of ids from this one on.
 	Page model.HostID `cbor:",omitempty"`
 }
 
@@ -140,7 +140,7 @@ type Suspicion struct {
 	Host   model.HostID
 	DIDs   []string
 	Reason string
-	// Listed has what the host's list shows of the first of them. It needs Version6.
+	// Listed has what the host's list shows of the first of them.
 	Listed []model.Listed `cbor:",omitempty"`
 	Age    time.Duration  `cbor:",omitempty"` // of that list
 }
@@ -149,9 +149,9 @@ type Suspicion struct {
 type Comparison struct {
 	Host  model.HostID
 	Epoch uint32
-	// Partial, if it is set, is all that changes. It needs Version6.
+	// Partial, if it is set, is all that changes.
 	Partial *bool `cbor:",omitempty"`
-	// So is Silent, which is as in model.Landmarks. It needs Version7.
+	// So is Silent, which is as in model.Landmarks.
 	Silent *model.StreamPosition `cbor:",omitempty"`
 }
 
@@ -172,7 +172,7 @@ type StoreReport struct {
 	Open []model.ExtentID `cbor:",omitempty"`
 	// Tight is set while it has no room for a copy that it was given.
 	Tight bool `cbor:",omitempty"`
-	// Unwritable are the copies that it has long failed to write, though it has room. They need Version7.
+	// Unwritable are the copies that it has long failed to write, though it has room.
 	Unwritable []model.ExtentID `cbor:",omitempty"`
 	// Salvaged are the copies that lack records which no store gave, each with the stores whose other records it has.
 	Salvaged map[model.ExtentID][]model.NodeID `cbor:",omitempty"`
@@ -192,7 +192,7 @@ type StorePlan struct {
 	Tag     uint64
 	// Urgent are the drafts that may take the workspace.
 	Urgent []model.ExtentID `cbor:",omitempty"`
-	// Inherit are files that the state does not know, to be fetched from a store that leaves. They need Version7.
+	// Inherit are files that the state does not know, to be fetched from a store that leaves.
 	Inherit []model.Extent `cbor:",omitempty"`
 	// Reserved is the size of the store's unlisted files whose room the feed cannot have.
 	Reserved int64 `cbor:",omitempty"`

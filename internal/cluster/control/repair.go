@@ -13,8 +13,6 @@ var (
 	Fetching = rpc.Method[Fetch, bool]{Name: "sequencer.Fetching"}
 	// NoteListed stores what a host lists for those of the accounts that are on it, and have no head.
 	NoteListed = rpc.Method[Listing, None]{Name: "sequencer.NoteListed", Lane: rpc.Bulk}
-	// Unsure serves a node of the seventh release during an upgrade. It is given no commit to look for in an export.
-	Unsure = rpc.Method[string, model.Search]{Name: "sequencer.Unsure", Lane: rpc.Bulk}
 )
 
 // FetchingInterval is the time between a fetch's reports.

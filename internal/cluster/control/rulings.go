@@ -25,7 +25,7 @@ var (
 	SaveRulings = rpc.Method[SaveRequest, SaveReply]{Name: "node.SaveRulings"}
 )
 
-// Calls that concern the rulings which other branches have put in the archive. They need Version8.
+// Calls that concern the rulings which other branches have put in the archive.
 var (
 	// ArchivedBranches names those that have any, given the cluster. Every node that can list the archive answers it.
 	ArchivedBranches = rpc.Method[uint64, []uint64]{Name: "node.ArchivedBranches", Lane: rpc.Bulk}
@@ -103,6 +103,6 @@ type RulingsRequest struct {
 type Rulings struct {
 	Page []model.Ruling
 	All  model.RulingSet
-	// Apart says that these must stay out of the archive's branch 0. It needs Version8.
+	// Apart says that these must stay out of the archive's branch 0.
 	Apart bool `cbor:",omitempty"`
 }

@@ -112,9 +112,9 @@ type DraftUpload struct {
 type Task struct {
 	Write  *model.Segment
 	Urgent bool // Write may take the workspace
-	// ForGuide is set if Write is of no use without its carried guide. It needs Version6.
+	// ForGuide is set if Write is of no use without its carried guide.
 	ForGuide bool `cbor:",omitempty"`
-	// Patch is the segment that Write replaces, if only its Redactions are to change. Consult are carriers whose guides are to be searched. Both need Version6.
+	// Patch is the segment that Write replaces, if only its Redactions are to change. Consult are carriers whose guides are to be searched.
 	Patch   *model.Segment  `cbor:",omitempty"`
 	Consult []model.Segment `cbor:",omitempty"`
 	Search  []model.Segment

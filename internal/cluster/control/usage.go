@@ -5,7 +5,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// Calls about what consumers have used. They need Version8.
+// Calls about what consumers have used.
 var (
 	ReportUsage = rpc.Method[UsageReport, UsageReply]{Name: "sequencer.ReportUsage", Lane: rpc.Bulk}
 	// GetUsage gives a day's, for each key and for model.Anonymous.

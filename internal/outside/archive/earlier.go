@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -24,12 +25,10 @@ func MutableRulings(branch uint64) []RulingsObject {
 
 func mutableName(branch uint64) string { return fmt.Sprintf("%016x", branch) }
 
-// ReplaceRulings is for a cluster below Version8, and writes over a branch's one object.
-// Branch 0 has a second, for the rulings that the sixth release knew.
-func (a *Archive) ReplaceRulings(ctx context.Context, branch uint64, sixth bool, data []byte) error {
-	name := mutableName(branch)
-	if sixth {
-		name = sixthRulings
+// CloseRulings writes over the objects in which earlier releases kept the common branch's rulings.
+func (a *Archive) CloseRulings(ctx context.Context, data []byte) (err error) {
+	for _, o := range MutableRulings(0) {
+		err = errors.Join(err, a.Bucket.Put(ctx, a.rulingsFolder()+o.Name, data))
 	}
-	return a.Bucket.Put(ctx, a.rulingsFolder()+name, data)
+	return err
 }

@@ -132,7 +132,7 @@ type accountPages func(context.Context, *control.Page) ([]model.Account, error)
 func (im *importer) heirs(ctx context.Context, afterLoss bool) (map[uint64]*heir, error) {
 	heirs := map[uint64]*heir{}
 	lacking := []accountPages{im.listedBy(control.ListOwed)}
-	if afterLoss && im.Control.View().Reached(model.Version8) {
+	if afterLoss {
 		lacking = append(lacking, im.listedBy(control.ListUnkept))
 	}
 	for _, next := range slices.Concat(lacking, []accountPages{im.nextPaused}, lacking) {

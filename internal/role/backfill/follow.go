@@ -39,10 +39,7 @@ func (k *logReader) follow(ctx context.Context, state *control.KeptList) (more b
 		return false, err
 	}
 	draft := &model.Segment{After: step.After, Last: step.Last, Redactions: bounds.Redactions.Made}
-	var room model.KeptRoom
-	if k.Control.View().Reached(model.Version8) {
-		room = state.Room
-	}
+	room := state.Room
 	k.rationing.beginStep(room, &state.Keeping)
 	limit := k.FileBytes
 	if !room.IsFull() { // so that a backlog stops at the budget

@@ -108,7 +108,7 @@ func (s *Server) Members(ctx context.Context, collection string, at MembersCurso
 		return nil, err
 	}
 	name.Epoch, name.Tip = state.Epoch, state.Through
-	restored := s.restored(state)
+	restored := state.Restored()
 	if !state.Scope(collection).Resumes(at.Seq) || state.Undid(at.Seq) || at.Restored != restored {
 		at = MembersCursor{}
 	}

@@ -17,9 +17,6 @@ const (
 	warmTime, warmPause = 30 * time.Second, 100 * time.Millisecond
 )
 
-// errEarlyVersion is for what the nodes of the last release cannot do.
-var errEarlyVersion = errors.New("that is served once every node runs this release")
-
 var errNoMoment = errors.New("no answer from the cluster's leader: /xrpc/_health says why")
 
 // moment is how things stood at some time after a request began. So it is no older than what any consumer had by then.
@@ -42,9 +39,6 @@ type momentRequest struct {
 
 // now waits for the next round.
 func (s *Server) now(ctx context.Context, did string, dids []string) (*moment, error) {
-	if !s.control.View().Reached(model.Version8) {
-		return nil, errEarlyVersion
-	}
 	request := &momentRequest{did, dids, make(chan moment, 1)}
 	s.requests.Put(request)
 	m, err := wait.Receive(ctx, request.answer)

@@ -42,7 +42,7 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	if err != nil {
 		return nil, err
 	}
-	restored := s.restored(state)
+	restored := state.Restored()
 	if seqs.After > max(state.Bounds.NextMicros, s.control.Now().Add(clockSlack).UnixMicro()) {
 		return nil, ErrFuture
 	} else if state.Undid(seqs.After) || spansRestore(state, seqs, restored) {
@@ -70,14 +70,6 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	plan.Lacking = s.lacking(ctx, &name, state, owed)
 	plan.raiseTip(restored)
 	return plan, nil
-}
-
-// restored is 0 before Version8, since only that dates all later events after it.
-func (s *Server) restored(state *control.KeptList) int64 {
-	if !s.control.View().Reached(model.Version8) {
-		return 0
-	}
-	return state.Restored()
 }
 
 // lastTip is the highest that a plan can have had.
@@ -108,16 +100,7 @@ func (p *Plan) raiseTip(restored int64) {
 
 // stateToPlan also gives a view, if the plan is to be made from the index. That has every event of the plan that had a seq at the call.
 func (s *Server) stateToPlan(ctx context.Context, selection *records.Selection, cursor int64, dids []string) (state *control.KeptList, v *view, err error) {
-	isNarrow := len(dids) > 0 || selection.Shard.Of >= narrowShards
-	if !s.control.View().Reached(model.Version8) {
-		isNarrow = false
-		if selection.Shard.Of > 1 {
-			return nil, nil, errEarlyVersion
-		} else if len(dids) <= records.MaxKeys { // a plan for more has all accounts, since clients filter again
-			selection.Keys = shardKeys(dids)
-		}
-	}
-	if !isNarrow {
+	if len(dids) == 0 && selection.Shard.Of < narrowShards {
 		state, err = s.fresh(ctx, selection, cursor)
 		return state, nil, err
 	}

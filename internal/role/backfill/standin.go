@@ -57,8 +57,7 @@ func (t *tidier) adopt(ctx context.Context, state *control.KeptList, f model.Kep
 			return cmp.Or(err, errUntraced)
 		}
 		label := t.standIns[from].Label
-		purged := f.Deaths > 0 && (label == nil || label.Clean > state.Clean)
-		change.LacksDeaths = purged && t.Control.View().Reached(model.Version8)
+		change.LacksDeaths = f.Deaths > 0 && (label == nil || label.Clean > state.Clean)
 	}
 	if err := t.write(ctx, best, f, change, t.seal); err != nil {
 		return err

@@ -10,11 +10,8 @@ import (
 
 // charges returns what a batch must tell the sequencer of the disk that its hosts have used: those of its items, and any others.
 func (s *submitter) charges(items []*triage.Item, others ...*host) (charges []model.HostCharge) {
-	q, now, carried := s.loop.queue, time.Now(), s.config.Control.View().Reached(model.Version8)
+	q, now := s.loop.queue, time.Now()
 	note := func(h *host) {
-		if !carried {
-			return
-		}
 		if use, due := q.Unrecorded(&h.lane, now); due {
 			charges = slices.DeleteFunc(charges, func(c model.HostCharge) bool { return c.Host == h.id && c.Assignment == h.assignment })
 			charges = append(charges, model.HostCharge{Host: h.id, Assignment: h.assignment, Bytes: use.Bytes, Recent: use.Recent})

@@ -240,9 +240,6 @@ func (l *loop) lookUp(ctx context.Context, lookup *triage.Lookup) {
 }
 
 func (l *loop) askLeader(ctx context.Context, lookup *triage.Lookup) (*model.Identity, error) {
-	if !l.config.Control.View().Reached(model.Version8) {
-		return control.Call(ctx, l.config.Control, control.Lookup, &lookup.DID)
-	}
 	return control.Call(ctx, l.config.Control, control.LookupFor, &control.Wanted{DID: lookup.DID, Host: lookup.Host})
 }
 

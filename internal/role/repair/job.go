@@ -250,9 +250,6 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	if progress, reading := j.config.Streams().Progress(j.id); reading && policy.MayOvertake(&finding) && !j.judged(ctx, j.did, progress) {
 		return errors.New("the account's events have yet to be judged")
 	}
-	if j.facts.Current.Unplaced && !j.config.Control.View().Reached(model.Version8) {
-		finding.Search = model.FruitlessSearch()
-	}
 	account, err := control.Call(ctx, j.config.Control, control.Conclude, &finding)
 	if err != nil {
 		return err

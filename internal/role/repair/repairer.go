@@ -261,7 +261,7 @@ func (r *Repairer) account(ctx context.Context, did string) (model.Account, erro
 
 // awaitSpareLookup waits for this node's turn, and then for the cluster's, to ask the directory what no event waits for.
 func (r *Repairer) awaitSpareLookup(ctx context.Context, lookup control.Spare) error {
-	if err := r.lookupRate.Wait(ctx); err != nil || !r.config.Control.View().Reached(model.Version8) {
+	if err := r.lookupRate.Wait(ctx); err != nil {
 		return err
 	}
 	if err := r.spareCalls.Acquire(ctx, 1); err != nil {

@@ -133,9 +133,6 @@ func (b *backups) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, contro
 
 // note reports whether the files that the state now lists will be kept for one retention.
 func (b *backups) note(ctx context.Context, forBucket bool) bool {
-	if !b.State.Summary().View.Reached(model.Version8) {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(ctx, noteTime)
 	defer cancel()
 	_, err := b.Commit(ctx, &state.Command{Segment: &state.SegmentChange{Backup: !forBucket, BackupInBucket: forBucket}})

@@ -72,11 +72,11 @@ func (o *leadership) someUnreadable() bool {
 		plan.TakeCensus(summary.View, o.State.Catalog(), summary.Bounds.Spent(), summary.Now).Unavailable > 0
 }
 
-// laxityWarning is set while P3 depends on which sequencer leads. Those of an earlier release do not tell.
+// laxityWarning is set while P3 depends on which sequencer leads. One that this leader has not heard has no version.
 func (o *leadership) laxityWarning() string {
 	laxities := map[string]bool{}
 	for _, n := range o.State.Summary().View.Nodes {
-		if vitals := o.Contacts.Vitals(n.ID); n.Roles.Has(model.Sequencer) && !n.Down && vitals.Version >= model.Version8 {
+		if vitals := o.Contacts.Vitals(n.ID); n.Roles.Has(model.Sequencer) && !n.Down && vitals.Version != 0 {
 			laxities[vitals.Laxity] = true
 		}
 	}

@@ -89,7 +89,6 @@ func (s *Service) handleAccountCalls() {
 	serveQuery(d, control.HostedDIDs, s.state.HostedDIDs)
 	serveQuery(d, control.Hosted, s.state.Hosted)
 	serve(d, control.Conclude, (*leadership).conclude)
-	serveQuery(d, control.Unsure, func(*string) (model.Search, error) { return *model.FruitlessSearch(), nil })
 	serve(d, control.NoteListed, (*leadership).noteListed)
 	serveCommand(d, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serve(d, control.Compared, (*leadership).noteCompared)

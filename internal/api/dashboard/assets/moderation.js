@@ -1,6 +1,5 @@
 // Each function draws one list of what operators have decided.
 
-import { sentence } from './api.js';
 import { button, byId, explainLink, table } from './dom.js';
 import { count, limit, relative } from './format.js';
 
@@ -43,10 +42,10 @@ export function bans(domains, consumers) {
   ]);
 }
 
-export function audit({ acts, cursor, caveat }, search) {
+export function audit({ acts, cursor }, search) {
   byId('audit-note').textContent = cursor ? 'the newest: “driftwood audit” lists all' : '';
   const details = (act) => Object.entries(act.details ?? {}).map(([name, value]) => ` ${name}=${value}`).join('');
-  table('audit', acts, caveat ? sentence(caveat) : search ? 'No such change was found.' : 'No operator has changed anything.', [
+  table('audit', acts, search ? 'No such change was found.' : 'No operator has changed anything.', [
     ['When', (act) => relative(act.at)],
     ['Who', (act) => act.actor],
     ['From', (act) => act.from, 'wide'],

@@ -79,7 +79,7 @@ func (a *lister) add(name string) error {
 }
 
 func (a *lister) crawl(name string) error {
-	_, err := a.Crawl(a.Ctx, &control.Crawl{Names: []string{name}, Cursor: model.Live, Listed: a.State.Summary().View.Reached(model.Version8)})
+	_, err := a.Crawl(a.Ctx, &control.Crawl{Names: []string{name}, Cursor: model.Live, Listed: true})
 	return err
 }
 

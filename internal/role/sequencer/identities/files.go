@@ -79,8 +79,6 @@ func (ids *Leader) BeginImport(ctx context.Context, mark *model.FeedMark) (*int6
 	errDone := refuse("this relay has imported the identities already, and the change feed keeps them current")
 	before := ids.State.Summary()
 	switch {
-	case !before.View.Reached(model.Version8):
-		return nil, refuse("finish the upgrade first")
 	case before.Import.Done != 0:
 		return nil, errDone
 	case !ids.Gate.Current():

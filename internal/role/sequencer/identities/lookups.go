@@ -108,7 +108,7 @@ func (ids *Leader) resolve(did string, l *lookup) (model.Identity, error) {
 		proposed = new(ids.Propose(&state.Command{Identities: &state.Identities{
 			Changes: []state.IdentityChange{{DID: did, Identity: identity, Create: true}},
 			Since:   ids.dateOfMove(l, &stored[0], identity), Past: l.past(&stored[0], identity), Established: ids.established(l),
-			Unlogged: l.first && l.audited.Lacking && ids.State.Summary().View.Reached(model.Version8),
+			Unlogged: l.first && l.audited.Lacking,
 		}}))
 	}
 	ids.mu.Unlock()

@@ -51,12 +51,7 @@ func (l *Leader) keptRoom(list *control.KeptList) model.KeptRoom {
 		d.InBucket = list.OnStores == 0 || list.OnStores < list.Size // it may yet refuse them
 	}
 	d.Projected = summary.LiveRate.Takes(d.Stay, segments.Bytes, segments.Events)
-	room := d.KeptRoom()
-	if !summary.View.Reached(model.Version8) && d.Capacity > 0 && !d.InBucket { // nothing can be left out yet, so the files wait
-		room.Most = max(room.Most, d.Capacity*3/4-d.Events)
-		room.Budget, room.Stores = room.Most, max(room.Stores, room.Most)
-	}
-	return room.Of(list.Size, list.DigestSize).During(&list.Keeping)
+	return d.KeptRoom().Of(list.Size, list.DigestSize).During(&list.Keeping)
 }
 
 // maxKept is the largest that any member has been given, or 0.
@@ -74,9 +69,9 @@ func (l *Leader) knowsRoom() bool {
 
 // admitKept refuses a file that is to wait for the bucket, or for room.
 func (l *Leader) admitKept(d *control.KeptDraft) error {
-	list, view := l.State.Kept(control.KeptQuery{}), l.State.Summary().View
+	list := l.State.Kept(control.KeptQuery{})
 	drafted, added := l.State.KeptDrafted(d.Along)
-	mayWait := plan.Capacity(view, l.Contacts.Vitals) / waitingPart
+	mayWait := plan.Capacity(l.State.Summary().View, l.Contacts.Vitals) / waitingPart
 	if !d.Follows {
 		mayWait /= 2 // or else a purge or an import would hold up backfills
 	}
@@ -92,8 +87,7 @@ func (l *Leader) admitKept(d *control.KeptDraft) error {
 		l.refusals.rewrite.Store(new(time.Now()))
 		return control.ErrNoRoomToKeep
 	}
-	mustWait := d.Follows && !view.Reached(model.Version8) && room.IsFull()
-	if mustWait || imports && !room.TakesImported(&list.Keeping, added+int64(d.Size)) {
+	if imports && !room.TakesImported(&list.Keeping, added+int64(d.Size)) {
 		l.refusals.file.Store(new(time.Now()))
 		return control.ErrNoRoomToKeep
 	}

@@ -2,7 +2,6 @@ package keeping
 
 import (
 	"context"
-	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -12,7 +11,7 @@ import (
 
 // List answers control.ListKept.
 func (l *Leader) List(ctx context.Context, query *control.KeptQuery) (*control.KeptList, error) {
-	asked, barrier := time.Now(), l.Raft.Barrier
+	barrier := l.Raft.Barrier
 	if len(l.State.Kept(control.KeptQuery{}).Scopes) == 0 { // every store keeps asking whether that has changed
 		barrier = l.BarrierWithBeat
 	}
@@ -29,7 +28,6 @@ func (l *Leader) List(ctx context.Context, query *control.KeptQuery) (*control.K
 		list.Lacking.Accounts += list.Unkept
 		list.Room = l.keptRoom(list)
 	}
-	list.Due = list.Bounds.BeforeJumps(l.heads.oldest(list.Bounds.Head, asked))
 	return list, nil
 }
 

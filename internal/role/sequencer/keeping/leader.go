@@ -19,7 +19,6 @@ type Leader struct {
 	// Listed counts the accounts that sweeps have told of.
 	Listed *atomic.Int64
 
-	heads    recentHeads
 	senders  senders
 	refusals keptRefusals
 }

@@ -18,7 +18,7 @@ func WithAct(ctx context.Context, act *model.Act) context.Context {
 // attachAct passes over a lookup that only prepares the change, which may yet fail.
 func (t *Term) attachAct(ctx context.Context, c *state.Command) {
 	act, _ := ctx.Value(actKey{}).(*model.Act)
-	if act != nil && c.Identities == nil && t.State.Summary().View.Reached(model.Version8) {
+	if act != nil && c.Identities == nil {
 		c.Act = act
 	}
 }

@@ -42,7 +42,7 @@ func (l *Leader) Drain(ctx context.Context, change *control.NodeChange) (*contro
 	command := &state.Command{SetNodes: []model.Node{n}}
 	if reason := plan.Indispensable(view, n); n.Draining && reason != "" {
 		switch {
-		case !view.Reached(model.Version8) || !plan.LeavesOneStore(view, n):
+		case !plan.LeavesOneStore(view, n):
 			return nil, fmt.Errorf("%w: without %s %s; add a node first", control.ErrUnsafe, n.Addr, reason)
 		case !change.OneCopy:
 			const advice = "add a node first or, to keep one copy of each event, which is then lost with that disk, add --yes"

@@ -20,7 +20,7 @@ func (l *Leader) RestateRulings() leading.Task {
 		}
 		rest, err := l.State.Unruled()
 		for i := range rest {
-			if rest[i].AsOf != nil && summary.View.Reached(model.Version8) {
+			if rest[i].AsOf != nil {
 				rest[i].Jumped = jumpedBefore(summary.Jumps, *rest[i].AsOf)
 			}
 		}

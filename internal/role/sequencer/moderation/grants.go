@@ -10,9 +10,6 @@ import (
 
 // SetGrant answers control.SetGrant.
 func (l *Leader) SetGrant(ctx context.Context, g *model.Grant) (*control.None, error) {
-	if !l.State.Summary().View.Reached(model.Version8) {
-		return nil, control.ErrGrantsTooNew
-	}
 	_, err := l.Commit(ctx, &state.Command{Grant: g})
 	return &control.None{}, err
 }
@@ -20,8 +17,4 @@ func (l *Leader) SetGrant(ctx context.Context, g *model.Grant) (*control.None, e
 // RevokeGrant answers control.RevokeGrant.
 func (l *Leader) RevokeGrant(ctx context.Context, name *model.GrantName) (*control.None, error) {
 	return l.SetGrant(ctx, &model.Grant{GrantName: *name, Revoked: true})
-}
-
-func needsVersion8(r model.Ruling) bool {
-	return r.Kind == model.RuledGrant || r.Kind == model.RuledAct
 }

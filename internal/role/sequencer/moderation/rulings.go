@@ -3,7 +3,6 @@ package moderation
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,10 +37,8 @@ func (l *Leader) ListRulings(ctx context.Context, r *control.RulingsRequest) (re
 
 // saveRulings has every store that is up write them down, so that a restore which meets any of them needs no bucket.
 // The stores are asked in turn to put them in the archive, since servers are slow to take one name from several at once.
-// Below Version8 all are asked and awaited, or a slow one could yet write an older object over another's.
 func (l *Leader) saveRulings(ctx context.Context, summary *state.Summary) (replies []*control.SaveReply) {
 	request := control.SaveRequest{Last: summary.Rulings.Last, Archived: summary.Archive != 0, Branch: summary.RulingsBranch()}
-	inTurn := summary.View.Reached(model.Version8)
 	unarchived, noteArchived := context.WithCancel(ctx)
 	defer noteArchived()
 	replies = make([]*control.SaveReply, len(summary.View.Nodes))
@@ -61,11 +58,11 @@ func (l *Leader) saveRulings(ctx context.Context, summary *state.Summary) (repli
 				return
 			}
 			replies[i] = reply
-			if reply.Archived && inTurn {
+			if reply.Archived {
 				noteArchived()
 			}
 		})
-		if inTurn && request.Archived {
+		if request.Archived {
 			<-turn.Done()
 		}
 	}
@@ -97,29 +94,20 @@ func (l *Leader) AwaitRulings(ctx context.Context, _ *control.None) (*string, er
 
 // OfferRulings answers control.OfferRulings.
 func (l *Leader) OfferRulings(ctx context.Context, rulings *[]model.Ruling) (*control.None, error) {
-	upgraded := l.State.Summary().View.Reached(model.Version8)
-	err := ApplyRulings(ctx, l.Term, *rulings, true)
-	if err == nil && !upgraded && slices.ContainsFunc(*rulings, needsVersion8) {
-		return nil, control.ErrGrantsTooNew // so the store pauses before it offers them again
-	}
-	return &control.None{}, err
+	return &control.None{}, ApplyRulings(ctx, l.Term, *rulings, true)
 }
 
 // ApplyRulings commits rulings that were kept elsewhere. It must not repeat late ones during a start: the new stamp would hide the rest from a leader that takes over.
 func ApplyRulings(ctx context.Context, term *leading.Term, rulings []model.Ruling, repeatLate bool) (err error) {
 	summary := term.State.Summary()
-	version8 := summary.View.Reached(model.Version8)
-	rulings = slices.DeleteFunc(model.WithRepeated(rulings), func(r model.Ruling) bool { return !version8 && needsVersion8(r) })
+	rulings = model.WithRepeated(rulings)
 	for i := range rulings {
 		fitRestatement(&rulings[i], summary)
-		if !version8 { // old disks can meet later rulings, and a voter of Version7 stops at a field that it does not know
-			rulings[i].Late, rulings[i].Jumped, rulings[i].Strangers = nil, nil, false
-		}
 	}
 	model.NoteReversed(rulings)
 	for len(rulings) > 0 && err == nil {
 		page := model.FirstRulings(rulings)
-		_, err = term.Commit(ctx, &state.Command{Rulings: page, RepeatLate: repeatLate && version8})
+		_, err = term.Commit(ctx, &state.Command{Rulings: page, RepeatLate: repeatLate})
 		rulings = rulings[len(page):]
 	}
 	return err

@@ -96,9 +96,6 @@ func (l *Leader) changeTakedowns(ctx context.Context, r *control.HostTakedown, d
 
 // DropThrough answers control.DropThrough.
 func (l *Leader) DropThrough(ctx context.Context, r *control.Drop) (*control.None, error) {
-	if !l.State.Summary().View.Reached(model.Version8) {
-		r.Oldest = model.Mark{}
-	}
 	_, err := l.Commit(ctx, &state.Command{Drop: r})
 	return new(control.None), err
 }

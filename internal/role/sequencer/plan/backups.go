@@ -15,7 +15,7 @@ const earlyBackup = 10 * time.Minute
 func Backups(s *state.Summary, every time.Duration, now time.Time) control.BackupStatus {
 	saved := s.Replaced.Saved
 	switch {
-	case every == 0 || s.Archive == 0 || !s.View.Reached(model.Version8):
+	case every == 0 || s.Archive == 0:
 		return control.BackupStatus{}
 	case saved.Micros == 0:
 		return control.BackupStatus{Every: every, Age: s.Now}

@@ -41,7 +41,7 @@ func (l *Leader) awaitJump(vouched bool) (least model.Seq, archived sighting, er
 // part of the log can have used unless most voters vouch for this one.
 func (l *Leader) resumeSeq(vouched bool, least model.Seq, archived sighting) error {
 	summary := l.State.Summary()
-	if hadArchive := archived.Seq != 0 || summary.Archive != 0; !vouched && hadArchive && summary.View.Reached(model.Version8) {
+	if hadArchive := archived.Seq != 0 || summary.Archive != 0; !vouched && hadArchive {
 		if _, err := l.Commit(l.Ctx, &state.Command{Segment: &state.SegmentChange{Unvouched: true}}); err != nil {
 			return err
 		}
@@ -113,10 +113,7 @@ func (l *Leader) leastSeq(vouched bool) (least model.Seq, archived sighting, err
 // AdmitCursors answers control.AdmitCursors.
 func (l *Leader) AdmitCursors(ctx context.Context) error {
 	s := l.State.Summary()
-	switch {
-	case !s.View.Reached(model.Version8):
-		return fmt.Errorf("%w: upgrade every node first", control.ErrUnsafe)
-	case len(s.Jumps) == 0:
+	if len(s.Jumps) == 0 {
 		return fmt.Errorf("%w: the seq has never jumped, so no cursor is refused for that", control.ErrUnsafe)
 	}
 	_, err := l.Commit(ctx, &state.Command{AdmitCursors: s.Jumps[len(s.Jumps)-1].Next})

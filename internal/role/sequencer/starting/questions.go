@@ -148,10 +148,7 @@ func (l *Leader) questions(branches otherBranches) (questions []question, _ erro
 }
 
 func (l *Leader) readQuestions(ctx context.Context) ([]question, error) {
-	switch summary := l.State.Summary(); {
-	case !summary.View.Reached(model.Version8):
-		return nil, fmt.Errorf("%w: upgrade every node first", control.ErrUnsafe)
-	case summary.Archive == 0 && !summary.Setback.Archived:
+	if summary := l.State.Summary(); summary.Archive == 0 && !summary.Setback.Archived {
 		return nil, nil
 	}
 	branches, err := l.readOtherBranches(ctx)
@@ -201,7 +198,7 @@ type inquiry struct {
 
 func (l *Leader) mustAsk() bool {
 	s := l.State.Summary()
-	return s.View.Reached(model.Version8) && s.Setback.Archived && s.Answered != s.Setback.Seq
+	return s.Setback.Archived && s.Answered != s.Setback.Seq
 }
 
 // next returns the text of the next question. If there is none, it records that this setback needs no more.

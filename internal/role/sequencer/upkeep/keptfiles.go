@@ -89,7 +89,7 @@ func (l *Leader) needsStandIns() bool {
 func (l *Leader) renewUnknown(summary *state.Summary) error {
 	retention := l.Retention()
 	halfGone := len(summary.Unknown) > 0 && summary.Now-summary.Unknown[0].Since > retention/2
-	if !halfGone || summary.Now < time.Duration(l.nextRenewal.Load()) || !summary.View.Reached(model.Version8) {
+	if !halfGone || summary.Now < time.Duration(l.nextRenewal.Load()) {
 		return nil
 	}
 	l.nextRenewal.Store(int64(summary.Now + retention/10))

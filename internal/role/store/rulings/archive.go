@@ -27,9 +27,8 @@ const (
 
 // target is where a store's rulings belong.
 type target struct {
-	branch   uint64
-	writes   bool // or else the branch is only read
-	version7 bool
+	branch uint64
+	writes bool // or else the branch is only read
 }
 
 // archived is the outcome of the exchanges with the archive.
@@ -64,7 +63,7 @@ func (h holdings) note(o object, rulings []model.Ruling) {
 func (h holdings) unwritten(rulings []model.Ruling, to target) (left []model.Ruling) {
 	written := map[model.RulingStamp]bool{}
 	for o, stamps := range h {
-		if o.IsMutable() == to.version7 && (o.Branch == to.branch || o.Branch == 0 && !to.version7) {
+		if !o.IsMutable() && (o.Branch == to.branch || o.Branch == 0) {
 			for _, stamp := range stamps {
 				written[stamp] = true
 			}
@@ -86,7 +85,7 @@ func (k *Keeper) followArchive() step {
 	var upToDate time.Time // when the file last had nothing new
 	return func(ctx context.Context) (time.Duration, error) {
 		reply, led := k.Control.LastReply()
-		to := target{branch: reply.Archive.Branch, version7: !k.Control.View().Reached(model.Version8)}
+		to := target{branch: reply.Archive.Branch}
 		// Without a contest the lease comes first, since only that tells an old disk of this history and its branch.
 		contests := to.branch != 0 && reply.Archive.Contested
 		to.writes = led && (contests && k.Archive.Access().ID != 0 || !contests && k.Archive.Lease.IsHeld())
@@ -97,7 +96,7 @@ func (k *Keeper) followArchive() step {
 		if !k.isDue(last, to, upToDate) {
 			return idlePoll, nil
 		}
-		if to != heldFor || to.version7 || time.Since(heldSince) >= rereadInterval {
+		if to != heldFor || time.Since(heldSince) >= rereadInterval {
 			held, heldFor, heldSince = holdings{}, to, time.Now()
 		}
 		taken := []uint64{to.branch}
@@ -138,13 +137,10 @@ func (k *Keeper) exchange(ctx context.Context, held holdings, to target, taken [
 	}
 	own, kept := k.File.All()
 	to.writes = to.writes && present() == to.branch // or the file may by now have rulings that are not for it
-	switch {
-	case to.writes && to.version7:
-		err = k.replaceObjects(ctx, to.branch, own, held.unwritten(own, to))
-	case to.writes:
+	if to.writes {
 		err = k.addObjects(ctx, held, to.branch, held.unwritten(own, to), kept.Last)
 	}
-	crowded := to.writes && !to.version7 && mergeable(slices.Collect(maps.Keys(held)), to.branch) != nil
+	crowded := to.writes && mergeable(slices.Collect(maps.Keys(held)), to.branch) != nil
 	return archived{target: to, set: kept, at: time.Now(), crowded: crowded}, err
 }
 

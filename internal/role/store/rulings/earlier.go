@@ -11,22 +11,6 @@ import (
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
-// replaceObjects keeps up the layout of Version7, to which a node can go back until the cluster has left it.
-// Each object is written whole if it lacks a ruling. A ruling must be in the one where that program puts it, or that would drop it.
-func (k *Keeper) replaceObjects(ctx context.Context, branch uint64, own, unwritten []model.Ruling) error {
-	for _, sixth := range []bool{false, true} {
-		belongs := func(r model.Ruling) bool { return sixth == (branch == 0 && !r.NeedsVersion7()) }
-		if !slices.ContainsFunc(unwritten, belongs) {
-			continue
-		}
-		part := slices.DeleteFunc(slices.Clone(own), func(r model.Ruling) bool { return !belongs(r) })
-		if err := k.Archive.ReplaceRulings(ctx, branch, sixth, appendRulings(slices.Clone(header), part)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // readUnlisted is readPage for the objects of Version7, which need no listing. No note says how far those go.
 func readUnlisted(ctx context.Context, a *archive.Archive, after model.RulingStamp, branch uint64) (page []model.Ruling, _ error) {
 	for _, id := range slices.Compact([]uint64{0, branch}) {
@@ -53,5 +37,5 @@ func (k *Keeper) closeObjects(ctx context.Context, held holdings) error {
 	if model.Count(slices.Collect(maps.Keys(held)), isClosed) == 2 {
 		return nil
 	}
-	return errors.Join(k.Archive.ReplaceRulings(ctx, 0, false, closed), k.Archive.ReplaceRulings(ctx, 0, true, closed))
+	return k.Archive.CloseRulings(ctx, closed)
 }

@@ -219,12 +219,12 @@ func TestABranchHasOnlyWhatTheCommonOneLacks(t *testing.T) {
 	require.Equal(t, numbered(1, 3), own)
 }
 
-func TestVersion8ReliesOnNoObjectThatCanBeWrittenOver(t *testing.T) {
+func TestAStoreReliesOnNoObjectThatCanBeWrittenOver(t *testing.T) {
 	m := newMemory()
 	s, rulings := newStore(t, m), numbered(1, 2)
 	rulings[1].Kind = model.RuledHost
-	require.NoError(t, s.save(t, target{writes: true, version7: true}, rulings))
-	require.ElementsMatch(t, []string{"driftwood.json", folder + "all", folder + "0000000000000000"}, slices.Collect(maps.Keys(m.objects)))
+	m.objects[folder+"all"] = appendRulings(slices.Clone(header), rulings[:1])
+	m.objects[folder+"0000000000000000"] = appendRulings(slices.Clone(header), rulings[1:])
 	require.Equal(t, rulings, s.restored(t, model.RulingStamp{}, 0))
 
 	require.NoError(t, newStore(t, m).save(t, common, nil))
