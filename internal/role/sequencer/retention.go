@@ -19,7 +19,7 @@ func (o *leadership) keepTime() leading.Task {
 		last = last.Add(elapsed)
 		// A record made during a longer gap would look older than it is.
 		tick := &state.Command{Tick: &state.Tick{Elapsed: min(elapsed, upkeep.MaxTick), Retention: o.Retention()}, Clocks: o.clock.Record()}
-		tick.Undated = !o.MayDate()
+		tick.Undated, tick.Tick.HostShare = !o.MayDate(), o.hostShare()
 		_, err := o.Commit(o.Ctx, tick)
 		return err
 	}

@@ -230,11 +230,11 @@ func (c *Case) status() model.Status {
 
 func (c *Case) judgeStatus() Decision {
 	a := &c.Current
-	relayed := a.Head.Rev != 0 || a.StatusSeq != 0 || a.ParkedRev != 0 || a.Listed.Rev != 0
+	concernsFeed := a.Head.Rev != 0 || a.StatusSeq != 0 || a.ParkedRev != 0 || a.Listed.Rev != 0 || a.Hint.Withheld()
 	switch {
 	case a.StatusSeq != c.Basis.StatusSeq:
 		return overtaken
-	case c.Answer.Status.Inactive && !relayed:
+	case c.Answer.Status.Inactive && !concernsFeed:
 		return conclude(model.InStep)
 	case c.Answer.Status.Inactive && Settling(a, c.Now) && !c.deletedSinceMove():
 		return postpone("the account has moved, and its new host has not activated it yet")

@@ -130,8 +130,12 @@ func (ids *Leader) importDirectory() error {
 	w := &importer{ids: ids, round: progress.Round}
 	err := ids.Directory.Import(ids.Ctx, progress.Cursor, func(update directory.Update) error {
 		page := &state.Imported{Changes: make([]state.IdentityChange, len(update.Changes)), Import: &state.Import{Cursor: update.Cursor}}
+		dated := ids.State.Summary().View.Reached(model.Version9)
 		for i, c := range update.Changes {
 			page.Changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: true}
+			if dated {
+				page.ImportedBy = max(page.ImportedBy, c.Amended)
+			}
 		}
 		ids.sampleImport(update.Cursor)
 		return w.store(ids.Ctx, page)

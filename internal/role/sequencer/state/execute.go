@@ -166,6 +166,7 @@ func (m *Machine) keep(c *storage.KeepCommand) (model.Extent, error) {
 
 func (m *Machine) tick(t *Tick, undated bool) {
 	m.ledger.Totals.Now += t.Elapsed
+	m.ledger.Totals.HostShare = cmp.Or(t.HostShare, m.ledger.Totals.HostShare)
 	m.accounts.ExpireChanges(m.ledger.Totals.Now - t.Elapsed)
 	if !undated {
 		m.rules.PayOwed()

@@ -159,7 +159,7 @@ func (a *account) export(did string) model.Account {
 		HostStatus: seen.Status, StatusUnknown: seen.StatusUnknown, Hint: seen.Hint, Shown: seen.Rev, ShownAt: unixOrZero(seen.ListedAt),
 		Refused: seen.Refused != 0, RefusedRev: seen.Refused, Rewound: seen.Course == rewound, Stalled: unixOrZero(seen.StalledAt),
 		TakenDown: a.Ban.TakenDown, WithHost: a.Ban.WithHost, DownWith: a.Ban.Hosts, Held: a.Place.Held, Miscounted: a.gone() != a.Place.Uncounted,
-		Moved: a.Move.Former != 0, Returned: a.Move.Returned, Vouched: a.Move.Vouched, Unplaced: a.Move.Confirmed != 0,
+		Moved: a.Move.Former != 0, Returned: a.isInDoubt(), Vouched: a.Move.Vouched, Unplaced: a.Move.Confirmed != 0,
 		Parked: a.Parked.Count, ParkedRev: a.Parked.Rev, Rereading: a.Parked.Mislaid.Reread > told.Head.Rev,
 		Trouble: a.Note.Text, TroubleAt: unixOrZero(a.Note.At),
 	}

@@ -11,7 +11,7 @@ import (
 
 // A host can write while an account is elsewhere, before a first move as well as a return, and be read only afterwards.
 // Such a stray verifies, may chain, may follow an activation, and may bear any date. So all that a host sends is in doubt
-// until its stream has passed the move, which only its heads show: see heads.go.
+// until its stream has passed the move, which only its heads show: see heads.go. That lasts a week at most: see week.go.
 
 // clockError is how far ahead a host's clock may be before its commits are refused. Logs are replayed by it, so it must not change.
 const clockError = 5 * time.Minute
@@ -27,7 +27,18 @@ func (a open) arriving() bool {
 
 // doubts reports whether a commit must wait for the host's head.
 func (a *account) doubts(rev tid.TID) bool {
-	return a.Move.Returned && rev > max(a.Move.Vouched, a.Told.Head.Rev)
+	return a.needsHead(rev) && (a.Move.Until == 0 || rev <= a.Move.Until)
+}
+
+// needsHead reports whether a head of that rev could lift a doubt.
+func (a *account) needsHead(rev tid.TID) bool {
+	return a.isInDoubt() && rev > max(a.Move.Vouched, a.Told.Head.Rev)
+}
+
+// isInDoubt reports that some revs are.
+func (a *account) isInDoubt() bool {
+	v := &a.Move
+	return v.Returned && (v.Until == 0 || v.Until > max(v.Vouched, a.Told.Head.Rev, 1))
 }
 
 // screen reports whether a commit or #sync has not been judged a stray before. It may then have to wait.
@@ -40,7 +51,7 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 		return false
 	case !m.Reached(model.Version8):
 		m.raiseDoubt7(a, c)
-	case rev <= a.Told.Head.Rev:
+	case rev <= a.Told.Head.Rev, m.outlastsDoubt(a, rev):
 	case rev <= max(v.Vouched, v.Confirmed) && m.isLateLink(a, c):
 	case rev <= v.Vouched && !m.isParked(a, c): // a head was followed back without it
 		m.change(a).Move.doubtAll()
@@ -91,7 +102,7 @@ func (m *Machine) doubtsStatus(a open, c *model.Claim) bool {
 	if !m.Reached(model.Version8) {
 		return a.doubtsStatus7(c)
 	}
-	if !c.Status.Inactive || !a.hasMoved() {
+	if !c.Status.Inactive || !a.hasMoved() || m.isLongAfterMove(a, time.UnixMicro(c.Time)) {
 		return false
 	}
 	datedEarlier := c.Time != 0 && revAt(time.UnixMicro(max(c.Time, 0))) < max(a.Move.Since, a.Move.Vouched, a.Told.Head.Rev)
@@ -110,7 +121,7 @@ func (m *Machine) precedesCommit(a open, c *model.Claim) bool {
 
 // withholdStatus has the host asked in place of an #account. The host's calls cannot tell a deletion from an account that it lacks, so the status is kept as a hint.
 func (m *Machine) withholdStatus(a open, c *model.Claim, why string) {
-	if c.Status == a.Seen.Status && !a.Seen.Hint.Withheld() {
+	if c.Status == a.Seen.Status && !a.Seen.Hint.Withheld() && !m.onlyListShows(a, c.Status) {
 		return
 	}
 	if m.refuse(a, c, why); c.Status.Inactive || a.Seen.Hint.Withheld() {
@@ -119,6 +130,18 @@ func (m *Machine) withholdStatus(a open, c *model.Claim, why string) {
 	a.Move.forgetFirstTry(c.Status)
 	if c.Time <= 0 || revAt(time.UnixMicro(c.Time)) >= a.Move.Since {
 		a.Move.Settling = false // the host's answer need not wait for an activation
+	}
+}
+
+// onlyListShows reports an inactive status that listRepos has, and that the feed has not told.
+func (m *Machine) onlyListShows(a open, status model.Status) bool {
+	return status.Inactive && status == a.Told.Status && a.Told.StatusSeq == 0 && m.Reached(model.Version9)
+}
+
+// tellConfirmed sends a withheld status that a sweep has found first.
+func (m *Machine) tellConfirmed(a open) {
+	if a.Seen.Hint.Withheld() && m.onlyListShows(a, a.status()) {
+		m.announce(a, a.status())
 	}
 }
 
@@ -150,8 +173,9 @@ func (m *Machine) tellOfWithheld() {
 		if a.Seen.HintDue != 0 {
 			m.change(a).Seen.HintDue = 0
 		}
+		m.tellConfirmed(a)
 		hint := a.Seen.Hint
-		if !hint.Withheld() || !a.flows() || !a.known() {
+		if !hint.Withheld() || !a.flows() || !a.known() && !m.Reached(model.Version9) {
 			return
 		}
 		if m.Reached(model.Version8) && !m.maySeekUnread(a) && !m.wroteSinceNotice(a) {

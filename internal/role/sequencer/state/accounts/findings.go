@@ -58,6 +58,7 @@ func (m *Machine) takeInStep(a open, basis *model.Basis) {
 	if !a.answers(basis) || a.flows() && a.Parked.Count > 0 { // a host's answer drops no commit that it has signed
 		return
 	}
+	m.tellConfirmed(a)
 	m.answer(a)
 	// One with no head may be inactive too, since that is not announced.
 	seen.StatusUnknown, seen.HeadHidden = false, seen.Status.Inactive || !a.hasHead()

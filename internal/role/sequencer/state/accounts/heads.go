@@ -41,7 +41,7 @@ func (m *Machine) takeNamed(a open, f *model.Finding) {
 	switch {
 	case !m.Reached(model.Version8):
 		undone = m.takeNamed7(a, f)
-	case a.Move.Returned:
+	case a.isInDoubt():
 		undone = m.judgeByHead(a, f)
 	}
 	m.release(a)
@@ -87,13 +87,15 @@ func (m *Machine) judgeForResync(a open, f *model.Finding) bool {
 		m.vouchByConfirmed(a)
 	}
 	switch {
-	case f.Frame != nil && a.doubts(f.Head.Rev):
+	case f.Frame != nil && a.needsHead(f.Head.Rev):
 		l := m.followBack(a, namedBy(f))
 		if l.overtaken || len(l.cutOff) > 0 && m.readAgain(a) {
 			return false
 		}
 		m.vouch(a, &l)
-	case !f.Head.Commit.IsZero() || !a.doubts(a.Parked.Rev):
+	case !f.Head.Commit.IsZero() || !a.needsHead(a.Parked.Rev):
+	case !a.doubts(a.Parked.Rev):
+		m.cutOffDoubted(a)
 	case !a.hasMoved(): // the host names no head, and nothing shows a move, so its stream's last must do
 		l := m.followBack(a, namedHead{Head: model.Head{Rev: a.Parked.Rev}, question: math.MaxUint64})
 		m.vouch(a, &l)

@@ -11,7 +11,7 @@ import (
 )
 
 // Imported is a page of the import, packed into little more than its hashes and keys.
-// It has only the import's cursor, and changes that create their accounts.
+// It has only the import's cursor, changes that create their accounts, and ImportedBy.
 type Imported Identities
 
 // plcBytes are spelled by the plcDigits of a did:plc.
@@ -23,6 +23,9 @@ var plcSpelling = base32.NewEncoding(rowfile.Alphabet).WithPadding(base32.NoPadd
 func (page *Imported) MarshalBinary() ([]byte, error) {
 	p := codec.Packing(make([]byte, 0, 64*len(page.Changes)))
 	err := page.pack(&p)
+	if page.ImportedBy != 0 {
+		codec.Number(&p, &page.ImportedBy)
+	}
 	return p.Packed(), err
 }
 
@@ -30,7 +33,11 @@ func (page *Imported) MarshalBinary() ([]byte, error) {
 func (page *Imported) UnmarshalBinary(data []byte) error {
 	p := codec.Unpacking(data)
 	*page = Imported{Import: new(ledger.Import)}
-	return errors.Join(page.pack(&p), p.End())
+	err := page.pack(&p)
+	if p.End() != nil {
+		codec.Number(&p, &page.ImportedBy)
+	}
+	return errors.Join(err, p.End())
 }
 
 // pack numbers the hosts as they turn up, and spells each once.

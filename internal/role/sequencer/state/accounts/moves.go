@@ -27,6 +27,8 @@ type move struct {
 	Vouched tid.TID
 	// Confirmed is a later head that leads back only to a gap. The commits before that are dropped unless the stream closes it.
 	Confirmed tid.TID
+	// Until is set once a commit has come that is dated long after the move. No higher rev is in doubt. It needs Version9.
+	Until tid.TID
 	// LastQuestion is the newest from before a return. An answer to it may be from the absence.
 	LastQuestion uint64
 	// Denied reaches to the last commit that the host has disowned, which a check's own dial may bring again.
@@ -87,7 +89,7 @@ func (m *Machine) noteReturn(a open) {
 	v := &m.change(a).Move
 	v.Returned, v.Named, v.Vouched, v.LastQuestion = true, false, 0, m.Totals.LastMark
 	if m.Reached(model.Version8) {
-		v.Confirmed = 0
+		v.Confirmed, v.Until = 0, 0
 	}
 }
 

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -60,7 +61,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 
 func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sighting) model.Verdict {
 	switch {
-	case a.Move.Returned && c.Status.Inactive:
+	case a.Move.Returned && c.Status.Inactive && !m.isLongAfterMove(a, time.UnixMicro(c.Time)):
 		m.ask(a, fromElsewhere)
 	case c.Status.Inactive && c.Time != 0 && c.Time < a.Told.Head.Rev.Time().UnixMicro():
 		m.ask(a, "the host sent a status that is older than its last commit")

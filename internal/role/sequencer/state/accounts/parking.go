@@ -12,8 +12,14 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
-// Over this limit, or model.MaxParked, the account's oldest parked commit makes room.
-const maxParkedPerHost = 1 << 16
+// Logs are replayed by these bounds, so they must not change.
+const (
+	// A host may have a parked commit for each parkedBytes of its share of the disk, and leastParkedPerHost in any case.
+	parkedBytes, leastParkedPerHost = 2 << 10, 1 << 16
+	// mostInDoubt takes the place of model.MaxParked, since a head is followed back through all of an account's commits in memory.
+	// The reference host lets an account write 105,000 in the 72 hours that a stream reaches back.
+	mostInDoubt = 1 << 17
+)
 
 // parking sums up an account's parked commits.
 type parking struct {
@@ -117,9 +123,17 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	a.Parked.include(c)
 	m.Write.Visible.Set(p.key(), codec.Marshal(p))
 	m.countParked(a, at, +1)
-	if a.Parked.Count > model.MaxParked || m.hosts.ByID(a.Place.Home).Parked > maxParkedPerHost {
+	if m.parksTooMany(a) {
 		m.makeRoom(a)
 	}
+}
+
+func (m *Machine) parksTooMany(a open) bool {
+	most := uint32(model.MaxParked)
+	if a.needsHead(a.Parked.Rev) && m.Reached(model.Version9) {
+		most = mostInDoubt
+	}
+	return a.Parked.Count > most || m.hosts.ByID(a.Place.Home).Parked > max(leastParkedPerHost, m.Totals.HostShare/parkedBytes)
 }
 
 // makeRoom has the oldest parked commit go out, as a #sync if need be. If it cannot, its host is to bring it again.
@@ -133,6 +147,9 @@ func (m *Machine) makeRoom(a open) {
 		m.take(a, oldest)
 		m.accept(a, &oldest.Claim, oldest.At)
 		m.release(a)
+	case a.doubts(oldest.Claim.Head.Rev) && m.Reached(model.Version9): // a second reading would be in doubt, and as long
+		m.take(a, oldest)
+		a.Told.Broken = a.Told.Broken || !a.hasHead() // no gap shows it
 	default:
 		m.mislay(a, oldest)
 	}
@@ -154,6 +171,8 @@ func (m *Machine) take(a open, first *parkedCommit) {
 		}
 	case !a.Move.Returned: // otherwise it may have been taken from behind one that is in doubt
 		a.Parked.From = first.place()
+	case m.Reached(model.Version9): // or else each search would pass over all that have been taken
+		a.Parked.From = m.firstParked(a).place()
 	}
 }
 

@@ -14,12 +14,15 @@ func (m *Machine) lacksPast(a open) bool {
 	return a.Resolved == 0 || m.Totals.Import.Hides(a.Resolved)
 }
 
-// noteImportedMove keeps only the trail, since the import has no dates.
-func (a *account) noteImportedMove(was model.Identity) {
+// noteImportedMove keeps only the trail and the date of its page, in Unix milliseconds.
+func (a *account) noteImportedMove(was model.Identity, by int64) {
 	if was.Exists() {
 		a.Earlier, a.LeftKeys = a.Earlier.With(was.Host), a.LeftKeys.With(string(was.Key[:]))
 	}
 	a.Untraced = a.Identity.Exists() && a.Earlier.Has(a.Identity.Host)
+	if len(a.Earlier) > 0 && by != 0 {
+		a.Move.Since = revAtMilli(by)
+	}
 }
 
 // notePast follows the change that it came with.
@@ -38,7 +41,9 @@ func (m *Machine) notePast(a open, past *model.Past) {
 			}
 			m.presumeActivation(a)
 		}
-		m.ask(a, "it has been at another host")
+		if !m.isLongAfterMove(a, m.At) {
+			m.ask(a, "it has been at another host")
+		}
 	} else if len(past.Hosts) > 0 && m.Reached(model.Version7) {
 		a.Move.Since = cmp.Or(a.Move.Since, revAt(m.At))
 		m.dateMove(a, past.Since)

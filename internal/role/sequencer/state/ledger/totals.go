@@ -63,6 +63,7 @@ type Totals struct {
 	Moved           Moves                `cbor:",omitzero"`
 	Reissued        uint64               `cbor:",omitempty"` // how many unknown files have been given new ids
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
+	HostShare       int64                `cbor:",omitempty"` // as of the last tick that gave one; 0 before Version9
 	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5
 }
 
