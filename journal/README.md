@@ -13,7 +13,7 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 | [seq-jumps](seq-jumps.md) | How no seq is used twice after a disk goes back |
 | [a-restart-is-a-pause](a-restart-is-a-pause.md) | When a start need not wait |
 | [account-state](account-state.md) | Where the accounts' heads are kept |
-| [only-heads-count](only-heads-count.md) | Which commits go out after a move |
+| [only-heads-count](only-heads-count.md), [a-doubt-ends](a-doubt-ends.md) | Which commits go out after a move |
 | [histories-that-look-alike](histories-that-look-alike.md) | What no relay can decide, and the order of harms |
 | [one-rule-for-deletion](one-rule-for-deletion.md) | When a file may go |
 | [one-window](one-window.md) | How consumers set the pace of hosts that catch up |

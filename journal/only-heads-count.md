@@ -1,5 +1,7 @@
 # After a move, only heads count
 
+From version 9 on, this holds [for a week](a-doubt-ends.md).
+
 ## The problem
 
 A host can write while an account is elsewhere, and be read only after the account has come. Such a *stray* verifies and may chain. [Version 7](dates-only-ask.md) let a commit out without the host's head if it was dated five minutes after the move, if it followed an activation, or if a search of the export bore it out. Each of the three let a stray out in some history: an early activation by a fast clock, and a record that was written at both hosts. A model-run check found a third: a post and its deletion end at the tree of a later `#sync`, which counted as a link.
