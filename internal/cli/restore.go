@@ -139,7 +139,7 @@ func describeRestore(r node.Restored, fromBackup bool, newestInBucket model.Seq)
 	}
 	fmt.Fprint(&text, `  - The cursors among those seqs. They get OutdatedCursor, until you run: driftwood cluster admit-cursors --yes
   - Later limits on hosts. Later takedowns, bans, redactions and hosts come back from the bucket, or from a store that is left.
-  - Events that only lost stores had. The last step names them, and asks you first.
+  - Events that only lost stores had. The last step names those stores, and asks you first.
 
 Next:
   1. Start every node, with new ones in place of the lost, and with the same --archive as before, if any.

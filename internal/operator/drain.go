@@ -70,7 +70,7 @@ func stillToMove(n wire.Node, cluster wire.Cluster) string {
 		text += "; if it has died since the drain began, and is lost for good, run the command again"
 	}
 	if cluster.Window.Lost.Last > 0 {
-		text += fmt.Sprintf("; events among %s are lost, and wait for `driftwood cluster skip-lost --yes`", cluster.Window.Lost)
+		text += fmt.Sprintf("; events among %s are lost, and wait for `driftwood cluster skip-lost %s --yes`", cluster.Window.Lost, cluster.Window.Lost.Name())
 	}
 	return text
 }

@@ -80,7 +80,7 @@ const (
 )
 
 const finishRisk = "Every node that is left must have been started, and every other must be gone for good, " +
-	"since this gives up their events, and takes the bucket from them."
+	"since this gives up their events, and takes the bucket from them. It also gives up what has expired there since the backup."
 
 type finishRestore struct {
 	clusterConnection
@@ -97,7 +97,7 @@ func (c *finishRestore) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.Yes {
-		c.describeLosses(cluster)
+		c.describeLosses(c.awaitSurvey(ctx, cluster))
 		return unconfirmed(finishRisk)
 	}
 	c.meter.update("waiting for the stores to say what they have")
@@ -158,27 +158,53 @@ func (c *finishRestore) awaitLeader(ctx context.Context) (wire.Cluster, error) {
 	return wire.Cluster{}, ctx.Err()
 }
 
+// awaitSurvey returns a status from after the bucket was listed, or else the last that it gets.
+func (c *finishRestore) awaitSurvey(ctx context.Context, cluster wire.Cluster) wire.Cluster {
+	for began := time.Now(); cluster.Window.Surveying && time.Since(began) < lossTime && wait.Sleep(ctx, pollEvery); {
+		c.meter.update("waiting for the stores and the bucket to say what they have")
+		if next, err := c.status(ctx); err == nil {
+			cluster = next
+		}
+	}
+	return cluster
+}
+
 func (c *finishRestore) describeLosses(cluster wire.Cluster) {
 	for _, store := range cluster.Awaited {
 		c.warn("it would give up the store %s, which has not returned, and any events that only lost stores had", store.Addr)
 	}
-	if cluster.Window.Lost.Last > 0 {
-		c.warn("it would give up the lost events among %s", cluster.Window.Lost)
+	switch w := cluster.Window; {
+	case w.LostDoubt != "":
+		c.warn("it would stop, since %s", describeLoss(w))
+	case w.Lost.Last > 0:
+		c.warn("it would give up the lost events among %s", w.Lost)
+	case w.Surveying:
+		c.warn("a store or the bucket has yet to say what it has, so more may be lost")
 	}
 	if cluster.Window.AwaitsAdoption {
 		c.warn("it would adopt the bucket, and delete there what this relay does not need")
 	}
 }
 
+// dropLostStores waits for those that run, and have yet to join.
 func (c *finishRestore) dropLostStores(ctx context.Context) error {
-	cluster, err := c.status(ctx)
-	for _, store := range cluster.Awaited {
-		if err := c.post(ctx, "/admin/cluster/remove", wire.NodeChange{Node: store.ID}, new(wire.Done)); err != nil {
+	for began := time.Now(); ctx.Err() == nil; {
+		cluster, err := c.status(ctx)
+		if err != nil || len(cluster.Awaited) == 0 {
 			return err
 		}
-		c.warn("gave up the store %s", store.Addr)
+		store := cluster.Awaited[0]
+		switch err := c.post(ctx, "/admin/cluster/remove", wire.NodeChange{Node: store.ID}, new(wire.Done)); {
+		case err == nil:
+			c.warn("gave up the store %s", store.Addr)
+		case !isNamed(err, "Unsafe") || time.Since(began) > startLimit:
+			return err
+		default:
+			c.meter.update("waiting for the store %s, which runs, to join", store.Addr)
+			wait.Sleep(ctx, pollEvery)
+		}
 	}
-	return err
+	return ctx.Err()
 }
 
 // adopt comes once, since a relay that still runs would contest the bucket again.
@@ -202,15 +228,16 @@ func (c *finishRestore) skipLosses(ctx context.Context) (wire.Cluster, error) {
 		case isNamed(err, wire.Unavailable):
 		case err != nil:
 			return cluster, err
+		case w.LostDoubt != "":
+			return cluster, fmt.Errorf("%s; then run this command again", describeLoss(w))
 		case w.Lost.Last > 0:
-			var lost wire.Seqs
-			if err := c.post(ctx, "/admin/cluster/skip-lost", nil, &lost); err == nil {
+			if lost, err := c.giveUp(ctx, url.Values{"only": {w.Lost.Name()}, "beyondDoubt": {"true"}}); err == nil {
 				c.warn("gave up the lost events among %s", lost)
 				skipped = time.Now()
-			} else if !isNamed(err, "Unsafe") { // the status was a moment old
+			} else if !isNamed(err, "Unsafe") || time.Since(skipped) > lossTime { // else the status was a moment old
 				return cluster, err
 			}
-		case cluster.Unavailable+w.Missing+len(w.Problems) == 0 || time.Since(skipped) > lossTime:
+		case cluster.Unavailable+w.Missing+len(w.Problems) == 0 && !w.Surveying || time.Since(skipped) > lossTime:
 			return cluster, nil
 		default:
 			c.meter.update("looking for lost events")

@@ -4,34 +4,61 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/url"
+	"strings"
 
 	"driftwood.example/driftwood/internal/api/wire"
 )
 
-const skipLostRisk = "The lost events that `cluster status` shows are given up for good, even if their files turn up later."
+const skipLostRisk = "The lost events and files of kept records that `cluster status` shows are given up for good, even if their files turn up later."
 
 type skipLost struct {
 	clusterConnection
-	Yes bool `env:"-" help:"Confirm that the events will not come back."`
+	Only string `arg:"" optional:"" help:"The seqs as FIRST-LAST, or \"records\" for the files of kept records. Nothing else is then given up."`
+	Yes  bool   `env:"-" help:"Confirm that they will not come back."`
 }
 
 func (*skipLost) Help() string { return skipLostRisk }
 
 func (c *skipLost) Run(ctx context.Context) error {
 	if !c.Yes {
-		if cluster, err := c.status(ctx); err == nil && cluster.Window.Lost.Last > 0 {
-			c.warn("events among %s are lost", cluster.Window.Lost)
+		cluster, _ := c.status(ctx) // without it there is only the warning
+		if cluster.Window.Lost.Last > 0 {
+			c.warn("%s", describeLoss(cluster.Window))
+		}
+		if files := cluster.Window.LostKeptFiles; files > 0 {
+			c.warn("%d files of kept records are lost", files)
 		}
 		return unconfirmed(skipLostRisk)
 	}
-	var lost wire.Seqs
-	if err := c.post(ctx, "/admin/cluster/skip-lost", nil, &lost); err != nil {
+	lost, err := c.giveUp(ctx, url.Values{"only": {c.Only}})
+	if err != nil {
 		return err
 	}
-	if lost.Last == 0 {
-		return c.done("gave up", "the lost files of kept records, whose accounts are fetched again")
+	var what []string
+	if lost.Last > 0 {
+		what = append(what, "the lost events among "+lost.String())
 	}
-	return c.done("gave up", "the lost events among "+lost.String())
+	if lost.KeptFiles > 0 || lost.Last == 0 {
+		what = append(what, "the lost files of kept records, whose accounts are fetched again")
+	}
+	if lost.Doubt != "" {
+		c.warn("%s", lost.Doubt)
+	}
+	return c.done("gave up", strings.Join(what, ", and "))
+}
+
+func (c *clusterConnection) giveUp(ctx context.Context, consent url.Values) (lost wire.GivenUp, err error) {
+	err = c.post(ctx, "/admin/cluster/skip-lost?"+consent.Encode(), nil, &lost)
+	return lost, err
+}
+
+func describeLoss(w wire.Window) string {
+	command := "run `driftwood cluster skip-lost " + w.Lost.Name() + " --yes`"
+	if w.LostDoubt != "" {
+		return fmt.Sprintf("events among %s cannot be read, and %s: mend that or, to give them up for good, %s", w.Lost, w.LostDoubt, command)
+	}
+	return fmt.Sprintf("events among %s are on no store and in no bucket: put their files back, or %s", w.Lost, command)
 }
 
 const adoptRisk = "This relay will delete in the bucket what it no longer needs. Any other relay that has the same --archive can lose events."
@@ -84,7 +111,7 @@ func windowSummary(w wire.Window) [][]string {
 		rows = append(rows, row("Erasing", cmp.Or(w.Erasing, "starting")))
 	}
 	if w.Lost.Last > 0 {
-		rows = append(rows, row("Lost", fmt.Sprint("events among ", w.Lost, " are on no store and in no bucket: put their files back, or run `driftwood cluster skip-lost --yes`")))
+		rows = append(rows, row("Lost", describeLoss(w)))
 	}
 	for _, problem := range w.Problems {
 		rows = append(rows, row("Problem", problem))

@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 func (a *api) redact(c *web.Call) any {
@@ -37,9 +38,13 @@ func redactions(c *web.Call) any {
 }
 
 func (a *api) skipLost(c *web.Call) any {
-	a.record(c, "the lost events")
-	lost := web.Ask(c, control.GiveUp, control.None{})
-	return wire.Seqs(*lost)
+	consent, only := control.Consent{BeyondDoubt: c.Query("beyondDoubt") == "true"}, c.Query("only")
+	seqs, isRange := wire.ParseSeqs(only)
+	consent.Events, consent.OnlyKept = model.SeqRange(seqs), only == wire.LostRecords
+	c.Require(only == "" || isRange || consent.OnlyKept, "name the lost seqs as FIRST-LAST, or say %s", wire.LostRecords)
+	a.record(c, "the lost "+cmp.Or(only, "events"))
+	lost := web.Ask(c, control.GiveUp, consent)
+	return wire.GivenUp{Seqs: wire.Seqs(lost.SeqRange), Doubt: lost.Doubt, KeptFiles: lost.KeptFiles}
 }
 
 func (a *api) adoptArchive(c *web.Call) any {
@@ -52,8 +57,9 @@ func describeWindow(s *control.ClusterStatus) wire.Window {
 	w := &s.Window
 	return wire.Window{
 		Rewritten: s.Bounds.PastJumps(s.Bounds.Rewritten), Segments: w.Segments, Events: w.Events - w.MissingEvents, Missing: w.Missing, MissingEvents: w.MissingEvents, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
-		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems, Lost: wire.Seqs(w.Lost), UnknownFiles: w.Unknown.Files, UnknownBytes: w.Unknown.Bytes,
+		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems, UnknownFiles: w.Unknown.Files, UnknownBytes: w.Unknown.Bytes,
 		Backups: wire.Backups{EverySeconds: w.Backups.Every.Seconds(), AgeSeconds: w.Backups.Age.Seconds(), Bytes: w.Backups.Bytes}, AwaitsAdoption: w.AwaitsAdoption,
+		Lost: wire.Seqs(w.Lost.SeqRange), LostDoubt: w.Lost.Doubt, LostKeptFiles: w.Lost.KeptFiles, Surveying: w.Surveying,
 		ParkedUnavailable: w.ParkedUnavailable, ReplacedFiles: w.Replaced.Files, ReplacedBytes: w.Replaced.Bytes,
 		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased - min(w.Revocable, s.Bounds.Redactions.Erased), Erasing: w.Erasing, Unerasable: w.Unerasable,
 	}

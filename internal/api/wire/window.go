@@ -18,6 +18,11 @@ type Window struct {
 	AwaitsAdoption bool `json:"awaitsAdoption,omitempty"`
 	// Lost spans the events at which rewriting has stopped, because no store has them, or else those that the archive lacks.
 	Lost Seqs `json:"lost,omitzero"`
+	// LostDoubt says why some of those may yet be read. LostKeptFiles counts the missing files of kept records.
+	LostDoubt     string `json:"lostDoubt,omitempty"`
+	LostKeptFiles int    `json:"lostKeptFiles,omitempty"`
+	// Surveying is set until the stores and the archive have said what they hold.
+	Surveying bool `json:"surveying,omitempty"`
 	// Missing counts the segments that the archive lacks. Events leaves theirs out.
 	Missing       int   `json:"missing,omitempty"`
 	MissingEvents int64 `json:"missingEvents,omitempty"`
@@ -44,6 +49,30 @@ type Seqs struct {
 }
 
 func (s Seqs) String() string { return fmt.Sprintf("seqs %d to %d", s.After+1, s.Last) }
+
+const seqsLayout = "%d-%d"
+
+// Name is the first and the last, as skip-lost takes them.
+func (s Seqs) Name() string { return fmt.Sprintf(seqsLayout, s.After+1, s.Last) }
+
+// ParseSeqs reverses Name.
+func ParseSeqs(name string) (s Seqs, valid bool) {
+	_, err := fmt.Sscanf(name, seqsLayout, &s.After, &s.Last)
+	if s.After--; err != nil || s.Name() != name || s.After < 0 || s.Last <= s.After {
+		return Seqs{}, false
+	}
+	return s, true
+}
+
+// LostRecords names the missing files of kept records to skip-lost.
+const LostRecords = "records"
+
+// GivenUp is all that a skip-lost has given up.
+type GivenUp struct {
+	Seqs
+	Doubt     string `json:"doubt,omitempty"`
+	KeptFiles int    `json:"keptFiles,omitempty"`
+}
 
 // FilesNotKept is the name in the gzip header of a backup that the relay could not note, so that it may delete the files which that lists.
 const FilesNotKept = "files-not-kept"

@@ -100,6 +100,8 @@ type TaskRequest struct {
 	// Problem is why the store's last try failed, and Lost is set if that was because no store has those events.
 	Problem string
 	Lost    model.SeqRange `cbor:",omitzero"`
+	// Listed is as in model.LostError.
+	Listed bool `cbor:",omitempty"`
 }
 
 // DraftUpload is a store's request, and the draft that it was given, by name.
@@ -187,9 +189,31 @@ type Sightings struct {
 var (
 	// FilesKnown fails until the stores and the archive have told this leader what they hold. Before that, nothing counts as lost.
 	FilesKnown = rpc.Method[None, None]{Name: "sequencer.FilesKnown"}
-	// GiveUp lets rewriting go on past WindowStatus.Lost, and returns that. It gives ErrUnsafe if that is empty.
-	GiveUp = rpc.Method[None, model.SeqRange]{Name: "sequencer.GiveUp"}
+	// GiveUp lets the relay go on without WindowStatus.Lost, or a part, and returns that. It gives ErrUnsafe if there is none.
+	GiveUp = rpc.Method[Consent, Loss]{Name: "sequencer.GiveUp"}
+	// WhoIsThere is answered from the moment that a node's port is open, while it may still be opening its disk.
+	WhoIsThere = rpc.Method[None, model.NodeID]{Name: "node.WhoIsThere"}
 )
+
+// Loss is what only an operator can give up.
+type Loss struct {
+	// SeqRange spans the events at which rewriting has stopped, or else those that the archive lacks, or both if they meet.
+	model.SeqRange
+	// Doubt says why some of those may yet be read, if they are not simply gone with their stores, or expired.
+	Doubt string `cbor:",omitempty"`
+	// KeptFiles counts the missing files of kept records.
+	KeptFiles int `cbor:",omitempty"`
+}
+
+// Consent narrows what is given up. The zero value is for all that the status shows.
+type Consent struct {
+	// Events, if set, must include all that are shown as lost. No kept file then goes.
+	Events model.SeqRange `cbor:",omitzero"`
+	// BeyondDoubt refuses a loss that has a Doubt.
+	BeyondDoubt bool `cbor:",omitempty"`
+	// OnlyKept leaves the events.
+	OnlyKept bool `cbor:",omitempty"`
+}
 
 // Calls that concern redaction.
 var (
@@ -221,8 +245,9 @@ type WindowStatus struct {
 	Waiting time.Duration
 	// Problems are why stores could not do their last tasks.
 	Problems []string
-	// Lost spans the events at which rewriting has stopped, because no store has them.
-	Lost model.SeqRange `cbor:",omitzero"`
+	Lost     Loss `cbor:",omitzero"`
+	// Surveying is set until the stores that have joined, and the archive, have said what they hold.
+	Surveying bool `cbor:",omitempty"`
 	// Unknown files are kept because another history wrote them, and Replaced ones because a backup names them.
 	Unknown, Replaced FileCount    `cbor:",omitzero"`
 	Backups           BackupStatus `cbor:",omitzero"`

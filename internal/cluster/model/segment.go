@@ -85,6 +85,7 @@ type LostError struct {
 	GivenUp bool // by an operator, so that a segment lists them as lost
 	Awaited bool // they are from before a restore, so a store that nothing names may have them
 	Damaged bool // each is in an extent, and fails its checksum in every copy
+	Listed  bool // the file of some is still there, and is damaged or cannot be read
 }
 
 func (e LostError) Error() string {

@@ -48,7 +48,7 @@ func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.S
 				span.After = lost.After
 			}
 			if !lost.GivenUp {
-				span.Last, span.Damaged = lost.Last, span.Damaged && lost.Damaged
+				span.Last, span.Damaged, span.Listed = lost.Last, span.Damaged && lost.Damaged, span.Listed || lost.Listed
 			}
 			lost.Last = min(lost.Last, draft.Last)
 			draft.NoteLost(lost.SeqRange)

@@ -140,3 +140,14 @@ func (t *Term) AwaitClock(ctx context.Context) error {
 	_, err := wait.Receive(ctx, t.Dated)
 	return err
 }
+
+// answerTime is ample for a node to give its id.
+const answerTime = 3 * time.Second
+
+// Runs reports whether a store that has not joined answers at its address, as one does while it opens a large disk.
+func (t *Term) Runs(ctx context.Context, store model.AwaitedStore) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	id, err := control.WhoIsThere.Call(ctx, t.Net, store.Addr, &control.None{})
+	return err == nil && *id == store.ID
+}

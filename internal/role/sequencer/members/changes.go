@@ -3,6 +3,7 @@ package members
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -63,6 +64,8 @@ func (l *Leader) Remove(ctx context.Context, id *model.NodeID) (*control.None, e
 	switch {
 	case summary.WasRemoved(*id):
 		return &control.None{}, nil
+	case slices.ContainsFunc(summary.Awaited, func(s model.AwaitedStore) bool { return s.ID == *id && l.Runs(ctx, s) }):
+		return nil, fmt.Errorf("%w: the store %s runs, and has yet to join: wait for it, see its health and its log, or stop it", control.ErrUnsafe, *id)
 	case summary.Awaited.Has(*id): // if it does turn up, its files may be the last copies
 		_, err := l.Commit(ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: *id}})
 		return &control.None{}, err

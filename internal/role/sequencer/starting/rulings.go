@@ -52,12 +52,8 @@ func (l *Leader) recoverRulings() error {
 		if archived && !read && !summary.Setback.Skipped {
 			return waitForRulings
 		}
-		if addrs := l.silentKeepers(summary, answers); len(addrs) > 0 && !read {
-			return hold.Wait{
-				Name:   hold.LostStores,
-				For:    "a store does not answer, and may have later takedowns, bans or redactions: start " + strings.Join(addrs, ", "),
-				SkipIf: "each of those is lost for good, or they may stay undone until it returns",
-			}
+		if silent := l.silentKeepers(summary, answers); len(silent) > 0 && !read {
+			return l.waitForKeepers(ctx, silent)
 		}
 		return hold.Wait{}
 	}); err != nil {
@@ -82,18 +78,33 @@ func (l *Leader) applyLaterRulings(later []model.Ruling) error {
 	return moderation.ApplyRulings(l.Ctx, l.Term, later, false)
 }
 
-// silentKeepers are the addresses of the stores to wait for. No other's answer stands in for one, since that may come from an old folder.
+// waitForKeepers has no skip while one of them is only slow to start.
+func (l *Leader) waitForKeepers(ctx context.Context, silent model.AwaitedStores) hold.Wait {
+	var addrs []string
+	for _, store := range silent {
+		if addrs = append(addrs, store.Addr); l.Runs(ctx, store) {
+			return hold.Wait{For: "the store " + store.Addr + " is starting, and may have later takedowns, bans or redactions: wait for it, or stop it"}
+		}
+	}
+	return hold.Wait{
+		Name:   hold.LostStores,
+		For:    "a store does not answer, and may have later takedowns, bans or redactions: start " + strings.Join(addrs, ", "),
+		SkipIf: "each of those is lost for good, or they may stay undone until it returns",
+	}
+}
+
+// silentKeepers are the stores to wait for. No other's answer stands in for one, since that may come from an old folder.
 // One that an operator has just called lost is not waited for again.
-func (l *Leader) silentKeepers(summary *state.Summary, answers map[string]keptRulings) (addrs []string) {
+func (l *Leader) silentKeepers(summary *state.Summary, answers map[string]keptRulings) (stores model.AwaitedStores) {
 	all := slices.Collect(maps.Values(answers))
 	for _, store := range summary.Awaited {
 		moved := slices.ContainsFunc(all, func(kept keptRulings) bool { return kept.Node == store.ID && kept.failure == nil })
 		silent := !moved && errors.Is(answers[store.Addr].failure, rpc.ErrUnreachable)
 		if silent && !hadLeft(summary, answers, store.ID) && !slices.Contains(l.LostPeers, store.Addr) {
-			addrs = append(addrs, store.Addr)
+			stores = append(stores, store)
 		}
 	}
-	return addrs
+	return stores
 }
 
 // hadLeft reports whether a node has seen the cluster without a store, and with one that came after this state.

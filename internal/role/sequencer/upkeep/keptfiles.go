@@ -28,7 +28,7 @@ func (m *missedKept) awaited(now time.Time) []model.ExtentID {
 func (m *missedKept) problems(now time.Time) []string {
 	if count := len(m.awaited(now)); count > 0 {
 		return []string{fmt.Sprintf("no store has %d files of kept records, so backfills fail until their records have been fetched again: "+
-			"put the files back or, to give up what their hosts no longer have, run driftwood cluster skip-lost --yes", count)}
+			"put the files back or, to give up what their hosts no longer have, run driftwood cluster skip-lost records --yes", count)}
 	}
 	return nil
 }
@@ -43,20 +43,16 @@ func (l *Leader) MissKept(_ context.Context, ids *[]model.ExtentID) (*[]model.Ex
 	return new(m.givenUp), nil
 }
 
-// giveUpKept reports whether any was awaited.
-func (l *Leader) giveUpKept() (bool, error) {
-	l.mu.Lock()
-	awaited := l.missedKept.awaited(l.Now())
-	l.mu.Unlock()
-	if len(awaited) > 0 {
-		if _, err := l.Commit(&state.Command{Keep: &storage.KeepCommand{GiveUp: awaited}}); err != nil {
-			return false, err
-		}
+func (l *Leader) giveUpKept(ids []model.ExtentID) error {
+	if len(ids) == 0 {
+		return nil
+	} else if _, err := l.Commit(&state.Command{Keep: &storage.KeepCommand{GiveUp: ids}}); err != nil {
+		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.missedKept.givenUp = slices.Sorted(slices.Values(slices.Concat(l.missedKept.givenUp, awaited)))
-	return len(awaited) > 0, nil
+	l.missedKept.givenUp = slices.Sorted(slices.Values(slices.Concat(l.missedKept.givenUp, ids)))
+	return nil
 }
 
 // ListStandIns answers control.ListStandIns.
@@ -73,7 +69,7 @@ func (l *Leader) ListStandIns(context.Context, *control.None) (*[]control.StandI
 // needsStandIns reports whether a kept file is missing, or may be. A search would delete the unknown ones that have its rows.
 func (l *Leader) needsStandIns() bool {
 	l.mu.Lock()
-	heard := l.plans.settled(l.State.Summary().View, l.awaited) && l.archiving.listed(l.State)
+	heard := l.hasSurveyed()
 	l.mu.Unlock()
 	for seqs := (model.SeqRange{Last: control.NoEnd}); ; {
 		files := l.State.Kept(control.KeptQuery{SeqRange: seqs}).Files

@@ -209,7 +209,8 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	}
 	status.Problems = append(status.Problems, l.missedKept.problems(l.Now())...)
 	slices.Sort(status.Problems)
-	status.Problems, status.Lost = slices.Compact(status.Problems), cmp.Or(l.stoppedAt(), short.span())
+	status.Problems, status.Lost = slices.Compact(status.Problems), l.lostFiles().Loss
+	status.Surveying = !l.hasSurveyed()
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
 		status.Unerasable = l.archiving.kept
 	} else if contest := contestWarning(summary); contest != "" && (summary.AwaitsWord() || l.erasure.hasOnlyArchivedLeft(l.State)) {
@@ -229,17 +230,21 @@ func (l *Leader) Status() (status control.WindowStatus) {
 func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	view := l.State.Summary().View
 	if err := l.unheard(l.State.Summary()); err != nil {
 		return nil, err
 	}
 	if unread := l.orphans.Unread(l.State.Summary()); len(unread) > 0 {
 		return nil, errors.New(unread[0])
 	}
-	if !l.plans.settled(view, l.awaited) || !l.archiving.listed(l.State) {
+	if !l.hasSurveyed() {
 		return nil, errors.New("some events cannot be read, and the stores or the archive have yet to say what they hold")
 	}
 	return &control.None{}, nil
+}
+
+// hasSurveyed reports that the members and the archive have said what they hold. It needs mu.
+func (l *Leader) hasSurveyed() bool {
+	return l.plans.settled(l.State.Summary().View, l.awaited) && l.archiving.listed(l.State)
 }
 
 const maxOrderPage = 4096

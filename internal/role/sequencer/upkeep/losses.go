@@ -2,7 +2,6 @@ package upkeep
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -41,10 +40,11 @@ type loss struct {
 	model.SeqRange
 	segment model.ExtentID // 0 for events in extents
 	last    time.Time      // when it was reported
+	listed  bool
 }
 
 func (l *losses) note(s State, r *control.TaskRequest, work string, now time.Time) {
-	known, found := &l.inExtents, loss{SeqRange: r.Lost, last: now}
+	known, found := &l.inExtents, loss{SeqRange: r.Lost, last: now, listed: r.Listed}
 	if work != rewriting {
 		known, found.segment = &l.inSegment, segmentAfter(s, r.Lost.After).ID
 	}
@@ -61,14 +61,19 @@ func (l *losses) stands(s State, lost *loss, now time.Time) bool {
 
 // stoppedAt is the loss that the operator is asked about. Rewriting comes first, since the feed depends on it. A store finds
 // only where a run ends, so this goes back to where it begins: it must not matter which worker has met it first. It needs mu.
-func (l *Leader) stoppedAt() model.SeqRange {
-	var inSegment model.SeqRange
+func (l *Leader) stoppedAt() loss {
+	var inSegment loss
 	if l.losses.stands(l.State, &l.losses.inSegment, l.Now()) {
-		inSegment = l.losses.inSegment.SeqRange
+		inSegment = l.losses.inSegment
 	}
 	lost := inSegment
 	if l.losses.stands(l.State, &l.losses.inExtents, l.Now()) {
-		lost = l.losses.inExtents.SeqRange
+		lost = l.losses.inExtents
+		// The run may begin in an earlier draft, whose writer has yet to say.
+		isEarlier := func(d state.Draft) bool { return d.Replaces == 0 && d.Size == 0 && d.Last <= lost.After }
+		if slices.ContainsFunc(l.State.Summary().Drafts, isEarlier) {
+			return inSegment
+		}
 	}
 	for trimmed := l.State.Summary().Bounds.Trimmed; lost.After > trimmed; {
 		before := segmentAfter(l.State, lost.After-1)
@@ -76,7 +81,7 @@ func (l *Leader) stoppedAt() model.SeqRange {
 		case before.Last != lost.After || before.Archived: // what the archive lacks is a shortfall
 			return lost
 		case inSegment.After < lost.After && lost.After <= inSegment.Last:
-			lost.After = max(before.After, inSegment.After)
+			lost.After, lost.listed = max(before.After, inSegment.After), lost.listed || inSegment.listed
 		case l.isNowhere(&before):
 			lost.After = max(before.After, trimmed)
 		default:
@@ -103,27 +108,6 @@ func segmentAfter(s State, after model.Seq) model.Segment {
 		return segment
 	}
 	return model.Segment{}
-}
-
-// GiveUp answers control.GiveUp.
-func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error) {
-	l.mu.Lock()
-	lost, short := l.stoppedAt(), l.shortfall()
-	l.mu.Unlock()
-	if kept, err := l.giveUpKept(); err != nil {
-		return nil, err
-	} else if lost.Last == 0 && len(short.segments)+len(short.kept) > 0 || short.has(lost) {
-		return l.forgo(short)
-	} else if lost.Last == 0 && kept {
-		return &lost, nil
-	}
-	if absent := absentStores(l.State.Summary()); lost.Last == 0 && len(absent) > 0 {
-		return nil, fmt.Errorf("%w: no event counts as lost while the store %s has yet to return since the restore: %s", control.ErrUnsafe, absent[0].Addr, absent[0].Advice())
-	} else if lost.Last == 0 {
-		return nil, fmt.Errorf("%w: no store reports events that are lost from every store; if one that has them is down for good, run cluster drain on it first", control.ErrUnsafe)
-	}
-	_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{GiveUp: &lost}})
-	return &lost, err
 }
 
 // maySkipDamage reports whether room runs out behind a draft of new events, and a read reaches every copy of them.

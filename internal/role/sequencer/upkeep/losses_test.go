@@ -43,7 +43,8 @@ func TestARunOfLostEventsIsOneLossWhoeverMeetsItFirst(t *testing.T) {
 				}
 			}
 			l := &Leader{
-				State: w.Machine, Now: func() time.Time { return time.Unix(1.8e9, 0) }, Vitals: noVitals, Log: slog.New(slog.DiscardHandler),
+				State: w.Machine, Now: func() time.Time { return time.Unix(1.8e9, 0) }, Vitals: noVitals, Retention: func() time.Duration { return time.Hour },
+				Log:    slog.New(slog.DiscardHandler),
 				Commit: func(c *state.Command) (*state.Result, error) { return new(w.apply(*c)), nil },
 			}
 			l.orphans.listed = map[model.ExtentID]uint32{}
@@ -54,15 +55,38 @@ func TestARunOfLostEventsIsOneLossWhoeverMeetsItFirst(t *testing.T) {
 			}
 			for _, work := range c.reporters {
 				l.admit(&control.TaskRequest{Node: 4, Problem: "lost", Lost: model.SeqRange{After: starts[work], Last: head}}, work)
-				require.Equal(t, c.want, l.Status().Lost)
+				require.Equal(t, c.want, l.Status().Lost.SeqRange)
 			}
 
-			givenUp, err := l.GiveUp(t.Context(), nil)
+			givenUp, err := l.GiveUp(t.Context(), &control.Consent{})
 			require.NoError(t, err)
-			require.Equal(t, c.want, *givenUp)
+			require.Equal(t, c.want, givenUp.SeqRange)
 			for _, s := range segments {
 				require.Equal(t, s.Last > c.want.After, segmentAfter(w, s.After).SkipsLost)
 			}
 		})
 	}
+}
+
+func TestALossIsShownOnlyOnceTheEarlierDraftsHaveBeenTried(t *testing.T) {
+	w := filledWindow(t, 0, false)
+	w.apply(state.Command{FirstSeq: 2*segmentEvents + 1})
+	w.apply(state.Command{Segment: &state.SegmentChange{Begin: &state.Draft{Segment: model.Segment{Last: segmentEvents}, Writer: 1, Stores: storeIDs}}})
+	l := &Leader{State: w.Machine, Now: func() time.Time { return time.Unix(1.8e9, 0) }, Vitals: noVitals}
+	run := model.SeqRange{Last: 2 * segmentEvents}
+	l.admit(&control.TaskRequest{Node: 2, Problem: "lost", Lost: model.SeqRange{After: segmentEvents, Last: run.Last}}, rewriting)
+	require.Zero(t, l.Status().Lost)
+	l.admit(&control.TaskRequest{Node: 1, Problem: "lost", Lost: run}, rewriting)
+	require.Equal(t, run, l.Status().Lost.SeqRange)
+}
+
+func TestNamedEventsAndKeptFilesAreGivenUpApart(t *testing.T) {
+	seqs := model.SeqRange{After: 4, Last: 9}
+	both := lostFiles{Loss: control.Loss{SeqRange: seqs, KeptFiles: 2}, stopped: seqs, keptFiles: []model.ExtentID{7}, keptObjects: []model.Segment{{ID: 8}}}
+	events, err := both.within(&control.Consent{Events: seqs})
+	require.NoError(t, err)
+	require.Equal(t, lostFiles{Loss: control.Loss{SeqRange: seqs}, stopped: seqs}, events)
+	kept, err := both.within(&control.Consent{OnlyKept: true})
+	require.NoError(t, err)
+	require.Equal(t, lostFiles{Loss: control.Loss{KeptFiles: 2}, keptFiles: both.keptFiles, keptObjects: both.keptObjects}, kept)
 }

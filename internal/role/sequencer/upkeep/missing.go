@@ -123,12 +123,11 @@ func (s *shortfall) span() model.SeqRange {
 	return model.SeqRange{After: s.segments[0].After, Last: s.segments[len(s.segments)-1].Last}
 }
 
-// has reports whether a loss begins in one of the segments.
-func (s *shortfall) has(lost model.SeqRange) bool {
-	return lost.Last > 0 && slices.ContainsFunc(s.segments, func(missing model.Segment) bool { return missing.After <= lost.After && lost.After < missing.Last })
-}
-
-const missingAdvice = "finish the copy of the prefix, correct --archive, put the objects back or, if they are lost for good, run driftwood cluster skip-lost --yes"
+const (
+	putBackAdvice     = "finish the copy of the prefix, correct --archive, put the objects back or, if they are lost for good, run driftwood cluster skip-lost"
+	missingAdvice     = putBackAdvice + " --yes"
+	missingKeptAdvice = putBackAdvice + " records --yes"
+)
 
 func (s *shortfall) warning() string {
 	switch {
@@ -139,7 +138,7 @@ func (s *shortfall) warning() string {
 	case len(s.segments) > 0:
 		return fmt.Sprintf("the bucket has lost %d segments, and consumers are told to skip them: put the objects back, or run driftwood cluster skip-lost --yes", len(s.segments))
 	case len(s.kept) > 0:
-		return fmt.Sprintf("the bucket lacks %d files of kept records, so backfills fail: %s", len(s.kept), missingAdvice)
+		return fmt.Sprintf("the bucket lacks %d files of kept records, so backfills fail: %s", len(s.kept), missingKeptAdvice)
 	}
 	return ""
 }
@@ -198,23 +197,25 @@ func (l *Leader) noteListed(changed []model.Segment) (err error) {
 	return err
 }
 
-// forgo gives up all that the archive lacks.
-func (l *Leader) forgo(short *shortfall) (*model.SeqRange, error) {
-	if unread := l.orphans.Unread(l.State.Summary()); len(unread) > 0 {
-		return nil, fmt.Errorf("%w: %s", control.ErrUnsafe, unread[0])
+// forgo gives up objects that the archive lacks.
+func (l *Leader) forgo(objects []model.Segment) error {
+	if len(objects) == 0 {
+		return nil
+	} else if unread := l.orphans.Unread(l.State.Summary()); len(unread) > 0 {
+		return fmt.Errorf("%w: %s", control.ErrUnsafe, unread[0])
 	}
 	l.mu.Lock()
-	if l.archiving.kept == short.warning() {
+	if l.archiving.kept == l.shortfall().warning() {
 		l.archiving.kept = ""
 	}
 	l.losses.inSegment = loss{}
 	l.mu.Unlock()
 	var changed []model.Segment
-	for _, s := range slices.Concat(short.segments, short.kept) {
+	for _, s := range objects {
 		changed = append(changed, s.Name())
 		changed[len(changed)-1].Gone = model.Forgone
 	}
-	return new(short.span()), l.noteListed(changed)
+	return l.noteListed(changed)
 }
 
 // relistPause bounds the listings that readers can cause.

@@ -55,7 +55,7 @@ func TestOnlyASegmentThatAStoreHasSeenVanishIsLostWithoutAnOperator(t *testing.T
 	require.Contains(t, l.ArchiveStatus().Warning, "old copy")
 	require.True(t, list(1, 0, 2, 3))
 	require.Empty(t, lost(), "the copy may still be under way")
-	require.Equal(t, model.SeqRange{After: all[1].After, Last: all[1].Last}, l.Status().Lost)
+	require.Equal(t, model.SeqRange{After: all[1].After, Last: all[1].Last}, l.Status().Lost.SeqRange)
 
 	list(1, 2, 3)
 	require.Equal(t, []int{0}, lost())
@@ -63,7 +63,7 @@ func TestOnlyASegmentThatAStoreHasSeenVanishIsLostWithoutAnOperator(t *testing.T
 	require.Equal(t, []int{0}, lost(), "a new process may have another prefix")
 	require.Equal(t, 3, l.Status().Missing)
 
-	_, err := l.GiveUp(t.Context(), nil)
+	_, err := l.GiveUp(t.Context(), &control.Consent{})
 	require.NoError(t, err)
 	require.Equal(t, []int{0, 1, 2}, lost())
 	require.Empty(t, l.ArchiveStatus().Warning)
