@@ -134,6 +134,9 @@ func (b *Builder) AddPiece(did, collection string, seq int64, last bool) {
 	b.addDeath(r, last)
 }
 
+// AddReturn notes that an account is active at a seq.
+func (b *Builder) AddReturn(did string, seq int64) { b.AddPiece(did, "", seq, false) }
+
 // AddRoster notes that all rows of some seqs are of accounts with those keys.
 func (b *Builder) AddRoster(seqs model.SeqRange, keys Keys) {
 	b.add([]byte(RostersTopic), &jetstream.Row{Seq: seqs.Last, Micros: seqs.After, Kind: jetstream.CreateRow, Payload: keys})

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"math"
 
@@ -29,7 +30,7 @@ const (
 	cleared   // a sync spares no row
 	// These two have their seqs inverted, so that the newest comes first.
 	synced
-	pieced
+	active // an account has returned, or had a piece
 )
 
 // NewDeaths returns an empty set. What exceeds some memory goes to a folder, if one is given.
@@ -62,7 +63,7 @@ func (d *Deaths) AppendItems(items []sorted.Item, r *jetstream.Row) []sorted.Ite
 		if isLast(r) {
 			items = append(items, mark(subject, completed, r.Seq))
 		}
-		return append(items, mark(subject, pieced, math.MaxInt64-r.Seq))
+		return append(items, mark(subject, active, math.MaxInt64-r.Seq))
 	case jetstream.SyncRow:
 		if !isLast(r) {
 			items = append(items, mark(subject, cleared, r.Seq))
@@ -93,6 +94,7 @@ type DeathSearch struct {
 	account sorted.Item
 	mortal  bool // the account has any death
 	entry   model.SeqRange
+	active  int64 // the last seq at which it is known to have been, or 0
 
 	// Pauses are the seqs within which it ends no record that an account became inactive, unless that was for good.
 	Pauses model.SeqRange
@@ -109,13 +111,16 @@ func (s *DeathSearch) Err() error { return s.reader.Err() }
 func (s *DeathSearch) open(did []byte) bool {
 	if !bytes.Equal(did, s.did) {
 		s.did, s.account = append(s.did[:0], did...), s.deaths.account(did)
-		s.mortal, s.entry = s.reader.Open(s.account.Group), model.SeqRange{}
-		if last := math.MaxInt64 - s.next(s.account, synced, 0); last > 0 {
-			s.entry = model.SeqRange{After: last, Last: max(last, math.MaxInt64-s.next(s.account, pieced, 0))}
+		s.mortal, s.entry, s.active = s.reader.Open(s.account.Group), model.SeqRange{}, s.newest(active)
+		if last := s.newest(synced); last > 0 {
+			s.entry = model.SeqRange{After: last, Last: s.next(s.account, completed, last)}
 		}
 	}
 	return s.mortal
 }
+
+// newest takes a mark of the account's whose seqs are inverted. It returns 0 if there is none.
+func (s *DeathSearch) newest(how uint64) int64 { return math.MaxInt64 - s.next(s.account, how, 0) }
 
 // next returns math.MaxInt64 if there is none.
 func (s *DeathSearch) next(subject sorted.Item, how uint64, after int64) int64 {
@@ -139,11 +144,17 @@ func (s *DeathSearch) ends(subject sorted.Item, after, asOf int64, pauses model.
 
 func (s *DeathSearch) end(r *jetstream.Row, after, asOf int64) bool {
 	return IsPaused(r) && s.Pauses.Last == 0 ||
-		s.open(r.DID) && (s.ends(s.account, after, asOf, s.Pauses) || s.ends(s.deaths.path(s.account, r), after, asOf, model.SeqRange{}))
+		s.open(r.DID) && (s.ends(s.account, after, asOf, s.pausesAt(asOf)) || s.ends(s.deaths.path(s.account, r), after, asOf, model.SeqRange{}))
 }
 
-// Entry returns the seqs within which the records lie that an account's last sync has brought back, or the zero range.
-func (s *DeathSearch) Entry(did []byte) model.SeqRange {
+// pausesAt lets a snapshot keep the records of an account that has since paused, and returned.
+func (s *DeathSearch) pausesAt(tip int64) model.SeqRange {
+	return cmp.Or(s.Pauses, model.SeqRange{After: tip, Last: s.active})
+}
+
+// Entry returns the seqs from an account's last sync to the end of its records, or the zero range.
+// Only once they have ended, and were all kept, does a path that they lack count as deleted.
+func (s *DeathSearch) Entry(did []byte) (_ model.SeqRange, ended bool) {
 	s.open(did)
-	return s.entry
+	return s.entry, s.entry.After > 0 && s.entry.Last < math.MaxInt64
 }

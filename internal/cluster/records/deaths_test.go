@@ -2,6 +2,7 @@ package records
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -12,15 +13,27 @@ import (
 	"driftwood.example/driftwood/internal/system/sorted"
 )
 
-func TestAnEntryRunsFromTheLastSyncToItsLastPiece(t *testing.T) {
+func TestAnEntryRunsFromTheLastSyncToItsEnd(t *testing.T) {
+	const open = math.MaxInt64
 	d := NewDeaths("", 0)
 	for i, step := range []struct {
 		kind        jetstream.RowKind
+		ends        bool
 		after, last int64
-	}{{pieceRow, 0, 0}, {jetstream.SyncRow, 2, 2}, {pieceRow, 2, 3}, {pieceRow, 2, 4}, {jetstream.AccountRow, 2, 4}, {jetstream.SyncRow, 6, 6}, {pieceRow, 6, 7}} {
-		require.NoError(t, d.Add(d.AppendItems(nil, row(int64(i+1), step.kind, "did:web:a", "", ""))))
-		require.Equal(t, model.SeqRange{After: step.after, Last: step.last}, d.Search().Entry([]byte("did:web:a")))
-		require.Zero(t, d.Search().Entry([]byte("did:web:b")))
+	}{
+		{pieceRow, true, 0, 0}, {jetstream.SyncRow, false, 2, open}, {pieceRow, false, 2, open}, {pieceRow, true, 2, 4},
+		{jetstream.AccountRow, false, 2, 4}, {pieceRow, false, 2, 4}, {jetstream.SyncRow, false, 7, open}, {pieceRow, true, 7, 8},
+	} {
+		death := row(int64(i+1), step.kind, "did:web:a", "", "")
+		if death.Rev = nil; step.ends {
+			death.Rev = lastMark
+		}
+		require.NoError(t, d.Add(d.AppendItems(nil, death)))
+		seqs, ended := d.Search().Entry([]byte("did:web:a"))
+		require.Equal(t, model.SeqRange{After: step.after, Last: step.last}, seqs)
+		require.Equal(t, step.last != 0 && step.last != open, ended)
+		seqs, _ = d.Search().Entry([]byte("did:web:b"))
+		require.Zero(t, seqs)
 	}
 }
 

@@ -55,7 +55,7 @@ func (k *logReader) follow(ctx context.Context, state *control.KeptList) (more b
 			before = ev.Wall - 1
 		}
 		last = ev.Seq
-		return rows.add(ev)
+		return rows.add(ctx, ev)
 	})
 	change := &control.KeptChange{Epoch: state.Epoch, Followed: step, Owed: slices.Compact(rows.owed)}
 	k.rationing.note(change)
@@ -70,6 +70,7 @@ func (k *logReader) follow(ctx context.Context, state *control.KeptList) (more b
 	if err := k.write(ctx, &rows.Builder, file, change, k.seal); err != nil {
 		return false, err
 	}
+	k.rationing.endStep(step.Last)
 	return more, k.commit(ctx, change)
 }
 
@@ -104,8 +105,8 @@ func newLogRows(state *control.KeptList, r *rationing) *logRows {
 	return &logRows{sieve: records.Sieve{Keeping: &state.Keeping}, rationing: r}
 }
 
-func (l *logRows) add(ev segment.Event) error {
-	count, err := l.load(ev)
+func (l *logRows) add(ctx context.Context, ev segment.Event) error {
+	count, err := l.load(ctx, ev)
 	if err != nil {
 		return fmt.Errorf("the event of seq %d: %w", ev.Seq, err)
 	}
@@ -131,6 +132,8 @@ func (l *logRows) add(ev segment.Event) error {
 			l.addSync(&r)
 		case r.Kind == jetstream.UpdateRow || r.Kind == jetstream.DeleteRow || l.event.Deactivates():
 			l.AddDeath(&r)
+		case r.Kind == jetstream.AccountRow:
+			l.AddReturn(string(r.DID), r.Seq)
 		}
 		switch {
 		case r.HasRecord() && !l.takes:
@@ -153,7 +156,7 @@ func (l *logRows) addSync(r *jetstream.Row) {
 }
 
 // load leaves out a #sync of the whole feed: only an entry's opening means that records follow.
-func (l *logRows) load(ev segment.Event) (count int, err error) {
+func (l *logRows) load(ctx context.Context, ev segment.Event) (count int, err error) {
 	l.takes = !l.rationing.room.IsFull()
 	l.ofEntry, l.repeats, l.spares = false, false, false
 	if !event.IsPiece(ev.Before) {
@@ -176,7 +179,9 @@ func (l *logRows) load(ev segment.Event) (count int, err error) {
 		l.AddUnproved(piece.DID, ev.Wall)
 	}
 	var whole bool
-	l.takes, whole = l.rationing.takesPiece(piece)
+	if l.takes, whole, err = l.rationing.takesPiece(ctx, piece, ev.Seq); err != nil {
+		return 0, err
+	}
 	l.repeats, l.ofEntry = piece.Repeats, !piece.Repeats
 	lacksRoom := !l.takes && slices.ContainsFunc(piece.Rows, func(row event.Row) bool { return l.sieve.Keeping.FirstScope(path.Dir(row.Path)) != nil })
 	// A seq has at most one death. An entry that is cut short never ends, so the rows from before it stay as spare ones.

@@ -74,7 +74,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	for k.await(ctx, true) {
 		term, end := context.WithCancel(ctx)
 		var jobs sync.WaitGroup
-		jobs.Go(func() { k.repeat(term, "following the log", (&logReader{k, newRationing()}).follow, hurried) })
+		jobs.Go(func() { k.repeat(term, "following the log", (&logReader{k, newRationing(k.Control)}).follow, hurried) })
 		jobs.Go(func() { k.repeat(term, "importing", k.importAll, nil) })
 		jobs.Go(func() { k.repeat(term, "merging", (&tidier{Keeper: k}).tidy, nil) })
 		jobs.Go(func() { k.repeat(term, "checking", (&checker{Keeper: k}).check, nil) })

@@ -182,9 +182,9 @@ func (t *tidier) remake(ctx context.Context, state *control.KeptList, f model.Ke
 	if !f.InWindow(&state.Keeping, state.Bounds.Trimmed) {
 		return errUntraced
 	}
-	rows, change := newLogRows(state, new(rationing)), &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
+	rows, change := newLogRows(state, newRationing(t.Control)), &control.KeptChange{Epoch: state.Epoch, Remove: []model.KeptFile{f}}
 	f.Clean = min(f.Clean, f.After)
-	if f.Redactions, err = t.replay(ctx, state, f.Events, rows.add); err != nil {
+	if f.Redactions, err = t.replay(ctx, state, f.Events, func(ev segment.Event) error { return rows.add(ctx, ev) }); err != nil {
 		return err
 	}
 	if err := t.write(ctx, &rows.Builder, f, change, t.seal); err != nil {

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -24,48 +25,82 @@ const (
 type entryState struct {
 	hadRoom bool // at its opening, or when it was called for
 	cut     bool // one was left out
+	doubted bool // one may have been, before this keeper met it
 }
 
 // rationing decides which records of the log are left out at the budget. Their deaths are kept all the same.
-// The zero value keeps all. It is not safe for concurrent use.
+// It keeps all until a step begins. It is not safe for concurrent use.
 type rationing struct {
-	room model.KeptRoom
+	leader *control.Client
+	room   model.KeptRoom
 	// refetches is set while accounts have lately been made to owe their records for the files' sake.
 	refetches bool
-	entries   *lru.Cache[string, entryState]
 	unkept    map[string]bool // with whether its entry was cut
+	// entries are as of the step's beginning, and changed has those of the step, which may yet fail.
+	step    model.SeqRange
+	entries *lru.Cache[string, entryState]
+	changed map[string]entryState
 }
 
-func newRationing() *rationing {
+func newRationing(leader *control.Client) *rationing {
 	entries, _ := lru.New[string, entryState](rememberedEntries) // fails only for a size below 1
-	return &rationing{entries: entries}
+	return &rationing{leader: leader, entries: entries, changed: map[string]entryState{}}
 }
 
 // beginStep takes the room for the next file.
 func (r *rationing) beginStep(room model.KeptRoom, k *model.Keeping) {
 	r.room, r.unkept = room, map[string]bool{}
 	r.refetches = k.Through-k.LostThrough < refetchTime.Microseconds()
+	switch k.Seq {
+	case r.step.After:
+	case r.step.Last:
+		for did, entry := range r.changed {
+			r.entries.Add(did, entry)
+		}
+	default: // another keeper has been at work
+		r.entries.Purge()
+	}
+	r.step, r.changed = model.SeqRange{After: k.Seq, Last: k.Seq}, map[string]entryState{}
 }
+
+// endStep comes before its change is sent.
+func (r *rationing) endStep(last model.Seq) { r.step.Last = last }
 
 // takesPiece is called once for each. An entry's opening hides the account's older rows, so one that began with room goes on
 // beyond the budget. It also reports whether no record of the entry has been left out before.
-func (r *rationing) takesPiece(p *event.Piece) (takes, whole bool) {
-	if r.entries == nil || p.Repeats {
-		return !r.room.IsFull(), true
+func (r *rationing) takesPiece(ctx context.Context, p *event.Piece, seq model.Seq) (takes, whole bool, err error) {
+	if p.Repeats || p.Outdates || p.Unproved { // no part of an entry
+		return !r.room.IsFull(), true, nil
 	}
-	entry, known := r.entries.Get(p.DID)
+	entry, known := r.changed[p.DID]
+	if !known {
+		entry, known = r.entries.Get(p.DID)
+	}
 	if !known || p.Part == event.Opening {
 		entry = entryState{hadRoom: !r.room.IsFull() || r.refetches}
-		r.entries.Add(p.DID, entry)
 	}
-	return entry.hadRoom && !entry.cut && !r.room.IsExhausted(), !entry.cut
+	if !known && p.Part != event.Opening {
+		entry.doubted, err = r.mayBeCut(ctx, p.DID, seq)
+	}
+	r.changed[p.DID] = entry
+	return entry.hadRoom && !entry.cut && !r.room.IsExhausted(), !entry.cut && !entry.doubted, err
+}
+
+// mayBeCut takes a piece of an entry whose opening lies in an earlier file. A cut leaves the account unkept and spared, until another entry is due.
+func (r *rationing) mayBeCut(ctx context.Context, did string, seq model.Seq) (bool, error) {
+	reply, err := control.CallOrGiveUp(ctx, r.leader, control.Debts, &control.DebtsRequest{DIDs: []string{did}})
+	if err != nil {
+		return false, err
+	}
+	debtor := &reply.Debtors[0]
+	return debtor.Unkept || debtor.Spared || debtor.Cause >= seq, nil
 }
 
 // leaveOut notes that an account lacks a record, which may be one of its entry's.
 func (r *rationing) leaveOut(did string, ofEntry bool) {
 	r.unkept[did] = r.unkept[did] || ofEntry
 	if ofEntry {
-		r.entries.Add(did, entryState{cut: true})
+		r.changed[did] = entryState{cut: true}
 	}
 }
 

@@ -22,7 +22,7 @@ type entryPart struct {
 	did, collection string
 }
 
-// dropDead also leaves out the records of accounts that were synced after the tip, unless the sync has brought their paths back.
+// dropDead also leaves out the records whose paths an entry after the tip has shown to be gone.
 func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, sieve records.Sieve, name *records.Name) ([]jetstream.Row, error) {
 	synced := map[entryPart][]*jetstream.Row{}
 	for some := range slices.Chunk(rows, searchedRows) {
@@ -44,7 +44,7 @@ func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, 
 				} else if name.Former && sieve.Hides(r) {
 					records.Pause(r)
 				}
-				if seqs := search.Entry(r.DID); seqs.After > sieve.AsOf && r.HasRecord() {
+				if seqs, ended := search.Entry(r.DID); ended && seqs.After > sieve.AsOf && r.HasRecord() {
 					part := entryPart{d.history, seqs, string(r.DID), string(r.Collection)}
 					synced[part] = append(synced[part], r)
 				}

@@ -68,7 +68,7 @@ func (h *host) sweep(state model.Host) {
 	}
 	if c.gaveUp {
 		state.Position.Epoch = state.Compared // a reset is still to be made up for
-	} else if (c.reset || !state.Swept && !h.leaveToLearner(record)) && !h.persist(record) {
+	} else if isOurs := state.Swept && c.reset || !state.Swept && !h.leaveToLearner(record); isOurs && !h.persist(record) {
 		return
 	}
 	h.metrics.sweeps.Inc()

@@ -97,6 +97,8 @@ func TestABackfillFromBeforeARestoreIsNotResumed(t *testing.T) {
 // The app planned before the backup, and its download has met the return.
 func TestADownloadFromBeforeARestoreIsNotCompleted(t *testing.T) {
 	l := newLostReturn(t, pauseUnreplayed)
+	l.ann.setStatus("deactivated")
+	time.Sleep(promised)
 	indexer := newApp()
 	indexer.load(t, l.nodes[0], l.blocks)
 	require.Empty(t, indexer.Accounts[l.ann.DID])
