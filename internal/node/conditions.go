@@ -164,6 +164,7 @@ func (n *Node) conditions() (c conditions) {
 	if n.Certificate != nil {
 		c.say(caveat, n.Certificate.Warning())
 	}
+	c.say(caveat, n.backfill.Warning())
 	c.say(caveat, n.api.Warning())
 	return c
 }

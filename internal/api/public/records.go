@@ -107,16 +107,16 @@ func (a archive) listRecords(c *web.Call) any {
 	if !c.OK() {
 		return nil
 	}
-	found, err := a.List(c.Context(), asked)
+	found, cursor, err := a.List(c.Context(), asked)
 	if err != nil {
 		return lookupRefusal(err)
 	}
 	turn := work.Enter(work.Replay)
 	defer func() { turn.Leave() }()
-	list := recordList{Records: make([]record, len(found))}
+	list := recordList{Records: make([]record, len(found)), Cursor: cursor} // even on the last page, as the reference PDS has it
 	for i, r := range found {
 		turn = turn.Spend(len(r.Value))
-		list.Records[i], list.Cursor = describeRecord(asked.DID, asked.Collection, r), r.Key // even on the last page, as the reference PDS does
+		list.Records[i] = describeRecord(asked.DID, asked.Collection, r)
 	}
 	return a.encoded(list)
 }

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const (
 	indexFolder = "index"
 	// indexPause is the least between two looks for new files, however many wait for one.
 	indexPause = 20 * time.Millisecond
+	// indexStandstill outlasts an election, and the reading of a file.
+	indexStandstill = time.Minute
 	// draftMemory is about what the entries of a full file of the log take. A step reads stepFiles for each that there is room for.
 	draftMemory, stepFiles = 48 << 20, 4
 	// readBytes of a file's pages are held at once.
@@ -70,6 +73,8 @@ type indexStatus struct {
 	view     *view // the last, or nil
 	problem  error // why there is no newer one
 	outdated chan struct{}
+	// moved is when it last gave a view, or read a file. It is zero while nobody wants the index.
+	moved time.Time
 }
 
 // indexer keeps a node's index up with the files, from the first request that needs it.
@@ -140,13 +145,19 @@ func (x *indexer) run(ctx context.Context) {
 // follow returns once no records are kept.
 func (x *indexer) follow(ctx context.Context) {
 	x.unerased.Store(1)
-	for ctx.Err() == nil {
+	for moved := time.Now(); ctx.Err() == nil; {
+		read := x.rowsRead
 		v, err := x.step(ctx)
+		if errors.Is(err, ErrOff) {
+			moved = time.Time{}
+		} else if v != nil || x.rowsRead > read {
+			moved = time.Now()
+		}
 		last := x.status.Load()
 		if v == nil && x.open != nil {
 			v = last.view
 		}
-		x.status.Store(&indexStatus{v, withoutPath(err), make(chan struct{})})
+		x.status.Store(&indexStatus{v, withoutPath(err), make(chan struct{}), moved})
 		close(last.outdated)
 		if errors.Is(err, ErrOff) {
 			x.unerased.Store(0)
@@ -156,6 +167,15 @@ func (x *indexer) follow(ctx context.Context) {
 			rest(ctx, indexPause, x.wanted)
 		}
 	}
+}
+
+// Warning is "" unless this node's index has stood still for a while.
+func (s *Server) Warning() string {
+	status := s.indexer.status.Load()
+	if status.moved.IsZero() || time.Since(status.moved) < indexStandstill {
+		return ""
+	}
+	return fmt.Sprint("this node's index of the kept records stands still, so lookups and plans by account fail here: ", cmp.Or(status.problem, errBehind))
 }
 
 var errIndexing = errors.New("this node is indexing the kept records")
@@ -175,8 +195,10 @@ func (x *indexer) step(ctx context.Context) (*view, error) {
 	now := x.open.Snapshot()
 	size, inMemory := now.Size()
 	x.indexBytes.Set(float64(size))
-	if inMemory > x.maxMemory/4 {
-		return nil, errors.Join(errors.New("this node's disk does not take its index of the kept records"), *x.failure.Load())
+	if failure := *x.failure.Load(); inMemory > x.maxMemory/4 && failure != nil {
+		return nil, fmt.Errorf("this node's disk does not take its index of the kept records: %w", failure)
+	} else if inMemory > x.maxMemory/4 {
+		return nil, errors.New("this node is writing its index of the kept records")
 	}
 	nextImported, err := x.extend(ctx, model.SeqRange{After: now.Imported(), Last: model.FirstLogRow - 1})
 	if err != nil {
@@ -214,7 +236,7 @@ func (x *indexer) reopen(ctx context.Context, state *control.KeptList) (err erro
 	}
 	x.close()
 	x.basis, x.rowsRead = basisOf(state), 0
-	own := fmt.Sprintf("%016x", xxhash.Sum64(codec.Marshal(x.basis)))
+	own := fmt.Sprintf("%d-%016x", index.Format, xxhash.Sum64(codec.Marshal(x.basis)))
 	if len(state.Scopes) == 0 {
 		if err = os.RemoveAll(x.folder); err != nil {
 			return err
@@ -245,7 +267,7 @@ func (x *indexer) close() {
 		x.open = nil
 	}
 	if last := x.status.Load(); last.view != nil {
-		x.status.Store(&indexStatus{problem: errIndexing, outdated: last.outdated})
+		x.status.Store(&indexStatus{problem: errIndexing, outdated: last.outdated, moved: last.moved})
 	}
 }
 

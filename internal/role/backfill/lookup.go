@@ -16,10 +16,13 @@ import (
 )
 
 // A list ends once its records have listBytes. A step of one looks at mostStepKeys, when many of them turn out dead.
-const listBytes, mostStepKeys = 2 << 20, 1024
+const listBytes, mostStepKeys = 2 << 20, 8192
 
 // lookupPatience outlasts an election, and the writing of a file.
 const lookupPatience = 8 * time.Second
+
+// listTime ends a list that is still passing deleted records, so that the next can go on from there.
+const listTime = lookupPatience / 2
 
 // The reasons for which a lookup is refused, beside those of a plan.
 var (
@@ -55,7 +58,7 @@ func (s *Server) Get(ctx context.Context, did, collection, key string) (value []
 	}
 	err := s.look(ctx, did, collection, func(ctx context.Context, l *lookup) error {
 		l.query.Keys = index.Only(string(path.Rkey))
-		found, err := l.first(ctx, 1)
+		found, _, err := l.first(ctx, 1)
 		value = nil
 		if len(found) > 0 {
 			value = found[0].Value
@@ -68,12 +71,14 @@ func (s *Server) Get(ctx context.Context, did, collection, key string) (value []
 // shortenedKeys are those that records.Shorten gives.
 var shortenedKeys = index.Keys{From: "/", To: "0"}
 
-// List returns the first records by their keys. It gives fewer than the limit only if those are the last, or are large.
-func (s *Server) List(ctx context.Context, asked Listing) (found []Record, _ error) {
+// List returns the first records by their keys, and the cursor from which to go on. It gives fewer than the limit only if
+// those are the last, are large, or lie among very many deleted ones.
+func (s *Server) List(ctx context.Context, asked Listing) (found []Record, cursor string, _ error) {
+	until := time.Now().Add(listTime)
 	err := s.look(ctx, asked.DID, asked.Collection, func(ctx context.Context, l *lookup) (err error) {
 		if l.state.Marked > 0 { // nothing says where in the list such a record belongs
 			l.query.Keys = shortenedKeys
-			_, err = l.first(ctx, 1)
+			_, _, err = l.first(ctx, 1)
 		}
 		if err != nil || l.query.Collection != asked.Collection {
 			return err
@@ -82,10 +87,11 @@ func (s *Server) List(ctx context.Context, asked Listing) (found []Record, _ err
 		if asked.Cursor != "" {
 			l.query.Keys = l.query.After(index.Only(asked.Cursor))
 		}
-		found, err = l.first(ctx, asked.Limit)
+		l.until = until
+		found, cursor, err = l.first(ctx, asked.Limit)
 		return err
 	})
-	return found, err
+	return found, cursor, err
 }
 
 // lookup reads one account's records in one collection, as they stood at a moment.
@@ -94,6 +100,7 @@ type lookup struct {
 	*moment
 	did   string
 	query index.Query
+	until time.Time // if it is set, when to stop at the next key
 }
 
 // look calls read once the moment's view and changes make up the account's records.
@@ -127,14 +134,14 @@ func (s *Server) look(ctx context.Context, did, collection string, read func(con
 	})
 }
 
-// first returns the first records of the query's keys.
-func (l *lookup) first(ctx context.Context, limit int) (found []Record, _ error) {
+// first returns the first records of the query's keys, and a key up to which those are all. That is empty if there are none.
+func (l *lookup) first(ctx context.Context, limit int) (found []Record, through string, _ error) {
 	bytes, least, most := 0, 1, mostStepKeys
 	for q := l.query; len(found) < limit && bytes < listBytes && !q.Keys.IsEmpty(); {
 		q.Count = min(max(limit-len(found), least), most)
 		named, err := l.view.index.Find(q)
 		if err != nil {
-			return nil, l.indexer.note(err)
+			return nil, "", l.indexer.note(err)
 		}
 		spans, size := spansOf(named)
 		if size > records.SpanBytes && q.Count > 1 {
@@ -143,18 +150,28 @@ func (l *lookup) first(ctx context.Context, limit int) (found []Record, _ error)
 		}
 		rows, err := l.newest(ctx, named, spans, size)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		keys := slices.SortedFunc(maps.Keys(rows), q.Compare)
 		for _, key := range keys[:min(len(keys), limit-len(found))] {
 			if records.IsMark(rows[key]) {
-				return nil, ErrUnfit
+				return nil, "", ErrUnfit
 			}
 			found, bytes = append(found, Record{key, rows[key].Payload}), bytes+len(rows[key].Payload)
 		}
+		if len(found) > 0 {
+			through = found[len(found)-1].Key
+		}
+		overdue := !l.until.IsZero() && time.Now().After(l.until)
+		if overdue && len(found) < limit && named.Last != "" && !q.After(named.Keys).IsEmpty() {
+			if through == "" || q.Compare(named.Last, through) > 0 {
+				through = named.Last
+			}
+			break
+		}
 		q.Keys, least, most = q.After(named.Keys), min(2*least, mostStepKeys), min(2*most, mostStepKeys)
 	}
-	return found, nil
+	return found, through, nil
 }
 
 // spansOf gives those that are to be read, and their size.

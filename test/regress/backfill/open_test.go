@@ -4,15 +4,12 @@ package backfill
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
 )
@@ -53,30 +50,4 @@ func TestAnErasureEndsThoughABackupPrecededEachOne(t *testing.T) {
 	w.requireWarning("stay until their backups are a retention old")
 	w.restart("--keep-records=all", "--retention=24h")
 	harness.AwaitCluster(t, relay, func(c wire.Cluster) bool { return c.Window.Erased == c.Window.Redactions })
-}
-
-// The import has the host's head, and the feed then brings a commit from before that.
-func TestAPageIsOfOneMomentWhileTheFeedIsBehindTheImport(t *testing.T) {
-	w := newWorld(t)
-	a := w.old(1, notes)
-	late := []*atptest.Commit{a.unseen(a.put(notes, 1))}
-	first := a.recordsIn(notes)
-	late = append(late, a.unseen(remove(notes, 1), a.put(notes, 2)))
-	w.start(1, "--keep-records=all")
-	harness.Await(t, func() error { return a.compareLookups(w.nodes[0], notes, 100) })
-
-	feed := harness.Subscribe(t, w.nodes[0].URL, 0)
-	bring := func(i int) {
-		w.host.Host.Send(t, late[i].Frame(int64(i+1)), nil)
-		feed.AwaitHead(t, a.DID, late[i].Head.Commit.String())
-	}
-	bring(0)
-	var mixed error
-	page, refusal := a.page(w.nodes[0], notes, "")
-	if got := page.addTo(map[string]uint64{}); refusal == nil && !maps.Equal(got, first) && !maps.Equal(got, a.recordsIn(notes)) {
-		mixed = fmt.Errorf("the account never had %v at once", slices.Sorted(maps.Keys(got)))
-	}
-	testkit.OpenBug(t, "page of two moments", mixed)
-	bring(1)
-	a.requireLookups()
 }

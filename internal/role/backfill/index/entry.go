@@ -93,19 +93,15 @@ type Draft struct {
 	paths   []byte // the room for the next
 	did     []byte
 	account Account
-	// open is the last entry, with its lowest key and its size, while that is a stretch which may grow.
-	open struct {
-		entry
-		topic, lowestKey []byte
-		bytes            int64
-	}
+	// imported are the imported rows, as they lie side by side. page counts those that have ended.
+	imported []adjacent
+	page     int
 }
 
 // Add takes the next row of a page.
 func (d *Draft) Add(r *jetstream.Row) {
 	topic := records.TopicOf(r)
 	if !bytes.Equal(r.DID, d.did) {
-		d.EndPage()
 		d.did, d.account = append(d.did[:0], r.DID...), AccountOf(r.DID)
 	}
 	single := entry{seq: r.Seq, units: unitsOf(int64(r.Size()))}
@@ -115,45 +111,23 @@ func (d *Draft) Add(r *jetstream.Row) {
 	case r.Kind == jetstream.DeleteRow:
 		single.kind = Delete
 	case r.Seq < model.FirstLogRow && r.HasRecord():
-		d.stretch(topic, r)
+		d.addToStretch(topic, r)
 		return
 	}
-	d.put(single, topic, singles, r.Rkey)
+	if r.Seq < model.FirstLogRow {
+		d.imported = append(d.imported, adjacent{entry: single})
+	}
+	d.put(single, d.account, topic, singles, r.Rkey)
 }
 
 func unitsOf(bytes int64) int64 { return (bytes + sizeUnit - 1) / sizeUnit }
 
-func (d *Draft) stretch(topic []byte, r *jetstream.Row) {
-	s := &d.open
-	if s.rows == 0 || r.Seq < s.lastSeq || !bytes.Equal(topic, s.topic) {
-		d.EndPage()
-		s.entry = entry{seq: r.Seq, kind: stretch}
-		s.topic, s.bytes = append(s.topic[:0], topic...), 0
-	}
-	if s.rows == 0 || bytes.Compare(r.Rkey, s.lowestKey) < 0 {
-		s.lowestKey = append(s.lowestKey[:0], r.Rkey...)
-	}
-	if bytes.Compare(r.Rkey, s.highestKey) > 0 {
-		s.highestKey = append(s.highestKey[:0], r.Rkey...)
-	}
-	s.rows, s.lastSeq, s.bytes = s.rows+1, r.Seq, s.bytes+int64(r.Size())
-}
-
-// EndPage follows the last row of each, so that a stretch is one read.
-func (d *Draft) EndPage() {
-	if s := &d.open; s.rows > 0 {
-		s.units = unitsOf(s.bytes)
-		d.put(s.entry, s.topic, stretches, s.lowestKey)
-		s.entry = entry{}
-	}
-}
-
-func (d *Draft) put(e entry, topic []byte, class string, key []byte) {
+func (d *Draft) put(e entry, account Account, topic []byte, class string, key []byte) {
 	const longestPath, pathsBytes = 1 << 10, 16 << 10
 	if cap(d.paths) < longestPath {
 		d.paths = make([]byte, 0, pathsBytes)
 	}
-	path := append(appendPath(d.paths, d.account, string(topic), class), key...)
+	path := append(appendPath(d.paths, account, string(topic), class), key...)
 	e.path, d.paths = slices.Clip(path), path[len(path):]
 	d.entries = append(d.entries, e)
 }

@@ -26,6 +26,9 @@ func seriesOf(seqs model.SeqRange) int {
 	return logSeries
 }
 
+// Format is that of the runs. A folder of another is of no use.
+const Format = 2
+
 const runSuffix = ".run"
 
 // Snapshot is the index at one moment. It is safe for concurrent use.

@@ -319,3 +319,32 @@ func TestAPageOfAMillionRecordsNamesAboutAsManyRows(t *testing.T) {
 		require.Len(t, found.Stretches, 2)
 	}
 }
+
+func TestAStretchSpansAGapOnlyIfNoOtherRowLiesThere(t *testing.T) {
+	row := func(seq int64, account int, collection string) jetstream.Row {
+		return jetstream.Row{Seq: seq, Kind: jetstream.CreateRow, DID: []byte(didOf(account)), Collection: []byte(collection), Rkey: []byte(fmt.Sprint(seq))}
+	}
+	w := newWorld(t, 1)
+	w.add(model.SeqRange{Last: 9}, []jetstream.Row{row(1, 0, "a.b.c"), row(3, 0, "a.b.c"), row(7, 0, "a.b.c"), row(9, 0, "a.b.c")}, []jetstream.Row{row(5, 1, "a.b.e")})
+	spans, _, err := w.Snapshot().Spans(Among([]string{didOf(0)}, model.Shard{}), func(string) bool { return true }, model.SeqRange{Last: 9}, 100)
+	require.NoError(t, err)
+	require.Len(t, spans, 2)
+	require.Equal(t, []model.SeqRange{{After: 0, Last: 3}, {After: 6, Last: 9}}, []model.SeqRange{spans[0].SeqRange, spans[1].SeqRange})
+}
+
+func TestLittleStaysInMemoryWhateverTheSizesOfTheFiles(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed)
+		for range 12 {
+			seq, page := w.Snapshot().Logged(), make([]jetstream.Row, 1<<w.chance.IntN(14))
+			for i := range page {
+				page[i] = w.row()
+				page[i].Seq = seq + 1 + int64(i)
+			}
+			w.add(model.SeqRange{After: seq, Last: seq + int64(len(page))}, page)
+			w.settle()
+			_, inMemory := w.Snapshot().Size()
+			require.LessOrEqual(t, inMemory, 2*w.runBytes, "seed %d", seed)
+		}
+	}
+}

@@ -54,8 +54,12 @@ func (x *Index) NextMerge(redactions Redactions) *Merge {
 			break
 		}
 	}
-	for i := 0; i < len(x.now.series) && m.sources == nil; i++ {
-		m.sources = x.crowded(x.now.series[i])
+	for _, due := range []func([]*Run) []*Run{x.spilling, crowded} {
+		for idle := range x.idle {
+			if m.sources == nil {
+				m.sources = due(idle)
+			}
+		}
 	}
 	if m.sources == nil {
 		return nil
@@ -66,9 +70,43 @@ func (x *Index) NextMerge(redactions Redactions) *Merge {
 	return m
 }
 
-func (x *Index) crowded(runs []*Run) (sources []*Run) {
+// idle yields the runs that lie side by side, and are in no merge.
+func (x *Index) idle(yield func([]*Run) bool) {
+	for _, runs := range x.now.series {
+		for len(runs) > 0 {
+			end := 0
+			for end < len(runs) && !x.merging[runs[end]] {
+				end++
+			}
+			if !yield(runs[:end]) {
+				return
+			}
+			runs = runs[min(end+1, len(runs)):]
+		}
+	}
+}
+
+// spilling returns adjacent runs in memory that are too large to stay there. They come first, since no file is read until they are written.
+func (x *Index) spilling(runs []*Run) []*Run {
+	from, size := 0, int64(0)
+	for i, r := range runs {
+		if r.file == nil {
+			size += r.size()
+		} else if size > x.runBytes {
+			return runs[from:i]
+		} else {
+			from, size = i+1, 0
+		}
+	}
+	if size > x.runBytes {
+		return runs[from:]
+	}
+	return nil
+}
+
+func crowded(runs []*Run) (sources []*Run) {
 	var later int64
-	for i := len(runs) - 1; i >= 0 && !x.merging[runs[i]]; i-- {
+	for i := len(runs) - 1; i >= 0; i-- {
 		size := runs[i].size()
 		if i < len(runs)-1 && size <= spacing*later {
 			sources = runs[i:]

@@ -59,7 +59,7 @@ func (r *Run) start(block int) int64 {
 // Finish returns the run of a draft that has every row of some seqs, but for those that so many redactions cover.
 // It calls pause after each short step.
 func (d *Draft) Finish(seqs model.SeqRange, redactions uint64, pause func()) *Run {
-	d.EndPage()
+	d.putStretches()
 	var bins [256][]*entry
 	for i := range d.entries {
 		e := &d.entries[i]

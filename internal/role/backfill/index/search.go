@@ -80,6 +80,8 @@ type Found struct {
 	Singles map[string]Single
 	// Stretches may have other keys too.
 	Stretches []records.Span
+	// Last is the last of the Keys that a single has, or that begins a stretch. It is empty if there is none.
+	Last string
 }
 
 type foundStretch struct {
@@ -121,8 +123,17 @@ func (s Snapshot) Find(q Query) (Found, error) {
 	}
 	f.narrow()
 	found := Found{Keys: f.Keys, Singles: f.singles}
+	pass := func(key string) {
+		if found.Keys.Has(key) && (found.Last == "" || q.Compare(key, found.Last) > 0) {
+			found.Last = key
+		}
+	}
 	for _, stretch := range f.stretches {
 		found.Stretches = append(found.Stretches, stretch.Span)
+		pass(stretch.firstKey)
+	}
+	for key := range f.singles {
+		pass(key)
 	}
 	return found, f.err
 }
