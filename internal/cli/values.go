@@ -2,21 +2,22 @@ package cli
 
 import (
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"driftwood.example/driftwood/internal/system/bytesize"
 )
 
 // byteSize is a flag's value such as 500GB or 384MiB.
 type byteSize int64
 
 func (s *byteSize) UnmarshalText(text []byte) error {
-	n, err := humanize.ParseBytes(string(text))
-	if err != nil || n > math.MaxInt64 {
-		return fmt.Errorf("%q is not a size such as 500GB or 384MiB", text)
+	n, err := bytesize.Parse(string(text))
+	if err != nil {
+		return fmt.Errorf("%q is not a size: %w", text, err)
 	}
 	if n > 0 && n < humanize.MByte/10 {
 		return fmt.Errorf("%q is only %d bytes: give a unit, as in 500GB or 384MiB", text, n)

@@ -215,10 +215,13 @@ func (c *confirmation) Validate(app *kong.Context) error {
 // getter asks this relay, or another.
 type getter func(ctx context.Context, path string, query url.Values, answer any) error
 
+// mostEmptyPages bounds those of a relay that filters a page after it has read it.
+const mostEmptyPages = 1000
+
 // readPages follows a list's cursor, and fails if there are more than most items.
 func readPages[T any](ctx context.Context, get getter, meter *meter, path string, query url.Values, most int) ([]T, error) {
 	query.Set("limit", cmp.Or(query.Get("limit"), "1000"))
-	for items := []T{}; len(items) <= most; {
+	for items, empty := []T{}, 0; len(items) <= most; {
 		var page struct {
 			Hosts, DIDs, Redactions []T
 			Cursor                  any // indigo has a number for takedowns
@@ -228,8 +231,13 @@ func readPages[T any](ctx context.Context, get getter, meter *meter, path string
 		}
 		listed, next := slices.Concat(page.Hosts, page.DIDs, page.Redactions), fmt.Sprint(cmp.Or(page.Cursor, any("")))
 		items = append(items, listed...)
-		if len(listed) == 0 || next == "" || next == query.Get("cursor") {
+		if next == "" || next == query.Get("cursor") {
 			return items, nil
+		}
+		if len(listed) == 0 {
+			if empty++; empty > mostEmptyPages {
+				return nil, fmt.Errorf("%s has given over %d empty pages, and does not end", path, mostEmptyPages)
+			}
 		}
 		query.Set("cursor", next)
 		meter.update("listed %s from %s", count(len(items)), path)

@@ -106,3 +106,30 @@ func TestImportWaitsForANodeThatHasJustStarted(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, output, "added 1 hosts")
 }
+
+func TestImportGoesOnPastAnEmptyPage(t *testing.T) {
+	t.Parallel()
+	const list = "/xrpc/com.atproto.sync.listHosts"
+	n := harness.StartRelay(t, harness.NewDirectory(t).URL, 1)[0]
+	last := harness.NewHost(t).Name
+	n.Do(t, "hosts", "import", "--yes", newIndigo(t, map[string]string{list: `{"cursor":"1","hosts":[]}`, list + "1": `{"hosts":[{"hostname":"` + last + `"}]}`}))
+	require.Contains(t, n.Do(t, "hosts", "list"), last)
+
+	_, err := n.Try(t, "hosts", "import", "--yes", newIndigo(t, map[string]string{
+		list: `{"cursor":"1","hosts":[]}`, list + "1": `{"cursor":"2","hosts":[]}`, list + "2": `{"cursor":"1","hosts":[]}`,
+	}))
+	require.ErrorContains(t, err, "empty pages")
+}
+
+func TestAPrivateRelayIsImportedWithItsPassword(t *testing.T) {
+	t.Parallel()
+	directory, host := harness.NewDirectory(t), harness.NewHost(t)
+	old, n := harness.StartRelay(t, directory.URL, 1)[0], harness.StartRelay(t, directory.URL, 1)[0]
+	old.Do(t, "hosts", "add", host.Name)
+	old.Do(t, "plans", "set", "anonymous", "--connections", "0")
+	_, err := n.Try(t, "hosts", "import", old.URL, "--yes")
+	require.ErrorContains(t, err, "give its admin password in DRIFTWOOD_OLD_ADMIN_PASSWORD")
+	n.Env = append(n.Env, "DRIFTWOOD_OLD_ADMIN_PASSWORD="+old.Password)
+	n.Do(t, "hosts", "import", old.URL, "--yes")
+	require.Contains(t, n.Do(t, "hosts", "list"), host.Name)
+}

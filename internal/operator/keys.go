@@ -3,19 +3,21 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
-	"github.com/dustin/go-humanize"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/bytesize"
 )
 
 type planCommands struct {
@@ -66,9 +68,9 @@ func (c *plansSet) Run(ctx context.Context) (err error) {
 	}
 	plan := wire.Plan{Name: c.Name, Quotas: wire.Quotas{
 		Connections:         read("connections", c.Connections, "", "10", parseCount),
-		Rate:                read("rate", c.Rate, "/s", "1MB/s", parseSize),
+		Rate:                read("rate", c.Rate, "/s", "1MB/s", parseRate),
 		Replay:              read("replay", c.Replay, "", "1h", parseSeconds),
-		History:             read("history", c.History, "/day", "5GB/day", parseSize),
+		History:             read("history", c.History, "/day", "5GB/day", bytesize.Parse),
 		BucketRequests:      read("bucket-requests", c.BucketRequests, "/day", "100000", parseCount),
 		TotalBucketRequests: read("total-bucket-requests", c.TotalBucketRequests, "/day", "100000", parseCount),
 	}}
@@ -80,10 +82,14 @@ func (c *plansSet) Run(ctx context.Context) (err error) {
 
 func parseCount(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) }
 
-// parseSize refuses a comma, which could stand for a point.
-func parseSize(text string) (int64, error) {
-	bytes, err := humanize.ParseBytes(strings.ReplaceAll(text, ",", "?"))
-	return int64(bytes), err
+var inBits = regexp.MustCompile(`[KMGT]i?b$`)
+
+// parseRate refuses the unit in which links are sold, which would allow eight times as much.
+func parseRate(text string) (int64, error) {
+	if inBits.MatchString(text) {
+		return 0, errors.New("it is in bytes, and not in bits")
+	}
+	return bytesize.Parse(text)
 }
 
 func parseSeconds(text string) (int64, error) {

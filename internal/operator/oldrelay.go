@@ -43,10 +43,12 @@ func (h listedHost) accountLimit() int64 {
 	return h.RepoLimit
 }
 
+var errPrivate = errors.New("it lists its hosts to no stranger: give its admin password in " + oldPasswordVariable)
+
 // read leaves the names as the relay spells them, so that one bad name does not stop the rest.
 func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
 	listed, err := readPages[listedHost](ctx, r.get, r.meter, "/xrpc/com.atproto.sync.listHosts", url.Values{}, maxImported)
-	if err == nil && r.password != "" {
+	if (err == nil || errors.Is(err, errPrivate)) && r.password != "" {
 		listed, err = r.readSettings(ctx, listed, &found)
 	}
 	list := hostList{index: map[string]int{}}
@@ -102,6 +104,8 @@ func (r oldRelay) get(ctx context.Context, path string, query url.Values, answer
 	switch status := response.StatusCode; {
 	case isAdmin && (status == http.StatusUnauthorized || status == http.StatusForbidden):
 		return fmt.Errorf("it refused the password in %s, or a proxy hides /admin", oldPasswordVariable)
+	case status == http.StatusUnauthorized:
+		return errPrivate
 	case status != http.StatusOK:
 		return fmt.Errorf("%s answered with status %d: is this a relay's URL?", request.URL.Path, status)
 	}

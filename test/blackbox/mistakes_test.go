@@ -49,6 +49,7 @@ func TestWrongFlagsSayWhatToDo(t *testing.T) {
 		"--retention 72":                {"--retention", "missing unit"},
 		"--retention 0s":                {"--retention must be at least"},
 		"--max-disk plenty":             {"--max-disk", "such as 500GB"},
+		"--max-disk 1,5GB":              {"--max-disk", "a comma may stand for a point"},
 		"--plc-export-rate NaN":         {"--plc-export-rate must lie between"},
 		"--plc-lookup-rate=-1":          {"--plc-lookup-rate must lie between"},
 		"--first-seq=-1":                {"--first-seq must lie between"},

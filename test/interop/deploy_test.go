@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -46,19 +48,42 @@ func awaitStatus(t *testing.T, client *http.Client, url string, want int) {
 	})
 }
 
-func TestNginxPublishesTheFeedAndNothingOfTheAdmins(t *testing.T) {
-	r, dir, listen := startSmallRelay(t), t.TempDir(), harness.FreeAddress(t)
+// startNginx runs the shipped file with a line for each edge. Its log is in dir.
+func startNginx(t *testing.T, edges ...string) (client *http.Client, listen, dir string) {
+	dir, listen = t.TempDir(), harness.FreeAddress(t)
 	issuer := httptest.NewTLSServer(nil) // for its certificate, which its client trusts
 	issuer.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
 	require.NoError(t, err)
 	writeFile(t, filepath.Join(dir, "fullchain.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw})))
 	writeFile(t, filepath.Join(dir, "privkey.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
-	site := strings.NewReplacer("127.0.0.1:2470", r.Listen, "listen 443", "listen "+listen, "/etc/ssl/relay", dir, "/var/log/nginx", dir).Replace(deployed(t, "nginx.conf"))
+	edge := regexp.MustCompile(`(?m)^ *server 127.0.0.1:2470.*\n`).FindString(deployed(t, "nginx.conf"))
+	lines := wire.List(edges, func(addr string) string { return strings.Replace(edge, "127.0.0.1:2470", addr, 1) })
+	site := strings.NewReplacer(edge, strings.Join(lines, ""), "listen 443", "listen "+listen, "/etc/ssl/relay", dir, "/var/log/nginx", dir).Replace(deployed(t, "nginx.conf"))
 	config := writeFile(t, filepath.Join(dir, "nginx.conf"), "daemon off; master_process off; pid pid; events {} http { access_log off;\n"+site+"}")
 	harness.StartProcess(t, "nginx", exec.Command("nginx", "-p", dir, "-c", config, "-e", "stderr"))
+	return issuer.Client(), listen, dir
+}
 
-	client := issuer.Client()
+func TestNoRequestTakesAnEdgeOutOfNginx(t *testing.T) {
+	nodes := harness.StartRelay(t, harness.NewDirectory(t).URL, 3)
+	client, listen, _ := startNginx(t, nodes[0].Listen, nodes[1].Listen, nodes[2].Listen)
+	awaitStatus(t, client, "https://"+listen+"/xrpc/_health", http.StatusOK)
+	nodes[0].Do(t, "hosts", "add", "localhost:"+strings.Split(harness.FreeAddress(t), ":")[1])
+	awaitStatus(t, client, nodes[0].URL+"/readyz", http.StatusServiceUnavailable) // on every edge, since no host is connected
+	nodes[2].Kill()
+	for range 20 {
+		for path, want := range map[string]int{"/readyz": http.StatusServiceUnavailable, "/livez": http.StatusOK} {
+			got, err := status(t, client, "https://"+listen+path, "")
+			require.NoError(t, err)
+			require.True(t, got == want || want != http.StatusOK && got == http.StatusBadGateway, "%s gives %d", path, got) // if the dead edge was tried last
+		}
+	}
+}
+
+func TestNginxPublishesTheFeedAndNothingOfTheAdmins(t *testing.T) {
+	r := startSmallRelay(t)
+	client, listen, dir := startNginx(t, r.Listen)
 	awaitStatus(t, client, "https://"+listen+"/xrpc/_health", http.StatusOK)
 	conn, _, _, err := ws.Dialer{TLSConfig: client.Transport.(*http.Transport).TLSClientConfig}.Dial(t.Context(), "wss://"+listen+"/xrpc/com.atproto.sync.subscribeRepos?key=secret")
 	require.NoError(t, err)

@@ -44,7 +44,11 @@ func (a *api) disconnect(c *web.Call) any {
 	if !c.OK() {
 		return nil
 	}
-	a.record(c, addresses.String())
+	var one []any
+	if body.ID != 0 {
+		one = []any{"node", body.Node, "id", body.ID}
+	}
+	a.record(c, addresses.String(), one...)
 	return a.survey.Disconnect(c.Context(), addresses, body.Node, body.ID)
 }
 

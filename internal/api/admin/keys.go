@@ -29,6 +29,15 @@ func grantName(c *web.Call, kind model.GrantKind, name string) model.GrantName {
 	return model.GrantName{Kind: kind, Name: name}
 }
 
+// requireDistinct refuses a slip of the case, by which a change would seem to succeed and have no effect.
+func requireDistinct(c *web.Call, name model.GrantName) {
+	c.Require(name.Name == model.Anonymous || !strings.EqualFold(name.Name, model.Anonymous), "%s differs only by case from anonymous, which stands for all who have no key", name.Name)
+	alike := slices.DeleteFunc(currentGrants(c).Of(name.Kind), func(g model.Grant) bool { return g.Revoked || !strings.EqualFold(g.Name, name.Name) })
+	if len(alike) > 0 {
+		c.Require(slices.ContainsFunc(alike, func(g model.Grant) bool { return g.Name == name.Name }), "%s differs only by case from the %s", name.Name, alike[0].GrantName)
+	}
+}
+
 // currentGrants includes every change that has been confirmed.
 func currentGrants(c *web.Call) *model.Grants {
 	list := web.Ask(c, control.ListGrants, control.None{})
@@ -69,6 +78,7 @@ func (a *api) setPlan(c *web.Call) any {
 	check("total bucket requests", plan.TotalBucketRequests, 0, mostQuota)
 	c.Require(plan.TotalBucketRequests == nil || plan.Name == model.Anonymous, "only the plan anonymous has a total of bucket requests")
 	grant := model.Grant{GrantName: grantName(c, model.PlanGrant, plan.Name), Quotas: model.Quotas(plan.Quotas)}
+	requireDistinct(c, grant.GrantName)
 	a.record(c, grant.String(), details...)
 	return wire.Done{Success: done.Success, Saving: changeGrant(c, control.SetGrant, grant)}
 }
@@ -94,9 +104,10 @@ func listPlans(c *web.Call) any {
 func (a *api) addKey(c *web.Call) any {
 	key := web.StrictBody[wire.Key](c)
 	c.Require(key.Name != model.Anonymous, "the name anonymous stands for all who have no key")
-	c.Require(key.Plan != model.Anonymous, "the plan anonymous is for those who have no key")
+	c.Require(!strings.EqualFold(key.Plan, model.Anonymous), "the plan anonymous is for those who have no key")
 	secret, hash := model.NewSecret(keyPrefix)
 	grant := model.Grant{GrantName: grantName(c, model.KeyGrant, key.Name), Hash: hash, Plan: key.Plan, Follows: key.Follow}
+	requireDistinct(c, grant.GrantName)
 	a.record(c, grant.String(), "plan", key.Plan, "follow", key.Follow)
 	return wire.AddedKey{Name: key.Name, Secret: secret, Saving: changeGrant(c, control.SetGrant, grant)}
 }

@@ -38,6 +38,9 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 }
 
 func limitsOf(decision control.Moderation) (details []any) {
+	if decision.Undo && decision.Action == control.LimitDomain {
+		return []any{"clear", true}
+	}
 	if decision.Accounts != nil {
 		details = append(details, "accounts", shownLimit(*decision.Accounts))
 	}

@@ -76,7 +76,9 @@ func TestOnlyListedHostsThatAnswerAreAdded(t *testing.T) {
 			fmt.Fprint(w, "<html>")
 		case r.FormValue("cursor") == "":
 			noHost := strings.Replace(other.URL, "http://127.0.0.1", "localhost", 1)
-			fmt.Fprintf(w, `{"cursor":"2","hosts":[{"hostname":"no name"},{"hostname":%q},{"hostname":%q}]}`, noHost, first.Name)
+			fmt.Fprintf(w, `{"cursor":"1","hosts":[{"hostname":"no name"},{"hostname":%q},{"hostname":%q}]}`, noHost, first.Name)
+		case r.FormValue("cursor") == "1":
+			fmt.Fprint(w, `{"cursor":"2","hosts":[]}`)
 		default:
 			fmt.Fprintf(w, `{"cursor":"2","hosts":[{"hostname":%q}]}`, second.Name)
 		}
