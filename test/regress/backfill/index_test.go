@@ -54,21 +54,21 @@ func (a *account) longAgoInParts(writes []atptest.Write) {
 	a.longAgo(writes[0])
 }
 
-// Each account spans several files of the import, which are merged once a collection has left them.
+// Each account spans several files of the import, which are merged once the node has more memory.
 func TestAPlanByAccountHasOnlyItsRowsOnceImportedFilesAreMerged(t *testing.T) {
-	const follows = "net.example.follow"
 	t.Setenv("TEST_PLC_UNLIMITED", "false")
 	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
 	for range 16 {
 		var writes []atptest.Write
-		for i := range 60 {
-			writes = append(writes, noisy(chance, likes, i, 5_000), noisy(chance, notes, i, 50), noisy(chance, follows, i, 15_000))
+		for i := range 800 {
+			writes = append(writes, noisy(chance, notes, i, 1_000), noisy(chance, likes, i, 10))
 		}
 		w.fresh().longAgoInParts(writes)
 	}
 	w.start(1, "--keep-records=all", "--memory=512MiB")
 	w.requireFirstAnswer()
-	w.restart("--keep-records=" + likes + "," + notes)
+	w.accounts[0].write(w.accounts[0].put(notes, 800))
+	w.restart("--keep-records=all")
 	time.Sleep(time.Minute)
 
 	n, asked := w.nodes[0], commitsOf(likes, notes)
