@@ -353,6 +353,13 @@ func (c *Case) badlySigned() bool {
 	return c.BadSigning == Signing{c.Answer.Commit, c.Current.Identity.Key} && !c.Answer.Commit.IsZero()
 }
 
+// gapIsNewer reports that the stream has brought the host's answer, so that the evidence for that says nothing of what is parked now.
+func (c *Case) gapIsNewer() bool {
+	a := &c.Current
+	askedAbout := a.Head == c.Basis.Head && c.Basis.ParkedRev > c.Basis.Head.Rev
+	return !askedAbout && a.Head.Rev >= c.Answer.Rev && a.Parked > 0 && a.ParkedRev > a.Head.Rev
+}
+
 func (c *Case) judgeGap() Decision {
 	streamIsPastGap := c.Evidence >= MovedOn && c.Current.Head == c.Basis.Head && c.Basis.ParkedRev > c.Basis.Head.Rev && !c.Current.Rereading
 	switch {
@@ -360,6 +367,8 @@ func (c *Case) judgeGap() Decision {
 		return postpone("the host's clock is wrong: its head has a rev in the future")
 	case c.badlySigned() && (!c.Exhausted || c.Current.Parked == 0):
 		return postpone("the host's head is not signed with the directory's key")
+	case c.gapIsNewer():
+		return overtaken // a new check gives that gap its own wait
 	case c.Evidence == CaughtUp || streamIsPastGap || c.givesUpOnStream():
 	case c.Basis.ParkedRev <= c.Basis.Head.Rev && c.Current.ParkedRev > c.Current.Head.Rev:
 		return overtaken // a new check has the parked commit as its proof
