@@ -145,7 +145,7 @@ func (s *pipeline) dialSleeper(ctx context.Context, z *sleeper, served func()) {
 	}
 	stop()
 	s.config.Sockets.Release()
-	from.tracker.Failed(isDenial(err))
+	from.tracker.Failed(failureOf(err))
 	s.ifAsleep(z, func() {
 		pause := z.backoff.Next(stream.Attempt{RetryAfter: outbound.RetryAfter(err)}, rand.Float64())
 		z.endDial = nil

@@ -97,7 +97,7 @@ func TestNoOutageInTheMidstOfASearchEndsIt(t *testing.T) {
 		}
 		for range failures {
 			tracker.Dial()
-			tracker.Failed(false)
+			tracker.Failed(Unexplained)
 		}
 		require.Equal(t, h.lowest, h.read(t, tracker), failures)
 	}

@@ -179,7 +179,7 @@ func TestTracker(t *testing.T) {
 				case sure:
 					require.Equal(t, Sure, tracker.Plan().Certainty, "step %d", i)
 				case failed:
-					tracker.Failed(step.denied)
+					tracker.Failed(map[bool]Failure{true: Denied}[step.denied])
 				case wait:
 					now = now.Add(time.Duration(step))
 				case junk:
