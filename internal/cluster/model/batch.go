@@ -105,7 +105,7 @@ type Claim struct {
 
 	// For ClaimCommit and ClaimSync; Since and PrevData for ClaimCommit alone. A refusal has the rev that its event gave,
 	// and if it stands for several, the last one's in Since.
-	Key      sig.Key // the key that verified it
+	Key      sig.Key // the key that verified it, or that a mislaid one has failed with
 	Head     Head
 	Since    tid.TID
 	PrevData cid.CID

@@ -155,6 +155,9 @@ func (it *Item) Claim() model.Claim {
 		if run, several := errors.AsType[refusedRun](it.Err); several {
 			claim.Since = run.last
 		}
+		if it.mislaid && errors.Is(it.Err, verify.ErrSignature) {
+			claim.Key = it.badKey
+		}
 	case it.signed():
 		claim.Key, claim.Since, claim.PrevData = it.key, ev.Since, ev.PrevData
 		claim.Head = model.Head{Rev: it.head.Rev, Commit: it.head.Commit, Root: it.head.Root}

@@ -121,7 +121,11 @@ func head(rev tid.TID) model.Head {
 
 func (r *rig) claim(kind model.ClaimKind, did string) model.Claim {
 	r.hostSeq++
-	return model.Claim{Kind: kind, DID: did, Host: hostA, Assignment: 1, HostSeq: r.hostSeq, Key: key1, Time: r.hostSeq}
+	c := model.Claim{Kind: kind, DID: did, Host: hostA, Assignment: 1, HostSeq: r.hostSeq, Time: r.hostSeq}
+	if kind != model.ClaimRefusal {
+		c.Key = key1
+	}
+	return c
 }
 
 func (r *rig) commit(did string, since, rev tid.TID) model.Claim {

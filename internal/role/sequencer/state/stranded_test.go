@@ -200,8 +200,8 @@ func TestAStatusInTheMiddleOfASecondReadingLetsNoLaterCommitPassAGap(t *testing.
 	first, pause, resume := r.commit(alice, 0, 1), r.status(alice, "deactivated"), r.status(alice, "")
 	unread, last := r.commit(alice, 1, 2), r.commit(alice, 2, 3)
 	r.stream(first)
-	refusal := pause
-	refusal.Kind, refusal.Status, refusal.Head.Rev = model.ClaimRefusal, model.Status{}, 2
+	refusal := r.claim(model.ClaimRefusal, alice)
+	refusal.HostSeq, refusal.Head.Rev = pause.HostSeq, 2
 	b := r.batch(refusal)
 	b.Mislaid = []int{0}
 	r.must(Command{Batch: b})

@@ -18,6 +18,7 @@ type account struct {
 	// Stranded needs Version8.
 	Stranded stranding
 	Unread   []unread
+	Turn     turn // it needs Version9
 	Place    filing
 	Ban      ban
 	Move     move

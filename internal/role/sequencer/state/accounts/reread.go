@@ -36,7 +36,7 @@ func (m *Machine) noteMislaid(a open, c *model.Claim) {
 	}
 }
 
-// readAgain reports whether the account's host has been set back, to bring a mislaid commit again.
+// readAgain reports whether the account's host has been set back, or soon will be, to bring a mislaid commit again.
 func (m *Machine) readAgain(a open) bool {
 	if p := m.nextParked(a); p != nil && !m.readable(p) {
 		id := p.At.Location.Extent
@@ -49,12 +49,15 @@ func (m *Machine) readAgain(a open) bool {
 	if l.Rev <= a.Told.Head.Rev {
 		return m.seekUnread(a)
 	}
-	m.change(a).Parked.Mislaid = mislaid{Reread: a.Parked.Rev}
-	if !m.canGoBack(h, l.Epoch, l.Seq) {
-		return false
+	inReach := m.canGoBack(h, l.Epoch, l.Seq)
+	if inReach && m.waitForTurn(a, h) {
+		return true
 	}
-	m.hosts.GoBackFor(h, l.Seq, l.Rev)
-	return true
+	m.change(a).Parked.Mislaid = mislaid{Reread: a.Parked.Rev}
+	if inReach {
+		m.hosts.GoBackFor(h, l.Seq, l.Rev)
+	}
+	return inReach
 }
 
 // canGoBack takes a later epoch for the same numbering, unless the cursor is lower or a backlog has been dropped.

@@ -62,10 +62,11 @@ func (a *account) packRest(p *codec.Packer) {
 	redacted, withheld, travelled := told.Redacted != 0, len(told.Withheld) > 0, len(a.Earlier)+len(a.LeftKeys) > 0
 	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
 	stranded, hintDue := a.hasStranded(), seen.HintDue != 0
+	inTurn, failed := a.Turn != turn{}, a.hasFailedUnread()
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
 		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown,
 		&redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds,
-		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue)
+		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &failed)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -112,8 +113,12 @@ func (a *account) packRest(p *codec.Packer) {
 	if unread {
 		codec.Length(p, &a.Unread)
 		for i := range a.Unread {
-			a.Unread[i].pack(p)
+			a.Unread[i].pack(p, failed)
 		}
+	}
+	if inTurn {
+		codec.Number(p, &a.Turn.Host)
+		codec.Number(p, &a.Turn.Due)
 	}
 	if moved {
 		a.Move.pack(p)
@@ -168,10 +173,13 @@ func (k *parking) pack(p *codec.Packer) {
 	codec.Number(p, &k.Mislaid.Reread)
 }
 
-func (u *unread) pack(p *codec.Packer) {
+func (u *unread) pack(p *codec.Packer, withKey bool) {
 	u.At.pack(p)
 	codec.Number(p, &u.Rev)
 	codec.Number(p, &u.TriedBelow)
+	if withKey {
+		p.Fixed(u.BadKey[:])
+	}
 }
 
 func (v *move) pack(p *codec.Packer) {

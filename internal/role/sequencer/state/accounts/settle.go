@@ -41,7 +41,7 @@ func (m *Machine) settle(a open) {
 	if a.Seen.Question == 0 && a.lacks() {
 		m.ask(a, "consumers lack something that its host has")
 	}
-	m.setDue(a, a.Seen.Question != 0 && a.Place.Home != 0 && !a.barred())
+	m.setDue(a, a.Seen.Question != 0 && a.Place.Home != 0 && !a.barred() && !a.awaitsTurn())
 	m.recount(a)
 	m.number(a)
 	if broken := a.brokenInvariant(); broken != "" && m.violation == nil {
@@ -77,7 +77,7 @@ func (a *account) brokenInvariant() string {
 		return "is taken down, and consumers have it as active"
 	case a.Seen.Status.Inactive && a.known() && a.Resolved != 0 && !a.Place.Held && !told.Status.Inactive && !a.hasStranded():
 		return "is inactive at its host, and consumers have it as active"
-	case a.lacks() && a.Place.Home != 0 && !a.Place.Due:
+	case a.lacks() && a.Place.Home != 0 && !a.Place.Due && !a.awaitsTurn():
 		return "is behind its host, and no check is due"
 	case (a.Seen.Course == stalled) != (a.Seen.StalledAt != 0):
 		return "has stalled at no time"

@@ -15,6 +15,7 @@ func (m *Machine) PayOwed() {
 	m.eachDue(ledger.Owed, m.payIdentity)
 	m.tellOfWithheld()
 	m.retryStranded()
+	m.takeTurns()
 }
 
 func (m *Machine) schedule(timers ledger.Table, a open, due time.Duration) {

@@ -3,6 +3,7 @@ package accounts
 import (
 	"slices"
 
+	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
@@ -19,6 +20,12 @@ type unread struct {
 	Rev tid.TID
 	// TriedBelow is set once the host has been set back for it, to just above the account's head.
 	TriedBelow tid.TID
+	// BadKey is set if all such commits have failed with that key, and so would again. It needs Version9.
+	BadKey sig.Key
+}
+
+func (a *account) hasFailedUnread() bool {
+	return slices.ContainsFunc(a.Unread, func(u unread) bool { return u.BadKey != sig.Key{} })
 }
 
 // unreadAt gives the zero value for a host that has none.
@@ -57,7 +64,11 @@ func (m *Machine) isWanted(a open, u unread) bool {
 // noteUnread keeps the first place.
 func (m *Machine) noteUnread(a open, c *model.Claim) {
 	u := a.unreadAt(c.Host)
-	if !m.isWanted(a, u) || c.HostSeq < u.At.Seq {
+	wanted, badKey := m.isWanted(a, u), sig.Key{}
+	if c.Kind == model.ClaimRefusal && m.Reached(model.Version9) && (!wanted || u.BadKey == c.Key) {
+		badKey = c.Key
+	}
+	if u.BadKey = badKey; !wanted || c.HostSeq < u.At.Seq {
 		u.At = sightingOf(c)
 	}
 	u.Rev = max(u.Rev, c.Head.Rev, c.Since)
@@ -110,7 +121,8 @@ func (m *Machine) leaveUnread(a open) {
 // maySeekUnread allows one reading for each head.
 func (m *Machine) maySeekUnread(a open) bool {
 	u := a.unreadAt(a.Place.Home)
-	return a.Told.Head.Rev >= u.TriedBelow && m.isWanted(a, u)
+	mustFail := u.BadKey != sig.Key{} && u.BadKey == a.Identity.Key
+	return a.Told.Head.Rev >= u.TriedBelow && !mustFail && m.isWanted(a, u)
 }
 
 // overtakesUnread reports a status behind which such commits could not go out.
@@ -118,12 +130,15 @@ func (m *Machine) overtakesUnread(a open, status model.Status) bool {
 	return status.Inactive && a.flows() && m.maySeekUnread(a) && a.unreadAt(a.Place.Home).Rev > a.Told.Head.Rev
 }
 
-// seekUnread reports whether it has set the account's host back.
+// seekUnread reports whether it has set the account's host back, or soon will.
 func (m *Machine) seekUnread(a open) bool {
 	if !m.maySeekUnread(a) {
 		return false
 	}
 	at := a.unreadAt(a.Place.Home).At
+	if m.waitForTurn(a, m.hosts.ByID(at.Host)) {
+		return true
+	}
 	m.setUnread(a, unread{At: sighting{Host: at.Host}, TriedBelow: a.Told.Head.Rev + 1})
 	a.Parked.Mislaid.Reread = max(a.Parked.Mislaid.Reread, a.Parked.Rev)
 	m.forgetDenied(a)

@@ -13,7 +13,7 @@ import (
 
 // GoBackFor has the host read again from a commit on, unless its cursor is further back already.
 func (m *Machine) GoBackFor(h *Row, seq int64, rev tid.TID) {
-	switch {
+	switch m.beginReading(h); {
 	case !m.Reached(model.Version7):
 		m.ReadAgain(h, min(seq, h.Position.Cursor+1))
 	case h.Position.Cursor < seq:
