@@ -88,10 +88,10 @@ func TestNewKeysInABacklogSetNoHostBack(t *testing.T) {
 func TestSwapsInARowGiveNoSync(t *testing.T) {
 	w := newDefaultWorld(t)
 	a := w.known("reorders")
-	for i := range time.Duration(600) {
+	for i := range 600 {
 		first, second := a.write(), a.write()
 		w.host.stream(second.Frame)
-		time.Sleep((400 + i%7*100) * time.Millisecond)
+		time.Sleep(time.Duration(400+i%7*100) * time.Millisecond)
 		w.host.stream(first.Frame)
 		time.Sleep(100 * time.Millisecond)
 	}
