@@ -69,8 +69,10 @@ func (n *Node) rememberPeers(peers incarnation.Book) {
 	}
 }
 
-// memoLasts is false for a container's first process. One that is stopped in good order is mostly being replaced, and its memory goes with it.
-func (l *lastRun) memoLasts() bool { return l.file != nil && l.file.Exists() && os.Getpid() != 1 }
+// memoLasts is false in a container's or a pod's own memory, since one that is stopped in good order is mostly being replaced.
+func (l *lastRun) memoLasts() bool {
+	return l.file != nil && l.file.Exists() && (os.Getpid() != 1 || !l.file.HasOwnMount())
+}
 
 func (l *lastRun) close() {
 	if l.file != nil {

@@ -227,7 +227,7 @@ func snapshotWithPowerCut(w *world, s, _ *server) func() {
 func snapshotAtParting(w *world, s, third *server) func() {
 	w.nemesis.apart(time.Hour, s, third)
 	w.runFor(3*time.Second, 4*time.Second)
-	s.part()
+	s.part(false)
 	s.kill(50 * ms)
 	w.runFor(20*ms, 20*ms)
 	old := s.image()

@@ -57,7 +57,7 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 	s.sequencer = q
 	q.Replica, err = consensus.OpenReplica(consensus.Config{
 		Config: core.Config{
-			Self: s.Member, Seeds: q.seeds, LastVoters: s.lastVoters, LastMemo: s.lastMemo(), MemoLasts: func() bool { return true },
+			Self: s.Member, Seeds: q.seeds, LastVoters: s.lastVoters, LastMemo: s.lastMemo(), MemoLasts: func() bool { return s.memoLasts },
 			Seed: w.rand.Uint64(), Retention: retention, Log: w.log,
 		},
 		FS: s.faulty(w.sabotage.logDisk(s.disks.log)), Dir: logDir, SegmentBytes: segmentBytes,

@@ -37,6 +37,7 @@ type server struct {
 	rolledBack, broken   bool
 	forceAlone           bool
 	memory               memory
+	memoLasts            bool // as its last process that stopped in good order was told
 
 	process   *process
 	sequencer *sequencer
@@ -99,7 +100,10 @@ func (s *server) crash() {
 	if s.keepsUnsynced {
 		after.log, after.store = s.disks.log, s.disks.store
 		if s.world.chance(0.5) {
-			s.part()
+			s.part(s.world.chance(0.3))
+			if !s.memoLasts && s.world.chance(0.5) { // or else the warning was false
+				s.losePower()
+			}
 		}
 	} else {
 		s.losePower()
@@ -112,7 +116,8 @@ func (s *server) crash() {
 }
 
 // part is the last act of a process that is stopped with warning.
-func (s *server) part() {
+func (s *server) part(memoLasts bool) {
+	s.memoLasts = memoLasts
 	if s.sequencer == nil || s.sequencer.Replica == nil {
 		return // it was still starting
 	}

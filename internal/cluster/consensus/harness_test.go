@@ -325,8 +325,7 @@ func (g group) reconfigure(voters ...*member) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(poll) {
 		_, term := g.leader()
 		done, err := term.Reconfigure(context.Background(), want)
-		// Until a voter has heard that the change is committed, it cannot go on without the leader.
-		if done && !slices.ContainsFunc(voters, func(m *member) bool { return len(m.node.Status().Voters) != len(voters) }) {
+		if done {
 			return
 		}
 		require.True(g[0].t, time.Now().Before(deadline), "the group did not change: %v", err)

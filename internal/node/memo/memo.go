@@ -18,6 +18,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -188,6 +189,21 @@ func (f *File) Exists() bool {
 	defer f.mu.Unlock()
 	var stat unix.Stat_t
 	return f.active && unix.Fstat(int(f.file.Fd()), &stat) == nil && stat.Nlink > 0
+}
+
+// HasOwnMount reports whether the folder is a whole tmpfs, as a container is given one, and not a part of a larger one.
+func (f *File) HasOwnMount() bool {
+	mounts, _ := procfs.GetMounts() // a wrong answer costs only a wait
+	return isWholeMount(mounts, f.dir)
+}
+
+func isWholeMount(mounts []*procfs.MountInfo, dir string) (whole bool) {
+	for _, m := range mounts {
+		if m.MountPoint == dir { // a later one hides an earlier
+			whole = m.Root == "/"
+		}
+	}
+	return whole
 }
 
 // Close leaves the memo to the next process.

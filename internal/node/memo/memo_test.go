@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
@@ -124,4 +125,11 @@ func BenchmarkKeepLog(b *testing.B) {
 	for b.Loop() {
 		f.KeepLog(longest.Log)
 	}
+}
+
+func TestAContainersOwnMemoryIsToldFromAFolderOfTheMachines(t *testing.T) {
+	own, machines := &procfs.MountInfo{Root: "/", MountPoint: "/dev/shm"}, &procfs.MountInfo{Root: "/driftwood", MountPoint: "/dev/shm"}
+	require.True(t, isWholeMount([]*procfs.MountInfo{own}, "/dev/shm"))
+	require.False(t, isWholeMount([]*procfs.MountInfo{own, machines}, "/dev/shm"))
+	require.False(t, isWholeMount([]*procfs.MountInfo{own}, "/dev/shm/relay"))
 }

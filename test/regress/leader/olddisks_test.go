@@ -89,11 +89,10 @@ func oneOfThreeIsDead(t *testing.T) (*world, []*node) {
 	return w, w.nodes[:2]
 }
 
-// stopInGoodOrder has the node leave a parting, and its machine reboot.
+// stopInGoodOrder deletes the memo first, as the systemd unit does at a reboot, so that the node leaves a parting.
 func stopInGoodOrder(t *testing.T, n *node) {
-	time.Sleep(3 * time.Second) // for a dead voter to count as absent
-	n.Stop(t)
 	n.Reboot(t)
+	n.Stop(t)
 }
 
 func TestAVoterRebootsWhileAnotherIsDead(t *testing.T) {
@@ -103,6 +102,7 @@ func TestAVoterRebootsWhileAnotherIsDead(t *testing.T) {
 		w.start(n)
 		w.awaitHealth(alive...)
 		w.requireFlow(n)
+		require.NotContains(t, alive[0].Output()+alive[1].Output(), "the seq jumps")
 	}
 }
 
@@ -113,8 +113,7 @@ func TestAFollowerFailsDuringAnothersAnnouncedReboot(t *testing.T) {
 	w.requireFlow(w.nodes[0])
 	time.Sleep(5 * time.Second)
 	leader, followers := w.leader()
-	followers[0].Reboot(t)
-	followers[0].Stop(t)
+	stopInGoodOrder(t, followers[0])
 	w.requireFlow(leader)
 	followers[1].Kill()
 	w.start(followers[0])
@@ -181,7 +180,7 @@ func TestAVoterCrashesWhileAnotherIsDead(t *testing.T) {
 
 func TestTheTwoVotersThatAreLeftStopTogether(t *testing.T) {
 	w, alive := oneOfThreeIsDead(t)
-	time.Sleep(3 * time.Second) // the first leaves a parting, which ends with the second
+	time.Sleep(3 * time.Second)
 	for _, n := range alive {
 		n.Stop(t)
 	}

@@ -109,8 +109,6 @@ type Core struct {
 	resumes bool
 	// owedKeeper has been left a parting, and has answered no probe since.
 	owedKeeper model.NodeID
-	// wholeUntil is how long every voter counts as present.
-	wholeUntil int
 }
 
 // write is a change on its way to the disk, with the messages that wait for it.

@@ -230,9 +230,9 @@ func (c *Core) campaignAlone() bool {
 // able reports whether this node could lead.
 func (c *Core) able() bool { return c.recovered() && !c.stalled() && !c.installing }
 
-// fit reports whether leadership may be handed to this node.
+// fit reports whether leadership may be handed to this node. Raft does not stand while a committed change of the group waits to be applied.
 func (c *Core) fit() bool {
-	return c.able() && c.applyStall() < stallTicks && c.now >= c.election.restUntil
+	return c.able() && c.applyStall() < stallTicks && c.now >= c.election.restUntil && c.memberships.since(c.state.Commit)[0].Index <= c.applied
 }
 
 // learnCommit commits an entry that another node knows to be committed. Without a

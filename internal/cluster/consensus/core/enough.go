@@ -49,7 +49,7 @@ func (c *Core) heardEnough() bool {
 			}
 		case len(c.forgetful(m)) > 0:
 			return false
-		case c.forgotNothing(m):
+		case c.provingParting(m) != nil:
 		case len(c.awaitedSeeds(m)) > 0:
 			return false
 		case count(others, c.answered) == len(others):

@@ -73,8 +73,6 @@ type Envelope struct {
 	Base      uint64   `cbor:",omitempty"`
 	// Settled goes with a heartbeat too: a follower that has Confirmed lacks nothing that the leader counts on it for.
 	Settled bool `cbor:",omitempty"`
-	// Whole goes with a heartbeat too, while the leader hears every voter.
-	Whole bool `cbor:",omitempty"`
 	// Testimony goes with an acknowledgement of entries.
 	Testimony Testimony `cbor:",omitzero"`
 	// Committed goes with a pre-vote or its answer: the entry of the sender's membership.

@@ -75,14 +75,15 @@ func TestAnEntryThatWasNeverWrittenIsInNoMemo(t *testing.T) {
 	require.Equal(t, before.Last.Index+1, out.Memo.Last.Index, "it comes with what the write allows")
 }
 
-func TestARunLeavesAPartingOnlyWhileAVoterIsAbsentAndNamesItsKeeper(t *testing.T) {
-	for _, whole := range []bool{true, false} {
+func TestARunLeavesAPartingOnlyIfItsMemoWillNotLastAndNamesItsKeeper(t *testing.T) {
+	for _, lasts := range []bool{true, false} {
 		b := restart(t, current, voters(1, 2, 3))
-		b.wait(2 * graceTicks)
+		b.MemoLasts = func() bool { return lasts }
+		b.wait(4 * graceTicks) // with no word from node 3
 		beat := message(pb.MsgHeartbeat, 2, 2, Position{})
-		beat.Token, beat.Whole = 9, whole
+		beat.Token = 9
 		b.hear(2, beat)
-		require.Equal(t, whole, b.Part() == nil)
-		require.Equal(t, whole, b.Memo().Keeper == 0)
+		require.Equal(t, lasts, b.Part() == nil)
+		require.Equal(t, lasts, b.Memo().Keeper == 0)
 	}
 }

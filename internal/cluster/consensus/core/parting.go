@@ -8,17 +8,14 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// A Memo does not outlast a reboot. So a voter that stops in good order while another is absent, or its memo is lost,
+// A Memo does not outlast a reboot. So a voter that stops in good order and expects to lose its memo
 // leaves its last state in the memory of some others. Each gives it to the next run that asks, and to no later one.
 //
 // They are so many that no run can take part without asking one of them, unless it was told to skip
 // recovery, and no more. A run that is given the parting by all of them is thus the very next, and if its log
 // is as current as the parting says, it has forgotten nothing and need not wait for the other voters.
 //
-// A run that goes on by a memo must ask a keeper too, or that could give the parting to an old disk. That is why a memo that lasts gets no parting while all are up.
-
-// absentTicks is how long a voter must be silent to count as absent. To stop all in turn takes less, and so leaves no parting.
-const absentTicks = 100
+// A run that goes on by a memo must ask a keeper too, or that could give the parting to an old disk. That is why a memo that lasts gets no parting.
 
 // tokenTicks is how often voters that exchange no heartbeats offer each other a token.
 const tokenTicks = 5
@@ -35,6 +32,9 @@ type Parting struct {
 	Membership Position
 	// Token is the keeper's newest. Every probe outdates it, so a parting that a later run has overtaken is refused.
 	Token uint64
+	// Sure, Newest and Before are as in its Memo.
+	Sure           bool     `cbor:",omitempty"`
+	Newest, Before Position `cbor:",omitzero"`
 }
 
 // keeping is what a node holds for another.
@@ -75,25 +75,18 @@ func (c *Core) noteToken(e Envelope) {
 	}
 }
 
-func (c *Core) hearsEveryVoter() bool {
-	return !slices.ContainsFunc(c.membership.Voters, func(m Member) bool { return m.ID != c.Self.ID && !c.reachable(m.ID) })
-}
-
-func (c *Core) noteWhole(whole bool) {
-	if whole {
-		c.wholeUntil = c.now + absentTicks
-	}
-}
-
 // Part returns the last messages of a run, if it has any. The caller must keep the Memo before it sends them, and use the core no more.
 func (c *Core) Part() (last []Envelope) {
-	if c.MemoLasts != nil && c.MemoLasts() && c.now < c.wholeUntil {
+	if c.MemoLasts != nil && c.MemoLasts() {
 		return nil
 	}
-	m := c.memberships.newest()
+	m, memo := c.memberships.newest(), c.Memo()
 	for _, k := range c.keepers {
 		if has(m.Voters, k.id) && c.reachable(k.id) && len(last) < keepersAmong(m) {
-			parting := &Parting{Run: c.Seed, Term: c.raft.BasicStatus().GetTerm(), Last: c.log.last(), Membership: m.Position, Token: k.token}
+			parting := &Parting{
+				Run: c.Seed, Term: c.raft.BasicStatus().GetTerm(), Last: memo.Last, Membership: m.Position, Token: k.token,
+				Sure: memo.Sure, Newest: memo.Newest, Before: memo.Before,
+			}
 			last = append(last, Envelope{From: c.Self, To: c.locate(k.id), Group: m.Group, Parting: parting})
 		}
 	}
@@ -123,15 +116,26 @@ func (c *Core) partingFor(from model.NodeID, run uint64) *Parting {
 	return k.parting
 }
 
-// forgotNothing reports whether a parting proves this disk current, for the voters of a membership.
-func (c *Core) forgotNothing(m Membership) bool {
+// provingParting returns the one that proves this disk current for the voters of a membership, or nil.
+func (c *Core) provingParting(m Membership) *Parting {
 	given := map[uint64]int{} // by run
 	for _, voter := range m.Voters {
 		if p := c.recovery.answers[voter.ID].Parting; p != nil && p.Membership == m.Position && c.last.Compare(p.Last) >= 0 {
 			if given[p.Run]++; given[p.Run] >= keepersAmong(m) {
-				return true
+				return p
 			}
 		}
 	}
-	return false
+	return nil
+}
+
+// inheritWitness lets a run vouch by a parting as it would by a memo. It must come before the run takes any entry.
+func (c *Core) inheritWitness() {
+	p := c.provingParting(memberships(c.bestAnswer().Memberships).newest())
+	if p == nil || !p.Sure || len(c.forks.dissenters) > 0 {
+		return
+	}
+	c.written.held = holdings{p.Newest, p.Before}
+	c.written.held.note(c.last)
+	c.witness.holdings, c.witness.remembered = c.written.held, true
 }

@@ -76,3 +76,23 @@ func TestOneOfFiveVotersNeedsOnePartingFromBothKeepers(t *testing.T) {
 		require.Equal(t, name == "the same", b.Status().Waiting == "", name)
 	}
 }
+
+func TestARunVouchesByAPartingForNoMoreThanTheLastRunCould(t *testing.T) {
+	three, held := voters(1, 2, 3), Position{2, 9}
+	for name, c := range map[string]struct {
+		sure bool
+		last Position
+		want Testimony
+	}{
+		"a sure run":         {true, Position{2, 2}, Testimony{Remembered: true, Held: held}},
+		"one that was not":   {false, Position{2, 2}, Testimony{Held: Position{2, 2}}},
+		"a disk that is old": {true, Position{2, 3}, Testimony{Held: Position{2, 2}}},
+	} {
+		b := start(t, three)
+		b.answer(3, 2, Position{2, 2}, three)
+		parting := &Parting{Term: 6, Last: c.last, Membership: three.Position, Sure: c.sure, Newest: held}
+		b.hear(2, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{three}, Parting: parting}})
+		require.Empty(t, b.Status().Waiting, name)
+		require.Equal(t, c.want, b.witness.testify(7), name)
+	}
+}

@@ -18,6 +18,7 @@ type peer struct {
 	addr  string
 	heard int
 	fit   bool
+	seats Position // the membership that it knows to be committed
 }
 
 // Receive takes a message from another node.
@@ -29,7 +30,7 @@ func (c *Core) Receive(e Envelope) {
 	if c.disputes(e) {
 		return
 	}
-	c.peers[e.From.ID] = peer{addr: e.From.Addr, heard: c.now, fit: e.Fit}
+	c.peers[e.From.ID] = peer{addr: e.From.Addr, heard: c.now, fit: e.Fit, seats: e.Past.Membership}
 	switch {
 	case e.Probe != nil:
 		c.answerProbe(e.From, *e.Probe)
@@ -50,7 +51,6 @@ func (c *Core) Receive(e Envelope) {
 		c.leadersBase = max(c.leadersBase, e.Base)
 		c.receiveRaft(e.Raft)
 		c.takeTestimony(e)
-		c.noteWhole(e.Whole)
 		c.noteToken(e)
 		c.learnCommit(e.From.ID, e.Committed)
 	default:
@@ -129,8 +129,6 @@ func (c *Core) send(m *pb.Message) {
 		}
 		m.Commit = new(min(m.GetCommit(), e.Confirmed.Index))
 		e.Settled = c.leadership.settledAt != 0 && e.Confirmed.Index >= c.leadership.settledAt
-		e.Whole = c.hearsEveryVoter()
-		c.noteWhole(e.Whole)
 		c.post(e)
 	case c.nextEntryTells(m):
 	default:

@@ -37,11 +37,13 @@ func (c *Core) Reconfigure(term uint64, want []Member) (done bool, err error) {
 	return len(m.Learners) == 0 && len(m.Voters) == len(want) && c.settled(), nil
 }
 
-// settled reports whether a quorum of the present voters has all that earlier
-// ones committed. Until then the group can bear no more loss than they could.
+// settled reports whether a quorum of the present voters has all that earlier ones committed, and
+// knows that they have been succeeded. Until then the group can bear no more loss than they could.
 func (c *Core) settled() bool {
 	progress := c.progress()
-	return isQuorum(c.membership.Voters, func(id model.NodeID) bool { return progress[id].Match >= c.leadership.inherited })
+	return isQuorum(c.membership.Voters, func(id model.NodeID) bool {
+		return progress[id].Match >= c.leadership.inherited && (id == c.Self.ID || c.peers[id].seats == c.membership.Position)
+	})
 }
 
 func validate(want []Member) error {

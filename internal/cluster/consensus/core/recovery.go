@@ -222,6 +222,7 @@ func (c *Core) reviewRecovery() {
 		if c.alone() && memberships(c.bestAnswer().Memberships).newest().soleVoter(c.Self.ID) {
 			c.leap()
 		}
+		c.inheritWitness()
 		c.follow()
 	}
 	if r.phase != following {

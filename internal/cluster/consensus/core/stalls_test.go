@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // runStuck plays a leader whose log is written while its state machine finishes nothing, and returns what it sends.
@@ -170,5 +169,5 @@ func TestAVoterThatSaysItIsFitStandsWhenItIsHandedTheLead(t *testing.T) {
 	require.NoError(t, stands(&pb.Entry{Data: []byte("a")}))
 	changed := voters(1, 2, 3)
 	changed.Learners = []Member{member(4)}
-	testkit.OpenBug(t, "heir that is behind", stands(changed.entry()))
+	require.NoError(t, stands(changed.entry()))
 }

@@ -17,7 +17,7 @@ import (
 type Testimony struct {
 	// Sure is set once the process has held all that a settled leader counted on it for.
 	Sure bool `cbor:",omitempty"`
-	// Remembered is set in its place while only the Memo of an earlier run says so.
+	// Remembered is set in its place while only the Memo or Parting of an earlier run says so.
 	Remembered bool `cbor:",omitempty"`
 	// Held is the most current entry of an earlier term that it has ever had.
 	Held Position `cbor:",omitzero"`
@@ -57,11 +57,11 @@ type Roll struct {
 	Voters int
 	// Vouches has those that have acknowledged the leader's first entry, and whether each vouches for its log.
 	Vouches map[model.NodeID]bool
-	// Running is how many of those that vouch need no Memo for it.
+	// Running is how many of those that vouch need neither a Memo nor a Parting for it.
 	Running int
 }
 
-// Unbroken reports whether most voters vouch without a Memo. Otherwise the whole group may have been stopped for a while.
+// Unbroken reports whether most voters are Running. Otherwise the whole group may have been stopped for a while.
 func (r Roll) Unbroken() bool { return r.Running > r.Voters/2 }
 
 // Vouched reports whether the leader has every entry that was ever committed.
