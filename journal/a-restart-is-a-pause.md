@@ -37,6 +37,8 @@ So a run leaves a parting only if a voter has been absent for 2 s, or if the pro
 
 No rule can have both. A keeper cannot tell a third voter that has failed from one that has gone on with the memo's run behind a partition. So the run must know which kind of stop it is. It now also leaves a parting if its memo has been deleted, and the systemd unit deletes that while `systemctl is-system-running` says `stopping`. That gives the case back, as far as 0.7 had it: the keeper must be the one that is left. A wrong guess costs only a wait. `/run/nologin` and `/run/systemd/shutdown` would need no unit, but are made by other units, in no order with this one. The line was checked against systemd's manual and source, and by `systemd-analyze verify`, but no machine was shut down with it.
 
+Since 0.9 an absent voter is no reason for a parting ([core/01](bugs/bug-0.8-core-01-warm-voter-waits.md)), and a parting vouches as a memo does ([core/04](bugs/bug-0.8-core-04-one-reboot-waits-for-the-bucket.md)).
+
 ## What it gains and costs
 
 One run each, on a shared machine: three nodes at 500 commits a second, one away for 28 s, and each other killed for 1 s. The worst p99 was 3.4 s. The seventh release stood still until the third returned, at 24 s. Outside tests, 642 lines came and 39 went.
