@@ -125,7 +125,7 @@ func (n *Node) peersCluster(greetings []greeting) (cluster uint64, silent, confl
 	for _, g := range greetings {
 		silent = errors.Join(silent, g.err)
 		if g.Cluster != 0 && cluster != 0 && g.Cluster != cluster {
-			return 0, silent, fmt.Errorf("%s is in another cluster than this node or its other peers: correct --join, or empty the data folder of the node that is to move", g.Node.Addr)
+			return 0, silent, fmt.Errorf("%s is in another cluster than this node or its other peers: correct --join, or give a new data folder to the node that is to move", g.Node.Addr)
 		}
 		cluster = max(cluster, g.Cluster)
 	}

@@ -48,7 +48,7 @@ func (n *Node) whoDissents() string {
 	if service == nil || len(service.Dissenters()) == 0 {
 		return ""
 	}
-	return "the log of " + strings.Join(service.Dissenters(), ", ") + " contradicts this node's: if that lasts, stop the side that is not to go on, and delete its sequencer/"
+	return "the log of " + strings.Join(service.Dissenters(), ", ") + " contradicts this node's: if that lasts, stop the side that is not to go on, and move its sequencer/ aside"
 }
 
 func (n *Node) waitForVoters() hold.Wait {

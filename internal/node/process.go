@@ -17,7 +17,7 @@ import (
 // askPatience is all that a silent peer adds to a start.
 const askPatience = 250 * time.Millisecond
 
-const emptyTheCopy = "runs on a copy of this data folder: empty this one, and it can join as a new node"
+const emptyTheCopy = "runs on a copy of this data folder: unless that is a rehearsal, give this one a new folder, and it can join as a new node"
 
 // incarnate numbers this process, unless the last that the folder knows still runs. Two would replace each other at each start.
 // With a memo it keeps that one's number, so that the peers refuse it if a copy has run since.

@@ -87,8 +87,8 @@ func decideRestored(self Peer, peers []Peer) (Step, hold.Wait) {
 	silent := strings.Join(Silent(peers), ", ")
 	switch {
 	case kept != "":
-		return Wait, hold.Wait{For: fmt.Sprintf("this node was restored, but the cluster lives on at %s: stop every node there and delete its sequencer/ "+
-			"or, if this restore was a mistake, stop this node and delete its own", kept)}
+		return Wait, hold.Wait{For: fmt.Sprintf("this node was restored, but the cluster lives on at %s: if the restore is to replace it, stop every node there and move its sequencer/ aside; "+
+			"if it is a rehearsal or a mistake, stop this node", kept)}
 	case ahead != "":
 		return Yield, hold.Wait{For: fmt.Sprintf("%s was restored too, from a state that is no older", ahead)}
 	case rivals != "":

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -149,7 +150,12 @@ func (s *Service) handleWindowCalls() {
 	serve(d.current(), control.OfferOrphans, (*upkeep.Leader).OfferOrphans)
 	serveQuery(d.current(), control.Garbage, func(objects *[]model.Segment) ([]model.Segment, error) { return s.state.Garbage(*objects), nil })
 	serve(d, control.ArchiveWitnesses, (*upkeep.Leader).ArchiveWitnesses)
-	serve(d.current(), control.SeeLease, (*upkeep.Leader).SeeLease)
+	serve(s.mainDesk().current(), control.SeeLease, func(o *leadership, ctx context.Context, lease *model.Lease) (*bool, error) {
+		if o.start.ArchiveUnread() {
+			return nil, errors.New("the leader has restarted, and has yet to read the lease itself")
+		}
+		return o.upkeep.SeeLease(ctx, lease)
+	})
 	serve(d, control.SeeMove, (*upkeep.Leader).SeeMove)
 	serve(d, control.AdoptArchive, func(l *upkeep.Leader, _ context.Context, none *control.None) (*control.None, error) {
 		return none, l.Adopt(func(_ *model.View, first model.Seq) *model.History { return starting.DrawHistory(first) })

@@ -141,10 +141,10 @@ func (c *Core) waitingFor() string {
 		return fmt.Sprintf("a leader to send the log up to entry %d, which %s has", c.recovery.floor.Index, c.locate(c.recovery.holder))
 	}
 	if rivals := c.rivalsOf(best); len(rivals) > 0 {
-		return "an operator, since " + strings.Join(rivals, ", ") + " has another history: stop whichever node missed a restore, and delete its sequencer/, and then restart this one"
+		return "an operator, since " + strings.Join(rivals, ", ") + " has another history: if that is a rehearsal, keep it off the --join addresses; if a node missed a restore, stop it and move its sequencer/ aside; then restart this one"
 	}
 	if dissenters := c.dissenterAddrs(); len(dissenters) > 0 && (!c.alone() || len(c.forks.grown.Voters) == 1) {
-		return strings.Join(dissenters, ", ") + " to give up a log that contradicts this one: if that lasts, stop whichever node is not to go on, and delete its sequencer/"
+		return strings.Join(dissenters, ", ") + " to give up a log that contradicts this one: if that lasts, stop whichever node is not to go on, and move its sequencer/ aside"
 	}
 	var silent []string
 	for _, m := range best.Memberships {

@@ -160,8 +160,8 @@ func (c *Core) meetStranger(e Envelope) {
 	case e.Raft != nil && e.To.ID == c.Self.ID && c.now >= c.warnAt:
 		c.warnAt = c.now + forgetTicks
 		c.Log.Error("another sequencer's log has no common history with this one; "+
-			"after a restore, delete only the sequencer folder of the node that was not restored; "+
-			"otherwise empty the data folder of the node that is to join the other", "other", e.From)
+			"after a restore, move aside only the sequencer/ of the node that was not restored; "+
+			"otherwise correct --join, or give a new data folder to the node that is to join the other", "other", e.From)
 	}
 }
 

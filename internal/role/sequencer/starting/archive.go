@@ -28,7 +28,8 @@ var (
 	}
 	waitForOperator = hold.Wait{
 		Name:   "later-history",
-		For:    "the archive names a later history, so the relay has run since on a copy or a backup of this state: stop this node, and delete its sequencer/",
+		For:    "the archive names a later history, so a copy or a backup of this state has run since: if that was a rehearsal, skip this wait, and then run " +
+			"driftwood cluster adopt-archive --yes; if it is now the live relay, stop this node for good",
 		SkipIf: "this is the one to go on, the other is stopped for good, and its takedowns, bans and redactions may apply here",
 	}
 )

@@ -68,11 +68,12 @@ func (l *Leader) resumeSeq(vouched bool, least model.Seq, archived sighting) err
 			return err
 		}
 		l.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", jump.FirstSeq, "disks_may_be_old", !vouched)
-	} else if err := l.outdateCopies(); err != nil {
-		return err
+		l.paused = false
 	}
-	if !l.archiveUnread { // or else a later leader would not look either
-		l.Raft.Settle()
+	if !l.ArchiveUnread() { // or else a later leader would not look either
+		if err := l.settle(); err != nil {
+			return err
+		}
 	}
 	if err := l.NameHistory(); err != nil {
 		return err

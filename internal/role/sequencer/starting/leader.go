@@ -36,7 +36,8 @@ type Leader struct {
 	Config
 	question atomic.Pointer[string] // about another branch's rulings
 	// RollCall sets paused if only memos vouch for the start, and archiveUnread if that goes on without a look at the archive.
-	paused, archiveUnread bool
+	paused        bool
+	archiveUnread atomic.Bool
 }
 
 // Resume records what must precede the first batch. It takes the outcome of RollCall.

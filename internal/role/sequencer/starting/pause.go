@@ -31,36 +31,45 @@ func (l *Leader) wasPaused() bool {
 	newest, err := l.newestArchived(ctx)
 	if err != nil && l.mayHaveArchive(s) {
 		l.Log.Warn("going on after a restart, though the archive cannot be read", "problem", err)
-		l.archiveUnread = true
+		l.archiveUnread.Store(true)
 		return true
 	}
-	return !newest.After(ownHistory(s))
+	return !supersedes(newest, s)
 }
 
-// outdateCopies begins a history with no jump. The archive then shows a disk that was copied during the stop to be old.
-// Its seq is above the ids of all files so far, and below that of any jump that was made meanwhile.
-func (l *Leader) outdateCopies() error {
-	s := l.State.Summary()
-	if !l.paused {
-		return nil
+// supersedes reports a later history beside which this state has not run. One that it has, such as a rehearsal's, did not stop it then.
+func supersedes(newest model.History, s *state.Summary) bool {
+	return newest.After(ownHistory(s)) && newest.Seq > s.Contest.Rival
+}
+
+// ArchiveUnread reports a start that has gone on without a look at the archive. No rival may be recorded before WatchArchive has judged it.
+func (l *Leader) ArchiveUnread() bool { return l.archiveUnread.Load() }
+
+// settle ends a start, once the archive has been seen. After a pause it begins a history with no jump, so that the archive shows a disk
+// that was copied during the stop to be old. Its seq is above the ids of all files so far, and below that of any jump that was made
+// meanwhile. But it may pass that of a rival's adoption, which it would then hide.
+func (l *Leader) settle() error {
+	if s := l.State.Summary(); l.paused {
+		if _, err := l.Commit(l.Ctx, &state.Command{History: DrawHistory(max(s.History.Seq, s.Head, model.Seq(s.LastExtent)) + 1)}); err != nil {
+			return err
+		}
 	}
-	_, err := l.Commit(l.Ctx, &state.Command{History: DrawHistory(max(s.History.Seq, s.Head, model.Seq(s.LastExtent)) + 1)})
-	return err
+	l.Raft.Settle()
+	return nil
 }
 
 // WatchArchive follows Resume, and returns at once unless that went on without the archive. It reports whether
 // that, once it answers, names a later history. The term must then begin again, and will wait for an operator.
 func (l *Leader) WatchArchive() (superseded bool) {
-	for l.archiveUnread && wait.Sleep(l.Ctx, archiveRetry) {
+	for l.ArchiveUnread() && wait.Sleep(l.Ctx, archiveRetry) {
 		newest, err := l.newestArchived(l.Ctx)
 		if err != nil {
 			continue
 		}
-		if newest.After(ownHistory(l.State.Summary())) {
+		if supersedes(newest, l.State.Summary()) {
 			return true
 		}
-		l.Raft.Settle()
-		break
+		l.archiveUnread.Store(l.settle() != nil)
 	}
 	return false
 }
