@@ -89,7 +89,7 @@ type KeptList struct {
 	model.Keeping
 	Files   []PlacedFile
 	Bounds  Bounds
-	History uint64
+	History uint64 // the ID of the lineage, which a warm start keeps
 	// Pauses are the seqs at which an account that became inactive had no row of a deleted record. There are none before Version7.
 	Pauses model.SeqRange `cbor:",omitzero"`
 	// Lacking and Room are set only in a list for no seqs.

@@ -212,7 +212,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		status := s.raft.Status()
 		beatReply.Unbacked, beatReply.Seats = status.Unbacked, status.Seats
 		o.pressure.tell(beat.Node.ID, &beatReply)
-		beatReply.Formed, beatReply.History = summary.Formed, summary.History
+		beatReply.Formed, beatReply.History, beatReply.Forebear = summary.Formed, summary.History, summary.Forebear
 		o.clock.Tell(&beatReply)
 		o.bulletin.Load().tell(&beatReply)
 		beatReply.DirectoryProblem, beatReply.Halted = o.identities.DirectoryProblem()

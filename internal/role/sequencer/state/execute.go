@@ -13,7 +13,7 @@ import (
 func (m *Machine) execute(c *Command) (r Result) {
 	m.ledger.At = c.At
 	if c.History != nil {
-		m.ledger.Totals.History = *c.History
+		m.ledger.BeginHistory(*c.History, c.FirstSeq != 0)
 	}
 	if c.Setback != nil {
 		m.storage.NoteSetback(*c.Setback)

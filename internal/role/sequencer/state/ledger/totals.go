@@ -44,6 +44,7 @@ type Totals struct {
 	Jumps           []model.Jump         `cbor:",omitempty"`
 	UpgradedAfter   model.Seq            `cbor:",omitempty"` // Bounds.Unrecorded, which began as the head at the move to version 2
 	History         model.History        `cbor:",omitzero"`  // zero before Version6
+	Forebear        model.History        `cbor:",omitzero"`  // the one that the last jump began, if another has followed; zero before Version9
 	Strides         *int64               `cbor:",omitempty"` // how far jumps land above the clock; nil before the first of Version5
 	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
 	Unknown         []UnknownIDs         `cbor:",omitempty"` // by Since

@@ -167,7 +167,7 @@ func (q Queries) Kept(query control.KeptQuery) *control.KeptList {
 	m := q.m
 	m.Mu.RLock()
 	defer m.Mu.RUnlock()
-	list := &control.KeptList{Keeping: m.kept.Keeping, Bounds: m.Bounds(), History: m.Totals.History.ID, Rows: m.kept.rows, Size: m.kept.size, OnStores: m.kept.size - m.kept.archivedSize}
+	list := &control.KeptList{Keeping: m.kept.Keeping, Bounds: m.Bounds(), History: m.Totals.Lineage().ID, Rows: m.kept.rows, Size: m.kept.size, OnStores: m.kept.size - m.kept.archivedSize}
 	list.DigestSize = m.kept.digestSize
 	list.Files = m.appendKept(nil, query)
 	if m.Reached(model.Version7) {
