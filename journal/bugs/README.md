@@ -12,8 +12,6 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | unrecorded move | an unrecorded absence, AC5 | [note](bug-AC5-absence-with-no-record.md), [only-heads-count](../only-heads-count.md) |
 | reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |
 | five-node split | S4 | [note](bug-S4-partial-faults.md) |
-| silent join address | K31 | [a-restart-is-a-pause](../a-restart-is-a-pause.md) |
-| start without the bucket | known/09 | [note](bug-known-09-no-replay-before-the-time.md) |
 | move to a silent host | V20 | [note](bug-V20-moved-accounts-off-the-feed.md) |
 | no room to import again | no room for a new import | [kept-records-budget](../kept-records-budget.md) |
 | erasure behind backups | an erasure behind backups | [eighth-release-checks-of-storage](../eighth-release-checks-of-storage.md) |

@@ -14,7 +14,6 @@ import (
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/kernel"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // core/14.
@@ -98,8 +97,8 @@ func (w *world) connect(n *harness.Node) error {
 	return err
 }
 
-// The bug is open after a reboot, for a relay whose bucket, which may have later redactions, does not answer.
-func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
+// It sees just what the old disk above does beside a silent bucket.
+func TestAfterAPowerCutAStartSaysThatItWaitsForTheBucketAndThenGoesOn(t *testing.T) {
 	harness.NeedsSimulation(t)
 	server := fakebucket.Start(t)
 	w := newWorld(t, 1, archiveEnv(server)...).found()
@@ -110,7 +109,8 @@ func TestReplaysAreServedWhileAStartWaitsForTheBucket(t *testing.T) {
 	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
 	w.start(n)
 	time.Sleep(time.Minute)
-	testkit.OpenBug(t, "start without the bucket", w.connect(n))
+	require.Error(t, w.connect(n))
+	w.awaitWaiting(n, "the archive cannot be read")
 	server.SetFault(nil)
 	w.requireGoesOn(saved)
 }

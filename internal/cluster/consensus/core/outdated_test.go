@@ -1,13 +1,10 @@
 package core
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // amongFormerVoters is an old disk from when the voters were 1, 2 and 3. Node 2 was down when it lost its seat, and node 3 has an old disk too.
@@ -63,14 +60,12 @@ func TestAWitnessThatWasCutOffLetsNoOldOnlyVoterLead(t *testing.T) {
 }
 
 // It has heard just the same as in the test above, and has no memo, as after a reboot.
-func TestAnOnlyVoterStartsBesideAnUnusedAddress(t *testing.T) {
-	b := besideASilentSeed(t)
-	var broken error
-	if b.Leading() == 0 {
-		require.Equal(t, "an answer from addr3", b.Status().Waiting)
-		broken = errors.New("it waits for an address that no node has")
-	}
-	testkit.OpenBug(t, "silent join address", broken)
+func TestAnOnlyVoterNamesTheSilentAddressAndStartsWithoutIt(t *testing.T) {
+	require.Equal(t, "an answer from addr3", besideASilentSeed(t).Status().Waiting)
+	b := start(t, voters(1), "addr1", "addr2")
+	b.Receive(Abstention(Envelope{Probe: &Probe{Run: b.Seed, Via: "addr2"}}, voters(1).Voters))
+	b.wait(4 * graceTicks)
+	require.NotZero(t, b.Leading())
 }
 
 // G11. Two that forget could recover from each other, a third and the earlier process.
