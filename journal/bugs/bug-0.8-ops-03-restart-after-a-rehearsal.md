@@ -16,6 +16,8 @@ A warm start drew its history at once, just above its head. A rival's adoption b
 
 The two fixes meet: a store could record the adoption as a rival before the leader had judged it, and so excuse it. The leader therefore takes no word of a lease until it has read that itself.
 
+A second lead was real too. A restore removed every memo of its cluster on the machine, so a rehearsal there made the running original's next start cold. It now leaves a memo that a process has locked (`TestARehearsalOnTheSameMachineLeavesTheOriginalItsMemo`).
+
 **Cost.** After such a start, deletions in the bucket begin up to half a second later.
 
 **Tests.** In regress/restore: `TestTheOriginalGoesOnThroughRestartsAfterARehearsal` (ten crashes, of one node and of three), `TestARebootAfterARehearsalAsksAndAdvisesNoDeletion` and `TestARestartBesideASilentBucketStopsOnceThatShowsAnAdoption`.

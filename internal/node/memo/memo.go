@@ -143,11 +143,16 @@ func (f *File) replace(owner Owner) error {
 }
 
 // ForgetCluster removes the memos of all a cluster's nodes on this machine, as a restore replaces their log.
+// One that is locked stays: its node runs on beside the restore, as beside a rehearsal.
 func (f *File) ForgetCluster(cluster uint64) {
 	entries, _ := os.ReadDir(f.dir) // the memos on other machines stay too
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefixOf(cluster)) {
-			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
+		if !strings.HasPrefix(entry.Name(), prefixOf(cluster)) {
+			continue
+		}
+		if file, err := openLocked(filepath.Join(f.dir, entry.Name()), 0); err == nil { // nor does Find take any other
+			_ = os.Remove(file.Name())
+			file.Close()
 		}
 	}
 }

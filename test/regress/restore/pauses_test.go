@@ -4,6 +4,7 @@ package restore
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,10 +17,13 @@ import (
 const laterHistory = "the archive names a later history"
 
 // restoreBeside starts a relay on a backup of the running one, and returns once that has noticed.
-func (w *world) restoreBeside() *harness.Node {
+func (w *world) restoreBeside(setUp ...func(*harness.Node)) *harness.Node {
 	w.awaitStatus(w.nodes[0], allArchived)
 	rival := harness.NewNode(w.t, w.directory.URL)
-	rival.Env = w.nodes[0].Env
+	rival.Env = slices.Clone(w.nodes[0].Env)
+	for _, change := range setUp {
+		change(rival)
+	}
 	require.NoError(w.t, w.restore(rival, w.backup()))
 	w.start(rival)
 	harness.Await(w.t, func() error {
@@ -43,6 +47,21 @@ func TestTheOriginalGoesOnThroughRestartsAfterARehearsal(t *testing.T) {
 			require.NotContains(t, w.nodes[0].Output(), jumpMessage)
 		}
 	})
+}
+
+func TestARehearsalOnTheSameMachineLeavesTheOriginalItsMemo(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...).keepingMemory().found()
+	n := w.nodes[0]
+	saved := w.flow(n)
+	w.restoreBeside(func(rival *harness.Node) {
+		rival.Machine(t).Memory = n.Machine(t).Memory
+		rival.Env = append(rival.Env, "DRIFTWOOD_RUNTIME_DIR="+n.Machine(t).Memory)
+	}).Stop(t)
+	n.Kill()
+	w.start(n)
+	w.requireGoesOn(saved)
+	require.NotContains(t, n.Output(), jumpMessage)
 }
 
 // A reboot may follow a stop of any length, in which the rehearsal can have become the real relay.
