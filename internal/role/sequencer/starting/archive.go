@@ -27,8 +27,8 @@ var (
 		SkipIf: "the relay has not run since on another copy of this state, and any takedowns, bans or redactions that this state lacks may stay undone until the archive can be read",
 	}
 	waitForOperator = hold.Wait{
-		Name:   "later-history",
-		For:    "the archive names a later history, so a copy or a backup of this state has run since: if that was a rehearsal, skip this wait, and then run " +
+		Name: "later-history",
+		For: "the archive names a later history, so a copy or a backup of this state has run since: if that was a rehearsal, skip this wait, and then run " +
 			"driftwood cluster adopt-archive --yes; if it is now the live relay, stop this node for good",
 		SkipIf: "this is the one to go on, the other is stopped for good, and its takedowns, bans and redactions may apply here",
 	}
