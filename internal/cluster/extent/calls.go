@@ -67,8 +67,10 @@ type ReadRequest struct {
 	Limit  uint32
 	Cover  model.Cover `cbor:",omitempty"`       // the events wanted, if not all
 	Upkeep bool        `cbor:"Repair,omitempty"` // it is for a copy or a segment, and so waits for no replay
-	// Ranges, as offsets and lengths in a segment's file, ask for just those bytes, unchecked. They need Version6.
+	// Ranges, as offsets and lengths in a segment's file, ask for just those bytes, unchecked.
 	Ranges [][2]uint32 `cbor:",omitempty"`
+	// Parts ask for just those events, as the Payloads of the reply. They need Version9.
+	Parts []model.Part `cbor:",omitempty"`
 }
 
 // ReadReply holds whole records with their headers: at least one, whatever the

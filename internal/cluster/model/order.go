@@ -29,6 +29,29 @@ type OrderRecord struct {
 	Widths []byte
 	// Since is set for a single commit that was stored without one, or goes out as a #sync. Pass it to StoredEvent.WithSince.
 	Since tid.TID
+	// KiB is the size of the events if they are less than half of the payload, as commits are that were parked. It needs Version9.
+	KiB uint32 `cbor:"-"`
+}
+
+// Part is consecutive events of a payload.
+type Part struct {
+	_           struct{} `cbor:",toarray"`
+	Location    Location
+	Skip, Count uint32
+}
+
+// Part is where the record's events are, unless they are inline.
+func (r *OrderRecord) Part() Part { return Part{Location: r.Location, Skip: r.Skip, Count: r.Count} }
+
+// BytesAfter is about how much more is read for the record, given the one before it.
+func (r *OrderRecord) BytesAfter(previous *OrderRecord) int64 {
+	switch {
+	case r.KiB > 0:
+		return int64(r.KiB) << 10
+	case r.Location == previous.Location && previous.KiB == 0:
+		return int64(len(r.Inline))
+	}
+	return int64(r.Location.Length) + int64(len(r.Inline))
 }
 
 // Last is the seq of the record's last event.
@@ -72,9 +95,14 @@ func (r *OrderRecord) EndsAlone(dating Dating) bool {
 	return dating.SpacedFrom.Step(r.First) > 1 || r.Micros > 0 && r.Count == 1 && len(r.Widths) == 0
 }
 
-// timedRecord is an OrderRecord without its methods, and untimedRecord is one of Version1.
+// timedRecord is an OrderRecord without its methods, sizedRecord one with its KiB, and untimedRecord one of Version1.
 type (
-	timedRecord   OrderRecord
+	timedRecord OrderRecord
+	sizedRecord struct {
+		_      struct{} `cbor:",toarray"`
+		Record *timedRecord
+		KiB    uint32
+	}
 	untimedRecord struct {
 		_           struct{} `cbor:",toarray"`
 		First       Seq
@@ -87,7 +115,9 @@ type (
 
 // MarshalCBOR implements cbor.Marshaler.
 func (r *OrderRecord) MarshalCBOR() ([]byte, error) {
-	if r.Micros != 0 {
+	if r.KiB != 0 {
+		return codec.Marshal(&sizedRecord{Record: (*timedRecord)(r), KiB: r.KiB}), nil
+	} else if r.Micros != 0 {
 		return codec.Marshal((*timedRecord)(r)), nil
 	}
 	return codec.Marshal(&untimedRecord{First: r.First, Count: r.Count, Skip: r.Skip, Time: r.Time, Location: r.Location, Inline: r.Inline}), nil
@@ -95,8 +125,13 @@ func (r *OrderRecord) MarshalCBOR() ([]byte, error) {
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (r *OrderRecord) UnmarshalCBOR(data []byte) error {
-	const arrayOfSix = 0x86
-	if data[0] != arrayOfSix {
+	const arrayOfTwo, arrayOfSix = 0x82, 0x86
+	if r.KiB = 0; data[0] == arrayOfTwo {
+		sized := sizedRecord{Record: (*timedRecord)(r)}
+		err := codec.Unmarshal(data, &sized)
+		r.KiB = sized.KiB
+		return err
+	} else if data[0] != arrayOfSix {
 		return codec.Unmarshal(data, (*timedRecord)(r))
 	}
 	var old untimedRecord

@@ -77,6 +77,18 @@ func (p Payload) Skip() (shardKey uint32, rest Payload, err error) {
 	return binary.LittleEndian.Uint32(p[8:]), p[payloadHeader+binary.LittleEndian.Uint32(p):], nil
 }
 
+// Part returns so many of the events that follow the first ones.
+func (p Payload) Part(skip, count uint32) (_ Payload, err error) {
+	for ; skip > 0 && err == nil; skip-- {
+		_, p, err = p.Skip()
+	}
+	rest := p
+	for ; count > 0 && err == nil; count-- {
+		_, rest, err = rest.Skip()
+	}
+	return p[:len(p)-len(rest)], err
+}
+
 // Next splits off the first event. Unless that is compressed, it is not copied.
 func (p Payload) Next() (StoredEvent, Payload, error) { return p.NextIn(new([]byte)) }
 

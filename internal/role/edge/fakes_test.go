@@ -15,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
 )
 
 // fakeLog stands in for the sequencer and the stores.
@@ -112,9 +113,10 @@ func (l *fakeLog) readOrder(ctx context.Context, request *control.OrderRequest) 
 
 // fakeStores is one edge's way to the log's payloads.
 type fakeStores struct {
-	log    *fakeLog
-	reads  atomic.Int64
-	broken atomic.Bool
+	assemble.Stores // the log has no parts
+	log             *fakeLog
+	reads           atomic.Int64
+	broken          atomic.Bool
 }
 
 func (s *fakeStores) ReadShards(_ context.Context, _ []model.NodeID, locations []model.Location, cover model.Cover, _ rpc.Lane) ([][]byte, error) {

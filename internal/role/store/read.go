@@ -18,7 +18,7 @@ const bulkReads = 2
 const smallReads, smallBytes = 16, 64 << 10
 
 func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
-	if payloads, length := s.recent.find(request); length > 0 && s.accept(request.Store) == nil {
+	if payloads, length := s.recent.find(request); length > 0 && len(request.Parts) == 0 && s.accept(request.Store) == nil {
 		s.metrics.read.WithLabelValues("live").Add(float64(length))
 		return (&extent.ReadReply{Count: len(payloads), Payloads: payloads}).Narrow(request)
 	}
@@ -46,7 +46,11 @@ func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane str
 	}
 	var records []byte
 	var err error
-	if len(request.Ranges) > 0 && len(request.Cover) == 0 {
+	var parts *extent.ReadReply
+	var read int
+	if len(request.Parts) > 0 {
+		parts, read, err = s.readParts(request, caching)
+	} else if len(request.Ranges) > 0 && len(request.Cover) == 0 {
 		lane = "scattered"
 		records, err = s.disk.ReadUnchecked(request.Extent, request.Ranges, request.Limit)
 	} else {
@@ -57,7 +61,10 @@ func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane str
 	} else if err != nil {
 		return nil, err
 	}
-	s.metrics.read.WithLabelValues(lane).Add(float64(len(records)))
+	s.metrics.read.WithLabelValues(lane).Add(float64(read + len(records)))
+	if parts != nil {
+		return parts, nil
+	}
 	return (&extent.ReadReply{Records: records}).Narrow(request)
 }
 

@@ -74,3 +74,42 @@ func TestRecordsAreSentAheadAndCountOnlyIfTheyAreTheOrderedOnes(t *testing.T) {
 	last.at.Checksum++
 	require.Nil(t, read(last.at))
 }
+
+func TestAPartCostsItsOwnBytesAndIsNeverDamaged(t *testing.T) {
+	c := newCluster(t, 1)
+	var payload model.Payload
+	for account := range 200 {
+		payload = payload.Append(event.NewSync(fmt.Sprintf("did:web:%d.test", account), 1, randomPayload(500)), time.Unix(0, 0))
+	}
+	at := c.wait([]record{{payload: payload, pending: c.writer(time.Hour).Append(payload)}})[0].at
+	reader, stores := extent.NewReader(c.net, c.client), []model.NodeID{1}
+	var parts []model.Part
+	for skip := uint32(0); skip < 200; skip += 2 {
+		parts = append(parts, model.Part{Location: at, Skip: 198 - skip, Count: 2})
+	}
+	requireParts := func(parts []model.Part, lane rpc.Lane) {
+		got, err := reader.ReadParts(t.Context(), stores, parts, nil, lane)
+		require.NoError(t, err)
+		for i, p := range parts {
+			want, _ := payload.Part(p.Skip, p.Count)
+			require.Equal(t, []byte(want), got[i])
+		}
+	}
+	requireParts(parts, rpc.Live)
+	other := at
+	other.Checksum++
+	_, err := reader.ReadParts(t.Context(), stores, []model.Part{{Location: other, Count: 1}}, nil, rpc.Bulk)
+	require.ErrorIs(t, err, extent.ErrCorrupt)
+
+	c.flipByte(1, at)
+	damaged := 0
+	for i := range parts {
+		if _, err := reader.ReadParts(t.Context(), stores, parts[i:i+1], nil, rpc.Bulk); err != nil {
+			require.ErrorIs(t, err, extent.ErrRotten)
+			damaged++
+		} else {
+			requireParts(parts[i:i+1], rpc.Bulk)
+		}
+	}
+	require.Equal(t, 1, damaged, "the others are read without the rest of the record")
+}

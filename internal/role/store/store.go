@@ -53,6 +53,7 @@ type Store struct {
 	Config
 	disk                                 *disk.Disk
 	recent                               *recent
+	layouts                              *layouts
 	tails                                tails
 	peers                                Peers
 	replayTurns, upkeepTurns, smallTurns *semaphore.Weighted
@@ -96,6 +97,7 @@ func New(d *disk.Disk, peers Peers, config Config) *Store {
 		Config:      config,
 		disk:        d,
 		recent:      newRecent(),
+		layouts:     newLayouts(),
 		peers:       peers,
 		replayTurns: semaphore.NewWeighted(bulkReads),
 		smallTurns:  semaphore.NewWeighted(smallReads),

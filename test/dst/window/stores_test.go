@@ -269,6 +269,21 @@ func (w *world) ReadShards(_ context.Context, from []model.NodeID, locations []m
 	return payloads, nil
 }
 
+// ReadParts implements assemble.Stores.
+func (w *world) ReadParts(_ context.Context, from []model.NodeID, parts []model.Part, _ model.Cover, _ rpc.Lane) (payloads [][]byte, err error) {
+	for _, p := range parts {
+		record, err := w.records(from, p.Location.Extent)(p.Location.Offset, p.Location.Length)
+		if err == nil {
+			record, err = model.Payload(record[extent.HeaderSize:]).Part(p.Skip, p.Count)
+		}
+		if err != nil {
+			return nil, err
+		}
+		payloads = append(payloads, record)
+	}
+	return payloads, nil
+}
+
 func (*world) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
 	return nil
 }

@@ -26,6 +26,8 @@ var ErrTrimmed = rpc.NewError("the events have expired")
 type Stores interface {
 	// ReadShards reads records of one extent, given in rising order. It may leave out the frames of events outside the cover.
 	ReadShards(ctx context.Context, stores []model.NodeID, locations []model.Location, cover model.Cover, lane rpc.Lane) ([][]byte, error)
+	// ReadParts is ReadShards for some of the events of each record.
+	ReadParts(ctx context.Context, stores []model.NodeID, parts []model.Part, cover model.Cover, lane rpc.Lane) ([][]byte, error)
 	// ReadRecent returns those of some live records that need no read.
 	ReadRecent(ctx context.Context, stores map[model.ExtentID][]model.NodeID, locations []model.Location) map[model.Location]model.Payload
 	// ReadPaged reads a range of a segment's file.

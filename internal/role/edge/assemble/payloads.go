@@ -18,37 +18,85 @@ import (
 // parallelExtents bounds the reads of one plan that are under way at once.
 const parallelExtents = 64
 
+// payloads have a plan's events: those of whole records, and of the parts that were read alone.
+type payloads struct {
+	wholes map[model.Location]model.Payload
+	parts  map[model.Part]model.Payload
+}
+
+// of returns a payload with a record's events, and how many others come first.
+func (p payloads) of(r *model.OrderRecord) (model.Payload, uint32) {
+	if len(r.Inline) > 0 {
+		return r.Inline, r.Skip
+	} else if whole := p.wholes[r.Location]; whole != nil {
+		return whole, r.Skip
+	}
+	return p.parts[r.Part()], 0
+}
+
 // readPayloads reads a plan's payloads, from all their extents at once.
-func (a *Assembler) readPayloads(ctx context.Context, plan Plan, cover model.Cover, lane rpc.Lane) (map[model.Location]model.Payload, error) {
+func (a *Assembler) readPayloads(ctx context.Context, plan Plan, cover model.Cover, lane rpc.Lane) (payloads, error) {
+	found, stored := payloads{wholes: make(map[model.Location]model.Payload, len(plan.Records))}, locationsOf(plan)
+	if lane == rpc.Live && len(cover) == 0 {
+		maps.Copy(found.wholes, a.stores.ReadRecent(ctx, plan.Stores, stored))
+	}
+	wholes, parts := divide(plan.Records, slices.DeleteFunc(stored, func(at model.Location) bool { return found.wholes[at] != nil }))
+	if len(parts) > 0 {
+		found.parts = map[model.Part]model.Payload{}
+	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelExtents)
 	var mu sync.Mutex
-	payloads := make(map[model.Location]model.Payload, len(plan.Records))
-	stored := locationsOf(plan)
-	if lane == rpc.Live && len(cover) == 0 {
-		maps.Copy(payloads, a.stores.ReadRecent(ctx, plan.Stores, stored))
-	}
-	missing := map[model.ExtentID][]model.Location{}
-	for _, at := range stored {
-		if payloads[at] == nil {
-			missing[at.Extent] = append(missing[at.Extent], at)
-		}
-	}
-	for extent, locations := range missing {
+	for extent, some := range wholes {
 		reads.Go(func() error {
-			read, err := a.stores.ReadShards(ctx, plan.Stores[extent], locations, cover, lane)
-			if err != nil {
-				return fmt.Errorf("reading extent %d: %w", extent, err)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			for i, payload := range read {
-				payloads[locations[i]] = payload
-			}
-			return nil
+			read, err := a.stores.ReadShards(ctx, plan.Stores[extent], some, cover, lane)
+			return file(&mu, found.wholes, extent, some, read, err)
 		})
 	}
-	return payloads, reads.Wait()
+	for extent, some := range parts {
+		reads.Go(func() error {
+			read, err := a.stores.ReadParts(ctx, plan.Stores[extent], some, cover, lane)
+			return file(&mu, found.parts, extent, some, read, err)
+		})
+	}
+	return found, reads.Wait()
+}
+
+// file takes the outcome of a read.
+func file[K comparable](mu *sync.Mutex, into map[K]model.Payload, extent model.ExtentID, asked []K, read [][]byte, err error) error {
+	if err != nil {
+		return fmt.Errorf("reading extent %d: %w", extent, err)
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	for i, payload := range read {
+		into[asked[i]] = payload
+	}
+	return nil
+}
+
+// divide says how to read the records' events at some locations. A payload is read whole if they have half of it.
+func divide(records []model.OrderRecord, missing []model.Location) (wholes map[model.ExtentID][]model.Location, parts map[model.ExtentID][]model.Part) {
+	if len(missing) == 0 {
+		return nil, nil
+	}
+	wanted := map[model.Location]int64{}
+	for i := range records {
+		wanted[records[i].Location] += records[i].BytesAfter(new(model.OrderRecord))
+	}
+	wholes, parts = map[model.ExtentID][]model.Location{}, map[model.ExtentID][]model.Part{}
+	inParts := map[model.Location]bool{}
+	for _, at := range missing {
+		if inParts[at] = 2*wanted[at] < int64(at.Length); !inParts[at] {
+			wholes[at.Extent] = append(wholes[at.Extent], at)
+		}
+	}
+	for i := range records {
+		if r := &records[i]; inParts[r.Location] {
+			parts[r.Location.Extent] = append(parts[r.Location.Extent], r.Part())
+		}
+	}
+	return wholes, parts
 }
 
 // locationsOf lists each location that a plan needs once, in rising order.
@@ -67,7 +115,7 @@ func locationsOf(plan Plan) (locations []model.Location) {
 var expanded = sync.Pool{New: func() any { return new([]byte) }}
 
 // eachInRecords visits events whose frames are valid only during the visit.
-func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover model.Cover, visit func(segment.Event) error) error {
+func eachInRecords(plan Plan, payloads payloads, cover model.Cover, visit func(segment.Event) error) error {
 	buffer := expanded.Get().(*[]byte)
 	defer expanded.Put(buffer)
 	return eachStored(plan, payloads, cover, func(record *model.OrderRecord, seq model.Seq, micros int64, first model.Payload) error {
@@ -80,7 +128,7 @@ func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover m
 }
 
 // measure counts the events that eachInRecords would visit, and about their bytes. That tells of any fault.
-func measure(plan Plan, payloads map[model.Location]model.Payload, cover model.Cover) (count, bytes int) {
+func measure(plan Plan, payloads payloads, cover model.Cover) (count, bytes int) {
 	_ = eachStored(plan, payloads, cover, func(_ *model.OrderRecord, _ model.Seq, _ int64, first model.Payload) error {
 		count, bytes = count+1, bytes+first.FirstBytes()
 		return nil
@@ -89,15 +137,12 @@ func measure(plan Plan, payloads map[model.Location]model.Payload, cover model.C
 }
 
 // eachStored visits the plan's events in the cover, each as the first of a payload.
-func eachStored(plan Plan, payloads map[model.Location]model.Payload, cover model.Cover, visit func(*model.OrderRecord, model.Seq, int64, model.Payload) error) error {
+func eachStored(plan Plan, payloads payloads, cover model.Cover, visit func(*model.OrderRecord, model.Seq, int64, model.Payload) error) error {
 	for r := range plan.Records {
 		record := &plan.Records[r]
-		rest := record.Inline
-		if len(rest) == 0 {
-			rest = payloads[record.Location]
-		}
+		rest, skip := payloads.of(record)
 		var err error
-		for i := uint32(0); i < record.Skip && err == nil; i++ {
+		for ; skip > 0 && err == nil; skip-- {
 			_, rest, err = rest.Skip()
 		}
 		for seq, micros := range record.Times(plan.Bounds.Dating) {

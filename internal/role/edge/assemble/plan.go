@@ -84,22 +84,21 @@ func (a *Assembler) plan(ctx context.Context, request control.OrderRequest, repl
 // splitRecords ends a plan once it has the size, and at each of the cuts.
 func splitRecords(after model.Seq, reply *control.OrderReply, size int64, cuts []model.Seq) []Plan {
 	var plans []Plan
-	var previous model.Location
+	var previous model.OrderRecord
 	for _, record := range reply.Records {
 		if record.Count == 0 || record.Last() <= after {
 			continue
 		}
 		// Records that share a payload stay together, so that it is read once.
 		_, cut := slices.BinarySearch(cuts, after)
-		shared := len(record.Inline) == 0 && record.Location == previous && !cut
+		shared := len(record.Inline) == 0 && record.Location == previous.Location && !cut
 		if len(plans) == 0 || cut || (!shared && plans[len(plans)-1].Bytes >= size) {
 			plans = append(plans, Plan{After: after, Stores: reply.Stores, Bounds: reply.Bounds})
+			previous = model.OrderRecord{}
 		}
 		plan := &plans[len(plans)-1]
-		if !shared {
-			plan.Bytes += int64(record.Location.Length) + int64(len(record.Inline))
-		}
-		after, previous = record.Last(), record.Location
+		plan.Bytes += record.BytesAfter(&previous)
+		after, previous = record.Last(), record
 		plan.Last, plan.Records = after, append(plan.Records, record)
 	}
 	return plans

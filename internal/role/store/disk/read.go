@@ -50,6 +50,16 @@ func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([
 	return nil, err
 }
 
+// ReadRaw returns bytes that its caller can check. It leaves any fault for Read to judge.
+func (d *Disk) ReadRaw(id model.ExtentID, offset, length uint32) ([]byte, error) {
+	file, err := d.files.open(id)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readAt(file, offset, length, Cached)
+}
+
 // Distrust has a copy count as damaged from an offset on, until Mend has read or replaced the rest.
 func (d *Disk) Distrust(id model.ExtentID, offset uint32) {
 	if e, _ := d.find(id); e != nil {
