@@ -8,6 +8,6 @@
 
 **Fix.** A stretch spans a gap only if no other row of the file has a seq there (`index/stretch.go`). Ending it at every gap was weighed and not built: after a purge, an account that had deleted every other record would have an entry for each row, and a list goes through all of a collection's stretches. The index's folder now has its format in its name, so an old one is built again.
 
-**Test.** `TestAStretchSpansAGapOnlyIfNoOtherRowLiesThere` and `TestAPlanByAccountHasOnlyItsRowsOnceImportedFilesAreMerged`. The case holds.
+**Test.** `TestAStretchSpansAGapOnlyIfNoOtherRowLiesThere` and `TestAPlanByAccountHasOnlyItsRowsOnceImportedFilesAreMerged`. The case holds. The second test also passed with 160 accounts.
 
 **Cost.** Each node builds its index once more after the upgrade.

@@ -33,12 +33,6 @@ func (w *world) widely(count, behind int) (accounts []account) {
 	return accounts
 }
 
-func (w *world) awaitHeads(accounts []account) {
-	for _, a := range accounts {
-		w.feed.AwaitHead(w.t, a.DID, a.Head.Commit.String())
-	}
-}
-
 func TestAReleasedCommitCostsItsOwnBytes(t *testing.T) {
 	harness.NeedsSimulation(t)
 	t.Setenv("TEST_PLC_UNLIMITED", "false")
