@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -28,11 +29,11 @@ type oldRelay struct {
 
 // listedHost is an entry of listHosts or of the reference relay's /admin/pds/list.
 type listedHost struct {
-	Hostname, Host, Status string
-	Blocked, TakenDown     bool
-	Seq, Cursor, RepoLimit int64
-	PerSecondEventRate     struct{ Max float64 }
-	EventsSeenSinceStartup *uint64 // only indigo has it
+	Hostname, Host, Status               string
+	Blocked, TakenDown, BlockedForDomain bool
+	Seq, Cursor, RepoLimit, RepoCount    int64
+	PerSecondEventRate                   struct{ Max float64 }
+	EventsSeenSinceStartup               *uint64 // only indigo has it
 }
 
 // accountLimit reads a 0 as the relay means it: indigo admits nobody, and driftwood everybody.
@@ -61,8 +62,31 @@ func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
 			host.AccountLimit, host.RateLimit = cmp.Or(host.AccountLimit, h.accountLimit()), max(host.RateLimit, h.PerSecondEventRate.Max)
 		}
 	}
+	for _, h := range listed {
+		if h.BlockedForDomain { // so that it ends with the domain's ban
+			list.entry(h.Host).Banned = false
+		}
+	}
+	if err == nil && slices.ContainsFunc(listed, listedHost.isOverDriftwoodsLimit) {
+		err = r.makeRoom(ctx, &list)
+	}
 	found.Hosts = list.hosts
 	return found, err
+}
+
+func (h listedHost) isOverDriftwoodsLimit() bool {
+	return h.EventsSeenSinceStartup == nil && h.RepoLimit != 0 && h.RepoCount > max(h.RepoLimit, 0)
+}
+
+// makeRoom raises each limit to the accounts that the old relay has let in, since here all of them are new.
+func (r oldRelay) makeRoom(ctx context.Context, list *hostList) error {
+	hosts, err := readPages[wire.Host](ctx, r.get, r.meter, "/admin/hosts", url.Values{}, maxImported)
+	for _, h := range hosts {
+		if in := h.Accounts - h.Held; h.AccountLimit != 0 && in > max(h.AccountLimit, 0) {
+			list.entry(h.Hostname).AccountLimit = in
+		}
+	}
+	return err
 }
 
 // readSettings adds to the public list, since each leaves hosts out: indigo's public

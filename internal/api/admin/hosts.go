@@ -94,7 +94,8 @@ type referenceHost struct {
 	RepoCount, RepoLimit int64
 	UserCount            int64
 	HasActiveConnection  bool
-	TakenDown            bool `json:",omitempty"` // which the reference relay does not know
+	// The reference relay does not know these.
+	TakenDown, BlockedForDomain bool `json:",omitempty"`
 
 	PerSecondEventRate, PerHourEventRate, PerDayEventRate referenceRate
 }
@@ -106,7 +107,7 @@ func everyHost(c *web.Call) any {
 	return wire.List(allHosts(c, control.HostQuery{}, math.MaxInt), func(h control.HostInfo) referenceHost {
 		return referenceHost{
 			ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: strings.HasPrefix(c.Outbound.HostURL(h.Name), "https:"), Cursor: h.Position.Cursor,
-			Registered: !h.Banned, Blocked: h.Banned, TakenDown: isDropping(&h.Host, dropping), HasActiveConnection: h.Report.Connected,
+			Registered: !h.Banned, Blocked: h.Banned, BlockedForDomain: h.BannedForDomain, TakenDown: isDropping(&h.Host, dropping), HasActiveConnection: h.Report.Connected,
 			RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: shownLimit(h.Limits.Accounts),
 			PerSecondEventRate: referenceRate{cmp.Or(h.Limits.EventsPerSecond, -1), 1},
 			PerHourEventRate:   referenceRate{-1, 3600}, PerDayEventRate: referenceRate{-1, 86400},

@@ -135,7 +135,7 @@ func (r Relayed) Includes(host HostID, epoch uint32, seq int64, rev tid.TID) boo
 func (a *Account) Status() Status {
 	switch {
 	case a.TakenDown:
-		return Status{Inactive: true, Reason: "takendown"}
+		return Removed
 	case a.Identity.Deleted():
 		return Status{Inactive: true, Reason: "deleted"}
 	case a.Held:
@@ -221,6 +221,8 @@ var (
 	Deleted = Status{Inactive: true, Reason: "deleted"}
 	// Absent is that of an account that its host does not have. The host may be on the wrong disk, so it gives no reason.
 	Absent = Status{Inactive: true}
+	// Removed is that of an account which is taken down.
+	Removed = Status{Inactive: true, Reason: "takendown"}
 	// Desynchronized is that of an active account that consumers cannot be brought in step with for now.
 	Desynchronized = Status{Reason: "desynchronized"}
 	// Throttled is that of an account that is held over its host's limit.

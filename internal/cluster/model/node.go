@@ -197,3 +197,13 @@ func Workspace(capacity int64) int64 { return min(1<<30, capacity/8) }
 
 // Margin is the room that a full store waits for, so that it does not flap.
 func Margin(capacity int64) int64 { return min(64<<20, capacity/16) }
+
+// Retention is the longest that a voter was started with. No other node's flag counts.
+func (v *View) Retention() (longest time.Duration) {
+	for _, n := range v.Nodes {
+		if n.Voter {
+			longest = max(longest, n.Retention)
+		}
+	}
+	return longest
+}

@@ -101,10 +101,9 @@ func (s *pipeline) followPressure(ctx context.Context) error {
 	for q := s.loop.queue; ; {
 		beatReply, _ := s.config.Control.LastReply()
 		view := s.config.Control.View()
-		self, _ := view.Node(s.config.Self)
 		pressure := flow.Pressure{
 			Report: window.Report{Following: beatReply.Following, Age: time.Since(s.config.Control.LastHeard()), Senders: view.Taking(model.Ingest), Paced: beatReply.Paced},
-			Disk:   beatReply.DiskShare, DomainLimits: beatReply.DomainLimits, Retention: self.Retention, Unstarted: beatReply.Leading && beatReply.Bounds.Head == 0,
+			Disk:   beatReply.DiskShare, DomainLimits: beatReply.DomainLimits, Retention: view.Retention(), Unstarted: beatReply.Leading && beatReply.Bounds.Head == 0,
 		}
 		q.Lock()
 		q.Hear(pressure, time.Now())

@@ -31,11 +31,10 @@ func (h *Hub) ReportQuiet(ctx context.Context, self model.NodeID) {
 	var earlierHead model.Seq
 	for pause := leastQuietPause; wait.Sleep(ctx, pause); {
 		view := h.Control.View()
-		node, member := view.Node(self)
-		if !member {
+		if _, member := view.Node(self); !member {
 			continue
 		}
-		long := node.Retention / quietShare
+		long := view.Retention() / quietShare
 		pause = min(max(long, leastQuietPause), mostQuietPause)
 		beatReply, _ := h.Control.LastReply()
 		h.reportSpans(ctx, earlierHead, beatReply.Time.Add(-long))

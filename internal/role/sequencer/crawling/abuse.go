@@ -87,7 +87,7 @@ func (l *Leader) reviewHosts() leading.Task {
 		var changes state.HostChanges
 		var releases []control.AccountsOfHost
 		var full []model.Host
-		room, now, hadHeld := int64(control.MaxPage), time.Now(), hasHeld
+		room, now, hadHeld := int64(control.MaxPage), l.Now(), hasHeld
 		hasHeld = map[model.HostID]bool{}
 		for h := range inTurn {
 			if h.Held > 0 {

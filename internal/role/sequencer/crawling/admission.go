@@ -60,7 +60,7 @@ func (l *Leader) admitHosts(calls *sync.WaitGroup) func() error {
 	return func() error {
 		candidates := l.State.Candidates()
 		slices.SortFunc(candidates, func(a, b model.Host) int { return b.Added.Compare(a.Added) })
-		due, expired := a.sort(candidates, time.Now())
+		due, expired := a.sort(candidates, l.Now())
 		for _, name := range due {
 			calls.Go(func() { a.check(name) })
 		}
@@ -102,7 +102,7 @@ func (a *admitter) check(name string) {
 	<-a.running
 	if try, ok := a.tries[name]; ok {
 		wait := admitRetry.Next(try.wait)
-		a.tries[name] = attempt{wait: wait, next: time.Now().Add(wait)}
+		a.tries[name] = attempt{wait: wait, next: a.Now().Add(wait)}
 	}
 }
 
@@ -112,7 +112,7 @@ func (l *Leader) expireDeadHosts() leading.Task {
 	return func() error {
 		var dead []model.Host
 		for h := range inTurn {
-			if isDead(h, l.reports.get(&h), time.Now()) {
+			if isDead(h, l.reports.get(&h), l.Now()) {
 				dead = append(dead, h)
 			}
 		}

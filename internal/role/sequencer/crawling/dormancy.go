@@ -41,7 +41,7 @@ func (l *Leader) hostsInTurn() iter.Seq[model.Host] {
 func (l *Leader) reviewDormancy() leading.Task {
 	inTurn := l.hostsInTurn()
 	return func() error {
-		view, now, kept := l.State.Summary().View, time.Now(), l.Retention()
+		view, now, kept := l.State.Summary().View, l.Now(), l.Retention()
 		change := hosts.Dormancy{End: l.reports.takeWoken()}
 		for h := range inTurn {
 			switch connected := l.reports.reach(&h) == plan.Connected; {

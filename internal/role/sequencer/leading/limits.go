@@ -34,15 +34,5 @@ func (t *Term) MostVotersHaveRoom() bool {
 // Retention is the state's. A voter's longer one counts also before the state has heard of it.
 func (t *Term) Retention() time.Duration {
 	summary := t.State.Summary()
-	return max(t.Self.Retention, summary.Retention.Kept, VotersRetention(summary.View))
-}
-
-// VotersRetention is the longest that a voter was started with.
-func VotersRetention(view *model.View) (longest time.Duration) {
-	for _, n := range view.Nodes {
-		if n.Voter {
-			longest = max(longest, n.Retention)
-		}
-	}
-	return longest
+	return max(t.Self.Retention, summary.Retention.Kept, summary.View.Retention())
 }

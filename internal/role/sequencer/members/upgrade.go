@@ -2,7 +2,6 @@ package members
 
 import (
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/leading"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -36,7 +35,7 @@ func (l *Leader) Upgrade() error {
 	}
 	command := &state.Command{Upgrade: common, Jumps: summary.Bounds.Jumps, Gaps: gaps}
 	if !summary.View.Reached(model.Version5) {
-		command.Retention = leading.VotersRetention(summary.View)
+		command.Retention = summary.View.Retention()
 	}
 	if _, err := l.Commit(l.Ctx, command); err != nil {
 		return err

@@ -85,6 +85,9 @@ func (m *Machine) setBan(a open, b ban) {
 		m.Write.Blind.Set(ledger.Takedowns.ByName(a.did), nil)
 	case was && !b.TakenDown:
 		m.Write.Blind.Delete(ledger.Takedowns.ByName(a.did))
+		if withHost && a.Resolved == 0 && m.Reached(model.Version9) { // it was imported, so another relay has told it
+			a.Told.Status = model.Removed
+		}
 		if h := m.hosts.Named(a.Identity.Host); h != nil {
 			m.moveHome(a, h)
 		} else if a.Identity.Exists() && !withHost { // one that went down with a host has had its own sought already
