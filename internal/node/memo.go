@@ -41,8 +41,15 @@ func (n *Node) findMemo() error {
 	}
 	n.last.file = file
 	n.last.Contents, n.last.resumed = file.Find(n.memoOwner(n.dir.Record().Process))
+	if n.last.resumed && n.hasNoWitness() && n.dir.WasCopied() {
+		n.Log.Info("this start counts as one after a reboot, since the data folder has been read, and a copy may have run elsewhere")
+		n.last.resumed = false
+	}
 	return nil
 }
+
+// hasNoWitness reports that no peer and no bucket could show this node that a copy of it has run.
+func (n *Node) hasNoWitness() bool { return n.ClusterListen == "" && n.ArchiveURL == "" }
 
 // beginMemo returns the last run's memo of the log, and where this run's goes.
 func (n *Node) beginMemo(found bool) (last consensus.Memo, keep func(consensus.Memo)) {
@@ -59,6 +66,11 @@ func (n *Node) beginMemo(found bool) (last consensus.Memo, keep func(consensus.M
 	}
 	if n.last.resumed {
 		last = n.last.Log
+	}
+	if n.hasNoWitness() { // only now, since a memo from before a copy is gone
+		if err := n.dir.ArmTripwire(); err != nil {
+			n.Log.Warn("cannot watch for copies of the data folder", "problem", err)
+		}
 	}
 	return last, file.KeepLog
 }

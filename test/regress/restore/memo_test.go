@@ -69,9 +69,15 @@ func TestARestartBesideASilentBucketGoesOnWithTheNextSeq(t *testing.T) {
 	})
 }
 
+// hideCopies makes the copies so far leave no trace in the folder, as snapshots do, so that only the memo can tell.
+func (w *world) hideCopies(n *harness.Node) {
+	require.NoError(w.t, os.Chtimes(filepath.Join(n.Data, "unread"), time.Unix(0, 0), time.Time{}))
+}
+
 // Each of these has a memo that is the last process's, and must jump all the same.
 func TestAMemoVouchesOnlyForTheDiskThatItsProcessLeft(t *testing.T) {
 	goOn := func(w *world, n *harness.Node) {
+		w.hideCopies(n)
 		w.start(n)
 		w.flow(n)
 		n.Kill()
@@ -114,6 +120,7 @@ func TestAMemoVouchesOnlyForTheDiskThatItsProcessLeft(t *testing.T) {
 			time.Sleep(2 * time.Second) // for the log to have the time
 			n.Kill()
 			meanwhile(w, n)
+			w.hideCopies(n)
 			w.start(n)
 			w.requireGoesOn(saved)
 			require.Contains(t, n.Output(), jumpMessage)
