@@ -43,6 +43,9 @@ func (n *Node) recordView(ctx context.Context) error {
 			}
 			r.Stores, r.Join, r.Peers = stores, n.Join, n.peers.Book()
 			r.Followed, r.Rejoin = n.followed(), nil
+			if proved, now := n.control.ProvedTime(), time.Now(); !proved.IsZero() && !model.ClocksAgree(now.Add(r.ClockBehind), proved.On(now)) {
+				r.ClockBehind = proved.On(now).Sub(now).Round(time.Second)
+			}
 			for _, jump := range beatReply.Bounds.Jumps {
 				r.Jumped = max(r.Jumped, jump.Next)
 			}
@@ -50,6 +53,9 @@ func (n *Node) recordView(ctx context.Context) error {
 		return nil
 	})
 }
+
+// roughTime is the wall clock, less the error that it last had. A start has no better before the time is proved.
+func (n *Node) roughTime() time.Time { return time.Now().Add(n.dir.Record().ClockBehind) }
 
 // lastVoters names the voters as the node last knew them. It never waits for the disk.
 func (n *Node) lastVoters() []consensus.Member { return n.dir.Record().Voters }

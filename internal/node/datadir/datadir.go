@@ -64,6 +64,8 @@ type Record struct {
 	Join []string `json:"join,omitempty"`
 	// Used is the last Stamp.Used that this node has stored.
 	Used time.Time `json:"used,omitzero"`
+	// ClockBehind is how far this machine's clock last was behind the proved time, give or take model.MaxSkew.
+	ClockBehind time.Duration `json:"clockBehind,omitempty"`
 	// Jumped is the highest seq that the node has seen its cluster jump to.
 	Jumped model.Seq `json:"jumped,omitempty"`
 	// Fingerprint is where the folder lay when it last followed a leader, and FingerprintHistory is the id of that one's history.

@@ -101,7 +101,7 @@ func (s *Service) newLeadership(term *leading.Term) *leadership {
 	o.members = &members.Leader{Term: term, RepairAfter: s.RepairAfter, Census: func() []control.NodeStatus { return o.countStatus(nil).Nodes }}
 	o.start = &starting.Leader{Term: term, Config: starting.Config{
 		Cluster: s.Cluster, Peers: s.Peers, LostPeers: s.LostPeers, Founders: s.Founders, FirstSeq: s.FirstSeq, NewestHistory: s.NewestHistory,
-		Upgrade: o.members.Upgrade, Asking: &s.asking,
+		RoughTime: s.RoughTime, Upgrade: o.members.Upgrade, Asking: &s.asking,
 		ServeReplays: func(ctx context.Context) { s.serveOnlyReplays(s.newTerm(ctx, term.Raft)) },
 	}}
 	return o

@@ -71,6 +71,8 @@ type Config struct {
 	FirstSeq model.Seq
 	// NewestHistory reads the archive, or gives zero if there is none. It is nil on a node that need not have been told of one.
 	NewestHistory func(context.Context) (model.History, error)
+	// RoughTime is the wall clock, less its last known error. A start asks it only if memos or partings vouch for that.
+	RoughTime func() time.Time
 	// Holds shows what a leader waits for before it serves.
 	Holds *hold.Board
 

@@ -16,12 +16,13 @@ import (
 
 // Config is what the job needs beside the term.
 type Config struct {
-	// These six are as in sequencer.Config.
+	// These seven are as in sequencer.Config.
 	Cluster          uint64
 	Peers, LostPeers []string
 	Founders         []model.Node
 	FirstSeq         model.Seq
 	NewestHistory    func(context.Context) (model.History, error)
+	RoughTime        func() time.Time
 	// Upgrade raises the cluster's version as far as it can.
 	Upgrade func() error
 	// ServeReplays serves what is stored, and changes nothing, until ctx ends.

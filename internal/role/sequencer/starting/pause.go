@@ -23,7 +23,7 @@ const (
 func (l *Leader) wasPaused() bool {
 	s := l.State.Summary()
 	restored := len(s.View.Nodes) == 0
-	if restored || s.Clocks.Micros != 0 && time.Since(time.UnixMicro(s.Clocks.Micros)).Abs() > longestPause {
+	if restored || s.Clocks.Micros != 0 && l.RoughTime().Sub(time.UnixMicro(s.Clocks.Micros)).Abs() > longestPause {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(l.Ctx, archivePatience)
