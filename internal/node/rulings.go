@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/store/rulings"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // openRulings is for every node, since any may have been a store, or be the only one with an --archive.
@@ -24,8 +26,10 @@ func (n *Node) openRulings() error {
 	n.rulings = &rulings.Keeper{Self: n.self.ID, File: file, Cluster: n.cluster, Stores: n.lastStores, Control: n.control, Archive: n.archive, Log: n.Log}
 	control.KeptRulings.Handle(n.net, n.rulings.Kept)
 	control.SaveRulings.Handle(n.net, n.rulings.Save)
-	control.ArchivedBranches.Handle(n.net, n.rulings.Branches)
-	control.BranchRulings.Handle(n.net, n.rulings.OfBranch)
+	control.ArchivedBranches.Handle(n.net, n.rulings.ArchivedBranches)
+	control.ArchivedOfBranch.Handle(n.net, n.rulings.ArchivedOfBranch)
+	control.FiledBranches.Handle(n.net, n.rulings.FiledBranches)
+	control.FiledOfBranch.Handle(n.net, n.rulings.FiledOfBranch)
 	return nil
 }
 
@@ -44,15 +48,20 @@ func (n *Node) Answer(ctx context.Context, answer control.Answer) error {
 	return err
 }
 
+// electedPatience covers the moment between the last answer and a leader's first call.
+const electedPatience, electedPoll = time.Second, 50 * time.Millisecond
+
 // askElected calls the leader or, while there is none, this node, which may be elected and waiting.
 func askElected[Q, A any](ctx context.Context, n *Node, method rpc.Method[Q, A], request *Q) (*A, error) {
-	if reply, led := n.control.LastReply(); led && reply.Starting == "" {
-		return control.CallOrGiveUp(ctx, n.control, method, request)
-	}
-	if n.sequencer.Load() != nil {
-		reply, err := method.Call(ctx, n.net, n.net.Addr(), request)
-		if !errors.Is(err, control.ErrNotLeader) {
-			return reply, err
+	for began := time.Now(); time.Since(began) < electedPatience && ctx.Err() == nil; wait.Sleep(ctx, electedPoll) {
+		if reply, led := n.control.LastReply(); led && reply.Starting == "" {
+			return control.CallOrGiveUp(ctx, n.control, method, request)
+		}
+		if n.sequencer.Load() != nil {
+			reply, err := method.Call(ctx, n.net, n.net.Addr(), request)
+			if !errors.Is(err, control.ErrNotLeader) {
+				return reply, err
+			}
 		}
 	}
 	return nil, web.Errorf(http.StatusServiceUnavailable, wire.Unavailable, "%s", n.whyNoLeader())

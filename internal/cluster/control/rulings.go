@@ -25,12 +25,18 @@ var (
 	SaveRulings = rpc.Method[SaveRequest, SaveReply]{Name: "node.SaveRulings"}
 )
 
-// Calls that concern the rulings which other branches have put in the archive.
+// Branches has for each the stamp up to which it is known to have had rulings, or zero.
+type Branches = map[uint64]model.RulingStamp
+
+// Calls that concern the rulings of other branches.
 var (
-	// ArchivedBranches names those that have any, given the cluster. Every node that can list the archive answers it.
-	ArchivedBranches = rpc.Method[uint64, []uint64]{Name: "node.ArchivedBranches", Lane: rpc.Bulk}
-	// BranchRulings returns a page of what the archive has of one branch.
-	BranchRulings = rpc.Method[KeptRequest, []model.Ruling]{Name: "node.BranchRulings", Lane: rpc.Bulk}
+	// ArchivedBranches takes the cluster. Every node that can list the archive answers it.
+	ArchivedBranches = rpc.Method[uint64, Branches]{Name: "node.ArchivedBranchEnds", Lane: rpc.Bulk}
+	// ArchivedOfBranch returns a page of what the archive has of one branch.
+	ArchivedOfBranch = rpc.Method[KeptRequest, []model.Ruling]{Name: "node.BranchRulings", Lane: rpc.Bulk}
+	// FiledBranches and FiledOfBranch do the same for a node's own file.
+	FiledBranches = rpc.Method[uint64, Branches]{Name: "node.FiledBranches", Lane: rpc.Bulk}
+	FiledOfBranch = rpc.Method[KeptRequest, []model.Ruling]{Name: "node.FiledOfBranch", Lane: rpc.Bulk}
 	// ListQuestions describes those that the state lacks. An elected voter also answers it while it waits for an operator.
 	ListQuestions = rpc.Method[None, []Question]{Name: "sequencer.ListQuestions", Lane: rpc.Bulk}
 	// AnswerQuestion is answered likewise, and gives ErrNotFound for a name that ListQuestions would not give.
@@ -75,7 +81,7 @@ const SaveTime = 8 * time.Second
 // KeptRequest names the cluster, since an address from a backup may now be another's.
 type KeptRequest struct {
 	Cluster uint64
-	Branch  uint64 `cbor:",omitempty"` // whose objects are read too
+	Branch  uint64 `cbor:",omitempty"` // which is read beside branch 0
 	After   model.RulingStamp
 }
 
@@ -85,7 +91,7 @@ type KeptReply struct {
 	// WithArchive says that the node has an archive, and could read it. Unread says that it has one, and could not.
 	WithArchive bool
 	Unread      bool `cbor:",omitempty"`
-	// Failing says that Unread is for an outage, and not for keys or a bucket that allow too little.
+	// Failing says that Unread may hide some, which it does not if the bucket has never allowed a listing.
 	Failing bool `cbor:",omitempty"`
 	// Stores are the cluster's, as the Node that answers last knew them.
 	Node   model.NodeID   `cbor:",omitempty"`
@@ -103,6 +109,6 @@ type RulingsRequest struct {
 type Rulings struct {
 	Page []model.Ruling
 	All  model.RulingSet
-	// Apart says that these must stay out of the archive's branch 0.
+	// Apart says that these must stay out of branch 0.
 	Apart bool `cbor:",omitempty"`
 }

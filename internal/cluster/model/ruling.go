@@ -243,6 +243,20 @@ func (s *RulingSet) Add(stamp RulingStamp) {
 	}
 }
 
+// Gaps takes some rulings that the set lacks, in order. It returns a stamp for each run that their makers had before
+// them, and that neither has. A ruling's number is one above the count of those, or else above the number of the last.
+func (s RulingSet) Gaps(lacked []Ruling) (gaps []RulingStamp) {
+	count, highest := s.Count, s.Last.Number
+	for i := range lacked {
+		stamp := lacked[i].Stamp
+		if stamp.Number > max(count, highest)+1 {
+			gaps = append(gaps, RulingStamp{Head: stamp.Head, Number: stamp.Number - 1})
+		}
+		count, highest = count+1, max(highest, stamp.Number)
+	}
+	return gaps
+}
+
 // Size is the count of its subjects, and of those that it repeats.
 func (r *Ruling) Size() int {
 	size := len(r.Subjects)

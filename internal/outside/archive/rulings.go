@@ -119,23 +119,37 @@ func (a *Archive) DeleteRulings(ctx context.Context, part, merged RulingsObject)
 	return a.Bucket.Delete(ctx, a.rulingsFolder()+part.Name)
 }
 
-// lastRulingName begins with a dot, so that sweeps remove its old versions.
+// lastRulingPrefix begins with a dot, so that sweeps remove old versions.
+const lastRulingPrefix = ".ruled-"
+
 func (a *Archive) lastRulingName(branch uint64) string {
-	return fmt.Sprintf("%s.ruled-%016x", a.folder(), branch)
+	return fmt.Sprintf("%s%s%016x", a.folder(), lastRulingPrefix, branch)
 }
 
-// NoteLastRuling says how far a branch's objects go. A late upload can set that back, so it only checks a listing, or stands in for one.
+// NoteLastRuling says how far a branch's objects go. A late upload can set that back, so it can show only that a listing lacks some.
 func (a *Archive) NoteLastRuling(ctx context.Context, branch uint64, last model.RulingStamp) error {
 	text, _ := json.Marshal(last) // it has no field that can fail
 	return a.Bucket.Put(ctx, a.lastRulingName(branch), text)
 }
 
-// LastRuling returns what was noted last.
-func (a *Archive) LastRuling(ctx context.Context, branch uint64) (last model.RulingStamp, _ error) {
+// LastRuling returns what was noted last, if anything was. A damaged note gives zero.
+func (a *Archive) LastRuling(ctx context.Context, branch uint64) (last model.RulingStamp, noted bool, _ error) {
 	text, err := a.get(ctx, a.lastRulingName(branch), maxMarker)
-	if err != nil {
-		return last, err
+	if isAbsence(err) {
+		return last, false, nil
 	}
-	err = json.Unmarshal(text, &last)
-	return last, err
+	_ = json.Unmarshal(text, &last)
+	return last, err == nil, err
+}
+
+// LastRulings returns the notes of all branches.
+func (a *Archive) LastRulings(ctx context.Context) (map[uint64]model.RulingStamp, error) {
+	listed, err := a.Bucket.List(ctx, bucket.Names{Folder: a.folder(), End: a.folder() + "0"})
+	notes := map[uint64]model.RulingStamp{}
+	for i := 0; i < len(listed) && err == nil; i++ {
+		if branch, other := strconv.ParseUint(strings.TrimPrefix(listed[i].Name, a.folder()+lastRulingPrefix), 16, 64); other == nil {
+			notes[branch], _, err = a.LastRuling(ctx, branch)
+		}
+	}
+	return notes, err
 }

@@ -111,6 +111,10 @@ func TestABucketThatCannotBeListedStillGetsUploads(t *testing.T) {
 	before := w.await(archived).Window.Archived
 	server.SetFault(fakebucket.RefuseIf(http.StatusInternalServerError, "InternalError", func(r *http.Request) bool { return r.URL.Query().Has("list-type") }))
 	w.restart(n)
+	harness.Await(t, func() error { // after a reboot, only an operator knows that the disk lacks no ruling
+		_, _ = n.Try(t, "cluster", "skip-recovery", "bucket", "--yes") // a warm start has no wait
+		return n.Health(t.Context())
+	})
 	w.send(1, 500)
 	w.await(func(c wire.Cluster) bool { return c.Window.Archived > before })
 }

@@ -31,7 +31,7 @@ func (l *Leader) ListRulings(ctx context.Context, r *control.RulingsRequest) (re
 	if reply = (&control.Rulings{All: l.State.Summary().Rulings}); reply.All != r.Kept {
 		reply.Page, err = l.State.RulingsAfter(r.After)
 	}
-	reply.Apart = l.State.Summary().Replaced.Apart
+	reply.Apart = l.State.Summary().RulingsBranch() != 0
 	return reply, err
 }
 

@@ -65,6 +65,8 @@ func (l *Leader) awaitArchive() (newest sighting, err error) {
 			newest.later = kept.Rulings
 			if kept.Failing {
 				return waitForArchive
+			} else if kept.WithArchive && len(s.Rulings.Gaps(model.WithRepeated(kept.Rulings))) > 0 {
+				return waitForMissing
 			}
 		}
 		return hold.Wait{}

@@ -81,7 +81,7 @@ func (l *Leader) resumeSeq(vouched bool, least model.Seq, archived sighting) err
 	if s := l.State.Summary(); s.RulingsSought == s.Setback { // the stores would offer them too, but only once it serves
 		return l.applyLaterRulings(archived.later)
 	}
-	return l.recoverRulings()
+	return l.recoverRulings(summary.RulingsBranch() != 0)
 }
 
 // leastSeq returns the least that the next seq may be, once the time has passed that, and what the archive has shown.

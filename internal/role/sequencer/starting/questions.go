@@ -1,8 +1,8 @@
 package starting
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,7 +11,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/leading"
 	"driftwood.example/driftwood/internal/role/sequencer/moderation"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -46,6 +45,9 @@ func (q question) describe() control.Question {
 	described := control.Question{Name: name, Rejected: q.rejected, Counts: map[string]int{}}
 	for i := range q.rulings {
 		action := q.rulings[i].Action()
+		if isStandIn(q.rulings[i]) {
+			action = "runs that are missing from the bucket"
+		}
 		for _, subject := range q.rulings[i].Subjects {
 			described.Counts[action]++
 			if described.Counts[action] <= shownSubjects {
@@ -63,7 +65,7 @@ func (q question) text() string {
 	for _, action := range slices.Sorted(maps.Keys(described.Counts)) {
 		counts = append(counts, fmt.Sprintf("%s: %d", action, described.Counts[action]))
 	}
-	return fmt.Sprintf("the bucket has rulings of a moved relay, a copy or a trial, which this state lacks (%s): "+
+	return fmt.Sprintf("the bucket or a store has rulings of a moved relay, a copy or a trial, which this state lacks (%s): "+
 		"list them with driftwood cluster rulings, and then run driftwood cluster accept-rulings %[2]s --yes "+
 		"or driftwood cluster reject-rulings %[2]s --yes, on this node", strings.Join(counts, ", "), described.Name)
 }
@@ -72,59 +74,6 @@ func (q question) text() string {
 func splitAfter(rulings []model.Ruling, stamp model.RulingStamp) (through, rest []model.Ruling) {
 	count := model.Count(rulings, func(r model.Ruling) bool { return r.Stamp.Compare(stamp) <= 0 })
 	return rulings[:count], rulings[count:]
-}
-
-// otherBranches are the rulings of each that the state lacked when they were read.
-type otherBranches map[uint64][]model.Ruling
-
-// readOtherBranches asks the nodes that may read the archive, until one can.
-func (l *Leader) readOtherBranches(ctx context.Context) (otherBranches, error) {
-	var failures error
-	for _, addr := range l.windowReaders() {
-		branches, err := l.otherBranchesAt(ctx, addr)
-		if err == nil {
-			return branches, nil
-		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", addr, err))
-	}
-	return nil, fmt.Errorf("no node can read the rulings in the bucket: %w", failures)
-}
-
-func (l *Leader) otherBranchesAt(ctx context.Context, addr string) (otherBranches, error) {
-	ids, err := callInTime(ctx, l.Net, control.ArchivedBranches, addr, &l.Cluster)
-	if err != nil {
-		return nil, err
-	}
-	branches, summary := otherBranches{}, l.State.Summary()
-	for _, id := range *ids {
-		if id == 0 || id == summary.Contest.Branch || id == summary.Setback.Branch { // those apply unasked
-			continue
-		}
-		request := &control.KeptRequest{Cluster: l.Cluster, Branch: id}
-		for {
-			page, err := callInTime(ctx, l.Net, control.BranchRulings, addr, request)
-			if err != nil {
-				return nil, err
-			}
-			if len(*page) == 0 {
-				break
-			}
-			request.After = (*page)[len(*page)-1].Stamp
-			lacking, err := l.State.LackedRulings(*page)
-			if err != nil {
-				return nil, err
-			}
-			branches[id] = append(branches[id], lacking...)
-		}
-		branches[id] = slices.DeleteFunc(model.WithRepeated(branches[id]), func(r model.Ruling) bool { return r.Kind == model.RuledLate })
-	}
-	return branches, nil
-}
-
-func callInTime[Q, A any](ctx context.Context, net *rpc.Network, method rpc.Method[Q, A], addr string, request *Q) (*A, error) {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTime)
-	defer cancel()
-	return method.Call(ctx, net, addr, request)
 }
 
 // questions puts the latest first, since a branch has the rulings of those from which it went on.
@@ -151,11 +100,12 @@ func (l *Leader) readQuestions(ctx context.Context) ([]question, error) {
 	if summary := l.State.Summary(); summary.Archive == 0 && !summary.Setback.Archived {
 		return nil, nil
 	}
-	branches, err := l.readOtherBranches(ctx)
-	if err != nil {
-		return nil, err
+	branches, unread := l.readOtherBranches(ctx, nil, true)
+	questions, err := l.questions(branches)
+	if len(questions) == 0 { // else the stores' can be answered without the archive
+		err = cmp.Or(err, unread)
 	}
-	return l.questions(branches)
+	return questions, err
 }
 
 // ListQuestions answers control.ListQuestions.
@@ -179,7 +129,11 @@ func (l *Leader) AnswerQuestion(ctx context.Context, answer *control.Answer) (*c
 		switch {
 		case q.branch != answer.Name.Branch || len(shown) == 0 || shown[len(shown)-1].Stamp != answer.Name.Last:
 		case answer.Accept:
-			return &control.None{}, moderation.ApplyRulings(ctx, l.Term, shown, true)
+			found := slices.DeleteFunc(slices.Clone(shown), isStandIn)
+			if err = moderation.ApplyRulings(ctx, l.Term, found, true); err == nil && len(found) < len(shown) && !q.rejected {
+				_, err = l.Commit(ctx, &state.Command{Reject: &answer.Name}) // the missing ones
+			}
+			return &control.None{}, err
 		case q.rejected:
 			return &control.None{}, nil
 		default:
@@ -193,7 +147,9 @@ func (l *Leader) AnswerQuestion(ctx context.Context, answer *control.Answer) (*c
 // inquiry is one term's asking about the branches that there were at its first look. Another relay may go on adding to its own.
 type inquiry struct {
 	*Leader
-	branches otherBranches // nil until they have been read
+	keepers     []string // the addresses of nodes that have answered, and may not be heard yet
+	withArchive bool
+	branches    otherBranches // nil until they have been read
 }
 
 func (l *Leader) mustAsk() bool {
@@ -201,34 +157,39 @@ func (l *Leader) mustAsk() bool {
 	return s.Setback.Archived && s.Answered != s.Setback.Seq
 }
 
-// next returns the text of the next question. If there is none, it records that this setback needs no more.
-func (n *inquiry) next(ctx context.Context) (text string, err error) {
-	if n.branches == nil {
-		n.branches, err = n.readOtherBranches(ctx)
-		if err != nil {
-			return "", err
-		}
+// next returns the text of the next question. If there is none, in the archive either, it records that this setback needs no more.
+func (n *inquiry) next(ctx context.Context) (text string, unread error) {
+	branches := n.branches
+	if branches == nil {
+		branches, unread = n.readOtherBranches(ctx, n.keepers, n.withArchive)
 	}
-	questions, err := n.questions(n.branches)
+	questions, err := n.questions(branches)
 	if err != nil {
 		return "", err
 	}
-	if i := slices.IndexFunc(questions, func(q question) bool { return !q.rejected }); i >= 0 {
-		return questions[i].text(), nil
+	questions = slices.DeleteFunc(questions, func(q question) bool { return q.rejected })
+	mayBePutBack := slices.ContainsFunc(questions, func(q question) bool { return slices.ContainsFunc(q.rulings, isStandIn) })
+	if unread == nil && !mayBePutBack {
+		n.branches = branches
+	}
+	if len(questions) > 0 {
+		return questions[0].text(), nil
+	} else if unread != nil || !n.withArchive {
+		return "", unread
 	}
 	_, err = n.Commit(ctx, &state.Command{Answered: n.State.Summary().Setback.Seq})
 	return "", err
 }
 
 // awaitAnswers comes before a state that has gone back serves. No skip stands in for an answer.
-func (l *Leader) awaitAnswers() error {
+func (l *Leader) awaitAnswers(withArchive bool, keepers []string) error {
 	if !l.mustAsk() {
 		return nil
 	}
 	l.Asking.Store(l)
 	defer l.AwaitCalls()
 	defer l.Asking.Store(nil)
-	asking := &inquiry{Leader: l}
+	asking := &inquiry{Leader: l, keepers: keepers, withArchive: withArchive}
 	_, err := l.Holds.Until(l.Ctx, func(ctx context.Context) hold.Wait {
 		if l.Holds.Shown() != nil {
 			wait.Sleep(ctx, archiveRetry)
@@ -242,17 +203,19 @@ func (l *Leader) awaitAnswers() error {
 	return err
 }
 
-// AskLate returns a task for a state that has begun to serve with no answer: without its archive, or below Version8.
+// AskLate returns a task for a state that has begun to serve with no answer, as one does without its archive.
 func (l *Leader) AskLate() leading.Task {
-	asking := &inquiry{Leader: l}
-	var failed time.Time
+	asking := &inquiry{Leader: l, withArchive: true}
+	var looked time.Time
 	return func() error {
-		if !l.mustAsk() || time.Since(failed) < branchesRetry {
+		if !l.mustAsk() || time.Since(looked) < branchesRetry {
 			return nil
 		}
 		text, err := asking.next(l.Ctx)
 		if err != nil {
-			text, failed = "rulings of a moved relay may be undone, since "+err.Error(), time.Now()
+			text, looked = "rulings of a moved relay may be undone, since "+err.Error(), time.Now()
+		} else if asking.branches == nil { // they are read again
+			looked = time.Now()
 		}
 		l.question.Store(&text)
 		return nil

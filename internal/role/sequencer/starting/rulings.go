@@ -28,21 +28,34 @@ var waitForRulings = hold.Wait{
 	SkipIf: "none was made after this state, or they may stay undone until the archive can be read",
 }
 
+var waitForMissing = hold.Wait{
+	Name: waitForRulings.Name,
+	For: "some later takedowns, bans, redactions or revocations are missing between those that were found: " +
+		"put the bucket's objects under _rulings/ back, or start a store that has them",
+	SkipIf: "they are lost for good, and you will make them again",
+}
+
 // recoverRulings applies, before a state that has gone back serves, the later rulings that any node or the archive
 // has kept. Those of a node that it need not wait for are applied once that has joined.
-func (l *Leader) recoverRulings() error {
+// A state that was apart, on a branch of its own, may also lack some that are stamped before its last.
+func (l *Leader) recoverRulings(wasApart bool) error {
 	summary := l.State.Summary()
 	if summary.RulingsSought == summary.Setback {
 		return nil
 	}
 	var later []model.Ruling
 	var read bool // the archive
+	var answers map[string]keptRulings
+	after := summary.Rulings.Last
+	if wasApart {
+		after = model.RulingStamp{}
+	}
 	if _, err := l.Holds.Until(l.Ctx, func(ctx context.Context) hold.Wait {
 		if l.Holds.Shown() != nil {
 			wait.Sleep(ctx, archiveRetry)
 		}
 		archived := summary.Setback.Archived
-		answers := l.askForRulings(summary)
+		answers = l.askForRulings(summary, after)
 		read = false
 		for _, kept := range answers {
 			later = append(later, kept.Rulings...)
@@ -55,6 +68,10 @@ func (l *Leader) recoverRulings() error {
 		if silent := l.silentKeepers(summary, answers); len(silent) > 0 && !read {
 			return l.waitForKeepers(ctx, silent)
 		}
+		if read && len(summary.Rulings.Gaps(later)) > 0 {
+			after = model.RulingStamp{} // their maker may have been apart
+			return waitForMissing
+		}
 		return hold.Wait{}
 	}); err != nil {
 		return err
@@ -62,10 +79,9 @@ func (l *Leader) recoverRulings() error {
 	if err := l.applyLaterRulings(later); err != nil {
 		return err
 	}
-	if read {
-		if err := l.awaitAnswers(); err != nil {
-			return err
-		}
+	maps.DeleteFunc(answers, func(_ string, kept keptRulings) bool { return kept.failure != nil })
+	if err := l.awaitAnswers(read, slices.Sorted(maps.Keys(answers))); err != nil {
+		return err
 	}
 	_, err := l.Commit(l.Ctx, &state.Command{Sought: &summary.Setback})
 	return err
@@ -125,7 +141,7 @@ type keptRulings struct {
 }
 
 // askForRulings asks every node that the leader knows of, and returns the answers by address.
-func (l *Leader) askForRulings(summary *state.Summary) map[string]keptRulings {
+func (l *Leader) askForRulings(summary *state.Summary, after model.RulingStamp) map[string]keptRulings {
 	addrs := append([]string{l.Self.Addr}, l.Peers...)
 	for _, n := range summary.View.Nodes {
 		addrs = append(addrs, n.Addr)
@@ -141,7 +157,7 @@ func (l *Leader) askForRulings(summary *state.Summary) map[string]keptRulings {
 	kept := make([]keptRulings, len(addrs))
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
-		calls.Go(func() { kept[i] = l.rulingsAt(l.Ctx, addr, summary.Setback.Branch, summary.Rulings.Last) })
+		calls.Go(func() { kept[i] = l.rulingsAt(l.Ctx, addr, summary.Setback.Branch, after) })
 	}
 	calls.Wait()
 	answers := map[string]keptRulings{}
@@ -151,14 +167,18 @@ func (l *Leader) askForRulings(summary *state.Summary) map[string]keptRulings {
 	return answers
 }
 
+// rulingsAt returns those that the state lacks.
 func (l *Leader) rulingsAt(ctx context.Context, addr string, branch uint64, after model.RulingStamp) (kept keptRulings) {
-	for kept.WithArchive = true; ; after = kept.Rulings[len(kept.Rulings)-1].Stamp {
+	for kept.WithArchive = true; ; {
 		ctx, cancel := context.WithTimeoutCause(ctx, recoveryTime, rpc.ErrUnreachable)
 		page, err := control.KeptRulings.Call(ctx, l.Net, addr, &control.KeptRequest{Cluster: l.Cluster, Branch: branch, After: after})
+		var lacked []model.Ruling
+		if err == nil {
+			kept.Node, kept.Stores = page.Node, page.Stores
+			lacked, err = l.State.LackedRulings(model.WithRepeated(page.Rulings))
+		}
 		if err != nil {
 			kept.failure = cmp.Or(context.Cause(ctx), err)
-		} else {
-			kept.Node, kept.Stores = page.Node, page.Stores
 		}
 		cancel()
 		kept.Unread, kept.Failing = kept.Unread || err == nil && page.Unread, kept.Failing || err == nil && page.Failing
@@ -166,7 +186,7 @@ func (l *Leader) rulingsAt(ctx context.Context, addr string, branch uint64, afte
 		if err != nil || len(page.Rulings) == 0 {
 			return kept
 		}
-		kept.Rulings = append(kept.Rulings, page.Rulings...)
+		kept.Rulings, after = append(kept.Rulings, lacked...), page.Rulings[len(page.Rulings)-1].Stamp
 	}
 }
 

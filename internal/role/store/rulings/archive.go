@@ -90,7 +90,7 @@ func (k *Keeper) followArchive() step {
 		contests := to.branch != 0 && reply.Archive.Contested
 		to.writes = led && (contests && k.Archive.Access().ID != 0 || !contests && k.Archive.Lease.IsHeld())
 		last := k.lastArchived()
-		if _, kept := k.File.All(); kept == last.set {
+		if _, kept := k.File.Line(to.branch); kept == last.set {
 			upToDate = time.Now()
 		}
 		if !k.isDue(last, to, upToDate) {
@@ -104,7 +104,7 @@ func (k *Keeper) followArchive() step {
 			taken = append(taken, 0, reply.Archive.Inherited)
 		}
 		began := time.Now()
-		next, err := k.exchange(ctx, held, to, taken, k.branch)
+		next, err := k.exchange(ctx, held, to, taken)
 		if err == nil {
 			upToDate = time.Now()
 		} else {
@@ -117,7 +117,7 @@ func (k *Keeper) followArchive() step {
 }
 
 func (k *Keeper) isDue(last archived, to target, upToDate time.Time) bool {
-	_, kept := k.File.All()
+	_, kept := k.File.Line(to.branch)
 	switch {
 	case !to.writes && !k.Archive.Lease.IsOutOfReach():
 		return false
@@ -130,13 +130,12 @@ func (k *Keeper) isDue(last archived, to target, upToDate time.Time) bool {
 }
 
 // exchange gives the file what some branches have, and the target what the file has.
-func (k *Keeper) exchange(ctx context.Context, held holdings, to target, taken []uint64, present func() (branch uint64)) (archived, error) {
-	err := withListing(ctx, k.Archive, func(objects []object) error { return k.takeObjects(ctx, held, objects, taken) })
+func (k *Keeper) exchange(ctx context.Context, held holdings, to target, taken []uint64) (archived, error) {
+	err := withListing(ctx, k.Archive, func(objects []object) error { return k.takeObjects(ctx, held, objects, to, taken) })
 	if err != nil {
 		return archived{}, err
 	}
-	own, kept := k.File.All()
-	to.writes = to.writes && present() == to.branch // or the file may by now have rulings that are not for it
+	own, kept := k.File.Line(to.branch)
 	if to.writes {
 		err = k.addObjects(ctx, held, to.branch, held.unwritten(own, to), kept.Last)
 	}
@@ -145,7 +144,7 @@ func (k *Keeper) exchange(ctx context.Context, held holdings, to target, taken [
 }
 
 // takeObjects brings the holdings up to a listing, and gives the file the rulings of the taken branches.
-func (k *Keeper) takeObjects(ctx context.Context, held holdings, listed []object, taken []uint64) error {
+func (k *Keeper) takeObjects(ctx context.Context, held holdings, listed []object, to target, taken []uint64) error {
 	var unread []object
 	wanted := map[object]bool{}
 	for _, o := range listed {
@@ -159,16 +158,18 @@ func (k *Keeper) takeObjects(ctx context.Context, held holdings, listed []object
 	if err != nil {
 		return err
 	}
-	var rulings []model.Ruling
+	var common, own []model.Ruling
 	for i, o := range unread {
 		if found[i].damage != nil {
 			k.Log.Warn("an object of rulings is damaged, so what this store has is saved again", "problem", found[i].damage)
 		}
-		if slices.Contains(taken, o.Branch) {
-			rulings = append(rulings, found[i].rulings...)
+		if o.Branch != 0 {
+			own = append(own, found[i].rulings...)
+		} else if slices.Contains(taken, 0) {
+			common = append(common, found[i].rulings...)
 		}
 	}
-	if err := k.File.Add(rulings); err != nil {
+	if err := errors.Join(k.File.Add(0, common), k.File.Add(to.branch, own)); err != nil {
 		return err
 	}
 	for i, o := range unread {
@@ -191,7 +192,7 @@ func (k *Keeper) addObjects(ctx context.Context, held holdings, branch uint64, r
 			return err
 		}
 	}
-	if noted, err := k.Archive.LastRuling(ctx, branch); err == nil && noted == last {
+	if noted, _, err := k.Archive.LastRuling(ctx, branch); err == nil && noted == last {
 		return nil
 	}
 	return k.Archive.NoteLastRuling(ctx, branch, last)
@@ -201,7 +202,7 @@ func (k *Keeper) addObjects(ctx context.Context, held holdings, branch uint64, r
 func (k *Keeper) Save(ctx context.Context, r *control.SaveRequest) (*control.SaveReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, control.SaveTime)
 	defer cancel()
-	for _, kept := k.File.All(); kept.Last.Compare(r.Last) < 0; _, kept = k.File.All() {
+	for k.kept().Last.Compare(r.Last) < 0 {
 		if !wait.Sleep(ctx, savePoll) {
 			return nil, ctx.Err()
 		}
@@ -240,8 +241,7 @@ func (k *Keeper) lastingProblem() string {
 
 // Warning is "" unless the archive lacks some of the rulings, and will not have them soon.
 func (k *Keeper) Warning() string {
-	_, kept := k.File.All()
-	last := k.lastArchived()
+	kept, last := k.kept(), k.lastArchived()
 	untried := last.at.IsZero() && last.failure == nil
 	if k.Archive == nil || last.set == kept || untried || k.lastingProblem() == "" {
 		return ""

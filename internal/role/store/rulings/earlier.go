@@ -20,7 +20,7 @@ func readUnlisted(ctx context.Context, a *archive.Archive, after model.RulingSta
 			if err != nil && !absent {
 				return nil, err
 			}
-			page = model.FirstRulings(union(page, lacking(page, following(found.rulings, after))))
+			page = joinPages(page, following(found.rulings, after))
 		}
 	}
 	return page, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 
@@ -14,20 +15,36 @@ import (
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
-// File is a node's copy. It is safe for concurrent use.
+// File is a node's copy. Like the archive it keeps each branch apart, since a folder may have served
+// a trial before it serves the real relay. It is safe for concurrent use.
 type File struct {
 	fs   vfs.FS
 	path string
 
-	mu  sync.Mutex
-	all []model.Ruling // by stamp; it is only appended to, or replaced
-	set model.RulingSet
-	end int // of the sound records
+	mu       sync.Mutex
+	branches map[uint64][]model.Ruling // by stamp; each is only appended to, or replaced
+	end      int                       // of the sound records
+	line     line                      // the last that was asked for
+}
+
+// line is the rulings of a relay: those of its branch and of the common one.
+type line struct {
+	branch uint64
+	all    []model.Ruling
+	set    model.RulingSet
+}
+
+func (l *line) take(rulings []model.Ruling) {
+	fresh := lacking(l.all, rulings)
+	l.all = union(l.all, fresh)
+	for _, r := range fresh {
+		l.set.Add(r.Stamp)
+	}
 }
 
 // Open reads a file, which may be missing. What follows a torn write or damage is written anew, as far as the state has it.
 func Open(files vfs.FS, path string) (*File, error) {
-	f := &File{fs: files, path: path}
+	f := &File{fs: files, path: path, branches: map[uint64][]model.Ruling{}}
 	file, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return f, nil
@@ -43,7 +60,10 @@ func Open(files vfs.FS, path string) (*File, error) {
 	if err != nil && !errors.Is(err, errDamaged) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	f.take(lacking(nil, rulings), end)
+	for branch, some := range rulings {
+		f.take(branch, lacking(nil, some))
+	}
+	f.end = end
 	return f, nil
 }
 
@@ -67,25 +87,44 @@ func union(all, more []model.Ruling) []model.Ruling {
 	return slices.SortedFunc(slices.Values(slices.Concat(all, more)), byStamp)
 }
 
-func (f *File) take(fresh []model.Ruling, end int) {
-	f.all, f.end = union(f.all, fresh), end
-	for _, r := range fresh {
-		f.set.Add(r.Stamp)
+func (f *File) take(branch uint64, fresh []model.Ruling) {
+	f.branches[branch] = union(f.branches[branch], fresh)
+	if branch == 0 || branch == f.line.branch {
+		f.line.take(fresh)
 	}
 }
 
-// All returns them in order. The caller must not modify them.
-func (f *File) All() ([]model.Ruling, model.RulingSet) {
+// Line returns those of a branch and of the common one, in order. The caller must not modify them.
+func (f *File) Line(branch uint64) ([]model.Ruling, model.RulingSet) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return slices.Clip(f.all), f.set
+	if branch != f.line.branch {
+		f.line = line{branch: branch}
+		f.line.take(f.branches[0])
+		f.line.take(f.branches[branch])
+	}
+	return slices.Clip(f.line.all), f.line.set
 }
 
-// Add makes those durable that the file lacks.
-func (f *File) Add(rulings []model.Ruling) error {
+// Of returns those of one branch, in order. The caller must not modify them.
+func (f *File) Of(branch uint64) []model.Ruling {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	fresh := lacking(f.all, rulings)
+	return slices.Clip(f.branches[branch])
+}
+
+// Branches names those that have any.
+func (f *File) Branches() []uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Sorted(maps.Keys(f.branches))
+}
+
+// Add makes those durable under a branch that it and the common one lack.
+func (f *File) Add(branch uint64, rulings []model.Ruling) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	fresh := lacking(f.branches[branch], lacking(f.branches[0], rulings))
 	if len(fresh) == 0 {
 		return nil
 	}
@@ -93,14 +132,15 @@ func (f *File) Add(rulings []model.Ruling) error {
 	if f.end == 0 {
 		data = slices.Clone(header)
 	}
-	data = appendRulings(data, fresh)
+	data = appendRecords(data, branch, fresh)
 	file, err := f.fs.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(data, int64(f.end))
 	if err = errors.Join(err, file.Sync(), file.Close(), volume.SyncFolder(f.fs, f.fs.PathDir(f.path))); err == nil {
-		f.take(fresh, f.end+len(data))
+		f.take(branch, fresh)
+		f.end += len(data)
 	}
 	return err
 }

@@ -27,15 +27,15 @@ func TestAFileKeepsWhatItHadBeforeAWriteThatWasTornAnywhere(t *testing.T) {
 		require.NoError(t, err)
 		f, err := Open(files, "rulings")
 		require.NoError(t, err)
-		require.NoError(t, f.Add(numbered(2, 4, 2)))
+		require.NoError(t, f.Add(0, numbered(2, 4, 2)))
 		want := numbered(2, 4)
 		if length >= len(appendRulings(slices.Clone(header), numbered(3))) {
 			want = numbered(2, 3, 4)
 		}
 		again, err := Open(files.CrashClone(vfs.CrashCloneCfg{}), "rulings")
 		require.NoError(t, err)
-		all, set := again.All()
-		_, before := f.All()
+		all, set := again.Line(0)
+		_, before := f.Line(0)
 		require.Equal(t, want, all)
 		require.Equal(t, before, set)
 	}
@@ -55,4 +55,23 @@ func FuzzDecode(f *testing.F) {
 			require.Equal(t, rulings, again)
 		}
 	})
+}
+
+func TestAFileKeepsEachBranchApart(t *testing.T) {
+	files := vfs.NewMem()
+	f, err := Open(files, "rulings")
+	require.NoError(t, err)
+	require.NoError(t, f.Add(0, numbered(1, 4)))
+	require.NoError(t, f.Add(7, numbered(1, 2, 3)))
+	require.NoError(t, f.Add(8, numbered(5)))
+	require.NoError(t, f.Add(0, numbered(2)))
+	again, err := Open(files, "rulings")
+	require.NoError(t, err)
+	for _, f := range []*File{f, again} {
+		for branch, want := range map[uint64][]model.Ruling{0: numbered(1, 2, 4), 7: numbered(1, 2, 3, 4), 8: numbered(1, 2, 4, 5), 9: numbered(1, 2, 4)} {
+			all, set := f.Line(branch)
+			require.Equal(t, want, all)
+			require.EqualValues(t, len(want), set.Count)
+		}
+	}
 }

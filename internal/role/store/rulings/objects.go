@@ -55,7 +55,8 @@ func readObject(ctx context.Context, a *archive.Archive, o object) (contents, er
 	if o.IsMutable() && bytes.Equal(data, closed) { // since the listing, so its rulings are in objects which that may lack
 		return contents{}, archive.ErrGone
 	}
-	rulings, _, err := decode(data)
+	decoded, _, err := decode(data)
+	rulings := decoded[0]
 	if o.Matches(data) && !errors.Is(err, errDamaged) {
 		return contents{rulings: rulings}, err
 	}
@@ -109,7 +110,7 @@ func readPage(ctx context.Context, a *archive.Archive, after model.RulingStamp, 
 				return err
 			}
 			for i, c := range found {
-				page = model.FirstRulings(union(page, lacking(page, following(c.rulings, after))))
+				page = joinPages(page, following(c.rulings, after))
 				if !some[i].IsMutable() { // or every start would wait, since its name does not say how old it is
 					damage = errors.Join(damage, c.damage)
 				}

@@ -99,8 +99,8 @@ func newStore(t *testing.T, m *memory) store {
 }
 
 func (s store) save(t *testing.T, to target, rulings []model.Ruling) error {
-	require.NoError(t, s.File.Add(rulings))
-	_, err := s.exchange(t.Context(), s.held, to, []uint64{to.branch}, func() uint64 { return to.branch })
+	require.NoError(t, s.File.Add(to.branch, rulings))
+	_, err := s.exchange(t.Context(), s.held, to, []uint64{to.branch})
 	return err
 }
 
@@ -215,7 +215,7 @@ func TestABranchHasOnlyWhatTheCommonOneLacks(t *testing.T) {
 	require.Equal(t, numbered(3), trial.restored(t, model.RulingStamp{}, 7))
 	require.NoError(t, original.save(t, common, numbered(4)))
 	require.Equal(t, numbered(1, 2, 4), original.restored(t, model.RulingStamp{}, 0))
-	own, _ := trial.File.All()
+	own, _ := trial.File.Line(7)
 	require.Equal(t, numbered(1, 3), own)
 }
 
