@@ -80,7 +80,7 @@ func TestADeactivationFromTheAbsenceVouchesForNoLaterRev(t *testing.T) {
 			commit := r.commit(alice, minute(0), minute(60))
 			pause := r.status(alice, "deactivated")
 			pause.Time = minute(59).Time().UnixMicro()
-			r.submit(commit, pause, r.status(alice, ""))
+			r.submit(commit, pause, r.statusAt("", minute(60)))
 			r.expect(`alice status ""`)
 			if valid {
 				r.named(r.get(alice), commit.Head.Rev)

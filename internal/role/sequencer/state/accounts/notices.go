@@ -16,7 +16,10 @@ import (
 // rememberedNotices is how many of an account's notices are known again by their time, beside the last.
 const rememberedNotices = 16
 
-const fromElsewhere = "the host sent a status that may be from when the account was at another host"
+const (
+	fromElsewhere   = "the host sent a status that may be from when the account was at another host"
+	olderThanCommit = "the host sent a status that is older than its last commit"
+)
 
 func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circumstances) model.Verdict {
 	last := a.Seen.LastNotice
@@ -46,12 +49,15 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	case withholds && (how.early && c.Status.Inactive || m.doubtsStatus(a, c)):
 		m.withholdForATime(a, c, fromElsewhere)
 		return model.Noted
+	case withholds && m.isOutdated(a, c):
+		m.withholdForATime(a, c, olderThanCommit)
+		return model.Noted
 	case c.Kind == model.ClaimAccount:
 		return m.judgeStatus(a, c, at, last)
 	case a.Ban.TakenDown:
 		m.oweIdentity(a)
 		return model.TakenDown
-	case a.hasStranded():
+	case a.hasStranded(), m.isOutdated(a, c), m.predatesMove(a, c): // the relay's own has no handle
 		m.oweIdentity(a)
 		return model.Noted
 	}
@@ -59,12 +65,31 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	return model.Sequenced
 }
 
+// isOutdated reports a notice from before a commit that consumers have. Its place in one stream shows that,
+// and otherwise its date. Revs may run ahead of their host's clock, and of another's.
+func (m *Machine) isOutdated(a open, c *model.Claim) bool {
+	if !a.hasHead() || !m.Reached(model.Version9) {
+		return false
+	}
+	last, slack := a.Seen.LastCommit, time.Millisecond // to which dates are cut
+	if last.precedes(c) || last.Host != c.Host {
+		slack = clockError
+	}
+	changesNothing := c.Kind == model.ClaimAccount && !c.Status.Inactive && !a.Seen.Status.Inactive && !a.Seen.Hint.Withheld()
+	return last.follows(c) || c.Time != 0 && a.Told.Head.Rev.Time().Sub(time.UnixMicro(c.Time)) > slack && !changesNothing
+}
+
+// predatesMove reports a notice that is dated before the directory named its host.
+func (m *Machine) predatesMove(a open, c *model.Claim) bool {
+	return a.hasMoved() && a.Move.Dated && c.Time != 0 && time.UnixMicro(c.Time).Before(a.Move.Since.Time()) && m.Reached(model.Version9)
+}
+
 func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sighting) model.Verdict {
 	switch {
 	case a.Move.Returned && c.Status.Inactive && !m.isLongAfterMove(a, time.UnixMicro(c.Time)):
 		m.ask(a, fromElsewhere)
 	case c.Status.Inactive && c.Time != 0 && c.Time < a.Told.Head.Rev.Time().UnixMicro():
-		m.ask(a, "the host sent a status that is older than its last commit")
+		m.ask(a, olderThanCommit)
 	case last.Host != c.Host:
 	case last.Epoch != c.Epoch:
 		m.ask(a, "the host sent a status after it reset its stream")
