@@ -91,13 +91,18 @@ func refusal(response *http.Response) error {
 // leastUnixTime tells a moment from a number of seconds.
 const leastUnixTime = 1_000_000_000
 
-// retryAfter counts a moment from the server's own Date, since its clock may be wrong.
 func retryAfter(response *http.Response) time.Duration {
-	text, limited := response.Header.Get("Retry-After"), response.StatusCode == http.StatusTooManyRequests
-	if limited { // these come with every answer, and the reference host gives a Unix time in them
-		text = cmp.Or(text, response.Header.Get("RateLimit-Reset"), response.Header.Get("X-RateLimit-Reset"))
+	text := response.Header.Get("Retry-After")
+	if response.StatusCode != http.StatusTooManyRequests {
+		return timeUntil(text, response.Header)
 	}
-	now, err := http.ParseTime(response.Header.Get("Date"))
+	// This comes with every answer, and the reference host gives a Unix time in it.
+	return max(timeUntil(cmp.Or(text, rateLimitField(response.Header, "Reset")), response.Header), time.Second)
+}
+
+// timeUntil counts a moment from the server's own Date, since its clock may be wrong.
+func timeUntil(text string, header http.Header) time.Duration {
+	now, err := http.ParseTime(header.Get("Date"))
 	if err != nil {
 		now = time.Now()
 	}
@@ -108,9 +113,6 @@ func retryAfter(response *http.Response) time.Duration {
 		wait = time.Unix(int64(number), 0).Sub(now)
 	} else if at, err := http.ParseTime(text); err == nil {
 		wait = at.Sub(now)
-	}
-	if limited {
-		wait = max(wait, time.Second)
 	}
 	return min(max(wait, 0), maxRetryAfter).Round(time.Second)
 }

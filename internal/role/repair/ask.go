@@ -45,7 +45,7 @@ func (h *host) callBy(ctx context.Context, ofHost, ofNode *semaphore.Weighted, t
 		return holding(ctx, ofNode, func() error {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
-			return request(ctx)
+			return request(outbound.WithAllowances(ctx, h.calls.noteAllowance))
 		})
 	})
 }

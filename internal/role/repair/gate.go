@@ -31,7 +31,8 @@ type gate struct {
 	mu                  sync.Mutex
 	failing             policy.Spell
 	openTime, retryTime time.Time
-	unanswered          bool // the last request
+	spareTime           time.Time // see allowance.go
+	unanswered          bool      // the last request
 }
 
 func newGate(slots int64) *gate { return &gate{slots: semaphore.NewWeighted(slots)} }

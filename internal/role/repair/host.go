@@ -215,6 +215,7 @@ func (h *host) start(account *model.Account) bool {
 		j = newJob(h, did)
 	}
 	j.arriving = account.Returned || !account.Settling.IsZero()
+	j.rationed = j.arriving && !account.Hint.Withheld()
 	h.jobs[did] = j
 	h.metrics.jobs.Inc()
 	h.tasks.Go(func() {

@@ -35,6 +35,8 @@ type job struct {
 	did string
 	// arriving says that the account has just moved in, or that its commits wait for a head.
 	arriving bool
+	// rationed says that no status waits for it, so that it gives way as its host's rate limit nears.
+	rationed bool
 	// outliveHost keeps the job going if its host moves to another node.
 	outliveHost func() bool
 	past        policy.Attempts
@@ -106,13 +108,21 @@ func (j *job) hear(ctx context.Context) error {
 		// Without an answer the stored key is still the best that we have.
 		_, _ = j.lookUp(ctx, j.did)
 	}
+	if j.isRationed() {
+		return j.putOff(ctx)
+	}
 	began := time.Now()
 	waiting, passed, done := j.impatient(ctx, j.calls)
 	defer done()
 	err := j.callForHead(waiting, j.attempt(), func(ctx context.Context) error {
-		passed()
+		if passed(); j.isRationed() {
+			return errRationed
+		}
 		return j.question(ctx, j.ask)
 	})
+	if errors.Is(err, errRationed) {
+		return j.putOff(ctx)
+	}
 	if errors.Is(context.Cause(waiting), errImpatient) {
 		j.past.Failed(began)
 		err = j.question(ctx, func(context.Context, *model.Account) (policy.Answer, error) { return policy.Answer{}, errImpatient })

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // toldWithin leaves some slack beyond the two minutes in which consumers are to hear that an account is behind or gone.
@@ -31,12 +30,14 @@ func deleteAfterAMove(t *testing.T, slow time.Duration) error {
 	if last := f.feed.History().Of(a.DID).Last(); last.Type != harness.Account || last.Active {
 		return errors.New("the account is not hidden")
 	}
+	time.Sleep(90 * time.Minute)
+	require.Equal(t, "deleted", f.feed.History().Of(a.DID).Last().Status)
 	return nil
 }
 
 func TestADeletionJustAfterAMoveIsToldSoon(t *testing.T) {
 	t.Run("by a right clock", func(t *testing.T) { require.NoError(t, deleteAfterAMove(t, 0)) })
-	t.Run("by a slow clock", func(t *testing.T) { testkit.OpenBug(t, "deletion after a move", deleteAfterAMove(t, 20*time.Second)) })
+	t.Run("by a slow clock", func(t *testing.T) { require.NoError(t, deleteAfterAMove(t, 20*time.Second)) })
 }
 
 // fallBehindAfterAMove has the new host make a commit that neither its stream nor an export brings.
@@ -64,5 +65,5 @@ func fallBehindAfterAMove(t *testing.T, strays bool) error {
 
 func TestAMovedAccountThatIsBehindIsCalledDesynchronizedInTime(t *testing.T) {
 	t.Run("with no stray", func(t *testing.T) { require.NoError(t, fallBehindAfterAMove(t, false)) })
-	t.Run("behind a stray", func(t *testing.T) { testkit.OpenBug(t, "late notice after a move", fallBehindAfterAMove(t, true)) })
+	t.Run("behind a stray", func(t *testing.T) { require.NoError(t, fallBehindAfterAMove(t, true)) })
 }

@@ -64,6 +64,8 @@ type Attempts struct {
 	// Likewise while its host had less.
 	aheadAt    model.Head
 	aheadSince time.Time
+	// Its checks have been put off since a moment, and the present one until another.
+	putOffSince, putOffUntil time.Time
 }
 
 // Due reports whether a marked account may be checked now.
@@ -85,6 +87,7 @@ func (h *Attempts) Begin(now time.Time) {
 
 // Heard notes a case's answer, and adds to the case what earlier checks found.
 func (h *Attempts) Heard(c *Case, now time.Time) {
+	h.putOffSince = time.Time{}
 	h.changed = h.changed || (h.answer.Rev != 0 && c.Answer.Rev != h.answer.Rev)
 	if c.Answer != h.answer || h.answered.IsZero() {
 		h.answer, h.answered = c.Answer, now
@@ -107,7 +110,13 @@ func (h *Attempts) Heard(c *Case, now time.Time) {
 // Failed notes an attempt, begun at a moment, in which the host gave nothing of use.
 func (h *Attempts) Failed(began time.Time) { h.FailingSince = cmp.Or(h.FailingSince, began) }
 
-// Exhausted reports whether that has gone on for FailurePatience.
+// PutOff notes a check that may not ask its host before a moment, and reports whether consumers are to be told of the wait.
+func (h *Attempts) PutOff(now, until time.Time) (overdue bool) {
+	h.putOffSince, h.putOffUntil = cmp.Or(h.putOffSince, now), until
+	return now.Sub(h.putOffSince) >= OverdueAfter
+}
+
+// Exhausted reports whether it has failed for FailurePatience.
 func (h *Attempts) Exhausted(now time.Time) bool {
 	return !h.FailingSince.IsZero() && now.Sub(h.FailingSince) >= FailurePatience
 }
@@ -137,7 +146,10 @@ func (h *Attempts) End(basis *model.Account, problem string, fetching time.Durat
 	}
 	h.Problem, h.identity, h.mark = problem, basis.Identity, basis.Mark
 	h.NextTry, h.rested = now.Add(max(pause, rest)), now.Add(rest)
-	for _, limit := range []time.Time{h.behindSince.Add(OverdueAfter), h.FailingSince.Add(FailurePatience)} {
+	if !h.putOffUntil.IsZero() {
+		h.NextTry, h.putOffUntil = h.putOffUntil, time.Time{}
+	}
+	for _, limit := range []time.Time{h.behindSince.Add(OverdueAfter), h.putOffSince.Add(OverdueAfter), h.FailingSince.Add(FailurePatience)} {
 		if limit.After(now.Add(rest)) && limit.Before(h.NextTry) {
 			h.NextTry = limit
 		}
@@ -145,6 +157,9 @@ func (h *Attempts) End(basis *model.Account, problem string, fetching time.Durat
 	h.nextAfterChange = now.Add(max(afterChange, rest))
 	h.forgetAt = h.nextAfterChange.Add(mostPauseAfterChange / 2)
 	if problem == "" {
-		h.answered, h.FailingSince, h.behindSince = time.Time{}, time.Time{}, time.Time{}
+		h.answered, h.FailingSince = time.Time{}, time.Time{}
+	}
+	if problem == "" && !inDoubt(basis) { // a head that only disowns strays leaves the account as far behind
+		h.behindSince = time.Time{}
 	}
 }

@@ -151,11 +151,13 @@ const statusPatience = 2 * time.Minute
 // withholdForATime also sets the time at which consumers are told of the wait. A host that has gone gets no check that could.
 func (m *Machine) withholdForATime(a open, c *model.Claim, why string) {
 	waited, settling := a.Seen.Hint.Withheld(), a.Move.Settling
-	if m.withholdStatus(a, c, why); !a.Seen.Hint.Withheld() || waited && a.Move.Settling == settling {
+	m.withholdStatus(a, c, why)
+	due := m.Totals.Now + statusPatience
+	urgent := c.Status.Gone() && m.Reached(model.Version9) // a deletion waits for no activation
+	if !a.Seen.Hint.Withheld() || waited && a.Move.Settling == settling && (!urgent || due >= a.Seen.HintDue) {
 		return
 	}
-	due := m.Totals.Now + statusPatience
-	if a.Move.Settling {
+	if a.Move.Settling && !urgent {
 		due += model.SettlingIn
 	}
 	m.schedule(ledger.Withheld, a, due)
