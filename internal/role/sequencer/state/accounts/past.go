@@ -26,7 +26,13 @@ func (a *account) noteImportedMove(was model.Identity, by int64) {
 }
 
 // notePast follows the change that it came with.
-func (m *Machine) notePast(a open, past *model.Past) {
+func (m *Machine) notePast(a open, past *model.Past, established bool) {
+	if a.Untraced && !past.Unknown() && m.Reached(model.Version9) { // an import shows any recent operation as a round trip
+		m.change(a).Earlier, a.Established = nil, established
+		if len(past.Hosts) == 0 || a.Place.Home == 0 && !a.known() {
+			a.Move = move{Tombstoned: a.Move.Tombstoned}
+		}
+	}
 	m.change(a).Untraced = false
 	a.Earlier = past.Hosts.Then(a.Earlier)
 	returns := a.Identity.Exists() && past.Hosts.Has(a.Identity.Host)
