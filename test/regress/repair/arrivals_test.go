@@ -227,14 +227,22 @@ func TestAStatusAfterARestartFollowsTheParkedCommitsThoughItsHostsCallsFail(t *t
 }
 
 func TestAFirstTrysDeletionLeavesTheNewHostItsHour(t *testing.T) {
-	f := newFollowed(t)
-	a := f.settled("tries twice")
-	f.other.stream(a.statusFrame("deleted"))
-	f.other.replace("getRepoStatus", answer(http.StatusBadRequest, `{"error":"RepoNotFound"}`))
-	time.Sleep(15 * time.Second)
-	f.move(a, f.other)
-	time.Sleep(3 * time.Minute)
-	a.require("commit identity")
+	// One that is read after the move looks like a later deletion by a slow clock, so it hides the account.
+	for readBefore, story := range map[bool]string{true: "commit identity", false: "commit identity inactive:"} {
+		t.Run(story, func(t *testing.T) {
+			f := newFollowed(t)
+			a := f.settled("tries twice")
+			if readBefore {
+				require.NoError(t, f.relay.RequestCrawl(t.Context(), f.other.Name))
+			}
+			f.other.stream(a.statusFrame("deleted"))
+			f.other.replace("getRepoStatus", answer(http.StatusBadRequest, `{"error":"RepoNotFound"}`))
+			time.Sleep(15 * time.Second)
+			f.move(a, f.other)
+			time.Sleep(3 * time.Minute)
+			a.require(story)
+		})
+	}
 }
 
 func TestAGapAfterAMoveWaitsOnlyOnceForAnExportThatFails(t *testing.T) {

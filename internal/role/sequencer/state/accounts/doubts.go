@@ -149,11 +149,11 @@ func (m *Machine) tellConfirmed(a open) {
 const statusPatience = 2 * time.Minute
 
 // withholdForATime also sets the time at which consumers are told of the wait. A host that has gone gets no check that could.
-func (m *Machine) withholdForATime(a open, c *model.Claim, why string) {
+func (m *Machine) withholdForATime(a open, c *model.Claim, how circumstances, why string) {
 	waited, settling := a.Seen.Hint.Withheld(), a.Move.Settling
 	m.withholdStatus(a, c, why)
 	due := m.Totals.Now + statusPatience
-	urgent := c.Status.Gone() && m.Reached(model.Version9) // a deletion waits for no activation
+	urgent := c.Status.Gone() && !how.early && m.Reached(model.Version9) // only its date says that an activation may follow
 	if !a.Seen.Hint.Withheld() || waited && a.Move.Settling == settling && (!urgent || due >= a.Seen.HintDue) {
 		return
 	}

@@ -38,7 +38,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 		return model.Replayed
 	}
 	if c.Kind == model.ClaimAccount && (m.overtakesUnread(a, c.Status) || a.Seen.Hint.Withheld() && m.maySeekUnread(a)) {
-		m.withholdForATime(a, c, "a status waits for commits that are to be read again") // that reading brings it too
+		m.withholdForATime(a, c, how, "a status waits for commits that are to be read again") // that reading brings it too
 		return model.Noted
 	}
 	m.noteNotice(a, c)
@@ -47,10 +47,10 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 		m.withholdStatus(a, c, "the host sent a status from behind its later events")
 		return model.Noted
 	case withholds && (how.early && c.Status.Inactive || m.doubtsStatus(a, c)):
-		m.withholdForATime(a, c, fromElsewhere)
+		m.withholdForATime(a, c, how, fromElsewhere)
 		return model.Noted
 	case withholds && m.isOutdated(a, c):
-		m.withholdForATime(a, c, olderThanCommit)
+		m.withholdForATime(a, c, how, olderThanCommit)
 		return model.Noted
 	case c.Kind == model.ClaimAccount:
 		return m.judgeStatus(a, c, at, last)
