@@ -112,11 +112,10 @@ func (x *exporter) pageOnAnyConnection(ctx context.Context, overdue time.Duratio
 	return first.page, first.err
 }
 
-// seek finds the place after the last entry older than a time, in a number of
-// requests that grows with the logarithm of the feed's length.
-func seek(millis int64, read func(after position, count int) ([]entry, error)) (position, error) {
+// seek finds the place after the last entry older than a time, from one that is no later, in a number of
+// requests that grows with the logarithm of the distance.
+func seek(found position, millis int64, read func(after position, count int) ([]entry, error)) (position, error) {
 	var (
-		found    position
 		stride   int64 // 0 reads a page, and any other probes that far ahead
 		overshot bool
 	)

@@ -242,8 +242,10 @@ func TestFeedThatWentBackIsFoundByTime(t *testing.T) {
 		first.stop()
 		feed.change(func() { feed.ops = 4990 })
 		r := follow(t, client, cursor)
+		require.False(t, r.passes(time.Minute), "it may be a replica that is catching up")
+		feed.change(func() { feed.ops = 5000 })
 		r.settle(t)
-		r.requireOps(t, 4940, 4990)
+		r.requireOps(t, 4940, 5000)
 	})
 }
 

@@ -47,6 +47,9 @@ type feedReader struct {
 func newFeedReader(c *Client, feed *Feed, saved cursor, emit func(Update), report func(Status)) *feedReader {
 	f := &feedReader{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}, overruled: map[string]entry{}}
 	f.early = rate.NewLimiter(rate.Every(earlyEvery), earlyBurst)
+	if saved.Directory != 0 { // whichever gave it, no other may be followed before it is as far
+		f.newest = saved.Millis
+	}
 	for _, x := range c.exporters {
 		s := &source{exporter: x}
 		x.following.Store(false) // other leaders may have read further since
@@ -55,7 +58,7 @@ func newFeedReader(c *Client, feed *Feed, saved cursor, emit func(Update), repor
 			s.resume(saved, saved.Millis)
 			x.inherit(saved.Rested)
 			s.room.Inherit(time.UnixMilli(saved.Wary), time.Now())
-			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.position != position{}
+			f.source, f.status.Proven = s, saved.position != position{}
 		} else if saved.Millis != 0 {
 			s.seekTo = saved.Millis - rewind.Milliseconds()
 		}
@@ -190,6 +193,7 @@ func (f *feedReader) flush() {
 	}
 	f.emit(Update{Changes: changesOf(entries), Cursor: next.encode()})
 
+	s.settledNewest = s.newest
 	s.settled, s.unsaved, f.newest, f.backlog, f.status.Proven = s.cursor(), false, s.newest, map[string]entry{}, true
 	if !f.status.Unanswered.IsZero() {
 		f.status.Unanswered = f.status.Unanswered.Add(time.Since(began))
@@ -211,7 +215,11 @@ func (f *feedReader) use(next *source) {
 		stop()
 	}
 	f.source.resume(f.source.settled, f.newest)
+	f.source.prepareAt = time.Now().Add(preferGap)
 	clear(f.backlog)
+	if next.emitted.Millis < f.newest {
+		next.emitted = position{Millis: f.newest}
+	}
 	if next.at == (position{}) && f.newest != 0 {
 		next.seekTo = f.newest - rewind.Milliseconds()
 	}

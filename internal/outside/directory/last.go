@@ -29,7 +29,7 @@ func (c *Client) LastChange(ctx context.Context, did string, moment time.Time) (
 		defer cancel()
 		return x.page(request, work.Upkeep, after, count)
 	}
-	after, err := seek(moment.Add(-rewind).UnixMilli(), read)
+	after, err := seek(position{}, moment.Add(-rewind).UnixMilli(), read)
 	for reached := after; err == nil && followed.minus(reached) > 0 && reached.Millis <= moment.Add(clockSlack).UnixMilli(); {
 		var page []entry
 		if page, err = read(after, pageSize); err != nil {

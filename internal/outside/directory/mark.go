@@ -62,7 +62,7 @@ func (x *exporter) locate(ctx context.Context, mark model.FeedMark) (position, e
 			return page[0].position(), nil
 		}
 	}
-	start, err := seek(mark.Millis-rewind.Milliseconds(), read)
+	start, err := seek(position{}, mark.Millis-rewind.Milliseconds(), read)
 	for after, more := start, true; err == nil && more && after.Millis <= mark.Millis+searchBeyond.Milliseconds(); {
 		var page []entry
 		if page, err = read(after, pageSize); slices.ContainsFunc(page, isMarked) {

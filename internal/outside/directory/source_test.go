@@ -309,8 +309,7 @@ func TestAServerThatIsOnlyLateHasNotGoneBack(t *testing.T) {
 			first.stop()
 			late := &fakeFeed{ops: 98}
 			r := follow(t, startAs(t, "other", late), saved)
-			r.keepWanting(5 * time.Second)
-			r.sync(t)
+			require.False(t, r.passes(time.Minute), "it lacks operations that have counted")
 			require.Zero(t, r.wentBack)
 
 			late.change(func() { late.ops, late.hidden = 101, int64(100*lost) })
