@@ -14,6 +14,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -69,7 +70,7 @@ func TestTroubleIsNotCalledHealth(t *testing.T) {
 	text := awaitText(t, "bad signature", func() string { return relay.Do(t, "explain", forger.DID, "--json") })
 	require.NoError(t, json.Unmarshal([]byte(text), &explanation))
 	require.False(t, explanation.Flowing)
-	awaitText(t, `"version":"0.8"}`, publicAnswer(t, relay, "_health")) // and no message
+	awaitText(t, `"version":"0.`+fmt.Sprint(model.NewestVersion)+`"}`, publicAnswer(t, relay, "_health")) // and no message
 }
 
 func TestPublicHealthNamesNoClusterAddress(t *testing.T) {
