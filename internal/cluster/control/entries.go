@@ -31,13 +31,20 @@ type DebtsReply struct {
 	Others int
 }
 
+// HeadNotStreamed is the Reason of a Suspicion after a host has named a later head than the feed has.
+const HeadNotStreamed = "its host has a head that its stream has not brought"
+
 // Debtor is what it takes to fetch an account's records.
 type Debtor struct {
 	DID string
 	model.Debtor
 	Identity model.Identity
-	// Rewound says that its host has gone back, and Unsettled that a check or a #sync may yet show other records than the feed has.
+	// Rewound says that its host has gone back, and Unsettled that it has shown a commit which the feed lacks.
 	Rewound, Unsettled bool `cbor:",omitempty"`
+	// Behind says that it is being checked for a HeadNotStreamed.
+	Behind bool `cbor:",omitempty"`
+	// Copied is the head of the export that its records came from, if the feed has another head, or none.
+	Copied model.Head `cbor:",omitzero"`
 	// Kept says that the relay keeps records.
 	Kept bool `cbor:",omitempty"`
 	// Unproved says that they are hidden, since the tree may have changed unseen.

@@ -43,25 +43,25 @@ const (
 	Done
 )
 
-// Copy is the sender's side: an export, and the commits that have been submitted since its download began. It
-// holds one piece's worth of the export at a time. Its caller must
+// Copy is the sender's side: an export, and the commits that have been submitted since its download began. Of
+// the export it holds the rows that have no seq yet. Its caller must
 //
 //   - Pass every commit of the account, and Cut every piece, in the order in which the sequencer gets them;
 //   - Begin once the export is verified, and Supply its rows whenever the copy is Hungry;
-//   - Settle each piece before it cuts the next.
+//   - Cut only while it MayCut, and Settle the pieces in turn. After any other Step than GoOn, the later ones count for nothing.
 //
 // A path that was written between the export and the entry's sync is sent as it then was.
 // One that is written after the sync is left out, since consumers have it from that commit.
 type Copy struct {
 	did   string
 	entry uint64
-	next  uint32 // the index of the next piece
+	next  uint32 // the index of the first piece that has no seq
 
 	tip      model.Head  // zero before Begin
 	of       *model.Head // of the rows, if that is not the tip
 	patch    model.Patch
 	spares   bool
-	ending   bool // the last piece has been cut
+	whole    bool
 	signed   []byte
 	unlinked []Commit // by rev
 	opening  bool     // the sync is on its way, so it is not known on which side of it a commit falls
@@ -75,7 +75,15 @@ type Copy struct {
 	windowBytes int
 	exhausted   bool   // no row follows the window
 	sentPath    string // the export has been sent up to here
-	covered     int    // how much of unsent the last piece covers
+
+	flight []share // of the pieces that are on their way
+	cut    share   // all of them together
+}
+
+// share is how much of a copy's unsent and of its window some pieces cover.
+type share struct {
+	unsent, window int
+	last           bool
 }
 
 // NewCopy takes a number that no other copy has, and that is not 0.
@@ -97,6 +105,9 @@ func (c *Copy) StandIn(patch model.Patch, of *model.Head) { c.patch, c.of = patc
 
 // Spare comes before Begin, for rows of which some are not the host's. If the entry breaks off, the next needs the kept ones again.
 func (c *Copy) Spare() { c.spares = true }
+
+// Complete comes before Begin, for a patch that has every record of the signed tree.
+func (c *Copy) Complete() { c.whole = true }
 
 // Pass takes a commit, which may be a replay, or come before the one that it follows.
 func (c *Copy) Pass(commit Commit) {
@@ -155,47 +166,62 @@ func sizeOf(rows []event.Row) (size int) {
 
 // Hungry reports whether the next piece needs rows of the export.
 func (c *Copy) Hungry() bool {
-	return c.next > 0 && len(c.unsent) == 0 && len(c.window) == 0 && !c.exhausted
+	return c.index() > 0 && len(c.unsent) == c.cut.unsent && len(c.window) == c.cut.window && !c.exhausted
+}
+
+func (c *Copy) index() uint32 { return c.next + uint32(len(c.flight)) }
+
+// MayCut reports whether a piece can follow those on their way. An opening is often refused, so only one follows that, which is all of a small account.
+func (c *Copy) MayCut() bool {
+	return len(c.flight) == 0 || !c.cut.last && (c.next > 0 || len(c.flight) == 1 && len(c.unlinked) == 0)
 }
 
 // Supply gives the export's next rows, in the order of their paths: until they are Full, or it is exhausted.
 func (c *Copy) Supply(rows []event.Row, exhausted bool) {
-	c.window, c.windowBytes, c.exhausted = rows, sizeOf(rows), exhausted
+	c.window, c.windowBytes, c.exhausted = append(c.window, rows...), c.windowBytes+sizeOf(rows), exhausted
 }
 
 // Cut returns the next piece: what the sequencer is asked, and what is stored.
 func (c *Copy) Cut() (*model.Piece, *event.Piece) {
 	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: cmp.Or(c.of, &c.tip).Rev, Repeats: c.patch.OnlyAdds()}
+	var own share
+	index, unsent, window := c.index(), c.unsent[c.cut.unsent:], c.window[c.cut.window:]
 	switch {
-	case c.next == 0 && c.patch.OnlyAdds():
-	case c.next == 0:
+	case index == 0 && c.patch.OnlyAdds():
+	case index == 0:
 		c.opening, stored.Part, stored.Commit, stored.Spares = true, event.Opening, c.signed, c.spares
-	case len(c.unsent) > 0:
-		for c.covered = 0; c.covered < len(c.unsent) && !Full(stored.Rows); c.covered++ {
-			if row := c.written[c.unsent[c.covered]]; row.Link != nil {
+	case len(unsent) > 0:
+		for ; own.unsent < len(unsent) && !Full(stored.Rows); own.unsent++ {
+			if row := c.written[unsent[own.unsent]]; row.Link != nil {
 				stored.Rows = append(stored.Rows, row)
 			}
 		}
 	default:
-		stored.Rows = slices.DeleteFunc(slices.Clone(c.window), func(row event.Row) bool { _, outdated := c.written[row.Path]; return outdated })
-		if c.exhausted {
+		for ; own.window < len(window) && !Full(stored.Rows); own.window++ {
+			if _, outdated := c.written[window[own.window].Path]; !outdated {
+				stored.Rows = append(stored.Rows, window[own.window])
+			}
+		}
+		if own.last = c.exhausted && own.window == len(window); own.last {
 			stored.Part = event.LastRows
 		}
 	}
-	c.ending = stored.Part == event.LastRows
-	return &model.Piece{DID: c.did, Entry: c.entry, Index: c.next, Basis: c.tip, Rows: uint8(len(stored.Rows)), Last: c.ending, Of: c.of, Patch: c.patch}, stored
+	c.flight, c.cut = append(c.flight, own), share{c.cut.unsent + own.unsent, c.cut.window + own.window, own.last}
+	return &model.Piece{DID: c.did, Entry: c.entry, Index: index, Basis: c.tip, Rows: uint8(len(stored.Rows)), Last: own.last, Of: c.of, Patch: c.patch, Whole: c.whole}, stored
 }
 
-// Settle takes the account as it stood once the sequencer had judged the last piece, or at any later moment.
+// Settle takes the account as it stood once the sequencer had judged the first piece on its way, or at any later moment.
 func (c *Copy) Settle(now model.Debtor) Step {
-	taken := now.Entry == c.entry && now.Next == c.next+1
+	first, taken := c.flight[0], now.Entry == c.entry && now.Next > c.next
 	if taken {
-		c.advance()
+		c.advance(first)
+	} else { // those behind it are out of turn
+		c.flight, c.cut = nil, share{}
 	}
 	c.opening = false
 	c.link()
 	switch {
-	case !now.Owed(), taken && c.ending:
+	case !now.Owed(), taken && first.last:
 		return Done
 	case taken:
 		return GoOn
@@ -205,12 +231,14 @@ func (c *Copy) Settle(now model.Debtor) Step {
 	return AwaitFeed
 }
 
-func (c *Copy) advance() {
-	for _, path := range c.unsent[:c.covered] {
+func (c *Copy) advance(taken share) {
+	for _, path := range c.unsent[:taken.unsent] {
 		c.written[path], c.bytes = event.Row{}, c.bytes-len(c.written[path].Record)
 	}
-	if n := len(c.window); n > 0 {
-		c.sentPath = c.window[n-1].Path
+	if sent := c.window[:taken.window]; len(sent) > 0 {
+		c.sentPath, c.windowBytes = sent[len(sent)-1].Path, c.windowBytes-sizeOf(sent)
+		clear(sent)
 	}
-	c.unsent, c.covered, c.window, c.windowBytes, c.next = c.unsent[c.covered:], 0, nil, 0, c.next+1
+	c.unsent, c.window, c.next, c.flight = c.unsent[taken.unsent:], c.window[taken.window:], c.next+1, c.flight[1:]
+	c.cut.unsent, c.cut.window = c.cut.unsent-taken.unsent, c.cut.window-taken.window
 }

@@ -47,10 +47,11 @@ type submitted struct {
 
 type sender struct {
 	*Copy
-	export  *version
-	unread  []string
-	begun   bool
-	waiting bool
+	export *version
+	unread []string
+	begun  bool
+	// flight counts its pieces on their way, of which so many are void.
+	flight, void int
 }
 
 // world is one account: its host, a relay whose other parts are as simple as they can be, and a consumer.
@@ -152,10 +153,16 @@ func (w *world) judge() {
 		w.apply(next.stored)
 	}
 	if s := w.sender; s != nil && s == next.sender {
+		if s.flight--; s.void > 0 {
+			s.void--
+			return
+		}
 		step := s.Settle(model.Debtor{Debt: w.debt.Debt, Head: w.head.Head})
 		w.counts[fmt.Sprint("step ", step)]++
-		if s.waiting = false; step == Refetch || step == Done {
+		if step == Refetch || step == Done {
 			w.sender = nil
+		} else if step == AwaitFeed {
+			s.void = s.flight
 		}
 	}
 }
@@ -184,7 +191,7 @@ func (w *world) send() {
 	switch s := w.sender; {
 	case s == nil && w.debt.Owed():
 		w.sender = &sender{Copy: NewCopy(did, w.Uint64()|1)}
-	case s == nil || s.waiting:
+	case s == nil || s.void > 0 || !s.MayCut():
 	case s.export == nil:
 		s.export = w.hosted()
 		s.unread = slices.Sorted(maps.Keys(s.export.records))
@@ -201,7 +208,7 @@ func (w *world) send() {
 	default:
 		piece, stored := s.Cut()
 		require.Len(w, stored.Rows, int(piece.Rows))
-		s.waiting, w.line = true, append(w.line, submitted{piece: piece, stored: stored.Append(nil), sender: s})
+		s.flight, w.line = s.flight+1, append(w.line, submitted{piece: piece, stored: stored.Append(nil), sender: s})
 	}
 }
 

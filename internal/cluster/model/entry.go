@@ -31,9 +31,11 @@ type Piece struct {
 	Of *Head `cbor:",omitempty"`
 	// Patch is set if the entry is no whole export. It needs Version7.
 	Patch Patch `cbor:",omitempty"`
+	// Whole says that a patch has every record of the signed tree. It needs Version9.
+	Whole bool `cbor:",omitempty"`
 }
 
-// Patch is what consumers get while the host gives no whole export. A higher one may follow a lower, and none ends the debt.
+// Patch is what consumers get while the host gives no whole export. A higher one may follow a lower, and only a Whole one can end the debt.
 type Patch uint8
 
 const (

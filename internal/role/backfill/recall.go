@@ -34,7 +34,7 @@ type spooled struct {
 
 // Recall returns nil if there are none. It reads every file that has the account, so one runs at a time.
 // The records are of a head no older than the feed had at the call.
-// With a root, it gives all that are live, hidden or spare, and only if they make up that tree.
+// With a root, it gives those that are imported, hidden or spare, and only if they make up that tree with the live ones.
 func (s *Server) Recall(ctx context.Context, did string, root cid.CID) (*Recalled, error) {
 	if err := s.recalling.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 			paused = row.Seq
 		} else if string(row.DID) == did && row.HasRecord() {
 			path := pathOf(row)
-			if records.IsPaused(row) {
+			if records.IsPaused(row) || records.IsSpare(row) {
 				row.Seq = 0
 			}
 			places[path], size = spooled{path, row.Seq, size, len(row.Payload)}, size+int64(len(row.Payload))
@@ -82,15 +82,16 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 		return int64(len(places))*checkedBytes < s.maxMemory
 	}, nil)
 	index := gob.NewEncoder(out)
-	if root.IsZero() {
-		maps.DeleteFunc(places, func(_ string, p spooled) bool { return p.Seq > paused })
-	} else if tree.root() != root {
-		clear(places)
+	if !root.IsZero() && tree.root() != root {
+		return err
+	} else if !root.IsZero() {
+		paused = max(paused, model.FirstLogRow)
 	}
+	maps.DeleteFunc(places, func(_ string, p spooled) bool { return p.Seq > paused }) // consumers have those
 	for _, path := range slices.Sorted(maps.Keys(places)) {
 		err = cmp.Or(err, index.Encode(places[path]))
 	}
-	if len(places) > 0 {
+	if len(places) > 0 || !root.IsZero() {
 		r.places = gob.NewDecoder(io.NewSectionReader(r.file, size, math.MaxInt64-size))
 	}
 	return cmp.Or(err, out.Flush())

@@ -20,20 +20,24 @@ var errNotRead = errors.New("this node no longer reads the host")
 
 // piece is one that waits for its turn, or for its receipt.
 type piece struct {
-	host   *host
+	hosts  []*host // the one that is charged, if it has a reader
 	cut    func() (*model.Piece, model.Payload)
 	judged chan model.Debtor
 }
 
-// SendPiece stores a piece at the host's charge, submits it, and returns how its account then stood. The piece is cut in its turn:
+// SendPiece stores a piece at the host's charge unless that has no reader, submits it, and returns how its account then stood. The piece is cut in its turn:
 // once the window has room, after the commits that Config.Passing has heard of, and before all others. From then on ctx is ignored, so the piece never outlasts the call.
 // Cut also gives the bytes that it brings to a consumer. It may give nothing, and the result is then zero.
 func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*model.Piece, model.Payload, int)) (model.Debtor, error) {
-	h := in.reading(id)
-	if h == nil {
+	s := in.current.Load()
+	if s == nil {
 		return model.Debtor{}, errNotRead
 	}
-	for !h.pipeline.loop.queue.admitsPiece() {
+	var hosts []*host
+	if h := s.host(id); h != nil {
+		hosts = append(hosts, h)
+	}
+	for !s.loop.queue.admitsPiece() {
 		if !wait.Sleep(ctx, pieceRetry) {
 			return model.Debtor{}, ctx.Err()
 		}
@@ -42,17 +46,19 @@ func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*m
 	charged := func() (*model.Piece, model.Payload) {
 		defer close(wasCut)
 		claim, payload, cost := cut()
-		h.locked(func(q *flow.Queue) {
+		s.loop.queue.Lock()
+		defer s.loop.queue.Unlock()
+		for _, h := range hosts {
 			h.lane.Store(len(payload))
-			q.PassPiece(cost)
-		})
+		}
+		s.loop.queue.PassPiece(cost)
 		return claim, payload
 	}
-	p := &piece{h, charged, make(chan model.Debtor, 1)}
+	p := &piece{hosts, charged, make(chan model.Debtor, 1)}
 	select {
-	case h.pipeline.loop.pieces <- p:
+	case s.loop.pieces <- p:
 		<-wasCut
-	case <-h.pipeline.loop.ended:
+	case <-s.loop.ended:
 		return model.Debtor{}, errNotRead
 	case <-ctx.Done():
 		return model.Debtor{}, ctx.Err()
@@ -60,7 +66,7 @@ func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*m
 	select {
 	case debtor := <-p.judged:
 		return debtor, nil
-	case <-h.pipeline.loop.ended:
+	case <-s.loop.ended:
 		return model.Debtor{}, errNotRead
 	}
 }
@@ -81,7 +87,7 @@ func (s *submitter) next(ctx context.Context) (*submission, error) {
 			return s.pack(batch), nil
 		case p := <-s.loop.pieces:
 			if claim, payload := p.cut(); claim != nil {
-				message := model.Batch{Node: s.config.Self, Piece: *claim, Charges: s.charges(nil, p.host)}
+				message := model.Batch{Node: s.config.Self, Piece: *claim, Charges: s.charges(nil, p.hosts...)}
 				return &submission{batch: new(triage.Batch), payload: payload, message: message, judged: p.judged}, nil
 			}
 			p.judged <- model.Debtor{}

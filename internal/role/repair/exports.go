@@ -75,11 +75,12 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	for r.totals.isOver(ctx, h.largeTotal()) && wait.Sleep(ctx, mostRest) {
 	}
 	var list *export.List
+	var formerKey bool
 	fetch := func(large bool) error {
 		j := newJob(h, debtor.DID)
 		j.past.Large, j.facts.Current.Identity = j.past.Large || large, debtor.Identity
 		return j.inTurn(ctx, attempt(failedBefore), func() error {
-			list, err = j.listExport(ctx, debtor.Head)
+			list, formerKey, err = j.listExport(ctx, debtor.Head)
 			if j.lane != j.largeSlots {
 				r.totals.charge(h.largeTotal(), j.fetched.Load())
 			}
@@ -93,7 +94,7 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if err == nil && debtor.Kept {
 		searched, err = r.salvage(ctx, debtor.DID, list)
 	}
-	if err != nil && debtor.Returned && debtor.Patched < model.SomeKept && h.standsStill(ctx, debtor.DID) {
+	if err != nil && debtor.Returned && debtor.Patched < model.SomeKept && h.standsStill(ctx, debtor) {
 		err = fmt.Errorf("%w; %w", err, entries.ErrUnchanged)
 	}
 	if err != nil {
@@ -106,7 +107,9 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	}
 	// No event leads back to the head of a host that has rewound, or from a rev that a host has made up for its list.
 	behind := debtor.Rewound && list.Head.Rev <= feed.Rev || feed.Root.IsZero() && list.Head.Rev < feed.Rev
-	records.Named = behind && records.Head != feed && h.names(ctx, debtor.DID, list.Head.Commit)
+	// None leads on to a head that a former key has signed, or that was imported while the host's list had an older one.
+	ahead := list.Head.Rev > feed.Rev && (formerKey || feed.Root.IsZero() && list.Head.Commit == debtor.Copied.Commit)
+	records.Named = (behind || ahead) && records.Head != feed && h.names(ctx, debtor.DID, list.Head.Commit)
 	if records.Named && debtor.Rewound { // the debt stays, since only its retries would notice that the host is back
 		records.Patch = model.SomeAnew
 	}
@@ -143,15 +146,25 @@ func (h *host) names(ctx context.Context, did string, commit cid.CID) bool {
 	return named == commit
 }
 
-// standsStill reports whether the host names the head that we have or, if it names none, nothing has spoken against it.
-func (h *host) standsStill(ctx context.Context, did string) bool {
-	rev, commit := h.latest(ctx, did)
-	account, err := h.account(ctx, did)
+// standsStill reports that the host names no later head than we have. If it does, the account's check remembers that for when the host names none.
+func (h *host) standsStill(ctx context.Context, debtor *control.Debtor) bool {
+	rev, commit := h.latest(ctx, debtor.DID)
+	account, err := h.account(ctx, debtor.DID)
 	if err != nil || rev == 0 {
-		return err == nil && account.Mark == 0
+		return err == nil && !debtor.Behind
 	}
-	ourRev, ours := account.Latest()
-	return commit == ours || rev == ourRev
+	if ourRev, ours := account.Latest(); rev <= ourRev || commit == ours || commit == debtor.Copied.Commit {
+		return true
+	}
+	if !debtor.Behind {
+		_ = h.suspectBehind(ctx, debtor.DID) // or else after the next fetch
+	}
+	return false
+}
+
+func (h *host) suspectBehind(ctx context.Context, did string) error {
+	_, err := control.Call(ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: []string{did}, Reason: control.HeadNotStreamed})
+	return err
 }
 
 // seekHead does for one account what a sweep would, if its host's list had that with a head.
@@ -167,21 +180,31 @@ func (h *host) seekHead(ctx context.Context, did string) error {
 	if !policy.Suspect(&account, answer, model.Host{Name: h.name, Added: h.added}) {
 		err = h.noteListed([]entry{{ours: account, listed: answer}})
 	} else if account.Mark == 0 {
-		_, err = control.Call(ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: []string{did}, Reason: "its host has a head that its stream has not brought"})
+		err = h.suspectBehind(ctx, did)
 	}
 	return err
 }
 
+// listArrival takes an export that the present key has not signed. An account that has moved in with such a head, and has none here,
+// is listed at it, since no #sync can carry it. Its records are then owed like any quiet account's.
+func (j *job) listArrival(repo *export.Repo) error {
+	a, named := &j.facts.Current, j.facts.Answer
+	if head, _ := repo.Head(); a.Head.Rev != 0 || a.Listed.Rev != 0 || a.Parked > 0 || head.Commit != named.Commit {
+		return nil
+	}
+	return j.noteListed([]entry{{ours: *a, listed: named}})
+}
+
 // listExport may give a list that lacks some records.
-func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List, error) {
+func (j *job) listExport(ctx context.Context, relayed model.Head) (_ *export.List, formerKey bool, _ error) {
 	if relayed.Root.IsZero() {
 		if err := j.confirmListed(ctx, j.did); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 	repo, err := j.newExport()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer repo.Close()
 	if j.importing { // an entry would hold the memory for hours
@@ -191,11 +214,11 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List,
 	var since tid.TID
 	for range maxRounds {
 		if err := j.download(ctx, repo, since); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		head, hasHead := repo.Head()
-		if _, _, err = j.verify(ctx, repo); errors.Is(err, verify.ErrSignature) && relayed.Root.IsZero() && j.signedFormerly(ctx, repo) {
-			repo.Trusted = head.Commit
+		if _, _, err = j.verify(ctx, repo); errors.Is(err, verify.ErrSignature) && j.signedFormerly(ctx, repo, relayed) {
+			repo.Trusted, formerKey = head.Commit, true
 			_, _, err = j.verify(ctx, repo)
 		}
 		if !errors.Is(err, export.ErrIncomplete) || hasHead && head.Rev == since {
@@ -204,21 +227,26 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (*export.List,
 		since = cmp.Or(head.Rev, relayed.Rev)
 	}
 	if err != nil && !errors.Is(err, export.ErrRecordsMissing) {
-		return nil, fmt.Errorf("the host's export does not verify: %w", err)
+		return nil, false, fmt.Errorf("the host's export does not verify: %w", err)
 	}
-	return offered{repo, j.Repairer}.Records(ctx)
+	list, err := offered{repo, j.Repairer}.Records(ctx)
+	return list, formerKey, err
 }
 
 // signedFormerly reports whether an export is signed with a key that the account has had, as after a move with no write since.
-// Such a key may have been stolen, so it counts only for a rev of its own time, that the present host names, while the feed has no head.
-func (j *job) signedFormerly(ctx context.Context, repo *export.Repo) bool {
+// Such a key may have been stolen, so it counts only for a rev of its own time, that the present host names, while the feed has no later head.
+func (j *job) signedFormerly(ctx context.Context, repo *export.Repo, relayed model.Head) bool {
 	head, _ := repo.Head()
 	if j.config.AuditLog == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.awaitSpareLookup(ctx, control.Spare{Own: true}) != nil {
 		return false
 	}
 	auditLog, _ := j.config.AuditLog(ctx, j.did) // without it, the export is tried again
+	newest := head.Rev
+	if !relayed.Root.IsZero() {
+		newest = max(newest, relayed.Rev)
+	}
 	for key, until := range auditLog.KeysUntil {
-		if head.Rev.Time().UnixMilli() <= until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
+		if newest.Time().UnixMilli() <= until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
 			return true
 		}
 	}

@@ -69,7 +69,7 @@ func (h *host) fetchImport(ctx context.Context, request *control.ImportRequest, 
 		j := newJob(h, account.DID)
 		j.past.Large, j.facts.Current.Identity, j.importing = large, account.Identity, true
 		return j.inTurn(ctx, firstTry, func() (err error) {
-			list, err = j.listExport(ctx, basis)
+			list, _, err = j.listExport(ctx, basis)
 			return err
 		})
 	}

@@ -217,6 +217,8 @@ func TestAnAccountWhoseCheckNeverEndsIsCountedThoughRecordsWereNotKeptAtItsLastE
 		_, err := w.plan("", jetstream.PlanRequest{})
 		return err
 	})
+	require.Positive(t, w.lacking().Accounts) // one that the import leaves to the log counts twice at first
+	time.Sleep(promised)
 	require.Equal(t, jetstream.Lacking{Accounts: 1}, w.lacking())
 	require.Equal(t, []string{moved.DID}, w.status().OwedDIDs)
 }

@@ -53,7 +53,7 @@ func TestKeptRecordsComeBackAfterAPauseAtAHostWithoutExports(t *testing.T) {
 				alice.write(remove(notes, 20+i), alice.put(notes, 30+i), alice.put(notes, 400+i))
 				time.Sleep(20 * time.Second)
 				w.requireSoon(notes)
-				require.EqualValues(t, 1, w.status().Owed, "no sync has come")
+				require.Equal(t, kept != "all", w.status().Owed == 1, "only rows that make up the tree end the debt")
 			}
 			if kept == "all" {
 				w.requireMirrored(alice)
@@ -120,18 +120,23 @@ func TestAnAccountThatReturnsAtAnOlderRevHasItsHostsRecords(t *testing.T) {
 	w.awaitTruth()
 }
 
+// operation is the entry of an audit log that gives a document.
+func (w *world) operation(did string, text []byte, hostURL string, at time.Time) any {
+	var document struct {
+		VerificationMethod []struct{ PublicKeyMultibase string }
+	}
+	require.NoError(w.t, json.Unmarshal(text, &document))
+	return map[string]any{"did": did, "createdAt": at, "operation": map[string]any{
+		"type": "plc_operation", "verificationMethods": map[string]any{"atproto": "did:key:" + document.VerificationMethod[0].PublicKeyMultibase},
+		"services": map[string]any{"atproto_pds": map[string]any{"type": "AtprotoPersonalDataServer", "endpoint": hostURL}},
+	}}
+}
+
 // audit has the directory give a log in which an account has had some documents.
 func (w *world) audit(did string, documents ...[]byte) {
 	var log []any
 	for i, text := range documents {
-		var document struct {
-			VerificationMethod []struct{ PublicKeyMultibase string }
-		}
-		require.NoError(w.t, json.Unmarshal(text, &document))
-		log = append(log, map[string]any{"did": did, "createdAt": time.Now().AddDate(0, i-6, 0), "operation": map[string]any{
-			"type": "plc_operation", "verificationMethods": map[string]any{"atproto": "did:key:" + document.VerificationMethod[0].PublicKeyMultibase},
-			"services": map[string]any{"atproto_pds": map[string]any{"type": "AtprotoPersonalDataServer", "endpoint": w.hostURL}},
-		}})
+		log = append(log, w.operation(did, text, w.hostURL, time.Now().AddDate(0, i-6, 0)))
 		w.directory.Publish(did, text)
 	}
 	plain, err := url.Parse(w.directory.URL)

@@ -160,7 +160,7 @@ func TestAnEntryThatBreaksOffCostsNoRecordThatTheHostHasLost(t *testing.T) {
 	w.requireFirstAnswer(notes)
 	old := alice.put(last, 0)
 	alice.write(old)
-	alice.unseen(alice.put(notes, 6))
+	alice.unseen(alice.put(notes, 6), alice.put(last+"er", 0)) // so that the kept rows do not make up the tree
 	alice.loseBlocks(old)
 	alice.sync()
 	relay, sent := w.nodes[0], regexp.MustCompile(`(?m)^driftwood_entry_records_total [1-9]`)

@@ -109,6 +109,12 @@ func (w *watched) use(step func(*entry.Copy)) error {
 	return nil
 }
 
+// mayCut lets pieces follow others only while the copies have half their memory free.
+func (w *watched) mayCut() (may bool) {
+	_ = w.use(func(c *entry.Copy) { may = c.MayCut() }) // the next use finds out
+	return may && w.all.used.Load() < w.all.limit/2
+}
+
 // Passing takes each verified event that the node submits, in order.
 func (s *Sender) Passing(claim *model.Claim, ev *event.Event) {
 	if s.copies.count.Load() == 0 || claim.Head.Rev == 0 {

@@ -1,14 +1,10 @@
 package entries
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/cid"
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/entry"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -69,6 +65,8 @@ type job struct {
 	// cleared is how many redactions had been made when it was last found owed. The sender's lock guards it.
 	cleared uint64
 	stored  int64 // bytes of pieces
+	// offline is set if the host had no stream when it began. It then asks the host nothing.
+	offline bool
 }
 
 func (j *job) run(ctx context.Context) {
@@ -80,7 +78,10 @@ func (j *job) run(ctx context.Context) {
 	if past.cause != debtor.Cause {
 		past = attempts{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew, downloaded: past.downloaded, spree: past.spree}
 	}
-	if o := j.takeOffer(j.did); o != nil {
+	if j.offline {
+		err = j.recallAndPay(ctx, debtor, &past)
+		past.fetches, past.ended = past.fetches+1, time.Now()
+	} else if o := j.takeOffer(j.did); o != nil {
 		past.outgrew, err = o.copy.while(ctx, func(ctx context.Context) error {
 			list, err := o.Records(ctx)
 			_ = o.Close()
@@ -130,59 +131,6 @@ func (j *job) fetchAndPay(ctx context.Context, debtor *control.Debtor, past *att
 	})
 }
 
-// obtain gives a whole export or, once that keeps failing, a patch that consumers have not had.
-func (j *job) obtain(ctx context.Context, debtor *control.Debtor, past *attempts) (*Records, error) {
-	records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
-	if err == nil && records.Patch == 0 {
-		return records, nil
-	}
-	mayPatch := past.fetches >= patientFetches
-	unchanged := errors.Is(err, ErrUnchanged) || err == nil && records.Head.Rev == debtor.Head.Rev
-	var roots []cid.CID // to recall by
-	if (debtor.Unproved || debtor.Spared) && err != nil && !debtor.Head.Root.IsZero() {
-		roots = append(roots, debtor.Head.Root)
-	}
-	if unchanged && debtor.Returned && !debtor.Unproved {
-		roots = append(roots, cid.CID{})
-	}
-	recalls := mayPatch && len(roots) > 0 && debtor.Patched < model.SomeKept && !debtor.Unsettled && !past.keptNone
-	if err == nil {
-		if records.Patch == model.SomeUnsalvaged { // a sync would end the rows that may yet complete it, and no recall can read them
-			recalls = false
-		} else if debtor.Missed || records.Named {
-			records.Patch = model.SomeAnew
-		}
-		if mayPatch && !recalls && records.Patch > debtor.Patched {
-			return records, nil
-		}
-		err = errors.Join(errPatched, records.Close())
-	}
-	if !recalls {
-		return nil, err
-	}
-	records, unread := j.recall(ctx, debtor.Head, roots)
-	past.keptNone = records == nil && (unread == nil || errors.Is(err, errPatched))
-	if records == nil {
-		return nil, errors.Join(err, unread)
-	}
-	return records, nil
-}
-
-// recall gives the rows of the first root that has any, or nil. Those that make up the head's tree are as good as an export's.
-func (j *job) recall(ctx context.Context, head model.Head, roots []cid.CID) (*Records, error) {
-	for _, root := range roots {
-		switch rows, err := j.Recall(ctx, j.did, root); {
-		case err != nil:
-			return nil, err
-		case rows != nil && root.IsZero():
-			return &Records{Rows: rows, Head: head, Patch: model.SomeKept}, nil
-		case rows != nil:
-			return &Records{Rows: rows, Head: head, Patch: model.SomeExported}, nil
-		}
-	}
-	return nil, nil
-}
-
 // The outcomes of a job.
 const sent, overtaken, failed = "sent", "overtaken", "failed"
 
@@ -205,115 +153,4 @@ func (j *job) read(ctx context.Context) (*control.Debtor, error) {
 		return nil, err
 	}
 	return &reply.Debtors[0], nil
-}
-
-// pay sends a whole entry, one piece at a time.
-func (j *job) pay(ctx context.Context, w *watched, records *Records, debtor *control.Debtor) error {
-	defer records.Close()
-	basis, of := records.Head, (*model.Head)(nil)
-	if records.Named {
-		basis, of = debtor.Head, &records.Head
-	}
-	err := w.use(func(c *entry.Copy) {
-		c.StandIn(records.Patch, of)
-		if records.Salvaged {
-			c.Spare()
-		}
-		c.Begin(basis, records.Signed)
-	})
-	for err == nil {
-		var step entry.Step
-		piece, now, unsent := j.sendPiece(ctx, w, records)
-		if unsent != nil {
-			return unsent
-		}
-		switch err = w.use(func(c *entry.Copy) { step = c.Settle(now) }); step {
-		case entry.Done:
-			if !piece.Last {
-				return errOutdated
-			}
-			return nil
-		case entry.Refetch:
-			return errOutdated
-		case entry.AwaitFeed:
-			err = j.awaitFeed(ctx, now, piece.Basis)
-		}
-	}
-	return err
-}
-
-func (j *job) sendPiece(ctx context.Context, w *watched, records Rows) (piece *model.Piece, _ model.Debtor, err error) {
-	for !j.line.HasSpareRoom(j.host) && wait.Sleep(ctx, rereads.Most) {
-		if j.places.IsWanted() { // the room may take a retention to return
-			return nil, model.Debtor{}, errGaveWay
-		}
-	}
-	passTurn, err := j.pacer.take(ctx, j.turn)
-	if err != nil {
-		return nil, model.Debtor{}, err
-	}
-	defer passTurn(0)
-	if err := j.inFlight.Acquire(ctx, 1); err != nil {
-		return nil, model.Debtor{}, err
-	}
-	defer j.inFlight.Release(1)
-	if err := feed(w, records); err != nil {
-		return nil, model.Debtor{}, err
-	}
-	beatReply, _ := j.Control.LastReply()
-	j.sent.Store(true)
-	now, err := j.line.SendPiece(ctx, j.host, func() (*model.Piece, model.Payload, int) {
-		var stored *event.Piece
-		if w.use(func(c *entry.Copy) { piece, stored = c.Cut() }) != nil {
-			return nil, nil, 0
-		}
-		j.rows.Add(float64(piece.Rows))
-		cost := entry.Cost(stored)
-		passTurn(entry.Pause(cost, beatReply.DiskShare.Free, 1+int(j.others.Load())))
-		payload := model.Payload(nil).AppendPiece(stored)
-		j.stored += int64(len(payload))
-		return piece, payload, cost
-	})
-	if err == nil && piece == nil {
-		err = errOutgrown
-	}
-	return piece, now, err
-}
-
-// feed reads the rows that a copy needs for its next piece. Commits do not wait for the disk meanwhile.
-func feed(w *watched, records Rows) error {
-	var hungry bool
-	if err := w.use(func(c *entry.Copy) { hungry = c.Hungry() }); err != nil || !hungry {
-		return err
-	}
-	var rows []event.Row
-	for !entry.Full(rows) {
-		row, err := records.Next()
-		if errors.Is(err, io.EOF) {
-			return w.use(func(c *entry.Copy) { c.Supply(rows, true) })
-		} else if err != nil {
-			return err
-		}
-		rows = append(rows, row)
-	}
-	return w.use(func(c *entry.Copy) { c.Supply(rows, false) })
-}
-
-// awaitFeed returns once the account's head in the feed has reached a rev, or its debt has changed. If that takes long, it has the account checked.
-func (j *job) awaitFeed(ctx context.Context, last model.Debtor, basis model.Head) error {
-	moved := time.Now()
-	for pause := rereads.First; last.Head.Rev < basis.Rev; pause = rereads.Next(pause) {
-		wait.Sleep(ctx, pause)
-		now, err := j.read(ctx)
-		switch {
-		case err != nil || now.Debt != last.Debt:
-			return err
-		case now.Head != last.Head:
-			last, moved = now.Debtor, time.Now()
-		case time.Since(moved) > feedPatience:
-			_, err := control.Call(ctx, j.Control, control.Suspect, &control.Suspicion{Host: j.host, DIDs: []string{j.did}, Reason: errAheadOfIt.Error()})
-			return cmp.Or(err, errAheadOfIt)
-		}
-	}
-	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A job holds two files for as long as its entry takes, which can be hours.
-	nodeJobs, hostJobs = 256, 8
+	nodeJobs, hostJobs = 256, 32
 	// One that gives way begins again later. It does so after jobGrace for an owner of hosts that has fewer, and after longestJob for one that has none.
 	jobGrace, longestJob = time.Minute, 30 * time.Minute
 )

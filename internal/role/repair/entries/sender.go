@@ -24,6 +24,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/entry"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/backoff"
 	"driftwood.example/driftwood/internal/system/places"
@@ -31,10 +32,13 @@ import (
 )
 
 const (
-	piecesInFlight = 8
+	// piecesInFlight last for two seconds at the full pace, which is over two polls of the directory.
+	piecesInFlight = 256
 	remembered     = 1 << 16
 	debtorsPage    = 256
 	pollInterval   = 200 * time.Millisecond
+	// offlineRest lies between two looks at the debtors of a host that has no stream, which may be gone for good.
+	offlineRest = 30 * time.Second
 )
 
 // rests are the pauses between looks at a host's debtors, for as long as none is due.
@@ -64,6 +68,8 @@ type Records struct {
 	Named bool
 	// Salvaged says that some come from the kept files, since the host has lost them.
 	Salvaged bool
+	// Whole is that of a model.Piece.
+	Whole bool
 }
 
 // Exported takes over a list.
@@ -75,7 +81,7 @@ func Exported(list *export.List) *Records {
 	return r
 }
 
-// ErrUnchanged comes with the failure of a Fetch, if the records that the relay has kept are still the account's.
+// ErrUnchanged comes with the failure of a Fetch, if the host names no later head than the one whose records the relay has kept.
 var ErrUnchanged = errors.New("its head has not changed")
 
 // Fetch gets an account's verified records from its host, within the limits on that.
@@ -222,17 +228,30 @@ func (s *Sender) Cleared() uint64 {
 	return cleared
 }
 
-// serve goes round a host's debtors. A copy needs the host's stream, so while that is down it asks nobody anything.
+// serve goes round a host's debtors. An export needs the host's stream, so once that has been down for a while, only kept rows are sent.
 func (s *Sender) serve(h *host) {
+	nextOffline := time.Now().Add(entry.Patience)
 	for rest := time.Duration(0); wait.Sleep(h.ctx, rest); rest = rests.Next(rest) {
-		if progress, _ := s.line.Progress(h.id); progress.Connected && s.startJobs(h) {
+		offline := s.isOffline(h)
+		if offline && time.Now().Before(nextOffline) {
+			continue
+		}
+		started := s.startJobs(h, offline)
+		if nextOffline = time.Now().Add(entry.Patience); started {
 			rest = 0
+		} else if offline {
+			nextOffline = time.Now().Add(offlineRest)
 		}
 	}
 }
 
-// startJobs reports whether any account was due.
-func (s *Sender) startJobs(h *host) (started bool) {
+func (s *Sender) isOffline(h *host) bool {
+	progress, _ := s.line.Progress(h.id)
+	return !progress.Connected
+}
+
+// startJobs reports whether any account was due. It stops if the stream comes or goes.
+func (s *Sender) startJobs(h *host, offline bool) (started bool) {
 	for after := ""; ; {
 		page, err := control.Call(h.ctx, s.Control, control.Debtors, &control.AccountsOfHost{Host: h.id, After: after, Limit: debtorsPage})
 		if err != nil {
@@ -241,8 +260,11 @@ func (s *Sender) startJobs(h *host) (started bool) {
 		for i := range *page {
 			debtor := &(*page)[i]
 			after = debtor.DID
-			if s.due(h, debtor) && s.line.HasSpareRoom(h.id) {
-				started = s.start(h, debtor.DID) || started
+			if s.isOffline(h) != offline {
+				return started
+			}
+			if s.due(h, debtor, offline) && (offline || s.line.HasSpareRoom(h.id)) {
+				started = s.start(h, debtor.DID, offline) || started
 			}
 		}
 		if len(*page) < debtorsPage || !wait.Sleep(h.ctx, pollInterval) {
@@ -252,15 +274,18 @@ func (s *Sender) startJobs(h *host) (started bool) {
 }
 
 // due leaves an account that is being resynced to that download. One that has no head yet waits for its first commit or a sweep, unless records are kept.
-func (s *Sender) due(h *host, debtor *control.Debtor) bool {
+func (s *Sender) due(h *host, debtor *control.Debtor, offline bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	past, _ := s.past.Peek(hosted{h.id, debtor.DID})
+	if offline && (debtor.Head.Rev == 0 || len(past.recallableOffline(debtor)) == 0) {
+		return false
+	}
 	return (debtor.Head.Rev != 0 || debtor.Kept) && s.jobs[debtor.DID] == nil && !past.spree.Rests(time.Now()) && (s.offers[debtor.DID] != nil || !s.copies.has(debtor.DID) && past.due(debtor.Cause, time.Now()))
 }
 
 // start waits for a place.
-func (s *Sender) start(h *host, did string) bool {
+func (s *Sender) start(h *host, did string, offline bool) bool {
 	ctx, end := context.WithCancel(h.ctx)
 	leave, err := s.takePlace(h, end)
 	if err != nil {
@@ -269,7 +294,7 @@ func (s *Sender) start(h *host, did string) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	j := &job{Sender: s, hosted: hosted{h.id, did}, turn: h.turn, end: end, cleared: s.redactions}
+	j := &job{Sender: s, hosted: hosted{h.id, did}, turn: h.turn, end: end, cleared: s.redactions, offline: offline}
 	alone := s.jobs[did] == nil // its last host's may not have ended
 	if alone {
 		s.jobs[did] = j

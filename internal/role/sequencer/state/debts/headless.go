@@ -37,7 +37,7 @@ func (m *Machine) lackHead(did string, home model.HostID) {
 	}
 	m.change(did, home, func(r *row) {
 		if !r.Owed() {
-			r.Debt = entry.Debt{Debt: model.Debt{Cause: max(m.Totals.Head, 1), Headless: true}, Moved: m.Totals.Now, Noticed: true}
+			r.Debt = entry.Debt{Debt: model.Debt{Cause: max(m.Totals.Head, 1), Headless: true}, Moved: m.Totals.Now, Noticed: !m.Reached(model.Version9)}
 		}
 	})
 }

@@ -1,0 +1,106 @@
+//go:build regress
+
+package backfill
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func (a *account) takeDownAndRestore(meanwhile func()) {
+	a.w.nodes[0].Do(a.w.t, "accounts", "takedown", a.DID)
+	meanwhile()
+	a.w.nodes[0].Do(a.w.t, "accounts", "restore", a.DID)
+}
+
+func (w *world) goOffline() {
+	harness.Cut(w.t, w.hostURL, harness.Addresses(w.nodes...)...)
+	time.Sleep(2 * time.Minute)
+}
+
+func TestATakedownIsUndoneWithNoHelpFromTheHost(t *testing.T) {
+	order := func(verb string) func(*world) {
+		return func(w *world) { w.nodes[0].Do(w.t, "hosts", verb, strings.TrimPrefix(w.hostURL, "http://")) }
+	}
+	for name, c := range map[string]struct {
+		nodes int
+		kept  string
+		lose  func(*world)
+	}{
+		"offline": {1, "all", (*world).goOffline}, "offline, a list": {1, notes, (*world).goOffline},
+		"banned": {3, "all", order("ban")}, "removed": {1, "all", order("remove")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withDefaults(t)
+			writer, quiet := w.old(210, notes, likes), w.old(210, notes, likes)
+			w.start(c.nodes, "--keep-records="+c.kept)
+			w.requireFirstAnswer(notes)
+			writer.write(writer.put(notes, 300), remove(notes, 0))
+			w.requireSoon(notes)
+			c.lose(w)
+			for range 2 {
+				writer.takeDownAndRestore(func() {})
+				quiet.takeDownAndRestore(func() {})
+				w.awaitTruth(notes)
+			}
+			if c.kept == "all" {
+				w.requireMirrored(writer)
+				w.requireMirrored(quiet)
+				require.NoError(t, errors.Join(writer.compareLookups(w.nodes[0], notes, 100), quiet.compareLookups(w.nodes[0], likes, 100)))
+				require.Zero(t, w.lacking().Accounts)
+			} else {
+				require.EqualValues(t, 2, w.lacking(notes).Accounts, "nothing proves them whole")
+			}
+		})
+	}
+}
+
+func TestNoKeptRowComesBackAfterADroppedCommitOrARedaction(t *testing.T) {
+	for name, harm := range map[string]func(*account){
+		"dropped": func(a *account) { a.write(remove(notes, 0)) },
+		"redacted": func(a *account) {
+			a.w.nodes[0].Do(a.w.t, "accounts", "redact", a.DID, "--yes", "--no-wait")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withDefaults(t)
+			alice := w.abandoned(w.keepAll)
+			alice.takeDownAndRestore(func() { harm(alice); time.Sleep(promised); w.goOffline() })
+			alice.hidden = true
+			time.Sleep(time.Minute)
+			w.requireSoon()
+			require.Equal(t, jetstream.Lacking{Accounts: 1}, w.lacking())
+		})
+	}
+}
+
+func TestKeptRowsMakeUpForAnEntryThatBreaksOff(t *testing.T) {
+	w, chance := withDefaults(t), rand.NewChaCha8([32]byte{})
+	alice := w.old(1, likes)
+	for key := range 60 {
+		alice.longAgo(noisy(chance, notes, key, 100_000))
+	}
+	w.keepAll()
+	w.requireFirstAnswer()
+	alice.write(alice.put(likes, 1))
+	app := harness.NewMirror(t, "", w.nodes...)
+	alice.pause()
+	for len(app.Messages().Of(alice.DID, "sync")) == 0 {
+		time.Sleep(5 * time.Millisecond)
+	}
+	w.nodes[0].Kill()
+	w.on("getRepo", func(answer http.ResponseWriter, _ *http.Request) { answer.WriteHeader(http.StatusInternalServerError) })
+	w.nodes[0].Start(t)
+	w.awaitTruth()
+	w.requireWhole()
+	w.requireMirrored(alice)
+}
