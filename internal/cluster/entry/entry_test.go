@@ -159,10 +159,12 @@ func (w *world) judge() {
 		}
 		step := s.Settle(model.Debtor{Debt: w.debt.Debt, Head: w.head.Head})
 		w.counts[fmt.Sprint("step ", step)]++
-		if step == Refetch || step == Done {
+		switch step {
+		case Refetch, Done:
 			w.sender = nil
-		} else if step == AwaitFeed {
+		case AwaitFeed:
 			s.void = s.flight
+		case GoOn:
 		}
 	}
 }

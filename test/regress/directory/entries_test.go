@@ -39,10 +39,10 @@ func recordsReturn(t *testing.T, accounts, records, size int) time.Duration {
 	time.Sleep(2 * time.Minute)
 	app, seq := harness.NewMirror(t, "collections=com.example.note", w.nodes...), w.home.Sent().Last().Seq
 	send := func(frame func(seq int64) []byte) { seq++; w.home.Send(t, frame(seq), nil) }
-	for _, active := range []bool{false, true} {
+	for _, status := range []string{"deactivated", ""} {
 		time.Sleep(time.Second)
 		for _, a := range all {
-			send(func(seq int64) []byte { return a.AccountFrame(seq, active, map[bool]string{false: "deactivated"}[active]) })
+			send(func(seq int64) []byte { return a.AccountFrame(seq, status == "", status) })
 		}
 	}
 	began := time.Now()
