@@ -19,7 +19,7 @@ type Identity struct {
 // host and key. No host may speak for it, but it is not deleted. Its key is of no curve.
 var Unusable = Identity{Key: sig.Key{0xff}}
 
-// IdentityLifetime is how long an identity that the change feed keeps current is used before it is looked up again.
+// IdentityLifetime is how long an identity that the change feed keeps current is used before a lookup renews it.
 const IdentityLifetime = 30 * 24 * time.Hour
 
 // Exists reports whether any host may speak for the account.

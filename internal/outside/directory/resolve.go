@@ -24,8 +24,7 @@ const (
 	lookupTimeout = 10 * time.Second
 	// nextAfter is how long a directory has to answer while there is another to ask.
 	nextAfter = 2 * time.Second
-	// Lookups in flight: at one directory, at one did:web domain, and at all of those.
-	plcLookups    = 256
+	// Lookups in flight: at one did:web domain, and at all of those.
 	domainLookups = 8
 	webLookups    = 512
 	knownDomains  = 8192

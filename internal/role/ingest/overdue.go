@@ -12,5 +12,5 @@ func (in *Ingest) DirectoryWarning() string {
 		return ""
 	}
 	return fmt.Sprintf("events have waited over %v for the directory to name their accounts' hosts: "+
-		"raise --plc-lookup-rate if the directory allows it, or import identities", triage.OverdueAfter)
+		"the directory is slow or far, or a --plc-lookup-rate is too low; a new relay can import identities", triage.OverdueAfter)
 }

@@ -162,12 +162,12 @@ func (it *Item) refuse(why error) {
 	it.enter(ready)
 }
 
-// disproved reports whether a later commit verified with the key that the item fails, and the directory, if it
-// answers, has named no other since. The item is then no sign of a new key, and waiting would only block that commit.
+// disproved reports whether a later commit verified with the key that the item fails, and the directory, if it answers, has
+// named no other since, in a lookup or in its change feed. The item is then no sign of a new key, and waiting would only block that commit.
 func (it *Item) disproved() bool {
 	l := it.line
 	return it.stage == mismatched && it.serial < l.provenSerial && it.badKey == l.provenKey &&
-		(!it.Read.After(l.stall.answered) || !l.stall.unanswered.IsZero())
+		(!it.Read.After(l.stall.answered) || !l.stall.unanswered.IsZero() || l.stall.followed && l.stall.queried.Sub(it.Read) >= grace)
 }
 
 // advance moves what it can from the front of a line into the open batch.
@@ -202,7 +202,9 @@ func (c *Core) emit(it *Item, now time.Time) {
 		it.Source.reader.Refused(it.line.did, Label(it.Err), Describe(it.Err))
 		c.strip(it)
 	case it.Event.Kind == event.Identity:
-		c.owe(it.line, it.Read, now)
+		if _, current := c.cache.get(it.line.did, now); !current || isWeb(it.line.did) { // or else the change feed has the news
+			c.owe(it.line, it.Read, now)
+		}
 	default:
 		c.outlive(it, now)
 	}

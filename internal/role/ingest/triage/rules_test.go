@@ -131,19 +131,53 @@ func TestInvalidEventWaitsUntilItsAccountCanBeMarked(t *testing.T) {
 	require.Contains(t, w.stored, "did:plc:new")
 }
 
-func TestIdentityEventPromptsOneLookupWithoutWaiting(t *testing.T) {
+func TestAnIdentityEventPromptsOneLookupUnlessTheChangeFeedHasTheNews(t *testing.T) {
+	const site = "did:web:site.test"
 	w, h := twoAccounts()
+	w.know(site, h, key1)
 	w.down = true
 	h.notice(alice, event.Identity)
+	h.notice(site, event.Identity)
 	h.commit(alice, key1)
 	w.settle()
-	require.Equal(t, []string{"1", "2"}, w.take())
+	require.ElementsMatch(t, []string{"1", "2", "3"}, w.take())
+	require.Equal(t, map[string]int{site: 1}, w.lookups)
 
 	w.down, w.lookups = false, map[string]int{}
 	w.publish("did:plc:new", h, key1)
 	h.notice("did:plc:new", event.Identity)
 	w.pass(time.Minute)
+	w.core.SetFollowed(false)
+	h.notice(alice, event.Identity)
+	w.pass(time.Minute)
 	require.Equal(t, map[string]int{alice: 1, "did:plc:new": 1}, w.lookups)
+}
+
+func TestIdentityEventsPauseNoHost(t *testing.T) {
+	w, h := twoAccounts()
+	for i := range 100_000 {
+		did := fmt.Sprint("did:plc:", i)
+		w.know(did, h, key1)
+		if h.notice(did, event.Identity); i%1000 == 0 {
+			w.settle()
+			require.False(t, h.paused, "after %d", i)
+		}
+	}
+}
+
+// The reference PDS sends a #sync under the former key for each account that moves in.
+func TestAnOldKeysEventsHoldUpNoLaterOnesForLong(t *testing.T) {
+	const count = 2000
+	w, h := twoAccounts()
+	w.roundTrip = time.Second
+	for i := range count {
+		did := fmt.Sprint("did:plc:", i)
+		w.know(did, h, key2)
+		h.commit(did, key1)
+		h.commit(did, key2)
+	}
+	w.pass(6 * time.Second)
+	require.Equal(t, 2*count, len(w.take()))
 }
 
 func TestReceiptEvictsAStaleIdentity(t *testing.T) {

@@ -39,12 +39,12 @@ type Leader struct {
 
 	requests singleflight.Group
 	// Events speak against the contested identities, and the directory may have lost the unsure ones.
-	contested, unsure *secondLooks
-	unsureAsked       *rate.Limiter // anyone can ask about those
-	rechecks          rechecks
-	leads             leads
-	lookupProblem     atomic.Pointer[string]
-	soleOutlet        atomic.Bool
+	contested, unsure, expired *secondLooks
+	unsureAsked                *rate.Limiter // anyone can ask about those
+	rechecks                   rechecks
+	leads                      leads
+	lookupProblem              atomic.Pointer[string]
+	soleOutlet                 atomic.Bool
 
 	mu          sync.Mutex
 	mirror      mirror
@@ -65,6 +65,7 @@ func Start(term *leading.Term, config Config) *Leader {
 	ids.foreseen, _ = simplelru.NewLRU[string, foreseen](mostForeseen, nil) // fails only for a size below 1
 	ids.auditLogs, _ = simplelru.NewLRU[string, *audit](mostAuditLogs, nil)
 	ids.contested, ids.unsure = newSecondLooks(removalDelay, removalRest), newSecondLooks(0, usualCaching)
+	ids.expired = newSecondLooks(0, renewalTime/2)
 	ids.unsureAsked = rate.NewLimiter(rate.Every(auditInterval/unsureTogether), 10*unsureTogether)
 	ids.rechecks.pace = rate.NewLimiter(rate.Every(recheckGap), 1)
 	ids.silentSites, _ = simplelru.NewLRU[string, time.Time](mostSilentSites, nil)
@@ -80,7 +81,8 @@ func (ids *Leader) Duties(calls *sync.WaitGroup) []leading.Duty {
 		// Each of these waits for the directory.
 		leading.Every(auditInterval, ids.readAuditLog),
 		leading.Every(auditInterval, ids.checkContested),
-		leading.Every(auditInterval, ids.lookUpUnsure),
+		leading.Every(auditInterval, ids.lookUpSpare(ids.unsure, unsureTogether)),
+		leading.Every(auditInterval, ids.lookUpSpare(ids.expired, renewedTogether)),
 		leading.Every(leading.TickInterval, ids.lookUpOverruled()),
 		leading.Every(importInterval, ids.importDirectory),
 		leading.Every(outletInterval, ids.checkOutlets),

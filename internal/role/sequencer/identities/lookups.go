@@ -231,9 +231,9 @@ func freshness(a *model.Account, now time.Time) time.Duration {
 func (ids *Leader) Stored(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
 	accounts, err := ids.State.Accounts(*dids)
 	lookupsFail, now := ids.Directory.LookupsFail(), ids.Now()
-	distrusted := make([]bool, len(accounts))
+	distrusted, usable := make([]bool, len(accounts)), make([]time.Duration, len(accounts))
 	for i := range accounts {
-		distrusted[i] = ids.distrusted(&accounts[i])
+		distrusted[i], usable[i] = ids.distrusted(&accounts[i]), ids.usableFor(&accounts[i], now)
 	}
 	stored := read(ids.Gate, func(f *fence.Fence) []control.StoredIdentity {
 		identities := make([]control.StoredIdentity, len(accounts))
@@ -244,8 +244,8 @@ func (ids *Leader) Stored(_ context.Context, dids *[]string) (*[]control.StoredI
 			case a.TakenDown:
 				identities[i].Fresh = control.NotStored
 			case trust == fence.LookUp || !a.Identity.Exists() || a.Untraced || distrusted[i] && !f.Flowing():
-			case trust == fence.Followed && freshness(a, now) > 0:
-				identities[i].Fresh = freshness(a, now)
+			case trust == fence.Followed && usable[i] > 0:
+				identities[i].Fresh = usable[i]
 			case lookupsFail || f.InOutage():
 				identities[i].Fresh = usableOnce
 			}

@@ -3,7 +3,6 @@ package identities
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -54,18 +53,6 @@ func (ids *Leader) NoteUnsure(accounts []model.Account) {
 			ids.unsure.add(accounts[i].DID, time.Now())
 		}
 	}
-}
-
-func (ids *Leader) lookUpUnsure() error {
-	var lookups sync.WaitGroup
-	for _, did := range ids.unsure.take(unsureTogether, time.Now()) {
-		if ids.Directory.AwaitSpareLookup(ids.Ctx) != nil {
-			break
-		}
-		lookups.Go(func() { _, _ = ids.Lookup(ids.Ctx, &did) }) // or else at the next sweep
-	}
-	lookups.Wait()
-	return nil
 }
 
 // DescribeAccounts looks an account up first if it is asked for alone, as by the sync API, and is distrusted.
