@@ -55,19 +55,14 @@ func (s *Server) mountFollowing(queries http.Handler) {
 	}))
 	calls.Handle(stream(follow.Live, func(r *http.Request, span *follow.Span, send func(context.Context, *follow.Part) error) error {
 		access.ChargeAsLive(r)
-		return e.Live(r.Context(), span, func(ctx context.Context, part *follow.Part) error {
-			if paidAt, _ := access.PassOf(ctx).Pace(); paidAt.After(time.Now()) {
-				wait.Sleep(ctx, time.Until(paidAt))
-			}
-			return send(ctx, part)
-		})
+		return e.Live(r.Context(), span, paced(model.LiveBytes, send))
 	}))
 	calls.Handle(withinQuota(stream(follow.Events, func(r *http.Request, span *follow.Span, send func(context.Context, *follow.Part) error) error {
 		wanted, err := checkSpan(span)
 		if err != nil {
 			return web.Invalid("%v", err)
 		}
-		return e.Events(r.Context(), span, wanted, send)
+		return e.Events(r.Context(), span, wanted, paced(model.ReplayBytes, send))
 	})))
 	calls.Handle(withinQuota(follow.Prefix+"/xrpc/", http.StripPrefix(follow.Prefix, queries)))
 	calls.Handle(follow.Prefix+crawlPath, http.NotFoundHandler())
@@ -84,6 +79,24 @@ func (s *Server) mountFollowing(queries http.Handler) {
 	s.mux.HandleFunc(follow.Root, func(w http.ResponseWriter, _ *http.Request) {
 		web.Fail(w, web.Errorf(http.StatusBadRequest, follow.UnsupportedVersion, "this relay speaks version %s to followers: upgrade it before them", follow.Version))
 	})
+}
+
+// paced keeps a follower to its plan's rate. A replay that waits gives signs of life. The live feed gives none, so the follower tells its consumers of a halt.
+func paced(cost model.Cost, send edge.Sender) edge.Sender {
+	return func(ctx context.Context, part *follow.Part) error {
+		pass := access.PassOf(ctx)
+		for pace := pass.Pace(); pace.Wait(cost) > 0; pace = pace.Renewed(pass.Pace()) {
+			if !wait.Sleep(ctx, min(pace.Wait(cost), follow.SignOfLife)) {
+				return ctx.Err()
+			}
+			if cost != model.LiveBytes {
+				if err := send(ctx, &follow.Part{}); err != nil {
+					return err
+				}
+			}
+		}
+		return send(ctx, part)
+	}
 }
 
 // withinQuota is for the routes that give history. The others go on when a follower's plan has none left.

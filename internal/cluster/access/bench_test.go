@@ -17,7 +17,9 @@ func BenchmarkAReportOfTenThousandKeys(b *testing.B) {
 	g, book := NewGate(Config{}), NewBook(Page{Day: 1})
 	var passes []*Pass
 	for i := range 10_000 {
-		a := &account{payer: fmt.Sprint("consumer-", i), passes: 1, connections: 1, quotas: quotas{connections: 10, rate: 1e9}}
+		a := &account{payer: fmt.Sprint("consumer-", i), passes: 1}
+		a.connections.Add(1)
+		a.setQuotas(quotas{connections: 10, rate: 1e9}, time.Now())
 		g.accounts[a.payer], passes = a, append(passes, &Pass{gate: g, account: a})
 	}
 	for b.Loop() {

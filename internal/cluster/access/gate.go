@@ -119,8 +119,8 @@ func (g *Gate) judgeAll() {
 		q, refusal := g.rules.judge(p)
 		if refusal != nil {
 			p.end(refusal)
-		} else if p.account.setQuotas(q); p.account.connections > q.connections {
-			excess[p.account] = p.account.connections - q.connections
+		} else if p.account.setQuotas(q, time.Now()); p.account.connections.Load() > q.connections {
+			excess[p.account] = p.account.connections.Load() - q.connections
 		}
 	}
 	g.endNewest(excess)
@@ -133,7 +133,7 @@ func (g *Gate) trim(accounts []*account, payers []control.PayerUsage) {
 	excess := map[*account]int64{}
 	for i, a := range accounts {
 		before := a.excess
-		if a.excess = a.connections + payers[i].Ahead - a.state().connections; min(before, a.excess) > 0 {
+		if a.excess = a.connections.Load() + payers[i].Ahead - a.state().connections; min(before, a.excess) > 0 {
 			excess[a] = min(before, a.excess)
 		}
 	}
@@ -250,17 +250,17 @@ func (g *Gate) enter(p *Pass) (connections int64, answered <-chan struct{}, _ *R
 		if refusal := g.checkRoom(p, a, q); refusal != nil {
 			return 0, nil, refusal
 		}
-		a.connections++
+		a.connections.Add(1)
 		g.connections++
 	}
-	a.setQuotas(q)
+	a.setQuotas(q, p.Since)
 	a.passes++
 	p.ID, p.account, g.accounts[payer] = g.nextID(p.Use), a, a
 	g.passes[p.ID] = p
-	if q.granted && q.span() && !a.state().counted || p.Use == Feed && q.connections < endless {
+	if q.granted && q.span() && a.state().day == 0 || p.Use == Feed && q.connections < endless {
 		answered = g.ask(a)
 	}
-	return a.connections, answered, nil
+	return a.connections.Load(), answered, nil
 }
 
 func (g *Gate) nextID(use Use) uint64 {
@@ -280,9 +280,9 @@ func (g *Gate) checkRoom(p *Pass, a *account, q quotas) *Refusal {
 	switch {
 	case g.connections >= g.config.MaxConsumers:
 		return Refuse(http.StatusServiceUnavailable, "TooManyConsumers", "this node has its limit of %d consumers", g.config.MaxConsumers)
-	case a.connections >= q.connections:
+	case a.connections.Load() >= q.connections:
 		return tooManyConnections(a.payer, q.connections)
-	case p.Key == "" && most > 0 && a.connections >= most:
+	case p.Key == "" && most > 0 && a.connections.Load() >= most:
 		return Refuse(http.StatusTooManyRequests, "RateLimitExceeded", "%s has its limit of %d connections", a.payer, most)
 	}
 	return nil
@@ -319,7 +319,7 @@ func (p *Pass) Leave() {
 	if p.Use != Feed {
 		return
 	}
-	a.connections--
+	a.connections.Add(-1)
 	g.connections--
 	if a.state().connections < endless { // it may be on its way to another node
 		g.ask(a)

@@ -275,8 +275,7 @@ func TestARateHoldsOverAllNodesAndConnections(t *testing.T) {
 				consumers.Go(func() {
 					for ; time.Now().Before(end); sent[i] += write { // a new connection for each write gains nothing
 						pass := r.admit(i%nodes, Feed, stranger, secret)
-						paidAt, _ := pass.Pace()
-						time.Sleep(min(time.Until(paidAt), time.Minute))
+						time.Sleep(min(pass.Pace().Wait(model.ReplayBytes), time.Minute))
 						pass.Charge(model.ReplayBytes, write)
 						pass.Leave()
 					}

@@ -63,18 +63,18 @@ func (p *Pass) Refusal() *Refusal {
 // Bytes is how many have been charged to it.
 func (p *Pass) Bytes() int64 { return p.bytes.Load() }
 
-// Charge counts bytes that have been sent. It returns the time before which a feed may send no more, which is zero without a rate.
-func (p *Pass) Charge(cost model.Cost, bytes int) (paidAt time.Time) {
+// Charge counts bytes that have been sent. A feed must keep to the pace that it returns.
+func (p *Pass) Charge(cost model.Cost, bytes int) Pace {
 	p.bytes.Add(int64(bytes))
 	p.gate.metrics.used[cost].Add(float64(bytes))
 	return p.account.charge(cost, int64(bytes), time.Now)
 }
 
-// Pace returns what Charge would, and the bytes a second that its plan allows.
-func (p *Pass) Pace() (paidAt time.Time, rate int64) {
-	s := p.account.state()
-	return s.paidAt, s.rate
-}
+// Pace returns what Charge would.
+func (p *Pass) Pace() Pace { return p.account.state().pace }
+
+// Connections is how many its payer has at this node.
+func (p *Pass) Connections() int64 { return p.account.connections.Load() }
 
 // Reach is how far back a replay may begin, if that is limited.
 func (p *Pass) Reach() (_ time.Duration, limited bool) {
@@ -85,7 +85,7 @@ func (p *Pass) Reach() (_ time.Duration, limited bool) {
 // CheckHistory returns nil while the payer has some of today's left.
 func (p *Pass) CheckHistory() *Refusal {
 	if s := p.account.state(); s.spent.History() >= s.history {
-		return spentForToday("%s has had its plan's %d bytes of history", p.account.payer, s.history)
+		return spentFor(s.day, "%s has had its plan's %d bytes of history", p.account.payer, s.history)
 	}
 	return nil
 }
@@ -112,13 +112,20 @@ func ChargeBucket(ctx context.Context) error {
 	return cmp.Or(ctx.Err(), context.Canceled)
 }
 
+// CheckBucket returns nil while the payer has some of today's reads left.
+func (p *Pass) CheckBucket() *Refusal {
+	s := p.account.state()
+	if s.spent[model.BucketRequests] >= s.bucketRequests {
+		return spentFor(s.day, "%s has had its plan's %d requests to the bucket", p.account.payer, s.bucketRequests)
+	} else if all := p.gate.anonymous.state(); p.Key == "" && all.spent[model.BucketRequests] >= s.totalBucketRequests {
+		return spentFor(all.day, "consumers without a key have had their %d requests to the bucket", s.totalBucketRequests)
+	}
+	return nil
+}
+
 func (p *Pass) chargeBucket() (paid bool) {
-	switch s := p.account.state(); {
-	case s.spent[model.BucketRequests] >= s.bucketRequests:
-		p.end(spentForToday("%s has had its plan's %d requests to the bucket", p.account.payer, s.bucketRequests))
-		return false
-	case p.Key == "" && p.gate.anonymous.state().spent[model.BucketRequests] >= s.totalBucketRequests:
-		p.end(spentForToday("consumers without a key have had their %d requests to the bucket", s.totalBucketRequests))
+	if refusal := p.CheckBucket(); refusal != nil {
+		p.end(refusal)
 		return false
 	}
 	p.gate.metrics.used[model.BucketRequests].Inc()

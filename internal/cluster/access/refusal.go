@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -44,9 +45,10 @@ func tooManyConnections(payer string, most int64) *Refusal {
 	return Refuse(http.StatusTooManyRequests, QuotaExceeded, "%s already has as many connections as its plan allows (%d)", payer, most)
 }
 
-func spentForToday(format string, args ...any) *Refusal {
+// spentFor takes the day of the figures, or 0. Just after midnight they are still yesterday's, and the wait is over.
+func spentFor(day model.Day, format string, args ...any) *Refusal {
 	r := Refuse(http.StatusTooManyRequests, QuotaExceeded, format+" for today, which ends at midnight UTC", args...)
-	r.Wait = time.Until((model.DayOf(time.Now()) + 1).Start())
+	r.Wait = time.Until((cmp.Or(day, model.DayOf(time.Now())) + 1).Start())
 	return r
 }
 

@@ -98,7 +98,7 @@ func (r *reporter) gather(report *control.UsageReport) (asked []*account, answer
 	}
 	report.Asked = make([]control.Connections, len(asked))
 	for i, a := range asked {
-		report.Asked[i] = control.Connections{Payer: a.payer, Count: a.connections}
+		report.Asked[i] = control.Connections{Payer: a.payer, Count: a.connections.Load()}
 	}
 	return asked, answered
 }
@@ -109,7 +109,7 @@ func (r *reporter) sweep(now time.Time) (spanning []*account) {
 	var lines []control.UsageLine
 	for payer, a := range g.accounts {
 		s := a.state()
-		idle := a.passes == 0 && now.Sub(a.left) > idleFor && now.After(s.paidAt)
+		idle := a.passes == 0 && now.Sub(a.left) > idleFor && now.After(s.pace.all)
 		if idle {
 			delete(g.accounts, payer)
 		} else if s.span() {

@@ -113,6 +113,9 @@ func (b *Batch) Copy(other *Batch) {
 // End is where the batch ends. It holds only for what is added to this batch: Cut tells how far a write came.
 func (b *Batch) End() Bookmark { return b.whole.Bookmark }
 
+// Whole is how far a write of all of it takes a consumer.
+func (b *Batch) Whole() Progress { return b.whole }
+
 // Class is how urgent it is to fill and write.
 func (b *Batch) Class() work.Class {
 	if b.Seen.IsZero() {

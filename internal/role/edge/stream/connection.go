@@ -61,7 +61,7 @@ func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, 
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()
 	c := &Consumer{
-		hub: h, Subscription: asked.Subscription, pass: pass, quota: quota{liveFrom: h.liveFrom(bounds)},
+		hub: h, Subscription: asked.Subscription, pass: pass,
 		updated: make(chan struct{}, 1), roused: time.Now(),
 		seat: h.matchers[render.Form{Records: asked.Form.Records, V2: asked.Form.V2}].Seat(asked.Shard),
 	}

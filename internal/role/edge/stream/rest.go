@@ -70,6 +70,7 @@ func (c *Consumer) skipSlept() {
 // deliver is a match.Delivery: as much of a step as needs no waiting.
 func (c *Consumer) deliver(until model.Seq, lastPick *render.LastPick, turn *work.Slot) (_ model.Seq, sleepsOn bool) {
 	c.skipSlept()
+	c.fitBatch()
 	c.batch.Reset(c.bookmark)
 	err := c.messages.FillUntil(&c.batch, func(want render.Want) (b *block.Block, err error) {
 		want.InTurn = true

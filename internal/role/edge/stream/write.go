@@ -172,7 +172,7 @@ func (c *Consumer) conclude(ctx context.Context, w begun) (whole bool, err error
 // claimSocket takes the socket, if the batch can go out at once. It cannot if a newer filter
 // has begun to arrive while it was filled, its plan's rate is spent, or a control frame is waiting for the peer.
 func (c *Consumer) claimSocket() bool {
-	return c.filterStands() && !c.quota.isOverRate() && c.socket.TryClaim()
+	return c.filterStands() && c.rateAllows() && c.socket.TryClaim()
 }
 
 // advance records a write, and judges the consumer's speed.
