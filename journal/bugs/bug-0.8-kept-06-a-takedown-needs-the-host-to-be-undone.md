@@ -19,8 +19,10 @@
 
 **What failed.** To ignore every mark. A host that named a later head and then fell silent had a deleted record sent, in `TestAReturnWithFewerRecordsInALostFileBringsNoneBack`. The sender now has such an account marked for that very cause, which still counts.
 
+To end the debt also lost the note that the account had returned. If the budget left the recalled rows out, nothing recalled them again. They now count as spared (`TestRowsThatAreRecalledAtTheBudgetAreRecalledAgainOnceThereIsRoom`).
+
 **Cost.** The leader is asked for an offline host's debtors every 30 s. A recall's pieces count against no host's share while that has no reader.
 
-**Left.** With a list in `--keep-records`, an account that has other collections has no proof. Its rows reach apps and backfills, but it counts in `lacking`, and lookups get 503, until its host gives an export. After an entry that broke off, it gets none back, since a spare row may have been deleted in a gap.
+**Left.** With a list in `--keep-records`, an account that has other collections has no proof. Its rows reach apps and backfills, but it counts in `lacking`, and lookups get 503, until its host gives an export. After an entry that broke off, it gets none back, since a spare row may have been deleted in a gap. That is **broken entry**. A fix needs the state to remember each gap until an entry has ended, across pauses, and older data has no such record. It was not built.
 
 **Tests.** `TestATakedownIsUndoneWithNoHelpFromTheHost` has two accounts of 420 records, at a host that is offline, banned or removed. `TestKeptRowsMakeUpForAnEntryThatBreaksOff` had 1 of 62 before. `TestNoKeptRowComesBackAfterADroppedCommitOrARedaction` guards the rule's limits. `TestAnEntryThatBreaksOffCostsNoRecordThatTheHostHasLost` needs its rows to stay spare, so its gap now has one more record. `TestKeptRecordsComeBackAfterAPauseAtAHostWithoutExports` demanded that the debt stays, and now does so only for a list.

@@ -77,6 +77,8 @@ type heir struct {
 	listed  tid.TID // the rev on its host's list, if the feed has none
 	// These are those of its debt.
 	delivered, missed bool
+	// imported is set if the import has met it, and the budget has since left records out. Its spare rows may then be the only ones.
+	imported bool
 	// These are set once the sequencer is to hear of them.
 	spared, returned bool
 }
@@ -94,7 +96,7 @@ func isPaused(a *model.Account) bool {
 }
 
 func (im *importer) inherit(h *heir, r *jetstream.Row) {
-	if h == nil || !r.HasRecord() {
+	if h == nil || !r.HasRecord() || h.imported && !records.IsSpare(r) {
 		return
 	}
 	if !records.IsSpare(r) {
@@ -127,14 +129,11 @@ func (im *importer) spare(h *heir, r *jetstream.Row) {
 // accountPages gives a page of accounts. It moves the page on, and after the last to the beginning.
 type accountPages func(context.Context, *control.Page) ([]model.Account, error)
 
-// heirs are the accounts that owe their records, are paused or were passed over as unkept, by their hashes.
+// heirs are the accounts that owe their records, are paused or are unkept, by their hashes.
 // An account can go from one of those lists to another, so the first are read again at the end.
 func (im *importer) heirs(ctx context.Context, afterLoss bool) (map[uint64]*heir, error) {
 	heirs := map[uint64]*heir{}
-	lacking := []accountPages{im.listedBy(control.ListOwed)}
-	if afterLoss {
-		lacking = append(lacking, im.listedBy(control.ListUnkept))
-	}
+	lacking := []accountPages{im.listedBy(control.ListOwed), im.listedBy(control.ListUnkept)}
 	for _, next := range slices.Concat(lacking, []accountPages{im.nextPaused}, lacking) {
 		for page, more := (control.Page{Limit: control.MaxPage}), true; more; more = page.After != "" {
 			accounts, err := next(ctx, &page)
@@ -143,7 +142,7 @@ func (im *importer) heirs(ctx context.Context, afterLoss bool) (map[uint64]*heir
 			} else if len(accounts) > 0 && im.lacksFiles.Load() {
 				return nil, errors.New("a file is missing that may have records which no host gives")
 			}
-			if err := im.addHeirs(ctx, heirs, accounts); err != nil {
+			if err := im.addHeirs(ctx, heirs, accounts, afterLoss); err != nil {
 				return nil, err
 			}
 		}
@@ -151,7 +150,7 @@ func (im *importer) heirs(ctx context.Context, afterLoss bool) (map[uint64]*heir
 	return heirs, nil
 }
 
-func (im *importer) addHeirs(ctx context.Context, heirs map[uint64]*heir, accounts []model.Account) error {
+func (im *importer) addHeirs(ctx context.Context, heirs map[uint64]*heir, accounts []model.Account, afterLoss bool) error {
 	var request control.DebtsRequest
 	for i := range accounts {
 		request.DIDs = append(request.DIDs, accounts[i].DID)
@@ -164,6 +163,7 @@ func (im *importer) addHeirs(ctx context.Context, heirs map[uint64]*heir, accoun
 		a := &accounts[i]
 		h := &heir{rev: a.Head.Rev, silence: a.Silence, paused: a.Status().Inactive}
 		h.delivered, h.missed = debts.Debtors[i].Delivered, debts.Debtors[i].Missed
+		h.imported = !afterLoss && !h.paused && debts.Debtors[i].Unkept && !debts.Debtors[i].Owed()
 		if h.rev == 0 {
 			h.listed = a.Listed.Rev
 		}

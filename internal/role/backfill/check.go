@@ -41,9 +41,9 @@ func (s *sample) add(r *jetstream.Row) { s.records[pathOf(r)] = cid.Sum(r.Payloa
 func (s *sample) root() cid.CID {
 	turn := work.Enter(work.Replay)
 	defer func() { turn.Leave() }()
-	var tree mst.Tree
+	var tree mst.Sorted
 	for _, path := range slices.Sorted(maps.Keys(s.records)) {
-		_, _ = tree.Set([]byte(path), s.records[path].Link()) // it lacks no node
+		tree.Add([]byte(path), s.records[path].Link())
 		turn = turn.Renew()
 	}
 	return tree.Root()

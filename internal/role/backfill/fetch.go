@@ -26,6 +26,8 @@ const (
 	hostTries, fetchTime = 3, 15 * time.Minute
 	// So is a host's whole line, once it has given nothing for linePatience, or is fetchTime behind one account in each accountTime.
 	linePatience, accountTime = 30 * time.Second, 2 * time.Second
+	// The last lines may be only so far behind, since every backfill waits for them.
+	stragglerTime = time.Minute
 )
 
 // arrival is an account whose export has been verified, or that has failed.
@@ -126,6 +128,21 @@ func (f *fetcher) end(l *line) {
 	}
 }
 
+// leaveStragglers gives all lines up if each is too far behind, once no more accounts will come. None has given anything for so long.
+func (f *fetcher) leaveStragglers(idle time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, l := range f.lines {
+		if l.behind+idle <= stragglerTime {
+			return
+		}
+	}
+	for _, l := range f.lines {
+		f.Log.Warn("the import goes on without a slow host, whose records will follow through the feed", "host", l.host, "accounts", len(l.waiting)+l.running)
+		f.end(l)
+	}
+}
+
 // note takes the outcome of a try, and returns the accounts that are given up. A host that asks for a pause gets it while any other is read.
 func (f *fetcher) note(l *line, w wanted, took time.Duration, err error) (left []wanted) {
 	f.mu.Lock()
@@ -142,7 +159,8 @@ func (f *fetcher) note(l *line, w wanted, took time.Duration, err error) (left [
 	case err == nil:
 		l.credit, f.moved = min(max(l.credit+accountTime, linePatience), fetchTime), now
 	case l.tries.Err() != nil:
-		return []wanted{w}
+		left, l.waiting = append(l.waiting, w), nil
+		return left
 	case w.failures == hostTries || failed && took >= linePatience || took >= fetchTime:
 		l.credit, left = l.credit-wasted, []wanted{w}
 	default:

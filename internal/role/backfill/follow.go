@@ -137,7 +137,7 @@ func (l *logRows) add(ctx context.Context, ev segment.Event) error {
 		}
 		switch {
 		case r.HasRecord() && !l.takes:
-			l.rationing.leaveOut(string(r.DID), l.ofEntry)
+			l.rationing.leaveOut(string(r.DID), l.ofEntry, l.repeats)
 		case fits && r.HasRecord() && len(r.Payload) == 0 && l.event.Overflows() && !event.IsPiece(ev.Before):
 			l.owed = append(l.owed, string(r.DID))
 		case fits || r.HasRecord():

@@ -40,6 +40,7 @@ type importer struct {
 	touched  map[string]bool  // begun or ended in this step
 	final    bool             // no more pages are needed
 	nextPage time.Time        // at the earliest
+	idle     time.Duration    // how long it has waited for the next arrival
 	free     int64            // the stores' room, as last heard; 0 if it is not known
 	charged  map[string]int64 // by host
 
@@ -108,7 +109,7 @@ func (im *importer) gather(ctx context.Context) (err error) {
 	for err == nil && stepping.Err() == nil && !im.filed && len(im.touched) < stepAccounts && !im.done() {
 		if !im.final && len(im.pending) < int(im.FileBytes/pendingBytes) && !time.Now().Before(im.nextPage) {
 			err = im.beginPage(ctx)
-		} else if a, over := wait.Receive(stepping, im.arrived); over == nil {
+		} else if a := im.awaitArrival(stepping); a != nil {
 			im.take(ctx, a)
 		}
 		if im.rows.Full(im.FileBytes - im.FileBytes/16) { // or else the next account would leave a small file
@@ -116,6 +117,18 @@ func (im *importer) gather(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+func (im *importer) awaitArrival(ctx context.Context) *arrival {
+	began := time.Now()
+	a, over := wait.Receive(ctx, im.arrived)
+	if over == nil {
+		im.idle = 0
+	} else if im.final {
+		im.idle += time.Since(began)
+		im.leaveStragglers(im.idle)
+	}
+	return a
 }
 
 func (im *importer) beginPage(ctx context.Context) error {

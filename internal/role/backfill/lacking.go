@@ -50,6 +50,20 @@ func (o *owedAmong) read(ctx context.Context, leader *control.Client) error {
 	return nil
 }
 
+// readFiles adds the accounts whose entry has not ended within a view. Such a debt may have begun and ended between the two readings, which both followed a seq.
+func (o *owedAmong) readFiles(ctx context.Context, v *view, after int64) error {
+	if o == nil {
+		return nil
+	}
+	return v.deaths.search(ctx, func(search *records.DeathSearch) {
+		for _, did := range o.dids {
+			if seqs, _ := search.Entry([]byte(did)); seqs.After > after && seqs.Last > v.state.Through {
+				o.owed[did] = true
+			}
+		}
+	})
+}
+
 func (o *owedAmong) has(did []byte) bool {
 	_, found := slices.BinarySearch(o.dids, string(did))
 	return found

@@ -35,6 +35,10 @@ type Plan struct {
 // If the selection is of some accounts, dids names them, and only their lack is counted.
 func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs model.SeqRange, dids ...string) (*Plan, error) {
 	owed := newOwedAmong(dids)
+	var before int64
+	if v := s.indexer.status.Load().view; v != nil {
+		before = v.state.Through
+	}
 	if err := owed.read(ctx, s.control); err != nil {
 		return nil, err
 	}
@@ -61,7 +65,10 @@ func (s *Server) Plan(ctx context.Context, selection records.Selection, seqs mod
 	if v == nil {
 		plan, err = s.cut(ctx, name, seqs, mayEnd)
 	} else {
-		name.Tip = min(name.Tip, v.state.Through)
+		if err := owed.readFiles(ctx, v, before); err != nil {
+			return nil, err
+		}
+		name.Tip, state.Lacked = min(name.Tip, v.state.Through), state.Lacked.Or(v.state.Lacked)
 		plan, err = s.cutByIndex(ctx, v, name, dids, seqs.After, mayEnd)
 	}
 	if err != nil {

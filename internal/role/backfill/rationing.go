@@ -35,7 +35,7 @@ type rationing struct {
 	room   model.KeptRoom
 	// refetches is set while accounts have lately been made to owe their records for the files' sake.
 	refetches bool
-	unkept    map[string]bool // with whether its entry was cut
+	unkept    map[string]bool // with whether hidden rows may make up for that
 	// entries are as of the step's beginning, and changed has those of the step, which may yet fail.
 	step    model.SeqRange
 	entries *lru.Cache[string, entryState]
@@ -96,9 +96,9 @@ func (r *rationing) mayBeCut(ctx context.Context, did string, seq model.Seq) (bo
 	return debtor.Unkept || debtor.Spared || debtor.Cause >= seq, nil
 }
 
-// leaveOut notes that an account lacks a record, which may be one of its entry's.
-func (r *rationing) leaveOut(did string, ofEntry bool) {
-	r.unkept[did] = r.unkept[did] || ofEntry
+// leaveOut notes that an account lacks a record, which may be one of its entry's, or repeat a hidden row.
+func (r *rationing) leaveOut(did string, ofEntry, repeats bool) {
+	r.unkept[did] = r.unkept[did] || ofEntry || repeats
 	if ofEntry {
 		r.changed[did] = entryState{cut: true}
 	}

@@ -7,14 +7,13 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
-	"maps"
 	"math"
 	"os"
-	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/atproto/mst"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/records"
@@ -24,12 +23,6 @@ import (
 type Recalled struct {
 	file   *os.File
 	places *gob.Decoder // they follow the records in the file
-}
-
-type spooled struct {
-	Path        string
-	Seq, Offset int64
-	Length      int
 }
 
 // Recall returns nil if there are none. It reads every file that has the account, so one runs at a time.
@@ -62,39 +55,44 @@ func (s *Server) recall(ctx context.Context, r *Recalled, did string, root cid.C
 	if len(importing) > 0 {
 		return ErrImporting
 	}
+	unsorted, err := s.Scratch()
+	if err != nil {
+		return err
+	}
+	defer unsorted.Close()
 	var paused, size int64
-	tree := sample{records: map[string]cid.CID{}}
-	places, out := map[string]spooled{}, bufio.NewWriter(r.file)
-	err = s.scanRows(ctx, name, model.SeqRange{Last: name.Tip}, func(row *jetstream.Row) bool {
+	places, out := newSpool(unsorted), bufio.NewWriter(r.file)
+	if err := s.scanRows(ctx, name, model.SeqRange{Last: name.Tip}, func(row *jetstream.Row) bool {
 		if string(row.DID) == did && row.Kind == jetstream.AccountRow {
 			paused = row.Seq
 		} else if string(row.DID) == did && row.HasRecord() {
-			path := pathOf(row)
 			if records.IsPaused(row) || records.IsSpare(row) {
 				row.Seq = 0
 			}
-			places[path], size = spooled{path, row.Seq, size, len(row.Payload)}, size+int64(len(row.Payload))
+			places.add(spooled{pathOf(row), cid.Sum(row.Payload), row.Seq, size, len(row.Payload)})
+			size += int64(len(row.Payload))
 			_, _ = out.Write(row.Payload) // Flush gives the error
-			if !root.IsZero() {
-				tree.add(row)
-			}
 		}
-		return int64(len(places))*checkedBytes < s.maxMemory
-	}, nil)
-	index := gob.NewEncoder(out)
-	if !root.IsZero() && tree.root() != root {
+		return true
+	}, nil); err != nil {
 		return err
-	} else if !root.IsZero() {
+	}
+	if !root.IsZero() {
 		paused = max(paused, model.FirstLogRow)
 	}
-	maps.DeleteFunc(places, func(_ string, p spooled) bool { return p.Seq > paused }) // consumers have those
-	for _, path := range slices.Sorted(maps.Keys(places)) {
-		err = cmp.Or(err, index.Encode(places[path]))
-	}
-	if len(places) > 0 || !root.IsZero() {
+	var tree mst.Sorted
+	var found bool
+	index := gob.NewEncoder(out)
+	unread := places.eachSorted(int(s.maxMemory/checkedBytes), func(p spooled) {
+		tree.Add([]byte(p.Path), p.Sum.Link())
+		if p.Seq <= paused { // consumers have the later ones
+			found, err = true, cmp.Or(err, index.Encode(p))
+		}
+	})
+	if root.IsZero() && found || root == tree.Root() {
 		r.places = gob.NewDecoder(io.NewSectionReader(r.file, size, math.MaxInt64-size))
 	}
-	return cmp.Or(err, out.Flush())
+	return cmp.Or(unread, err, out.Flush())
 }
 
 // caughtUp returns a state whose files have every event from before the call.
@@ -123,7 +121,7 @@ func (r *Recalled) Next() (event.Row, error) {
 	if _, err := r.file.ReadAt(record, at.Offset); err != nil {
 		return event.Row{}, errors.New("reading a recalled record: " + err.Error()) // not wrapped, since it is no end
 	}
-	return event.Row{Path: at.Path, Link: cid.Sum(record).Link(), Record: record}, nil
+	return event.Row{Path: at.Path, Link: at.Sum.Link(), Record: record}, nil
 }
 
 // Close frees their disk space.

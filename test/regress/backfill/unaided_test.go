@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -83,14 +84,15 @@ func TestNoKeptRowComesBackAfterADroppedCommitOrARedaction(t *testing.T) {
 	}
 }
 
-func TestKeptRowsMakeUpForAnEntryThatBreaksOff(t *testing.T) {
-	w, chance := withDefaults(t), rand.NewChaCha8([32]byte{})
+// breakOffAnEntry kills the relay once an account's records have begun to follow its return. Its host then gives no export.
+func (w *world) breakOffAnEntry(flag string) *account {
+	t, chance := w.t, rand.NewChaCha8([32]byte{})
 	alice := w.old(1, likes)
 	for key := range 60 {
 		alice.longAgo(noisy(chance, notes, key, 100_000))
 	}
-	w.keepAll()
-	w.requireFirstAnswer()
+	w.start(1, flag)
+	w.requireFirstAnswer(notes)
 	alice.write(alice.put(likes, 1))
 	app := harness.NewMirror(t, "", w.nodes...)
 	alice.pause()
@@ -100,7 +102,46 @@ func TestKeptRowsMakeUpForAnEntryThatBreaksOff(t *testing.T) {
 	w.nodes[0].Kill()
 	w.on("getRepo", func(answer http.ResponseWriter, _ *http.Request) { answer.WriteHeader(http.StatusInternalServerError) })
 	w.nodes[0].Start(t)
-	w.awaitTruth()
+	return alice
+}
+
+func TestKeptRowsMakeUpForAnEntryThatBreaksOff(t *testing.T) {
+	w := withDefaults(t)
+	alice := w.breakOffAnEntry("--keep-records=all")
 	w.requireWhole()
 	w.requireMirrored(alice)
+}
+
+// The node's memory takes the paths of about 84,000 records.
+func TestAnAccountLargerThanTheMemoryIsRecalled(t *testing.T) {
+	w := withDefaults(t)
+	alice := w.old(1, notes)
+	for first := 1; first < 90_000; first += 6000 {
+		var writes []atptest.Write
+		for key := range 6000 {
+			writes = append(writes, alice.put(notes, first+key))
+		}
+		alice.longAgo(writes...)
+	}
+	w.start(1, "--keep-records=all", "--memory=512MiB")
+	w.requireFirstAnswer()
+	w.goOffline()
+	alice.takeDownAndRestore(func() {})
+	time.Sleep(30 * time.Second)
+	w.requireSoon()
+}
+
+func TestRowsThatAreRecalledAtTheBudgetAreRecalledAgainOnceThereIsRoom(t *testing.T) {
+	w := withDefaults(t)
+	w.large(1)
+	alice := w.old(50, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	w.restart("--max-kept=100kB")
+	w.goOffline()
+	alice.takeDownAndRestore(func() {})
+	time.Sleep(time.Minute)
+	w.requireShort(50, 1)
+	w.restart()
+	w.requireWhole()
 }
