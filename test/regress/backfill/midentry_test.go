@@ -30,8 +30,8 @@ func TestAPlanByAccountThatEndsInsideAnEntryCountsIt(t *testing.T) {
 	harness.SetLinks(t, kernel.Link{Delay: 200 * time.Millisecond}, []string{far.ClusterAddr}, []string{w.nodes[0].ClusterAddr})
 	w.slowest = 700 * time.Millisecond
 	var whole int
-	for _, millis := range []time.Duration{800, 1000, 1200, 1400, 10_000} {
-		lead := millis * time.Millisecond
+	for _, millis := range []int{800, 1000, 1200, 1400, 10_000} {
+		lead := time.Duration(millis) * time.Millisecond
 		time.Sleep(70 * time.Second) // so that the entries do not rest
 		alice.write(alice.put(notes, 0))
 		go func() { time.Sleep(lead); alice.unseen(alice.put(notes, 1)); alice.sync() }()
