@@ -18,7 +18,6 @@ import (
 // Limits for one host.
 const (
 	ownJobs     = 8 // it may always have
-	hostJobs    = 1024
 	hostCalls   = 8
 	hostFetches = 4
 	// hostArrivalCalls more are for accounts that have moved in.
@@ -50,6 +49,7 @@ type host struct {
 	reminded       chan struct{}       // ends the rest between two looks at its marks
 
 	asleep  *model.Host  // set while it has no reader; guarded by Repairer.mu
+	resumed time.Time    // when the round of the marks, to which it belongs, last went through the suspended jobs
 	unswept policy.Spell // of sweeps that gave up; it belongs to the one that runs
 
 	recording *semaphore.Weighted // guards partial
@@ -79,7 +79,7 @@ func newHost(r *Repairer, state model.Host) *host {
 		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
 		arrivalCalls: semaphore.NewWeighted(hostArrivalCalls),
 		largeLine:    semaphore.NewWeighted(hostLargeLine), imports: semaphore.NewWeighted(hostImports),
-		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{}, suspended: map[string]*job{},
+		room: semaphore.NewWeighted(int64(r.limits.hostJobs)), jobs: map[string]*job{}, suspended: map[string]*job{},
 		recording: semaphore.NewWeighted(1), partial: state.Partial, reminded: make(chan struct{}, 1),
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
@@ -152,6 +152,9 @@ func (h *host) startChecks() (busy bool) {
 		for i := range *page {
 			account := &(*page)[i]
 			after = account.DID
+			if !h.resumeSuspended() {
+				return busy
+			}
 			if h.due(account) {
 				if !h.start(account) {
 					return busy

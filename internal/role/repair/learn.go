@@ -24,6 +24,10 @@ const (
 	spareLookups = 1000
 )
 
+// spares are the lookups that may still find no account of the host's. It lists those that have left it as inactive, so
+// inactive ones have a count of their own. While that is used up, they are left to the next sweep.
+type spares struct{ active, inactive int }
+
 // relearnPauses follow a pass that failed somewhere, until they are as long as the wait for a sweep.
 var relearnPauses = backoff.Doubling{First: 5 * time.Second, Most: time.Hour}
 
@@ -49,7 +53,7 @@ func (h *host) learn(cursor string) {
 	var lapsed *string // the first page with a lookup that failed
 	h.locked(func() { skip, skipsLapses = h.strangers, h.lapsed })
 	first := cursor
-	spare, earlier := spareLookups, 0 // of those passed, so many are on earlier pages
+	spare, earlier := spares{spareLookups, spareLookups}, 0 // of those passed, so many are on earlier pages
 	var reading *pass
 	visit := func(p *page) bool {
 		if p.cursor != cursor {
@@ -65,7 +69,7 @@ func (h *host) learn(cursor string) {
 			failed()
 		}
 		for some := range slices.Chunk(unknown[skipped:], learnedTogether) {
-			if !reading.persist(func() error { return h.learnSome(some, &spare, &passed, failed) }) || spare < 0 {
+			if !reading.persist(func() error { return h.learnSome(some, &spare, &passed, failed) }) || spare.active < 0 {
 				return false
 			}
 		}
@@ -76,7 +80,7 @@ func (h *host) learn(cursor string) {
 		whole, _ = reading.eachPage(cursor, visit)
 		if gaveWay := reading.close(); whole {
 			passed = 0
-		} else if gaveWay && spare >= 0 {
+		} else if gaveWay && spare.active >= 0 {
 			skip, passed = max(skip, passed), earlier
 			continue
 		}
@@ -98,7 +102,7 @@ func (h *host) learn(cursor string) {
 		h.persist(record)
 	}
 	h.learnerSlots.Release(1)
-	if pause > 0 && pause < min(cmp.Or(h.config.SweepInterval, relearnPauses.Most), relearnPauses.Most) && spare >= 0 && wait.Sleep(h.ctx, pause) {
+	if pause > 0 && pause < min(cmp.Or(h.config.SweepInterval, relearnPauses.Most), relearnPauses.Most) && spare.active >= 0 && wait.Sleep(h.ctx, pause) {
 		h.startLearning(first)
 	}
 }
@@ -140,17 +144,25 @@ func (h *host) onlyMirrored(e *entry) bool {
 }
 
 // learnSome spares the directory the accounts that have written since their page was read.
-func (h *host) learnSome(entries []entry, spare, unknown *int, failed func()) error {
+func (h *host) learnSome(entries []entry, spare *spares, unknown *int, failed func()) error {
 	entries, err := h.refresh(entries)
 	if err != nil {
 		return err
 	}
-	dids := didsOf(entries, isResolved)
-	confirmed, unanswered := h.lookUpAll(h.ctx, dids)
-	if len(unanswered) > 0 {
-		failed()
+	lookUp := func(inactive bool) (confirmed, others int) {
+		dids := didsOf(slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return e.listed.Status.Inactive != inactive }), isResolved)
+		confirmed, unanswered := h.lookUpAll(h.ctx, dids)
+		if len(unanswered) > 0 {
+			failed()
+		}
+		return confirmed, len(dids) - confirmed
 	}
-	*spare += confirmed - (len(dids) - confirmed)
+	confirmed, others := lookUp(false)
+	spare.active += confirmed - others
+	if spare.inactive += confirmed; spare.inactive >= 0 {
+		confirmed, others = lookUp(true)
+		spare.inactive += confirmed - others
+	}
 	if entries, err = h.refresh(entries); err != nil {
 		return err
 	}

@@ -151,7 +151,7 @@ func TestExportWithTheOldKeyWaitsForAWrite(t *testing.T) {
 
 func TestStuckAccountsDoNotStarveTheRest(t *testing.T) {
 	w := newWorld(t)
-	for i := range 3 * hostJobs {
+	for i := range 3 * w.repairer.limits.hostJobs {
 		did := fmt.Sprint("did:plc:0stuck", i)
 		w.accounts[did] = &model.Account{DID: did, Identity: model.Identity{Host: w.host.Name}, Mark: 1}
 	}
@@ -169,7 +169,7 @@ func TestStuckAccountsDoNotStarveTheRest(t *testing.T) {
 
 	w.repairer.Forget(w.host.ID)
 	require.Empty(t, w.repairer.Jobs())
-	require.Eventually(t, func() bool { return w.repairer.jobSlots.TryAcquire(nodeJobs) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return w.repairer.jobSlots.TryAcquire(int64(w.repairer.limits.nodeJobs)) }, time.Minute, time.Millisecond)
 }
 
 func TestOfflineHostIsAskedNothing(t *testing.T) {

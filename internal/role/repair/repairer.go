@@ -35,7 +35,6 @@ import (
 // Limits for one node. Each is well above its limit for one host, and waiting is
 // first come, first served, so no host can starve another.
 const (
-	nodeJobs         = 4096 // beyond those that each host may always have
 	nodeCalls        = 256
 	nodeArrivalCalls = 1024
 	nodeFetches      = 64
@@ -44,7 +43,6 @@ const (
 	smallLeaderCalls = control.MaxPage / control.FewAccounts // likewise; together they ask for one page
 	nodeSpareCalls   = 32                                    // wait at the leader for a turn to look an account up
 	nodeLearners     = 1024
-	remembered       = 1 << 16
 
 	// These are the most memory that a large export takes, and the walk of a small one's tree.
 	largeMemory, walkMemory = 128 << 20, 16 << 20
@@ -92,6 +90,7 @@ type Config struct {
 // Repairer is safe for concurrent use.
 type Repairer struct {
 	config  Config
+	limits  limits
 	log     *slog.Logger
 	metrics metrics
 	life    context.Context
@@ -126,15 +125,15 @@ type hosted struct {
 
 // New returns a Repairer that watches no host yet.
 func New(config Config) *Repairer {
-	share := memory.Shares().Total / 4
+	share, limits := memory.Shares().Total/4, limitsFor(memory.Shares().Total)
 	r := &Repairer{
-		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
-		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
+		config: config, limits: limits, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
+		jobSlots: semaphore.NewWeighted(int64(limits.nodeJobs)), callSlots: semaphore.NewWeighted(nodeCalls),
 		arrivalSlots: semaphore.NewWeighted(nodeArrivalCalls),
 		fetchSlots:   semaphore.NewWeighted(nodeFetches), importSlots: semaphore.NewWeighted(nodeImports), largeImport: semaphore.NewWeighted(1),
 		importMemory: semaphore.NewWeighted(share / 8),
 		largeSlots:   semaphore.NewWeighted(min(nodeLargeFetches, share/largeMemory)), walkSlots: semaphore.NewWeighted(share / walkMemory),
-		learnerSlots: semaphore.NewWeighted(nodeLearners), suspendedSlots: semaphore.NewWeighted(nodeSuspended),
+		learnerSlots: semaphore.NewWeighted(nodeLearners), suspendedSlots: semaphore.NewWeighted(int64(limits.nodeSuspended)),
 		spareCalls:  semaphore.NewWeighted(nodeSpareCalls),
 		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(min(machine.Cores(), leaderCalls)),
@@ -143,7 +142,7 @@ func New(config Config) *Repairer {
 		hosts: map[model.HostID]*host{}, resting: map[model.HostID]*resting{},
 		probes: agenda.New[*resting](), probeStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond),
 	}
-	r.attempts, _ = lru.New[hosted, policy.Attempts](remembered) // fails only for a size below 1
+	r.attempts, _ = lru.New[hosted, policy.Attempts](limits.remembered) // fails only for a size below 1
 	r.totals = newTotals(config.Share)
 	r.life, r.end = context.WithCancel(context.Background())
 	return r

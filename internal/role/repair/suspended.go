@@ -2,6 +2,8 @@ package repair
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -11,18 +13,36 @@ import (
 // Where jobs are short, one that only waits gives up its place and its goroutine. It keeps its answer and
 // its question to the stream, so that thousands of accounts share one wait. The round of the marks resumes it.
 
-// Each takes about 3 KB.
-const hostSuspended, nodeSuspended = 8192, 16_384
+// resumeGap is the time between two looks at all of a host's suspended jobs.
+const resumeGap = time.Second
 
 var errSuspended = errors.New("the check waits without a job")
 
 // givesWay reports that the job is to be suspended, and has then taken a place for that.
 func (j *job) givesWay() (gives bool) {
 	j.locked(func() {
-		short := len(j.jobs) >= hostJobs/2 || time.Since(j.turnedAway) <= mostRest
-		gives = short && len(j.suspended) < hostSuspended && j.suspendedSlots.TryAcquire(1)
+		short := len(j.jobs) >= j.limits.hostJobs/2 || time.Since(j.turnedAway) <= mostRest
+		gives = short && len(j.suspended) < j.limits.hostSuspended && j.suspendedSlots.TryAcquire(1)
 	})
 	return gives
+}
+
+// resumeSuspended lets the jobs whose wait is over go ahead of new ones, oldest first. It fails if the node has no job to spare.
+// It goes by the accounts as those jobs last read them. The round of the marks finds those that have changed since.
+func (h *host) resumeSuspended() bool {
+	if time.Since(h.resumed) < resumeGap {
+		return true
+	}
+	var jobs []*job
+	h.locked(func() { jobs = slices.Collect(maps.Values(h.suspended)) })
+	slices.SortFunc(jobs, func(a, b *job) int { return a.asked.Compare(b.asked) })
+	for _, j := range jobs {
+		if account := j.facts.Current; j.canGoOn(&account) && !h.start(&account) {
+			return false
+		}
+	}
+	h.resumed = time.Now()
+	return true
 }
 
 // canGoOn reports whether a suspended job has something to do, given its account as it is now.

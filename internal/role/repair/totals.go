@@ -10,6 +10,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -62,7 +63,7 @@ type knownTally struct {
 }
 
 func newTotals(share Share) *totals {
-	known, _ := simplelru.NewLRU[string, knownTally](remembered, nil) // fails only for a size below 1
+	known, _ := simplelru.NewLRU[string, knownTally](limitsFor(memory.Shares().Total).remembered, nil) // fails only for a size below 1
 	return &totals{share: share, charged: make(chan struct{}, 1), known: known, unshared: map[string]control.ExportCharge{}}
 }
 

@@ -4,13 +4,16 @@ package repair
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -34,12 +37,8 @@ func (w *world) widely(count, behind int) (accounts []account) {
 }
 
 func TestAReleasedCommitCostsItsOwnBytes(t *testing.T) {
-	harness.NeedsSimulation(t)
-	t.Setenv("TEST_PLC_UNLIMITED", "false")
 	const count, behind = 300, 8
-	w := &world{t: t, directory: harness.NewDirectory(t), host: newHost(t)}
-	w.relay = harness.StartRelay(t, w.directory.URL, 1)[0]
-	w.feed = harness.Subscribe(t, w.relay.URL, 0)
+	w := withDefaults(t)
 	w.relay.Do(t, "hosts", "add", w.host.Name)
 	w.awaitHeads(w.widely(count, behind))
 	time.Sleep(2 * time.Minute) // for the segments
@@ -60,4 +59,79 @@ func TestAReleasedCommitCostsItsOwnBytes(t *testing.T) {
 	require.Greater(t, read, sent/2)
 	require.Less(t, read, 8*sent)
 	require.Len(t, w.feed.History(), count*(1+behind))
+}
+
+// withDefaults is a world whose relay keeps to the directory's rate limit.
+func withDefaults(t *testing.T, flags ...string) *world {
+	harness.NeedsSimulation(t)
+	t.Setenv("TEST_PLC_UNLIMITED", "false")
+	w := &world{t: t, directory: harness.NewDirectory(t), host: newHost(t), flags: flags}
+	w.relay = harness.StartRelay(t, w.directory.URL, 1, flags...)[0]
+	w.feed = harness.Subscribe(t, w.relay.URL, 0)
+	return w
+}
+
+func (h *host) slowDown(by time.Duration, methods ...string) {
+	for _, method := range methods {
+		h.replace(method, func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(by)
+			h.honest(w, r)
+		})
+	}
+}
+
+// The host allows ten checks a second, so the last account has its turn after 200 s.
+func TestAWideGapIsToldInTimeAndMendedAtItsHostsPace(t *testing.T) {
+	const count = 2000
+	w := withDefaults(t)
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	w.host.slowDown(400*time.Millisecond, "getRepoStatus", "getLatestCommit")
+	accounts := w.widely(count, 1)
+	time.Sleep(2*time.Minute + 10*time.Second)
+	mended, told := 0, map[string]bool{}
+	for _, e := range w.feed.History() {
+		if e.Type == harness.Sync {
+			mended++
+		}
+		if e.Type == harness.Sync || e.Status == "desynchronized" {
+			told[e.DID] = true
+		}
+	}
+	assert.Equal(t, count, len(told), "accounts that are mended, or said to be behind")
+	assert.Greater(t, mended, count/2)
+	time.Sleep(90 * time.Second)
+	w.awaitHeads(accounts)
+	for _, a := range accounts {
+		require.Empty(t, w.feed.History().Of(a.DID).Last().Status)
+	}
+	require.NoError(t, w.feed.History().Check())
+}
+
+func TestASweepGoesOnBehindAccountsThatHaveLeft(t *testing.T) {
+	w := withDefaults(t)
+	for i := range 1500 {
+		a := account{atptest.NewAccount(fmt.Sprint("left", i)), w}
+		w.directory.Publish(a.DID, a.Document("http://localhost:1"))
+		a.write()
+		a.setStatus("deactivated")
+	}
+	const quiet = 50
+	for i := range quiet {
+		w.account(fmt.Sprint("quiet", i)).write()
+	}
+	time.Sleep(time.Minute)
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	time.Sleep(2 * time.Minute)
+	var list struct{ Repos []struct{ Did string } }
+	require.NoError(t, harness.Call(t, w.relay.URL, "", "com.atproto.sync.listRepos", nil, &list))
+	require.Len(t, list.Repos, quiet)
+}
+
+func TestRepairsKeepWithinTheLeastMemory(t *testing.T) {
+	w := withDefaults(t, "--memory", "512MiB")
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	w.host.slowDown(time.Second, "getRepoStatus")
+	w.widely(400, 1)
+	time.Sleep(5 * time.Second)
+	require.Equal(t, "driftwood_repair_jobs 256", regexp.MustCompile(`(?m)^driftwood_repair_jobs \d+$`).FindString(w.relay.Metrics(t)))
 }

@@ -19,10 +19,12 @@ type account struct {
 	Stranded stranding
 	Unread   []unread
 	Turn     turn // it needs Version9
-	Place    filing
-	Ban      ban
-	Move     move
-	Note     note
+	// Overdue is the log time at which consumers hear that it stands at a gap, until then. It needs Version9.
+	Overdue time.Duration
+	Place   filing
+	Ban     ban
+	Move    move
+	Note    note
 	// Earlier has the hosts that the directory has named before, whether or not the account was read there.
 	Earlier model.Trail
 	// LeftKeys has the keys under which it left them. Only the rules of Version6 read it.

@@ -63,10 +63,11 @@ func (a *account) packRest(p *codec.Packer) {
 	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
 	stranded, hintDue := a.hasStranded(), seen.HintDue != 0
 	inTurn, failed := a.Turn != turn{}, a.hasFailedUnread()
+	overdue := a.Overdue != 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
 		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown,
 		&redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds,
-		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &failed)
+		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &failed, &overdue)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -115,6 +116,9 @@ func (a *account) packRest(p *codec.Packer) {
 		for i := range a.Unread {
 			a.Unread[i].pack(p, failed)
 		}
+	}
+	if overdue {
+		codec.Number(p, &a.Overdue)
 	}
 	if inTurn {
 		codec.Number(p, &a.Turn.Host)

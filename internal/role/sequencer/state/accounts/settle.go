@@ -42,6 +42,7 @@ func (m *Machine) settle(a open) {
 		m.ask(a, "consumers lack something that its host has")
 	}
 	m.setDue(a, a.Seen.Question != 0 && a.Place.Home != 0 && !a.barred() && !a.awaitsTurn())
+	m.watchGap(a)
 	m.recount(a)
 	m.number(a)
 	if broken := a.brokenInvariant(); broken != "" && m.violation == nil {

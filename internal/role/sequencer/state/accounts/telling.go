@@ -130,6 +130,7 @@ func (m *Machine) setHead(a open, kind event.Kind, head model.Head, c *model.Cla
 		told.Unheard = 0
 	}
 	told.forgetWithheld()
+	m.restartGapClock(a)
 	if seen.Rev <= head.Rev {
 		seen.show(0)
 	}

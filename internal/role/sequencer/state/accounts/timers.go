@@ -16,6 +16,7 @@ func (m *Machine) PayOwed() {
 	m.tellOfWithheld()
 	m.retryStranded()
 	m.takeTurns()
+	m.tellOfGaps()
 }
 
 func (m *Machine) schedule(timers ledger.Table, a open, due time.Duration) {

@@ -46,6 +46,7 @@ const (
 	Withheld     Table = 'W'      // log time, DID: nothing; a status has waited too long for its host by then
 	Stranded     Table = 'S'      // log time, DID: nothing; its stranded commits are to be tried again then
 	Turns        Table = '<'      // log time, DID: nothing; its host may be read again for it then
+	Overdue      Table = '!'      // log time, DID: nothing; it may have stood at a gap for too long by then
 	Order        Table = 'o'      // last seq: model.OrderRecord
 	Parked       Table = 'p'      // DID, 0 or for a stranded one 1, since, rev, kind: parkedCommit
 	PolicyRow    Table = 'q'      // policy
