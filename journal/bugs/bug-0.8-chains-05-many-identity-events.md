@@ -8,4 +8,4 @@
 
 **Fix.** An `#identity` owes no lookup while the change feed keeps that `did:plc` current. An event that fails with the key of a later commit is set aside once the stored identity has stood for 2 s after it. The first try left out those 2 s, and `TestTheOldKeyDoesNotDisproveANewOneBeforeTheDirectoryIsAsked` showed that it refused a new key's commit.
 
-**Test.** `TestIdentityEventsPauseNoHost` and `TestAnOldKeysEventsHoldUpNoLaterOnesForLong`. `TestAnIdentityEventPromptsOneLookupUnlessTheChangeFeedHasTheNews` replaces a test that demanded the lookup. Both cases hold.
+**Test.** `TestIdentityEventsPauseNoHost` and `TestAnOldKeysEventsHoldUpNoLaterOnesForLong`. `TestAnIdentityEventPromptsOneLookupUnlessTheChangeFeedHasTheNews` replaces a test that demanded the lookup. Both cases hold. So does the first with 800,000 accounts. With 50,000 moves the last commit came after 41 s, on a busy machine, where the case allows 35 s for 5,000.

@@ -11,3 +11,5 @@
 **Test.** `TestAFormerHostIsNotRelayedWhileARestoredReplicaCatchesUp`. `TestFeedThatWentBackIsFoundByTime` and `TestAServerThatIsOnlyLateHasNotGoneBack` demanded that the fence open while the directory was behind. They now demand that it stay shut, and the same operations afterwards.
 
 **Cost.** After a quiet directory is restored or replaced, the feed waits for its next operation.
+
+**Its check** (`x-accounts`) found the same in a change feed that pages by time, which release 0.8 has too: after a restart of the relay, 45 of a former host's 45 commits went out. Nothing noticed that such a feed lacked its last operation. A round trip that ends before our place now fails for either kind of feed. The tests are `TestAFormerHostIsNotRelayedWhileARestoredReplicaWithNoSeqsCatchesUp` and `TestALookupAtARestoredReplicaWithNoSeqsBringsNoFormerHostBack`.
