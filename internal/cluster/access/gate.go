@@ -126,41 +126,6 @@ func (g *Gate) judgeAll() {
 	g.endNewest(excess)
 }
 
-// trim ends the connections that two reports in a row have shown to be too many, as after an election. One may be on its way to a refusal.
-func (g *Gate) trim(accounts []*account, payers []control.PayerUsage) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	excess := map[*account]int64{}
-	for i, a := range accounts {
-		before := a.excess
-		if a.excess = a.connections.Load() + payers[i].Ahead - a.state().connections; min(before, a.excess) > 0 {
-			excess[a] = min(before, a.excess)
-		}
-	}
-	g.endNewest(excess)
-}
-
-// endNewest counts those too that have been ended, and have yet to leave.
-func (g *Gate) endNewest(counts map[*account]int64) {
-	if len(counts) == 0 {
-		return
-	}
-	var open []*Pass
-	for _, p := range g.passes {
-		if p.Use == Feed && p.ctx.Err() != nil {
-			counts[p.account]--
-		} else if p.Use == Feed {
-			open = append(open, p)
-		}
-	}
-	slices.SortFunc(open, func(a, b *Pass) int { return cmp.Compare(b.ID, a.ID) })
-	for _, p := range open {
-		if counts[p.account]--; counts[p.account] >= 0 {
-			p.end(tooManyConnections(p.account.payer, p.account.state().connections))
-		}
-	}
-}
-
 func (r rules) isBanned(address netip.Addr) bool {
 	return slices.ContainsFunc(r.bans, func(ban netip.Prefix) bool { return ban.Contains(address) })
 }
@@ -244,13 +209,12 @@ func (g *Gate) enter(p *Pass) (connections int64, answered <-chan struct{}, _ *R
 	}
 	a := g.accounts[payer]
 	if a == nil {
-		a = &account{payer: payer}
+		a = &account{payer: payer, lapsed: map[*Pass]bool{}}
 	}
 	if p.Use == Feed {
-		if refusal := g.checkRoom(p, a, q); refusal != nil {
+		if refusal := g.makeRoom(p, a, q); refusal != nil {
 			return 0, nil, refusal
 		}
-		a.connections.Add(1)
 		g.connections++
 	}
 	a.setQuotas(q, p.Since)
@@ -270,22 +234,6 @@ func (g *Gate) nextID(use Use) uint64 {
 	}
 	g.lastRequest++
 	return 1e12 + g.lastRequest
-}
-
-func (g *Gate) checkRoom(p *Pass, a *account, q quotas) *Refusal {
-	most := int64(g.config.MaxPerAddress)
-	if most == 0 && q.connections == endless && p.Address.IsGlobalUnicast() && !IsLocal(p.Address) {
-		most = defaultMaxPerAddress
-	}
-	switch {
-	case g.connections >= g.config.MaxConsumers:
-		return Refuse(http.StatusServiceUnavailable, "TooManyConsumers", "this node has its limit of %d consumers", g.config.MaxConsumers)
-	case a.connections.Load() >= q.connections:
-		return tooManyConnections(a.payer, q.connections)
-	case p.Key == "" && most > 0 && a.connections.Load() >= most:
-		return Refuse(http.StatusTooManyRequests, "RateLimitExceeded", "%s has its limit of %d connections", a.payer, most)
-	}
-	return nil
 }
 
 // checkUsage leaves a feed's history to its stream, which knows whether it needs any.
@@ -319,7 +267,7 @@ func (p *Pass) Leave() {
 	if p.Use != Feed {
 		return
 	}
-	a.connections.Add(-1)
+	a.place(p, placeless)
 	g.connections--
 	if a.state().connections < endless { // it may be on its way to another node
 		g.ask(a)

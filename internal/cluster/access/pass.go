@@ -35,12 +35,14 @@ type Pass struct {
 	UserAgent string
 	Since     time.Time
 
-	gate    *Gate
-	account *account
-	hash    string // of its key
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	bytes   atomic.Int64
+	gate     *Gate
+	account  *account
+	hash     string // of its key
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	bytes    atomic.Int64
+	lapses   atomic.Pointer[func() bool]
+	standing standing // under the gate's lock
 }
 
 type passKey struct{}

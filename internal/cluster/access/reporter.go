@@ -39,6 +39,7 @@ func (r *reporter) run(ctx context.Context) {
 		case <-r.gate.asking:
 			r.report(ctx, control.UsageReport{})
 		case <-due:
+			r.gate.findLapsed()
 			r.report(ctx, control.UsageReport{Whole: true})
 			due = time.After(wait.UntilTick(reportInterval))
 		case <-ctx.Done():

@@ -179,3 +179,11 @@ func TestHeadsTellHowLongAnEventHasBeenThere(t *testing.T) {
 	h.Note(0, now)
 	require.Zero(t, h.Unsent(1, now), "the feed is idle")
 }
+
+func TestOnlyTheBusyMoveWhereOnlyTheyAreLate(t *testing.T) {
+	busy, narrow := slow(wide), prompt(10)
+	movable := after(2*time.Second, busy, narrow).Movable()
+	require.True(t, movable(&busy.Timing))
+	require.False(t, movable(&narrow.Timing))
+	require.True(t, after(2*time.Second, starved(100), narrow).Movable()(&narrow.Timing), "the edge is late")
+}

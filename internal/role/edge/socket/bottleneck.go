@@ -36,6 +36,8 @@ type usage struct {
 	busy, sendLimited, windowLimited time.Duration // ever
 	roundTrip, shortestTrip          time.Duration
 	window, unsent                   int
+	retries                          int // in a row, with no answer
+	silence                          time.Duration
 }
 
 // meter remembers the usage at the start of the last two periods.
@@ -58,6 +60,16 @@ func (s *Socket) Bottleneck(now time.Time) Bottleneck {
 		m.before, m.after, m.turned = m.after, present, now
 	}
 	return judge(m.before, present)
+}
+
+// Unanswered reports that the peer's machine has lately acknowledged nothing, though it was asked again. It needs no lock.
+func (s *Socket) Unanswered() (unanswered bool) {
+	const retries, silence = 2, 3 * time.Second
+	_ = s.kernel.Control(func(fd uintptr) { // fails only once closed
+		present := usageOf(fd)
+		unanswered = present.retries >= retries && present.silence >= silence
+	})
+	return unanswered
 }
 
 func judge(from, to usage) Bottleneck {
@@ -86,5 +98,6 @@ func usageOf(fd uintptr) usage {
 		busy: time.Duration(info.Busy_time) * micros, sendLimited: time.Duration(info.Sndbuf_limited) * micros,
 		windowLimited: time.Duration(info.Rwnd_limited) * micros, roundTrip: time.Duration(info.Rtt) * micros,
 		shortestTrip: time.Duration(info.Min_rtt) * micros, window: int(info.Snd_wnd), unsent: int(info.Notsent_bytes),
+		retries: int(max(info.Retransmits, info.Probes)), silence: time.Duration(info.Last_ack_recv) * time.Millisecond,
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -135,6 +136,7 @@ type attendance struct {
 	*Consumer
 	ctx, shift context.Context
 	peerGone   chan struct{}
+	dismissed  atomic.Bool
 
 	stopListening, stopPings, done func()
 	stopEviction                   func() bool
@@ -148,6 +150,7 @@ func (c *Consumer) Attend(shift context.Context, bounds control.Bounds, done fun
 		c.end(err)
 	}
 	a.stopEviction, a.stopPings = context.AfterFunc(c.pass.Context(), a.evict), c.socket.KeepAlive(c.hub.Ping)
+	c.pass.LapsesIf(a.hasLapsed)
 	var listening context.Context
 	listening, a.stopListening = context.WithCancel(context.Background())
 	go func() {
@@ -161,6 +164,11 @@ func (c *Consumer) Attend(shift context.Context, bounds control.Bounds, done fun
 	} else {
 		a.proceed(nil)
 	}
+}
+
+// hasLapsed reports that the stream is over or bound to be, or that its peer is out of reach. The socket stays open for long, so that a slow reader gets its error.
+func (a *attendance) hasLapsed() bool {
+	return a.dismissed.Load() || a.ctx.Err() != nil || a.timing.Blocked(time.Now()) > a.hub.Patience.Stall || a.socket.Unanswered()
 }
 
 // evict soon closes the connection too, since a consumer that has stopped reading would never get its error.
@@ -188,6 +196,7 @@ func (a *attendance) proceed(err error) {
 
 func (a *attendance) close(cause error) {
 	a.quit()
+	a.dismissed.Store(true)
 	reason := a.dismiss(a.ctx, a.shift, cause)
 	a.hub.Metrics.Disconnects.WithLabelValues(reason).Inc()
 	a.hub.Log.Log(a.ctx, levelOf(reason), "a consumer left", "id", a.pass.ID, "address", a.pass.Address, "client", a.pass.UserAgent, "cursor", a.position.Load(), "reason", reason, "error", cause)
