@@ -180,10 +180,14 @@ func TestHeadsTellHowLongAnEventHasBeenThere(t *testing.T) {
 	require.Zero(t, h.Unsent(1, now), "the feed is idle")
 }
 
-func TestOnlyTheBusyMoveWhereOnlyTheyAreLate(t *testing.T) {
+func TestPromptConsumersMoveForSlowOnesOnlyAsACrowd(t *testing.T) {
 	busy, narrow := slow(wide), prompt(10)
 	movable := after(2*time.Second, busy, narrow).Movable()
 	require.True(t, movable(&busy.Timing))
 	require.False(t, movable(&narrow.Timing))
 	require.True(t, after(2*time.Second, starved(100), narrow).Movable()(&narrow.Timing), "the edge is late")
+	crowd := []*client{busy, narrow, prompt(10), prompt(10)}
+	require.False(t, after(2*time.Second, crowd...).Movable()(&narrow.Timing), "one is no evidence")
+	require.True(t, after(2*time.Second, append(crowd, slow(wide))...).Movable()(&narrow.Timing))
+	require.False(t, after(2*time.Second, busy, slow(wide), narrow).Movable()(&narrow.Timing), "it is no crowd")
 }
