@@ -25,6 +25,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/backfill"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/hold"
 )
@@ -78,6 +79,7 @@ func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 		Health:    func() (string, error) { return "", nil },
 		Metrics:   prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
 	}}
+	config.Backfill = backfill.NewServer(client, network, nil, t.TempDir(), 1<<20, prometheus.NewRegistry())
 	for _, change := range changes {
 		change(&config)
 	}

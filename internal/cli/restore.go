@@ -138,7 +138,7 @@ func describeRestore(r node.Restored, fromBackup bool, newestInBucket model.Seq)
 		fmt.Fprintf(&text, "    The bucket has events up to seq %d.\n", newestInBucket)
 	}
 	fmt.Fprint(&text, `  - The cursors among those seqs. They get OutdatedCursor, until you run: driftwood cluster admit-cursors --yes
-  - Later limits on hosts. Later takedowns, bans, redactions and hosts come back from the bucket, or from a store that is left.
+  - Later takedowns, bans, redactions, hosts and limits, unless the bucket or a store that is left has them.
   - Events that only lost stores had. The last step names those stores, and asks you first.
 
 Next:

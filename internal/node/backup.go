@@ -18,8 +18,8 @@ import (
 // A backup is the sequencer's state in gzip, for its checksum and its marked end. This is its comment.
 const backupComment = "driftwood backup, format %d, of cluster %d"
 
-// saveTime bounds how long a slow bucket can make the leader keep an old state.
-const saveTime = time.Hour
+// pruneInterval is how often a store looks for old backups, beside the times when it saves one.
+const pruneInterval = 10 * time.Minute
 
 // Backup writes the leader's state as of one entry, which includes all that was committed before the call.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
@@ -54,8 +54,13 @@ func (n *Node) writeBackup(ctx context.Context, w io.Writer, from control.StateS
 
 // saveBackups is a store's share of the backups in the bucket. Only stores need keys that can write there.
 func (n *Node) saveBackups(ctx context.Context) error {
-	for wait.Sleep(ctx, 2*control.HeartbeatInterval) {
-		if reply, led := n.control.LastReply(); !led || !reply.Archive.BackupDue || !n.archive.Lease.IsHeld() {
+	for pruned := time.Now(); wait.Sleep(ctx, 2*control.HeartbeatInterval); {
+		reply, led := n.control.LastReply()
+		if led && time.Since(pruned) >= pruneInterval {
+			n.pruneBackups(ctx)
+			pruned = time.Now()
+		}
+		if !led || !reply.Archive.BackupDue || !n.archive.Lease.IsHeld() {
 			continue
 		}
 		saved, err := control.CallOrGiveUp(ctx, n.control, control.BeginBackup, &control.None{})
@@ -66,15 +71,30 @@ func (n *Node) saveBackups(ctx context.Context) error {
 			n.Log.Warn("cannot save a backup in the bucket", "problem", err)
 			wait.Sleep(ctx, time.Second) // so that another store is first next time
 		}
+		n.pruneBackups(ctx)
 	}
 	return nil
 }
 
+func (n *Node) pruneBackups(ctx context.Context) {
+	if err := n.archive.PruneBackups(ctx, n.expiry()); err != nil && ctx.Err() == nil {
+		n.Log.Warn("cannot delete old backups in the bucket", "problem", err)
+	}
+}
+
 func (n *Node) saveBackup(ctx context.Context, saved *model.SavedBackup) error {
-	ctx, cancel := context.WithTimeout(ctx, saveTime)
+	saving, cancel := context.WithTimeout(ctx, archive.SaveTime)
 	defer cancel()
 	at := time.UnixMicro(saved.Micros)
-	upload := n.archive.NewBackup(ctx, at)
+	upload := n.archive.NewBackup(saving, at)
+	if err := n.uploadBackup(saving, upload, saved); err != nil {
+		return errors.Join(err, upload.Abandon(ctx))
+	}
+	n.Log.Info("saved a backup in the bucket", "of", at.UTC(), "bytes", saved.Bytes)
+	return nil
+}
+
+func (n *Node) uploadBackup(ctx context.Context, upload *archive.BackupWriter, saved *model.SavedBackup) error {
 	if err := n.writeBackup(ctx, upload, control.SendStateForBucket); err != nil {
 		return err
 	}
@@ -88,12 +108,6 @@ func (n *Node) saveBackup(ctx context.Context, saved *model.SavedBackup) error {
 	if saved.Bytes, err = upload.Finish(); err != nil {
 		return err
 	}
-	if _, err := control.Call(ctx, n.control, control.FinishBackup, saved); err != nil {
-		return err
-	}
-	n.Log.Info("saved a backup in the bucket", "of", at.UTC(), "bytes", saved.Bytes)
-	if err := n.archive.PruneBackups(ctx, at, n.expiry().Lifetime); err != nil && !errors.Is(err, archive.ErrNotAlone) {
-		n.Log.Warn("cannot delete old backups in the bucket", "problem", err)
-	}
-	return nil
+	_, err = control.Call(ctx, n.control, control.FinishBackup, saved)
+	return err
 }

@@ -25,6 +25,8 @@ type Disk struct {
 	Stalled bool
 	// Full fails every write that would make a file longer.
 	Full bool
+	// Unreadable is the path of a file whose reads fail, as at a bad sector.
+	Unreadable string
 }
 
 // SetDisk also affects the syncs that are under way.
@@ -51,6 +53,12 @@ func (p *Process) answerForDisk(c *call) (uintptr, syscall.Errno) {
 		return p.write(c, offset)
 	case unix.SYS_PWRITE64, unix.SYS_PWRITEV:
 		return p.write(c, int64(c.args[3]))
+	case unix.SYS_PREAD64:
+		if bad := p.machine.diskNow().Unreadable; bad != "" {
+			if path, _ := os.Readlink(pathOf(fd)); path == bad { // if that fails, so does the call
+				return 0, unix.EIO
+			}
+		}
 	case unix.SYS_FTRUNCATE:
 		p.unsynced.noteChange(fd, int64(c.args[1]), max(0, statOf(fd).Size-int64(c.args[1])))
 	case unix.SYS_FSYNC, unix.SYS_FDATASYNC:

@@ -27,9 +27,7 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 			answer.DroppedThrough = placeBeforeUnban(c, decision.Subject)
 		}
 		web.Ask(c, control.Moderate, decision)
-		if decision.Action != control.LimitHost && decision.Action != control.LimitDomain {
-			answer.Saving = saving(c)
-		}
+		answer.Saving = saving(c)
 		if undo {
 			answer.Caveat = caveat(c, decision)
 		}

@@ -57,10 +57,18 @@ func mountBackfill(mux *http.ServeMux, backend web.Backend, server *backfill.Ser
 		mux.Handle("/xrpc/"+jetstream.Namespace+method, AnyOrigin(verb, backend.Gate.Guard(access.Backfill, handler)))
 	}
 	mount(http.MethodPost, "planSnapshot", plans.paced(backend, a.planSnapshot))
-	mount(http.MethodGet, "getBlock", blocks.bounded(backend.Handle(a.getBlock)))
-	mount(http.MethodGet, "getSegment", segments.bounded(backend.Handle(a.getSegment)))
+	mount(http.MethodGet, "getBlock", blocks.bounded(a.erasable(backend.Handle(a.getBlock))))
+	mount(http.MethodGet, "getSegment", segments.bounded(a.erasable(backend.Handle(a.getSegment))))
 	a.mountRecords(mux, backend)
 	mux.Handle(prefix+"listReposByCollection", AnyOrigin(http.MethodGet, apart(backend, a.rescans, a.listReposByCollection)))
+}
+
+// erasable lets a redaction end an answer. It breaks the connection, since one client skips a block that is refused.
+func (a archive) erasable(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer a.Answering(func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })() // as in web.Send
+		next.ServeHTTP(w, r)
+	})
 }
 
 func refusal(err error) error {

@@ -30,8 +30,8 @@ const (
 func (a archive) mountRecords(mux *http.ServeMux, backend web.Backend) {
 	atOnce := min(memory.Shares().Total/32/listMemory, 128)
 	records, lists := newGate(8*atOnce, 100_000, 1024), newGate(atOnce, 10_000, int(8*atOnce))
-	mux.Handle("/xrpc/com.atproto.repo.getRecord", AnyOrigin(http.MethodGet, records.guard(backend, a.getRecord)))
-	mux.Handle("/xrpc/com.atproto.repo.listRecords", AnyOrigin(http.MethodGet, lists.guard(backend, a.listRecords)))
+	mux.Handle("/xrpc/com.atproto.repo.getRecord", AnyOrigin(http.MethodGet, a.erasable(records.guard(backend, a.getRecord))))
+	mux.Handle("/xrpc/com.atproto.repo.listRecords", AnyOrigin(http.MethodGet, a.erasable(lists.guard(backend, a.listRecords))))
 }
 
 type record struct {

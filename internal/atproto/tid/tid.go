@@ -19,6 +19,9 @@ const (
 	clockIDBits = 10
 )
 
+// At is the least of a time.
+func At(t time.Time) TID { return TID(t.UnixMicro()) << clockIDBits }
+
 // Parse reads the text form.
 func Parse[S ~string | ~[]byte](s S) (TID, error) {
 	if len(s) != Size || s[0] > 'j' {

@@ -19,7 +19,10 @@ var (
 	ErrNoRecord = rpc.NewError("the store does not hold the record")
 	// ErrDamaged is the last of those. A Reader gives it together with ErrNoRecord.
 	ErrDamaged = rpc.NewError("the store's copy of the record is damaged")
+	// ErrUnreadable means that a store's disk has long failed to read the record, which may yet be there.
+	ErrUnreadable = rpc.NewError("the store's disk keeps failing to read the record")
 	// ErrGone means that every store that should have a record has answered ErrNoRecord, or has been written off.
+	// To upkeep, ErrUnreadable counts too, so that an operator is asked. A consumer is only made to try again.
 	ErrGone = errors.New("it is gone")
 	// ErrRotten comes with ErrGone if each of them has itself answered ErrDamaged, so that no copy is merely misplaced or away.
 	ErrRotten = errors.New("every copy is damaged")

@@ -178,7 +178,7 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 			}
 			if a.via == "" { // the store's own answer is the one to report
 				failures = append(failures, fmt.Errorf("store %s: %w", a.store.ID, a.err))
-				if errors.Is(a.err, ErrNoRecord) || a.store.Down && a.store.WrittenOff {
+				if errors.Is(a.err, ErrNoRecord) || r.upkeep && errors.Is(a.err, ErrUnreadable) || a.store.Down && a.store.WrittenOff {
 					mayHave = model.Without(mayHave, a.store.ID)
 				}
 				if errors.Is(a.err, ErrDamaged) {

@@ -40,10 +40,18 @@ type Ruling struct {
 	Late []Ruling `cbor:",omitempty"`
 	// Grant is all that a RuledGrant leaves under its name.
 	Grant *Grant `cbor:",omitempty"`
+	// Limits is the change that a RuledHostLimits or RuledDomainLimits makes, unless Undo clears them.
+	Limits *LimitsChange `cbor:",omitempty"`
 	// Act is all that a RuledAct has.
 	Act *Act `cbor:",omitempty"`
 	// Reversed is set only by NoteReversed, and is never stored.
 	Reversed []string `cbor:"Lifted,omitempty"`
+}
+
+// LimitsChange leaves a limit as it is if that is nil.
+type LimitsChange struct {
+	EventsPerSecond *float64 `cbor:",omitempty"`
+	Accounts        *int64   `cbor:",omitempty"`
 }
 
 // WithheldRevs are those that an account wrote while it was taken down.
@@ -116,6 +124,9 @@ const (
 	RuledGrant
 	// RuledAct needs Version8, and carries a row of the audit through a restore. It decides nothing.
 	RuledAct
+	// RuledHostLimits and RuledDomainLimits need Version9. The empty domain is the default.
+	RuledHostLimits
+	RuledDomainLimits
 )
 
 // kindTraits are what the rules go by. A kind that is not listed has none.
@@ -141,6 +152,8 @@ var rulingKinds = map[RulingKind]kindTraits{
 	RuledHost:         {needsVersion7: true, does: "add host", undoes: "remove host"},
 	RuledDrop:         {needsVersion7: true, does: "drop backlog of host", undoes: "end dropped backlog of host"},
 	RuledGrant:        {does: "grant", undoes: "revoke"},
+	RuledHostLimits:   {does: "limit host", undoes: "clear limits of host"},
+	RuledDomainLimits: {does: "limit domain", undoes: "clear limits of domain"},
 }
 
 // IsTakedown reports a kind that hides accounts until it is reversed, and erases nothing.

@@ -88,7 +88,7 @@ func decideRestored(self Peer, peers []Peer) (Step, hold.Wait) {
 	switch {
 	case kept != "":
 		return Wait, hold.Wait{For: fmt.Sprintf("this node was restored, but the cluster lives on at %s: if the restore is to replace it, stop every node there and move its sequencer/ aside; "+
-			"if it is a rehearsal or a mistake, stop this node", kept)}
+			"if it is a rehearsal, give its nodes a cluster secret of their own; if it is a mistake, stop this node", kept)}
 	case ahead != "":
 		return Yield, hold.Wait{For: fmt.Sprintf("%s was restored too, from a state that is no older", ahead)}
 	case rivals != "":

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,14 +41,15 @@ func (a *Archive) partName(at time.Time, number int64) string {
 
 // BackupWriter uploads a backup as it is written.
 type BackupWriter struct {
-	archive *Archive
-	ctx     context.Context
-	at      time.Time
-	pending []byte
-	sent    int64
+	archive  *Archive
+	ctx      context.Context
+	at       time.Time
+	pending  []byte
+	sent     int64
+	mayCount bool // its manifest may arrive
 }
 
-// NewBackup begins the one of a time. If it is never finished, PruneBackups removes its parts.
+// NewBackup begins the one of a time. If it is neither finished nor abandoned, PruneBackups removes its parts.
 func (a *Archive) NewBackup(ctx context.Context, at time.Time) *BackupWriter {
 	return &BackupWriter{archive: a, ctx: ctx, at: at}
 }
@@ -82,8 +84,17 @@ func (w *BackupWriter) Finish() (int64, error) {
 	if !w.archive.Lease.IsHeld() {
 		return 0, ErrNotAlone
 	}
+	w.mayCount = true
 	text, _ := json.Marshal(manifest{w.sent, partSize}) // it has no field that can fail
 	return w.sent, w.archive.Bucket.Put(w.ctx, w.archive.backupObject(w.at, manifestSuffix), text)
+}
+
+// Abandon deletes the parts of one that has failed. They are no other relay's, so that needs no lease.
+func (w *BackupWriter) Abandon(ctx context.Context) (err error) {
+	for number := int64(0); number*partSize < w.sent && !w.mayCount && err == nil; number++ {
+		err = w.archive.Bucket.Delete(ctx, w.archive.partName(w.at, number))
+	}
+	return err
 }
 
 type backupFile struct {
@@ -119,26 +130,42 @@ func (a *Archive) Backups(ctx context.Context) ([]time.Time, error) {
 	return wholeAmong(files), err
 }
 
-// PruneBackups deletes what is from before a whole backup, and is either unfinished or older than the archive's lifetime.
-func (a *Archive) PruneBackups(ctx context.Context, whole time.Time, lifetime time.Duration) error {
+// SaveTime bounds the saving of a backup, and so how long a slow bucket can make the leader keep an old state.
+const SaveTime = time.Hour
+
+// PruneBackups deletes those that are older than the archive's lifetime, but for the newest whole one, and those that can
+// no longer be finished. Without a proved time it goes by that newest one. It needs no new one, for which there may be no room.
+func (a *Archive) PruneBackups(ctx context.Context, expiry Expiry) error {
 	files, err := a.listBackups(ctx)
 	if err != nil {
 		return err
 	}
-	finished := wholeAmong(files)
+	var newest time.Time
+	whole := wholeAmong(files)
+	if len(whole) > 0 {
+		newest = whole[len(whole)-1]
+	}
+	now := cmp.Or(expiry.Now, newest)
 	for _, f := range files {
-		usable := slices.ContainsFunc(finished, f.at.Equal) && (lifetime == 0 || whole.Sub(f.at) <= lifetime)
-		if usable || !f.at.Before(whole) {
+		isWhole, age := slices.ContainsFunc(whole, f.at.Equal), now.Sub(f.at)
+		expired := isWhole && f.at.Before(newest) && expiry.Lifetime > 0 && age > expiry.Lifetime
+		failed := !isWhole && (f.at.Before(newest) || age > SaveTime)
+		if !expired && !failed {
 			continue
-		}
-		if !a.Lease.Allows() {
-			return ErrNotAlone
-		}
-		if err := a.Bucket.Delete(ctx, f.name); err != nil {
+		} else if err := a.deleteBackupFile(ctx, f); err != nil && !errors.Is(err, ErrNotAlone) {
 			return err
 		}
 	}
 	return nil
+}
+
+func (a *Archive) deleteBackupFile(ctx context.Context, f backupFile) error {
+	if a.Lease.Allows() {
+		return a.Bucket.Delete(ctx, f.name)
+	} else if a.Lease.IsOutOfReach() {
+		return a.deleteOutlived(ctx, f.name, f.at)
+	}
+	return ErrNotAlone
 }
 
 // OpenBackup returns the bytes of a whole one, which it fetches as they are read.

@@ -34,7 +34,7 @@ func TestABackupOfSeveralPartsIsReadBackWholeOrNotAtAll(t *testing.T) {
 	size, err := w.Finish()
 	require.NoError(t, err)
 	require.EqualValues(t, len(data), size)
-	require.NoError(t, a.PruneBackups(t.Context(), at, time.Nanosecond))
+	require.NoError(t, a.PruneBackups(t.Context(), archive.Expiry{Lifetime: time.Nanosecond, Now: at.Add(time.Hour)}))
 	whole, err = found.Backups(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []time.Time{at.UTC()}, whole)

@@ -49,6 +49,10 @@ func (a *Archive) stateLifetime(ctx context.Context, own time.Duration) time.Dur
 
 // DeleteOutlived needs no lease. It removes an object whose newest event is older than the bucket's lifetime, or gives ErrNotAlone.
 func (a *Archive) DeleteOutlived(ctx context.Context, s *model.Segment, newest time.Time) error {
+	return a.deleteOutlived(ctx, a.name(s), newest)
+}
+
+func (a *Archive) deleteOutlived(ctx context.Context, name string, newest time.Time) error {
 	lifetime, err := a.readLifetime(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotAlone, err)
@@ -56,5 +60,5 @@ func (a *Archive) DeleteOutlived(ctx context.Context, s *model.Segment, newest t
 	if now := a.Lease.Expiry().Now; lifetime == 0 || !newest.Add(lifetime).Before(now) || !a.Lease.IsOutOfReach() {
 		return ErrNotAlone
 	}
-	return a.Bucket.Delete(ctx, a.name(s))
+	return a.Bucket.Delete(ctx, name)
 }

@@ -23,6 +23,8 @@ const (
 	noteTime = 10 * time.Second
 	// backupRetry is the longest pause after a store has fallen silent amid a backup.
 	backupRetry = time.Minute
+	// Health tells once so many are missed, and one has been due for so long, as after a long stop none has.
+	missedBackups, backupPatience = 3, 10 * time.Minute
 )
 
 // backups gives out copies of the state, and has one store at a time save one in the bucket.
@@ -33,6 +35,7 @@ type backups struct {
 	mu        sync.Mutex
 	calls     int       // of the store that is saving one
 	idleUntil time.Time // that store may be between two calls
+	dueSince  time.Time // in this term; zero while none is due
 }
 
 func (s *Service) handleBackupCalls() {
@@ -58,6 +61,22 @@ func (b *backups) due() bool {
 
 func (b *backups) isDue() bool {
 	return b.calls == 0 && time.Now().After(b.idleUntil) && b.MayDate() && plan.BackupDue(b.State.Summary(), b.every, b.Now())
+}
+
+// warning is "" unless several have been missed.
+func (b *backups) warning() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	summary := b.State.Summary()
+	if !plan.BackupDue(summary, b.every, b.Now()) {
+		b.dueSince = time.Time{}
+		return ""
+	}
+	b.dueSince = cmp.Or(b.dueSince, time.Now())
+	if age := plan.Backups(summary, b.every, b.Now()).Age; age > missedBackups*b.every && time.Since(b.dueSince) > backupPatience {
+		return "no backup has reached the bucket for " + age.Truncate(time.Minute).String() + ", so a restore would lose more: see that it has room, and the stores' logs"
+	}
+	return ""
 }
 
 func (b *backups) begin(context.Context, *control.None) (*model.SavedBackup, error) {

@@ -18,7 +18,7 @@ const reportsWithin = 2 * time.Second
 type bulletin struct {
 	noHosts, offlineHosts, unreadable bool
 	votersFull, noReader, noneStored  bool
-	keptWarning                       string
+	keptWarning, rewritingWarning     string
 	warnings                          []string
 	witnesses                         []string
 	unstored                          []model.NodeID
@@ -28,7 +28,7 @@ type bulletin struct {
 func (b *bulletin) tell(reply *control.HeartbeatReply) {
 	reply.NoHosts, reply.OfflineHosts, reply.Unreadable = b.noHosts, b.offlineHosts, b.unreadable
 	reply.VotersFull, reply.NoReader, reply.NoneStored = b.votersFull, b.noReader, b.noneStored
-	reply.KeptWarning, reply.Warnings = b.keptWarning, b.warnings
+	reply.KeptWarning, reply.RewritingWarning, reply.Warnings = b.keptWarning, b.rewritingWarning, b.warnings
 	reply.Witnesses, reply.Unstored, reply.Archive = b.witnesses, b.unstored, b.archive
 }
 
@@ -47,11 +47,11 @@ func (o *leadership) keepBulletin() leading.Duty {
 		}
 		return nil
 	}), leading.OneIn(100, func() error {
-		next.warnings = model.Without([]string{cutOffWarning(), o.laxityWarning(), o.identities.Gate.Warning()}, "")
+		next.warnings = model.Without([]string{cutOffWarning(), o.laxityWarning(), o.identities.Gate.Warning(), o.backups.warning()}, "")
 		return nil
 	}), leading.OneIn(3, func() error {
 		next.archive, next.keptWarning = o.upkeep.ArchiveStatus(), o.keeping.Warning()
-		next.archive.BackupDue = o.backups.due()
+		next.archive.BackupDue, next.rewritingWarning = o.backups.due(), o.upkeep.RewritingWarning()
 		next.archive.Warning = strings.Join(model.Without([]string{o.start.Warning(), next.archive.Warning}, ""), "; ")
 		return nil
 	}), func() error {

@@ -61,7 +61,7 @@ func (s *Store) MendNext(ctx context.Context, now time.Time) (idle <-chan struct
 		})
 	}
 	mend(s.fetcher(ctx, e.ID, sources))
-	if errors.Is(err, extent.ErrNoRecord) || errors.Is(err, extent.ErrGone) {
+	if isGone := errors.Is(err, extent.ErrGone) && !errors.Is(err, extent.ErrUnreadable); isGone || errors.Is(err, extent.ErrNoRecord) { // only an operator gives up what may yet be read
 		err = cmp.Or(s.salvage(ctx, e, urgent, sources), err)
 	}
 	if s.workQueue.finish(e.ID, err, now) < mendPauses.Most {

@@ -3,30 +3,47 @@
 package backfill
 
 import (
+	"io"
 	"math/rand/v2"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 )
 
-// The keeper leaves the entry's first records out, and its successor reads the end with room to spare.
-func TestANewKeeperGivesUpNoRowOfAnEntryThatWasCut(t *testing.T) {
-	w, chance := withDefaults(t), rand.NewChaCha8([32]byte{})
+func TestNoDownloadOutlivesAnErasure(t *testing.T) {
+	w, chance := newWorld(t), rand.NewChaCha8([32]byte{})
 	alice := w.old(1, likes)
-	for key := range 100 {
-		alice.longAgo(noisy(chance, notes, key, 200_000))
+	for key := range 36 {
+		alice.longAgo(noisy(chance, notes, key, 480_000))
 	}
-	w.keepAll()
-	w.requireFirstAnswer()
-	alice.write(alice.put(likes, 1))
-	w.requireSoon()
-	w.restart("--max-kept=10MB")
-	alice.pause()
-	for w.status().Unkept == 0 || w.status().Owed > 0 {
-		time.Sleep(5 * time.Millisecond)
+	w.start(1, "--keep-records=all")
+	w.requireFirstAnswer(likes)
+	n := w.nodes[0]
+	blocks, _, err := commitsOf(notes).Plan(t.Context(), n.URL)
+	require.NoError(t, err)
+	var downloads []io.Reader
+	for range 10 {
+		answer, err := http.Get(n.URL + "/xrpc/" + jetstream.Namespace + "getSegment?" + strings.Replace(blocks[0], "segment", "name", 1))
+		require.NoError(t, err)
+		defer answer.Body.Close()
+		require.Greater(t, answer.ContentLength, int64(12e6), "more than the sockets hold")
+		downloads = append(downloads, answer.Body)
 	}
-	w.nodes[0].Kill()
-	w.locked(func() { alice.failing = true })
-	w.nodes[0].Flags = []string{"--max-kept=1GB"}
-	w.nodes[0].Start(t)
-	w.awaitTruth()
+
+	quick := make(chan error, 1)
+	time.AfterFunc(3*time.Second, func() {
+		_, err := io.Copy(io.Discard, downloads[9])
+		quick <- err
+	})
+	require.Contains(t, n.Do(t, "accounts", "redact", alice.DID, "--yes"), "erased")
+	require.NoError(t, <-quick, "one that ends soon is left alone")
+	for _, slow := range downloads[:9] {
+		_, err := io.Copy(io.Discard, slow)
+		require.Error(t, err)
+	}
 }

@@ -236,3 +236,23 @@ func TestAnOldDiskBelievesNoNoteThatALateUploadHasSetBack(t *testing.T) {
 		})
 	}
 }
+
+func TestARehearsalOfAClusterIsToldToTakeItsOwnSecret(t *testing.T) {
+	w, _ := backingUp(t, 3)
+	saved := w.flow(w.nodes[0])
+	w.awaitBackup()
+	trial := *w
+	trial.nodes = nil
+	for range 3 {
+		n := harness.NewNode(t, w.directory.URL)
+		n.Env, trial.nodes = slices.Clone(w.nodes[0].Env), append(trial.nodes, n)
+	}
+	harness.Link(trial.nodes...)
+	_, err := w.restoreLatest(trial.nodes[0])
+	require.NoError(t, err)
+	trial.start(trial.nodes...)
+	trial.awaitWaiting(trial.nodes[0], "a cluster secret of their own")
+	trial.with("DRIFTWOOD_CLUSTER_SECRET=" + strings.Repeat("another", 8)).restart()
+	trial.requireGoesOn(saved)
+	w.requireGoesOn(saved)
+}

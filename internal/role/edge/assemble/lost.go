@@ -60,7 +60,7 @@ func (a *Assembler) look(ctx context.Context, after, through model.Seq) (_ Plan,
 			lost.Last = givenUp.Last
 		case errors.Is(err, extent.ErrGone):
 			lost.Awaited = lost.Awaited || lost.Last < beatReply.Bounds.Restored && (plan.Segment == nil || !plan.Segment.Archived)
-			lost.Listed = lost.Listed || errors.Is(err, extent.ErrDamaged) || errors.Is(err, segment.ErrCorrupt)
+			lost.Listed = lost.Listed || errors.Is(err, extent.ErrDamaged) || errors.Is(err, extent.ErrUnreadable) || errors.Is(err, segment.ErrCorrupt)
 			// A damaged orphan says nothing of the extents that it is read in place of.
 			lost.Last, lost.GivenUp, lost.Damaged = plan.Last, false, lost.Damaged && plan.Segment == nil && errors.Is(err, extent.ErrRotten)
 			if due := a.noteAbsence(plan).Add(secondLook); due.After(began) && due.After(sureAt) {

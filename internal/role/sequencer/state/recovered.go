@@ -62,6 +62,8 @@ func (m *Machine) applyRuling(r *model.Ruling, reversed map[string]bool) {
 	case model.RuledGrant: // it takes effect as it is stored
 	case model.RuledAct:
 		m.storeAct(r.Act)
+	case model.RuledHostLimits, model.RuledDomainLimits:
+		m.limitAgain(r)
 	case model.RuledRedaction:
 		m.redactAgain(r, reversed)
 	case model.RuledHost, model.RuledDrop:

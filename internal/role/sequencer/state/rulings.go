@@ -52,7 +52,7 @@ func (m *Machine) draftRulings(c *Command) []model.Ruling {
 			}
 		}
 	}
-	return append(m.hostRulings(c), rulings...)
+	return slices.Concat(m.hostRulings(c), m.limitRulings(c), rulings)
 }
 
 // recordRulings follows the command.
@@ -64,7 +64,7 @@ func (m *Machine) recordRulings(drafts []model.Ruling, failed bool) {
 			continue
 		}
 		for i := 0; i < len(r.Subjects) && r.Kind == model.RuledRedaction && m.ledger.Reached(model.Version6); i++ {
-			r.Revs = append(r.Revs, m.accounts.Told(r.Subjects[i]).Head.Rev)
+			r.Revs = append(r.Revs, m.accounts.RedactLost(r.Subjects[i]))
 			if m.ledger.Reached(model.Version7) {
 				r.Notices = append(r.Notices, m.accounts.Noticed(r.Subjects[i]))
 			}

@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
 // A backup may need the spared files of a store that drains or is lost. The catalog has no row
@@ -25,9 +26,29 @@ func (l *Leader) bequests(from model.Node) []bequest {
 	return l.shortOfCopies(from)
 }
 
-// shortOfCopies leaves out the stores in their last quarter, since unknown files are kept only as room permits.
+// roomy returns the stores that stay, and are not in their last quarter: in all, and without the spared files that give way.
+// Only the latter take such files. Another would delete them for room, and be told to fetch them again.
+func (l *Leader) roomy(summary *state.Summary) (forLasting, forYielding []*model.Node) {
+	stores := l.Stores()
+	for i := range summary.View.Nodes {
+		n := &summary.View.Nodes[i]
+		if !n.Serves() || n.Leaves() || stores.Cramped[n.ID] {
+			continue
+		}
+		yielding := -l.orphans.reserved(summary, n.ID)
+		for _, file := range l.orphans.sparedOn(n.ID) {
+			yielding += int64(file.Size)
+		}
+		forLasting = append(forLasting, n)
+		if slack, stated := stores.Slack[n.ID]; !stated || slack >= yielding*3/4 { // it counts their room as free
+			forYielding = append(forYielding, n)
+		}
+	}
+	return forLasting, forYielding
+}
+
+// shortOfCopies returns those of a store's spared files that others have room for, and lack.
 func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
-	view := l.State.Summary().View
 	if from.WrittenOff {
 		return nil
 	}
@@ -35,13 +56,8 @@ func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
 	if len(files) == 0 {
 		return nil
 	}
-	var staying []*model.Node
-	for i, cramped := 0, l.Stores().Cramped; i < len(view.Nodes); i++ {
-		if n := &view.Nodes[i]; n.Serves() && !n.Leaves() && !cramped[n.ID] {
-			staying = append(staying, n)
-		}
-	}
 	summary, twinned := l.State.Summary(), map[model.NodeID]map[model.ExtentID]bool{}
+	staying, forYielding := l.roomy(summary)
 	reissued := func(id model.ExtentID) bool {
 		return summary.Replaced.File(id).Rewritten || uint64(summary.UnknownRange(id).Last-id) <= summary.Reissued
 	}
@@ -55,7 +71,11 @@ func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
 		})
 		b := bequest{Extent: model.Extent{ID: file.ID, Sealed: true, Length: file.Size, Whole: []model.NodeID{from.ID}}}
 		turn := int(uint64(file.ID) % uint64(len(staying)))
-		for _, heir := range model.Disperse(has, model.Copies, staying[turn:], staying[:turn])[len(has):] {
+		takers := slices.Concat(staying[turn:], staying[:turn])
+		if !namedFile(summary, from.ID, file).Kept {
+			takers = slices.DeleteFunc(takers, func(n *model.Node) bool { return !slices.Contains(forYielding, n) })
+		}
+		for _, heir := range model.Disperse(has, model.Copies, takers)[len(has):] {
 			b.heirs = append(b.heirs, heir.ID)
 		}
 		if len(b.heirs) > 0 && file.Size > 0 && file.Problem == "" {
@@ -63,6 +83,24 @@ func (l *Leader) shortOfCopies(from model.Node) (due []bequest) {
 		}
 	}
 	return due
+}
+
+// withoutBequeathed takes from the files that a former store is to keep those that it spares, and that no store has yet to fetch.
+func (l *Leader) withoutBequeathed(holder model.NodeID, keep []model.ExtentID) []model.ExtentID {
+	view := l.State.Summary().View
+	n, member := view.Node(holder)
+	isAway := func(n model.Node) bool { return n.Roles.Has(model.Store) && !n.Serves() && !n.WrittenOff }
+	if !member || n.Roles.Has(model.Store) || view.Taking(model.Store) == 0 || slices.ContainsFunc(view.Nodes, isAway) || !l.StoresHaveTold() {
+		return keep
+	}
+	passedOn := map[model.ExtentID]bool{}
+	for _, file := range l.orphans.sparedOn(holder) {
+		passedOn[file.ID] = file.Problem == "" && !mayHoldTheWindow(l.State.Summary(), file)
+	}
+	for _, b := range l.bequests(n) {
+		delete(passedOn, b.ID)
+	}
+	return slices.DeleteFunc(slices.Clone(keep), func(id model.ExtentID) bool { return passedOn[id] })
 }
 
 // withTwins returns those of a store's files that an erasure has also made of another store's copies, by pairing off equal sizes.

@@ -244,7 +244,7 @@ func (l *Leader) unerasedEdge(redactions uint64) string {
 			return "waiting for the edge " + n.Addr + " to erase its renderings"
 		}
 		if first := l.Vitals(n.ID).Unerased; first != 0 && first <= redactions {
-			return "waiting for the node " + n.Addr + " to erase from its index of kept records"
+			return "waiting for the node " + n.Addr + " to erase from its index of kept records, and to end its downloads"
 		}
 	}
 	return ""

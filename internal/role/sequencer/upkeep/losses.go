@@ -172,3 +172,19 @@ func unwhole(s State, ids map[model.ExtentID]bool) *model.Segment {
 	}
 	return nil
 }
+
+// RewritingWarning is "" unless a loss stops rewriting, or another failure does while the stores run short.
+func (l *Leader) RewritingWarning() string {
+	view := l.State.Summary().View
+	short := l.storesRunShort(view)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fails := slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return !n.Down && l.problems[problemKey{n.ID, rewriting}].Problem != "" })
+	switch {
+	case fails && short:
+		return "the feed slows or stands, because events cannot be rewritten and the stores are filling up: see driftwood cluster status"
+	case l.losses.stands(l.State, &l.losses.inExtents, l.Now()):
+		return "rewriting has stopped at events that are lost or unreadable, so the stores fill and the feed will stand: see driftwood cluster status"
+	}
+	return ""
+}

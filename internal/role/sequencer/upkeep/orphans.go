@@ -157,7 +157,7 @@ func (l *Leader) OfferOrphans(_ context.Context, offered *control.Orphans) (*[]m
 		return &keep, err
 	}
 	defer l.reviewStandby()
-	return new(l.orphans.Offer(l.State, offered)), nil
+	return new(l.withoutBequeathed(offered.Store, l.orphans.Offer(l.State, offered))), nil
 }
 
 // cover reports whether orphans have every event of a segment that is in the window.

@@ -68,6 +68,8 @@ type Disk struct {
 	entries map[model.ExtentID]*entry
 	touched map[model.ExtentID]bool // begun or found damaged since Touched was last called
 	space   space
+
+	failures failures
 }
 
 // Open counts the copies in dir, which it creates if need be. They may take up

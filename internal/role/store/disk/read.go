@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,7 +28,8 @@ const (
 
 // Read returns whole, sound records from the one at offset on: at least one, and otherwise at most limit bytes.
 // It returns extent.ErrNoRecord only if the file is missing, lacks the record, or fails a checksum there,
-// and then extent.ErrCorrupt too. Any other error says nothing of what the file holds. Each fault shows in Copies.
+// and then extent.ErrCorrupt too. Any other error says nothing of what the file holds, and is
+// extent.ErrUnreadable once it has lasted. Each fault shows in Copies.
 func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([]byte, error) {
 	e, known := d.find(id)
 	if offset >= known.Size {
@@ -41,11 +43,14 @@ func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([
 		d.noteDamage(e, offset+uint32(len(records)))
 	}
 	if len(records) > 0 {
+		d.failures.forget(id, offset, len(records))
 		return records, nil
 	}
 	err = fmt.Errorf("%s at offset %d: %w", d.files.path(id), offset, err)
 	if errors.Is(err, extent.ErrCorrupt) || errors.Is(err, errHole) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, d.lack(known, err)
+	} else if isFault(err) && d.failures.lasts(id, offset, time.Now()) {
+		return nil, fmt.Errorf("%w: %w", extent.ErrUnreadable, err)
 	}
 	return nil, err
 }

@@ -68,6 +68,7 @@ func (m *Machine) RedactAgain(did string, rev tid.TID, restored bool) {
 	if rev > max(a.Told.Head.Rev, a.Told.Redacted) {
 		m.change(a).Told.Redacted = rev
 	}
+	m.redactIdentities(did, rev.Time())
 	was := a.Ban
 	m.Redact([]string{did})
 	if restored {

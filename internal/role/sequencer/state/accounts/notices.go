@@ -57,7 +57,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	case a.Ban.TakenDown:
 		m.oweIdentity(a)
 		return model.TakenDown
-	case a.hasStranded(), m.isOutdated(a, c), m.predatesMove(a, c): // the relay's own has no handle
+	case a.hasStranded(), m.isOutdated(a, c), m.predatesMove(a, c), m.isRedactedIdentity(a, c): // the relay's own has no handle
 		m.oweIdentity(a)
 		return model.Noted
 	}

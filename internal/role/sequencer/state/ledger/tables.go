@@ -52,6 +52,7 @@ const (
 	PolicyRow    Table = 'q'      // policy
 	QuietSpans   Table = 'Q'      // model.FilterID: its model.QuietSpans
 	Redactions   Table = 'r'      // number: model.Redaction
+	RedactedTo   Table = '~'      // DID: the Unix microseconds up to which a lost history may have relayed what is now redacted
 	Rulings      Table = 'R'      // stamp: model.Ruling
 	Rejected     Table = 'x'      // branch: the model.RulingStamp up to which an operator has rejected its rulings
 	Acts         Table = 'T'      // time, newest first: model.Act

@@ -1,0 +1,17 @@
+# A redaction that followed a restore let the post come back
+
+**Found by** a model-run check (record/02).
+
+**How it showed.** A relay was restored while a host was down. An account was redacted and then restored, and the host returned. A post that only the lost history had relayed went out again.
+
+**The cause.** A redaction relied on the account's head to keep older revs out, and after a restore that head is the backup's.
+
+**The fix** (version 9, `accounts/losthistory.go`). A lost history ends before the last jump, so a redaction now also covers every rev and `#identity` that is dated before that. A `#sync`, and an `#identity` with no handle, stand in. The ruling has that rev, so a second restore keeps it. It holds for old disks too.
+
+The report proposed the time of the redaction. That would drop the first commits after every lifting at a host whose clock is behind, on a relay that has lost nothing.
+
+**Cost.** One small row for each account that is redacted after a jump.
+
+**Left.** The bound is the host's own dating. A commit that is dated after the restore, by a fast clock, can come back. So can those of a host whose revs are a counter, since a bound would cover all its later ones. If such an account has no head yet, the relay cannot tell, and sets the bound.
+
+**Test.** `TestARedactionAfterARestoreCoversWhatOnlyTheLostHistoryHadRelayed`, in four ways, with 55 commits where the case has two.
