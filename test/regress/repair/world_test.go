@@ -205,6 +205,12 @@ func (w *world) known(name string) account {
 	return a
 }
 
+// logged is known for an account whose audit log shows that it has never moved, so that none of its commits waits for a head.
+func (w *world) logged(name string) account {
+	w.directory.NoLogs.Store(false)
+	return w.known(name)
+}
+
 // write makes a commit that only the host's calls show.
 func (a account) write() *atptest.Commit {
 	commit := a.Post()

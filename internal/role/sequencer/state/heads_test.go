@@ -298,33 +298,51 @@ func TestALaterBreakCostsNoCommitToWhichAHeadHasLed(t *testing.T) {
 	})
 }
 
+func lookedUpWithNoLog(t *testing.T) *rig {
+	r := newEmptyRigAt(t, model.NewestVersion)
+	r.now = minute(10).Time()
+	change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}, Create: true}
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Unlogged: true}})
+	return r
+}
+
+func TestAnAccountWithNoLogNeedsNoHeadAWeekAfterItsLookup(t *testing.T) {
+	r := lookedUpWithNoLog(t)
+	r.now = minute(weekEnds).Time()
+	commit := r.commit(alice, 0, minute(weekEnds))
+	r.submit(commit)
+	r.expect(label(commit))
+}
+
 // The account has left and come back before its first lookup, and its host's stream is late.
 func TestAStrayStaysOutThoughNothingRecordsTheAbsence(t *testing.T) {
 	for name, c := range map[string]struct {
-		dated        int // the lookup is of minute 10, and the stray is read at minute 12
-		noHead, open bool
+		dated           int // the lookup is of minute 10, and the stray is read at minute 12
+		noHead, noCalls bool
 	}{
 		"by a right clock":                             {dated: 5},
 		"by a fast clock":                              {dated: 14},
-		"by one that is no faster than it is late":     {dated: 11, open: true},
-		"at a host that names no head for two minutes": {dated: 5, noHead: true, open: true},
+		"by one that is no faster than it is late":     {dated: 11},
+		"at a host that names no head for two minutes": {dated: 5, noHead: true},
+		"at a host that has never named one":           {dated: 5, noHead: true, noCalls: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newEmptyRigAt(t, model.NewestVersion)
-			r.now = minute(10).Time()
-			change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}, Create: true}
-			r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Unlogged: true}})
+			r := lookedUpWithNoLog(t)
 			valid := r.commit(alice, minute(0), minute(1))
 			r.submit(valid)
 			r.expect()
-			r.check(minute(1))
+			if c.noCalls {
+				r.named(r.get(alice), minute(1))
+			} else {
+				r.check(minute(1))
+			}
 			r.now = minute(12).Time()
 			stray := r.commit(alice, minute(1), minute(c.dated))
 			r.submit(stray)
 			if c.noHead {
 				r.conclude(model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: stray.Head.Rev}})
 			}
-			if feed := r.feed(); c.open {
+			if feed := r.feed(); c.noCalls {
 				testkit.OpenBug(t, "unrecorded move", unless(len(feed) == 1, feed))
 			} else {
 				require.Equal(t, []string{label(valid)}, feed)

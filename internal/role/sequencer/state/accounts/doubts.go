@@ -57,7 +57,7 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 		m.change(a).Move.doubtAll()
 	case rev <= v.Confirmed && !m.isParked(a, c): // it may close the gap before that head, and is in doubt as it is
 		m.change(a).Move.Confirmed = 0
-	case v.Returned && m.needsNoSecondHead(a, rev):
+	case v.Returned && !m.Reached(model.Version9) && m.needsNoSecondHead8(a, rev):
 		m.change(a).Move.Returned = false
 	case v.Returned:
 	case a.arriving(), rev <= v.Denied.Rev && (c.Kind == model.ClaimSync || !m.chains(a, c)): // a new stream may repeat a stray
@@ -71,17 +71,11 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 func (m *Machine) isLateLink(a open, c *model.Claim) (linked bool) {
 	m.eachParked(a, c.Head.Rev, func(p *parkedCommit) bool {
 		child := &p.Claim
-		linked = p.Led && child.Since == c.Head.Rev && child.PrevData == c.Head.Root && sightingOf(child).precedes(c)
+		namesNone := child.LacksSince() && m.Reached(model.Version9)
+		linked = p.Led && (child.Since == c.Head.Rev || namesNone) && child.PrevData == c.Head.Root && sightingOf(child).precedes(c)
 		return !linked && p.place() == c.Head.Rev
 	})
 	return linked
-}
-
-// needsNoSecondHead reports an account that nothing shows to have moved, whose first commits a head has confirmed, and whose
-// next is dated between its lookup and now. Otherwise the second commit of every such account would wait too.
-func (m *Machine) needsNoSecondHead(a open, rev tid.TID) bool {
-	timely := rev >= revAt(time.Unix(a.Resolved, 0)) && rev <= revAt(m.At.Add(model.StreamLag))
-	return !a.hasMoved() && a.Move.Named && !a.doubts(a.Parked.Rev) && timely
 }
 
 // forgetDenied comes before a second reading, in which valid commits may lie among the strays. All are then judged anew.

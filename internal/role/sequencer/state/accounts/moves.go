@@ -25,6 +25,8 @@ type move struct {
 	// Named says that the host has named a head since the move. Vouched is the highest, and one leads back to each parked commit up to there.
 	Named   bool
 	Vouched tid.TID
+	// NamesHeads says that one of those was a commit, and did not stand in for calls that the host lacks. It needs Version9.
+	NamesHeads bool
 	// Confirmed is a later head that leads back only to a gap. The commits before that are dropped unless the stream closes it.
 	Confirmed tid.TID
 	// Until is set once a commit has come that is dated long after the move. No higher rev is in doubt. It needs Version9.
@@ -79,6 +81,7 @@ func (m *Machine) noteEarly(a open, c *model.Claim) *model.Claim {
 	case v.Returned || c.Head.Rev <= a.Told.Head.Rev:
 	case !m.Reached(model.Version8):
 		m.change(a).Move.Returned, v.Vouched = true, 0
+	case !a.hasMoved() && !v.Named && m.Reached(model.Version9): // no doubt has ended
 	case a.Seen.LastCommit.follows(c): // it may be from before the head that ended the doubt
 		m.change(a).Move.doubtAll()
 	}

@@ -13,12 +13,12 @@ import (
 // Logs are replayed by doubtLasts, so it must not change.
 const doubtLasts = 7 * 24 * time.Hour
 
-// movedBy is a moment that the account's latest move does not follow, or 0 if nothing shows a move.
+// movedBy is a moment that the account's latest move does not follow, or 0 if there has been none.
 func (m *Machine) movedBy(a open) tid.TID {
 	switch {
-	case a.Move.Since != 0 || !a.hasMoved():
+	case a.Move.Since != 0 || !a.hasMoved() && !a.Move.Returned:
 		return a.Move.Since
-	case !m.Totals.Import.Stamped(a.Resolved): // its audit log has failed
+	case !m.Totals.Import.Stamped(a.Resolved): // it has no audit log, or that has failed
 		return revAt(time.Unix(a.Resolved, 0))
 	default: // an import before Version9 kept no dates
 		return revAt(time.Unix(m.Totals.Import.Done, 0))
