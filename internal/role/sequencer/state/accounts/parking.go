@@ -50,6 +50,8 @@ type parkedCommit struct {
 	Doubted bool `cbor:",omitempty"`
 	// Led says that a head which its host has named since the move leads back to it. It needs Version8.
 	Led bool `cbor:",omitempty"`
+	// Stay is the number of a stranded one's.
+	Stay uint32 `cbor:",omitempty"`
 
 	// suffix ends its key: its place, and from Version6 on its rev and kind, so that no commit displaces another.
 	suffix   []byte

@@ -61,13 +61,13 @@ func (a *account) packRest(p *codec.Packer) {
 	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.ListedAt|seen.StalledAt != 0 || seen.Hint != model.Hint{}
 	redacted, withheld, travelled := told.Redacted != 0, len(told.Withheld) > 0, len(a.Earlier)+len(a.LeftKeys) > 0
 	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
-	stranded, hintDue := a.hasStranded(), seen.HintDue != 0
+	stranded, hintDue, strandedAgain := a.hasStranded(), seen.HintDue != 0, a.Stranded.Latest.Number != 0
 	inTurn, failed := a.Turn != turn{}, a.hasFailedUnread()
 	overdue := a.Overdue != 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
 		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown,
 		&redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds,
-		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &failed, &overdue)
+		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &failed, &overdue, &strandedAgain)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -110,6 +110,12 @@ func (a *account) packRest(p *codec.Packer) {
 		codec.Number(p, &a.Stranded.Count)
 		codec.Number(p, &a.Stranded.Until)
 		codec.Number(p, &a.Stranded.Doubted)
+	}
+	if strandedAgain {
+		codec.Number(p, &a.Stranded.Latest.Number)
+		codec.Number(p, &a.Stranded.Latest.Host)
+		p.Fixed(a.Stranded.Latest.Key[:])
+		codec.Number(p, &a.Stranded.Told)
 	}
 	if unread {
 		codec.Length(p, &a.Unread)

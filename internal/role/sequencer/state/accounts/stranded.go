@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -29,6 +30,24 @@ type stranding struct {
 	Until time.Duration // log time
 	// Doubted is the highest rev among those that wait for the present host's head.
 	Doubted tid.TID
+	// Latest is set once a further change has stranded more, and Told is the stay whose #identity consumers have. Both need Version9.
+	Latest stay
+	Told   uint32
+}
+
+// stay is a run of stranded commits with one host and key. The first has the number 0.
+type stay struct {
+	Number uint32
+	Host   model.HostID
+	Key    sig.Key
+}
+
+func (m *Machine) latestStay(a open) stay {
+	latest := a.Stranded.Latest
+	if latest.Number == 0 {
+		m.eachStrandedRow(a.did, 0, func(p *parkedCommit) bool { latest.Host, latest.Key = p.Claim.Host, p.Claim.Key; return false })
+	}
+	return latest
 }
 
 func (a *account) hasStranded() bool { return a.Stranded.Count > 0 }
@@ -46,11 +65,10 @@ func (m *Machine) strand(a open, withDoubted bool) {
 	if !m.Reached(model.Version8) || a.barred() || pauseIsUntold || gapMayClose {
 		return
 	}
-	if a.hasStranded() {
-		first := &m.firstStranded(a).Claim
-		if first.Key != a.Identity.Key || first.Host != a.Place.Home { // these would have to follow the #identity
-			return
-		}
+	ending := stay{a.Stranded.Latest.Number, a.Place.Home, a.Identity.Key}
+	isFurther := a.hasStranded() && ending != m.latestStay(a)
+	if isFurther && !m.Reached(model.Version9) {
+		return
 	}
 	var commits []*parkedCommit
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
@@ -68,6 +86,10 @@ func (m *Machine) strand(a open, withDoubted bool) {
 		m.change(a).Stranded.Until = m.Totals.Now + strandedPatience
 		m.schedule(ledger.Stranded, a, m.Totals.Now)
 	}
+	if len(commits) > 0 && isFurther {
+		ending.Number++
+		m.change(a).Stranded.Latest, a.Stranded.Until = ending, m.Totals.Now+strandedPatience
+	}
 	for _, p := range commits {
 		if m.addStranded(a, p) && p.Doubted {
 			a.Stranded.Doubted = max(a.Stranded.Doubted, p.Claim.Head.Rev)
@@ -76,7 +98,7 @@ func (m *Machine) strand(a open, withDoubted bool) {
 }
 
 func (m *Machine) addStranded(a open, p *parkedCommit) (isNew bool) {
-	p.stranded = true
+	p.stranded, p.Stay = true, a.Stranded.Latest.Number
 	var twin parkedCommit
 	m.Check(m.Write.Get(p.key(), ledger.Into(&twin)))
 	if twin.Claim.DID != "" {
@@ -94,14 +116,9 @@ func (m *Machine) keepAsLink(a open, c *model.Claim, at storage.Spot) {
 	if a.Stranded.Doubted == 0 || c.Head.Rev <= a.Stranded.Doubted || a.Stranded.Count >= model.MaxParked {
 		return
 	}
-	if first := &m.firstStranded(a).Claim; first.Host == c.Host && first.Key == c.Key {
+	if latest := m.latestStay(a); latest.Host == c.Host && latest.Key == c.Key {
 		m.addStranded(a, &parkedCommit{Claim: *c, At: at, Doubted: true, suffix: suffixOf(c)})
 	}
-}
-
-func (m *Machine) firstStranded(a open) (first *parkedCommit) {
-	m.eachStrandedRow(a.did, 0, func(p *parkedCommit) bool { first = p; return false })
-	return first
 }
 
 // releaseStranded lets out the stranded commits as far as they can go, and then what has waited behind them.
@@ -128,6 +145,10 @@ func (m *Machine) releaseStranded(a open) {
 			forked = true
 		case m.readable(p):
 			m.closeGapBefore(a, p)
+			if p.Stay != a.Stranded.Told {
+				m.tellIdentityAgain(a)
+				a.Stranded.Told = p.Stay
+			}
 			m.relayStranded(a, p)
 		case m.isParked(a, &p.Claim) && !a.outdated(p): // it can follow the pause, unless a later one passes over it
 			mayGo = false
