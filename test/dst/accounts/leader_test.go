@@ -66,10 +66,9 @@ func (l *leader) start() {
 func (l *leader) apply(c *state.Command, asked time.Duration) state.Result {
 	c.At = l.world.clock()
 	l.world.noteModeration(c)
-	if c.Finding != nil {
+	if l.world.sabotage.command(l, c); c.Finding != nil {
 		l.world.noteNamed(c.Finding)
 	}
-	l.world.sabotage.command(l, c)
 	entry := consensus.Entry{Index: uint64(len(l.log) + 1), Data: c.Encode()}
 	l.log, entry.Local = append(l.log, entry), c
 	must(l.Apply([]consensus.Entry{entry}))

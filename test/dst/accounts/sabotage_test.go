@@ -22,6 +22,7 @@ type sabotage struct {
 	noChecks, noSweeps, noPatience            bool
 	version5, version6, undated               bool
 	replicaSkips, version2, version7          bool
+	version8, lateHeads                       bool
 	miscount                                  int64
 }
 
@@ -83,6 +84,12 @@ func (s sabotage) command(l *leader, c *state.Command) {
 	}
 	if s.version7 && c.Upgrade != 0 {
 		c.Upgrade = model.Version7
+	}
+	if s.version8 && c.Upgrade != 0 {
+		c.Upgrade = model.Version8
+	}
+	if f := c.Finding; s.lateHeads && f != nil && f.Kind == model.Named && l.world.now < faultTime {
+		f.Kind = 0
 	}
 	if s.undated && c.Identities != nil {
 		c.Identities.Since, c.Identities.WasAway = nil, nil

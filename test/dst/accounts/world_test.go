@@ -36,6 +36,7 @@ type world struct {
 
 	sweepInterval time.Duration
 	wrongClocks   bool
+	oldMoves      bool // each account came to its first host a year ago
 	hosts         []*host
 	accounts      []*account
 	commits       map[string]*commit // by their block
@@ -66,14 +67,16 @@ func must(err error) {
 
 // simulate runs one seed's faults to the end, or to the first violation.
 func simulate(seed uint64, s sabotage, trace io.Writer) (*world, error) {
-	return play(seed, s, trace, func(w *world) {
-		w.sweepInterval = pick(w, []time.Duration{0, 45 * time.Second})
-		w.wrongClocks = w.chance(0.3)
-		w.build()
-		w.drawFaults()
-		w.runUntil(faultTime)
-		w.heal()
-	})
+	return play(seed, s, trace, (*world).meetFaults)
+}
+
+func (w *world) meetFaults() {
+	w.sweepInterval = pick(w, []time.Duration{0, 45 * time.Second})
+	w.wrongClocks = w.chance(0.3)
+	w.build()
+	w.drawFaults()
+	w.runUntil(faultTime)
+	w.heal()
 }
 
 // play runs a script, and then lets the relay come to rest.

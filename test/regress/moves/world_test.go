@@ -24,9 +24,12 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 const day, year = 24 * time.Hour, 365 * 24 * time.Hour
 
+const otherHost = "http://localhost:1"
+
 // directory has audit logs and a change feed.
 type directory struct {
-	url string
+	url    string
+	noFeed bool
 
 	mu   sync.Mutex
 	feed []operation
@@ -72,7 +75,7 @@ func (d *directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch did, audit := strings.CutSuffix(r.URL.Path[1:], "/log/audit"); {
-	case did == "export":
+	case did == "export" && !d.noFeed:
 		after, _ := strconv.Atoi(r.FormValue("after"))
 		count, _ := strconv.Atoi(r.FormValue("count"))
 		fmt.Fprint(w, strings.Join(lines(d.feed[min(after, len(d.feed)):min(after+count, len(d.feed))], after+1), "\n"))
@@ -131,14 +134,13 @@ type account struct {
 }
 
 func (w *world) account(name string, p past) *account {
-	const formerHost = "http://localhost:1"
 	a := &account{Account: atptest.NewAccount(name), w: w}
 	a.Now = func() time.Time { return time.Now().Add(-w.ago) }
 	if p.returned || p.moved == 0 {
 		w.publish(a, w.host.URL, 3*year)
 	}
 	if p.moved != 0 {
-		w.publish(a, formerHost, 2*year)
+		w.publish(a, otherHost, 2*year)
 		w.publish(a, w.host.URL, p.moved)
 	}
 	return a

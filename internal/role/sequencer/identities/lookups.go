@@ -100,7 +100,11 @@ func (ids *Leader) resolve(did string, l *lookup) (model.Identity, error) {
 	}
 	var proposed *leading.Proposal
 	var replaces bool
-	if err == nil && readErr == nil && ids.worthStoring(&stored[0], identity) {
+	if err == nil && readErr == nil && !fromFeed && ids.showsRoundTrip(l, &stored[0], identity) {
+		proposed = new(ids.Propose(&state.Command{Identities: &state.Identities{
+			Changes: []state.IdentityChange{{DID: did, Identity: identity}}, WasAway: []int{0}, Since: []int64{l.audited.Past(identity, 0).Since},
+		}}))
+	} else if err == nil && readErr == nil && ids.worthStoring(&stored[0], identity) {
 		was := stored[0].Identity
 		if replaces = !fromFeed && was.Exists() && was != identity; replaces || !fromFeed && l.audited.AmendedAfter(ids.Now().Add(-time.Hour)) {
 			ids.foreseen.Add(did, foreseen{identity, time.Now(), was, l.audited.Last(foreseenOperations)})
@@ -137,6 +141,16 @@ func (ids *Leader) outrunByFeed(l *lookup) bool {
 // showsMove reports an answer that names a new host for an account with an audit log.
 func (ids *Leader) showsMove(stored *model.Account, answer model.Identity) bool {
 	return answer.Exists() && stored.Identity.Exists() && answer.Host != stored.Identity.Host && directory.IsPLC(stored.DID)
+}
+
+// showsRoundTrip reports an account that has left its host and returned since its stored lookup, where no change feed shows that.
+func (ids *Leader) showsRoundTrip(l *lookup, stored *model.Account, answer model.Identity) bool {
+	if l.first || answer.Host != stored.Identity.Host || !answer.Exists() {
+		return false
+	}
+	past := l.audited.Past(answer, 0)
+	back := time.UnixMilli(past.Since)
+	return past.Hosts.Has(answer.Host) && !back.Before(stored.Resolved) && back.Sub(ids.Now()) < time.Minute
 }
 
 // dateOfMove is as state.Identities.Since. A cached log may end at an earlier stay with the same host, so it must be newer than what is stored.
@@ -192,7 +206,7 @@ func (ids *Leader) ask(did string, l *lookup) (_ model.Identity, fromFeed bool, 
 
 func (ids *Leader) request(did string, l *lookup) (identity model.Identity, err error) {
 	ids.LookupsMade.Inc()
-	if !l.first {
+	if unfollowed := directory.IsPLC(did) && ids.Gate.trust(did) == fence.LookUp; !l.first && !unfollowed {
 		return ids.Directory.Resolve(directory.AskedBy(ids.Ctx, l.asker), did)
 	}
 	identity, l.audited, err = ids.Directory.Trace(directory.AskedBy(ids.Ctx, l.asker), did)

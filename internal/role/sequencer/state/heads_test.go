@@ -344,6 +344,8 @@ func TestAStrayStaysOutThoughNothingRecordsTheAbsence(t *testing.T) {
 			}
 			if feed := r.feed(); c.noCalls {
 				testkit.OpenBug(t, "unrecorded move", unless(len(feed) == 1, feed))
+			} else if c.noHead {
+				require.Equal(t, []string{label(valid), `alice own status "desynchronized"`}, feed)
 			} else {
 				require.Equal(t, []string{label(valid)}, feed)
 			}

@@ -94,6 +94,9 @@ func (m *Machine) setBan(a open, b ban) {
 		} else if a.Identity.Exists() && !withHost { // one that went down with a host has had its own sought already
 			m.moveHome(a, m.hosts.Discover(a.Identity.Host))
 		}
+		if a.Seen.Hint.Withheld() && m.Reached(model.Version9) { // no check has run meanwhile
+			a.Seen.StatusUnknown = true
+		}
 		m.ask(a, "its takedown was reversed") // its events were dropped meanwhile
 		m.resume(a)
 		m.payIdentity(a)
