@@ -42,7 +42,8 @@ func TestACommitOutlastsOverlappingFaults(t *testing.T) {
 			r.stream(r.commit(alice, minute(1), minute(2)), parked)
 			r.resync(r.get(alice), minute(3))
 			deletion := r.statusAt("deleted", minute(4))
-			deletion.Epoch++ // the host has lost its stream, so that reading brings nothing
+			h, _ := r.Host(hostNames[hostA])
+			deletion.Assignment, deletion.Epoch = h.Assignment, h.Position.Epoch+1 // the host has lost its stream, so that reading brings nothing
 			r.submit(deletion)
 			return parked
 		},
