@@ -8,8 +8,8 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 |---|---|---|
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
 | late confirmation | chains/12 | [note](bug-chains-12-set-aside-commits-are-lost.md) |
-| needless sync | a needless #sync | [note](bug-needless-syncs-and-dead-branches.md) |
-| unrecorded move | an unrecorded absence, AC5 | [note](bug-AC5-absence-with-no-record.md), [only-heads-count](../only-heads-count.md) |
+| needless sync | a needless #sync | [note](bug-0.8-known-needless-syncs.md) |
+| unrecorded move | an unrecorded absence, AC5 | [note](bug-0.8-known-unrecorded-move.md) |
 | reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |
 | five-node split | S4 | [note](bug-S4-partial-faults.md) |
 | move to a silent host | V20 | [note](bug-V20-moved-accounts-off-the-feed.md) |
