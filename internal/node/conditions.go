@@ -135,6 +135,7 @@ func (n *Node) conditions() (c conditions) {
 	}
 	if n.edge != nil {
 		c.check(unfit, n.edge.Health())
+		c.say(caveat, n.edge.Warning())
 	}
 
 	for _, halt := range reply.Halts(view) {

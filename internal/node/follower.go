@@ -149,6 +149,7 @@ func (f *Follower) conditions() (c conditions) {
 	if f.Certificate != nil {
 		c.say(caveat, f.Certificate.Warning())
 	}
+	c.say(caveat, l.edge.Warning())
 	c.say(caveat, l.api.Warning())
 	return c
 }

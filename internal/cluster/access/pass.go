@@ -114,13 +114,23 @@ func ChargeBucket(ctx context.Context) error {
 	return cmp.Or(ctx.Err(), context.Canceled)
 }
 
+// The last of reserveParts of all strangers' reads is for those who have had less than one of its reserveShares, or than leastShare.
+const reserveParts, reserveShares, leastShare = 5, 1000, 1000
+
 // CheckBucket returns nil while the payer has some of today's reads left.
 func (p *Pass) CheckBucket() *Refusal {
 	s := p.account.state()
 	if s.spent[model.BucketRequests] >= s.bucketRequests {
 		return spentFor(s.day, "%s has had its plan's %d requests to the bucket", p.account.payer, s.bucketRequests)
-	} else if all := p.gate.anonymous.state(); p.Key == "" && all.spent[model.BucketRequests] >= s.totalBucketRequests {
-		return spentFor(all.day, "consumers without a key have had their %d requests to the bucket", s.totalBucketRequests)
+	} else if p.Key != "" {
+		return nil
+	}
+	all, total := p.gate.anonymous.state(), s.totalBucketRequests
+	switch left, modest := total-all.spent[model.BucketRequests], max(total/reserveParts/reserveShares, leastShare); {
+	case left <= 0:
+		return spentFor(all.day, "consumers without a key have had their %d requests to the bucket", total)
+	case left <= total/reserveParts && s.spent[model.BucketRequests] >= modest:
+		return spentFor(s.day, "consumers without a key have few requests to the bucket left, and %s has had its %d", p.account.payer, modest)
 	}
 	return nil
 }

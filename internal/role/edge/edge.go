@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -103,16 +104,17 @@ var defaultTuning = tuning{
 
 // Edge is safe for concurrent use.
 type Edge struct {
-	config    Config
-	tuning    tuning
-	metrics   *metrics
-	feed      *feed.Feed
-	files     *kept.Files
-	cache     *cache.Cache
-	streams   *stream.Hub
-	confirmer admit.Confirmer
-	children  atomic.Int64
-	vitals    atomic.Pointer[control.Audience]
+	config     Config
+	tuning     tuning
+	metrics    *metrics
+	feed       *feed.Feed
+	files      *kept.Files
+	cache      *cache.Cache
+	streams    *stream.Hub
+	confirmer  admit.Confirmer
+	children   atomic.Int64
+	catchingUp atomic.Bool
+	vitals     atomic.Pointer[control.Audience]
 
 	mu      sync.Mutex
 	problem error
@@ -195,6 +197,14 @@ func (e *Edge) Health() error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.problem
+}
+
+// Warning is for health, or "".
+func (e *Edge) Warning() string {
+	if !e.catchingUp.Load() {
+		return ""
+	}
+	return fmt.Sprintf("this node has lately been over %s behind the feed, and some consumers have yet to catch up: driftwood consumers says how far", maxBehind)
 }
 
 func (e *Edge) setHealth(problem error, evict bool) {
