@@ -36,7 +36,7 @@ func (c *Consumer) liveFrom(bounds control.Bounds, now int64) int64 {
 func (c *Consumer) checkReach(ctx context.Context, bounds control.Bounds) *admit.Refusal {
 	beatReply, _ := c.hub.Control.LastReply()
 	now := max(bounds.NextMicros, beatReply.Time.UnixMicro())
-	c.quota.liveFrom = c.liveFrom(bounds, now)
+	c.quota.liveFrom, c.quota.liveSeq = c.liveFrom(bounds, now), math.MaxInt64
 	reach, limited := c.pass.Reach()
 	refusal := c.pass.CheckHistory()
 	if c.Cursor.Kind == admit.FromHead || !limited && refusal == nil {
@@ -48,11 +48,12 @@ func (c *Consumer) checkReach(ctx context.Context, bounds control.Bounds) *admit
 		reach = 0
 	}
 	allowed := max(now-reach.Microseconds(), control.LeastTimeCursor)
-	switch first, err := c.trial().firstLacking(ctx, bounds); {
+	trial := c.trial()
+	switch first, err := trial.firstLacking(ctx, bounds); {
 	case err != nil:
 		return cmp.Or(c.pass.Refusal(), admit.Unavailable(errUnreadable))
 	case first >= c.quota.liveFrom:
-		c.quota.liveFrom = 0 // so is the message that an inclusive cursor repeats
+		c.quota.liveSeq = trial.bookmark.Through // so is the message that an inclusive cursor repeats
 		return nil
 	case first >= allowed-shortBreak.Microseconds():
 		return nil
@@ -62,13 +63,14 @@ func (c *Consumer) checkReach(ctx context.Context, bounds control.Bounds) *admit
 	return refusal
 }
 
-// firstLacking returns the time of the first message beyond the cursor, or a time above all if there is none yet. It reads
-// only what the stream would. It leaves the filter out, since the consumer may change that.
+// firstLacking moves to the cursor, and returns the time of the first message beyond it, or a time above all if there is none yet.
+// It reads only what the stream would. It leaves the filter out, since the consumer may change that.
 func (c *Consumer) firstLacking(ctx context.Context, bounds control.Bounds) (micros int64, _ error) {
 	after, _, err := c.locate(ctx, bounds)
 	if err != nil {
 		return 0, err
-	} else if c.Cursor.Kind == admit.FromSeq {
+	}
+	if c.jumpTo(after); c.Cursor.Kind == admit.FromSeq {
 		after++
 	}
 	c.messages.Start.Micros++
