@@ -14,8 +14,10 @@
 | A `preStop` hook that deletes the memo | The same, and the image has no shell |
 | Kubernetes' variables | It misses Docker with no mount |
 
-**Cost.** An orderly reboot beside a dead voter now needs the systemd unit, a pod, or a memo that was deleted first. Before, the dead voter was sign enough. While an upgrade rolls, a node of 0.8 under a new leader leaves a parting at each stop. A container that is restarted in good order within its pod still owes its keeper an answer. The mounts were staged from their documented layouts, and no container engine was run.
+**Cost.** An orderly reboot beside a dead voter now needs the systemd unit, a pod, or a memo that was deleted first. Before, the dead voter was sign enough. While an upgrade rolls, a node of 0.8 under a new leader leaves a parting at each stop. A container that is restarted in good order within its pod still owes its keeper an answer. No container engine was run. Real processes with pid 1 showed both sides: on a tmpfs of their own a replaced one went on beside a dead voter, and with another pid it waited.
 
 **Tests.** `TestMostVotersGoOnAfterAllWereStoppedInTurn` (test/dst), `TestMostVotersGoOnAfterAllWereStoppedSlowly` (regress/leader, three and five voters), and `TestAContainersOwnMemoryIsToldFromAFolderOfTheMachines`. The random runs of test/dst now draw three kinds of orderly stop: the memo lasts, the machine reboots as announced, or the announcement was false.
 
 **Changed tests.** `TestAVoterRebootsWhileAnotherIsDead` and `...TwoOfFiveAreDead` delete the memo before the stop, as the unit does. The unit test of when a parting is left has the new rule.
+
+**Cases.** Both hold, and so does that of core/04. They also hold with default flags, and ten times the hosts and the rate.

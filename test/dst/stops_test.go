@@ -54,6 +54,27 @@ func TestVotersRebootInTurnBesideAbsentOnesWithNoJump(t *testing.T) {
 	})
 }
 
+// The first processes after the reboot end before they have the proof, or before they have caught up.
+func TestAPartingOutlastsCrashesAfterTheReboot(t *testing.T) {
+	goesOn(t, func(w *world, alive, absent []*server) {
+		w.nemesis.apart(time.Hour, absent...)
+		w.awaitProgress()
+		for _, s := range alive {
+			s.part(false)
+			s.kill(time.Hour)
+			s.losePower()
+			w.runFor(50*ms, 200*ms)
+			for life := ms; life < 600*ms; life += w.between(0, 2*life) {
+				s.start(false)
+				w.runFor(life, life)
+				s.kill(time.Hour)
+			}
+			s.start(false)
+			w.awaitProgress()
+		}
+	})
+}
+
 // The third seat is the first with which the group can bear a loss. The leader's messages are lost from when it has proposed that.
 func TestTheLeaderMayDieOnceAChangeOfVotersIsDone(t *testing.T) {
 	t.Parallel()

@@ -22,7 +22,7 @@ var (
 	longest = Contents{
 		Log: consensus.Memo{
 			Group: math.MaxUint64, State: core.State{Term: math.MaxUint64, Vote: math.MaxUint64, Commit: math.MaxUint64},
-			Last: highest, Recovered: true, Sure: true, Newest: highest, Before: highest,
+			Last: highest, Recovered: true, Keeper: math.MaxUint64, Heir: math.MaxUint64, Sure: true, Newest: highest, Before: highest,
 		},
 		Peers: incarnation.Book{Group: 3, Latest: map[model.NodeID]incarnation.Process{2: {Count: 9}}},
 	}

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -9,7 +11,9 @@ import (
 // Probe asks a node what it knows.
 type Probe struct {
 	Run uint64 // ties the answer to this run of the asker
-	Via string // the address that was asked
+	// Heir, if set, stands for Run as the taker of a Parting. Runs that ended before they took part share it with the next.
+	Heir uint64 `cbor:",omitempty"`
+	Via  string // the address that was asked
 	// Fence is a term that the node must reach before it answers.
 	Fence uint64
 }
@@ -64,7 +68,7 @@ func (c *Core) answerProbe(from Member, probe Probe) {
 	}
 	c.advance()
 	answer := c.answerTo(probe)
-	answer.Parting, answer.Unstored = c.partingFor(from.ID, probe.Run), c.Unstored != nil && c.Unstored(from.ID)
+	answer.Parting, answer.Unstored = c.partingFor(from.ID, cmp.Or(probe.Heir, probe.Run)), c.Unstored != nil && c.Unstored(from.ID)
 	if reply := (Envelope{To: from, Answer: &answer}); !c.stalled() {
 		c.queue(write{answer: &reply})
 	} else if probe.Fence == 0 { // to claim more than the disk has is safe, unless it is a promise

@@ -109,6 +109,8 @@ type Core struct {
 	resumes bool
 	// owedKeeper has been left a parting, and has answered no probe since.
 	owedKeeper model.NodeID
+	// heir is the name under which it asks for a parting, and 0 once it takes part.
+	heir uint64
 }
 
 // write is a change on its way to the disk, with the messages that wait for it.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -22,6 +23,8 @@ type Memo struct {
 	Recovered bool
 	// Keeper, if set, may have a Parting. The next run must ask it first, so that no later one is given that.
 	Keeper model.NodeID
+	// Heir is set until the run has taken part. The next may then ask for a Parting under that name, in case this one was given it.
+	Heir uint64 `cbor:",omitempty"`
 	// Sure, Newest and Before are the witness's, for the entries that were written.
 	Sure           bool
 	Newest, Before Position
@@ -52,10 +55,10 @@ type written struct {
 
 // resume takes over from the last run, if its memo vouches for the disk.
 func (c *Core) resume(stored Stored) {
-	c.written.state = stored.State
+	c.written.state, c.heir = stored.State, c.Seed
 	if c.LastMemo.heldBy(stored) {
 		c.resumes, c.witness.remembered = c.LastMemo.Recovered, c.LastMemo.Sure
-		c.owedKeeper = c.LastMemo.Keeper
+		c.owedKeeper, c.heir = c.LastMemo.Keeper, cmp.Or(c.LastMemo.Heir, c.heir)
 		c.written.held = holdings{c.LastMemo.Newest, c.LastMemo.Before}
 	}
 	c.written.held.note(stored.Last())
@@ -66,7 +69,7 @@ func (c *Core) resume(stored Stored) {
 func (c *Core) Memo() Memo {
 	return Memo{
 		Group: c.memberships.newest().Group, State: c.written.state, Last: c.log.last(),
-		Recovered: c.recovered() || c.resumes, Keeper: c.owedKeeper,
+		Recovered: c.recovered() || c.resumes, Keeper: c.owedKeeper, Heir: c.heir,
 		Sure: c.witness.sure || c.witness.remembered, Newest: c.written.held.newest, Before: c.written.held.before,
 	}
 }

@@ -90,7 +90,7 @@ func (c *Core) Part() (last []Envelope) {
 			last = append(last, Envelope{From: c.Self, To: c.locate(k.id), Group: m.Group, Parting: parting})
 		}
 	}
-	if !c.recovered() || !has(m.Voters, c.Self.ID) || len(last) < keepersAmong(m) {
+	if c.recovery.phase == listening || !memo.Recovered || !has(m.Voters, c.Self.ID) || len(last) < keepersAmong(m) {
 		return nil
 	}
 	if len(last) > 0 {
@@ -129,13 +129,16 @@ func (c *Core) provingParting(m Membership) *Parting {
 	return nil
 }
 
-// inheritWitness lets a run vouch by a parting as it would by a memo. It must come before the run takes any entry.
-func (c *Core) inheritWitness() {
+// inherit makes a parting as good as a memo, since no later run is given it. It must come before the run takes any entry.
+func (c *Core) inherit() {
 	p := c.provingParting(memberships(c.bestAnswer().Memberships).newest())
-	if p == nil || !p.Sure || len(c.forks.dissenters) > 0 {
+	if p == nil || len(c.forks.dissenters) > 0 {
 		return
 	}
-	c.written.held = holdings{p.Newest, p.Before}
-	c.written.held.note(c.last)
-	c.witness.holdings, c.witness.remembered = c.written.held, true
+	c.resumes = c.resumes || c.last == p.Last && c.written.state.Term >= p.Term
+	if p.Sure {
+		c.written.held = holdings{p.Newest, p.Before}
+		c.written.held.note(c.last)
+		c.witness.holdings, c.witness.remembered = c.written.held, true
+	}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,25 @@ func TestARunVouchesByAPartingForNoMoreThanTheLastRunCould(t *testing.T) {
 		require.Empty(t, b.Status().Waiting, name)
 		require.Equal(t, c.want, b.witness.testify(7), name)
 	}
+}
+
+func TestOnlyARunThatHasNotTakenPartPassesItsNameOn(t *testing.T) {
+	three := voters(1, 2, 3)
+	asks := func(memo Memo) uint64 { return restart(t, memo, three).wait(1)[0].Probe.Heir }
+	b := startWith(t, Config{Self: member(1), Seed: 8, Retention: DefaultRetention, Log: slog.New(slog.DiscardHandler)}, three)
+	require.EqualValues(t, 8, asks(b.Memo()))
+	moreThanTheDisk := b.Memo()
+	moreThanTheDisk.State.Term++
+	require.EqualValues(t, 5, asks(moreThanTheDisk))
+
+	parting := &Parting{Term: 2, Last: Position{2, 2}, Membership: three.Position}
+	b.hear(2, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed}, Term: 2, Last: Position{2, 9}, Memberships: []Membership{three}, Parting: parting}})
+	require.NotEmpty(t, b.Status().Waiting, "it has yet to catch up")
+	require.True(t, b.Memo().Recovered)
+	require.EqualValues(t, 5, asks(b.Memo()))
+
+	b = start(t, three)
+	parting.Term++
+	b.hear(2, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed}, Term: 2, Last: Position{2, 9}, Memberships: []Membership{three}, Parting: parting}})
+	require.False(t, b.Memo().Recovered, "its disk lacks a term in which it may have voted")
 }

@@ -113,7 +113,7 @@ func (c *Core) probe() {
 	ask := func(addr string) {
 		if !asked[addr] {
 			asked[addr] = true
-			c.post(Envelope{To: Member{Addr: addr}, Probe: &Probe{Run: c.Seed, Via: addr, Fence: c.recovery.fence}})
+			c.post(Envelope{To: Member{Addr: addr}, Probe: &Probe{Run: c.Seed, Heir: c.heir, Via: addr, Fence: c.recovery.fence}})
 		}
 	}
 	for _, membership := range c.bestAnswer().Memberships {
@@ -222,7 +222,7 @@ func (c *Core) reviewRecovery() {
 		if c.alone() && memberships(c.bestAnswer().Memberships).newest().soleVoter(c.Self.ID) {
 			c.leap()
 		}
-		c.inheritWitness()
+		c.inherit()
 		c.follow()
 	}
 	if r.phase != following {
@@ -257,6 +257,7 @@ func (c *Core) floorOf(id model.NodeID, answer Answer) Position {
 func (c *Core) follow() {
 	r := &c.recovery
 	r.phase, r.term, r.lowest = following, c.highestTerm(), map[model.NodeID]Position{}
+	c.heir = 0
 	c.raiseTerm(r.term)
 	c.restartTimer(2 * heartbeatTicks)
 }
