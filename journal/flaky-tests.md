@@ -77,6 +77,9 @@ Whole runs of the unit tests, with such stops or at the lowest priority, then sh
 | `TestAHostThatDeliversKeepsItsSocket…`, and with it `TestQuietHostsTakeTurnsAtTooFewSockets`; 21 of 104 with a stop every 15 ms | The host that gives way dials again after about 40 ms, and the one that waits looks every 10 ms. After a stall either may win. A node ends that turn again 30 s later, but the tests made only one | They make another only if the first host has its socket back: 0 of 180 |
 | `TestRestoredGroupGrowsAgain`; in none of 360 runs after | By reading: it stopped the leader before the others had heard that the third seat was committed. They were still a group of two, one of them dead | Every test's change of voters ends only once each has heard of it. The relay has that window too, of about one heartbeat, and then waits for its leader to return |
 
+## A rest that outlasts the harness's patience
+`TestWithRightClocksNoPauseOrPartitionMisdatesAnEvent` failed in 1 of 8 seeds at 04992419, and in 6 of 12 on a later tree, with no date wrong. Its twelve rounds demote one node five or six times, so that its rest doubles to 160 s, and the harness waits 90 s for its health or its feed. The manual allows 5 minutes. The test now waits for as long while health says that the node is degraded. Its faults, seeds and bounds on dates are as they were.
+
 ## `make test` on two cores
 It took 384 s, and 512 CPU-seconds, of which about 125 are linking and `go vet`. Go runs as many packages at a time as there are cores, and those of the edge, the operator and repair mostly wait, for a minute or more each. With four at a time it took 246 and 251 s, and 458 and 470 CPU-seconds. The build cache was warm, and the machine was loaded.
 

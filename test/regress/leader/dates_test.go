@@ -71,13 +71,45 @@ func TestWithRightClocksNoPauseOrPartitionMisdatesAnEvent(t *testing.T) {
 		w.mend()
 		began, e := time.Now(), w.authors[0].post(t)
 		sent[e.DID+e.Rev] = began
-		w.requireFlow(leader)
+		w.requireFlowAfterRests(leader)
 		for key, at := range sent {
 			all[key] = span{at, time.Now()}
 		}
-		w.awaitHealth(w.nodes...)
+		for _, n := range w.nodes {
+			w.awaitAfterRest(n, func() error { return n.Health(t.Context()) })
+		}
 	}
 	w.requireDatesWithin(all, 10*time.Millisecond, 10*time.Millisecond)
+}
+
+// awaitAfterRest is harness.Await, whose patience begins anew once if the node rests after a demotion. The manual allows that 5 minutes.
+func (w *world) awaitAfterRest(n *node, met func() error) {
+	w.t.Helper()
+	rests := func() bool {
+		return n.HealthIs(w.t.Context(), http.StatusServiceUnavailable, "the node is degraded") == nil
+	}
+	var reached bool
+	harness.Await(w.t, func() error {
+		err := met()
+		if reached = err == nil; reached || rests() {
+			return nil
+		}
+		return err
+	})
+	for end := time.Now().Add(5 * time.Minute); !reached && rests() && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		reached = met() == nil
+	}
+	if !reached {
+		harness.Await(w.t, met)
+	}
+}
+
+func (w *world) requireFlowAfterRests(n *node) {
+	w.t.Helper()
+	sent := w.postAll()
+	var history harness.History
+	w.awaitAfterRest(n, func() (err error) { history, err = w.readUpTo(n, sent...); return err })
+	require.NoError(w.t, history.Check())
 }
 
 func TestAVotersLateAnswerDoesNotPutTheTimeBack(t *testing.T) {

@@ -107,13 +107,17 @@ func (a *author) post(t *testing.T) harness.Event {
 	return a.host.Send(t, a.Post().Frame(a.seq), nil)
 }
 
-// requireFlow has every account commit, and returns a node's feed once that has all the commits.
-func (w *world) requireFlow(n *node) (history harness.History) {
-	w.t.Helper()
-	var sent []harness.Event
+func (w *world) postAll() (sent []harness.Event) {
 	for _, a := range w.authors {
 		sent = append(sent, a.post(w.t))
 	}
+	return sent
+}
+
+// requireFlow has every account commit, and returns a node's feed once that has all the commits.
+func (w *world) requireFlow(n *node) (history harness.History) {
+	w.t.Helper()
+	sent := w.postAll()
 	// A node may refuse or close its consumers during a fault, so each try has a connection of its own.
 	harness.Await(w.t, func() (err error) { history, err = w.readUpTo(n, sent...); return err })
 	require.NoError(w.t, history.Check())
