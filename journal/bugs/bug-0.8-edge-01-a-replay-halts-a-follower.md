@@ -13,3 +13,5 @@
 **Cost.** A payer whose live streams take its whole rate gets no replay. A follower's answers come whole, so a paced replay moves in steps of up to 8 MB.
 
 **Test.** `TestAReplayKeepsToItsRateAndDelaysNoLiveEvent`. The case holds.
+
+It also ran with 400 MB: the follower at 200 KB/s, and the consumer at 2 MB/s. At 200 KB/s the consumer was ended after ten minutes, as the manual says.

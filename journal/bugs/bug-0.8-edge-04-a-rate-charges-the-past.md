@@ -11,3 +11,5 @@
 **Cost.** For up to 6 s after a change, each node allows the whole rate.
 
 **Test.** `TestARateChargesNothingThatWasSentBeforeIt`. The case holds.
+
+It also ran with 50 MB at 20 KB/s, which is over ten times the case in seconds of the rate.

@@ -11,3 +11,5 @@
 **Cost.** For up to 6 s after an election, each node allows the whole rate. A node that was not serving the address still begins anew.
 
 **Test.** `TestAnAddressKeepsToOneRateThroughAnElection`. The case holds.
+
+It also ran with 400 MB at 2 MB/s. A run with spans of 1,000 s gave no verdict, since a paced replay is ended after ten minutes.

@@ -13,3 +13,5 @@
 **Cost.** One call to the kernel every 2 s for each connection of a payer that has no place left. Behind a proxy, a dead peer lapses only once the buffers have been full for 30 s, or when the proxy closes it.
 
 **Tests.** `TestConsumersWhoseLinkBrokeGetTheirPlacesBack` is the check's case with ten connections on three nodes, and a socket filter in place of nft. `TestAConnectionThatIsOverOrFullGivesWayToANewOne`.
+
+The first also ran with 100 connections.

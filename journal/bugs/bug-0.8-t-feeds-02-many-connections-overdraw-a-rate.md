@@ -11,3 +11,5 @@
 **Cost.** Smaller writes for a payer with a rate and over ten connections.
 
 **Test.** `TestManyConnectionsOverdrawARateByNoMoreThanTheManualSays` is the check's case.
+
+It also ran with 2,000 connections.

@@ -13,3 +13,5 @@
 **Left.** Two slow readers, with no prompt busy one and over 36 narrow ones, still move the edge's surplus. That is the very picture of that test.
 
 **Tests.** `TestOneSlowReaderCostsNoPromptConsumerItsConnection` is the check's case. `TestPromptConsumersMoveForSlowOnesOnlyAsACrowd`.
+
+The first also ran with 50 narrow consumers.
