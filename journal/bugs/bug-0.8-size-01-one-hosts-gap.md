@@ -26,3 +26,27 @@ An order record that has under half of its payload states its size, from version
 Those are single runs, on a machine that other tests kept busy. With ten hosts the p99 was 3 to 4 s both while the backlogs were read and while they were released.
 
 **Tests.** `TestAReleasedCommitCostsItsOwnBytes`, and `TestAPartCostsItsOwnBytesAndIsNeverDamaged` for damage.
+
+## Releases pass the load window
+
+Three ways led around the window.
+
+| Way | Now |
+|---|---|
+| A resync's first step did not wait, and its last was not counted. So no account with under 32 commits ever met the window | Each step waits, and is charged what it let out (`sequencer/releases.go`). Hosts take turns in that line |
+| A filled gap, a reactivation or a head let out everything in one command | A command lets out one step of an account, and eight in all. The state lists the rest, and the leader works through that list in turns (`accounts/paced.go`) |
+| The window took an untried edge for 300 MB/s if it had one consumer, and 48 MB at once had it close that consumer | Releases are reckoned as a stranger's bytes, from a tenth of that |
+
+The [earlier try](bug-H3-strangers-delay-everyone.md) lost commits because other events overtook a release, or waited for it. Now none does either. A commit or `#sync` that follows the parked ones is parked behind them. Anything else first lets out the whole rest, so that it finds the state that it always did: a status, an `#identity`, a fork, a disputed commit, a move or a new key. An operator's takedown does not.
+
+| Earlier loss | Test |
+|---|---|
+| N59, an account's own events | `TestNothingOvertakesALump` |
+| N71, a slow list and new keys | `TestManySmallLumpsShareTheirStepsAndLoseNothingToNewKeys` |
+| N72, a restart | `TestARestartDuringALumpDropsNoCommit` |
+
+`TestSeedsWithLargeCommits` has random faults fall between the steps. Of 1,000 seeds one failed, for [another cause](bug-0.8-resync-forgets-a-refused-commit.md). `TestOthersGoOnWhileParkedCommitsAreReleased` and `TestManyResyncsReleaseNoFasterThanTheEdgeTakes` show the pace.
+
+**Left open.** A host that wants a lump gets it for one `#account`. The README keeps **burst of large commits** for that, with `TestOthersGoOnWhenAStatusFollowsParkedCommits`.
+
+**Cost.** One account's release has at most 1,500 commits a second. One that lasts for seconds can be met by a check, which then fetches the repository for nothing.

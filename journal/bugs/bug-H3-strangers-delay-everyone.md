@@ -4,6 +4,8 @@
 
 ## Parked commits (K46): open
 
+Since version 9 releases are [paced](bug-0.8-size-01-one-hosts-gap.md#releases-pass-the-load-window), and only one that another event flushes is still a lump.
+
 **How it shows.** A host parks 300 commits of 900 kB behind a gap, and then fills it. Another host's p99 at 61 consumers is 3.5 s.
 
 **Cause.** Only a resync releases parked commits in steps. A filled gap, a reactivation or a lookup lets all of them out in one command.
@@ -31,7 +33,7 @@ The slow list and the restart could be mended. A new key or a move cannot wait, 
 
 **What may work** takes three parts together. A release of over some megabytes goes in steps. The account's `#sync` and `#account` wait in ingest until it is done, as events wait for the directory, with the host's cursor held back. The closing event is charged as above, for the smaller lumps. A move or a new key during such a release would still cost the rest, as it costs any commit in flight.
 
-**Test.** `TestOthersGoOnWhileParkedCommitsAreReleased` (regress/edge) is expected to fail.
+**Test.** `TestOthersGoOnWhenAStatusFollowsParkedCommits` (regress/edge) is expected to fail.
 
 ## Records that swell
 

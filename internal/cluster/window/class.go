@@ -18,7 +18,7 @@ const (
 	Flood
 	// Entries are the pieces of repository entries.
 	Entries
-	// Released are parked commits that a resync lets out.
+	// Released are parked commits that are let out.
 	Released
 	// Classes is their number.
 	Classes
@@ -50,7 +50,7 @@ var rules = [Classes]rule{
 	Backlog:  {delay: relays, depth: 200 * ms, trickle: 1e6, loneTrickle: 1e7},
 	Flood:    {delay: anyones, depth: 40 * ms, stranger: true},
 	Entries:  {delay: relays, depth: 60 * ms, trickle: 64e3, stranger: true},
-	Released: {delay: relays, depth: 100 * ms, trickle: 4e6}, // its trickle is more than a host can park meanwhile
+	Released: {delay: relays, depth: 100 * ms, trickle: 4e6, stranger: true}, // its trickle is more than a host can park meanwhile
 }
 
 func relays(f model.Following) time.Duration { return f.Delay }

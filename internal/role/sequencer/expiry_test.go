@@ -39,7 +39,7 @@ func TestCommitsAfterAGapAreRelayedBeforeTheirRoomIsTaken(t *testing.T) {
 
 	r.age(90 * time.Minute)
 	r.eventually(func() bool { return account().Head == head(5) })
-	require.Equal(t, []model.Seq{2, 3}, r.orderLog())
+	require.Equal(t, []model.Seq{2, 3, 4, 5}, r.orderLog(), "both commits, and that it is desynchronized and mended")
 	require.NotZero(t, account().Mark)
 	r.age(90 * time.Minute)
 	r.eventually(func() bool { return call(r, control.GetStatus, control.None{}).Extents == 0 })

@@ -50,6 +50,7 @@ type leadership struct {
 	bulletin     atomic.Pointer[bulletin]
 	recentStatus recentStatus
 	pressure     pressure
+	releases     *releaseLine
 }
 
 // lead returns once the term is over, or must begin again.
@@ -126,6 +127,7 @@ func (s *Service) addServingJobs(o *leadership) {
 	o.replays = &replays{Term: o.Term, upkeep: o.upkeep, accounts: o.identities.DescribeAccounts, followers: followers.NewRegister(time.Now())}
 	o.backups = &backups{Term: o.Term, every: s.BackupEvery, rewriteAfter: s.RewriteAfter}
 	o.beats = &beats{o: o, first: time.Now()}
+	o.releases = newReleaseLine()
 	o.BarrierWithBeat = o.barrierWithBeat
 }
 
@@ -158,6 +160,7 @@ func (o *leadership) duties(calls *sync.WaitGroup) []leading.Duty {
 		// What the nodes are told.
 		o.keepBulletin(),
 		{Interval: func() time.Duration { return pulse.Next(o.State.Summary().Head, time.Now()) }, Tasks: []leading.Task{o.measurePressure}},
+		o.Watch(o.releaseListed),
 		// The window. The last two wait for stores.
 		leading.Every(leading.TickInterval, o.keepTime(), o.watchRetention()),
 		leading.Every(leading.TickInterval, o.upkeep.PlaceCopies, o.upkeep.WatchErasure).Later(),

@@ -43,18 +43,3 @@ func (o *leadership) noteListed(ctx context.Context, listing *control.Listing) (
 	_, err := o.Commit(ctx, &state.Command{Listing: listing})
 	return &control.None{}, err
 }
-
-func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
-	if err := o.identities.Confirm(ctx, f); err != nil {
-		return nil, err
-	}
-	result, err := o.Commit(ctx, &state.Command{Finding: f})
-	for err == nil && result.More > 0 { // also if the caller hangs up
-		o.pressure.awaitWindow(o.Ctx, result.More)
-		result, err = o.Commit(o.Ctx, &state.Command{Finding: f})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &result.Account, nil
-}

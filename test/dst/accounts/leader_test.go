@@ -60,6 +60,11 @@ func (l *leader) start() {
 		l.apply(&state.Command{Crawl: &control.Crawl{Names: []string{h.name}, ByOperator: true}}, 0)
 	}
 	w.every(w.life, time.Second, l.doDuties)
+	w.every(w.life, 200*ms, func() {
+		if l.Summary().Releasing > 0 {
+			l.apply(&state.Command{ReleaseMore: true}, w.now)
+		}
+	})
 }
 
 // apply puts a command in the log, which was asked for at a moment, and shows the consumer what comes of it.

@@ -36,6 +36,7 @@ type world struct {
 
 	sweepInterval time.Duration
 	wrongClocks   bool
+	largeCommits  bool // every other one fills a step of a release, so that faults fall between the steps
 	oldMoves      bool // each account came to its first host a year ago
 	hosts         []*host
 	accounts      []*account

@@ -148,6 +148,17 @@ func TestALastingFloodLeavesTheOthersTheirRoom(t *testing.T) {
 }
 
 func TestOthersGoOnWhileParkedCommitsAreReleased(t *testing.T) {
+	require.NoError(t, releaseLump(t, func(*author) {}))
+}
+
+func TestOthersGoOnWhenAStatusFollowsParkedCommits(t *testing.T) {
+	testkit.OpenBug(t, "burst of large commits", releaseLump(t, func(a *author) {
+		a.host.Send(t, a.AccountFrame(a.seq()+1, false, "deactivated"), nil)
+	}))
+}
+
+// releaseLump reactivates an account with large commits parked. All must come, and it returns an error if they come at once.
+func releaseLump(t *testing.T, then func(*author)) error {
 	const parked = 150
 	w := newWorld(t)
 	a, other := w.author(), w.author()
@@ -159,6 +170,7 @@ func TestOthersGoOnWhileParkedCommitsAreReleased(t *testing.T) {
 	}
 	w.relay.AwaitCursor(t, a.host.URL, a.seq())
 	a.host.Send(t, a.AccountFrame(a.seq()+1, true, ""), nil)
+	then(a)
 	harness.Await(t, func() error {
 		other.send(other.commit(10))
 		if got := len(feed.History().Of(a.DID, harness.Commit)); got <= parked {
@@ -168,9 +180,8 @@ func TestOthersGoOnWhileParkedCommitsAreReleased(t *testing.T) {
 	})
 	require.NoError(t, feed.History().Check())
 	released := feed.History().Of(a.DID, harness.Commit)[1:]
-	var lump error
 	if released.Last().Seq-released[0].Seq < parked {
-		lump = errors.New("no other event came between them")
+		return errors.New("no other event came between them")
 	}
-	testkit.OpenBug(t, "burst of large commits", lump)
+	return nil
 }

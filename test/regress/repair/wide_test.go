@@ -3,6 +3,8 @@
 package repair
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -15,6 +17,7 @@ import (
 
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/kernel"
 )
 
 // widely gives so many accounts a gap, and some commits behind it, which come as one backlog.
@@ -134,4 +137,44 @@ func TestRepairsKeepWithinTheLeastMemory(t *testing.T) {
 	w.widely(400, 1)
 	time.Sleep(5 * time.Second)
 	require.Equal(t, "driftwood_repair_jobs 256", regexp.MustCompile(`(?m)^driftwood_repair_jobs \d+$`).FindString(w.relay.Metrics(t)))
+}
+
+// Each account's commits fit into one step, and together they would fill the edge's link for six seconds.
+func TestManyResyncsReleaseNoFasterThanTheEdgeTakes(t *testing.T) {
+	harness.NeedsSimulation(t)
+	t.Setenv("TEST_PLC_UNLIMITED", "false")
+	const count, behind, size = 400, 4, 30_000
+	w := &world{t: t, directory: harness.NewDirectory(t), host: newHost(t)}
+	core, edge := harness.NewNode(t, w.directory.URL), harness.NewNode(t, w.directory.URL)
+	harness.Link(core)
+	core.Start(t)
+	core.Do(t, "cluster", "init")
+	edge.Join = core.Join
+	edge.Start(t, "--roles", "edge")
+	harness.AwaitHealth(t, core, edge)
+	harness.SetOneWay(t, kernel.Link{BytesPerSecond: 8e6}, []string{core.Listen}, []string{edge.Listen})
+	w.relay, w.feed = core, harness.Subscribe(t, edge.URL, 0)
+	others := *w
+	others.host = newHost(t)
+	core.Do(t, "hosts", "add", w.host.Name)
+	core.Do(t, "hosts", "add", others.host.Name)
+	other, accounts := others.known("other"), w.widely(count, 0)
+	noise := make([]byte, size*3/4)
+	for range behind {
+		for _, a := range accounts {
+			_, _ = rand.Read(noise) // it never fails
+			commit := a.Commit(atptest.Write{Path: "a.b.c/" + rand.Text(), Record: atptest.Record(base64.StdEncoding.EncodeToString(noise))})
+			w.host.calls.Omit(t, commit.Frame(1), a.Export(0))
+			w.host.stream(commit.Frame)
+		}
+	}
+	for posts := 2; len(w.feed.History()) < count*(1+behind)+posts-1; posts++ {
+		require.Less(t, posts, 200, "the accounts are not mended")
+		time.Sleep(300 * time.Millisecond)
+		sent := time.Now()
+		other.post(1)
+		other.require(commits(posts))
+		require.Less(t, time.Since(sent), 2*time.Second)
+	}
+	w.awaitHeads(accounts)
 }

@@ -30,6 +30,7 @@ type Command struct {
 	Suspect      *control.Suspicion   `cbor:",omitempty"`
 	Conclude     *legacy.Finding      `cbor:",omitempty"` // up to Version5
 	Finding      *model.Finding       `cbor:",omitempty"` // needs Version6
+	ReleaseMore  bool                 `cbor:",omitempty"` // needs Version9
 	Compared     *control.Comparison  `cbor:",omitempty"`
 	Listing      *control.Listing     `cbor:",omitempty"`
 	Copies       *control.StoreReport `cbor:",omitempty"`
@@ -87,15 +88,16 @@ type Command struct {
 
 // Result is what a command gave. A command that gives Err may still have changed the state.
 type Result struct {
-	Err     error
-	Receipt model.Receipt
-	Batches []Result // one for each of the command's
-	Session model.Session
-	Extent  model.Extent
-	Account model.Account
-	Segment model.Segment
-	Added   int
-	More    int // if above 0, the command has released about so many bytes, and is to be given again
+	Err      error
+	Receipt  model.Receipt
+	Batches  []Result // one for each of the command's
+	Session  model.Session
+	Extent   model.Extent
+	Account  model.Account
+	Segment  model.Segment
+	Added    int
+	Released int // about how many bytes of parked commits it has let out
+	More     int // if above 0, the command has released about so many bytes, and is to be given again
 }
 
 // The parts define what their own commands hold.
@@ -135,9 +137,9 @@ type HostExpiry struct {
 	DIDs []string `cbor:",omitempty"`
 }
 
-// MayAnnounce reports whether an operator's command, or one of upkeep, can put an event on the feed.
+// MayAnnounce reports whether an operator's command, or one of the leader's own, can put an event on the feed.
 func (c *Command) MayAnnounce() bool {
-	return c.Rulings != nil || c.TakeDown != nil || c.Redact != nil || c.Import != nil && len(c.Import.Takedowns) > 0 || c.Moderate != nil && c.Moderate.Action == control.TakeDownAccount ||
+	return c.ReleaseMore || c.Rulings != nil || c.TakeDown != nil || c.Redact != nil || c.Import != nil && len(c.Import.Takedowns) > 0 || c.Moderate != nil && c.Moderate.Action == control.TakeDownAccount ||
 		c.Hosts != nil && (len(c.Hosts.Release) > 0 || c.Hosts.Mend != nil)
 }
 

@@ -43,6 +43,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.More = m.frozen.Conclude(c.Conclude)
 	case c.Finding != nil:
 		r.Account, r.More = m.accounts.Take(c.Finding)
+	case c.ReleaseMore:
+		m.accounts.ReleaseMore()
 	case c.Compared != nil:
 		m.hosts.NoteCompared(c.Compared)
 	case c.Listing != nil:
@@ -135,6 +137,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.recordAct(c.Act)
 	}
 	m.storage.NameBranch()
+	r.Released = m.accounts.TakeReleased()
 	return r
 }
 

@@ -145,8 +145,10 @@ func TestParkedCommitsAreOutBeforeAnythingCanOvertakeThem(t *testing.T) {
 		r.must(Command{Batch: batch})
 	}
 	r.feed()
-	r.submit(r.commit(alice, 1, 2))
-	require.Len(t, r.feed(), 4)
+	r.submit(r.commit(alice, 1, 2), r.status(alice, "deleted"))
+	feed := r.feed()
+	require.Len(t, feed, 5)
+	require.Equal(t, `alice status "deleted"`, feed[4])
 	require.Equal(t, head(5), r.get(alice).Head)
 }
 

@@ -117,6 +117,9 @@ func (m *Machine) resync(a open, f *model.Finding) (more int) {
 		return 0
 	}
 	m.recallUnkept(a, f.Head.Rev)
+	if f.Frame == nil && a.Seen.Refused > f.Head.Rev && m.Reached(model.Version9) { // the new head would forget it
+		m.ask(a, "a commit after the parked ones was refused")
+	}
 	for steps := 0; steps < ReleaseStep && more < stepBytes; steps++ {
 		if m.readAgain(a) {
 			return 0

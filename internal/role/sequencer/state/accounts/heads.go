@@ -46,6 +46,7 @@ func (m *Machine) takeNamed(a open, f *model.Finding) {
 	}
 	m.release(a)
 	if undone {
+		m.finishRelease(a)
 		m.breakChain(a)
 	}
 	reached := a.Told.Head.Commit == f.Head.Commit || f.Head.Commit.IsZero() && a.Told.Head.Rev == f.Head.Rev

@@ -13,6 +13,7 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 		return
 	}
 	if old != nil {
+		m.finishRelease(a)
 		m.leaveUnread(a)
 		m.dropParked(a)
 		a.Seen.Refused, a.Seen.ListedAt = 0, 0

@@ -27,6 +27,7 @@ type Machine struct {
 	published func() *ledger.Totals // for queries, which take no lock
 	changes   unflushedChanges
 	telling   Telling
+	released  released // by the present command
 
 	verdicts  map[model.Verdict]uint64
 	arrivals  map[model.HostID]int64

@@ -26,6 +26,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	if last.sameStream(c) && c.HostSeq <= last.Seq {
 		return model.Replayed
 	}
+	m.finishRelease(a)
 	if m.mayBeOld(a, c) {
 		const older = "the host sent a status that is older than its last one"
 		switch {

@@ -7,12 +7,12 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// ReleaseStep is the most parked commits that a finding releases each time it is applied, and it stops sooner at stepBytes.
+// ReleaseStep is the most parked commits of an account that a command releases, and it stops sooner at stepBytes.
 // Live events would wait behind thousands, at the stores and on every consumer's link.
 const ReleaseStep, stepBytes = 32, 32 * 5500
 
-// release lets out all the parked commits that need no resync.
-func (m *Machine) release(a open) {
+// releaseAll lets out all the parked commits that need no resync.
+func (m *Machine) releaseAll(a open) {
 	for a.Parked.Count > 0 && m.releaseOne(a, 0) != nil {
 	}
 }
@@ -59,6 +59,7 @@ func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
 		m.take(a, p)
 		m.accept(a, c, p.At)
 	}
+	m.released.add(p)
 	return p
 }
 

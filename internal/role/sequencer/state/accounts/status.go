@@ -8,6 +8,7 @@ import (
 
 // setStatus takes the host's word on the account's status, from its stream or, with no date, from a check. The caller tells consumers.
 func (m *Machine) setStatus(a open, status model.Status, micros int64) {
+	m.finishRelease(a)
 	if untold := a.status(); a.defers(untold) && status != a.Seen.Status { // or else consumers would never hear of it
 		m.announce(a, untold)
 	}
@@ -41,7 +42,7 @@ func (m *Machine) releaseBeforePause(a open, micros int64) {
 	} else {
 		m.judgeAtPause(a, revAt(time.UnixMicro(micros)))
 	}
-	m.release(a)
+	m.releaseAll(a)
 	if next := m.nextParked(a); next != nil && (!m.readable(next) || a.abandoned(next)) {
 		m.strand(a, false)
 	}

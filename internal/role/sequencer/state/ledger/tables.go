@@ -51,6 +51,7 @@ const (
 	Parked       Table = 'p'      // DID, 0 or for a stranded one 1, since, rev, kind: parkedCommit
 	PolicyRow    Table = 'q'      // policy
 	QuietSpans   Table = 'Q'      // model.FilterID: its model.QuietSpans
+	Releasing    Table = '+'      // DID: 1, while its parked commits go out in steps
 	Redactions   Table = 'r'      // number: model.Redaction
 	RedactedTo   Table = '~'      // DID: the Unix microseconds up to which a lost history may have relayed what is now redacted
 	Rulings      Table = 'R'      // stamp: model.Ruling

@@ -65,6 +65,8 @@ type Totals struct {
 	Reissued        uint64               `cbor:",omitempty"` // how many unknown files have been given new ids
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 	HostShare       int64                `cbor:",omitempty"` // as of the last tick that gave one; 0 before Version9
+	Releasing       int                  `cbor:",omitempty"` // rows of that table; 0 before Version9
+	ReleasedLast    string               `cbor:",omitempty"` // the one whose turn it last was
 	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5
 }
 
