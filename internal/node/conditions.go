@@ -74,13 +74,14 @@ func (c conditions) readiness(feed bool) error {
 // Health returns an error while the node cannot do its work, and a warning while it does so with a caveat.
 func (n *Node) Health() (warning string, err error) {
 	warning, err = n.conditions().health()
-	// No other condition may hide this one, since it is the only notice before events are deleted.
-	switch reply, _ := n.control.LastReply(); {
-	case reply.RetentionWarning == "":
-	case err != nil:
-		err = fmt.Errorf("%w; %s", err, reply.RetentionWarning)
-	default:
-		warning = strings.TrimPrefix(warning+"; "+reply.RetentionWarning, "; ")
+	// No other condition may hide these: one is the only notice before events are deleted, and one the cause of a full disk.
+	reply, _ := n.control.LastReply()
+	for _, text := range model.Without([]string{reply.RetentionWarning, reply.RewritingWarning}, "") {
+		if err != nil {
+			err = fmt.Errorf("%w; %s", err, text)
+		} else {
+			warning = strings.TrimPrefix(warning+"; "+text, "; ")
+		}
 	}
 	return warning, err
 }
