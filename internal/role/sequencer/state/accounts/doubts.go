@@ -96,6 +96,9 @@ func (m *Machine) doubtsStatus(a open, c *model.Claim) bool {
 	if !m.Reached(model.Version8) {
 		return a.doubtsStatus7(c)
 	}
+	if c.Status.Inactive && a.flows() && a.holdsUpLater() { // if the pause has ended, a head can still let all of them out
+		return true
+	}
 	if !c.Status.Inactive || !a.hasMoved() || m.isLongAfterMove(a, time.UnixMicro(c.Time)) {
 		return false
 	}

@@ -37,6 +37,12 @@ func (m *Machine) noteDeletion(a open) {
 }
 
 func (m *Machine) releaseBeforePause(a open, micros int64) {
+	if a.holdsUpLater() {
+		m.judgeWithoutHead(a)
+	}
+	if a.holdsUpLater() && !m.awaitsReading(a) {
+		m.cutOffDoubted(a)
+	}
 	if m.Reached(model.Version7) {
 		m.releaseOverGaps(a)
 	} else {

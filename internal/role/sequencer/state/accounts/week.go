@@ -47,7 +47,10 @@ func (m *Machine) outlastsDoubt(a open, rev tid.TID) bool {
 	return rev > a.Move.Until
 }
 
-// cutOffDoubted is for a host that names no head. The commits in doubt then give way to those that are not.
+// holdsUpLater reports parked commits that are not in doubt, behind some that are.
+func (a *account) holdsUpLater() bool { return a.needsHead(a.Parked.Rev) && !a.doubts(a.Parked.Rev) }
+
+// cutOffDoubted is for when no head will come. The commits in doubt then give way to those that are not.
 func (m *Machine) cutOffDoubted(a open) {
 	l := lineage{named: namedHead{Head: model.Head{Rev: a.Move.Until}}}
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
