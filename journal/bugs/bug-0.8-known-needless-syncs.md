@@ -31,3 +31,9 @@ None was built. Each takes three faults, or ends with the account's deletion.
 ## Stated limits
 
 In 8214, 11400, 18254 and probably 19704, a host in doubt announces a tree and leaves it. In 13663 the old host wrote a higher rev while the directory still named it, and revs do not go back. The manual has both, and the oracle has no excuse for them.
+
+## Fresh seeds
+
+Of 3,000 from 60000001, one failed: 60001523 has a round trip, a new key, two lost streams and two lost activations, and was not traced to the end.
+
+Seed s898 relayed a stray. A tombstone had dropped it before a head could disown it, the doubt ended, and a second reading then brought it back as a `#sync`. A moved account's commit from before the last relayed one in its stream now begins the doubt again. Other changes had reshuffled that seed by then, so only `TestASecondReadingBringsNoStrayBackAfterTheDoubtHasEnded` shows it. Seeds s1 to s1500 then passed.

@@ -3,6 +3,8 @@ package state
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -50,4 +52,31 @@ func TestACommitThatIsReadAgainPutsNoAccountInDoubtThatHasNeverMoved(t *testing.
 	b.Early = []int{0}
 	r.must(Command{Batch: b})
 	r.expect(label(first), label(readAgain))
+}
+
+// A tombstone drops the stray before a head has disowned it, and the doubt ends before its host is read again.
+func TestASecondReadingBringsNoStrayBackAfterTheDoubtHasEnded(t *testing.T) {
+	for _, epochs := range []uint32{0, 1} {
+		r := newcomer(t)
+		r.stream(r.commit(alice, 0, minute(0)))
+		r.check(minute(0))
+		stray := r.commit(alice, minute(0), minute(4))
+		r.stream(stray)
+		r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, FromFeed: true}}}})
+		r.resolve(alice, hostA, key1)
+		for n := range 2 {
+			r.stream(r.commit(alice, minute(n), minute(n+1)))
+			r.named(r.get(alice), minute(n+1))
+		}
+		require.False(t, r.get(alice).Returned)
+		require.Equal(t, minute(2), r.get(alice).Head.Rev)
+		r.stream(r.commit(alice, minute(3), minute(5)))
+		r.resync(r.get(alice), minute(5))
+		require.True(t, r.get(alice).Rereading)
+		stray.Epoch += epochs
+		r.stream(stray)
+		r.check(minute(5))
+		require.NotContains(t, r.feed(), label(stray)+" as sync")
+		require.Equal(t, minute(5), r.get(alice).Head.Rev)
+	}
 }

@@ -60,10 +60,20 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 	case v.Returned && !m.Reached(model.Version9) && m.needsNoSecondHead8(a, rev):
 		m.change(a).Move.Returned = false
 	case v.Returned:
+	case m.mayPredateHeads(a, c):
+		m.change(a).Move.doubtAll()
 	case a.arriving(), rev <= v.Denied.Rev && (c.Kind == model.ClaimSync || !m.chains(a, c)): // a new stream may repeat a stray
 		m.change(a).Move.doubtAll()
 	}
 	return true
+}
+
+// mayPredateHeads reports a moved account's commit that a second reading brings from before the heads which ended the doubt.
+// Such a reading may begin a new epoch.
+func (m *Machine) mayPredateHeads(a open, c *model.Claim) bool {
+	last := a.Seen.LastCommit
+	sameNumbers := last.Epoch == c.Epoch || a.unreadAt(c.Host).TriedBelow > a.Told.Head.Rev
+	return a.hasMoved() && last.Host == c.Host && sameNumbers && c.HostSeq < last.Seq && m.Reached(model.Version9)
 }
 
 // isLateLink reports a commit that its host has sent after one which builds on it, and to which a head has led.
