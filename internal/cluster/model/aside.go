@@ -21,7 +21,14 @@ type SetAside struct {
 	Ends int64 `cbor:",omitempty"`
 	// Refused is set if the sequencer has heard of them as refusals.
 	Refused bool `cbor:",omitempty"`
+	// Shelved is set if all their frames are stored. It needs Version9.
+	Shelved bool `cbor:",omitempty"`
+	// Recall numbers the sequencer's wish to have them back now, until their reader has heard of it. It needs Version9.
+	Recall uint64 `cbor:",omitempty"`
 }
+
+// Has reports a seq within the run.
+func (s *SetAside) Has(seq int64) bool { return !s.Empty() && s.From <= seq && seq <= s.Through }
 
 // Empty reports that nothing is set aside.
 func (s *SetAside) Empty() bool { return s.From == 0 }
@@ -47,11 +54,11 @@ func (s *SetAside) Add(more SetAside) {
 	if s.Rev == 0 || more.Rev != 0 && more.Rev < s.Rev {
 		s.Rev = more.Rev
 	}
-	s.LastRev = max(s.LastRev, more.LastRev)
+	s.LastRev, s.Recall = max(s.LastRev, more.LastRev), max(s.Recall, more.Recall)
 	if s.BadKey != more.BadKey {
 		s.BadKey = sig.Key{}
 	}
-	s.Foreign, s.Refused = s.Foreign || more.Foreign, s.Refused && more.Refused
+	s.Foreign, s.Refused, s.Shelved = s.Foreign || more.Foreign, s.Refused && more.Refused, s.Shelved && more.Shelved
 }
 
 // Extend is Add for a stream whose seqs may have gone on through the epochs since an oldest: most begin at an event that was missed, and not at a reset.
@@ -75,7 +82,7 @@ func (r RefusedClaim) Overtaken(c *Claim) SetAside {
 	}
 	return SetAside{
 		DID: c.DID, Epoch: c.Epoch, From: c.HostSeq, Through: c.HostSeq, Rev: c.Head.Rev, LastRev: c.Head.Rev,
-		Foreign: r.Verdict == WrongHost, BadKey: r.Key, Refused: true,
+		Foreign: r.Verdict == WrongHost, BadKey: r.Key, Refused: true, Shelved: r.Shelved,
 	}
 }
 
@@ -84,4 +91,6 @@ type AsideChange struct {
 	Host       HostID
 	Assignment uint32
 	SetAside
+	// Recalled is the highest Recall that the reader has heard of.
+	Recalled uint64 `cbor:",omitempty"`
 }

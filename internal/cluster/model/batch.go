@@ -60,6 +60,8 @@ type Batch struct {
 	Sizes []uint16 `cbor:",omitempty"`
 	// Charges has the hosts whose use of the disk has grown much, this batch included. It needs Version8.
 	Charges []HostCharge `cbor:",omitempty"`
+	// Shelved describes the events that follow those of the claims in the payload. It needs Version9.
+	Shelved []Shelved `cbor:",omitempty"`
 }
 
 // HostCharge is a host's DiskUse by its reader's estimate. It is committed with the cursor, so that no later reader
@@ -156,6 +158,8 @@ type RefusedClaim struct {
 	Verdict Verdict
 	// Key is the account's, for WrongKey. It needs Version7.
 	Key sig.Key `cbor:",omitzero"`
+	// Shelved says that its frame is kept, in case the directory changes back. It needs Version9.
+	Shelved bool `cbor:",omitempty"`
 }
 
 // Verdict is the sequencer's decision on a claim. Its text is a metric label.

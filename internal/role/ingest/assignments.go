@@ -97,8 +97,9 @@ func (s *pipeline) assign(ctx context.Context, at model.Host) {
 		s.remove(at.ID)
 	case h != nil && h.assignment == at.Assignment:
 		h.update(new(at))
+		h.recall(ctx, at.SetAside)
 		s.config.Watcher.Watch(at)
-	case z != nil && z.at.Load().Assignment == at.Assignment:
+	case z != nil && z.at.Load().Assignment == at.Assignment && !hasRecall(at.SetAside):
 		s.describe(z, at)
 	default:
 		s.remove(at.ID)

@@ -215,6 +215,12 @@ func (c *cluster) apply(batch *model.Batch) error {
 			c.t.Errorf("the claim for seq %d has no stored event", claim.HostSeq)
 		}
 	}
+	for _, frame := range batch.Shelved {
+		stored, rest, err := payload.Next()
+		if payload = rest; err != nil || stored.ShardKey != model.ShardKey(frame.DID) {
+			c.t.Errorf("seq %d is not stored", frame.Seq)
+		}
+	}
 	if len(payload) > 0 {
 		c.t.Errorf("batch %d has events without a claim", batch.Number)
 	}

@@ -30,6 +30,8 @@ type host struct {
 	evict      atomic.Pointer[context.CancelFunc]
 	completing completing
 
+	shelfIsFull atomic.Bool
+
 	at      *model.Host // as the sequencer last described it; guarded by pipeline.changing
 	crawled chan struct{}
 
@@ -54,6 +56,7 @@ func newHost(s *pipeline, assigned *model.Host, from *past, stop context.CancelF
 
 func (h *host) update(assigned *model.Host) {
 	h.locked(func(*flow.Queue) { h.lane.Configure(*assigned) })
+	h.shelfIsFull.Store(assigned.ShelfIsFull)
 	if assigned.Crawls != h.at.Crawls {
 		wait.Signal(h.crawled)
 		h.status.redialIfSilent(time.Now())

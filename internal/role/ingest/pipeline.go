@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/role/ingest/holding"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/internal/system/machine"
@@ -26,6 +27,7 @@ type pipeline struct {
 	loop       *loop
 	holding    *holding.Pool
 	paces      [stream.Prospects]*pace
+	shelves    *extent.Reader
 	readers    sync.WaitGroup
 	standstill standstill
 	visits     visits
@@ -40,7 +42,7 @@ func newPipeline(in *Ingest) *pipeline {
 	moving, fenced, still := divideMemory(in.config.Memory)
 	return &pipeline{
 		Ingest: in, loop: newLoop(in, moving, fenced, still/2), holding: holding.NewPool(still), paces: newPaces(machine.Cores()),
-		seconds: semaphore.NewWeighted(secondConnections),
+		seconds: semaphore.NewWeighted(secondConnections), shelves: extent.NewReader(in.config.Net, in.config.Control),
 	}
 }
 

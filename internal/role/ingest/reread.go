@@ -46,11 +46,20 @@ func (h *host) reread(ctx context.Context, r *triage.Rereading) (held int64) {
 	defer cancel()
 	config := h.pipeline.config
 	accounts, err := control.Call(ctx, config.Control, control.Accounts, &r.DIDs)
-	if r.Untried = err != nil || !h.status.progress().Connected; r.Untried {
+	if r.Untried = err != nil; r.Untried {
 		return 0
 	}
 	for i := range *accounts {
 		r.Returned[r.DIDs[i]] = (*accounts)[i].Returned
+	}
+	if r.Shelved {
+		if held, err = h.readShelf(ctx, r); err == nil || held > 0 {
+			return held
+		}
+		r.Shelved = false
+	}
+	if r.Untried = !h.status.progress().Connected; r.Untried {
+		return 0
 	}
 	conn, err := config.Outbound.Subscribe(ctx, h.name, r.From-1)
 	if err != nil {

@@ -89,6 +89,7 @@ func (s *Service) handleAccountCalls() {
 	serve(d, control.PackedAccounts, (*leadership).sweptAccounts)
 	serveQuery(d, control.HostedDIDs, s.state.HostedDIDs)
 	serveQuery(d, control.Hosted, s.state.Hosted)
+	serveQuery(d, control.Shelf, s.state.Shelf)
 	serve(d, control.Conclude, (*leadership).conclude)
 	serve(d, control.NoteListed, (*leadership).noteListed)
 	serveCommand(d, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })

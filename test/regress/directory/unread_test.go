@@ -16,7 +16,6 @@ import (
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // foundWithNoAuditLog has a host send the first commit of an account that lives at a silent one, and reports whether a #sync follows.
@@ -109,9 +108,5 @@ func TestAnAccountThatMovedToASilentHostIsFoundThoughItsCommitCannotBeSetAside(t
 		w.post(atptest.NewAccount(fmt.Sprint("unknown", i)), w.other)
 	}
 	time.Sleep(time.Minute)
-	var missed error
-	if !w.finds(func(_ *world, arrive func()) { arrive() }) {
-		missed = errors.New("it has no #sync before a sweep")
-	}
-	testkit.OpenBug(t, "move to a silent host", missed)
+	require.True(t, w.finds(func(_ *world, arrive func()) { arrive() }))
 }

@@ -25,9 +25,11 @@ func newDefaultWorld(t *testing.T) *world {
 	return w
 }
 
-// knownCrowd has more accounts than can be set aside.
-func (w *world) knownCrowd() []account {
-	crowd := make([]account, triage.AsidePerHost+100)
+// crowded is more accounts than ingest follows when their events are set aside.
+const crowded = triage.AsidePerHost + 100
+
+func (w *world) knownAccounts(count int) []account {
+	crowd := make([]account, count)
 	for i := range crowd {
 		crowd[i] = w.account(fmt.Sprint("crowd", i))
 		crowd[i].post(1)
@@ -38,7 +40,7 @@ func (w *world) knownCrowd() []account {
 
 func (w *world) awaitHeads(accounts []account) {
 	w.t.Helper()
-	behind := len(accounts)
+	var behind []string
 	for range 60 {
 		time.Sleep(5 * time.Second)
 		heads := map[string]string{}
@@ -47,22 +49,22 @@ func (w *world) awaitHeads(accounts []account) {
 				heads[e.DID] = e.Head.CID
 			}
 		}
-		behind = 0
+		behind = nil
 		for _, a := range accounts {
 			if heads[a.DID] != a.Head.Commit.String() {
-				behind++
+				behind = append(behind, a.DID)
 			}
 		}
-		if behind == 0 {
+		if behind == nil {
 			return
 		}
 	}
-	require.Zero(w.t, behind, "accounts behind their heads")
+	w.t.Fatalf("%d accounts are behind their heads, such as:\n%s%v", len(behind), w.relay.Do(w.t, "explain", behind[0]), w.feed.History().Of(behind[0]))
 }
 
 func TestNewKeysInABacklogSetNoHostBack(t *testing.T) {
 	w := newDefaultWorld(t)
-	crowd := w.knownCrowd()
+	crowd := w.knownAccounts(crowded)
 	var fromFarBack atomic.Int32
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
 		if cursor, _ := strconv.Atoi(r.FormValue("cursor")); cursor < 5*len(crowd)-100 {

@@ -153,13 +153,16 @@ func TestAHostWhoseStreamIsDownIsAnnouncedThoughItsCommitsWereSetAside(t *testin
 			time.Sleep(45 * time.Second)
 			f.other.replace("subscribeRepos", answer(http.StatusBadGateway, ""))
 			f.other.change(func() { f.other.cut = f.other.dials })
-			if f.other.awaitHangUp(t); !setAside {
-				a.postAt(f.other)
-			}
+			f.other.awaitHangUp(t)
+			a.postAt(f.other) // only the stream can bring this one
 			f.move(a, f.other)
 			a.awaitPatiently("commit identity active:desynchronized")
 			f.other.replace("subscribeRepos", nil)
-			a.awaitPatiently("commit identity active:desynchronized commit active")
+			if setAside {
+				a.awaitPatiently("commit identity active:desynchronized commit commit active")
+			} else {
+				a.awaitPatiently("commit identity active:desynchronized commit active")
+			}
 		})
 	}
 }

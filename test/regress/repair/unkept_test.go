@@ -23,7 +23,7 @@ func TestAnAccountThatWasUnknownBeyondTheBoundIsReadAgain(t *testing.T) {
 	}{
 		"it writes again":          {later: 1, story: commits(3)},
 		"a sweep finds it":         {story: commits(2)},
-		"its commits have expired": {expires: true, later: 1, story: "sync"},
+		"its commits have expired": {expires: true, later: 1, story: commits(3)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			harness.NeedsSimulation(t)

@@ -13,7 +13,7 @@ import (
 )
 
 // An event that the directory does not bear out is set aside: the cursor passes it, and the same batch
-// records where it is. Its frame is kept for a while, and after that it must be read again.
+// records where it is. Its frame is kept in memory for a while, and after that it must be read again.
 
 const (
 	// AsidePerHost is how many of a host's accounts may have events set aside. Beyond asidePerNode, it is fewAside.
@@ -56,9 +56,13 @@ func (c *Core) Adopt(s *Source, now time.Time) {
 	for _, gone := range s.inherited {
 		a := c.newAside(s, gone.DID)
 		a.gone, a.since, a.next = gone, now, now
+		a.gone.Recall = 0
 		c.batcher.record(a) // a reader that was evicted may not have
 	}
-	s.inherited = nil
+	inherited := s.inherited
+	if s.inherited = nil; inherited != nil {
+		c.Recall(s, inherited, now)
+	}
 }
 
 func (c *Core) newAside(s *Source, did string) *aside {
@@ -84,10 +88,13 @@ func (c *Core) asideFor(it *Item, did string, seq int64) *aside {
 	return c.newAside(it.Source, did)
 }
 
+// isAtItsPlace is false for an old event that its host has repeated.
+func (it *Item) isAtItsPlace() bool { return it.Event.Seq > 0 && it.Event.Seq == it.Position.Cursor }
+
 // place describes an item that is still in its line.
 func (it *Item) place() model.SetAside {
 	ev := it.Event
-	place := model.SetAside{DID: ev.DID, Epoch: it.Position.Epoch, From: ev.Seq, Through: ev.Seq, Rev: ev.Rev, LastRev: ev.Rev}
+	place := model.SetAside{DID: ev.DID, Epoch: it.Position.Epoch, From: ev.Seq, Through: ev.Seq, Rev: ev.Rev, LastRev: ev.Rev, Shelved: it.shelved}
 	if it.stage == mismatched && errors.Is(it.mismatch, verify.ErrSignature) {
 		place.BadKey = it.badKey
 	}
@@ -136,12 +143,13 @@ func (c *Core) dropAside(s *Source) {
 }
 
 // passOver lets the cursor go on without a line's items.
-func (c *Core) passOver(l *line) {
+func (c *Core) passOver(l *line, now time.Time) {
 	for _, it := range l.items {
-		if it.passed {
+		if it.passed || it.stage == verifying || c.shelfIsBusy() { // a later tick sees to those two
 			continue
 		}
 		if a := c.asideFor(it, l.did, it.Event.Seq); a != nil {
+			c.shelve(it, now)
 			c.leaveLedger(it)
 			c.keep(a, it)
 		}
@@ -182,7 +190,10 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 		a := c.asideFor(it, place.DID, place.From)
 		// At a second refusal, later commits may have been verified already, and so go ahead of it.
 		it.mislaid = it.signed() && (a == nil || it.again && !errors.Is(it.mismatch, verify.ErrSignature))
-		if a != nil && (!it.again || !a.due) {
+		if !it.disproved() && it.isAtItsPlace() && (a != nil || it.signed() || !place.Foreign) {
+			c.shelve(it, now)
+		}
+		if place.Shelved = it.shelved; a != nil && (!it.again || !a.due) {
 			c.addGone(a, place, now)
 			if !place.Refused {
 				it.Event.Rev = 0

@@ -23,6 +23,7 @@ type Batch struct {
 	Items    []*Item
 	Progress []model.HostProgress
 	SetAside []model.AsideChange
+	Shelved  []Shelving
 	Early    []int // as in model.Batch
 	// Watermark is the last that was known before any of its items was read.
 	Watermark int64
@@ -93,6 +94,9 @@ type batcher struct {
 	aside []*aside
 	early []int
 
+	shelved  []Shelving
+	shelving int // the bytes of those, and of all others that have no receipt
+
 	closed             fifo[*Batch]
 	openedAt, closedAt time.Time
 	number, confirmed  uint64
@@ -129,7 +133,7 @@ func (b *batcher) add(it *Item, now time.Time) {
 
 func (b *batcher) close(now time.Time) {
 	b.number++
-	batch := &Batch{Number: b.number, Unreceipted: b.confirmed + 1, Items: b.items, Early: b.early, Steady: b.noteBatch(len(b.items) > 0)}
+	batch := &Batch{Number: b.number, Unreceipted: b.confirmed + 1, Items: b.items, Early: b.early, Shelved: b.shelved, Steady: b.noteBatch(len(b.items) > 0)}
 	batch.Progress, batch.sources = make([]model.HostProgress, 0, len(b.moved)), b.moved[:0]
 	for _, s := range b.moved {
 		s.moved = false
@@ -140,9 +144,9 @@ func (b *batcher) close(now time.Time) {
 	}
 	for _, a := range b.aside {
 		a.changed = false
-		batch.SetAside = append(batch.SetAside, model.AsideChange{Host: a.source.ID, Assignment: a.source.Assignment, SetAside: a.whole()})
+		batch.SetAside = append(batch.SetAside, model.AsideChange{Host: a.source.ID, Assignment: a.source.Assignment, SetAside: a.whole(), Recalled: a.source.recalled})
 	}
-	b.aside, b.early = nil, nil
+	b.aside, b.early, b.shelved = nil, nil, nil
 	b.closed.push(batch)
 	b.items, b.moved = make([]*Item, 0, len(b.items)), make([]*Source, 0, len(b.moved))
 	b.bytes, b.closedAt = 0, now
@@ -169,7 +173,7 @@ func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 		if b.paced {
 			limit = maxFenced
 		}
-		empty := len(b.items)+len(b.moved)+len(b.aside) == 0 && !b.promised
+		empty := len(b.items)+len(b.moved)+len(b.aside)+len(b.shelved) == 0 && !b.promised
 		if empty {
 			wait, limit = b.closedAt.Add(idleGap).Sub(now), 1
 		}
@@ -191,6 +195,7 @@ func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 // Committed takes the receipts of batches, in order.
 func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Receipt) {
 	c.batcher.confirmed = batch.Number
+	c.batcher.confirmShelved(batch)
 	for _, refused := range receipt.Refused {
 		it, did := batch.Items[refused.Index], claims[refused.Index].DID
 		it.rejected = true

@@ -55,6 +55,7 @@ type Item struct {
 	completed bool  // its host has been asked for the records that it lacks
 	repeated  bool  // its rev has been claimed before
 	passed    bool  // it is set aside, and so no longer in the ledger
+	shelved   bool  // its frame is stored
 	again     bool  // it was set aside, and has been read again
 	early     bool  // the directory named another host for longer than it ever lags
 	mislaid   bool  // it is refused, and may not be read again in its turn

@@ -17,7 +17,7 @@ const (
 	rereadPatience = time.Minute
 )
 
-// Rereading is one pass over a part of a host's stream, on a second connection, for events that were set aside.
+// Rereading is one pass over a host's shelf, or over a part of its stream on a second connection, for events that were set aside.
 // Until it goes to Reread it may be used from any one goroutine.
 type Rereading struct {
 	Source *Source
@@ -26,6 +26,8 @@ type Rereading struct {
 	DIDs []string
 	// Returned has those that have come back to the host, so that a #sync may be from while they were away.
 	Returned map[string]bool
+	// Shelved says that the shelf has them all. Clear it before Take gets any from the host.
+	Shelved bool
 	// Untried says that the host could not be asked, which does not count against it.
 	Untried bool
 
@@ -56,7 +58,8 @@ func (c *Core) NextRereading(now time.Time) *Rereading {
 			switch {
 			case gone.Epoch != r.epoch && (gone.Epoch < s.oldest || gone.Through > s.ledger.read.Cursor): // a backlog was dropped, or the stream reset
 				c.giveUp(s.asides[gone.DID], now)
-			case r.From == 0 || gone.From-r.through <= rereadGap:
+			case r.From == 0 || r.mayServe(&gone):
+				r.Shelved = gone.Shelved
 				r.From, r.through = cmp.Or(r.From, gone.From), max(r.through, gone.Through)
 				r.DIDs, r.wanted[gone.DID] = append(r.DIDs, gone.DID), gone
 			}
@@ -68,13 +71,20 @@ func (c *Core) NextRereading(now time.Time) *Rereading {
 	return nil
 }
 
+func (r *Rereading) mayServe(run *model.SetAside) bool {
+	if r.Shelved {
+		return run.Shelved && len(r.DIDs) < shelfRuns
+	}
+	return !run.Shelved && run.From-r.through <= rereadGap
+}
+
 // dueAside leaves out the accounts whose last reading has yet to leave their line.
 func (s *Source) dueAside(now time.Time) (due []model.SetAside) {
 	for _, a := range s.asides {
 		switch gone := a.gone; {
 		case now.Before(a.next):
 		case a.ending && gone.Ends != 0:
-			due = append(due, model.SetAside{DID: gone.DID, Epoch: gone.Epoch, From: gone.Ends, Through: gone.Ends})
+			due = append(due, model.SetAside{DID: gone.DID, Epoch: gone.Epoch, From: gone.Ends, Through: gone.Ends, Shelved: gone.Shelved})
 		case a.due && (a.line == nil || !a.line.items[0].again || a.line.blocks(a.line.items[0])):
 			due = append(due, gone)
 		}
@@ -99,7 +109,7 @@ func (r *Rereading) Take(ev *event.Event, frame *[]byte, invalid error) (kept bo
 	}
 	it := &Item{
 		Source: r.Source, Event: ev, Frame: frame, Err: invalid, Position: model.StreamPosition{Epoch: gone.Epoch, Cursor: ev.Seq},
-		Cost: ItemOverhead + len(*frame) + ev.HiddenBytes(), Limited: true, again: true, early: gone.Foreign, buffered: true,
+		Cost: ItemOverhead + len(*frame) + ev.HiddenBytes(), Limited: true, again: true, shelved: r.Shelved, early: gone.Foreign, buffered: true,
 	}
 	r.items, r.bytes = append(r.items, it), r.bytes+it.Cost
 	return true

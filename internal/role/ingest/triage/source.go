@@ -32,6 +32,8 @@ type Reader interface {
 type Source struct {
 	ID         model.HostID
 	Assignment uint32
+	// Store, if set, copies the frame of an event that is set aside, or returns nil if the host has no room for it. It must not block.
+	Store func(*Item) model.Payload
 
 	name    uint64 // as the identity cache knows it
 	reader  Reader
@@ -56,6 +58,7 @@ type Source struct {
 
 	asides    map[string]*aside
 	inherited []model.SetAside // until it is adopted, and once it is dropped
+	recalled  uint64           // the highest Recall that it has taken up
 	oldest    uint32           // the first epoch whose events may be read again
 	rereading bool             // it is in the rota for that, or has one
 }

@@ -196,7 +196,7 @@ func (c *Core) setAside(l *line, now time.Time) {
 	if !blocked && !unanswered && (!st.denied || l.mismatched == 0) {
 		return
 	}
-	c.passOver(l)
+	c.passOver(l, now)
 	overdue := func(it *Item) bool { return now.Sub(it.Read) >= patience && isWeb(l.did) }
 	switch {
 	case blocked && l.source.paused:
@@ -206,7 +206,9 @@ func (c *Core) setAside(l *line, now time.Time) {
 		c.letGo(l, func(it *Item) bool { return it.stage.needsIdentity() && (pressed || overdue(it)) }, now)
 		for _, it := range l.items {
 			if it.stage.needsIdentity() && overdue(it) {
-				it.mislaid = it.signed()
+				if it.mislaid = it.signed(); it.isAtItsPlace() {
+					c.shelve(it, now)
+				}
 				it.refuse(errNoDocument) // it cannot be set aside
 			}
 		}

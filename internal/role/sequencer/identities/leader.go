@@ -77,7 +77,7 @@ func Start(term *leading.Term, config Config) *Leader {
 // Duties lists what the job does unasked. Calls that they start are added to calls.
 func (ids *Leader) Duties(calls *sync.WaitGroup) []leading.Duty {
 	return []leading.Duty{
-		leading.Every(leadInterval, leading.OneIn(10, ids.findLeads), ids.followLeads(calls)),
+		leading.Every(leadInterval, leading.OneIn(10, ids.findLeads), ids.followLeads(calls), ids.followShelvedLeads(calls)),
 		// Each of these waits for the directory.
 		leading.Every(auditInterval, ids.readAuditLog),
 		leading.Every(auditInterval, ids.checkContested),

@@ -107,7 +107,7 @@ func TestAfterAMoveOnlyTheNewHostCounts(t *testing.T) {
 	basis := r.get(alice)
 	r.resolve(alice, hostB, key1)
 	refused := r.submit(r.commit(alice, 1, 2), r.status(alice, "deactivated"), from(hostB, r.commit(alice, 1, 2)))
-	require.Equal(t, []model.RefusedClaim{{Index: 0, Verdict: model.WrongHost}, {Index: 1, Verdict: model.WrongHost}}, refused)
+	require.Equal(t, []model.RefusedClaim{{Index: 0, Verdict: model.WrongHost, Shelved: true}, {Index: 1, Verdict: model.WrongHost}}, refused)
 	r.resync(basis, 8)
 	require.Equal(t, []string{alice}, r.markedOn(hostB))
 	r.named(r.get(alice), 2)
@@ -120,7 +120,7 @@ func TestReplacedKeyCountsNeitherForNewNorForParkedCommits(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1))
 	r.submitDisputed(r.commit(alice, 2, 3))
 	r.resolve(alice, hostA, key2)
-	require.Equal(t, []model.RefusedClaim{{Verdict: model.WrongKey, Key: key2}}, r.submit(r.commit(alice, 1, 2)))
+	require.Equal(t, []model.RefusedClaim{{Verdict: model.WrongKey, Key: key2, Shelved: true}}, r.submit(r.commit(alice, 1, 2)))
 	signedAgain := r.commit(alice, 1, 2)
 	signedAgain.Key = key2
 	r.submit(signedAgain)

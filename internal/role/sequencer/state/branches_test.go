@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,7 @@ func TestAnExportDropsNoLaterForkThoughAllThatWasParkedHasGoneMeanwhile(t *testi
 	r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, FromFeed: true}}}})
 	r.resolve(alice, hostA, key1)
 	r.submit(r.commit(alice, 3, 5))
+	r.endRun(math.MaxUint64) // the commit that had gone does not come back
 	r.resync(before, 4)
 	r.resync(r.get(alice), 5)
 	require.Contains(t, r.feed(), "alice 3>5 as sync")

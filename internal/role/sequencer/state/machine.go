@@ -88,7 +88,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.Quiet, m.Grants = quiet.New(m.ledger), grants.New(m.ledger)
 	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
 	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, m.accounts.Told)
-	m.accounts.Observer, m.accounts.VerifiedAside = m.debts, m.aside.Verified
+	m.accounts.Observer, m.accounts.Aside, m.aside.Changed = m.debts, m.aside, m.accounts.Unshelve
 	m.frozen = m.accounts.Frozen()
 	if err := m.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), m.Close())

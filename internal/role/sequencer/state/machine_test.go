@@ -84,7 +84,7 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 			at = rev
 		}
 		require.Equal(t, at, r.get(alice).Head.Rev)
-		require.EqualValues(t, r.get(alice).Parked, r.storage.Row(1).Pins)
+		require.EqualValues(t, r.get(alice).Parked, r.storage.Row(1).Pins-r.storage.Row(1).Shelved)
 	})
 }
 

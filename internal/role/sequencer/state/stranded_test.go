@@ -30,7 +30,7 @@ func (r storesAway) comeBack() {
 	r.tickFor(time.Second)
 }
 
-func (r storesAway) pins() int { return r.storage.Row(r.pinned).Pins }
+func (r storesAway) pins() int { return r.storage.Row(r.pinned).Pins - r.storage.Row(r.pinned).Shelved }
 
 func withKey2(c model.Claim) model.Claim {
 	c.Key = key2

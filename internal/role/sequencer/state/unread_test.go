@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestACommitThatTheDirectoryOvertookIsSetAsideThoughItsReceiptIsLost(t *testing.T) {
@@ -111,13 +109,6 @@ func TestOnlyASmallHostIsReadAgainHoweverFarBackThatIs(t *testing.T) {
 		r.expect("alice own sync 2")
 		require.EqualValues(t, 2, r.get(alice).Head.Rev)
 		require.EqualValues(t, far, r.cursor())
-	})
-	t.Run("a large host's commit", func(t *testing.T) {
-		var passedOver error
-		if resynced(t, 1000).get(alice).Head.Rev != 1 {
-			passedOver = errors.New("a #sync has passed over the commit")
-		}
-		testkit.OpenBug(t, "late confirmation", passedOver)
 	})
 }
 

@@ -72,6 +72,7 @@ func (l *Leader) Free() error {
 // is resynced at those commits, which are signed, so it loses only what its host had left out. Call it every second.
 func (l *Leader) Unpark() error {
 	l.unmoved.Store(new(l.reparkForErasure()))
+	l.gatherShelved()
 	extents := l.State.Overstayed(l.reparkForRoom())
 	if len(extents) == 0 {
 		return nil

@@ -36,7 +36,7 @@ func (l *Leader) reparkForErasure() error {
 	l.mu.Lock()
 	through := l.erasure.extents
 	l.mu.Unlock()
-	_, gone, err := l.repark(l.State.Pinned(through))
+	_, gone, err := l.repark(l.State.Pinned(through), l.State.ToRepark)
 	return cmp.Or(l.letGoneGo(gone), err)
 }
 
@@ -58,7 +58,7 @@ func (l *Leader) reparkForRoom() (wanted []model.ExtentID) {
 	stores := l.Stores()
 	movable := slices.DeleteFunc(stores.Excess(slices.Concat(own, others)), func(id model.ExtentID) bool { return written[id] })
 	slices.Reverse(movable)
-	if moved, _, err := l.repark(movable); len(movable) > 0 && !moved {
+	if moved, _, err := l.repark(movable, l.State.ToRepark); len(movable) > 0 && !moved {
 		l.Log.Debug("parked commits cannot be moved", "error", err)
 		_, parked := l.State.Unsettled()
 		return stores.Excess(parked)
@@ -66,8 +66,15 @@ func (l *Leader) reparkForRoom() (wanted []model.ExtentID) {
 	return stores.Excess(own)
 }
 
+// gatherShelved copies frames that are set aside out of the extents that only they would keep. Those that stay are let go as parked commits are.
+func (l *Leader) gatherShelved() {
+	if _, _, err := l.repark(l.State.DueForShelves(), l.State.ToShelves); err != nil {
+		l.Log.Debug("frames that are set aside cannot be moved", "error", err)
+	}
+}
+
 // repark takes one step with some extents, in rising order. If it can move nothing, it returns those whose parked commits no store has.
-func (l *Leader) repark(extents []model.ExtentID) (moved bool, gone []model.ExtentID, _ error) {
+func (l *Leader) repark(extents []model.ExtentID, list func([]model.ExtentID, int) ([]state.Repark, error)) (moved bool, gone []model.ExtentID, _ error) {
 	stores := l.Stores().NewExtent(0, nil, nil)
 	if len(extents) == 0 || stores == nil {
 		return false, nil, nil
@@ -80,7 +87,7 @@ func (l *Leader) repark(extents []model.ExtentID) (moved bool, gone []model.Exte
 	if err != nil {
 		return false, nil, err
 	}
-	wanted, err := l.State.ToRepark(extents, reparkCommits)
+	wanted, err := list(extents, reparkCommits)
 	if err != nil {
 		return false, nil, err
 	}

@@ -5,9 +5,9 @@
 package accounts
 
 import (
-	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table"
+	"driftwood.example/driftwood/internal/role/sequencer/state/aside"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
@@ -19,8 +19,8 @@ type Machine struct {
 	table.Opened[account]
 	// Observer, if set, is shown every event of an account as it gets its seq.
 	Observer Observer
-	// VerifiedAside gives an account's commits under a key that were refused, and are yet to be read again. It is set before any command.
-	VerifiedAside func(h *hosts.Row, did string, key sig.Key) model.SetAside
+	// Aside is set before any command.
+	Aside *aside.Machine
 
 	hosts     *hosts.Machine
 	storage   *storage.Machine

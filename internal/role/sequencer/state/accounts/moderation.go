@@ -57,6 +57,7 @@ func (m *Machine) Redact(dids []string) {
 		a := m.account(did)
 		m.breakChain(a)
 		m.dropParked(a)
+		m.eraseShelved(a)
 		m.setBan(a, ban{TakenDown: true})
 	}
 }

@@ -38,8 +38,9 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 		}
 		return model.Replayed
 	}
-	if c.Kind == model.ClaimAccount && (m.overtakesUnread(a, c.Status) || a.Seen.Hint.Withheld() && m.maySeekUnread(a)) {
+	if c.Kind == model.ClaimAccount && (m.overtakesUnread(a, c.Status) || a.Seen.Hint.Withheld() && m.maySeekUnread(a)) && !m.isOnShelf(c) {
 		m.withholdForATime(a, c, how, "a status waits for commits that are to be read again") // that reading brings it too
+		m.shelveBehindUnread(a, c, at)
 		return model.Noted
 	}
 	m.noteNotice(a, c)

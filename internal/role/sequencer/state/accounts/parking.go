@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -52,6 +53,8 @@ type parkedCommit struct {
 	Led bool `cbor:",omitempty"`
 	// Stay is the number of a stranded one's.
 	Stay uint32 `cbor:",omitempty"`
+	// ShelvedUntil is a log time, and is set only for a frame on a shelf.
+	ShelvedUntil time.Duration `cbor:",omitempty"`
 
 	// suffix ends its key: its place, and from Version6 on its rev and kind, so that no commit displaces another.
 	suffix   []byte
@@ -66,7 +69,10 @@ func parkedPrefix(did string) []byte { return append(ledger.Parked.ByName(did), 
 func strandedPrefix(did string) []byte { return append(ledger.Parked.ByName(did), 1) }
 
 func (p *parkedCommit) key() []byte {
-	if p.stranded {
+	switch {
+	case p.isShelved():
+		return append(shelfPrefix(p.Claim.DID), p.suffix...)
+	case p.stranded:
 		return append(strandedPrefix(p.Claim.DID), p.suffix...)
 	}
 	return append(parkedPrefix(p.Claim.DID), p.suffix...)

@@ -133,7 +133,7 @@ func (q Queries) ParkedIn(extents []model.ExtentID) (revs map[string]tid.TID, er
 	}
 	revs = map[string]tid.TID{}
 	err = ledger.EachRow(q.m.DB.Reader, ledger.Parked.Key(), nil, func(_ []byte, p *parkedCommit) bool {
-		if _, found := slices.BinarySearch(extents, p.At.Location.Extent); found {
+		if _, found := slices.BinarySearch(extents, p.At.Location.Extent); found && !p.isShelved() {
 			revs[p.Claim.DID] = max(revs[p.Claim.DID], p.Claim.Head.Rev)
 		}
 		return true

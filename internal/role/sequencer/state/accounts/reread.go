@@ -60,11 +60,14 @@ func (m *Machine) readAgain(a open) bool {
 	return inReach
 }
 
-// canGoBack takes a later epoch for the same numbering, unless the cursor is lower or a backlog has been dropped.
 func (m *Machine) canGoBack(h *hosts.Row, epoch uint32, seq int64) bool {
+	return m.isInStream(h, epoch, seq) && (h.Position.Cursor-seq <= farthestBack || m.Reached(model.Version7) && h.Accounts <= fewAccounts)
+}
+
+// isInStream takes a later epoch for the same numbering, unless the cursor is lower or a backlog has been dropped.
+func (m *Machine) isInStream(h *hosts.Row, epoch uint32, seq int64) bool {
 	goesOn := m.Reached(model.Version7) && epoch >= h.Dropped && (seq <= h.Position.Cursor || epoch > h.Position.Epoch)
-	inReach := h.Position.Cursor-seq <= farthestBack || m.Reached(model.Version7) && h.Accounts <= fewAccounts
-	return seq > 0 && (epoch == h.Position.Epoch || goesOn) && inReach
+	return seq > 0 && (epoch == h.Position.Epoch || goesOn)
 }
 
 // awaitsReading reports that a second reading may yet close the account's gap, so that only a resync may pass over it.

@@ -62,12 +62,12 @@ func (a *account) packRest(p *codec.Packer) {
 	redacted, withheld, travelled := told.Redacted != 0, len(told.Withheld) > 0, len(a.Earlier)+len(a.LeftKeys) > 0
 	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
 	stranded, hintDue, strandedAgain := a.hasStranded(), seen.HintDue != 0, a.Stranded.Latest.Number != 0
-	inTurn, failed := a.Turn != turn{}, a.hasFailedUnread()
+	inTurn, unread9 := a.Turn != turn{}, a.hasUnreadOfVersion9()
 	overdue := a.Overdue != 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
 		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown,
 		&redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds,
-		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &failed, &overdue, &strandedAgain)
+		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &unread9, &overdue, &strandedAgain)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -120,7 +120,7 @@ func (a *account) packRest(p *codec.Packer) {
 	if unread {
 		codec.Length(p, &a.Unread)
 		for i := range a.Unread {
-			a.Unread[i].pack(p, failed)
+			a.Unread[i].pack(p, unread9)
 		}
 	}
 	if overdue {
@@ -183,12 +183,13 @@ func (k *parking) pack(p *codec.Packer) {
 	codec.Number(p, &k.Mislaid.Reread)
 }
 
-func (u *unread) pack(p *codec.Packer, withKey bool) {
+func (u *unread) pack(p *codec.Packer, version9 bool) {
 	u.At.pack(p)
 	codec.Number(p, &u.Rev)
 	codec.Number(p, &u.TriedBelow)
-	if withKey {
+	if version9 {
 		p.Fixed(u.BadKey[:])
+		p.Flags(&u.Shelved)
 	}
 }
 

@@ -17,6 +17,7 @@ func (m *Machine) PayOwed() {
 	m.retryStranded()
 	m.takeTurns()
 	m.tellOfGaps()
+	m.expireShelved()
 }
 
 func (m *Machine) schedule(timers ledger.Table, a open, due time.Duration) {

@@ -22,10 +22,12 @@ type unread struct {
 	TriedBelow tid.TID
 	// BadKey is set if all such commits have failed with that key, and so would again. It needs Version9.
 	BadKey sig.Key
+	// Shelved is set if all their frames are stored, so that the host need not be set back. It needs Version9.
+	Shelved bool
 }
 
-func (a *account) hasFailedUnread() bool {
-	return slices.ContainsFunc(a.Unread, func(u unread) bool { return u.BadKey != sig.Key{} })
+func (a *account) hasUnreadOfVersion9() bool {
+	return slices.ContainsFunc(a.Unread, func(u unread) bool { return u.BadKey != sig.Key{} || u.Shelved })
 }
 
 // unreadAt gives the zero value for a host that has none.
@@ -58,7 +60,8 @@ func (m *Machine) setUnread(a open, u unread) {
 func (m *Machine) isWanted(a open, u unread) bool {
 	at, last := u.At, a.Seen.LastCommit
 	ahead := u.Rev > a.Told.Head.Rev || last.Host != at.Host || last.Epoch < at.Epoch || last.Epoch == at.Epoch && last.Seq < at.Seq
-	return at.Host != 0 && ahead && m.canGoBack(m.hosts.ByID(at.Host), at.Epoch, at.Seq)
+	h := m.hosts.ByID(at.Host)
+	return at.Host != 0 && ahead && (m.canGoBack(h, at.Epoch, at.Seq) || u.Shelved && m.isInStream(h, at.Epoch, at.Seq))
 }
 
 // noteUnread keeps the first place.
@@ -68,7 +71,13 @@ func (m *Machine) noteUnread(a open, c *model.Claim) {
 	if c.Kind == model.ClaimRefusal && m.Reached(model.Version9) && (!wanted || u.BadKey == c.Key) {
 		badKey = c.Key
 	}
-	if u.BadKey = badKey; !wanted || c.HostSeq < u.At.Seq {
+	shelved := m.isOnShelf(c)
+	if shelved {
+		m.noteLead(a, c)
+	} else if u.Shelved && u.At.Seq == 0 { // the shelf has failed, which leaves the host its turn
+		u.TriedBelow = 0
+	}
+	if u.BadKey, u.Shelved = badKey, shelved && (!wanted || u.Shelved); !wanted || c.HostSeq < u.At.Seq {
 		u.At = sightingOf(c)
 	}
 	u.Rev = max(u.Rev, c.Head.Rev, c.Since)
@@ -82,7 +91,7 @@ func (m *Machine) noteUnread(a open, c *model.Claim) {
 // noteOvertaking has a claim wait for earlier commits that were refused, since the directory has changed back.
 // Ingest will read those again, but may have let the claim go before it knew.
 func (m *Machine) noteOvertaking(a open, h *hosts.Row, c *model.Claim) {
-	run := m.VerifiedAside(h, a.did, a.Identity.Key)
+	run := m.Aside.Verified(h, a.did, a.Identity.Key)
 	if run.LastRev > max(a.Told.Head.Rev, a.Parked.Rev) && c.Kind != model.ClaimRefusal && c.Epoch == run.Epoch && c.HostSeq > run.Through {
 		m.noteUnread(a, &model.Claim{DID: a.did, Host: h.ID, Epoch: run.Epoch, HostSeq: run.From, Head: model.Head{Rev: run.LastRev}})
 	}
@@ -102,8 +111,12 @@ func (m *Machine) noteUnkept(c *model.Claim, rev tid.TID) {
 func (m *Machine) recallUnkept(a open, rev tid.TID) {
 	h := m.hosts.ByID(a.Place.Home)
 	if h != nil && !a.hasHead() && h.MayNotHaveKept(rev) && a.unreadAt(h.ID) == (unread{}) {
-		first := h.FirstUnkept()
-		m.setUnread(a, unread{At: sighting{Host: h.ID, Epoch: first.Epoch, Seq: first.Cursor}, Rev: rev})
+		first, run := h.FirstUnkept(), m.shelvedRun(h, a.did, 0)
+		shelved := run.Rev <= rev && rev <= run.LastRev
+		if shelved {
+			first = model.StreamPosition{Epoch: run.Epoch, Cursor: run.From}
+		}
+		m.setUnread(a, unread{At: sighting{Host: h.ID, Epoch: first.Epoch, Seq: first.Cursor}, Rev: rev, Shelved: shelved})
 	}
 }
 
@@ -112,7 +125,11 @@ func (m *Machine) leaveUnread(a open) {
 	if a.Parked.Count == 0 || !m.Reached(model.Version7) {
 		return
 	}
-	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { m.noteUnread(a, &p.Claim); return true })
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
+		m.shelve(&p.Claim, p.At)
+		m.noteUnread(a, &p.Claim)
+		return true
+	})
 	u := a.unreadAt(a.Place.Home)
 	u.TriedBelow = 0
 	m.setUnread(a, u)
@@ -121,27 +138,41 @@ func (m *Machine) leaveUnread(a open) {
 // maySeekUnread allows one reading for each head.
 func (m *Machine) maySeekUnread(a open) bool {
 	u := a.unreadAt(a.Place.Home)
-	mustFail := u.BadKey != sig.Key{} && u.BadKey == a.Identity.Key
-	return a.Told.Head.Rev >= u.TriedBelow && !mustFail && m.isWanted(a, u)
+	return a.Told.Head.Rev >= u.TriedBelow && !a.mustFail(u) && m.isWanted(a, u) || m.isRecalling(a)
 }
+
+func (a *account) mustFail(u unread) bool { return u.BadKey != sig.Key{} && u.BadKey == a.Identity.Key }
 
 // overtakesUnread reports a status behind which such commits could not go out.
 func (m *Machine) overtakesUnread(a open, status model.Status) bool {
 	return status.Inactive && a.flows() && m.maySeekUnread(a) && a.unreadAt(a.Place.Home).Rev > a.Told.Head.Rev
 }
 
-// seekUnread reports whether it has set the account's host back, or soon will.
+// seekUnread reports whether the commits will come again: from the shelf, or else since their host is set back, now or at its next turn.
 func (m *Machine) seekUnread(a open) bool {
-	if !m.maySeekUnread(a) {
+	h := m.hosts.ByID(a.Place.Home)
+	switch {
+	case m.isRecalling(a):
+		m.hosts.Remind(h) // its reader may just have been starting again
+		return true
+	case m.recall(a):
+		return true
+	case !m.maySeekUnread(a):
+		m.unshelveFailed(a)
 		return false
-	}
-	at := a.unreadAt(a.Place.Home).At
-	if m.waitForTurn(a, m.hosts.ByID(at.Host)) {
+	case m.waitForTurn(a, h):
 		return true
 	}
-	m.setUnread(a, unread{At: sighting{Host: at.Host}, TriedBelow: a.Told.Head.Rev + 1})
+	at := a.unreadAt(h.ID).At
+	m.noteSought(a, unread{At: sighting{Host: h.ID}})
+	m.hosts.GoBackFor(h, at.Seq, 0)
+	return true
+}
+
+// noteSought takes what is to be left of the place.
+func (m *Machine) noteSought(a open, left unread) {
+	left.TriedBelow = a.Told.Head.Rev + 1
+	m.setUnread(a, left)
 	a.Parked.Mislaid.Reread = max(a.Parked.Mislaid.Reread, a.Parked.Rev)
 	m.forgetDenied(a)
-	m.hosts.GoBackFor(m.hosts.ByID(at.Host), at.Seq, 0)
-	return true
 }

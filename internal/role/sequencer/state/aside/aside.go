@@ -23,6 +23,8 @@ type Machine struct {
 	// editions has a number for each of those hosts, which changes with its rows. It is this process's own.
 	editions map[model.HostID]uint64
 	edits    uint64
+	// Changed hears what an account's run was, and is now. It is set before any command.
+	Changed func(h *hosts.Row, was, now model.SetAside)
 }
 
 type row struct {
@@ -80,9 +82,13 @@ func (m *Machine) Editions() map[model.HostID]uint64 { return maps.Clone(m.editi
 // It adds the claims that a change in the directory has overtaken, since their receipt may never arrive.
 func (m *Machine) Note(b *model.Batch, refused []model.RefusedClaim) {
 	for _, change := range b.SetAside {
-		switch h := m.hosts.Assigned(b.Node, change.Host, change.Assignment); {
+		h := m.hosts.Assigned(b.Node, change.Host, change.Assignment)
+		if was := m.runOf(h, change.DID); !was.Empty() {
+			defer func() { m.Changed(h, was, m.runOf(h, was.DID)) }() // a claim below may come back into the run
+		}
+		switch {
 		case h == nil:
-		case m.isAhead(h, change.DID, b): // its receipt will cause another change
+		case m.isAhead(h, change.DID, b), change.Recalled < m.runOf(h, change.DID).Recall: // the receipt, or the recall, will cause another change
 			if !change.Empty() {
 				m.extend(h, change.SetAside, m.byHost[h.ID][change.DID].Overtaken)
 			}
@@ -128,6 +134,17 @@ func (m *Machine) Verified(h *hosts.Row, did string, key sig.Key) model.SetAside
 	return model.SetAside{}
 }
 
+// Recall extends an account's run, and has the host's reader bring it back.
+func (m *Machine) Recall(h *hosts.Row, more model.SetAside) {
+	m.Totals.LastMark++
+	more.Recall = m.Totals.LastMark
+	m.extend(h, more, m.byHost[h.ID][more.DID].Overtaken)
+	m.hosts.Remind(h)
+}
+
+// Recalling reports that the reader has yet to hear of that.
+func (m *Machine) Recalling(h *hosts.Row, did string) bool { return m.runOf(h, did).Recall != 0 }
+
 func (m *Machine) extend(h *hosts.Row, more model.SetAside, overtaken *batchID) {
 	run := m.runOf(h, more.DID)
 	run.Extend(more, h.Dropped)
@@ -144,9 +161,9 @@ func (m *Machine) Refusals(b *model.Batch) (refused []model.RefusedClaim) {
 		switch run := m.runOf(m.hosts.Assigned(b.Node, c.Host, c.Assignment), c.DID); {
 		case run.Empty() || c.Kind == model.ClaimRefusal || c.Epoch > run.Epoch || c.HostSeq < run.From || c.HostSeq > run.Through:
 		case run.BadKey != sig.Key{}:
-			refused = append(refused, model.RefusedClaim{Index: i, Verdict: model.WrongKey, Key: run.BadKey})
+			refused = append(refused, model.RefusedClaim{Index: i, Verdict: model.WrongKey, Key: run.BadKey, Shelved: run.Shelved})
 		default:
-			refused = append(refused, model.RefusedClaim{Index: i, Verdict: model.WrongHost})
+			refused = append(refused, model.RefusedClaim{Index: i, Verdict: model.WrongHost, Shelved: run.Shelved})
 		}
 	}
 	return refused

@@ -157,7 +157,7 @@ func (m *Machine) removeHost(h *Row) {
 	if h.Node != 0 {
 		m.setReader(h, 0)
 	}
-	if !h.silent() || m.inhabited(h) {
+	if !h.silent() || h.Shelf.Frames > 0 || m.inhabited(h) {
 		m.setAdmission(h, removed)
 		return
 	}

@@ -47,8 +47,10 @@ const (
 	Stranded     Table = 'S'      // log time, DID: nothing; its stranded commits are to be tried again then
 	Turns        Table = '<'      // log time, DID: nothing; its host may be read again for it then
 	Overdue      Table = '!'      // log time, DID: nothing; it may have stood at a gap for too long by then
+	Shelved      Table = '>'      // log time, DID: nothing; some of its shelved frames expire then
+	Leads        Table = '='      // host id, DID: nothing, while that host has a shelved commit of an account that is elsewhere, and unread
 	Order        Table = 'o'      // last seq: model.OrderRecord
-	Parked       Table = 'p'      // DID, 0 or for a stranded one 1, since, rev, kind: parkedCommit
+	Parked       Table = 'p'      // DID, 0 or for a stranded one 1, since, rev, kind: parkedCommit; or for a shelved one DID, 2, host id, seq
 	PolicyRow    Table = 'q'      // policy
 	QuietSpans   Table = 'Q'      // model.FilterID: its model.QuietSpans
 	Releasing    Table = '+'      // DID: 1, while its parked commits go out in steps

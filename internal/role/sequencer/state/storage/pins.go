@@ -68,7 +68,7 @@ func (q Queries) Overstayed(wanted []model.ExtentID) (extents []model.ExtentID) 
 	for spent := range q.Catalog().Expiring(0, q.m.spentThrough()) {
 		e := q.m.extents[spent.ID]
 		idle := q.m.Totals.Now - e.Used
-		due := idle >= parkTime || idle >= parkGrace && slices.Contains(wanted, e.ID) || q.m.overridesPins(e, pinGrace/2)
+		due := idle >= parkTime && !e.isShelf() || idle >= parkGrace && slices.Contains(wanted, e.ID) || q.m.overridesPins(e, pinGrace/2)
 		if e.Pins > 0 && due && (!e.Unconfirmed() || !q.m.AwaitsStores()) {
 			extents = append(extents, e.ID)
 		}

@@ -46,6 +46,8 @@ type Row struct {
 	LastSeq model.Seq     // the newest event stored in it, or described by it
 	Used    time.Duration // log time of its newest use
 	Pins    int           // parked commits stored in it
+	Shelved int           `cbor:",omitempty"` // the frames among them that are set aside
+	Moved   bool          `cbor:",omitempty"` // the leader wrote it for such frames
 	Segment bool          `cbor:",omitempty"` // it holds a segment, a kept file or a draft, and goes only with that
 
 	filed   *catalog.Filing // nil until the catalog has it

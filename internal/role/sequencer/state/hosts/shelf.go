@@ -1,0 +1,19 @@
+package hosts
+
+// A host's reader stores no more frames that are set aside once it hears that they have reached either bound.
+const shelfFrames, shelfKiB = 1 << 16, 256 << 10
+
+// shelf sums up those frames.
+type shelf struct{ Frames, KiB int64 }
+
+// ShelfIsFull reports that they have reached a bound.
+func (h *Row) ShelfIsFull() bool { return h.Shelf.Frames >= shelfFrames || h.Shelf.KiB >= shelfKiB }
+
+// CountShelved takes a frame that is put on the host's shelf, or with -1 taken off.
+func (m *Machine) CountShelved(h *Row, kib uint16, delta int64) {
+	was := h.ShelfIsFull()
+	h.Shelf, m.dirty.settings[h] = shelf{h.Shelf.Frames + delta, h.Shelf.KiB + delta*int64(kib)}, true
+	if h.ShelfIsFull() != was {
+		m.changeHost(h)
+	}
+}
