@@ -26,7 +26,7 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 |---|---|
 | The whole | [leaders-jobs](leaders-jobs.md), [job-and-target](job-and-target.md), [shape](shape.md), [whole-frame-log](whole-frame-log.md), [hundredfold](hundredfold.md), [first-working](first-working.md), [manual](manual.md) |
 | Verifying | [verifier](verifier.md), [signatures](signatures.md), [vector-signatures](vector-signatures.md), [vector-signatures-review](vector-signatures-review.md) |
-| Reading hosts | [hosts-from-a-list](hosts-from-a-list.md), [resuming-a-stream](resuming-a-stream.md), [ingest](ingest.md), [dormant-hosts](dormant-hosts.md), [positions-are-seqs](positions-are-seqs.md), [quiet-hosts](quiet-hosts.md), [quiet-hosts-in-the-soak](quiet-hosts-in-the-soak.md), [mover](mover.md), [switching](switching.md) |
+| Reading hosts | [hosts-from-a-list](hosts-from-a-list.md), [resuming-a-stream](resuming-a-stream.md), [the-shelf](the-shelf.md), [ingest](ingest.md), [dormant-hosts](dormant-hosts.md), [positions-are-seqs](positions-are-seqs.md), [quiet-hosts](quiet-hosts.md), [quiet-hosts-in-the-soak](quiet-hosts-in-the-soak.md), [mover](mover.md), [switching](switching.md) |
 | Accounts and repair | [ceilings-by-date](ceilings-by-date.md), [only-heads-count](only-heads-count.md), [bounds-on-excuses](bounds-on-excuses.md), [histories-that-look-alike](histories-that-look-alike.md), [stranded-commits](stranded-commits.md), [what-no-event-shows](what-no-event-shows.md), [dates-only-ask](dates-only-ask.md), [told-and-seen](told-and-seen.md), [the-tied-millisecond](the-tied-millisecond.md), [unseen-moves](unseen-moves.md), [first-lookups](first-lookups.md), [repair](repair.md), [held-commits](held-commits.md), [sweeps](sweeps.md), [pacing-large-exports](pacing-large-exports.md), [what-consumers-are-owed](what-consumers-are-owed.md), [account-state](account-state.md), [state-parts](state-parts.md), [account-table](account-table.md) |
 | The directory | [identity-files](identity-files.md), [one-poll](one-poll.md), [directory-budget](directory-budget.md), [calm-beat](calm-beat.md), [long-pages](long-pages.md), [directory-feed](directory-feed.md), [directory-limits](directory-limits.md), [fence-without-pongs](fence-without-pongs.md), [set-aside](set-aside.md), [waiting-for-audit-logs](waiting-for-audit-logs.md), [doubting-the-directory](doubting-the-directory.md) |
 | Consensus and failures | [three-regions](three-regions.md), [load-or-fault](load-or-fault.md), [a-restart-is-a-pause](a-restart-is-a-pause.md), [waits-of-a-cold-start](waits-of-a-cold-start.md), [version-8](version-8.md), [version-9](version-9.md), [version-7](version-7.md), [consensus](consensus.md), [snapshots](snapshots.md), [catching-up](catching-up.md), [liveness](liveness.md), [failover](failover.md), [partial-failures](partial-failures.md), [degraded-machines](degraded-machines.md), [starved-machines](starved-machines.md), [slow-survivors](slow-survivors.md), [zones](zones.md), [recorded-succession](recorded-succession.md), [proved-time](proved-time.md), [seq-jumps](seq-jumps.md), [transport](transport.md), [own-frames](own-frames.md) |

@@ -5,7 +5,7 @@
 **The design,** from version 9.
 
 - The frame goes into the payload of a batch, no later than the cursor that passes it. The state keeps a row for it among the account's parked commits, and pins its extent. So erasure, restores and a lack of room treat it as they treat those.
-- The account needs no row, so an unknown account's frames are kept too.
+- The account needs no row, so an unknown account's frames are kept too. The host's span of unkept revs, which could set it back for any account, is now widened only by what found no room.
 - It comes back only through ingest, in the place of a second reading, and is verified there as any event is. No rule of the order changed.
 - Ingest still follows only 1,024 accounts of a host. For the others the state *recalls* the frames, when a commit is parked behind them or a resync would pass them.
 - After ten minutes the leader moves the frames into an extent of their own. Otherwise one frame a minute would keep every extent for days.

@@ -7,12 +7,11 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | Name in the README | Id in the journal | Read |
 |---|---|---|
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
-| late confirmation | chains/12 | [note](bug-chains-12-set-aside-commits-are-lost.md) |
+| slow replay after expiry | | [note](bug-0.8-known-slow-replay-after-expiry.md) |
 | needless sync | a needless #sync | [note](bug-0.8-known-needless-syncs.md) |
 | unrecorded move | an unrecorded absence, AC5 | [note](bug-0.8-known-unrecorded-move.md) |
 | reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |
 | five-node split | S4 | [note](bug-S4-partial-faults.md) |
-| move to a silent host | V20 | [note](bug-V20-moved-accounts-off-the-feed.md) |
 | no room to import again | no room for a new import | [kept-records-budget](../kept-records-budget.md) |
 | erasure behind backups | an erasure behind backups | [eighth-release-checks-of-storage](../eighth-release-checks-of-storage.md) |
 | busy export | V34 | [pacing-large-exports](../pacing-large-exports.md) |
@@ -23,7 +22,6 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | burst of large commits | H3 | [note](bug-H3-strangers-delay-everyone.md) |
 | many small floods | H2 | [note](bug-H2-lasting-flood.md) |
 | flood that changes | V37 | [limits-on-strangers](../limits-on-strangers.md) |
-| dropped backlog returns | a dropped backlog | [eighth-release-checks-of-accounts](../eighth-release-checks-of-accounts.md#seen-and-left) |
 | doubled account limit | account limits, t-ops/01 | [note](bug-t-ops-01-silent-accounts-fill-the-limit.md) |
 | slow requests | feeds/04 | [note](bug-feeds-04-one-client-keeps-out-long-filters.md) |
 | copied rev | H4 | [note](bug-H4-escapes-from-limits.md) |

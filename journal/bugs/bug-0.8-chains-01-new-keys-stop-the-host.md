@@ -17,6 +17,8 @@
 | The host keeps the lowest place that was asked for, and the account counts as served at once | A status from the stream would then pass the commits during the rest |
 | Leave the account marked while it waits | Each check would fetch its repository again, only to be refused |
 
-**Cost.** An account can wait for a reading and a minute before its own begins, and is not called `desynchronized` meanwhile. At a host of over 1,000 accounts that sends over 1,500 events a second, its place can pass out of reach in that minute.
+**Cost.** An account can wait for a reading and a minute before its own begins, and is not called `desynchronized` meanwhile. At a host of over 1,000 accounts that sends over 1,500 events a second, its place can pass out of reach in that minute. A status no longer waits for commits that fail with the account's key. A later model-run check lost 20 commits that way, of accounts that were deleted or taken down 30 s after them, and whose new keys the directory showed only then. That was already so within the 1,024 accounts, and beyond them the needless reading had given the directory more time by chance. It stays, as a limit: nothing tells such a commit from a forged one, and a takedown must not wait for days behind that.
 
 **Tests.** `TestNewKeysInABacklogSetNoHostBack` (without the fix, 653 of 1,124 accounts were behind after five minutes), `TestAHostIsNotReadAgainForACommitThatMustFailAgain`, `TestOneReadingServesAllWhoAskedDuringTheRest`. The state's test rig gave refusals a key, which ingest never did. It no longer does.
+
+**Cases.** Both of chains/01 hold.

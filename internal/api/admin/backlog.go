@@ -28,11 +28,11 @@ const (
 func (a *api) dropBacklog(c *web.Call) any {
 	name := c.Hostname(c.Query("host"))
 	host := web.Ask(c, control.GetHost, name)
-	var through model.StreamPosition
+	var through backlogEnd
 	if c.Query("through") == "" {
 		through = findEnd(c, host)
 	} else {
-		through = givenEnd(c, host)
+		through.StreamPosition = givenEnd(c, host)
 	}
 	a.record(c, fmt.Sprintf("%s through %d", name, through.Cursor))
 	drop(c, host, through, c.Query("through") == "")
@@ -57,12 +57,12 @@ func placeBeforeUnban(c *web.Call, name string) *int64 {
 	return &through.Cursor
 }
 
-func drop(c *web.Call, host *control.HostInfo, through model.StreamPosition, soFar bool) {
+func drop(c *web.Call, host *control.HostInfo, through backlogEnd, soFar bool) {
 	if !c.OK() {
 		return
 	}
 	web.Ask(c, control.DropThrough, control.Drop{
-		Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest, SoFar: soFar,
+		Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest, Micros: through.micros, SoFar: soFar,
 		Oldest: oldestEvent(c, host.Name, through.Cursor),
 	})
 }
@@ -80,10 +80,16 @@ func oldestEvent(c *web.Call, host string, through int64) (oldest model.Mark) {
 	return oldest
 }
 
+// backlogEnd has the time on the newest event that the host has shown, or 0.
+type backlogEnd struct {
+	model.StreamPosition
+	micros int64
+}
+
 // findEnd fails the call unless the host shows where its backlog ends.
-func findEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
+func findEnd(c *web.Call, host *control.HostInfo) backlogEnd {
 	if !c.OK() {
-		return model.StreamPosition{}
+		return backlogEnd{}
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), searchTime+listenTime)
 	defer cancel()
@@ -101,13 +107,13 @@ func findEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
 	}
 	if through, found := end.Found(); found {
 		tryEnd(c, host, through.Cursor)
-		return through
+		return backlogEnd{through, end.Micros}
 	}
 	shown := lastShown(ctx, c, host.Name, end.Seen.Cursor)
 	c.Check(web.Errorf(http.StatusConflict, wire.NoEndFound, "nothing was changed, since the newest seq of %s was not found: %s. The highest that is known is %d. "+
 		"To drop what it has sent up to there, and relay anything later, run `driftwood hosts drop-backlog %[1]s --through %[3]d --yes`. A takedown can then be lifted",
 		host.Name, why, max(shown, host.Position.Cursor, host.Claimed.Cursor)))
-	return model.StreamPosition{}
+	return backlogEnd{}
 }
 
 // lastShown reads a replay until it pauses, or the time is up.

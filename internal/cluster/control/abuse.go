@@ -23,6 +23,8 @@ type Drop struct {
 	SoFar bool `cbor:",omitempty"`
 	// Oldest is as in model.Floor.
 	Oldest model.Mark `cbor:",omitzero"`
+	// Micros is the time on the newest event that the host has shown, if there is one. It needs Version9.
+	Micros int64 `cbor:",omitempty"`
 }
 
 // HostTakedown asks for the page after a DID. Undo restores the accounts, and lifts the ban with the last page.

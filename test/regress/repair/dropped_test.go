@@ -18,7 +18,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // flood returns an account that has written 20 commits during a ban of its host, whose newest seq is then 21.
@@ -296,5 +295,5 @@ func TestAHostThatGoesBackToWithinADroppedBacklogBringsNoneOfItBack(t *testing.T
 	require.Empty(t, w.feed.History().Of(spam.DID))
 	w.host.change(func() { w.host.cut, w.host.log = w.host.dials, w.host.log[:15] })
 	w.known("later")
-	testkit.OpenBug(t, "dropped backlog returns", spam.misses(0, harness.Identity))
+	require.NoError(t, spam.misses(0, harness.Identity))
 }

@@ -132,7 +132,7 @@ func TestRecordsAreSentForAGapBeforeAnAccountsFirstCommit(t *testing.T) {
 	young.post(1)
 	messages := harness.NewMirror(t, "", w.relay).Await(t, func(messages harness.Messages) error { return young.hasRecords(messages, 2) })
 	require.Empty(t, messages.Of(old.DID, "sync"), "its host was not read when it first wrote")
-	young.require("commit")
+	young.require("sync")
 }
 
 // The node has room for 16 MiB of commits, and the account writes 30 MB during a download.

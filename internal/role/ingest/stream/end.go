@@ -15,6 +15,8 @@ const gallop = 8
 type End struct {
 	// Seen is the position after the highest event that the host has sent, with no epoch.
 	Seen model.StreamPosition
+	// Micros is the time on that event, or 0.
+	Micros int64
 	// Known is a seq that the host has shown before the search, and may have erased since.
 	Known int64
 
@@ -89,6 +91,7 @@ func (e *End) Frame(ev *event.Event) (more bool) {
 		e.live = e.asked == model.Live && ev.Seq > e.Seen.Cursor // a host may take no cursor for 0
 		if ev.Seq > e.Seen.Cursor {
 			e.Seen = model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}
+			e.Micros = max(ev.Time.UnixMicro(), 0)
 		}
 		e.reached, e.answered = max(e.reached, ev.Seq), e.answered || ev.Seq > e.asked
 	}

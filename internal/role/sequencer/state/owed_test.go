@@ -102,7 +102,7 @@ func TestAChainThatBeginsBehindARefusedCommitGetsASync(t *testing.T) {
 func TestAnOldRefusedCommitIsNoNewsUnderAnOldIdentity(t *testing.T) {
 	r := newRig(t)
 	r.now = minute(120).Time()
-	refusal, first := from(hostB, r.claim(model.ClaimRefusal, alice)), r.commit(alice, minute(119), minute(120))
+	refusal, first := from(hostB, r.claim(model.ClaimRefusal, alice)), r.commit(alice, minute(-1), minute(120))
 	refusal.Head.Rev = minute(-100 * 60)
 	r.submit(refusal, first)
 	r.expect(label(first))

@@ -83,7 +83,7 @@ func (m *Machine) noteUnread(a open, c *model.Claim) {
 	u.Rev = max(u.Rev, c.Head.Rev, c.Since)
 	if a.Resolved != 0 {
 		m.setUnread(a, u)
-	} else if m.recent(u.Rev) {
+	} else if m.recent(u.Rev) && !shelved {
 		m.noteUnkept(c, u.Rev)
 	}
 }
@@ -107,16 +107,19 @@ func (m *Machine) noteUnkept(c *model.Claim, rev tid.TID) {
 	m.hosts.NoteUnkept(h, rev, first)
 }
 
-// recallUnkept comes before an account's chain begins behind a rev. If that may be such a commit's, the host is read again, once.
+// recallUnkept comes before an account's chain begins behind a rev. If that may be such a commit's, or is on the shelf, it is read again, once.
 func (m *Machine) recallUnkept(a open, rev tid.TID) {
 	h := m.hosts.ByID(a.Place.Home)
-	if h != nil && !a.hasHead() && h.MayNotHaveKept(rev) && a.unreadAt(h.ID) == (unread{}) {
-		first, run := h.FirstUnkept(), m.shelvedRun(h, a.did, 0)
-		shelved := run.Rev <= rev && rev <= run.LastRev
-		if shelved {
-			first = model.StreamPosition{Epoch: run.Epoch, Cursor: run.From}
-		}
-		m.setUnread(a, unread{At: sighting{Host: h.ID, Epoch: first.Epoch, Seq: first.Cursor}, Rev: rev, Shelved: shelved})
+	if h == nil || a.hasHead() || rev == 0 || a.unreadAt(h.ID) != (unread{}) {
+		return
+	}
+	run := m.shelvedRun(h, a.did, 0)
+	u := unread{At: sighting{Host: h.ID, Epoch: run.Epoch, Seq: run.From}, Rev: rev, Shelved: run.Rev <= rev && rev <= run.LastRev}
+	if first := h.FirstUnkept(); !u.Shelved && (run.Empty() || first.Cursor < run.From) {
+		u.At.Epoch, u.At.Seq = first.Epoch, first.Cursor
+	}
+	if u.Shelved && !m.Aside.Has(h, a.did) || h.MayNotHaveKept(rev) {
+		m.setUnread(a, u)
 	}
 }
 

@@ -142,6 +142,9 @@ func (m *Machine) Recall(h *hosts.Row, more model.SetAside) {
 	m.hosts.Remind(h)
 }
 
+// Has reports an account that has a run.
+func (m *Machine) Has(h *hosts.Row, did string) bool { return m.runOf(h, did).From != 0 }
+
 // Recalling reports that the reader has yet to hear of that.
 func (m *Machine) Recalling(h *hosts.Row, did string) bool { return m.runOf(h, did).Recall != 0 }
 

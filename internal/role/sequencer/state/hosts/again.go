@@ -75,11 +75,8 @@ func (m *Machine) awaitDrop(h *Row, span model.DroppedSpan, removeBy time.Durati
 }
 
 // isDropped goes by its date for an event that may be of a later stream.
-func isDropped(d *ledger.HostDrop, c *model.Claim) bool {
-	micros := c.Time
-	if c.Head.Rev != 0 {
-		micros = c.Head.Rev.Time().UnixMicro()
-	}
+func (m *Machine) isDropped(d *ledger.HostDrop, c *model.Claim) bool {
+	micros := m.microsOf(c)
 	return d.RemoveBy == 0 && d.From.Cursor < c.HostSeq && c.HostSeq <= d.Through && (d.Placed && c.Epoch == d.From.Epoch || micros != 0 && micros <= d.Micros)
 }
 
@@ -93,7 +90,7 @@ func (m *Machine) VoidDropped(b *model.Batch) *model.Batch {
 	for _, d := range m.Policy.Drops {
 		h := m.byName[d.Host]
 		for i := 0; h != nil && i < len(b.Claims); i++ {
-			if c := &voided.Claims[i]; c.Host == h.ID && isDropped(&d, c) {
+			if c := &voided.Claims[i]; c.Host == h.ID && m.isDropped(&d, c) {
 				c.Assignment = h.Assignment - 1
 			}
 		}
@@ -124,7 +121,7 @@ func (m *Machine) reach(h *Row, d *ledger.HostDrop, claims model.Claims) (done b
 		return false
 	case passed && at.Cursor >= d.Through:
 		m.skipTo(h, at.Cursor, at.Digest)
-	case exact, passed && brought(func(c *model.Claim) bool { return isDropped(d, c) }):
+	case exact, passed && brought(func(c *model.Claim) bool { return m.isDropped(d, c) }):
 		m.skipTo(h, d.Through, d.Digest)
 	default:
 		return false
