@@ -27,4 +27,5 @@ type ShelvedFrame struct {
 	Seq      int64
 	Location model.Location
 	Index    uint32
+	KiB      uint16
 }

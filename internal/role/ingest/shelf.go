@@ -45,42 +45,55 @@ func (h *host) readShelf(ctx context.Context, r *triage.Rereading) (held int64, 
 	if err != nil {
 		return 0, err
 	}
-	var payload model.Payload
-	for i, f := range page.Frames {
-		if r.Done() {
-			return held, nil
+	frames := page.Frames
+	for len(frames) > 0 && !r.Done() {
+		parts := firstParts(frames)
+		payloads, err := h.pipeline.shelves.ReadParts(ctx, page.Stores[parts[0].Location.Extent], parts, nil, rpc.Bulk)
+		for i := 0; err == nil && i < len(payloads); i++ {
+			var bytes int64
+			bytes, err = h.takeShelved(r, payloads[i], frames[i].Seq)
+			held += bytes
 		}
-		if i == 0 || f.Location != page.Frames[i-1].Location {
-			payloads, err := h.pipeline.shelves.Read(ctx, page.Stores[f.Location.Extent], []model.Location{f.Location}, rpc.Bulk)
-			if err != nil {
-				return held, err
-			}
-			payload = payloads[0]
-		}
-		frame, err := frameAt(payload, f)
 		if err != nil {
 			return held, err
 		}
-		ev, invalid := event.Parse(frame)
-		if ev == nil {
-			return held, invalid
-		} else if !h.holder.TryTake(int64(len(frame))) {
-			return held, errNoRoom
-		}
-		if r.Take(ev, &frame, invalid) {
-			held += int64(len(frame))
-		} else {
-			h.holder.Add(-int64(len(frame)))
-		}
+		frames = frames[len(parts):]
 	}
-	r.Reach(page.Through)
+	if len(frames) == 0 {
+		r.Reach(page.Through)
+	}
 	return held, nil
 }
 
-func frameAt(payload model.Payload, f control.ShelvedFrame) (_ []byte, err error) {
-	for i := uint32(0); i < f.Index && err == nil; i++ {
-		_, payload, err = payload.Skip()
+// firstParts are the frames to read together: those of one extent, up to about 256 KiB.
+func firstParts(frames []control.ShelvedFrame) (parts []model.Part) {
+	kib := 0
+	for _, f := range frames {
+		if kib >= 256 || f.Location.Extent != frames[0].Location.Extent {
+			break
+		}
+		kib, parts = kib+int(f.KiB), append(parts, model.Part{Location: f.Location, Skip: f.Index, Count: 1})
 	}
+	return parts
+}
+
+// takeShelved returns how many bytes it has charged to the host.
+func (h *host) takeShelved(r *triage.Rereading, payload model.Payload, seq int64) (int64, error) {
 	stored, _, err := payload.Next()
-	return slices.Concat(stored.Before, event.AppendSeq(nil, f.Seq), stored.After), err
+	if err != nil {
+		return 0, err
+	}
+	frame := slices.Concat(stored.Before, event.AppendSeq(nil, seq), stored.After)
+	ev, invalid := event.Parse(frame)
+	switch bytes := int64(len(frame)); {
+	case ev == nil:
+		return 0, invalid
+	case !h.holder.TryTake(bytes):
+		return 0, errNoRoom
+	case r.Take(ev, &frame, invalid):
+		return bytes, nil
+	default:
+		h.holder.Add(-bytes)
+		return 0, nil
+	}
 }

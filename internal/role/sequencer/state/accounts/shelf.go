@@ -170,7 +170,7 @@ func (q Queries) Shelf(r *control.ShelfRequest) (page control.ShelfPage, err err
 		err := scanShelf(q.m.DB.Reader, r.Host, run.DID, run.From, func(p *parkedCommit) bool {
 			c := &p.Claim
 			if run.Has(c.HostSeq) {
-				page.Frames = append(page.Frames, control.ShelvedFrame{Seq: c.HostSeq, Location: p.At.Location, Index: p.At.Index})
+				page.Frames = append(page.Frames, control.ShelvedFrame{Seq: c.HostSeq, Location: p.At.Location, Index: p.At.Index, KiB: p.At.KiB})
 				if left--; left == 0 {
 					page.Through = min(page.Through, c.HostSeq)
 				}
