@@ -20,6 +20,8 @@ const (
 	// mostInDoubt takes the place of model.MaxParked, since a head is followed back through all of an account's commits in memory.
 	// The reference host lets an account write 105,000 in the 72 hours that a stream reaches back.
 	mostInDoubt = 1 << 17
+	// searchedEvery parked commits of an account share one search for rows whose bytes are gone.
+	searchedEvery = 16
 )
 
 // parking sums up an account's parked commits.
@@ -104,17 +106,15 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	if a.Move.Settling && m.Reached(model.Version7) { // a commit from after the move shows the account as active there
 		a.Move.Settling = c.Head.Rev < a.Move.Since
 	}
-	// Rows whose bytes are gone would otherwise stay for as long as the account is stuck.
-	for range 2 {
-		if p := m.firstParked(a); p != nil && m.storage.Row(p.At.Location.Extent) == nil {
-			m.mislay(a, p)
-		}
-	}
+	m.mislayGone(a)
 	place := placeOf(c)
-	byPlace := ledger.Number(uint64(place))
 	p := &parkedCommit{Claim: *c, At: at, Fenced: fenced, suffix: suffixOf(c)}
 	p.Number = m.Totals.LastMark + 1
-	for _, suffix := range [][]byte{p.suffix, byPlace} { // a commit that is read again replaces its row
+	suffixes := [][]byte{p.suffix}
+	if !m.Reached(model.Version9) { // a twin from before Version6 is now dropped as outdated
+		suffixes = append(suffixes, ledger.Number(uint64(place)))
+	}
+	for _, suffix := range suffixes { // a commit that is read again replaces its row
 		twin := &parkedCommit{Claim: model.Claim{DID: a.did}, suffix: suffix}
 		m.Check(m.Write.Get(twin.key(), ledger.Into(twin)))
 		if twin.Claim.Head.Rev == c.Head.Rev && twin.Claim.Kind == c.Kind {
@@ -133,6 +133,25 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot, fenced bool) {
 	m.countParked(a, at, +1)
 	if m.parksTooMany(a) {
 		m.makeRoom(a)
+	}
+}
+
+// mislayGone drops rows whose bytes are gone, which would otherwise stay for as long as the account is stuck.
+// A search costs more than all the rest of parking, so one serves many commits unless some have lately been lost.
+func (m *Machine) mislayGone(a open) {
+	every := uint32(1)
+	if m.Reached(model.Version9) && m.Totals.Now >= m.Totals.PinsLostUntil {
+		every = searchedEvery
+	}
+	if (a.Parked.Count+1)%every != 0 {
+		return
+	}
+	for range 2 * every {
+		p := m.firstParked(a)
+		if p == nil || m.storage.Row(p.At.Location.Extent) != nil {
+			return
+		}
+		m.mislay(a, p)
 	}
 }
 

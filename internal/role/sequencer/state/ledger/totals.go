@@ -66,6 +66,7 @@ type Totals struct {
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 	HostShare       int64                `cbor:",omitempty"` // as of the last tick that gave one; 0 before Version9
 	Releasing       int                  `cbor:",omitempty"` // rows of that table; 0 before Version9
+	PinsLostUntil   time.Duration        `cbor:",omitempty"` // until this log time, parked commits have lately lost their bytes; 0 before Version9
 	ReleasedLast    string               `cbor:",omitempty"` // the one whose turn it last was
 	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5
 }

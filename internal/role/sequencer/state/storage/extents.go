@@ -52,6 +52,9 @@ func (m *Machine) SealBelow(open []model.ExtentID, limit model.ExtentID) []model
 }
 
 func (m *Machine) deleteExtent(id model.ExtentID) {
+	if m.extents[id].Pins > 0 && m.Reached(model.Version9) {
+		m.Totals.PinsLostUntil = m.Totals.Now + parkTime
+	}
 	m.changeExtent(m.extents[id])
 	delete(m.extents, id)
 }
