@@ -47,7 +47,7 @@ func TestADeletionJustAfterAMoveGoesOutOnceItsHostLacksTheAccount(t *testing.T) 
 
 func TestAStatusWaitsForTheCommitsOfAStreamThatIsDown(t *testing.T) {
 	w := newWorld(t, "--sweep-interval", "10s")
-	a := w.logged("pauses")
+	a := w.known("pauses")
 	w.host.replace("subscribeRepos", answer(http.StatusBadGateway, ""))
 	w.host.change(func() { w.host.cut = w.host.dials })
 	w.host.awaitHangUp(t)

@@ -306,6 +306,22 @@ func lookedUpWithNoLog(t *testing.T) *rig {
 	return r
 }
 
+func TestAPauseOvertakesNoTimelyCommitOfAnAccountWithNoLog(t *testing.T) {
+	for dated, timely := range map[int]bool{5: false, 11: true, 14: false} {
+		r := lookedUpWithNoLog(t)
+		r.submit(r.commit(alice, minute(0), minute(1)))
+		r.check(minute(1))
+		r.feed()
+		r.now = minute(12).Time()
+		second, pause := r.commit(alice, minute(1), minute(dated)), r.statusAt("deactivated", minute(dated))
+		if r.submit(second, pause); timely {
+			r.expect(label(second), label(pause))
+		} else {
+			r.expect(label(pause))
+		}
+	}
+}
+
 func TestAnAccountWithNoLogNeedsNoHeadAWeekAfterItsLookup(t *testing.T) {
 	r := lookedUpWithNoLog(t)
 	r.now = minute(weekEnds).Time()

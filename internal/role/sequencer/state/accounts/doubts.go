@@ -57,8 +57,10 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 		m.change(a).Move.doubtAll()
 	case rev <= v.Confirmed && !m.isParked(a, c): // it may close the gap before that head, and is in doubt as it is
 		m.change(a).Move.Confirmed = 0
-	case v.Returned && !m.Reached(model.Version9) && m.needsNoSecondHead8(a, rev):
+	case v.Returned && !m.Reached(model.Version9) && m.isTimely(a, rev):
 		m.change(a).Move.Returned = false
+	case v.Returned && m.Reached(model.Version9) && !a.doubts(a.Parked.Rev):
+		m.change(a).Move.Timely = m.isTimely(a, rev)
 	case v.Returned:
 	case m.mayPredateHeads(a, c):
 		m.change(a).Move.doubtAll()
@@ -86,6 +88,13 @@ func (m *Machine) isLateLink(a open, c *model.Claim) (linked bool) {
 		return !linked && p.place() == c.Head.Rev
 	})
 	return linked
+}
+
+// isTimely reports an account that nothing shows to have moved, whose first commits a head has confirmed, and whose
+// next is dated between its lookup and now.
+func (m *Machine) isTimely(a open, rev tid.TID) bool {
+	timely := rev >= revAt(time.Unix(a.Resolved, 0)) && rev <= revAt(m.At.Add(model.StreamLag))
+	return !a.hasMoved() && a.Move.Named && !a.doubts(a.Parked.Rev) && timely
 }
 
 // forgetDenied comes before a second reading, in which valid commits may lie among the strays. All are then judged anew.

@@ -37,6 +37,9 @@ func (m *Machine) noteDeletion(a open) {
 }
 
 func (m *Machine) releaseBeforePause(a open, micros int64) {
+	if v := &a.Move; v.Timely && v.Named && !a.hasMoved() && a.doubts(a.Parked.Rev) { // an inactive account shows no second head
+		m.change(a).Move.Returned, v.Confirmed = false, 0
+	}
 	if a.holdsUpLater() {
 		m.judgeWithoutHead(a)
 	}
