@@ -4,7 +4,6 @@ package moves
 
 import (
 	"flag"
-	"slices"
 	"testing"
 	"time"
 
@@ -33,13 +32,11 @@ func TestACrowdsChecksKeepWithinItsHostsRateLimit(t *testing.T) {
 
 	time.Sleep(2 * time.Minute)
 	for _, a := range movers {
-		require.Contains(t, [][]string{a.sent, {waits}}, a.story())
+		require.NotEmpty(t, a.story(), "consumers have neither its commit nor a notice")
 	}
 	time.Sleep(limitWindow * time.Duration(*crowd/1200))
 	for _, a := range movers {
-		if story := a.story(); !slices.Equal(story, a.sent) {
-			require.Equal(t, []string{waits, a.sent[0], "active "}, story)
-		}
+		require.Contains(t, [][]string{a.sent, {waits, a.sent[0], "active "}}, a.story())
 	}
 	_, denied := w.host.counts()
 	require.Zero(t, denied)

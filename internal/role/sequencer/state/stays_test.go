@@ -54,16 +54,16 @@ func TestACommitThatIsReadAgainPutsNoAccountInDoubtThatHasNeverMoved(t *testing.
 	r.expect(label(first), label(readAgain))
 }
 
-// A tombstone drops the stray before a head has disowned it, and the doubt ends before its host is read again.
+// The stray is mislaid, so no head disowns it, and the doubt ends before its host is read again.
 func TestASecondReadingBringsNoStrayBackAfterTheDoubtHasEnded(t *testing.T) {
 	for _, epochs := range []uint32{0, 1} {
 		r := newcomer(t)
 		r.stream(r.commit(alice, 0, minute(0)))
 		r.check(minute(0))
 		stray := r.commit(alice, minute(0), minute(4))
-		r.stream(stray)
-		r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, FromFeed: true}}}})
-		r.resolve(alice, hostA, key1)
+		b := r.batch(model.Claim{Kind: model.ClaimRefusal, DID: alice, Host: hostA, Assignment: 1, HostSeq: stray.HostSeq, Head: model.Head{Rev: stray.Head.Rev}})
+		b.Mislaid = []int{0}
+		r.must(Command{Batch: b})
 		for n := range 2 {
 			r.stream(r.commit(alice, minute(n), minute(n+1)))
 			r.named(r.get(alice), minute(n+1))
