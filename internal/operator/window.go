@@ -49,7 +49,11 @@ func (c *skipLost) Run(ctx context.Context) error {
 }
 
 func (c *clusterConnection) giveUp(ctx context.Context, consent url.Values) (lost wire.GivenUp, err error) {
-	err = c.post(ctx, "/admin/cluster/skip-lost?"+consent.Encode(), nil, &lost)
+	route := "/admin/cluster/skip-lost"
+	if consent.Get("only") != "" {
+		route = "/admin/cluster/skip-named?" + consent.Encode()
+	}
+	err = c.post(ctx, route, nil, &lost)
 	return lost, err
 }
 

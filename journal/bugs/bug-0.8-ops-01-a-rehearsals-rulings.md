@@ -16,6 +16,8 @@
 
 **A lead with the same root.** An original that has never jumped stamps below its rehearsal. A backup of the rehearsal therefore served before it had the original's later rulings. A state that was on a branch now reads all of branch 0.
 
+**Failed.** At first a restore looked only at the stores that it heard as it started. A model-run check had one join later, with a redaction that the bucket had lost, and nothing asked about it. The leader now looks at the files whenever it hears other nodes (`TestAStoreThatJoinsLateBringsTheRulingsOfItsBranch`).
+
 **Cost.** A restore that is done twice in one folder, with rulings and no `adopt-archive` between, now asks about those. It did so already on an empty folder.
 
 **Left.** A file of 0.8 names no branch, which the changelog says. A relay with no bucket has no branches: its rehearsal looks like a first try at the real restore, whose rulings must hold.

@@ -15,6 +15,8 @@ A node gives its id from the moment that its port is open. The leader does not r
 
 **A loss took two `skip-lost`** ([flaky-tests.md](../flaky-tests.md)). A run that begins among missing objects and goes on in extents is now shown and given up as one. A loss in extents is shown only once no earlier draft is unwritten, so a later draft's writer cannot report a part first. Left: a store looks for a run's end for 5 s at a time, so a very long one can still come in parts, each of which is shown.
 
+**Failed.** A model-run check showed that a leader of 0.8 passes over the consent, and so gave up events for `skip-lost records`. A named loss now has its own route, which 0.8 lacks, and is refused below version 9.
+
 **Not chosen.** To give up any missing objects at the start of the window would also cover a retention that was raised at the restore. But a copy that goes from the newest to the oldest lacks the same ones.
 
 **Cost.** After a restore with a raised retention, or with damaged files, the operator runs `skip-lost` by hand. `TestSegmentsThatExpiredSinceABackupAndWereGivenUpHoldUpNoErasure` raises it, so it now demands the stop and then does that.

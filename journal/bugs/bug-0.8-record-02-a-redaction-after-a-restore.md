@@ -10,8 +10,10 @@
 
 The report proposed the time of the redaction. That would drop the first commits after every lifting at a host whose clock is behind, on a relay that has lost nothing.
 
-**Cost.** One small row for each account that is redacted after a jump.
+**Failed.** The first version read the jump's time from its seq. A model-run check showed that a seq can be a day or 56 years ahead, and the restored account then stayed silent. To cap it at the redaction's time was not enough, since an operator may have vouched for a fast clock. So it also ends once the host's own head has gone out (`TestARestoredAccountIsRelayedThoughTheSeqIsAheadOfTheTime`).
 
-**Left.** The bound is the host's own dating. A commit that is dated after the restore, by a fast clock, can come back. So can those of a host whose revs are a counter, since a bound would cover all its later ones. If such an account has no head yet, the relay cannot tell, and sets the bound.
+**Cost.** One small row for each account that is redacted after a jump. While the relay runs on a fast clock, a `#sync` stands in for what a restored account writes until its host has been asked, which took 40 s.
+
+**Left.** The bound is the host's own dating. A commit that is dated after the restore, by a fast clock, can come back. So can those of a host whose revs are a counter, since a bound would cover all its later ones.
 
 **Test.** `TestARedactionAfterARestoreCoversWhatOnlyTheLostHistoryHadRelayed`, in four ways, with 55 commits where the case has two.

@@ -90,6 +90,7 @@ func (a *api) routes() map[model.OperatorRole]map[string]func(*web.Call) any {
 			"POST /admin/cluster/reject-rulings": a.answer(false),
 			"POST /admin/cluster/remove":         a.remove,
 			"POST /admin/cluster/skip-lost":      a.skipLost,
+			"POST /admin/cluster/skip-named":     a.skipNamed,
 			"POST /admin/cluster/skip-recovery":  a.skipRecovery,
 			"POST /admin/hosts/import":           a.importHosts,
 			"POST /admin/hosts/remove":           a.moderate(onHost(control.RemoveHost), false),

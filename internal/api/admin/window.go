@@ -38,12 +38,22 @@ func redactions(c *web.Call) any {
 }
 
 func (a *api) skipLost(c *web.Call) any {
+	a.record(c, "the lost events")
+	return describeGivenUp(web.Ask(c, control.GiveUp, control.Consent{}))
+}
+
+// skipNamed has its own route, so that no earlier program takes it for skipLost.
+func (a *api) skipNamed(c *web.Call) any {
 	consent, only := control.Consent{BeyondDoubt: c.Query("beyondDoubt") == "true"}, c.Query("only")
 	seqs, isRange := wire.ParseSeqs(only)
 	consent.Events, consent.OnlyKept = model.SeqRange(seqs), only == wire.LostRecords
-	c.Require(only == "" || isRange || consent.OnlyKept, "name the lost seqs as FIRST-LAST, or say %s", wire.LostRecords)
-	a.record(c, "the lost "+cmp.Or(only, "events"))
-	lost := web.Ask(c, control.GiveUp, consent)
+	c.Require(isRange || consent.OnlyKept, "name the lost seqs as FIRST-LAST, or say %s", wire.LostRecords)
+	c.Require(c.Control.View().Reached(model.Version9), "an earlier leader would give up all that is lost: upgrade every node first, or name nothing")
+	a.record(c, "the lost "+only)
+	return describeGivenUp(web.Ask(c, control.GiveUp, consent))
+}
+
+func describeGivenUp(lost *control.Loss) wire.GivenUp {
 	return wire.GivenUp{Seqs: wire.Seqs(lost.SeqRange), Doubt: lost.Doubt, KeptFiles: lost.KeptFiles}
 }
 

@@ -32,13 +32,7 @@ var inArchive, inFile = shelf{control.ArchivedBranches, control.ArchivedOfBranch
 
 // readOtherBranches asks the nodes that are heard, and some more, for their files. With an error, it has left out the archive.
 func (l *Leader) readOtherBranches(ctx context.Context, keepers []string, withArchive bool) (otherBranches, error) {
-	branches, roll := otherBranches{}, l.Roll()
-	keepers = append(slices.Clone(keepers), l.Self.Addr)
-	for id, c := range roll.Contacts {
-		if roll.Alive(id) {
-			keepers = append(keepers, c.Node.Addr)
-		}
-	}
+	branches, keepers := otherBranches{}, slices.Concat(keepers, l.heardAddrs(), []string{l.Self.Addr})
 	slices.Sort(keepers)
 	for _, addr := range slices.Compact(keepers) {
 		_, _ = l.readShelf(ctx, inFile, addr, branches) // a silent store has been waited for, where the archive did not stand in
@@ -51,6 +45,17 @@ func (l *Leader) readOtherBranches(ctx context.Context, keepers []string, withAr
 		branches[id] = slices.DeleteFunc(model.WithRepeated(rulings), func(r model.Ruling) bool { return r.Kind == model.RuledLate })
 	}
 	return branches, unread
+}
+
+func (l *Leader) heardAddrs() (addrs []string) {
+	roll := l.Roll()
+	for id, c := range roll.Contacts {
+		if roll.Alive(id) {
+			addrs = append(addrs, c.Node.Addr)
+		}
+	}
+	slices.Sort(addrs)
+	return addrs
 }
 
 // readArchivedBranches asks the nodes that may read the archive, until one can.

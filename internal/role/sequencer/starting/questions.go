@@ -203,18 +203,28 @@ func (l *Leader) awaitAnswers(withArchive bool, keepers []string) error {
 	return err
 }
 
-// AskLate returns a task for a state that has begun to serve with no answer, as one does without its archive.
+// AskLate returns a task for a state that has gone back, and has begun to serve without its archive, or without some store.
+// It looks at the nodes' files again whenever others are heard, since a store may return at any time.
 func (l *Leader) AskLate() leading.Task {
-	asking := &inquiry{Leader: l, withArchive: true}
+	asking := &inquiry{Leader: l}
+	var heard []string
 	var looked time.Time
+	settled := false
 	return func() error {
-		if !l.mustAsk() || time.Since(looked) < branchesRetry {
+		if !l.State.Summary().Setback.Archived {
+			return nil
+		} else if now := l.heardAddrs(); !slices.Equal(now, heard) {
+			heard, asking.branches, settled = now, nil, false
+		}
+		if settled || time.Since(looked) < branchesRetry {
 			return nil
 		}
+		asking.withArchive = l.mustAsk()
 		text, err := asking.next(l.Ctx)
 		if err != nil {
-			text, looked = "rulings of a moved relay may be undone, since "+err.Error(), time.Now()
-		} else if asking.branches == nil { // they are read again
+			text = "rulings of a moved relay may be undone, since " + err.Error()
+		}
+		if settled = text == ""; err != nil || asking.branches == nil { // they are read again
 			looked = time.Now()
 		}
 		l.question.Store(&text)

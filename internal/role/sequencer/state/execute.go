@@ -43,6 +43,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.More = m.frozen.Conclude(c.Conclude)
 	case c.Finding != nil:
 		r.Account, r.More = m.accounts.Take(c.Finding)
+		m.accounts.EndRedactedLost(c.Finding)
 	case c.ReleaseMore:
 		m.accounts.ReleaseMore()
 	case c.Compared != nil:

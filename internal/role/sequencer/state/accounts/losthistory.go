@@ -14,7 +14,8 @@ import (
 
 // RedactLost follows an operator's redaction, and returns the last rev that it covers of an account.
 func (m *Machine) RedactLost(did string) tid.TID {
-	a, jumped := m.account(did), time.UnixMicro(model.SeqEpoch+m.Totals.History.Seq)
+	// A seq can be years ahead of the time.
+	a, jumped := m.account(did), time.UnixMicro(min(model.SeqEpoch+m.Totals.History.Seq, m.At.UnixMicro()))
 	if !m.Reached(model.Version9) || len(m.Totals.Jumps) == 0 && m.Totals.Setback.Seq == 0 {
 		return a.Told.Head.Rev
 	}
@@ -24,6 +25,18 @@ func (m *Machine) RedactLost(did string) tid.TID {
 	}
 	m.redactIdentities(did, jumped)
 	return max(a.Told.Head.Rev, a.Told.Redacted)
+}
+
+// EndRedactedLost follows a finding. Once consumers have the host's own head, that covers all that a lost history
+// can have relayed. So no wrong clock holds an account back for longer. A bound is told from a rev by its clock id.
+func (m *Machine) EndRedactedLost(f *model.Finding) {
+	if !m.Reached(model.Version9) || f.Kind != model.InStep && f.Kind != model.Resynced {
+		return
+	}
+	a := m.account(f.Basis.DID)
+	if bound := a.Told.Redacted; bound != 0 && bound == tid.At(bound.Time()) && a.hasHead() && !a.barred() && a.Seen.Question == 0 {
+		m.change(a).Told.Redacted = 0
+	}
 }
 
 // firstYear is before any repository was made.
