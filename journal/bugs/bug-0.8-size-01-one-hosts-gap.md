@@ -50,3 +50,17 @@ The [earlier try](bug-H3-strangers-delay-everyone.md) lost commits because other
 **Left open.** A host that wants a lump gets it for one `#account`. The README keeps **burst of large commits** for that, with `TestOthersGoOnWhenAStatusFollowsParkedCommits`.
 
 **Cost.** One account's release has at most 1,500 commits a second. One that lasts for seconds can be met by a check, which then fetches the repository for nothing.
+
+## Parking filled the serial part
+
+With the window, the case's ten hosts left another host's p99 near 1 s while their commits were released. While they were read it was still 3.5 to 6.2 s. A profile showed the log's one goroutine busy for about 4 of 5 s, nearly all in `park`: two searches for rows whose bytes are gone, and two lookups of a twin, for each commit.
+
+From version 9, one search serves 16 commits of an account, and the twin of a format before version 6 is not looked up. For an hour after an extent with parked commits has gone, each commit searches as before. Without that hour, `TestACommitThatIsLetGoLeavesItsAccountMarkedAndNoRow` failed.
+
+| Ten hosts | Worst p99 of another host |
+|---|---|
+| No gap (the control) | 2.6 s |
+| With the window | 3.5 s, and 6.2 s on busier cores |
+| With cheaper parking too | 2.4 s in one span of 5 s, and under 1.9 s in the rest. The run was cut with nine tenths released |
+
+Those are single runs, on four cores that the hosts and other tests shared. So the aim of 2 s is not shown, and needs an idle machine. No test guards the number of reads. Nothing holds a backlog back for a log that is slow to apply, so any other costly claim can do the same.

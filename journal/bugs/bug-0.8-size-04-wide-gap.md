@@ -13,6 +13,8 @@
 
 The case holds. It had 6,132 accounts mended after 100 s, at about 70 a second, where the host's eight calls of 50 ms allow 80.
 
+With 200,000 accounts, the last was mended or told 189 s after the relay had read the last commit.
+
 **Cost.** A timer row for each account that parks a commit, and two `#account` events for each that waits over two minutes, now also during a long download. A tick tells 2,048 accounts, so a gap that opens faster than that is told later.
 
 **Test.** `TestAWideGapIsToldInTimeAndMendedAtItsHostsPace`. Without the fix, half of its accounts are neither mended nor told.
