@@ -21,11 +21,16 @@ import (
 )
 
 func TestOneSlowReaderCostsNoPromptConsumerItsConnection(t *testing.T) {
+	require.Zero(t, closedBesideSlowReaders(t, 1, 5*scale), "prompt consumers were closed with 1001")
+}
+
+// closedBesideSlowReaders counts how often an edge moves its narrow consumers in 30 s.
+func closedBesideSlowReaders(t *testing.T, slowReaders, narrow int) int64 {
 	harness.NeedsReal(t, "it needs the kernel's socket buffers")
 	w := newWorld(t, 3, "DRIFTWOOD_PLC_UNLIMITED=false")
 	edge := "ws://" + w.nodes[0].Listen
 	var closed atomic.Int64
-	for range 5 * scale {
+	for range narrow {
 		go func() {
 			for t.Context().Err() == nil {
 				conn, early, _, err := ws.Dial(t.Context(), edge+"/subscribe?wantedCollections=com.example.rare")
@@ -47,20 +52,22 @@ func TestOneSlowReaderCostsNoPromptConsumerItsConnection(t *testing.T) {
 			}
 		}()
 	}
-	slow, _, _, err := ws.Dial(t.Context(), edge+repos)
-	require.NoError(t, err)
-	t.Cleanup(func() { slow.Close() })
-	go func() { // ten events a second, of about twenty
-		for {
-			if _, err := wsutil.ReadServerBinary(slow); err != nil {
-				return
+	for range slowReaders {
+		slow, _, _, err := ws.Dial(t.Context(), edge+repos)
+		require.NoError(t, err)
+		t.Cleanup(func() { slow.Close() })
+		go func() { // ten events a second, of about twenty
+			for {
+				if _, err := wsutil.ReadServerBinary(slow); err != nil {
+					return
+				}
+				time.Sleep(100 * time.Millisecond)
 			}
-			time.Sleep(100 * time.Millisecond)
-		}
-	}()
+		}()
+	}
 	for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(50 * time.Millisecond) {
 		noise := make([]byte, 30_000)
 		w.host.Send(t, w.account.Commit(atptest.Write{Path: "a.b.c/" + rand.Text(), Record: cbor.AppendBytes([]byte("\xa1\x61a"), noise)}).Frame(w.host.Sent().Last().Seq+1), nil)
 	}
-	require.Zero(t, closed.Load(), "prompt consumers were closed with 1001")
+	return closed.Load()
 }
