@@ -87,7 +87,11 @@ func (g *Gate) findLapsed() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i, p := range suspects {
-		if p.standing != placeless {
+		switch s := p.account.state(); {
+		case p.standing == lapsed && found[i] == counted && p.account.connections.Load()+s.elsewhere >= s.connections: // another node has its successor
+			p.account.place(p, placeless)
+			p.end(errReplaced)
+		case p.standing != placeless:
 			p.account.place(p, found[i])
 		}
 	}

@@ -14,7 +14,7 @@ func TestAFewAddressesCannotSpendAllStrangersReads(t *testing.T) {
 	onRelay(t, 2, func(r *relay) {
 		reads := func(i int) (count int) {
 			pass := r.admit(i%2, Feed, fmt.Sprint("192.0.2.", i), "")
-			defer time.Sleep(2 * reportInterval)
+			time.Sleep(3 * reportInterval) // an idle node has no totals, and the reads below take no time
 			defer pass.Leave()
 			for ; ChargeBucket(pass.Context()) == nil; count += 1000 {
 				pass.Charge(model.BucketRequests, 999)

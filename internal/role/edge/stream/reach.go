@@ -26,7 +26,7 @@ const shortBreak = 10 * time.Second
 // liveFrom is the time of the first event that is live for a consumer which connects now.
 func (c *Consumer) liveFrom(bounds control.Bounds, now int64) int64 {
 	from := min(now-shortBreak.Microseconds(), bounds.NextMicros) // the head may be old, as on a follower that is cut off
-	if c.RequireHello || !c.options.Load().WantsAll() {
+	if c.RequireHello || !c.options.Load().WantsAll() || c.Shard.Of > 1 {
 		from -= 2 * c.hub.Quiet.Microseconds() // so old can its last progress be
 	}
 	return from

@@ -51,11 +51,27 @@ func TestNoNoticeGoesOutAfterALaterCommit(t *testing.T) {
 	}
 }
 
-func TestAnIdentityFromBeforeAMoveGoesOutWithNoHandle(t *testing.T) {
+func TestAnIdentityFromAnAbsenceDoesNotGoOut(t *testing.T) {
 	r := awayForAnHour(t)
 	r.submit(r.identityAt(minute(30)))
 	r.tickFor(time.Minute)
-	r.expect("alice own identity")
+	r.expect()
 	r.submit(r.identityAt(minute(60)))
 	r.expect("alice identity")
+}
+
+// A new host may announce an account before the directory names it, and that event can be judged late.
+func TestAnEarlyIdentityIsNotToldBesideThatOfItsMove(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.now = start.Add(2 * time.Hour)
+	moved := IdentityChange{DID: alice, Identity: model.Identity{Host: r.HostName(hostB), Key: key2}, FromFeed: true}
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{moved}, Since: []int64{r.now.UnixMilli()}}})
+	r.tickFor(time.Minute)
+	r.expect("alice 0>1", "alice own identity")
+	early := from(hostB, r.claim(model.ClaimIdentity, alice))
+	early.Time = r.now.Add(-time.Hour).UnixMicro()
+	r.submit(early)
+	r.tickFor(time.Minute)
+	r.expect()
 }

@@ -59,6 +59,8 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	case a.Ban.TakenDown:
 		m.oweIdentity(a)
 		return model.TakenDown
+	case m.predatesMove(a, c) && a.Move.Former != 0 && a.hasHead(): // the move has its own
+		return model.Noted
 	case a.hasStranded(), m.isOutdated(a, c), m.predatesMove(a, c), m.isRedactedIdentity(a, c): // the relay's own has no handle
 		m.oweIdentity(a)
 		return model.Noted
