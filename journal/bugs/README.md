@@ -9,6 +9,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
 | slow replay after expiry | | [note](bug-0.8-known-slow-replay-after-expiry.md) |
 | needless sync | a needless #sync | [note](bug-0.8-known-needless-syncs.md) |
+| restore loses the tail | | [note](bug-0.8-known-restore-loses-the-tail.md) |
 | unrecorded move | an unrecorded absence, AC5 | [note](bug-0.8-known-unrecorded-move.md) |
 | reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |
 | five-node split | S4 | [note](bug-S4-partial-faults.md) |

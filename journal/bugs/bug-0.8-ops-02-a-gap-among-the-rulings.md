@@ -14,6 +14,6 @@
 | Each ruling names the one before it | Exact, but only for rulings of version 9 |
 | **The numbers** | Chosen |
 
-**Left.** Two relays that ran at once use the same numbers, so a gap in a rehearsal's branch can hide behind the original's rulings. A relay that was told to start without its bucket takes what that has later, with no check.
+**Left.** Two relays that ran at once use the same numbers, so a gap in a rehearsal's branch can hide behind the original's rulings. A relay that was told to start without its bucket takes what that has later, with no check. Without a bucket nothing is checked, since a store's file is written in order, and damage ends it and leaves no gap.
 
 **Tests.** `TestAStartWaitsAtAGapAmongTheRulings` and `TestARestoreAsksAboutWhatAnotherBranchHasLost`.

@@ -19,6 +19,8 @@ A node gives its id from the moment that its port is open. The leader does not r
 
 **Not chosen.** To give up any missing objects at the start of the window would also cover a retention that was raised at the restore. But a copy that goes from the newest to the oldest lacks the same ones.
 
+**Left.** A store that still runs 0.8 does not give its id while it starts, so it can be given up as before.
+
 **Cost.** After a restore with a raised retention, or with damaged files, the operator runs `skip-lost` by hand. `TestSegmentsThatExpiredSinceABackupAndWereGivenUpHoldUpNoErasure` raises it, so it now demands the stop and then does that.
 
 **Tests.** `test/regress/restore/consent_test.go`, with 40 segments where the case has 4; `TestALossIsShownOnlyOnceTheEarlierDraftsHaveBeenTried`; `TestNamedEventsAndKeptFilesAreGivenUpApart`.
