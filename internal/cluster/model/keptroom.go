@@ -1,6 +1,9 @@
 package model
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // The parts of the budget for kept records.
 const (
@@ -74,8 +77,14 @@ func (r KeptRoom) TakesRewritten(bytes int64) bool {
 // During returns the room while the kept records stand so. An import after a loss has them twice, until it ends.
 func (r KeptRoom) During(k *Keeping) KeptRoom {
 	if k.ImportsAfterLoss() {
-		r.Budget = r.Most
+		r.Budget = min(r.Most, cmp.Or(r.Stores, r.Most))
 	}
+	return r
+}
+
+// Beside returns the room while so many bytes are there twice.
+func (r KeptRoom) Beside(doubled int64) KeptRoom {
+	r.Budget = min(r.Budget+doubled, r.Most)
 	return r
 }
 

@@ -26,7 +26,7 @@ type RoomPurges struct {
 // Such a purge spares no snapshot, and so ends those under way. After several that have not paid, they come hourly and end none.
 func (p *RoomPurges) Next(k *model.Keeping, room model.KeptRoom, files []model.KeptFile, many int64, now time.Time) (through int64, ends bool) {
 	worthwhile := room.Budget / paidPart
-	if p.before-p.after >= worthwhile || room.Records-p.after >= worthwhile {
+	if p.before-p.after >= worthwhile || room.Records-min(p.before, p.after) >= worthwhile {
 		p.rest = 0
 	}
 	if now.Sub(p.ended) < p.rest {

@@ -9,7 +9,7 @@ import (
 )
 
 // A spare row may have been deleted unseen, and may be the last copy of a record that was not. No backfill has it.
-// It comes back only where a signed tree names it, and leaves once an entry has brought the account's records.
+// It comes back only where a signed tree names it, and leaves once its path has a newer row, or an entry has brought the account's records.
 
 // spareMark before a rev stands for the sync or the unproved death that outdated the row.
 var spareMark = []byte("^")

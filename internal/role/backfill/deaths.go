@@ -27,6 +27,7 @@ type deaths struct {
 	stuck           bool // the disk has taken no more
 	unreadable      atomic.Bool
 	diskTurns       *semaphore.Weighted
+	unended         records.Unended // nil but for a purge's
 
 	sync.RWMutex
 	*records.Deaths
@@ -133,6 +134,9 @@ func (d *deaths) add(frame []byte, through int64) error {
 	if err := eachRow(frame, func(r *jetstream.Row) {
 		if r.Seq > last && r.Seq <= through {
 			items, last = d.AppendItems(items, r), r.Seq
+			if d.unended != nil {
+				d.unended.Note(r)
+			}
 		}
 	}); err != nil {
 		return err

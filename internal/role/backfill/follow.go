@@ -39,10 +39,9 @@ func (k *logReader) follow(ctx context.Context, state *control.KeptList) (more b
 		return false, err
 	}
 	draft := &model.Segment{After: step.After, Last: step.Last, Redactions: bounds.Redactions.Made}
-	room := state.Room
-	k.rationing.beginStep(room, &state.Keeping)
+	k.rationing.beginStep(state.Room, &state.Keeping)
 	limit := k.FileBytes
-	if !room.IsFull() { // so that a backlog stops at the budget
+	if room := k.rationing.eased; !room.IsFull() { // so that a backlog stops at the budget
 		limit = uint32(min(int64(limit), max(room.Free(), leastStepBytes)))
 	}
 	rows, last, before := newLogRows(state, k.rationing), step.After, state.Through
@@ -70,7 +69,7 @@ func (k *logReader) follow(ctx context.Context, state *control.KeptList) (more b
 	if err := k.write(ctx, &rows.Builder, file, change, k.seal); err != nil {
 		return false, err
 	}
-	k.rationing.endStep(step.Last)
+	k.rationing.endStep(step.Last, change.Add, rows.entryBytes)
 	return more, k.commit(ctx, change)
 }
 
@@ -95,6 +94,8 @@ type logRows struct {
 	frame     []byte
 	proof     proof
 	rationing *rationing
+	// entryBytes is the size of the rows that entries have brought.
+	entryBytes int64
 	// takes is set if the event's records have room.
 	takes bool
 	// These are the event's, if it is a piece.
@@ -142,6 +143,9 @@ func (l *logRows) add(ctx context.Context, ev segment.Event) error {
 			l.owed = append(l.owed, string(r.DID))
 		case fits || r.HasRecord():
 			l.unfit.add(&l.Builder, r)
+			if l.ofEntry || l.repeats {
+				l.entryBytes += int64(r.Size())
+			}
 		}
 	}
 	return nil
@@ -157,7 +161,7 @@ func (l *logRows) addSync(r *jetstream.Row) {
 
 // load leaves out a #sync of the whole feed: only an entry's opening means that records follow.
 func (l *logRows) load(ctx context.Context, ev segment.Event) (count int, err error) {
-	l.takes = !l.rationing.room.IsFull()
+	l.takes = !l.rationing.eased.IsFull()
 	l.ofEntry, l.repeats, l.spares = false, false, false
 	if !event.IsPiece(ev.Before) {
 		var aside []byte
@@ -185,21 +189,21 @@ func (l *logRows) load(ctx context.Context, ev segment.Event) (count int, err er
 	l.repeats, l.ofEntry = piece.Repeats, !piece.Repeats
 	lacksRoom := !l.takes && slices.ContainsFunc(piece.Rows, func(row event.Row) bool { return l.sieve.Keeping.FirstScope(path.Dir(row.Path)) != nil })
 	// A seq has at most one death. An entry that is cut short never ends, so the rows from before it stay as spare ones.
-	if l.ofEntry && whole && !lacksRoom {
-		l.notePiece(piece, ev.Wall)
+	if l.ofEntry && !lacksRoom && (whole || l.takes) {
+		l.notePiece(piece, ev.Wall, whole && piece.Part == event.LastRows)
 	}
 	l.frame = piece.AppendFrame(l.frame[:0], ev.Seq, time.UnixMicro(ev.Wall))
 	return l.event.Load(l.frame, nil, ev.Seq)
 }
 
 // notePiece marks the last row of each collection.
-func (l *logRows) notePiece(p *event.Piece, first int64) {
-	if len(p.Rows) == 0 && p.Part == event.LastRows {
+func (l *logRows) notePiece(p *event.Piece, first int64, endsEntry bool) {
+	if len(p.Rows) == 0 && endsEntry {
 		l.AddPiece(p.DID, "", first, true)
 	}
 	for i, row := range p.Rows {
 		if end := i == len(p.Rows)-1; end || path.Dir(row.Path) != path.Dir(p.Rows[i+1].Path) {
-			l.AddPiece(p.DID, path.Dir(row.Path), first+int64(i)*model.OpSpacing, end && p.Part == event.LastRows)
+			l.AddPiece(p.DID, path.Dir(row.Path), first+int64(i)*model.OpSpacing, end && endsEntry)
 		}
 	}
 }

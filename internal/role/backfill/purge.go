@@ -154,6 +154,10 @@ func (r *renewer) deathsOf(ctx context.Context, state *control.KeptList) (*death
 	defer r.idle.Reset(renewTime)
 	if !r.purge.fit(state) || r.through != state.Purging {
 		r.purge, r.through = newDeaths(state, records.NewDeaths("", 0)), state.Purging
+		r.purge.unended = records.Unended{}
 	}
-	return r.purge, r.extend(ctx, r.purge, r.through)
+	if err := r.extend(ctx, r.purge, r.through); err != nil || len(r.purge.unended) == 0 {
+		return r.purge, err
+	}
+	return r.purge, r.addRepeated(ctx, r.purge, r.Server.maxMemory/records.DeathBytes)
 }

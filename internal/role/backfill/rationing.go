@@ -28,11 +28,18 @@ type entryState struct {
 	doubted bool // one may have been, before this keeper met it
 }
 
+// doubling is the size of the entries' rows in a file of the log.
+type doubling struct {
+	last, bytes int64
+}
+
 // rationing decides which records of the log are left out at the budget. Their deaths are kept all the same.
 // It keeps all until a step begins. It is not safe for concurrent use.
 type rationing struct {
 	leader *control.Client
-	room   model.KeptRoom
+	// eased is the room for commits. It does not count the rows that entries have doubled, since the next purge takes those.
+	room, eased model.KeptRoom
+	doubled     []doubling
 	// refetches is set while accounts have lately been made to owe their records for the files' sake.
 	refetches bool
 	unkept    map[string]bool // with whether hidden rows may make up for that
@@ -50,6 +57,16 @@ func newRationing(leader *control.Client) *rationing {
 // beginStep takes the room for the next file.
 func (r *rationing) beginStep(room model.KeptRoom, k *model.Keeping) {
 	r.room, r.unkept = room, map[string]bool{}
+	// A step that has failed lies beyond Through.
+	r.doubled = slices.DeleteFunc(r.doubled, func(d doubling) bool { return d.last <= k.Clean || d.last > k.Through })
+	if room.Budget == 0 {
+		r.doubled = nil
+	}
+	var doubled int64
+	for _, d := range r.doubled {
+		doubled += d.bytes
+	}
+	r.eased = room.Beside(doubled)
 	r.refetches = k.Through-k.LostThrough < refetchTime.Microseconds()
 	switch k.Seq {
 	case r.step.After:
@@ -63,8 +80,14 @@ func (r *rationing) beginStep(room model.KeptRoom, k *model.Keeping) {
 	r.step, r.changed = model.SeqRange{After: k.Seq, Last: k.Seq}, map[string]entryState{}
 }
 
-// endStep comes before its change is sent.
-func (r *rationing) endStep(last model.Seq) { r.step.Last = last }
+// endStep comes before its change is sent. It takes how many of its file's Bytes are rows of entries.
+func (r *rationing) endStep(last model.Seq, files []model.KeptFile, entryBytes int64) {
+	r.step.Last = last
+	if entryBytes > 0 && len(files) > 0 {
+		f := &files[0]
+		r.doubled = append(r.doubled, doubling{f.Last, int64(f.Size) * entryBytes / int64(f.Bytes)})
+	}
+}
 
 // takesPiece is called once for each. An entry's opening hides the account's older rows, so one that began with room goes on
 // beyond the budget. It also reports whether no record of the entry has been left out before.

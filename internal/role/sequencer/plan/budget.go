@@ -39,7 +39,9 @@ func (d Division) KeptRoom() model.KeptRoom {
 	budget = min(cmp.Or(d.Asked, max(budget, d.Capacity/16)), d.Capacity*7/8-d.Events)
 	stores := max(max(budget, d.Capacity*7/8-window)-d.Replaced, 1)
 	budget = min(max(budget, 1), stores)
-	return model.KeptRoom{Budget: budget, Most: min(2*budget, stores), Stores: stores}
+	// What is there twice leaves with the next purge, so it may borrow the room that the window has yet to take.
+	untaken := d.Capacity*7/8 - d.Events - d.Replaced
+	return model.KeptRoom{Budget: budget, Most: min(2*budget, max(stores, untaken)), Stores: stores}
 }
 
 // Capacity is how many bytes the stores hold with all their copies, or 0 if none has stated its size.

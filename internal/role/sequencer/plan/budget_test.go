@@ -20,9 +20,9 @@ func TestKeptRecordsGetWhatTheWindowLeaves(t *testing.T) {
 		"one whose rate needs more":   {Division{Capacity: 800, Events: 10, Projected: 500, Age: time.Hour}, 100, 200},
 		"halfway, with few events":    {Division{Capacity: 800, Events: 20, Projected: 40, Age: stay / 2}, 380, 660},
 		"a whole window":              {Division{Capacity: 800, Events: 300, Projected: 250, Age: 2 * stay}, 300, 400},
-		"a window that would not fit": {Division{Capacity: 800, Events: 10, Projected: 5000, Age: time.Hour}, 50, 50},
+		"a window that would not fit": {Division{Capacity: 800, Events: 10, Projected: 5000, Age: time.Hour}, 50, 100},
 		"one that leaves nothing":     {Division{Capacity: 800, Events: 700, Age: stay}, 1, 1},
-		"the flag":                    {Division{Asked: 500, Capacity: 800, Projected: 700}, 500, 500},
+		"the flag":                    {Division{Asked: 500, Capacity: 800, Projected: 700}, 500, 700},
 		"a flag that the disks deny":  {Division{Asked: 5000, Capacity: 800, Events: 100}, 600, 600},
 		"a few files for backups":     {Division{Capacity: 800, Events: 300, Age: stay, Replaced: 50}, 300, 350},
 		"many":                        {Division{Capacity: 800, Events: 300, Age: stay, Replaced: 150}, 250, 250},
@@ -32,7 +32,7 @@ func TestKeptRecordsGetWhatTheWindowLeaves(t *testing.T) {
 		c.Stay = stay
 		room := c.KeptRoom()
 		require.Equal(t, []int64{c.budget, c.most}, []int64{room.Budget, room.Most}, name)
-		require.True(t, c.InBucket && room.Stores == 0 || room.Most <= room.Stores && room.Stores+c.Events <= 701, name)
+		require.True(t, c.InBucket && room.Stores == 0 || room.Budget <= room.Stores && max(room.Most, room.Stores)+c.Events <= 701, name)
 	}
 }
 
