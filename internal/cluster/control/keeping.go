@@ -63,6 +63,8 @@ type KeptStatus struct {
 	Status model.Status `cbor:"2,keyasint,omitzero"`
 	// Owed is set if some are owed, or were left out at the budget.
 	Owed bool `cbor:"3,keyasint,omitempty"`
+	// OwedFrom is the epoch of the first scope that this goes for.
+	OwedFrom uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // StandIn is one copy of a file that another history has written. Its Store is 0 if that is in the archive.

@@ -66,6 +66,9 @@ func (d *Debt) Take(p *model.Piece, head model.Head, now time.Duration) bool {
 		return false
 	}
 	d.Entry, d.Next, d.Moved, d.Noticed = p.Entry, p.Index+1, now, false
+	if !p.Patch.OnlyAdds() {
+		d.Import = 0
+	}
 	if p.Last && (p.Patch == 0 || p.Whole && !d.Missed) { // with no sync, consumers keep what a missed change has deleted
 		*d = Debt{}
 	} else if p.Last {

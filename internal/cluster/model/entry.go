@@ -72,6 +72,8 @@ type Debt struct {
 	Headless bool `cbor:",omitempty"`
 	// Delivered says that the log has had all the records of the account's head, and only the kept files may lack some. It needs Version8.
 	Delivered bool `cbor:",omitempty"`
+	// Import is the epoch of an import whose failure is the only cause. Older scopes lack nothing, until an entry opens. It needs Version9.
+	Import uint64 `cbor:",omitempty"`
 }
 
 // Owed is false for the zero Debt.

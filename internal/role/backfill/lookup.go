@@ -119,7 +119,7 @@ func (s *Server) look(ctx context.Context, did, collection string, read func(con
 		switch {
 		case !m.status.Known || m.status.Status.Inactive:
 			return UnservedError{m.status}
-		case m.status.Owed:
+		case m.status.Owed && m.state.Scope(collection).Epoch >= m.status.OwedFrom:
 			return ErrOwed
 		}
 		if due := m.due(func(c *change) bool { return c.opaque }); due > 0 || m.view == nil || m.err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func (w *world) awaitStatus(reached func(wire.Backfill) bool) {
@@ -95,5 +96,21 @@ func TestAccountsThatWereLeftOutAreFetchedOnce(t *testing.T) {
 	w.nodes[0].Start(t, fmt.Sprint("--max-kept=", size*3/2))
 	write(300)
 	require.Equal(t, []int{2, 2, 2, 2, 2, 2, 2, 2, 2, 2}, w.exports()[:10])
+	w.requireWhole()
+}
+
+func TestRecordsThatBarelyFitAreFetchedAgain(t *testing.T) {
+	w := withDefaults(t)
+	w.large(10)
+	alice := w.old(3, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	w.restart("--max-kept=1MB")
+	alice.write(alice.put(notes, 9))
+	w.requireShort(1, 1)
+	w.restart(fmt.Sprint("--max-kept=", w.status().Bytes*11/10))
+	time.Sleep(5 * time.Minute)
+	testkit.OpenBug(t, "no room to fetch again", w.compare(w.nodes[0]))
+	w.restart()
 	w.requireWhole()
 }

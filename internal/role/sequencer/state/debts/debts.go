@@ -4,8 +4,10 @@ package debts
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -120,13 +122,13 @@ func (m *Machine) FollowKept(c *control.KeptChange) {
 	}
 	for _, did := range c.Owed {
 		if told := m.told(did); told.Active {
-			m.oweToKept(did, told.Home)
+			m.oweToKept(did, told.Home, c.Imported != nil && !m.storage.WasUnkept(did))
 		}
 	}
 }
 
 // oweToKept begins a debt for the sake of the kept files, and notes whether it has no other cause.
-func (m *Machine) oweToKept(did string, home model.HostID) {
+func (m *Machine) oweToKept(did string, home model.HostID, onlyToImport bool) {
 	if !m.Reached(model.Version8) {
 		m.BeganLate(did, home)
 		return
@@ -134,7 +136,12 @@ func (m *Machine) oweToKept(did string, home model.HostID) {
 	earlier := m.change(did, home, func(*row) {})
 	m.BeganLate(did, home)
 	delivered := (!earlier.Owed() || earlier.Delivered) && m.intact(did) && m.copied(did).Rev == 0
-	m.change(did, home, func(r *row) { r.Delivered = delivered })
+	var failed uint64
+	if onlyToImport && m.Reached(model.Version9) && m.intact(did) && (!earlier.Owed() || earlier.Import != 0) {
+		newest := slices.MaxFunc(m.storage.Keeping().Scopes, func(a, b model.Scope) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		failed = cmp.Or(earlier.Import, newest.Epoch)
+	}
+	m.change(did, home, func(r *row) { r.Delivered, r.Import = delivered, failed })
 }
 
 // Judge gives a seq to a batch's piece, if it is due. A repeated batch only asks how the account stands.

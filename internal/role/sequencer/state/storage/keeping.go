@@ -36,6 +36,7 @@ type keeping struct {
 
 	tiers [model.TopTier + 1]keptTier
 	keptSums
+	unlisted map[string]bool // for WasUnkept
 }
 
 type keptDraft struct {

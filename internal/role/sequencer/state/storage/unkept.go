@@ -13,10 +13,12 @@ import (
 // noteUnkept lists the accounts that a change has left records out of. One that owes its records anew leaves the list.
 func (m *Machine) noteUnkept(c *control.KeptChange) {
 	k := &m.kept
+	k.unlisted = map[string]bool{}
 	for _, did := range c.Owed {
 		if k.Unkept > 0 && m.isUnkept(did) {
 			m.Write.Visible.Delete(ledger.Unkept.ByName(did))
 			k.Unkept--
+			k.unlisted[did] = true
 			k.LostAccounts, k.LostThrough = k.LostAccounts+1, k.Through
 		}
 	}
@@ -27,6 +29,9 @@ func (m *Machine) noteUnkept(c *control.KeptChange) {
 		}
 	}
 }
+
+// WasUnkept reports whether the change that has just been applied took an account off the list.
+func (m *Machine) WasUnkept(did string) bool { return m.kept.unlisted[did] }
 
 func (m *Machine) isUnkept(did string) (found bool) {
 	m.Check(m.Write.Get(ledger.Unkept.ByName(did), func([]byte) error { found = true; return nil }))
