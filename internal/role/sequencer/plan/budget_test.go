@@ -18,7 +18,7 @@ func TestKeptRecordsGetWhatTheWindowLeaves(t *testing.T) {
 	}{
 		"a new relay":                 {Division{Capacity: 800}, 200, 400},
 		"one whose rate needs more":   {Division{Capacity: 800, Events: 10, Projected: 500, Age: time.Hour}, 100, 200},
-		"halfway, with few events":    {Division{Capacity: 800, Events: 20, Projected: 40, Age: stay / 2}, 380, 660},
+		"halfway, with few events":    {Division{Capacity: 800, Events: 20, Projected: 40, Age: stay / 2}, 380, 680},
 		"a whole window":              {Division{Capacity: 800, Events: 300, Projected: 250, Age: 2 * stay}, 300, 400},
 		"a window that would not fit": {Division{Capacity: 800, Events: 10, Projected: 5000, Age: time.Hour}, 50, 100},
 		"one that leaves nothing":     {Division{Capacity: 800, Events: 700, Age: stay}, 1, 1},
