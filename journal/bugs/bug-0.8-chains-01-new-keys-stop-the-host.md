@@ -21,4 +21,4 @@
 
 **Tests.** `TestNewKeysInABacklogSetNoHostBack` (without the fix, 653 of 1,124 accounts were behind after five minutes), `TestAHostIsNotReadAgainForACommitThatMustFailAgain`, `TestOneReadingServesAllWhoAskedDuringTheRest`. The state's test rig gave refusals a key, which ingest never did. It no longer does.
 
-**Cases.** Both of chains/01 hold.
+**Cases.** Both of chains/01 hold. Review/01's second case still showed with this fix alone, and holds together with that find's own. With ten times the accounts, 30,000, the host was dialled twice and streamed 574,059 events for a log of 574,046, and every account reached its head. The case still calls that run a bug: it gives the other accounts a minute, and that backlog takes its host nearly two to send.

@@ -12,6 +12,6 @@
 
 **Elsewhere.** A restore's repeated drop took a rev that is a counter for a date in 1970, so it dropped a later stream's commits. It now goes by the commit's time. That is by reading.
 
-**Cost.** If a host resets its stream after a drop, and sets its clock back, its first new commits become a `#sync`. A host can still date its backlog anew, as it can send it again. A drop with `--through`, or one that a restore repeats, has no such time, and its backlog can still return.
+**Cost.** If a host resets its stream after a drop, and sets its clock back, its first new commits become a `#sync`. Seed 933 of the accounts' simulation still loses a commit to this rule, behind a `#sync`. It was the only one of 1,200, and why its dates fell back was not traced. A host can still date its backlog anew, as it can send it again. A drop with `--through`, or one that a restore repeats, has no such time, and its backlog can still return.
 
 **Test.** `TestAHostThatGoesBackToWithinADroppedBacklogBringsNoneOfItBack` no longer expects the bug.

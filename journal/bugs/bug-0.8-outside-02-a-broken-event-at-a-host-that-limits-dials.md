@@ -11,3 +11,5 @@
 **Cost.** None. The detour still takes its 18 dials, so about 20 minutes at such a host. Fewer confirmations would skip a valid event more often at a host that cuts at random, and were not tried.
 
 **Test.** `TestABrokenEventIsPassedAtAHostThatLimitsDials` has the real limit of one dial a minute. Without the fix, none of 30 commits came in half an hour.
+
+**Cases.** It holds.

@@ -24,4 +24,4 @@
 
 **Left.** The commits below the cursor are still lost, so the README keeps the row. A miss goes unnoticed if the host's clock dates it before the host was added.
 
-**Tests.** `TestAChainThatBeginsBehindAnUnseenResetGetsASync` and `TestANewAccountsSwappedFirstCommitsGoOutInOrder` fail without the fix. `TestANewRelaySendsNoSyncForWhatWasWrittenBeforeIt` guards the common case, with 300 accounts. `TestAnOldRefusedCommitIsNoNewsUnderAnOldIdentity` had its first commit build on one that the relay must have missed. That one is now from before the host was added. `TestRecordsAreSentForAGapBeforeAnAccountsFirstCommit` now demands the `#sync` on the whole feed too.
+**Tests.** `TestAChainThatBeginsBehindAnUnseenResetGetsASync` and `TestANewAccountsSwappedFirstCommitsGoOutInOrder` fail without the fix. `TestANewRelaySendsNoSyncForWhatWasWrittenBeforeIt` guards the common case, with 300 accounts. `TestAnOldRefusedCommitIsNoNewsUnderAnOldIdentity` had its first commit build on one that the relay must have missed. That one is now from before the host was added. `TestRecordsAreSentForAGapBeforeAnAccountsFirstCommit` now demands the `#sync` on the whole feed too. The record's judge held that a gap before an account's first commit costs nothing, and failed 13 accounts whose host had left their very first commit out. It now allows the next one to come as a `#sync`, as after any other gap.

@@ -11,3 +11,5 @@
 **Cost.** A real gap that follows a swap is mended one check later.
 
 **Test.** `TestSwapsInARowGiveNoSync` failed three seeds of three without the fix, and passes ten of ten, with ten times the case's swaps. With the case's own 60 swaps at a fixed rhythm, the simulation did not show the bug.
+
+**Cases.** Both hold.

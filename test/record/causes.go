@@ -87,12 +87,13 @@ func (a *account) isToldByTheRelay(i int) bool {
 	return i > 0 && a.Writes[i-1].Era < w.Era && slices.ContainsFunc(a.got, func(e Event) bool { return e.Kind == Identity && e.Handle == "" && e.At >= w.At })
 }
 
-// followsGap does not count a gap before the account's first commit on a stream, which starts its chain.
+// followsGap counts a gap before the account's first commit on a stream only if that commit has come as a #sync.
 func (a *account) followsGap(i int) bool {
 	for k, parent := range slices.Backward(a.Writes[:i]) {
 		if parent.Kind == Commit && parent.isOwn() {
 			_, came := a.heads[parent.CID]
-			return !came && (parent.Fate == Omitted && k > 0 || parent.Fate == Streamed && a.refusal(parent) != "")
+			told := k > 0 || a.heads[a.Writes[i].CID].Kind == Sync
+			return !came && (parent.Fate == Omitted && told || parent.Fate == Streamed && a.refusal(parent) != "")
 		}
 	}
 	return false
