@@ -23,3 +23,5 @@
 **Left.** While the feed and the host differ, lookups get 503. The whole feed still gets its `#sync` only at the account's next commit.
 
 **Tests.** `TestAnOlderHeadUnderAFormerKeyBringsTheRecordsBack`, `TestANewerHeadUnderAFormerKeyBringsTheRecordsBack` and `TestAnAccountWhoseHostListsAStaleHeadIsRestored`, with 50 to 60 records, all had 0 before. `TestAFormerKeyCountsForNothingOnceTheFeedHasALaterOne` guards the limit.
+
+**Its check** (`x-records`) had the present host add a record with a key that the account had replaced there, by dating the rev back. Once the feed has a head, a former key now counts only if the account left it at another host, as in both reports. A host that also has the former host's key can still do that, and `docs/limits.md` says so. The test is `TestAFormerKeyAddsNoRecordToAnAccountThatTheFeedHas`. The two tests above changed only the key, which is that very history, and now move the account as the reports do.

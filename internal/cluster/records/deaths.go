@@ -158,3 +158,18 @@ func (s *DeathSearch) Entry(did []byte) (_ model.SeqRange, ended bool) {
 	s.open(did)
 	return s.entry, s.entry.After > 0 && s.entry.Last < math.MaxInt64
 }
+
+// EndedEntry is Entry for the last that began after a seq, and has ended.
+func (s *DeathSearch) EndedEntry(did []byte, after int64) (entry model.SeqRange, found bool) {
+	if last, ended := s.Entry(did); ended || last.After <= after {
+		return last, last.After > after
+	}
+	for sync := s.next(s.account, replaced, after); sync < s.entry.After; {
+		following := s.next(s.account, replaced, sync)
+		if end := s.next(s.account, completed, sync); end < following {
+			entry, found = model.SeqRange{After: sync, Last: end}, true
+		}
+		sync = following
+	}
+	return entry, found
+}

@@ -19,14 +19,20 @@ const maxAuditLog = 4 << 20
 // IsPLC reports whether a DID is one of the directory's.
 func IsPLC(did string) bool { return strings.HasPrefix(did, "did:plc:") }
 
+// FormerKey says at which host one was last in force, and until which Unix millisecond.
+type FormerKey struct {
+	Host  string
+	Until int64
+}
+
 // AuditLog is what an account's audit log says. It is empty if no directory serves one.
 type AuditLog struct {
 	// All has the identity after each operation, even one that a later one has overruled.
 	All     []model.Identity
 	At      []int64 // the Unix milliseconds of each
 	Present model.Identity
-	// KeysUntil has the Unix milliseconds at which each former key was replaced. It lacks those of overruled operations.
-	KeysUntil map[sig.Key]int64
+	// FormerKeys lacks those of overruled operations.
+	FormerKeys map[sig.Key]FormerKey
 	// Withheld says that the directory gave the document, and failed to give a log that it may have.
 	Withheld bool
 	// Lacking says that the directory keeps no log.
@@ -93,10 +99,10 @@ func (h *AuditLog) noteReplaced(by sig.Key, millis int64) {
 	if !h.Present.Exists() || h.Present.Key == by {
 		return
 	}
-	if h.KeysUntil == nil {
-		h.KeysUntil = map[sig.Key]int64{}
+	if h.FormerKeys == nil {
+		h.FormerKeys = map[sig.Key]FormerKey{}
 	}
-	h.KeysUntil[h.Present.Key] = millis
+	h.FormerKeys[h.Present.Key] = FormerKey{h.Present.Host, millis}
 }
 
 func (c *Client) readAuditLog(did string, body []byte) (log AuditLog, err error) {

@@ -44,7 +44,7 @@ func (s *Server) dropDead(ctx context.Context, rows []jetstream.Row, d *deaths, 
 				} else if name.Former && sieve.Hides(r) {
 					records.Pause(r)
 				}
-				if seqs, ended := search.Entry(r.DID); ended && seqs.After > sieve.AsOf && r.HasRecord() {
+				if seqs, ended := search.EndedEntry(r.DID, sieve.AsOf); ended && r.HasRecord() {
 					part := entryPart{d.history, seqs, string(r.DID), string(r.Collection)}
 					synced[part] = append(synced[part], r)
 				}

@@ -235,6 +235,7 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (_ *export.Lis
 
 // signedFormerly reports whether an export is signed with a key that the account has had, as after a move with no write since.
 // Such a key may have been stolen, so it counts only for a rev of its own time, that the present host names, while the feed has no later head.
+// Once the feed has any, it counts only if the account left it behind at another host.
 func (j *job) signedFormerly(ctx context.Context, repo *export.Repo, relayed model.Head) bool {
 	head, _ := repo.Head()
 	if j.config.AuditLog == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.awaitSpareLookup(ctx, control.Spare{Own: true}) != nil {
@@ -245,8 +246,9 @@ func (j *job) signedFormerly(ctx context.Context, repo *export.Repo, relayed mod
 	if !relayed.Root.IsZero() {
 		newest = max(newest, relayed.Rev)
 	}
-	for key, until := range auditLog.KeysUntil {
-		if newest.Time().UnixMilli() <= until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
+	for key, former := range auditLog.FormerKeys {
+		mayCount := relayed.Root.IsZero() || former.Host != auditLog.Present.Host
+		if mayCount && newest.Time().UnixMilli() <= former.Until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
 			return true
 		}
 	}

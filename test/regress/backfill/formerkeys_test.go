@@ -55,6 +55,17 @@ func (a *account) snapshot() (goBack func()) {
 }
 
 // The account's repository is put back as it was before its last post, under a new key that has signed nothing. So it is after a move.
+// moveOn gives the account a new key, and its host a new name.
+func (a *account) moveOn(publish func(hostURL string, at time.Time)) {
+	server := httptest.NewServer(a.w)
+	a.w.t.Cleanup(server.Close)
+	a.w.hostURL = strings.Replace(server.URL, "127.0.0.1", "localhost", 1)
+	a.RotateKey()
+	publish(a.w.hostURL, time.Now())
+	a.w.crawl()
+	a.announce()
+}
+
 func TestAnOlderHeadUnderAFormerKeyBringsTheRecordsBack(t *testing.T) {
 	w := withDefaults(t)
 	alice := w.old(50, notes)
@@ -67,9 +78,7 @@ func TestAnOlderHeadUnderAFormerKeyBringsTheRecordsBack(t *testing.T) {
 	alice.setStatus("deactivated")
 	time.Sleep(promised)
 	goBack()
-	alice.RotateKey()
-	publish(w.hostURL, time.Now())
-	alice.announce()
+	alice.moveOn(publish)
 	alice.setStatus("")
 	w.awaitTruth()
 	w.requireMirrored(alice)
@@ -87,9 +96,7 @@ func TestANewerHeadUnderAFormerKeyBringsTheRecordsBack(t *testing.T) {
 	alice.takeDownAndRestore(func() {
 		alice.write(remove(notes, 0), alice.put(notes, 91))
 		time.Sleep(promised)
-		alice.RotateKey()
-		publish(w.hostURL, time.Now())
-		alice.announce()
+		alice.moveOn(publish)
 		time.Sleep(promised)
 	})
 	w.awaitTruth()
