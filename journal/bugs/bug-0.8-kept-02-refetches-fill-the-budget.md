@@ -12,4 +12,4 @@ To keep all commits for as long as accounts are fetched was weighed. It would le
 
 **Cost.** Only the keeper's memory has those sizes, so after a change of keeper accounts can be left out once more. Health says that new records are left out while the files are above the budget, even if they are not.
 
-**Test.** `TestAccountsThatWereLeftOutAreFetchedOnce`. The case holds.
+**Test.** `TestAccountsThatWereLeftOutAreFetchedOnce` had a second fetch of each without the fix. The case holds.

@@ -10,4 +10,4 @@
 
 **Left.** The debt stays when its import is taken back, since apps may have been told of it. So the account counts in `lacking`, and gets a `sync` once its host is back. Debts from before version 9 have no note. A widening that succeeds begins a new scope, so it still refuses such an account's lookups.
 
-**Tests.** `TestAFailedImportOfAnAddedCollectionEndsNoLookupOfTheOldOnes` has ten accounts of 200 records. `TestAFailedImportHidesNoRecordThatWasLeftOutAtTheBudget` guards the rule's limit.
+**Tests.** `TestAFailedImportOfAnAddedCollectionEndsNoLookupOfTheOldOnes` has ten accounts of 200 records. `TestAFailedImportHidesNoRecordThatWasLeftOutAtTheBudget` guards the rule's limit. The case holds.

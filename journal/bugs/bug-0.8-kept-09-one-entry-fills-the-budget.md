@@ -20,4 +20,4 @@
 - **no room to fetch again**: the live records take over seven eighths of the budget, or the stores cannot hold them twice, or 1 GB more. To fetch regardless would hide an account's rows and then cut its entry. A cure must make the keeper wait for purges in the middle of an entry, and was not built.
 - Doubled rows whose deaths an earlier release has purged stay until the account's next entry. A relay that is stuck at its upgrade needs a larger budget once.
 
-**Tests.** `TestEntriesThatBreakOffDoNotFillTheBudgetForGood` and `TestAReturnBorrowsTheRoomThatTheWindowHasYetToTake`. Both cases hold. `TestKeptRecordsGetWhatTheWindowLeaves` demanded the old limit in three rows.
+**Tests.** `TestEntriesThatBreakOffDoNotFillTheBudgetForGood` and `TestAReturnBorrowsTheRoomThatTheWindowHasYetToTake`. The first passed once with 300 MB. Both cases hold. `TestKeptRecordsGetWhatTheWindowLeaves` demanded the old limit in three rows.

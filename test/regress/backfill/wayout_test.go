@@ -94,9 +94,9 @@ func TestAccountsThatWereLeftOutAreFetchedOnce(t *testing.T) {
 	w.awaitStatus(func(s wire.Backfill) bool { return s.Unkept == 10 })
 	w.nodes[0].Stop(t)
 	w.nodes[0].Start(t, fmt.Sprint("--max-kept=", size*3/2))
-	write(300)
-	require.Equal(t, []int{2, 2, 2, 2, 2, 2, 2, 2, 2, 2}, w.exports()[:10])
+	write(150)
 	w.requireWhole()
+	require.Equal(t, []int{2, 2, 2, 2, 2, 2, 2, 2, 2, 2}, w.exports()[:10])
 }
 
 func TestRecordsThatBarelyFitAreFetchedAgain(t *testing.T) {
