@@ -16,4 +16,4 @@ Revs can run up to five minutes ahead of their host's clock. So a notice that fo
 
 **Tests.** `TestNoOldTakedownFollowsALaterCommit`, with 20 accounts, and `state/outdated_test.go`. The case holds. Two tests of `state` gave their statuses a date in 1970, and now give one in the order of their events.
 
-**A bug in the fix.** On starved cores, `scenarios/faults/directory.yaml` gave one account a second `#identity` of the relay's for one move. By reading: its new host had announced it before the directory did, and that event was judged after the move's own had gone out. Such an event is now dropped if the relay has followed the move (`TestAnEarlyIdentityIsNotToldBesideThatOfItsMove`).
+**A bug in the fix.** On starved cores, `scenarios/faults/directory.yaml` gave one account a second `#identity` of the relay's for one move. By reading: its new host had announced it before the directory did, and that event was judged after the move's own had gone out. The first try dropped such an event. A check (`x-judge`) showed that this lost a new handle at a host with a slow clock (`TestANewHandleIsToldAfterAMoveToAHostWithASlowClock`). Now a host at which the account has not been before may be five minutes early, and its own event goes out (`TestAMoveHasOnlyOneIdentityOfTheRelaysOwn`).

@@ -20,7 +20,9 @@
 | The whole list alone, as for the JSON feed | A new relay's backlog begins in the middle of the chains of accounts that have since been deleted, and are in no list |
 | Relay the commit, and follow it with a `#sync` | A first pair that is only swapped would still lose a commit. Parking mends that too |
 
-**Cost.** Such an account's first event comes seconds later, and is a `#sync`. That includes one that moves in with a recent commit which the relay never read, if its new host sends no `#sync`.
+**Cost.** Such an account's first event comes seconds later, and is a `#sync`.
+
+**Its check** (`x-hosts`), and the earlier case chains/07, showed that an account which moved in lost its first commit to a `#sync`, if it had written elsewhere since its new host was added. A commit from before a move is now no miss (`TestAnAccountThatMovesInGetsNoSyncForWhatItWroteElsewhere`).
 
 **Left.** The commits below the cursor are still lost, so the README keeps the row. A miss goes unnoticed if the host's clock dates it before the host was added.
 

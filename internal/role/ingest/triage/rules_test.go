@@ -147,10 +147,15 @@ func TestAnIdentityEventPromptsOneLookupUnlessTheChangeFeedHasTheNews(t *testing
 	w.publish("did:plc:new", h, key1)
 	h.notice("did:plc:new", event.Identity)
 	w.pass(time.Minute)
+	require.Equal(t, map[string]int{"did:plc:new": 1}, w.lookups)
+
 	w.core.SetFollowed(false)
+	w.down = true
 	h.notice(alice, event.Identity)
+	w.settle()
+	w.down, w.lookups = false, map[string]int{}
 	w.pass(time.Minute)
-	require.Equal(t, map[string]int{alice: 1, "did:plc:new": 1}, w.lookups)
+	require.Equal(t, map[string]int{alice: 1}, w.lookups, "the lookup that failed is made again")
 }
 
 func TestIdentityEventsPauseNoHost(t *testing.T) {

@@ -51,17 +51,17 @@ func TestNoNoticeGoesOutAfterALaterCommit(t *testing.T) {
 	}
 }
 
-func TestAnIdentityFromAnAbsenceDoesNotGoOut(t *testing.T) {
+func TestAnIdentityFromBeforeAMoveGoesOutWithNoHandle(t *testing.T) {
 	r := awayForAnHour(t)
 	r.submit(r.identityAt(minute(30)))
 	r.tickFor(time.Minute)
-	r.expect()
+	r.expect("alice own identity")
 	r.submit(r.identityAt(minute(60)))
 	r.expect("alice identity")
 }
 
 // A new host may announce an account before the directory names it, and that event can be judged late.
-func TestAnEarlyIdentityIsNotToldBesideThatOfItsMove(t *testing.T) {
+func TestAMoveHasOnlyOneIdentityOfTheRelaysOwn(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, 1))
 	r.now = start.Add(2 * time.Hour)
@@ -70,8 +70,8 @@ func TestAnEarlyIdentityIsNotToldBesideThatOfItsMove(t *testing.T) {
 	r.tickFor(time.Minute)
 	r.expect("alice 0>1", "alice own identity")
 	early := from(hostB, r.claim(model.ClaimIdentity, alice))
-	early.Time = r.now.Add(-time.Hour).UnixMicro()
+	early.Time = r.now.Add(-3 * time.Second).UnixMicro()
 	r.submit(early)
 	r.tickFor(time.Minute)
-	r.expect()
+	r.expect("alice identity")
 }

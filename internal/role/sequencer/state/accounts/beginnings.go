@@ -15,6 +15,9 @@ func (m *Machine) beginsBehindAMiss(a open, c *model.Claim) bool {
 	if !m.Reached(model.Version9) || a.listable() || c.PrevData.IsZero() || c.PrevData == mst.EmptyRoot {
 		return false
 	}
+	if a.hasMoved() && (model.IsCounter(c.Since) || c.Since <= a.Move.Since || a.Move.Since == 0) { // that was another stream's to bring
+		return false
+	}
 	// A whole list would have had the account if it had written before. That makes up for a fast clock, or a date that is only the commit's own.
 	unlisted := h.Swept && !h.Partial
 	switch {

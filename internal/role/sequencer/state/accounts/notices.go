@@ -59,8 +59,6 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	case a.Ban.TakenDown:
 		m.oweIdentity(a)
 		return model.TakenDown
-	case m.predatesMove(a, c) && a.Move.Former != 0 && a.hasHead(): // the move has its own
-		return model.Noted
 	case a.hasStranded(), m.isOutdated(a, c), m.predatesMove(a, c), m.isRedactedIdentity(a, c): // the relay's own has no handle
 		m.oweIdentity(a)
 		return model.Noted
@@ -83,9 +81,13 @@ func (m *Machine) isOutdated(a open, c *model.Claim) bool {
 	return last.follows(c) || c.Time != 0 && a.Told.Head.Rev.Time().Sub(time.UnixMicro(c.Time)) > slack && !changesNothing
 }
 
-// predatesMove reports a notice that is dated before the directory named its host.
+// predatesMove reports a notice that is dated before the directory named its host. A new host may announce an account just before that.
 func (m *Machine) predatesMove(a open, c *model.Claim) bool {
-	return a.hasMoved() && a.Move.Dated && c.Time != 0 && time.UnixMicro(c.Time).Before(a.Move.Since.Time()) && m.Reached(model.Version9)
+	named := a.Move.Since.Time()
+	if !a.Earlier.Has(a.Identity.Host) {
+		named = named.Add(-clockError)
+	}
+	return a.hasMoved() && a.Move.Dated && c.Time != 0 && time.UnixMicro(c.Time).Before(named) && m.Reached(model.Version9)
 }
 
 func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sighting) model.Verdict {
