@@ -22,7 +22,7 @@
 
 **Cost.** Such an account's first event comes seconds later, and is a `#sync`.
 
-**Its check** (`x-hosts`), and the earlier case chains/07, showed that an account which moved in lost its first commit to a `#sync`, if it had written elsewhere since its new host was added. A commit from before a move is now no miss (`TestAnAccountThatMovesInGetsNoSyncForWhatItWroteElsewhere`).
+**Its check** (`x-hosts`), and the earlier case chains/07, showed that an account which moved in lost its first commit to a `#sync`, if it had written elsewhere since its new host was added. A commit from before a move is now no miss (`TestAnAccountThatMovesInGetsNoSyncForWhatItWroteElsewhere`). The first try compared the two dates exactly, and chains/07 still showed: they come from two clocks, so five minutes are allowed.
 
 **Left.** The commits below the cursor are still lost, so the README keeps the row. A miss goes unnoticed if the host's clock dates it before the host was added.
 

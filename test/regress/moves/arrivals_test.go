@@ -11,7 +11,9 @@ import (
 
 // The relay has never read the former host, and the new one sends no #sync at the activation.
 func TestAnAccountThatMovesInGetsNoSyncForWhatItWroteElsewhere(t *testing.T) {
-	for name, lastWrote := range map[string]time.Duration{"since its new host was added": 5 * time.Second, "before that": time.Hour} {
+	for name, lastWrote := range map[string]time.Duration{
+		"since its new host was added": 5 * time.Second, "before that": time.Hour, "after the move, by a fast clock": -2 * time.Second,
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			old := w.account("old", past{})

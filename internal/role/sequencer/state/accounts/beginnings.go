@@ -15,7 +15,8 @@ func (m *Machine) beginsBehindAMiss(a open, c *model.Claim) bool {
 	if !m.Reached(model.Version9) || a.listable() || c.PrevData.IsZero() || c.PrevData == mst.EmptyRoot {
 		return false
 	}
-	if a.hasMoved() && (model.IsCounter(c.Since) || c.Since <= a.Move.Since || a.Move.Since == 0) { // that was another stream's to bring
+	// That was another stream's to bring. The former host's clock dates the one, and the directory's the other.
+	if a.hasMoved() && (model.IsCounter(c.Since) || a.Move.Since == 0 || c.Since.Time().Before(a.Move.Since.Time().Add(clockError))) {
 		return false
 	}
 	// A whole list would have had the account if it had written before. That makes up for a fast clock, or a date that is only the commit's own.
