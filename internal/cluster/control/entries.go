@@ -1,6 +1,7 @@
 package control
 
 import (
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
@@ -41,8 +42,10 @@ type Debtor struct {
 	Identity model.Identity
 	// Rewound says that its host has gone back, and Unsettled that it has shown a commit which the feed lacks.
 	Rewound, Unsettled bool `cbor:",omitempty"`
-	// Behind says that it is being checked for a HeadNotStreamed.
-	Behind bool `cbor:",omitempty"`
+	// Ahead is the highest rev of such a commit, from any of its hosts.
+	Ahead tid.TID `cbor:",omitempty"`
+	// Tracked says that the relay would know of one. Otherwise only the host can say that there is none. Both need Version9.
+	Tracked bool `cbor:",omitempty"`
 	// Copied is the head of the export that its records came from, if the feed has another head, or none.
 	Copied model.Head `cbor:",omitzero"`
 	// Kept says that the relay keeps records.

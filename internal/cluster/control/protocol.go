@@ -5,6 +5,7 @@ package control
 import (
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
@@ -143,6 +144,8 @@ type Suspicion struct {
 	// Listed has what the host's list shows of the first of them.
 	Listed []model.Listed `cbor:",omitempty"`
 	Age    time.Duration  `cbor:",omitempty"` // of that list
+	// Named is a later head than the feed has, which the host has named for the only account. It needs Version9.
+	Named tid.TID `cbor:",omitempty"`
 }
 
 // Comparison names a host's epoch.

@@ -53,7 +53,7 @@ func TestKeptRecordsComeBackAfterAPauseAtAHostWithoutExports(t *testing.T) {
 				alice.write(remove(notes, 20+i), alice.put(notes, 30+i), alice.put(notes, 400+i))
 				time.Sleep(20 * time.Second)
 				w.requireSoon(notes)
-				require.Equal(t, kept != "all", w.status().Owed == 1, "only rows that make up the tree end the debt")
+				require.EqualValues(t, map[string]int{"all": 0, notes: 1}[kept], w.status().Owed, "only rows that make up the tree end the debt")
 			}
 			if kept == "all" {
 				w.requireMirrored(alice)

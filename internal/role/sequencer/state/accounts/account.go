@@ -14,6 +14,7 @@ type account struct {
 
 	Told   told
 	Seen   seen
+	Ahead  Ahead
 	Parked parking
 	// Stranded needs Version8.
 	Stranded stranding

@@ -14,6 +14,7 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 	}
 	if old != nil {
 		m.finishRelease(a)
+		m.keepAhead(a)
 		m.leaveUnread(a)
 		m.dropParked(a)
 		a.Seen.Refused, a.Seen.ListedAt = 0, 0

@@ -29,6 +29,7 @@ func (m *Machine) list(a open, h *hosts.Row, listed model.Listed) {
 	if listed.Commit == was.Commit && was.Rev != 0 && m.Reached(model.Version7) { // an import makes up a later rev for it
 		listed.Rev = min(listed.Rev, was.Rev)
 	}
+	m.noteListedAhead(a, listed)
 	switch m.change(a).Told.Listed = listed; {
 	case a.Told.StatusSeq != 0:
 	case listed.Rev == 0 && was.Rev != 0 && a.relayed() && m.Reached(model.Version7): // the feed has named it, so it cannot just be forgotten
@@ -73,9 +74,11 @@ func (m *Machine) Suspect(s *control.Suspicion) {
 		}
 		m.moveHome(a, h)
 		m.ask(a, s.Reason)
+		m.noteAhead(a, s.Named)
 		if i < len(s.Listed) {
 			listed := &s.Listed[i]
 			m.hint(a, listed.Status)
+			m.noteListedAhead(a, *listed)
 			if a.hasHead() && listed.Rev > a.Told.Head.Rev && listed.Commit != a.Told.Head.Commit && listed.Rev != a.Seen.Rev {
 				a.Seen.Rev, a.Seen.ListedAt = listed.Rev, m.At.Add(-s.Age).Unix()+1
 			}

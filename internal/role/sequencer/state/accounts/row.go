@@ -63,11 +63,11 @@ func (a *account) packRest(p *codec.Packer) {
 	headless, unread, dated := told.Head == model.Head{}, len(a.Unread) > 0, told.Silence != model.Silence{}
 	stranded, hintDue, strandedAgain := a.hasStranded(), seen.HintDue != 0, a.Stranded.Latest.Number != 0
 	inTurn, unread9 := a.Turn != turn{}, a.hasUnreadOfVersion9()
-	overdue := a.Overdue != 0
+	overdue, ahead := a.Overdue != 0, a.Ahead.Rev != 0
 	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
 		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown,
 		&redacted, &travelled, &headless, &a.Untraced, &a.Place.Silent, &unread, &a.Established, &seen.NoticeEnds,
-		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &unread9, &overdue, &strandedAgain)
+		&told.Rebuilt, &told.ListsImport, &dated, &withheld, &stranded, &hintDue, &inTurn, &unread9, &overdue, &strandedAgain, &ahead, &a.Ahead.Tracked)
 	codec.Number(p, &a.Place.Home)
 	codec.Number(p, &a.Place.Arrival)
 	if !headless {
@@ -125,6 +125,9 @@ func (a *account) packRest(p *codec.Packer) {
 	}
 	if overdue {
 		codec.Number(p, &a.Overdue)
+	}
+	if ahead {
+		codec.Number(p, &a.Ahead.Rev)
 	}
 	if inTurn {
 		codec.Number(p, &a.Turn.Host)

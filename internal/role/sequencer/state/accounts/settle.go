@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
@@ -21,6 +22,9 @@ func (m *Machine) note(a open, text string) {
 // ask records that what the host has shown may be out of date.
 func (m *Machine) ask(a open, why string) {
 	m.note(a, why)
+	if a.Seen.Question == 0 {
+		a.Ahead.Tracked = m.Reached(model.Version9)
+	}
 	m.Totals.LastMark++
 	a.Seen.Question = m.Totals.LastMark
 }
@@ -42,6 +46,7 @@ func (m *Machine) settle(a open) {
 		m.ask(a, "consumers lack something that its host has")
 	}
 	m.setDue(a, a.Seen.Question != 0 && a.Place.Home != 0 && !a.barred() && !a.awaitsTurn())
+	m.keepAhead(a)
 	m.watchGap(a)
 	m.recount(a)
 	m.number(a)

@@ -129,6 +129,9 @@ func (m *Machine) setHead(a open, kind event.Kind, head model.Head, c *model.Cla
 	if kind == event.Sync {
 		told.Unheard = 0
 	}
+	if a.Ahead.Rev <= head.Rev {
+		a.Ahead.Rev = 0
+	}
 	told.forgetWithheld()
 	m.restartGapClock(a)
 	if seen.Rev <= head.Rev {
