@@ -18,6 +18,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | busy export | V34 | [pacing-large-exports](../pacing-large-exports.md) |
 | pause in an old backlog | chains/06 | [note](bug-chains-06-pause-in-a-backlog.md) |
 | records from 0.6 | a tree with no root | [note](bug-backfill-03-deleted-while-owed.md) |
+| counted twice | | [note](bug-0.8-x-records-03-a-write-spoils-a-recall.md#seen-and-left) |
 | broken entry | kept/06 of 0.8 | [note](bug-0.8-kept-06-a-takedown-needs-the-host-to-be-undone.md) |
 | cursor between imports, own end after a restore | kept/03 of 0.8 | [note](bug-0.8-kept-03-a-cursor-between-imports.md) |
 | burst of large commits | H3 | [note](bug-H3-strangers-delay-everyone.md) |

@@ -17,7 +17,7 @@
 - Rows that make up the signed tree end the debt, from version 9 on. For a quiet account that is the tree which its import verified. The debt stays if apps may have missed a delete, since only a `sync` tells them of that, and the relay does not keep the signed commit that one needs.
 - An entry that broke off is a cause to recall too. That was a lead of the same check: its opening had made the rows spare, and nothing asked for them.
 
-**What failed.** To ignore every mark. A host that named a later head and then fell silent had a deleted record sent, in `TestAReturnWithFewerRecordsInALostFileBringsNoneBack`. The sender now has such an account marked for that very cause, which still counts.
+**What failed.** To ignore every mark. A host that named a later head and then fell silent had a deleted record sent, in `TestAReturnWithFewerRecordsInALostFileBringsNoneBack`. The sender now has such an account marked for that very cause, which still counts. That proved [too weak](bug-0.8-x-records-01-02-a-later-commit-is-forgotten.md).
 
 To end the debt also lost the note that the account had returned. If the budget left the recalled rows out, nothing recalled them again. They now count as spared (`TestRowsThatAreRecalledAtTheBudgetAreRecalledAgainOnceThereIsRoom`).
 

@@ -32,9 +32,6 @@ type DebtsReply struct {
 	Others int
 }
 
-// HeadNotStreamed is the Reason of a Suspicion after a host has named a later head than the feed has.
-const HeadNotStreamed = "its host has a head that its stream has not brought"
-
 // Debtor is what it takes to fetch an account's records.
 type Debtor struct {
 	DID string

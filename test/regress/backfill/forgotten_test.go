@@ -58,7 +58,7 @@ func TestNoKeptRowComesBackAfterADroppedCommitAndAMove(t *testing.T) {
 	for name, moves := range map[string]bool{"moves": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newAnyWorld(t)
-			alice := w.old(50, notes)
+			alice := w.old(500, notes)
 			w.keepAll()
 			w.requireFirstAnswer()
 			alice.write(alice.put(notes, 90))
@@ -88,7 +88,7 @@ func TestNoKeptRowComesBackOnceTheHostHasNamedALaterHead(t *testing.T) {
 	for _, then := range []string{"takedown", "sweep", "control"} {
 		t.Run(then, func(t *testing.T) {
 			w := newAnyWorld(t)
-			down, alice := w.outage(), w.old(50, notes)
+			down, alice := w.outage(), w.old(500, notes)
 			w.start(1, "--keep-records=all", "--sweep-interval=1m")
 			w.requireFirstAnswer()
 			w.on("getRepo", refuse)

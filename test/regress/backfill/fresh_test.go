@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func (w *world) plan(query string, request any) (plan jetstream.Plan, err error) {
@@ -217,7 +218,13 @@ func TestAnAccountWhoseCheckNeverEndsIsCountedThoughRecordsWereNotKeptAtItsLastE
 		_, err := w.plan("", jetstream.PlanRequest{})
 		return err
 	})
-	require.Positive(t, w.lacking().Accounts) // one that the import leaves to the log counts twice at first
+	first := w.lacking().Accounts
+	require.Contains(t, []int64{1, 2}, first)
+	var twice error
+	if first != 1 {
+		twice = fmt.Errorf("the first answer counts %d accounts", first)
+	}
+	testkit.OpenBug(t, "counted twice", twice)
 	time.Sleep(promised)
 	require.Equal(t, jetstream.Lacking{Accounts: 1}, w.lacking())
 	require.Equal(t, []string{moved.DID}, w.status().OwedDIDs)
