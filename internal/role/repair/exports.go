@@ -94,7 +94,7 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if err == nil && debtor.Kept {
 		searched, err = r.salvage(ctx, debtor.DID, list)
 	}
-	if err != nil && debtor.Returned && debtor.Patched < model.SomeKept && h.standsStill(ctx, debtor) {
+	if err != nil && debtor.Returned && debtor.Patched < model.SomeExported && h.standsStill(ctx, debtor) {
 		err = fmt.Errorf("%w; %w", err, entries.ErrUnchanged)
 	}
 	if err != nil {
@@ -146,24 +146,27 @@ func (h *host) names(ctx context.Context, did string, commit cid.CID) bool {
 	return named == commit
 }
 
-// standsStill reports that the host names no later head than we have. If it does, the account's check remembers that for when the host names none.
+// standsStill reports that the host names no later head than we have. If it does, that is recorded for when the host names none.
 func (h *host) standsStill(ctx context.Context, debtor *control.Debtor) bool {
 	rev, commit := h.latest(ctx, debtor.DID)
 	account, err := h.account(ctx, debtor.DID)
-	if err != nil || rev == 0 {
-		return err == nil && !debtor.Behind
-	}
-	if ourRev, ours := account.Latest(); rev <= ourRev || commit == ours || commit == debtor.Copied.Commit {
+	switch ourRev, ours := account.Latest(); {
+	case err != nil:
+	case rev == 0:
+		return debtor.Tracked || account.Mark == 0
+	case rev == ourRev || commit == ours || commit == debtor.Copied.Commit:
 		return true
-	}
-	if !debtor.Behind {
-		_ = h.suspectBehind(ctx, debtor.DID) // or else after the next fetch
+	case rev < ourRev:
+		return debtor.Tracked
+	case rev > debtor.Ahead && h.config.Control.View().Reached(model.Version9):
+		_ = h.suspectBehind(ctx, debtor.DID, rev) // or else after the next fetch
 	}
 	return false
 }
 
-func (h *host) suspectBehind(ctx context.Context, did string) error {
-	_, err := control.Call(ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: []string{did}, Reason: control.HeadNotStreamed})
+func (h *host) suspectBehind(ctx context.Context, did string, named tid.TID) error {
+	const why = "its host has a head that its stream has not brought"
+	_, err := control.Call(ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: []string{did}, Reason: why, Named: named})
 	return err
 }
 
@@ -180,7 +183,7 @@ func (h *host) seekHead(ctx context.Context, did string) error {
 	if !policy.Suspect(&account, answer, model.Host{Name: h.name, Added: h.added}) {
 		err = h.noteListed([]entry{{ours: account, listed: answer}})
 	} else if account.Mark == 0 {
-		err = h.suspectBehind(ctx, did)
+		err = h.suspectBehind(ctx, did, 0)
 	}
 	return err
 }
