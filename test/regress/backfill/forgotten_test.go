@@ -47,7 +47,7 @@ func (w *world) servesDeleted(a *account, key int) error {
 	name := remove(notes, key).Path
 	_, lookup := a.get(w.nodes[0], name)
 	if _, has := got.records()[a.DID+"/"+name]; has || lookup == nil {
-		return fmt.Errorf("the deleted record: in a backfill %v, lookup error %v, lacking %+v", has, lookup, w.lacking())
+		return fmt.Errorf("the deleted record: in a backfill %v, by lookup %v, lacking %+v", has, lookup == nil, w.lacking())
 	}
 	return nil
 }
