@@ -115,7 +115,7 @@ type Claim struct {
 	// For ClaimIdentity and ClaimAccount: the event's own time in Unix
 	// microseconds, or 0. It tells a replay from news across epochs.
 	// A refusal has it only for an activation that is in its place among the account's commits.
-	// From Version7 on, a commit has it if its rev is a counter.
+	// A commit has it if its rev is a counter, or is dated over a second earlier.
 	Time int64
 	// For ClaimAccount.
 	Status Status

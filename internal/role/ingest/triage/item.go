@@ -162,6 +162,9 @@ func (it *Item) Claim() model.Claim {
 	case it.signed():
 		claim.Key, claim.Since, claim.PrevData = it.key, ev.Since, ev.PrevData
 		claim.Head = model.Head{Rev: it.head.Rev, Commit: it.head.Commit, Root: it.head.Root}
+		if !ev.Time.IsZero() && (model.IsCounter(ev.Rev) || ev.Time.Sub(ev.Rev.Time()) > time.Second) {
+			claim.Time = ev.Time.UnixMicro()
+		}
 	default:
 		if !ev.Time.IsZero() {
 			claim.Time = ev.Time.UnixMicro()

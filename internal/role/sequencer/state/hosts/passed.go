@@ -28,7 +28,7 @@ func (m *Machine) WasPassed(h *Row, c *model.Claim) bool {
 	if p == nil || c.HostSeq <= 0 || c.HostSeq > p.Through || m.Totals.Now >= p.Until {
 		return false
 	}
-	micros := m.microsOf(c)
+	micros := max(m.microsOf(c), c.Time) // the end is dated by its event's time, which a new commit's rev may lag
 	return micros != 0 && micros <= p.Micros
 }
 
