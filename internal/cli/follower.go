@@ -21,9 +21,12 @@ var followersFlags = []string{
 	"tls-cert", "tls-key", "trusted-proxies", "edge-cache", "max-consumers", "max-per-address", "expired-cursor", "deflate",
 }
 
+// unitsFlags are those that deploy/driftwood.service gives whatever it runs. A follower has no use for them.
+var unitsFlags = []string{"runtime-dir", "admin-password-file", "cluster-secret-file"}
+
 func (c *serveCommand) runFollower(ctx context.Context, app *kong.Context, config node.Config, hangUps HangUps) error {
 	for _, step := range app.Path {
-		if step.Flag != nil && !slices.Contains(followersFlags, step.Flag.Name) {
+		if step.Flag != nil && !slices.Contains(slices.Concat(followersFlags, unitsFlags), step.Flag.Name) {
 			return fmt.Errorf("--%s is not for a follower, which takes all that from its origin: leave it out, or --follow", step.Flag.Name)
 		}
 	}
