@@ -9,6 +9,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
 | slow replay after expiry | | [note](bug-0.8-known-slow-replay-after-expiry.md) |
 | needless sync | a needless #sync | [note](bug-0.8-known-needless-syncs.md) |
+| status before a late key | x-accounts/03 | [note](bug-0.8-x-accounts-03-status-before-a-late-key.md) |
 | restore loses the tail | | [note](bug-0.8-known-restore-loses-the-tail.md) |
 | unrecorded move | an unrecorded absence, AC5 | [note](bug-0.8-known-unrecorded-move.md) |
 | reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |
@@ -24,6 +25,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | burst of large commits | H3 | [note](bug-H3-strangers-delay-everyone.md) |
 | many small floods | H2 | [note](bug-H2-lasting-flood.md) |
 | flood that changes | V37 | [limits-on-strangers](../limits-on-strangers.md) |
+| dropped backlog returns | | [note](bug-0.8-known-dropped-backlog-returns.md) |
 | doubled account limit | account limits, t-ops/01 | [note](bug-t-ops-01-silent-accounts-fill-the-limit.md) |
 | slow requests | feeds/04 | [note](bug-feeds-04-one-client-keeps-out-long-filters.md) |
 | copied rev | H4 | [note](bug-H4-escapes-from-limits.md) |

@@ -12,6 +12,8 @@
 
 **Elsewhere.** A restore's repeated drop took a rev that is a counter for a date in 1970, so it dropped a later stream's commits. It now goes by the commit's time. That is by reading.
 
-**Cost.** If a host resets its stream after a drop, and sets its clock back, its first new commits become a `#sync`. Seed 933 of the accounts' simulation still loses a commit to this rule, behind a `#sync`. It was the only one of 1,200, and why its dates fell back was not traced. A host can still date its backlog anew, as it can send it again. A drop with `--through`, or one that a restore repeats, has no such time, and its backlog can still return.
+**A bug of the fix.** Seed 933 of the accounts' simulation lost a commit to this rule. The end was dated by its event's time, and a commit by its rev, and that account's revs had fallen behind its host's clock. Staged, 100 of 100 such commits were lost after a reset. Now a claim carries the event's time if its rev is over a second older, and the later of the two counts. So a host that dates its events as it sends them can bring back dropped commits, as it could its other events.
 
-**Test.** `TestAHostThatGoesBackToWithinADroppedBacklogBringsNoneOfItBack` no longer expects the bug.
+**Cost.** If a host resets its stream after a drop, and sets its clock back, its first new commits become a `#sync`. A host can still date its backlog anew, as it can send it again. A drop with `--through`, or one that a restore repeats, has no such time, and its backlog can still return.
+
+**Test.** `TestAHostThatGoesBackToWithinADroppedBacklogBringsNoneOfItBack` no longer expects the bug. `TestNewCommitsWithSlowRevsAreNotTakenForADroppedBacklog` has the slow revs. `TestABacklogWhoseEndWasGivenStaysDroppedWhenItsHostGoesBack` expects what is left after `--through`. The case of a restore is by reading.

@@ -37,3 +37,5 @@ In 8214, 11400, 18254 and probably 19704, a host in doubt announces a tree and l
 Of 3,000 from 60000001, one failed: 60001523 has a round trip, a new key, two lost streams and two lost activations, and was not traced to the end.
 
 Seed s898 relayed a stray. A tombstone had dropped it before a head could disown it, the doubt ended, and a second reading then brought it back as a `#sync`. A moved account's commit from before the last relayed one in its stream now begins the doubt again. Other changes had reshuffled that seed by then, so only `TestASecondReadingBringsNoStrayBackAfterTheDoubtHasEnded` shows it. Seeds s1 to s1500 then passed.
+
+**Counts.** Of seeds 1 to 1,500 of `TestStrandingAmongAllFaults`, 04992419 fails 751, and bdc5b4b9 fails 897. In 897 an account moves and is deleted while its commits wait for their stores, and the deletion overtakes the new host's commits.

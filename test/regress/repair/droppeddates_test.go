@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestNewCommitsWithSlowRevsAreNotTakenForADroppedBacklog(t *testing.T) {
@@ -34,6 +35,20 @@ func TestNewCommitsWithSlowRevsAreNotTakenForADroppedBacklog(t *testing.T) {
 	w.host.change(func() { w.host.cut, w.host.log = w.host.dials, nil })
 	post(100)
 	require.NoError(t, slow.misses(101, harness.Commit))
+}
+
+func TestABacklogWhoseEndWasGivenStaysDroppedWhenItsHostGoesBack(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t)
+	w.known("first")
+	spam := w.banSpam(20)
+	w.mustDrop("21", "--through=21")
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	w.known("lost")
+	require.Empty(t, w.feed.History().Of(spam.DID))
+	w.host.change(func() { w.host.cut, w.host.log = w.host.dials, w.host.log[:15] })
+	w.known("later")
+	testkit.OpenBug(t, "dropped backlog returns", spam.misses(0, harness.Identity))
 }
 
 // banSpam returns an account that has changed its handle many times during a ban of its host.
