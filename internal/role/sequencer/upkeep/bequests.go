@@ -95,7 +95,10 @@ func (l *Leader) withoutBequeathed(holder model.NodeID, keep []model.ExtentID) [
 	}
 	passedOn := map[model.ExtentID]bool{}
 	for _, file := range l.orphans.sparedOn(holder) {
-		passedOn[file.ID] = file.Problem == "" && !mayHoldTheWindow(l.State.Summary(), file)
+		heirs := model.Count(view.Nodes, func(n model.Node) bool { return n.Takes(model.Store) && l.hasInherited(n.ID, holder, file) })
+		// Kept records do not give way, so it is not enough that no store has room for them.
+		isNeeded := namedFile(l.State.Summary(), holder, file).Kept && heirs < min(model.Copies, view.Taking(model.Store))
+		passedOn[file.ID] = file.Problem == "" && !mayHoldTheWindow(l.State.Summary(), file) && !isNeeded
 	}
 	for _, b := range l.bequests(n) {
 		delete(passedOn, b.ID)

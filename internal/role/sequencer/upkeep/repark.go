@@ -158,7 +158,8 @@ func (l *Leader) gather(wanted []state.Repark) (moves []state.Repark, payloads [
 			_, rest, err = event.Skip()
 		}
 		if err != nil {
-			onlyGone[at.Extent], unread = errors.Is(err, extent.ErrGone), fmt.Errorf("moving the parked commits in extent %d: %w", at.Extent, err)
+			isGone := errors.Is(err, extent.ErrGone) && !errors.Is(err, extent.ErrUnreadable) // a disk can be mended
+			onlyGone[at.Extent], unread = isGone, fmt.Errorf("moving the parked commits in extent %d: %w", at.Extent, err)
 			continue
 		}
 		if len(payloads) == 0 || len(payloads[len(payloads)-1]) >= reparkPayload {
