@@ -37,8 +37,8 @@ func (m *Machine) noteDeletion(a open) {
 }
 
 func (m *Machine) releaseBeforePause(a open, micros int64) {
-	if v := &a.Move; v.Timely && v.Named && !a.hasMoved() && a.doubts(a.Parked.Rev) { // an inactive account shows no second head
-		m.change(a).Move.Returned, v.Confirmed = false, 0
+	if a.waitsThoughTimely() { // a check may find the pause first
+		m.trustTimely(a)
 	}
 	if a.holdsUpLater() {
 		m.judgeWithoutHead(a)
