@@ -13,3 +13,5 @@
 **Cost.** A stray that is dated after the lookup goes out if a notice, a gap or a `#sync` follows it before the check, as in 0.8. That takes a round trip before the first lookup, a late stream and a fast clock, and is part of **unrecorded move**. An ordinary second commit still waits for its host's calls, and a `#sync` stands in for it if the host's head is ahead and its stream never goes on.
 
 **Tests.** `TestWhatFollowsTimelyCommitsLetsThemOut`, and `test/regress/repair/secondhead_test.go`, which has the report's rows with default flags, and up to 40 commits. The open part is a case of `TestAStrayStaysOutThoughNothingRecordsTheAbsence`.
+
+Of the tests that the earlier fix gave an audit log, `TestAHostsSyncKeepsTheCommitsBehindAGap` runs without one again. Four still fail without one: two in which every call fails, one with a head that trails, and one with a throttled host.

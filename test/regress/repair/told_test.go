@@ -17,7 +17,7 @@ import (
 
 func TestAHostsSyncKeepsTheCommitsBehindAGap(t *testing.T) {
 	w := newWorld(t)
-	a := w.logged("gap")
+	a := w.known("gap")
 	a.write()
 	a.post(5)
 	a.write()
