@@ -250,7 +250,7 @@ func (j *job) signedFormerly(ctx context.Context, repo *export.Repo, relayed mod
 		newest = max(newest, relayed.Rev)
 	}
 	for key, former := range auditLog.FormerKeys {
-		mayCount := relayed.Root.IsZero() || former.Host != auditLog.Present.Host
+		mayCount := j.name == auditLog.Present.Host && (relayed.Root.IsZero() || former.Host != j.name)
 		if mayCount && newest.Time().UnixMilli() <= former.Until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
 			return true
 		}
