@@ -37,6 +37,8 @@ const (
 	remembered     = 1 << 16
 	debtorsPage    = 256
 	pollInterval   = 200 * time.Millisecond
+	// offlineAfter outlasts a host's restart and the next dial, since kept rows come with no sync.
+	offlineAfter = 20 * time.Second
 	// offlineRest lies between two looks at the debtors of a host that has no stream, which may be gone for good.
 	offlineRest = 30 * time.Second
 )
@@ -230,17 +232,23 @@ func (s *Sender) Cleared() uint64 {
 
 // serve goes round a host's debtors. An export needs the host's stream, so once that has been down for a while, only kept rows are sent.
 func (s *Sender) serve(h *host) {
-	nextOffline := time.Now().Add(entry.Patience)
+	nextOffline := time.Now().Add(offlineAfter)
 	for rest := time.Duration(0); wait.Sleep(h.ctx, rest); rest = rests.Next(rest) {
 		offline := s.isOffline(h)
 		if offline && time.Now().Before(nextOffline) {
 			continue
 		}
 		started := s.startJobs(h, offline)
-		if nextOffline = time.Now().Add(entry.Patience); started {
-			rest = 0
-		} else if offline {
+		switch {
+		case !offline:
+			nextOffline = time.Now().Add(offlineAfter)
+		case started:
+			nextOffline = time.Now().Add(entry.Patience)
+		default:
 			nextOffline = time.Now().Add(offlineRest)
+		}
+		if started {
+			rest = 0
 		}
 	}
 }
