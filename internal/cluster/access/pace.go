@@ -42,8 +42,9 @@ func (p *Pace) add(liveBytes, allBytes int64, now time.Time) {
 	share := func(bytes int64) time.Duration {
 		return time.Duration(float64(bytes) / float64(p.Rate) * float64(time.Second))
 	}
-	after := func(due time.Time, bytes int64) time.Time {
-		return now.Add(max(due.Sub(now), -burst) + share(bytes))
+	after := func(due time.Time, saved time.Duration, bytes int64) time.Time {
+		return now.Add(max(due.Sub(now), -saved) + share(bytes))
 	}
-	p.live, p.all, p.liveShare = after(p.live, liveBytes), after(p.all, allBytes), p.liveShare+share(liveBytes)
+	// Live bytes do not wait for replays, so a connection can have both bursts.
+	p.live, p.all, p.liveShare = after(p.live, burst, liveBytes), after(p.all, burst/2, allBytes), p.liveShare+share(liveBytes)
 }
