@@ -73,10 +73,6 @@ func (r *run) judge() record.Verdict {
 		r.t.Logf("%9d %s", verdict.Counts[name], name)
 	}
 	for _, f := range verdict.Findings {
-		if f.Promise == record.WholePages {
-			r.t.Logf("the known issue \"page of two moments\": %s %s", f.DID, f.Text)
-			continue
-		}
 		if found[f.Promise]++; found[f.Promise] > shown {
 			continue
 		}

@@ -249,7 +249,7 @@ func (r *run) settle(endRecording func()) {
 	for deadline := r.now() + settling; r.recording.Err() == nil; {
 		time.Sleep(10 * time.Second)
 		r.note(func() {
-			mayPass := func(f record.Finding) bool { return f.Promise != record.Prompt && f.Promise != record.WholePages }
+			mayPass := func(f record.Finding) bool { return f.Promise != record.Prompt }
 			if !slices.ContainsFunc(record.Judge(&r.Record).Findings, mayPass) || r.now() > deadline {
 				endRecording()
 			}
