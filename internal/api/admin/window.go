@@ -31,7 +31,11 @@ func (a *api) redact(c *web.Call) any {
 func redactions(c *web.Call) any {
 	list := wire.Redactions{Redactions: []wire.Redaction{}}
 	for _, made := range *web.Ask(c, control.ListRedactions, uint64(c.Number("cursor", 0, 0, math.MaxInt32))) {
-		list.Redactions = append(list.Redactions, wire.Redaction{Number: made.Number, At: made.At, Subject: cmp.Or(made.Host, made.DIDs[0]), Accounts: len(made.DIDs)})
+		subject := made.Host
+		if subject == "" {
+			subject = made.DIDs[0]
+		}
+		list.Redactions = append(list.Redactions, wire.Redaction{Number: made.Number, At: made.At, Subject: subject, Accounts: len(made.DIDs)})
 		list.Cursor = strconv.FormatUint(made.Number, 10)
 	}
 	return list

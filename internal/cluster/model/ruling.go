@@ -273,6 +273,9 @@ func (s RulingSet) Gaps(lacked []Ruling) (gaps []RulingStamp) {
 // Size is the count of its subjects, and of those that it repeats.
 func (r *Ruling) Size() int {
 	size := len(r.Subjects)
+	if r.Kind == RuledRedaction && r.Host != "" { // a host with no accounts still has a shelf
+		size = max(size, 1)
+	}
 	if r.Act != nil {
 		size += actSize
 	}

@@ -28,7 +28,7 @@ func (l *Leader) Redact(ctx context.Context, r *control.RedactRequest) (*control
 		}
 	}
 	reply.Accounts = len(redaction.DIDs)
-	if reply.Accounts > 0 {
+	if reply.Accounts > 0 || l.State.Summary().View.Reached(model.Version9) { // a host with no accounts may have had frames set aside
 		if _, err := l.Commit(ctx, &state.Command{Redact: redaction}); err != nil {
 			return nil, err
 		}

@@ -57,7 +57,7 @@ func (s *restatement) note(r *model.Ruling) {
 	case r.Restated != nil:
 		s.restated[*r.Restated] = true
 		return
-	case r.Kind == model.RuledRedaction:
+	case r.Kind == model.RuledRedaction && len(r.Subjects) > 0:
 		s.redacted[r.Subjects[0]] = append(s.redacted[r.Subjects[0]], r.Stamp.Head)
 		r.Kind, r.Host = model.RuledTakedown, ""
 	}
@@ -115,7 +115,7 @@ func (m *Machine) unruledRedactions(s *restatement) error {
 			covers := func(head model.Seq) bool {
 				return head >= made.Through && head <= made.Through+model.Seq(len(made.DIDs))
 			} // its notices lie between
-			if made.Revs != nil || s.restated[name] || slices.ContainsFunc(s.redacted[made.DIDs[0]], covers) {
+			if len(made.DIDs) == 0 || made.Revs != nil || s.restated[name] || slices.ContainsFunc(s.redacted[made.DIDs[0]], covers) {
 				continue
 			}
 			accounts, err := m.Accounts(made.DIDs)

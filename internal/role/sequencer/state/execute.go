@@ -89,6 +89,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.storage.Redact(*c.Redact)
 		m.storage.NoteNewRedaction()
 		m.rules.Redact(c.Redact.DIDs) // so the notices come after the events that it covers
+		m.accounts.EraseShelf(m.hosts.Named(c.Redact.Host))
 	case c.Erased != 0:
 		m.ledger.Totals.Redactions.Erased = max(m.ledger.Totals.Redactions.Erased, c.Erased)
 	case c.Keep != nil:

@@ -107,6 +107,7 @@ func (m *Machine) redactAgain(r *model.Ruling, reversed map[string]bool) {
 	}
 	m.storage.Redact(redaction)
 	m.storage.NoteNewRedaction() // it may be from this relay's own branch
+	m.accounts.EraseShelf(m.hosts.Named(r.Host))
 	for i, noticed := range redaction.Notices {
 		m.accounts.NoticeAgain(r.Subjects[i], noticed)
 	}

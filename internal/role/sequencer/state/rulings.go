@@ -37,7 +37,7 @@ func (c *Command) ruled() (rulings []model.Ruling) {
 			}
 		}
 	}
-	return slices.DeleteFunc(rulings, func(r model.Ruling) bool { return len(r.Subjects) == 0 })
+	return slices.DeleteFunc(rulings, func(r model.Ruling) bool { return r.Size() == 0 })
 }
 
 // draftRulings comes before a command, and returns its rulings with what it is about to overwrite.

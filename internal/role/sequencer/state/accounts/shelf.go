@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -128,6 +129,25 @@ func (m *Machine) clearShelves(a open, by time.Duration) {
 }
 
 func (m *Machine) eraseShelved(a open) { m.clearShelves(a, math.MaxInt64) }
+
+// EraseShelf drops all frames that a host has sent, whatever accounts they name. It takes nil for an unknown host.
+func (m *Machine) EraseShelf(h *hosts.Row) {
+	if h == nil || h.Shelf.Frames == 0 {
+		return
+	}
+	const seqSize = 8
+	ofHost := append([]byte{2}, ledger.Number(uint64(h.ID))...)
+	var dids []string
+	m.Check(m.Write.Scan(ledger.Parked.Key(), nil, func(key, _ []byte) (bool, error) { // the keys suffice, and most rows are others'
+		if did, found := bytes.CutSuffix(key[:len(key)-seqSize], ofHost); found && (len(dids) == 0 || dids[len(dids)-1] != string(did)) {
+			dids = append(dids, string(did))
+		}
+		return true, nil
+	}))
+	for _, did := range dids {
+		m.eachShelved(h, did, 0, func(p *parkedCommit) bool { m.unshelve(p); return true })
+	}
+}
 
 func (m *Machine) expireShelved() {
 	m.eachDue(ledger.Shelved, func(a open) { m.clearShelves(a, m.Totals.Now) })
