@@ -31,6 +31,7 @@ type host struct {
 	completing completing
 
 	shelfIsFull atomic.Bool
+	shelfBytes  atomic.Int64
 
 	at      *model.Host // as the sequencer last described it; guarded by pipeline.changing
 	crawled chan struct{}
@@ -57,6 +58,7 @@ func newHost(s *pipeline, assigned *model.Host, from *past, stop context.CancelF
 func (h *host) update(assigned *model.Host) {
 	h.locked(func(*flow.Queue) { h.lane.Configure(*assigned) })
 	h.shelfIsFull.Store(assigned.ShelfIsFull)
+	h.shelfBytes.Store(assigned.ShelfBytes)
 	if assigned.Crawls != h.at.Crawls {
 		wait.Signal(h.crawled)
 		h.status.redialIfSilent(time.Now())

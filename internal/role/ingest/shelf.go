@@ -20,7 +20,7 @@ import (
 func (h *host) store(it *triage.Item) model.Payload {
 	fits := !h.shelfIsFull.Load() && h.pipeline.config.Control.View().Reached(model.Version9)
 	if fits {
-		h.locked(func(q *flow.Queue) { fits = q.Shelve(&h.lane, len(*it.Frame), time.Now()) })
+		h.locked(func(q *flow.Queue) { fits = q.Shelve(&h.lane, len(*it.Frame), h.shelfBytes.Load(), time.Now()) })
 	}
 	if !fits {
 		return nil

@@ -74,7 +74,6 @@ func TestARestoreRepeatsTheErasureOfAHostsShelf(t *testing.T) {
 	require.NoError(t, err)
 	n.Launch(t)
 	harness.Await(t, func() error { _, err := n.Try(t, "cluster", "finish-restore", "--yes"); return err })
-	harness.Await(t, func() error { _, err := n.Try(t, "cluster", "adopt-archive", "--yes"); return err })
 	time.Sleep(10 * time.Minute)
 	require.Contains(t, n.Do(t, "accounts", "redactions"), w.host.Name)
 	require.False(t, held())

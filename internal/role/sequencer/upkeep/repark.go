@@ -58,12 +58,21 @@ func (l *Leader) reparkForRoom() (wanted []model.ExtentID) {
 	stores := l.Stores()
 	movable := slices.DeleteFunc(stores.Excess(slices.Concat(own, others)), func(id model.ExtentID) bool { return written[id] })
 	slices.Reverse(movable)
-	if moved, _, err := l.repark(movable, l.State.ToRepark); len(movable) > 0 && !moved {
+	if moved, _, err := l.repark(movable, l.toReparkApart); len(movable) > 0 && !moved {
 		l.Log.Debug("parked commits cannot be moved", "error", err)
 		_, parked := l.State.Unsettled()
-		return stores.Excess(parked)
+		return stores.Excess(l.State.ShelvesLast(parked))
 	}
-	return stores.Excess(own)
+	return stores.Excess(l.State.ShelvesLast(own))
+}
+
+// toReparkApart leaves frames that are set aside for a later step, so that they do not share the claim to room of parked commits.
+func (l *Leader) toReparkApart(extents []model.ExtentID, limit int) ([]state.Repark, error) {
+	moves, err := l.State.ToRepark(extents, limit)
+	if parked := slices.DeleteFunc(slices.Clone(moves), func(move state.Repark) bool { return move.Seq != 0 }); len(parked) > 0 {
+		moves = parked
+	}
+	return moves, err
 }
 
 // gatherShelved copies frames that are set aside out of the extents that only they would keep. Those that stay are let go as parked commits are.

@@ -9,11 +9,17 @@ type shelf struct{ Frames, KiB int64 }
 // ShelfIsFull reports that they have reached a bound.
 func (h *Row) ShelfIsFull() bool { return h.Shelf.Frames >= shelfFrames || h.Shelf.KiB >= shelfKiB }
 
+// shelfBytes is rounded down, so that the reader is not told of every frame.
+func (h *Row) shelfBytes() int64 {
+	const stepKiB = 256
+	return h.Shelf.KiB / stepKiB * stepKiB << 10
+}
+
 // CountShelved takes a frame that is put on the host's shelf, or with -1 taken off.
 func (m *Machine) CountShelved(h *Row, kib uint16, delta int64) {
-	was := h.ShelfIsFull()
+	was, bytes := h.ShelfIsFull(), h.shelfBytes()
 	h.Shelf, m.dirty.settings[h] = shelf{h.Shelf.Frames + delta, h.Shelf.KiB + delta*int64(kib)}, true
-	if h.ShelfIsFull() != was {
+	if h.ShelfIsFull() != was || h.shelfBytes() != bytes {
 		m.changeHost(h)
 	}
 }

@@ -21,6 +21,21 @@ func (m *Machine) CountShelved(id model.ExtentID, delta int) {
 // isShelf reports an extent to which such frames were moved, and that holds no parked commit.
 func (e *Row) isShelf() bool { return e.Moved && e.Pins == e.Shelved }
 
+// ShelvesLast orders extents by their claim to room, since a frame that is not verified must displace no parked commit.
+func (q Queries) ShelvesLast(extents []*model.Extent) []*model.Extent {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	var first, last []*model.Extent
+	for _, e := range extents {
+		if row := q.m.extents[e.ID]; row != nil && row.isShelf() {
+			last = append(last, e)
+		} else {
+			first = append(first, e)
+		}
+	}
+	return append(first, last...)
+}
+
 // DueForShelves returns, in rising order, the extents out of which such frames are to be moved.
 func (q Queries) DueForShelves() (extents []model.ExtentID) {
 	q.m.Mu.RLock()
