@@ -1,0 +1,26 @@
+//go:build regress
+
+package repair
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing(t *testing.T) {
+	for _, trail := range []time.Duration{5 * time.Second, 50 * time.Second} {
+		t.Run(trail.String(), func(t *testing.T) {
+			w := newWorld(t, "--sweep-interval", "0", "--plc-unlimited=false")
+			a := w.known("trailing")
+			time.Sleep(3 * time.Second)
+			old := `{"cid":"` + a.Head.Commit.String() + `","rev":"` + a.Head.Rev.String() + `"}`
+			w.host.replace("getLatestCommit", func(out http.ResponseWriter, _ *http.Request) { _, _ = out.Write([]byte(old)) })
+			a.write()
+			a.post(3)
+			time.Sleep(trail)
+			w.host.replace("getLatestCommit", nil)
+			a.require("commit sync commit commit")
+		})
+	}
+}
