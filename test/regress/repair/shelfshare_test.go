@@ -5,6 +5,7 @@ package repair
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAStrangersShelfCostsNoOtherHostItsCommits(t *testing.T) {
@@ -26,8 +28,13 @@ func TestAStrangersShelfCostsNoOtherHostItsCommits(t *testing.T) {
 }
 
 func TestManyShelvesDisplaceNoParkedCommit(t *testing.T) {
-	_, parked := floodShelves(t, true, 10)
+	setAside, parked := floodShelves(t, true, 10)
 	assert.Equal(t, [2]int{4, 0}, parked)
+	var lost error
+	if setAside != [2]int{4, 0} {
+		lost = fmt.Errorf("the account whose commits were set aside has %d commits and %d #syncs", setAside[0], setAside[1])
+	}
+	testkit.OpenBug(t, "crowded shelves", lost)
 }
 
 // floodShelves has strangers send 10 MB a minute in all for an account that is not theirs. It counts the commits and #syncs
