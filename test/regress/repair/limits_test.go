@@ -25,7 +25,7 @@ func (a account) lacks(commits int) error {
 
 func TestWhatLeavesAThrottledHostsWindowBecomesASync(t *testing.T) {
 	w := newWorld(t)
-	a := w.logged("throttled")
+	a := w.known("throttled")
 	w.relay.Do(t, "hosts", "limit", w.host.Name, "--rate", "1")
 	w.restart(func() {}) // so that its reader is sure to have the limit
 	const count = 300

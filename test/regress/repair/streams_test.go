@@ -116,7 +116,7 @@ func TestAStatusThatTrailsIsNotAnnounced(t *testing.T) {
 
 func TestAHeadThatTrailsDropsNoParkedCommit(t *testing.T) {
 	w := newWorld(t, "--sweep-interval", "0")
-	a := w.logged("trailing")
+	a := w.known("trailing")
 	old := `{"cid":"` + a.Head.Commit.String() + `","rev":"` + a.Head.Rev.String() + `"}`
 	w.host.replace("getLatestCommit", func(out http.ResponseWriter, _ *http.Request) { _, _ = out.Write([]byte(old)) })
 	a.write()

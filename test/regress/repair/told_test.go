@@ -76,7 +76,7 @@ func TestAGapIsMendedHoweverTheCallsFail(t *testing.T) {
 	page := answer(http.StatusOK, "<html>")
 	t.Run("a proxy answers every call with a page", func(t *testing.T) {
 		w := newWorld(t)
-		a := w.logged("gap")
+		a := w.known("gap")
 		w.keepBusy()
 		for _, method := range []string{"getRepoStatus", "getLatestCommit", "listRepos", "getRepo", "getBlocks"} {
 			w.host.replace(method, page)

@@ -24,3 +24,15 @@ func TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeadThatTrailsDisownsNoFirstCommit(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "0", "--plc-unlimited=false")
+	a := w.account("new")
+	frames := []func(int64) []byte{a.write().Frame}
+	w.host.replace("getLatestCommit", answer(http.StatusOK, `{"cid":"`+a.Head.Commit.String()+`","rev":"`+a.Head.Rev.String()+`"}`))
+	for range 30 {
+		frames = append(frames, a.write().Frame)
+	}
+	w.host.stream(frames...)
+	a.require(commits(31))
+}

@@ -112,7 +112,7 @@ func TestAGapIsMendedInTwoMinutesThoughEveryCallFails(t *testing.T) {
 	for name, retryAfter := range map[string]string{"plainly": "", "asking for a pause": "600"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "--sweep-interval", "10s")
-			a := w.logged("gap")
+			a := w.known("gap")
 			for _, method := range []string{"getRepoStatus", "getLatestCommit", "listRepos", "getRepo", "getBlocks"} {
 				w.host.replace(method, func(out http.ResponseWriter, _ *http.Request) {
 					out.Header().Set("Retry-After", retryAfter)

@@ -335,14 +335,14 @@ func TestAStrayStaysOutThoughNothingRecordsTheAbsence(t *testing.T) {
 	for name, c := range map[string]struct {
 		dated           int // the lookup is of minute 10, and the stray is read at minute 12
 		noHead, noCalls bool
-		followed        bool
+		followed, open  bool
 	}{
 		"by a right clock":                             {dated: 5},
 		"by a fast clock":                              {dated: 14},
-		"by one that is no faster than it is late":     {dated: 11},
-		"at a host that names no head for two minutes": {dated: 5, noHead: true},
-		"at a host that has never named one":           {dated: 5, noHead: true, noCalls: true},
-		"by a fast clock, with a sync behind it":       {dated: 11, followed: true},
+		"by one that is no faster than it is late":     {dated: 11, open: true},
+		"at a host that names no head for two minutes": {dated: 5, noHead: true, open: true},
+		"at a host that has never named one":           {dated: 5, noHead: true, noCalls: true, open: true},
+		"by a fast clock, with a sync behind it":       {dated: 11, followed: true, open: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := lookedUpWithNoLog(t)
@@ -363,10 +363,8 @@ func TestAStrayStaysOutThoughNothingRecordsTheAbsence(t *testing.T) {
 			if c.noHead {
 				r.conclude(model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: stray.Head.Rev}})
 			}
-			if feed := r.feed(); c.noCalls || c.followed {
+			if feed := r.feed(); c.open {
 				testkit.OpenBug(t, "unrecorded move", unless(len(feed) == 1, feed))
-			} else if c.noHead {
-				require.Equal(t, []string{label(valid), `alice own status "desynchronized"`}, feed)
 			} else {
 				require.Equal(t, []string{label(valid)}, feed)
 			}

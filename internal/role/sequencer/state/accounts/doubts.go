@@ -57,12 +57,8 @@ func (m *Machine) screen(a open, c *model.Claim) bool {
 		m.change(a).Move.doubtAll()
 	case rev <= v.Confirmed && !m.isParked(a, c): // it may close the gap before that head, and is in doubt as it is
 		m.change(a).Move.Confirmed = 0
-	case v.Returned && !m.Reached(model.Version9) && m.isTimely(a, rev):
+	case v.Returned && m.isTimely(a, rev):
 		m.change(a).Move.Returned = false
-	case v.Returned && m.Reached(model.Version9) && !a.doubts(a.Parked.Rev):
-		m.change(a).Move.Timely = m.isTimely(a, rev)
-	case a.waitsThoughTimely() && rev > a.Parked.Rev && (c.Kind == model.ClaimSync || c.Since != a.Parked.Rev):
-		m.trustTimely(a)
 	case v.Returned:
 	case m.mayPredateHeads(a, c):
 		m.change(a).Move.doubtAll()
@@ -93,23 +89,10 @@ func (m *Machine) isLateLink(a open, c *model.Claim) (linked bool) {
 }
 
 // isTimely reports an account that nothing shows to have moved, whose first commits a head has confirmed, and whose
-// next is dated between its lookup and now.
+// next is dated between its lookup and now. A wait for its second head would cost it commits whenever its host's calls fail.
 func (m *Machine) isTimely(a open, rev tid.TID) bool {
 	timely := rev >= revAt(time.Unix(a.Resolved, 0)) && rev <= revAt(m.At.Add(model.StreamLag))
 	return !a.hasMoved() && a.Move.Named && !a.doubts(a.Parked.Rev) && timely
-}
-
-// waitsThoughTimely reports that the parked commits lack only their second head, and that the first of them was timely.
-func (a *account) waitsThoughTimely() bool {
-	return a.Move.Timely && a.Move.Named && !a.hasMoved() && a.doubts(a.Parked.Rev)
-}
-
-// trustTimely ends that wait before whatever would overtake those commits or cut them off from a head: a notice, a pause,
-// a gap or a #sync. Each is far more often an ordinary account's than the end of a round trip that nothing records.
-func (m *Machine) trustTimely(a open) {
-	v := &m.change(a).Move
-	v.Returned, v.Timely, v.Confirmed = false, false, 0
-	m.release(a)
 }
 
 // forgetDenied comes before a second reading, in which valid commits may lie among the strays. All are then judged anew.
@@ -123,9 +106,7 @@ func (m *Machine) forgetDenied(a open) {
 }
 
 // doubtAll forgets the heads that the host has named.
-func (v *move) doubtAll() {
-	v.Returned, v.Named, v.Timely, v.Vouched, v.Confirmed = true, false, false, 0, 0
-}
+func (v *move) doubtAll() { v.Returned, v.Named, v.Vouched, v.Confirmed = true, false, 0, 0 }
 
 // doubtsStatus reports a status that may say only that the account was elsewhere.
 func (m *Machine) doubtsStatus(a open, c *model.Claim) bool {

@@ -59,7 +59,6 @@ func (m *Machine) takeNamed(a open, f *model.Finding) {
 func (m *Machine) judgeByHead(a open, f *model.Finding) (undone bool) {
 	v := &m.change(a).Move
 	v.Settling = false
-	v.NamesHeads = v.NamesHeads || !f.Head.Commit.IsZero() && m.Reached(model.Version9)
 	l := m.followBack(a, namedBy(f))
 	if l.overtaken {
 		return false
@@ -98,7 +97,7 @@ func (m *Machine) judgeForResync(a open, f *model.Finding) bool {
 	case !f.Head.Commit.IsZero() || !a.needsHead(a.Parked.Rev):
 	case !a.doubts(a.Parked.Rev):
 		m.cutOffDoubted(a)
-	case !a.hasMoved() && !a.Move.NamesHeads: // the host has never named a head, and nothing shows a move, so its stream's last must do
+	case !a.hasMoved(): // the host names no head, and nothing shows a move, so its stream's last must do
 		l := m.followBack(a, namedHead{Head: model.Head{Rev: a.Parked.Rev}, question: math.MaxUint64})
 		m.vouch(a, &l)
 	case a.Told.Head == f.Basis.Head && m.nextParked(a) == nil:

@@ -25,10 +25,6 @@ type move struct {
 	// Named says that the host has named a head since the move. Vouched is the highest, and one leads back to each parked commit up to there.
 	Named   bool
 	Vouched tid.TID
-	// NamesHeads says that one of those was a commit, and did not stand in for calls that the host lacks. It needs Version9.
-	NamesHeads bool
-	// Timely keeps what isTimely said of the first commit that waits for the second head. It needs Version9.
-	Timely bool
 	// Confirmed is a later head that leads back only to a gap. The commits before that are dropped unless the stream closes it.
 	Confirmed tid.TID
 	// Until is set once a commit has come that is dated long after the move. No higher rev is in doubt. It needs Version9.

@@ -26,9 +26,6 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 	if last.sameStream(c) && c.HostSeq <= last.Seq {
 		return model.Replayed
 	}
-	if a.waitsThoughTimely() && !m.precedesCommit(a, c) {
-		m.trustTimely(a)
-	}
 	m.finishRelease(a)
 	if m.mayBeOld(a, c) {
 		const older = "the host sent a status that is older than its last one"

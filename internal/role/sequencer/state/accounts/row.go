@@ -211,7 +211,7 @@ func (v *move) pack(p *codec.Packer) {
 	codec.Number(p, &v.Denied.Rev)
 	activated, fromVersion7 := v.Activation != activation{}, v.Activation.Seq != 0 || v.Confirmed != 0 || v.Hops != 0
 	ends := v.Until != 0
-	p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany, &v.Unplaced, &fromVersion7, &ends, &v.NamesHeads, &v.Timely)
+	p.Flags(&v.Dated, &v.Settling, &v.Returned, &v.Named, &activated, &v.JudgedMany, &v.Unplaced, &fromVersion7, &ends)
 	if ends {
 		codec.Number(p, &v.Until)
 	}

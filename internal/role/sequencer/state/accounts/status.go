@@ -37,9 +37,6 @@ func (m *Machine) noteDeletion(a open) {
 }
 
 func (m *Machine) releaseBeforePause(a open, micros int64) {
-	if a.waitsThoughTimely() { // a check may find the pause first
-		m.trustTimely(a)
-	}
 	if a.holdsUpLater() {
 		m.judgeWithoutHead(a)
 	}
