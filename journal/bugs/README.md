@@ -18,6 +18,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | no room to import again | no room for a new import | [kept-records-budget](../kept-records-budget.md) |
 | erasure behind backups | an erasure behind backups | [eighth-release-checks-of-storage](../eighth-release-checks-of-storage.md) |
 | busy export | V34 | [pacing-large-exports](../pacing-large-exports.md) |
+| wide gap | size/04 of 0.8 | [note](bug-0.8-size-04-wide-gap.md) |
 | pause in an old backlog | chains/06 | [note](bug-chains-06-pause-in-a-backlog.md) |
 | records from 0.6 | a tree with no root | [note](bug-backfill-03-deleted-while-owed.md) |
 | counted twice | | [note](bug-0.8-x-records-03-a-write-spoils-a-recall.md#seen-and-left) |
